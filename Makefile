@@ -1,0 +1,37 @@
+# make test is the one command that says whether a change is good.
+
+GO ?= go
+
+# Packages whose goroutines share memory. The rest are pure, or spend their
+# time in child processes, and the race detector would only slow them down.
+RACE = $(shell $(GO) list ./... | grep -E '/(client|api|courier|node|store|consensus|localnet)(/|$$)')
+PLAIN = $(filter-out $(RACE),$(shell $(GO) list ./...))
+
+# Programs that tests compare against, as command:debian-package.
+TOOLS = hledger:hledger promtool:prometheus gcc:gcc
+
+# Several packages start whole regions; more than a few at once starve each other.
+TESTFLAGS ?= -p 2 -timeout 30m
+
+.PHONY: build test lint tools demo clean
+
+build:
+	$(GO) build -trimpath -o bin/ ./cmd/...
+
+test: tools lint
+	$(GO) test $(TESTFLAGS) $(PLAIN)
+	$(GO) test $(TESTFLAGS) -race $(RACE)
+
+lint:
+	@unformatted=$$(gofmt -l .); test -z "$$unformatted" || { echo "run gofmt -w on:"; echo "$$unformatted"; exit 1; }
+	$(GO) vet ./...
+	$(GO) tool staticcheck ./...
+
+tools:
+	@.ci/install-tools $(TOOLS)
+
+demo:
+	$(GO) run ./cmd/islandline demo
+
+clean:
+	rm -rf bin

@@ -1,0 +1,94 @@
+// Package house holds the tests of the repository's own shape.
+package house
+
+import (
+	"os/exec"
+	"slices"
+	"strings"
+	"testing"
+)
+
+const module = "kestrelsound.coop/islandline/"
+
+// floors lists the packages from the top down. A package may import only those
+// on lower floors, and its own subpackages.
+var floors = [][]string{
+	{"cmd", "internal/house"},
+	{"internal/drill", "internal/sim", "internal/cli"},
+	{"internal/localnet"},
+	{"internal/home"},
+	{"internal/web"},
+	{"internal/api"},
+	{"internal/courier"},
+	{"internal/node"},
+	{"internal/audit"},
+	{"internal/store"},
+	{"internal/consensus"},
+	{"internal/ledger"},
+	{"client"},
+	{"cargo"},
+	{"certificate"},
+	{"order"},
+	{"charter"},
+	{"internal/wire"},
+}
+
+// roomOf returns the entry of floors that holds pkg, and how far down it is.
+func roomOf(pkg string) (room string, depth int) {
+	for depth, floor := range floors {
+		for _, room := range floor {
+			if pkg == room || strings.HasPrefix(pkg, room+"/") {
+				return room, depth
+			}
+		}
+	}
+	return "", -1
+}
+
+// imports maps each package of the module to what its production code imports.
+func imports(t *testing.T) map[string][]string {
+	t.Helper()
+	out, err := exec.Command("go", "list", "-f", `{{.ImportPath}} {{join .Imports " "}}`, module+"...").Output()
+	if err != nil {
+		t.Fatalf("go list: %v", err)
+	}
+	graph := map[string][]string{}
+	for line := range strings.Lines(string(out)) {
+		fields := strings.Fields(line)
+		graph[strings.TrimPrefix(fields[0], module)] = fields[1:]
+	}
+	return graph
+}
+
+func TestImportsPointDown(t *testing.T) {
+	for pkg, imported := range imports(t) {
+		room, depth := roomOf(pkg)
+		if depth < 0 {
+			t.Errorf("%s has no floor: add it to the list", pkg)
+			continue
+		}
+		for _, path := range imported {
+			path, ours := strings.CutPrefix(path, module)
+			if other, otherDepth := roomOf(path); ours && other != room && otherDepth <= depth {
+				t.Errorf("%s imports %s, which is not below it", pkg, path)
+			}
+		}
+	}
+}
+
+func TestLedgerHasNoClockRandomnessOrIO(t *testing.T) {
+	impure := []string{"crypto/rand", "math/rand", "math/rand/v2", "net", "os", "sync", "time"}
+	for _, path := range imports(t)["internal/ledger"] {
+		if slices.Contains(impure, path) {
+			t.Errorf("the ledger imports %s", path)
+		}
+	}
+}
+
+func TestConsensusKnowsNothingOfMoney(t *testing.T) {
+	for _, path := range imports(t)["internal/consensus"] {
+		if slices.Contains([]string{"internal/ledger", "certificate", "order"}, strings.TrimPrefix(path, module)) {
+			t.Errorf("consensus imports %s", path)
+		}
+	}
+}
