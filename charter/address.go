@@ -1,0 +1,65 @@
+package charter
+
+import (
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"strconv"
+	"strings"
+)
+
+// An AccountID numbers an account within its region, in order of opening.
+type AccountID uint32
+
+// Treasury is the account that receives a region's issued supply.
+const Treasury AccountID = 0
+
+// An Address names an account anywhere in the network.
+//
+// People write it as "skerry-1042-7kq2": the region, the account's number, and
+// four check characters. Those are the low 20 bits of the CRC-32 (IEEE) of the
+// network id followed by "skerry-1042", in Crockford's base 32.
+type Address struct {
+	Region  RegionID
+	Account AccountID
+}
+
+// ErrAddress is wrapped by every failure of ParseAddress.
+var ErrAddress = errors.New("bad address")
+
+// FormatAddress writes an address for people.
+func (c *Charter) FormatAddress(address Address) string {
+	name := "region" + strconv.Itoa(int(address.Region))
+	if region := c.Region(address.Region); region != nil {
+		name = region.Name
+	}
+	stem := name + "-" + strconv.FormatUint(uint64(address.Account), 10)
+	return stem + "-" + c.checkCharacters(stem)
+}
+
+// ParseAddress reads an address, and catches a typo before money moves.
+func (c *Charter) ParseAddress(text string) (Address, error) {
+	written := strings.ToLower(strings.TrimSpace(text))
+	name, rest, _ := strings.Cut(written, "-")
+	number, check, complete := strings.Cut(rest, "-")
+	account, err := strconv.ParseUint(number, 10, 32)
+	if !complete || err != nil {
+		return Address{}, fmt.Errorf("%w: %.60q does not look like region-number-check", ErrAddress, text)
+	}
+	region := c.RegionNamed(name)
+	if region == nil {
+		return Address{}, fmt.Errorf("%w: this network has no region %.60q", ErrAddress, name)
+	}
+	if lookalikes.Replace(check) != c.checkCharacters(written[:len(name)+1+len(number)]) {
+		return Address{}, fmt.Errorf("%w: %.60q has a typo, or belongs to another network", ErrAddress, text)
+	}
+	return Address{region.ID, AccountID(account)}, nil
+}
+
+var lookalikes = strings.NewReplacer("o", "0", "i", "1", "l", "1")
+
+func (c *Charter) checkCharacters(stem string) string {
+	const alphabet = "0123456789abcdefghjkmnpqrstvwxyz"
+	sum := crc32.ChecksumIEEE(append(c.Network[:], stem...))
+	return string([]byte{alphabet[sum>>15&31], alphabet[sum>>10&31], alphabet[sum>>5&31], alphabet[sum&31]})
+}

@@ -1,0 +1,202 @@
+// Package charter defines a network's signed constitution, and the names that
+// every other format uses: regions, accounts, addresses, amounts and keys.
+//
+// A charter file is a signed note (c2sp.org/signed-note) whose text is the line
+// "islandline charter v1" and a JSON document. A quorum of the trustees that it
+// names must have signed it. It changes only by numbered amendments, which are
+// signed notes too, and which apply in order. Nothing in it expires.
+package charter
+
+import (
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+)
+
+const (
+	// RegionSize is the number of nodes in a region.
+	RegionSize = 5
+	// Majority is the number of a region's nodes that speak for it.
+	Majority = RegionSize/2 + 1
+)
+
+type (
+	// A RegionID names a region for ever. Zero is no region.
+	RegionID uint16
+	// A NodeID names a node within its region, and is never used again.
+	NodeID uint64
+)
+
+// A Charter says who is who in a network. Treat it as immutable: Amend returns
+// a new one.
+type Charter struct {
+	Network  NetworkID `json:"network"`
+	Name     string    `json:"name"`
+	Currency Currency  `json:"currency"`
+	Trustees Trustees  `json:"trustees"`
+	// Authority is the PEM certificate that clients check nodes' APIs against.
+	Authority string   `json:"authority,omitempty"`
+	Regions   []Region `json:"regions"`
+	// Number counts the amendments applied.
+	Number uint64 `json:"-"`
+}
+
+// Trustees issue the supply and amend the charter. Their keys stay offline.
+type Trustees struct {
+	Keys   []Key `json:"keys"`
+	Quorum int   `json:"quorum"`
+}
+
+// A Region is one community's nodes and officers.
+type Region struct {
+	ID   RegionID `json:"id"`
+	Name string   `json:"name"`
+	// Hostname is the one name in all five nodes' API certificates.
+	Hostname string `json:"hostname,omitempty"`
+	Nodes    []Node `json:"nodes"`
+	// Registrars open accounts, treasurers spend the treasury, and operators
+	// run the nodes. No role implies another.
+	Registrars []Key `json:"registrars"`
+	Treasurers []Key `json:"treasurers"`
+	Operators  []Key `json:"operators"`
+	// Epoch counts the amendments that changed a node or its checkpoint key.
+	// Past holds the nodes of each earlier epoch.
+	Epoch uint32   `json:"-"`
+	Past  [][]Node `json:"-"`
+}
+
+// A Node is the public half of one node: a key for each of its three jobs, and
+// an address for each of its three audiences.
+type Node struct {
+	ID            NodeID `json:"id"`
+	CheckpointKey Key    `json:"checkpoint_key"`
+	TLSKey        Key    `json:"tls_key"`
+	CargoKey      Key    `json:"cargo_key"` // X25519; the others are Ed25519
+	Peer          string `json:"peer"`      // host:port for its own region's nodes
+	Link          string `json:"link"`      // host:port for other regions
+	API           string `json:"api"`       // host:port for members
+}
+
+// Region returns the region with that id, or nil.
+func (c *Charter) Region(id RegionID) *Region {
+	return find(c.Regions, func(region *Region) bool { return region.ID == id })
+}
+
+// RegionNamed returns the region with that name, or nil.
+func (c *Charter) RegionNamed(name string) *Region {
+	return find(c.Regions, func(region *Region) bool { return region.Name == name })
+}
+
+// Node returns the present node with that id, or nil.
+func (r *Region) Node(id NodeID) *Node {
+	return find(r.Nodes, func(node *Node) bool { return node.ID == id })
+}
+
+// NodesAt returns the nodes of an epoch, or nil if it has not begun.
+func (r *Region) NodesAt(epoch uint32) []Node {
+	switch {
+	case epoch == r.Epoch:
+		return r.Nodes
+	case epoch < r.Epoch:
+		return r.Past[epoch]
+	}
+	return nil
+}
+
+func find[Item any](items []Item, matches func(*Item) bool) *Item {
+	for i := range items {
+		if matches(&items[i]) {
+			return &items[i]
+		}
+	}
+	return nil
+}
+
+// Approve reports whether signers include a quorum of distinct trustees.
+func (t Trustees) Approve(signers []Key) bool { return CountAmong(t.Keys, signers) >= t.Quorum }
+
+// CountAmong returns how many of the entitled keys are among the signers.
+func CountAmong(entitled, signers []Key) (count int) {
+	for _, key := range entitled {
+		if slices.Contains(signers, key) {
+			count++
+		}
+	}
+	return count
+}
+
+var (
+	regionName   = regexp.MustCompile(`^[a-z][a-z0-9]{0,23}$`)
+	currencyCode = regexp.MustCompile(`^[A-Z]{2,8}$`)
+)
+
+// Check returns the first reason why the charter could not run a network.
+func (c *Charter) Check() error {
+	switch {
+	case c.Network == NetworkID{}:
+		return errors.New("the charter has no network id")
+	case !currencyCode.MatchString(c.Currency.Code):
+		return fmt.Errorf("the currency code %q is not 2 to 8 capital letters", c.Currency.Code)
+	case c.Currency.Decimals < 0 || c.Currency.Decimals > 8:
+		return errors.New("a currency has 0 to 8 decimals")
+	case c.Trustees.Quorum < 1 || c.Trustees.Quorum > len(c.Trustees.Keys):
+		return fmt.Errorf("%d trustees cannot form a quorum of %d", len(c.Trustees.Keys), c.Trustees.Quorum)
+	case len(c.Regions) == 0:
+		return errors.New("the charter has no region")
+	}
+	// A key that stood in two places would count twice towards a quorum, or
+	// put an offline key on a node.
+	exclusive := slices.Clone(c.Trustees.Keys)
+	for i := range c.Regions {
+		region := &c.Regions[i]
+		if c.Region(region.ID) != region || c.RegionNamed(region.Name) != region {
+			return fmt.Errorf("region %s shares its id or name with another", region.Name)
+		}
+		if err := region.check(); err != nil {
+			return fmt.Errorf("region %s: %w", region.Name, err)
+		}
+		for _, node := range region.Nodes {
+			exclusive = append(exclusive, node.CheckpointKey, node.TLSKey, node.CargoKey)
+		}
+	}
+	return checkDistinct(exclusive)
+}
+
+func (r *Region) check() error {
+	switch {
+	case r.ID == 0:
+		return errors.New("its id is zero")
+	case !regionName.MatchString(r.Name):
+		return errors.New("a name is up to 24 small letters and digits, starting with a letter")
+	case len(r.Nodes) != RegionSize:
+		return fmt.Errorf("it has %d nodes and needs %d", len(r.Nodes), RegionSize)
+	}
+	for i, node := range r.Nodes {
+		if node.ID == 0 || node.ID > maxNodeID || r.Node(node.ID) != &r.Nodes[i] {
+			return fmt.Errorf("node id %d is zero, too large or used twice", node.ID)
+		}
+	}
+	for _, key := range r.Operators {
+		if slices.Contains(r.Treasurers, key) || slices.Contains(r.Registrars, key) {
+			return fmt.Errorf("the operator's key %s could move money: give each role its own key", key)
+		}
+	}
+	return errors.Join(checkDistinct(r.Registrars), checkDistinct(r.Treasurers), checkDistinct(r.Operators))
+}
+
+const maxNodeID = 1<<32 - 1
+
+func checkDistinct(keys []Key) error {
+	seen := make(map[Key]bool, len(keys))
+	for _, key := range keys {
+		if key == (Key{}) {
+			return errors.New("a key is missing")
+		}
+		if seen[key] {
+			return fmt.Errorf("the key %s is used twice", key)
+		}
+		seen[key] = true
+	}
+	return nil
+}
