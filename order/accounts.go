@@ -1,0 +1,97 @@
+package order
+
+import (
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/wire"
+)
+
+// Open opens an account for each key, with consecutive numbers. A registrar signs.
+type Open struct{ Members []Member }
+
+// A Member is an account's first key, and the name shown to those who pay it.
+type Member struct {
+	Key  charter.Key
+	Name string
+}
+
+func (Open) Kind() Kind { return KindOpen }
+
+func (o Open) append(to []byte) []byte {
+	return appendList(to, o.Members, func(to []byte, member Member) []byte {
+		return wire.AppendBytes(append(to, member.Key[:]...), member.Name)
+	})
+}
+
+func readOpen(r *wire.Reader) Body {
+	return Open{readList(r, func(r *wire.Reader) Member { return Member{readKey(r), readText(r)} })}
+}
+
+// Invite lets whoever holds an invitation's secret open one account under a
+// name. A registrar signs.
+type Invite struct {
+	Invitation charter.Key
+	Name       string
+}
+
+func (Invite) Kind() Kind { return KindInvite }
+
+func (i Invite) append(to []byte) []byte {
+	return wire.AppendBytes(append(to, i.Invitation[:]...), i.Name)
+}
+
+func readInvite(r *wire.Reader) Body { return Invite{Invitation: readKey(r), Name: readText(r)} }
+
+// Enrol uses up an invitation to open an account. The invitation's secret signs.
+type Enrol struct{ Key charter.Key }
+
+func (Enrol) Kind() Kind                { return KindEnrol }
+func (e Enrol) append(to []byte) []byte { return append(to, e.Key[:]...) }
+func readEnrol(r *wire.Reader) Body     { return Enrol{readKey(r)} }
+
+// AddKey lets another device use the account, or only read it.
+type AddKey struct {
+	Key      charter.Key
+	ReadOnly bool
+}
+
+func (AddKey) Kind() Kind                { return KindAddKey }
+func (a AddKey) append(to []byte) []byte { return wire.AppendBool(append(to, a.Key[:]...), a.ReadOnly) }
+func readAddKey(r *wire.Reader) Body     { return AddKey{Key: readKey(r), ReadOnly: r.Bool()} }
+
+// RevokeKey ends a key's rights for good.
+type RevokeKey struct{ Key charter.Key }
+
+func (RevokeKey) Kind() Kind                { return KindRevokeKey }
+func (k RevokeKey) append(to []byte) []byte { return append(to, k.Key[:]...) }
+func readRevokeKey(r *wire.Reader) Body     { return RevokeKey{readKey(r)} }
+
+// Recover replaces all of an account's keys with one. Two registrars sign.
+type Recover struct {
+	Account charter.AccountID
+	Key     charter.Key
+}
+
+func (Recover) Kind() Kind                { return KindRecover }
+func (c Recover) append(to []byte) []byte { return append(appendAccount(to, c.Account), c.Key[:]...) }
+func readRecover(r *wire.Reader) Body     { return Recover{Account: readAccount(r), Key: readKey(r)} }
+
+// Freeze stops an account from spending, or lets it again. A registrar signs.
+type Freeze struct {
+	Account charter.AccountID
+	Frozen  bool
+}
+
+func (Freeze) Kind() Kind { return KindFreeze }
+
+func (f Freeze) append(to []byte) []byte {
+	return wire.AppendBool(appendAccount(to, f.Account), f.Frozen)
+}
+
+func readFreeze(r *wire.Reader) Body { return Freeze{Account: readAccount(r), Frozen: r.Bool()} }
+
+// Close stops an account from being paid, for good. A registrar signs.
+type Close struct{ Account charter.AccountID }
+
+func (Close) Kind() Kind                { return KindClose }
+func (c Close) append(to []byte) []byte { return appendAccount(to, c.Account) }
+func readClose(r *wire.Reader) Body     { return Close{readAccount(r)} }

@@ -1,0 +1,114 @@
+// Package order defines what members, officers and trustees sign.
+//
+// The signed bytes, an order's content, are:
+//
+//	"islandline order v1\n"
+//	network    16 bytes
+//	region      2 bytes, big-endian, as are all fixed-width integers
+//	account     4 bytes
+//	id         16 bytes
+//	not after   8 bytes: milliseconds since 1970, or zero
+//	kind        1 byte
+//	body       as its type describes
+//
+// A signed order is the content's length as a varint, the content, one byte
+// that counts the signatures, and for each a public key and an Ed25519
+// signature of the content. Every order has exactly one encoding.
+//
+// The id belongs to the account. Two signed orders are the same order if their
+// content is the same, whoever signed, so any of a member's devices may retry.
+package order
+
+import (
+	"crypto/rand"
+	"encoding/binary"
+	"encoding/hex"
+	"errors"
+	"fmt"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/wire"
+)
+
+const label = "islandline order v1\n"
+
+var (
+	// ErrMalformed is wrapped by every error about an order's form.
+	ErrMalformed = wire.ErrMalformed
+	// ErrSignature means that a signature is not that of its key.
+	ErrSignature = errors.New("the signature does not match the order")
+	// ErrWrongNetwork means that an order was signed for another network.
+	ErrWrongNetwork = errors.New("the order is for another network")
+	// ErrWrongRegion means that an order must go to another region.
+	ErrWrongRegion = errors.New("the order is for another region")
+)
+
+// An ID is chosen by the payer, in any style. Sending an order again under the
+// same id is always safe.
+type ID [16]byte
+
+// NewID returns a random id.
+func NewID() (id ID) {
+	rand.Read(id[:])
+	return id
+}
+
+// ParseID reads 32 hexadecimal digits.
+func ParseID(text string) (id ID, err error) {
+	err = id.UnmarshalText([]byte(text))
+	return id, err
+}
+
+func (id ID) String() string                   { return hex.EncodeToString(id[:]) }
+func (id ID) MarshalText() ([]byte, error)     { return hex.AppendEncode(nil, id[:]), nil }
+func (id *ID) UnmarshalText(text []byte) error { return charter.DecodeHex(id[:], text, "an id") }
+
+// An Order asks one region to do one thing, once.
+type Order struct {
+	Network charter.NetworkID
+	Region  charter.RegionID
+	// Account is who gives the order. Officers and trustees name the treasury.
+	Account charter.AccountID
+	ID      ID
+	// NotAfter, unless zero, is the last time at which the order may be applied.
+	NotAfter charter.Time
+	Body     Body
+}
+
+// Content returns the bytes to sign.
+func (o *Order) Content() []byte { return o.appendContent(make([]byte, 0, 96)) }
+
+func (o *Order) appendContent(to []byte) []byte {
+	to = append(to, label...)
+	to = append(to, o.Network[:]...)
+	to = appendAddress(to, charter.Address{Region: o.Region, Account: o.Account})
+	to = append(to, o.ID[:]...)
+	to = binary.BigEndian.AppendUint64(to, uint64(o.NotAfter))
+	return AppendBody(to, o.Body)
+}
+
+// ParseContent reads what Content wrote, so that a signer can see what it says.
+func ParseContent(content []byte) (Order, error) {
+	r := wire.NewReader(content)
+	if string(r.Take(len(label))) != label {
+		return Order{}, fmt.Errorf("%w: this is not an order, or it is of a newer version", ErrMalformed)
+	}
+	var o Order
+	r.Fill(o.Network[:])
+	o.Region, o.Account = charter.RegionID(r.Uint16()), readAccount(r)
+	r.Fill(o.ID[:])
+	o.NotAfter = readTime(r)
+	o.Body = readBody(r)
+	return o, r.Close()
+}
+
+// CheckFor returns an error unless the order is meant for this region.
+func (o *Order) CheckFor(network charter.NetworkID, region charter.RegionID) error {
+	switch {
+	case o.Network != network:
+		return ErrWrongNetwork
+	case o.Region != region:
+		return ErrWrongRegion
+	}
+	return nil
+}
