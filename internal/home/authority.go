@@ -1,0 +1,187 @@
+package home
+
+import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"time"
+)
+
+const (
+	// AuthorityFile is the name of the authority's certificate, which is public.
+	AuthorityFile    = "authority.crt"
+	authorityKeyFile = "authority.key"
+
+	day = 24 * time.Hour
+	// Apple's devices reject a certificate that lasts over 825 days. A month of
+	// that is spent in the past, for the sake of slow clocks.
+	certificateLife = 825 * day
+	backdating      = 30 * day
+	authorityLife   = 50 * 365 * day
+)
+
+// An Authority certifies nodes' APIs to browsers and clients. It can certify
+// nothing outside the cooperative's domain, so a member risks nothing else by
+// installing it. Keys are P-256, since browsers accept no Ed25519 certificate.
+type Authority struct {
+	PEM  []byte
+	pair tls.Certificate
+}
+
+// CreateAuthority makes an authority in dir for names under domain, and for
+// the other hosts, which only a rehearsal needs.
+func CreateAuthority(dir, cooperative, domain string, hosts ...string) (*Authority, error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	key, err := createCertificateKey(filepath.Join(dir, authorityKeyFile))
+	if err != nil {
+		return nil, err
+	}
+	template := lasting(authorityLife, cooperative)
+	template.IsCA, template.MaxPathLenZero, template.KeyUsage = true, true, x509.KeyUsageCertSign
+	names, addresses := splitHosts(hosts)
+	template.PermittedDNSDomainsCritical, template.PermittedDNSDomains = true, append(names, domain)
+	for _, address := range addresses {
+		bits := 8 * len(address)
+		template.PermittedIPRanges = append(template.PermittedIPRanges, &net.IPNet{IP: address, Mask: net.CIDRMask(bits, bits)})
+	}
+	if len(addresses) == 0 {
+		template.ExcludedIPRanges = []*net.IPNet{
+			{IP: net.IPv4zero.To4(), Mask: net.CIDRMask(0, 32)},
+			{IP: net.IPv6zero, Mask: net.CIDRMask(0, 128)},
+		}
+	}
+	certificate, err := sign(template, template, key.Public(), key)
+	if err != nil {
+		return nil, err
+	}
+	if err := WriteFile(filepath.Join(dir, AuthorityFile), certificate, public); err != nil {
+		return nil, err
+	}
+	return OpenAuthority(dir)
+}
+
+// OpenAuthority reads an authority and its secret.
+func OpenAuthority(dir string) (*Authority, error) {
+	pair, err := tls.LoadX509KeyPair(filepath.Join(dir, AuthorityFile), filepath.Join(dir, authorityKeyFile))
+	if err != nil {
+		return nil, err
+	}
+	return &Authority{pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: pair.Leaf.Raw}), pair}, nil
+}
+
+// Hostname returns a region's name under the domain of an authority's certificate.
+func Hostname(authority []byte, region string) (string, error) {
+	block, _ := pem.Decode(authority)
+	if block == nil {
+		return "", errors.New("the authority's certificate is not PEM")
+	}
+	certificate, err := x509.ParseCertificate(block.Bytes)
+	if err != nil {
+		return "", err
+	}
+	domains := certificate.PermittedDNSDomains
+	if len(domains) == 0 {
+		return "", errors.New("the authority is not confined to a domain")
+	}
+	return region + "." + domains[len(domains)-1], nil
+}
+
+// Certify returns a node's API certificate for its region's hostname, and for
+// any other hosts.
+func (a *Authority) Certify(card Card, hosts ...string) ([]byte, error) {
+	key, err := x509.ParsePKIXPublicKey(card.APIKey)
+	if err != nil {
+		return nil, fmt.Errorf("the card's API key: %w", err)
+	}
+	hostname, err := Hostname(a.PEM, card.Region)
+	if err != nil {
+		return nil, err
+	}
+	template := lasting(certificateLife, hostname)
+	template.KeyUsage = x509.KeyUsageDigitalSignature
+	template.DNSNames, template.IPAddresses = splitHosts(append([]string{hostname}, hosts...))
+	return sign(template, a.pair.Leaf, key, a.pair.PrivateKey)
+}
+
+// checkCertificate makes sure that clients will accept this node with it.
+func (h *Home) checkCertificate(certificate []byte, authority, hostname string) error {
+	key, err := os.ReadFile(h.path(apiKeyFile))
+	if err != nil {
+		return err
+	}
+	pair, err := tls.X509KeyPair(certificate, key)
+	if err != nil {
+		return fmt.Errorf("the certificate is not this node's: %w", err)
+	}
+	roots := x509.NewCertPool()
+	roots.AppendCertsFromPEM([]byte(authority))
+	if _, err := pair.Leaf.Verify(x509.VerifyOptions{Roots: roots, DNSName: hostname}); err != nil {
+		return fmt.Errorf("clients would reject the certificate: %w", err)
+	}
+	return nil
+}
+
+func lasting(life time.Duration, name string) *x509.Certificate {
+	start := time.Now().Add(-backdating)
+	return &x509.Certificate{
+		Subject:               pkix.Name{CommonName: name},
+		NotBefore:             start,
+		NotAfter:              start.Add(life - time.Second), // Both ends count.
+		ExtKeyUsage:           []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth},
+		BasicConstraintsValid: true,
+	}
+}
+
+func sign(template, issuer *x509.Certificate, key, issuerSecret any) ([]byte, error) {
+	encoded, err := x509.CreateCertificate(rand.Reader, template, issuer, key, issuerSecret)
+	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: encoded}), err
+}
+
+func splitHosts(hosts []string) (names []string, addresses []net.IP) {
+	for _, host := range hosts {
+		switch address := net.ParseIP(host); {
+		case address == nil:
+			names = append(names, host)
+		case address.To4() != nil:
+			addresses = append(addresses, address.To4())
+		default:
+			addresses = append(addresses, address)
+		}
+	}
+	return names, addresses
+}
+
+func createCertificateKey(path string) (*ecdsa.PrivateKey, error) {
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		return nil, err
+	}
+	encoded, err := x509.MarshalECPrivateKey(key)
+	if err != nil {
+		return nil, err
+	}
+	return key, CreateFile(path, pem.EncodeToMemory(&pem.Block{Type: "EC PRIVATE KEY", Bytes: encoded}), secret)
+}
+
+func readCertificateKey(path string) (*ecdsa.PrivateKey, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	block, _ := pem.Decode(text)
+	if block == nil {
+		return nil, fmt.Errorf("%s holds no key", path)
+	}
+	return x509.ParseECPrivateKey(block.Bytes)
+}

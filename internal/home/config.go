@@ -1,0 +1,82 @@
+package home
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"kestrelsound.coop/islandline/charter"
+)
+
+// Config is what an operator chooses for one node. Nothing here can change
+// what the ledger decides. Relative paths start at the home.
+type Config struct {
+	Region string         `json:"region"`
+	Node   charter.NodeID `json:"node"`
+	// Public is where others reach this node. It goes on the card.
+	Public Addresses `json:"public"`
+	// Listen is where the node binds, if that differs, as behind a router.
+	Listen Addresses `json:"listen,omitzero"`
+	// Via maps an address in the charter to the one to dial in its place.
+	Via map[string]string `json:"via,omitempty"`
+
+	// DataDir holds the ledger. The default is "data".
+	DataDir string `json:"data_dir,omitempty"`
+	// RunDir holds the mark that proves the data current after the process
+	// restarts. It must never be rolled back with the data, so it belongs in
+	// memory. The default is the directory that systemd or the login provides.
+	RunDir string `json:"run_dir,omitempty"`
+	// MarkDir, on a second device, holds a mark that also outlasts a power cut.
+	MarkDir string `json:"mark_dir,omitempty"`
+
+	// LinkBitsPerSecond caps what the region sends to all others. Zero is no cap.
+	LinkBitsPerSecond int64 `json:"link_bits_per_second,omitempty"`
+	// RelayQuotaMiB bounds the cargo kept for other regions. Zero is the default.
+	RelayQuotaMiB int64 `json:"relay_quota_mib,omitempty"`
+	// MemoryMiB is the memory that the node may plan on. Zero is the default.
+	MemoryMiB int64 `json:"memory_mib,omitempty"`
+	// Small shrinks every cache, so that many nodes fit on one machine.
+	Small bool `json:"small,omitempty"`
+	// Rehearsal lets an operator skew the node's clock and profile it.
+	Rehearsal bool `json:"rehearsal,omitempty"`
+}
+
+// Addresses are a node's three host:port pairs.
+type Addresses struct {
+	API  string `json:"api,omitempty"`
+	Peer string `json:"peer,omitempty"`
+	Link string `json:"link,omitempty"`
+}
+
+// Listen returns the addresses to bind.
+func (h *Home) Listen() Addresses {
+	listen, public := h.Config.Listen, h.Config.Public
+	return Addresses{cmp.Or(listen.API, public.API), cmp.Or(listen.Peer, public.Peer), cmp.Or(listen.Link, public.Link)}
+}
+
+// DataDir returns the ledger's directory.
+func (h *Home) DataDir() string { return h.path(cmp.Or(h.Config.DataDir, "data")) }
+
+// MarkDirs returns the places for the node's mark, of which there may be none.
+func (h *Home) MarkDirs(network charter.NetworkID) (dirs []string) {
+	if h.Config.RunDir != "" {
+		dirs = append(dirs, h.path(h.Config.RunDir))
+	} else if memory := runtimeDir(); memory != "" {
+		dirs = append(dirs, filepath.Join(memory, fmt.Sprintf("%s-%s-%d", network, h.Config.Region, h.Config.Node)))
+	}
+	if h.Config.MarkDir != "" {
+		dirs = append(dirs, h.path(h.Config.MarkDir))
+	}
+	return dirs
+}
+
+func runtimeDir() string {
+	if dir := os.Getenv("RUNTIME_DIRECTORY"); dir != "" {
+		return dir
+	}
+	if dir := os.Getenv("XDG_RUNTIME_DIR"); dir != "" {
+		return filepath.Join(dir, "islandline")
+	}
+	return ""
+}

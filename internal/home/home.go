@@ -1,0 +1,158 @@
+// Package home keeps the files that a node or a person needs on their own
+// machine: settings, secrets, the charter and certificates.
+//
+// A node's home is one directory, which may be moved or copied:
+//
+//	config.json   what the operator chose
+//	keys.json     the node's secrets, made here and never sent anywhere
+//	api.key       the secret of its API certificate
+//	node.card     all that is public about it, for the charter's drafters
+//	charter       the founding charter, followed by its amendments
+//	api.crt       its API certificate, from the cooperative's authority
+//	founded       present once this node has helped to found its region
+//	data/         the ledger, unless the config puts it elsewhere
+package home
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"kestrelsound.coop/islandline/charter"
+)
+
+const (
+	configFile      = "config.json"
+	keysFile        = "keys.json"
+	apiKeyFile      = "api.key"
+	cardFile        = "node.card"
+	charterFile     = "charter"
+	certificateFile = "api.crt"
+	foundedFile     = "founded"
+)
+
+// A Home is a node's directory, with its settings and secrets read.
+type Home struct {
+	Dir    string
+	Config Config
+	Keys   *charter.NodeKeys
+}
+
+// Create makes a home and the node's secrets. It never replaces a secret.
+func Create(dir string, config Config) (*Home, error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	h := &Home{Dir: dir, Config: config, Keys: charter.NewNodeKeys()}
+	if err := CreateFile(h.path(keysFile), marshal(h.Keys), secret); err != nil {
+		return nil, err
+	}
+	if _, err := createCertificateKey(h.path(apiKeyFile)); err != nil {
+		return nil, err
+	}
+	return h, h.Save()
+}
+
+// Open reads a home.
+func Open(dir string) (*Home, error) {
+	h := &Home{Dir: dir}
+	if err := readJSON(h.path(configFile), &h.Config); err != nil {
+		return nil, err
+	}
+	if err := readJSON(h.path(keysFile), &h.Keys); err != nil {
+		return nil, err
+	}
+	if h.Keys == nil || len(h.Keys.Checkpoint) == 0 || len(h.Keys.TLS) == 0 || len(h.Keys.Cargo) == 0 {
+		return nil, fmt.Errorf("%s lacks a key", h.path(keysFile))
+	}
+	return h, nil
+}
+
+// Save writes the config, and the card that follows from it.
+func (h *Home) Save() error {
+	card, err := h.Card()
+	if err != nil {
+		return err
+	}
+	if err := WriteFile(h.CardFile(), marshal(card), public); err != nil {
+		return err
+	}
+	return WriteFile(h.path(configFile), marshal(h.Config), public)
+}
+
+// Rotate adds fresh checkpoint and cargo secrets, and a TLS secret if asked,
+// and puts them on the card. They are unused until an amendment names them.
+func (h *Home) Rotate(tlsToo bool) error {
+	h.Keys.Rotate()
+	if !tlsToo {
+		h.Keys.TLS = h.Keys.TLS[1:]
+	}
+	if err := WriteFile(h.path(keysFile), marshal(h.Keys), secret); err != nil {
+		return err
+	}
+	return h.Save()
+}
+
+// Join installs a charter that names this node, and its API certificate. Both
+// may be installed again, to renew the one or bring the other up to date.
+func (h *Home) Join(papers *Papers, certificate []byte) error {
+	region, err := h.Region(papers.Current)
+	if err != nil {
+		return err
+	}
+	switch held, err := h.Papers(); {
+	case errors.Is(err, fs.ErrNotExist):
+	case err != nil:
+		return err
+	case !held.SameFounding(papers):
+		return errors.New("this node belongs to another network")
+	case held.Current.Number > papers.Current.Number:
+		papers = held
+	}
+	if err := h.checkCertificate(certificate, papers.Current.Authority, region.Hostname); err != nil {
+		return err
+	}
+	if err := WriteFile(h.path(certificateFile), certificate, public); err != nil {
+		return err
+	}
+	return papers.Write(h.CharterFile())
+}
+
+// Region returns this node's region, provided that the charter names this node
+// by keys that it holds.
+func (h *Home) Region(c *charter.Charter) (*charter.Region, error) {
+	region := c.RegionNamed(h.Config.Region)
+	if region == nil {
+		return nil, fmt.Errorf("the charter has no region %s", h.Config.Region)
+	}
+	node := region.Node(h.Config.Node)
+	if node == nil {
+		return nil, fmt.Errorf("the charter has no node %d in %s", h.Config.Node, region.Name)
+	}
+	if h.Keys.TLSSecret(node.TLSKey) == nil || h.Keys.CheckpointSecret(node.CheckpointKey) == nil {
+		return nil, fmt.Errorf("the charter names other keys for node %d of %s than those in %s", node.ID, region.Name, h.Dir)
+	}
+	return region, nil
+}
+
+// Papers returns the installed charter.
+func (h *Home) Papers() (*Papers, error) { return ReadPapers(h.CharterFile()) }
+
+// Certificate returns the installed API certificate with its secret.
+func (h *Home) Certificate() (tls.Certificate, error) {
+	return tls.LoadX509KeyPair(h.path(certificateFile), h.path(apiKeyFile))
+}
+
+func (h *Home) CharterFile() string { return h.path(charterFile) }
+func (h *Home) CardFile() string    { return h.path(cardFile) }
+
+// path resolves a name against the home, unless it is absolute.
+func (h *Home) path(name string) string {
+	if filepath.IsAbs(name) {
+		return name
+	}
+	return filepath.Join(h.Dir, name)
+}

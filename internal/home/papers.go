@@ -1,0 +1,74 @@
+package home
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+
+	"kestrelsound.coop/islandline/charter"
+)
+
+// Papers are a verified charter with its amendments. Their file is the signed
+// documents one after another, so anyone can check it from the founding on.
+type Papers struct {
+	Founding, Current *charter.Charter
+	Amendments        [][]byte
+	founding          []byte
+}
+
+// ReadPapers reads and verifies a charter file.
+func ReadPapers(path string) (*Papers, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	papers, err := OpenPapers(text)
+	if err != nil {
+		return nil, fmt.Errorf("the charter in %s: %w", path, err)
+	}
+	return papers, nil
+}
+
+// OpenPapers verifies the content of a charter file.
+func OpenPapers(text []byte) (*Papers, error) {
+	documents := [][]byte{nil}
+	for line := range bytes.Lines(text) {
+		if charter.IsAmendment(line) {
+			documents = append(documents, nil)
+		}
+		last := &documents[len(documents)-1]
+		*last = append(*last, line...)
+	}
+	founding, err := charter.Open(documents[0])
+	if err != nil {
+		return nil, err
+	}
+	papers := &Papers{Founding: founding, Current: founding, founding: documents[0]}
+	return papers, papers.Amend(documents[1:]...)
+}
+
+// Amend adds amendments, given in order, and passes over those already held.
+func (p *Papers) Amend(amendments ...[]byte) error {
+	for _, amendment := range amendments {
+		amended, err := p.Current.Amend(amendment)
+		if errors.Is(err, charter.ErrAlreadyAmended) {
+			continue
+		} else if err != nil {
+			return fmt.Errorf("amendment %d: %w", p.Current.Number+1, err)
+		}
+		p.Current, p.Amendments = amended, append(p.Amendments, amendment)
+	}
+	return nil
+}
+
+// SameFounding reports whether both began with the same charter.
+func (p *Papers) SameFounding(other *Papers) bool {
+	return bytes.Equal(p.Founding.Draft(), other.Founding.Draft())
+}
+
+// Write replaces a charter file.
+func (p *Papers) Write(path string) error {
+	return WriteFile(path, slices.Concat(p.founding, slices.Concat(p.Amendments...)), public)
+}
