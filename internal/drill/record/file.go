@@ -1,0 +1,95 @@
+package record
+
+import (
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+
+	"github.com/klauspost/compress/zstd"
+)
+
+// A file is a Zstandard stream of gobs: this label, the number of pieces, and
+// the pieces, which are records to be merged.
+const label = "islandline drill record v1"
+
+// Save writes the record to a file.
+func (r *Record) Save(path string) (err error) {
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, file.Close()) }()
+	compressed, err := zstd.NewWriter(file, zstd.WithEncoderLevel(zstd.SpeedFastest))
+	if err != nil {
+		return err
+	}
+	encoder := gob.NewEncoder(compressed)
+	pieces := r.pieces()
+	err = errors.Join(encoder.Encode(label), encoder.Encode(len(pieces)))
+	for _, piece := range pieces {
+		if err == nil {
+			err = encoder.Encode(piece)
+		}
+	}
+	return errors.Join(err, compressed.Close())
+}
+
+// pieces cuts the record up, because gob holds a whole value in memory twice.
+func (r *Record) pieces() []*Record {
+	rest := *r
+	rest.Orders, rest.Pages, rest.Backlogs = nil, nil, nil
+	pieces := []*Record{&rest}
+	for orders := range slices.Chunk(r.Orders, blockEntries) {
+		pieces = append(pieces, &Record{Orders: orders})
+	}
+	for pages := range slices.Chunk(r.Pages, 1<<10) {
+		pieces = append(pieces, &Record{Pages: pages})
+	}
+	for backlog := range slices.Chunk(r.Backlogs, 1) {
+		pieces = append(pieces, &Record{Backlogs: backlog})
+	}
+	return pieces
+}
+
+// Load reads the saved shares of one run, and merges them.
+func Load(paths ...string) (*Record, error) {
+	merged := new(Record)
+	for _, path := range paths {
+		file, err := os.Open(path)
+		if err != nil {
+			return nil, err
+		}
+		if err := errors.Join(merged.mergeFrom(file), file.Close()); err != nil {
+			return nil, fmt.Errorf("%s is not a whole drill record: %w", path, err)
+		}
+	}
+	return merged, nil
+}
+
+func (r *Record) mergeFrom(file io.Reader) error {
+	compressed, err := zstd.NewReader(file)
+	if err != nil {
+		return err
+	}
+	defer compressed.Close()
+	decoder := gob.NewDecoder(compressed)
+	var found string
+	var pieces int
+	if err := errors.Join(decoder.Decode(&found), decoder.Decode(&pieces)); err != nil {
+		return err
+	}
+	if found != label {
+		return fmt.Errorf("it is labelled %q", found)
+	}
+	for range pieces {
+		var piece Record
+		if err := decoder.Decode(&piece); err != nil {
+			return err
+		}
+		r.Merge(&piece)
+	}
+	return nil
+}

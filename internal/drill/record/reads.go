@@ -1,0 +1,88 @@
+package record
+
+import (
+	"fmt"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/order"
+)
+
+// An AccountRead is an account as one call saw it. Like other reads, it is
+// recorded only if it was answered.
+type AccountRead struct {
+	Call
+	Account Account
+	Balance charter.Amount
+	// Seq is the newest line of its history.
+	Seq           uint64
+	PendingAmount charter.Amount
+	PendingCount  int
+	// Final reads began after every order was answered and every export settled.
+	Final bool
+}
+
+func (r *AccountRead) String() string {
+	return fmt.Sprintf("read of %v %v: balance %d at line %d, %d pending in %d exports",
+		r.Account, r.Call, r.Balance, r.Seq, r.PendingAmount, r.PendingCount)
+}
+
+// A Page is one request for history, and its answer.
+type Page struct {
+	Call
+	Account Account
+	// After is an exclusive cursor. Pages that are NewestFirst have none.
+	After       uint64
+	NewestFirst bool
+	Limit       int
+	Lines       []Line
+	More        bool
+}
+
+// A Feed is what one follower of an account received, across every failover.
+type Feed struct {
+	Account Account
+	After   uint64
+	Lines   []Line
+	// Arrived holds the time at which each line came.
+	Arrived []Time
+}
+
+// A Line is one line of an account's history.
+type Line struct {
+	Seq  uint64
+	Time charter.Time
+	// Amount is negative if it left the account. Balance is what remained.
+	Amount, Balance charter.Amount
+	Counterparty    Account
+	Order           order.ID
+	Export          ExportID
+	Memo            Memo
+	Kind            LineKind
+}
+
+func (l Line) String() string {
+	return fmt.Sprintf("line %d (%v of %+d with %v, balance %d, order %v, export %v, memo %d, at %d)",
+		l.Seq, l.Kind, l.Amount, l.Counterparty, l.Balance, l.Order, l.Export, l.Memo, l.Time)
+}
+
+// A LineKind says why money moved.
+type LineKind uint8
+
+const (
+	OtherLine LineKind = iota
+	PaymentLine
+	ExportLine
+	ImportLine
+	RefundLine
+)
+
+func (k LineKind) String() string {
+	return [...]string{"other", "payment", "export", "import", "refund"}[k]
+}
+
+// A Trespass is an attempt to read an account with another member's key.
+type Trespass struct {
+	Call
+	Account Account
+	Served  bool
+}

@@ -1,0 +1,116 @@
+// Package record holds what a drill's clients sent and got back, and what the
+// drill did to the network meanwhile. It is the checker's only input.
+//
+// The entries that a drill makes by the million hold no pointers, so that the
+// garbage collector never scans them while latency is being measured.
+package record
+
+import (
+	"time"
+
+	"kestrelsound.coop/islandline/charter"
+)
+
+// A Record is everything that is known about one run, or one share of it.
+type Record struct {
+	Scenario string
+	Seed     uint64
+	Scale    float64
+	// Skew bounds how far apart the clocks of merged shares were.
+	Skew Time
+
+	Openings []Opening
+	Issues   []Issue
+	Backlogs []Backlog
+
+	Orders     []Order
+	Accounts   []AccountRead
+	Pages      []Page
+	Feeds      []Feed
+	Exports    []ExportRead
+	Trespasses []Trespass
+	Outcomes   []Outcome
+
+	Faults       []Fault
+	Splits       []Split
+	Expectations []Expectation
+	// Surprises are the first few errors that no Code describes, in full.
+	Surprises []string
+}
+
+// Merge adds another share of the same run.
+func (r *Record) Merge(other *Record) {
+	if r.Scenario == "" {
+		r.Scenario, r.Seed, r.Scale = other.Scenario, other.Seed, other.Scale
+	}
+	r.Skew = max(r.Skew, other.Skew)
+	r.Openings = append(r.Openings, other.Openings...)
+	r.Issues = append(r.Issues, other.Issues...)
+	r.Backlogs = append(r.Backlogs, other.Backlogs...)
+	r.Orders = append(r.Orders, other.Orders...)
+	r.Accounts = append(r.Accounts, other.Accounts...)
+	r.Pages = append(r.Pages, other.Pages...)
+	r.Feeds = append(r.Feeds, other.Feeds...)
+	r.Exports = append(r.Exports, other.Exports...)
+	r.Trespasses = append(r.Trespasses, other.Trespasses...)
+	r.Outcomes = append(r.Outcomes, other.Outcomes...)
+	r.Faults = append(r.Faults, other.Faults...)
+	r.Splits = append(r.Splits, other.Splits...)
+	r.Expectations = append(r.Expectations, other.Expectations...)
+	r.Surprises = append(r.Surprises, other.Surprises...)
+}
+
+// A Time is nanoseconds since 1970. Within one process it never steps back.
+type Time int64
+
+var origin = time.Now()
+
+// Now reads the drill's clock.
+func Now() Time { return Time(origin.UnixNano()) + Time(time.Since(origin)) }
+
+// Add returns the time d later.
+func (t Time) Add(d time.Duration) Time { return t + Time(d) }
+
+// Sub returns how long after earlier t is.
+func (t Time) Sub(earlier Time) time.Duration { return time.Duration(t - earlier) }
+
+// String writes the time as nodes' logs do, so that evidence can be looked up.
+func (t Time) String() string { return time.Unix(0, int64(t)).UTC().Format("15:04:05.000000") }
+
+// An Account is an address anywhere in the network.
+type Account = charter.Address
+
+// An Opening says that accounts 1 to Count of a region began with one balance.
+type Opening struct {
+	Region  charter.RegionID
+	Count   int
+	Balance charter.Amount
+	// Lines is how long each history was by then.
+	Lines uint64
+}
+
+// An Issue is supply that the trustees created.
+type Issue struct {
+	Region charter.RegionID
+	Amount charter.Amount
+}
+
+// A Fault is something done to a region's nodes between two times.
+type Fault struct {
+	Kind        string
+	Region      charter.RegionID
+	From, Until Time
+	// Outage means that the region may have had no working majority.
+	Outage bool
+	// Amnesic nodes came back with an old, empty or damaged disk.
+	Amnesic []Node
+	// Confined nodes could reach only each other, and none of them held
+	// everything that the region had acknowledged.
+	Confined []Node
+}
+
+// A Split says that nothing at all passed between a region and any other.
+type Split struct {
+	Region      charter.RegionID
+	From, Until Time
+}
