@@ -1,0 +1,141 @@
+package certificate
+
+import (
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/wire"
+)
+
+// A Control record moves no value. It is a [CancelRequest], an [Outcome], a
+// [Standing], a [TopUpRequest], a [TopUpDecline], a [VisitorChange] or a
+// [SendHome]. Slices arrive in any order, so each must make sense in any order.
+type Control interface {
+	// AppendLeaf appends the record's canonical bytes.
+	AppendLeaf(b []byte) []byte
+	control()
+}
+
+// The first byte of a control record's leaf.
+const (
+	cancelRequestTag = iota + 1
+	outcomeTag
+	standingTag
+	topUpRequestTag
+	topUpDeclineTag
+	visitorChangeTag
+	sendHomeTag
+)
+
+// ParseControl reads what a control record's AppendLeaf wrote.
+func ParseControl(leaf []byte) (Control, error) {
+	r := wire.NewReader(leaf)
+	record := readControl(r)
+	if err := r.Close(); err != nil {
+		return nil, err
+	}
+	return record, nil
+}
+
+func readControl(r *wire.Reader) Control {
+	switch tag := r.Byte(); tag {
+	case cancelRequestTag:
+		return CancelRequest{readIndex(r), readAmount(r), readHash(r)}
+	case outcomeTag:
+		return readOutcome(r)
+	case standingTag:
+		return Standing{readAccount(r), readAccount(r), r.Uvarint(), readAmount(r), readAmount(r), r.Bool()}
+	case topUpRequestTag:
+		return TopUpRequest{readAccount(r), readAccount(r), r.Uvarint(), readAmount(r)}
+	case topUpDeclineTag:
+		return TopUpDecline{readAccount(r), readAccount(r), r.Uvarint()}
+	case visitorChangeTag:
+		return VisitorChange{readAccount(r), r.Uvarint(), readKeys(r), r.Bool()}
+	case sendHomeTag:
+		return SendHome{readAccount(r)}
+	default:
+		r.Fail("no control record has the tag %d", tag)
+		return nil
+	}
+}
+
+// A CancelRequest asks the destination to refuse an export that it has not yet
+// decided. It says enough for the destination to do so without the export.
+type CancelRequest struct {
+	Index  uint64
+	Amount charter.Amount
+	Root   Hash // of the export stream at size Index+1
+}
+
+// AppendLeaf implements [Control].
+func (c CancelRequest) AppendLeaf(b []byte) []byte {
+	return append(appendNumbers(b, cancelRequestTag, c.Index, uint64(c.Amount)), c.Root[:]...)
+}
+
+// A Standing tells the holding region that Payer, at the source, will top up
+// Payee from Low to High. The highest generation holds.
+type Standing struct {
+	Payer, Payee charter.AccountID
+	Generation   uint64
+	Low, High    charter.Amount
+	Ended        bool
+}
+
+// AppendLeaf implements [Control].
+func (s Standing) AppendLeaf(b []byte) []byte {
+	b = appendNumbers(b, standingTag, uint64(s.Payer), uint64(s.Payee), s.Generation, uint64(s.Low), uint64(s.High))
+	return wire.AppendBool(b, s.Ended)
+}
+
+// A TopUpRequest asks Payer, at the destination, to honour a [Standing]. It
+// ends in a [Grant] or a [TopUpDecline] that names its number.
+type TopUpRequest struct {
+	Payer, Payee charter.AccountID
+	Number       uint64
+	Amount       charter.Amount
+}
+
+// AppendLeaf implements [Control].
+func (t TopUpRequest) AppendLeaf(b []byte) []byte {
+	return appendNumbers(b, topUpRequestTag, uint64(t.Payer), uint64(t.Payee), t.Number, uint64(t.Amount))
+}
+
+// A TopUpDecline says that a [TopUpRequest] will never be granted.
+type TopUpDecline struct {
+	Payer, Payee charter.AccountID
+	Number       uint64
+}
+
+// AppendLeaf implements [Control].
+func (t TopUpDecline) AppendLeaf(b []byte) []byte {
+	return appendNumbers(b, topUpDeclineTag, uint64(t.Payer), uint64(t.Payee), t.Number)
+}
+
+// A VisitorChange gives the whole state of a home account to a region where it
+// has a purse. The highest generation holds.
+type VisitorChange struct {
+	Home       charter.AccountID
+	Generation uint64
+	Keys       []charter.Key
+	Frozen     bool
+}
+
+// AppendLeaf implements [Control].
+func (v VisitorChange) AppendLeaf(b []byte) []byte {
+	b = appendNumbers(b, visitorChangeTag, uint64(v.Home), v.Generation)
+	return wire.AppendBool(appendKeys(b, v.Keys), v.Frozen)
+}
+
+// A SendHome asks the destination to export what is left in a purse to Home.
+type SendHome struct {
+	Home charter.AccountID
+}
+
+// AppendLeaf implements [Control].
+func (s SendHome) AppendLeaf(b []byte) []byte { return appendNumbers(b, sendHomeTag, uint64(s.Home)) }
+
+func (CancelRequest) control() {}
+func (Outcome) control()       {}
+func (Standing) control()      {}
+func (TopUpRequest) control()  {}
+func (TopUpDecline) control()  {}
+func (VisitorChange) control() {}
+func (SendHome) control()      {}

@@ -1,0 +1,113 @@
+package certificate
+
+import (
+	"encoding/binary"
+	"math"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/wire"
+)
+
+// Limits on one record.
+const (
+	MaxMemo = 256 // bytes
+	MaxKeys = 16
+)
+
+// An Export is value that has left its source region. Its identity is its
+// index in its stream; the payer's order id stays at home.
+type Export struct {
+	Payer, Payee charter.AccountID
+	Amount       charter.Amount // above zero
+	Made         charter.Time   // kept to the second
+	// The destination refuses the export after DeliverBy, unless it is zero.
+	DeliverBy charter.Time
+	Purpose   Purpose
+	// Ref is the request that a Grant answers, the index in the reverse stream
+	// that a Refund repays, or the generation of a Purse's keys.
+	Ref  uint64
+	Memo string
+	Keys []charter.Key // who may spend a Purse
+}
+
+// A Purpose tells the destination which rule credits an export.
+type Purpose uint8
+
+const (
+	// Payment credits Payee.
+	Payment Purpose = iota
+	// Purse credits the visitor account of Payer, and opens it if need be.
+	Purse
+	// Homecoming returns what is left of a purse to its home account, Payee.
+	Homecoming
+	// Grant tops up Payee under a standing allowance.
+	Grant
+	// Refund repays all or part of an export that Payee made.
+	Refund
+)
+
+func (p Purpose) String() string {
+	if p > Refund {
+		return "unknown"
+	}
+	return [...]string{"payment", "purse", "homecoming", "grant", "refund"}[p]
+}
+
+// An export's leaf is four numbers, which a slice carries in columns, and then
+// its details, which a plain payment leaves out. A plain leaf is some 14 bytes,
+// well within one block of SHA-256.
+const (
+	payerColumn = iota
+	payeeColumn
+	amountColumn
+	madeColumn
+	columnCount
+)
+
+const maxSeconds = math.MaxInt64 / 1000
+
+// AppendLeaf appends the export's canonical bytes.
+func (e *Export) AppendLeaf(b []byte) []byte {
+	b = binary.AppendUvarint(b, uint64(e.Payer))
+	b = binary.AppendUvarint(b, uint64(e.Payee))
+	b = binary.AppendUvarint(b, uint64(e.Amount))
+	b = binary.AppendUvarint(b, uint64(max(e.Made, 0)/1000))
+	if e.plain() {
+		return b
+	}
+	b = appendNumbers(b, uint64(e.Purpose), uint64(e.DeliverBy), e.Ref)
+	return wire.AppendBytes(appendKeys(b, e.Keys), e.Memo)
+}
+
+func (e *Export) plain() bool {
+	return e.Purpose == Payment && e.DeliverBy == 0 && e.Ref == 0 && len(e.Keys) == 0 && e.Memo == ""
+}
+
+// ParseExport reads what AppendLeaf wrote.
+func ParseExport(leaf []byte) (Export, error) {
+	r := wire.NewReader(leaf)
+	e := Export{Payer: readAccount(r), Payee: readAccount(r), Amount: readAmount(r)}
+	e.Made = 1000 * charter.Time(readAtMost(r, maxSeconds, "a time"))
+	if e.Amount == 0 {
+		r.Fail("an export of nothing")
+	}
+	if r.Len() > 0 {
+		e.readDetails(r, string(leaf))
+	}
+	return e, r.Close()
+}
+
+// readDetails reads the end of a leaf. The memo is cut from text, a copy of
+// r's input, so that all of a slice's memos cost one allocation.
+func (e *Export) readDetails(r *wire.Reader, text string) {
+	e.Purpose = Purpose(readAtMost(r, uint64(Refund), "a purpose"))
+	e.DeliverBy = charter.Time(r.Uvarint())
+	e.Ref = r.Uvarint()
+	e.Keys = readKeys(r)
+	memo := r.Bytes(MaxMemo)
+	end := len(text) - r.Len()
+	e.Memo = text[end-len(memo) : end]
+	if e.plain() {
+		r.Fail("a plain payment with details")
+	}
+}

@@ -1,0 +1,81 @@
+package certificate
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/wire"
+)
+
+// Whatever travels begins with a letter for what it is, and this version.
+const (
+	version = 1
+
+	sliceTag     = 'S'
+	statementTag = 'T'
+	handoverTag  = 'H'
+)
+
+// readTagged returns a reader over what follows the tag and the version.
+func readTagged(raw []byte, tag byte, limit int) (*wire.Reader, error) {
+	switch {
+	case len(raw) < 2 || raw[0] != tag || raw[1] < version:
+		return nil, fmt.Errorf("%w: it does not begin %c %d", ErrMalformed, tag, version)
+	case raw[1] > version:
+		return nil, ErrNewerFormat
+	case len(raw) > limit:
+		return nil, fmt.Errorf("%w: %d bytes where the limit is %d", ErrMalformed, len(raw), limit)
+	}
+	return wire.NewReader(raw[2:]), nil
+}
+
+func appendNumbers(b []byte, numbers ...uint64) []byte {
+	for _, number := range numbers {
+		b = binary.AppendUvarint(b, number)
+	}
+	return b
+}
+
+func readAtMost(r *wire.Reader, limit uint64, what string) uint64 {
+	number := r.Uvarint()
+	if number > limit {
+		r.Fail("%s of %d is too large", what, number)
+		return 0
+	}
+	return number
+}
+
+func readIndex(r *wire.Reader) uint64 { return readAtMost(r, maxSize, "an index") }
+
+func readEpoch(r *wire.Reader) uint32 { return uint32(readAtMost(r, math.MaxUint32, "an epoch")) }
+
+func readRegion(r *wire.Reader) charter.RegionID {
+	return charter.RegionID(readAtMost(r, math.MaxUint16, "a region"))
+}
+
+func readKind(r *wire.Reader) Kind { return Kind(readAtMost(r, uint64(Controls), "a stream kind")) }
+
+func readAccount(r *wire.Reader) charter.AccountID {
+	return charter.AccountID(readAtMost(r, math.MaxUint32, "an account"))
+}
+
+func readAmount(r *wire.Reader) charter.Amount {
+	return charter.Amount(readAtMost(r, math.MaxInt64, "an amount"))
+}
+
+func appendKeys(b []byte, keys []charter.Key) []byte {
+	b = appendNumbers(b, uint64(len(keys)))
+	for _, key := range keys {
+		b = append(b, key[:]...)
+	}
+	return b
+}
+
+func readKeys(r *wire.Reader) (keys []charter.Key) {
+	for range r.Count(MaxKeys) {
+		keys = append(keys, charter.Key(readHash(r)))
+	}
+	return keys
+}

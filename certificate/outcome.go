@@ -1,0 +1,106 @@
+package certificate
+
+import (
+	"sort"
+
+	"kestrelsound.coop/islandline/internal/wire"
+)
+
+// MaxRuns lets one outcome record judge a full slice, however it was decided.
+const MaxRuns = MaxRecords
+
+// An Outcome is the destination's decision on some exports of the reverse
+// stream. Each index appears in exactly one outcome record, ever.
+type Outcome struct {
+	// Judged is the export stream as the destination saw it. A source that
+	// never had that root has forked, and must not act on the runs.
+	Judged Head
+	// Runs are ascending, disjoint, and below Judged.Size.
+	Runs []Run
+}
+
+// A Run is consecutive exports that had the same verdict.
+type Run struct {
+	First, Count uint64
+	Verdict      Verdict
+}
+
+// A Verdict is Imported, or the reason for a refusal.
+type Verdict uint8
+
+const (
+	// Imported means that the export was credited.
+	Imported Verdict = iota
+	// Cancelled means that the payer's cancel request arrived first.
+	Cancelled
+	// UnknownPayee means that the destination has no such account.
+	UnknownPayee
+	// ClosedPayee means that the account was closed.
+	ClosedPayee
+	// TooLate means that the export arrived after its deliver-by time.
+	TooLate
+	// Overflow means that the payee's balance could not hold the amount.
+	Overflow
+	// Unacceptable means that the export broke a rule of its purpose.
+	Unacceptable
+)
+
+// Refused reports whether the verdict entitles the payer to a refund.
+func (v Verdict) Refused() bool { return v != Imported }
+
+// String returns the verdict's stable code.
+func (v Verdict) String() string {
+	if v > Unacceptable {
+		return "unknown"
+	}
+	return [...]string{"imported", "cancelled", "unknown_payee", "closed_payee", "too_late", "overflow", "unacceptable"}[v]
+}
+
+// Add records the verdict on an index above all those added before.
+func (o *Outcome) Add(index uint64, verdict Verdict) {
+	if len(o.Runs) > 0 {
+		if last := &o.Runs[len(o.Runs)-1]; last.Verdict == verdict && last.First+last.Count == index {
+			last.Count++
+			return
+		}
+	}
+	o.Runs = append(o.Runs, Run{index, 1, verdict})
+}
+
+// VerdictOn returns the verdict on an index, if this outcome gives one.
+func (o Outcome) VerdictOn(index uint64) (Verdict, bool) {
+	i := sort.Search(len(o.Runs), func(i int) bool { return index < o.Runs[i].First+o.Runs[i].Count })
+	if i == len(o.Runs) || index < o.Runs[i].First {
+		return 0, false
+	}
+	return o.Runs[i].Verdict, true
+}
+
+// AppendLeaf implements [Control]. Each run is placed by its gap from the one
+// before, so overlapping runs cannot be written down.
+func (o Outcome) AppendLeaf(b []byte) []byte {
+	b = appendNumbers(o.Judged.append(append(b, outcomeTag)), uint64(len(o.Runs)))
+	var end uint64
+	for _, run := range o.Runs {
+		b = appendNumbers(b, run.First-end, run.Count, uint64(run.Verdict))
+		end = run.First + run.Count
+	}
+	return b
+}
+
+func readOutcome(r *wire.Reader) Outcome {
+	o := Outcome{Judged: readHead(r), Runs: make([]Run, r.Count(MaxRuns))}
+	if len(o.Runs) == 0 {
+		r.Fail("an outcome of nothing")
+	}
+	var end uint64
+	for i := range o.Runs {
+		run := Run{end + readIndex(r), readIndex(r), Verdict(readAtMost(r, uint64(Unacceptable), "a verdict"))}
+		o.Runs[i], end = run, run.First+run.Count
+		if run.Count == 0 || end > o.Judged.Size {
+			r.Fail("a run that is empty, or beyond the stream judged")
+			break
+		}
+	}
+	return o
+}

@@ -1,0 +1,91 @@
+package certificate
+
+import (
+	"cmp"
+	"fmt"
+)
+
+// Storage is what a source keeps of one stream.
+type Storage interface {
+	// Leaves visits the leaves from first up to end in order, until visit
+	// returns false. Visit does not retain a leaf.
+	Leaves(first, end uint64, visit func(leaf []byte) bool) error
+	// Kept returns a hash that [Frontier.Append] asked to be kept.
+	Kept(Subtree) (Hash, error)
+}
+
+// RootAt returns the root that a stream had at the given size.
+func RootAt(storage Storage, size uint64) (Hash, error) {
+	tree := storedTree{storage: storage, size: size}
+	root := hashRange(Interval{0, size}, tree.full)
+	return root, tree.err
+}
+
+// CutSlice encodes the records from want.First on as a slice under a
+// checkpoint. It stops at want.End or when the slice is full, and returns the
+// index of the first record left out.
+func CutSlice(storage Storage, under SignedCheckpoint, want Interval) (raw []byte, end uint64, err error) {
+	if want.Empty() || want.End > under.Size {
+		return nil, 0, fmt.Errorf("certificate: cannot cut %v from a stream of %d", want, under.Size)
+	}
+	want.End = min(want.End, want.First+MaxRecords)
+	writer := newSliceWriter(under, want)
+	err = storage.Leaves(want.First, want.End, writer.add)
+	if err := cmp.Or(err, writer.err()); err != nil {
+		return nil, 0, err
+	}
+	tree := storedTree{storage: storage, size: under.Size}
+	raw = writer.finish(func(t Subtree) Hash { return hashRange(t.leaves(under.Size), tree.full) })
+	if tree.err != nil {
+		return nil, 0, tree.err
+	}
+	return raw, writer.records.End, nil
+}
+
+// A storedTree finds the hash of any full subtree in storage. After a failure
+// its hashes mean nothing, and err says why.
+type storedTree struct {
+	storage Storage
+	size    uint64
+	blocks  map[uint64][]Hash // the leaves' hashes under a subtree of KeptLevel
+	err     error
+}
+
+func (s *storedTree) full(t Subtree) Hash {
+	if t.Level >= KeptLevel {
+		hash, err := s.storage.Kept(t)
+		s.err = cmp.Or(s.err, err)
+		return hash
+	}
+	first := t.Index << t.Level
+	return hashFull(s.block(first >> KeptLevel)[first%(1<<KeptLevel):][:1<<t.Level])
+}
+
+func (s *storedTree) block(index uint64) []Hash {
+	if hashes, ok := s.blocks[index]; ok {
+		return hashes
+	}
+	leaves := Subtree{KeptLevel, index}.leaves(s.size)
+	hashes := make([]Hash, 0, 1<<KeptLevel)
+	s.err = cmp.Or(s.err, s.storage.Leaves(leaves.First, leaves.End, func(leaf []byte) bool {
+		hashes = append(hashes, hashLeaf(leaf))
+		return true
+	}))
+	if s.err == nil && uint64(len(hashes)) != leaves.Len() {
+		s.err = fmt.Errorf("certificate: storage holds %d of the leaves %v", len(hashes), leaves)
+	}
+	if s.blocks == nil {
+		s.blocks = map[uint64][]Hash{}
+	}
+	s.blocks[index] = hashes[:1<<KeptLevel]
+	return s.blocks[index]
+}
+
+// hashFull hashes a full subtree from its leaves' hashes.
+func hashFull(leaves []Hash) Hash {
+	if len(leaves) == 1 {
+		return leaves[0]
+	}
+	left, right := hashFull(leaves[:len(leaves)/2]), hashFull(leaves[len(leaves)/2:])
+	return hashPair(&left, &right)
+}

@@ -1,0 +1,101 @@
+// Package certificate carries value between regions: it writes and verifies
+// the streams that one region keeps for another.
+//
+// A [Stream] is an append-only Merkle log, hashed as RFC 6962 hashes one. Each
+// direction has two: one of [Export] records, and one of [Control] records
+// that cancel and settle them. A record's canonical bytes are its leaf.
+//
+// A [Checkpoint] names a stream, a size and a root. Three distinct nodes of
+// the source sign its text, which is a C2SP checkpoint:
+//
+//	islandline/NETWORK/SOURCE/DESTINATION/exports
+//	SIZE
+//	BASE64 ROOT
+//	epoch EPOCH
+//
+// A [Slice] is a run of records with one proof and one signed checkpoint:
+//
+//	'S' version checkpoint first count proof records
+//
+// A certificate is a slice of one export, and its proof is the export's
+// RFC 6962 audit path. The newest checkpoint covers all that came before it,
+// so a backlog of any length costs three signature checks.
+//
+// The source appends through a [Frontier] and calls [CutSlice]. Anyone who
+// holds the charter calls [Verify], or uses a [Verifier]; a Slice has no
+// contents until it has been verified.
+//
+// Two other notes are signed like checkpoints, and travel alone as notices: a
+// [Statement] of a region's books, and a [Handover] to new keys.
+//
+// Every value has one encoding, and decoders refuse any other. docs/formats.md
+// gives the bytes, and testdata/ holds vectors.
+package certificate
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/wire"
+)
+
+// Why bytes were not accepted. None of them says anything about the exports
+// within: a good copy may come later.
+var (
+	ErrMalformed     = wire.ErrMalformed
+	ErrNewerFormat   = errors.New("certificate: written in a newer format; upgrade islandline")
+	ErrWrongNetwork  = errors.New("certificate: belongs to another network")
+	ErrUnknownSigner = errors.New("certificate: the charter has no such region or key epoch; an amendment may be missing")
+	ErrNoQuorum      = errors.New("certificate: not signed by three nodes of its region")
+	ErrBadProof      = errors.New("certificate: the records do not lead to the signed root")
+)
+
+// A Kind tells apart the two streams from one region to another.
+type Kind uint8
+
+// Control has a stream of its own so that a cancel can overtake its export.
+const (
+	Exports Kind = iota
+	Controls
+)
+
+func (k Kind) String() string {
+	if k == Exports {
+		return "exports"
+	}
+	return "control"
+}
+
+// A Stream names an append-only log from one region to one other.
+type Stream struct {
+	Source, Destination charter.RegionID
+	Kind                Kind
+}
+
+func (s Stream) String() string {
+	return fmt.Sprintf("%d/%d/%s", s.Source, s.Destination, s.Kind)
+}
+
+// A Head identifies the first Size records of a stream.
+type Head struct {
+	Size uint64
+	Root Hash
+}
+
+// maxSize bounds a stream, so that no sum of two indexes can overflow.
+const maxSize = 1 << 62
+
+func (h Head) append(b []byte) []byte {
+	return append(binary.AppendUvarint(b, h.Size), h.Root[:]...)
+}
+
+func readHead(r *wire.Reader) Head {
+	return Head{readIndex(r), readHash(r)}
+}
+
+func readHash(r *wire.Reader) (hash Hash) {
+	r.Fill(hash[:])
+	return hash
+}
