@@ -1,0 +1,82 @@
+package client
+
+import (
+	"context"
+
+	"kestrelsound.coop/islandline/charter"
+)
+
+// An Account is an account as it stood at one instant.
+type Account struct {
+	Address       string         `json:"address"`
+	Name          string         `json:"name,omitempty"`
+	State         string         `json:"state" enum:"open,frozen,closed"`
+	Balance       charter.Amount `json:"balance" doc:"Spendable now. Pending exports have already left it"`
+	Seq           uint64         `json:"seq" doc:"The newest line of its history, and so where a feed begins"`
+	PendingAmount charter.Amount `json:"pending_amount"`
+	PendingCount  int            `json:"pending_count"`
+	Pending       []Export       `json:"pending" doc:"The first 100, by destination and then by age"`
+	Keys          []AccountKey   `json:"keys"`
+	Home          string         `json:"home,omitempty" doc:"For a travel purse, the account that it belongs to"`
+	Purses        []Purse        `json:"purses"`
+	Standing      []Standing     `json:"standing"`
+}
+
+// An AccountKey may read an account and, unless it is read-only, spend from it.
+type AccountKey struct {
+	Key      charter.Key `json:"key"`
+	ReadOnly bool        `json:"read_only,omitempty"`
+}
+
+// A Purse is a region where the account has loaded a travel purse. Only that
+// region knows what is left in it.
+type Purse struct {
+	Region string `json:"region"`
+}
+
+// A Standing is a standing allowance that an account grants or holds.
+type Standing struct {
+	From    string         `json:"from" doc:"The account that pays for top-ups"`
+	To      string         `json:"to" doc:"The account that is topped up"`
+	Cap     charter.Amount `json:"cap" doc:"Known only in the granting region, as is granted"`
+	Granted charter.Amount `json:"granted"`
+	Low     charter.Amount `json:"low"`
+	High    charter.Amount `json:"high"`
+	Asking  bool           `json:"asking,omitempty" doc:"A top-up has been asked for and not yet answered"`
+	Ended   bool           `json:"ended,omitempty"`
+}
+
+// A Payee is what anyone may know of an address before paying it.
+type Payee struct {
+	Address string `json:"address"`
+	Region  string `json:"region"`
+	Name    string `json:"name,omitempty"`
+	State   string `json:"state" enum:"open,closed,elsewhere" doc:"elsewhere: the address is well formed, and only its own region can say more"`
+}
+
+// Accounts lists addresses.
+type Accounts struct {
+	Addresses []string `json:"addresses"`
+}
+
+func (c *Client) accountPath(account charter.AccountID) string {
+	return "/v1/accounts/" + c.address(account)
+}
+
+// Account reads a balance together with its pending exports. Like every read,
+// it sees all that was acknowledged before the call, through whichever node.
+func (c *Client) Account(ctx context.Context, account charter.AccountID) (Account, error) {
+	return fetchJSON[Account](ctx, c, get(c.accountPath(account)))
+}
+
+// FindAccounts returns the addresses in this region that the key may read. It
+// is how a new device finds its account, and a traveller their purse.
+func (c *Client) FindAccounts(ctx context.Context) ([]string, error) {
+	accounts, err := fetchJSON[Accounts](ctx, c, get("/v1/accounts"))
+	return accounts.Addresses, err
+}
+
+// Payee confirms that an account of this region exists. It needs no key.
+func (c *Client) Payee(ctx context.Context, account charter.AccountID) (Payee, error) {
+	return fetchJSON[Payee](ctx, c, get("/v1/payees/"+c.address(account)))
+}

@@ -1,0 +1,175 @@
+package client
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/wire"
+	"kestrelsound.coop/islandline/order"
+)
+
+// The bounds of one batch request.
+const (
+	MaxBatch      = 1024
+	MaxBatchBytes = 1 << 20
+)
+
+// A Result is what Submit would return for one order of a batch.
+type Result struct {
+	Receipt Receipt
+	Err     error
+}
+
+func (p *Problem) result() Result {
+	if p.Receipt != nil {
+		return Result{*p.Receipt, p}
+	}
+	return Result{Err: p}
+}
+
+// SubmitBatch sends orders together, and sends again only those without a
+// definite answer. Each stands alone, and they may be applied in any order.
+func (c *Client) SubmitBatch(ctx context.Context, orders []*order.Signed) []Result {
+	ctx, cancel := withDeadline(ctx)
+	defer cancel()
+	b := batch{orders, make([]Result, len(orders)), make([]bool, len(orders))}
+	open := make([]int, len(orders))
+	for i := range open {
+		open[i] = i
+	}
+	for round := 1; ; round++ {
+		for rest := open; len(rest) > 0; {
+			rest = rest[b.send(ctx, c, rest):]
+		}
+		open = slices.DeleteFunc(open, func(i int) bool {
+			return b.results[i].Err == nil || errors.Is(b.results[i].Err, ErrRefused)
+		})
+		if len(open) == 0 || c.once || !sleep(ctx, backOff(round)) {
+			return b.results
+		}
+	}
+}
+
+type batch struct {
+	orders  []*order.Signed
+	results []Result
+	doubt   []bool // some attempt at this order may have been applied unheard
+}
+
+// send submits as many of the open orders as fit in a request, and returns how many.
+func (b *batch) send(ctx context.Context, c *Client, open []int) int {
+	r := post("/v1/batches", make([]byte, 0, 200*min(len(open), MaxBatch)))
+	for _, i := range open {
+		if r.orders == MaxBatch || len(r.body)+b.orders[i].Size() > MaxBatchBytes {
+			break
+		}
+		r.body, r.orders = b.orders[i].Append(r.body), r.orders+1
+	}
+	body, doubt, whole := c.call(ctx, r)
+	var verdicts []Verdict
+	if whole == nil {
+		var err error
+		if verdicts, err = ParseVerdicts(body, r.orders); err != nil {
+			whole = unanswered(true, err)
+		}
+	}
+	for position, i := range open[:r.orders] {
+		verdict := Verdict{Problem: whole}
+		if whole == nil {
+			verdict = verdicts[position]
+		}
+		b.doubt[i] = b.doubt[i] || doubt || verdict.Problem != nil && verdict.Problem.Answer == Unknown
+		switch {
+		case verdict.Problem == nil:
+			b.results[i] = Result{Receipt: verdict.Receipt}
+		case b.doubt[i]:
+			b.results[i] = verdict.Problem.inDoubt().result()
+		default:
+			b.results[i] = verdict.Problem.result()
+		}
+	}
+	return r.orders
+}
+
+// A Verdict is a node's answer to one order: a Problem, or else a Receipt.
+//
+// The answer to a batch is a verdict for each order, in order. Each begins with
+// a byte: 0 applied, 1 refused and recorded, 2 refused, 3 busy, 4 unknown. All
+// but 0 go on with a code and a detail, and then 0 and 1 with a receipt: id,
+// time, balance, replayed, opened, and the export's source, destination and
+// index. Text follows its length, and integers are varints.
+type Verdict struct {
+	Receipt Receipt
+	Problem *Problem
+}
+
+const (
+	verdictApplied = iota
+	verdictRecorded
+)
+
+var verdictAnswers = []Answer{verdictRecorded: Refused, Refused, Busy, Unknown}
+
+// Append appends the verdict's encoding.
+func (v *Verdict) Append(to []byte) []byte {
+	p := v.Problem
+	switch {
+	case p == nil:
+		return appendReceipt(append(to, verdictApplied), &v.Receipt)
+	case p.Receipt != nil:
+		to = wire.AppendBytes(wire.AppendBytes(append(to, verdictRecorded), p.Code), p.Detail)
+		return appendReceipt(to, p.Receipt)
+	}
+	to = append(to, byte(2+slices.Index(verdictAnswers[2:], p.Answer)))
+	return wire.AppendBytes(wire.AppendBytes(to, p.Code), p.Detail)
+}
+
+func appendReceipt(to []byte, r *Receipt) []byte {
+	to = binary.AppendUvarint(append(to, r.ID[:]...), uint64(r.Time))
+	to = binary.AppendUvarint(to, uint64(r.Balance))
+	to = wire.AppendBytes(wire.AppendBool(to, r.Replayed), r.Opened)
+	var export ExportID
+	if r.Export != nil {
+		export = *r.Export
+	}
+	to = binary.AppendUvarint(binary.AppendUvarint(to, uint64(export.Source)), uint64(export.Destination))
+	return binary.AppendUvarint(to, export.Index)
+}
+
+const maxText = 4096
+
+// ParseVerdicts reads the answer to a batch of that many orders.
+func ParseVerdicts(data []byte, count int) ([]Verdict, error) {
+	r := wire.NewReader(data)
+	verdicts := make([]Verdict, count)
+	for i := range verdicts {
+		verdict, kind := &verdicts[i], int(r.Byte())
+		if kind >= len(verdictAnswers) {
+			r.Fail("no verdict is of kind %d", kind)
+			break
+		}
+		if kind != verdictApplied {
+			verdict.Problem = &Problem{Answer: verdictAnswers[kind], Code: Code(r.Bytes(maxText)), Detail: string(r.Bytes(maxText))}
+		}
+		if kind <= verdictRecorded {
+			verdict.Receipt = readReceipt(r)
+		}
+		if kind == verdictRecorded {
+			verdict.Receipt.Refusal, verdict.Problem.Receipt = verdict.Problem.Code, &verdict.Receipt
+		}
+	}
+	return verdicts, r.Close()
+}
+
+func readReceipt(r *wire.Reader) (receipt Receipt) {
+	r.Fill(receipt.ID[:])
+	receipt.Time, receipt.Balance = charter.Time(r.Uvarint()), charter.Amount(r.Uvarint())
+	receipt.Replayed, receipt.Opened = r.Bool(), string(r.Bytes(maxText))
+	if export := (ExportID{charter.RegionID(r.Uvarint()), charter.RegionID(r.Uvarint()), r.Uvarint()}); export.Source != 0 {
+		receipt.Export = new(export)
+	}
+	return receipt
+}

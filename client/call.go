@@ -1,0 +1,177 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"errors"
+	"math/bits"
+	"math/rand/v2"
+	"time"
+)
+
+const (
+	defaultDeadline = 30 * time.Second
+	// reviewEvery is how often a waiting call asks whether its node has gone quiet.
+	reviewEvery = 40 * time.Millisecond
+	// patience is how long a call waits on a node that answers others, in case
+	// its own connection is dead. It doubles with each attempt.
+	patience   = 3 * time.Second
+	maxRunning = 5
+)
+
+// A call is one request's attempts, from the first to the answer.
+type call struct {
+	*Client
+	request *request
+
+	replies  chan reply
+	running  int
+	waiting  nodeSet // nodes with an attempt running
+	failed   nodeSet // nodes that have failed since all were last tried
+	failures int
+	launched time.Time
+	last     *Problem
+	// doubt is set once any attempt may have been applied without our hearing.
+	doubt bool
+}
+
+type reply struct {
+	from    *node
+	body    []byte
+	problem *Problem
+}
+
+// call sends a request until it has a definite answer or ctx ends. With a body,
+// doubt says whether some other attempt may have been applied too.
+func (c *Client) call(ctx context.Context, r *request) (body []byte, doubt bool, problem *Problem) {
+	ctx, cancel := withDeadline(ctx)
+	defer cancel()
+	attempts := call{Client: c, request: r, replies: make(chan reply, maxRunning)}
+	answer := attempts.run(ctx)
+	doubt = attempts.doubt || r.changes && attempts.running > 0
+	if answer.problem != nil && doubt {
+		return nil, true, answer.problem.inDoubt()
+	}
+	return answer.body, doubt, answer.problem
+}
+
+func withDeadline(ctx context.Context) (context.Context, context.CancelFunc) {
+	if _, set := ctx.Deadline(); set {
+		return context.WithCancel(ctx)
+	}
+	return context.WithTimeout(ctx, defaultDeadline)
+}
+
+func (c *call) run(ctx context.Context) reply {
+	timer := time.NewTimer(c.advance(ctx))
+	defer timer.Stop()
+	for {
+		select {
+		case reply := <-c.replies:
+			if c.settles(reply) {
+				return reply
+			}
+			timer.Reset(c.pause())
+		case <-timer.C:
+			timer.Reset(c.advance(ctx))
+		case <-ctx.Done():
+			// The attempts end with ctx, and only they know whether they left.
+			for c.running > 0 {
+				if reply := <-c.replies; c.settles(reply) {
+					return reply
+				}
+			}
+			if c.last == nil {
+				c.last = unanswered(false, context.Cause(ctx))
+			}
+			return reply{problem: c.last}
+		}
+	}
+}
+
+// advance starts an attempt if one is due, and says when to look again.
+func (c *call) advance(ctx context.Context) time.Duration {
+	want := choice{among: c.allowed &^ c.failed, weight: c.request.weight(), force: c.once}
+	if ctx.Err() != nil {
+		return time.Hour
+	}
+	if c.running > 0 {
+		overdue := time.Since(c.launched) > patience<<(c.running-1)
+		if c.once || c.running == maxRunning || !overdue && !c.nodes.allQuiet(c.waiting) {
+			return reviewEvery
+		}
+		want.among, want.wellOnly = c.allowed&^c.waiting, !overdue
+		if want.among == 0 && overdue {
+			want.among = c.allowed
+		}
+	}
+	node := c.nodes.choose(want)
+	switch {
+	case node != nil:
+		c.running, c.waiting, c.launched = c.running+1, c.waiting|node.alone(), time.Now()
+		go func() { c.replies <- c.attempt(ctx, node) }()
+		return quietAfter + time.Millisecond
+	case c.running == 0:
+		c.failed, c.failures, c.last = 0, c.failures+1, errHeldBack
+		return backOff(c.failures)
+	}
+	return reviewEvery
+}
+
+var errHeldBack = &Problem{Answer: Busy, Code: CodeBusy, Detail: "every node already has as much as it can take"}
+
+func (c *call) attempt(ctx context.Context, n *node) reply {
+	start := time.Now()
+	status, body, left, err := n.wires.exchange(c.prepare(ctx, n, c.request, bytes.NewReader(c.request.body)))
+	problem := c.judge(c.request, status, body, left, err)
+	c.ended(ctx, n, c.request, start, problem)
+	return reply{n, body, problem}
+}
+
+// settles takes in a reply, and reports whether it ends the call.
+func (c *call) settles(r reply) bool {
+	c.running, c.waiting = c.running-1, c.waiting&^r.from.alone()
+	if r.problem == nil {
+		return true
+	}
+	c.last, c.failures, c.failed = r.problem, c.failures+1, c.failed|r.from.alone()
+	c.doubt = c.doubt || r.problem.Answer == Unknown
+	allFailed := c.failed == c.allowed
+	if allFailed {
+		c.failed = 0
+	}
+	// Waiting does not cure a certificate from the wrong authority.
+	_, distrusted := errors.AsType[*tls.CertificateVerificationError](r.problem)
+	return c.once || distrusted && allFailed || r.problem.Answer == Refused && r.problem.Code != CodePassExpired
+}
+
+// pause is the wait after a failure. A broken node is left at once, but a busy
+// one is a sign that the others are busy too.
+func (c *call) pause() time.Duration {
+	switch {
+	case c.running > 0:
+		return reviewEvery
+	case c.last.Code == CodeBusy:
+		return backOff(c.failures)
+	case c.failures < bits.OnesCount32(uint32(c.allowed)):
+		return 0
+	}
+	return min(backOff(c.failures/2), 250*time.Millisecond)
+}
+
+// backOff grows from about 10 ms to about a second, with jitter.
+func backOff(failures int) time.Duration {
+	ceiling := 10 * time.Millisecond << min(failures, 7)
+	return ceiling/4 + rand.N(ceiling*3/4)
+}
+
+// sleep reports false if ctx ended first.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

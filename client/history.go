@@ -1,0 +1,112 @@
+package client
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"time"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/order"
+)
+
+// A Line is one entry of an account's history.
+type Line struct {
+	Seq          uint64         `json:"seq" doc:"1, 2, 3 and so on in commit order, the same on every node"`
+	Time         charter.Time   `json:"time"`
+	Kind         string         `json:"kind" doc:"Such as paid, received, exported, imported or returned"`
+	Amount       charter.Amount `json:"amount" doc:"Negative if it left the account, and zero for an event such as a new key"`
+	Balance      charter.Amount `json:"balance" doc:"After this line"`
+	Counterparty string         `json:"counterparty,omitempty"`
+	Order        order.ID       `json:"order,omitzero" required:"false" doc:"On both sides of a local payment, the payer's id"`
+	Export       *ExportID      `json:"export,omitempty" doc:"The same at both ends of a payment between regions"`
+	Refunds      uint64         `json:"refunds,omitempty" doc:"On a refund sent within the region, the line that it refunds"`
+	Memo         string         `json:"memo,omitempty"`
+}
+
+// A HistoryQuery selects lines. Its zero value asks for the oldest hundred.
+type HistoryQuery struct {
+	After, Before uint64       // only lines with After < Seq < Before
+	From, Until   charter.Time // only lines with From <= Time < Until
+	NewestFirst   bool
+	Limit         int // at most MaxPage
+}
+
+// MaxPage is the most items that one read returns.
+const MaxPage = 1000
+
+// A HistoryPage is a run of lines.
+type HistoryPage struct {
+	Lines []Line `json:"lines"`
+	More  bool   `json:"more" doc:"Ask again with the last seq as after, or as before if reading newest first"`
+}
+
+// History returns one page of an account's history.
+func (c *Client) History(ctx context.Context, account charter.AccountID, q HistoryQuery) (HistoryPage, error) {
+	path := fmt.Sprintf("%s/history?after=%d&before=%d&from=%d&until=%d&newest_first=%t&limit=%d",
+		c.accountPath(account), q.After, q.Before, q.From, q.Until, q.NewestFirst, q.Limit)
+	return fetchJSON[HistoryPage](ctx, c, get(path))
+}
+
+// Heartbeat is the longest that a healthy feed stays silent.
+const Heartbeat = 500 * time.Millisecond
+
+// Feed yields each line after the given one as it commits, with no gap and no
+// repeat, moving to another node whenever it has to. It ends when ctx does, or
+// by yielding a refusal, as when the key is revoked.
+func (c *Client) Feed(ctx context.Context, account charter.AccountID, after uint64) iter.Seq2[Line, error] {
+	return func(yield func(Line, error) bool) {
+		for failures := 0; ctx.Err() == nil; failures++ {
+			err := c.follow(ctx, account, after, func(line Line) bool {
+				after, failures = line.Seq, 0
+				return yield(line, nil)
+			})
+			if err == nil {
+				return
+			}
+			if errors.Is(err, ErrRefused) && CodeOf(err) != CodePassExpired {
+				yield(Line{}, err)
+				return
+			}
+			sleep(ctx, backOff(min(failures, 5)))
+		}
+	}
+}
+
+// follow reads one node's feed until it fails, or take wants no more.
+func (c *Client) follow(ctx context.Context, account charter.AccountID, after uint64, take func(Line) bool) error {
+	n, err := c.findNode(ctx)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	silence := Heartbeat*2 + 2*c.nodes.roundTrip()
+	watchdog := time.AfterFunc(silence, func() {
+		c.nodes.shun(n)
+		cancel()
+	})
+	defer watchdog.Stop()
+	events, err := c.open(ctx, n, n.wires.shared, get(fmt.Sprintf("%s/feed?after=%d", c.accountPath(account), after)), nil)
+	if err != nil {
+		return err
+	}
+	defer events.Close()
+	for text := bufio.NewScanner(events); text.Scan(); watchdog.Reset(silence) {
+		if data, ok := bytes.CutPrefix(text.Bytes(), []byte("data: ")); ok {
+			line, err := decode[Line](data, false)
+			if err != nil || line.Seq != after+1 {
+				break // Cut short: the next node sends it whole.
+			}
+			watchdog.Stop() // A slow reader is not a silent node.
+			if after++; !take(line) {
+				return nil
+			}
+		}
+	}
+	return io.ErrUnexpectedEOF
+}

@@ -1,0 +1,58 @@
+package client
+
+import (
+	"context"
+
+	"kestrelsound.coop/islandline/charter"
+)
+
+// A Delivery counts what became of the records that were handed in.
+type Delivery struct {
+	Imported   uint64 `json:"imported" doc:"Exports credited"`
+	Refused    uint64 `json:"refused" doc:"Exports refused, which their source will refund"`
+	Duplicates uint64 `json:"duplicates" doc:"Records that had already arrived"`
+	Held       uint64 `json:"held" doc:"Exports that wait for room under the cap on inflow"`
+	Control    uint64 `json:"control" doc:"Outcomes, cancel requests and other control records applied"`
+}
+
+// Notices are documents that verify alone: amendments, handovers and statements.
+type Notices struct {
+	Notices [][]byte `json:"notices" doc:"In the order in which they apply"`
+}
+
+// HandIn gives the region a certificate or a refusal. Anyone may, and may again.
+func (c *Client) HandIn(ctx context.Context, slice []byte) (Delivery, error) {
+	return fetchJSON[Delivery](ctx, c, post("/v1/certificates", slice))
+}
+
+// PostNotice gives the region an amendment, a handover or a statement.
+func (c *Client) PostNotice(ctx context.Context, notice []byte) error {
+	_, err := c.fetch(ctx, post("/v1/notices", notice))
+	return err
+}
+
+// Notices returns every amendment and handover that the region holds, and each
+// region's newest statement.
+func (c *Client) Notices(ctx context.Context) ([][]byte, error) {
+	held, err := fetchJSON[Notices](ctx, c, get("/v1/notices"))
+	return held.Notices, err
+}
+
+// Charter returns the Config's charter with the region's later amendments
+// applied. The trustees' signatures are checked, not the node's word.
+func (c *Client) Charter(ctx context.Context) (*charter.Charter, error) {
+	notices, err := c.Notices(ctx)
+	if err != nil {
+		return nil, err
+	}
+	current := c.charter
+	for _, notice := range notices {
+		if amendment, err := charter.ReadAmendment(notice); err != nil || amendment.Number <= current.Number {
+			continue
+		}
+		if current, err = current.Amend(notice); err != nil {
+			return nil, &Problem{Answer: Refused, Code: CodeBadCargo, Detail: err.Error(), cause: err}
+		}
+	}
+	return current, nil
+}

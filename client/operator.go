@@ -1,0 +1,93 @@
+package client
+
+import (
+	"context"
+	"io"
+	"sync"
+	"time"
+
+	"kestrelsound.coop/islandline/charter"
+)
+
+// Links is the body that pauses or resumes a node's links to other regions.
+type Links struct {
+	Paused bool `json:"paused"`
+}
+
+// Clock is the body that sets a rehearsing node's clock wrong.
+type Clock struct {
+	Skew charter.Time `json:"skew" doc:"Milliseconds ahead of the machine's clock"`
+}
+
+// Statement returns the region's signed statement as of now. This call, and
+// all that follow in this file, need an operator's key.
+func (c *Client) Statement(ctx context.Context) ([]byte, error) {
+	return c.fetch(ctx, post("/v1/statements", nil))
+}
+
+// AuditDump streams the region's history with its signed orders.
+func (c *Client) AuditDump(ctx context.Context) (io.ReadCloser, error) {
+	return c.stream(ctx, get("/v1/audit"), nil)
+}
+
+// Backup streams the region's state at one instant, while payments go on.
+func (c *Client) Backup(ctx context.Context) (io.ReadCloser, error) {
+	return c.stream(ctx, get("/v1/backup"), nil)
+}
+
+// Vouch tells a node that its disk is the one it last wrote. A false word can
+// lose payments, so the Client must be pinned to that node.
+func (c *Client) Vouch(ctx context.Context) error {
+	if c.allowed&(c.allowed-1) != 0 {
+		return &Problem{Answer: Refused, Code: CodeCannot, Detail: "name the one node whose disk is vouched for"}
+	}
+	_, err := c.fetch(ctx, post("/v1/node/vouch", nil))
+	return err
+}
+
+// HandOver makes the leader pass leadership to the best placed of the others.
+// Through a pinned Client it does so only if that node leads.
+func (c *Client) HandOver(ctx context.Context) error {
+	if c.allowed&(c.allowed-1) != 0 {
+		leader, err := c.Leader(ctx)
+		if err != nil {
+			return err
+		}
+		c = c.Pin(leader)
+	}
+	_, err := c.fetch(ctx, post("/v1/node/handover", nil))
+	return err
+}
+
+// SetLinks pauses or resumes the links of each node that the Client talks to.
+func (c *Client) SetLinks(ctx context.Context, paused bool) error {
+	return c.tellEach(ctx, postJSON("/v1/node/links", Links{paused}))
+}
+
+// SetClockSkew sets the clock of each node that the Client talks to wrong by so
+// much. Only a node started for a rehearsal agrees.
+func (c *Client) SetClockSkew(ctx context.Context, skew time.Duration) error {
+	return c.tellEach(ctx, postJSON("/v1/node/clock", Clock{charter.Time(skew.Milliseconds())}))
+}
+
+// tellEach tells every node that it can, and fails if it missed one.
+func (c *Client) tellEach(ctx context.Context, r *request) error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	problems := make([]*Problem, len(c.nodes.all))
+	var told sync.WaitGroup
+	for i, n := range c.nodes.all {
+		if c.allowed&n.alone() != 0 {
+			told.Go(func() { _, _, problems[i] = c.Pin(i).call(ctx, r) })
+		}
+	}
+	told.Wait()
+	for _, problem := range problems {
+		if problem != nil && c.allowed&(c.allowed-1) != 0 {
+			return problem.inDoubt() // The others may have obeyed.
+		} else if problem != nil {
+			return problem
+		}
+	}
+	return nil
+}

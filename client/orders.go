@@ -1,0 +1,80 @@
+package client
+
+import (
+	"context"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/order"
+)
+
+// A Payment is a signed order to pay, written so that people can read it.
+type Payment struct {
+	Network   charter.NetworkID `json:"network,omitzero" required:"false" doc:"The default is this node's"`
+	From      string            `json:"from" example:"skerry-1042-7kq2"`
+	To        string            `json:"to" doc:"In this region or any other"`
+	Amount    charter.Amount    `json:"amount" minimum:"1" doc:"In minor units"`
+	ID        order.ID          `json:"id" doc:"Chosen by the payer. Sending the same payment under it again is always safe"`
+	Memo      string            `json:"memo,omitempty" doc:"At most 140 bytes"`
+	NotAfter  charter.Time      `json:"not_after,omitempty" doc:"The last time at which it may be applied"`
+	DeliverBy charter.Time      `json:"deliver_by,omitempty" doc:"Another region refuses it if it arrives later"`
+	Key       charter.Key       `json:"key"`
+	Signature charter.Signature `json:"signature" doc:"Ed25519, of the order's content"`
+}
+
+// A Receipt is the ledger's one decision on an order. It is durable, and the
+// same through every node for ever.
+type Receipt struct {
+	ID       order.ID       `json:"id"`
+	Refusal  Code           `json:"refusal,omitempty" doc:"Absent if the order took effect"`
+	Time     charter.Time   `json:"time"`
+	Balance  charter.Amount `json:"balance" doc:"Of the ordering account, just after the decision"`
+	Export   *ExportID      `json:"export,omitempty" doc:"If value left for another region"`
+	Opened   string         `json:"opened,omitempty" doc:"The first of the accounts opened, whose numbers are consecutive"`
+	Replayed bool           `json:"replayed,omitempty" doc:"The order had been decided before"`
+}
+
+// Send signs an order for an account with the key given to As, and any
+// cosigners, and submits it. Officers and trustees name the treasury.
+func (c *Client) Send(ctx context.Context, account charter.AccountID, id order.ID, body order.Body, cosigners ...*charter.Secret) (Receipt, error) {
+	if c.signer != nil {
+		cosigners = append([]*charter.Secret{c.signer.secret}, cosigners...)
+	}
+	signed, err := order.Order{Network: c.charter.Network, Region: c.region, Account: account, ID: id, Body: body}.Sign(cosigners...)
+	if err != nil {
+		return Receipt{}, &Problem{Answer: Refused, Code: CodeMalformed, Detail: err.Error(), cause: err}
+	}
+	return c.Submit(ctx, signed)
+}
+
+// Submit sends a signed order until it is decided or ctx ends. If the ledger
+// recorded a refusal, the receipt is returned as well as the error.
+func (c *Client) Submit(ctx context.Context, signed *order.Signed) (Receipt, error) {
+	r := c.orderRequest(signed)
+	r.orders = 1
+	body, _, problem := c.call(ctx, r)
+	if problem != nil {
+		result := problem.result()
+		return result.Receipt, result.Err
+	}
+	return decode[Receipt](body, true)
+}
+
+// orderRequest uses the readable form for every order that has one.
+func (c *Client) orderRequest(signed *order.Signed) *request {
+	pay, ok := signed.Body.(order.Pay)
+	if !ok || len(signed.Signers) != 1 || signed.Region != c.region || c.charter.Region(pay.To.Region) == nil {
+		return post("/v1/orders", signed.Bytes())
+	}
+	payment := Payment{
+		From: c.address(signed.Account), To: c.charter.FormatAddress(pay.To), Amount: pay.Amount,
+		ID: signed.ID, Memo: pay.Memo, NotAfter: signed.NotAfter, DeliverBy: pay.DeliverBy,
+		Network: signed.Network, Key: signed.Signers[0].Key, Signature: signed.Signers[0].Signature,
+	}
+	return postJSON("/v1/payments", &payment)
+}
+
+// Order returns the receipt of an order, refused or not. CodeNotFound means
+// that it has not been decided yet, which is no promise that it never will be.
+func (c *Client) Order(ctx context.Context, account charter.AccountID, id order.ID) (Receipt, error) {
+	return fetchJSON[Receipt](ctx, c, get(c.accountPath(account)+"/orders/"+id.String()))
+}

@@ -1,0 +1,79 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"kestrelsound.coop/islandline/charter"
+)
+
+// A Pass lets its bearer read, in one region, whatever its key may read there.
+// It cannot move money. It travels as "Authorization: Bearer KEY.UNTIL.SIGNATURE",
+// and the key signs these four lines:
+//
+//	islandline pass v1
+//	NETWORK in hexadecimal
+//	REGION in decimal
+//	UNTIL in milliseconds
+//
+// A pass has no start, and a node that finds one expired tells its own time,
+// so a wrong clock at either end costs one more request and nothing else.
+type Pass struct {
+	Key       charter.Key
+	Until     charter.Time
+	Signature charter.Signature
+}
+
+// SignPass returns a pass that lasts until that time on a node's clock.
+func SignPass(secret *charter.Secret, network charter.NetworkID, region charter.RegionID, until charter.Time) Pass {
+	return Pass{secret.Key(), until, secret.Sign(passText(network, region, until))}
+}
+
+// OpenPass verifies a pass's signature. The caller judges its key and its time.
+func OpenPass(text string, network charter.NetworkID, region charter.RegionID) (Pass, error) {
+	var pass Pass
+	key, rest, _ := strings.Cut(text, ".")
+	until, signature, _ := strings.Cut(rest, ".")
+	milliseconds, err := strconv.ParseInt(until, 10, 64)
+	pass.Until = charter.Time(milliseconds)
+	if errors.Join(err, pass.Key.UnmarshalText([]byte(key)), pass.Signature.UnmarshalText([]byte(signature))) != nil {
+		return Pass{}, errors.New("a pass is KEY.UNTIL.SIGNATURE")
+	}
+	if !pass.Key.Verify(passText(network, region, pass.Until), pass.Signature[:]) {
+		return Pass{}, errors.New("the pass was not signed by its key for this network and region")
+	}
+	return pass, nil
+}
+
+func (p Pass) String() string { return fmt.Sprintf("%s.%d.%x", p.Key, p.Until, p.Signature[:]) }
+
+func passText(network charter.NetworkID, region charter.RegionID, until charter.Time) []byte {
+	return fmt.Appendf(nil, "islandline pass v1\n%s\n%d\n%d\n", network, region, until)
+}
+
+const passLife = charter.Time(time.Hour / time.Millisecond)
+
+type signer struct {
+	secret *charter.Secret
+	pass   atomic.Pointer[Pass]
+}
+
+// authorization returns the header's value, renewing the pass at half its life.
+func (c *Client) authorization() string {
+	now := charter.TimeOf(time.Now()) + charter.Time(c.clockLead.Load())
+	pass := c.signer.pass.Load()
+	if pass == nil || pass.Until < now+passLife/2 {
+		pass = new(SignPass(c.signer.secret, c.charter.Network, c.region, now+passLife))
+		c.signer.pass.Store(pass)
+	}
+	return "Bearer " + pass.String()
+}
+
+// followClock makes later passes good on a node whose clock reads so.
+func (c *Client) followClock(reading charter.Time) {
+	c.clockLead.Store(int64(reading - charter.TimeOf(time.Now())))
+}

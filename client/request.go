@@ -1,0 +1,137 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+)
+
+var (
+	jsonType   = []string{"application/json"}
+	binaryType = []string{"application/octet-stream"}
+)
+
+// A request is what each attempt of a call sends.
+type request struct {
+	method, path string
+	contentType  []string
+	body         []byte
+	changes      bool // an unanswered attempt may have had an effect
+	orders       int  // orders carry their own signatures, and need no pass
+}
+
+func (r *request) weight() int { return max(r.orders, 1) }
+
+func get(path string) *request { return &request{method: http.MethodGet, path: path} }
+
+func post(path string, body []byte) *request {
+	return &request{method: http.MethodPost, path: path, contentType: binaryType, body: body, changes: true}
+}
+
+func postJSON(path string, content any) *request {
+	body, err := json.Marshal(content)
+	if err != nil {
+		panic(err) // Every type of this package can be marshalled.
+	}
+	r := post(path, body)
+	r.contentType = jsonType
+	return r
+}
+
+func (c *Client) prepare(ctx context.Context, n *node, r *request, body io.Reader) *http.Request {
+	prepared := n.wires.request(ctx, r.method, r.path, body)
+	if r.contentType != nil {
+		prepared.Header["Content-Type"] = r.contentType
+	}
+	if c.signer != nil && r.orders == 0 {
+		prepared.Header.Set("Authorization", c.authorization())
+	}
+	return prepared
+}
+
+// judge says what an exchange means: nil for success.
+func (c *Client) judge(r *request, status int, body []byte, left bool, err error) *Problem {
+	if err != nil {
+		return unanswered(r.changes && left, err)
+	}
+	if status/100 == 2 {
+		return nil
+	}
+	problem := readProblem(status, body, r.changes)
+	if problem.Code == CodePassExpired {
+		c.followClock(problem.Time)
+	}
+	return problem
+}
+
+// ended tells the roster and the observer of an attempt.
+func (c *Client) ended(ctx context.Context, n *node, r *request, start time.Time, problem *Problem) {
+	end := time.Now()
+	c.nodes.report(n, r, end.Sub(start), problem, ctx.Err() != nil)
+	if c.observe != nil {
+		c.observe(Attempt{n.position, start, end, failure(problem)})
+	}
+}
+
+// fetch makes a call whose answer is bytes.
+func (c *Client) fetch(ctx context.Context, r *request) ([]byte, error) {
+	body, _, problem := c.call(ctx, r)
+	return body, failure(problem)
+}
+
+// fetchJSON makes a call whose answer is JSON.
+func fetchJSON[Content any](ctx context.Context, c *Client, r *request) (Content, error) {
+	body, err := c.fetch(ctx, r)
+	if err != nil {
+		return *new(Content), err
+	}
+	return decode[Content](body, r.changes)
+}
+
+func decode[Content any](body []byte, changes bool) (content Content, err error) {
+	if err := json.Unmarshal(body, &content); err != nil {
+		return *new(Content), unanswered(changes, fmt.Errorf("the answer is unreadable: %w", err))
+	}
+	return content, nil
+}
+
+// stream sends a request whose body or answer is too long to hold or to send
+// twice. It first finds a node that answers, then makes one attempt there, on a
+// connection of its own so that payments never queue behind it.
+func (c *Client) stream(ctx context.Context, r *request, body io.Reader) (io.ReadCloser, error) {
+	n, err := c.findNode(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return c.open(ctx, n, n.wires.single, r, body)
+}
+
+func (c *Client) open(ctx context.Context, n *node, by *http.Transport, r *request, body io.Reader) (io.ReadCloser, error) {
+	response, left, err := send(by, c.prepare(ctx, n, r, body))
+	if err != nil {
+		return nil, c.judge(r, 0, nil, left, err)
+	}
+	if response.StatusCode/100 == 2 {
+		return response.Body, nil
+	}
+	text, err := readBody(response)
+	return nil, c.judge(r, response.StatusCode, text, true, err)
+}
+
+// findNode returns a node that is ready, and whose clock the pass suits.
+func (c *Client) findNode(ctx context.Context) (*node, error) {
+	ctx, cancel := withDeadline(ctx)
+	defer cancel()
+	attempts := call{Client: c, request: get("/readyz"), replies: make(chan reply, maxRunning)}
+	answer := attempts.run(ctx)
+	if answer.problem != nil {
+		return nil, answer.problem
+	}
+	if ready, err := decode[Readiness](answer.body, false); err == nil && c.signer != nil {
+		c.followClock(ready.Time)
+	}
+	return answer.from, nil
+}

@@ -1,0 +1,155 @@
+package client
+
+import (
+	"context"
+	"net/http"
+	"sync"
+	"time"
+)
+
+const (
+	maxNodes = 16
+	// quietAfter is how long a node may owe answers, and give none at all,
+	// before others are tried. A loaded node keeps answering, so load alone
+	// never sets off second attempts.
+	quietAfter = 150 * time.Millisecond
+	// A node's window bounds the orders that it owes answers to.
+	minWindow, maxWindow = 256, 8192
+
+	probeEvery, probeFor = 100 * time.Millisecond, 2 * time.Second
+)
+
+// A nodeSet has a bit for each position in the roster.
+type nodeSet uint32
+
+// A roster chooses among a region's nodes by how they have been answering.
+type roster struct {
+	all []*node
+
+	mu      sync.Mutex // guards these and every node's fields
+	turn    int
+	fastest time.Duration // the quickest answer so far: nearly all of it is distance
+}
+
+type node struct {
+	position int
+	wires    *wires
+
+	owed, window int
+	progress     time.Time // its last answer, or when it last began to owe one
+	shunned      bool      // it failed, and only a probe or an answer clears that
+	probing      bool
+	probed       time.Time
+}
+
+func (n *node) alone() nodeSet { return 1 << n.position }
+
+// A choice says what an attempt may settle for.
+type choice struct {
+	among    nodeSet
+	weight   int
+	wellOnly bool // none, rather than a node that is quiet or shunned
+	force    bool // ignore windows
+}
+
+// choose returns the node that owes least, which steers load away from a slow
+// one, or nil if none will do. The caller must report how the attempt ended.
+func (r *roster) choose(want choice) *node {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	now := time.Now()
+	r.turn++
+	var best *node
+	bestWell := false
+	for i := range r.all {
+		n := r.all[(r.turn+i)%len(r.all)]
+		if want.among&n.alone() == 0 {
+			continue
+		}
+		if n.shunned && !n.probing && now.Sub(n.probed) > probeEvery {
+			n.probing = true
+			go r.probe(n)
+		}
+		well := !n.shunned && !r.quiet(n, now)
+		full := !want.force && n.owed > 0 && n.owed+want.weight > n.window
+		if full || want.wellOnly && !well {
+			continue
+		}
+		if best == nil || well && !bestWell || well == bestWell && n.owed < best.owed {
+			best, bestWell = n, well
+		}
+	}
+	if best != nil {
+		if best.owed == 0 {
+			best.progress = now
+		}
+		best.owed += want.weight
+	}
+	return best
+}
+
+// report records how an attempt ended.
+func (r *roster) report(n *node, sent *request, took time.Duration, problem *Problem, abandoned bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	now := time.Now()
+	switch {
+	case problem == nil || problem.Answer == Refused:
+		n.progress, n.shunned = now, false
+		n.window = min(n.window+sent.weight(), maxWindow)
+		if r.fastest == 0 || took < r.fastest {
+			r.fastest = took
+		}
+	case problem.Code == CodeBusy:
+		n.progress = now
+		if sent.orders > 0 {
+			n.window = max(min(n.window, n.owed)*7/8, minWindow)
+		}
+	case !abandoned || r.quiet(n, now):
+		n.shunned = true
+	}
+	n.owed -= sent.weight()
+}
+
+func (r *roster) quiet(n *node, now time.Time) bool {
+	return n.owed > 0 && now.Sub(n.progress) > quietAfter+2*r.fastest
+}
+
+// allQuiet reports whether every node of the set has stopped answering.
+func (r *roster) allQuiet(set nodeSet) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	now := time.Now()
+	for _, n := range r.all {
+		if set&n.alone() != 0 && !n.shunned && !r.quiet(n, now) {
+			return false
+		}
+	}
+	return true
+}
+
+func (r *roster) shun(n *node) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	n.shunned = true
+}
+
+func (r *roster) roundTrip() time.Duration {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.fastest
+}
+
+// probe asks whether a shunned node is back, so that no payment has to.
+func (r *roster) probe(n *node) {
+	ctx, cancel := context.WithTimeout(context.Background(), probeFor+2*r.roundTrip())
+	defer cancel()
+	status, _, _, err := n.wires.exchange(n.wires.request(ctx, http.MethodGet, "/readyz", nil))
+
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	n.probing, n.probed = false, time.Now()
+	if err == nil && status == http.StatusOK {
+		n.shunned = false
+	}
+}

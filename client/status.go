@@ -1,0 +1,120 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"kestrelsound.coop/islandline/charter"
+)
+
+// Readiness is the answer of a node that can reach its region.
+type Readiness struct {
+	Time charter.Time `json:"time" doc:"The node's clock"`
+}
+
+// A Status is one node's view, which it gives without asking the others.
+// Without an operator's or a treasurer's key it ends at Time.
+type Status struct {
+	Region     string         `json:"region"`
+	Node       charter.NodeID `json:"node"`
+	Leader     charter.NodeID `json:"leader" doc:"0 if it knows of none"`
+	Ready      bool           `json:"ready"`
+	WaitingFor string         `json:"waiting_for,omitempty" doc:"Why it is not ready, and what would help"`
+	Fenced     string         `json:"fenced,omitempty" doc:"Why the region is read-only"`
+	Rehearsal  bool           `json:"rehearsal,omitempty"`
+	Time       charter.Time   `json:"time"`
+
+	Term        uint64       `json:"term,omitempty"`
+	Applied     uint64       `json:"applied,omitempty"`
+	Nodes       []NodeStatus `json:"nodes,omitempty"`
+	Peers       []PeerStatus `json:"peers,omitempty"`
+	LinksPaused bool         `json:"links_paused,omitempty"`
+	Alarms      []Alarm      `json:"alarms,omitempty"`
+
+	Accounts  uint64         `json:"accounts,omitempty"`
+	Issued    charter.Amount `json:"issued,omitempty"`
+	Balances  charter.Amount `json:"balances,omitempty"`
+	NextIssue uint64         `json:"next_issue,omitempty" doc:"The number that the next issue order must carry"`
+
+	PaymentsPerSecond float64 `json:"payments_per_second,omitempty" doc:"Orders that this node answered, over the last ten seconds"`
+	P99Millis         float64 `json:"p99_ms,omitempty" doc:"Of the same orders"`
+	ImportsPerSecond  float64 `json:"imports_per_second,omitempty" doc:"In the whole region"`
+	Imported          uint64  `json:"imported,omitempty" doc:"Exports that the region has ever credited"`
+	Refused           uint64  `json:"refused,omitempty" doc:"Exports that the region has ever refused"`
+	Duplicates        uint64  `json:"duplicates,omitempty" doc:"On this node since it started, as is signatures_checked"`
+	SignaturesChecked uint64  `json:"signatures_checked,omitempty"`
+
+	DiskFreeBytes uint64  `json:"disk_free_bytes,omitempty"`
+	DiskUsedBytes uint64  `json:"disk_used_bytes,omitempty"`
+	DiskDaysLeft  float64 `json:"disk_days_left,omitempty" doc:"Absent until the disk has been seen to fill"`
+}
+
+// A NodeStatus is one of the region's nodes, as the answering node sees it.
+type NodeStatus struct {
+	ID        charter.NodeID `json:"id"`
+	API       string         `json:"api"`
+	Reachable bool           `json:"reachable"`
+	Applied   uint64         `json:"applied,omitempty"`
+}
+
+// A PeerStatus is the standing with one other region.
+type PeerStatus struct {
+	Region    string           `json:"region"`
+	ID        charter.RegionID `json:"id"`
+	LastHeard charter.Time     `json:"last_heard,omitempty"`
+	Linked    bool             `json:"linked,omitempty" doc:"This node has a link to it now"`
+
+	Exported      uint64         `json:"exported" doc:"Our exports to it, ever"`
+	Pending       uint64         `json:"pending"`
+	PendingAmount charter.Amount `json:"pending_amount"`
+	OldestPending charter.Time   `json:"oldest_pending,omitempty"`
+
+	Known   uint64 `json:"known" doc:"Its exports to us that we know to exist"`
+	Decided uint64 `json:"decided" doc:"Those that we have imported or refused"`
+
+	Cap    *charter.Amount `json:"cap,omitempty" doc:"The cap on net inflow from it, if there is one"`
+	Inflow charter.Amount  `json:"inflow,omitempty"`
+	Held   uint64          `json:"held,omitempty" doc:"Its exports that wait for room under the cap"`
+	Halted string          `json:"halted,omitempty" doc:"Why a stream with it has stopped"`
+}
+
+// An Alarm needs an operator.
+type Alarm struct {
+	Code   string `json:"code"`
+	Detail string `json:"detail"`
+}
+
+// Ready returns once a node can answer for the region.
+func (c *Client) Ready(ctx context.Context) error {
+	_, err := c.fetch(ctx, get("/readyz"))
+	return err
+}
+
+// Status returns one node's status. Pin the Client to choose which.
+func (c *Client) Status(ctx context.Context) (Status, error) {
+	return fetchJSON[Status](ctx, c, get("/v1/status"))
+}
+
+// Leader waits for a node that says it leads, and returns its position in Nodes.
+func (c *Client) Leader(ctx context.Context) (int, error) {
+	ctx, cancel := withDeadline(ctx)
+	defer cancel()
+	found := make(chan int, len(c.nodes.all))
+	for i := range c.nodes.all {
+		go func() {
+			for sleep(ctx, 10*time.Millisecond) {
+				if status, err := c.Pin(i).Status(ctx); err == nil && status.Ready && status.Leader == status.Node {
+					found <- i
+					return
+				}
+			}
+		}()
+	}
+	select {
+	case leader := <-found:
+		return leader, nil
+	case <-ctx.Done():
+		return 0, unanswered(false, errors.New("no node says that it leads"))
+	}
+}

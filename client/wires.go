@@ -1,0 +1,162 @@
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptrace"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	maxWarm     = 512 // HTTP/1.1 connections to one node
+	warmAfter   = 32  // requests; a client that makes fewer needs only one connection
+	dialFor     = 10 * time.Second
+	idleFor     = 45 * time.Second // less than a node allows, so the node never closes first
+	maxResponse = 64 << 20
+)
+
+// wires are the connections to one node.
+//
+// HTTP/1.1 costs both ends a third less for each request than HTTP/2, but needs
+// a connection for each request in flight, and a burst would drown in
+// handshakes. So a request takes an idle HTTP/1.1 connection if there is one,
+// and otherwise shares an HTTP/2 connection while one more is dialled behind it.
+type wires struct {
+	address        string
+	single, shared *http.Transport
+
+	mu      sync.Mutex
+	idle    []*http.ClientConn
+	warm    int // idle, in use, or being dialled
+	misses  int
+	dialing bool
+	closed  bool
+}
+
+func newWires(address string, trust *tls.Config) *wires {
+	single := &http.Transport{
+		DialContext:         (&net.Dialer{Timeout: dialFor}).DialContext,
+		TLSClientConfig:     trust.Clone(),
+		TLSHandshakeTimeout: dialFor,
+		IdleConnTimeout:     idleFor,
+		DisableCompression:  true,
+		Protocols:           new(http.Protocols),
+	}
+	single.Protocols.SetHTTP1(true)
+	shared := single.Clone()
+	shared.Protocols.SetHTTP2(true)
+	shared.MaxConnsPerHost = 2
+	shared.HTTP2 = &http.HTTP2Config{SendPingTimeout: 5 * time.Second, PingTimeout: 10 * time.Second}
+	return &wires{address: address, single: single, shared: shared}
+}
+
+func (w *wires) request(ctx context.Context, method, path string, body io.Reader) *http.Request {
+	request, err := http.NewRequestWithContext(ctx, method, "https://"+w.address+path, body)
+	if err != nil {
+		// Only the address can be at fault, and sending this reports it.
+		request, _ = http.NewRequestWithContext(ctx, method, "invalid:", body)
+	}
+	request.Header["User-Agent"] = noValue
+	return request
+}
+
+var noValue = []string{""}
+
+// exchange sends a request and reads the whole response. left is false only if
+// no byte of the request can have reached the node.
+func (w *wires) exchange(request *http.Request) (status int, body []byte, left bool, err error) {
+	var response *http.Response
+	if conn := w.take(); conn != nil {
+		defer w.giveBack(conn)
+		left = true
+		response, err = conn.RoundTrip(request)
+	} else {
+		response, left, err = send(w.shared, request)
+	}
+	if err != nil {
+		return 0, nil, left, err
+	}
+	body, err = readBody(response)
+	return response.StatusCode, body, true, err
+}
+
+func send(transport *http.Transport, request *http.Request) (response *http.Response, left bool, err error) {
+	var connected atomic.Bool
+	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connected.Store(true) }}
+	response, err = transport.RoundTrip(request.WithContext(httptrace.WithClientTrace(request.Context(), trace)))
+	return response, connected.Load(), err
+}
+
+func readBody(response *http.Response) ([]byte, error) {
+	defer response.Body.Close()
+	body, err := io.ReadAll(io.LimitReader(response.Body, maxResponse))
+	if len(body) == maxResponse {
+		return nil, errors.New("the response is too large")
+	}
+	return body, err
+}
+
+func (w *wires) take() *http.ClientConn {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for len(w.idle) > 0 {
+		conn := w.idle[len(w.idle)-1]
+		w.idle = w.idle[:len(w.idle)-1]
+		if conn.Err() == nil {
+			return conn
+		}
+		w.warm--
+	}
+	w.misses++
+	if w.misses > warmAfter && w.warm < maxWarm && !w.dialing && !w.closed {
+		w.dialing = true
+		w.warm++
+		go w.dial()
+	}
+	return nil
+}
+
+func (w *wires) dial() {
+	conn, err := w.single.NewClientConn(context.Background(), "https", w.address)
+	if err == nil {
+		w.giveBack(conn)
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.dialing = false
+	if err != nil {
+		w.warm, w.misses = w.warm-1, 0
+	}
+}
+
+func (w *wires) giveBack(conn *http.ClientConn) {
+	w.mu.Lock()
+	keep := !w.closed && conn.Available() > 0
+	if keep {
+		w.idle = append(w.idle, conn)
+	} else {
+		w.warm--
+	}
+	w.mu.Unlock()
+	if !keep {
+		conn.Close()
+	}
+}
+
+func (w *wires) close() {
+	w.mu.Lock()
+	idle := w.idle
+	w.idle, w.closed = nil, true
+	w.mu.Unlock()
+	for _, conn := range idle {
+		conn.Close()
+	}
+	w.single.CloseIdleConnections()
+	w.shared.CloseIdleConnections()
+}
