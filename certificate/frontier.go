@@ -19,6 +19,17 @@ type Frontier struct {
 	edge []Hash // one full subtree for each bit set in size, largest first
 }
 
+// NewFrontier finds the frontier that a stored stream had at the given size.
+func NewFrontier(storage Storage, size uint64) (Frontier, error) {
+	tree, f := storedTree{storage: storage, size: size}, Frontier{size: size}
+	for level := bits.Len64(size) - 1; level >= 0; level-- {
+		if size>>level%2 == 1 {
+			f.edge = append(f.edge, tree.full(Subtree{uint8(level), size>>level - 1}))
+		}
+	}
+	return f, tree.err
+}
+
 // Append adds a leaf and returns its index. It calls keep with each completed
 // subtree that the stream's [Storage] must be able to return.
 func (f *Frontier) Append(leaf []byte, keep func(Subtree, Hash)) uint64 {

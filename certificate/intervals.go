@@ -181,7 +181,7 @@ func (s *Intervals) append(b []byte) []byte {
 }
 
 func readIntervals(r *wire.Reader) (s Intervals) {
-	all := make([]Interval, r.Count(math.MaxInt))
+	all := make([]Interval, r.Count(r.Len()/2))
 	var end uint64
 	for i := range all {
 		gap, length := readIndex(r), readIndex(r)

@@ -1,0 +1,92 @@
+package certificate_test
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/certificate/certificatetest"
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/charter/chartertest"
+)
+
+var network = chartertest.New("certificate", 3)
+
+func span(first, end uint64) certificate.Interval {
+	return certificate.Interval{First: first, End: end}
+}
+
+// payments returns a stream of plain payments at a three-week backlog's trickle.
+func payments(count int) *certificatetest.Source {
+	source := certificatetest.NewSource(network, 1, 2, certificate.Exports)
+	random := rand.New(rand.NewPCG(1, 2))
+	made := charter.Time(1_800_000_000_000)
+	for range count {
+		made += charter.Time(2400 * random.ExpFloat64())
+		source.Export(certificate.Export{
+			Payer:  charter.AccountID(random.IntN(45_000)),
+			Payee:  charter.AccountID(random.IntN(300_000)),
+			Amount: 1 + charter.Amount(2500*random.ExpFloat64()),
+			Made:   made,
+		})
+	}
+	return source
+}
+
+var everyExport = []certificate.Export{
+	{Payer: 7, Payee: 1042, Amount: 1240, Made: 1_800_000_000_000},
+	{Payer: 8, Payee: 9, Amount: 5, Made: 1_800_000_003_000, Memo: "two sacks of meal", DeliverBy: 1_801_000_000_500},
+	{Payer: 1<<32 - 1, Amount: charter.MaxAmount, Made: 1_799_999_990_000},
+	{Payer: 7, Amount: 50_000, Made: 1_800_000_004_000, Purpose: certificate.Purse, Ref: 2, Keys: []charter.Key{{1}, {2}}},
+	{Payer: 3, Payee: 4, Amount: 1, Made: 1_800_000_004_000, Purpose: certificate.Homecoming},
+	{Payer: 3, Payee: 4, Amount: 2, Made: 1_800_000_005_000, Purpose: certificate.Grant, Ref: 6},
+	{Payer: 4, Payee: 3, Amount: 3, Made: 1_800_000_009_000, Purpose: certificate.Refund, Ref: 77, Memo: "sorry"},
+}
+
+var everyControl = []certificate.Control{
+	certificate.CancelRequest{Index: 5, Amount: 300, Root: certificate.Hash{9}},
+	certificate.Outcome{
+		Judged: certificate.Head{Size: 100, Root: certificate.Hash{8}},
+		Runs:   []certificate.Run{{Count: 7}, {First: 7, Count: 1, Verdict: certificate.Cancelled}, {First: 20, Count: 80}},
+	},
+	certificate.Standing{Payer: 1, Payee: 2, Generation: 3, Low: 40, High: 500, Ended: true},
+	certificate.TopUpRequest{Payer: 1, Payee: 2, Number: 6, Amount: 460},
+	certificate.TopUpDecline{Payer: 1, Payee: 2, Number: 6},
+	certificate.VisitorChange{Home: 7, Generation: 3, Keys: []charter.Key{{3}}, Frozen: true},
+	certificate.SendHome{Home: 7},
+}
+
+func exportSource() *certificatetest.Source {
+	source := certificatetest.NewSource(network, 1, 2, certificate.Exports)
+	source.Export(everyExport...)
+	return source
+}
+
+func controlSource() *certificatetest.Source {
+	source := certificatetest.NewSource(network, 1, 2, certificate.Controls)
+	source.Control(everyControl...)
+	return source
+}
+
+func verified(t testing.TB, raw []byte) *certificate.Slice {
+	t.Helper()
+	slice, err := certificate.Verify(network.Charter, raw)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return slice
+}
+
+// damage calls try with every truncation of raw, with raw and one byte more,
+// and with each of its bits flipped.
+func damage(raw []byte, try func(damaged []byte)) {
+	for length := range raw {
+		try(raw[:length:length])
+	}
+	try(append(raw[:len(raw):len(raw)], 0))
+	for bit := range 8 * len(raw) {
+		raw[bit/8] ^= 1 << (bit % 8)
+		try(raw)
+		raw[bit/8] ^= 1 << (bit % 8)
+	}
+}
