@@ -1,0 +1,161 @@
+package check
+
+import (
+	"bytes"
+	"slices"
+
+	"kestrelsound.coop/islandline/internal/drill/record"
+)
+
+// decideOrders finds the one decision behind each of an account's ids.
+func (m *model) decideOrders(a *account) {
+	slices.SortFunc(a.calls, func(x, y *record.Order) int { return bytes.Compare(x.ID[:], y.ID[:]) })
+	for calls := a.calls; len(calls) > 0; {
+		n := 1
+		for n < len(calls) && calls[n].ID == calls[0].ID {
+			n++
+		}
+		if decision := m.decide(calls[:n]); decision != nil {
+			m.checkDecision(decision.order)
+			a.decisions = append(a.decisions, decision)
+		}
+		calls = calls[n:]
+	}
+	m.count(P2, len(a.calls))
+}
+
+// decide returns the step in which the ledger decided an id, if it did, and
+// holds every call under that id to the decision.
+func (m *model) decide(calls []*record.Order) *step {
+	var first *record.Order
+	for _, call := range calls {
+		if sound(call) && call.Answer.Decided() && (first == nil || call.Done < first.Done) {
+			first = call
+		}
+	}
+	var decision *step
+	if first != nil {
+		decision = newStep(first, earliestSending(calls, first), first.Done)
+	}
+	for _, call := range calls {
+		switch {
+		case call.Flaw != record.Sound:
+			m.checkFlawed(call)
+		case call.Answer == record.Busy:
+			m.count(Busy, 1)
+		case call.Kind == record.Lookup:
+			m.checkLookup(call, decision, calls)
+		case decision == nil:
+			m.checkUndecided(call)
+		case call.Content != first.Content:
+			m.checkConflict(call, decision)
+		case call != first:
+			m.checkRetry(call, first)
+		}
+	}
+	return decision
+}
+
+func sound(call *record.Order) bool { return call.Kind != record.Lookup && call.Flaw == record.Sound }
+
+// earliestSending passes over calls that were told "busy": they did nothing.
+func earliestSending(calls []*record.Order, decided *record.Order) record.Time {
+	sent := decided.Sent
+	for _, call := range calls {
+		if call.Content == decided.Content && call.Answer != record.Busy {
+			sent = min(sent, call.Sent)
+		}
+	}
+	return sent
+}
+
+func sameReceipt(a, b record.Reply) bool {
+	a.Replayed, b.Replayed = false, false
+	return a == b
+}
+
+func (m *model) checkRetry(retry, first *record.Order) {
+	m.count(P1, 1)
+	if retry.Answer != record.Unknown && !sameReceipt(retry.Reply, first.Reply) {
+		m.fail(P2, "one order got two answers: %v; then %v", first, retry)
+		m.suspectDisk(retry.Payer, retry.Call)
+	}
+}
+
+func (m *model) checkConflict(call *record.Order, decision *step) {
+	m.count(IDs, 1)
+	switch {
+	case call.Answer == record.Unknown:
+	case call.Answer != record.Rejected || call.Code != record.IDConflict:
+		m.fail(IDs, "%v, though the id belongs to %v", call, decision.order)
+	default:
+		decision.seenBy(call.Done)
+	}
+}
+
+func (m *model) checkUndecided(call *record.Order) {
+	if call.Answer == record.Unknown {
+		m.fail(P9, "no answer ever came, even after the network was healed: %v", call)
+	} else {
+		m.fail(Refusals, "a sound order was turned away: %v", call)
+	}
+}
+
+func (m *model) checkFlawed(call *record.Order) {
+	m.count(Access, 1)
+	want := map[record.Flaw]record.Code{
+		record.Forged: record.BadSignature, record.Stranger: record.NotEntitled, record.Foreign: record.WrongNetwork,
+	}
+	if call.Answer.Decided() {
+		m.fail(Access, "the ledger gave a receipt for a %v", call)
+	} else if call.Answer == record.Rejected && call.Code != want[call.Flaw] {
+		m.fail(Refusals, "the wrong reason was given for a %v", call)
+	}
+}
+
+func (m *model) checkLookup(lookup *record.Order, decision *step, calls []*record.Order) {
+	m.count(P5, 1)
+	switch {
+	case lookup.Answer == record.Unknown:
+	case lookup.Answer == record.Rejected && lookup.Code != record.NotFound:
+		m.fail(Refusals, "an owner's read was turned away: %v", lookup)
+	case lookup.Answer == record.Rejected && decision != nil:
+		if m.after(lookup.Sent, decision.done) {
+			m.fail(P1, "%v, after %v", lookup, decision.order)
+			m.suspectDisk(lookup.Payer, lookup.Call)
+		}
+		decision.unseenAt(lookup.Sent)
+	case lookup.Answer == record.Rejected:
+	case decision == nil && slices.ContainsFunc(calls, toldBusy):
+		m.fail(Busy, "%v, though its sender was told busy", lookup)
+	case decision == nil:
+		m.fail(P2, "%v, which no sender was told", lookup)
+	case !sameReceipt(lookup.Reply, decision.order.Reply):
+		m.fail(P2, "%v, against %v", lookup, decision.order)
+	default:
+		decision.seenBy(lookup.Done)
+	}
+}
+
+func toldBusy(call *record.Order) bool { return sound(call) && call.Answer == record.Busy }
+
+// postOrders turns each applied payment into the lines that it must have left.
+func (m *model) postOrders() {
+	for _, payer := range m.accounts {
+		for _, decision := range payer.decisions {
+			o := decision.order
+			if o.Kind != record.Pay || o.Answer != record.Applied {
+				continue
+			}
+			if o.Crosses() {
+				payer.post(decision, record.ExportLine, -o.Amount)
+				m.addExport(payer, decision)
+				continue
+			}
+			payer.post(decision, record.PaymentLine, -o.Amount)
+			if payee := m.account(o.Payee); payee != nil {
+				payee.post(decision, record.PaymentLine, o.Amount)
+			}
+		}
+	}
+}

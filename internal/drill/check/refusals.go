@@ -1,0 +1,78 @@
+package check
+
+import "kestrelsound.coop/islandline/internal/drill/record"
+
+// checkDecision judges what a receipt shows by itself. Whether the balance on it
+// was true is for checkOverdrafts, and a refused cancel is for checkCancel.
+func (m *model) checkDecision(o *record.Order) {
+	late := o.NotAfter != 0 && o.Time > o.NotAfter
+	nobody := o.Kind == record.Pay && !o.Crosses() && m.account(o.Payee) == nil
+	if o.NotAfter != 0 {
+		m.count(Deadlines, 1)
+	}
+	if o.Answer == record.Applied {
+		switch {
+		case late:
+			m.fail(Deadlines, "applied after %d: %v", o.NotAfter, o)
+		case nobody:
+			m.fail(P2, "paid to nobody: %v", o)
+		case o.Balance < 0:
+			m.fail(P7, "overdrawn: %v", o)
+		}
+		return
+	}
+	m.count(Refusals, 1)
+	justified := map[record.Code]bool{
+		record.InsufficientFunds: o.Kind == record.Pay && o.Balance < o.Amount,
+		record.UnknownPayee:      nobody,
+		record.Expired:           late,
+		record.NotPending:        o.Kind == record.Cancel,
+	}
+	if !justified[o.Code] {
+		m.fail(Refusals, "nothing justifies %v", o)
+	}
+}
+
+// checkOverdrafts demands that each refusal for want of funds names a balance
+// that the account held while the order was in the ledger's hands. Where only
+// one line fits, the refusal is as good as a read of that line.
+func (m *model) checkOverdrafts(a *account, h *history) (sights []sight) {
+	for _, decision := range a.decisions {
+		o := decision.order
+		if o.Code != record.InsufficientFunds {
+			continue
+		}
+		m.count(P7, 1)
+		call := record.Call{Sent: decision.sent, Done: decision.done, Via: o.Via}
+		if !h.whole {
+			if least, most := m.balanceBounds(a, h, call); o.Balance < least || o.Balance > most {
+				m.fail(Refusals, "%v, but the balance lay in [%d, %d]", o, least, most)
+			}
+			continue
+		}
+		var fitting []uint64
+		for seq, last := m.possibleLines(h, call); seq <= last; seq++ {
+			if h.entries[seq].balance == o.Balance {
+				fitting = append(fitting, seq)
+			}
+		}
+		switch len(fitting) {
+		case 0:
+			m.fail(Refusals, "%v, but the balance was never that meanwhile", o)
+			m.suspectDisk(a.address, call)
+		case 1:
+			sights = append(sights, sight{Call: call, least: fitting[0], most: fitting[0], balance: &o.Balance, what: o})
+		}
+	}
+	return sights
+}
+
+// checkTrespasses demands that no stranger was shown an account.
+func (m *model) checkTrespasses() {
+	m.count(Access, len(m.Trespasses))
+	for _, trespass := range m.Trespasses {
+		if trespass.Served {
+			m.fail(Access, "a stranger read %v %v", trespass.Account, trespass.Call)
+		}
+	}
+}
