@@ -1,0 +1,110 @@
+package certificate_test
+
+import (
+	"reflect"
+	"testing"
+
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/certificate/certificatetest"
+	"kestrelsound.coop/islandline/charter"
+)
+
+func tallyOf(amounts map[uint64]charter.Amount) (tally certificate.Tally) {
+	for index, amount := range amounts {
+		tally.Add(index, amount)
+	}
+	return tally
+}
+
+func sampleStatement() *certificate.Statement {
+	pair := certificate.Pair{Peer: 2, Exports: payments(2).Head(), Controls: controlSource().Head()}
+	pair.Exported = tallyOf(map[uint64]charter.Amount{0: 10, 1: 20})
+	pair.Refunded = tallyOf(map[uint64]charter.Amount{1: 20})
+	pair.Imported = tallyOf(map[uint64]charter.Amount{0: 5, 2: 6})
+	pair.Closed.Add(span(1, 2))
+	pair.Decided.Add(span(0, 1))
+	pair.Decided.Add(span(2, 3))
+	return &certificate.Statement{
+		Network: network.Charter.Network, Region: 1, Number: 4, Made: 1_800_000_000_000,
+		Issued: 1000, Balances: 1001, Pairs: []certificate.Pair{pair, {Peer: 3}},
+	}
+}
+
+func sampleHandover() *certificate.Handover {
+	return &certificate.Handover{Network: network.Charter.Network, Region: 1, Pins: []certificate.Pin{{Destination: 2, Head: payments(5).Head()}}}
+}
+
+type notice interface {
+	certificate.Note
+	Seal(certificate.Quorum) []byte
+}
+
+func sealed(n notice) []byte { return n.Seal(certificatetest.Sign(network, 1, n)) }
+
+func TestANoticeOpensOnlyAsItWasSealed(t *testing.T) {
+	for _, sample := range []notice{sampleStatement(), sampleHandover()} {
+		raw := sealed(sample)
+		if opened, err := certificate.OpenNotice(network.Charter, raw); err != nil || !reflect.DeepEqual(opened, sample) {
+			t.Errorf("got %+v (%v)", opened, err)
+		}
+		damage(raw, func(damaged []byte) {
+			if _, err := certificate.OpenNotice(network.Charter, damaged); err == nil {
+				t.Fatalf("accepted %x", damaged)
+			}
+		})
+		foreign := certificate.Quorum{signAs(2, 1, sample), signAs(2, 2, sample), signAs(2, 3, sample)}
+		if _, err := certificate.OpenNotice(network.Charter, sample.Seal(foreign)); err == nil {
+			t.Errorf("another region signed a %T", sample)
+		}
+	}
+}
+
+func TestAfterAHandoverOldKeysCertifyNothingPastThePins(t *testing.T) {
+	source, handover := payments(6), sampleHandover()
+	handover.Epoch = 1
+	altered, newer := source.Checkpoint(5).Checkpoint, source.Checkpoint(6).Checkpoint
+	altered.Root[0]++
+	newer.Epoch = 1
+	for checkpoint, want := range map[certificate.Checkpoint]bool{
+		source.Checkpoint(4).Checkpoint:          true,
+		source.Checkpoint(5).Checkpoint:          true,
+		source.Checkpoint(6).Checkpoint:          false,
+		controlSource().Checkpoint(1).Checkpoint: false,
+		altered:                                  false,
+		newer:                                    true,
+	} {
+		if handover.Allows(checkpoint) != want {
+			t.Errorf("want %v for\n%s", want, checkpoint.Text())
+		}
+	}
+}
+
+func TestATallySeesWhatASumCannot(t *testing.T) {
+	honest := tallyOf(map[uint64]charter.Amount{0: 10, 1: 10, 2: 30})
+	twice := tallyOf(map[uint64]charter.Amount{0: 10, 2: 30}).Plus(tallyOf(map[uint64]charter.Amount{0: 10}))
+	swapped := tallyOf(map[uint64]charter.Amount{0: 10, 1: 30, 2: 10})
+	if twice == honest || swapped == honest || twice.Sum != honest.Sum || twice.Count != honest.Count {
+		t.Errorf("honest %v, credited twice %v, swapped %v", honest, twice, swapped)
+	}
+	if honest.Minus(tallyOf(map[uint64]charter.Amount{1: 10})) != tallyOf(map[uint64]charter.Amount{0: 10, 2: 30}) {
+		t.Error("taking a part away does not leave the rest")
+	}
+}
+
+func TestAnOutcomeGivesTheVerdictsItWasGiven(t *testing.T) {
+	verdicts := []certificate.Verdict{0: certificate.TooLate, 7: certificate.Cancelled, 11: certificate.Imported}
+	var outcome certificate.Outcome
+	for index, verdict := range verdicts {
+		if index != 3 {
+			outcome.Add(uint64(index), verdict)
+		}
+	}
+	for index := range uint64(13) {
+		if verdict, given := outcome.VerdictOn(index); given != (index != 3 && index != 12) || given && verdict != verdicts[index] {
+			t.Errorf("index %d: %v, %v", index, verdict, given)
+		}
+	}
+	if len(outcome.Runs) != 5 {
+		t.Errorf("the runs are %v", outcome.Runs)
+	}
+}
