@@ -1,0 +1,203 @@
+package localnet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/home"
+)
+
+const (
+	pollInterval = 20 * time.Millisecond
+	stopPatience = 20 * time.Second
+)
+
+// A Node is one home, and the process that runs in it from time to time.
+type Node struct {
+	ID     charter.NodeID
+	Region *Region
+	Home   string
+	Keys   *charter.NodeKeys
+	// Cores and Env, which adds to our environment, apply from the next start.
+	Cores []int
+	Env   []string
+
+	home    *home.Home
+	client  *client.Client
+	process atomic.Pointer[process]
+}
+
+type process struct {
+	*os.Process
+	exited chan struct{}
+	exit   error // set before exited is closed
+}
+
+func (p *process) running() bool {
+	if p == nil {
+		return false
+	}
+	select {
+	case <-p.exited:
+		return false
+	default:
+		return true
+	}
+}
+
+func (n *Node) String() string { return fmt.Sprintf("%s node %d", n.Region.Name, n.ID) }
+
+// URL returns the address of the node's API.
+func (n *Node) URL() string { return "https://" + n.home.Config.Public.API }
+
+// Client returns a client that talks to this node only.
+func (n *Node) Client() *client.Client { return n.client }
+
+// DataDir holds the node's ledger: empty it or roll it back to play a bad disk.
+func (n *Node) DataDir() string { return n.home.DataDir() }
+
+// RunDir holds the node's mark in memory: remove it to play a power cut.
+func (n *Node) RunDir() string { return n.home.MarkDirs(n.Region.network.Charter.Network)[0] }
+
+// LogFile collects the output of every run.
+func (n *Node) LogFile() string { return filepath.Join(n.Home, "node.log") }
+
+// Running reports whether the process exists, paused or not.
+func (n *Node) Running() bool { return n.process.Load().running() }
+
+func (n *Node) everStarted() bool { return n.process.Load() != nil }
+
+// PID returns the process's id, or zero.
+func (n *Node) PID() int {
+	if p := n.process.Load(); p.running() {
+		return p.Pid
+	}
+	return 0
+}
+
+// Start starts the process, which cannot outlive this one.
+func (n *Node) Start() error {
+	if n.Running() {
+		return fmt.Errorf("%s is running already", n)
+	}
+	if err := n.Region.network.prepare(); err != nil {
+		return err
+	}
+	log, err := os.OpenFile(n.LogFile(), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	cmd := exec.Command(n.Region.network.Binary, "node", "--home", n.Home)
+	cmd.Stdout, cmd.Stderr, cmd.Env = log, log, append(os.Environ(), n.Env...)
+	started := make(chan error)
+	go func() {
+		runtime.LockOSThread() // Never unlocked: a pinned thread must not be used again.
+		if err := spawn(cmd, n.Cores); err != nil {
+			started <- fmt.Errorf("starting %s: %w", n, err)
+			return
+		}
+		p := &process{Process: cmd.Process, exited: make(chan struct{})}
+		n.process.Store(p)
+		close(started)
+		p.exit = cmd.Wait()
+		close(p.exited)
+	}()
+	return <-started
+}
+
+// WaitReady waits until the node answers members, or its process ends.
+func (n *Node) WaitReady(ctx context.Context) error {
+	p := n.process.Load()
+	return poll(ctx, func(ctx context.Context) (bool, error) {
+		if p != nil && !p.running() {
+			return true, fmt.Errorf("%s stopped (%v). The end of %s:\n%s", n, p.exit, n.LogFile(), n.LogTail())
+		}
+		if err := n.client.Once().Ready(ctx); err != nil {
+			return false, fmt.Errorf("%s is not ready: %w", n, err)
+		}
+		return true, nil
+	})
+}
+
+// LogTail returns the last of the node's output.
+func (n *Node) LogTail() string {
+	log, err := os.Open(n.LogFile())
+	if err != nil {
+		return ""
+	}
+	defer log.Close()
+	log.Seek(-3000, io.SeekEnd) // A shorter log is read from its start.
+	tail, _ := io.ReadAll(log)
+	return string(tail)
+}
+
+// Stop asks the process to end, and waits. If it has to be killed, that is an error.
+func (n *Node) Stop() error {
+	p := n.process.Load()
+	if !p.running() {
+		return nil
+	}
+	p.Signal(syscall.SIGTERM)
+	p.Signal(syscall.SIGCONT)
+	select {
+	case <-p.exited:
+		return nil
+	case <-time.After(stopPatience):
+		return errors.Join(fmt.Errorf("%s ignored SIGTERM for %s", n, stopPatience), n.Kill())
+	}
+}
+
+// Kill ends the process without warning, and waits.
+func (n *Node) Kill() error {
+	p := n.process.Load()
+	if !p.running() {
+		return nil
+	}
+	if err := p.Kill(); err != nil && !errors.Is(err, os.ErrProcessDone) {
+		return err
+	}
+	<-p.exited
+	return nil
+}
+
+// Pause freezes the process, with its connections open, until Resume.
+func (n *Node) Pause() error  { return n.signal(syscall.SIGSTOP) }
+func (n *Node) Resume() error { return n.signal(syscall.SIGCONT) }
+
+func (n *Node) signal(signal os.Signal) error {
+	p := n.process.Load()
+	if !p.running() {
+		return fmt.Errorf("%s is not running", n)
+	}
+	return p.Signal(signal)
+}
+
+// poll repeats try, giving it a few seconds each time, until it is done. If ctx
+// ends first, the last error says what was being waited for.
+func poll(ctx context.Context, try func(context.Context) (done bool, err error)) error {
+	for {
+		attempt, cancel := context.WithTimeout(ctx, 3*time.Second)
+		done, err := try(attempt)
+		cancel()
+		if done {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return errors.Join(err, ctx.Err())
+		case <-time.After(pollInterval):
+		}
+	}
+}

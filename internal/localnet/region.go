@@ -1,0 +1,151 @@
+package localnet
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/home"
+	"kestrelsound.coop/islandline/order"
+)
+
+// A Region is five nodes and their officers' secrets.
+type Region struct {
+	ID         charter.RegionID
+	Name       string
+	Absent     bool
+	Nodes      []*Node
+	Registrars []*charter.Secret // two
+	Treasurer  *charter.Secret
+	Operator   *charter.Secret
+
+	network *Network
+	client  *client.Client
+	issuing sync.Mutex
+}
+
+func (n *Network) openRegion(entry *charter.Region) (*Region, error) {
+	officers, err := n.readSecrets(officerNames(entry.Name))
+	if err != nil {
+		return nil, err
+	}
+	r := &Region{
+		ID: entry.ID, Name: entry.Name, Absent: slices.Contains(n.settings.Absent, entry.Name),
+		Registrars: officers[:2], Treasurer: officers[2], Operator: officers[3], network: n,
+	}
+	if r.client, err = client.New(client.Config{Charter: n.Charter, Region: r.ID}); err != nil {
+		return nil, err
+	}
+	for i, node := range entry.Nodes {
+		h, err := home.Open(homeDir(n.Dir, r.Name, node.ID))
+		if err != nil {
+			return nil, err
+		}
+		r.Nodes = append(r.Nodes, &Node{ID: node.ID, Region: r, Home: h.Dir, Keys: h.Keys, home: h, client: r.client.Pin(i)})
+	}
+	return r, nil
+}
+
+// Client returns a client that fails over among the region's nodes.
+func (r *Region) Client() *client.Client { return r.client }
+
+// URLs returns the address of each node's API.
+func (r *Region) URLs() (urls []string) {
+	for _, node := range r.Nodes {
+		urls = append(urls, node.URL())
+	}
+	return urls
+}
+
+// Leader waits for a node that leads.
+func (r *Region) Leader(ctx context.Context) (*Node, error) {
+	leader, err := r.client.Leader(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", r.Name, err)
+	}
+	return r.Nodes[leader], nil
+}
+
+// WaitReady waits for every running node.
+func (r *Region) WaitReady(ctx context.Context) error {
+	return each(r.Nodes, func(node *Node) error {
+		if node.everStarted() && !node.Running() {
+			return nil
+		}
+		return node.WaitReady(ctx)
+	})
+}
+
+// Issue has the trustees issue an amount into the region's treasury.
+func (r *Region) Issue(ctx context.Context, amount charter.Amount) error {
+	r.issuing.Lock()
+	defer r.issuing.Unlock()
+	trustees := r.network.Trustees
+	for {
+		status, err := r.client.As(r.Operator).Status(ctx)
+		if err != nil {
+			return err
+		}
+		issue := order.Issue{Number: status.NextIssue, Amount: amount}
+		_, err = r.client.As(trustees[0]).Send(ctx, charter.Treasury, order.NewID(), issue, trustees[1])
+		// A status may come from a node that has yet to apply the last issue.
+		if client.CodeOf(err) != "already_issued" {
+			return err
+		}
+	}
+}
+
+// Populate opens an account for each key, with consecutive numbers from first,
+// and issues and pays each a balance. Nobody else may open accounts meanwhile.
+func (r *Region) Populate(ctx context.Context, keys []charter.Key, balance charter.Amount) (first charter.AccountID, err error) {
+	if balance > 0 {
+		if err := r.Issue(ctx, balance*charter.Amount(len(keys))); err != nil {
+			return 0, fmt.Errorf("issuing in %s: %w", r.Name, err)
+		}
+	}
+	funding, ctx := errgroup.WithContext(ctx)
+	funding.SetLimit(2)
+	for batch := range slices.Chunk(keys, order.MaxList) {
+		opened, err := r.open(ctx, batch)
+		if err != nil {
+			funding.Go(func() error { return fmt.Errorf("opening accounts in %s: %w", r.Name, err) })
+			break
+		}
+		if first == 0 {
+			first = opened
+		}
+		if balance > 0 {
+			funding.Go(func() error { return r.fund(ctx, opened, len(batch), balance) })
+		}
+	}
+	return first, funding.Wait()
+}
+
+func (r *Region) open(ctx context.Context, keys []charter.Key) (first charter.AccountID, err error) {
+	members := make([]order.Member, len(keys))
+	for i, key := range keys {
+		members[i].Key = key
+	}
+	receipt, err := r.client.As(r.Registrars[0]).Send(ctx, charter.Treasury, order.NewID(), order.Open{Members: members})
+	if err != nil {
+		return 0, err
+	}
+	address, err := r.network.Charter.ParseAddress(receipt.Opened)
+	return address.Account, err
+}
+
+func (r *Region) fund(ctx context.Context, first charter.AccountID, count int, balance charter.Amount) error {
+	shares := make([]order.Share, count)
+	for i := range shares {
+		shares[i] = order.Share{To: first + charter.AccountID(i), Amount: balance}
+	}
+	if _, err := r.client.As(r.Treasurer).Send(ctx, charter.Treasury, order.NewID(), order.PayMany{Shares: shares}); err != nil {
+		return fmt.Errorf("funding accounts in %s: %w", r.Name, err)
+	}
+	return nil
+}
