@@ -11,7 +11,10 @@ import (
 )
 
 // An Interval is the indexes from First up to, and not including, End.
-type Interval struct{ First, End uint64 }
+type Interval struct {
+	First uint64 `json:"first"`
+	End   uint64 `json:"end"`
+}
 
 // Empty reports whether the interval holds no index.
 func (in Interval) Empty() bool { return in.End <= in.First }

@@ -70,8 +70,9 @@ func (k Kind) String() string {
 
 // A Stream names an append-only log from one region to one other.
 type Stream struct {
-	Source, Destination charter.RegionID
-	Kind                Kind
+	Source      charter.RegionID `json:"source"`
+	Destination charter.RegionID `json:"destination"`
+	Kind        Kind             `json:"kind" doc:"0 for exports, 1 for control"`
 }
 
 func (s Stream) String() string {

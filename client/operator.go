@@ -11,7 +11,8 @@ import (
 
 // Links is the body that pauses or resumes a node's links to other regions.
 type Links struct {
-	Paused bool `json:"paused"`
+	Paused bool               `json:"paused"`
+	Peers  []charter.RegionID `json:"peers,omitempty" doc:"Only the links to these regions. Without it, all of them"`
 }
 
 // Clock is the body that sets a rehearsing node's clock wrong.
@@ -59,9 +60,10 @@ func (c *Client) HandOver(ctx context.Context) error {
 	return err
 }
 
-// SetLinks pauses or resumes the links of each node that the Client talks to.
-func (c *Client) SetLinks(ctx context.Context, paused bool) error {
-	return c.tellEach(ctx, postJSON("/v1/node/links", Links{paused}))
+// SetLinks pauses or resumes the links of each node that the Client talks to:
+// those to the peers named, or else all.
+func (c *Client) SetLinks(ctx context.Context, paused bool, peers ...charter.RegionID) error {
+	return c.tellEach(ctx, postJSON("/v1/node/links", Links{paused, peers}))
 }
 
 // SetClockSkew sets the clock of each node that the Client talks to wrong by so

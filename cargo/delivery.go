@@ -1,0 +1,83 @@
+package cargo
+
+import (
+	"slices"
+
+	"kestrelsound.coop/islandline/charter"
+)
+
+// A Manifest says what a region has to send.
+type Manifest struct {
+	// Charter is the number of the charter that its parcels are now sealed under.
+	Charter uint64 `json:"charter"`
+	// Unsettled is every record that its destination has not yet certified
+	// receiving, control first.
+	Unsettled []Span `json:"unsettled"`
+}
+
+// Wanted selects cargo to load. Its zero value selects every notice and all
+// that is unsettled.
+type Wanted struct {
+	// To limits parcels to these destinations.
+	To []charter.RegionID `json:"to,omitempty"`
+	// Except leaves out records that the courier already has.
+	Except []Span `json:"except,omitempty"`
+}
+
+// Of returns what is wanted of the unsettled spans, in their order.
+func (w Wanted) Of(unsettled []Span) []Span {
+	held := Spans{}
+	held.Add(w.Except...)
+	return slices.DeleteFunc(held.Lacking(unsettled), func(span Span) bool {
+		return len(w.To) > 0 && !slices.Contains(w.To, span.Stream.Destination)
+	})
+}
+
+// A Delivery counts what became of some cargo.
+type Delivery struct {
+	Bytes   uint64 `json:"bytes"`
+	Parcels uint64 `json:"parcels" doc:"Sound parcels addressed to this region"`
+	Notices uint64 `json:"notices" doc:"Sound amendments, handovers and statements"`
+
+	// The records in those parcels.
+	Credited   uint64 `json:"credited" doc:"Exports imported"`
+	Refused    uint64 `json:"refused" doc:"Exports refused, which their source will refund"`
+	Controls   uint64 `json:"controls" doc:"Control records applied"`
+	Duplicates uint64 `json:"duplicates" doc:"Records that had arrived before"`
+	Waiting    uint64 `json:"waiting" doc:"Exports held back by a cap on inflow"`
+
+	// Pieces that were not taken in. Whatever they held, a later load supplies.
+	Damaged      uint64 `json:"damaged" doc:"Stretches of bytes that were not sound frames"`
+	Forged       uint64 `json:"forged" doc:"Pieces that nobody in this region's charter signed"`
+	Misaddressed uint64 `json:"misaddressed" doc:"Parcels for another region or network"`
+	Unopened     uint64 `json:"unopened" doc:"Parcels sealed to keys that no reachable node holds"`
+	Halted       uint64 `json:"halted" doc:"Pieces of a halted stream, or for a fenced region"`
+	TooNew       uint64 `json:"too_new" doc:"Pieces in a format newer than this version reads"`
+
+	// Parcels offered to this region as a relay.
+	Relayed   uint64 `json:"relayed" doc:"Parcels kept for another region"`
+	OverQuota uint64 `json:"over_quota" doc:"Parcels for another region that there was no room for"`
+}
+
+// Counts returns the address of every count, in the order of the fields.
+func (d *Delivery) Counts() []*uint64 {
+	return []*uint64{
+		&d.Bytes, &d.Parcels, &d.Notices,
+		&d.Credited, &d.Refused, &d.Controls, &d.Duplicates, &d.Waiting,
+		&d.Damaged, &d.Forged, &d.Misaddressed, &d.Unopened, &d.Halted, &d.TooNew,
+		&d.Relayed, &d.OverQuota,
+	}
+}
+
+// Add counts another delivery in.
+func (d *Delivery) Add(other Delivery) {
+	mine := d.Counts()
+	for i, count := range other.Counts() {
+		*mine[i] += *count
+	}
+}
+
+// Skipped returns the number of pieces that were neither taken in nor kept.
+func (d Delivery) Skipped() uint64 {
+	return d.Damaged + d.Forged + d.Misaddressed + d.Unopened + d.Halted + d.TooNew + d.OverQuota
+}

@@ -1,0 +1,33 @@
+// Package cargo packs slices and notices for couriers that nobody trusts.
+//
+// Cargo is a run of frames with nothing between them, so files and streams of
+// it can be joined or cut at any frame. Integers are big-endian.
+//
+//	frame   "ISLC" | version 1 | kind | body length (4) | body's CRC-32C (4)
+//	        | CRC-32C of those 14 bytes (4) | body
+//
+// The checksums only tell damage from cargo. A reader that meets damage looks
+// for the next sound frame, so one flipped bit costs one frame.
+//
+// A frame of kind 2 holds a notice: an amendment, a handover or a statement,
+// which verifies alone and travels in the clear. A frame of kind 1 holds a
+// parcel, which is one slice that only its destination can read:
+//
+//	parcel  label | digest (32) | signature (64) | sealed
+//	label   network (16) | source (2) | destination (2) | stream kind (1)
+//	        | first index (8) | records (2) | charter number (8)
+//	        | source's epoch (4) | signing node (8)
+//	sealed  wrap count (1) | wraps | ciphertext
+//	wrap    first 4 bytes of a node's cargo key | HPKE message (80)
+//
+// The digest is the SHA-256 of sealed. One node of the source signs
+// "islandline parcel v1\x00" | label | digest with its checkpoint key, so that
+// a relay knows whose quota to charge and when to let go. The signature vouches
+// for no money: the slice inside carries its own proof.
+//
+// Each wrap holds the same random 32-byte key, sealed by RFC 9180 in base mode
+// with DHKEM(X25519, HKDF-SHA256), HKDF-SHA256 and AES-256-GCM, and with
+// "islandline parcel v1\x00" | label as info. That key encrypts one message, by
+// AES-256-GCM with a nonce of zeros: either 0 and the slice, or 1 and the slice
+// in Zstandard.
+package cargo
