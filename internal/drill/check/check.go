@@ -56,7 +56,7 @@ func Check(r *record.Record) Result {
 	m.checkTimeline()
 	m.checkFates()
 	m.checkSupply()
-	m.checkTrespasses()
+	m.checkKnocks()
 	m.checkSplits()
 	m.checkConfinements()
 	m.checkAnswersUnderFaults()
@@ -71,7 +71,7 @@ func (m *model) checkAccount(a *account) {
 	sights := m.checkReads(a, h)
 	sights = append(sights, m.checkPages(a)...)
 	sights = append(sights, m.checkFeeds(a)...)
-	sights = append(sights, m.checkOverdrafts(a, h)...)
+	sights = append(sights, m.checkReceipts(a, h)...)
 	m.placeSights(a, h, sights)
 	m.checkPending(a, h)
 	if h.whole {

@@ -19,7 +19,7 @@ type history struct {
 	tallies *tallies
 }
 
-// An entry is a line that a page or a feed showed, or that a receipt named.
+// An entry is a line that a page or a feed showed.
 type entry struct {
 	seq     uint64
 	balance charter.Amount
@@ -44,7 +44,7 @@ func (m *model) assembleHistory(a *account) *history {
 	for _, feed := range a.feeds {
 		add(feed.Lines)
 	}
-	sortEntries(entries)
+	slices.SortFunc(entries, func(x, y entry) int { return cmp.Compare(x.seq, y.seq) })
 	entries = slices.CompactFunc(entries, func(x, y entry) bool {
 		if x.seq == y.seq && *x.line != *y.line {
 			m.fail(P1, "%v showed both %v and %v", a.address, x.line, y.line)
@@ -58,10 +58,6 @@ func (m *model) assembleHistory(a *account) *history {
 	a.readWhole = a.final != nil && last.seq == a.final.Seq && uint64(len(entries)) == 1+last.seq
 	atomic.AddInt64(&m.counts.Lines, int64(len(entries)-1))
 	return &history{entries: entries, whole: a.readWhole}
-}
-
-func sortEntries(entries []entry) {
-	slices.SortFunc(entries, func(x, y entry) int { return cmp.Compare(x.seq, y.seq) })
 }
 
 // upTo returns the place of the last entry that is not after a line.

@@ -34,6 +34,10 @@ func causeOf(a *account, line *record.Line) cause {
 
 // checkLines pairs the lines that were seen with the postings, one to one.
 func (m *model) checkLines(a *account, h *history) {
+	if len(h.entries) == 1 && !h.whole {
+		h.link()
+		return
+	}
 	unseen := make(map[cause]posting, len(a.postings))
 	for _, p := range a.postings {
 		unseen[p.cause()] = p
@@ -45,15 +49,10 @@ func (m *model) checkLines(a *account, h *history) {
 		}
 	}
 	m.count(History, len(h.entries)-1)
-	for _, p := range unseen {
-		if o := p.step.order; h.whole {
-			m.fail(lossOf(p.kind), "the history of %v lacks the %v line of %v", a.address, p.kind, o)
-		} else if p.amount < 0 {
-			h.entries = append(h.entries, entry{seq: o.Seq, balance: o.Balance, posting: p})
+	if h.whole {
+		for _, p := range unseen {
+			m.fail(lossOf(p.kind), "the history of %v lacks the %v line of %v", a.address, p.kind, p.step.order)
 		}
-	}
-	if !h.whole {
-		m.checkReceiptsAreDistinct(a, h)
 	}
 	h.link()
 }
@@ -141,7 +140,7 @@ func (p posting) complete(line record.Line) record.Line {
 	line.Amount = p.amount
 	switch {
 	case p.amount < 0:
-		line.Seq, line.Balance, line.Time = o.Seq, o.Balance, o.Time
+		line.Balance, line.Time = o.Balance, o.Time
 		line.Counterparty, line.Order, line.Memo = o.Payee, o.ID, o.Memo
 	case p.kind == record.PaymentLine:
 		line.Time, line.Memo = o.Time, o.Memo
@@ -151,22 +150,4 @@ func (p posting) complete(line record.Line) record.Line {
 		line.Counterparty = o.Payee
 	}
 	return line
-}
-
-// checkReceiptsAreDistinct sorts receipts in among the lines that were seen.
-func (m *model) checkReceiptsAreDistinct(a *account, h *history) {
-	sortEntries(h.entries)
-	h.entries = slices.CompactFunc(h.entries, func(x, y entry) bool {
-		if x.seq == y.seq {
-			m.fail(P1, "line %d of %v was given to both %v and %v", x.seq, a.address, x.origin(), y.origin())
-		}
-		return x.seq == y.seq
-	})
-}
-
-func (e entry) origin() any {
-	if e.line != nil {
-		return e.line
-	}
-	return e.step
 }

@@ -57,7 +57,7 @@ func (m *model) checkReads(a *account, h *history) (sights []sight) {
 			m.fail(P7, "overdrawn: %v", read)
 		}
 		if e := h.entries[h.upTo(read.Seq)]; e.seq == read.Seq && e.balance != read.Balance {
-			m.fail(P5, "%v, against %v", read, e.origin())
+			m.fail(P5, "%v, against %v", read, e.line)
 			m.suspectDisk(a.address, read.Call)
 		}
 		if !h.whole && !read.Final {
@@ -98,42 +98,4 @@ func span(least, most uint64) string {
 		return fmt.Sprintf("at least %d", least)
 	}
 	return fmt.Sprintf("from %d to %d", least, most)
-}
-
-// checkPending holds the pending exports of each read to its own line.
-func (m *model) checkPending(a *account, h *history) {
-	if len(a.exports) > 0 {
-		m.count(Pending, len(a.reads))
-	}
-	refundLines := map[*step]uint64{}
-	for _, e := range h.entries {
-		if e.kind == record.RefundLine {
-			refundLines[e.step] = e.seq
-		}
-	}
-	for _, read := range a.reads {
-		var least, most total
-		for _, e := range a.exports {
-			surely, perhaps := m.pendingAt(e, read, refundLines[e.settlement])
-			least.addIf(surely, e.debit.order.Amount)
-			most.addIf(perhaps, e.debit.order.Amount)
-		}
-		count, sum := uint64(read.PendingCount), read.PendingAmount
-		if count < least.count || count > most.count || sum < least.sum || sum > most.sum {
-			m.fail(Pending, "%v, where from %d in %d to %d in %d could be", read, least.sum, least.count, most.sum, most.count)
-		}
-	}
-}
-
-// pendingAt says whether a read must, and whether it may, show an export.
-func (m *model) pendingAt(e *export, read *record.AccountRead, refundLine uint64) (surely, perhaps bool) {
-	switch {
-	case e.debit.order.Seq > read.Seq:
-		return false, false
-	case e.settlement == nil:
-		return true, true
-	case refundLine != 0:
-		return refundLine > read.Seq, refundLine > read.Seq
-	}
-	return m.after(e.settlement.sent, read.Done), !read.Final && !m.after(read.Sent, e.settlement.done)
 }

@@ -3,7 +3,7 @@ package check
 import "kestrelsound.coop/islandline/internal/drill/record"
 
 // checkDecision judges what a receipt shows by itself. Whether the balance on it
-// was true is for checkOverdrafts, and a refused cancel is for checkCancel.
+// was true is for checkReceipts, and a refused cancel is for checkCancel.
 func (m *model) checkDecision(o *record.Order) {
 	late := o.NotAfter != 0 && o.Time > o.NotAfter
 	nobody := o.Kind == record.Pay && !o.Crosses() && m.account(o.Payee) == nil
@@ -33,22 +33,25 @@ func (m *model) checkDecision(o *record.Order) {
 	}
 }
 
-// checkOverdrafts demands that each refusal for want of funds names a balance
-// that the account held while the order was in the ledger's hands. Where only
-// one line fits, the refusal is as good as a read of that line.
-func (m *model) checkOverdrafts(a *account, h *history) (sights []sight) {
+// checkReceipts demands that each receipt, above all a refusal for want of
+// funds, names a balance that the account held while the order was in the
+// ledger's hands. Where only one line fits, it is as good as a read of that line.
+func (m *model) checkReceipts(a *account, h *history) (sights []sight) {
 	for _, decision := range a.decisions {
 		o := decision.order
-		if o.Code != record.InsufficientFunds {
-			continue
+		call, broken := record.Call{Sent: decision.sent, Done: decision.done, Via: o.Via}, P5
+		if o.Code == record.InsufficientFunds {
+			m.count(P7, 1)
+			broken = Refusals
 		}
-		m.count(P7, 1)
-		call := record.Call{Sent: decision.sent, Done: decision.done, Via: o.Via}
 		if !h.whole {
 			if least, most := m.balanceBounds(a, h, call); o.Balance < least || o.Balance > most {
-				m.fail(Refusals, "%v, but the balance lay in [%d, %d]", o, least, most)
+				m.fail(broken, "%v, but the balance lay in [%d, %d]", o, least, most)
 			}
 			continue
+		}
+		if o.Kind == record.Pay && o.Answer == record.Applied {
+			continue // Its own line has been held to the receipt.
 		}
 		var fitting []uint64
 		for seq, last := m.possibleLines(h, call); seq <= last; seq++ {
@@ -58,7 +61,7 @@ func (m *model) checkOverdrafts(a *account, h *history) (sights []sight) {
 		}
 		switch len(fitting) {
 		case 0:
-			m.fail(Refusals, "%v, but the balance was never that meanwhile", o)
+			m.fail(broken, "%v, but the balance was never that meanwhile", o)
 			m.suspectDisk(a.address, call)
 		case 1:
 			sights = append(sights, sight{Call: call, least: fitting[0], most: fitting[0], balance: &o.Balance, what: o})
@@ -67,12 +70,15 @@ func (m *model) checkOverdrafts(a *account, h *history) (sights []sight) {
 	return sights
 }
 
-// checkTrespasses demands that no stranger was shown an account.
-func (m *model) checkTrespasses() {
-	m.count(Access, len(m.Trespasses))
-	for _, trespass := range m.Trespasses {
-		if trespass.Served {
-			m.fail(Access, "a stranger read %v %v", trespass.Account, trespass.Call)
+// checkKnocks demands that accounts were shown to their owners and nobody else.
+func (m *model) checkKnocks() {
+	m.count(Access, len(m.Knocks))
+	for _, knock := range m.Knocks {
+		if knock.Served && !knock.Owner {
+			m.fail(Access, "a stranger read %v %v", knock.Account, knock.Call)
+		} else if knock.Owner && !knock.Served {
+			m.fail(Refusals, "the owner of %v was refused a read %v", knock.Account, knock.Call)
+			m.suspectDisk(knock.Account, knock.Call)
 		}
 	}
 }

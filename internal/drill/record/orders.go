@@ -98,9 +98,8 @@ type Memo uint32
 
 // A Reply is what a call got back.
 type Reply struct {
-	// Time, Seq, Balance and Export are the receipt's.
+	// Time, Balance and Export are the receipt's.
 	Time     charter.Time
-	Seq      uint64
 	Balance  charter.Amount
 	Export   ExportID
 	Answer   Answer
@@ -112,8 +111,8 @@ func (r Reply) String() string {
 	if !r.Answer.Decided() {
 		return fmt.Sprintf("%v%v", r.Answer, r.Code)
 	}
-	return fmt.Sprintf("%v%v at %d (line %d, balance %d, export %v, replayed %t)",
-		r.Answer, r.Code, r.Time, r.Seq, r.Balance, r.Export, r.Replayed)
+	return fmt.Sprintf("%v%v at %d (balance %d, export %v, replayed %t)",
+		r.Answer, r.Code, r.Time, r.Balance, r.Export, r.Replayed)
 }
 
 // An Answer is how a call ended.

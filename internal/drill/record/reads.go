@@ -80,9 +80,10 @@ func (k LineKind) String() string {
 	return [...]string{"other", "payment", "export", "import", "refund"}[k]
 }
 
-// A Trespass is an attempt to read an account with another member's key.
-type Trespass struct {
+// A Knock is a stranger's attempt to read an account, or its owner's that was
+// turned away.
+type Knock struct {
 	Call
-	Account Account
-	Served  bool
+	Account       Account
+	Owner, Served bool
 }

@@ -23,13 +23,13 @@ type Record struct {
 	Issues   []Issue
 	Backlogs []Backlog
 
-	Orders     []Order
-	Accounts   []AccountRead
-	Pages      []Page
-	Feeds      []Feed
-	Exports    []ExportRead
-	Trespasses []Trespass
-	Outcomes   []Outcome
+	Orders   []Order
+	Accounts []AccountRead
+	Pages    []Page
+	Feeds    []Feed
+	Exports  []ExportRead
+	Knocks   []Knock
+	Outcomes []Outcome
 
 	Faults       []Fault
 	Splits       []Split
@@ -52,7 +52,7 @@ func (r *Record) Merge(other *Record) {
 	r.Pages = append(r.Pages, other.Pages...)
 	r.Feeds = append(r.Feeds, other.Feeds...)
 	r.Exports = append(r.Exports, other.Exports...)
-	r.Trespasses = append(r.Trespasses, other.Trespasses...)
+	r.Knocks = append(r.Knocks, other.Knocks...)
 	r.Outcomes = append(r.Outcomes, other.Outcomes...)
 	r.Faults = append(r.Faults, other.Faults...)
 	r.Splits = append(r.Splits, other.Splits...)

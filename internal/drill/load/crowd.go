@@ -1,0 +1,119 @@
+// Package load plays a network's members. It drives the public API through the
+// Go client, and records every call with its answer and its times.
+package load
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"runtime"
+	"sync"
+	"sync/atomic"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/drill/record"
+	"kestrelsound.coop/islandline/order"
+)
+
+// A Crowd holds the members' keys, and makes their calls. Once its regions have
+// joined, it is safe for concurrent use.
+type Crowd struct {
+	charter   *charter.Charter
+	recorder  *record.Recorder
+	regions   map[charter.RegionID]*community
+	followers []*follower
+}
+
+// A community is one region's members, numbered from 1, and its treasurer.
+type community struct {
+	client  *client.Client
+	secrets []*charter.Secret
+}
+
+// NewCrowd returns a crowd with no members yet.
+func NewCrowd(c *charter.Charter, recorder *record.Recorder) *Crowd {
+	return &Crowd{charter: c, recorder: recorder, regions: map[charter.RegionID]*community{}}
+}
+
+// Join adds a region's members, and returns their keys in order. The keys follow
+// from the network's id, so that every machine that shares the load has them.
+func (c *Crowd) Join(region charter.RegionID, members int, treasurer *charter.Secret) ([]charter.Key, error) {
+	regional, err := client.New(client.Config{Charter: c.charter, Region: region})
+	if err != nil {
+		return nil, err
+	}
+	secrets, keys := make([]*charter.Secret, 1+members), make([]charter.Key, members)
+	secrets[charter.Treasury] = treasurer
+	inParallel(runtime.GOMAXPROCS(0), members, func(i int) {
+		secrets[1+i] = charter.SecretFromSeed(sha256.Sum256(fmt.Appendf(nil, "drill member %v %d %d", c.charter.Network, region, 1+i)))
+		keys[i] = secrets[1+i].Key()
+	})
+	c.regions[region] = &community{regional, secrets}
+	return keys, nil
+}
+
+// Close stops following feeds, and releases the connections.
+func (c *Crowd) Close() {
+	for _, f := range c.followers {
+		f.stop()
+	}
+	for _, community := range c.regions {
+		community.client.Close()
+	}
+}
+
+// Members returns how many accounts a region has, its treasury aside.
+func (c *Crowd) Members(region charter.RegionID) int { return len(c.regions[region].secrets) - 1 }
+
+// Popular returns the account that is paid most often, or with a rank above 0,
+// one further down. Ranks are scattered, so that popular accounts share no page.
+func (c *Crowd) Popular(region charter.RegionID, rank int) record.Account {
+	const prime = 2654435761
+	return record.Account{Region: region, Account: charter.AccountID(1 + uint64(rank)*prime%uint64(c.Members(region)))}
+}
+
+// Client returns a client that acts as a member. Its calls are not recorded.
+func (c *Crowd) Client(a record.Account) *client.Client {
+	return c.regions[a.Region].client.As(c.secret(a))
+}
+
+func (c *Crowd) secret(a record.Account) *charter.Secret {
+	return c.regions[a.Region].secrets[a.Account]
+}
+
+// neighbour returns some other member of the same region.
+func (c *Crowd) neighbour(a record.Account) record.Account {
+	a.Account = 1 + a.Account%charter.AccountID(c.Members(a.Region))
+	return a
+}
+
+// through narrows a client to a single attempt at one node, if one is named.
+func through(c *client.Client, via record.Node) *client.Client {
+	if via == record.AnyNode {
+		return c
+	}
+	return c.Pin(int(via) - 1).Once()
+}
+
+// NewID returns a random id.
+func NewID(random *rand.Rand) (id order.ID) {
+	binary.LittleEndian.PutUint64(id[:8], random.Uint64())
+	binary.LittleEndian.PutUint64(id[8:], random.Uint64())
+	return id
+}
+
+// inParallel does tasks 0 to count-1, so many at a time.
+func inParallel(width, count int, do func(task int)) {
+	var next atomic.Int64
+	var workers sync.WaitGroup
+	for range min(width, count) {
+		workers.Go(func() {
+			for task := next.Add(1) - 1; task < int64(count); task = next.Add(1) - 1 {
+				do(int(task))
+			}
+		})
+	}
+	workers.Wait()
+}

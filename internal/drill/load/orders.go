@@ -1,0 +1,113 @@
+package load
+
+import (
+	"context"
+	"slices"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/drill/record"
+	"kestrelsound.coop/islandline/order"
+)
+
+// Submit signs an order, sends it until it is answered or ctx ends, records the
+// call, and returns it. Only the order's Content need be set. If Via names a
+// node, it makes one attempt there.
+func (c *Crowd) Submit(ctx context.Context, o record.Order) record.Order {
+	var signature charter.Signature
+	if o.Kind != record.Lookup {
+		signature = c.sign(o.Content)
+	}
+	return c.send(ctx, o, signature)
+}
+
+func (c *Crowd) send(ctx context.Context, o record.Order, signature charter.Signature) record.Order {
+	o.Call = begin(o.Due, o.Via)
+	if o.Kind == record.Lookup {
+		o.Reply = c.replyOf(through(c.Client(o.Payer), o.Via).Order(ctx, o.Payer.Account, o.ID))
+	} else {
+		o.Reply = c.replyOf(through(c.regions[o.Payer.Region].client, o.Via).Submit(ctx, c.signed(o.Content, signature)))
+	}
+	o.Done = record.Now()
+	c.recorder.AddOrder(o)
+	return o
+}
+
+// begin starts a call. One that had no schedule was due at once.
+func begin(due record.Time, via record.Node) record.Call {
+	call := record.Call{Due: due, Sent: record.Now(), Via: via}
+	if due == 0 {
+		call.Due = call.Sent
+	}
+	return call
+}
+
+// SubmitAll is Submit for many orders, in batches side by side. It fills in
+// their calls and replies.
+func (c *Crowd) SubmitAll(ctx context.Context, orders []record.Order) {
+	const batchOrders, width = 512, 32
+	regions := map[charter.RegionID][]*record.Order{}
+	for i := range orders {
+		regions[orders[i].Payer.Region] = append(regions[orders[i].Payer.Region], &orders[i])
+	}
+	var batches [][]*record.Order
+	for _, regional := range regions {
+		batches = slices.AppendSeq(batches, slices.Chunk(regional, batchOrders))
+	}
+	inParallel(width, len(batches), func(i int) {
+		signed := make([]*order.Signed, len(batches[i]))
+		for j, o := range batches[i] {
+			signed[j] = c.signed(o.Content, c.sign(o.Content))
+		}
+		c.sendBatch(ctx, batches[i], signed, 0)
+	})
+}
+
+// sendBatch sends orders of one region in one request.
+func (c *Crowd) sendBatch(ctx context.Context, orders []*record.Order, signed []*order.Signed, due record.Time) {
+	call := begin(due, record.AnyNode)
+	results := c.regions[orders[0].Payer.Region].client.SubmitBatch(ctx, signed)
+	call.Done = record.Now()
+	for i, o := range orders {
+		o.Call, o.Reply = call, c.replyOf(results[i].Receipt, results[i].Err)
+		c.recorder.AddOrder(*o)
+	}
+}
+
+func (c *Crowd) unsigned(content record.Content) order.Order {
+	o := order.Order{
+		Network: c.charter.Network, Region: content.Payer.Region, Account: content.Payer.Account,
+		ID: content.ID, NotAfter: content.NotAfter,
+	}
+	if content.Kind == record.Cancel {
+		o.Body = order.Cancel{Destination: content.Cancels.Destination, Index: content.Cancels.Index}
+	} else {
+		o.Body = order.Pay{To: content.Payee, Amount: content.Amount, DeliverBy: content.DeliverBy, Memo: memoText(content.Memo)}
+	}
+	if content.Flaw == record.Foreign {
+		o.Network[0]++
+	}
+	return o
+}
+
+// sign is kept apart from signed so that millions of signatures can be made
+// before the clock starts, and wait in 64 bytes each.
+func (c *Crowd) sign(content record.Content) charter.Signature {
+	signer := content.Payer
+	if content.Flaw == record.Forged || content.Flaw == record.Stranger {
+		signer = c.neighbour(signer)
+	}
+	o := c.unsigned(content)
+	return c.secret(signer).Sign(o.Content())
+}
+
+func (c *Crowd) signed(content record.Content, signature charter.Signature) *order.Signed {
+	claimed := content.Payer
+	if content.Flaw == record.Stranger {
+		claimed = c.neighbour(claimed)
+	}
+	signed, err := c.unsigned(content).With(order.Signer{Key: c.secret(claimed).Key(), Signature: signature})
+	if err != nil {
+		panic("the drill made a malformed order: " + err.Error())
+	}
+	return signed
+}
