@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"encoding/binary"
-	"errors"
 	"slices"
 
 	"kestrelsound.coop/islandline/charter"
@@ -35,7 +34,7 @@ func (p *Problem) result() Result {
 func (c *Client) SubmitBatch(ctx context.Context, orders []*order.Signed) []Result {
 	ctx, cancel := withDeadline(ctx)
 	defer cancel()
-	b := batch{orders, make([]Result, len(orders)), make([]bool, len(orders))}
+	b := batch{orders, make([]Result, len(orders)), make([]bool, len(orders)), make([]bool, len(orders))}
 	open := make([]int, len(orders))
 	for i := range open {
 		open[i] = i
@@ -44,9 +43,7 @@ func (c *Client) SubmitBatch(ctx context.Context, orders []*order.Signed) []Resu
 		for rest := open; len(rest) > 0; {
 			rest = rest[b.send(ctx, c, rest):]
 		}
-		open = slices.DeleteFunc(open, func(i int) bool {
-			return b.results[i].Err == nil || errors.Is(b.results[i].Err, ErrRefused)
-		})
+		open = slices.DeleteFunc(open, func(i int) bool { return b.settled[i] })
 		if len(open) == 0 || c.once || !sleep(ctx, backOff(round)) {
 			return b.results
 		}
@@ -56,6 +53,7 @@ func (c *Client) SubmitBatch(ctx context.Context, orders []*order.Signed) []Resu
 type batch struct {
 	orders  []*order.Signed
 	results []Result
+	settled []bool // sending this order again would teach nothing
 	doubt   []bool // some attempt at this order may have been applied unheard
 }
 
@@ -82,6 +80,7 @@ func (b *batch) send(ctx context.Context, c *Client, open []int) int {
 			verdict = verdicts[position]
 		}
 		b.doubt[i] = b.doubt[i] || doubt || verdict.Problem != nil && verdict.Problem.Answer == Unknown
+		b.settled[i] = verdict.Problem == nil || verdict.Problem.Answer == Refused
 		switch {
 		case verdict.Problem == nil:
 			b.results[i] = Result{Receipt: verdict.Receipt}

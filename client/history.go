@@ -18,7 +18,7 @@ import (
 type Line struct {
 	Seq          uint64         `json:"seq" doc:"1, 2, 3 and so on in commit order, the same on every node"`
 	Time         charter.Time   `json:"time"`
-	Kind         string         `json:"kind" doc:"Such as paid, received, exported, imported or returned"`
+	Kind         string         `json:"kind" enum:"issued,paid,received,exported,imported,returned,refund_sent,refund_received,corrected,key_added,key_revoked,recovered,frozen,thawed,closed"`
 	Amount       charter.Amount `json:"amount" doc:"Negative if it left the account, and zero for an event such as a new key"`
 	Balance      charter.Amount `json:"balance" doc:"After this line"`
 	Counterparty string         `json:"counterparty,omitempty"`
@@ -27,6 +27,19 @@ type Line struct {
 	Refunds      uint64         `json:"refunds,omitempty" doc:"On a refund sent within the region, the line that it refunds"`
 	Memo         string         `json:"memo,omitempty"`
 }
+
+// The kinds of line that move money. The others are events, of amount zero.
+const (
+	KindIssued         = "issued"
+	KindPaid           = "paid"
+	KindReceived       = "received"
+	KindExported       = "exported"
+	KindImported       = "imported"
+	KindReturned       = "returned" // a refused export came back
+	KindRefundSent     = "refund_sent"
+	KindRefundReceived = "refund_received"
+	KindCorrected      = "corrected" // by the trustees
+)
 
 // A HistoryQuery selects lines. Its zero value asks for the oldest hundred.
 type HistoryQuery struct {

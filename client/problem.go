@@ -29,10 +29,17 @@ const (
 	Unknown Answer = "unknown"
 )
 
-// A Code names a problem for programs, and never changes its meaning. Besides
-// those below, each of the ledger's refusals has one, such as
-// "insufficient_funds".
+// A Code names a problem for programs, and never changes its meaning. The
+// OpenAPI document lists them all.
 type Code string
+
+// The commonest of the refusals that the ledger records.
+const (
+	CodeInsufficientFunds Code = "insufficient_funds"
+	CodeUnknownPayee      Code = "unknown_payee"
+	CodeExpired           Code = "expired"
+	CodeAlreadySettled    Code = "already_settled"
+)
 
 // Refusals that leave the order's id unused.
 const (
