@@ -1,0 +1,162 @@
+package consensus
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"kestrelsound.coop/islandline/internal/consensus/raftlog"
+)
+
+// applying is the committed log on its way to the Machine.
+type applying struct {
+	at      bookmark    // the Machine has applied this much at least
+	queue   []committed // the first running of them are with the Machine
+	running int
+	since   int64 // the tick at which the job began
+
+	durable   uint64
+	unflushed int
+	wanted    []NodeID
+}
+
+func (a *applying) stuck(now int64) bool { return a.running > 0 && now-a.since > stuckTicks }
+
+// queueCommitted changes the membership at once, without waiting for the
+// Machine, so that the Core and raft always count by the same configuration.
+func (c *Core) queueCommitted(entries []*pb.Entry) {
+	for _, raw := range entries {
+		e, err := decodeEntry(raw)
+		if err != nil {
+			c.storage.err = err
+			return
+		}
+		if e.change != nil {
+			c.setMembers(c.raft.ApplyConfChange(e.change))
+			c.logger.Info("the membership changes", "voters", c.members.Voters,
+				"outgoing", c.members.VotersOutgoing, "learners", c.members.Learners)
+		}
+		e.members = c.members
+		c.applying.queue = append(c.applying.queue, e)
+	}
+}
+
+// startJob ends a run before a bulk entry that would keep answers waiting.
+func (c *Core) startJob() {
+	a := &c.applying
+	if a.running > 0 || len(a.queue) == 0 {
+		return
+	}
+	job, size, awaited := &Job{}, 0, false
+	for _, e := range a.queue {
+		if a.running > 0 && (size+len(e.raw.Data) > c.tuning.BatchBytes || e.lane == Bulk && awaited) {
+			break
+		}
+		if len(e.Proposals) > 0 {
+			job.entries = append(job.entries, e.Entry)
+		}
+		awaited = awaited || c.reads.awaits(e.Index) ||
+			slices.ContainsFunc(e.batches, func(b batchHeader) bool { return b.boot == c.self.boot })
+		job.end = e.bookmark()
+		a.running, size = a.running+1, size+len(e.raw.Data)
+	}
+	if a.unflushed += size; a.unflushed >= c.tuning.FlushBytes {
+		job.flush, a.unflushed = true, 0
+	}
+	c.effects.Job, a.since = job, c.now
+}
+
+func (e *committed) bookmark() bookmark {
+	return bookmark{raftlog.Point{Index: e.Index, Term: e.raw.GetTerm()}, e.members}
+}
+
+// Applied tells the Core that its Job is done.
+func (c *Core) Applied(applied Applied) {
+	a := &c.applying
+	done := a.queue[:a.running]
+	a.queue, a.running = a.queue[a.running:], 0
+	a.durable, a.wanted = applied.durable, applied.members
+	c.advance(done[len(done)-1].bookmark())
+
+	raws, results, bulk, welcomed := make([]*pb.Entry, len(done)), applied.results, false, false
+	for i, e := range done {
+		raws[i], bulk, welcomed = e.raw, bulk || e.lane == Bulk, welcomed || e.welcomes == c.self.boot
+		if e.Index > applied.skipped {
+			results = c.deliver(&e, results)
+		}
+	}
+	clear(done)
+	c.step(&pb.Message{Type: pb.MsgStorageApplyResp.Enum(), From: new(raft.LocalApplyThread), To: &c.self.id, Entries: raws})
+	if welcomed {
+		c.becomeClean("it has applied its welcome")
+	}
+	if bulk && c.leader != 0 && c.leading == nil {
+		c.send(c.envelope(reportMessage, c.leader))
+	}
+}
+
+func (c *Core) advance(to bookmark) {
+	if to.Index > c.applying.at.Index {
+		c.applying.at = to
+		c.releaseReads()
+	}
+}
+
+// deliver answers this node's own proposals in an entry, and returns the
+// results that belong to later entries.
+func (c *Core) deliver(e *committed, results []any) []any {
+	for _, b := range e.batches {
+		own := results[:b.count]
+		results = results[b.count:]
+		if b.boot != c.self.boot {
+			continue
+		}
+		if proposals := c.lanes[e.lane].take(b.number); proposals != nil {
+			c.answer(func() {
+				for i, p := range proposals {
+					p.done(own[i], nil)
+				}
+			})
+		}
+	}
+	return results
+}
+
+// Restored tells the Core that Applier.Restore accepted an offer.
+func (c *Core) Restored(from NodeID, offer []byte) error {
+	term, at, err := decodeOffer(offer)
+	if err != nil {
+		return err
+	}
+	c.drain()
+	if term >= c.term {
+		c.hearLeader()
+	}
+	commit := c.commit
+	c.step(&pb.Message{Type: pb.MsgSnap.Enum(), From: &from, To: &c.self.id, Term: &term, Snapshot: at.snapshot()})
+	c.drain()
+	c.logger.Info("a snapshot arrived", "from", from, "index", at.Index, "was", commit)
+	c.counts.SnapshotsReceived++
+	return nil
+}
+
+// adopt runs when raft replaces its log by a snapshot, which the Machine has.
+func (c *Core) adopt(snapshot *pb.SnapshotMetadata) {
+	at := bookmark{raftlog.Point{Index: snapshot.GetIndex(), Term: snapshot.GetTerm()}, snapshot.ConfState}
+	c.last = at.Index
+	c.setMembers(at.members)
+	c.advance(at)
+}
+
+// Transferred tells the Core how a Transfer ended.
+func (c *Core) Transferred(t Transfer, ok bool) {
+	status := raft.SnapshotFailure
+	if ok {
+		status = raft.SnapshotFinish
+		c.counts.SnapshotsSent++
+	}
+	if t.term == c.term {
+		c.raft.ReportSnapshot(t.To, status)
+	}
+}

@@ -1,0 +1,131 @@
+package consensus
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"kestrelsound.coop/islandline/internal/consensus/transport"
+	"kestrelsound.coop/islandline/internal/wire"
+)
+
+const (
+	forCalls transport.Purpose = 1 + iota
+	forSnapshot
+)
+
+// inbox is the Runner as the transport sees it.
+type inbox struct{ *Runner }
+
+func (r inbox) Receive(from NodeID, messages [][]byte) (err error) {
+	r.step(func(c *Core) {
+		for _, m := range messages {
+			err = errors.Join(err, c.Receive(from, m))
+		}
+	})
+	return err
+}
+
+func (r inbox) Disconnected(from NodeID) { r.step(func(c *Core) { c.Disconnected(from) }) }
+
+func (r inbox) Serve(from NodeID, purpose transport.Purpose, conn *transport.Conn) {
+	switch purpose {
+	case forCalls:
+		r.answerCalls(from, conn)
+	case forSnapshot:
+		if err := r.receiveSnapshot(from, conn); err != nil {
+			r.config.Logger.Warn("a snapshot did not arrive", "from", from, "error", err)
+		}
+	}
+}
+
+// A callPool keeps a few connections to each peer between calls. Each carries
+// one call at a time.
+type callPool struct {
+	mu   sync.Mutex
+	idle map[NodeID]chan *transport.Conn
+}
+
+func (p *callPool) of(peer NodeID) chan *transport.Conn {
+	const idlePerPeer = 8
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.idle == nil {
+		p.idle = map[NodeID]chan *transport.Conn{}
+	}
+	if p.idle[peer] == nil {
+		p.idle[peer] = make(chan *transport.Conn, idlePerPeer)
+	}
+	return p.idle[peer]
+}
+
+// Call returns what a peer's OnCall makes of a request, which it may be given
+// more than once. Only ctx limits the wait.
+func (r *Runner) Call(ctx context.Context, peer NodeID, request []byte) ([]byte, error) {
+	if peer == r.config.ID {
+		return r.onCall(ctx, peer, request)
+	}
+	reply, err := r.exchange(ctx, peer, request)
+	switch {
+	case err != nil:
+		return nil, fmt.Errorf("calling node %d: %w", peer, err)
+	case len(reply) == 0 || reply[0] == 0:
+		return nil, fmt.Errorf("node %d answered: %s", peer, reply[min(1, len(reply)):])
+	}
+	return reply[1:], nil
+}
+
+func (r *Runner) exchange(ctx context.Context, peer NodeID, request []byte) (reply []byte, err error) {
+	idle := r.calls.of(peer)
+	for {
+		var conn *transport.Conn
+		var reused bool
+		select {
+		case conn, reused = <-idle:
+		default:
+			if conn, err = r.transport.Dial(ctx, peer, forCalls); err != nil {
+				return nil, err
+			}
+		}
+		keep := context.AfterFunc(ctx, conn.Close)
+		if err = conn.WriteFrame(request); err == nil {
+			reply, err = conn.ReadFrame()
+		}
+		if keep() && err == nil {
+			select {
+			case idle <- conn:
+				return reply, nil
+			default:
+			}
+		}
+		conn.Close()
+		// A connection that was idle may be to an earlier boot of the peer.
+		if err == nil || !reused || ctx.Err() != nil {
+			return reply, errors.Join(err, ctx.Err())
+		}
+	}
+}
+
+func (r *Runner) answerCalls(from NodeID, conn *transport.Conn) {
+	for {
+		request, err := conn.ReadFrame()
+		if err != nil {
+			return
+		}
+		reply, err := r.onCall(r.ctx, from, request)
+		if err != nil {
+			reply = []byte(err.Error())
+		}
+		if conn.WriteFrame(append(wire.AppendBool(nil, err == nil), reply...)) != nil {
+			return
+		}
+	}
+}
+
+func (r *Runner) onCall(ctx context.Context, from NodeID, request []byte) ([]byte, error) {
+	if r.config.OnCall == nil {
+		return nil, errors.New("this node takes no calls")
+	}
+	return r.config.OnCall(ctx, from, request)
+}

@@ -1,0 +1,234 @@
+package consensus
+
+import (
+	"cmp"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// TickInterval is how often a Core expects Tick.
+const TickInterval = 50 * time.Millisecond
+
+// Tuning holds the limits that a simulation varies. Zero means the default.
+type Tuning struct {
+	// BatchBytes bounds an entry, a message, and a run given to the Machine,
+	// unless a single proposal is larger. The default is 1 MiB.
+	BatchBytes int
+	// QueueBytes bounds one lane's unanswered proposals. The default is 16 MiB.
+	QueueBytes int
+	// Pipeline is how many rounds of entries the leader leaves uncommitted.
+	// What arrives meanwhile shares the next round. The default is 1.
+	Pipeline int
+	// BulkWindow is how many Bulk proposals may be in the log and not yet
+	// applied by the nodes that are keeping up. The default is 2.
+	BulkWindow int
+	// FlushBytes of entries are applied between calls of Machine.Flush, which
+	// bounds the time a restart takes. The default is 32 MiB.
+	FlushBytes int
+}
+
+func (t Tuning) withDefaults() Tuning {
+	return Tuning{
+		BatchBytes: cmp.Or(t.BatchBytes, 1<<20),
+		QueueBytes: cmp.Or(t.QueueBytes, 16<<20),
+		Pipeline:   cmp.Or(t.Pipeline, 1),
+		BulkWindow: cmp.Or(t.BulkWindow, 2),
+		FlushBytes: cmp.Or(t.FlushBytes, 32<<20),
+	}
+}
+
+// CoreConfig is what a Core is made from.
+type CoreConfig struct {
+	ID NodeID
+	// Disk and Applier are fresh. The Core only reads old entries from the one,
+	// and the starting point from the other.
+	Disk    *Disk
+	Applier *Applier
+	Rand    *rand.Rand
+	// Wall is this node's idea of Unix time, and Steady any clock that never
+	// jumps, both in milliseconds. They decide nothing but entries' times.
+	Wall, Steady func() int64
+	Tuning       Tuning
+	// Logger may be nil.
+	Logger *slog.Logger
+}
+
+// Effects is what a Core wants done, in any order or all at once.
+type Effects struct {
+	// Messages are valid until the next call of the Core.
+	Messages []Message
+	// Answers call the done functions given to Propose and Barrier.
+	Answers []func()
+	// Write goes to Disk.Write, and then Persisted is due. There is no other
+	// until then: whatever comes up meanwhile shares the next one.
+	Write *Write
+	// Job goes to Applier.Apply, and then Applied is due, likewise.
+	Job *Job
+	// Each Transfer goes to Applier.Snapshot, and then Transferred is due.
+	Transfers []Transfer
+}
+
+// A Core is one boot of one node. It is not safe for concurrent use. Call
+// Effects after any number of its other methods.
+type Core struct {
+	config   CoreConfig
+	tuning   Tuning
+	logger   *slog.Logger
+	raft     *raft.RawNode
+	storage  *storage
+	effects  Effects
+	now      int64 // in ticks
+	draining bool
+
+	self  *peer
+	peers []*peer // by id, self among them
+
+	// These follow raft's own as of the last drain.
+	role               raft.StateType
+	leader             NodeID
+	term, vote, commit uint64
+	last               uint64
+	members            *pb.ConfState
+
+	election election
+	leading  *leadership // nil on other nodes
+	writer   writer
+	applying applying
+	lanes    [2]outbox
+	reads    reads
+	counts   Counts
+}
+
+// NewCore starts a node as a follower.
+func NewCore(config CoreConfig) (*Core, error) {
+	at, state := config.Applier.at, config.Disk.log.State()
+	c := &Core{
+		config: config, tuning: config.Tuning.withDefaults(),
+		logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
+		term:   state.Term, vote: state.Vote, commit: state.Commit,
+		applying: applying{at: at, durable: config.Applier.machine.Durable(), wanted: config.Applier.machine.Members()},
+	}
+	c.storage = &storage{Log: config.Disk.log, applied: &c.applying.at}
+	c.self = c.peer(config.ID)
+	c.self.boot, c.self.standing = config.Disk.boot, config.Disk.standing
+	c.last, _ = c.storage.LastIndex()
+	c.setMembers(at.members)
+	c.election.due = c.after(1, leaseTicks)
+	c.logger.Info("consensus starts", "standing", c.self.standing, "because", config.Disk.reason,
+		"term", c.term, "applied", at.Index, "last", c.last)
+
+	var err error
+	c.raft, err = raft.NewRawNode(&raft.Config{
+		ID: config.ID, Storage: c.storage, Applied: at.Index, Logger: raftLogger(c.logger),
+		ElectionTick: quorumTicks, HeartbeatTick: heartbeatTicks,
+		PreVote: true, CheckQuorum: true, ReadOnlyOption: raft.ReadOnlySafe,
+		AsyncStorageWrites: true, StepDownOnRemoval: true, DisableProposalForwarding: true,
+		MaxSizePerMsg:            uint64(c.tuning.BatchBytes),
+		MaxCommittedSizePerReady: uint64(4 * c.tuning.BatchBytes),
+		MaxInflightBytes:         uint64(4 * c.tuning.BatchBytes),
+		MaxInflightMsgs:          1024,
+	})
+	return c, err
+}
+
+// Tick tells the Core that TickInterval has passed. Ticks missed while the
+// process was stopped should not be made up.
+func (c *Core) Tick() {
+	c.drain()
+	c.now++
+	if c.leading != nil {
+		c.raft.Tick()
+		c.drain()
+	}
+	if c.leading != nil {
+		c.tickLeader()
+	} else {
+		c.tickElection()
+	}
+	c.tickProposals()
+	c.tickReads()
+}
+
+// Effects returns what there is to do. After an error the node must stop.
+func (c *Core) Effects() (Effects, error) {
+	c.drain()
+	c.sendProposals()
+	c.sendReads()
+	c.lead()
+	c.drain()
+	c.startWrite()
+	c.startJob()
+	effects := c.effects
+	c.effects = Effects{Messages: effects.Messages[:0]}
+	if err := c.storage.err; err != nil {
+		return Effects{Answers: effects.Answers}, err
+	}
+	return effects, nil
+}
+
+// drain takes up all that raft has to say. Replies are addressed and marked
+// with this node's standing here, so it must run before either changes.
+func (c *Core) drain() {
+	if c.draining {
+		return // The loop below is running, and will come to it.
+	}
+	c.draining = true
+	defer func() { c.draining = false }()
+	for c.storage.err == nil && c.raft.HasReady() {
+		ready := c.raft.Ready()
+		c.follow(&ready)
+		for _, m := range ready.Messages {
+			switch m.GetType() {
+			case pb.MsgStorageAppend:
+				c.queueWrite(m)
+			case pb.MsgStorageApply:
+				c.queueCommitted(m.Entries)
+			case pb.MsgSnap:
+				c.effects.Transfers = append(c.effects.Transfers, Transfer{To: m.GetTo(), term: m.GetTerm()})
+			default:
+				c.send(c.envelop(m))
+			}
+		}
+		for _, read := range ready.ReadStates {
+			c.confirmRead(read)
+		}
+	}
+}
+
+// follow brings the Core's view of raft up to date.
+func (c *Core) follow(ready *raft.Ready) {
+	role, leader, term, vote := c.role, c.leader, c.term, c.vote
+	if state := ready.HardState; state != nil {
+		c.term, c.vote, c.commit = state.GetTerm(), state.GetVote(), state.GetCommit()
+	}
+	if c.term != term || c.vote != vote {
+		c.writer.next.needed = true
+	}
+	if state := ready.SoftState; state != nil {
+		c.role, c.leader = state.RaftState, state.Lead
+	}
+	if !raft.IsEmptySnap(ready.Snapshot) {
+		c.adopt(ready.Snapshot.GetMetadata())
+	}
+	if n := len(ready.Entries); n > 0 {
+		c.last = ready.Entries[n-1].GetIndex()
+	}
+	if c.role != role || c.leader != leader || c.term != term {
+		c.changeOfOffice(role, c.term != term)
+	}
+}
+
+// step gives raft a message. It refuses only those from strangers and proposals
+// that come at a bad time, and both are as good as lost on the way.
+func (c *Core) step(m *pb.Message) (accepted bool) { return c.raft.Step(m) == nil }
+
+func (c *Core) answer(f func()) { c.effects.Answers = append(c.effects.Answers, f) }
+
+// after returns a random tick between least and most from now.
+func (c *Core) after(least, most int64) int64 {
+	return c.now + least + c.config.Rand.Int64N(most-least+1)
+}

@@ -1,0 +1,172 @@
+package consensus
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"kestrelsound.coop/islandline/internal/consensus/raftlog"
+)
+
+// DiskConfig says where a node keeps its log and its marks.
+type DiskConfig struct {
+	// FS is the real file system if nil.
+	FS  vfs.FS
+	Dir string
+	// Owner names the network and the node, in characters fit for a file name,
+	// so that another's mark is never believed.
+	Owner string
+	// RunDir, if set, is memory-backed. Its mark proves the disk current after
+	// the process restarts. It must never be copied or restored along with Dir.
+	RunDir string
+	// MarkDir, if set, is on a second device. Its mark also covers a power cut,
+	// at the price of a second sync for every write.
+	MarkDir string
+	// SegmentBytes and KeepBytes are as in raftlog.Options.
+	SegmentBytes, KeepBytes int64
+}
+
+func (c *DiskConfig) openLog(nonce uint64) (*raftlog.Log, error) {
+	if c.FS == nil {
+		c.FS = vfs.Default
+	}
+	return raftlog.Open(raftlog.Options{FS: c.FS, Dir: c.Dir, Nonce: nonce, SegmentBytes: c.SegmentBytes, KeepBytes: c.KeepBytes})
+}
+
+// Found writes the log that a region's founders all begin with. Nothing else
+// does: a node that starts on an empty disk waits for a region that exists.
+//
+// A founded disk is suspect like any other, so founding one again by mistake is
+// no worse than restoring an old one.
+func Found(config DiskConfig, founders []NodeID) (err error) {
+	sorted := slices.Compact(slices.Sorted(slices.Values(founders)))
+	if len(sorted) != len(founders) || len(sorted) == 0 || len(sorted) > maxMembers || sorted[0] == 0 {
+		return fmt.Errorf("cannot found a region of nodes %v", founders)
+	}
+	log, err := config.openLog(rand.Uint64())
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, log.Close()) }()
+	if newest, _ := log.Stamps(); newest.Sequence > 0 || log.Damaged() {
+		return fmt.Errorf("cannot found a region: %s already holds a log", config.Dir)
+	}
+	write := raftlog.Write{State: raftlog.State{Term: 1, Commit: uint64(len(sorted))}}
+	for i, id := range sorted {
+		entry := changeEntry(&pb.ConfChangeV2{Changes: changes(pb.ConfChangeAddNode, id)})
+		entry.Index, entry.Term = new(uint64(i+1)), new(uint64(1))
+		write.Entries = append(write.Entries, entry)
+	}
+	return log.Write(&write)
+}
+
+// A Disk is one boot's log and marks, and its verdict on them.
+type Disk struct {
+	log      *raftlog.Log
+	marks    []*markFile
+	boot     uint64
+	standing Standing
+	reason   string // for the standing
+}
+
+// A Write is what a Core needs made durable.
+type Write struct {
+	log   raftlog.Write
+	clean bool
+}
+
+// OpenDisk opens the log, judges whether it can be trusted, and brings it in
+// line with the Machine's bookmark. The boot nonce must be random.
+func OpenDisk(config DiskConfig, boot uint64, machineBookmark []byte) (*Disk, error) {
+	at, err := decodeBookmark(machineBookmark)
+	if err != nil {
+		return nil, err
+	}
+	d := &Disk{boot: boot}
+	if d.log, err = config.openLog(boot); err != nil {
+		return nil, err
+	}
+	if err = d.openMarks(config); err == nil {
+		d.standing, d.reason = d.judge(at)
+		err = d.begin(at)
+	}
+	if err != nil {
+		return nil, errors.Join(err, d.Close())
+	}
+	return d, nil
+}
+
+func (d *Disk) judge(at bookmark) (Standing, string) {
+	newest, previous := d.log.Stamps()
+	first, _ := d.log.FirstIndex()
+	switch {
+	case d.log.Damaged():
+		return Lost, "its log is corrupt"
+	case newest.Sequence == 0:
+		return Lost, "it started on an empty disk"
+	case d.log.State().Lost:
+		return Lost, "it has not caught up since it lost its data"
+	case at.Index+1 < first:
+		return Lost, "entries that it has not applied are missing from its log"
+	}
+	standing, reason := Suspect, "nothing proves that its disk is current"
+	for _, file := range d.marks {
+		// A crash can come between a write and its mark, but then nothing was
+		// promised on the strength of that write.
+		switch mark := file.found; {
+		case mark.Sequence > newest.Sequence:
+			return Lost, "its disk is older than its mark"
+		case mark.clean && (mark.Stamp == newest || mark.Stamp == previous):
+			standing, reason = Clean, "its mark proves that its disk is current"
+		}
+	}
+	return standing, reason
+}
+
+// begin makes the verdict durable before the node says anything.
+func (d *Disk) begin(at bookmark) error {
+	w := Write{log: raftlog.Write{State: d.log.State()}, clean: d.standing == Clean}
+	state := &w.log.State
+	state.Lost = d.standing == Lost
+	if term, err := d.log.Term(at.Index); err != nil || term != at.Term {
+		// The Machine's state is committed, so a log that does not lead to it
+		// holds nothing after it that is.
+		w.log.Reset, state.Commit = &at.Point, at.Index
+	}
+	state.Commit = max(state.Commit, at.Index)
+	if at.Term > state.Term {
+		state.Term, state.Vote = at.Term, 0
+	}
+	if w.clean {
+		// The marks must never fall two writes behind.
+		if err := d.mark(true); err != nil {
+			return err
+		}
+	}
+	return d.Write(&w)
+}
+
+// Write returns once w is durable. After an error the node must stop.
+func (d *Disk) Write(w *Write) error {
+	if err := d.log.Write(&w.log); err != nil {
+		return err
+	}
+	return d.mark(w.clean)
+}
+
+// Tidy readies and deletes the log's files. It is due after writes, and may run
+// beside them. After an error the node must stop.
+func (d *Disk) Tidy() error { return d.log.Tidy() }
+
+// Close releases the disk's files.
+func (d *Disk) Close() error {
+	err := d.log.Close()
+	for _, mark := range d.marks {
+		err = errors.Join(err, mark.file.Close())
+	}
+	return err
+}

@@ -1,0 +1,30 @@
+// Package consensus makes a few nodes apply the same proposals in the same
+// order. It knows nothing of what they mean.
+//
+// A [Core] is one node's logic, around etcd's raft: inputs in, [Effects] out,
+// and no goroutine, clock or randomness but what it is given. A [Runner] gives
+// it a real disk, sockets and time; a simulation gives it fake ones.
+//
+// # Old and empty disks
+//
+// Raft assumes that a disk never goes back in time, and a node cannot tell from
+// its own disk that it has. These rules tolerate one such node at a time, beside
+// any number that know they have lost data:
+//
+//  1. Every boot picks a random nonce, and is [Suspect] unless a mark kept off
+//     the disk, or an operator, says that the disk is current. A reply counts
+//     only for the boot that asked.
+//  2. A quorum is three [Clean] voters, or any four, in each configuration. The
+//     four must all have been running when the question was put, so that at
+//     most one of them had gone back. Reads wait for three clean voters.
+//  3. The leader welcomes each boot with an entry that holds its nonce. A node
+//     that applies its own welcome is clean: three others committed it after
+//     the boot began, so the node has again all that it could have promised.
+//  4. A node never grants a vote twice in one term, even to the same candidate,
+//     which may have forgotten that it led that term.
+//  5. A disk known to be empty, old or corrupt is [Lost]. It counts for nothing
+//     until rule 3, and only [Found] starts a region.
+//
+// The rules sit around the library, which is not changed: quorum.go holds back
+// the replies that raft must not count yet.
+package consensus

@@ -1,0 +1,152 @@
+package consensus
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// Only a leader's raft is ticked. Raft's own election timer draws on a random
+// source that no seed controls, and cannot be hurried by a broken connection.
+const (
+	heartbeatTicks = 2
+	// A leader that hears no majority for quorumTicks, or at worst twice as
+	// long, resigns.
+	quorumTicks = 7
+	// A follower stands by a silent leader for leaseTicks.
+	leaseTicks = 9
+	// Each election that fails doubles the time given to the next, up to
+	// maxBackoff times, so that slow disks get to finish one.
+	campaignTicks = 4
+	maxBackoff    = 5
+)
+
+type election struct {
+	due      int64  // the tick at which to give up on the leader, or to campaign
+	failures int    // terms begun since there was a leader
+	won      uint64 // the last term known to have had a leader
+	grants   map[NodeID]grant
+	// early is a request for a pre-vote that came while there was a leader.
+	early   *pb.Message
+	earlyAt int64
+	// matched is how far this boot has itself seen its log to be the leader's.
+	matched uint64
+}
+
+func (c *Core) hearLeader() { c.election.due, c.election.failures = c.now+leaseTicks, 0 }
+
+func (c *Core) tickElection() {
+	if c.now >= c.election.due && c.leader != 0 {
+		c.lose(c.leader)
+	} else if c.now >= c.election.due {
+		c.campaign()
+	}
+}
+
+// Disconnected hints that a peer's connection broke, as it does at once when a
+// process dies. A wrong hint is harmless: the others stand by their leader.
+func (c *Core) Disconnected(id NodeID) {
+	if id == c.self.id {
+		return
+	}
+	c.peer(id).heard = never
+	c.lose(id)
+}
+
+// lose gives up on a leader. The others take turns to campaign, a tick apart
+// and starting with the next in order, so that they do not split the vote.
+func (c *Core) lose(leader NodeID) {
+	c.drain()
+	if leader != c.leader || c.leading != nil {
+		return
+	}
+	must(c.raft.ForgetLeader())
+	c.drain()
+	voters, e := c.members.Voters, &c.election
+	turn := (slices.Index(voters, c.self.id) - slices.Index(voters, leader) - 1 + len(voters)) % max(len(voters), 1)
+	e.due = c.now + int64(turn) + 1
+	if early := e.early; early != nil && c.now-e.earlyAt <= heartbeatTicks {
+		e.early = nil
+		c.admitCandidate(early)
+	} else if turn == 0 {
+		c.campaign()
+	}
+}
+
+func (c *Core) campaign() {
+	c.election.due = c.after(campaignTicks/2, 2*campaignTicks)
+	if c.self.standing != Lost {
+		c.election.grants = map[NodeID]grant{}
+		must(c.raft.Campaign())
+		c.drain()
+	}
+}
+
+// changeOfOffice runs when this node's role, leader or term has changed.
+func (c *Core) changeOfOffice(was raft.StateType, newTerm bool) {
+	e := &c.election
+	e.grants = map[NodeID]grant{}
+	if newTerm {
+		e.matched = 0
+	}
+	if was == raft.StateLeader {
+		c.leading = nil
+		c.resign(newTerm)
+	}
+	switch {
+	case c.leader != 0:
+		c.hearLeader()
+		c.resend()
+		if e.won != c.term {
+			e.won = c.term
+			c.counts.Elections++
+			c.logger.Info("a leader is elected", "leader", c.leader, "term", c.term)
+		}
+	case newTerm || was == raft.StateLeader:
+		patience := int64(campaignTicks) << min(e.failures, maxBackoff)
+		e.due = c.after(patience, 2*patience)
+		e.failures++
+	}
+	if c.role == raft.StateLeader {
+		c.leading = &leadership{changing: c.last}
+		for _, p := range c.peers {
+			p.follower = follower{}
+		}
+	}
+}
+
+// resign tells the followers not to wait out their lease. A leader that has gone
+// deaf can still do that.
+func (c *Core) resign(deposed bool) {
+	if deposed {
+		return
+	}
+	c.logger.Warn("this node stops leading", "term", c.term)
+	for _, id := range c.members.Voters {
+		if id != c.self.id {
+			c.send(c.envelope(resignMessage, id))
+		}
+	}
+}
+
+// HandOver starts passing leadership to the best placed voter, and reports
+// whether this node leads and has one.
+func (c *Core) HandOver() bool {
+	c.drain()
+	if c.leading == nil {
+		return false
+	}
+	var best *peer
+	for _, id := range c.members.Voters {
+		p := c.peer(id)
+		fit := p != c.self && p.standing != Lost && c.heardWithin(p, 2*heartbeatTicks) && p.acked > 0
+		if fit && (best == nil || p.standing > best.standing || p.standing == best.standing && p.applied > best.applied) {
+			best = p
+		}
+	}
+	if best != nil {
+		c.raft.TransferLeader(best.id)
+	}
+	return best != nil
+}

@@ -1,0 +1,115 @@
+package consensus
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"kestrelsound.coop/islandline/internal/wire"
+)
+
+// The data of an ordinary raft entry is empty, or one of:
+//
+//	0 time:8 batch*    urgent proposals
+//	1 time:8 batch*    bulk proposals
+//	2 boot:8           a welcome
+//
+//	batch = boot:8 number count (length data)*
+//
+// A batch is proposals that one node sent together, and is how it recognises
+// them when they come to be applied.
+const (
+	welcomeKind      = 2
+	entryHeaderBytes = 1 + 8
+)
+
+type batchID struct{ boot, number uint64 }
+
+type batchHeader struct {
+	batchID
+	count int
+}
+
+func encodeBatch(id batchID, proposals []proposal, dataBytes int) []byte {
+	data := make([]byte, 0, 8+2*binary.MaxVarintLen64+dataBytes+len(proposals)*binary.MaxVarintLen32)
+	data = binary.AppendUvarint(binary.BigEndian.AppendUint64(data, id.boot), id.number)
+	data = binary.AppendUvarint(data, uint64(len(proposals)))
+	for _, p := range proposals {
+		data = wire.AppendBytes(data, p.data)
+	}
+	return data
+}
+
+func readBatch(r *wire.Reader, each func(proposal []byte)) batchHeader {
+	header := batchHeader{batchID{r.Uint64(), r.Uvarint()}, r.Count(r.Len())}
+	for range header.count {
+		each(r.Bytes(MaxProposalBytes))
+	}
+	return header
+}
+
+func proposalsEntry(lane Lane, time int64, batches [][]byte, batchBytes int) *pb.Entry {
+	data := append(make([]byte, 0, entryHeaderBytes+batchBytes), byte(lane))
+	data = binary.BigEndian.AppendUint64(data, uint64(time))
+	for _, batch := range batches {
+		data = append(data, batch...)
+	}
+	return &pb.Entry{Data: data}
+}
+
+func welcomeEntry(boot uint64) *pb.Entry {
+	return &pb.Entry{Data: binary.BigEndian.AppendUint64([]byte{welcomeKind}, boot)}
+}
+
+func changeEntry(change *pb.ConfChangeV2) *pb.Entry {
+	data, err := proto.Marshal(change)
+	must(err)
+	return &pb.Entry{Type: pb.EntryConfChangeV2.Enum(), Data: data}
+}
+
+// A committed entry is a raft entry taken apart.
+type committed struct {
+	Entry
+	raw      *pb.Entry
+	lane     Lane
+	batches  []batchHeader
+	welcomes uint64
+	change   *pb.ConfChangeV2
+	members  *pb.ConfState // once it is applied
+}
+
+func decodeEntry(raw *pb.Entry) (committed, error) {
+	e := committed{Entry: Entry{Index: raw.GetIndex()}, raw: raw}
+	if raw.GetType() == pb.EntryConfChangeV2 {
+		e.change = new(pb.ConfChangeV2)
+		return e, proto.Unmarshal(raw.Data, e.change)
+	}
+	if len(raw.Data) == 0 {
+		return e, nil
+	}
+	r := wire.NewReader(raw.Data)
+	switch kind := r.Byte(); kind {
+	case byte(Urgent), byte(Bulk):
+		e.lane, e.Time = Lane(kind), int64(r.Uint64())
+		for r.Len() > 0 {
+			e.batches = append(e.batches, readBatch(r, func(p []byte) { e.Proposals = append(e.Proposals, p) }))
+		}
+	case welcomeKind:
+		e.welcomes = r.Uint64()
+	default:
+		r.Fail("unknown kind %d: a newer version of the program may have written it", kind)
+	}
+	if err := r.Close(); err != nil {
+		return e, fmt.Errorf("entry %d: %w", e.Index, err)
+	}
+	return e, nil
+}
+
+// must is for errors that only a broken invariant can cause.
+func must(err error) {
+	if err != nil {
+		panic(fmt.Errorf("consensus: %w", err))
+	}
+}

@@ -1,0 +1,196 @@
+package consensus
+
+import (
+	"math"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+)
+
+const (
+	// A node that takes laggardTicks to apply a bulk entry stops setting the pace.
+	laggardTicks = 10
+	// A leader whose disk or Machine is stuck for stuckTicks hands over.
+	stuckTicks = 40
+	// The log is kept for a follower until it has been silent for absentTicks.
+	absentTicks = 200
+)
+
+// A leadership lasts one term.
+type leadership struct {
+	queues [2]queue
+	rounds []uint64 // the last index of each uncommitted round
+	window []bulkEntry
+	// behind is the index of the newest entry to have left the window.
+	behind uint64
+	// misled is set when a node turns out to have lost entries that it had
+	// acknowledged. Raft never lowers its count of them within a term.
+	misled bool
+	// changing is the index of the last entry that may change the membership.
+	changing uint64
+	// earlierCommit is the commit index a tick ago.
+	earlierCommit uint64
+}
+
+// A queue holds the batches that wait for a round.
+type queue struct {
+	batches [][]byte
+	bytes   int
+}
+
+type bulkEntry struct {
+	index uint64
+	at    int64
+}
+
+// SetBulkWindow changes Tuning.BulkWindow.
+func (c *Core) SetBulkWindow(proposals int) { c.tuning.BulkWindow = max(proposals, 1) }
+
+// enqueue drops a batch that it cannot take. Its sender will try again.
+func (c *Core) enqueue(lane Lane, batch []byte) {
+	if c.leading == nil {
+		return
+	}
+	if q := &c.leading.queues[lane]; q.bytes < 4*c.tuning.QueueBytes {
+		q.batches, q.bytes = append(q.batches, batch), q.bytes+len(batch)
+	}
+}
+
+// lead starts a round with all that is waiting, if the pipeline has room. No
+// timer is involved: a lone proposal goes at once, and under load each round
+// gathers what came during the last.
+func (c *Core) lead() {
+	l := c.leading
+	if l == nil {
+		return
+	}
+	c.welcome()
+	for len(l.rounds) > 0 && l.rounds[0] <= c.commit {
+		l.rounds = l.rounds[1:]
+	}
+	if len(l.rounds) >= c.tuning.Pipeline || len(l.queues[Urgent].batches)+len(l.queues[Bulk].batches) == 0 {
+		return
+	}
+	queues, time := l.queues, c.time()
+	var entries []*pb.Entry
+	if n := queues[Urgent].fitting(c.tuning.BatchBytes); n > 0 {
+		entries = append(entries, queues[Urgent].cut(Urgent, n, time))
+	}
+	firstBulk := len(entries)
+	for range min(len(queues[Bulk].batches), c.bulkRoom()) {
+		entries = append(entries, queues[Bulk].cut(Bulk, 1, time))
+	}
+	before := c.last
+	if len(entries) == 0 || !c.propose(entries...) {
+		return
+	}
+	l.queues, l.rounds = queues, append(l.rounds, c.last)
+	for i := firstBulk; i < len(entries); i++ {
+		l.window = append(l.window, bulkEntry{before + 1 + uint64(i), c.now})
+	}
+}
+
+// propose appends entries to the log, unless leadership is being handed over.
+func (c *Core) propose(entries ...*pb.Entry) bool {
+	accepted := c.step(&pb.Message{Type: pb.MsgProp.Enum(), From: &c.self.id, Entries: entries})
+	c.drain()
+	return accepted
+}
+
+func (q *queue) fitting(limit int) (n int) {
+	for size := 0; n < len(q.batches) && (n == 0 || size+len(q.batches[n]) <= limit); n++ {
+		size += len(q.batches[n])
+	}
+	return n
+}
+
+func (q *queue) cut(lane Lane, n int, time int64) *pb.Entry {
+	size := 0
+	for _, batch := range q.batches[:n] {
+		size += len(batch)
+	}
+	entry := proposalsEntry(lane, time, q.batches[:n], size)
+	q.batches, q.bytes = q.batches[n:], q.bytes-size
+	return entry
+}
+
+// bulkRoom returns how many bulk proposals may enter the log. Every node
+// answers its own clients, so the slowest that is keeping up sets the pace.
+func (c *Core) bulkRoom() int {
+	l, slowest := c.leading, c.applying.at.Index
+	for len(l.window) > 0 && l.window[0].index <= slowest && c.now-l.window[0].at > laggardTicks {
+		l.behind, l.window = l.window[0].index, l.window[1:]
+	}
+	for _, id := range c.members.Voters {
+		if p := c.peer(id); p != c.self && p.standing == Clean && p.applied >= l.behind && c.heardWithin(p, 2*heartbeatTicks) {
+			slowest = min(slowest, p.applied)
+		}
+	}
+	room := c.tuning.BulkWindow
+	for i := len(l.window) - 1; i >= 0 && l.window[i].index > slowest && room > 0; i-- {
+		room--
+	}
+	return room
+}
+
+// welcome is rule 3. A clean boot is welcomed too if it began in this term, as
+// the entry tests its log. One that a snapshot carried past its welcome gets
+// another.
+func (c *Core) welcome() {
+	for _, p := range c.peers {
+		applied := p.applied
+		if p == c.self {
+			applied = c.applying.at.Index
+		}
+		due := p.standing != Clean && applied >= p.welcome || p.welcome == 0 && p.metAt > 0
+		if due && c.heardWithin(p, leaseTicks) && c.isMember(p.id) && c.propose(welcomeEntry(p.boot)) {
+			p.welcome = c.last
+		}
+	}
+}
+
+func (c *Core) tickLeader() {
+	stuck := c.writer.busy && c.now-c.writer.since > stuckTicks || c.applying.stuck(c.now) && c.outrun()
+	l := c.leading
+	if l.misled || stuck {
+		c.HandOver()
+	} else {
+		c.converge()
+	}
+	l.earlierCommit = c.commit
+}
+
+// outrun reports whether another voter has applied more than this node.
+func (c *Core) outrun() bool {
+	for _, id := range c.members.Voters {
+		if c.peer(id).applied > c.applying.at.Index {
+			return true
+		}
+	}
+	return false
+}
+
+// match returns how much of the log raft believes that a node holds.
+func (c *Core) match(id NodeID) (match uint64) {
+	c.raft.WithProgress(func(of uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if of == id {
+			match = progress.Match
+		}
+	})
+	return match
+}
+
+// wantedByFollowers returns the index after which followers still need the log,
+// counting those that are receiving a snapshot.
+func (c *Core) wantedByFollowers() uint64 {
+	wanted := uint64(math.MaxUint64)
+	if c.leading != nil {
+		for _, p := range c.peers {
+			if p != c.self && c.heardWithin(p, absentTicks) && c.isMember(p.id) {
+				wanted = min(wanted, p.acked)
+			}
+		}
+	}
+	return wanted
+}

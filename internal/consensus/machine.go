@@ -1,0 +1,115 @@
+package consensus
+
+import (
+	"encoding/binary"
+	"fmt"
+	"io"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"kestrelsound.coop/islandline/internal/consensus/raftlog"
+	"kestrelsound.coop/islandline/internal/wire"
+)
+
+// A NodeID names a node. It is never 0, and never reused for a replacement.
+type NodeID = uint64
+
+// A Machine is the state that the nodes agree on. Its methods are called from
+// one goroutine at a time.
+type Machine interface {
+	// Bookmark returns the bookmark of the last Apply or Restore, or nil.
+	Bookmark() []byte
+	// Apply applies the run's entries, of which there may be none, and records
+	// its index and bookmark atomically with their effects. It need not sync.
+	// It returns a result for each proposal, in order; the same proposal may
+	// come more than once. An error stops the node.
+	Apply(run Run) (results []any, err error)
+	// Durable returns the highest Run.Index that would survive a power cut.
+	// The log is kept from there on. It is asked after every Apply.
+	Durable() uint64
+	// Flush asks Durable to catch up, without waiting for it.
+	Flush()
+	// Members returns the nodes that should be voting, or nil for no change.
+	// It is asked after every Apply, and the result must not change later.
+	Members() []NodeID
+	// Snapshot captures the state, with its bookmark, quickly.
+	Snapshot() (Snapshot, error)
+	// Restore replaces the state by a snapshot's, atomically and durably. If it
+	// fails, as it must when reading does, the old state remains.
+	Restore(snapshot io.Reader) error
+}
+
+// A Snapshot is a Machine's state at one instant. It is written out while the
+// Machine goes on applying.
+type Snapshot interface {
+	io.WriterTo
+	io.Closer
+}
+
+// A Run is a stretch of the committed log.
+type Run struct {
+	Entries []Entry
+	// Index is where the run ends, which may be past its last entry.
+	Index uint64
+	// Bookmark is a short note that is opaque to the Machine.
+	Bookmark []byte
+}
+
+// An Entry is a group of proposals that were committed together.
+type Entry struct {
+	Index uint64
+	// Time is the median of the nodes' clocks in Unix milliseconds. It can step back.
+	Time int64
+	// Proposals may be kept, but not changed.
+	Proposals [][]byte
+}
+
+// A bookmark is what consensus needs to resume from a Machine's state. It lives
+// in the Machine so that no crash, snapshot or backup can part the two.
+type bookmark struct {
+	raftlog.Point
+	members *pb.ConfState
+}
+
+const bookmarkVersion = 1
+
+func (b bookmark) sets() [4]*[]uint64 {
+	return [...]*[]uint64{&b.members.Voters, &b.members.VotersOutgoing, &b.members.Learners, &b.members.LearnersNext}
+}
+
+func (b bookmark) encode() []byte {
+	data := append(make([]byte, 0, 32), bookmarkVersion)
+	data = binary.AppendUvarint(binary.AppendUvarint(data, b.Index), b.Term)
+	for _, set := range b.sets() {
+		data = binary.AppendUvarint(data, uint64(len(*set)))
+		for _, id := range *set {
+			data = binary.AppendUvarint(data, id)
+		}
+	}
+	return data
+}
+
+func decodeBookmark(data []byte) (bookmark, error) {
+	b := bookmark{members: &pb.ConfState{AutoLeave: new(false)}}
+	if len(data) == 0 {
+		return b, nil
+	}
+	r := wire.NewReader(data)
+	if version := r.Byte(); version != bookmarkVersion {
+		r.Fail("unknown version %d", version)
+	}
+	b.Index, b.Term = r.Uvarint(), r.Uvarint()
+	for _, set := range b.sets() {
+		for range r.Count(maxMembers) {
+			*set = append(*set, r.Uvarint())
+		}
+	}
+	if err := r.Close(); err != nil {
+		return bookmark{}, fmt.Errorf("bookmark: %w", err)
+	}
+	return b, nil
+}
+
+func (b bookmark) snapshot() *pb.Snapshot {
+	return &pb.Snapshot{Metadata: &pb.SnapshotMetadata{Index: new(b.Index), Term: new(b.Term), ConfState: b.members}}
+}

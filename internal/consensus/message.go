@@ -1,0 +1,133 @@
+package consensus
+
+import (
+	"encoding/binary"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"kestrelsound.coop/islandline/internal/wire"
+)
+
+type messageKind byte
+
+const (
+	raftMessage    messageKind = iota
+	forwardMessage             // a batch of proposals, for the leader
+	reportMessage              // nothing but the envelope
+	resignMessage              // the sender has stopped leading
+	messageKinds
+)
+
+// A Message goes from one Core to another. It may be lost, repeated or overtaken.
+type Message struct {
+	To NodeID
+
+	kind     messageKind
+	boot     uint64   // the sender's nonce
+	toBoot   uint64   // the receiver's, as the sender knew it
+	standing Standing // the sender's, when it decided to say this
+	applied  uint64
+	clock    int64
+
+	raft  *pb.Message
+	lane  Lane
+	batch []byte
+}
+
+// Append appends the bytes that the receiver gives to Core.Receive.
+func (m *Message) Append(data []byte) []byte {
+	data = append(data, byte(m.kind), byte(m.standing))
+	data = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(data, m.boot), m.toBoot)
+	data = binary.AppendVarint(binary.AppendUvarint(data, m.applied), m.clock)
+	switch m.kind {
+	case raftMessage:
+		return appendRaft(data, m.raft)
+	case forwardMessage:
+		return append(append(data, byte(m.lane)), m.batch...)
+	}
+	return data
+}
+
+func appendRaft(data []byte, m *pb.Message) []byte {
+	data = wire.AppendBool(append(data, byte(m.GetType())), m.GetReject())
+	for _, number := range [...]uint64{m.GetTerm(), m.GetLogTerm(), m.GetIndex(), m.GetCommit(), m.GetRejectHint()} {
+		data = binary.AppendUvarint(data, number)
+	}
+	data = wire.AppendBytes(data, m.Context)
+	for _, entry := range m.Entries {
+		data = append(binary.AppendUvarint(data, entry.GetTerm()), byte(entry.GetType()))
+		data = wire.AppendBytes(data, entry.Data)
+	}
+	return data
+}
+
+// decodeMessage's result aliases data.
+func decodeMessage(from, to NodeID, data []byte) (Message, error) {
+	r := wire.NewReader(data)
+	m := Message{
+		To: to, kind: messageKind(r.Byte()), standing: Standing(r.Byte()),
+		boot: r.Uint64(), toBoot: r.Uint64(), applied: r.Uvarint(), clock: r.Varint(),
+	}
+	switch m.kind {
+	case raftMessage:
+		m.raft = readRaft(r, from, to)
+	case forwardMessage:
+		m.lane = Lane(r.Byte())
+		m.batch = data[len(data)-r.Len():]
+		readBatch(r, func([]byte) {})
+	}
+	if m.kind >= messageKinds || m.standing > Clean || m.lane > Bulk {
+		r.Fail("unknown kind of message")
+	}
+	return m, r.Close()
+}
+
+// readRaft makes one allocation where protobuf's own decoder would make one
+// for each field, and does not copy the entries' data.
+func readRaft(r *wire.Reader, from, to NodeID) *pb.Message {
+	v := &struct {
+		pb.Message
+		kind                                         pb.MessageType
+		reject                                       bool
+		term, logTerm, index, commit, hint, from, to uint64
+	}{
+		kind: pb.MessageType(r.Byte()), reject: r.Bool(), term: r.Uvarint(), logTerm: r.Uvarint(),
+		index: r.Uvarint(), commit: r.Uvarint(), hint: r.Uvarint(), from: from, to: to,
+	}
+	m := &v.Message
+	m.Type, m.Reject, m.From, m.To = &v.kind, &v.reject, &v.from, &v.to
+	m.Term, m.LogTerm, m.Index, m.Commit, m.RejectHint = &v.term, &v.logTerm, &v.index, &v.commit, &v.hint
+	m.Context = r.Bytes(r.Len())
+	for r.Len() > 0 {
+		m.Entries = append(m.Entries, readEntry(r, v.index+uint64(len(m.Entries))+1))
+	}
+	if !wellFormed(m) {
+		r.Fail("a %v that raft would not send", v.kind)
+	}
+	return m
+}
+
+func readEntry(r *wire.Reader, index uint64) *pb.Entry {
+	v := &struct {
+		pb.Entry
+		term, index uint64
+		kind        pb.EntryType
+	}{term: r.Uvarint(), kind: pb.EntryType(r.Byte()), index: index}
+	v.Term, v.Index, v.Type, v.Data = &v.term, &v.index, &v.kind, r.Bytes(r.Len())
+	return &v.Entry
+}
+
+func wellFormed(m *pb.Message) bool {
+	switch m.GetType() {
+	case pb.MsgReadIndex:
+		return len(m.Entries) == 1 && m.GetTerm() == 0
+	case pb.MsgHeartbeatResp:
+		return (len(m.Context) == 0 || len(m.Context) == 8) && m.GetTerm() > 0
+	case pb.MsgPreVoteResp:
+		return true
+	case pb.MsgApp, pb.MsgAppResp, pb.MsgHeartbeat, pb.MsgVote, pb.MsgVoteResp, pb.MsgPreVote,
+		pb.MsgReadIndexResp, pb.MsgTimeoutNow:
+		return m.GetTerm() > 0
+	}
+	return false
+}

@@ -1,0 +1,180 @@
+package consensus
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+const never = math.MinInt64 / 2
+
+// A peer is what this node knows of another's latest boot, or of its own.
+type peer struct {
+	id       NodeID
+	boot     uint64
+	standing Standing
+	applied  uint64
+	heard    int64 // tick
+	clock    int64 // its wall clock less our steady one
+
+	// metIn is the term that this node was in when it first heard the boot.
+	metIn uint64
+	follower
+}
+
+func (c *Core) peer(id NodeID) *peer {
+	i, known := slices.BinarySearchFunc(c.peers, id, func(p *peer, id NodeID) int { return cmp.Compare(p.id, id) })
+	if !known {
+		c.peers = slices.Insert(c.peers, i, &peer{id: id, heard: never})
+	}
+	return c.peers[i]
+}
+
+func (c *Core) heardWithin(p *peer, ticks int64) bool { return p == c.self || c.now-p.heard <= ticks }
+
+// Receive takes a message's bytes, and keeps them. The sender must have proved
+// who it is. Malformed bytes change nothing.
+func (c *Core) Receive(from NodeID, data []byte) error {
+	m, err := decodeMessage(from, c.self.id, data)
+	if err != nil {
+		return fmt.Errorf("a message from node %d: %w", from, err)
+	}
+	if from == c.self.id {
+		return fmt.Errorf("another process claims to be node %d", from)
+	}
+	p := c.peer(from)
+	if m.boot != p.boot {
+		c.meet(p, m.boot)
+	}
+	p.standing, p.applied = max(p.standing, m.standing), max(p.applied, m.applied)
+	p.heard, p.clock = c.now, m.clock-c.config.Steady()
+	switch m.kind {
+	case raftMessage:
+		c.admit(p, m)
+	case forwardMessage:
+		c.enqueue(m.lane, m.batch)
+	case resignMessage:
+		c.lose(from)
+	}
+	return nil
+}
+
+// meet forgets all that a peer's earlier boot said.
+func (c *Core) meet(p *peer, boot uint64) {
+	c.drain()
+	*p = peer{id: p.id, boot: boot, metIn: c.term}
+	if c.leading != nil {
+		p.metAt, p.inherited = c.last, c.match(p.id)
+	}
+}
+
+// admit applies the rules on old disks to a message, and passes it to raft if
+// they allow.
+func (c *Core) admit(p *peer, m Message) {
+	kind := m.raft.GetType()
+	if raft.IsResponseMsg(kind) && m.toBoot != c.self.boot {
+		return // Rule 1.
+	}
+	if m.raft.GetTerm() > c.term || c.leader == 0 {
+		defer c.drain() // It may change the office, which the next one must see.
+	}
+	switch kind {
+	case pb.MsgApp, pb.MsgHeartbeat:
+		c.admitFromLeader(m.raft)
+	case pb.MsgVote, pb.MsgPreVote:
+		c.admitCandidate(m.raft)
+	case pb.MsgVoteResp, pb.MsgPreVoteResp:
+		c.admitVote(p, m)
+	case pb.MsgAppResp:
+		c.admitAck(p, m)
+	case pb.MsgHeartbeatResp:
+		if m.standing != Clean {
+			m.raft.Context = nil // It must not confirm a read.
+		}
+		c.step(m.raft)
+	case pb.MsgReadIndex:
+		c.admitRead(m.raft)
+	case pb.MsgTimeoutNow:
+		if c.self.standing != Lost {
+			c.step(m.raft)
+			c.drain()
+		}
+	default:
+		c.step(m.raft)
+	}
+}
+
+// admitFromLeader corrects a heartbeat's commit index. Raft takes it on trust,
+// but it rests on what an earlier boot may have acknowledged, and this boot may
+// have other entries there, or none.
+func (c *Core) admitFromLeader(m *pb.Message) {
+	if m.GetType() == pb.MsgHeartbeat {
+		if m.GetTerm() == c.term {
+			m.Commit = new(min(m.GetCommit(), c.election.matched))
+		} else {
+			m.Commit = nil
+		}
+	}
+	if m.GetTerm() >= c.term {
+		c.hearLeader()
+	}
+	c.step(m)
+}
+
+func (c *Core) envelope(kind messageKind, to NodeID) Message {
+	return Message{To: to, kind: kind, boot: c.self.boot, toBoot: c.peer(to).boot, standing: c.self.standing}
+}
+
+func (c *Core) envelop(m *pb.Message) Message {
+	envelope := c.envelope(raftMessage, m.GetTo())
+	envelope.raft = m
+	return envelope
+}
+
+// send replaces the last message to the same node if m makes it pointless.
+func (c *Core) send(m Message) {
+	m.applied, m.clock = c.applying.at.Index, c.config.Wall()
+	sent := c.effects.Messages
+	for i := len(sent) - 1; i >= 0; i-- {
+		if sent[i].To == m.To {
+			if m.supersedes(&sent[i]) {
+				sent[i] = m
+				return
+			}
+			break
+		}
+	}
+	c.effects.Messages = append(sent, m)
+}
+
+func (m *Message) supersedes(earlier *Message) bool {
+	a, b := earlier.raft, m.raft
+	if a == nil || b == nil || a.GetType() != b.GetType() || a.GetTerm() != b.GetTerm() || earlier.toBoot != m.toBoot {
+		return earlier.kind == reportMessage
+	}
+	switch a.GetType() {
+	case pb.MsgApp:
+		return len(a.Entries) == 0 && a.GetIndex() == b.GetIndex()
+	case pb.MsgAppResp:
+		return !a.GetReject() && !b.GetReject() && a.GetIndex() <= b.GetIndex()
+	}
+	return a.GetType() == pb.MsgHeartbeat
+}
+
+// time returns the median of the voters' clocks, so that two wrong ones, even
+// the leader's, do not move it.
+func (c *Core) time() int64 {
+	clocks := append(make([]int64, 0, 8), c.config.Wall())
+	steady := c.config.Steady()
+	for _, id := range c.members.Voters {
+		if p := c.peer(id); p != c.self && c.heardWithin(p, leaseTicks) {
+			clocks = append(clocks, steady+p.clock)
+		}
+	}
+	slices.Sort(clocks)
+	return clocks[len(clocks)/2]
+}

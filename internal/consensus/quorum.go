@@ -1,0 +1,210 @@
+package consensus
+
+import (
+	"errors"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// Standing is how far a node's memory of its promises can be trusted. Within a
+// boot it only rises.
+type Standing uint8
+
+const (
+	// Lost nodes know that they have forgotten, and count for nothing.
+	Lost Standing = iota
+	// Suspect nodes may have forgotten.
+	Suspect
+	// Clean nodes have forgotten nothing that matters.
+	Clean
+)
+
+func (s Standing) String() string { return [...]string{"lost", "suspect", "clean"}[s] }
+
+// MarshalText gives the standing's name.
+func (s Standing) MarshalText() ([]byte, error) { return []byte(s.String()), nil }
+
+// ErrLost refuses to vouch for a disk that is known not to be current.
+var ErrLost = errors.New("this node's disk is known to be empty, old or corrupt: it can only catch up from the others")
+
+// Vouch takes an operator's word that this node's disk is current.
+func (c *Core) Vouch() error {
+	if c.self.standing == Lost {
+		return ErrLost
+	}
+	c.becomeClean("an operator vouched for its disk")
+	return nil
+}
+
+func (c *Core) becomeClean(reason string) {
+	if c.self.standing == Clean {
+		return
+	}
+	c.drain()
+	c.self.standing = Clean
+	c.writer.next.needed = true // The disk and the marks should say so too.
+	c.logger.Info("this node is clean", "because", reason)
+	if c.leading != nil {
+		// It has led this term without a break, so its own log is what it seems.
+		c.self.ackedClean = c.self.acked
+		c.passAcks()
+	} else if c.leader != 0 {
+		c.send(c.envelope(reportMessage, c.leader))
+	}
+}
+
+// quorumSizes returns how many clean voters of n are a quorum, and how many are
+// one whatever their standing: enough to share two with every majority.
+func quorumSizes(n int) (clean, anyStanding int) {
+	clean = n/2 + 1
+	return clean, max(clean, min(n, n-clean+2))
+}
+
+// isQuorum is rule 2. A node that did not agree counts as Lost.
+func (c *Core) isQuorum(countsAs func(*peer) Standing) bool {
+	return c.isQuorumOf(c.members.Voters, countsAs) &&
+		(len(c.members.VotersOutgoing) == 0 || c.isQuorumOf(c.members.VotersOutgoing, countsAs))
+}
+
+func (c *Core) isQuorumOf(voters []NodeID, countsAs func(*peer) Standing) bool {
+	var count [Clean + 1]int
+	for _, id := range voters {
+		count[countsAs(c.peer(id))]++
+	}
+	clean, anyStanding := quorumSizes(len(voters))
+	return count[Clean] >= clean || count[Clean]+count[Suspect] >= anyStanding
+}
+
+// admitCandidate decides whether raft may consider a request for a vote.
+func (c *Core) admitCandidate(m *pb.Message) {
+	c.drain()
+	switch {
+	case c.self.standing == Lost: // Rule 5.
+	case m.GetType() == pb.MsgVote && m.GetTerm() == c.term && c.vote != 0: // Rule 4.
+	case m.GetType() == pb.MsgPreVote && c.leader != 0 && c.leading == nil && m.GetTerm() > c.term:
+		// Raft would ignore it, but the candidate may only be the first to
+		// notice that the leader is gone.
+		c.election.early, c.election.earlyAt = m, c.now
+	default:
+		c.step(m)
+		c.drain()
+	}
+}
+
+// A grant is a vote that raft has not been shown yet.
+type grant struct {
+	vote     *pb.Message
+	countsAs Standing
+}
+
+// admitVote holds grants until they make a quorum, and then passes them all.
+func (c *Core) admitVote(p *peer, m Message) {
+	vote, term := m.raft, m.raft.GetTerm()
+	if vote.GetReject() {
+		c.step(vote)
+		return
+	}
+	current := vote.GetType() == pb.MsgVoteResp && c.role == raft.StateCandidate && term == c.term ||
+		vote.GetType() == pb.MsgPreVoteResp && c.role == raft.StatePreCandidate && term == c.term+1
+	if !current || m.standing != Clean && p.metIn >= term {
+		return
+	}
+	grants := c.election.grants
+	grants[p.id] = grant{vote, m.standing}
+	if !c.isQuorum(func(p *peer) Standing { return grants[p.id].countsAs }) {
+		return
+	}
+	c.election.grants = map[NodeID]grant{}
+	for _, p := range c.peers {
+		if g, granted := grants[p.id]; granted {
+			c.step(g.vote)
+		}
+	}
+}
+
+// A follower is what a leader knows of one boot of a node in one term.
+type follower struct {
+	// metAt is the last index when the leader first heard the boot. The boot
+	// was running when any later entry was made.
+	metAt uint64
+	// inherited is how much raft believed the node to hold at that time.
+	inherited uint64
+	// acked is the highest index that the boot acknowledged, and ackedClean and
+	// ackedSuspect the highest while it had that standing. An acknowledgement
+	// does not improve when its sender does: it may have broken a forgotten
+	// promise to a later leader.
+	acked, ackedClean, ackedSuspect uint64
+	// passed is the highest acknowledgement that raft was shown.
+	passed uint64
+	// welcome is the index of the entry with the boot's nonce.
+	welcome uint64
+}
+
+// countsFor returns what the follower's acknowledgements are worth to an entry.
+func (f *follower) countsFor(index uint64) Standing {
+	switch {
+	case index <= f.ackedClean:
+		return Clean
+	case index <= f.ackedSuspect && index > f.metAt:
+		return Suspect
+	}
+	return Lost
+}
+
+// admitAck shows raft a clean node's acknowledgement at once, and another's only
+// as far as the log is committed by rule 2. Any majority that raft then sees is
+// either all clean or no news.
+func (c *Core) admitAck(p *peer, m Message) {
+	ack, index := m.raft, m.raft.GetIndex()
+	if c.leading == nil || ack.GetTerm() != c.term {
+		c.step(ack)
+		return
+	}
+	if ack.GetReject() {
+		if ack.GetRejectHint() < p.inherited {
+			c.leading.misled = true
+		}
+		c.step(ack)
+		return
+	}
+	p.acked = max(p.acked, index)
+	switch m.standing {
+	case Clean:
+		p.ackedClean = max(p.ackedClean, index)
+	case Suspect:
+		p.ackedSuspect = max(p.ackedSuspect, index)
+	}
+	if m.standing != Clean {
+		ack.Index = new(min(index, c.safeIndex()))
+	}
+	p.passed = max(p.passed, ack.GetIndex())
+	c.step(ack)
+	c.passAcks()
+}
+
+// passAcks shows raft what it has become safe to show.
+func (c *Core) passAcks() {
+	for _, p := range c.peers {
+		if p.passed == p.acked {
+			continue
+		}
+		if index := min(p.acked, max(p.ackedClean, c.safeIndex())); index > p.passed {
+			p.passed = index
+			c.step(&pb.Message{Type: pb.MsgAppResp.Enum(), From: &p.id, To: &c.self.id, Term: new(c.term), Index: &index})
+		}
+	}
+}
+
+// safeIndex returns the highest index that is committed or held by a quorum.
+func (c *Core) safeIndex() uint64 {
+	safe := c.commit
+	for _, p := range c.peers {
+		for _, index := range [...]uint64{p.ackedClean, p.ackedSuspect} {
+			if index > safe && c.isQuorum(func(p *peer) Standing { return p.countsFor(index) }) {
+				safe = index
+			}
+		}
+	}
+	return safe
+}

@@ -1,0 +1,204 @@
+// Package raftlog keeps a raft log in append-only files, so that a write costs
+// one pwrite and one fdatasync and never waits for a compaction.
+//
+// A log is a directory of numbered segments:
+//
+//	segment = "islelog" version:1 salt:8 crc:4 record*
+//	record  = salt:8 length:4 crc:4 body
+//	body    = sequence term vote commit base(index term) last(index term) first
+//	          lost:1 reset:1 (term type:1 length data)*
+//
+// Unsized numbers are varints. A record is one atomic write. Its entries are
+// numbered from first, and replace any that the log had from there on.
+//
+// Segments are filled ahead of need and reused, because syncing a write that
+// changes no file's size or extents leaves the file system's journal out of it.
+// The salt, fresh at each use and unknown to those who supply the entries'
+// data, tells records from leftovers and from data that imitates one.
+//
+// A bad record with none after it is taken for a write that a crash tore. It
+// may instead have rotted after it was acknowledged: only a [Stamp] kept
+// elsewhere can tell. A bad record with a good one after it is corruption, and
+// the log then starts after it.
+package raftlog
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// Options says where a log is and how much it keeps.
+type Options struct {
+	FS  vfs.FS
+	Dir string
+	// Nonce is random and new at each opening; salts are made from it.
+	Nonce uint64
+	// SegmentBytes is the size of a segment. The default is 4 MiB.
+	SegmentBytes int64
+	// KeepBytes of entries stay when nothing needs them, to spare a returning
+	// node a snapshot. The default is 256 MiB.
+	KeepBytes int64
+}
+
+// wantedFactor times KeepBytes bounds what is kept for a follower's sake.
+const wantedFactor = 16
+
+// A Write is an atomic change to the log.
+type Write struct {
+	State State
+	// Reset, if set, discards all entries first and restarts the log after it.
+	Reset   *Point
+	Entries []*pb.Entry
+	// The log may drop entries up to Durable, and tries to keep those after Wanted.
+	Durable, Wanted uint64
+}
+
+// A Log is written by one goroutine, tidied by one, and read by any.
+type Log struct {
+	options Options
+	lock    io.Closer
+	buffer  []byte
+
+	mu       sync.Mutex
+	index    index
+	state    State
+	stamps   [2]Stamp   // the newest write's, and the one before
+	segments []*segment // oldest first; the last is being written
+	spare    *segment
+	damaged  bool
+}
+
+// Open reads the log in options.Dir, or makes an empty one.
+func Open(options Options) (*Log, error) {
+	options.SegmentBytes = cmp.Or(options.SegmentBytes, 4<<20)
+	options.KeepBytes = cmp.Or(options.KeepBytes, 256<<20)
+	if err := MakeDir(options.FS, options.Dir); err != nil {
+		return nil, err
+	}
+	lock, err := options.FS.Lock(options.FS.PathJoin(options.Dir, "lock"))
+	if err != nil {
+		return nil, fmt.Errorf("is another node using %s? %w", options.Dir, err)
+	}
+	l := &Log{options: options, lock: lock}
+	l.index.cacheLimit = min(options.KeepBytes/4, 8<<20)
+	if err := l.recover(); err != nil {
+		return nil, errors.Join(err, l.Close())
+	}
+	return l, nil
+}
+
+// Write returns once w is durable. After an error nothing is known about the
+// disk, and the log must be closed.
+func (l *Log) Write(w *Write) error {
+	l.mu.Lock()
+	err := l.roll()
+	active, r := l.active(), l.plan(w)
+	l.mu.Unlock()
+	if err != nil {
+		return err
+	}
+	l.buffer = r.encode(l.buffer, w.Entries, active)
+	if err := active.put(l.buffer, active.end); err != nil {
+		return fmt.Errorf("writing the raft log: %w", err)
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	active.end += int64(len(l.buffer))
+	l.take(r, active)
+	l.index.remember(w.Entries)
+	return nil
+}
+
+func (l *Log) plan(w *Write) record {
+	r := record{sequence: l.stamps[0].Sequence + 1, state: w.State, base: l.index.base, last: l.index.last()}
+	if w.Reset != nil {
+		r.reset, r.base, r.last = true, *w.Reset, *w.Reset
+	} else if through := l.droppable(w); through > r.base.Index {
+		r.base = l.index.point(through)
+	}
+	if n := len(w.Entries); n > 0 {
+		r.first = w.Entries[0].GetIndex()
+		r.last = Point{w.Entries[n-1].GetIndex(), w.Entries[n-1].GetTerm()}
+	}
+	return r
+}
+
+// droppable returns the index up to which entries can go: always the end of a
+// segment, since only whole segments give space back.
+func (l *Log) droppable(w *Write) (through uint64) {
+	left := l.bytes()
+	for _, s := range l.segments[:len(l.segments)-1] {
+		left -= s.end
+		wanted := s.highest > w.Wanted && left < wantedFactor*l.options.KeepBytes
+		if left < l.options.KeepBytes || s.highest > min(w.Durable, l.index.last().Index) || wanted {
+			break
+		}
+		through = max(through, s.highest)
+	}
+	return through
+}
+
+// take makes a durable record part of the log in memory.
+func (l *Log) take(r record, in *segment) {
+	if r.reset {
+		l.index.restart(r.base)
+		for _, s := range l.segments {
+			s.highest = 0
+		}
+	}
+	if len(r.places) > 0 {
+		l.index.add(r.first, r.places)
+		in.highest = max(in.highest, r.last.Index)
+	}
+	l.index.dropThrough(r.base)
+	l.state, in.written = r.state, true
+	l.stamps = [2]Stamp{{in.salt, r.sequence}, l.stamps[0]}
+}
+
+// State returns the state in the newest write.
+func (l *Log) State() State {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.state
+}
+
+// Stamps returns the stamps of the newest write and of the one before it. A
+// log that was never written has zero stamps.
+func (l *Log) Stamps() (newest, previous Stamp) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.stamps[0], l.stamps[1]
+}
+
+// Damaged reports whether Open found that the newest writes may be unreadable
+// for a reason other than a crash.
+func (l *Log) Damaged() bool { return l.damaged }
+
+// Bytes returns the size of the records kept.
+func (l *Log) Bytes() int64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.bytes()
+}
+
+func (l *Log) bytes() (total int64) {
+	for _, s := range l.segments {
+		total += s.end
+	}
+	return total
+}
+
+// Close releases the log's files. No other call may be in progress.
+func (l *Log) Close() error {
+	err := l.spare.close()
+	for _, s := range l.segments {
+		err = errors.Join(err, s.close())
+	}
+	return errors.Join(err, l.lock.Close())
+}

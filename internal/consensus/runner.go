@@ -1,0 +1,261 @@
+package consensus
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"kestrelsound.coop/islandline/internal/consensus/transport"
+)
+
+// Config is what a Runner is started with.
+type Config struct {
+	ID      NodeID
+	Disk    DiskConfig
+	Machine Machine
+	Network transport.Config
+	// Clock gives Unix milliseconds; nil is the system's.
+	Clock func() int64
+	// OnCall answers other nodes' calls, concurrently.
+	OnCall func(ctx context.Context, from NodeID, request []byte) ([]byte, error)
+	Logger *slog.Logger
+	Tuning Tuning
+}
+
+// A Runner runs a Core on a real disk and network. It is safe for concurrent use.
+//
+// Whichever goroutine has an input steps the Core itself, under a lock that is
+// never held while waiting for a sync, the Machine or a socket. That saves a
+// hand-off at each of the half dozen steps between a proposal and its answer.
+type Runner struct {
+	config    Config
+	disk      *Disk
+	transport *transport.Transport
+	intake    intake
+	calls     callPool
+
+	writes chan *Write
+	jobs   chan *Job
+	untidy chan struct{}
+
+	ctx     context.Context
+	stop    context.CancelCauseFunc
+	workers sync.WaitGroup
+	done    chan struct{}
+
+	machineMu sync.Mutex
+	applier   *Applier
+
+	mu      sync.Mutex
+	core    *Core
+	stepped chan struct{} // closed at the next step, if anyone is waiting
+}
+
+var errClosed = errors.New("the node has stopped")
+
+// Start runs a node until Close, or until its disk or its Machine fails.
+func Start(config Config) (*Runner, error) {
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	if config.Clock == nil {
+		config.Clock = func() int64 { return time.Now().UnixMilli() }
+	}
+	r := &Runner{
+		config: config, intake: intake{filled: make(chan struct{}, 1)}, done: make(chan struct{}),
+		writes: make(chan *Write, 1), jobs: make(chan *Job, 1), untidy: make(chan struct{}, 1),
+	}
+	if err := r.open(); err != nil {
+		config.Network.Listener.Close()
+		return nil, err
+	}
+	r.ctx, r.stop = context.WithCancelCause(context.Background())
+	r.transport = transport.New(config.Network, inbox{r}, config.Logger)
+	for _, work := range []func(){r.tick, r.write, r.tidy, r.apply} {
+		r.workers.Go(work)
+	}
+	r.transport.Start()
+	go r.shutDown()
+	return r, nil
+}
+
+func (r *Runner) open() (err error) {
+	config, began := r.config, time.Now()
+	if r.applier, err = NewApplier(config.Machine); err != nil {
+		return err
+	}
+	if r.disk, err = OpenDisk(config.Disk, rand.Uint64()|1, config.Machine.Bookmark()); err != nil {
+		return err
+	}
+	r.core, err = NewCore(CoreConfig{
+		ID: config.ID, Disk: r.disk, Applier: r.applier, Tuning: config.Tuning, Logger: config.Logger,
+		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		Wall: config.Clock, Steady: func() int64 { return time.Since(began).Milliseconds() },
+	})
+	if err != nil {
+		return errors.Join(err, r.disk.Close())
+	}
+	return nil
+}
+
+// step gives the Core an input and carries out its effects. It reports false,
+// and does nothing, once the node is stopping.
+func (r *Runner) step(input func(*Core)) bool {
+	r.mu.Lock()
+	if r.ctx.Err() != nil {
+		r.mu.Unlock()
+		return false
+	}
+	input(r.core)
+	effects, err := r.core.Effects()
+	if err != nil {
+		r.stop(err)
+	}
+	r.dispatch(effects)
+	r.mu.Unlock()
+	for _, answer := range effects.Answers {
+		answer()
+	}
+	return true
+}
+
+func (r *Runner) dispatch(effects Effects) {
+	for i := range effects.Messages {
+		r.transport.Send(effects.Messages[i].To, &effects.Messages[i])
+	}
+	if effects.Write != nil {
+		r.writes <- effects.Write
+	}
+	if effects.Job != nil {
+		r.jobs <- effects.Job
+	}
+	for _, t := range effects.Transfers {
+		r.workers.Go(func() { r.transfer(t) })
+	}
+	if r.stepped != nil {
+		close(r.stepped)
+		r.stepped = nil
+	}
+}
+
+func (r *Runner) tick() {
+	ticker := time.NewTicker(TickInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+			r.step(func(c *Core) {
+				c.Tick()
+				for _, id := range c.members.Voters {
+					if id != c.self.id {
+						r.transport.Connect(id)
+					}
+				}
+			})
+		case <-r.intake.filled:
+			r.step(r.intake.emptyInto)
+		case <-r.ctx.Done():
+			return
+		}
+	}
+}
+
+func (r *Runner) write() {
+	each(r, r.writes, func(w *Write) error {
+		if err := r.disk.Write(w); err != nil {
+			return err
+		}
+		r.step((*Core).Persisted)
+		if r.disk.log.Untidy() {
+			signal(r.untidy)
+		}
+		return nil
+	})
+}
+
+func (r *Runner) tidy() { each(r, r.untidy, func(struct{}) error { return r.disk.Tidy() }) }
+
+func (r *Runner) apply() {
+	each(r, r.jobs, func(job *Job) error {
+		r.machineMu.Lock()
+		applied, err := r.applier.Apply(job)
+		r.machineMu.Unlock()
+		if err == nil {
+			r.step(func(c *Core) { c.Applied(applied) })
+		}
+		return err
+	})
+}
+
+// each works through items, and stops the node at the first failure. A failed
+// sync is never retried: the kernel may have dropped what it could not write.
+func each[T any](r *Runner, items <-chan T, work func(T) error) {
+	for {
+		select {
+		case item := <-items:
+			if err := work(item); err != nil {
+				r.stop(err)
+				return
+			}
+		case <-r.ctx.Done():
+			return
+		}
+	}
+}
+
+func signal(c chan struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
+
+func (r *Runner) shutDown() {
+	defer close(r.done)
+	<-r.ctx.Done()
+	if err := r.Err(); err != nil {
+		r.config.Logger.Error("this node stops", "error", err)
+	}
+	r.intake.close()
+	r.mu.Lock()
+	r.intake.emptyInto(r.core)
+	answers := r.core.Abandon()
+	r.mu.Unlock()
+	for _, answer := range answers {
+		answer()
+	}
+	r.transport.Close()
+	r.workers.Wait()
+	if err := r.disk.Close(); err != nil {
+		r.config.Logger.Warn("closing the raft log", "error", err)
+	}
+}
+
+// Done is closed once the node has stopped, and its Machine is no longer in use.
+func (r *Runner) Done() <-chan struct{} { return r.done }
+
+// Err returns the failure that stopped the node, if any did.
+func (r *Runner) Err() error {
+	if err := context.Cause(r.ctx); err != errClosed {
+		return err
+	}
+	return nil
+}
+
+// Close takes no more requests, spends a moment on handing over leadership and
+// answering those it has, and stops the node. It returns Err.
+func (r *Runner) Close() error {
+	const grace = time.Second
+	ctx, cancel := context.WithTimeout(context.Background(), grace)
+	defer cancel()
+	r.intake.close()
+	r.step(r.intake.emptyInto)
+	// If either fails, the others and the callers recover as from a crash.
+	_ = r.HandOver(ctx)
+	_ = r.await(ctx, func(c *Core) bool { return !c.ready() || c.lanes[Urgent].bytes+c.lanes[Bulk].bytes == 0 })
+	r.stop(errClosed)
+	<-r.done
+	return r.Err()
+}

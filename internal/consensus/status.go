@@ -1,0 +1,92 @@
+package consensus
+
+import (
+	"fmt"
+	"slices"
+)
+
+// presentTicks is longer than a leaderless node goes without campaigning.
+const presentTicks = 40
+
+// Status describes a node, for operators.
+type Status struct {
+	ID, Leader            NodeID
+	Term, Commit, Applied uint64
+	Standing              Standing
+	// Ready is set on a clean node that has a leader.
+	Ready bool
+	// Waiting says, when the node is not ready, what it waits for.
+	Waiting string
+	// CanVouch is set when vouching for this node's disk may end the wait.
+	CanVouch bool
+	// Voters has both the old and the new while the membership changes.
+	Voters, Learners []NodeID
+	// Peers are the other members. A follower hears only from the leader.
+	Peers    []PeerStatus
+	LogBytes int64
+	Counts
+}
+
+// PeerStatus is what a node last heard from another.
+type PeerStatus struct {
+	ID NodeID
+	// Heard is set if that was within the last two seconds.
+	Heard    bool
+	Standing Standing
+	Applied  uint64
+}
+
+// Counts are of events since the node started.
+type Counts struct {
+	// Elections counts the terms in which the node has known a leader.
+	Elections                        uint64
+	SnapshotsSent, SnapshotsReceived uint64
+}
+
+// Status describes the node as of the last call of Effects.
+func (c *Core) Status() Status {
+	s := Status{
+		ID: c.self.id, Leader: c.leader, Term: c.term, Commit: c.commit, Applied: c.applying.at.Index,
+		Standing: c.self.standing, Ready: c.ready(), LogBytes: c.storage.Bytes(), Counts: c.counts,
+		Voters:   slices.Concat(c.members.Voters, without(c.members.VotersOutgoing, c.members.Voters)),
+		Learners: slices.Clone(c.members.Learners),
+	}
+	for _, p := range c.peers {
+		if p != c.self && c.isMember(p.id) {
+			s.Peers = append(s.Peers, PeerStatus{p.id, c.heardWithin(p, presentTicks), p.standing, p.applied})
+		}
+	}
+	if !s.Ready {
+		s.Waiting, s.CanVouch = c.waitingFor()
+	}
+	return s
+}
+
+func (c *Core) waitingFor() (what string, canVouch bool) {
+	standing, reason := c.self.standing, c.config.Disk.reason
+	switch {
+	case c.leader != 0 && c.leading == nil:
+		if standing == Suspect && c.applying.running == 0 && c.now-c.applying.since > presentTicks {
+			return "for one more node, or for an operator to vouch for its disk: it has a leader, but " + reason, true
+		}
+		return fmt.Sprintf("to catch up from node %d, because %s", c.leader, reason), false
+	case standing == Lost:
+		return "for the other nodes to elect a leader and bring it up to date, because " + reason, false
+	}
+	var present [Clean + 1][]NodeID
+	for _, id := range c.members.Voters {
+		if p := c.peer(id); c.heardWithin(p, presentTicks) {
+			present[p.standing] = append(present[p.standing], id)
+		}
+	}
+	clean, anyStanding := quorumSizes(len(c.members.Voters))
+	intact := len(present[Clean]) + len(present[Suspect])
+	switch {
+	case len(present[Clean]) >= clean || intact >= anyStanding:
+		return "for an election to finish", false
+	case intact < clean:
+		return fmt.Sprintf("for more nodes: it is in touch with %d of %d, itself included, and needs %d", intact, len(c.members.Voters), clean), false
+	}
+	return fmt.Sprintf("for one more node, or for an operator to vouch for the disks of nodes %v: "+
+		"they have restarted, and %d nodes alone cannot prove that a disk is not an old copy", present[Suspect], intact), standing == Suspect
+}

@@ -1,0 +1,107 @@
+package transport
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"net"
+	"time"
+)
+
+const (
+	// MaxFrameBytes is the size of the largest frame.
+	MaxFrameBytes = 32 << 20
+	lengthBytes   = 4
+	// writeStepBytes are encrypted and written at a time.
+	writeStepBytes = 256 << 10
+)
+
+// A Conn carries frames. One goroutine may read while another writes.
+type Conn struct {
+	socket *socket
+	tls    *tls.Conn
+	reader *bufio.Reader
+	forget func() bool
+}
+
+// A socket lets several TLS records share a system call, in both directions.
+type socket struct {
+	net.Conn
+	reader *bufio.Reader
+	corked bool
+	held   []byte
+}
+
+func (s *socket) Read(into []byte) (int, error) { return s.reader.Read(into) }
+
+func (s *socket) Write(data []byte) (int, error) {
+	if !s.corked {
+		return s.Conn.Write(data)
+	}
+	s.held = append(s.held, data...)
+	return len(data), nil
+}
+
+func (t *Transport) newConn(raw net.Conn, secure func(net.Conn) *tls.Conn) *Conn {
+	c := &Conn{socket: &socket{Conn: raw, reader: bufio.NewReaderSize(raw, 64<<10)}}
+	c.tls = secure(c.socket)
+	c.reader = bufio.NewReaderSize(c.tls, 16<<10)
+	c.forget = context.AfterFunc(t.ctx, func() { raw.Close() })
+	return c
+}
+
+// SetTimeout fails reads and writes once d has passed, or never if d is 0.
+func (c *Conn) SetTimeout(d time.Duration) {
+	var deadline time.Time
+	if d > 0 {
+		deadline = time.Now().Add(d)
+	}
+	c.socket.SetDeadline(deadline)
+}
+
+// ReadFrame returns the next frame, which is the caller's to keep.
+func (c *Conn) ReadFrame() ([]byte, error) {
+	header, err := c.reader.Peek(lengthBytes)
+	if err != nil {
+		return nil, err
+	}
+	size := binary.BigEndian.Uint32(header)
+	if size > MaxFrameBytes {
+		return nil, fmt.Errorf("a frame of %d bytes is too large", size)
+	}
+	c.reader.Discard(lengthBytes)
+	frame := make([]byte, size)
+	_, err = io.ReadFull(c.reader, frame)
+	return frame, err
+}
+
+// WriteFrame sends one frame.
+func (c *Conn) WriteFrame(frame []byte) error {
+	if len(frame) > MaxFrameBytes {
+		return fmt.Errorf("a frame of %d bytes is too large", len(frame))
+	}
+	framed := binary.BigEndian.AppendUint32(make([]byte, 0, lengthBytes+len(frame)), uint32(len(frame)))
+	return c.write(append(framed, frame...))
+}
+
+func (c *Conn) write(data []byte) (err error) {
+	for s := c.socket; len(data) > 0 && err == nil; {
+		step := min(len(data), writeStepBytes)
+		s.corked, s.held = true, s.held[:0]
+		_, err = c.tls.Write(data[:step])
+		s.corked, data = false, data[step:]
+		if err == nil {
+			_, err = s.Conn.Write(s.held)
+		}
+	}
+	return err
+}
+
+// Close ends the connection, and any read or write in progress.
+func (c *Conn) Close() {
+	c.forget()
+	c.socket.Close()
+}

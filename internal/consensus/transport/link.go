@@ -1,0 +1,171 @@
+package transport
+
+import (
+	"encoding/binary"
+	"sync"
+	"time"
+)
+
+const (
+	// maxBacklogBytes of messages wait for one peer; later ones are lost.
+	maxBacklogBytes = 16 << 20
+	// spareBytes is the largest buffer kept for reuse.
+	spareBytes   = 2 << 20
+	writeTimeout = 3 * time.Second
+	firstRedial  = 20 * time.Millisecond
+	lastRedial   = 500 * time.Millisecond
+	// recheckEvery so often, a connection's key is identified again.
+	recheckEvery = 5 * time.Second
+)
+
+// A link carries this node's messages to one peer.
+type link struct {
+	to     uint64
+	filled chan struct{} // there is a backlog
+	redial chan struct{} // the peer has been heard from, so it is up
+
+	mu      sync.Mutex
+	backlog []byte
+}
+
+// A Message can append its bytes to a buffer.
+type Message interface{ Append([]byte) []byte }
+
+// Send queues a message, or loses it. It never waits, and does not keep m.
+func (t *Transport) Send(to uint64, m Message) {
+	l := t.link(to)
+	l.mu.Lock()
+	if start := len(l.backlog); start < maxBacklogBytes {
+		l.backlog = m.Append(append(l.backlog, 0, 0, 0, 0))
+		binary.BigEndian.PutUint32(l.backlog[start:], uint32(len(l.backlog)-start-lengthBytes))
+	}
+	l.mu.Unlock()
+	signal(l.filled)
+}
+
+// Connect keeps a connection to a peer ready, so that an election need not
+// wait for a handshake.
+func (t *Transport) Connect(to uint64) { t.link(to) }
+
+func (t *Transport) link(to uint64) *link {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	l := t.links[to]
+	if l == nil {
+		l = &link{to: to, filled: make(chan struct{}, 1), redial: make(chan struct{}, 1)}
+		t.links[to] = l
+		if t.ctx.Err() == nil {
+			t.running.Go(func() { t.maintain(l) })
+		}
+	}
+	return l
+}
+
+func (t *Transport) maintain(l *link) {
+	var reported bool
+	for wait := firstRedial; ; wait = min(2*wait, lastRedial) {
+		conn, err := t.Dial(t.ctx, l.to, Messages)
+		if began := time.Now(); err == nil {
+			err = t.pump(l, conn)
+			if time.Since(began) > lastRedial {
+				wait, reported = firstRedial, false
+			}
+		}
+		if !reported && t.ctx.Err() == nil {
+			t.logger.Info("a peer is out of reach", "peer", l.to, "error", err)
+			reported = true
+		}
+		l.swap(nil)
+		if !t.pause(wait, l.redial) {
+			return
+		}
+	}
+}
+
+// pump writes the backlog until the connection fails. All that gathers during
+// one write leaves in the next.
+func (t *Transport) pump(l *link, conn *Conn) error {
+	defer conn.Close()
+	closed := make(chan error, 1)
+	t.running.Go(func() {
+		// The peer sends nothing this way, so TLS has nothing to answer.
+		_, err := conn.socket.Read(make([]byte, 1))
+		closed <- err
+	})
+	var buffer []byte
+	for {
+		select {
+		case err := <-closed:
+			return err
+		case <-l.filled:
+		}
+		buffer = l.swap(buffer)
+		conn.socket.SetWriteDeadline(time.Now().Add(writeTimeout))
+		if err := conn.write(buffer); err != nil {
+			return err
+		}
+	}
+}
+
+func (l *link) swap(spare []byte) (backlog []byte) {
+	if cap(spare) > spareBytes {
+		spare = nil
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	backlog, l.backlog = l.backlog, spare[:0]
+	return backlog
+}
+
+// listen hands over a peer's messages, as many at a time as have arrived.
+func (t *Transport) listen(from uint64, conn *Conn) {
+	signal(t.link(from).redial)
+	t.mu.Lock()
+	if old := t.inbound[from]; old != nil {
+		old.Close()
+	}
+	t.inbound[from] = conn
+	t.mu.Unlock()
+
+	t.deliver(from, conn)
+
+	t.mu.Lock()
+	replaced := t.inbound[from] != conn
+	t.mu.Unlock()
+	if !replaced && t.ctx.Err() == nil {
+		t.handler.Disconnected(from)
+	}
+}
+
+func (t *Transport) deliver(from uint64, conn *Conn) {
+	const mostAtOnce = 64
+	var messages [][]byte
+	for checked := time.Now(); ; {
+		frame, err := conn.ReadFrame()
+		if err != nil {
+			return
+		}
+		if messages = append(messages, frame); conn.reader.Buffered() > 0 && len(messages) < mostAtOnce {
+			continue
+		}
+		if time.Since(checked) > recheckEvery {
+			if _, ok := t.config.Identify(conn.tls.ConnectionState()); !ok {
+				return
+			}
+			checked = time.Now()
+		}
+		if err := t.handler.Receive(from, messages); err != nil {
+			t.logger.Warn("dropping a peer's connection", "peer", from, "error", err)
+			return
+		}
+		clear(messages)
+		messages = messages[:0]
+	}
+}
+
+func signal(c chan struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
