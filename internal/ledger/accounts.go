@@ -1,0 +1,171 @@
+package ledger
+
+import (
+	"math"
+	"slices"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/order"
+)
+
+// An Account is all that a region knows of one, its money aside.
+type Account struct {
+	ID   charter.AccountID
+	Name string
+	// Keys only grows: a revoked key stays in its place, marked.
+	Keys []AccountKey
+	// A frozen account cannot spend, and a closed one cannot be paid. What a
+	// closed account holds, or later gets back, its keys can still pay out.
+	Frozen, Closed bool
+
+	// Home is set on a visitor account, which holds a member's travel purse.
+	Home charter.Address
+	// FrozenAtHome stops a visitor from spending, as Frozen does.
+	FrozenAtHome bool
+
+	keysAsOf       uint64 // the size of home's control stream when Keys were true
+	recalledBefore uint64 // loads below this index must go home again
+}
+
+func (a *Account) code(c *coder) {
+	number(c, &a.ID, &a.Home.Account)
+	number(c, &a.Home.Region)
+	number(c, &a.keysAsOf, &a.recalledBefore)
+	c.flag(&a.Frozen, &a.Closed, &a.FrozenAtHome)
+	c.text(&a.Name)
+	list(c, &a.Keys, func(k *AccountKey) {
+		c.fixed(k.Key[:])
+		c.flag(&k.ReadOnly, &k.Revoked)
+	})
+}
+
+// Visitor reports whether the account is a travel purse.
+func (a *Account) Visitor() bool { return a.Home.Region != 0 }
+
+// Account returns a copy of an account.
+func (l *Ledger) Account(id charter.AccountID) (Account, bool) {
+	if !l.exists(id) {
+		return Account{}, false
+	}
+	account := l.accounts[id]
+	account.Keys = slices.Clone(account.Keys)
+	return account, true
+}
+
+// Account returns an account.
+func (v View) Account(id charter.AccountID) (account Account, found bool) {
+	found = v.get(accountTable, key(uint64(id)), &account)
+	return account, found
+}
+
+func (l *Ledger) exists(account charter.AccountID) bool { return uint64(account) < uint64(len(l.balances)) }
+
+func (l *Ledger) canOpen(accounts int) bool {
+	return uint64(l.summary.Accounts)+uint64(accounts) <= math.MaxUint32
+}
+
+func (l *Ledger) openAccount(account Account) charter.AccountID {
+	account.ID = charter.AccountID(l.summary.Accounts)
+	l.summary.Accounts++
+	l.accounts, l.balances, l.closed = append(l.accounts, account), append(l.balances, 0), append(l.closed, false)
+	for _, held := range account.Keys {
+		l.indexKey(held.Key, account.ID)
+	}
+	l.saveAccount(&account)
+	return account.ID
+}
+
+func (l *Ledger) saveAccount(account *Account) {
+	l.closed[account.ID] = account.Closed
+	l.put(accountTable, key(uint64(account.ID)), account)
+}
+
+// open gives members consecutive accounts, and returns the first.
+func (l *Ledger) open(members ...order.Member) (uint64, Refusal) {
+	if !l.canOpen(len(members)) {
+		return 0, Overflow
+	}
+	first := l.summary.Accounts
+	for _, member := range members {
+		l.openAccount(Account{Name: member.Name, Keys: []AccountKey{{Key: member.Key}}})
+	}
+	return uint64(first), Accepted
+}
+
+type invitation struct {
+	Key  charter.Key
+	Name string
+}
+
+func (i *invitation) code(c *coder) {
+	c.fixed(i.Key[:])
+	c.text(&i.Name)
+}
+
+func (l *Ledger) invite(invite order.Invite) Refusal {
+	id := order.EnrolID(invite.Invitation)
+	if l.view.Get(invitationTable, id[:]) != nil {
+		return AlreadyInvited
+	}
+	l.invitations[invite.Invitation] = true
+	l.put(invitationTable, id[:], &invitation{invite.Invitation, invite.Name})
+	return Accepted
+}
+
+// enrol needs no mark of use: an invitation can sign under one id only.
+func (l *Ledger) enrol(o *order.Order, enrol order.Enrol) (uint64, Refusal) {
+	var invited invitation
+	if !l.view.get(invitationTable, o.ID[:], &invited) {
+		broken("no invitation for enrolment %s", o.ID)
+	}
+	return l.open(order.Member{Key: enrol.Key, Name: invited.Name})
+}
+
+// inCare returns an account that registrars may act on.
+func (l *Ledger) inCare(id charter.AccountID) (*Account, Refusal) {
+	switch {
+	case !l.exists(id):
+		return nil, NoSuchAccount
+	case id == charter.Treasury:
+		return nil, NotForTreasury
+	}
+	return &l.accounts[id], Accepted
+}
+
+func (l *Ledger) freeze(o *order.Order, freeze order.Freeze) Refusal {
+	account, refusal := l.inCare(freeze.Account)
+	if refusal != Accepted || account.Frozen == freeze.Frozen {
+		return refusal
+	}
+	account.Frozen = freeze.Frozen
+	l.saveAccount(account)
+	l.note(account.ID, frozenOrThawed(freeze.Frozen), o, "")
+	l.tellPurses(account)
+	return Accepted
+}
+
+func frozenOrThawed(frozen bool) PostingKind {
+	if frozen {
+		return Frozen
+	}
+	return Thawed
+}
+
+// close moves no money. Exports on their way to the account will be refused,
+// and go back to their payers.
+func (l *Ledger) close(o *order.Order, closing order.Close) Refusal {
+	account, refusal := l.inCare(closing.Account)
+	switch {
+	case refusal != Accepted:
+		return refusal
+	case account.Closed:
+		return AccountClosed
+	}
+	account.Closed = true
+	l.saveAccount(account)
+	l.note(account.ID, Closed, o, "")
+	for _, standing := range l.view.Standings(account.ID) {
+		l.endStanding(account.ID, standing.Region)
+	}
+	return Accepted
+}

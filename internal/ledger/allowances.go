@@ -1,0 +1,104 @@
+package ledger
+
+import (
+	"cmp"
+	"slices"
+
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/charter"
+)
+
+// An Allowance is a standing allowance at the end that holds the value.
+type Allowance struct {
+	Holder    charter.AccountID // a visitor account, or the treasury
+	From      charter.Address
+	Low, High charter.Amount
+	Ended     bool
+	// Asked, unless zero, is the top-up outstanding, and Request is its number:
+	// its index in the control stream.
+	Asked   charter.Amount
+	Request uint64
+
+	termsAt uint64 // the index of the control record that gave the terms
+}
+
+func (a *Allowance) code(c *coder) {
+	number(c, &a.Holder, &a.From.Account)
+	number(c, &a.From.Region)
+	number(c, &a.Low, &a.High, &a.Asked)
+	number(c, &a.Request, &a.termsAt)
+	c.flag(&a.Ended)
+}
+
+// Allowances returns the standing allowances that top an account up, or did.
+func (v View) Allowances(holder charter.AccountID) []Allowance {
+	return slices.Collect(under[Allowance](v, allowanceTable, key(uint64(holder))))
+}
+
+func (l *Ledger) allowance(holder charter.AccountID, source charter.RegionID) *Allowance {
+	held := l.allowances[holder]
+	if at := slices.IndexFunc(held, func(a Allowance) bool { return a.From.Region == source }); at >= 0 {
+		return &held[at]
+	}
+	return nil
+}
+
+func (l *Ledger) saveAllowance(a *Allowance) {
+	l.put(allowanceTable, key(uint64(a.Holder), uint64(a.From.Region)), a)
+}
+
+// holdAllowance takes on a payer's terms, unless later ones came first.
+func (l *Ledger) holdAllowance(from *peer, at uint64, terms certificate.Standing) {
+	holder := l.visitor(from, terms.Account)
+	if holder == nil {
+		return
+	}
+	if l.allowance(holder.ID, from.Region) == nil {
+		all := append(l.allowances[holder.ID], Allowance{
+			Holder: holder.ID, From: charter.Address{Region: from.Region, Account: terms.Account},
+		})
+		slices.SortFunc(all, func(a, b Allowance) int { return cmp.Compare(a.From.Region, b.From.Region) })
+		l.allowances[holder.ID] = all
+	}
+	if held := l.allowance(holder.ID, from.Region); at >= held.termsAt {
+		held.Low, held.High, held.Ended, held.termsAt = terms.Low, terms.High, terms.Ended, at
+		l.saveAllowance(held)
+		l.askTopUps(holder.ID)
+	}
+}
+
+// askTopUps asks each payer whose low mark the account is under, one request at
+// a time. Spending never waits for the answer.
+func (l *Ledger) askTopUps(holder charter.AccountID) {
+	held, balance := l.allowances[holder], l.balances[holder]
+	for i := range held {
+		if a := &held[i]; !a.Ended && a.Asked == 0 && balance < min(a.Low, a.High) && !l.closed[holder] {
+			a.Asked = a.High - balance
+			a.Request = l.tell(l.peer(a.From.Region), certificate.TopUpRequest{Account: a.From.Account, Amount: a.Asked})
+			l.saveAllowance(a)
+		}
+	}
+}
+
+// endTopUp clears the way for another request. After a decline only the next
+// spend makes one, so that two idle regions do not ask and decline for ever.
+func (l *Ledger) endTopUp(from *peer, payer charter.AccountID, request uint64) (holder charter.AccountID, ended bool) {
+	holder, found := l.view.Visitor(charter.Address{Region: from.Region, Account: payer})
+	held := l.allowance(holder, from.Region)
+	if !found || held == nil || held.Asked == 0 || held.Request != request {
+		return 0, false
+	}
+	held.Asked = 0
+	l.saveAllowance(held)
+	return holder, true
+}
+
+// afterGrant ends the request that an export answers, if it is a grant.
+func (l *Ledger) afterGrant(from *peer, export *certificate.Export, verdict certificate.Verdict) {
+	if export.Purpose != certificate.Grant {
+		return
+	}
+	if holder, ended := l.endTopUp(from, export.Payer, export.Ref); ended && !verdict.Refused() {
+		l.askTopUps(holder)
+	}
+}

@@ -1,0 +1,90 @@
+package ledger
+
+import (
+	"iter"
+
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/charter"
+)
+
+// The archive keeps every slice that brought something new, as it came. That
+// gives fork checks their roots, forks their evidence, payers their refusals
+// and the deep audit its proof. The slice last opened stays open.
+type archive struct {
+	Reader
+	slice  certificate.Slice
+	number uint64
+}
+
+func (a *archive) open(number uint64) *certificate.Slice {
+	if a.number != number || a.slice.Records().Empty() {
+		if err := certificate.Reopen(a.Archived(number), &a.slice); err != nil {
+			broken("slice %d of the archive: %v", number, err)
+		}
+		a.number = number
+	}
+	return &a.slice
+}
+
+func (l *Ledger) addToArchive(raw []byte) (number uint64) {
+	number = l.summary.Archived
+	l.books.Archive(number, raw)
+	l.summary.Archived++
+	return number
+}
+
+// A piece is a run of a stream that an archived slice was the first to bring.
+// Pieces never overlap.
+type piece struct {
+	certificate.Interval
+	archived uint64
+}
+
+func (p *piece) code(c *coder) { number(c, &p.First, &p.End, &p.archived) }
+
+// keep archives a slice, with the roots that later ones must agree with.
+func (l *Ledger) keep(from *peer, s *certificate.Slice, fresh []certificate.Interval) (archived uint64) {
+	archived = l.addToArchive(s.Bytes())
+	stream := s.Stream()
+	claimAt := func(size uint64) {
+		root, _ := s.RootAt(size)
+		l.putClaim(stream, claim{certificate.Head{Size: size, Root: root}, archived})
+	}
+	for _, run := range fresh {
+		l.put(pieceTable, streamKey(from.Region, stream.Kind, run.End), &piece{run, archived})
+		claimAt(run.First)
+		claimAt(run.End)
+	}
+	claimAt(s.Checkpoint().Size)
+	from.LastHeard = l.now
+	l.changed(from)
+	return archived
+}
+
+// piecesFrom yields the pieces that hold an index or lie above it.
+func (v View) piecesFrom(source charter.RegionID, kind certificate.Kind, index uint64) iter.Seq[piece] {
+	return rows[piece](v, pieceTable, streamKey(source, kind, index+1), after(streamKey(source, kind)))
+}
+
+func (v View) pieceWith(source charter.RegionID, kind certificate.Kind, index uint64) (piece, bool) {
+	next, found := first(v.piecesFrom(source, kind, index))
+	return next, found && next.Contains(index)
+}
+
+// notHeld returns the runs of a slice that no piece holds.
+func (v View) notHeld(s *certificate.Slice) (runs []certificate.Interval) {
+	left := s.Records()
+	for held := range v.piecesFrom(s.Stream().Source, s.Stream().Kind, left.First) {
+		if held.First >= left.End {
+			break
+		}
+		if left.First < held.First {
+			runs = append(runs, certificate.Interval{First: left.First, End: held.First})
+		}
+		left.First = held.End
+	}
+	if !left.Empty() {
+		runs = append(runs, left)
+	}
+	return runs
+}

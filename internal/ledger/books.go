@@ -1,0 +1,74 @@
+package ledger
+
+import (
+	"iter"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/order"
+)
+
+// A Reader is a region's books at one instant. No method returns an error: one
+// that cannot read must panic, since a guess could be a wrong answer.
+type Reader interface {
+	// Get returns a row, which the caller may keep, or nil. No row is empty.
+	Get(t Table, key []byte) []byte
+	// Scan yields the rows from one key up to another, or with a nil bound, to
+	// the table's end. What it yields is valid until the next row. The ledger
+	// may read during a scan, but never writes.
+	Scan(t Table, from, to []byte) iter.Seq2[[]byte, []byte]
+	// Receipt returns the first answer to an order, and the order as signed.
+	Receipt(account charter.AccountID, id order.ID) (Receipt, *order.Signed, bool)
+	// Posting returns a line of an account's history.
+	Posting(account charter.AccountID, seq uint64) (Posting, bool)
+	// Archived returns what Archive was given. The caller may keep it.
+	Archived(number uint64) []byte
+}
+
+// Books keep all that grows with history. They read their own writes, and copy
+// what they are given.
+type Books interface {
+	Reader
+	Put(t Table, key, value []byte)
+	Delete(t Table, key []byte)
+	// PutReceipt keeps an order, its signatures and its answer for ever.
+	PutReceipt(signed *order.Signed, r Receipt)
+	// Post appends to an account's history, numbering its lines from 1.
+	Post(p *Posting)
+	// Archive keeps a slice or a handover as it came. Numbers count from 0.
+	Archive(number uint64, raw []byte)
+}
+
+// A Table is an ordered set of rows whose encoding is the ledger's business.
+// Neither a local payment nor an import writes to one.
+type Table uint8
+
+// The tables, each with the parts of its keys. Their numbers are on disk.
+const (
+	summaryTable    Table = iota + 1 // 0
+	charterTable          // 0: the founding charter
+	accountTable          // account
+	keyTable              // key, account
+	invitationTable       // the id of its enrolment
+	issueTable            // number
+	refundedTable         // account, posting
+	peerTable             // peer
+	recordTable           // destination, kind, index
+	subtreeTable          // destination, kind, level, index
+	pendingTable          // payer, destination, index
+	ackedTable            // destination, kind, first index
+	receivedTable         // source, kind, first index
+	pieceTable            // source, kind, end index
+	claimTable            // source, kind, size
+	refusedTable          // source, index
+	waitingTable          // source, end index
+	haltTable             // source, destination, kind
+	purseTable            // account, destination
+	visitorTable          // home region, home account
+	standingTable         // account, destination
+	allowanceTable        // holder, source
+	noticeTable           // kind, region, number
+	unsignedTable         // kind, number
+)
+
+// A View answers questions from books that were flushed. It needs no lock.
+type View struct{ Reader }

@@ -1,0 +1,124 @@
+package ledger
+
+import (
+	"slices"
+
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/order"
+)
+
+// releaseStep bounds the exports that one entry of the log decides anew.
+const releaseStep = certificate.MaxRecords
+
+// setCap bounds what a captured region could make this one hold.
+func (l *Ledger) setCap(set order.SetCap) Refusal {
+	from := l.peer(set.Source)
+	if from == nil {
+		return UnknownRegion
+	}
+	from.Cap, from.Inflow, from.unsaved = set.Cap, 0, true
+	l.Release(l.now)
+	return Accepted
+}
+
+func (p *Peer) hasRoom(amount charter.Amount) bool { return p.Cap == 0 || amount <= p.Cap-p.Inflow }
+
+func (p *Peer) addInflow(amount charter.Amount) {
+	if p.Cap != 0 {
+		p.Inflow = max(p.Inflow+amount, -charter.MaxAmount)
+	}
+}
+
+// NearCap reports whether honest trade should be given more room soon.
+func (p *Peer) NearCap() bool { return p.Cap != 0 && (p.Inflow >= p.Cap-p.Cap/4 || p.Waiting > 0) }
+
+// waiting is a run of exports that lie undecided in the archive.
+type waiting struct {
+	certificate.Interval
+	least    charter.Amount
+	archived uint64
+}
+
+func (w *waiting) code(c *coder) {
+	number(c, &w.First, &w.End, &w.archived)
+	number(c, &w.least)
+}
+
+func appendWaiting(runs []waiting, index uint64, amount charter.Amount, archived uint64) []waiting {
+	if len(runs) == 0 || runs[len(runs)-1].End != index {
+		runs = append(runs, waiting{certificate.Interval{First: index}, amount, archived})
+	}
+	last := &runs[len(runs)-1]
+	last.End, last.least = index+1, min(last.least, amount)
+	return runs
+}
+
+func (l *Ledger) wait(from *peer, runs []waiting) {
+	for _, run := range runs {
+		l.put(waitingTable, key(uint64(from.Region), run.End), &run)
+		from.Waiting += run.Len()
+		from.leastWaiting = lesser(from.leastWaiting, run.least)
+	}
+}
+
+// lesser is min, where zero stands for no amount at all.
+func lesser(a, b charter.Amount) charter.Amount {
+	if a == 0 {
+		return b
+	}
+	return min(a, b)
+}
+
+func (v View) waits(source charter.RegionID, index uint64) bool {
+	run, found := first(rows[waiting](v, waitingTable, key(uint64(source), index+1), after(key(uint64(source)))))
+	return found && run.Contains(index)
+}
+
+// Releasable reports whether Release has work to do.
+func (l *Ledger) Releasable() bool { return slices.ContainsFunc(l.peers, l.releasable) }
+
+func (l *Ledger) releasable(from *peer) bool {
+	return from.leastWaiting != 0 && from.hasRoom(from.leastWaiting) &&
+		!from.haltedIn[certificate.Exports] && !l.summary.Fence.Up
+}
+
+// Release decides some of the waiting exports for which a cap now has room.
+func (l *Ledger) Release(now charter.Time) (counts Counts) {
+	at := slices.IndexFunc(l.peers, l.releasable)
+	if at < 0 {
+		return counts
+	}
+	from := l.peers[at]
+	l.now = now
+	l.changed(from)
+	for _, run := range l.takeWaiting(from) {
+		cancelled := slices.Collect(l.view.refusals(from.Region, run.Interval))
+		from.Waiting -= run.Len() - uint64(len(cancelled))
+		l.decide(from, l.archive.open(run.archived), run.Interval, run.archived, cancelled, &counts)
+	}
+	return counts
+}
+
+// takeWaiting removes the first runs of which something fits under the cap.
+func (l *Ledger) takeWaiting(from *peer) (taken []waiting) {
+	var exports uint64
+	var leastLeft charter.Amount
+	source := uint64(from.Region)
+	for run := range rows[waiting](l.view, waitingTable, key(source, from.floor()+1), after(key(source))) {
+		if exports >= releaseStep {
+			leastLeft = from.leastWaiting // The rest is unread, and is no smaller.
+			break
+		}
+		if from.hasRoom(run.least) {
+			taken, exports = append(taken, run), exports+run.Len()
+		} else {
+			leastLeft = lesser(leastLeft, run.least)
+		}
+	}
+	from.leastWaiting = leastLeft
+	for _, run := range taken {
+		l.books.Delete(waitingTable, key(source, run.End))
+	}
+	return taken
+}

@@ -1,0 +1,107 @@
+package ledger
+
+import (
+	"slices"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/order"
+)
+
+// recoveryQuorum is how many registrars must agree to replace a member's keys.
+const recoveryQuorum = 2
+
+// Entitled says cheaply whether an order deserves a place in the log.
+//
+// It lets through signers who have lost their rights: their order may have been
+// carried out before that, and then its retry is owed the first answer.
+func (l *Ledger) Entitled(signed *order.Signed) error {
+	if err := signed.CheckFor(l.charter.Network, l.summary.Region); err != nil {
+		return err
+	}
+	if !l.exists(signed.Account) || l.home() == nil {
+		return ErrUnknownAccount
+	}
+	if !l.entitledNow(signed) && !l.entitledOnce(signed) {
+		return ErrNotEntitled
+	}
+	return nil
+}
+
+func (l *Ledger) entitledNow(signed *order.Signed) bool {
+	if signed.Account != charter.Treasury {
+		return fromMember(signed.Body) && anySigner(signed, l.accounts[signed.Account].spends)
+	}
+	switch {
+	case fromMember(signed.Body):
+		return signersAmong(signed, l.home().Treasurers) > 0
+	case fromTrustees(signed.Body):
+		return signersAmong(signed, l.charter.Trustees.Keys) >= l.charter.Trustees.Quorum
+	case signed.Body.Kind() == order.KindRecover:
+		return signersAmong(signed, l.home().Registrars) >= recoveryQuorum
+	case signed.Body.Kind() == order.KindEnrol:
+		return anySigner(signed, func(key charter.Key) bool {
+			return l.invitations[key] && signed.ID == order.EnrolID(key)
+		})
+	}
+	return signersAmong(signed, l.home().Registrars) > 0
+}
+
+func (l *Ledger) entitledOnce(signed *order.Signed) bool {
+	if signed.Account != charter.Treasury {
+		return fromMember(signed.Body) && anySigner(signed, l.accounts[signed.Account].onceSpent)
+	}
+	serving := l.servingOfficers()
+	return anySigner(signed, func(key charter.Key) bool { return l.officers[key] && !slices.Contains(serving, key) })
+}
+
+func fromMember(body order.Body) bool   { return body.Kind() < order.KindOpen }
+func fromTrustees(body order.Body) bool { return body.Kind() >= order.KindIssue }
+
+func anySigner(signed *order.Signed, test func(charter.Key) bool) bool {
+	for i := range signed.Signers {
+		if test(signed.Signers[i].Key) {
+			return true
+		}
+	}
+	return false
+}
+
+// signersAmong counts keys and not signatures, so that signing twice is no use.
+func signersAmong(signed *order.Signed, keys []charter.Key) (distinct int) {
+	for _, key := range keys {
+		if anySigner(signed, func(signer charter.Key) bool { return signer == key }) {
+			distinct++
+		}
+	}
+	return distinct
+}
+
+// MayRead reports whether a key may see an account's balance and history.
+func (l *Ledger) MayRead(account charter.AccountID, key charter.Key) bool {
+	if !l.exists(account) || l.home() == nil {
+		return false
+	}
+	if account == charter.Treasury && slices.Contains(l.home().Treasurers, key) {
+		return true
+	}
+	held := l.accounts[account].key(key)
+	return held != nil && !held.Revoked
+}
+
+// home returns this region's entry in the charter, or nil before it is added.
+func (l *Ledger) home() *charter.Region { return l.charter.Region(l.summary.Region) }
+
+func (l *Ledger) servingOfficers() []charter.Key {
+	home := l.home()
+	if home == nil {
+		return nil
+	}
+	return slices.Concat(l.charter.Trustees.Keys, home.Registrars, home.Treasurers)
+}
+
+func (l *Ledger) adopt(amended *charter.Charter) {
+	l.charter = amended
+	for _, key := range l.servingOfficers() {
+		l.officers[key] = true
+	}
+}

@@ -1,0 +1,208 @@
+package ledger
+
+import (
+	"iter"
+
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/order"
+)
+
+// An Export is a payment to another region, as its source knows it.
+type Export struct {
+	Destination charter.RegionID
+	Index       uint64
+	Record      certificate.Export
+	Order       order.ID // zero if a control record asked for it
+	Refunds     uint64   // the Seq of the payment that it refunds, if any
+	Made        charter.Time
+
+	State   ExportState
+	Settled charter.Time
+	Reason  certificate.Verdict
+	Outcome uint64 // the index of the destination's control record that settled it
+}
+
+func (e *Export) code(c *coder) {
+	var leaf []byte
+	if c.in == nil {
+		leaf = e.Record.AppendLeaf(make([]byte, 0, 32))
+	}
+	c.bytes(&leaf)
+	number(c, &e.Destination)
+	number(c, &e.Index, &e.Refunds, &e.Outcome)
+	number(c, &e.Made, &e.Settled)
+	number(c, &e.State)
+	number(c, &e.Reason)
+	c.fixed(e.Order[:])
+	if c.in != nil {
+		var err error
+		if e.Record, err = certificate.ParseExport(leaf); err != nil {
+			c.in.Fail("%v", err)
+		}
+	}
+}
+
+// An ExportState says how far an export has come.
+type ExportState uint8
+
+// The states. Only the destination's signed outcome leads to the last two.
+const (
+	Pending ExportState = iota
+	Cancelling
+	Delivered
+	Refunded
+)
+
+// String returns the state's stable name.
+func (s ExportState) String() string {
+	return [...]string{"pending", "cancelling", "delivered", "refunded"}[s]
+}
+
+// Open reports whether the export is still pending, cancelled or not.
+func (s ExportState) Open() bool { return s <= Cancelling }
+
+// export debits the payer and locks the value until the destination decides.
+func (l *Ledger) export(e Export) (uint64, Refusal) {
+	to, refusal := l.reach(e.Destination)
+	if refusal != Accepted {
+		return 0, refusal
+	}
+	if refusal := l.maySpend(e.Record.Payer, e.Record.Amount); refusal != Accepted {
+		return 0, refusal
+	}
+	index := l.lock(to, e)
+	l.askTopUps(e.Record.Payer)
+	return index, Accepted
+}
+
+// reach returns a peer, if an export to it could ever be settled.
+func (l *Ledger) reach(region charter.RegionID) (*peer, Refusal) {
+	to := l.peer(region)
+	switch {
+	case to == nil:
+		return nil, UnknownRegion
+	case to.haltedOut || to.haltedIn[certificate.Controls]:
+		return nil, StreamHalted
+	}
+	return to, Accepted
+}
+
+func (l *Ledger) lock(to *peer, e Export) uint64 {
+	e.Destination, e.Made, e.Record.Made = to.Region, l.now, l.now
+	e.Index = l.extend(to, certificate.Exports, e.Record.AppendLeaf(make([]byte, 0, 32)))
+	l.saveExport(&e)
+	l.put(pendingTable, e.pendingKey(), &pending{e.Destination, e.Index, e.Record.Amount})
+	if to.PendingCount == 0 {
+		to.firstPending, to.OldestPending = e.Index, e.Made
+	}
+	to.PendingCount++
+	to.PendingValue += e.Record.Amount
+	to.Exported.Add(e.Index, e.Record.Amount)
+	l.post(e.posting(Exported, -e.Record.Amount))
+	return e.Index
+}
+
+func (e *Export) posting(kind PostingKind, amount charter.Amount) Posting {
+	return Posting{
+		Account: e.Record.Payer, Kind: kind, Amount: amount, Order: e.Order, Index: e.Index, Memo: e.Record.Memo,
+		Counterparty: charter.Address{Region: e.Destination, Account: e.Record.Payee},
+	}
+}
+
+func (l *Ledger) saveExport(e *Export) {
+	l.put(recordTable, streamKey(e.Destination, certificate.Exports, e.Index), e)
+}
+
+// cancel only asks. Even if the certificate seems never to have left, a copy
+// may be on a boat, so nothing comes back without the destination's refusal.
+func (l *Ledger) cancel(o *order.Order, cancel order.Cancel) Refusal {
+	e, found := l.view.Export(cancel.Destination, cancel.Index)
+	switch {
+	case !found || e.Record.Payer != o.Account:
+		return UnknownExport
+	case !e.State.Open():
+		return AlreadySettled
+	case e.State == Pending:
+		e.State = Cancelling
+		l.saveExport(&e)
+		l.askRefusal(l.peer(e.Destination), &e)
+	}
+	return Accepted
+}
+
+func (l *Ledger) askRefusal(to *peer, e *Export) {
+	root := l.view.stream(to.Region, certificate.Exports).root(e.Index + 1)
+	l.tell(to, certificate.CancelRequest{Index: e.Index, Amount: e.Record.Amount, Root: root})
+}
+
+// pending lists an export under its payer.
+type pending struct {
+	destination charter.RegionID
+	index       uint64
+	amount      charter.Amount
+}
+
+func (p *pending) code(c *coder) {
+	number(c, &p.destination)
+	number(c, &p.index)
+	number(c, &p.amount)
+}
+
+func (e *Export) pendingKey() []byte {
+	return key(uint64(e.Record.Payer), uint64(e.Destination), e.Index)
+}
+
+// Export returns one of this region's exports.
+func (v View) Export(destination charter.RegionID, index uint64) (e Export, found bool) {
+	found = v.get(recordTable, streamKey(destination, certificate.Exports, index), &e)
+	return e, found
+}
+
+// Pending yields an account's pending exports, by destination and then index.
+func (v View) Pending(account charter.AccountID) iter.Seq[Export] { return v.PendingFrom(account, 0, 0) }
+
+// PendingFrom is Pending, resumed at a destination and an index.
+func (v View) PendingFrom(account charter.AccountID, destination charter.RegionID, index uint64) iter.Seq[Export] {
+	return func(yield func(Export) bool) {
+		from, to := key(uint64(account), uint64(destination), index), after(key(uint64(account)))
+		for p := range rows[pending](v, pendingTable, from, to) {
+			if e, _ := v.Export(p.destination, p.index); !yield(e) {
+				return
+			}
+		}
+	}
+}
+
+// PendingTotal counts and sums an account's pending exports.
+func (v View) PendingTotal(account charter.AccountID) (count uint64, value charter.Amount) {
+	for p := range under[pending](v, pendingTable, key(uint64(account))) {
+		count, value = count+1, value+p.amount
+	}
+	return count, value
+}
+
+// PendingTo yields the pending exports to a region, oldest first.
+func (v View) PendingTo(destination charter.RegionID) iter.Seq[Export] {
+	to, _ := v.Peer(destination)
+	return v.pendingTo(&to)
+}
+
+func (v View) pendingTo(to *Peer) iter.Seq[Export] {
+	return func(yield func(Export) bool) {
+		left := to.PendingCount
+		for e := range v.exports(to.Region, certificate.Interval{First: to.firstPending, End: to.sizes[certificate.Exports]}) {
+			if left == 0 || e.State.Open() && !yield(e) {
+				return
+			}
+			if e.State.Open() {
+				left--
+			}
+		}
+	}
+}
+
+func (v View) exports(destination charter.RegionID, in certificate.Interval) iter.Seq[Export] {
+	return rows[Export](v, recordTable,
+		streamKey(destination, certificate.Exports, in.First), streamKey(destination, certificate.Exports, in.End))
+}

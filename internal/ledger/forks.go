@@ -1,0 +1,130 @@
+package ledger
+
+import (
+	"fmt"
+	"slices"
+
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/charter"
+)
+
+// A claim is a root that a source has signed for, and where the proof of that
+// is archived. The edges of every piece are claims, so once a stream has no
+// gaps, all its pieces are known to be of one history. A claim beyond a gap
+// waits for the slice that reaches it.
+type claim struct {
+	certificate.Head
+	archived uint64
+}
+
+func (k *claim) code(c *coder) {
+	number(c, &k.Size, &k.archived)
+	c.fixed(k.Root[:])
+}
+
+func (k *claim) why() string {
+	return fmt.Sprintf("its source signed two different histories of the first %d records", k.Size)
+}
+
+func (l *Ledger) putClaim(stream certificate.Stream, k claim) {
+	l.put(claimTable, streamKey(stream.Source, stream.Kind, k.Size), &k)
+}
+
+// contradiction returns a claim that cannot be true if the slice is.
+func (v View) contradiction(from *Peer, s *certificate.Slice, fresh []certificate.Interval, kept *archive) *claim {
+	source, kind, records := from.Region, s.Stream().Kind, s.Records()
+	for held := range rows[claim](v, claimTable, streamKey(source, kind, records.First), streamKey(source, kind, records.End+1)) {
+		if s.Contradicts(held.Head) {
+			return &held
+		}
+	}
+	if kind == certificate.Exports && from.early > 0 {
+		if disputed := v.cancelContradiction(s, fresh); disputed != nil {
+			return disputed
+		}
+	}
+	// A checkpoint that is held has been through the rest of these checks.
+	var held claim
+	if v.get(claimTable, streamKey(source, kind, s.Checkpoint().Size), &held) {
+		if s.Contradicts(held.Head) {
+			return &held
+		}
+		return nil
+	}
+	if disputed := kept.disputes(source, kind, s.Checkpoint().Head); disputed != nil || records.End == s.Checkpoint().Size {
+		return disputed
+	}
+	root, _ := s.RootAt(records.End)
+	return kept.disputes(source, kind, certificate.Head{Size: records.End, Root: root})
+}
+
+// cancelContradiction compares exports with the requests that cancelled them.
+func (v View) cancelContradiction(s *certificate.Slice, fresh []certificate.Interval) *claim {
+	for _, run := range fresh {
+		for cancelled := range v.refusals(s.Stream().Source, run) {
+			if head := (certificate.Head{Size: cancelled.index + 1, Root: cancelled.root}); s.Contradicts(head) {
+				request, _ := v.pieceWith(s.Stream().Source, certificate.Controls, cancelled.request)
+				return &claim{head, request.archived}
+			}
+		}
+	}
+	return nil
+}
+
+// disputes returns what is held against a head, if anything.
+func (a *archive) disputes(source charter.RegionID, kind certificate.Kind, head certificate.Head) *claim {
+	v := View{a.Reader}
+	var held claim
+	if !v.get(claimTable, streamKey(source, kind, head.Size), &held) {
+		within, found := v.pieceWith(source, kind, head.Size)
+		if !found {
+			return nil
+		}
+		held.Size, held.archived = head.Size, within.archived
+		held.Root, _ = a.open(within.archived).RootAt(head.Size)
+	}
+	if held.Head == head {
+		return nil
+	}
+	return &held
+}
+
+// A Halt is a stream that stopped because two signed things disagree. Nothing
+// reopens it but a new generation, which only the trustees can begin.
+type Halt struct {
+	Stream certificate.Stream
+	Time   charter.Time
+	Why    string
+	// Evidence is slices and notices as they came. With only one, the other side
+	// of the disagreement is this region's own stream.
+	Evidence [][]byte
+}
+
+func (h *Halt) code(c *coder) {
+	number(c, &h.Stream.Source, &h.Stream.Destination)
+	number(c, &h.Stream.Kind)
+	number(c, &h.Time)
+	c.text(&h.Why)
+	list(c, &h.Evidence, c.bytes)
+}
+
+func haltKey(stream certificate.Stream) []byte {
+	return key(uint64(stream.Source), uint64(stream.Destination), uint64(stream.Kind))
+}
+
+// halt stops a stream to or from a peer, and keeps the first evidence against it.
+func (l *Ledger) halt(p *peer, stream certificate.Stream, why string, evidence ...[]byte) error {
+	if stream.Source == p.Region {
+		p.haltedIn[stream.Kind] = true
+	} else {
+		p.haltedOut = true
+	}
+	l.changed(p)
+	if l.books.Get(haltTable, haltKey(stream)) == nil {
+		l.put(haltTable, haltKey(stream), &Halt{stream, l.now, why, evidence})
+	}
+	return fmt.Errorf("%w: %s", ErrFork, why)
+}
+
+// Halts returns the halted streams.
+func (v View) Halts() []Halt { return slices.Collect(rows[Halt](v, haltTable, nil, nil)) }

@@ -1,0 +1,84 @@
+package ledger
+
+import (
+	"slices"
+
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/charter"
+)
+
+// A fork cannot be mended, only left behind. The trustees raise a region's
+// generation by amendment, and then all streams to and from it begin again at
+// an index that neither history can have reached.
+//
+// Exports still pending from the closed generation are stranded. Their source
+// asks about each with a cancel request, and the destination answers from what
+// it did before the close. So here too only a signed refusal brings a refund.
+
+// floor is the first index of the streams' present generation.
+func (p *Peer) floor() uint64 { return certificate.Floor(p.Generation) }
+
+// restart closes the present generation with a peer. Its net value is carried
+// forward, with stranded exports counted as delivered until they are refused.
+func (l *Ledger) restart(p *peer, generation uint32) {
+	l.summary.Carried += charter.Amount(p.Imported.Sum - p.Exported.Sum + p.Refunded.Sum)
+	p.Peer = Peer{
+		Region: p.Region, Generation: generation, LastHeard: p.LastHeard, handedOver: p.handedOver,
+		PendingCount: p.PendingCount, PendingValue: p.PendingValue,
+		OldestPending: p.OldestPending, firstPending: p.firstPending,
+		Cap: p.Cap, Inflow: p.Inflow,
+	}
+	closed := certificate.Interval{End: p.floor()}
+	for _, kind := range kinds {
+		p.sizes[kind] = p.floor()
+		p.frontiers[kind] = l.view.stream(p.Region, kind).frontier(p.floor())
+		l.receive(p, kind, closed)
+		l.acknowledge(p, kind, closed)
+		l.books.Delete(haltTable, haltKey(certificate.Stream{Source: p.Region, Destination: l.summary.Region, Kind: kind}))
+		l.books.Delete(haltTable, haltKey(certificate.Stream{Source: l.summary.Region, Destination: p.Region, Kind: kind}))
+	}
+	l.changed(p)
+	if !l.summary.Fence.Up {
+		l.resume(p)
+	}
+}
+
+// resume says again, in the new generation, all that the old one may have lost.
+func (l *Ledger) resume(p *peer) {
+	for _, stranded := range slices.Collect(l.view.pendingTo(&p.Peer)) {
+		l.askRefusal(p, &stranded)
+	}
+	for _, abroad := range slices.Collect(rows[purse](l.view, purseTable, nil, nil)) {
+		if abroad.region == p.Region {
+			l.tellPurse(&l.accounts[abroad.account], p)
+		}
+	}
+	for _, standing := range slices.Collect(rows[Standing](l.view, standingTable, nil, nil)) {
+		if standing.Region == p.Region {
+			l.tellStanding(&standing)
+		}
+	}
+	for _, held := range slices.Collect(rows[Allowance](l.view, allowanceTable, nil, nil)) {
+		if held.From.Region == p.Region {
+			l.endTopUp(p, held.From.Account, held.Request)
+		}
+	}
+}
+
+// answerStranded says whether this region imported the last export under a
+// head. The root tells that export from another history's at the same index.
+func (l *Ledger) answerStranded(from *peer, head certificate.Head) {
+	index, answer := head.Size-1, certificate.Stranded
+	if verdict, decided := l.view.Verdict(from.Region, index); decided {
+		held, arrived := l.view.pieceWith(from.Region, certificate.Exports, index)
+		if verdict.Refused() || arrived && !l.archive.open(held.archived).Contradicts(head) {
+			answer = verdict
+		}
+	}
+	l.tell(from, soleOutcome(head, answer))
+}
+
+// stranded returns the value still pending from closed generations.
+func (p *Peer) stranded() charter.Amount {
+	return p.PendingValue - charter.Amount(p.Exported.Sum-p.Delivered.Sum-p.Refunded.Sum)
+}

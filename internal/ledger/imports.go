@@ -1,0 +1,164 @@
+package ledger
+
+import (
+	"errors"
+	"iter"
+	"slices"
+
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/charter"
+)
+
+// takeExports decides a run of exports that has arrived for the first time.
+func (l *Ledger) takeExports(from *peer, s *certificate.Slice, run certificate.Interval, archived uint64, counts *Counts) {
+	var cancelled []refusal
+	if from.early > 0 {
+		cancelled = slices.Collect(l.view.refusals(from.Region, run))
+		from.early -= uint64(len(cancelled))
+	}
+	counts.Duplicates += len(cancelled)
+	l.decide(from, s, run, archived, cancelled, counts)
+}
+
+// decide gives each export of a run its one outcome, and tells the source. It
+// passes over those already cancelled, and those for which the cap has no room.
+func (l *Ledger) decide(from *peer, s *certificate.Slice, run certificate.Interval, archived uint64, cancelled []refusal, counts *Counts) {
+	var outcome certificate.Outcome
+	var held []waiting
+	exports := s.Exports()[run.First-s.Records().First:]
+	for index := run.First; index < run.End; index++ {
+		export := &exports[index-run.First]
+		if len(cancelled) > 0 && cancelled[0].index == index {
+			cancelled = cancelled[1:]
+			l.afterGrant(from, export, certificate.Cancelled)
+			continue
+		}
+		verdict := l.judge(from, index, export)
+		switch {
+		case verdict.Refused():
+			l.refuse(from, refusal{index: index, verdict: verdict}, export.Amount)
+			counts.Refused++
+		case from.hasRoom(export.Amount):
+			l.credit(from, index, export)
+			counts.Credited++
+		default:
+			held = appendWaiting(held, index, export.Amount, archived)
+			counts.Waiting++
+			continue
+		}
+		outcome.Add(index, verdict)
+		l.afterGrant(from, export, verdict)
+	}
+	l.wait(from, held)
+	if len(outcome.Runs) > 0 {
+		outcome.Judged.Size = run.End
+		outcome.Judged.Root, _ = s.RootAt(run.End)
+		l.tell(from, outcome)
+	}
+}
+
+// judge says whether an export can be credited. Only the destination's clock
+// ever judges a deadline.
+func (l *Ledger) judge(from *peer, index uint64, export *certificate.Export) certificate.Verdict {
+	switch {
+	case export.DeliverBy != 0 && l.now > export.DeliverBy:
+		return certificate.TooLate
+	case !l.canHold(export.Amount):
+		return certificate.Overflow
+	case loadsPurse(export):
+		return l.judgeLoad(from, index, export)
+	case !l.exists(export.Payee):
+		return certificate.UnknownPayee
+	case l.closed[export.Payee] && export.Purpose == certificate.Payment:
+		return certificate.ClosedPayee // A member's own money may still come home.
+	}
+	return certificate.Imported
+}
+
+func (l *Ledger) credit(from *peer, index uint64, export *certificate.Export) {
+	payee, kind := export.Payee, Imported
+	switch {
+	case loadsPurse(export):
+		payee = l.admitLoad(from, export)
+	case export.Purpose == certificate.Refund:
+		kind = RefundReceived
+	}
+	l.summary.Holdings += export.Amount
+	from.Imported.Add(index, export.Amount)
+	from.addInflow(export.Amount)
+	l.post(Posting{
+		Account: payee, Kind: kind, Amount: export.Amount, Index: index, Memo: export.Memo,
+		Counterparty: charter.Address{Region: from.Region, Account: export.Payer},
+	})
+}
+
+// A refusal is kept for ever. An index that has been received, and has neither
+// a refusal nor a place among the waiting, was imported.
+type refusal struct {
+	index   uint64
+	verdict certificate.Verdict
+	// A cancel request claims a root, to be compared when the export arrives.
+	root    certificate.Hash
+	request uint64
+}
+
+func (r *refusal) code(c *coder) {
+	number(c, &r.index)
+	number(c, &r.verdict)
+	if r.verdict == certificate.Cancelled {
+		c.fixed(r.root[:])
+		number(c, &r.request)
+	}
+}
+
+func (l *Ledger) refuse(from *peer, r refusal, amount charter.Amount) {
+	from.Refused.Add(r.index, amount)
+	l.put(refusedTable, key(uint64(from.Region), r.index), &r)
+}
+
+func (v View) refusals(source charter.RegionID, in certificate.Interval) iter.Seq[refusal] {
+	return rows[refusal](v, refusedTable, key(uint64(source), in.First), key(uint64(source), in.End))
+}
+
+// answerCancel refuses an export for ever, unless it is already decided: then
+// the request is late, and changes nothing.
+func (l *Ledger) answerCancel(from *peer, at uint64, request certificate.CancelRequest, counts *Counts) error {
+	index, head := request.Index, certificate.Head{Size: request.Index + 1, Root: request.Root}
+	arrived := from.received[certificate.Exports].Contains(index)
+	switch {
+	case index < from.floor():
+		l.answerStranded(from, head)
+		return nil
+	case index >= certificate.Floor(from.Generation+1):
+		return errors.New("a cancel request names an export of a later generation")
+	case arrived && (from.Waiting == 0 || !l.view.waits(from.Region, index)):
+		return nil
+	case l.books.Get(refusedTable, key(uint64(from.Region), index)) != nil:
+		return nil
+	case !arrived:
+		from.early++
+	case l.archive.disputes(from.Region, certificate.Exports, head) != nil:
+		return errors.New("a cancel request names a root that the exports held do not have")
+	default:
+		from.Waiting--
+	}
+	l.refuse(from, refusal{index, certificate.Cancelled, request.Root, at}, request.Amount)
+	l.tell(from, soleOutcome(head, certificate.Cancelled))
+	counts.Refused++
+	return nil
+}
+
+// soleOutcome decides the last export under a head.
+func soleOutcome(head certificate.Head, verdict certificate.Verdict) certificate.Outcome {
+	return certificate.Outcome{Judged: head, Runs: []certificate.Run{{First: head.Size - 1, Count: 1, Verdict: verdict}}}
+}
+
+// Verdict returns this region's decision on another's export, if it has made one.
+func (v View) Verdict(source charter.RegionID, index uint64) (certificate.Verdict, bool) {
+	var refused refusal
+	if v.get(refusedTable, key(uint64(source), index), &refused) {
+		return refused.verdict, true
+	}
+	_, arrived := v.pieceWith(source, certificate.Exports, index)
+	return certificate.Imported, arrived && !v.waits(source, index)
+}

@@ -1,0 +1,201 @@
+// Package ledger holds every rule about money in one region.
+//
+// A [Ledger] is a pure state machine: it has no clock, randomness, goroutine or
+// I/O of its own, and never ranges over a map. Each entry point takes the time
+// that the log gave its entry, and each is idempotent, because consensus may
+// deliver a proposal twice:
+//
+//	Apply          an order that a member, an officer or the trustees signed
+//	ApplySlice     a run of another region's exports or control records
+//	ApplyNotice    an amendment, a handover or a statement
+//	MakeStatement  this region's own statement
+//	Release        imports that waited for room under a cap
+//	Fence          the mark of a restore from backup
+//
+// Balances and keys are in memory. All that grows with history is behind
+// [Books], and a [View] answers questions from a picture of them.
+//
+// One bound keeps all arithmetic safe. A region's holdings, which are its
+// balances plus its pending exports, never exceed [charter.MaxAmount]. Only an
+// issue, an import or a reconciliation raises them, and each checks first. So
+// no payment can overflow, and a refund always has room to land.
+//
+// A refusal is a value, and is remembered. An error means that nothing changed.
+// A broken invariant panics with [Broken], which stops the node.
+package ledger
+
+import (
+	"errors"
+	"fmt"
+
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/charter"
+)
+
+// A Ledger is one region's state. Methods that only return something may run
+// together, and touch no Books; the entry points and Flush must run alone.
+type Ledger struct {
+	books   Books
+	view    View
+	charter *charter.Charter
+	now     charter.Time
+
+	summary      summary
+	summarySaved summary
+
+	accounts []Account
+	balances []charter.Amount
+	closed   []bool // repeats Account.Closed, so that an import reads no Account
+
+	officers    map[charter.Key]bool // all who ever held an office here
+	invitations map[charter.Key]bool // used or not
+	allowances  map[charter.AccountID][]Allowance
+	peers       []*peer // ascending by region
+
+	verifier certificate.Verifier
+	slice    certificate.Slice // the buffers of the slice being applied
+	archive  archive
+	posting  Posting
+}
+
+// summary is what the region knows of itself as a whole.
+type summary struct {
+	Region   charter.RegionID
+	Accounts uint32
+	Holdings charter.Amount // balances plus pending exports
+	Issued   charter.Amount
+	Carried  charter.Amount // net value from closed generations and corrections
+	Loss     charter.Amount // booked by the trustees
+
+	LastIssue     uint64
+	Archived      uint64 // the next number in the archive
+	LastStatement uint64
+	Unstated      bool // something has changed since that statement
+	Fence         Fence
+}
+
+func (s *summary) code(c *coder) {
+	number(c, &s.Region)
+	number(c, &s.Accounts, &s.Fence.Generation)
+	number(c, &s.Holdings, &s.Issued, &s.Carried, &s.Loss)
+	number(c, &s.LastIssue, &s.Archived, &s.LastStatement)
+	number(c, &s.Fence.Since)
+	c.flag(&s.Unstated, &s.Fence.Up)
+	c.text(&s.Fence.Why)
+}
+
+// Broken is the panic of a ledger whose books contradict its rules.
+type Broken string
+
+func (b Broken) Error() string { return "the ledger is broken: " + string(b) }
+
+func broken(format string, args ...any) { panic(Broken(fmt.Sprintf(format, args...))) }
+
+// Open loads a region's ledger, or begins it if the books are empty. Balances
+// are by account, with any missing at the end zero; the ledger keeps the slice.
+func Open(books Books, founding *charter.Charter, region charter.RegionID, balances []charter.Amount) (*Ledger, error) {
+	l := &Ledger{
+		books: books, view: View{books}, archive: archive{Reader: books},
+		officers:    map[charter.Key]bool{},
+		invitations: map[charter.Key]bool{},
+		allowances:  map[charter.AccountID][]Allowance{},
+	}
+	if !l.view.get(summaryTable, key(0), &l.summary) {
+		l.begin(founding, region)
+		return l, nil
+	}
+	l.load(balances)
+	switch {
+	case l.charter.Network != founding.Network || l.summary.Region != region:
+		return nil, errors.New("these books belong to another network or region")
+	case len(balances) > len(l.accounts) || l.sumOfBalances()+l.sumOfPending() != l.summary.Holdings:
+		return nil, Broken("the balances do not add up to the region's holdings")
+	}
+	return l, nil
+}
+
+// begin starts from the founding charter. A region added later is not in it,
+// and rejects everything until it has applied the amendment that adds it.
+func (l *Ledger) begin(founding *charter.Charter, region charter.RegionID) {
+	l.summary = summary{Region: region, Unstated: true}
+	l.books.Put(charterTable, key(0), founding.Draft())
+	l.adopt(founding)
+	l.openAccount(Account{Name: "Treasury"})
+	l.meetPeers()
+	l.Flush()
+}
+
+func (l *Ledger) load(balances []charter.Amount) {
+	l.summarySaved = l.summary
+	for amended := range l.view.charters() {
+		l.adopt(amended)
+	}
+	for account := range rows[Account](l.view, accountTable, nil, nil) {
+		l.accounts, l.closed = append(l.accounts, account), append(l.closed, account.Closed)
+	}
+	l.balances = append(balances, make([]charter.Amount, max(0, len(l.accounts)-len(balances)))...)
+	for invitation := range rows[invitation](l.view, invitationTable, nil, nil) {
+		l.invitations[invitation.Key] = true
+	}
+	for allowance := range rows[Allowance](l.view, allowanceTable, nil, nil) {
+		l.allowances[allowance.Holder] = append(l.allowances[allowance.Holder], allowance)
+	}
+	for standing := range rows[Peer](l.view, peerTable, nil, nil) {
+		l.peers = append(l.peers, l.loadPeer(standing))
+	}
+}
+
+// Flush writes the counters that changed since the last call. The books are
+// whole, and fit to commit, only after it.
+func (l *Ledger) Flush() {
+	if l.summary != l.summarySaved {
+		l.put(summaryTable, key(0), &l.summary)
+		l.summarySaved = l.summary
+	}
+	for _, p := range l.peers {
+		if p.unsaved {
+			l.put(peerTable, key(uint64(p.Region)), &p.Peer)
+			p.unsaved = false
+		}
+	}
+}
+
+// Charter returns the charter as amended so far. It never changes.
+func (l *Ledger) Charter() *charter.Charter { return l.charter }
+
+// Region returns the region whose ledger this is.
+func (l *Ledger) Region() charter.RegionID { return l.summary.Region }
+
+// Balance returns an account's balance, or zero if there is no such account.
+func (l *Ledger) Balance(account charter.AccountID) charter.Amount {
+	if !l.exists(account) {
+		return 0
+	}
+	return l.balances[account]
+}
+
+// Balances returns all balances, by account. The slice is the ledger's own.
+func (l *Ledger) Balances() []charter.Amount { return l.balances }
+
+func (l *Ledger) sumOfBalances() (sum charter.Amount) {
+	for _, balance := range l.balances {
+		sum += balance
+	}
+	return sum
+}
+
+func (l *Ledger) sumOfPending() (sum charter.Amount) {
+	for _, p := range l.peers {
+		sum += p.PendingValue
+	}
+	return sum
+}
+
+// canHold reports whether the region's holdings may grow by an amount.
+func (l *Ledger) canHold(amount charter.Amount) bool {
+	return amount <= charter.MaxAmount-l.summary.Holdings
+}
+
+func (l *Ledger) address(account charter.AccountID) charter.Address {
+	return charter.Address{Region: l.summary.Region, Account: account}
+}

@@ -1,0 +1,148 @@
+package ledger
+
+import (
+	"errors"
+	"iter"
+	"slices"
+
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/charter"
+)
+
+// A Notice is something signed that verifies alone, and that any region may pass on.
+type Notice struct {
+	Kind   NoticeKind
+	Region charter.RegionID // its author; zero for an amendment
+	Epoch  uint32           // of its author's keys
+	Number uint64           // of an amendment or a statement; a handover's is its epoch
+	Raw    []byte
+}
+
+// A NoticeKind sorts notices into the order in which to apply them.
+type NoticeKind uint8
+
+// The kinds of notice.
+const (
+	Amendment NoticeKind = iota + 1
+	Handover
+	Statement
+)
+
+func (n *Notice) code(c *coder) {
+	number(c, &n.Kind)
+	number(c, &n.Region)
+	number(c, &n.Epoch)
+	number(c, &n.Number)
+	c.bytes(&n.Raw)
+}
+
+// key has no place for a statement's number: only the newest is kept.
+func (n *Notice) key() []byte {
+	if n.Kind == Statement {
+		return key(uint64(n.Kind), uint64(n.Region))
+	}
+	return key(uint64(n.Kind), uint64(n.Region), n.Number)
+}
+
+// NoticeOf describes a verified handover or statement.
+func NoticeOf(note certificate.Note, raw []byte) Notice {
+	if statement, ok := note.(*certificate.Statement); ok {
+		return Notice{Statement, statement.Region, statement.Epoch, statement.Number, raw}
+	}
+	handover := note.(*certificate.Handover)
+	return Notice{Handover, handover.Region, handover.Epoch, uint64(handover.Epoch), raw}
+}
+
+// Holds reports whether that notice, or a later statement, is already held.
+func (v View) Holds(notice Notice) bool {
+	var held Notice
+	return v.get(noticeTable, notice.key(), &held) &&
+		(held.Epoch > notice.Epoch || held.Epoch == notice.Epoch && held.Number >= notice.Number)
+}
+
+// Notices yields all amendments, then all handovers, then each region's newest
+// statement, this region's own among them.
+func (v View) Notices() iter.Seq[Notice] { return rows[Notice](v, noticeTable, nil, nil) }
+
+// NoticesOf yields the notices of one kind and author, oldest first.
+func (v View) NoticesOf(kind NoticeKind, region charter.RegionID) iter.Seq[Notice] {
+	return under[Notice](v, noticeTable, key(uint64(kind), uint64(region)))
+}
+
+// ApplyNotice verifies and keeps an amendment, a handover or a statement. This
+// region's own come this way too, once three nodes have signed them.
+func (l *Ledger) ApplyNotice(now charter.Time, raw []byte) (fresh bool, err error) {
+	l.now = now
+	if charter.IsAmendment(raw) {
+		return l.amend(raw)
+	}
+	note, err := certificate.OpenNotice(l.charter, raw)
+	if err != nil {
+		return false, err
+	}
+	notice := NoticeOf(note, raw)
+	from := l.peer(notice.Region)
+	switch {
+	case l.view.Holds(notice):
+		return false, nil
+	case l.home() == nil:
+		return false, ErrEarly
+	case notice.Kind == Statement && from != nil && notice.Epoch < from.handedOver:
+		return false, ErrRetiredKeys
+	}
+	l.put(noticeTable, notice.key(), &notice)
+	if from == nil {
+		l.dropUnsigned(notice)
+		return true, nil
+	}
+	from.LastHeard, from.unsaved = now, true
+	if statement, ok := note.(*certificate.Statement); ok {
+		return true, l.takeStatement(from, statement, raw)
+	}
+	return true, l.takeHandover(from, note.(*certificate.Handover), raw)
+}
+
+func (l *Ledger) amend(raw []byte) (fresh bool, err error) {
+	amended, err := l.charter.Amend(raw)
+	if errors.Is(err, charter.ErrAlreadyAmended) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	was := l.home()
+	notice := Notice{Kind: Amendment, Number: amended.Number, Raw: raw}
+	l.put(noticeTable, notice.key(), &notice)
+	l.adopt(amended)
+	l.meetPeers()
+	if was != nil && was.Epoch != l.home().Epoch {
+		l.makeHandover()
+	}
+	return true, nil
+}
+
+// Charter returns the charter as amended. It verifies each amendment again, so
+// prefer [Ledger.Charter].
+func (v View) Charter() *charter.Charter {
+	all := slices.Collect(v.charters())
+	return all[len(all)-1]
+}
+
+// charters yields the founding charter, and the result of each amendment.
+func (v View) charters() iter.Seq[*charter.Charter] {
+	return func(yield func(*charter.Charter) bool) {
+		current, err := charter.Read(v.Get(charterTable, key(0)))
+		for _, amendment := range slices.Collect(v.NoticesOf(Amendment, 0)) {
+			if err != nil {
+				break
+			}
+			if !yield(current) {
+				return
+			}
+			current, err = current.Amend(amendment.Raw)
+		}
+		if err != nil {
+			broken("the charter held: %v", err)
+		}
+		yield(current)
+	}
+}

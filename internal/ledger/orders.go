@@ -1,0 +1,135 @@
+package ledger
+
+import (
+	"errors"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/order"
+)
+
+// Why an order was rejected. Unlike a refusal, none of these uses up its id.
+var (
+	ErrWrongNetwork   = order.ErrWrongNetwork
+	ErrWrongRegion    = order.ErrWrongRegion
+	ErrUnknownAccount = errors.New("there is no such account")
+	ErrNotEntitled    = errors.New("the signers may not give that order")
+	ErrIDReused       = errors.New("that id belongs to another order")
+	ErrInvitationUsed = errors.New("the invitation has been used")
+	ErrFenced         = errors.New("the region was restored from a backup, and is read-only until the trustees reconcile it")
+)
+
+// A Receipt is the one answer that an order ever gets.
+type Receipt struct {
+	Time    charter.Time
+	Refusal Refusal        // Accepted if the order took effect
+	Balance charter.Amount // of the order's account, just after
+	// Number is the index of the export that the order made, or the first
+	// account that it opened.
+	Number uint64
+}
+
+// Apply answers an order, or replays the answer that it already has. The caller
+// has verified members' and officers' signatures; Apply verifies the trustees'.
+func (l *Ledger) Apply(now charter.Time, signed *order.Signed) (r Receipt, replayed bool, err error) {
+	if err := l.Entitled(signed); err != nil {
+		return Receipt{}, false, err
+	}
+	if fromTrustees(signed.Body) {
+		if err := signed.Verify(); err != nil {
+			return Receipt{}, false, err
+		}
+	}
+	receipt, original, known := l.books.Receipt(signed.Account, signed.ID)
+	switch {
+	case known && original.Same(signed):
+		return receipt, true, nil
+	case !l.entitledNow(signed):
+		return Receipt{}, false, ErrNotEntitled
+	case known && signed.Body.Kind() == order.KindEnrol:
+		return Receipt{}, false, ErrInvitationUsed
+	case known:
+		return Receipt{}, false, ErrIDReused
+	case l.summary.Fence.Up && !l.liftsFence(signed.Body):
+		return Receipt{}, false, ErrFenced
+	}
+
+	l.now, receipt = now, Receipt{Time: now}
+	receipt.Number, receipt.Refusal = l.carryOut(&signed.Order)
+	if signed.Body.Kind() != order.KindEnrol { // A newcomer may not read the treasury.
+		receipt.Balance = l.balances[signed.Account]
+	}
+	l.books.PutReceipt(signed, receipt)
+	return receipt, false, nil
+}
+
+// carryOut does all that an order asks, or nothing.
+func (l *Ledger) carryOut(o *order.Order) (number uint64, refusal Refusal) {
+	if o.NotAfter != 0 && l.now > o.NotAfter {
+		return 0, Expired
+	}
+	switch body := o.Body.(type) {
+	case order.Pay:
+		return l.pay(o, body)
+	case order.Cancel:
+		return 0, l.cancel(o, body)
+	case order.PayMany:
+		return 0, l.payMany(o, body)
+	case order.Refund:
+		return l.refundPayment(o, body)
+	case order.AddKey:
+		return 0, l.addKey(o, body)
+	case order.RevokeKey:
+		return 0, l.revokeKey(o, body)
+	case order.LoadPurse:
+		return l.loadPurse(o, body)
+	case order.SendHome:
+		return l.sendHome(o, body)
+	case order.Standing:
+		return 0, l.beginStanding(o, body)
+	case order.EndStanding:
+		return 0, l.endStanding(o.Account, body.Region)
+	}
+	return l.carryOutOfficial(o)
+}
+
+func (l *Ledger) carryOutOfficial(o *order.Order) (number uint64, refusal Refusal) {
+	switch body := o.Body.(type) {
+	case order.Open:
+		return l.open(body.Members...)
+	case order.Invite:
+		return 0, l.invite(body)
+	case order.Enrol:
+		return l.enrol(o, body)
+	case order.Recover:
+		return 0, l.recoverAccount(o, body)
+	case order.Freeze:
+		return 0, l.freeze(o, body)
+	case order.Close:
+		return 0, l.close(o, body)
+	case order.Issue:
+		return 0, l.issue(o, body)
+	case order.SetCap:
+		return 0, l.setCap(body)
+	case order.Reconcile:
+		return 0, l.reconcile(o, body)
+	}
+	broken("no rule for an order of kind %s", o.Body.Kind())
+	return 0, Accepted
+}
+
+// issue is the only source of supply.
+func (l *Ledger) issue(o *order.Order, issue order.Issue) Refusal {
+	if _, used := l.view.count(issueTable, key(issue.Number)); used || issue.Number == 0 {
+		return AlreadyIssued
+	}
+	if !l.canHold(issue.Amount) || issue.Amount > charter.MaxAmount-l.summary.Issued {
+		return Overflow
+	}
+	l.putCount(issueTable, key(issue.Number), uint64(issue.Amount))
+	l.summary.LastIssue = max(l.summary.LastIssue, issue.Number)
+	l.summary.Issued += issue.Amount
+	l.summary.Holdings += issue.Amount
+	l.summary.Unstated = true
+	l.post(Posting{Account: charter.Treasury, Kind: Issued, Amount: issue.Amount, Order: o.ID})
+	return Accepted
+}

@@ -1,0 +1,112 @@
+package ledger
+
+import (
+	"fmt"
+	"slices"
+
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/charter"
+)
+
+// settle acts on a destination's decisions. An outcome that does not fit this
+// region's own stream settles nothing, and the error says why.
+func (l *Ledger) settle(by *peer, at uint64, outcome certificate.Outcome) error {
+	exports, err := l.judged(by, outcome)
+	if err != nil {
+		return err
+	}
+	for i := range exports {
+		verdict, _ := outcome.VerdictOn(exports[i].Index)
+		l.closeExport(by, &exports[i], verdict, at)
+	}
+	// An outcome on exports that arrived shows that all between them arrived too.
+	head, tail := outcome.Runs[0], outcome.Runs[len(outcome.Runs)-1]
+	if head.Verdict != certificate.Cancelled {
+		l.acknowledge(by, certificate.Exports, certificate.Interval{First: head.First, End: tail.First + tail.Count})
+	}
+	if len(exports) > 0 && exports[0].Index == by.firstPending {
+		oldest, _ := first(l.view.pendingTo(&by.Peer))
+		by.firstPending, by.OldestPending = oldest.Index, oldest.Made
+	}
+	return nil
+}
+
+// judged returns the pending exports that an outcome decides.
+func (l *Ledger) judged(by *peer, outcome certificate.Outcome) (exports []Export, err error) {
+	stranded := outcome.Judged.Size <= by.floor()
+	if _, had := l.view.Export(by.Region, outcome.Judged.Size-1); !had ||
+		l.view.stream(by.Region, certificate.Exports).root(outcome.Judged.Size) != outcome.Judged.Root {
+		return nil, fmt.Errorf("an outcome judges %d exports under a root that this region never had", outcome.Judged.Size)
+	}
+	for _, run := range outcome.Runs {
+		decided := slices.Collect(l.view.exports(by.Region, certificate.Interval{First: run.First, End: run.First + run.Count}))
+		if uint64(len(decided)) != run.Count {
+			return nil, fmt.Errorf("an outcome decides exports from %d on that this region never made", run.First)
+		}
+		for _, e := range decided {
+			if e.State.Open() {
+				exports = append(exports, e)
+			} else if !stranded { // A stranded export may have been asked about twice.
+				return nil, fmt.Errorf("a second outcome says %s of export %d, already %s", run.Verdict, e.Index, e.State)
+			}
+		}
+	}
+	return exports, nil
+}
+
+// closeExport ends a pending export one way or the other, in a single step.
+func (l *Ledger) closeExport(to *peer, e *Export, verdict certificate.Verdict, outcome uint64) {
+	e.State, e.Settled, e.Reason, e.Outcome = Delivered, l.now, verdict, outcome
+	if verdict.Refused() {
+		e.State = Refunded
+	}
+	l.saveExport(e)
+	l.books.Delete(pendingTable, e.pendingKey())
+	to.PendingCount--
+	to.PendingValue -= e.Record.Amount
+	if verdict.Refused() {
+		l.refund(to, e)
+		return
+	}
+	l.summary.Holdings -= e.Record.Amount
+	to.addInflow(-e.Record.Amount)
+	if e.Index >= to.floor() {
+		to.Delivered.Add(e.Index, e.Record.Amount)
+	}
+}
+
+// refund returns a refused export to its payer. It cannot fail: the value has
+// no other place to go, so even a frozen or closed account takes it back, and
+// it was counted in the region's holdings all along.
+func (l *Ledger) refund(to *peer, e *Export) {
+	l.post(e.posting(Returned, e.Record.Amount))
+	if e.Index >= to.floor() {
+		to.Refunded.Add(e.Index, e.Record.Amount)
+	} else {
+		l.summary.Carried += e.Record.Amount
+	}
+	switch e.Record.Purpose {
+	case certificate.Refund:
+		l.addRefunded(e.Record.Payer, e.Refunds, -e.Record.Amount)
+	case certificate.Grant:
+		l.restoreGrant(e)
+	}
+}
+
+// RefusalProof returns the destination's signed refusal of an export: a control
+// slice of one outcome, which verifies with only the charter.
+func (v View) RefusalProof(destination charter.RegionID, index uint64) ([]byte, bool) {
+	e, found := v.Export(destination, index)
+	if !found || e.State != Refunded {
+		return nil, false
+	}
+	held, found := v.pieceWith(destination, certificate.Controls, e.Outcome)
+	if !found {
+		broken("the outcome of export %d to region %d is not in the archive", index, destination)
+	}
+	proof, err := (&archive{Reader: v}).open(held.archived).Cut(certificate.Interval{First: e.Outcome, End: e.Outcome + 1})
+	if err != nil {
+		broken("%v", err)
+	}
+	return proof, true
+}

@@ -1,0 +1,126 @@
+package ledger
+
+import (
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/order"
+)
+
+// pay moves money to any address. To another region it is an export.
+func (l *Ledger) pay(o *order.Order, pay order.Pay) (uint64, Refusal) {
+	if pay.To.Region != l.summary.Region {
+		return l.export(Export{Destination: pay.To.Region, Order: o.ID, Record: certificate.Export{
+			Payer: o.Account, Payee: pay.To.Account, Amount: pay.Amount, DeliverBy: pay.DeliverBy, Memo: pay.Memo,
+		}})
+	}
+	if refusal := l.mayBePaid(pay.To.Account); refusal != Accepted {
+		return 0, refusal
+	}
+	if refusal := l.maySpend(o.Account, pay.Amount); refusal != Accepted {
+		return 0, refusal
+	}
+	l.transfer(o, order.Share{To: pay.To.Account, Amount: pay.Amount, Memo: pay.Memo}, 0)
+	l.askTopUps(o.Account)
+	return 0, Accepted
+}
+
+// payMany pays every share, or none.
+func (l *Ledger) payMany(o *order.Order, payroll order.PayMany) Refusal {
+	var total charter.Amount // order.MaxList shares of charter.MaxAmount fit.
+	for _, share := range payroll.Shares {
+		if refusal := l.mayBePaid(share.To); refusal != Accepted {
+			return refusal
+		}
+		total += share.Amount
+	}
+	if refusal := l.maySpend(o.Account, total); refusal != Accepted {
+		return refusal
+	}
+	for _, share := range payroll.Shares {
+		l.transfer(o, share, 0)
+	}
+	l.askTopUps(o.Account)
+	return Accepted
+}
+
+// refundPayment gives back part of a payment received, to whoever made it. All
+// the refunds of one payment never exceed it.
+func (l *Ledger) refundPayment(o *order.Order, refund order.Refund) (index uint64, refusal Refusal) {
+	original, found := l.books.Posting(o.Account, refund.Posting)
+	switch {
+	case !found || original.Kind != Received && original.Kind != Imported:
+		return 0, NotRefundable
+	case refund.Amount > original.Amount-l.view.Refunded(o.Account, refund.Posting):
+		return 0, RefundTooLarge
+	case original.Kind == Received:
+		refusal = l.refundLocally(o, refund, original.Counterparty.Account)
+	default:
+		index, refusal = l.export(Export{
+			Destination: original.Counterparty.Region, Order: o.ID, Refunds: refund.Posting,
+			Record: certificate.Export{
+				Payer: o.Account, Payee: original.Counterparty.Account, Amount: refund.Amount,
+				Purpose: certificate.Refund, Ref: original.Index, Memo: refund.Memo,
+			},
+		})
+	}
+	if refusal == Accepted {
+		l.addRefunded(o.Account, refund.Posting, refund.Amount)
+	}
+	return index, refusal
+}
+
+// refundLocally does not ask whether the payer has since closed: the money is theirs.
+func (l *Ledger) refundLocally(o *order.Order, refund order.Refund, payer charter.AccountID) Refusal {
+	if refusal := l.maySpend(o.Account, refund.Amount); refusal != Accepted {
+		return refusal
+	}
+	l.transfer(o, order.Share{To: payer, Amount: refund.Amount, Memo: refund.Memo}, refund.Posting)
+	l.askTopUps(o.Account)
+	return Accepted
+}
+
+// Refunded returns how much of a payment in an account's history it has refunded.
+func (v View) Refunded(account charter.AccountID, seq uint64) charter.Amount {
+	refunded, _ := v.count(refundedTable, key(uint64(account), seq))
+	return charter.Amount(refunded)
+}
+
+func (l *Ledger) addRefunded(account charter.AccountID, seq uint64, amount charter.Amount) {
+	l.putCount(refundedTable, key(uint64(account), seq), uint64(l.view.Refunded(account, seq)+amount))
+}
+
+func (l *Ledger) maySpend(payer charter.AccountID, amount charter.Amount) Refusal {
+	switch account := &l.accounts[payer]; {
+	case account.Frozen || account.FrozenAtHome:
+		return AccountFrozen
+	case amount > l.balances[payer]:
+		return InsufficientFunds
+	}
+	return Accepted
+}
+
+func (l *Ledger) mayBePaid(payee charter.AccountID) Refusal {
+	switch {
+	case !l.exists(payee):
+		return UnknownPayee
+	case l.closed[payee]:
+		return PayeeClosed
+	}
+	return Accepted
+}
+
+// transfer posts both ends of a local payment, or of the refund of one.
+func (l *Ledger) transfer(o *order.Order, share order.Share, refunds uint64) {
+	debit, credit := Paid, Received
+	if refunds != 0 {
+		debit, credit = RefundSent, RefundReceived
+	}
+	l.post(Posting{
+		Account: o.Account, Kind: debit, Amount: -share.Amount,
+		Counterparty: l.address(share.To), Order: o.ID, Index: refunds, Memo: share.Memo,
+	})
+	l.post(Posting{
+		Account: share.To, Kind: credit, Amount: share.Amount,
+		Counterparty: l.address(o.Account), Order: o.ID, Memo: share.Memo,
+	})
+}

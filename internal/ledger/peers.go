@@ -1,0 +1,190 @@
+package ledger
+
+import (
+	"cmp"
+	"slices"
+
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/charter"
+)
+
+// A Peer is this region's standing with one other. Its tallies are of the
+// present generation of their streams.
+type Peer struct {
+	Region     charter.RegionID
+	Generation uint32
+
+	Exported, Delivered, Refunded certificate.Tally // ours to them
+	Imported, Refused             certificate.Tally // theirs to us
+
+	PendingCount  uint64
+	PendingValue  charter.Amount
+	OldestPending charter.Time // when that export was made; zero if there is none
+	LastHeard     charter.Time // when something new last came
+
+	// Cap, unless zero, bounds Inflow: the value imported from the peer less the
+	// value delivered to it, since the trustees set the cap.
+	Cap, Inflow charter.Amount
+	Waiting     uint64 // exports that have arrived, and wait for room under the cap
+
+	sizes        [2]uint64 // of our streams, by kind
+	haltedIn     [2]bool   // by kind
+	haltedOut    bool
+	firstPending uint64         // no export below this index is pending
+	early        uint64         // exports refused that have yet to arrive
+	leastWaiting charter.Amount // no waiting export is smaller; zero if none waits
+	handedOver   uint32         // the newest epoch whose handover is held
+}
+
+func (p *Peer) code(c *coder) {
+	number(c, &p.Region)
+	number(c, &p.Generation, &p.handedOver)
+	c.tally(&p.Exported, &p.Delivered, &p.Refunded, &p.Imported, &p.Refused)
+	number(c, &p.PendingCount, &p.Waiting, &p.sizes[0], &p.sizes[1], &p.firstPending, &p.early)
+	number(c, &p.PendingValue, &p.Cap, &p.Inflow, &p.leastWaiting)
+	number(c, &p.OldestPending, &p.LastHeard)
+	c.flag(&p.haltedIn[0], &p.haltedIn[1], &p.haltedOut)
+}
+
+// Halted reports whether any stream to or from the peer is halted.
+func (p *Peer) Halted() bool { return p.haltedOut || p.haltedIn != [2]bool{} }
+
+// Peers returns the standing with every other region, in order of id.
+func (v View) Peers() []Peer { return slices.Collect(rows[Peer](v, peerTable, nil, nil)) }
+
+// Peer returns the standing with one other region.
+func (v View) Peer(region charter.RegionID) (p Peer, found bool) {
+	found = v.get(peerTable, key(uint64(region)), &p)
+	return p, found
+}
+
+// A peer adds what can be worked out from the books, and is too hot to be.
+type peer struct {
+	Peer
+	unsaved   bool
+	frontiers [2]certificate.Frontier  // of our streams
+	acked     [2]certificate.Intervals // what the peer has certified receiving of them
+	received  [2]certificate.Intervals // of the peer's streams: the duplicate state
+}
+
+func (l *Ledger) loadPeer(standing Peer) *peer {
+	p := &peer{Peer: standing}
+	for _, kind := range kinds {
+		p.frontiers[kind] = l.view.stream(p.Region, kind).frontier(p.sizes[kind])
+		p.acked[kind] = l.view.indexes(ackedTable, p.Region, kind)
+		p.received[kind] = l.view.indexes(receivedTable, p.Region, kind)
+	}
+	return p
+}
+
+var kinds = [...]certificate.Kind{certificate.Exports, certificate.Controls}
+
+func (l *Ledger) seekPeer(region charter.RegionID) (at int, found bool) {
+	return slices.BinarySearchFunc(l.peers, region, func(p *peer, id charter.RegionID) int { return cmp.Compare(p.Region, id) })
+}
+
+// peer returns another region of the charter, or nil.
+func (l *Ledger) peer(region charter.RegionID) *peer {
+	if at, found := l.seekPeer(region); found {
+		return l.peers[at]
+	}
+	return nil
+}
+
+// changed marks a peer to be saved, and to be spoken of in a new statement.
+func (l *Ledger) changed(p *peer) { p.unsaved, l.summary.Unstated = true, true }
+
+// meetPeers brings the peers into line with the charter.
+func (l *Ledger) meetPeers() {
+	home := l.home()
+	if home == nil {
+		return
+	}
+	for _, region := range l.charter.Regions {
+		if region.ID == home.ID {
+			continue
+		}
+		at, found := l.seekPeer(region.ID)
+		if !found {
+			l.peers = slices.Insert(l.peers, at, &peer{Peer: Peer{Region: region.ID}})
+			l.changed(l.peers[at])
+		}
+		if generation := home.Generation + region.Generation; generation != l.peers[at].Generation {
+			l.restart(l.peers[at], generation)
+		}
+	}
+}
+
+// A span is one interval of a set of indexes. A row for each lets a set with
+// many gaps change at little cost.
+type span certificate.Interval
+
+func (s *span) code(c *coder) { number(c, &s.First, &s.End) }
+
+func streamKey(region charter.RegionID, kind certificate.Kind, rest ...uint64) []byte {
+	return appendKey(key(uint64(region), uint64(kind)), rest...)
+}
+
+func (v View) indexes(t Table, region charter.RegionID, kind certificate.Kind) (set certificate.Intervals) {
+	for s := range under[span](v, t, streamKey(region, kind)) {
+		set.Add(certificate.Interval(s))
+	}
+	return set
+}
+
+// include adds to a set of indexes, in memory and in its table.
+func (l *Ledger) include(t Table, region charter.RegionID, kind certificate.Kind, set *certificate.Intervals, in certificate.Interval) {
+	for _, gap := range slices.Collect(set.Missing(in)) {
+		if set.Contains(gap.End) {
+			l.books.Delete(t, streamKey(region, kind, gap.End))
+		}
+		set.Add(gap)
+		merged := span(set.Around(gap.First))
+		l.put(t, streamKey(region, kind, merged.First), &merged)
+	}
+}
+
+func (l *Ledger) receive(from *peer, kind certificate.Kind, in certificate.Interval) {
+	l.include(receivedTable, from.Region, kind, &from.received[kind], in)
+}
+
+func (l *Ledger) acknowledge(by *peer, kind certificate.Kind, in certificate.Interval) {
+	l.include(ackedTable, by.Region, kind, &by.acked[kind], in)
+}
+
+// Received returns the records held of a stream from another region.
+func (v View) Received(stream certificate.Stream) certificate.Intervals {
+	return v.indexes(receivedTable, stream.Source, stream.Kind)
+}
+
+// Totals are a region's books in sum.
+type Totals struct {
+	Accounts                  int
+	Issued, Balances, Pending charter.Amount
+	Loss                      charter.Amount // booked by the trustees
+	NextIssue                 uint64
+	Archived                  uint64 // how many slices and handovers the archive holds
+	Fence                     Fence
+}
+
+// Totals returns the region's totals.
+func (v View) Totals() Totals {
+	s := v.summary()
+	totals := Totals{
+		Accounts: int(s.Accounts), Issued: s.Issued, Loss: s.Loss,
+		NextIssue: s.LastIssue + 1, Archived: s.Archived, Fence: s.Fence,
+	}
+	for _, p := range v.Peers() {
+		totals.Pending += p.PendingValue
+	}
+	totals.Balances = s.Holdings - totals.Pending
+	return totals
+}
+
+// Region returns the region whose books these are.
+func (v View) Region() charter.RegionID { return v.summary().Region }
+
+func (v View) summary() (s summary) {
+	v.get(summaryTable, key(0), &s)
+	return s
+}

@@ -1,0 +1,79 @@
+package ledger
+
+import (
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/order"
+)
+
+// A Posting is one line of an account's history.
+type Posting struct {
+	Account charter.AccountID
+	Seq     uint64 // its number in that history, which Books fill in
+	Time    charter.Time
+	Kind    PostingKind
+	Amount  charter.Amount // negative for a debit, zero for an event
+	Balance charter.Amount // just after it
+	// Counterparty is the other end of a payment. For an event that an officer
+	// caused it is the treasury, under which officers' orders are kept.
+	Counterparty charter.Address
+	// Order is the id of the order behind the line: the payer's, at both ends of
+	// a local payment. It is zero if the cause came from another region.
+	Order order.ID
+	// Index is the export's, if the counterparty is in another region. For a
+	// local RefundSent it is the Seq of the payment refunded.
+	Index uint64
+	Memo  string
+}
+
+// A PostingKind says what happened to an account.
+type PostingKind uint8
+
+// The kinds. Their numbers are on disk.
+const (
+	Issued   PostingKind = iota + 1
+	Paid                 // to an account in this region
+	Received             // from one
+	Exported
+	Imported
+	Returned   // a refused export came back
+	RefundSent // within the region; to another it is Exported
+	RefundReceived
+	Corrected // by the trustees' reconciliation
+	KeyAdded
+	KeyRevoked
+	Recovered
+	Frozen
+	Thawed
+	Closed
+)
+
+var postingKinds = [...]string{
+	Issued: "issued", Paid: "paid", Received: "received", Exported: "exported", Imported: "imported",
+	Returned: "returned", RefundSent: "refund_sent", RefundReceived: "refund_received", Corrected: "corrected",
+	KeyAdded: "key_added", KeyRevoked: "key_revoked", Recovered: "recovered",
+	Frozen: "frozen", Thawed: "thawed", Closed: "closed",
+}
+
+// String returns the kind's stable name.
+func (k PostingKind) String() string {
+	if k == 0 || int(k) >= len(postingKinds) {
+		return "unknown"
+	}
+	return postingKinds[k]
+}
+
+// post is the only way that a balance changes.
+func (l *Ledger) post(p Posting) {
+	p.Time, p.Balance = l.now, l.balances[p.Account]+p.Amount
+	if p.Balance < 0 || p.Balance > charter.MaxAmount {
+		broken("account %d would hold %d", p.Account, p.Balance)
+	}
+	l.balances[p.Account] = p.Balance
+	l.posting = p // Passing a field, and not p, spares an allocation.
+	l.books.Post(&l.posting)
+}
+
+// note writes an event into an account's history.
+func (l *Ledger) note(account charter.AccountID, event PostingKind, cause *order.Order, memo string) {
+	l.post(Posting{Account: account, Kind: event, Counterparty: l.address(cause.Account), Order: cause.ID, Memo: memo})
+}

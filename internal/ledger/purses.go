@@ -1,0 +1,101 @@
+package ledger
+
+import (
+	"slices"
+
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/order"
+)
+
+// A travel purse is filled and emptied by ordinary exports, so its value is
+// never spendable in two regions. This file is its home's side.
+
+// A purse says that an account has sent value ahead to a region.
+type purse struct {
+	account charter.AccountID
+	region  charter.RegionID
+}
+
+func (p *purse) code(c *coder) {
+	number(c, &p.account)
+	number(c, &p.region)
+}
+
+// Purses returns the regions where an account has, or has had, a travel purse.
+func (v View) Purses(account charter.AccountID) (regions []charter.RegionID) {
+	for p := range under[purse](v, purseTable, key(uint64(account))) {
+		regions = append(regions, p.region)
+	}
+	return regions
+}
+
+func (l *Ledger) loadPurse(o *order.Order, load order.LoadPurse) (uint64, Refusal) {
+	account := &l.accounts[o.Account]
+	if account.ID == charter.Treasury {
+		return 0, NotForTreasury
+	}
+	to, refusal := l.mayCommit(account, load.Region)
+	if refusal != Accepted {
+		return 0, refusal
+	}
+	index, refusal := l.export(Export{Destination: to.Region, Order: o.ID, Record: loadOf(account, to, load.Amount)})
+	if refusal == Accepted {
+		l.notePurse(account.ID, to)
+	}
+	return index, refusal
+}
+
+// mayCommit returns the peer, if the account may commit value to it.
+func (l *Ledger) mayCommit(account *Account, region charter.RegionID) (*peer, Refusal) {
+	switch {
+	case account.Visitor():
+		return nil, NotForVisitors
+	case account.Closed:
+		return nil, AccountClosed
+	case account.Frozen:
+		return nil, AccountFrozen
+	}
+	return l.reach(region)
+}
+
+// loadOf carries the account's keys, so that its certificate alone opens the purse.
+func loadOf(account *Account, to *peer, amount charter.Amount) certificate.Export {
+	return certificate.Export{
+		Payer: account.ID, Amount: amount, Purpose: certificate.Purse,
+		Keys: account.spendingKeys(), KeysAsOf: to.sizes[certificate.Controls],
+	}
+}
+
+func (l *Ledger) notePurse(account charter.AccountID, in *peer) {
+	if account != charter.Treasury {
+		l.put(purseTable, key(uint64(account), uint64(in.Region)), &purse{account, in.Region})
+	}
+}
+
+// tellPurses lets a change of keys, or a freeze, follow the member.
+func (l *Ledger) tellPurses(account *Account) {
+	for _, region := range l.view.Purses(account.ID) {
+		l.tellPurse(account, l.peer(region))
+	}
+}
+
+func (l *Ledger) tellPurse(account *Account, in *peer) {
+	l.tell(in, certificate.VisitorChange{Home: account.ID, Keys: account.spendingKeys(), Frozen: account.Frozen})
+}
+
+// sendHome empties a purse if it is here, and otherwise asks its region to. A
+// standing allowance ends too, or it would fill the purse again.
+func (l *Ledger) sendHome(o *order.Order, send order.SendHome) (uint64, Refusal) {
+	account := &l.accounts[o.Account]
+	if account.Visitor() && send.Region == l.summary.Region {
+		return l.emptyPurse(account, o.ID)
+	}
+	if !slices.Contains(l.view.Purses(account.ID), send.Region) {
+		return 0, NoPurse
+	}
+	in := l.peer(send.Region)
+	l.endStanding(account.ID, in.Region)
+	l.tell(in, certificate.SendHome{Home: account.ID, Before: in.sizes[certificate.Exports]})
+	return 0, Accepted
+}

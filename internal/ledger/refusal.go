@@ -1,0 +1,91 @@
+package ledger
+
+import "fmt"
+
+// A Refusal is a final "no" to an order. Nothing moved, and the same order
+// gets the same answer for ever.
+type Refusal uint8
+
+// The refusals. Their numbers are on disk and on the wire.
+const (
+	Accepted Refusal = iota
+	InsufficientFunds
+	UnknownPayee
+	PayeeClosed
+	AccountFrozen
+	AccountClosed
+	Expired
+	UnknownRegion
+	Overflow
+	UnknownExport
+	AlreadySettled
+	StreamHalted
+	AlreadyIssued
+	NoSuchAccount
+	NotRefundable
+	RefundTooLarge
+	KeyKnown
+	UnknownKey
+	LastKey
+	TooManyKeys
+	NotForTreasury
+	NotForVisitors
+	NoPurse
+	NoStanding
+	AlreadyInvited
+	NotFenced
+)
+
+var refusals = [...]struct{ code, text string }{
+	Accepted:          {"accepted", "the order was accepted"},
+	InsufficientFunds: {"insufficient_funds", "the balance is too small"},
+	UnknownPayee:      {"unknown_payee", "there is no such payee"},
+	PayeeClosed:       {"payee_closed", "the payee's account is closed"},
+	AccountFrozen:     {"account_frozen", "the account is frozen"},
+	AccountClosed:     {"account_closed", "the account is closed"},
+	Expired:           {"expired", "the order's time had passed"},
+	UnknownRegion:     {"unknown_region", "the charter names no such other region"},
+	Overflow:          {"overflow", "the region cannot hold that much"},
+	UnknownExport:     {"unknown_export", "the account made no such export"},
+	AlreadySettled:    {"already_settled", "the export has already arrived or come back"},
+	StreamHalted:      {"stream_halted", "payments to that region are halted until the trustees reconcile it"},
+	AlreadyIssued:     {"already_issued", "that issue number is zero or has been used"},
+	NoSuchAccount:     {"no_such_account", "the order names an account that does not exist"},
+	NotRefundable:     {"not_refundable", "that line of the history is not a payment received"},
+	RefundTooLarge:    {"refund_too_large", "the refunds would exceed the payment"},
+	KeyKnown:          {"key_known", "the account has that key, or once revoked it"},
+	UnknownKey:        {"unknown_key", "the account has no such key"},
+	LastKey:           {"last_key", "that is the last key that can spend; add another first"},
+	TooManyKeys:       {"too_many_keys", "the account has too many keys"},
+	NotForTreasury:    {"not_for_treasury", "that cannot be done to a treasury"},
+	NotForVisitors:    {"not_for_visitors", "a travel purse is managed from its home account"},
+	NoPurse:           {"no_purse", "the account has no travel purse in that region"},
+	NoStanding:        {"no_standing", "the account has no standing allowance in that region"},
+	AlreadyInvited:    {"already_invited", "that invitation has been made before"},
+	NotFenced:         {"not_fenced", "the region is not behind that fence"},
+}
+
+// Refusals lists every refusal.
+func Refusals() []Refusal {
+	all := make([]Refusal, len(refusals)-1)
+	for i := range all {
+		all[i] = Refusal(i + 1)
+	}
+	return all
+}
+
+// Code returns a name that programs can rely on.
+func (r Refusal) Code() string {
+	if int(r) >= len(refusals) {
+		return fmt.Sprintf("refusal_%d", uint8(r))
+	}
+	return refusals[r].code
+}
+
+// Error says why, in plain words.
+func (r Refusal) Error() string {
+	if int(r) >= len(refusals) {
+		return r.Code()
+	}
+	return refusals[r].text
+}

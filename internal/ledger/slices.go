@@ -1,0 +1,170 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/charter"
+)
+
+// Why a genuine slice or notice was not taken in. Only ErrFork changes anything.
+var (
+	ErrMisaddressed = errors.New("the cargo is for another region")
+	ErrHalted       = errors.New("the stream is halted until the trustees reconcile it")
+	ErrRetiredKeys  = errors.New("the cargo goes beyond what its region's retired keys may certify")
+	ErrEarly        = errors.New("the cargo depends on an amendment that has not arrived")
+	ErrFork         = errors.New("the cargo contradicts what is held, and its stream is now halted")
+)
+
+// Counts say what became of a slice's records.
+type Counts struct{ Credited, Refused, Duplicates, Waiting, Control int }
+
+// ApplySlice verifies a slice from another region, and takes in what is new.
+func (l *Ledger) ApplySlice(now charter.Time, raw []byte) (Counts, error) {
+	if err := l.verifier.Slice(l.charter, raw, &l.slice); err != nil {
+		return Counts{}, err
+	}
+	return l.ApplyVerified(now, &l.slice)
+}
+
+// ApplyVerified is ApplySlice for a slice that this very replica has verified,
+// against a charter that the ledger gave it.
+func (l *Ledger) ApplyVerified(now charter.Time, s *certificate.Slice) (counts Counts, err error) {
+	stream := s.Stream()
+	from := l.peer(stream.Source)
+	if from == nil {
+		return Counts{}, ErrMisaddressed
+	}
+	l.now = now
+	fresh, contradiction, err := l.view.examine(&l.summary, &from.Peer, s, &l.archive)
+	switch {
+	case err != nil:
+		return Counts{}, err
+	case contradiction != nil:
+		return Counts{}, l.halt(from, stream, contradiction.why(), l.books.Archived(contradiction.archived), s.Bytes())
+	}
+	counts.Duplicates = int(s.Records().Len())
+	if len(fresh) == 0 {
+		return counts, nil
+	}
+
+	archived := l.keep(from, s, fresh)
+	for _, run := range fresh {
+		counts.Duplicates -= int(run.Len())
+		l.receive(from, stream.Kind, run)
+		if stream.Kind == certificate.Exports {
+			l.takeExports(from, s, run, archived, &counts)
+		} else if err := l.takeControls(from, s, run, &counts); err != nil {
+			return counts, l.halt(from, stream, err.Error(), s.Bytes())
+		}
+	}
+	return counts, nil
+}
+
+// examine returns the runs of a slice that are new, or what it contradicts. It
+// looks for a fork first, since a fork's records pass for duplicates.
+func (v View) examine(home *summary, from *Peer, s *certificate.Slice, kept *archive) ([]certificate.Interval, *claim, error) {
+	checkpoint := s.Checkpoint()
+	switch {
+	case checkpoint.Stream.Destination != home.Region:
+		return nil, nil, ErrMisaddressed
+	case home.Fence.Up:
+		return nil, nil, ErrFenced
+	case checkpoint.Size > certificate.Floor(from.Generation+1):
+		return nil, nil, ErrEarly
+	case s.Records().First < from.floor():
+		return nil, nil, nil // A closed generation is as good as received.
+	case from.haltedIn[checkpoint.Stream.Kind]:
+		return nil, nil, ErrHalted
+	case checkpoint.Epoch < from.handedOver && !v.handoverAfter(from.Region, checkpoint.Epoch).Allows(checkpoint.Checkpoint):
+		return nil, nil, ErrRetiredKeys
+	}
+	fresh := v.notHeld(s)
+	return fresh, v.contradiction(from, s, fresh, kept), nil
+}
+
+func (l *Ledger) takeControls(from *peer, s *certificate.Slice, run certificate.Interval, counts *Counts) error {
+	for at := run.First; at < run.End; at++ {
+		var err error
+		switch record := s.Controls()[at-s.Records().First].(type) {
+		case certificate.CancelRequest:
+			err = l.answerCancel(from, at, record, counts)
+		case certificate.Outcome:
+			err = l.settle(from, at, record)
+		case certificate.Standing:
+			l.holdAllowance(from, at, record)
+		case certificate.TopUpRequest:
+			l.answerTopUp(from, at, record)
+		case certificate.TopUpDecline:
+			l.endTopUp(from, record.Account, record.Request)
+		case certificate.VisitorChange:
+			l.changeVisitor(from, at, record)
+		case certificate.SendHome:
+			l.recall(from, record)
+		}
+		if err != nil {
+			return fmt.Errorf("control record %d: %w", at, err)
+		}
+		counts.Control++
+	}
+	return nil
+}
+
+// A Weight says whether a slice deserves a place in the log.
+type Weight uint8
+
+// Only a New slice, or one that Contradicts, would change anything.
+const (
+	Known Weight = iota
+	New
+	Contradicts
+)
+
+// Weigh says before consensus what applying a verified slice would do, or with
+// what error it would be skipped. Fresh are its runs not yet held, divided so
+// that each, cut out and applied alone, holds up payments only briefly.
+func (v View) Weigh(s *certificate.Slice) (weight Weight, fresh []certificate.Interval, err error) {
+	home := v.summary()
+	from, found := v.Peer(s.Stream().Source)
+	if !found {
+		return Known, nil, ErrMisaddressed
+	}
+	runs, contradiction, err := v.examine(&home, &from, s, &archive{Reader: v})
+	switch {
+	case contradiction != nil:
+		return Contradicts, nil, nil
+	case len(runs) == 0:
+		return Known, nil, err
+	case s.Stream().Kind == certificate.Exports:
+		return New, runs, nil
+	}
+	for _, run := range runs {
+		fresh = appendBites(fresh, s, run)
+	}
+	return New, fresh, nil
+}
+
+// A control record's work is counted in exports settled. One outcome may settle
+// thousands, so a full slice of them would otherwise settle millions at once.
+const (
+	workPerRecord = 4
+	workPerBite   = 1024
+)
+
+func appendBites(bites []certificate.Interval, s *certificate.Slice, run certificate.Interval) []certificate.Interval {
+	var work uint64
+	for at := run.First; at < run.End; at++ {
+		work += workPerRecord
+		if outcome, ok := s.Controls()[at-s.Records().First].(certificate.Outcome); ok {
+			for _, decided := range outcome.Runs {
+				work += decided.Count
+			}
+		}
+		if work >= workPerBite || at+1 == run.End {
+			bites = append(bites, certificate.Interval{First: run.First, End: at + 1})
+			run.First, work = at+1, 0
+		}
+	}
+	return bites
+}

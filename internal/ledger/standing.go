@@ -1,0 +1,101 @@
+package ledger
+
+import (
+	"slices"
+
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/order"
+)
+
+// A Standing is a standing allowance at the end that pays for it. The other end
+// only ever asks: each grant is an ordinary export, bounded here.
+type Standing struct {
+	Account        charter.AccountID
+	Region         charter.RegionID // that holds the value
+	Cap, Low, High charter.Amount
+	Granted        charter.Amount // so far, less grants that came back
+	Ended          bool
+
+	firstExport uint64 // grants below this index were made under earlier terms
+}
+
+func (s *Standing) code(c *coder) {
+	number(c, &s.Account)
+	number(c, &s.Region)
+	number(c, &s.Cap, &s.Low, &s.High, &s.Granted)
+	number(c, &s.firstExport)
+	c.flag(&s.Ended)
+}
+
+// Standings returns the standing allowances that an account pays for, or did.
+func (v View) Standings(account charter.AccountID) []Standing {
+	return slices.Collect(under[Standing](v, standingTable, key(uint64(account))))
+}
+
+func (v View) standing(account charter.AccountID, region charter.RegionID) (s Standing, found bool) {
+	found = v.get(standingTable, key(uint64(account), uint64(region)), &s)
+	return s, found
+}
+
+func (l *Ledger) saveStanding(s *Standing) {
+	l.put(standingTable, key(uint64(s.Account), uint64(s.Region)), s)
+}
+
+// beginStanding replaces any earlier terms, and counts the cap afresh.
+func (l *Ledger) beginStanding(o *order.Order, terms order.Standing) Refusal {
+	holder, refusal := l.mayCommit(&l.accounts[o.Account], terms.Region)
+	if refusal != Accepted {
+		return refusal
+	}
+	standing := Standing{
+		Account: o.Account, Region: holder.Region, Cap: terms.Cap, Low: terms.Low, High: terms.High,
+		firstExport: holder.sizes[certificate.Exports],
+	}
+	l.saveStanding(&standing)
+	l.notePurse(o.Account, holder)
+	l.tellStanding(&standing)
+	return Accepted
+}
+
+// endStanding takes effect at once, whenever the holder hears of it.
+func (l *Ledger) endStanding(account charter.AccountID, region charter.RegionID) Refusal {
+	standing, found := l.view.standing(account, region)
+	if !found || standing.Ended {
+		return NoStanding
+	}
+	standing.Ended = true
+	l.saveStanding(&standing)
+	l.tellStanding(&standing)
+	return Accepted
+}
+
+func (l *Ledger) tellStanding(s *Standing) {
+	l.tell(l.peer(s.Region), certificate.Standing{Account: s.Account, Low: s.Low, High: s.High, Ended: s.Ended})
+}
+
+// answerTopUp ends a request in a grant or a decline. It answers each once,
+// because the request is a control record, and none is taken in twice.
+func (l *Ledger) answerTopUp(holder *peer, at uint64, request certificate.TopUpRequest) {
+	standing, found := l.view.standing(request.Account, holder.Region)
+	if found && !standing.Ended {
+		payer := &l.accounts[standing.Account]
+		amount := min(request.Amount, standing.High, standing.Cap-standing.Granted, l.balances[payer.ID])
+		if _, refusal := l.mayCommit(payer, holder.Region); refusal == Accepted && amount > 0 {
+			grant := loadOf(payer, holder, amount)
+			grant.Purpose, grant.Ref = certificate.Grant, at
+			l.lock(holder, Export{Record: grant})
+			standing.Granted += amount
+			l.saveStanding(&standing)
+			return
+		}
+	}
+	l.tell(holder, certificate.TopUpDecline{Account: request.Account, Request: at})
+}
+
+func (l *Ledger) restoreGrant(refused *Export) {
+	if standing, found := l.view.standing(refused.Record.Payer, refused.Destination); found && refused.Index >= standing.firstExport {
+		standing.Granted -= refused.Record.Amount
+		l.saveStanding(&standing)
+	}
+}

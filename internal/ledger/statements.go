@@ -1,0 +1,133 @@
+package ledger
+
+import (
+	"fmt"
+	"slices"
+
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/charter"
+)
+
+// unsignedStatements is how many are kept for signing, so that making a new one
+// does not spoil the collection of signatures for the last.
+const unsignedStatements = 8
+
+// StatementDue reports whether anything that a statement says has changed.
+// Taking in a statement changes nothing of the kind, so they breed no others.
+func (l *Ledger) StatementDue() bool {
+	return l.summary.Unstated && !l.summary.Fence.Up && l.home() != nil
+}
+
+// MakeStatement writes down the books as they stand, if a statement is due. It
+// is then among [View.Unsigned] until ApplyNotice is given it signed.
+func (l *Ledger) MakeStatement(now charter.Time) (made bool) {
+	if !l.StatementDue() {
+		return false
+	}
+	// A restored region's numbers must pass those that it has forgotten.
+	l.summary.LastStatement = max(l.summary.LastStatement, certificate.Floor(l.home().Generation)) + 1
+	l.summary.Unstated = false
+	statement := l.Statement(now)
+	body, _ := statement.AppendBinary(nil)
+	l.putUnsigned(NoticeOf(statement, body))
+	if statement.Number > unsignedStatements {
+		l.books.Delete(unsignedTable, key(uint64(Statement), statement.Number-unsignedStatements))
+	}
+	return true
+}
+
+// Statement returns the books as they stand, under the last number used.
+func (l *Ledger) Statement(now charter.Time) *certificate.Statement {
+	statement := &certificate.Statement{
+		Network: l.charter.Network, Region: l.summary.Region, Epoch: l.home().Epoch,
+		Number: l.summary.LastStatement, Made: now,
+		Issued: l.summary.Issued, Balances: l.sumOfBalances(), Carried: l.summary.Carried, Loss: l.summary.Loss,
+	}
+	if statement.Balances+l.sumOfPending() != l.summary.Holdings {
+		broken("the balances do not add up to the region's holdings")
+	}
+	for _, p := range l.peers {
+		statement.Pairs = append(statement.Pairs, certificate.Pair{
+			Peer: p.Region, Generation: p.Generation, Halted: p.Halted(),
+			ExportsMade: p.sizes[certificate.Exports], ControlsMade: p.sizes[certificate.Controls],
+			Exported: p.Exported, Arrived: p.Delivered, Refunded: p.Refunded, Stranded: p.stranded(),
+			Imported: p.Imported, Refused: p.Refused, Waiting: p.Waiting, RefusedEarly: p.early,
+			ExportsReceived:  p.received[certificate.Exports].Clone(),
+			ControlsReceived: p.received[certificate.Controls].Clone(),
+		})
+	}
+	return statement
+}
+
+// takeStatement learns what a peer has received, and need not be sent again. If
+// that is more than this region ever wrote, this region has lost its memory.
+func (l *Ledger) takeStatement(from *peer, statement *certificate.Statement, raw []byte) (err error) {
+	pair := statement.Pair(l.summary.Region)
+	if pair == nil || pair.Generation != from.Generation || l.summary.Fence.Up {
+		return nil
+	}
+	for kind, received := range [...]*certificate.Intervals{&pair.ExportsReceived, &pair.ControlsReceived} {
+		stream := certificate.Stream{Source: l.summary.Region, Destination: from.Region, Kind: certificate.Kind(kind)}
+		for in := range received.All() {
+			if in.End > from.sizes[kind] {
+				why := fmt.Sprintf("its destination has received record %d, and this region has written only %d", in.End-1, from.sizes[kind])
+				err = l.halt(from, stream, why, raw)
+				break
+			}
+			l.acknowledge(from, stream.Kind, in)
+		}
+	}
+	return err
+}
+
+func (l *Ledger) putUnsigned(notice Notice) {
+	l.put(unsignedTable, key(uint64(notice.Kind), notice.Number), &notice)
+}
+
+// dropUnsigned forgets what a signed notice of this region's own makes needless.
+// The newest statement stays, so that a slow node can still be asked to sign it.
+func (l *Ledger) dropUnsigned(signed Notice) {
+	if signed.Kind != Statement {
+		return
+	}
+	older := rows[Notice](l.view, unsignedTable, key(uint64(Statement)), key(uint64(Statement), signed.Number))
+	for _, notice := range slices.Collect(older) {
+		l.books.Delete(unsignedTable, key(uint64(Statement), notice.Number))
+	}
+}
+
+// Own returns a handover or a recent statement that this region has made, by
+// the number that its [Notice] has. A node signs no other.
+func (v View) Own(kind NoticeKind, number uint64) (certificate.Note, bool) {
+	var notice Notice
+	if !v.get(unsignedTable, key(uint64(kind), number), &notice) {
+		return nil, false
+	}
+	return notice.unsigned(), true
+}
+
+// Unsigned returns what this region has made and three nodes have yet to sign:
+// any *[certificate.Handover], and then the newest *[certificate.Statement].
+func (v View) Unsigned() (notes []certificate.Note) {
+	made := slices.Collect(rows[Notice](v, unsignedTable, nil, nil))
+	for i, notice := range made {
+		if (notice.Kind == Handover || i == len(made)-1) && !v.Holds(notice) {
+			notes = append(notes, notice.unsigned())
+		}
+	}
+	return notes
+}
+
+func (n *Notice) unsigned() certificate.Note {
+	var note interface {
+		certificate.Note
+		UnmarshalBinary([]byte) error
+	} = new(certificate.Handover)
+	if n.Kind == Statement {
+		note = new(certificate.Statement)
+	}
+	if err := note.UnmarshalBinary(n.Raw); err != nil {
+		broken("this region's own notice: %v", err)
+	}
+	return note
+}
