@@ -75,7 +75,7 @@ func Acknowledged(statement *certificate.Statement) (spans []Span) {
 			spans = append(spans, Span{stream, records})
 		}
 		stream.Kind = certificate.Exports
-		for records := range pair.Decided.All() {
+		for records := range pair.ExportsReceived.All() {
 			spans = append(spans, Span{stream, records})
 		}
 	}

@@ -42,15 +42,15 @@ func readControl(r *wire.Reader) Control {
 	case outcomeTag:
 		return readOutcome(r)
 	case standingTag:
-		return Standing{readAccount(r), readAccount(r), r.Uvarint(), readAmount(r), readAmount(r), r.Bool()}
+		return Standing{readAccount(r), readAmount(r), readAmount(r), r.Bool()}
 	case topUpRequestTag:
-		return TopUpRequest{readAccount(r), readAccount(r), r.Uvarint(), readAmount(r)}
+		return TopUpRequest{readAccount(r), readAmount(r)}
 	case topUpDeclineTag:
-		return TopUpDecline{readAccount(r), readAccount(r), r.Uvarint()}
+		return TopUpDecline{readAccount(r), readIndex(r)}
 	case visitorChangeTag:
-		return VisitorChange{readAccount(r), r.Uvarint(), readKeys(r), r.Bool()}
+		return VisitorChange{readAccount(r), readKeys(r), r.Bool()}
 	case sendHomeTag:
-		return SendHome{readAccount(r)}
+		return SendHome{readAccount(r), readIndex(r)}
 	default:
 		r.Fail("no control record has the tag %d", tag)
 		return nil
@@ -70,67 +70,66 @@ func (c CancelRequest) AppendLeaf(b []byte) []byte {
 	return append(appendNumbers(b, cancelRequestTag, c.Index, uint64(c.Amount)), c.Root[:]...)
 }
 
-// A Standing tells the holding region that Payer, at the source, will top up
-// Payee from Low to High. The highest generation holds.
+// A Standing tells the holding region that an account at the source will top up
+// its purse from Low to High. The record with the highest index holds.
 type Standing struct {
-	Payer, Payee charter.AccountID
-	Generation   uint64
-	Low, High    charter.Amount
-	Ended        bool
+	Account   charter.AccountID
+	Low, High charter.Amount
+	Ended     bool
 }
 
 // AppendLeaf implements [Control].
 func (s Standing) AppendLeaf(b []byte) []byte {
-	b = appendNumbers(b, standingTag, uint64(s.Payer), uint64(s.Payee), s.Generation, uint64(s.Low), uint64(s.High))
-	return wire.AppendBool(b, s.Ended)
+	return wire.AppendBool(appendNumbers(b, standingTag, uint64(s.Account), uint64(s.Low), uint64(s.High)), s.Ended)
 }
 
-// A TopUpRequest asks Payer, at the destination, to honour a [Standing]. It
-// ends in a [Grant] or a [TopUpDecline] that names its number.
+// A TopUpRequest asks an account at the destination to honour its [Standing].
+// Its index is its number. It ends in a [Grant] or a [TopUpDecline] that names it.
 type TopUpRequest struct {
-	Payer, Payee charter.AccountID
-	Number       uint64
-	Amount       charter.Amount
+	Account charter.AccountID
+	Amount  charter.Amount
 }
 
 // AppendLeaf implements [Control].
 func (t TopUpRequest) AppendLeaf(b []byte) []byte {
-	return appendNumbers(b, topUpRequestTag, uint64(t.Payer), uint64(t.Payee), t.Number, uint64(t.Amount))
+	return appendNumbers(b, topUpRequestTag, uint64(t.Account), uint64(t.Amount))
 }
 
-// A TopUpDecline says that a [TopUpRequest] will never be granted.
+// A TopUpDecline says that an account will never grant a [TopUpRequest].
 type TopUpDecline struct {
-	Payer, Payee charter.AccountID
-	Number       uint64
+	Account charter.AccountID
+	Request uint64
 }
 
 // AppendLeaf implements [Control].
 func (t TopUpDecline) AppendLeaf(b []byte) []byte {
-	return appendNumbers(b, topUpDeclineTag, uint64(t.Payer), uint64(t.Payee), t.Number)
+	return appendNumbers(b, topUpDeclineTag, uint64(t.Account), t.Request)
 }
 
 // A VisitorChange gives the whole state of a home account to a region where it
-// has a purse. The highest generation holds.
+// has a purse. The record with the highest index holds.
 type VisitorChange struct {
-	Home       charter.AccountID
-	Generation uint64
-	Keys       []charter.Key
-	Frozen     bool
+	Home   charter.AccountID
+	Keys   []charter.Key
+	Frozen bool
 }
 
 // AppendLeaf implements [Control].
 func (v VisitorChange) AppendLeaf(b []byte) []byte {
-	b = appendNumbers(b, visitorChangeTag, uint64(v.Home), v.Generation)
-	return wire.AppendBool(appendKeys(b, v.Keys), v.Frozen)
+	return wire.AppendBool(appendKeys(appendNumbers(b, visitorChangeTag, uint64(v.Home)), v.Keys), v.Frozen)
 }
 
-// A SendHome asks the destination to export what is left in a purse to Home.
+// A SendHome asks the destination to export what is left in a purse to Home, and
+// to refuse any load of it, still on its way, whose index is below Before.
 type SendHome struct {
-	Home charter.AccountID
+	Home   charter.AccountID
+	Before uint64
 }
 
 // AppendLeaf implements [Control].
-func (s SendHome) AppendLeaf(b []byte) []byte { return appendNumbers(b, sendHomeTag, uint64(s.Home)) }
+func (s SendHome) AppendLeaf(b []byte) []byte {
+	return appendNumbers(b, sendHomeTag, uint64(s.Home), s.Before)
+}
 
 func (CancelRequest) control() {}
 func (Outcome) control()       {}

@@ -23,11 +23,14 @@ type Export struct {
 	// The destination refuses the export after DeliverBy, unless it is zero.
 	DeliverBy charter.Time
 	Purpose   Purpose
-	// Ref is the request that a Grant answers, the index in the reverse stream
-	// that a Refund repays, or the generation of a Purse's keys.
+	// Ref is an index in a reverse stream: of the request that a Grant answers,
+	// or of the export that a Refund repays.
 	Ref  uint64
 	Memo string
-	Keys []charter.Key // who may spend a Purse
+	// Keys may spend a Purse or a Grant. They were true when the source's control
+	// stream had the size KeysAsOf, which places them among its VisitorChanges.
+	Keys     []charter.Key
+	KeysAsOf uint64
 }
 
 // A Purpose tells the destination which rule credits an export.
@@ -40,7 +43,7 @@ const (
 	Purse
 	// Homecoming returns what is left of a purse to its home account, Payee.
 	Homecoming
-	// Grant tops up Payee under a standing allowance.
+	// Grant is a Purse under a standing allowance. A treasury's goes to the treasury.
 	Grant
 	// Refund repays all or part of an export that Payee made.
 	Refund
@@ -75,12 +78,12 @@ func (e *Export) AppendLeaf(b []byte) []byte {
 	if e.plain() {
 		return b
 	}
-	b = appendNumbers(b, uint64(e.Purpose), uint64(e.DeliverBy), e.Ref)
+	b = appendNumbers(b, uint64(e.Purpose), uint64(e.DeliverBy), e.Ref, e.KeysAsOf)
 	return wire.AppendBytes(appendKeys(b, e.Keys), e.Memo)
 }
 
 func (e *Export) plain() bool {
-	return e.Purpose == Payment && e.DeliverBy == 0 && e.Ref == 0 && len(e.Keys) == 0 && e.Memo == ""
+	return e.Purpose == Payment && e.DeliverBy == 0 && e.Ref == 0 && e.KeysAsOf == 0 && len(e.Keys) == 0 && e.Memo == ""
 }
 
 // ParseExport reads what AppendLeaf wrote.
@@ -102,7 +105,7 @@ func ParseExport(leaf []byte) (Export, error) {
 func (e *Export) readDetails(r *wire.Reader, text string) {
 	e.Purpose = Purpose(readAtMost(r, uint64(Refund), "a purpose"))
 	e.DeliverBy = charter.Time(r.Uvarint())
-	e.Ref = r.Uvarint()
+	e.Ref, e.KeysAsOf = r.Uvarint(), r.Uvarint()
 	e.Keys = readKeys(r)
 	memo := r.Bytes(MaxMemo)
 	end := len(text) - r.Len()

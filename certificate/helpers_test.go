@@ -37,7 +37,7 @@ var everyExport = []certificate.Export{
 	{Payer: 7, Payee: 1042, Amount: 1240, Made: 1_800_000_000_000},
 	{Payer: 8, Payee: 9, Amount: 5, Made: 1_800_000_003_000, Memo: "two sacks of meal", DeliverBy: 1_801_000_000_500},
 	{Payer: 1<<32 - 1, Amount: charter.MaxAmount, Made: 1_799_999_990_000},
-	{Payer: 7, Amount: 50_000, Made: 1_800_000_004_000, Purpose: certificate.Purse, Ref: 2, Keys: []charter.Key{{1}, {2}}},
+	{Payer: 7, Amount: 50_000, Made: 1_800_000_004_000, Purpose: certificate.Purse, KeysAsOf: 2, Keys: []charter.Key{{1}, {2}}},
 	{Payer: 3, Payee: 4, Amount: 1, Made: 1_800_000_004_000, Purpose: certificate.Homecoming},
 	{Payer: 3, Payee: 4, Amount: 2, Made: 1_800_000_005_000, Purpose: certificate.Grant, Ref: 6},
 	{Payer: 4, Payee: 3, Amount: 3, Made: 1_800_000_009_000, Purpose: certificate.Refund, Ref: 77, Memo: "sorry"},
@@ -49,11 +49,11 @@ var everyControl = []certificate.Control{
 		Judged: certificate.Head{Size: 100, Root: certificate.Hash{8}},
 		Runs:   []certificate.Run{{Count: 7}, {First: 7, Count: 1, Verdict: certificate.Cancelled}, {First: 20, Count: 80}},
 	},
-	certificate.Standing{Payer: 1, Payee: 2, Generation: 3, Low: 40, High: 500, Ended: true},
-	certificate.TopUpRequest{Payer: 1, Payee: 2, Number: 6, Amount: 460},
-	certificate.TopUpDecline{Payer: 1, Payee: 2, Number: 6},
-	certificate.VisitorChange{Home: 7, Generation: 3, Keys: []charter.Key{{3}}, Frozen: true},
-	certificate.SendHome{Home: 7},
+	certificate.Standing{Account: 1, Low: 40, High: 500, Ended: true},
+	certificate.TopUpRequest{Account: 1, Amount: 460},
+	certificate.TopUpDecline{Account: 1, Request: 6},
+	certificate.VisitorChange{Home: 7, Keys: []charter.Key{{3}}, Frozen: true},
+	certificate.SendHome{Home: 7, Before: 4},
 }
 
 func exportSource() *certificatetest.Source {

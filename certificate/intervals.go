@@ -88,6 +88,15 @@ func (s *Intervals) Contains(index uint64) bool {
 	return index < math.MaxUint64 && s.Covers(Interval{index, index + 1})
 }
 
+// Around returns the set's interval that holds the index, or an empty one.
+func (s *Intervals) Around(index uint64) Interval {
+	if !s.Contains(index) {
+		return Interval{}
+	}
+	page, at := s.seek(index + 1)
+	return s.pages[page][at]
+}
+
 // Covers reports whether the set holds every index of the interval.
 func (s *Intervals) Covers(in Interval) bool {
 	page, at := s.seek(in.End)

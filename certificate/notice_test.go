@@ -17,16 +17,15 @@ func tallyOf(amounts map[uint64]charter.Amount) (tally certificate.Tally) {
 }
 
 func sampleStatement() *certificate.Statement {
-	pair := certificate.Pair{Peer: 2, Exports: payments(2).Head(), Controls: controlSource().Head()}
+	pair := certificate.Pair{Peer: 2, ExportsMade: 2, ControlsMade: 7, Waiting: 1}
 	pair.Exported = tallyOf(map[uint64]charter.Amount{0: 10, 1: 20})
 	pair.Refunded = tallyOf(map[uint64]charter.Amount{1: 20})
 	pair.Imported = tallyOf(map[uint64]charter.Amount{0: 5, 2: 6})
-	pair.Closed.Add(span(1, 2))
-	pair.Decided.Add(span(0, 1))
-	pair.Decided.Add(span(2, 3))
+	pair.ExportsReceived.Add(span(0, 1))
+	pair.ExportsReceived.Add(span(2, 3))
 	return &certificate.Statement{
 		Network: network.Charter.Network, Region: 1, Number: 4, Made: 1_800_000_000_000,
-		Issued: 1000, Balances: 1001, Pairs: []certificate.Pair{pair, {Peer: 3}},
+		Issued: 1000, Balances: 1001, Carried: -2, Loss: 2, Pairs: []certificate.Pair{pair, {Peer: 3}},
 	}
 }
 

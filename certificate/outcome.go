@@ -39,10 +39,12 @@ const (
 	ClosedPayee
 	// TooLate means that the export arrived after its deliver-by time.
 	TooLate
-	// Overflow means that the payee's balance could not hold the amount.
+	// Overflow means that the destination could not hold the amount.
 	Overflow
-	// Unacceptable means that the export broke a rule of its purpose.
-	Unacceptable
+	// Recalled means that the purse it was to load had been sent home.
+	Recalled
+	// Stranded means that its generation was closed before it was decided.
+	Stranded
 )
 
 // Refused reports whether the verdict entitles the payer to a refund.
@@ -50,10 +52,10 @@ func (v Verdict) Refused() bool { return v != Imported }
 
 // String returns the verdict's stable code.
 func (v Verdict) String() string {
-	if v > Unacceptable {
+	if v > Stranded {
 		return "unknown"
 	}
-	return [...]string{"imported", "cancelled", "unknown_payee", "closed_payee", "too_late", "overflow", "unacceptable"}[v]
+	return [...]string{"imported", "cancelled", "unknown_payee", "closed_payee", "too_late", "overflow", "recalled", "stranded"}[v]
 }
 
 // Add records the verdict on an index above all those added before.
@@ -95,7 +97,7 @@ func readOutcome(r *wire.Reader) Outcome {
 	}
 	var end uint64
 	for i := range o.Runs {
-		run := Run{end + readIndex(r), readIndex(r), Verdict(readAtMost(r, uint64(Unacceptable), "a verdict"))}
+		run := Run{end + readIndex(r), readIndex(r), Verdict(readAtMost(r, uint64(Stranded), "a verdict"))}
 		o.Runs[i], end = run, run.First+run.Count
 		if run.Count == 0 || end > o.Judged.Size {
 			r.Fail("a run that is empty, or beyond the stream judged")

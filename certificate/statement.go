@@ -1,6 +1,7 @@
 package certificate
 
 import (
+	"encoding/binary"
 	"math"
 
 	"kestrelsound.coop/islandline/charter"
@@ -17,23 +18,32 @@ type Statement struct {
 	Number  uint64 // a later statement has a higher one
 	Made    charter.Time
 
-	Issued, Balances, WrittenOff charter.Amount
-	Pairs                        []Pair // ascending by peer
+	Issued, Balances charter.Amount
+	// Carried is the net value that came in by closed generations of streams, and
+	// by the trustees' corrections. Loss is what they have booked as gone for
+	// good, or if negative, as held twice.
+	Carried, Loss charter.Amount
+	Pairs         []Pair // ascending by peer
 }
 
-// A Pair is what a statement says about one other region.
+// A Pair is what a statement says about one other region. Its tallies are of
+// the present generation of their streams.
 type Pair struct {
-	Peer charter.RegionID
+	Peer       charter.RegionID
+	Generation uint32
+	Halted     bool // some stream between the two is
 
-	// Towards the peer. An export is pending until it is closed, either as
-	// Arrived or as Refunded.
-	Exports, Controls           Head
+	// Towards the peer. An export is pending until it is known to have Arrived,
+	// or is Refunded. Stranded is the value pending from closed generations.
+	ExportsMade, ControlsMade   uint64 // the streams' sizes
 	Exported, Arrived, Refunded Tally
-	Closed                      Intervals
+	Stranded                    charter.Amount
 
-	// From the peer.
-	Imported, Refused         Tally
-	Decided, ControlsReceived Intervals
+	// From the peer. Of the exports received, some are Waiting under a cap, and
+	// of those not received, some were RefusedEarly by a cancel request.
+	ExportsReceived, ControlsReceived Intervals
+	Imported, Refused                 Tally
+	Waiting, RefusedEarly             uint64
 }
 
 // Pair returns what the statement says about a peer, or nil.
@@ -69,7 +79,8 @@ func (s *Statement) UnmarshalBinary(b []byte) error {
 
 func (s *Statement) append(b []byte) []byte {
 	b = s.author().append(append(b, statementTag, version))
-	b = appendNumbers(b, s.Number, uint64(s.Made), uint64(s.Issued), uint64(s.Balances), uint64(s.WrittenOff))
+	b = appendNumbers(b, s.Number, uint64(s.Made), uint64(s.Issued), uint64(s.Balances))
+	b = binary.AppendVarint(binary.AppendVarint(b, int64(s.Carried)), int64(s.Loss))
 	b = appendNumbers(b, uint64(len(s.Pairs)))
 	for i := range s.Pairs {
 		b = s.Pairs[i].append(b)
@@ -81,7 +92,8 @@ func readStatement(r *wire.Reader) *Statement {
 	by := readAuthor(r)
 	s := &Statement{Network: by.network, Region: by.region, Epoch: by.epoch}
 	s.Number, s.Made = r.Uvarint(), charter.Time(r.Uvarint())
-	s.Issued, s.Balances, s.WrittenOff = charter.Amount(r.Uvarint()), charter.Amount(r.Uvarint()), charter.Amount(r.Uvarint())
+	s.Issued, s.Balances = readAmount(r), readAmount(r)
+	s.Carried, s.Loss = charter.Amount(r.Varint()), charter.Amount(r.Varint())
 	for i := range r.Count(math.MaxUint16) {
 		pair := readPair(r)
 		if r.Err() != nil || pair.Peer == s.Region || i > 0 && pair.Peer <= s.Pairs[i-1].Peer {
@@ -94,24 +106,21 @@ func readStatement(r *wire.Reader) *Statement {
 }
 
 func (p *Pair) append(b []byte) []byte {
-	b = appendNumbers(b, uint64(p.Peer))
-	b = p.Controls.append(p.Exports.append(b))
+	b = wire.AppendBool(appendNumbers(b, uint64(p.Peer), uint64(p.Generation)), p.Halted)
+	b = appendNumbers(b, p.ExportsMade, p.ControlsMade, uint64(p.Stranded), p.Waiting, p.RefusedEarly)
 	for _, tally := range []Tally{p.Exported, p.Arrived, p.Refunded, p.Imported, p.Refused} {
 		b = tally.append(b)
 	}
-	for _, set := range []*Intervals{&p.Closed, &p.Decided, &p.ControlsReceived} {
-		b = set.append(b)
-	}
-	return b
+	return p.ControlsReceived.append(p.ExportsReceived.append(b))
 }
 
 func readPair(r *wire.Reader) Pair {
-	p := Pair{Peer: readRegion(r), Exports: readHead(r), Controls: readHead(r)}
+	p := Pair{Peer: readRegion(r), Generation: uint32(readAtMost(r, maxSize>>GenerationLevel, "a generation")), Halted: r.Bool()}
+	p.ExportsMade, p.ControlsMade, p.Stranded = readIndex(r), readIndex(r), readAmount(r)
+	p.Waiting, p.RefusedEarly = readIndex(r), readIndex(r)
 	for _, tally := range []*Tally{&p.Exported, &p.Arrived, &p.Refunded, &p.Imported, &p.Refused} {
 		*tally = readTally(r)
 	}
-	for _, set := range []*Intervals{&p.Closed, &p.Decided, &p.ControlsReceived} {
-		*set = readIntervals(r)
-	}
+	p.ExportsReceived, p.ControlsReceived = readIntervals(r), readIntervals(r)
 	return p
 }

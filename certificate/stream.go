@@ -100,3 +100,12 @@ func readHash(r *wire.Reader) (hash Hash) {
 	r.Fill(hash[:])
 	return hash
 }
+
+// GenerationLevel gives each generation of a stream 2^36 indexes. After a fork
+// the trustees begin a new one, so that no index of either history is used again.
+// Closed generations stand in the tree as subtrees whose hashes are all zeros.
+const GenerationLevel = 36
+
+// Floor returns the first index of a generation. The generation of the streams
+// between two regions is the sum of the two regions' own.
+func Floor(generation uint32) uint64 { return uint64(generation) << GenerationLevel }

@@ -92,6 +92,9 @@ func (c *Charter) setRegion(next Region) error {
 	if next.Name != held.Name {
 		return errors.New("a region keeps its name, which is part of every address")
 	}
+	if next.Generation != held.Generation && next.Generation != held.Generation+1 {
+		return fmt.Errorf("its generation is %d, and can only stay or rise by one", held.Generation)
+	}
 	newcomers, newTLSKeys, newSigners := 0, 0, 0
 	for _, node := range next.Nodes {
 		was := held.Node(node.ID)

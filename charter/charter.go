@@ -60,6 +60,9 @@ type Region struct {
 	Registrars []Key `json:"registrars"`
 	Treasurers []Key `json:"treasurers"`
 	Operators  []Key `json:"operators"`
+	// Generation is raised by one to begin all the region's streams afresh, in
+	// both directions, after it forked or was restored from a backup.
+	Generation uint32 `json:"generation,omitempty"`
 	// Epoch counts the amendments that changed a node or its checkpoint key.
 	// Past holds the nodes of each earlier epoch.
 	Epoch uint32   `json:"-"`
@@ -167,6 +170,8 @@ func (r *Region) check() error {
 	switch {
 	case r.ID == 0:
 		return errors.New("its id is zero")
+	case r.Generation > maxGeneration:
+		return fmt.Errorf("its generation is above %d", maxGeneration)
 	case !regionName.MatchString(r.Name):
 		return errors.New("a name is up to 24 small letters and digits, starting with a letter")
 	case len(r.Nodes) != RegionSize:
@@ -185,7 +190,11 @@ func (r *Region) check() error {
 	return errors.Join(checkDistinct(r.Registrars), checkDistinct(r.Treasurers), checkDistinct(r.Operators))
 }
 
-const maxNodeID = 1<<32 - 1
+const (
+	maxNodeID = 1<<32 - 1
+	// maxGeneration keeps every index of a stream exact in JavaScript.
+	maxGeneration = 1<<16 - 1
+)
 
 func checkDistinct(keys []Key) error {
 	seen := make(map[Key]bool, len(keys))

@@ -41,8 +41,13 @@ func (i Invite) append(to []byte) []byte {
 
 func readInvite(r *wire.Reader) Body { return Invite{Invitation: readKey(r), Name: readText(r)} }
 
-// Enrol uses up an invitation to open an account. The invitation's secret signs.
+// Enrol uses up an invitation to open an account. The invitation's secret signs,
+// and the order's id must be its [EnrolID].
 type Enrol struct{ Key charter.Key }
+
+// EnrolID is the only id under which an invitation may sign. So it works once,
+// and can use up none of the treasury's other ids.
+func EnrolID(invitation charter.Key) ID { return ID(invitation[:]) }
 
 func (Enrol) Kind() Kind                { return KindEnrol }
 func (e Enrol) append(to []byte) []byte { return append(to, e.Key[:]...) }

@@ -36,7 +36,7 @@ var (
 		order.Close{Account: 4},
 		order.Issue{Number: 1, Amount: 2},
 		order.SetCap{Source: 2, Cap: 3},
-		order.Reconcile{Reason: "flood"},
+		order.Reconcile{FencedAt: 5, Generation: 1, Loss: -7, Corrections: []order.Correction{{Account: 2, Amount: -3}}, Reason: "flood"},
 	}
 )
 

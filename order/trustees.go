@@ -1,6 +1,8 @@
 package order
 
 import (
+	"encoding/binary"
+
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/wire"
 )
@@ -27,21 +29,49 @@ func (SetCap) Kind() Kind                { return KindSetCap }
 func (s SetCap) append(to []byte) []byte { return appendNumber(appendRegion(to, s.Source), s.Cap) }
 func readSetCap(r *wire.Reader) Body     { return SetCap{Source: readRegion(r), Cap: readAmountOrZero(r)} }
 
-// Reconcile reopens the streams between the order's region and Peer, or if
-// Peer is zero, a fenced region. A quorum of trustees signs.
+// Reconcile books what the trustees found after a restore or a fork, and lifts
+// the region's fence. A quorum of trustees signs.
 type Reconcile struct {
-	Peer charter.RegionID
-	// Loss is what the trustees found to have been spent twice, and book.
-	Loss   charter.Amount
-	Reason string
+	// To lift a fence, FencedAt is when it went up, and Generation is the
+	// region's, which an amendment must have raised since. Otherwise both are zero.
+	FencedAt   charter.Time
+	Generation uint32
+	// Loss is supply that is gone for good, or if negative, that is held twice.
+	Loss        charter.Amount
+	Corrections []Correction
+	Reason      string
+}
+
+// A Correction gives an account value that a restore lost, or if negative, takes
+// back value that it doubled.
+type Correction struct {
+	Account charter.AccountID
+	Amount  charter.Amount
 }
 
 func (Reconcile) Kind() Kind { return KindReconcile }
 
 func (c Reconcile) append(to []byte) []byte {
-	return wire.AppendBytes(appendNumber(appendRegion(to, c.Peer), c.Loss), c.Reason)
+	to = appendNumber(binary.BigEndian.AppendUint32(appendNumber(to, c.FencedAt), c.Generation), c.Loss)
+	to = appendList(to, c.Corrections, func(to []byte, correction Correction) []byte {
+		return appendNumber(appendAccount(to, correction.Account), correction.Amount)
+	})
+	return wire.AppendBytes(to, c.Reason)
 }
 
 func readReconcile(r *wire.Reader) Body {
-	return Reconcile{Peer: readRegion(r), Loss: readAmountOrZero(r), Reason: readText(r)}
+	c := Reconcile{FencedAt: readTime(r), Generation: r.Uint32(), Loss: readChange(r)}
+	for range r.Count(MaxList) {
+		c.Corrections = append(c.Corrections, Correction{readAccount(r), readChange(r)})
+	}
+	c.Reason = readText(r)
+	return c
+}
+
+func readChange(r *wire.Reader) charter.Amount {
+	change := charter.Amount(r.Uint64())
+	if change < -charter.MaxAmount || change > charter.MaxAmount {
+		r.Fail("a change is at most %d minor units either way", charter.MaxAmount)
+	}
+	return change
 }

@@ -58,7 +58,9 @@ func (v View) Account(id charter.AccountID) (account Account, found bool) {
 	return account, found
 }
 
-func (l *Ledger) exists(account charter.AccountID) bool { return uint64(account) < uint64(len(l.balances)) }
+func (l *Ledger) exists(account charter.AccountID) bool {
+	return uint64(account) < uint64(len(l.balances))
+}
 
 func (l *Ledger) canOpen(accounts int) bool {
 	return uint64(l.summary.Accounts)+uint64(accounts) <= math.MaxUint32

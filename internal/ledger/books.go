@@ -45,29 +45,29 @@ type Table uint8
 // The tables, each with the parts of its keys. Their numbers are on disk.
 const (
 	summaryTable    Table = iota + 1 // 0
-	charterTable          // 0: the founding charter
-	accountTable          // account
-	keyTable              // key, account
-	invitationTable       // the id of its enrolment
-	issueTable            // number
-	refundedTable         // account, posting
-	peerTable             // peer
-	recordTable           // destination, kind, index
-	subtreeTable          // destination, kind, level, index
-	pendingTable          // payer, destination, index
-	ackedTable            // destination, kind, first index
-	receivedTable         // source, kind, first index
-	pieceTable            // source, kind, end index
-	claimTable            // source, kind, size
-	refusedTable          // source, index
-	waitingTable          // source, end index
-	haltTable             // source, destination, kind
-	purseTable            // account, destination
-	visitorTable          // home region, home account
-	standingTable         // account, destination
-	allowanceTable        // holder, source
-	noticeTable           // kind, region, number
-	unsignedTable         // kind, number
+	charterTable                     // 0: the founding charter
+	accountTable                     // account
+	keyTable                         // key, account
+	invitationTable                  // the id of its enrolment
+	issueTable                       // number
+	refundedTable                    // account, posting
+	peerTable                        // peer
+	recordTable                      // destination, kind, index
+	subtreeTable                     // destination, kind, level, index
+	pendingTable                     // payer, destination, index
+	ackedTable                       // destination, kind, first index
+	receivedTable                    // source, kind, first index
+	pieceTable                       // source, kind, end index
+	claimTable                       // source, kind, size
+	refusedTable                     // source, index
+	waitingTable                     // source, end index
+	haltTable                        // source, destination, kind
+	purseTable                       // account, destination
+	visitorTable                     // home region, home account
+	standingTable                    // account, destination
+	allowanceTable                   // holder, source
+	noticeTable                      // kind, region, number
+	unsignedTable                    // kind, number
 )
 
 // A View answers questions from books that were flushed. It needs no lock.

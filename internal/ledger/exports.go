@@ -160,7 +160,9 @@ func (v View) Export(destination charter.RegionID, index uint64) (e Export, foun
 }
 
 // Pending yields an account's pending exports, by destination and then index.
-func (v View) Pending(account charter.AccountID) iter.Seq[Export] { return v.PendingFrom(account, 0, 0) }
+func (v View) Pending(account charter.AccountID) iter.Seq[Export] {
+	return v.PendingFrom(account, 0, 0)
+}
 
 // PendingFrom is Pending, resumed at a destination and an index.
 func (v View) PendingFrom(account charter.AccountID, destination charter.RegionID, index uint64) iter.Seq[Export] {
