@@ -1,0 +1,172 @@
+package store
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/order"
+)
+
+// books are the ledger's Books: the rows, the batch being written, and the end
+// of every account's chain.
+type books struct {
+	reader
+	ledger *ledger.Ledger
+	batch  *pebble.Batch
+	chains []chain
+
+	lastCause cause               // the one at head.cause
+	committed place               // the tape's end at the last commit
+	touched   []charter.AccountID // those posted to by this run of entries
+	scratch   []byte
+}
+
+func openBooks(disk *disk, config Config) *books {
+	b := &books{batch: disk.db.NewIndexedBatch()}
+	b.reader = reader{rows: openRows{b.batch}, keysOf: b.keys, chainOf: b.chain}
+	b.head = readHead(b.rows, config)
+	if b.head.cause != 0 {
+		b.lastCause = b.causeAt(b.head.cause)
+	}
+	b.recoverChains()
+	balances := make([]charter.Amount, len(b.chains))
+	for account := range b.chains {
+		balances[account] = b.chains[account].balance
+	}
+	var err error
+	if b.ledger, err = ledger.Open(b, config.Charter, config.Region, balances); err != nil {
+		panic(failure{err})
+	}
+	return b
+}
+
+// readHead returns a new store's head if there is none.
+func readHead(in rows, config Config) *head {
+	row := in.get(headKey, nil)
+	if row == nil {
+		return &head{
+			network: config.Charter.Network, region: config.Region,
+			tape:  tape{number: tapeStart.page()},
+			sweep: sweep{due: tapeStart, began: tapeStart, replayFrom: tapeStart},
+		}
+	}
+	h, err := parseHead(row)
+	if err == nil {
+		err = h.checkOwner(config)
+	}
+	if err != nil {
+		panic(failure{err})
+	}
+	return &h
+}
+
+// commit makes the batch visible, and returns its size.
+func (b *books) commit(to Position) (bytes int) {
+	b.ledger.Flush()
+	b.saveSheets()
+	b.head.position = Position{to.Index, slices.Clone(to.Consensus)}
+	b.scratch = b.head.append(b.scratch[:0])
+	b.insert(headKey, b.scratch)
+	bytes = b.batch.Len()
+	must(b.batch.Commit(pebble.NoSync))
+	b.batch.Reset()
+	b.committed = b.head.tape.end()
+	return bytes
+}
+
+// insert writes a row that is new, or that has no part in the digest.
+func (b *books) insert(key, value []byte) {
+	b.head.rows += digestOf(key, value)
+	must(b.batch.Set(key, value, nil))
+}
+
+// discount takes a row, if there is one, out of the digest.
+func (b *books) discount(key []byte) {
+	if old := b.rows.get(key, b.scratch[:0]); old != nil {
+		b.head.rows -= digestOf(key, old)
+		b.scratch = old
+	}
+}
+
+func (b *books) Put(table ledger.Table, key, value []byte) {
+	key = tableKey(table, key)
+	b.discount(key)
+	b.insert(key, value)
+}
+
+func (b *books) Delete(table ledger.Table, key []byte) {
+	key = tableKey(table, key)
+	b.discount(key)
+	must(b.batch.Delete(key, nil))
+}
+
+func (b *books) Archive(number uint64, slice []byte) {
+	b.insert(numberKey(archiveSpace, number), slice)
+}
+
+func (b *books) Post(p *ledger.Posting) {
+	b.because(cause{p.Time, p.Order, p.Memo})
+	tape, chain := &b.head.tape, b.growTo(p.Account)
+	if chain.last < b.committed {
+		b.touched = append(b.touched, p.Account)
+	}
+	at := tape.end()
+	b.wrote(appendLink(tape.open, at, p, b.head.cause, chain.last))
+	chain.extend(at, p.Time, p.Balance)
+	if chain.count%stride == 0 {
+		b.scratch = chain.mark.append(b.scratch[:0])
+		b.insert(markKey(p.Account, chain.count), b.scratch)
+	}
+}
+
+func (b *books) PutReceipt(signed *order.Signed, receipt ledger.Receipt) {
+	b.because(cause{receipt.Time, signed.ID, memoOf(signed)})
+	at := b.head.tape.end()
+	b.wrote(appendStub(b.head.tape.open, at-b.head.cause, signed, receipt, b.keys(signed.Account)))
+	key := hashID(signed.Account, signed.ID).key()
+	places := b.rows.get(key, nil)
+	if places != nil {
+		b.head.rows -= digestOf(key, places)
+	}
+	b.insert(key, binary.AppendUvarint(places, uint64(at)))
+}
+
+// because sees that the last cause on the tape is c.
+func (b *books) because(c cause) {
+	if b.head.cause == 0 || c != b.lastCause {
+		b.head.cause, b.lastCause = b.head.tape.end(), c
+		b.wrote(c.append(b.head.tape.open))
+	}
+}
+
+// wrote takes the open page with one more record, and turns it if it is full.
+func (b *books) wrote(page []byte) {
+	tape := &b.head.tape
+	if tape.open = page; len(page) >= pageBytes {
+		b.insert(numberKey(pageSpace, tape.number), page)
+		tape.number, tape.open = tape.number+1, page[:0]
+	}
+}
+
+func (b *books) keys(id charter.AccountID) []ledger.AccountKey {
+	account, _ := b.ledger.Account(id)
+	return account.Keys
+}
+
+func (b *books) chain(account charter.AccountID) chain {
+	if int(account) >= len(b.chains) {
+		return chain{}
+	}
+	return b.chains[account]
+}
+
+func (b *books) growTo(account charter.AccountID) *chain {
+	if missing := int(account) + 1 - len(b.chains); missing > 0 {
+		b.chains = append(b.chains, make([]chain, missing)...)
+	}
+	return &b.chains[account]
+}

@@ -1,0 +1,105 @@
+package store
+
+import "sync"
+
+// flushes follows the commits from memory to the disk.
+type flushes struct {
+	mu        sync.Mutex
+	unflushed int     // bytes committed since the last flush began
+	running   []flush // oldest first, which is also how they finish
+	durable   uint64
+}
+
+type flush struct {
+	index uint64 // is durable when done is closed
+	done  <-chan struct{}
+}
+
+func (f *flushes) wrote(bytes int) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.unflushed += bytes
+}
+
+func (f *flushes) restartAt(durable uint64) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.unflushed, f.running, f.durable = 0, nil, durable
+}
+
+// collect notes the flushes that have finished. The caller holds f.mu.
+func (f *flushes) collect() {
+	for len(f.running) > 0 {
+		select {
+		case <-f.running[0].done:
+			f.durable, f.running = f.running[0].index, f.running[1:]
+		default:
+			return
+		}
+	}
+}
+
+// Durable returns an index that survives a power cut. The log up to it may go.
+func (s *Store) Durable() uint64 {
+	s.flushes.mu.Lock()
+	defer s.flushes.mu.Unlock()
+	if s.disk.failure() == nil {
+		s.flushes.collect()
+	}
+	return s.flushes.durable
+}
+
+// Flush returns when all that was applied before the call is durable. It does
+// not hold up Apply.
+func (s *Store) Flush() error { return s.flushBeyond(0, 0) }
+
+// FlushSoon asks Durable to catch up, and may be called at any rate.
+func (s *Store) FlushSoon() {
+	s.flushes.mu.Lock()
+	s.flushes.collect()
+	idle := len(s.flushes.running) == 0
+	s.flushes.mu.Unlock()
+	if idle {
+		s.flushBeyond(0, s.config.Memory.sizes().backlog) // A failure stops the store, and the next call reports it.
+	}
+}
+
+// keepUp starts a flush when one is due, and waits if the disk is far behind.
+func (s *Store) keepUp() error {
+	sizes := s.config.Memory.sizes()
+	return s.flushBeyond(sizes.flushBytes, sizes.backlog)
+}
+
+// flushBeyond starts a flush if more than bytes are unflushed, then waits
+// until no more than backlog flushes are running.
+func (s *Store) flushBeyond(bytes, backlog int) error {
+	if err := s.enter(); err != nil {
+		return err
+	}
+	defer s.users.Done()
+	if running := s.startFlush(bytes); len(running) > backlog {
+		select {
+		case <-running[len(running)-backlog-1].done:
+		case <-s.disk.stopped:
+			return s.Err()
+		}
+	}
+	return s.disk.failure()
+}
+
+func (s *Store) startFlush(beyond int) (running []flush) {
+	f := &s.flushes
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.collect()
+	if f.unflushed <= beyond {
+		return f.running
+	}
+	index := s.Applied().Index // Read first: the flush covers at least this.
+	done, err := s.disk.db.AsyncFlush()
+	if err != nil {
+		s.disk.fail(err)
+	}
+	f.unflushed, f.running = 0, append(f.running, flush{index, done})
+	return f.running
+}

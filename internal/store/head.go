@@ -1,0 +1,68 @@
+package store
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/wire"
+)
+
+// format numbers the layout of all rows. It is the head's first byte.
+const format = 1
+
+// The head is the row that every commit rewrites.
+type head struct {
+	network  charter.NetworkID
+	region   charter.RegionID
+	position Position
+	rows     Digest // of all but the tape's open page
+	cause    place  // the last one written
+	sweep    sweep
+	tape     tape
+}
+
+func (h *head) digest() Digest {
+	return h.rows + digestOf(numberKey(pageSpace, h.tape.number), h.tape.open)
+}
+
+func (h *head) append(to []byte) []byte {
+	to = append(append(to, format), h.network[:]...)
+	to = binary.BigEndian.AppendUint16(to, uint16(h.region))
+	to = wire.AppendBytes(binary.AppendUvarint(to, h.position.Index), h.position.Consensus)
+	to = binary.BigEndian.AppendUint64(to, uint64(h.rows))
+	for _, at := range []place{h.cause, h.sweep.replayFrom, h.sweep.began, h.sweep.due} {
+		to = binary.AppendUvarint(to, uint64(at))
+	}
+	to = binary.AppendUvarint(to, uint64(h.sweep.next))
+	return append(binary.AppendUvarint(to, h.tape.number), h.tape.open...)
+}
+
+// parseHead keeps a reference to row.
+func parseHead(row []byte) (h head, err error) {
+	r := wire.NewReader(row)
+	if written := r.Byte(); written > format {
+		return h, fmt.Errorf("%w: its format is %d, and this version reads up to %d", ErrNewerFormat, written, format)
+	}
+	r.Fill(h.network[:])
+	h.region = charter.RegionID(r.Uint16())
+	h.position = Position{Index: r.Uvarint(), Consensus: r.Bytes(len(row))}
+	h.rows = Digest(r.Uint64())
+	for _, at := range []*place{&h.cause, &h.sweep.replayFrom, &h.sweep.began, &h.sweep.due} {
+		*at = place(r.Uvarint())
+	}
+	h.sweep.next = int(r.Uvarint())
+	h.tape = tape{number: r.Uvarint(), open: r.Rest()}
+	if r.Err() != nil {
+		return h, fmt.Errorf("%w: its head: %v", ErrCorrupt, r.Err())
+	}
+	return h, nil
+}
+
+// checkOwner returns an error unless the head is that of config's region.
+func (h *head) checkOwner(config Config) error {
+	if h.network != config.Charter.Network || h.region != config.Region {
+		return fmt.Errorf("%w: region %d of network %x", ErrForeign, h.region, h.network[:])
+	}
+	return nil
+}

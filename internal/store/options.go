@@ -1,0 +1,74 @@
+package store
+
+import (
+	"math"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+)
+
+// Memory chooses the size of the caches. It changes no answer.
+type Memory uint8
+
+const (
+	// Full suits a node with a machine to itself.
+	Full Memory = iota
+	// Small suits hundreds of nodes on one machine.
+	Small
+	// Tiny suits a simulation. Apply waits for each flush that it starts, so
+	// what survives a crash follows from the entries alone.
+	Tiny
+)
+
+type sizes struct {
+	// flushBytes of commits start a flush, which bounds the replay after a crash.
+	flushBytes int
+	// backlog is how many flushes may be unfinished before Apply waits.
+	backlog int
+	// memtable has room to spare, so that Pebble rarely flushes unasked.
+	memtable uint64
+	// cache holds the memtables, and blocks in what they leave.
+	cache int64
+	file  int64
+}
+
+func (m Memory) sizes() sizes {
+	return [...]sizes{
+		Full:  {flushBytes: 32 << 20, backlog: 4, memtable: 64 << 20, cache: 320 << 20, file: 32 << 20},
+		Small: {flushBytes: 2 << 20, backlog: 2, memtable: 4 << 20, cache: 12 << 20, file: 8 << 20},
+		Tiny:  {flushBytes: 64 << 10, backlog: 0, memtable: 4 << 20, cache: 1 << 20, file: 64 << 10},
+	}[m]
+}
+
+func (m Memory) options() *pebble.Options {
+	sizes := m.sizes()
+	options := &pebble.Options{
+		FormatMajorVersion: pebble.FormatTableFormatV6,
+		DisableWAL:         true,
+		CacheSize:          sizes.cache,
+		MemTableSize:       sizes.memtable,
+		// A stall inside Pebble would hold the ledger's lock, and for ever on
+		// a failed disk. The store does its own waiting, in keepUp.
+		MemTableStopWritesThreshold: 1 << 20,
+		L0StopWritesThreshold:       math.MaxInt32,
+		L0CompactionThreshold:       8,
+		DisableTableStats:           true,
+	}
+	options.Experimental.SpanPolicyFunc = splitBySpace
+	options.Experimental.ReadSamplingMultiplier = -1
+	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
+	options.Experimental.FileCacheShards = 2
+	// Signatures, hashes and varints do not compress.
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	for level := range options.Levels {
+		options.Levels[level].FilterPolicy = bloom.FilterPolicy(10)
+		options.TargetFileSizes[level] = sizes.file
+	}
+	return options
+}
+
+// splitBySpace keeps each space of keys in files of its own. Pages and slices
+// are numbered upwards, so their files overlap nothing and need no rewriting.
+func splitBySpace(start []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
+	return pebble.SpanPolicy{}, []byte{spaceEnd(start)}, nil
+}

@@ -1,0 +1,112 @@
+package store
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"iter"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// The spaces of keys, as the package comment lists them.
+const (
+	headSpace    = 0x00
+	archiveSpace = 'A'
+	idSpace      = 'I'
+	markSpace    = 'M'
+	pageSpace    = 'P'
+	sheetSpace   = 'S'
+	spacesEnd    = sheetSpace + 1
+)
+
+var headKey = []byte{headSpace}
+
+func numberKey(space byte, number uint64) []byte {
+	return binary.BigEndian.AppendUint64(append(make([]byte, 0, 9), space), number)
+}
+
+// spaceEnd returns the first byte of the keys beyond key's space. The head and
+// the ledger's tables count as one.
+func spaceEnd(key []byte) byte { return max(key[0]+1, archiveSpace) }
+
+// A Digest stands for a store's whole state. It is the sum of a hash of each
+// row, so it does not depend on how the rows came to be there. It finds
+// accidents, and is no defence against a liar.
+type Digest uint64
+
+func (d Digest) String() string { return fmt.Sprintf("%016x", uint64(d)) }
+
+// digestOf returns a row's term in the digest. The head and the sheets differ
+// between sound replicas, and have none.
+func digestOf(key, value []byte) Digest {
+	if key[0] == headSpace || key[0] == sheetSpace {
+		return 0
+	}
+	var hash xxhash.Digest
+	hash.ResetWithSeed(xxhash.Sum64(key))
+	hash.Write(value)
+	return Digest(hash.Sum64())
+}
+
+// rows is the database at one instant. Its methods unwind on errors.
+type rows interface {
+	// get appends key's value, which is never empty, to buffer. It returns
+	// nil if there is no such row.
+	get(key, buffer []byte) []byte
+	newIter(bounds *pebble.IterOptions) (*pebble.Iterator, error)
+}
+
+// scan yields the rows with from <= key < to. What it yields lasts one step.
+func scan(in rows, from, to []byte) iter.Seq2[[]byte, []byte] {
+	return func(yield func(key, value []byte) bool) {
+		cursor, err := in.newIter(&pebble.IterOptions{LowerBound: from, UpperBound: to})
+		must(err)
+		defer cursor.Close()
+		for cursor.First(); cursor.Valid(); cursor.Next() {
+			value, err := cursor.ValueAndErr()
+			must(err)
+			if !yield(cursor.Key(), value) {
+				return
+			}
+		}
+		must(cursor.Error())
+	}
+}
+
+// openRows is the database with the uncommitted batch on top.
+type openRows struct{ batch *pebble.Batch }
+
+func (o openRows) get(key, buffer []byte) []byte {
+	value, closer, err := o.batch.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil
+	}
+	must(err)
+	buffer = append(buffer, value...)
+	must(closer.Close())
+	return buffer
+}
+
+func (o openRows) newIter(bounds *pebble.IterOptions) (*pebble.Iterator, error) {
+	return o.batch.NewIter(bounds)
+}
+
+// frozenRows is the database as it was when the cursor was made. Unlike one of
+// Pebble's snapshots, a cursor takes no lock and outlives an Install.
+type frozenRows struct{ cursor *pebble.Iterator }
+
+func (f frozenRows) get(key, buffer []byte) []byte {
+	if !f.cursor.SeekPrefixGE(key) {
+		must(f.cursor.Error())
+		return nil
+	}
+	value, err := f.cursor.ValueAndErr()
+	must(err)
+	return append(buffer, value...)
+}
+
+func (f frozenRows) newIter(bounds *pebble.IterOptions) (*pebble.Iterator, error) {
+	return f.cursor.Clone(pebble.CloneOptions{IterOptions: bounds})
+}

@@ -1,0 +1,79 @@
+package store
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/wire"
+)
+
+const (
+	sheetAccounts = 256
+	// sheetRatio is how much tape is written for each byte of sheets. It trades
+	// writing now against playing the tape after a restart.
+	sheetRatio = 24
+)
+
+// A sweep saves the chains, one sheet after another and round again, as the
+// tape grows. A sheet may be stale, but never lacks a posting before replayFrom.
+type sweep struct {
+	next       int   // the sheet to save
+	due        place // when to save it
+	began      place // when this round began
+	replayFrom place // when the last whole round began
+}
+
+// saveSheets saves the sheets that are due, stopping at the end of a round.
+func (b *books) saveSheets() {
+	sweep, end := &b.head.sweep, b.head.tape.end()
+	for sweep.due < end {
+		b.scratch = b.appendSheet(b.scratch[:0], sweep.next*sheetAccounts)
+		b.insert(numberKey(sheetSpace, uint64(sweep.next)), b.scratch)
+		sweep.due += place(sheetRatio * len(b.scratch))
+		if sweep.next++; sweep.next*sheetAccounts >= len(b.chains) {
+			sweep.next, sweep.due = 0, max(sweep.due, end)
+			sweep.replayFrom, sweep.began = sweep.began, end
+		}
+	}
+}
+
+func (b *books) appendSheet(to []byte, first int) []byte {
+	for i := range sheetAccounts {
+		account := charter.AccountID(first + i)
+		chain := b.chain(account)
+		// A restart knows a balance only from its postings.
+		if balance := b.ledger.Balance(account); balance != chain.balance {
+			panic(fmt.Sprintf("account %d holds %d, but its history ends at %d", account, balance, chain.balance))
+		}
+		if to = binary.AppendUvarint(to, chain.count); chain.count > 0 {
+			to = chain.mark.append(binary.AppendUvarint(to, uint64(chain.balance)))
+		}
+	}
+	return to
+}
+
+// recoverChains reads the sheets, and brings them up to date from the tape.
+func (b *books) recoverChains() {
+	for key, sheet := range scan(b.rows, []byte{sheetSpace}, []byte{sheetSpace + 1}) {
+		first, r := binary.BigEndian.Uint64(key[1:])*sheetAccounts, wire.NewReader(sheet)
+		for account := first; account < first+sheetAccounts; account++ {
+			if count := r.Uvarint(); count > 0 {
+				*b.growTo(charter.AccountID(account)) = chain{count, charter.Amount(r.Uvarint()), readMark(r)}
+			}
+		}
+		sound(r, "a sheet")
+	}
+	for record := range b.play(b.head.sweep.replayFrom) {
+		if record.tag != postingTag {
+			continue
+		}
+		link := &record.link
+		if chain := b.growTo(link.Account); record.at > chain.last {
+			if link.previous != chain.last {
+				corrupt("the chain of account %d is broken at %d", link.Account, record.at)
+			}
+			chain.extend(record.at, b.causeAt(link.cause).time, link.Balance)
+		}
+	}
+}

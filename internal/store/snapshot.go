@@ -1,0 +1,201 @@
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"slices"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/wire"
+)
+
+// A snapshot is snapshotLabel and then frames, of which the last is empty:
+//
+//	length     4 bytes, big-endian
+//	checksum   4 bytes: CRC-32C of this frame's rows and all before them
+//	rows       each a key and a value, each behind its length as a varint
+//
+// Keys ascend, so the head comes first. Its digest checks the other rows again,
+// against what they were when the sender wrote them.
+const (
+	snapshotLabel = "islandline snapshot\n"
+	frameHeader   = 8
+	frameBytes    = 256 << 10
+	maxFrameBytes = 64 << 20
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// A Snapshot is the store at one commit, ready to be sent to a node that is
+// behind or kept as a backup. It must be closed.
+type Snapshot struct{ view *View }
+
+// Snapshot costs nothing until it is written, and never holds up Apply.
+func (s *Store) Snapshot() (*Snapshot, error) {
+	view, err := s.openView(func() {})
+	if err != nil {
+		return nil, err
+	}
+	return &Snapshot{view}, nil
+}
+
+// Applied returns the position of the snapshot's commit.
+func (s *Snapshot) Applied() Position { return s.view.Applied() }
+
+// Close lets go of the files that the snapshot reads. Call it once.
+func (s *Snapshot) Close() error {
+	s.view.close()
+	return nil
+}
+
+// WriteTo writes the snapshot. It gives up if the store stops meanwhile.
+func (s *Snapshot) WriteTo(w io.Writer) (int64, error) {
+	frames := frameWriter{to: w, frame: make([]byte, frameHeader)}
+	err := s.view.guard(func() error {
+		frames.write([]byte(snapshotLabel))
+		for key, value := range scan(s.view.frozen, nil, nil) {
+			frames.frame = wire.AppendBytes(wire.AppendBytes(frames.frame, key), value)
+			if len(frames.frame) < frameBytes {
+				continue
+			}
+			if err := errors.Join(frames.send(), s.view.store.Err()); err != nil {
+				return err
+			}
+		}
+		if len(frames.frame) > frameHeader {
+			frames.send()
+		}
+		return frames.send()
+	})
+	return frames.written, err
+}
+
+type frameWriter struct {
+	to       io.Writer
+	frame    []byte
+	checksum uint32
+	written  int64
+	err      error
+}
+
+func (f *frameWriter) send() error {
+	f.checksum = crc32.Update(f.checksum, castagnoli, f.frame[frameHeader:])
+	binary.BigEndian.PutUint32(f.frame, uint32(len(f.frame)-frameHeader))
+	binary.BigEndian.PutUint32(f.frame[4:], f.checksum)
+	f.write(f.frame)
+	f.frame = f.frame[:frameHeader]
+	return f.err
+}
+
+func (f *frameWriter) write(data []byte) {
+	if f.err == nil {
+		var n int
+		n, f.err = f.to.Write(data)
+		f.written += int64(n)
+	}
+}
+
+// SnapshotInfo describes a sound snapshot.
+type SnapshotInfo struct {
+	Network  charter.NetworkID
+	Region   charter.RegionID
+	Position Position
+	Digest   Digest
+	Bytes    int64
+}
+
+// VerifySnapshot reads a snapshot to its last frame and checks every byte.
+func VerifySnapshot(from io.Reader) (SnapshotInfo, error) {
+	r := snapshotReader{from: from}
+	if err := r.each(func(_, _ []byte) error { return nil }); err != nil {
+		return SnapshotInfo{}, err
+	}
+	return SnapshotInfo{r.head.network, r.head.region, r.head.position, r.head.digest(), r.read}, nil
+}
+
+type snapshotReader struct {
+	from     io.Reader
+	read     int64
+	frame    []byte
+	checksum uint32
+
+	head    head // known from the first row on
+	lastKey []byte
+	rows    Digest
+}
+
+// each visits the rows. They are sound only if it returns nil.
+func (r *snapshotReader) each(visit func(key, value []byte) error) error {
+	if err := r.fill(len(snapshotLabel)); err != nil {
+		return err
+	}
+	if string(r.frame) != snapshotLabel {
+		return fmt.Errorf("%w: it does not begin as a snapshot does", ErrBadSnapshot)
+	}
+	for {
+		if err := r.nextFrame(); err != nil {
+			return err
+		}
+		if len(r.frame) == 0 {
+			break
+		}
+		for rows := wire.NewReader(r.frame); rows.Len() > 0; {
+			key, value := rows.Bytes(maxFrameBytes), rows.Bytes(maxFrameBytes)
+			if err := r.check(key, value); err != nil {
+				return err
+			}
+			if err := visit(key, value); err != nil {
+				return err
+			}
+		}
+	}
+	if r.lastKey == nil || r.rows != r.head.rows {
+		return fmt.Errorf("%w: its rows do not add up to its digest", ErrBadSnapshot)
+	}
+	return nil
+}
+
+func (r *snapshotReader) check(key, value []byte) (err error) {
+	first := r.lastKey == nil
+	if len(value) == 0 || bytes.Compare(key, r.lastKey) <= 0 || key[0] >= spacesEnd || first != bytes.Equal(key, headKey) {
+		return fmt.Errorf("%w: a row before byte %d is out of place", ErrBadSnapshot, r.read)
+	}
+	r.lastKey = append(r.lastKey[:0], key...)
+	r.rows += digestOf(key, value)
+	if first {
+		if r.head, err = parseHead(slices.Clone(value)); errors.Is(err, ErrCorrupt) {
+			return fmt.Errorf("%w: its head is malformed", ErrBadSnapshot)
+		}
+	}
+	return err
+}
+
+func (r *snapshotReader) nextFrame() error {
+	if err := r.fill(frameHeader); err != nil {
+		return err
+	}
+	length, checksum := binary.BigEndian.Uint32(r.frame), binary.BigEndian.Uint32(r.frame[4:])
+	if length > maxFrameBytes {
+		return fmt.Errorf("%w: the frame at byte %d is too long", ErrBadSnapshot, r.read)
+	}
+	if err := r.fill(int(length)); err != nil {
+		return err
+	}
+	if r.checksum = crc32.Update(r.checksum, castagnoli, r.frame); r.checksum != checksum {
+		return fmt.Errorf("%w: the frame before byte %d fails its checksum", ErrBadSnapshot, r.read)
+	}
+	return nil
+}
+
+func (r *snapshotReader) fill(length int) error {
+	r.frame = slices.Grow(r.frame[:0], length)[:length]
+	n, err := io.ReadFull(r.from, r.frame)
+	if r.read += int64(n); err != nil {
+		return fmt.Errorf("%w: it ends at byte %d: %w", ErrBadSnapshot, r.read, err)
+	}
+	return nil
+}

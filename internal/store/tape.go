@@ -1,0 +1,104 @@
+package store
+
+import (
+	"encoding/binary"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/wire"
+	"kestrelsound.coop/islandline/order"
+)
+
+// pageBytes is when a page is full. The record that fills it is not split, so
+// pages run over, and the same records make the same pages on every replica.
+const pageBytes = 4096
+
+// A place is where a record starts: a page's number times pageBytes, plus an
+// offset. Pages are numbered from 1, so zero is nowhere.
+type place uint64
+
+const tapeStart place = pageBytes
+
+func (p place) page() uint64 { return uint64(p / pageBytes) }
+func (p place) offset() int  { return int(p % pageBytes) }
+
+// A tape is the end of the history: the page still being filled. It lives in
+// the head until it is full, so that a page's row is written only once.
+type tape struct {
+	number uint64
+	open   []byte
+}
+
+func (t *tape) end() place { return place(t.number*pageBytes) + place(len(t.open)) }
+
+// Each record begins with a tag. Numbers are varints, and a record names an
+// earlier one by how far back it lies.
+const (
+	causeTag = iota + 1
+	orderCauseTag
+	postingTag
+	receiptTag
+)
+
+// A cause is what neighbouring records share: both sides of a payment and its
+// receipt, or a run of imports.
+type cause struct {
+	time  charter.Time
+	order order.ID
+	memo  string
+}
+
+func (c *cause) append(to []byte) []byte {
+	if c.order == (order.ID{}) {
+		to = append(to, causeTag)
+	} else {
+		to = append(append(to, orderCauseTag), c.order[:]...)
+	}
+	return wire.AppendBytes(binary.AppendUvarint(to, uint64(c.time)), c.memo)
+}
+
+func readCause(r *wire.Reader, tag byte) (c cause) {
+	if tag == orderCauseTag {
+		r.Fill(c.order[:])
+	} else if tag != causeTag {
+		r.Fail("tag %d where a cause should be", tag)
+	}
+	c.time, c.memo = charter.Time(r.Uvarint()), string(r.Bytes(r.Len()))
+	return c
+}
+
+// A link is a posting as it lies on the tape: without its number, which is its
+// position in the chain, and without what its cause says.
+type link struct {
+	ledger.Posting
+	cause, previous place
+}
+
+func appendLink(to []byte, at place, p *ledger.Posting, cause, previous place) []byte {
+	to = append(to, postingTag, byte(p.Kind))
+	to = binary.AppendUvarint(to, uint64(at-cause))
+	to = binary.AppendUvarint(to, uint64(at-previous))
+	to = binary.AppendUvarint(to, uint64(p.Account))
+	to = binary.AppendVarint(to, int64(p.Amount))
+	to = binary.AppendUvarint(to, uint64(p.Balance))
+	return binary.AppendUvarint(appendAddress(to, p.Counterparty), p.Index)
+}
+
+// read reads what follows the tag.
+func (l *link) read(r *wire.Reader, at place) {
+	l.Kind = ledger.PostingKind(r.Byte())
+	l.cause = at - place(r.Uvarint())
+	l.previous = at - place(r.Uvarint())
+	l.Account = charter.AccountID(r.Uvarint())
+	l.Amount = charter.Amount(r.Varint())
+	l.Balance = charter.Amount(r.Uvarint())
+	l.Counterparty, l.Index = readAddress(r), r.Uvarint()
+}
+
+func appendAddress(to []byte, address charter.Address) []byte {
+	return binary.AppendUvarint(binary.AppendUvarint(to, uint64(address.Region)), uint64(address.Account))
+}
+
+func readAddress(r *wire.Reader) charter.Address {
+	return charter.Address{Region: charter.RegionID(r.Uvarint()), Account: charter.AccountID(r.Uvarint())}
+}
