@@ -50,6 +50,7 @@ const (
 	CodeWrongNetwork   Code = "wrong_network"
 	CodeWrongRegion    Code = "wrong_region"
 	CodeIDConflict     Code = "id_conflict"
+	CodeInvitationUsed Code = "invitation_used"
 	CodeUnknownAccount Code = "unknown_account"
 	CodeNotEntitled    Code = "not_entitled"
 	CodeFenced         Code = "fenced"
