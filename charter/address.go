@@ -27,13 +27,17 @@ type Address struct {
 // ErrAddress is wrapped by every failure of ParseAddress.
 var ErrAddress = errors.New("bad address")
 
+// RegionName returns a region's name, or its number if the charter lacks it.
+func (c *Charter) RegionName(id RegionID) string {
+	if region := c.Region(id); region != nil {
+		return region.Name
+	}
+	return "region" + strconv.Itoa(int(id))
+}
+
 // FormatAddress writes an address for people.
 func (c *Charter) FormatAddress(address Address) string {
-	name := "region" + strconv.Itoa(int(address.Region))
-	if region := c.Region(address.Region); region != nil {
-		name = region.Name
-	}
-	stem := name + "-" + strconv.FormatUint(uint64(address.Account), 10)
+	stem := c.RegionName(address.Region) + "-" + strconv.FormatUint(uint64(address.Account), 10)
 	return stem + "-" + c.checkCharacters(stem)
 }
 
