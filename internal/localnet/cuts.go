@@ -101,12 +101,19 @@ func (n *Network) CutRegion(region *Region) {
 	}
 }
 
-// RestoreRegion undoes every cut of a region's links.
-func (n *Network) RestoreRegion(region *Region) {
-	for ends, path := range n.proxied().linkPaths {
-		if ends[0] == region || ends[1] == region {
+// RestoreLink undoes the cuts between two regions, both ways.
+func (n *Network) RestoreLink(a, b *Region) {
+	for _, ends := range [][2]*Region{{a, b}, {b, a}} {
+		if path := n.proxied().linkPaths[ends]; path != nil {
 			path.heal()
 		}
+	}
+}
+
+// RestoreRegion undoes every cut of a region's links.
+func (n *Network) RestoreRegion(region *Region) {
+	for _, other := range n.Regions {
+		n.RestoreLink(region, other)
 	}
 }
 

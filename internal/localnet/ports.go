@@ -26,7 +26,7 @@ func claimPorts() (first int, claim io.Closer, err error) {
 		if err != nil {
 			continue
 		}
-		if portsFree(first) {
+		if CheckPorts(first, 1) == nil {
 			return first, claim, nil
 		}
 		claim.Close()
@@ -34,15 +34,23 @@ func claimPorts() (first int, claim io.Closer, err error) {
 	return 0, nil, errors.New("no free ports")
 }
 
-func portsFree(first int) bool {
-	for port := first; port < first+portsPerRegion; port++ {
+// CheckPorts returns an error if so many regions could not listen from basePort on.
+func CheckPorts(basePort, regions int) error {
+	for port := basePort; basePort != 0 && port < basePort+regions*portsPerRegion; port++ {
 		listener, err := net.Listen("tcp", loopback(port))
 		if err != nil {
-			return false
+			return err
 		}
 		listener.Close()
 	}
-	return true
+	return nil
+}
+
+// SparePort returns the port of the region's block that no node uses.
+func (r *Region) SparePort() int {
+	_, text, _ := net.SplitHostPort(r.Nodes[0].home.Config.Public.API)
+	port, _ := strconv.Atoi(text)
+	return port + portsPerRegion - 1
 }
 
 func loopback(port int) string { return net.JoinHostPort("127.0.0.1", strconv.Itoa(port)) }

@@ -1,0 +1,149 @@
+package cli
+
+import (
+	"crypto/sha256"
+	"slices"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/order"
+)
+
+type accountCommand struct {
+	Invite  inviteCommand  `cmd:"" help:"Make an invitation with which one person can enrol."`
+	Open    openCommand    `cmd:"" help:"Open an account for a key, or for each key in a file."`
+	Recover recoverCommand `cmd:"" help:"Draft the replacement of an account's lost keys, for two registrars to sign."`
+	Freeze  freezeCommand  `cmd:"" help:"Stop an account from spending."`
+	Thaw    thawCommand    `cmd:"" help:"Let it spend again."`
+	Close   closeCommand   `cmd:"" help:"Stop an account from being paid, for good."`
+}
+
+type inviteCommand struct {
+	Name string `arg:"" help:"The name shown to those who pay the account."`
+}
+
+func (c inviteCommand) Run(s *session) error {
+	by, err := s.officer(registrar)
+	if err != nil {
+		return err
+	}
+	secret := charter.NewSecret()
+	if _, err := s.send(by, orderFlags{}, order.Invite{Invitation: secret.Key(), Name: c.Name}); err != nil {
+		return err
+	}
+	invitation := formatInvitation(by.region, secret)
+	return s.report(fields{"invitation": invitation}, "Give this to %s alone. It works once:\n  islandline enrol %s", c.Name, invitation)
+}
+
+type openCommand struct {
+	Key  string `arg:"" optional:"" help:"A public key: hexadecimal, a .pub file, or a name."`
+	Name string `help:"The name shown to those who pay the account."`
+	File string `placeholder:"CSV" help:"Lines of key and optional name. Running the same file again opens nothing twice."`
+}
+
+func (c openCommand) Run(s *session) error {
+	by, err := s.officer(registrar)
+	if err != nil {
+		return err
+	}
+	members, err := c.members(s)
+	if err != nil {
+		return err
+	}
+	for batch := range slices.Chunk(members, order.MaxList) {
+		open := order.Open{Members: batch}
+		digest := sha256.Sum256(order.AppendBody(nil, open))
+		receipt, err := s.send(by, orderFlags{ID: order.ID(digest[:16])}, open)
+		if err != nil {
+			return err
+		}
+		address, err := s.charter.ParseAddress(receipt.Opened)
+		if err != nil {
+			return err
+		}
+		for _, member := range batch {
+			opened := s.charter.FormatAddress(address)
+			s.report(fields{"address": opened, "key": member.Key, "name": member.Name}, "%s  %s  %s", opened, member.Key, member.Name)
+			address.Account++
+		}
+	}
+	return nil
+}
+
+func (c openCommand) members(s *session) (members []order.Member, err error) {
+	rows := [][]string{{c.Key, c.Name}}
+	if (c.Key == "") == (c.File == "") {
+		return nil, usagef("give a key or --file")
+	} else if c.File != "" {
+		if rows, err = readRows(c.File, 1, 2); err != nil {
+			return nil, err
+		}
+	}
+	for _, row := range rows {
+		key, err := s.parsePublicKey(row[0])
+		if err != nil {
+			return nil, err
+		}
+		members = append(members, order.Member{Key: key, Name: row[1]})
+	}
+	return members, nil
+}
+
+type recoverCommand struct {
+	Address string     `arg:""`
+	Key     string     `arg:"" help:"The member's new public key."`
+	Draft   draftFlags `embed:""`
+}
+
+func (c recoverCommand) Run(s *session) error {
+	if err := s.readCharter(); err != nil {
+		return err
+	}
+	address, err := s.parseAddress(c.Address)
+	if err != nil {
+		return err
+	}
+	key, err := s.parsePublicKey(c.Key)
+	if err != nil {
+		return err
+	}
+	return c.Draft.write(s, address.Region, order.Recover{Account: address.Account, Key: key})
+}
+
+type accountChange struct {
+	Address string     `arg:""`
+	Order   orderFlags `embed:""`
+}
+
+func (c accountChange) send(s *session, state string, change func(charter.AccountID) order.Body) error {
+	if err := s.readCharter(); err != nil {
+		return err
+	}
+	address, err := s.parseAddress(c.Address)
+	if err != nil {
+		return err
+	}
+	s.Region = s.regionName(address.Region)
+	by, err := s.officer(registrar)
+	if err != nil {
+		return err
+	}
+	return s.sendAndReport(by, c.Order, change(address.Account), "%s is %s.", s.charter.FormatAddress(address), state)
+}
+
+type (
+	freezeCommand accountChange
+	thawCommand   accountChange
+	closeCommand  accountChange
+)
+
+func (c freezeCommand) Run(s *session) error {
+	return accountChange(c).send(s, "frozen", func(a charter.AccountID) order.Body { return order.Freeze{Account: a, Frozen: true} })
+}
+
+func (c thawCommand) Run(s *session) error {
+	return accountChange(c).send(s, "thawed", func(a charter.AccountID) order.Body { return order.Freeze{Account: a} })
+}
+
+func (c closeCommand) Run(s *session) error {
+	return accountChange(c).send(s, "closed", func(a charter.AccountID) order.Body { return order.Close{Account: a} })
+}

@@ -1,0 +1,51 @@
+package cli
+
+import (
+	"path/filepath"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/home"
+)
+
+type amendCommand struct {
+	From    string     `arg:"" name:"directory" type:"existingdir" help:"A region's directory in the roll, as the region should now be. With --quorum, the roll itself."`
+	Reason  string     `required:"" help:"Kept in the charter for ever."`
+	Quorum  int        `xor:"what" help:"Replace the trustees with those in the roll, of whom so many decide."`
+	Restart bool       `xor:"what" help:"Begin the region's streams afresh, after a restore or a fork."`
+	Draft   draftFlags `embed:""`
+}
+
+func (c amendCommand) Run(s *session) (err error) {
+	if err := s.readCharter(); err != nil {
+		return err
+	}
+	amendment := charter.Amendment{Network: s.charter.Network, Number: s.charter.Number + 1, Reason: c.Reason}
+	if c.Quorum != 0 {
+		amendment.Trustees = new(charter.Trustees)
+		*amendment.Trustees, err = home.RollTrustees(c.From, c.Quorum)
+	} else {
+		amendment.Region = new(charter.Region)
+		*amendment.Region, err = home.RollRegion(c.From, s.entryFor(filepath.Base(c.From)), []byte(s.charter.Authority))
+		if c.Restart {
+			amendment.Region.Generation++
+		}
+	}
+	if err != nil {
+		return err
+	}
+	if _, err := s.charter.Preview(amendment); err != nil {
+		return failf("that amendment would be refused: %v", err)
+	}
+	return c.Draft.writeDocument(s, amendment.Draft(), describeAmendment(s.charter, amendment))
+}
+
+// entryFor returns the region with that name, or a blank one with the next id.
+func (s *session) entryFor(name string) (entry charter.Region) {
+	for _, region := range s.charter.Regions {
+		if region.Name == name {
+			return region
+		}
+		entry.ID = max(entry.ID, region.ID+1)
+	}
+	return entry
+}

@@ -1,0 +1,48 @@
+package cli
+
+import "kestrelsound.coop/islandline/client"
+
+type balanceCommand struct{}
+
+func (balanceCommand) Run(s *session) error {
+	member, err := s.member()
+	if err != nil {
+		return err
+	}
+	account, err := member.Account(s.patience(), member.account)
+	if err != nil {
+		return err
+	}
+	var p page
+	p.line("%s has %s.", account.Address, s.money(account.Balance))
+	if account.State != "open" {
+		p.line("The account is %s.", account.State)
+	}
+	if account.Home != "" {
+		p.line("It is a travel purse of %s.", account.Home)
+	}
+	if account.PendingCount > 0 {
+		p.line("%s has left it in %s, still on the way.", s.money(account.PendingAmount), count(account.PendingCount, "payment"))
+	}
+	for _, purse := range account.Purses {
+		p.line("It has a travel purse in %s; add --region %[1]s to see or spend it.", purse.Region)
+	}
+	for _, standing := range account.Standing {
+		if !standing.Ended {
+			s.describeStanding(&p, account.Address, standing)
+		}
+	}
+	return s.report(account, "%s", &p)
+}
+
+func (s *session) describeStanding(p *page, address string, standing client.Standing) {
+	marks := "up to " + s.money(standing.High) + " when below " + s.money(standing.Low)
+	switch {
+	case standing.From == address:
+		p.line("It tops up %s, %s, and has granted %s of %s.", standing.To, marks, s.money(standing.Granted), s.money(standing.Cap))
+	case standing.Asking:
+		p.line("It is topped up by %s, %s, and is waiting for a top-up now.", standing.From, marks)
+	default:
+		p.line("It is topped up by %s, %s.", standing.From, marks)
+	}
+}

@@ -1,0 +1,97 @@
+// Package cli is the islandline command: one file for each of its commands.
+//
+// A command is a struct that kong fills from the arguments, with a method
+// Run(*session). It prints through session.report, so that --json works
+// everywhere, and returns errors that say what became of the money.
+package cli
+
+import (
+	"context"
+	"io"
+	"os"
+	"os/signal"
+	"syscall"
+	"time"
+
+	"github.com/alecthomas/kong"
+)
+
+const description = `A payment ledger for regions that are often cut off from each other.
+Start with "islandline demo".
+
+Exit status: 0 done; 1 failed, or a check found something wrong; 2 bad
+arguments; 3 refused, which is final; 4 busy, and nothing happened; 5 unknown,
+so send the same order again.`
+
+type options struct {
+	Dir     string        `env:"ISLANDLINE_DIR" placeholder:"DIR" help:"Where your charter and keys are. Default: ./islandline-demo if it exists, else your config directory."`
+	As      string        `env:"ISLANDLINE_AS" placeholder:"KEY" help:"The key to act with, by name or path, if more than one would do."`
+	Region  string        `env:"ISLANDLINE_REGION" placeholder:"NAME" help:"The region to act in: an officer's, or that of your travel purse."`
+	JSON    bool          `help:"Print JSON."`
+	Timeout time.Duration `default:"30s" help:"How long to keep trying for an answer."`
+}
+
+type commands struct {
+	Options options `embed:""`
+
+	Demo demoCommand `cmd:"" help:"Run a small network on this machine."`
+
+	Pay       payCommand       `cmd:"" group:"Members" help:"Pay an address in any region."`
+	Balance   balanceCommand   `cmd:"" group:"Members" help:"Show the balance, and what is on its way elsewhere."`
+	History   historyCommand   `cmd:"" group:"Members" help:"Show the account's history, or follow it."`
+	Statement statementCommand `cmd:"" group:"Members" help:"Write a statement as CSV or as an hledger journal."`
+	Pending   pendingCommand   `cmd:"" group:"Members" help:"List the payments still on their way to other regions."`
+	Export    exportCommand    `cmd:"" group:"Members" help:"Follow one such payment, or fetch its proof."`
+	Cancel    cancelCommand    `cmd:"" group:"Members" help:"Ask its destination to refuse it."`
+	Refund    refundCommand    `cmd:"" group:"Members" help:"Return all or part of a payment received."`
+	Payroll   payrollCommand   `cmd:"" group:"Members" help:"Pay many local accounts: all or none."`
+	Purse     purseCommand     `cmd:"" group:"Members" help:"Keep money in another region, to spend there during a split."`
+	Standing  standingCommand  `cmd:"" group:"Members" help:"Let another region top up your purse or its treasury."`
+	Resend    resendCommand    `cmd:"" group:"Members" help:"Send again each order that got no answer."`
+	Receipt   receiptCommand   `cmd:"" group:"Members" help:"Ask what became of an order."`
+	Enrol     enrolCommand     `cmd:"" group:"Members" help:"Open your account with a registrar's invitation."`
+	Key       keyCommand       `cmd:"" group:"Members" help:"Make keys, and say which may use your account."`
+
+	Account accountCommand `cmd:"" group:"Registrars" help:"Open, recover, freeze and close accounts."`
+
+	Issue     issueCommand     `cmd:"" group:"Trustees" help:"Draft an order that creates supply."`
+	Cap       capCommand       `cmd:"" group:"Trustees" help:"Draft an order that bounds the inflow from a region."`
+	Reconcile reconcileCommand `cmd:"" group:"Trustees" help:"Draft an order that books a loss, and reopens a restored region."`
+	Amend     amendCommand     `cmd:"" group:"Trustees" help:"Draft an amendment: a new node, key, officer or region."`
+	Sign      signCommand      `cmd:"" group:"Trustees" help:"Read a draft and add your signature, offline."`
+	Submit    submitCommand    `cmd:"" group:"Trustees" help:"Hand in a signed order, amendment, certificate or refusal."`
+
+	Init     initCommand     `cmd:"" group:"Operators" help:"Found a network, or prepare a node for one."`
+	Status   statusCommand   `cmd:"" group:"Operators" help:"See at a glance whether a region is healthy."`
+	Rotate   rotateCommand   `cmd:"" group:"Operators" help:"Make a node's next keys."`
+	Vouch    vouchCommand    `cmd:"" group:"Operators" help:"Tell a waiting node that its disk is current."`
+	Stepdown stepdownCommand `cmd:"" group:"Operators" help:"Have the leader hand over to another node."`
+
+	Verify  verifyCommand  `cmd:"" group:"Anyone" help:"Check a certificate, refusal or other signed file, offline."`
+	Charter charterCommand `cmd:"" group:"Anyone" help:"Show the charter, or fetch its amendments."`
+}
+
+// Main runs one command and returns its exit status.
+func Main(args []string, stdout, stderr io.Writer) int {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	context.AfterFunc(ctx, stop) // A second signal ends a command that is slow to stop.
+	if len(args) == 0 {
+		args = []string{"--help"}
+	}
+	return run(ctx, args, stdout, stderr)
+}
+
+func run(ctx context.Context, args []string, stdout, stderr io.Writer) int {
+	var root commands
+	parser := kong.Must(&root, kong.Name("islandline"), kong.Description(description), kong.Writers(stdout, stderr),
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true, FlagsLast: true}))
+	s := &session{ctx: ctx, stdout: stdout, stderr: stderr}
+	command, err := parser.Parse(args)
+	if err != nil {
+		return s.fail(usagef("%v", err).hinting("add --help to see what the command takes"))
+	}
+	s.options = root.Options
+	defer s.close()
+	return s.fail(command.Run(s))
+}

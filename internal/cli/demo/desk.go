@@ -1,0 +1,67 @@
+package demo
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"net/http"
+	"net/http/httputil"
+	"net/url"
+	"path/filepath"
+	"time"
+
+	"kestrelsound.coop/islandline/internal/home"
+	"kestrelsound.coop/islandline/internal/localnet"
+)
+
+// deskFile holds the first desk's URL while the demo runs.
+const deskFile = "desk"
+
+func (d *Demo) openDesks() error {
+	for _, region := range d.Network.Regions {
+		d.Desks = append(d.Desks, fmt.Sprint("http://localhost:", region.SparePort()))
+	}
+	for _, region := range d.Network.Regions {
+		listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", region.SparePort()))
+		if err != nil {
+			return err
+		}
+		server := &http.Server{Handler: d.desk(region), ReadHeaderTimeout: 10 * time.Second}
+		go server.Serve(listener)
+		d.servers = append(d.servers, server)
+	}
+	return home.WriteFile(filepath.Join(d.Network.Dir, deskFile), []byte(d.Desks[0]), 0o644)
+}
+
+// A desk is a region's door on localhost, which browsers and curl trust without
+// a certificate. It serves the controls under /demo/, and passes all else to a
+// living node.
+func (d *Demo) desk(region *localnet.Region) http.Handler {
+	routes := d.controls()
+	routes.Handle("/", &httputil.ReverseProxy{
+		Rewrite: func(r *httputil.ProxyRequest) { r.SetURL(&url.URL{Scheme: "https", Host: "localhost"}) },
+		Transport: &http.Transport{
+			TLSClientConfig: &tls.Config{RootCAs: d.Network.RootCAs()},
+			DialContext: func(ctx context.Context, _, _ string) (conn net.Conn, err error) {
+				for _, address := range region.Client().Nodes() {
+					if conn, err = new(net.Dialer).DialContext(ctx, "tcp", address); err == nil {
+						break
+					}
+				}
+				return conn, err
+			},
+		},
+		ErrorHandler: func(w http.ResponseWriter, _ *http.Request, err error) {
+			http.Error(w, err.Error(), http.StatusBadGateway)
+		},
+	})
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		// Another site could point a name of its own at this machine.
+		if host, _, _ := net.SplitHostPort(r.Host); host != "localhost" && host != "127.0.0.1" {
+			http.Error(w, "the demo answers only to localhost", http.StatusMisdirectedRequest)
+			return
+		}
+		routes.ServeHTTP(w, r)
+	})
+}

@@ -1,0 +1,102 @@
+package cli
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/order"
+)
+
+// What a person signs is put into words here, from the bytes that they sign.
+// Text that a drafter chose is quoted, so that it cannot pass for ours.
+
+func (s *session) describe(o order.Order) string {
+	region := s.regionName(o.Region)
+	local := func(account charter.AccountID) string {
+		return s.charter.FormatAddress(charter.Address{Region: o.Region, Account: account})
+	}
+	switch body := o.Body.(type) {
+	case order.Pay:
+		return fmt.Sprintf("%s pays %s to %s.", local(o.Account), s.money(body.Amount), s.charter.FormatAddress(body.To))
+	case order.Recover:
+		return fmt.Sprintf("Replace every key of %s with %s.", local(body.Account), body.Key)
+	case order.Issue:
+		return fmt.Sprintf("Issue number %d of %s: create %s in its treasury.", body.Number, region, s.money(body.Amount))
+	case order.Reconcile:
+		return s.describeReconcile(o.Region, body)
+	case order.SetCap:
+		if body.Cap == 0 {
+			return fmt.Sprintf("Lift the cap on what %s takes in from %s.", region, s.regionName(body.Source))
+		}
+		return fmt.Sprintf("From now, %s takes in at most %s net from %s.", region, s.money(body.Cap), s.regionName(body.Source))
+	}
+	return fmt.Sprintf("An order of %s, of kind %s: %+v", local(o.Account), o.Body.Kind(), o.Body)
+}
+
+func describeCharter(c *charter.Charter) string {
+	var p page
+	p.line("%q, network %s, with %s.", c.Name, c.Network, count(c.Number, "amendment"))
+	p.line("Its currency is %s, with %d decimals.", c.Currency.Code, c.Currency.Decimals)
+	describeTrustees(&p, c.Trustees)
+	for _, region := range c.Regions {
+		describeRegion(&p, &charter.Region{}, &region)
+	}
+	return strings.TrimSuffix(p.String(), "\n")
+}
+
+func describeAmendment(before *charter.Charter, amendment charter.Amendment) string {
+	var p page
+	p.line("Amendment %d: %q", amendment.Number, amendment.Reason)
+	if amendment.Trustees != nil {
+		describeTrustees(&p, *amendment.Trustees)
+	}
+	if next := amendment.Region; next != nil {
+		held := before.Region(next.ID)
+		if held == nil {
+			held = &charter.Region{}
+			p.line("It adds a region.")
+		}
+		describeRegion(&p, held, next)
+	}
+	return strings.TrimSuffix(p.String(), "\n")
+}
+
+func describeTrustees(p *page, trustees charter.Trustees) {
+	p.line("Any %d of these trustees decide:", trustees.Quorum)
+	for _, key := range trustees.Keys {
+		p.line("  %s", key)
+	}
+}
+
+// describeRegion lists what differs from the entry that was held before.
+func describeRegion(p *page, held, next *charter.Region) {
+	p.line("Region %d, %s, at %q:", next.ID, next.Name, next.Hostname)
+	if next.Generation != held.Generation {
+		p.line("  Its streams with every other region begin afresh, as generation %d.", next.Generation)
+	}
+	for _, node := range held.Nodes {
+		if next.Node(node.ID) == nil {
+			p.line("  node %d\tis retired", node.ID)
+		}
+	}
+	for _, node := range next.Nodes {
+		if !slices.Contains(held.Nodes, node) {
+			p.line("  node %d\tAPI %q, peer %q, link %q", node.ID, node.API, node.Peer, node.Link)
+			p.line("\tcheckpoint %.16s…, TLS %.16s…, cargo %.16s…", node.CheckpointKey, node.TLSKey, node.CargoKey)
+		}
+	}
+	for _, role := range []role{registrar, treasurer, operator} {
+		for _, key := range role.keys(held) {
+			if !slices.Contains(role.keys(next), key) {
+				p.line("  %s\t%s leaves office", role.name, key)
+			}
+		}
+		for _, key := range role.keys(next) {
+			if !slices.Contains(role.keys(held), key) {
+				p.line("  %s\t%s", role.name, key)
+			}
+		}
+	}
+}

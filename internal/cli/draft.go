@@ -1,0 +1,78 @@
+package cli
+
+import (
+	"errors"
+	"io/fs"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/home"
+	"kestrelsound.coop/islandline/order"
+)
+
+// What several people must sign is drafted into a file, which goes from one
+// signer's machine to the next and is then submitted.
+
+type draftFlags struct {
+	Out string `short:"o" required:"" placeholder:"FILE" help:"Where to write the draft."`
+}
+
+func (f draftFlags) write(s *session, region charter.RegionID, body order.Body) error {
+	draft := order.Order{Network: s.charter.Network, Region: region, Account: charter.Treasury, ID: order.NewID(), Body: body}
+	unsigned, err := draft.With()
+	if err != nil {
+		return usagef("%v", err)
+	}
+	return f.writeDocument(s, encodeOrder(unsigned), s.describe(draft))
+}
+
+func (f draftFlags) writeDocument(s *session, document []byte, meaning string) error {
+	if err := home.CreateFile(f.Out, document, 0o644); errors.Is(err, fs.ErrExist) {
+		return usagef("%s exists, and may hold signatures", f.Out).hinting("name another file")
+	} else if err != nil {
+		return err
+	}
+	return s.report(fields{"file": f.Out, "meaning": meaning},
+		"%s\nIt has no force yet. Each signer runs \"islandline sign %s\".", meaning, f.Out)
+}
+
+type issueCommand struct {
+	Into   string     `arg:"" name:"region" help:"The region whose treasury receives it."`
+	Amount string     `arg:""`
+	Number uint64     `required:"" help:"1 for the region's first issue, and so on; status shows the next."`
+	Draft  draftFlags `embed:""`
+}
+
+func (c issueCommand) Run(s *session) error {
+	region, err := s.parseRegion(c.Into)
+	if err != nil {
+		return err
+	}
+	amount, err := s.parseAmount(c.Amount)
+	if err != nil {
+		return err
+	}
+	return c.Draft.write(s, region.ID, order.Issue{Number: c.Number, Amount: amount})
+}
+
+type capCommand struct {
+	In     string     `arg:"" name:"region" help:"The region to protect."`
+	Source string     `arg:"" help:"The region whose inflow is bounded."`
+	Amount string     `arg:"" help:"The most net inflow, counted afresh from now. 0 lifts the cap."`
+	Draft  draftFlags `embed:""`
+}
+
+func (c capCommand) Run(s *session) error {
+	region, err := s.parseRegion(c.In)
+	if err != nil {
+		return err
+	}
+	source, err := s.parseRegion(c.Source)
+	if err != nil {
+		return err
+	}
+	amount, err := s.parseAmount(c.Amount)
+	if err != nil {
+		return err
+	}
+	return c.Draft.write(s, region.ID, order.SetCap{Source: source.ID, Cap: amount})
+}

@@ -1,0 +1,59 @@
+package cli
+
+import (
+	"errors"
+	"io/fs"
+	"strings"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/home"
+	"kestrelsound.coop/islandline/order"
+)
+
+type enrolCommand struct {
+	Invitation string `arg:"" help:"As the registrar gave it."`
+	Name       string `arg:"" optional:"" default:"me" help:"A name for your new key."`
+}
+
+// An invitation is written as its region's name, a dot, and its secret.
+func formatInvitation(region *charter.Region, secret *charter.Secret) string {
+	text, _ := secret.MarshalText()
+	return region.Name + "." + string(text)
+}
+
+func (c enrolCommand) Run(s *session) error {
+	name, text, _ := strings.Cut(strings.TrimSpace(c.Invitation), ".")
+	invitation := heldKey{KeyFile: home.KeyFile{Secret: new(charter.Secret)}}
+	if err := invitation.Secret.UnmarshalText([]byte(text)); err != nil {
+		return usagef("an invitation is a region's name, a dot, and 64 hexadecimal digits")
+	}
+	region, err := s.parseRegion(name)
+	if err != nil {
+		return err
+	}
+	invited, err := s.actor(invitation, charter.Address{Region: region.ID, Account: charter.Treasury})
+	if err != nil {
+		return err
+	}
+	// The key is kept first and the id follows from it, so trying again is safe.
+	err = home.KeyFile{Secret: charter.NewSecret()}.Create(s.keyPath(c.Name))
+	if err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	key, err := s.readKey(c.Name)
+	if err != nil {
+		return err
+	} else if key.Account != "" {
+		return usagef("the key %s already has the account %s", key.name, key.Account).hinting("give another name after the invitation")
+	}
+	public := key.Secret.Key()
+	receipt, err := s.send(invited, orderFlags{ID: order.ID(public[:16])}, order.Enrol{Key: public})
+	if err != nil {
+		return err
+	}
+	key.Account = receipt.Opened
+	if err := key.Update(key.path); err != nil {
+		return err
+	}
+	return s.report(receipt, "Your address is %s. Its key is %s, and nowhere else.", key.Account, key.path)
+}

@@ -1,0 +1,83 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"strings"
+
+	"kestrelsound.coop/islandline/client"
+)
+
+const (
+	exitFailed = iota + 1
+	exitUsage
+	exitRefused
+	exitBusy
+	exitUnknown
+)
+
+// A failure is an error as a person or a script should meet it.
+type failure struct {
+	Message string        `json:"error"`
+	Hint    string        `json:"hint,omitempty"`
+	Answer  client.Answer `json:"answer,omitempty"`
+	Code    client.Code   `json:"code,omitempty"`
+	ID      string        `json:"id,omitempty"`
+	exit    int
+}
+
+func (f *failure) Error() string { return f.Message }
+
+func failf(format string, args ...any) *failure {
+	return &failure{Message: fmt.Sprintf(format, args...), exit: exitFailed}
+}
+
+// usagef is a failure that lies in the arguments. Nothing was sent.
+func usagef(format string, args ...any) *failure {
+	return &failure{Message: fmt.Sprintf(format, args...), exit: exitUsage}
+}
+
+func (f *failure) hinting(format string, args ...any) *failure {
+	f.Hint = fmt.Sprintf(format, args...)
+	return f
+}
+
+// errFinding ends a check whose report has already said what is wrong.
+var errFinding = errors.New("the check found something wrong")
+
+var exits = map[client.Answer]int{client.Refused: exitRefused, client.Busy: exitBusy, client.Unknown: exitUnknown}
+
+func failureOf(err error) *failure {
+	if f, ok := errors.AsType[*failure](err); ok {
+		return f
+	}
+	f := failf("%v", err)
+	if problem, ok := errors.AsType[*client.Problem](err); ok {
+		f.Answer, f.Code, f.Hint, f.exit = problem.Answer, problem.Code, problem.Hint, exits[problem.Answer]
+		if problem.Code == client.CodeUnavailable {
+			f.Hint = cmp.Or(f.Hint, `"islandline status" shows which nodes answer`)
+		}
+	}
+	return f
+}
+
+// fail prints an error, if there is one, and returns the exit status.
+func (s *session) fail(err error) int {
+	if err == nil {
+		return 0
+	} else if errors.Is(err, errFinding) {
+		return exitFailed
+	}
+	f := failureOf(err)
+	if s.JSON {
+		s.report(f, "")
+	}
+	fmt.Fprintln(s.stderr, "islandline:", f.Message)
+	if f.Hint != "" {
+		fmt.Fprintln(s.stderr, "hint:", f.Hint)
+	}
+	return f.exit
+}
+
+func sentence(text string) string { return strings.TrimSuffix(text, ".") + "." }

@@ -1,0 +1,61 @@
+package cli
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"kestrelsound.coop/islandline/client"
+)
+
+type historyCommand struct {
+	Limit  int    `short:"n" default:"20" help:"How many of the newest lines to show."`
+	Before uint64 `placeholder:"LINE" xor:"follow" help:"Show only lines before this one."`
+	Follow bool   `short:"f" xor:"follow" help:"Go on to show each line as it commits."`
+}
+
+func (c historyCommand) Run(s *session) error {
+	member, err := s.member()
+	if err != nil {
+		return err
+	}
+	query := client.HistoryQuery{NewestFirst: true, Before: c.Before, Limit: min(max(c.Limit, 1), client.MaxPage)}
+	history, err := member.History(s.patience(), member.account, query)
+	if err != nil {
+		return err
+	}
+	slices.Reverse(history.Lines)
+	if !s.JSON {
+		fmt.Fprintf(s.stdout, lineLayout+"\n", "line", "time", "", "amount", "balance", "with", "memo")
+	}
+	var newest uint64
+	for _, line := range history.Lines {
+		s.reportLine(line)
+		newest = line.Seq
+	}
+	if !c.Follow {
+		if history.More && !s.JSON {
+			fmt.Fprintf(s.stdout, "For earlier lines, add --before %d.\n", history.Lines[0].Seq)
+		}
+		return nil
+	}
+	for line, err := range member.Feed(s.ctx, member.account, newest) {
+		if err != nil {
+			return err
+		}
+		s.reportLine(line)
+	}
+	return nil
+}
+
+// The columns have fixed widths, since lines may go on arriving.
+const lineLayout = "%6v  %-16s  %-15s %12s %12s  %-20s  %s"
+
+func (s *session) reportLine(line client.Line) {
+	number, memo := s.charter.Currency.Number, line.Memo
+	if line.Export != nil {
+		memo = fmt.Sprintf("[%s] %s", line.Export, memo)
+	}
+	text := fmt.Sprintf(lineLayout, line.Seq, when(line.Time), line.Kind, number(line.Amount), number(line.Balance), line.Counterparty, memo)
+	s.report(line, "%s", strings.TrimRight(text, " "))
+}

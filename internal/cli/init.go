@@ -1,0 +1,223 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/home"
+)
+
+// The steps of a founding, in order. docs/runbook.md tells who takes each.
+type initCommand struct {
+	Node        initNodeCommand        `cmd:"" help:"1. On each node: make its secrets, and a card for the roll."`
+	Authority   initAuthorityCommand   `cmd:"" help:"2. Offline: make the authority that certifies the nodes' APIs."`
+	Charter     initCharterCommand     `cmd:"" help:"3. Draft the charter from the roll, for the trustees to sign."`
+	Certificate initCertificateCommand `cmd:"" help:"4. Offline: make a certificate beside each card."`
+	Join        initJoinCommand        `cmd:"" help:"5. On each node: install the charter and its certificate."`
+	Found       initFoundCommand       `cmd:"" help:"6. On each node of a new region, once: found it."`
+}
+
+type homeFlag struct {
+	Home string `env:"ISLANDLINE_HOME" required:"" placeholder:"DIR" help:"The node's home directory."`
+}
+
+func (f homeFlag) open() (*home.Home, error) {
+	h, err := home.Open(f.Home)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, usagef("%s is not a node's home: %v", f.Home, err).hinting(`"islandline init node" makes one`)
+	}
+	return h, err
+}
+
+type initNodeCommand struct {
+	Of      string         `arg:"" name:"region"`
+	ID      charter.NodeID `arg:"" help:"1 to 5 at first. A replacement takes a number never used before."`
+	Address string         `arg:"" help:"HOST:PORT of its API. Its peers use the next port, and other regions the one after."`
+	Where   homeFlag       `embed:""`
+	MarkDir string         `type:"path" placeholder:"DIR" help:"A directory on a second device, which lets it prove its disk current after a power cut."`
+}
+
+func (c initNodeCommand) Run(s *session) error {
+	host, portText, _ := net.SplitHostPort(c.Address)
+	port, err := strconv.ParseUint(portText, 10, 16)
+	if err != nil || host == "" || port == 0 || port > 65533 {
+		return usagef("%q is not a host and port such as 10.1.0.11:7400", c.Address)
+	}
+	at := func(port uint64) string { return net.JoinHostPort(host, strconv.FormatUint(port, 10)) }
+	public := home.Addresses{API: at(port), Peer: at(port + 1), Link: at(port + 2)}
+	h, err := home.Create(c.Where.Home, home.Config{Region: c.Of, Node: c.ID, Public: public, MarkDir: c.MarkDir})
+	if errors.Is(err, fs.ErrExist) {
+		return usagef("%s already holds a node's secrets, which are never replaced", c.Where.Home)
+	} else if err != nil {
+		return err
+	}
+	return s.reportCard(h)
+}
+
+func (s *session) reportCard(h *home.Home) error {
+	card, err := h.Card()
+	if err != nil {
+		return err
+	}
+	return s.report(card, "The node's keys are: checkpoint %.16s…, TLS %.16s…, cargo %.16s…\nCopy %s, which is public, to %s/%d.card in the roll.",
+		card.Node.CheckpointKey, card.Node.TLSKey, card.Node.CargoKey, h.CardFile(), card.Region, card.Node.ID)
+}
+
+type initAuthorityCommand struct {
+	In     string `arg:"" name:"directory" help:"Where to keep it, away from every node."`
+	Domain string `required:"" help:"Each region's hostname is its name under this, such as kestrel.internal."`
+}
+
+func (c initAuthorityCommand) Run(s *session) error {
+	if _, err := home.CreateAuthority(c.In, "Islandline at "+c.Domain, c.Domain); err != nil {
+		return err
+	}
+	file := filepath.Join(c.In, home.AuthorityFile)
+	return s.report(fields{"file": file}, "The authority can certify names under %s and no others.\nCopy %s, which is public, into the roll.", c.Domain, file)
+}
+
+type initCharterCommand struct {
+	Roll     string     `arg:"" type:"existingdir" help:"Holds authority.crt, *trustee*.pub, and a directory for each region with its *.card, *registrar*.pub, *treasurer*.pub and *operator*.pub."`
+	Name     string     `required:"" help:"The cooperative's."`
+	Currency string     `required:"" placeholder:"CODE" help:"Such as KSD."`
+	Decimals int        `default:"2"`
+	Quorum   int        `required:"" help:"How many trustees decide."`
+	Draft    draftFlags `embed:""`
+}
+
+func (c initCharterCommand) Run(s *session) error {
+	authority, err := os.ReadFile(filepath.Join(c.Roll, home.AuthorityFile))
+	if err != nil {
+		return err
+	}
+	founding := &charter.Charter{
+		Network: charter.NewNetworkID(), Name: c.Name, Authority: string(authority),
+		Currency: charter.Currency{Code: c.Currency, Decimals: c.Decimals},
+	}
+	if founding.Trustees, err = home.RollTrustees(c.Roll, c.Quorum); err != nil {
+		return err
+	}
+	entries, err := os.ReadDir(c.Roll)
+	if err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		if entry.IsDir() && !strings.HasPrefix(entry.Name(), ".") {
+			blank := charter.Region{ID: charter.RegionID(len(founding.Regions) + 1)}
+			region, err := home.RollRegion(filepath.Join(c.Roll, entry.Name()), blank, authority)
+			if err != nil {
+				return err
+			}
+			founding.Regions = append(founding.Regions, region)
+		}
+	}
+	if err := founding.Check(); err != nil {
+		return err
+	}
+	return c.Draft.writeDocument(s, founding.Draft(), describeCharter(founding))
+}
+
+type initCertificateCommand struct {
+	Cards     []string `arg:"" name:"card"`
+	Authority string   `required:"" placeholder:"DIR" help:"Where the authority is kept."`
+}
+
+func (c initCertificateCommand) Run(s *session) error {
+	authority, err := home.OpenAuthority(c.Authority)
+	if err != nil {
+		return err
+	}
+	for _, path := range c.Cards {
+		card, err := home.ReadCard(path)
+		if err != nil {
+			return err
+		}
+		certificate, err := authority.Certify(card)
+		if err != nil {
+			return err
+		}
+		file := strings.TrimSuffix(path, ".card") + ".crt"
+		if err := home.WriteFile(file, certificate, 0o644); err != nil {
+			return err
+		}
+		s.report(fields{"file": file}, "%s is for node %d of %s.", file, card.Node.ID, card.Region)
+	}
+	return nil
+}
+
+type initJoinCommand struct {
+	Charter     string   `arg:"" help:"The signed charter, with any amendments."`
+	Certificate string   `arg:"" help:"This node's, from the authority."`
+	Where       homeFlag `embed:""`
+}
+
+func (c initJoinCommand) Run(s *session) error {
+	h, err := c.Where.open()
+	if err != nil {
+		return err
+	}
+	papers, err := home.ReadPapers(c.Charter)
+	if err != nil {
+		return err
+	}
+	certificate, err := os.ReadFile(c.Certificate)
+	if err != nil {
+		return err
+	}
+	if err := h.Join(papers, certificate); err != nil {
+		return err
+	}
+	return s.report(fields{"network": papers.Current.Network}, "This is node %d of %s, in %q.", h.Config.Node, h.Config.Region, papers.Current.Name)
+}
+
+type initFoundCommand struct {
+	Where homeFlag `embed:""`
+}
+
+func (c initFoundCommand) Run(s *session) error {
+	h, err := c.Where.open()
+	if err != nil {
+		return err
+	}
+	const rejoin = `just start it with "islandline node": a node with no data catches up from the others`
+	if running, err := s.regionRuns(h); err != nil {
+		return err
+	} else if running {
+		return failf("%s is already running, so it cannot be founded", h.Config.Region).hinting(rejoin)
+	}
+	if err := h.Found(); errors.Is(err, home.ErrFounded) {
+		return failf("%v", err).hinting(rejoin)
+	} else if err != nil {
+		return err
+	}
+	return s.report(fields{"founded": h.Config.Region}, `Founded. %s opens once four of its founders run "islandline node".`, h.Config.Region)
+}
+
+// regionRuns reports whether any node of a home's region is answering members.
+func (s *session) regionRuns(h *home.Home) (bool, error) {
+	papers, err := h.Papers()
+	if err != nil {
+		return false, err
+	}
+	s.papers, s.charter = papers, papers.Current
+	entry, err := h.Region(s.charter)
+	if err != nil {
+		return false, err
+	}
+	region, err := s.connect(entry.ID)
+	if err != nil {
+		return false, err
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, 3*time.Second)
+	defer cancel()
+	return slices.ContainsFunc(askNodes(ctx, region), func(node nodeAnswer) bool { return node.Leader != 0 }), nil
+}

@@ -1,0 +1,109 @@
+package cli
+
+import (
+	"errors"
+	"io/fs"
+	"slices"
+	"strings"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/home"
+	"kestrelsound.coop/islandline/order"
+)
+
+type keyCommand struct {
+	New    newKeyCommand    `cmd:"" help:"Make a key on this machine."`
+	List   listKeysCommand  `cmd:"" help:"List the keys on this machine."`
+	Add    addKeyCommand    `cmd:"" help:"Let another device's key use your account."`
+	Revoke revokeKeyCommand `cmd:"" help:"End a key's rights for good."`
+}
+
+type newKeyCommand struct {
+	Name string `arg:"" help:"A name, or a path that ends in .key."`
+}
+
+func (c newKeyCommand) Run(s *session) error {
+	key, path := home.KeyFile{Secret: charter.NewSecret()}, s.keyPath(c.Name)
+	if err := key.Create(path); errors.Is(err, fs.ErrExist) {
+		return usagef("%s exists, and a secret is never replaced", path)
+	} else if err != nil {
+		return err
+	}
+	return s.report(fields{"key": key.Secret.Key(), "file": path},
+		"%s\nThat is the public key, also in %s. Keep %s to yourself.", key.Secret.Key(), home.PublicKeyFile(path), path)
+}
+
+type listKeysCommand struct{}
+
+func (listKeysCommand) Run(s *session) error {
+	keys, err := s.candidates()
+	if err != nil {
+		return err
+	}
+	listed := []fields{}
+	var p page
+	p.line("name\tuse\tkey")
+	for _, key := range keys {
+		uses := s.usesOf(key)
+		listed = append(listed, fields{"name": key.name, "key": key.Secret.Key(), "uses": uses})
+		p.line("%s\t%s\t%s", key.name, strings.Join(uses, ", "), key.Secret.Key())
+	}
+	return s.report(listed, "%s", &p)
+}
+
+func (s *session) usesOf(key heldKey) []string {
+	uses := strings.Fields(key.Account)
+	if s.readCharter() != nil {
+		return uses // Keys are made before there is a charter.
+	}
+	if slices.Contains(s.charter.Trustees.Keys, key.Secret.Key()) {
+		uses = append(uses, "trustee")
+	}
+	for _, role := range []role{registrar, treasurer, operator} {
+		for _, region := range s.regionsOf(key, role) {
+			uses = append(uses, role.name+" in "+region.Name)
+		}
+	}
+	return uses
+}
+
+type keyChange struct {
+	Key   string     `arg:"" help:"A public key: hexadecimal, a .pub file, or a name."`
+	Order orderFlags `embed:""`
+}
+
+func (c keyChange) resolve(s *session) (*actor, charter.Key, error) {
+	key, err := s.parsePublicKey(c.Key)
+	if err != nil {
+		return nil, key, err
+	}
+	member, err := s.member()
+	return member, key, err
+}
+
+type addKeyCommand struct {
+	Change   keyChange `embed:""`
+	ReadOnly bool      `help:"Let it read and not spend, as for a till or a bookkeeper."`
+}
+
+func (c addKeyCommand) Run(s *session) error {
+	member, key, err := c.Change.resolve(s)
+	if err != nil {
+		return err
+	}
+	return s.sendAndReport(member, c.Change.Order, order.AddKey{Key: key, ReadOnly: c.ReadOnly},
+		`Added. On that device, "islandline balance --region %s" finds the account.`, member.region.Name)
+}
+
+type revokeKeyCommand struct {
+	Change keyChange `embed:""`
+}
+
+func (c revokeKeyCommand) Run(s *session) error {
+	member, key, err := c.Change.resolve(s)
+	if err != nil {
+		return err
+	}
+	return s.sendAndReport(member, c.Change.Order, order.RevokeKey{Key: key},
+		"Revoked. A travel purse hears of it by the next link or boat.")
+}

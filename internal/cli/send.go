@@ -1,0 +1,113 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+
+	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/order"
+)
+
+// orderFlags belong to every command that sends an order.
+type orderFlags struct {
+	ID       order.ID `placeholder:"HEX" help:"The order's id, to send it again. It is never applied twice."`
+	NotAfter moment   `placeholder:"TIME" help:"Refuse the order if it has not been applied by then."`
+}
+
+func (f orderFlags) order(s *session, by *actor, body order.Body) order.Order {
+	return order.Order{
+		Network: s.charter.Network, Region: by.region.ID, Account: by.account,
+		ID: cmp.Or(f.ID, order.NewID()), NotAfter: f.NotAfter.last(), Body: body,
+	}
+}
+
+// send signs an order, saves it, and sends it until it has an answer.
+func (s *session) send(by *actor, flags orderFlags, body order.Body) (client.Receipt, error) {
+	signed, err := flags.order(s, by, body).Sign(by.key.Secret)
+	if err != nil {
+		return client.Receipt{}, usagef("%v", err)
+	}
+	if twin := s.abandonedTwin(signed); twin != nil && flags.ID == (order.ID{}) {
+		return client.Receipt{}, usagef("the same order was sent before and got no answer, so it may have been applied. Nothing new was sent.").
+			hinting(`run "islandline resend", or this command with --id %s, to learn its answer`, twin.ID)
+	}
+	return s.deliver(by.Client, signed, flags.ID != order.ID{})
+}
+
+// deliver sends a signed order, which stays in the outbox for as long as its
+// answer is in doubt. An order that is not fresh may have been sent from
+// elsewhere too.
+func (s *session) deliver(region *client.Client, signed *order.Signed, notFresh bool) (client.Receipt, error) {
+	saved, err := s.save(signed)
+	if err != nil {
+		return client.Receipt{}, err
+	}
+	defer saved.Close()
+	receipt, err := region.Submit(s.patience(), signed)
+	problem, _ := errors.AsType[*client.Problem](err)
+	// Only the ledger's own answer speaks for earlier attempts.
+	decided := problem == nil || problem.Receipt != nil || problem.Code == client.CodeIDConflict
+	inDoubt := !decided && (problem.Answer == client.Unknown || saved.earlier)
+	if !inDoubt {
+		os.Remove(saved.Name())
+	}
+	if problem == nil {
+		return receipt, err
+	}
+	return receipt, s.explain(problem, signed, inDoubt, notFresh && !decided)
+}
+
+// explain says what became of an order that was not applied, or not for certain.
+func (s *session) explain(problem *client.Problem, signed *order.Signed, inDoubt, onlyThisAttempt bool) *failure {
+	noun, nothing, maybe := "order", "Nothing changed.", "The order may have been applied."
+	if kind := signed.Body.Kind(); kind == order.KindPay || kind == order.KindPayMany || kind == order.KindRefund {
+		noun, nothing, maybe = "payment", "Nothing was paid.", "The payment may have been made."
+	}
+	if onlyThisAttempt || problem.Code == client.CodeIDConflict {
+		nothing = "This attempt changed nothing."
+	}
+	f, region := failureOf(problem), s.regionName(signed.Region)
+	f.ID = signed.ID.String()
+	detail := sentence(strings.TrimSuffix(strings.TrimSuffix(problem.Detail, nothing), " "))
+	switch {
+	case inDoubt:
+		f.Message = fmt.Sprintf("no answer from %s: %s %s", region, detail, maybe)
+		f.Answer, f.exit = client.Unknown, exitUnknown
+		f.hinting(`run "islandline resend", or the same command with --id %s; it is never applied twice`, f.ID)
+	case problem.Answer == client.Busy:
+		f.Message = fmt.Sprintf("%s could not take the %s: %s %s", region, noun, detail, nothing)
+	default:
+		f.Message = fmt.Sprintf("%s refused: %s %s", noun, detail, nothing)
+	}
+	return f
+}
+
+// sendAndReport is the whole of a command that sends one order.
+func (s *session) sendAndReport(by *actor, flags orderFlags, body order.Body, done string, args ...any) error {
+	receipt, err := s.send(by, flags, body)
+	if err != nil {
+		return err
+	}
+	var p page
+	p.line(done, args...)
+	if receipt.Export != nil {
+		p.line(`It is on its way by the next link or boat; follow it with "islandline export %s".`, receipt.Export)
+	}
+	if receipt.Replayed {
+		p.line("This was done at %s, and has not been done again.", when(receipt.Time))
+	} else if movesMoney(body) {
+		p.line("The balance is %s.", s.money(receipt.Balance))
+	}
+	return s.report(receipt, "%s", &p)
+}
+
+func movesMoney(body order.Body) bool {
+	switch body.(type) {
+	case order.Pay, order.PayMany, order.Refund, order.LoadPurse:
+		return true
+	}
+	return false
+}

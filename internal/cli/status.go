@@ -1,0 +1,206 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/client"
+)
+
+type statusCommand struct {
+	Wait bool `help:"Wait, for as long as --timeout, until it is healthy."`
+}
+
+func (statusCommand) Help() string {
+	return "It exits 1 unless every node is ready and no alarm is raised. Without an operator's key it shows only the nodes."
+}
+
+// A nodeAnswer is one node's status, or why it gave none.
+type nodeAnswer struct {
+	client.Status
+	Address string `json:"address"`
+	Error   string `json:"error,omitempty"`
+}
+
+type regionStatus struct {
+	Region  string       `json:"region"`
+	Healthy bool         `json:"healthy"`
+	Verdict string       `json:"verdict"`
+	Nodes   []nodeAnswer `json:"nodes"`
+}
+
+func (c statusCommand) Run(s *session) error {
+	regions, err := s.watchers()
+	if err != nil {
+		return err
+	}
+	statuses := make([]regionStatus, len(regions))
+	patience := s.patience()
+	var asking sync.WaitGroup
+	for i, region := range regions {
+		asking.Go(func() {
+			for statuses[i] = statusOf(s.ctx, region); c.Wait && !statuses[i].Healthy && patience.Err() == nil; {
+				time.Sleep(100 * time.Millisecond)
+				statuses[i] = statusOf(s.ctx, region)
+			}
+		})
+	}
+	asking.Wait()
+	for _, status := range statuses {
+		s.report(status, "%s", s.describeStatus(status))
+		if !status.Healthy {
+			err = errFinding
+		}
+	}
+	return err
+}
+
+// watchers returns an operator of each region for which we hold one's key, or
+// failing that, a stranger to each region.
+func (s *session) watchers() ([]*actor, error) {
+	watchers, err := s.officers(operator)
+	if err != nil || len(watchers) > 0 {
+		return watchers, err
+	}
+	for i, region := range s.charter.Regions {
+		if s.Region == "" || s.Region == region.Name {
+			stranger, err := s.connect(region.ID)
+			if err != nil {
+				return nil, err
+			}
+			watchers = append(watchers, &actor{Client: stranger, region: &s.charter.Regions[i]})
+		}
+	}
+	return watchers, nil
+}
+
+func askNodes(ctx context.Context, region *client.Client) []nodeAnswer {
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	answers := make([]nodeAnswer, len(region.Nodes()))
+	var asking sync.WaitGroup
+	for i, address := range region.Nodes() {
+		asking.Go(func() {
+			status, err := region.Pin(i).Once().Status(ctx)
+			if client.CodeOf(err) == client.CodePassExpired { // The client has now learned the node's time.
+				status, err = region.Pin(i).Once().Status(ctx)
+			}
+			if answers[i] = (nodeAnswer{Status: status, Address: address}); err != nil {
+				answers[i].Error = err.Error()
+			}
+		})
+	}
+	asking.Wait()
+	return answers
+}
+
+func statusOf(ctx context.Context, by *actor) regionStatus {
+	status := regionStatus{Region: by.region.Name, Nodes: askNodes(ctx, by.Client)}
+	ready, alarms, fenced := 0, 0, ""
+	for i, node := range status.Nodes {
+		status.Nodes[i].Node = by.region.Nodes[i].ID
+		if node.Ready {
+			ready++
+		}
+		alarms, fenced = alarms+len(node.Alarms), cmp.Or(fenced, node.Fenced)
+	}
+	switch {
+	case ready == 0:
+		status.Verdict = "is NOT ANSWERING"
+	case fenced != "":
+		status.Verdict = "is FENCED, and takes no payments: " + fenced
+	case ready < charter.RegionSize:
+		status.Verdict = fmt.Sprintf("takes payments, with only %d of %d nodes ready", ready, charter.RegionSize)
+	case alarms > 0:
+		status.Verdict = "takes payments, with an ALARM raised"
+	default:
+		status.Healthy, status.Verdict = true, "is healthy"
+	}
+	return status
+}
+
+func (s *session) describeStatus(status regionStatus) string {
+	var p page
+	p.line("%s %s", status.Region, sentence(status.Verdict))
+	var alarms []client.Alarm
+	best := status.Nodes[0].Status
+	for _, node := range status.Nodes {
+		p.line("  node %d\t%s\t%s", node.Node, node.Address, describeNode(node))
+		if node.Ready && (!best.Ready || node.Node == node.Leader) {
+			best = node.Status // Only the leader holds the links.
+		}
+		for _, alarm := range node.Alarms {
+			if !slices.Contains(alarms, alarm) {
+				alarms = append(alarms, alarm)
+			}
+		}
+	}
+	if best.NextIssue != 0 {
+		p.line("  %s hold %s. %s was issued here, and the next issue is number %d.",
+			count(best.Accounts, "account"), s.money(best.Balances), s.money(best.Issued), best.NextIssue)
+	}
+	s.describePeers(&p, best)
+	for _, alarm := range alarms {
+		p.line("  ALARM %s: %s", alarm.Code, alarm.Detail)
+	}
+	return p.String()
+}
+
+func describeNode(node nodeAnswer) string {
+	switch {
+	case node.Error != "":
+		return "no answer (" + node.Error + ")"
+	case !node.Ready:
+		return "waiting: " + node.WaitingFor
+	}
+	words := "follows"
+	if node.Node == node.Leader {
+		words = "leads"
+	}
+	if node.DiskFreeBytes != 0 {
+		words += fmt.Sprintf("\t%s used, %s free", size(node.DiskUsedBytes), size(node.DiskFreeBytes))
+	}
+	if node.DiskDaysLeft != 0 {
+		words += fmt.Sprintf(", %.0f days of disk left", node.DiskDaysLeft)
+	}
+	return words
+}
+
+func (s *session) describePeers(p *page, status client.Status) {
+	if len(status.Peers) == 0 {
+		return
+	}
+	p.line("  peer\tlast heard\tpending to it\toldest\t")
+	for _, peer := range status.Peers {
+		heard, pending, oldest := ago(peer.LastHeard, status.Time), "none", ""
+		if peer.Linked {
+			heard = "linked now"
+		}
+		if peer.Pending > 0 {
+			pending, oldest = fmt.Sprintf("%d for %s", peer.Pending, s.money(peer.PendingAmount)), ago(peer.OldestPending, status.Time)
+		}
+		p.line("  %s\t%s\t%s\t%s\t%s", peer.Region, heard, pending, oldest, s.peerRemark(peer))
+	}
+	if status.LinksPaused {
+		p.line("  The links are paused.")
+	}
+}
+
+func (s *session) peerRemark(peer client.PeerStatus) string {
+	switch {
+	case peer.Halted != "":
+		return "HALTED: " + peer.Halted
+	case peer.Held > 0:
+		return fmt.Sprintf("%s held by the cap on inflow", count(peer.Held, "import"))
+	case peer.Known > peer.Decided:
+		return fmt.Sprintf("%s still to arrive", count(peer.Known-peer.Decided, "import"))
+	case peer.Cap != nil:
+		return fmt.Sprintf("inflow %s of %s", s.money(peer.Inflow), s.money(*peer.Cap))
+	}
+	return ""
+}

@@ -1,0 +1,110 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"os"
+
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/charter"
+)
+
+type submitCommand struct {
+	File string `arg:"" help:"Submitting it twice does no harm."`
+}
+
+func (c submitCommand) Run(s *session) error {
+	if err := s.readCharter(); err != nil {
+		return err
+	}
+	document, err := os.ReadFile(c.File)
+	switch {
+	case err != nil:
+		return err
+	case isOrder(document):
+		return s.submitOrder(document)
+	case charter.IsAmendment(document):
+		return s.submitAmendment(document)
+	}
+	return s.submitSlice(document)
+}
+
+func (s *session) submitOrder(document []byte) error {
+	signed, err := decodeOrder(document)
+	if err != nil {
+		return err
+	} else if len(signed.Signers) == 0 {
+		return usagef("nobody has signed that order").hinting(`each signer runs "islandline sign"`)
+	}
+	region, err := s.connect(signed.Region)
+	if err != nil {
+		return err
+	}
+	receipt, err := s.deliver(region, signed, false)
+	if err != nil {
+		return err
+	}
+	if receipt.Replayed {
+		return s.report(receipt, "%s\nThis was done at %s, and has not been done again.", s.describe(signed.Order), when(receipt.Time))
+	}
+	return s.report(receipt, "%s\nDone.", s.describe(signed.Order))
+}
+
+// submitAmendment tells one region, whose couriers tell the rest.
+func (s *session) submitAmendment(document []byte) error {
+	amendment, err := charter.ReadAmendment(document)
+	if err != nil {
+		return err
+	}
+	if _, err := s.charter.Amend(document); err != nil && !errors.Is(err, charter.ErrAlreadyAmended) {
+		return fmt.Errorf("the amendment has no force: %w", err)
+	}
+	first := &s.charter.Regions[0]
+	if s.Region != "" {
+		if first, err = s.parseRegion(s.Region); err != nil {
+			return err
+		}
+	} else if amendment.Region != nil && s.charter.Region(amendment.Region.ID) != nil {
+		first = s.charter.Region(amendment.Region.ID)
+	}
+	region, err := s.connect(first.ID)
+	if err != nil {
+		return err
+	}
+	if err := region.PostNotice(s.patience(), document); err != nil {
+		return err
+	}
+	if err := s.keepAmendments(document); err != nil {
+		return err
+	}
+	return s.report(fields{"amendment": amendment.Number, "region": first.Name},
+		"%s has applied amendment %d, and its couriers will carry it on. %s now includes it.", first.Name, amendment.Number, s.path("charter"))
+}
+
+func (s *session) submitSlice(document []byte) error {
+	header, err := certificate.Peek(document)
+	if err != nil {
+		return usagef("that is not an order, an amendment, a certificate or a refusal: %v", err)
+	}
+	destination := header.Checkpoint.Stream.Destination
+	region, err := s.connect(destination)
+	if err != nil {
+		return err
+	}
+	delivery, err := region.HandIn(s.patience(), document)
+	if err != nil {
+		return err
+	}
+	verdict := "has taken it in"
+	switch {
+	case delivery.Imported > 0:
+		verdict = "has credited it"
+	case delivery.Refused > 0:
+		verdict = "has refused it, so it will be refunded"
+	case delivery.Held > 0:
+		verdict = "holds it until there is room under the cap on inflow"
+	case delivery.Duplicates > 0:
+		verdict = "already had it"
+	}
+	return s.report(delivery, "%s %s.", s.regionName(destination), verdict)
+}

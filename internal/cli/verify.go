@@ -1,0 +1,125 @@
+package cli
+
+import (
+	"fmt"
+	"os"
+
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/client"
+)
+
+type verifyCommand struct {
+	File string `arg:"" help:"A certificate, a refusal, an order or an amendment."`
+}
+
+func (c verifyCommand) Run(s *session) error {
+	if err := s.readCharter(); err != nil {
+		return err
+	}
+	document, err := os.ReadFile(c.File)
+	switch {
+	case err != nil:
+		return err
+	case isOrder(document):
+		err = s.verifyOrder(document)
+	case charter.IsAmendment(document):
+		err = s.verifyAmendment(document)
+	default:
+		err = s.verifySlice(document)
+	}
+	if err != nil {
+		return fmt.Errorf("%s does not verify: %w", c.File, err)
+	}
+	return nil
+}
+
+func (s *session) verifyOrder(document []byte) error {
+	signed, err := decodeOrder(document)
+	if err != nil {
+		return err
+	}
+	if err := signed.CheckFor(s.charter.Network, signed.Region); err != nil {
+		return err
+	}
+	if err := signed.Verify(); err != nil {
+		return err
+	}
+	meaning := s.describe(signed.Order)
+	return s.report(fields{"meaning": meaning, "signers": signed.Keys()}, "%s\nIt is signed by %v.", meaning, signed.Keys())
+}
+
+// verifyAmendment judges an amendment by the charter as it stood just before.
+func (s *session) verifyAmendment(document []byte) error {
+	amendment, err := charter.ReadAmendment(document)
+	if err != nil {
+		return err
+	}
+	before := s.papers.Founding
+	for _, earlier := range s.papers.Amendments {
+		if before.Number+1 < amendment.Number {
+			before, _ = before.Amend(earlier) // Verified when the papers were read.
+		}
+	}
+	if _, err := before.Amend(document); err != nil {
+		return err
+	}
+	return s.report(amendment, "%s\nA quorum of trustees has signed it.", describeAmendment(before, amendment))
+}
+
+func (s *session) verifySlice(document []byte) error {
+	slice, err := certificate.Verify(s.charter, document)
+	if err != nil {
+		return err
+	}
+	stream := slice.Stream()
+	var p page
+	p.line("Genuine: three nodes of %s signed it.", s.regionName(stream.Source))
+	records := s.describeExports(&p, slice)
+	for _, control := range slice.Controls() {
+		if outcome, ok := control.(certificate.Outcome); ok {
+			records = append(records, describeOutcome(&p, stream, outcome)...)
+		}
+	}
+	return s.report(fields{"source": s.regionName(stream.Source), "destination": s.regionName(stream.Destination), "records": records}, "%s", &p)
+}
+
+func (s *session) describeExports(p *page, slice *certificate.Slice) (records []fields) {
+	stream := slice.Stream()
+	for i, export := range slice.Exports() {
+		id := client.ExportID{Source: stream.Source, Destination: stream.Destination, Index: slice.Records().First + uint64(i)}
+		payer := s.charter.FormatAddress(charter.Address{Region: stream.Source, Account: export.Payer})
+		payee := s.charter.FormatAddress(charter.Address{Region: stream.Destination, Account: export.Payee})
+		if export.Purpose == certificate.Purse {
+			payee = "its purse in " + s.regionName(stream.Destination)
+		}
+		p.line("Export %s: %s sent %s to %s at %s.", id, payer, s.money(export.Amount), payee, when(export.Made))
+		if export.Memo != "" {
+			p.line("Its memo is %q.", export.Memo)
+		}
+		if export.DeliverBy != 0 {
+			p.line("It must be delivered by %s.", when(export.DeliverBy))
+		}
+		records = append(records, fields{"export": id, "payer": payer, "payee": payee, "amount": export.Amount, "memo": export.Memo})
+	}
+	if len(records) > 0 {
+		p.line("This proves that the money left. Only %s can say that it arrived, since it may have been cancelled.", s.regionName(stream.Destination))
+	}
+	return records
+}
+
+func describeOutcome(p *page, control certificate.Stream, outcome certificate.Outcome) (records []fields) {
+	for _, run := range outcome.Runs {
+		first := client.ExportID{Source: control.Destination, Destination: control.Source, Index: run.First}
+		which, verdict := "Export "+first.String(), "imported"
+		if run.Count > 1 {
+			which += fmt.Sprintf(" and the %d after it", run.Count-1)
+		}
+		if run.Verdict.Refused() {
+			verdict = "refused, " + run.Verdict.String()
+		}
+		p.line("%s: %s.", which, verdict)
+		records = append(records, fields{"export": first, "count": run.Count, "verdict": run.Verdict.String()})
+	}
+	return records
+}
