@@ -20,6 +20,15 @@ var (
 // Counts say what became of a slice's records.
 type Counts struct{ Credited, Refused, Duplicates, Waiting, Control int }
 
+// Add adds what became of further records.
+func (c *Counts) Add(more Counts) {
+	c.Credited += more.Credited
+	c.Refused += more.Refused
+	c.Duplicates += more.Duplicates
+	c.Waiting += more.Waiting
+	c.Control += more.Control
+}
+
 // ApplySlice verifies a slice from another region, and takes in what is new.
 func (l *Ledger) ApplySlice(now charter.Time, raw []byte) (Counts, error) {
 	if err := l.verifier.Slice(l.charter, raw, &l.slice); err != nil {

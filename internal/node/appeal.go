@@ -1,0 +1,106 @@
+package node
+
+import (
+	"context"
+	"encoding/json"
+	"time"
+
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/internal/consensus"
+)
+
+// An appeal is what one node asks of another in its region, outside the log.
+// Appeals are rare and small, so they travel as JSON.
+type appeal struct {
+	// Applied is how far the other node must follow the log before it replies.
+	Applied uint64     `json:"applied,omitempty"`
+	Sign    []signable `json:"sign,omitempty"`
+	// Digests asks for the other node's recent digests of its state.
+	Digests bool `json:"digests,omitempty"`
+	// Amendments asks for all amendments of the charter.
+	Amendments bool `json:"amendments,omitempty"`
+}
+
+// A signable is a checkpoint, or else the text of a notice.
+type signable struct {
+	Checkpoint []byte `json:"checkpoint,omitempty"`
+	Notice     []byte `json:"notice,omitempty"`
+}
+
+type reply struct {
+	// Signatures answers Sign item by item, with a zero for each that is denied.
+	Signatures []certificate.Signature `json:"signatures,omitempty"`
+	Digests    []digest                `json:"digests,omitempty"`
+	Amendments [][]byte                `json:"amendments,omitempty"`
+}
+
+func (n *Node) appealFor(notes []certificate.Note) appeal {
+	asked := appeal{Applied: n.Store.Applied().Index, Sign: make([]signable, len(notes))}
+	for i, note := range notes {
+		if checkpoint, ok := note.(certificate.Checkpoint); ok {
+			asked.Sign[i].Checkpoint, _ = checkpoint.AppendBinary(nil)
+		} else {
+			asked.Sign[i].Notice = note.Text()
+		}
+	}
+	return asked
+}
+
+// ask puts an appeal to a node, which may be this one. Any failure is an empty
+// reply: the asker needs only some of the five.
+func (n *Node) ask(ctx context.Context, peer consensus.NodeID, asked appeal) (replied reply) {
+	if peer == consensus.NodeID(n.id) {
+		return n.reply(ctx, asked)
+	}
+	request, _ := json.Marshal(asked)
+	response, err := n.runner.Call(ctx, peer, request)
+	if err != nil || json.Unmarshal(response, &replied) != nil {
+		return reply{}
+	}
+	return replied
+}
+
+func (n *Node) serveAppeal(ctx context.Context, _ consensus.NodeID, request []byte) ([]byte, error) {
+	var asked appeal
+	if err := json.Unmarshal(request, &asked); err != nil {
+		return nil, err
+	}
+	return json.Marshal(n.reply(ctx, asked))
+}
+
+func (n *Node) reply(ctx context.Context, asked appeal) (replied reply) {
+	if !n.awaitApplied(ctx, asked.Applied) {
+		return reply{}
+	}
+	for _, item := range asked.Sign {
+		var signature certificate.Signature
+		var checkpoint certificate.Checkpoint
+		if checkpoint.UnmarshalBinary(item.Checkpoint) == nil {
+			signature, _ = n.SignCheckpoint(checkpoint)
+		} else {
+			signature, _ = n.SignNotice(item.Notice)
+		}
+		replied.Signatures = append(replied.Signatures, signature)
+	}
+	if asked.Digests {
+		replied.Digests = n.digests.recent()
+	}
+	if asked.Amendments {
+		replied.Amendments = n.Amendments()
+	}
+	return replied
+}
+
+func (n *Node) awaitApplied(ctx context.Context, index uint64) bool {
+	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
+	defer cancel()
+	for {
+		applied := n.applied.next()
+		if n.Store.Applied().Index >= index {
+			return true
+		}
+		if !n.await(ctx, applied) {
+			return false
+		}
+	}
+}

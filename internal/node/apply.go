@@ -1,0 +1,146 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/consensus"
+	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/store"
+	"kestrelsound.coop/islandline/order"
+)
+
+// An Answer is what became of an order. If Err is nil, Receipt is its durable
+// outcome, carried out or refused. Otherwise Err is ErrBusy, ErrUnknown, or a
+// rejection that changed nothing and left the id unused.
+type Answer struct {
+	Receipt  ledger.Receipt
+	Replayed bool
+	Err      error
+}
+
+// Imported is what became of a slice.
+type Imported struct {
+	Counts ledger.Counts
+	Err    error
+}
+
+// Noticed is what became of a notice.
+type Noticed struct{ Err error }
+
+// A step is a proposal that has been read and checked, and needs only the ledger.
+type step func(*ledger.Ledger) (result any)
+
+// Apply implements consensus.Machine. Parsing and hashing come first, so that
+// readers are locked out of the ledger only while it changes.
+func (r *Replica) Apply(run consensus.Run) ([]any, error) {
+	var work preparation
+	for _, entry := range run.Entries {
+		for _, proposal := range entry.Proposals {
+			if err := r.prepare(&work, charter.Time(entry.Time), proposal); err != nil {
+				return nil, fmt.Errorf("entry %d: %w", entry.Index, err)
+			}
+		}
+	}
+	results := make([]any, len(work.steps))
+	var amended *charter.Charter
+	err := r.Store.Apply(store.Position{Index: run.Index, Consensus: run.Bookmark}, func(l *ledger.Ledger) {
+		for i, step := range work.steps {
+			results[i] = step(l)
+		}
+		amended = l.Charter()
+	})
+	if err != nil {
+		return nil, err
+	}
+	r.charter.Store(amended)
+	r.digests.note(run.Index, r.Store.Digest())
+	r.counts.note(results)
+	r.applied.raise()
+	if work.crossesRegions {
+		r.changed.raise()
+	}
+	return results, nil
+}
+
+type preparation struct {
+	steps          []step
+	slices         int // how many of the replica's spare buffers are in use
+	crossesRegions bool
+}
+
+// prepare fails only on a proposal that this version cannot read. To skip one
+// would part this replica from those that can, so the node must stop.
+func (r *Replica) prepare(work *preparation, now charter.Time, proposal []byte) (err error) {
+	if len(proposal) == 0 {
+		return errNewerProposal
+	}
+	var next step
+	kind, payload := proposal[0], proposal[1:]
+	switch kind {
+	case kindOrders:
+		next, err = r.prepareOrders(work, now, payload)
+	case kindSlice:
+		next = r.prepareSlice(work, now, payload)
+	case kindNotice:
+		next = func(l *ledger.Ledger) any {
+			_, err := l.ApplyNotice(now, payload)
+			return Noticed{err}
+		}
+	case kindStatement:
+		next = func(l *ledger.Ledger) any { return l.MakeStatement(now) }
+	case kindRelease:
+		next = func(l *ledger.Ledger) any { return Imported{Counts: l.Release(now)} }
+	default:
+		err = errNewerProposal
+	}
+	work.steps = append(work.steps, next)
+	work.crossesRegions = work.crossesRegions || kind != kindOrders
+	return err
+}
+
+var errNewerProposal = errors.New("the log holds a proposal of a newer version: upgrade this node")
+
+func (r *Replica) prepareOrders(work *preparation, now charter.Time, batch []byte) (step, error) {
+	var orders []*order.Signed
+	for len(batch) > 0 {
+		signed, rest, err := order.Next(batch)
+		if err != nil {
+			return nil, fmt.Errorf("%w (%v)", errNewerProposal, err)
+		}
+		if pay, ok := signed.Body.(order.Pay); !ok || pay.To.Region != r.region {
+			work.crossesRegions = true
+		}
+		orders, batch = append(orders, signed), rest
+	}
+	return func(l *ledger.Ledger) any {
+		answers := make([]Answer, len(orders))
+		for i, signed := range orders {
+			answers[i].Receipt, answers[i].Replayed, answers[i].Err = l.Apply(now, signed)
+		}
+		return answers
+	}, nil
+}
+
+// prepareSlice verifies a slice again on every replica, since it creates money.
+func (r *Replica) prepareSlice(work *preparation, now charter.Time, raw []byte) step {
+	if work.slices == len(r.spare) {
+		r.spare = append(r.spare, new(certificate.Slice))
+	}
+	slice := r.spare[work.slices]
+	work.slices++
+	if r.verifier.Slice(r.Charter(), raw, slice) != nil {
+		// An amendment earlier in this run may yet make it good, and the
+		// verdict must not depend on where a replica's runs begin.
+		return func(l *ledger.Ledger) any {
+			counts, err := l.ApplySlice(now, raw)
+			return Imported{counts, err}
+		}
+	}
+	return func(l *ledger.Ledger) any {
+		counts, err := l.ApplyVerified(now, slice)
+		return Imported{counts, err}
+	}
+}

@@ -1,0 +1,156 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/consensus"
+	"kestrelsound.coop/islandline/internal/ledger"
+)
+
+// signingAttempts allows for the keys or the statement changing while a node
+// gathers signatures.
+const signingAttempts = 3
+
+// Certify returns checkpoints, signed by three nodes, that cover all that this
+// node has applied of outbound streams. Signing happens only here, on demand,
+// so a stream that nobody carries costs nothing.
+func (n *Node) Certify(ctx context.Context, streams ...certificate.Stream) (signed []certificate.SignedCheckpoint, err error) {
+	for range signingAttempts {
+		if signed, err = n.certify(ctx, streams); err == nil {
+			break
+		}
+	}
+	return signed, err
+}
+
+func (n *Node) certify(ctx context.Context, streams []certificate.Stream) ([]certificate.SignedCheckpoint, error) {
+	signed := make([]certificate.SignedCheckpoint, len(streams))
+	var stale []*certificate.SignedCheckpoint
+	var notes []certificate.Note
+	for i, stream := range streams {
+		checkpoint, err := n.Checkpoint(stream)
+		if err != nil {
+			return nil, err
+		}
+		if held, ok := n.certified.Load(stream); ok && held.(certificate.SignedCheckpoint).Checkpoint == checkpoint {
+			signed[i] = held.(certificate.SignedCheckpoint)
+			continue
+		}
+		signed[i].Checkpoint = checkpoint
+		stale, notes = append(stale, &signed[i]), append(notes, checkpoint)
+	}
+	quorums, err := n.gatherSignatures(ctx, notes)
+	if err != nil {
+		return nil, err
+	}
+	for i, checkpoint := range stale {
+		checkpoint.Quorum = quorums[i]
+		n.certified.Store(checkpoint.Stream, *checkpoint)
+	}
+	return signed, nil
+}
+
+// Statement returns the region's signed statement as of now. It makes a new one
+// only if something has changed.
+func (n *Node) Statement(ctx context.Context) (statement []byte, err error) {
+	if err := n.CatchUp(ctx); err != nil {
+		return nil, err
+	}
+	var due bool
+	if err := n.Store.Read(func(l *ledger.Ledger) { due = l.StatementDue() }); err != nil {
+		return nil, err
+	}
+	if due {
+		if _, err := n.runner.Propose(ctx, ProposeStatement(), consensus.Urgent); err != nil {
+			return nil, busyOrUnknown(err)
+		}
+	}
+	if err := n.sealNotices(ctx); err != nil {
+		return nil, err
+	}
+	err = n.Glance(func(view ledger.View) error {
+		for notice := range view.NoticesOf(ledger.Statement, n.region) {
+			statement = notice.Raw
+		}
+		return nil
+	})
+	return statement, err
+}
+
+// sealNotices gets the region's unsigned notices signed, and into the ledger.
+func (n *Node) sealNotices(ctx context.Context) error {
+	for attempt := 1; ; attempt++ {
+		notices, err := n.Unsigned()
+		if err != nil {
+			return err
+		}
+		quorums, err := n.gatherSignatures(ctx, notices)
+		if err != nil {
+			// Another node may have sealed or superseded them meanwhile.
+			if attempt == signingAttempts || n.CatchUp(ctx) != nil {
+				return err
+			}
+			continue
+		}
+		for i, notice := range notices {
+			sealed := notice.(interface {
+				Seal(certificate.Quorum) []byte
+			}).Seal(quorums[i])
+			if _, err := n.runner.Propose(ctx, ProposeNotice(sealed), consensus.Urgent); err != nil {
+				return busyOrUnknown(err)
+			}
+		}
+		return nil
+	}
+}
+
+// gatherSignatures asks all five nodes to sign, and returns a quorum for each
+// note as soon as it can.
+func (n *Node) gatherSignatures(ctx context.Context, notes []certificate.Note) ([]certificate.Quorum, error) {
+	if len(notes) == 0 {
+		return nil, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	defer cancel()
+
+	held, members, appeal := n.Charter(), n.Members(), n.appealFor(notes)
+	replies := make(chan reply, len(members))
+	for _, member := range members {
+		asking.Go(func() { replies <- n.ask(ctx, member, appeal) })
+	}
+	signatures := make([][]certificate.Signature, len(notes))
+	for range members {
+		if reply := <-replies; len(reply.Signatures) == len(notes) {
+			for i, signature := range reply.Signatures {
+				if signature.Node != 0 {
+					signatures[i] = append(signatures[i], signature)
+				}
+			}
+		}
+		if quorums := combineAll(held, notes, signatures); quorums != nil {
+			return quorums, nil
+		}
+	}
+	return nil, fmt.Errorf("%w: fewer than three nodes would sign", ErrBusy)
+}
+
+func combineAll(held *charter.Charter, notes []certificate.Note, signatures [][]certificate.Signature) []certificate.Quorum {
+	quorums := make([]certificate.Quorum, len(notes))
+	for i, note := range notes {
+		if len(signatures[i]) < charter.Majority {
+			return nil
+		}
+		var err error
+		if quorums[i], err = certificate.Combine(held, note, signatures[i]...); err != nil {
+			return nil
+		}
+	}
+	return quorums
+}

@@ -1,0 +1,83 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/consensus"
+	"kestrelsound.coop/islandline/internal/ledger"
+)
+
+// every runs a chore at intervals until the node stops. A chore that fails is
+// simply due again.
+func (n *Node) every(interval time.Duration, chore func(context.Context)) {
+	n.workers.Go(func() {
+		ticker := time.NewTicker(interval)
+		defer ticker.Stop()
+		for {
+			select {
+			case <-ticker.C:
+				ctx, cancel := context.WithTimeout(n.life, 10*time.Second)
+				chore(ctx)
+				cancel()
+			case <-n.life.Done():
+				return
+			}
+		}
+	})
+}
+
+func (n *Node) startChores() {
+	n.every(time.Second, func(context.Context) { n.admission.refill(time.Second) })
+	n.every(250*time.Millisecond, n.lead)
+	n.every(2*time.Second, n.learnAmendments)
+	n.every(10*time.Second, n.compareDigests)
+}
+
+// lead does what the ledger needs done by some node: it gets handovers signed,
+// and lets in imports that a cap held back.
+func (n *Node) lead(ctx context.Context) {
+	if !n.Leads() {
+		return
+	}
+	if err := n.sealNotices(ctx); err != nil {
+		n.log.Debug("notices stay unsigned for now", "error", err)
+	}
+	for n.releasable() {
+		if _, err := n.runner.Propose(ctx, ProposeRelease(), consensus.Bulk); err != nil {
+			return
+		}
+	}
+}
+
+func (n *Node) releasable() (releasable bool) {
+	return n.Store.Read(func(l *ledger.Ledger) { releasable = l.Releasable() }) == nil && releasable
+}
+
+// learnAmendments rescues a node that was away while a peer was replaced or
+// changed its key, and so cannot recognise the leader that would tell it.
+func (n *Node) learnAmendments(ctx context.Context) {
+	if n.runner.Status().Ready {
+		return
+	}
+	for _, peer := range membersOf(n.peers.newest().Region(n.region)) {
+		asking, cancel := context.WithTimeout(ctx, time.Second)
+		n.peers.learn(n.ask(asking, peer, appeal{Amendments: true}).Amendments)
+		cancel()
+	}
+}
+
+func (n *Node) compareDigests(ctx context.Context) {
+	for _, peer := range n.Members() {
+		asking, cancel := context.WithTimeout(ctx, time.Second)
+		theirs := n.ask(asking, peer, appeal{Digests: true}).Digests
+		cancel()
+		if compared, differ := compare(n.digests.recent(), theirs); differ {
+			n.dissenters.Store(charter.NodeID(peer), true)
+			n.log.Error("replicas differ", "peer", peer)
+		} else if compared {
+			n.dissenters.Delete(charter.NodeID(peer))
+		}
+	}
+}

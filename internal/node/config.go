@@ -1,0 +1,135 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"time"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/consensus"
+	"kestrelsound.coop/islandline/internal/store"
+)
+
+// Config says which node this is, and where it keeps things.
+type Config struct {
+	// Charter is the founding charter. Amendments need reach only as far as the
+	// one that admits this node; the rest come through the log.
+	Charter    *charter.Charter
+	Amendments [][]byte
+	Region     charter.RegionID
+	ID         charter.NodeID
+	Keys       *charter.NodeKeys
+
+	DataDir string
+	// RunDir, in memory, and MarkDir, on a second device, hold the marks that
+	// prove DataDir current after a restart and a power cut. Each is optional,
+	// and must lie outside DataDir.
+	RunDir, MarkDir string
+
+	// Listen is where peers connect. The default is the charter's address.
+	Listen string
+	// Via gives addresses to dial instead of the charter's.
+	Via map[charter.NodeID]string
+	// Small shrinks the caches, for many nodes on one machine.
+	Small bool
+	Log   *slog.Logger
+}
+
+// What DataDir holds.
+const (
+	logDir        = "log"
+	storeDir      = "store"
+	condemnedFile = "corrupt"    // the store failed a checksum while running
+	asidePrefix   = "set-aside-" // a corrupt log and store, kept for an operator
+)
+
+// Found writes a founder's first log. It is the only way for an empty disk to
+// get a vote without catching up, so nothing calls it but an operator's command.
+func Found(config Config) error {
+	founding, err := config.amended()
+	if err != nil {
+		return err
+	}
+	if err := config.checkEmpty(); err != nil {
+		return err
+	}
+	return consensus.Found(config.disk(), membersOf(founding.Region(config.Region)))
+}
+
+func (c Config) amended() (*charter.Charter, error) {
+	amended := c.Charter
+	for _, amendment := range c.Amendments {
+		var err error
+		if amended, err = amended.Amend(amendment); err != nil {
+			return nil, err
+		}
+	}
+	if amended.Region(c.Region) == nil {
+		return nil, fmt.Errorf("the charter has no region %d", c.Region)
+	}
+	return amended, nil
+}
+
+func (c Config) checkEmpty() error {
+	for _, name := range []string{logDir, storeDir} {
+		if entries, _ := os.ReadDir(c.path(name)); len(entries) > 0 {
+			return fmt.Errorf("%s already holds a ledger", c.DataDir)
+		}
+	}
+	return nil
+}
+
+func (c Config) path(name string) string { return filepath.Join(c.DataDir, name) }
+
+func (c Config) logger() *slog.Logger {
+	if c.Log == nil {
+		return slog.New(slog.DiscardHandler)
+	}
+	return c.Log
+}
+
+func (c Config) disk() consensus.DiskConfig {
+	return consensus.DiskConfig{
+		Dir:     c.path(logDir),
+		Owner:   fmt.Sprintf("%s-%d-%d", c.Charter.Network, c.Region, c.ID),
+		RunDir:  c.RunDir,
+		MarkDir: c.MarkDir,
+	}
+}
+
+func (c Config) openStore() (*store.Store, error) {
+	if _, err := os.Stat(c.path(condemnedFile)); err == nil {
+		return nil, fmt.Errorf("%w, as the last run found", store.ErrCorrupt)
+	}
+	config := store.Config{Dir: c.path(storeDir), Charter: c.Charter, Region: c.Region, Log: c.Log}
+	if c.Small {
+		config.Memory = store.Small
+	}
+	return store.Open(config)
+}
+
+// condemn tells the next start that the store is corrupt, though it may open.
+func (c Config) condemn() {
+	if err := os.WriteFile(c.path(condemnedFile), nil, 0o600); err != nil {
+		c.logger().Error("could not mark the store as corrupt", "error", err)
+	}
+}
+
+// setAside empties DataDir without deleting anything. The log goes first: a
+// store without one counts for nothing, so a crash halfway is safe.
+func (c Config) setAside() error {
+	aside, err := os.MkdirTemp(c.DataDir, asidePrefix+time.Now().UTC().Format("20060102-"))
+	if err != nil {
+		return err
+	}
+	for _, name := range []string{logDir, storeDir, condemnedFile} {
+		if err := os.Rename(c.path(name), filepath.Join(aside, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,218 @@
+// Package node wires one node of a region: what members send goes through
+// admission and consensus into the ledger, and what the ledger owes other
+// regions comes out signed.
+//
+//	Submit ─▶ screen, admit ─▶ check signatures ─┐
+//	Import ─▶ Screen ────────────────────────────┴▶ consensus ─▶ Replica.Apply ─▶ answer
+//	Certify ◀─ three nodes sign what each has applied ◀─────────────┘
+//
+// A [Replica] is the deterministic half. A [Node] adds goroutines, a clock,
+// sockets and disks.
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/consensus"
+	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/store"
+)
+
+var (
+	// ErrBusy means that nothing happened.
+	ErrBusy = errors.New("the node is busy")
+	// ErrUnknown means that it may have happened. Sending the same again is safe.
+	ErrUnknown = errors.New("the outcome is unknown")
+)
+
+func busyOrUnknown(err error) error {
+	if errors.Is(err, consensus.ErrBusy) {
+		return ErrBusy
+	}
+	return ErrUnknown
+}
+
+// importsAtOnce is how many slices a node verifies or holds for the log.
+const importsAtOnce = 8
+
+// A Node is one running member of a region.
+type Node struct {
+	*Replica
+	config Config
+	log    *slog.Logger
+	runner *consensus.Runner
+	peers  *peers
+
+	admission *admission
+	requests  chan *request
+	importing chan struct{}
+
+	certified  sync.Map // certificate.Stream to its newest SignedCheckpoint
+	dissenters sync.Map // the charter.NodeIDs whose digests differ from ours
+	skew       atomic.Int64
+
+	life    context.Context
+	end     context.CancelFunc
+	workers sync.WaitGroup
+	closing func() error
+}
+
+// Open starts a node. If its disk is empty, old or corrupt, it catches up from
+// its peers before it votes or answers.
+func Open(config Config) (*Node, error) {
+	heard, err := config.amended()
+	if err != nil {
+		return nil, err
+	}
+	n, err := open(config, heard)
+	if errors.Is(err, store.ErrCorrupt) {
+		config.logger().Error("the store is corrupt: setting it aside to catch up from the other nodes", "error", err)
+		if err := config.setAside(); err != nil {
+			return nil, err
+		}
+		n, err = open(config, heard)
+	}
+	return n, err
+}
+
+func open(config Config, heard *charter.Charter) (*Node, error) {
+	books, err := config.openStore()
+	if err != nil {
+		return nil, err
+	}
+	n := &Node{
+		config:    config,
+		log:       config.logger(),
+		admission: newAdmission(),
+		requests:  make(chan *request, maxOrdersInFlight),
+		importing: make(chan struct{}, importsAtOnce),
+	}
+	n.life, n.end = context.WithCancel(context.Background())
+	n.closing = sync.OnceValue(n.close)
+	if err := n.join(books, heard); err != nil {
+		n.end()
+		return nil, errors.Join(err, books.Close())
+	}
+	// Signatures get half the cores, so that a crowd cannot starve the log.
+	for range max(1, runtime.GOMAXPROCS(0)/2) {
+		n.workers.Go(n.propose)
+	}
+	n.workers.Go(n.watch)
+	n.startChores()
+	return n, nil
+}
+
+// join starts consensus on the store.
+func (n *Node) join(books *store.Store, heard *charter.Charter) (err error) {
+	if n.Replica, err = NewReplica(books, n.config.ID, n.config.Keys); err != nil {
+		return err
+	}
+	n.peers = &peers{replica: n.Replica, via: n.config.Via}
+	n.peers.heard.Store(heard)
+	listener, err := n.listen()
+	if err != nil {
+		return err
+	}
+	n.runner, err = consensus.Start(consensus.Config{
+		ID:      consensus.NodeID(n.id),
+		Disk:    n.config.disk(),
+		Machine: n.Replica,
+		Network: n.peers.transport(listener),
+		Clock:   func() int64 { return int64(n.Now()) },
+		OnCall:  n.serveAppeal,
+		Logger:  n.log,
+	})
+	if err != nil {
+		listener.Close()
+		return err
+	}
+	n.peers.voters.Store(new(func() []uint64 { return n.runner.Status().Voters }))
+	return nil
+}
+
+func (n *Node) listen() (net.Listener, error) {
+	if n.config.Listen != "" {
+		return net.Listen("tcp", n.config.Listen)
+	}
+	self, ok := n.peers.find(withID(n.id))
+	if !ok {
+		return nil, fmt.Errorf("node %d has been replaced, and is no longer in the charter", n.id)
+	}
+	return net.Listen("tcp", self.Peer)
+}
+
+// watch ends the node when its log or its store fails.
+func (n *Node) watch() {
+	select {
+	case <-n.runner.Done():
+	case <-n.Store.Stopped():
+	}
+	if errors.Is(n.Store.Err(), store.ErrCorrupt) {
+		n.config.condemn()
+	}
+	n.end()
+}
+
+// Done is closed when the node has stopped working. Err says why.
+func (n *Node) Done() <-chan struct{} { return n.life.Done() }
+
+// Err returns the failure that stopped the node, if one did.
+func (n *Node) Err() error {
+	if err := n.Store.Err(); err != nil && !errors.Is(err, store.ErrClosed) {
+		return err
+	}
+	return n.runner.Err()
+}
+
+// Close hands over leadership, and stops the node.
+func (n *Node) Close() error { return n.closing() }
+
+func (n *Node) close() error {
+	err := n.runner.Close()
+	n.end()
+	n.workers.Wait()
+	return errors.Join(err, n.Store.Close())
+}
+
+// Leader returns the node that this one believes to lead, or zero.
+func (n *Node) Leader() charter.NodeID { return charter.NodeID(n.runner.Status().Leader) }
+
+// Leads reports whether this node believes that it leads.
+func (n *Node) Leads() bool { return n.Leader() == n.id }
+
+// WaitReady returns once the node is safe to answer, and has a leader.
+func (n *Node) WaitReady(ctx context.Context) error { return n.runner.WaitReady(ctx) }
+
+// Vouch takes an operator's word that this node's disk is current.
+func (n *Node) Vouch() error { return n.runner.Vouch() }
+
+// HandOver passes leadership to another node, if this one has it.
+func (n *Node) HandOver(ctx context.Context) error { return n.runner.HandOver(ctx) }
+
+// Now reads this node's clock.
+func (n *Node) Now() charter.Time {
+	return charter.TimeOf(time.Now().Add(time.Duration(n.skew.Load())))
+}
+
+// SkewClock sets this node's clock wrong by that much, for a rehearsal.
+func (n *Node) SkewClock(by time.Duration) { n.skew.Store(int64(by)) }
+
+// Amendments returns the amendments that this node has applied, in order.
+func (n *Node) Amendments() (amendments [][]byte) {
+	_ = n.Glance(func(view ledger.View) error { // A stopped store has none to give.
+		for notice := range view.NoticesOf(ledger.Amendment, 0) {
+			amendments = append(amendments, notice.Raw)
+		}
+		return nil
+	})
+	return amendments
+}

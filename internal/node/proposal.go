@@ -1,0 +1,39 @@
+package node
+
+import "kestrelsound.coop/islandline/order"
+
+// A proposal is one byte that names its kind, and then the payload. These bytes
+// are kept in the raft log, so a kind's number and meaning never change.
+const (
+	kindOrders    = 1 // signed orders, one after another, their signatures checked
+	kindSlice     = 2 // one slice
+	kindNotice    = 3 // one amendment, handover or statement
+	kindStatement = 4 // make a statement, if anything has changed
+	kindRelease   = 5 // import what was waiting for room under a cap
+)
+
+// ProposeOrders returns a proposal whose result is one Answer for each order.
+// The caller vouches for the signatures: no other replica checks them.
+func ProposeOrders(orders ...*order.Signed) []byte {
+	size := 1
+	for _, signed := range orders {
+		size += signed.Size()
+	}
+	proposal := append(make([]byte, 0, size), kindOrders)
+	for _, signed := range orders {
+		proposal = signed.Append(proposal)
+	}
+	return proposal
+}
+
+// ProposeSlice returns a proposal whose result is an Imported.
+func ProposeSlice(raw []byte) []byte { return append([]byte{kindSlice}, raw...) }
+
+// ProposeNotice returns a proposal whose result is a Noticed.
+func ProposeNotice(raw []byte) []byte { return append([]byte{kindNotice}, raw...) }
+
+// ProposeStatement returns a proposal that leaves a statement to be signed.
+func ProposeStatement() []byte { return []byte{kindStatement} }
+
+// ProposeRelease returns a proposal whose result is an Imported.
+func ProposeRelease() []byte { return []byte{kindRelease} }

@@ -1,0 +1,100 @@
+package node
+
+import (
+	"fmt"
+	"io"
+	"sync/atomic"
+
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/consensus"
+	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/store"
+)
+
+// A Replica is the half of a node that has no goroutine, clock or socket: it
+// turns committed proposals into changes of the ledger, and signs for what it
+// has applied. It is consensus's Machine, and the simulation runs it as it is.
+type Replica struct {
+	Store *store.Store
+
+	region  charter.RegionID
+	id      charter.NodeID
+	keys    *charter.NodeKeys
+	charter atomic.Pointer[charter.Charter]
+
+	verifier certificate.Verifier
+	spare    []*certificate.Slice // buffers for Apply alone
+	counts   counters
+	digests  digests
+	applied  signal // after every run
+	changed  signal // after a run that concerns couriers
+}
+
+// NewReplica returns the replica that one node keeps in a store.
+func NewReplica(books *store.Store, id charter.NodeID, keys *charter.NodeKeys) (*Replica, error) {
+	r := &Replica{Store: books, id: id, keys: keys}
+	err := books.Read(func(l *ledger.Ledger) {
+		r.region = l.Region()
+		r.charter.Store(l.Charter())
+	})
+	return r, err
+}
+
+// Charter returns the charter as amended by what this replica has applied.
+func (r *Replica) Charter() *charter.Charter { return r.charter.Load() }
+
+// Region returns the replica's region.
+func (r *Replica) Region() charter.RegionID { return r.region }
+
+// ID returns the node's id.
+func (r *Replica) ID() charter.NodeID { return r.id }
+
+// Keys returns the node's secrets.
+func (r *Replica) Keys() *charter.NodeKeys { return r.keys }
+
+// Changed returns a channel that is closed when a stream next grows or cargo is
+// next applied. Ask for it first, then look.
+func (r *Replica) Changed() <-chan struct{} { return r.changed.next() }
+
+// Glance reads the ledger as this replica has it, which may be behind. It is
+// for couriers and for status, never for a member's answer.
+func (r *Replica) Glance(read func(ledger.View) error) error {
+	return r.Store.View(func(view *store.View) error { return read(view.View) })
+}
+
+// Bookmark implements consensus.Machine.
+func (r *Replica) Bookmark() []byte { return r.Store.Applied().Consensus }
+
+// Durable implements consensus.Machine.
+func (r *Replica) Durable() uint64 { return r.Store.Durable() }
+
+// Flush implements consensus.Machine.
+func (r *Replica) Flush() { r.Store.FlushSoon() }
+
+// Members implements consensus.Machine: the charter says who should vote.
+func (r *Replica) Members() []consensus.NodeID { return membersOf(r.Charter().Region(r.region)) }
+
+func membersOf(region *charter.Region) []consensus.NodeID {
+	if region == nil {
+		return nil
+	}
+	members := make([]consensus.NodeID, len(region.Nodes))
+	for i, node := range region.Nodes {
+		members[i] = consensus.NodeID(node.ID)
+	}
+	return members
+}
+
+// Snapshot implements consensus.Machine.
+func (r *Replica) Snapshot() (consensus.Snapshot, error) { return r.Store.Snapshot() }
+
+// Restore implements consensus.Machine.
+func (r *Replica) Restore(snapshot io.Reader) error {
+	if _, err := r.Store.Install(snapshot); err != nil {
+		return fmt.Errorf("installing a snapshot: %w", err)
+	}
+	defer r.changed.raise()
+	defer r.applied.raise()
+	return r.Store.Read(func(l *ledger.Ledger) { r.charter.Store(l.Charter()) })
+}

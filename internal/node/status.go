@@ -1,0 +1,126 @@
+package node
+
+import (
+	"fmt"
+	"path/filepath"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/consensus"
+	"kestrelsound.coop/islandline/internal/ledger"
+)
+
+// Status is how one node sees things. It asks no other, so it may be behind.
+type Status struct {
+	Consensus consensus.Status
+	Alarms    []Alarm
+	Disk      Disk
+	Counts    Counts
+}
+
+// An Alarm needs an operator. The runbook has a section for each code.
+type Alarm struct{ Code, Text string }
+
+// Disk is the data disk, in bytes.
+type Disk struct{ Used, Free uint64 }
+
+// Counts are events since the node started.
+type Counts struct {
+	// Of the whole region, as this node applied them:
+	Orders, Refused, Credited, RefusedImports uint64
+	// Of this node:
+	Busy, Duplicates, BadSlices, SignaturesChecked uint64
+}
+
+// Status returns how this node sees things.
+func (n *Node) Status() Status {
+	status := Status{Consensus: n.runner.Status(), Alarms: n.alarms(), Counts: n.counts.read()}
+	status.Counts.SignaturesChecked = n.verifier.SignaturesChecked()
+	status.Disk.Used = n.Store.DiskUsage() + uint64(status.Consensus.LogBytes)
+	if usage, err := vfs.Default.GetDiskUsage(n.config.DataDir); err == nil {
+		status.Disk.Free = usage.AvailBytes
+	}
+	return status
+}
+
+func (n *Node) alarms() (alarms []Alarm) {
+	raise := func(code, format string, args ...any) {
+		alarms = append(alarms, Alarm{code, fmt.Sprintf(format, args...)})
+	}
+	for _, peer := range n.Members() {
+		if _, differs := n.dissenters.Load(charter.NodeID(peer)); differs {
+			raise("replicas_differ", "this node's ledger differs from node %d's", peer)
+		}
+	}
+	if aside, _ := filepath.Glob(n.config.path(asidePrefix + "*")); len(aside) > 0 {
+		raise("store_set_aside", "a corrupt store was set aside in %s: check the disk, then delete it", filepath.Base(aside[0]))
+	}
+	held := n.Charter()
+	err := n.Glance(func(view ledger.View) error {
+		if fence := view.Totals().Fence; fence.Up {
+			raise("fenced", "read-only until the trustees reconcile, because %s", fence.Why)
+		}
+		for _, halt := range view.Halts() {
+			raise("stream_halted", "the stream from %s to %s is halted: %s",
+				held.RegionName(halt.Stream.Source), held.RegionName(halt.Stream.Destination), halt.Why)
+		}
+		for _, peer := range view.Peers() {
+			if peer.Waiting > 0 {
+				raise("cap_reached", "%d imports from %s wait for room under its cap", peer.Waiting, held.RegionName(peer.Region))
+			} else if peer.NearCap() {
+				raise("cap_near", "net inflow from %s is %s of a cap of %s",
+					held.RegionName(peer.Region), held.Currency.Format(peer.Inflow), held.Currency.Format(peer.Cap))
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		raise("store_failed", "the store has stopped: %v", err)
+	}
+	return alarms
+}
+
+type counters struct {
+	orders, refused, credited, refusedImports, busy, duplicates, badSlices atomic.Uint64
+}
+
+// note counts the results of an applied run.
+func (c *counters) note(results []any) {
+	var orders, refused uint64
+	for _, result := range results {
+		switch result := result.(type) {
+		case []Answer:
+			for i := range result {
+				if answer := &result[i]; answer.Err == nil && !answer.Replayed {
+					orders++
+					if answer.Receipt.Refusal != ledger.Accepted {
+						refused++
+					}
+				}
+			}
+		case Imported:
+			c.credited.Add(uint64(result.Counts.Credited))
+			c.refusedImports.Add(uint64(result.Counts.Refused))
+			c.duplicates.Add(uint64(result.Counts.Duplicates))
+		}
+	}
+	c.orders.Add(orders)
+	c.refused.Add(refused)
+}
+
+func (c *counters) screenedOut(duplicates int, err error) {
+	c.duplicates.Add(uint64(duplicates))
+	if err != nil {
+		c.badSlices.Add(1)
+	}
+}
+
+func (c *counters) read() Counts {
+	return Counts{
+		Orders: c.orders.Load(), Refused: c.refused.Load(),
+		Credited: c.credited.Load(), RefusedImports: c.refusedImports.Load(),
+		Busy: c.busy.Load(), Duplicates: c.duplicates.Load(), BadSlices: c.badSlices.Load(),
+	}
+}

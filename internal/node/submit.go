@@ -1,0 +1,194 @@
+package node
+
+import (
+	"context"
+	"runtime"
+	"slices"
+
+	"kestrelsound.coop/islandline/internal/consensus"
+	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/order"
+)
+
+const (
+	// A proposal closes at the first request that takes it past either bound.
+	proposalOrders = 256
+	proposalBytes  = 512 << 10
+	// Signatures are checked this many at a time, about 2 ms of work. A larger
+	// batch saves almost nothing more.
+	signaturesAtOnce = 64
+)
+
+// A request is admitted orders on their way to the log.
+type request struct {
+	orders  []*order.Signed
+	places  []int // of each order among the caller's
+	bytes   int
+	answers []Answer
+	done    chan struct{}
+}
+
+// Submit carries out orders, each at most once however often it is sent, and
+// returns when their outcomes are on a majority of the region's disks.
+func (n *Node) Submit(ctx context.Context, orders ...*order.Signed) []Answer {
+	answers := make([]Answer, len(orders))
+	requests := n.admit(orders, n.screen(ctx, orders, answers), answers)
+	for _, request := range requests {
+		n.requests <- request // It has room for all that admission lets in.
+	}
+	for _, request := range requests {
+		answered := n.await(ctx, request.done)
+		for i, place := range request.places {
+			if answered {
+				answers[place] = request.answers[i]
+			} else {
+				answers[place].Err = ErrUnknown
+			}
+		}
+	}
+	return answers
+}
+
+func (n *Node) await(ctx context.Context, done <-chan struct{}) bool {
+	select {
+	case <-done:
+		return true
+	case <-ctx.Done():
+	case <-n.life.Done():
+	}
+	return false
+}
+
+// screen rejects, before any signature is checked, orders whose signers have no
+// standing here. It reports which are payments that their balances cover.
+func (n *Node) screen(ctx context.Context, orders []*order.Signed, answers []Answer) (covered []bool) {
+	covered = make([]bool, len(orders))
+	look := func() (allEntitled bool) {
+		allEntitled = true
+		err := n.Store.Read(func(l *ledger.Ledger) {
+			for i, signed := range orders {
+				answers[i].Err = l.Entitled(signed)
+				pay, ok := signed.Body.(order.Pay)
+				covered[i] = ok && pay.Amount <= l.Balance(signed.Account)
+				allEntitled = allEntitled && answers[i].Err == nil
+			}
+		})
+		if err != nil {
+			for i := range answers {
+				answers[i].Err = ErrBusy
+			}
+		}
+		return allEntitled
+	}
+	if look() {
+		return covered
+	}
+	// This node may only be behind, and not know the account or the key yet.
+	if n.runner.Barrier(ctx) == nil {
+		look()
+		return covered
+	}
+	for i, signed := range orders {
+		if answers[i].Err != nil && signed.CheckFor(n.Charter().Network, n.region) == nil {
+			answers[i].Err = ErrBusy
+		}
+	}
+	return covered
+}
+
+// admit gathers the screened orders that there is room for into requests.
+func (n *Node) admit(orders []*order.Signed, covered []bool, answers []Answer) (requests []*request) {
+	var open *request
+	for place, signed := range orders {
+		if answers[place].Err != nil {
+			continue
+		}
+		if !n.admission.enter(signed, covered[place]) {
+			answers[place].Err = ErrBusy
+			n.counts.busy.Add(1)
+			continue
+		}
+		if open == nil || len(open.orders) >= proposalOrders || open.bytes >= proposalBytes {
+			open = &request{done: make(chan struct{})}
+			requests = append(requests, open)
+		}
+		open.orders, open.places = append(open.orders, signed), append(open.places, place)
+		open.bytes += signed.Size()
+	}
+	return requests
+}
+
+// propose turns requests into proposals until the node stops. It takes whatever
+// queued while it was busy, so batches grow with the load and a lone payment
+// waits for nothing.
+func (n *Node) propose() {
+	for {
+		select {
+		case first := <-n.requests:
+			n.verifyAndPropose(n.gather(first))
+		case <-n.life.Done():
+			return
+		}
+	}
+}
+
+func (n *Node) gather(first *request) []*request {
+	requests, orders, bytes := []*request{first}, len(first.orders), first.bytes
+	for orders < proposalOrders && bytes < proposalBytes {
+		select {
+		case next := <-n.requests:
+			requests, orders, bytes = append(requests, next), orders+len(next.orders), bytes+next.bytes
+		default:
+			return requests
+		}
+	}
+	return requests
+}
+
+func (n *Node) verifyAndPropose(requests []*request) {
+	var orders, genuine []*order.Signed
+	for _, request := range requests {
+		orders = append(orders, request.orders...)
+	}
+	answers := make([]Answer, 0, len(orders))
+	for some := range slices.Chunk(orders, signaturesAtOnce) {
+		if len(answers) > 0 {
+			runtime.Gosched() // Heartbeats share these cores.
+		}
+		for i, verdict := range order.VerifyAll(some) {
+			answers = append(answers, Answer{Err: verdict})
+			if verdict == nil {
+				genuine = append(genuine, some[i])
+			}
+		}
+	}
+	if len(genuine) == 0 {
+		n.answer(requests, answers)
+		return
+	}
+	n.runner.Submit(ProposeOrders(genuine...), consensus.Urgent, func(result any, err error) {
+		applied, _ := result.([]Answer)
+		for i := range answers {
+			switch {
+			case answers[i].Err != nil:
+			case err != nil:
+				answers[i].Err = busyOrUnknown(err)
+			default:
+				answers[i], applied = applied[0], applied[1:]
+			}
+		}
+		n.answer(requests, answers)
+	})
+}
+
+// answer deals out answers, which are in the order of the requests' orders.
+func (n *Node) answer(requests []*request, answers []Answer) {
+	for _, request := range requests {
+		request.answers, answers = answers[:len(request.orders)], answers[len(request.orders):]
+		for i, answer := range request.answers {
+			refused := answer.Err == nil && !answer.Replayed && answer.Receipt.Refusal != ledger.Accepted
+			n.admission.leave(request.orders[i], refused)
+		}
+		close(request.done)
+	}
+}
