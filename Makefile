@@ -9,6 +9,7 @@ PLAIN = $(filter-out $(RACE),$(shell $(GO) list ./...))
 
 # Programs that tests compare against, as command:debian-package.
 TOOLS = hledger:hledger promtool:prometheus gcc:gcc
+export PATH := $(PATH):$(CURDIR)/bin/tools
 
 # Several packages start whole regions; more than a few at once starve each other.
 TESTFLAGS ?= -p 2 -timeout 30m
