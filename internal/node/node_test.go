@@ -1,0 +1,273 @@
+package node_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/node"
+	"kestrelsound.coop/islandline/internal/node/nodetest"
+	"kestrelsound.coop/islandline/internal/store"
+	"kestrelsound.coop/islandline/order"
+)
+
+// village returns a running region whose accounts 1 to 3 hold 1,000 each.
+func village(t *testing.T) *nodetest.Region {
+	t.Parallel()
+	region := nodetest.Found(t, nodetest.Network(t, 2), 1)
+	region.Populate(3, 1000)
+	return region
+}
+
+func pay(region *nodetest.Region, from, to charter.AccountID, amount charter.Amount) *order.Signed {
+	return region.Sign(from, order.Pay{To: charter.Address{Region: region.ID, Account: to}, Amount: amount}, region.Member(from))
+}
+
+func wantBalance(t *testing.T, through *node.Node, account charter.AccountID, want charter.Amount) {
+	t.Helper()
+	nodetest.Eventually(t, "a read", func(ctx context.Context) bool {
+		return nil == through.Read(ctx, func(view *store.View) error {
+			if got := view.Balance(account); got != want {
+				t.Errorf("node %d says that account %d holds %d, want %d", through.ID(), account, got, want)
+			}
+			return nil
+		})
+	})
+}
+
+func TestAnOrderSentThroughEveryNodeAtOnceIsPaidOnce(t *testing.T) {
+	region := village(t)
+	payment := pay(region, 1, 2, 300)
+	var senders sync.WaitGroup
+	for _, through := range region.Nodes {
+		senders.Go(func() { through.Submit(nodetest.Patience(t), payment) })
+	}
+	senders.Wait()
+	if answer := region.Submit(payment); answer.Err != nil || answer.Receipt.Balance != 700 {
+		t.Errorf("the retry got %+v", answer)
+	}
+	for _, through := range region.Nodes {
+		wantBalance(t, through, 2, 1300)
+	}
+}
+
+func TestAForgedOrderMovesNothingAndLeavesItsIDUnused(t *testing.T) {
+	region := village(t)
+	genuine := pay(region, 1, 2, 5)
+	forged, _ := genuine.With(order.Signer{Key: region.Member(1).Key()})
+	stranger, _ := genuine.Sign(region.Member(2))
+	elsewhere := genuine.Order
+	elsewhere.Region = 2
+	astray, _ := elsewhere.Sign(region.Member(1))
+
+	for signed, want := range map[*order.Signed]error{forged: order.ErrSignature, stranger: ledger.ErrNotEntitled, astray: order.ErrWrongRegion} {
+		if answer := region.Submit(signed); !errors.Is(answer.Err, want) {
+			t.Errorf("got %v, want %v", answer.Err, want)
+		}
+	}
+	wantBalance(t, region.Any(), 1, 1000)
+	answers := region.Any().Submit(nodetest.Patience(t), forged, genuine, forged)
+	if answers[0].Err == nil || answers[1].Err != nil || answers[1].Replayed || answers[2].Err == nil {
+		t.Errorf("in one batch: %+v", answers)
+	}
+}
+
+func TestAPayerWhoIsRefusedOverAndOverIsSlowedButCanStillPay(t *testing.T) {
+	region := village(t)
+	through, busy := region.Any(), 0
+	for range 20 {
+		overdrafts := make([]*order.Signed, 100)
+		for i := range overdrafts {
+			overdrafts[i] = pay(region, 1, 2, 5000)
+		}
+		for _, answer := range through.Submit(nodetest.Patience(t), overdrafts...) {
+			if answer.Err == node.ErrBusy {
+				busy++
+			}
+		}
+	}
+	if busy < 1000 {
+		t.Errorf("only %d of 2,000 overdrafts were turned away", busy)
+	}
+	for _, answer := range through.Submit(nodetest.Patience(t), pay(region, 1, 2, 1), pay(region, 2, 1, 5000)) {
+		if answer.Err != nil {
+			t.Errorf("a covered payment, or another member's order, got %v", answer.Err)
+		}
+	}
+}
+
+func TestANodeWithAnEmptyOrCorruptDiskCatchesUp(t *testing.T) {
+	for name, damage := range map[string]func(dir string) error{
+		"empty": os.RemoveAll,
+		"corrupt": func(dir string) error {
+			tables, _ := filepath.Glob(filepath.Join(dir, "store", "*", "*.sst"))
+			if len(tables) == 0 {
+				return errors.New("no table to corrupt")
+			}
+			for _, name := range tables {
+				if err := os.WriteFile(name, []byte("noise"), 0o600); err != nil {
+					return err
+				}
+			}
+			return nil
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			region := village(t)
+			payment := pay(region, 1, 2, 300)
+			region.Submit(payment)
+			region.Stop(3)
+			if err := damage(region.Configs[3].DataDir); err != nil {
+				t.Fatal(err)
+			}
+			region.StartAll()
+			wantBalance(t, region.Nodes[3], 2, 1300)
+			if answer := region.Nodes[3].Submit(nodetest.Patience(t), payment)[0]; !answer.Replayed {
+				t.Errorf("the retry got %+v", answer)
+			}
+		})
+	}
+}
+
+func TestADiskThatHoldsALedgerCannotBeFoundedAgain(t *testing.T) {
+	region := village(t)
+	region.Stop(1)
+	if node.Found(region.Configs[1]) == nil {
+		t.Error("founded twice")
+	}
+}
+
+func TestARegionRestoredFromABackupIsFenced(t *testing.T) {
+	region := village(t)
+	var backup bytes.Buffer
+	if err := region.Any().Backup(nodetest.Patience(t), &backup); err != nil {
+		t.Fatal(err)
+	}
+	region.Submit(pay(region, 1, 2, 1000))
+	region.StopAll()
+	for _, config := range region.Configs {
+		if err := errors.Join(os.RemoveAll(config.DataDir), node.RestoreRegion(config, bytes.NewReader(backup.Bytes()))); err != nil {
+			t.Fatal(err)
+		}
+	}
+	region.StartAll()
+	wantBalance(t, region.Any(), 1, 1000)
+	if answer := region.Submit(pay(region, 1, 3, 1000)); !errors.Is(answer.Err, ledger.ErrFenced) {
+		t.Errorf("spending the same money again got %+v", answer)
+	}
+	if !slices.ContainsFunc(region.Any().Status().Alarms, func(alarm node.Alarm) bool { return alarm.Code == "fenced" }) {
+		t.Error("no alarm says why")
+	}
+}
+
+func TestANodeIsReplacedByAmendmentEvenWhileAnotherIsAway(t *testing.T) {
+	region := village(t)
+	network := region.Network
+	entry := *network.Charter.Region(1)
+	keys := network.NodeKeys("successor")
+	entry.Nodes = append(slices.Clone(entry.Nodes[1:]), keys.Public(6))
+	entry.Nodes[4].Peer = nodetest.FreeAddress(t)
+	amendment := network.Sign(charter.Amendment{Network: network.Charter.Network, Number: 1, Region: &entry}.Draft())
+
+	region.Stop(1)
+	region.Stop(2)
+	successor := region.Configs[1]
+	successor.ID, successor.Keys, successor.DataDir, successor.Amendments = 6, keys, t.TempDir(), [][]byte{amendment}
+	region.Configs[6] = successor
+	delete(region.Configs, 1)
+	nodetest.Eventually(t, "the amendment", func(ctx context.Context) bool { return region.Any().Notice(ctx, amendment) == nil })
+	region.Start(6)
+	nodetest.Eventually(t, "the successor's vote", func(context.Context) bool {
+		return slices.Equal(region.Nodes[6].Status().Consensus.Voters, []uint64{2, 3, 4, 5, 6})
+	})
+
+	region.StartAll()
+	region.Stop(3)
+	region.Stop(4)
+	region.Submit(pay(region, 1, 2, 7))
+	wantBalance(t, region.Nodes[2], 2, 1007)
+	nodetest.Eventually(t, "the handover", func(context.Context) bool {
+		unsigned, err := region.Nodes[6].Unsigned()
+		return err == nil && len(unsigned) == 0
+	})
+}
+
+// carry takes all of one stream to its destination.
+func carry(t *testing.T, from, to *nodetest.Region, kind certificate.Kind) ledger.Counts {
+	t.Helper()
+	ctx, source := nodetest.Patience(t), from.Any()
+	if err := source.CatchUp(ctx); err != nil {
+		t.Fatal(err)
+	}
+	checkpoints, err := source.Certify(ctx, certificate.Stream{Source: from.ID, Destination: to.ID, Kind: kind})
+	if err != nil {
+		t.Fatal(err)
+	}
+	raw, _, err := source.Cut(checkpoints[0], certificate.Interval{End: checkpoints[0].Size})
+	if err != nil {
+		t.Fatal(err)
+	}
+	counts, err := to.Any().Import(ctx, raw)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return counts
+}
+
+func TestMoneyCrossesOnceAndARefusalComesBack(t *testing.T) {
+	home := village(t)
+	away := nodetest.Found(t, home.Network, 2)
+	away.Populate(1, 1000)
+	home.Stop(4) // Three nodes are enough to certify.
+	home.Stop(5)
+	home.Do(1, order.Pay{To: charter.Address{Region: 2, Account: 1}, Amount: 100}, home.Member(1))
+	home.Do(1, order.Pay{To: charter.Address{Region: 2, Account: 99}, Amount: 20}, home.Member(1))
+
+	if counts := carry(t, home, away, certificate.Exports); counts != (ledger.Counts{Credited: 1, Refused: 1}) {
+		t.Errorf("the first delivery: %+v", counts)
+	}
+	if counts := carry(t, home, away, certificate.Exports); counts != (ledger.Counts{Duplicates: 2}) {
+		t.Errorf("the second delivery: %+v", counts)
+	}
+	carry(t, away, home, certificate.Controls)
+	wantBalance(t, away.Any(), 1, 1100)
+	wantBalance(t, home.Any(), 1, 900)
+
+	statement, err := home.Any().Statement(nodetest.Patience(t))
+	if err = errors.Join(err, away.Any().Notice(nodetest.Patience(t), statement)); err != nil {
+		t.Errorf("the statement: %v", err)
+	}
+	if _, err := away.Any().Import(nodetest.Patience(t), statement); !errors.Is(err, node.ErrBadCargo) {
+		t.Errorf("something that is no slice: %v", err)
+	}
+}
+
+func TestANodeSignsOnlyWhatItHasApplied(t *testing.T) {
+	region := village(t)
+	region.Do(1, order.Pay{To: charter.Address{Region: 2, Account: 1}, Amount: 100}, region.Member(1))
+	signer := region.Any()
+	wantBalance(t, signer, 1, 900)
+	applied, _ := signer.Checkpoint(certificate.Stream{Source: 1, Destination: 2})
+	if _, err := signer.SignCheckpoint(applied); err != nil {
+		t.Fatal(err)
+	}
+	longer, forged := applied, applied
+	longer.Size++
+	forged.Root[0]++
+	for _, checkpoint := range []certificate.Checkpoint{longer, forged} {
+		if _, err := signer.SignCheckpoint(checkpoint); err == nil {
+			t.Errorf("signed %+v", checkpoint)
+		}
+	}
+	if _, err := signer.SignNotice([]byte("a statement that was never made\n")); err == nil {
+		t.Error("signed a stranger's text")
+	}
+}

@@ -1,0 +1,190 @@
+// Package nodetest runs regions inside a test's own process, with real sockets
+// and disks.
+package nodetest
+
+import (
+	"context"
+	"net"
+	"testing"
+	"time"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/charter/chartertest"
+	"kestrelsound.coop/islandline/internal/node"
+	"kestrelsound.coop/islandline/order"
+)
+
+// A Region is five nodes, of which any may be stopped.
+type Region struct {
+	ID      charter.RegionID
+	Network *chartertest.Network
+	Configs map[charter.NodeID]node.Config
+	Nodes   map[charter.NodeID]*node.Node // those that run
+
+	t testing.TB
+}
+
+// Network returns a test network whose nodes have free loopback addresses.
+func Network(t testing.TB, regions int) *chartertest.Network {
+	network := chartertest.New(t.Name(), regions)
+	for _, region := range network.Charter.Regions {
+		for i := range region.Nodes {
+			entry := &region.Nodes[i]
+			entry.Peer, entry.Link, entry.API = FreeAddress(t), FreeAddress(t), FreeAddress(t)
+		}
+	}
+	return network
+}
+
+// FreeAddress returns an address that nothing listens on. Each has a loopback
+// host of its own where the system allows, so no other test can take its port
+// while a node restarts.
+func FreeAddress(t testing.TB) string {
+	random := order.NewID()
+	listener, err := net.Listen("tcp", net.IPv4(127, 1+random[0]%250, random[1], 1+random[2]%250).String()+":0")
+	if err != nil {
+		listener, err = net.Listen("tcp", "127.0.0.1:0")
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	return listener.Addr().String()
+}
+
+// Found founds and starts one of a network's regions, until the test ends.
+func Found(t testing.TB, network *chartertest.Network, id charter.RegionID) *Region {
+	t.Helper()
+	r := &Region{id, network, map[charter.NodeID]node.Config{}, map[charter.NodeID]*node.Node{}, t}
+	for member, keys := range network.Regions[id].Nodes {
+		r.Configs[member] = node.Config{
+			Charter: network.Charter, Region: id, ID: member, Keys: keys,
+			DataDir: t.TempDir(), RunDir: t.TempDir(), Small: true,
+		}
+		if err := node.Found(r.Configs[member]); err != nil {
+			t.Fatal(err)
+		}
+	}
+	t.Cleanup(r.StopAll)
+	r.StartAll()
+	return r
+}
+
+// Start starts a node on the disk that it has.
+func (r *Region) Start(id charter.NodeID) *node.Node {
+	r.t.Helper()
+	started, err := node.Open(r.Configs[id])
+	if err != nil {
+		r.t.Fatal(err)
+	}
+	r.Nodes[id] = started
+	return started
+}
+
+// StartAll starts the nodes that are stopped, and waits until all are ready.
+func (r *Region) StartAll() {
+	r.t.Helper()
+	for id := range r.Configs {
+		if r.Nodes[id] == nil {
+			r.Start(id)
+		}
+	}
+	for id, started := range r.Nodes {
+		if err := started.WaitReady(Patience(r.t)); err != nil {
+			r.t.Fatalf("node %d waits: %s", id, started.Status().Consensus.Waiting)
+		}
+	}
+}
+
+// Stop stops a node.
+func (r *Region) Stop(id charter.NodeID) {
+	if err := r.Nodes[id].Close(); err != nil {
+		r.t.Errorf("stopping node %d: %v", id, err)
+	}
+	delete(r.Nodes, id)
+}
+
+// StopAll stops the nodes that run.
+func (r *Region) StopAll() {
+	for id := range r.Nodes {
+		r.Stop(id)
+	}
+}
+
+// Any returns one of the nodes that run.
+func (r *Region) Any() *node.Node {
+	for _, running := range r.Nodes {
+		return running
+	}
+	return nil
+}
+
+// Sign signs an order under a fresh id.
+func (r *Region) Sign(account charter.AccountID, body order.Body, secrets ...*charter.Secret) *order.Signed {
+	r.t.Helper()
+	unsigned := order.Order{Network: r.Network.Charter.Network, Region: r.ID, Account: account, ID: order.NewID(), Body: body}
+	signed, err := unsigned.Sign(secrets...)
+	if err != nil {
+		r.t.Fatal(err)
+	}
+	return signed
+}
+
+// Submit sends an order until its answer is neither busy nor unknown.
+func (r *Region) Submit(signed *order.Signed) (answer node.Answer) {
+	r.t.Helper()
+	Eventually(r.t, "a definite answer", func(ctx context.Context) bool {
+		answer = r.Any().Submit(ctx, signed)[0]
+		return answer.Err != node.ErrBusy && answer.Err != node.ErrUnknown
+	})
+	return answer
+}
+
+// Do signs and submits an order, which must be carried out.
+func (r *Region) Do(account charter.AccountID, body order.Body, secrets ...*charter.Secret) node.Answer {
+	r.t.Helper()
+	answer := r.Submit(r.Sign(account, body, secrets...))
+	if answer.Err != nil || answer.Receipt.Refusal != 0 {
+		r.t.Fatalf("%s: %+v", body.Kind(), answer)
+	}
+	return answer
+}
+
+// Member returns the secret of an account that Populate opened.
+func (r *Region) Member(account charter.AccountID) *charter.Secret {
+	return r.Network.Secret("member", r.ID, account)
+}
+
+// Populate opens accounts 1 to count in a new region, with a balance each.
+func (r *Region) Populate(count charter.AccountID, balance charter.Amount) {
+	r.t.Helper()
+	var opening order.Open
+	var funding order.PayMany
+	for account := charter.AccountID(1); account <= count; account++ {
+		opening.Members = append(opening.Members, order.Member{Key: r.Member(account).Key()})
+		funding.Shares = append(funding.Shares, order.Share{To: account, Amount: balance})
+	}
+	officers := r.Network.Regions[r.ID]
+	r.Do(charter.Treasury, order.Issue{Number: 1, Amount: charter.Amount(count) * balance}, r.Network.Trustees[:2]...)
+	r.Do(charter.Treasury, opening, officers.Registrars[0])
+	r.Do(charter.Treasury, funding, officers.Treasurer)
+}
+
+// Patience returns a context long enough for anything, on the slowest machine.
+func Patience(t testing.TB) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	t.Cleanup(cancel)
+	return ctx
+}
+
+// Eventually waits for a condition, and fails the test if it never holds.
+func Eventually(t testing.TB, what string, holds func(context.Context) bool) {
+	t.Helper()
+	for ctx := Patience(t); !holds(ctx); {
+		select {
+		case <-ctx.Done():
+			t.Fatalf("still waiting for %s", what)
+		case <-time.After(10 * time.Millisecond):
+		}
+	}
+}
