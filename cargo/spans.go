@@ -2,20 +2,29 @@ package cargo
 
 import (
 	"cmp"
+	"iter"
 	"maps"
 	"slices"
 
 	"kestrelsound.coop/islandline/certificate"
 )
 
-// shortGap is about as many records as weigh what a parcel's checkpoint, proof
+// ShortGap is about as many records as weigh what a parcel's checkpoint, proof
 // and wraps do. Sending a shorter gap again is cheaper than going round it.
-const shortGap = 128
+const ShortGap = 128
 
 // A Span is a run of one stream's records.
 type Span struct {
 	Stream  certificate.Stream   `json:"stream"`
 	Records certificate.Interval `json:"records"`
+}
+
+// Records returns how many records there are in spans that do not overlap.
+func Records(spans []Span) (records uint64) {
+	for _, span := range spans {
+		records += span.Records.Len()
+	}
+	return records
 }
 
 // Spans is a set of records in any number of streams.
@@ -39,6 +48,19 @@ func (s Spans) Covers(span Span) bool {
 	return s[span.Stream] != nil && s[span.Stream].Covers(span.Records)
 }
 
+// Count returns how many of a span's records are in the set.
+func (s Spans) Count(span Span) uint64 {
+	count := span.Records.Len()
+	for missing := range s.missing(span) {
+		count -= missing.Len()
+	}
+	return count
+}
+
+func (s Spans) missing(span Span) iter.Seq[certificate.Interval] {
+	return cmp.Or(s[span.Stream], new(certificate.Intervals)).Missing(span.Records)
+}
+
 // List returns the set in order of stream and index.
 func (s Spans) List() (spans []Span) {
 	for _, stream := range slices.SortedFunc(maps.Keys(s), CompareStreams) {
@@ -54,9 +76,9 @@ func (s Spans) List() (spans []Span) {
 // and each would otherwise need a parcel of its own.
 func (s Spans) Lacking(wanted []Span) (lacking []Span) {
 	for _, span := range wanted {
-		for records := range cmp.Or(s[span.Stream], new(certificate.Intervals)).Missing(span.Records) {
+		for records := range s.missing(span) {
 			if last := len(lacking) - 1; last >= 0 && lacking[last].Stream == span.Stream &&
-				records.First-lacking[last].Records.End <= shortGap {
+				records.First-lacking[last].Records.End <= ShortGap {
 				lacking[last].Records.End = records.End
 			} else {
 				lacking = append(lacking, Span{span.Stream, records})

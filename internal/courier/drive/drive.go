@@ -1,0 +1,128 @@
+// Package drive keeps cargo on a removable drive. It runs on a harbour office's
+// computer, and reaches its region only through the public API.
+//
+// One drive serves a boat that calls at many regions:
+//
+//	islandline/NETWORK/notices/from-001.cargo
+//	islandline/NETWORK/to-002/from-001-control-5KQ2XW7A.cargo
+//	islandline/NETWORK/to-002/from-001-exports-J3MZ6RT4.cargo
+//
+// Files are small, have plain names and need no links or permissions, so FAT32
+// and exFAT will do. There is no index to fall out of step: every file is a run
+// of frames that speak for themselves, and a name only says where to look. So a
+// drive that is pulled, full or rotting loses just the frames that were hit,
+// and the next load, which finds them missing, supplies them.
+package drive
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"kestrelsound.coop/islandline/cargo"
+	"kestrelsound.coop/islandline/charter"
+)
+
+const (
+	suffix     = ".cargo"
+	noticesDir = "notices"
+)
+
+// A Harbour is a region as its harbour office reaches it. A client.Client that
+// acts with an operator's key is one.
+type Harbour interface {
+	Manifest(ctx context.Context) (cargo.Manifest, error)
+	LoadCargo(ctx context.Context, wanted cargo.Wanted) (io.ReadCloser, error)
+	UnloadCargo(ctx context.Context, frames []byte) (cargo.Delivery, error)
+}
+
+// Progress is told from time to time how far a job has got, in its own units.
+type Progress func(done, total uint64)
+
+func (p Progress) report(done, total uint64) {
+	if p != nil {
+		p(min(done, total), total)
+	}
+}
+
+// A Drive is one network's cargo in a directory.
+type Drive struct {
+	root    string
+	network *charter.Charter
+	create  func(path string) (writableFile, error)
+}
+
+// Open returns the drive at dir, which must exist: otherwise a drive that was
+// never mounted would be loaded onto the office's own disk, and the boat sail
+// empty.
+func Open(dir string, network *charter.Charter) (*Drive, error) {
+	if info, err := os.Stat(dir); err != nil {
+		return nil, err
+	} else if !info.IsDir() {
+		return nil, fmt.Errorf("%s is not a directory", dir)
+	}
+	root := filepath.Join(dir, "islandline", network.Network.String()[:8])
+	return &Drive{root: root, network: network, create: createFile}, nil
+}
+
+func dirFor(destination charter.RegionID) string { return fmt.Sprintf("to-%03d", destination) }
+
+func nameFor(source charter.RegionID) string { return fmt.Sprintf("from-%03d", source) }
+
+type file struct {
+	path  string
+	bytes uint64
+}
+
+// files lists the cargo under a directory of the drive whose names begin with
+// prefix. What cannot be listed counts as damage.
+func (d *Drive) files(dir, prefix string) (files []file, skipped cargo.Delivery) {
+	filepath.WalkDir(filepath.Join(d.root, dir), func(path string, entry fs.DirEntry, err error) error {
+		if err != nil && !os.IsNotExist(err) {
+			skipped.Damaged++
+		}
+		// Some systems leave a hidden companion beside every file.
+		if err != nil || !entry.Type().IsRegular() || strings.HasPrefix(entry.Name(), ".") {
+			return nil
+		}
+		name := strings.ToLower(entry.Name())
+		if info, err := entry.Info(); err == nil && strings.HasPrefix(name, prefix) && strings.HasSuffix(name, suffix) {
+			files = append(files, file{path, uint64(info.Size())})
+		}
+		return nil
+	})
+	return files, skipped
+}
+
+func totalBytes(files []file) (bytes uint64) {
+	for _, f := range files {
+		bytes += f.bytes
+	}
+	return bytes
+}
+
+// read visits a file's sound frames, and counts the rest. A file that cannot be
+// read to its end is damaged too, and is no reason to stop.
+func (f file) read(visit func(cargo.Piece)) cargo.Delivery {
+	opened, err := os.Open(f.path)
+	if err != nil {
+		return cargo.Delivery{Damaged: 1}
+	}
+	defer opened.Close()
+	for reader := cargo.NewReader(opened); ; {
+		piece, err := reader.Next()
+		if err == nil {
+			visit(piece)
+			continue
+		}
+		skipped := reader.Skipped()
+		if err != io.EOF {
+			skipped.Damaged = max(skipped.Damaged, 1)
+		}
+		return skipped
+	}
+}

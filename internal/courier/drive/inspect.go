@@ -1,0 +1,100 @@
+package drive
+
+import (
+	"maps"
+	"slices"
+
+	"kestrelsound.coop/islandline/cargo"
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/charter"
+)
+
+// Contents is what can be told about a drive without any secret.
+type Contents struct {
+	// Charter is the office's, with the drive's amendments applied.
+	Charter    *charter.Charter `json:"-"`
+	Streams    []StreamContents `json:"streams"`
+	Statements []Made           `json:"statements"`
+	Amendments uint64           `json:"amendments"`
+	Handovers  uint64           `json:"handovers"`
+	Bytes      uint64           `json:"bytes"`
+	Damaged    uint64           `json:"damaged"`
+	Forged     uint64           `json:"forged"`
+	TooNew     uint64           `json:"too_new"`
+}
+
+// StreamContents is the part of one stream that is on a drive.
+type StreamContents struct {
+	Stream  certificate.Stream `json:"stream"`
+	Parcels uint64             `json:"parcels"`
+	Bytes   uint64             `json:"bytes"`
+	// Records counts each once. Arrived are those of them that the destination's
+	// statement on the drive acknowledges.
+	Records uint64 `json:"records"`
+	Arrived uint64 `json:"arrived"`
+}
+
+// Made says when a region made its newest statement on a drive.
+type Made struct {
+	Region charter.RegionID `json:"region"`
+	Time   charter.Time     `json:"time"`
+}
+
+// Inspect reads the whole drive, and checks every checksum and signature that
+// is in the clear. Progress is in bytes.
+func (d *Drive) Inspect(progress Progress) Contents {
+	notices, _ := d.Notices()
+	contents := Contents{Charter: d.amended(notices)}
+	arrived := contents.readNotices(notices)
+	files, skipped := d.files("", "")
+	streams, carried := make(map[certificate.Stream]StreamContents), cargo.Spans{}
+	for _, f := range files {
+		skipped.Add(f.read(func(piece cargo.Piece) {
+			if piece.Parcel == nil {
+				return
+			} else if piece.Parcel.Verify(contents.Charter) != nil {
+				contents.Forged++
+				return
+			}
+			of := streams[piece.Parcel.Stream]
+			of.Stream, of.Parcels, of.Bytes = piece.Parcel.Stream, of.Parcels+1, of.Bytes+uint64(len(piece.Frame))
+			streams[of.Stream] = of
+			carried.Add(piece.Parcel.Span)
+		}))
+		progress.report(skipped.Bytes, totalBytes(files))
+	}
+	for _, stream := range slices.SortedFunc(maps.Keys(streams), cargo.CompareStreams) {
+		of := streams[stream]
+		for records := range carried[stream].All() {
+			of.Records += records.Len()
+			of.Arrived += arrived.Count(cargo.Span{Stream: stream, Records: records})
+		}
+		contents.Streams = append(contents.Streams, of)
+	}
+	contents.Bytes, contents.Damaged, contents.TooNew = skipped.Bytes, skipped.Damaged, skipped.TooNew
+	return contents
+}
+
+// readNotices counts the notices, and returns what their statements acknowledge.
+func (c *Contents) readNotices(notices [][]byte) cargo.Spans {
+	arrived, newest := cargo.Spans{}, make(map[charter.RegionID]charter.Time)
+	for _, notice := range notices {
+		if amendment, err := charter.ReadAmendment(notice); err == nil && amendment.Number <= c.Charter.Number {
+			c.Amendments++
+			continue
+		}
+		note, err := certificate.OpenNotice(c.Charter, notice)
+		if statement, ok := note.(*certificate.Statement); err != nil {
+			c.Forged++
+		} else if ok {
+			arrived.Add(cargo.Acknowledged(statement)...)
+			newest[statement.Region] = max(newest[statement.Region], statement.Made)
+		} else {
+			c.Handovers++
+		}
+	}
+	for _, region := range slices.Sorted(maps.Keys(newest)) {
+		c.Statements = append(c.Statements, Made{region, newest[region]})
+	}
+	return arrived
+}

@@ -1,0 +1,156 @@
+package drive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+
+	"kestrelsound.coop/islandline/cargo"
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/charter"
+)
+
+// loadAttempts is how often a load carries on after its node fails.
+const loadAttempts = 5
+
+// errCutOff marks a failure of the stream from the region, not of the drive.
+var errCutOff = errors.New("the cargo stopped coming")
+
+// Loaded says what a load did.
+type Loaded struct {
+	// Written is what this load put on the drive, and Found what was there
+	// already, intact, and still unsettled.
+	Written []cargo.Span `json:"written"`
+	Found   []cargo.Span `json:"found"`
+	Notices uint64       `json:"notices"`
+	Bytes   uint64       `json:"bytes"`
+	// Cleared counts files removed because their destination has all they held.
+	Cleared uint64 `json:"cleared"`
+}
+
+func (l *Loaded) add(spans []cargo.Span, bytes uint64) {
+	written := cargo.Spans{}
+	written.Add(append(l.Written, spans...)...)
+	l.Written, l.Bytes = written.List(), l.Bytes+bytes
+}
+
+// Load puts a region's notices and its wanted, unsettled records on the drive,
+// leaving out what is there already. Progress is in records. Even with an
+// error, the result says what was safely written.
+func (d *Drive) Load(ctx context.Context, region charter.RegionID, harbour Harbour, wanted cargo.Wanted, progress Progress) (Loaded, error) {
+	var loaded Loaded
+	manifest, err := harbour.Manifest(ctx)
+	if err != nil {
+		return loaded, err
+	}
+	d.review(region, manifest, &loaded)
+	except := slices.Concat(wanted.Except, loaded.Found)
+	wanted.Except = except
+	var done uint64
+	total := cargo.Records(wanted.Of(manifest.Unsettled))
+	progress.report(0, total)
+	for attempt := 1; ; attempt++ {
+		stream, err := harbour.LoadCargo(ctx, wanted)
+		if err != nil {
+			return loaded, err
+		}
+		err = d.copy(region, cargo.NewReader(stream), &loaded, func(span cargo.Span) {
+			done += span.Records.Len()
+			progress.report(done, total)
+		})
+		stream.Close()
+		if !errors.Is(err, errCutOff) || ctx.Err() != nil || attempt == loadAttempts {
+			return loaded, err
+		}
+		wanted.Except = slices.Concat(except, loaded.Written)
+	}
+}
+
+// review reads what the region put on this drive before. A parcel sealed under
+// an older charter is loaded afresh, since its keys may all have been replaced.
+func (d *Drive) review(region charter.RegionID, manifest cargo.Manifest, loaded *Loaded) {
+	notices, _ := d.Notices()
+	network, unsettled, found := d.amended(notices), cargo.Spans{}, cargo.Spans{}
+	unsettled.Add(manifest.Unsettled...)
+	files, _ := d.files("", nameFor(region)+"-")
+	loaded.Cleared += clearAway(files, func(parcel *cargo.Parcel) bool {
+		if parcel.Stream.Source == region && unsettled.Count(parcel.Span) == 0 {
+			return false
+		}
+		if parcel.Stream.Source == region && parcel.Charter == manifest.Charter && parcel.Verify(network) == nil {
+			found.Add(parcel.Span)
+		}
+		return true
+	})
+	loaded.Found = found.List()
+}
+
+// clearAway removes the files that hold no parcel that is still needed.
+func clearAway(files []file, needed func(*cargo.Parcel) bool) (cleared uint64) {
+	for _, f := range files {
+		keep := false
+		skipped := f.read(func(piece cargo.Piece) { keep = piece.Parcel != nil && needed(piece.Parcel) || keep })
+		if !keep && skipped.TooNew == 0 && os.Remove(f.path) == nil {
+			cleared++
+		}
+	}
+	return cleared
+}
+
+// copy writes one stream from the region: its notices, and then its parcels.
+func (d *Drive) copy(region charter.RegionID, stream *cargo.Reader, loaded *Loaded, wrote func(cargo.Span)) error {
+	var notices []cargo.Piece
+	piece, err := stream.Next()
+	for ; err == nil && piece.Parcel == nil; piece, err = stream.Next() {
+		notices = append(notices, piece)
+	}
+	if err != nil && err != io.EOF {
+		return fmt.Errorf("%w: %w", errCutOff, err)
+	}
+	if err := d.leaveNotices(region, notices, loaded); err != nil {
+		return err
+	}
+	files := writer{Drive: d, written: loaded}
+	for ; err == nil; piece, err = stream.Next() {
+		if piece.Parcel == nil {
+			continue
+		}
+		if err := files.add(piece); err != nil {
+			return err
+		}
+		wrote(piece.Parcel.Span)
+	}
+	if err := files.finish(); err != nil {
+		return err
+	}
+	if err != io.EOF {
+		return fmt.Errorf("%w: %w", errCutOff, err)
+	} else if stream.Skipped().Skipped() > 0 {
+		return fmt.Errorf("%w: it ended within a parcel, or is in a newer format", errCutOff)
+	}
+	return nil
+}
+
+// leaveNotices writes the region's notices. First it makes room, by clearing
+// away what the region's own statement says it has received.
+func (d *Drive) leaveNotices(region charter.RegionID, notices []cargo.Piece, loaded *Loaded) error {
+	var frames []byte
+	arrived := cargo.Spans{}
+	for _, piece := range notices {
+		frames = append(frames, piece.Frame...)
+		note, _ := certificate.ReopenNotice(piece.Notice)
+		if statement, ok := note.(*certificate.Statement); ok && statement.Region == region {
+			arrived.Add(cargo.Acknowledged(statement)...)
+		}
+	}
+	files, _ := d.files(dirFor(region), "")
+	loaded.Cleared += clearAway(files, func(parcel *cargo.Parcel) bool { return !arrived.Covers(parcel.Span) })
+	if err := d.writeNotices(region, frames); err != nil {
+		return err
+	}
+	loaded.Notices = uint64(len(notices))
+	return nil
+}

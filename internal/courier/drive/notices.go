@@ -1,0 +1,73 @@
+package drive
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"kestrelsound.coop/islandline/cargo"
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/charter"
+)
+
+// maxNoticeBytes keeps a drive from filling the office's memory. Forty regions'
+// notices, each region's copy different, come to some 10 MiB.
+const maxNoticeBytes = 128 << 20
+
+// Notices returns each amendment, handover and statement on the drive once, in
+// the order in which they apply. They have not been verified.
+func (d *Drive) Notices() (notices [][]byte, skipped cargo.Delivery) {
+	type placed struct {
+		place  [3]uint64
+		notice []byte
+	}
+	var all []placed
+	files, skipped := d.files(noticesDir, "")
+	room := maxNoticeBytes
+	for _, f := range files {
+		skipped.Add(f.read(func(piece cargo.Piece) {
+			if piece.Notice == nil {
+				return
+			} else if room -= len(piece.Frame) + 64; room < 0 {
+				skipped.Damaged++
+				return
+			}
+			all = append(all, placed{placeOf(piece.Notice), slices.Clone(piece.Notice)})
+		}))
+	}
+	slices.SortFunc(all, func(a, b placed) int {
+		return cmp.Or(slices.Compare(a.place[:], b.place[:]), bytes.Compare(a.notice, b.notice))
+	})
+	for _, one := range all {
+		notices = append(notices, one.notice)
+	}
+	return slices.CompactFunc(notices, bytes.Equal), skipped
+}
+
+// placeOf sorts amendments by number, then handovers by epoch, then statements.
+// The newest of those goes first, so that the rest cost the region nothing.
+func placeOf(notice []byte) [3]uint64 {
+	if amendment, err := charter.ReadAmendment(notice); err == nil {
+		return [3]uint64{0, amendment.Number}
+	}
+	switch note, _ := certificate.ReopenNotice(notice); note := note.(type) {
+	case *certificate.Handover:
+		return [3]uint64{1, uint64(note.Epoch)}
+	case *certificate.Statement:
+		return [3]uint64{2, ^uint64(note.Epoch), ^note.Number}
+	default:
+		return [3]uint64{3}
+	}
+}
+
+// amended returns the office's charter, brought up to date by what the drive
+// carries.
+func (d *Drive) amended(notices [][]byte) *charter.Charter {
+	network := d.network
+	for _, notice := range notices {
+		if next, err := network.Amend(notice); err == nil {
+			network = next
+		}
+	}
+	return network
+}

@@ -1,0 +1,125 @@
+package drive
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"kestrelsound.coop/islandline/cargo"
+	"kestrelsound.coop/islandline/charter"
+)
+
+// fileBytes is where one file ends and the next begins. It bounds what a broken
+// directory entry loses, and what a part-settled file keeps from being cleared.
+const fileBytes = 8 << 20
+
+// ErrFull means that the drive had no room for the rest. What it holds is sound.
+var ErrFull = errors.New("the drive is full")
+
+type writableFile interface {
+	io.WriteCloser
+	Truncate(size int64) error
+	Sync() error
+}
+
+func createFile(path string) (writableFile, error) {
+	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
+		return nil, err
+	}
+	return os.Create(path)
+}
+
+// A writer puts parcels in files of one stream each. A parcel counts as
+// written only once its file has been synced.
+type writer struct {
+	*Drive
+	written *Loaded
+
+	file    writableFile
+	path    string
+	pending []cargo.Span
+	bytes   int64
+}
+
+func (w *writer) add(piece cargo.Piece) error {
+	span := piece.Parcel.Span
+	if w.file != nil && (span.Stream != w.pending[0].Stream || w.bytes >= fileBytes) {
+		if err := w.finish(); err != nil {
+			return err
+		}
+	}
+	if w.file == nil {
+		name := fmt.Sprintf("%s-%s-%s%s", nameFor(span.Stream.Source), span.Stream.Kind, rand.Text()[:8], suffix)
+		w.path = filepath.Join(w.root, dirFor(span.Stream.Destination), name)
+		file, err := w.create(w.path)
+		if err != nil {
+			return explain(err)
+		}
+		w.file = file
+	}
+	if _, err := w.file.Write(piece.Frame); err != nil {
+		// Half a frame would be reported as damage at every harbour.
+		_ = w.file.Truncate(w.bytes)
+		_ = w.finish()
+		return explain(err)
+	}
+	w.pending, w.bytes = append(w.pending, span), w.bytes+int64(len(piece.Frame))
+	return nil
+}
+
+// finish makes the open file durable, if there is one.
+func (w *writer) finish() error {
+	if w.file == nil {
+		return nil
+	}
+	err := errors.Join(w.file.Sync(), w.file.Close())
+	if err == nil {
+		w.syncDirs(w.path)
+		w.written.add(w.pending, uint64(w.bytes))
+	}
+	if w.bytes == 0 {
+		os.Remove(w.path)
+	}
+	w.file, w.pending, w.bytes = nil, nil, 0
+	return explain(err)
+}
+
+// writeNotices replaces the notices that a region left on the drive before.
+func (d *Drive) writeNotices(from charter.RegionID, frames []byte) error {
+	path := filepath.Join(d.root, noticesDir, nameFor(from)+suffix)
+	file, err := d.create(path + ".new")
+	if err != nil {
+		return explain(err)
+	}
+	_, err = file.Write(frames)
+	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
+		err = os.Rename(path+".new", path)
+	}
+	if err != nil {
+		os.Remove(path + ".new")
+	}
+	d.syncDirs(path)
+	return explain(err)
+}
+
+// syncDirs makes the way to a file durable, on the systems that can.
+func (d *Drive) syncDirs(path string) {
+	for top := filepath.Dir(filepath.Dir(d.root)); path != top; {
+		path = filepath.Dir(path)
+		if dir, err := os.Open(path); err == nil {
+			dir.Sync()
+			dir.Close()
+		}
+	}
+}
+
+func explain(err error) error {
+	if errors.Is(err, syscall.ENOSPC) {
+		return ErrFull
+	}
+	return err
+}
