@@ -1,0 +1,135 @@
+package courier
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"sync"
+
+	"kestrelsound.coop/islandline/cargo"
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/node"
+)
+
+// A way is how cargo reached this node.
+type way int
+
+const (
+	byDrive   way = iota
+	byLink        // may hold parcels to relay
+	bySibling     // likewise, from a node of this region, and is never passed back
+)
+
+// An arrival is one run of cargo being taken in. Many slices are in flight at
+// once, but none overtakes a notice, and no export overtakes a control record.
+// The first failure stops it, so that exports never go on without their cancels.
+type arrival struct {
+	*Courier
+	way               way
+	ctx               context.Context
+	fail              context.CancelCauseFunc
+	controls, exports sync.WaitGroup
+}
+
+func (c *Courier) newArrival(ctx context.Context, way way) *arrival {
+	a := &arrival{Courier: c, way: way}
+	a.ctx, a.fail = context.WithCancelCause(ctx)
+	return a
+}
+
+// take starts on a piece, waiting for its turn and for room. Unless the arrival
+// fails, done is called with the result, perhaps later and from elsewhere.
+func (a *arrival) take(piece cargo.Piece, done func(cargo.Delivery)) {
+	report := func(result cargo.Delivery, err error) {
+		if err != nil {
+			a.fail(err)
+			return
+		}
+		if a.way != bySibling {
+			a.count(result)
+		}
+		done(result)
+	}
+	if rank(piece) == rankExports {
+		a.controls.Wait()
+	}
+	switch {
+	case a.ctx.Err() != nil:
+	case piece.Parcel == nil:
+		report(judge(cargo.Delivery{Notices: 1}, a.node.Notice(a.ctx, piece.Notice)))
+	case piece.Parcel.Stream.Destination != a.node.Region() && a.way != byDrive:
+		report(a.keepForRelay(piece), nil)
+	default:
+		a.takeParcel(piece, report)
+	}
+}
+
+func (a *arrival) takeParcel(piece cargo.Piece, report func(cargo.Delivery, error)) {
+	// The very same bytes cannot reveal a fork. Any other parcel might, however
+	// well known its range, so it goes to the node to be checked.
+	identity := sha256.Sum256(piece.Frame)
+	if a.intake.hasApplied(identity) {
+		report(cargo.Delivery{Parcels: 1, Duplicates: piece.Parcel.Records.Len()}, nil)
+		return
+	}
+	slice, skipped := a.intake.unpack(a.node, piece.Parcel)
+	if skipped.Unopened > 0 && a.way != bySibling {
+		report(a.askSiblingsToOpen(a.ctx, piece.Frame), a.ctx.Err())
+		return
+	} else if slice == nil {
+		report(skipped, nil)
+		return
+	}
+	release, err := a.intake.admit(a.ctx, len(slice))
+	if err != nil {
+		return
+	}
+	inFlight := &a.exports
+	if rank(piece) == rankControl {
+		inFlight = &a.controls
+	}
+	inFlight.Go(func() {
+		defer release()
+		counts, err := a.node.Import(a.ctx, slice)
+		if err == nil && counts.Waiting == 0 {
+			a.intake.noteApplied(identity)
+		}
+		report(judge(delivered(counts), err))
+	})
+}
+
+// finish waits for all that was started, and returns the first failure.
+func (a *arrival) finish() error {
+	a.controls.Wait()
+	a.exports.Wait()
+	defer a.fail(nil)
+	return context.Cause(a.ctx)
+}
+
+func delivered(counts ledger.Counts) cargo.Delivery {
+	return cargo.Delivery{
+		Parcels:    1,
+		Credited:   uint64(counts.Credited),
+		Refused:    uint64(counts.Refused),
+		Controls:   uint64(counts.Control),
+		Duplicates: uint64(counts.Duplicates),
+		Waiting:    uint64(counts.Waiting),
+	}
+}
+
+// judge tells a fault of the cargo, which is counted, from one of the node.
+func judge(applied cargo.Delivery, err error) (cargo.Delivery, error) {
+	switch {
+	case err == nil:
+		return applied, nil
+	case errors.Is(err, ledger.ErrFork), errors.Is(err, ledger.ErrHalted), errors.Is(err, ledger.ErrFenced):
+		return cargo.Delivery{Halted: 1}, nil
+	case errors.Is(err, certificate.ErrNewerFormat):
+		return cargo.Delivery{TooNew: 1}, nil
+	case errors.Is(err, node.ErrBadCargo):
+		return cargo.Delivery{Forged: 1}, nil
+	default:
+		return cargo.Delivery{}, err
+	}
+}

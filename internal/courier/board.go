@@ -1,0 +1,182 @@
+package courier
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"kestrelsound.coop/islandline/cargo"
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/ledger"
+)
+
+const (
+	// statementBytesPerSecond is what a region may spend on sending its own
+	// statements, however many peers it has: 0.4% of a satellite link.
+	statementBytesPerSecond = 1000
+	// claimTime is how long one peer has to send a statement that it was asked
+	// for, before another is asked.
+	claimTime = 30 * time.Second
+)
+
+// A board shows the notices that this region holds, so that links can offer and
+// ask for them without reading the ledger. When a window opens, every peer has
+// every statement to offer, and each is taken from only one of them.
+type board struct {
+	mu      sync.Mutex
+	notices []ledger.Notice
+	claims  map[charter.RegionID]claim
+}
+
+type claim struct {
+	offer
+	until time.Time
+}
+
+func newBoard() *board { return &board{claims: make(map[charter.RegionID]claim)} }
+
+func offerOf(notice ledger.Notice) offer {
+	return offer{notice.Kind, notice.Region, notice.Epoch, notice.Number}
+}
+
+// covers reports whether whoever has this notice has no need of the other.
+func (o offer) covers(other offer) bool {
+	return o == other || o.kind == ledger.Statement && other.kind == o.kind && other.region == o.region &&
+		cmp.Or(cmp.Compare(o.epoch, other.epoch), cmp.Compare(o.number, other.number)) > 0
+}
+
+// list returns the notices in the order in which they must be applied.
+func (b *board) list() []ledger.Notice {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.notices
+}
+
+// post replaces the notices, and returns those that were not there before.
+func (b *board) post(notices []ledger.Notice) []ledger.Notice {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	fresh := slices.DeleteFunc(slices.Clone(notices), func(notice ledger.Notice) bool { return b.holds(offerOf(notice)) })
+	b.notices = notices
+	return fresh
+}
+
+func (b *board) holds(o offer) bool {
+	return slices.ContainsFunc(b.notices, func(held ledger.Notice) bool { return offerOf(held).covers(o) })
+}
+
+// consider replies to an offer. A region is always asked for its own statement,
+// so no third one can keep it out by offering what it never sends.
+func (b *board) consider(now time.Time, o offer, firstHand bool) interest {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	claimed := b.claims[o.region]
+	switch {
+	case b.holds(o):
+		return haveIt
+	case o.kind != ledger.Statement:
+		return sendIt
+	case !firstHand && claimed.covers(o) && now.Before(claimed.until):
+		return askAgain
+	default:
+		b.claims[o.region] = claim{o, now.Add(claimTime)}
+		return sendIt
+	}
+}
+
+func (c *Courier) readNotices() (notices []ledger.Notice, err error) {
+	err = c.node.Glance(func(view ledger.View) error {
+		notices = slices.Collect(view.Notices())
+		return nil
+	})
+	return notices, err
+}
+
+// refreshBoard posts the ledger's notices, and lets the relay drop whatever a
+// new statement acknowledges.
+func (c *Courier) refreshBoard() error {
+	notices, err := c.readNotices()
+	if err != nil {
+		return err
+	}
+	fresh := c.board.post(notices)
+	for _, notice := range fresh {
+		note, _ := certificate.ReopenNotice(notice.Raw)
+		if statement, ok := note.(*certificate.Statement); ok {
+			c.hold.noteArrived(cargo.Acknowledged(statement)...)
+		}
+	}
+	if len(fresh) > 0 {
+		c.wakeAll()
+	}
+	return nil
+}
+
+// makeStatements keeps the region's statement as fresh as its share of the
+// terminal allows. A region whose books stand still makes none.
+func (c *Courier) makeStatements() {
+	var last []byte
+	c.whileLeading(func() time.Duration {
+		ctx, cancel := context.WithTimeout(c.ctx, leastPatience)
+		defer cancel()
+		statement, err := c.node.Statement(ctx)
+		if err != nil || bytes.Equal(statement, last) || c.refreshBoard() != nil {
+			return time.Second
+		}
+		last = statement
+		cost := len(statement) * (len(c.node.Charter().Regions) - 1)
+		return max(time.Second, time.Duration(cost)*time.Second/statementBytesPerSecond)
+	})
+}
+
+func (c *Courier) watchNotices() {
+	c.whileLeading(func() time.Duration {
+		_ = c.refreshBoard() // A node that cannot read has stopped, and says why.
+		return 500 * time.Millisecond
+	})
+}
+
+// watchStreams wakes the links that have new records to send. One look for all
+// of them keeps the cost of an export independent of the number of peers.
+func (c *Courier) watchStreams() {
+	sizes := make(map[certificate.Stream]uint64)
+	c.whileLeading(func() time.Duration {
+		_ = c.node.Glance(func(view ledger.View) error {
+			for _, region := range c.connected() {
+				for _, kind := range controlFirst {
+					stream := certificate.Stream{Source: c.node.Region(), Destination: region, Kind: kind}
+					if size := view.Size(stream); size != sizes[stream] {
+						sizes[stream] = size
+						c.wake(region)
+					}
+				}
+			}
+			return nil
+		})
+		return 50 * time.Millisecond
+	})
+}
+
+// whileLeading calls look after each change to the ledger, and now and then
+// besides, but never sooner than the last call asked.
+func (c *Courier) whileLeading(look func() time.Duration) {
+	for {
+		changed, pause := c.node.Changed(), time.Second
+		if c.leads() {
+			pause = look()
+		}
+		if !rest(c.ctx, pause) {
+			return
+		}
+		select {
+		case <-changed:
+		case <-time.After(2 * time.Second):
+		case <-c.ctx.Done():
+			return
+		}
+	}
+}

@@ -1,0 +1,209 @@
+package courier
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"kestrelsound.coop/islandline/cargo"
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/ledger"
+)
+
+// linger is the least time between two checkpoints for one peer. The first
+// export after a lull leaves at once, and those behind it share a parcel.
+const linger = 200 * time.Millisecond
+
+// consignments is how far a session has got with parcels.
+type consignments struct {
+	// destinations are the peer itself, and those that it is to relay for.
+	destinations map[charter.RegionID]*destination
+	routedAt     time.Time
+	// cleared is what the peer needs no more of. Sent adds what is on its way.
+	cleared, sent cargo.Spans
+	checkpoints   map[certificate.Stream]certificate.SignedCheckpoint
+	setbacks      map[certificate.Stream]setback
+	turn          int
+}
+
+type destination struct {
+	open  bool // the peer has said what it has
+	guess bool // the peer is not known to be any better placed than we are
+	best  bool // the peer also takes what this region holds for others
+	// signAt is when the next checkpoint has been booked for, if one has.
+	signedAt, signAt time.Time
+}
+
+// A setback rests a stream whose parcel the peer skipped, for longer each time.
+type setback struct {
+	until time.Time
+	rest  time.Duration
+}
+
+func newConsignments() consignments {
+	return consignments{
+		destinations: make(map[charter.RegionID]*destination), routedAt: time.Now(),
+		cleared: cargo.Spans{}, sent: cargo.Spans{},
+		checkpoints: make(map[certificate.Stream]certificate.SignedCheckpoint),
+		setbacks:    make(map[certificate.Stream]setback),
+	}
+}
+
+// open starts sending to destinations, now that the peer has said what it has.
+func (s *session) open(asked []charter.RegionID, have []cargo.Span) error {
+	for _, region := range asked {
+		if region == s.peer.region {
+			s.destinations[region] = &destination{best: true}
+		}
+		s.destinations[region].open = true
+	}
+	return s.node.Glance(func(view ledger.View) error {
+		for _, span := range have {
+			// The newest unsettled record goes whatever the peer says. If this region
+			// has forked, the peer has other records there, and must be shown.
+			if span.Stream.Source == s.node.Region() && span.Stream.Destination == s.peer.region {
+				span.Records.End = min(span.Records.End, max(1, view.Size(span.Stream))-1)
+			}
+			if slices.Contains(asked, span.Stream.Destination) {
+				s.cleared.Add(span)
+				s.sent.Add(span)
+			}
+		}
+		return nil
+	})
+}
+
+// consign sends one parcel if there is one to send: control before exports, and
+// the streams of a kind by turns, so that a small one never waits for a large.
+func (s *session) consign(now time.Time) (sent bool, err error) {
+	own, err := s.ownLacking(now)
+	if err != nil {
+		return false, err
+	}
+	for _, kind := range controlFirst {
+		streams := s.streams(now, own, kind)
+		for i := range streams {
+			stream := streams[(s.turn+i)%len(streams)]
+			span, frame, err := s.nextParcel(stream, own[stream])
+			if err != nil {
+				return false, err
+			}
+			if frame != nil {
+				s.turn += i + 1
+				s.parcelsSent++
+				s.sent.Add(span)
+				return true, s.sendFrame(frame, func(result cargo.Delivery) { s.receipted(span, result) })
+			}
+		}
+	}
+	return false, nil
+}
+
+// ownLacking returns the first records that the peer lacks in each of this
+// region's streams, and has them certified when their turn has come.
+func (s *session) ownLacking(now time.Time) (map[certificate.Stream]certificate.Interval, error) {
+	own := make(map[certificate.Stream]certificate.Interval)
+	uncertified := make(map[charter.RegionID][]cargo.Span)
+	err := s.node.Glance(func(view ledger.View) error {
+		for region, to := range s.destinations {
+			for _, kind := range controlFirst {
+				stream := certificate.Stream{Source: s.node.Region(), Destination: region, Kind: kind}
+				unsettled := unsettledIn(view, stream)
+				lacking := s.sent.Lacking(unsettled)
+				if !to.open || len(lacking) == 0 || to.guess && cargo.Records(unsettled) > guessRecords {
+					continue
+				}
+				own[stream] = lacking[0].Records
+				if own[stream].First >= s.checkpoints[stream].Size {
+					uncertified[region] = append(uncertified[region], lacking[0])
+				}
+			}
+		}
+		return nil
+	})
+	for region, spans := range uncertified {
+		if err == nil && s.mayCertify(now, region) {
+			ctx, cancel := context.WithTimeout(s.ctx, leastPatience)
+			var signed map[certificate.Stream]certificate.SignedCheckpoint
+			signed, err = s.certify(ctx, spans)
+			cancel()
+			maps.Copy(s.checkpoints, signed)
+		}
+	}
+	return own, err
+}
+
+// mayCertify books a turn for a destination's next checkpoints, and reports
+// whether it has come. Records that gather meanwhile travel for almost nothing.
+func (s *session) mayCertify(now time.Time, region charter.RegionID) bool {
+	to, gap := s.destinations[region], linger
+	if region != s.peer.region {
+		gap = s.config.RelayAfter / 2 // Relayed cargo waits hours for a window anyway.
+	}
+	if to.signAt.IsZero() {
+		if !s.reached(now, to.signedAt.Add(gap)) {
+			return false
+		}
+		to.signAt = now.Add(s.signing.ReserveN(now, 1).DelayFrom(now))
+	}
+	if !s.reached(now, to.signAt) {
+		return false
+	}
+	to.signedAt, to.signAt = now, time.Time{}
+	return true
+}
+
+// streams returns those of a kind that may have a parcel for the peer now.
+func (s *session) streams(now time.Time, own map[certificate.Stream]certificate.Interval, kind certificate.Kind) []certificate.Stream {
+	held := slices.DeleteFunc(s.hold.streams(), func(stream certificate.Stream) bool {
+		to := s.destinations[stream.Destination]
+		return to == nil || !to.open || !to.best || stream.Source == s.peer.region
+	})
+	streams := append(slices.SortedFunc(maps.Keys(own), cargo.CompareStreams), held...)
+	return slices.DeleteFunc(streams, func(stream certificate.Stream) bool {
+		return stream.Kind != kind || !s.reached(now, s.setbacks[stream].until)
+	})
+}
+
+// nextParcel returns no frame if the stream has nothing ready.
+func (s *session) nextParcel(stream certificate.Stream, lacking certificate.Interval) (span cargo.Span, frame []byte, err error) {
+	if stream.Source != s.node.Region() {
+		span, frame = s.hold.next(stream, s.sent)
+		return span, frame, nil
+	}
+	under := s.checkpoints[stream]
+	if lacking.End = min(lacking.End, under.Size, lacking.First+s.peer.parcelRecords); !lacking.Empty() {
+		frame, lacking.End, err = s.pack(under, lacking)
+	}
+	return cargo.Span{Stream: stream, Records: lacking}, frame, err
+}
+
+// receipted acts on what the peer did with a parcel. Its word stops this
+// session from repeating itself, and settles nothing.
+func (s *session) receipted(span cargo.Span, result cargo.Delivery) {
+	s.parcelsTaken++
+	stream, now := span.Stream, time.Now()
+	handedOver := stream.Source != s.node.Region() && stream.Destination == s.peer.region
+	switch {
+	case result.Skipped() == 0:
+		s.cleared.Add(span)
+		s.sent.Add(span)
+		s.peer.parcelRecords = min(2*s.peer.parcelRecords, certificate.MaxRecords)
+		if handedOver {
+			s.hold.noteArrived(span)
+		}
+	case handedOver:
+		s.hold.drop(span) // Only its source can seal it afresh.
+	case !s.setbacks[stream].until.After(now):
+		rest := min(max(2*s.setbacks[stream].rest, time.Second), 10*time.Minute)
+		s.setbacks[stream] = setback{now.Add(rest), rest}
+		s.config.Log.Warn("a peer skipped cargo", "peer", s.peer.region, "stream", stream, "receipt", result, "retry_in", rest)
+		delete(s.checkpoints, stream)
+		if delete(s.sent, stream); s.cleared[stream] != nil {
+			cleared := s.cleared[stream].Clone()
+			s.sent[stream] = &cleared
+		}
+	}
+}

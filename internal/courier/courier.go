@@ -1,0 +1,162 @@
+// Package courier moves cargo between regions: over links, on drives, and by
+// way of relays. Nothing that it holds matters. What to send is worked out
+// afresh from the ledger, and what arrives is for the ledger to judge, so a
+// courier that loses its state, or dies at any moment, only costs time.
+//
+// Any node loads and unloads cargo. Only the leader uses the region's terminal,
+// so that one node can share it fairly and keep it under its cap.
+package courier
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"kestrelsound.coop/islandline/cargo"
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/ledger"
+)
+
+// A Node is the node that a courier serves.
+type Node interface {
+	Charter() *charter.Charter
+	Region() charter.RegionID
+	ID() charter.NodeID
+	Keys() *charter.NodeKeys
+	// Leader returns the node that is believed to lead, or zero.
+	Leader() charter.NodeID
+	// Changed is closed when a stream next grows or cargo is next applied.
+	Changed() <-chan struct{}
+	// CatchUp returns once this node has applied all that its region had.
+	CatchUp(ctx context.Context) error
+	// Glance reads the ledger as this node has it, which may be behind.
+	Glance(read func(ledger.View) error) error
+
+	Certify(ctx context.Context, streams ...certificate.Stream) ([]certificate.SignedCheckpoint, error)
+	Cut(under certificate.SignedCheckpoint, want certificate.Interval) (slice []byte, end uint64, err error)
+	Statement(ctx context.Context) ([]byte, error)
+
+	Import(ctx context.Context, slice []byte) (ledger.Counts, error)
+	Notice(ctx context.Context, notice []byte) error
+}
+
+// Config says where a courier lives and how much it may use.
+type Config struct {
+	// Dir holds relayed cargo and what an operator has paused.
+	Dir string
+	// Listen is the address to take links on. The default is the charter's.
+	Listen string
+	// Via maps link addresses in the charter to the addresses to dial instead.
+	Via map[string]string
+	// BitsPerSecond caps the terminal in each direction. Zero is no cap.
+	BitsPerSecond int64
+	// RelayQuota is the bytes held for each source. The default is 64 MiB, and
+	// a negative quota relays nothing.
+	RelayQuota int64
+	// RelayAfter is how long a region must be out of reach before its cargo goes
+	// by relay. The default is ten minutes.
+	RelayAfter time.Duration
+	Log        *slog.Logger
+}
+
+// A Courier carries one node's cargo.
+type Courier struct {
+	node     Node
+	config   Config
+	intake   *intake
+	hold     *hold
+	board    *board
+	terminal *terminal
+	// signing paces all links together. Each new checkpoint ends in a part-
+	// filled parcel, which costs some 1.5 KB however little it holds: at this
+	// rate, a twentieth of a satellite link.
+	signing *rate.Limiter
+
+	ctx     context.Context
+	stop    context.CancelFunc
+	running sync.WaitGroup
+
+	mu     sync.Mutex
+	paused pauses
+	peers  map[charter.RegionID]*peer
+	routes *routes
+	taken  cargo.Delivery
+}
+
+// Open starts a node's courier.
+func Open(node Node, config Config) (*Courier, error) {
+	config.RelayQuota = cmp.Or(config.RelayQuota, 64<<20)
+	config.RelayAfter = cmp.Or(config.RelayAfter, 10*time.Minute)
+	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
+	c := &Courier{
+		node:     node,
+		config:   config,
+		intake:   newIntake(),
+		board:    newBoard(),
+		terminal: newTerminal(config.BitsPerSecond),
+		signing:  rate.NewLimiter(8, 16),
+		peers:    make(map[charter.RegionID]*peer),
+		routes:   newRoutes(time.Now(), config.RelayAfter),
+	}
+	var err error
+	if c.hold, err = openHold(filepath.Join(config.Dir, "hold"), config.RelayQuota); err != nil {
+		return nil, fmt.Errorf("opening the relay's hold: %w", err)
+	}
+	if c.paused, err = readPauses(config.Dir); err != nil {
+		return nil, err
+	}
+	listener, err := c.listen()
+	if err != nil {
+		return nil, fmt.Errorf("listening for links: %w", err)
+	}
+	c.ctx, c.stop = context.WithCancel(context.Background())
+	c.running.Go(func() { c.accept(listener) })
+	c.running.Go(c.superviseLinks)
+	c.running.Go(c.watchStreams)
+	c.running.Go(c.watchNotices)
+	c.running.Go(c.makeStatements)
+	c.running.Go(c.passHoldToLeader)
+	return c, nil
+}
+
+// Close cuts every link. Call it before closing the node.
+func (c *Courier) Close() error {
+	c.mu.Lock()
+	c.stop()
+	c.mu.Unlock()
+	c.running.Wait()
+	return nil
+}
+
+func (c *Courier) listen() (net.Listener, error) {
+	address := c.config.Listen
+	if self := c.home().Node(c.node.ID()); address == "" && self != nil {
+		address = self.Link
+	}
+	if address == "" {
+		return nil, fmt.Errorf("the charter gives node %d no link address", c.node.ID())
+	}
+	return (&net.ListenConfig{KeepAlive: 10 * time.Minute}).Listen(context.Background(), "tcp", address)
+}
+
+func (c *Courier) home() *charter.Region { return c.node.Charter().Region(c.node.Region()) }
+
+func (c *Courier) leads() bool { return c.node.Leader() == c.node.ID() }
+
+// rest waits, and reports whether ctx is still alive afterwards.
+func rest(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

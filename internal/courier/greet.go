@@ -1,0 +1,145 @@
+package courier
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"kestrelsound.coop/islandline/cargo"
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/ledger"
+)
+
+// greetings is how far a session has got with hellos and notices.
+type greetings struct {
+	greetedAt  time.Time
+	unanswered bool
+	// offered holds each notice that was offered: true once the peer has it.
+	offered map[offer]bool
+	queued  []ledger.Notice
+}
+
+func newGreetings() greetings { return greetings{offered: make(map[offer]bool)} }
+
+// introduce finds out whether this is the node to send cargo to. Whoever it is,
+// it gets the amendments that it lacks: they may be why one end is a stranger.
+func (s *session) introduce() error {
+	if err := s.refreshBoard(); err != nil {
+		return err
+	}
+	var (
+		first hello
+		reply answer
+	)
+	known := s.line.leadsTo(s.peer.region)
+	offers, _ := s.offers()
+	if known {
+		first = s.hello(time.Now(), offers, []charter.RegionID{s.peer.region})
+	}
+	keep := func(body []byte) (err error) { reply, err = parseAnswer(body); return err }
+	if err := errors.Join(s.send(kindHello, kindAnswer, first.encode(), keep), s.drain()); err != nil {
+		return err
+	}
+	for _, notice := range s.board.list() {
+		if notice.Kind == ledger.Amendment && notice.Number > reply.charter {
+			if err := errors.Join(s.sendFrame(cargo.FrameNotice(notice.Raw), func(cargo.Delivery) {}), s.drain()); err != nil {
+				return err
+			}
+		}
+	}
+	switch {
+	case known && reply.standing == welcome:
+		s.welcomed = true
+		s.peer.leader.Store(uint64(s.line.node.ID))
+		return s.heed(reply, offers, first.asks)
+	case known && reply.standing == elsewhere && reply.leader != 0:
+		s.peer.leader.Store(uint64(reply.leader))
+		return errElsewhere
+	case known && reply.standing == elsewhere:
+		return errors.New("that region has no leader")
+	default:
+		return errStranger
+	}
+}
+
+// greet sends a notice that the peer asked for, or a hello if one is due.
+func (s *session) greet(now time.Time) (sent bool, err error) {
+	if len(s.queued) > 0 {
+		notice := s.queued[0]
+		s.queued, s.offered[offerOf(notice)] = s.queued[1:], true
+		return true, s.sendFrame(cargo.FrameNotice(notice.Raw), func(cargo.Delivery) {})
+	}
+	if s.unanswered {
+		return false, nil
+	}
+	offers, urgent := s.offers()
+	asks := s.newlyRelayed(now)
+	if !urgent && len(asks) == 0 && !s.reached(now, s.greetedAt.Add(s.config.RelayAfter)) &&
+		(len(offers) == 0 || !s.reached(now, s.greetedAt.Add(gossipEvery(s.node.Charter())))) {
+		return false, nil
+	}
+	return true, s.send(kindHello, kindAnswer, s.hello(now, offers, asks).encode(), func(body []byte) error {
+		reply, err := parseAnswer(body)
+		if err != nil {
+			return err
+		}
+		return s.heed(reply, offers, asks)
+	})
+}
+
+// gossipEvery paces offers of third regions' statements. Each peer is offered
+// every region's, so this holds their cost near 200 bytes a second at any size.
+func gossipEvery(network *charter.Charter) time.Duration {
+	peers := time.Duration(len(network.Regions) - 1)
+	return max(time.Second, peers*peers*100*time.Millisecond)
+}
+
+// offers returns the handovers and statements that the peer may lack. Any
+// handover, and this region's own statement, is urgent until it has been offered.
+func (s *session) offers() (notices []ledger.Notice, urgent bool) {
+	for _, notice := range s.board.list() {
+		hasIt, offered := s.offered[offerOf(notice)]
+		if notice.Kind != ledger.Amendment && notice.Region != s.peer.region && !hasIt && len(notices) < maxListed {
+			notices = append(notices, notice)
+			urgent = urgent || !offered && (notice.Kind == ledger.Handover || notice.Region == s.node.Region())
+		}
+	}
+	return notices, urgent
+}
+
+func (s *session) hello(now time.Time, notices []ledger.Notice, asks []charter.RegionID) hello {
+	s.greetedAt, s.unanswered = now, true
+	// Copying only what is on the board forgets statements that were superseded.
+	offered := make(map[offer]bool)
+	for _, notice := range s.board.list() {
+		if s.offered[offerOf(notice)] {
+			offered[offerOf(notice)] = true
+		}
+	}
+	greeting := hello{asks: asks}
+	for _, notice := range notices {
+		offered[offerOf(notice)] = false
+		greeting.offers = append(greeting.offers, offerOf(notice))
+	}
+	s.offered = offered
+	return greeting
+}
+
+// heed acts on the answer to a hello.
+func (s *session) heed(reply answer, offered []ledger.Notice, asks []charter.RegionID) error {
+	if reply.standing != welcome || len(reply.interests) != len(offered) {
+		return errors.New("the answer does not fit the hello")
+	}
+	s.unanswered = false
+	for i, notice := range offered {
+		s.offered[offerOf(notice)] = reply.interests[i] == haveIt
+		if reply.interests[i] == sendIt {
+			s.queued = append(s.queued, notice)
+		}
+	}
+	network := s.node.Charter()
+	s.mu.Lock()
+	s.routes.heard(time.Now(), s.peer.region, slices.DeleteFunc(reply.reach, func(r reach) bool { return network.Region(r.region) == nil }))
+	s.mu.Unlock()
+	return s.open(asks, reply.have)
+}

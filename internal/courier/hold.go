@@ -1,0 +1,180 @@
+package courier
+
+import (
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"kestrelsound.coop/islandline/cargo"
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/charter"
+)
+
+const (
+	// blockBytes is the least that a file costs on disk.
+	blockBytes = 4 << 10
+	// heldName is a parcel's source, destination, kind, first index and end.
+	heldName = "%d-%d-%d-%d-%d.cargo"
+)
+
+// A hold keeps other regions' parcels, one to a file, until their destination
+// has them. Nothing is synced: the source still has whatever is lost here.
+type hold struct {
+	dir   string
+	quota int64
+
+	mu      sync.Mutex
+	parcels map[certificate.Stream][]heldParcel
+	charged map[charter.RegionID]int64 // by source
+	held    cargo.Spans
+	arrived cargo.Spans // what destinations are known to have
+}
+
+type heldParcel struct {
+	cargo.Span
+	bytes int64
+}
+
+func openHold(dir string, quota int64) (*hold, error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	files, err := os.ReadDir(dir)
+	h := &hold{
+		dir: dir, quota: quota, held: cargo.Spans{}, arrived: cargo.Spans{},
+		parcels: make(map[certificate.Stream][]heldParcel), charged: make(map[charter.RegionID]int64),
+	}
+	for _, file := range files {
+		var s cargo.Span
+		_, nameErr := fmt.Sscanf(file.Name(), heldName,
+			&s.Stream.Source, &s.Stream.Destination, &s.Stream.Kind, &s.Records.First, &s.Records.End)
+		if info, err := file.Info(); nameErr == nil && err == nil {
+			h.enter(heldParcel{s, inBlocks(info.Size())})
+		}
+	}
+	return h, err
+}
+
+func inBlocks(bytes int64) int64 { return max(1, (bytes+blockBytes-1)/blockBytes) * blockBytes }
+
+func (h *hold) path(s cargo.Span) string {
+	return filepath.Join(h.dir, fmt.Sprintf(heldName,
+		s.Stream.Source, s.Stream.Destination, s.Stream.Kind, s.Records.First, s.Records.End))
+}
+
+func (h *hold) enter(parcel heldParcel) {
+	h.parcels[parcel.Stream] = append(h.parcels[parcel.Stream], parcel)
+	h.charged[parcel.Stream.Source] += parcel.bytes
+	h.held.Add(parcel.Span)
+}
+
+// keep stores a verified parcel unless its records are here or have arrived,
+// and reports false if there is no room. Exports leave some for control.
+func (h *hold) keep(span cargo.Span, frame []byte) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.held.Covers(span) || h.arrived.Covers(span) {
+		return true
+	}
+	parcel, quota := heldParcel{span, inBlocks(int64(len(frame)))}, h.quota
+	if span.Stream.Kind == certificate.Exports {
+		quota -= quota / 8
+	}
+	if h.charged[span.Stream.Source]+parcel.bytes > quota {
+		return false
+	}
+	if os.WriteFile(h.path(span), frame, 0o600) != nil {
+		os.Remove(h.path(span))
+		return false
+	}
+	h.enter(parcel)
+	return true
+}
+
+// next returns the oldest parcel of a stream that is not covered by except.
+func (h *hold) next(stream certificate.Stream, except cargo.Spans) (span cargo.Span, frame []byte) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for {
+		at := slices.IndexFunc(h.parcels[stream], func(p heldParcel) bool { return !except.Covers(p.Span) })
+		if at < 0 {
+			return cargo.Span{}, nil
+		}
+		span = h.parcels[stream][at].Span
+		frame, _ = os.ReadFile(h.path(span))
+		if piece, err := cargo.Parse(frame); err == nil && piece.Parcel != nil && piece.Parcel.Span == span {
+			return span, frame
+		}
+		h.evict(stream, func(held cargo.Span) bool { return held == span })
+	}
+}
+
+// noteArrived lets go of all that the spans cover, and takes none of it again.
+// Only the destination's own word may be passed here.
+func (h *hold) noteArrived(spans ...cargo.Span) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.arrived.Add(spans...)
+	for i, span := range spans {
+		if i == 0 || span.Stream != spans[i-1].Stream {
+			h.evict(span.Stream, h.arrived.Covers)
+		}
+	}
+}
+
+// drop lets go of one parcel, and would take its records again.
+func (h *hold) drop(span cargo.Span) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.evict(span.Stream, func(held cargo.Span) bool { return held == span })
+}
+
+func (h *hold) evict(stream certificate.Stream, unwanted func(cargo.Span) bool) {
+	parcels := h.parcels[stream]
+	delete(h.parcels, stream)
+	delete(h.held, stream)
+	for _, parcel := range parcels {
+		h.charged[stream.Source] -= parcel.bytes
+		if unwanted(parcel.Span) {
+			os.Remove(h.path(parcel.Span))
+		} else {
+			h.enter(parcel)
+		}
+	}
+}
+
+// streams returns the streams of which something is held.
+func (h *hold) streams() []certificate.Stream {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return slices.SortedFunc(maps.Keys(h.parcels), cargo.CompareStreams)
+}
+
+// needless returns what nobody need bring here for these destinations.
+func (h *hold) needless(destinations []charter.RegionID) []cargo.Span {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	needless := cargo.Spans{}
+	for _, set := range []cargo.Spans{h.held, h.arrived} {
+		for stream, indexes := range set {
+			if slices.Contains(destinations, stream.Destination) {
+				for records := range indexes.All() {
+					needless.Add(cargo.Span{Stream: stream, Records: records})
+				}
+			}
+		}
+	}
+	return needless.List()
+}
+
+func (h *hold) bytes() (total int64) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, charged := range h.charged {
+		total += charged
+	}
+	return total
+}

@@ -1,0 +1,83 @@
+package courier
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"time"
+
+	"kestrelsound.coop/islandline/charter"
+)
+
+const (
+	dialTime = 5 * time.Second
+	// A reply is awaited this long at first. A peer that turns out to be slower,
+	// sharing its terminal with forty others, is given longer each time.
+	leastPatience = 15 * time.Second
+	mostPatience  = 4 * time.Minute
+)
+
+// A line is one TLS connection, to or from a node that has proved its key.
+type line struct {
+	*tls.Conn
+	meter *meteredConn
+	// region and node hold that key in this node's charter. They are nil for a
+	// stranger, who may be a peer with keys from an amendment that one end lacks.
+	// Amendments verify alone, so those may pass, and nothing else.
+	region *charter.Region
+	node   *charter.Node
+	// hangUp closes the line at once.
+	hangUp context.CancelFunc
+}
+
+// dial calls a node, through the terminal unless it is one of this region's.
+func (c *Courier) dial(ctx context.Context, node charter.Node, p *peer) (*line, error) {
+	dialer := net.Dialer{Timeout: dialTime, KeepAlive: 2 * time.Minute, Control: tuneForSatellite}
+	conn, err := dialer.DialContext(ctx, "tcp", cmp.Or(c.config.Via[node.Link], node.Link))
+	if err != nil {
+		return nil, err
+	}
+	meter := &meteredConn{Conn: conn, patience: leastPatience}
+	if p != nil {
+		meter.terminal, meter.peer, meter.patience = c.terminal, p, p.patience
+	}
+	return c.shakeHands(ctx, meter, tls.Client)
+}
+
+// shakeHands returns a line that lasts no longer than ctx.
+func (c *Courier) shakeHands(ctx context.Context, meter *meteredConn, side func(net.Conn, *tls.Config) *tls.Conn) (*line, error) {
+	l := &line{meter: meter}
+	meter.ctx, l.hangUp = context.WithCancel(ctx)
+	context.AfterFunc(meter.ctx, func() { meter.Close() })
+	config := charter.MutualTLS(c.tlsSecret, func(key charter.Key) error {
+		l.region, l.node = c.node.Charter().NodeWithTLSKey(key)
+		return nil
+	})
+	config.NextProtos = []string{linkProtocol}
+	// Full-sized records from the start, since every one costs 22 bytes.
+	config.DynamicRecordSizingDisabled = true
+	l.Conn = side(meter, config)
+	limit := time.AfterFunc(meter.patience, l.hangUp)
+	defer limit.Stop()
+	err := l.Handshake()
+	if err == nil && l.ConnectionState().NegotiatedProtocol != linkProtocol {
+		err = errors.New("the other end does not speak " + linkProtocol)
+	}
+	if err != nil {
+		l.hangUp()
+		return nil, err
+	}
+	return l, nil
+}
+
+func (c *Courier) tlsSecret() *charter.Secret {
+	if self := c.home().Node(c.node.ID()); self != nil {
+		return c.node.Keys().TLSSecret(self.TLSKey)
+	}
+	return nil
+}
+
+// leadsTo reports whether the other end is a present node of a region.
+func (l *line) leadsTo(region charter.RegionID) bool { return l.region != nil && l.region.ID == region }

@@ -1,0 +1,113 @@
+package courier
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"sync"
+	"time"
+
+	"kestrelsound.coop/islandline/cargo"
+	"kestrelsound.coop/islandline/charter"
+)
+
+const (
+	// maxUnwelcomed bounds the calls that are not yet known to carry cargo. Each
+	// lasts seconds at most.
+	maxUnwelcomed = 128
+	// maxAmendmentBytes bounds what such a call can make this node buffer.
+	maxAmendmentBytes = 256 << 10
+)
+
+func (c *Courier) accept(listener net.Listener) {
+	context.AfterFunc(c.ctx, func() { listener.Close() })
+	unwelcomed := make(chan struct{}, maxUnwelcomed)
+	for {
+		conn, err := listener.Accept()
+		if err != nil {
+			if !rest(c.ctx, 100*time.Millisecond) {
+				return
+			}
+			continue
+		}
+		select {
+		case unwelcomed <- struct{}{}:
+			c.running.Go(func() { c.answerCall(conn, sync.OnceFunc(func() { <-unwelcomed })) })
+		default:
+			conn.Close()
+		}
+	}
+}
+
+func (c *Courier) answerCall(conn net.Conn, leaveLobby func()) {
+	defer leaveLobby()
+	line, err := c.shakeHands(c.ctx, &meteredConn{Conn: conn, patience: leastPatience}, tls.Server)
+	if err != nil {
+		return
+	}
+	defer line.hangUp()
+	if line.leadsTo(c.node.Region()) {
+		leaveLobby()
+		c.receive(c.newArrival(c.ctx, bySibling), line, nil)
+		return
+	}
+	line.meter.terminal, line.meter.patience = c.terminal, mostPatience
+	switch p, link, paused := c.welcome(line); {
+	case link != nil:
+		leaveLobby()
+		defer context.AfterFunc(link.ctx, line.hangUp)()
+		c.receive(c.newArrival(link.ctx, byLink), line, p)
+	case !paused:
+		c.takeAmendments(line)
+	}
+}
+
+// welcome gives a caller its region's one place at the terminal, if there is a
+// link to that region. Its older call is left over from a cut, and is ended.
+func (c *Courier) welcome(line *line) (p *peer, _ *link, paused bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.arrangeLinks()
+	if line.region == nil {
+		return nil, nil, c.paused.All
+	}
+	if p = c.peers[line.region.ID]; p.link == nil {
+		return nil, nil, c.paused.covers(p.region)
+	}
+	// The charter may have retired the key since the handshake.
+	if now, _ := c.node.Charter().NodeWithTLSKey(line.node.TLSKey); now == nil {
+		return nil, nil, false
+	}
+	if p.hangUp != nil {
+		p.hangUp()
+	}
+	p.hangUp, line.meter.peer = line.hangUp, p
+	p.leader.Store(uint64(line.node.ID))
+	signal(p.calling)
+	return p, p.link, false
+}
+
+// takeAmendments serves a stranger, or a peer that has called a follower.
+func (c *Courier) takeAmendments(line *line) {
+	limit := time.AfterFunc(leastPatience, line.hangUp)
+	defer limit.Stop()
+	reply := answer{standing: stranger, charter: c.node.Charter().Number}
+	if line.region != nil {
+		reply.standing, reply.leader = elsewhere, c.node.Leader()
+	}
+	if kind, _, err := readMessage(line, maxAmendmentBytes); err != nil || kind != kindHello ||
+		writeMessage(line, kindAnswer, reply.encode()) != nil {
+		return
+	}
+	for {
+		_, frame, err := readMessage(line, maxAmendmentBytes)
+		if err != nil {
+			return
+		}
+		piece, err := cargo.Parse(frame)
+		if err != nil || !charter.IsAmendment(piece.Notice) || c.node.Notice(line.meter.ctx, piece.Notice) != nil ||
+			writeMessage(line, kindReceipt, encodeReceipt(cargo.Delivery{Notices: 1})) != nil {
+			return
+		}
+	}
+}

@@ -1,0 +1,101 @@
+package courier
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+
+	"kestrelsound.coop/islandline/cargo"
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/internal/ledger"
+)
+
+// Manifest says what this region has to send.
+func (c *Courier) Manifest(ctx context.Context) (manifest cargo.Manifest, err error) {
+	if err := c.node.CatchUp(ctx); err != nil {
+		return cargo.Manifest{}, err
+	}
+	network := c.node.Charter()
+	err = c.node.Glance(func(view ledger.View) error {
+		unsettled := Unsettled(view, network, c.node.Region())
+		manifest = cargo.Manifest{Charter: network.Number, Unsettled: cargo.Wanted{}.Of(unsettled)}
+		return nil
+	})
+	return manifest, err
+}
+
+// Load writes every notice that this region holds, with a fresh statement of
+// its own, and then the unsettled records that are wanted, control first. It
+// changes nothing: the same records are loaded until their destination
+// certifies them.
+func (c *Courier) Load(ctx context.Context, to io.Writer, wanted cargo.Wanted) error {
+	manifest, err := c.Manifest(ctx)
+	if err != nil {
+		return err
+	}
+	if _, err := c.node.Statement(ctx); err != nil {
+		return fmt.Errorf("making a statement: %w", err)
+	}
+	notices, err := c.readNotices()
+	if err != nil {
+		return err
+	}
+	spans := wanted.Of(manifest.Unsettled)
+	checkpoints, err := c.certify(ctx, spans)
+	if err != nil {
+		return err
+	}
+	for _, notice := range notices {
+		if _, err := to.Write(cargo.FrameNotice(notice.Raw)); err != nil {
+			return err
+		}
+	}
+	for _, span := range spans {
+		if err := c.loadSpan(to, checkpoints[span.Stream], span.Records); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// certify returns a checkpoint for each stream among the spans.
+func (c *Courier) certify(ctx context.Context, spans []cargo.Span) (map[certificate.Stream]certificate.SignedCheckpoint, error) {
+	var streams []certificate.Stream
+	for _, span := range spans {
+		streams = append(streams, span.Stream)
+	}
+	signed, err := c.node.Certify(ctx, slices.Compact(streams)...)
+	if err != nil {
+		return nil, fmt.Errorf("signing checkpoints: %w", err)
+	}
+	checkpoints := make(map[certificate.Stream]certificate.SignedCheckpoint)
+	for _, checkpoint := range signed {
+		checkpoints[checkpoint.Stream] = checkpoint
+	}
+	return checkpoints, nil
+}
+
+func (c *Courier) loadSpan(to io.Writer, under certificate.SignedCheckpoint, records certificate.Interval) error {
+	for records.End = min(records.End, under.Size); records.First < records.End; {
+		frame, end, err := c.pack(under, records)
+		if err != nil {
+			return err
+		}
+		if _, err := to.Write(frame); err != nil {
+			return err
+		}
+		records.First = end
+	}
+	return nil
+}
+
+// pack seals as many of the wanted records as one parcel holds.
+func (c *Courier) pack(under certificate.SignedCheckpoint, want certificate.Interval) (frame []byte, end uint64, err error) {
+	slice, end, err := c.node.Cut(under, want)
+	if err != nil {
+		return nil, 0, fmt.Errorf("cutting a slice: %w", err)
+	}
+	frame, err = cargo.Seal(c.node.Charter(), c.node.ID(), c.node.Keys(), slice)
+	return frame, end, err
+}

@@ -1,0 +1,192 @@
+package courier
+
+import (
+	"encoding/binary"
+	"fmt"
+	"io"
+	"math"
+	"time"
+
+	"kestrelsound.coop/islandline/cargo"
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/wire"
+)
+
+// A link carries cargo one way. The caller sends hellos and frames without
+// waiting, and gets an answer for each hello and a receipt for each frame, in
+// order. A message is its kind, a four-byte length, and that many bytes.
+const (
+	kindHello = iota + 1
+	kindAnswer
+	kindFrame
+	kindReceipt
+)
+
+// linkProtocol is agreed in the TLS handshake, so a later one is refused there.
+const linkProtocol = "islandline-link/1"
+
+// maxListed bounds each list in a hello or an answer. All are hints, so one
+// that is cut short only costs some repeated cargo.
+const maxListed = 4096
+
+// A hello offers notices, and asks what the other end needs no more of.
+type hello struct {
+	offers []offer
+	// asks are destinations that the caller has cargo for, beyond its own
+	// streams to the other end.
+	asks []charter.RegionID
+}
+
+// An offer names a handover or a statement.
+type offer struct {
+	kind   ledger.NoticeKind
+	region charter.RegionID
+	epoch  uint32
+	number uint64
+}
+
+// An interest is the reply to one offer.
+type interest byte
+
+const (
+	haveIt   interest = iota
+	sendIt            // it is new here
+	askAgain          // it is new here, but another peer is sending it
+)
+
+type standing byte
+
+const (
+	welcome   standing = iota
+	elsewhere          // this node does not lead: call the one that does
+	stranger           // the caller's key is not in this node's charter
+)
+
+type answer struct {
+	standing  standing
+	leader    charter.NodeID
+	charter   uint64 // amendments applied
+	interests []interest
+	have      []cargo.Span
+	reach     []reach
+}
+
+// A reach says how long ago a region could last pass cargo to another.
+type reach struct {
+	region charter.RegionID
+	age    time.Duration
+}
+
+func writeMessage(to io.Writer, kind byte, body []byte) error {
+	message := binary.BigEndian.AppendUint32(append(make([]byte, 0, 5+len(body)), kind), uint32(len(body)))
+	_, err := to.Write(append(message, body...))
+	return err
+}
+
+func readMessage(from io.Reader, limit uint32) (kind byte, body []byte, err error) {
+	var head [5]byte
+	if _, err := io.ReadFull(from, head[:]); err != nil {
+		return 0, nil, err
+	}
+	length := binary.BigEndian.Uint32(head[1:])
+	if length > limit {
+		return 0, nil, fmt.Errorf("a message of %d bytes is over the limit of %d", length, limit)
+	}
+	body = make([]byte, length)
+	_, err = io.ReadFull(from, body)
+	return head[0], body, err
+}
+
+func (h hello) encode() []byte {
+	body := appendList(nil, h.offers, func(to []byte, o offer) []byte {
+		to = appendRegion(append(to, byte(o.kind)), o.region)
+		return binary.AppendUvarint(binary.AppendUvarint(to, uint64(o.epoch)), o.number)
+	})
+	return appendList(body, h.asks, appendRegion)
+}
+
+func parseHello(body []byte) (h hello, err error) {
+	r := wire.NewReader(body)
+	h.offers = readList(r, func() offer {
+		return offer{ledger.NoticeKind(r.Byte()), readRegion(r), uint32(readAtMost(r, math.MaxUint32)), r.Uvarint()}
+	})
+	h.asks = readList(r, func() charter.RegionID { return readRegion(r) })
+	return h, r.Close()
+}
+
+func (a answer) encode() []byte {
+	body := binary.AppendUvarint([]byte{byte(a.standing)}, uint64(a.leader))
+	body = binary.AppendUvarint(body, a.charter)
+	body = appendList(body, a.interests, func(to []byte, i interest) []byte { return append(to, byte(i)) })
+	body = appendList(body, a.have, func(to []byte, span cargo.Span) []byte {
+		to = appendRegion(appendRegion(to, span.Stream.Source), span.Stream.Destination)
+		to = binary.AppendUvarint(append(to, byte(span.Stream.Kind)), span.Records.First)
+		return binary.AppendUvarint(to, span.Records.Len())
+	})
+	return appendList(body, a.reach, func(to []byte, r reach) []byte {
+		return binary.AppendUvarint(appendRegion(to, r.region), uint64(r.age.Milliseconds()))
+	})
+}
+
+func parseAnswer(body []byte) (a answer, err error) {
+	r := wire.NewReader(body)
+	a.standing, a.leader, a.charter = standing(r.Byte()), charter.NodeID(r.Uvarint()), r.Uvarint()
+	a.interests = readList(r, func() interest { return interest(r.Byte()) })
+	a.have = readList(r, func() cargo.Span {
+		stream := certificate.Stream{Source: readRegion(r), Destination: readRegion(r), Kind: certificate.Kind(r.Byte())}
+		first, count := readAtMost(r, math.MaxInt64), readAtMost(r, math.MaxInt64)
+		return cargo.Span{Stream: stream, Records: certificate.Interval{First: first, End: first + count}}
+	})
+	a.reach = readList(r, func() reach {
+		return reach{readRegion(r), time.Duration(readAtMost(r, math.MaxInt64/uint64(time.Millisecond))) * time.Millisecond}
+	})
+	return a, r.Close()
+}
+
+func encodeReceipt(result cargo.Delivery) (body []byte) {
+	for _, count := range result.Counts() {
+		body = binary.AppendUvarint(body, *count)
+	}
+	return body
+}
+
+func parseReceipt(body []byte) (result cargo.Delivery, err error) {
+	r := wire.NewReader(body)
+	for _, count := range result.Counts() {
+		*count = readAtMost(r, math.MaxUint32)
+	}
+	return result, r.Close()
+}
+
+func appendList[Item any](to []byte, items []Item, appendItem func([]byte, Item) []byte) []byte {
+	items = items[:min(len(items), maxListed)]
+	to = binary.AppendUvarint(to, uint64(len(items)))
+	for _, item := range items {
+		to = appendItem(to, item)
+	}
+	return to
+}
+
+func readList[Item any](r *wire.Reader, readItem func() Item) (items []Item) {
+	for range r.Count(maxListed) {
+		items = append(items, readItem())
+	}
+	return items
+}
+
+func appendRegion(to []byte, region charter.RegionID) []byte {
+	return binary.BigEndian.AppendUint16(to, uint16(region))
+}
+
+func readRegion(r *wire.Reader) charter.RegionID { return charter.RegionID(r.Uint16()) }
+
+func readAtMost(r *wire.Reader, limit uint64) uint64 {
+	value := r.Uvarint()
+	if value > limit {
+		r.Fail("%d is over %d", value, limit)
+		return 0
+	}
+	return value
+}

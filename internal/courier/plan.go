@@ -1,0 +1,85 @@
+package courier
+
+import (
+	"crypto/ecdh"
+	"errors"
+	"slices"
+
+	"kestrelsound.coop/islandline/cargo"
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/ledger"
+)
+
+// The decisions in this file touch no socket, clock or goroutine, so the
+// simulation makes them just as a running node does.
+
+// controlFirst is the order in which a pair's streams travel and are taken in.
+// A cancel behind its export would always lose.
+var controlFirst = [...]certificate.Kind{certificate.Controls, certificate.Exports}
+
+// Unsettled returns every record of home's that its destination has not
+// certified receiving, control first.
+func Unsettled(view ledger.View, network *charter.Charter, home charter.RegionID) (spans []cargo.Span) {
+	for _, kind := range controlFirst {
+		for _, region := range network.Regions {
+			if region.ID != home {
+				spans = append(spans, unsettledIn(view, certificate.Stream{Source: home, Destination: region.ID, Kind: kind})...)
+			}
+		}
+	}
+	return spans
+}
+
+func unsettledIn(view ledger.View, stream certificate.Stream) (spans []cargo.Span) {
+	for _, records := range view.Unsettled(stream) {
+		spans = append(spans, cargo.Span{Stream: stream, Records: records})
+	}
+	return spans
+}
+
+// Sort puts a delivery in the order in which it must be taken in: notices as
+// they came, then control, then exports. A piece may be started only when all
+// of an earlier rank have been applied.
+func Sort(pieces []cargo.Piece) {
+	slices.SortStableFunc(pieces, func(a, b cargo.Piece) int { return rank(a) - rank(b) })
+}
+
+const (
+	rankNotice = iota
+	rankControl
+	rankExports
+)
+
+func rank(piece cargo.Piece) int {
+	switch {
+	case piece.Parcel == nil:
+		return rankNotice
+	case piece.Parcel.Stream.Kind == certificate.Controls:
+		return rankControl
+	default:
+		return rankExports
+	}
+}
+
+// Unpack returns the slice in a parcel for home, or else nil and the reason why
+// the parcel is skipped.
+func Unpack(network *charter.Charter, home charter.RegionID, secrets []*ecdh.PrivateKey, parcel *cargo.Parcel) ([]byte, cargo.Delivery) {
+	if parcel.Network != network.Network || parcel.Stream.Destination != home {
+		return nil, cargo.Delivery{Misaddressed: 1}
+	}
+	if parcel.Verify(network) != nil {
+		return nil, cargo.Delivery{Forged: 1}
+	}
+	slice, err := parcel.Open(secrets)
+	switch {
+	case err == nil:
+		return slice, cargo.Delivery{}
+	case errors.Is(err, cargo.ErrNotRecipient):
+		return nil, cargo.Delivery{Unopened: 1}
+	case errors.Is(err, cargo.ErrNewerFormat):
+		return nil, cargo.Delivery{TooNew: 1}
+	default:
+		return nil, cargo.Delivery{Forged: 1}
+	}
+}

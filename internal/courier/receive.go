@@ -1,0 +1,122 @@
+package courier
+
+import (
+	"slices"
+	"time"
+
+	"kestrelsound.coop/islandline/cargo"
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/ledger"
+)
+
+// receive takes in what a peer or a sibling sends. When the line is cut, every
+// whole frame that came before the cut is still applied.
+func (c *Courier) receive(arrival *arrival, line *line, from *peer) {
+	replies := make(chan chan reply, windowMessages)
+	c.running.Go(func() { sendReplies(arrival, line, replies) })
+	for {
+		kind, body, err := readMessage(line, cargo.MaxFrameBytes)
+		if err != nil {
+			break
+		}
+		if from != nil {
+			from.heard()
+		}
+		next := make(chan reply, 1)
+		replies <- next
+		if kind == kindHello && from != nil {
+			body, err := c.answerHello(from.region, body)
+			next <- reply{kindAnswer, body, err}
+		} else {
+			arrival.takeFrame(body, func(result cargo.Delivery) { next <- reply{kindReceipt, encodeReceipt(result), nil} })
+		}
+	}
+	line.hangUp()
+	close(replies)
+	_ = arrival.finish() // The caller learns of a failure by the receipt it lacks.
+}
+
+func (a *arrival) takeFrame(frame []byte, done func(cargo.Delivery)) {
+	a.count(cargo.Delivery{Bytes: uint64(len(frame))})
+	piece, err := cargo.Parse(frame)
+	if err == nil {
+		a.take(piece, done)
+		return
+	}
+	skipped := cargo.Delivery{Damaged: 1}
+	if err == cargo.ErrNewerFormat {
+		skipped = cargo.Delivery{TooNew: 1}
+	}
+	a.count(skipped)
+	done(skipped)
+}
+
+// sendReplies keeps replies in the order of their messages. After a failure it
+// goes on emptying the queue, so that the reader is never left waiting.
+func sendReplies(arrival *arrival, line *line, replies <-chan chan reply) {
+	for next := range replies {
+		select {
+		case r := <-next:
+			if r.err != nil || writeMessage(line, r.kind, r.body) != nil {
+				line.hangUp()
+			}
+		case <-arrival.ctx.Done():
+			line.hangUp()
+		}
+	}
+}
+
+func (c *Courier) answerHello(from charter.RegionID, body []byte) ([]byte, error) {
+	greeting, err := parseHello(body)
+	if err != nil {
+		return nil, err
+	}
+	now, network, home := time.Now(), c.node.Charter(), c.node.Region()
+	reply := answer{standing: welcome, leader: c.node.ID(), charter: network.Number}
+	for _, o := range greeting.offers {
+		wanted := askAgain // An amendment may yet add the region.
+		if network.Region(o.region) != nil {
+			wanted = c.board.consider(now, o, o.region == from)
+		}
+		reply.interests = append(reply.interests, wanted)
+	}
+	if c.config.RelayQuota > 0 {
+		c.mu.Lock()
+		reply.reach = c.routes.reach(now, network)
+		c.mu.Unlock()
+	}
+	if slices.Contains(greeting.asks, home) {
+		err = c.node.Glance(func(view ledger.View) error {
+			reply.have = received(view, network, home, from)
+			return nil
+		})
+	}
+	relayed := slices.DeleteFunc(greeting.asks, func(region charter.RegionID) bool { return region == home })
+	reply.have = append(reply.have, c.hold.needless(relayed)...)
+	return reply.encode(), err
+}
+
+// received lists what home has of every stream to it: the caller's first, and
+// then those that the caller may be relaying. Crumbs are left out, since the
+// caller would bridge them anyway.
+func received(view ledger.View, network *charter.Charter, home, caller charter.RegionID) (spans []cargo.Span) {
+	sources := []charter.RegionID{caller}
+	for _, region := range network.Regions {
+		if region.ID != caller && region.ID != home {
+			sources = append(sources, region.ID)
+		}
+	}
+	for _, source := range sources {
+		for _, kind := range controlFirst {
+			stream := certificate.Stream{Source: source, Destination: home, Kind: kind}
+			indexes := view.Received(stream)
+			for records := range indexes.All() {
+				if records.First == 0 || records.Len() > cargo.ShortGap {
+					spans = append(spans, cargo.Span{Stream: stream, Records: records})
+				}
+			}
+		}
+	}
+	return spans
+}

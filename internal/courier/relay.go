@@ -1,0 +1,63 @@
+package courier
+
+import (
+	"slices"
+	"time"
+
+	"kestrelsound.coop/islandline/cargo"
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/charter"
+)
+
+// guessRecords is the most that goes to a relay chosen by guess: half a day of
+// an ordinary stream. A flood would only reach its destination twice.
+const guessRecords = 4 * certificate.MaxRecords
+
+// newlyRelayed reviews which destinations this session relays for, and returns
+// those that it has just taken on. The first review waits too, because when a
+// window opens, the other peers are about to connect as well.
+func (s *session) newlyRelayed(now time.Time) (regions []charter.RegionID) {
+	if !s.reached(now, s.routedAt.Add(s.config.RelayAfter/10)) {
+		return nil
+	}
+	s.routedAt = now
+	s.reached(now, now.Add(s.config.RelayAfter/10))
+	network := s.node.Charter()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, region := range network.Regions {
+		if region.ID == s.peer.region || region.ID == s.node.Region() {
+			continue
+		}
+		relays, guess := s.routes.relays(now, region.ID)
+		if !slices.Contains(relays, s.peer.region) {
+			delete(s.destinations, region.ID)
+			continue
+		}
+		if s.destinations[region.ID] == nil {
+			s.destinations[region.ID] = new(destination)
+			regions = append(regions, region.ID)
+		}
+		to := s.destinations[region.ID]
+		to.guess, to.best = guess, !guess && relays[0] == s.peer.region
+	}
+	return regions
+}
+
+// keepForRelay puts a parcel for another region in the hold. It must be sealed
+// in its source's present epoch, or a retired key could use up that quota.
+func (c *Courier) keepForRelay(piece cargo.Piece) cargo.Delivery {
+	network, parcel := c.node.Charter(), piece.Parcel
+	switch {
+	case parcel.Network != network.Network || network.Region(parcel.Stream.Destination) == nil ||
+		parcel.Stream.Source == c.node.Region():
+		return cargo.Delivery{Misaddressed: 1}
+	case parcel.Verify(network) != nil || parcel.Epoch != network.Region(parcel.Stream.Source).Epoch:
+		return cargo.Delivery{Forged: 1}
+	case !c.hold.keep(parcel.Span, piece.Frame):
+		return cargo.Delivery{OverQuota: 1}
+	default:
+		c.wake(parcel.Stream.Destination)
+		return cargo.Delivery{Relayed: 1}
+	}
+}

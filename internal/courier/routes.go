@@ -1,0 +1,103 @@
+package courier
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"kestrelsound.coop/islandline/charter"
+)
+
+// maxRelays is how many peers carry a copy of one region's cargo for another.
+// With two, a relay that swallows cargo delays nothing.
+const maxRelays = 2
+
+// routes chooses relays. Windows repeat, so the region that reached a
+// destination most recently is the best guess at who will reach it next. Peers
+// exchange ages, never times, since their clocks disagree. Each hop counts as a
+// further wait, which keeps cargo from going in circles, and keeps it at home
+// when a destination has simply closed its window to everyone.
+type routes struct {
+	hop       time.Duration
+	started   time.Time
+	connected map[charter.RegionID]bool
+	lastLink  map[charter.RegionID]time.Time
+	// through holds, by peer and destination, when that way was last open.
+	through map[charter.RegionID]map[charter.RegionID]time.Time
+	chosen  map[charter.RegionID][]charter.RegionID
+}
+
+func newRoutes(now time.Time, hop time.Duration) *routes {
+	return &routes{
+		hop:       hop,
+		started:   now,
+		connected: make(map[charter.RegionID]bool),
+		lastLink:  make(map[charter.RegionID]time.Time),
+		through:   make(map[charter.RegionID]map[charter.RegionID]time.Time),
+		chosen:    make(map[charter.RegionID][]charter.RegionID),
+	}
+}
+
+// heard records that a peer is connected, and whom it can reach.
+func (r *routes) heard(now time.Time, peer charter.RegionID, reaches []reach) {
+	r.connected[peer] = true
+	r.through[peer] = make(map[charter.RegionID]time.Time)
+	for _, reach := range reaches {
+		r.through[peer][reach.region] = now.Add(-reach.age).Add(-r.hop)
+	}
+}
+
+func (r *routes) lost(now time.Time, peer charter.RegionID) {
+	if r.connected[peer] {
+		delete(r.connected, peer)
+		r.lastLink[peer] = now
+	}
+}
+
+// peers returns the regions that are connected.
+func (r *routes) peers() []charter.RegionID { return slices.Sorted(maps.Keys(r.connected)) }
+
+// reach says how long ago each region was within reach, by any way.
+func (r *routes) reach(now time.Time, network *charter.Charter) (reaches []reach) {
+	for _, region := range network.Regions {
+		latest := r.lastLink[region.ID]
+		if r.connected[region.ID] {
+			latest = now
+		}
+		for _, ways := range r.through {
+			if ways[region.ID].After(latest) {
+				latest = ways[region.ID]
+			}
+		}
+		if !latest.IsZero() {
+			reaches = append(reaches, reach{region.ID, now.Sub(latest)})
+		}
+	}
+	return reaches
+}
+
+// relays returns the connected peers that should carry cargo for a destination,
+// best first. When none is known to be better placed than this region, it
+// names one as a guess. A choice stands while it can, so copies do not spread.
+func (r *routes) relays(now time.Time, destination charter.RegionID) (peers []charter.RegionID, guess bool) {
+	direct := r.lastLink[destination]
+	if r.connected[destination] || now.Sub(cmp.Or(direct, r.started)) < r.hop {
+		return nil, false
+	}
+	peers, copies := r.peers(), maxRelays
+	noBetter := func(peer charter.RegionID) bool { return !r.through[peer][destination].After(direct) }
+	if better := slices.DeleteFunc(slices.Clone(peers), noBetter); len(better) > 0 {
+		peers = better
+	} else {
+		copies, guess = 1, true
+	}
+	seniority := func(peer charter.RegionID) int {
+		return slices.Index(append(slices.Clip(r.chosen[destination]), peer), peer)
+	}
+	slices.SortStableFunc(peers, func(a, b charter.RegionID) int {
+		return cmp.Or(seniority(a)-seniority(b), r.through[b][destination].Compare(r.through[a][destination]))
+	})
+	r.chosen[destination] = peers[:min(copies, len(peers))]
+	return r.chosen[destination], guess
+}

@@ -1,0 +1,171 @@
+package courier
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"time"
+
+	"kestrelsound.coop/islandline/cargo"
+)
+
+const (
+	// windowBytes may be unanswered at once: five round trips' worth of a
+	// satellite link, which rides out a retransmission and a slow import, yet
+	// keeps a new control record from queuing for long.
+	windowBytes    = 768 << 10
+	windowMessages = 256
+)
+
+// A session is the calling end of one line. All of it belongs to one goroutine.
+type session struct {
+	*Courier
+	peer *peer
+	line *line
+	ctx  context.Context
+
+	replies      chan reply
+	awaited      []awaited
+	awaitedBytes int
+	lastReply    time.Time
+	// due is when there will next be something to do, unless woken sooner.
+	due time.Time
+
+	welcomed                  bool
+	parcelsSent, parcelsTaken int
+	greetings
+	consignments
+}
+
+type reply struct {
+	kind byte
+	body []byte
+	err  error
+}
+
+// An awaited is a message that was sent, and what to do with its reply.
+type awaited struct {
+	replyKind byte
+	bytes     int
+	sent      time.Time
+	then      func(body []byte) error
+}
+
+func (c *Courier) newSession(p *peer, line *line) *session {
+	return &session{
+		Courier: c, peer: p, line: line, ctx: line.meter.ctx,
+		replies: make(chan reply, windowMessages), greetings: newGreetings(), consignments: newConsignments(),
+	}
+}
+
+// run sends whatever there is to send, and returns only on failure.
+func (s *session) run() error {
+	s.running.Go(s.readReplies)
+	if err := s.introduce(); err != nil {
+		return err
+	}
+	s.config.Log.Info("link up", "peer", s.peer.region)
+	for {
+		now := time.Now()
+		s.due = now.Add(s.config.RelayAfter)
+		sent, err := false, error(nil)
+		if len(s.replies) == 0 && s.awaitedBytes < windowBytes && len(s.awaited) < windowMessages {
+			if sent, err = s.greet(now); !sent && err == nil {
+				sent, err = s.consign(now)
+			}
+		}
+		if !sent && err == nil {
+			err = s.wait()
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// reached reports whether a time has come, and if not, makes the session due then.
+func (s *session) reached(now, at time.Time) bool {
+	if at.After(now) && at.Before(s.due) {
+		s.due = at
+	}
+	return !at.After(now)
+}
+
+// wait returns after one reply has been dealt with, or when there may be work.
+func (s *session) wait() error {
+	if len(s.awaited) > 0 && len(s.replies) == 0 {
+		since := s.awaited[0].sent
+		if s.lastReply.After(since) {
+			since = s.lastReply
+		}
+		if s.reached(time.Now(), since.Add(s.peer.patience)) {
+			return fmt.Errorf("no reply in %v: %w", s.peer.patience, os.ErrDeadlineExceeded)
+		}
+	}
+	select {
+	case reply := <-s.replies:
+		return s.dealWith(reply)
+	case <-s.peer.work:
+	case <-time.After(time.Until(s.due)):
+	case <-s.ctx.Done():
+	}
+	return s.ctx.Err()
+}
+
+// drain waits for every reply that is outstanding.
+func (s *session) drain() error {
+	for len(s.awaited) > 0 {
+		s.due = time.Now().Add(mostPatience)
+		if err := s.wait(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *session) dealWith(r reply) error {
+	if r.err != nil {
+		return r.err
+	}
+	if len(s.awaited) == 0 || s.awaited[0].replyKind != r.kind {
+		return fmt.Errorf("a message of kind %d came out of turn", r.kind)
+	}
+	oldest := s.awaited[0]
+	s.awaited, s.awaitedBytes, s.lastReply = s.awaited[1:], s.awaitedBytes-oldest.bytes, time.Now()
+	if s.line.leadsTo(s.peer.region) {
+		s.peer.heard()
+	}
+	return oldest.then(r.body)
+}
+
+func (s *session) readReplies() {
+	// Replies are small but for an answer, whose lists are bounded.
+	const replyLimit = 64 * maxListed
+	for r := (reply{}); r.err == nil; {
+		r.kind, r.body, r.err = readMessage(s.line, replyLimit)
+		select {
+		case s.replies <- r:
+		case <-s.ctx.Done():
+			return
+		}
+	}
+}
+
+func (s *session) send(kind, replyKind byte, body []byte, then func([]byte) error) error {
+	if err := writeMessage(s.line, kind, body); err != nil {
+		return err
+	}
+	s.awaited = append(s.awaited, awaited{replyKind, len(body), time.Now(), then})
+	s.awaitedBytes += len(body)
+	return nil
+}
+
+func (s *session) sendFrame(frame []byte, then func(cargo.Delivery)) error {
+	return s.send(kindFrame, kindReceipt, frame, func(body []byte) error {
+		result, err := parseReceipt(body)
+		if err == nil {
+			then(result)
+		}
+		return err
+	})
+}

@@ -1,0 +1,79 @@
+package courier
+
+import (
+	"context"
+	"net"
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+const (
+	// turnBytes is what one connection moves before the others get a turn:
+	// three full packets.
+	turnBytes   = 3 * packetBytes
+	packetBytes = 1448
+	headerBytes = 52 // IP and TCP, which the cap must pay for too
+)
+
+// A terminal is the region's one satellite dish. Connections queue for it a
+// turn at a time, first come first served, so each busy peer gets an equal
+// share and a small stream waits one round at most.
+type terminal struct{ up, down *rate.Limiter }
+
+func newTerminal(bitsPerSecond int64) *terminal {
+	limit, burst := rate.Inf, 0
+	if bitsPerSecond > 0 {
+		// The burst lets a late timer catch up without losing capacity.
+		limit = rate.Limit(bitsPerSecond) / 8
+		burst = max(2*withHeaders(turnBytes), int(limit/50))
+	}
+	return &terminal{rate.NewLimiter(limit, burst), rate.NewLimiter(limit, burst)}
+}
+
+func withHeaders(bytes int) int { return bytes + (bytes+packetBytes-1)/packetBytes*headerBytes }
+
+// A meteredConn passes through the terminal once it has been attached to it,
+// and is closed when its context ends.
+type meteredConn struct {
+	net.Conn
+	ctx      context.Context
+	terminal *terminal
+	peer     *peer
+	// patience bounds each turn of a write, not counting the wait for that turn.
+	patience time.Duration
+}
+
+func (m *meteredConn) Write(data []byte) (written int, err error) {
+	for turn := range slices.Chunk(data, turnBytes) {
+		if m.terminal != nil {
+			if err := m.terminal.up.WaitN(m.ctx, withHeaders(len(turn))); err != nil {
+				return written, err
+			}
+		}
+		if err := m.SetWriteDeadline(time.Now().Add(m.patience)); err != nil {
+			return written, err
+		}
+		n, err := m.Conn.Write(turn)
+		written += n
+		if m.peer != nil {
+			m.peer.sentBytes.Add(uint64(n))
+		}
+		if err != nil {
+			return written, err
+		}
+	}
+	return written, nil
+}
+
+func (m *meteredConn) Read(into []byte) (int, error) {
+	n, err := m.Conn.Read(into[:min(len(into), turnBytes)])
+	if m.peer != nil {
+		m.peer.receivedBytes.Add(uint64(n))
+	}
+	if m.terminal != nil && err == nil {
+		err = m.terminal.down.WaitN(m.ctx, withHeaders(n))
+	}
+	return n, err
+}
