@@ -101,6 +101,9 @@ func (m *model) suspectDisk(account record.Account, call record.Call) {
 
 // checkAnswersUnderFaults comes last: with faults about, any breach breaks P9.
 func (m *model) checkAnswersUnderFaults() {
+	for _, incident := range m.Incidents {
+		m.fail(P9, "%s", incident)
+	}
 	if len(m.Faults) == 0 {
 		return
 	}

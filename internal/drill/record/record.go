@@ -34,6 +34,9 @@ type Record struct {
 	Faults       []Fault
 	Splits       []Split
 	Expectations []Expectation
+	// Incidents are what the drill saw go wrong: a node that crashed unprovoked,
+	// or a wait that ran out.
+	Incidents []string
 	// Surprises are the first few errors that no Code describes, in full.
 	Surprises []string
 }
@@ -57,6 +60,7 @@ func (r *Record) Merge(other *Record) {
 	r.Faults = append(r.Faults, other.Faults...)
 	r.Splits = append(r.Splits, other.Splits...)
 	r.Expectations = append(r.Expectations, other.Expectations...)
+	r.Incidents = append(r.Incidents, other.Incidents...)
 	r.Surprises = append(r.Surprises, other.Surprises...)
 }
 

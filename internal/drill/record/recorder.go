@@ -58,6 +58,13 @@ func (r *Recorder) Record() *Record {
 	return &soFar
 }
 
+// Openings is a cheap way to learn which regions have members.
+func (r *Recorder) Openings() []Opening {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.record.Openings
+}
+
 // Merge adds what another process recorded.
 func (r *Recorder) Merge(other *Record) {
 	r.mu.Lock()
@@ -83,6 +90,7 @@ func (r *Recorder) AddKnock(k Knock)             { add(r, &r.record.Knocks, k) }
 func (r *Recorder) AddOutcomes(o ...Outcome)     { add(r, &r.record.Outcomes, o...) }
 func (r *Recorder) AddFault(f Fault)             { add(r, &r.record.Faults, f) }
 func (r *Recorder) AddSplit(s Split)             { add(r, &r.record.Splits, s) }
+func (r *Recorder) AddIncident(text string)      { add(r, &r.record.Incidents, text) }
 func (r *Recorder) Expect(e ...Expectation)      { add(r, &r.record.Expectations, e...) }
 
 // AddSurprise keeps the text of an error that no Code describes.

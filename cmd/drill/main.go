@@ -1,0 +1,103 @@
+// Drill runs a scenario against real node processes, and checks what the clients
+// saw against every promise. It exits 0 if all held, 1 if one was broken, and 2
+// if it could not tell. Speed never changes that. See docs/drills.md.
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+	"time"
+
+	"github.com/alecthomas/kong"
+
+	"kestrelsound.coop/islandline/internal/drill"
+	"kestrelsound.coop/islandline/internal/drill/measure"
+	"kestrelsound.coop/islandline/internal/drill/record"
+)
+
+var errBroken = errors.New("a promise was broken")
+
+// output says how a report is written.
+type output struct {
+	JSON   bool   `help:"End with the report as one line of JSON." name:"json"`
+	Series string `help:"Write each second's latency as CSV." placeholder:"FILE" group:"Results"`
+}
+
+func (o output) write(report *drill.Report) error {
+	if o.Series != "" {
+		file, err := os.Create(o.Series)
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(report.WriteSeries(file), file.Close()); err != nil {
+			return err
+		}
+	}
+	write := report.WriteText
+	if o.JSON {
+		write = report.WriteJSON
+	}
+	if err := write(os.Stdout); err != nil || report.OK() {
+		return err
+	}
+	return errBroken
+}
+
+type scenarioCommand struct {
+	drill.Options
+	Output   output `embed:""`
+	scenario drill.Scenario
+}
+
+func (c *scenarioCommand) Run(ctx context.Context) error {
+	c.Progress = os.Stderr
+	report, err := drill.Run(ctx, c.scenario, c.Options)
+	if report == nil {
+		return err
+	}
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "drill: while tidying up:", err)
+	}
+	return c.Output.write(report)
+}
+
+type checkCommand struct {
+	Records []string      `arg:"" help:"A saved record, or the shares of one." type:"existingfile"`
+	Skew    time.Duration `help:"How far apart the clocks of the shares' machines may have been."`
+	Output  output        `embed:""`
+}
+
+func (c *checkCommand) Run() error {
+	r, err := record.Load(c.Records...)
+	if err != nil {
+		return err
+	}
+	r.Skew = max(r.Skew, record.Time(c.Skew))
+	return c.Output.write(drill.Judge(r, measure.Span{}))
+}
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	options := []kong.Option{
+		kong.Name("drill"), kong.Description("Load, faults and checks against real Islandline nodes."),
+		kong.BindTo(ctx, (*context.Context)(nil)), kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
+	}
+	for _, scenario := range drill.Scenarios {
+		options = append(options, kong.DynamicCommand(scenario.Name, scenario.Summary, "Scenarios", &scenarioCommand{scenario: scenario}))
+	}
+	var parts struct {
+		Check checkCommand `cmd:"" help:"Merge saved records and check them." group:"Parts"`
+	}
+	switch err := kong.Parse(&parts, options...).Run(); {
+	case errors.Is(err, errBroken):
+		os.Exit(1)
+	case err != nil:
+		fmt.Fprintln(os.Stderr, "drill:", err)
+		os.Exit(2)
+	}
+}

@@ -1,0 +1,208 @@
+// Package drill starts real nodes, drives them through the public API, injects
+// faults, and has the record of it all checked against the promises. It sees the
+// network as an outsider would. docs/drills.md describes each scenario.
+package drill
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"kestrelsound.coop/islandline/internal/drill/load"
+	"kestrelsound.coop/islandline/internal/drill/measure"
+	"kestrelsound.coop/islandline/internal/drill/record"
+	"kestrelsound.coop/islandline/internal/localnet"
+)
+
+// Options are the command line's choices. Only Scale must be set.
+type Options struct {
+	Seed  uint64        `help:"Seed of the load and the faults. The default is a fresh one."`
+	Scale float64       `help:"Multiplies populations, counts and rates." default:"1"`
+	For   time.Duration `help:"How long the load lasts, if not the scenario's own time."`
+
+	Rate  float64 `help:"Payments a second, in place of 4,000 or of the search for the peak." group:"Scenarios"`
+	Batch int     `help:"Orders in each request." group:"Scenarios"`
+	Hot   bool    `help:"Aim at one account, or in a flood at a few." group:"Scenarios"`
+
+	Network string `help:"Drill a fresh network that is already running, given a copy of its layout." placeholder:"DIR" group:"Machine"`
+	Binary  string `help:"The islandline program. The default is to build it." placeholder:"FILE" group:"Machine"`
+	Dir     string `help:"Where the nodes keep their data. The default is the temporary directory." placeholder:"DIR" group:"Machine"`
+	Pin     bool   `help:"Give each node two cores of its own, and the load the rest." default:"true" negatable:"" group:"Machine"`
+
+	Lines   uint64 `help:"Read back whole histories up to this many lines in all." default:"4000000" group:"Results"`
+	Save    string `help:"Save the record. That of a failed run is always saved." placeholder:"FILE" group:"Results"`
+	Profile string `help:"Write CPU and heap profiles of the nodes under load here." placeholder:"DIR" group:"Results"`
+	Keep    bool   `help:"Keep the nodes' data and logs. A failed run's logs are always kept." group:"Results"`
+
+	Progress io.Writer `kong:"-"`
+}
+
+// A Drill is one run of a scenario. Scenarios act and state facts. Afterwards it
+// resolves what is unknown, waits for exports to settle, reads everything back,
+// and has the record checked.
+type Drill struct {
+	Options
+	Net    *localnet.Network
+	Crowd  *load.Crowd
+	Record *record.Recorder
+
+	began    time.Time
+	work     string // the directory of this run
+	watch    *measure.Watch
+	machine  Figures
+	profiler profiler
+	undo     []func() error
+
+	mu       sync.Mutex // guards the rest
+	figures  Figures
+	measured measure.Span
+	offers   int
+}
+
+// Run plays a scenario. If it returns no error, the report says whether every
+// promise held.
+func Run(ctx context.Context, scenario Scenario, options Options) (report *Report, err error) {
+	d, err := newDrill(scenario.Name, options)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, d.close(ctx.Err() == nil && (report == nil || !report.OK()))) }()
+	d.Sayf("%s, seed %d, scale %g", scenario.Name, d.Seed, d.Scale)
+	if err := scenario.play(ctx, d); err != nil {
+		if d.Crowd == nil || ctx.Err() != nil || len(d.Record.Record().Orders) == 0 {
+			return nil, err
+		}
+		d.Record.AddIncident(err.Error())
+	}
+	d.Crowd.Resolve(ctx, d.Rand("replays"))
+	d.readBack(ctx)
+	if ctx.Err() != nil {
+		return nil, context.Cause(ctx)
+	}
+	return d.judge()
+}
+
+func newDrill(name string, options Options) (*Drill, error) {
+	if options.Scale <= 0 || options.Rate < 0 || options.For < 0 {
+		return nil, errors.New("the scale must be above zero, and no rate or time below it")
+	}
+	options.Seed = cmp.Or(options.Seed, 1+rand.Uint64N(1e12))
+	work, err := os.MkdirTemp(options.Dir, "drill-"+name+"-")
+	d := &Drill{Options: options, Record: new(record.Recorder), began: time.Now(), work: work}
+	d.Record.Merge(&record.Record{Scenario: name, Seed: d.Seed, Scale: d.Scale})
+	return d, err
+}
+
+func (d *Drill) readBack(ctx context.Context) {
+	d.noteCrashes()
+	err := d.Settle(ctx)
+	d.Sayf("reading everything back")
+	if err := errors.Join(err, d.Crowd.ReadBack(ctx, d.Rand("read-back"), d.Lines)); err != nil {
+		d.Record.AddIncident(err.Error())
+	}
+	d.Crowd.Close()
+}
+
+func (d *Drill) judge() (*Report, error) {
+	r := d.Record.Record()
+	d.Sayf("checking %d calls about orders, %d balances and %d pages", len(r.Orders), len(r.Accounts), len(r.Pages))
+	report := Judge(r, d.measured)
+	d.Sayf("checked")
+	report.Figures.set(d.resources(report.Latency)...)
+	report.Figures.set(d.figures...)
+	report.Figures.set(d.machine...)
+	if d.Save == "" && !report.OK() {
+		d.Save = filepath.Join(d.work, "record")
+	}
+	if d.Save == "" {
+		return report, nil
+	}
+	d.Sayf("saving the record as %s", d.Save)
+	return report, r.Save(d.Save)
+}
+
+// close stops what the drill started. A failure leaves its logs to be read.
+func (d *Drill) close(failed bool) (err error) {
+	for i := len(d.undo) - 1; i >= 0; i-- {
+		err = errors.Join(err, d.undo[i]())
+	}
+	if !d.Keep && (!failed || d.Net == nil) {
+		return errors.Join(err, os.RemoveAll(d.work))
+	}
+	for _, node := range d.ownNodes() {
+		if !d.Keep {
+			err = errors.Join(err, os.RemoveAll(node.DataDir()))
+		}
+	}
+	d.Sayf("the nodes' logs are kept under %s", d.work)
+	return err
+}
+
+// Scaled returns n times the scale, and at least 1.
+func (d *Drill) Scaled(n int) int { return max(1, int(math.Round(float64(n)*d.Scale))) }
+
+// Lasting returns how long the load lasts, given the scenario's own time.
+func (d *Drill) Lasting(usually time.Duration) time.Duration { return cmp.Or(d.For, usually) }
+
+// Rand returns a generator that follows from the seed and its purpose.
+func (d *Drill) Rand(purpose string) *rand.Rand {
+	return rand.New(rand.NewChaCha8(sha256.Sum256(fmt.Appendf(nil, "%d %s", d.Seed, purpose))))
+}
+
+// TempDir returns a directory for a scenario's own files, removed with the rest.
+func (d *Drill) TempDir() (string, error) {
+	dir, err := os.MkdirTemp(d.work, "files-")
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.undo = append(d.undo, func() error { return os.RemoveAll(dir) })
+	return dir, err
+}
+
+// Sayf reports progress.
+func (d *Drill) Sayf(format string, args ...any) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.Progress != nil {
+		fmt.Fprintf(d.Progress, "%6.1fs  %s\n", time.Since(d.began).Seconds(), fmt.Sprintf(format, args...))
+	}
+}
+
+// Figure adds a key to the report, or replaces one. A duration is written in the
+// unit that ends its key: _ms or _s.
+func (d *Drill) Figure(key string, value any) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.figures.set(Figure{key, value})
+}
+
+// Measure confines the report's latencies to payments due between two times.
+func (d *Drill) Measure(from, until record.Time) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.measured = measure.Span{From: from, Until: until}
+}
+
+// Latency measures the payments due between two times. It copies the record, so
+// it is for the pauses between loads.
+func (d *Drill) Latency(from, until record.Time) measure.Latency {
+	return measure.Payments(d.Record.Record().Orders, measure.Span{From: from, Until: until})
+}
+
+// Sleep reports false if ctx ended first.
+func Sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

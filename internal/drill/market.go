@@ -1,0 +1,115 @@
+package drill
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/drill/load"
+	"kestrelsound.coop/islandline/internal/drill/measure"
+	"kestrelsound.coop/islandline/internal/drill/record"
+	"kestrelsound.coop/islandline/internal/localnet"
+)
+
+const (
+	marketBuyers = 10_000
+	marketBurst  = 500 * time.Millisecond
+)
+
+// A mishap befalls the leader in the middle of a burst, and lasts until every
+// buyer has been answered.
+type mishap struct {
+	name  string
+	begin func(d *Drill, leader *localnet.Node, others []*localnet.Node) error
+}
+
+var mishaps = []mishap{
+	{"calm", nil},
+	{"kill", func(_ *Drill, leader *localnet.Node, _ []*localnet.Node) error { return leader.Kill() }},
+	{"pause", func(_ *Drill, leader *localnet.Node, _ []*localnet.Node) error { return leader.Pause() }},
+	{"deaf", func(d *Drill, leader *localnet.Node, others []*localnet.Node) error {
+		for _, other := range others {
+			d.Net.CutNodes(other, leader)
+		}
+		return nil
+	}},
+}
+
+// market is a crowd paying one stall at once, four times over.
+func market(ctx context.Context, d *Drill) error {
+	region, err := d.StartUsual(ctx, localnet.Plan{Proxied: true})
+	if err != nil {
+		return err
+	}
+	// The stall starts with nothing, so that all it spends is takings.
+	stall := d.Crowd.Popular(region.ID, 0)
+	d.Crowd.Submit(ctx, record.Order{Content: record.Content{
+		ID: load.NewID(d.Rand("float")), Payer: stall, Payee: d.Crowd.Popular(region.ID, 1), Amount: usualBalance,
+	}})
+	d.Follow(region, 0)
+	var slowest, all time.Duration
+	var decided int
+	for _, mishap := range mishaps {
+		latency, err := d.burst(ctx, region, stall, mishap)
+		if err != nil {
+			return err
+		}
+		took := latency.Last.Sub(latency.First)
+		if latency.Unanswered > 0 {
+			took = measure.Never
+		}
+		slowest, all, decided = max(slowest, took), all+took, decided+latency.Acknowledged+latency.Refused
+		d.Sayf("%s: all answered in %v, longest gap %v", mishap.name, took.Round(time.Millisecond), latency.LongestGap.Round(time.Millisecond))
+		d.Figure("burst_s", slowest)
+		d.Figure(mishap.name+"_burst_s", took)
+		d.Figure(mishap.name+"_gap_ms", latency.LongestGap)
+	}
+	d.Figure("payments_per_s", float64(decided)/all.Seconds())
+	return nil
+}
+
+func (d *Drill) burst(ctx context.Context, region *localnet.Region, stall record.Account, m mishap) (measure.Latency, error) {
+	buying, spending := d.marketLoads(region, stall, m.name)
+	buyers, spender := d.Crowd.Prepare(ctx, buying), d.Crowd.Prepare(ctx, spending)
+	leader, others, err := d.Leader(ctx, region)
+	if err != nil {
+		return measure.Latency{}, err
+	}
+	d.profiler.start(ctx, 2*time.Second)
+	buyers.Begin(ctx)
+	spender.Begin(ctx)
+	Sleep(ctx, marketBurst/4+time.Duration(d.Rand(m.name).Int64N(int64(marketBurst/2))))
+	fault := record.Fault{Kind: m.name, Region: region.ID, From: record.Now()}
+	if m.begin != nil {
+		err = m.begin(d, leader, others)
+	}
+	buyers.Wait()
+	spender.Wait()
+	if m.begin != nil {
+		if d.Net.HealNodes(); leader.Running() {
+			err = errors.Join(err, leader.Resume())
+		}
+		err = errors.Join(err, d.Revive(ctx, leader))
+		d.EndFault(fault)
+	}
+	// Each burst finds the region at rest, whatever befell the last.
+	Sleep(ctx, time.Second)
+	return d.Latency(buyers.Start, 0), err
+}
+
+// marketLoads has each buyer pay once, and a third of them again in impatience.
+// The stall tries to spend a little more than it takes, so it often runs dry.
+func (d *Drill) marketLoads(region *localnet.Region, stall record.Account, name string) (buying, spending load.Spec) {
+	const buyersForEachSpend = 20
+	buyers := d.Rand("buyers " + name).Perm(d.Crowd.Members(region.ID))
+	buying, spending = d.Usual(region), d.Usual(region)
+	buying.Rate, buying.For = float64(d.Scaled(marketBuyers))/marketBurst.Seconds(), marketBurst
+	buying.Retries, buying.Payee = 1.0/3, only(stall)
+	buying.Payer = func(n int) record.Account {
+		return record.Account{Region: region.ID, Account: charter.AccountID(1 + buyers[n%len(buyers)])}
+	}
+	spending.Rate, spending.For = buying.Rate/buyersForEachSpend, marketBurst
+	spending.Payer, spending.MaxAmount = only(stall), usualAmount*buyersForEachSpend*5/4
+	return buying, spending
+}

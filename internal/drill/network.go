@@ -1,0 +1,179 @@
+package drill
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime"
+	"time"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/drill/load"
+	"kestrelsound.coop/islandline/internal/drill/measure"
+	"kestrelsound.coop/islandline/internal/drill/record"
+	"kestrelsound.coop/islandline/internal/localnet"
+)
+
+const (
+	nodeCores = 2
+	// patience bounds each wait for something that is promised to happen. It is
+	// long enough that only a network which is stuck runs out of it.
+	patience = 5 * time.Minute
+)
+
+// Start lays out the plan and starts its nodes, or with Options.Network, opens
+// the layout of nodes that are running elsewhere.
+func (d *Drill) Start(ctx context.Context, plan localnet.Plan) (err error) {
+	if d.Network != "" {
+		err = d.attach(plan)
+	} else {
+		err = d.launch(ctx, plan)
+	}
+	if err != nil {
+		return err
+	}
+	d.Crowd = load.NewCrowd(d.Net.Charter, d.Record)
+	pids := []func() int{os.Getpid}
+	for _, node := range d.ownNodes() {
+		pids = append(pids, node.PID)
+	}
+	d.watch = measure.NewWatch(pids...)
+	d.undo = append(d.undo, func() error {
+		d.watch.Close()
+		d.Crowd.Close()
+		return d.profiler.wait()
+	})
+	d.machine.set(Figure{"cores", runtime.NumCPU()}, Figure{"commit", commit()})
+	return nil
+}
+
+func (d *Drill) attach(plan localnet.Plan) (err error) {
+	if plan.Proxied {
+		return errors.New("this scenario cuts the wires between nodes, so it must start them itself")
+	}
+	if d.Net, err = localnet.Open(d.Network); err == nil && len(d.Net.Regions) < len(plan.Regions) {
+		return fmt.Errorf("this scenario needs %d regions", len(plan.Regions))
+	}
+	return err
+}
+
+func (d *Drill) launch(ctx context.Context, plan localnet.Plan) (err error) {
+	plan.Dir = filepath.Join(d.work, "network")
+	if d.Net, err = localnet.Create(plan); err != nil {
+		return err
+	}
+	d.undo = append(d.undo, d.Net.Close)
+	if d.Net.Binary = d.Binary; d.Binary == "" {
+		dir, err := d.TempDir()
+		if err != nil {
+			return err
+		}
+		if d.Net.Binary, err = localnet.Build(ctx, dir); err != nil {
+			return err
+		}
+	}
+	fsync, err := measure.Fsync(d.work)
+	if err := errors.Join(err, d.pin(), d.profiler.prepare(d.Profile, d.Net.Nodes())); err != nil {
+		return err
+	}
+	d.machine.set(Figure{"fsync_ms", fsync})
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	if err := d.Net.Start(ctx); err != nil {
+		return err
+	}
+	d.Sayf("%d nodes are ready", len(d.Net.Nodes()))
+	return nil
+}
+
+// pin gives each node its cores and keeps the drill off them, if the machine has
+// enough. If not, each node is only told to behave as though it had two.
+func (d *Drill) pin() error {
+	nodes, cores := d.Net.Nodes(), measure.AllowedCores()
+	if !d.Pin || len(cores) < nodeCores*(len(nodes)+1) {
+		for _, node := range nodes {
+			node.Env = append(node.Env, fmt.Sprint("GOMAXPROCS=", nodeCores))
+		}
+		d.machine.set(Figure{"pinned", false})
+		return nil
+	}
+	rest := cores[d.Net.Pin(0, nodeCores):]
+	d.machine.set(Figure{"pinned", true})
+	d.undo = append(d.undo, func() error { return measure.Confine(cores) })
+	runtime.GOMAXPROCS(len(rest))
+	return measure.Confine(rest)
+}
+
+// ownNodes returns the nodes that this process runs.
+func (d *Drill) ownNodes() []*localnet.Node {
+	if d.Net == nil || d.Network != "" {
+		return nil
+	}
+	return d.Net.Nodes()
+}
+
+// Populate opens accounts 1 to count in a region, each with the same balance. It
+// must not be called concurrently.
+func (d *Drill) Populate(ctx context.Context, region *localnet.Region, count int, balance charter.Amount) error {
+	count = max(count, 2) // Everyone needs somebody to pay.
+	keys, err := d.Crowd.Join(region.ID, count, region.Treasurer)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	if first, err := region.Populate(ctx, keys, balance); err != nil || first != 1 {
+		return cmp.Or(err, fmt.Errorf("%s already had accounts, and a drill needs a fresh network", region.Name))
+	}
+	// Asking every node also opens a connection to each, before any clock starts.
+	var opened record.AccountRead
+	for via := range record.Node(charter.RegionSize) {
+		_, _ = d.Crowd.ReadAccountVia(ctx, d.Crowd.Popular(region.ID, 0), 1+via)
+	}
+	if opened, err = d.Crowd.ReadAccount(ctx, d.Crowd.Popular(region.ID, 0)); err != nil {
+		return err
+	}
+	d.Record.AddIssue(record.Issue{Region: region.ID, Amount: charter.Amount(count) * balance})
+	d.Record.AddOpening(record.Opening{Region: region.ID, Count: count, Balance: balance, Lines: opened.Seq})
+	d.Sayf("%s has %d accounts", region.Name, count)
+	return nil
+}
+
+// Settle waits until no running region has an export pending to another.
+func (d *Drill) Settle(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	for _, opening := range d.Record.Openings() {
+		region := d.Net.Regions[opening.Region-1]
+		for turn := 0; ; turn++ {
+			pending, err := d.pendingExports(ctx, region, turn%len(region.Nodes))
+			if err == nil && pending == 0 {
+				break
+			}
+			if !Sleep(ctx, 50*time.Millisecond) {
+				return errors.Join(fmt.Errorf("%s did not settle: %d exports are pending", region.Name, pending), err)
+			}
+		}
+	}
+	return nil
+}
+
+// pendingExports makes a node catch up by reading through it, and then asks it.
+func (d *Drill) pendingExports(ctx context.Context, region *localnet.Region, node int) (pending uint64, err error) {
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	asked := region.Client().Pin(node).Once()
+	if _, err := asked.As(region.Treasurer).Account(ctx, charter.Treasury); err != nil {
+		return 0, err
+	}
+	status, err := asked.As(region.Operator).Status(ctx)
+	for _, peer := range status.Peers {
+		if !d.Net.Regions[peer.ID-1].Absent {
+			pending += peer.Pending
+		}
+	}
+	return pending, err
+}

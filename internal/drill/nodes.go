@@ -1,0 +1,79 @@
+package drill
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"kestrelsound.coop/islandline/internal/drill/record"
+	"kestrelsound.coop/islandline/internal/localnet"
+)
+
+var errElsewhere = errors.New("this scenario stops nodes, so it must start them itself")
+
+// Leader waits for a region's leader, and returns it and the other nodes.
+func (d *Drill) Leader(ctx context.Context, region *localnet.Region) (leader *localnet.Node, others []*localnet.Node, err error) {
+	if d.Network != "" {
+		return nil, nil, errElsewhere
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	if leader, err = region.Leader(ctx); err != nil {
+		return nil, nil, err
+	}
+	return leader, slices.DeleteFunc(slices.Clone(region.Nodes), func(n *localnet.Node) bool { return n == leader }), nil
+}
+
+// KillLeader kills a region's leader. Calling revive starts it again, waits until
+// it answers, and records the fault.
+func (d *Drill) KillLeader(ctx context.Context, region *localnet.Region) (revive func() error, err error) {
+	leader, _, err := d.Leader(ctx, region)
+	if err != nil {
+		return nil, err
+	}
+	fault := record.Fault{Kind: "kill", Region: region.ID, From: record.Now()}
+	return func() error {
+		defer d.EndFault(fault)
+		return d.Revive(ctx, leader)
+	}, leader.Kill()
+}
+
+// EndFault records a fault as lasting until now.
+func (d *Drill) EndFault(fault record.Fault) {
+	fault.Until = record.Now()
+	d.Record.AddFault(fault)
+}
+
+// Revive starts those of the nodes that are down, and waits until all answer.
+func (d *Drill) Revive(ctx context.Context, nodes ...*localnet.Node) error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	for _, node := range nodes {
+		if !node.Running() {
+			if err := node.Start(); err != nil {
+				return err
+			}
+		}
+	}
+	for _, node := range nodes {
+		if err := node.WaitReady(ctx); err != nil {
+			return fmt.Errorf("%v did not come back: %w", node, err)
+		}
+	}
+	return nil
+}
+
+// noteCrashes reports the nodes that are down, when a scenario has left all up.
+func (d *Drill) noteCrashes() {
+	for _, node := range d.ownNodes() {
+		if !node.Running() {
+			d.Record.AddIncident(fmt.Sprintf("%v is down at the end:\n%s", node, node.LogTail()))
+		}
+	}
+}
+
+// place returns a node's place in its region, as the record counts them.
+func place(node *localnet.Node) record.Node {
+	return record.Node(1 + slices.Index(node.Region.Nodes, node))
+}

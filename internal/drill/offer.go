@@ -1,0 +1,80 @@
+package drill
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/drill/load"
+	"kestrelsound.coop/islandline/internal/drill/record"
+	"kestrelsound.coop/islandline/internal/localnet"
+)
+
+// The usual region, at full size.
+const (
+	usualAccounts                = 300_000
+	usualRate                    = 4000
+	usualBalance  charter.Amount = 10_000_000
+	usualAmount   charter.Amount = 5000
+)
+
+// StartUsual starts one region with the usual accounts.
+func (d *Drill) StartUsual(ctx context.Context, plan localnet.Plan) (*localnet.Region, error) {
+	if plan.Regions == nil {
+		plan.Regions = localnet.Regions(1)
+	}
+	if err := d.Start(ctx, plan); err != nil {
+		return nil, err
+	}
+	region := d.Net.Regions[0]
+	if err := d.Populate(ctx, region, d.Scaled(usualAccounts), usualBalance); err != nil {
+		return nil, err
+	}
+	d.Follow(region, 30, 300, 3000)
+	return region, nil
+}
+
+// Follow records the feeds of the accounts at these ranks of popularity.
+func (d *Drill) Follow(region *localnet.Region, ranks ...int) {
+	for _, rank := range ranks {
+		d.Crowd.Follow(d.Crowd.Popular(region.ID, rank), 0)
+	}
+}
+
+// Usual returns the load that scenarios start from. It lasts until it is
+// stopped, and each call gives other payments.
+func (d *Drill) Usual(region *localnet.Region) load.Spec {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.offers++
+	return load.Spec{
+		Region: region.ID, Seed: d.Rand(fmt.Sprint("load ", d.offers)).Uint64(),
+		Rate: usualRate * d.Scale, MaxAmount: usualAmount,
+		Reads: 0.1, Retries: 0.01, Overdrafts: 0.01,
+	}
+}
+
+// chosen is Usual as the command line has changed it.
+func (d *Drill) chosen(region *localnet.Region) load.Spec {
+	spec := d.Usual(region)
+	spec.Rate, spec.Batch = cmp.Or(d.Rate, spec.Rate), d.Batch
+	if d.Hot {
+		spec.Payee = only(d.Crowd.Popular(region.ID, 0))
+	}
+	return spec
+}
+
+func only(account record.Account) func(int) record.Account {
+	return func(int) record.Account { return account }
+}
+
+// Offer signs ahead, starts the load's clock, and returns. The first timed load
+// is the one that is profiled.
+func (d *Drill) Offer(ctx context.Context, spec load.Spec) *load.Run {
+	run := d.Crowd.Prepare(ctx, spec)
+	if !spec.Untimed {
+		d.profiler.start(ctx, spec.For)
+	}
+	return run.Begin(ctx)
+}

@@ -1,0 +1,178 @@
+package drill
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"math"
+	"os/exec"
+	"slices"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"kestrelsound.coop/islandline/internal/drill/check"
+	"kestrelsound.coop/islandline/internal/drill/measure"
+	"kestrelsound.coop/islandline/internal/drill/record"
+)
+
+// A Report is a run's figures, and the checker's verdicts on its record.
+type Report struct {
+	check.Result
+	Latency   measure.Latency
+	Figures   Figures
+	Surprises []string
+}
+
+// A Figure is one key of a report.
+type Figure struct {
+	Key   string
+	Value any
+}
+
+// Figures keep the order in which they were first set.
+type Figures []Figure
+
+func (f *Figures) set(figures ...Figure) {
+	for _, figure := range figures {
+		figure.Value = plain(figure)
+		if i := slices.IndexFunc(*f, func(held Figure) bool { return held.Key == figure.Key }); i >= 0 {
+			(*f)[i] = figure
+		} else {
+			*f = append(*f, figure)
+		}
+	}
+}
+
+// Get returns a key's value, or nil.
+func (f Figures) Get(key string) any {
+	for _, figure := range f {
+		if figure.Key == key {
+			return figure.Value
+		}
+	}
+	return nil
+}
+
+// plain puts a duration into its key's unit, and drops digits that mean nothing.
+func plain(figure Figure) any {
+	switch value := figure.Value.(type) {
+	case time.Duration:
+		if strings.HasSuffix(figure.Key, "_ms") {
+			return milliseconds(value)
+		}
+		return hundredths(value.Seconds())
+	case float64:
+		return hundredths(value)
+	}
+	return figure.Value
+}
+
+func hundredths(x float64) float64         { return math.Round(x*100) / 100 }
+func milliseconds(d time.Duration) float64 { return hundredths(d.Seconds() * 1000) }
+
+// Judge checks a record, and measures the payments in a span of it.
+func Judge(r *record.Record, span measure.Span) *Report {
+	report := &Report{Result: check.Check(r), Latency: measure.Payments(r.Orders, span), Surprises: r.Surprises}
+	l, figures := report.Latency, &report.Figures
+	figures.set(
+		Figure{"scenario", r.Scenario}, Figure{"seed", r.Seed}, Figure{"scale", json.Number(fmt.Sprint(r.Scale))},
+		Figure{"promises_ok", report.OK()},
+		Figure{"acknowledged", l.Acknowledged}, Figure{"overdrafts", l.Refused}, Figure{"unanswered", l.Unanswered},
+		Figure{"payments_per_s", l.PerSecond()},
+		Figure{"p50_ms", l.P50}, Figure{"p99_ms", l.P99}, Figure{"p999_ms", l.P999},
+		Figure{"worst_window_p99_ms", l.WorstWindowP99}, Figure{"longest_gap_ms", l.LongestGap},
+		Figure{"load_lag_p99_ms", l.LagP99}, Figure{"peak_rss_mib", 0},
+	)
+	if len(r.Backlogs) > 0 {
+		figures.set(Figure{"credited", report.Credited}, Figure{"refused", report.Refused})
+	}
+	if report.Exports > 0 {
+		figures.set(
+			Figure{"imported", report.Imported}, Figure{"refunded", report.Refunded},
+			Figure{"both", report.Both}, Figure{"neither", report.Neither},
+			Figure{"cancelled_imported", report.CancelledImported}, Figure{"cancelled_refunded", report.CancelledRefunded},
+		)
+	}
+	figures.set(
+		Figure{"supply_difference", report.SupplyDifference}, Figure{"accounts", report.Accounts},
+		Figure{"whole_histories", report.WholeHistories}, Figure{"lines_compared", report.Lines},
+	)
+	return report
+}
+
+// resources returns what the drill and its nodes used while payments were timed.
+// The memory is the most that any node held at any time.
+func (d *Drill) resources(l measure.Latency) Figures {
+	cores, peak := d.watch.Cores(l.First, l.Last), uint64(0)
+	for i := range cores {
+		cores[i] = hundredths(cores[i])
+	}
+	for _, use := range d.watch.Totals()[1:] {
+		peak = max(peak, use.PeakRSS)
+	}
+	return Figures{{"peak_rss_mib", peak >> 20}, {"node_cores", cores[1:]}, {"load_cores", cores[0]}}
+}
+
+func commit() string {
+	out, err := exec.Command("git", "describe", "--always", "--dirty", "--exclude", "*").Output()
+	if err != nil {
+		return "unknown"
+	}
+	return strings.TrimSpace(string(out))
+}
+
+// WriteJSON writes the report as one object on one line.
+func (r *Report) WriteJSON(w io.Writer) error {
+	var pairs []string
+	for _, figure := range append(slices.Clone(r.Figures), Figure{"promises", r.Verdicts}) {
+		value, err := json.Marshal(figure.Value)
+		if err != nil {
+			return fmt.Errorf("%s: %w", figure.Key, err)
+		}
+		pairs = append(pairs, fmt.Sprintf("%q:%s", figure.Key, value))
+	}
+	_, err := fmt.Fprintf(w, "{%s}\n", strings.Join(pairs, ","))
+	return err
+}
+
+// WriteText writes the report for a person.
+func (r *Report) WriteText(w io.Writer) error {
+	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table)
+	for _, verdict := range r.Verdicts {
+		word := fmt.Sprintf("kept, %d checks", verdict.Checked)
+		if verdict.Broken > 0 {
+			word = fmt.Sprintf("BROKEN %d times", verdict.Broken)
+		} else if verdict.Checked == 0 {
+			word = "not tried"
+		}
+		fmt.Fprintf(table, "%v\t%s\t%s\n", verdict.Promise, word, verdict.Promise.Text())
+	}
+	for _, verdict := range r.Verdicts {
+		for _, evidence := range verdict.Evidence {
+			fmt.Fprintf(table, "\n%v: %s\n", verdict.Promise, evidence)
+		}
+	}
+	for _, surprise := range r.Surprises {
+		fmt.Fprintf(table, "\nunexpected reason: %s\n", surprise)
+	}
+	fmt.Fprintln(table)
+	for _, figure := range r.Figures {
+		if figure.Value == milliseconds(measure.Never) {
+			figure.Value = "never answered"
+		}
+		fmt.Fprintf(table, "%s\t%v\n", figure.Key, figure.Value)
+	}
+	return table.Flush()
+}
+
+// WriteSeries writes each second's latency as CSV, for plots.
+func (r *Report) WriteSeries(w io.Writer) error {
+	rows := []string{"second,payments,p50_ms,p99_ms,max_ms"}
+	for i, s := range r.Latency.Seconds {
+		rows = append(rows, fmt.Sprintf("%d,%d,%g,%g,%g", i, s.Payments, milliseconds(s.P50), milliseconds(s.P99), milliseconds(s.Max)))
+	}
+	_, err := fmt.Fprintln(w, strings.Join(rows, "\n"))
+	return err
+}
