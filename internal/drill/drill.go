@@ -33,6 +33,9 @@ type Options struct {
 	Batch int     `help:"Orders in each request." group:"Scenarios"`
 	Hot   bool    `help:"Aim at one account, or in a flood at a few." group:"Scenarios"`
 
+	Singles  bool `help:"Flood with lone certificates, and as many forged." group:"Scenarios"`
+	Failover bool `help:"Kill the leader twice during the flood." group:"Scenarios"`
+
 	Network string `help:"Drill a fresh network that is already running, given a copy of its layout." placeholder:"DIR" group:"Machine"`
 	Binary  string `help:"The islandline program. The default is to build it." placeholder:"FILE" group:"Machine"`
 	Dir     string `help:"Where the nodes keep their data. The default is the temporary directory." placeholder:"DIR" group:"Machine"`

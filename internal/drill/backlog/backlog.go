@@ -34,6 +34,7 @@ const (
 type Plan struct {
 	Network      *localnet.Network
 	Destination  charter.RegionID
+	Dir          string // for the drives
 	Seed         uint64
 	Certificates int
 	// Accounts is how many the destination has, and Popular ranks them.

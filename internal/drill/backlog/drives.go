@@ -2,31 +2,23 @@ package backlog
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
 
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/internal/drill/record"
 )
 
-const (
-	damageChance = 0.01
-	// loadBytes is what a harbour office hands over in one request.
-	loadBytes = 4 << 20
-	// leastLoads keeps a scaled-down drive in enough loads for faults to fall between.
-	leastLoads = 16
-)
+const damageChance = 0.01
 
-// A Drive is cargo in loads, to be handed over one after another. As on any
-// drive, control comes first.
-type Drive [][]byte
-
-// Bytes is the size of all the loads.
-func (d Drive) Bytes() (total int) {
-	for _, load := range d {
-		total += len(load)
-	}
-	return total
+// A Drive is a directory of cargo, laid out as a boat's drive is.
+type Drive struct {
+	Dir   string
+	Bytes int
 }
 
 // A parcel says what to cut and seal.
@@ -57,11 +49,10 @@ func (b *Backlog) pack(ctx context.Context) error {
 		}
 		spares = append(spares, damage(parcels, random)...)
 	}
-	b.Whole, b.Half, b.Spares = load(whole, random), load(half, random), load(spares, random)
 	for _, s := range b.sources {
-		s.streams = [2]certificate.Memory{} // The collector would trace them while latency is measured.
+		s.streams = [2]certificate.Memory{}
 	}
-	return nil
+	return errors.Join(b.write(&b.Whole, "whole", whole, random), b.write(&b.Half, "half", half, random), b.write(&b.Spares, "spares", spares, random))
 }
 
 // evenly cuts a whole stream as its source would, under the newest checkpoint.
@@ -138,24 +129,29 @@ func Spoil(frame []byte, random *rand.Rand) []byte {
 	return spoilt
 }
 
-// load shuffles parcels onto a drive.
-func load(parcels []parcel, random *rand.Rand) (drive Drive) {
+// write shuffles parcels onto a drive. It syncs them, so that writing them back
+// does not share the disk with the nodes.
+func (b *Backlog) write(drive *Drive, name string, parcels []parcel, random *rand.Rand) error {
 	random.Shuffle(len(parcels), func(i, j int) { parcels[i], parcels[j] = parcels[j], parcels[i] })
-	total := 0
+	var frames [2][][]byte
 	for _, p := range parcels {
-		total += len(p.frame)
+		frames[p.kind] = append(frames[p.kind], p.frame)
+		drive.Bytes += len(p.frame)
 	}
-	full := min(loadBytes, total/leastLoads+1)
-	for _, kind := range []certificate.Kind{certificate.Controls, certificate.Exports} {
-		for _, p := range parcels {
-			if p.kind != kind {
-				continue
-			}
-			if len(drive) == 0 || len(drive[len(drive)-1]) >= full {
-				drive = append(drive, nil)
-			}
-			drive[len(drive)-1] = append(drive[len(drive)-1], p.frame...)
+	drive.Dir = filepath.Join(b.plan.Dir, name)
+	dir := filepath.Join(drive.Dir, "islandline", b.plan.Network.Charter.Network.String()[:8], fmt.Sprintf("to-%03d", b.plan.Destination))
+	if err := os.MkdirAll(dir, 0o755); err != nil {
+		return err
+	}
+	for kind := range frames {
+		file, err := os.Create(filepath.Join(dir, fmt.Sprintf("from-all-%v.cargo", certificate.Kind(kind))))
+		if err != nil {
+			return err
+		}
+		_, err = file.Write(slices.Concat(frames[kind]...))
+		if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+			return err
 		}
 	}
-	return drive
+	return nil
 }

@@ -1,0 +1,197 @@
+package drill
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"runtime/debug"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"kestrelsound.coop/islandline/cargo"
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/drill/backlog"
+	"kestrelsound.coop/islandline/internal/drill/record"
+	"kestrelsound.coop/islandline/internal/localnet"
+)
+
+const (
+	floodSources      = 39
+	floodCertificates = 30_000_000
+	floodSingles      = 300_000
+	// floodLeadIn lets the load open its connections before the clock starts.
+	floodLeadIn = 2 * time.Second
+)
+
+// flood is the main job: members pay at the usual rate while their region takes
+// in three weeks of exports from all the others.
+func flood(ctx context.Context, d *Drill) error {
+	plan := localnet.Plan{Regions: localnet.Regions(1 + floodSources)}
+	for i := range floodSources {
+		plan.Regions[1+i].Absent = true
+	}
+	region, err := d.StartUsual(ctx, plan)
+	if err != nil {
+		return err
+	}
+	f := &flooding{Drill: d, region: region, harbour: d.newHarbour(region)}
+	if err := f.makeBacklog(ctx); err != nil {
+		return err
+	}
+	payments := d.Usual(region)
+	payments.Rate = cmp.Or(d.Rate, payments.Rate)
+	defer d.Offer(ctx, payments).Stop()
+	Sleep(ctx, floodLeadIn)
+
+	group, running := errgroup.WithContext(ctx)
+	group.Go(func() error { return f.drain(running) })
+	if d.Failover {
+		group.Go(func() error { return f.failOver(running) })
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return f.report(ctx)
+}
+
+// A flooding is one run of flood.
+type flooding struct {
+	*Drill
+	region       *localnet.Region
+	harbour      *harbour
+	certificates int
+	backlog      *backlog.Backlog
+	percentIn    atomic.Uint64 // of the whole drive
+}
+
+func (f *flooding) makeBacklog(ctx context.Context) error {
+	dir, err := f.TempDir()
+	if err != nil {
+		return err
+	}
+	if f.certificates = f.Scaled(floodCertificates); f.Singles {
+		f.certificates = f.Scaled(floodSingles)
+	}
+	f.Sayf("making %d certificates in %d regions", f.certificates, floodSources)
+	f.backlog, err = backlog.Make(ctx, backlog.Plan{
+		Network: f.Net, Destination: f.region.ID, Dir: dir, Seed: f.Rand("backlog").Uint64(),
+		Certificates: f.certificates, Singles: f.Singles, Hot: f.Hot,
+		Accounts: f.Crowd.Members(f.region.ID),
+		Popular:  func(rank int) record.Account { return f.Crowd.Popular(f.region.ID, rank) },
+	})
+	debug.FreeOSMemory() // Now, and not while latency is measured.
+	return err
+}
+
+// drain is the time that counts: from the first byte offered, until every node
+// can show every credit and the outcomes are back on a drive.
+func (f *flooding) drain(ctx context.Context) error {
+	start := record.Now()
+	for _, facts := range f.backlog.Facts(start) {
+		f.Record.AddBacklog(facts)
+	}
+	if err := f.unloadDrives(ctx); err != nil {
+		return err
+	}
+	unloaded := record.Now()
+	if !f.Failover { // A node that was killed is timed apart.
+		if err := f.caughtUp(ctx, f.region.Nodes...); err != nil {
+			return err
+		}
+	}
+	frames, err := f.harbour.load(ctx, cargo.Wanted{})
+	if err != nil {
+		return err
+	}
+	end := record.Now()
+	f.Sayf("unloaded in %.1f s, and every outcome was certified %.1f s later", unloaded.Sub(start).Seconds(), end.Sub(unloaded).Seconds())
+	f.Measure(start, end)
+	f.Figure("drain_s", end.Sub(start))
+	outcomes, err := f.backlog.Outcomes(frames)
+	f.Record.AddOutcomes(outcomes...)
+	return err
+}
+
+// unloadDrives unloads two drives side by side, and then the spares.
+func (f *flooding) unloadDrives(ctx context.Context) error {
+	group, running := errgroup.WithContext(ctx)
+	group.Go(func() error { return f.harbour.unloadDrive(running, f.backlog.Half.Dir, nil) })
+	group.Go(func() error {
+		defer f.percentIn.Store(100)
+		return f.harbour.unloadDrive(running, f.backlog.Whole.Dir, func(done, total uint64) {
+			if percent := 100 * done / max(total, 1); f.percentIn.Swap(percent)/20 < percent/20 {
+				f.Sayf("%d%% of the first drive is in", percent)
+			}
+		})
+	})
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return f.harbour.unloadDrive(ctx, f.backlog.Spares.Dir, nil)
+}
+
+// failOver kills the leader twice, and starts it again a quarter of a drive later.
+func (f *flooding) failOver(ctx context.Context) (err error) {
+	var returns errgroup.Group
+	var took [2]time.Duration
+	defer func() {
+		err = cmp.Or(returns.Wait(), err)
+		f.Figure("catch_up_s", max(took[0], took[1]))
+	}()
+	for i, percent := range []uint64{15, 55} {
+		f.await(ctx, percent)
+		revive, err := f.KillLeader(ctx, f.region)
+		if err != nil {
+			return err
+		}
+		f.Sayf("the leader is killed")
+		f.await(ctx, percent+25)
+		returns.Go(func() error {
+			defer func(start time.Time) { took[i] = time.Since(start) }(time.Now())
+			return revive()
+		})
+	}
+	return nil
+}
+
+func (f *flooding) await(ctx context.Context, percent uint64) {
+	for f.percentIn.Load() < percent && Sleep(ctx, 10*time.Millisecond) {
+	}
+}
+
+// caughtUp returns when each node has answered a read. Reads are linearizable, so
+// by then it has applied all that was committed before the call.
+func (f *flooding) caughtUp(ctx context.Context, nodes ...*localnet.Node) error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	for _, node := range nodes {
+		if _, err := node.Client().As(f.region.Treasurer).Account(ctx, charter.Treasury); err != nil {
+			return fmt.Errorf("%v did not catch up: %w", node, err)
+		}
+	}
+	return nil
+}
+
+func (f *flooding) report(ctx context.Context) error {
+	if err := f.caughtUp(ctx, f.region.Nodes...); err != nil {
+		return err
+	}
+	var signatures uint64
+	for _, node := range f.region.Nodes {
+		status, err := node.Client().As(f.region.Operator).Status(ctx)
+		if err != nil {
+			return err
+		}
+		signatures += status.SignaturesChecked
+	}
+	taken, drives := f.harbour.delivered(), f.backlog
+	f.Figure("signatures_checked", signatures)
+	f.Figure("duplicates_rejected", taken.Duplicates)
+	f.Figure("damaged_pieces", taken.Damaged)
+	f.Figure("forged_pieces", taken.Forged)
+	// Every byte that was offered counts, repeated, damaged and forged ones too.
+	f.Figure("wire_bytes_per_certificate", float64(drives.Whole.Bytes+drives.Half.Bytes+drives.Spares.Bytes)/float64(f.certificates))
+	return nil
+}
