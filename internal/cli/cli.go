@@ -63,6 +63,8 @@ type commands struct {
 
 	Init     initCommand     `cmd:"" group:"Operators" help:"Found a network, or prepare a node for one."`
 	Status   statusCommand   `cmd:"" group:"Operators" help:"See at a glance whether a region is healthy."`
+	Courier  courierCommand  `cmd:"" group:"Operators" help:"Load, unload and inspect the drives that boats carry."`
+	Links    linksCommand    `cmd:"" group:"Operators" help:"Pause and resume the links to other regions."`
 	Rotate   rotateCommand   `cmd:"" group:"Operators" help:"Make a node's next keys."`
 	Vouch    vouchCommand    `cmd:"" group:"Operators" help:"Tell a waiting node that its disk is current."`
 	Stepdown stepdownCommand `cmd:"" group:"Operators" help:"Have the leader hand over to another node."`

@@ -1,0 +1,55 @@
+package cli
+
+import (
+	"fmt"
+	"sync"
+
+	"github.com/vbauerster/mpb/v8"
+	"github.com/vbauerster/mpb/v8/decor"
+
+	"kestrelsound.coop/islandline/internal/courier/drive"
+)
+
+type courierCommand struct {
+	Load    loadCommand    `cmd:"" help:"Put this region's cargo on a drive. Safe to interrupt, and to repeat."`
+	Unload  unloadCommand  `cmd:"" help:"Take in what a drive holds for this region. Safe to interrupt, and to repeat."`
+	Inspect inspectCommand `cmd:"" help:"Say what a drive holds, and whether it is damaged. Needs no key and no node."`
+}
+
+type driveArgument struct {
+	Path string `arg:"" name:"drive" help:"Where the drive is mounted, or any directory."`
+}
+
+func (s *session) openDrive(where driveArgument) (*drive.Drive, error) {
+	if err := s.readCharter(); err != nil {
+		return nil, err
+	}
+	opened, err := drive.Open(where.Path, s.charter)
+	if err != nil {
+		return nil, usagef("%v", err).hinting("is the drive plugged in and mounted? The directory must exist")
+	}
+	return opened, nil
+}
+
+// progressBar draws on a terminal, and on nothing else. Call finish before
+// printing anything more.
+func (s *session) progressBar(doing string) (progress drive.Progress, finish func()) {
+	if s.JSON {
+		return nil, func() {}
+	}
+	bars := mpb.New(mpb.WithOutput(s.stderr), mpb.WithWidth(48))
+	bar := bars.AddBar(0, mpb.PrependDecorators(decor.Name(doing+" "), decor.Percentage(decor.WC{W: 5})),
+		mpb.AppendDecorators(decor.AverageETA(decor.ET_STYLE_GO), decor.Name(" left")))
+	progress = func(done, total uint64) {
+		bar.SetTotal(int64(total), false)
+		bar.SetCurrent(int64(done))
+	}
+	return progress, sync.OnceFunc(func() { bar.Abort(true); bars.Wait() })
+}
+
+// interrupted explains a load or an unload that did not finish.
+func interrupted(what string, err error) *failure {
+	f := failureOf(err)
+	f.Message = fmt.Sprintf("%s did not finish: %s Nothing is lost.", what, sentence(f.Message))
+	return f.hinting("run the same command again; it carries on, and nothing is ever counted twice")
+}

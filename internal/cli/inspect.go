@@ -1,0 +1,43 @@
+package cli
+
+type inspectCommand struct {
+	Drive driveArgument `embed:""`
+}
+
+func (c inspectCommand) Run(s *session) error {
+	opened, err := s.openDrive(c.Drive)
+	if err != nil {
+		return err
+	}
+	progress, finish := s.progressBar("Reading")
+	contents := opened.Inspect(progress)
+	finish()
+	s.charter = contents.Charter // The drive may know of regions that this office does not.
+
+	var p page
+	p.line("The drive holds %s of %s's cargo.", size(contents.Bytes), s.charter.Name)
+	if len(contents.Streams) > 0 {
+		p.line("\nFROM\tTO\tSTREAM\tRECORDS\tDELIVERED\tSIZE")
+	}
+	for _, of := range contents.Streams {
+		p.line("%s\t%s\t%s\t%d\t%d\t%s", s.regionName(of.Stream.Source), s.regionName(of.Stream.Destination),
+			of.Stream.Kind, of.Records, of.Arrived, size(of.Bytes))
+	}
+	if len(contents.Statements) > 0 {
+		p.line("\nSTATEMENT OF\tMADE")
+	}
+	for _, made := range contents.Statements {
+		p.line("%s\t%s", s.regionName(made.Region), when(made.Time))
+	}
+	p.line("\n%s and %s.", count(contents.Amendments, "amendment"), count(contents.Handovers, "handover"))
+	if contents.TooNew > 0 {
+		p.line("Written by a newer version of islandline, and not checked: %s.", count(contents.TooNew, "piece"))
+	}
+	if contents.Damaged+contents.Forged == 0 {
+		return s.report(contents, "%sNothing is damaged.", p.String())
+	}
+	p.line("Damaged: %s. Not signed by anyone in the charter: %s.", count(contents.Damaged, "piece"), count(contents.Forged, "piece"))
+	p.line("The rest can be unloaded as usual, and the next load supplies what was lost.")
+	s.report(contents, "%s", p.String())
+	return errFinding
+}

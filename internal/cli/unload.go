@@ -1,0 +1,56 @@
+package cli
+
+import "kestrelsound.coop/islandline/cargo"
+
+type unloadCommand struct {
+	Drive driveArgument `embed:""`
+}
+
+func (c unloadCommand) Run(s *session) error {
+	office, err := s.officer(operator)
+	if err != nil {
+		return err
+	}
+	opened, err := s.openDrive(c.Drive)
+	if err != nil {
+		return err
+	}
+	progress, finish := s.progressBar("Unloading")
+	delivery, err := opened.Unload(s.ctx, office.region.ID, office, progress)
+	finish()
+	if err != nil {
+		return interrupted("unloading", err)
+	}
+	if delivery.Bytes == 0 && delivery.Skipped() == 0 {
+		return s.report(delivery, "The drive holds no cargo for %s.", office.region.Name)
+	}
+	return s.report(delivery, "Unloaded %s at %s: %s", size(delivery.Bytes), office.region.Name, describeDelivery(delivery))
+}
+
+func describeDelivery(d cargo.Delivery) string {
+	var p page
+	p.line("%d credited, %d refused, %d already here.", d.Credited, d.Refused, d.Duplicates)
+	p.line("With them came %s and %s.", count(d.Controls, "control record"), count(d.Notices, "notice"))
+	if d.Waiting > 0 {
+		p.line("Waiting until the trustees raise the cap on inflow: %s.", count(d.Waiting, "export"))
+	}
+	if d.Skipped() > 0 {
+		p.line("Skipped %s. No money is lost: each region sends its cargo until it has arrived.", count(d.Skipped(), "piece"))
+	}
+	for _, skipped := range []struct {
+		pieces uint64
+		why    string
+	}{
+		{d.Damaged, "damaged; if this keeps happening, replace the drive"},
+		{d.Forged, "not signed by anyone in this region's charter; an amendment may be missing"},
+		{d.Misaddressed, "meant for another region"},
+		{d.Unopened, "sealed to keys that no running node holds"},
+		{d.Halted, `of a halted stream, or this region is fenced; see "islandline status"`},
+		{d.TooNew, "written by a newer version of islandline; upgrade, and unload again"},
+	} {
+		if skipped.pieces > 0 {
+			p.line("  %d\t%s", skipped.pieces, skipped.why)
+		}
+	}
+	return p.String()
+}
