@@ -1,11 +1,13 @@
 package consensus
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
 	"io"
+	"os"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -45,6 +47,23 @@ type markFile struct {
 	found  mark // at boot
 }
 
+const markSuffix = ".mark"
+
+// ForgetMarks removes the proof that a node once had a newer disk. It is for
+// founding a region again after all of its disks were lost, and for nothing else.
+func ForgetMarks(config DiskConfig) error {
+	fs := cmp.Or(config.FS, vfs.Default)
+	for _, dir := range []string{config.MarkDir, config.RunDir} {
+		if dir == "" {
+			continue
+		}
+		if err := fs.Remove(fs.PathJoin(dir, config.Owner+markSuffix)); err != nil && !errors.Is(err, os.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
+}
+
 func (d *Disk) openMarks(config DiskConfig) error {
 	// The synced mark goes first, so that the other is never ahead of it.
 	for _, dir := range []string{config.MarkDir, config.RunDir} {
@@ -54,7 +73,7 @@ func (d *Disk) openMarks(config DiskConfig) error {
 		if err := raftlog.MakeDir(config.FS, dir); err != nil {
 			return err
 		}
-		file, err := config.FS.OpenReadWrite(config.FS.PathJoin(dir, config.Owner+".mark"), vfs.WriteCategoryUnspecified)
+		file, err := config.FS.OpenReadWrite(config.FS.PathJoin(dir, config.Owner+markSuffix), vfs.WriteCategoryUnspecified)
 		if err != nil {
 			return err
 		}

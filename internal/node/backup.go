@@ -45,6 +45,9 @@ func RestoreRegion(config Config, backup io.Reader) error {
 	if err != nil {
 		return err
 	}
+	if err := consensus.ForgetMarks(config.disk()); err != nil {
+		return err
+	}
 	return consensus.Found(config.disk(), founders)
 }
 

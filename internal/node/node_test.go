@@ -108,7 +108,7 @@ func TestANodeWithAnEmptyOrCorruptDiskCatchesUp(t *testing.T) {
 	for name, damage := range map[string]func(dir string) error{
 		"empty": os.RemoveAll,
 		"corrupt": func(dir string) error {
-			tables, _ := filepath.Glob(filepath.Join(dir, "store", "*", "*.sst"))
+			tables, _ := filepath.Glob(filepath.Join(dir, "store", "*.sst"))
 			if len(tables) == 0 {
 				return errors.New("no table to corrupt")
 			}
