@@ -58,25 +58,26 @@ func (h *Home) Listen() Addresses {
 // DataDir returns the ledger's directory.
 func (h *Home) DataDir() string { return h.path(cmp.Or(h.Config.DataDir, "data")) }
 
-// MarkDirs returns the places for the node's mark, of which there may be none.
-func (h *Home) MarkDirs(network charter.NetworkID) (dirs []string) {
-	if h.Config.RunDir != "" {
-		dirs = append(dirs, h.path(h.Config.RunDir))
-	} else if memory := runtimeDir(); memory != "" {
-		dirs = append(dirs, filepath.Join(memory, fmt.Sprintf("%s-%s-%d", network, h.Config.Region, h.Config.Node)))
-	}
-	if h.Config.MarkDir != "" {
-		dirs = append(dirs, h.path(h.Config.MarkDir))
-	}
-	return dirs
-}
-
-func runtimeDir() string {
-	if dir := os.Getenv("RUNTIME_DIRECTORY"); dir != "" {
-		return dir
-	}
-	if dir := os.Getenv("XDG_RUNTIME_DIR"); dir != "" {
-		return filepath.Join(dir, "islandline")
+// RunDir returns the place in memory for the node's mark, if there is one.
+func (h *Home) RunDir(network charter.NetworkID) string {
+	name := fmt.Sprintf("%s-%s-%d", network, h.Config.Region, h.Config.Node)
+	switch service, login := os.Getenv("RUNTIME_DIRECTORY"), os.Getenv("XDG_RUNTIME_DIR"); {
+	case h.Config.RunDir != "":
+		return h.path(h.Config.RunDir)
+	case service != "":
+		return filepath.Join(service, name)
+	case login != "":
+		return filepath.Join(login, "islandline", name)
 	}
 	return ""
 }
+
+func (h *Home) markDir() string {
+	if h.Config.MarkDir == "" {
+		return ""
+	}
+	return h.path(h.Config.MarkDir)
+}
+
+// CourierDir holds cargo kept for other regions, all of which can be sent again.
+func (h *Home) CourierDir() string { return h.path("courier") }

@@ -9,8 +9,9 @@
 //	node.card     all that is public about it, for the charter's drafters
 //	charter       the founding charter, followed by its amendments
 //	api.crt       its API certificate, from the cooperative's authority
-//	founded       present once this node has helped to found its region
+//	founded       present once this node has founded or joined its region
 //	data/         the ledger, unless the config puts it elsewhere
+//	courier/      cargo relayed for other regions
 package home
 
 import (

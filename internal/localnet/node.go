@@ -68,7 +68,7 @@ func (n *Node) Client() *client.Client { return n.client }
 func (n *Node) DataDir() string { return n.home.DataDir() }
 
 // RunDir holds the node's mark in memory: remove it to play a power cut.
-func (n *Node) RunDir() string { return n.home.MarkDirs(n.Region.network.Charter.Network)[0] }
+func (n *Node) RunDir() string { return n.home.RunDir(n.Region.network.Charter.Network) }
 
 // LogFile collects the output of every run.
 func (n *Node) LogFile() string { return filepath.Join(n.Home, "node.log") }

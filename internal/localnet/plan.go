@@ -167,7 +167,7 @@ func (l *layout) firstPort(id charter.RegionID, plan RegionPlan) (int, error) {
 	if l.BasePort != 0 || plan.Hosts != nil || plan.Absent {
 		return cmp.Or(l.BasePort, 7400) + int(id-1)*portsPerRegion, nil
 	}
-	port, claim, err := claimPorts()
+	port, claim, err := ClaimPorts()
 	if err == nil {
 		l.claims = append(l.claims, claim)
 	}

@@ -17,9 +17,9 @@ const (
 	portBlocks     = 1200
 )
 
-// claimPorts finds a free block. Holding the UDP port of the same number keeps
+// ClaimPorts finds a free block. Holding the UDP port of the same number keeps
 // other local networks off it until the claim is closed or this process ends.
-func claimPorts() (first int, claim io.Closer, err error) {
+func ClaimPorts() (first int, claim io.Closer, err error) {
 	for _, block := range rand.Perm(portBlocks) {
 		first := lowestPort + block*portsPerRegion
 		claim, err := net.ListenPacket("udp", loopback(first))

@@ -1,0 +1,66 @@
+package home
+
+import (
+	"errors"
+	"io/fs"
+	"log/slog"
+	"os"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/node"
+)
+
+// ErrFounded means that a node has already taken part in a founding.
+var ErrFounded = errors.New("this node has already helped to found its region")
+
+// Node returns what the node that lives here is opened with.
+func (h *Home) Node(papers *Papers, log *slog.Logger) (node.Config, error) {
+	region, err := h.Region(papers.Current)
+	if err != nil {
+		return node.Config{}, err
+	}
+	via := map[charter.NodeID]string{}
+	for _, peer := range region.Nodes {
+		if address, ok := h.Config.Via[peer.Peer]; ok {
+			via[peer.ID] = address
+		}
+	}
+	return node.Config{
+		Charter: papers.Founding, Amendments: papers.Amendments, Region: region.ID, ID: h.Config.Node, Keys: h.Keys,
+		DataDir: h.DataDir(), RunDir: h.RunDir(papers.Current.Network), MarkDir: h.markDir(),
+		Listen: h.Listen().Peer, Via: via, Small: h.Config.Small, Log: log,
+	}, nil
+}
+
+// Found makes the node one of its region's founders. It works once in a home's
+// life: were a node with an emptied disk to found again, it could help to elect
+// a leader that knows nothing of the payments made since.
+func (h *Home) Found() error {
+	papers, err := h.Papers()
+	if err != nil {
+		return err
+	}
+	config, err := h.Node(papers, nil)
+	if err != nil {
+		return err
+	}
+	if first, err := h.EndFounding(); err != nil {
+		return err
+	} else if !first {
+		return ErrFounded
+	}
+	if err := node.Found(config); err != nil {
+		return errors.Join(err, os.Remove(h.path(foundedFile)))
+	}
+	return nil
+}
+
+// EndFounding rules out any later Found, and reports whether this was the first
+// call. A node that has ever taken part in its region must never found it.
+func (h *Home) EndFounding() (first bool, err error) {
+	err = CreateFile(h.path(foundedFile), []byte("This node must never found its region again.\n"), public)
+	if errors.Is(err, fs.ErrExist) {
+		return false, nil
+	}
+	return err == nil, err
+}
