@@ -42,7 +42,6 @@ const (
 	ExportCancelling = "cancelling" // still pending, and the destination has been asked to refuse it
 	ExportImported   = "imported"
 	ExportRefunded   = "refunded"
-	ExportWrittenOff = "written_off" // by the trustees, in a reconciliation
 )
 
 // An Export is a payment to another region, as its source knows it.
@@ -54,7 +53,7 @@ type Export struct {
 	Time      charter.Time   `json:"time"`
 	DeliverBy charter.Time   `json:"deliver_by,omitempty"`
 	Memo      string         `json:"memo,omitempty"`
-	State     string         `json:"state" enum:"pending,cancelling,imported,refunded,written_off"`
+	State     string         `json:"state" enum:"pending,cancelling,imported,refunded"`
 	Settled   charter.Time   `json:"settled,omitempty" doc:"When the source learned the outcome"`
 	Reason    string         `json:"reason,omitempty" doc:"Why the destination refused it"`
 	Words     string         `json:"words" doc:"The state, for a member to read"`

@@ -1,0 +1,190 @@
+// Package ledgertest runs real ledgers on books in memory, and plays the nodes
+// and couriers between them. It panics on misuse.
+package ledgertest
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"iter"
+	"maps"
+	"slices"
+	"strings"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/order"
+)
+
+// Books are [ledger.Books] in memory. The zero value is empty.
+type Books struct {
+	Postings []ledger.Posting // in commit order
+	Orders   []Answered       // in commit order
+	Kept     [][]byte         // the archive
+
+	rows     []row // sorted
+	receipts map[orderName]int
+	history  map[charter.AccountID][]int
+	scans    int
+}
+
+// An Answered is an order with its receipt.
+type Answered struct {
+	Signed  *order.Signed
+	Receipt ledger.Receipt
+}
+
+type row struct{ key, value string }
+
+type orderName struct {
+	account charter.AccountID
+	id      order.ID
+}
+
+func rowKey(t ledger.Table, key []byte) string { return string(rune(t)) + string(key) }
+
+func (b *Books) seek(key string) (at int, found bool) {
+	return slices.BinarySearchFunc(b.rows, key, func(r row, key string) int { return strings.Compare(r.key, key) })
+}
+
+func (b *Books) Get(t ledger.Table, key []byte) []byte {
+	if at, found := b.seek(rowKey(t, key)); found {
+		return []byte(b.rows[at].value)
+	}
+	return nil
+}
+
+// Scan spoils what it has yielded, as a store's iterator may.
+func (b *Books) Scan(t ledger.Table, from, to []byte) iter.Seq2[[]byte, []byte] {
+	return func(yield func([]byte, []byte) bool) {
+		b.scans++
+		defer func() { b.scans-- }()
+		end := rowKey(t, to)
+		if to == nil {
+			end = rowKey(t+1, nil)
+		}
+		for at, _ := b.seek(rowKey(t, from)); at < len(b.rows) && b.rows[at].key < end; at++ {
+			key, value := []byte(b.rows[at].key[1:]), []byte(b.rows[at].value)
+			more := yield(key, value)
+			clear(key)
+			clear(value)
+			if !more {
+				return
+			}
+		}
+	}
+}
+
+func (b *Books) mustNotBeScanning() {
+	if b.scans > 0 {
+		panic("ledgertest: a write during a scan")
+	}
+}
+
+func (b *Books) Put(t ledger.Table, key, value []byte) {
+	b.mustNotBeScanning()
+	if at, found := b.seek(rowKey(t, key)); found {
+		b.rows[at].value = string(value)
+	} else {
+		b.rows = slices.Insert(b.rows, at, row{rowKey(t, key), string(value)})
+	}
+}
+
+func (b *Books) Delete(t ledger.Table, key []byte) {
+	b.mustNotBeScanning()
+	if at, found := b.seek(rowKey(t, key)); found {
+		b.rows = slices.Delete(b.rows, at, at+1)
+	}
+}
+
+func (b *Books) Receipt(account charter.AccountID, id order.ID) (ledger.Receipt, *order.Signed, bool) {
+	at, found := b.receipts[orderName{account, id}]
+	if !found {
+		return ledger.Receipt{}, nil, false
+	}
+	return b.Orders[at].Receipt, b.Orders[at].Signed, true
+}
+
+func (b *Books) PutReceipt(signed *order.Signed, r ledger.Receipt) {
+	if b.receipts == nil {
+		b.receipts = map[orderName]int{}
+	}
+	b.receipts[orderName{signed.Account, signed.ID}] = len(b.Orders)
+	b.Orders = append(b.Orders, Answered{signed, r})
+}
+
+func (b *Books) Posting(account charter.AccountID, seq uint64) (ledger.Posting, bool) {
+	if seq == 0 || seq > uint64(len(b.history[account])) {
+		return ledger.Posting{}, false
+	}
+	return b.Postings[b.history[account][seq-1]], true
+}
+
+func (b *Books) Post(p *ledger.Posting) {
+	b.mustNotBeScanning()
+	if b.history == nil {
+		b.history = map[charter.AccountID][]int{}
+	}
+	b.history[p.Account] = append(b.history[p.Account], len(b.Postings))
+	b.Postings = append(b.Postings, *p)
+	b.Postings[len(b.Postings)-1].Seq = uint64(len(b.history[p.Account]))
+}
+
+func (b *Books) Archived(number uint64) []byte { return b.Kept[number] }
+
+func (b *Books) Archive(number uint64, raw []byte) {
+	if number != uint64(len(b.Kept)) {
+		panic("ledgertest: the archive's numbers skip")
+	}
+	b.Kept = append(b.Kept, slices.Clone(raw))
+}
+
+// History returns an account's postings, oldest first.
+func (b *Books) History(account charter.AccountID) (postings []ledger.Posting) {
+	for _, at := range b.history[account] {
+		postings = append(postings, b.Postings[at])
+	}
+	return postings
+}
+
+// Balances recovers the balances from history, as a store does.
+func (b *Books) Balances() (balances []charter.Amount) {
+	for account, lines := range b.history {
+		balances = append(balances, make([]charter.Amount, max(0, int(account)+1-len(balances)))...)
+		balances[account] = b.Postings[lines[len(lines)-1]].Balance
+	}
+	return balances
+}
+
+// Clone returns books that can go their own way: a backup.
+func (b *Books) Clone() *Books {
+	clone := &Books{
+		Postings: slices.Clone(b.Postings), Orders: slices.Clone(b.Orders), Kept: slices.Clone(b.Kept),
+		rows: slices.Clone(b.rows), receipts: maps.Clone(b.receipts), history: maps.Clone(b.history),
+	}
+	for account, lines := range clone.history {
+		clone.history[account] = slices.Clip(lines)
+	}
+	return clone
+}
+
+// Digest is equal for books with the same contents.
+func (b *Books) Digest() [32]byte {
+	var all []byte
+	add := func(part string) { all = append(binary.AppendUvarint(all, uint64(len(part))), part...) }
+	for _, r := range b.rows {
+		add(r.key)
+		add(r.value)
+	}
+	for _, posting := range b.Postings {
+		add(fmt.Sprint(posting))
+	}
+	for _, answered := range b.Orders {
+		add(string(answered.Signed.Content()))
+		add(fmt.Sprint(answered.Receipt))
+	}
+	for _, raw := range b.Kept {
+		add(string(raw))
+	}
+	return sha256.Sum256(all)
+}

@@ -1,0 +1,173 @@
+package ledgertest
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/charter/chartertest"
+	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/order"
+)
+
+// A Network is some regions' ledgers, all their secrets, and a clock.
+type Network struct {
+	*chartertest.Network
+	Founding *charter.Charter
+	Ledgers  []*Region // region 1 first
+	Now      charter.Time
+	orders   uint64
+}
+
+// A Region is a ledger with its books.
+type Region struct {
+	*ledger.Ledger
+	Books   *Books
+	View    ledger.View
+	ID      charter.RegionID
+	network *Network
+}
+
+// New founds a network, with no members and no money.
+func New(regions int) *Network {
+	n := &Network{Network: chartertest.New("ledger", regions), Now: 1_800_000_000_000}
+	n.Founding = n.Charter
+	for _, region := range n.Charter.Regions {
+		n.Ledgers = append(n.Ledgers, n.Open(region.ID, new(Books)))
+	}
+	return n
+}
+
+// Open starts a region's ledger from books, as a node does after a restart.
+func (n *Network) Open(id charter.RegionID, books *Books) *Region {
+	opened := must(ledger.Open(books, n.Founding, id, books.Balances()))
+	return &Region{Ledger: opened, Books: books, View: ledger.View{Reader: books}, ID: id, network: n}
+}
+
+// Restart reopens the region's ledger from books: its own, or a backup.
+func (r *Region) Restart(books *Books) { *r = *r.network.Open(r.ID, books) }
+
+// Sign makes an order under a fresh id.
+func (r *Region) Sign(account charter.AccountID, body order.Body, secrets ...*charter.Secret) *order.Signed {
+	r.network.orders++
+	o := order.Order{Network: r.Charter().Network, Region: r.ID, Account: account, Body: body}
+	binary.BigEndian.PutUint64(o.ID[8:], r.network.orders)
+	return must(o.Sign(secrets...))
+}
+
+// Submit applies a signed order.
+func (r *Region) Submit(signed *order.Signed) (receipt ledger.Receipt, replayed bool, err error) {
+	defer r.Flush()
+	return r.Apply(r.network.Now, signed)
+}
+
+// Order signs and applies an order that will not be rejected.
+func (r *Region) Order(account charter.AccountID, body order.Body, secrets ...*charter.Secret) ledger.Receipt {
+	receipt, _, err := r.Submit(r.Sign(account, body, secrets...))
+	return must(receipt, err)
+}
+
+// AsTrustees gives an order that a quorum of trustees signed.
+func (r *Region) AsTrustees(body order.Body) ledger.Receipt {
+	return r.Order(charter.Treasury, body, r.network.Trustees[:2]...)
+}
+
+// AsRegistrars gives an order that both registrars signed.
+func (r *Region) AsRegistrars(body order.Body) ledger.Receipt {
+	return r.Order(charter.Treasury, body, r.network.Regions[r.ID].Registrars...)
+}
+
+// A Member is an account, and one of its keys.
+type Member struct {
+	Region  *Region
+	Account charter.AccountID
+	Secret  *charter.Secret
+}
+
+// Treasury returns the treasurer, as a member.
+func (r *Region) Treasury() Member {
+	return Member{r, charter.Treasury, r.network.Regions[r.ID].Treasurer}
+}
+
+// Member opens an account, and funds it with newly issued supply.
+func (r *Region) Member(name string, funds charter.Amount) Member {
+	secret := r.network.Secret(name)
+	opened := r.AsRegistrars(order.Open{Members: []order.Member{{Key: secret.Key(), Name: name}}})
+	member := Member{r, charter.AccountID(opened.Number), secret}
+	if funds > 0 {
+		r.AsTrustees(order.Issue{Number: r.View.Totals().NextIssue, Amount: funds})
+		r.Treasury().Pay(member, funds)
+	}
+	return member
+}
+
+// Address returns the member's address.
+func (m Member) Address() charter.Address {
+	return charter.Address{Region: m.Region.ID, Account: m.Account}
+}
+
+// Balance returns the member's balance.
+func (m Member) Balance() charter.Amount { return m.Region.Balance(m.Account) }
+
+// Order gives an order as the member.
+func (m Member) Order(body order.Body) ledger.Receipt {
+	return m.Region.Order(m.Account, body, m.Secret)
+}
+
+// Pay pays another member, anywhere.
+func (m Member) Pay(to Member, amount charter.Amount) ledger.Receipt {
+	return m.Order(order.Pay{To: to.Address(), Amount: amount})
+}
+
+// In returns the member's travel purse in another region, with the same key.
+func (m Member) In(region *Region) Member {
+	account, found := region.View.Visitor(m.Address())
+	if !found {
+		panic("ledgertest: the member has no purse there")
+	}
+	return Member{region, account, m.Secret}
+}
+
+// Amend has the trustees replace or add a region's entry, and returns the
+// amendment, which no region has yet heard of.
+func (n *Network) Amend(region charter.Region) []byte {
+	amendment := n.Sign(charter.Amendment{Network: n.Charter.Network, Number: n.Charter.Number + 1, Region: &region}.Draft())
+	n.Charter = must(n.Charter.Amend(amendment))
+	return amendment
+}
+
+// NewGeneration returns the amendment that raises a region's generation.
+func (n *Network) NewGeneration(id charter.RegionID) []byte {
+	region := *n.Charter.Region(id)
+	region.Generation++
+	return n.Amend(region)
+}
+
+// Rotate returns the amendment that changes all a region's checkpoint keys.
+func (n *Network) Rotate(id charter.RegionID) []byte {
+	region := *n.Charter.Region(id)
+	region.Nodes = slices.Clone(region.Nodes)
+	for i, node := range region.Nodes {
+		secret, keys := n.Secret("rotated", id, node.ID, region.Epoch), n.Regions[id].Nodes[node.ID]
+		keys.Checkpoint = append(keys.Checkpoint, secret)
+		region.Nodes[i].CheckpointKey = secret.Key()
+	}
+	return n.Amend(region)
+}
+
+// Quorum signs a note as three of a region's nodes, with the keys of its epoch.
+func (n *Network) Quorum(region charter.RegionID, note certificate.Note) (quorum certificate.Quorum) {
+	for i := range quorum {
+		node := charter.NodeID(i + 1)
+		quorum[i] = must(certificate.Sign(n.Charter, note, node, n.Regions[region].Nodes[node]))
+	}
+	return quorum
+}
+
+func must[Value any](value Value, err error) Value {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}

@@ -1,0 +1,129 @@
+package ledger_test
+
+import (
+	"testing"
+
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
+	"kestrelsound.coop/islandline/order"
+)
+
+func (s *story) restore(region *ledgertest.Region, backup *ledgertest.Books) {
+	s.Now += 1000
+	region.Restart(backup.Clone())
+	region.Fence(s.Now, "restored from a backup")
+	region.Flush()
+	region.Restart(region.Books)
+}
+
+func (s *story) reconciliation(region *ledgertest.Region, c order.Reconcile) *order.Signed {
+	c.FencedAt, c.Generation = region.View.Totals().Fence.Since, s.Charter.Region(region.ID).Generation
+	return region.Sign(charter.Treasury, c, s.Trustees[:2]...)
+}
+
+func (s *story) reopen(region *ledgertest.Region, c order.Reconcile) {
+	s.Helper()
+	s.takes(region, s.NewGeneration(region.ID), nil)
+	receipt, _, err := region.Submit(s.reconciliation(region, c))
+	if s.accepted(receipt); err != nil {
+		s.Fatal(err)
+	}
+}
+
+func TestARestoredRegionOnlyRepeatsOldAnswers(t *testing.T) {
+	s := tell(t)
+	s.holm.Member("rich", 5).Pay(s.ada, 5)
+	signed := s.skerry.Sign(s.ada.Account, order.Pay{To: s.ben.Address(), Amount: 1}, s.ada.Secret)
+	receipt, _, _ := s.skerry.Submit(signed)
+	s.restore(s.skerry, s.skerry.Books)
+
+	s.replays(signed, receipt)
+	s.rejected(s.skerry, s.skerry.Sign(s.ada.Account, signed.Body, s.ada.Secret), ledger.ErrFenced)
+	s.takes(s.skerry, s.holm.Slice(s.skerry, exports, 0, 1), ledger.ErrFenced)
+	s.rejected(s.skerry, s.reconciliation(s.skerry, order.Reconcile{}), ledger.ErrFenced)
+	if s.skerry.MakeStatement(s.Now) {
+		t.Error("it made a statement")
+	}
+}
+
+func TestAnOldReconciliationCannotLiftANewFence(t *testing.T) {
+	s := tell(t)
+	backup := s.skerry.Books.Clone()
+	s.restore(s.skerry, backup)
+	amendment := s.NewGeneration(1)
+	old := s.reconciliation(s.skerry, order.Reconcile{})
+	s.restore(s.skerry, backup)
+	s.takes(s.skerry, amendment, nil)
+	s.rejected(s.skerry, old, ledger.ErrFenced)
+}
+
+func TestStrandedExportsSettleByWhatTheirDestinationDid(t *testing.T) {
+	s := tell(t)
+	s.adaExports(1, 2)
+	s.takes(s.holm, s.skerry.Slice(s.holm, exports, 0, 1), nil)
+	backup := s.skerry.Books.Clone()
+	s.adaExports(40) // The backup will forget this one.
+	s.takes(s.holm, s.skerry.Slice(s.holm, exports, 2, 3), nil)
+	slowBoat := s.skerry.Slice(s.holm, exports, 0, 3)
+
+	s.restore(s.skerry, backup)
+	s.reopen(s.skerry, order.Reconcile{Corrections: []order.Correction{{Account: s.ada.Account, Amount: -40}}})
+	index := s.accepted(s.ada.Pay(s.cai, 8))
+	s.takes(s.holm, s.skerry.Slice(s.holm, exports, index, index+1), ledger.ErrEarly)
+	s.Settle()
+	s.takes(s.holm, slowBoat, nil)
+
+	s.exportIs(0, ledger.Delivered, certificate.Imported)
+	s.exportIs(1, ledger.Refunded, certificate.Stranded)
+	s.exportIs(index, ledger.Delivered, certificate.Imported)
+	s.has(s.ada, 51)
+	s.has(s.cai, 49)
+}
+
+func TestANewGenerationReopensAForkedStream(t *testing.T) {
+	s := tell(t)
+	backup := s.skerry.Books.Clone()
+	s.adaExports(10)
+	s.skerry.Sail(s.holm)
+	s.skerry.Restart(backup)
+	s.ben.Pay(s.cai, 10) // The same index and amount, and another export.
+	s.Settle()
+
+	s.takes(s.holm, s.NewGeneration(1), nil)
+	s.Settle()
+	s.exportIs(0, ledger.Refunded, certificate.Stranded)
+	s.accepted(s.ben.Pay(s.cai, 5))
+	s.Settle()
+	s.has(s.cai, 15)
+	if len(s.holm.View.Halts())+len(s.skerry.View.Halts()) > 0 {
+		t.Error("a stream is still halted")
+	}
+}
+
+func TestARevocationLostWithAGenerationIsSaidAgain(t *testing.T) {
+	s := tell(t)
+	s.ada.Order(order.LoadPurse{Region: 2, Amount: 10})
+	s.Settle()
+	backup := s.holm.Books.Clone()
+	s.skerry.AsRegistrars(order.Recover{Account: s.ada.Account, Key: charter.Key{1}})
+	s.Settle()
+	s.restore(s.holm, backup)
+	s.reopen(s.holm, order.Reconcile{})
+	s.Settle()
+	s.mayNotSpend(s.ada.In(s.holm))
+}
+
+func TestCorrectionsAreAllOrNone(t *testing.T) {
+	s := tell(t)
+	correct := func(last order.Correction) ledger.Receipt {
+		return s.skerry.AsTrustees(order.Reconcile{Corrections: []order.Correction{{Account: s.ada.Account, Amount: -60}, last}})
+	}
+	s.refused(correct(order.Correction{Account: s.ada.Account, Amount: -60}), ledger.InsufficientFunds)
+	s.refused(correct(order.Correction{Account: 99, Amount: 1}), ledger.NoSuchAccount)
+	s.refused(correct(order.Correction{Account: s.ben.Account, Amount: charter.MaxAmount}), ledger.Overflow)
+	s.has(s.ada, 100)
+	s.accepted(correct(order.Correction{Account: s.ben.Account, Amount: 60}))
+	s.historyEnds(s.ben, ledger.Corrected)
+}
