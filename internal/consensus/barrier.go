@@ -75,7 +75,12 @@ func (c *Core) admitRead(question *pb.Message) {
 		}
 		return Lost
 	}
-	if c.leading != nil && c.self.standing == Clean && c.isQuorum(cleanAndHeard) {
+	if c.leading == nil || c.self.standing != Clean || !c.isQuorum(cleanAndHeard) {
+		return
+	}
+	// A lone voter's raft would answer from the commit index that it started
+	// with, which may be behind.
+	if len(c.members.Voters) > 1 || c.commit >= c.leading.first {
 		c.step(question)
 	}
 }

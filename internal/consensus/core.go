@@ -151,6 +151,7 @@ func (c *Core) Tick() {
 	}
 	c.tickProposals()
 	c.tickReads()
+	c.tickReports()
 }
 
 // Effects returns what there is to do. After an error the node must stop.

@@ -30,6 +30,9 @@ type election struct {
 	// early is a request for a pre-vote that came while there was a leader.
 	early   *pb.Message
 	earlyAt int64
+	// Until deafUntil, what comes from this term's leader is taken for the last
+	// words of a dead one, overtaken by the news, and does not renew its lease.
+	deafUntil int64
 	// matched is how far this boot has itself seen its log to be the leader's.
 	matched uint64
 }
@@ -51,7 +54,10 @@ func (c *Core) Disconnected(id NodeID) {
 		return
 	}
 	c.peer(id).heard = never
-	c.lose(id)
+	if c.drain(); id == c.leader {
+		c.election.deafUntil = c.now + 2
+		c.lose(id)
+	}
 }
 
 // lose gives up on a leader. The others take turns to campaign, a tick apart
@@ -88,7 +94,7 @@ func (c *Core) changeOfOffice(was raft.StateType, newTerm bool) {
 	e := &c.election
 	e.grants = map[NodeID]grant{}
 	if newTerm {
-		e.matched = 0
+		e.matched, e.deafUntil = 0, 0
 	}
 	if was == raft.StateLeader {
 		c.leading = nil
@@ -109,7 +115,7 @@ func (c *Core) changeOfOffice(was raft.StateType, newTerm bool) {
 		e.failures++
 	}
 	if c.role == raft.StateLeader {
-		c.leading = &leadership{changing: c.last}
+		c.leading = &leadership{first: c.last, changing: c.last}
 		for _, p := range c.peers {
 			p.follower = follower{}
 		}

@@ -19,6 +19,7 @@ const (
 
 // A leadership lasts one term.
 type leadership struct {
+	first  uint64 // the index of its first entry
 	queues [2]queue
 	rounds []uint64 // the last index of each uncommitted round
 	window []bulkEntry

@@ -29,7 +29,7 @@ type peer struct {
 func (c *Core) peer(id NodeID) *peer {
 	i, known := slices.BinarySearchFunc(c.peers, id, func(p *peer, id NodeID) int { return cmp.Compare(p.id, id) })
 	if !known {
-		c.peers = slices.Insert(c.peers, i, &peer{id: id, heard: never})
+		c.peers = slices.Insert(c.peers, i, &peer{id: id, standing: Suspect, heard: never})
 	}
 	return c.peers[i]
 }
@@ -112,6 +112,9 @@ func (c *Core) admit(p *peer, m Message) {
 // but it rests on what an earlier boot may have acknowledged, and this boot may
 // have other entries there, or none.
 func (c *Core) admitFromLeader(m *pb.Message) {
+	if m.GetTerm() == c.term && c.now < c.election.deafUntil {
+		return
+	}
 	if m.GetType() == pb.MsgHeartbeat {
 		if m.GetTerm() == c.term {
 			m.Commit = new(min(m.GetCommit(), c.election.matched))

@@ -163,9 +163,10 @@ func (c *Core) admitAck(p *peer, m Message) {
 	}
 	if ack.GetReject() {
 		if ack.GetRejectHint() < p.inherited {
-			c.leading.misled = true
+			c.leading.misled = true // Raft would only send the same again, at once.
+		} else {
+			c.step(ack)
 		}
-		c.step(ack)
 		return
 	}
 	p.acked = max(p.acked, index)

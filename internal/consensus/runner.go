@@ -146,14 +146,7 @@ func (r *Runner) tick() {
 	for {
 		select {
 		case <-ticker.C:
-			r.step(func(c *Core) {
-				c.Tick()
-				for _, id := range c.members.Voters {
-					if id != c.self.id {
-						r.transport.Connect(id)
-					}
-				}
-			})
+			r.step((*Core).Tick)
 		case <-r.intake.filled:
 			r.step(r.intake.emptyInto)
 		case <-r.ctx.Done():

@@ -5,8 +5,20 @@ import (
 	"slices"
 )
 
-// presentTicks is longer than a leaderless node goes without campaigning.
-const presentTicks = 40
+// Every node reports to every other each reportTicks, so that any of them can
+// say who is present.
+const (
+	reportTicks  = 20
+	presentTicks = 2*reportTicks + 1
+)
+
+func (c *Core) tickReports() {
+	for _, p := range c.peers {
+		if c.now%reportTicks == 1 && p != c.self && c.isMember(p.id) {
+			c.send(c.envelope(reportMessage, p.id))
+		}
+	}
+}
 
 // Status describes a node, for operators.
 type Status struct {
@@ -21,7 +33,7 @@ type Status struct {
 	CanVouch bool
 	// Voters has both the old and the new while the membership changes.
 	Voters, Learners []NodeID
-	// Peers are the other members. A follower hears only from the leader.
+	// Peers are the other members.
 	Peers    []PeerStatus
 	LogBytes int64
 	Counts

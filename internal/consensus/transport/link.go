@@ -43,10 +43,6 @@ func (t *Transport) Send(to uint64, m Message) {
 	signal(l.filled)
 }
 
-// Connect keeps a connection to a peer ready, so that an election need not
-// wait for a handshake.
-func (t *Transport) Connect(to uint64) { t.link(to) }
-
 func (t *Transport) link(to uint64) *link {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -78,6 +74,12 @@ func (t *Transport) maintain(l *link) {
 		l.swap(nil)
 		if !t.pause(wait, l.redial) {
 			return
+		}
+		// A node that has left the region gets no messages, and so no dials.
+		select {
+		case <-l.filled:
+			signal(l.filled)
+		case <-t.ctx.Done():
 		}
 	}
 }

@@ -1,0 +1,89 @@
+package consensus
+
+import (
+	"bytes"
+	"encoding/json"
+	"io"
+	"slices"
+	"sync"
+)
+
+// A diary is a Machine that lists what it is given. A proposal's result is its
+// place in the list, and one that is a JSON array also sets the members.
+type diary struct {
+	mu             sync.Mutex
+	state, flushed diaryState
+	onApply        func(place int, line string, time int64)
+}
+
+type diaryState struct {
+	Lines    []string
+	Members  []NodeID
+	Index    uint64
+	Bookmark []byte
+}
+
+// reopened returns the diary as a restart would find it.
+func (d *diary) reopened() *diary {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	state := d.flushed
+	state.Lines = slices.Clip(state.Lines)
+	return &diary{state: state, flushed: state}
+}
+
+func (d *diary) lines() []string {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.state.Lines
+}
+
+func (d *diary) Bookmark() []byte  { return d.state.Bookmark }
+func (d *diary) Durable() uint64   { return d.flushed.Index }
+func (d *diary) Members() []NodeID { return d.state.Members }
+
+func (d *diary) Flush() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.flushed = d.state
+}
+
+func (d *diary) Apply(run Run) (results []any, err error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, entry := range run.Entries {
+		for _, proposal := range entry.Proposals {
+			if d.onApply != nil {
+				d.onApply(len(d.state.Lines), string(proposal), entry.Time)
+			}
+			results = append(results, len(d.state.Lines))
+			d.state.Lines = append(d.state.Lines, string(proposal))
+			if bytes.HasPrefix(proposal, []byte("[")) {
+				d.state.Members = nil
+				err = json.Unmarshal(proposal, &d.state.Members)
+			}
+		}
+	}
+	d.state.Index, d.state.Bookmark = run.Index, run.Bookmark
+	return results, err
+}
+
+type diarySnapshot struct{ *bytes.Reader }
+
+func (diarySnapshot) Close() error { return nil }
+
+func (d *diary) Snapshot() (Snapshot, error) {
+	data, err := json.Marshal(d.state)
+	return diarySnapshot{bytes.NewReader(data)}, err
+}
+
+func (d *diary) Restore(snapshot io.Reader) error {
+	var state diaryState
+	if err := json.NewDecoder(snapshot).Decode(&state); err != nil {
+		return err
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.state, d.flushed = state, state
+	return nil
+}

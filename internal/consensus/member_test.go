@@ -1,0 +1,261 @@
+package consensus
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"kestrelsound.coop/islandline/internal/consensus/raftlog"
+)
+
+// A member is one machine of a fake region.
+type member struct {
+	*region
+	id    NodeID
+	fs    *vfs.MemFS
+	diary *diary
+	skew  int64
+	// fuse, when positive, counts the disk operations left before a power cut.
+	fuse int
+
+	core        *Core // nil while it is down
+	store       *Disk
+	applier     *Applier
+	pausedUntil int64
+	diskStuck   bool
+	afterStep   func()
+}
+
+func (r *region) addNode() *member {
+	n := &member{region: r, id: NodeID(len(r.nodes)), fs: vfs.NewCrashableMem(), diary: &diary{}}
+	r.nodes = append(r.nodes, n)
+	return n
+}
+
+func (n *member) diskConfig() DiskConfig {
+	config := n.disk
+	config.FS = errorfs.Wrap(n.fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if n.fuse > 1 && op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+			n.fuse--
+		}
+		if n.fuse == 1 && op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+			return errorfs.ErrInjected
+		}
+		return nil
+	}))
+	return config
+}
+
+// survives reports whether the power stayed on through a disk operation.
+func (n *member) survives(err error) bool {
+	if errors.Is(err, errorfs.ErrInjected) {
+		n.cutPower()
+		return false
+	}
+	n.check(err)
+	return true
+}
+
+func (n *member) start() {
+	if n.core != nil {
+		return
+	}
+	n.diary = n.diary.reopened()
+	n.diary.onApply = func(place int, line string, time int64) { n.record(n.id, place, line, time) }
+	store, err := OpenDisk(n.diskConfig(), n.rand.Uint64(), n.diary.Bookmark())
+	if !n.survives(err) {
+		return
+	}
+	n.store, n.pausedUntil = store, 0
+	n.applier, err = NewApplier(n.diary)
+	n.check(err)
+	n.core, err = NewCore(CoreConfig{
+		ID: n.id, Disk: n.store, Applier: n.applier, Tuning: n.tuning, Rand: rand.New(rand.NewPCG(n.rand.Uint64(), 0)),
+		Wall: func() int64 { return n.now + n.skew }, Steady: func() int64 { return n.now },
+	})
+	n.check(err)
+	var tick func(*Core)
+	tick = func(c *Core) {
+		c.Tick()
+		n.later(TickInterval.Milliseconds(), tick)
+	}
+	n.later(n.about(TickInterval.Milliseconds()), tick)
+}
+
+// later gives an input to the present boot, if it is still running then.
+func (n *member) later(ms int64, input func(*Core)) {
+	boot := n.core
+	n.in(ms, func() {
+		n.step(func(c *Core) {
+			if c == boot {
+				input(c)
+			}
+		})
+	})
+}
+
+func (n *member) step(input func(*Core)) {
+	if n.core == nil {
+		return
+	}
+	if n.now < n.pausedUntil {
+		n.in(n.pausedUntil-n.now+n.rand.Int64N(3), func() { n.step(input) })
+		return
+	}
+	if input(n.core); n.core == nil {
+		return
+	}
+	effects, err := n.core.Effects()
+	n.check(err)
+	n.carryOut(effects)
+	if c := n.core; c.leading != nil {
+		if boot, led := n.leaders[c.term]; led && boot != c.self.boot {
+			n.t.Fatalf("at %d ms node %d is the second leader of term %d", n.now, n.id, c.term)
+		}
+		n.leaders[c.term] = c.self.boot
+	}
+	if n.afterStep != nil {
+		n.afterStep()
+	}
+}
+
+func (n *member) carryOut(effects Effects) {
+	for i := range effects.Messages {
+		n.send(n, &effects.Messages[i])
+	}
+	if effects.Write != nil && !n.diskStuck {
+		n.later(n.about(n.diskMs), func(c *Core) {
+			if n.survives(n.store.Write(effects.Write)) && n.survives(n.store.Tidy()) {
+				n.later(0, (*Core).Persisted)
+			}
+		})
+	}
+	if effects.Job != nil {
+		n.later(n.about(n.applyMs), func(c *Core) {
+			applied, err := n.applier.Apply(effects.Job)
+			n.check(err)
+			c.Applied(applied)
+		})
+	}
+	for _, t := range effects.Transfers {
+		n.transfer(n, t)
+	}
+	for _, answer := range effects.Answers {
+		answer()
+	}
+}
+
+// kill ends the process. Its peers' connections break, and its files stay.
+func (n *member) kill() {
+	if n.core == nil {
+		return
+	}
+	n.core = nil
+	n.check(n.store.Close())
+	for _, other := range n.nodes[1:] {
+		if other.core != nil && !n.cut[[2]NodeID{n.id, other.id}] {
+			other.later(n.about(n.networkMs), func(c *Core) { c.Disconnected(n.id) })
+		}
+	}
+}
+
+// cutPower tells nobody, and loses unsynced writes and the run directory.
+func (n *member) cutPower() {
+	n.core, n.fuse = nil, 0
+	n.fs = n.fs.CrashClone(vfs.CrashCloneCfg{})
+	n.check(n.fs.RemoveAll("/run"))
+}
+
+// An image is a copy of a node's data disk.
+type image struct {
+	files map[string][]byte
+	diary *diary
+}
+
+var emptyDisk = image{diary: &diary{}}
+
+func (n *member) image() image {
+	copied := image{map[string][]byte{}, n.diary.reopened()}
+	names, _ := n.fs.List(n.disk.Dir)
+	for _, name := range names {
+		file, err := n.fs.Open(n.fs.PathJoin(n.disk.Dir, name))
+		n.check(err)
+		copied.files[name], err = io.ReadAll(file)
+		n.check(errors.Join(err, file.Close()))
+	}
+	return copied
+}
+
+// swapDisk stops the node and replaces its data disk. Its marks are untouched.
+func (n *member) swapDisk(with image) {
+	n.kill()
+	n.diary = with.diary
+	n.check(errors.Join(n.fs.RemoveAll(n.disk.Dir), raftlog.MakeDir(n.fs, n.disk.Dir)))
+	for name, data := range with.files {
+		file, err := n.fs.Create(n.fs.PathJoin(n.disk.Dir, name), vfs.WriteCategoryUnspecified)
+		n.check(err)
+		_, err = file.WriteAt(data, 0)
+		n.check(errors.Join(err, file.Sync(), file.Close()))
+	}
+	n.check(raftlog.SyncDir(n.fs, n.disk.Dir))
+}
+
+// An outcome is what came of a request, so far.
+type outcome struct {
+	done bool
+	err  error
+}
+
+func (o *outcome) ok() bool { return o.done && o.err == nil }
+
+// offer proposes a line, and checks the answer if one comes.
+func (n *member) offer(line string, lane Lane) *outcome {
+	o := &outcome{}
+	n.step(func(c *Core) {
+		c.Propose([]byte(line), lane, func(place any, err error) {
+			if o.done || err == nil && n.history[place.(int)] != line {
+				n.t.Fatalf("at %d ms node %d gave %q the answer %v (answered before: %v)", n.now, n.id, line, place, o.done)
+			}
+			o.done, o.err = true, err
+			if err == nil {
+				n.answered++
+			}
+		})
+	})
+	return o
+}
+
+// read raises a barrier, and checks that what is behind it is up to date.
+func (n *member) read() *outcome {
+	o, before := &outcome{}, len(n.history)
+	n.step(func(c *Core) {
+		c.Barrier(func(err error) {
+			if have := len(n.diary.lines()); err == nil && have < before {
+				n.t.Fatalf("at %d ms node %d read %d lines after %d were applied", n.now, n.id, have, before)
+			}
+			o.done, o.err = true, err
+		})
+	})
+	return o
+}
+
+// commit proposes a line until it is applied.
+func (n *member) commit(line string) {
+	n.t.Helper()
+	o := n.offer(line, Urgent)
+	n.await(fmt.Sprintf("node %d to commit %q", n.id, line), func() bool {
+		if o.done && o.err != nil {
+			o = n.offer(line, Urgent)
+		}
+		return o.ok()
+	})
+}
+
+func (n *member) vouch() (err error) {
+	n.step(func(c *Core) { err = c.Vouch() })
+	return err
+}

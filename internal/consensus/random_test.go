@@ -1,0 +1,211 @@
+package consensus
+
+import (
+	"encoding/json"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+)
+
+var seeds = flag.Int("seeds", 200, "how many fixed seeds TestAgreementSurvivesRandomFaults runs")
+
+// Replay one with -run 'RandomFaults/^SEED$', raising -seeds if need be.
+func TestAgreementSurvivesRandomFaults(t *testing.T) {
+	for seed := range uint64(*seeds) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			weather(t, seed)
+		})
+	}
+}
+
+func TestASeedReplaysExactly(t *testing.T) {
+	seed := rand.Uint64()
+	t.Logf("seed %d", seed)
+	first, second := weather(t, seed), weather(t, seed)
+	if first.made != second.made || !slices.Equal(first.history, second.history) || first.String() != second.String() {
+		t.Fatalf("two runs differ:\n%s\n%s", first, second)
+	}
+}
+
+// A storm damages a region as far as the rules allow: at most two disks at a
+// time, and at most one of them rolled back.
+type storm struct {
+	*region
+	images     map[*member][]image
+	damaged    map[*member]bool
+	rolledBack *member
+	wanted     []NodeID
+	lines      int
+}
+
+func pick[T any](r *region, choices ...T) T { return choices[r.rand.IntN(len(choices))] }
+
+func randomSettings(r *region) {
+	pick(r, withRunDir, withMarkDir, func(*region) {}, func(*region) {})(r)
+	pick(r, withShortLog, func(*region) {})(r)
+	pick(r, withRunDir, func(*region) {}, func(*region) {})(r)
+	r.tuning.BatchBytes, r.tuning.Pipeline, r.tuning.BulkWindow = pick(r, 0, 40, 200), pick(r, 1, 3), pick(r, 1, 4)
+	r.loss, r.repeat, r.stray = pick(r, 0, 0.01, 0.1), pick(r, 0, 0.05), pick(r, 0, 0.01, 0.05)
+	r.networkMs, r.diskMs, r.applyMs = pick[int64](r, 1, 5, 30), pick[int64](r, 1, 10, 80), pick[int64](r, 1, 20)
+}
+
+func weather(t testing.TB, seed uint64) *region {
+	s := &storm{
+		region: newRegion(t, seed, randomSettings), wanted: []NodeID{1, 2, 3, 4, 5},
+		images: map[*member][]image{}, damaged: map[*member]bool{},
+	}
+	for _, n := range s.nodes[1:] {
+		s.watch(n)
+	}
+	calm, replacing := pick[int64](s.region, 100, 300, 700), pick(s.region, true, false)
+	for s.now < 30_000 {
+		for end := s.now + s.about(calm); s.now < end; s.run(s.about(30)) {
+			s.request()
+		}
+		s.strike(replacing)
+	}
+	s.clearUp()
+	return s.region
+}
+
+func (s *storm) any() *member { return pick(s.region, s.nodes[1:]...) }
+
+func (s *storm) watch(n *member) {
+	s.images[n] = []image{n.image()}
+	n.afterStep = func() {
+		if s.damaged[n] && n.core.self.standing == Clean && !n.store.log.State().Lost {
+			delete(s.damaged, n)
+			if s.rolledBack == n {
+				s.rolledBack = nil
+			}
+		}
+	}
+}
+
+func (s *storm) request() {
+	s.lines++
+	s.any().offer(fmt.Sprint("line ", s.lines), pick(s.region, Urgent, Urgent, Bulk))
+	s.any().read()
+}
+
+func (s *storm) strike(replacing bool) {
+	n := s.any()
+	if leader := s.any().core; leader != nil && leader.leader != 0 && s.rand.IntN(3) == 0 {
+		n = s.nodes[leader.leader]
+	}
+	switch s.rand.IntN(20) {
+	case 0:
+		n.kill()
+	case 1:
+		pick(s.region, n.cutPower, func() { n.fuse = 2 + s.rand.IntN(12) })()
+	case 2:
+		n.pausedUntil = s.now + s.about(1500)
+	case 3, 4, 5:
+		s.heal()
+		s.isolate(n, s.any())
+	case 6:
+		s.cut[[2]NodeID{n.id, s.any().id}], s.cut[[2]NodeID{s.any().id, n.id}] = true, true
+	case 7:
+		s.heal()
+	case 8, 9:
+		s.images[n] = append(s.images[n], n.image())
+	case 10, 11, 12:
+		s.rollBack(n)
+	case 13:
+		s.empty(n)
+	case 14:
+		s.meddle(n, replacing)
+	default:
+		for _, n := range s.nodes[1:] {
+			n.start()
+		}
+	}
+}
+
+func (s *storm) mayDamage(n *member) bool { return s.damaged[n] || len(s.damaged) < 2 }
+
+// rollBack often changes the partition too, so that the node meets those who
+// never saw what it forgot.
+func (s *storm) rollBack(n *member) {
+	if !s.mayDamage(n) || s.rolledBack != nil && s.rolledBack != n {
+		return
+	}
+	n.swapDisk(pick(s.region, s.images[n]...))
+	s.damaged[n], s.rolledBack = true, n
+	if s.rand.IntN(2) == 0 {
+		for _, other := range s.nodes[1:] {
+			delete(s.cut, [2]NodeID{n.id, other.id})
+			delete(s.cut, [2]NodeID{other.id, n.id})
+		}
+		s.isolate(s.any(), s.any())
+	}
+	n.start()
+}
+
+func (s *storm) empty(n *member) {
+	if s.mayDamage(n) {
+		n.swapDisk(pick(s.region, emptyDisk, image{n.image().files, &diary{}}, image{nil, n.diary}))
+		s.damaged[n] = true
+		n.start()
+	}
+}
+
+func (s *storm) meddle(n *member, replacing bool) {
+	switch choice := s.rand.IntN(5); {
+	case choice == 0:
+		for _, n := range s.nodes[1:] {
+			n.cutPower()
+			n.start()
+		}
+	case choice == 1 && !s.damaged[n]:
+		s.check(n.vouch())
+	case choice == 2:
+		n.skew = s.rand.Int64N(1e9)
+		n.step(func(c *Core) { c.HandOver() })
+	case replacing && len(s.nodes) < 9 && len(s.damaged) < 2:
+		newcomer := s.addNode()
+		s.watch(newcomer)
+		s.damaged[newcomer], s.wanted[s.rand.IntN(5)] = true, newcomer.id
+		newcomer.start()
+		for range 3 {
+			s.any().offer(s.amendment(), Urgent)
+		}
+	}
+}
+
+func (s *storm) amendment() string {
+	line, _ := json.Marshal(s.wanted)
+	return string(line)
+}
+
+// clearUp ends the faults, and demands that the region recover: unaided if at
+// most one disk is damaged, and otherwise once the sound ones are vouched for.
+func (s *storm) clearUp() {
+	s.heal()
+	s.loss, s.stray = 0, 0
+	for _, n := range s.nodes[1:] {
+		n.fuse, n.pausedUntil = 0, 0
+		n.start()
+		if len(s.damaged) > 1 && !s.damaged[n] {
+			s.check(n.vouch())
+		}
+	}
+	s.run(10_000)
+	var members []*member
+	for _, id := range s.wanted {
+		members = append(members, s.nodes[id])
+	}
+	slices.Sort(s.wanted)
+	s.await("a leader", func() bool { return slices.ContainsFunc(members, func(n *member) bool { return ready(n) }) })
+	members[slices.IndexFunc(members, func(n *member) bool { return ready(n) })].commit(s.amendment())
+	for _, n := range members {
+		s.await("the wanted members", func() bool { return ready(n) && slices.Equal(n.core.Status().Voters, s.wanted) })
+		n.commit("last")
+		if lines := n.diary.lines(); !slices.Equal(lines, s.history[:len(lines)]) {
+			s.t.Fatalf("node %d ends with another history", n.id)
+		}
+	}
+}

@@ -1,0 +1,173 @@
+package consensus
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+)
+
+// The times here are the fake clock's: they count ticks and round trips.
+func TestProposalsResumeSoonAfterTheLeaderFails(t *testing.T) {
+	oneWay := func(outwards bool) func(*member) {
+		return func(leader *member) {
+			for _, n := range leader.nodes[1:] {
+				leader.cut[[2]NodeID{leader.id, n.id}], leader.cut[[2]NodeID{n.id, leader.id}] = outwards, !outwards
+			}
+		}
+	}
+	for name, story := range map[string]struct {
+		fail     func(leader *member)
+		withinMs int64
+	}{
+		"killed":       {(*member).kill, 250},
+		"paused":       {func(n *member) { n.pausedUntil = n.now + 5000 }, 850},
+		"deaf":         {oneWay(false), 950},
+		"mute":         {oneWay(true), 850},
+		"handing over": {func(n *member) { n.step(func(c *Core) { c.HandOver() }) }, 30},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var gaps []int64
+			for seed := range uint64(200) {
+				r := newRegion(t, seed)
+				leader, _, n, _, _ := r.settle()
+				for range r.about(200) {
+					n.offer("load", Urgent)
+					r.run(1)
+				}
+				story.fail(leader)
+				began, o := r.now, n.offer("paid", Urgent)
+				if !r.within(story.withinMs, o.ok) {
+					t.Fatalf("seed %d: no answer:\n%s", seed, r)
+				}
+				gaps = append(gaps, r.now-began)
+			}
+			slices.Sort(gaps)
+			t.Logf("gap: median %d ms, longest %d ms", gaps[len(gaps)/2], gaps[len(gaps)-1])
+		})
+	}
+}
+
+func TestSlowDisksAndBrokenConnectionsCauseNoElection(t *testing.T) {
+	r := newRegion(t, 1, func(r *region) { r.diskMs = 600 })
+	leader, a, _, _, _ := r.settle()
+	term := leader.core.term
+	for i := range 20 {
+		a.commit(fmt.Sprint(i))
+		r.nodes[1+i%5].step(func(c *Core) { c.Disconnected(leader.id) })
+	}
+	if leader.core.term != term {
+		t.Fatalf("the term went from %d to %d", term, leader.core.term)
+	}
+}
+
+func TestALeaderWithAStuckDiskHandsOver(t *testing.T) {
+	r := newRegion(t, 2)
+	leader, a, _, _, _ := r.settle()
+	leader.diskStuck = true
+	a.commit("without the leader's disk")
+	r.await("another leader", func() bool { return ready(a) && a.core.leader != leader.id })
+}
+
+func TestBusyMeansThatNothingHappened(t *testing.T) {
+	r := newRegion(t, 3, func(r *region) { r.tuning.QueueBytes = 1000 })
+	_, n, _, _, _ := r.settle()
+	r.isolate(n)
+	sent, overflowing := n.offer("sent", Urgent), n.offer(string(make([]byte, 900)), Urgent)
+	r.await("the leader to be missed", func() bool { return n.core.leader == 0 })
+	unsent, read := n.offer("unsent", Urgent), n.read()
+	r.await("answers", func() bool { return sent.done && unsent.done && read.done })
+	if !errors.Is(sent.err, ErrUnknown) || unsent.err != ErrBusy || overflowing.err != ErrBusy || read.err != ErrBusy {
+		t.Fatalf("sent: %v; unsent: %v; overflowing: %v; read: %v", sent.err, unsent.err, overflowing.err, read.err)
+	}
+	r.heal()
+	if n.commit("later"); len(r.history) != 1 {
+		t.Fatalf("applied %q", r.history)
+	}
+}
+
+func TestAnUrgentProposalOvertakesAllButAWindowOfBulk(t *testing.T) {
+	r := newRegion(t, 4, func(r *region) { r.applyMs = 10 })
+	_, a, b, dead, _ := r.settle()
+	dead.cutPower()
+	var last *outcome
+	for range 100 {
+		last = a.offer("bulk", Bulk)
+	}
+	r.await("the flood to begin", func() bool { return len(b.diary.lines()) > 10 })
+	before := len(b.diary.lines())
+	b.commit("urgent")
+	if waitedFor := slices.Index(r.history, "urgent") - before; waitedFor > a.core.tuning.BulkWindow {
+		t.Fatalf("it waited for %d bulk proposals", waitedFor)
+	}
+	r.await("the flood to end", last.ok)
+}
+
+func TestTwoWrongClocksDoNotMoveAnEntrysTime(t *testing.T) {
+	r := newRegion(t, 5)
+	leader, a, _, _, _ := r.settle()
+	leader.skew, a.skew = 1e9, 2e9
+	r.run(200)
+	a.commit("paid")
+	if off := r.times[0] - r.now; off > 0 || off < -50 {
+		t.Fatalf("the entry's time is %d ms off", off)
+	}
+}
+
+func TestTheLogIsKeptUntilTheMachineIsDurable(t *testing.T) {
+	r := newRegion(t, 6, withShortLog, withRunDir, func(r *region) { r.tuning.FlushBytes = 1 << 30 })
+	leader, n, _, _, _ := r.settle()
+	for i := range 100 {
+		n.commit(fmt.Sprint(i))
+	}
+	n.kill()
+	if n.start(); n.core.self.standing != Clean {
+		t.Fatal(n.store.reason)
+	}
+	before := leader.core.Status().LogBytes
+	leader.diary.Flush()
+	for range 3 {
+		leader.commit("more")
+	}
+	if after := leader.core.Status().LogBytes; after > before/2 {
+		t.Fatalf("the log went from %d to %d bytes", before, after)
+	}
+}
+
+func TestADeadNodeIsReplacedWhileAnotherComesBackOld(t *testing.T) {
+	r := newRegion(t, 7, withShortLog)
+	dead, a, b, c, forgetful := r.settle()
+	old := forgetful.image()
+	for i := range 100 {
+		a.commit(fmt.Sprint(i))
+	}
+	dead.cutPower()
+	newcomer := r.addNode()
+	wanted := []NodeID{a.id, b.id, c.id, forgetful.id, newcomer.id}
+	a.commit(fmt.Sprintf("[%d,%d,%d,%d,%d]", a.id, b.id, c.id, forgetful.id, newcomer.id))
+	r.run(5000)
+	if s := a.core.Status(); !slices.Contains(s.Voters, dead.id) || !slices.Equal(s.Learners, []NodeID{newcomer.id}) {
+		t.Fatalf("before the newcomer has started: %+v", s)
+	}
+	forgetful.swapDisk(old)
+	forgetful.start()
+	newcomer.start()
+	slices.Sort(wanted)
+	r.await("the change", func() bool { return ready(forgetful) && slices.Equal(newcomer.core.Status().Voters, wanted) })
+	a.kill()
+	b.kill()
+	if newcomer.commit("with the newcomer's vote"); !newcomer.has("0") {
+		t.Fatal("the newcomer lacks the start of the history")
+	}
+}
+
+func TestALeaderCanReplaceItself(t *testing.T) {
+	r := newRegion(t, 8)
+	leader, a, b, c, d := r.settle()
+	newcomer := r.addNode()
+	newcomer.start()
+	leader.commit(fmt.Sprintf("[%d,%d,%d,%d,%d]", a.id, b.id, c.id, d.id, newcomer.id))
+	r.await("the change", func() bool { return !slices.Contains(a.core.Status().Voters, leader.id) })
+	leader.kill()
+	newcomer.commit("later")
+}
