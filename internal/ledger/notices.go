@@ -114,6 +114,7 @@ func (l *Ledger) amend(raw []byte) (fresh bool, err error) {
 	l.put(noticeTable, notice.key(), &notice)
 	l.adopt(amended)
 	l.meetPeers()
+	l.dateFence()
 	if was != nil && was.Epoch != l.home().Epoch {
 		l.makeHandover()
 	}

@@ -22,6 +22,15 @@ func (l *Ledger) Fence(now charter.Time, why string) {
 	}
 }
 
+// dateFence gives a time to a fence that has none, once the streams restart.
+// Five nodes restore apart, so only the log can give them the same one; and it
+// differs each time that a backup is restored.
+func (l *Ledger) dateFence() {
+	if fence := &l.summary.Fence; fence.Up && fence.Since == 0 && l.home().Generation > fence.Generation {
+		fence.Since = l.now
+	}
+}
+
 // Fenced reports whether the fence is up.
 func (l *Ledger) Fenced() bool { return l.summary.Fence.Up }
 

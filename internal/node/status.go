@@ -59,8 +59,10 @@ func (n *Node) alarms() (alarms []Alarm) {
 	}
 	held := n.Charter()
 	err := n.Glance(func(view ledger.View) error {
-		if fence := view.Totals().Fence; fence.Up {
-			raise("fenced", "read-only until the trustees reconcile, because %s", fence.Why)
+		if fence := view.Totals().Fence; fence.Up && fence.Since == 0 {
+			raise("fenced", "read-only because %s; the trustees must first restart its streams by amendment", fence.Why)
+		} else if fence.Up {
+			raise("fenced", "read-only because %s; the trustees must now reconcile fence %d", fence.Why, fence.Since)
 		}
 		for _, halt := range view.Halts() {
 			raise("stream_halted", "the stream from %s to %s is halted: %s",
