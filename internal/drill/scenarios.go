@@ -14,6 +14,10 @@ var Scenarios = []Scenario{
 	{"flood", "The same, while 30 million certificates arrive on drives.", flood},
 	{"market", "10,000 buyers pay one account in half a second, while the leader fails.", market},
 	{"limbo", "500,000 exports race their cancels through a split, bad boats and wrong clocks.", limbo},
+	{"peak", "The highest rate that is held for a minute with p99 under 300 ms.", peak},
+	{"overload", "Three times the peak, with junk and polling, and then an ordinary load.", overload},
+	{"aged", "An ordinary load on a ledger of 20 million payments, with a restart and an emptied node.", aged},
+	{"storm", "Three regions trade for two minutes under every kind of fault.", storm},
 }
 
 // Named returns the scenario with that name.

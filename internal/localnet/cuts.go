@@ -86,6 +86,15 @@ func (n *Network) HealNodes() {
 	}
 }
 
+// HealNodesOf undoes the cuts within one region.
+func (n *Network) HealNodesOf(region *Region) {
+	for ends, path := range n.proxied().peerPaths {
+		if ends[0].Region == region {
+			path.heal()
+		}
+	}
+}
+
 // CutLink loses all that one region sends to another.
 func (n *Network) CutLink(from, to *Region) {
 	if path := n.proxied().linkPaths[[2]*Region{from, to}]; path != nil {

@@ -76,7 +76,7 @@ func (m *model) checkCancel(cancel *step) {
 			stillPending = max(stillPending, read.Sent)
 		}
 	}
-	if o.Code == record.NotPending && m.after(stillPending, cancel.done) {
+	if o.Code == record.AlreadySettled && m.after(stillPending, cancel.done) {
 		m.fail(Refusals, "%v, though the export was pending until %v", o, stillPending)
 	}
 }

@@ -26,7 +26,7 @@ func (m *model) checkDecision(o *record.Order) {
 		record.InsufficientFunds: o.Kind == record.Pay && o.Balance < o.Amount,
 		record.UnknownPayee:      nobody,
 		record.Expired:           late,
-		record.NotPending:        o.Kind == record.Cancel,
+		record.AlreadySettled:    o.Kind == record.Cancel,
 	}
 	if !justified[o.Code] {
 		m.fail(Refusals, "nothing justifies %v", o)

@@ -8,7 +8,6 @@ import (
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/drill/record"
-	"kestrelsound.coop/islandline/order"
 )
 
 const (
@@ -23,19 +22,15 @@ const (
 // payer should, and then a sample of all the rest, whose receipts must not have
 // changed. Orders that were only ever told "busy" stay unsent.
 func (c *Crowd) Resolve(ctx context.Context, random *rand.Rand) {
-	type scopedID struct {
-		payer record.Account
-		id    order.ID
-	}
 	orders := c.recorder.Record().Orders
-	doubtful := map[scopedID]record.Content{}
+	doubtful := map[record.Content]bool{}
 	for i := range orders {
 		if o := &orders[i]; o.Answer == record.Unknown && o.Kind != record.Lookup && o.Flaw == record.Sound {
-			doubtful[scopedID{o.Payer, o.ID}] = o.Content
+			doubtful[o.Content] = true
 		}
 	}
 	var again []record.Order
-	for _, content := range doubtful {
+	for content := range doubtful {
 		again = append(again, record.Order{Content: content, Retry: true})
 	}
 	for range min(len(orders)/10, maxReplays) {

@@ -155,7 +155,7 @@ func (r *Run) patient(ctx context.Context, via record.Node) (context.Context, co
 }
 
 func (r *Run) orderOf(m *move) record.Order {
-	return record.Order{Content: m.content, Call: record.Call{Due: r.Start.Add(m.at)}, Timed: !r.spec.Untimed, Retry: m.act == retry}
+	return record.Order{Content: m.content, Call: record.Call{Due: r.Start.Add(m.at)}, Timed: !r.spec.Untimed, Retry: m.act == retry || r.spec.Again}
 }
 
 // play makes one move. A read that goes unanswered shows nothing, and is dropped.
@@ -180,6 +180,8 @@ func (r *Run) play(parent context.Context, m *move) {
 			again.via = record.AnyNode
 			r.play(parent, &again)
 		}
+	case forge:
+		c.send(ctx, record.Order{Content: m.content, Call: call}, m.signature)
 	case lookUp:
 		c.Submit(ctx, record.Order{Content: record.Content{Kind: record.Lookup, Payer: m.content.Payer, ID: m.content.ID}, Call: call})
 	case readPayer:

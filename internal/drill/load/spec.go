@@ -23,6 +23,8 @@ type Spec struct {
 	Patience time.Duration
 	// Untimed payments stay out of the latency figures.
 	Untimed bool
+	// Again means that an earlier run had this Seed, so every payment is a retry.
+	Again bool
 
 	// Payers are uniform and payees follow Zipf's law, unless Payer or Payee
 	// says otherwise. They are told the payment's number.
@@ -37,8 +39,9 @@ type Spec struct {
 	Destinations                                        []charter.RegionID
 	// That it tries one node at random before the client may choose, as do reads.
 	Pinned float64
-	// That it has a memo, and that it comes with one of the tricks in mischief.go.
-	Memos, Mischief float64
+	// That it has a memo; that it comes with a forged payment; and that it comes
+	// with one of the tricks in mischief.go.
+	Memos, Forgeries, Mischief float64
 }
 
 const zipfExponent = 1.1
@@ -57,6 +60,7 @@ type act uint8
 const (
 	pay act = iota
 	retry
+	forge
 	lookUp
 	readPayer
 	readPayee
@@ -140,7 +144,10 @@ func (d *dealer) stretch(first, end int) []move {
 		state := *d.source
 		m.content = d.payment(n)
 		*d.source = state
-		if act == pay || act == retry {
+		if act == forge {
+			m.content.Flaw = record.Forged
+		}
+		if act <= forge {
 			m.signature = d.sign(m.content)
 		}
 		moves = append(moves, m)
@@ -153,6 +160,9 @@ func (d *dealer) stretch(first, end int) []move {
 		}
 		if d.chance(d.Reads) {
 			add(readMix[d.random.IntN(len(readMix))], d.earlier(n))
+		}
+		if d.chance(d.Forgeries) {
+			add(forge, d.earlier(n))
 		}
 		if d.chance(d.Mischief) {
 			add(trick, -1-n)

@@ -14,19 +14,19 @@ import (
 // becomes a value that the checker accepts nowhere.
 var (
 	codes = map[client.Code]record.Code{
-		"insufficient_funds":    record.InsufficientFunds,
-		"unknown_payee":         record.UnknownPayee,
-		"expired":               record.Expired,
-		"not_pending":           record.NotPending,
-		client.CodeIDConflict:   record.IDConflict,
-		client.CodeBadSignature: record.BadSignature,
-		client.CodeNotEntitled:  record.NotEntitled,
-		client.CodeWrongNetwork: record.WrongNetwork,
-		client.CodeNotFound:     record.NotFound,
+		client.CodeInsufficientFunds: record.InsufficientFunds,
+		client.CodeUnknownPayee:      record.UnknownPayee,
+		client.CodeExpired:           record.Expired,
+		client.CodeAlreadySettled:    record.AlreadySettled,
+		client.CodeIDConflict:        record.IDConflict,
+		client.CodeBadSignature:      record.BadSignature,
+		client.CodeNotEntitled:       record.NotEntitled,
+		client.CodeWrongNetwork:      record.WrongNetwork,
+		client.CodeNotFound:          record.NotFound,
 	}
 	lineKinds = map[string]record.LineKind{
-		"paid": record.PaymentLine, "received": record.PaymentLine,
-		"exported": record.ExportLine, "imported": record.ImportLine, "returned": record.RefundLine,
+		client.KindPaid: record.PaymentLine, client.KindReceived: record.PaymentLine,
+		client.KindExported: record.ExportLine, client.KindImported: record.ImportLine, client.KindReturned: record.RefundLine,
 	}
 	states = map[string]record.State{
 		client.ExportPending: record.Pending, client.ExportCancelling: record.Pending,

@@ -146,8 +146,8 @@ const (
 	InsufficientFunds
 	UnknownPayee
 	Expired
-	// NotPending refuses to cancel an export that is already settled.
-	NotPending
+	// AlreadySettled refuses to cancel an export that is already settled.
+	AlreadySettled
 	IDConflict
 	BadSignature
 	NotEntitled
@@ -158,6 +158,6 @@ const (
 )
 
 func (c Code) String() string {
-	return [...]string{"", " (insufficient funds)", " (unknown payee)", " (expired)", " (not pending)", " (id conflict)",
+	return [...]string{"", " (insufficient funds)", " (unknown payee)", " (expired)", " (already settled)", " (id conflict)",
 		" (bad signature)", " (not entitled)", " (wrong network)", " (not found)", " (unexpected reason)"}[c]
 }

@@ -1,0 +1,79 @@
+package drill
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"kestrelsound.coop/islandline/internal/drill/measure"
+	"kestrelsound.coop/islandline/internal/drill/record"
+	"kestrelsound.coop/islandline/internal/localnet"
+)
+
+// overload offers three times the peak, and then the usual load with no pause
+// between. The usual figures are of the second part.
+func overload(ctx context.Context, d *Drill) error {
+	region, err := d.StartUsual(ctx, localnet.Plan{})
+	if err != nil {
+		return err
+	}
+	peak := d.searchPeak(ctx, region)
+	crush, calm := d.chosen(region), d.Usual(region)
+	crush.Rate, crush.For, crush.Patience = 3*peak, d.Lasting(time.Minute)/3, time.Second
+	crush.Reads, crush.Forgeries = 0.2, 0.03
+	calm.For = d.Lasting(time.Minute) / 3
+	d.Sayf("offering %.0f payments a second for %v", crush.Rate, crush.For)
+
+	after := d.Crowd.Prepare(ctx, calm)
+	during := d.Offer(ctx, crush)
+	junking, stop := context.WithTimeout(ctx, crush.For)
+	defer stop()
+	junk, accepted := d.Crowd.Junk(junking, region.ID, peak/10)
+	after.Begin(ctx)
+	during.Wait()
+	after.Wait()
+
+	d.Measure(after.Start, 0)
+	d.Figure("peak_per_s", peak)
+	d.Figure("offered_per_s", crush.Rate)
+	d.Figure("goodput_per_s", d.goodput(during.Start, after.Start))
+	d.Figure("recovery_s", recovery(d.Record.Record().Orders, after.Start))
+	d.Figure("junk", junk)
+	d.Figure("overload_lag_p99_ms", d.Latency(during.Start, after.Start).LagP99)
+	if accepted > 0 {
+		return fmt.Errorf("nodes accepted %d requests of random bytes", accepted)
+	}
+	return nil
+}
+
+// goodput is the rate at which fresh payments got their answers between two times.
+func (d *Drill) goodput(from, until record.Time) float64 {
+	orders, answered := d.Record.Record().Orders, 0
+	for i := range orders {
+		if o := &orders[i]; o.Timed && !o.Retry && o.Due >= from && o.Done < until && measure.Of(o) != measure.Never {
+			answered++
+		}
+	}
+	return float64(answered) / until.Sub(from).Seconds()
+}
+
+// recovery returns how long after from the last slow tenth of a second ended: one
+// in which more than one payment in a hundred took intolerably long.
+func recovery(orders []record.Order, from record.Time) (took time.Duration) {
+	const tenth = 100 * time.Millisecond
+	all, slow := map[time.Duration]int{}, map[time.Duration]int{}
+	for i := range orders {
+		if o := &orders[i]; o.Timed && o.Due >= from {
+			end := o.Due.Sub(from).Truncate(tenth) + tenth
+			if all[end]++; measure.Of(o) >= tolerable {
+				slow[end]++
+			}
+		}
+	}
+	for end := range slow {
+		if 100*slow[end] > all[end] {
+			took = max(took, end)
+		}
+	}
+	return took
+}

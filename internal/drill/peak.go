@@ -1,0 +1,76 @@
+package drill
+
+import (
+	"context"
+	"time"
+
+	"kestrelsound.coop/islandline/internal/drill/measure"
+	"kestrelsound.coop/islandline/internal/localnet"
+)
+
+const (
+	// A rate is held if its p99 stays under this.
+	tolerable = 300 * time.Millisecond
+	// A trial's calls give up early, so that one which fails ends soon.
+	trialPatience = 2 * time.Second
+	// The search ends when it has the peak to within this factor.
+	precision = 1.06
+	maxHolds  = 5
+)
+
+// peak finds the highest rate that short trials sustain, and then holds it,
+// stepping down until a whole minute passes. The figures are of the last hold.
+func peak(ctx context.Context, d *Drill) error {
+	region, err := d.StartUsual(ctx, localnet.Plan{})
+	if err != nil {
+		return err
+	}
+	rate := d.searchPeak(ctx, region)
+	for holds := 1; ; holds, rate = holds+1, rate*0.9 {
+		latency := d.try(ctx, region, rate, d.Lasting(time.Minute), true)
+		d.Measure(latency.First, 0)
+		d.Figure("offered_per_s", rate)
+		d.Figure("held", latency.P99 < tolerable)
+		if latency.P99 < tolerable || d.Rate > 0 || holds == maxHolds {
+			d.Figure("batch", max(d.Batch, 1))
+			return nil
+		}
+	}
+}
+
+// searchPeak doubles the rate until a trial fails, and then bisects.
+func (d *Drill) searchPeak(ctx context.Context, region *localnet.Region) float64 {
+	if d.Rate > 0 {
+		return d.Rate
+	}
+	good, bad := usualRate*d.Scale, 0.0
+	ceiling := 128 * good
+	for rate := 4 * good; ctx.Err() == nil && good < ceiling && (bad == 0 || bad/good > precision); {
+		if d.try(ctx, region, rate, d.Lasting(time.Minute)/15, false).P99 < tolerable {
+			good = rate
+		} else {
+			bad = rate
+		}
+		if rate = 2 * good; bad > 0 {
+			rate = (good + bad) / 2
+		}
+	}
+	return good
+}
+
+func (d *Drill) try(ctx context.Context, region *localnet.Region, rate float64, lasting time.Duration, profiled bool) measure.Latency {
+	spec := d.chosen(region)
+	spec.Rate, spec.For, spec.Patience = rate, lasting, trialPatience
+	run := d.Crowd.Prepare(ctx, spec)
+	if profiled {
+		d.profiler.start(ctx, lasting)
+	}
+	run.Begin(ctx).Wait()
+	latency := d.Latency(run.Start, 0)
+	p99 := latency.P99.Round(time.Millisecond / 10).String()
+	if latency.P99 == measure.Never {
+		p99 = "never answered"
+	}
+	d.Sayf("%.0f a second for %v: p99 %s, of which the drill was %v late", rate, lasting, p99, latency.LagP99.Round(time.Millisecond/10))
+	return latency
+}

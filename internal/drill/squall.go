@@ -1,0 +1,171 @@
+package drill
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"kestrelsound.coop/islandline/internal/drill/load"
+	"kestrelsound.coop/islandline/internal/drill/record"
+	"kestrelsound.coop/islandline/internal/localnet"
+)
+
+// A squall is the storm over one region. Its faults come one at a time, and each
+// ends with all five nodes answering, so only one disk is ever silently old.
+type squall struct {
+	*Drill
+	region *localnet.Region
+	random *rand.Rand
+	// brittle is the one node whose disk is corrupted. Damage can lie unnoticed,
+	// so it may stop at any later time, and two such could outlast a blackout.
+	brittle   *localnet.Node
+	corrupted bool
+
+	// For the fault in hand: what is recorded of it, and whom it may strike.
+	fault  record.Fault
+	leader *localnet.Node
+	nodes  []*localnet.Node
+}
+
+var squallFaults = []struct {
+	kind   string
+	strike func(*squall, context.Context) error
+}{
+	{"confined old disk", (*squall).confineOldDisk},
+	{"kill", (*squall).kill},
+	{"full disk", (*squall).fillDisk},
+	{"one-way cut", (*squall).cutOneWay},
+	{"clock jump", (*squall).jumpClocks},
+	{"blackout", (*squall).blackOut},
+	{"old disk", (*squall).rollDiskBack},
+	{"pause", (*squall).pause},
+	{"empty disk", (*squall).emptyDisk},
+	{"planned restart", (*squall).restart},
+	{"confined empty disk", (*squall).confineEmptyDisk},
+	{"corrupt disk", (*squall).corruptDisk},
+	{"two-way cut", (*squall).cutBothWays},
+	{"third restart", (*squall).restartThird},
+	{"kill", (*squall).kill},
+}
+
+func newSquall(d *Drill, region *localnet.Region) *squall {
+	random := d.Rand("faults of " + region.Name)
+	return &squall{Drill: d, region: region, random: random, brittle: shuffled(random, region.Nodes)[0]}
+}
+
+// blow deals the region its share of the kinds of fault, so that even the
+// shortest storm has them all, and then draws from all of them until the end.
+func (s *squall) blow(ctx context.Context, share int, end time.Time) error {
+	each := len(squallFaults) / stormRegions
+	deck := shuffled(s.random, squallFaults[share*each:][:each])
+	for dealt := 0; dealt < each || time.Now().Before(end); dealt++ {
+		if len(deck) == 0 {
+			deck = shuffled(s.random, squallFaults)
+		}
+		if err := s.suffer(ctx, deck[0].kind, deck[0].strike); err != nil {
+			return fmt.Errorf("%s, in the %s at %v: %w", s.region.Name, deck[0].kind, s.fault.From, err)
+		}
+		deck = deck[1:]
+		s.wait(ctx, 0, time.Second)
+	}
+	return s.recover(ctx)
+}
+
+func (s *squall) suffer(ctx context.Context, kind string, strike func(*squall, context.Context) error) error {
+	if err := s.recover(ctx); err != nil {
+		return err
+	}
+	leader, others, err := s.Leader(ctx, s.region)
+	if err != nil {
+		return err
+	}
+	// Most faults strike the first of the nodes, which half the time leads.
+	s.leader, s.nodes = leader, slices.Insert(shuffled(s.random, others), s.random.IntN(2)*(1+s.random.IntN(len(others))), leader)
+	s.fault = record.Fault{Kind: kind, Region: s.region.ID, From: record.Now()}
+	s.Sayf("%v %s: %s; nodes %v, led by %v", s.fault.From, s.region.Name, kind, places(s.nodes), place(leader))
+	err = strike(s, ctx)
+	s.Net.HealNodesOf(s.region)
+	err = errors.Join(err, s.revive(ctx, s.region.Nodes...))
+	s.EndFault(s.fault)
+	return err
+}
+
+// recover brings back nodes that stopped between faults, which only one may.
+func (s *squall) recover(ctx context.Context) error {
+	for _, node := range s.region.Nodes {
+		s.noteCrash(node)
+	}
+	return s.revive(ctx, s.region.Nodes...)
+}
+
+func (s *squall) noteCrash(node *localnet.Node) {
+	if !node.Running() && (node != s.brittle || !s.corrupted) {
+		s.Record.AddIncident(fmt.Sprintf("%v had stopped by %v, with a sound disk:\n%s", node, record.Now(), node.LogTail()))
+	}
+}
+
+// revive plays the supervisor, which starts a node again when it stops on finding
+// its disk corrupt. The node must then heal with no other help.
+func (s *squall) revive(ctx context.Context, nodes ...*localnet.Node) error {
+	const restarts = 5
+	err := s.Revive(ctx, nodes...)
+	for range restarts {
+		if err != nil && s.corrupted && !s.brittle.Running() {
+			err = s.Revive(ctx, nodes...)
+		}
+	}
+	return err
+}
+
+// stop kills nodes, having first made sure that they had not died unprovoked.
+func (s *squall) stop(nodes ...*localnet.Node) (err error) {
+	for _, node := range nodes {
+		if s.noteCrash(node); node.Running() {
+			err = errors.Join(err, node.Kill())
+		}
+	}
+	return err
+}
+
+func (s *squall) wait(ctx context.Context, least, most time.Duration) {
+	Sleep(ctx, between(s.random, least, most))
+}
+
+func (s *squall) minority() []*localnet.Node { return s.nodes[:1+s.random.IntN(2)] }
+
+// pay makes a payment of one between popular accounts, which may be refused.
+func (s *squall) pay(ctx context.Context, via record.Node) record.Order {
+	payer, payee := s.Crowd.Popular(s.region.ID, 0), s.Crowd.Popular(s.region.ID, 1)
+	content := record.Content{ID: load.NewID(rand.New(rand.NewPCG(s.Seed, uint64(record.Now())))), Payer: payer, Payee: payee, Amount: 1}
+	return s.Crowd.Submit(ctx, record.Order{Content: content, Call: record.Call{Via: via}})
+}
+
+// mustPay demands a decision from the nodes that are up, with no help.
+func (s *squall) mustPay(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	if o := s.pay(ctx, record.AnyNode); !o.Answer.Decided() && (!s.corrupted || s.brittle.Running()) {
+		return fmt.Errorf("the region did not resume unaided: %v", &o)
+	}
+	return nil
+}
+
+func between(random *rand.Rand, least, most time.Duration) time.Duration {
+	return least + time.Duration(random.Int64N(int64(most-least)))
+}
+
+func shuffled[T any](random *rand.Rand, items []T) []T {
+	items = slices.Clone(items)
+	random.Shuffle(len(items), func(i, j int) { items[i], items[j] = items[j], items[i] })
+	return items
+}
+
+func places(nodes []*localnet.Node) (text string) {
+	for _, node := range nodes {
+		text += fmt.Sprint(uint8(place(node)))
+	}
+	return text
+}

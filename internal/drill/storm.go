@@ -1,0 +1,96 @@
+package drill
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/drill/load"
+	"kestrelsound.coop/islandline/internal/drill/record"
+	"kestrelsound.coop/islandline/internal/localnet"
+)
+
+const (
+	stormRegions = 3
+	stormRate    = 1000
+	// A balance is worth only a few payments, so that which payments are refused
+	// depends on the exact order of them all.
+	stormBalance charter.Amount = 2 * usualAmount
+)
+
+// storm has three regions trade while each suffers one fault after another, and
+// the links between them come and go.
+func storm(ctx context.Context, d *Drill) error {
+	plan := localnet.Plan{Regions: localnet.Regions(stormRegions), Proxied: true, Rehearsal: true}
+	if err := d.Start(ctx, plan); err != nil {
+		return err
+	}
+	for _, region := range d.Net.Regions {
+		if err := d.Populate(ctx, region, d.Scaled(usualAccounts/stormRegions), stormBalance); err != nil {
+			return err
+		}
+		d.Follow(region, 0, 1, 10, 100)
+	}
+	var runs []*load.Run
+	for _, region := range d.Net.Regions {
+		runs = append(runs, d.Offer(ctx, d.stormLoad(region)))
+	}
+	end := time.Now().Add(d.Lasting(2 * time.Minute))
+	var weather errgroup.Group
+	for i, region := range d.Net.Regions {
+		weather.Go(func() error { return newSquall(d, region).blow(ctx, i, end) })
+	}
+	weather.Go(func() error { return d.breakLinks(ctx, end) })
+	err := weather.Wait()
+	for _, run := range runs {
+		run.Stop()
+	}
+	kinds, faults := map[string]int{}, d.Record.Record().Faults
+	for _, fault := range faults {
+		kinds[fault.Kind]++
+	}
+	d.Figure("faults", len(faults))
+	d.Figure("fault_kinds", kinds)
+	return errors.Join(err, ctx.Err())
+}
+
+func (d *Drill) stormLoad(region *localnet.Region) load.Spec {
+	spec := d.Usual(region)
+	spec.Rate = stormRate * d.Scale
+	spec.Reads, spec.Retries, spec.PopularPayers, spec.Crossing = 0.3, 0.05, 0.5, 0.2
+	spec.Pinned, spec.Memos, spec.Mischief = 0.2, 0.2, 0.05
+	for _, other := range d.Net.Regions {
+		if other != region {
+			spec.Destinations = append(spec.Destinations, other.ID)
+		}
+	}
+	return spec
+}
+
+// breakLinks cuts a region off, or one link in one direction, again and again.
+func (d *Drill) breakLinks(ctx context.Context, end time.Time) error {
+	// What was already on its way when the links were cut may still arrive.
+	const inFlight = time.Second
+	random := d.Rand("links")
+	for turn := 0; time.Now().Before(end) && Sleep(ctx, between(random, time.Second, 5*time.Second)); turn++ {
+		regions := shuffled(random, d.Net.Regions)
+		fault := record.Fault{Kind: "one-way link cut", Region: regions[0].ID, From: record.Now()}
+		if turn%2 == 0 {
+			fault.Kind = "split"
+			d.Net.CutRegion(regions[0])
+		} else {
+			d.Net.CutLink(regions[0], regions[1])
+		}
+		cut := record.Now().Add(inFlight)
+		Sleep(ctx, between(random, 3*time.Second, 12*time.Second))
+		if fault.Kind == "split" {
+			d.Record.AddSplit(record.Split{Region: fault.Region, From: cut, Until: record.Now()})
+		}
+		d.Net.HealLinks()
+		d.EndFault(fault)
+	}
+	return nil
+}
