@@ -37,7 +37,7 @@ type Purse struct {
 // A Standing is a standing allowance that an account grants or holds.
 type Standing struct {
 	From    string         `json:"from" doc:"The account that pays for top-ups"`
-	To      string         `json:"to" doc:"The account that is topped up"`
+	To      string         `json:"to" doc:"The region where its purse, or for a treasury the treasury, is topped up"`
 	Cap     charter.Amount `json:"cap" doc:"Known only in the granting region, as is granted"`
 	Granted charter.Amount `json:"granted"`
 	Low     charter.Amount `json:"low"`
@@ -76,7 +76,8 @@ func (c *Client) FindAccounts(ctx context.Context) ([]string, error) {
 	return accounts.Addresses, err
 }
 
-// Payee confirms that an account of this region exists. It needs no key.
+// Payee confirms that an account of this region exists. It gives the name only
+// to the key of a member or an officer.
 func (c *Client) Payee(ctx context.Context, account charter.AccountID) (Payee, error) {
 	return fetchJSON[Payee](ctx, c, get("/v1/payees/"+c.address(account)))
 }

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/order"
 )
 
 // An ExportID names a payment between regions, at both of its ends. It is
@@ -47,7 +48,9 @@ const (
 // An Export is a payment to another region, as its source knows it.
 type Export struct {
 	ID        ExportID       `json:"id"`
-	Payee     string         `json:"payee"`
+	Payee     string         `json:"payee,omitempty" doc:"Absent for a purse or a top-up, whose account the destination chooses"`
+	Region string `json:"region" doc:"The destination"`
+	Order order.ID `json:"order,omitzero" required:"false" doc:"Absent if another region asked for it"`
 	Amount    charter.Amount `json:"amount"`
 	Purpose   string         `json:"purpose" enum:"payment,purse,homecoming,grant,refund"`
 	Time      charter.Time   `json:"time"`

@@ -20,6 +20,13 @@ type Notices struct {
 	Notices [][]byte `json:"notices" doc:"In the order in which they apply"`
 }
 
+// A CharterView is the charter as a node holds it, for pages to display.
+type CharterView struct {
+	charter.Charter
+	Amendments uint64 `json:"amendments" doc:"How many have been applied"`
+	Here charter.RegionID `json:"here" doc:"The answering node's region"`
+}
+
 // HandIn gives the region a certificate or a refusal. Anyone may, and may again.
 func (c *Client) HandIn(ctx context.Context, slice []byte) (Delivery, error) {
 	return fetchJSON[Delivery](ctx, c, post("/v1/certificates", slice))

@@ -26,12 +26,8 @@ func (c *Client) Statement(ctx context.Context) ([]byte, error) {
 	return c.fetch(ctx, post("/v1/statements", nil))
 }
 
-// AuditDump streams the region's history with its signed orders.
-func (c *Client) AuditDump(ctx context.Context) (io.ReadCloser, error) {
-	return c.stream(ctx, get("/v1/audit"), nil)
-}
-
-// Backup streams the region's state at one instant, while payments go on.
+// Backup streams the region's state at one instant, while payments go on. It
+// is also what the deep audit reads.
 func (c *Client) Backup(ctx context.Context) (io.ReadCloser, error) {
 	return c.stream(ctx, get("/v1/backup"), nil)
 }

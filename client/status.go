@@ -30,6 +30,7 @@ type Status struct {
 	Nodes       []NodeStatus `json:"nodes,omitempty"`
 	Peers       []PeerStatus `json:"peers,omitempty"`
 	LinksPaused bool         `json:"links_paused,omitempty"`
+	RelayedBytes int64 `json:"relayed_bytes,omitempty" doc:"Cargo that this node keeps for other regions"`
 	Alarms      []Alarm      `json:"alarms,omitempty"`
 
 	Accounts  uint64         `json:"accounts,omitempty"`
@@ -37,8 +38,8 @@ type Status struct {
 	Balances  charter.Amount `json:"balances,omitempty"`
 	NextIssue uint64         `json:"next_issue,omitempty" doc:"The number that the next issue order must carry"`
 
-	PaymentsPerSecond float64 `json:"payments_per_second,omitempty" doc:"Orders that this node answered, over the last ten seconds"`
-	P99Millis         float64 `json:"p99_ms,omitempty" doc:"Of the same orders"`
+	PaymentsPerSecond float64 `json:"payments_per_second,omitempty" doc:"Orders that the region decided, over the last ten seconds"`
+	P99Millis         float64 `json:"p99_ms,omitempty" doc:"Of the orders that this node answered in that time"`
 	ImportsPerSecond  float64 `json:"imports_per_second,omitempty" doc:"In the whole region"`
 	Imported          uint64  `json:"imported,omitempty" doc:"Exports that the region has ever credited"`
 	Refused           uint64  `json:"refused,omitempty" doc:"Exports that the region has ever refused"`
@@ -47,7 +48,7 @@ type Status struct {
 
 	DiskFreeBytes uint64  `json:"disk_free_bytes,omitempty"`
 	DiskUsedBytes uint64  `json:"disk_used_bytes,omitempty"`
-	DiskDaysLeft  float64 `json:"disk_days_left,omitempty" doc:"Absent until the disk has been seen to fill"`
+	DiskDaysLeft  float64 `json:"disk_days_left,omitempty" doc:"At the rate of the last week. Absent until the node has watched it fill for ten minutes"`
 }
 
 // A NodeStatus is one of the region's nodes, as the answering node sees it.
@@ -64,6 +65,9 @@ type PeerStatus struct {
 	ID        charter.RegionID `json:"id"`
 	LastHeard charter.Time     `json:"last_heard,omitempty"`
 	Linked    bool             `json:"linked,omitempty" doc:"This node has a link to it now"`
+	Paused bool `json:"paused,omitempty"`
+	SentBytes uint64 `json:"sent_bytes,omitempty" doc:"By this node since it started, as is received_bytes"`
+	ReceivedBytes uint64 `json:"received_bytes,omitempty"`
 
 	Exported      uint64         `json:"exported" doc:"Our exports to it, ever"`
 	Pending       uint64         `json:"pending"`

@@ -1,0 +1,131 @@
+package api
+
+import (
+	"context"
+	"slices"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/store"
+	"kestrelsound.coop/islandline/order"
+)
+
+// AddressParam is the address in a route's path.
+type AddressParam struct {
+	Address string `path:"address" example:"skerry-1042-7kq2"`
+}
+
+// reading returns a route that reads with a member's pass.
+func (s *Server) reading(path, name, summary string) route {
+	return route{pattern: "GET " + path, name: name, summary: summary, access: member, gate: s.reads}
+}
+
+func (s *Server) addAccountRoutes() {
+	serve(s, s.reading("/v1/accounts", "accounts", "List the accounts that the pass's key belongs to"), s.findAccounts)
+	serve(s, s.reading("/v1/accounts/{address}", "account", "Read a balance and all that is pending, at one instant"), s.getAccount)
+	serve(s, s.reading("/v1/accounts/{address}/orders/{id}", "receipt", "Find what became of an order"), s.getReceipt)
+	serve(s, route{pattern: "GET /v1/payees/{address}", name: "payee", summary: "Confirm an address before paying it",
+		access: optional, gate: s.reads}, s.getPayee)
+}
+
+func (s *Server) findAccounts(ctx context.Context, _ *struct{}) (found client.Accounts, err error) {
+	found.Addresses = []string{}
+	err = s.read(ctx, func(view *store.View) error {
+		for _, account := range s.accountsOf(view, bearer(ctx)) {
+			found.Addresses = append(found.Addresses, s.address(account))
+		}
+		return nil
+	})
+	return found, err
+}
+
+func (s *Server) accountsOf(view *store.View, key charter.Key) []charter.AccountID {
+	accounts := view.AccountsOf(key)
+	if slices.Contains(s.region().Treasurers, key) {
+		accounts = append(accounts, charter.Treasury)
+	}
+	return accounts
+}
+
+func (s *Server) getAccount(ctx context.Context, in *AddressParam) (out client.Account, err error) {
+	err = s.readAccount(ctx, in.Address, func(view *store.View, account ledger.Account) error {
+		out = client.Account{
+			Address: s.address(account.ID), Name: account.Name, State: stateOf(account),
+			Balance: view.Balance(account.ID), Seq: view.Postings(account.ID),
+			Home: s.format(account.Home), Pending: s.pending(view, account, client.ExportID{}, defaultPage).Exports,
+			Keys: keysOf(account), Purses: s.purses(view, account.ID), Standing: s.standings(view, account.ID),
+		}
+		count, amount := view.PendingTotal(account.ID)
+		out.PendingCount, out.PendingAmount = int(count), amount
+		return nil
+	})
+	return out, err
+}
+
+func stateOf(account ledger.Account) string {
+	switch {
+	case account.Closed:
+		return "closed"
+	case account.Frozen || account.FrozenAtHome:
+		return "frozen"
+	}
+	return "open"
+}
+
+func keysOf(account ledger.Account) []client.AccountKey {
+	keys := []client.AccountKey{}
+	for _, key := range account.Keys {
+		if !key.Revoked {
+			keys = append(keys, client.AccountKey{Key: key.Key, ReadOnly: key.ReadOnly})
+		}
+	}
+	return keys
+}
+
+func (s *Server) getReceipt(ctx context.Context, in *struct {
+	AddressParam
+	ID string `path:"id"`
+}) (out client.Receipt, err error) {
+	id, err := order.ParseID(in.ID)
+	if err != nil {
+		return out, refuse(client.CodeMalformed, "%v", err)
+	}
+	err = s.readAccount(ctx, in.Address, func(view *store.View, account ledger.Account) error {
+		receipt, signed, decided := view.Receipt(account.ID, id)
+		if !decided {
+			return refuse(client.CodeNotFound, "no order has been decided under that id").
+				hint("one may still be on its way: send it again to be sure")
+		}
+		out, err = s.receipt(signed, receipt)
+		return err
+	})
+	return out, err
+}
+
+// getPayee gives names only to members, since addresses can be counted through.
+func (s *Server) getPayee(ctx context.Context, in *AddressParam) (out client.Payee, err error) {
+	err = s.read(ctx, func(view *store.View) error {
+		network := s.node.Charter()
+		address, err := network.ParseAddress(in.Address)
+		if err != nil {
+			return err
+		}
+		out = client.Payee{Address: s.format(address), Region: network.Region(address.Region).Name, State: "elsewhere"}
+		if address.Region != s.node.Region() {
+			return nil
+		}
+		account, exists := view.Account(address.Account)
+		if !exists {
+			return refuse(client.CodeNotFound, "%s has no such account", out.Region)
+		}
+		if out.State = "open"; account.Closed {
+			out.State = "closed"
+		}
+		if key := bearer(ctx); key != (charter.Key{}) && (len(s.accountsOf(view, key)) > 0 || slices.Contains(s.region().Registrars, key)) {
+			out.Name = account.Name
+		}
+		return nil
+	})
+	return out, err
+}

@@ -1,0 +1,97 @@
+package api
+
+import (
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"time"
+
+	"kestrelsound.coop/islandline/client"
+)
+
+const (
+	jsonType    = "application/json"
+	problemType = "application/problem+json"
+	binaryType  = "application/octet-stream"
+
+	smallBody = 4 << 10
+)
+
+// readBody returns a body of at most limit bytes.
+func (s *Server) readBody(w http.ResponseWriter, r *http.Request, limit int64) (body []byte, err error) {
+	size := r.ContentLength
+	if size > limit {
+		return nil, refuse(client.CodeTooLarge, "the body may have at most %d bytes", limit)
+	} else if size < 0 {
+		size = limit
+	}
+	if size > smallBody {
+		defer s.arriving.leave(s.arriving.enter(size, func() { interrupt(w) }))
+	}
+	if r.ContentLength >= 0 {
+		body = make([]byte, size)
+		_, err = io.ReadFull(r.Body, body)
+	} else {
+		body, err = io.ReadAll(http.MaxBytesReader(w, r.Body, limit))
+	}
+	if _, tooLarge := errors.AsType[*http.MaxBytesError](err); tooLarge {
+		return nil, refuse(client.CodeTooLarge, "the body may have at most %d bytes", limit)
+	} else if err != nil {
+		return nil, errCutShort
+	}
+	return body, nil
+}
+
+var jsonHeader, binaryHeader = []string{jsonType}, []string{binaryType}
+
+func writeJSON(w http.ResponseWriter, content any) error {
+	w.Header()["Content-Type"] = jsonHeader
+	json.NewEncoder(w).Encode(content) // It fails only if the client has gone.
+	return nil
+}
+
+// A streamWriter gives the client a fresh allowance of time for each write.
+type streamWriter struct {
+	http.ResponseWriter
+	begun bool
+}
+
+func (w *streamWriter) Write(data []byte) (int, error) {
+	w.begun = true
+	w.extend()
+	return w.ResponseWriter.Write(data)
+}
+
+func (w *streamWriter) extend() {
+	http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Now().Add(stall))
+}
+
+// A streamReader does the same for each read. It also puts off the deadline for
+// the answer, which HTTP/2 would enforce while the body is still coming.
+type streamReader struct {
+	body io.Reader
+	w    http.ResponseWriter
+}
+
+func (r streamReader) Read(into []byte) (int, error) {
+	controller := http.NewResponseController(r.w)
+	controller.SetReadDeadline(time.Now().Add(stall))
+	controller.SetWriteDeadline(time.Time{})
+	defer controller.SetReadDeadline(time.Time{})
+	return r.body.Read(into)
+}
+
+// stream sends what write writes. If that fails part of the way, it breaks the
+// connection, so that the client cannot take the part for the whole.
+func (s *Server) stream(w http.ResponseWriter, write func(io.Writer) error) error {
+	w.Header()["Content-Type"] = binaryHeader
+	w.Header().Set("Cache-Control", "no-store")
+	out := &streamWriter{ResponseWriter: w}
+	err := write(out)
+	if err != nil && out.begun {
+		s.log.Warn("a stream to a client was cut short", "error", err)
+		panic(http.ErrAbortHandler)
+	}
+	return err
+}

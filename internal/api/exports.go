@@ -1,0 +1,111 @@
+package api
+
+import (
+	"context"
+
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/store"
+)
+
+func (s *Server) addExportRoutes() {
+	const exports = "/v1/accounts/{address}/exports"
+	serve(s, s.reading(exports, "pendingExports", "List the exports that are pending"), s.listPending)
+	serve(s, s.reading(exports+"/{id}", "export", "Follow one export"), s.getExport)
+	serve(s, s.reading(exports+"/{id}/refusal", "refusal", "Fetch the destination's signed refusal"), s.getRefusal)
+	certifying := s.reading(exports+"/{id}/certificate", "certificate", "Fetch an export's certificate")
+	certifying.gate = s.proofs
+	serve(s, certifying, s.getCertificate)
+}
+
+type exportPath struct {
+	AddressParam
+	ID string `path:"id" example:"3-7-1042"`
+}
+
+func parseExportID(text string) (id client.ExportID, err error) {
+	if err := id.UnmarshalText([]byte(text)); err != nil {
+		return id, refuse(client.CodeMalformed, "%v", err)
+	}
+	return id, nil
+}
+
+func (s *Server) listPending(ctx context.Context, in *struct {
+	AddressParam
+	After string `query:"after" doc:"The id of the last export already seen"`
+}) (page client.ExportPage, err error) {
+	var from client.ExportID
+	if in.After != "" {
+		if from, err = parseExportID(in.After); err != nil {
+			return page, err
+		}
+		from.Index++
+	}
+	err = s.readAccount(ctx, in.Address, func(view *store.View, account ledger.Account) error {
+		page = s.pending(view, account, from, client.MaxPage)
+		return nil
+	})
+	return page, err
+}
+
+func (s *Server) pending(view *store.View, account ledger.Account, from client.ExportID, limit int) client.ExportPage {
+	page := client.ExportPage{Exports: []client.Export{}}
+	for export := range view.PendingFrom(account.ID, from.Destination, from.Index) {
+		if page.More = len(page.Exports) == limit; page.More {
+			break
+		}
+		page.Exports = append(page.Exports, s.export(export))
+	}
+	return page
+}
+
+// readExport is readAccount for one of the account's own exports.
+func (s *Server) readExport(ctx context.Context, in *exportPath, read func(*store.View, ledger.Export) error) error {
+	id, err := parseExportID(in.ID)
+	if err != nil {
+		return err
+	}
+	return s.readAccount(ctx, in.Address, func(view *store.View, account ledger.Account) error {
+		export, found := view.Export(id.Destination, id.Index)
+		if !found || id.Source != s.node.Region() || export.Record.Payer != account.ID {
+			return refuse(client.CodeNotFound, "the account made no export %s", id)
+		}
+		return read(view, export)
+	})
+}
+
+func (s *Server) getExport(ctx context.Context, in *exportPath) (out client.Export, err error) {
+	err = s.readExport(ctx, in, func(_ *store.View, export ledger.Export) error {
+		out = s.export(export)
+		return nil
+	})
+	return out, err
+}
+
+func (s *Server) getRefusal(ctx context.Context, in *exportPath) (proof []byte, err error) {
+	err = s.readExport(ctx, in, func(view *store.View, export ledger.Export) error {
+		var refused bool
+		if proof, refused = view.RefusalProof(export.Destination, export.Index); !refused {
+			return refuse(client.CodeNotFound, "no refusal has come: %s", s.export(export).Words)
+		}
+		return nil
+	})
+	return proof, err
+}
+
+func (s *Server) getCertificate(ctx context.Context, in *exportPath) (proof []byte, err error) {
+	var export ledger.Export
+	if err := s.readExport(ctx, in, func(_ *store.View, found ledger.Export) error { export = found; return nil }); err != nil {
+		return nil, err
+	}
+	signed, err := s.node.Certify(ctx, certificate.Stream{Source: s.node.Region(), Destination: export.Destination, Kind: certificate.Exports})
+	if err != nil {
+		return nil, errUnavailable
+	}
+	if signed[0].Size>>certificate.GenerationLevel != export.Index>>certificate.GenerationLevel {
+		return nil, refuse(client.CodeCannot, "the trustees have since closed that export's stream, so it can no longer be delivered")
+	}
+	proof, _, err = s.node.Cut(signed[0], certificate.Interval{First: export.Index, End: export.Index + 1})
+	return proof, err
+}

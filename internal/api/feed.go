@@ -1,0 +1,103 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/store"
+)
+
+const (
+	feedPage = 256
+	// feedRest spaces a feed's reads, so that a merchant paid thousands of
+	// times a second is sent pages and not single lines.
+	feedRest = 10 * time.Millisecond
+)
+
+func (s *Server) addFeedRoute() {
+	s.handle(route{
+		pattern: "GET /v1/accounts/{address}/feed", name: "feed", summary: "Follow history as it commits: an event for each line",
+		access: member, gate: s.feeds, streams: true, gives: "text/event-stream",
+	}, s.getFeed,
+		&huma.Param{Name: "address", In: "path", Required: true, Schema: &huma.Schema{Type: huma.TypeString}},
+		&huma.Param{Name: "after", In: "query", Description: "The last seq already seen", Schema: &huma.Schema{Type: huma.TypeInteger}})
+}
+
+func (s *Server) getFeed(ctx context.Context, w http.ResponseWriter, r *http.Request) error {
+	after, err := strconv.ParseUint(cmp.Or(r.Header.Get("Last-Event-ID"), r.URL.Query().Get("after"), "0"), 10, 64)
+	if err != nil {
+		return refuse(client.CodeMalformed, "after is the seq of a line")
+	}
+	var id charter.AccountID
+	opening, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	err = s.readAccount(opening, r.PathValue("address"), func(view *store.View, account ledger.Account) error {
+		if id = account.ID; after > view.Postings(id) {
+			return refuse(client.CodeNotFound, "the history has only %d lines", view.Postings(id))
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	w.Header().Set("Content-Type", "text/event-stream")
+	w.Header().Set("Cache-Control", "no-store")
+	s.feed(ctx, &streamWriter{ResponseWriter: w}, id, after)
+	return nil
+}
+
+// feed sends lines until anything goes wrong. It need not say what: the client
+// asks again from its last line, and is either served or told.
+func (s *Server) feed(ctx context.Context, w *streamWriter, id charter.AccountID, after uint64) {
+	posted, stop := s.node.Store.Watch(id)
+	defer stop()
+	heartbeat := time.NewTicker(client.Heartbeat)
+	defer heartbeat.Stop()
+	for news := true; ; {
+		var lines []client.Line
+		if news && s.peek(ctx, s.entitled(ctx, id, func(view *store.View, _ ledger.Account) error {
+			lines = s.lines(view.After(id, after, feedPage))
+			return nil
+		})) != nil {
+			return
+		}
+		if after += uint64(len(lines)); writeEvents(w, lines) != nil {
+			return
+		}
+		if len(lines) == feedPage {
+			continue
+		}
+		time.Sleep(feedRest)
+		select {
+		case <-posted:
+			news = true
+		case <-heartbeat.C:
+			if news = false; s.inTouch() != nil {
+				return
+			}
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// writeEvents sends the lines, and a comment that shows the feed to be alive.
+func writeEvents(w *streamWriter, lines []client.Line) error {
+	for _, line := range lines {
+		data, _ := json.Marshal(line)
+		fmt.Fprintf(w, "id: %d\ndata: %s\n\n", line.Seq, data)
+	}
+	io.WriteString(w, ":\n\n")
+	return http.NewResponseController(w.ResponseWriter).Flush()
+}

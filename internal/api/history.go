@@ -1,0 +1,75 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/store"
+)
+
+func (s *Server) addHistoryRoutes() {
+	serve(s, s.reading("/v1/accounts/{address}/history", "history", "Read a page of history, in commit order"), s.getHistory)
+	s.addFeedRoute()
+}
+
+type historyQuery struct {
+	AddressParam
+	After       uint64       `query:"after" doc:"Only lines with a greater seq"`
+	Before      uint64       `query:"before" doc:"Unless 0, only lines with a smaller seq"`
+	From        charter.Time `query:"from" minimum:"0" doc:"Only lines at or after this time"`
+	Until       charter.Time `query:"until" minimum:"0" doc:"Unless 0, only lines before this time"`
+	NewestFirst bool         `query:"newest_first"`
+	Limit       int          `query:"limit" minimum:"0" maximum:"1000" doc:"0 means 100"`
+}
+
+func (s *Server) getHistory(ctx context.Context, q *historyQuery) (page client.HistoryPage, err error) {
+	err = s.readAccount(ctx, q.Address, func(view *store.View, account ledger.Account) error {
+		after, last := q.bounds(view, account.ID)
+		count := min(last-after, uint64(cmp.Or(q.Limit, defaultPage)))
+		if page.More = count < last-after; q.NewestFirst {
+			after = last - count
+		}
+		if page.Lines = s.lines(view.After(account.ID, after, int(count))); q.NewestFirst {
+			slices.Reverse(page.Lines)
+		}
+		return nil
+	})
+	return page, err
+}
+
+// bounds returns the lines asked for, as after < seq <= last. Dates choose only
+// the two ends: were lines left out between them because a clock had jumped,
+// the running balances would not add up.
+func (q *historyQuery) bounds(view *store.View, account charter.AccountID) (after, last uint64) {
+	after, last = q.After, min(view.Postings(account), q.Before-1)
+	if q.From != 0 || q.Until != 0 {
+		firstDated, lastDated := view.Between(account, q.From, cmp.Or(q.Until, math.MaxInt64))
+		after, last = max(after, firstDated-1), min(last, lastDated)
+	}
+	return min(after, last), last
+}
+
+func (s *Server) lines(postings []ledger.Posting) []client.Line {
+	here := s.node.Region()
+	lines := make([]client.Line, len(postings))
+	for i, p := range postings {
+		lines[i] = client.Line{
+			Seq: p.Seq, Time: p.Time, Kind: p.Kind.String(), Amount: p.Amount, Balance: p.Balance,
+			Counterparty: s.format(p.Counterparty), Order: p.Order, Memo: p.Memo,
+		}
+		switch p.Kind {
+		case ledger.Exported, ledger.Returned:
+			lines[i].Export = &client.ExportID{Source: here, Destination: p.Counterparty.Region, Index: p.Index}
+		case ledger.Imported:
+			lines[i].Export = &client.ExportID{Source: p.Counterparty.Region, Destination: here, Index: p.Index}
+		case ledger.RefundSent:
+			lines[i].Refunds = p.Index
+		}
+	}
+	return lines
+}

@@ -1,0 +1,133 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	dto "github.com/prometheus/client_model/go"
+
+	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/node"
+)
+
+// The recent past is the last ten readings, a second apart. The disk's growth
+// is judged over as much of the last week as the node has been up.
+const (
+	recentReadings = 11
+	diskReadings   = 7 * 24
+	diskWarmUp     = 10 * time.Minute
+)
+
+// A meter keeps the rates that the status shows.
+type meter struct {
+	node     *node.Node
+	registry *prometheus.Registry
+	latency  prometheus.Histogram
+	answers  struct{ applied, refused, busy, unknown prometheus.Counter }
+
+	mu             sync.Mutex
+	recent, hourly []reading
+}
+
+type reading struct {
+	at      time.Time
+	counts  node.Counts
+	latency *dto.Histogram
+	disk    uint64
+}
+
+func newMeter(s *Server) *meter {
+	m := &meter{node: s.node, registry: prometheus.NewRegistry()}
+	m.latency = prometheus.NewHistogram(prometheus.HistogramOpts{
+		Name: "islandline_order_seconds", Help: "From a request of orders being read to its answer.",
+		Buckets: prometheus.ExponentialBucketsRange(0.001, 10, 41),
+	})
+	answers := prometheus.NewCounterVec(prometheus.CounterOpts{
+		Name: "islandline_answers_total", Help: "Orders that this node answered, by answer.",
+	}, []string{"answer"})
+	m.answers.applied, m.answers.refused = answers.WithLabelValues("applied"), answers.WithLabelValues("refused")
+	m.answers.busy, m.answers.unknown = answers.WithLabelValues("busy"), answers.WithLabelValues("unknown")
+	m.registry.MustRegister(m.latency, answers, statusCollector{s},
+		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	return m
+}
+
+func (m *meter) count(answers []node.Answer, took time.Duration) {
+	decided := false
+	for i := range answers {
+		switch answer := &answers[i]; {
+		case answer.Err == nil && answer.Receipt.Refusal == ledger.Accepted:
+			m.answers.applied.Inc()
+		case errors.Is(answer.Err, node.ErrBusy):
+			m.answers.busy.Inc()
+			continue
+		case errors.Is(answer.Err, node.ErrUnknown):
+			m.answers.unknown.Inc()
+		default:
+			m.answers.refused.Inc()
+		}
+		decided = true
+	}
+	if decided { // A quick "busy" would flatter the latency.
+		m.latency.Observe(took.Seconds())
+	}
+}
+
+func (m *meter) run(ctx context.Context) {
+	for tick := time.Tick(time.Second); ; {
+		m.read()
+		select {
+		case <-tick:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (m *meter) read() {
+	var latency dto.Metric
+	m.latency.Write(&latency)
+	now := reading{time.Now(), m.node.Counts(), latency.Histogram, m.node.Store.DiskUsage()}
+
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.recent = append(m.recent[max(len(m.recent)+1-recentReadings, 0):], now)
+	if len(m.hourly) == 0 || now.at.Sub(m.hourly[len(m.hourly)-1].at) >= time.Hour {
+		m.hourly = append(m.hourly[max(len(m.hourly)+1-diskReadings, 0):], now)
+	}
+}
+
+// fill adds the rates to a status that has the disk's free bytes.
+func (m *meter) fill(status *client.Status) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if len(m.recent) < 2 {
+		return
+	}
+	then, now, oldest := m.recent[0], m.recent[len(m.recent)-1], m.hourly[0]
+	seconds := now.at.Sub(then.at).Seconds()
+	status.PaymentsPerSecond = float64(now.counts.Orders-then.counts.Orders) / seconds
+	status.ImportsPerSecond = float64(now.counts.Credited-then.counts.Credited) / seconds
+	status.P99Millis = 1000 * p99(then.latency, now.latency)
+	if watched := now.at.Sub(oldest.at); watched >= diskWarmUp && now.disk > oldest.disk {
+		status.DiskDaysLeft = float64(status.DiskFreeBytes) / float64(now.disk-oldest.disk) * watched.Hours() / 24
+	}
+}
+
+// p99 returns the top of the bucket that holds the 99th percentile of what was
+// observed between two readings.
+func p99(then, now *dto.Histogram) (bound float64) {
+	observed := now.GetSampleCount() - then.GetSampleCount()
+	for i := 0; observed > 0 && i < len(now.Bucket); i++ {
+		bound = now.Bucket[i].GetUpperBound()
+		if 100*(now.Bucket[i].GetCumulativeCount()-then.Bucket[i].GetCumulativeCount()) >= 99*observed {
+			break
+		}
+	}
+	return bound
+}

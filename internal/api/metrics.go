@@ -1,0 +1,88 @@
+package api
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/client"
+)
+
+// A statusCollector shows Prometheus what the status shows an operator.
+type statusCollector struct{ *Server }
+
+// Describe says nothing, which leaves the collector unchecked: its series come
+// and go with peers and alarms.
+func (statusCollector) Describe(chan<- *prometheus.Desc) {}
+
+func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
+	status, counts, consensus := c.fullStatus(), c.node.Counts(), c.node.Consensus()
+	own := series{metrics: metrics}
+	own.gauge("ready", "1 if the node can answer for its region.", flag(status.Ready))
+	own.gauge("leader", "1 if the node leads.", flag(status.Leader == status.Node))
+	own.gauge("fenced", "1 if the region is read-only after a restore.", flag(status.Fenced != ""))
+	own.gauge("applied_index", "The last entry of the log that the node applied.", float64(status.Applied))
+	own.gauge("clock_seconds", "The node's clock.", seconds(status.Time))
+	own.gauge("accounts", "Accounts in the region.", float64(status.Accounts))
+	own.gauge("disk_used_bytes", "The store and the log.", float64(status.DiskUsedBytes))
+	own.gauge("disk_free_bytes", "Left on the data disk.", float64(status.DiskFreeBytes))
+	own.counter("elections_total", "Terms in which the node has known a leader.", consensus.Elections)
+	own.counter("orders_total", "Orders that the region decided.", counts.Orders)
+	own.counter("imports_total", "Exports that the region credited.", counts.Credited)
+	own.counter("refused_imports_total", "Exports that the region refused.", counts.RefusedImports)
+	own.counter("duplicates_total", "Records that had already arrived.", counts.Duplicates)
+	own.counter("bad_slices_total", "Slices that were forged, damaged or misaddressed.", counts.BadSlices)
+	if certificate, err := c.config.Certificate(); err == nil && certificate.Leaf != nil {
+		own.gauge("api_certificate_expiry_seconds", "When the API's certificate lapses.", float64(certificate.Leaf.NotAfter.Unix()))
+	}
+
+	alarms := map[string]float64{}
+	for _, alarm := range status.Alarms {
+		alarms[alarm.Code]++
+	}
+	for code, count := range alarms {
+		series{metrics, prometheus.Labels{"code": code}}.gauge("alarms", "Alarms that need an operator.", count)
+	}
+	for _, peer := range status.Peers {
+		series{metrics, prometheus.Labels{"peer": peer.Region}}.peer(peer, status.Time)
+	}
+}
+
+func (s series) peer(peer client.PeerStatus, now charter.Time) {
+	s.gauge("pending_exports", "Exports to the peer with no outcome yet.", float64(peer.Pending))
+	s.gauge("pending_amount", "Their value, in minor units.", float64(peer.PendingAmount))
+	s.gauge("undecided_imports", "The peer's exports that are known to exist and not yet decided.", float64(peer.Known-peer.Decided))
+	s.gauge("held_imports", "Those that wait for room under the cap.", float64(peer.Held))
+	s.counter("link_sent_bytes_total", "Sent to the peer by this node.", peer.SentBytes)
+	s.counter("link_received_bytes_total", "Received from the peer by this node.", peer.ReceivedBytes)
+	if peer.OldestPending != 0 {
+		s.gauge("oldest_pending_seconds", "The age of the oldest pending export.", seconds(now-peer.OldestPending))
+	}
+	if peer.LastHeard != 0 {
+		s.gauge("last_heard_seconds", "How long ago the peer was last heard.", seconds(now-peer.LastHeard))
+	}
+	if peer.Cap != nil {
+		s.gauge("inflow_cap_ratio", "Net inflow from the peer, over its cap.", float64(peer.Inflow)/float64(*peer.Cap))
+	}
+}
+
+type series struct {
+	metrics chan<- prometheus.Metric
+	labels  prometheus.Labels
+}
+
+func (s series) gauge(name, help string, value float64) {
+	s.metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc("islandline_"+name, help, nil, s.labels), prometheus.GaugeValue, value)
+}
+
+func (s series) counter(name, help string, value uint64) {
+	s.metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc("islandline_"+name, help, nil, s.labels), prometheus.CounterValue, float64(value))
+}
+
+func seconds(milliseconds charter.Time) float64 { return float64(milliseconds) / 1000 }
+
+func flag(set bool) float64 {
+	if set {
+		return 1
+	}
+	return 0
+}

@@ -1,0 +1,79 @@
+package api
+
+import (
+	"context"
+	"net/http"
+
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/store"
+)
+
+// maxNotice is far above any amendment or statement, and small enough that
+// strangers' notices cannot crowd the log.
+const maxNotice = 1 << 20
+
+func (s *Server) addNoticeRoutes() {
+	serve(s, route{pattern: "GET /v1/charter", name: "charter", summary: "Read the charter as amended", gate: s.reads}, s.getCharter)
+	serve(s, route{pattern: "GET /v1/notices", name: "notices", summary: "List amendments, handovers and the newest statements",
+		gate: s.reads}, s.listNotices)
+	s.handle(route{pattern: "POST /v1/notices", name: "postNotice", summary: "Hand in an amendment, a handover or a statement",
+		takes: binaryType, gives: client.Delivery{}}, s.handIn(maxNotice, s.takeNotice))
+	s.handle(route{pattern: "POST /v1/certificates", name: "handIn", summary: "Hand in a certificate or a refusal",
+		takes: binaryType, gives: client.Delivery{}}, s.handIn(certificate.MaxSliceBytes, s.takeSlice))
+}
+
+// getCharter asks no other node, so that a page can find the others through a
+// node that is cut off.
+func (s *Server) getCharter(context.Context, *struct{}) (client.CharterView, error) {
+	held := s.node.Charter()
+	return client.CharterView{Charter: *held, Amendments: held.Number, Here: s.node.Region()}, nil
+}
+
+func (s *Server) listNotices(ctx context.Context, _ *struct{}) (out client.Notices, err error) {
+	out.Notices = [][]byte{}
+	err = s.read(ctx, func(view *store.View) error {
+		for notice := range view.Notices() {
+			out.Notices = append(out.Notices, notice.Raw)
+		}
+		return nil
+	})
+	return out, err
+}
+
+// handIn reads the body before it queues, so that a slow sender holds no turn.
+func (s *Server) handIn(limit int64, take func(context.Context, []byte) (client.Delivery, error)) handler {
+	return func(ctx context.Context, w http.ResponseWriter, r *http.Request) error {
+		raw, err := s.readBody(w, r, limit)
+		if err != nil {
+			return err
+		}
+		ctx, cancel := context.WithTimeout(ctx, patience)
+		defer cancel()
+		if len(raw) > smallBody {
+			defer s.arriving.leave(s.arriving.enter(int64(len(raw)), cancel))
+		}
+		var delivery client.Delivery
+		err = s.handIns.pass(ctx, charter.Key{}, func() (err error) {
+			delivery, err = take(ctx, raw)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		return writeJSON(w, delivery)
+	}
+}
+
+func (s *Server) takeNotice(ctx context.Context, raw []byte) (client.Delivery, error) {
+	return client.Delivery{}, s.node.Notice(ctx, raw)
+}
+
+func (s *Server) takeSlice(ctx context.Context, raw []byte) (client.Delivery, error) {
+	counts, err := s.node.Import(ctx, raw)
+	return client.Delivery{
+		Imported: uint64(counts.Credited), Refused: uint64(counts.Refused), Duplicates: uint64(counts.Duplicates),
+		Held: uint64(counts.Waiting), Control: uint64(counts.Control),
+	}, err
+}

@@ -1,0 +1,83 @@
+package api
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"net/http/pprof"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"kestrelsound.coop/islandline/client"
+)
+
+// operating returns a route that needs an operator's pass. It has a gate of its
+// own, so that members cannot crowd an operator out.
+func (s *Server) operating(pattern, name, summary string) route {
+	return route{pattern: pattern, name: name, summary: summary, access: operator, gate: s.operations}
+}
+
+func (s *Server) addOperatorRoutes() {
+	serve(s, s.operating("POST /v1/statements", "statement", "Make the region's signed statement, as of now"),
+		func(ctx context.Context, _ *struct{}) ([]byte, error) { return s.node.Statement(ctx) })
+	serve(s, s.operating("POST /v1/node/vouch", "vouch", "Vouch that this node's disk is the one it last wrote"), s.vouch)
+	serve(s, s.operating("POST /v1/node/handover", "handOver", "Pass leadership on, if this node has it"), s.handOver)
+	serve(s, s.operating("POST /v1/node/clock", "skewClock", "Set a rehearsing node's clock wrong"), s.skewClock)
+
+	backup := s.operating("GET /v1/backup", "backup", "Stream the region's state at one instant")
+	backup.gate, backup.streams, backup.gives = s.streams, true, binaryType
+	s.handle(backup, s.backUp)
+
+	monitoring := s.Monitoring()
+	monitor := func(ctx context.Context, w http.ResponseWriter, r *http.Request) error {
+		monitoring.ServeHTTP(w, r.WithContext(ctx))
+		return nil
+	}
+	metrics := s.operating("GET /metrics", "metrics", "Read Prometheus metrics")
+	metrics.gives = "text/plain"
+	s.handle(metrics, monitor)
+	s.mux.Handle("GET /debug/pprof/", s.guard(route{access: operator, gate: s.operations, streams: true}, monitor))
+}
+
+// Monitoring serves /metrics and /debug/pprof/ with no pass. It is for a
+// listener that only the node's own machine can reach.
+func (s *Server) Monitoring() http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("GET /metrics", promhttp.HandlerFor(s.meter.registry, promhttp.HandlerOpts{}))
+	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
+	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
+	mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
+	return mux
+}
+
+type done struct{}
+
+func (s *Server) vouch(ctx context.Context, _ *struct{}) (done, error) {
+	if err := s.node.Vouch(); err != nil {
+		return done{}, refuse(client.CodeCannot, "%v", err)
+	}
+	s.log.Warn("an operator vouched for this node's disk", "key", bearer(ctx))
+	return done{}, nil
+}
+
+func (s *Server) handOver(ctx context.Context, _ *struct{}) (done, error) {
+	s.log.Info("an operator asked for a handover of leadership", "key", bearer(ctx))
+	if s.node.HandOver(ctx) != nil {
+		return done{}, newProblem(client.Unknown, client.CodeUnknown, "no other node has taken over yet")
+	}
+	return done{}, nil
+}
+
+func (s *Server) skewClock(_ context.Context, in *struct{ Body client.Clock }) (done, error) {
+	if !s.config.Rehearsal {
+		return done{}, refuse(client.CodeCannot, "only a node started for a rehearsal lets its clock be set wrong")
+	}
+	s.node.SkewClock(time.Duration(in.Body.Skew) * time.Millisecond)
+	return done{}, nil
+}
+
+func (s *Server) backUp(ctx context.Context, w http.ResponseWriter, _ *http.Request) error {
+	s.log.Info("an operator is taking a backup", "key", bearer(ctx))
+	return s.stream(w, func(out io.Writer) error { return s.node.Backup(ctx, out) })
+}

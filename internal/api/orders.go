@@ -1,0 +1,119 @@
+package api
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"time"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/node"
+	"kestrelsound.coop/islandline/order"
+)
+
+func (s *Server) addOrderRoutes() {
+	s.handle(route{pattern: "POST /v1/payments", name: "pay", summary: "Pay an address in any region",
+		takes: client.Payment{}, gives: client.Receipt{}}, s.submitOne(smallBody, s.parsePayment))
+	s.handle(route{pattern: "POST /v1/orders", name: "order", summary: "Give any signed order",
+		takes: binaryType, gives: client.Receipt{}}, s.submitOne(order.MaxBytes+smallBody, order.Parse))
+	s.handle(route{pattern: "POST /v1/batches", name: "batch", summary: "Give up to 1,024 signed orders, and get a verdict on each",
+		takes: binaryType, gives: binaryType}, s.submitBatch)
+}
+
+func (s *Server) parsePayment(body []byte) (*order.Signed, error) {
+	var payment client.Payment
+	decoder := json.NewDecoder(bytes.NewReader(body))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(&payment); err != nil {
+		return nil, refuse(client.CodeMalformed, "the payment is unreadable: %.200v", err)
+	}
+	if len(bytes.TrimSpace(body[decoder.InputOffset():])) > 0 {
+		return nil, refuse(client.CodeMalformed, "there is text after the payment")
+	}
+	network := s.node.Charter()
+	if cmp.Or(payment.Network, network.Network) != network.Network {
+		return nil, order.ErrWrongNetwork
+	}
+	from, err := network.ParseAddress(payment.From)
+	if err != nil {
+		return nil, err
+	}
+	to, err := network.ParseAddress(payment.To)
+	if err != nil {
+		return nil, err
+	}
+	return order.Order{
+		Network: network.Network, Region: from.Region, Account: from.Account, ID: payment.ID, NotAfter: payment.NotAfter,
+		Body: order.Pay{To: to, Amount: payment.Amount, DeliverBy: payment.DeliverBy, Memo: payment.Memo},
+	}.With(order.Signer{Key: payment.Key, Signature: payment.Signature})
+}
+
+func (s *Server) submitOne(limit int64, parse func([]byte) (*order.Signed, error)) handler {
+	return func(ctx context.Context, w http.ResponseWriter, r *http.Request) error {
+		body, err := s.readBody(w, r, limit)
+		if err != nil {
+			return err
+		}
+		signed, err := parse(body)
+		if errors.Is(err, charter.ErrAddress) {
+			// The payee's region may be newer than this node's charter.
+			if err = s.catchUp(ctx); err == nil {
+				signed, err = parse(body)
+			}
+		}
+		if err != nil {
+			return err
+		}
+		verdict := s.verdict(signed, s.submit(ctx, signed)[0])
+		if verdict.Problem != nil {
+			return (*problem)(verdict.Problem)
+		}
+		return writeJSON(w, &verdict.Receipt)
+	}
+}
+
+func (s *Server) submitBatch(ctx context.Context, w http.ResponseWriter, r *http.Request) error {
+	rest, err := s.readBody(w, r, client.MaxBatchBytes)
+	if err != nil {
+		return err
+	}
+	var orders []*order.Signed
+	var unreadable []error // for each place in the batch
+	for len(rest) > 0 {
+		if len(unreadable) == client.MaxBatch {
+			return refuse(client.CodeTooLarge, "a batch has at most %d orders", client.MaxBatch)
+		}
+		var signed *order.Signed
+		signed, rest, err = order.Next(rest)
+		if unreadable = append(unreadable, err); err == nil {
+			orders = append(orders, signed)
+		}
+	}
+	answers := s.submit(ctx, orders...)
+	out := make([]byte, 0, 40*len(unreadable))
+	for _, err := range unreadable {
+		var verdict client.Verdict
+		if err != nil {
+			verdict.Problem = (*client.Problem)(s.problemOf(err))
+		} else {
+			verdict, orders, answers = s.verdict(orders[0], answers[0]), orders[1:], answers[1:]
+		}
+		out = verdict.Append(out)
+	}
+	w.Header()["Content-Type"] = binaryHeader
+	w.Write(out)
+	return nil
+}
+
+func (s *Server) submit(ctx context.Context, orders ...*order.Signed) []node.Answer {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	start := time.Now()
+	answers := s.node.Submit(ctx, orders...)
+	s.meter.count(answers, time.Since(start))
+	return answers
+}

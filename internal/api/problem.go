@@ -1,0 +1,148 @@
+package api
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/node"
+	"kestrelsound.coop/islandline/order"
+)
+
+// A problem is a client.Problem that huma can write.
+type problem client.Problem
+
+func (p *problem) Error() string             { return p.Detail }
+func (p *problem) GetStatus() int            { return p.Status }
+func (p *problem) ContentType(string) string { return problemType }
+
+func (p *problem) hint(text string) *problem {
+	p.Hint = text
+	return p
+}
+
+// statuses gives the HTTP status of each code that is not the ledger's own.
+var statuses = map[client.Code]int{
+	client.CodeMalformed:      http.StatusBadRequest,
+	client.CodeBadAddress:     http.StatusBadRequest,
+	client.CodeTooLarge:       http.StatusRequestEntityTooLarge,
+	client.CodeBadSignature:   http.StatusForbidden,
+	client.CodeWrongNetwork:   http.StatusUnprocessableEntity,
+	client.CodeWrongRegion:    http.StatusUnprocessableEntity,
+	client.CodeIDConflict:     http.StatusConflict,
+	client.CodeInvitationUsed: http.StatusConflict,
+	client.CodeUnknownAccount: http.StatusUnprocessableEntity,
+	client.CodeNotEntitled:    http.StatusForbidden,
+	client.CodeFenced:         http.StatusConflict,
+	client.CodeNoPass:         http.StatusUnauthorized,
+	client.CodeBadPass:        http.StatusUnauthorized,
+	client.CodePassExpired:    http.StatusUnauthorized,
+	client.CodeForbidden:      http.StatusForbidden,
+	client.CodeNotFound:       http.StatusNotFound,
+	client.CodeBadCargo:       http.StatusUnprocessableEntity,
+	client.CodeCannot:         http.StatusConflict,
+	client.CodeBusy:           http.StatusTooManyRequests,
+	client.CodeUnavailable:    http.StatusServiceUnavailable,
+	client.CodeUnknown:        http.StatusGatewayTimeout,
+}
+
+func newProblem(answer client.Answer, code client.Code, detail string) *problem {
+	status, ok := statuses[code]
+	if !ok {
+		status = http.StatusUnprocessableEntity
+	}
+	return &problem{Title: http.StatusText(status), Status: status, Answer: answer, Code: code, Detail: detail}
+}
+
+func refuse(code client.Code, format string, args ...any) *problem {
+	return newProblem(client.Refused, code, fmt.Sprintf(format, args...))
+}
+
+var (
+	errBusy        = newProblem(client.Busy, client.CodeBusy, "the node has as much as it can take").hint("wait a little and send it again")
+	errUnavailable = newProblem(client.Busy, client.CodeUnavailable, "this node cannot answer for its region just now").hint("try another node")
+	errCutShort    = newProblem(client.Busy, client.CodeUnavailable, "the request's body did not all arrive").hint("send it again")
+	errUnknown     = newProblem(client.Unknown, client.CodeUnknown, "the region did not answer in time, and may yet carry this out").
+			hint("send exactly the same again, to any node; it is never applied twice")
+)
+
+// rejections are the errors from below that are final, and leave no record.
+var rejections = []struct {
+	err  error
+	code client.Code
+}{
+	{node.ErrBadCargo, client.CodeBadCargo},
+	{order.ErrMalformed, client.CodeMalformed},
+	{charter.ErrAddress, client.CodeBadAddress},
+	{order.ErrSignature, client.CodeBadSignature},
+	{order.ErrWrongNetwork, client.CodeWrongNetwork},
+	{order.ErrWrongRegion, client.CodeWrongRegion},
+	{ledger.ErrIDReused, client.CodeIDConflict},
+	{ledger.ErrInvitationUsed, client.CodeInvitationUsed},
+	{ledger.ErrUnknownAccount, client.CodeUnknownAccount},
+	{ledger.ErrNotEntitled, client.CodeNotEntitled},
+	{ledger.ErrFenced, client.CodeFenced},
+}
+
+// problemOf says what an error means to a client. Whatever it does not
+// recognise is unknown, which is the one answer that is never false.
+func (s *Server) problemOf(err error) *problem {
+	if known, ok := errors.AsType[*problem](err); ok {
+		return known
+	}
+	switch {
+	case errors.Is(err, node.ErrUnknown), errors.Is(err, context.Canceled), errors.Is(err, context.DeadlineExceeded):
+		return errUnknown
+	case errors.Is(err, node.ErrBusy) && s.node.Consensus().Ready:
+		return errBusy
+	case errors.Is(err, node.ErrBusy):
+		return errUnavailable
+	}
+	for _, rejection := range rejections {
+		if errors.Is(err, rejection.err) {
+			return newProblem(client.Refused, rejection.code, err.Error())
+		}
+	}
+	s.log.Error("a request failed", "error", err)
+	return errFailed
+}
+
+var errFailed = &problem{
+	Title: "Internal Server Error", Status: http.StatusInternalServerError, Answer: client.Unknown, Code: client.CodeUnknown,
+	Detail: "the node failed, and its log says why", Hint: errUnknown.Hint,
+}
+
+func (s *Server) writeProblem(w http.ResponseWriter, err error) {
+	p := s.problemOf(err)
+	w.Header().Set("Content-Type", problemType)
+	if p.Status == http.StatusUnauthorized {
+		w.Header().Set("WWW-Authenticate", "Bearer")
+	}
+	w.WriteHeader(p.Status)
+	json.NewEncoder(w).Encode(p)
+}
+
+// huma makes its own errors, about parameters and bodies, through a variable.
+func init() {
+	huma.NewError = func(status int, message string, causes ...error) huma.StatusError {
+		for _, cause := range causes {
+			message += "; " + cause.Error()
+		}
+		switch {
+		case status == http.StatusRequestEntityTooLarge:
+			return refuse(client.CodeTooLarge, "%s", message)
+		case status == http.StatusRequestTimeout:
+			return errCutShort
+		case status >= http.StatusInternalServerError:
+			return errFailed
+		}
+		return refuse(client.CodeMalformed, "%.500s", message)
+	}
+}

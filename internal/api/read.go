@@ -1,0 +1,116 @@
+package api
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/store"
+)
+
+const defaultPage = 100
+
+// catchUp returns once this node holds all that any node had acknowledged.
+func (s *Server) catchUp(ctx context.Context) error {
+	if s.node.CatchUp(ctx) != nil {
+		return errUnavailable
+	}
+	return nil
+}
+
+// read is a linearizable read.
+func (s *Server) read(ctx context.Context, read func(*store.View) error) error {
+	if err := s.catchUp(ctx); err != nil {
+		return err
+	}
+	return s.peek(ctx, read)
+}
+
+// peek reads what this node has, which is committed but may not be the newest.
+func (s *Server) peek(ctx context.Context, read func(*store.View) error) error {
+	return s.work(ctx, func() (err error) {
+		failed := s.node.Store.View(func(view *store.View) error {
+			err = read(view)
+			return nil
+		})
+		if failed != nil {
+			return errUnavailable
+		}
+		return err
+	})
+}
+
+// readAccount is read for the bearer of one of the account's keys.
+func (s *Server) readAccount(ctx context.Context, address string, read func(*store.View, ledger.Account) error) error {
+	id, err := s.localAccount(address)
+	if err != nil {
+		return err
+	}
+	return s.read(ctx, s.entitled(ctx, id, read))
+}
+
+// entitled judges the key in the very view that is read, so that nothing
+// committed after a revocation is ever shown to the revoked key.
+func (s *Server) entitled(ctx context.Context, id charter.AccountID, read func(*store.View, ledger.Account) error) func(*store.View) error {
+	key := bearer(ctx)
+	return func(view *store.View) error {
+		account, _ := view.Account(id)
+		holds := slices.ContainsFunc(account.Keys, func(held ledger.AccountKey) bool { return held.Key == key && !held.Revoked })
+		if !holds && (id != charter.Treasury || !slices.Contains(s.region().Treasurers, key)) {
+			return refuse(client.CodeForbidden, "the pass's key is not one of that account's")
+		}
+		return read(view, account)
+	}
+}
+
+func (s *Server) localAccount(text string) (charter.AccountID, error) {
+	address, err := s.node.Charter().ParseAddress(text)
+	if err == nil && address.Region != s.node.Region() {
+		return 0, refuse(client.CodeWrongRegion, "this is %s, and the account is in another region", s.region().Name)
+	}
+	return address.Account, err
+}
+
+func (s *Server) address(account charter.AccountID) string {
+	return s.format(charter.Address{Region: s.node.Region(), Account: account})
+}
+
+// format writes an address, or nothing for the zero address.
+func (s *Server) format(address charter.Address) string {
+	if address.Region == 0 {
+		return ""
+	}
+	return s.node.Charter().FormatAddress(address)
+}
+
+// A pulse shares one check that the node is in touch with its region among all
+// the feeds and probes that ask.
+type pulse struct {
+	confirmed atomic.Pointer[time.Time]
+	asking    singleflight.Group
+}
+
+func (s *Server) inTouch() error {
+	if s.closing.Err() != nil {
+		return errUnavailable
+	}
+	if last := s.pulse.confirmed.Load(); last != nil && time.Since(*last) < 50*time.Millisecond {
+		return nil
+	}
+	_, err, _ := s.pulse.asking.Do("", func() (any, error) {
+		ctx, cancel := context.WithTimeout(s.closing, time.Second)
+		defer cancel()
+		err := s.catchUp(ctx)
+		if err == nil {
+			s.pulse.confirmed.Store(new(time.Now()))
+		}
+		return nil, err
+	})
+	return err
+}

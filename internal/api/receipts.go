@@ -1,0 +1,72 @@
+package api
+
+import (
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/node"
+	"kestrelsound.coop/islandline/order"
+)
+
+func (s *Server) verdict(signed *order.Signed, answer node.Answer) client.Verdict {
+	if answer.Err != nil {
+		return client.Verdict{Problem: (*client.Problem)(s.problemOf(answer.Err))}
+	}
+	receipt, err := s.receipt(signed, answer.Receipt)
+	if err != nil {
+		return client.Verdict{Problem: (*client.Problem)(errUnknown)}
+	}
+	receipt.Replayed = answer.Replayed
+	if answer.Receipt.Refusal == ledger.Accepted {
+		return client.Verdict{Receipt: receipt}
+	}
+	refusal := newProblem(client.Refused, receipt.Refusal, answer.Receipt.Refusal.Error())
+	if pay, ok := signed.Body.(order.Pay); ok && answer.Receipt.Refusal == ledger.InsufficientFunds {
+		currency := s.node.Charter().Currency
+		refusal.Detail = "the balance is " + currency.Format(receipt.Balance) + " and the payment is " + currency.Format(pay.Amount)
+	}
+	refusal.Receipt = new(receipt)
+	return client.Verdict{Problem: (*client.Problem)(refusal)}
+}
+
+func (s *Server) receipt(signed *order.Signed, r ledger.Receipt) (client.Receipt, error) {
+	receipt := client.Receipt{ID: signed.ID, Time: r.Time, Balance: r.Balance}
+	if r.Refusal != ledger.Accepted {
+		receipt.Refusal = client.Code(r.Refusal.Code())
+		return receipt, nil
+	}
+	if kind := signed.Body.Kind(); kind == order.KindOpen || kind == order.KindEnrol {
+		receipt.Opened = s.address(charter.AccountID(r.Number))
+	}
+	destination, err := s.destination(signed)
+	if destination != signed.Region {
+		receipt.Export = &client.ExportID{Source: signed.Region, Destination: destination, Index: r.Number}
+	}
+	return receipt, err
+}
+
+// destination returns the region that an accepted order sent value to, which is
+// its own unless it made an export.
+func (s *Server) destination(signed *order.Signed) (region charter.RegionID, err error) {
+	region = signed.Region
+	switch body := signed.Body.(type) {
+	case order.Pay:
+		region = body.To.Region
+	case order.LoadPurse:
+		region = body.Region
+	case order.Refund:
+		err = s.node.Glance(func(view ledger.View) error {
+			original, _ := view.Posting(signed.Account, body.Posting)
+			region = original.Counterparty.Region
+			return nil
+		})
+	case order.SendHome:
+		err = s.node.Glance(func(view ledger.View) error {
+			if account, _ := view.Account(signed.Account); account.Visitor() {
+				region = account.Home.Region
+			}
+			return nil
+		})
+	}
+	return region, err
+}

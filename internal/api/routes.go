@@ -1,0 +1,60 @@
+package api
+
+import (
+	"maps"
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/danielgtaylor/huma/v2"
+	"github.com/danielgtaylor/huma/v2/adapters/humago"
+
+	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/ledger"
+)
+
+func (s *Server) addRoutes() {
+	config := huma.DefaultConfig("Islandline", "1")
+	config.Info.Description = description()
+	config.Components.SecuritySchemes = map[string]*huma.SecurityScheme{"pass": {
+		Type: "http", Scheme: "bearer", BearerFormat: "KEY.UNTIL.SIGNATURE",
+		Description: "SIGNATURE is KEY's, of four lines: `islandline pass v1`, the network's id, the region's id, and UNTIL.",
+	}}
+	// huma's own documentation page would need the internet.
+	config.DocsPath, config.SchemasPath, config.CreateHooks = "", "", nil
+	s.api = humago.New(s.mux, config)
+
+	s.addOrderRoutes()
+	s.addAccountRoutes()
+	s.addHistoryRoutes()
+	s.addExportRoutes()
+	s.addNoticeRoutes()
+	s.addStatusRoutes()
+	s.addOperatorRoutes()
+	s.addCargoRoutes()
+
+	missing := func(w http.ResponseWriter, r *http.Request) {
+		s.writeProblem(w, refuse(client.CodeNotFound, "there is no %s %.100s", r.Method, r.URL.Path).hint("/openapi.json lists what there is"))
+	}
+	s.mux.HandleFunc("/v1/", missing)
+	if s.config.Pages != nil {
+		s.mux.Handle("/", s.config.Pages)
+	} else {
+		s.mux.HandleFunc("/", missing)
+	}
+}
+
+func description() string {
+	var text strings.Builder
+	text.WriteString("One region of a payment ledger. Any node takes any request. Amounts are in minor units, " +
+		"times are milliseconds since 1970, and ids, keys and signatures are hexadecimal.\n\n" +
+		"Refusals that the ledger records, and replays for ever:\n\n")
+	for _, refusal := range ledger.Refusals() {
+		text.WriteString("- `" + refusal.Code() + "`: " + refusal.Error() + "\n")
+	}
+	text.WriteString("\nOther codes:")
+	for _, code := range slices.Sorted(maps.Keys(statuses)) {
+		text.WriteString(" `" + string(code) + "`")
+	}
+	return text.String()
+}

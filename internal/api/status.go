@@ -1,0 +1,131 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/consensus"
+	"kestrelsound.coop/islandline/internal/ledger"
+)
+
+func (s *Server) addStatusRoutes() {
+	serve(s, route{pattern: "GET /healthz", name: "health", summary: "Ask whether the process is up"},
+		func(context.Context, *struct{}) (done, error) { return done{}, nil })
+	serve(s, route{pattern: "GET /readyz", name: "readiness", summary: "Ask whether the node can answer for its region"},
+		func(context.Context, *struct{}) (client.Readiness, error) {
+			err := s.inTouch()
+			return client.Readiness{Time: s.node.Now()}, err
+		})
+	serve(s, route{pattern: "GET /v1/status", name: "status", summary: "See how this node and its region stand", access: optional},
+		s.getStatus)
+}
+
+// getStatus asks no other node and waits at no gate: it is needed most when
+// nothing else works.
+func (s *Server) getStatus(ctx context.Context, _ *struct{}) (client.Status, error) {
+	region, key := s.region(), bearer(ctx)
+	if slices.Contains(region.Operators, key) || slices.Contains(region.Treasurers, key) {
+		return s.fullStatus(), nil
+	}
+	return s.publicStatus(s.node.Consensus()), nil
+}
+
+func (s *Server) publicStatus(c consensus.Status) client.Status {
+	status := client.Status{
+		Region: s.region().Name, Node: s.node.ID(), Leader: charter.NodeID(c.Leader), Ready: c.Ready,
+		WaitingFor: c.Waiting, Rehearsal: s.config.Rehearsal, Time: s.node.Now(),
+	}
+	if c.CanVouch {
+		status.WaitingFor += fmt.Sprintf("; if this node's disk has not been restored or replaced, run `islandline vouch %d`", status.Node)
+	}
+	// A store that has stopped raises an alarm of its own.
+	s.node.Glance(func(view ledger.View) error {
+		if fence := view.Totals().Fence; fence.Up {
+			status.Fenced = fence.Why
+		}
+		return nil
+	})
+	return status
+}
+
+func (s *Server) fullStatus() client.Status {
+	own := s.node.Status()
+	status := s.publicStatus(own.Consensus)
+	status.Term, status.Applied, status.Nodes = own.Consensus.Term, own.Consensus.Applied, s.nodeStatuses(own.Consensus)
+	status.Duplicates, status.SignaturesChecked = own.Counts.Duplicates, own.Counts.SignaturesChecked
+	status.DiskUsedBytes, status.DiskFreeBytes = own.Disk.Used, own.Disk.Free
+	for _, alarm := range own.Alarms {
+		status.Alarms = append(status.Alarms, client.Alarm{Code: alarm.Code, Detail: alarm.Text})
+	}
+	s.meter.fill(&status)
+	s.node.Glance(func(view ledger.View) error {
+		totals, halts := view.Totals(), view.Halts()
+		status.Accounts, status.Issued, status.Balances = uint64(totals.Accounts), totals.Issued, totals.Balances
+		status.NextIssue = totals.NextIssue
+		for _, peer := range view.Peers() {
+			status.Imported, status.Refused = status.Imported+peer.Imported.Count, status.Refused+peer.Refused.Count
+			status.Peers = append(status.Peers, s.peerStatus(view, peer, halts))
+		}
+		return nil
+	})
+	s.addLinks(&status)
+	return status
+}
+
+func (s *Server) nodeStatuses(c consensus.Status) (nodes []client.NodeStatus) {
+	for _, member := range s.region().Nodes {
+		status := client.NodeStatus{ID: member.ID, API: member.API}
+		if member.ID == s.node.ID() {
+			status.Reachable, status.Applied = true, c.Applied
+		}
+		for _, peer := range c.Peers {
+			if charter.NodeID(peer.ID) == member.ID {
+				status.Reachable, status.Applied = peer.Heard, peer.Applied
+			}
+		}
+		nodes = append(nodes, status)
+	}
+	return nodes
+}
+
+func (s *Server) peerStatus(view ledger.View, peer ledger.Peer, halts []ledger.Halt) client.PeerStatus {
+	status := client.PeerStatus{
+		Region: s.node.Charter().RegionName(peer.Region), ID: peer.Region, LastHeard: peer.LastHeard,
+		Exported: peer.Exported.Count, Pending: peer.PendingCount, PendingAmount: peer.PendingValue, OldestPending: peer.OldestPending,
+		Decided: peer.Imported.Count + peer.Refused.Count, Inflow: peer.Inflow, Held: peer.Waiting,
+	}
+	status.Known = max(status.Decided, s.knownExports(view, peer))
+	if peer.Cap != 0 {
+		status.Cap = &peer.Cap
+	}
+	for _, halt := range halts {
+		if halt.Stream.Source == peer.Region || halt.Stream.Destination == peer.Region {
+			status.Halted = halt.Why
+		}
+	}
+	return status
+}
+
+// knownExports is how many exports a peer has made to us, by its newest
+// statement or the furthest that has arrived.
+func (s *Server) knownExports(view ledger.View, peer ledger.Peer) uint64 {
+	start := uint64(peer.Generation) << certificate.GenerationLevel
+	end := start
+	received := view.Received(certificate.Stream{Source: peer.Region, Destination: s.node.Region(), Kind: certificate.Exports})
+	for interval := range received.All() {
+		end = max(end, interval.End)
+	}
+	for notice := range view.NoticesOf(ledger.Statement, peer.Region) {
+		note, _ := certificate.ReopenNotice(notice.Raw)
+		if statement, ok := note.(*certificate.Statement); ok {
+			if pair := statement.Pair(s.node.Region()); pair != nil && pair.Generation == peer.Generation {
+				end = max(end, pair.ExportsMade)
+			}
+		}
+	}
+	return end - start
+}
