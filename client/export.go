@@ -49,8 +49,8 @@ const (
 type Export struct {
 	ID        ExportID       `json:"id"`
 	Payee     string         `json:"payee,omitempty" doc:"Absent for a purse or a top-up, whose account the destination chooses"`
-	Region string `json:"region" doc:"The destination"`
-	Order order.ID `json:"order,omitzero" required:"false" doc:"Absent if another region asked for it"`
+	Region    string         `json:"region" doc:"The destination"`
+	Order     order.ID       `json:"order,omitzero" required:"false" doc:"Absent if another region asked for it"`
 	Amount    charter.Amount `json:"amount"`
 	Purpose   string         `json:"purpose" enum:"payment,purse,homecoming,grant,refund"`
 	Time      charter.Time   `json:"time"`

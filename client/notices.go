@@ -23,8 +23,8 @@ type Notices struct {
 // A CharterView is the charter as a node holds it, for pages to display.
 type CharterView struct {
 	charter.Charter
-	Amendments uint64 `json:"amendments" doc:"How many have been applied"`
-	Here charter.RegionID `json:"here" doc:"The answering node's region"`
+	Amendments uint64           `json:"amendments" doc:"How many have been applied"`
+	Here       charter.RegionID `json:"here" doc:"The answering node's region"`
 }
 
 // HandIn gives the region a certificate or a refusal. Anyone may, and may again.

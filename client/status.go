@@ -25,13 +25,13 @@ type Status struct {
 	Rehearsal  bool           `json:"rehearsal,omitempty"`
 	Time       charter.Time   `json:"time"`
 
-	Term        uint64       `json:"term,omitempty"`
-	Applied     uint64       `json:"applied,omitempty"`
-	Nodes       []NodeStatus `json:"nodes,omitempty"`
-	Peers       []PeerStatus `json:"peers,omitempty"`
-	LinksPaused bool         `json:"links_paused,omitempty"`
-	RelayedBytes int64 `json:"relayed_bytes,omitempty" doc:"Cargo that this node keeps for other regions"`
-	Alarms      []Alarm      `json:"alarms,omitempty"`
+	Term         uint64       `json:"term,omitempty"`
+	Applied      uint64       `json:"applied,omitempty"`
+	Nodes        []NodeStatus `json:"nodes,omitempty"`
+	Peers        []PeerStatus `json:"peers,omitempty"`
+	LinksPaused  bool         `json:"links_paused,omitempty"`
+	RelayedBytes int64        `json:"relayed_bytes,omitempty" doc:"Cargo that this node keeps for other regions"`
+	Alarms       []Alarm      `json:"alarms,omitempty"`
 
 	Accounts  uint64         `json:"accounts,omitempty"`
 	Issued    charter.Amount `json:"issued,omitempty"`
@@ -61,13 +61,13 @@ type NodeStatus struct {
 
 // A PeerStatus is the standing with one other region.
 type PeerStatus struct {
-	Region    string           `json:"region"`
-	ID        charter.RegionID `json:"id"`
-	LastHeard charter.Time     `json:"last_heard,omitempty"`
-	Linked    bool             `json:"linked,omitempty" doc:"This node has a link to it now"`
-	Paused bool `json:"paused,omitempty"`
-	SentBytes uint64 `json:"sent_bytes,omitempty" doc:"By this node since it started, as is received_bytes"`
-	ReceivedBytes uint64 `json:"received_bytes,omitempty"`
+	Region        string           `json:"region"`
+	ID            charter.RegionID `json:"id"`
+	LastHeard     charter.Time     `json:"last_heard,omitempty"`
+	Linked        bool             `json:"linked,omitempty" doc:"This node has a link to it now"`
+	Paused        bool             `json:"paused,omitempty"`
+	SentBytes     uint64           `json:"sent_bytes,omitempty" doc:"By this node since it started, as is received_bytes"`
+	ReceivedBytes uint64           `json:"received_bytes,omitempty"`
 
 	Exported      uint64         `json:"exported" doc:"Our exports to it, ever"`
 	Pending       uint64         `json:"pending"`

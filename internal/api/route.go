@@ -8,7 +8,6 @@ import (
 
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
-
 )
 
 // A route is one operation of the API. Its name and summary go in the OpenAPI
@@ -63,7 +62,7 @@ func (s *Server) admit(route route, r *http.Request) (context.Context, context.C
 
 type output[Body any] struct {
 	CacheControl string `header:"Cache-Control" hidden:"true"`
-	ContentType string `header:"Content-Type" hidden:"true"`
+	ContentType  string `header:"Content-Type" hidden:"true"`
 	Body         Body
 }
 

@@ -3,6 +3,8 @@ package api
 import (
 	"maps"
 	"net/http"
+	"path"
+	"reflect"
 	"slices"
 	"strings"
 
@@ -16,6 +18,7 @@ import (
 func (s *Server) addRoutes() {
 	config := huma.DefaultConfig("Islandline", "1")
 	config.Info.Description = description()
+	config.Components.Schemas = huma.NewMapRegistry("#/components/schemas/", schemaName)
 	config.Components.SecuritySchemes = map[string]*huma.SecurityScheme{"pass": {
 		Type: "http", Scheme: "bearer", BearerFormat: "KEY.UNTIL.SIGNATURE",
 		Description: "SIGNATURE is KEY's, of four lines: `islandline pass v1`, the network's id, the region's id, and UNTIL.",
@@ -42,6 +45,15 @@ func (s *Server) addRoutes() {
 	} else {
 		s.mux.HandleFunc("/", missing)
 	}
+}
+
+// schemaName keeps the cargo's types apart from the client's of the same name.
+func schemaName(t reflect.Type, hint string) string {
+	name := huma.DefaultSchemaNamer(t, hint)
+	if path.Base(t.PkgPath()) == "cargo" {
+		return "Cargo" + name
+	}
+	return name
 }
 
 func description() string {

@@ -23,8 +23,8 @@ import (
 )
 
 const (
-	maxConnections = 8192      // about 40 KiB each
-	maxRequests = 16384 // more than the node and the gates ever admit
+	maxConnections = 8192     // about 40 KiB each
+	maxRequests    = 16384    // more than the node and the gates ever admit
 	maxArriving    = 64 << 20 // bytes of large bodies that have not all come yet
 	// patience is how long a request waits for the region.
 	patience = 5 * time.Second
@@ -48,17 +48,17 @@ type Config struct {
 
 // A Server is one node's API.
 type Server struct {
-	config Config
-	node   *node.Node
+	config  Config
+	node    *node.Node
 	courier *courier.Courier
-	log    *slog.Logger
+	log     *slog.Logger
 
 	http *http.Server
 	mux  *http.ServeMux
 	api  huma.API
 
 	connections, requests, arriving *lobby
-	seats sync.Map // of connections
+	seats                           sync.Map // of connections
 	// Orders pass no gate here: the node admits them. All else takes its turn.
 	reads, feeds, proofs, handIns, operations, streams *gate
 	// working holds a token for each read that is using a core.
@@ -78,18 +78,18 @@ func New(config Config) *Server {
 	s := &Server{
 		config:      config,
 		node:        config.Node,
-courier: config.Courier,
+		courier:     config.Courier,
 		log:         cmp.Or(config.Log, slog.New(slog.DiscardHandler)),
 		mux:         http.NewServeMux(),
 		connections: &lobby{room: maxConnections},
-		requests: &lobby{room: maxRequests},
+		requests:    &lobby{room: maxRequests},
 		arriving:    &lobby{room: maxArriving},
 		reads:       newGate(128, 4096, 256),
 		feeds:       newGate(2048, 0, 32),
 		handIns:     newGate(16, 1024, 1040),
-		proofs: newGate(16, 1024, 64),
-streams: newGate(32, 256, 288),
-		operations: newGate(32, 256, 256),
+		proofs:      newGate(16, 1024, 64),
+		streams:     newGate(32, 256, 288),
+		operations:  newGate(32, 256, 256),
 		working:     make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1)),
 	}
 	s.closing, s.beginClose = context.WithCancel(context.Background())

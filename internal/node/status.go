@@ -36,13 +36,22 @@ type Counts struct {
 
 // Status returns how this node sees things.
 func (n *Node) Status() Status {
-	status := Status{Consensus: n.runner.Status(), Alarms: n.alarms(), Counts: n.counts.read()}
-	status.Counts.SignaturesChecked = n.verifier.SignaturesChecked()
+	status := Status{Consensus: n.runner.Status(), Alarms: n.alarms(), Counts: n.Counts()}
 	status.Disk.Used = n.Store.DiskUsage() + uint64(status.Consensus.LogBytes)
 	if usage, err := vfs.Default.GetDiskUsage(n.config.DataDir); err == nil {
 		status.Disk.Free = usage.AvailBytes
 	}
 	return status
+}
+
+// Consensus is the part of Status that is cheap enough for any caller.
+func (n *Node) Consensus() consensus.Status { return n.runner.Status() }
+
+// Counts is another such part.
+func (n *Node) Counts() Counts {
+	counts := n.counts.read()
+	counts.SignaturesChecked = n.verifier.SignaturesChecked()
+	return counts
 }
 
 func (n *Node) alarms() (alarms []Alarm) {

@@ -1,0 +1,218 @@
+package api_test
+
+import (
+	"bytes"
+	"context"
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/json"
+	"encoding/pem"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/charter/chartertest"
+	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/api"
+	"kestrelsound.coop/islandline/internal/courier"
+	"kestrelsound.coop/islandline/internal/node/nodetest"
+	"kestrelsound.coop/islandline/order"
+)
+
+// Every region here has accounts 1 to 4, with 1,000 each.
+const (
+	alice, bob, carol, dave charter.AccountID = 1, 2, 3, 4
+
+	opening charter.Amount = 1000
+)
+
+// A region is five real nodes, each behind a real server. Its links start paused.
+type region struct {
+	*nodetest.Region
+	client   *client.Client
+	operator *client.Client
+	officers *chartertest.Region
+
+	t           testing.TB
+	ctx         context.Context
+	http        *http.Client
+	certificate *tls.Certificate
+	stops       map[charter.NodeID]func()
+}
+
+func start(t testing.TB) *region { return startRegions(t, 2, 1)[0] }
+
+// startRegions runs the first few of a charter's regions.
+func startRegions(t testing.TB, chartered, running int) (regions []*region) {
+	network := nodetest.Network(t, chartered)
+	certificate := selfSigned(t, network.Charter)
+	roots := x509.NewCertPool()
+	roots.AddCert(certificate.Leaf)
+	plain := &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}}}
+	t.Cleanup(plain.CloseIdleConnections)
+	for id := range charter.RegionID(running) {
+		r := &region{
+			Region: nodetest.Found(t, network, id+1), officers: network.Regions[id+1],
+			t: t, ctx: nodetest.Patience(t), http: plain, certificate: certificate, stops: map[charter.NodeID]func(){},
+		}
+		r.Populate(dave, opening)
+		for id := range r.Nodes {
+			r.serve(id)
+		}
+		r.client = must(client.New(client.Config{Charter: network.Charter, Region: r.ID}))(t)
+		r.operator = r.client.As(r.officers.Operator)
+		t.Cleanup(func() {
+			r.client.Close()
+			for _, stop := range r.stops {
+				stop()
+			}
+		})
+		regions = append(regions, r)
+	}
+	return regions
+}
+
+// selfSigned makes one certificate for every node, and the charter's authority.
+func selfSigned(t testing.TB, c *charter.Charter) *tls.Certificate {
+	key := must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))(t)
+	template := &x509.Certificate{NotAfter: time.Now().Add(time.Hour), IsCA: true, BasicConstraintsValid: true}
+	for _, region := range c.Regions {
+		for _, node := range region.Nodes {
+			host, _, _ := net.SplitHostPort(node.API)
+			template.IPAddresses = append(template.IPAddresses, net.ParseIP(host))
+		}
+	}
+	template.Subject.CommonName = "test"
+	der := must(x509.CreateCertificate(rand.Reader, template, template, key.Public(), key))(t)
+	c.Authority = string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der}))
+	return &tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key, Leaf: must(x509.ParseCertificate(der))(t)}
+}
+
+func (r *region) serve(id charter.NodeID) {
+	carrier := must(courier.Open(r.Nodes[id], courier.Config{Dir: r.t.TempDir()}))(r.t)
+	carrier.SetPaused(true)
+	server := api.New(api.Config{
+		Node: r.Nodes[id], Courier: carrier, Rehearsal: id != 5,
+		Certificate: func() (*tls.Certificate, error) { return r.certificate, nil },
+	})
+	go server.Serve(must(net.Listen("tcp", r.Network.Charter.Region(r.ID).Node(id).API))(r.t))
+	r.stops[id] = func() {
+		abruptly, cancel := context.WithCancel(context.Background())
+		cancel()
+		server.Shutdown(abruptly)
+		carrier.Close()
+	}
+}
+
+// crash drops a node's connections, and stops it.
+func (r *region) crash(id charter.NodeID) {
+	r.stops[id]()
+	delete(r.stops, id)
+	r.Stop(id)
+}
+
+func (r *region) restart(id charter.NodeID) {
+	r.Start(id)
+	r.serve(id)
+}
+
+// within returns the region as a subtest sees it.
+func (r *region) within(t *testing.T) *region {
+	inner := *r
+	inner.t, inner.ctx = t, nodetest.Patience(t)
+	return &inner
+}
+
+func (r *region) as(account charter.AccountID) *client.Client { return r.client.As(r.Member(account)) }
+
+func (r *region) at(account charter.AccountID) charter.Address {
+	return charter.Address{Region: r.ID, Account: account}
+}
+
+func (r *region) address(account charter.AccountID) string {
+	return r.Network.Charter.FormatAddress(r.at(account))
+}
+
+// give has a member's order carried out.
+func (r *region) give(account charter.AccountID, body order.Body) client.Receipt {
+	r.t.Helper()
+	return must(r.as(account).Send(r.ctx, account, order.NewID(), body))(r.t)
+}
+
+// decree has an officers' or trustees' order carried out.
+func (r *region) decree(body order.Body, signers ...*charter.Secret) client.Receipt {
+	r.t.Helper()
+	return must(r.client.Send(r.ctx, charter.Treasury, order.NewID(), body, signers...))(r.t)
+}
+
+func (r *region) account(id charter.AccountID) client.Account {
+	r.t.Helper()
+	return must(r.as(id).Account(r.ctx, id))(r.t)
+}
+
+func (r *region) history(id charter.AccountID, query client.HistoryQuery) []client.Line {
+	r.t.Helper()
+	return must(r.as(id).History(r.ctx, id, query))(r.t).Lines
+}
+
+func (r *region) pass(secret *charter.Secret) string {
+	return client.SignPass(secret, r.Network.Charter.Network, r.ID, charter.TimeOf(time.Now().Add(time.Hour))).String()
+}
+
+type response struct {
+	*http.Response
+	body    []byte
+	problem client.Problem
+}
+
+// request makes a bare request, such as "GET /v1/status", of the first node.
+func (r *region) request(line, pass string, body []byte, headers ...string) (got response) {
+	r.t.Helper()
+	method, path, _ := strings.Cut(line, " ")
+	request := must(http.NewRequestWithContext(r.t.Context(), method, "https://"+r.client.Nodes()[0]+path, bytes.NewReader(body)))(r.t)
+	if pass != "" {
+		request.Header.Set("Authorization", "Bearer "+pass)
+	}
+	for _, header := range headers {
+		name, value, _ := strings.Cut(header, ": ")
+		request.Header.Set(name, value)
+	}
+	got.Response = must(r.http.Do(request))(r.t)
+	defer got.Body.Close()
+	if got.Header.Get("Content-Type") != "text/event-stream" {
+		got.body = must(io.ReadAll(got.Body))(r.t)
+	}
+	if got.StatusCode >= 400 {
+		if json.Unmarshal(got.body, &got.problem) != nil || got.problem.Status != got.StatusCode || got.Header.Get("Content-Type") != "application/problem+json" {
+			r.t.Errorf("%s: %s is no problem document: %.200s", line, got.Status, got.body)
+		}
+	}
+	return got
+}
+
+func must[Value any](value Value, err error) func(testing.TB) Value {
+	return func(t testing.TB) Value {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+		return value
+	}
+}
+
+func refused[Value any](_ Value, err error) func(testing.TB, client.Code) {
+	return func(t testing.TB, want client.Code) {
+		t.Helper()
+		if !errors.Is(err, client.ErrRefused) || client.CodeOf(err) != want {
+			t.Errorf("got %s (%v), want the refusal %s", client.CodeOf(err), err, want)
+		}
+	}
+}
