@@ -8,7 +8,7 @@ import (
 )
 
 type amendCommand struct {
-	From    string     `arg:"" name:"directory" type:"existingdir" help:"A region's directory in the roll, as the region should now be. With --quorum, the roll itself."`
+	From    string     `arg:"" name:"directory" help:"A region's directory in the roll, as the region should now be. With --quorum, the roll itself; with --restart, just the region's name."`
 	Reason  string     `required:"" help:"Kept in the charter for ever."`
 	Quorum  int        `xor:"what" help:"Replace the trustees with those in the roll, of whom so many decide."`
 	Restart bool       `xor:"what" help:"Begin the region's streams afresh, after a restore or a fork."`
@@ -20,15 +20,17 @@ func (c amendCommand) Run(s *session) (err error) {
 		return err
 	}
 	amendment := charter.Amendment{Network: s.charter.Network, Number: s.charter.Number + 1, Reason: c.Reason}
-	if c.Quorum != 0 {
+	switch entry := s.entryFor(filepath.Base(c.From)); {
+	case c.Quorum != 0:
 		amendment.Trustees = new(charter.Trustees)
 		*amendment.Trustees, err = home.RollTrustees(c.From, c.Quorum)
-	} else {
-		amendment.Region = new(charter.Region)
-		*amendment.Region, err = home.RollRegion(c.From, s.entryFor(filepath.Base(c.From)), []byte(s.charter.Authority))
-		if c.Restart {
-			amendment.Region.Generation++
-		}
+	case c.Restart:
+		_, err = s.parseRegion(filepath.Base(c.From))
+		entry.Generation++
+		amendment.Region = &entry
+	default:
+		entry, err = home.RollRegion(c.From, entry, []byte(s.charter.Authority))
+		amendment.Region = &entry
 	}
 	if err != nil {
 		return err

@@ -62,6 +62,8 @@ type commands struct {
 	Submit    submitCommand    `cmd:"" group:"Trustees" help:"Hand in a signed order, amendment, certificate or refusal."`
 
 	Init     initCommand     `cmd:"" group:"Operators" help:"Found a network, or prepare a node for one."`
+	Node     nodeCommand     `cmd:"" group:"Operators" help:"Run a node."`
+	Backup   backupCommand   `cmd:"" group:"Operators" help:"Make, verify and restore backups."`
 	Status   statusCommand   `cmd:"" group:"Operators" help:"See at a glance whether a region is healthy."`
 	Courier  courierCommand  `cmd:"" group:"Operators" help:"Load, unload and inspect the drives that boats carry."`
 	Links    linksCommand    `cmd:"" group:"Operators" help:"Pause and resume the links to other regions."`

@@ -35,7 +35,7 @@ func (c enrolCommand) Run(s *session) error {
 	if err != nil {
 		return err
 	}
-	// The key is kept first and the id follows from it, so trying again is safe.
+	// The key is kept first and the id is fixed, so trying again is safe.
 	err = home.KeyFile{Secret: charter.NewSecret()}.Create(s.keyPath(c.Name))
 	if err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
@@ -46,8 +46,7 @@ func (c enrolCommand) Run(s *session) error {
 	} else if key.Account != "" {
 		return usagef("the key %s already has the account %s", key.name, key.Account).hinting("give another name after the invitation")
 	}
-	public := key.Secret.Key()
-	receipt, err := s.send(invited, orderFlags{ID: order.ID(public[:16])}, order.Enrol{Key: public})
+	receipt, err := s.send(invited, orderFlags{ID: order.EnrolID(invitation.Secret.Key())}, order.Enrol{Key: key.Secret.Key()})
 	if err != nil {
 		return err
 	}

@@ -25,7 +25,7 @@ func (c reconcileCommand) Run(s *session) error {
 	if c.Fence != 0 {
 		if region.Generation == 0 {
 			return usagef("the streams of %s must begin afresh before its fence is lifted", region.Name).
-				hinting(`draft, sign and submit "islandline amend --restart" first`)
+				hinting(`draft, sign and submit "islandline amend %s --restart" first`, region.Name)
 		}
 		reconcile.FencedAt, reconcile.Generation = c.Fence, region.Generation
 	}

@@ -1,0 +1,88 @@
+package cli
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"os"
+
+	"kestrelsound.coop/islandline/internal/home"
+	"kestrelsound.coop/islandline/internal/node"
+	"kestrelsound.coop/islandline/internal/store"
+)
+
+type backupCommand struct {
+	Make    makeBackupCommand    `cmd:"" help:"Copy a region's ledger into a file, while payments go on."`
+	Verify  verifyBackupCommand  `cmd:"" help:"Check a backup's every byte, and recompute its balances from its history."`
+	Restore restoreBackupCommand `cmd:"" help:"Fill a stopped node's empty data directory from a backup."`
+}
+
+type makeBackupCommand struct {
+	File string `arg:"" help:"It is replaced only by a whole backup. It holds every member's history: keep it safe."`
+}
+
+func (c makeBackupCommand) Run(s *session) error {
+	by, err := s.officer(operator)
+	if err != nil {
+		return err
+	}
+	backup, err := by.Backup(s.ctx)
+	if err != nil {
+		return err
+	}
+	defer backup.Close()
+	var info store.SnapshotInfo
+	err = home.StreamFile(c.File, 0o600, func(file io.Writer) (err error) {
+		info, err = store.VerifySnapshot(io.TeeReader(backup, file))
+		return err
+	})
+	if err != nil {
+		return fmt.Errorf("no backup was made: %w", err)
+	}
+	return s.report(fields{"file": c.File, "region": by.region.Name, "index": info.Position.Index, "bytes": info.Bytes},
+		"%s holds %s as of log entry %d, in %s.", c.File, by.region.Name, info.Position.Index, size(uint64(info.Bytes)))
+}
+
+type verifyBackupCommand struct {
+	File string `arg:""`
+}
+
+func (c verifyBackupCommand) Run(s *session) error {
+	return nil
+}
+
+type restoreBackupCommand struct {
+	File        string   `arg:""`
+	Where       homeFlag `embed:""`
+	WholeRegion bool     `help:"Every node's data is lost. Run this on all five with the same file; the region comes back fenced."`
+}
+
+func (c restoreBackupCommand) Run(s *session) error {
+	h, err := c.Where.open()
+	if err != nil {
+		return err
+	}
+	_, config, err := nodeConfig(h, nil)
+	if err != nil {
+		return err
+	}
+	file, err := os.Open(c.File)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	restore, next := node.RestoreNode, "Start it, and it catches up from the others before it votes or answers."
+	if c.WholeRegion {
+		if running, err := s.regionRuns(h); err != nil {
+			return err
+		} else if running {
+			return failf("%s is still running, so nothing was restored", h.Config.Region).
+				hinting("restore this node alone, without --whole-region")
+		}
+		restore, next = node.RestoreRegion, "Restore the other four before starting any. The region stays read-only until the trustees reconcile it."
+	}
+	if err := restore(config, bufio.NewReaderSize(file, 1<<20)); err != nil {
+		return fmt.Errorf("nothing was restored: %w", err)
+	}
+	return s.report(fields{"restored": config.DataDir, "fenced": c.WholeRegion}, "Restored. %s", next)
+}

@@ -1,0 +1,161 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"runtime/debug"
+	"time"
+
+	"github.com/coreos/go-systemd/v22/daemon"
+
+	"kestrelsound.coop/islandline/internal/api"
+	"kestrelsound.coop/islandline/internal/courier"
+	"kestrelsound.coop/islandline/internal/home"
+	"kestrelsound.coop/islandline/internal/node"
+)
+
+// drainTime is how long orders in flight get to finish at shutdown.
+const drainTime = 5 * time.Second
+
+type nodeCommand struct {
+	Where    homeFlag   `embed:""`
+	Monitor  string     `env:"ISLANDLINE_MONITOR" placeholder:"HOST:PORT" help:"Serve /metrics and /debug/pprof here, in plain HTTP and to anyone. Keep it private."`
+	LogLevel slog.Level `env:"ISLANDLINE_LOG_LEVEL" default:"info" help:"debug, info, warn or error."`
+}
+
+func (c nodeCommand) Run(s *session) (err error) {
+	h, err := c.Where.open()
+	if err != nil {
+		return err
+	}
+	log := c.logger(s).With("region", h.Config.Region, "node", h.Config.Node)
+	papers, config, err := nodeConfig(h, log)
+	if err != nil {
+		return err
+	}
+	budgetMemory(h.Config)
+	if config.RunDir == "" && config.MarkDir == "" {
+		log.Warn("with no run_dir or mark_dir, this node needs three others up to restart")
+	}
+	n, err := node.Open(config)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, n.Close()) }()
+	links, err := courier.Open(n, courier.Config{
+		Dir: h.CourierDir(), Listen: h.Listen().Link, Via: h.Config.Via, Log: log,
+		BitsPerSecond: h.Config.LinkBitsPerSecond, RelayQuota: h.Config.RelayQuotaMiB << 20,
+	})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, links.Close()) }()
+	ctx, stop := context.WithCancel(s.ctx)
+	kept := make(chan struct{})
+	go func() { keepHome(ctx, h, papers, n, log); close(kept) }()
+	defer func() { stop(); <-kept }()
+	return c.serve(ctx, h, api.Config{Node: n, Courier: links, Rehearsal: h.Config.Rehearsal, Log: log})
+}
+
+func nodeConfig(h *home.Home, log *slog.Logger) (*home.Papers, node.Config, error) {
+	papers, err := h.Papers()
+	if errors.Is(err, fs.ErrNotExist) {
+		err = usagef("%s has no charter yet", h.Dir).hinting(`"islandline init join" installs it`)
+	}
+	if err != nil {
+		return nil, node.Config{}, err
+	}
+	config, err := h.Node(papers, log)
+	return papers, config, err
+}
+
+func (c nodeCommand) logger(s *session) *slog.Logger {
+	options := &slog.HandlerOptions{Level: c.LogLevel}
+	if s.JSON {
+		return slog.New(slog.NewJSONHandler(s.stderr, options))
+	}
+	return slog.New(slog.NewTextHandler(s.stderr, options))
+}
+
+// serve answers members until ctx ends or the node stops by itself.
+func (c nodeCommand) serve(ctx context.Context, h *home.Home, config api.Config) error {
+	certificate, err := h.Certificate()
+	if err != nil {
+		return err
+	}
+	config.Certificate = func() (*tls.Certificate, error) { return &certificate, nil }
+	server := api.New(config)
+	if c.Monitor != "" {
+		listener, err := net.Listen("tcp", c.Monitor)
+		if err != nil {
+			return err
+		}
+		defer listener.Close()
+		go (&http.Server{Handler: server.Monitoring(), ReadHeaderTimeout: 10 * time.Second}).Serve(listener)
+	}
+	listener, err := net.Listen("tcp", h.Listen().API)
+	if err != nil {
+		return err
+	}
+	failed := make(chan error, 1)
+	go func() { failed <- server.Serve(listener) }()
+	config.Log.Info("listening", "api", h.Listen().API, "certificate_expires", certificate.Leaf.NotAfter)
+	// A node may have to wait for its peers for days, so started is not ready.
+	daemon.SdNotify(false, daemon.SdNotifyReady)
+	select {
+	case <-ctx.Done():
+	case <-config.Node.Done():
+		err = config.Node.Err()
+	case err = <-failed:
+	}
+	config.Log.Info("stopping")
+	daemon.SdNotify(false, daemon.SdNotifyStopping)
+	draining, cancel := context.WithTimeout(context.Background(), drainTime)
+	defer cancel()
+	server.Shutdown(draining) // Whoever is cut off sends the same order to another node.
+	return err
+}
+
+// keepHome keeps in the home what the node would need if its data were lost:
+// that its region exists, and the amendments that name its peers.
+func keepHome(ctx context.Context, h *home.Home, papers *home.Papers, n *node.Node, log *slog.Logger) {
+	if n.WaitReady(ctx) != nil {
+		return
+	}
+	log.Info("ready")
+	_, err := h.EndFounding()
+	for saved := papers.Current.Number; ; err = nil {
+		if n.Charter().Number > saved {
+			if err = cmp.Or(papers.Amend(n.Amendments()...), papers.Write(h.CharterFile())); err == nil {
+				saved = papers.Current.Number
+			}
+		}
+		if err != nil {
+			log.Error("could not bring the home up to date", "error", err)
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(time.Second):
+		}
+	}
+}
+
+// budgetMemory trades memory for fewer collections, each of which shows in the
+// slowest payments. Half of the budget is left for the store's caches, which
+// are outside Go's heap. GOGC and GOMEMLIMIT override it.
+func budgetMemory(config home.Config) {
+	if os.Getenv("GOGC") == "" && !config.Small {
+		debug.SetGCPercent(400)
+	}
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(cmp.Or(config.MemoryMiB, 2048) << 20 / 2)
+	}
+}

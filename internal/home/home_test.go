@@ -1,0 +1,149 @@
+package home_test
+
+import (
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/charter/chartertest"
+	"kestrelsound.coop/islandline/internal/home"
+)
+
+func must[Value any](value Value, err error) Value {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// A founding is a home that a charter names as node 1 of r1.
+type founding struct {
+	*chartertest.Network
+	home        *home.Home
+	authority   *home.Authority
+	certificate []byte
+}
+
+func newFounding(t *testing.T) founding {
+	f := founding{Network: chartertest.New(t.Name(), 1)}
+	f.home = must(home.Create(t.TempDir(), home.Config{Region: "r1", Node: 1, RunDir: t.TempDir()}))
+	f.authority = must(home.CreateAuthority(t.TempDir(), "Test", "coop.internal"))
+	card := must(f.home.Card())
+	f.certificate = must(f.authority.Certify(card))
+	f.Charter.Authority = string(f.authority.PEM)
+	f.Charter.Regions[0].Hostname, f.Charter.Regions[0].Nodes[0] = "r1.coop.internal", card.Node
+	return f
+}
+
+func (f founding) papers() *home.Papers { return must(home.OpenPapers(f.Sign(f.Charter.Draft()))) }
+
+func (f founding) amendment(number uint64) []byte {
+	return f.Sign(charter.Amendment{Network: f.Charter.Network, Number: number, Reason: "islandline amendment v1\n"}.Draft())
+}
+
+func TestAnEmptiedNodeCannotFoundAgain(t *testing.T) {
+	f := newFounding(t)
+	if err := errors.Join(f.home.Join(f.papers(), f.certificate), f.home.Found(), os.RemoveAll(f.home.DataDir())); err != nil {
+		t.Fatal(err)
+	}
+	if err := must(home.Open(f.home.Dir)).Found(); !errors.Is(err, home.ErrFounded) {
+		t.Errorf("founding again: %v", err)
+	}
+}
+
+func TestAHomeKeepsToItsNetworkAndItsNewestCharter(t *testing.T) {
+	f := newFounding(t)
+	amended := f.papers()
+	err := errors.Join(amended.Amend(f.amendment(1), f.amendment(2)), f.home.Join(amended, f.certificate), f.home.Join(f.papers(), f.certificate))
+	if held := must(f.home.Papers()); err != nil || held.Current.Number != 2 {
+		t.Errorf("it holds %d amendments: %v", held.Current.Number, err)
+	}
+	f.Charter.Network[0]++
+	if err := f.home.Join(f.papers(), f.certificate); err == nil {
+		t.Error("it joined a second network")
+	}
+}
+
+func TestAHomeRefusesACharterThatNamesOtherKeys(t *testing.T) {
+	f := newFounding(t)
+	f.Charter.Regions[0].Nodes[0] = charter.NewNodeKeys().Public(1)
+	if err := f.home.Join(f.papers(), f.certificate); err == nil {
+		t.Error("it joined")
+	}
+}
+
+func TestRotationKeepsEverySecretThatTheCharterMayName(t *testing.T) {
+	f := newFounding(t)
+	before := must(f.home.Card()).Node
+	if err := f.home.Rotate(false); err != nil {
+		t.Fatal(err)
+	}
+	after, reopened := must(home.ReadCard(f.home.CardFile())).Node, must(home.Open(f.home.Dir))
+	if after.CheckpointKey == before.CheckpointKey || after.CargoKey == before.CargoKey || after.TLSKey != before.TLSKey {
+		t.Errorf("the card went from %v to %v", before, after)
+	}
+	if _, err := reopened.Region(f.Charter); err != nil || len(reopened.Keys.Cargo) != 2 {
+		t.Errorf("%d cargo secrets: %v", len(reopened.Keys.Cargo), err)
+	}
+}
+
+func TestTheAuthorityCanCertifyNothingOutsideItsDomain(t *testing.T) {
+	f := newFounding(t)
+	roots := x509.NewCertPool()
+	roots.AppendCertsFromPEM(f.authority.PEM)
+	for host, accepted := range map[string]bool{"till.coop.internal": true, "bank.example.com": false, "192.0.2.1": false, "2001:db8::1": false} {
+		block, _ := pem.Decode(must(f.authority.Certify(must(f.home.Card()), host)))
+		_, err := must(x509.ParseCertificate(block.Bytes)).Verify(x509.VerifyOptions{Roots: roots, DNSName: host})
+		if (err == nil) != accepted {
+			t.Errorf("%s: %v", host, err)
+		}
+	}
+}
+
+func TestSecretsAreNeverReplacedNorReadableByOthers(t *testing.T) {
+	f := newFounding(t)
+	path := filepath.Join(f.home.Dir, "baker.key")
+	key := home.KeyFile{Secret: charter.NewSecret()}
+	if err := errors.Join(key.Create(path), key.Update(path), f.home.Rotate(true)); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := home.Create(f.home.Dir, home.Config{}); !errors.Is(err, fs.ErrExist) || !errors.Is(key.Create(path), fs.ErrExist) {
+		t.Error("a secret was replaced")
+	}
+	for _, name := range []string{"baker.key", "keys.json", "api.key"} {
+		if mode := must(os.Stat(filepath.Join(f.home.Dir, name))).Mode(); mode&0o077 != 0 {
+			t.Errorf("%s has mode %v", name, mode)
+		}
+	}
+}
+
+func TestAFailedWriteLeavesTheOldFileAndNoOther(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "backup")
+	if err := home.WriteFile(path, []byte("old"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	err := home.StreamFile(path, 0o600, func(w io.Writer) error {
+		io.WriteString(w, "half of the new")
+		return io.ErrUnexpectedEOF
+	})
+	if content := string(must(os.ReadFile(path))); err == nil || content != "old" || len(must(os.ReadDir(filepath.Dir(path)))) != 1 {
+		t.Errorf("the file holds %q: %v", content, err)
+	}
+}
+
+func TestAMisspeltSettingIsAnError(t *testing.T) {
+	f := newFounding(t)
+	if err := os.WriteFile(filepath.Join(f.home.Dir, "config.json"), []byte(`{"markdir": "/mnt"}`), 0o644); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := home.Open(f.home.Dir); err == nil || !strings.Contains(err.Error(), "markdir") {
+		t.Error(err)
+	}
+}
