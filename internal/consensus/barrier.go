@@ -70,7 +70,7 @@ func (c *Core) question() []byte {
 // keeps it until then.
 func (c *Core) admitRead(question *pb.Message) {
 	cleanAndHeard := func(p *peer) Standing {
-		if p.standing == Clean && c.heardWithin(p, leaseTicks) {
+		if c.standingIfHeard(p) == Clean {
 			return Clean
 		}
 		return Lost

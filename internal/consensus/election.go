@@ -97,8 +97,9 @@ func (c *Core) changeOfOffice(was raft.StateType, newTerm bool) {
 		e.matched, e.deafUntil = 0, 0
 	}
 	if was == raft.StateLeader {
-		c.leading = nil
-		c.resign(newTerm)
+		if c.leading = nil; !newTerm {
+			c.resign()
+		}
 	}
 	switch {
 	case c.leader != 0:
@@ -124,16 +125,21 @@ func (c *Core) changeOfOffice(was raft.StateType, newTerm bool) {
 
 // resign tells the followers not to wait out their lease. A leader that has gone
 // deaf can still do that.
-func (c *Core) resign(deposed bool) {
-	if deposed {
-		return
-	}
+func (c *Core) resign() {
 	c.logger.Warn("this node stops leading", "term", c.term)
 	for _, id := range c.members.Voters {
 		if id != c.self.id {
 			c.send(c.envelope(resignMessage, id))
 		}
 	}
+}
+
+// stepDown ends this node's leadership with no successor. Raft has no call for
+// that, but gives way at any news of a later term.
+func (c *Core) stepDown() {
+	c.step(&pb.Message{Type: pb.MsgHeartbeatResp.Enum(), From: &c.self.id, Term: new(c.term + 1)})
+	c.drain()
+	c.resign()
 }
 
 // HandOver starts passing leadership to the best placed voter, and reports

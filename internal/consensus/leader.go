@@ -32,6 +32,9 @@ type leadership struct {
 	changing uint64
 	// earlierCommit is the commit index a tick ago.
 	earlierCommit uint64
+	// stalledTicks have passed without a commit, with a quorum in touch.
+	stalledTicks int
+	metNewBoot   bool
 }
 
 // A queue holds the batches that wait for a round.
@@ -154,12 +157,28 @@ func (c *Core) welcome() {
 func (c *Core) tickLeader() {
 	stuck := c.writer.busy && c.now-c.writer.since > stuckTicks || c.applying.stuck(c.now) && c.outrun()
 	l := c.leading
-	if l.misled || stuck {
+	if c.commit > l.earlierCommit || c.commit == c.last || !c.isQuorum(c.standingIfHeard) {
+		l.stalledTicks = 0
+	}
+	l.stalledTicks++
+	switch {
+	case l.stalledTicks > stuckTicks && l.metNewBoot:
+		// A new boot counts only from its welcome on, which flow control may
+		// keep from it. In a new term it counts from the start.
+		c.stepDown()
+	case l.misled || stuck:
 		c.HandOver()
-	} else {
+	default:
 		c.converge()
 	}
 	l.earlierCommit = c.commit
+}
+
+func (c *Core) standingIfHeard(p *peer) Standing {
+	if c.heardWithin(p, leaseTicks) {
+		return p.standing
+	}
+	return Lost
 }
 
 // outrun reports whether another voter has applied more than this node.

@@ -69,6 +69,7 @@ func (c *Core) meet(p *peer, boot uint64) {
 	*p = peer{id: p.id, boot: boot, metIn: c.term}
 	if c.leading != nil {
 		p.metAt, p.inherited = c.last, c.match(p.id)
+		c.leading.metNewBoot = true
 	}
 }
 

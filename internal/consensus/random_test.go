@@ -21,6 +21,14 @@ func TestAgreementSurvivesRandomFaults(t *testing.T) {
 	}
 }
 
+// In these, a leader met a restarted node behind more uncommitted entries than
+// flow control would send it, and needed it for a quorum.
+func TestALeaderStalledByANewBootMakesWay(t *testing.T) {
+	for _, seed := range []uint64{1943, 2722, 2823} {
+		weather(t, seed)
+	}
+}
+
 func TestASeedReplaysExactly(t *testing.T) {
 	seed := rand.Uint64()
 	t.Logf("seed %d", seed)
