@@ -10,13 +10,10 @@ import (
 	"os"
 	"os/signal"
 	"syscall"
-	"time"
 
 	"github.com/alecthomas/kong"
 
 	"kestrelsound.coop/islandline/internal/drill"
-	"kestrelsound.coop/islandline/internal/drill/measure"
-	"kestrelsound.coop/islandline/internal/drill/record"
 )
 
 var errBroken = errors.New("a promise was broken")
@@ -65,21 +62,6 @@ func (c *scenarioCommand) Run(ctx context.Context) error {
 	return c.Output.write(report)
 }
 
-type checkCommand struct {
-	Records []string      `arg:"" help:"A saved record, or the shares of one." type:"existingfile"`
-	Skew    time.Duration `help:"How far apart the clocks of the shares' machines may have been."`
-	Output  output        `embed:""`
-}
-
-func (c *checkCommand) Run() error {
-	r, err := record.Load(c.Records...)
-	if err != nil {
-		return err
-	}
-	r.Skew = max(r.Skew, record.Time(c.Skew))
-	return c.Output.write(drill.Judge(r, measure.Span{}))
-}
-
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
@@ -91,7 +73,10 @@ func main() {
 		options = append(options, kong.DynamicCommand(scenario.Name, scenario.Summary, "Scenarios", &scenarioCommand{scenario: scenario}))
 	}
 	var parts struct {
-		Check checkCommand `cmd:"" help:"Merge saved records and check them." group:"Parts"`
+		Populate populateCommand `cmd:"" help:"Open and fund accounts in a running network." group:"Parts, for many machines"`
+		Offer    offerCommand    `cmd:"" help:"Offer one share of the load." group:"Parts, for many machines"`
+		ReadBack readBackCommand `cmd:"" help:"Merge the shares, read back how everything ended, and check." group:"Parts, for many machines"`
+		Check    checkCommand    `cmd:"" help:"Merge saved records and check them." group:"Parts, for many machines"`
 	}
 	switch err := kong.Parse(&parts, options...).Run(); {
 	case errors.Is(err, errBroken):

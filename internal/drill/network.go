@@ -119,13 +119,13 @@ func (d *Drill) ownNodes() []*localnet.Node {
 // must not be called concurrently.
 func (d *Drill) Populate(ctx context.Context, region *localnet.Region, count int, balance charter.Amount) error {
 	count = max(count, 2) // Everyone needs somebody to pay.
-	keys, err := d.Crowd.Join(region.ID, count, region.Treasurer)
+	err := d.Crowd.Join(region.ID, count, region.Treasurer)
 	if err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	if first, err := region.Populate(ctx, keys, balance); err != nil || first != 1 {
+	if first, err := region.Populate(ctx, d.Crowd.Keys(region.ID), balance); err != nil || first != 1 {
 		return cmp.Or(err, fmt.Errorf("%s already had accounts, and a drill needs a fresh network", region.Name))
 	}
 	// Asking every node also opens a connection to each, before any clock starts.

@@ -29,7 +29,7 @@ type Crowd struct {
 // A community is one region's members, numbered from 1, and its treasurer.
 type community struct {
 	client  *client.Client
-	secrets []*charter.Secret
+	secrets []atomic.Pointer[charter.Secret]
 }
 
 // NewCrowd returns a crowd with no members yet.
@@ -37,21 +37,24 @@ func NewCrowd(c *charter.Charter, recorder *record.Recorder) *Crowd {
 	return &Crowd{charter: c, recorder: recorder, regions: map[charter.RegionID]*community{}}
 }
 
-// Join adds a region's members, and returns their keys in order. The keys follow
-// from the network's id, so that every machine that shares the load has them.
-func (c *Crowd) Join(region charter.RegionID, members int, treasurer *charter.Secret) ([]charter.Key, error) {
+// Join adds a region's members.
+func (c *Crowd) Join(region charter.RegionID, members int, treasurer *charter.Secret) error {
 	regional, err := client.New(client.Config{Charter: c.charter, Region: region})
 	if err != nil {
-		return nil, err
+		return err
 	}
-	secrets, keys := make([]*charter.Secret, 1+members), make([]charter.Key, members)
-	secrets[charter.Treasury] = treasurer
-	inParallel(runtime.GOMAXPROCS(0), members, func(i int) {
-		secrets[1+i] = charter.SecretFromSeed(sha256.Sum256(fmt.Appendf(nil, "drill member %v %d %d", c.charter.Network, region, 1+i)))
-		keys[i] = secrets[1+i].Key()
+	c.regions[region] = &community{regional, make([]atomic.Pointer[charter.Secret], 1+members)}
+	c.regions[region].secrets[charter.Treasury].Store(treasurer)
+	return nil
+}
+
+// Keys returns the keys of a region's members, in order.
+func (c *Crowd) Keys(region charter.RegionID) []charter.Key {
+	keys := make([]charter.Key, c.Members(region))
+	inParallel(runtime.GOMAXPROCS(0), len(keys), func(i int) {
+		keys[i] = c.secret(record.Account{Region: region, Account: charter.AccountID(1 + i)}).Key()
 	})
-	c.regions[region] = &community{regional, secrets}
-	return keys, nil
+	return keys
 }
 
 // Close stops following feeds, and releases the connections.
@@ -79,8 +82,13 @@ func (c *Crowd) Client(a record.Account) *client.Client {
 	return c.regions[a.Region].client.As(c.secret(a))
 }
 
+// secret follows from the network's id, so every machine that shares the load has it.
 func (c *Crowd) secret(a record.Account) *charter.Secret {
-	return c.regions[a.Region].secrets[a.Account]
+	held := &c.regions[a.Region].secrets[a.Account]
+	if held.Load() == nil {
+		held.Store(charter.SecretFromSeed(sha256.Sum256(fmt.Appendf(nil, "drill member %v %v", c.charter.Network, a))))
+	}
+	return held.Load()
 }
 
 // neighbour returns some other member of the same region.

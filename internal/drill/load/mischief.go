@@ -65,7 +65,7 @@ func (p prank) payNobody() {
 	p.submit(p.payment)
 }
 
-func (p prank) snoop() { p.crowd.trespass(p.ctx, p.payment.Payee, p.random.IntN(2) == 0) }
+func (p prank) snoop() { p.crowd.trespass(p.ctx, p.payment.Payer, p.random.IntN(2) == 0) }
 
 // readOwnWrite pays, and at once asks every node for the payer's balance.
 func (p prank) readOwnWrite() {

@@ -167,6 +167,10 @@ func (r *Run) play(parent context.Context, m *move) {
 	ctx, cancel := r.patient(parent, m.via)
 	defer cancel()
 	c, call := r.crowd, record.Call{Due: r.Start.Add(m.at), Via: m.via}
+	payee := m.content.Payee
+	if m.content.Crosses() {
+		payee = m.content.Payer // This machine may be unable to reach the other region.
+	}
 	switch m.act {
 	case pay, retry:
 		o := r.orderOf(m)
@@ -187,8 +191,8 @@ func (r *Run) play(parent context.Context, m *move) {
 	case readPayer:
 		_, _ = c.readAccount(ctx, record.AccountRead{Account: m.content.Payer, Call: call})
 	case readPayee:
-		_, _ = c.readAccount(ctx, record.AccountRead{Account: m.content.Payee, Call: call})
+		_, _ = c.readAccount(ctx, record.AccountRead{Account: payee, Call: call})
 	case readPage:
-		_, _ = c.ReadPage(ctx, record.Page{Account: m.content.Payee, Call: call, NewestFirst: true, Limit: 10})
+		_, _ = c.ReadPage(ctx, record.Page{Account: payee, Call: call, NewestFirst: true, Limit: 10})
 	}
 }

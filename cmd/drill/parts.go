@@ -1,0 +1,88 @@
+package main
+
+import (
+	"context"
+	"os"
+	"time"
+
+	"kestrelsound.coop/islandline/internal/drill"
+	"kestrelsound.coop/islandline/internal/drill/measure"
+	"kestrelsound.coop/islandline/internal/drill/record"
+)
+
+// part holds what every part needs to reach a network that runs elsewhere.
+type part struct {
+	Network string `help:"A copy of the network's layout." required:"" placeholder:"DIR"`
+	Save    string `help:"Where this part's record goes." required:"" placeholder:"FILE"`
+	Seed    uint64 `help:"The default is a fresh one. No two shares may have the same."`
+}
+
+func (p part) options() drill.Options {
+	return drill.Options{Network: p.Network, Save: p.Save, Seed: p.Seed, Scale: 1, Progress: os.Stderr}
+}
+
+type populateCommand struct {
+	Part     part  `embed:""`
+	Accounts []int `help:"How many for each region in turn. The last number serves for the rest." required:""`
+}
+
+func (c *populateCommand) Run(ctx context.Context) error {
+	return drill.PopulateAll(ctx, c.Part.options(), c.Accounts)
+}
+
+type offerCommand struct {
+	Part part `embed:""`
+	drill.Share
+}
+
+func (c *offerCommand) Run(ctx context.Context) error {
+	return drill.OfferShare(ctx, c.Part.options(), c.Share)
+}
+
+// shares are saved records, to be merged.
+type shares struct {
+	Records []string      `arg:"" help:"A saved record, or the shares of one." type:"existingfile"`
+	Skew    time.Duration `help:"How far apart the clocks of the shares' machines may have been."`
+}
+
+func (s shares) load() (*record.Record, error) {
+	r, err := record.Load(s.Records...)
+	if err == nil {
+		r.Skew = max(r.Skew, record.Time(s.Skew))
+	}
+	return r, err
+}
+
+type readBackCommand struct {
+	Part   part   `embed:""`
+	Shares shares `embed:""`
+	Lines  uint64 `help:"Read back whole histories up to this many lines in all." default:"4000000"`
+	Output output `embed:""`
+}
+
+func (c *readBackCommand) Run(ctx context.Context) error {
+	r, err := c.Shares.load()
+	if err != nil {
+		return err
+	}
+	options := c.Part.options()
+	options.Lines = c.Lines
+	report, err := drill.ReadBack(ctx, options, r)
+	if err != nil {
+		return err
+	}
+	return c.Output.write(report)
+}
+
+type checkCommand struct {
+	Shares shares `embed:""`
+	Output output `embed:""`
+}
+
+func (c *checkCommand) Run() error {
+	r, err := c.Shares.load()
+	if err != nil {
+		return err
+	}
+	return c.Output.write(drill.Judge(r, measure.Span{}))
+}

@@ -1,0 +1,144 @@
+package drill
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"kestrelsound.coop/islandline/internal/drill/check"
+	"kestrelsound.coop/islandline/internal/drill/measure"
+	"kestrelsound.coop/islandline/internal/drill/record"
+	"kestrelsound.coop/islandline/internal/localnet"
+)
+
+// program is the product, built once for every test.
+var program string
+
+func TestMain(m *testing.M) {
+	dir, err := os.MkdirTemp("", "drill-test-")
+	if err == nil {
+		program, err = localnet.Build(context.Background(), dir)
+	}
+	if err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
+	}
+	defer os.RemoveAll(dir)
+	m.Run()
+}
+
+// rehearse plays a scenario small, on a fresh seed, and demands every promise
+// and every key of its report.
+func rehearse(t *testing.T, name string, options Options, keys ...string) *Report {
+	t.Helper()
+	scenario, _ := Named(name)
+	options.Binary, options.Lines, options.Progress = program, 1e6, t.Output()
+	report, err := Run(t.Context(), scenario, options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	mustHold(t, report)
+	var line bytes.Buffer
+	var object map[string]any
+	if err := report.WriteJSON(&line); err != nil || json.Unmarshal(line.Bytes(), &object) != nil {
+		t.Fatalf("the report is not JSON (%v): %s", err, &line)
+	}
+	always := "scenario seed scale promises_ok acknowledged unanswered payments_per_s p50_ms p99_ms p999_ms " +
+		"worst_window_p99_ms longest_gap_ms peak_rss_mib cores fsync_ms commit"
+	for _, key := range append(strings.Fields(always), keys...) {
+		if object[key] == nil {
+			t.Errorf("the report lacks %s", key)
+		}
+	}
+	return report
+}
+
+func mustHold(t *testing.T, report *Report) {
+	t.Helper()
+	if !report.OK() || report.Verdicts[check.P1].Checked == 0 {
+		_ = report.WriteText(t.Output())
+		t.Fatal("a promise was broken, or nothing was paid")
+	}
+}
+
+func TestSteadyKeepsEveryPromiseAndItsRecordChecksAlone(t *testing.T) {
+	saved := filepath.Join(t.TempDir(), "record")
+	live := rehearse(t, "steady", Options{Scale: 0.02, For: 2 * time.Second, Save: saved}, "disk_bytes_per_payment")
+	r, err := record.Load(saved)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if alone := Judge(r, measure.Span{}); !alone.OK() || alone.Counts != live.Counts || alone.Latency.P99 != live.Latency.P99 {
+		t.Errorf("checked alone it gives %+v, and live it gave %+v", alone.Counts, live.Counts)
+	}
+}
+
+func TestMarketKeepsEveryPromise(t *testing.T) {
+	rehearse(t, "market", Options{Scale: 0.02}, "burst_s", "kill_gap_ms", "pause_gap_ms", "deaf_gap_ms")
+}
+
+func TestPeakKeepsEveryPromiseInBatchesToOneMerchant(t *testing.T) {
+	rehearse(t, "peak", Options{Scale: 0.002, For: 1500 * time.Millisecond, Batch: 16, Hot: true}, "offered_per_s")
+}
+
+func TestOverloadKeepsEveryPromise(t *testing.T) {
+	rehearse(t, "overload", Options{Scale: 0.01, For: 3 * time.Second, Rate: 1000}, "goodput_per_s", "recovery_s")
+}
+
+func TestAgedKeepsEveryPromise(t *testing.T) {
+	rehearse(t, "aged", Options{Scale: 0.001, For: 3 * time.Second}, "restart_s", "catch_up_s")
+}
+
+func TestStormKeepsEveryPromiseThroughEveryKindOfFault(t *testing.T) {
+	report := rehearse(t, "storm", Options{Scale: 0.03, For: 10 * time.Second}, "faults")
+	suffered := report.Figures.Get("fault_kinds").(map[string]int)
+	for _, fault := range squallFaults {
+		if suffered[fault.kind] == 0 {
+			t.Errorf("there was no %s", fault.kind)
+		}
+	}
+}
+
+func TestSharesFromSeparateProcessesMergeIntoOneGoodRecord(t *testing.T) {
+	dir := t.TempDir()
+	network, err := localnet.Create(localnet.Plan{Dir: filepath.Join(dir, "network"), Regions: localnet.Regions(2)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer network.Close()
+	network.Binary = program
+	var files []string
+	next := func() Options {
+		files = append(files, filepath.Join(dir, fmt.Sprint("record", len(files))))
+		return Options{Scale: 1, Network: network.Dir, Save: files[len(files)-1], Lines: 1e6}
+	}
+	if err := network.Start(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	if err := PopulateAll(t.Context(), next(), []int{50, 20}); err != nil {
+		t.Fatal(err)
+	}
+	for _, region := range []int{0, 0, 1} {
+		share := Share{Opened: files[0], Region: network.Regions[region].Name, Rate: 200, For: time.Second / 2, Crossing: 0.3}
+		if err := OfferShare(t.Context(), next(), share); err != nil {
+			t.Fatal(err)
+		}
+	}
+	merged, err := record.Load(files...)
+	if err != nil {
+		t.Fatal(err)
+	}
+	report, err := ReadBack(t.Context(), next(), merged)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if mustHold(t, report); report.Imported == 0 {
+		t.Error("nothing crossed")
+	}
+}

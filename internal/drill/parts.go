@@ -1,0 +1,99 @@
+package drill
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"kestrelsound.coop/islandline/internal/drill/record"
+	"kestrelsound.coop/islandline/internal/localnet"
+)
+
+// The parts of a drill, for a network that runs on other machines: PopulateAll
+// once, OfferShare on each machine that makes load, and ReadBack once. Each saves
+// a record, and it is for the operator to start them and to carry the files.
+
+// part runs one of them, with the members of the regions that are open so far.
+func part(ctx context.Context, options Options, opened []record.Opening, play func(*Drill) error) (err error) {
+	d, err := newDrill("parts", options)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, d.close(false)) }()
+	if err := d.Start(ctx, localnet.Plan{}); err != nil {
+		return err
+	}
+	for _, opening := range opened {
+		if d.Net.Charter.Region(opening.Region) == nil {
+			return fmt.Errorf("the record is of another network, which has a region %d", opening.Region)
+		}
+		if err := d.Crowd.Join(opening.Region, opening.Count, d.Net.Regions[opening.Region-1].Treasurer); err != nil {
+			return err
+		}
+	}
+	if err := play(d); err != nil {
+		return err
+	}
+	return d.Record.Record().Save(d.Save)
+}
+
+// PopulateAll opens so many accounts in each region in turn.
+func PopulateAll(ctx context.Context, options Options, accounts []int) error {
+	return part(ctx, options, nil, func(d *Drill) error {
+		for i, region := range d.Net.Regions {
+			if err := d.Populate(ctx, region, accounts[min(i, len(accounts)-1)], usualBalance); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// A Share is one machine's part of the load.
+type Share struct {
+	Opened   string        `help:"The record that populate saved." required:"" placeholder:"FILE"`
+	Region   string        `help:"The region whose members pay." required:""`
+	Rate     float64       `help:"Payments a second." default:"4000"`
+	For      time.Duration `help:"How long." default:"1m"`
+	Batch    int           `help:"Orders in each request."`
+	Crossing float64       `help:"The share of payments that go to other regions."`
+	Mischief float64       `help:"The share that come with a cancel, a forgery or a deadline."`
+}
+
+// OfferShare offers a share of the load, and gets an answer to every order.
+func OfferShare(ctx context.Context, options Options, share Share) error {
+	opened, err := record.Load(share.Opened)
+	if err != nil {
+		return err
+	}
+	return part(ctx, options, opened.Openings, func(d *Drill) error {
+		region := d.Net.Region(share.Region)
+		if region == nil || share.Rate <= 0 || share.For <= 0 {
+			return fmt.Errorf("a share needs a rate, a time, and one of the network's regions, not %q", share.Region)
+		}
+		spec := d.Usual(region)
+		spec.Rate, spec.For, spec.Batch, spec.Mischief = share.Rate, share.For, share.Batch, share.Mischief
+		for _, opening := range opened.Openings {
+			if opening.Region != region.ID {
+				spec.Destinations, spec.Crossing = append(spec.Destinations, opening.Region), share.Crossing
+			}
+		}
+		d.Offer(ctx, spec).Wait()
+		latency := d.Latency(0, 0)
+		d.Sayf("%s: %.0f payments a second, p99 %v, worst window %v", region.Name, latency.PerSecond(), latency.P99, latency.WorstWindowP99)
+		d.Crowd.Resolve(ctx, d.Rand("replays"))
+		return nil
+	})
+}
+
+// ReadBack completes the merged record of all the shares, and judges it.
+func ReadBack(ctx context.Context, options Options, shares *record.Record) (report *Report, err error) {
+	err = part(ctx, options, shares.Openings, func(d *Drill) error {
+		d.Record.Merge(shares)
+		d.readBack(ctx)
+		report = Judge(d.Record.Record(), d.measured)
+		return ctx.Err()
+	})
+	return report, err
+}
