@@ -71,6 +71,7 @@ type commands struct {
 	Vouch    vouchCommand    `cmd:"" group:"Operators" help:"Tell a waiting node that its disk is current."`
 	Stepdown stepdownCommand `cmd:"" group:"Operators" help:"Have the leader hand over to another node."`
 
+	Audit   auditCommand   `cmd:"" group:"Anyone" help:"Account for the whole supply, online or from a drive."`
 	Verify  verifyCommand  `cmd:"" group:"Anyone" help:"Check a certificate, refusal or other signed file, offline."`
 	Charter charterCommand `cmd:"" group:"Anyone" help:"Show the charter, or fetch its amendments."`
 }

@@ -96,7 +96,7 @@ func (s *story) cancel(member ledgertest.Member, index uint64) ledger.Receipt {
 func (s *story) historyEnds(member ledgertest.Member, want ...ledger.PostingKind) {
 	s.Helper()
 	var got []ledger.PostingKind
-	for _, posting := range member.Region.Books.History(member.Account) {
+	for _, posting := range member.Region.Books.Postings(member.Account) {
 		got = append(got, posting.Kind)
 	}
 	if !slices.Equal(got[max(0, len(got)-len(want)):], want) {

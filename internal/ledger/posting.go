@@ -25,6 +25,14 @@ type Posting struct {
 	Memo  string
 }
 
+// An Event is a posting or, if Order is set, the answer to that order. An
+// order's postings come just before its answer.
+type Event struct {
+	Posting Posting
+	Order   *order.Signed
+	Receipt Receipt
+}
+
 // A PostingKind says what happened to an account.
 type PostingKind uint8
 

@@ -8,7 +8,6 @@ import (
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/wire"
-	"kestrelsound.coop/islandline/order"
 )
 
 // A View is the whole ledger at one commit, and holds up nothing. It answers
@@ -169,19 +168,12 @@ func (v *View) Between(account charter.AccountID, from, to charter.Time) (first,
 	return first, last
 }
 
-// An Event is a posting or, if Order is set, the answer to that order.
-type Event struct {
-	Posting ledger.Posting
-	Order   *order.Signed
-	Receipt ledger.Receipt
-}
-
 // History yields every posting and receipt, in the order they were written.
-func (v *View) History() iter.Seq[Event] {
-	return func(yield func(Event) bool) {
+func (v *View) History() iter.Seq[ledger.Event] {
+	return func(yield func(ledger.Event) bool) {
 		counts := map[charter.AccountID]uint64{}
 		for record := range v.reader.play(tapeStart) {
-			var event Event
+			var event ledger.Event
 			if record.tag == postingTag {
 				counts[record.link.Account]++
 				event.Posting = v.reader.complete(&record.link, counts[record.link.Account])

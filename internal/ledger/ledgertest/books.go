@@ -18,20 +18,13 @@ import (
 
 // Books are [ledger.Books] in memory. The zero value is empty.
 type Books struct {
-	Postings []ledger.Posting // in commit order
-	Orders   []Answered       // in commit order
-	Kept     [][]byte         // the archive
+	Events []ledger.Event // in commit order
+	Kept   [][]byte       // the archive
 
 	rows     []row // sorted
 	receipts map[orderName]int
 	history  map[charter.AccountID][]int
 	scans    int
-}
-
-// An Answered is an order with its receipt.
-type Answered struct {
-	Signed  *order.Signed
-	Receipt ledger.Receipt
 }
 
 type row struct{ key, value string }
@@ -102,22 +95,22 @@ func (b *Books) Receipt(account charter.AccountID, id order.ID) (ledger.Receipt,
 	if !found {
 		return ledger.Receipt{}, nil, false
 	}
-	return b.Orders[at].Receipt, b.Orders[at].Signed, true
+	return b.Events[at].Receipt, b.Events[at].Order, true
 }
 
 func (b *Books) PutReceipt(signed *order.Signed, r ledger.Receipt) {
 	if b.receipts == nil {
 		b.receipts = map[orderName]int{}
 	}
-	b.receipts[orderName{signed.Account, signed.ID}] = len(b.Orders)
-	b.Orders = append(b.Orders, Answered{signed, r})
+	b.receipts[orderName{signed.Account, signed.ID}] = len(b.Events)
+	b.Events = append(b.Events, ledger.Event{Order: signed, Receipt: r})
 }
 
 func (b *Books) Posting(account charter.AccountID, seq uint64) (ledger.Posting, bool) {
 	if seq == 0 || seq > uint64(len(b.history[account])) {
 		return ledger.Posting{}, false
 	}
-	return b.Postings[b.history[account][seq-1]], true
+	return b.Events[b.history[account][seq-1]].Posting, true
 }
 
 func (b *Books) Post(p *ledger.Posting) {
@@ -125,9 +118,9 @@ func (b *Books) Post(p *ledger.Posting) {
 	if b.history == nil {
 		b.history = map[charter.AccountID][]int{}
 	}
-	b.history[p.Account] = append(b.history[p.Account], len(b.Postings))
-	b.Postings = append(b.Postings, *p)
-	b.Postings[len(b.Postings)-1].Seq = uint64(len(b.history[p.Account]))
+	b.history[p.Account] = append(b.history[p.Account], len(b.Events))
+	b.Events = append(b.Events, ledger.Event{Posting: *p})
+	b.Events[len(b.Events)-1].Posting.Seq = uint64(len(b.history[p.Account]))
 }
 
 func (b *Books) Archived(number uint64) []byte { return b.Kept[number] }
@@ -139,19 +132,28 @@ func (b *Books) Archive(number uint64, raw []byte) {
 	b.Kept = append(b.Kept, slices.Clone(raw))
 }
 
-// History returns an account's postings, oldest first.
-func (b *Books) History(account charter.AccountID) (postings []ledger.Posting) {
+// History yields every posting and receipt, in the order they were written.
+func (b *Books) History() iter.Seq[ledger.Event] { return slices.Values(b.Events) }
+
+// Postings returns an account's history, oldest first.
+func (b *Books) Postings(account charter.AccountID) (postings []ledger.Posting) {
 	for _, at := range b.history[account] {
-		postings = append(postings, b.Postings[at])
+		postings = append(postings, b.Events[at].Posting)
 	}
 	return postings
 }
 
+// Balance returns the balance after an account's last posting.
+func (b *Books) Balance(account charter.AccountID) charter.Amount {
+	last, _ := b.Posting(account, uint64(len(b.history[account])))
+	return last.Balance
+}
+
 // Balances recovers the balances from history, as a store does.
 func (b *Books) Balances() (balances []charter.Amount) {
-	for account, lines := range b.history {
+	for account := range b.history {
 		balances = append(balances, make([]charter.Amount, max(0, int(account)+1-len(balances)))...)
-		balances[account] = b.Postings[lines[len(lines)-1]].Balance
+		balances[account] = b.Balance(account)
 	}
 	return balances
 }
@@ -159,7 +161,7 @@ func (b *Books) Balances() (balances []charter.Amount) {
 // Clone returns books that can go their own way: a backup.
 func (b *Books) Clone() *Books {
 	clone := &Books{
-		Postings: slices.Clone(b.Postings), Orders: slices.Clone(b.Orders), Kept: slices.Clone(b.Kept),
+		Events: slices.Clone(b.Events), Kept: slices.Clone(b.Kept),
 		rows: slices.Clone(b.rows), receipts: maps.Clone(b.receipts), history: maps.Clone(b.history),
 	}
 	for account, lines := range clone.history {
@@ -176,12 +178,10 @@ func (b *Books) Digest() [32]byte {
 		add(r.key)
 		add(r.value)
 	}
-	for _, posting := range b.Postings {
-		add(fmt.Sprint(posting))
-	}
-	for _, answered := range b.Orders {
-		add(string(answered.Signed.Content()))
-		add(fmt.Sprint(answered.Receipt))
+	for _, event := range b.Events {
+		if add(fmt.Sprint(event.Posting, event.Receipt)); event.Order != nil {
+			add(string(event.Order.Content()))
+		}
 	}
 	for _, raw := range b.Kept {
 		add(string(raw))

@@ -1,0 +1,98 @@
+// Package audit checks a network's books without trusting its nodes' word.
+//
+// [Statements] needs only the charter and the regions' signed statements, which
+// travel on every drive. [Deep] takes one region's whole history, and checks it
+// against the signatures of its members and of the other regions.
+package audit
+
+import (
+	"fmt"
+
+	"kestrelsound.coop/islandline/charter"
+)
+
+// A Report accounts for the supply.
+type Report struct {
+	Issued   charter.Amount `json:"issued"`
+	Balances charter.Amount `json:"balances"`
+	InFlight charter.Amount `json:"in_flight"`
+	Loss     charter.Amount `json:"loss"` // booked by the trustees
+	// Difference is the supply that none of the three above accounts for. Unless
+	// the report is Exact, a missing or stale statement may explain it.
+	Difference charter.Amount `json:"difference"`
+	// Exact means that every region has a statement, and that together they are
+	// a state that the network could have been in at one instant.
+	Exact bool `json:"exact"`
+	// Settled means that besides, no export is pending anywhere.
+	Settled bool `json:"settled"`
+
+	Regions  []Region  `json:"regions"`
+	Flights  []Flight  `json:"flights"`
+	Findings []Finding `json:"findings"`
+	// Skipped counts the notices that did not verify.
+	Skipped int `json:"skipped"`
+
+	// Charter is the one given, with the amendments found among the notices.
+	Charter *charter.Charter `json:"-"`
+}
+
+// A Region is what one region's newest statement says.
+type Region struct {
+	ID       charter.RegionID `json:"id"`
+	Name     string           `json:"name"`
+	Made     charter.Time     `json:"made"`
+	Issued   charter.Amount   `json:"issued"`
+	Balances charter.Amount   `json:"balances"`
+	Pending  charter.Amount   `json:"pending"`
+	// Stranded is the part of Pending left from before its streams began afresh.
+	Stranded charter.Amount `json:"stranded"`
+	Missing  bool           `json:"missing"`
+	// Stale means that another region knows of something this one did later.
+	Stale bool `json:"stale"`
+}
+
+// A Flight is the exports from one region that another has not imported. That
+// is less than the source has pending, which includes those it has yet to hear of.
+type Flight struct {
+	Source      charter.RegionID `json:"source"`
+	Destination charter.RegionID `json:"destination"`
+	Count       int64            `json:"count"`
+	Value       charter.Amount   `json:"value"`
+}
+
+// A Finding is something that no delay or lost drive can explain.
+type Finding struct {
+	Code   Code             `json:"code"`
+	Region charter.RegionID `json:"region"` // where to look first; zero for the whole network
+	Text   string           `json:"text"`
+}
+
+// A Code is the stable name of a kind of finding.
+type Code string
+
+// The kinds of finding.
+const (
+	Unbalanced     Code = "unbalanced"      // a region's own figures disagree
+	DecidedTwice   Code = "decided_twice"   // an export was credited twice, or credited and refused
+	NeverExported  Code = "never_exported"  // a credit matches no export
+	NeverRefused   Code = "never_refused"   // a refund matches no refusal
+	NeverImported  Code = "never_imported"  // an export was closed as delivered, and was not
+	Unsettled      Code = "unsettled"       // an outcome arrived and was not acted on
+	Halted         Code = "halted"          // a stream has forked
+	TwoStatements  Code = "two_statements"  // a region signed two under one number
+	UnbookedLoss   Code = "unbooked_loss"   // a restore lost or doubled value
+	ForgedOrder    Code = "forged_order"    // an order lacks its signer's signature
+	ForgedCargo    Code = "forged_cargo"    // an archived slice does not verify
+	UnorderedEntry Code = "unordered_entry" // money moved otherwise than an order said
+)
+
+// maxFindings keeps a wrecked ledger's report readable.
+const maxFindings = 100
+
+type findings []Finding
+
+func (f *findings) add(code Code, region charter.RegionID, format string, args ...any) {
+	if len(*f) < maxFindings {
+		*f = append(*f, Finding{code, region, fmt.Sprintf(format, args...)})
+	}
+}

@@ -1,0 +1,182 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/audit"
+)
+
+type auditCommand struct {
+	Drive   string `placeholder:"DIR" xor:"from" help:"Read the statements on a drive, and ask no region."`
+	Deep    bool   `xor:"from" help:"Also recompute each region that you operate from its history, and check every signature again."`
+	Backup  string `placeholder:"FILE" xor:"from" help:"Do only that, on a backup."`
+	Settled bool   `help:"Fail unless every statement is there and current, and nothing is pending."`
+}
+
+type auditResult struct {
+	audit.Report
+	Unreached []string           `json:"unreached,omitempty"`
+	Deep      []audit.DeepReport `json:"deep,omitempty"`
+}
+
+func (c auditCommand) Run(s *session) error {
+	if c.Backup != "" {
+		return s.auditBackupFile(c.Backup)
+	}
+	var result auditResult
+	notices, err := c.gather(s, &result.Unreached)
+	if err != nil {
+		return err
+	}
+	result.Report = audit.Statements(s.charter, notices)
+	if c.Deep {
+		if result.Deep, err = s.auditOperated(); err != nil {
+			return err
+		}
+	}
+	s.charter = result.Charter
+
+	var p page
+	s.describeSupply(&p, result)
+	findings := result.Findings
+	for _, deep := range result.Deep {
+		s.describeDeep(&p, deep)
+		findings = append(findings, deep.Findings...)
+	}
+	s.describeFindings(&p, findings)
+	if len(findings) == 0 {
+		p.line("%s", verdictOn(result.Report))
+	}
+	if err := s.report(result, "%s", p.String()); err != nil || len(findings) == 0 && (result.Settled || !c.Settled) {
+		return err
+	}
+	return errFinding
+}
+
+// gather has each region that this machine operates make a fresh statement, and
+// takes all the notices that they hold. With no such key, it asks every region.
+func (c auditCommand) gather(s *session, unreached *[]string) (notices [][]byte, err error) {
+	if c.Drive != "" {
+		opened, err := s.openDrive(driveArgument{c.Drive})
+		if err == nil {
+			notices, _ = opened.Notices()
+		}
+		return notices, err
+	}
+	asked, err := s.officers(operator)
+	if err == nil && len(asked) == 0 {
+		asked, err = s.asStranger()
+	}
+	if err != nil {
+		return nil, err
+	}
+	held, failures, ctx := make([][][]byte, len(asked)), make([]error, len(asked)), s.patience()
+	var asking sync.WaitGroup
+	for i, region := range asked {
+		asking.Go(func() { held[i], failures[i] = noticesOf(ctx, region.Client, region.key.Secret != nil) })
+	}
+	asking.Wait()
+	for i, failure := range failures {
+		if failure != nil {
+			*unreached = append(*unreached, asked[i].region.Name)
+		}
+	}
+	if len(*unreached) == len(asked) {
+		return nil, failures[0]
+	}
+	return slices.Concat(held...), nil
+}
+
+func (s *session) asStranger() (strangers []*actor, err error) {
+	for i, region := range s.charter.Regions {
+		if s.Region == "" || s.Region == region.Name {
+			connected, err := s.connect(region.ID)
+			if err != nil {
+				return nil, err
+			}
+			strangers = append(strangers, &actor{Client: connected, region: &s.charter.Regions[i]})
+		}
+	}
+	return strangers, nil
+}
+
+// noticesOf does without a fresh statement if the region will make none, as a
+// fenced one will not. The audit shows the age of the one that it uses.
+func noticesOf(ctx context.Context, region *client.Client, operated bool) ([][]byte, error) {
+	notices, err := region.Notices(ctx)
+	if err == nil && operated {
+		if fresh, err := region.Statement(ctx); err == nil {
+			notices = append(notices, fresh)
+		}
+	}
+	return notices, err
+}
+
+func (s *session) describeSupply(p *page, result auditResult) {
+	p.line("REGION\tISSUED\tBALANCES\tPENDING\tSTATEMENT")
+	for _, region := range result.Regions {
+		if region.Missing {
+			p.line("%s\t\t\t\tmissing", region.Name)
+		} else {
+			p.line("%s\t%s\t%s\t%s\t%s", region.Name, s.money(region.Issued), s.money(region.Balances), s.money(region.Pending), s.ageOf(region))
+		}
+	}
+	if len(result.Flights) > 0 {
+		p.line("\nIN FLIGHT FROM\tTO\tEXPORTS\tVALUE")
+	}
+	for _, flight := range result.Flights {
+		p.line("%s\t%s\t%d\t%s", s.regionName(flight.Source), s.regionName(flight.Destination), flight.Count, s.money(flight.Value))
+	}
+	p.line("\nIssued\t%s\nBalances\t%s\nIn flight\t%s", s.money(result.Issued), s.money(result.Balances), s.money(result.InFlight))
+	if result.Loss != 0 {
+		p.line("Booked as lost\t%s", s.money(result.Loss))
+	}
+	p.line("Difference\t%s\n", s.money(result.Difference))
+	for _, name := range result.Unreached {
+		p.line("No answer from %s.", name)
+	}
+	if result.Skipped > 0 {
+		p.line("Not signed by anyone in the charter, and left out: %s.", count(result.Skipped, "notice"))
+	}
+}
+
+func (s *session) ageOf(region audit.Region) string {
+	switch {
+	case region.Stale:
+		return when(region.Made) + ", stale"
+	case region.Stranded != 0:
+		return fmt.Sprintf("%s, with %s stranded", when(region.Made), s.money(region.Stranded))
+	}
+	return when(region.Made)
+}
+
+func (s *session) describeFindings(p *page, findings []audit.Finding) {
+	if len(findings) > 0 {
+		p.line("The audit does not balance:")
+	}
+	for _, finding := range findings {
+		p.line("  %s%s (%s)", s.prefixOf(finding.Region), finding.Text, finding.Code)
+	}
+}
+
+func (s *session) prefixOf(region charter.RegionID) string {
+	if region == 0 {
+		return ""
+	}
+	return s.regionName(region) + ": "
+}
+
+func verdictOn(report audit.Report) string {
+	switch {
+	case report.Settled:
+		return "The audit balances, and everything is settled."
+	case report.Exact:
+		return "The audit balances. Some exports are still pending."
+	}
+	return "Nothing is wrong so far, but the sums are not exact while a statement is missing or stale, or value is stranded."
+}

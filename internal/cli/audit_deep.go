@@ -1,0 +1,84 @@
+package cli
+
+import (
+	"io"
+	"os"
+	"path/filepath"
+
+	"kestrelsound.coop/islandline/internal/audit"
+)
+
+func (s *session) auditBackupFile(path string) error {
+	if err := s.readCharter(); err != nil {
+		return err
+	}
+	backup, err := os.Open(path)
+	if err != nil {
+		return usagef("%v", err)
+	}
+	defer backup.Close()
+	scratch, err := os.MkdirTemp("", "islandline-audit")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(scratch)
+	report, err := audit.Backup(s.ctx, s.papers.Founding, backup, scratch)
+	if err != nil {
+		return err
+	}
+	var p page
+	s.describeDeep(&p, report)
+	s.describeFindings(&p, report.Findings)
+	if err := s.report(report, "%s", p.String()); err != nil || len(report.Findings) == 0 {
+		return err
+	}
+	return errFinding
+}
+
+// auditOperated audits a fresh backup of each region that this machine operates.
+func (s *session) auditOperated() (reports []audit.DeepReport, err error) {
+	operated, err := s.officers(operator)
+	if err == nil && len(operated) == 0 {
+		err = usagef("a deep audit needs an operator's key").hinting("or ask an operator for a backup, and name it with --backup")
+	}
+	for i := 0; err == nil && i < len(operated); i++ {
+		var report audit.DeepReport
+		report, err = s.auditRegion(operated[i])
+		reports = append(reports, report)
+	}
+	return reports, err
+}
+
+func (s *session) auditRegion(operated *actor) (report audit.DeepReport, err error) {
+	scratch, err := os.MkdirTemp("", "islandline-audit")
+	if err != nil {
+		return report, err
+	}
+	defer os.RemoveAll(scratch)
+	backup, err := os.Create(filepath.Join(scratch, "backup"))
+	if err != nil {
+		return report, err
+	}
+	defer backup.Close()
+	stream, err := operated.Backup(s.ctx)
+	if err != nil {
+		return report, err
+	}
+	defer stream.Close()
+	length, err := io.Copy(backup, stream)
+	if err != nil {
+		return report, failf("fetching the history of %s: %v", operated.region.Name, err).
+			hinting("it needs room for two copies of the ledger; TMPDIR says where")
+	}
+	return audit.Backup(s.ctx, s.papers.Founding, io.NewSectionReader(backup, 0, length), filepath.Join(scratch, "store"))
+}
+
+func (s *session) describeDeep(p *page, deep audit.DeepReport) {
+	verdict := "All of it holds."
+	if len(deep.Findings) > 0 {
+		verdict = "It does not hold."
+	}
+	p.line("%s: %s, %s and %s checked again; %s come to %s. %s", s.regionName(deep.Region),
+		count(deep.Postings, "posting"), count(deep.Orders, "signed order"), count(deep.Slices, "slice"),
+		count(deep.Accounts, "account"), s.money(deep.Balances), verdict)
+}
