@@ -11,6 +11,7 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/consensus"
+	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/store"
 )
 
@@ -109,7 +110,31 @@ func (c Config) openStore() (*store.Store, error) {
 	if c.Small {
 		config.Memory = store.Small
 	}
-	return store.Open(config)
+	books, err := store.Open(config)
+	if err != nil {
+		return nil, err
+	}
+	if err := c.admitRegion(books); err != nil {
+		return nil, errors.Join(err, books.Close())
+	}
+	return books, nil
+}
+
+// admitRegion starts the new ledger of a region that was added to the network
+// from the amendment that added it. Every node stops at that one, however many
+// more it holds, so all begin the log in the same state.
+func (c Config) admitRegion(books *store.Store) (err error) {
+	if c.Charter.Region(c.Region) != nil || books.Applied().Index > 0 {
+		return nil
+	}
+	failed := books.Apply(store.Position{}, func(l *ledger.Ledger) {
+		for _, amendment := range c.Amendments {
+			if err == nil && l.Charter().Region(c.Region) == nil {
+				_, err = l.ApplyNotice(0, amendment)
+			}
+		}
+	})
+	return errors.Join(err, failed)
 }
 
 // condemn tells the next start that the store is corrupt, though it may open.
