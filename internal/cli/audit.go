@@ -68,10 +68,7 @@ func (c auditCommand) gather(s *session, unreached *[]string) (notices [][]byte,
 		}
 		return notices, err
 	}
-	asked, err := s.officers(operator)
-	if err == nil && len(asked) == 0 {
-		asked, err = s.asStranger()
-	}
+	asked, err := s.watchers()
 	if err != nil {
 		return nil, err
 	}
@@ -90,19 +87,6 @@ func (c auditCommand) gather(s *session, unreached *[]string) (notices [][]byte,
 		return nil, failures[0]
 	}
 	return slices.Concat(held...), nil
-}
-
-func (s *session) asStranger() (strangers []*actor, err error) {
-	for i, region := range s.charter.Regions {
-		if s.Region == "" || s.Region == region.Name {
-			connected, err := s.connect(region.ID)
-			if err != nil {
-				return nil, err
-			}
-			strangers = append(strangers, &actor{Client: connected, region: &s.charter.Regions[i]})
-		}
-	}
-	return strangers, nil
 }
 
 // noticesOf does without a fresh statement if the region will make none, as a

@@ -48,7 +48,7 @@ type verifyBackupCommand struct {
 }
 
 func (c verifyBackupCommand) Run(s *session) error {
-	return nil
+	return s.auditBackupFile(c.File)
 }
 
 type restoreBackupCommand struct {

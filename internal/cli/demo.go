@@ -126,7 +126,7 @@ func (c regionControl) Run(s *session, command *kong.Context) error {
 }
 
 type boatControl struct {
-	Ports []string `arg:"" optional:"" name:"region" help:"Its ports of call. Default: every region, there and back."`
+	Ports []string `arg:"" optional:"" name:"region" help:"Its ports of call. Default: round every region until all is settled."`
 }
 
 func (c boatControl) Run(s *session) error { return s.control("boat", c.Ports...) }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -30,7 +31,7 @@ func (c exportCommand) Run(s *session) error {
 		return err
 	}
 	var p page
-	p.line("%s to %s, sent %s: %s", s.money(export.Amount), export.Payee, when(export.Time), sentence(export.Words))
+	p.line("%s to %s, sent %s: %s", s.money(export.Amount), payeeOf(export), when(export.Time), sentence(export.Words))
 	type fetch func(context.Context, charter.AccountID, client.ExportID) ([]byte, error)
 	for file, fetch := range map[string]fetch{c.Certificate: payer.Certificate, c.Refusal: payer.Refusal} {
 		if file == "" {
@@ -46,6 +47,10 @@ func (c exportCommand) Run(s *session) error {
 		p.line(`Saved %s. "islandline verify" checks it offline, and "islandline submit" hands it in.`, file)
 	}
 	return s.report(export, "%s", &p)
+}
+
+func payeeOf(export client.Export) string {
+	return cmp.Or(export.Payee, "your purse in "+export.Region)
 }
 
 func awaitSettled(ctx context.Context, payer *client.Client, account charter.AccountID, id client.ExportID) (client.Export, error) {
@@ -76,7 +81,7 @@ func (pendingCommand) Run(s *session) error {
 			return err
 		}
 		for _, export := range found.Exports {
-			p.line("%s\t%s\t%s\t%s\t%s", export.ID, when(export.Time), s.money(export.Amount), export.Payee, export.Words)
+			p.line("%s\t%s\t%s\t%s\t%s", export.ID, when(export.Time), s.money(export.Amount), payeeOf(export), export.Words)
 			after = &export.ID
 		}
 		exports, more = append(exports, found.Exports...), found.More

@@ -130,6 +130,9 @@ func keepHome(ctx context.Context, h *home.Home, papers *home.Papers, n *node.No
 		return
 	}
 	log.Info("ready")
+	for _, amendment := range papers.Amendments {
+		n.Notice(ctx, amendment) // A new or restored region may lack some. If this fails, couriers bring them.
+	}
 	_, err := h.EndFounding()
 	for saved := papers.Current.Number; ; err = nil {
 		if n.Charter().Number > saved {

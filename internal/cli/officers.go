@@ -73,3 +73,22 @@ func (s *session) officer(role role) (*actor, error) {
 		return officers[0], nil
 	}
 }
+
+// watchers returns an operator of each region for which we hold one's key, or
+// failing that, a stranger to each region.
+func (s *session) watchers() ([]*actor, error) {
+	watchers, err := s.officers(operator)
+	if err != nil || len(watchers) > 0 {
+		return watchers, err
+	}
+	for i, region := range s.charter.Regions {
+		if s.Region == "" || s.Region == region.Name {
+			stranger, err := s.connect(region.ID)
+			if err != nil {
+				return nil, err
+			}
+			watchers = append(watchers, &actor{Client: stranger, region: &s.charter.Regions[i]})
+		}
+	}
+	return watchers, nil
+}

@@ -60,25 +60,6 @@ func (c statusCommand) Run(s *session) error {
 	return err
 }
 
-// watchers returns an operator of each region for which we hold one's key, or
-// failing that, a stranger to each region.
-func (s *session) watchers() ([]*actor, error) {
-	watchers, err := s.officers(operator)
-	if err != nil || len(watchers) > 0 {
-		return watchers, err
-	}
-	for i, region := range s.charter.Regions {
-		if s.Region == "" || s.Region == region.Name {
-			stranger, err := s.connect(region.ID)
-			if err != nil {
-				return nil, err
-			}
-			watchers = append(watchers, &actor{Client: stranger, region: &s.charter.Regions[i]})
-		}
-	}
-	return watchers, nil
-}
-
 func askNodes(ctx context.Context, region *client.Client) []nodeAnswer {
 	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
 	defer cancel()

@@ -24,7 +24,7 @@ var tourSteps = []struct{ story, command, expect string }{
 	{"Skerry's leader dies, and the next payment barely notices.", "demo kill skerry", "Killed"},
 	{"", "pay --as fisher weaver 3 --memo twine", "Paid"},
 	{"A boat takes a drive to holm. The cancel overtakes its payment.", "demo boat skerry holm", "1 credited, 1 refused"},
-	{"Having heard nothing, skerry sends it all again. Nothing is credited twice.", "demo boat skerry holm", "0 credited, 0 refused"},
+	{"Having heard nothing, skerry sends it all again. Nothing is credited twice.", "demo boat skerry holm", "0 credited, 0 refused, 3 seen before"},
 	{"", "history --as crofter -n 3", "wool"},
 	{"The storm passes, and the link brings holm's signed outcomes.", "demo restore skerry", "link again"},
 	{"", "export --as baker --wait $1", "rrived"},

@@ -96,7 +96,9 @@ func count[Number int | uint64](n Number, thing string) string {
 }
 
 func size(bytes uint64) string {
-	if bytes < 1<<30 {
+	if bytes < 1<<20 {
+		return fmt.Sprintf("%.0f KiB", float64(bytes)/(1<<10))
+	} else if bytes < 1<<30 {
 		return fmt.Sprintf("%.1f MiB", float64(bytes)/(1<<20))
 	}
 	return fmt.Sprintf("%.1f GiB", float64(bytes)/(1<<30))

@@ -1,6 +1,7 @@
 package demo
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -26,32 +27,29 @@ func (d *Demo) sail(ctx context.Context, ports []*localnet.Region) (string, erro
 		return "", err
 	}
 	var log []string
-	for call, port := range ports {
-		aboard, err := drive.Open(dir, d.Network.Charter)
+	for i, port := range ports {
+		delivery, err := d.call(ctx, dir, port, i < len(ports)-1)
 		if err != nil {
-			return "", err
+			return "", fmt.Errorf("at %s: %w", port.Name, err)
 		}
-		harbour := port.Client().As(port.Operator)
-		delivery, err := aboard.Unload(ctx, port.ID, harbour, nil)
-		if err != nil {
-			return "", fmt.Errorf("unloading at %s: %w", port.Name, err)
-		}
-		loaded, err := aboard.Load(ctx, port.ID, harbour, cargo.Wanted{}, nil)
-		if err != nil {
-			return "", fmt.Errorf("loading at %s: %w", port.Name, err)
-		}
-		if firstRound := call < len(d.Network.Regions); firstRound || delivery.Credited+delivery.Refused+delivery.Controls > 0 {
-			log = append(log, logCall(port, delivery, loaded))
+		if delivery.Credited+delivery.Refused+delivery.Controls+delivery.Duplicates > 0 {
+			log = append(log, fmt.Sprintf("At %s: %d credited, %d refused, %d seen before; outcomes and requests: %d.",
+				port.Name, delivery.Credited, delivery.Refused, delivery.Duplicates, delivery.Controls))
 		}
 	}
-	return strings.Join(log, "\n"), nil
+	return cmp.Or(strings.Join(log, "\n"), "The boat had nothing to deliver."), nil
 }
 
-func logCall(port *localnet.Region, delivery cargo.Delivery, loaded drive.Loaded) string {
-	var aboard uint64
-	for _, span := range slices.Concat(loaded.Written, loaded.Found) {
-		aboard += span.Records.Len()
+// call does what a harbour office does with "courier unload" and "courier load".
+func (d *Demo) call(ctx context.Context, dir string, port *localnet.Region, sailsOn bool) (cargo.Delivery, error) {
+	aboard, err := drive.Open(dir, d.Network.Charter)
+	if err != nil {
+		return cargo.Delivery{}, err
 	}
-	return fmt.Sprintf("At %s: %d credited, %d refused, %d outcomes or requests, %d seen before; %d of its own now aboard.",
-		port.Name, delivery.Credited, delivery.Refused, delivery.Controls, delivery.Duplicates, aboard)
+	harbour := port.Client().As(port.Operator)
+	delivery, err := aboard.Unload(ctx, port.ID, harbour, nil)
+	if err == nil && sailsOn {
+		_, err = aboard.Load(ctx, port.ID, harbour, cargo.Wanted{}, nil)
+	}
+	return delivery, err
 }

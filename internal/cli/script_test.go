@@ -1,0 +1,96 @@
+package cli_test
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"regexp"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/rogpeppe/go-internal/testscript"
+
+	"kestrelsound.coop/islandline/internal/cli"
+)
+
+func TestMain(m *testing.M) {
+	testscript.Main(m, map[string]func(){
+		"islandline": func() { os.Exit(cli.Main(os.Args[1:], os.Stdout, os.Stderr)) },
+	})
+}
+
+// patience bounds every wait. It is never reached unless something is broken.
+const patience = 2 * time.Minute
+
+// TestScripts runs the stories in testdata/scripts against real node processes.
+func TestScripts(t *testing.T) {
+	testscript.Run(t, testscript.Params{
+		Dir: "testdata/scripts",
+		Setup: func(env *testscript.Env) error {
+			env.Setenv("TZ", "UTC")
+			env.Setenv("LANG", "C.UTF-8")
+			env.Setenv("ISLANDLINE_DIR", env.WorkDir+"/office")
+			env.Setenv("XDG_RUNTIME_DIR", env.WorkDir+"/run")
+			env.Values[stageKey{}] = newStage(env)
+			return nil
+		},
+		Cmds: map[string]func(*testscript.TestScript, bool, []string){
+			"exits": exits, "capture": capture, "eventually": eventually, "approve": approve, "flip": flip,
+			"ports": onStage((*stage).ports), "layout": onStage((*stage).layout),
+			"up": onStage((*stage).up), "down": onStage((*stage).down), "crash": onStage((*stage).crash),
+			"crowd": onStage((*stage).crowd), "disperse": onStage((*stage).disperse),
+		},
+	})
+}
+
+// exits STATUS COMMAND… runs a command that must exit with that status.
+func exits(ts *testscript.TestScript, _ bool, args []string) {
+	status, err := 0, ts.Exec(args[1], args[2:]...)
+	if exit, ok := errors.AsType[*exec.ExitError](err); ok {
+		status = exit.ExitCode()
+	} else {
+		ts.Check(err)
+	}
+	if strconv.Itoa(status) != args[0] {
+		ts.Fatalf("exit status %d, want %s", status, args[0])
+	}
+}
+
+// capture NAME PATTERN [FILE] sets a variable to the pattern's group in the last output.
+func capture(ts *testscript.TestScript, _ bool, args []string) {
+	match := regexp.MustCompile(args[1]).FindStringSubmatch(ts.ReadFile(append(args, "stdout")[2]))
+	if match == nil {
+		ts.Fatalf("nothing matches %q", args[1])
+	}
+	ts.Setenv(args[0], match[1])
+}
+
+// eventually PATTERN COMMAND… repeats a command until its output matches.
+func eventually(ts *testscript.TestScript, _ bool, args []string) {
+	pattern := regexp.MustCompile(args[0])
+	for deadline := time.Now().Add(patience); ; time.Sleep(200 * time.Millisecond) {
+		ts.Exec(args[1], args[2:]...)
+		if pattern.MatchString(ts.ReadFile("stdout")) {
+			return
+		} else if time.Now().After(deadline) {
+			ts.Fatalf("the output never matched %q", args[0])
+		}
+	}
+}
+
+// approve FILE has two trustees sign a draft, and submits it.
+func approve(ts *testscript.TestScript, _ bool, args []string) {
+	for trustee := 1; trustee <= 2; trustee++ {
+		ts.Check(ts.Exec("islandline", "sign", "--yes", "--as", fmt.Sprint("trustee-", trustee), args[0]))
+	}
+	ts.Check(ts.Exec("islandline", "submit", args[0]))
+}
+
+// flip FILE changes one bit in the middle of a file.
+func flip(ts *testscript.TestScript, _ bool, args []string) {
+	content := []byte(ts.ReadFile(args[0]))
+	content[len(content)/2] ^= 1
+	ts.Check(os.WriteFile(ts.MkAbs(args[0]), content, 0o600))
+}

@@ -1,0 +1,160 @@
+package cli_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/rogpeppe/go-internal/testscript"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/home"
+	"kestrelsound.coop/islandline/internal/localnet"
+	"kestrelsound.coop/islandline/order"
+)
+
+// A stage holds what a script has left running, as a service manager would.
+type stage struct {
+	nodes map[string]*exec.Cmd // by home
+	leave func() (paid int64, err error)
+}
+
+type stageKey struct{}
+
+func newStage(env *testscript.Env) *stage {
+	s := &stage{nodes: map[string]*exec.Cmd{}}
+	env.Defer(func() {
+		for _, node := range s.nodes {
+			node.Process.Kill()
+			node.Wait()
+		}
+	})
+	return s
+}
+
+func onStage(command func(*stage, *testscript.TestScript, []string)) func(*testscript.TestScript, bool, []string) {
+	return func(ts *testscript.TestScript, _ bool, args []string) {
+		command(ts.Value(stageKey{}).(*stage), ts, args)
+	}
+}
+
+// ports NAME sets $NAME1 to $NAME5 to free addresses for five nodes.
+func (*stage) ports(ts *testscript.TestScript, args []string) {
+	first, claim, err := localnet.ClaimPorts()
+	ts.Check(err)
+	ts.Defer(func() { claim.Close() })
+	for i := range charter.RegionSize {
+		ts.Setenv(fmt.Sprint(args[0], i+1), fmt.Sprint("127.0.0.1:", first+3*i))
+	}
+}
+
+// layout COUNT founds so many regions in office/.
+func (*stage) layout(ts *testscript.TestScript, args []string) {
+	count, _ := strconv.Atoi(args[0])
+	network, err := localnet.Create(localnet.Plan{
+		Dir: ts.MkAbs("office"), Regions: localnet.Regions(count),
+		Tune: func(_ string, _ int, config *home.Config) { config.Small, config.RunDir = true, "" },
+	})
+	ts.Check(err)
+	ts.Defer(func() { network.Close() })
+}
+
+func homes(ts *testscript.TestScript, patterns []string) (dirs []string) {
+	for _, pattern := range patterns {
+		matches, _ := filepath.Glob(ts.MkAbs(pattern))
+		if len(matches) == 0 {
+			ts.Fatalf("no home matches %s", pattern)
+		}
+		dirs = append(dirs, matches...)
+	}
+	return dirs
+}
+
+// up HOME… starts nodes.
+func (s *stage) up(ts *testscript.TestScript, args []string) {
+	for _, dir := range homes(ts, args) {
+		log, err := os.OpenFile(filepath.Join(dir, "node.log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+		ts.Check(err)
+		node := exec.Command("islandline", "node", "--home", dir)
+		node.Stderr, node.Env = log, []string{"XDG_RUNTIME_DIR=" + ts.Getenv("XDG_RUNTIME_DIR")}
+		ts.Check(errors.Join(node.Start(), log.Close()))
+		s.nodes[dir] = node
+	}
+}
+
+// down HOME… stops nodes, which must exit cleanly. crash HOME… kills them.
+func (s *stage) down(ts *testscript.TestScript, args []string) {
+	ts.Check(s.end(ts, args, syscall.SIGTERM))
+}
+func (s *stage) crash(ts *testscript.TestScript, args []string) { s.end(ts, args, syscall.SIGKILL) }
+
+func (s *stage) end(ts *testscript.TestScript, patterns []string, signal os.Signal) (err error) {
+	for _, dir := range homes(ts, patterns) {
+		s.nodes[dir].Process.Signal(signal)
+		if exit := s.nodes[dir].Wait(); exit != nil {
+			err = fmt.Errorf("%w:\n%s", exit, ts.ReadFile(filepath.Join(dir, "node.log")))
+		}
+		delete(s.nodes, dir)
+	}
+	return err
+}
+
+// crowd PAYER PAYEE pays one minor unit over and over, from several goroutines,
+// until disperse. Every payment must be acknowledged, whatever else is going on.
+func (s *stage) crowd(ts *testscript.TestScript, args []string) {
+	papers, err := home.ReadPapers(ts.MkAbs("office/charter"))
+	ts.Check(err)
+	payer, from := member(ts, papers.Current, args[0])
+	_, to := member(ts, papers.Current, args[1])
+	region, err := client.New(client.Config{Charter: papers.Current, Region: from.Region})
+	ts.Check(err)
+	ctx, abort := context.WithCancelCause(context.Background())
+	var paid atomic.Int64
+	var leaving atomic.Bool
+	var payers sync.WaitGroup
+	for range 4 {
+		payers.Go(func() {
+			for pace := time.Tick(20 * time.Millisecond); !leaving.Load() && ctx.Err() == nil; <-pace {
+				patient, cancel := context.WithTimeout(ctx, patience)
+				if _, err := region.As(payer).Send(patient, from.Account, order.NewID(), order.Pay{To: to, Amount: 1}); err != nil {
+					abort(err)
+				}
+				cancel()
+				paid.Add(1)
+			}
+		})
+	}
+	s.leave = func() (int64, error) {
+		leaving.Store(true)
+		payers.Wait()
+		return paid.Load(), context.Cause(ctx)
+	}
+	ts.Defer(func() { abort(nil); payers.Wait(); region.Close() })
+}
+
+// disperse ends the crowd, and sets $PAID to what it was told it had paid.
+func (s *stage) disperse(ts *testscript.TestScript, _ []string) {
+	paid, err := s.leave()
+	ts.Check(err)
+	if paid == 0 {
+		ts.Fatalf("the crowd paid nothing")
+	}
+	ts.Setenv("PAID", charter.Currency{Decimals: 2}.Number(charter.Amount(paid)))
+}
+
+func member(ts *testscript.TestScript, c *charter.Charter, name string) (*charter.Secret, charter.Address) {
+	key, err := home.ReadKeyFile(ts.MkAbs("office/keys/" + name + ".key"))
+	ts.Check(err)
+	address, err := c.ParseAddress(key.Account)
+	ts.Check(err)
+	return key.Secret, address
+}
