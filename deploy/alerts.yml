@@ -1,0 +1,103 @@
+# Prometheus rules. docs/runbook.md has a section under each alert's name.
+# They expect the job "islandline", and a "region" label on each target.
+
+groups:
+  - name: islandline
+    rules:
+      - alert: NodeDown
+        expr: up{job="islandline"} == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer Prometheus."
+      - alert: NodeWaiting
+        expr: islandline_ready == 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} runs, and cannot answer members."
+      - alert: RegionAtRisk
+        expr: sum by (region) (islandline_ready) == 3
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.region }} stops if one more node fails."
+      - alert: RegionDown
+        expr: (sum by (region) (islandline_ready) or 0 * count by (region) (up{job="islandline"})) < 3
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.region }} takes no payments."
+      - alert: LeaderUnsteady
+        expr: max by (region) (increase(islandline_elections_total[30m])) > 10
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.region }} keeps changing its leader."
+      - alert: DiskFilling
+        expr: predict_linear(islandline_disk_free_bytes[2d], 120 * 86400) < 0
+        for: 6h
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} will be full within 120 days."
+      - alert: DiskNearlyFull
+        expr: islandline_disk_free_bytes < 5 * 1024 ^ 3
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has under 5 GiB of disk left."
+      - alert: ClockWrong
+        expr: abs(islandline_clock_seconds - timestamp(islandline_clock_seconds)) > 300
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The clock of {{ $labels.instance }} is out by over five minutes."
+      - alert: CertificateExpiring
+        expr: islandline_api_certificate_expiry_seconds - time() < 180 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The API certificate of {{ $labels.instance }} lapses within 180 days."
+      - alert: PeerSilent
+        expr: min by (region, peer) (islandline_last_heard_seconds) > 7 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.region }} has not heard from {{ $labels.peer }} for a week."
+      - alert: ExportsStuck
+        expr: min by (region, peer) (islandline_oldest_pending_seconds) > 25 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "A payment from {{ $labels.region }} to {{ $labels.peer }} is over 25 days old."
+      - alert: CapNear
+        expr: max by (region) (islandline_alarms{code="cap_near"}) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Inflow to {{ $labels.region }} is past four fifths of a cap."
+      - alert: CapReached
+        expr: max by (region) (islandline_alarms{code="cap_reached"}) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Imports to {{ $labels.region }} are waiting under a cap."
+      - alert: StreamHalted
+        expr: max by (region) (islandline_alarms{code="stream_halted"}) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.region }} has found a fork, and halted a stream."
+      - alert: Fenced
+        expr: max by (region) (islandline_fenced) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.region }} is read-only until the trustees reconcile it."
+      - alert: ReplicasDiffer
+        expr: islandline_alarms{code="replicas_differ"} > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "The ledger of {{ $labels.instance }} differs from another node's."
+      - alert: StoreTrouble
+        expr: islandline_alarms{code=~"store_.*"} > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The store of {{ $labels.instance }} has failed or was corrupt."
+      - alert: OtherAlarm
+        expr: islandline_alarms{code!~"cap_near|cap_reached|stream_halted|fenced|replicas_differ|store_.*"} > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} raises {{ $labels.code }}."

@@ -1,0 +1,49 @@
+# promtool test rules alerts_test.yml
+
+rule_files: [alerts.yml]
+evaluation_interval: 1m
+
+tests:
+  - name: a region loses two nodes, and then the rest
+    interval: 1m
+    input_series:
+      - {series: 'up{job="islandline", region="skerry", instance="1"}', values: '1x19 0x20'}
+      - {series: 'islandline_ready{region="skerry", instance="1"}', values: '1x19 stale'}
+      - {series: 'islandline_ready{region="skerry", instance="2"}', values: '1x19 stale'}
+      - {series: 'islandline_ready{region="skerry", instance="3"}', values: '1x19 stale'}
+      - {series: 'islandline_ready{region="skerry", instance="4"}', values: '1x9 stale'}
+      - {series: 'islandline_ready{region="skerry", instance="5"}', values: '1x9 stale'}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 9m, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 16m
+        exp_samples: [{labels: '{alertname="RegionAtRisk"}', value: 1}]
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 26m
+        exp_samples:
+          - {labels: '{alertname="NodeDown"}', value: 1}
+          - {labels: '{alertname="RegionDown"}', value: 1}
+
+  - name: an alarm that five nodes raise pages once, and an unknown one is not lost
+    interval: 1m
+    input_series:
+      - {series: 'islandline_alarms{region="skerry", instance="1", code="stream_halted"}', values: '1x5'}
+      - {series: 'islandline_alarms{region="skerry", instance="2", code="stream_halted"}', values: '1x5'}
+      - {series: 'islandline_alarms{region="skerry", instance="2", code="new"}', values: '1x5'}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS)
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{alertname="StreamHalted"}', value: 1}
+          - {labels: '{alertname="OtherAlarm"}', value: 1}
+
+  - name: a peer is silent only if no node has heard it
+    interval: 1m
+    input_series:
+      - {series: 'islandline_last_heard_seconds{region="skerry", instance="1", peer="holm"}', values: '700000x5'}
+      - {series: 'islandline_last_heard_seconds{region="skerry", instance="2", peer="holm"}', values: '60x5'}
+      - {series: 'islandline_last_heard_seconds{region="skerry", instance="1", peer="voe"}', values: '700000x5'}
+    promql_expr_test:
+      - expr: count by (alertname, peer) (ALERTS)
+        eval_time: 2m
+        exp_samples: [{labels: '{alertname="PeerSilent", peer="voe"}', value: 1}]

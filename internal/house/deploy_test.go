@@ -1,0 +1,60 @@
+package house
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+const root = "../.."
+
+// matches returns the pattern's group wherever it occurs in the files.
+func matches(t *testing.T, pattern, files string) (found []string) {
+	t.Helper()
+	paths, _ := filepath.Glob(filepath.Join(root, files))
+	for _, path := range paths {
+		text, err := os.ReadFile(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, match := range regexp.MustCompile(pattern).FindAllSubmatch(text, -1) {
+			found = append(found, string(match[1]))
+		}
+	}
+	if len(found) == 0 {
+		t.Fatalf("nothing in %s matches %s", files, pattern)
+	}
+	return found
+}
+
+func TestAlertsFireWhenTheyShould(t *testing.T) {
+	for _, args := range []string{"check rules alerts.yml", "test rules alerts_test.yml"} {
+		promtool := exec.Command("promtool", strings.Fields(args)...)
+		promtool.Dir = filepath.Join(root, "deploy")
+		if output, err := promtool.CombinedOutput(); err != nil {
+			t.Errorf("promtool %s (make test installs it): %v\n%s", args, err, output)
+		}
+	}
+}
+
+func TestAlertsUseOnlyMetricsThatExist(t *testing.T) {
+	served := strings.Join(matches(t, `\.(?:gauge|counter)\(("\w+")`, "internal/api/*.go"), "")
+	for _, metric := range matches(t, `islandline_(\w+)`, "deploy/alerts.yml") {
+		if !strings.Contains(served, `"`+metric+`"`) {
+			t.Errorf("no node serves islandline_%s", metric)
+		}
+	}
+}
+
+func TestTheRunbookExplainsEveryAlertAndAlarm(t *testing.T) {
+	headings := strings.Join(matches(t, `(?m)^### (.*)`, "docs/runbook.md"), "\n")
+	alerts, alarms := matches(t, `alert: (\w+)`, "deploy/alerts.yml"), matches(t, `raise\("(\w+)"`, "internal/node/*.go")
+	for _, name := range append(alerts, alarms...) {
+		if !strings.Contains(headings, name) {
+			t.Errorf("the runbook has no section on %s", name)
+		}
+	}
+}
