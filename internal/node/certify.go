@@ -98,10 +98,7 @@ func (n *Node) sealNotices(ctx context.Context) error {
 			continue
 		}
 		for i, notice := range notices {
-			sealed := notice.(interface {
-				Seal(certificate.Quorum) []byte
-			}).Seal(quorums[i])
-			if _, err := n.runner.Propose(ctx, ProposeNotice(sealed), consensus.Urgent); err != nil {
+			if _, err := n.runner.Propose(ctx, ProposeNotice(Seal(notice, quorums[i])), consensus.Urgent); err != nil {
 				return busyOrUnknown(err)
 			}
 		}

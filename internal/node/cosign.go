@@ -73,6 +73,14 @@ func (r *Replica) SignNotice(text []byte) (certificate.Signature, error) {
 	return certificate.Sign(r.Charter(), notices[i], r.id, r.keys)
 }
 
+// Seal returns a statement or a handover as it travels, with its signatures.
+func Seal(notice certificate.Note, quorum certificate.Quorum) []byte {
+	if handover, ok := notice.(*certificate.Handover); ok {
+		return handover.Seal(quorum)
+	}
+	return notice.(*certificate.Statement).Seal(quorum)
+}
+
 // Cut encodes the wanted records of a stream under a checkpoint, or as many of
 // them as fit one slice. end says how far it got.
 func (r *Replica) Cut(under certificate.SignedCheckpoint, want certificate.Interval) (raw []byte, end uint64, err error) {

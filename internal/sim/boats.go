@@ -1,0 +1,187 @@
+package sim
+
+import (
+	"bytes"
+	"reflect"
+	"slices"
+
+	"kestrelsound.coop/islandline/cargo"
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/consensus"
+	"kestrelsound.coop/islandline/internal/courier"
+	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/node"
+)
+
+// sail loads a boat with all that is unsettled, and leaves it to its fate.
+func (r *region) sail() {
+	drive := slices.Concat(r.anyMember().load(), slices.Concat(r.relayed...))
+	r.relayed = nil
+	if len(drive) == 0 {
+		return
+	}
+	if r.chance(15) {
+		r.note("boat sunk")
+		return
+	}
+	for calls := r.between(1, 3); calls > 0; calls-- {
+		port, unloaded := r.anyRegion(), drive // It may call at home, or twice at one port.
+		if r.chance(20) {
+			r.note("drive damaged")
+			unloaded = slices.Clone(drive[:r.between(int64(len(drive)/2)+1, int64(len(drive)))])
+			unloaded[r.IntN(len(unloaded))] ^= 1 << r.IntN(8)
+		}
+		r.after(r.between(0, pick[int64](r.world, 100, 3*second, r.settings.Storm)), func() { port.anyMember().unload(unloaded) })
+	}
+}
+
+// load does what a courier does, from this node's ledger, however stale.
+func (m *member) load() (drive []byte) {
+	if !m.awake() || m.boot.Charter().Region(m.region.id).Node(m.id) == nil {
+		return nil
+	}
+	b := m.boot
+	var spans []cargo.Span
+	m.must(b.Glance(func(view ledger.View) error {
+		for notice := range view.Notices() {
+			drive = append(drive, cargo.FrameNotice(notice.Raw)...)
+		}
+		spans = courier.Unsettled(view, b.Charter(), m.region.id)
+		return nil
+	}), "listing cargo")
+	checkpoints := map[certificate.Stream]certificate.SignedCheckpoint{}
+	for _, span := range spans {
+		if _, tried := checkpoints[span.Stream]; !tried {
+			checkpoints[span.Stream] = m.certify(span.Stream)
+		}
+		if under := checkpoints[span.Stream]; under.Size > 0 {
+			drive = append(drive, m.pack(under, span.Records)...)
+		}
+	}
+	return drive
+}
+
+// pack cuts at other boundaries each time. Only the first few slices of a run
+// are as small as the settings say, since each costs five key wraps.
+func (m *member) pack(under certificate.SignedCheckpoint, records certificate.Interval) (frames []byte) {
+	b := m.boot
+	for small := 2; records.First < records.End; small-- {
+		want := records
+		if small > 0 {
+			want.End = min(want.End, want.First+1+m.Uint64N(m.settings.SliceRecords))
+		}
+		slice, end, err := b.Cut(under, want)
+		m.must(err, "cutting a slice")
+		frame, err := cargo.Seal(b.Charter(), m.id, m.keys, slice)
+		m.must(err, "sealing a parcel")
+		if m.calm || !m.chance(15) { // A parcel lost leaves a gap.
+			frames = append(frames, frame...)
+		}
+		records.First = end
+	}
+	return frames
+}
+
+// certify returns a zero checkpoint if too few nodes would sign.
+func (m *member) certify(stream certificate.Stream) certificate.SignedCheckpoint {
+	checkpoint, err := m.boot.Checkpoint(stream)
+	m.must(err, "making a checkpoint")
+	quorum, ok := m.gather(checkpoint, func(b *boot) (certificate.Signature, error) { return b.SignCheckpoint(checkpoint) })
+	if !ok {
+		return certificate.SignedCheckpoint{}
+	}
+	return certificate.SignedCheckpoint{Checkpoint: checkpoint, Quorum: quorum}
+}
+
+func (m *member) gather(note certificate.Note, sign func(*boot) (certificate.Signature, error)) (certificate.Quorum, bool) {
+	var signatures []certificate.Signature
+	for _, i := range m.Perm(len(m.members)) {
+		if peer := m.members[i]; len(signatures) < charter.Majority && peer.awake() && m.reaches(peer) && peer.reaches(m) {
+			if signature, err := sign(peer.boot); err == nil {
+				signatures = append(signatures, signature)
+			}
+		}
+	}
+	quorum, err := certificate.Combine(m.boot.Charter(), note, signatures...)
+	return quorum, err == nil
+}
+
+// unload takes in a drive's pieces one after another, while the node lives. A
+// careless harbour takes them in any order.
+func (m *member) unload(drive []byte) {
+	var pieces []cargo.Piece
+	for reader := cargo.NewReader(bytes.NewReader(drive)); ; {
+		piece, err := reader.Next()
+		if err != nil {
+			break
+		}
+		pieces = append(pieces, piece)
+	}
+	if courier.Sort(pieces); !m.calm && m.chance(25) {
+		m.Shuffle(len(pieces), reflect.Swapper(pieces))
+	}
+	m.takeIn(pieces, nil)
+}
+
+func (m *member) takeIn(pieces []cargo.Piece, proposals [][]byte) {
+	m.later(0, func(b *boot) {
+		for ; len(proposals) == 0 && len(pieces) > 0; pieces = pieces[1:] {
+			proposals = m.screen(b, pieces[0])
+		}
+		if len(proposals) > 0 {
+			m.propose(proposals[0], consensus.Bulk, func(any) { m.takeIn(pieces, proposals[1:]) })
+		}
+	})
+}
+
+func (m *member) screen(b *boot, piece cargo.Piece) [][]byte {
+	if piece.Parcel == nil {
+		if news, _ := b.IsNews(piece.Notice); news {
+			return [][]byte{node.ProposeNotice(piece.Notice)}
+		}
+		return nil
+	}
+	if destination := piece.Parcel.Stream.Destination; destination != m.region.id {
+		if !m.calm && m.chance(20) {
+			m.note("parcel relayed")
+			m.relayed = append(m.relayed, piece.Frame)
+		}
+		return nil
+	}
+	slice, _ := courier.Unpack(b.Charter(), m.region.id, m.keys.CargoSecrets(), piece.Parcel)
+	if slice == nil {
+		return nil
+	}
+	if !m.calm && m.chance(25) {
+		// Screening only saves work: apply must cope with anything, anywhere.
+		m.note("slice unscreened")
+		pick(m.world, m.region, m.region, m.anyOther()).anyMember().propose(node.ProposeSlice(slice), consensus.Bulk, func(any) {})
+	}
+	proposals, _, _ := b.Screen(slice)
+	return proposals
+}
+
+// doChores does what a leader does unasked, and asks for a statement as a
+// courier would.
+func (r *region) doChores() {
+	m := r.leader()
+	if !m.awake() {
+		return
+	}
+	r.must(m.boot.Store.Read(func(l *ledger.Ledger) {
+		if l.Releasable() {
+			m.propose(node.ProposeRelease(), consensus.Bulk, func(any) { r.note("imports released") })
+		}
+		if l.StatementDue() && (r.calm || r.chance(50)) {
+			m.propose(node.ProposeStatement(), consensus.Urgent, func(any) {})
+		}
+	}), "looking for chores")
+	notices, err := m.boot.Unsigned()
+	r.must(err, "listing notices")
+	for _, notice := range notices {
+		if quorum, ok := m.gather(notice, func(b *boot) (certificate.Signature, error) { return b.SignNotice(notice.Text()) }); ok {
+			m.propose(node.ProposeNotice(node.Seal(notice, quorum)), consensus.Urgent, func(any) { r.note("notice signed") })
+		}
+	}
+}

@@ -1,0 +1,117 @@
+package sim
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/consensus"
+	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/node"
+	"kestrelsound.coop/islandline/order"
+)
+
+// An errand is one order, and a client that sends it until it has an answer.
+type errand struct {
+	*region
+	signed *order.Signed
+	answer *node.Answer
+	then   func()
+}
+
+// give signs an order and starts sending it.
+func (r *region) give(account charter.AccountID, body order.Body, secrets ...*charter.Secret) *errand {
+	unsigned := order.Order{Network: r.charter.Network, Region: r.id, Account: account, Body: body}
+	binary.BigEndian.PutUint64(unsigned.ID[:], r.Uint64())
+	if !r.calm && r.chance(10) {
+		unsigned.NotAfter = charter.Time(epoch + r.now + r.leapt + r.between(0, second))
+	}
+	signed, err := unsigned.Sign(secrets...)
+	r.must(err, "signing")
+	e := &errand{region: r, signed: signed}
+	r.errands = append(r.errands, e)
+	e.persist()
+	return e
+}
+
+func (e *errand) persist() {
+	if e.answer == nil {
+		e.send()
+		e.after(e.between(100, 2*second), e.persist)
+	}
+}
+
+// send goes through any node. Like Node.Submit, it proposes an order only if
+// that node knows the signer.
+func (e *errand) send() {
+	m := e.anyMember()
+	m.later(e.latency(), func(b *boot) {
+		var entitled error
+		e.must(b.Store.Read(func(l *ledger.Ledger) { entitled = l.Entitled(e.signed) }), "screening")
+		if entitled == nil {
+			m.propose(node.ProposeOrders(e.signed), consensus.Urgent, func(result any) { e.hear(result.([]node.Answer)[0]) })
+		}
+	})
+}
+
+func (e *errand) hear(answer node.Answer) {
+	if first := e.answer; first != nil {
+		if first.Receipt != answer.Receipt || first.Err != answer.Err {
+			e.fail("P2: order %v was answered %+v, and then %+v", e.signed.ID, *first, answer)
+		}
+		e.note("retry answered")
+		return
+	}
+	e.answer = &answer
+	switch {
+	case answer.Err != nil:
+		e.note("order rejected", e.signed.Body, answer.Err)
+	case answer.Receipt.Refusal != ledger.Accepted:
+		e.note("order refused", e.signed.Body, answer.Receipt.Refusal.Code())
+	default:
+		e.note("order "+e.signed.Body.Kind().String(), e.id, e.signed.Account, e.signed.Body)
+	}
+	if e.then != nil {
+		e.then()
+	}
+}
+
+// reuse sends other content under an id that has been used.
+func (e *errand) reuse() {
+	pay, isPayment := e.signed.Body.(order.Pay)
+	if !isPayment || e.answer == nil || e.answer.Err != nil {
+		return
+	}
+	other := e.signed.Order
+	pay.Amount++
+	other.Body = pay
+	signed, err := other.With(e.signed.Signers...) // Past Submit, nothing checks a member's signature.
+	e.must(err, "signing")
+	e.anyMember().propose(node.ProposeOrders(signed), consensus.Urgent, func(result any) {
+		if err := result.([]node.Answer)[0].Err; !errors.Is(err, ledger.ErrIDReused) && !errors.Is(err, ledger.ErrNotEntitled) {
+			e.fail("P2: other content under id %v got %+v", signed.ID, result)
+		}
+		e.note("id reused")
+	})
+}
+
+// read asks a node for a linearizable read. It must then hold all that any node
+// had applied when it was asked, for any of that may have been acknowledged.
+func (r *region) read() {
+	m := r.anyMember()
+	m.later(0, func(b *boot) {
+		due := r.witness.entries[len(r.witness.entries)-1].Index
+		b.core.Barrier(func(err error) {
+			if at := b.Store.Applied().Index; err == nil && at < due {
+				r.fail("P5, P10: %v would answer a read at entry %d, though %d was applied before", m, at, due)
+			} else if err == nil {
+				r.note("read")
+			}
+		})
+	})
+}
+
+func (w *world) allAnswered() bool {
+	return !slices.ContainsFunc(w.errands, func(e *errand) bool { return e.answer == nil })
+}

@@ -1,0 +1,186 @@
+package sim
+
+import (
+	"reflect"
+	"slices"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/consensus"
+	"kestrelsound.coop/islandline/internal/node"
+)
+
+// storm lets members trade, and boats sail, while things break.
+func (w *world) storm() {
+	for _, r := range w.regions {
+		w.often(w.settings.OrderGap*int64(len(w.regions)), r.wish)
+		w.often(100, r.read)
+		w.often(w.settings.BoatGap, r.sail)
+		w.often(second, r.doChores)
+		w.often(second, func() { r.anyMember().backUp() })
+	}
+	// Most faults strike one region, so that they overlap.
+	w.often(w.settings.FaultGap, func() {
+		r := pick(w, w.regions[0], w.regions[0], w.anyRegion())
+		name, victim := pick(w, w.settings.Faults...), pick(w, r.leader, r.anyMember)()
+		w.note("fault: "+name, victim)
+		faults[name](victim)
+	})
+	w.pass(w.settings.Storm)
+}
+
+var faults = map[string]func(*member){
+	"kill":      func(m *member) { m.restart(false) },
+	"power cut": func(m *member) { m.restart(true) },
+	"fuse":      func(m *member) { m.disk.fuse = 1 + m.IntN(12) },
+	"pause":     func(m *member) { m.pausedUntil = m.now + m.outage() },
+	"hand over": func(m *member) { m.later(0, func(b *boot) { b.core.HandOver() }) },
+	"blackout": func(m *member) {
+		for _, each := range m.serving() {
+			each.restart(true)
+		}
+	},
+	"cut": func(m *member) {
+		side := []*member{m, pick(m.world, m, m.anyMember())}
+		deaf, mute := m.chance(70), m.chance(70)
+		m.divide(side, deaf, mute, m.outage())
+	},
+	"empty disk": func(m *member) { m.forget(&backup{}) },
+	"old disk": func(m *member) {
+		if len(m.backups) > 0 {
+			m.forget(pick(m.world, m.backups...))
+		}
+	},
+	"ambush":     (*member).ambush,
+	"clock jump": func(m *member) { m.skew = m.between(-400*day, 400*day) },
+	"long split": func(m *member) { m.leapt += m.between(day, 90*day) },
+	"replace":    (*member).replace,
+	"rotate":     (*member).rotate,
+}
+
+func (w *world) outage() int64 { return w.between(0, pick[int64](w, 50, second, 4*second)) }
+
+func (m *member) restart(powerCut bool) {
+	m.crash(powerCut)
+	m.after(m.outage(), m.start)
+}
+
+// divide cuts some nodes off from the rest, one way or both.
+func (r *region) divide(side []*member, deaf, mute bool, duration int64) {
+	cuts := map[[2]*member]bool{}
+	for _, inside := range side {
+		for _, outside := range r.members {
+			if !slices.Contains(side, outside) {
+				cuts[[2]*member{outside, inside}], cuts[[2]*member{inside, outside}] = deaf, mute
+			}
+		}
+	}
+	r.cuts = cuts
+	r.after(duration, func() { clear(cuts) })
+}
+
+func (m *member) backUp() { m.backups = append(m.backups, m.copyData(m.disk)) }
+
+// mayForget keeps the faults within what the design tolerates: two of five
+// nodes without their data, of which one does not know it.
+func (m *member) mayForget(unaware bool) bool {
+	forgetful := 0
+	for _, other := range m.members {
+		if other != m && other.forgetful {
+			forgetful++
+		}
+		if other != m && other.unaware && unaware {
+			return false
+		}
+	}
+	return forgetful < 2
+}
+
+// forget restarts the node with other data. Old data looks like any other.
+func (m *member) forget(data *backup) {
+	unaware := len(data.log) > 0
+	if !m.mayForget(unaware) {
+		return
+	}
+	m.note("disk swapped", m, unaware)
+	m.restart(m.chance(70))
+	m.disk, m.forgetful, m.unaware = m.swapData(m.disk, data), true, unaware
+}
+
+// ambush is the hardest case for old disks. Entries commit on three nodes, and
+// one of them comes back without those, shut in with the two that missed them.
+func (m *member) ambush() {
+	leader := m.leader()
+	others := slices.DeleteFunc(m.serving(), func(other *member) bool { return other == leader })
+	m.Shuffle(len(others), reflect.Swapper(others))
+	absent, turncoat := others[:2], pick(m.world, others[2], leader)
+	before := pick(m.world, m.copyData(turncoat.disk), m.copyData(turncoat.disk), &backup{})
+	m.divide(absent, true, true, 10*second)
+	for range 3 {
+		m.wish()
+	}
+	m.after(m.between(200, second), func() {
+		if !m.calm && !turncoat.retired {
+			turncoat.forget(before)
+			m.divide(append(absent[:2:2], turncoat), true, true, m.between(second, 4*second))
+		}
+	})
+}
+
+// replace has the trustees put a new node in this one's place. The old one runs
+// on, or not, until the new one votes.
+func (m *member) replace() {
+	if len(m.serving()) > charter.RegionSize || !m.mayForget(false) || m.forgetful {
+		return
+	}
+	id := charter.NodeID(len(m.members) + 1)
+	successor := m.hire(id, m.network.NodeKeys(m.region.id, id))
+	successor.forgetful = true
+	successor.start()
+	m.amend(successor.keys.Public(id))
+	m.retireFor(successor)
+}
+
+func (m *member) retireFor(successor *member) {
+	if b := successor.boot; b != nil && !successor.forgetful {
+		if voters := b.core.Status().Voters; len(voters) == charter.RegionSize && slices.Contains(voters, uint64(successor.id)) {
+			m.note("node replaced", m, successor)
+			m.crash(true)
+			m.retired, m.forgetful, m.unaware = true, false, false
+			return
+		}
+	}
+	m.after(second/4, func() { m.retireFor(successor) })
+}
+
+// rotate gives the node new keys, and keeps its old ones.
+func (m *member) rotate() {
+	if m.charter.Region(m.region.id).Node(m.id) == nil {
+		return
+	}
+	fresh := m.network.NodeKeys(m.region.id, m.id, m.charter.Number)
+	m.keys.Checkpoint = append(fresh.Checkpoint, m.keys.Checkpoint...)
+	m.keys.TLS = append(fresh.TLS, m.keys.TLS...)
+	m.keys.Cargo = append(fresh.Cargo, m.keys.Cargo...)
+	m.amend(m.keys.Public(m.id))
+}
+
+// amend has the trustees sign a new entry for this node's place in the charter,
+// and hand every amendment so far to its region until it has them.
+func (m *member) amend(entry charter.Node) {
+	amended := *m.charter.Region(m.region.id)
+	amended.Nodes = slices.Clone(amended.Nodes)
+	*amended.Node(m.id) = entry
+	signed := m.network.Sign(charter.Amendment{Network: m.charter.Network, Number: m.charter.Number + 1, Region: &amended}.Draft())
+	var err error
+	m.charter, err = m.charter.Amend(signed)
+	m.must(err, "amending")
+	m.amendments = append(m.amendments, signed)
+	m.handAmendments(m.charter.Number)
+}
+
+func (r *region) handAmendments(upTo uint64) {
+	if held := r.witness.Charter().Number; held < upTo {
+		r.anyMember().propose(node.ProposeNotice(r.amendments[held]), consensus.Urgent, func(any) {})
+		r.after(second/4, func() { r.handAmendments(upTo) })
+	}
+}

@@ -1,0 +1,243 @@
+package sim
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/consensus"
+	"kestrelsound.coop/islandline/internal/node"
+	"kestrelsound.coop/islandline/internal/store"
+)
+
+// A member is one node of a region, through all its boots.
+type member struct {
+	*region
+	id   charter.NodeID
+	keys *charter.NodeKeys
+	disk *disk
+	skew int64
+
+	boot        *boot // nil while it is down
+	pausedUntil int64
+	backups     []*backup
+	// forgetful is set from when it loses data until it is clean again, and
+	// unaware if nothing on its disks can tell it so.
+	forgetful, unaware bool
+	retired            bool
+}
+
+// A boot does for a Core what consensus.Runner does in earnest.
+type boot struct {
+	*node.Replica
+	log     *consensus.Disk
+	applier *consensus.Applier
+	core    *consensus.Core
+}
+
+func (m *member) String() string { return fmt.Sprintf("r%d/%d", m.region.id, m.id) }
+
+func (m *member) diskConfig() consensus.DiskConfig {
+	config := consensus.DiskConfig{
+		FS: m.disk.fused(), Dir: logDir, Owner: "node",
+		SegmentBytes: m.settings.SegmentBytes, KeepBytes: m.settings.KeepBytes,
+	}
+	if m.settings.RunDirs {
+		config.RunDir = runDir
+	}
+	if m.settings.SecondDevices {
+		config.MarkDir = markDir
+	}
+	return config
+}
+
+func (m *member) start() {
+	if m.boot != nil || m.retired {
+		return
+	}
+	b := &boot{Replica: m.openReplica(m.disk.store, m.id, m.keys)}
+	m.boot = b
+	var err error
+	b.applier, err = consensus.NewApplier(watched{b.Replica, m})
+	m.must(err, "reading the bookmark")
+	if b.log, err = consensus.OpenDisk(m.diskConfig(), m.Uint64()|1, b.Bookmark()); !m.survives(err) {
+		return
+	}
+	b.core, err = consensus.NewCore(consensus.CoreConfig{
+		ID: uint64(m.id), Disk: b.log, Applier: b.applier, Tuning: m.settings.Tuning,
+		Rand:   rand.New(rand.NewPCG(m.Uint64(), 0)),
+		Wall:   m.wall,
+		Steady: func() int64 { return m.now },
+		Logger: slog.New(narrator{slog.DiscardHandler, m}),
+	})
+	m.must(err, "starting consensus")
+	m.tick()
+}
+
+func (r *region) openReplica(fs vfs.FS, id charter.NodeID, keys *charter.NodeKeys) *node.Replica {
+	books, err := store.Open(store.Config{FS: fs, Dir: storeDir, Charter: r.network.Charter, Region: r.id, Memory: store.Tiny})
+	r.must(err, "opening a store")
+	replica, err := node.NewReplica(books, id, keys)
+	r.must(err, "opening a replica")
+	return replica
+}
+
+func (m *member) wall() int64 { return epoch + m.now + m.leapt + m.skew }
+
+// survives reports whether a step on the disk went well. Only a blown fuse
+// excuses one that did not, and then the node dies, as it would in earnest.
+func (m *member) survives(err error) bool {
+	if err == nil {
+		return true
+	}
+	if !m.disk.blown {
+		m.fail("%v stopped: %v", m, err)
+	}
+	m.note("crash in a write", m)
+	m.crash(m.chance(75))
+	m.after(m.between(0, second), m.start)
+	return false
+}
+
+// crash kills the process, and with powerCut, loses what was not synced.
+func (m *member) crash(powerCut bool) {
+	dead := m.boot
+	m.boot, m.pausedUntil, m.disk = nil, 0, m.survivors(m.disk, powerCut)
+	if dead == nil {
+		return
+	}
+	m.must(dead.Store.Close(), "closing a dead store")
+	if dead.log != nil {
+		dead.log.Close()
+	}
+	if !powerCut {
+		for _, peer := range m.members {
+			peer.later(m.latency(), func(b *boot) { b.core.Disconnected(uint64(m.id)) })
+		}
+	}
+}
+
+// later gives the present boot an input, unless it has died by then.
+func (m *member) later(delay int64, input func(*boot)) {
+	b := m.boot
+	if b == nil {
+		return
+	}
+	m.after(delay, func() {
+		switch {
+		case m.boot != b:
+		case m.now < m.pausedUntil:
+			m.later(m.pausedUntil-m.now+m.between(0, 2), input)
+		default:
+			if input(b); m.boot == b {
+				m.carryOut(b)
+			}
+		}
+	})
+}
+
+func (m *member) tick() {
+	m.later(consensus.TickInterval.Milliseconds()+m.between(-2, 2), func(b *boot) {
+		b.core.Tick()
+		if m.forgetful && b.core.Status().Standing == consensus.Clean {
+			m.note("caught up after losing data", m)
+			m.forgetful, m.unaware = false, false
+		}
+		m.tick()
+	})
+}
+
+func (m *member) carryOut(b *boot) {
+	effects, err := b.core.Effects()
+	if !m.survives(err) {
+		return
+	}
+	for i := range effects.Messages {
+		m.send(charter.NodeID(effects.Messages[i].To), effects.Messages[i].Append(nil))
+	}
+	if effects.Write != nil {
+		m.later(m.between(0, m.settings.DiskLatency), func(b *boot) { m.write(b, effects.Write) })
+	}
+	if effects.Job != nil {
+		m.later(m.between(0, m.settings.DiskLatency), func(b *boot) {
+			applied, err := b.applier.Apply(effects.Job)
+			m.must(err, "applying")
+			b.core.Applied(applied)
+		})
+	}
+	for _, transfer := range effects.Transfers {
+		m.later(m.latency(), func(b *boot) { m.transfer(b, transfer) })
+	}
+	for _, answer := range effects.Answers {
+		answer()
+	}
+}
+
+func (m *member) write(b *boot, write *consensus.Write) {
+	if m.survives(errors.Join(b.log.Write(write), b.log.Tidy())) {
+		m.later(m.between(0, 1), func(b *boot) { b.core.Persisted() })
+	}
+}
+
+// transfer sends a snapshot, which may be cut short, and whose receipt may be lost.
+func (m *member) transfer(b *boot, transfer consensus.Transfer) {
+	offer, snapshot, err := b.applier.Snapshot(transfer)
+	m.must(err, "taking a snapshot")
+	var stream bytes.Buffer
+	_, err = snapshot.WriteTo(&stream)
+	m.must(errors.Join(err, snapshot.Close()), "writing a snapshot")
+	if !m.calm && m.chance(20) {
+		stream.Truncate(m.IntN(stream.Len()))
+	}
+	delay, restored := m.between(1, 300), false
+	if to := m.region.member(charter.NodeID(transfer.To)); m.reaches(to) {
+		to.later(delay, func(b *boot) {
+			if restored = b.applier.Restore(offer, &stream) == nil; restored {
+				m.note("snapshot", m, to)
+				to.later(m.between(0, 5), func(b *boot) { m.must(b.core.Restored(uint64(m.id), offer), "restoring") })
+			}
+		})
+	}
+	m.later(delay+m.between(1, 50), func(b *boot) { b.core.Transferred(transfer, restored) })
+}
+
+// send delays, repeats or loses a message.
+func (m *member) send(id charter.NodeID, message []byte) {
+	to := m.region.member(id)
+	for first := true; first || !m.calm && m.chance(m.settings.RepeatPercent); first = false {
+		if !m.reaches(to) || !m.calm && m.chance(m.settings.LossPercent) {
+			continue
+		}
+		// It goes to whichever boot runs when it arrives.
+		m.after(m.latency(), func() {
+			to.later(0, func(b *boot) { m.must(b.core.Receive(uint64(m.id), message), "receiving") })
+		})
+	}
+}
+
+func (m *member) reaches(to *member) bool { return to != nil && !m.cuts[[2]*member{m, to}] }
+
+func (w *world) latency() int64 {
+	if !w.calm && w.IntN(500) == 0 {
+		return w.between(0, 3*second)
+	}
+	return w.between(0, w.settings.Latency)
+}
+
+func (m *member) awake() bool { return m.boot != nil && m.now >= m.pausedUntil }
+
+// propose gives a proposal to this node. done may never be called.
+func (m *member) propose(data []byte, lane consensus.Lane, done func(result any)) {
+	m.later(0, func(b *boot) {
+		b.core.Propose(data, lane, func(result any, err error) {
+			if err == nil {
+				done(result)
+			}
+		})
+	})
+}

@@ -1,0 +1,124 @@
+package sim
+
+import (
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/charter/chartertest"
+	"kestrelsound.coop/islandline/internal/consensus"
+	"kestrelsound.coop/islandline/order"
+)
+
+// opening is every member's first balance.
+const opening = 1000
+
+type region struct {
+	*world
+	id      charter.RegionID
+	members []*member
+	cuts    map[[2]*member]bool // from, to
+	witness *witness
+	// relayed is cargo for other regions that a boat left here.
+	relayed [][]byte
+	issues  uint64
+}
+
+// found starts the regions, and waits until their members have money.
+func (w *world) found() {
+	w.network = chartertest.New("simulation", w.settings.Regions)
+	w.charter, w.secrets, w.calm = w.network.Charter, map[charter.Key]*charter.Secret{}, true
+	for _, entry := range w.charter.Regions {
+		r := &region{world: w, id: entry.ID, cuts: map[[2]*member]bool{}}
+		w.regions = append(w.regions, r)
+		r.witness = newWitness(r)
+		for _, founder := range entry.Nodes {
+			m := r.hire(founder.ID, w.network.Regions[r.id].Nodes[founder.ID])
+			w.must(consensus.Found(m.diskConfig(), []uint64{1, 2, 3, 4, 5}), "founding")
+			m.start()
+		}
+		r.populate()
+	}
+	if !w.until(60*second, w.allAnswered) {
+		w.fail("a new network takes no orders: %s", w.describe())
+	}
+	w.calm = false
+}
+
+func (r *region) hire(id charter.NodeID, keys *charter.NodeKeys) *member {
+	m := &member{region: r, id: id, keys: keys, disk: &disk{log: vfs.NewCrashableMem(), store: vfs.NewCrashableMem()}}
+	r.members = append(r.members, m)
+	return m
+}
+
+func (r *region) populate() {
+	var members order.Open
+	var funding order.PayMany
+	for account := charter.AccountID(1); int(account) <= r.settings.Accounts; account++ {
+		members.Members = append(members.Members, order.Member{Key: r.device(account, 0).Key()})
+		funding.Shares = append(funding.Shares, order.Share{To: account, Amount: opening})
+	}
+	officers := r.network.Regions[r.id]
+	r.issue(10 * opening).then = func() {
+		r.give(charter.Treasury, members, officers.Registrars[0]).then = func() {
+			r.give(charter.Treasury, funding, officers.Treasurer)
+		}
+	}
+}
+
+func (r *region) issue(amount charter.Amount) *errand {
+	r.issues++
+	return r.give(charter.Treasury, order.Issue{Number: r.issues, Amount: amount}, r.network.Trustees[:2]...)
+}
+
+// device returns one of the few keys that a member of this region ever has.
+func (r *region) device(account charter.AccountID, which int) *charter.Secret {
+	secret := r.network.Secret("member", r.id, account, which)
+	r.secrets[secret.Key()] = secret
+	return secret
+}
+
+func (r *region) member(id charter.NodeID) *member {
+	if i := slices.IndexFunc(r.members, func(m *member) bool { return m.id == id }); i >= 0 {
+		return r.members[i]
+	}
+	return nil
+}
+
+// serving returns the nodes that have not been switched off for good.
+func (r *region) serving() []*member {
+	return slices.DeleteFunc(slices.Clone(r.members), func(m *member) bool { return m.retired })
+}
+
+func (r *region) anyMember() *member { return pick(r.world, r.serving()...) }
+
+// leader returns a node that believes it leads, or failing that any.
+func (r *region) leader() *member {
+	for _, m := range r.members {
+		if m.boot != nil && m.boot.core.Status().Leader == uint64(m.id) {
+			return m
+		}
+	}
+	return r.anyMember()
+}
+
+func (r *region) anyOther() *region {
+	return pick(r.world, slices.DeleteFunc(slices.Clone(r.regions), func(other *region) bool { return other == r })...)
+}
+
+func (w *world) anyRegion() *region { return pick(w, w.regions...) }
+
+// dismantle frees the stores, whose memory is not Go's to collect.
+func (w *world) dismantle() {
+	for _, r := range w.regions {
+		for _, m := range r.members {
+			if m.boot != nil {
+				m.boot.Store.Close()
+			}
+		}
+		if r.witness != nil {
+			r.witness.Store.Close()
+		}
+	}
+}

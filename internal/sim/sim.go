@@ -1,0 +1,204 @@
+// Package sim runs a whole network on one goroutine, with a fake clock, network
+// and disks under the production ledger, store, consensus and cargo code.
+//
+// A seed decides everything: the settings, what members do, what fails and when,
+// and the fate of every boat. So a failure can be replayed exactly.
+//
+// A run has two acts. In the storm, members trade while things break, and each
+// region's witness checks every entry as it is first applied. In the calm, all
+// is mended, and everything must settle and add up.
+package sim
+
+import (
+	"container/heap"
+	"context"
+	"fmt"
+	"hash/fnv"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"runtime/debug"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/charter/chartertest"
+)
+
+// Times are milliseconds since the run began.
+const (
+	second = 1000
+	day    = 24 * 60 * 60 * second
+	// epoch is what a correct wall clock reads at the start: 1 January 2027.
+	epoch = 1798761600 * second
+)
+
+// An Outcome says how a run went.
+type Outcome struct {
+	// Failure is the first promise broken, or nil.
+	Failure error
+	// Seen counts what happened, by name, to show that the run tested something.
+	Seen map[string]int
+	// Fingerprint is the same whenever the run is.
+	Fingerprint uint64
+}
+
+// A world is one run.
+type world struct {
+	*rand.Rand
+	settings settings
+	network  *chartertest.Network
+	// charter is the trustees' own copy, with every amendment that they have signed.
+	charter    *charter.Charter
+	amendments [][]byte
+	secrets    map[charter.Key]*charter.Secret // members'
+	regions    []*region
+
+	now     int64
+	leapt   int64 // how much longer than that has passed on wall clocks
+	agenda  agenda
+	calm    bool
+	errands []*errand
+	books   crossings
+
+	trace   io.Writer
+	outcome Outcome
+}
+
+// Run plays the seed's story. If trace is not nil, it tells the story there.
+func Run(seed uint64, trace io.Writer) (outcome Outcome) {
+	w := &world{Rand: rand.New(rand.NewPCG(seed, 0)), trace: trace, books: crossings{exports: map[exportID]*crossing{}}}
+	w.outcome.Seen = map[string]int{}
+	defer func() {
+		switch cause := recover().(type) {
+		case nil:
+		case violation:
+			w.outcome.Failure = cause
+		default:
+			w.outcome.Failure = fmt.Errorf("at %d ms: panic: %v\n%s", w.now, cause, debug.Stack())
+		}
+		w.dismantle()
+		outcome = w.outcome
+	}()
+	w.settings = w.chooseSettings()
+	w.tell("seed %d: %+v", seed, w.settings)
+	w.found()
+	w.storm()
+	w.settle()
+	w.judge()
+	return w.outcome
+}
+
+// A violation ends a run.
+type violation struct{ error }
+
+func (w *world) fail(format string, args ...any) {
+	panic(violation{fmt.Errorf("at %d ms: %s", w.now, fmt.Sprintf(format, args...))})
+}
+
+func (w *world) must(err error, doing string) {
+	if err != nil {
+		w.fail("%s: %v", doing, err)
+	}
+}
+
+// note counts an event, and tells of it.
+func (w *world) note(event string, details ...any) {
+	w.outcome.Seen[event]++
+	hash := fnv.New64a()
+	fmt.Fprint(hash, w.outcome.Fingerprint, w.now, event)
+	w.outcome.Fingerprint = hash.Sum64()
+	w.tell("%s %v", event, details)
+}
+
+func (w *world) tell(format string, args ...any) {
+	if w.trace != nil {
+		fmt.Fprintf(w.trace, "%8d  %s\n", w.now, fmt.Sprintf(format, args...))
+	}
+}
+
+// A narrator puts a node's log into the story.
+type narrator struct {
+	slog.Handler
+	of *member
+}
+
+func (n narrator) Enabled(_ context.Context, level slog.Level) bool {
+	return n.of.trace != nil && level >= slog.LevelInfo
+}
+
+func (n narrator) Handle(_ context.Context, record slog.Record) error {
+	var attrs []slog.Attr
+	for attr := range record.Attrs {
+		attrs = append(attrs, attr)
+	}
+	n.of.tell("    %v: %s %v", n.of, record.Message, attrs)
+	return nil
+}
+
+func (w *world) chance(percent int) bool { return w.IntN(100) < percent }
+
+func (w *world) between(least, most int64) int64 { return least + w.Int64N(most-least+1) }
+
+func pick[Item any](w *world, items ...Item) Item { return items[w.IntN(len(items))] }
+
+// after puts something on the agenda.
+func (w *world) after(delay int64, do func()) {
+	w.agenda.added++
+	heap.Push(&w.agenda, event{w.now + delay, w.agenda.added, do})
+}
+
+// often repeats something at random intervals, until the storm ends.
+func (w *world) often(meanGap int64, do func()) {
+	w.after(w.between(0, 2*meanGap), func() {
+		if !w.calm {
+			do()
+			w.often(meanGap, do)
+		}
+	})
+}
+
+// pass lets time pass.
+func (w *world) pass(duration int64) {
+	end := w.now + duration
+	for len(w.agenda.events) > 0 && w.agenda.events[0].at <= end {
+		next := heap.Pop(&w.agenda).(event)
+		w.now = next.at
+		next.do()
+	}
+	w.now = end
+}
+
+// until lets time pass until something holds, and reports whether it came to.
+func (w *world) until(limit int64, holds func() bool) bool {
+	for deadline := w.now + limit; !holds(); w.pass(second / 4) {
+		if w.now > deadline {
+			return false
+		}
+	}
+	return true
+}
+
+type event struct {
+	at    int64
+	order uint64
+	do    func()
+}
+
+type agenda struct {
+	events []event
+	added  uint64
+}
+
+func (a *agenda) Len() int      { return len(a.events) }
+func (a *agenda) Swap(i, j int) { a.events[i], a.events[j] = a.events[j], a.events[i] }
+func (a *agenda) Push(e any)    { a.events = append(a.events, e.(event)) }
+
+func (a *agenda) Less(i, j int) bool {
+	x, y := &a.events[i], &a.events[j]
+	return x.at < y.at || x.at == y.at && x.order < y.order
+}
+
+func (a *agenda) Pop() any {
+	last := a.events[len(a.events)-1]
+	a.events = a.events[:len(a.events)-1]
+	return last
+}

@@ -1,0 +1,119 @@
+package sim
+
+import (
+	"maps"
+	"reflect"
+	"slices"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/store"
+	"kestrelsound.coop/islandline/order"
+)
+
+// A wisher is an account, with a key that may spend it or once could.
+type wisher struct {
+	*region
+	account charter.AccountID
+	secret  *charter.Secret
+	view    *store.View
+}
+
+// wishes are what members, officers and trustees may take it into their heads to do.
+var wishes = map[string]func(wisher){
+	"pay": func(w wisher) {
+		w.orders(order.Pay{To: charter.Address{Region: w.id, Account: w.payee()}, Amount: w.amount()})
+	},
+	"export": func(w wisher) {
+		pay := order.Pay{To: charter.Address{Region: w.anyOther().id, Account: w.payee()}, Amount: w.amount()}
+		if w.chance(25) {
+			pay.DeliverBy, pay.Memo = charter.Time(epoch+w.now+w.leapt+pick[int64](w.world, 2*second, 30*day)), "perishable"
+		}
+		w.orders(pay)
+	},
+	"cancel": func(w wisher) {
+		if pending := slices.Collect(w.view.Pending(w.account)); len(pending) > 0 {
+			export := pick(w.world, pending...)
+			w.orders(order.Cancel{Destination: export.Destination, Index: export.Index})
+		}
+	},
+	"payroll": func(w wisher) {
+		w.orders(order.PayMany{Shares: []order.Share{{To: w.payee(), Amount: w.amount()}, {To: w.payee(), Amount: w.amount()}}})
+	},
+	"refund": func(w wisher) {
+		w.orders(order.Refund{Posting: w.Uint64N(w.view.Postings(w.account) + 2), Amount: w.amount()})
+	},
+	"purse": func(w wisher) {
+		if w.chance(70) {
+			w.orders(order.LoadPurse{Region: w.anyOther().id, Amount: w.amount()})
+		} else {
+			w.orders(order.SendHome{Region: w.anyRegion().id})
+		}
+	},
+	"standing": func(w wisher) {
+		if w.chance(75) {
+			w.orders(order.Standing{Region: w.anyOther().id, Cap: 300, Low: 50, High: 120})
+		} else {
+			w.orders(order.EndStanding{Region: w.anyOther().id})
+		}
+	},
+	"devices": func(w wisher) {
+		key := w.device(w.account, w.IntN(devices)).Key()
+		w.orders(pick[order.Body](w.world, order.AddKey{Key: key}, order.RevokeKey{Key: key}))
+	},
+	"registrars": func(w wisher) {
+		w.give(charter.Treasury, pick[order.Body](w.world,
+			order.Freeze{Account: w.account, Frozen: true}, order.Freeze{Account: w.account}, order.Freeze{Account: w.account},
+			order.Close{Account: w.account}, order.Recover{Account: w.account, Key: w.device(w.account, w.IntN(devices)).Key()},
+		), w.network.Regions[w.id].Registrars...)
+	},
+	"issue": func(w wisher) {
+		w.issues -= w.Uint64N(2) // Sometimes a number is used again.
+		w.issue(w.amount())
+	},
+	"cap":   func(w wisher) { w.setCap(w.anyOther(), pick[charter.Amount](w.world, 0, 40, 200)) },
+	"retry": func(w wisher) { pick(w.world, w.errands...).send() },
+	"reuse": func(w wisher) { pick(w.world, w.errands...).reuse() },
+}
+
+// devices is how many keys each member ever has.
+const devices = 3
+
+// wish has some account of the region want something.
+func (r *region) wish() {
+	r.witness.look(func(view *store.View) {
+		account, _ := view.Account(charter.AccountID(r.IntN(view.Totals().Accounts)))
+		if account.Visitor() && len(account.Keys) == 0 {
+			return // Its keys are still on a boat.
+		}
+		wishes[pick(r.world, r.settings.Wishes...)](wisher{r, account.ID, r.secretOf(account), view})
+	})
+}
+
+func (r *region) secretOf(account ledger.Account) *charter.Secret {
+	if account.ID == charter.Treasury {
+		return r.network.Regions[r.id].Treasurer
+	}
+	key := account.Keys[max(0, len(account.Keys)-1-r.IntN(2))].Key
+	return r.secrets[key]
+}
+
+func (w wisher) orders(body order.Body) { w.give(w.account, body, w.secret) }
+
+// payee sometimes names an account that does not exist.
+func (w wisher) payee() charter.AccountID { return charter.AccountID(w.IntN(w.settings.Accounts + 2)) }
+
+func (w wisher) amount() charter.Amount {
+	return charter.Amount(w.between(1, pick[int64](w.world, 20, 20, 100, 2*opening)))
+}
+
+func (r *region) setCap(source *region, limit charter.Amount) {
+	r.give(charter.Treasury, order.SetCap{Source: source.id, Cap: limit}, r.network.Trustees[:2]...)
+}
+
+// someOf returns a random selection of a table's names, never none.
+func someOf[Item any](w *world, table map[string]Item) []string {
+	names := slices.Sorted(maps.Keys(table))
+	w.Shuffle(len(names), reflect.Swapper(names))
+	return names[:1+w.IntN(len(names))]
+}
