@@ -1,0 +1,108 @@
+package ledger_test
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/audit"
+	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
+	"kestrelsound.coop/islandline/order"
+)
+
+func TestWhateverHappensEverythingSettlesAndTheSupplyIsWhole(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		b := newBustle()
+		for i, seed := range scripts.Draw(t, "script") {
+			if b.step(i, seed); i%40 == 39 {
+				b.audit(t)
+			}
+		}
+		b.heal()
+		if report := b.audit(t); !report.Settled || report.Balances != bustleSupply {
+			t.Fatalf("after healing: %+v", report)
+		}
+		for _, region := range b.Ledgers {
+			if deep, _ := audit.Deep(t.Context(), b.Founding, region.Books); len(deep.Findings) > 0 {
+				t.Fatalf("the deep audit finds %v", deep.Findings)
+			}
+			for account := range charter.AccountID(len(region.Balances())) {
+				if slices.ContainsFunc(region.View.Allowances(account), func(a ledger.Allowance) bool { return a.Asked != 0 }) {
+					t.Fatalf("account %d of region %d waits for a top-up for ever", account, region.ID)
+				}
+			}
+		}
+	})
+}
+
+func TestARestartChangesNothingThatFollows(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		steady, restarted := newBustle(), newBustle()
+		for i, seed := range scripts.Draw(t, "script") {
+			steady.step(i, seed)
+			if acted := restarted.step(i, seed); restarted.IntN(4) == 0 {
+				acted.Restart(acted.Books)
+			}
+		}
+		for i, region := range steady.Ledgers {
+			region.Notices()
+			if restarted.Ledgers[i].Notices(); region.Books.Digest() != restarted.Ledgers[i].Books.Digest() {
+				t.Fatalf("the books of region %d differ", region.ID)
+			}
+		}
+	})
+}
+
+// Even a region put back to an old backup with no fence, and left to trade, can
+// be reconciled: all settles, and the audit names the one amount to book.
+func TestAnyForkCanBeLeftBehindAndItsLossBooked(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		b := newBustle()
+		script, forked := scripts.Draw(t, "script"), b.Ledgers[1]
+		for i, seed := range script {
+			switch b.step(i, seed); i {
+			case len(script) / 3:
+				b.backups[1] = forked.Books.Clone()
+			case 2 * len(script) / 3:
+				forked.Restart(b.backups[1])
+			}
+		}
+		b.announce(b.NewGeneration(forked.ID))
+		b.heal()
+		found := audit.Statements(b.Founding, b.Ledgers[0].Notices())
+		forked.AsTrustees(order.Reconcile{Loss: found.Difference})
+		if report := b.audit(t); !report.Settled || report.Balances+report.Loss != bustleSupply {
+			t.Fatalf("after the reconciliation: %+v", report)
+		}
+	})
+}
+
+// A captured region can sign anything. It may halt its own streams and forge
+// value up to its cap, but it cannot stop a node or take a member's money.
+func TestACapturedRegionIsBoundedByItsCap(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		b := newBustle()
+		victim, liar := b.Ledgers[0], newLiar(b)
+		victim.AsTrustees(order.SetCap{Source: 2, Cap: 50})
+		ada := ledgertest.Member{Region: victim, Account: 1, Secret: b.Secret("ada")}
+		for range 5 {
+			ada.Order(order.Pay{To: charter.Address{Region: 2, Account: 1}, Amount: 4})
+		}
+		for i, seed := range scripts.Draw(t, "script") {
+			b.Rand = rand.New(rand.NewPCG(seed, uint64(i)))
+			if _, err := victim.Take(liar.lie(victim)); errors.Is(err, ledger.ErrFork) {
+				b.announce(b.NewGeneration(2))
+				liar = newLiar(b)
+			}
+		}
+		victim.Notices()
+		if totals := victim.View.Totals(); totals.Balances+totals.Pending > 300+50 || victim.Balance(0) < 100 || ada.Balance() < 80 {
+			t.Fatalf("the victim holds %+v, of which %v", totals, victim.Balances())
+		}
+	})
+}
