@@ -1,7 +1,6 @@
 package courier
 
 import (
-	"context"
 	"maps"
 	"slices"
 	"time"
@@ -11,10 +10,6 @@ import (
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/ledger"
 )
-
-// linger is the least time between two checkpoints for one peer. The first
-// export after a lull leaves at once, and those behind it share a parcel.
-const linger = 200 * time.Millisecond
 
 // consignments is how far a session has got with parcels.
 type consignments struct {
@@ -99,60 +94,6 @@ func (s *session) consign(now time.Time) (sent bool, err error) {
 		}
 	}
 	return false, nil
-}
-
-// ownLacking returns the first records that the peer lacks in each of this
-// region's streams, and has them certified when their turn has come.
-func (s *session) ownLacking(now time.Time) (map[certificate.Stream]certificate.Interval, error) {
-	own := make(map[certificate.Stream]certificate.Interval)
-	uncertified := make(map[charter.RegionID][]cargo.Span)
-	err := s.node.Glance(func(view ledger.View) error {
-		for region, to := range s.destinations {
-			for _, kind := range controlFirst {
-				stream := certificate.Stream{Source: s.node.Region(), Destination: region, Kind: kind}
-				unsettled := unsettledIn(view, stream)
-				lacking := s.sent.Lacking(unsettled)
-				if !to.open || len(lacking) == 0 || to.guess && cargo.Records(unsettled) > guessRecords {
-					continue
-				}
-				own[stream] = lacking[0].Records
-				if own[stream].First >= s.checkpoints[stream].Size {
-					uncertified[region] = append(uncertified[region], lacking[0])
-				}
-			}
-		}
-		return nil
-	})
-	for region, spans := range uncertified {
-		if err == nil && s.mayCertify(now, region) {
-			ctx, cancel := context.WithTimeout(s.ctx, leastPatience)
-			var signed map[certificate.Stream]certificate.SignedCheckpoint
-			signed, err = s.certify(ctx, spans)
-			cancel()
-			maps.Copy(s.checkpoints, signed)
-		}
-	}
-	return own, err
-}
-
-// mayCertify books a turn for a destination's next checkpoints, and reports
-// whether it has come. Records that gather meanwhile travel for almost nothing.
-func (s *session) mayCertify(now time.Time, region charter.RegionID) bool {
-	to, gap := s.destinations[region], linger
-	if region != s.peer.region {
-		gap = s.config.RelayAfter / 2 // Relayed cargo waits hours for a window anyway.
-	}
-	if to.signAt.IsZero() {
-		if !s.reached(now, to.signedAt.Add(gap)) {
-			return false
-		}
-		to.signAt = now.Add(s.signing.ReserveN(now, 1).DelayFrom(now))
-	}
-	if !s.reached(now, to.signAt) {
-		return false
-	}
-	to.signedAt, to.signAt = now, time.Time{}
-	return true
 }
 
 // streams returns those of a kind that may have a parcel for the peer now.

@@ -147,7 +147,10 @@ func (c *Courier) listen() (net.Listener, error) {
 	return (&net.ListenConfig{KeepAlive: 10 * time.Minute}).Listen(context.Background(), "tcp", address)
 }
 
-func (c *Courier) home() *charter.Region { return c.node.Charter().Region(c.node.Region()) }
+// home has no nodes while a new region has yet to apply the amendment that adds it.
+func (c *Courier) home() *charter.Region {
+	return cmp.Or(c.node.Charter().Region(c.node.Region()), &charter.Region{})
+}
 
 func (c *Courier) leads() bool { return c.node.Leader() == c.node.ID() }
 

@@ -69,7 +69,7 @@ func (c *Courier) welcome(line *line) (p *peer, _ *link, paused bool) {
 	defer c.mu.Unlock()
 	c.arrangeLinks()
 	if line.region == nil {
-		return nil, nil, c.paused.All
+		return nil, nil, c.paused.All && len(c.paused.Except) == 0
 	}
 	if p = c.peers[line.region.ID]; p.link == nil {
 		return nil, nil, c.paused.covers(p.region)

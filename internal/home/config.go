@@ -30,10 +30,14 @@ type Config struct {
 	// MarkDir, on a second device, holds a mark that also outlasts a power cut.
 	MarkDir string `json:"mark_dir,omitempty"`
 
-	// LinkBitsPerSecond caps what the region sends to all others. Zero is no cap.
+	// LinkBitsPerSecond caps the region's terminal, each way. Zero is no cap.
 	LinkBitsPerSecond int64 `json:"link_bits_per_second,omitempty"`
-	// RelayQuotaMiB bounds the cargo kept for other regions. Zero is the default.
+	// RelayQuotaMiB bounds the cargo kept for each other region. Zero is the
+	// default, and -1 relays nothing.
 	RelayQuotaMiB int64 `json:"relay_quota_mib,omitempty"`
+	// RelayAfterSeconds is how long a region must be out of reach before its
+	// cargo goes by relay. Zero is the default.
+	RelayAfterSeconds int64 `json:"relay_after_seconds,omitempty"`
 	// MemoryMiB is the memory that the node may plan on. Zero is the default.
 	MemoryMiB int64 `json:"memory_mib,omitempty"`
 	// Small shrinks every cache, so that many nodes fit on one machine.

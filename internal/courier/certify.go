@@ -1,0 +1,86 @@
+package courier
+
+import (
+	"context"
+	"maps"
+	"time"
+
+	"kestrelsound.coop/islandline/cargo"
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/ledger"
+)
+
+// linger is the least time between two checkpoints for one peer. The first
+// export after a lull leaves at once, and those behind it share a parcel.
+const linger = 200 * time.Millisecond
+
+// ownLacking returns the first records that the peer lacks in each of this
+// region's streams, and has them certified when their turn has come. A pair's
+// two streams are certified together, so no export leaves ahead of its cancel.
+func (s *session) ownLacking(now time.Time) (map[certificate.Stream]certificate.Interval, error) {
+	own, err := s.firstLacking()
+	if err != nil {
+		return nil, err
+	}
+	uncertified := make(map[charter.RegionID][]cargo.Span)
+	for stream, records := range own {
+		if records.First >= s.checkpoints[stream].Size {
+			uncertified[stream.Destination] = append(uncertified[stream.Destination], cargo.Span{Stream: stream, Records: records})
+		}
+	}
+	var due []cargo.Span
+	for region, spans := range uncertified {
+		if s.mayCertify(now, region) {
+			due = append(due, spans...)
+		}
+	}
+	if len(due) == 0 {
+		return own, nil
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, leastPatience)
+	defer cancel()
+	signed, err := s.certify(ctx, due)
+	if err != nil {
+		return nil, err
+	}
+	maps.Copy(s.checkpoints, signed)
+	return s.firstLacking() // What came meanwhile would otherwise need a parcel of its own.
+}
+
+func (s *session) firstLacking() (map[certificate.Stream]certificate.Interval, error) {
+	own := make(map[certificate.Stream]certificate.Interval)
+	return own, s.node.Glance(func(view ledger.View) error {
+		for region, to := range s.destinations {
+			for _, kind := range controlFirst {
+				stream := certificate.Stream{Source: s.node.Region(), Destination: region, Kind: kind}
+				unsettled := unsettledIn(view, stream)
+				if lacking := s.sent.Lacking(unsettled); to.open && len(lacking) > 0 &&
+					(!to.guess || cargo.Records(unsettled) <= guessRecords) {
+					own[stream] = lacking[0].Records
+				}
+			}
+		}
+		return nil
+	})
+}
+
+// mayCertify books a turn for a destination's next checkpoints, and reports
+// whether it has come. Records that gather meanwhile travel for almost nothing.
+func (s *session) mayCertify(now time.Time, region charter.RegionID) bool {
+	to, gap := s.destinations[region], linger
+	if region != s.peer.region {
+		gap = s.config.RelayAfter / 2 // Relayed cargo waits hours for a window anyway.
+	}
+	if to.signAt.IsZero() {
+		if !s.reached(now, to.signedAt.Add(gap)) {
+			return false
+		}
+		to.signAt = now.Add(s.signing.ReserveN(now, 1).DelayFrom(now))
+	}
+	if !s.reached(now, to.signAt) {
+		return false
+	}
+	to.signedAt, to.signAt = now, time.Time{}
+	return true
+}

@@ -1,0 +1,189 @@
+package courier
+
+import (
+	"context"
+	"io"
+	"log/slog"
+	"net"
+	"os"
+	"slices"
+	"sync"
+	"testing"
+
+	"kestrelsound.coop/islandline/cargo"
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/node/nodetest"
+	"kestrelsound.coop/islandline/internal/store"
+	"kestrelsound.coop/islandline/order"
+)
+
+const purse = 1_000_000
+
+// An island is a running region with a courier on each node. Its account 1
+// starts with a purse, and its links start paused.
+type island struct {
+	*nodetest.Region
+	t        *testing.T
+	config   Config
+	couriers map[charter.NodeID]*Courier
+	dirs     map[charter.NodeID]string
+}
+
+// archipelago founds the first few regions of a network of so many.
+func archipelago(t *testing.T, running, regions int, config Config) (islands []*island) {
+	network := nodetest.Network(t, regions)
+	for id := range charter.RegionID(running) {
+		i := &island{nodetest.Found(t, network, id+1), t, config, map[charter.NodeID]*Courier{}, map[charter.NodeID]string{}}
+		i.Populate(1, purse)
+		t.Cleanup(func() {
+			for _, c := range i.couriers {
+				c.Close()
+			}
+		})
+		for node := range i.Nodes {
+			i.openCourier(node)
+		}
+		islands = append(islands, i)
+	}
+	return islands
+}
+
+func pair(t *testing.T) (home, away *island) {
+	t.Parallel()
+	islands := archipelago(t, 2, 2, Config{})
+	return islands[0], islands[1]
+}
+
+func (i *island) openCourier(node charter.NodeID) {
+	config := i.config
+	if i.dirs[node] == "" {
+		i.dirs[node] = i.Configs[node].RunDir
+		check(i.t, pauses{All: true}.write(i.dirs[node]))
+	}
+	config.Dir = i.dirs[node]
+	if os.Getenv("ISLANDLINE_LOG_LEVEL") == "debug" {
+		config.Log = slog.New(slog.NewTextHandler(i.t.Output(), &slog.HandlerOptions{Level: slog.LevelDebug})).With("region", i.ID, "self", node)
+	}
+	opened, err := Open(i.Nodes[node], config)
+	check(i.t, err)
+	i.couriers[node] = opened
+}
+
+func (i *island) stop(node charter.NodeID) {
+	i.couriers[node].Close()
+	delete(i.couriers, node)
+	i.Stop(node)
+}
+
+func check(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func (i *island) setPaused(paused bool, peers ...charter.RegionID) {
+	for _, c := range i.couriers {
+		check(i.t, c.SetPaused(paused, peers...))
+	}
+}
+
+// window opens or closes the link between two islands.
+func window(open bool, a, b *island) {
+	a.setPaused(!open, b.ID)
+	b.setPaused(!open, a.ID)
+}
+
+func (i *island) leader() (leader *Courier) {
+	nodetest.Eventually(i.t, "a leader", func(context.Context) bool {
+		leader = i.couriers[i.Any().Leader()]
+		return leader != nil && leader.leads()
+	})
+	return leader
+}
+
+// export pays one minor unit to account 1 of another region, count times.
+func (i *island) export(to charter.RegionID, count int, memo func() string) {
+	for count > 0 {
+		batch := make([]*order.Signed, min(count, 200))
+		for at := range batch {
+			batch[at] = i.Sign(1, order.Pay{To: charter.Address{Region: to, Account: 1}, Amount: 1, Memo: memo()}, i.Member(1))
+		}
+		for at, answer := range i.Any().Submit(nodetest.Patience(i.t), batch...) {
+			if answer.Err != nil {
+				answer = i.Submit(batch[at])
+			}
+			if answer.Err != nil || answer.Receipt.Refusal != 0 {
+				i.t.Fatalf("%+v", answer)
+			}
+		}
+		count -= len(batch)
+	}
+}
+
+func noMemo() string { return "" }
+
+func randomMemo() string { return order.NewID().String() }
+
+func (i *island) await(what string, holds func(*store.View) bool) {
+	i.t.Helper()
+	nodetest.Eventually(i.t, what, func(ctx context.Context) (held bool) {
+		return i.Any().Read(ctx, func(view *store.View) error { held = holds(view); return nil }) == nil && held
+	})
+}
+
+func (i *island) awaitBalance(want charter.Amount) {
+	i.t.Helper()
+	i.await("the balance", func(view *store.View) bool { return view.Balance(1) == want })
+}
+
+// awaitSettled waits until every export has its outcome.
+func (i *island) awaitSettled() {
+	i.t.Helper()
+	i.await("every outcome", func(view *store.View) bool {
+		return !slices.ContainsFunc(view.Peers(), func(peer ledger.Peer) bool { return peer.PendingCount > 0 })
+	})
+}
+
+func (i *island) taken() (total cargo.Delivery) {
+	for _, c := range i.couriers {
+		total.Add(c.Status().Taken)
+	}
+	return total
+}
+
+// interpose sends an island's calls to another through a proxy, which passes
+// on only as many bytes of each call as allow says, and then cuts it.
+func interpose(from, to *island, allow func() int64) {
+	from.config.Via = make(map[string]string)
+	for _, node := range to.Network.Charter.Region(to.ID).Nodes {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		check(from.t, err)
+		from.t.Cleanup(func() { listener.Close() })
+		from.config.Via[node.Link] = listener.Addr().String()
+		go func() {
+			for caller, err := listener.Accept(); err == nil; caller, err = listener.Accept() {
+				go forward(caller, node.Link, allow())
+			}
+		}()
+	}
+	for node, c := range from.couriers {
+		c.Close()
+		from.openCourier(node)
+	}
+}
+
+func forward(caller net.Conn, address string, allowed int64) {
+	defer caller.Close()
+	called, err := net.Dial("tcp", address)
+	if err != nil {
+		return
+	}
+	defer called.Close()
+	var replies sync.WaitGroup
+	replies.Go(func() { io.Copy(caller, called); caller.Close() })
+	io.CopyN(called, caller, allowed)
+	called.(*net.TCPConn).CloseWrite()
+	replies.Wait()
+}

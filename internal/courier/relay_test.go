@@ -1,0 +1,180 @@
+package courier
+
+import (
+	"context"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"kestrelsound.coop/islandline/cargo"
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/certificate/certificatetest"
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/charter/chartertest"
+	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/node/nodetest"
+	"kestrelsound.coop/islandline/internal/store"
+	"kestrelsound.coop/islandline/order"
+)
+
+// awaitHeld waits until the island's leader holds a record for another region.
+func (i *island) awaitHeld(stream certificate.Stream, index uint64) {
+	i.t.Helper()
+	nodetest.Eventually(i.t, "the relay to hold "+stream.String(), func(context.Context) bool {
+		hold := i.leader().hold
+		hold.mu.Lock()
+		defer hold.mu.Unlock()
+		return hold.held.Covers(cargo.Span{Stream: stream, Records: certificate.Interval{First: index, End: index + 1}})
+	})
+}
+
+func TestRegionsWhoseWindowsNeverOverlapSettleThroughARelay(t *testing.T) {
+	t.Parallel()
+	islands := archipelago(t, 3, 3, Config{RelayAfter: 200 * time.Millisecond})
+	west, middle, east := islands[0], islands[1], islands[2]
+	west.export(east.ID, 100, noMemo)
+	west.Do(1, order.Cancel{Destination: east.ID, Index: 99}, west.Member(1))
+
+	window(true, west, middle)
+	middle.awaitHeld(certificate.Stream{Source: west.ID, Destination: east.ID, Kind: certificate.Exports}, 99)
+	window(false, west, middle)
+
+	// The cargo is on a node that no longer has the terminal.
+	holder := middle.leader()
+	nodetest.Eventually(t, "another leader", func(ctx context.Context) bool {
+		middle.Nodes[holder.node.ID()].HandOver(ctx)
+		return middle.leader() != holder && holder.hold.bytes() == 0
+	})
+
+	window(true, middle, east)
+	east.awaitBalance(purse + 99)
+	outcomes := certificate.Stream{Source: east.ID, Destination: west.ID, Kind: certificate.Controls}
+	east.await("the outcomes", func(view *store.View) bool { middle.awaitHeld(outcomes, view.Size(outcomes)-1); return true })
+	window(false, middle, east)
+
+	window(true, west, middle)
+	west.awaitSettled()
+	west.awaitBalance(purse - 99)
+	west.await("east's statement", func(view *store.View) bool {
+		return len(slices.Collect(view.NoticesOf(ledger.Statement, east.ID))) > 0
+	})
+	nodetest.Eventually(t, "an empty hold", func(context.Context) bool { return middle.leader().Status().HeldBytes == 0 })
+}
+
+func TestCargoFollowsAChainOfRelays(t *testing.T) {
+	t.Parallel()
+	islands := archipelago(t, 4, 4, Config{RelayAfter: 200 * time.Millisecond})
+	for i := range 3 {
+		window(true, islands[i], islands[i+1])
+	}
+	islands[0].export(4, 10, noMemo)
+	islands[0].awaitSettled()
+	islands[3].awaitBalance(purse + 10)
+}
+
+// parcelOf seals an export from one region to region 3.
+func parcelOf(t *testing.T, network *chartertest.Network, from charter.RegionID, kind certificate.Kind, index uint64) (cargo.Span, []byte) {
+	source := certificatetest.NewSource(network, from, 3, kind)
+	for range index + 1 {
+		if kind == certificate.Exports {
+			source.Export(certificate.Export{Payer: 1, Payee: 1, Amount: 1})
+		} else {
+			source.Control(certificate.CancelRequest{Amount: 1})
+		}
+	}
+	frame, err := cargo.Seal(network.Charter, 1, network.Regions[from].Nodes[1], source.Slice(index, index+1))
+	check(t, err)
+	return cargo.Span{Stream: source.Stream, Records: certificate.Interval{First: index, End: index + 1}}, frame
+}
+
+func TestEachSourceHasItsOwnQuotaWithRoomKeptForControl(t *testing.T) {
+	network := chartertest.New("quota", 3)
+	hold, err := openHold(t.TempDir(), 8*blockBytes)
+	check(t, err)
+	for index := range uint64(9) {
+		if kept := hold.keep(parcelOf(t, network, 1, certificate.Exports, index)); kept != (index < 7) {
+			t.Errorf("parcel %d kept: %v", index, kept)
+		}
+	}
+	if !hold.keep(parcelOf(t, network, 1, certificate.Exports, 2)) || hold.bytes() != 7*blockBytes {
+		t.Errorf("a second copy left %d bytes held", hold.bytes())
+	}
+	if !hold.keep(parcelOf(t, network, 1, certificate.Controls, 0)) || !hold.keep(parcelOf(t, network, 2, certificate.Exports, 0)) {
+		t.Error("one source's exports crowded out its control, or another source")
+	}
+}
+
+func TestAHoldOutlastsARestartDropsWhatIsSpoiledAndLetsGoOnAStatement(t *testing.T) {
+	network, dir := chartertest.New("hold", 3), t.TempDir()
+	hold, err := openHold(dir, 1<<20)
+	check(t, err)
+	var spans []cargo.Span
+	for index := range uint64(4) {
+		span, frame := parcelOf(t, network, 1, certificate.Exports, index)
+		hold.keep(span, frame)
+		spans = append(spans, span)
+	}
+	check(t, os.Truncate(hold.path(spans[2]), 100))
+
+	hold, err = openHold(dir, 1<<20)
+	check(t, err)
+	statement := &certificate.Statement{Region: 3, Pairs: []certificate.Pair{{Peer: 1}}}
+	statement.Pairs[0].ExportsReceived.Add(certificate.Interval{End: 2})
+	hold.noteArrived(cargo.Acknowledged(statement)...)
+	hold.keep(parcelOf(t, network, 1, certificate.Exports, 0))
+
+	next, _ := hold.next(spans[0].Stream, nil)
+	if files, _ := os.ReadDir(dir); next != spans[3] || len(files) != 1 || hold.bytes() != blockBytes {
+		t.Errorf("next is %v, among %d files and %d bytes", next, len(files), hold.bytes())
+	}
+}
+
+func TestRelaysAreFewAndOnlyThoseBetterPlaced(t *testing.T) {
+	const hop, far = 10 * time.Minute, charter.RegionID(9)
+	now := time.Unix(1e9, 0)
+	routes := newRoutes(now, hop)
+	expect := func(wantGuess bool, want ...charter.RegionID) {
+		t.Helper()
+		if got, guess := routes.relays(now, far); !slices.Equal(got, want) || guess != wantGuess {
+			t.Errorf("relays are %v, guess %v; want %v, %v", got, guess, want, wantGuess)
+		}
+	}
+	routes.heard(now, far, nil)
+	routes.heard(now, 2, []reach{{far, 0}})
+	expect(false) // It is connected.
+	routes.lost(now, far)
+	now = now.Add(hop / 2)
+	expect(false) // It may be back in a moment.
+
+	now = now.Add(20 * time.Hour)
+	routes.heard(now, 2, []reach{{far, 20 * time.Hour}})
+	routes.heard(now, 3, []reach{{far, 20 * time.Hour}})
+	expect(true, 2) // Everyone lost it together.
+
+	routes.heard(now, 4, []reach{{far, 5 * time.Hour}})
+	routes.heard(now, 5, []reach{{far, time.Hour}})
+	routes.heard(now, 6, []reach{{far, 3 * time.Hour}})
+	expect(false, 5, 6)
+	routes.heard(now, 4, []reach{{far, 0}})
+	expect(false, 5, 6) // They already have copies.
+	routes.lost(now, 5)
+	expect(false, 6, 4)
+}
+
+func TestAStatementIsAskedOfOnePeerAtATimeAndAlwaysOfItsAuthor(t *testing.T) {
+	board, now := newBoard(), time.Unix(1e9, 0)
+	board.post([]ledger.Notice{{Kind: ledger.Statement, Region: 7, Epoch: 1, Number: 5}})
+	numbered := func(epoch uint32, number uint64) offer { return offer{ledger.Statement, 7, epoch, number} }
+	got := []interest{
+		board.consider(now, numbered(1, 5), false),
+		board.consider(now, numbered(0, 99), false),
+		board.consider(now, numbered(1, 6), false),
+		board.consider(now, numbered(1, 6), false),
+		board.consider(now, numbered(1, 6), true),
+		board.consider(now.Add(claimTime), numbered(1, 6), false),
+	}
+	if want := []interest{haveIt, haveIt, sendIt, askAgain, sendIt, sendIt}; !slices.Equal(got, want) {
+		t.Errorf("got %v, want %v", got, want)
+	}
+}
