@@ -36,3 +36,9 @@ demo:
 
 clean:
 	rm -rf bin
+
+# make soak FOR=8h simulates fresh seeds on every core for that long.
+FOR ?= 10m
+.PHONY: soak
+soak:
+	$(GO) run ./cmd/sim --for $(FOR)

@@ -109,6 +109,9 @@ func (c *Core) deliver(e *committed, results []any) []any {
 	for _, b := range e.batches {
 		own := results[:b.count]
 		results = results[b.count:]
+		if c.leading != nil {
+			delete(c.leading.taken[e.lane], b.batchID)
+		}
 		if b.boot != c.self.boot {
 			continue
 		}

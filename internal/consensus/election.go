@@ -23,6 +23,7 @@ const (
 )
 
 type election struct {
+	heard    int64  // the tick at which there last was a leader
 	due      int64  // the tick at which to give up on the leader, or to campaign
 	failures int    // terms begun since there was a leader
 	won      uint64 // the last term known to have had a leader
@@ -37,7 +38,9 @@ type election struct {
 	matched uint64
 }
 
-func (c *Core) hearLeader() { c.election.due, c.election.failures = c.now+leaseTicks, 0 }
+func (c *Core) hearLeader() {
+	c.election.heard, c.election.due, c.election.failures = c.now, c.now+leaseTicks, 0
+}
 
 func (c *Core) tickElection() {
 	if c.now >= c.election.due && c.leader != 0 {
@@ -116,7 +119,7 @@ func (c *Core) changeOfOffice(was raft.StateType, newTerm bool) {
 		e.failures++
 	}
 	if c.role == raft.StateLeader {
-		c.leading = &leadership{first: c.last, changing: c.last}
+		c.leading = &leadership{taken: [2]map[batchID]int64{{}, {}}, first: c.last, changing: c.last}
 		for _, p := range c.peers {
 			p.follower = follower{}
 		}

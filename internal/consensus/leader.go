@@ -6,6 +6,8 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
+
+	"kestrelsound.coop/islandline/internal/wire"
 )
 
 const (
@@ -13,6 +15,9 @@ const (
 	laggardTicks = 10
 	// A leader whose disk or Machine is stuck for stuckTicks hands over.
 	stuckTicks = 40
+	// A leader takes on nothing more while it is swampedTicks behind. Work that
+	// waited longer would be done after its sender had given up.
+	swampedTicks = 20
 	// The log is kept for a follower until it has been silent for absentTicks.
 	absentTicks = 200
 )
@@ -21,8 +26,13 @@ const (
 type leadership struct {
 	first  uint64 // the index of its first entry
 	queues [2]queue
-	rounds []uint64 // the last index of each uncommitted round
-	window []bulkEntry
+	// taken holds the batches that are queued or in the log, until they are
+	// applied, by lane and with the tick at which each came.
+	taken [2]map[batchID]int64
+	// swamped is set while an urgent batch has been held for swampedTicks.
+	swamped bool
+	rounds  []uint64 // the last index of each uncommitted round
+	window  []bulkEntry
 	// behind is the index of the newest entry to have left the window.
 	behind uint64
 	// misled is set when a node turns out to have lost entries that it had
@@ -51,13 +61,18 @@ type bulkEntry struct {
 // SetBulkWindow changes Tuning.BulkWindow.
 func (c *Core) SetBulkWindow(proposals int) { c.tuning.BulkWindow = max(proposals, 1) }
 
-// enqueue drops a batch that it cannot take. Its sender will try again.
+// enqueue drops a batch that it cannot take, and its sender will try again. It
+// also drops one that it has already: senders repeat themselves when the log is
+// slow, and that must not make it slower.
 func (c *Core) enqueue(lane Lane, batch []byte) {
 	if c.leading == nil {
 		return
 	}
-	if q := &c.leading.queues[lane]; q.bytes < 4*c.tuning.QueueBytes {
+	l, id := c.leading, readBatch(wire.NewReader(batch), func([]byte) {}).batchID
+	_, repeated := l.taken[lane][id]
+	if q := &l.queues[lane]; q.bytes < 4*c.tuning.QueueBytes && !repeated && !l.swamped {
 		q.batches, q.bytes = append(q.batches, batch), q.bytes+len(batch)
+		l.taken[lane][id] = c.now
 	}
 }
 
@@ -171,7 +186,10 @@ func (c *Core) tickLeader() {
 	default:
 		c.converge()
 	}
-	l.earlierCommit = c.commit
+	l.earlierCommit, l.swamped = c.commit, false
+	for _, came := range l.taken[Urgent] {
+		l.swamped = l.swamped || c.now-came > swampedTicks
+	}
 }
 
 func (c *Core) standingIfHeard(p *peer) Standing {

@@ -93,8 +93,12 @@ func (c *Core) waitingFor() (what string, canVouch bool) {
 	}
 	clean, anyStanding := quorumSizes(len(c.members.Voters))
 	intact := len(present[Clean]) + len(present[Suspect])
+	enough := len(present[Clean]) >= clean || intact >= anyStanding
 	switch {
-	case len(present[Clean]) >= clean || intact >= anyStanding:
+	case enough && standing == Suspect && c.now-c.election.heard > 2*presentTicks:
+		// It may be counting by a membership that the others have left behind.
+		return "for an election to finish, or, if another node's status asks for it, for an operator to vouch for its disk", true
+	case enough:
 		return "for an election to finish", false
 	case intact < clean:
 		return fmt.Sprintf("for more nodes: it is in touch with %d of %d, itself included, and needs %d", intact, len(c.members.Voters), clean), false

@@ -121,27 +121,32 @@ func (m *member) unload(drive []byte) {
 	if courier.Sort(pieces); !m.calm && m.chance(25) {
 		m.Shuffle(len(pieces), reflect.Swapper(pieces))
 	}
-	m.takeIn(pieces, nil)
+	m.takeIn(pieces, nil, consensus.Bulk)
 }
 
-func (m *member) takeIn(pieces []cargo.Piece, proposals [][]byte) {
+func (m *member) takeIn(pieces []cargo.Piece, proposals [][]byte, lane consensus.Lane) {
 	m.later(0, func(b *boot) {
 		for ; len(proposals) == 0 && len(pieces) > 0; pieces = pieces[1:] {
-			proposals = m.screen(b, pieces[0])
+			proposals, lane = m.screen(b, pieces[0])
 		}
 		if len(proposals) > 0 {
-			m.propose(proposals[0], consensus.Bulk, func(any) { m.takeIn(pieces, proposals[1:]) })
+			m.propose(proposals[0], lane, func(any) { m.takeIn(pieces, proposals[1:], lane) })
 		}
 	})
 }
 
-func (m *member) screen(b *boot, piece cargo.Piece) [][]byte {
-	if piece.Parcel == nil {
-		if news, _ := b.IsNews(piece.Notice); news {
-			return [][]byte{node.ProposeNotice(piece.Notice)}
-		}
-		return nil
+// screen chooses proposals and lanes as Node.Notice and Node.Import do.
+func (m *member) screen(b *boot, piece cargo.Piece) ([][]byte, consensus.Lane) {
+	if piece.Parcel != nil {
+		return m.screenParcel(b, piece), consensus.Bulk
 	}
+	if news, _ := b.IsNews(piece.Notice); news {
+		return [][]byte{node.ProposeNotice(piece.Notice)}, consensus.Urgent
+	}
+	return nil, consensus.Urgent
+}
+
+func (m *member) screenParcel(b *boot, piece cargo.Piece) [][]byte {
 	if destination := piece.Parcel.Stream.Destination; destination != m.region.id {
 		if !m.calm && m.chance(20) {
 			m.note("parcel relayed")

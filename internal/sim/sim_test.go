@@ -1,0 +1,69 @@
+package sim
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"runtime"
+	"sync"
+	"testing"
+)
+
+// Each of these once broke a promise. A change to the code changes their
+// stories, so the bugs have tests of their own too.
+var sore = []uint64{2, 37, 253, 299, 322, 348, 436}
+
+func TestEveryPromiseHoldsOnFixedAndFreshSeeds(t *testing.T) {
+	fixed, fresh := 150, 12*runtime.GOMAXPROCS(0)
+	seeds := append([]uint64{}, sore...)
+	for seed := range uint64(fixed) {
+		seeds = append(seeds, 1000+seed)
+	}
+	for range fresh {
+		seeds = append(seeds, rand.Uint64())
+	}
+	var mu sync.Mutex
+	seen := map[string]int{}
+	t.Run("seed", func(t *testing.T) {
+		for _, seed := range seeds {
+			t.Run(fmt.Sprint(seed), func(t *testing.T) {
+				t.Parallel()
+				outcome := Run(seed, nil)
+				if outcome.Failure != nil {
+					t.Errorf("%v\nreplay it: go run ./cmd/sim --replay %d", outcome.Failure, seed)
+				}
+				mu.Lock()
+				defer mu.Unlock()
+				for event, count := range outcome.Seen {
+					seen[event] += count
+				}
+			})
+		}
+	})
+	// A simulation in which nothing happens passes too.
+	for _, event := range []string{
+		"order pay", "order cancel", "order load_purse", "order standing", "order refund", "order recover", "order refused",
+		"retry answered", "id reused", "read", "export imported", "export returned", "parcel relayed", "boat sunk",
+		"snapshot", "crash in a write", "caught up after losing data", "node replaced", "notice signed",
+	} {
+		if seen[event] == 0 {
+			t.Errorf("no run saw %q", event)
+		}
+	}
+}
+
+func TestASeedAlwaysTellsTheSameStory(t *testing.T) {
+	for seed := range uint64(24) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			if first, again := Run(seed, nil), Run(seed, nil); first.Fingerprint != again.Fingerprint {
+				t.Errorf("first %v\nagain %v", first.Seen, again.Seen)
+			}
+		})
+	}
+}
+
+func BenchmarkSeed(b *testing.B) {
+	for seed := uint64(0); b.Loop(); seed++ {
+		Run(seed, nil)
+	}
+}
