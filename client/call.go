@@ -157,7 +157,7 @@ func (c *call) pause() time.Duration {
 	case c.failures < bits.OnesCount32(uint32(c.allowed)):
 		return 0
 	}
-	return min(backOff(c.failures/2), 250*time.Millisecond)
+	return backOff(min(c.failures/3, 4))
 }
 
 // backOff grows from about 10 ms to about a second, with jitter.

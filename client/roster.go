@@ -14,7 +14,7 @@ const (
 	// never sets off second attempts.
 	quietAfter = 150 * time.Millisecond
 	// A node's window bounds the orders that it owes answers to.
-	minWindow, maxWindow = 256, 8192
+	minWindow, maxWindow = 256, 4096
 
 	probeEvery, probeFor = 100 * time.Millisecond, 2 * time.Second
 )
@@ -60,7 +60,7 @@ func (r *roster) choose(want choice) *node {
 	now := time.Now()
 	r.turn++
 	var best *node
-	bestWell := false
+	bestHealth := shunned
 	for i := range r.all {
 		n := r.all[(r.turn+i)%len(r.all)]
 		if want.among&n.alone() == 0 {
@@ -70,13 +70,13 @@ func (r *roster) choose(want choice) *node {
 			n.probing = true
 			go r.probe(n)
 		}
-		well := !n.shunned && !r.quiet(n, now)
+		health := r.health(n, now)
 		full := !want.force && n.owed > 0 && n.owed+want.weight > n.window
-		if full || want.wellOnly && !well {
+		if full || want.wellOnly && health != well {
 			continue
 		}
-		if best == nil || well && !bestWell || well == bestWell && n.owed < best.owed {
-			best, bestWell = n, well
+		if best == nil || health < bestHealth || health == bestHealth && n.owed < best.owed {
+			best, bestHealth = n, health
 		}
 	}
 	if best != nil {
@@ -105,14 +105,30 @@ func (r *roster) report(n *node, sent *request, took time.Duration, problem *Pro
 		if sent.orders > 0 {
 			n.window = max(min(n.window, n.owed)*7/8, minWindow)
 		}
-	case !abandoned || r.quiet(n, now):
+	case !abandoned || r.health(n, now) == quiet:
 		n.shunned = true
 	}
 	n.owed -= sent.weight()
 }
 
-func (r *roster) quiet(n *node, now time.Time) bool {
-	return n.owed > 0 && now.Sub(n.progress) > quietAfter+2*r.fastest
+// A health ranks nodes, best first. During an election all are quiet, and the
+// one that has already failed is the worst place to wait.
+type health int
+
+const (
+	well health = iota
+	quiet
+	shunned
+)
+
+func (r *roster) health(n *node, now time.Time) health {
+	switch {
+	case n.shunned:
+		return shunned
+	case n.owed > 0 && now.Sub(n.progress) > quietAfter+2*r.fastest:
+		return quiet
+	}
+	return well
 }
 
 // allQuiet reports whether every node of the set has stopped answering.
@@ -121,7 +137,7 @@ func (r *roster) allQuiet(set nodeSet) bool {
 	defer r.mu.Unlock()
 	now := time.Now()
 	for _, n := range r.all {
-		if set&n.alone() != 0 && !n.shunned && !r.quiet(n, now) {
+		if set&n.alone() != 0 && r.health(n, now) == well {
 			return false
 		}
 	}

@@ -14,8 +14,9 @@ import (
 )
 
 const (
-	maxWarm     = 512 // HTTP/1.1 connections to one node
-	warmAfter   = 32  // requests; a client that makes fewer needs only one connection
+	maxWarm     = 1024 // HTTP/1.1 connections to one node
+	maxDialing  = 4    // at once, since each handshake costs the node ten payments
+	warmAfter   = 32   // requests; a client that makes fewer needs only one connection
 	dialFor     = 10 * time.Second
 	idleFor     = 45 * time.Second // less than a node allows, so the node never closes first
 	maxResponse = 64 << 20
@@ -35,7 +36,7 @@ type wires struct {
 	idle    []*http.ClientConn
 	warm    int // idle, in use, or being dialled
 	misses  int
-	dialing bool
+	dialing int
 	closed  bool
 }
 
@@ -49,6 +50,7 @@ func newWires(address string, trust *tls.Config) *wires {
 		Protocols:           new(http.Protocols),
 	}
 	single.Protocols.SetHTTP1(true)
+	single.TLSClientConfig.ClientSessionCache = tls.NewLRUClientSessionCache(1)
 	shared := single.Clone()
 	shared.Protocols.SetHTTP2(true)
 	shared.MaxConnsPerHost = 2
@@ -114,8 +116,8 @@ func (w *wires) take() *http.ClientConn {
 		w.warm--
 	}
 	w.misses++
-	if w.misses > warmAfter && w.warm < maxWarm && !w.dialing && !w.closed {
-		w.dialing = true
+	if w.misses > warmAfter && w.warm < maxWarm && w.dialing < maxDialing && !w.closed {
+		w.dialing++
 		w.warm++
 		go w.dial()
 	}
@@ -129,7 +131,7 @@ func (w *wires) dial() {
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.dialing = false
+	w.dialing--
 	if err != nil {
 		w.warm, w.misses = w.warm-1, 0
 	}

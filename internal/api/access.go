@@ -33,7 +33,7 @@ func (s *Server) identify(r *http.Request, need access) (charter.Key, error) {
 		return charter.Key{}, refuse(client.CodeNoPass, "this needs a pass").
 			hint("send Authorization: Bearer KEY.UNTIL.SIGNATURE")
 	}
-	pass, err := s.openPass(text)
+	pass, err := s.openPass(r.Context(), text)
 	if err != nil {
 		return charter.Key{}, err
 	}
@@ -57,15 +57,18 @@ func (s *Server) region() *charter.Region {
 	return &charter.Region{}
 }
 
-func (s *Server) openPass(text string) (pass client.Pass, err error) {
+func (s *Server) openPass(ctx context.Context, text string) (pass client.Pass, err error) {
 	if pass, ok := s.passes.get(text); ok {
 		return pass, nil
 	}
-	if pass, err = client.OpenPass(text, s.node.Charter().Network, s.node.Region()); err != nil {
-		return pass, refuse(client.CodeBadPass, "%v", err)
-	}
-	s.passes.put(text, pass)
-	return pass, nil
+	err = s.work(ctx, func() error {
+		if pass, err = client.OpenPass(text, s.node.Charter().Network, s.node.Region()); err != nil {
+			return refuse(client.CodeBadPass, "%v", err)
+		}
+		s.passes.put(text, pass)
+		return nil
+	})
+	return pass, err
 }
 
 // A passCache remembers passes whose signature was good. It drops its older

@@ -1,13 +1,13 @@
 package api
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"net/http"
 	"time"
+
+	"github.com/go-json-experiment/json"
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
@@ -24,15 +24,12 @@ func (s *Server) addOrderRoutes() {
 		takes: binaryType, gives: binaryType}, s.submitBatch)
 }
 
+// parsePayment uses the second version of package json, which is four times as
+// fast, and refuses a field that is given twice where a proxy might read the other.
 func (s *Server) parsePayment(body []byte) (*order.Signed, error) {
 	var payment client.Payment
-	decoder := json.NewDecoder(bytes.NewReader(body))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(&payment); err != nil {
+	if err := json.Unmarshal(body, &payment, json.RejectUnknownMembers(true)); err != nil {
 		return nil, refuse(client.CodeMalformed, "the payment is unreadable: %.200v", err)
-	}
-	if len(bytes.TrimSpace(body[decoder.InputOffset():])) > 0 {
-		return nil, refuse(client.CodeMalformed, "there is text after the payment")
 	}
 	network := s.node.Charter()
 	if cmp.Or(payment.Network, network.Network) != network.Network {

@@ -90,6 +90,10 @@ func TestABadPaymentGetsAClearErrorAndLeavesItsIDFree(t *testing.T) {
 			t.Errorf("%s = %.20v: got %+v, want %s", c.field, c.value, got, c.want)
 		}
 	}
+	twice := append([]byte(`{"amount":500,`), must(json.Marshal(r.paymentJSON(genuine)))(t)[1:]...)
+	if got := r.request("POST /v1/payments", "", twice); got.problem.Code != client.CodeMalformed {
+		t.Errorf("two amounts: %s", got.body)
+	}
 	if receipt := must(r.client.Submit(r.ctx, genuine))(t); receipt.Balance != opening-5 {
 		t.Errorf("afterwards: %+v", receipt)
 	}
