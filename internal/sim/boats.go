@@ -32,7 +32,7 @@ func (r *region) sail() {
 			unloaded = slices.Clone(drive[:r.between(int64(len(drive)/2)+1, int64(len(drive)))])
 			unloaded[r.IntN(len(unloaded))] ^= 1 << r.IntN(8)
 		}
-		r.after(r.between(0, pick[int64](r.world, 100, 3*second, r.settings.Storm)), func() { port.anyMember().unload(unloaded) })
+		r.after(r.between(0, pick[int64](r.world, 100, 3*second, r.settings.Storm)), func() { port.anyMember().unload(unloaded, func() {}) })
 	}
 }
 
@@ -109,7 +109,7 @@ func (m *member) gather(note certificate.Note, sign func(*boot) (certificate.Sig
 
 // unload takes in a drive's pieces one after another, while the node lives. A
 // careless harbour takes them in any order.
-func (m *member) unload(drive []byte) {
+func (m *member) unload(drive []byte, done func()) {
 	var pieces []cargo.Piece
 	for reader := cargo.NewReader(bytes.NewReader(drive)); ; {
 		piece, err := reader.Next()
@@ -121,18 +121,26 @@ func (m *member) unload(drive []byte) {
 	if courier.Sort(pieces); !m.calm && m.chance(25) {
 		m.Shuffle(len(pieces), reflect.Swapper(pieces))
 	}
-	m.takeIn(pieces, nil, consensus.Bulk)
+	m.takeIn(pieces, done)
 }
 
-func (m *member) takeIn(pieces []cargo.Piece, proposals [][]byte, lane consensus.Lane) {
+func (m *member) takeIn(pieces []cargo.Piece, done func()) {
+	if len(pieces) == 0 {
+		done()
+		return
+	}
 	m.later(0, func(b *boot) {
-		for ; len(proposals) == 0 && len(pieces) > 0; pieces = pieces[1:] {
-			proposals, lane = m.screen(b, pieces[0])
-		}
-		if len(proposals) > 0 {
-			m.propose(proposals[0], lane, func(any) { m.takeIn(pieces, proposals[1:], lane) })
-		}
+		proposals, lane := m.screen(b, pieces[0])
+		m.proposeInTurn(proposals, lane, func() { m.takeIn(pieces[1:], done) })
 	})
+}
+
+func (m *member) proposeInTurn(proposals [][]byte, lane consensus.Lane, done func()) {
+	if len(proposals) == 0 {
+		done()
+		return
+	}
+	m.propose(proposals[0], lane, func(any) { m.proposeInTurn(proposals[1:], lane, done) })
 }
 
 // screen chooses proposals and lanes as Node.Notice and Node.Import do.

@@ -29,21 +29,29 @@ func (w *world) settle() {
 			}
 		}
 	}
-	const voyages = 40
+	const voyages = 20
 	for voyage := 0; !w.allSettled(); voyage++ {
 		if voyage == voyages {
 			w.fail("P8: money is still in flight after %d voyages: %s", voyages, w.describe())
 		}
-		for _, r := range w.regions {
-			r.doChores()
-			if drive := r.anyMember().load(); len(drive) > 0 {
-				for _, port := range w.regions {
-					port.anyMember().unload(drive)
-				}
-			}
-		}
-		w.pass(second)
+		w.voyage()
 	}
+}
+
+// voyage takes a drive from every region to every region, and waits while they
+// are unloaded.
+func (w *world) voyage() {
+	unloading := 0
+	for _, r := range w.regions {
+		r.doChores()
+		drive := r.anyMember().load()
+		for _, port := range w.regions {
+			unloading++
+			port.anyMember().unload(drive, func() { unloading-- })
+		}
+	}
+	w.pass(second)
+	w.until(30*second, func() bool { return unloading == 0 })
 }
 
 // mend restarts every node. An operator is called only where the rules say that

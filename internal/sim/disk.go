@@ -11,6 +11,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"kestrelsound.coop/islandline/internal/consensus/raftlog"
 )
 
 // Where a node keeps things. The store has a file system of its own, because
@@ -51,19 +53,22 @@ func (d *disk) fused() vfs.FS {
 }
 
 // survivors returns what a disk holds after its process has died. If the power
-// went too, each unsynced sector and file has reached the disk or not, by chance.
+// went too, each unsynced sector and directory has reached the disk or not, by chance.
 func (w *world) survivors(d *disk, powerCut bool) *disk {
 	// A process that is killed leaves the page cache behind, still unsynced.
 	after := &disk{log: d.log, store: d.store.CrashClone(vfs.CrashCloneCfg{})}
 	if !powerCut {
 		return after
 	}
-	written, synced := w.photograph(d.log), w.photograph(d.log.CrashClone(vfs.CrashCloneCfg{}))
 	luck := pick(w, 0, 0, 50, 90)
-	for _, name := range slices.Sorted(maps.Keys(written)) {
-		if _, exists := synced[name]; exists || w.chance(luck) {
-			synced[name] = w.tear(synced[name], written[name], luck)
+	for _, dir := range []string{logDir, markDir} {
+		if w.chance(luck) {
+			_ = raftlog.SyncDir(d.log, dir) // It may not exist.
 		}
+	}
+	written, synced := w.photograph(d.log), w.photograph(d.log.CrashClone(vfs.CrashCloneCfg{}))
+	for _, name := range slices.Sorted(maps.Keys(synced)) {
+		synced[name] = w.tear(synced[name], written[name], luck)
 	}
 	after.log = w.develop(synced.without(runDir))
 	return after
