@@ -69,7 +69,7 @@ func (c *Crowd) ReadBack(ctx context.Context, random *rand.Rand, maxLines uint64
 			return err
 		}, inTurn(i))
 	})
-	pages := pagesOf(finals, maxLines)
+	pages := c.pagesOf(finals, maxLines)
 	inParallel(width/2, len(pages), func(i int) {
 		try(func(via record.Node) error {
 			pages[i].Via = via
@@ -112,12 +112,16 @@ func (c *Crowd) exports() (exports []*record.Order) {
 	return exports
 }
 
-// pagesOf lists the pages of the accounts in turn, passing over any that would
-// overrun the budget. The nodes cannot know which will be asked for.
-func pagesOf(finals []record.AccountRead, maxLines uint64) (pages []record.Page) {
-	taken := map[record.Account]bool{}
+// pagesOf lists the pages of the accounts in turn, passing over any that has not
+// moved or would overrun the budget. The nodes cannot know which will be asked for.
+func (c *Crowd) pagesOf(finals []record.AccountRead, maxLines uint64) (pages []record.Page) {
+	taken, opened := map[record.Account]bool{}, map[charter.RegionID]uint64{}
+	for _, opening := range c.recorder.Openings() {
+		opened[opening.Region] = opening.Lines
+	}
 	for _, final := range finals {
-		if final.Account.Account == charter.Treasury || taken[final.Account] || final.Seq > maxLines {
+		moved := final.Account.Account != charter.Treasury && final.Seq > opened[final.Account.Region]
+		if !moved || taken[final.Account] || final.Seq > maxLines {
 			continue
 		}
 		taken[final.Account], maxLines = true, maxLines-final.Seq
