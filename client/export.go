@@ -51,6 +51,7 @@ type Export struct {
 	Payee     string         `json:"payee,omitempty" doc:"Absent for a purse or a top-up, whose account the destination chooses"`
 	Region    string         `json:"region" doc:"The destination"`
 	Order     order.ID       `json:"order,omitzero" required:"false" doc:"Absent if another region asked for it"`
+	Refunds   uint64         `json:"refunds,omitempty" doc:"For a refund, the line of the history that it refunds"`
 	Amount    charter.Amount `json:"amount"`
 	Purpose   string         `json:"purpose" enum:"payment,purse,homecoming,grant,refund"`
 	Time      charter.Time   `json:"time"`

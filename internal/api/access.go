@@ -18,6 +18,7 @@ const (
 	anyone   access = iota // a pass is ignored
 	optional               // a pass, if there is one, must be good
 	member                 // any good pass: the route asks the ledger what its key may read
+	overseer               // the pass of one of the region's operators or treasurers
 	operator               // the pass of one of the region's operators
 )
 
@@ -46,7 +47,14 @@ func (s *Server) identify(r *http.Request, need access) (charter.Key, error) {
 	if need == operator && !slices.Contains(s.region().Operators, pass.Key) {
 		return charter.Key{}, refuse(client.CodeForbidden, "this needs the key of one of %s's operators", s.region().Name)
 	}
+	if need == overseer && !s.oversees(pass.Key) {
+		return charter.Key{}, refuse(client.CodeForbidden, "this needs the key of one of %s's operators or treasurers", s.region().Name)
+	}
 	return pass.Key, nil
+}
+
+func (s *Server) oversees(key charter.Key) bool {
+	return slices.Contains(s.region().Operators, key) || slices.Contains(s.region().Treasurers, key)
 }
 
 // region is empty on a new region's node until the amendment that adds it applies.

@@ -60,7 +60,8 @@ func TestEveryRouteTurnsAwayNoPassAndTheWrongOne(t *testing.T) {
 		}
 		for _, stranger := range []*charter.Secret{other, r.Member(bob), r.officers.Treasurer, r.officers.Registrars[0],
 			r.Network.Trustees[0], r.Network.Regions[2].Operator, charter.NewSecret()} {
-			if route != "GET /v1/accounts" { // It lists the stranger's own.
+			// Anyone may list their own accounts, and a treasurer may see the audit.
+			if route != "GET /v1/accounts" && (route != "GET /v1/audit" || stranger != r.officers.Treasurer) {
 				wrong[r.pass(stranger)] = client.CodeForbidden
 			}
 		}

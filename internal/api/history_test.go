@@ -74,7 +74,6 @@ func TestHistorySelectsByDate(t *testing.T) {
 }
 
 func TestAFeedHasNoGapOrRepeatWhileEveryNodeCrashesInTurn(t *testing.T) {
-	t.Parallel()
 	r := start(t)
 	const perNode = 40
 	var fed []client.Line

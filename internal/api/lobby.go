@@ -9,9 +9,10 @@ import (
 // has been still for longest, where turning newcomers away would let a few
 // thousand idle sockets shut out every member.
 type lobby struct {
-	mu    sync.Mutex
-	room  int64
-	seats list.List // of *seat, stillest first
+	mu        sync.Mutex
+	room      int64
+	evictions uint64
+	seats     list.List // of *seat, stillest first
 }
 
 type seat struct {
@@ -28,6 +29,7 @@ func (l *lobby) enter(weight int64, evict func()) *seat {
 		stillest := l.seats.Front().Value.(*seat)
 		l.remove(stillest)
 		stillest.evict()
+		l.evictions++
 	}
 	s := &seat{weight: weight, evict: evict}
 	s.place = l.seats.PushBack(s)
@@ -49,6 +51,12 @@ func (l *lobby) leave(s *seat) {
 	if s.place != nil {
 		l.remove(s)
 	}
+}
+
+func (l *lobby) evicted() uint64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.evictions
 }
 
 func (l *lobby) remove(s *seat) {

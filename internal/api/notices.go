@@ -7,6 +7,7 @@ import (
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/audit"
 	"kestrelsound.coop/islandline/internal/store"
 )
 
@@ -18,6 +19,8 @@ func (s *Server) addNoticeRoutes() {
 	serve(s, route{pattern: "GET /v1/charter", name: "charter", summary: "Read the charter as amended", gate: s.reads}, s.getCharter)
 	serve(s, route{pattern: "GET /v1/notices", name: "notices", summary: "List amendments, handovers and the newest statements",
 		gate: s.reads}, s.listNotices)
+	serve(s, route{pattern: "GET /v1/audit", name: "audit", summary: "Account for the supply, from the statements that the region holds",
+		access: overseer, gate: s.operations}, s.getAudit)
 	s.handle(route{pattern: "POST /v1/notices", name: "postNotice", summary: "Hand in an amendment, a handover or a statement",
 		takes: binaryType, gives: client.Delivery{}}, s.handIn(maxNotice, s.takeNotice))
 	s.handle(route{pattern: "POST /v1/certificates", name: "handIn", summary: "Hand in a certificate or a refusal",
@@ -40,6 +43,20 @@ func (s *Server) listNotices(ctx context.Context, _ *struct{}) (out client.Notic
 		return nil
 	})
 	return out, err
+}
+
+// getAudit is for a page, which cannot check statements itself. Whoever does not
+// trust this node fetches the notices and audits them.
+func (s *Server) getAudit(ctx context.Context, _ *struct{}) (report audit.Report, err error) {
+	held, err := s.listNotices(ctx, nil)
+	if err != nil {
+		return report, err
+	}
+	err = s.work(ctx, func() error {
+		report = audit.Statements(s.node.Charter(), held.Notices)
+		return nil
+	})
+	return report, err
 }
 
 // handIn reads the body before it queues, so that a slow sender holds no turn.

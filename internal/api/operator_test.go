@@ -55,6 +55,9 @@ func TestAnOperatorTakesABackupAndAStatement(t *testing.T) {
 	if statement := note.(*certificate.Statement); statement.Issued != 4*opening || len(must(r.client.Notices(r.ctx))(t)) != 1 {
 		t.Errorf("%+v", statement)
 	}
+	if report := r.request("GET /v1/audit", r.pass(r.officers.Treasurer), nil).body; !strings.Contains(string(report), `"issued":4000,"balances":4000`) {
+		t.Errorf("%s", report)
+	}
 }
 
 func TestAnOperatorMovesLeadershipAndMustNameTheDiskVouchedFor(t *testing.T) {

@@ -132,7 +132,6 @@ func TestEachOrderOfABatchStandsAlone(t *testing.T) {
 }
 
 func TestWithoutAMajorityNothingIsRefusedOrRead(t *testing.T) {
-	t.Parallel()
 	r := start(t)
 	for _, id := range []charter.NodeID{3, 4, 5} {
 		r.crash(id)

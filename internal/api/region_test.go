@@ -34,6 +34,8 @@ const (
 	opening charter.Amount = 1000
 )
 
+const connections = 200
+
 // A region is five real nodes, each behind a real server. Its links start paused.
 type region struct {
 	*nodetest.Region
@@ -52,6 +54,9 @@ func start(t testing.TB) *region { return startRegions(t, 2, 1)[0] }
 
 // startRegions runs the first few of a charter's regions.
 func startRegions(t testing.TB, chartered, running int) (regions []*region) {
+	if test, ok := t.(*testing.T); ok {
+		test.Parallel() // Most of a test is the wait for an election.
+	}
 	network := nodetest.Network(t, chartered)
 	certificate := selfSigned(t, network.Charter)
 	roots := x509.NewCertPool()
@@ -100,7 +105,7 @@ func (r *region) serve(id charter.NodeID) {
 	carrier := must(courier.Open(r.Nodes[id], courier.Config{Dir: r.t.TempDir()}))(r.t)
 	carrier.SetPaused(true)
 	server := api.New(api.Config{
-		Node: r.Nodes[id], Courier: carrier, Rehearsal: id != 5,
+		Node: r.Nodes[id], Courier: carrier, Rehearsal: id != 5, Connections: connections,
 		Certificate: func() (*tls.Certificate, error) { return r.certificate, nil },
 	})
 	go server.Serve(must(net.Listen("tcp", r.Network.Charter.Region(r.ID).Node(id).API))(r.t))

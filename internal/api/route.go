@@ -32,6 +32,8 @@ func (r route) operation() huma.Operation {
 		operation.Security = []map[string][]string{{}, {"pass": {}}}
 	case member:
 		operation.Security = []map[string][]string{{"pass": {}}}
+	case overseer:
+		operation.Security = []map[string][]string{{"pass": {"operator"}}, {"pass": {"treasurer"}}}
 	case operator:
 		operation.Security = []map[string][]string{{"pass": {"operator"}}}
 	}

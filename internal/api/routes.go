@@ -47,13 +47,13 @@ func (s *Server) addRoutes() {
 	}
 }
 
-// schemaName keeps the cargo's types apart from the client's of the same name.
+// schemaName keeps other packages' types apart from the client's of the same name.
 func schemaName(t reflect.Type, hint string) string {
 	name := huma.DefaultSchemaNamer(t, hint)
-	if path.Base(t.PkgPath()) == "cargo" {
-		return "Cargo" + name
+	for t.Kind() == reflect.Pointer {
+		t = t.Elem()
 	}
-	return name
+	return map[string]string{"cargo": "Cargo", "audit": "Audit"}[path.Base(t.PkgPath())] + name
 }
 
 func description() string {

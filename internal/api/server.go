@@ -43,7 +43,9 @@ type Config struct {
 	Pages http.Handler
 	// Rehearsal lets an operator set the node's clock wrong.
 	Rehearsal bool
-	Log       *slog.Logger
+	// Connections bounds the clients connected at once. The default is 8,192.
+	Connections int
+	Log         *slog.Logger
 }
 
 // A Server is one node's API.
@@ -81,7 +83,7 @@ func New(config Config) *Server {
 		courier:     config.Courier,
 		log:         cmp.Or(config.Log, slog.New(slog.DiscardHandler)),
 		mux:         http.NewServeMux(),
-		connections: &lobby{room: maxConnections},
+		connections: &lobby{room: int64(cmp.Or(config.Connections, maxConnections))},
 		requests:    &lobby{room: maxRequests},
 		arriving:    &lobby{room: maxArriving},
 		reads:       newGate(128, 4096, 256),

@@ -3,7 +3,6 @@ package api
 import (
 	"context"
 	"fmt"
-	"slices"
 
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
@@ -27,8 +26,7 @@ func (s *Server) addStatusRoutes() {
 // getStatus asks no other node and waits at no gate: it is needed most when
 // nothing else works.
 func (s *Server) getStatus(ctx context.Context, _ *struct{}) (client.Status, error) {
-	region, key := s.region(), bearer(ctx)
-	if slices.Contains(region.Operators, key) || slices.Contains(region.Treasurers, key) {
+	if s.oversees(bearer(ctx)) {
 		return s.fullStatus(), nil
 	}
 	return s.publicStatus(s.node.Consensus()), nil

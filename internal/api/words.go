@@ -21,7 +21,7 @@ var reasons = map[certificate.Verdict]string{
 func (s *Server) export(e ledger.Export) client.Export {
 	out := client.Export{
 		ID:     client.ExportID{Source: s.node.Region(), Destination: e.Destination, Index: e.Index},
-		Amount: e.Record.Amount, Purpose: e.Record.Purpose.String(), Memo: e.Record.Memo, Order: e.Order,
+		Amount: e.Record.Amount, Purpose: e.Record.Purpose.String(), Memo: e.Record.Memo, Order: e.Order, Refunds: e.Refunds,
 		Region: s.node.Charter().RegionName(e.Destination),
 		Time:   e.Made, DeliverBy: e.Record.DeliverBy, Settled: e.Settled,
 	}
