@@ -4,11 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"strings"
+	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // A disk is a Pebble database that stops at its first error. Left alone,
@@ -37,49 +36,35 @@ func openDisk(config Config) (*disk, error) {
 	}
 	d := &disk{log: config.Log, stopped: make(chan struct{}), options: config.Memory.options()}
 	d.options.Lock, d.options.Logger = lock, d
-	d.options.FS = fence{config.FS, d}
+	d.options.FS = files{config.FS, d}
 	d.options.EventListener = &pebble.EventListener{
 		BackgroundError: d.fail,
 		DataCorruption:  func(info pebble.DataCorruptionInfo) { d.fail(info.Details) },
 	}
 	d.options.EnsureDefaults()
-	// Without its manifest Pebble would start afresh, and delete the tables.
-	if d.options.ErrorIfNotExists, err = holdsTables(config.FS, config.Dir); err == nil {
-		d.db, err = pebble.Open(config.Dir, d.options)
-	}
-	if err != nil {
+	if err := d.open(config.Dir); err != nil {
 		return nil, errors.Join(diagnose(err), lock.Close())
 	}
 	d.close = sync.OnceValue(func() error { return errors.Join(d.db.Close(), lock.Close()) })
 	return d, nil
 }
 
-// makeDir makes a directory whose name, and so whose files, survive a power cut.
-func makeDir(fs vfs.FS, dir string) error {
-	parent := fs.PathDir(dir)
-	if _, err := fs.Stat(parent); err != nil && parent != dir {
-		if err := makeDir(fs, parent); err != nil {
-			return err
+func (d *disk) open(dir string) (err error) {
+	defer func() { // Pebble panics if it cannot sync the directory.
+		if cause := recover(); cause != nil {
+			if err, _ = cause.(error); err == nil {
+				err = fmt.Errorf("%v", cause)
+			}
 		}
-	}
-	if err := fs.MkdirAll(dir, 0o700); err != nil {
-		return err
-	}
-	file, err := fs.OpenDir(parent)
+	}()
+	names, err := d.options.FS.List(dir)
 	if err != nil {
 		return err
 	}
-	return errors.Join(file.Sync(), file.Close())
-}
-
-func holdsTables(fs vfs.FS, dir string) (bool, error) {
-	names, err := fs.List(dir)
-	for _, name := range names {
-		if strings.HasSuffix(name, ".sst") {
-			return true, err
-		}
-	}
-	return false, err
+	// Without its manifest Pebble would start afresh, and delete the tables.
+	d.options.ErrorIfNotExists = slices.ContainsFunc(names, isTable)
+	d.db, err = pebble.Open(dir, d.options)
+	return err
 }
 
 // stop records the first reason to stop, and returns it.
@@ -126,26 +111,4 @@ func (d *disk) Fatalf(format string, args ...any) {
 		}
 	}
 	d.stop(fmt.Errorf(format, args...))
-}
-
-// A fence leaves the files as they are once the disk has failed. A manifest
-// write that reported failure may have happened, so the tables it names must
-// not be cleaned away.
-type fence struct {
-	vfs.FS
-	disk *disk
-}
-
-func (f fence) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if err := f.disk.failure(); err != nil {
-		return nil, err
-	}
-	return f.FS.Create(name, category)
-}
-
-func (f fence) Remove(name string) error {
-	if f.disk.failure() != nil {
-		return nil
-	}
-	return f.FS.Remove(name)
 }

@@ -28,10 +28,13 @@ func (f *flushes) restartAt(durable uint64) {
 }
 
 // collect notes the flushes that have finished. The caller holds f.mu.
-func (f *flushes) collect() {
+func (f *flushes) collect(on *disk) {
 	for len(f.running) > 0 {
 		select {
 		case <-f.running[0].done:
+			if on.failure() != nil {
+				return // Its manifest may not have been written.
+			}
 			f.durable, f.running = f.running[0].index, f.running[1:]
 		default:
 			return
@@ -43,9 +46,7 @@ func (f *flushes) collect() {
 func (s *Store) Durable() uint64 {
 	s.flushes.mu.Lock()
 	defer s.flushes.mu.Unlock()
-	if s.disk.failure() == nil {
-		s.flushes.collect()
-	}
+	s.flushes.collect(s.disk)
 	return s.flushes.durable
 }
 
@@ -56,7 +57,7 @@ func (s *Store) Flush() error { return s.flushBeyond(0, 0) }
 // FlushSoon asks Durable to catch up, and may be called at any rate.
 func (s *Store) FlushSoon() {
 	s.flushes.mu.Lock()
-	s.flushes.collect()
+	s.flushes.collect(s.disk)
 	idle := len(s.flushes.running) == 0
 	s.flushes.mu.Unlock()
 	if idle {
@@ -91,7 +92,7 @@ func (s *Store) startFlush(beyond int) (running []flush) {
 	f := &s.flushes
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.collect()
+	f.collect(s.disk)
 	if f.unflushed <= beyond {
 		return f.running
 	}

@@ -35,7 +35,7 @@ func (s *Store) Install(from io.Reader) (Position, error) {
 	err := s.change(func() {
 		everything := pebble.KeyRange{Start: headKey, End: []byte{spacesEnd}}
 		_, err := s.disk.db.IngestAndExcise(context.Background(), tables.paths, nil, nil, everything)
-		must(err)
+		must(errors.Join(err, s.disk.failure()))
 		s.load()
 	})
 	s.watchers.wakeAll()
@@ -88,7 +88,7 @@ func (t *tableWriter) add(key, value []byte) error {
 }
 
 func (t *tableWriter) begin() error {
-	fs, disk := t.store.config.FS, t.store.disk
+	fs, disk := t.store.disk.options.FS, t.store.disk
 	path := fs.PathJoin(t.dir, fmt.Sprintf("%d.sst", len(t.paths)))
 	file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {

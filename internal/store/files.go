@@ -1,0 +1,109 @@
+package store
+
+import (
+	"bufio"
+	"errors"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// files is the file system as Pebble gets it.
+//
+// Once the disk has failed it leaves the files as they are: a manifest write
+// that reported failure may have happened, so the tables that it names must not
+// be cleaned away.
+type files struct {
+	vfs.FS
+	disk *disk
+}
+
+func (f files) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if err := f.disk.failure(); err != nil {
+		return nil, err
+	}
+	file, err := f.FS.Create(name, category)
+	switch {
+	case err != nil:
+		return nil, err
+	case isTable(name):
+		return bufferedFile{file, bufio.NewWriterSize(file, 128<<10)}, nil
+	case strings.HasPrefix(f.PathBase(name), "MANIFEST"):
+		return manifestFile{file, f.disk}, nil
+	}
+	return file, nil
+}
+
+func (f files) Remove(name string) error {
+	if f.disk.failure() != nil {
+		return nil
+	}
+	return f.FS.Remove(name)
+}
+
+func isTable(name string) bool { return strings.HasSuffix(name, ".sst") }
+
+// A manifestFile tells its errors to the disk and not to Pebble, which cannot
+// survive them. Nothing is written after one, and nothing more counts as durable.
+type manifestFile struct {
+	vfs.File
+	disk *disk
+}
+
+func (f manifestFile) Write(data []byte) (int, error) {
+	return len(data), f.try(func() error { _, err := f.File.Write(data); return err })
+}
+
+func (f manifestFile) Sync() error { return f.try(f.File.Sync) }
+
+func (f manifestFile) try(write func() error) error {
+	if f.disk.failure() == nil {
+		if err := write(); err != nil {
+			f.disk.fail(err)
+		}
+	}
+	return nil
+}
+
+// A bufferedFile gathers Pebble's writes, which are a system call for each 4 KiB.
+type bufferedFile struct {
+	vfs.File
+	buffer *bufio.Writer
+}
+
+func (f bufferedFile) Write(data []byte) (int, error) { return f.buffer.Write(data) }
+func (f bufferedFile) Close() error                   { return errors.Join(f.buffer.Flush(), f.File.Close()) }
+func (f bufferedFile) Sync() error                    { return f.flushThen(f.File.Sync) }
+func (f bufferedFile) SyncData() error                { return f.flushThen(f.File.SyncData) }
+
+func (f bufferedFile) SyncTo(length int64) (full bool, err error) {
+	if err := f.buffer.Flush(); err != nil {
+		return false, err
+	}
+	return f.File.SyncTo(length)
+}
+
+func (f bufferedFile) flushThen(sync func() error) error {
+	if err := f.buffer.Flush(); err != nil {
+		return err
+	}
+	return sync()
+}
+
+// makeDir makes a directory whose name, and so whose files, survive a power cut.
+func makeDir(fs vfs.FS, dir string) error {
+	parent := fs.PathDir(dir)
+	if _, err := fs.Stat(parent); err != nil && parent != dir {
+		if err := makeDir(fs, parent); err != nil {
+			return err
+		}
+	}
+	if err := fs.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	file, err := fs.OpenDir(parent)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}
