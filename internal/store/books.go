@@ -1,8 +1,8 @@
 package store
 
 import (
-	"encoding/binary"
 	"slices"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -18,15 +18,18 @@ type books struct {
 	ledger *ledger.Ledger
 	batch  *pebble.Batch
 	chains []chain
+	sieve  *sieve
 
-	lastCause cause               // the one at head.cause
-	committed place               // the tape's end at the last commit
-	touched   []charter.AccountID // those posted to by this run of entries
-	scratch   []byte
+	lastLookup lookup
+	lastCause  cause               // the one at head.cause
+	committed  place               // the tape's end at the last commit
+	touched    []charter.AccountID // those posted to by this run of entries
+	scratch    []byte
 }
 
 func openBooks(disk *disk, config Config) *books {
 	b := &books{batch: disk.db.NewIndexedBatch()}
+	b.sieve = &sieve{words: make([]atomic.Uint64, config.Memory.sizes().sieve/8)}
 	b.reader = reader{rows: openRows{b.batch}, keysOf: b.keys, chainOf: b.chain}
 	b.head = readHead(b.rows, config)
 	if b.head.cause != 0 {
@@ -127,12 +130,7 @@ func (b *books) PutReceipt(signed *order.Signed, receipt ledger.Receipt) {
 	b.because(cause{receipt.Time, signed.ID, memoOf(signed)})
 	at := b.head.tape.end()
 	b.wrote(appendStub(b.head.tape.open, at-b.head.cause, signed, receipt, b.keys(signed.Account)))
-	key := hashID(signed.Account, signed.ID).key()
-	places := b.rows.get(key, nil)
-	if places != nil {
-		b.head.rows -= digestOf(key, places)
-	}
-	b.insert(key, binary.AppendUvarint(places, uint64(at)))
+	b.index(signed.Account, signed.ID, at)
 }
 
 // because sees that the last cause on the tape is c.

@@ -29,14 +29,15 @@ type sizes struct {
 	memtable uint64
 	// cache holds the memtables, and blocks in what they leave.
 	cache int64
+	sieve int
 	file  int64
 }
 
 func (m Memory) sizes() sizes {
 	return [...]sizes{
-		Full:  {flushBytes: 32 << 20, backlog: 4, memtable: 64 << 20, cache: 320 << 20, file: 32 << 20},
-		Small: {flushBytes: 2 << 20, backlog: 2, memtable: 4 << 20, cache: 12 << 20, file: 8 << 20},
-		Tiny:  {flushBytes: 64 << 10, backlog: 0, memtable: 4 << 20, cache: 1 << 20, file: 64 << 10},
+		Full:  {flushBytes: 32 << 20, backlog: 4, memtable: 64 << 20, cache: 256 << 20, sieve: 64 << 20, file: 32 << 20},
+		Small: {flushBytes: 2 << 20, backlog: 2, memtable: 4 << 20, cache: 12 << 20, sieve: 512 << 10, file: 8 << 20},
+		Tiny:  {flushBytes: 64 << 10, backlog: 0, memtable: 4 << 20, cache: 1 << 20, sieve: 512, file: 64 << 10},
 	}[m]
 }
 
@@ -62,8 +63,10 @@ func (m Memory) options() *pebble.Options {
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	for level := range options.Levels {
 		options.Levels[level].FilterPolicy = bloom.FilterPolicy(10)
-		options.TargetFileSizes[level] = sizes.file
+		// Pebble adds idle neighbours to a compaction, up to 25 times this size.
+		options.TargetFileSizes[level] = min(sizes.file, 1<<20<<level)
 	}
+	options.TargetFileSizes[0] = sizes.file
 	return options
 }
 

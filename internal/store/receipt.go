@@ -1,7 +1,6 @@
 package store
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
 	"slices"
 
@@ -10,21 +9,6 @@ import (
 	"kestrelsound.coop/islandline/internal/wire"
 	"kestrelsound.coop/islandline/order"
 )
-
-// An idHash stands for an account's order id in the index. Its row lists every
-// receipt with that hash, and the tape tells them apart. The hash is
-// cryptographic so that no payer can make such a list long.
-type idHash uint64
-
-func hashID(account charter.AccountID, id order.ID) idHash {
-	var scoped [20]byte
-	binary.BigEndian.PutUint32(scoped[:], uint32(account))
-	copy(scoped[4:], id[:])
-	sum := sha256.Sum256(scoped[:])
-	return idHash(binary.BigEndian.Uint64(sum[:]))
-}
-
-func (h idHash) key() []byte { return numberKey(idSpace, uint64(h)) }
 
 // A stub is a receipt and its signed order as they lie on the tape, without
 // what is implied: the network, the region, what the cause says, and those of
