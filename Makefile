@@ -4,7 +4,7 @@ GO ?= go
 
 # Packages whose goroutines share memory. The rest are pure, or spend their
 # time in child processes, and the race detector would only slow them down.
-RACE = $(shell $(GO) list ./... | grep -E '/(client|api|courier|node|store|consensus|localnet)(/|$$)')
+RACE = $(shell $(GO) list ./... | grep -E '/(client|api|courier|node|consensus|localnet)(/|$$)')
 PLAIN = $(filter-out $(RACE),$(shell $(GO) list ./...))
 
 # Programs that tests compare against, as command:debian-package.
@@ -22,6 +22,8 @@ build:
 test: tools lint
 	$(GO) test $(TESTFLAGS) $(PLAIN)
 	$(GO) test $(TESTFLAGS) -race $(RACE)
+	@# The detector turns on Pebble's own checks, which make the fault tests 20 times slower.
+	$(GO) test $(TESTFLAGS) -race -run 'Beside|Watcher|Instant' ./internal/store
 
 lint:
 	@unformatted=$$(gofmt -l .); test -z "$$unformatted" || { echo "run gofmt -w on:"; echo "$$unformatted"; exit 1; }

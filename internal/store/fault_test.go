@@ -1,0 +1,194 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+)
+
+// live takes a store through all that it does to a disk: commits, flushes,
+// compactions, an install and a close. It reports what is durable as it goes.
+func (st *story) live(t *testing.T, fs vfs.FS, snapshot []byte, durable *atomic.Uint64) (err error) {
+	s, err := Open(configOn(fs))
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, s.Close()) }()
+	for step := 1; int(s.Applied().Index) < len(st.entries) && err == nil; step++ {
+		if step == 24 {
+			_, err = s.Install(bytes.NewReader(snapshot))
+		} else if err = st.play(t, s, int(s.Applied().Index)+10); err == nil && step%2 == 0 {
+			err = s.Flush()
+		}
+		durable.Store(s.Durable())
+	}
+	return err
+}
+
+func storyWithSnapshot(t *testing.T) (*story, []byte) {
+	st := newStory(t, 7, 300, 340)
+	return st, snapshotOf(st.told(t, vfs.NewMem(), 300))
+}
+
+// checkRecovers demands a whole commit no older than durable, and that the
+// rest of the story can follow.
+func (st *story) checkRecovers(t *testing.T, fs vfs.FS, durable uint64) {
+	t.Helper()
+	s := open(t, fs)
+	defer s.Close()
+	if s.Applied().Index < durable {
+		t.Fatalf("%d was durable, but it restarted at %d", durable, s.Applied().Index)
+	}
+	st.checkState(t, s)
+	if _, err := VerifySnapshot(bytes.NewReader(snapshotOf(s))); err != nil {
+		t.Fatal(err)
+	}
+	st.mustPlay(t, s, int(s.Applied().Index)+20)
+	st.checkState(t, s)
+}
+
+// loneLinks keeps a MemFS's Link apart from its CrashClone: together they deadlock.
+type loneLinks struct {
+	vfs.FS
+	cloning *sync.Mutex
+}
+
+func (l loneLinks) Link(from, to string) error {
+	l.cloning.Lock()
+	defer l.cloning.Unlock()
+	return l.FS.Link(from, to)
+}
+
+func TestPowerCutBeforeAnyWriteLosesNothingDurable(t *testing.T) {
+	t.Parallel()
+	st, snapshot := storyWithSnapshot(t)
+	type crash struct {
+		fs      vfs.FS
+		durable uint64
+	}
+	var (
+		mu      sync.Mutex
+		crashes []crash
+		durable atomic.Uint64
+	)
+	memory, random := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 2))
+	fs := errorfs.Wrap(loneLinks{memory, &mu}, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if mu.Lock(); op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+			promised := durable.Load()
+			torn := vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * random.IntN(3), RNG: random}
+			crashes = append(crashes, crash{memory.CrashClone(torn), promised})
+		}
+		mu.Unlock()
+		return nil
+	}))
+	if err := st.live(t, fs, snapshot, &durable); err != nil {
+		t.Fatal(err)
+	}
+	t.Logf("%d crashes", len(crashes))
+	for _, crash := range crashes {
+		st.checkRecovers(t, crash.fs, crash.durable)
+	}
+	st.checkRecovers(t, memory.CrashClone(vfs.CrashCloneCfg{}), uint64(len(st.entries)))
+}
+
+// Each run fails the disk at a later call: once, or from then on, as when full.
+func TestFailingDiskGivesNoWrongAnswerAndLosesNothingDurable(t *testing.T) {
+	t.Parallel()
+	st, snapshot := storyWithSnapshot(t)
+	stops := 0
+	for failAt := int64(1); ; failAt += 5 {
+		var calls atomic.Int64
+		var durable atomic.Uint64
+		memory := vfs.NewCrashableMem()
+		err := st.live(t, errorfs.Wrap(memory, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			switch call := calls.Add(1); {
+			case call == failAt:
+				return syscall.EIO
+			case call > failAt && failAt%2 == 0 && op.Kind.ReadOrWrite() == errorfs.OpIsWrite:
+				return syscall.ENOSPC
+			}
+			return nil
+		})), snapshot, &durable)
+		if errors.Is(err, ErrCorrupt) {
+			t.Fatalf("call %d failed, and sound files were called corrupt: %v", failAt, err)
+		} else if err != nil {
+			stops++
+		}
+		st.checkRecovers(t, memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: st.Rand}), durable.Load())
+		st.checkRecovers(t, memory.CrashClone(vfs.CrashCloneCfg{}), durable.Load())
+		if calls.Load() < failAt {
+			break
+		}
+	}
+	if t.Logf("%d runs stopped", stops); stops < 100 {
+		t.Errorf("only %d runs met their fault", stops)
+	}
+}
+
+func TestDamagedFileIsCalledCorruptOrChangesNoAnswer(t *testing.T) {
+	t.Parallel()
+	st, sound := newStory(t, 8, 300, 600), vfs.NewCrashableMem()
+	st.told(t, sound, 600).Close()
+	noticed := 0
+	for _, name := range check(sound.List("data/store")) {
+		for trial := range 12 {
+			fs := sound.CrashClone(vfs.CrashCloneCfg{})
+			damage(fs, "data/store/"+name, trial, st.Rand)
+			s, err := Open(configOn(fs))
+			if err == nil {
+				err = st.readAndFinish(t, s, strings.HasPrefix(name, "MANIFEST"))
+				s.Close()
+			}
+			if errors.Is(err, ErrCorrupt) {
+				noticed++
+			} else if err != nil {
+				t.Errorf("%s, trial %d: %v", name, trial, err)
+			}
+		}
+	}
+	if noticed < 50 {
+		t.Errorf("damage was noticed only %d times", noticed)
+	}
+}
+
+// readAndFinish reads every row. A manifest cut short is an old disk, which
+// only the other nodes can tell.
+func (st *story) readAndFinish(t *testing.T, s *Store, mayBeOld bool) error {
+	if !mayBeOld && int(s.Applied().Index) != len(st.entries) {
+		t.Fatalf("the store opened at index %d", s.Applied().Index)
+	}
+	if err := st.play(t, s, len(st.entries)); err != nil {
+		return err
+	}
+	return s.View(func(v *View) error { st.checkBooks(t, v); return nil })
+}
+
+// damage removes a file, cuts it short, or flips one of its bits.
+func damage(fs vfs.FS, path string, trial int, random *rand.Rand) {
+	file, err := fs.Open(path)
+	if err != nil {
+		return // It was never synced.
+	}
+	content := check(io.ReadAll(file))
+	file.Close()
+	switch fs.Remove(path); {
+	case trial == 0 || len(content) == 0:
+		return
+	case trial < 3:
+		content = content[:random.IntN(len(content))]
+	default:
+		content[random.IntN(len(content))] ^= 1 << random.IntN(8)
+	}
+	file = check(fs.Create(path, vfs.WriteCategoryUnspecified))
+	check(file.Write(content))
+	file.Close()
+}

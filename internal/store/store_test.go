@@ -1,0 +1,178 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/order"
+)
+
+func TestBatchesRestartsAndSnapshotsChangeNoAnswer(t *testing.T) {
+	for seed := range uint64(6) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			st := newStory(t, seed, []int{5, 60, 700}[seed%3], 1500)
+			fs := vfs.NewCrashableMem()
+			s := open(t, fs)
+			for int(s.Applied().Index) < len(st.entries) {
+				st.mustPlay(t, s, int(s.Applied().Index)+st.IntN(1<<st.IntN(7)))
+				switch before := s; st.IntN(30) {
+				case 0:
+					s.Close()
+					s = open(t, fs)
+				case 1:
+					fs = fs.CrashClone(vfs.CrashCloneCfg{})
+					s = open(t, fs)
+					before.Close()
+				case 2:
+					fs = vfs.NewCrashableMem()
+					s = st.told(t, fs, st.IntN(min(100, int(s.Applied().Index)+1)))
+					check(s.Install(bytes.NewReader(snapshotOf(before))))
+					before.Close()
+				}
+				st.checkState(t, s)
+			}
+			view(t, s, func(v *View) { st.checkBooks(t, v) })
+		})
+	}
+}
+
+func TestDigestNoticesOneDifferentSignature(t *testing.T) {
+	var digests []Digest
+	for _, flip := range []byte{0, 1} {
+		st := newStory(t, 1, 5, 10)
+		s := st.told(t, vfs.NewMem(), 10)
+		payment := st.payment(home, "")
+		payment.Signers[0].Signature[9] ^= flip
+		s.Apply(Position{Index: 11}, func(l *ledger.Ledger) { l.Apply(st.now, payment) })
+		digests = append(digests, s.Digest())
+	}
+	if digests[0] == digests[1] {
+		t.Error("the digests are the same")
+	}
+}
+
+func TestOrdersWhoseIDsHashAlikeKeepTheirOwnReceipts(t *testing.T) {
+	st := newStory(t, 1, 5, 3)
+	s := st.told(t, vfs.NewMem(), 3)
+	first, second := st.payment(home, "first"), st.payment(home, "second")
+	s.Apply(Position{Index: 4}, func(l *ledger.Ledger) {
+		l.Apply(st.now, first)
+		// No real collision is at hand, so list the first under the second's hash.
+		firstRow := s.books.rows.get(hashID(first.Account, first.ID).key(), nil)
+		s.books.insert(hashID(second.Account, second.ID).key(), firstRow)
+		s.books.sieve.add(hashID(second.Account, second.ID))
+		if _, replayed, err := l.Apply(st.now, second); replayed || err != nil {
+			t.Errorf("the second order was taken for the first: %t, %v", replayed, err)
+		}
+	})
+	view(t, s, func(v *View) {
+		row := v.frozen.get(hashID(second.Account, second.ID).key(), nil)
+		for _, sent := range []*order.Signed{first, second} {
+			if _, kept, found := v.reader.receiptAmong(row, sent.Account, sent.ID); !found || !kept.Same(sent) {
+				t.Errorf("the shared row gives %v for %v", kept, sent)
+			}
+		}
+	})
+}
+
+func TestBrokenInvariantStopsTheStoreAndCommitsNothing(t *testing.T) {
+	st, fs := newStory(t, 1, 5, 30), vfs.NewMem()
+	s := st.told(t, fs, 20)
+	if err := s.Flush(); err != nil {
+		t.Fatal(err)
+	}
+	err := s.Apply(Position{Index: 21}, func(l *ledger.Ledger) {
+		l.Apply(st.now, st.payment(home, ""))
+		panic(ledger.Broken("planted"))
+	})
+	if err == nil || errors.Is(err, ErrCorrupt) {
+		t.Fatalf("Apply returned %v", err)
+	}
+	<-s.Stopped()
+	for name, later := range map[string]error{
+		"Apply": st.play(t, s, 21),
+		"Read":  s.Read(func(*ledger.Ledger) { t.Error("half-changed memory was read") }),
+		"View":  s.View(func(*View) error { return nil }),
+		"Close": s.Close(),
+	} {
+		if !errors.Is(later, err) {
+			t.Errorf("%s returned %v", name, later)
+		}
+	}
+	if s = open(t, fs); s.Applied().Index != 20 {
+		t.Errorf("it restarted at %d", s.Applied().Index)
+	}
+	st.checkState(t, s)
+}
+
+func TestNewerFormatIsRefusedAndNotCalledCorrupt(t *testing.T) {
+	fs := vfs.NewMem()
+	s := open(t, fs)
+	s.disk.db.Set(headKey, []byte{format + 1}, pebble.NoSync)
+	s.disk.db.Flush()
+	s.Close()
+	if _, err := Open(configOn(fs)); !errors.Is(err, ErrNewerFormat) || errors.Is(err, ErrCorrupt) {
+		t.Errorf("Open returned %v", err)
+	}
+}
+
+func TestDirectoryInUseOrOfAnotherRegionIsRefusedAndNotCalledCorrupt(t *testing.T) {
+	config := configOn(vfs.Default)
+	config.Dir = t.TempDir()
+	s := check(Open(config))
+	if _, err := Open(config); err == nil || errors.Is(err, ErrCorrupt) {
+		t.Errorf("a second Open returned %v", err)
+	}
+	s.Apply(Position{Index: 1}, func(*ledger.Ledger) {})
+	s.Close()
+	config.Region = abroad
+	if _, err := Open(config); !errors.Is(err, ErrForeign) {
+		t.Errorf("Open as another region returned %v", err)
+	}
+}
+
+func TestNewLogIsNotDurableOnTheStrengthOfTheOld(t *testing.T) {
+	s := newStory(t, 1, 5, 30).told(t, vfs.NewMem(), 30)
+	s.Flush()
+	s.Apply(Position{}, func(*ledger.Ledger) {})
+	s.Apply(Position{Index: 2}, func(*ledger.Ledger) {})
+	if durable := s.Durable(); durable != 0 {
+		t.Errorf("before a flush, %d is durable", durable)
+	}
+	if s.FlushSoon(); s.Durable() != 2 {
+		t.Errorf("after a flush, %d is durable", s.Durable())
+	}
+}
+
+func TestWatcherWakesWhenItsAccountIsPostedTo(t *testing.T) {
+	st := newStory(t, 1, 20, 300)
+	s := open(t, vfs.NewMem())
+	changed, stop := s.Watch(7)
+	var counts []uint64
+	for index := 0; index <= 250; index++ {
+		st.mustPlay(t, s, index)
+		view(t, s, func(v *View) { counts = append(counts, v.Postings(7)) })
+		if grew := index > 0 && counts[index] > counts[index-1]; grew != (len(changed) == 1) {
+			t.Fatalf("at index %d the history grew: %t, and %d tokens wait", index, grew, len(changed))
+		} else if grew {
+			<-changed
+		}
+	}
+	if len(slices.Compact(counts)) < 5 {
+		t.Fatal("the account is too quiet for this test")
+	}
+	check(s.Install(bytes.NewReader(snapshotOf(st.told(t, vfs.NewMem(), 260)))))
+	<-changed
+	stop()
+	if st.mustPlay(t, s, 300); len(changed) > 0 || len(s.watchers.byAccount) > 0 {
+		t.Error("the watcher outlived stop")
+	}
+}
