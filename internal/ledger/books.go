@@ -68,6 +68,7 @@ const (
 	allowanceTable                   // holder, source
 	noticeTable                      // kind, region, number
 	unsignedTable                    // kind, number
+	settledTable                     // destination, kind, first index
 )
 
 // A View answers questions from books that were flushed. It needs no lock.

@@ -8,8 +8,8 @@ import (
 	"kestrelsound.coop/islandline/order"
 )
 
-// releaseStep bounds the exports that one entry of the log decides anew.
-const releaseStep = certificate.MaxRecords
+// admitStep bounds the exports that one entry of the log decides anew.
+const admitStep = certificate.MaxRecords
 
 // setCap bounds what a captured region could make this one hold.
 func (l *Ledger) setCap(set order.SetCap) Refusal {
@@ -18,7 +18,9 @@ func (l *Ledger) setCap(set order.SetCap) Refusal {
 		return UnknownRegion
 	}
 	from.Cap, from.Inflow, from.unsaved = set.Cap, 0, true
-	l.Release(l.now)
+	if from.mayAdmit() {
+		l.admitWaiting(from)
+	}
 	return Accepted
 }
 
@@ -75,22 +77,12 @@ func (v View) waits(source charter.RegionID, index uint64) bool {
 	return found && run.Contains(index)
 }
 
-// Releasable reports whether Release has work to do.
-func (l *Ledger) Releasable() bool { return slices.ContainsFunc(l.peers, l.releasable) }
-
-func (l *Ledger) releasable(from *peer) bool {
-	return from.leastWaiting != 0 && from.hasRoom(from.leastWaiting) &&
-		!from.haltedIn[certificate.Exports] && !l.summary.Fence.Up
+func (p *Peer) mayAdmit() bool {
+	return p.leastWaiting != 0 && p.hasRoom(p.leastWaiting) && !p.haltedIn[certificate.Exports]
 }
 
-// Release decides some of the waiting exports for which a cap now has room.
-func (l *Ledger) Release(now charter.Time) (counts Counts) {
-	at := slices.IndexFunc(l.peers, l.releasable)
-	if at < 0 {
-		return counts
-	}
-	from := l.peers[at]
-	l.now = now
+// admitWaiting decides some of the waiting exports for which the cap now has room.
+func (l *Ledger) admitWaiting(from *peer) (counts Counts) {
 	l.changed(from)
 	for _, run := range l.takeWaiting(from) {
 		cancelled := slices.Collect(l.view.refusals(from.Region, run.Interval))
@@ -106,7 +98,7 @@ func (l *Ledger) takeWaiting(from *peer) (taken []waiting) {
 	var leastLeft charter.Amount
 	source := uint64(from.Region)
 	for run := range rows[waiting](l.view, waitingTable, key(source, from.floor()+1), after(key(source))) {
-		if exports >= releaseStep {
+		if exports >= admitStep {
 			leastLeft = from.leastWaiting // The rest is unread, and is no smaller.
 			break
 		}

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"iter"
+	"math"
 
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
@@ -94,7 +95,7 @@ func (l *Ledger) lock(to *peer, e Export) uint64 {
 	l.saveExport(&e)
 	l.put(pendingTable, e.pendingKey(), &pending{e.Destination, e.Index, e.Record.Amount})
 	if to.PendingCount == 0 {
-		to.firstPending, to.OldestPending = e.Index, e.Made
+		to.OldestPending = e.Made
 	}
 	to.PendingCount++
 	to.PendingValue += e.Record.Amount
@@ -186,21 +187,23 @@ func (v View) PendingTotal(account charter.AccountID) (count uint64, value chart
 
 // PendingTo yields the pending exports to a region, oldest first.
 func (v View) PendingTo(destination charter.RegionID) iter.Seq[Export] {
-	to, _ := v.Peer(destination)
-	return v.pendingTo(&to)
-}
-
-func (v View) pendingTo(to *Peer) iter.Seq[Export] {
 	return func(yield func(Export) bool) {
-		left := to.PendingCount
-		for e := range v.exports(to.Region, certificate.Interval{First: to.firstPending, End: to.sizes[certificate.Exports]}) {
-			if left == 0 || e.State.Open() && !yield(e) {
+		between := func(first, end uint64) bool {
+			for e := range v.exports(destination, certificate.Interval{First: first, End: end}) {
+				if !yield(e) {
+					return false
+				}
+			}
+			return true
+		}
+		var next uint64
+		for settled := range under[span](v, settledTable, streamKey(destination, certificate.Exports)) {
+			if next < settled.First && !between(next, settled.First) {
 				return
 			}
-			if e.State.Open() {
-				left--
-			}
+			next = settled.End
 		}
+		between(next, math.MaxUint64)
 	}
 }
 

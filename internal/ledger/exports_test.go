@@ -35,6 +35,29 @@ func TestAnExportIsPendingUntilItsDestinationSaysOtherwise(t *testing.T) {
 	s.refused(s.cancel(s.ada, 0), ledger.AlreadySettled)
 }
 
+func TestTheOldestPendingExportIsKnownWhateverSettlesFirst(t *testing.T) {
+	s := tell(t)
+	start := s.Now
+	for range 4 {
+		s.adaExports(1)
+		s.Now++
+	}
+	for _, step := range []struct {
+		settle  uint64
+		pending []uint64
+	}{{1, []uint64{0, 2, 3}}, {0, []uint64{2, 3}}, {3, []uint64{2}}} {
+		s.takes(s.holm, s.skerry.Slice(s.holm, exports, step.settle, step.settle+1), nil)
+		s.holm.Sail(s.skerry)
+		var got []uint64
+		for e := range s.skerry.View.PendingTo(s.holm.ID) {
+			got = append(got, e.Index)
+		}
+		if oldest := peerOf(s.skerry, s.holm).OldestPending; !slices.Equal(got, step.pending) || oldest != start+charter.Time(got[0]) {
+			t.Fatalf("pending is %v since %d, want %v", got, oldest-start, step.pending)
+		}
+	}
+}
+
 func TestSlicesImportOnceInAnyOrderAndAtAnyCut(t *testing.T) {
 	s := tell(t)
 	s.adaExports(1, 2, 4, 8, 16, 32)

@@ -22,11 +22,12 @@ func (p *Peer) floor() uint64 { return certificate.Floor(p.Generation) }
 // forward, with stranded exports counted as delivered until they are refused.
 func (l *Ledger) restart(p *peer, generation uint32) {
 	l.summary.Carried += charter.Amount(p.Imported.Sum - p.Exported.Sum + p.Refunded.Sum)
+	l.markSettled(p, certificate.Interval{First: p.sizes[certificate.Exports], End: certificate.Floor(generation)})
 	p.Peer = Peer{
 		Region: p.Region, Generation: generation, LastHeard: p.LastHeard, handedOver: p.handedOver,
 		PendingCount: p.PendingCount, PendingValue: p.PendingValue,
-		OldestPending: p.OldestPending, firstPending: p.firstPending,
-		Cap: p.Cap, Inflow: p.Inflow,
+		OldestPending: p.OldestPending,
+		Cap:           p.Cap, Inflow: p.Inflow,
 	}
 	closed := certificate.Interval{End: p.floor()}
 	for _, kind := range kinds {
@@ -45,9 +46,8 @@ func (l *Ledger) restart(p *peer, generation uint32) {
 
 // resume says again, in the new generation, all that the old one may have lost.
 func (l *Ledger) resume(p *peer) {
-	for _, stranded := range slices.Collect(l.view.pendingTo(&p.Peer)) {
-		l.askRefusal(p, &stranded)
-	}
+	p.unasked = certificate.Interval{End: p.floor()}
+	l.askStranded(p)
 	for _, abroad := range slices.Collect(rows[purse](l.view, purseTable, nil, nil)) {
 		if abroad.region == p.Region {
 			l.tellPurse(&l.accounts[abroad.account], p)
@@ -63,6 +63,30 @@ func (l *Ledger) resume(p *peer) {
 			l.endTopUp(p, held.From.Account, held.Request)
 		}
 	}
+}
+
+// askStranded asks about the next few stranded exports. There may be weeks of
+// them, and local payments must not wait, so Release asks about the rest.
+func (l *Ledger) askStranded(to *peer) {
+	const step = 256
+	var next []uint64
+	for pending := range to.settled.Missing(to.unasked) {
+		for index := pending.First; index < pending.End && len(next) < step; index++ {
+			next = append(next, index)
+		}
+		if len(next) == step {
+			break
+		}
+	}
+	for _, index := range next {
+		stranded, _ := l.view.Export(to.Region, index)
+		l.askRefusal(to, &stranded)
+		to.unasked.First = index + 1
+	}
+	if len(next) < step {
+		to.unasked = certificate.Interval{}
+	}
+	to.unsaved = true
 }
 
 // answerStranded says whether this region imported the last export under a

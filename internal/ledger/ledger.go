@@ -9,7 +9,7 @@
 //	ApplySlice     a run of another region's exports or control records
 //	ApplyNotice    an amendment, a handover or a statement
 //	MakeStatement  this region's own statement
-//	Release        imports that waited for room under a cap
+//	Release        the next step of work that was too long for one entry
 //	Fence          the mark of a restore from backup
 //
 // Balances and keys are in memory. All that grows with history is behind

@@ -24,9 +24,13 @@ func (l *Ledger) settle(by *peer, at uint64, outcome certificate.Outcome) error 
 	if head.Verdict != certificate.Cancelled {
 		l.acknowledge(by, certificate.Exports, certificate.Interval{First: head.First, End: tail.First + tail.Count})
 	}
-	if len(exports) > 0 && exports[0].Index == by.firstPending {
-		oldest, _ := first(l.view.pendingTo(&by.Peer))
-		by.firstPending, by.OldestPending = oldest.Index, oldest.Made
+	oldest := by.settled.Prefix()
+	for _, run := range outcome.Runs {
+		l.markSettled(by, certificate.Interval{First: run.First, End: run.First + run.Count})
+	}
+	if next := by.settled.Prefix(); next != oldest {
+		e, _ := l.view.Export(by.Region, next)
+		by.OldestPending = e.Made
 	}
 	return nil
 }

@@ -30,17 +30,17 @@ type Peer struct {
 	sizes        [2]uint64 // of our streams, by kind
 	haltedIn     [2]bool   // by kind
 	haltedOut    bool
-	firstPending uint64         // no export below this index is pending
-	early        uint64         // exports refused that have yet to arrive
-	leastWaiting charter.Amount // no waiting export is smaller; zero if none waits
-	handedOver   uint32         // the newest epoch whose handover is held
+	unasked      certificate.Interval // holds the stranded exports not yet asked about
+	early        uint64               // exports refused that have yet to arrive
+	leastWaiting charter.Amount       // no waiting export is smaller; zero if none waits
+	handedOver   uint32               // the newest epoch whose handover is held
 }
 
 func (p *Peer) code(c *coder) {
 	number(c, &p.Region)
 	number(c, &p.Generation, &p.handedOver)
 	c.tally(&p.Exported, &p.Delivered, &p.Refunded, &p.Imported, &p.Refused)
-	number(c, &p.PendingCount, &p.Waiting, &p.sizes[0], &p.sizes[1], &p.firstPending, &p.early)
+	number(c, &p.PendingCount, &p.Waiting, &p.sizes[0], &p.sizes[1], &p.early, &p.unasked.First, &p.unasked.End)
 	number(c, &p.PendingValue, &p.Cap, &p.Inflow, &p.leastWaiting)
 	number(c, &p.OldestPending, &p.LastHeard)
 	c.flag(&p.haltedIn[0], &p.haltedIn[1], &p.haltedOut)
@@ -64,11 +64,12 @@ type peer struct {
 	unsaved   bool
 	frontiers [2]certificate.Frontier  // of our streams
 	acked     [2]certificate.Intervals // what the peer has certified receiving of them
+	settled   certificate.Intervals    // our exports that are no longer pending
 	received  [2]certificate.Intervals // of the peer's streams: the duplicate state
 }
 
 func (l *Ledger) loadPeer(standing Peer) *peer {
-	p := &peer{Peer: standing}
+	p := &peer{Peer: standing, settled: l.view.indexes(settledTable, standing.Region, certificate.Exports)}
 	for _, kind := range kinds {
 		p.frontiers[kind] = l.view.stream(p.Region, kind).frontier(p.sizes[kind])
 		p.acked[kind] = l.view.indexes(ackedTable, p.Region, kind)
@@ -150,6 +151,10 @@ func (l *Ledger) receive(from *peer, kind certificate.Kind, in certificate.Inter
 
 func (l *Ledger) acknowledge(by *peer, kind certificate.Kind, in certificate.Interval) {
 	l.include(ackedTable, by.Region, kind, &by.acked[kind], in)
+}
+
+func (l *Ledger) markSettled(to *peer, in certificate.Interval) {
+	l.include(settledTable, to.Region, certificate.Exports, &to.settled, in)
 }
 
 // Received returns the records held of a stream from another region.

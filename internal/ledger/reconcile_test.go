@@ -127,3 +127,20 @@ func TestCorrectionsAreAllOrNone(t *testing.T) {
 	s.accepted(correct(order.Correction{Account: s.ben.Account, Amount: 60}))
 	s.historyEnds(s.ben, ledger.Corrected)
 }
+
+func TestABacklogOfStrandedExportsIsAskedAboutInSteps(t *testing.T) {
+	s := tell(t)
+	rich := s.skerry.Member("rich", 700)
+	for range 700 {
+		rich.Pay(s.cai, 1)
+	}
+	s.takes(s.holm, s.skerry.Slice(s.holm, exports, 100, 400), nil)
+	s.takes(s.skerry, s.NewGeneration(2), nil)
+	s.skerry.Restart(s.skerry.Books)
+	if !s.skerry.Releasable() {
+		t.Fatal("the amendment's one entry asked about them all")
+	}
+	s.Settle()
+	s.has(rich, 400)
+	s.has(s.cai, 300)
+}

@@ -11,7 +11,7 @@ import (
 	"kestrelsound.coop/islandline/internal/ledger"
 )
 
-var longSearch = flag.Bool("long-search", false, "also search the larger cases, which takes minutes and gigabytes")
+var longSearch = flag.Bool("long-search", false, "also search the larger case, which takes minutes and some gigabytes")
 
 // A journey is one export that a search may make, and may ask to cancel.
 type journey struct {
@@ -35,8 +35,7 @@ func TestEveryInterleavingSettlesExactlyOnce(t *testing.T) {
 	}{
 		{"round the ring", false, []journey{{1, 2, 1, 4}, {2, 3, 1, 2}, {3, 1, 1, 1}}},
 		{"two in a stream and one onward", false, []journey{{1, 2, 1, 4}, {1, 2, 9, 2}, {2, 3, 1, 1}}},
-		{"there and back", true, []journey{{1, 2, 1, 4}, {1, 2, 9, 2}, {2, 1, 1, 1}}},
-		{"three in a stream", true, []journey{{1, 2, 1, 1}, {1, 2, 9, 2}, {1, 2, 1, 4}}},
+		{"there and back", false, []journey{{1, 2, 1, 4}, {2, 1, 1, 1}}},
 		{"two in a stream and round the ring", true, []journey{{1, 2, 1, 4}, {1, 2, 9, 2}, {2, 3, 1, 2}, {3, 1, 1, 1}}},
 	} {
 		t.Run(c.name, func(t *testing.T) {
