@@ -68,7 +68,7 @@ func (c auditCommand) gather(s *session, unreached *[]string) (notices [][]byte,
 		}
 		return notices, err
 	}
-	asked, err := s.watchers()
+	asked, err := s.watchers(operator)
 	if err != nil {
 		return nil, err
 	}

@@ -15,20 +15,20 @@ import (
 )
 
 type demoCommand struct {
-	Start   startDemoCommand `cmd:"" default:"withargs" help:"Start the demo, or resume the one in --dir. This is the default."`
+	Regions int  `default:"3" help:"How many regions of five nodes."`
+	Port    *int `help:"The first of 16 ports for each region; 0 takes free ones. Default: 7400, or for a tour, 0."`
+	Tour    bool `help:"Play the whole story by itself, and exit 0 if the audit balances."`
+
+	Start   startDemoCommand `cmd:"" default:"1" help:"Start the demo, or resume the one in --dir. This is the default."`
 	Cut     regionControl    `cmd:"" help:"Cut a region's link."`
 	Restore regionControl    `cmd:"" help:"Restore it."`
 	Boat    boatControl      `cmd:"" help:"Carry a drive from region to region."`
 	Kill    regionControl    `cmd:"" help:"Kill a region's leader."`
 }
 
-type startDemoCommand struct {
-	Regions int  `default:"3" help:"How many regions of five nodes."`
-	Port    *int `help:"The first of 16 ports for each region; 0 takes free ones. Default: 7400, or for a tour, 0."`
-	Tour    bool `help:"Play the whole story by itself, and exit 0 if the audit balances."`
-}
+type startDemoCommand struct{}
 
-func (c startDemoCommand) Run(s *session) (err error) {
+func (startDemoCommand) Run(s *session, c *demoCommand) (err error) {
 	if c.Regions < 1 || c.Regions > 100 || c.Tour && c.Regions < 2 {
 		return usagef("a demo has 1 to 100 regions, and a tour at least 2")
 	}

@@ -74,12 +74,13 @@ func (s *session) officer(role role) (*actor, error) {
 	}
 }
 
-// watchers returns an operator of each region for which we hold one's key, or
+// watchers returns the officers of the first role for which we hold a key, or
 // failing that, a stranger to each region.
-func (s *session) watchers() ([]*actor, error) {
-	watchers, err := s.officers(operator)
-	if err != nil || len(watchers) > 0 {
-		return watchers, err
+func (s *session) watchers(roles ...role) (watchers []*actor, err error) {
+	for _, role := range roles {
+		if watchers, err = s.officers(role); err != nil || len(watchers) > 0 {
+			return watchers, err
+		}
 	}
 	for i, region := range s.charter.Regions {
 		if s.Region == "" || s.Region == region.Name {

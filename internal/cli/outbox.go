@@ -3,6 +3,7 @@ package cli
 import (
 	"bytes"
 	"encoding/pem"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -46,26 +47,34 @@ type savedOrder struct {
 	earlier bool // It was there already, so an earlier attempt is in doubt.
 }
 
-func (s *session) save(signed *order.Signed) (savedOrder, error) {
-	path := s.path("orders", fmt.Sprintf("%d-%d-%s.order", signed.Region, signed.Account, signed.ID))
-	held, err := readOrder(path)
-	saved := savedOrder{earlier: err == nil}
-	if saved.earlier && !held.Same(signed) {
-		conflict := failf("the id %s belongs to another order, which has no answer yet. Nothing was sent.", signed.ID)
-		conflict.Answer, conflict.Code, conflict.exit = client.Refused, client.CodeIDConflict, exitRefused
-		return saved, conflict.hinting(`"islandline resend" learns that order's answer`)
-	}
-	if err = os.MkdirAll(filepath.Dir(path), 0o700); err == nil {
-		err = home.WriteFile(path, encodeOrder(signed), 0o600)
-	}
-	if err == nil {
-		saved.File, err = os.Open(path)
+func (s *session) save(signed *order.Signed) (saved savedOrder, err error) {
+	dir := s.path("orders")
+	name := fmt.Sprintf("%d-%d-%s.order", signed.Region, signed.Account, signed.ID)
+	if err = os.MkdirAll(dir, 0o700); err == nil {
+		saved.File, err = os.OpenFile(filepath.Join(dir, name), os.O_RDWR|os.O_CREATE, 0o600)
 	}
 	if err != nil {
 		return saved, failf("the order could not be saved, so it was not sent: %v", err)
 	}
-	syscall.Flock(int(saved.Fd()), syscall.LOCK_SH) // Without locks, it merely looks abandoned.
-	return saved, nil
+	// Locked before it is written, it is never mistaken for an abandoned order.
+	syscall.Flock(int(saved.Fd()), syscall.LOCK_EX)
+	held, err := readOrder(saved.Name())
+	switch saved.earlier = err == nil; {
+	case !saved.earlier:
+		_, err = saved.Write(encodeOrder(signed))
+		if err = errors.Join(err, saved.Sync(), home.SyncDir(dir)); err != nil {
+			os.Remove(saved.Name())
+			err = failf("the order could not be saved, so it was not sent: %v", err)
+		}
+	case !held.Same(signed):
+		conflict := failf("the id %s belongs to another order, which has no answer yet. Nothing was sent.", signed.ID)
+		conflict.Answer, conflict.Code, conflict.exit = client.Refused, client.CodeIDConflict, exitRefused
+		err = conflict.hinting(`"islandline resend" learns that order's answer`)
+	}
+	if err != nil {
+		saved.Close()
+	}
+	return saved, err
 }
 
 // abandoned returns the saved orders that no command is sending.
@@ -76,7 +85,7 @@ func (s *session) abandoned() (orders []*order.Signed) {
 		if err != nil {
 			continue // It has just been answered.
 		}
-		if syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB) != syscall.EWOULDBLOCK {
+		if syscall.Flock(int(file.Fd()), syscall.LOCK_SH|syscall.LOCK_NB) != syscall.EWOULDBLOCK {
 			if signed, err := readOrder(path); err == nil {
 				orders = append(orders, signed)
 			}

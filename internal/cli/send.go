@@ -73,6 +73,10 @@ func (s *session) explain(problem *client.Problem, signed *order.Signed, inDoubt
 	f.ID = signed.ID.String()
 	detail := sentence(strings.TrimSuffix(strings.TrimSuffix(problem.Detail, nothing), " "))
 	switch {
+	case inDoubt && problem.Answer == client.Refused:
+		f.Message = fmt.Sprintf("%s turned this attempt away: %s An earlier one got no answer. %s", region, detail, maybe)
+		f.Answer, f.exit = client.Unknown, exitUnknown
+		f.hinting(`"islandline receipt %s", with a key in good standing, tells; then delete its file in %s`, f.ID, s.path("orders"))
 	case inDoubt:
 		f.Message = fmt.Sprintf("no answer from %s: %s %s", region, detail, maybe)
 		f.Answer, f.exit = client.Unknown, exitUnknown

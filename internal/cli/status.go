@@ -17,7 +17,7 @@ type statusCommand struct {
 }
 
 func (statusCommand) Help() string {
-	return "It exits 1 unless every node is ready and no alarm is raised. Without an operator's key it shows only the nodes."
+	return "It exits 1 unless every node is ready and no alarm is raised. Without an operator's or a treasurer's key it shows only the nodes."
 }
 
 // A nodeAnswer is one node's status, or why it gave none.
@@ -35,7 +35,7 @@ type regionStatus struct {
 }
 
 func (c statusCommand) Run(s *session) error {
-	regions, err := s.watchers()
+	regions, err := s.watchers(operator, treasurer)
 	if err != nil {
 		return err
 	}

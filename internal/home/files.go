@@ -40,7 +40,7 @@ func StreamFile(path string, mode fs.FileMode, write func(io.Writer) error) erro
 	if err := os.Rename(file.Name(), path); err != nil {
 		return err
 	}
-	return syncDir(filepath.Dir(path))
+	return SyncDir(filepath.Dir(path))
 }
 
 // CreateFile writes a new file durably, and fails with fs.ErrExist rather than
@@ -55,10 +55,11 @@ func CreateFile(path string, content []byte, mode fs.FileMode) error {
 		os.Remove(path)
 		return err
 	}
-	return syncDir(filepath.Dir(path))
+	return SyncDir(filepath.Dir(path))
 }
 
-func syncDir(path string) error {
+// SyncDir makes the names in a directory durable.
+func SyncDir(path string) error {
 	dir, err := os.Open(path)
 	if err != nil {
 		return err

@@ -13,7 +13,7 @@ import (
 	"kestrelsound.coop/islandline/internal/localnet"
 )
 
-func check(t *testing.T, err error) {
+func check(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)

@@ -67,6 +67,9 @@ func (n *Node) alarms() (alarms []Alarm) {
 		raise("store_set_aside", "a corrupt store was set aside in %s: check the disk, then delete it", filepath.Base(aside[0]))
 	}
 	held := n.Charter()
+	if self := held.Region(n.region).Node(n.id); self != nil && n.keys.CheckpointSecret(self.CheckpointKey) == nil && n.peers.newest() == held {
+		raise("key_missing", "the charter names a key that this node does not hold: restart it if it has rotated since it started")
+	}
 	err := n.Glance(func(view ledger.View) error {
 		if fence := view.Totals().Fence; fence.Up && fence.Since == 0 {
 			raise("fenced", "read-only because %s; the trustees must first restart its streams by amendment", fence.Why)
