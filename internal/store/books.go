@@ -2,7 +2,6 @@ package store
 
 import (
 	"slices"
-	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -18,7 +17,8 @@ type books struct {
 	ledger *ledger.Ledger
 	batch  *pebble.Batch
 	chains []chain
-	sieve  *sieve
+
+	ids, tables *sieve
 
 	lastLookup lookup
 	lastCause  cause               // the one at head.cause
@@ -29,7 +29,8 @@ type books struct {
 
 func openBooks(disk *disk, config Config) *books {
 	b := &books{batch: disk.db.NewIndexedBatch()}
-	b.sieve = &sieve{words: make([]atomic.Uint64, config.Memory.sizes().sieve/8)}
+	b.ids = newSieve(idSpace, idSpace+1, config.Memory.sizes().sieve)
+	b.tables = newSieve(headSpace+1, archiveSpace, config.Memory.sizes().sieve/4)
 	b.reader = reader{rows: openRows{b.batch}, keysOf: b.keys, chainOf: b.chain}
 	b.head = readHead(b.rows, config)
 	if b.head.cause != 0 {
@@ -89,16 +90,21 @@ func (b *books) insert(key, value []byte) {
 
 // discount takes a row, if there is one, out of the digest.
 func (b *books) discount(key []byte) {
-	if old := b.rows.get(key, b.scratch[:0]); old != nil {
+	if old := b.tables.get(b.rows, key, b.scratch[:0]); old != nil {
 		b.head.rows -= digestOf(key, old)
 		b.scratch = old
 	}
+}
+
+func (b *books) Get(table ledger.Table, key []byte) []byte {
+	return b.tables.get(b.rows, tableKey(table, key), nil)
 }
 
 func (b *books) Put(table ledger.Table, key, value []byte) {
 	key = tableKey(table, key)
 	b.discount(key)
 	b.insert(key, value)
+	b.tables.add(key)
 }
 
 func (b *books) Delete(table ledger.Table, key []byte) {

@@ -37,7 +37,7 @@ func (m Memory) sizes() sizes {
 	return [...]sizes{
 		Full:  {flushBytes: 32 << 20, backlog: 4, memtable: 64 << 20, cache: 256 << 20, sieve: 64 << 20, file: 32 << 20},
 		Small: {flushBytes: 2 << 20, backlog: 2, memtable: 4 << 20, cache: 12 << 20, sieve: 512 << 10, file: 8 << 20},
-		Tiny:  {flushBytes: 64 << 10, backlog: 0, memtable: 4 << 20, cache: 1 << 20, sieve: 512, file: 64 << 10},
+		Tiny:  {flushBytes: 64 << 10, backlog: 0, memtable: 4 << 20, cache: 1 << 20, sieve: 2 << 10, file: 64 << 10},
 	}[m]
 }
 

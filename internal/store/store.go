@@ -88,7 +88,7 @@ func (s *Store) load() {
 	s.books = openBooks(s.disk, s.config)
 	s.commit(s.books.head.position)
 	s.flushes.restartAt(s.books.head.position.Index)
-	go s.fillSieve(s.books.sieve)
+	go s.fill(s.books.ids, s.books.tables)
 }
 
 // Apply runs a run of entries on the ledger, and commits what they did

@@ -68,7 +68,7 @@ func TestOrdersWhoseIDsHashAlikeKeepTheirOwnReceipts(t *testing.T) {
 		// No real collision is at hand, so list the first under the second's hash.
 		firstRow := s.books.rows.get(hashID(first.Account, first.ID).key(), nil)
 		s.books.insert(hashID(second.Account, second.ID).key(), firstRow)
-		s.books.sieve.add(hashID(second.Account, second.ID))
+		s.books.ids.add(hashID(second.Account, second.ID).key())
 		if _, replayed, err := l.Apply(st.now, second); replayed || err != nil {
 			t.Errorf("the second order was taken for the first: %t, %v", replayed, err)
 		}

@@ -1,0 +1,65 @@
+package store
+
+import (
+	"encoding/binary"
+	"math/bits"
+	"sync/atomic"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// A sieve is a Bloom filter of the keys in some spaces. Most keys that the
+// ledger asks for are new, and Pebble takes longest to say that a key is not
+// there. Its size is fixed: as history grows it lets more through, which costs
+// time and never an answer.
+type sieve struct {
+	from, to byte
+	words    []atomic.Uint64
+	whole    atomic.Bool // it has been filled from the rows
+}
+
+func newSieve(from, to byte, bytes int) *sieve {
+	return &sieve{from: from, to: to, words: make([]atomic.Uint64, bytes/8)}
+}
+
+// spot gives each key five bits of one word, so one miss of the cache. The
+// index's keys are hashes already, and fill the words in order.
+func (s *sieve) spot(key []byte) (word *atomic.Uint64, mask uint64) {
+	var h uint64
+	if key[0] == idSpace {
+		h = binary.BigEndian.Uint64(key[1:])
+	} else {
+		h = xxhash.Sum64(key)
+	}
+	index, _ := bits.Mul64(h, uint64(len(s.words)))
+	return &s.words[index], 1<<(h&63) | 1<<(h>>6&63) | 1<<(h>>12&63) | 1<<(h>>18&63) | 1<<(h>>24&63)
+}
+
+func (s *sieve) add(key []byte) {
+	word, mask := s.spot(key)
+	word.Or(mask)
+}
+
+// get is in.get, for rows whose every new key is added to the sieve.
+func (s *sieve) get(in rows, key, buffer []byte) []byte {
+	if word, mask := s.spot(key); s.whole.Load() && word.Load()&mask != mask {
+		return nil
+	}
+	return in.get(key, buffer)
+}
+
+// fill runs beside Apply, so that a restart does not wait for it.
+func (s *Store) fill(sieves ...*sieve) {
+	s.View(func(v *View) error { // A failure stops the store.
+		for _, sieve := range sieves {
+			for key := range scan(v.frozen, []byte{sieve.from}, []byte{sieve.to}) {
+				if err := s.Err(); err != nil {
+					return err
+				}
+				sieve.add(key)
+			}
+			sieve.whole.Store(true)
+		}
+		return nil
+	})
+}
