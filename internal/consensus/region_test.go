@@ -59,8 +59,8 @@ func withShortLog(r *region) {
 }
 
 func (r *region) check(err error) {
-	r.t.Helper()
 	if err != nil {
+		r.t.Helper()
 		r.t.Fatalf("at %d ms: %v", r.now, err)
 	}
 }
