@@ -110,6 +110,16 @@ func (n *Network) CutRegion(region *Region) {
 	}
 }
 
+// HangUp closes a region's connections to all others. After a cut, it spares
+// both ends the wait for a timeout.
+func (n *Network) HangUp(region *Region) {
+	for ends, path := range n.proxied().linkPaths {
+		if ends[0] == region {
+			path.hangUp()
+		}
+	}
+}
+
 // RestoreLink undoes the cuts between two regions, both ways.
 func (n *Network) RestoreLink(a, b *Region) {
 	for _, ends := range [][2]*Region{{a, b}, {b, a}} {

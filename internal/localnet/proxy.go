@@ -12,36 +12,39 @@ type path struct {
 	cut atomic.Bool
 
 	mu sync.Mutex
-	// holed holds the connections that have lost bytes. They can never carry
-	// anything again, so healing closes them and their owners dial afresh.
-	holed map[net.Conn]struct{}
+	// open maps each connection to whether it has lost bytes. One that has can
+	// never carry anything again, so healing closes it and its owner dials afresh.
+	open map[net.Conn]bool
 }
 
 func (p *path) heal() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.cut.Store(false)
-	for conn := range p.holed {
-		conn.Close()
+	for conn, holed := range p.open {
+		if holed {
+			conn.Close()
+		}
 	}
-	p.holed = nil
 }
 
-// swallow reports whether the path is cut, and if so notes that conn has a hole.
-func (p *path) swallow(conn net.Conn) bool {
-	if !p.cut.Load() {
-		return false
-	}
+func (p *path) hangUp() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if !p.cut.Load() {
-		return false
+	for conn := range p.open {
+		conn.Close()
 	}
-	if p.holed == nil {
-		p.holed = map[net.Conn]struct{}{}
+}
+
+// swallow notes a connection, and reports whether its bytes are to be lost.
+func (p *path) swallow(conn net.Conn) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.open == nil {
+		p.open = map[net.Conn]bool{}
 	}
-	p.holed[conn] = struct{}{}
-	return true
+	p.open[conn] = p.open[conn] || p.cut.Load()
+	return p.open[conn]
 }
 
 // carry copies until either end closes, and then closes both.
@@ -50,17 +53,16 @@ func (p *path) carry(from, to net.Conn) {
 		from.Close()
 		to.Close()
 		p.mu.Lock()
-		delete(p.holed, from)
+		delete(p.open, from)
 		p.mu.Unlock()
 	}()
 	buffer := make([]byte, 32<<10)
-	holed := false
 	for {
 		n, err := from.Read(buffer)
 		if err != nil {
 			return
 		}
-		if holed = holed || p.swallow(from); holed {
+		if p.swallow(from) {
 			continue
 		}
 		if _, err := to.Write(buffer[:n]); err != nil {

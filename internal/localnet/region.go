@@ -38,15 +38,20 @@ func (n *Network) openRegion(entry *charter.Region) (*Region, error) {
 		ID: entry.ID, Name: entry.Name, Absent: slices.Contains(n.settings.Absent, entry.Name),
 		Registrars: officers[:2], Treasurer: officers[2], Operator: officers[3], network: n,
 	}
-	if r.client, err = client.New(client.Config{Charter: n.Charter, Region: r.ID}); err != nil {
-		return nil, err
-	}
-	for i, node := range entry.Nodes {
+	config := client.Config{Charter: n.Charter, Region: r.ID}
+	for _, node := range entry.Nodes {
 		h, err := home.Open(homeDir(n.Dir, r.Name, node.ID))
 		if err != nil {
 			return nil, err
 		}
-		r.Nodes = append(r.Nodes, &Node{ID: node.ID, Region: r, Home: h.Dir, Keys: h.Keys, home: h, client: r.client.Pin(i)})
+		r.Nodes = append(r.Nodes, &Node{ID: node.ID, Region: r, Home: h.Dir, Keys: h.Keys, home: h})
+		config.Nodes = append(config.Nodes, h.Config.Public.API)
+	}
+	if r.client, err = client.New(config); err != nil {
+		return nil, err
+	}
+	for i, node := range r.Nodes {
+		node.client = r.client.Pin(i)
 	}
 	return r, nil
 }

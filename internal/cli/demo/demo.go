@@ -125,6 +125,7 @@ func (d *Demo) setCut(region *localnet.Region, cut bool) {
 	if cut {
 		d.cut[region.Name] = true
 		d.Network.CutRegion(region)
+		d.Network.HangUp(region)
 		return
 	}
 	delete(d.cut, region.Name)

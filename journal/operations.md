@@ -1,0 +1,58 @@
+# Running it: the founding, the outbox and restores
+
+These were settled by argument and by following the runbook on real processes. None was a matter of speed, so
+there are no figures, and the alternatives were not built.
+
+## One roll for every change to the charter
+
+Founding a network, replacing a node, rotating keys, changing an officer and adding a region could each have had
+a command with its own flags. All of them make a region's entry match some public files, so there is one
+directory of those, the roll, and one command, `amend`, that drafts whatever differs. A signer is shown the
+difference as recomputed from the bytes to be signed, never the drafter's summary.
+
+`amend --restart` at first read the roll as well. In a disaster that could slip an unrelated change into the
+amendment, so it takes only a region's name.
+
+## Founding cannot be repeated
+
+A node with an empty disk cannot tell its first day from a wiped disk. So `node` never founds; only `init found`
+does, and it leaves a mark beside the keys rather than in the data. To lose the mark is to lose the keys, and
+with them the node's place in the charter. A node that joined by catching up writes the same mark. As a last
+guard against a home restored from before the founding, the command refuses while any peer reports a leader.
+
+The default for the run directory was going to be inside the home. But a home is what gets copied and rolled
+back, and a mark that is rolled back with its disk vouches for it. There is now no default on disk: without a
+runtime directory the node warns, and needs three others to restart.
+
+## The outbox
+
+`pay` saves the signed order before sending it. The danger is less the crash than the person who then runs the
+same command again, with a fresh id. Three answers were weighed:
+
+| When an unanswered order differs only in its id | |
+|---|---|
+| Send the new one | Pays twice |
+| Quietly reuse the old id | Swallows a second payment that was meant |
+| Send nothing, and say how to learn the first one's answer | Chosen |
+
+A file lock tells an abandoned order from one that another command is sending, so that equal payments in
+parallel stay separate. The first version wrote the file and then locked it, which left a moment in which it
+looked abandoned. It now locks first.
+
+"Busy" speaks only for one attempt. If the order was already in the outbox, the command says "unknown" instead.
+Dates in flags are never relative, since `--deliver-by 3d` would make each retry a different order.
+
+## What following the runbook found
+
+- A region added by amendment could not start: its new ledger began from the founding charter, which does not
+  name it. Letting each node apply all the amendments that it holds would have made replicas differ, since
+  homes hold different numbers. Each applies them up to the one that adds the region, and the rest go through
+  the log.
+- Found while writing the procedure: five nodes restore a backup apart, so the fence was given the time zero, and a reconciliation that "names its
+  fence" named every fence. After a second restore of the same backup, the first reconciliation would have
+  lifted it. The fence now takes its time from the log entry that restarts the streams.
+- A node that is not restarted between `rotate` and the amendment would stop signing in silence. It now raises
+  `key_missing`.
+
+Not tried: the container file has not been built, and the unit has only been read by `systemd-analyze`
+(exposure 1.4), never started, for want of a container engine and of a running systemd.
