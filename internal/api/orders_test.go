@@ -155,7 +155,9 @@ func TestWithoutAMajorityNothingIsRefusedOrRead(t *testing.T) {
 func FuzzOnlyASignedRequestMovesMoney(f *testing.F) {
 	r := start(f)
 	routes := []string{"/v1/payments", "/v1/orders", "/v1/batches", "/v1/certificates", "/v1/notices"}
-	genuine := r.Sign(alice, order.Pay{To: r.at(bob), Amount: 5}, r.Member(alice))
+	// Each fuzzing process has a region of its own, and must know this same order.
+	unsigned := order.Order{Network: r.Network.Charter.Network, Region: r.ID, Account: alice, Body: order.Pay{To: r.at(bob), Amount: 5}}
+	genuine := must(unsigned.Sign(r.Member(alice)))(f)
 	must(r.client.Submit(r.ctx, genuine))(f)
 	for route := range routes {
 		f.Add(uint8(route), must(json.Marshal(r.paymentJSON(genuine)))(f))
