@@ -67,7 +67,10 @@ func (p *parcel) forge(plan Plan, storage certificate.Storage, truth certificate
 		return truth, nil
 	}
 	lie, err := p.checkpoint(plan, storage)
-	if lie.Quorum[2] = truth.Quorum[2]; p.forgery == repeatedSigner {
+	switch p.forgery {
+	case borrowedSignature:
+		lie.Quorum[2] = truth.Quorum[2]
+	case repeatedSigner:
 		lie.Quorum[2] = lie.Quorum[1]
 	}
 	return lie, err
