@@ -162,7 +162,7 @@ func (c *Core) admitAck(p *peer, m Message) {
 		return
 	}
 	if ack.GetReject() {
-		if ack.GetRejectHint() < p.inherited {
+		if index <= p.inherited {
 			c.leading.misled = true // Raft would only send the same again, at once.
 		} else {
 			c.step(ack)

@@ -85,7 +85,9 @@ func (q *eventQueue) Pop() (last any) {
 }
 
 func (r *region) in(ms int64, do func()) {
-	r.made++
+	if r.made++; r.made > 3_000_000 {
+		r.t.Fatalf("at %d ms the nodes are sending messages without end", r.now)
+	}
 	heap.Push(&r.events, event{r.now + ms, r.made, do})
 }
 

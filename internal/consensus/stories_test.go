@@ -171,3 +171,32 @@ func TestALeaderCanReplaceItself(t *testing.T) {
 	leader.kill()
 	newcomer.commit("later")
 }
+
+func TestASlowLogIsNotFilledWithRepeats(t *testing.T) {
+	r := newRegion(t, 9)
+	_, n, _, _, _ := r.settle()
+	r.diskMs = 1500
+	n.commit("once")
+	if r.run(10_000); len(r.history) != 1 {
+		t.Fatalf("applied %q", r.history)
+	}
+}
+
+func TestANodeThatMissedAReplacementStillOffersToBeVouchedFor(t *testing.T) {
+	r := newRegion(t, 10)
+	leader, a, n, b, replaced := r.settle()
+	n.kill()
+	newcomer := r.addNode()
+	newcomer.start()
+	leader.commit(fmt.Sprintf("[%d,%d,%d,%d,%d]", leader.id, a.id, n.id, b.id, newcomer.id))
+	r.await("the change", func() bool { return !slices.Contains(a.core.Status().Voters, replaced.id) })
+	b.kill()
+	newcomer.kill()
+	r.run(2000)
+
+	// By its own count there are three clean voters, but one of them has left.
+	n.start()
+	r.await("the status to offer it", func() bool { return n.core.Status().CanVouch })
+	r.check(n.vouch())
+	n.commit("later")
+}

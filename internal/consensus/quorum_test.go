@@ -1,0 +1,130 @@
+package consensus
+
+import (
+	"fmt"
+	"testing"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// hear puts words in another node's mouth.
+func (n *member) hear(from NodeID, m Message) {
+	n.step(func(c *Core) { n.check(c.Receive(from, m.Append(nil))) })
+}
+
+// reply is what a node's present boot would say to this one's.
+func (n *member) reply(from NodeID, standing Standing, m *pb.Message) Message {
+	return Message{boot: n.core.peer(from).boot, toBoot: n.core.self.boot, standing: standing, raft: m}
+}
+
+// candidate returns a clean node that stands for election and hears nobody, and
+// a granted vote for it.
+func candidate(t *testing.T) (n *member, others []NodeID, vote *pb.Message) {
+	r := newRegion(t, 1)
+	leader, n, a, b, c := r.settle()
+	r.tamper = func(_ NodeID, m *Message) bool { return m.raft.GetType() != pb.MsgVote }
+	term := n.core.term
+	leader.kill()
+	r.await("it to stand", func() bool { return n.core.term > term })
+	r.isolate(n)
+	r.run(20)
+	return n, []NodeID{a.id, b.id, c.id}, &pb.Message{Type: pb.MsgVoteResp.Enum(), Term: new(n.core.term)}
+}
+
+func TestAQuorumIsThreeCleanVotesOrAnyFour(t *testing.T) {
+	for _, story := range []struct {
+		votes []Standing // besides the candidate's own
+		wins  bool
+	}{
+		{[]Standing{Clean, Clean}, true},
+		{[]Standing{Clean, Suspect}, false},
+		{[]Standing{Suspect, Suspect, Suspect}, true},
+		{[]Standing{Clean, Suspect, Lost}, false},
+	} {
+		n, others, vote := candidate(t)
+		for i, standing := range story.votes {
+			n.hear(others[i], n.reply(others[i], standing, vote))
+		}
+		if won := n.core.leading != nil; won != story.wins {
+			t.Errorf("with votes %v, it won: %v", story.votes, won)
+		}
+	}
+}
+
+func TestAVoteForAnEarlierBootDoesNotCount(t *testing.T) {
+	n, others, vote := candidate(t)
+	for _, id := range others {
+		m := n.reply(id, Clean, vote)
+		m.toBoot++
+		n.hear(id, m)
+	}
+	if n.core.leading != nil {
+		t.Fatal("it won")
+	}
+}
+
+func TestASuspectThatMayHaveBootedDuringAnElectionDoesNotCountInIt(t *testing.T) {
+	n, others, vote := candidate(t)
+	n.hear(others[0], n.reply(others[0], Clean, vote))
+	n.hear(others[1], n.reply(others[1], Suspect, vote))
+	late := n.reply(others[2], Suspect, vote)
+	late.boot++
+	if n.hear(others[2], late); n.core.leading != nil {
+		t.Fatal("it won")
+	}
+}
+
+func TestWhileMembershipChangesEachConfigurationNeedsItsOwnQuorum(t *testing.T) {
+	n, others, vote := candidate(t)
+	// Nodes 8 and 9 make a clean quorum of the new; the old has a bare majority.
+	n.core.setMembers(n.core.raft.ApplyConfChange(&pb.ConfChangeV2{
+		Transition: pb.ConfChangeTransitionJointExplicit.Enum(),
+		Changes:    append(changes(pb.ConfChangeAddNode, 8, 9), changes(pb.ConfChangeRemoveNode, others[:2]...)...),
+	}))
+	for len(n.nodes) <= 9 {
+		n.addNode()
+	}
+	for _, id := range []NodeID{8, 9, others[0]} {
+		n.hear(id, n.reply(id, Clean, vote))
+	}
+	if n.hear(others[1], n.reply(others[1], Suspect, vote)); n.core.leading != nil {
+		t.Fatal("it won with three of the old voters, one of them suspect")
+	}
+	if n.hear(others[2], n.reply(others[2], Suspect, vote)); n.core.leading == nil {
+		t.Fatal("it did not win with four")
+	}
+}
+
+func TestNothingIsAnsweredBeforeAMajorityHasSyncedIt(t *testing.T) {
+	r := newRegion(t, 2)
+	leader, a, b, c, d := r.settle()
+	b.diskStuck, c.diskStuck, d.diskStuck = true, true, true
+	outcomes := []*outcome{leader.offer("paid", Urgent), a.offer("paid too", Urgent)}
+	if r.run(3000); outcomes[0].ok() || outcomes[1].ok() {
+		t.Fatal("it was answered")
+	}
+}
+
+// The old disk is longer than what the leader believes it holds, and different.
+func TestAnOldDiskWithAStaleTailDropsIt(t *testing.T) {
+	r := newRegion(t, 3)
+	n, a, _, _, _ := r.settle()
+	r.isolate(n)
+	n.step(func(c *Core) { c.tuning.Pipeline = 100 })
+	for i := range 50 {
+		n.offer(fmt.Sprint("never committed ", i), Urgent)
+	}
+	r.run(100)
+	old := n.image()
+	n.kill()
+	a.commit("paid")
+	r.heal()
+	n.start()
+	n.commit("caught up")
+
+	n.swapDisk(old)
+	n.start()
+	if n.commit("caught up again"); !n.has("paid") || n.has("never committed 0") {
+		t.Fatalf("it has %q", n.diary.lines())
+	}
+}
