@@ -15,7 +15,7 @@ import (
 
 // A script is a seed for each step, so that a failing one shrinks to few steps.
 var scripts = rapid.Custom(func(t *rapid.T) []uint64 {
-	return slices.Concat(rapid.SliceOfN(rapid.SliceOfN(rapid.Uint64(), 0, 60), 1, 40).Draw(t, "seeds")...)
+	return slices.Concat(rapid.SliceOfN(rapid.SliceOfN(rapid.Uint64(), 40, 40), 1, 20).Draw(t, "seeds")...)
 })
 
 // A bustle is three regions whose members, officers and couriers do anything.
@@ -62,7 +62,7 @@ func (b *bustle) step(position int, seed uint64) (acted *ledgertest.Region) {
 	switch roll := b.IntN(100); {
 	case roll < 45:
 		account := b.account(here)
-		here.Submit(here.Sign(account, b.memberOrder(here, there, account), b.device(), b.device(), b.Regions[here.ID].Treasurer))
+		here.Submit(here.Sign(account, b.memberOrder(here, there, account), b.device(), b.Secret("ada"), b.Secret("ben"), b.Regions[here.ID].Treasurer))
 	case roll < 50:
 		b.officerOrder(here, there)
 	case roll < 70 && here != there:
@@ -72,7 +72,9 @@ func (b *bustle) step(position int, seed uint64) (acted *ledgertest.Region) {
 		if b.IntN(3) == 0 {
 			p = b.atSea[b.IntN(len(b.atSea))]
 		}
-		here = p.to
+		if b.IntN(10) > 0 { // Else it is misdelivered.
+			here = p.to
+		}
 		here.Unload([][]byte{p.raw})
 	case roll < 97 && here != there:
 		there.Sail(here)
@@ -95,9 +97,9 @@ func (b *bustle) memberOrder(here, there *ledgertest.Region, account charter.Acc
 		order.Standing{Region: there.ID, Cap: 3 * b.amount(), Low: b.amount(), High: 30},
 		[]order.Body{order.EndStanding{Region: there.ID}, order.AddKey{Key: b.device().Key()}, order.RevokeKey{Key: b.device().Key()}}[b.IntN(3)],
 	}
-	if pending := slices.Collect(here.View.Pending(account)); len(pending) > 0 {
+	if pending := slices.Collect(here.View.Pending(account)); len(pending) > 0 && b.IntN(3) == 0 {
 		e := pending[b.IntN(len(pending))]
-		bodies = append(bodies, order.Cancel{Destination: e.Destination, Index: e.Index})
+		return order.Cancel{Destination: e.Destination, Index: e.Index}
 	}
 	return bodies[b.IntN(len(bodies))]
 }

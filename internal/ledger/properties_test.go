@@ -16,6 +16,7 @@ import (
 )
 
 func TestWhateverHappensEverythingSettlesAndTheSupplyIsWhole(t *testing.T) {
+	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		b := newBustle()
 		for i, seed := range scripts.Draw(t, "script") {
@@ -41,6 +42,7 @@ func TestWhateverHappensEverythingSettlesAndTheSupplyIsWhole(t *testing.T) {
 }
 
 func TestARestartChangesNothingThatFollows(t *testing.T) {
+	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		steady, restarted := newBustle(), newBustle()
 		for i, seed := range scripts.Draw(t, "script") {
@@ -61,6 +63,7 @@ func TestARestartChangesNothingThatFollows(t *testing.T) {
 // Even a region put back to an old backup with no fence, and left to trade, can
 // be reconciled: all settles, and the audit names the one amount to book.
 func TestAnyForkCanBeLeftBehindAndItsLossBooked(t *testing.T) {
+	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		b := newBustle()
 		script, forked := scripts.Draw(t, "script"), b.Ledgers[1]
@@ -85,6 +88,7 @@ func TestAnyForkCanBeLeftBehindAndItsLossBooked(t *testing.T) {
 // A captured region can sign anything. It may halt its own streams and forge
 // value up to its cap, but it cannot stop a node or take a member's money.
 func TestACapturedRegionIsBoundedByItsCap(t *testing.T) {
+	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		b := newBustle()
 		victim, liar := b.Ledgers[0], newLiar(b)

@@ -28,6 +28,7 @@ const searchSupply = 7
 // that it has had, may be handed to any region at any time. A slice that is never
 // chosen is lost, and one that is chosen again is a duplicate.
 func TestEveryInterleavingSettlesExactlyOnce(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct {
 		name     string
 		long     bool
