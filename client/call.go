@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -77,15 +78,13 @@ func (c *call) run(ctx context.Context) reply {
 			timer.Reset(c.advance(ctx))
 		case <-ctx.Done():
 			// The attempts end with ctx, and only they know whether they left.
+			before := c.last
 			for c.running > 0 {
 				if reply := <-c.replies; c.settles(reply) {
 					return reply
 				}
 			}
-			if c.last == nil {
-				c.last = unanswered(false, context.Cause(ctx))
-			}
-			return reply{problem: c.last}
+			return reply{problem: cmp.Or(before, c.last, unanswered(false, context.Cause(ctx)))}
 		}
 	}
 }

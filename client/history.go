@@ -66,7 +66,7 @@ func (c *Client) History(ctx context.Context, account charter.AccountID, q Histo
 }
 
 // Heartbeat is the longest that a healthy feed stays silent.
-const Heartbeat = 500 * time.Millisecond
+const Heartbeat = 300 * time.Millisecond
 
 // Feed yields each line after the given one as it commits, with no gap and no
 // repeat, moving to another node whenever it has to. It ends when ctx does, or
@@ -98,7 +98,7 @@ func (c *Client) follow(ctx context.Context, account charter.AccountID, after ui
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	silence := Heartbeat*2 + 2*c.nodes.roundTrip()
+	silence := Heartbeat*5/2 + 2*c.nodes.roundTrip()
 	watchdog := time.AfterFunc(silence, func() {
 		c.nodes.shun(n)
 		cancel()

@@ -63,8 +63,12 @@ func (s *Server) vouch(ctx context.Context, _ *struct{}) (done, error) {
 
 func (s *Server) handOver(ctx context.Context, _ *struct{}) (done, error) {
 	s.log.Info("an operator asked for a handover of leadership", "key", bearer(ctx))
-	if s.node.HandOver(ctx) != nil {
+	err := s.node.HandOver(ctx)
+	switch {
+	case err != nil && ctx.Err() != nil:
 		return done{}, newProblem(client.Unknown, client.CodeUnknown, "no other node has taken over yet")
+	case err != nil:
+		return done{}, refuse(client.CodeCannot, "%v", err)
 	}
 	return done{}, nil
 }

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"encoding/json"
 	"net/http"
 	"reflect"
 	"strings"
@@ -62,10 +63,10 @@ func (s *Server) admit(route route, r *http.Request) (context.Context, context.C
 	return ctx, func() { stop(); cancel() }, nil
 }
 
-type output[Body any] struct {
+type output struct {
 	CacheControl string `header:"Cache-Control" hidden:"true"`
 	ContentType  string `header:"Content-Type" hidden:"true"`
-	Body         Body
+	Body         []byte
 }
 
 // serve adds a route whose parameters and answer huma checks and describes. The
@@ -88,10 +89,13 @@ func serve[In, Out any](s *Server, route route, answer func(context.Context, *In
 		defer cancel()
 		next(huma.WithContext(call, ctx))
 	}}
-	huma.Register(s.api, operation, func(ctx context.Context, in *In) (*output[Out], error) {
-		out := &output[Out]{CacheControl: "no-store", ContentType: contentType}
-		err := route.gate.pass(ctx, bearer(ctx), func() (err error) {
-			out.Body, err = answer(ctx, in)
+	huma.Register(s.api, operation, func(ctx context.Context, in *In) (*output, error) {
+		out := &output{CacheControl: "no-store", ContentType: contentType}
+		err := route.gate.pass(ctx, bearer(ctx), func() error {
+			content, err := answer(ctx, in)
+			if err == nil {
+				out.Body, err = s.encode(ctx, route, content)
+			}
 			return err
 		})
 		if err != nil {
@@ -99,6 +103,25 @@ func serve[In, Out any](s *Server, route route, answer func(context.Context, *In
 		}
 		return out, nil
 	})
+}
+
+// encode counts as part of a read's work, since a long page costs more to
+// encode than to find.
+func (s *Server) encode(ctx context.Context, route route, content any) (body []byte, err error) {
+	if opaque, ok := content.([]byte); ok {
+		return opaque, nil
+	}
+	marshal := func() error {
+		body, err = json.Marshal(content)
+		body = append(body, '\n')
+		return err
+	}
+	if route.gate == s.reads {
+		err = s.work(ctx, marshal)
+	} else {
+		err = marshal()
+	}
+	return body, err
 }
 
 // A handler returns an error only before it has written anything.
