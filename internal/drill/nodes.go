@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"kestrelsound.coop/islandline/internal/drill/record"
 	"kestrelsound.coop/islandline/internal/localnet"
@@ -58,10 +59,21 @@ func (d *Drill) Revive(ctx context.Context, nodes ...*localnet.Node) error {
 	}
 	for _, node := range nodes {
 		if err := node.WaitReady(ctx); err != nil {
-			return fmt.Errorf("%v did not come back: %w", node, err)
+			return fmt.Errorf("%v did not come back%s: %w", node, excuse(node), err)
 		}
 	}
 	return nil
+}
+
+// excuse asks a node what it is waiting for.
+func excuse(node *localnet.Node) string {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+	defer cancel()
+	status, err := node.Client().Once().Status(ctx)
+	if err != nil {
+		return ""
+	}
+	return fmt.Sprintf(", and says %q", status.WaitingFor)
 }
 
 // noteCrashes reports the nodes that are down, when a scenario has left all up.

@@ -3,11 +3,13 @@ package drill
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/drill/errand"
 	"kestrelsound.coop/islandline/internal/drill/load"
 	"kestrelsound.coop/islandline/internal/drill/record"
 	"kestrelsound.coop/islandline/internal/localnet"
@@ -28,26 +30,30 @@ func storm(ctx context.Context, d *Drill) error {
 	if err := d.Start(ctx, plan); err != nil {
 		return err
 	}
-	for _, region := range d.Net.Regions {
-		if err := d.Populate(ctx, region, d.Scaled(usualAccounts/stormRegions), stormBalance); err != nil {
-			return err
-		}
-		d.Follow(region, 0, 1, 10, 100)
+	lasting := d.Lasting(2 * time.Minute)
+	towns, err := d.populateStorm(ctx, lasting)
+	if err != nil {
+		return err
 	}
 	var runs []*load.Run
 	for _, region := range d.Net.Regions {
 		runs = append(runs, d.Offer(ctx, d.stormLoad(region)))
 	}
-	end := time.Now().Add(d.Lasting(2 * time.Minute))
+	end := time.Now().Add(lasting)
 	var weather errgroup.Group
+	var errands sync.WaitGroup
+	unhurried, cancel := context.WithDeadline(ctx, end.Add(patience))
+	defer cancel()
 	for i, region := range d.Net.Regions {
 		weather.Go(func() error { return newSquall(d, region).blow(ctx, i, end) })
+		errands.Go(func() { towns[i].Run(unhurried, lasting, towns[(i+1)%len(towns)]) })
 	}
 	weather.Go(func() error { return d.breakLinks(ctx, end) })
-	err := weather.Wait()
+	err = weather.Wait()
 	for _, run := range runs {
 		run.Stop()
 	}
+	errands.Wait()
 	kinds, faults := map[string]int{}, d.Record.Record().Faults
 	for _, fault := range faults {
 		kinds[fault.Kind]++
@@ -55,6 +61,23 @@ func storm(ctx context.Context, d *Drill) error {
 	d.Figure("faults", len(faults))
 	d.Figure("fault_kinds", kinds)
 	return errors.Join(err, ctx.Err())
+}
+
+// populateStorm opens the accounts that trade, and those that run errands.
+func (d *Drill) populateStorm(ctx context.Context, lasting time.Duration) (towns []*errand.Town, err error) {
+	const eachStoryEvery = 2 * time.Second
+	for _, region := range d.Net.Regions {
+		if err := d.Populate(ctx, region, d.Scaled(usualAccounts/stormRegions), stormBalance); err != nil {
+			return nil, err
+		}
+		d.Follow(region, 0, 1, 10, 100)
+		town, err := errand.Open(ctx, d.Net, region, d.Record, errand.Stories*d.Scaled(int(lasting/eachStoryEvery)))
+		if err != nil {
+			return nil, err
+		}
+		towns = append(towns, town)
+	}
+	return towns, nil
 }
 
 func (d *Drill) stormLoad(region *localnet.Region) load.Spec {

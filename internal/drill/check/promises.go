@@ -31,31 +31,43 @@ const (
 	History
 	Feed
 	Pending
+	Payrolls
+	Refunds
+	Keys
+	Purses
+	Allowances
+	Certificates
 	Evidence
 	promiseCount
 )
 
 var promises = [promiseCount]struct{ name, text string }{
-	P1:        {"P1", "An acknowledged payment survives crashes and is never rolled back"},
-	P2:        {"P2", "No payment is lost or applied twice, however it is retried"},
-	P3:        {"P3", "An export is credited at most once, in its named destination only"},
-	P4:        {"P4", "An export is imported or refunded, never both, and no timeout frees it"},
-	P5:        {"P5", "Clients read their own writes, and histories share one commit order"},
-	P6:        {"P6", "A region's majority takes local payments during a split"},
-	P7:        {"P7", "A spend beyond the balance is refused"},
-	P8:        {"P8", "Once all is delivered, balances sum to the issued supply"},
-	P9:        {"P9", "Faults cost time, but never a right answer"},
-	P10:       {"P10", "A node with an old or empty disk catches up before it votes or answers"},
-	Refusals:  {"refusals", "A refusal's reason was true when it was given"},
-	IDs:       {"ids", "The same id with other content is an error"},
-	Busy:      {"busy", "Busy means that nothing happened"},
-	Access:    {"access", "Only an account's keys can spend or read it; a forgery uses up no id"},
-	Deadlines: {"deadlines", "Nothing is applied after its last time, or imported after its deliver-by date"},
-	Cancels:   {"cancels", "A cancel that arrives first wins, and a late one changes nothing"},
-	History:   {"history", "History is numbered without gaps, with true lines and running balances"},
-	Feed:      {"feed", "A feed brings every line once, in order, through any failover"},
-	Pending:   {"pending", "A balance and its pending exports are read at one instant"},
-	Evidence:  {"evidence", "The record is complete enough to judge"},
+	P1:           {"P1", "An acknowledged payment survives crashes and is never rolled back"},
+	P2:           {"P2", "No payment is lost or applied twice, however it is retried"},
+	P3:           {"P3", "An export is credited at most once, in its named destination only"},
+	P4:           {"P4", "An export is imported or refunded, never both, and no timeout frees it"},
+	P5:           {"P5", "Clients read their own writes, and histories share one commit order"},
+	P6:           {"P6", "A region's majority takes local payments during a split"},
+	P7:           {"P7", "A spend beyond the balance is refused"},
+	P8:           {"P8", "Once all is delivered, balances sum to the issued supply"},
+	P9:           {"P9", "Faults cost time, but never a right answer"},
+	P10:          {"P10", "A node with an old or empty disk catches up before it votes or answers"},
+	Refusals:     {"refusals", "A refusal's reason was true when it was given"},
+	IDs:          {"ids", "The same id with other content is an error"},
+	Busy:         {"busy", "Busy means that nothing happened"},
+	Access:       {"access", "Only an account's keys can spend or read it; a forgery uses up no id"},
+	Deadlines:    {"deadlines", "Nothing is applied after its last time, or imported after its deliver-by date"},
+	Cancels:      {"cancels", "A cancel that arrives first wins, and a late one changes nothing"},
+	History:      {"history", "History is numbered without gaps, with true lines and running balances"},
+	Feed:         {"feed", "A feed brings every line once, in order, through any failover"},
+	Pending:      {"pending", "A balance and its pending exports are read at one instant"},
+	Payrolls:     {"payrolls", "A payment to many payees pays all of them or none"},
+	Refunds:      {"refunds", "Refunds never exceed the payment"},
+	Keys:         {"keys", "Read-only, revoked and officers' keys spend nothing, nor does a frozen account"},
+	Purses:       {"purses", "A purse is spendable away or at home, never both"},
+	Allowances:   {"allowances", "An allowance tops up once for each request, and never beyond its cap"},
+	Certificates: {"certificates", "A certificate verifies alone, and anyone may hand it in, to be credited once"},
+	Evidence:     {"evidence", "The record is complete enough to judge"},
 }
 
 func (p Promise) String() string { return promises[p].name }

@@ -61,7 +61,7 @@ func (p prank) raceOwnDeadline() {
 }
 
 func (p prank) payNobody() {
-	p.payment.Payee.Account += charter.AccountID(p.crowd.Members(p.payment.Payee.Region))
+	p.payment.Payee.Account += 1 << 30
 	p.submit(p.payment)
 }
 

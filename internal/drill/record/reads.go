@@ -87,3 +87,24 @@ type Knock struct {
 	Account       Account
 	Owner, Served bool
 }
+
+// An Errand is one step of a story on accounts of its own, which leaves only one
+// right result.
+type Errand struct {
+	Topic           Topic
+	At              Time
+	Account         Account
+	What, Saw, Want string
+}
+
+// A Topic is what an errand is about.
+type Topic uint8
+
+const (
+	Payrolls Topic = iota
+	Refunds
+	Keys
+	Purses
+	Allowances
+	Certificates
+)

@@ -29,6 +29,7 @@ type Record struct {
 	Feeds    []Feed
 	Exports  []ExportRead
 	Knocks   []Knock
+	Errands  []Errand
 	Outcomes []Outcome
 
 	Faults       []Fault
@@ -56,6 +57,7 @@ func (r *Record) Merge(other *Record) {
 	r.Feeds = append(r.Feeds, other.Feeds...)
 	r.Exports = append(r.Exports, other.Exports...)
 	r.Knocks = append(r.Knocks, other.Knocks...)
+	r.Errands = append(r.Errands, other.Errands...)
 	r.Outcomes = append(r.Outcomes, other.Outcomes...)
 	r.Faults = append(r.Faults, other.Faults...)
 	r.Splits = append(r.Splits, other.Splits...)

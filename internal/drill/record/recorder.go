@@ -87,6 +87,7 @@ func (r *Recorder) AddPage(p Page)               { add(r, &r.record.Pages, p) }
 func (r *Recorder) AddFeed(f Feed)               { add(r, &r.record.Feeds, f) }
 func (r *Recorder) AddExportRead(e ExportRead)   { add(r, &r.record.Exports, e) }
 func (r *Recorder) AddKnock(k Knock)             { add(r, &r.record.Knocks, k) }
+func (r *Recorder) AddErrand(e Errand)           { add(r, &r.record.Errands, e) }
 func (r *Recorder) AddOutcomes(o ...Outcome)     { add(r, &r.record.Outcomes, o...) }
 func (r *Recorder) AddFault(f Fault)             { add(r, &r.record.Faults, f) }
 func (r *Recorder) AddSplit(s Split)             { add(r, &r.record.Splits, s) }

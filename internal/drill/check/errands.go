@@ -1,0 +1,17 @@
+package check
+
+import "kestrelsound.coop/islandline/internal/drill/record"
+
+var topics = map[record.Topic]Promise{
+	record.Payrolls: Payrolls, record.Refunds: Refunds, record.Keys: Keys,
+	record.Purses: Purses, record.Allowances: Allowances, record.Certificates: Certificates,
+}
+
+func (m *model) checkErrands() {
+	for _, e := range m.Errands {
+		m.count(topics[e.Topic], 1)
+		if e.Saw != e.Want {
+			m.fail(topics[e.Topic], "in the errand of %v, by %v, %s: saw %s, want %s", e.Account, e.At, e.What, e.Saw, e.Want)
+		}
+	}
+}
