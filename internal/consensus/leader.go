@@ -15,8 +15,8 @@ const (
 	laggardTicks = 10
 	// A leader whose disk or Machine is stuck for stuckTicks hands over.
 	stuckTicks = 40
-	// A leader takes on nothing more while it is swampedTicks behind. Work that
-	// waited longer would be done after its sender had given up.
+	// A batch may wait swampedTicks for the log, and as long again for the
+	// Machine. Work that waited longer would be done after its sender gave up.
 	swampedTicks = 20
 	// The log is kept for a follower until it has been silent for absentTicks.
 	absentTicks = 200
@@ -29,7 +29,7 @@ type leadership struct {
 	// taken holds the batches that are queued or in the log, until they are
 	// applied, by lane and with the tick at which each came.
 	taken [2]map[batchID]int64
-	// swamped is set while an urgent batch has been held for swampedTicks.
+	// swamped is set while the Machine is too far behind to take on more.
 	swamped bool
 	rounds  []uint64 // the last index of each uncommitted round
 	window  []bulkEntry
@@ -68,7 +68,7 @@ func (c *Core) enqueue(lane Lane, batch []byte) {
 	if c.leading == nil {
 		return
 	}
-	l, id := c.leading, readBatch(wire.NewReader(batch), func([]byte) {}).batchID
+	l, id := c.leading, idOf(batch)
 	_, repeated := l.taken[lane][id]
 	if q := &l.queues[lane]; q.bytes < 4*c.tuning.QueueBytes && !repeated && !l.swamped {
 		q.batches, q.bytes = append(q.batches, batch), q.bytes+len(batch)
@@ -186,18 +186,25 @@ func (c *Core) tickLeader() {
 	default:
 		c.converge()
 	}
-	l.earlierCommit, l.swamped = c.commit, false
-	for _, came := range l.taken[Urgent] {
-		l.swamped = l.swamped || c.now-came > swampedTicks
+	l.earlierCommit = c.commit
+	l.shed(c.now - swampedTicks)
+}
+
+// shed drops the urgent batches that have been queued since before a tick. If
+// any twice as old is in the log already, the Machine is what is behind.
+func (l *leadership) shed(before int64) {
+	q, taken := &l.queues[Urgent], l.taken[Urgent]
+	for _, batch := range takeWhile(&q.batches, func(batch []byte) bool { return taken[idOf(batch)] < before }) {
+		q.bytes -= len(batch)
+		delete(taken, idOf(batch))
+	}
+	l.swamped = false
+	for _, came := range taken {
+		l.swamped = l.swamped || came < before-swampedTicks
 	}
 }
 
-func (c *Core) standingIfHeard(p *peer) Standing {
-	if c.heardWithin(p, leaseTicks) {
-		return p.standing
-	}
-	return Lost
-}
+func idOf(batch []byte) batchID { return readBatch(wire.NewReader(batch), func([]byte) {}).batchID }
 
 // outrun reports whether another voter has applied more than this node.
 func (c *Core) outrun() bool {
