@@ -116,8 +116,9 @@ func (e *errand) travel() {
 func (e *errand) spendAnAllowance() {
 	traveller, friend := e.cast[0], e.cast[1]
 	e.does("loading a purse", traveller, order.LoadPurse{Region: e.away.ID, Amount: 20}, applied)
-	e.does("granting an allowance", traveller, order.Standing{Region: e.away.ID, Cap: 50, Low: 5, High: 20}, applied)
+	// Granted sooner, the allowance could overtake the load and find the purse empty.
 	purse, arrived := e.purse(traveller)
+	e.does("granting an allowance", traveller, order.Standing{Region: e.away.ID, Cap: 50, Low: 5, High: 20}, applied)
 	for _, held := range []charter.Amount{20, 20, 20, 10} {
 		if !arrived || !e.await("the purse is topped up", func() bool { return e.balances(purse)[0] != 0 }) {
 			return
