@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+
+	"kestrelsound.coop/islandline/certificate"
 )
 
 const (
@@ -15,8 +17,8 @@ const (
 	kindParcel = 1
 	kindNotice = 2
 
-	// MaxFrameBytes bounds a frame, with its head.
-	MaxFrameBytes = 2 << 20
+	// MaxFrameBytes bounds a frame. The largest notice fits, with its signatures.
+	MaxFrameBytes = certificate.MaxNoticeBytes + 1<<10
 )
 
 var (

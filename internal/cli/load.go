@@ -97,7 +97,7 @@ func (s *session) describeLoad(loaded drive.Loaded) string {
 		p.line("Already on the drive, and intact: %s.", count(found, "record"))
 	}
 	if loaded.Cleared > 0 {
-		p.line("Cleared away %s that had been delivered.", count(loaded.Cleared, "file"))
+		p.line("Cleared away %s, delivered or damaged.", count(loaded.Cleared, "file"))
 	}
 	return p.String()
 }

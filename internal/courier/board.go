@@ -18,6 +18,9 @@ const (
 	// statementBytesPerSecond is what a region may spend on sending its own
 	// statements, however many peers it has: 0.4% of a satellite link.
 	statementBytesPerSecond = 1000
+	// stalestStatement keeps one that was swollen by gaps, which soon fill, from
+	// holding up the next for hours.
+	stalestStatement = 15 * time.Minute
 	// claimTime is how long one peer has to send a statement that it was asked
 	// for, before another is asked.
 	claimTime = 30 * time.Second
@@ -129,7 +132,7 @@ func (c *Courier) makeStatements() {
 		}
 		last = statement
 		cost := len(statement) * (len(c.node.Charter().Regions) - 1)
-		return max(time.Second, time.Duration(cost)*time.Second/statementBytesPerSecond)
+		return min(max(time.Second, time.Duration(cost)*time.Second/statementBytesPerSecond), stalestStatement)
 	})
 }
 

@@ -29,6 +29,7 @@ type destination struct {
 	best  bool // the peer also takes what this region holds for others
 	// signAt is when the next checkpoint has been booked for, if one has.
 	signedAt, signAt time.Time
+	askedAt          time.Time
 }
 
 // A setback rests a stream whose parcel the peer skipped, for longer each time.
@@ -54,6 +55,12 @@ func (s *session) open(asked []charter.RegionID, have []cargo.Span) error {
 		}
 		s.destinations[region].open = true
 	}
+	// Replies come in order, so the answer accounts for all that was sent before.
+	superseded := func(stream certificate.Stream, _ *certificate.Intervals) bool {
+		return slices.Contains(asked, stream.Destination)
+	}
+	maps.DeleteFunc(s.cleared, superseded)
+	maps.DeleteFunc(s.sent, superseded)
 	return s.node.Glance(func(view ledger.View) error {
 		for _, span := range have {
 			// The newest unsettled record goes whatever the peer says. If this region

@@ -73,7 +73,7 @@ func (s *session) greet(now time.Time) (sent bool, err error) {
 		return false, nil
 	}
 	offers, urgent := s.offers()
-	asks := s.newlyRelayed(now)
+	asks := s.reviewRelaying(now)
 	if !urgent && len(asks) == 0 && !s.reached(now, s.greetedAt.Add(s.config.RelayAfter)) &&
 		(len(offers) == 0 || !s.reached(now, s.greetedAt.Add(gossipEvery(s.node.Charter())))) {
 		return false, nil

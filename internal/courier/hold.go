@@ -153,21 +153,21 @@ func (h *hold) streams() []certificate.Stream {
 	return slices.SortedFunc(maps.Keys(h.parcels), cargo.CompareStreams)
 }
 
-// needless returns what nobody need bring here for these destinations.
-func (h *hold) needless(destinations []charter.RegionID) []cargo.Span {
+// needless returns what a caller need not bring here for these destinations:
+// all that is held, and what has arrived of the caller's own.
+func (h *hold) needless(caller charter.RegionID, destinations []charter.RegionID) []cargo.Span {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	needless := cargo.Spans{}
-	for _, set := range []cargo.Spans{h.held, h.arrived} {
-		for stream, indexes := range set {
-			if slices.Contains(destinations, stream.Destination) {
-				for records := range indexes.All() {
-					needless.Add(cargo.Span{Stream: stream, Records: records})
-				}
+	spans := h.held.List()
+	for _, destination := range destinations {
+		for _, kind := range controlFirst {
+			stream := certificate.Stream{Source: caller, Destination: destination, Kind: kind}
+			if arrived := h.arrived[stream]; arrived != nil {
+				spans = append(spans, cargo.Spans{stream: arrived}.List()...)
 			}
 		}
 	}
-	return needless.List()
+	return slices.DeleteFunc(spans, func(span cargo.Span) bool { return !slices.Contains(destinations, span.Stream.Destination) })
 }
 
 func (h *hold) bytes() (total int64) {

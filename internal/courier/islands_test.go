@@ -24,14 +24,14 @@ const purse = 1_000_000
 // starts with a purse, and its links start paused.
 type island struct {
 	*nodetest.Region
-	t        *testing.T
+	t        testing.TB
 	config   Config
 	couriers map[charter.NodeID]*Courier
 	dirs     map[charter.NodeID]string
 }
 
 // archipelago founds the first few regions of a network of so many.
-func archipelago(t *testing.T, running, regions int, config Config) (islands []*island) {
+func archipelago(t testing.TB, running, regions int, config Config) (islands []*island) {
 	network := nodetest.Network(t, regions)
 	for id := range charter.RegionID(running) {
 		i := &island{nodetest.Found(t, network, id+1), t, config, map[charter.NodeID]*Courier{}, map[charter.NodeID]string{}}

@@ -93,7 +93,7 @@ func (c *Courier) answerHello(from charter.RegionID, body []byte) ([]byte, error
 		})
 	}
 	relayed := slices.DeleteFunc(greeting.asks, func(region charter.RegionID) bool { return region == home })
-	reply.have = append(reply.have, c.hold.needless(relayed)...)
+	reply.have = append(reply.have, c.hold.needless(from, relayed)...)
 	return reply.encode(), err
 }
 

@@ -13,10 +13,11 @@ import (
 // an ordinary stream. A flood would only reach its destination twice.
 const guessRecords = 4 * certificate.MaxRecords
 
-// newlyRelayed reviews which destinations this session relays for, and returns
-// those that it has just taken on. The first review waits too, because when a
-// window opens, the other peers are about to connect as well.
-func (s *session) newlyRelayed(now time.Time) (regions []charter.RegionID) {
+// reviewRelaying decides which destinations the peer relays for, and returns
+// those to ask it about: new ones, and now and then the rest, since a relay may
+// lose what it holds. The first review waits too, because when a window opens,
+// the other peers are about to connect as well.
+func (s *session) reviewRelaying(now time.Time) (regions []charter.RegionID) {
 	if !s.reached(now, s.routedAt.Add(s.config.RelayAfter/10)) {
 		return nil
 	}
@@ -36,9 +37,11 @@ func (s *session) newlyRelayed(now time.Time) (regions []charter.RegionID) {
 		}
 		if s.destinations[region.ID] == nil {
 			s.destinations[region.ID] = new(destination)
-			regions = append(regions, region.ID)
 		}
 		to := s.destinations[region.ID]
+		if now.Sub(to.askedAt) >= 3*s.config.RelayAfter {
+			regions, to.askedAt, to.open = append(regions, region.ID), now, false
+		}
 		to.guess, to.best = guess, !guess && relays[0] == s.peer.region
 	}
 	return regions

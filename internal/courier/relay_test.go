@@ -62,6 +62,18 @@ func TestRegionsWhoseWindowsNeverOverlapSettleThroughARelay(t *testing.T) {
 	nodetest.Eventually(t, "an empty hold", func(context.Context) bool { return middle.leader().Status().HeldBytes == 0 })
 }
 
+func TestWhatARelayLosesIsSentAgainOnTheSameLink(t *testing.T) {
+	t.Parallel()
+	islands := archipelago(t, 2, 3, Config{RelayAfter: 200 * time.Millisecond})
+	west, middle := islands[0], islands[1]
+	west.export(3, 1, noMemo)
+	window(true, west, middle)
+	only := cargo.Span{Stream: certificate.Stream{Source: west.ID, Destination: 3}, Records: certificate.Interval{End: 1}}
+	middle.awaitHeld(only.Stream, 0)
+	middle.leader().hold.drop(only)
+	middle.awaitHeld(only.Stream, 0)
+}
+
 func TestCargoFollowsAChainOfRelays(t *testing.T) {
 	t.Parallel()
 	islands := archipelago(t, 4, 4, Config{RelayAfter: 200 * time.Millisecond})

@@ -7,14 +7,18 @@ import (
 	"io"
 	"os"
 	"slices"
+	"time"
 
 	"kestrelsound.coop/islandline/cargo"
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
 )
 
-// loadAttempts is how often a load carries on after its node fails.
-const loadAttempts = 5
+const (
+	// loadAttempts is how often a load carries on after its node fails.
+	loadAttempts = 5
+	loadPatience = 2 * time.Minute
+)
 
 // errCutOff marks a failure of the stream from the region, not of the drive.
 var errCutOff = errors.New("the cargo stopped coming")
@@ -53,20 +57,32 @@ func (d *Drive) Load(ctx context.Context, region charter.RegionID, harbour Harbo
 	total := cargo.Records(wanted.Of(manifest.Unsettled))
 	progress.report(0, total)
 	for attempt := 1; ; attempt++ {
-		stream, err := harbour.LoadCargo(ctx, wanted)
-		if err != nil {
-			return loaded, err
-		}
-		err = d.copy(region, cargo.NewReader(stream), &loaded, func(span cargo.Span) {
+		err := d.fetch(ctx, region, harbour, wanted, &loaded, func(span cargo.Span) {
 			done += span.Records.Len()
 			progress.report(done, total)
 		})
-		stream.Close()
 		if !errors.Is(err, errCutOff) || ctx.Err() != nil || attempt == loadAttempts {
 			return loaded, err
 		}
 		wanted.Except = slices.Concat(except, loaded.Written)
 	}
+}
+
+// fetch is one attempt, given up if the node falls silent.
+func (d *Drive) fetch(ctx context.Context, region charter.RegionID, harbour Harbour, wanted cargo.Wanted, loaded *Loaded, wrote func(cargo.Span)) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	silence := time.AfterFunc(loadPatience, cancel)
+	defer silence.Stop()
+	stream, err := harbour.LoadCargo(ctx, wanted)
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	return d.copy(region, cargo.NewReader(stream), loaded, func(span cargo.Span) {
+		silence.Reset(loadPatience)
+		wrote(span)
+	})
 }
 
 // review reads what the region put on this drive before. A parcel sealed under
