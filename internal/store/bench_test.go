@@ -48,9 +48,6 @@ func newBench(b *testing.B) *bench {
 	config := Config{FS: vfs.Default, Dir: b.TempDir(), Charter: network.Charter, Region: home}
 	r := &bench{B: b, trade: newTrade(1, accounts), store: check(Open(config))}
 	b.Cleanup(func() { r.store.Close() })
-	if *keyed {
-		useKeys(r.store)
-	}
 	for _, entry := range r.opening(10_000_000) {
 		r.apply(func(l *ledger.Ledger) { entry(l) })
 	}
@@ -125,9 +122,6 @@ func (r *bench) timed(name string, n int, work func()) {
 }
 
 func (r *bench) restart() {
-	if *keyed {
-		return
-	}
 	r.store.Close()
 	r.timed("restart", 1, func() { r.store = check(Open(r.store.config)) })
 }
@@ -139,23 +133,11 @@ func (r *bench) reads() {
 		pick func() charter.AccountID
 	}{{"member", r.member}, {"payee", r.payee}} {
 		r.timed("newest page of a "+who.name, 3000, func() {
-			view(r, r.store, func(v *View) {
-				if *keyed {
-					keyedNewest(v, who.pick(), 50)
-				} else {
-					v.Before(who.pick(), 0, 50)
-				}
-			})
+			view(r, r.store, func(v *View) { v.Before(who.pick(), 0, 50) })
 		})
 		r.timed("any page of a "+who.name, 3000, func() {
 			account := who.pick()
-			view(r, r.store, func(v *View) {
-				if seq := r.Uint64N(v.Postings(account)); *keyed {
-					keyedAfter(v, account, seq, 50)
-				} else {
-					v.After(account, seq, 50)
-				}
-			})
+			view(r, r.store, func(v *View) { v.After(account, r.Uint64N(v.Postings(account)), 50) })
 		})
 	}
 }
