@@ -123,6 +123,8 @@ func (r *bench) timed(name string, n int, work func()) {
 
 func (r *bench) restart() {
 	r.store.Close()
+	r.store.books = nil
+	debug.FreeOSMemory()
 	r.timed("restart", 1, func() { r.store = check(Open(r.store.config)) })
 }
 

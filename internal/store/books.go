@@ -7,16 +7,16 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/ledger"
-	"kestrelsound.coop/islandline/order"
 )
 
-// books are the ledger's Books: the rows, the batch being written, and the end
-// of every account's chain.
+// books are the ledger's Books: the rows, the batch being written, and what is
+// kept in memory to spare them.
 type books struct {
 	reader
-	ledger *ledger.Ledger
-	batch  *pebble.Batch
-	chains []chain
+	ledger  *ledger.Ledger
+	batch   *pebble.Batch
+	chains  []chain
+	waiting waitingIDs
 
 	ids, tables *sieve
 
@@ -36,7 +36,7 @@ func openBooks(disk *disk, config Config) *books {
 	if b.head.cause != 0 {
 		b.lastCause = b.causeAt(b.head.cause)
 	}
-	b.recoverChains()
+	b.replay()
 	balances := make([]charter.Amount, len(b.chains))
 	for account := range b.chains {
 		balances[account] = b.chains[account].balance
@@ -46,6 +46,18 @@ func openBooks(disk *disk, config Config) *books {
 		panic(failure{err})
 	}
 	return b
+}
+
+// replay rebuilds the chains and the waiting ids from the end of the tape.
+func (b *books) replay() {
+	b.loadSheets()
+	for record := range b.play(min(b.head.sweep.replayFrom, b.oldestWaiting())) {
+		if record.isReceipt {
+			b.recoverID(record.at, &record.stub)
+		} else {
+			b.recoverLink(record.at, &record.link)
+		}
+	}
 }
 
 // readHead returns a new store's head if there is none.
@@ -88,28 +100,32 @@ func (b *books) insert(key, value []byte) {
 	must(b.batch.Set(key, value, nil))
 }
 
-// discount takes a row, if there is one, out of the digest.
-func (b *books) discount(key []byte) {
-	if old := b.tables.get(b.rows, key, b.scratch[:0]); old != nil {
-		b.head.rows -= digestOf(key, old)
-		b.scratch = old
+// discount takes a row, unless it is nil, out of the digest.
+func (b *books) discount(key, row []byte) {
+	if row != nil {
+		b.head.rows -= digestOf(key, row)
 	}
 }
 
-func (b *books) Get(table ledger.Table, key []byte) []byte {
-	return b.tables.get(b.rows, tableKey(table, key), nil)
+func (b *books) tableRow(key []byte) []byte {
+	if !b.tables.mayHold(sieveHash(key)) {
+		return nil
+	}
+	return b.rows.get(key, nil)
 }
+
+func (b *books) Get(table ledger.Table, key []byte) []byte { return b.tableRow(tableKey(table, key)) }
 
 func (b *books) Put(table ledger.Table, key, value []byte) {
 	key = tableKey(table, key)
-	b.discount(key)
+	b.discount(key, b.tableRow(key))
 	b.insert(key, value)
-	b.tables.add(key)
+	b.tables.add(sieveHash(key))
 }
 
 func (b *books) Delete(table ledger.Table, key []byte) {
 	key = tableKey(table, key)
-	b.discount(key)
+	b.discount(key, b.tableRow(key))
 	must(b.batch.Delete(key, nil))
 }
 
@@ -132,13 +148,6 @@ func (b *books) Post(p *ledger.Posting) {
 	}
 }
 
-func (b *books) PutReceipt(signed *order.Signed, receipt ledger.Receipt) {
-	b.because(cause{receipt.Time, signed.ID, memoOf(signed)})
-	at := b.head.tape.end()
-	b.wrote(appendStub(b.head.tape.open, at-b.head.cause, signed, receipt, b.keys(signed.Account)))
-	b.index(signed.Account, signed.ID, at)
-}
-
 // because sees that the last cause on the tape is c.
 func (b *books) because(c cause) {
 	if b.head.cause == 0 || c != b.lastCause {
@@ -152,6 +161,7 @@ func (b *books) wrote(page []byte) {
 	tape := &b.head.tape
 	if tape.open = page; len(page) >= pageBytes {
 		b.insert(numberKey(pageSpace, tape.number), page)
+		b.spill(tape.number)
 		tape.number, tape.open = tape.number+1, page[:0]
 	}
 }

@@ -8,7 +8,7 @@ import (
 	"kestrelsound.coop/islandline/internal/wire"
 )
 
-// A reader is the ledger's Reader, for the open books and for a view alike.
+// A reader reads rows and the tape, for the open books and frozen ones alike.
 type reader struct {
 	rows    rows
 	head    *head
@@ -63,19 +63,10 @@ func (r *reader) bytesAt(at place) []byte {
 	return page[at.offset():]
 }
 
-// recordAt returns a reader of what follows a record's tag.
-func (r *reader) recordAt(at place, tag byte) *wire.Reader {
-	record := r.bytesAt(at)
-	if record[0] != tag {
-		corrupt("the record at %d has tag %d, not %d", at, record[0], tag)
-	}
-	return wire.NewReader(record[1:])
-}
-
 func (r *reader) causeAt(at place) cause {
 	if at != r.causePlace {
 		record := wire.NewReader(r.bytesAt(at))
-		found := readCause(record, record.Byte())
+		found := readCause(record)
 		sound(record, "a cause")
 		r.causePlace, r.cause = at, found
 	}
@@ -83,7 +74,7 @@ func (r *reader) causeAt(at place) cause {
 }
 
 func (r *reader) linkAt(at place, account charter.AccountID) (l link) {
-	record := r.recordAt(at, postingTag)
+	record := wire.NewReader(r.bytesAt(at))
 	l.read(record, at)
 	sound(record, "a posting")
 	if l.Account != account || l.previous >= at {
@@ -101,10 +92,10 @@ func (r *reader) complete(l *link, seq uint64) ledger.Posting {
 
 // A record is a posting or a receipt, met while playing the tape.
 type record struct {
-	at   place
-	tag  byte
-	link link
-	stub stub
+	at        place
+	isReceipt bool
+	link      link
+	stub      stub
 }
 
 // play yields the records from a place to the end. Each lasts one step.
@@ -128,13 +119,14 @@ func playPage(page []byte, from place, yield func(*record) bool) bool {
 	r.Take(from.offset())
 	for next := new(record); r.Len() > 0; {
 		next.at = place(from.page()*pageBytes) + place(len(page)-r.Len())
-		switch next.tag = r.Byte(); next.tag {
-		case postingTag:
+		tag := page[len(page)-r.Len()]
+		switch next.isReceipt = tag == receiptTag; {
+		case tag >= postingTag:
 			next.link.read(r, next.at)
-		case receiptTag:
+		case next.isReceipt:
 			next.stub.read(r, next.at)
 		default:
-			readCause(r, next.tag)
+			readCause(r)
 			continue
 		}
 		if r.Err() == nil && !yield(next) {

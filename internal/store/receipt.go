@@ -14,6 +14,7 @@ import (
 // what is implied: the network, the region, what the cause says, and those of
 // the signers' keys that are the account's own.
 type stub struct {
+	twin     place // the last receipt before it whose id has the same hash
 	cause    place
 	account  charter.AccountID
 	receipt  ledger.Receipt
@@ -34,8 +35,9 @@ func memoOf(signed *order.Signed) string {
 	return pay.Memo
 }
 
-func appendStub(to []byte, back place, signed *order.Signed, receipt ledger.Receipt, keys []ledger.AccountKey) []byte {
-	to = binary.AppendUvarint(append(to, receiptTag), uint64(back))
+func appendStub(to []byte, twin, toCause place, signed *order.Signed, receipt ledger.Receipt, keys []ledger.AccountKey) []byte {
+	to = binary.AppendUvarint(append(to, receiptTag), uint64(twin))
+	to = binary.AppendUvarint(to, uint64(toCause))
 	to = binary.AppendUvarint(to, uint64(signed.Account))
 	to = binary.AppendUvarint(append(to, byte(receipt.Refusal)), uint64(receipt.Balance))
 	to = binary.AppendUvarint(to, receipt.Number)
@@ -58,8 +60,11 @@ func appendStub(to []byte, back place, signed *order.Signed, receipt ledger.Rece
 	return to
 }
 
-// read reads what follows the tag.
 func (s *stub) read(r *wire.Reader, at place) {
+	tag := r.Byte()
+	if s.twin = place(r.Uvarint()); tag != receiptTag || s.twin >= at {
+		r.Fail("tag %d and twin %d where a receipt should be", tag, s.twin)
+	}
 	s.cause = at - place(r.Uvarint())
 	s.account = charter.AccountID(r.Uvarint())
 	s.receipt = ledger.Receipt{Refusal: ledger.Refusal(r.Byte()), Balance: charter.Amount(r.Uvarint()), Number: r.Uvarint()}
@@ -78,24 +83,19 @@ func (s *stub) read(r *wire.Reader, at place) {
 	}
 }
 
-// Receipt returns the first answer to an order, and the order as it was signed.
-func (r *reader) Receipt(account charter.AccountID, id order.ID) (ledger.Receipt, *order.Signed, bool) {
-	return r.receiptAmong(r.rows.get(hashID(account, id).key(), nil), account, id)
-}
-
-// receiptAmong looks for an order at the places that an index row lists.
-func (r *reader) receiptAmong(row []byte, account charter.AccountID, id order.ID) (ledger.Receipt, *order.Signed, bool) {
-	for places := wire.NewReader(row); places.Len() > 0; {
-		at := place(places.Uvarint())
-		sound(places, "the index of ids")
+// findReceipt looks for an order among the twins from newest back, taking only
+// one that lies before end.
+func (r *reader) findReceipt(newest, end place, account charter.AccountID, id order.ID) (ledger.Receipt, *order.Signed, bool) {
+	for at := newest; at != 0; {
 		var s stub
-		record := r.recordAt(at, receiptTag)
+		record := wire.NewReader(r.bytesAt(at))
 		s.read(record, at)
 		sound(record, "a receipt")
-		if s.account == account && r.causeAt(s.cause).order == id {
+		if at < end && s.account == account && r.causeAt(s.cause).order == id {
 			receipt, signed := r.restore(&s)
 			return receipt, signed, true
 		}
+		at = s.twin
 	}
 	return ledger.Receipt{}, nil, false
 }

@@ -53,8 +53,7 @@ func (b *books) appendSheet(to []byte, first int) []byte {
 	return to
 }
 
-// recoverChains reads the sheets, and brings them up to date from the tape.
-func (b *books) recoverChains() {
+func (b *books) loadSheets() {
 	for key, sheet := range scan(b.rows, []byte{sheetSpace}, []byte{sheetSpace + 1}) {
 		first, r := binary.BigEndian.Uint64(key[1:])*sheetAccounts, wire.NewReader(sheet)
 		for account := first; account < first+sheetAccounts; account++ {
@@ -64,16 +63,14 @@ func (b *books) recoverChains() {
 		}
 		sound(r, "a sheet")
 	}
-	for record := range b.play(b.head.sweep.replayFrom) {
-		if record.tag != postingTag {
-			continue
+}
+
+// recoverLink takes a posting from the tape, unless its sheet had it already.
+func (b *books) recoverLink(at place, l *link) {
+	if chain := b.growTo(l.Account); at > chain.last {
+		if l.previous != chain.last {
+			corrupt("the chain of account %d is broken at %d", l.Account, at)
 		}
-		link := &record.link
-		if chain := b.growTo(link.Account); record.at > chain.last {
-			if link.previous != chain.last {
-				corrupt("the chain of account %d is broken at %d", link.Account, record.at)
-			}
-			chain.extend(record.at, b.causeAt(link.cause).time, link.Balance)
-		}
+		chain.extend(at, b.causeAt(l.cause).time, l.Balance)
 	}
 }

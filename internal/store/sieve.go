@@ -22,41 +22,39 @@ func newSieve(from, to byte, bytes int) *sieve {
 	return &sieve{from: from, to: to, words: make([]atomic.Uint64, bytes/8)}
 }
 
-// spot gives each key five bits of one word, so one miss of the cache. The
-// index's keys are hashes already, and fill the words in order.
-func (s *sieve) spot(key []byte) (word *atomic.Uint64, mask uint64) {
-	var h uint64
+// sieveHash leaves the index's keys, which are hashes already, in their order.
+func sieveHash(key []byte) uint64 {
 	if key[0] == idSpace {
-		h = binary.BigEndian.Uint64(key[1:])
-	} else {
-		h = xxhash.Sum64(key)
+		return binary.BigEndian.Uint64(key[1:])
 	}
+	return xxhash.Sum64(key)
+}
+
+// spot gives each hash five bits of one word, so one miss of the cache.
+func (s *sieve) spot(h uint64) (word *atomic.Uint64, mask uint64) {
 	index, _ := bits.Mul64(h, uint64(len(s.words)))
 	return &s.words[index], 1<<(h&63) | 1<<(h>>6&63) | 1<<(h>>12&63) | 1<<(h>>18&63) | 1<<(h>>24&63)
 }
 
-func (s *sieve) add(key []byte) {
-	word, mask := s.spot(key)
+func (s *sieve) add(hash uint64) {
+	word, mask := s.spot(hash)
 	word.Or(mask)
 }
 
-// get is in.get, for rows whose every new key is added to the sieve.
-func (s *sieve) get(in rows, key, buffer []byte) []byte {
-	if word, mask := s.spot(key); s.whole.Load() && word.Load()&mask != mask {
-		return nil
-	}
-	return in.get(key, buffer)
+func (s *sieve) mayHold(hash uint64) bool {
+	word, mask := s.spot(hash)
+	return !s.whole.Load() || word.Load()&mask == mask
 }
 
 // fill runs beside Apply, so that a restart does not wait for it.
 func (s *Store) fill(sieves ...*sieve) {
 	s.View(func(v *View) error { // A failure stops the store.
 		for _, sieve := range sieves {
-			for key := range scan(v.frozen, []byte{sieve.from}, []byte{sieve.to}) {
+			for key := range scan(v.books.rows, []byte{sieve.from}, []byte{sieve.to}) {
 				if err := s.Err(); err != nil {
 					return err
 				}
-				sieve.add(key)
+				sieve.add(sieveHash(key))
 			}
 			sieve.whole.Store(true)
 		}

@@ -32,37 +32,37 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // A Snapshot is the store at one commit, ready to be sent to a node that is
 // behind or kept as a backup. It must be closed.
-type Snapshot struct{ view *View }
+type Snapshot struct{ books *frozenBooks }
 
 // Snapshot costs nothing until it is written, and never holds up Apply.
 func (s *Store) Snapshot() (*Snapshot, error) {
-	view, err := s.openView(func() {})
+	books, err := s.freeze(nil)
 	if err != nil {
 		return nil, err
 	}
-	return &Snapshot{view}, nil
+	return &Snapshot{books}, nil
 }
 
 // Applied returns the position of the snapshot's commit.
-func (s *Snapshot) Applied() Position { return s.view.Applied() }
+func (s *Snapshot) Applied() Position { return s.books.head.position }
 
 // Close lets go of the files that the snapshot reads. Call it once.
 func (s *Snapshot) Close() error {
-	s.view.close()
+	s.books.close()
 	return nil
 }
 
 // WriteTo writes the snapshot. It gives up if the store stops meanwhile.
 func (s *Snapshot) WriteTo(w io.Writer) (int64, error) {
 	frames := frameWriter{to: w, frame: make([]byte, frameHeader)}
-	err := s.view.guard(func() error {
+	err := s.books.guard(func() error {
 		frames.write([]byte(snapshotLabel))
-		for key, value := range scan(s.view.frozen, nil, nil) {
+		for key, value := range scan(s.books.rows, nil, nil) {
 			frames.frame = wire.AppendBytes(wire.AppendBytes(frames.frame, key), value)
 			if len(frames.frame) < frameBytes {
 				continue
 			}
-			if err := errors.Join(frames.send(), s.view.store.Err()); err != nil {
+			if err := errors.Join(frames.send(), s.books.store.Err()); err != nil {
 				return err
 			}
 		}

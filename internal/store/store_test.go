@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/order"
 )
@@ -18,29 +19,45 @@ func TestBatchesRestartsAndSnapshotsChangeNoAnswer(t *testing.T) {
 	for seed := range uint64(6) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			st := newStory(t, seed, []int{5, 60, 700}[seed%3], 1500)
-			fs := vfs.NewCrashableMem()
-			s := open(t, fs)
-			for int(s.Applied().Index) < len(st.entries) {
-				st.mustPlay(t, s, int(s.Applied().Index)+st.IntN(1<<st.IntN(7)))
-				switch before := s; st.IntN(30) {
-				case 0:
-					s.Close()
-					s = open(t, fs)
-				case 1:
-					fs = fs.CrashClone(vfs.CrashCloneCfg{})
-					s = open(t, fs)
-					before.Close()
-				case 2:
-					fs = vfs.NewCrashableMem()
-					s = st.told(t, fs, st.IntN(min(100, int(s.Applied().Index)+1)))
-					check(s.Install(bytes.NewReader(snapshotOf(before))))
-					before.Close()
-				}
-				st.checkState(t, s)
-			}
-			view(t, s, func(v *View) { st.checkBooks(t, v) })
+			newStory(t, seed, []int{5, 60, 700}[seed%3], 1500).tellWithInterruptions(t)
 		})
+	}
+}
+
+func (st *story) tellWithInterruptions(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	s := open(t, fs)
+	for int(s.Applied().Index) < len(st.entries) {
+		st.mustPlay(t, s, int(s.Applied().Index)+st.IntN(1<<st.IntN(7)))
+		switch before := s; st.IntN(20) {
+		case 0:
+			s.Close()
+			s = open(t, fs)
+		case 1:
+			fs = fs.CrashClone(vfs.CrashCloneCfg{})
+			s = open(t, fs)
+			before.Close()
+		case 2:
+			fs = vfs.NewCrashableMem()
+			s = st.told(t, fs, st.IntN(min(100, int(s.Applied().Index)+1)))
+			check(s.Install(bytes.NewReader(snapshotOf(before))))
+			before.Close()
+		}
+		st.checkState(t, s)
+	}
+	view(t, s, func(v *View) { st.checkBooks(t, v) })
+	check(VerifySnapshot(bytes.NewReader(snapshotOf(s))))
+}
+
+func TestEveryIDIsSpilledWithinTheStretchThatARestartPlays(t *testing.T) {
+	for page := uint64(1); page < 5*longestRound; page++ {
+		if spills := spillsBefore(page+1) - spillsBefore(page); spills > buckets {
+			t.Fatalf("page %d makes %d spills", page, spills)
+		}
+		books := books{reader: reader{head: &head{tape: tape{number: page}}}}
+		if oldest := books.oldestWaiting().page(); oldest > 1 && spillsBefore(page)-spillsBefore(oldest) < buckets {
+			t.Fatalf("at page %d an id from before page %d may still wait", page, oldest)
+		}
 	}
 }
 
@@ -60,27 +77,10 @@ func TestDigestNoticesOneDifferentSignature(t *testing.T) {
 }
 
 func TestOrdersWhoseIDsHashAlikeKeepTheirOwnReceipts(t *testing.T) {
-	st := newStory(t, 1, 5, 3)
-	s := st.told(t, vfs.NewMem(), 3)
-	first, second := st.payment(home, "first"), st.payment(home, "second")
-	s.Apply(Position{Index: 4}, func(l *ledger.Ledger) {
-		l.Apply(st.now, first)
-		// No real collision is at hand, so list the first under the second's hash.
-		firstRow := s.books.rows.get(hashID(first.Account, first.ID).key(), nil)
-		s.books.insert(hashID(second.Account, second.ID).key(), firstRow)
-		s.books.ids.add(hashID(second.Account, second.ID).key())
-		if _, replayed, err := l.Apply(st.now, second); replayed || err != nil {
-			t.Errorf("the second order was taken for the first: %t, %v", replayed, err)
-		}
-	})
-	view(t, s, func(v *View) {
-		row := v.frozen.get(hashID(second.Account, second.ID).key(), nil)
-		for _, sent := range []*order.Signed{first, second} {
-			if _, kept, found := v.reader.receiptAmong(row, sent.Account, sent.ID); !found || !kept.Same(sent) {
-				t.Errorf("the shared row gives %v for %v", kept, sent)
-			}
-		}
-	})
+	real := hashID
+	t.Cleanup(func() { hashID = real })
+	hashID = func(account charter.AccountID, id order.ID) idHash { return real(account, id) & (0x1f << 59) }
+	newStory(t, 1, 20, 800).tellWithInterruptions(t)
 }
 
 func TestBrokenInvariantStopsTheStoreAndCommitsNothing(t *testing.T) {

@@ -36,8 +36,8 @@ func (t *tape) end() place { return place(t.number*pageBytes) + place(len(t.open
 const (
 	causeTag = iota + 1
 	orderCauseTag
-	postingTag
 	receiptTag
+	postingTag = 0x80 // plus the posting's kind
 )
 
 // A cause is what neighbouring records share: both sides of a payment and its
@@ -57,8 +57,8 @@ func (c *cause) append(to []byte) []byte {
 	return wire.AppendBytes(binary.AppendUvarint(to, uint64(c.time)), c.memo)
 }
 
-func readCause(r *wire.Reader, tag byte) (c cause) {
-	if tag == orderCauseTag {
+func readCause(r *wire.Reader) (c cause) {
+	if tag := r.Byte(); tag == orderCauseTag {
 		r.Fill(c.order[:])
 	} else if tag != causeTag {
 		r.Fail("tag %d where a cause should be", tag)
@@ -75,7 +75,7 @@ type link struct {
 }
 
 func appendLink(to []byte, at place, p *ledger.Posting, cause, previous place) []byte {
-	to = append(to, postingTag, byte(p.Kind))
+	to = append(to, postingTag|byte(p.Kind))
 	to = binary.AppendUvarint(to, uint64(at-cause))
 	to = binary.AppendUvarint(to, uint64(at-previous))
 	to = binary.AppendUvarint(to, uint64(p.Account))
@@ -84,9 +84,11 @@ func appendLink(to []byte, at place, p *ledger.Posting, cause, previous place) [
 	return binary.AppendUvarint(appendAddress(to, p.Counterparty), p.Index)
 }
 
-// read reads what follows the tag.
 func (l *link) read(r *wire.Reader, at place) {
-	l.Kind = ledger.PostingKind(r.Byte())
+	tag := r.Byte()
+	if l.Kind = ledger.PostingKind(tag - postingTag); tag < postingTag {
+		r.Fail("tag %d where a posting should be", tag)
+	}
 	l.cause = at - place(r.Uvarint())
 	l.previous = at - place(r.Uvarint())
 	l.Account = charter.AccountID(r.Uvarint())

@@ -73,6 +73,12 @@ func TestViewStaysAtItsInstantThroughCommitsAndAnInstall(t *testing.T) {
 		past.checkBooks(t, v)
 		check(s.Install(bytes.NewReader(snapshotOf(whole.told(t, vfs.NewMem(), 600)))))
 		past.checkBooks(t, v)
+		for _, later := range whole.orders[len(past.orders):] {
+			_, _, known := past.books.Receipt(later.Account, later.ID)
+			if _, _, found := v.Receipt(later.Account, later.ID); found != known {
+				t.Fatalf("the view knows order %s, which came after it", later.ID)
+			}
+		}
 		if v.Applied().Index != 200 || v.Digest() != past.digests[200] {
 			t.Errorf("the view is at %d with digest %s", v.Applied().Index, v.Digest())
 		}
