@@ -25,7 +25,7 @@ var tricks = []func(prank){
 }
 
 func (r *Run) playTrick(ctx context.Context, payment record.Content) {
-	ctx, cancel := r.patient(ctx, record.AnyNode)
+	ctx, cancel := r.patient(ctx, false)
 	defer cancel()
 	random := rand.New(rand.NewPCG(r.spec.Seed, binary.LittleEndian.Uint64(payment.ID[:])))
 	tricks[random.IntN(len(tricks))](prank{r, ctx, random, payment})
@@ -71,7 +71,7 @@ func (p prank) snoop() { p.crowd.trespass(p.ctx, p.payment.Payer, p.random.IntN(
 func (p prank) readOwnWrite() {
 	p.submit(p.payment)
 	inParallel(charter.RegionSize, charter.RegionSize, func(i int) {
-		ctx, cancel := p.patient(p.ctx, record.Node(1+i))
+		ctx, cancel := p.patient(p.ctx, true)
 		defer cancel()
 		_, _ = p.crowd.ReadAccountVia(ctx, p.payment.Payer, record.Node(1+i))
 	})

@@ -1,17 +1,16 @@
 package load
 
 import (
-	"cmp"
 	"context"
 	"math"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"kestrelsound.coop/islandline/internal/drill/record"
-	"kestrelsound.coop/islandline/order"
 )
 
 const (
@@ -19,8 +18,6 @@ const (
 	// signAhead is how much of a schedule is signed before its clock starts.
 	// Signing the rest competes with sending it.
 	signAhead = time.Minute
-	// pinnedPatience bounds the one attempt at a node that may well be down.
-	pinnedPatience = 2 * time.Second
 )
 
 // A Run is load being offered. It is open-loop: each call leaves when it is due,
@@ -35,6 +32,7 @@ type Run struct {
 	stop      context.CancelFunc
 	stopped   context.Context
 	calls     sync.WaitGroup
+	inFlight  atomic.Int64
 	batch     []*move
 }
 
@@ -119,80 +117,4 @@ func (r *Run) waitUntil(due record.Time) bool {
 		_ = unix.Nanosleep(&nap, nil) // A signal only ends the nap early.
 	}
 	return false
-}
-
-func (r *Run) dispatch(ctx context.Context, m *move) {
-	if r.spec.Batch <= 1 || m.act > retry {
-		r.calls.Go(func() { r.play(ctx, m) })
-	} else if r.batch = append(r.batch, m); len(r.batch) == r.spec.Batch {
-		r.flush(ctx)
-	}
-}
-
-// flush sends a batch, which is due when its last order is.
-func (r *Run) flush(ctx context.Context) {
-	moves := r.batch
-	if len(moves) == 0 {
-		return
-	}
-	r.batch = make([]*move, 0, r.spec.Batch)
-	r.calls.Go(func() {
-		ctx, cancel := r.patient(ctx, record.AnyNode)
-		defer cancel()
-		orders, signed := make([]*record.Order, len(moves)), make([]*order.Signed, len(moves))
-		for i, m := range moves {
-			orders[i], signed[i] = new(r.orderOf(m)), r.crowd.signed(m.content, m.signature)
-		}
-		r.crowd.sendBatch(ctx, orders, signed, r.Start.Add(moves[len(moves)-1].at))
-	})
-}
-
-func (r *Run) patient(ctx context.Context, via record.Node) (context.Context, context.CancelFunc) {
-	if via != record.AnyNode {
-		return context.WithTimeout(ctx, pinnedPatience)
-	}
-	return context.WithTimeout(ctx, cmp.Or(r.spec.Patience, time.Minute))
-}
-
-func (r *Run) orderOf(m *move) record.Order {
-	return record.Order{Content: m.content, Call: record.Call{Due: r.Start.Add(m.at)}, Timed: !r.spec.Untimed, Retry: m.act == retry || r.spec.Again}
-}
-
-// play makes one move. A read that goes unanswered shows nothing, and is dropped.
-func (r *Run) play(parent context.Context, m *move) {
-	if m.act == trick {
-		r.playTrick(parent, m.content)
-		return
-	}
-	ctx, cancel := r.patient(parent, m.via)
-	defer cancel()
-	c, call := r.crowd, record.Call{Due: r.Start.Add(m.at), Via: m.via}
-	payee := m.content.Payee
-	if m.content.Crosses() {
-		payee = m.content.Payer // This machine may be unable to reach the other region.
-	}
-	switch m.act {
-	case pay, retry:
-		o := r.orderOf(m)
-		if m.via == record.AnyNode {
-			c.send(ctx, o, m.signature)
-			return
-		}
-		// A payment that one node calls busy is dropped, to see that it left no trace.
-		if o.Via, o.Timed = m.via, false; c.send(ctx, o, m.signature).Answer == record.Unknown {
-			again := *m
-			again.via = record.AnyNode
-			r.play(parent, &again)
-		}
-	case forge:
-		c.send(ctx, record.Order{Content: m.content, Call: call}, m.signature)
-	case lookUp:
-		c.Submit(ctx, record.Order{Content: record.Content{Kind: record.Lookup, Payer: m.content.Payer, ID: m.content.ID}, Call: call})
-	case readPayer:
-		_, _ = c.readAccount(ctx, record.AccountRead{Account: m.content.Payer, Call: call})
-	case readPayee:
-		_, _ = c.readAccount(ctx, record.AccountRead{Account: payee, Call: call})
-	case readPage:
-		_, _ = c.ReadPage(ctx, record.Page{Account: payee, Call: call, NewestFirst: true, Limit: 10})
-	}
 }

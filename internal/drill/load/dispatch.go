@@ -1,0 +1,107 @@
+package load
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"kestrelsound.coop/islandline/internal/drill/record"
+	"kestrelsound.coop/islandline/order"
+)
+
+const (
+	// briefPatience bounds a read, and the one attempt at a node that may be down.
+	briefPatience = 5 * time.Second
+	// Every waiting call costs the drill some work, and on a starved machine that
+	// can feed on itself. So this many may wait, or two seconds' worth if that is
+	// more. A payment beyond that is recorded as never answered.
+	maxInFlight = 20_000
+)
+
+func (r *Run) dispatch(ctx context.Context, m *move) {
+	switch {
+	case r.spec.Batch > 1 && m.act <= retry:
+		if r.batch = append(r.batch, m); len(r.batch) == r.spec.Batch {
+			r.flush(ctx)
+		}
+	case r.inFlight.Load() < max(maxInFlight, 2*int64(r.spec.Rate)):
+		r.inFlight.Add(1)
+		r.calls.Go(func() {
+			defer r.inFlight.Add(-1)
+			r.play(ctx, m)
+		})
+	case m.act <= retry:
+		unsent := r.orderOf(m)
+		unsent.Sent, unsent.Done, unsent.Answer = record.Now(), record.Now(), record.Busy
+		r.crowd.recorder.AddOrder(unsent)
+	}
+}
+
+// flush sends a batch, which is due when its last order is.
+func (r *Run) flush(ctx context.Context) {
+	moves := r.batch
+	if len(moves) == 0 {
+		return
+	}
+	r.batch = make([]*move, 0, r.spec.Batch)
+	r.calls.Go(func() {
+		ctx, cancel := r.patient(ctx, false)
+		defer cancel()
+		orders, signed := make([]*record.Order, len(moves)), make([]*order.Signed, len(moves))
+		for i, m := range moves {
+			orders[i], signed[i] = new(r.orderOf(m)), r.crowd.signed(m.content, m.signature)
+		}
+		r.crowd.sendBatch(ctx, orders, signed, r.Start.Add(moves[len(moves)-1].at))
+	})
+}
+
+func (r *Run) patient(ctx context.Context, brief bool) (context.Context, context.CancelFunc) {
+	patience := cmp.Or(r.spec.Patience, time.Minute)
+	if brief {
+		patience = min(patience, briefPatience)
+	}
+	return context.WithTimeout(ctx, patience)
+}
+
+func (r *Run) orderOf(m *move) record.Order {
+	return record.Order{Content: m.content, Call: record.Call{Due: r.Start.Add(m.at)}, Timed: !r.spec.Untimed, Retry: m.act == retry || r.spec.Again}
+}
+
+// play makes one move. A read that goes unanswered shows nothing, and is dropped.
+func (r *Run) play(parent context.Context, m *move) {
+	if m.act == trick {
+		r.playTrick(parent, m.content)
+		return
+	}
+	ctx, cancel := r.patient(parent, m.via != record.AnyNode || m.act > retry)
+	defer cancel()
+	c, call := r.crowd, record.Call{Due: r.Start.Add(m.at), Via: m.via}
+	payee := m.content.Payee
+	if m.content.Crosses() {
+		payee = m.content.Payer // This machine may be unable to reach the other region.
+	}
+	switch m.act {
+	case pay, retry:
+		o := r.orderOf(m)
+		if m.via == record.AnyNode {
+			c.send(ctx, o, m.signature)
+			return
+		}
+		// A payment that one node calls busy is dropped, to see that it left no trace.
+		if o.Via, o.Timed = m.via, false; c.send(ctx, o, m.signature).Answer == record.Unknown {
+			again := *m
+			again.via = record.AnyNode
+			r.play(parent, &again)
+		}
+	case forge:
+		c.send(ctx, record.Order{Content: m.content, Call: call}, m.signature)
+	case lookUp:
+		c.Submit(ctx, record.Order{Content: record.Content{Kind: record.Lookup, Payer: m.content.Payer, ID: m.content.ID}, Call: call})
+	case readPayer:
+		_, _ = c.readAccount(ctx, record.AccountRead{Account: m.content.Payer, Call: call})
+	case readPayee:
+		_, _ = c.readAccount(ctx, record.AccountRead{Account: payee, Call: call})
+	case readPage:
+		_, _ = c.ReadPage(ctx, record.Page{Account: payee, Call: call, NewestFirst: true, Limit: 10})
+	}
+}
