@@ -206,6 +206,13 @@ func (l *leadership) shed(before int64) {
 
 func idOf(batch []byte) batchID { return readBatch(wire.NewReader(batch), func([]byte) {}).batchID }
 
+func (c *Core) standingIfHeard(p *peer) Standing {
+	if c.heardWithin(p, leaseTicks) {
+		return p.standing
+	}
+	return Lost
+}
+
 // outrun reports whether another voter has applied more than this node.
 func (c *Core) outrun() bool {
 	for _, id := range c.members.Voters {
