@@ -240,3 +240,17 @@ func TestPorcupineAloneCatchesAStaleRead(t *testing.T) {
 		}
 	}
 }
+
+func TestASlowRegionThatDecidesDuringASplitKeepsP6(t *testing.T) {
+	b := story().finish(true)
+	earlier := *b.order("during split")
+	b.order("during split").Done = never
+	b.Splits[0].Until, earlier.Sent = earlier.Sent.Add(2*shortestSplit), b.Splits[0].From-1
+	if Check(&b.Record).Verdicts[P6].Broken == 0 {
+		t.Error("a short split with no decision passed")
+	}
+	b.Orders = append(b.Orders, earlier)
+	if verdict := Check(&b.Record).Verdicts[P6]; verdict.Broken > 0 {
+		t.Errorf("the answer to a payment sent earlier did not count: %v", verdict.Evidence)
+	}
+}

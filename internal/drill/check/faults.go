@@ -2,64 +2,9 @@ package check
 
 import (
 	"slices"
-	"time"
 
-	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/drill/record"
 )
-
-// A region has failed to take payments if it answers none for this long with a
-// working majority. That is no test of speed: an election takes under a second.
-const longestSilence = 20 * time.Second
-
-// checkSplits demands that a region went on paying while it was cut off, except
-// while a fault may have cost it its majority.
-func (m *model) checkSplits() {
-	for _, split := range m.Splits {
-		asked, answered := m.localPayments(split)
-		m.count(P6, len(answered))
-		for _, sent := range asked {
-			until := sent.Add(longestSilence)
-			if until > split.Until {
-				break
-			}
-			next, _ := slices.BinarySearch(answered, sent)
-			if (next == len(answered) || answered[next] > until) && !m.outage(split.Region, sent, until) {
-				m.fail(P6, "region %d was cut off and answered no payment from %v to %v", split.Region, sent, until)
-				break
-			}
-		}
-		if len(asked) > 0 && len(answered) == 0 && split.Until.Sub(asked[0]) > longestSilence/4 && !m.outage(split.Region, split.From, split.Until) {
-			m.fail(P6, "region %d answered no payment while it was cut off, from %v to %v", split.Region, split.From, split.Until)
-		}
-	}
-}
-
-// localPayments returns when payments were sent and answered during a split.
-func (m *model) localPayments(split record.Split) (asked, answered []record.Time) {
-	for i := range m.Orders {
-		o := &m.Orders[i]
-		if o.Payer.Region != split.Region || o.Sent < split.From || o.Sent >= split.Until {
-			continue
-		}
-		if !sound(o) || o.Kind != record.Pay || o.Crosses() || o.Via != record.AnyNode {
-			continue
-		}
-		asked = append(asked, o.Sent)
-		if o.Answer.Decided() && o.Done < split.Until {
-			answered = append(answered, o.Done)
-		}
-	}
-	slices.Sort(asked)
-	slices.Sort(answered)
-	return asked, answered
-}
-
-func (m *model) outage(region charter.RegionID, from, until record.Time) bool {
-	return slices.ContainsFunc(m.Faults, func(f record.Fault) bool {
-		return f.Outage && f.Region == region && f.From < until && f.Until > from
-	})
-}
 
 // checkConfinements demands silence from nodes that could not know the truth. A
 // replayed receipt is allowed: it was true, and stays so.

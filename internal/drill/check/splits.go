@@ -1,0 +1,68 @@
+package check
+
+import (
+	"slices"
+	"time"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/drill/record"
+)
+
+// A region with a working majority has failed to take payments if it decides none
+// for longestSilence, or none at all in a split of shortestSplit. That is no test
+// of speed: an election takes under a second.
+const (
+	longestSilence = 20 * time.Second
+	shortestSplit  = 5 * time.Second
+)
+
+// checkSplits demands that a region went on paying while it was cut off, except
+// while a fault may have cost it its majority.
+func (m *model) checkSplits() {
+	for _, split := range m.Splits {
+		asked, answered := m.localPayments(split)
+		m.count(P6, len(answered))
+		for i, sent := range asked {
+			until := sent.Add(longestSilence)
+			if i == 0 && len(answered) == 0 {
+				until = max(min(until, split.Until), sent.Add(shortestSplit))
+			}
+			if until > split.Until {
+				break
+			}
+			next, _ := slices.BinarySearch(answered, sent)
+			if (next == len(answered) || answered[next] > until) && !m.outage(split.Region, sent, until) {
+				m.fail(P6, "region %d was cut off, and decided no payment from %v to %v", split.Region, sent, until)
+				break
+			}
+		}
+	}
+}
+
+// localPayments returns when payments were sent during a split, and when answers
+// came that were made during it. A payment sent earlier counts by its receipt.
+func (m *model) localPayments(split record.Split) (asked, answered []record.Time) {
+	for i := range m.Orders {
+		o := &m.Orders[i]
+		if o.Payer.Region != split.Region || !sound(o) || o.Kind != record.Pay || o.Crosses() || o.Via != record.AnyNode {
+			continue
+		}
+		sentDuring := o.Sent >= split.From && o.Sent < split.Until
+		if sentDuring {
+			asked = append(asked, o.Sent)
+		}
+		decidedDuring := sentDuring && !o.Retry || record.Time(o.Time)*record.Time(time.Millisecond) >= split.From
+		if o.Answer.Decided() && decidedDuring && o.Done >= split.From && o.Done < split.Until {
+			answered = append(answered, o.Done)
+		}
+	}
+	slices.Sort(asked)
+	slices.Sort(answered)
+	return asked, answered
+}
+
+func (m *model) outage(region charter.RegionID, from, until record.Time) bool {
+	return slices.ContainsFunc(m.Faults, func(f record.Fault) bool {
+		return f.Outage && f.Region == region && f.From < until && f.Until > from
+	})
+}
