@@ -37,7 +37,7 @@ func BenchmarkSatellite(b *testing.B) {
 }
 
 func drainOverSatellite(b *testing.B, loss float64, limit int64) {
-	const backlog = 600_000
+	const backlog = 300_000 // Long memos make that 20 MB, without the wait for millions of orders.
 	launchSatellite(b, loss)
 	islands := archipelago(b, 2, 2, Config{BitsPerSecond: limit, Via: make(map[string]string)})
 	for _, i := range islands {
@@ -49,7 +49,7 @@ func drainOverSatellite(b *testing.B, loss float64, limit int64) {
 		}
 	}
 	home, away := islands[0], islands[1]
-	home.export(away.ID, backlog, randomMemo)
+	home.export(away.ID, backlog, func() string { return randomMemo() + randomMemo() + randomMemo() + randomMemo() })
 
 	b.ResetTimer()
 	window(true, home, away)
