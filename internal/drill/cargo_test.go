@@ -1,0 +1,26 @@
+package drill
+
+import "testing"
+
+var floodKeys = []string{"credited", "refused", "duplicates_rejected", "drain_s", "wire_bytes_per_certificate", "signatures_checked"}
+
+func TestFloodKeepsEveryPromiseThoughItsLeaderIsKilledTwice(t *testing.T) {
+	report := rehearse(t, "flood", Options{Scale: 0.01, Failover: true, Hot: true}, append(floodKeys, "catch_up_s")...)
+	if report.Credited+report.Refused != floodCertificates/100 || report.Refused == 0 {
+		t.Errorf("%d were credited and %d refused", report.Credited, report.Refused)
+	}
+}
+
+func TestFloodOfSinglesCreditsNoForgery(t *testing.T) {
+	report := rehearse(t, "flood", Options{Scale: 0.003, Singles: true}, floodKeys...)
+	if forged := report.Figures.Get("forged_pieces").(uint64); forged < 900 {
+		t.Errorf("only %d of 900 forgeries were counted", forged)
+	}
+}
+
+func TestLimboEndsEachExportOneWay(t *testing.T) {
+	report := rehearse(t, "limbo", Options{Scale: 0.004}, "imported", "refunded", "both", "neither", "settle_s")
+	if report.CancelledImported == 0 || report.CancelledRefunded == 0 {
+		t.Errorf("of the cancelled, %d were imported and %d refunded", report.CancelledImported, report.CancelledRefunded)
+	}
+}
