@@ -112,7 +112,7 @@ func NewCore(config CoreConfig) (*Core, error) {
 		term:   state.Term, vote: state.Vote, commit: state.Commit,
 		applying: applying{at: at, durable: config.Applier.machine.Durable(), wanted: config.Applier.machine.Members()},
 	}
-	c.storage = &storage{raftLog: config.Disk.log, applied: &c.applying.at}
+	c.storage = &storage{Log: config.Disk.log, applied: &c.applying.at}
 	c.self = c.peer(config.ID)
 	c.self.boot, c.self.standing = config.Disk.boot, config.Disk.standing
 	c.last, _ = c.storage.LastIndex()

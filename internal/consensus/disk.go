@@ -30,11 +30,11 @@ type DiskConfig struct {
 	SegmentBytes, KeepBytes int64
 }
 
-func (c *DiskConfig) openLog(nonce uint64) (*raftLog, error) {
+func (c *DiskConfig) openLog(nonce uint64) (*raftlog.Log, error) {
 	if c.FS == nil {
 		c.FS = vfs.Default
 	}
-	return openRaftLog(raftlog.Options{FS: c.FS, Dir: c.Dir, Nonce: nonce, SegmentBytes: c.SegmentBytes, KeepBytes: c.KeepBytes})
+	return raftlog.Open(raftlog.Options{FS: c.FS, Dir: c.Dir, Nonce: nonce, SegmentBytes: c.SegmentBytes, KeepBytes: c.KeepBytes})
 }
 
 // Found writes the log that a region's founders all begin with. Nothing else
@@ -66,7 +66,7 @@ func Found(config DiskConfig, founders []NodeID) (err error) {
 
 // A Disk is one boot's log and marks, and its verdict on them.
 type Disk struct {
-	log      *raftLog
+	log      *raftlog.Log
 	marks    []*markFile
 	boot     uint64
 	standing Standing
