@@ -33,7 +33,7 @@ type reads struct {
 // answered before the call, or with ErrBusy.
 func (c *Core) Barrier(done func(error)) {
 	r := &c.reads
-	if len(r.waiting)+len(r.asked)+len(r.confirmed) >= maxBarriers {
+	if len(r.waiting)+len(r.asked)+len(r.confirmed) >= maxBarriers || c.behind() {
 		c.finish([]barrier{{done: done}}, ErrBusy)
 		return
 	}
@@ -42,7 +42,7 @@ func (c *Core) Barrier(done func(error)) {
 
 func (c *Core) sendReads() {
 	r := &c.reads
-	if !c.ready() {
+	if !c.canAsk() {
 		return
 	}
 	if len(r.asked) == 0 && len(r.waiting) > 0 {

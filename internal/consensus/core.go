@@ -13,6 +13,10 @@ import (
 // TickInterval is how often a Core expects Tick.
 const TickInterval = 50 * time.Millisecond
 
+// batchesInFlight times Tuning.BatchBytes may be on the way to a follower, or to
+// the Machine, and so may fill a round.
+const batchesInFlight = 4
+
 // Tuning holds the limits that a simulation varies. Zero means the default.
 type Tuning struct {
 	// BatchBytes bounds an entry, a message, and a run given to the Machine,
@@ -98,6 +102,7 @@ type Core struct {
 	leading  *leadership // nil on other nodes
 	writer   writer
 	applying applying
+	lag      lag
 	lanes    [2]outbox
 	reads    reads
 	counts   Counts
@@ -128,8 +133,8 @@ func NewCore(config CoreConfig) (*Core, error) {
 		PreVote: true, CheckQuorum: true, ReadOnlyOption: raft.ReadOnlySafe,
 		AsyncStorageWrites: true, StepDownOnRemoval: true, DisableProposalForwarding: true,
 		MaxSizePerMsg:            uint64(c.tuning.BatchBytes),
-		MaxCommittedSizePerReady: uint64(4 * c.tuning.BatchBytes),
-		MaxInflightBytes:         uint64(4 * c.tuning.BatchBytes),
+		MaxCommittedSizePerReady: uint64(batchesInFlight * c.tuning.BatchBytes),
+		MaxInflightBytes:         uint64(batchesInFlight * c.tuning.BatchBytes),
 		MaxInflightMsgs:          1024,
 	})
 	return c, err
@@ -149,6 +154,7 @@ func (c *Core) Tick() {
 	} else {
 		c.tickElection()
 	}
+	c.tickLag()
 	c.tickProposals()
 	c.tickReads()
 	c.tickReports()

@@ -93,8 +93,8 @@ func (c *Core) lead() {
 	}
 	queues, time := l.queues, c.time()
 	var entries []*pb.Entry
-	if n := queues[Urgent].fitting(c.tuning.BatchBytes); n > 0 {
-		entries = append(entries, queues[Urgent].cut(Urgent, n, time))
+	for q := &queues[Urgent]; len(q.batches) > 0 && len(entries) < batchesInFlight; {
+		entries = append(entries, q.cut(Urgent, q.fitting(c.tuning.BatchBytes), time))
 	}
 	firstBulk := len(entries)
 	for range min(len(queues[Bulk].batches), c.bulkRoom()) {

@@ -78,17 +78,20 @@ func (c *Core) Propose(data []byte, lane Lane, done func(result any, err error))
 	switch {
 	case len(data) > MaxProposalBytes:
 		c.fail([]proposal{p}, ErrTooLarge)
-	case box.bytes > 0 && box.bytes+p.cost() > c.tuning.QueueBytes:
+	case lane == Urgent && c.behind(), box.bytes > 0 && box.bytes+p.cost() > c.tuning.QueueBytes:
 		c.fail([]proposal{p}, ErrBusy)
 	default:
 		box.waiting, box.bytes = append(box.waiting, p), box.bytes+p.cost()
 	}
 }
 
-func (c *Core) ready() bool { return c.leader != 0 && c.self.standing == Clean }
+// canAsk reports whether requests may go to a leader.
+func (c *Core) canAsk() bool { return c.leader != 0 && c.self.standing == Clean }
+
+func (c *Core) ready() bool { return c.canAsk() && !c.behind() }
 
 func (c *Core) sendProposals() {
-	if !c.ready() {
+	if !c.canAsk() {
 		return
 	}
 	for lane := range Bulk + 1 {
@@ -137,7 +140,7 @@ func (c *Core) resend() {
 func (c *Core) tickProposals() {
 	for lane := range c.lanes {
 		box := &c.lanes[lane]
-		if c.ready() {
+		if c.canAsk() {
 			box.movedAt = c.now
 		}
 		expired := takeWhile(&box.waiting, func(p proposal) bool {

@@ -127,7 +127,7 @@ func (r *Runner) HandOver(ctx context.Context) error {
 	return r.await(ctx, func(c *Core) bool { return c.leader != 0 && c.leading == nil })
 }
 
-// WaitReady returns once the node is clean and has a leader.
+// WaitReady returns once Status would say Ready.
 func (r *Runner) WaitReady(ctx context.Context) error { return r.await(ctx, (*Core).ready) }
 
 // Status describes the node.

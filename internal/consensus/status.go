@@ -25,7 +25,7 @@ type Status struct {
 	ID, Leader            NodeID
 	Term, Commit, Applied uint64
 	Standing              Standing
-	// Ready is set on a clean node that has a leader.
+	// Ready is set on a clean node that has a leader, and is not far behind it.
 	Ready bool
 	// Waiting says, when the node is not ready, what it waits for.
 	Waiting string
@@ -77,6 +77,8 @@ func (c *Core) Status() Status {
 func (c *Core) waitingFor() (what string, canVouch bool) {
 	standing, reason := c.self.standing, c.config.Disk.reason
 	switch {
+	case c.canAsk():
+		return fmt.Sprintf("to catch up from node %d: it is %d entries behind", c.leader, c.gap()), false
 	case c.leader != 0 && c.leading == nil:
 		if standing == Suspect && c.applying.running == 0 && c.now-c.applying.since > presentTicks {
 			return "for one more node, or for an operator to vouch for its disk: it has a leader, but " + reason, true

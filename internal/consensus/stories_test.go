@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+
+	pb "go.etcd.io/raft/v3/raftpb"
 )
 
 // The times here are the fake clock's: they count ticks and round trips.
@@ -199,4 +201,37 @@ func TestANodeThatMissedAReplacementStillOffersToBeVouchedFor(t *testing.T) {
 	r.await("the status to offer it", func() bool { return n.core.Status().CanVouch })
 	r.check(n.vouch())
 	n.commit("later")
+}
+
+func TestANodeThatIsFarBehindSaysBusyAtOnce(t *testing.T) {
+	r := newRegion(t, 11, withRunDir)
+	leader, n, _, _, _ := r.settle()
+	n.kill()
+	for i := range 2 * laggardEntries {
+		leader.commit(fmt.Sprint(i))
+	}
+	n.start()
+	r.await("it to hear the leader", func() bool { return n.core.leader != 0 })
+	if o := n.offer("too soon", Urgent); o.err != ErrBusy || n.core.Status().Ready {
+		t.Fatalf("it answered %+v, with the status %+v", o, n.core.Status())
+	}
+	n.commit("later")
+}
+
+func TestALeaderThatCannotReadItsLogStopsWithoutSendingIt(t *testing.T) {
+	r := newRegion(t, 12, func(r *region) { r.disk.KeepBytes = 1 << 10; r.tuning.FlushBytes = 1 << 30 })
+	leader, n, _, _, _ := r.settle()
+	r.isolate(n)
+	for i := range 50 {
+		leader.commit(fmt.Sprint(i))
+	}
+	r.check(leader.fs.Remove("/data/log/0000000002.log"))
+
+	c, term := leader.core, leader.core.term
+	c.raft.ReportUnreachable(n.id)
+	probe := leader.reply(n.id, Clean, &pb.Message{Type: pb.MsgHeartbeatResp.Enum(), Term: &term})
+	r.check(c.Receive(n.id, probe.Append(nil)))
+	if effects, err := c.Effects(); err == nil || len(effects.Messages) > 0 {
+		t.Fatalf("it went on with %d messages and the error %v", len(effects.Messages), err)
+	}
 }

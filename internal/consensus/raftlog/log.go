@@ -47,7 +47,7 @@ type Options struct {
 }
 
 // wantedFactor times KeepBytes bounds what is kept for a follower's sake.
-const wantedFactor = 16
+const wantedFactor = 8
 
 // A Write is an atomic change to the log.
 type Write struct {
