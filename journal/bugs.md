@@ -10,3 +10,10 @@ One line each: what was wrong, what found it, and the test that keeps it fixed.
 | A leader queued every repeat of a batch that it already held, so a slow log grew slower until nothing was answered in time | simulation, seeds 2, 46 and 23 others | `sore` seeds in `internal/sim` |
 | A swamped leader went on working for senders who had given up | simulation, seeds 37, 253, 436, 3535 | `sore` seeds in `internal/sim` |
 | A node that needed vouching for said only "waiting for an election", since it counted by an old membership | simulation, seed 322 | `sore` seeds in `internal/sim` |
+| A leader and a follower that had lost acknowledged entries passed one append and its refusal back and forth without end | Consensus's random faults, seeds 31 and 161 | `consensus.TestAgreementSurvivesRandomFaults` |
+| The same, when the old disk had a stale tail longer than what it had lost: the leader never noticed, and the node never rejoined | The same test, hanging under a planted bug | `consensus.TestAnOldDiskWithAStaleTailDropsIt` |
+| A region of one node, just restarted, confirmed a read before it had replayed its log | The first run of the test | `consensus.TestARegionOfOneResumesFromItsLog` |
+| A region stalled for good when its quorum needed a restarted node whose welcome lay behind more entries than flow control would send | Consensus's random faults, 3 of the first 3,000 seeds | `consensus.TestALeaderStalledByANewBootMakesWay` |
+| A dead leader's last message, overtaking the news of its broken connection, renewed its lease | The failover stories | `consensus.TestProposalsResumeSoonAfterTheLeaderFails` |
+| A round carried one entry however much was waiting, so a slow region with tiny entries took two minutes to clear its backlog | The simulation, seed 299 | that seed, in `sim.TestEveryPromiseHoldsOnFixedAndFreshSeeds` |
+| A restarted node that had missed a replacement said that it needed more nodes, when vouching for it was what the region needed | The simulation, seed 5103672091624529010 | `consensus.TestANodeThatMissedAReplacementStillOffersToBeVouchedFor` |

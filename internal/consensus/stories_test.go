@@ -184,23 +184,31 @@ func TestASlowLogIsNotFilledWithRepeats(t *testing.T) {
 	}
 }
 
+// By its own stale count the node has three clean voters with it, one of whom
+// has left, or else too few even if it were vouched for.
 func TestANodeThatMissedAReplacementStillOffersToBeVouchedFor(t *testing.T) {
-	r := newRegion(t, 10)
-	leader, a, n, b, replaced := r.settle()
-	n.kill()
-	newcomer := r.addNode()
-	newcomer.start()
-	leader.commit(fmt.Sprintf("[%d,%d,%d,%d,%d]", leader.id, a.id, n.id, b.id, newcomer.id))
-	r.await("the change", func() bool { return !slices.Contains(a.core.Status().Voters, replaced.id) })
-	b.kill()
-	newcomer.kill()
-	r.run(2000)
+	for _, tooFew := range []bool{false, true} {
+		r := newRegion(t, 10)
+		leader, a, n, b, replaced := r.settle()
+		n.kill()
+		newcomer := r.addNode()
+		newcomer.start()
+		leader.commit(fmt.Sprintf("[%d,%d,%d,%d,%d]", leader.id, a.id, n.id, b.id, newcomer.id))
+		r.await("the change", func() bool { return !slices.Contains(a.core.Status().Voters, replaced.id) })
+		r.run(500)
+		if b.kill(); tooFew {
+			a.kill()
+			replaced.kill()
+		} else {
+			newcomer.kill()
+		}
+		r.run(2000)
 
-	// By its own count there are three clean voters, but one of them has left.
-	n.start()
-	r.await("the status to offer it", func() bool { return n.core.Status().CanVouch })
-	r.check(n.vouch())
-	n.commit("later")
+		n.start()
+		r.await("the status to offer it", func() bool { return n.core.Status().CanVouch })
+		r.check(n.vouch())
+		n.commit("later")
+	}
 }
 
 func TestANodeThatIsFarBehindSaysBusyAtOnce(t *testing.T) {
