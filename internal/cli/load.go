@@ -48,10 +48,10 @@ func (c loadCommand) Run(s *session) error {
 	writeLogbook(logbook, slices.Concat(before, loaded.Written, loaded.Found))
 	switch {
 	case errors.Is(err, drive.ErrFull):
-		if !s.JSON {
+		if !s.JSON && len(loaded.Written) > 0 {
 			s.report(loaded, "%s", s.describeLoad(loaded))
 		}
-		return failf("the drive is full. What is on it is sound, and it can sail.").
+		return failf("the drive is full, and not all the cargo is on it. What is there is sound, and can sail.").
 			hinting("load the rest on another drive with --new, or leave it for the next boat")
 	case err != nil:
 		return interrupted("loading", err)
