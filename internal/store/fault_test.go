@@ -134,6 +134,26 @@ func TestFailingDiskGivesNoWrongAnswerAndLosesNothingDurable(t *testing.T) {
 	}
 }
 
+func TestCompactionThatTheManifestMissedDeletesNothing(t *testing.T) {
+	st, memory := newStory(t, 1, 20, 100), vfs.NewMem()
+	var full atomic.Bool
+	s := st.told(t, errorfs.Wrap(memory, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if full.Load() && strings.Contains(op.Path, "MANIFEST") {
+			return syscall.ENOSPC
+		}
+		return nil
+	})), 50)
+	s.Flush()
+	st.mustPlay(t, s, 100)
+	s.Flush()
+	full.Store(true)
+	s.disk.db.Compact(t.Context(), headKey, []byte{spacesEnd}, false)
+	if err := s.Close(); !errors.Is(err, syscall.ENOSPC) {
+		t.Errorf("Close returned %v", err)
+	}
+	st.checkRecovers(t, memory, 100)
+}
+
 func TestDamagedFileIsCalledCorruptOrChangesNoAnswer(t *testing.T) {
 	t.Parallel()
 	st, sound := newStory(t, 8, 300, 600), vfs.NewCrashableMem()

@@ -176,3 +176,27 @@ func TestWatcherWakesWhenItsAccountIsPostedTo(t *testing.T) {
 		t.Error("the watcher outlived stop")
 	}
 }
+
+// A restart plays further back than the sheets need, for the ids' sake, unless
+// the store is large. So this test plays only what the sweep asks for.
+func TestSheetsAndTheTapeSinceTheirRoundGiveEveryChain(t *testing.T) {
+	st := newStory(t, 1, 600, 6000)
+	s := open(t, vfs.NewMem())
+	for index := 0; index <= len(st.entries); index += 50 {
+		st.mustPlay(t, s, index)
+		restarted := books{reader: s.books.reader}
+		restarted.page, restarted.pageNumber = nil, 0
+		restarted.loadSheets()
+		for record := range restarted.play(restarted.head.sweep.replayFrom) {
+			if !record.isReceipt {
+				restarted.recoverLink(record.at, &record.link)
+			}
+		}
+		if !slices.Equal(restarted.chains, s.books.chains) {
+			t.Fatalf("at index %d the chains differ", index)
+		}
+	}
+	if sweep, end := s.books.head.sweep, s.books.head.tape.end(); sweep.replayFrom < end/3 {
+		t.Errorf("a restart would play from %d, of %d", sweep.replayFrom, end)
+	}
+}
