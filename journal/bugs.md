@@ -17,3 +17,4 @@ One line each: what was wrong, what found it, and the test that keeps it fixed.
 | A dead leader's last message, overtaking the news of its broken connection, renewed its lease | The failover stories | `consensus.TestProposalsResumeSoonAfterTheLeaderFails` |
 | A round carried one entry however much was waiting, so a slow region with tiny entries took two minutes to clear its backlog | The simulation, seed 299 | that seed, in `sim.TestEveryPromiseHoldsOnFixedAndFreshSeeds` |
 | A restarted node that had missed a replacement said that it needed more nodes, when vouching for it was what the region needed | The simulation, seed 5103672091624529010 | `consensus.TestANodeThatMissedAReplacementStillOffersToBeVouchedFor` |
+| A suspect that knew of a later commit than its new leader ignored each append and refused the ones behind it, and the refusals multiplied | Consensus's random faults, seed 1620 | `consensus.TestAnAppendThatStartsBeforeTheCommitIndexIsNotWasted` |

@@ -122,11 +122,22 @@ func (c *Core) admitFromLeader(m *pb.Message) {
 		} else {
 			m.Commit = nil
 		}
+	} else {
+		c.trimCommitted(m)
 	}
 	if m.GetTerm() >= c.term {
 		c.hearLeader()
 	}
 	c.step(m)
+}
+
+// trimCommitted makes an append start at the commit index, since raft ignores the
+// whole of one that starts before. A leader that may not yet count this node's
+// acknowledgements would send it again without end.
+func (c *Core) trimCommitted(m *pb.Message) {
+	if known := c.commit - m.GetIndex(); c.commit > m.GetIndex() && known < uint64(len(m.Entries)) {
+		m.Index, m.LogTerm, m.Entries = new(c.commit), m.Entries[known-1].Term, m.Entries[known:]
+	}
 }
 
 func (c *Core) envelope(kind messageKind, to NodeID) Message {

@@ -128,3 +128,31 @@ func TestAnOldDiskWithAStaleTailDropsIt(t *testing.T) {
 		t.Fatalf("it has %q", n.diary.lines())
 	}
 }
+
+// The quorum needs two restarted nodes, whose welcomes lie behind more
+// uncommitted entries than flow control will send them.
+func TestALeaderStalledByANewBootMakesWay(t *testing.T) {
+	r := newRegion(t, 4, func(r *region) { r.tuning.BatchBytes, r.tuning.Pipeline = 40, 100 })
+	leader, _, b, c, d := r.settle()
+	b.kill()
+	c.kill()
+	d.kill()
+	for i := range 50 {
+		leader.offer(fmt.Sprint("waiting ", i), Urgent)
+	}
+	b.start()
+	c.start()
+	leader.commit("later")
+}
+
+func TestAnAppendThatStartsBeforeTheCommitIndexIsNotWasted(t *testing.T) {
+	leader, n, _, _, _ := newRegion(t, 5).settle()
+	term, last := n.core.term, n.core.last
+	n.hear(leader.id, n.reply(leader.id, Clean, &pb.Message{
+		Type: pb.MsgApp.Enum(), Term: &term, LogTerm: &term, Index: new(last - 1),
+		Entries: []*pb.Entry{{Term: &term}, {Term: &term}},
+	}))
+	if n.core.commit != last || n.core.last != last+1 {
+		t.Fatalf("its log went from %d to %d, committed to %d", last, n.core.last, n.core.commit)
+	}
+}

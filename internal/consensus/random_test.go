@@ -17,15 +17,16 @@ func TestAgreementSurvivesRandomFaults(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			weather(t, seed)
+			blow(t, seed, (*storm).ambush)
 		})
 	}
 }
 
-// In these, a leader met a restarted node behind more uncommitted entries than
-// flow control would send it, and needed it for a quorum.
-func TestALeaderStalledByANewBootMakesWay(t *testing.T) {
-	for _, seed := range []uint64{1943, 2722, 2823} {
+// A change to the code changes a seed's story, so the bugs have tests of their own too.
+func TestAgreementSurvivesTheSeedsThatOnceFailed(t *testing.T) {
+	for _, seed := range []uint64{1620, 1943, 2722, 2823} {
 		weather(t, seed)
+		blow(t, seed, (*storm).ambush)
 	}
 }
 
@@ -60,7 +61,9 @@ func randomSettings(r *region) {
 	r.networkMs, r.diskMs, r.applyMs = pick[int64](r, 1, 5, 30), pick[int64](r, 1, 10, 80), pick[int64](r, 1, 20)
 }
 
-func weather(t testing.TB, seed uint64) *region {
+func weather(t testing.TB, seed uint64) *region { return blow(t, seed, (*storm).strike) }
+
+func blow(t testing.TB, seed uint64, fault func(s *storm, replacing bool)) *region {
 	s := &storm{
 		region: newRegion(t, seed, randomSettings), wanted: []NodeID{1, 2, 3, 4, 5},
 		images: map[*member][]image{}, damaged: map[*member]bool{},
@@ -70,10 +73,8 @@ func weather(t testing.TB, seed uint64) *region {
 	}
 	calm, replacing := pick[int64](s.region, 100, 300, 700), pick(s.region, true, false)
 	for s.now < 30_000 {
-		for end := s.now + s.about(calm); s.now < end; s.run(s.about(30)) {
-			s.request()
-		}
-		s.strike(replacing)
+		s.trade(s.about(calm))
+		fault(s, replacing)
 	}
 	s.clearUp()
 	return s.region
@@ -93,10 +94,12 @@ func (s *storm) watch(n *member) {
 	}
 }
 
-func (s *storm) request() {
-	s.lines++
-	s.any().offer(fmt.Sprint("line ", s.lines), pick(s.region, Urgent, Urgent, Bulk))
-	s.any().read()
+func (s *storm) trade(ms int64) {
+	for end := s.now + ms; s.now < end; s.run(s.about(30)) {
+		s.lines++
+		s.any().offer(fmt.Sprint("line ", s.lines), pick(s.region, Urgent, Urgent, Bulk))
+		s.any().read()
+	}
 }
 
 func (s *storm) strike(replacing bool) {
@@ -131,6 +134,30 @@ func (s *storm) strike(replacing bool) {
 			n.start()
 		}
 	}
+}
+
+// ambush sets up what chance seldom does. Two nodes are cut off, and often frozen
+// in office, while the rest go on. Then one of the rest forgets, and joins them.
+func (s *storm) ambush(replacing bool) {
+	s.strike(replacing)
+	first, second, turncoat := s.any(), s.any(), s.any()
+	if first.core != nil && first.core.leader != 0 && s.rand.IntN(4) > 0 {
+		first = s.nodes[first.core.leader]
+	}
+	before, apart := turncoat.image(), s.about(1500)
+	s.heal()
+	s.isolate(first, second)
+	first.pausedUntil = s.now + pick(s.region, 0, apart, apart)
+	s.trade(apart)
+	if s.mayDamage(turncoat) && (s.rolledBack == nil || s.rolledBack == turncoat) {
+		turncoat.swapDisk(before)
+		s.damaged[turncoat], s.rolledBack = true, turncoat
+	}
+	s.heal()
+	s.isolate(first, second, turncoat)
+	turncoat.start()
+	s.trade(s.about(1000))
+	s.heal()
 }
 
 func (s *storm) mayDamage(n *member) bool { return s.damaged[n] || len(s.damaged) < 2 }
