@@ -12,11 +12,11 @@ import (
 )
 
 // BenchmarkFortyRegions reports what a region sends to its 39 peers: when all
-// links first open, for two minutes of trade, and for two minutes of none.
+// links first open, for a minute of trade, and for a minute of none.
 //
 //	go test ./internal/courier -run NONE -bench Forty -benchtime 1x -timeout 1h
 func BenchmarkFortyRegions(b *testing.B) {
-	const regions, phase = 40, 2 * time.Minute
+	const regions, phase = 40, time.Minute
 	islands := archipelago(b, regions, regions, Config{BitsPerSecond: 2_000_000})
 	var before float64
 	sent := func() (perRegion float64) {
@@ -48,7 +48,7 @@ func BenchmarkFortyRegions(b *testing.B) {
 	b.ReportMetric(float64(exports)/phase.Seconds(), "exports/s")
 	b.ReportMetric(sent()/(phase+time.Since(stopped)).Seconds(), "B/s-trading")
 
-	<-time.After(3 * phase) // The last statements are still to be made and spread.
+	<-time.After(6 * phase) // The last statements are still to be made and spread.
 	b.ReportMetric(sent(), "B-last-statements")
 	<-time.After(phase)
 	b.ReportMetric(sent()/phase.Seconds(), "B/s-quiet")
