@@ -9,9 +9,11 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"runtime/debug"
 	"syscall"
 
 	"github.com/alecthomas/kong"
+	"golang.org/x/sys/unix"
 
 	"kestrelsound.coop/islandline/internal/drill"
 )
@@ -62,9 +64,20 @@ func (c *scenarioCommand) Run(ctx context.Context) error {
 	return c.Output.write(report)
 }
 
+// collectSeldom spends up to half of the machine's memory on keeping the drill's
+// own garbage collection out of the latencies that it measures.
+func collectSeldom() {
+	var machine unix.Sysinfo_t
+	if unix.Sysinfo(&machine) == nil {
+		debug.SetMemoryLimit(int64(machine.Totalram) * int64(machine.Unit) / 2)
+		debug.SetGCPercent(300)
+	}
+}
+
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
+	collectSeldom()
 	options := []kong.Option{
 		kong.Name("drill"), kong.Description("Load, faults and checks against real Islandline nodes."),
 		kong.BindTo(ctx, (*context.Context)(nil)), kong.ConfigureHelp(kong.HelpOptions{Compact: true}),

@@ -10,6 +10,10 @@ import (
 	"kestrelsound.coop/islandline/internal/localnet"
 )
 
+// overloadTills is how many members are at the door at once. Payments that find
+// no till free within their patience are dropped, as a member would walk away.
+const overloadTills = 12_000
+
 // overload offers three times the peak, and then the usual load with no pause
 // between. The usual figures are of the second part.
 func overload(ctx context.Context, d *Drill) error {
@@ -20,7 +24,7 @@ func overload(ctx context.Context, d *Drill) error {
 	peak := d.searchPeak(ctx, region)
 	crush, calm := d.chosen(region), d.Usual(region)
 	crush.Rate, crush.For, crush.Patience = 3*peak, d.Lasting(time.Minute)/3, time.Second
-	crush.Reads, crush.Forgeries = 0.2, 0.03
+	crush.Tills, crush.Forgeries = d.Scaled(overloadTills), 0.03
 	calm.For = d.Lasting(time.Minute) / 3
 	d.Sayf("offering %.0f payments a second for %v", crush.Rate, crush.For)
 
@@ -39,7 +43,7 @@ func overload(ctx context.Context, d *Drill) error {
 	d.Figure("goodput_per_s", d.goodput(during.Start, after.Start))
 	d.Figure("recovery_s", recovery(d.Record.Record().Orders, after.Start))
 	d.Figure("junk", junk)
-	d.Figure("overload_lag_p99_ms", d.Latency(during.Start, after.Start).LagP99)
+	d.Figure("dropped_per_s", float64(during.Dropped())/crush.For.Seconds())
 	if accepted > 0 {
 		return fmt.Errorf("nodes accepted %d requests of random bytes", accepted)
 	}

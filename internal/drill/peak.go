@@ -16,6 +16,9 @@ const (
 	// The search ends when it has the peak to within this factor.
 	precision = 1.06
 	maxHolds  = 5
+	// Each till has one payment in flight. This many never keep one waiting at
+	// 60,000 a second, unless the nodes take over 80 ms.
+	peakTills = 5000
 )
 
 // peak finds the highest rate that short trials sustain, and then holds it,
@@ -61,6 +64,7 @@ func (d *Drill) searchPeak(ctx context.Context, region *localnet.Region) float64
 func (d *Drill) try(ctx context.Context, region *localnet.Region, rate float64, lasting time.Duration, profiled bool) measure.Latency {
 	spec := d.chosen(region)
 	spec.Rate, spec.For, spec.Patience = rate, lasting, trialPatience
+	spec.Tills = d.Scaled(peakTills)
 	run := d.Crowd.Prepare(ctx, spec)
 	if profiled {
 		d.profiler.start(ctx, lasting)
@@ -71,6 +75,6 @@ func (d *Drill) try(ctx context.Context, region *localnet.Region, rate float64, 
 	if latency.P99 == measure.Never {
 		p99 = "never answered"
 	}
-	d.Sayf("%.0f a second for %v: p99 %s, of which the drill was %v late", rate, lasting, p99, latency.LagP99.Round(time.Millisecond/10))
+	d.Sayf("%.0f a second for %v: p99 %s; waiting to be sent, %v", rate, lasting, p99, latency.LagP99.Round(time.Millisecond/10))
 	return latency
 }

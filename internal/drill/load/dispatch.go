@@ -13,8 +13,8 @@ const (
 	// briefPatience bounds a read, and the one attempt at a node that may be down.
 	briefPatience = 5 * time.Second
 	// Every waiting call costs the drill some work, and on a starved machine that
-	// can feed on itself. So this many may wait, or two seconds' worth if that is
-	// more. A payment beyond that is recorded as never answered.
+	// can feed on itself. So only this many may wait in the Go client, and a
+	// payment beyond that is recorded as never answered.
 	maxInFlight = 20_000
 )
 
@@ -24,16 +24,37 @@ func (r *Run) dispatch(ctx context.Context, m *move) {
 		if r.batch = append(r.batch, m); len(r.batch) == r.spec.Batch {
 			r.flush(ctx)
 		}
-	case r.inFlight.Load() < max(maxInFlight, 2*int64(r.spec.Rate)):
-		r.inFlight.Add(1)
-		r.calls.Go(func() {
-			defer r.inFlight.Add(-1)
-			r.play(ctx, m)
-		})
-	case m.act <= retry:
+	case r.queue != nil && m.act <= forge:
+		select {
+		case r.queue <- m:
+		default:
+			r.drop(m)
+		}
+	default:
+		r.launch(ctx, m)
+	}
+}
+
+// launch makes a move through the Go client.
+func (r *Run) launch(ctx context.Context, m *move) {
+	if r.inFlight.Load() >= maxInFlight {
+		r.drop(m)
+		return
+	}
+	r.inFlight.Add(1)
+	r.calls.Go(func() {
+		defer r.inFlight.Add(-1)
+		r.play(ctx, m)
+	})
+}
+
+// drop records a payment that the drill gave up without sending.
+func (r *Run) drop(m *move) {
+	if m.act <= retry {
 		unsent := r.orderOf(m)
-		unsent.Sent, unsent.Done, unsent.Answer = record.Now(), record.Now(), record.Busy
+		unsent.Sent, unsent.Done, unsent.Answer = unsent.Due, record.Now(), record.Busy
 		r.crowd.recorder.AddOrder(unsent)
+		r.dropped.Add(1)
 	}
 }
 
@@ -55,8 +76,10 @@ func (r *Run) flush(ctx context.Context) {
 	})
 }
 
+func (r *Run) patience() time.Duration { return cmp.Or(r.spec.Patience, time.Minute) }
+
 func (r *Run) patient(ctx context.Context, brief bool) (context.Context, context.CancelFunc) {
-	patience := cmp.Or(r.spec.Patience, time.Minute)
+	patience := r.patience()
 	if brief {
 		patience = min(patience, briefPatience)
 	}
@@ -64,7 +87,7 @@ func (r *Run) patient(ctx context.Context, brief bool) (context.Context, context
 }
 
 func (r *Run) orderOf(m *move) record.Order {
-	return record.Order{Content: m.content, Call: record.Call{Due: r.Start.Add(m.at)}, Timed: !r.spec.Untimed, Retry: m.act == retry || r.spec.Again}
+	return record.Order{Content: m.content, Call: record.Call{Due: r.Start.Add(m.at)}, Timed: !r.spec.Untimed && m.act != forge, Retry: m.act == retry || r.spec.Again}
 }
 
 // play makes one move. A read that goes unanswered shows nothing, and is dropped.
@@ -94,7 +117,7 @@ func (r *Run) play(parent context.Context, m *move) {
 			r.play(parent, &again)
 		}
 	case forge:
-		c.send(ctx, record.Order{Content: m.content, Call: call}, m.signature)
+		c.send(ctx, r.orderOf(m), m.signature)
 	case lookUp:
 		c.Submit(ctx, record.Order{Content: record.Content{Kind: record.Lookup, Payer: m.content.Payer, ID: m.content.ID}, Call: call})
 	case readPayer:

@@ -49,9 +49,13 @@ func (c *Crowd) Follow(a record.Account, after uint64) {
 
 // Browser returns a plain HTTP client that trusts a region's nodes.
 func (c *Crowd) Browser(region charter.RegionID) *http.Client {
+	return &http.Client{Transport: &http.Transport{TLSClientConfig: c.trust(region), MaxIdleConnsPerHost: 64}}
+}
+
+func (c *Crowd) trust(region charter.RegionID) *tls.Config {
 	trust := &tls.Config{ServerName: c.charter.Region(region).Hostname, RootCAs: x509.NewCertPool()}
 	trust.RootCAs.AppendCertsFromPEM([]byte(c.charter.Authority))
-	return &http.Client{Transport: &http.Transport{TLSClientConfig: trust, MaxIdleConnsPerHost: 64}}
+	return trust
 }
 
 // listen reads from one node until it fails or falls silent.

@@ -33,7 +33,10 @@ type Run struct {
 	stopped   context.Context
 	calls     sync.WaitGroup
 	inFlight  atomic.Int64
+	dropped   atomic.Int64
 	batch     []*move
+	tills     []till
+	queue     chan *move // of payments that wait for a till
 }
 
 // Offer signs ahead, starts the clock, and returns.
@@ -58,6 +61,9 @@ func (c *Crowd) Prepare(ctx context.Context, spec Spec) *Run {
 		r.stretches <- promise
 	}
 	go r.signOn(ahead*stretchPayments, total, deal)
+	if spec.Tills > 0 && spec.Batch <= 1 {
+		r.openTills()
+	}
 	return r
 }
 
@@ -77,21 +83,32 @@ func (r *Run) signOn(first, total int, deal func(first int) []move) {
 
 // Begin starts the clock.
 func (r *Run) Begin(ctx context.Context) *Run {
+	for i := range r.tills {
+		r.calls.Go(func() { r.tills[i].serve(ctx) })
+	}
 	r.Start = record.Now()
-	r.calls.Go(func() {
-		for promise := range r.stretches {
-			moves := <-promise
-			for i := range moves {
-				if !r.waitUntil(r.Start.Add(moves[i].at)) {
-					return
-				}
-				r.dispatch(ctx, &moves[i])
-			}
-		}
-		r.flush(ctx)
-	})
+	r.calls.Go(func() { r.pace(ctx) })
 	return r
 }
+
+func (r *Run) pace(ctx context.Context) {
+	if r.queue != nil {
+		defer close(r.queue)
+	}
+	for promise := range r.stretches {
+		moves := <-promise
+		for i := range moves {
+			if !r.waitUntil(r.Start.Add(moves[i].at)) {
+				return
+			}
+			r.dispatch(ctx, &moves[i])
+		}
+	}
+	r.flush(ctx)
+}
+
+// Dropped counts the payments that the drill has given up on for want of room.
+func (r *Run) Dropped() int { return int(r.dropped.Load()) }
 
 // Wait returns when the schedule has run out and every call has ended.
 func (r *Run) Wait() {

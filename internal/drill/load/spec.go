@@ -19,6 +19,9 @@ type Spec struct {
 	For  time.Duration
 	// Batch is the number of orders in a request, if that is more than one.
 	Batch int
+	// Tills, if any, is how many plain connections send single payments, in place
+	// of the Go client. A payment waits for the first that is free.
+	Tills int
 	// Patience is how long a call waits for its answer. Zero means a minute.
 	Patience time.Duration
 	// Untimed payments stay out of the latency figures.
