@@ -66,7 +66,7 @@ func (startDemoCommand) Run(s *session, c *demoCommand) (err error) {
 
 func (s *session) welcome(running *demo.Demo) string {
 	var p page
-	p.line("\nregion\tin a browser\tnodes")
+	p.line("\nregion\tpages and API\tnodes")
 	for i, region := range running.Network.Regions {
 		p.line("%s\t%s\t%s", region.Name, running.Desks[i], strings.Join(region.Client().Nodes(), " "))
 	}
@@ -74,6 +74,9 @@ func (s *session) welcome(running *demo.Demo) string {
 	for _, member := range running.Members[:min(len(running.Members), 9)] {
 		p.line("%s\t%s", member.Name, member.Address)
 	}
+	p.line("\nIn a browser:\n\n  console\t%s/console", running.Desks[0])
+	p.line("  wallet\t%s/wallet?as=%s", running.Desks[0], running.Members[0].Name)
+	p.line("  till\t%s/till?as=%s", running.Desks[0], running.Members[1].Name)
 	p.line("\nIn another terminal, try:\n\n  alias islandline=%q", invocation())
 	if s.Dir != "" {
 		p.line("  export ISLANDLINE_DIR=%q", running.Network.Dir)

@@ -19,6 +19,7 @@ import (
 	"kestrelsound.coop/islandline/internal/courier"
 	"kestrelsound.coop/islandline/internal/home"
 	"kestrelsound.coop/islandline/internal/node"
+	"kestrelsound.coop/islandline/internal/web"
 )
 
 // drainTime is how long orders in flight get to finish at shutdown.
@@ -62,7 +63,7 @@ func (c nodeCommand) Run(s *session) (err error) {
 	kept := make(chan struct{})
 	go func() { keepHome(ctx, h, papers, n, log); close(kept) }()
 	defer func() { stop(); <-kept }()
-	return c.serve(ctx, h, api.Config{Node: n, Courier: links, Rehearsal: h.Config.Rehearsal, Log: log})
+	return c.serve(ctx, h, api.Config{Node: n, Courier: links, Pages: web.Pages(n.Charter), Rehearsal: h.Config.Rehearsal, Log: log})
 }
 
 func nodeConfig(h *home.Home, log *slog.Logger) (*home.Papers, node.Config, error) {

@@ -97,8 +97,9 @@ func Hostname(authority []byte, region string) (string, error) {
 	return region + "." + domains[len(domains)-1], nil
 }
 
-// Certify returns a node's API certificate for its region's hostname, and for
-// any other hosts.
+// Certify returns a node's API certificate for its region's hostname, for a
+// name beneath that by which a page can ask for this very node, and for any
+// other hosts.
 func (a *Authority) Certify(card Card, hosts ...string) ([]byte, error) {
 	key, err := x509.ParsePKIXPublicKey(card.APIKey)
 	if err != nil {
@@ -108,9 +109,10 @@ func (a *Authority) Certify(card Card, hosts ...string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	own := fmt.Sprintf("node%d.%s", card.Node.ID, hostname)
 	template := lasting(certificateLife, hostname)
 	template.KeyUsage = x509.KeyUsageDigitalSignature
-	template.DNSNames, template.IPAddresses = splitHosts(append([]string{hostname}, hosts...))
+	template.DNSNames, template.IPAddresses = splitHosts(append([]string{hostname, own}, hosts...))
 	return sign(template, a.pair.Leaf, key, a.pair.PrivateKey)
 }
 

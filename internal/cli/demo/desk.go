@@ -4,11 +4,13 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"log/slog"
 	"net"
 	"net/http"
 	"net/http/httputil"
 	"net/url"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"kestrelsound.coop/islandline/internal/home"
@@ -35,27 +37,15 @@ func (d *Demo) openDesks() error {
 }
 
 // A desk is a region's door on localhost, which browsers and curl trust without
-// a certificate. It serves the controls under /demo/, and passes all else to a
-// living node.
+// a certificate. It serves the controls under /demo/ and each node under
+// /demo/nodeN/, and passes all else to a living node.
 func (d *Demo) desk(region *localnet.Region) http.Handler {
 	routes := d.controls()
-	routes.Handle("/", &httputil.ReverseProxy{
-		Rewrite: func(r *httputil.ProxyRequest) { r.SetURL(&url.URL{Scheme: "https", Host: "localhost"}) },
-		Transport: &http.Transport{
-			TLSClientConfig: &tls.Config{RootCAs: d.Network.RootCAs()},
-			DialContext: func(ctx context.Context, _, _ string) (conn net.Conn, err error) {
-				for _, address := range region.Client().Nodes() {
-					if conn, err = new(net.Dialer).DialContext(ctx, "tcp", address); err == nil {
-						break
-					}
-				}
-				return conn, err
-			},
-		},
-		ErrorHandler: func(w http.ResponseWriter, _ *http.Request, err error) {
-			http.Error(w, err.Error(), http.StatusBadGateway)
-		},
-	})
+	routes.Handle("/", d.proxy(region.Client().Nodes()...))
+	for _, node := range d.Network.Charter.Region(region.ID).Nodes {
+		prefix := fmt.Sprint("/demo/node", node.ID)
+		routes.Handle(prefix+"/", http.StripPrefix(prefix, d.proxy(node.API)))
+	}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		// Another site could point a name of its own at this machine.
 		if host, _, _ := net.SplitHostPort(r.Host); host != "localhost" && host != "127.0.0.1" {
@@ -64,4 +54,36 @@ func (d *Demo) desk(region *localnet.Region) http.Handler {
 		}
 		routes.ServeHTTP(w, r)
 	})
+}
+
+// proxy passes requests to the first of the nodes that accepts a connection.
+func (d *Demo) proxy(nodes ...string) http.Handler {
+	return &httputil.ReverseProxy{
+		Rewrite: func(r *httputil.ProxyRequest) { r.SetURL(&url.URL{Scheme: "https", Host: "localhost"}) },
+		Transport: &http.Transport{
+			TLSClientConfig: &tls.Config{RootCAs: d.Network.RootCAs()},
+			DialContext: func(ctx context.Context, _, _ string) (conn net.Conn, err error) {
+				for _, address := range nodes {
+					if conn, err = new(net.Dialer).DialContext(ctx, "tcp", address); err == nil {
+						break
+					}
+				}
+				return conn, err
+			},
+		},
+		ModifyResponse: allowOtherDesks,
+		ErrorLog:       slog.NewLogLogger(slog.DiscardHandler, slog.LevelDebug), // A killed node is no news here.
+		ErrorHandler: func(w http.ResponseWriter, _ *http.Request, err error) {
+			http.Error(w, err.Error(), http.StatusBadGateway)
+		},
+	}
+}
+
+// allowOtherDesks lets a wallet reach its purses.
+func allowOtherDesks(response *http.Response) error {
+	const name = "Content-Security-Policy"
+	if policy := response.Header.Get(name); policy != "" {
+		response.Header.Set(name, strings.Replace(policy, "connect-src ", "connect-src http://localhost:* ", 1))
+	}
+	return nil
 }

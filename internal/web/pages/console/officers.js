@@ -1,0 +1,85 @@
+import { randomHex } from "/lib/bytes.js";
+import { h, show } from "/lib/dom.js";
+import { isKey, keyFromSeed } from "/lib/keys.js";
+import * as orders from "/lib/orders.js";
+import { copyButton, field, form, note, qr } from "/lib/parts.js";
+import { link, restart } from "/lib/router.js";
+
+function rolesOf({ operators, treasurers, registrars }, key) {
+  return { overseer: [operators, treasurers].flat().includes(key.id), registrar: registrars?.includes(key.id) };
+}
+
+/** Returns { overseer, registrar }: whichever of those keys this browser holds, by the charter as it is now. */
+export async function officerKeys({ demo, here, shelf }) {
+  const samples = demo?.regions.find(({ name }) => name === here.name);
+  const held = samples
+    ? await Promise.all([samples.operator, samples.registrar].map(keyFromSeed))
+    : ((await shelf.get("officers")) ?? []);
+  const holding = (role) => held.find((key) => rolesOf(here, key)[role]);
+  return { overseer: holding("overseer"), registrar: holding("registrar") };
+}
+
+export function signIn({ network }) {
+  async function load({ file }) {
+    const { secret } = await new Response(file).json().catch(() => ({}));
+    if (!isKey(secret)) throw new Error(`${file.name} is not a key file.`);
+    const key = await keyFromSeed(secret);
+    if (!Object.values(rolesOf(network.here, key)).includes(true))
+      throw new Error(`The charter gives that key no office on ${network.here.title}.`);
+    await network.shelf.update("officers", (held = []) => [...held, key]);
+    restart();
+  }
+  return h(
+    "div.stack.narrow",
+    h(
+      "section.sea",
+      h("p", network.charter.name),
+      h("h1", `${network.here.title} console`),
+      h("p", "For operators, treasurers and registrars."),
+    ),
+    h(
+      "section.card",
+      form(
+        load,
+        field(
+          "Your key file",
+          { type: "file", name: "file", required: true },
+          "It is sent nowhere. This browser can sign with it until you sign out.",
+        ),
+        h("button", "Sign in"),
+      ),
+    ),
+  );
+}
+
+export const signOut = ({ shelf }) =>
+  form(() => shelf.put("officers", undefined).then(() => restart()), h("button.quiet", "Sign out"));
+
+export function invitations({ here }, key) {
+  if (!key) return h("p", "Only a registrar may invite. ", h("a", { href: "#sign-in" }, "Add a registrar's key"));
+  const made = h("div.stack.centred", { "aria-live": "polite" });
+  // An invitation that is never shown is known to nobody, so one left in doubt can simply be dropped.
+  async function invite({ name }) {
+    show(made);
+    const seed = randomHex(32);
+    const body = orders.invite((await keyFromSeed(seed)).id, name.trim());
+    await here.ask("/v1/orders", {
+      body: await orders.signOrder({ region: here, number: 0, key }, orders.newID(), body),
+    });
+    const url = `${location.origin}/wallet${link("enrol", { invitation: `${here.name}.${seed}` })}`;
+    show(
+      made,
+      qr(url, "The invitation's link"),
+      note("plain", "Show this to ", h("b", h("bdi", name)), " alone. It works once, and is not kept."),
+      copyButton("Copy the link", url),
+    );
+  }
+  return [
+    form(
+      invite,
+      field("Name", { name: "name", required: true, maxlength: 140 }, "Shown to those who pay them."),
+      h("button", "Make an invitation"),
+    ),
+    made,
+  ];
+}

@@ -1,0 +1,191 @@
+// Each panel draws one part of a Watch.
+
+import { contact } from "/console/map.js";
+import { h } from "/lib/dom.js";
+import * as money from "/lib/money.js";
+import { badge, facts, note } from "/lib/parts.js";
+import { count, plural, sentence, span } from "/lib/words.js";
+
+const total = (items, name) => items.reduce((sum, item) => sum + item[name], 0);
+
+/** A follower hears only its leader, so a node is up if it answers us or if the best informed node hears it. */
+function members({ status, answering }) {
+  return (status.nodes ?? []).map((node) => {
+    const own = answering.find((other) => other.node === node.id);
+    return { ...node, own, up: answering.length > 0 && Boolean(own || node.reachable) };
+  });
+}
+
+export function alarms(watch) {
+  if (watch.silent) return note("bad", "No node is answering this console. Any figures below are out of date.");
+  if (!watch.status) return [];
+  const raised = new Map();
+  for (const { node, alarms = [] } of watch.answering) {
+    for (const { code, detail } of alarms)
+      raised.set(detail, { code, nodes: [...(raised.get(detail)?.nodes ?? []), node] });
+  }
+  return [
+    watch.status.waiting_for && note("bad", h("b", "Payments are waiting. "), sentence(watch.status.waiting_for)),
+    [...raised].map(([detail, { code, nodes }]) =>
+      note("bad", h("b", sentence(detail)), ` Alarm ${code}, on node ${nodes.join(", ")}: see the runbook.`),
+    ),
+    watch.report?.findings?.map(({ text }) => note("bad", h("b", "Audit: "), sentence(text))),
+    members(watch).map(({ id, up }) => !up && note("wait", `Node ${id} is not answering.`)),
+  ];
+}
+
+export function summary(watch) {
+  const { status, peers, answering } = watch;
+  const raised = new Set(answering.flatMap(({ alarms = [] }) => alarms.map(({ detail }) => detail))).size;
+  const tile = (name, value, detail) => h("div.card", h("dt", name), h("dd", h("b", value), h("small", detail)));
+  const [up, linked] = [members(watch).filter((node) => node.up), peers.filter(({ state }) => state === "linked")];
+  const payments = watch.silent ? "Unknown" : status.fenced ? "Read-only" : status.ready ? "Working" : "Waiting";
+  return [
+    tile("Payments", payments, `${up.length} of ${members(watch).length} nodes up`),
+    tile("Links", `${linked.length} of ${peers.length}`, "islands linked now"),
+    tile(
+      "Pending exports",
+      money.digits(total(peers, "pending_amount")),
+      `${money.code()}, in ${plural(total(peers, "pending"), "payment")}`,
+    ),
+    tile(
+      "Held here",
+      money.digits(status.balances ?? 0),
+      `${money.code()}, in ${plural(status.accounts ?? 0, "account")}`,
+    ),
+    tile("Alarms", raised ? count(raised) : "None", `on ${plural(answering.length, "node")} asked`),
+  ];
+}
+
+export function nodes(watch) {
+  const { status } = watch;
+  function node({ id, up, own, applied = 0 }) {
+    const [tone, role] = !up
+      ? ["bad", "Down"]
+      : own && !own.ready
+        ? ["wait", "Waiting"]
+        : id === status.leader
+          ? ["leader", "Leader"]
+          : ["good", "Up"];
+    const behind = (status.applied ?? 0) - applied;
+    return h(
+      `li.${tone}`,
+      { title: own?.waiting_for },
+      h("b", String(id)),
+      h("small", role),
+      up && applied > 0 && behind > 1000 && h("small", `−${count(behind)}`),
+    );
+  }
+  const least = (name) => Math.min(...watch.answering.map((own) => own[name] ?? Infinity));
+  const [free, days] = [least("disk_free_bytes"), least("disk_days_left")];
+  return [
+    h("ul.nodes", members(watch).map(node)),
+    h(
+      "p.aside",
+      `Term ${status.term ?? 0}`,
+      free < Infinity && ` · ${count(free / 1e9)} GB free`,
+      days < Infinity && `, about ${plural(Math.round(days), "day")}`,
+    ),
+  ];
+}
+
+export function flood({ backlog, floodStart, status }) {
+  const ever = facts(
+    ["Imported, ever", count(status.imported ?? 0)],
+    ["Refused", count(status.refused ?? 0)],
+    ["Held by a cap", backlog.held && count(backlog.held)],
+  );
+  if (!backlog.left) return [note("good", "Every export that we know of has been decided."), ever];
+  const [done, rate] = [backlog.decided - floodStart, status.imports_per_second];
+  return [
+    h(
+      "p.reading",
+      h("b", `${count(backlog.left)} to go`),
+      h("small", rate ? `about ${span((1000 * backlog.left) / rate)} left` : "waiting for a link or boat"),
+    ),
+    h("progress", { value: done, max: done + backlog.left, "aria-label": "Imports decided" }),
+    h(
+      "p.aside",
+      `${count(done)} of ${count(done + backlog.left)} since this console saw it begin`,
+      rate && `, at ${count(rate)} a second`,
+    ),
+    ever,
+  ];
+}
+
+export function stuck({ peers, status }) {
+  const waiting = peers.filter((peer) => peer.pending).sort((a, b) => a.oldest_pending - b.oldest_pending);
+  if (!waiting.length) return note("good", "Nothing is waiting to leave.");
+  const row = (peer) => [
+    peer.title,
+    span(status.time - peer.oldest_pending),
+    count(peer.pending),
+    money.digits(peer.pending_amount),
+  ];
+  return [
+    table(["To", "Oldest", "Exports", money.code()], waiting.slice(0, 6).map(row)),
+    waiting.length > 6 && h("p.aside", `And ${waiting.length - 6} younger, in the table of links.`),
+  ];
+}
+
+export function audit({ report }) {
+  if (!report) return h("p.aside", "Reading the statements…");
+  const late = report.regions.filter(({ missing, stale }) => missing || stale).length;
+  let verdict = note(
+    "wait",
+    `Not exact yet: waiting for ${late ? plural(late, "newer statement") : "newer statements"}.`,
+  );
+  if (report.exact) verdict = note("good", "Every unit issued is accounted for.");
+  if (report.findings?.length || (report.exact && report.difference)) verdict = note("bad", "The books do not agree.");
+  return [
+    verdict,
+    facts(
+      ["Issued", money.digits(report.issued)],
+      ["In balances", money.digits(report.balances)],
+      ["In flight", money.digits(report.in_flight)],
+      ["Booked as lost", report.loss && money.digits(report.loss)],
+      ["Difference", money.digits(report.difference)],
+    ),
+  ];
+}
+
+export function peers({ peers, status }) {
+  const states = { halted: ["bad", "Halted"], apart: ["wait", "No link"], linked: ["good", "Linked"] };
+  const urgency = ({ state }) => Object.keys(states).indexOf(state);
+  const amount = (value) => (value ? money.digits(value) : "–");
+  const row = (peer) => [
+    peer.title,
+    peer.paused && !peer.halted ? badge("plain", "Paused") : badge(...states[peer.state]),
+    contact(peer, status.time),
+    amount(peer.pending_amount),
+    peer.pending ? span(status.time - peer.oldest_pending) : "–",
+    amount(peer.inbound),
+  ];
+  return table(
+    ["Island", "Link", "Last contact", "Pending out", "Oldest", "In flight to us"],
+    peers.sort((a, b) => urgency(a) - urgency(b)).map(row),
+  );
+}
+
+function table(columns, rows) {
+  return h(
+    "table",
+    h(
+      "thead",
+      h(
+        "tr",
+        columns.map((name) => h("th", { scope: "col" }, name)),
+      ),
+    ),
+    h(
+      "tbody",
+      rows.map(([name, ...cells]) =>
+        h(
+          "tr",
+          h("th", { scope: "row" }, name),
+          cells.map((cell) => h("td", cell)),
+        ),
+      ),
+    ),
+  );
+}

@@ -1,0 +1,88 @@
+import { poll } from "/lib/wait.js";
+
+export const samplesKept = 120;
+const staleAfter = 4000;
+
+/** Asks every node for its status once a second. Each knows its own alarms and latency, and only the leader the links. */
+export class Watch extends EventTarget {
+  /** The best informed status so far, and the audit. */
+  status;
+  report;
+  /** { rate, p99 } for each second, with gaps where there was no answer. */
+  samples = [];
+  /** How many imports were decided when the present backlog was first seen. */
+  floodStart;
+  #heard = new Map();
+  #began = Date.now();
+
+  constructor(network, key, signal) {
+    super();
+    this.network = network;
+    const region = network.here;
+    for (const door of region.doors) {
+      poll(signal, 1000, async () => {
+        const status = await region.attempt("/v1/status", { key, door });
+        this.#heard.set(status.node, { status, at: Date.now() });
+        if (!this.status) this.#digest();
+      });
+    }
+    poll(signal, 3000, async () => void (this.report = await region.ask("/v1/audit", { key })));
+    poll(signal, 1000, async () => {
+      this.#sample();
+      this.#digest();
+    });
+  }
+
+  /** The statuses of the nodes that are answering. */
+  get answering() {
+    return [...this.#heard.values()]
+      .filter(({ at }) => at > Date.now() - staleAfter)
+      .map(({ status }) => status)
+      .sort((a, b) => a.node - b.node);
+  }
+
+  get silent() {
+    return !this.answering.length && Date.now() - this.#began > staleAfter;
+  }
+
+  /** Each other region, with how its link stands and the value in flight either way. */
+  get peers() {
+    const { here, regions } = this.network;
+    const flight = (from, to) =>
+      this.report?.flights?.find(({ source, destination }) => source === from.id && destination === to.id)?.value ?? 0;
+    return regions
+      .filter((region) => region !== here)
+      .map((region) => {
+        const peer = {
+          pending: 0,
+          pending_amount: 0,
+          known: 0,
+          decided: 0,
+          ...this.status.peers?.find(({ id }) => id === region.id),
+        };
+        const state = peer.halted ? "halted" : peer.linked ? "linked" : "apart";
+        return { ...peer, title: region.title, name: region.name, state, inbound: Math.max(0, flight(region, here)) };
+      });
+  }
+
+  /** Exports to this region that are known of, and not yet decided. */
+  get backlog() {
+    const total = (name) => this.peers.reduce((sum, peer) => sum + (peer[name] ?? 0), 0);
+    return { decided: total("decided"), held: total("held"), left: total("known") - total("decided") };
+  }
+
+  #sample() {
+    const highest = (name) => Math.max(0, ...this.answering.map((status) => status[name] ?? 0));
+    const sample = this.answering.length
+      ? { rate: highest("payments_per_second"), p99: highest("p99_ms") || undefined }
+      : {};
+    this.samples = [...this.samples.slice(1 - samplesKept), sample];
+  }
+
+  #digest() {
+    const rank = ({ ready, term = 0, node, leader }) => (ready ? 2 * term + (node === leader) : -1);
+    this.status = this.answering.sort((a, b) => rank(b) - rank(a))[0] ?? this.status;
+    if (this.status) this.floodStart = this.backlog.left ? (this.floodStart ?? this.backlog.decided) : undefined;
+    this.dispatchEvent(new Event("change"));
+  }
+}

@@ -1,0 +1,38 @@
+// Orders, as docs/formats.md spells them.
+
+import { concat, counted, fromHex, randomHex, u16, u32, u64, u8, utf8 } from "/lib/bytes.js";
+import { sign } from "/lib/keys.js";
+
+const never = u64(0);
+
+export function text(string = "") {
+  if (/\p{Cc}/u.test(string)) throw new Error("The text has a character that cannot be sent.");
+  if (utf8(string).length > 140) throw new Error("The text is too long. Shorten it a little.");
+  return counted(utf8(string));
+}
+
+export const pay = (to, amount, memo) => concat([1], u16(to.region.id), u32(to.number), u64(amount), never, text(memo));
+export const cancel = (destination, index) => concat([2], u16(destination), u64(index));
+export const refund = (seq, amount, memo) => concat([4], u64(seq), u64(amount), text(memo));
+export const addKey = (key, readOnly) => concat([5], fromHex(key), u8(Number(readOnly)));
+export const revokeKey = (key) => concat([6], fromHex(key));
+export const loadPurse = (region, amount) => concat([7], u16(region.id), u64(amount));
+export const sendHome = (region) => concat([8], u16(region.id));
+export const invite = (invitation, name) => concat([33], fromHex(invitation), text(name));
+export const enrol = (key) => concat([34], fromHex(key));
+
+export const newID = () => randomHex(16);
+
+/** Returns the bytes to post. Officers give their orders from account number 0. */
+export async function signOrder({ region, number, key }, id, body) {
+  const content = concat(
+    utf8("islandline order v1\n"),
+    fromHex(region.networkID),
+    u16(region.id),
+    u32(number),
+    fromHex(id),
+    never,
+    body,
+  );
+  return concat(counted(content), u8(1), fromHex(key.id), await sign(key, content));
+}

@@ -1,0 +1,96 @@
+// The pieces that screens are made of.
+
+import { h, svg } from "/lib/dom.js";
+import { icon } from "/lib/icons.js";
+import * as money from "/lib/money.js";
+import { encode } from "/third_party/uqr.js";
+
+export function heading(title, back = "#") {
+  return h("div.heading", h("a.back", { href: back, "aria-label": "Back" }, icon("back")), h("h1", title));
+}
+
+export function field(label, attributes, hint) {
+  const input = h("input", { autocomplete: "off", ...attributes });
+  return h("label.field", h("span", label), input, hint && h("small", hint));
+}
+
+export function amountField(value) {
+  return field(`Amount in ${money.code()}`, {
+    name: "amount",
+    class: "figure",
+    inputmode: "decimal",
+    placeholder: money.digits(0),
+    required: true,
+    value,
+  });
+}
+
+export function choice(label, name, options, chosen) {
+  const option = ([value, text]) => h("option", { value, selected: value === chosen }, text);
+  return h("label.field", h("span", label), h("select", { name }, options.map(option)));
+}
+
+/** A form that runs one submission at a time, and shows what it throws. */
+export function form(submit, ...children) {
+  const complaint = h("p.complaint", { role: "alert" });
+  const element = h("form.stack", children.slice(0, -1), complaint, children.at(-1));
+  element.addEventListener("submit", async (event) => {
+    event.preventDefault();
+    if (element.ariaBusy === "true") return;
+    element.ariaBusy = "true";
+    complaint.textContent = "";
+    try {
+      await submit(Object.fromEntries(new FormData(element)));
+    } catch (error) {
+      complaint.textContent = error.message;
+    }
+    element.ariaBusy = "false";
+  });
+  return element;
+}
+
+export function figure(amount) {
+  return h("p.figure", money.digits(amount), " ", h("small", money.code()));
+}
+
+/** A list of [term, value], leaving out those with no value. */
+export function facts(...pairs) {
+  return h(
+    "dl.facts",
+    pairs.map(([term, value]) => value && h("div", h("dt", term), h("dd", h("bdi", value)))),
+  );
+}
+
+/** The tone is good, wait, bad or plain. Colour never speaks alone. */
+export const badge = (tone, text) => h(`span.badge.${tone}`, text);
+
+const signs = { good: "check", wait: "clock", bad: "alert", plain: "info" };
+
+export const note = (tone, ...text) => h(`div.note.${tone}`, icon(signs[tone]), h("p", text));
+
+export function verdict(tone, title, ...details) {
+  return h(`div.verdict.${tone}`, h("span.disc", icon(signs[tone])), h("h2", title), details);
+}
+
+/** Always dark on white: not every camera reads an inverted code. */
+export function qr(link, label) {
+  const { data, size } = encode(link, { ecc: "M", border: 4 });
+  const squares = data.flatMap((row, y) => row.map((dark, x) => (dark ? `M${x} ${y}h1v1h-1z` : "")));
+  const code = svg(
+    "svg",
+    { viewBox: `0 0 ${size} ${size}`, "aria-hidden": "true" },
+    svg("path", { d: squares.join("") }),
+  );
+  return h("a.qr", { href: link, target: "_blank", "aria-label": label }, code);
+}
+
+export function copyButton(label, text) {
+  async function onclick({ currentTarget: button }) {
+    const copied = navigator.clipboard.writeText(text);
+    button.textContent = await copied.then(
+      () => "Copied",
+      () => "This browser would not copy it",
+    );
+  }
+  return h("button.quiet", { type: "button", "aria-live": "polite", onclick }, label);
+}

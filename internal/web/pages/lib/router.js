@@ -1,0 +1,56 @@
+// A screen is "#name?query". The fragment never reaches a node, so it may hold an invitation.
+
+import { h } from "/lib/dom.js";
+import { heading, note } from "/lib/parts.js";
+
+export function link(screen, query = {}) {
+  const given = new URLSearchParams(Object.entries(query).filter(([, value]) => value)).toString();
+  return given ? `#${screen}?${given}` : `#${screen}`;
+}
+
+export const go = (screen, query) => location.assign(link(screen, query));
+
+/** Like go, but Back will not return to the screen that is being left. */
+export const replace = (screen, query) => location.replace(link(screen, query));
+
+/** Opens a screen in a freshly loaded page. */
+export function restart(screen = "", query) {
+  history.replaceState(null, "", link(screen, query));
+  location.reload();
+}
+
+/** A screen is called with the app, its query, and a signal that aborts when it is left. */
+export function route(app, screens) {
+  const main = document.querySelector("main");
+  let leaving;
+  async function open(event) {
+    leaving?.abort();
+    const { signal } = (leaving = new AbortController());
+    const [name, query] = location.hash.slice(1).split(/\?(.*)/);
+    const screen = Object.hasOwn(screens, name) ? screens[name] : screens[""];
+    main.replaceChildren(h("p.loading", { role: "status" }, "One moment…"));
+    const content = await (async () => screen(app, Object.fromEntries(new URLSearchParams(query)), signal))().catch(
+      trouble,
+    );
+    if (signal.aborted) return;
+    main.replaceChildren(h("div.screen", content));
+    if (event) announce(main);
+  }
+  addEventListener("hashchange", open);
+  return open();
+}
+
+function trouble(error) {
+  return [
+    heading("This did not open"),
+    note("wait", error.message),
+    h("button.quiet", { onclick: () => location.reload() }, "Try again"),
+  ];
+}
+
+function announce(main) {
+  const first = main.querySelector("[autofocus]") ?? main.querySelector("h1");
+  if (first?.localName === "h1") first.tabIndex = -1;
+  first?.focus();
+  scrollTo(0, 0);
+}

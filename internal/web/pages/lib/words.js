@@ -1,0 +1,18 @@
+export const capital = (text) => text.charAt(0).toUpperCase() + text.slice(1);
+export const sentence = (text) => capital(text).replace(/\.?$/, ".");
+export const count = (number) => Math.round(number).toLocaleString("en");
+export const plural = (number, noun) => `${count(number)} ${noun}${number === 1 ? "" : "s"}`;
+
+const formatter = (options) => new Intl.DateTimeFormat("en-GB", options).format;
+
+export const clock = formatter({ timeStyle: "short" });
+export const day = formatter({ weekday: "long", day: "numeric", month: "long" });
+export const moment = formatter({ dateStyle: "medium", timeStyle: "short" });
+
+export function span(milliseconds) {
+  const seconds = Math.max(0, Math.round(milliseconds / 1000));
+  if (seconds < 90) return `${seconds} s`;
+  if (seconds < 90 * 60) return `${Math.round(seconds / 60)} min`;
+  if (seconds < 48 * 3600) return `${Math.round(seconds / 3600)} h`;
+  return `${Math.round(seconds / 86400)} days`;
+}

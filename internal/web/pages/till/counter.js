@@ -1,0 +1,88 @@
+import { randomHex } from "/lib/bytes.js";
+import { revoked } from "/lib/device.js";
+import { h, live } from "/lib/dom.js";
+import * as money from "/lib/money.js";
+import * as orders from "/lib/orders.js";
+import { amountField, badge, field, figure, form, note, qr, verdict } from "/lib/parts.js";
+import { undecided } from "/lib/progress.js";
+import { go, link } from "/lib/router.js";
+import { clock } from "/lib/words.js";
+import { takings } from "/till/takings.js";
+
+const memoOf = (item, sale) => `${item ?? ""} #${sale}`.trim();
+
+function layout(till, signal, ...front) {
+  const { account } = till.day;
+  const contact = {
+    live: ["good", "Live"],
+    connecting: ["plain", "Connecting"],
+    unreachable: ["wait", "Reconnecting"],
+    revoked: ["bad", "Removed"],
+  };
+  return [
+    live(h("div.shopfront"), account, signal, () => [
+      h("div", h("h1", h("bdi", account.summary?.name ?? "Till")), h("p.code.aside", account.address)),
+      badge(...contact[account.contact]),
+    ]),
+    live(
+      h("div.stack", { role: "status" }),
+      account,
+      signal,
+      () => account.contact === "revoked" && revoked(till.network, "till"),
+    ),
+    undecided(till, signal),
+    h("div.counter", h("section.card.stack", front), takings(till.day, signal)),
+  ];
+}
+
+export function counter(till, _, signal) {
+  // The sale is in the address, so a reload shows the same code.
+  function charge({ amount, item }) {
+    const sale = randomHex(4);
+    orders.text(memoOf(item, sale));
+    go("sale", { amount: money.plain(money.parse(amount)), item: item.trim(), sale });
+  }
+  const amount = amountField();
+  amount.querySelector("input").autofocus = true;
+  return layout(
+    till,
+    signal,
+    h("h2", "New sale"),
+    form(charge, amount, field("For (optional)", { name: "item", maxlength: 60 }), h("button", "Show the code")),
+  );
+}
+
+export function sale(till, query, signal) {
+  const { day } = till;
+  const [amount, memo] = [money.parse(query.amount), memoOf(query.item, query.sale)];
+  const request = link("pay", { to: day.account.address, amount: query.amount, memo, sale: query.sale });
+  const code = qr(`${location.origin}/wallet${request}`, `Link that pays ${money.format(amount)}`);
+  function state() {
+    const [payment, ...again] = day.paymentsOf({ memo, amount });
+    if (payment) {
+      return [
+        verdict(
+          "good",
+          "Paid",
+          figure(amount),
+          h("p", h("bdi", memo)),
+          h("p.aside", `${clock(payment.time)} · ${payment.counterparty}`),
+        ),
+        again.length > 0 &&
+          note("wait", "This code has been paid more than once. Refund the others from today's list."),
+        h("a.button", { href: "#" }, "Next sale"),
+      ];
+    }
+    return [
+      figure(amount),
+      h("p", h("bdi", memo)),
+      code,
+      day.account.contact === "unreachable"
+        ? note("wait", "Reconnecting. A payment made meanwhile will show here: do not ask for it again.")
+        : h("p", badge("wait", "Waiting for payment")),
+      h("p.aside", "Money from another island counts only once it has arrived."),
+      h("a.button.quiet", { href: "#" }, "Back to the till"),
+    ];
+  }
+  return layout(till, signal, live(h("div.stack.centred.sale", { role: "status" }), day, signal, state));
+}

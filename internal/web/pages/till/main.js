@@ -1,0 +1,51 @@
+import { Account } from "/lib/account.js";
+import { awaitAccount, hold, holder, sampleMembers } from "/lib/device.js";
+import { h } from "/lib/dom.js";
+import { Outbox } from "/lib/outbox.js";
+import { form } from "/lib/parts.js";
+import { exportScreen, orderScreen } from "/lib/progress.js";
+import { route } from "/lib/router.js";
+import { start } from "/lib/start.js";
+import { counter, sale } from "/till/counter.js";
+import { Day } from "/till/day.js";
+import { refund } from "/till/takings.js";
+
+async function setUp({ network }) {
+  const wallet = await holder(network, "wallet");
+  return [
+    h(
+      "section.sea",
+      h("p", network.charter.name),
+      h("h1", `A till on ${network.here.title}`),
+      h("p", "Show a code, and see it turn to paid."),
+    ),
+    sampleMembers(network),
+    wallet?.address && form(() => hold(network, "till", wallet), h("button", `Take payments into ${wallet.address}`)),
+    h("a.button.quiet", { href: "#join" }, "Link to a wallet on another device"),
+  ];
+}
+
+function join(app, _, signal) {
+  return awaitAccount(
+    app,
+    signal,
+    "Link this till",
+    h(
+      "p",
+      "Point the camera of the phone that has the stall's wallet at this code. A till that may only look can take payments, but cannot refund them.",
+    ),
+  );
+}
+
+start(async (network) => {
+  const held = await holder(network, "till");
+  if (!held?.address) return route({ network, page: "till" }, { "": setUp, join });
+  const account = await Account.open(network, held.key, held.address);
+  const till = {
+    network,
+    day: new Day(account),
+    outbox: await Outbox.open(network, held.address),
+    account: () => account,
+  };
+  return route(till, { "": counter, sale, refund, order: orderScreen, export: exportScreen });
+});

@@ -1,0 +1,80 @@
+import { h, live } from "/lib/dom.js";
+import * as money from "/lib/money.js";
+import * as orders from "/lib/orders.js";
+import { amountField, badge, facts, figure, heading } from "/lib/parts.js";
+import { orderForm } from "/lib/progress.js";
+import { link } from "/lib/router.js";
+import { clock, day as dayName, moment, plural } from "/lib/words.js";
+import { download } from "/till/csv.js";
+
+const mostShown = 200;
+
+export function takings(day, signal) {
+  return live(h("section.stack.takings"), day, signal, () => {
+    if (!day.whole) return h("p.loading", "Adding up the day…");
+    const { sales, refunds, totals } = day;
+    const row = (line) => saleRow(line, refunds.get(line.seq) ?? 0, day.account.spends);
+    return [
+      h(
+        "div.sea",
+        h("h2", `Takings, ${dayName(day.midnight)}`),
+        figure(totals.net),
+        h(
+          "p.foot",
+          h("span", `${plural(sales.length, "payment")}: ${money.digits(totals.taken)}`),
+          h("span", `Refunded: ${money.digits(totals.refunded)}`),
+        ),
+      ),
+      sales.length
+        ? h("ul.card.rows", sales.slice(-mostShown).reverse().map(row))
+        : h("p.aside", "No payments yet today."),
+      sales.length > mostShown && h("p.aside", "Earlier payments are in the download."),
+      h("button.quiet", { onclick: () => download(day) }, "Download today as CSV"),
+    ];
+  });
+}
+
+function saleRow(line, refunded, mayRefund) {
+  const href = link("refund", { seq: line.seq, amount: money.plain(line.amount - refunded) });
+  return h(
+    "li.row",
+    h(
+      "span.what",
+      h("b", h("bdi", line.memo ?? "Payment"), refunded > 0 && badge("plain", `${money.digits(refunded)} refunded`)),
+      h("small", `${clock(line.time)} · ${line.counterparty}`),
+    ),
+    h(
+      "span.end",
+      h("b.sum", money.digits(line.amount)),
+      mayRefund &&
+        refunded < line.amount &&
+        h("a", { href, "aria-label": `Refund ${money.format(line.amount)} paid at ${clock(line.time)}` }, "Refund"),
+    ),
+  );
+}
+
+export async function refund(till, query) {
+  const { account } = till.day;
+  const [line] = (await account.ask(`/history?after=${Number(query.seq) - 1}&limit=1`)).lines;
+  if (!line) throw new Error("The account has no such payment.");
+  const details = [
+    ["To", line.counterparty],
+    ["Was paid", `${money.format(line.amount)}, ${moment(line.time)}`],
+    ["Memo", line.memo],
+  ];
+  function compose(fields) {
+    const amount = money.parse(fields.amount);
+    return [
+      account,
+      orders.refund(line.seq, amount, line.memo),
+      { title: "Refund", done: "Refunded", amount, facts: details },
+    ];
+  }
+  return [
+    heading("Refund"),
+    h(
+      "section.card",
+      orderForm(till, { compose }, facts(...details), amountField(query.amount), h("button", "Give the refund")),
+    ),
+  ];
+}

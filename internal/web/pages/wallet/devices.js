@@ -1,0 +1,118 @@
+import { h } from "/lib/dom.js";
+import { icon } from "/lib/icons.js";
+import { fingerprint, isKey } from "/lib/keys.js";
+import * as orders from "/lib/orders.js";
+import { choice, facts, field, form, heading, note } from "/lib/parts.js";
+import { orderForm } from "/lib/progress.js";
+import { go, link } from "/lib/router.js";
+
+export async function devices(wallet) {
+  await wallet.home.refresh();
+  const { keys } = wallet.home.summary;
+  function row({ key, read_only }) {
+    const mine = key === wallet.key.id;
+    return h(
+      "li.row",
+      h("span.disc", icon("device")),
+      h(
+        "span.what",
+        h("b.code", fingerprint(key)),
+        h("small", mine && "This device · ", read_only ? "Can only look" : "Can pay"),
+      ),
+      !mine && h("a", { href: link("remove-device", { key }), "aria-label": `Remove ${fingerprint(key)}` }, "Remove"),
+    );
+  }
+  function review({ key }) {
+    if (!isKey(key.trim())) throw new Error("A device's key is 64 letters and digits.");
+    go("add-device", { key: key.trim() });
+  }
+  return [
+    heading("Devices"),
+    h("ul.card.rows", keys.map(row)),
+    keys.length === 1 && note("plain", "With a second device you keep your account if this one is lost."),
+    h(
+      "section.card.stack",
+      h("h2", "Add a device"),
+      h(
+        "p",
+        `On the new device, open ${location.host}/wallet and choose “I have a wallet on another device”. Then point this camera at its code.`,
+      ),
+      form(
+        review,
+        field("Or paste its key", { name: "key", class: "code", required: true }),
+        h("button.quiet", "Review"),
+      ),
+    ),
+    h("a", { href: "#lost-key" }, "What to do if a phone or its key is lost"),
+  ];
+}
+
+export function addDevice(wallet, { key }) {
+  if (!isKey(key)) throw new Error("That link has no device's key in it.");
+  const about = { title: "New device", done: "Device added", facts: [["Check code", fingerprint(key)]] };
+  const compose = ({ rights }) => [wallet.home, orders.addKey(key, rights !== "pay"), about];
+  return [
+    heading("Add a device", "#devices"),
+    note(
+      "bad",
+      "Go on only if the device is yours, is in front of you, and shows the same check code. Nobody needs this in order to pay you.",
+    ),
+    h(
+      "section.card",
+      orderForm(
+        wallet,
+        { compose },
+        facts(...about.facts),
+        choice("It may", "rights", [
+          ["look", "Only look, and take payments as a till"],
+          ["pay", "Pay, and do all that this device can"],
+        ]),
+        h("button", "Add this device"),
+      ),
+    ),
+  ];
+}
+
+export function removeDevice(wallet, { key }) {
+  if (!isKey(key)) throw new Error("That link has no device's key in it.");
+  const about = { title: "Removing a device", done: "Device removed", facts: [["Check code", fingerprint(key)]] };
+  return [
+    heading("Remove a device", "#devices"),
+    h(
+      "section.card",
+      orderForm(
+        wallet,
+        { compose: () => [wallet.home, orders.revokeKey(key), about] },
+        facts(...about.facts),
+        h(
+          "p",
+          "It stops working here at once, and for your travel purses when the next link or boat tells their islands.",
+        ),
+        h("button", "Remove it"),
+      ),
+    ),
+  ];
+}
+
+export const lostKey = () => [heading("If a key is lost", "#devices"), recoverySteps()];
+
+export function recoverySteps() {
+  return h(
+    "section.card.stack",
+    h("p", "Your money is in the cooperative's ledger, not in the phone."),
+    h(
+      "ol.steps",
+      h("li", h("b", "If you have another device,"), " open Devices there and remove the lost one."),
+      h(
+        "li",
+        h("b", "If not, tell a registrar at once."),
+        " They can freeze the account so that nobody spends from it.",
+      ),
+      h(
+        "li",
+        h("b", "Take a new phone to the office,"),
+        " and choose “I have lost my phone or my key”. Two registrars who know you give the account to that phone's key.",
+      ),
+    ),
+  );
+}

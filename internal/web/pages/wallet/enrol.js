@@ -1,0 +1,118 @@
+// The screens of a device that has no account yet.
+
+import { awaitAccount, deviceKey, hold, sampleMembers } from "/lib/device.js";
+import { h } from "/lib/dom.js";
+import { keyFromSeed } from "/lib/keys.js";
+import * as orders from "/lib/orders.js";
+import { choice, field, form, heading, note } from "/lib/parts.js";
+import { link } from "/lib/router.js";
+import { recoverySteps } from "/wallet/devices.js";
+
+export function welcome({ network }) {
+  return [
+    h(
+      "section.sea",
+      h("p", network.charter.name),
+      h("h1", `Your wallet on ${network.here.title}`),
+      h("p", "Its key is made on this device, and never leaves it."),
+    ),
+    sampleMembers(network),
+    h("a.button", { href: "#enrol" }, "I have an invitation"),
+    h("a.button.quiet", { href: "#join" }, "I have a wallet on another device"),
+    h("a.button.quiet", { href: "#recover" }, "I have lost my phone or my key"),
+    h("p.aside", "New here? A registrar at the cooperative's office will invite you."),
+  ];
+}
+
+const refusals = {
+  not_entitled: "No registrar here made that invitation. Check it, or ask for another.",
+  invitation_used: "That invitation has already been used. If it was not you, tell a registrar.",
+};
+
+export function enrol({ network }, { invitation }) {
+  async function accept(fields) {
+    const [, name, seed] = /([a-z0-9]+)\.([0-9a-f]{64})$/.exec(fields.invitation.trim().toLowerCase()) ?? [];
+    const region = network.region(name);
+    if (!region) throw new Error("An invitation is an island's name, a dot, and 64 letters and digits.");
+    if (region !== network.here)
+      return location.assign(`${region.doors[0]}/wallet${link("enrol", { invitation: `${name}.${seed}` })}`);
+
+    // The invitation fixes the order's id and the device keeps its key, so a second try is the same order.
+    const [key, invited] = [await deviceKey(network, "wallet"), await keyFromSeed(seed)];
+    const body = await orders.signOrder(
+      { region, number: 0, key: invited },
+      invited.id.slice(0, 32),
+      orders.enrol(key.id),
+    );
+    const receipt = await region.ask("/v1/orders", { body }).catch(({ answer, code, message }) => {
+      throw new Error(answer === "refused" ? (refusals[code] ?? message) : `${message} It is safe to try again.`);
+    });
+    await hold(network, "wallet", { key, address: receipt.opened });
+  }
+  return [
+    heading("Open your account"),
+    h(
+      "section.card",
+      form(
+        accept,
+        field(
+          "Invitation",
+          { name: "invitation", class: "code", value: invitation, required: true, autocapitalize: "none" },
+          "It works once.",
+        ),
+        note(
+          "plain",
+          "The account's key will be kept in this browser only. Do not use a private window, or clear this site's data.",
+        ),
+        h("button", "Open my account"),
+      ),
+    ),
+  ];
+}
+
+export function alreadyEnrolled({ home }) {
+  return [
+    heading("Open your account"),
+    note(
+      "plain",
+      `This browser already holds ${home.address}. The invitation has not been used: open it on the new member's own device.`,
+    ),
+  ];
+}
+
+export function join(app, _, signal) {
+  return awaitAccount(
+    app,
+    signal,
+    "Add this device",
+    h("p", "Point the camera of the device that has your wallet at this code. Or paste the key there, under Devices."),
+  );
+}
+
+export function recover(app, _, signal) {
+  return awaitAccount(app, signal, "Recover your account", recoverySteps());
+}
+
+/** A link to pay opens at the payee's island, but a key is only found at its own. */
+export function visitor({ network }) {
+  function goHome({ region }) {
+    localStorage.setItem("home", region);
+    location.assign(`${network.region(region).doors[0]}/wallet${location.hash}`);
+  }
+  const others = network.regions.filter((region) => region !== network.here).map(({ name, title }) => [name, title]);
+  return [
+    heading("Where is your wallet?"),
+    h("p", `This browser has no wallet from ${network.here.title}.`),
+    sampleMembers(network),
+    others.length > 0 &&
+      h(
+        "section.card",
+        form(
+          goHome,
+          choice("I am visiting from", "region", others, localStorage.getItem("home")),
+          h("button", "Continue in my wallet"),
+        ),
+      ),
+    h("a.button.quiet", { href: "#" }, "Set up a wallet here"),
+  ];
+}

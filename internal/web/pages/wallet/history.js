@@ -1,0 +1,105 @@
+import { h, live } from "/lib/dom.js";
+import { icon } from "/lib/icons.js";
+import { fingerprint, isKey } from "/lib/keys.js";
+import * as money from "/lib/money.js";
+import { badge, form } from "/lib/parts.js";
+import { link } from "/lib/router.js";
+import { capital, clock, day } from "/lib/words.js";
+
+// For each kind of line: its icon, and its title.
+const kinds = {
+  issued: ["in", "Issued"],
+  paid: ["out", "Paid"],
+  received: ["in", "Received"],
+  exported: ["boat", "Sent"],
+  imported: ["boat", "Received"],
+  returned: ["returned", "Returned"],
+  refund_sent: ["returned", "Refund given"],
+  refund_received: ["returned", "Refund"],
+  corrected: ["info", "Corrected by the trustees"],
+  key_added: ["key", "Device added"],
+  key_revoked: ["key", "Device removed"],
+  recovered: ["key", "Recovered by the registrars"],
+  frozen: ["alert", "Account frozen"],
+  thawed: ["check", "Account thawed"],
+  closed: ["alert", "Account closed"],
+};
+
+export function pendingExports(account, signal) {
+  const row = (sent) =>
+    h(
+      "li",
+      h(
+        "a.row",
+        { href: link("export", { address: account.address, id: sent.id }) },
+        h("span.disc.wait", icon("boat")),
+        h("span.what", h("b", `To ${capital(sent.region)}`), h("small", capital(sent.words))),
+        h("b.sum", money.digits(sent.amount)),
+      ),
+    );
+  return live(h("section.stack"), account, signal, () => {
+    const { pending = [], pending_count: all } = account.summary ?? {};
+    return (
+      pending.length > 0 && [
+        h("h2", "On its way"),
+        h("ul.card.rows", pending.map(row)),
+        all > pending.length && h("p.aside", `And ${all - pending.length} more.`),
+      ]
+    );
+  });
+}
+
+export function history(account, signal) {
+  return live(h("section.stack"), account, signal, () => {
+    const days = [];
+    for (const line of account.lines.toReversed()) {
+      if (days.at(-1)?.name !== day(line.time)) days.push({ name: day(line.time), rows: [] });
+      days.at(-1).rows.push(lineRow(account, line));
+    }
+    return [
+      (days.length > 0 || account.contact === "live") && h("h2", "History"),
+      days.map(({ name, rows }) => [h("h3", name), h("ul.card.rows", rows)]),
+      account.contact === "live" && !days.length && h("p.aside", "Nothing yet. Choose Receive to show your address."),
+      account.hasOlder && form(() => account.loadOlder(), h("button.quiet", "Show earlier")),
+    ];
+  });
+}
+
+function lineRow(account, line) {
+  const [sign, title] = kinds[line.kind] ?? ["info", line.kind];
+  const memo = !line.amount && isKey(line.memo) ? fingerprint(line.memo) : line.memo;
+  const sent = line.export && line.kind !== "imported";
+  const href = sent && link("export", { address: account.address, id: line.export });
+  return h(
+    "li",
+    h(
+      sent ? "a.row" : "div.row",
+      { href },
+      h("span.disc", { class: line.amount > 0 && "good" }, icon(sign)),
+      h(
+        "span.what",
+        h("b", title, line.kind === "exported" && exportBadge(account, line)),
+        memo && h("bdi", memo),
+        h("small", [clock(line.time), counterparty(line)].filter(Boolean).join(" · ")),
+      ),
+      line.amount !== 0 && h("b.sum", { class: line.amount > 0 && "good" }, money.signed(line.amount)),
+    ),
+  );
+}
+
+// Account 0 is a treasury, but it also stands for a purse whose number its island has yet to choose.
+function counterparty({ counterparty = "", export: crossed }) {
+  const [region, number] = counterparty.split("-");
+  if (number !== "0") return counterparty;
+  return crossed ? capital(region) : `${capital(region)}'s treasury`;
+}
+
+// "Arrived" is inferred from an export being neither pending nor returned, so both lists must be whole and of one instant.
+function exportBadge({ summary, lines }, line) {
+  if (lines.some((other) => other.kind === "returned" && other.export === line.export))
+    return badge("plain", "returned");
+  if (summary.pending.some(({ id }) => id === line.export)) return badge("wait", "on its way");
+  const sure =
+    summary.seq >= line.seq && summary.seq <= lines.at(-1).seq && summary.pending.length === summary.pending_count;
+  return sure && badge("good", "arrived");
+}

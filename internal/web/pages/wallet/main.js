@@ -1,0 +1,36 @@
+import { holder } from "/lib/device.js";
+import { exportScreen, orderScreen } from "/lib/progress.js";
+import { route } from "/lib/router.js";
+import { start } from "/lib/start.js";
+import { addDevice, devices, lostKey, removeDevice } from "/wallet/devices.js";
+import { alreadyEnrolled, enrol, join, recover, visitor, welcome } from "/wallet/enrol.js";
+import { home, purse } from "/wallet/home.js";
+import { confirm, pay, receive } from "/wallet/pay.js";
+import { loadPurse, sendHome } from "/wallet/purses.js";
+import { Wallet } from "/wallet/wallet.js";
+
+start(async (network) => {
+  const held = await holder(network, "wallet");
+  if (!held?.address) {
+    return route(
+      { network, page: "wallet" },
+      { "": welcome, enrol, join, recover, pay: visitor, "add-device": visitor },
+    );
+  }
+  return route(await Wallet.open(network, held), {
+    "": home,
+    purse,
+    "new-payment": pay,
+    pay: confirm,
+    receive,
+    order: orderScreen,
+    export: exportScreen,
+    "load-purse": loadPurse,
+    "send-home": sendHome,
+    devices,
+    "add-device": addDevice,
+    "remove-device": removeDevice,
+    "lost-key": lostKey,
+    enrol: alreadyEnrolled,
+  });
+});

@@ -1,0 +1,42 @@
+import { Account } from "/lib/account.js";
+import { Outbox } from "/lib/outbox.js";
+
+/** A member's home account and travel purses. Nothing about a purse needs home to answer. */
+export class Wallet {
+  #accounts = new Map();
+
+  static async open(network, { key, address }) {
+    const wallet = Object.assign(new Wallet(), { network, key });
+    wallet.home = await wallet.account(address);
+    wallet.outbox = await Outbox.open(network, address);
+    return wallet;
+  }
+
+  account(address) {
+    if (!this.#accounts.has(address)) this.#accounts.set(address, Account.open(this.network, this.key, address));
+    return this.#accounts.get(address);
+  }
+
+  /** The purse in a region, or undefined if none has arrived there. Throws if that cannot be learned. */
+  async purse(region) {
+    const name = `purse/${this.home.address}/${region.name}`;
+    const address = (await this.network.shelf.get(name)) ?? (await this.#findPurse(region));
+    if (!address) return undefined;
+    await this.network.shelf.put(name, address);
+    return this.account(address);
+  }
+
+  /** Where purses have been sent, by home's last word and by what this device has sent since. */
+  get purseRegions() {
+    const loaded = this.outbox.done.map(({ about }) => about.purse);
+    const known = this.home.summary?.purses.map(({ region }) => region) ?? [];
+    return this.network.regions.filter(({ name }) => loaded.includes(name) || known.includes(name));
+  }
+
+  async #findPurse(region) {
+    const { key } = this;
+    for (const address of (await region.ask("/v1/accounts", { key })).addresses) {
+      if ((await region.ask(`/v1/accounts/${address}`, { key })).home === this.home.address) return address;
+    }
+  }
+}

@@ -1,0 +1,109 @@
+// Package web holds the wallet, the till and the console: plain ES modules,
+// served as they are written. They know a node only by its public API.
+//
+//	pages/lib/       keys, orders, failover and the outbox: the browser's client
+//	pages/wallet/    one module a screen, as in till/ and console/
+//	pages/worker.js  keeps the pages on the device, for when home is out of reach
+package web
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"embed"
+	"encoding/json"
+	"fmt"
+	"io"
+	"io/fs"
+	"maps"
+	"net/http"
+	"path"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"kestrelsound.coop/islandline/charter"
+)
+
+//go:embed pages
+var embedded embed.FS
+
+// A minimal system has no table of these.
+var contentTypes = map[string]string{
+	"":       "text/html; charset=utf-8",
+	".css":   "text/css; charset=utf-8",
+	".js":    "text/javascript; charset=utf-8",
+	".svg":   "image/svg+xml",
+	".txt":   "text/plain; charset=utf-8",
+	".woff2": "font/woff2",
+}
+
+// Pages serves the pages, and the authority's certificate for phones to install.
+func Pages(current func() *charter.Charter) http.Handler {
+	routes := http.NewServeMux()
+	routes.HandleFunc("GET /authority.crt", func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Type", "application/x-x509-ca-cert")
+		io.WriteString(w, current().Authority)
+	})
+	routes.HandleFunc("GET /", func(w http.ResponseWriter, r *http.Request) {
+		site := loadSite()
+		content, found := site.files[r.URL.Path]
+		if !found {
+			http.NotFound(w, r)
+			return
+		}
+		header := w.Header()
+		header.Set("Content-Type", contentTypes[path.Ext(r.URL.Path)])
+		header.Set("Content-Security-Policy", policy(current()))
+		header.Set("Cross-Origin-Opener-Policy", "same-origin")
+		header.Set("Referrer-Policy", "no-referrer")
+		header.Set("X-Content-Type-Options", "nosniff")
+		header.Set("Cache-Control", "no-cache")
+		header.Set("ETag", site.edition)
+		http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(content))
+	})
+	return routes
+}
+
+// policy lets a page run only its own files, parse no text as HTML, and speak
+// only to the cooperative. It names the domain and not each region, because a
+// phone's copy of a page may be older than a region.
+func policy(c *charter.Charter) string {
+	reach := map[string]bool{"'self'": true}
+	for _, region := range c.Regions {
+		if _, domain, ok := strings.Cut(region.Hostname, "."); ok {
+			reach["https://*."+domain+":*"] = true
+		}
+	}
+	return "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; font-src 'self'; " +
+		"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; " +
+		"require-trusted-types-for 'script'; trusted-types worker; " +
+		"connect-src " + strings.Join(slices.Sorted(maps.Keys(reach)), " ")
+}
+
+// A site is every file by its URL. They share one ETag, the edition, by which
+// the worker knows that it has not mixed two releases.
+type site struct {
+	files   map[string][]byte
+	edition string
+}
+
+var loadSite = sync.OnceValue(func() site {
+	files, digest, kept := map[string][]byte{}, sha256.New(), []string{}
+	fs.WalkDir(embedded, "pages", func(name string, entry fs.DirEntry, _ error) error {
+		if entry.IsDir() {
+			return nil
+		}
+		url := strings.TrimSuffix(strings.TrimSuffix(strings.TrimPrefix(name, "pages"), ".html"), "index")
+		files[url], _ = embedded.ReadFile(name)
+		fmt.Fprintf(digest, "%s %x\n", url, sha256.Sum256(files[url]))
+		if path.Ext(url) != ".txt" && url != "/worker.js" {
+			kept = append(kept, url)
+		}
+		return nil
+	})
+	edition := fmt.Sprintf(`"%x"`, digest.Sum(nil)[:8])
+	manifest, _ := json.Marshal(map[string]any{"edition": edition, "files": kept})
+	files["/worker.js"] = fmt.Appendf(nil, "const manifest = %s;\n\n%s", manifest, files["/worker.js"])
+	return site{files, edition}
+})
