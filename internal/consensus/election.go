@@ -64,16 +64,20 @@ func (c *Core) Disconnected(id NodeID) {
 }
 
 // lose gives up on a leader. The others take turns to campaign, a tick apart
-// and starting with the next in order, so that they do not split the vote.
+// and starting with the next in order, so that they do not split the vote. One
+// that has much left to apply goes last.
 func (c *Core) lose(leader NodeID) {
 	c.drain()
 	if leader != c.leader || c.leading != nil {
 		return
 	}
-	must(c.raft.ForgetLeader())
-	c.drain()
 	voters, e := c.members.Voters, &c.election
 	turn := (slices.Index(voters, c.self.id) - slices.Index(voters, leader) - 1 + len(voters)) % max(len(voters), 1)
+	if c.behind() {
+		turn += len(voters)
+	}
+	must(c.raft.ForgetLeader())
+	c.drain()
 	e.due = c.now + int64(turn) + 1
 	if early := e.early; early != nil && c.now-e.earlyAt <= heartbeatTicks {
 		e.early = nil

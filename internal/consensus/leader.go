@@ -170,7 +170,7 @@ func (c *Core) welcome() {
 }
 
 func (c *Core) tickLeader() {
-	stuck := c.writer.busy && c.now-c.writer.since > stuckTicks || c.applying.stuck(c.now) && c.outrun()
+	stuck := c.writer.busy && c.now-c.writer.since > stuckTicks || c.applying.stuck(c.now) && c.outrun(0)
 	l := c.leading
 	if c.commit > l.earlierCommit || c.commit == c.last || !c.isQuorum(c.standingIfHeard) {
 		l.stalledTicks = 0
@@ -181,7 +181,7 @@ func (c *Core) tickLeader() {
 		// A new boot counts only from its welcome on, which flow control may
 		// keep from it. In a new term it counts from the start.
 		c.stepDown()
-	case l.misled || stuck:
+	case l.misled || stuck || c.outrun(laggardEntries):
 		c.HandOver()
 	default:
 		c.converge()
@@ -213,10 +213,11 @@ func (c *Core) standingIfHeard(p *peer) Standing {
 	return Lost
 }
 
-// outrun reports whether another voter has applied more than this node.
-func (c *Core) outrun() bool {
+// outrun reports whether another voter has applied more than this node, by more
+// than a margin.
+func (c *Core) outrun(margin uint64) bool {
 	for _, id := range c.members.Voters {
-		if c.peer(id).applied > c.applying.at.Index {
+		if p := c.peer(id); c.heardWithin(p, presentTicks) && p.applied > c.applying.at.Index+margin {
 			return true
 		}
 	}

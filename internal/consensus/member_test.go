@@ -22,12 +22,13 @@ type member struct {
 	// fuse, when positive, counts the disk operations left before a power cut.
 	fuse int
 
-	core        *Core // nil while it is down
-	store       *Disk
-	applier     *Applier
-	pausedUntil int64
-	diskStuck   bool
-	afterStep   func()
+	core         *Core // nil while it is down
+	store        *Disk
+	applier      *Applier
+	pausedUntil  int64
+	extraApplyMs int64
+	diskStuck    bool
+	afterStep    func()
 }
 
 func (r *region) addNode() *member {
@@ -135,7 +136,7 @@ func (n *member) carryOut(effects Effects) {
 		})
 	}
 	if effects.Job != nil {
-		n.later(n.about(n.applyMs), func(c *Core) {
+		n.later(n.about(n.applyMs)+n.extraApplyMs, func(c *Core) {
 			applied, err := n.applier.Apply(effects.Job)
 			n.check(err)
 			c.Applied(applied)

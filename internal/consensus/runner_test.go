@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"slices"
 	"strings"
@@ -236,5 +237,30 @@ func TestAStrangersCallIsNotHeard(t *testing.T) {
 	defer stranger.Close()
 	if _, err := stranger.Call(t.Context(), 1, []byte("hello")); err == nil {
 		t.Fatal("the call was answered")
+	}
+}
+
+// A gullible Machine restores whatever ends in io.EOF.
+type gullible struct {
+	*diary
+	read chan error
+}
+
+func (g gullible) Restore(snapshot io.Reader) error {
+	_, err := io.ReadAll(snapshot)
+	g.read <- err
+	return io.ErrUnexpectedEOF
+}
+
+func TestASnapshotCutBetweenChunksDoesNotLookWhole(t *testing.T) {
+	read := make(chan error, 1)
+	f := newFleet(t, 2, func(c *Config) { c.Machine = gullible{&diary{}, read} })
+	conn, err := f.runners[1].transport.Dial(t.Context(), 2, forSnapshot)
+	f.check(err)
+	at, _ := decodeBookmark(nil)
+	at.Index, at.Term = 1000, 1
+	f.check(errors.Join(conn.WriteFrame(append([]byte{1}, at.encode()...)), conn.WriteFrame([]byte("the first half"))))
+	if conn.Close(); <-read == nil {
+		t.Fatal("the Machine saw a clean end")
 	}
 }

@@ -97,7 +97,7 @@ func (c *Core) waitingFor() (what string, canVouch bool) {
 	intact := len(present[Clean]) + len(present[Suspect])
 	enough := len(present[Clean]) >= clean || intact >= anyStanding
 	switch {
-	case standing == Suspect && c.now-c.election.heard > 2*presentTicks && (enough || intact < clean && c.outrun()):
+	case standing == Suspect && c.now-c.election.heard > 2*presentTicks && (enough || intact < clean && c.outrun(0)):
 		// It may be counting by a membership that the others have left behind.
 		return "for an election, or, if another node's status asks for it, for an operator to vouch for its disk", true
 	case enough:

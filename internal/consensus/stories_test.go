@@ -243,3 +243,25 @@ func TestALeaderThatCannotReadItsLogStopsWithoutSendingIt(t *testing.T) {
 		t.Fatalf("it went on with %d messages and the error %v", len(effects.Messages), err)
 	}
 }
+
+// Its log is as good as any, so it can win; but it has seconds of applying to do.
+func TestANodeThatIsFarBehindDoesNotKeepTheLead(t *testing.T) {
+	r := newRegion(t, 13, withRunDir)
+	leader, n, a, _, _ := r.settle()
+	r.tuning.BatchBytes = 20
+	n.kill()
+	n.start()
+	n.extraApplyMs = 200
+	for i := range 2 * laggardEntries {
+		leader.commit(fmt.Sprint(i))
+	}
+	leader.kill()
+	if o := a.offer("after the kill", Urgent); !r.within(250, o.ok) || a.core.leader == n.id {
+		t.Fatalf("it did not stand back:\n%s", r)
+	}
+	r.nodes[a.core.leader].step(func(c *Core) { c.raft.TransferLeader(n.id) })
+	r.await("it to lead", func() bool { return n.core.leading != nil })
+	if !r.within(500, func() bool { return n.core.leading == nil }) {
+		t.Fatalf("it did not hand over:\n%s", r)
+	}
+}
