@@ -24,6 +24,8 @@ require (
 
 require github.com/go-json-experiment/json v1.27.2
 
+require github.com/klauspost/cpuid/v2 v2.4.2 // indirect
+
 require (
 	github.com/chromedp/cdproto v0.162.7 // indirect
 	github.com/chromedp/chromedp v0.25.0 // indirect

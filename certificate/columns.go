@@ -1,7 +1,6 @@
 package certificate
 
 import (
-	"crypto/sha256"
 	"slices"
 
 	"kestrelsound.coop/islandline/charter"
@@ -78,7 +77,7 @@ func (s *Slice) readExports(r *wire.Reader, count int) (leafBytes int) {
 	leaf := append(s.leaf[:0], leafPrefix)
 	for i := range s.exports {
 		leaf = s.exports[i].AppendLeaf(leaf[:1])
-		s.hashes.add(sha256.Sum256(leaf))
+		s.hashes.add(leaf)
 		leafBytes += len(leaf) - 1
 	}
 	s.leaf = leaf

@@ -32,13 +32,17 @@ func hashLeaf(leaf []byte) Hash {
 	return sha256.Sum256(append(append(stack[:0], leafPrefix), leaf...))
 }
 
-func hashPair(left, right *Hash) Hash {
-	var pair [1 + 2*sha256.Size]byte
-	pair[0] = pairPrefix
-	*(*Hash)(pair[1:]) = *left
-	*(*Hash)(pair[1+sha256.Size:]) = *right
-	return sha256.Sum256(pair[:])
+// A pair is two hashes behind their prefix.
+type pair [1 + 2*sha256.Size]byte
+
+func (p *pair) of(left, right *Hash) []byte {
+	p[0] = pairPrefix
+	*(*Hash)(p[1:]) = *left
+	*(*Hash)(p[1+sha256.Size:]) = *right
+	return p[:]
 }
+
+func hashPair(left, right *Hash) Hash { return sha256.Sum256(new(pair).of(left, right)) }
 
 // A Subtree covers the 1<<Level leaves that start at Index<<Level.
 type Subtree struct {

@@ -3,6 +3,9 @@ package certificate
 import (
 	"iter"
 	"math/bits"
+	"slices"
+
+	"kestrelsound.coop/islandline/internal/shabatch"
 )
 
 // A proof for a run of records lists the siblings needed on the way from those
@@ -54,21 +57,31 @@ func proofBytes(records Interval, size uint64) int {
 // the stream's root at any size within it.
 type pyramid struct {
 	hashes []Hash
-	origin [64]int64 // hashes[origin[level]+index] is the subtree's hash
+	origin [64]int64      // hashes[origin[level]+index] is the subtree's hash
+	due    shabatch.Batch // It points into hashes, which must not move meanwhile.
 }
 
-// reset empties the pyramid. The leaves' hashes are then added in order.
-func (p *pyramid) reset() {
-	p.hashes = append(p.hashes[:0], Hash{}) // Room for the first left sibling.
+// reset empties the pyramid, and makes room for so many leaves. They are then
+// added in order.
+func (p *pyramid) reset(leaves int) {
+	const perLevel = 4 // two siblings, the room left for one, and one that moves up
+	p.due.Flush()
+	p.hashes = slices.Grow(p.hashes[:0], 2*leaves+perLevel*len(p.origin))
+	p.hashes = append(p.hashes, Hash{}) // Room for the first left sibling.
 }
 
-func (p *pyramid) add(leaf Hash) { p.hashes = append(p.hashes, leaf) }
+// add appends the hash of a leaf or a pair, given with its prefix.
+func (p *pyramid) add(prefixed []byte) {
+	p.hashes = p.hashes[:len(p.hashes)+1]
+	p.due.Add((*[len(Hash{})]byte)(&p.hashes[len(p.hashes)-1]), prefixed)
+}
 
 // climb hashes from the leaves to the root, which it returns. The proof must
 // have the length that proofBytes gives.
 func (p *pyramid) climb(records Interval, size uint64, proof []byte) Hash {
 	start := 1
 	for level := uint8(0); ; level++ {
+		p.due.Flush()
 		p.origin[level] = int64(start) - int64(records.First>>level)
 		if level == height(size) {
 			return p.hashes[start]
@@ -91,8 +104,9 @@ func (p *pyramid) pairUp(start int) int {
 	row := p.hashes[start:]
 	p.hashes = append(p.hashes, Hash{}) // Room for a left sibling.
 	start = len(p.hashes)
+	var both pair
 	for ; len(row) >= 2; row = row[2:] {
-		p.hashes = append(p.hashes, hashPair(&row[0], &row[1]))
+		p.add(both.of(&row[0], &row[1]))
 	}
 	p.hashes = append(p.hashes, row...) // One without a partner moves up as it is.
 	return start

@@ -71,12 +71,12 @@ func (s *Slice) open(raw []byte, vouch func(SignedCheckpoint) error) error {
 
 func (s *Slice) empty() {
 	s.header, s.raw, s.exports, s.controls = Header{}, nil, s.exports[:0], s.controls[:0]
-	s.hashes.reset()
 }
 
 // prove reads the records and checks that they lead to the checkpoint's root.
 func (s *Slice) prove(header Header, r *wire.Reader) error {
 	size, count := header.Checkpoint.Size, int(header.Records.Len())
+	s.hashes.reset(count)
 	proof := r.Take(proofBytes(header.Records, size))
 	readRecords := s.readExports
 	if header.Checkpoint.Stream.Kind == Controls {
@@ -103,7 +103,8 @@ func (s *Slice) readControls(r *wire.Reader, count int) (leafBytes int) {
 			break
 		}
 		s.controls = append(s.controls, record)
-		s.hashes.add(hashLeaf(leaf))
+		s.leaf = append(append(s.leaf[:0], leafPrefix), leaf...)
+		s.hashes.add(s.leaf)
 		leafBytes += len(leaf)
 	}
 	return leafBytes

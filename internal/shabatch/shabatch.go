@@ -1,0 +1,66 @@
+// Package shabatch computes the SHA-256 hashes of many short messages.
+//
+// A processor's SHA instructions spend most of their time waiting for their own
+// last result, and crypto/sha256 spends as long again preparing for a message
+// that might be long. A Merkle tree's messages are short and independent, so
+// this package hashes two at once. Where it cannot, it uses crypto/sha256.
+package shabatch
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+)
+
+const (
+	// Padding is a 1 bit, zeros, and the length in eight bytes.
+	leastPadding = 1 + 8
+	maxBlocks    = 2
+	// Messages wait in a queue, so that the processor has finished writing each
+	// before it must read it back.
+	queueLength = 16
+)
+
+// A Batch is messages whose hashes are due. The zero value is empty.
+type Batch struct {
+	queues [maxBlocks]queue // by the number of blocks in a message, less one
+}
+
+type queue struct {
+	length int
+	padded [queueLength][maxBlocks * sha256.BlockSize]byte
+	sums   [queueLength]*[sha256.Size]byte
+}
+
+// Add arranges for sum to be the hash of message once Flush has returned. It
+// copies the message.
+func (b *Batch) Add(sum *[sha256.Size]byte, message []byte) {
+	blocks := (len(message) + leastPadding + sha256.BlockSize - 1) / sha256.BlockSize
+	if !canHashTwo || blocks > maxBlocks {
+		*sum = sha256.Sum256(message)
+		return
+	}
+	q := &b.queues[blocks-1]
+	padded := &q.padded[q.length]
+	*padded = [len(padded)]byte{}
+	padded[copy(padded[:], message)] = 0x80
+	binary.BigEndian.PutUint64(padded[blocks*sha256.BlockSize-8:], 8*uint64(len(message)))
+	q.sums[q.length] = sum
+	if q.length++; q.length == queueLength {
+		q.flush(blocks)
+	}
+}
+
+// Flush computes every hash that is still due.
+func (b *Batch) Flush() {
+	for i := range b.queues {
+		b.queues[i].flush(i + 1)
+	}
+}
+
+func (q *queue) flush(blocks int) {
+	for i := 0; i < q.length; i += 2 {
+		j := min(i+1, q.length-1) // An odd one out is its own partner.
+		hashTwo(q.sums[i], q.sums[j], &q.padded[i][0], &q.padded[j][0], blocks)
+	}
+	q.length = 0
+}
