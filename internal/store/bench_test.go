@@ -211,7 +211,12 @@ func BenchmarkAged(b *testing.B) {
 		r.measure("quarter "+strconv.Itoa(quarter+1)+", 256 a commit", *payments/4, func() { r.pay(*payments/4, 256) })
 	}
 	r.restart()
-	r.measure("just after it, 2 a commit", 240_000, func() { r.pay(240_000, 2) })
+	r.timed("filling the sieve", 1, func() {
+		for !r.store.books.tables.whole.Load() {
+			time.Sleep(10 * time.Millisecond)
+		}
+	})
+	r.measure("last payments, 2 a commit", 240_000, func() { r.pay(240_000, 2) })
 	r.reads()
 	snapshot := check(r.store.Snapshot())
 	defer snapshot.Close()
