@@ -27,9 +27,14 @@ func numberKey(space byte, number uint64) []byte {
 	return binary.BigEndian.AppendUint64(append(make([]byte, 0, 9), space), number)
 }
 
-// spaceEnd returns the first byte of the keys beyond key's space. The head and
-// the ledger's tables count as one.
-func spaceEnd(key []byte) byte { return max(key[0]+1, archiveSpace) }
+// spaceEnd returns the first byte of the keys beyond key's space. The ledger's
+// tables count as one.
+func spaceEnd(key []byte) byte {
+	if key[0] == headSpace {
+		return headSpace + 1
+	}
+	return max(key[0]+1, archiveSpace)
+}
 
 // A Digest stands for a store's whole state. It is the sum of a hash of each
 // row, so it does not depend on how the rows came to be there. It finds
