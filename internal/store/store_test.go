@@ -77,9 +77,9 @@ func TestDigestNoticesOneDifferentSignature(t *testing.T) {
 }
 
 func TestOrdersWhoseIDsHashAlikeKeepTheirOwnReceipts(t *testing.T) {
-	real := hashID
-	t.Cleanup(func() { hashID = real })
-	hashID = func(account charter.AccountID, id order.ID) idHash { return real(account, id) & (0x1f << 59) }
+	whole := hashID
+	t.Cleanup(func() { hashID = whole })
+	hashID = func(account charter.AccountID, id order.ID) idHash { return whole(account, id) & (0x1f << 59) }
 	newStory(t, 1, 20, 800).tellWithInterruptions(t)
 }
 
