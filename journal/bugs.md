@@ -19,3 +19,5 @@ One line each: what was wrong, what found it, and the test that keeps it fixed.
 | A restarted node that had missed a replacement said that it needed more nodes, when vouching for it was what the region needed | The simulation, seed 5103672091624529010 | `consensus.TestANodeThatMissedAReplacementStillOffersToBeVouchedFor` |
 | A suspect that knew of a later commit than its new leader ignored each append and refused the ones behind it, and the refusals multiplied | Consensus's random faults, seed 1620 | `consensus.TestAnAppendThatStartsBeforeTheCommitIndexIsNotWasted` |
 | A node with a whole log but seconds of it left to apply could win an election, and the region then waited for it | Reasoning about a second kill during a flood; the test failed before the fix | `consensus.TestANodeThatIsFarBehindDoesNotKeepTheLead` |
+| With all links paused but one, a peer that had changed every key could not hand over the amendments that name them | A test that rotates a whole region during a split | `courier.TestARegionThatChangedEveryKeyDuringASplitIsRecognised` |
+| Exports made while a checkpoint was being signed went in a second parcel of their own | Counting parcels under steady trade, on a busy machine | `courier.TestASteadyTradeSharesItsCheckpoints` |

@@ -1,0 +1,83 @@
+# Couriers
+
+Cargo has to cross a 2 Mbit/s satellite link with a 600 ms round trip, on drives that rot, and through regions that
+nobody trusts. The rule that keeps this simple is that a courier remembers nothing that matters: what to send is always
+worked out from what the destination has certified.
+
+All figures are from one 32-core AMD EPYC machine that was busy with other work, at the load averages given.
+
+## What a parcel costs
+
+`go test ./cargo -run NONE -bench . -cpu 1`, on 4,096 exports without memos:
+
+| Slice | Sealed and framed | Sealing | Checking and opening | A parcel of one export |
+|---|---|---|---|---|
+| 6.85 B a record | 7.00 B a record | 690–720 µs | 140–150 µs | 871 B |
+
+We expected Zstandard to shrink the columns. It gains nothing, with entropy coding forced or not, because slices already
+pack numbers to the bit. It stays for memos, and is used only when the result is shorter.
+
+We also meant to put the stream's root on the label, so that a known range could be dropped unopened and still be checked
+for a fork. Opening costs a tenth of what verifying the slice does, and the root of a short stream is a hash of guessable
+payments, so the label has none. Only a frame whose very bytes were applied before is dropped unopened.
+
+## Filling the link
+
+    sudo unshare --net go test ./internal/courier -run NONE -bench Satellite -benchtime 1x -timeout 1h
+
+Two five-node regions, real TCP, and a TUN device that gives packets the satellite's rate, delay, loss and a 600 ms queue.
+The figure is cargo bytes over the time from opening the link to the last credit, so it pays for finding the leader, the
+handshake and slow start (4–8 s to the first credit). Headers alone limit it to 96%. One run each, 20.5 MB, load about 45:
+
+| Congestion control | No loss | 1% loss |
+|---|---|---|
+| CUBIC, cap at 2 Mbit/s | 90% | 27% |
+| **BBR**, cap at 2 Mbit/s | 82% | 80% |
+| **BBR**, no cap | 82% | 83% |
+
+BBR gives up eight points on a clean link, probably to its periodic probing of the round trip, and is three times as fast
+on the link that the islands have. The choice is one word in `socket_linux.go`. The first plan for loss was several
+connections to each peer, which would have let an export overtake its cancel. BBR made that needless, and it was never
+built. On a kernel without BBR, expect the first row.
+
+Worse runs: with half the backlog, and load between 45 and 190, BBR reached 78%, 74% and 56% without loss, and 54% and 53%
+with it. All but the first had ten nodes sharing two threads, and one log shows a leader changing in mid-transfer, which
+cost five seconds. A first attempt never finished. It waited on the courier's own count of credits, which misses a slice
+whose link ended while it was being applied; that is the likely cause, and the benchmark now reads the balance.
+
+## Forty regions
+
+    go test ./internal/courier -run NONE -bench Forty -benchtime 1x -timeout 1h
+
+200 nodes in one process, one run, load 14–45. What one region sends to its 39 peers, without TCP's headers:
+
+| | |
+|---|---|
+| Opening all links, until everyone has all 40 statements | 177 KB |
+| Exporting 11 to 20 times a second, to random peers | 14.4 KB/s, or 6% of the link; settled 5.8 s after the last export |
+| The statements that follow | 152 KB |
+| A minute of quiet after that | 0 B |
+
+That minute held none of the ten-minute hellos or two-minute TCP keepalives. Two budgets make this flat in the number of
+peers. Checkpoints are rationed for the region as a whole, eight rounds a second, so more peers means fuller parcels and
+later ones, never more of them. Statements get 1,000 B/s, so a larger network makes them less often. Sent blindly, third
+regions' statements would arrive 39 times each when a window opens, so they are offered by number and asked of one peer.
+
+## Choices made on paper
+
+- **One node or five at the terminal.** Five would need to agree on a shared cap and on who sends what. The leader does it
+  all, at a cost of one new call after an election, and of link work on the busiest node.
+- **Resuming within a parcel.** Byte offsets would need both ends to keep a half-sent ciphertext through a change of
+  leader. Instead a cut loses one parcel, and a line that keeps breaking gets smaller parcels.
+- **Whom to relay through.** Copying to every peer multiplies a flood by 39, and configured routes go stale. Windows
+  repeat, so the peer that reached the destination last is the best guess. When every region lost it at once nobody looks
+  better, so one peer is tried anyway, for small backlogs only.
+- **An index on the drive.** It would be the one file whose loss matters. Frames describe themselves, and a load reads back
+  what is there, which also finds rot before the boat sails.
+
+## Left undone
+
+- A relay's hold is on one node and is not put on drives. A boat carries each source's cargo directly.
+- Pausing is told to each node, so one that was down at the time may open the links if it comes to lead.
+- A cancel made while its export is already queued on a live link can lose by up to one checkpoint's wait.
+- Drives have been tested on ordinary directories and a full tmpfs, not on FAT32 itself.
