@@ -29,8 +29,10 @@ type sizes struct {
 	memtable uint64
 	// cache holds the memtables, and blocks in what they leave.
 	cache int64
+	// sieve is for the ids. The tables get one a quarter the size.
 	sieve int
-	file  int64
+	// file is the largest of Pebble's tables.
+	file int64
 }
 
 func (m Memory) sizes() sizes {
@@ -53,7 +55,7 @@ func (m Memory) options() *pebble.Options {
 		MemTableStopWritesThreshold: 1 << 20,
 		L0StopWritesThreshold:       math.MaxInt32,
 		L0CompactionThreshold:       8,
-		DisableTableStats:           true,
+		DisableTableStats:           m == Tiny, // They are gathered in the background.
 	}
 	options.Experimental.SpanPolicyFunc = splitBySpace
 	options.Experimental.ReadSamplingMultiplier = -1

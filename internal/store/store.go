@@ -18,6 +18,8 @@
 //
 // The tape is the whole history, appended in commit order. A posting points
 // back to its account's previous one, so an import writes no key of its own.
+// The newest balances and ids are in memory and on the tape alone; a restart
+// plays the end of the tape to find them.
 package store
 
 import (
