@@ -144,11 +144,11 @@ func FuzzAnOrderHasOneEncoding(f *testing.F) {
 }
 
 func BenchmarkVerify(b *testing.B) {
-	orders := make([]*order.Signed, 64)
+	orders := make([]*order.Signed, 256)
 	for i := range orders {
 		orders[i] = sign(b, payment, charter.NewSecret())
 	}
-	for _, size := range []int{1, 2, 4, 16, 64} {
+	for _, size := range []int{1, 2, 4, 8, 16, 64, 128, 256} {
 		b.Run(fmt.Sprint("batch=", size), func(b *testing.B) {
 			for i := 0; i < b.N; i += size {
 				order.VerifyAll(orders[:size])

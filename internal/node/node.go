@@ -52,9 +52,11 @@ type Node struct {
 	runner *consensus.Runner
 	peers  *peers
 
-	admission *admission
-	requests  chan *request
-	importing chan struct{}
+	admission  *admission
+	requests   chan *request
+	unanswered atomic.Int64 // requests that have been proposed
+	answered   signal       // whenever that falls
+	importing  chan struct{}
 
 	certified  sync.Map // certificate.Stream to its newest SignedCheckpoint
 	dissenters sync.Map // the charter.NodeIDs whose digests differ from ours

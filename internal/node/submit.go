@@ -2,21 +2,9 @@ package node
 
 import (
 	"context"
-	"runtime"
-	"slices"
 
-	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/order"
-)
-
-const (
-	// A proposal closes at the first request that takes it past either bound.
-	proposalOrders = 256
-	proposalBytes  = 512 << 10
-	// Signatures are checked this many at a time, about 2 ms of work. A larger
-	// batch saves almost nothing more.
-	signaturesAtOnce = 64
 )
 
 // A request is admitted orders on their way to the log.
@@ -116,79 +104,4 @@ func (n *Node) admit(orders []*order.Signed, covered []bool, answers []Answer) (
 		open.bytes += signed.Size()
 	}
 	return requests
-}
-
-// propose turns requests into proposals until the node stops. It takes whatever
-// queued while it was busy, so batches grow with the load and a lone payment
-// waits for nothing.
-func (n *Node) propose() {
-	for {
-		select {
-		case first := <-n.requests:
-			n.verifyAndPropose(n.gather(first))
-		case <-n.life.Done():
-			return
-		}
-	}
-}
-
-func (n *Node) gather(first *request) []*request {
-	requests, orders, bytes := []*request{first}, len(first.orders), first.bytes
-	for orders < proposalOrders && bytes < proposalBytes {
-		select {
-		case next := <-n.requests:
-			requests, orders, bytes = append(requests, next), orders+len(next.orders), bytes+next.bytes
-		default:
-			return requests
-		}
-	}
-	return requests
-}
-
-func (n *Node) verifyAndPropose(requests []*request) {
-	var orders, genuine []*order.Signed
-	for _, request := range requests {
-		orders = append(orders, request.orders...)
-	}
-	answers := make([]Answer, 0, len(orders))
-	for some := range slices.Chunk(orders, signaturesAtOnce) {
-		if len(answers) > 0 {
-			runtime.Gosched() // Heartbeats share these cores.
-		}
-		for i, verdict := range order.VerifyAll(some) {
-			answers = append(answers, Answer{Err: verdict})
-			if verdict == nil {
-				genuine = append(genuine, some[i])
-			}
-		}
-	}
-	if len(genuine) == 0 {
-		n.answer(requests, answers)
-		return
-	}
-	n.runner.Submit(ProposeOrders(genuine...), consensus.Urgent, func(result any, err error) {
-		applied, _ := result.([]Answer)
-		for i := range answers {
-			switch {
-			case answers[i].Err != nil:
-			case err != nil:
-				answers[i].Err = busyOrUnknown(err)
-			default:
-				answers[i], applied = applied[0], applied[1:]
-			}
-		}
-		n.answer(requests, answers)
-	})
-}
-
-// answer deals out answers, which are in the order of the requests' orders.
-func (n *Node) answer(requests []*request, answers []Answer) {
-	for _, request := range requests {
-		request.answers, answers = answers[:len(request.orders)], answers[len(request.orders):]
-		for i, answer := range request.answers {
-			refused := answer.Err == nil && !answer.Replayed && answer.Receipt.Refusal != ledger.Accepted
-			n.admission.leave(request.orders[i], refused)
-		}
-		close(request.done)
-	}
 }
