@@ -45,7 +45,7 @@ schedule depends only on page numbers, so replicas write the same rows, and a re
 
 ## The limit
 
-Memory is flat, so the sieve fills up. By calculation it passes about one new id in 300 at 20 million, one in ten at 100
+Memory is flat, so the sieve fills up. By calculation it passes about one new id in 1,000 at 20 million, one in ten at 100
 million, and most at 500 million. Each then costs a search again: the 14 µs above, and a disk read once the index outgrows
 memory. Nothing beyond 20 million was measured. A region that large should be given a larger sieve, which is one number in
 `options.go` and no change of format.
