@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/signal"
 	"runtime/debug"
@@ -22,19 +23,26 @@ var errBroken = errors.New("a promise was broken")
 
 // output says how a report is written.
 type output struct {
-	JSON   bool   `help:"End with the report as one line of JSON." name:"json"`
-	Series string `help:"Write each second's latency as CSV." placeholder:"FILE" group:"Results"`
+	JSON     bool   `help:"End with the report as one line of JSON." name:"json"`
+	Series   string `help:"Write each second's latency as CSV." placeholder:"FILE" group:"Results"`
+	ByRegion string `help:"Write each region's figures as CSV, worst first." placeholder:"FILE" group:"Results"`
+}
+
+// writeTable does nothing if no path was given.
+func writeTable(path string, write func(io.Writer) error) error {
+	if path == "" {
+		return nil
+	}
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(write(file), file.Close())
 }
 
 func (o output) write(report *drill.Report) error {
-	if o.Series != "" {
-		file, err := os.Create(o.Series)
-		if err != nil {
-			return err
-		}
-		if err := errors.Join(report.WriteSeries(file), file.Close()); err != nil {
-			return err
-		}
+	if err := errors.Join(writeTable(o.Series, report.WriteSeries), writeTable(o.ByRegion, report.WriteRegions)); err != nil {
+		return err
 	}
 	write := report.WriteText
 	if o.JSON {
@@ -86,8 +94,10 @@ func main() {
 		options = append(options, kong.DynamicCommand(scenario.Name, scenario.Summary, "Scenarios", &scenarioCommand{scenario: scenario}))
 	}
 	var parts struct {
+		LayOut   layOutCommand   `cmd:"" help:"Lay out a network for a list of machines." group:"Parts, for many machines"`
 		Populate populateCommand `cmd:"" help:"Open and fund accounts in a running network." group:"Parts, for many machines"`
 		Offer    offerCommand    `cmd:"" help:"Offer one share of the load." group:"Parts, for many machines"`
+		Note     noteCommand     `cmd:"" help:"Record a split or a fault that you caused." group:"Parts, for many machines"`
 		ReadBack readBackCommand `cmd:"" help:"Merge the shares, read back how everything ended, and check." group:"Parts, for many machines"`
 		Check    checkCommand    `cmd:"" help:"Merge saved records and check them." group:"Parts, for many machines"`
 	}

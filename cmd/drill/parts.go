@@ -21,6 +21,14 @@ func (p part) options() drill.Options {
 	return drill.Options{Network: p.Network, Save: p.Save, Seed: p.Seed, Scale: 1, Progress: os.Stderr}
 }
 
+type layOutCommand struct{ drill.Layout }
+
+func (c *layOutCommand) Run() error { return drill.LayOut(c.Layout) }
+
+type noteCommand struct{ drill.Note }
+
+func (c *noteCommand) Run() error { return drill.SaveNote(c.Note) }
+
 type populateCommand struct {
 	Part     part  `embed:""`
 	Accounts []int `help:"How many for each region in turn. The last number serves for the rest." required:""`
@@ -33,10 +41,13 @@ func (c *populateCommand) Run(ctx context.Context) error {
 type offerCommand struct {
 	Part part `embed:""`
 	drill.Share
+	At int64 `help:"Begin at this Unix time." placeholder:"SECONDS"`
 }
 
 func (c *offerCommand) Run(ctx context.Context) error {
-	return drill.OfferShare(ctx, c.Part.options(), c.Share)
+	options := c.Part.options()
+	options.At = c.At
+	return drill.OfferShare(ctx, options, c.Share)
 }
 
 // shares are saved records, to be merged.
@@ -56,6 +67,7 @@ func (s shares) load() (*record.Record, error) {
 type readBackCommand struct {
 	Part   part   `embed:""`
 	Shares shares `embed:""`
+	Region string `help:"Read back this region alone, given its shares, and leave the checking for later."`
 	Lines  uint64 `help:"Read back whole histories up to this many lines in all." default:"4000000"`
 	Output output `embed:""`
 }
@@ -67,6 +79,9 @@ func (c *readBackCommand) Run(ctx context.Context) error {
 	}
 	options := c.Part.options()
 	options.Lines = c.Lines
+	if c.Region != "" {
+		return drill.ReadBackRegion(ctx, options, r, c.Region)
+	}
 	report, err := drill.ReadBack(ctx, options, r)
 	if err != nil {
 		return err

@@ -37,6 +37,7 @@ type Options struct {
 	Failover bool `help:"Kill the leader twice during the flood." group:"Scenarios"`
 
 	Network string `help:"Drill a fresh network that is already running, given a copy of its layout." placeholder:"DIR" group:"Machine"`
+	At      int64  `help:"With --network, begin market's bursts at this Unix time and every 15 s after, for you to fail the leader in." placeholder:"SECONDS" group:"Machine"`
 	Binary  string `help:"The islandline program. The default is to build it." placeholder:"FILE" group:"Machine"`
 	Dir     string `help:"Where the nodes keep their data. The default is the temporary directory." placeholder:"DIR" group:"Machine"`
 	Pin     bool   `help:"Give each node two cores of its own, and the load the rest." default:"true" negatable:"" group:"Machine"`

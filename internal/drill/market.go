@@ -15,6 +15,8 @@ import (
 const (
 	marketBuyers = 10_000
 	marketBurst  = 500 * time.Millisecond
+	// marketEvery leaves an operator time to mend one mishap before the next.
+	marketEvery = 15 * time.Second
 )
 
 // A mishap befalls the leader in the middle of a burst, and lasts until every
@@ -38,7 +40,10 @@ var mishaps = []mishap{
 
 // market is a crowd paying one stall at once, four times over.
 func market(ctx context.Context, d *Drill) error {
-	region, err := d.StartUsual(ctx, localnet.Plan{Proxied: true})
+	if d.Network != "" && d.At == 0 {
+		return errors.New("on another machine the leader is yours to fail, so say with --at when to begin")
+	}
+	region, err := d.StartUsual(ctx, localnet.Plan{Proxied: d.Network == ""})
 	if err != nil {
 		return err
 	}
@@ -50,8 +55,13 @@ func market(ctx context.Context, d *Drill) error {
 	d.Follow(region, 0)
 	var slowest, all time.Duration
 	var decided int
-	for _, mishap := range mishaps {
-		latency, err := d.burst(ctx, region, stall, mishap)
+	for i, mishap := range mishaps {
+		var latency measure.Latency
+		if d.Network == "" {
+			latency, err = d.burst(ctx, region, stall, mishap)
+		} else {
+			latency, err = d.burstOnCue(ctx, region, stall, mishap.name, time.Duration(i)*marketEvery)
+		}
 		if err != nil {
 			return err
 		}
@@ -96,6 +106,20 @@ func (d *Drill) burst(ctx context.Context, region *localnet.Region, stall record
 	// Each burst finds the region at rest, whatever befell the last.
 	Sleep(ctx, time.Second)
 	return d.Latency(buyers.Start, 0), err
+}
+
+// burstOnCue leaves the mishap to whoever runs the nodes.
+func (d *Drill) burstOnCue(ctx context.Context, region *localnet.Region, stall record.Account, name string, after time.Duration) (measure.Latency, error) {
+	buying, spending := d.marketLoads(region, stall, name)
+	buyers, spender := d.Crowd.Prepare(ctx, buying), d.Crowd.Prepare(ctx, spending)
+	if err := d.awaitCue(ctx, after); err != nil {
+		return measure.Latency{}, err
+	}
+	buyers.Begin(ctx)
+	spender.Begin(ctx)
+	buyers.Wait()
+	spender.Wait()
+	return d.Latency(buyers.Start, 0), nil
 }
 
 // marketLoads has each buyer pay once, and a third of them again in impatience.

@@ -4,15 +4,17 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"kestrelsound.coop/islandline/internal/drill/record"
 	"kestrelsound.coop/islandline/internal/localnet"
 )
 
-// The parts of a drill, for a network that runs on other machines: PopulateAll
-// once, OfferShare on each machine that makes load, and ReadBack once. Each saves
-// a record, and it is for the operator to start them and to carry the files.
+// The parts of a drill, for a network that runs on other machines: LayOut and
+// PopulateAll once, OfferShare on each machine that makes load, and then ReadBack
+// once or ReadBackRegion for each region. It is for the operator to start them,
+// to carry the records that they save, and to cause the faults.
 
 // part runs one of them, with the members of the regions that are open so far.
 func part(ctx context.Context, options Options, opened []record.Opening, play func(*Drill) error) (err error) {
@@ -79,12 +81,81 @@ func OfferShare(ctx context.Context, options Options, share Share) error {
 				spec.Destinations, spec.Crossing = append(spec.Destinations, opening.Region), share.Crossing
 			}
 		}
-		d.Offer(ctx, spec).Wait()
+		run := d.Crowd.Prepare(ctx, spec)
+		if err := d.awaitCue(ctx, 0); err != nil {
+			return err
+		}
+		run.Begin(ctx).Wait()
 		latency := d.Latency(0, 0)
 		d.Sayf("%s: %.0f payments a second, p99 %v, worst window %v", region.Name, latency.PerSecond(), latency.P99, latency.WorstWindowP99)
 		d.Crowd.Resolve(ctx, d.Rand("replays"))
 		return nil
 	})
+}
+
+// awaitCue waits until so long after Options.At, if that is set.
+func (d *Drill) awaitCue(ctx context.Context, after time.Duration) error {
+	if d.At == 0 {
+		return nil
+	}
+	wait := time.Until(time.Unix(d.At, 0).Add(after))
+	if wait < 0 {
+		return fmt.Errorf("the load was ready %v after it was to begin", -wait)
+	}
+	Sleep(ctx, wait)
+	return ctx.Err()
+}
+
+// ReadBackRegion waits for the whole network to settle, and completes the merged
+// shares of one region. What it saves is checked with populate's record and the
+// other regions'.
+func ReadBackRegion(ctx context.Context, options Options, shares *record.Record, name string) error {
+	return part(ctx, options, nil, func(d *Drill) error {
+		region := d.Net.Region(name)
+		at := slices.IndexFunc(shares.Openings, func(o record.Opening) bool { return region != nil && o.Region == region.ID })
+		if at < 0 {
+			return fmt.Errorf("the records open no region named %q", name)
+		}
+		if err := d.Crowd.Join(region.ID, shares.Openings[at].Count, region.Treasurer); err != nil {
+			return err
+		}
+		d.Record.Merge(shares)
+		d.readBack(ctx)
+		own := d.Record.Record()
+		own.Openings, own.Issues = nil, nil
+		d.Record = new(record.Recorder)
+		d.Record.Merge(own)
+		return ctx.Err()
+	})
+}
+
+// A Note is what an operator did to the network, for the checker to hold it to.
+type Note struct {
+	Opened string `help:"The record that populate saved." required:"" placeholder:"FILE"`
+	Save   string `help:"Where the note goes." required:"" placeholder:"FILE"`
+	Kind   string `arg:"" help:"\"split\" if nothing at all passed between regions, or else the name of a fault."`
+	From   int64  `arg:"" help:"When it had surely begun, in Unix seconds."`
+	Until  int64  `arg:"" help:"When it had surely not ended."`
+}
+
+// SaveNote writes a record that says so of every region.
+func SaveNote(note Note) error {
+	opened, err := record.Load(note.Opened)
+	if err != nil {
+		return err
+	}
+	if note.Until <= note.From {
+		return errors.New("a note must end after it begins")
+	}
+	var r record.Record
+	from, until := record.Time(note.From)*1e9, record.Time(note.Until)*1e9
+	for _, opening := range opened.Openings {
+		r.Faults = append(r.Faults, record.Fault{Kind: note.Kind, Region: opening.Region, From: from, Until: until})
+		if note.Kind == "split" {
+			r.Splits = append(r.Splits, record.Split{Region: opening.Region, From: from, Until: until})
+		}
+	}
+	return r.Save(note.Save)
 }
 
 // ReadBack completes the merged record of all the shares, and judges it.

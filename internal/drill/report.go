@@ -1,9 +1,11 @@
 package drill
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
+	"maps"
 	"math"
 	"os/exec"
 	"slices"
@@ -11,6 +13,7 @@ import (
 	"text/tabwriter"
 	"time"
 
+	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/drill/check"
 	"kestrelsound.coop/islandline/internal/drill/measure"
 	"kestrelsound.coop/islandline/internal/drill/record"
@@ -84,6 +87,9 @@ func Judge(r *record.Record, span measure.Span) *Report {
 		Figure{"worst_window_p99_ms", l.WorstWindowP99}, Figure{"longest_gap_ms", l.LongestGap},
 		Figure{"load_lag_p99_ms", l.LagP99}, Figure{"peak_rss_mib", 0},
 	)
+	if len(l.Regions) > 1 {
+		figures.set(Figure{"regions", len(l.Regions)}, Figure{"worst_region_p99_ms", l.Regions[report.worstFirst()[0]].P99})
+	}
 	if len(r.Backlogs) > 0 {
 		figures.set(Figure{"credited", report.Credited}, Figure{"refused", report.Refused})
 	}
@@ -172,6 +178,28 @@ func (r *Report) WriteSeries(w io.Writer) error {
 	rows := []string{"second,payments,p50_ms,p99_ms,max_ms"}
 	for i, s := range r.Latency.Seconds {
 		rows = append(rows, fmt.Sprintf("%d,%d,%g,%g,%g", i, s.Payments, milliseconds(s.P50), milliseconds(s.P99), milliseconds(s.Max)))
+	}
+	_, err := fmt.Fprintln(w, strings.Join(rows, "\n"))
+	return err
+}
+
+func (r *Report) worstFirst() []charter.RegionID {
+	regions := r.Latency.Regions
+	return slices.SortedFunc(maps.Keys(regions), func(a, b charter.RegionID) int {
+		return cmp.Or(cmp.Compare(regions[b].P99, regions[a].P99), cmp.Compare(a, b))
+	})
+}
+
+// WriteRegions writes each region's figures as CSV, the worst p99 first.
+func (r *Report) WriteRegions(w io.Writer) error {
+	rows := []string{"region,payments_per_s,unanswered,p50_ms,p99_ms,p999_ms,worst_window_p99_ms,longest_gap_ms,load_lag_p99_ms"}
+	for _, region := range r.worstFirst() {
+		l := r.Latency.Regions[region]
+		row := fmt.Sprintf("%d,%.0f,%d", region, l.PerSecond(), l.Unanswered)
+		for _, duration := range []time.Duration{l.P50, l.P99, l.P999, l.WorstWindowP99, l.LongestGap, l.LagP99} {
+			row += fmt.Sprintf(",%g", milliseconds(duration))
+		}
+		rows = append(rows, row)
 	}
 	_, err := fmt.Fprintln(w, strings.Join(rows, "\n"))
 	return err

@@ -45,6 +45,8 @@ type Latency struct {
 	// LagP99 is how late the drill itself sent. It is part of every latency.
 	LagP99  time.Duration
 	Seconds []Second
+	// Regions describes each region alone.
+	Regions map[charter.RegionID]Latency
 }
 
 // A Second describes the payments that were due within it.
@@ -70,24 +72,37 @@ func Of(o *record.Order) time.Duration {
 }
 
 // Payments measures the orders that a span selects.
-func Payments(orders []record.Order, span Span) (l Latency) {
+func Payments(orders []record.Order, span Span) Latency {
 	var all []*record.Order
 	regions := map[charter.RegionID][]*record.Order{}
 	for i := range orders {
 		if o := &orders[i]; span.holds(o) {
-			l.count(o)
 			all, regions[o.Payer.Region] = append(all, o), append(regions[o.Payer.Region], o)
 		}
 	}
-	latencies := sorted(all, Of)
-	l.P50, l.P99, l.P999 = quantile(latencies, 0.5), quantile(latencies, 0.99), quantile(latencies, 0.999)
-	l.LagP99 = quantile(sorted(all, func(o *record.Order) time.Duration { return o.Sent.Sub(o.Due) }), 0.99)
-	for _, second := range bySecond(all, l.First) {
-		l.Seconds = append(l.Seconds, Second{len(second), quantile(second, 0.5), quantile(second, 0.99), quantile(second, 1)})
+	l := describe(all)
+	l.Regions = map[charter.RegionID]Latency{}
+	for region, orders := range regions {
+		own := l
+		if own.Regions = nil; len(regions) > 1 {
+			own = describe(orders)
+		}
+		own.WorstWindowP99, own.LongestGap = worstWindowP99(bySecond(orders, l.First)), longestGap(orders)
+		l.WorstWindowP99, l.LongestGap = max(l.WorstWindowP99, own.WorstWindowP99), max(l.LongestGap, own.LongestGap)
+		l.Regions[region] = own
 	}
-	for _, regional := range regions {
-		l.WorstWindowP99 = max(l.WorstWindowP99, worstWindowP99(bySecond(regional, l.First)))
-		l.LongestGap = max(l.LongestGap, longestGap(regional))
+	return l
+}
+
+func describe(orders []*record.Order) (l Latency) {
+	for _, o := range orders {
+		l.count(o)
+	}
+	latencies := sorted(orders, Of)
+	l.P50, l.P99, l.P999 = quantile(latencies, 0.5), quantile(latencies, 0.99), quantile(latencies, 0.999)
+	l.LagP99 = quantile(sorted(orders, func(o *record.Order) time.Duration { return o.Sent.Sub(o.Due) }), 0.99)
+	for _, second := range bySecond(orders, l.First) {
+		l.Seconds = append(l.Seconds, Second{len(second), quantile(second, 0.5), quantile(second, 0.99), quantile(second, 1)})
 	}
 	return l
 }

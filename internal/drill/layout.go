@@ -1,0 +1,74 @@
+package drill
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"strings"
+	"time"
+
+	"kestrelsound.coop/islandline/internal/home"
+	"kestrelsound.coop/islandline/internal/localnet"
+)
+
+// A Layout describes a network with a machine for each node.
+type Layout struct {
+	Network    string        `help:"Where the layout goes." required:"" placeholder:"DIR"`
+	Hosts      string        `help:"A line for each region: its name, and its five machines." required:"" placeholder:"FILE"`
+	Absent     int           `help:"So many more regions that never run. A flood needs 39."`
+	LinkRate   int64         `help:"Each region's cap on its terminal, in bits a second."`
+	RelayAfter time.Duration `help:"How long a region is out of reach before its cargo goes by relay."`
+}
+
+// LayOut makes the keys, the charter, and a home to copy to each machine. Every
+// node takes the usual ports, so that one firewall rule fits them all.
+func LayOut(l Layout) error {
+	regions, err := readHosts(l.Hosts)
+	if err != nil {
+		return err
+	}
+	for range l.Absent {
+		regions = append(regions, localnet.RegionPlan{Absent: true})
+	}
+	network, err := localnet.Create(localnet.Plan{Dir: l.Network, Regions: regions, Tune: func(_ string, _ int, config *home.Config) {
+		config.LinkBitsPerSecond, config.RelayAfterSeconds = l.LinkRate, int64(l.RelayAfter.Seconds())
+		if present := config.Listen != (home.Addresses{}); present {
+			host, _, _ := net.SplitHostPort(config.Public.API)
+			config.Public, config.Listen = usualPorts(host), usualPorts("")
+		}
+	}})
+	if err != nil {
+		return err
+	}
+	return network.Close()
+}
+
+func usualPorts(host string) home.Addresses {
+	return home.Addresses{API: net.JoinHostPort(host, "7400"), Peer: net.JoinHostPort(host, "7401"), Link: net.JoinHostPort(host, "7402")}
+}
+
+func readHosts(path string) (regions []localnet.RegionPlan, err error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	taken := map[string]bool{}
+	for line := range strings.Lines(string(text)) {
+		words := strings.Fields(line)
+		if len(words) == 0 {
+			continue
+		}
+		for _, host := range words[1:] {
+			if taken[host] {
+				return nil, fmt.Errorf("%s names %s twice, and each node needs a machine of its own", path, host)
+			}
+			taken[host] = true
+		}
+		regions = append(regions, localnet.RegionPlan{Name: words[0], Hosts: words[1:]})
+	}
+	if regions == nil {
+		return nil, errors.New(path + " names no region")
+	}
+	return regions, nil
+}
