@@ -44,3 +44,9 @@ FOR ?= 10m
 .PHONY: soak
 soak:
 	$(GO) run ./cmd/sim --for $(FOR)
+
+# make mutants plants each bug in internal/mutants/testdata, and demands that tests fail.
+# Each hunt uses several cores, so only a few run at once.
+.PHONY: mutants
+mutants:
+	$(GO) test ./internal/mutants -v -count 1 -timeout 2h -parallel $$(( ($$(nproc) + 3) / 4 )) -all

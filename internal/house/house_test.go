@@ -13,7 +13,7 @@ const module = "kestrelsound.coop/islandline/"
 // floors lists the packages from the top down. A package may import only those
 // on lower floors, and its own subpackages.
 var floors = [][]string{
-	{"cmd", "internal/house"},
+	{"cmd", "internal/house", "internal/mutants"},
 	{"internal/drill", "internal/sim", "internal/cli"},
 	{"internal/localnet"},
 	{"internal/home"},

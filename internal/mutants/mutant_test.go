@@ -1,0 +1,108 @@
+package mutants
+
+import (
+	"flag"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+)
+
+var all = flag.Bool("all", false, "hunt every mutant with every test that it names")
+
+// quick are the only tests run without -all.
+var quick = Tests{"./internal/ledger", "Interleaving/round_the_ring$"}
+
+func TestEveryPlantedBugIsCaught(t *testing.T) {
+	patches, _ := filepath.Glob("testdata/*.patch")
+	if len(patches) == 0 {
+		t.Fatal("there are no mutants")
+	}
+	for _, patch := range patches {
+		mutant, err := Read(patch)
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Run(mutant.Name, func(t *testing.T) {
+			t.Parallel()
+			tree := newTree(t)
+			if err := tree.Plant(t.Context(), mutant); err != nil {
+				t.Fatal(err)
+			}
+			for _, tests := range mutant.CaughtBy {
+				if *all || tests == quick {
+					t.Run(filepath.Base(tests.Package), func(t *testing.T) { hunt(t, tree, mutant, tests) })
+				}
+			}
+		})
+	}
+}
+
+func hunt(t *testing.T, tree *Tree, mutant Mutant, tests Tests) {
+	failure, err := tree.Test(t.Context(), tests)
+	switch {
+	case err != nil:
+		t.Fatal(err)
+	case failure == "":
+		t.Fatalf("it survived %v. %s", tests, mutant.Breaks)
+	}
+	mustPassWithoutABug(t, tests)
+	lines := strings.Split(failure, "\n")
+	t.Logf("caught by %s:\n%.600s", tests.Package, strings.Join(lines[max(0, len(lines)-3):], "\n"))
+}
+
+var controls sync.Map // of Tests, each with the one run that all mutants share
+
+// mustPassWithoutABug keeps a test that always fails from catching everything.
+func mustPassWithoutABug(t *testing.T, tests Tests) {
+	control, _ := controls.LoadOrStore(tests, sync.OnceValues(func() (string, error) {
+		return newTree(t).Test(t.Context(), tests)
+	}))
+	if failure, err := control.(func() (string, error))(); failure != "" || err != nil {
+		t.Fatalf("%v do not pass even without the bug: %v\n%s", tests, err, failure)
+	}
+}
+
+func TestOnlyAFailingTestIsACatch(t *testing.T) {
+	tree := &Tree{Root: t.TempDir(), Scratch: t.TempDir()}
+	for name, text := range map[string]string{
+		"go.mod":    "module m\n",
+		"m.go":      "package m\n\nconst two = 2\n",
+		"m_test.go": "package m\nimport (\"os\"; \"testing\")\nfunc TestTwo(t *testing.T) { if two == 0 { os.Exit(1) }; if two != 2 { t.Fail() } }\n",
+	} {
+		if err := os.WriteFile(filepath.Join(tree.Root, name), []byte(text), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for _, c := range []struct{ from, to, run, want string }{
+		{"2", "3", "Two", "caught"},
+		{"2", "1 + 1", "Two", "survived"},
+		{"9", "3", "Two", "no longer applies"},
+		{"2", "three", "Two", "does not compile"},
+		{"2", "0", "Two", "neither passed nor failed"},
+		{"2", "3", "Renamed", "neither passed nor failed"},
+	} {
+		patch := "--- a/m.go\n+++ b/m.go\n@@ -7 +7 @@\n-const two = " + c.from + "\n+const two = " + c.to + "\n"
+		got, failure, err := "survived", "", tree.Plant(t.Context(), Mutant{patch: patch, files: []string{"m.go"}})
+		if err == nil {
+			failure, err = tree.Test(t.Context(), Tests{".", c.run})
+		}
+		if err != nil {
+			got = err.Error()
+		} else if failure != "" {
+			got = "caught"
+		}
+		if !strings.Contains(got, c.want) {
+			t.Errorf("%+v: %s", c, got)
+		}
+	}
+}
+
+func newTree(t *testing.T) *Tree {
+	root, err := filepath.Abs("../..")
+	if err != nil {
+		t.Fatal(err)
+	}
+	return &Tree{Root: root, Scratch: t.TempDir()}
+}
