@@ -43,7 +43,7 @@ func drainOverSatellite(b *testing.B, loss float64, limit int64) {
 	for _, i := range islands {
 		for _, node := range i.Network.Charter.Region(i.ID).Nodes {
 			port := firstLinkPort + 10*int(i.ID) + int(node.ID)
-			i.config.Listen, i.config.Via[node.Link] = fmt.Sprint("10.77.0.1:", port), fmt.Sprint("10.77.0.2:", port)
+			i.config.Listen, i.config.Via[node.Link] = fmt.Sprint("198.18.0.1:", port), fmt.Sprint("198.18.0.2:", port)
 			i.couriers[node.ID].Close()
 			i.openCourier(node.ID)
 		}
@@ -65,8 +65,8 @@ func drainOverSatellite(b *testing.B, loss float64, limit int64) {
 	b.ReportMetric(float64(taken.Duplicates), "duplicates")
 }
 
-// launchSatellite makes every packet for 10.77.0.2 come back from there, so
-// that a call to that address reaches 10.77.0.1 by way of the sky.
+// launchSatellite makes every packet for 198.18.0.2 come back from there, so
+// that a call to that address reaches 198.18.0.1 by way of the sky.
 func launchSatellite(b *testing.B, loss float64) {
 	interfaces, err := net.Interfaces()
 	if err != nil || slices.ContainsFunc(interfaces, func(i net.Interface) bool { return i.Flags&(net.FlagUp|net.FlagLoopback) == net.FlagUp }) {
@@ -80,7 +80,7 @@ func launchSatellite(b *testing.B, loss float64) {
 	check(b, unix.IoctlIfreq(fd, unix.TUNSETIFF, request))
 	sky := os.NewFile(uintptr(fd), "sky")
 	b.Cleanup(func() { sky.Close() })
-	check(b, exec.Command("sh", "-ec", "ip link set lo up; ip address add 10.77.0.1/24 dev sky; ip link set sky up").Run())
+	check(b, exec.Command("sh", "-ec", "ip link set lo up; ip address add 198.18.0.1/24 dev sky; ip link set sky up").Run())
 	go orbit(sky, loss)
 }
 

@@ -130,6 +130,7 @@ func TestSharesFromSeparateProcessesMergeIntoOneGoodRecord(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
+	checkRegionByRegion(t, network, files[0], files[1:3], files[3:])
 	merged, err := record.Load(files...)
 	if err != nil {
 		t.Fatal(err)
@@ -141,4 +142,25 @@ func TestSharesFromSeparateProcessesMergeIntoOneGoodRecord(t *testing.T) {
 	if mustHold(t, report); report.Imported == 0 {
 		t.Error("nothing crossed")
 	}
+}
+
+func checkRegionByRegion(t *testing.T, network *localnet.Network, opened string, shares ...[]string) {
+	t.Helper()
+	files := []string{opened}
+	for i, region := range network.Regions {
+		files = append(files, opened+"-"+region.Name)
+		own, err := record.Load(append([]string{opened}, shares[i]...)...)
+		if err != nil {
+			t.Fatal(err)
+		}
+		options := Options{Scale: 1, Network: network.Dir, Save: files[i+1], Lines: 1e6}
+		if err := ReadBackRegion(t.Context(), options, own, region.Name); err != nil {
+			t.Fatal(err)
+		}
+	}
+	whole, err := record.Load(files...)
+	if err != nil {
+		t.Fatal(err)
+	}
+	mustHold(t, Judge(whole, measure.Span{}))
 }

@@ -53,6 +53,18 @@ func (h *harbour) unload(ctx context.Context, frames []byte) error {
 	})
 }
 
+// loadDrive does what "islandline courier load" does.
+func (h *harbour) loadDrive(ctx context.Context, dir string) error {
+	opened, err := drive.Open(dir, h.charter)
+	if err != nil {
+		return err
+	}
+	return h.persist(ctx, "loading", func(ctx context.Context) error {
+		_, err := opened.Load(ctx, h.region.ID, h.office, cargo.Wanted{}, nil)
+		return err
+	})
+}
+
 // unloadDrive does what "islandline courier unload" does.
 func (h *harbour) unloadDrive(ctx context.Context, dir string, progress drive.Progress) error {
 	opened, err := drive.Open(dir, h.charter)

@@ -18,6 +18,7 @@ var Scenarios = []Scenario{
 	{"overload", "Three times the peak, with junk and polling, and then an ordinary load.", overload},
 	{"aged", "An ordinary load on a ledger of 20 million payments, with a restart and an emptied node.", aged},
 	{"storm", "Three regions trade for two minutes under every kind of fault.", storm},
+	{"network", "Forty regions trade through a split, failures, boats and satellite windows.", wholeNetwork},
 }
 
 // Named returns the scenario with that name.

@@ -1,0 +1,54 @@
+package drill
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"kestrelsound.coop/islandline/internal/drill/check"
+	"kestrelsound.coop/islandline/internal/localnet"
+)
+
+func TestASmallNetworkSettlesAfterASplitBoatsAndWindows(t *testing.T) {
+	small := Scenario{Name: "network", play: func(ctx context.Context, d *Drill) error { return d.playNetwork(ctx, 4) }}
+	report, err := Run(t.Context(), small, Options{Scale: 0.001, Rate: 150, For: 9 * time.Second, Binary: program, Lines: 1e6, Progress: t.Output()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if mustHold(t, report); report.Imported == 0 || report.Verdicts[check.P6].Checked == 0 {
+		t.Error("nothing crossed, or nothing was paid in the split")
+	}
+	var table strings.Builder
+	if err := report.WriteRegions(&table); err != nil || strings.Count(table.String(), "\n") != 1+4 {
+		t.Errorf("the table of regions (%v):\n%s", err, &table)
+	}
+}
+
+func TestALayoutGivesEachNodeItsOwnMachine(t *testing.T) {
+	layOut := func(hosts string) (string, error) {
+		l := Layout{Network: t.TempDir(), Hosts: filepath.Join(t.TempDir(), "hosts"), Absent: 1}
+		if err := os.WriteFile(l.Hosts, []byte(hosts), 0o644); err != nil {
+			t.Fatal(err)
+		}
+		return l.Network, LayOut(l)
+	}
+	for _, bad := range []string{"", "skerry\n", "skerry a b c d\n", "skerry a b c d a\n"} {
+		if _, err := layOut(bad); err == nil {
+			t.Errorf("%q was laid out", bad)
+		}
+	}
+	dir, err := layOut("skerry a b c d e\n\nholm f g h i j\n")
+	if err != nil {
+		t.Fatal(err)
+	}
+	network, err := localnet.Open(dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if link := network.Charter.Regions[1].Nodes[2].Link; link != "h:7402" || !network.Regions[2].Absent {
+		t.Errorf("holm's third node takes links at %s, and the third region is %+v", link, network.Regions[2])
+	}
+}
