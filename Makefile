@@ -50,3 +50,14 @@ soak:
 .PHONY: mutants
 mutants:
 	$(GO) test ./internal/mutants -v -count 1 -timeout 2h -parallel $$(( ($$(nproc) + 3) / 4 )) -all
+
+# make bench DRILLS="steady 'flood --hot'" RUNS=1 picks from the main drills.
+# Both targets end with a table; see docs/performance.md.
+.PHONY: bench bench-postgres
+bench: build
+	@.ci/install-tools jq:jq
+	@bench/drills.sh $(DRILLS)
+
+bench-postgres: build
+	@.ci/install-tools jq:jq
+	@bench/compare.sh

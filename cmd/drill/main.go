@@ -100,6 +100,7 @@ func main() {
 		Note     noteCommand     `cmd:"" help:"Record a split or a fault that you caused." group:"Parts, for many machines"`
 		ReadBack readBackCommand `cmd:"" help:"Merge the shares, read back how everything ended, and check." group:"Parts, for many machines"`
 		Check    checkCommand    `cmd:"" help:"Merge saved records and check them." group:"Parts, for many machines"`
+		Plot     plotCommand     `cmd:"" help:"Draw the files of --series as one SVG." group:"Results"`
 	}
 	switch err := kong.Parse(&parts, options...).Run(); {
 	case errors.Is(err, errBroken):

@@ -30,6 +30,7 @@ type Options struct {
 	For   time.Duration `help:"How long the load lasts, if not the scenario's own time."`
 
 	Rate  float64 `help:"Payments a second, in place of 4,000 or of the search for the peak." group:"Scenarios"`
+	From  float64 `help:"Skip the search for the peak, and step down from this rate until one is held." group:"Scenarios"`
 	Batch int     `help:"Orders in each request." group:"Scenarios"`
 	Hot   bool    `help:"Aim at one account, or in a flood at a few." group:"Scenarios"`
 

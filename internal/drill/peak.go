@@ -1,6 +1,7 @@
 package drill
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -43,13 +44,14 @@ func peak(ctx context.Context, d *Drill) error {
 
 // searchPeak doubles the rate until a trial fails, and then bisects.
 func (d *Drill) searchPeak(ctx context.Context, region *localnet.Region) float64 {
-	if d.Rate > 0 {
-		return d.Rate
+	if given := cmp.Or(d.Rate, d.From); given > 0 {
+		return given
 	}
+	trial := min(d.Lasting(time.Minute)/5, 4*time.Second)
 	good, bad := usualRate*d.Scale, 0.0
 	ceiling := 128 * good
 	for rate := 4 * good; ctx.Err() == nil && good < ceiling && (bad == 0 || bad/good > precision); {
-		if d.try(ctx, region, rate, d.Lasting(time.Minute)/15, false).P99 < tolerable {
+		if d.try(ctx, region, rate, trial, false).P99 < tolerable {
 			good = rate
 		} else {
 			bad = rate
