@@ -28,6 +28,7 @@ type election struct {
 	failures int    // terms begun since there was a leader
 	won      uint64 // the last term known to have had a leader
 	grants   map[NodeID]grant
+	refusals int // of the latest request for pre-votes
 	// early is a request for a pre-vote that came while there was a leader.
 	early   *pb.Message
 	earlyAt int64
@@ -58,6 +59,7 @@ func (c *Core) Disconnected(id NodeID) {
 	}
 	c.peer(id).heard = never
 	if c.drain(); id == c.leader {
+		c.logger.Info("the leader's connection broke", "leader", id)
 		c.election.deafUntil = c.now + 2
 		c.lose(id)
 	}
@@ -90,9 +92,26 @@ func (c *Core) lose(leader NodeID) {
 func (c *Core) campaign() {
 	c.election.due = c.after(campaignTicks/2, 2*campaignTicks)
 	if c.self.standing != Lost {
-		c.election.grants = map[NodeID]grant{}
+		c.election.grants, c.election.refusals = map[NodeID]grant{}, 0
 		must(c.raft.Campaign())
 		c.drain()
+	}
+}
+
+// noteRefusal gives up this node's turn once, with the old leader gone, too few
+// are left to elect it. Whoever refused has a longer log, and need not wait.
+func (c *Core) noteRefusal(by *peer, refusal *pb.Message) {
+	if c.role != raft.StatePreCandidate || refusal.GetType() != pb.MsgPreVoteResp {
+		return
+	}
+	if c.election.refusals++; c.election.refusals == (len(c.members.Voters)-1)/2 {
+		c.send(c.envelope(yieldMessage, by.id))
+	}
+}
+
+func (c *Core) takeTurn() {
+	if c.drain(); c.leader == 0 && c.role == raft.StateFollower && c.election.failures == 0 && !c.lag.late {
+		c.campaign()
 	}
 }
 

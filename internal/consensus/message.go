@@ -15,6 +15,7 @@ const (
 	forwardMessage             // a batch of proposals, for the leader
 	reportMessage              // nothing but the envelope
 	resignMessage              // the sender has stopped leading
+	yieldMessage               // the sender cannot win an election, and the receiver may
 	messageKinds
 )
 

@@ -59,6 +59,8 @@ func (c *Core) Receive(from NodeID, data []byte) error {
 		c.enqueue(m.lane, m.batch)
 	case resignMessage:
 		c.lose(from)
+	case yieldMessage:
+		c.takeTurn()
 	}
 	return nil
 }

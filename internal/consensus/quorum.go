@@ -102,6 +102,7 @@ type grant struct {
 func (c *Core) admitVote(p *peer, m Message) {
 	vote, term := m.raft, m.raft.GetTerm()
 	if vote.GetReject() {
+		c.noteRefusal(p, vote)
 		c.step(vote)
 		return
 	}

@@ -45,7 +45,7 @@ func TestProposalsResumeSoonAfterTheLeaderFails(t *testing.T) {
 				gaps = append(gaps, r.now-began)
 			}
 			slices.Sort(gaps)
-			t.Logf("gap: median %d ms, longest %d ms", gaps[len(gaps)/2], gaps[len(gaps)-1])
+			t.Logf("gap: median %d ms, p90 %d ms, longest %d ms", gaps[len(gaps)/2], gaps[len(gaps)*9/10], gaps[len(gaps)-1])
 		})
 	}
 }
