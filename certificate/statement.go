@@ -40,7 +40,8 @@ type Pair struct {
 	Stranded                    charter.Amount
 
 	// From the peer. Of the exports received, some are Waiting under a cap, and
-	// of those not received, some were RefusedEarly by a cancel request.
+	// of those not received, some were RefusedEarly by a cancel request. A region
+	// with very many gaps lists only some intervals, and counts the rest there too.
 	ExportsReceived, ControlsReceived Intervals
 	Imported, Refused                 Tally
 	Waiting, RefusedEarly             uint64

@@ -131,3 +131,18 @@ func TestAnInvitationOpensOneAccount(t *testing.T) {
 	s.rejected(s.skerry, enrol(signed.ID, charter.Key{1}), ledger.ErrInvitationUsed)
 	s.refused(s.skerry.AsRegistrars(order.Invite{Invitation: invitation.Key()}), ledger.AlreadyInvited)
 }
+
+func TestAnOfficerWhoHasChangedOfficeStillGetsAnOldAnswer(t *testing.T) {
+	s := tell(t)
+	treasurer := s.skerry.Treasury().Secret
+	s.ada.Pay(s.skerry.Treasury(), 5)
+	grant := s.skerry.Sign(charter.Treasury, order.Pay{To: s.ben.Address(), Amount: 5}, treasurer)
+	s.skerry.Submit(grant)
+	region := *s.Charter.Region(s.skerry.ID)
+	region.Treasurers, region.Registrars = region.Registrars[:1], []charter.Key{region.Registrars[1], treasurer.Key()}
+	s.takes(s.skerry, s.Amend(region), nil)
+	if _, replayed, err := s.skerry.Submit(grant); !replayed {
+		t.Errorf("a payment that was made is answered %v", err)
+	}
+	s.mayNotSpend(s.skerry.Treasury())
+}

@@ -80,8 +80,8 @@ func (l *Ledger) askTopUps(holder charter.AccountID) {
 	}
 }
 
-// endTopUp clears the way for another request. After a decline only the next
-// spend makes one, so that two idle regions do not ask and decline for ever.
+// endTopUp clears the way for another request. After a decline only a spend, or
+// a try at one, makes it, so that two idle regions do not ask and decline for ever.
 func (l *Ledger) endTopUp(from *peer, payer charter.AccountID, request uint64) (holder charter.AccountID, ended bool) {
 	holder, found := l.view.Visitor(charter.Address{Region: from.Region, Account: payer})
 	held := l.allowance(holder, from.Region)

@@ -167,3 +167,27 @@ func TestACapturedHolderGetsNoMoreThanTheTermsAllow(t *testing.T) {
 		t.Error("another region gave out a key to the treasury")
 	}
 }
+
+func TestAnEmptyPurseThatWasDeclinedAsksAgainWhenItCannotPay(t *testing.T) {
+	s := tell(t)
+	s.loadPurse(10)
+	s.Settle()
+	purse := s.ada.In(s.holm)
+	s.accepted(s.ada.Order(order.Standing{Region: s.holm.ID, Cap: 100, Low: 5, High: 30}))
+	s.accepted(s.ada.Pay(s.ben, 90))
+	s.accepted(purse.Pay(s.cai, 10))
+	s.Settle()
+	s.accepted(s.ben.Pay(s.ada, 50))
+	s.refused(purse.Pay(s.cai, 1), ledger.InsufficientFunds)
+	s.Settle()
+	s.has(purse, 30)
+}
+
+func TestAnAllowanceThatOvertakesALoadTopsUpOnceWithinItsCap(t *testing.T) {
+	s := tell(t)
+	s.loadPurse(20)
+	s.accepted(s.ada.Order(order.Standing{Region: s.holm.ID, Cap: 50, Low: 5, High: 20}))
+	s.Settle() // Control is taken in first.
+	s.has(s.ada.In(s.holm), 40)
+	s.has(s.ada, 60)
+}

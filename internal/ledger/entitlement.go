@@ -50,8 +50,12 @@ func (l *Ledger) entitledOnce(signed *order.Signed) bool {
 	if signed.Account != charter.Treasury {
 		return fromMember(signed.Body) && anySigner(signed, l.accounts[signed.Account].onceSpent)
 	}
-	serving := l.servingOfficers()
-	return anySigner(signed, func(key charter.Key) bool { return l.officers[key] && !slices.Contains(serving, key) })
+	for office, serving := range l.offices() {
+		if anySigner(signed, func(key charter.Key) bool { return l.officers[office][key] && !slices.Contains(serving, key) }) {
+			return true
+		}
+	}
+	return false
 }
 
 func fromMember(body order.Body) bool   { return body.Kind() < order.KindOpen }
@@ -91,17 +95,19 @@ func (l *Ledger) MayRead(account charter.AccountID, key charter.Key) bool {
 // home returns this region's entry in the charter, or nil before it is added.
 func (l *Ledger) home() *charter.Region { return l.charter.Region(l.summary.Region) }
 
-func (l *Ledger) servingOfficers() []charter.Key {
-	home := l.home()
-	if home == nil {
-		return nil
+// offices returns the keys of those who serve in each.
+func (l *Ledger) offices() (serving [3][]charter.Key) {
+	if home := l.home(); home != nil {
+		serving = [...][]charter.Key{l.charter.Trustees.Keys, home.Registrars, home.Treasurers}
 	}
-	return slices.Concat(l.charter.Trustees.Keys, home.Registrars, home.Treasurers)
+	return serving
 }
 
 func (l *Ledger) adopt(amended *charter.Charter) {
 	l.charter = amended
-	for _, key := range l.servingOfficers() {
-		l.officers[key] = true
+	for office, serving := range l.offices() {
+		for _, key := range serving {
+			l.officers[office][key] = true
+		}
 	}
 }

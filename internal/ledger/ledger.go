@@ -47,8 +47,8 @@ type Ledger struct {
 	balances []charter.Amount
 	closed   []bool // repeats Account.Closed, so that an import reads no Account
 
-	officers    map[charter.Key]bool // all who ever held an office here
-	invitations map[charter.Key]bool // used or not
+	officers    [3]map[charter.Key]bool // all who ever held each office here
+	invitations map[charter.Key]bool    // used or not
 	allowances  map[charter.AccountID][]Allowance
 	peers       []*peer // ascending by region
 
@@ -96,7 +96,7 @@ func broken(format string, args ...any) { panic(Broken(fmt.Sprintf(format, args.
 func Open(books Books, founding *charter.Charter, region charter.RegionID, balances []charter.Amount) (*Ledger, error) {
 	l := &Ledger{
 		books: books, view: View{books}, archive: archive{Reader: books},
-		officers:    map[charter.Key]bool{},
+		officers:    [...]map[charter.Key]bool{{}, {}, {}},
 		invitations: map[charter.Key]bool{},
 		allowances:  map[charter.AccountID][]Allowance{},
 	}

@@ -55,6 +55,9 @@ func (l *Ledger) Apply(now charter.Time, signed *order.Signed) (r Receipt, repla
 
 	l.now, receipt = now, Receipt{Time: now}
 	receipt.Number, receipt.Refusal = l.carryOut(&signed.Order)
+	if receipt.Refusal == InsufficientFunds {
+		l.askTopUps(signed.Account) // An empty purse has no spend to ask after.
+	}
 	if signed.Body.Kind() != order.KindEnrol { // A newcomer may not read the treasury.
 		receipt.Balance = l.balances[signed.Account]
 	}

@@ -47,16 +47,36 @@ func (l *Ledger) Statement(now charter.Time) *certificate.Statement {
 		broken("the balances do not add up to the region's holdings")
 	}
 	for _, p := range l.peers {
+		share := listedIntervals / len(kinds) / len(l.peers)
+		exports, unlisted := abridge(&p.received[certificate.Exports], share)
+		controls, _ := abridge(&p.received[certificate.Controls], share)
 		statement.Pairs = append(statement.Pairs, certificate.Pair{
 			Peer: p.Region, Generation: p.Generation, Halted: p.Halted(),
 			ExportsMade: p.sizes[certificate.Exports], ControlsMade: p.sizes[certificate.Controls],
 			Exported: p.Exported, Arrived: p.Delivered, Refunded: p.Refunded, Stranded: p.stranded(),
-			Imported: p.Imported, Refused: p.Refused, Waiting: p.Waiting, RefusedEarly: p.early,
-			ExportsReceived:  p.received[certificate.Exports].Clone(),
-			ControlsReceived: p.received[certificate.Controls].Clone(),
+			Imported: p.Imported, Refused: p.Refused, Waiting: p.Waiting, RefusedEarly: p.early + unlisted,
+			ExportsReceived: exports, ControlsReceived: controls,
 		})
 	}
 	return statement
+}
+
+// listedIntervals keeps a statement within a few hundred kilobytes, whatever gaps
+// couriers have left. One too large to open would stop every node that made it.
+const listedIntervals = 1 << 15
+
+// abridge keeps a set's first intervals, and its last, by which a statement is
+// known to be newer than another. What it leaves out is only sent again.
+func abridge(set *certificate.Intervals, most int) (kept certificate.Intervals, leftOut uint64) {
+	place, last := 0, set.Len()
+	for in := range set.All() {
+		if place++; place < max(most, 2) || place == last {
+			kept.Add(in)
+		} else {
+			leftOut += in.Len()
+		}
+	}
+	return kept, leftOut
 }
 
 // takeStatement learns what a peer has received, and need not be sent again. If
