@@ -92,6 +92,7 @@ type deep struct {
 
 	accounts []ledger.Account
 	balances []charter.Amount
+	keys     [][]charter.Key // that may spend each account at this point
 	issued   charter.Amount
 	unproved []move // since the last order, which must explain them
 	granted  map[allowance]charter.Amount
@@ -116,6 +117,7 @@ func newDeep(founding *charter.Charter, books Books) *deep {
 	d.accounts, d.balances = make([]ledger.Account, d.totals.Accounts), make([]charter.Amount, d.totals.Accounts)
 	for id := range d.accounts {
 		d.accounts[id], _ = view.Account(charter.AccountID(id))
+		d.keys = append(d.keys, purseKeys(&d.accounts[id]))
 	}
 	return d
 }
@@ -135,6 +137,8 @@ func (d *deep) checkPosting(p ledger.Posting) {
 	}
 	abroad := p.Counterparty.Region != d.report.Region
 	switch {
+	case p.Kind == ledger.KeyRevoked && abroad:
+		d.revoke(p.Account, func(key charter.Key) bool { return key.String() == p.Memo })
 	case p.Amount == 0:
 	case p.Kind == ledger.Imported, p.Kind == ledger.RefundReceived && abroad:
 		d.checkImport(p)

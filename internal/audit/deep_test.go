@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/audit"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
@@ -127,4 +128,50 @@ func backupOf(t *testing.T, kept *store.Store) *bytes.Reader {
 		t.Fatal(err)
 	}
 	return bytes.NewReader(backup.Bytes())
+}
+
+func TestTheDeepAuditAsksWhoHeldAKeyWhenItSigned(t *testing.T) {
+	resign := func(region *ledgertest.Region, secret *charter.Secret) {
+		last := &region.Books.Events[len(region.Books.Events)-1]
+		last.Order, _ = last.Order.Sign(secret)
+	}
+	for name, story := range map[string]func(n islands, phone *charter.Secret){
+		"before it was added": func(n islands, phone *charter.Secret) {
+			n.ada.Pay(n.cai, 1)
+			resign(n.skerry, phone)
+			n.ada.Order(order.AddKey{Key: phone.Key()})
+		},
+		"after it was revoked": func(n islands, phone *charter.Secret) {
+			n.ada.Order(order.AddKey{Key: phone.Key()})
+			n.skerry.Order(n.ada.Account, order.RevokeKey{Key: phone.Key()}, phone)
+			n.ada.Pay(n.cai, 1)
+			resign(n.skerry, phone)
+		},
+		"after a recovery": func(n islands, phone *charter.Secret) {
+			n.skerry.AsRegistrars(order.Recover{Account: n.ada.Account, Key: phone.Key()})
+			n.skerry.Order(n.ada.Account, order.Pay{To: n.cai.Address(), Amount: 1}, phone)
+			resign(n.skerry, n.ada.Secret)
+		},
+		"after its revocation reached a purse": func(n islands, phone *charter.Secret) {
+			n.ada.Order(order.AddKey{Key: phone.Key()})
+			n.ada.Order(order.LoadPurse{Region: 2, Amount: 5})
+			n.Settle()
+			n.holm.Order(n.ada.In(n.holm).Account, order.Pay{To: n.cai.Address(), Amount: 1}, phone)
+			n.ada.Order(order.RevokeKey{Key: phone.Key()})
+			n.Settle()
+			n.ada.In(n.holm).Pay(n.cai, 1)
+			resign(n.holm, phone)
+		},
+	} {
+		n := trade()
+		story(n, n.Secret("phone"))
+		var found []audit.Finding
+		for _, region := range n.Ledgers {
+			report, _ := audit.Deep(t.Context(), n.Founding, region.Books)
+			found = append(found, report.Findings...)
+		}
+		if !slices.Equal(codes(found), []audit.Code{audit.ForgedOrder}) {
+			t.Errorf("%s: the findings are %v, want one forged order", name, found)
+		}
+	}
 }

@@ -24,6 +24,7 @@ func (d *deep) checkOrder(signed *order.Signed, receipt ledger.Receipt) {
 	if receipt.Refusal == ledger.Accepted {
 		ordered = d.movesOf(&signed.Order)
 		d.noteTerms(&signed.Order)
+		d.followKeys(&signed.Order, receipt)
 	}
 	d.expect(ordered, "order "+signed.ID.String())
 }
@@ -86,17 +87,15 @@ func (d *deep) noteTerms(o *order.Order) {
 	}
 }
 
-// mayHaveSigned asks whether the signers had the right at any time. When they
-// had it is a matter of the log, on which all five nodes agree.
+// mayHaveSigned asks whether a member's key had the right at this point of the
+// history. Amendments have no place in it, so an officer's may have had it at any.
 func (d *deep) mayHaveSigned(signed *order.Signed) bool {
 	signers, kind := signed.Keys(), signed.Body.Kind()
 	switch {
 	case int(signed.Account) >= len(d.accounts):
 		return false
 	case signed.Account != charter.Treasury:
-		return kind < order.KindOpen && slices.ContainsFunc(d.accounts[signed.Account].Keys, func(held ledger.AccountKey) bool {
-			return !held.ReadOnly && slices.Contains(signers, held.Key)
-		})
+		return kind < order.KindOpen && charter.CountAmong(d.keys[signed.Account], signers) > 0
 	case kind == order.KindEnrol:
 		return slices.ContainsFunc(signers, func(key charter.Key) bool { return d.invited[key] })
 	}

@@ -1,0 +1,54 @@
+package audit
+
+import (
+	"slices"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/order"
+)
+
+// followKeys works out who may spend from the signed orders alone, so that a key
+// slipped into an account's row gives no right.
+func (d *deep) followKeys(o *order.Order, receipt ledger.Receipt) {
+	switch body := o.Body.(type) {
+	case order.Open:
+		for i, member := range body.Members {
+			d.entrust(charter.AccountID(receipt.Number)+charter.AccountID(i), member.Key)
+		}
+	case order.Enrol:
+		d.entrust(charter.AccountID(receipt.Number), body.Key)
+	case order.AddKey:
+		if !body.ReadOnly {
+			d.entrust(o.Account, body.Key)
+		}
+	case order.RevokeKey:
+		d.revoke(o.Account, func(key charter.Key) bool { return key == body.Key })
+	case order.Recover:
+		d.revoke(body.Account, func(charter.Key) bool { return true })
+		d.entrust(body.Account, body.Key)
+	}
+}
+
+// purseKeys returns all that a travel purse ever had. They come from its home by
+// no order of this region's, so only their revocations are followed.
+func purseKeys(account *ledger.Account) (keys []charter.Key) {
+	if account.Visitor() {
+		for _, held := range account.Keys {
+			keys = append(keys, held.Key)
+		}
+	}
+	return keys
+}
+
+func (d *deep) entrust(account charter.AccountID, key charter.Key) {
+	if int(account) < len(d.keys) {
+		d.keys[account] = append(d.keys[account], key)
+	}
+}
+
+func (d *deep) revoke(account charter.AccountID, which func(charter.Key) bool) {
+	if int(account) < len(d.keys) {
+		d.keys[account] = slices.DeleteFunc(d.keys[account], which)
+	}
+}
