@@ -96,7 +96,7 @@ func TestAnOperatorCanGiveNoOrder(t *testing.T) {
 			order.Pay{To: r.at(bob), Amount: 1}, order.AddKey{Key: r.officers.Operator.Key()},
 			order.Recover{Account: alice, Key: r.officers.Operator.Key()}, order.Issue{Number: 2, Amount: 1},
 		} {
-			refused(r.operator.Send(r.ctx, account, order.NewID(), body))(t, client.CodeNotEntitled)
+			refused(r.operator.Once().Send(r.ctx, account, order.NewID(), body))(t, client.CodeNotEntitled)
 		}
 	}
 }
@@ -109,7 +109,7 @@ func TestRevokingAKeyEndsItsPassAndItsFeedAtOnce(t *testing.T) {
 	for node := range charter.RegionSize {
 		must(bookkeeper.Pin(node).Account(r.ctx, alice))(t)
 	}
-	refused(bookkeeper.Send(r.ctx, alice, order.NewID(), order.Pay{To: r.at(bob), Amount: 1}))(t, client.CodeNotEntitled)
+	refused(bookkeeper.Once().Send(r.ctx, alice, order.NewID(), order.Pay{To: r.at(bob), Amount: 1}))(t, client.CodeNotEntitled)
 
 	var ended error
 	for line, err := range bookkeeper.Feed(r.ctx, alice, 1) {

@@ -92,7 +92,7 @@ func TestRegistrarsRecoverFreezeAndCloseInPlainSight(t *testing.T) {
 	r := start(t)
 	secret, registrars := charter.NewSecret(), r.officers.Registrars
 	phone, recovery := r.client.As(secret), order.Recover{Account: alice, Key: secret.Key()}
-	refused(r.client.Send(r.ctx, charter.Treasury, order.NewID(), recovery, registrars[0]))(t, client.CodeNotEntitled)
+	refused(r.client.Once().Send(r.ctx, charter.Treasury, order.NewID(), recovery, registrars[0]))(t, client.CodeNotEntitled)
 	r.decree(recovery, registrars...)
 	refused(r.as(alice).Account(r.ctx, alice))(t, client.CodeForbidden)
 

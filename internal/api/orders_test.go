@@ -2,6 +2,7 @@ package api_test
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"maps"
@@ -10,6 +11,7 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/node/nodetest"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -150,6 +152,38 @@ func TestWithoutAMajorityNothingIsRefusedOrRead(t *testing.T) {
 	if receipt := must(r.client.Submit(r.ctx, payment))(t); receipt.Balance != opening-1 {
 		t.Errorf("afterwards: %+v", receipt)
 	}
+}
+
+// A leader that has just lost its majority puts an order in its log, and commits
+// it when the majority is back.
+func TestAnOrderThatIsAppliedLateWasNeverCalledBusy(t *testing.T) {
+	r := start(t)
+	nodetest.Eventually(t, "an order that is applied late", func(context.Context) bool {
+		leader := r.Any().Leader()
+		if leader == 0 {
+			return false
+		}
+		var absent []charter.NodeID
+		for id := range r.Nodes {
+			if id != leader && len(absent) < 3 {
+				absent = append(absent, id)
+			}
+		}
+		payment := r.Sign(alice, order.Pay{To: r.at(bob), Amount: 1}, r.Member(alice))
+		through := r.client.Pin(int(leader - 1)).Once()
+		for _, id := range absent {
+			r.crash(id)
+		}
+		_, first := through.Submit(r.ctx, payment)
+		for _, id := range absent {
+			r.restart(id)
+		}
+		late := must(r.client.Submit(r.ctx, payment))(t).Replayed
+		if late && !errors.Is(first, client.ErrUnknown) {
+			t.Errorf("it was applied, having been answered %v", first)
+		}
+		return late
+	})
 }
 
 func FuzzOnlyASignedRequestMovesMoney(f *testing.F) {

@@ -2,9 +2,11 @@ package node
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -16,7 +18,7 @@ const (
 	payerOrdersInFlight = maxOrdersInFlight / 8
 	payerBytesInFlight  = maxBytesInFlight / 8
 
-	// A refusal is remembered for ever, so each payer has a budget of refused
+	// A refusal is remembered for ever, so each key has a budget of refused
 	// bytes, about 400 payments' worth, which refills slowly. Past it only
 	// payments that the balance covers get in, and past twice that, nothing.
 	refusalBudgetBytes   = 64 << 10
@@ -28,15 +30,26 @@ const (
 // officers who give orders in the treasury's name.
 type payer struct {
 	account charter.AccountID
-	officer [8]byte
+	key     [8]byte
 }
 
 func payerOf(signed *order.Signed) payer {
-	who := payer{account: signed.Account}
-	if signed.Account == charter.Treasury && len(signed.Signers) > 0 {
-		who.officer = [8]byte(signed.Signers[0].Key[:])
+	if signed.Account != charter.Treasury {
+		return payer{account: signed.Account}
 	}
-	return who
+	return signerOf(signed)
+}
+
+// signerOf tells an account's keys apart. Anyone can add a signature by a fresh
+// key, so orders with several are told apart only by the office that gives them.
+func signerOf(signed *order.Signed) payer {
+	switch kind := signed.Body.Kind(); {
+	case kind == order.KindEnrol:
+		return payer{signed.Account, [8]byte(signed.ID[:])} // The invitation decides the id.
+	case len(signed.Signers) != 1:
+		return payer{signed.Account, [8]byte{byte(kind / order.KindOpen)}}
+	}
+	return payer{signed.Account, [8]byte(signed.Signers[0].Key[:])}
 }
 
 type load struct{ orders, bytes int }
@@ -47,11 +60,16 @@ type admission struct {
 	mu       sync.Mutex
 	total    load
 	inFlight map[payer]load
-	refused  map[payer]int // bytes
+	// refused is in bytes, and by key, so that a thief cannot spend the budget of
+	// the device that would revoke the stolen one.
+	refused map[payer]int
+	// besieged payers are vetted for this much longer. sieges counts them.
+	besieged map[payer]time.Duration
+	sieges   atomic.Int64
 }
 
 func newAdmission() *admission {
-	return &admission{inFlight: map[payer]load{}, refused: map[payer]int{}}
+	return &admission{inFlight: map[payer]load{}, refused: map[payer]int{}, besieged: map[payer]time.Duration{}}
 }
 
 // enter reports whether the order may go ahead. If so, leave must follow.
@@ -60,7 +78,7 @@ func (a *admission) enter(signed *order.Signed, covered bool) bool {
 	who := payerOf(signed)
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	held, refused := a.inFlight[who], a.refused[who]
+	held, refused := a.inFlight[who], a.refused[signerOf(signed)]
 	switch {
 	case a.total.orders >= maxOrdersInFlight || a.total.bytes >= maxBytesInFlight:
 		return false
@@ -74,23 +92,30 @@ func (a *admission) enter(signed *order.Signed, covered bool) bool {
 	return true
 }
 
-// leave gives back an order's room. refused says that it left a new refusal on disk.
-func (a *admission) leave(signed *order.Signed, refused bool) {
+// leave gives back an order's room, and learns from its answer.
+func (a *admission) leave(signed *order.Signed, answer *Answer) {
 	who := payerOf(signed)
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.total = load{a.total.orders - 1, a.total.bytes - signed.Size()}
-	if held := a.inFlight[who]; held.orders > 1 {
+	held := a.inFlight[who]
+	if held.orders > 1 {
 		a.inFlight[who] = load{held.orders - 1, held.bytes - signed.Size()}
 	} else {
 		delete(a.inFlight, who)
 	}
-	if refused {
-		a.refused[who] += signed.Size()
+	switch {
+	case anyoneCouldSend(answer):
+		if held.orders > payerOrdersInFlight/2 || held.bytes > payerBytesInFlight/2 {
+			a.besieged[who] = siege
+			a.sieges.Store(int64(len(a.besieged)))
+		}
+	case answer.Err == nil && answer.Receipt.Refusal != ledger.Accepted:
+		a.refused[signerOf(signed)] += signed.Size()
 	}
 }
 
-// refill credits every payer's budget of refusals for time that has passed.
+// refill credits every budget of refusals, and ends sieges, as time passes.
 func (a *admission) refill(elapsed time.Duration) {
 	forgiven := int(elapsed.Seconds() * refusalRefillPerSec)
 	a.mu.Lock()
@@ -102,4 +127,10 @@ func (a *admission) refill(elapsed time.Duration) {
 			delete(a.refused, who)
 		}
 	}
+	for who := range a.besieged {
+		if a.besieged[who] -= elapsed; a.besieged[who] <= 0 {
+			delete(a.besieged, who)
+		}
+	}
+	a.sieges.Store(int64(len(a.besieged)))
 }

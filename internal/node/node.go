@@ -53,6 +53,7 @@ type Node struct {
 	peers  *peers
 
 	admission  *admission
+	vetting    vetting
 	requests   chan *request
 	unanswered atomic.Int64 // requests that have been proposed
 	answered   signal       // whenever that falls
@@ -95,6 +96,7 @@ func open(config Config, heard *charter.Charter) (*Node, error) {
 		config:    config,
 		log:       config.logger(),
 		admission: newAdmission(),
+		vetting:   vetting{turn: make(chan struct{}, 1)},
 		requests:  make(chan *request, maxOrdersInFlight),
 		importing: make(chan struct{}, importsAtOnce),
 	}

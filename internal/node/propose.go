@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"kestrelsound.coop/islandline/internal/consensus"
-	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -107,9 +106,8 @@ func (n *Node) verifyAndPropose(requests []*request, signatures *signatureChecke
 func (n *Node) answer(requests []*request, answers []Answer) {
 	for _, request := range requests {
 		request.answers, answers = answers[:len(request.orders)], answers[len(request.orders):]
-		for i, answer := range request.answers {
-			refused := answer.Err == nil && !answer.Replayed && answer.Receipt.Refusal != ledger.Accepted
-			n.admission.leave(request.orders[i], refused)
+		for i, signed := range request.orders {
+			n.admission.leave(signed, &request.answers[i])
 		}
 		close(request.done)
 	}

@@ -20,7 +20,9 @@ type request struct {
 // returns when their outcomes are on a majority of the region's disks.
 func (n *Node) Submit(ctx context.Context, orders ...*order.Signed) []Answer {
 	answers := make([]Answer, len(orders))
-	requests := n.admit(orders, n.screen(ctx, orders, answers), answers)
+	covered := n.screen(ctx, orders, answers)
+	n.vet(ctx, orders, answers)
+	requests := n.admit(orders, covered, answers)
 	for _, request := range requests {
 		n.requests <- request // It has room for all that admission lets in.
 	}
@@ -40,11 +42,15 @@ func (n *Node) Submit(ctx context.Context, orders ...*order.Signed) []Answer {
 func (n *Node) await(ctx context.Context, done <-chan struct{}) bool {
 	select {
 	case <-done:
-		return true
 	case <-ctx.Done():
 	case <-n.life.Done():
 	}
-	return false
+	select {
+	case <-done: // It counts even if time is up too.
+		return true
+	default:
+		return false
+	}
 }
 
 // screen rejects, before any signature is checked, orders whose signers have no
@@ -88,7 +94,7 @@ func (n *Node) screen(ctx context.Context, orders []*order.Signed, answers []Ans
 func (n *Node) admit(orders []*order.Signed, covered []bool, answers []Answer) (requests []*request) {
 	var open *request
 	for place, signed := range orders {
-		if answers[place].Err != nil {
+		if answers[place].Err != nil || answers[place].Replayed {
 			continue
 		}
 		if !n.admission.enter(signed, covered[place]) {

@@ -1,0 +1,91 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/store"
+	"kestrelsound.coop/islandline/order"
+)
+
+// An order takes its payer's room before its signature is checked, since checks
+// are cheap only in batches. So whoever has seen one of a member's orders could
+// fill that room with forgeries or copies. A payer whose room has been filled so
+// is besieged, and for a while its orders are vetted singly before they get any.
+const (
+	siege = 10 * time.Second
+	// maxAwaitingVetting bounds the orders of batches. A lone order may always wait.
+	maxAwaitingVetting = 8192
+)
+
+type vetting struct {
+	turn    chan struct{} // one order at a time, so that requests take turns
+	waiting atomic.Int64
+}
+
+// anyoneCouldSend reports whether an order with this answer needed no key that
+// can spend today.
+func anyoneCouldSend(answer *Answer) bool {
+	return answer.Replayed || errors.Is(answer.Err, order.ErrSignature) || errors.Is(answer.Err, ledger.ErrNotEntitled)
+}
+
+func (a *admission) isBesieged(signed *order.Signed) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.besieged[payerOf(signed)] > 0
+}
+
+// vet answers those orders of besieged payers that deserve no room.
+func (n *Node) vet(ctx context.Context, orders []*order.Signed, answers []Answer) {
+	if n.admission.sieges.Load() == 0 {
+		return
+	}
+	crowded := n.vetting.waiting.Add(int64(len(orders))) > maxAwaitingVetting && len(orders) > 1
+	defer n.vetting.waiting.Add(-int64(len(orders)))
+	for i, signed := range orders {
+		switch {
+		case answers[i].Err != nil || !n.admission.isBesieged(signed):
+		case crowded:
+			answers[i].Err = ErrBusy
+		default:
+			answers[i] = n.vetInTurn(ctx, signed)
+		}
+	}
+}
+
+// vetInTurn returns the zero Answer if the order should go on. It asks no other
+// node: a receipt, like a revocation, is true for ever once any node has it.
+func (n *Node) vetInTurn(ctx context.Context, signed *order.Signed) (answer Answer) {
+	select {
+	case n.vetting.turn <- struct{}{}:
+		defer func() { <-n.vetting.turn }()
+	case <-ctx.Done():
+		return Answer{Err: ErrBusy}
+	}
+	if err := signed.Verify(); err != nil {
+		return Answer{Err: err}
+	}
+	failed := n.Store.View(func(view *store.View) error {
+		if receipt, original, known := view.Receipt(signed.Account, signed.ID); known && original.Same(signed) {
+			answer = Answer{Receipt: receipt, Replayed: true}
+		} else if account, _ := view.Account(signed.Account); hasRevokedSigner(account, signed) {
+			answer.Err = ErrBusy // Only the log can say that it was never carried out.
+		}
+		return nil
+	})
+	if failed != nil {
+		return Answer{Err: ErrBusy}
+	}
+	return answer
+}
+
+func hasRevokedSigner(account ledger.Account, signed *order.Signed) bool {
+	signers := signed.Keys()
+	return slices.ContainsFunc(account.Keys, func(held ledger.AccountKey) bool {
+		return held.Revoked && slices.Contains(signers, held.Key)
+	})
+}
