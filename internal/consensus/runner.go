@@ -89,6 +89,8 @@ func (r *Runner) open() (err error) {
 	if r.disk, err = OpenDisk(config.Disk, rand.Uint64()|1, config.Machine.Bookmark()); err != nil {
 		return err
 	}
+	// Each node has its own period, so that slow disks seldom flush together.
+	config.Tuning.FlushBytes = cmp.Or(config.Tuning.FlushBytes, 24<<20+rand.N(16<<20))
 	r.core, err = NewCore(CoreConfig{
 		ID: config.ID, Disk: r.disk, Applier: r.applier, Tuning: config.Tuning, Logger: config.Logger,
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),

@@ -1,11 +1,15 @@
 package store
 
-import "sync"
+import (
+	"math/rand/v2"
+	"sync"
+)
 
 // flushes follows the commits from memory to the disk.
 type flushes struct {
 	mu        sync.Mutex
 	unflushed int     // bytes committed since the last flush began
+	early     int     // how much sooner than usual the next is due
 	running   []flush // oldest first, which is also how they finish
 	durable   uint64
 }
@@ -93,7 +97,10 @@ func (s *Store) startFlush(beyond int) (running []flush) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.collect(s.disk)
-	if f.unflushed <= beyond {
+	if f.early == 0 && s.config.Memory.sizes().scatter > 0 {
+		f.early = 1 + rand.N(s.config.Memory.sizes().scatter)
+	}
+	if f.unflushed <= max(0, beyond-f.early) {
 		return f.running
 	}
 	index := s.Applied().Index // Read first: the flush covers at least this.
@@ -101,6 +108,6 @@ func (s *Store) startFlush(beyond int) (running []flush) {
 	if err != nil {
 		s.disk.fail(err)
 	}
-	f.unflushed, f.running = 0, append(f.running, flush{index, done})
+	f.unflushed, f.early, f.running = 0, 0, append(f.running, flush{index, done})
 	return f.running
 }

@@ -23,6 +23,9 @@ const (
 type sizes struct {
 	// flushBytes of commits start a flush, which bounds the replay after a crash.
 	flushBytes int
+	// scatter is the most by which a flush comes early, by chance. Replicas write
+	// the same bytes, and on slow disks five flushes at once stall every commit.
+	scatter int
 	// backlog is how many flushes may be unfinished before Apply waits.
 	backlog int
 	// memtable has room to spare, so that Pebble rarely flushes unasked.
@@ -37,7 +40,7 @@ type sizes struct {
 
 func (m Memory) sizes() sizes {
 	return [...]sizes{
-		Full:  {flushBytes: 32 << 20, backlog: 4, memtable: 64 << 20, cache: 256 << 20, sieve: 64 << 20, file: 32 << 20},
+		Full:  {flushBytes: 32 << 20, scatter: 16 << 20, backlog: 4, memtable: 64 << 20, cache: 256 << 20, sieve: 64 << 20, file: 32 << 20},
 		Small: {flushBytes: 2 << 20, backlog: 2, memtable: 4 << 20, cache: 12 << 20, sieve: 512 << 10, file: 8 << 20},
 		Tiny:  {flushBytes: 64 << 10, backlog: 0, memtable: 4 << 20, cache: 1 << 20, sieve: 2 << 10, file: 64 << 10},
 	}[m]
