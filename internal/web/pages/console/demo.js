@@ -35,8 +35,8 @@ export function demoPanel(network) {
       "ol.tour",
       step("Open the market", "Local payments begin.", async () => openMarket(network, locals.at(-1))),
       stranger && [
-        step("Cut the link", "A storm. The market carries on.", () => control("cut", here)),
-        step(`Pay ${capital(stranger.region)}`, "The money waits as an export.", payAcross),
+        step("Cut the link", "The market carries on.", () => control("cut", here)),
+        step(`Pay ${capital(stranger.region)}`, "The money has to wait.", payAcross),
         step("Sail the boat", "A drive delivers it, once.", () => control("boat")),
       ],
       step("Kill the leader", "Another node takes over.", () => control("kill", here)),

@@ -19,14 +19,16 @@ function overview({ network, keys }, _, signal) {
   const drawn = (element, draw) => live(element, watch, signal, () => watch.status && draw(watch));
   const panel = (name, draw) => h("section.card.stack", h("h2", name), drawn(h("div.stack"), draw));
   const scrolling = (label, draw) => drawn(h("div.scroll", { tabindex: 0, role: "group", "aria-label": label }), draw);
+  const map = scrolling("Map", chart);
+  new ResizeObserver(() => (map.scrollLeft = (map.scrollWidth - map.clientWidth) / 2)).observe(map);
   return [
     title,
+    network.demo && demoPanel(network),
     live(h("div.stack", { role: "status" }), watch, signal, () => alarms(watch)),
     drawn(h("dl.tiles"), summary),
-    network.demo && demoPanel(network),
     h(
       "div.board",
-      h("section.card.chart", h("h2", "The islands"), scrolling("Map", chart), legend()),
+      h("section.card.chart", h("h2", "The islands"), map, legend()),
       h(
         "div.stack",
         panel("This region's nodes", nodes),

@@ -10,6 +10,8 @@ export function chart({ network, status, peers }) {
   const { places, height, size } = layOut(peers.length);
   const middle = { x: width / 2, y: height / 2 - 10 };
   const placed = peers.map((peer, i) => ({ ...peer, x: middle.x + places[i].x, y: middle.y + places[i].y }));
+  const heard = (peer) => (peer.last_heard ? `heard ${contact(peer, status.time)}` : "never heard");
+  const caption = (peer) => (["linked", "halted"].includes(peer.state) ? peer.state : heard(peer));
   const linked = peers.filter(({ state }) => state === "linked").length;
   return svg(
     "svg.map",
@@ -20,10 +22,14 @@ export function chart({ network, status, peers }) {
       "aria-label": `${linked} of ${peers.length} islands are linked. The table of links gives each.`,
     },
     placed.map((peer) => course(middle, peer)),
-    placed.map((peer) =>
-      island(peer, size, peer.state, peer.title, contact(peer, status.time), peer.pending_amount + peer.inbound),
+    placed.map((peer) => island(peer, size, peer.state, peer.title, caption(peer), peer.pending_amount + peer.inbound)),
+    island(
+      { ...middle, name: network.here.name },
+      size * 1.2 + 8,
+      "here",
+      network.here.title,
+      size > 20 && "You are here",
     ),
-    island({ ...middle, name: network.here.name }, size * 1.2 + 8, "here", network.here.title, "You are here"),
   );
 }
 
@@ -40,7 +46,7 @@ function layOut(count) {
       x: 300 * Math.cos(angle(i)),
       y: 190 * Math.sin(angle(i)) - 10,
     }));
-    return { places, height: 560, size: count <= 4 ? 42 : 28 };
+    return { places, height: count <= 2 ? 420 : 600, size: count <= 4 ? 48 : 28 };
   }
   const cells = [];
   for (let row = -count; row <= count; row++) {
@@ -53,7 +59,7 @@ function layOut(count) {
     .sort((a, b) => distance(a) - distance(b))
     .slice(0, count)
     .sort((a, b) => bearing(a) - bearing(b));
-  return { places, height: 2 * Math.max(...places.map(({ y }) => Math.abs(y))) + 110, size: 15 };
+  return { places, height: 2 * Math.max(...places.map(({ y }) => Math.abs(y))) + 124, size: 15 };
 }
 
 function course(from, to) {
@@ -61,15 +67,9 @@ function course(from, to) {
   return svg(`path.course.${to.state}`, { d: `M${from.x} ${from.y}Q${bend.x} ${bend.y} ${to.x} ${to.y}` });
 }
 
-function island({ x, y, name }, size, state, title, heard, inFlight) {
+function island({ x, y, name }, size, state, title, caption, inFlight) {
   const crowded = size < 28;
-  const [first, step] = crowded ? [size + 14, 15] : [size + 26, 19];
-  const caption = {
-    linked: !crowded && "Linked",
-    halted: "Halted",
-    here: !crowded && heard,
-    apart: heard === "never" ? "never heard" : heard,
-  }[state];
+  const [first, step] = crowded ? [size + 14, 15] : [size + 32, 21];
   return svg(
     `g.island.${state}`,
     { transform: `translate(${x} ${y})` },

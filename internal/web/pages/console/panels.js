@@ -8,7 +8,7 @@ import { count, plural, sentence, span } from "/lib/words.js";
 
 const total = (items, name) => items.reduce((sum, item) => sum + item[name], 0);
 
-/** A follower hears only its leader, so a node is up if it answers us or if the best informed node hears it. */
+/** A node is up if it answers us or if the best informed node hears it. */
 function members({ status, answering }) {
   return (status.nodes ?? []).map((node) => {
     const own = answering.find((other) => other.node === node.id);
@@ -26,6 +26,8 @@ export function alarms(watch) {
   }
   return [
     watch.status.waiting_for && note("bad", h("b", "Payments are waiting. "), sentence(watch.status.waiting_for)),
+    watch.secondHand &&
+      note("plain", "Only the leader knows which links are up, and it is not answering this console."),
     [...raised].map(([detail, { code, nodes }]) =>
       note("bad", h("b", sentence(detail)), ` Alarm ${code}, on node ${nodes.join(", ")}: see the runbook.`),
     ),
@@ -42,7 +44,7 @@ export function summary(watch) {
   const payments = watch.silent ? "Unknown" : status.fenced ? "Read-only" : status.ready ? "Working" : "Waiting";
   return [
     tile("Payments", payments, `${up.length} of ${members(watch).length} nodes up`),
-    tile("Links", `${linked.length} of ${peers.length}`, "islands linked now"),
+    tile("Links", watch.secondHand ? "Unknown" : `${linked.length} of ${peers.length}`, "islands linked now"),
     tile(
       "Pending exports",
       money.digits(total(peers, "pending_amount")),
@@ -107,7 +109,7 @@ export function flood({ backlog, floodStart, status }) {
     h(
       "p.aside",
       `${count(done)} of ${count(done + backlog.left)} since this console saw it begin`,
-      rate && `, at ${count(rate)} a second`,
+      rate >= 1 && `, at ${count(rate)} a second`,
     ),
     ever,
   ];
@@ -128,9 +130,10 @@ export function stuck({ peers, status }) {
   ];
 }
 
-export function audit({ report }) {
+export function audit({ report, status }) {
   if (!report) return h("p.aside", "Reading the statements…");
   const late = report.regions.filter(({ missing, stale }) => missing || stale).length;
+  const oldest = Math.min(...report.regions.map(({ made }) => made || Infinity));
   let verdict = note(
     "wait",
     `Not exact yet: waiting for ${late ? plural(late, "newer statement") : "newer statements"}.`,
@@ -145,12 +148,18 @@ export function audit({ report }) {
       ["In flight", money.digits(report.in_flight)],
       ["Booked as lost", report.loss && money.digits(report.loss)],
       ["Difference", money.digits(report.difference)],
+      ["Oldest statement", oldest < Infinity && `${span(status.time - oldest)} ago`],
     ),
   ];
 }
 
 export function peers({ peers, status }) {
-  const states = { halted: ["bad", "Halted"], apart: ["wait", "No link"], linked: ["good", "Linked"] };
+  const states = {
+    halted: ["bad", "Halted"],
+    apart: ["wait", "No link"],
+    unknown: ["plain", "Unknown"],
+    linked: ["good", "Linked"],
+  };
   const urgency = ({ state }) => Object.keys(states).indexOf(state);
   const amount = (value) => (value ? money.digits(value) : "–");
   const row = (peer) => [

@@ -45,6 +45,11 @@ export class Watch extends EventTarget {
     return !this.answering.length && Date.now() - this.#began > staleAfter;
   }
 
+  /** True if there is a leader, and the status is not its own. */
+  get secondHand() {
+    return this.status.leader !== 0 && this.status.leader !== this.status.node;
+  }
+
   /** Each other region, with how its link stands and the value in flight either way. */
   get peers() {
     const { here, regions } = this.network;
@@ -60,7 +65,7 @@ export class Watch extends EventTarget {
           decided: 0,
           ...this.status.peers?.find(({ id }) => id === region.id),
         };
-        const state = peer.halted ? "halted" : peer.linked ? "linked" : "apart";
+        const state = peer.halted ? "halted" : peer.linked ? "linked" : this.secondHand ? "unknown" : "apart";
         return { ...peer, title: region.title, name: region.name, state, inbound: Math.max(0, flight(region, here)) };
       });
   }
@@ -72,10 +77,12 @@ export class Watch extends EventTarget {
   }
 
   #sample() {
-    const highest = (name) => Math.max(0, ...this.answering.map((status) => status[name] ?? 0));
-    const sample = this.answering.length
-      ? { rate: highest("payments_per_second"), p99: highest("p99_ms") || undefined }
-      : {};
+    // A node that is catching up counts old payments as new, so only the best informed one's rate is the region's.
+    const [rate, p99] = [
+      this.status?.payments_per_second ?? 0,
+      Math.max(0, ...this.answering.map(({ p99_ms = 0 }) => p99_ms)),
+    ];
+    const sample = this.answering.length ? { rate, p99: p99 || undefined } : {};
     this.samples = [...this.samples.slice(1 - samplesKept), sample];
   }
 

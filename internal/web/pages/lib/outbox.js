@@ -9,6 +9,16 @@ const keepDecided = 90 * 24 * 3600 * 1000;
 // These depend on the moment, and so say nothing about an earlier attempt that went unanswered.
 const passing = ["unknown_account", "not_entitled", "fenced"];
 
+// Once a second page has taken an order up, neither knows of all the attempts at it.
+const resumed = (entry) => ({ ...entry, resumed: true });
+
+function decide(entry, reply, unanswered) {
+  if (entry.state !== "unknown") return entry;
+  if (!reply.answer) return { ...entry, state: "done", receipt: reply };
+  const final = reply.receipt || !passing.includes(reply.code) || !(unanswered || entry.resumed);
+  return final ? { ...entry, state: "refused", why: reply.message } : entry;
+}
+
 /** An entry is { id, address, bytes, about, made, state }. Its state is "unknown", then "done" or "refused" for good. */
 export class Outbox extends EventTarget {
   #entries = new Map();
@@ -21,9 +31,9 @@ export class Outbox extends EventTarget {
     outbox.#network = network;
     outbox.#prefix = `order/${address}/`;
     for (const entry of await network.shelf.under(outbox.#prefix)) {
-      const forgotten = entry.state !== "unknown" && entry.made < Date.now() - keepDecided;
-      if (forgotten) await network.shelf.put(outbox.#prefix + entry.id, undefined);
-      else outbox.#take(entry);
+      if (entry.state === "unknown") outbox.#take(await outbox.#change(entry.id, resumed));
+      else if (entry.made > Date.now() - keepDecided) outbox.#take(entry);
+      else await outbox.#change(entry.id, () => undefined);
     }
     return outbox;
   }
@@ -44,36 +54,34 @@ export class Outbox extends EventTarget {
   async give(account, id, body, about) {
     const bytes = await signOrder(account, id, body);
     const fresh = { id, address: account.address, bytes, about, made: Date.now(), state: "unknown" };
-    const entry = await this.#network.shelf.update(this.#prefix + id, (saved) => saved ?? fresh);
-    if (!this.#entries.has(id)) this.#take(entry, entry === fresh);
+    const entry = await this.#change(id, (saved) => (saved ? resumed(saved) : fresh));
+    if (!this.#entries.has(id)) this.#take(entry);
   }
 
-  #take(entry, neverSent) {
+  #take(entry) {
     this.#note(entry);
-    // One tab sends at a time, or `neverSent` might not be true.
-    if (entry.state === "unknown") navigator.locks.request(this.#prefix + entry.id, () => this.#send(entry, neverSent));
+    if (entry.state === "unknown") this.#send(entry);
   }
 
-  async #send({ id }, neverSent) {
-    const { shelf } = this.#network;
-    let entry = await shelf.get(this.#prefix + id);
+  async #send(entry) {
     const { region } = this.#network.locate(entry.address);
-    for (let attempts = 0, doubt = !neverSent; entry.state === "unknown"; attempts++) {
-      try {
-        entry = { ...entry, state: "done", receipt: await region.attempt("/v1/orders", { body: entry.bytes }) };
-      } catch ({ answer, code, receipt, message }) {
-        if (answer === "refused" && (receipt || !doubt || !passing.includes(code))) {
-          entry = { ...entry, state: "refused", code, why: message };
-        } else {
-          doubt ||= answer !== "busy";
-          this.#note({ ...entry, why: message });
-          await sleep(Math.min(100 * 1.3 ** attempts, 5000));
-        }
+    for (let attempts = 0, unanswered = false; ; attempts++) {
+      const reply = await region.attempt("/v1/orders", { body: entry.bytes }).catch((problem) => problem);
+      unanswered ||= reply.answer === "unknown";
+      if (!reply.answer || reply.answer === "refused") {
+        // Should the disk fail here, a later start sends the order again and gets the same answer.
+        entry = await this.#change(entry.id, (saved = entry) => decide(saved, reply, unanswered)).catch(() =>
+          decide(resumed(entry), reply),
+        );
+        if (entry.state !== "unknown") return this.#note(entry);
       }
+      this.#note({ ...entry, why: reply.message });
+      await sleep(Math.min(100 * 1.3 ** attempts, 5000));
     }
-    // Should this fail, the order is sent again at the next start and gets the same answer.
-    await shelf.put(this.#prefix + id, entry).catch(console.warn);
-    this.#note(entry);
+  }
+
+  #change(id, change) {
+    return this.#network.shelf.update(this.#prefix + id, change);
   }
 
   #note(entry) {

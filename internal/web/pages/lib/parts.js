@@ -53,6 +53,12 @@ export function figure(amount) {
   return h("p.figure", money.digits(amount), " ", h("small", money.code()));
 }
 
+/** A memo, with a till's reference set back. It cannot reorder the text around it. */
+export function memoText(memo) {
+  const [, words, reference] = /^(.*?)(#[0-9a-f]{8})?$/s.exec(memo);
+  return h("bdi", words, reference && h("small.reference", reference));
+}
+
 /** A list of [term, value], leaving out those with no value. */
 export function facts(...pairs) {
   return h(

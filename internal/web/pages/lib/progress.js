@@ -1,6 +1,7 @@
 // The screens that follow an order, and an export, to their ends.
 
 import { h, live, show } from "/lib/dom.js";
+import * as money from "/lib/money.js";
 import * as orders from "/lib/orders.js";
 import { facts, figure, form, heading, note, verdict } from "/lib/parts.js";
 import { link, replace } from "/lib/router.js";
@@ -11,13 +12,20 @@ import { capital, moment, sentence } from "/lib/words.js";
  * A form whose order has its id from the moment it is drawn. `compose` makes [account, body, about] of the fields, where
  * about is { title, done, amount, facts }, and may name an export to go on to. Back never returns to the form.
  */
-export function orderForm({ outbox }, { id = orders.newID(), compose }, ...children) {
+export function orderForm({ outbox }, { id = visitID(), compose }, ...children) {
+  if (outbox.get(id)) replace("order", { id }); // The page was reloaded just as the order was saved.
   async function give(fields) {
     const [account, body, about] = compose(fields);
     await outbox.give(account, id, body, about);
     replace("order", { id });
   }
   return form(give, ...children);
+}
+
+// The browser keeps this through a reload, and drops it on leaving the screen.
+function visitID() {
+  if (!history.state?.order) history.replaceState({ order: orders.newID() }, "");
+  return history.state.order;
 }
 
 export function orderScreen({ outbox }, { id }, signal) {
@@ -55,7 +63,11 @@ export function orderScreen({ outbox }, { id }, signal) {
 /** Reminds the member of orders that have no answer yet. */
 export function undecided({ outbox }, signal) {
   const reminder = ({ id, about }) =>
-    note("wait", h("a", { href: link("order", { id }) }, about.title), " is not confirmed yet. Do not do it again.");
+    note(
+      "wait",
+      h("a", { href: link("order", { id }) }, about.title, about.amount && ` of ${money.format(about.amount)}`),
+      " is not confirmed yet. Do not do it again.",
+    );
   return live(h("div.stack", { role: "status" }), outbox, signal, () => outbox.undecided.map(reminder));
 }
 

@@ -3,7 +3,7 @@ import { revoked } from "/lib/device.js";
 import { h, live } from "/lib/dom.js";
 import * as money from "/lib/money.js";
 import * as orders from "/lib/orders.js";
-import { amountField, badge, field, figure, form, note, qr, verdict } from "/lib/parts.js";
+import { amountField, badge, field, figure, form, memoText, note, qr, verdict } from "/lib/parts.js";
 import { undecided } from "/lib/progress.js";
 import { go, link } from "/lib/router.js";
 import { clock } from "/lib/words.js";
@@ -65,7 +65,7 @@ export function sale(till, query, signal) {
           "good",
           "Paid",
           figure(amount),
-          h("p", h("bdi", memo)),
+          h("p", memoText(memo)),
           h("p.aside", `${clock(payment.time)} · ${payment.counterparty}`),
         ),
         again.length > 0 &&
@@ -75,12 +75,17 @@ export function sale(till, query, signal) {
     }
     return [
       figure(amount),
-      h("p", h("bdi", memo)),
+      h("p", memoText(memo)),
       code,
       day.account.contact === "unreachable"
         ? note("wait", "Reconnecting. A payment made meanwhile will show here: do not ask for it again.")
         : h("p", badge("wait", "Waiting for payment")),
-      h("p.aside", "Money from another island counts only once it has arrived."),
+      h(
+        "p.aside",
+        till.network.demo
+          ? "In the demo, click the code to pay it."
+          : "Money from another island counts only once it has arrived.",
+      ),
       h("a.button.quiet", { href: "#" }, "Back to the till"),
     ];
   }

@@ -1,7 +1,7 @@
 import { h, live } from "/lib/dom.js";
 import * as money from "/lib/money.js";
 import * as orders from "/lib/orders.js";
-import { amountField, badge, facts, figure, heading } from "/lib/parts.js";
+import { amountField, badge, facts, figure, heading, memoText } from "/lib/parts.js";
 import { orderForm } from "/lib/progress.js";
 import { link } from "/lib/router.js";
 import { clock, day as dayName, moment, plural } from "/lib/words.js";
@@ -40,7 +40,12 @@ function saleRow(line, refunded, mayRefund) {
     "li.row",
     h(
       "span.what",
-      h("b", h("bdi", line.memo ?? "Payment"), refunded > 0 && badge("plain", `${money.digits(refunded)} refunded`)),
+      h(
+        "b",
+        memoText(line.memo ?? "Payment"),
+        " ",
+        refunded > 0 && badge("plain", `${money.digits(refunded)} refunded`),
+      ),
       h("small", `${clock(line.time)} · ${line.counterparty}`),
     ),
     h(

@@ -2,7 +2,7 @@ import { h, live } from "/lib/dom.js";
 import { icon } from "/lib/icons.js";
 import { fingerprint, isKey } from "/lib/keys.js";
 import * as money from "/lib/money.js";
-import { badge, form } from "/lib/parts.js";
+import { badge, form, memoText } from "/lib/parts.js";
 import { link } from "/lib/router.js";
 import { capital, clock, day } from "/lib/words.js";
 
@@ -78,9 +78,9 @@ function lineRow(account, line) {
       h("span.disc", { class: line.amount > 0 && "good" }, icon(sign)),
       h(
         "span.what",
-        h("b", title, line.kind === "exported" && exportBadge(account, line)),
-        memo && h("bdi", memo),
-        h("small", [clock(line.time), counterparty(line)].filter(Boolean).join(" · ")),
+        h("b", title, " ", line.kind === "exported" && exportBadge(account, line)),
+        memo && memoText(memo),
+        h("small", [clock(line.time), line.amount && counterparty(line)].filter(Boolean).join(" · ")),
       ),
       line.amount !== 0 && h("b.sum", { class: line.amount > 0 && "good" }, money.signed(line.amount)),
     ),

@@ -43,7 +43,7 @@ export async function confirm(wallet, query) {
   if (!query.to || !query.amount) return pay(wallet, query);
   const { memo, sale } = query;
   const amount = money.parse(query.amount);
-  const id = sale ? await saleID(wallet, query) : orders.newID();
+  const id = sale ? await saleID(wallet, query) : undefined;
   if (wallet.outbox.get(id)) return replace("order", { id });
 
   const { account, payee, to } = await findPayee(wallet, query.to, query.from);
@@ -56,7 +56,7 @@ export async function confirm(wallet, query) {
     ["Memo", memo],
     ["From", source],
   ];
-  const about = { title: `Payment to ${payee.name ?? payee.address}`, done: "Paid", amount, facts: details };
+  const about = { title: "Payment", done: "Paid", amount, facts: details };
   return [
     heading("Check and pay", sale ? "#" : link("new-payment", query)),
     h(

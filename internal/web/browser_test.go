@@ -1,0 +1,167 @@
+package web_test
+
+import (
+	"context"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/chromedp/cdproto/page"
+	"github.com/chromedp/cdproto/runtime"
+	"github.com/chromedp/chromedp"
+
+	"kestrelsound.coop/islandline/internal/localnet"
+)
+
+var shots = flag.String("shots", "", "a `directory` for a screenshot of each tab as its test ends")
+
+// startChromium returns a browser that has installed the cooperative's
+// authority, as a member would, and can reach nothing but this machine.
+func startChromium(home, authority string) (context.Context, func(), error) {
+	store := filepath.Join(home, ".pki", "nssdb")
+	if err := os.MkdirAll(store, 0o700); err != nil {
+		return nil, nil, err
+	}
+	for _, args := range [][]string{{"-N", "--empty-password"}, {"-A", "-n", "cooperative", "-t", "C,,", "-i", authority}} {
+		if output, err := exec.Command("certutil", append(args, "-d", "sql:"+store)...).CombinedOutput(); err != nil {
+			return nil, nil, fmt.Errorf("certutil, which `make tools` installs: %w\n%s", err, output)
+		}
+	}
+	allocator, stop := chromedp.NewExecAllocator(context.Background(), append(chromedp.DefaultExecAllocatorOptions[:],
+		chromedp.DisableGPU, chromedp.Env("HOME="+home), chromedp.StartTimeout(patience),
+		chromedp.Flag("no-sandbox", os.Geteuid() == 0), chromedp.Flag("no-proxy-server", true),
+		chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true),
+		chromedp.Flag("host-resolver-rules", "MAP *."+localnet.Domain+" 127.0.0.1, MAP * ~NOTFOUND, EXCLUDE localhost"),
+	)...)
+	browser, _ := chromedp.NewContext(allocator)
+	return browser, stop, chromedp.Do(browser)
+}
+
+// A tab is used as a person would use it: by the words on the screen. An
+// uncaught exception or a breach of the security policy fails its test.
+type tab struct {
+	*testing.T
+	ctx context.Context
+}
+
+// newDevice returns a tab that shares no storage with any other.
+func newDevice(t *testing.T) tab {
+	return newTab(t, islands(t).browser, chromedp.WithNewBrowserContext())
+}
+
+func newTab(t *testing.T, parent context.Context, options ...chromedp.ContextOption) tab {
+	ctx, cancel := chromedp.NewContext(parent, append(options, chromedp.WithListener(func(event any) {
+		if thrown, ok := event.(*runtime.EventExceptionThrown); ok {
+			t.Errorf("the page threw: %v", &chromedp.ExceptionError{ExceptionDetails: thrown.ExceptionDetails})
+		}
+	}))...)
+	t.Cleanup(cancel)
+	b := tab{t, ctx}
+	check(t, chromedp.Do(ctx, chromedp.EmulateViewport(360, 740)))
+	b.beforeEachPage(`addEventListener("securitypolicyviolation", (e) => { throw new Error("blocked " + e.blockedURI) })`)
+	if *shots != "" {
+		t.Cleanup(b.shoot)
+	}
+	return b
+}
+
+// anotherTab returns a second tab of the same device.
+func (b tab) anotherTab() tab { return newTab(b.T, b.ctx) }
+
+func (b tab) shoot() {
+	picture := must(chromedp.Run(b.ctx, chromedp.FullScreenshot(100)))(b.T)
+	file := must(os.CreateTemp(*shots, b.Name()+"-*.png"))(b.T)
+	defer file.Close()
+	must(file.Write(picture))(b.T)
+}
+
+func (b tab) do(steps ...chromedp.Action[chromedp.Void]) {
+	b.Helper()
+	ctx, cancel := context.WithTimeout(b.ctx, patience)
+	defer cancel()
+	check(b.T, chromedp.Do(ctx, steps...))
+}
+
+func (b tab) beforeEachPage(script string) {
+	must(chromedp.Call(b.ctx, page.AddScriptToEvaluateOnNewDocument, page.AddScriptToEvaluateOnNewDocumentParams{Source: script}))(b.T)
+}
+
+// open loads a page afresh, as scanning its code would.
+func (b tab) open(url string) {
+	b.Helper()
+	b.do(chromedp.Navigate("about:blank"), chromedp.Navigate(url))
+}
+
+func (b tab) reload() { b.Helper(); b.do(chromedp.Reload()) }
+
+// await runs the body of an async function until it returns something true.
+// The format's operands appear in it as JSON.
+func (b tab) await(format string, operands ...any) string {
+	b.Helper()
+	for i, operand := range operands {
+		operands[i] = must(json.Marshal(operand))(b.T)
+	}
+	script := fmt.Sprintf(format, operands...)
+	ctx, cancel := context.WithTimeout(b.ctx, patience)
+	defer cancel()
+	for tick := time.Tick(25 * time.Millisecond); ; <-tick {
+		found, err := chromedp.Run(ctx, chromedp.Evaluate[string](`(async () => {`+script+`})().then((v) => String(v || ""))`, chromedp.EvalAwaitPromise))
+		if found != "" {
+			return found
+		}
+		if ctx.Err() != nil {
+			b.Fatalf("never true: %s\n%v\nThe page says:\n%s", script, err, b.text())
+		}
+	}
+}
+
+const pageText = `document.body.innerText.replace(/\s+/g, " ")`
+
+func (b tab) text() string {
+	text, _ := chromedp.Run(b.ctx, chromedp.Evaluate[string](pageText))
+	return text
+}
+
+// see waits until the page says all of these, and then checks that it fits.
+func (b tab) see(phrases ...string) {
+	b.Helper()
+	b.await(`return %s.every((phrase) => `+pageText+`.includes(phrase))`, phrases)
+	b.await(`return document.documentElement.scrollWidth <= innerWidth`)
+}
+
+func (b tab) lacks(phrases ...string) {
+	b.Helper()
+	for _, phrase := range phrases {
+		if text := b.text(); strings.Contains(text, phrase) {
+			b.Fatalf("the page says %q:\n%s", phrase, text)
+		}
+	}
+}
+
+const findControl = `const control = [...document.querySelectorAll("main :is(a, button, summary)")]
+	.find((element) => element.checkVisibility() && element.innerText.startsWith(%s));`
+
+// press uses the keyboard, so that every journey is known to work with one.
+func (b tab) press(label string) {
+	b.Helper()
+	b.await(findControl+`control.focus(); return document.activeElement === control`, label)
+	b.do(chromedp.KeyEvent("\r"))
+}
+
+func (b tab) fill(label, value string) {
+	b.Helper()
+	b.await(`const label = [...document.querySelectorAll("label")].find((label) => label.innerText.startsWith(%s));
+		return (label.control.value = %s) === label.control.value`, label, value)
+}
+
+// scan returns the link of the QR code on the screen.
+func (b tab) scan() string {
+	b.Helper()
+	return b.await(`return document.querySelector(".qr").href`)
+}

@@ -1,0 +1,124 @@
+package web_test
+
+import (
+	"bufio"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/chromedp/chromedp"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/order"
+)
+
+func (w *world) console(t *testing.T, officer string) tab {
+	console := newDevice(t)
+	console.do(chromedp.EmulateViewport(1360, 900))
+	console.open(w.front(w.skerry) + "/console")
+	console.signIn(w.KeyFile(officer))
+	return console
+}
+
+func (b tab) signIn(keyFile string) {
+	b.see("Your key file")
+	b.do(chromedp.SetUploadFiles(chromedp.CSS("[type=file]"), []string{keyFile}))
+	b.press("Sign in")
+}
+
+func TestARegistrarInvitesFromTheConsole(t *testing.T) {
+	w := calm(t)
+	console, phone := w.console(t, "holm-operator"), newDevice(t)
+	console.see("gives that key no office on Skerry")
+	console.signIn(w.KeyFile("skerry-registrar-1"))
+	console.fill("Name", "Morag")
+	console.press("Make an invitation")
+	phone.open(console.scan())
+	phone.press("Open my account")
+	phone.see("Morag", "0.00 KSD")
+	console.press("Sign out")
+	console.see("Your key file")
+}
+
+func TestTheConsoleShowsFortyRegionsABacklogAnAlarmAndADeadNode(t *testing.T) {
+	w := rough(t)
+	console := w.console(t, "skerry-treasurer")
+	console.see("5 of 5 nodes up", "1 of 39", "Leader", "Not exact yet")
+	console.lacks("Kill the leader")
+
+	w.cutOff(w.skerry)
+	for i, region := range w.Regions[2:] {
+		pay := order.Pay{To: charter.Address{Region: region.ID, Account: 1}, Amount: charter.Amount(i+1) * 50_00}
+		must(w.skerry.Client().As(w.skerry.Treasurer).Send(t.Context(), charter.Treasury, order.NewID(), pay))(t)
+	}
+	console.see("0 of 39", "Oldest Exports KSD Voe")
+	console.await(`return /Noss never heard [\d,]+00\.00/.test(` + pageText + `)`)
+	console.await(`const boxes = [...document.querySelectorAll(".map text")].map((label) => label.getBoundingClientRect());
+		const meet = (a, b) => a !== b && a.left < b.right && b.left < a.right && a.top + 3 < b.bottom && b.top + 3 < a.bottom;
+		return document.querySelectorAll(".island").length === 40 && !boxes.some((a) => boxes.some((b) => meet(a, b)))`)
+
+	// A statement tells of three exports, and one of them comes by hand.
+	holm, skerry := w.holm.Client().As(w.holm.Treasurer), w.skerry.Client()
+	var certificate []byte
+	for range 3 {
+		receipt := must(holm.Send(t.Context(), charter.Treasury, order.NewID(), order.Pay{To: charter.Address{Region: w.skerry.ID}, Amount: 1}))(t)
+		certificate = must(holm.Certificate(t.Context(), charter.Treasury, *receipt.Export))(t)
+	}
+	check(t, skerry.PostNotice(t.Context(), must(holm.As(w.holm.Operator).Statement(t.Context()))(t)))
+	console.see("3 to go")
+	must(skerry.HandIn(t.Context(), certificate))(t)
+	console.see("2 to go about", "left", "1 of 3")
+
+	aside := filepath.Join(w.skerry.Nodes[2].DataDir(), "set-aside-1")
+	check(t, os.Mkdir(aside, 0o700))
+	console.see("A corrupt store was set aside", "on node 3")
+	check(t, os.Remove(aside))
+
+	check(t, must(w.skerry.Leader(t.Context()))(t).Kill())
+	console.see("is not answering.", "4 of 5 nodes up", "Working", "Leader")
+}
+
+// startDemo runs the demo, and returns the links that it prints.
+func (w *world) startDemo(t *testing.T) map[string]string {
+	demo := exec.Command(w.Binary, "demo", "--dir", t.TempDir(), "--regions", "2", "--port", "0")
+	printed := bufio.NewScanner(must(demo.StdoutPipe())(t))
+	demo.Stderr = t.Output()
+	check(t, demo.Start())
+	t.Cleanup(func() { demo.Process.Signal(os.Interrupt); demo.Wait() })
+	links := map[string]string{}
+	for printed.Scan() && !strings.HasPrefix(printed.Text(), "ready") {
+		if words := strings.Fields(printed.Text()); len(words) == 2 {
+			links[words[0]] = words[1]
+		}
+	}
+	return links
+}
+
+func TestTheDemosLinksWorkAtOnceAndItsControlsTellTheStory(t *testing.T) {
+	links := calm(t).startDemo(t)
+	console := newDevice(t)
+	wallet, till := console.anotherTab(), console.anotherTab()
+	console.open(links["console"])
+	wallet.open(links["wallet"])
+	wallet.see("The baker", "1,000.00 KSD")
+	till.open(links["till"])
+	till.see("The fisher", "Live")
+
+	console.see("1 of 1 islands linked")
+	console.press("Open the market")
+	console.await(`return [...document.querySelectorAll(".reading small")].filter((s) => s.innerText.startsWith("peak")).length === 2`)
+	console.press("Cut the link")
+	console.see("0 of 1 islands linked")
+	console.press("Pay Holm")
+	console.see("30.00 KSD in flight")
+	wallet.see("970.00 KSD", "Waiting for the next link or boat")
+	console.press("Sail the boat")
+	console.see("1 credited", "Nothing is waiting to leave", "Every unit issued is accounted for")
+	wallet.see("Sent arrived wool")
+	console.press("Kill the leader")
+	console.see("Killed the leader", "Working")
+	console.press("Restore the link")
+	console.see("1 of 1 islands linked")
+}

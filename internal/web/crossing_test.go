@@ -1,0 +1,64 @@
+package web_test
+
+import "testing"
+
+func TestAPaymentToAnotherIslandWaitsThenArrivesOrReturns(t *testing.T) {
+	w := rough(t)
+	ada, cora := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.holm, "Cora")
+	w.cutOff(w.skerry)
+
+	ada.review(cora.address, "30", "wool")
+	ada.see("is not paid until it arrives")
+	ada.press("Pay 30.00")
+	ada.see("On its way", "Waiting for the next link or boat")
+	ada.lacks("Paid")
+
+	regretted := member{tab: ada.anotherTab(), origin: ada.origin}
+	regretted.review(cora.address, "5", "a mistake")
+	regretted.press("Pay 5.00")
+	regretted.press("Ask to cancel")
+	regretted.press("Send the request")
+	regretted.see("Asked to cancel", "unless it reached Holm first")
+	ada.has(65_00)
+
+	w.HealLinks()
+	ada.see("Arrived 30.00 KSD")
+	regretted.see("Returned 5.00 KSD", "cancelled in time")
+	ada.press("Close")
+	ada.see("70.00 KSD", "Sent arrived wool", "Sent returned a mistake")
+	cora.has(130_00)
+}
+
+func TestAPurseIsSpentAtAForeignTillWhileHomeIsDown(t *testing.T) {
+	w := rough(t)
+	ada, cora := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.holm, "Cora")
+	ada.press("Travel")
+	ada.fill("Island", "holm")
+	ada.fill("Amount", "40")
+	ada.press("Load the purse")
+	ada.see("Arrived")
+	for _, node := range w.skerry.Nodes {
+		check(t, node.Kill())
+	}
+
+	till := cora.till()
+	ada.open(till.charge("15", "Yarn"))
+	ada.see("Where is your wallet?")
+	ada.fill("I am visiting from", "skerry")
+	ada.press("Continue in my wallet")
+	ada.see("Cora", "Your purse on Holm")
+	ada.press("Pay 15.00")
+	ada.see("Paid 15.00 KSD")
+	till.see("Paid 15.00 KSD")
+	cora.has(115_00)
+
+	ada.open(ada.origin + "/wallet")
+	ada.see("Skerry cannot be reached", "Holm Ready to spend there 25.00")
+	ada.press("Holm")
+	ada.press("Send home")
+	ada.press("Send it home")
+	ada.see("On its way 25.00 KSD")
+	check(t, w.Start(t.Context()))
+	ada.see("Arrived")
+	ada.has(85_00)
+}

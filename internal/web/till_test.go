@@ -1,0 +1,141 @@
+package web_test
+
+import (
+	"encoding/csv"
+	"slices"
+	"strings"
+	"testing"
+
+	"kestrelsound.coop/islandline/internal/localnet"
+	"kestrelsound.coop/islandline/order"
+)
+
+func TestASaleIsPaidOnceRefundedAndDownloaded(t *testing.T) {
+	w := calm(t)
+	ada, bram := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.skerry, "Bram")
+	till := bram.till()
+	link := till.charge("12.40", "Herring")
+	other := ada.anotherTab()
+	for _, scanned := range []tab{ada.tab, other} {
+		scanned.open(link)
+		scanned.see("Check and pay", "Bram", "Herring")
+	}
+	for _, scanned := range []tab{ada.tab, other} {
+		scanned.press("Pay 12.40")
+		scanned.see("Paid 12.40 KSD")
+	}
+	till.see("Paid 12.40 KSD")
+	ada.has(87_60)
+
+	till.reload()
+	till.see("Paid 12.40 KSD")
+	till.press("Refund")
+	till.fill("Amount", "2.40")
+	till.press("Give the refund")
+	till.see("Refunded 2.40 KSD")
+	till.press("Close")
+	till.see("10.00 KSD", "1 payment: 12.40", "Refunded: 2.40")
+	ada.has(90_00)
+
+	var got []string
+	for _, row := range till.download() {
+		got = append(got, strings.Join(row[2:5], " "))
+	}
+	want := []string{"kind amount balance", "received 100.00 100.00", "received 12.40 112.40", "refund_sent -2.40 110.00"}
+	if !slices.Equal(got, want) {
+		t.Errorf("the download has %q, want %q", got, want)
+	}
+}
+
+// download returns the rows of the file that the till offers to save.
+func (b tab) download() [][]string {
+	b.await(`return (URL.createObjectURL = (file) => ((window.saved = file), "#"))`)
+	b.press("Download")
+	return must(csv.NewReader(strings.NewReader(b.await(`return saved.text()`))).ReadAll())(b.T)
+}
+
+func TestASaleSurvivesTheLeaderKilledMidPayment(t *testing.T) {
+	w := rough(t)
+	leader := must(w.skerry.Leader(t.Context()))(t)
+	// Both pages come from the node that will die.
+	origin := w.origin(w.skerry, leader)
+	ada, bram := w.enrolAt(t, w.skerry, origin, "Ada"), w.enrolAt(t, w.skerry, origin, "Bram")
+	till := bram.till()
+	ada.open(till.charge("20", "Lobster"))
+	ada.see("Check and pay")
+
+	// With its followers paused, the leader takes the order and cannot decide it.
+	followers := slices.DeleteFunc(slices.Clone(w.skerry.Nodes), func(node *localnet.Node) bool { return node == leader })
+	for _, follower := range followers {
+		check(t, follower.Pause())
+	}
+	ada.press("Pay 20.00")
+	ada.see("Not confirmed yet")
+	check(t, leader.Kill())
+	ada.reload()
+	ada.see("20.00 KSD")
+	ada.lacks("Paid", "Refused")
+	till.lacks("Paid")
+
+	for _, follower := range followers {
+		check(t, follower.Resume())
+	}
+	ada.see("Paid 20.00 KSD")
+	till.see("Paid 20.00 KSD", "Live", "1 payment: 20.00")
+	ada.has(80_00)
+	bram.has(120_00)
+}
+
+func TestNeitherMoneyInFlightNorTooLittleIsShownAsPaid(t *testing.T) {
+	w := rough(t)
+	ada, cora, dag := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.holm, "Cora"), w.enrol(t, w.holm, "Dag")
+	till := cora.till()
+	link := till.charge("15", "Yarn")
+	w.cutOff(w.skerry)
+	ada.open(strings.Replace(link, cora.origin, ada.origin, 1))
+	ada.press("Pay 15.00")
+	ada.see("On its way")
+	dag.open(strings.Replace(link, "amount=15.00", "amount=0.15", 1))
+	dag.press("Pay 0.15")
+	till.see("1 payment: 0.15", "Waiting for payment")
+	till.lacks("Paid")
+
+	w.HealLinks()
+	till.see("Paid 15.00 KSD")
+	till.press("Refund")
+	till.press("Give the refund")
+	till.see("Arrived")
+	till.press("Close")
+	till.see("0.15 KSD", "Refunded: 15.00")
+	ada.has(100_00)
+}
+
+func TestAHostileMemoStaysText(t *testing.T) {
+	w := calm(t)
+	ada, bram := w.enrol(t, w.skerry, "<i>Ada</i>"), w.enrol(t, w.skerry, "Bram")
+	till := bram.till()
+	memos := map[string]string{ // and how each must appear in the download
+		`<img src=x onerror=alert(1)><script>alert(1)</script>`: `<img src=x onerror=alert(1)><script>alert(1)</script>`,
+		`=HYPERLINK("http://x","y")`:                            `'=HYPERLINK("http://x","y")`,
+		` @SUM(A1)`:                                             `' @SUM(A1)`,
+		`-1;+cmd|' /C calc'!A0`:                                 `'-1;'+cmd|' /C calc'!A0`,
+		`a",=1+1`:                                               `a",=1+1`,
+	}
+	for memo := range memos {
+		pay := order.Pay{To: must(w.Charter.ParseAddress(bram.address))(t), Amount: 1, Memo: memo}
+		must(ada.ledger.Send(t.Context(), ada.account, order.NewID(), pay))(t)
+	}
+	for memo := range memos {
+		bram.see(memo)
+		till.see(memo)
+	}
+	for _, page := range []tab{ada.tab, bram.tab, till} {
+		page.await(`return !document.querySelector("main :is(img, script, i)")`)
+	}
+	rows := till.download()
+	for _, want := range memos {
+		if !slices.ContainsFunc(rows, func(row []string) bool { return row[7] == want }) {
+			t.Errorf("no memo in the download is %q: %q", want, rows)
+		}
+	}
+}

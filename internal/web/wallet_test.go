@@ -1,0 +1,132 @@
+package web_test
+
+import (
+	"strings"
+	"testing"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/order"
+)
+
+func TestAMemberEnrolsPaysAndReadsHistory(t *testing.T) {
+	w := calm(t)
+	ada, bram := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.skerry, "Bram")
+	ada.await(`const { Shelf } = await import("/lib/shelf.js");
+		const { key } = await (await Shelf.open(%s)).get("holder/wallet");
+		return key.secret.extractable === false && location.hostname === "skerry.islandline.test"`, w.Charter.Network)
+
+	ada.review(strings.Replace(bram.address, "skerry-", "skerry-1", 1), "1", "")
+	ada.see("has a typo")
+	ada.review(bram.address, "1,000", "")
+	ada.see("Write an amount")
+	ada.review(bram.address, "100.01", "")
+	ada.press("Pay 100.01")
+	ada.see("Refused", "The balance is 100.00 KSD", "Nothing was paid")
+
+	ada.review(strings.ToUpper(bram.address), "12,4", "herring")
+	ada.see("Check and pay", "Bram", bram.address)
+	ada.press("Pay 12.40")
+	ada.see("Paid 12.40 KSD")
+	ada.press("Close")
+	ada.see("87.60 KSD", "Paid herring", "−12.40")
+	bram.see("112.40 KSD", "Received herring", ada.address)
+	ada.has(87_60)
+}
+
+func TestAnInvitationWorksOnce(t *testing.T) {
+	w := calm(t)
+	link := w.front(w.skerry) + w.invite(t, w.skerry, "Ada")
+	first, second := newDevice(t), newDevice(t)
+	first.open(link)
+	first.press("Open my account")
+	first.see("Ada")
+	second.open(link)
+	second.press("Open my account")
+	second.see("already been used")
+}
+
+func TestADoubleTapALostAnswerAndAReloadPayOnce(t *testing.T) {
+	w := calm(t)
+	ada, bram := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.skerry, "Bram")
+	ada.review(bram.address, "10", "")
+	ada.see("Check and pay")
+	ada.await(`const send = fetch;
+		return (window.fetch = (url, options) => send(url, options).then((r) => (options.body ? Promise.reject(new TypeError()) : r)))`)
+	ada.await(findControl+`control.click(); control.click(); setTimeout(() => control.click()); return true`, "Pay 10.00")
+
+	bram.see("110.00 KSD")
+	ada.see("Not confirmed yet", "Do not do it again")
+	ada.lacks("Refused", "Nothing was paid")
+	ada.reload()
+	ada.see("Paid 10.00 KSD")
+	ada.reload()
+	ada.see("Paid 10.00 KSD")
+	ada.has(90_00)
+}
+
+func TestAnOrderThatNeverLeftIsSentAtTheNextVisit(t *testing.T) {
+	w := calm(t)
+	ada, bram := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.skerry, "Bram")
+	ada.review(bram.address, "10", "")
+	ada.see("Check and pay")
+	ada.await(`return (window.fetch = () => Promise.reject(new TypeError()))`)
+	ada.press("Pay 10.00")
+	ada.press("Close")
+	ada.see("Payment of 10.00 KSD is not confirmed yet")
+	ada.has(100_00)
+	ada.open(ada.origin + "/wallet")
+	ada.see("90.00 KSD")
+	bram.has(110_00)
+}
+
+func TestARefusalOfTheMomentDoesNotSettleAnUnansweredOrder(t *testing.T) {
+	w := calm(t)
+	ada, bram := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.skerry, "Bram")
+	ada.review(bram.address, "10", "")
+	ada.see("Check and pay")
+	ada.await(`const send = fetch;
+		const fenced = async () => Response.json({ answer: "refused", code: "fenced", detail: "it is read-only" }, { status: 409 });
+		return (window.fetch = (...request) => ((window.fetch = fenced), send(...request).then(() => Promise.reject(new TypeError()))))`)
+	ada.press("Pay 10.00")
+	ada.see("Not confirmed yet", "It is read-only")
+	ada.has(90_00)
+}
+
+func TestAPhoneWithASlowClockStillWorks(t *testing.T) {
+	w := calm(t)
+	ada := w.enrol(t, w.skerry, "Ada")
+	ada.beforeEachPage(`const now = Date.now; Date.now = () => now() - 400 * 864e5`)
+	ada.reload()
+	ada.see("100.00 KSD", "Device added")
+}
+
+func TestASecondDeviceIsAddedAndRemovesTheFirst(t *testing.T) {
+	w := calm(t)
+	ada, tablet := w.enrol(t, w.skerry, "Ada"), newDevice(t)
+	tablet.open(ada.origin + "/wallet")
+	tablet.press("I have a wallet on another device")
+	ada.addDevice(tablet.scan(), "pay")
+	tablet.see("Is this your account?", ada.address)
+	tablet.press("Yes")
+	tablet.see("Ada", "100.00 KSD")
+
+	tablet.press("Devices")
+	tablet.press("Remove")
+	tablet.press("Remove it")
+	tablet.see("Device removed")
+	ada.see("This device has been removed")
+}
+
+func TestRegistrarsGiveALostAccountToANewPhone(t *testing.T) {
+	w := calm(t)
+	ada, phone := w.enrol(t, w.skerry, "Ada"), newDevice(t)
+	phone.open(ada.origin + "/wallet")
+	phone.press("I have lost my phone")
+	phone.see("tell a registrar at once")
+	recovery := order.Recover{Account: ada.account}
+	check(t, recovery.Key.UnmarshalText([]byte(phone.await(`return document.querySelector("#key").innerText`))))
+	registrars := w.skerry.Registrars
+	must(w.skerry.Client().As(registrars[0]).Send(t.Context(), charter.Treasury, order.NewID(), recovery, registrars[1]))(t)
+	phone.press("Yes")
+	phone.see("100.00 KSD", "Recovered by the registrars")
+}
