@@ -52,6 +52,14 @@ func (l *Ledger) Account(id charter.AccountID) (Account, bool) {
 	return account, true
 }
 
+// Keys returns an account's keys, not to be changed or kept.
+func (l *Ledger) Keys(id charter.AccountID) []AccountKey {
+	if !l.exists(id) {
+		return nil
+	}
+	return l.accounts[id].Keys
+}
+
 // Account returns an account.
 func (v View) Account(id charter.AccountID) (account Account, found bool) {
 	found = v.get(accountTable, key(uint64(id)), &account)

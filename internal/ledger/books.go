@@ -30,6 +30,8 @@ type Books interface {
 	Reader
 	Put(t Table, key, value []byte)
 	Delete(t Table, key []byte)
+	// Expect is a hint that these orders come next.
+	Expect(orders []*order.Signed)
 	// PutReceipt keeps an order, its signatures and its answer for ever.
 	PutReceipt(signed *order.Signed, r Receipt)
 	// Post appends to an account's history, numbering its lines from 1.

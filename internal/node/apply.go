@@ -116,6 +116,7 @@ func (r *Replica) prepareOrders(work *preparation, now charter.Time, batch []byt
 		orders, batch = append(orders, signed), rest
 	}
 	return func(l *ledger.Ledger) any {
+		l.Expect(orders)
 		answers := make([]Answer, len(orders))
 		for i, signed := range orders {
 			answers[i].Receipt, answers[i].Replayed, answers[i].Err = l.Apply(now, signed)

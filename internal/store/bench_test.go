@@ -195,6 +195,7 @@ func (r *bench) pay(payments, run int) {
 			}
 		})
 		r.apply(func(l *ledger.Ledger) {
+			l.Expect(batch)
 			for _, signed := range batch {
 				if _, _, err := l.Apply(r.now, signed); err != nil {
 					panic(err)

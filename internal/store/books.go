@@ -166,10 +166,7 @@ func (b *books) wrote(page []byte) {
 	}
 }
 
-func (b *books) keys(id charter.AccountID) []ledger.AccountKey {
-	account, _ := b.ledger.Account(id)
-	return account.Keys
-}
+func (b *books) keys(id charter.AccountID) []ledger.AccountKey { return b.ledger.Keys(id) }
 
 func (b *books) chain(account charter.AccountID) chain {
 	if int(account) >= len(b.chains) {

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"math/bits"
+	"runtime"
 	"slices"
 
 	"kestrelsound.coop/islandline/charter"
@@ -138,6 +139,21 @@ func (r *reader) spilled(hash idHash) place {
 	number := wire.NewReader(row)
 	defer sound(number, "the index of ids")
 	return place(number.Uvarint())
+}
+
+// Expect brings what the orders will touch into the processor's cache. The ids
+// are hashed first, so that little lies between one miss and the next.
+func (b *books) Expect(orders []*order.Signed) {
+	hashes, seen := make([]idHash, len(orders)), uint64(0)
+	for i, signed := range orders {
+		hashes[i] = hashID(signed.Account, signed.ID)
+	}
+	for i, signed := range orders {
+		pay, _ := signed.Body.(order.Pay)
+		word, _ := b.ids.spot(uint64(hashes[i]))
+		seen += word.Load() + b.chain(signed.Account).count + b.chain(pay.To.Account).count
+	}
+	runtime.KeepAlive(seen)
 }
 
 func (b *books) Receipt(account charter.AccountID, id order.ID) (ledger.Receipt, *order.Signed, bool) {
