@@ -21,3 +21,4 @@ One line each: what was wrong, what found it, and the test that keeps it fixed.
 | A node with a whole log but seconds of it left to apply could win an election, and the region then waited for it | Reasoning about a second kill during a flood; the test failed before the fix | `consensus.TestANodeThatIsFarBehindDoesNotKeepTheLead` |
 | With all links paused but one, a peer that had changed every key could not hand over the amendments that name them | A test that rotates a whole region during a split | `courier.TestARegionThatChangedEveryKeyDuringASplitIsRecognised` |
 | Exports made while a checkpoint was being signed went in a second parcel of their own | Counting parcels under steady trade, on a busy machine | `courier.TestASteadyTradeSharesItsCheckpoints` |
+| After a blackout, nodes went back to the joint membership that they had left, since only the commit index said otherwise and it was not synced; with the replaced node switched off, three clean voters could not elect a leader | The simulation, seed 682774914000024 | `consensus.TestAFinishedReplacementIsNotUndoneByABlackout` |

@@ -33,6 +33,8 @@ func (c *Core) queueCommitted(entries []*pb.Entry) {
 			return
 		}
 		if e.change != nil {
+			// A restart must not bring back a voter that has been switched off since.
+			c.writer.next.needed, c.formerVoters, c.changedAt = true, c.members.VotersOutgoing, e.Index
 			c.setMembers(c.raft.ApplyConfChange(e.change))
 			c.logger.Info("the membership changes", "voters", c.members.Voters,
 				"outgoing", c.members.VotersOutgoing, "learners", c.members.Learners)

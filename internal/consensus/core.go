@@ -97,6 +97,9 @@ type Core struct {
 	term, vote, commit uint64
 	last               uint64
 	members            *pb.ConfState
+	// formerVoters were outgoing until the change of membership at changedAt.
+	formerVoters []NodeID
+	changedAt    uint64
 
 	election election
 	leading  *leadership // nil on other nodes

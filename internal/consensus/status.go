@@ -31,7 +31,7 @@ type Status struct {
 	Waiting string
 	// CanVouch is set when vouching for this node's disk may end the wait.
 	CanVouch bool
-	// Voters has both the old and the new while the membership changes.
+	// Voters has both the old and the new until a change is durable here.
 	Voters, Learners []NodeID
 	// Peers are the other members.
 	Peers    []PeerStatus
@@ -57,10 +57,14 @@ type Counts struct {
 
 // Status describes the node as of the last call of Effects.
 func (c *Core) Status() Status {
+	outgoing := c.members.VotersOutgoing
+	if len(outgoing) == 0 && c.storage.State().Commit < c.changedAt {
+		outgoing = c.formerVoters
+	}
 	s := Status{
 		ID: c.self.id, Leader: c.leader, Term: c.term, Commit: c.commit, Applied: c.applying.at.Index,
 		Standing: c.self.standing, Ready: c.ready(), LogBytes: c.storage.Bytes(), Counts: c.counts,
-		Voters:   slices.Concat(c.members.Voters, without(c.members.VotersOutgoing, c.members.Voters)),
+		Voters:   slices.Concat(c.members.Voters, without(outgoing, c.members.Voters)),
 		Learners: slices.Clone(c.members.Learners),
 	}
 	for _, p := range c.peers {
@@ -87,13 +91,29 @@ func (c *Core) waitingFor() (what string, canVouch bool) {
 	case standing == Lost:
 		return "for the other nodes to elect a leader and bring it up to date, because " + reason, false
 	}
+	voters := c.members.Voters
+	if outgoing := c.members.VotersOutgoing; len(outgoing) > 0 && !c.isQuorumOf(outgoing, c.standingIfPresent) {
+		voters = outgoing
+	}
+	return c.waitingAmong(voters)
+}
+
+func (c *Core) standingIfPresent(p *peer) Standing {
+	if c.heardWithin(p, presentTicks) {
+		return p.standing
+	}
+	return Lost
+}
+
+func (c *Core) waitingAmong(voters []NodeID) (what string, canVouch bool) {
+	standing := c.self.standing
 	var present [Clean + 1][]NodeID
-	for _, id := range c.members.Voters {
+	for _, id := range voters {
 		if p := c.peer(id); c.heardWithin(p, presentTicks) {
 			present[p.standing] = append(present[p.standing], id)
 		}
 	}
-	clean, anyStanding := quorumSizes(len(c.members.Voters))
+	clean, anyStanding := quorumSizes(len(voters))
 	intact := len(present[Clean]) + len(present[Suspect])
 	enough := len(present[Clean]) >= clean || intact >= anyStanding
 	switch {
@@ -103,7 +123,7 @@ func (c *Core) waitingFor() (what string, canVouch bool) {
 	case enough:
 		return "for an election to finish", false
 	case intact < clean:
-		return fmt.Sprintf("for more nodes: it is in touch with %d of %d, itself included, and needs %d", intact, len(c.members.Voters), clean), false
+		return fmt.Sprintf("for more nodes: it is in touch with %d of %d, itself included, and needs %d", intact, len(voters), clean), false
 	}
 	return fmt.Sprintf("for one more node, or for an operator to vouch for the disks of nodes %v: "+
 		"they have restarted, and %d nodes alone cannot prove that a disk is not an old copy", present[Suspect], intact), standing == Suspect

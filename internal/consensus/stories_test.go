@@ -265,3 +265,20 @@ func TestANodeThatIsFarBehindDoesNotKeepTheLead(t *testing.T) {
 		t.Fatalf("it did not hand over:\n%s", r)
 	}
 }
+
+// Three of the new voters survive, but only two of the old.
+func TestAFinishedReplacementIsNotUndoneByABlackout(t *testing.T) {
+	r := newRegion(t, 14, withMarkDir)
+	leader, a, b, c, replaced := r.settle()
+	newcomer := r.addNode()
+	newcomer.start()
+	leader.commit(fmt.Sprintf("[%d,%d,%d,%d,%d]", leader.id, a.id, b.id, c.id, newcomer.id))
+	r.await("the change", func() bool { return !slices.Contains(a.core.Status().Voters, replaced.id) })
+	for _, n := range r.nodes[1:] {
+		n.cutPower()
+	}
+	for _, n := range []*member{leader, a, newcomer} {
+		n.start()
+	}
+	a.commit("later")
+}
