@@ -98,7 +98,7 @@ func (c *call) advance(ctx context.Context) time.Duration {
 	if c.running > 0 {
 		overdue := time.Since(c.launched) > patience<<(c.running-1)
 		if c.once || c.running == maxRunning || !overdue && !c.nodes.allQuiet(c.waiting) {
-			return reviewEvery
+			return c.review()
 		}
 		want.among, want.wellOnly = c.allowed&^c.waiting, !overdue
 		if want.among == 0 && overdue {
@@ -114,6 +114,16 @@ func (c *call) advance(ctx context.Context) time.Duration {
 	case c.running == 0:
 		c.failed, c.failures, c.last = 0, c.failures+1, errHeldBack
 		return backOff(c.failures)
+	}
+	return c.review()
+}
+
+// review is the wait before a call looks at its nodes again. After a second it
+// lengthens: a gateway with thousands of calls waiting out an outage would
+// otherwise spend all its time waking them, and never see the outage end.
+func (c *call) review() time.Duration {
+	if waited := time.Since(c.launched); waited > time.Second {
+		return min(waited/2, patience)
 	}
 	return reviewEvery
 }
@@ -150,7 +160,7 @@ func (c *call) settles(r reply) bool {
 func (c *call) pause() time.Duration {
 	switch {
 	case c.running > 0:
-		return reviewEvery
+		return c.review()
 	case c.last.Code == CodeBusy:
 		return backOff(c.failures)
 	case c.failures < bits.OnesCount32(uint32(c.allowed)):

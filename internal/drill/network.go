@@ -90,10 +90,11 @@ func (d *Drill) launch(ctx context.Context, plan localnet.Plan) (err error) {
 }
 
 // pin gives each node its cores and keeps the drill off them, if the machine has
-// enough. If not, each node is only told to behave as though it had two.
+// enough to leave it one for every two nodes: it carries their wires as well as
+// their load. If not, each node is only told to behave as though it had two.
 func (d *Drill) pin() error {
 	nodes, cores := d.Net.Nodes(), measure.AllowedCores()
-	if !d.Pin || len(cores) < nodeCores*(len(nodes)+1) {
+	if !d.Pin || len(cores) < nodeCores*len(nodes)+len(nodes)/2 {
 		for _, node := range nodes {
 			node.Env = append(node.Env, fmt.Sprint("GOMAXPROCS=", nodeCores))
 		}
