@@ -27,8 +27,10 @@ type Tuning struct {
 	// Pipeline is how many rounds of entries the leader leaves uncommitted.
 	// What arrives meanwhile shares the next round. The default is 1.
 	Pipeline int
-	// BulkWindow is how many Bulk proposals may be in the log and not yet
-	// applied by the nodes that are keeping up. The default is 2.
+	// BulkDelayMs is about how long Bulk proposals may hold up an urgent one.
+	// The default is 8.
+	BulkDelayMs int64
+	// BulkWindow, if set, fixes how many may be in the log and not yet applied.
 	BulkWindow int
 	// FlushBytes of entries are applied between calls of Machine.Flush, which
 	// bounds the time a restart takes. The default is 32 MiB.
@@ -37,11 +39,12 @@ type Tuning struct {
 
 func (t Tuning) withDefaults() Tuning {
 	return Tuning{
-		BatchBytes: cmp.Or(t.BatchBytes, 1<<20),
-		QueueBytes: cmp.Or(t.QueueBytes, 16<<20),
-		Pipeline:   cmp.Or(t.Pipeline, 1),
-		BulkWindow: cmp.Or(t.BulkWindow, 2),
-		FlushBytes: cmp.Or(t.FlushBytes, 32<<20),
+		BatchBytes:  cmp.Or(t.BatchBytes, 1<<20),
+		QueueBytes:  cmp.Or(t.QueueBytes, 16<<20),
+		Pipeline:    cmp.Or(t.Pipeline, 1),
+		BulkWindow:  t.BulkWindow,
+		BulkDelayMs: cmp.Or(t.BulkDelayMs, 8),
+		FlushBytes:  cmp.Or(t.FlushBytes, 32<<20),
 	}
 }
 

@@ -11,8 +11,6 @@ import (
 )
 
 const (
-	// A node that takes laggardTicks to apply a bulk entry stops setting the pace.
-	laggardTicks = 10
 	// A leader whose disk or Machine is stuck for stuckTicks hands over.
 	stuckTicks = 40
 	// A batch may wait swampedTicks for the log, and as long again for the
@@ -31,10 +29,8 @@ type leadership struct {
 	taken [2]map[batchID]int64
 	// swamped is set while the Machine is too far behind to take on more.
 	swamped bool
-	rounds  []uint64 // the last index of each uncommitted round
-	window  []bulkEntry
-	// behind is the index of the newest entry to have left the window.
-	behind uint64
+	rounds  []departure // the end of each uncommitted round
+	pace    pacing
 	// misled is set when a node turns out to have lost entries that it had
 	// acknowledged. Raft never lowers its count of them within a term.
 	misled bool
@@ -52,14 +48,6 @@ type queue struct {
 	batches [][]byte
 	bytes   int
 }
-
-type bulkEntry struct {
-	index uint64
-	at    int64
-}
-
-// SetBulkWindow changes Tuning.BulkWindow.
-func (c *Core) SetBulkWindow(proposals int) { c.tuning.BulkWindow = max(proposals, 1) }
 
 // enqueue drops a batch that it cannot take, and its sender will try again. It
 // also drops one that it has already: senders repeat themselves when the log is
@@ -85,9 +73,11 @@ func (c *Core) lead() {
 		return
 	}
 	c.welcome()
-	for len(l.rounds) > 0 && l.rounds[0] <= c.commit {
-		l.rounds = l.rounds[1:]
+	now := c.config.Steady()
+	for _, round := range takeWhile(&l.rounds, func(round departure) bool { return round.index <= c.commit }) {
+		l.pace.committed(now, now-round.at)
 	}
+	room := c.bulkRoom(now)
 	if len(l.rounds) >= c.tuning.Pipeline || len(l.queues[Urgent].batches)+len(l.queues[Bulk].batches) == 0 {
 		return
 	}
@@ -97,16 +87,16 @@ func (c *Core) lead() {
 		entries = append(entries, q.cut(Urgent, q.fitting(c.tuning.BatchBytes), time))
 	}
 	firstBulk := len(entries)
-	for range min(len(queues[Bulk].batches), c.bulkRoom()) {
+	for range min(len(queues[Bulk].batches), room) {
 		entries = append(entries, queues[Bulk].cut(Bulk, 1, time))
 	}
 	before := c.last
 	if len(entries) == 0 || !c.propose(entries...) {
 		return
 	}
-	l.queues, l.rounds = queues, append(l.rounds, c.last)
+	l.queues, l.rounds = queues, append(l.rounds, departure{c.last, now})
 	for i := firstBulk; i < len(entries); i++ {
-		l.window = append(l.window, bulkEntry{before + 1 + uint64(i), c.now})
+		l.pace.recent = append(l.pace.recent, departure{before + 1 + uint64(i), now})
 	}
 }
 
@@ -132,25 +122,6 @@ func (q *queue) cut(lane Lane, n int, time int64) *pb.Entry {
 	entry := proposalsEntry(lane, time, q.batches[:n], size)
 	q.batches, q.bytes = q.batches[n:], q.bytes-size
 	return entry
-}
-
-// bulkRoom returns how many bulk proposals may enter the log. Every node
-// answers its own clients, so the slowest that is keeping up sets the pace.
-func (c *Core) bulkRoom() int {
-	l, slowest := c.leading, c.applying.at.Index
-	for len(l.window) > 0 && l.window[0].index <= slowest && c.now-l.window[0].at > laggardTicks {
-		l.behind, l.window = l.window[0].index, l.window[1:]
-	}
-	for _, id := range c.members.Voters {
-		if p := c.peer(id); p != c.self && p.standing == Clean && p.applied >= l.behind && c.heardWithin(p, 2*heartbeatTicks) {
-			slowest = min(slowest, p.applied)
-		}
-	}
-	room := c.tuning.BulkWindow
-	for i := len(l.window) - 1; i >= 0 && l.window[i].index > slowest && room > 0; i-- {
-		room--
-	}
-	return room
 }
 
 // welcome is rule 3. A clean boot is welcomed too if it began in this term, as

@@ -96,7 +96,7 @@ func (c *Core) sendProposals() {
 	}
 	for lane := range Bulk + 1 {
 		box := &c.lanes[lane]
-		for len(box.waiting) > 0 && (lane == Urgent || len(box.sent) < max(bulkInFlight, c.tuning.BulkWindow)) {
+		for len(box.waiting) > 0 && (lane == Urgent || len(box.sent) < bulkInFlight) {
 			// The window counts bulk proposals, so each travels alone.
 			n, size := 1, len(box.waiting[0].data)
 			for lane == Urgent && n < len(box.waiting) && size+len(box.waiting[n].data) <= c.tuning.BatchBytes {

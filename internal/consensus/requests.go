@@ -101,11 +101,6 @@ func (r *Runner) Barrier(ctx context.Context) error {
 	}
 }
 
-// SetBulkWindow changes Tuning.BulkWindow. Only the leader's has any effect.
-func (r *Runner) SetBulkWindow(proposals int) {
-	r.step(func(c *Core) { c.SetBulkWindow(proposals) })
-}
-
 // Vouch takes an operator's word that this node's disk is current. It refuses
 // with ErrLost if the disk is known not to be.
 func (r *Runner) Vouch() error {

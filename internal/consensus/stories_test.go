@@ -99,7 +99,7 @@ func TestAnUrgentProposalOvertakesAllButAWindowOfBulk(t *testing.T) {
 	r.await("the flood to begin", func() bool { return len(b.diary.lines()) > 10 })
 	before := len(b.diary.lines())
 	b.commit("urgent")
-	if waitedFor := slices.Index(r.history, "urgent") - before; waitedFor > a.core.tuning.BulkWindow {
+	if waitedFor := slices.Index(r.history, "urgent") - before; waitedFor > 2 {
 		t.Fatalf("it waited for %d bulk proposals", waitedFor)
 	}
 	r.await("the flood to end", last.ok)

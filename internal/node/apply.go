@@ -9,6 +9,7 @@ import (
 	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/store"
+	"kestrelsound.coop/islandline/internal/wire"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -82,8 +83,8 @@ func (r *Replica) prepare(work *preparation, now charter.Time, proposal []byte) 
 	switch kind {
 	case kindOrders:
 		next, err = r.prepareOrders(work, now, payload)
-	case kindSlice:
-		next = r.prepareSlice(work, now, payload)
+	case kindSlices:
+		next, err = r.prepareSlices(work, now, payload)
 	case kindNotice:
 		next = func(l *ledger.Ledger) any {
 			_, err := l.ApplyNotice(now, payload)
@@ -92,7 +93,7 @@ func (r *Replica) prepare(work *preparation, now charter.Time, proposal []byte) 
 	case kindStatement:
 		next = func(l *ledger.Ledger) any { return l.MakeStatement(now) }
 	case kindRelease:
-		next = func(l *ledger.Ledger) any { return Imported{Counts: l.Release(now)} }
+		next = func(l *ledger.Ledger) any { return []Imported{{Counts: l.Release(now)}} }
 	default:
 		err = errNewerProposal
 	}
@@ -125,23 +126,42 @@ func (r *Replica) prepareOrders(work *preparation, now charter.Time, batch []byt
 	}, nil
 }
 
-// prepareSlice verifies a slice again on every replica, since it creates money.
-func (r *Replica) prepareSlice(work *preparation, now charter.Time, raw []byte) step {
+// prepareSlices verifies slices again on every replica, since they create money.
+func (r *Replica) prepareSlices(work *preparation, now charter.Time, payload []byte) (step, error) {
+	var raws [][]byte
+	var verified []*certificate.Slice
+	in := wire.NewReader(payload)
+	for in.Len() > 0 {
+		raws = append(raws, in.Bytes(in.Len()))
+		verified = append(verified, r.verify(work, raws[len(raws)-1]))
+	}
+	if in.Err() != nil {
+		return nil, errNewerProposal
+	}
+	return func(l *ledger.Ledger) any {
+		results := make([]Imported, len(raws))
+		for i, slice := range verified {
+			if slice != nil {
+				results[i].Counts, results[i].Err = l.ApplyVerified(now, slice)
+			} else {
+				// An amendment earlier in this run may have made it good, and
+				// the verdict must not depend on where a replica's runs begin.
+				results[i].Counts, results[i].Err = l.ApplySlice(now, raws[i])
+			}
+		}
+		return results
+	}, nil
+}
+
+// verify returns nil if the charter, as it stood before this run, rejects the slice.
+func (r *Replica) verify(work *preparation, raw []byte) *certificate.Slice {
 	if work.slices == len(r.spare) {
 		r.spare = append(r.spare, new(certificate.Slice))
 	}
 	slice := r.spare[work.slices]
-	work.slices++
 	if r.verifier.Slice(r.Charter(), raw, slice) != nil {
-		// An amendment earlier in this run may yet make it good, and the
-		// verdict must not depend on where a replica's runs begin.
-		return func(l *ledger.Ledger) any {
-			counts, err := l.ApplySlice(now, raw)
-			return Imported{counts, err}
-		}
+		return nil
 	}
-	return func(l *ledger.Ledger) any {
-		counts, err := l.ApplyVerified(now, slice)
-		return Imported{counts, err}
-	}
+	work.slices++
+	return slice
 }

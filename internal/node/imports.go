@@ -3,8 +3,6 @@ package node
 import (
 	"context"
 	"errors"
-	"fmt"
-	"sync"
 
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
@@ -12,78 +10,115 @@ import (
 	"kestrelsound.coop/islandline/internal/ledger"
 )
 
-// ErrBadCargo is wrapped by the error about a slice or a notice that was
-// skipped. Sending the same bytes again will not help, until the charter changes.
-var ErrBadCargo = errors.New("bad cargo")
+// porters is how many proposals of slices a node has under way at once.
+const porters = 8
 
-var spareSlices = sync.Pool{New: func() any { return new(certificate.Slice) }}
+// A proposal of slices should take about as long to apply as one full slice of
+// exports, which is the unit here.
+const (
+	fullLoad         = certificate.MaxRecords
+	controlWeight    = 16
+	checkpointWeight = 512 // for its three signatures
+)
 
-// Screen spares the log a slice that is forged, and the parts of one that are
-// known. It returns the proposals to make, and how many records it left out.
-// Only apply decides: whatever Screen lets through is checked again there.
-func (r *Replica) Screen(raw []byte) (proposals [][]byte, duplicates int, err error) {
-	slice := spareSlices.Get().(*certificate.Slice)
-	defer spareSlices.Put(slice)
-	if err := r.verifier.Slice(r.Charter(), raw, slice); err != nil {
-		return nil, 0, skipped(err)
-	}
-	var weight ledger.Weight
-	var fresh []certificate.Interval
-	err = r.Glance(func(view ledger.View) (err error) {
-		weight, fresh, err = view.Weigh(slice)
-		return skipped(err)
-	})
-	switch {
-	case err != nil:
-		return nil, 0, err
-	case weight == ledger.Contradicts:
-		fresh = []certificate.Interval{slice.Records()} // All of it is evidence.
-	case len(fresh) > 1 && slice.Stream().Kind == certificate.Exports:
-		// A proof for each run would cost more than the duplicates between them.
-		fresh = []certificate.Interval{{First: fresh[0].First, End: fresh[len(fresh)-1].End}}
-	}
-	duplicates = int(slice.Records().Len())
-	for _, run := range fresh {
-		part := raw
-		if run != slice.Records() {
-			if part, err = slice.Cut(run); err != nil {
-				return nil, 0, err
-			}
-		}
-		proposals, duplicates = append(proposals, ProposeSlice(part)), duplicates-int(run.Len())
-	}
-	return proposals, duplicates, nil
+// A consignment is one screened slice on its way to the log.
+type consignment struct {
+	raw    []byte
+	weight uint64
+	done   chan Imported
 }
 
 // Import takes in one slice, or certificate, and returns when it is applied. It
 // waits its turn behind other imports, and behind every payment.
 func (n *Node) Import(ctx context.Context, raw []byte) (ledger.Counts, error) {
-	select {
-	case n.importing <- struct{}{}:
-		defer func() { <-n.importing }()
-	case <-ctx.Done():
-		return ledger.Counts{}, ErrBusy
-	}
-	proposals, duplicates, err := n.Screen(raw)
+	parts, duplicates, err := n.screenInTurn(ctx, raw)
 	if mayBeBehind(err) {
 		if err := n.CatchUp(ctx); err != nil {
 			return ledger.Counts{}, err
 		}
-		proposals, duplicates, err = n.Screen(raw)
+		parts, duplicates, err = n.screenInTurn(ctx, raw)
 	}
 	n.counts.screenedOut(duplicates, err)
 	total := ledger.Counts{Duplicates: duplicates}
-	for _, proposal := range proposals {
-		result, err := n.runner.Propose(ctx, proposal, consensus.Bulk)
-		if err != nil {
-			return total, ErrUnknown
-		}
-		imported := result.(Imported)
-		if total.Add(imported.Counts); imported.Err != nil {
-			return total, skipped(imported.Err)
-		}
+	for i := 0; i < len(parts) && err == nil; i++ {
+		imported := n.consign(ctx, parts[i])
+		total.Add(imported.Counts)
+		err = imported.Err
 	}
 	return total, err
+}
+
+// screenInTurn keeps screening to one core, however much cargo comes.
+func (n *Node) screenInTurn(ctx context.Context, raw []byte) (parts [][]byte, duplicates int, err error) {
+	select {
+	case n.screening <- struct{}{}:
+		defer func() { <-n.screening }()
+		return n.Screen(raw)
+	case <-ctx.Done():
+		return nil, 0, ErrBusy
+	}
+}
+
+func (n *Node) consign(ctx context.Context, raw []byte) Imported {
+	header, _ := certificate.Peek(raw) // It has been verified.
+	c := consignment{raw, header.Records.Len(), make(chan Imported, 1)}
+	if header.Checkpoint.Stream.Kind == certificate.Controls {
+		c.weight *= controlWeight
+	}
+	for queue := n.consignments; ; {
+		select {
+		case queue <- c:
+			queue = nil
+		case imported := <-c.done:
+			return imported
+		case <-ctx.Done():
+			return Imported{Err: ErrUnknown}
+		case <-n.life.Done():
+			return Imported{Err: ErrUnknown}
+		}
+	}
+}
+
+// carry proposes consignments until the node stops. When all the porters are
+// busy, small slices queue, and then share a proposal.
+func (n *Node) carry() {
+	for {
+		select {
+		case first := <-n.consignments:
+			n.deliver(n.loadUp(first))
+		case <-n.life.Done():
+			return
+		}
+	}
+}
+
+func (n *Node) loadUp(first consignment) []consignment {
+	load := []consignment{first}
+	for weight := first.weight + checkpointWeight; weight < fullLoad; {
+		select {
+		case next := <-n.consignments:
+			load, weight = append(load, next), weight+next.weight+checkpointWeight
+		default:
+			return load
+		}
+	}
+	return load
+}
+
+func (n *Node) deliver(load []consignment) {
+	raws := make([][]byte, len(load))
+	for i := range load {
+		raws[i] = load[i].raw
+	}
+	result, err := n.runner.Propose(n.life, ProposeSlices(raws...), consensus.Bulk)
+	for i := range load {
+		if err != nil {
+			load[i].done <- Imported{Err: ErrUnknown}
+			continue
+		}
+		imported := result.([]Imported)[i]
+		load[i].done <- Imported{imported.Counts, skipped(imported.Err)}
+	}
 }
 
 // mayBeBehind reports whether an amendment or a reconciliation that this node
@@ -110,31 +145,4 @@ func (n *Node) Notice(ctx context.Context, raw []byte) error {
 		return busyOrUnknown(err)
 	}
 	return skipped(result.(Noticed).Err)
-}
-
-// skipped explains why the ledger took nothing from a piece of cargo.
-func skipped(reason error) error {
-	if reason == nil {
-		return nil
-	}
-	return fmt.Errorf("%w: %w", ErrBadCargo, reason)
-}
-
-// IsNews verifies a notice, and reports whether the ledger lacks it.
-func (r *Replica) IsNews(raw []byte) (news bool, err error) {
-	if charter.IsAmendment(raw) {
-		if _, err = r.Charter().Amend(raw); errors.Is(err, charter.ErrAlreadyAmended) {
-			return false, nil
-		}
-		return err == nil, skipped(err)
-	}
-	notice, err := certificate.OpenNotice(r.Charter(), raw)
-	if err != nil {
-		return false, skipped(err)
-	}
-	err = r.Glance(func(view ledger.View) error {
-		news = !view.Holds(ledger.NoticeOf(notice, raw))
-		return nil
-	})
-	return news, err
 }

@@ -41,9 +41,6 @@ func busyOrUnknown(err error) error {
 	return ErrUnknown
 }
 
-// importsAtOnce is how many slices a node verifies or holds for the log.
-const importsAtOnce = 8
-
 // A Node is one running member of a region.
 type Node struct {
 	*Replica
@@ -57,7 +54,9 @@ type Node struct {
 	requests   chan *request
 	unanswered atomic.Int64 // requests that have been proposed
 	answered   signal       // whenever that falls
-	importing  chan struct{}
+
+	screening    chan struct{}
+	consignments chan consignment
 
 	certified  sync.Map // certificate.Stream to its newest SignedCheckpoint
 	dissenters sync.Map // the charter.NodeIDs whose digests differ from ours
@@ -93,12 +92,13 @@ func open(config Config, heard *charter.Charter) (*Node, error) {
 		return nil, err
 	}
 	n := &Node{
-		config:    config,
-		log:       config.logger(),
-		admission: newAdmission(),
-		vetting:   vetting{turn: make(chan struct{}, 1)},
-		requests:  make(chan *request, maxOrdersInFlight),
-		importing: make(chan struct{}, importsAtOnce),
+		config:       config,
+		log:          config.logger(),
+		admission:    newAdmission(),
+		vetting:      vetting{turn: make(chan struct{}, 1)},
+		requests:     make(chan *request, maxOrdersInFlight),
+		screening:    make(chan struct{}, 1),
+		consignments: make(chan consignment),
 	}
 	n.life, n.end = context.WithCancel(context.Background())
 	n.closing = sync.OnceValue(n.close)
@@ -107,8 +107,11 @@ func open(config Config, heard *charter.Charter) (*Node, error) {
 		return nil, errors.Join(err, books.Close())
 	}
 	// Signatures get half the cores, so that a crowd cannot starve the log.
-	for range max(1, runtime.GOMAXPROCS(0)/2) {
+	for range max(1, runtime.NumCPU()/2) {
 		n.workers.Go(n.propose)
+	}
+	for range porters {
+		n.workers.Go(n.carry)
 	}
 	n.workers.Go(n.watch)
 	n.startChores()

@@ -1,12 +1,15 @@
 package node
 
-import "kestrelsound.coop/islandline/order"
+import (
+	"kestrelsound.coop/islandline/internal/wire"
+	"kestrelsound.coop/islandline/order"
+)
 
 // A proposal is one byte that names its kind, and then the payload. These bytes
 // are kept in the raft log, so a kind's number and meaning never change.
 const (
 	kindOrders    = 1 // signed orders, one after another, their signatures checked
-	kindSlice     = 2 // one slice
+	kindSlices    = 2 // slices, each behind its length
 	kindNotice    = 3 // one amendment, handover or statement
 	kindStatement = 4 // make a statement, if anything has changed
 	kindRelease   = 5 // import what was waiting for room under a cap
@@ -26,8 +29,14 @@ func ProposeOrders(orders ...*order.Signed) []byte {
 	return proposal
 }
 
-// ProposeSlice returns a proposal whose result is an Imported.
-func ProposeSlice(raw []byte) []byte { return append([]byte{kindSlice}, raw...) }
+// ProposeSlices returns a proposal whose result is one Imported for each slice.
+func ProposeSlices(slices ...[]byte) []byte {
+	proposal := []byte{kindSlices}
+	for _, raw := range slices {
+		proposal = wire.AppendBytes(proposal, raw)
+	}
+	return proposal
+}
 
 // ProposeNotice returns a proposal whose result is a Noticed.
 func ProposeNotice(raw []byte) []byte { return append([]byte{kindNotice}, raw...) }
@@ -35,5 +44,5 @@ func ProposeNotice(raw []byte) []byte { return append([]byte{kindNotice}, raw...
 // ProposeStatement returns a proposal that leaves a statement to be signed.
 func ProposeStatement() []byte { return []byte{kindStatement} }
 
-// ProposeRelease returns a proposal whose result is an Imported.
+// ProposeRelease returns a proposal whose result is like that of one slice.
 func ProposeRelease() []byte { return []byte{kindRelease} }

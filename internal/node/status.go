@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"fmt"
 	"path/filepath"
 	"sync/atomic"
@@ -114,10 +115,12 @@ func (c *counters) note(results []any) {
 					}
 				}
 			}
-		case Imported:
-			c.credited.Add(uint64(result.Counts.Credited))
-			c.refusedImports.Add(uint64(result.Counts.Refused))
-			c.duplicates.Add(uint64(result.Counts.Duplicates))
+		case []Imported:
+			for _, imported := range result {
+				c.credited.Add(uint64(imported.Counts.Credited))
+				c.refusedImports.Add(uint64(imported.Counts.Refused))
+				c.duplicates.Add(uint64(imported.Counts.Duplicates))
+			}
 		}
 	}
 	c.orders.Add(orders)
@@ -126,7 +129,7 @@ func (c *counters) note(results []any) {
 
 func (c *counters) screenedOut(duplicates int, err error) {
 	c.duplicates.Add(uint64(duplicates))
-	if err != nil {
+	if errors.Is(err, ErrBadCargo) {
 		c.badSlices.Add(1)
 	}
 }

@@ -154,7 +154,7 @@ func (m *member) screen(b *boot, piece cargo.Piece) ([][]byte, consensus.Lane) {
 	return nil, consensus.Urgent
 }
 
-func (m *member) screenParcel(b *boot, piece cargo.Piece) [][]byte {
+func (m *member) screenParcel(b *boot, piece cargo.Piece) (proposals [][]byte) {
 	if destination := piece.Parcel.Stream.Destination; destination != m.region.id {
 		if !m.calm && m.chance(20) {
 			m.note("parcel relayed")
@@ -169,9 +169,12 @@ func (m *member) screenParcel(b *boot, piece cargo.Piece) [][]byte {
 	if !m.calm && m.chance(25) {
 		// Screening only saves work: apply must cope with anything, anywhere.
 		m.note("slice unscreened")
-		pick(m.world, m.region, m.region, m.anyOther()).anyMember().propose(node.ProposeSlice(slice), consensus.Bulk, func(any) {})
+		pick(m.world, m.region, m.region, m.anyOther()).anyMember().propose(node.ProposeSlices(slice, slice), consensus.Bulk, func(any) {})
 	}
-	proposals, _, _ := b.Screen(slice)
+	parts, _, _ := b.Screen(slice)
+	for _, part := range parts {
+		proposals = append(proposals, node.ProposeSlices(part))
+	}
 	return proposals
 }
 

@@ -1,0 +1,81 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/ledger"
+)
+
+// ErrBadCargo is wrapped by the error about a slice or a notice that was
+// skipped. Sending the same bytes again will not help, until the charter changes.
+var ErrBadCargo = errors.New("bad cargo")
+
+var spareSlices = sync.Pool{New: func() any { return new(certificate.Slice) }}
+
+// Screen spares the log a slice that is forged, and the parts of one that are
+// known. It returns the parts to propose, and how many records it left out.
+// Only apply decides: whatever Screen lets through is checked again there.
+func (r *Replica) Screen(raw []byte) (parts [][]byte, duplicates int, err error) {
+	slice := spareSlices.Get().(*certificate.Slice)
+	defer spareSlices.Put(slice)
+	if err := r.verifier.Slice(r.Charter(), raw, slice); err != nil {
+		return nil, 0, skipped(err)
+	}
+	var weight ledger.Weight
+	var fresh []certificate.Interval
+	err = r.Glance(func(view ledger.View) (err error) {
+		weight, fresh, err = view.Weigh(slice)
+		return skipped(err)
+	})
+	switch {
+	case err != nil:
+		return nil, 0, err
+	case weight == ledger.Contradicts:
+		fresh = []certificate.Interval{slice.Records()} // All of it is evidence.
+	case len(fresh) > 1 && slice.Stream().Kind == certificate.Exports:
+		// A proof for each run would cost more than the duplicates between them.
+		fresh = []certificate.Interval{{First: fresh[0].First, End: fresh[len(fresh)-1].End}}
+	}
+	duplicates = int(slice.Records().Len())
+	for _, run := range fresh {
+		part := raw
+		if run != slice.Records() {
+			if part, err = slice.Cut(run); err != nil {
+				return nil, 0, err
+			}
+		}
+		parts, duplicates = append(parts, part), duplicates-int(run.Len())
+	}
+	return parts, duplicates, nil
+}
+
+// IsNews verifies a notice, and reports whether the ledger lacks it.
+func (r *Replica) IsNews(raw []byte) (news bool, err error) {
+	if charter.IsAmendment(raw) {
+		if _, err = r.Charter().Amend(raw); errors.Is(err, charter.ErrAlreadyAmended) {
+			return false, nil
+		}
+		return err == nil, skipped(err)
+	}
+	notice, err := certificate.OpenNotice(r.Charter(), raw)
+	if err != nil {
+		return false, skipped(err)
+	}
+	err = r.Glance(func(view ledger.View) error {
+		news = !view.Holds(ledger.NoticeOf(notice, raw))
+		return nil
+	})
+	return news, err
+}
+
+// skipped explains why the ledger took nothing from a piece of cargo.
+func skipped(reason error) error {
+	if reason == nil {
+		return nil
+	}
+	return fmt.Errorf("%w: %w", ErrBadCargo, reason)
+}
