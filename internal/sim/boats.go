@@ -87,7 +87,13 @@ func (m *member) pack(under certificate.SignedCheckpoint, records certificate.In
 func (m *member) certify(stream certificate.Stream) certificate.SignedCheckpoint {
 	checkpoint, err := m.boot.Checkpoint(stream)
 	m.must(err, "making a checkpoint")
-	quorum, ok := m.gather(checkpoint, func(b *boot) (certificate.Signature, error) { return b.SignCheckpoint(checkpoint) })
+	quorum, ok := m.gather(checkpoint, func(b *boot) (certificate.Signature, error) {
+		signature, err := b.SignCheckpoint(checkpoint)
+		if own, _ := b.Checkpoint(stream); err == nil && own.Size < checkpoint.Size {
+			m.fail("P3: node %d signs for %d records of %v, having applied %d", b.ID(), checkpoint.Size, stream, own.Size)
+		}
+		return signature, err
+	})
 	if !ok {
 		return certificate.SignedCheckpoint{}
 	}

@@ -19,7 +19,7 @@ func (w *world) settle() {
 	for _, r := range w.regions {
 		r.mend()
 	}
-	if !w.until(120*second, func() bool { return w.allAnswered() && w.allReady() }) {
+	if !w.until(120*second, func() bool { return w.allAnswered() && w.allReady() && w.allAmended() }) {
 		w.fail("P6, P9: the network has not recovered: %s", w.describe())
 	}
 	if slices.Contains(w.settings.Wishes, "cap") {
@@ -29,10 +29,11 @@ func (w *world) settle() {
 			}
 		}
 	}
-	const voyages = 20
+	const voyages, limit = 20, 40 * second
+	began := w.now
 	for voyage := 0; !w.allSettled(); voyage++ {
-		if voyage == voyages {
-			w.fail("P8: money is still in flight after %d voyages: %s", voyages, w.describe())
+		if voyage == voyages || w.now-began >= limit {
+			w.fail("P8: money is still in flight after %d voyages and %d ms: %s", voyage, w.now-began, w.describe())
 		}
 		w.voyage()
 	}
@@ -51,7 +52,7 @@ func (w *world) voyage() {
 		}
 	}
 	w.pass(second)
-	w.until(30*second, func() bool { return unloading == 0 })
+	w.until(10*second, func() bool { return unloading == 0 })
 }
 
 // mend restarts every node. An operator is called only where the rules say that
@@ -90,6 +91,12 @@ func (w *world) allReady() bool {
 		}
 	}
 	return true
+}
+
+// allAmended reports whether the trustees have stopped pressing amendments on
+// regions, which after many takes up all of a slow log.
+func (w *world) allAmended() bool {
+	return !slices.ContainsFunc(w.regions, func(r *region) bool { return r.witness.Charter().Number < r.amended })
 }
 
 func (w *world) allSettled() bool {

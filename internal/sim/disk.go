@@ -67,6 +67,16 @@ func (w *world) survivors(d *disk, powerCut bool) *disk {
 		}
 	}
 	written, synced := w.photograph(d.log), w.photograph(d.log.CrashClone(vfs.CrashCloneCfg{}))
+	// A new name may get there alone too, and then brings all that was synced under it.
+	for _, dir := range []string{logDir, markDir} {
+		_ = raftlog.SyncDir(d.log, dir)
+	}
+	named := w.photograph(d.log.CrashClone(vfs.CrashCloneCfg{}))
+	for _, name := range slices.Sorted(maps.Keys(named)) {
+		if _, exists := synced[name]; !exists && w.chance(luck) {
+			synced[name] = named[name]
+		}
+	}
 	for _, name := range slices.Sorted(maps.Keys(synced)) {
 		synced[name] = w.tear(synced[name], written[name], luck)
 	}

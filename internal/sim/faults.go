@@ -175,7 +175,8 @@ func (m *member) amend(entry charter.Node) {
 	m.charter, err = m.charter.Amend(signed)
 	m.must(err, "amending")
 	m.amendments = append(m.amendments, signed)
-	m.handAmendments(m.charter.Number)
+	m.amended = m.charter.Number
+	m.handAmendments(m.amended)
 }
 
 func (r *region) handAmendments(upTo uint64) {

@@ -23,6 +23,7 @@ type region struct {
 	// relayed is cargo for other regions that a boat left here.
 	relayed [][]byte
 	issues  uint64
+	amended uint64 // the number of the last amendment to its entry
 }
 
 // found starts the regions, and waits until their members have money.

@@ -6,7 +6,7 @@
 //
 // A run has two acts. In the storm, members trade while things break, and each
 // region's witness checks every entry as it is first applied. In the calm, all
-// is mended, and everything must settle and add up.
+// is mended, and everything must settle and add up. Last, a forger has a try.
 package sim
 
 import (
@@ -84,6 +84,7 @@ func Run(seed uint64, trace io.Writer) (outcome Outcome) {
 	w.storm()
 	w.settle()
 	w.judge()
+	w.forge()
 	return w.outcome
 }
 
