@@ -253,4 +253,8 @@ func TestASlowRegionThatDecidesDuringASplitKeepsP6(t *testing.T) {
 	if verdict := Check(&b.Record).Verdicts[P6]; verdict.Broken > 0 {
 		t.Errorf("the answer to a payment sent earlier did not count: %v", verdict.Evidence)
 	}
+	b.Orders[len(b.Orders)-1].Time += 60_000
+	if Check(&b.Record).Verdicts[P6].Broken == 0 {
+		t.Error("a receipt from a fast clock passed for a decision during the split")
+	}
 }

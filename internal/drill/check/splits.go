@@ -51,7 +51,9 @@ func (m *model) localPayments(split record.Split) (asked, answered []record.Time
 		if sentDuring {
 			asked = append(asked, o.Sent)
 		}
-		decidedDuring := sentDuring && !o.Retry || record.Time(o.Time)*record.Time(time.Millisecond) >= split.From
+		// A receipt dated after it came is from a fast clock, and proves nothing.
+		dated := record.Time(o.Time) * record.Time(time.Millisecond)
+		decidedDuring := sentDuring && !o.Retry || dated >= split.From && dated <= o.Done
 		if o.Answer.Decided() && decidedDuring && o.Done >= split.From && o.Done < split.Until {
 			answered = append(answered, o.Done)
 		}
