@@ -61,3 +61,10 @@ bench: build
 bench-postgres: build
 	@.ci/install-tools jq:jq
 	@bench/compare.sh
+
+# make fuzz EACH=10m WORKERS=8 runs every fuzzer for that long. make test replays their kept corpora.
+EACH ?= 20s
+WORKERS ?= 2
+.PHONY: fuzz
+fuzz:
+	@GO=$(GO) .ci/fuzz $(EACH) $(WORKERS)

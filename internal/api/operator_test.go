@@ -3,6 +3,7 @@ package api_test
 import (
 	"context"
 	"crypto/x509"
+	"encoding/json"
 	"encoding/pem"
 	"fmt"
 	"os"
@@ -12,6 +13,7 @@ import (
 	"strings"
 	"testing"
 
+	"kestrelsound.coop/islandline/cargo"
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
@@ -105,4 +107,21 @@ func TestTheDocumentsShellExamplesPayAndRead(t *testing.T) {
 	if out, err := shell.CombinedOutput(); err != nil || strings.Count(string(out), `"balance":7`) != 2 {
 		t.Errorf("%v: %s", err, out)
 	}
+}
+
+func FuzzNoCargoOrRequestForItFails(f *testing.F) {
+	r := start(f)
+	r.give(alice, order.Pay{To: charter.Address{Region: 2, Account: 1}, Amount: 1})
+	pass := r.pass(r.officers.Operator)
+	stream := certificate.Stream{Source: 1, Destination: 2}
+	wanted := must(json.Marshal(cargo.Wanted{Except: []cargo.Span{{Stream: stream, Records: certificate.Interval{First: 1, End: 9}}}}))(f)
+	f.Add(wanted)
+	f.Add(r.request("POST /v1/cargo/load", pass, wanted).body)
+	f.Fuzz(func(t *testing.T, body []byte) {
+		for _, route := range []string{"/v1/cargo/load", "/v1/cargo"} {
+			if got := r.within(t).request("POST "+route, pass, body); got.StatusCode == 500 {
+				t.Errorf("%s: %s", route, got.body)
+			}
+		}
+	})
 }
