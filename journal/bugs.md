@@ -22,3 +22,11 @@ One line each: what was wrong, what found it, and the test that keeps it fixed.
 | With all links paused but one, a peer that had changed every key could not hand over the amendments that name them | A test that rotates a whole region during a split | `courier.TestARegionThatChangedEveryKeyDuringASplitIsRecognised` |
 | Exports made while a checkpoint was being signed went in a second parcel of their own | Counting parcels under steady trade, on a busy machine | `courier.TestASteadyTradeSharesItsCheckpoints` |
 | After a blackout, nodes went back to the joint membership that they had left, since only the commit index said otherwise and it was not synced; with the replaced node switched off, three clean voters could not elect a leader | The simulation, seed 682774914000024 | `consensus.TestAFinishedReplacementIsNotUndoneByABlackout` |
+| Whoever knew a member's key could keep all of that member's room in a node's queue full, with forgeries, copies of an old order, or a revoked key | Review, then a test through the API | `api.TestOthersCannotUseUpAMembersShareOfTheQueue` |
+| Anyone with an invitation, or an officer, got a new share of the queue and a new budget of refusals by putting a fresh key's signature first | The same | `api.TestOnePayerTakesOnlyAShareOfTheQueue` |
+| Refusals were counted by account, so a thief could make every order of the owner's "busy", the revocation included | The same | `api.TestRefusalsToAStolenKeyDoNotStopItsOwner` |
+| A statement listed every gap in what had been received, and past 4 MiB its own region could not open it | Review | `ledger.TestAStatementStaysSmallHoweverManyGapsThereAre` |
+| An empty purse whose top-up was declined never asked again, since only a spend asked | Review | `ledger.TestAnEmptyPurseThatWasDeclinedAsksAgainWhenItCannotPay` |
+| An officer moved to another office was told "not entitled" on retrying a payment that had been made | Review | `ledger.TestAnOfficerWhoHasChangedOfficeStillGetsAnOldAnswer` |
+| The deep audit took a member's key from the account's row, whenever it had been added or revoked | Review | `audit.TestTheDeepAuditAsksWhoHeldAKeyWhenItSigned` |
+| When time ran out, a batch's answers that had already come were called unknown, at random | Review | `node.TestAnAnswerThatHasComeIsGivenThoughTimeIsUp` |

@@ -52,3 +52,5 @@ Three times the harness was wrong, and was corrected:
 - It sent notices through the bulk lane; a node sends them through the urgent one (seed 299).
 - A power cut could lose the *synced* contents of a file whose new name was not yet synced, which no file system does (seed 2413).
 - In the calm, boats sailed every second whether or not the last had been unloaded, 40 times. Now each waits to be unloaded, and 20 must be enough (seed 2054).
+
+The last two gave up more than they needed to, and the last had another cause: see [changed-tests.md](changed-tests.md).
