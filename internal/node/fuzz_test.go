@@ -50,7 +50,7 @@ func FuzzNoProposalBreaksTheLedgerOrIssuesSupply(f *testing.F) {
 	source.Export(certificate.Export{Payer: 1, Amount: 3})
 	unapproved, _ := inTreasury(3, order.Issue{Number: 2, Amount: 1}).With(
 		order.Signer{Key: fuzzed.Trustees[0].Key()}, order.Signer{Key: fuzzed.Trustees[1].Key()})
-	f.Add(ProposeSlice(source.Slice(0, 1)))
+	f.Add(ProposeSlices(source.Slice(0, 1)))
 	f.Add(ProposeOrders(unapproved))
 	for _, body := range []order.Body{
 		order.Pay{To: charter.Address{Region: 2}, Amount: 1}, order.Cancel{Destination: 2}, order.Refund{Posting: 1, Amount: 1},

@@ -33,8 +33,8 @@ func (w *world) forge() {
 	for _, quorum := range source.shortQuorums(known, forged) {
 		slice := stream.SliceUnder(certificate.SignedCheckpoint{Checkpoint: forged, Quorum: quorum}, forged.Size-1, forged.Size)
 		unanswered++
-		victim.anyMember().propose(node.ProposeSlice(slice), consensus.Bulk, func(result any) {
-			if unanswered--; result.(node.Imported).Err == nil {
+		victim.anyMember().propose(node.ProposeSlices(slice), consensus.Bulk, func(result any) {
+			if unanswered--; result.([]node.Imported)[0].Err == nil {
 				w.fail("P3: r%d takes a slice that only two nodes signed", victim.id)
 			}
 			w.note("forgery skipped")
