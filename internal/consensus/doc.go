@@ -27,4 +27,11 @@
 //
 // The rules sit around the library, which is not changed: quorum.go holds back
 // the replies that raft must not count yet.
+//
+// # A proposal's way
+//
+// propose.go batches it and sends it to the leader, again if need be. leader.go
+// gathers batches into a round of entries. storage.go syncs them on every node
+// at once, and only then lets replies go. apply.go hands what is committed to
+// the [Machine], and the result back to the caller.
 package consensus

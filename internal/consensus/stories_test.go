@@ -277,6 +277,7 @@ func TestAFinishedReplacementIsNotUndoneByABlackout(t *testing.T) {
 	for _, n := range r.nodes[1:] {
 		n.cutPower()
 	}
+	r.run(100) // Messages still on their way would tell them.
 	for _, n := range []*member{leader, a, newcomer} {
 		n.start()
 	}

@@ -1,0 +1,88 @@
+# Old and empty disks
+
+## The problem
+
+Raft trusts a node to remember its votes and the entries that it acknowledged. A node restored from a backup, or
+whose disk lied about a sync, has forgotten them and cannot know it. Let three nodes commit a payment, and one of
+them forget: with the two that never saw it, it makes a majority that erases the payment.
+
+## The options
+
+| Option | Verdict |
+|---|---|
+| Plain majorities, and tell operators never to restore a disk | Lost or misread committed data, or stalled, in 73 of 300 random seeds |
+| A restarted node never counts until it has caught up | Safe, but after a blackout nobody counts |
+| Always four of five | Safe, but two nodes down stop the region |
+| **Three clean nodes or any four, and a mark off the disk to be clean at once** | Chosen. The rules are in the package comment of `internal/consensus` |
+
+Only the first and the last were run.
+
+## Fitting it around the library
+
+Holding a suspect's acknowledgements outright would stop raft's flow control, and the node would never catch up.
+Instead raft is shown each one **clipped** to what a proper quorum already holds. Votes are held until they make a
+quorum. Reads simply wait for three clean nodes, since a suspect with a leader is clean a moment later.
+
+Raft never lowers its count of what a follower holds. When a new boot refuses an entry that an old one had
+acknowledged, the leader hands over, which resets the count. A heartbeat's commit index is cut down by the
+follower to what that boot has itself matched.
+
+## "Any four" was not enough
+
+We began with the rule as three clean or any four. It assumes that at most one of the four has gone back, but four
+acknowledgements need not be given at one time. A deposed, paused leader holds its own, a friend's, and one from
+an old disk. That node heals; a second disk is rolled back and gives the fourth; a stale entry commits, with never
+two old disks at once. We found this on paper, and `TestAcknowledgementsFromOldDisksDoNotAddUpOverTime` shows it
+on the real code when the fix is taken out.
+
+The fix costs no round trip. A suspect counts only for entries made, or elections begun, after its boot was first
+heard, so all four were running at that instant. For the same reason an acknowledgement keeps the standing that
+its sender had when giving it.
+
+It did cost a stall: the first entry that a new boot can count for may lie beyond flow control's reach. A leader
+that has been stuck so for two seconds steps down, and in the next term the boot counts from the start.
+
+## The mark
+
+The mark is the stamp of the log's newest write, written after the log and before any reply. Our first sketch, a
+counter compared by "at least", fails: restore an early copy, run a little, restore a later copy, and the later
+copy's counter is higher though it has forgotten. So a stamp holds a random salt and must match exactly: the newest
+write, or the one before, since a crash can come between the log and the mark. A mark that is ahead of the log
+proves the disk old, and the node then counts for nothing.
+
+A mark on a second device adds a second sync to every write, after the first. Side by side, a crash would look
+like a rollback. That cost has not been measured.
+
+## How we know
+
+`go test ./internal/consensus -run RandomFaults -seeds N` runs two storms for each seed, one by chance and one of
+ambushes. It checks every applied line, answer, read and term, and then demands recovery.
+The last soak, of 5,000 seeds, passed.
+
+To see whether the tests can fail, each rule was taken out in turn:
+
+| Taken out | Random seeds that fail, of 300 | A scripted story fails |
+|---|---|---|
+| Four are needed when one is suspect | 73 | yes |
+| A suspect's acknowledgements are clipped | 90 | yes |
+| A suspect confirms no read | 72 | yes |
+| Only its own welcome makes a node clean | 138 | yes |
+| A heartbeat's commit index is cut down | 39 | yes |
+| An empty or corrupt disk counts for nothing | 14 | yes |
+| Replies wait for the sync | 6 | yes |
+| A suspect's acknowledgement counts only for later entries | 0 | yes |
+| A suspect's vote counts only in later elections | 0 | yes |
+| Replies count only for the boot that asked | 0 | yes |
+| No second vote in a term | 0 | yes |
+| The outgoing membership needs its own quorum | 0 | yes |
+
+So chance does not reach five of the rules: they rest on argument and on the stories. Before ambushes were added
+it missed seven. The soak found no breach of safety, but several stalls and storms of messages, listed in
+[bugs](bugs.md); nearly all came from raft not being shown what a follower really holds.
+
+## What it does not cover
+
+- Two silently old disks at once, or a wrong `vouch`.
+- A snapshot of a whole virtual machine, which brings the mark back with the disk.
+- Three lost disks. The region stops, and is restored from a backup.
+- Rot in the log's last record looks like a torn write. With a mark it is noticed; without, it is one silent rollback.
