@@ -16,12 +16,16 @@ def with_imports: if .drain_s then .imports_per_s = (.credited + .refused) / .dr
 def counts: .promises_ok and .held != false;
 def runs($name): map(select(.name == $name) | with_imports);
 
+# The fastest setting for each kind of run, among those that keep p99 under 300 ms
+# if any does. A failure is never passed over.
+def best: group_by(.name)[] | max_by([(.promises_ok | not), .p99_ms < 300, .imports_per_s // .payments_per_s]);
+
 def row:
 	length as $all | first.name as $name | map(select(counts)) as $good
 	| [$name, "\($good | length)/\($all)"] + [$good
 		| cell("payments_per_s", "p50_ms", "p99_ms", "worst_window_p99_ms", "peak_rss_mib"),
 		([("imports_per_s", "drain_s", "burst_s", "kill_gap_ms", "pause_gap_ms", "deaf_gap_ms", "disk_bytes_per_payment") as $key
-			| cell($key) | select(. != "") | "\($key) \(.)"] | join(", "))];
+			| cell($key) | select(. != "") | "\($key) \(.)"] + (map(.run // "" | select(contains("=")) | sub(" [a-z]+$"; "")) | unique) | join(", "))];
 
 def figures:
 	"\(map(.cores) | max) cores, fsync \(map(.fsync_ms) | max) ms, commit \(map(.commit) | max); median (worst)",
@@ -37,6 +41,7 @@ def ratios:
 	([
 		ratio("payments"; "peak"; "postgres payments"; "payments_per_s"),
 		ratio("hot account, theirs split"; "peak --hot"; "postgres hot"; "payments_per_s"),
+		ratio("hot account, theirs one row"; "peak --hot"; "postgres unsplit"; "payments_per_s"),
 		ratio("imports beside payments"; "flood"; "postgres flood"; "imports_per_s"),
 		ratio("the same, over their imports alone"; "flood"; "postgres imports"; "imports_per_s")
 	] | aligned);

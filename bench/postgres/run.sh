@@ -3,14 +3,14 @@
 #
 #   bench/postgres/run.sh RUN...
 #
-# A RUN is payments, hot, imports or flood, with any settings for it alone, as in
-# 'CLIENTS=64 COMMIT_DELAY=200 payments'. The defaults are the best that sweep.sh found.
+# A RUN is payments, hot, unsplit, imports or flood, after any settings of its own:
+# 'CLIENTS=64 COMMIT_DELAY=200 payments'.
 set -euo pipefail
 shopt -s inherit_errexit
 export LC_ALL=C
 
-: "${SECS:=10}" "${ACCOUNTS:=300000}" "${RATE:=4000}"
-: "${CLIENTS:=32}" "${POCKETS:=64}" "${COMMIT_DELAY:=0}" "${BATCH:=4096}" "${IMPORTERS:=2}"
+: "${SECS:=4}" "${ACCOUNTS:=300000}" "${RATE:=4000}"
+: "${CLIENTS:=32}" "${POCKETS:=128}" "${COMMIT_DELAY:=0}" "${BATCH:=20000}" "${IMPORTERS:=2}"
 opening=10000000 most_pockets=128
 
 newest() { printf '%s\n' /usr/lib/postgresql/*/bin | sort -V | tail -1; }
@@ -36,6 +36,7 @@ pay() {
 # The runs. All but the payments of flood go as fast as their clients are answered.
 payments() { pay 0; }
 hot() { pay 1; }
+unsplit() { POCKETS=1 pay 1; }
 imports() {
 	pgbench -c "$IMPORTERS" -f import.pgbench -D batch="$BATCH" -D next=0 \
 		-D first_source="$(sql -c 'SELECT coalesce(max(source), 0) + 1 FROM imports')" |
@@ -61,5 +62,6 @@ SECS=2 payments >/dev/null
 for run; do
 	catch_up
 	figures=$(eval "$run")
-	jq -sc --arg run "$run" --argjson ok "$(adds_up)" '{name: "postgres \($run)", promises_ok: $ok} + add' <<<"$figures"
+	jq -sc --arg name "postgres ${run##* }" --arg run "$run" --argjson ok "$(adds_up)" \
+		'{$name, $run, promises_ok: $ok} + add' <<<"$figures"
 done
