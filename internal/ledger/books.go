@@ -36,6 +36,8 @@ type Books interface {
 	PutReceipt(signed *order.Signed, r Receipt)
 	// Post appends to an account's history, numbering its lines from 1.
 	Post(p *Posting)
+	// ExpectPostings says that these accounts are about to be posted to. It changes nothing.
+	ExpectPostings(accounts []charter.AccountID)
 	// Archive keeps a slice or a handover as it came. Numbers count from 0.
 	Archive(number uint64, raw []byte)
 }

@@ -26,6 +26,7 @@ func (l *Ledger) decide(from *peer, s *certificate.Slice, run certificate.Interv
 	var outcome certificate.Outcome
 	var held []waiting
 	exports := s.Exports()[run.First-s.Records().First:]
+	l.fetchPayees(exports[:run.Len()])
 	for index := run.First; index < run.End; index++ {
 		export := &exports[index-run.First]
 		if len(cancelled) > 0 && cancelled[0].index == index {
@@ -55,6 +56,19 @@ func (l *Ledger) decide(from *peer, s *certificate.Slice, run certificate.Interv
 		outcome.Judged.Root, _ = s.RootAt(run.End)
 		l.tell(from, outcome)
 	}
+}
+
+// fetchPayees brings the payees' accounts into the processor's cache. Deciding an
+// export is mostly waiting for memory, and in a loop this short, dozens of those
+// waits overlap.
+func (l *Ledger) fetchPayees(exports []certificate.Export) {
+	l.payees = l.payees[:0]
+	for i := range exports {
+		if payee := exports[i].Payee; l.exists(payee) && !l.closed[payee] {
+			l.payees, l.fetched = append(l.payees, payee), l.fetched^l.balances[payee]
+		}
+	}
+	l.books.ExpectPostings(l.payees)
 }
 
 // judge says whether an export can be credited. Only the destination's clock

@@ -56,6 +56,8 @@ type Ledger struct {
 	slice    certificate.Slice // the buffers of the slice being applied
 	archive  archive
 	posting  Posting
+	payees   []charter.AccountID
+	fetched  charter.Amount // meaningless; see fetchPayees
 }
 
 // summary is what the region knows of itself as a whole.

@@ -25,6 +25,7 @@ type books struct {
 	committed  place               // the tape's end at the last commit
 	touched    []charter.AccountID // those posted to by this run of entries
 	scratch    []byte
+	fetched    uint64 // meaningless; see ExpectPostings
 }
 
 func openBooks(disk *disk, config Config) *books {
@@ -131,6 +132,15 @@ func (b *books) Delete(table ledger.Table, key []byte) {
 
 func (b *books) Archive(number uint64, slice []byte) {
 	b.insert(numberKey(archiveSpace, number), slice)
+}
+
+// ExpectPostings brings the accounts' chains into the processor's cache.
+func (b *books) ExpectPostings(accounts []charter.AccountID) {
+	for _, account := range accounts {
+		if int(account) < len(b.chains) {
+			b.fetched ^= b.chains[account].count ^ uint64(b.chains[account].latest) // both ends of it
+		}
+	}
 }
 
 func (b *books) Post(p *ledger.Posting) {

@@ -125,6 +125,9 @@ func (b *Books) Post(p *ledger.Posting) {
 
 func (b *Books) Archived(number uint64) []byte { return b.Kept[number] }
 
+// ExpectPostings implements ledger.Books.
+func (b *Books) ExpectPostings([]charter.AccountID) {}
+
 func (b *Books) Archive(number uint64, raw []byte) {
 	if number != uint64(len(b.Kept)) {
 		panic("ledgertest: the archive's numbers skip")
