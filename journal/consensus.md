@@ -36,6 +36,7 @@ other work** (load 34 to 39). Three runs of ten seconds:
 |---|---|---|
 | 4,000 proposals/s of 170 B | 1.8, 1.8, 1.3 | 7.7, 12.4, 4.4 |
 | The same, beside 25 MB/s of 45 KB bulk proposals | 2.8, 2.9, 1.6 | 9.9, 13.4, 6.2 |
+| 100,000 proposals/s of 170 B, each submitted alone (one run, at load 75 to 87) | 2.9 | 49 |
 
 In the two slower runs bulk proposals queued (p99 355 and 401 ms, against 13 in the third). A window of two
 moves two proposals for each commit, apply and report, so it is the window that bounds a flood, not the log.
