@@ -91,7 +91,7 @@ func (c *call) run(ctx context.Context) reply {
 
 // advance starts an attempt if one is due, and says when to look again.
 func (c *call) advance(ctx context.Context) time.Duration {
-	want := choice{among: c.allowed &^ c.failed, weight: c.request.weight(), force: c.once}
+	want := choice{among: c.allowed &^ c.failed, request: c.request, force: c.once}
 	if ctx.Err() != nil {
 		return time.Hour
 	}

@@ -186,3 +186,30 @@ func FuzzOnlyTheSignedPassOpens(f *testing.F) {
 		}
 	})
 }
+
+func TestReadsBeyondANodesPlacesWaitInTheClientAndPaymentsPassThem(t *testing.T) {
+	const places = 256
+	var reads atomic.Int64
+	full := make(chan struct{})
+	region := script(t, func(w http.ResponseWriter, r *http.Request) {
+		if r.Method != http.MethodGet {
+			accepts(w, r)
+			return
+		}
+		if reads.Add(1) == places {
+			close(full)
+		}
+		hangs(w, r)
+	})
+	ctx, giveUp := context.WithCancel(t.Context())
+	var readers sync.WaitGroup
+	for range 2 * places {
+		readers.Go(func() { region.Account(ctx, 1) })
+	}
+	<-full
+	if _, err := region.pay(ctx); err != nil || reads.Load() > places {
+		t.Errorf("the node has %d reads, and the payment got %v", reads.Load(), err)
+	}
+	giveUp()
+	readers.Wait()
+}

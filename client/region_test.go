@@ -38,6 +38,7 @@ func script(t *testing.T, nodes ...http.HandlerFunc) *scripted {
 	for _, node := range nodes {
 		server := httptest.NewUnstartedServer(node)
 		server.EnableHTTP2, server.Config.ErrorLog = true, log.New(io.Discard, "", 0)
+		server.Config.HTTP2 = &http.HTTP2Config{MaxConcurrentStreams: 8192}
 		server.StartTLS()
 		t.Cleanup(func() { server.CloseClientConnections(); server.Close() })
 		s.servers, addresses = append(s.servers, server), append(addresses, server.URL)

@@ -15,6 +15,9 @@ const (
 	quietAfter = 150 * time.Millisecond
 	// A node's window bounds the orders that it owes answers to.
 	minWindow, maxWindow = 256, 4096
+	// maxReads is as many as a node has a place for. More would slow it, and
+	// be answered no sooner than if they waited here.
+	maxReads = 256
 
 	probeEvery, probeFor = 100 * time.Millisecond, 2 * time.Second
 )
@@ -36,6 +39,7 @@ type node struct {
 	wires    *wires
 
 	owed, window int
+	reads        int       // among the owed
 	progress     time.Time // its last answer, or when it last began to owe one
 	shunned      bool      // it failed, and only a probe or an answer clears that
 	probing      bool
@@ -44,10 +48,20 @@ type node struct {
 
 func (n *node) alone() nodeSet { return 1 << n.position }
 
+func (n *node) fullFor(r *request) bool {
+	return n.owed > 0 && n.owed+r.weight() > n.window || r.method == http.MethodGet && n.reads >= maxReads
+}
+
+func (n *node) owe(r *request, times int) {
+	if n.owed += times * r.weight(); r.method == http.MethodGet {
+		n.reads += times
+	}
+}
+
 // A choice says what an attempt may settle for.
 type choice struct {
 	among    nodeSet
-	weight   int
+	request  *request
 	wellOnly bool // none, rather than a node that is quiet or shunned
 	force    bool // ignore windows
 }
@@ -71,8 +85,7 @@ func (r *roster) choose(want choice) *node {
 			go r.probe(n)
 		}
 		health := r.health(n, now)
-		full := !want.force && n.owed > 0 && n.owed+want.weight > n.window
-		if full || want.wellOnly && health != well {
+		if !want.force && n.fullFor(want.request) || want.wellOnly && health != well {
 			continue
 		}
 		if best == nil || health < bestHealth || health == bestHealth && n.owed < best.owed {
@@ -83,7 +96,7 @@ func (r *roster) choose(want choice) *node {
 		if best.owed == 0 {
 			best.progress = now
 		}
-		best.owed += want.weight
+		best.owe(want.request, +1)
 	}
 	return best
 }
@@ -108,7 +121,7 @@ func (r *roster) report(n *node, sent *request, took time.Duration, problem *Pro
 	case !abandoned || r.health(n, now) == quiet:
 		n.shunned = true
 	}
-	n.owed -= sent.weight()
+	n.owe(sent, -1)
 }
 
 // A health ranks nodes, best first. During an election all are quiet, and the

@@ -24,8 +24,8 @@ const (
 
 // identify returns the key whose pass the request bears, if the route wants one.
 // What that key may do is asked afresh each time, so revoking it is immediate.
-func (s *Server) identify(r *http.Request, need access) (charter.Key, error) {
-	header := r.Header.Get("Authorization")
+func (s *Server) identify(r *http.Request, route route) (charter.Key, error) {
+	need, header := route.access, r.Header.Get("Authorization")
 	if need == anyone || need == optional && header == "" {
 		return charter.Key{}, nil
 	}
@@ -34,7 +34,7 @@ func (s *Server) identify(r *http.Request, need access) (charter.Key, error) {
 		return charter.Key{}, refuse(client.CodeNoPass, "this needs a pass").
 			hint("send Authorization: Bearer KEY.UNTIL.SIGNATURE")
 	}
-	pass, err := s.openPass(r.Context(), text)
+	pass, err := s.openPass(r.Context(), text, route)
 	if err != nil {
 		return charter.Key{}, err
 	}
@@ -65,17 +65,25 @@ func (s *Server) region() *charter.Region {
 	return &charter.Region{}
 }
 
-func (s *Server) openPass(ctx context.Context, text string) (pass client.Pass, err error) {
+// openPass makes a read with a new pass wait its turn as a stranger, before any
+// work is spent on it. Otherwise a crowd of readers would fill the cores with
+// checking passes for reads that then wait until nobody wants them.
+func (s *Server) openPass(ctx context.Context, text string, route route) (pass client.Pass, err error) {
 	if pass, ok := s.passes.get(text); ok {
 		return pass, nil
 	}
-	err = s.work(ctx, func() error {
+	check := func() error {
 		if pass, err = client.OpenPass(text, s.node.Charter().Network, s.node.Region()); err != nil {
 			return refuse(client.CodeBadPass, "%v", err)
 		}
 		s.passes.put(text, pass)
 		return nil
-	})
+	}
+	if route.gate == s.reads {
+		err = s.reads.pass(ctx, charter.Key{}, func() error { return s.work(ctx, check) })
+	} else {
+		err = s.work(ctx, check)
+	}
 	return pass, err
 }
 

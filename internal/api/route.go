@@ -43,7 +43,7 @@ func (r route) operation() huma.Operation {
 
 // admit checks a request's pass, and returns the context to answer it in.
 func (s *Server) admit(route route, r *http.Request) (context.Context, context.CancelFunc, error) {
-	key, err := s.identify(r, route.access)
+	key, err := s.identify(r, route)
 	if err != nil {
 		return nil, nil, err
 	}
