@@ -157,10 +157,14 @@ func keepHome(ctx context.Context, h *home.Home, papers *home.Papers, n *node.No
 // slowest payments. Half of the budget is left for the store's caches, which
 // are outside Go's heap. GOGC and GOMEMLIMIT override it.
 func budgetMemory(config home.Config) {
+	heapBytes := cmp.Or(config.MemoryMiB, 2048) << 20 / 2
+	if !config.Small {
+		preferHugePages(heapBytes)
+	}
 	if os.Getenv("GOGC") == "" && !config.Small {
 		debug.SetGCPercent(400)
 	}
 	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(cmp.Or(config.MemoryMiB, 2048) << 20 / 2)
+		debug.SetMemoryLimit(heapBytes)
 	}
 }
