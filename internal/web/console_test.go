@@ -54,9 +54,9 @@ func TestTheConsoleShowsFortyRegionsABacklogAnAlarmAndADeadNode(t *testing.T) {
 		must(w.skerry.Client().As(w.skerry.Treasurer).Send(t.Context(), charter.Treasury, order.NewID(), pay))(t)
 	}
 	console.see("0 of 39", "Oldest Exports KSD Voe")
-	console.await(`return /Noss never heard [\d,]+00\.00/.test(` + pageText + `)`)
+	console.await(`return document.querySelectorAll(".map .laden").length >= 38`)
 	console.await(`const boxes = [...document.querySelectorAll(".map text")].map((label) => label.getBoundingClientRect());
-		const meet = (a, b) => a !== b && a.left < b.right && b.left < a.right && a.top + 3 < b.bottom && b.top + 3 < a.bottom;
+		const meet = (a, b) => a !== b && a.left < b.right && b.left < a.right && a.top < b.bottom && b.top < a.bottom;
 		return document.querySelectorAll(".island").length === 40 && !boxes.some((a) => boxes.some((b) => meet(a, b)))`)
 
 	// A statement tells of three exports, and one of them comes by hand.

@@ -64,6 +64,21 @@ func TestADoubleTapALostAnswerAndAReloadPayOnce(t *testing.T) {
 	ada.has(90_00)
 }
 
+func TestADoubleTapOnReviewDoesNotAlsoPay(t *testing.T) {
+	w := calm(t)
+	ada := w.enrol(t, w.skerry, "Ada")
+	ada.press("Pay")
+	ada.fill("To", w.Charter.FormatAddress(charter.Address{Region: w.skerry.ID}))
+	ada.fill("Amount", "10")
+	// Both taps are stamped now, however long the next screen takes.
+	ada.await(`return (window.taps = [1, 2].map((detail) => new MouseEvent("click", { detail, bubbles: true, cancelable: true })))`)
+	ada.await(findControl+`return control.dispatchEvent(taps[0])`, "Review")
+	if ada.await(findControl+`return control.dispatchEvent(taps[1]) ? "taken" : "dropped"`, "Pay 10.00") != "dropped" {
+		t.Error("the second tap pressed Pay")
+	}
+	ada.has(100_00)
+}
+
 func TestAnOrderThatNeverLeftIsSentAtTheNextVisit(t *testing.T) {
 	w := calm(t)
 	ada, bram := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.skerry, "Bram")

@@ -43,7 +43,7 @@ function layOut(count) {
   if (count <= 8) {
     const angle = (i) => (2 * Math.PI * i) / count - 0.4;
     const places = Array.from({ length: count }, (_, i) => ({
-      x: 300 * Math.cos(angle(i)),
+      x: 280 * Math.cos(angle(i)),
       y: 190 * Math.sin(angle(i)) - 10,
     }));
     return { places, height: count <= 2 ? 420 : 600, size: count <= 4 ? 48 : 28 };
@@ -69,21 +69,21 @@ function course(from, to) {
 
 function island({ x, y, name }, size, state, title, caption, inFlight) {
   const crowded = size < 28;
-  const [first, step] = crowded ? [size + 14, 15] : [size + 32, 21];
+  const value = crowded ? money.digits(inFlight) : `${money.format(inFlight)} in flight`;
+  const label = (kind, text) => text && svg("tspan", { class: kind, x: 0, dy: "1.25em" }, text);
   return svg(
     `g.island.${state}`,
     { transform: `translate(${x} ${y})` },
     svg("path.shoal", { d: coast(name, size * 1.35) }),
     svg("path.land", { d: coast(name, size) }),
     !crowded && svg("path.hill", { d: coast(name, size * 0.5) }),
-    svg("text.name", { y: first }, title),
-    caption && svg("text", { y: first + step }, caption),
-    inFlight > 0 &&
-      svg(
-        "text.laden",
-        { y: first + step * (caption ? 2 : 1) },
-        crowded ? money.digits(inFlight) : `${money.format(inFlight)} in flight`,
-      ),
+    svg(
+      "text",
+      { y: crowded ? size - 5 : size + 10 },
+      label("name", title),
+      label("caption", caption),
+      inFlight > 0 && label("laden", value),
+    ),
   );
 }
 

@@ -37,7 +37,19 @@ export function route(app, screens) {
     if (event) announce(main);
   }
   addEventListener("hashchange", open);
+  addEventListener("click", dropStrayTap, { capture: true });
   return open();
+}
+
+let lastTap;
+
+/** The second half of a double tap on "Review" must not land on "Pay". A click made with a key has no `detail`. */
+function dropStrayTap(event) {
+  if (!event.detail) return;
+  const tap = { x: event.clientX, y: event.clientY, time: event.timeStamp, screen: location.hash };
+  const double = lastTap && tap.time - lastTap.time < 400 && Math.hypot(tap.x - lastTap.x, tap.y - lastTap.y) < 16;
+  if (double && tap.screen !== lastTap.screen) event.preventDefault();
+  lastTap = tap;
 }
 
 function trouble(error) {
