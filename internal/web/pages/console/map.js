@@ -46,7 +46,7 @@ function layOut(count) {
       x: 280 * Math.cos(angle(i)),
       y: 190 * Math.sin(angle(i)) - 10,
     }));
-    return { places, height: count <= 2 ? 420 : 600, size: count <= 4 ? 48 : 28 };
+    return { places, height: count <= 2 ? 480 : 600, size: count <= 4 ? 48 : 28 };
   }
   const cells = [];
   for (let row = -count; row <= count; row++) {
