@@ -4,7 +4,7 @@ The comparison is worth something only if someone who knows PostgreSQL could not
 effort went into making it faster.
 
 All runs here are of four seconds, with PostgreSQL 15, on a 32-core AMD EPYC that was **busy with other work** (load 36
-to over 100). One setting gave both 3,759 and 8,624 payments a second at different times. These figures show which
+to over 100). Thirty-two clients gave both 3,759 and 8,624 payments a second at different times. These figures show which
 settings are hopeless, and little more. A and B are two sweeps, and C is the first whole comparison.
 
 ## The schema
