@@ -80,6 +80,25 @@ func TestAForgedOrderMovesNothingAndLeavesItsIDUnused(t *testing.T) {
 	}
 }
 
+func TestInACrowdWithForgersEachOrderGetsItsOwnAnswer(t *testing.T) {
+	region := village(t)
+	var senders sync.WaitGroup
+	for i := range 500 {
+		signed, want := pay(region, 1, 2, 1), error(nil)
+		if i%10 == 0 {
+			signed.Signers[0].Signature[0]++
+			want = order.ErrSignature
+		}
+		senders.Go(func() {
+			if answer := region.Nodes[1].Submit(nodetest.Patience(t), signed)[0]; answer.Err != want {
+				t.Errorf("order %d got %v, want %v", i, answer.Err, want)
+			}
+		})
+	}
+	senders.Wait()
+	wantBalance(t, region.Nodes[2], 2, 1450)
+}
+
 func TestAPayerWhoIsRefusedOverAndOverIsSlowedButCanStillPay(t *testing.T) {
 	region := village(t)
 	through, busy := region.Any(), 0
