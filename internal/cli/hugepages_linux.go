@@ -10,9 +10,15 @@ import (
 // node reads accounts, ids and connections at random, and with small pages
 // nearly every such read also misses the processor's cache of addresses.
 //
-// Go has no setting for this. So a block is allocated, marked and dropped, all
-// without being touched, and the heap grows into the space that it leaves.
+// Go has no setting for this. So blocks are allocated, marked and dropped, all
+// without being touched, and the heap grows into the space that they leave. One
+// large block would be cleared whole if it began on a page that had been used.
 func preferHugePages(bytes int64) {
-	_ = unix.Madvise(make([]byte, bytes), unix.MADV_HUGEPAGE) // A kernel without them is only slower.
+	const blockBytes = 16 << 20
+	blocks := make([][]byte, bytes/blockBytes)
+	for i := range blocks {
+		blocks[i] = make([]byte, blockBytes)
+		_ = unix.Madvise(blocks[i], unix.MADV_HUGEPAGE) // A kernel without them is only slower.
+	}
 	runtime.GC()
 }
