@@ -8,6 +8,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 )
 
 const never = math.MinInt64 / 2
@@ -95,10 +96,7 @@ func (c *Core) admit(p *peer, m Message) {
 	case pb.MsgAppResp:
 		c.admitAck(p, m)
 	case pb.MsgHeartbeatResp:
-		if m.standing != Clean {
-			m.raft.Context = nil // It must not confirm a read.
-		}
-		c.step(m.raft)
+		c.admitHeartbeatReply(p, m)
 	case pb.MsgReadIndex:
 		c.admitRead(m.raft)
 	case pb.MsgTimeoutNow:
@@ -109,6 +107,29 @@ func (c *Core) admit(p *peer, m Message) {
 	default:
 		c.step(m.raft)
 	}
+}
+
+// admitHeartbeatReply paces the replies of a follower whose place in the log is
+// being sought. Raft answers each with a full batch, and as every read sends a
+// heartbeat, those would swamp the leader's network.
+func (c *Core) admitHeartbeatReply(p *peer, m Message) {
+	if m.standing != Clean {
+		m.raft.Context = nil // It must not confirm a read.
+	}
+	if c.leading != nil && c.probing(p.id) {
+		if c.now < p.probeDue {
+			return
+		}
+		p.probeDue = c.now + 1
+	}
+	c.step(m.raft)
+}
+
+func (c *Core) probing(id NodeID) (probing bool) {
+	c.raft.WithProgress(func(of uint64, _ raft.ProgressType, progress tracker.Progress) {
+		probing = probing || of == id && progress.State == tracker.StateProbe
+	})
+	return probing
 }
 
 // admitFromLeader corrects a heartbeat's commit index. Raft takes it on trust,

@@ -140,6 +140,8 @@ type follower struct {
 	passed uint64
 	// welcome is the index of the entry with the boot's nonce.
 	welcome uint64
+	// probeDue is the tick from which a heartbeat's reply may prompt another probe.
+	probeDue int64
 }
 
 // countsFor returns what the follower's acknowledgements are worth to an entry.
