@@ -9,7 +9,7 @@ import (
 	"kestrelsound.coop/islandline/charter"
 )
 
-// Links is the body that pauses or resumes a node's links to other regions.
+// Links is the body that pauses or resumes a region's links to other regions.
 type Links struct {
 	Paused bool               `json:"paused"`
 	Peers  []charter.RegionID `json:"peers,omitempty" doc:"Only the links to these regions. Without it, all of them"`
@@ -56,10 +56,10 @@ func (c *Client) HandOver(ctx context.Context) error {
 	return err
 }
 
-// SetLinks pauses or resumes the links of each node that the Client talks to:
-// those to the peers named, or else all.
+// SetLinks pauses or resumes the region's links to the peers named, or else all.
 func (c *Client) SetLinks(ctx context.Context, paused bool, peers ...charter.RegionID) error {
-	return c.tellEach(ctx, postJSON("/v1/node/links", Links{paused, peers}))
+	_, err := c.fetch(ctx, postJSON("/v1/links", Links{paused, peers}))
+	return err
 }
 
 // SetClockSkew sets the clock of each node that the Client talks to wrong by so

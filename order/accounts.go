@@ -1,6 +1,8 @@
 package order
 
 import (
+	"encoding/binary"
+
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/wire"
 )
@@ -31,15 +33,26 @@ func readOpen(r *wire.Reader) Body {
 type Invite struct {
 	Invitation charter.Key
 	Name       string
+	// Days is how long it lasts, by the region's clock. Zero is for ever.
+	Days uint16
 }
 
 func (Invite) Kind() Kind { return KindInvite }
 
 func (i Invite) append(to []byte) []byte {
-	return wire.AppendBytes(append(to, i.Invitation[:]...), i.Name)
+	return binary.BigEndian.AppendUint16(wire.AppendBytes(append(to, i.Invitation[:]...), i.Name), i.Days)
 }
 
-func readInvite(r *wire.Reader) Body { return Invite{Invitation: readKey(r), Name: readText(r)} }
+func readInvite(r *wire.Reader) Body {
+	return Invite{Invitation: readKey(r), Name: readText(r), Days: r.Uint16()}
+}
+
+// Withdraw ends an invitation that has not been used. A registrar signs.
+type Withdraw struct{ Invitation charter.Key }
+
+func (Withdraw) Kind() Kind                { return KindWithdraw }
+func (w Withdraw) append(to []byte) []byte { return append(to, w.Invitation[:]...) }
+func readWithdraw(r *wire.Reader) Body     { return Withdraw{readKey(r)} }
 
 // Enrol uses up an invitation to open an account. The invitation's secret signs,
 // and the order's id must be its [EnrolID].

@@ -46,6 +46,7 @@ const (
 	KindRecover
 	KindFreeze
 	KindClose
+	KindWithdraw
 )
 
 const (
@@ -74,6 +75,7 @@ var kinds = [math.MaxUint8 + 1]struct {
 	KindRecover:     {"recover", readRecover},
 	KindFreeze:      {"freeze", readFreeze},
 	KindClose:       {"close", readClose},
+	KindWithdraw:    {"withdraw", readWithdraw},
 	KindIssue:       {"issue", readIssue},
 	KindSetCap:      {"set_cap", readSetCap},
 	KindReconcile:   {"reconcile", readReconcile},

@@ -9,7 +9,7 @@ import (
 
 	"kestrelsound.coop/islandline/cargo"
 	"kestrelsound.coop/islandline/client"
-	"kestrelsound.coop/islandline/internal/courier"
+	"kestrelsound.coop/islandline/internal/node"
 )
 
 const maxWanted = 8 << 20
@@ -21,7 +21,7 @@ func (s *Server) addCargoRoutes() {
 		access: operator, gate: s.streams, streams: true, takes: cargo.Wanted{}, gives: binaryType}, s.loadCargo)
 	s.handle(route{pattern: "POST /v1/cargo", name: "unloadCargo", summary: "Stream cargo in, and wait until it is applied",
 		access: operator, gate: s.streams, streams: true, takes: binaryType, gives: cargo.Delivery{}}, s.unloadCargo)
-	serve(s, s.operating("POST /v1/node/links", "links", "Pause or resume this node's links"), s.setLinks)
+	serve(s, s.operating("POST /v1/links", "links", "Pause or resume the region's links"), s.setLinks)
 }
 
 func (s *Server) loadCargo(ctx context.Context, w http.ResponseWriter, r *http.Request) error {
@@ -48,8 +48,8 @@ func (s *Server) unloadCargo(ctx context.Context, w http.ResponseWriter, r *http
 }
 
 func (s *Server) setLinks(ctx context.Context, in *struct{ Body client.Links }) (done, error) {
-	err := s.courier.SetPaused(in.Body.Paused, in.Body.Peers...)
-	if errors.Is(err, courier.ErrNoSuchPeer) {
+	err := s.node.SetPaused(ctx, in.Body.Paused, in.Body.Peers...)
+	if errors.Is(err, node.ErrNoSuchPeer) {
 		return done{}, refuse(client.CodeNotFound, "%v", err)
 	}
 	s.log.Info("an operator set the links", "paused", in.Body.Paused, "peers", in.Body.Peers, "key", bearer(ctx))

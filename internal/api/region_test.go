@@ -69,6 +69,7 @@ func startRegions(t testing.TB, chartered, running int) (regions []*region) {
 			t: t, ctx: nodetest.Patience(t), http: plain, certificate: certificate, stops: map[charter.NodeID]func(){},
 		}
 		r.Populate(dave, opening)
+		nodetest.Eventually(t, "the links to pause", func(ctx context.Context) bool { return r.Any().SetPaused(ctx, true) == nil })
 		for id := range r.Nodes {
 			r.serve(id)
 		}
@@ -103,7 +104,6 @@ func selfSigned(t testing.TB, c *charter.Charter) *tls.Certificate {
 
 func (r *region) serve(id charter.NodeID) {
 	carrier := must(courier.Open(r.Nodes[id], courier.Config{Dir: r.t.TempDir()}))(r.t)
-	carrier.SetPaused(true)
 	server := api.New(api.Config{
 		Node: r.Nodes[id], Courier: carrier, Rehearsal: id != 5, Connections: connections,
 		Certificate: func() (*tls.Certificate, error) { return r.certificate, nil },

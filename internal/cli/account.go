@@ -9,29 +9,13 @@ import (
 )
 
 type accountCommand struct {
-	Invite  inviteCommand  `cmd:"" help:"Make an invitation with which one person can enrol."`
-	Open    openCommand    `cmd:"" help:"Open an account for a key, or for each key in a file."`
-	Recover recoverCommand `cmd:"" help:"Draft the replacement of an account's lost keys, for two registrars to sign."`
-	Freeze  freezeCommand  `cmd:"" help:"Stop an account from spending."`
-	Thaw    thawCommand    `cmd:"" help:"Let it spend again."`
-	Close   closeCommand   `cmd:"" help:"Stop an account from being paid, for good."`
-}
-
-type inviteCommand struct {
-	Name string `arg:"" help:"The name shown to those who pay the account."`
-}
-
-func (c inviteCommand) Run(s *session) error {
-	by, err := s.officer(registrar)
-	if err != nil {
-		return err
-	}
-	secret := charter.NewSecret()
-	if _, err := s.send(by, orderFlags{}, order.Invite{Invitation: secret.Key(), Name: c.Name}); err != nil {
-		return err
-	}
-	invitation := formatInvitation(by.region, secret)
-	return s.report(fields{"invitation": invitation}, "Give this to %s alone. It works once:\n  islandline enrol %s", c.Name, invitation)
+	Invite   inviteCommand   `cmd:"" help:"Make an invitation with which one person can enrol."`
+	Withdraw withdrawCommand `cmd:"" help:"End an invitation that has not been used."`
+	Open     openCommand     `cmd:"" help:"Open an account for a key, or for each key in a file."`
+	Recover  recoverCommand  `cmd:"" help:"Draft the replacement of an account's lost keys, for two registrars to sign."`
+	Freeze   freezeCommand   `cmd:"" help:"Stop an account from spending."`
+	Thaw     thawCommand     `cmd:"" help:"Let it spend again."`
+	Close    closeCommand    `cmd:"" help:"Stop an account from being paid, for good."`
 }
 
 type openCommand struct {

@@ -71,18 +71,29 @@ func (c restoreBackupCommand) Run(s *session) error {
 		return err
 	}
 	defer file.Close()
-	restore, next := node.RestoreNode, "Start it, and it catches up from the others before it votes or answers."
+	backup := bufio.NewReaderSize(file, 1<<20)
 	if c.WholeRegion {
-		if running, err := s.regionRuns(h); err != nil {
-			return err
-		} else if running {
-			return failf("%s is still running, so nothing was restored", h.Config.Region).
-				hinting("restore this node alone, without --whole-region")
-		}
-		restore, next = node.RestoreRegion, "Restore the other four before starting any. The region stays read-only until the trustees reconcile it."
+		return s.restoreRegion(h, config, backup)
 	}
-	if err := restore(config, bufio.NewReaderSize(file, 1<<20)); err != nil {
+	if err := node.RestoreNode(config, backup); err != nil {
 		return fmt.Errorf("nothing was restored: %w", err)
 	}
-	return s.report(fields{"restored": config.DataDir, "fenced": c.WholeRegion}, "Restored. %s", next)
+	return s.report(fields{"restored": config.DataDir, "fenced": false},
+		"Restored. Start it, and it catches up from the others before it votes or answers.")
+}
+
+func (s *session) restoreRegion(h *home.Home, config node.Config, backup io.Reader) error {
+	if running, err := s.regionRuns(h); err != nil {
+		return err
+	} else if running {
+		return failf("%s is still running, so nothing was restored", h.Config.Region).
+			hinting("restore this node alone, without --whole-region")
+	}
+	founders, err := node.RestoreRegion(config, backup)
+	if err != nil {
+		return fmt.Errorf("nothing was restored: %w", err)
+	}
+	return s.report(fields{"restored": config.DataDir, "fenced": true, "founders": founders},
+		"Restored, as one of nodes %v. Restore the other four before starting any: each must name the same five.\n"+
+			"The region stays read-only until the trustees reconcile it.", founders)
 }

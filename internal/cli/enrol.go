@@ -3,7 +3,6 @@ package cli
 import (
 	"errors"
 	"io/fs"
-	"strings"
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/home"
@@ -15,23 +14,12 @@ type enrolCommand struct {
 	Name       string `arg:"" optional:"" default:"me" help:"A name for your new key."`
 }
 
-// An invitation is written as its region's name, a dot, and its secret.
-func formatInvitation(region *charter.Region, secret *charter.Secret) string {
-	text, _ := secret.MarshalText()
-	return region.Name + "." + string(text)
-}
-
 func (c enrolCommand) Run(s *session) error {
-	name, text, _ := strings.Cut(strings.TrimSpace(c.Invitation), ".")
-	invitation := heldKey{KeyFile: home.KeyFile{Secret: new(charter.Secret)}}
-	if err := invitation.Secret.UnmarshalText([]byte(text)); err != nil {
-		return usagef("an invitation is a region's name, a dot, and 64 hexadecimal digits")
-	}
-	region, err := s.parseRegion(name)
+	region, secret, err := s.parseInvitation(c.Invitation)
 	if err != nil {
 		return err
 	}
-	invited, err := s.actor(invitation, charter.Address{Region: region.ID, Account: charter.Treasury})
+	invited, err := s.actor(heldKey{KeyFile: home.KeyFile{Secret: secret}}, charter.Address{Region: region.ID, Account: charter.Treasury})
 	if err != nil {
 		return err
 	}
@@ -46,7 +34,7 @@ func (c enrolCommand) Run(s *session) error {
 	} else if key.Account != "" {
 		return usagef("the key %s already has the account %s", key.name, key.Account).hinting("give another name after the invitation")
 	}
-	receipt, err := s.send(invited, orderFlags{ID: order.EnrolID(invitation.Secret.Key())}, order.Enrol{Key: key.Secret.Key()})
+	receipt, err := s.send(invited, orderFlags{ID: order.EnrolID(secret.Key())}, order.Enrol{Key: key.Secret.Key()})
 	if err != nil {
 		return err
 	}

@@ -37,7 +37,7 @@ func (s *session) setLinks(paused bool, done string, names []string) error {
 		peers = append(peers, peer.ID)
 	}
 	if err := office.SetLinks(s.patience(), paused, peers...); err != nil {
-		return failureOf(err).hinting("each node must be told, since any may come to lead; run this again when all five answer")
+		return err
 	}
 	which := "every other region"
 	if len(names) > 0 {

@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -37,7 +39,7 @@ func TestScripts(t *testing.T) {
 			return nil
 		},
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){
-			"exits": exits, "capture": capture, "eventually": eventually, "approve": approve, "flip": flip,
+			"exits": exits, "capture": capture, "eventually": eventually, "approve": approve, "flip": flip, "each": each, "wipe": wipe, "roll": roll,
 			"ports": onStage((*stage).ports), "layout": onStage((*stage).layout),
 			"up": onStage((*stage).up), "down": onStage((*stage).down), "crash": onStage((*stage).crash),
 			"crowd": onStage((*stage).crowd), "disperse": onStage((*stage).disperse),
@@ -93,4 +95,18 @@ func flip(ts *testscript.TestScript, _ bool, args []string) {
 	content := []byte(ts.ReadFile(args[0]))
 	content[len(content)/2] ^= 1
 	ts.Check(os.WriteFile(ts.MkAbs(args[0]), content, 0o600))
+}
+
+// each HOMES ARGUMENT… runs islandline on every home that a pattern matches.
+func each(ts *testscript.TestScript, _ bool, args []string) {
+	for _, dir := range homes(ts, args[:1]) {
+		ts.Check(ts.Exec("islandline", slices.Concat(args[1:], []string{"--home", dir})...))
+	}
+}
+
+// wipe HOME… deletes nodes' data.
+func wipe(ts *testscript.TestScript, _ bool, args []string) {
+	for _, dir := range homes(ts, args) {
+		ts.Check(os.RemoveAll(filepath.Join(dir, "data")))
+	}
 }

@@ -57,15 +57,36 @@ func (*stage) ports(ts *testscript.TestScript, args []string) {
 	}
 }
 
-// layout COUNT founds so many regions in office/.
+// layout COUNT [MARKDIR] founds so many regions in office/.
 func (*stage) layout(ts *testscript.TestScript, args []string) {
 	count, _ := strconv.Atoi(args[0])
 	network, err := localnet.Create(localnet.Plan{
 		Dir: ts.MkAbs("office"), Regions: localnet.Regions(count),
-		Tune: func(_ string, _ int, config *home.Config) { config.Small, config.RunDir = true, "" },
+		Tune: func(_ string, _ int, config *home.Config) {
+			config.Small, config.RunDir, config.MarkDir = true, "", append(args, "")[1]
+		},
 	})
 	ts.Check(err)
 	ts.Defer(func() { network.Close() })
+}
+
+// roll REGION fills roll/REGION for a region that layout founded.
+func roll(ts *testscript.TestScript, _ bool, args []string) {
+	papers, err := home.ReadPapers(ts.MkAbs("office/charter"))
+	ts.Check(err)
+	region, dir := papers.Current.RegionNamed(args[0]), ts.MkAbs("roll/"+args[0])
+	ts.Check(os.MkdirAll(dir, 0o700))
+	write := func(text, name string, args ...any) {
+		ts.Check(os.WriteFile(filepath.Join(dir, fmt.Sprintf(name, args...)), []byte(text), 0o600))
+	}
+	for _, node := range region.Nodes {
+		write(ts.ReadFile(fmt.Sprintf("office/%s/node%d/node.card", region.Name, node.ID)), "%d.card", node.ID)
+	}
+	for role, keys := range map[string][]charter.Key{"registrar": region.Registrars, "treasurer": region.Treasurers, "operator": region.Operators} {
+		for i, key := range keys {
+			write(key.String(), "%s-%d.pub", role, i)
+		}
+	}
 }
 
 func homes(ts *testscript.TestScript, patterns []string) (dirs []string) {

@@ -39,6 +39,7 @@ type Node interface {
 	CatchUp(ctx context.Context) error
 	// Glance reads the ledger as this node has it, which may be behind.
 	Glance(read func(ledger.View) error) error
+	Pauses() ledger.Pauses
 
 	Certify(ctx context.Context, streams ...certificate.Stream) ([]certificate.SignedCheckpoint, error)
 	Cut(under certificate.SignedCheckpoint, want certificate.Interval) (slice []byte, end uint64, err error)
@@ -50,7 +51,7 @@ type Node interface {
 
 // Config says where a courier lives and how much it may use.
 type Config struct {
-	// Dir holds relayed cargo and what an operator has paused.
+	// Dir holds relayed cargo.
 	Dir string
 	// Listen is the address to take links on. The default is the charter's.
 	Listen string
@@ -85,7 +86,6 @@ type Courier struct {
 	running sync.WaitGroup
 
 	mu     sync.Mutex
-	paused pauses
 	peers  map[charter.RegionID]*peer
 	routes *routes
 	taken  cargo.Delivery
@@ -109,9 +109,6 @@ func Open(node Node, config Config) (*Courier, error) {
 	var err error
 	if c.hold, err = openHold(filepath.Join(config.Dir, "hold"), config.RelayQuota); err != nil {
 		return nil, fmt.Errorf("opening the relay's hold: %w", err)
-	}
-	if c.paused, err = readPauses(config.Dir); err != nil {
-		return nil, err
 	}
 	listener, err := c.listen()
 	if err != nil {

@@ -36,6 +36,7 @@ func archipelago(t testing.TB, running, regions int, config Config) (islands []*
 	for id := range charter.RegionID(running) {
 		i := &island{nodetest.Found(t, network, id+1), t, config, map[charter.NodeID]*Courier{}, map[charter.NodeID]string{}}
 		i.Populate(1, purse)
+		i.setPaused(true)
 		t.Cleanup(func() {
 			for _, c := range i.couriers {
 				c.Close()
@@ -59,7 +60,6 @@ func (i *island) openCourier(node charter.NodeID) {
 	config := i.config
 	if i.dirs[node] == "" {
 		i.dirs[node] = i.Configs[node].RunDir
-		check(i.t, pauses{All: true}.write(i.dirs[node]))
 	}
 	config.Dir = i.dirs[node]
 	if os.Getenv("ISLANDLINE_LOG_LEVEL") == "debug" {
@@ -83,9 +83,18 @@ func check(t testing.TB, err error) {
 	}
 }
 
+// setPaused returns once every courier has obeyed.
 func (i *island) setPaused(paused bool, peers ...charter.RegionID) {
+	nodetest.Eventually(i.t, "the links to be set", func(ctx context.Context) bool {
+		return i.Any().SetPaused(ctx, paused, peers...) == nil
+	})
+	for _, n := range i.Nodes {
+		nodetest.Eventually(i.t, "each node to hear", func(ctx context.Context) bool { return n.CatchUp(ctx) == nil })
+	}
 	for _, c := range i.couriers {
-		check(i.t, c.SetPaused(paused, peers...))
+		c.mu.Lock()
+		c.arrangeLinks()
+		c.mu.Unlock()
 	}
 }
 

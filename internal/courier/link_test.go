@@ -137,6 +137,19 @@ func TestAPauseOutlastsARestartAndStopsBothDirections(t *testing.T) {
 	away.awaitBalance(purse - 1)
 }
 
+func TestANodeThatWasDownLearnsOfAPause(t *testing.T) {
+	home, _ := pair(t)
+	home.setPaused(false)
+	home.stop(5)
+	home.setPaused(true)
+	home.Start(5)
+	home.openCourier(5)
+	nodetest.Eventually(t, "it to catch up", func(ctx context.Context) bool { return home.Nodes[5].CatchUp(ctx) == nil })
+	if !home.couriers[5].Status().Paused {
+		t.Fatal("it would open the links if it came to lead")
+	}
+}
+
 // rotateEveryKey gives each node new keys, by one amendment each.
 func rotateEveryKey(i *island) {
 	entry := *i.Network.Charter.Region(i.ID)

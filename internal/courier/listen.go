@@ -68,11 +68,12 @@ func (c *Courier) welcome(line *line) (p *peer, _ *link, paused bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.arrangeLinks()
+	pauses := c.node.Pauses()
 	if line.region == nil {
-		return nil, nil, c.paused.All && len(c.paused.Except) == 0
+		return nil, nil, pauses.All && len(pauses.Except) == 0
 	}
 	if p = c.peers[line.region.ID]; p.link == nil {
-		return nil, nil, c.paused.covers(p.region)
+		return nil, nil, pauses.Covers(p.region)
 	}
 	// The charter may have retired the key since the handshake.
 	if now, _ := c.node.Charter().NodeWithTLSKey(line.node.TLSKey); now == nil {

@@ -66,7 +66,7 @@ func (c *Courier) superviseLinks() {
 // arrangeLinks starts the links that should run and ends the rest. The caller
 // holds c.mu.
 func (c *Courier) arrangeLinks() {
-	network, leads := c.node.Charter(), c.leads() && c.ctx.Err() == nil
+	network, pauses, leads := c.node.Charter(), c.node.Pauses(), c.leads() && c.ctx.Err() == nil
 	for i := range network.Regions {
 		id := network.Regions[i].ID
 		if id == c.node.Region() {
@@ -75,7 +75,7 @@ func (c *Courier) arrangeLinks() {
 		if c.peers[id] == nil {
 			c.peers[id] = newPeer(id)
 		}
-		p, wanted := c.peers[id], leads && !c.paused.covers(id)
+		p, wanted := c.peers[id], leads && !pauses.Covers(id)
 		if p.link != nil && (!wanted || p.link.charter != network.Number) {
 			p.link.end()
 			p.link = nil

@@ -102,35 +102,6 @@ func (l *Ledger) open(members ...order.Member) (uint64, Refusal) {
 	return uint64(first), Accepted
 }
 
-type invitation struct {
-	Key  charter.Key
-	Name string
-}
-
-func (i *invitation) code(c *coder) {
-	c.fixed(i.Key[:])
-	c.text(&i.Name)
-}
-
-func (l *Ledger) invite(invite order.Invite) Refusal {
-	id := order.EnrolID(invite.Invitation)
-	if l.view.Get(invitationTable, id[:]) != nil {
-		return AlreadyInvited
-	}
-	l.invitations[invite.Invitation] = true
-	l.put(invitationTable, id[:], &invitation{invite.Invitation, invite.Name})
-	return Accepted
-}
-
-// enrol needs no mark of use: an invitation can sign under one id only.
-func (l *Ledger) enrol(o *order.Order, enrol order.Enrol) (uint64, Refusal) {
-	var invited invitation
-	if !l.view.get(invitationTable, o.ID[:], &invited) {
-		broken("no invitation for enrolment %s", o.ID)
-	}
-	return l.open(order.Member{Key: enrol.Key, Name: invited.Name})
-}
-
 // inCare returns an account that registrars may act on.
 func (l *Ledger) inCare(id charter.AccountID) (*Account, Refusal) {
 	switch {

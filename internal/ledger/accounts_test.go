@@ -130,6 +130,34 @@ func TestAnInvitationOpensOneAccount(t *testing.T) {
 	s.replays(signed, receipt)
 	s.rejected(s.skerry, enrol(signed.ID, charter.Key{1}), ledger.ErrInvitationUsed)
 	s.refused(s.skerry.AsRegistrars(order.Invite{Invitation: invitation.Key()}), ledger.AlreadyInvited)
+	s.refused(s.skerry.AsRegistrars(order.Withdraw{Invitation: invitation.Key()}), ledger.AlreadyEnrolled)
+}
+
+func TestAnInvitationEndsWhenItExpiresOrIsWithdrawn(t *testing.T) {
+	const day = 24 * 60 * 60 * 1000
+	s := tell(t)
+	enrol := func(name string) ledger.Receipt {
+		secret := s.Secret(name)
+		signed, _ := order.Order{Network: s.Charter.Network, Region: 1, ID: order.EnrolID(secret.Key()), Body: order.Enrol{Key: secret.Key()}}.Sign(secret)
+		receipt, _, err := s.skerry.Submit(signed)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return receipt
+	}
+	s.refused(s.skerry.AsRegistrars(order.Withdraw{Invitation: s.Secret("lost").Key()}), ledger.UnknownInvitation)
+	for name, days := range map[string]uint16{"lost": 0, "prompt": 2, "late": 2, "lasting": 0} {
+		s.accepted(s.skerry.AsRegistrars(order.Invite{Invitation: s.Secret(name).Key(), Days: days}))
+	}
+	s.accepted(s.skerry.AsRegistrars(order.Withdraw{Invitation: s.Secret("lost").Key()}))
+	s.skerry.Restart(s.skerry.Books)
+	s.Now += day
+	s.refused(enrol("lost"), ledger.InvitationEnded)
+	s.accepted(enrol("prompt"))
+	s.Now += 2 * day
+	s.refused(enrol("late"), ledger.InvitationEnded)
+	s.accepted(enrol("lasting"))
+	s.accepted(enrol("prompt")) // A retry still gets its first answer.
 }
 
 func TestAnOfficerWhoHasChangedOfficeStillGetsAnOldAnswer(t *testing.T) {

@@ -73,6 +73,7 @@ const (
 	noticeTable                      // kind, region, number
 	unsignedTable                    // kind, number
 	settledTable                     // destination, kind, first index
+	pausesTable                      // 0
 )
 
 // A View answers questions from books that were flushed. It needs no lock.

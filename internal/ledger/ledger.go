@@ -48,7 +48,8 @@ type Ledger struct {
 	closed   []bool // repeats Account.Closed, so that an import reads no Account
 
 	officers    [3]map[charter.Key]bool // all who ever held each office here
-	invitations map[charter.Key]bool    // used or not
+	pauses      Pauses
+	invitations map[charter.Key]bool // used or not
 	allowances  map[charter.AccountID][]Allowance
 	peers       []*peer // ascending by region
 
@@ -136,6 +137,7 @@ func (l *Ledger) load(balances []charter.Amount) {
 		l.accounts, l.closed = append(l.accounts, account), append(l.closed, account.Closed)
 	}
 	l.balances = append(balances, make([]charter.Amount, max(0, len(l.accounts)-len(balances)))...)
+	l.view.get(pausesTable, key(0), &l.pauses)
 	for invitation := range rows[invitation](l.view, invitationTable, nil, nil) {
 		l.invitations[invitation.Key] = true
 	}

@@ -101,6 +101,8 @@ func (l *Ledger) carryOutOfficial(o *order.Order) (number uint64, refusal Refusa
 		return l.open(body.Members...)
 	case order.Invite:
 		return 0, l.invite(body)
+	case order.Withdraw:
+		return 0, l.withdraw(body)
 	case order.Enrol:
 		return l.enrol(o, body)
 	case order.Recover:

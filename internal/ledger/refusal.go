@@ -34,6 +34,9 @@ const (
 	NoStanding
 	AlreadyInvited
 	NotFenced
+	UnknownInvitation
+	InvitationEnded
+	AlreadyEnrolled
 )
 
 var refusals = [...]struct{ code, text string }{
@@ -63,6 +66,9 @@ var refusals = [...]struct{ code, text string }{
 	NoStanding:        {"no_standing", "the account has no standing allowance in that region"},
 	AlreadyInvited:    {"already_invited", "that invitation has been made before"},
 	NotFenced:         {"not_fenced", "the region is not behind that fence"},
+	UnknownInvitation: {"unknown_invitation", "no registrar here made that invitation"},
+	InvitationEnded:   {"invitation_ended", "the invitation has expired or been withdrawn; ask a registrar for another"},
+	AlreadyEnrolled:   {"already_enrolled", "that invitation has already opened an account"},
 }
 
 // Refusals lists every refusal.

@@ -94,6 +94,8 @@ func (r *Replica) prepare(work *preparation, now charter.Time, proposal []byte) 
 		next = func(l *ledger.Ledger) any { return l.MakeStatement(now) }
 	case kindRelease:
 		next = func(l *ledger.Ledger) any { return []Imported{{Counts: l.Release(now)}} }
+	case kindPause:
+		next, err = preparePause(payload)
 	default:
 		err = errNewerProposal
 	}

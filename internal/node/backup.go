@@ -31,24 +31,32 @@ func RestoreNode(config Config, backup io.Reader) error {
 	return restore(config, backup, func(*store.Store) error { return nil })
 }
 
-// RestoreRegion founds a lost region again, and must be run with the same backup
-// on each of its nodes. What was spent after the backup could now be spent
-// twice, so the ledger is fenced until the trustees reconcile it.
-func RestoreRegion(config Config, backup io.Reader) error {
-	var founders []consensus.NodeID
-	err := restore(config, backup, func(books *store.Store) error {
+// RestoreRegion founds a lost region again, and returns its founders. It must be
+// run with the same backup and amendments on each of its nodes. What was spent
+// after the backup could now be spent twice, so the ledger is fenced until the
+// trustees reconcile it.
+func RestoreRegion(config Config, backup io.Reader) (founders []consensus.NodeID, err error) {
+	newest, err := config.amended()
+	if err != nil {
+		return nil, err
+	}
+	err = restore(config, backup, func(books *store.Store) error {
 		return books.Apply(store.Position{}, func(l *ledger.Ledger) {
 			l.Fence(0, "the whole region was restored from a backup")
-			founders = membersOf(l.Charter().Region(config.Region))
+			if l.Charter().Number > newest.Number {
+				newest = l.Charter()
+			}
 		})
 	})
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if err := consensus.ForgetMarks(config.disk()); err != nil {
-		return err
+		return nil, err
 	}
-	return consensus.Found(config.disk(), founders)
+	// The backup may name nodes that have since been replaced.
+	founders = membersOf(newest.Region(config.Region))
+	return founders, consensus.Found(config.disk(), founders)
 }
 
 func restore(config Config, backup io.Reader, then func(*store.Store) error) error {

@@ -173,7 +173,8 @@ func TestARegionRestoredFromABackupIsFenced(t *testing.T) {
 	region.Submit(pay(region, 1, 2, 1000))
 	region.StopAll()
 	for _, config := range region.Configs {
-		if err := errors.Join(os.RemoveAll(config.DataDir), node.RestoreRegion(config, bytes.NewReader(backup.Bytes()))); err != nil {
+		os.RemoveAll(config.DataDir)
+		if _, err := node.RestoreRegion(config, bytes.NewReader(backup.Bytes())); err != nil {
 			t.Fatal(err)
 		}
 	}

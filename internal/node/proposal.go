@@ -13,6 +13,7 @@ const (
 	kindNotice    = 3 // one amendment, handover or statement
 	kindStatement = 4 // make a statement, if anything has changed
 	kindRelease   = 5 // import what was waiting for room under a cap
+	kindPause     = 6 // how many changes came before, whether to pause, and the peers
 )
 
 // ProposeOrders returns a proposal whose result is one Answer for each order.

@@ -62,7 +62,7 @@ export function invitations({ here }, key) {
   async function invite({ name }) {
     show(made);
     const seed = randomHex(32);
-    const body = orders.invite((await keyFromSeed(seed)).id, name.trim());
+    const body = orders.invite((await keyFromSeed(seed)).id, name.trim(), 30);
     await here.ask("/v1/orders", {
       body: await orders.signOrder({ region: here, number: 0, key }, orders.newID(), body),
     });
@@ -70,7 +70,7 @@ export function invitations({ here }, key) {
     show(
       made,
       qr(url, "The invitation's link"),
-      note("plain", "Show this to ", h("b", h("bdi", name)), " alone. It works once, and is not kept."),
+      note("plain", "Show this to ", h("b", h("bdi", name)), " alone. It works once, within 30 days, and is not kept."),
       copyButton("Copy the link", url),
     );
   }

@@ -1,0 +1,65 @@
+package ledger
+
+import (
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/order"
+)
+
+const day = 24 * 60 * 60 * 1000
+
+// An invitation needs no mark of use. It can sign under one id only, so the
+// receipt under that id is the mark.
+type invitation struct {
+	Key       charter.Key
+	Name      string
+	Until     charter.Time // zero for ever
+	Withdrawn bool
+}
+
+func (i *invitation) code(c *coder) {
+	c.fixed(i.Key[:])
+	c.text(&i.Name)
+	number(c, &i.Until)
+	c.flag(&i.Withdrawn)
+}
+
+func (l *Ledger) invite(invite order.Invite) Refusal {
+	id := order.EnrolID(invite.Invitation)
+	if l.view.Get(invitationTable, id[:]) != nil {
+		return AlreadyInvited
+	}
+	invited := invitation{Key: invite.Invitation, Name: invite.Name}
+	if invite.Days != 0 {
+		invited.Until = l.now + charter.Time(invite.Days)*day
+	}
+	l.invitations[invited.Key] = true
+	l.put(invitationTable, id[:], &invited)
+	return Accepted
+}
+
+func (l *Ledger) enrol(o *order.Order, enrol order.Enrol) (uint64, Refusal) {
+	var invited invitation
+	if !l.view.get(invitationTable, o.ID[:], &invited) {
+		broken("no invitation for enrolment %s", o.ID)
+	}
+	if invited.Withdrawn || invited.Until != 0 && l.now > invited.Until {
+		return 0, InvitationEnded
+	}
+	return l.open(order.Member{Key: enrol.Key, Name: invited.Name})
+}
+
+// withdraw tells a registrar who comes too late, since a stranger may then hold
+// an account under a member's name.
+func (l *Ledger) withdraw(withdraw order.Withdraw) Refusal {
+	id := order.EnrolID(withdraw.Invitation)
+	var invited invitation
+	if !l.view.get(invitationTable, id[:], &invited) || invited.Key != withdraw.Invitation {
+		return UnknownInvitation
+	}
+	if receipt, _, used := l.books.Receipt(charter.Treasury, id); used && receipt.Refusal == Accepted {
+		return AlreadyEnrolled
+	}
+	invited.Withdrawn = true
+	l.put(invitationTable, id[:], &invited)
+	return Accepted
+}
