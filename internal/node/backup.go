@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 
+	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/store"
@@ -41,12 +42,11 @@ func RestoreRegion(config Config, backup io.Reader) (founders []consensus.NodeID
 		return nil, err
 	}
 	err = restore(config, backup, func(books *store.Store) error {
-		return books.Apply(store.Position{}, func(l *ledger.Ledger) {
-			l.Fence(0, "the whole region was restored from a backup")
-			if l.Charter().Number > newest.Number {
-				newest = l.Charter()
-			}
-		})
+		held, err := Fence(books)
+		if err == nil && held.Number > newest.Number {
+			newest = held
+		}
+		return err
 	})
 	if err != nil {
 		return nil, err
@@ -57,6 +57,15 @@ func RestoreRegion(config Config, backup io.Reader) (founders []consensus.NodeID
 	// The backup may name nodes that have since been replaced.
 	founders = membersOf(newest.Region(config.Region))
 	return founders, consensus.Found(config.disk(), founders)
+}
+
+// Fence makes restored books the read-only start of a new log, and returns their charter.
+func Fence(books *store.Store) (held *charter.Charter, err error) {
+	err = books.Apply(store.Position{}, func(l *ledger.Ledger) {
+		l.Fence(0, "the whole region was restored from a backup")
+		held = l.Charter()
+	})
+	return held, err
 }
 
 func restore(config Config, backup io.Reader, then func(*store.Store) error) error {

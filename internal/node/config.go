@@ -114,16 +114,16 @@ func (c Config) openStore() (*store.Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := c.admitRegion(books); err != nil {
+	if err := c.AdmitRegion(books); err != nil {
 		return nil, errors.Join(err, books.Close())
 	}
 	return books, nil
 }
 
-// admitRegion starts the new ledger of a region that was added to the network
+// AdmitRegion starts the new ledger of a region that was added to the network
 // from the amendment that added it. Every node stops at that one, however many
 // more it holds, so all begin the log in the same state.
-func (c Config) admitRegion(books *store.Store) (err error) {
+func (c Config) AdmitRegion(books *store.Store) (err error) {
 	if c.Charter.Region(c.Region) != nil || books.Applied().Index > 0 {
 		return nil
 	}

@@ -22,8 +22,16 @@ type errand struct {
 
 // give signs an order and starts sending it.
 func (r *region) give(account charter.AccountID, body order.Body, secrets ...*charter.Secret) *errand {
-	unsigned := order.Order{Network: r.charter.Network, Region: r.id, Account: account, Body: body}
-	binary.BigEndian.PutUint64(unsigned.ID[:], r.Uint64())
+	return r.giveUnder(r.newID(), account, body, secrets...)
+}
+
+func (w *world) newID() (id order.ID) {
+	binary.BigEndian.PutUint64(id[:], w.Uint64())
+	return id
+}
+
+func (r *region) giveUnder(id order.ID, account charter.AccountID, body order.Body, secrets ...*charter.Secret) *errand {
+	unsigned := order.Order{Network: r.charter.Network, Region: r.id, Account: account, ID: id, Body: body}
 	if !r.calm && r.chance(10) {
 		unsigned.NotAfter = charter.Time(epoch + r.now + r.leapt + r.between(0, second))
 	}
@@ -33,6 +41,10 @@ func (r *region) give(account charter.AccountID, body order.Body, secrets ...*ch
 	r.errands = append(r.errands, e)
 	e.persist()
 	return e
+}
+
+func (e *errand) accepted() bool {
+	return e.answer.Err == nil && e.answer.Receipt.Refusal == ledger.Accepted
 }
 
 func (e *errand) persist() {

@@ -12,11 +12,13 @@ import (
 // storm lets members trade, and boats sail, while things break.
 func (w *world) storm() {
 	for _, r := range w.regions {
-		w.often(w.settings.OrderGap*int64(len(w.regions)), r.wish)
-		w.often(100, r.read)
-		w.often(w.settings.BoatGap, r.sail)
-		w.often(second, r.doChores)
-		w.often(second, func() { r.anyMember().backUp() })
+		r.bustle()
+	}
+	if w.settings.AddsRegion {
+		w.after(w.between(0, w.settings.Storm-second), w.addRegion)
+	}
+	if w.settings.LosesRegion {
+		w.after(w.between(0, w.settings.Storm-second), w.regions[0].keepBackup)
 	}
 	// Most faults strike one region, so that they overlap.
 	w.often(w.settings.FaultGap, func() {
@@ -26,6 +28,14 @@ func (w *world) storm() {
 		faults[name](victim)
 	})
 	w.pass(w.settings.Storm)
+}
+
+func (r *region) bustle() {
+	r.often(r.settings.OrderGap*int64(len(r.regions)), r.wish)
+	r.often(100, r.read)
+	r.often(r.settings.BoatGap, r.sail)
+	r.often(second, r.doChores)
+	r.often(second, func() { r.anyMember().backUp() })
 }
 
 var faults = map[string]func(*member){
@@ -170,13 +180,17 @@ func (m *member) amend(entry charter.Node) {
 	amended := *m.charter.Region(m.region.id)
 	amended.Nodes = slices.Clone(amended.Nodes)
 	*amended.Node(m.id) = entry
-	signed := m.network.Sign(charter.Amendment{Network: m.charter.Network, Number: m.charter.Number + 1, Region: &amended}.Draft())
-	var err error
-	m.charter, err = m.charter.Amend(signed)
-	m.must(err, "amending")
-	m.amendments = append(m.amendments, signed)
+	m.amendCharter(amended)
 	m.amended = m.charter.Number
 	m.handAmendments(m.amended)
+}
+
+func (w *world) amendCharter(entry charter.Region) {
+	signed := w.network.Sign(charter.Amendment{Network: w.charter.Network, Number: w.charter.Number + 1, Region: &entry}.Draft())
+	var err error
+	w.charter, err = w.charter.Amend(signed)
+	w.must(err, "amending")
+	w.amendments = append(w.amendments, signed)
 }
 
 func (r *region) handAmendments(upTo uint64) {

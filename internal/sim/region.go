@@ -24,6 +24,8 @@ type region struct {
 	relayed [][]byte
 	issues  uint64
 	amended uint64 // the number of the last amendment to its entry
+	// kept is a backup of the whole region, made during the storm.
+	kept []byte
 }
 
 // found starts the regions, and waits until their members have money.
@@ -31,20 +33,33 @@ func (w *world) found() {
 	w.network = chartertest.New("simulation", w.settings.Regions)
 	w.charter, w.secrets, w.calm = w.network.Charter, map[charter.Key]*charter.Secret{}, true
 	for _, entry := range w.charter.Regions {
-		r := &region{world: w, id: entry.ID, cuts: map[[2]*member]bool{}}
-		w.regions = append(w.regions, r)
-		r.witness = newWitness(r)
-		for _, founder := range entry.Nodes {
-			m := r.hire(founder.ID, w.network.Regions[r.id].Nodes[founder.ID])
-			w.must(consensus.Found(m.diskConfig(), []uint64{1, 2, 3, 4, 5}), "founding")
-			m.start()
-		}
-		r.populate()
+		w.foundRegion(entry)
 	}
 	if !w.until(60*second, w.allAnswered) {
 		w.fail("a new network takes no orders: %s", w.describe())
 	}
 	w.calm = false
+}
+
+func (w *world) foundRegion(entry charter.Region) *region {
+	r := &region{world: w, id: entry.ID, cuts: map[[2]*member]bool{}}
+	w.regions = append(w.regions, r)
+	r.witness = newWitness(r, vfs.NewMem())
+	for _, founder := range entry.Nodes {
+		m := r.hire(founder.ID, w.network.Regions[r.id].Nodes[founder.ID])
+		w.must(consensus.Found(m.diskConfig(), []uint64{1, 2, 3, 4, 5}), "founding")
+		m.start()
+	}
+	r.populate()
+	return r
+}
+
+// addRegion has the trustees admit one more. Only boats tell the others of it.
+func (w *world) addRegion() {
+	entry := w.network.NewRegion(charter.RegionID(len(w.regions) + 1))
+	w.amendCharter(entry)
+	w.foundRegion(entry).bustle()
+	w.note("region added", entry.ID)
 }
 
 func (r *region) hire(id charter.NodeID, keys *charter.NodeKeys) *member {

@@ -7,6 +7,8 @@ import "kestrelsound.coop/islandline/internal/consensus"
 type settings struct {
 	Regions, Accounts int
 	Storm             int64
+	// A region may join during the storm, and one be lost after the calm.
+	AddsRegion, LosesRegion bool
 
 	Tuning                  consensus.Tuning
 	SegmentBytes, KeepBytes int64
@@ -48,5 +50,7 @@ func (w *world) chooseSettings() settings {
 		FaultGap:      pick[int64](w, 200, 500, 2*second),
 		Faults:        someOf(w, faults),
 		Wishes:        append(someOf(w, wishes), "pay", "export", "export"),
+		AddsRegion:    w.chance(15),
+		LosesRegion:   w.chance(25),
 	}
 }

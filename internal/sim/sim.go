@@ -6,7 +6,8 @@
 //
 // A run has two acts. In the storm, members trade while things break, and each
 // region's witness checks every entry as it is first applied. In the calm, all
-// is mended, and everything must settle and add up. Last, a forger has a try.
+// is mended, and everything must settle and add up. Then a forger has a try.
+// Some runs go on to lose a whole region, and restore it from a backup.
 package sim
 
 import (
@@ -84,7 +85,11 @@ func Run(seed uint64, trace io.Writer) (outcome Outcome) {
 	w.storm()
 	w.settle()
 	w.judge()
+	w.audit()
 	w.forge()
+	if w.settings.LosesRegion {
+		w.regions[0].loseAndRestore()
+	}
 	return w.outcome
 }
 

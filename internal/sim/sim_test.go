@@ -44,6 +44,7 @@ func TestEveryPromiseHoldsOnFixedAndFreshSeeds(t *testing.T) {
 		"order pay", "order cancel", "order load_purse", "order standing", "order refund", "order recover", "order refused",
 		"retry answered", "id reused", "read", "export imported", "export returned", "parcel relayed", "boat sunk",
 		"snapshot", "crash in a write", "caught up after losing data", "node replaced", "notice signed", "forgery skipped",
+		"order enrol", "order withdraw", "read-only key turned away", "region added", "audited", "region restored",
 	} {
 		if seen[event] == 0 {
 			t.Errorf("no run saw %q", event)

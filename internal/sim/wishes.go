@@ -61,6 +61,8 @@ var wishes = map[string]func(wisher){
 		key := w.device(w.account, w.IntN(devices)).Key()
 		w.orders(pick[order.Body](w.world, order.AddKey{Key: key}, order.RevokeKey{Key: key}))
 	},
+	"bookkeeper": wisher.hireBookkeeper,
+	"invitation": wisher.invite,
 	"registrars": func(w wisher) {
 		w.give(charter.Treasury, pick[order.Body](w.world,
 			order.Freeze{Account: w.account, Frozen: true}, order.Freeze{Account: w.account}, order.Freeze{Account: w.account},
@@ -83,7 +85,7 @@ const devices = 3
 func (r *region) wish() {
 	r.witness.look(func(view *store.View) {
 		account, _ := view.Account(charter.AccountID(r.IntN(view.Totals().Accounts)))
-		if account.Visitor() && len(account.Keys) == 0 {
+		if account.Visitor() && !slices.ContainsFunc(account.Keys, func(held ledger.AccountKey) bool { return !held.ReadOnly }) {
 			return // Its keys are still on a boat.
 		}
 		wishes[pick(r.world, r.settings.Wishes...)](wisher{r, account.ID, r.secretOf(account), view})
@@ -94,8 +96,8 @@ func (r *region) secretOf(account ledger.Account) *charter.Secret {
 	if account.ID == charter.Treasury {
 		return r.network.Regions[r.id].Treasurer
 	}
-	key := account.Keys[max(0, len(account.Keys)-1-r.IntN(2))].Key
-	return r.secrets[key]
+	keys := slices.DeleteFunc(account.Keys, func(held ledger.AccountKey) bool { return held.ReadOnly })
+	return r.secrets[keys[max(0, len(keys)-1-r.IntN(2))].Key]
 }
 
 func (w wisher) orders(body order.Body) { w.give(w.account, body, w.secret) }

@@ -36,8 +36,8 @@ type tally struct {
 	balance charter.Amount
 }
 
-func newWitness(r *region) *witness {
-	w := &witness{Replica: r.openReplica(vfs.NewMem(), 0, nil), region: r}
+func newWitness(r *region, fs vfs.FS) *witness {
+	w := &witness{Replica: r.openReplica(fs, 0, nil), region: r}
 	w.entries = []witnessed{{after: w.Store.Digest()}}
 	return w
 }
@@ -119,6 +119,9 @@ func (w *witness) followHistory(view *store.View) {
 type crossings struct {
 	exports          map[exportID]*crossing
 	issued, inFlight charter.Amount
+	// abandoned is set once a region has been restored from a backup. Money is
+	// then lost or doubled, and it is for the audit to say how much.
+	abandoned bool
 }
 
 type exportID struct {
@@ -135,6 +138,7 @@ type crossing struct {
 func (r *region) cross(line ledger.Posting) {
 	books, other := &r.books, line.Counterparty.Region
 	switch {
+	case books.abandoned:
 	case line.Kind == ledger.Issued:
 		books.issued += line.Amount
 	case line.Amount == 0 || other == r.id:
@@ -170,7 +174,7 @@ func (w *world) checkConservation() {
 			held += account.balance
 		}
 	}
-	if held != w.books.issued {
+	if held != w.books.issued && !w.books.abandoned {
 		w.fail("P8: balances and money in flight come to %d, and %d was issued", held, w.books.issued)
 	}
 }

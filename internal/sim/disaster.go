@@ -1,0 +1,114 @@
+package sim
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/consensus"
+	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/node"
+	"kestrelsound.coop/islandline/internal/store"
+	"kestrelsound.coop/islandline/order"
+)
+
+func (r *region) keepBackup() {
+	snapshot, err := r.witness.Store.Snapshot()
+	r.must(err, "making a backup")
+	var backup bytes.Buffer
+	_, err = snapshot.WriteTo(&backup)
+	r.must(errors.Join(err, snapshot.Close()), "making a backup")
+	r.kept = backup.Bytes()
+}
+
+// loseAndRestore follows the runbook for a region that has lost all five disks.
+// Afterwards nothing may be left in flight, and the audit must name the very sum
+// by which the balances then differ from the supply.
+func (r *region) loseAndRestore() {
+	r.errands, r.books = nil, crossings{abandoned: true}
+	r.restore()
+	pay := order.Pay{To: charter.Address{Region: r.anyOther().id}, Amount: 1}
+	if answer := r.await(r.give(charter.Treasury, pay, r.network.Regions[r.id].Treasurer)); !errors.Is(answer.Err, ledger.ErrFenced) {
+		r.fail("P7: a restored region answers a payment with %+v", answer)
+	}
+	r.liftFence()
+	r.settle()
+
+	var missing charter.Amount
+	for _, each := range r.regions {
+		each.witness.look(func(view *store.View) {
+			missing += view.Totals().Issued
+			for account := range view.Totals().Accounts {
+				missing -= view.Balance(charter.AccountID(account))
+			}
+		})
+	}
+	if report := r.auditStatements(); report.Difference != missing || (missing == 0) != (len(report.Findings) == 0) {
+		r.fail("P8: %d is missing after a restore, and the statements say %+v", missing, report)
+	}
+	r.reconcile(order.Reconcile{Loss: missing})
+	if report := r.auditStatements(); len(report.Findings) > 0 {
+		r.fail("P8: with the loss booked, the statements say %+v", report)
+	}
+	r.auditDeeply()
+	r.note("region restored")
+}
+
+// restore founds the region again from its backup, with today's five nodes.
+func (r *region) restore() {
+	lost := r.serving()
+	var founders []uint64
+	for _, m := range lost {
+		m.crash(true)
+		m.retired, founders = true, append(founders, uint64(m.id))
+	}
+	slices.Sort(founders)
+	r.must(r.witness.Store.Close(), "closing the witness")
+	r.members, r.witness = nil, newWitness(r, r.unpack(vfs.NewMem()))
+	for _, was := range lost {
+		m := r.hire(was.id, was.keys)
+		r.unpack(m.disk.store)
+		r.must(consensus.Found(m.diskConfig(), founders), "founding again")
+		m.start()
+	}
+}
+
+func (r *region) unpack(onto vfs.FS) vfs.FS {
+	books := r.openReplica(onto, 0, nil).Store
+	_, err := books.Install(bytes.NewReader(r.kept))
+	r.must(err, "restoring")
+	_, err = node.Fence(books)
+	r.must(errors.Join(err, books.Close()), "fencing")
+	return onto
+}
+
+func (r *region) liftFence() {
+	entry := *r.charter.Region(r.id)
+	entry.Generation++
+	r.amendCharter(entry)
+	r.amended = r.charter.Number
+	r.handAmendments(r.amended)
+	if !r.until(120*second, r.allAmended) {
+		r.fail("a restored region takes no amendments: %s", r.describe())
+	}
+	lift := order.Reconcile{Generation: entry.Generation}
+	r.witness.look(func(view *store.View) { lift.FencedAt = view.Totals().Fence.Since })
+	r.reconcile(lift)
+}
+
+func (r *region) reconcile(findings order.Reconcile) {
+	e := r.give(charter.Treasury, findings, r.network.Trustees[:2]...)
+	if answer := r.await(e); !e.accepted() {
+		r.fail("the reconciliation %+v got %+v", findings, answer)
+	}
+}
+
+func (w *world) await(e *errand) node.Answer {
+	if !w.until(60*second, func() bool { return e.answer != nil }) {
+		w.fail("P9: an order has no answer: %s", w.describe())
+	}
+	return *e.answer
+}
