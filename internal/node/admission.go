@@ -12,10 +12,12 @@ import (
 
 const (
 	// The node holds this many orders and bytes between admission and answer.
-	maxOrdersInFlight = 4096
+	// That is an order for each connection that the API takes: to say busy costs
+	// half of what a payment does, and to keep one waiting costs nothing.
+	maxOrdersInFlight = 8192
 	maxBytesInFlight  = 16 << 20
-	// One payer may take an eighth of that room.
-	payerOrdersInFlight = maxOrdersInFlight / 8
+	// One payer may take a small share of that room.
+	payerOrdersInFlight = maxOrdersInFlight / 16
 	payerBytesInFlight  = maxBytesInFlight / 8
 
 	// A refusal is remembered for ever, so each key has a budget of refused
