@@ -30,3 +30,6 @@ One line each: what was wrong, what found it, and the test that keeps it fixed.
 | An officer moved to another office was told "not entitled" on retrying a payment that had been made | Review | `ledger.TestAnOfficerWhoHasChangedOfficeStillGetsAnOldAnswer` |
 | The deep audit took a member's key from the account's row, whenever it had been added or revoked | Review | `audit.TestTheDeepAuditAsksWhoHeldAKeyWhenItSigned` |
 | When time ran out, a batch's answers that had already come were called unknown, at random | Review | `node.TestAnAnswerThatHasComeIsGivenThoughTimeIsUp` |
+| After a whole region was restored, a node that joined it empty replayed the new log on empty books, and answered from them, unfenced. The new log now begins far past the old, so a snapshot must be sent | Following the runbook's cure for `replicas_differ` on real processes | `node.TestANodeThatJoinsARestoredRegionGetsItsBooks` |
+| A backup older than two node replacements founded a region of nodes that no longer existed | Reading the runbook as an operator | `cli.TestScripts/oldbackup` |
+| A node that missed the amendment changing its own TLS key was shut out for good, still showing the old key | A test that rotates a whole region, on a busy machine | `node.TestANodeThatMissedTheChangeOfItsOwnTLSKeyRejoins` |

@@ -53,6 +53,12 @@ Dates in flags are never relative, since `--deliver-by 3d` would make each retry
   lifted it. The fence now takes its time from the log entry that restarts the streams.
 - A node that is not restarted between `rotate` and the amendment would stop signing in silence. It now raises
   `key_missing`.
+- A restored region began a new log at index 1, over books that no log explained. A node emptied afterwards
+  replayed that log onto nothing, and said that a member who held 1,000 held 0. Marking the log as trimmed would
+  have cured that node, but not one restored from a backup of the lost log, whose index meant something else. So
+  the new log begins at the next multiple of 2⁴⁰, and everything older is simply behind.
+- Paused links were a file on each node, so a node that was down at the time reopened them when it came to lead.
+  They are now a row in the books. Having the nodes compare files would have been a second, worse, consensus.
 
 Not tried: the container file has not been built, and the unit has only been read by `systemd-analyze`
 (exposure 1.4), never started, for want of a container engine and of a running systemd.

@@ -2,12 +2,8 @@ package consensus
 
 import (
 	"errors"
-	"fmt"
-	"math/rand/v2"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	pb "go.etcd.io/raft/v3/raftpb"
 
 	"kestrelsound.coop/islandline/internal/consensus/raftlog"
 )
@@ -35,33 +31,6 @@ func (c *DiskConfig) openLog(nonce uint64) (*raftlog.Log, error) {
 		c.FS = vfs.Default
 	}
 	return raftlog.Open(raftlog.Options{FS: c.FS, Dir: c.Dir, Nonce: nonce, SegmentBytes: c.SegmentBytes, KeepBytes: c.KeepBytes})
-}
-
-// Found writes the log that a region's founders all begin with. Nothing else
-// does: a node that starts on an empty disk waits for a region that exists.
-//
-// A founded disk is suspect like any other, so founding one again by mistake is
-// no worse than restoring an old one.
-func Found(config DiskConfig, founders []NodeID) (err error) {
-	sorted := slices.Compact(slices.Sorted(slices.Values(founders)))
-	if len(sorted) != len(founders) || len(sorted) == 0 || len(sorted) > maxMembers || sorted[0] == 0 {
-		return fmt.Errorf("cannot found a region of nodes %v", founders)
-	}
-	log, err := config.openLog(rand.Uint64())
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, log.Close()) }()
-	if newest, _ := log.Stamps(); newest.Sequence > 0 || log.Damaged() {
-		return fmt.Errorf("cannot found a region: %s already holds a log", config.Dir)
-	}
-	write := raftlog.Write{State: raftlog.State{Term: 1, Commit: uint64(len(sorted))}}
-	for i, id := range sorted {
-		entry := changeEntry(&pb.ConfChangeV2{Changes: changes(pb.ConfChangeAddNode, id)})
-		entry.Index, entry.Term = new(uint64(i+1)), new(uint64(1))
-		write.Entries = append(write.Entries, entry)
-	}
-	return log.Write(&write)
 }
 
 // A Disk is one boot's log and marks, and its verdict on them.

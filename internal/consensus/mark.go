@@ -49,9 +49,8 @@ type markFile struct {
 
 const markSuffix = ".mark"
 
-// ForgetMarks removes the proof that a node once had a newer disk. It is for
-// founding a region again after all of its disks were lost, and for nothing else.
-func ForgetMarks(config DiskConfig) error {
+// forgetMarks removes the proof that a node once had a newer disk.
+func forgetMarks(config DiskConfig) error {
 	fs := cmp.Or(config.FS, vfs.Default)
 	for _, dir := range []string{config.MarkDir, config.RunDir} {
 		if dir == "" {

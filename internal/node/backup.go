@@ -6,7 +6,6 @@ import (
 	"io"
 	"os"
 
-	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/store"
@@ -33,39 +32,45 @@ func RestoreNode(config Config, backup io.Reader) error {
 }
 
 // RestoreRegion founds a lost region again, and returns its founders. It must be
-// run with the same backup and amendments on each of its nodes. What was spent
-// after the backup could now be spent twice, so the ledger is fenced until the
-// trustees reconcile it.
+// run with the same backup and amendments on each of its nodes.
 func RestoreRegion(config Config, backup io.Reader) (founders []consensus.NodeID, err error) {
-	newest, err := config.amended()
-	if err != nil {
-		return nil, err
-	}
-	err = restore(config, backup, func(books *store.Store) error {
-		held, err := Fence(books)
-		if err == nil && held.Number > newest.Number {
-			newest = held
-		}
+	var bookmark []byte
+	err = restore(config, backup, func(books *store.Store) (err error) {
+		founders, err = config.Fence(books)
+		bookmark = books.Applied().Consensus
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
-	if err := consensus.ForgetMarks(config.disk()); err != nil {
-		return nil, err
-	}
-	// The backup may name nodes that have since been replaced.
-	founders = membersOf(newest.Region(config.Region))
-	return founders, consensus.Found(config.disk(), founders)
+	return founders, consensus.FoundAgain(config.disk(), bookmark)
 }
 
-// Fence makes restored books the read-only start of a new log, and returns their charter.
-func Fence(books *store.Store) (held *charter.Charter, err error) {
-	err = books.Apply(store.Position{}, func(l *ledger.Ledger) {
-		l.Fence(0, "the whole region was restored from a backup")
-		held = l.Charter()
+// Fence makes restored books the start of a new log. What was spent after the
+// backup could now be spent twice, so they are read-only until the trustees
+// reconcile them. The backup may name nodes that have since been replaced, so the
+// founders come from whichever charter is newer.
+func (c Config) Fence(books *store.Store) (founders []consensus.NodeID, err error) {
+	newest, err := c.amended()
+	if err != nil {
+		return nil, err
+	}
+	err = books.Read(func(l *ledger.Ledger) {
+		if l.Charter().Number > newest.Number {
+			newest = l.Charter()
+		}
 	})
-	return held, err
+	if err != nil {
+		return nil, err
+	}
+	founders = membersOf(newest.Region(c.Region))
+	index, bookmark, err := consensus.NextEra(books.Applied().Consensus, founders)
+	if err != nil {
+		return nil, err
+	}
+	return founders, books.Apply(store.Position{Index: index, Consensus: bookmark}, func(l *ledger.Ledger) {
+		l.Fence(0, "the whole region was restored from a backup")
+	})
 }
 
 func restore(config Config, backup io.Reader, then func(*store.Store) error) error {

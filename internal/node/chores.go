@@ -56,9 +56,10 @@ func (n *Node) releasable() (releasable bool) {
 }
 
 // learnAmendments rescues a node that was away while a peer was replaced or
-// changed its key, and so cannot recognise the leader that would tell it.
+// a key was changed, and so cannot speak to the leader that would tell it.
 func (n *Node) learnAmendments(ctx context.Context) {
-	if n.runner.Status().Ready {
+	ready := n.runner.Status().Ready
+	if n.peers.shutOut.Store(!ready); ready {
 		return
 	}
 	for _, peer := range membersOf(n.peers.newest().Region(n.region)) {

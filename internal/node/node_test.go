@@ -1,7 +1,6 @@
 package node_test
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"os"
@@ -164,30 +163,6 @@ func TestADiskThatHoldsALedgerCannotBeFoundedAgain(t *testing.T) {
 	}
 }
 
-func TestARegionRestoredFromABackupIsFenced(t *testing.T) {
-	region := village(t)
-	var backup bytes.Buffer
-	if err := region.Any().Backup(nodetest.Patience(t), &backup); err != nil {
-		t.Fatal(err)
-	}
-	region.Submit(pay(region, 1, 2, 1000))
-	region.StopAll()
-	for _, config := range region.Configs {
-		os.RemoveAll(config.DataDir)
-		if _, err := node.RestoreRegion(config, bytes.NewReader(backup.Bytes())); err != nil {
-			t.Fatal(err)
-		}
-	}
-	region.StartAll()
-	wantBalance(t, region.Any(), 1, 1000)
-	if answer := region.Submit(pay(region, 1, 3, 1000)); !errors.Is(answer.Err, ledger.ErrFenced) {
-		t.Errorf("spending the same money again got %+v", answer)
-	}
-	if !slices.ContainsFunc(region.Any().Status().Alarms, func(alarm node.Alarm) bool { return alarm.Code == "fenced" }) {
-		t.Error("no alarm says why")
-	}
-}
-
 func TestANodeIsReplacedByAmendmentEvenWhileAnotherIsAway(t *testing.T) {
 	region := village(t)
 	network := region.Network
@@ -218,6 +193,21 @@ func TestANodeIsReplacedByAmendmentEvenWhileAnotherIsAway(t *testing.T) {
 		unsigned, err := region.Nodes[6].Unsigned()
 		return err == nil && len(unsigned) == 0
 	})
+}
+
+func TestANodeThatMissedTheChangeOfItsOwnTLSKeyRejoins(t *testing.T) {
+	region := village(t)
+	region.Stop(1)
+	keys, entry := region.Configs[1].Keys, *region.Network.Charter.Region(1)
+	keys.Rotate()
+	entry.Nodes = slices.Clone(entry.Nodes)
+	entry.Nodes[0].TLSKey = keys.TLS[0].Key()
+	amendment := region.Network.Sign(charter.Amendment{Network: region.Network.Charter.Network, Number: 1, Region: &entry}.Draft())
+	for _, n := range region.Nodes {
+		nodetest.Eventually(t, "the amendment", func(ctx context.Context) bool { return n.Notice(ctx, amendment) == nil })
+	}
+	region.StartAll()
+	wantBalance(t, region.Nodes[1], 1, 1000)
 }
 
 // carry takes all of one stream to its destination.

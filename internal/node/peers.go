@@ -3,6 +3,7 @@ package node
 import (
 	"crypto/tls"
 	"errors"
+	"math/rand/v2"
 	"net"
 	"slices"
 	"sync/atomic"
@@ -21,6 +22,8 @@ type peers struct {
 	// voters is set once consensus runs. A replaced node votes until its
 	// successor has caught up, though the charter has already dropped it.
 	voters atomic.Pointer[func() []uint64]
+	// shutOut is set while the node has not been ready for some time.
+	shutOut atomic.Bool
 }
 
 func (p *peers) newest() *charter.Charter {
@@ -68,7 +71,12 @@ func withKey(key charter.Key) func(charter.Node) bool {
 	return func(node charter.Node) bool { return node.TLSKey == key }
 }
 
+// ownSecret returns the TLS secret that the charter names. But a node that is shut
+// out may have missed the very amendment that names its next one, so it tries both.
 func (p *peers) ownSecret() *charter.Secret {
+	if p.shutOut.Load() && rand.N(2) == 0 {
+		return p.replica.keys.TLS[0]
+	}
 	self, _ := p.find(withID(p.replica.id))
 	return p.replica.keys.TLSSecret(self.TLSKey)
 }

@@ -3,7 +3,6 @@ package sim
 import (
 	"bytes"
 	"errors"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -16,7 +15,12 @@ import (
 )
 
 func (r *region) keepBackup() {
-	snapshot, err := r.witness.Store.Snapshot()
+	m := r.anyMember()
+	if m.boot == nil {
+		r.after(second/4, r.keepBackup)
+		return
+	}
+	snapshot, err := m.boot.Store.Snapshot()
 	r.must(err, "making a backup")
 	var backup bytes.Buffer
 	_, err = snapshot.WriteTo(&backup)
@@ -57,32 +61,39 @@ func (r *region) loseAndRestore() {
 	r.note("region restored")
 }
 
-// restore founds the region again from its backup, with today's five nodes.
+// restore founds the region again from its backup, with today's five nodes. One
+// may be left empty, or restored as if it alone had been lost.
 func (r *region) restore() {
 	lost := r.serving()
-	var founders []uint64
 	for _, m := range lost {
 		m.crash(true)
-		m.retired, founders = true, append(founders, uint64(m.id))
+		m.retired = true
 	}
-	slices.Sort(founders)
 	r.must(r.witness.Store.Close(), "closing the witness")
-	r.members, r.witness = nil, newWitness(r, r.unpack(vfs.NewMem()))
-	for _, was := range lost {
+	books := vfs.NewMem()
+	bookmark := r.unpack(books, true)
+	r.members, r.witness = nil, newWitness(r, books)
+	for i, was := range lost {
 		m := r.hire(was.id, was.keys)
-		r.unpack(m.disk.store)
-		r.must(consensus.Found(m.diskConfig(), founders), "founding again")
+		if founds := i > 0 || r.chance(50); founds {
+			r.unpack(m.disk.store, true)
+			r.must(consensus.FoundAgain(m.diskConfig(), bookmark), "founding again")
+		} else if r.chance(50) {
+			r.unpack(m.disk.store, false)
+		}
 		m.start()
 	}
 }
 
-func (r *region) unpack(onto vfs.FS) vfs.FS {
+func (r *region) unpack(onto vfs.FS, fenced bool) (bookmark []byte) {
 	books := r.openReplica(onto, 0, nil).Store
 	_, err := books.Install(bytes.NewReader(r.kept))
-	r.must(err, "restoring")
-	_, err = node.Fence(books)
-	r.must(errors.Join(err, books.Close()), "fencing")
-	return onto
+	if err == nil && fenced {
+		_, err = r.papers().Fence(books)
+	}
+	bookmark = books.Applied().Consensus
+	r.must(errors.Join(err, books.Close()), "restoring")
+	return bookmark
 }
 
 func (r *region) liftFence() {

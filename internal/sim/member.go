@@ -82,10 +82,15 @@ func (m *member) start() {
 func (r *region) openReplica(fs vfs.FS, id charter.NodeID, keys *charter.NodeKeys) *node.Replica {
 	books, err := store.Open(store.Config{FS: fs, Dir: storeDir, Charter: r.network.Charter, Region: r.id, Memory: store.Tiny})
 	r.must(err, "opening a store")
-	r.must(node.Config{Charter: r.network.Charter, Amendments: r.amendments, Region: r.id}.AdmitRegion(books), "admitting a region")
+	r.must(r.papers().AdmitRegion(books), "admitting a region")
 	replica, err := node.NewReplica(books, id, keys)
 	r.must(err, "opening a replica")
 	return replica
+}
+
+// papers are what a node of the region is given by its operator.
+func (r *region) papers() node.Config {
+	return node.Config{Charter: r.network.Charter, Amendments: r.amendments, Region: r.id}
 }
 
 func (m *member) wall() int64 { return epoch + m.now + m.leapt + m.skew }

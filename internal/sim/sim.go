@@ -87,7 +87,7 @@ func Run(seed uint64, trace io.Writer) (outcome Outcome) {
 	w.judge()
 	w.audit()
 	w.forge()
-	if w.settings.LosesRegion {
+	if w.regions[0].kept != nil {
 		w.regions[0].loseAndRestore()
 	}
 	return w.outcome

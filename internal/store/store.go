@@ -96,13 +96,8 @@ func (s *Store) load() {
 // Apply runs a run of entries on the ledger, and commits what they did
 // together with the position they reach. Their results may be given out only
 // if it returns nil. After an error the store is stopped for good.
-//
-// An index goes back only when a restored region begins a new log. Flush then.
 func (s *Store) Apply(to Position, entries func(*ledger.Ledger)) error {
 	err := s.change(func() {
-		if to.Index < s.Applied().Index {
-			s.flushes.restartAt(0)
-		}
 		s.books.touched = s.books.touched[:0]
 		entries(s.books.ledger)
 		s.commit(to)

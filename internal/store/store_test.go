@@ -139,19 +139,6 @@ func TestDirectoryInUseOrOfAnotherRegionIsRefusedAndNotCalledCorrupt(t *testing.
 	}
 }
 
-func TestNewLogIsNotDurableOnTheStrengthOfTheOld(t *testing.T) {
-	s := newStory(t, 1, 5, 30).told(t, vfs.NewMem(), 30)
-	s.Flush()
-	s.Apply(Position{}, func(*ledger.Ledger) {})
-	s.Apply(Position{Index: 2}, func(*ledger.Ledger) {})
-	if durable := s.Durable(); durable != 0 {
-		t.Errorf("before a flush, %d is durable", durable)
-	}
-	if s.FlushSoon(); s.Durable() != 2 {
-		t.Errorf("after a flush, %d is durable", s.Durable())
-	}
-}
-
 func TestWatcherWakesWhenItsAccountIsPostedTo(t *testing.T) {
 	st := newStory(t, 1, 20, 300)
 	s := open(t, vfs.NewMem())
