@@ -34,6 +34,8 @@ type Options struct {
 	Batch int     `help:"Orders in each request." group:"Scenarios"`
 	Hot   bool    `help:"Aim at one account, or in a flood at a few." group:"Scenarios"`
 
+	Rest time.Duration `help:"Leave the network idle for so long at the end, and measure the second half." group:"Scenarios"`
+
 	Singles  bool `help:"Flood with lone certificates, and as many forged." group:"Scenarios"`
 	Failover bool `help:"Kill the leader twice during the flood." group:"Scenarios"`
 

@@ -30,8 +30,12 @@ func wholeNetwork(ctx context.Context, d *Drill) error { return d.playNetwork(ct
 func (d *Drill) playNetwork(ctx context.Context, regions int) error {
 	// The story has twelve beats, and lasts as long as it must if they overrun.
 	beat := d.Lasting(time.Minute) / 12
+	relayAfter := int64(max(1, 2*beat.Seconds()))
+	if d.Rest > 0 {
+		relayAfter = 0 // It also paces greetings, so a rest is measured at its default.
+	}
 	err := d.Start(ctx, localnet.Plan{Regions: localnet.Regions(regions), Proxied: true, Tune: func(_ string, _ int, config *home.Config) {
-		config.Small, config.LinkBitsPerSecond, config.RelayAfterSeconds = true, satelliteBits, int64(max(1, 2*beat.Seconds()))
+		config.Small, config.LinkBitsPerSecond, config.RelayAfterSeconds = true, satelliteBits, relayAfter
 	}})
 	if err != nil {
 		return err
@@ -56,7 +60,7 @@ func (d *Drill) playNetwork(ctx context.Context, regions int) error {
 		return err
 	}
 	d.Figure("settle_s", time.Since(stopped))
-	return d.measureQuiet(ctx, 2*beat)
+	return d.measureQuiet(ctx, cmp.Or(d.Rest/2, 2*beat))
 }
 
 // unequalShares gives the largest of forty regions a sixth of the whole, and the
@@ -181,32 +185,29 @@ func (d *Drill) openWindows(ctx context.Context, lasting time.Duration) {
 	}
 }
 
-// measureQuiet reports the most that any node uses when nobody pays.
+// measureQuiet reports what the mean region sends, and the busiest node uses, when
+// nobody pays. The last statements go round for minutes, so it takes a long rest
+// to see the floor.
 func (d *Drill) measureQuiet(ctx context.Context, lasting time.Duration) error {
 	Sleep(ctx, lasting)
 	from := record.Now()
 	before, err1 := d.linkBytes(ctx)
 	Sleep(ctx, lasting)
 	after, err2 := d.linkBytes(ctx)
-	var most float64
-	for node, bytes := range after {
-		most = max(most, float64(bytes-before[node]))
-	}
-	d.Figure("quiet_link_bytes_per_s", most/record.Now().Sub(from).Seconds())
+	d.Figure("quiet_link_bytes_per_s", float64(after-before)/float64(len(d.Net.Regions))/record.Now().Sub(from).Seconds())
 	d.Figure("quiet_node_cores", slices.Max(d.watch.Cores(from, record.Now())[1:]))
 	return errors.Join(err1, err2)
 }
 
-// linkBytes returns what each node has sent to other regions since it started.
-func (d *Drill) linkBytes(ctx context.Context) (map[*localnet.Node]uint64, error) {
-	sent := map[*localnet.Node]uint64{}
+// linkBytes returns what all the nodes have sent to other regions since they started.
+func (d *Drill) linkBytes(ctx context.Context) (sent uint64, err error) {
 	for _, node := range d.Net.Nodes() {
 		status, err := node.Client().As(node.Region.Operator).Status(ctx)
 		if err != nil {
-			return nil, err
+			return 0, err
 		}
 		for _, peer := range status.Peers {
-			sent[node] += peer.SentBytes
+			sent += peer.SentBytes
 		}
 	}
 	return sent, nil
