@@ -18,6 +18,7 @@ import (
 const (
 	stormRegions = 3
 	stormRate    = 1000
+	stormCallers = 1000
 	// A balance is worth only a few payments, so that which payments are refused
 	// depends on the exact order of them all.
 	stormBalance charter.Amount = 2 * usualAmount
@@ -82,7 +83,7 @@ func (d *Drill) populateStorm(ctx context.Context, lasting time.Duration) (towns
 
 func (d *Drill) stormLoad(region *localnet.Region) load.Spec {
 	spec := d.Usual(region)
-	spec.Rate = stormRate * d.Scale
+	spec.Rate, spec.Callers = stormRate*d.Scale, stormCallers
 	spec.Reads, spec.Retries, spec.PopularPayers, spec.Crossing = 0.3, 0.05, 0.5, 0.2
 	spec.Pinned, spec.Memos, spec.Mischief = 0.2, 0.2, 0.05
 	for _, other := range d.Net.Regions {

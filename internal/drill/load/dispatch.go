@@ -16,6 +16,8 @@ const (
 	// can feed on itself. So only this many may wait in the Go client, and a
 	// payment beyond that is recorded as never answered.
 	maxInFlight = 20_000
+	// A drill that is later than this would delay the nodes' heartbeats as much.
+	maxLateness = 100 * time.Millisecond
 )
 
 func (r *Run) dispatch(ctx context.Context, m *move) {
@@ -37,13 +39,17 @@ func (r *Run) dispatch(ctx context.Context, m *move) {
 
 // launch makes a move through the Go client.
 func (r *Run) launch(ctx context.Context, m *move) {
-	if r.inFlight.Load() >= maxInFlight {
+	if r.inFlight.Load() >= maxInFlight || r.turns != nil && record.Now().Sub(r.Start.Add(m.at)) > maxLateness {
 		r.drop(m)
 		return
 	}
 	r.inFlight.Add(1)
 	r.calls.Go(func() {
 		defer r.inFlight.Add(-1)
+		if r.turns != nil {
+			r.turns <- struct{}{}
+			defer func() { <-r.turns }()
+		}
 		r.play(ctx, m)
 	})
 }

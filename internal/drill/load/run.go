@@ -35,6 +35,7 @@ type Run struct {
 	inFlight  atomic.Int64
 	dropped   atomic.Int64
 	batch     []*move
+	turns     chan struct{} // one for each of the Callers that is busy
 	tills     []till
 	queue     chan *move // of payments that wait for a till
 }
@@ -63,6 +64,9 @@ func (c *Crowd) Prepare(ctx context.Context, spec Spec) *Run {
 	go r.signOn(ahead*stretchPayments, total, deal)
 	if spec.Tills > 0 && spec.Batch <= 1 {
 		r.openTills()
+	}
+	if spec.Callers > 0 {
+		r.turns = make(chan struct{}, spec.Callers)
 	}
 	return r
 }

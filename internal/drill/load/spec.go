@@ -22,6 +22,10 @@ type Spec struct {
 	// Tills, if any, is how many plain connections send single payments, in place
 	// of the Go client. A payment waits for the first that is free.
 	Tills int
+	// Callers, if any, is how many calls may be in the Go client at once. The rest
+	// wait their turn, at no cost, and those that the drill is too busy to start on
+	// time are dropped. It is for a drill that must stay free to carry the wires.
+	Callers int
 	// Patience is how long a call waits for its answer. Zero means a minute.
 	Patience time.Duration
 	// Untimed payments stay out of the latency figures.
