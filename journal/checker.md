@@ -37,7 +37,8 @@ The same run showed that a node which knows its disk to be empty or old refuses 
 
 ## The storms
 
-None of these found a wrong answer from the product. They found four faults in the drill, and one in the client.
+None of these found a wrong answer from the product. (Runs marked a618f51 and c4b8c83 were of those changes just
+before they were rebased.) They found four faults in the drill, and one in the client.
 
 | Seed | Size | Commit | Load | Faults | Result |
 |---|---|---|---|---|---|
@@ -57,7 +58,7 @@ None of these found a wrong answer from the product. They found four faults in t
 2. A story granted an allowance right behind loading its purse, expected 20, and saw 40 before anything was spent.
    Control records travel first, so the empty purse had rightly asked for a top-up. The story now waits for the purse.
 3. With exactly 32 cores the drill pinned fifteen nodes and left itself two, where it uses nearly four. After a
-   blackout 22,000 calls were waiting in the Go client, each waking every 40 ms. That starved the proxies that carry
+   fault, 22,000 calls were waiting in the Go client, each waking every 40 ms. That starved the proxies that carry
    the nodes' heartbeats, so the region stayed down and the calls stayed waiting. The drill no longer pins so tightly,
    and a call that has waited a second wakes less often. That alone was the wrong guess: held to two threads, it
    collapsed again.
