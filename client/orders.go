@@ -18,7 +18,7 @@ type Payment struct {
 	NotAfter  charter.Time      `json:"not_after,omitempty" doc:"The last time at which it may be applied"`
 	DeliverBy charter.Time      `json:"deliver_by,omitempty" doc:"Another region refuses it if it arrives later"`
 	Key       charter.Key       `json:"key"`
-	Signature charter.Signature `json:"signature" doc:"Ed25519, of the order's content"`
+	Signature charter.Signature `json:"signature" doc:"Ed25519, of: the line 'islandline order v1' with its newline; the network (16 bytes); the payer's region id (2) and account number (4); id (16); not_after (8); the byte 1; the payee's region id (2) and account number (4); amount (8); deliver_by (8); the memo's length as a varint; the memo. Numbers are big-endian, an absent time is 0, and /v1/charter has the ids"`
 }
 
 // A Receipt is the ledger's one decision on an order. It is durable, and the

@@ -83,6 +83,9 @@ func (RevokeKey) Kind() Kind                { return KindRevokeKey }
 func (k RevokeKey) append(to []byte) []byte { return append(to, k.Key[:]...) }
 func readRevokeKey(r *wire.Reader) Body     { return RevokeKey{readKey(r)} }
 
+// RecoveryQuorum is how many registrars must agree to replace a member's keys.
+const RecoveryQuorum = 2
+
 // Recover replaces all of an account's keys with one. Two registrars sign.
 type Recover struct {
 	Account charter.AccountID

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/store"
 )
 
 // operating returns a route that needs an operator's pass. It has a gate of its
@@ -21,6 +22,7 @@ func (s *Server) operating(pattern, name, summary string) route {
 func (s *Server) addOperatorRoutes() {
 	serve(s, s.operating("POST /v1/statements", "statement", "Make the region's signed statement, as of now"),
 		func(ctx context.Context, _ *struct{}) ([]byte, error) { return s.node.Statement(ctx) })
+	serve(s, s.operating("GET /v1/halts", "halts", "Fetch the evidence against each halted stream"), s.listHalts)
 	serve(s, s.operating("POST /v1/node/vouch", "vouch", "Vouch that this node's disk is the one it last wrote"), s.vouch)
 	serve(s, s.operating("POST /v1/node/handover", "handOver", "Pass leadership on, if this node has it"), s.handOver)
 	serve(s, s.operating("POST /v1/node/clock", "skewClock", "Set a rehearsing node's clock wrong"), s.skewClock)
@@ -49,6 +51,20 @@ func (s *Server) Monitoring() http.Handler {
 	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 	mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
 	return mux
+}
+
+func (s *Server) listHalts(ctx context.Context, _ *struct{}) (out client.Halts, err error) {
+	out.Halts = []client.Halt{}
+	err = s.read(ctx, func(view *store.View) error {
+		for _, halt := range view.Halts() {
+			out.Halts = append(out.Halts, client.Halt{
+				Source: halt.Stream.Source, Destination: halt.Stream.Destination,
+				Time: halt.Time, Why: halt.Why, Evidence: halt.Evidence,
+			})
+		}
+		return nil
+	})
+	return out, err
 }
 
 type done struct{}

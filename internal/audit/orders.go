@@ -106,7 +106,7 @@ func (d *deep) mayHaveSigned(signed *order.Signed) bool {
 		case kind >= order.KindIssue:
 			return c.Trustees.Approve(signers)
 		case kind == order.KindRecover:
-			return charter.CountAmong(home.Registrars, signers) >= 2
+			return charter.CountAmong(home.Registrars, signers) >= order.RecoveryQuorum
 		case kind >= order.KindOpen:
 			return charter.CountAmong(home.Registrars, signers) > 0
 		default:

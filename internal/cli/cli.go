@@ -67,6 +67,7 @@ type commands struct {
 	Status   statusCommand   `cmd:"" group:"Operators" help:"See at a glance whether a region is healthy."`
 	Courier  courierCommand  `cmd:"" group:"Operators" help:"Load, unload and inspect the drives that boats carry."`
 	Links    linksCommand    `cmd:"" group:"Operators" help:"Pause and resume the links to other regions."`
+	Evidence evidenceCommand `cmd:"" group:"Operators" help:"Fetch the signed evidence against each halted stream."`
 	Rotate   rotateCommand   `cmd:"" group:"Operators" help:"Make a node's next keys."`
 	Vouch    vouchCommand    `cmd:"" group:"Operators" help:"Tell a waiting node that its disk is current."`
 	Stepdown stepdownCommand `cmd:"" group:"Operators" help:"Have the leader hand over to another node."`

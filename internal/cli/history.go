@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
 )
 
@@ -53,9 +54,14 @@ const lineLayout = "%6v  %-16s  %-15s %12s %12s  %-20s  %s"
 
 func (s *session) reportLine(line client.Line) {
 	number, memo := s.charter.Currency.Number, line.Memo
+	with := line.Counterparty
 	if line.Export != nil {
 		memo = fmt.Sprintf("[%s] %s", line.Export, memo)
+		// Account 0 also stands for a purse, whose number its region chooses.
+		if address, err := s.charter.ParseAddress(with); err == nil && address.Account == charter.Treasury && line.Kind != "imported" {
+			with = s.regionName(address.Region)
+		}
 	}
-	text := fmt.Sprintf(lineLayout, line.Seq, when(line.Time), line.Kind, number(line.Amount), number(line.Balance), line.Counterparty, memo)
+	text := fmt.Sprintf(lineLayout, line.Seq, when(line.Time), line.Kind, number(line.Amount), number(line.Balance), with, memo)
 	s.report(line, "%s", strings.TrimRight(text, " "))
 }

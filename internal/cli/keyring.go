@@ -134,8 +134,8 @@ func (s *session) member() (*actor, error) {
 // none remembers the answer.
 func (s *session) findAccount(key heldKey) (*actor, error) {
 	if s.Region == "" {
-		return nil, usagef("the key %s has no account yet", key.name).
-			hinting("once a registrar has opened one, name its region with --region, this once")
+		return nil, usagef("the key %s has no account that this machine knows of", key.name).
+			hinting("if it has been given one, name the region with --region, this once")
 	}
 	region, err := s.parseRegion(s.Region)
 	if err != nil {

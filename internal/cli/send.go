@@ -100,7 +100,7 @@ func (s *session) sendAndReport(by *actor, flags orderFlags, body order.Body, do
 	if receipt.Export != nil {
 		p.line(`It is on its way by the next link or boat; follow it with "islandline export %s".`, receipt.Export)
 	}
-	if receipt.Replayed {
+	if receipt.Replayed && flags.ID != (order.ID{}) { // Otherwise only this command's own retry was.
 		p.line("This was done at %s, and has not been done again.", when(receipt.Time))
 	} else if movesMoney(body) {
 		p.line("The balance is %s.", s.money(receipt.Balance))

@@ -176,6 +176,8 @@ func (s *session) peerRemark(peer client.PeerStatus) string {
 	switch {
 	case peer.Halted != "":
 		return "HALTED: " + peer.Halted
+	case peer.Paused:
+		return "paused"
 	case peer.Held > 0:
 		return fmt.Sprintf("%s held by the cap on inflow", count(peer.Held, "import"))
 	case peer.Known > peer.Decided:

@@ -7,6 +7,7 @@ import (
 
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/order"
 )
 
 type submitCommand struct {
@@ -41,13 +42,25 @@ func (s *session) submitOrder(document []byte) error {
 		return err
 	}
 	receipt, err := s.deliver(region, signed, false)
-	if err != nil {
+	if needs := s.quorumFor(signed.Body); err != nil && len(signed.Signers) < needs {
+		return failureOf(err).hinting(`it has %s and needs %d; each signer runs "islandline sign"`, count(uint64(len(signed.Signers)), "signature"), needs)
+	} else if err != nil {
 		return err
 	}
 	if receipt.Replayed {
 		return s.report(receipt, "%s\nThis was done at %s, and has not been done again.", s.describe(signed.Order), when(receipt.Time))
 	}
 	return s.report(receipt, "%s\nDone.", s.describe(signed.Order))
+}
+
+func (s *session) quorumFor(body order.Body) int {
+	switch kind := body.Kind(); {
+	case kind >= order.KindIssue:
+		return s.charter.Trustees.Quorum
+	case kind == order.KindRecover:
+		return order.RecoveryQuorum
+	}
+	return 1
 }
 
 // submitAmendment tells one region, whose couriers tell the rest.

@@ -10,28 +10,48 @@ import (
 )
 
 type verifyCommand struct {
-	File string `arg:"" help:"A certificate, a refusal, an order or an amendment."`
+	Files []string `arg:"" name:"file" help:"Certificates, refusals, orders, amendments or statements. Two slices of one stream are also compared."`
 }
 
 func (c verifyCommand) Run(s *session) error {
 	if err := s.readCharter(); err != nil {
 		return err
 	}
-	document, err := os.ReadFile(c.File)
-	switch {
-	case err != nil:
-		return err
-	case isOrder(document):
-		err = s.verifyOrder(document)
-	case charter.IsAmendment(document):
-		err = s.verifyAmendment(document)
-	default:
-		err = s.verifySlice(document)
+	var documents [][]byte
+	for _, file := range c.Files {
+		document, err := os.ReadFile(file)
+		if err != nil {
+			return err
+		}
+		if err := s.verify(document); err != nil {
+			return fmt.Errorf("%s does not verify: %w", file, err)
+		}
+		documents = append(documents, document)
 	}
+	if len(documents) != 2 {
+		return nil
+	}
+	stream, size, err := certificate.Fork{Held: documents[0], Offered: documents[1]}.Verify(s.charter)
 	if err != nil {
-		return fmt.Errorf("%s does not verify: %w", c.File, err)
+		return nil // They agree, or cannot be compared.
 	}
-	return nil
+	source, destination := s.regionName(stream.Source), s.regionName(stream.Destination)
+	s.report(fields{"fork": true, "source": source, "destination": destination, "size": size},
+		"FORK: %s has signed two different histories of its first %s to %s.", source, count(size, "record"), destination)
+	return errFinding
+}
+
+func (s *session) verify(document []byte) error {
+	switch {
+	case isOrder(document):
+		return s.verifyOrder(document)
+	case charter.IsAmendment(document):
+		return s.verifyAmendment(document)
+	}
+	if notice, err := certificate.OpenNotice(s.charter, document); err == nil {
+		return s.report(fields{"notice": string(notice.Text())}, "%s\nThree of its region's nodes signed that.", notice.Text())
+	}
+	return s.verifySlice(document)
 }
 
 func (s *session) verifyOrder(document []byte) error {

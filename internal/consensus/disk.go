@@ -81,6 +81,8 @@ func (d *Disk) judge(at bookmark) (Standing, string) {
 		return Lost, "it has not caught up since it lost its data"
 	case at.Index+1 < first:
 		return Lost, "entries that it has not applied are missing from its log"
+	case d.justFoundedAgain():
+		return Suspect, "its region has just been restored"
 	}
 	standing, reason := Suspect, "nothing proves that its disk is current"
 	for _, file := range d.marks {
@@ -110,9 +112,9 @@ func (d *Disk) begin(at bookmark) error {
 	if at.Term > state.Term {
 		state.Term, state.Vote = at.Term, 0
 	}
-	if w.clean {
+	if w.clean || d.justFoundedAgain() {
 		// The marks must never fall two writes behind.
-		if err := d.mark(true); err != nil {
+		if err := d.mark(w.clean); err != nil {
 			return err
 		}
 	}

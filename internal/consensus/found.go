@@ -54,10 +54,16 @@ func FoundAgain(config DiskConfig, machineBookmark []byte) error {
 	if err != nil {
 		return err
 	}
-	if err := forgetMarks(config); err != nil {
-		return err
-	}
 	return writeFirst(config, &raftlog.Write{Reset: &at.Point, State: raftlog.State{Term: at.Term, Commit: at.Index}})
+}
+
+// justFoundedAgain reports whether the log holds only what FoundAgain wrote. Any
+// marks are then the lost log's. They are set aside here, at boot, because whoever
+// restores a node may not see the directories that its service is given.
+func (d *Disk) justFoundedAgain() bool {
+	newest, _ := d.log.Stamps()
+	first, _ := d.log.FirstIndex()
+	return newest.Sequence == 1 && first > eraEntries
 }
 
 func sortFounders(founders []NodeID) ([]NodeID, error) {

@@ -1,13 +1,11 @@
 package consensus
 
 import (
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
 	"io"
-	"os"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -48,20 +46,6 @@ type markFile struct {
 }
 
 const markSuffix = ".mark"
-
-// forgetMarks removes the proof that a node once had a newer disk.
-func forgetMarks(config DiskConfig) error {
-	fs := cmp.Or(config.FS, vfs.Default)
-	for _, dir := range []string{config.MarkDir, config.RunDir} {
-		if dir == "" {
-			continue
-		}
-		if err := fs.Remove(fs.PathJoin(dir, config.Owner+markSuffix)); err != nil && !errors.Is(err, os.ErrNotExist) {
-			return err
-		}
-	}
-	return nil
-}
 
 func (d *Disk) openMarks(config DiskConfig) error {
 	// The synced mark goes first, so that the other is never ahead of it.

@@ -7,9 +7,6 @@ import (
 	"kestrelsound.coop/islandline/order"
 )
 
-// recoveryQuorum is how many registrars must agree to replace a member's keys.
-const recoveryQuorum = 2
-
 // Entitled says cheaply whether an order deserves a place in the log.
 //
 // It lets through signers who have lost their rights: their order may have been
@@ -37,7 +34,7 @@ func (l *Ledger) entitledNow(signed *order.Signed) bool {
 	case fromTrustees(signed.Body):
 		return signersAmong(signed, l.charter.Trustees.Keys) >= l.charter.Trustees.Quorum
 	case signed.Body.Kind() == order.KindRecover:
-		return signersAmong(signed, l.home().Registrars) >= recoveryQuorum
+		return signersAmong(signed, l.home().Registrars) >= order.RecoveryQuorum
 	case signed.Body.Kind() == order.KindEnrol:
 		return anySigner(signed, func(key charter.Key) bool {
 			return l.invitations[key] && signed.ID == order.EnrolID(key)

@@ -23,6 +23,7 @@ func loseAndRestore(t *testing.T, region *nodetest.Region) (backup []byte) {
 	region.StopAll()
 	for _, config := range region.Configs {
 		os.RemoveAll(config.DataDir)
+		config.RunDir = "" // An operator's shell is not told where the service keeps its mark.
 		if _, err := node.RestoreRegion(config, bytes.NewReader(made.Bytes())); err != nil {
 			t.Fatal(err)
 		}

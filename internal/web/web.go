@@ -28,6 +28,17 @@ import (
 //go:embed pages
 var embedded embed.FS
 
+//go:embed page.html
+var page string
+
+// pages are what fills that frame at each URL.
+var pages = map[string]struct{ name, title, style, script string }{
+	"/":        {"index", "Welcome", "/style/wallet.css", "/welcome.js"},
+	"/wallet":  {"wallet", "Wallet", "/style/wallet.css", "/wallet/main.js"},
+	"/till":    {"till", "Till", "/style/till.css", "/till/main.js"},
+	"/console": {"console", "Console", "/style/console.css", "/console/main.js"},
+}
+
 // A minimal system has no table of these.
 var contentTypes = map[string]string{
 	"":       "text/html; charset=utf-8",
@@ -90,18 +101,21 @@ type site struct {
 
 var loadSite = sync.OnceValue(func() site {
 	files, digest, kept := map[string][]byte{}, sha256.New(), []string{}
+	for url, p := range pages {
+		files[url] = []byte(strings.NewReplacer("{{name}}", p.name, "{{title}}", p.title, "{{style}}", p.style, "{{script}}", p.script).Replace(page))
+	}
 	fs.WalkDir(embedded, "pages", func(name string, entry fs.DirEntry, _ error) error {
-		if entry.IsDir() {
-			return nil
+		if !entry.IsDir() {
+			files[strings.TrimPrefix(name, "pages")], _ = embedded.ReadFile(name)
 		}
-		url := strings.TrimSuffix(strings.TrimSuffix(strings.TrimPrefix(name, "pages"), ".html"), "index")
-		files[url], _ = embedded.ReadFile(name)
+		return nil
+	})
+	for _, url := range slices.Sorted(maps.Keys(files)) {
 		fmt.Fprintf(digest, "%s %x\n", url, sha256.Sum256(files[url]))
 		if path.Ext(url) != ".txt" && url != "/worker.js" {
 			kept = append(kept, url)
 		}
-		return nil
-	})
+	}
 	edition := fmt.Sprintf(`"%x"`, digest.Sum(nil)[:8])
 	manifest, _ := json.Marshal(map[string]any{"edition": edition, "files": kept})
 	files["/worker.js"] = fmt.Appendf(nil, "const manifest = %s;\n\n%s", manifest, files["/worker.js"])

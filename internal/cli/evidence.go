@@ -1,0 +1,44 @@
+package cli
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"kestrelsound.coop/islandline/internal/home"
+)
+
+type evidenceCommand struct {
+	Into string `arg:"" name:"directory" help:"Where to write it. It may hold members' payments."`
+}
+
+func (c evidenceCommand) Run(s *session) error {
+	by, err := s.officer(operator)
+	if err != nil {
+		return err
+	}
+	halts, err := by.Halts(s.patience())
+	if err != nil {
+		return err
+	} else if len(halts) == 0 {
+		return s.report(fields{"halts": 0}, "%s has halted no stream.", by.region.Name)
+	}
+	if err := os.MkdirAll(c.Into, 0o700); err != nil {
+		return err
+	}
+	for i, halt := range halts {
+		var files []string
+		for j, evidence := range halt.Evidence {
+			files = append(files, filepath.Join(c.Into, fmt.Sprintf("%s-%d%c", by.region.Name, i+1, 'a'+j)))
+			if err := home.WriteFile(files[j], evidence, 0o600); err != nil {
+				return err
+			}
+		}
+		source, destination := s.regionName(halt.Source), s.regionName(halt.Destination)
+		s.report(fields{"source": source, "destination": destination, "time": halt.Time, "why": halt.Why, "files": files},
+			"The stream from %s to %s was halted at %s: %s.\n  islandline verify %s",
+			source, destination, when(halt.Time), halt.Why, strings.Join(files, " "))
+	}
+	return nil
+}
