@@ -110,8 +110,8 @@ func (e *errand) reuse() {
 
 // read asks a node for a linearizable read. It must then hold all that any node
 // had applied when it was asked, for any of that may have been acknowledged.
-func (r *region) read() {
-	m := r.anyMember()
+func (m *member) read() {
+	r := m.region
 	m.later(0, func(b *boot) {
 		due := r.witness.entries[len(r.witness.entries)-1].Index
 		b.core.Barrier(func(err error) {

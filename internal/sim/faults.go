@@ -32,7 +32,7 @@ func (w *world) storm() {
 
 func (r *region) bustle() {
 	r.often(r.settings.OrderGap*int64(len(r.regions)), r.wish)
-	r.often(100, r.read)
+	r.often(100, func() { r.anyMember().read() })
 	r.often(r.settings.BoatGap, r.sail)
 	r.often(second, r.doChores)
 	r.often(second, func() { r.anyMember().backUp() })

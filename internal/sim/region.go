@@ -112,7 +112,7 @@ func (r *region) anyMember() *member { return pick(r.world, r.serving()...) }
 // leader returns a node that believes it leads, or failing that any.
 func (r *region) leader() *member {
 	for _, m := range r.members {
-		if m.boot != nil && m.boot.core.Status().Leader == uint64(m.id) {
+		if m.leads() {
 			return m
 		}
 	}

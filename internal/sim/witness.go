@@ -55,6 +55,7 @@ func (w watched) Apply(run consensus.Run) ([]any, error) {
 	for i, entry := range run.Entries {
 		if entry.Index > witness.seen {
 			witness.apply(entry)
+			m.checkCommit(entry)
 		} else if i >= len(known) || !sameEntry(entry, known[i].Entry) {
 			m.fail("P1: %v applies an entry at %d other than the one committed", m, entry.Index)
 		}

@@ -1,0 +1,48 @@
+package sim
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/consensus"
+)
+
+// checkCommit runs when an entry is first applied, and so may be acknowledged.
+// Faults seldom strike at just that instant, so it looks for itself.
+func (r *region) checkCommit(entry consensus.Entry) {
+	const every = 8 // Reading five disks is dear.
+	if entry.Index%every == 0 && r.copiesOf(entry.Proposals[0]) < charter.Majority {
+		r.fail("P1: r%d applies entry %d, which a power cut would now leave on no majority", r.id, entry.Index)
+	}
+	// Of two that believe they lead, one must not answer from what it has.
+	if leaders := slices.DeleteFunc(r.serving(), func(m *member) bool { return !m.leads() }); len(leaders) > 1 {
+		for _, m := range leaders {
+			m.read()
+		}
+	}
+}
+
+// copiesOf counts the nodes that have synced a proposal, or may have before they
+// lost their data.
+func (r *region) copiesOf(proposal []byte) (copies int) {
+	for _, m := range r.members {
+		if copies < charter.Majority && (m.forgetful || m.retired || m.hasSynced(proposal)) {
+			copies++
+		}
+	}
+	return copies
+}
+
+func (m *member) hasSynced(proposal []byte) bool {
+	for _, file := range m.photograph(m.disk.log.CrashClone(vfs.CrashCloneCfg{})) {
+		if bytes.Contains(file, proposal) {
+			return true
+		}
+	}
+	return false
+}
+
+func (m *member) leads() bool { return m.boot != nil && m.boot.core.Status().Leader == uint64(m.id) }
