@@ -21,7 +21,10 @@ three checks for the price of one:
 - the witnesses' histories, read line by line, must explain every balance, and land each export at most once;
 - after every entry anywhere, balances plus money in flight must equal the supply.
 
-Then everything is mended, and all orders must be answered and all exports settled.
+Then everything is mended, and all orders must be answered and all exports settled. The product's two audits must
+then agree with the witnesses. One run in four goes on to lose a whole region and restore it from a backup made in
+the storm: it must be fenced, nothing may stay in flight after the trustees' reconciliation, and the audit must name
+the very sum by which the balances then differ from the supply.
 
 ## Making it replay
 

@@ -2,7 +2,6 @@ package api
 
 import (
 	"context"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -60,9 +59,8 @@ func (s *Server) readAccount(ctx context.Context, address string, read func(*sto
 func (s *Server) entitled(ctx context.Context, id charter.AccountID, read func(*store.View, ledger.Account) error) func(*store.View) error {
 	key := bearer(ctx)
 	return func(view *store.View) error {
-		account, _ := view.Account(id)
-		holds := slices.ContainsFunc(account.Keys, func(held ledger.AccountKey) bool { return held.Key == key && !held.Revoked })
-		if !holds && (id != charter.Treasury || !slices.Contains(s.region().Treasurers, key)) {
+		account, exists := view.Account(id)
+		if !exists || !account.MayRead(s.region(), key) {
 			return refuse(client.CodeForbidden, "the pass's key is not one of that account's")
 		}
 		return read(view, account)

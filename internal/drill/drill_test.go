@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -37,7 +38,7 @@ func TestMain(m *testing.M) {
 // and every key of its report.
 func rehearse(t *testing.T, name string, options Options, keys ...string) *Report {
 	t.Helper()
-	scenario, _ := Named(name)
+	scenario := Scenarios[slices.IndexFunc(Scenarios, func(s Scenario) bool { return s.Name == name })]
 	options.Binary, options.Lines, options.Progress = program, 1e6, t.Output()
 	report, err := Run(t.Context(), scenario, options)
 	if err != nil {

@@ -20,13 +20,3 @@ var Scenarios = []Scenario{
 	{"storm", "Three regions trade for two minutes under every kind of fault.", storm},
 	{"network", "Forty regions trade through a split, failures, boats and satellite windows.", wholeNetwork},
 }
-
-// Named returns the scenario with that name.
-func Named(name string) (Scenario, bool) {
-	for _, scenario := range Scenarios {
-		if scenario.Name == name {
-			return scenario, true
-		}
-	}
-	return Scenario{}, false
-}

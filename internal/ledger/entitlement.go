@@ -77,16 +77,10 @@ func signersAmong(signed *order.Signed, keys []charter.Key) (distinct int) {
 	return distinct
 }
 
-// MayRead reports whether a key may see an account's balance and history.
-func (l *Ledger) MayRead(account charter.AccountID, key charter.Key) bool {
-	if !l.exists(account) || l.home() == nil {
-		return false
-	}
-	if account == charter.Treasury && slices.Contains(l.home().Treasurers, key) {
-		return true
-	}
-	held := l.accounts[account].key(key)
-	return held != nil && !held.Revoked
+// MayRead reports whether a key may see the balance and history of an account in a region.
+func (a *Account) MayRead(in *charter.Region, key charter.Key) bool {
+	held := a.key(key)
+	return held != nil && !held.Revoked || a.ID == charter.Treasury && slices.Contains(in.Treasurers, key)
 }
 
 // home returns this region's entry in the charter, or nil before it is added.

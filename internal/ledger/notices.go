@@ -92,7 +92,6 @@ func (l *Ledger) ApplyNotice(now charter.Time, raw []byte) (fresh bool, err erro
 	}
 	l.put(noticeTable, notice.key(), &notice)
 	if from == nil {
-		l.dropUnsigned(notice)
 		return true, nil
 	}
 	from.LastHeard, from.unsaved = now, true

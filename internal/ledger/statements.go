@@ -8,10 +8,6 @@ import (
 	"kestrelsound.coop/islandline/charter"
 )
 
-// unsignedStatements is how many are kept for signing, so that making a new one
-// does not spoil the collection of signatures for the last.
-const unsignedStatements = 8
-
 // StatementDue reports whether anything that a statement says has changed.
 // Taking in a statement changes nothing of the kind, so they breed no others.
 func (l *Ledger) StatementDue() bool {
@@ -29,10 +25,10 @@ func (l *Ledger) MakeStatement(now charter.Time) (made bool) {
 	l.summary.Unstated = false
 	statement := l.Statement(now)
 	body, _ := statement.AppendBinary(nil)
-	l.putUnsigned(NoticeOf(statement, body))
-	if statement.Number > unsignedStatements {
-		l.books.Delete(unsignedTable, key(uint64(Statement), statement.Number-unsignedStatements))
+	for _, older := range slices.Collect(under[Notice](l.view, unsignedTable, key(uint64(Statement)))) {
+		l.books.Delete(unsignedTable, key(uint64(Statement), older.Number))
 	}
+	l.putUnsigned(NoticeOf(statement, body))
 	return true
 }
 
@@ -104,34 +100,11 @@ func (l *Ledger) putUnsigned(notice Notice) {
 	l.put(unsignedTable, key(uint64(notice.Kind), notice.Number), &notice)
 }
 
-// dropUnsigned forgets what a signed notice of this region's own makes needless.
-// The newest statement stays, so that a slow node can still be asked to sign it.
-func (l *Ledger) dropUnsigned(signed Notice) {
-	if signed.Kind != Statement {
-		return
-	}
-	older := rows[Notice](l.view, unsignedTable, key(uint64(Statement)), key(uint64(Statement), signed.Number))
-	for _, notice := range slices.Collect(older) {
-		l.books.Delete(unsignedTable, key(uint64(Statement), notice.Number))
-	}
-}
-
-// Own returns a handover or a recent statement that this region has made, by
-// the number that its [Notice] has. A node signs no other.
-func (v View) Own(kind NoticeKind, number uint64) (certificate.Note, bool) {
-	var notice Notice
-	if !v.get(unsignedTable, key(uint64(kind), number), &notice) {
-		return nil, false
-	}
-	return notice.unsigned(), true
-}
-
 // Unsigned returns what this region has made and three nodes have yet to sign:
 // any *[certificate.Handover], and then the newest *[certificate.Statement].
 func (v View) Unsigned() (notes []certificate.Note) {
-	made := slices.Collect(rows[Notice](v, unsignedTable, nil, nil))
-	for i, notice := range made {
-		if (notice.Kind == Handover || i == len(made)-1) && !v.Holds(notice) {
+	for notice := range rows[Notice](v, unsignedTable, nil, nil) {
+		if !v.Holds(notice) {
 			notes = append(notes, notice.unsigned())
 		}
 	}

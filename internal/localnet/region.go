@@ -59,14 +59,6 @@ func (n *Network) openRegion(entry *charter.Region) (*Region, error) {
 // Client returns a client that fails over among the region's nodes.
 func (r *Region) Client() *client.Client { return r.client }
 
-// URLs returns the address of each node's API.
-func (r *Region) URLs() (urls []string) {
-	for _, node := range r.Nodes {
-		urls = append(urls, node.URL())
-	}
-	return urls
-}
-
 // Leader waits for a node that leads.
 func (r *Region) Leader(ctx context.Context) (*Node, error) {
 	leader, err := r.client.Leader(ctx)

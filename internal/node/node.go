@@ -2,7 +2,7 @@
 // admission and consensus into the ledger, and what the ledger owes other
 // regions comes out signed.
 //
-//	Submit ─▶ screen, admit ─▶ check signatures ─┐
+//	Submit ─▶ admit ─▶ check signatures ─────────┐
 //	Import ─▶ Screen ────────────────────────────┴▶ consensus ─▶ Replica.Apply ─▶ answer
 //	Certify ◀─ three nodes sign what each has applied ◀─────────────┘
 //

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 
-	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/store"
 )
 
@@ -24,27 +23,4 @@ func (n *Node) CatchUp(ctx context.Context) error {
 		return fmt.Errorf("%w: no quorum confirmed that this node is up to date", ErrBusy)
 	}
 	return nil
-}
-
-// Await returns once this node has more than seq lines of an account's history.
-func (n *Node) Await(ctx context.Context, account charter.AccountID, seq uint64) error {
-	posted, stop := n.Store.Watch(account)
-	defer stop()
-	for {
-		var lines uint64
-		err := n.Store.View(func(view *store.View) error {
-			lines = view.Postings(account)
-			return nil
-		})
-		if err != nil || lines > seq {
-			return err
-		}
-		select {
-		case <-posted:
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-n.life.Done():
-			return ErrBusy
-		}
-	}
 }

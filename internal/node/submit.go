@@ -20,7 +20,7 @@ type request struct {
 // returns when their outcomes are on a majority of the region's disks.
 func (n *Node) Submit(ctx context.Context, orders ...*order.Signed) []Answer {
 	answers := make([]Answer, len(orders))
-	covered := n.screen(ctx, orders, answers)
+	covered := n.turnAwayStrangers(ctx, orders, answers)
 	n.vet(ctx, orders, answers)
 	requests := n.admit(orders, covered, answers)
 	for _, request := range requests {
@@ -53,9 +53,9 @@ func (n *Node) await(ctx context.Context, done <-chan struct{}) bool {
 	}
 }
 
-// screen rejects, before any signature is checked, orders whose signers have no
+// turnAwayStrangers rejects, before any signature is checked, orders whose signers have no
 // standing here. It reports which are payments that their balances cover.
-func (n *Node) screen(ctx context.Context, orders []*order.Signed, answers []Answer) (covered []bool) {
+func (n *Node) turnAwayStrangers(ctx context.Context, orders []*order.Signed, answers []Answer) (covered []bool) {
 	covered = make([]bool, len(orders))
 	look := func() (allEntitled bool) {
 		allEntitled = true
@@ -90,7 +90,7 @@ func (n *Node) screen(ctx context.Context, orders []*order.Signed, answers []Ans
 	return covered
 }
 
-// admit gathers the screened orders that there is room for into requests.
+// admit gathers the remaining orders that there is room for into requests.
 func (n *Node) admit(orders []*order.Signed, covered []bool, answers []Answer) (requests []*request) {
 	var open *request
 	for place, signed := range orders {

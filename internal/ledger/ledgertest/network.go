@@ -171,3 +171,9 @@ func must[Value any](value Value, err error) Value {
 	}
 	return value
 }
+
+// MayRead reports whether a key may see an account here.
+func (r *Region) MayRead(id charter.AccountID, key charter.Key) bool {
+	account, exists := r.Account(id)
+	return exists && account.MayRead(r.Charter().Region(r.ID), key)
+}
