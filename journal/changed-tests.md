@@ -12,6 +12,10 @@ must be as strict, and someone who did not write it checks that. These are the c
 | `crossing.txtar` waits for the purse likewise | Yes, for the same reason: it would hold 90 and not 80. The failing version was never committed | Yes |
 | Checker, P6: a payment counts if its receipt is dated in the split (e29314d) | Yes. P6 says that payments are accepted, not how soon, and its author found some 1,900 decided in the split. That record was not kept, so this rests on the rule | **Nearly; mended.** See below |
 | Load: at most 20,000 calls wait, and reads give up after 5 s (a9d5145) | No verdict changed: the drill was starving itself | Yes. A payment that is not sent is recorded as asked and never answered, which can only count against P6 and the latencies. The API itself gives a read 5 s, and a read through one named node used to get 2 |
+| Storm: 1,000 calls a region at once, the rest queued, and dropped if 100 ms late (c4b8c83, seed 744462870791) | Probably: three regions stalled together, and all their traffic goes through the drill. The failure was not reproduced here | **No; mended.** See below |
+| `consensus.TestALeaderStalledByANewBootMakesWay`: three random seeds became one story (2dac46a) | The seeds' stories change with the code | Stricter. The seeds still run, now under two kinds of fault, and the story fails when the fix is taken out |
+| Store: a lock keeps Pebble's `MemFS.Link` from `CrashClone` | Yes. The two deadlock in the fake file system, and a real one has no such call | Yes. The power is still cut before every write, the link included |
+| Pages: enrolment waits for the service worker; the map of 40 regions counts laden routes (9e98440) | Neither was a fault of the ledger's. No page can work offline before its worker is active. The version without the wait was never committed | The labels may now not overlap at all. The amount written for one peer is no longer checked |
 
 **The power cut.** The correction made a directory's unsynced names reach the disk all together or not at all. Before, each
 had its own chance, which also gives a renamed file both its names. They have it again, now with their synced contents.
@@ -25,6 +29,11 @@ now waits for those amendments within the 120 s that recovery already had, and t
 **P6.** The receipt's date comes from the system under test, whose clocks the storm sets wrong. A fast clock could date into the
 split a decision made before it. A receipt dated after its own arrival no longer counts. The change was stricter in two ways: a retry
 no longer counts merely for being sent in the split, and an outage excuses less.
+
+**The storm's callers.** P6 counted a payment as asked for when it was sent. In a region that stalls, a thousand callers are all
+waiting within a second or so, and then little more is sent: a stall for the whole of a short split could have passed. A payment now
+counts from when it was due. A starved drill also offers less load and still passes, so a storm is evidence only if its report
+shows few payments `unanswered`.
 
 Three tests in `internal/api` expected "not entitled" from a client that may make a second attempt, after which "unknown" is the
 right answer. One failed on a busy machine. They now make one attempt, and expect the same refusal.

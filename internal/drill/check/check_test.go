@@ -258,3 +258,14 @@ func TestASlowRegionThatDecidesDuringASplitKeepsP6(t *testing.T) {
 		t.Error("a receipt from a fast clock passed for a decision during the split")
 	}
 }
+
+// In a stall the drill's callers are all waiting, so little is sent until it ends.
+func TestAPaymentThatWaitedInTheDrillWasStillAskedFor(t *testing.T) {
+	b := story().finish(true)
+	held := b.order("during split")
+	b.Splits[0].Until = held.Sent.Add(2 * shortestSplit)
+	held.Due, held.Sent, held.Done = held.Sent, b.Splits[0].Until+1, b.Splits[0].Until+2
+	if Check(&b.Record).Verdicts[P6].Broken == 0 {
+		t.Error("a split in which a payment was due, and none was decided, passed")
+	}
+}

@@ -39,8 +39,8 @@ func (m *model) checkSplits() {
 	}
 }
 
-// localPayments returns when payments were sent during a split, and when answers
-// came that were made during it. A payment sent earlier counts by its receipt.
+// localPayments returns when payments were due or sent during a split, and when
+// answers came that were made during it. One sent earlier counts by its receipt.
 func (m *model) localPayments(split record.Split) (asked, answered []record.Time) {
 	for i := range m.Orders {
 		o := &m.Orders[i]
@@ -48,7 +48,9 @@ func (m *model) localPayments(split record.Split) (asked, answered []record.Time
 			continue
 		}
 		sentDuring := o.Sent >= split.From && o.Sent < split.Until
-		if sentDuring {
+		if o.Due >= split.From && o.Due < split.Until {
+			asked = append(asked, o.Due)
+		} else if sentDuring {
 			asked = append(asked, o.Sent)
 		}
 		// A receipt dated after it came is from a fast clock, and proves nothing.
