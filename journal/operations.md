@@ -57,6 +57,8 @@ Dates in flags are never relative, since `--deliver-by 3d` would make each retry
   replayed that log onto nothing, and said that a member who held 1,000 held 0. Marking the log as trimmed would
   have cured that node, but not one restored from a backup of the lost log, whose index meant something else. So
   the new log begins at the next multiple of 2⁴⁰, and everything older is simply behind.
+- The runbook said that a surviving disk knows more than the backup, and gave no way to use it. `backup salvage`
+  turns it into one, so that there is still only one way to found a region again.
 - Paused links were a file on each node, so a node that was down at the time reopened them when it came to lead.
   They are now a row in the books. Having the nodes compare files would have been a second, worse, consensus.
 

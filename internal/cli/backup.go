@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"sync"
 
 	"kestrelsound.coop/islandline/internal/home"
 	"kestrelsound.coop/islandline/internal/node"
@@ -13,6 +14,7 @@ import (
 
 type backupCommand struct {
 	Make    makeBackupCommand    `cmd:"" help:"Copy a region's ledger into a file, while payments go on."`
+	Salvage salvageBackupCommand `cmd:"" help:"Make one from a stopped node's disk, when its region cannot answer."`
 	Verify  verifyBackupCommand  `cmd:"" help:"Check a backup's every byte, and recompute its balances from its history."`
 	Restore restoreBackupCommand `cmd:"" help:"Fill a stopped node's empty data directory from a backup."`
 }
@@ -31,16 +33,46 @@ func (c makeBackupCommand) Run(s *session) error {
 		return err
 	}
 	defer backup.Close()
+	return s.keepBackup(c.File, by.region.Name, backup)
+}
+
+func (s *session) keepBackup(path, region string, backup io.Reader) error {
 	var info store.SnapshotInfo
-	err = home.StreamFile(c.File, 0o600, func(file io.Writer) (err error) {
+	err := home.StreamFile(path, 0o600, func(file io.Writer) (err error) {
 		info, err = store.VerifySnapshot(io.TeeReader(backup, file))
 		return err
 	})
 	if err != nil {
 		return fmt.Errorf("no backup was made: %w", err)
 	}
-	return s.report(fields{"file": c.File, "region": by.region.Name, "index": info.Position.Index, "bytes": info.Bytes},
-		"%s holds %s as of log entry %d, in %s.", c.File, by.region.Name, info.Position.Index, size(uint64(info.Bytes)))
+	return s.report(fields{"file": path, "region": region, "index": info.Position.Index, "bytes": info.Bytes},
+		"%s holds %s as of log entry %d, in %s.", path, region, info.Position.Index, size(uint64(info.Bytes)))
+}
+
+type salvageBackupCommand struct {
+	File  string   `arg:""`
+	Where homeFlag `embed:""`
+}
+
+func (c salvageBackupCommand) Run(s *session) error {
+	h, err := c.Where.open()
+	if err != nil {
+		return err
+	}
+	_, config, err := nodeConfig(h, nil)
+	if err != nil {
+		return err
+	}
+	backup, into := io.Pipe()
+	var salvaging sync.WaitGroup
+	defer salvaging.Wait()
+	defer backup.Close()
+	salvaging.Go(func() { into.CloseWithError(node.Salvage(config, into)) })
+	begun := bufio.NewReader(backup)
+	if _, err := begun.Peek(1); err != nil {
+		return fmt.Errorf("no backup was made: %w", err) // It would otherwise be called a damaged one.
+	}
+	return s.keepBackup(c.File, h.Config.Region, begun)
 }
 
 type verifyBackupCommand struct {

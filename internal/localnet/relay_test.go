@@ -42,15 +42,7 @@ func TestRegionsThatNeverMeetSettleThoughTheRelayDiesWithTheirCargo(t *testing.T
 		check(t, err)
 	}
 
-	var holder *localnet.Node
-	for held := false; !held; {
-		holder, err = middle.Leader(ctx)
-		check(t, err)
-		status, err := holder.Client().As(middle.Operator).Status(ctx)
-		check(t, errors.Join(err, ctx.Err()))
-		held = status.RelayedBytes > 0
-	}
-	check(t, holder.Kill())
+	check(t, awaitHolder(ctx, t, middle).Kill())
 
 	// The two take turns at the relay, as they would from day to day.
 	days := time.Tick(3 * time.Second)
@@ -67,5 +59,17 @@ func TestRegionsThatNeverMeetSettleThoughTheRelayDiesWithTheirCargo(t *testing.T
 			t.Errorf("the payer holds %d and the payee %d: %v", sent.Balance, received.Balance, err)
 		}
 		return
+	}
+}
+
+// awaitHolder returns the relay's leader once it holds cargo.
+func awaitHolder(ctx context.Context, t *testing.T, relay *localnet.Region) *localnet.Node {
+	for {
+		holder, err := relay.Leader(ctx)
+		check(t, err)
+		status, err := holder.Client().As(relay.Operator).Status(ctx)
+		if check(t, errors.Join(err, ctx.Err())); status.RelayedBytes > 0 {
+			return holder
+		}
 	}
 }

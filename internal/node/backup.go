@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 
@@ -17,7 +18,24 @@ func (n *Node) Backup(ctx context.Context, to io.Writer) error {
 	if err := n.CatchUp(ctx); err != nil {
 		return err
 	}
-	snapshot, err := n.Store.Snapshot()
+	return writeBackup(n.Store, to)
+}
+
+// Salvage writes a backup from a stopped node's store, for a region with too few
+// nodes left to answer. It holds only committed entries, but perhaps not the last.
+func Salvage(config Config, to io.Writer) error {
+	if entries, _ := os.ReadDir(config.path(storeDir)); len(entries) == 0 {
+		return fmt.Errorf("%s holds no ledger", config.DataDir)
+	}
+	books, err := config.openStore()
+	if err != nil {
+		return err
+	}
+	return errors.Join(writeBackup(books, to), books.Close())
+}
+
+func writeBackup(books *store.Store, to io.Writer) error {
+	snapshot, err := books.Snapshot()
 	if err != nil {
 		return err
 	}
