@@ -92,7 +92,7 @@ func New(config Config) *Server {
 		proofs:      newGate(16, 1024, 64),
 		streams:     newGate(32, 256, 288),
 		operations:  newGate(32, 256, 256),
-		working:     make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1)),
+		working:     make(chan struct{}, max(runtime.NumCPU()/2, 1)),
 	}
 	s.closing, s.beginClose = context.WithCancel(context.Background())
 	s.meter = newMeter(s)

@@ -42,6 +42,7 @@ func (c nodeCommand) Run(s *session) (err error) {
 		return err
 	}
 	budgetMemory(h.Config)
+	shareCores()
 	if config.RunDir == "" && config.MarkDir == "" {
 		log.Warn("with no run_dir or mark_dir, this node needs three others up to restart")
 	}

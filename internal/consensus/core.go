@@ -28,7 +28,7 @@ type Tuning struct {
 	// What arrives meanwhile shares the next round. The default is 1.
 	Pipeline int
 	// BulkDelayMs is about how long Bulk proposals may hold up an urgent one.
-	// The default is 8.
+	// The default is 12.
 	BulkDelayMs int64
 	// BulkWindow, if set, fixes how many may be in the log and not yet applied.
 	BulkWindow int
@@ -43,7 +43,7 @@ func (t Tuning) withDefaults() Tuning {
 		QueueBytes:  cmp.Or(t.QueueBytes, 16<<20),
 		Pipeline:    cmp.Or(t.Pipeline, 1),
 		BulkWindow:  t.BulkWindow,
-		BulkDelayMs: cmp.Or(t.BulkDelayMs, 8),
+		BulkDelayMs: cmp.Or(t.BulkDelayMs, 12),
 		FlushBytes:  cmp.Or(t.FlushBytes, 32<<20),
 	}
 }
