@@ -1,0 +1,81 @@
+# Planted bugs
+
+**The problem.** A test that has only ever passed may be unable to fail. So 35 small faults are kept as patches in
+`internal/mutants/testdata`, each naming the tests that must catch it.
+
+    make mutants
+
+gives each to the compiler as an overlay. Only a test that fails is a catch, and only if the same tests pass without the bug. A patch
+that does not apply or compile, a timeout, or a pattern that matches no test, is an error. All were caught at 38bc84e, in four minutes
+on 16 cores of a busy machine. `make test` checks that every patch still applies and compiles, and runs the quickest hunts.
+
+"Search" is the exhaustive one, "storm" the drill with its checker, and a package's name its own tests.
+
+| Patch | Breaks | How | Caught by |
+|---|---|---|---|
+| ack-before-sync | P1 | The log acknowledges a write that it has not synced. | simulation, `consensus` |
+| ack-before-write | P1 | A node's promises leave while its write is still queued. | simulation, `consensus` |
+| log-trimmed-early | P1 | The log is trimmed to what the store has applied, flushed or not. | simulation |
+| ids-lost-at-restart | P2 | The newest ids, which wait in memory, are not recovered from the history. | simulation |
+| ids-missing-from-snapshot | P2 | A node installs a snapshot without its index of ids. | simulation |
+| order-paid-twice | P2 | Apply does not look an order's id up. | simulation |
+| refused-order-forgotten | P2 | A refusal is not kept, so a retry may be carried out. | simulation, storm |
+| fork-unnoticed | P3 | A slice of a second history is taken for a duplicate. | `ledger` |
+| import-credited-twice | P3 | Apply does not drop the records that it already holds. | search, simulation |
+| import-in-wrong-region | P3 | A region takes in a slice that is addressed to another. | search, simulation |
+| one-signature-twice | P3 | One node's signature counts as two. | simulation, `certificate` |
+| retired-keys-certify | P3 | Keys that were handed over still certify new exports. | `ledger` |
+| sign-before-commit | P3 | A node signs a checkpoint that it has not itself applied, and so does not know to be committed. | simulation, `node` |
+| two-signatures | P3 | The third signature of a checkpoint is not checked. | simulation, `certificate` |
+| late-cancel-wins | P4 | The destination refuses an export that it has credited. | search, simulation |
+| outcome-swallows-refusal | P4 | An outcome's run of imports grows over an index that was refused. | simulation, search |
+| refund-on-cancel | P4 | The source refunds on the payer's word, without the destination's refusal. | search, simulation |
+| refund-on-timeout | P4 | The source refunds an export that has been pending for a day. | simulation |
+| refusal-forgotten | P4 | The destination credits an export that it has refused to a cancel request. | search, simulation |
+| deposed-leader-reads | P5 | A node that believes it leads answers reads without asking a quorum. | simulation |
+| follower-reads-stale | P5 | The API reads what its node has, without catching up. | storm |
+| gap-in-feed | P5 | A feed leaves out every seventh line. | storm |
+| allowance-past-cap | P7 | A standing allowance grants more than its cap. | `ledger` |
+| restored-region-spends | P7 | A region restored from a backup takes orders before the trustees reconcile it. | `node` |
+| replica-reads-own-clock | P9 | Each replica dates an entry by its own clock. | simulation |
+| unknown-called-busy | P9 | An order that may yet be applied is answered "nothing happened". | `api` |
+| empty-disk-votes | P10 | A node that starts on an empty disk counts at once. | simulation, `consensus` |
+| old-disk-acknowledges | P10 | An acknowledgement counts in full whatever the standing of its sender. | `consensus` |
+| old-disk-confirms-read | P10 | A node that may have an old disk helps a leader to confirm a read. | `consensus` |
+| old-disk-votes | P10 | A restarted node takes its disk to be current without proof. | simulation, `consensus` |
+| old-tail-committed | P10 | A node takes a heartbeat's commit index on trust, though its log may have gone back. | `consensus` |
+| vote-granted-twice | P10 | A node grants its vote again to a candidate that may have forgotten leading that term. | `consensus` |
+| anyone-reads | Access | Any member's pass reads any account. | `api` |
+| forged-order-paid | Access | A batch of signatures passes unchecked. | `order` |
+| revoked-key-spends | Access | A key spends after it has been revoked. | `ledger` |
+
+## Survivors
+
+| Bug | Survived | What was done |
+|---|---|---|
+| two-signatures, one-signature-twice | The simulation, in which nobody lied | Each run now ends with a forger who has two keys |
+| sign-before-commit | The simulation: nodes were only asked to sign what was true | It checks that each signer has applied that much, and the forger asks too |
+| unknown-called-busy | The API's test, which took either answer | A new one has an order commit after its answer, which must then have been "unknown" |
+| unknown-called-busy | The storm, tried once | **Still does.** Probably because a call through one node gives up after 5 s, just as the node would say "unknown" |
+| vote-granted-twice, old-disk-confirms-read, old-tail-committed, old-disk-acknowledges | The simulation, 150 seeds each | **Still do.** Each needs a particular story, and only consensus's scripted ones tell it |
+
+## Narrow catches
+
+A catch by one seed is luck, since any change of the code changes every seed's story. Of 150 seeds, these failed:
+
+| Bug | Seeds | After looking at the moment of commit |
+|---|---|---|
+| ack-before-write | 1 | 95 |
+| deposed-leader-reads | 4 | 13 |
+| old-disk-votes | 15 | |
+| empty-disk-votes | 20 | |
+| log-trimmed-early | 38 | |
+| ids-missing-from-snapshot | 59 | |
+| refund-on-timeout | 62 | |
+| ack-before-sync | 82 | |
+
+The first needed a power cut in the few milliseconds between a promise and its write. The simulation no longer waits for one: when an
+entry is first applied, it looks for it on a majority of disks. Whenever two nodes believe that they lead, it now reads from both.
+
+The storm also failed, as it should, with order-paid-twice, import-credited-twice, refund-on-cancel and refusal-forgotten. Those
+runs took five to ten minutes each, so they are not in the list.
