@@ -3,6 +3,7 @@ package drill
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"kestrelsound.coop/islandline/internal/drill/load"
 	"kestrelsound.coop/islandline/internal/drill/record"
 	"kestrelsound.coop/islandline/internal/localnet"
+	"kestrelsound.coop/islandline/order"
 )
 
 const (
@@ -47,6 +49,7 @@ func storm(ctx context.Context, d *Drill) error {
 	defer cancel()
 	for i, region := range d.Net.Regions {
 		weather.Go(func() error { return newSquall(d, region).blow(ctx, i, end) })
+		weather.Go(func() error { return d.capInflow(ctx, region, end) })
 		errands.Go(func() { towns[i].Run(unhurried, lasting, towns[(i+1)%len(towns)]) })
 	}
 	weather.Go(func() error { return d.breakLinks(ctx, end) })
@@ -114,6 +117,32 @@ func (d *Drill) breakLinks(ctx context.Context, end time.Time) error {
 			d.Record.AddSplit(record.Split{Region: fault.Region, From: cut, Until: record.Now()})
 		}
 		d.Net.HealLinks()
+		d.EndFault(fault)
+	}
+	return nil
+}
+
+// capInflow has the trustees hold back another region's exports and let them go,
+// again and again, so that some are cancelled or grow late while they wait.
+func (d *Drill) capInflow(ctx context.Context, region *localnet.Region, end time.Time) error {
+	random, trustees := d.Rand("caps of "+region.Name), d.Net.Trustees
+	set := func(body order.SetCap) error {
+		ctx, cancel := context.WithTimeout(ctx, patience)
+		defer cancel()
+		_, err := region.Client().As(trustees[0]).Send(ctx, charter.Treasury, order.NewID(), body, trustees[1])
+		return err
+	}
+	for Sleep(ctx, min(between(random, 5*time.Second, 20*time.Second), time.Until(end))) && time.Now().Before(end) {
+		source := d.Net.Regions[random.IntN(len(d.Net.Regions))]
+		if source == region {
+			continue
+		}
+		fault := record.Fault{Kind: "cap", Region: region.ID, From: record.Now()}
+		err := set(order.SetCap{Source: source.ID, Cap: 1})
+		Sleep(ctx, between(random, 2*time.Second, 8*time.Second))
+		if err := errors.Join(err, set(order.SetCap{Source: source.ID})); err != nil {
+			return fmt.Errorf("capping %s: %w", region.Name, err)
+		}
 		d.EndFault(fault)
 	}
 	return nil

@@ -31,7 +31,7 @@ func (w *world) auditStatements() (report audit.Report) {
 		if report = audit.Statements(w.charter, statements); report.Settled {
 			return report
 		}
-		w.voyage()
+		w.voyage(10 * second)
 	}
 	w.fail("P8: after %d voyages the statements say %+v: %s", voyages, report, w.describe())
 	return report

@@ -35,13 +35,13 @@ func (w *world) settle() {
 		if voyage == voyages || w.now-began >= limit {
 			w.fail("P8: money is still in flight after %d voyages and %d ms: %s", voyage, w.now-began, w.describe())
 		}
-		w.voyage()
+		w.voyage(min(10*second, began+limit-w.now-second))
 	}
 }
 
 // voyage takes a drive from every region to every region, and waits while they
 // are unloaded.
-func (w *world) voyage() {
+func (w *world) voyage(patience int64) {
 	unloading := 0
 	for _, r := range w.regions {
 		r.doChores()
@@ -52,7 +52,7 @@ func (w *world) voyage() {
 		}
 	}
 	w.pass(second)
-	w.until(10*second, func() bool { return unloading == 0 })
+	w.until(patience, func() bool { return unloading == 0 })
 }
 
 // mend restarts every node. An operator is called only where the rules say that

@@ -3,7 +3,7 @@ package check
 import "kestrelsound.coop/islandline/internal/drill/record"
 
 var topics = map[record.Topic]Promise{
-	record.Payrolls: Payrolls, record.Refunds: Refunds, record.Keys: Keys,
+	record.Payrolls: Payrolls, record.Refunds: Refunds, record.Keys: Keys, record.Accounts: Accounts,
 	record.Purses: Purses, record.Allowances: Allowances, record.Certificates: Certificates,
 }
 

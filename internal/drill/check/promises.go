@@ -34,6 +34,7 @@ const (
 	Payrolls
 	Refunds
 	Keys
+	Accounts
 	Purses
 	Allowances
 	Certificates
@@ -63,7 +64,8 @@ var promises = [promiseCount]struct{ name, text string }{
 	Pending:      {"pending", "A balance and its pending exports are read at one instant"},
 	Payrolls:     {"payrolls", "A payment to many payees pays all of them or none"},
 	Refunds:      {"refunds", "Refunds never exceed the payment"},
-	Keys:         {"keys", "Read-only, revoked and officers' keys spend nothing, nor does a frozen account"},
+	Keys:         {"keys", "Read-only, revoked, replaced and officers' keys spend nothing, nor does a frozen account"},
+	Accounts:     {"accounts", "An invitation opens one account, and a closed account is not paid"},
 	Purses:       {"purses", "A purse is spendable away or at home, never both"},
 	Allowances:   {"allowances", "An allowance tops up once for each request, and never beyond its cap"},
 	Certificates: {"certificates", "A certificate verifies alone, and anyone may hand it in, to be credited once"},

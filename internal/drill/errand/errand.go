@@ -1,5 +1,5 @@
 // Package errand tries the promises that go beyond plain payments: payrolls,
-// refunds, keys, purses, allowances and certificates.
+// refunds, keys, accounts, purses, allowances and certificates.
 //
 // An errand is a short story on accounts that nobody else uses. However its calls
 // race, are retried or fail over, each of its steps has one right result. The
@@ -111,9 +111,13 @@ func (e *errand) pause(duration time.Duration) bool {
 }
 
 // send gives an order until its answer is definite, and says which that was.
-func (e *errand) send(m member, body order.Body) (client.Receipt, string) {
-	for id := order.NewID(); ; {
-		receipt, err := m.client().Send(e.ctx, m.account, id, body)
+func (e *errand) send(m member, body order.Body, cosigners ...*charter.Secret) (client.Receipt, string) {
+	return e.sendAs(order.NewID(), m, body, cosigners...)
+}
+
+func (e *errand) sendAs(id order.ID, m member, body order.Body, cosigners ...*charter.Secret) (client.Receipt, string) {
+	for {
+		receipt, err := m.client().Send(e.ctx, m.account, id, body, cosigners...)
 		switch {
 		case err == nil:
 			return receipt, applied
@@ -131,13 +135,18 @@ func (e *errand) does(what string, m member, body order.Body, want string) bool 
 }
 
 // race gives so many orders with the same body at once, and counts those applied.
-func (e *errand) race(m member, body order.Body, orders int) (count int) {
+func (e *errand) race(m member, body order.Body, orders int) int {
+	return inParallel(orders, func(int) string {
+		_, answer := e.send(m, body)
+		return answer
+	})
+}
+
+// inParallel counts how many of the answers say applied.
+func inParallel(orders int, give func(i int) (answer string)) (count int) {
 	answers := make(chan string)
-	for range orders {
-		go func() {
-			_, answer := e.send(m, body)
-			answers <- answer
-		}()
+	for i := range orders {
+		go func() { answers <- give(i) }()
 	}
 	for range orders {
 		if <-answers == applied {

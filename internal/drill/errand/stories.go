@@ -1,12 +1,10 @@
 package errand
 
 import (
-	"errors"
 	"slices"
 
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
-	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/drill/record"
 	"kestrelsound.coop/islandline/order"
 )
@@ -19,6 +17,9 @@ var stories = []struct {
 	{record.Refunds, (*errand).refundInParts},
 	{record.Keys, (*errand).loseAPhone},
 	{record.Keys, (*errand).freeze},
+	{record.Keys, (*errand).recoverAnAccount},
+	{record.Accounts, (*errand).closeAnAccount},
+	{record.Accounts, (*errand).raceToEnrol},
 	{record.Purses, (*errand).travel},
 	{record.Allowances, (*errand).spendAnAllowance},
 	{record.Certificates, (*errand).carryByHand},
@@ -60,22 +61,9 @@ func (e *errand) loseAPhone() {
 	e.does("a payment by the new key", phone, pay(shop, 10), applied)
 	e.does("a payment by the read-only key", bookkeeper, pay(shop, 10), refused)
 	e.does("revoking the key", owner, order.RevokeKey{Key: phone.secret.Key()}, applied)
-	_, err := e.account(phone)
-	e.expect("a read by the revoked key is refused", errors.Is(err, client.ErrRefused), true)
+	e.expect("a read by the revoked key is refused", e.isShutOut(phone), true)
 	e.does("a payment by the revoked key", phone, pay(shop, 10), refused)
 	e.expect("balances", e.balances(bookkeeper, shop), []int{90, 110})
-}
-
-func (e *errand) freeze() {
-	owner, shop := e.cast[0], e.cast[1]
-	registrar := member{e.home, charter.Treasury, e.home.Registrars[0]}
-	e.does("a registrar spending a member's money", owner.with(registrar.secret), pay(shop, 1), refused)
-	e.does("an operator spending a member's money", owner.with(e.home.Operator), pay(shop, 1), refused)
-	e.does("freezing", registrar, order.Freeze{Account: owner.account, Frozen: true}, applied)
-	e.does("a payment while frozen", owner, pay(shop, 10), refused)
-	e.does("thawing", registrar, order.Freeze{Account: owner.account}, applied)
-	e.does("a payment once thawed", owner, pay(shop, 20), applied)
-	e.expect("balances", e.balances(owner, shop), []int{80, 120})
 }
 
 // purse waits for a member's visitor account to open in the other region.

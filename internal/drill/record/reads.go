@@ -107,4 +107,5 @@ const (
 	Purses
 	Allowances
 	Certificates
+	Accounts
 )
