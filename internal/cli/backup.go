@@ -55,11 +55,7 @@ type salvageBackupCommand struct {
 }
 
 func (c salvageBackupCommand) Run(s *session) error {
-	h, err := c.Where.open()
-	if err != nil {
-		return err
-	}
-	_, config, err := nodeConfig(h, nil)
+	h, config, err := c.Where.stoppedNode()
 	if err != nil {
 		return err
 	}
@@ -90,11 +86,7 @@ type restoreBackupCommand struct {
 }
 
 func (c restoreBackupCommand) Run(s *session) error {
-	h, err := c.Where.open()
-	if err != nil {
-		return err
-	}
-	_, config, err := nodeConfig(h, nil)
+	h, config, err := c.Where.stoppedNode()
 	if err != nil {
 		return err
 	}
@@ -128,4 +120,13 @@ func (s *session) restoreRegion(h *home.Home, config node.Config, backup io.Read
 	return s.report(fields{"restored": config.DataDir, "fenced": true, "founders": founders},
 		"Restored, as one of nodes %v. Restore the other four before starting any: each must name the same five.\n"+
 			"The region stays read-only until the trustees reconcile it.", founders)
+}
+
+func (f homeFlag) stoppedNode() (*home.Home, node.Config, error) {
+	h, err := f.open()
+	if err != nil {
+		return nil, node.Config{}, err
+	}
+	_, config, err := nodeConfig(h, nil)
+	return h, config, err
 }
