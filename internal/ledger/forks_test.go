@@ -145,6 +145,28 @@ func TestOldKeysCertifyOnlyWhatCameBeforeTheHandover(t *testing.T) {
 	s.has(s.cai, 30)
 }
 
+func TestOnlyTheNewestHandoverWaitsForSignatures(t *testing.T) {
+	s := tell(t)
+	s.adaExports(10)
+	thief := s.Open(1, s.skerry.Books.Clone())
+	s.takes(s.skerry, s.Rotate(1), nil)
+	s.takes(s.skerry, s.Rotate(1), nil)
+	for _, note := range s.skerry.View.Unsigned() {
+		if handover, ok := note.(*certificate.Handover); ok && handover.Epoch != 2 {
+			t.Errorf("the region waits for the keys of epoch %d, which may be gone", handover.Epoch)
+		}
+	}
+
+	s.holm.Unload(s.skerry.Notices())
+	if left := s.skerry.View.Unsigned(); len(left) > 0 {
+		t.Errorf("%d notices are still unsigned", len(left))
+	}
+	thief.Order(s.ben.Account, order.Pay{To: s.cai.Address(), Amount: 99}, s.ben.Secret)
+	s.takes(s.holm, thief.Slice(s.holm, exports, 1, 2), ledger.ErrRetiredKeys)
+	s.Settle()
+	s.has(s.cai, 10)
+}
+
 func TestAStatementByOldKeysCannotDisplaceOneByNew(t *testing.T) {
 	s := tell(t)
 	forged := s.skerry.Statement(s.Now)

@@ -101,10 +101,14 @@ func (l *Ledger) putUnsigned(notice Notice) {
 }
 
 // Unsigned returns what this region has made and three nodes have yet to sign:
-// any *[certificate.Handover], and then the newest *[certificate.Statement].
+// the newest *[certificate.Handover], and then the newest *[certificate.Statement].
+// An older handover is given up, since the keys of its epoch may have left with
+// their nodes, and the newest retires all that it would have.
 func (v View) Unsigned() (notes []certificate.Note) {
-	for notice := range rows[Notice](v, unsignedTable, nil, nil) {
-		if !v.Holds(notice) {
+	made := slices.Collect(rows[Notice](v, unsignedTable, nil, nil))
+	for i, notice := range made {
+		superseded := i+1 < len(made) && made[i+1].Kind == notice.Kind
+		if !superseded && !v.Holds(notice) {
 			notes = append(notes, notice.unsigned())
 		}
 	}
