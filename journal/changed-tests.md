@@ -38,3 +38,16 @@ shows few payments `unanswered`.
 
 Three tests in `internal/api` expected "not entitled" from a client that may make a second attempt, after which "unknown" is the
 right answer. One failed on a busy machine. They now make one attempt, and expect the same refusal.
+
+## Checking the mending
+
+The mending above changed fault tests too, so a third person read it, at the final check.
+
+| Change | As strict? |
+|---|---|
+| The calm has 40 s again (cec3f10) | Nearly. A voyage begun in the 40th second could last eleven more; it now ends with the limit. The wait for amendments adds no time, since it shares recovery's 120 s |
+| Names reach the disk alone again (cec3f10) | Yes. It only adds states that a power cut may leave |
+| P6 ignores a receipt dated after it came (a02546a) | Yes. It only takes away evidence that would have kept the promise |
+| P6 counts a payment from when it was due (4551a01) | Yes. A payment sent in the split still counts as asked, and now so does one that the drill held back or dropped |
+| Every eighth entry must be synced on three disks (38bc84e) | A new check, and nothing else was taken out |
+| Three API tests make one attempt (3a0180d) | Stricter. The first answer must be the same refusal, and a retry can no longer hide a needless "busy" |
