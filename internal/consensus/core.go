@@ -30,8 +30,6 @@ type Tuning struct {
 	// BulkDelayMs is about how long Bulk proposals may hold up an urgent one.
 	// The default is 12.
 	BulkDelayMs int64
-	// BulkWindow, if set, fixes how many may be in the log and not yet applied.
-	BulkWindow int
 	// FlushBytes of entries are applied between calls of Machine.Flush, which
 	// bounds the time a restart takes. The default is 32 MiB.
 	FlushBytes int
@@ -42,7 +40,6 @@ func (t Tuning) withDefaults() Tuning {
 		BatchBytes:  cmp.Or(t.BatchBytes, 1<<20),
 		QueueBytes:  cmp.Or(t.QueueBytes, 16<<20),
 		Pipeline:    cmp.Or(t.Pipeline, 1),
-		BulkWindow:  t.BulkWindow,
 		BulkDelayMs: cmp.Or(t.BulkDelayMs, 12),
 		FlushBytes:  cmp.Or(t.FlushBytes, 32<<20),
 	}

@@ -1,9 +1,6 @@
 package consensus
 
-import (
-	"cmp"
-	"time"
-)
+import "time"
 
 // The leader paces the Bulk lane. Whatever bulk is in the log and not yet applied
 // stands in the way of the next urgent proposal, so the leader allows only a
@@ -74,5 +71,5 @@ func (c *Core) bulkRoom(now int64) int {
 	for ; p.timed < len(p.recent) && p.recent[p.timed].index <= slowest; p.timed++ {
 		p.applied(now-p.recent[p.timed].at, c.tuning.BulkDelayMs)
 	}
-	return max(0, cmp.Or(c.tuning.BulkWindow, 1+int(p.extra))-len(p.recent[p.timed:]))
+	return max(0, 1+int(p.extra)-len(p.recent[p.timed:]))
 }
