@@ -193,8 +193,11 @@ func (w *world) amendCharter(entry charter.Region) {
 	w.amendments = append(w.amendments, signed)
 }
 
+// handAmendments presses the next amendment on the region. In the storm there is
+// one such loop for each amendment, which can swamp a slow log. The calm ends that
+// like any other fault, and leaves the newest loop to hand in all that remain.
 func (r *region) handAmendments(upTo uint64) {
-	if held := r.witness.Charter().Number; held < upTo {
+	if held := r.witness.Charter().Number; held < upTo && (!r.calm || upTo == r.amended) {
 		r.anyMember().propose(node.ProposeNotice(r.amendments[held]), consensus.Urgent, func(any) {})
 		r.after(second/4, func() { r.handAmendments(upTo) })
 	}
