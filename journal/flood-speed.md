@@ -1,0 +1,67 @@
+# Making the flood fast
+
+## The baseline
+
+Commit 78f19c6, tagged `baseline`, is the first on which `flood` and `limbo` had both passed at full size. On a quiet
+32-core machine, three runs of `drill flood` drained in 62.9, 66.8 and 67.7 s, with a worst-window p99 of 39.6, 43.8
+and 48.7 ms. [docs/performance.md](../docs/performance.md) has where it ended.
+
+Unless a figure below says "quiet", it is one run on a machine that was doing much else, good for choosing the next
+step and nothing more. The same binary drained in 14 s and in 54 s there, on different minutes.
+
+## What the profile said
+
+The nodes used 1.15 of their 2 cores, and apply was busy only half the time. So there were two problems: each record
+cost too much, and the pipeline stood idle between records.
+
+| Bottleneck | Change | Measured |
+|---|---|---|
+| SHA-256 was 38% of apply. A tree's messages are 20 and 65 bytes, and the standard library spent a third of its time preparing, and the rest waiting on one chain of instructions | `internal/shabatch` hashes two messages at once. No library does that for RFC 6962's shapes; it is checked against the standard library and falls back to it | Verifying a record: 298–365 ns to 122–153 ns |
+| Three cache misses a credit: balance, closed flag, chain | Read a slice's payees in one tight loop first, so that the misses overlap | A slice's commit, median: 575–932 µs to 478–568 µs |
+| At most two slices in the log until all five had applied them | The leader steers that window by delay (below) | |
+| A lone certificate took a whole place in the window | Small slices share a proposal, by weight, with no timer | `--singles`: 191 s for a quarter of it, to 109 s for all |
+| Eight goroutines screened cargo at once, on two cores | One at a time | Not measured alone |
+
+Together, with the store's own gains (44bdf21), quiet, three runs each: drain 41.1–44.3 s, worst window 24.6–33.0 ms.
+
+## The tail was the scheduler
+
+Apply's p99 was 6 ms and an fsync's 4, yet payments' was 25. A goroutine that did nothing but sleep for 1 ms showed
+why: its p99 was 5.5 ms. With apply on one thread and a Pebble flush on the other, Go looks at no socket, and a payment
+pays that at each of its hops. At four tenths of full size:
+
+| | Sleeper's p99 | Drain | Worst window |
+|---|---|---|---|
+| Two threads, window steered to 8 ms | 5.6 ms | 14.3 s | 24.1 ms |
+| Four threads | 4.6 | 13.1 | 22.4 |
+| Two threads, 200 µs turns from the kernel | 5.2 | 11.5 | 22.1 |
+| Four threads, 200 µs turns | 3.5 | 13.3 | 20.3 |
+| **The same, steered to 12 ms** | 3.8–3.9 | 10.2–10.6 | 19.6–21.9 |
+| The same, steered to 18 ms | 3.9 | 10.3 | 25.9 |
+
+Past 12 ms the flood goes no faster and payments suffer. At 50,000 payments a second the extra threads cost nothing
+that showed: p99 110 ms against 198.
+
+## A fixed share or an adaptive one
+
+A fixed window is right for one disk, one load and one kind of cargo. The adaptive one (`consensus/pace.go`) times each
+bulk entry from its append until the slowest healthy node has applied it, which is what a payment behind it would
+wait. It grows while that is under two of the quickest recent rounds plus 12 ms, and shrinks fast otherwise. Both were
+in 0706d56, and the fixed one left in 74a9660.
+
+| A quarter of full size, before the scheduler changes | Drain | Worst window |
+|---|---|---|
+| Fixed, 2 | 9.1 s | 32.2 ms |
+| Fixed, 6 | 5.7 s | 45.9 ms |
+| Adaptive, 8 ms | 8.2 s | 26.6 ms |
+
+## What failed, and wrong guesses
+
+- I expected to move verification off the apply goroutine, to overlap the fsync. Once hashing was cheap it was a fifth
+  of apply, not worth a second path through the code. It is the next thing to try.
+- Ending a run of apply after every slice, so that readers wait less for the lock: 21.9 ms against 19.6. Dropped.
+- Two or three rounds in flight instead of one: no difference beyond the noise, and more writes.
+- I took the slow first two fifths of the drive for a fault. They hold the cancels, and run beside the second drive, so
+  they bring most of the new records.
+- Seven runs meant to compare windows at 4,000 and 35,000 payments a second were spoilt by other work on the machine
+  (the load itself ran up to 18 s late, and four left payments unanswered). They decide nothing.
