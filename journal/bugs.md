@@ -36,3 +36,4 @@ One line each: what was wrong, what found it, and the test that keeps it fixed.
 | Thousands of calls waiting out an outage in one Go client each woke every 40 ms, and could keep a small machine too busy to see it end | `storm`, seed 846389555176 | `client.TestACallThatHasWaitedLongWakesLessOften` |
 | Restored from a shell, all five nodes still found the lost log's marks in the service's run directory, took their disks for old, and waited for ever | Reading the runbook beside the systemd unit | `node.TestARegionRestoredFromABackupIsFenced` |
 | A handover still unsigned when three more nodes had been replaced could never be signed, and held back every later handover and statement for good. Only the newest is now wanted | Simulation, seed 3572949164000366 | `ledger.TestOnlyTheNewestHandoverWaitsForSignatures` |
+| After a blackout in mid-replacement, the newcomer did not offer to be vouched for until the others had been, and the region waited again. Its status now offers it at once | Simulation, seed 2694631246001609 | `consensus.TestANewcomerWithNoLeaderOffersToBeVouchedFor` |

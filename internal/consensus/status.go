@@ -116,9 +116,11 @@ func (c *Core) waitingAmong(voters []NodeID) (what string, canVouch bool) {
 	clean, anyStanding := quorumSizes(len(voters))
 	intact := len(present[Clean]) + len(present[Suspect])
 	enough := len(present[Clean]) >= clean || intact >= anyStanding
+	// It may be counting by a membership that the others have left behind, or
+	// have made it a voter in.
+	outdated := enough || intact < clean && c.outrun(0) || !slices.Contains(voters, c.self.id)
 	switch {
-	case standing == Suspect && c.now-c.election.heard > 2*presentTicks && (enough || intact < clean && c.outrun(0)):
-		// It may be counting by a membership that the others have left behind.
+	case standing == Suspect && c.now-c.election.heard > 2*presentTicks && outdated:
 		return "for an election, or, if another node's status asks for it, for an operator to vouch for its disk", true
 	case enough:
 		return "for an election to finish", false

@@ -283,3 +283,26 @@ func TestAFinishedReplacementIsNotUndoneByABlackout(t *testing.T) {
 	}
 	a.commit("later")
 }
+
+func TestANewcomerWithNoLeaderOffersToBeVouchedFor(t *testing.T) {
+	r := newRegion(t, 13)
+	leader, a, b, c, replaced := r.settle()
+	replaced.kill() // So it will not know to greet the newcomer.
+	newcomer := r.addNode()
+	newcomer.start()
+	leader.commit(fmt.Sprintf("[%d,%d,%d,%d,%d]", leader.id, a.id, b.id, c.id, newcomer.id))
+	r.await("the newcomer to learn", func() bool { return newcomer.core.self.standing == Clean })
+	for _, n := range []*member{leader, a, b, c} {
+		n.kill()
+	}
+	r.run(200) // Its disk learns that it is clean.
+	newcomer.kill()
+	for _, n := range []*member{a, b, replaced, newcomer} {
+		n.start()
+	}
+	r.run(1000)
+	if status := newcomer.core.Status(); !slices.Contains(status.Learners, newcomer.id) {
+		t.Fatalf("the newcomer is no learner: %+v", status)
+	}
+	r.await("the status to offer it", func() bool { return newcomer.core.Status().CanVouch })
+}
