@@ -51,3 +51,11 @@ The mending above changed fault tests too, so a third person read it, at the fin
 | P6 counts a payment from when it was due (4551a01) | Yes. A payment sent in the split still counts as asked, and now so does one that the drill held back or dropped |
 | Every eighth entry must be synced on three disks (38bc84e) | A new check, and nothing else was taken out |
 | Three API tests make one attempt (3a0180d) | Stricter. The first answer must be the same refusal, and a retry can no longer hide a needless "busy" |
+
+## Changed at the final check
+
+**The calm ends the flood of amendments** (seed 2694631246001167). The cause of seed 2054 had been waited out, not removed. This
+storm rotated keys 100 times, and the harness's loops went on pressing 4 copies a second each on a log that took 17 entries a second.
+Every order was answered and every node was ready, but the amendments were not all in after 120 s. No promise covers that, and a
+real node drops a notice that it already holds. The storm is unchanged, loops and all, and so is every limit. In the calm only the
+newest loop goes on, and must still hand in every amendment.
