@@ -37,3 +37,4 @@ One line each: what was wrong, what found it, and the test that keeps it fixed.
 | Restored from a shell, all five nodes still found the lost log's marks in the service's run directory, took their disks for old, and waited for ever | Reading the runbook beside the systemd unit | `node.TestARegionRestoredFromABackupIsFenced` |
 | A handover still unsigned when three more nodes had been replaced could never be signed, and held back every later handover and statement for good. Only the newest is now wanted | Simulation, seed 3572949164000366 | `ledger.TestOnlyTheNewestHandoverWaitsForSignatures` |
 | After a blackout in mid-replacement, the newcomer did not offer to be vouched for until the others had been, and the region waited again. Its status now offers it at once | Simulation, seed 2694631246001609 | `consensus.TestANewcomerWithNoLeaderOffersToBeVouchedFor` |
+| Each read's heartbeat made the leader send a returning node the same megabyte again, until the others stopped hearing it and elected another | Restarting a node under load, on separate machines | `consensus.TestReadsDoNotMultiplyWhatAReturningNodeIsSent` |

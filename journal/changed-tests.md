@@ -16,7 +16,8 @@ must be as strict, and someone who did not write it checks that. These are the c
 | `consensus.TestALeaderStalledByANewBootMakesWay`: three random seeds became one story (2dac46a) | The seeds' stories change with the code | Stricter. The seeds still run, now under two kinds of fault, and the story fails when the fix is taken out |
 | Store: a lock keeps Pebble's `MemFS.Link` from `CrashClone` | Yes. The two deadlock in the fake file system, and a real one has no such call | Yes. The power is still cut before every write, the link included |
 | Pages: enrolment waits for the service worker; the map of 40 regions counts laden routes (9e98440) | Neither was a fault of the ledger's. No page can work offline before its worker is active. The version without the wait was never committed | The labels may now not overlap at all. The amount written for one peer is no longer checked |
-| The run on 200 machines was repeated with one region's load offered from other machines | A missed latency and no broken promise. By its author's figures, not measured again here, the load itself left 1.87 s late | Yes, while the rate and the limits are the same and both runs are reported |
+| The run on 200 machines was repeated with one region's load offered from other machines | A missed latency, which the second run missed too. By its author's figures, not measured again here, the load itself left 1.87 s late | Yes, while the rate and the limits are the same and both runs are reported |
+| The first of those runs was checked again, with its split noted from second 46 in place of 40 | The nodes' counters show links alive until between 40 and 45. See [scale.md](scale.md) | Not yet checked by anyone but its author. The record and the checker are the same, and both verdicts are kept |
 
 **The power cut.** The correction made a directory's unsynced names reach the disk all together or not at all. Before, each
 had its own chance, which also gives a renamed file both its names. They have it again, now with their synced contents.

@@ -1,0 +1,67 @@
+# What broke on separate machines
+
+The figures and the set-up are in [docs/scale.md](../docs/scale.md). Two faults of the product showed only here and
+were fixed. Two weaknesses remain, and the test had faults of its own.
+
+## A returning node unseated its leader
+
+In the five-region rehearsal, killing a leader cost 30 ms, but starting it again twenty seconds later cost its
+region 440 to 870 ms. In the region whose logs we read, the new leader had been voted out. The first guess was that
+catching up simply fills a small machine's network. The counters said otherwise: the node had missed about 20 MB,
+and received 131 MB.
+
+Until a follower's place in the log is found, Raft answers each of its heartbeat replies with a whole batch. That
+is harmless at ten heartbeats a second. But every read sends a heartbeat, so the leader read and sent the same
+megabyte hundreds of times a second, and its other followers stopped hearing from it. Loopback had swallowed this.
+
+Such replies now pass once a tick (f4f2b35). In the regression test a node that missed 200 entries had been sent
+10,654. Dropping the repeated batches on their way out was the other choice, not built: it would still have read each
+from the log. In the first run on 200 machines, 80 nodes came back under load, and none unseated a leader.
+
+## Five disks flushed at once
+
+With disks capped at 100 MiB/s, `steady` stalled for 376 ms once, 55 s in. Replicas write the same bytes, so all
+five reach the 32 MiB that starts a flush at the same entry, and 32 MiB take 320 ms at that speed. A majority
+hides one slow disk, and not five. Each node now picks its own moment (676c8f6). The cause was inferred from that
+arithmetic, not traced. Two runs afterwards, on other machines, had no gap over 35 ms.
+
+## The first run on 200 machines failed twice over
+
+**The largest region missed its p99**, at 2.8 s, and 21,191 of its payments were never answered. Its nodes were not
+full, and its longest gap was the 453 ms of the planned pause. The machine that made its load was: the host
+withheld a third of that machine's processor time, and the drill itself sent 1.9 s late at p99. The second run offers
+the same 10,000 a second from two other machines, on the same timetable.
+
+**The checker failed the record**, with 47,491 breaches of P5 and a few of others. We had told it that nothing passed
+between regions from second 40 on. The cut was ordered at second 30, and ten seconds seemed ample. The nodes' own
+counters show 37 leaders still receiving between seconds 40 and 45, and none after. So the checker had caught us in a
+false statement, from the clients' records alone. With the note
+moved to second 46, the same checker passed the same record. Both verdicts are kept. The second run's note was taken from when the cut
+was reported complete, and its counters agree.
+
+## The second run missed too
+
+We had blamed the load machine alone, and that was at best half of it. With its load on time, the largest region
+still had a p99 of 1.3 s. Its leader's machine used 1.6 of two cores, 0.6 of that outside the node, and its fifth machine ran at half speed. When
+the leader was frozen that slow node won the election, and gave up two seconds later. The region took twelve seconds to
+work off the queue. There was no time for a third run, and repeating it until the machines were kind would have proved little.
+
+Three machines vanished, unplanned, between the end of the load and the end of the read-back. Their regions went on answering, but the drill waits out a timeout for
+each read that it aims at a silent node, and crawled until we made those addresses unreachable. That is not mended.
+
+## A flood that crawled
+
+The last flood ran on five machines of which two had lost up to half of their time to their hosts. Under a fifth was in after
+three minutes, where healthy ones had taken 56 s for all of it, at an earlier commit. The leader sent little more than
+payments alone would need. By our reading of `bulkRoom`, a follower that is slow, but not half a second behind,
+holds the window at one slice. Pacing by the majority, or a floor under the rate, would be the things to try. Neither was built.
+
+## Costs that we looked for, and did not find
+
+The courier was written with forty peers in mind, and its budgets held. A trading region's link carries about 20 kB/s
+whether it has 4 peers or 39, and a node's processor and memory are as flat. What grows instead is the time that an
+export is pending, from 1.2 s to 5.8 s, since peers share eight checkpoints a second. We left that: the payer has
+an answer either way.
+
+The drill's first figure for a quiet link, 17 kB/s, was wrong. It took the worst of forty regions over eight seconds,
+just after trade stopped, while the last statements were still going round. `--rest` now waits them out.
