@@ -46,7 +46,7 @@ still had a p99 of 1.3 s. Its leader's machine used 1.6 of two cores, 0.6 of tha
 the leader was frozen that slow node won the election, and gave up two seconds later. The region took twelve seconds to
 work off the queue. There was no time for a third run, and repeating it until the machines were kind would have proved little.
 
-Three machines vanished, unplanned, between the end of the load and the end of the read-back. Their regions went on answering, but the drill waits out a timeout for
+Three machines vanished, unplanned, before their regions had been read back. Their regions went on answering, but the drill waits out a timeout for
 each read that it aims at a silent node, and crawled until we made those addresses unreachable. That is not mended.
 
 ## A flood that crawled
