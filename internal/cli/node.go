@@ -159,9 +159,6 @@ func keepHome(ctx context.Context, h *home.Home, papers *home.Papers, n *node.No
 // are outside Go's heap. GOGC and GOMEMLIMIT override it.
 func budgetMemory(config home.Config) {
 	heapBytes := cmp.Or(config.MemoryMiB, 2048) << 20 / 2
-	if !config.Small {
-		preferHugePages(heapBytes)
-	}
 	if os.Getenv("GOGC") == "" && !config.Small {
 		debug.SetGCPercent(400)
 	}
