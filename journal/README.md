@@ -1,0 +1,66 @@
+# The journal
+
+[docs/](../docs) says what Islandline is. The journal says why: for each decision, the problem, the options, what was
+measured and which guesses were wrong. A design that lost has left the code, and its entry names the commit that held it.
+
+Most figures here were taken along the way, on a busy machine, to choose between options. The published ones are in
+[docs/performance.md](../docs/performance.md) and [docs/scale.md](../docs/scale.md).
+
+If you read three, read [Cancellation](cancellation.md), [Old and empty disks](disk-recovery.md) and
+[Making the flood fast](flood-speed.md).
+
+## Money that crosses
+
+| | |
+|---|---|
+| [Certificates](certificates.md) | How 30 million exports are proved at seven bytes each, and one can still be proved alone |
+| [When checkpoints are signed](checkpoints-on-demand.md) | On demand, so that a region with no link up signs nothing |
+| [Cancellation](cancellation.md) | Getting back money that may be on a boat, and why no timeout may free it |
+| [Allowances](allowances.md) | Spending on another island in a split, but never in two places |
+| [Couriers](couriers.md) | Filling a slow satellite link, with carriers that remember nothing |
+| [Forks](forks.md) | Noticing that a region has told two histories, and the way back |
+| [The audit](audit.md) | Adding up forty regions that are never all reachable, when a plain sum is blind |
+
+## Five nodes, one region
+
+| | |
+|---|---|
+| [Consensus](consensus.md) | What we put around raft, so that payments and imports can share a log |
+| [Old and empty disks](disk-recovery.md) | A node that has forgotten what it acknowledged, and cannot know it |
+| [Failover](failover.md) | Noticing a killed, paused or deaf leader, which one timeout cannot do |
+| [The raft log](raft-log.md) | Pebble, or files of its own |
+| [The store](storage.md) | Keeping up with a flood on two cores, whatever the disk does |
+| [How history is laid out](history-layout.md) | A key for each posting, or a tape |
+| [Remembering every id](ids.md) | Looking, nearly always in vain, for one random id among all that came before |
+
+## Speed
+
+| | |
+|---|---|
+| [Making the flood fast](flood-speed.md) | Hashing two at a time, a window that steers itself, and a tail that was the scheduler |
+| [The peak](peak.md) | Where a payment's microseconds go |
+| [Overload](overload.md) | We blamed the forgeries, and it was the readers |
+| [A fair PostgreSQL](postgres.md) | Making the rival as fast as we could |
+
+## The people who use it
+
+| | |
+|---|---|
+| [The API and its client](api.md) | HTTP/1.1 or HTTP/2, passes, and when to try another node |
+| [The pages](browser.md) | A wallet that pays once, on a cheap phone, far from home |
+| [Running it](operations.md) | The founding, the outbox, and what following the runbook found |
+
+## How we know
+
+| | |
+|---|---|
+| [The checker](checker.md) | Judging millions of answers from the clients' record alone |
+| [The flood and limbo drills](flood-and-limbo.md) | Making three weeks of cargo, and races that prove something |
+| [Simulating whole networks](simulation.md) | Several rare faults at once, and again from the same seed |
+| [The exhaustive search](exhaustive-search.md) | Every order of a few messages, on the real ledger |
+| [What is fuzzed](fuzzing.md) | Each decoder that faces a member, a peer or a drive |
+| [Planted bugs](planted-bugs.md) | Whether the tests can fail |
+| [What broke on separate machines](scale.md) | The faults that loopback had hidden |
+| [Bugs that the tests found](bugs.md) | One line each, with the test that keeps it fixed |
+| [Fault tests that were changed](changed-tests.md) | Each one, why, and whether it is still as strict |
+| [The final check](final-check.md) | The last full run of the storms, the simulation and the planted bugs |
