@@ -52,7 +52,7 @@ The mending above changed fault tests too, so a third person read it, at the fin
 | P6 counts a payment from when it was due (4551a01) | Yes. A payment sent in the split still counts as asked, and now so does one that the drill held back or dropped |
 | Every eighth entry must be synced on three disks (38bc84e) | A new check, and nothing else was taken out |
 | Three API tests make one attempt (3a0180d) | Stricter. The first answer must be the same refusal, and a retry can no longer hide a needless "busy" |
-| The first run on 200 machines was checked again, with its split said to begin at second 46 and not 40 | Yes. The note was wrong, and the checker and the record are the same. The breaches that the failed report quotes fall in the first seconds of the supposed split, and with those six seconds given up none is left, where a real fault would have gone on. The link counters that date the cut were not read again here |
+| The first run on 200 machines was checked again, with its split said to begin at second 46 and not 40 | Yes. The note was wrong, and the checker and the record are the same. The breaches of P4 and P5 that it quotes fall in the first three seconds of the supposed split. Those of refusals and pending come later, and look like balances holding what crossed then. With six seconds given up none is left, where a real fault would have gone on. The link counters that date the cut were not read again here |
 | The second run on 200 machines | Yes: the same rates and limits, and both runs are published. It was no rerun to a pass: it missed the largest region's p99 again, and says so |
 
 ## Changed at the final check
