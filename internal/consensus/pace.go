@@ -9,7 +9,8 @@ import "time"
 // lengthen, and what an urgent proposal behind them would wait.
 
 const (
-	maxWindow = 8
+	// With fewer than two, every node idles while the slowest works.
+	minWindow, maxWindow = 2, 8
 	// A node that takes laggardTicks to apply a bulk entry stops setting the pace.
 	laggardTicks = 10
 	laggardMs    = laggardTicks * int64(TickInterval/time.Millisecond)
@@ -24,7 +25,7 @@ type departure struct {
 }
 
 type pacing struct {
-	// extra is how many bulk entries the window holds beyond the first.
+	// extra is how many bulk entries the window holds beyond minWindow.
 	extra float64
 	// recent are the bulk entries of the last laggardMs, and any older that the
 	// leader has not applied. The first timed of them have been applied everywhere.
@@ -50,7 +51,7 @@ func (p *pacing) committed(now, took int64) {
 // the window grows slowly and shrinks fast.
 func (p *pacing) applied(took, allowance int64) {
 	if took <= 2*min(p.quickest[0], p.quickest[1])+allowance {
-		p.extra = min(p.extra+0.5/(1+p.extra), maxWindow-1)
+		p.extra = min(p.extra+0.5/(minWindow+p.extra), maxWindow-minWindow)
 	} else {
 		p.extra *= 0.9
 	}
@@ -71,5 +72,5 @@ func (c *Core) bulkRoom(now int64) int {
 	for ; p.timed < len(p.recent) && p.recent[p.timed].index <= slowest; p.timed++ {
 		p.applied(now-p.recent[p.timed].at, c.tuning.BulkDelayMs)
 	}
-	return max(0, 1+int(p.extra)-len(p.recent[p.timed:]))
+	return max(0, minWindow+int(p.extra)-len(p.recent[p.timed:]))
 }
