@@ -36,7 +36,7 @@ The rest of the profile was flat, with misses everywhere, so we tried the whole 
 | | Payments a second | |
 |---|---|---|
 | As it was | 25,519 / 48,749 / 52,267 | for the first, see [overload.md](overload.md) |
-| The heap in huge pages | 54,248 / 51,447 / 57,715 | kept (e17dd48) |
+| The heap in huge pages | 54,248 / 51,447 / 57,715 | added in e17dd48, and later [removed](huge-pages.md) |
 | Four rounds of the log in flight, not one | 47,996 / 44,740 / 46,833 | worse |
 | `GOMAXPROCS=3` on two cores | 48,625 / 50,285 / 56,835 | no clear gain |
 
