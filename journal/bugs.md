@@ -38,3 +38,5 @@ One line each: what was wrong, what found it, and the test that keeps it fixed.
 | A handover still unsigned when three more nodes had been replaced could never be signed, and held back every later handover and statement for good. Only the newest is now wanted | Simulation, seed 3572949164000366 | `ledger.TestOnlyTheNewestHandoverWaitsForSignatures` |
 | After a blackout in mid-replacement, the newcomer did not offer to be vouched for until the others had been, and the region waited again. Its status now offers it at once | Simulation, seed 2694631246001609 | `consensus.TestANewcomerWithNoLeaderOffersToBeVouchedFor` |
 | Each read's heartbeat made the leader send a returning node the same megabyte again, until the others stopped hearing it and elected another | Restarting a node under load, on separate machines | `consensus.TestReadsDoNotMultiplyWhatAReturningNodeIsSent` |
+| A node killed between making its log's directory and syncing that name never synced it, so a later power cut took the whole log. It came back as an empty disk, and gave no wrong answer | Simulation, seed 7310482020000202 | `raftlog.TestADirectoryThatAKilledBootMadeSurvivesALaterPowerCut` |
+| Where the kernel numbers outgoing connections from 16384, they took the ports of a local network's stopped nodes. Its ports now lie below that | `storm`, on other machines | Every storm on such a machine |

@@ -190,3 +190,13 @@ func FuzzAnySegmentOpensOrIsRefused(f *testing.F) {
 		}
 	})
 }
+
+func TestADirectoryThatAKilledBootMadeSurvivesALaterPowerCut(t *testing.T) {
+	files := vfs.NewCrashableMem()
+	if err := errors.Join(files.MkdirAll("data/log", 0o700), MakeDir(files, "data/log")); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := files.CrashClone(vfs.CrashCloneCfg{}).Stat("data/log"); err != nil {
+		t.Errorf("after the power cut: %v", err)
+	}
+}

@@ -168,11 +168,17 @@ func (s *segment) put(data []byte, offset int64) error {
 // MakeDir makes a directory, and its parents, so that they outlast a power cut.
 func MakeDir(files vfs.FS, dir string) error {
 	parent := files.PathDir(dir)
-	if _, err := files.Stat(dir); !errors.Is(err, fs.ErrNotExist) || parent == dir {
+	if parent == dir {
 		return nil
 	}
 	if err := MakeDir(files, parent); err != nil {
 		return err
+	}
+	if _, err := files.Stat(dir); !errors.Is(err, fs.ErrNotExist) {
+		// An earlier boot may have been killed between making it and syncing. If
+		// the parent cannot be opened or synced, no boot made anything there.
+		_ = SyncDir(files, parent)
+		return nil
 	}
 	if err := files.MkdirAll(dir, 0o700); err != nil {
 		return err
