@@ -9,6 +9,7 @@ import (
 	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/node"
+	"kestrelsound.coop/islandline/internal/store"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -69,7 +70,12 @@ func (e *errand) send() {
 
 func (e *errand) hear(answer node.Answer) {
 	if first := e.answer; first != nil {
-		if first.Receipt != answer.Receipt || first.Err != answer.Err {
+		// "Fenced" leaves the id free, so another attempt may land once the fence is lifted.
+		var fenced bool
+		e.witness.look(func(view *store.View) { fenced = view.Totals().Fence.Up })
+		if first.Err == ledger.ErrFenced && !fenced {
+			e.answer = &answer
+		} else if first.Receipt != answer.Receipt || first.Err != answer.Err {
 			e.fail("P2: order %v was answered %+v, and then %+v", e.signed.ID, *first, answer)
 		}
 		e.note("retry answered")
