@@ -49,8 +49,11 @@ func storm(ctx context.Context, d *Drill) error {
 	defer cancel()
 	for i, region := range d.Net.Regions {
 		weather.Go(func() error { return newSquall(d, region).blow(ctx, i, end) })
-		weather.Go(func() error { return d.capInflow(ctx, region, end) })
-		errands.Go(func() { towns[i].Run(unhurried, lasting, towns[(i+1)%len(towns)]) })
+		// Errands carry certificates to the next region and expect them credited at
+		// once, so only what comes the other way is capped.
+		next := (i + 1) % len(towns)
+		errands.Go(func() { towns[i].Run(unhurried, lasting, towns[next]) })
+		weather.Go(func() error { return d.capInflow(ctx, region, d.Net.Regions[next], end) })
 	}
 	weather.Go(func() error { return d.breakLinks(ctx, end) })
 	err = weather.Wait()
@@ -124,7 +127,7 @@ func (d *Drill) breakLinks(ctx context.Context, end time.Time) error {
 
 // capInflow has the trustees hold back another region's exports and let them go,
 // again and again, so that some are cancelled or grow late while they wait.
-func (d *Drill) capInflow(ctx context.Context, region *localnet.Region, end time.Time) error {
+func (d *Drill) capInflow(ctx context.Context, region, source *localnet.Region, end time.Time) error {
 	random, trustees := d.Rand("caps of "+region.Name), d.Net.Trustees
 	set := func(body order.SetCap) error {
 		ctx, cancel := context.WithTimeout(ctx, patience)
@@ -133,10 +136,6 @@ func (d *Drill) capInflow(ctx context.Context, region *localnet.Region, end time
 		return err
 	}
 	for Sleep(ctx, min(between(random, 5*time.Second, 20*time.Second), time.Until(end))) && time.Now().Before(end) {
-		source := d.Net.Regions[random.IntN(len(d.Net.Regions))]
-		if source == region {
-			continue
-		}
 		fault := record.Fault{Kind: "cap", Region: region.ID, From: record.Now()}
 		err := set(order.SetCap{Source: source.ID, Cap: 1})
 		Sleep(ctx, between(random, 2*time.Second, 8*time.Second))

@@ -10,11 +10,12 @@ import (
 
 // A region's ports are one block. Blocks lie below the range from which kernels
 // number outgoing connections, so none is snatched while its node is down.
+// That range begins at 32768 by default, and on some machines at 16384.
 const (
 	portsPerNode   = 3
 	portsPerRegion = 16
-	lowestPort     = 12000
-	portBlocks     = 1200
+	lowestPort     = 8192
+	portBlocks     = 512
 )
 
 // ClaimPorts finds a free block. Holding the UDP port of the same number keeps
