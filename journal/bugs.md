@@ -40,3 +40,5 @@ One line each: what was wrong, what found it, and the test that keeps it fixed.
 | Each read's heartbeat made the leader send a returning node the same megabyte again, until the others stopped hearing it and elected another | Restarting a node under load, on separate machines | `consensus.TestReadsDoNotMultiplyWhatAReturningNodeIsSent` |
 | A node killed between making its log's directory and syncing that name never synced it, so a later power cut took the whole log. It came back as an empty disk, and gave no wrong answer | Simulation, seed 7310482020000202 | `raftlog.TestADirectoryThatAKilledBootMadeSurvivesALaterPowerCut` |
 | Where the kernel numbers outgoing connections from 16384, they took the ports of a local network's stopped nodes. Its ports now lie below that | `storm`, on other machines | Every storm on such a machine |
+| An emptied node's status said that it had caught up one write before its disk did. Crashing then left it lost again, and an operator who had gone on could lose a third disk | Simulation, seeds 7310482059000305, 7310482050000894 and others | `consensus.TestAnEmptiedNodeIsCalledCleanOnlyOnceItsDiskSaysSo` |
+| A node that had missed a replacement, and heard only from the newcomer, did not offer to be vouched for, though nothing else would restart the region | Simulation, seed 7310482029002519 | `consensus.TestANodeThatIsBehindItsLearnerOffersToBeVouchedFor` |

@@ -268,3 +268,16 @@ func TestANodeWithACorruptLogRejoinsAsLost(t *testing.T) {
 		t.Fatal("it did not get the line back")
 	}
 }
+
+func TestAnEmptiedNodeIsCalledCleanOnlyOnceItsDiskSaysSo(t *testing.T) {
+	r := newRegion(t, 5)
+	_, n, _, _, _ := r.settle()
+	n.swapDisk(emptyDisk)
+	n.start()
+	r.await("it to be clean", func() bool { return n.core.Status().Standing == Clean })
+	n.cutPower()
+	n.start()
+	if status := n.core.Status(); status.Standing == Lost {
+		t.Errorf("an operator could have emptied the next node, and this one is %+v", status)
+	}
+}

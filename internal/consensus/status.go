@@ -75,6 +75,10 @@ func (c *Core) Status() Status {
 	if !s.Ready {
 		s.Waiting, s.CanVouch = c.waitingFor()
 	}
+	// Until then a crash would leave it lost again, so no other disk may be risked.
+	if s.Standing != Lost && c.storage.State().Lost {
+		s.Standing, s.Ready, s.Waiting = Lost, false, "for its disk to record that it has caught up"
+	}
 	return s
 }
 
@@ -118,7 +122,10 @@ func (c *Core) waitingAmong(voters []NodeID) (what string, canVouch bool) {
 	enough := len(present[Clean]) >= clean || intact >= anyStanding
 	// It may be counting by a membership that the others have left behind, or
 	// have made it a voter in.
-	outdated := enough || intact < clean && c.outrun(0) || !slices.Contains(voters, c.self.id)
+	behind := slices.ContainsFunc(c.peers, func(p *peer) bool {
+		return c.heardWithin(p, presentTicks) && p.applied > c.applying.at.Index
+	})
+	outdated := enough || intact < clean && behind || !slices.Contains(voters, c.self.id)
 	switch {
 	case standing == Suspect && c.now-c.election.heard > 2*presentTicks && outdated:
 		return "for an election, or, if another node's status asks for it, for an operator to vouch for its disk", true

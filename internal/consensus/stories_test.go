@@ -306,3 +306,20 @@ func TestANewcomerWithNoLeaderOffersToBeVouchedFor(t *testing.T) {
 	}
 	r.await("the status to offer it", func() bool { return newcomer.core.Status().CanVouch })
 }
+
+func TestANodeThatIsBehindItsLearnerOffersToBeVouchedFor(t *testing.T) {
+	r := newRegion(t, 14)
+	leader, a, n, b, replaced := r.settle()
+	newcomer := r.addNode()
+	leader.commit(fmt.Sprintf("[%d,%d,%d,%d,%d]", leader.id, a.id, n.id, b.id, newcomer.id))
+	r.await("a learner", func() bool { return len(n.core.Status().Learners) > 0 })
+	n.commit("which makes that durable")
+	n.kill()
+	newcomer.start()
+	r.await("the change", func() bool { return !slices.Contains(a.core.Status().Voters, replaced.id) })
+	for _, down := range []*member{leader, a, b, replaced} {
+		down.kill()
+	}
+	n.start()
+	r.await("the status to offer it", func() bool { return n.core.Status().CanVouch })
+}
