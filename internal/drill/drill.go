@@ -68,6 +68,8 @@ type Drill struct {
 	machine  Figures
 	profiler profiler
 	undo     []func() error
+	// supervisors restart a node that finds planted damage only after the faults end.
+	supervisors []func(context.Context) error
 
 	mu       sync.Mutex // guards the rest
 	figures  Figures
@@ -110,6 +112,11 @@ func newDrill(name string, options Options) (*Drill, error) {
 }
 
 func (d *Drill) readBack(ctx context.Context) {
+	for _, supervise := range d.supervisors {
+		if err := supervise(ctx); err != nil {
+			d.Record.AddIncident(err.Error())
+		}
+	}
 	d.noteCrashes()
 	err := d.Settle(ctx)
 	d.Sayf("reading everything back")

@@ -48,7 +48,9 @@ func storm(ctx context.Context, d *Drill) error {
 	unhurried, cancel := context.WithDeadline(ctx, end.Add(patience))
 	defer cancel()
 	for i, region := range d.Net.Regions {
-		weather.Go(func() error { return newSquall(d, region).blow(ctx, i, end) })
+		squall := newSquall(d, region)
+		d.supervisors = append(d.supervisors, squall.recover)
+		weather.Go(func() error { return squall.blow(ctx, i, end) })
 		// Errands carry certificates to the next region and expect them credited at
 		// once, so only what comes the other way is capped.
 		next := (i + 1) % len(towns)
