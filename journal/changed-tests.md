@@ -62,3 +62,16 @@ storm rotated keys 100 times, and the harness's loops went on pressing 4 copies 
 Every order was answered and every node was ready, but the amendments were not all in after 120 s. No promise covers that, and a
 real node drops a notice that it already holds. The storm is unchanged, loops and all, and so is every limit. In the calm only the
 newest loop goes on, and must still hand in every amendment.
+
+**"Fenced" is not an id's last word** (seed 7310482029000767 and four like it). The harness sent a payment twice to a restored region.
+One attempt was turned away by the fence, and the other was slow and landed after the trustees had lifted it. The API's guide says that
+this refusal leaves the id free, and is no answer while another attempt is out. A different answer is now allowed only after "fenced",
+and only once the fence is down.
+
+**The storm's caps keep off the errands' certificates.** Caps were added to the storm at this check, and at once failed the story that
+hands in a certificate and expects it credited: it was rightly waiting under the cap. The story is unchanged. Caps now bound the
+other direction.
+
+**The storm's supervisor stays until the read-back** (seed 984423219115). A node found the bits that the storm had flipped in its
+store 45 s later, just after the last fault, and stopped as it should. Nobody was left to start it, and the checker counted a node down.
+It is now restarted under the same rule as during the storm: only the node whose disk was damaged, and it must heal unaided.
