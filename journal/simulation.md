@@ -57,3 +57,8 @@ Three times the harness was wrong, and was corrected:
 - In the calm, boats sailed every second whether or not the last had been unloaded, 40 times. Now each waits to be unloaded, and 20 must be enough (seed 2054).
 
 The last two gave up more than they needed to, and the last had another cause: see [changed-tests.md](changed-tests.md).
+
+## The soak
+
+At b192fb3, 103,958 fresh seeds ran, with some three million faults. Six failed, all by one stall that is still open, and none by a
+wrong answer. The soaks before it found five bugs in the product: see [final-check.md](final-check.md).
