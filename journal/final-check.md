@@ -13,7 +13,7 @@ The other drills were not run here: [performance.md](../docs/performance.md) has
 
 ## Still open
 
-With two disks lost during a node's replacement, a region can be left with three sound voters and no leader. One of them knows that
+With two disks empty or old during a node's replacement, a region can be left with three sound voters and no leader. One of them knows that
 the last step of the change is committed. Another does not, so it still wants a majority of the old five; and in the two cases where
 we saw the logs' lengths, it had the longer log, so it would not vote for the first. Raft tells of commits only through a leader.
 Vouching does not help. The cure to try is for a node to learn the commit index from a peer's report. That touches what consensus
@@ -43,7 +43,7 @@ reasons in [changed-tests.md](changed-tests.md).
 | Twenty storms of b88cee3 | 1, seed 984423219115 | Drill: a node found its planted damage after the supervisor had gone home |
 
 A fix can change the story that a seed tells, so an old seed's passing proves little, and the regression tests are the evidence.
-Of those eleven, 9 pass at b192fb3.
+Of those eleven, nine pass at b192fb3. Seeds 8420593004000237 and 8420593055001470 end in the open stall.
 
 ## The twenty storms
 
