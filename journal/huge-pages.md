@@ -27,14 +27,14 @@ that it had taken back. With huge pages forbidden to the same binary, 25 s of `s
 | Time a few faults at the start, and choose | Memory that another process has just freed may be quick, and mislead it. Not built |
 | **Do not ask for them** | Gives up the tenth that they [added to the peak](peak.md#memory-not-arithmetic) elsewhere |
 
-They came in e17dd48 and left in 08c55b9. One run each on either side, minutes apart and not alternated, so the host's
+They came in e17dd48 and left in 08c55b9. The runs on either side were minutes apart and not alternated, so the host's
 mood is in these too:
 
 | | With | Without |
 |---|---|---|
-| `steady`, p99 | 32 ms | 3.4 ms |
-| `flood --hot`, worst window | 366 ms; 112 ms in a second run | 16 ms |
-| `flood --hot`, drain | 44 s; 30 s | 16 s |
+| `steady`, p99 | 32 ms | 3.4 ms; 10 ms in a later run |
+| `flood --hot`, worst window | 366 ms; 112 ms in a second run | 16 ms; 23 ms |
+| `flood --hot`, drain | 44 s; 30 s | 16 s; 33 s |
 | `peak`, held for a minute | 45,000/s, p99 95 ms, beside other work; 50,000 was not held | 45,000/s, p99 92 ms; 50,000 was not tried |
 
 The gain had been measured on one machine, at saturation. The cost was on another, and fell on the figure that matters
