@@ -55,6 +55,10 @@ in 0706d56, and the fixed one left in 74a9660.
 | Fixed, 6 | 5.7 s | 45.9 ms |
 | Adaptive, 8 ms | 8.2 s | 26.6 ms |
 
+The window could at first shrink to one. Then a flood on five machines, two of them slowed to half speed, took in under a fifth
+in three minutes. So the floor is now two, the baseline's fixed value (906abea). That run was not repeated, and
+[huge pages](huge-pages.md) may have been its cause as well. The two designs were never compared on a slow disk.
+
 ## What failed, and wrong guesses
 
 - I expected to move verification off the apply goroutine, to overlap the fsync. Once hashing was cheap it was a fifth

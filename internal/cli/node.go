@@ -138,6 +138,7 @@ func keepHome(ctx context.Context, h *home.Home, papers *home.Papers, n *node.No
 	}
 	_, err := h.EndFounding()
 	for saved := papers.Current.Number; ; err = nil {
+		changed := n.Changed() // At once: a restore names its founders from the home's charter.
 		if n.Charter().Number > saved {
 			if err = cmp.Or(papers.Amend(n.Amendments()...), papers.Write(h.CharterFile())); err == nil {
 				saved = papers.Current.Number
@@ -149,6 +150,7 @@ func keepHome(ctx context.Context, h *home.Home, papers *home.Papers, n *node.No
 		select {
 		case <-ctx.Done():
 			return
+		case <-changed:
 		case <-time.After(time.Second):
 		}
 	}
