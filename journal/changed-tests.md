@@ -75,3 +75,14 @@ other direction.
 **The storm's supervisor stays until the read-back** (seed 984423219115). A node found the bits that the storm had flipped in its
 store 45 s later, just after the last fault, and stopped as it should. Nobody was left to start it, and the checker counted a node down.
 It is now restarted under the same rule as during the storm: only the node whose disk was damaged, and it must heal unaided.
+
+### These four, checked in turn
+
+The check read the changes and ran nothing. What it found is still to be done.
+
+| Change | Verdict |
+|---|---|
+| The calm ends the flood of amendments | **A relaxation.** The loops press amendments that are not yet held, which a real node would propose too, so a log that cannot drain under repeated notices now passes. Restore the loops, and have the node merge notices that are already on their way |
+| "Fenced" is not the last word | The test was wrong. Nearly as strict: it accepts any second answer, and reads the fence when the answer is heard, not at its entry |
+| Caps keep off the errands | The test was wrong. No errand's certificate now meets a cap; a story of "held, then credited once" is missing |
+| The supervisor stays | The test was wrong. Slightly less strict: it excuses any death of the damaged node, and should demand that its log show corruption |
