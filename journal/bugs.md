@@ -43,3 +43,4 @@ One line each: what was wrong, what found it, and the test that keeps it fixed.
 | An emptied node's status said that it had caught up one write before its disk did. Crashing then left it lost again, and an operator who had gone on could lose a third disk | Simulation, seeds 7310482059000305, 7310482050000894 and others | `consensus.TestAnEmptiedNodeIsCalledCleanOnlyOnceItsDiskSaysSo` |
 | A node that had missed a replacement, and heard only from the newcomer, did not offer to be vouched for, though nothing else would restart the region | Simulation, seed 7310482029002519 | `consensus.TestANodeThatIsBehindItsLearnerOffersToBeVouchedFor` |
 | A node saved an amendment to its home up to a second after applying it, so homes that were lost in that second named different founders at a restore | `make test` on a quiet machine | `oldbackup.txtar` in `internal/cli` |
+| When keys changed twice in quick succession, the first handover was never signed, so the oldest keys were held only to the later pins | `make test`, one run in two | `TestARegionThatChangedEveryKeyDuringASplitIsRecognised` |

@@ -128,3 +128,12 @@ func (n *Notice) unsigned() certificate.Note {
 	}
 	return note
 }
+
+// Own returns a notice that this region has made, by the number that its [Notice] has.
+func (v View) Own(kind NoticeKind, number uint64) (certificate.Note, bool) {
+	var notice Notice
+	if !v.get(unsignedTable, key(uint64(kind), number), &notice) {
+		return nil, false
+	}
+	return notice.unsigned(), true
+}

@@ -84,6 +84,7 @@ func (n *Node) Statement(ctx context.Context) (statement []byte, err error) {
 
 // sealNotices gets the region's unsigned notices signed, and into the ledger.
 func (n *Node) sealNotices(ctx context.Context) error {
+	n.sealOvertaken(ctx)
 	for attempt := 1; ; attempt++ {
 		notices, err := n.Unsigned()
 		if err != nil {
@@ -103,6 +104,18 @@ func (n *Node) sealNotices(ctx context.Context) error {
 			}
 		}
 		return nil
+	}
+}
+
+// sealOvertaken tries briefly for each epoch's own handover, whose pins are the
+// tightest. A later one covers for it, so a failure must hold nothing back.
+func (n *Node) sealOvertaken(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	for _, handover := range n.overtaken() {
+		if quorums, err := n.gatherSignatures(ctx, []certificate.Note{handover}); err == nil {
+			_, _ = n.runner.Propose(ctx, ProposeNotice(Seal(handover, quorums[0])), consensus.Urgent)
+		}
 	}
 }
 

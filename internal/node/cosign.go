@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/ledger"
 )
 
@@ -59,6 +60,25 @@ func (r *Replica) Unsigned() (notices []certificate.Note, err error) {
 	return notices, err
 }
 
+// overtaken returns the unsigned handovers that a later one has followed, while
+// enough of their epochs' nodes remain to sign them.
+func (r *Replica) overtaken() (handovers []certificate.Note) {
+	region := r.Charter().Region(r.region)
+	_ = r.Glance(func(view ledger.View) error { // A stopped store has none to give.
+		for epoch := uint32(1); region != nil && epoch < region.Epoch; epoch++ {
+			remaining := slices.DeleteFunc(slices.Clone(region.NodesAt(epoch)), func(signer charter.Node) bool {
+				return region.Node(signer.ID) == nil
+			})
+			handover, made := view.Own(ledger.Handover, uint64(epoch))
+			if made && len(remaining) >= charter.Majority && !view.Holds(ledger.NoticeOf(handover, nil)) {
+				handovers = append(handovers, handover)
+			}
+		}
+		return nil
+	})
+	return handovers
+}
+
 // SignNotice signs the statement or handover that has this text, if this
 // replica's ledger made one.
 func (r *Replica) SignNotice(text []byte) (certificate.Signature, error) {
@@ -66,6 +86,7 @@ func (r *Replica) SignNotice(text []byte) (certificate.Signature, error) {
 	if err != nil {
 		return certificate.Signature{}, err
 	}
+	notices = append(notices, r.overtaken()...)
 	i := slices.IndexFunc(notices, func(notice certificate.Note) bool { return bytes.Equal(notice.Text(), text) })
 	if i < 0 {
 		return certificate.Signature{}, errNotApplied
