@@ -39,5 +39,8 @@ It reads a backup rather than a dump of its own, so there is one format to trust
 for two copies of the ledger. Looking up each credit in the archive would hash a slice for each; instead one pass over the
 history and one over the archive each make a digest of (index, amount, payee), and the two must match.
 
-It checks that a signer held the key at some time, not at that time. That is decided in the log by all five nodes, whereas a
-signature is checked by one.
+It asks whether a signer had the right at that point of the history. Members' keys follow from their own orders. Offices change by
+amendments, which had no place in the history, so at first an officer's key passed if it had ever held the office. Times could not
+place them, since the log's clock may stand still or step back, and a line in the treasury's history would have shown in its
+statements. So the ledger counts the treasury's orders, and notes the count beside each amendment. That note is the region's own
+word: books made up from end to end can put a retirement later than it was, just as they can leave out a revocation.

@@ -85,11 +85,14 @@ func Deep(ctx context.Context, founding *charter.Charter, books Books) (DeepRepo
 }
 
 type deep struct {
-	books    Books
-	view     ledger.View
-	charters []*charter.Charter // the founding one, and each amended since
-	totals   ledger.Totals
+	books  Books
+	view   ledger.View
+	newest *charter.Charter
+	totals ledger.Totals
 
+	inForce  *charter.Charter
+	ahead    []*charter.Charter // as amended later in the history
+	official uint64             // the treasury's orders so far
 	accounts []ledger.Account
 	balances []charter.Amount
 	keys     [][]charter.Key // that may spend each account at this point
@@ -109,8 +112,10 @@ func newDeep(founding *charter.Charter, books Books) *deep {
 	for notice := range view.NoticesOf(ledger.Amendment, 0) {
 		amendments = append(amendments, notice.Raw)
 	}
+	charters := amended(founding, amendments)
 	d := &deep{
-		books: books, view: view, charters: amended(founding, amendments), totals: view.Totals(),
+		books: books, view: view, totals: view.Totals(),
+		inForce: founding, ahead: charters[1:], newest: charters[len(charters)-1],
 		granted: map[allowance]charter.Amount{}, invited: map[charter.Key]bool{}, trade: map[charter.RegionID]*trade{},
 	}
 	d.report.Region, d.report.Accounts = view.Region(), d.totals.Accounts

@@ -175,3 +175,33 @@ func TestTheDeepAuditAsksWhoHeldAKeyWhenItSigned(t *testing.T) {
 		}
 	}
 }
+
+func TestTheDeepAuditAsksWhoHeldAnOfficeWhenItSigned(t *testing.T) {
+	for name, c := range map[string]struct {
+		forge func(before, after *ledger.Event, retired, appointed *charter.Secret)
+		want  []audit.Code
+	}{
+		"each in their own term": {func(_, _ *ledger.Event, _, _ *charter.Secret) {}, nil},
+		"before the appointment": {func(before, _ *ledger.Event, _, appointed *charter.Secret) {
+			before.Order, _ = before.Order.Sign(appointed)
+		}, []audit.Code{audit.ForgedOrder}},
+		"after retiring": {func(_, after *ledger.Event, retired, _ *charter.Secret) {
+			after.Order, _ = after.Order.Sign(retired)
+		}, []audit.Code{audit.ForgedOrder}},
+	} {
+		n := trade()
+		retired, appointed := n.skerry.Treasury().Secret, n.Secret("successor")
+		spend := func(treasurer *charter.Secret) (event int) {
+			n.skerry.Order(charter.Treasury, order.Pay{To: n.ada.Address(), Amount: charter.MaxAmount}, treasurer) // Refusals count too.
+			return len(n.skerry.Books.Events) - 1
+		}
+		before, skerry := spend(retired), *n.Charter.Region(n.skerry.ID)
+		skerry.Treasurers = []charter.Key{appointed.Key()}
+		n.skerry.Unload([][]byte{n.Amend(skerry)})
+		after := spend(appointed)
+		c.forge(&n.skerry.Books.Events[before], &n.skerry.Books.Events[after], retired, appointed)
+		if report, _ := audit.Deep(t.Context(), n.Founding, n.skerry.Books); !slices.Equal(codes(report.Findings), c.want) {
+			t.Errorf("%s: the findings are %v, want %v", name, report.Findings, c.want)
+		}
+	}
+}

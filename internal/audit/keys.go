@@ -30,6 +30,15 @@ func (d *deep) followKeys(o *order.Order, receipt ledger.Receipt) {
 	}
 }
 
+// followOffices moves on to the charter under which the treasury's next order
+// was answered.
+func (d *deep) followOffices() {
+	for len(d.ahead) > 0 && d.view.InForceAfter(d.ahead[0].Number) <= d.official {
+		d.inForce, d.ahead = d.ahead[0], d.ahead[1:]
+	}
+	d.official++
+}
+
 // purseKeys returns all that a travel purse ever had. They come from its home by
 // no order of this region's, so only their revocations are followed.
 func purseKeys(account *ledger.Account) (keys []charter.Key) {

@@ -17,7 +17,10 @@ type move struct {
 
 // checkOrder holds an order against the postings just before its receipt.
 func (d *deep) checkOrder(signed *order.Signed, receipt ledger.Receipt) {
-	if signed.CheckFor(d.charters[0].Network, d.report.Region) != nil || !d.mayHaveSigned(signed) {
+	if signed.Account == charter.Treasury {
+		d.followOffices()
+	}
+	if signed.CheckFor(d.inForce.Network, d.report.Region) != nil || !d.mayHaveSigned(signed) {
 		d.find(ForgedOrder, "order %s of account %d is not signed by anyone who could give it here", signed.ID, signed.Account)
 	}
 	var ordered []move
@@ -87,30 +90,23 @@ func (d *deep) noteTerms(o *order.Order) {
 	}
 }
 
-// mayHaveSigned asks whether a member's key had the right at this point of the
-// history. Amendments have no place in it, so an officer's may have had it at any.
+// mayHaveSigned asks whether the signers had the right at this point of the history.
 func (d *deep) mayHaveSigned(signed *order.Signed) bool {
-	signers, kind := signed.Keys(), signed.Body.Kind()
+	signers, kind, home := signed.Keys(), signed.Body.Kind(), d.inForce.Region(d.report.Region)
 	switch {
-	case int(signed.Account) >= len(d.accounts):
+	case int(signed.Account) >= len(d.accounts) || home == nil:
 		return false
 	case signed.Account != charter.Treasury:
 		return kind < order.KindOpen && charter.CountAmong(d.keys[signed.Account], signers) > 0
 	case kind == order.KindEnrol:
 		return slices.ContainsFunc(signers, func(key charter.Key) bool { return d.invited[key] })
+	case kind >= order.KindIssue:
+		return d.inForce.Trustees.Approve(signers)
+	case kind == order.KindRecover:
+		return charter.CountAmong(home.Registrars, signers) >= order.RecoveryQuorum
+	case kind >= order.KindOpen:
+		return charter.CountAmong(home.Registrars, signers) > 0
+	default:
+		return charter.CountAmong(home.Treasurers, signers) > 0
 	}
-	return slices.ContainsFunc(d.charters, func(c *charter.Charter) bool {
-		switch home := c.Region(d.report.Region); {
-		case home == nil:
-			return false
-		case kind >= order.KindIssue:
-			return c.Trustees.Approve(signers)
-		case kind == order.KindRecover:
-			return charter.CountAmong(home.Registrars, signers) >= order.RecoveryQuorum
-		case kind >= order.KindOpen:
-			return charter.CountAmong(home.Registrars, signers) > 0
-		default:
-			return charter.CountAmong(home.Treasurers, signers) > 0
-		}
-	})
 }

@@ -109,7 +109,7 @@ func (d *deep) checkArchive(ctx context.Context) {
 			continue
 		}
 		d.report.Slices++
-		if err := verifier.Slice(d.charters[len(d.charters)-1], raw, &slice); err != nil || slice.Stream().Destination != d.report.Region {
+		if err := verifier.Slice(d.newest, raw, &slice); err != nil || slice.Stream().Destination != d.report.Region {
 			d.find(ForgedCargo, "slice %d of the archive is not another region's word to this one", number)
 			continue
 		}

@@ -74,6 +74,7 @@ const (
 	unsignedTable                    // kind, number
 	settledTable                     // destination, kind, first index
 	pausesTable                      // 0
+	inForceTable                     // amendment
 )
 
 // A View answers questions from books that were flushed. It needs no lock.

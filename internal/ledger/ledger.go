@@ -70,6 +70,7 @@ type summary struct {
 	Carried  charter.Amount // net value from closed generations and corrections
 	Loss     charter.Amount // booked by the trustees
 
+	Official      uint64 // how many of the treasury's orders, which are the officers', have been answered
 	LastIssue     uint64
 	Archived      uint64 // the next number in the archive
 	LastStatement uint64
@@ -81,7 +82,7 @@ func (s *summary) code(c *coder) {
 	number(c, &s.Region)
 	number(c, &s.Accounts, &s.Fence.Generation)
 	number(c, &s.Holdings, &s.Issued, &s.Carried, &s.Loss)
-	number(c, &s.LastIssue, &s.Archived, &s.LastStatement)
+	number(c, &s.Official, &s.LastIssue, &s.Archived, &s.LastStatement)
 	number(c, &s.Fence.Since)
 	c.flag(&s.Unstated, &s.Fence.Up)
 	c.text(&s.Fence.Why)

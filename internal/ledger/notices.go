@@ -111,6 +111,7 @@ func (l *Ledger) amend(raw []byte) (fresh bool, err error) {
 	was := l.home()
 	notice := Notice{Kind: Amendment, Number: amended.Number, Raw: raw}
 	l.put(noticeTable, notice.key(), &notice)
+	l.putCount(inForceTable, key(amended.Number), l.summary.Official)
 	l.adopt(amended)
 	l.meetPeers()
 	l.dateFence()
@@ -118,6 +119,13 @@ func (l *Ledger) amend(raw []byte) (fresh bool, err error) {
 		l.makeHandover()
 	}
 	return true, nil
+}
+
+// InForceAfter gives an amendment its place in the history: it returns how many
+// of the treasury's orders had been answered when the region applied it.
+func (v View) InForceAfter(amendment uint64) (orders uint64) {
+	orders, _ = v.count(inForceTable, key(amendment))
+	return orders
 }
 
 // Charter returns the charter as amended. It verifies each amendment again, so

@@ -61,6 +61,9 @@ func (l *Ledger) Apply(now charter.Time, signed *order.Signed) (r Receipt, repla
 	if signed.Body.Kind() != order.KindEnrol { // A newcomer may not read the treasury.
 		receipt.Balance = l.balances[signed.Account]
 	}
+	if signed.Account == charter.Treasury {
+		l.summary.Official++
+	}
 	l.books.PutReceipt(signed, receipt)
 	return receipt, false, nil
 }
