@@ -8,8 +8,21 @@ import (
 	"strings"
 )
 
-// An AccountID numbers an account within its region, in order of opening.
+// An AccountID numbers an account within its region. It is the region's
+// generation when the account was opened, times MaxAccounts, plus its slot.
+//
+// A region restored from a backup fills slots that it has forgotten filling, but
+// in a new generation. So no address is ever given to two members.
 type AccountID uint32
+
+// MaxAccounts is the most that a region can open, travel purses included.
+const MaxAccounts = 10_000_000
+
+// Slot returns how many accounts the region's books held before this one.
+func (a AccountID) Slot() int { return int(a % MaxAccounts) }
+
+// Generation returns that of the region when it opened the account.
+func (a AccountID) Generation() int { return int(a / MaxAccounts) }
 
 // Treasury is the account that receives a region's issued supply.
 const Treasury AccountID = 0

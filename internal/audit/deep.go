@@ -93,7 +93,7 @@ type deep struct {
 	inForce  *charter.Charter
 	ahead    []*charter.Charter // as amended later in the history
 	official uint64             // the treasury's orders so far
-	accounts []ledger.Account
+	accounts []ledger.Account   // by slot, as are the next two
 	balances []charter.Amount
 	keys     [][]charter.Key // that may spend each account at this point
 	issued   charter.Amount
@@ -119,12 +119,15 @@ func newDeep(founding *charter.Charter, books Books) *deep {
 		granted: map[allowance]charter.Amount{}, invited: map[charter.Key]bool{}, trade: map[charter.RegionID]*trade{},
 	}
 	d.report.Region, d.report.Accounts = view.Region(), d.totals.Accounts
-	d.accounts, d.balances = make([]ledger.Account, d.totals.Accounts), make([]charter.Amount, d.totals.Accounts)
-	for id := range d.accounts {
-		d.accounts[id], _ = view.Account(charter.AccountID(id))
-		d.keys = append(d.keys, purseKeys(&d.accounts[id]))
+	for account := range view.Accounts() {
+		d.accounts, d.keys = append(d.accounts, account), append(d.keys, purseKeys(&account))
 	}
+	d.balances = make([]charter.Amount, len(d.accounts))
 	return d
+}
+
+func (d *deep) opened(account charter.AccountID) bool {
+	return account.Slot() < len(d.accounts) && d.accounts[account.Slot()].ID == account
 }
 
 func (d *deep) find(code Code, format string, args ...any) {
@@ -132,13 +135,14 @@ func (d *deep) find(code Code, format string, args ...any) {
 }
 
 func (d *deep) checkPosting(p ledger.Posting) {
-	if int(p.Account) >= len(d.balances) {
+	if !d.opened(p.Account) {
 		d.find(Unbalanced, "the history has a line for account %d, which was never opened", p.Account)
 		return
 	}
-	if d.balances[p.Account] += p.Amount; d.balances[p.Account] != p.Balance || p.Balance < 0 {
-		d.find(Unbalanced, "line %d of account %d says %d, and the lines so far come to %d", p.Seq, p.Account, p.Balance, d.balances[p.Account])
-		d.balances[p.Account] = p.Balance // Report one fault once.
+	balance := &d.balances[p.Account.Slot()]
+	if *balance += p.Amount; *balance != p.Balance || p.Balance < 0 {
+		d.find(Unbalanced, "line %d of account %d says %d, and the lines so far come to %d", p.Seq, p.Account, p.Balance, *balance)
+		*balance = p.Balance // Report one fault once.
 	}
 	abroad := p.Counterparty.Region != d.report.Region
 	switch {
@@ -157,9 +161,10 @@ func (d *deep) checkPosting(p ledger.Posting) {
 }
 
 func (d *deep) checkTotals() {
-	for id, balance := range d.balances {
+	for slot, balance := range d.balances {
+		id := d.accounts[slot].ID
 		d.report.Balances += balance
-		if held := d.books.Balance(charter.AccountID(id)); held != balance {
+		if held := d.books.Balance(id); held != balance {
 			d.find(Unbalanced, "account %d holds %d, and its history comes to %d", id, held, balance)
 		}
 	}

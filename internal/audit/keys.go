@@ -51,13 +51,13 @@ func purseKeys(account *ledger.Account) (keys []charter.Key) {
 }
 
 func (d *deep) entrust(account charter.AccountID, key charter.Key) {
-	if int(account) < len(d.keys) {
-		d.keys[account] = append(d.keys[account], key)
+	if d.opened(account) {
+		d.keys[account.Slot()] = append(d.keys[account.Slot()], key)
 	}
 }
 
 func (d *deep) revoke(account charter.AccountID, which func(charter.Key) bool) {
-	if int(account) < len(d.keys) {
-		d.keys[account] = slices.DeleteFunc(d.keys[account], which)
+	if d.opened(account) {
+		d.keys[account.Slot()] = slices.DeleteFunc(d.keys[account.Slot()], which)
 	}
 }

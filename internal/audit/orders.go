@@ -94,10 +94,10 @@ func (d *deep) noteTerms(o *order.Order) {
 func (d *deep) mayHaveSigned(signed *order.Signed) bool {
 	signers, kind, home := signed.Keys(), signed.Body.Kind(), d.inForce.Region(d.report.Region)
 	switch {
-	case int(signed.Account) >= len(d.accounts) || home == nil:
+	case !d.opened(signed.Account) || home == nil:
 		return false
 	case signed.Account != charter.Treasury:
-		return kind < order.KindOpen && charter.CountAmong(d.keys[signed.Account], signers) > 0
+		return kind < order.KindOpen && charter.CountAmong(d.keys[signed.Account.Slot()], signers) > 0
 	case kind == order.KindEnrol:
 		return slices.ContainsFunc(signers, func(key charter.Key) bool { return d.invited[key] })
 	case kind >= order.KindIssue:

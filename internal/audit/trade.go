@@ -80,7 +80,7 @@ func (d *deep) checkExport(p ledger.Posting) {
 		if d.granted[allowance{p.Account, to}] -= record.Amount; d.granted[allowance{p.Account, to}] < 0 {
 			d.find(UnorderedEntry, "line %d of account %d is a grant beyond any cap that it signed", p.Seq, p.Account)
 		}
-	case record.Purpose != certificate.Homecoming || d.accounts[p.Account].Home != p.Counterparty:
+	case record.Purpose != certificate.Homecoming || d.accounts[p.Account.Slot()].Home != p.Counterparty:
 		d.unproved = append(d.unproved, move{p.Account, p.Amount, p.Counterparty})
 	}
 }

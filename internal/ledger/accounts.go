@@ -1,7 +1,7 @@
 package ledger
 
 import (
-	"math"
+	"iter"
 	"slices"
 
 	"kestrelsound.coop/islandline/charter"
@@ -44,20 +44,20 @@ func (a *Account) Visitor() bool { return a.Home.Region != 0 }
 
 // Account returns a copy of an account.
 func (l *Ledger) Account(id charter.AccountID) (Account, bool) {
-	if !l.exists(id) {
+	if !l.Exists(id) {
 		return Account{}, false
 	}
-	account := l.accounts[id]
+	account := l.accounts[id.Slot()]
 	account.Keys = slices.Clone(account.Keys)
 	return account, true
 }
 
 // Keys returns an account's keys, not to be changed or kept.
 func (l *Ledger) Keys(id charter.AccountID) []AccountKey {
-	if !l.exists(id) {
+	if !l.Exists(id) {
 		return nil
 	}
-	return l.accounts[id].Keys
+	return l.accounts[id.Slot()].Keys
 }
 
 // Account returns an account.
@@ -66,18 +66,14 @@ func (v View) Account(id charter.AccountID) (account Account, found bool) {
 	return account, found
 }
 
-func (l *Ledger) exists(account charter.AccountID) bool {
-	return uint64(account) < uint64(len(l.balances))
-}
-
-func (l *Ledger) canOpen(accounts int) bool {
-	return uint64(l.summary.Accounts)+uint64(accounts) <= math.MaxUint32
-}
+// Accounts yields every account, by slot.
+func (v View) Accounts() iter.Seq[Account] { return rows[Account](v, accountTable, nil, nil) }
 
 func (l *Ledger) openAccount(account Account) charter.AccountID {
-	account.ID = charter.AccountID(l.summary.Accounts)
+	account.ID = charter.AccountID(l.nextNumber())
 	l.summary.Accounts++
-	l.accounts, l.balances, l.closed = append(l.accounts, account), append(l.balances, 0), append(l.closed, false)
+	l.seat(account)
+	l.balances = append(l.balances, 0)
 	for _, held := range account.Keys {
 		l.indexKey(held.Key, account.ID)
 	}
@@ -86,7 +82,7 @@ func (l *Ledger) openAccount(account Account) charter.AccountID {
 }
 
 func (l *Ledger) saveAccount(account *Account) {
-	l.closed[account.ID] = account.Closed
+	l.closed[account.ID.Slot()] = account.Closed
 	l.put(accountTable, key(uint64(account.ID)), account)
 }
 
@@ -95,22 +91,22 @@ func (l *Ledger) open(members ...order.Member) (uint64, Refusal) {
 	if !l.canOpen(len(members)) {
 		return 0, Overflow
 	}
-	first := l.summary.Accounts
+	first := l.nextNumber()
 	for _, member := range members {
 		l.openAccount(Account{Name: member.Name, Keys: []AccountKey{{Key: member.Key}}})
 	}
-	return uint64(first), Accepted
+	return first, Accepted
 }
 
 // inCare returns an account that registrars may act on.
 func (l *Ledger) inCare(id charter.AccountID) (*Account, Refusal) {
 	switch {
-	case !l.exists(id):
+	case !l.Exists(id):
 		return nil, NoSuchAccount
 	case id == charter.Treasury:
 		return nil, NotForTreasury
 	}
-	return &l.accounts[id], Accepted
+	return &l.accounts[id.Slot()], Accepted
 }
 
 func (l *Ledger) freeze(o *order.Order, freeze order.Freeze) Refusal {

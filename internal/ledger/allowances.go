@@ -70,9 +70,9 @@ func (l *Ledger) holdAllowance(from *peer, at uint64, terms certificate.Standing
 // askTopUps asks each payer whose low mark the account is under, one request at
 // a time. Spending never waits for the answer.
 func (l *Ledger) askTopUps(holder charter.AccountID) {
-	held, balance := l.allowances[holder], l.balances[holder]
+	held, balance := l.allowances[holder], l.balances[holder.Slot()]
 	for i := range held {
-		if a := &held[i]; !a.Ended && a.Asked == 0 && balance < min(a.Low, a.High) && !l.closed[holder] {
+		if a := &held[i]; !a.Ended && a.Asked == 0 && balance < min(a.Low, a.High) && !l.closed[holder.Slot()] {
 			a.Asked = a.High - balance
 			a.Request = l.tell(l.peer(a.From.Region), certificate.TopUpRequest{Account: a.From.Account, Amount: a.Asked})
 			l.saveAllowance(a)

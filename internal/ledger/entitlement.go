@@ -15,7 +15,7 @@ func (l *Ledger) Entitled(signed *order.Signed) error {
 	if err := signed.CheckFor(l.charter.Network, l.summary.Region); err != nil {
 		return err
 	}
-	if !l.exists(signed.Account) || l.home() == nil {
+	if !l.Exists(signed.Account) || l.home() == nil {
 		return ErrUnknownAccount
 	}
 	if !l.entitledNow(signed) && !l.entitledOnce(signed) {
@@ -26,7 +26,7 @@ func (l *Ledger) Entitled(signed *order.Signed) error {
 
 func (l *Ledger) entitledNow(signed *order.Signed) bool {
 	if signed.Account != charter.Treasury {
-		return fromMember(signed.Body) && anySigner(signed, l.accounts[signed.Account].spends)
+		return fromMember(signed.Body) && anySigner(signed, l.accounts[signed.Account.Slot()].spends)
 	}
 	switch {
 	case fromMember(signed.Body):
@@ -45,7 +45,7 @@ func (l *Ledger) entitledNow(signed *order.Signed) bool {
 
 func (l *Ledger) entitledOnce(signed *order.Signed) bool {
 	if signed.Account != charter.Treasury {
-		return fromMember(signed.Body) && anySigner(signed, l.accounts[signed.Account].onceSpent)
+		return fromMember(signed.Body) && anySigner(signed, l.accounts[signed.Account.Slot()].onceSpent)
 	}
 	for office, serving := range l.offices() {
 		if anySigner(signed, func(key charter.Key) bool { return l.officers[office][key] && !slices.Contains(serving, key) }) {

@@ -17,11 +17,11 @@ func (l *Ledger) Expect(orders []*order.Signed) {
 	}
 	var seen charter.Amount
 	for _, signed := range orders {
-		if l.exists(signed.Account) && len(l.accounts[signed.Account].Keys) > 0 {
-			seen += l.balances[signed.Account] + charter.Amount(l.accounts[signed.Account].Keys[0].Key[0])
+		if l.Exists(signed.Account) && len(l.accounts[signed.Account.Slot()].Keys) > 0 {
+			seen += l.balances[signed.Account.Slot()] + charter.Amount(l.accounts[signed.Account.Slot()].Keys[0].Key[0])
 		}
-		if pay, ok := signed.Body.(order.Pay); ok && l.exists(pay.To.Account) {
-			seen += l.balances[pay.To.Account]
+		if pay, ok := signed.Body.(order.Pay); ok && l.Exists(pay.To.Account) {
+			seen += l.balances[pay.To.Account.Slot()]
 		}
 	}
 	runtime.KeepAlive(seen)

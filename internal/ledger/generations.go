@@ -50,7 +50,7 @@ func (l *Ledger) resume(p *peer) {
 	l.askStranded(p)
 	for _, abroad := range slices.Collect(rows[purse](l.view, purseTable, nil, nil)) {
 		if abroad.region == p.Region {
-			l.tellPurse(&l.accounts[abroad.account], p)
+			l.tellPurse(&l.accounts[abroad.account.Slot()], p)
 		}
 	}
 	for _, standing := range slices.Collect(rows[Standing](l.view, standingTable, nil, nil)) {

@@ -64,8 +64,8 @@ func (l *Ledger) decide(from *peer, s *certificate.Slice, run certificate.Interv
 func (l *Ledger) fetchPayees(exports []certificate.Export) {
 	l.payees = l.payees[:0]
 	for i := range exports {
-		if payee := exports[i].Payee; l.exists(payee) && !l.closed[payee] {
-			l.payees, l.fetched = append(l.payees, payee), l.fetched^l.balances[payee]
+		if payee := exports[i].Payee; l.Exists(payee) && !l.closed[payee.Slot()] {
+			l.payees, l.fetched = append(l.payees, payee), l.fetched^l.balances[payee.Slot()]
 		}
 	}
 	l.books.ExpectPostings(l.payees)
@@ -81,9 +81,9 @@ func (l *Ledger) judge(from *peer, index uint64, export *certificate.Export) cer
 		return certificate.Overflow
 	case loadsPurse(export):
 		return l.judgeLoad(from, index, export)
-	case !l.exists(export.Payee):
+	case !l.Exists(export.Payee):
 		return certificate.UnknownPayee
-	case l.closed[export.Payee] && export.Purpose == certificate.Payment:
+	case l.closed[export.Payee.Slot()] && export.Purpose == certificate.Payment:
 		return certificate.ClosedPayee // A member's own money may still come home.
 	}
 	return certificate.Imported

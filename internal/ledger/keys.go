@@ -59,7 +59,7 @@ func (a *Account) liveKeys() (live int) {
 }
 
 func (l *Ledger) addKey(o *order.Order, add order.AddKey) Refusal {
-	account := &l.accounts[o.Account]
+	account := &l.accounts[o.Account.Slot()]
 	switch {
 	case account.Visitor():
 		return NotForVisitors
@@ -82,7 +82,7 @@ func (l *Ledger) addKey(o *order.Order, add order.AddKey) Refusal {
 // revokeKey works in a frozen account, and in a travel purse cut off from home:
 // those are just where a stolen phone must be stopped.
 func (l *Ledger) revokeKey(o *order.Order, revoke order.RevokeKey) Refusal {
-	account := &l.accounts[o.Account]
+	account := &l.accounts[o.Account.Slot()]
 	held := account.key(revoke.Key)
 	switch {
 	case held == nil || held.Revoked:

@@ -43,9 +43,10 @@ type Ledger struct {
 	summary      summary
 	summarySaved summary
 
-	accounts []Account
+	accounts []Account // by slot, as are the next two
 	balances []charter.Amount
-	closed   []bool // repeats Account.Closed, so that an import reads no Account
+	closed   []bool                 // repeats Account.Closed, so that an import reads no Account
+	slots    []certificate.Interval // those filled in each generation
 
 	officers    [3]map[charter.Key]bool // all who ever held each office here
 	pauses      Pauses
@@ -96,7 +97,7 @@ func (b Broken) Error() string { return "the ledger is broken: " + string(b) }
 func broken(format string, args ...any) { panic(Broken(fmt.Sprintf(format, args...))) }
 
 // Open loads a region's ledger, or begins it if the books are empty. Balances
-// are by account, with any missing at the end zero; the ledger keeps the slice.
+// are by slot, with any missing at the end zero; the ledger keeps the slice.
 func Open(books Books, founding *charter.Charter, region charter.RegionID, balances []charter.Amount) (*Ledger, error) {
 	l := &Ledger{
 		books: books, view: View{books}, archive: archive{Reader: books},
@@ -134,8 +135,8 @@ func (l *Ledger) load(balances []charter.Amount) {
 	for amended := range l.view.charters() {
 		l.adopt(amended)
 	}
-	for account := range rows[Account](l.view, accountTable, nil, nil) {
-		l.accounts, l.closed = append(l.accounts, account), append(l.closed, account.Closed)
+	for account := range l.view.Accounts() {
+		l.seat(account)
 	}
 	l.balances = append(balances, make([]charter.Amount, max(0, len(l.accounts)-len(balances)))...)
 	l.view.get(pausesTable, key(0), &l.pauses)
@@ -173,13 +174,13 @@ func (l *Ledger) Region() charter.RegionID { return l.summary.Region }
 
 // Balance returns an account's balance, or zero if there is no such account.
 func (l *Ledger) Balance(account charter.AccountID) charter.Amount {
-	if !l.exists(account) {
+	if !l.Exists(account) {
 		return 0
 	}
-	return l.balances[account]
+	return l.balances[account.Slot()]
 }
 
-// Balances returns all balances, by account. The slice is the ledger's own.
+// Balances returns all balances, by slot. The slice is the ledger's own.
 func (l *Ledger) Balances() []charter.Amount { return l.balances }
 
 func (l *Ledger) sumOfBalances() (sum charter.Amount) {

@@ -90,10 +90,10 @@ func (l *Ledger) addRefunded(account charter.AccountID, seq uint64, amount chart
 }
 
 func (l *Ledger) maySpend(payer charter.AccountID, amount charter.Amount) Refusal {
-	switch account := &l.accounts[payer]; {
+	switch account := &l.accounts[payer.Slot()]; {
 	case account.Frozen || account.FrozenAtHome:
 		return AccountFrozen
-	case amount > l.balances[payer]:
+	case amount > l.balances[payer.Slot()]:
 		return InsufficientFunds
 	}
 	return Accepted
@@ -101,9 +101,9 @@ func (l *Ledger) maySpend(payer charter.AccountID, amount charter.Amount) Refusa
 
 func (l *Ledger) mayBePaid(payee charter.AccountID) Refusal {
 	switch {
-	case !l.exists(payee):
+	case !l.Exists(payee):
 		return UnknownPayee
-	case l.closed[payee]:
+	case l.closed[payee.Slot()]:
 		return PayeeClosed
 	}
 	return Accepted

@@ -72,11 +72,11 @@ func (k PostingKind) String() string {
 
 // post is the only way that a balance changes.
 func (l *Ledger) post(p Posting) {
-	p.Time, p.Balance = l.now, l.balances[p.Account]+p.Amount
+	p.Time, p.Balance = l.now, l.balances[p.Account.Slot()]+p.Amount
 	if p.Balance < 0 || p.Balance > charter.MaxAmount {
 		broken("account %d would hold %d", p.Account, p.Balance)
 	}
-	l.balances[p.Account] = p.Balance
+	l.balances[p.Account.Slot()] = p.Balance
 	l.posting = p // Passing a field, and not p, spares an allocation.
 	l.books.Post(&l.posting)
 }

@@ -31,7 +31,7 @@ func (v View) Purses(account charter.AccountID) (regions []charter.RegionID) {
 }
 
 func (l *Ledger) loadPurse(o *order.Order, load order.LoadPurse) (uint64, Refusal) {
-	account := &l.accounts[o.Account]
+	account := &l.accounts[o.Account.Slot()]
 	if account.ID == charter.Treasury {
 		return 0, NotForTreasury
 	}
@@ -87,7 +87,7 @@ func (l *Ledger) tellPurse(account *Account, in *peer) {
 // sendHome empties a purse if it is here, and otherwise asks its region to. A
 // standing allowance ends too, or it would fill the purse again.
 func (l *Ledger) sendHome(o *order.Order, send order.SendHome) (uint64, Refusal) {
-	account := &l.accounts[o.Account]
+	account := &l.accounts[o.Account.Slot()]
 	if account.Visitor() && send.Region == l.summary.Region {
 		return l.emptyPurse(account, o.ID)
 	}

@@ -79,11 +79,11 @@ func (l *Ledger) mayCorrect(corrections []order.Correction) Refusal {
 		total += correction.Amount
 		changes[correction.Account] += correction.Amount
 		switch {
-		case !l.exists(correction.Account):
+		case !l.Exists(correction.Account):
 			return NoSuchAccount
 		case !l.canHold(total):
 			return Overflow
-		case l.balances[correction.Account]+changes[correction.Account] < 0:
+		case l.balances[correction.Account.Slot()]+changes[correction.Account] < 0:
 			return InsufficientFunds
 		}
 	}

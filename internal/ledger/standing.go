@@ -44,7 +44,7 @@ func (l *Ledger) saveStanding(s *Standing) {
 
 // beginStanding replaces any earlier terms, and counts the cap afresh.
 func (l *Ledger) beginStanding(o *order.Order, terms order.Standing) Refusal {
-	holder, refusal := l.mayCommit(&l.accounts[o.Account], terms.Region)
+	holder, refusal := l.mayCommit(&l.accounts[o.Account.Slot()], terms.Region)
 	if refusal != Accepted {
 		return refusal
 	}
@@ -79,8 +79,8 @@ func (l *Ledger) tellStanding(s *Standing) {
 func (l *Ledger) answerTopUp(holder *peer, at uint64, request certificate.TopUpRequest) {
 	standing, found := l.view.standing(request.Account, holder.Region)
 	if found && !standing.Ended {
-		payer := &l.accounts[standing.Account]
-		amount := min(request.Amount, standing.High, standing.Cap-standing.Granted, l.balances[payer.ID])
+		payer := &l.accounts[standing.Account.Slot()]
+		amount := min(request.Amount, standing.High, standing.Cap-standing.Granted, l.balances[payer.ID.Slot()])
 		if _, refusal := l.mayCommit(payer, holder.Region); refusal == Accepted && amount > 0 {
 			grant := loadOf(payer, holder, amount)
 			grant.Purpose, grant.Ref = certificate.Grant, at

@@ -37,7 +37,7 @@ func (l *Ledger) visitor(from *peer, account charter.AccountID) *Account {
 		id = l.openAccount(Account{Home: home})
 		l.putCount(visitorTable, key(uint64(home.Region), uint64(home.Account)), uint64(id))
 	}
-	return &l.accounts[id]
+	return &l.accounts[id.Slot()]
 }
 
 func (l *Ledger) judgeLoad(from *peer, index uint64, load *certificate.Export) certificate.Verdict {
@@ -45,9 +45,9 @@ func (l *Ledger) judgeLoad(from *peer, index uint64, load *certificate.Export) c
 	switch {
 	case !found && !l.canOpen(1):
 		return certificate.Overflow
-	case found && l.closed[id]:
+	case found && l.closed[id.Slot()]:
 		return certificate.ClosedPayee
-	case found && index < l.accounts[id].recalledBefore:
+	case found && index < l.accounts[id.Slot()].recalledBefore:
 		return certificate.Recalled
 	}
 	return certificate.Imported
@@ -106,8 +106,8 @@ func (l *Ledger) recall(from *peer, request certificate.SendHome) {
 	}
 	visitor.recalledBefore = max(visitor.recalledBefore, request.Before)
 	l.saveAccount(visitor)
-	if !visitor.Frozen && l.balances[visitor.ID] > 0 {
-		l.lock(from, homecoming(visitor, l.balances[visitor.ID], order.ID{}))
+	if !visitor.Frozen && l.balances[visitor.ID.Slot()] > 0 {
+		l.lock(from, homecoming(visitor, l.balances[visitor.ID.Slot()], order.ID{}))
 	}
 }
 
@@ -120,14 +120,14 @@ func (l *Ledger) emptyPurse(visitor *Account, id order.ID) (uint64, Refusal) {
 		return 0, refusal
 	case visitor.Frozen:
 		return 0, AccountFrozen
-	case l.balances[visitor.ID] == 0:
+	case l.balances[visitor.ID.Slot()] == 0:
 		return 0, InsufficientFunds
 	}
 	if held := l.allowance(visitor.ID, home.Region); held != nil {
 		held.Ended = true
 		l.saveAllowance(held)
 	}
-	return l.lock(home, homecoming(visitor, l.balances[visitor.ID], id)), Accepted
+	return l.lock(home, homecoming(visitor, l.balances[visitor.ID.Slot()], id)), Accepted
 }
 
 func homecoming(visitor *Account, amount charter.Amount, id order.ID) Export {

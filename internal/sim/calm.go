@@ -128,10 +128,10 @@ func (w *world) judge() {
 
 func (r *region) judgeOrders(view *store.View) {
 	debited := map[order.ID]charter.Amount{}
-	for i, account := range r.witness.accounts {
-		lines := view.After(charter.AccountID(i), 0, int(account.lines)+1)
+	for _, account := range r.witness.accounts {
+		lines := view.After(account.id, 0, int(account.lines)+1)
 		if uint64(len(lines)) != account.lines {
-			r.fail("P5: in r%d, account %d has %d lines and should have %d", r.id, i, len(lines), account.lines)
+			r.fail("P5: in r%d, account %d has %d lines and should have %d", r.id, account.id, len(lines), account.lines)
 		}
 		for _, line := range lines {
 			debited[line.Order] -= min(line.Amount, 0)

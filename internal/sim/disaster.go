@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"errors"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -45,8 +46,8 @@ func (r *region) loseAndRestore() {
 	for _, each := range r.regions {
 		each.witness.look(func(view *store.View) {
 			missing += view.Totals().Issued
-			for account := range view.Totals().Accounts {
-				missing -= view.Balance(charter.AccountID(account))
+			for _, account := range slices.Collect(view.Accounts()) {
+				missing -= view.Balance(account.ID)
 			}
 		})
 	}

@@ -84,7 +84,7 @@ const devices = 3
 // wish has some account of the region want something.
 func (r *region) wish() {
 	r.witness.look(func(view *store.View) {
-		account, _ := view.Account(charter.AccountID(r.IntN(view.Totals().Accounts)))
+		account := pick(r.world, slices.Collect(view.Accounts())...)
 		if account.Visitor() && !slices.ContainsFunc(account.Keys, func(held ledger.AccountKey) bool { return !held.ReadOnly }) {
 			return // Its keys are still on a boat.
 		}

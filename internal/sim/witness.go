@@ -32,6 +32,7 @@ type witnessed struct {
 
 // A tally is an account's balance as its history gives it.
 type tally struct {
+	id      charter.AccountID
 	lines   uint64
 	balance charter.Amount
 }
@@ -96,10 +97,13 @@ func (w *witness) look(at func(*store.View)) {
 // a gap, and explain every balance.
 func (w *witness) followHistory(view *store.View) {
 	r := w.region
-	totals := view.Totals()
-	w.accounts = append(w.accounts, make([]tally, totals.Accounts-len(w.accounts))...)
+	if view.Totals().Accounts > len(w.accounts) {
+		for _, account := range slices.Collect(view.Accounts())[len(w.accounts):] {
+			w.accounts = append(w.accounts, tally{id: account.ID})
+		}
+	}
 	for i := range w.accounts {
-		id, account := charter.AccountID(i), &w.accounts[i]
+		id, account := w.accounts[i].id, &w.accounts[i]
 		for account.lines < view.Postings(id) {
 			line := view.After(id, account.lines, 1)[0]
 			account.lines++

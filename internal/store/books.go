@@ -15,7 +15,7 @@ type books struct {
 	reader
 	ledger  *ledger.Ledger
 	batch   *pebble.Batch
-	chains  []chain
+	chains  []chain // by slot
 	waiting waitingIDs
 
 	ids, tables *sieve
@@ -39,8 +39,8 @@ func openBooks(disk *disk, config Config) *books {
 	}
 	b.replay()
 	balances := make([]charter.Amount, len(b.chains))
-	for account := range b.chains {
-		balances[account] = b.chains[account].balance
+	for slot := range b.chains {
+		balances[slot] = b.chains[slot].balance
 	}
 	var err error
 	if b.ledger, err = ledger.Open(b, config.Charter, config.Region, balances); err != nil {
@@ -137,15 +137,15 @@ func (b *books) Archive(number uint64, slice []byte) {
 // ExpectPostings brings the accounts' chains into the processor's cache.
 func (b *books) ExpectPostings(accounts []charter.AccountID) {
 	for _, account := range accounts {
-		if int(account) < len(b.chains) {
-			b.fetched ^= b.chains[account].count ^ uint64(b.chains[account].latest) // both ends of it
+		if slot := account.Slot(); slot < len(b.chains) {
+			b.fetched ^= b.chains[slot].count ^ uint64(b.chains[slot].latest) // both ends of it
 		}
 	}
 }
 
 func (b *books) Post(p *ledger.Posting) {
 	b.because(cause{p.Time, p.Order, p.Memo})
-	tape, chain := &b.head.tape, b.growTo(p.Account)
+	tape, chain := &b.head.tape, b.growTo(p.Account.Slot())
 	if chain.last < b.committed {
 		b.touched = append(b.touched, p.Account)
 	}
@@ -179,15 +179,22 @@ func (b *books) wrote(page []byte) {
 func (b *books) keys(id charter.AccountID) []ledger.AccountKey { return b.ledger.Keys(id) }
 
 func (b *books) chain(account charter.AccountID) chain {
-	if int(account) >= len(b.chains) {
-		return chain{}
+	if !b.ledger.Exists(account) {
+		return chain{} // Its slot may be another's.
 	}
-	return b.chains[account]
+	return b.chainIn(account.Slot())
 }
 
-func (b *books) growTo(account charter.AccountID) *chain {
-	if missing := int(account) + 1 - len(b.chains); missing > 0 {
+func (b *books) chainIn(slot int) chain {
+	if slot >= len(b.chains) {
+		return chain{}
+	}
+	return b.chains[slot]
+}
+
+func (b *books) growTo(slot int) *chain {
+	if missing := slot + 1 - len(b.chains); missing > 0 {
 		b.chains = append(b.chains, make([]chain, missing)...)
 	}
-	return &b.chains[account]
+	return &b.chains[slot]
 }

@@ -39,12 +39,12 @@ func (b *books) saveSheets() {
 }
 
 func (b *books) appendSheet(to []byte, first int) []byte {
-	for i := range sheetAccounts {
-		account := charter.AccountID(first + i)
-		chain := b.chain(account)
+	balances := b.ledger.Balances()
+	for slot := first; slot < first+sheetAccounts; slot++ {
+		chain := b.chainIn(slot)
 		// A restart knows a balance only from its postings.
-		if balance := b.ledger.Balance(account); balance != chain.balance {
-			panic(fmt.Sprintf("account %d holds %d, but its history ends at %d", account, balance, chain.balance))
+		if slot < len(balances) && balances[slot] != chain.balance {
+			panic(fmt.Sprintf("slot %d holds %d, but its history ends at %d", slot, balances[slot], chain.balance))
 		}
 		if to = binary.AppendUvarint(to, chain.count); chain.count > 0 {
 			to = chain.mark.append(binary.AppendUvarint(to, uint64(chain.balance)))
@@ -55,10 +55,10 @@ func (b *books) appendSheet(to []byte, first int) []byte {
 
 func (b *books) loadSheets() {
 	for key, sheet := range scan(b.rows, []byte{sheetSpace}, []byte{sheetSpace + 1}) {
-		first, r := binary.BigEndian.Uint64(key[1:])*sheetAccounts, wire.NewReader(sheet)
-		for account := first; account < first+sheetAccounts; account++ {
+		first, r := int(binary.BigEndian.Uint64(key[1:]))*sheetAccounts, wire.NewReader(sheet)
+		for slot := first; slot < first+sheetAccounts; slot++ {
 			if count := r.Uvarint(); count > 0 {
-				*b.growTo(charter.AccountID(account)) = chain{count, charter.Amount(r.Uvarint()), readMark(r)}
+				*b.growTo(slot) = chain{count, charter.Amount(r.Uvarint()), readMark(r)}
 			}
 		}
 		sound(r, "a sheet")
@@ -67,7 +67,7 @@ func (b *books) loadSheets() {
 
 // recoverLink takes a posting from the tape, unless its sheet had it already.
 func (b *books) recoverLink(at place, l *link) {
-	if chain := b.growTo(l.Account); at > chain.last {
+	if chain := b.growTo(l.Account.Slot()); at > chain.last {
 		if l.previous != chain.last {
 			corrupt("the chain of account %d is broken at %d", l.Account, at)
 		}

@@ -155,8 +155,8 @@ func (b *Books) Balance(account charter.AccountID) charter.Amount {
 // Balances recovers the balances from history, as a store does.
 func (b *Books) Balances() (balances []charter.Amount) {
 	for account := range b.history {
-		balances = append(balances, make([]charter.Amount, max(0, int(account)+1-len(balances)))...)
-		balances[account] = b.Balance(account)
+		balances = append(balances, make([]charter.Amount, max(0, account.Slot()+1-len(balances)))...)
+		balances[account.Slot()] = b.Balance(account)
 	}
 	return balances
 }

@@ -1,0 +1,40 @@
+package ledger
+
+import (
+	"math"
+
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/charter"
+)
+
+// Memory is by slot, and has no gaps. Of all the numbers that share a slot, only
+// one names an account. The others may have been given out in a history that a
+// restore forgot, so they name nobody for ever: payments to them are refused, and
+// no account here can reach the purses that they left abroad.
+
+// Exists reports whether a number names an account.
+func (l *Ledger) Exists(account charter.AccountID) bool {
+	generation := account.Generation()
+	return generation < len(l.slots) && l.slots[generation].Contains(uint64(account.Slot()))
+}
+
+func (l *Ledger) nextNumber() uint64 {
+	if l.summary.Accounts == 0 {
+		return uint64(charter.Treasury) // The charter may not yet name the region.
+	}
+	return uint64(l.home().Generation)*charter.MaxAccounts + uint64(l.summary.Accounts)
+}
+
+func (l *Ledger) canOpen(accounts int) bool {
+	return int(l.summary.Accounts)+accounts <= charter.MaxAccounts && l.nextNumber()+uint64(accounts) <= math.MaxUint32
+}
+
+// seat puts an account in memory, in the next slot.
+func (l *Ledger) seat(account Account) {
+	slot := uint64(len(l.accounts))
+	for len(l.slots) <= account.ID.Generation() {
+		l.slots = append(l.slots, certificate.Interval{First: slot, End: slot})
+	}
+	l.slots[account.ID.Generation()].End++
+	l.accounts, l.closed = append(l.accounts, account), append(l.closed, account.Closed)
+}
