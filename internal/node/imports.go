@@ -127,22 +127,3 @@ func mayBeBehind(err error) bool {
 	return errors.Is(err, certificate.ErrUnknownSigner) || errors.Is(err, charter.ErrAmendmentEarly) ||
 		errors.Is(err, ledger.ErrEarly) || errors.Is(err, ledger.ErrHalted) || errors.Is(err, ledger.ErrFenced)
 }
-
-// Notice takes in an amendment, a handover or a statement.
-func (n *Node) Notice(ctx context.Context, raw []byte) error {
-	news, err := n.IsNews(raw)
-	if mayBeBehind(err) {
-		if err := n.CatchUp(ctx); err != nil {
-			return err
-		}
-		news, err = n.IsNews(raw)
-	}
-	if !news {
-		return err
-	}
-	result, err := n.runner.Propose(ctx, ProposeNotice(raw), consensus.Urgent)
-	if err != nil {
-		return busyOrUnknown(err)
-	}
-	return skipped(result.(Noticed).Err)
-}

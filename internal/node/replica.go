@@ -27,6 +27,7 @@ type Replica struct {
 	spare    []*certificate.Slice // buffers for Apply alone
 	counts   counters
 	digests  digests
+	offers   offers
 	applied  signal // after every run
 	changed  signal // after a run that concerns couriers
 }

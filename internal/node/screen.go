@@ -6,7 +6,6 @@ import (
 	"sync"
 
 	"kestrelsound.coop/islandline/certificate"
-	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/ledger"
 )
 
@@ -51,25 +50,6 @@ func (r *Replica) Screen(raw []byte) (parts [][]byte, duplicates int, err error)
 		parts, duplicates = append(parts, part), duplicates-int(run.Len())
 	}
 	return parts, duplicates, nil
-}
-
-// IsNews verifies a notice, and reports whether the ledger lacks it.
-func (r *Replica) IsNews(raw []byte) (news bool, err error) {
-	if charter.IsAmendment(raw) {
-		if _, err = r.Charter().Amend(raw); errors.Is(err, charter.ErrAlreadyAmended) {
-			return false, nil
-		}
-		return err == nil, skipped(err)
-	}
-	notice, err := certificate.OpenNotice(r.Charter(), raw)
-	if err != nil {
-		return false, skipped(err)
-	}
-	err = r.Glance(func(view ledger.View) error {
-		news = !view.Holds(ledger.NoticeOf(notice, raw))
-		return nil
-	})
-	return news, err
 }
 
 // skipped explains why the ledger took nothing from a piece of cargo.

@@ -136,31 +136,36 @@ func (m *member) takeIn(pieces []cargo.Piece, done func()) {
 		return
 	}
 	m.later(0, func(b *boot) {
-		proposals, lane := m.screen(b, pieces[0])
-		m.proposeInTurn(proposals, lane, func() { m.takeIn(pieces[1:], done) })
+		next := func() { m.takeIn(pieces[1:], done) }
+		if pieces[0].Parcel == nil {
+			m.offer(pieces[0].Notice, next)
+		} else {
+			m.importInTurn(m.screen(b, pieces[0]), next)
+		}
 	})
 }
 
-func (m *member) proposeInTurn(proposals [][]byte, lane consensus.Lane, done func()) {
+// offer hands this node a notice. done is not called if the log gives no answer.
+func (m *member) offer(notice []byte, done func()) {
+	m.later(0, func(b *boot) {
+		b.OfferNotice(notice, b.core.Propose, func(err error) {
+			if err != node.ErrBusy && err != node.ErrUnknown {
+				done()
+			}
+		})
+	})
+}
+
+func (m *member) importInTurn(proposals [][]byte, done func()) {
 	if len(proposals) == 0 {
 		done()
 		return
 	}
-	m.propose(proposals[0], lane, func(any) { m.proposeInTurn(proposals[1:], lane, done) })
+	m.propose(proposals[0], consensus.Bulk, func(any) { m.importInTurn(proposals[1:], done) })
 }
 
-// screen chooses proposals and lanes as Node.Notice and Node.Import do.
-func (m *member) screen(b *boot, piece cargo.Piece) ([][]byte, consensus.Lane) {
-	if piece.Parcel != nil {
-		return m.screenParcel(b, piece), consensus.Bulk
-	}
-	if news, _ := b.IsNews(piece.Notice); news {
-		return [][]byte{node.ProposeNotice(piece.Notice)}, consensus.Urgent
-	}
-	return nil, consensus.Urgent
-}
-
-func (m *member) screenParcel(b *boot, piece cargo.Piece) (proposals [][]byte) {
+// screen chooses proposals as Node.Import does.
+func (m *member) screen(b *boot, piece cargo.Piece) (proposals [][]byte) {
 	if destination := piece.Parcel.Stream.Destination; destination != m.region.id {
 		if !m.calm && m.chance(20) {
 			m.note("parcel relayed")

@@ -5,8 +5,6 @@ import (
 	"slices"
 
 	"kestrelsound.coop/islandline/charter"
-	"kestrelsound.coop/islandline/internal/consensus"
-	"kestrelsound.coop/islandline/internal/node"
 )
 
 // storm lets members trade, and boats sail, while things break.
@@ -193,12 +191,11 @@ func (w *world) amendCharter(entry charter.Region) {
 	w.amendments = append(w.amendments, signed)
 }
 
-// handAmendments presses the next amendment on the region. In the storm there is
-// one such loop for each amendment, which can swamp a slow log. The calm ends that
-// like any other fault, and leaves the newest loop to hand in all that remain.
+// handAmendments presses the next amendment on the region. There is one such loop
+// for each amendment, so a hundred may press the same one on a slow log.
 func (r *region) handAmendments(upTo uint64) {
-	if held := r.witness.Charter().Number; held < upTo && (!r.calm || upTo == r.amended) {
-		r.anyMember().propose(node.ProposeNotice(r.amendments[held]), consensus.Urgent, func(any) {})
+	if held := r.witness.Charter().Number; held < upTo {
+		r.anyMember().offer(r.amendments[held], func() {})
 		r.after(second/4, func() { r.handAmendments(upTo) })
 	}
 }

@@ -1,0 +1,104 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"sync"
+
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/consensus"
+	"kestrelsound.coop/islandline/internal/ledger"
+)
+
+// Notice takes in an amendment, a handover or a statement.
+func (n *Node) Notice(ctx context.Context, raw []byte) error {
+	err := n.awaitNotice(ctx, raw)
+	if mayBeBehind(err) {
+		if err := n.CatchUp(ctx); err != nil {
+			return err
+		}
+		err = n.awaitNotice(ctx, raw)
+	}
+	return err
+}
+
+func (n *Node) awaitNotice(ctx context.Context, raw []byte) error {
+	verdict := make(chan error, 1)
+	n.OfferNotice(raw, n.runner.Submit, func(err error) { verdict <- err })
+	select {
+	case err := <-verdict:
+		return err
+	case <-ctx.Done():
+		return ErrUnknown
+	}
+}
+
+// A Proposer puts a proposal to the log, and calls done once.
+type Proposer func(proposal []byte, lane consensus.Lane, done func(result any, err error))
+
+// OfferNotice proposes a notice, unless it is held or already on its way from
+// this node, and gives done the verdict. Every courier brings the same notices,
+// and they take the payments' lane, so each copy would cost a payment its place.
+func (r *Replica) OfferNotice(raw []byte, propose Proposer, done func(error)) {
+	if news, err := r.isNews(raw); !news {
+		done(err)
+		return
+	}
+	notice := string(raw)
+	if first := r.offers.join(notice, done); !first {
+		return
+	}
+	propose(ProposeNotice(raw), consensus.Urgent, func(result any, err error) {
+		if err != nil {
+			r.offers.answer(notice, busyOrUnknown(err))
+		} else {
+			r.offers.answer(notice, skipped(result.(Noticed).Err))
+		}
+	})
+}
+
+// isNews verifies a notice, and reports whether the ledger lacks it.
+func (r *Replica) isNews(raw []byte) (news bool, err error) {
+	if charter.IsAmendment(raw) {
+		if _, err = r.Charter().Amend(raw); errors.Is(err, charter.ErrAlreadyAmended) {
+			return false, nil
+		}
+		return err == nil, skipped(err)
+	}
+	notice, err := certificate.OpenNotice(r.Charter(), raw)
+	if err != nil {
+		return false, skipped(err)
+	}
+	err = r.Glance(func(view ledger.View) error {
+		news = !view.Holds(ledger.NoticeOf(notice, raw))
+		return nil
+	})
+	return news, err
+}
+
+// offers holds those who wait for each notice that is on its way.
+type offers struct {
+	mu      sync.Mutex
+	waiting map[string][]func(error)
+}
+
+func (o *offers) join(notice string, done func(error)) (first bool) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.waiting == nil {
+		o.waiting = map[string][]func(error){}
+	}
+	o.waiting[notice] = append(o.waiting[notice], done)
+	return len(o.waiting[notice]) == 1
+}
+
+func (o *offers) answer(notice string, verdict error) {
+	o.mu.Lock()
+	waiting := o.waiting[notice]
+	delete(o.waiting, notice)
+	o.mu.Unlock()
+	for _, done := range waiting {
+		done(verdict)
+	}
+}
