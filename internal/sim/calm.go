@@ -142,8 +142,8 @@ func (r *region) judgeOrders(view *store.View) {
 			continue
 		}
 		receipt, _, known := view.Receipt(e.signed.Account, e.signed.ID)
-		if known != (e.answer.Err == nil) || receipt != e.answer.Receipt {
-			r.fail("P1: order %v was answered %+v, and the books say %+v", e.signed.ID, *e.answer, receipt)
+		if last := e.lastRuling(); known != (last.Err == nil) || receipt != last.Receipt {
+			r.fail("P1: order %v was answered %+v, and the books say %+v", e.signed.ID, last, receipt)
 		}
 		if pay, isPayment := e.signed.Body.(order.Pay); isPayment {
 			if !known || receipt.Refusal != ledger.Accepted {

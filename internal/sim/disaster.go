@@ -36,10 +36,11 @@ func (r *region) loseAndRestore() {
 	r.errands, r.books = nil, crossings{abandoned: true}
 	r.restore()
 	pay := order.Pay{To: charter.Address{Region: r.anyOther().id}, Amount: 1}
-	if answer := r.await(r.give(charter.Treasury, pay, r.network.Regions[r.id].Treasurer)); !errors.Is(answer.Err, ledger.ErrFenced) {
+	early := r.give(charter.Treasury, pay, r.network.Regions[r.id].Treasurer)
+	if answer := r.await(early); !errors.Is(answer.Err, ledger.ErrFenced) {
 		r.fail("P7: a restored region answers a payment with %+v", answer)
 	}
-	r.liftFence()
+	r.liftFence(early)
 	r.settle()
 
 	var missing charter.Amount
@@ -97,7 +98,8 @@ func (r *region) unpack(onto vfs.FS, fenced bool) (bookmark []byte) {
 	return bookmark
 }
 
-func (r *region) liftFence() {
+// liftFence has an order that was turned away sent again, just as the fence comes down.
+func (r *region) liftFence(early *errand) {
 	entry := *r.charter.Region(r.id)
 	entry.Generation++
 	r.amendCharter(entry)
@@ -108,6 +110,7 @@ func (r *region) liftFence() {
 	}
 	lift := order.Reconcile{Generation: entry.Generation}
 	r.witness.look(func(view *store.View) { lift.FencedAt = view.Totals().Fence.Since })
+	r.after(r.between(0, r.settings.Latency), early.send)
 	r.reconcile(lift)
 }
 

@@ -9,7 +9,6 @@ import (
 	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/node"
-	"kestrelsound.coop/islandline/internal/store"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -17,6 +16,9 @@ import (
 type errand struct {
 	*region
 	signed *order.Signed
+	// rulings are the answers that its attempts got, in the order of the log.
+	rulings []node.Answer
+	// answer is the first that the client heard.
 	answer *node.Answer
 	then   func()
 }
@@ -40,6 +42,7 @@ func (r *region) giveUnder(id order.ID, account charter.AccountID, body order.Bo
 	r.must(err, "signing")
 	e := &errand{region: r, signed: signed}
 	r.errands = append(r.errands, e)
+	r.witness.errands[string(node.ProposeOrders(signed))] = e
 	e.persist()
 	return e
 }
@@ -68,16 +71,29 @@ func (e *errand) send() {
 	})
 }
 
+// rule takes the answer to one attempt, and whether the fence was up just before.
+// The first answer stands for ever, unless it is "fenced", which leaves the id free.
+func (e *errand) rule(answer node.Answer, fenced bool) {
+	_, lifts := e.signed.Body.(order.Reconcile)
+	switch decided := answer.Err == nil && !answer.Replayed; {
+	case answer.Err == ledger.ErrFenced && !fenced, decided && fenced && !lifts:
+		e.fail("P7: order %v got %+v, and the fence was up: %t", e.signed.ID, answer, fenced)
+	case len(e.rulings) == 0:
+	case e.lastRuling().Err == ledger.ErrFenced && !fenced && decided:
+		e.note("order decided once the fence was down")
+	case decided || answer.Receipt != e.lastRuling().Receipt || answer.Err != e.lastRuling().Err:
+		e.fail("P2: order %v was answered %+v, and then %+v", e.signed.ID, e.lastRuling(), answer)
+	}
+	e.rulings = append(e.rulings, answer)
+}
+
+func (e *errand) lastRuling() node.Answer { return e.rulings[len(e.rulings)-1] }
+
 func (e *errand) hear(answer node.Answer) {
-	if first := e.answer; first != nil {
-		// "Fenced" leaves the id free, so another attempt may land once the fence is lifted.
-		var fenced bool
-		e.witness.look(func(view *store.View) { fenced = view.Totals().Fence.Up })
-		if first.Err == ledger.ErrFenced && !fenced {
-			e.answer = &answer
-		} else if first.Receipt != answer.Receipt || first.Err != answer.Err {
-			e.fail("P2: order %v was answered %+v, and then %+v", e.signed.ID, *first, answer)
-		}
+	if !slices.Contains(e.rulings, answer) {
+		e.fail("P1, P2: order %v was answered %+v, and the log says %+v", e.signed.ID, answer, e.rulings)
+	}
+	if e.answer != nil {
 		e.note("retry answered")
 		return
 	}

@@ -14,8 +14,8 @@ import (
 	"kestrelsound.coop/islandline/internal/store"
 )
 
-// A witness is a sixth replica that never fails. It applies each entry alone,
-// as soon as any node does, and so knows what every node must come to hold.
+// A witness is a sixth replica that never fails. It applies each proposal alone,
+// as soon as any node does, and so knows what every node must answer and come to hold.
 type witness struct {
 	*node.Replica
 	region  *region
@@ -23,11 +23,13 @@ type witness struct {
 	// seen is the furthest that any node has applied.
 	seen     uint64
 	accounts []tally
+	errands  map[string]*errand // by proposal
 }
 
 type witnessed struct {
 	consensus.Entry
-	after store.Digest
+	results []any
+	after   store.Digest
 }
 
 // A tally is an account's balance as its history gives it.
@@ -38,7 +40,7 @@ type tally struct {
 }
 
 func newWitness(r *region, fs vfs.FS) *witness {
-	w := &witness{Replica: r.openReplica(fs, 0, nil), region: r}
+	w := &witness{Replica: r.openReplica(fs, 0, nil), region: r, errands: map[string]*errand{}}
 	w.entries = []witnessed{{after: w.Store.Digest()}}
 	return w
 }
@@ -63,10 +65,26 @@ func (w watched) Apply(run consensus.Run) ([]any, error) {
 	}
 	witness.seen = max(witness.seen, run.Index)
 	results, err := w.Replica.Apply(run)
-	if want := witness.entries[witness.upTo(run.Index)-1].after; err == nil && w.Store.Digest() != want {
-		m.fail("P9: %v differs from the other replicas at entry %d", m, run.Index)
+	if err == nil {
+		m.checkAgreement(witness.entries[witness.upTo(from):witness.upTo(run.Index)], results)
 	}
 	return results, err
+}
+
+// checkAgreement compares a run that the node has just applied with the witness's.
+func (m *member) checkAgreement(run []witnessed, results []any) {
+	index := m.boot.Store.Applied().Index
+	if m.boot.Store.Digest() != m.witness.entries[m.witness.upTo(index)-1].after {
+		m.fail("P9: %v differs from the other replicas at entry %d", m, index)
+	}
+	for _, entry := range run {
+		for i, want := range entry.results {
+			if want, isOrder := want.([]node.Answer); isOrder && !slices.Equal(want, results[i].([]node.Answer)) {
+				m.fail("P9: at entry %d %v answers %+v, and the other replicas %+v", entry.Index, m, results[i], want)
+			}
+		}
+		results = results[len(entry.results):]
+	}
 }
 
 func sameEntry(a, b consensus.Entry) bool {
@@ -79,11 +97,25 @@ func (w *witness) upTo(index uint64) int {
 }
 
 func (w *witness) apply(entry consensus.Entry) {
-	_, err := w.Apply(consensus.Run{Entries: []consensus.Entry{entry}, Index: entry.Index})
-	w.region.must(err, "the witness")
-	w.entries = append(w.entries, witnessed{entry, w.Store.Digest()})
-	w.look(w.followHistory)
-	w.region.checkConservation()
+	var results []any
+	for _, proposal := range entry.Proposals {
+		fenced := w.fenced()
+		alone := consensus.Entry{Index: entry.Index, Time: entry.Time, Proposals: [][]byte{proposal}}
+		result, err := w.Apply(consensus.Run{Entries: []consensus.Entry{alone}, Index: entry.Index})
+		w.region.must(err, "the witness")
+		results = append(results, result[0])
+		if e := w.errands[string(proposal)]; e != nil {
+			e.rule(result[0].([]node.Answer)[0], fenced)
+		}
+		w.look(w.followHistory)
+		w.region.checkConservation()
+	}
+	w.entries = append(w.entries, witnessed{entry, results, w.Store.Digest()})
+}
+
+func (w *witness) fenced() (up bool) {
+	w.region.must(w.Store.Read(func(l *ledger.Ledger) { up = l.Fenced() }), "the witness")
+	return up
 }
 
 func (w *witness) look(at func(*store.View)) {
@@ -116,70 +148,5 @@ func (w *witness) followHistory(view *store.View) {
 		if view.Balance(id) != account.balance {
 			r.fail("P5: in r%d, account %d holds %d, and its history says %d", r.id, id, view.Balance(id), account.balance)
 		}
-	}
-}
-
-// crossings follows all money that enters the network or leaves a region, from
-// the lines of members' histories alone.
-type crossings struct {
-	exports          map[exportID]*crossing
-	issued, inFlight charter.Amount
-	// abandoned is set once a region has been restored from a backup. Money is
-	// then lost or doubled, and it is for the audit to say how much.
-	abandoned bool
-}
-
-type exportID struct {
-	source, destination charter.RegionID
-	index               uint64
-}
-
-type crossing struct {
-	amount             charter.Amount
-	payee              charter.AccountID
-	imported, returned bool
-}
-
-func (r *region) cross(line ledger.Posting) {
-	books, other := &r.books, line.Counterparty.Region
-	switch {
-	case books.abandoned:
-	case line.Kind == ledger.Issued:
-		books.issued += line.Amount
-	case line.Amount == 0 || other == r.id:
-	case line.Kind == ledger.Exported:
-		id := exportID{r.id, other, line.Index}
-		if books.exports[id] != nil {
-			r.fail("P3: two exports are %+v", id)
-		}
-		books.exports[id] = &crossing{amount: -line.Amount, payee: line.Counterparty.Account}
-		books.inFlight -= line.Amount
-	case line.Kind == ledger.Returned:
-		r.land(exportID{r.id, other, line.Index}, line).returned = true
-		r.note("export returned")
-	default:
-		r.land(exportID{other, r.id, line.Index}, line).imported = true
-		r.note("export imported")
-	}
-}
-
-func (r *region) land(id exportID, line ledger.Posting) *crossing {
-	export := r.books.exports[id]
-	if export == nil || export.imported || export.returned || export.amount != line.Amount {
-		r.fail("P3, P4: r%d posts %+v for export %+v, which was %+v", r.id, line, id, export)
-	}
-	r.books.inFlight -= line.Amount
-	return export
-}
-
-func (w *world) checkConservation() {
-	held := w.books.inFlight
-	for _, r := range w.regions {
-		for _, account := range r.witness.accounts {
-			held += account.balance
-		}
-	}
-	if held != w.books.issued && !w.books.abandoned {
-		w.fail("P8: balances and money in flight come to %d, and %d was issued", held, w.books.issued)
 	}
 }

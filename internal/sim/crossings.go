@@ -1,0 +1,71 @@
+package sim
+
+import (
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/ledger"
+)
+
+// crossings follows all money that enters the network or leaves a region, from
+// the lines of members' histories alone.
+type crossings struct {
+	exports          map[exportID]*crossing
+	issued, inFlight charter.Amount
+	// abandoned is set once a region has been restored from a backup. Money is
+	// then lost or doubled, and it is for the audit to say how much.
+	abandoned bool
+}
+
+type exportID struct {
+	source, destination charter.RegionID
+	index               uint64
+}
+
+type crossing struct {
+	amount             charter.Amount
+	payee              charter.AccountID
+	imported, returned bool
+}
+
+func (r *region) cross(line ledger.Posting) {
+	books, other := &r.books, line.Counterparty.Region
+	switch {
+	case books.abandoned:
+	case line.Kind == ledger.Issued:
+		books.issued += line.Amount
+	case line.Amount == 0 || other == r.id:
+	case line.Kind == ledger.Exported:
+		id := exportID{r.id, other, line.Index}
+		if books.exports[id] != nil {
+			r.fail("P3: two exports are %+v", id)
+		}
+		books.exports[id] = &crossing{amount: -line.Amount, payee: line.Counterparty.Account}
+		books.inFlight -= line.Amount
+	case line.Kind == ledger.Returned:
+		r.land(exportID{r.id, other, line.Index}, line).returned = true
+		r.note("export returned")
+	default:
+		r.land(exportID{other, r.id, line.Index}, line).imported = true
+		r.note("export imported")
+	}
+}
+
+func (r *region) land(id exportID, line ledger.Posting) *crossing {
+	export := r.books.exports[id]
+	if export == nil || export.imported || export.returned || export.amount != line.Amount {
+		r.fail("P3, P4: r%d posts %+v for export %+v, which was %+v", r.id, line, id, export)
+	}
+	r.books.inFlight -= line.Amount
+	return export
+}
+
+func (w *world) checkConservation() {
+	held := w.books.inFlight
+	for _, r := range w.regions {
+		for _, account := range r.witness.accounts {
+			held += account.balance
+		}
+	}
+	if held != w.books.issued && !w.books.abandoned {
+		w.fail("P8: balances and money in flight come to %d, and %d was issued", held, w.books.issued)
+	}
+}
