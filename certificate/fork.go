@@ -1,7 +1,10 @@
 package certificate
 
 import (
+	"bytes"
+	"cmp"
 	"errors"
+	"slices"
 
 	"kestrelsound.coop/islandline/charter"
 )
@@ -45,4 +48,47 @@ func (s *Slice) ForksFrom(other *Slice) (size uint64, forked bool) {
 		}
 	}
 	return 0, false
+}
+
+// ForksFrom reports whether one region cannot have made two statements in one
+// history: they share a number, or the later has forgotten records that the
+// earlier had written or received.
+func (s *Statement) ForksFrom(other *Statement) bool {
+	if s.Network != other.Network || s.Region != other.Region {
+		return false
+	}
+	switch cmp.Or(cmp.Compare(s.Epoch, other.Epoch), cmp.Compare(s.Number, other.Number)) {
+	case 0:
+		return !bytes.Equal(s.Text(), other.Text())
+	case -1:
+		return other.ForksFrom(s)
+	}
+	for i := range other.Pairs {
+		was := &other.Pairs[i]
+		if is := s.Pair(was.Peer); is != nil && is.Generation == was.Generation && is.forgets(was, MostListed(len(s.Pairs))) {
+			return true
+		}
+	}
+	return false
+}
+
+func (p *Pair) forgets(was *Pair, mostListed int) bool {
+	return p.ExportsMade < was.ExportsMade || p.ControlsMade < was.ControlsMade ||
+		lacks(&p.ExportsReceived, &was.ExportsReceived, mostListed) || lacks(&p.ControlsReceived, &was.ControlsReceived, mostListed)
+}
+
+// lacks reports whether a list of intervals denies an index of an earlier list.
+// A full list may have left out whatever lies in its last gap.
+func lacks(listed, earlier *Intervals, mostListed int) bool {
+	known := listed.Clone()
+	if listed.Len() >= mostListed {
+		gaps := slices.Collect(listed.Missing(Interval{End: listed.Last().First}))
+		known.Add(gaps[len(gaps)-1])
+	}
+	for in := range earlier.All() {
+		if !known.Covers(in) {
+			return true
+		}
+	}
+	return false
 }

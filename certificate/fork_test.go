@@ -42,3 +42,41 @@ func TestACourierCannotFrameASource(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestTwoStatementsForkOnlyIfTheLaterHasForgottenSomething(t *testing.T) {
+	for name, c := range map[string]struct {
+		change func(*certificate.Statement, *certificate.Pair)
+		forks  bool
+	}{
+		"the same":              {func(*certificate.Statement, *certificate.Pair) {}, false},
+		"another of its number": {func(s *certificate.Statement, _ *certificate.Pair) { s.Made++ }, true},
+		"more received":         {func(s *certificate.Statement, p *certificate.Pair) { s.Number++; p.ExportsReceived.Add(span(1, 9)) }, false},
+		"less written":          {func(s *certificate.Statement, p *certificate.Pair) { s.Number++; p.ControlsMade-- }, true},
+		"a new generation": {func(s *certificate.Statement, p *certificate.Pair) {
+			s.Number++
+			*p = certificate.Pair{Peer: 2, Generation: 1}
+		}, false},
+		"others received": {func(s *certificate.Statement, p *certificate.Pair) {
+			s.Number++
+			p.ExportsReceived = everyFourth(3)
+		}, true},
+		"too many gaps to list": {func(s *certificate.Statement, p *certificate.Pair) {
+			s.Number++
+			s.Pairs = append(s.Pairs, make([]certificate.Pair, 1<<13)...)
+			s.Pairs[0].ExportsReceived = everyFourth(2)
+		}, false},
+	} {
+		earlier, later := sampleStatement(), sampleStatement()
+		c.change(later, &later.Pairs[0])
+		if later.ForksFrom(earlier) != c.forks || earlier.ForksFrom(later) != c.forks {
+			t.Errorf("%s: want a fork to be %t", name, c.forks)
+		}
+	}
+}
+
+func everyFourth(count uint64) (set certificate.Intervals) {
+	for i := range count {
+		set.Add(span(4*i, 4*i+1))
+	}
+	return set
+}

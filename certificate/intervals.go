@@ -165,6 +165,15 @@ func (s *Intervals) Prefix() uint64 {
 	return s.pages[0][0].End
 }
 
+// Last returns the highest interval, which is empty if the set is.
+func (s *Intervals) Last() Interval {
+	if len(s.pages) == 0 {
+		return Interval{}
+	}
+	page := s.pages[len(s.pages)-1]
+	return page[len(page)-1]
+}
+
 // Clone returns a set that shares nothing with this one.
 func (s *Intervals) Clone() (clone Intervals) {
 	for _, held := range s.pages {

@@ -45,7 +45,26 @@ type Pair struct {
 	ExportsReceived, ControlsReceived Intervals
 	Imported, Refused                 Tally
 	Waiting, RefusedEarly             uint64
+	// A mark says which history was received: it is that of the stream's root where
+	// the last interval ends, or zero if nothing has come in this generation.
+	ExportsMark, ControlsMark uint64
 }
+
+// Mark shortens a root to its first eight bytes, which tell histories apart.
+func Mark(root Hash) uint64 { return binary.BigEndian.Uint64(root[:]) }
+
+// Received returns what the pair acknowledges of one of the peer's streams.
+func (p *Pair) Received(kind Kind) (records *Intervals, mark uint64) {
+	if kind == Exports {
+		return &p.ExportsReceived, p.ExportsMark
+	}
+	return &p.ControlsReceived, p.ControlsMark
+}
+
+// MostListed is how many intervals of one stream a statement about so many peers
+// lists. That keeps it within a few hundred kilobytes, whatever gaps couriers
+// have left. One too large to open would stop every node that made it.
+func MostListed(peers int) int { return max(2, (1<<15)/2/max(1, peers)) }
 
 // Pair returns what the statement says about a peer, or nil.
 func (s *Statement) Pair(peer charter.RegionID) *Pair {
@@ -112,7 +131,8 @@ func (p *Pair) append(b []byte) []byte {
 	for _, tally := range []Tally{p.Exported, p.Arrived, p.Refunded, p.Imported, p.Refused} {
 		b = tally.append(b)
 	}
-	return p.ControlsReceived.append(p.ExportsReceived.append(b))
+	b = p.ControlsReceived.append(p.ExportsReceived.append(b))
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, p.ExportsMark), p.ControlsMark)
 }
 
 func readPair(r *wire.Reader) Pair {
@@ -123,5 +143,6 @@ func readPair(r *wire.Reader) Pair {
 		*tally = readTally(r)
 	}
 	p.ExportsReceived, p.ControlsReceived = readIntervals(r), readIntervals(r)
+	p.ExportsMark, p.ControlsMark = r.Uint64(), r.Uint64()
 	return p
 }

@@ -44,3 +44,4 @@ One line each: what was wrong, what found it, and the test that keeps it fixed.
 | A node that had missed a replacement, and heard only from the newcomer, did not offer to be vouched for, though nothing else would restart the region | Simulation, seed 7310482029002519 | `consensus.TestANodeThatIsBehindItsLearnerOffersToBeVouchedFor` |
 | A node saved an amendment to its home up to a second after applying it, so homes that were lost in that second named different founders at a restore | `make test` on a quiet machine | `oldbackup.txtar` in `internal/cli` |
 | When keys changed twice in quick succession, the first handover was never signed, so the oldest keys were held only to the later pins | `make test`, one run in two | `TestARegionThatChangedEveryKeyDuringASplitIsRecognised` |
+| A rolled-back region took its peer's statement as acknowledging the new export at an old index, which then stayed pending with no alarm. One that had forgotten only what it received was never found out | `fork.txtar`, now and then | `ledger.TestARollbackHaltsBothEndsWhateverWasForgotten`, `courier.TestAnIndexSpentAgainHaltsBothEndsOfALink` |

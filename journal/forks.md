@@ -22,6 +22,28 @@ costs the slices' own bytes, and also yields the evidence, the payer's refusal c
 **The limit:** across a gap, two histories cannot be compared, and both are credited until the gap fills. Holding imports
 back instead would let one sunk drive block a stream.
 
+## A fork that no slice shows
+
+`fork.txtar` failed now and then: the region spent index 0 again, the link came up, and nothing halted. The first guess was
+that the link believed the peer's list of what it has. It does not: the newest unsettled record is sent regardless. The cause
+was the peer's *statement*. It said "I have index 0", the ledger took that for an acknowledgement, and the new export was no
+longer unsettled, for any courier. Whether the statement or the slice crossed first was a race.
+
+A table of eight lost pasts (`TestARollbackHaltsBothEndsWhateverWasForgotten`) then showed more. Only one of them halted both
+ends every time. A region that forgot an outcome it had acknowledged had forked no stream at all, and its export would have stayed
+pending for ever. And it numbered its statements from the snapshot, so peers dropped them as stale.
+
+| Design | Why not |
+|---|---|
+| Always send the newest record, settled or not | Costs a parcel on every call and every drive, a relay drops it as known, and it shows nothing of a forgotten import |
+| Compare roots in the link's hello | Unsigned, so no evidence; and no help by drive or relay |
+| Send again whatever a newer statement no longer lists | Hides that acknowledged payments were lost |
+| Number statements by the clock | A machine's snapshot takes its clock back too |
+| **Mark the root in each acknowledgement, and hold a region to its own statements** | Chosen: 16 bytes a pair, 4 an offer |
+
+Statements already go everywhere, signed. The first that gets out after a rollback ranks below the last of the lost past, level
+with it, or above. Below or level, the region is handed the one that it forgot; above, its peers find that it has gone back.
+
 ## Reopening
 
 | Design | Why not |

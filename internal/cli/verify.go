@@ -10,7 +10,7 @@ import (
 )
 
 type verifyCommand struct {
-	Files []string `arg:"" name:"file" help:"Certificates, refusals, orders, amendments or statements. Two slices of one stream are also compared."`
+	Files []string `arg:"" name:"file" help:"Certificates, refusals, orders, amendments or statements. Two slices of one stream, or two statements of one region, are also compared."`
 }
 
 func (c verifyCommand) Run(s *session) error {
@@ -31,7 +31,18 @@ func (c verifyCommand) Run(s *session) error {
 	if len(documents) != 2 {
 		return nil
 	}
-	stream, size, err := certificate.Fork{Held: documents[0], Offered: documents[1]}.Verify(s.charter)
+	return s.compare(documents[0], documents[1])
+}
+
+// compare looks for a fork in two documents that have been verified.
+func (s *session) compare(first, second []byte) error {
+	if a, b := statementIn(first), statementIn(second); a != nil && b != nil && a.ForksFrom(b) {
+		region := s.regionName(a.Region)
+		s.report(fields{"fork": true, "source": region},
+			"FORK: %s has signed two statements, %d and %d, that cannot be of one history.", region, a.Number, b.Number)
+		return errFinding
+	}
+	stream, size, err := certificate.Fork{Held: first, Offered: second}.Verify(s.charter)
 	if err != nil {
 		return nil // They agree, or cannot be compared.
 	}
@@ -39,6 +50,12 @@ func (c verifyCommand) Run(s *session) error {
 	s.report(fields{"fork": true, "source": source, "destination": destination, "size": size},
 		"FORK: %s has signed two different histories of its first %s to %s.", source, count(size, "record"), destination)
 	return errFinding
+}
+
+func statementIn(document []byte) *certificate.Statement {
+	note, _ := certificate.ReopenNotice(document)
+	statement, _ := note.(*certificate.Statement)
+	return statement
 }
 
 func (s *session) verify(document []byte) error {

@@ -43,7 +43,7 @@ type claim struct {
 func newBoard() *board { return &board{claims: make(map[charter.RegionID]claim)} }
 
 func offerOf(notice ledger.Notice) offer {
-	return offer{notice.Kind, notice.Region, notice.Epoch, notice.Number}
+	return offer{notice.Kind, notice.Region, notice.Epoch, notice.Number, notice.Digest}
 }
 
 // covers reports whether whoever has this notice has no need of the other.

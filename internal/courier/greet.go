@@ -96,10 +96,12 @@ func gossipEvery(network *charter.Charter) time.Duration {
 
 // offers returns the handovers and statements that the peer may lack. Any
 // handover, and this region's own statement, is urgent until it has been offered.
+// The peer is offered its own statement too: if it lacks that, it has been rolled back.
 func (s *session) offers() (notices []ledger.Notice, urgent bool) {
 	for _, notice := range s.board.list() {
 		hasIt, offered := s.offered[offerOf(notice)]
-		if notice.Kind != ledger.Amendment && notice.Region != s.peer.region && !hasIt && len(notices) < maxListed {
+		theirHandover := notice.Kind == ledger.Handover && notice.Region == s.peer.region
+		if notice.Kind != ledger.Amendment && !theirHandover && !hasIt && len(notices) < maxListed {
 			notices = append(notices, notice)
 			urgent = urgent || !offered && (notice.Kind == ledger.Handover || notice.Region == s.node.Region())
 		}

@@ -45,6 +45,7 @@ type offer struct {
 	region charter.RegionID
 	epoch  uint32
 	number uint64
+	digest uint32
 }
 
 // An interest is the reply to one offer.
@@ -102,7 +103,8 @@ func readMessage(from io.Reader, limit uint32) (kind byte, body []byte, err erro
 func (h hello) encode() []byte {
 	body := appendList(nil, h.offers, func(to []byte, o offer) []byte {
 		to = appendRegion(append(to, byte(o.kind)), o.region)
-		return binary.AppendUvarint(binary.AppendUvarint(to, uint64(o.epoch)), o.number)
+		to = binary.AppendUvarint(binary.AppendUvarint(to, uint64(o.epoch)), o.number)
+		return binary.BigEndian.AppendUint32(to, o.digest)
 	})
 	return appendList(body, h.asks, appendRegion)
 }
@@ -110,7 +112,7 @@ func (h hello) encode() []byte {
 func parseHello(body []byte) (h hello, err error) {
 	r := wire.NewReader(body)
 	h.offers = readList(r, func() offer {
-		return offer{ledger.NoticeKind(r.Byte()), readRegion(r), uint32(readAtMost(r, math.MaxUint32)), r.Uvarint()}
+		return offer{ledger.NoticeKind(r.Byte()), readRegion(r), uint32(readAtMost(r, math.MaxUint32)), r.Uvarint(), r.Uint32()}
 	})
 	h.asks = readList(r, func() charter.RegionID { return readRegion(r) })
 	return h, r.Close()

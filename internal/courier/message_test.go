@@ -13,7 +13,7 @@ import (
 )
 
 var (
-	sampleHello  = hello{[]offer{{ledger.Statement, 1, 0, 300}}, []charter.RegionID{2}}
+	sampleHello  = hello{[]offer{{ledger.Statement, 1, 0, 300, 0x0a0b0c0d}}, []charter.RegionID{2}}
 	sampleAnswer = answer{
 		welcome, 4, 7, []interest{sendIt},
 		[]cargo.Span{{Stream: certificate.Stream{Source: 1, Destination: 2}, Records: certificate.Interval{End: 4096}}},
@@ -24,7 +24,7 @@ var (
 
 func TestMessagesAreEncodedAsTheProtocolDocumentShows(t *testing.T) {
 	for want, body := range map[string][]byte{
-		"0103000100ac02010002":                     sampleHello.encode(),
+		"0103000100ac020a0b0c0d010002":             sampleHello.encode(),
 		"0004070101010001000200008020010003e0d403": sampleAnswer.encode(),
 		"000100c801020000000000000000000000":       encodeReceipt(sampleReceipt),
 	} {

@@ -177,7 +177,7 @@ func TestRelaysAreFewAndOnlyThoseBetterPlaced(t *testing.T) {
 func TestAStatementIsAskedOfOnePeerAtATimeAndAlwaysOfItsAuthor(t *testing.T) {
 	board, now := newBoard(), time.Unix(1e9, 0)
 	board.post([]ledger.Notice{{Kind: ledger.Statement, Region: 7, Epoch: 1, Number: 5}})
-	numbered := func(epoch uint32, number uint64) offer { return offer{ledger.Statement, 7, epoch, number} }
+	numbered := func(epoch uint32, number uint64) offer { return offer{ledger.Statement, 7, epoch, number, 0} }
 	got := []interest{
 		board.consider(now, numbered(1, 5), false),
 		board.consider(now, numbered(0, 99), false),

@@ -1,7 +1,9 @@
 package ledger
 
 import (
+	"cmp"
 	"errors"
+	"hash/crc32"
 	"iter"
 	"slices"
 
@@ -15,6 +17,7 @@ type Notice struct {
 	Region charter.RegionID // its author; zero for an amendment
 	Epoch  uint32           // of its author's keys
 	Number uint64           // of an amendment or a statement; a handover's is its epoch
+	Digest uint32           // tells apart two statements of one number, which only a fork makes
 	Raw    []byte
 }
 
@@ -31,7 +34,7 @@ const (
 func (n *Notice) code(c *coder) {
 	number(c, &n.Kind)
 	number(c, &n.Region)
-	number(c, &n.Epoch)
+	number(c, &n.Epoch, &n.Digest)
 	number(c, &n.Number)
 	c.bytes(&n.Raw)
 }
@@ -47,17 +50,21 @@ func (n *Notice) key() []byte {
 // NoticeOf describes a verified handover or statement.
 func NoticeOf(note certificate.Note, raw []byte) Notice {
 	if statement, ok := note.(*certificate.Statement); ok {
-		return Notice{Statement, statement.Region, statement.Epoch, statement.Number, raw}
+		return Notice{Statement, statement.Region, statement.Epoch, statement.Number, crc32.ChecksumIEEE(statement.Text()), raw}
 	}
 	handover := note.(*certificate.Handover)
-	return Notice{Handover, handover.Region, handover.Epoch, uint64(handover.Epoch), raw}
+	return Notice{Handover, handover.Region, handover.Epoch, uint64(handover.Epoch), 0, raw}
 }
 
 // Holds reports whether that notice, or a later statement, is already held.
 func (v View) Holds(notice Notice) bool {
 	var held Notice
 	return v.get(noticeTable, notice.key(), &held) &&
-		(held.Epoch > notice.Epoch || held.Epoch == notice.Epoch && held.Number >= notice.Number)
+		(held.rank(notice) > 0 || held.rank(notice) == 0 && held.Digest == notice.Digest)
+}
+
+func (n *Notice) rank(other Notice) int {
+	return cmp.Or(cmp.Compare(n.Epoch, other.Epoch), cmp.Compare(n.Number, other.Number))
 }
 
 // Notices yields all amendments, then all handovers, then each region's newest
@@ -90,13 +97,21 @@ func (l *Ledger) ApplyNotice(now charter.Time, raw []byte) (fresh bool, err erro
 	case notice.Kind == Statement && from != nil && notice.Epoch < from.handedOver:
 		return false, ErrRetiredKeys
 	}
-	l.put(noticeTable, notice.key(), &notice)
-	if from == nil {
+	// Of two with one number the first stays, or peers would swap them for ever.
+	var earlier Notice
+	if !l.view.get(noticeTable, notice.key(), &earlier) || notice.rank(earlier) > 0 {
+		l.put(noticeTable, notice.key(), &notice)
+	}
+	statement, isStatement := note.(*certificate.Statement)
+	switch {
+	case from == nil && isStatement:
+		return true, l.takeOwnStatement(statement, raw)
+	case from == nil:
 		return true, nil
 	}
 	from.LastHeard, from.unsaved = now, true
-	if statement, ok := note.(*certificate.Statement); ok {
-		return true, l.takeStatement(from, statement, raw)
+	if isStatement {
+		return true, l.takeStatement(from, statement, raw, earlier.Raw)
 	}
 	return true, l.takeHandover(from, note.(*certificate.Handover), raw)
 }

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"fmt"
 	"slices"
 
 	"kestrelsound.coop/islandline/certificate"
@@ -43,7 +42,7 @@ func (l *Ledger) Statement(now charter.Time) *certificate.Statement {
 		broken("the balances do not add up to the region's holdings")
 	}
 	for _, p := range l.peers {
-		share := listedIntervals / len(kinds) / len(l.peers)
+		share := certificate.MostListed(len(l.peers))
 		exports, unlisted := abridge(&p.received[certificate.Exports], share)
 		controls, _ := abridge(&p.received[certificate.Controls], share)
 		statement.Pairs = append(statement.Pairs, certificate.Pair{
@@ -52,21 +51,18 @@ func (l *Ledger) Statement(now charter.Time) *certificate.Statement {
 			Exported: p.Exported, Arrived: p.Delivered, Refunded: p.Refunded, Stranded: p.stranded(),
 			Imported: p.Imported, Refused: p.Refused, Waiting: p.Waiting, RefusedEarly: p.early + unlisted,
 			ExportsReceived: exports, ControlsReceived: controls,
+			ExportsMark: l.markOf(p, certificate.Exports), ControlsMark: l.markOf(p, certificate.Controls),
 		})
 	}
 	return statement
 }
-
-// listedIntervals keeps a statement within a few hundred kilobytes, whatever gaps
-// couriers have left. One too large to open would stop every node that made it.
-const listedIntervals = 1 << 15
 
 // abridge keeps a set's first intervals, and its last, by which a statement is
 // known to be newer than another. What it leaves out is only sent again.
 func abridge(set *certificate.Intervals, most int) (kept certificate.Intervals, leftOut uint64) {
 	place, last := 0, set.Len()
 	for in := range set.All() {
-		if place++; place < max(most, 2) || place == last {
+		if place++; place < most || place == last {
 			kept.Add(in)
 		} else {
 			leftOut += in.Len()
@@ -75,25 +71,14 @@ func abridge(set *certificate.Intervals, most int) (kept certificate.Intervals, 
 	return kept, leftOut
 }
 
-// takeStatement learns what a peer has received, and need not be sent again. If
-// that is more than this region ever wrote, this region has lost its memory.
-func (l *Ledger) takeStatement(from *peer, statement *certificate.Statement, raw []byte) (err error) {
-	pair := statement.Pair(l.summary.Region)
-	if pair == nil || pair.Generation != from.Generation || l.summary.Fence.Up {
-		return nil
+// markOf says which history of a peer's stream was received. The end of every
+// run received is a claim, unless it is the end of a closed generation.
+func (l *Ledger) markOf(from *peer, kind certificate.Kind) uint64 {
+	var end claim
+	if size := from.received[kind].Last().End; size > from.floor() {
+		l.view.get(claimTable, streamKey(from.Region, kind, size), &end)
 	}
-	for kind, received := range [...]*certificate.Intervals{&pair.ExportsReceived, &pair.ControlsReceived} {
-		stream := certificate.Stream{Source: l.summary.Region, Destination: from.Region, Kind: certificate.Kind(kind)}
-		for in := range received.All() {
-			if in.End > from.sizes[kind] {
-				why := fmt.Sprintf("its destination has received record %d, and this region has written only %d", in.End-1, from.sizes[kind])
-				err = l.halt(from, stream, why, raw)
-				break
-			}
-			l.acknowledge(from, stream.Kind, in)
-		}
-	}
-	return err
+	return certificate.Mark(end.Root)
 }
 
 func (l *Ledger) putUnsigned(notice Notice) {
