@@ -26,7 +26,8 @@
 //     until rule 3, and only [Found] starts a region.
 //
 // The rules sit around the library, which is not changed: quorum.go holds back
-// the replies that raft must not count yet.
+// the replies that raft must not count yet. membership.go replaces nodes, and lets
+// those with no leader learn from each other how far a replacement has got.
 //
 // # A proposal's way
 //

@@ -21,6 +21,8 @@ type member struct {
 	skew  int64
 	// fuse, when positive, counts the disk operations left before a power cut.
 	fuse int
+	// retired machines never start again.
+	retired bool
 
 	core         *Core // nil while it is down
 	store        *Disk
@@ -62,7 +64,7 @@ func (n *member) survives(err error) bool {
 }
 
 func (n *member) start() {
-	if n.core != nil {
+	if n.core != nil || n.retired {
 		return
 	}
 	n.diary = n.diary.reopened()

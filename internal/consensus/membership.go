@@ -20,6 +20,27 @@ func (c *Core) isMember(id NodeID) bool {
 	return slices.Contains(m.Voters, id) || slices.Contains(m.Learners, id) || slices.Contains(m.VotersOutgoing, id)
 }
 
+// learnCommit lets a node that has long had no leader take a peer's word for what
+// is committed. Raft tells of commits only through a leader, and a node counts votes
+// by the last membership that it knows to be committed: so the one node whose log
+// could win an election might wait for ever for voters that have been replaced.
+//
+// Whatever a node has applied is committed, however old its disk. Raft is told by
+// an empty append from nobody, which it takes only if its own log has that entry.
+// That also ends a campaign, so an ordinary election is given time to finish.
+func (c *Core) learnCommit(m *Message) {
+	at := m.applied
+	if c.leader != 0 || c.now-c.election.heard <= reportTicks || at.Index <= c.commit {
+		return
+	}
+	c.drain()
+	if held, err := c.storage.Term(at.Index); err == nil && held == at.Term && c.leader == 0 {
+		term := max(c.term, m.term) // No node should know of a commit made in a later term than its own.
+		c.step(&pb.Message{Type: pb.MsgApp.Enum(), Term: &term, Index: &at.Index, LogTerm: &at.Term, Commit: &at.Index})
+		c.drain()
+	}
+}
+
 // converge takes one step towards the members that the Machine wants. Newcomers
 // learn until they are clean and caught up, and then take the leavers' places in
 // one joint change, so that a region of five never votes as four or six.

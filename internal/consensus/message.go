@@ -5,6 +5,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"kestrelsound.coop/islandline/internal/consensus/raftlog"
 	"kestrelsound.coop/islandline/internal/wire"
 )
 
@@ -27,7 +28,8 @@ type Message struct {
 	boot     uint64   // the sender's nonce
 	toBoot   uint64   // the receiver's, as the sender knew it
 	standing Standing // the sender's, when it decided to say this
-	applied  uint64
+	term     uint64
+	applied  raftlog.Point
 	clock    int64
 
 	raft  *pb.Message
@@ -39,7 +41,10 @@ type Message struct {
 func (m *Message) Append(data []byte) []byte {
 	data = append(data, byte(m.kind), byte(m.standing))
 	data = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(data, m.boot), m.toBoot)
-	data = binary.AppendVarint(binary.AppendUvarint(data, m.applied), m.clock)
+	for _, number := range [...]uint64{m.term, m.applied.Index, m.applied.Term} {
+		data = binary.AppendUvarint(data, number)
+	}
+	data = binary.AppendVarint(data, m.clock)
 	switch m.kind {
 	case raftMessage:
 		return appendRaft(data, m.raft)
@@ -67,7 +72,8 @@ func decodeMessage(from, to NodeID, data []byte) (Message, error) {
 	r := wire.NewReader(data)
 	m := Message{
 		To: to, kind: messageKind(r.Byte()), standing: Standing(r.Byte()),
-		boot: r.Uint64(), toBoot: r.Uint64(), applied: r.Uvarint(), clock: r.Varint(),
+		boot: r.Uint64(), toBoot: r.Uint64(), term: r.Uvarint(),
+		applied: raftlog.Point{Index: r.Uvarint(), Term: r.Uvarint()}, clock: r.Varint(),
 	}
 	switch m.kind {
 	case raftMessage:

@@ -51,8 +51,9 @@ func (c *Core) Receive(from NodeID, data []byte) error {
 	if m.boot != p.boot {
 		c.meet(p, m.boot)
 	}
-	p.standing, p.applied = max(p.standing, m.standing), max(p.applied, m.applied)
+	p.standing, p.applied = max(p.standing, m.standing), max(p.applied, m.applied.Index)
 	p.heard, p.clock = c.now, m.clock-c.config.Steady()
+	c.learnCommit(&m)
 	switch m.kind {
 	case raftMessage:
 		c.admit(p, m)
@@ -175,7 +176,7 @@ func (c *Core) envelop(m *pb.Message) Message {
 
 // send replaces the last message to the same node if m makes it pointless.
 func (c *Core) send(m Message) {
-	m.applied, m.clock = c.applying.at.Index, c.config.Wall()
+	m.term, m.applied, m.clock = c.term, c.applying.at.Point, c.config.Wall()
 	sent := c.effects.Messages
 	for i := len(sent) - 1; i >= 0; i-- {
 		if sent[i].To == m.To {

@@ -9,11 +9,19 @@ import (
 	"testing"
 )
 
-var seeds = flag.Int("seeds", 200, "how many fixed seeds TestAgreementSurvivesRandomFaults runs")
+var (
+	firstSeed = flag.Uint64("first", 0, "the first seed of the random tests")
+	seeds     = flag.Uint64("seeds", 200, "how many seeds each random test runs")
+)
 
-// Replay one with -run 'RandomFaults/^SEED$', raising -seeds if need be.
+func eachSeed(yield func(uint64) bool) {
+	for seed := *firstSeed; seed < *firstSeed+*seeds && yield(seed); seed++ {
+	}
+}
+
+// Replay one with -run RandomFaults -first SEED -seeds 1.
 func TestAgreementSurvivesRandomFaults(t *testing.T) {
-	for seed := range uint64(*seeds) {
+	for seed := range eachSeed {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			weather(t, seed)
@@ -46,6 +54,7 @@ type storm struct {
 	images     map[*member][]image
 	damaged    map[*member]bool
 	rolledBack *member
+	spared     *member
 	wanted     []NodeID
 	lines      int
 }
@@ -63,7 +72,7 @@ func randomSettings(r *region) {
 
 func weather(t testing.TB, seed uint64) *region { return blow(t, seed, (*storm).strike) }
 
-func blow(t testing.TB, seed uint64, fault func(s *storm, replacing bool)) *region {
+func newStorm(t testing.TB, seed uint64) *storm {
 	s := &storm{
 		region: newRegion(t, seed, randomSettings), wanted: []NodeID{1, 2, 3, 4, 5},
 		images: map[*member][]image{}, damaged: map[*member]bool{},
@@ -71,6 +80,11 @@ func blow(t testing.TB, seed uint64, fault func(s *storm, replacing bool)) *regi
 	for _, n := range s.nodes[1:] {
 		s.watch(n)
 	}
+	return s
+}
+
+func blow(t testing.TB, seed uint64, fault func(s *storm, replacing bool)) *region {
+	s := newStorm(t, seed)
 	calm, replacing := pick[int64](s.region, 100, 300, 700), pick(s.region, true, false)
 	for s.now < 30_000 {
 		s.trade(s.about(calm))
@@ -160,7 +174,9 @@ func (s *storm) ambush(replacing bool) {
 	s.heal()
 }
 
-func (s *storm) mayDamage(n *member) bool { return s.damaged[n] || len(s.damaged) < 2 }
+func (s *storm) mayDamage(n *member) bool {
+	return !n.retired && n != s.spared && (s.damaged[n] || len(s.damaged) < 2)
+}
 
 // rollBack often changes the partition too, so that the node meets those who
 // never saw what it forgot.
@@ -191,24 +207,34 @@ func (s *storm) empty(n *member) {
 func (s *storm) meddle(n *member, replacing bool) {
 	switch choice := s.rand.IntN(5); {
 	case choice == 0:
-		for _, n := range s.nodes[1:] {
-			n.cutPower()
-			n.start()
-		}
+		s.blackOut()
 	case choice == 1 && !s.damaged[n]:
 		s.check(n.vouch())
 	case choice == 2:
 		n.skew = s.rand.Int64N(1e9)
 		n.step(func(c *Core) { c.HandOver() })
 	case replacing && len(s.nodes) < 9 && len(s.damaged) < 2:
-		newcomer := s.addNode()
-		s.watch(newcomer)
-		s.damaged[newcomer], s.wanted[s.rand.IntN(5)] = true, newcomer.id
-		newcomer.start()
-		for range 3 {
-			s.any().offer(s.amendment(), Urgent)
-		}
+		s.replace()
 	}
+}
+
+func (s *storm) blackOut() {
+	for _, n := range s.nodes[1:] {
+		n.cutPower()
+		n.start()
+	}
+}
+
+func (s *storm) replace() (leaver *member) {
+	newcomer := s.addNode()
+	s.watch(newcomer)
+	place := &s.wanted[s.rand.IntN(5)]
+	leaver, *place, s.damaged[newcomer] = s.nodes[*place], newcomer.id, true
+	newcomer.start()
+	for range 3 {
+		s.any().offer(s.amendment(), Urgent)
+	}
+	return leaver
 }
 
 func (s *storm) amendment() string {
@@ -224,7 +250,7 @@ func (s *storm) clearUp() {
 	for _, n := range s.nodes[1:] {
 		n.fuse, n.pausedUntil = 0, 0
 		n.start()
-		if len(s.damaged) > 1 && !s.damaged[n] {
+		if len(s.damaged) > 1 && !s.damaged[n] && !n.retired {
 			s.check(n.vouch())
 		}
 	}

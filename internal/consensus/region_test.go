@@ -182,6 +182,17 @@ func (r *region) isolate(group ...*member) {
 
 func (r *region) heal() { clear(r.cut) }
 
+// leader returns the node that leads the latest term, or else the first node.
+func (r *region) leader() *member {
+	leader, term := r.nodes[1], uint64(0)
+	for _, n := range r.nodes[1:] {
+		if n.core != nil && n.core.leading != nil && n.core.term > term {
+			leader, term = n, n.core.term
+		}
+	}
+	return leader
+}
+
 // settle waits until the five founders are ready, and returns the leader and
 // then the others.
 func (r *region) settle() (leader, a, b, c, d *member) {

@@ -91,6 +91,7 @@ func (c *Core) queueWrite(m *pb.Message) {
 			c.election.matched = max(c.election.matched, reply.GetIndex())
 		}
 		switch {
+		case reply.GetTo() == raft.None: // It answers learnCommit.
 		case reply.GetType() == pb.MsgPreVoteResp: // It promises nothing.
 			c.release(c.envelop(reply))
 		case w.needed:
