@@ -30,7 +30,7 @@ type signable struct {
 type reply struct {
 	// Signatures answers Sign item by item, with a zero for each that is denied.
 	Signatures []certificate.Signature `json:"signatures,omitempty"`
-	Digests    []digest                `json:"digests,omitempty"`
+	Digests    []Digest                `json:"digests,omitempty"`
 	Amendments [][]byte                `json:"amendments,omitempty"`
 }
 
@@ -83,7 +83,7 @@ func (n *Node) reply(ctx context.Context, asked appeal) (replied reply) {
 		replied.Signatures = append(replied.Signatures, signature)
 	}
 	if asked.Digests {
-		replied.Digests = n.digests.recent()
+		replied.Digests = n.Digests()
 	}
 	if asked.Amendments {
 		replied.Amendments = n.Amendments()

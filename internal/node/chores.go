@@ -74,7 +74,7 @@ func (n *Node) compareDigests(ctx context.Context) {
 		asking, cancel := context.WithTimeout(ctx, time.Second)
 		theirs := n.ask(asking, peer, appeal{Digests: true}).Digests
 		cancel()
-		if compared, differ := compare(n.digests.recent(), theirs); differ {
+		if compared, differ := n.Compare(theirs); differ {
 			n.dissenters.Store(charter.NodeID(peer), true)
 			n.log.Error("replicas differ", "peer", peer)
 		} else if compared {

@@ -25,7 +25,7 @@ func (w *world) settle() {
 	if slices.Contains(w.settings.Wishes, "cap") {
 		for _, r := range w.regions {
 			for _, source := range w.regions {
-				r.setCap(source, 0)
+				r.liftCap(source)
 			}
 		}
 	}
@@ -106,7 +106,7 @@ func (w *world) allSettled() bool {
 			if halts := view.Halts(); len(halts) > 0 {
 				w.fail("P9: r%d halted an honest stream: %s", r.id, halts[0].Why)
 			}
-			settled = settled && view.Totals().Pending == 0 && len(courier.Unsettled(view.View, r.witness.Charter(), r.id)) == 0
+			settled = settled && r.witness.Charter().Number == w.charter.Number && view.Totals().Pending == 0 && len(courier.Unsettled(view.View, r.witness.Charter(), r.id)) == 0
 		})
 	}
 	return settled

@@ -21,12 +21,7 @@ func (r *region) keepBackup() {
 		r.after(second/4, r.keepBackup)
 		return
 	}
-	snapshot, err := m.boot.Store.Snapshot()
-	r.must(err, "making a backup")
-	var backup bytes.Buffer
-	_, err = snapshot.WriteTo(&backup)
-	r.must(errors.Join(err, snapshot.Close()), "making a backup")
-	r.kept = backup.Bytes()
+	r.kept = r.takeBackup(m.boot.Store)
 }
 
 // loseAndRestore follows the runbook for a region that has lost all five disks.
@@ -73,23 +68,23 @@ func (r *region) restore() {
 	}
 	r.must(r.witness.Store.Close(), "closing the witness")
 	books := vfs.NewMem()
-	bookmark := r.unpack(books, true)
+	bookmark := r.unpack(r.kept, books, true)
 	r.members, r.witness = nil, newWitness(r, books)
 	for i, was := range lost {
 		m := r.hire(was.id, was.keys)
 		if founds := i > 0 || r.chance(50); founds {
-			r.unpack(m.disk.store, true)
+			r.unpack(r.kept, m.disk.store, true)
 			r.must(consensus.FoundAgain(m.diskConfig(), bookmark), "founding again")
 		} else if r.chance(50) {
-			r.unpack(m.disk.store, false)
+			r.unpack(r.kept, m.disk.store, false)
 		}
 		m.start()
 	}
 }
 
-func (r *region) unpack(onto vfs.FS, fenced bool) (bookmark []byte) {
+func (r *region) unpack(kept []byte, onto vfs.FS, fenced bool) (bookmark []byte) {
 	books := r.openReplica(onto, 0, nil).Store
-	_, err := books.Install(bytes.NewReader(r.kept))
+	_, err := books.Install(bytes.NewReader(kept))
 	if err == nil && fenced {
 		_, err = r.papers().Fence(books)
 	}
@@ -102,9 +97,8 @@ func (r *region) unpack(onto vfs.FS, fenced bool) (bookmark []byte) {
 func (r *region) liftFence(early *errand) {
 	entry := *r.charter.Region(r.id)
 	entry.Generation++
-	r.amendCharter(entry)
-	r.amended = r.charter.Number
-	r.handAmendments(r.amended)
+	r.amendRegion(entry)
+	r.press()
 	if !r.until(120*second, r.allAmended) {
 		r.fail("a restored region takes no amendments: %s", r.describe())
 	}
@@ -115,7 +109,7 @@ func (r *region) liftFence(early *errand) {
 }
 
 func (r *region) reconcile(findings order.Reconcile) {
-	e := r.give(charter.Treasury, findings, r.network.Trustees[:2]...)
+	e := r.decree(findings)
 	if answer := r.await(e); !e.accepted() {
 		r.fail("the reconciliation %+v got %+v", findings, answer)
 	}

@@ -30,13 +30,18 @@ type disk struct {
 	// fuse, if positive, is how many more writes of the log succeed.
 	fuse  int
 	blown bool
+	// rotten means that the store is damaged, and no boot has seen it yet.
+	rotten bool
 }
 
 // An image is a copy of files, by name.
 type image map[string][]byte
 
 // A backup is a copy of a node's data, without its marks.
-type backup struct{ log, store image }
+type backup struct {
+	log, store image
+	rotten     bool
+}
 
 // fused returns the log's file system, which fails once the fuse has burnt down.
 func (d *disk) fused() vfs.FS {
@@ -56,7 +61,7 @@ func (d *disk) fused() vfs.FS {
 // went too, each unsynced sector and directory has reached the disk or not, by chance.
 func (w *world) survivors(d *disk, powerCut bool) *disk {
 	// A process that is killed leaves the page cache behind, still unsynced.
-	after := &disk{log: d.log, store: d.store.CrashClone(vfs.CrashCloneCfg{})}
+	after := &disk{log: d.log, store: d.store.CrashClone(vfs.CrashCloneCfg{}), rotten: d.rotten}
 	if !powerCut {
 		return after
 	}
@@ -99,8 +104,9 @@ func (w *world) tear(synced, written []byte, luck int) []byte {
 
 func (w *world) copyData(d *disk) *backup {
 	return &backup{
-		log:   w.photograph(d.log.CrashClone(vfs.CrashCloneCfg{})).without(runDir).without(markDir),
-		store: w.photograph(d.store.CrashClone(vfs.CrashCloneCfg{})),
+		log:    w.photograph(d.log.CrashClone(vfs.CrashCloneCfg{})).without(runDir).without(markDir),
+		store:  w.photograph(d.store.CrashClone(vfs.CrashCloneCfg{})),
+		rotten: d.rotten,
 	}
 }
 
@@ -108,7 +114,7 @@ func (w *world) copyData(d *disk) *backup {
 func (w *world) swapData(d *disk, data *backup) *disk {
 	files := w.photograph(d.log).without(logDir)
 	maps.Copy(files, data.log)
-	return &disk{log: w.develop(files), store: w.develop(data.store)}
+	return &disk{log: w.develop(files), store: w.develop(data.store), rotten: data.rotten}
 }
 
 func (i image) without(dir string) image {

@@ -33,13 +33,18 @@ func (w *world) newID() (id order.ID) {
 	return id
 }
 
-func (r *region) giveUnder(id order.ID, account charter.AccountID, body order.Body, secrets ...*charter.Secret) *errand {
+func (r *region) sign(id order.ID, account charter.AccountID, body order.Body, secrets ...*charter.Secret) *order.Signed {
 	unsigned := order.Order{Network: r.charter.Network, Region: r.id, Account: account, ID: id, Body: body}
 	if !r.calm && r.chance(10) {
 		unsigned.NotAfter = charter.Time(epoch + r.now + r.leapt + r.between(0, second))
 	}
 	signed, err := unsigned.Sign(secrets...)
 	r.must(err, "signing")
+	return signed
+}
+
+func (r *region) giveUnder(id order.ID, account charter.AccountID, body order.Body, secrets ...*charter.Secret) *errand {
+	signed := r.sign(id, account, body, secrets...)
 	e := &errand{region: r, signed: signed}
 	r.errands = append(r.errands, e)
 	r.witness.errands[string(node.ProposeOrders(signed))] = e

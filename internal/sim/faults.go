@@ -33,6 +33,7 @@ func (r *region) bustle() {
 	r.often(100, func() { r.anyMember().read() })
 	r.often(r.settings.BoatGap, r.sail)
 	r.often(second, r.doChores)
+	r.often(second, func() { r.anyMember().compareDigests(r.anyMember()) })
 	r.often(second, func() { r.anyMember().backUp() })
 }
 
@@ -58,11 +59,16 @@ var faults = map[string]func(*member){
 			m.forget(pick(m.world, m.backups...))
 		}
 	},
-	"ambush":     (*member).ambush,
-	"clock jump": func(m *member) { m.skew = m.between(-400*day, 400*day) },
-	"long split": func(m *member) { m.leapt += m.between(day, 90*day) },
-	"replace":    (*member).replace,
-	"rotate":     (*member).rotate,
+	"ambush":          (*member).ambush,
+	"clock jump":      func(m *member) { m.skew = m.between(-400*day, 400*day) },
+	"long split":      func(m *member) { m.leapt += m.between(day, 90*day) },
+	"replace":         (*member).replace,
+	"rotate":          (*member).rotate,
+	"new trustees":    (*member).changeTrustees,
+	"corrupt store":   (*member).rotStore,
+	"corrupt log":     (*member).rotLog,
+	"restore node":    (*member).restoreAlone,
+	"rolling restart": func(m *member) { m.restartInTurn(m.serving()) },
 }
 
 func (w *world) outage() int64 { return w.between(0, pick[int64](w, 50, second, 4*second)) }
@@ -110,6 +116,9 @@ func (m *member) forget(data *backup) {
 		return
 	}
 	m.note("disk swapped", m, unaware)
+	if unaware && len(m.serving()) > charter.RegionSize {
+		m.note("old disk during a replacement")
+	}
 	m.restart(m.chance(70))
 	m.disk, m.forgetful, m.unaware = m.swapData(m.disk, data), true, unaware
 }
@@ -172,30 +181,11 @@ func (m *member) rotate() {
 	m.amend(m.keys.Public(m.id))
 }
 
-// amend has the trustees sign a new entry for this node's place in the charter,
-// and hand every amendment so far to its region until it has them.
+// amend has the trustees sign a new entry for this node's place in the charter.
 func (m *member) amend(entry charter.Node) {
 	amended := *m.charter.Region(m.region.id)
 	amended.Nodes = slices.Clone(amended.Nodes)
 	*amended.Node(m.id) = entry
-	m.amendCharter(amended)
-	m.amended = m.charter.Number
-	m.handAmendments(m.amended)
-}
-
-func (w *world) amendCharter(entry charter.Region) {
-	signed := w.network.Sign(charter.Amendment{Network: w.charter.Network, Number: w.charter.Number + 1, Region: &entry}.Draft())
-	var err error
-	w.charter, err = w.charter.Amend(signed)
-	w.must(err, "amending")
-	w.amendments = append(w.amendments, signed)
-}
-
-// handAmendments presses the next amendment on the region. There is one such loop
-// for each amendment, so a hundred may press the same one on a slow log.
-func (r *region) handAmendments(upTo uint64) {
-	if held := r.witness.Charter().Number; held < upTo {
-		r.anyMember().offer(r.amendments[held], func() {})
-		r.after(second/4, func() { r.handAmendments(upTo) })
-	}
+	m.amendRegion(amended)
+	m.press()
 }

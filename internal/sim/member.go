@@ -30,6 +30,8 @@ type member struct {
 	// unaware if nothing on its disks can tell it so.
 	forgetful, unaware bool
 	retired            bool
+	// astray is set while its ledger is not what the log would make it.
+	astray bool
 }
 
 // A boot does for a Core what consensus.Runner does in earnest.
@@ -60,6 +62,9 @@ func (m *member) start() {
 	if m.boot != nil || m.retired {
 		return
 	}
+	if m.disk.rotten {
+		m.setAside()
+	}
 	b := &boot{Replica: m.openReplica(m.disk.store, m.id, m.keys)}
 	m.boot = b
 	var err error
@@ -80,12 +85,16 @@ func (m *member) start() {
 }
 
 func (r *region) openReplica(fs vfs.FS, id charter.NodeID, keys *charter.NodeKeys) *node.Replica {
-	books, err := store.Open(store.Config{FS: fs, Dir: storeDir, Charter: r.network.Charter, Region: r.id, Memory: store.Tiny})
+	books, err := store.Open(r.storeConfig(fs))
 	r.must(err, "opening a store")
 	r.must(r.papers().AdmitRegion(books), "admitting a region")
 	replica, err := node.NewReplica(books, id, keys)
 	r.must(err, "opening a replica")
 	return replica
+}
+
+func (r *region) storeConfig(fs vfs.FS) store.Config {
+	return store.Config{FS: fs, Dir: storeDir, Charter: r.network.Charter, Region: r.id, Memory: store.Tiny}
 }
 
 // papers are what a node of the region is given by its operator.

@@ -40,8 +40,7 @@ func (w wisher) hireBookkeeper() {
 	bookkeeper := w.device(w.account, devices)
 	w.give(w.account, order.AddKey{Key: bookkeeper.Key(), ReadOnly: true}, w.secret).then = func() {
 		pay := order.Pay{To: charter.Address{Region: w.id, Account: w.payee()}, Amount: 1}
-		theft, err := order.Order{Network: w.charter.Network, Region: w.id, Account: w.account, ID: w.newID(), Body: pay}.Sign(bookkeeper)
-		w.must(err, "signing")
+		theft := w.sign(w.newID(), w.account, pay, bookkeeper)
 		w.anyMember().propose(node.ProposeOrders(theft), consensus.Urgent, func(result any) {
 			if !errors.Is(result.([]node.Answer)[0].Err, ledger.ErrNotEntitled) {
 				w.fail("a read-only key's payment got %+v", result)

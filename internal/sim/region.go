@@ -32,6 +32,7 @@ type region struct {
 func (w *world) found() {
 	w.network = chartertest.New("simulation", w.settings.Regions)
 	w.charter, w.secrets, w.calm = w.network.Charter, map[charter.Key]*charter.Secret{}, true
+	w.editions = []edition{{w.charter, w.network.Trustees}}
 	for _, entry := range w.charter.Regions {
 		w.foundRegion(entry)
 	}
@@ -57,7 +58,7 @@ func (w *world) foundRegion(entry charter.Region) *region {
 // addRegion has the trustees admit one more. Only boats tell the others of it.
 func (w *world) addRegion() {
 	entry := w.network.NewRegion(charter.RegionID(len(w.regions) + 1))
-	w.amendCharter(entry)
+	w.amendRegion(entry)
 	w.foundRegion(entry).bustle()
 	w.note("region added", entry.ID)
 }
@@ -85,7 +86,7 @@ func (r *region) populate() {
 
 func (r *region) issue(amount charter.Amount) *errand {
 	r.issues++
-	return r.give(charter.Treasury, order.Issue{Number: r.issues, Amount: amount}, r.network.Trustees[:2]...)
+	return r.decree(order.Issue{Number: r.issues, Amount: amount})
 }
 
 // device returns one of the few keys that a member of this region ever has.

@@ -9,6 +9,8 @@ type settings struct {
 	Storm             int64
 	// A region may join during the storm, and one be lost after the calm.
 	AddsRegion, LosesRegion bool
+	// After the calm one replica may go astray.
+	Strays bool
 
 	Tuning                  consensus.Tuning
 	SegmentBytes, KeepBytes int64
@@ -52,5 +54,6 @@ func (w *world) chooseSettings() settings {
 		Wishes:        append(someOf(w, wishes), "pay", "export", "export"),
 		AddsRegion:    w.chance(15),
 		LosesRegion:   w.chance(25),
+		Strays:        w.chance(15),
 	}
 }

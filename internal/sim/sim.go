@@ -50,6 +50,7 @@ type world struct {
 	// charter is the trustees' own copy, with every amendment that they have signed.
 	charter    *charter.Charter
 	amendments [][]byte
+	editions   []edition                       // by number
 	secrets    map[charter.Key]*charter.Secret // members'
 	regions    []*region
 
@@ -87,6 +88,9 @@ func Run(seed uint64, trace io.Writer) (outcome Outcome) {
 	w.judge()
 	w.audit()
 	w.forge()
+	if w.settings.Strays {
+		w.anyRegion().anyMember().stray()
+	}
 	if w.regions[0].kept != nil {
 		w.regions[0].loseAndRestore()
 	}

@@ -109,8 +109,18 @@ func (w wisher) amount() charter.Amount {
 	return charter.Amount(w.between(1, pick[int64](w.world, 20, 20, 100, 2*opening)))
 }
 
-func (r *region) setCap(source *region, limit charter.Amount) {
-	r.give(charter.Treasury, order.SetCap{Source: source.id, Cap: limit}, r.network.Trustees[:2]...)
+func (r *region) setCap(source *region, limit charter.Amount) *errand {
+	return r.decree(order.SetCap{Source: source.id, Cap: limit})
+}
+
+// liftCap tries again if the trustees change meanwhile.
+func (r *region) liftCap(source *region) {
+	lifting := r.setCap(source, 0)
+	lifting.then = func() {
+		if lifting.answer.Err == ledger.ErrNotEntitled {
+			r.liftCap(source)
+		}
+	}
 }
 
 // someOf returns a random selection of a table's names, never none.

@@ -12,6 +12,7 @@ import (
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/node"
 	"kestrelsound.coop/islandline/internal/store"
+	"kestrelsound.coop/islandline/order"
 )
 
 // A witness is a sixth replica that never fails. It applies each proposal alone,
@@ -24,6 +25,7 @@ type witness struct {
 	seen     uint64
 	accounts []tally
 	errands  map[string]*errand // by proposal
+	rules    *rules
 }
 
 type witnessed struct {
@@ -40,7 +42,7 @@ type tally struct {
 }
 
 func newWitness(r *region, fs vfs.FS) *witness {
-	w := &witness{Replica: r.openReplica(fs, 0, nil), region: r, errands: map[string]*errand{}}
+	w := &witness{Replica: r.openReplica(fs, 0, nil), region: r, errands: map[string]*errand{}, rules: newRules(r)}
 	w.entries = []witnessed{{after: w.Store.Digest()}}
 	return w
 }
@@ -65,7 +67,7 @@ func (w watched) Apply(run consensus.Run) ([]any, error) {
 	}
 	witness.seen = max(witness.seen, run.Index)
 	results, err := w.Replica.Apply(run)
-	if err == nil {
+	if err == nil && !m.astray {
 		m.checkAgreement(witness.entries[witness.upTo(from):witness.upTo(run.Index)], results)
 	}
 	return results, err
@@ -74,7 +76,7 @@ func (w watched) Apply(run consensus.Run) ([]any, error) {
 // checkAgreement compares a run that the node has just applied with the witness's.
 func (m *member) checkAgreement(run []witnessed, results []any) {
 	index := m.boot.Store.Applied().Index
-	if m.boot.Store.Digest() != m.witness.entries[m.witness.upTo(index)-1].after {
+	if m.boot.Store.Digest() != m.witness.digestAt(index) {
 		m.fail("P9: %v differs from the other replicas at entry %d", m, index)
 	}
 	for _, entry := range run {
@@ -96,6 +98,8 @@ func (w *witness) upTo(index uint64) int {
 	return sort.Search(len(w.entries), func(i int) bool { return w.entries[i].Index > index })
 }
 
+func (w *witness) digestAt(index uint64) store.Digest { return w.entries[w.upTo(index)-1].after }
+
 func (w *witness) apply(entry consensus.Entry) {
 	var results []any
 	for _, proposal := range entry.Proposals {
@@ -104,13 +108,32 @@ func (w *witness) apply(entry consensus.Entry) {
 		result, err := w.Apply(consensus.Run{Entries: []consensus.Entry{alone}, Index: entry.Index})
 		w.region.must(err, "the witness")
 		results = append(results, result[0])
-		if e := w.errands[string(proposal)]; e != nil {
-			e.rule(result[0].([]node.Answer)[0], fenced)
-		}
-		w.look(w.followHistory)
+		w.region.checkCharter()
+		w.look(func(view *store.View) {
+			if answers, isOrder := result[0].([]node.Answer); isOrder {
+				w.followOrder(view, proposal, answers[0], fenced)
+			}
+			w.followHistory(view)
+			w.rules.checkCaps(view)
+		})
 		w.region.checkConservation()
 	}
 	w.entries = append(w.entries, witnessed{entry, results, w.Store.Digest()})
+}
+
+func (w *witness) followOrder(view *store.View, proposal []byte, answer node.Answer, fenced bool) {
+	if e := w.errands[string(proposal)]; e != nil {
+		e.rule(answer, fenced)
+	}
+	if answer.Err != nil || answer.Replayed {
+		return
+	}
+	signed, _, err := order.Next(proposal[1:])
+	w.region.must(err, "the witness")
+	w.region.checkTrustees(signed)
+	if answer.Receipt.Refusal == ledger.Accepted {
+		w.rules.followOrder(view, signed)
+	}
 }
 
 func (w *witness) fenced() (up bool) {
@@ -144,6 +167,7 @@ func (w *witness) followHistory(view *store.View) {
 				r.fail("P5, P7: in r%d, line %d of account %d should leave %d, and is %+v", r.id, account.lines, id, account.balance, line)
 			}
 			r.cross(line)
+			w.rules.followLine(view, line)
 		}
 		if view.Balance(id) != account.balance {
 			r.fail("P5: in r%d, account %d holds %d, and its history says %d", r.id, id, view.Balance(id), account.balance)

@@ -1,0 +1,104 @@
+package sim
+
+import (
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/store"
+	"kestrelsound.coop/islandline/order"
+)
+
+// rules is a second opinion on what a region's members and officers have ordered.
+// It learns from accepted orders alone, and holds later orders and lines to them.
+type rules struct {
+	*region
+	revoked        map[heldKey]bool
+	frozen, closed map[charter.AccountID]bool
+	refunded       map[payment]charter.Amount
+	// undo is what to take back if an export returns.
+	undo map[exportID]func()
+	limits
+}
+
+type heldKey struct {
+	account charter.AccountID
+	key     charter.Key
+}
+
+type payment struct {
+	account charter.AccountID
+	line    uint64
+}
+
+func newRules(r *region) *rules {
+	return &rules{
+		region: r, revoked: map[heldKey]bool{}, frozen: map[charter.AccountID]bool{}, closed: map[charter.AccountID]bool{},
+		refunded: map[payment]charter.Amount{}, undo: map[exportID]func(){}, limits: newLimits(),
+	}
+}
+
+// followOrder comes before the lines that the order posted.
+func (r *rules) followOrder(view *store.View, signed *order.Signed) {
+	if r.revoked[heldKey{signed.Account, signed.Signers[0].Key}] {
+		r.fail("r%d takes %+v from a revoked key", r.id, signed.Order)
+	}
+	switch body := signed.Body.(type) {
+	case order.AddKey:
+		delete(r.revoked, heldKey{signed.Account, body.Key})
+	case order.RevokeKey:
+		r.revoked[heldKey{signed.Account, body.Key}] = true
+	case order.Recover:
+		r.followRecovery(view, signed.ID, body)
+	case order.Freeze:
+		r.frozen[body.Account] = body.Frozen
+	case order.Close:
+		r.closed[body.Account] = true
+	case order.Refund:
+		r.followRefund(view, payment{signed.Account, body.Posting}, body.Amount)
+	case order.Standing:
+		r.allowed[purse{signed.Account, body.Region}] = new(body.Cap)
+	case order.EndStanding:
+		r.allowed[purse{signed.Account, body.Region}] = new(charter.Amount)
+	case order.SetCap:
+		r.followCap(view, body)
+	}
+}
+
+func (r *rules) followRecovery(view *store.View, id order.ID, recovery order.Recover) {
+	for which := range devices {
+		key := r.device(recovery.Account, which).Key()
+		r.revoked[heldKey{recovery.Account, key}] = key != recovery.Key
+	}
+	if last := view.Before(recovery.Account, 0, 1); len(last) == 0 || last[0].Kind != ledger.Recovered || last[0].Order != id {
+		r.fail("in r%d, the recovery of account %d is not in its history, which ends %+v", r.id, recovery.Account, last)
+	}
+}
+
+func (r *rules) followRefund(view *store.View, of payment, amount charter.Amount) {
+	r.refunded[of] += amount
+	if original, _ := view.Posting(of.account, of.line); r.refunded[of] > original.Amount {
+		r.fail("r%d has refunded %d of %+v", r.id, r.refunded[of], original)
+	}
+}
+
+func (r *rules) followLine(view *store.View, line ledger.Posting) {
+	switch id := (exportID{r.id, line.Counterparty.Region, line.Index}); {
+	case line.Amount < 0 && r.frozen[line.Account], line.Kind == ledger.Received && r.closed[line.Account]:
+		r.fail("in r%d, a frozen account pays or a closed one is paid: %+v", r.id, line)
+	case line.Kind == ledger.Exported:
+		r.followExport(view, id)
+	case line.Kind == ledger.Returned && r.undo[id] != nil:
+		r.undo[id]()
+	case line.Amount > 0 && line.Kind != ledger.Returned && r.caps[id.destination] != nil:
+		r.caps[id.destination].imported += line.Amount
+	}
+}
+
+func (r *rules) followExport(view *store.View, id exportID) {
+	switch export, _ := view.Export(id.destination, id.index); export.Record.Purpose {
+	case certificate.Refund:
+		r.undo[id] = func() { r.refunded[payment{export.Record.Payer, export.Refunds}] -= export.Record.Amount }
+	case certificate.Grant:
+		r.followGrant(id, export.Record)
+	}
+}
