@@ -264,3 +264,14 @@ func TestASnapshotCutBetweenChunksDoesNotLookWhole(t *testing.T) {
 		t.Fatal("the Machine saw a clean end")
 	}
 }
+
+// A majority hides one disk that is busy flushing, and not five.
+func TestNodesThatApplyTheSameEntriesDoNotAllFlushTogether(t *testing.T) {
+	periods := map[int]bool{}
+	for _, runner := range newFleet(t, 5, nil).runners {
+		periods[runner.core.tuning.FlushBytes] = true
+	}
+	if len(periods) == 1 {
+		t.Errorf("all five flush after the same bytes: %v", periods)
+	}
+}
