@@ -1,6 +1,9 @@
 package drill
 
-import "testing"
+import (
+	"testing"
+	"time"
+)
 
 var floodKeys = []string{"credited", "refused", "duplicates_rejected", "drain_s", "wire_bytes_per_certificate", "signatures_checked"}
 
@@ -9,6 +12,10 @@ func TestFloodKeepsEveryPromiseThoughItsLeaderIsKilledTwice(t *testing.T) {
 	if report.Credited+report.Refused != floodCertificates/100 || report.Refused == 0 {
 		t.Errorf("%d were credited and %d refused", report.Credited, report.Refused)
 	}
+}
+
+func TestFloodKeepsEveryPromiseBesideTwoSlowFollowers(t *testing.T) {
+	rehearse(t, "flood", Options{Scale: 0.01, Slow: 2, Stall: 50 * time.Millisecond}, floodKeys...)
 }
 
 func TestFloodOfSinglesCreditsNoForgery(t *testing.T) {

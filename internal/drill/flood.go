@@ -3,6 +3,7 @@ package drill
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"runtime/debug"
 	"sync/atomic"
@@ -40,6 +41,10 @@ func flood(ctx context.Context, d *Drill) error {
 	if err := f.makeBacklog(ctx); err != nil {
 		return err
 	}
+	relent, err := d.starve(ctx, region)
+	if err != nil {
+		return err
+	}
 	payments := d.Usual(region)
 	payments.Rate = cmp.Or(d.Rate, payments.Rate)
 	defer d.Offer(ctx, payments).Stop()
@@ -50,7 +55,7 @@ func flood(ctx context.Context, d *Drill) error {
 	if d.Failover {
 		group.Go(func() error { return f.failOver(running) })
 	}
-	if err := group.Wait(); err != nil {
+	if err := errors.Join(group.Wait(), relent()); err != nil {
 		return err
 	}
 	return f.report(ctx)

@@ -18,13 +18,17 @@ func steady(ctx context.Context, d *Drill) error {
 	}
 	spec := d.chosen(region)
 	spec.For = d.Lasting(time.Minute)
-	pay := func() {
+	pay := func() error {
+		relent, err := d.starve(ctx, region)
+		if err != nil {
+			return err
+		}
 		d.Sayf("offering %.0f payments a second for %v", spec.Rate, spec.For)
 		d.Offer(ctx, spec).Wait()
+		return relent()
 	}
 	if d.Network != "" {
-		pay()
-		return nil
+		return pay()
 	}
 	_, followers, err := d.Leader(ctx, region)
 	if err != nil {
@@ -34,7 +38,9 @@ func steady(ctx context.Context, d *Drill) error {
 	if err != nil {
 		return err
 	}
-	pay()
+	if err := pay(); err != nil {
+		return err
+	}
 	after, err := d.storedBytes(ctx, followers[0])
 	latency := d.Latency(0, 0)
 	d.Figure("disk_bytes_per_payment", float64(after-before)/float64(max(1, latency.Acknowledged+latency.Refused)))
