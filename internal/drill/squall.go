@@ -88,45 +88,8 @@ func (s *squall) suffer(ctx context.Context, kind string, strike func(*squall, c
 	s.Sayf("%v %s: %s; nodes %v, led by %v", s.fault.From, s.region.Name, kind, places(s.nodes), place(leader))
 	err = strike(s, ctx)
 	s.Net.HealNodesOf(s.region)
-	err = errors.Join(err, s.revive(ctx, s.region.Nodes...))
+	err = errors.Join(err, s.recover(ctx))
 	s.EndFault(s.fault)
-	return err
-}
-
-// recover brings back nodes that stopped between faults, which only one may.
-func (s *squall) recover(ctx context.Context) error {
-	for _, node := range s.region.Nodes {
-		s.noteCrash(node)
-	}
-	return s.revive(ctx, s.region.Nodes...)
-}
-
-func (s *squall) noteCrash(node *localnet.Node) {
-	if !node.Running() && (node != s.brittle || !s.corrupted) {
-		s.Record.AddIncident(fmt.Sprintf("%v had stopped by %v, with a sound disk:\n%s", node, record.Now(), node.LogTail()))
-	}
-}
-
-// revive plays the supervisor, which starts a node again when it stops on finding
-// its disk corrupt. The node must then heal with no other help.
-func (s *squall) revive(ctx context.Context, nodes ...*localnet.Node) error {
-	const restarts = 5
-	err := s.Revive(ctx, nodes...)
-	for range restarts {
-		if err != nil && s.corrupted && !s.brittle.Running() {
-			err = s.Revive(ctx, nodes...)
-		}
-	}
-	return err
-}
-
-// stop kills nodes, having first made sure that they had not died unprovoked.
-func (s *squall) stop(nodes ...*localnet.Node) (err error) {
-	for _, node := range nodes {
-		if s.noteCrash(node); node.Running() {
-			err = errors.Join(err, node.Kill())
-		}
-	}
 	return err
 }
 
@@ -147,7 +110,7 @@ func (s *squall) pay(ctx context.Context, via record.Node) record.Order {
 func (s *squall) mustPay(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	if o := s.pay(ctx, record.AnyNode); !o.Answer.Decided() && (!s.corrupted || s.brittle.Running()) {
+	if o := s.pay(ctx, record.AnyNode); !o.Answer.Decided() && !s.foundDamage(s.brittle) {
 		return fmt.Errorf("the region did not resume unaided: %v", &o)
 	}
 	return nil

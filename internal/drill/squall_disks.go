@@ -56,17 +56,13 @@ func (s *squall) fillDisk(ctx context.Context) error {
 	node := s.nodes[0]
 	pid := node.PID()
 	if pid == 0 {
-		s.noteCrash(node)
-		return nil // To the kernel, zero would mean the drill itself.
+		return s.stop(node) // To the kernel, zero would mean the drill itself.
 	}
 	if err := unix.Prlimit(pid, unix.RLIMIT_FSIZE, &unix.Rlimit{}, nil); err != nil {
 		return err
 	}
 	s.wait(ctx, time.Second, 3*time.Second)
-	if node.Running() {
-		return node.Kill()
-	}
-	return nil
+	return node.Kill()
 }
 
 // corruptDisk flips bits in some of a stopped node's files.

@@ -18,7 +18,10 @@ func (s *squall) kill(ctx context.Context) error {
 	return s.stop(s.minority()...)
 }
 
-func (s *squall) restart(context.Context) error { return s.nodes[0].Stop() }
+func (s *squall) restart(context.Context) error {
+	s.noteCrash(s.nodes[0])
+	return s.nodes[0].Stop()
+}
 
 // pause wakes a deposed leader with requests already waiting in its sockets.
 func (s *squall) pause(ctx context.Context) (err error) {

@@ -42,6 +42,9 @@ type process struct {
 	*os.Process
 	exited chan struct{}
 	exit   error // set before exited is closed
+	// dismissed is set once it has been told to end, even if it already had.
+	dismissed atomic.Bool
+	logStart  int64
 }
 
 func (p *process) running() bool {
@@ -54,6 +57,14 @@ func (p *process) running() bool {
 	default:
 		return true
 	}
+}
+
+// dismiss reports whether there is still a process to end.
+func (p *process) dismiss() bool {
+	if p != nil {
+		p.dismissed.Store(true)
+	}
+	return p.running()
 }
 
 func (n *Node) String() string { return fmt.Sprintf("%s node %d", n.Region.Name, n.ID) }
@@ -99,6 +110,10 @@ func (n *Node) Start() error {
 		return err
 	}
 	defer log.Close()
+	logStart, err := log.Seek(0, io.SeekEnd)
+	if err != nil {
+		return err
+	}
 	cmd := exec.Command(n.Region.network.Binary, "node", "--home", n.Home)
 	cmd.Stdout, cmd.Stderr, cmd.Env = log, log, append(os.Environ(), n.Env...)
 	started := make(chan error)
@@ -108,7 +123,7 @@ func (n *Node) Start() error {
 			started <- fmt.Errorf("starting %s: %w", n, err)
 			return
 		}
-		p := &process{Process: cmd.Process, exited: make(chan struct{})}
+		p := &process{Process: cmd.Process, exited: make(chan struct{}), logStart: logStart}
 		n.process.Store(p)
 		close(started)
 		p.exit = cmd.Wait()
@@ -131,14 +146,24 @@ func (n *Node) WaitReady(ctx context.Context) error {
 	})
 }
 
-// LogTail returns the last of the node's output.
+// Died reports whether the process ended by itself, and nobody has since asked
+// it to by Stop or Kill.
+func (n *Node) Died() bool {
+	p := n.process.Load()
+	return p != nil && !p.running() && !p.dismissed.Load()
+}
+
+// LogTail returns the last of the output of the node's latest run.
 func (n *Node) LogTail() string {
 	log, err := os.Open(n.LogFile())
 	if err != nil {
 		return ""
 	}
 	defer log.Close()
-	log.Seek(-3000, io.SeekEnd) // A shorter log is read from its start.
+	from, _ := log.Seek(-3000, io.SeekEnd) // A shorter log is read from its start.
+	if p := n.process.Load(); p != nil && p.logStart > from {
+		log.Seek(p.logStart, io.SeekStart)
+	}
 	tail, _ := io.ReadAll(log)
 	return string(tail)
 }
@@ -146,7 +171,7 @@ func (n *Node) LogTail() string {
 // Stop asks the process to end, and waits. If it has to be killed, that is an error.
 func (n *Node) Stop() error {
 	p := n.process.Load()
-	if !p.running() {
+	if !p.dismiss() {
 		return nil
 	}
 	p.Signal(syscall.SIGTERM)
@@ -162,7 +187,7 @@ func (n *Node) Stop() error {
 // Kill ends the process without warning, and waits.
 func (n *Node) Kill() error {
 	p := n.process.Load()
-	if !p.running() {
+	if !p.dismiss() {
 		return nil
 	}
 	if err := p.Kill(); err != nil && !errors.Is(err, os.ErrProcessDone) {
