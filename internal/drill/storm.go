@@ -14,7 +14,6 @@ import (
 	"kestrelsound.coop/islandline/internal/drill/load"
 	"kestrelsound.coop/islandline/internal/drill/record"
 	"kestrelsound.coop/islandline/internal/localnet"
-	"kestrelsound.coop/islandline/order"
 )
 
 const (
@@ -55,7 +54,7 @@ func storm(ctx context.Context, d *Drill) error {
 		// once, so only what comes the other way is capped.
 		next := (i + 1) % len(towns)
 		errands.Go(func() { towns[i].Run(unhurried, lasting, towns[next]) })
-		weather.Go(func() error { return d.capInflow(ctx, region, d.Net.Regions[next], end) })
+		weather.Go(func() error { return d.capInflow(unhurried, region, towns[next], end) })
 	}
 	weather.Go(func() error { return d.breakLinks(ctx, end) })
 	err = weather.Wait()
@@ -128,23 +127,27 @@ func (d *Drill) breakLinks(ctx context.Context, end time.Time) error {
 }
 
 // capInflow has the trustees hold back another region's exports and let them go,
-// again and again, so that some are cancelled or grow late while they wait.
-func (d *Drill) capInflow(ctx context.Context, region, source *localnet.Region, end time.Time) error {
-	random, trustees := d.Rand("caps of "+region.Name), d.Net.Trustees
-	set := func(body order.SetCap) error {
-		ctx, cancel := context.WithTimeout(ctx, patience)
-		defer cancel()
-		_, err := region.Client().As(trustees[0]).Send(ctx, charter.Treasury, order.NewID(), body, trustees[1])
-		return err
-	}
-	for Sleep(ctx, min(between(random, 5*time.Second, 20*time.Second), time.Until(end))) && time.Now().Before(end) {
+// again and again, so that some are cancelled or grow late while they wait. In
+// each pause an errand sets a cap of its own, which only its export exceeds.
+func (d *Drill) capInflow(ctx context.Context, region *localnet.Region, source *errand.Town, end time.Time) error {
+	random := d.Rand("caps of " + region.Name)
+	var oneCap sync.Mutex
+	var errands sync.WaitGroup
+	defer errands.Wait()
+	for {
+		errands.Go(func() { source.WaitUnderACap(ctx, region, &oneCap) })
+		if !Sleep(ctx, min(between(random, 5*time.Second, 20*time.Second), time.Until(end))) || time.Now().After(end) {
+			return nil
+		}
+		oneCap.Lock()
 		fault := record.Fault{Kind: "cap", Region: region.ID, From: record.Now()}
-		err := set(order.SetCap{Source: source.ID, Cap: 1})
+		err := region.Cap(ctx, source.Home(), 1)
 		Sleep(ctx, between(random, 2*time.Second, 8*time.Second))
-		if err := errors.Join(err, set(order.SetCap{Source: source.ID})); err != nil {
+		err = errors.Join(err, region.Cap(ctx, source.Home(), 0))
+		oneCap.Unlock()
+		if err != nil {
 			return fmt.Errorf("capping %s: %w", region.Name, err)
 		}
 		d.EndFault(fault)
 	}
-	return nil
 }

@@ -97,6 +97,13 @@ func (r *Region) Issue(ctx context.Context, amount charter.Amount) error {
 	}
 }
 
+// Cap has the trustees bound the inflow from a source, or with 0 lift the bound.
+func (r *Region) Cap(ctx context.Context, source *Region, bound charter.Amount) error {
+	trustees := r.network.Trustees
+	_, err := r.client.As(trustees[0]).Send(ctx, charter.Treasury, order.NewID(), order.SetCap{Source: source.ID, Cap: bound}, trustees[1])
+	return err
+}
+
 // Populate opens an account for each key, with consecutive numbers from first,
 // and issues and pays each a balance. Nobody else may open accounts meanwhile.
 func (r *Region) Populate(ctx context.Context, keys []charter.Key, balance charter.Amount) (first charter.AccountID, err error) {

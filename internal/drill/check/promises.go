@@ -38,6 +38,7 @@ const (
 	Purses
 	Allowances
 	Certificates
+	Caps
 	Evidence
 	promiseCount
 )
@@ -69,6 +70,7 @@ var promises = [promiseCount]struct{ name, text string }{
 	Purses:       {"purses", "A purse is spendable away or at home, never both"},
 	Allowances:   {"allowances", "An allowance tops up once for each request, and never beyond its cap"},
 	Certificates: {"certificates", "A certificate verifies alone, and anyone may hand it in, to be credited once"},
+	Caps:         {"caps", "An export over the cap on inflow waits, and is credited once when the cap is lifted"},
 	Evidence:     {"evidence", "The record is complete enough to judge"},
 }
 

@@ -1,5 +1,5 @@
 // Package errand tries the promises that go beyond plain payments: payrolls,
-// refunds, keys, accounts, purses, allowances and certificates.
+// refunds, keys, accounts, purses, allowances, certificates and caps.
 //
 // An errand is a short story on accounts that nobody else uses. However its calls
 // race, are retried or fail over, each of its steps has one right result. The
@@ -69,6 +69,9 @@ func Open(ctx context.Context, network *localnet.Network, home *localnet.Region,
 	}
 	return t, err
 }
+
+// Home returns the town's region.
+func (t *Town) Home() *localnet.Region { return t.home }
 
 // Run spreads the errands over a time, and returns when all have ended. They end
 // only if the network heals, so ctx should have a deadline.

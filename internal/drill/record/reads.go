@@ -108,4 +108,5 @@ const (
 	Allowances
 	Certificates
 	Accounts
+	Caps
 )

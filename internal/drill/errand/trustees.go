@@ -1,0 +1,95 @@
+package errand
+
+import (
+	"context"
+	"sync"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/drill/record"
+	"kestrelsound.coop/islandline/internal/localnet"
+)
+
+// The stories here need an act of the trustees, so the storm says when they begin.
+
+// A remittance is one export between two accounts that were opened for it.
+type remittance struct {
+	*errand
+	payer, payee member
+	amount       charter.Amount
+	export       client.ExportID
+	certificate  []byte
+}
+
+func (t *Town) prepare(ctx context.Context, topic record.Topic, away *localnet.Region, amount charter.Amount) (r *remittance, ready bool) {
+	r = &remittance{errand: &errand{Town: t, ctx: ctx, topic: topic, away: away}, amount: amount}
+	open := func(region *localnet.Region, balance charter.Amount) (m member, err error) {
+		m = member{region: region, secret: charter.NewSecret()}
+		m.account, err = region.Populate(ctx, []charter.Key{m.secret.Key()}, balance)
+		return m, err
+	}
+	var err error
+	if r.payer, err = open(t.home, amount); err == nil {
+		r.payee, err = open(away, 0)
+	}
+	r.cast = []member{r.payer, r.payee}
+	return r, r.expect("opening two accounts", err, nil)
+}
+
+// remit makes the export, and fetches its certificate.
+func (r *remittance) remit() bool {
+	receipt, answer := r.send(r.payer, pay(r.payee, r.amount))
+	if !r.expect("an export", answer, applied) {
+		return false
+	}
+	var err error
+	r.export = *receipt.Export
+	r.certificate, err = r.payer.client().Certificate(r.ctx, r.payer.account, r.export)
+	return r.expect("fetching its certificate", err, nil)
+}
+
+func (r *remittance) state() string {
+	export, _ := r.payer.client().Export(r.ctx, r.payer.account, r.export)
+	return export.State
+}
+
+// endsCreditedOnce waits for the source to hear, and hands the certificate in again.
+func (r *remittance) endsCreditedOnce() {
+	r.await("the source hears of the credit", func() bool { return r.state() == client.ExportImported })
+	delivery, err := r.handIn(r.away, r.certificate)
+	r.expect("handing it in once more", []any{delivery, err}, []any{client.Delivery{Duplicates: 1}, nil})
+	r.expect("balances", r.balances(r.payer, r.payee), []charter.Amount{0, r.amount})
+	payee, _ := r.account(r.payee)
+	r.expect("lines in the payee's history", payee.Seq, 1)
+}
+
+// WaitUnderACap sends more than a cap allows. The cap is so high that other trade
+// neither meets it nor makes room under it. Whoever else caps the same inflow must
+// hold oneCap meanwhile.
+func (t *Town) WaitUnderACap(ctx context.Context, away *localnet.Region, oneCap sync.Locker) {
+	const bound = 1e11
+	r, ready := t.prepare(ctx, record.Caps, away, 2*bound)
+	if !ready {
+		return
+	}
+	oneCap.Lock()
+	held := r.expect("setting a cap", away.Cap(ctx, t.home, bound), nil) && r.remit() && r.isHeld() && r.isHeld()
+	lifted := r.expect("lifting the cap", away.Cap(ctx, t.home, 0), nil)
+	oneCap.Unlock()
+	if held && lifted {
+		r.endsCreditedOnce()
+	}
+}
+
+// isHeld hands the certificate in, which a link or a drive may have brought already.
+func (r *remittance) isHeld() bool {
+	delivery, err := r.handIn(r.away, r.certificate)
+	return r.expect("handing it in over the cap", err, nil) &&
+		r.expect("credited, refused, and held or already there", []uint64{delivery.Imported, delivery.Refused, delivery.Held + delivery.Duplicates}, []int{0, 0, 1}) &&
+		r.expect("balances while it waits", r.balances(r.payer, r.payee), []int{0, 0}) &&
+		r.expect("its state while it waits", r.state(), client.ExportPending)
+}
+
+func (e *errand) handIn(region *localnet.Region, raw []byte) (client.Delivery, error) {
+	return region.Client().HandIn(e.ctx, raw)
+}
