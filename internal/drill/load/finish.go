@@ -48,37 +48,40 @@ func (c *Crowd) ReadBack(ctx context.Context, random *rand.Rand, maxLines uint64
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	width := readersEach * len(c.regions)
-	try := func(read func(via record.Node) error, via record.Node) {
-		if ctx.Err() == nil && read(via) != nil {
-			if err := read(record.AnyNode); err != nil {
-				cancel(err)
-			}
+	roll := rollCall{ready: c.ready}
+	try := func(region charter.RegionID, via record.Node, read reading) {
+		if err := roll.read(ctx, region, via, read); err != nil {
+			cancel(err)
 		}
 	}
 	finals := c.finalReads(random)
 	inParallel(width, len(finals), func(i int) {
-		try(func(via record.Node) (err error) {
+		try(finals[i].Account.Region, finals[i].Via, func(ctx context.Context, via record.Node) (err error) {
 			finals[i], err = c.readAccount(ctx, record.AccountRead{Account: finals[i].Account, Call: record.Call{Via: via}, Final: true})
 			return err
-		}, finals[i].Via)
+		})
 	})
 	exports := c.exports()
 	inParallel(width, len(exports), func(i int) {
-		try(func(via record.Node) error {
+		try(exports[i].Payer.Region, inTurn(i), func(ctx context.Context, via record.Node) error {
 			_, err := c.readExport(ctx, exports[i].Payer, record.ExportRead{ID: exports[i].Export, Call: record.Call{Via: via}, Final: true})
 			return err
-		}, inTurn(i))
+		})
 	})
 	pages := c.pagesOf(finals, maxLines)
 	inParallel(width/2, len(pages), func(i int) {
-		try(func(via record.Node) error {
+		try(pages[i].Account.Region, inTurn(i), func(ctx context.Context, via record.Node) error {
 			pages[i].Via = via
 			_, err := c.ReadPage(ctx, pages[i])
 			return err
-		}, inTurn(i))
+		})
 	})
 	c.finishFeeds(ctx, finals)
 	return context.Cause(ctx)
+}
+
+func (c *Crowd) ready(ctx context.Context, region charter.RegionID, node record.Node) error {
+	return c.regions[region].client.Pin(int(node) - 1).Ready(ctx)
 }
 
 func inTurn(i int) record.Node { return record.Node(1 + i%charter.RegionSize) }
