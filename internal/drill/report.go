@@ -85,7 +85,8 @@ func Judge(r *record.Record, span measure.Span) *Report {
 		Figure{"payments_per_s", l.PerSecond()},
 		Figure{"p50_ms", l.P50}, Figure{"p99_ms", l.P99}, Figure{"p999_ms", l.P999},
 		Figure{"worst_window_p99_ms", l.WorstWindowP99}, Figure{"longest_gap_ms", l.LongestGap},
-		Figure{"load_lag_p99_ms", l.LagP99}, Figure{"peak_rss_mib", 0},
+		Figure{"load_lag_p99_ms", l.LagP99}, Figure{"load_late", l.Late}, Figure{"load_unsent", l.Unsent},
+		Figure{"load_starved", l.Starved()}, Figure{"peak_rss_mib", 0},
 	)
 	if len(l.Regions) > 1 {
 		figures.set(Figure{"regions", len(l.Regions)}, Figure{"worst_region_p99_ms", l.Regions[report.worstFirst()[0]].P99})
@@ -169,6 +170,10 @@ func (r *Report) WriteText(w io.Writer) error {
 			figure.Value = "never answered"
 		}
 		fmt.Fprintf(table, "%s\t%v\n", figure.Key, figure.Value)
+	}
+	if l := r.Latency; l.Starved() {
+		fmt.Fprintf(table, "\nSTARVED: the drill offered less load than it should have, so this run proves less. Of %d payments,\n"+
+			"it never sent %d, and came to %d more than %v late. Give it more cores, or lower --scale.\n", l.Due, l.Unsent, l.Late, record.MaxLateness)
 	}
 	return table.Flush()
 }

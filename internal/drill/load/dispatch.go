@@ -16,11 +16,12 @@ const (
 	// can feed on itself. So only this many may wait in the Go client, and a
 	// payment beyond that is recorded as never answered.
 	maxInFlight = 20_000
-	// A drill that is later than this would delay the nodes' heartbeats as much.
-	maxLateness = 100 * time.Millisecond
 )
 
 func (r *Run) dispatch(ctx context.Context, m *move) {
+	if record.Now().Sub(r.Start.Add(m.at)) > record.MaxLateness {
+		m.pace = record.Late
+	}
 	switch {
 	case r.spec.Batch > 1 && m.act <= retry:
 		if r.batch = append(r.batch, m); len(r.batch) == r.spec.Batch {
@@ -37,9 +38,10 @@ func (r *Run) dispatch(ctx context.Context, m *move) {
 	}
 }
 
-// launch makes a move through the Go client.
+// launch makes a move through the Go client. A drill that carries the nodes'
+// wires sends nothing late, since it is delaying their heartbeats as much.
 func (r *Run) launch(ctx context.Context, m *move) {
-	if r.inFlight.Load() >= maxInFlight || r.turns != nil && record.Now().Sub(r.Start.Add(m.at)) > maxLateness {
+	if r.inFlight.Load() >= maxInFlight || r.turns != nil && m.pace == record.Late {
 		r.drop(m)
 		return
 	}
@@ -58,7 +60,7 @@ func (r *Run) launch(ctx context.Context, m *move) {
 func (r *Run) drop(m *move) {
 	if m.act <= retry {
 		unsent := r.orderOf(m)
-		unsent.Sent, unsent.Done, unsent.Answer = unsent.Due, record.Now(), record.Busy
+		unsent.Sent, unsent.Done, unsent.Answer, unsent.Pace = unsent.Due, record.Now(), record.Busy, record.Unsent
 		r.crowd.recorder.AddOrder(unsent)
 		r.dropped.Add(1)
 	}
@@ -93,7 +95,10 @@ func (r *Run) patient(ctx context.Context, brief bool) (context.Context, context
 }
 
 func (r *Run) orderOf(m *move) record.Order {
-	return record.Order{Content: m.content, Call: record.Call{Due: r.Start.Add(m.at)}, Timed: !r.spec.Untimed && m.act != forge, Retry: m.act == retry || r.spec.Again}
+	return record.Order{
+		Content: m.content, Call: record.Call{Due: r.Start.Add(m.at)}, Pace: m.pace,
+		Timed: !r.spec.Untimed && m.act != forge, Retry: m.act == retry || r.spec.Again,
+	}
 }
 
 // play makes one move. A read that goes unanswered shows nothing, and is dropped.

@@ -60,6 +60,7 @@ type move struct {
 	signature charter.Signature
 	act       act
 	via       record.Node
+	pace      record.Pace
 }
 
 type act uint8

@@ -43,8 +43,10 @@ type Latency struct {
 	// LongestGap is the longest that a region owed a decision and made none.
 	LongestGap time.Duration
 	// LagP99 is how late the drill itself sent. It is part of every latency.
-	LagP99  time.Duration
-	Seconds []Second
+	LagP99 time.Duration
+	// Of all that were Due, the drill came Late to some, and left some Unsent.
+	Due, Late, Unsent int
+	Seconds           []Second
 	// Regions describes each region alone.
 	Regions map[charter.RegionID]Latency
 }
@@ -62,6 +64,10 @@ func (l Latency) PerSecond() float64 {
 	}
 	return float64(l.Acknowledged+l.Refused) / l.Last.Sub(l.First).Seconds()
 }
+
+// Starved reports whether the drill failed its own schedule for more than one
+// payment in a hundred, and so offered less load than it was meant to.
+func (l Latency) Starved() bool { return 100*(l.Late+l.Unsent) > l.Due }
 
 // Of returns how long an order took, from when it was due to its answer.
 func Of(o *record.Order) time.Duration {
@@ -110,6 +116,12 @@ func describe(orders []*record.Order) (l Latency) {
 func (l *Latency) count(o *record.Order) {
 	if l.First == 0 || o.Due < l.First {
 		l.First = o.Due
+	}
+	switch l.Due++; o.Pace {
+	case record.Late:
+		l.Late++
+	case record.Unsent:
+		l.Unsent++
 	}
 	switch {
 	case Of(o) == Never:

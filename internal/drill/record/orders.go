@@ -2,6 +2,7 @@ package record
 
 import (
 	"fmt"
+	"time"
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/order"
@@ -38,7 +39,22 @@ type Order struct {
 	Timed bool
 	// Retry marks an order that the load sent again on purpose.
 	Retry bool
+	Pace  Pace
 }
+
+// A Pace says whether the drill kept to its own schedule for a payment.
+type Pace uint8
+
+const (
+	OnTime Pace = iota
+	// Late means that the drill itself came to it more than MaxLateness after it was due.
+	Late
+	// Unsent means that the drill gave it up. Its answer is Busy: nothing happened.
+	Unsent
+)
+
+// MaxLateness is how far behind a drill may fall before it counts as starved.
+const MaxLateness = 100 * time.Millisecond
 
 func (o *Order) String() string { return fmt.Sprintf("%v %v: %v", o.Content, o.Call, o.Reply) }
 
