@@ -14,6 +14,9 @@ type Amendment struct {
 	Reason  string    `json:"reason,omitempty"`
 	// Region replaces the entry with the same id, or adds a region.
 	Region *Region `json:"region,omitempty"`
+	// Fence is the number of the fence that a restored region is behind, if this
+	// raises its generation on that account.
+	Fence Time `json:"fence,omitempty"`
 	// Trustees replaces the trustees. The outgoing ones sign.
 	Trustees *Trustees `json:"trustees,omitempty"`
 }
@@ -64,6 +67,8 @@ func (c *Charter) Preview(amendment Amendment) (*Charter, error) {
 		return nil, ErrAlreadyAmended
 	case amendment.Number > c.Number+1:
 		return nil, fmt.Errorf("%w: this is number %d and the next is %d", ErrAmendmentEarly, amendment.Number, c.Number+1)
+	case amendment.Fence != 0 && !c.restartedBy(amendment):
+		return nil, errors.New("an amendment that names a fence must raise a region's generation")
 	}
 	amended := *c
 	amended.Number = amendment.Number
@@ -80,6 +85,11 @@ func (c *Charter) Preview(amendment Amendment) (*Charter, error) {
 		return nil, err
 	}
 	return &amended, nil
+}
+
+func (c *Charter) restartedBy(amendment Amendment) bool {
+	next := amendment.Region
+	return next != nil && c.Region(next.ID) != nil && next.Generation > c.Region(next.ID).Generation
 }
 
 func (c *Charter) setRegion(next Region) error {

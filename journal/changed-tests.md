@@ -86,3 +86,6 @@ The check read the changes and ran nothing. What it found is still to be done.
 | "Fenced" is not the last word | The test was wrong. Nearly as strict: it accepts any second answer, and reads the fence when the answer is heard, not at its entry |
 | Caps keep off the errands | The test was wrong. No errand's certificate now meets a cap; a story of "held, then credited once" is missing |
 | The supervisor stays | The test was wrong. Slightly less strict: it excuses any death of the damaged node, and should demand that its log show corruption |
+
+**A founder restored from the wrong file is now shut out** (`oldbackup.txtar`). It used to join and raise `replicas_differ`, which the
+script waited for; it now waits for `restored_apart`. `node.TestAReplicaThatDiffersRaisesAnAlarmUntilItIsEmptied` takes over the first alarm.

@@ -71,5 +71,5 @@ trading, and demands that one amendment and one reconciliation settle everything
   [cancel](cancellation.md#cost), a backlog of 500,000 would have stopped an innocent region's payments for some 14 s. It now
   asks about 256 to an entry. Found by reading.
 - A backup forgets that a reconciliation was used, so an old one could have lifted a later fence. It now names the fence by
-  its time. But five nodes restore apart and have no common time, so the fence is dated by the log, at the amendment.
+  its time. But five nodes restore apart and have no common time, so the fence is dated by the log.
 - Closing a generation drops control records in flight, and one may be a revocation. Keys and terms are sent again.

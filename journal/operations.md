@@ -50,7 +50,7 @@ Dates in flags are never relative, since `--deliver-by 3d` would make each retry
   the log.
 - Found while writing the procedure: five nodes restore a backup apart, so the fence was given the time zero, and a reconciliation that "names its
   fence" named every fence. After a second restore of the same backup, the first reconciliation would have
-  lifted it. The fence now takes its time from the log entry that restarts the streams.
+  lifted it. The fence now takes its time from the new log.
 - A node that is not restarted between `rotate` and the amendment would stop signing in silence. It now raises
   `key_missing`.
 - A restored region began a new log at index 1, over books that no log explained. A node emptied afterwards

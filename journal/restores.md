@@ -19,3 +19,17 @@ payments meant for another, and with their first load took over that member's tr
 The lost history opened accounts only in generations that are now closed, and a fenced region opens none. Slots stay dense,
 and whether a number exists is one comparison with its generation's range of slots, which reads no account. The price is
 longer addresses after a restart, at most ten million accounts to a region, and no new ones after its 429th generation.
+
+## One restart for each restore
+
+A region restored twice from one backup was given the first restore's amendment again, by its own homes, and took that for
+its restart. It would then have reused that generation's indexes and account numbers. Asking for a generation above the homes'
+charters would have trusted files that are restored too. So the fence is numbered first, by the new log, and only an amendment
+that names the number counts. That one was signed after the restore, and amendments have a single order.
+
+## The same founders
+
+Founders restore apart and begin at the same index, so consensus cannot see that their books or their voters differ. Different
+books raised an alarm after the fact; different voters raised none. No command can check, as the other four are stopped. So each
+founder states its origin when it connects (the backup's entry and digest, and the five nodes), and one that has yet to follow the
+new log speaks only to its like. That also keeps two restored nodes from overwriting three that were never lost.

@@ -37,7 +37,7 @@ var (
 		order.Close{Account: 4},
 		order.Issue{Number: 1, Amount: 2},
 		order.SetCap{Source: 2, Cap: 3},
-		order.Reconcile{FencedAt: 5, Generation: 1, Loss: -7, Corrections: []order.Correction{{Account: 2, Amount: -3}}, Reason: "flood"},
+		order.Reconcile{Fence: 5, Loss: -7, Corrections: []order.Correction{{Account: 2, Amount: -3}}, Reason: "flood"},
 	}
 )
 

@@ -1,8 +1,6 @@
 package order
 
 import (
-	"encoding/binary"
-
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/wire"
 )
@@ -32,10 +30,8 @@ func readSetCap(r *wire.Reader) Body     { return SetCap{Source: readRegion(r), 
 // Reconcile books what the trustees found after a restore or a fork, and lifts
 // the region's fence. A quorum of trustees signs.
 type Reconcile struct {
-	// To lift a fence, FencedAt is when it went up, and Generation is the
-	// region's, which an amendment must have raised since. Otherwise both are zero.
-	FencedAt   charter.Time
-	Generation uint32
+	// Fence is the number of the fence to lift, or zero if there is none.
+	Fence charter.Time
 	// Loss is supply that is gone for good, or if negative, that is held twice.
 	Loss        charter.Amount
 	Corrections []Correction
@@ -52,7 +48,7 @@ type Correction struct {
 func (Reconcile) Kind() Kind { return KindReconcile }
 
 func (c Reconcile) append(to []byte) []byte {
-	to = appendNumber(binary.BigEndian.AppendUint32(appendNumber(to, c.FencedAt), c.Generation), c.Loss)
+	to = appendNumber(appendNumber(to, c.Fence), c.Loss)
 	to = appendList(to, c.Corrections, func(to []byte, correction Correction) []byte {
 		return appendNumber(appendAccount(to, correction.Account), correction.Amount)
 	})
@@ -60,7 +56,7 @@ func (c Reconcile) append(to []byte) []byte {
 }
 
 func readReconcile(r *wire.Reader) Body {
-	c := Reconcile{FencedAt: readTime(r), Generation: r.Uint32(), Loss: readChange(r)}
+	c := Reconcile{Fence: readTime(r), Loss: readChange(r)}
 	for range r.Count(MaxList) {
 		c.Corrections = append(c.Corrections, Correction{readAccount(r), readChange(r)})
 	}

@@ -43,7 +43,7 @@ func (s *Server) publicStatus(c consensus.Status) client.Status {
 	// A store that has stopped raises an alarm of its own.
 	s.node.Glance(func(view ledger.View) error {
 		if fence := view.Totals().Fence; fence.Up {
-			status.Fenced = fence.Why
+			status.Fenced = "the whole region was restored from " + fence.Origin
 		}
 		return nil
 	})

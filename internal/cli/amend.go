@@ -8,18 +8,19 @@ import (
 )
 
 type amendCommand struct {
-	From    string     `arg:"" name:"directory" help:"A region's directory in the roll, as the region should now be. With --quorum, the roll itself; with --restart, just the region's name."`
-	Reason  string     `required:"" help:"Kept in the charter for ever."`
-	Quorum  int        `xor:"what" help:"Replace the trustees with those in the roll, of whom so many decide."`
-	Restart bool       `xor:"what" help:"Begin the region's streams afresh, after a restore or a fork."`
-	Draft   draftFlags `embed:""`
+	From    string       `arg:"" name:"directory" help:"A region's directory in the roll, as the region should now be. With --quorum, the roll itself; with --restart, just the region's name."`
+	Reason  string       `required:"" help:"Kept in the charter for ever."`
+	Quorum  int          `xor:"what" help:"Replace the trustees with those in the roll, of whom so many decide."`
+	Restart bool         `xor:"what" help:"Begin the region's streams afresh, after a restore or a fork."`
+	Fence   charter.Time `placeholder:"NUMBER" help:"With --restart after a restore: the fence's number, which status shows."`
+	Draft   draftFlags   `embed:""`
 }
 
 func (c amendCommand) Run(s *session) (err error) {
 	if err := s.readCharter(); err != nil {
 		return err
 	}
-	amendment := charter.Amendment{Network: s.charter.Network, Number: s.charter.Number + 1, Reason: c.Reason}
+	amendment := charter.Amendment{Network: s.charter.Network, Number: s.charter.Number + 1, Reason: c.Reason, Fence: c.Fence}
 	switch entry := s.entryFor(filepath.Base(c.From)); {
 	case c.Quorum != 0:
 		amendment.Trustees = new(charter.Trustees)

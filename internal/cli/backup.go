@@ -118,7 +118,7 @@ func (s *session) restoreRegion(h *home.Home, config node.Config, backup io.Read
 		return fmt.Errorf("nothing was restored: %w", err)
 	}
 	return s.report(fields{"restored": config.DataDir, "fenced": true, "founders": founders},
-		"Restored, as one of nodes %v. Restore the other four before starting any: each must name the same five.\n"+
+		"Restored, as one of nodes %v. Restore the other four from the same file: it speaks only to those that name the same five.\n"+
 			"The region stays read-only until the trustees reconcile it.", founders)
 }
 

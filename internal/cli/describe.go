@@ -60,6 +60,9 @@ func describeAmendment(before *charter.Charter, amendment charter.Amendment) str
 		}
 		describeRegion(&p, held, next)
 	}
+	if amendment.Fence != 0 {
+		p.line("It is for the restore behind fence %d, of %s, and for no other.", amendment.Fence, when(amendment.Fence))
+	}
 	return strings.TrimSuffix(p.String(), "\n")
 }
 

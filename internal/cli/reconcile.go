@@ -21,14 +21,7 @@ func (c reconcileCommand) Run(s *session) error {
 	if err != nil {
 		return err
 	}
-	reconcile := order.Reconcile{Reason: c.Reason}
-	if c.Fence != 0 {
-		if region.Generation == 0 {
-			return usagef("the streams of %s must begin afresh before its fence is lifted", region.Name).
-				hinting(`draft, sign and submit "islandline amend %s --restart" first`, region.Name)
-		}
-		reconcile.FencedAt, reconcile.Generation = c.Fence, region.Generation
-	}
+	reconcile := order.Reconcile{Fence: c.Fence, Reason: c.Reason}
 	if reconcile.Loss, err = s.parseChange(c.Loss); err != nil {
 		return err
 	}
@@ -72,8 +65,8 @@ func (s *session) parseChange(text string) (charter.Amount, error) {
 func (s *session) describeReconcile(region charter.RegionID, reconcile order.Reconcile) string {
 	var p page
 	p.line("Reconcile %s: %q", s.regionName(region), reconcile.Reason)
-	if reconcile.FencedAt != 0 {
-		p.line("  Lift fence %d, of %s, in generation %d.", reconcile.FencedAt, when(reconcile.FencedAt), reconcile.Generation)
+	if reconcile.Fence != 0 {
+		p.line("  Lift fence %d, of %s.", reconcile.Fence, when(reconcile.Fence))
 	}
 	for _, correction := range reconcile.Corrections {
 		address := s.charter.FormatAddress(charter.Address{Region: region, Account: correction.Account})

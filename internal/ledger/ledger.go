@@ -10,7 +10,7 @@
 //	ApplyNotice    an amendment, a handover or a statement
 //	MakeStatement  this region's own statement
 //	Release        the next step of work that was too long for one entry
-//	Fence          the mark of a restore from backup
+//	PutUpFence     the mark of a restore from backup
 //
 // Balances and keys are in memory. All that grows with history is behind
 // [Books], and a [View] answers questions from a picture of them.
@@ -81,12 +81,12 @@ type summary struct {
 
 func (s *summary) code(c *coder) {
 	number(c, &s.Region)
-	number(c, &s.Accounts, &s.Fence.Generation)
+	number(c, &s.Accounts)
 	number(c, &s.Holdings, &s.Issued, &s.Carried, &s.Loss)
 	number(c, &s.Official, &s.LastIssue, &s.Archived, &s.LastStatement)
-	number(c, &s.Fence.Since)
-	c.flag(&s.Unstated, &s.Fence.Up)
-	c.text(&s.Fence.Why)
+	number(c, &s.Fence.Number)
+	c.flag(&s.Unstated, &s.Fence.Up, &s.Fence.Restarted)
+	c.text(&s.Fence.Origin)
 }
 
 // Broken is the panic of a ledger whose books contradict its rules.

@@ -129,7 +129,8 @@ func (l *Ledger) amend(raw []byte) (fresh bool, err error) {
 	l.putCount(inForceTable, key(amended.Number), l.summary.Official)
 	l.adopt(amended)
 	l.meetPeers()
-	l.dateFence()
+	amendment, _ := charter.ReadAmendment(raw) // Amend has read it once.
+	l.noteRestart(amendment)
 	if was != nil && was.Epoch != l.home().Epoch {
 		l.makeHandover()
 	}

@@ -15,7 +15,6 @@ var (
 	ErrNotEntitled    = errors.New("the signers may not give that order")
 	ErrIDReused       = errors.New("that id belongs to another order")
 	ErrInvitationUsed = errors.New("the invitation has been used")
-	ErrFenced         = errors.New("the region was restored from a backup, and is read-only until the trustees reconcile it")
 )
 
 // A Receipt is the one answer that an order ever gets.
@@ -49,8 +48,9 @@ func (l *Ledger) Apply(now charter.Time, signed *order.Signed) (r Receipt, repla
 		return Receipt{}, false, ErrInvitationUsed
 	case known:
 		return Receipt{}, false, ErrIDReused
-	case l.summary.Fence.Up && !l.liftsFence(signed.Body):
-		return Receipt{}, false, ErrFenced
+	}
+	if err := l.summary.Fence.passes(signed.Body); err != nil {
+		return Receipt{}, false, err
 	}
 
 	l.now, receipt = now, Receipt{Time: now}

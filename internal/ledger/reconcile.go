@@ -5,46 +5,9 @@ import (
 	"kestrelsound.coop/islandline/order"
 )
 
-// A Fence keeps a region that was restored from a backup read-only. Its books
-// have forgotten exports that others may hold, so it could spend value twice.
-type Fence struct {
-	Up         bool
-	Since      charter.Time
-	Why        string
-	Generation uint32 // the region's, in the backup
-}
-
-// Fence puts the fence up. It stays until the trustees have raised the region's
-// generation and signed a reconciliation.
-func (l *Ledger) Fence(now charter.Time, why string) {
-	if !l.summary.Fence.Up && l.home() != nil {
-		l.summary.Fence = Fence{Up: true, Since: now, Why: why, Generation: l.home().Generation}
-	}
-}
-
-// dateFence gives a time to a fence that has none, once the streams restart.
-// Five nodes restore apart, so only the log can give them the same one; and it
-// differs each time that a backup is restored.
-func (l *Ledger) dateFence() {
-	if fence := &l.summary.Fence; fence.Up && fence.Since == 0 && l.home().Generation > fence.Generation {
-		fence.Since = l.now
-	}
-}
-
-// Fenced reports whether the fence is up.
-func (l *Ledger) Fenced() bool { return l.summary.Fence.Up }
-
-// liftsFence demands that a reconciliation name this very fence, because a
-// backup also forgets that an earlier reconciliation was used.
-func (l *Ledger) liftsFence(body order.Body) bool {
-	reconcile, ok := body.(order.Reconcile)
-	return ok && reconcile.FencedAt == l.summary.Fence.Since &&
-		reconcile.Generation == l.home().Generation && reconcile.Generation > l.summary.Fence.Generation
-}
-
 // reconcile books the trustees' findings, all or none, and lifts any fence.
 func (l *Ledger) reconcile(o *order.Order, reconcile order.Reconcile) Refusal {
-	if reconcile.FencedAt != 0 && !l.summary.Fence.Up {
+	if reconcile.Fence != 0 && !l.summary.Fence.Up {
 		return NotFenced
 	}
 	if refusal := l.mayCorrect(reconcile.Corrections); refusal != Accepted {
@@ -64,7 +27,7 @@ func (l *Ledger) reconcile(o *order.Order, reconcile order.Reconcile) Refusal {
 	l.summary.Loss += reconcile.Loss
 	l.summary.Unstated = true
 	if l.summary.Fence.Up {
-		l.summary.Fence = Fence{}
+		l.summary.Fence = Fence{Origin: l.summary.Fence.Origin}
 		for _, p := range l.peers {
 			l.resume(p)
 		}

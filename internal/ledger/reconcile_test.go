@@ -13,13 +13,14 @@ import (
 func (s *story) restore(region *ledgertest.Region, backup *ledgertest.Books) {
 	s.Now += 1000
 	region.Restart(backup.Clone())
-	region.Fence(s.Now, "restored from a backup")
+	region.PutUpFence("a backup")
+	region.Release(s.Now)
 	region.Flush()
 	region.Restart(region.Books)
 }
 
 func (s *story) reconciliation(region *ledgertest.Region, c order.Reconcile) *order.Signed {
-	c.FencedAt, c.Generation = region.View.Totals().Fence.Since, s.Charter.Region(region.ID).Generation
+	c.Fence = region.Fence().Number
 	return region.Sign(charter.Treasury, c, s.Trustees[:2]...)
 }
 
@@ -56,7 +57,24 @@ func TestAnOldReconciliationCannotLiftANewFence(t *testing.T) {
 	old := s.reconciliation(s.skerry, order.Reconcile{})
 	s.restore(s.skerry, backup)
 	s.takes(s.skerry, amendment, nil)
+	s.takes(s.skerry, s.NewGeneration(1), nil)
 	s.rejected(s.skerry, old, ledger.ErrFenced)
+}
+
+func TestEachRestoreNeedsARestartOfItsOwn(t *testing.T) {
+	for _, ofTheFenced := range []bool{false, true} {
+		s := tell(t)
+		backup := s.skerry.Books.Clone()
+		s.restore(s.skerry, backup)
+		used := s.NewGeneration(1)
+		if s.takes(s.skerry, used, nil); ofTheFenced {
+			backup = s.skerry.Books.Clone()
+		}
+		s.restore(s.skerry, backup)
+		s.takes(s.skerry, used, nil)
+		s.rejected(s.skerry, s.reconciliation(s.skerry, order.Reconcile{}), ledger.ErrFenced)
+		s.reopen(s.skerry, order.Reconcile{})
+	}
 }
 
 func TestStrandedExportsSettleByWhatTheirDestinationDid(t *testing.T) {

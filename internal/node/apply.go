@@ -47,16 +47,17 @@ func (r *Replica) Apply(run consensus.Run) ([]any, error) {
 	}
 	results := make([]any, len(work.steps))
 	var amended *charter.Charter
+	var fence ledger.Fence
 	err := r.Store.Apply(store.Position{Index: run.Index, Consensus: run.Bookmark}, func(l *ledger.Ledger) {
 		for i, step := range work.steps {
 			results[i] = step(l)
 		}
-		amended = l.Charter()
+		amended, fence = l.Charter(), l.Fence()
 	})
 	if err != nil {
 		return nil, err
 	}
-	r.charter.Store(amended)
+	r.remember(amended, fence)
 	r.digests.note(run.Index, r.Store.Digest())
 	r.counts.note(results)
 	r.applied.raise()

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 
 	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/internal/ledger"
@@ -50,7 +51,8 @@ func RestoreNode(config Config, backup io.Reader) error {
 }
 
 // RestoreRegion founds a lost region again, and returns its founders. It must be
-// run with the same backup and amendments on each of its nodes.
+// run with the same backup and amendments on each of its nodes, or they will
+// refuse to speak to each other.
 func RestoreRegion(config Config, backup io.Reader) (founders []consensus.NodeID, err error) {
 	var bookmark []byte
 	err = restore(config, backup, func(books *store.Store) (err error) {
@@ -81,14 +83,13 @@ func (c Config) Fence(books *store.Store) (founders []consensus.NodeID, err erro
 	if err != nil {
 		return nil, err
 	}
-	founders = membersOf(newest.Region(c.Region))
+	founders = slices.Sorted(slices.Values(membersOf(newest.Region(c.Region))))
 	index, bookmark, err := consensus.NextEra(books.Applied().Consensus, founders)
 	if err != nil {
 		return nil, err
 	}
-	return founders, books.Apply(store.Position{Index: index, Consensus: bookmark}, func(l *ledger.Ledger) {
-		l.Fence(0, "the whole region was restored from a backup")
-	})
+	origin := fmt.Sprintf("a backup of entry %d (digest %v), as nodes %v", books.Applied().Index, books.Digest(), founders)
+	return founders, books.Apply(store.Position{Index: index, Consensus: bookmark}, func(l *ledger.Ledger) { l.PutUpFence(origin) })
 }
 
 func restore(config Config, backup io.Reader, then func(*store.Store) error) error {

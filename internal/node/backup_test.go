@@ -2,34 +2,51 @@ package node_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io"
 	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
+	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/node"
 	"kestrelsound.coop/islandline/internal/node/nodetest"
+	"kestrelsound.coop/islandline/internal/store"
 )
 
-// loseAndRestore restores a region from a backup made before account 1 spent its all.
-func loseAndRestore(t *testing.T, region *nodetest.Region) (backup []byte) {
+func backUp(t *testing.T, region *nodetest.Region) []byte {
 	var made bytes.Buffer
 	if err := region.Any().Backup(nodetest.Patience(t), &made); err != nil {
 		t.Fatal(err)
 	}
+	return made.Bytes()
+}
+
+func restoreAsFounder(t *testing.T, config node.Config, backup []byte) {
+	os.RemoveAll(config.DataDir)
+	config.RunDir = "" // An operator's shell is not told where the service keeps its mark.
+	if _, err := node.RestoreRegion(config, bytes.NewReader(backup)); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// loseAndRestore restores a region from a backup made before account 1 spent its all.
+func loseAndRestore(t *testing.T, region *nodetest.Region) (backup []byte) {
+	backup = backUp(t, region)
 	region.Submit(pay(region, 1, 2, 1000))
 	region.StopAll()
 	for _, config := range region.Configs {
-		os.RemoveAll(config.DataDir)
-		config.RunDir = "" // An operator's shell is not told where the service keeps its mark.
-		if _, err := node.RestoreRegion(config, bytes.NewReader(made.Bytes())); err != nil {
-			t.Fatal(err)
-		}
+		restoreAsFounder(t, config, backup)
 	}
 	region.StartAll()
-	return made.Bytes()
+	return backup
+}
+
+func raises(n *node.Node, code string) bool {
+	return slices.ContainsFunc(n.Status().Alarms, func(alarm node.Alarm) bool { return alarm.Code == code })
 }
 
 func wantFenced(t *testing.T, region *nodetest.Region, n *node.Node) {
@@ -38,7 +55,7 @@ func wantFenced(t *testing.T, region *nodetest.Region, n *node.Node) {
 	if answer := region.Submit(pay(region, 1, 3, 1000)); !errors.Is(answer.Err, ledger.ErrFenced) {
 		t.Errorf("spending the same money again got %+v", answer)
 	}
-	if !slices.ContainsFunc(n.Status().Alarms, func(alarm node.Alarm) bool { return alarm.Code == "fenced" }) {
+	if !raises(n, "fenced") {
 		t.Error("no alarm says why")
 	}
 }
@@ -66,4 +83,65 @@ func TestANodeThatJoinsARestoredRegionGetsItsBooks(t *testing.T) {
 			wantFenced(t, region, region.Nodes[3])
 		})
 	}
+}
+
+func TestANodeRestoredApartFromTheRestIsShutOut(t *testing.T) {
+	for name, differ := range map[string]func(region *nodetest.Region, odd *node.Config, backup *[]byte){
+		"from a later backup": func(region *nodetest.Region, _ *node.Config, backup *[]byte) {
+			region.Submit(pay(region, 1, 2, 1))
+			*backup = backUp(t, region)
+		},
+		"with other founders": func(region *nodetest.Region, odd *node.Config, _ *[]byte) {
+			entry := *odd.Charter.Region(region.ID)
+			entry.Nodes = slices.Clone(entry.Nodes)
+			entry.Nodes[4].ID = 6
+			odd.Amendments = [][]byte{region.Network.Sign(charter.Amendment{Network: odd.Charter.Network, Number: 1, Region: &entry}.Draft())}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			region := village(t)
+			backup := backUp(t, region)
+			odd, oddBackup := region.Configs[1], backup
+			differ(region, &odd, &oddBackup)
+			region.StopAll()
+			for _, config := range region.Configs {
+				restoreAsFounder(t, config, backup)
+			}
+			restoreAsFounder(t, odd, oddBackup)
+			for id := range region.Configs {
+				region.Start(id)
+			}
+			nodetest.Eventually(t, "both sides say why", func(context.Context) bool {
+				return raises(region.Nodes[1], "restored_apart") && raises(region.Nodes[2], "restored_apart")
+			})
+			if err := region.Nodes[2].WaitReady(nodetest.Patience(t)); err != nil || region.Nodes[1].Consensus().Ready {
+				t.Errorf("the four wait (%v), or the odd one has joined them", err)
+			}
+		})
+	}
+}
+
+func TestAReplicaThatDiffersRaisesAnAlarmUntilItIsEmptied(t *testing.T) {
+	region := village(t)
+	region.Stop(3)
+	config := region.Configs[3]
+	books, err := store.Open(store.Config{Dir: filepath.Join(config.DataDir, "store"), Charter: config.Charter, Region: config.Region})
+	if err != nil {
+		t.Fatal(err)
+	}
+	err = books.Apply(books.Applied(), func(l *ledger.Ledger) { l.Apply(1, pay(region, 1, 2, 1)) })
+	if err := errors.Join(err, books.Close()); err != nil {
+		t.Fatal(err)
+	}
+	alarmed := func(ctx context.Context) bool {
+		region.Submit(pay(region, 2, 1, 1))
+		region.Nodes[1].CompareDigests(ctx)
+		return raises(region.Nodes[1], "replicas_differ")
+	}
+	region.StartAll()
+	nodetest.Eventually(t, "the alarm is raised", alarmed)
+	region.Stop(3)
+	os.RemoveAll(config.DataDir)
+	region.StartAll()
+	nodetest.Eventually(t, "the alarm ends", func(ctx context.Context) bool { return !alarmed(ctx) })
 }

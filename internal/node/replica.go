@@ -22,6 +22,7 @@ type Replica struct {
 	id      charter.NodeID
 	keys    *charter.NodeKeys
 	charter atomic.Pointer[charter.Charter]
+	fence   atomic.Pointer[ledger.Fence]
 
 	verifier certificate.Verifier
 	spare    []*certificate.Slice // buffers for Apply alone
@@ -37,9 +38,15 @@ func NewReplica(books *store.Store, id charter.NodeID, keys *charter.NodeKeys) (
 	r := &Replica{Store: books, id: id, keys: keys}
 	err := books.Read(func(l *ledger.Ledger) {
 		r.region = l.Region()
-		r.charter.Store(l.Charter())
+		r.remember(l.Charter(), l.Fence())
 	})
 	return r, err
+}
+
+// remember keeps what a new connection needs, which must not wait for the store.
+func (r *Replica) remember(amended *charter.Charter, fence ledger.Fence) {
+	r.charter.Store(amended)
+	r.fence.Store(&fence)
 }
 
 // Charter returns the charter as amended by what this replica has applied.
@@ -97,5 +104,5 @@ func (r *Replica) Restore(snapshot io.Reader) error {
 	}
 	defer r.changed.raise()
 	defer r.applied.raise()
-	return r.Store.Read(func(l *ledger.Ledger) { r.charter.Store(l.Charter()) })
+	return r.Store.Read(func(l *ledger.Ledger) { r.remember(l.Charter(), l.Fence()) })
 }

@@ -64,6 +64,11 @@ func (n *Node) alarms() (alarms []Alarm) {
 			raise("replicas_differ", "this node's ledger differs from node %d's", peer)
 		}
 	}
+	for _, peer := range membersOf(n.peers.newest().Region(n.region)) {
+		if why, estranged := n.peers.estranged.Load(charter.NodeID(peer)); estranged {
+			raise("restored_apart", "node %d is shut out: %v", peer, why)
+		}
+	}
 	if aside, _ := filepath.Glob(n.config.path(asidePrefix + "*")); len(aside) > 0 {
 		raise("store_set_aside", "a corrupt store was set aside in %s: check the disk, then delete it", filepath.Base(aside[0]))
 	}
@@ -71,12 +76,10 @@ func (n *Node) alarms() (alarms []Alarm) {
 	if self := held.Region(n.region).Node(n.id); self != nil && n.keys.CheckpointSecret(self.CheckpointKey) == nil && n.peers.newest() == held {
 		raise("key_missing", "the charter names a key that this node does not hold: restart it if it has rotated since it started")
 	}
+	if fence := n.fence.Load(); fence.Up {
+		raise("fenced", "read-only since it was restored from %s; %s", fence.Origin, nextStep(fence))
+	}
 	err := n.Glance(func(view ledger.View) error {
-		if fence := view.Totals().Fence; fence.Up && fence.Since == 0 {
-			raise("fenced", "read-only because %s; the trustees must first restart its streams by amendment", fence.Why)
-		} else if fence.Up {
-			raise("fenced", "read-only because %s; the trustees must now reconcile fence %d", fence.Why, fence.Since)
-		}
 		for _, halt := range view.Halts() {
 			raise("stream_halted", "the stream from %s to %s is halted: %s",
 				held.RegionName(halt.Stream.Source), held.RegionName(halt.Stream.Destination), halt.Why)
@@ -95,6 +98,16 @@ func (n *Node) alarms() (alarms []Alarm) {
 		raise("store_failed", "the store has stopped: %v", err)
 	}
 	return alarms
+}
+
+func nextStep(fence *ledger.Fence) string {
+	switch {
+	case fence.Unnumbered():
+		return "four of its founders must start"
+	case !fence.Restarted:
+		return fmt.Sprintf("the trustees must first restart its streams for fence %d", fence.Number)
+	}
+	return fmt.Sprintf("the trustees must now reconcile fence %d", fence.Number)
 }
 
 type counters struct {

@@ -95,15 +95,22 @@ func (r *region) unpack(kept []byte, onto vfs.FS, fenced bool) (bookmark []byte)
 
 // liftFence has an order that was turned away sent again, just as the fence comes down.
 func (r *region) liftFence(early *errand) {
+	var lift order.Reconcile
+	for began := r.now; lift.Fence == 0; {
+		if r.now-began > 20*second {
+			r.fail("a restored region does not number its fence: %s", r.describe())
+		}
+		r.doChores()
+		r.pass(second)
+		r.witness.look(func(view *store.View) { lift.Fence = view.Totals().Fence.Number })
+	}
 	entry := *r.charter.Region(r.id)
 	entry.Generation++
-	r.amendRegion(entry)
+	r.amendCharter(charter.Amendment{Region: &entry, Fence: lift.Fence}, r.network.Trustees)
 	r.press()
 	if !r.until(120*second, r.allAmended) {
 		r.fail("a restored region takes no amendments: %s", r.describe())
 	}
-	lift := order.Reconcile{Generation: entry.Generation}
-	r.witness.look(func(view *store.View) { lift.FencedAt = view.Totals().Fence.Since })
 	r.after(r.between(0, r.settings.Latency), early.send)
 	r.reconcile(lift)
 }

@@ -137,7 +137,7 @@ func (w *witness) followOrder(view *store.View, proposal []byte, answer node.Ans
 }
 
 func (w *witness) fenced() (up bool) {
-	w.region.must(w.Store.Read(func(l *ledger.Ledger) { up = l.Fenced() }), "the witness")
+	w.region.must(w.Store.Read(func(l *ledger.Ledger) { up = l.Fence().Up }), "the witness")
 	return up
 }
 

@@ -132,16 +132,22 @@ func (m Member) In(region *Region) Member {
 // Amend has the trustees replace or add a region's entry, and returns the
 // amendment, which no region has yet heard of.
 func (n *Network) Amend(region charter.Region) []byte {
-	amendment := n.Sign(charter.Amendment{Network: n.Charter.Network, Number: n.Charter.Number + 1, Region: &region}.Draft())
+	return n.enact(charter.Amendment{Region: &region})
+}
+
+func (n *Network) enact(change charter.Amendment) []byte {
+	change.Network, change.Number = n.Charter.Network, n.Charter.Number+1
+	amendment := n.Sign(change.Draft())
 	n.Charter = must(n.Charter.Amend(amendment))
 	return amendment
 }
 
-// NewGeneration returns the amendment that raises a region's generation.
+// NewGeneration returns the amendment that raises a region's generation, naming
+// the fence that it is behind, if any.
 func (n *Network) NewGeneration(id charter.RegionID) []byte {
 	region := *n.Charter.Region(id)
 	region.Generation++
-	return n.Amend(region)
+	return n.enact(charter.Amendment{Region: &region, Fence: n.Ledgers[id-1].Fence().Number})
 }
 
 // Rotate returns the amendment that changes all a region's checkpoint keys.
