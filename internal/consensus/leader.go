@@ -38,7 +38,7 @@ type leadership struct {
 	changing uint64
 	// earlierCommit is the commit index a tick ago.
 	earlierCommit uint64
-	// stalledTicks have passed without a commit, with a quorum in touch.
+	// stalledTicks have passed without a commit that is due, or without a quorum in touch.
 	stalledTicks int
 	metNewBoot   bool
 }
@@ -142,12 +142,16 @@ func (c *Core) welcome() {
 
 func (c *Core) tickLeader() {
 	stuck := c.writer.busy && c.now-c.writer.since > stuckTicks || c.applying.stuck(c.now) && c.outrun(0)
-	l := c.leading
-	if c.commit > l.earlierCommit || c.commit == c.last || !c.isQuorum(c.standingIfHeard) {
+	l, quorate := c.leading, c.isQuorum(c.standingIfHeard)
+	if quorate && (c.commit > l.earlierCommit || c.commit == c.last) {
 		l.stalledTicks = 0
 	}
 	l.stalledTicks++
 	switch {
+	case l.stalledTicks > stuckTicks && !quorate:
+		// Raft is content with a majority of any standing. But those who follow
+		// this node neither vote nor learn from each other, and some of them could.
+		c.stepDown()
 	case l.stalledTicks > stuckTicks && l.metNewBoot:
 		// A new boot counts only from its welcome on, which flow control may
 		// keep from it. In a new term it counts from the start.

@@ -88,9 +88,6 @@ func (c *Core) waitingFor() (what string, canVouch bool) {
 	case c.canAsk():
 		return fmt.Sprintf("to catch up from node %d: it is %d entries behind", c.leader, c.gap()), false
 	case c.leader != 0 && c.leading == nil:
-		if standing == Suspect && c.applying.running == 0 && c.now-c.applying.since > presentTicks {
-			return "for one more node, or for an operator to vouch for its disk: it has a leader, but " + reason, true
-		}
 		return fmt.Sprintf("to catch up from node %d, because %s", c.leader, reason), false
 	case standing == Lost:
 		return "for the other nodes to elect a leader and bring it up to date, because " + reason, false
