@@ -78,5 +78,4 @@ regions' statements would arrive 39 times each when a window opens, so they are 
 ## Left undone
 
 - A relay's hold is on one node and is not put on drives. A boat carries each source's cargo directly.
-- A cancel made while its export is already queued on a live link can lose by up to one checkpoint's wait.
 - Drives have been tested on ordinary directories and a full tmpfs, not on FAT32 itself.

@@ -61,14 +61,16 @@ func (c *Courier) call(ctx context.Context, p *peer, node charter.Node) (welcome
 		return false, err
 	}
 	defer line.hangUp()
+	if time.Since(p.lastCut) > c.config.RelayAfter/10 {
+		p.windowOpened = time.Now()
+	}
 	s := c.newSession(p, line)
 	err = s.run()
 	if errors.Is(err, os.ErrDeadlineExceeded) && s.welcomed {
 		p.patience = min(2*p.patience, mostPatience)
 	}
-	// A line that keeps breaking gets parcels small enough to pass between breaks.
-	if s.parcelsSent > 0 && s.parcelsTaken == 0 {
-		p.parcelRecords = max(1, p.parcelRecords/4)
+	if s.welcomed {
+		p.lastCut = time.Now()
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()

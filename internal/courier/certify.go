@@ -38,14 +38,38 @@ func (s *session) ownLacking(now time.Time) (map[certificate.Stream]certificate.
 	if len(due) == 0 {
 		return own, nil
 	}
-	ctx, cancel := context.WithTimeout(s.ctx, leastPatience)
-	defer cancel()
-	signed, err := s.certify(ctx, due)
-	if err != nil {
+	if err := s.renewCheckpoints(due...); err != nil {
 		return nil, err
 	}
-	maps.Copy(s.checkpoints, signed)
 	return s.firstLacking() // What came meanwhile would otherwise need a parcel of its own.
+}
+
+// hurryCancels has control certified out of turn if it holds a request to cancel
+// one of these exports, which would otherwise leave first under an older checkpoint.
+func (s *session) hurryCancels(exports cargo.Span, own map[certificate.Stream]certificate.Interval) (hurried bool, err error) {
+	control := cargo.Span{Stream: exports.Stream}
+	control.Stream.Kind = certificate.Controls
+	control.Records = own[control.Stream]
+	control.Records.First = max(control.Records.First, s.checkpoints[control.Stream].Size)
+	if exports.Stream == control.Stream || control.Records.Empty() {
+		return false, nil
+	}
+	err = s.node.Glance(func(view ledger.View) error {
+		hurried = view.AsksToCancel(control.Stream.Destination, control.Records, exports.Records)
+		return nil
+	})
+	if !hurried {
+		return false, err
+	}
+	return true, s.renewCheckpoints(control)
+}
+
+func (s *session) renewCheckpoints(spans ...cargo.Span) error {
+	ctx, cancel := context.WithTimeout(s.ctx, leastPatience)
+	defer cancel()
+	signed, err := s.certify(ctx, spans)
+	maps.Copy(s.checkpoints, signed)
+	return err
 }
 
 func (s *session) firstLacking() (map[certificate.Stream]certificate.Interval, error) {

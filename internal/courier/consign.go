@@ -38,9 +38,9 @@ type setback struct {
 	rest  time.Duration
 }
 
-func newConsignments() consignments {
+func newConsignments(windowOpened time.Time) consignments {
 	return consignments{
-		destinations: make(map[charter.RegionID]*destination), routedAt: time.Now(),
+		destinations: make(map[charter.RegionID]*destination), routedAt: windowOpened,
 		cleared: cargo.Spans{}, sent: cargo.Spans{},
 		checkpoints: make(map[certificate.Stream]certificate.SignedCheckpoint),
 		setbacks:    make(map[certificate.Stream]setback),
@@ -79,7 +79,7 @@ func (s *session) open(asked []charter.RegionID, have []cargo.Span) error {
 
 // consign sends one parcel if there is one to send: control before exports, and
 // the streams of a kind by turns, so that a small one never waits for a large.
-func (s *session) consign(now time.Time) (sent bool, err error) {
+func (s *session) consign(now time.Time) (busy bool, err error) {
 	own, err := s.ownLacking(now)
 	if err != nil {
 		return false, err
@@ -88,19 +88,27 @@ func (s *session) consign(now time.Time) (sent bool, err error) {
 		streams := s.streams(now, own, kind)
 		for i := range streams {
 			stream := streams[(s.turn+i)%len(streams)]
-			span, frame, err := s.nextParcel(stream, own[stream])
+			parcel, err := s.nextParcel(stream, own[stream])
 			if err != nil {
 				return false, err
+			} else if parcel.frame == nil {
+				continue
 			}
-			if frame != nil {
-				s.turn += i + 1
-				s.parcelsSent++
-				s.sent.Add(span)
-				return true, s.sendFrame(frame, func(result cargo.Delivery) { s.receipted(span, result) })
+			if hurried, err := s.hurryCancels(parcel.Span, own); hurried || err != nil {
+				return hurried, err
 			}
+			s.turn += i + 1
+			return true, s.sendParcel(parcel)
 		}
 	}
 	return false, nil
+}
+
+func (s *session) sendParcel(parcel sealed) error {
+	s.sent.Add(parcel.Span)
+	s.peer.forget(parcel.Span)
+	s.peer.unreceipted = append(s.peer.unreceipted, parcel)
+	return s.sendFrame(parcel.frame, func(result cargo.Delivery) { s.receipted(parcel.Span, result) })
 }
 
 // streams returns those of a kind that may have a parcel for the peer now.
@@ -116,29 +124,32 @@ func (s *session) streams(now time.Time, own map[certificate.Stream]certificate.
 }
 
 // nextParcel returns no frame if the stream has nothing ready.
-func (s *session) nextParcel(stream certificate.Stream, lacking certificate.Interval) (span cargo.Span, frame []byte, err error) {
+func (s *session) nextParcel(stream certificate.Stream, lacking certificate.Interval) (parcel sealed, err error) {
 	if stream.Source != s.node.Region() {
-		span, frame = s.hold.next(stream, s.sent)
-		return span, frame, nil
+		parcel.Span, parcel.frame = s.hold.next(stream, s.sent)
+		return parcel, nil
+	}
+	if begun, found := s.resumable(stream, lacking.First); found {
+		return begun, nil
 	}
 	under := s.checkpoints[stream]
-	if lacking.End = min(lacking.End, under.Size, lacking.First+s.peer.parcelRecords); !lacking.Empty() {
-		frame, lacking.End, err = s.pack(under, lacking)
+	if lacking.End = min(lacking.End, under.Size); !lacking.Empty() {
+		parcel.frame, lacking.End, err = s.pack(under, lacking)
 	}
-	return cargo.Span{Stream: stream, Records: lacking}, frame, err
+	parcel.Span = cargo.Span{Stream: stream, Records: lacking}
+	return parcel, err
 }
 
 // receipted acts on what the peer did with a parcel. Its word stops this
 // session from repeating itself, and settles nothing.
 func (s *session) receipted(span cargo.Span, result cargo.Delivery) {
-	s.parcelsTaken++
+	s.peer.forget(span)
 	stream, now := span.Stream, time.Now()
 	handedOver := stream.Source != s.node.Region() && stream.Destination == s.peer.region
 	switch {
 	case result.Skipped() == 0:
 		s.cleared.Add(span)
 		s.sent.Add(span)
-		s.peer.parcelRecords = min(2*s.peer.parcelRecords, certificate.MaxRecords)
 		if handedOver {
 			s.hold.noteArrived(span)
 		}

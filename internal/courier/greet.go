@@ -50,6 +50,7 @@ func (s *session) introduce() error {
 	switch {
 	case known && reply.standing == welcome:
 		s.welcomed = true
+		s.resumeFrom(reply.begun)
 		s.peer.leader.Store(uint64(s.line.node.ID))
 		return s.heed(reply, offers, first.asks)
 	case known && reply.standing == elsewhere && reply.leader != 0:

@@ -70,6 +70,16 @@ func (i *island) openCourier(node charter.NodeID) {
 	i.couriers[node] = opened
 }
 
+// reopenCouriers puts something between each courier and its node.
+func (i *island) reopenCouriers(wrap func(Node) Node) {
+	for id, c := range i.couriers {
+		c.Close()
+		reopened, err := Open(wrap(i.Nodes[id]), c.config)
+		check(i.t, err)
+		i.couriers[id] = reopened
+	}
+}
+
 func (i *island) stop(node charter.NodeID) {
 	i.couriers[node].Close()
 	delete(i.couriers, node)
@@ -140,6 +150,11 @@ func (i *island) await(what string, holds func(*store.View) bool) {
 	nodetest.Eventually(i.t, what, func(ctx context.Context) (held bool) {
 		return i.Any().Read(ctx, func(view *store.View) error { held = holds(view); return nil }) == nil && held
 	})
+}
+
+func (i *island) balance() (balance charter.Amount) {
+	i.await("a read", func(view *store.View) bool { balance = view.Balance(1); return true })
+	return balance
 }
 
 func (i *island) awaitBalance(want charter.Amount) {

@@ -56,7 +56,7 @@ func (c *Courier) shakeHands(ctx context.Context, meter *meteredConn, side func(
 		return nil
 	})
 	config.NextProtos = []string{linkProtocol}
-	// Full-sized records from the start, since every one costs 22 bytes.
+	// writeMessage chooses the size of records.
 	config.DynamicRecordSizingDisabled = true
 	l.Conn = side(meter, config)
 	limit := time.AfterFunc(meter.patience, l.hangUp)

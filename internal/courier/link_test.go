@@ -96,12 +96,7 @@ func (n polledNode) Statement(ctx context.Context) ([]byte, error) {
 func TestASettledLinkFallsSilent(t *testing.T) {
 	home, away := pair(t)
 	var polls atomic.Int64
-	for id, c := range home.couriers {
-		c.Close()
-		reopened, err := Open(polledNode{home.Nodes[id], &polls}, c.config)
-		check(t, err)
-		home.couriers[id] = reopened
-	}
+	home.reopenCouriers(func(node Node) Node { return polledNode{node, &polls} })
 	window(true, home, away)
 	home.export(away.ID, 10, noMemo)
 	home.awaitSettled()

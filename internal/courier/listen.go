@@ -48,7 +48,7 @@ func (c *Courier) answerCall(conn net.Conn, leaveLobby func()) {
 	defer line.hangUp()
 	if line.leadsTo(c.node.Region()) {
 		leaveLobby()
-		c.receive(c.newArrival(c.ctx, bySibling), line, nil)
+		c.receive(c.newArrival(c.ctx, bySibling), line, newPeer(c.node.Region()))
 		return
 	}
 	line.meter.terminal, line.meter.patience = c.terminal, mostPatience

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"slices"
 	"time"
 
 	"kestrelsound.coop/islandline/cargo"
@@ -22,6 +23,7 @@ const (
 	kindAnswer
 	kindFrame
 	kindReceipt
+	kindRest // of the frame whose beginning the answer named
 )
 
 // linkProtocol is agreed in the TLS handshake, so a later one is refused there.
@@ -72,6 +74,7 @@ type answer struct {
 	interests []interest
 	have      []cargo.Span
 	reach     []reach
+	begun     beginning
 }
 
 // A reach says how long ago a region could last pass cargo to another.
@@ -82,10 +85,16 @@ type reach struct {
 
 func writeMessage(to io.Writer, kind byte, body []byte) error {
 	message := binary.BigEndian.AppendUint32(append(make([]byte, 0, 5+len(body)), kind), uint32(len(body)))
-	_, err := to.Write(append(message, body...))
-	return err
+	// Each write is a TLS record, and a cut loses all of the record that it falls in.
+	for record := range slices.Chunk(append(message, body...), turnBytes-recordOverhead) {
+		if _, err := to.Write(record); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
+// readMessage returns as much of the body as came, even with an error.
 func readMessage(from io.Reader, limit uint32) (kind byte, body []byte, err error) {
 	var head [5]byte
 	if _, err := io.ReadFull(from, head[:]); err != nil {
@@ -96,8 +105,8 @@ func readMessage(from io.Reader, limit uint32) (kind byte, body []byte, err erro
 		return 0, nil, fmt.Errorf("a message of %d bytes is over the limit of %d", length, limit)
 	}
 	body = make([]byte, length)
-	_, err = io.ReadFull(from, body)
-	return head[0], body, err
+	n, err := io.ReadFull(from, body)
+	return head[0], body[:n], err
 }
 
 func (h hello) encode() []byte {
@@ -127,9 +136,10 @@ func (a answer) encode() []byte {
 		to = binary.AppendUvarint(append(to, byte(span.Stream.Kind)), span.Records.First)
 		return binary.AppendUvarint(to, span.Records.Len())
 	})
-	return appendList(body, a.reach, func(to []byte, r reach) []byte {
+	body = appendList(body, a.reach, func(to []byte, r reach) []byte {
 		return binary.AppendUvarint(appendRegion(to, r.region), uint64(r.age.Milliseconds()))
 	})
+	return binary.BigEndian.AppendUint32(binary.AppendUvarint(body, a.begun.length), a.begun.checksum)
 }
 
 func parseAnswer(body []byte) (a answer, err error) {
@@ -144,6 +154,7 @@ func parseAnswer(body []byte) (a answer, err error) {
 	a.reach = readList(r, func() reach {
 		return reach{readRegion(r), time.Duration(readAtMost(r, math.MaxInt64/uint64(time.Millisecond))) * time.Millisecond}
 	})
+	a.begun = beginning{r.Uvarint(), r.Uint32()}
 	return a, r.Close()
 }
 

@@ -17,16 +17,16 @@ var (
 	sampleAnswer = answer{
 		welcome, 4, 7, []interest{sendIt},
 		[]cargo.Span{{Stream: certificate.Stream{Source: 1, Destination: 2}, Records: certificate.Interval{End: 4096}}},
-		[]reach{{3, time.Minute}},
+		[]reach{{3, time.Minute}}, beginning{9000, 0x01020304},
 	}
 	sampleReceipt = cargo.Delivery{Parcels: 1, Credited: 200, Refused: 2}
 )
 
 func TestMessagesAreEncodedAsTheProtocolDocumentShows(t *testing.T) {
 	for want, body := range map[string][]byte{
-		"0103000100ac020a0b0c0d010002":             sampleHello.encode(),
-		"0004070101010001000200008020010003e0d403": sampleAnswer.encode(),
-		"000100c801020000000000000000000000":       encodeReceipt(sampleReceipt),
+		"0103000100ac020a0b0c0d010002":                         sampleHello.encode(),
+		"0004070101010001000200008020010003e0d403a84601020304": sampleAnswer.encode(),
+		"000100c801020000000000000000000000":                   encodeReceipt(sampleReceipt),
 	} {
 		if got := hex.EncodeToString(body); got != want {
 			t.Errorf("got %s, want %s", got, want)

@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
 )
 
@@ -21,9 +20,15 @@ type peer struct {
 	sentBytes, receivedBytes atomic.Uint64
 
 	// One goroutine at a time keeps the link, and owns what it has learned.
-	keeper        sync.Mutex
-	patience      time.Duration
-	parcelRecords uint64
+	keeper      sync.Mutex
+	patience    time.Duration
+	unreceipted []sealed
+	// Short breaks do not end a window.
+	windowOpened, lastCut time.Time
+
+	// Likewise one at a time takes its calls.
+	listener sync.Mutex
+	begun    []byte
 
 	// Guarded by Courier.mu.
 	link   *link
@@ -40,10 +45,7 @@ type link struct {
 }
 
 func newPeer(region charter.RegionID) *peer {
-	return &peer{
-		region: region, work: make(chan struct{}, 1), calling: make(chan struct{}, 1),
-		patience: leastPatience, parcelRecords: certificate.MaxRecords,
-	}
+	return &peer{region: region, work: make(chan struct{}, 1), calling: make(chan struct{}, 1), patience: leastPatience}
 }
 
 func signal(to chan struct{}) {

@@ -13,20 +13,21 @@ import (
 // receive takes in what a peer or a sibling sends. When the line is cut, every
 // whole frame that came before the cut is still applied.
 func (c *Courier) receive(arrival *arrival, line *line, from *peer) {
+	// A call waits for the one before it to end, and so answers for all that it brought.
+	from.listener.Lock()
+	defer from.listener.Unlock()
 	replies := make(chan chan reply, windowMessages)
 	c.running.Go(func() { sendReplies(arrival, line, replies) })
 	for {
-		kind, body, err := readMessage(line, cargo.MaxFrameBytes)
+		kind, body, err := from.nextMessage(line)
 		if err != nil {
 			break
 		}
-		if from != nil {
-			from.heard()
-		}
+		from.heard()
 		next := make(chan reply, 1)
 		replies <- next
-		if kind == kindHello && from != nil {
-			body, err := c.answerHello(from.region, body)
+		if kind == kindHello && arrival.way == byLink {
+			body, err := c.answerHello(from, body)
 			next <- reply{kindAnswer, body, err}
 		} else {
 			arrival.takeFrame(body, func(result cargo.Delivery) { next <- reply{kindReceipt, encodeReceipt(result), nil} })
@@ -67,13 +68,13 @@ func sendReplies(arrival *arrival, line *line, replies <-chan chan reply) {
 	}
 }
 
-func (c *Courier) answerHello(from charter.RegionID, body []byte) ([]byte, error) {
+func (c *Courier) answerHello(caller *peer, body []byte) ([]byte, error) {
 	greeting, err := parseHello(body)
 	if err != nil {
 		return nil, err
 	}
-	now, network, home := time.Now(), c.node.Charter(), c.node.Region()
-	reply := answer{standing: welcome, leader: c.node.ID(), charter: network.Number}
+	now, network, home, from := time.Now(), c.node.Charter(), c.node.Region(), caller.region
+	reply := answer{standing: welcome, leader: c.node.ID(), charter: network.Number, begun: beginningOf(caller.begun)}
 	for _, o := range greeting.offers {
 		wanted := askAgain // An amendment may yet add the region.
 		if network.Region(o.region) != nil {

@@ -8,11 +8,13 @@ import (
 	"os"
 	"os/exec"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/store"
 )
@@ -38,17 +40,8 @@ func BenchmarkSatellite(b *testing.B) {
 
 func drainOverSatellite(b *testing.B, loss float64, limit int64) {
 	const backlog = 300_000 // Long memos make that 20 MB, without the wait for millions of orders.
-	launchSatellite(b, loss)
-	islands := archipelago(b, 2, 2, Config{BitsPerSecond: limit, Via: make(map[string]string)})
-	for _, i := range islands {
-		for _, node := range i.Network.Charter.Region(i.ID).Nodes {
-			port := firstLinkPort + 10*int(i.ID) + int(node.ID)
-			i.config.Listen, i.config.Via[node.Link] = fmt.Sprint("198.18.0.1:", port), fmt.Sprint("198.18.0.2:", port)
-			i.couriers[node.ID].Close()
-			i.openCourier(node.ID)
-		}
-	}
-	home, away := islands[0], islands[1]
+	uplink := launchSatellite(b, loss)
+	home, away := pairBySatellite(b, limit)
 	home.export(away.ID, backlog, func() string { return randomMemo() + randomMemo() + randomMemo() + randomMemo() })
 
 	b.ResetTimer()
@@ -60,14 +53,51 @@ func drainOverSatellite(b *testing.B, loss float64, limit int64) {
 		away.await("more credits", func(view *store.View) bool { balance = view.Balance(1); return balance > before })
 	}
 	taken := away.taken()
-	b.ReportMetric(100*float64(8*taken.Bytes)/b.Elapsed().Seconds()/satelliteBits, "%-of-link")
+	share := func(bytes uint64) float64 { return 100 * float64(8*bytes) / b.Elapsed().Seconds() / satelliteBits }
+	b.ReportMetric(share(taken.Bytes), "%-of-link")
+	b.ReportMetric(share(uplink.headers.Load()), "%-headers")
+	b.ReportMetric(share(uplink.payload.Load()-taken.Bytes), "%-tls-and-resent")
+	b.ReportMetric(100*time.Duration(uplink.idleLater.Load()).Seconds()/b.Elapsed().Seconds(), "%-idle-after-start")
 	b.ReportMetric(float64(taken.Bytes)/1e6, "MB")
 	b.ReportMetric(float64(taken.Duplicates), "duplicates")
 }
 
+// BenchmarkBrokenLine drains three full parcels over a line that keeps being cut,
+// at one peer's share of a terminal that 39 are using. Run it as the one above.
+func BenchmarkBrokenLine(b *testing.B) {
+	const backlog, share, longest = 3 * certificate.MaxRecords, satelliteBits / 39, 3 * time.Minute
+	for _, period := range []time.Duration{4 * time.Second, 8 * time.Second, time.Hour} {
+		b.Run(fmt.Sprint("every=", period), func(b *testing.B) {
+			launchSatellite(b, 0)
+			home, away := pairBySatellite(b, share)
+			home.export(away.ID, backlog, randomMemo)
+			b.ResetTimer()
+			cutEvery(period, home, away)
+			window(true, home, away)
+			for away.balance() < purse+backlog && b.Elapsed() < longest {
+				<-time.After(100 * time.Millisecond)
+			}
+			b.ReportMetric(float64(away.balance()-purse)/b.Elapsed().Seconds(), "credits/s")
+		})
+	}
+}
+
+func pairBySatellite(b *testing.B, limit int64) (home, away *island) {
+	islands := archipelago(b, 2, 2, Config{BitsPerSecond: limit, Via: make(map[string]string)})
+	for _, i := range islands {
+		for _, node := range i.Network.Charter.Region(i.ID).Nodes {
+			port := firstLinkPort + 10*int(i.ID) + int(node.ID)
+			i.config.Listen, i.config.Via[node.Link] = fmt.Sprint("198.18.0.1:", port), fmt.Sprint("198.18.0.2:", port)
+			i.couriers[node.ID].Close()
+			i.openCourier(node.ID)
+		}
+	}
+	return islands[0], islands[1]
+}
+
 // launchSatellite makes every packet for 198.18.0.2 come back from there, so
 // that a call to that address reaches 198.18.0.1 by way of the sky.
-func launchSatellite(b *testing.B, loss float64) {
+func launchSatellite(b *testing.B, loss float64) *usage {
 	interfaces, err := net.Interfaces()
 	if err != nil || slices.ContainsFunc(interfaces, func(i net.Interface) bool { return i.Flags&(net.FlagUp|net.FlagLoopback) == net.FlagUp }) {
 		b.Skip("run this under unshare --net")
@@ -81,7 +111,24 @@ func launchSatellite(b *testing.B, loss float64) {
 	sky := os.NewFile(uintptr(fd), "sky")
 	b.Cleanup(func() { sky.Close() })
 	check(b, exec.Command("sh", "-ec", "ip link set lo up; ip address add 198.18.0.1/24 dev sky; ip link set sky up").Run())
-	go orbit(sky, loss)
+	uplink := new(usage)
+	go orbit(sky, loss, uplink)
+	return uplink
+}
+
+// A usage says where the time of the beam that carries the backlog goes.
+type usage struct {
+	headers, payload atomic.Uint64
+	idleLater        atomic.Int64 // once slow start is over
+}
+
+func (u *usage) add(data []byte, idle time.Duration) {
+	const slowStartBytes = 512 << 10
+	header := 20 + 4*int(data[32]>>4)
+	u.headers.Add(uint64(header))
+	if u.payload.Add(uint64(len(data)-header)) > slowStartBytes {
+		u.idleLater.Add(int64(idle))
+	}
 }
 
 type packet struct {
@@ -90,7 +137,7 @@ type packet struct {
 }
 
 // orbit is the satellite. Each direction has its own queue and rate.
-func orbit(sky *os.File, loss float64) {
+func orbit(sky *os.File, loss float64, uplink *usage) {
 	var beams [2]chan packet
 	var busyUntil [2]time.Time
 	for i := range beams {
@@ -120,6 +167,9 @@ func orbit(sky *os.File, loss float64) {
 		queued := max(0, busyUntil[beam].Sub(now))
 		if queued > satelliteQueue {
 			continue
+		}
+		if beam == 0 {
+			uplink.add(data[:n], max(0, now.Sub(busyUntil[beam])))
 		}
 		busyUntil[beam] = now.Add(queued + time.Duration(8*n)*time.Second/satelliteBits)
 		if rand.Float64() >= loss {

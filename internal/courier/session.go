@@ -31,8 +31,8 @@ type session struct {
 	// due is when there will next be something to do, unless woken sooner.
 	due time.Time
 
-	welcomed                  bool
-	parcelsSent, parcelsTaken int
+	welcomed bool
+	begun    beginning // of a frame, which the peer has from an earlier call
 	greetings
 	consignments
 }
@@ -54,7 +54,7 @@ type awaited struct {
 func (c *Courier) newSession(p *peer, line *line) *session {
 	return &session{
 		Courier: c, peer: p, line: line, ctx: line.meter.ctx,
-		replies: make(chan reply, windowMessages), greetings: newGreetings(), consignments: newConsignments(),
+		replies: make(chan reply, windowMessages), greetings: newGreetings(), consignments: newConsignments(p.windowOpened),
 	}
 }
 
@@ -161,7 +161,11 @@ func (s *session) send(kind, replyKind byte, body []byte, then func([]byte) erro
 }
 
 func (s *session) sendFrame(frame []byte, then func(cargo.Delivery)) error {
-	return s.send(kindFrame, kindReceipt, frame, func(body []byte) error {
+	kind := byte(kindFrame)
+	if s.begun.begins(frame) {
+		kind, frame, s.begun = kindRest, frame[s.begun.length:], beginning{}
+	}
+	return s.send(kind, kindReceipt, frame, func(body []byte) error {
 		result, err := parseReceipt(body)
 		if err == nil {
 			then(result)

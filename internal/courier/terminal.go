@@ -15,6 +15,8 @@ const (
 	turnBytes   = 3 * packetBytes
 	packetBytes = 1448
 	headerBytes = 52 // IP and TCP, which the cap must pay for too
+	// recordOverhead is what TLS adds to each write.
+	recordOverhead = 22
 )
 
 // A terminal is the region's one satellite dish. Connections queue for it a

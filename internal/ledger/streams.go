@@ -123,6 +123,18 @@ func (v View) Slice(under certificate.SignedCheckpoint, want certificate.Interva
 	return certificate.CutSlice(v.stream(to.Region, under.Stream.Kind), under, want)
 }
 
+// AsksToCancel reports whether some control records for a region hold a request
+// to cancel any of some exports.
+func (v View) AsksToCancel(destination charter.RegionID, controls, exports certificate.Interval) (asks bool) {
+	_ = v.stream(destination, certificate.Controls).Leaves(controls.First, controls.End, func(leaf []byte) bool {
+		record, _ := certificate.ParseControl(leaf)
+		request, isRequest := record.(certificate.CancelRequest)
+		asks = isRequest && exports.Contains(request.Index)
+		return !asks
+	})
+	return asks
+}
+
 // Unsettled returns the records of one of this region's streams that the
 // destination has not certified receiving: what a courier should carry.
 func (v View) Unsettled(stream certificate.Stream) []certificate.Interval {
