@@ -10,7 +10,7 @@ import (
 
 // audit demands that the product's own audits bear out what the witnesses saw.
 func (w *world) audit() {
-	if report := w.auditStatements(); len(report.Findings) > 0 || report.Difference != 0 || report.Issued != w.books.issued {
+	if report := w.auditStatements(); len(report.Findings) > 0 || report.Difference != 0 || report.Issued != w.books.issued || report.Loss != w.lost() {
 		w.fail("P8: %d was issued, and the statements say %+v", w.books.issued, report)
 	}
 	for _, r := range w.regions {

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"errors"
 	"reflect"
 	"slices"
 
@@ -22,7 +23,9 @@ func (r *region) sail() {
 		return
 	}
 	if r.chance(15) {
-		r.note("boat sunk")
+		if r.note("boat sunk"); r.wreck == nil {
+			r.wreck = drive
+		}
 		return
 	}
 	for calls := r.between(1, 3); calls > 0; calls-- {
@@ -33,6 +36,20 @@ func (r *region) sail() {
 			unloaded[r.IntN(len(unloaded))] ^= 1 << r.IntN(8)
 		}
 		r.after(r.between(0, pick[int64](r.world, 100, 3*second, r.settings.Storm)), func() { port.anyMember().unload(unloaded, func() {}) })
+	}
+}
+
+// salvage washes the first drive that sank ashore, ninety days after all that it
+// holds has been settled by others.
+func (w *world) salvage() {
+	if w.wreck == nil {
+		return
+	}
+	w.leapt += 90 * day
+	unloaded := false
+	w.anyRegion().anyMember().unload(w.wreck, func() { unloaded = true })
+	if w.until(10*second, func() bool { return unloaded }) {
+		w.note("wreck unloaded")
 	}
 }
 
@@ -182,7 +199,13 @@ func (m *member) screen(b *boot, piece cargo.Piece) (proposals [][]byte) {
 		m.note("slice unscreened")
 		pick(m.world, m.region, m.region, m.anyOther()).anyMember().propose(node.ProposeSlices(slice, slice), consensus.Bulk, func(any) {})
 	}
-	parts, _, _ := b.Screen(slice)
+	parts, _, err := b.Screen(slice)
+	if errors.Is(err, ledger.ErrRetiredKeys) && !m.books.abandoned {
+		m.fail("%v skips a slice that was certified before its keys were retired", m)
+	}
+	if header, _ := certificate.Peek(slice); len(parts) > 0 && header.Checkpoint.Epoch < b.Charter().Region(piece.Parcel.Stream.Source).Epoch {
+		m.note("slice of an earlier epoch taken in")
+	}
 	for _, part := range parts {
 		proposals = append(proposals, node.ProposeSlices(part))
 	}

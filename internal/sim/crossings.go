@@ -10,8 +10,8 @@ import (
 type crossings struct {
 	exports          map[exportID]*crossing
 	issued, inFlight charter.Amount
-	// abandoned is set once a region has been restored from a backup. Money is
-	// then lost or doubled, and it is for the audit to say how much.
+	// abandoned is set from when a region forgets its past until the loss is booked.
+	// Money is then lost or doubled, and it is for the audit to say how much.
 	abandoned bool
 }
 
@@ -22,7 +22,7 @@ type exportID struct {
 
 type crossing struct {
 	amount             charter.Amount
-	payee              charter.AccountID
+	payee              charter.AccountID // the treasury also stands for a purse, which its holder numbers
 	imported, returned bool
 }
 
@@ -44,7 +44,10 @@ func (r *region) cross(line ledger.Posting) {
 		r.land(exportID{r.id, other, line.Index}, line).returned = true
 		r.note("export returned")
 	default:
-		r.land(exportID{other, r.id, line.Index}, line).imported = true
+		export := r.land(exportID{other, r.id, line.Index}, line)
+		if export.imported = true; export.payee != charter.Treasury && export.payee != line.Account {
+			r.fail("P3: r%d credits %+v for an export to account %d", r.id, line, export.payee)
+		}
 		r.note("export imported")
 	}
 }
@@ -65,7 +68,7 @@ func (w *world) checkConservation() {
 			held += account.balance
 		}
 	}
-	if held != w.books.issued && !w.books.abandoned {
-		w.fail("P8: balances and money in flight come to %d, and %d was issued", held, w.books.issued)
+	if held != w.books.issued-w.lost() && !w.books.abandoned {
+		w.fail("P8: balances and money in flight come to %d, and %d was issued, of which %d is lost", held, w.books.issued, w.lost())
 	}
 }

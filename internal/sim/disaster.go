@@ -3,7 +3,6 @@ package sim
 import (
 	"bytes"
 	"errors"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -25,36 +24,17 @@ func (r *region) keepBackup() {
 }
 
 // loseAndRestore follows the runbook for a region that has lost all five disks.
-// Afterwards nothing may be left in flight, and the audit must name the very sum
-// by which the balances then differ from the supply.
 func (r *region) loseAndRestore() {
 	r.errands, r.books = nil, crossings{abandoned: true}
 	r.restore()
+	r.loss = 0 // The backup is older than any reconciliation.
 	pay := order.Pay{To: charter.Address{Region: r.anyOther().id}, Amount: 1}
 	early := r.give(charter.Treasury, pay, r.network.Regions[r.id].Treasurer)
 	if answer := r.await(early); !errors.Is(answer.Err, ledger.ErrFenced) {
 		r.fail("P7: a restored region answers a payment with %+v", answer)
 	}
 	r.liftFence(early)
-	r.settle()
-
-	var missing charter.Amount
-	for _, each := range r.regions {
-		each.witness.look(func(view *store.View) {
-			missing += view.Totals().Issued
-			for _, account := range slices.Collect(view.Accounts()) {
-				missing -= view.Balance(account.ID)
-			}
-		})
-	}
-	if report := r.auditStatements(); report.Difference != missing || (missing == 0) != (len(report.Findings) == 0) {
-		r.fail("P8: %d is missing after a restore, and the statements say %+v", missing, report)
-	}
-	r.reconcile(order.Reconcile{Loss: missing})
-	if report := r.auditStatements(); len(report.Findings) > 0 {
-		r.fail("P8: with the loss booked, the statements say %+v", report)
-	}
-	r.auditDeeply()
+	r.bookLoss()
 	r.note("region restored")
 }
 
@@ -104,22 +84,12 @@ func (r *region) liftFence(early *errand) {
 		r.pass(second)
 		r.witness.look(func(view *store.View) { lift.Fence = view.Totals().Fence.Number })
 	}
-	entry := *r.charter.Region(r.id)
-	entry.Generation++
-	r.amendCharter(charter.Amendment{Region: &entry, Fence: lift.Fence}, r.network.Trustees)
-	r.press()
+	r.raiseGeneration(lift.Fence)
 	if !r.until(120*second, r.allAmended) {
 		r.fail("a restored region takes no amendments: %s", r.describe())
 	}
 	r.after(r.between(0, r.settings.Latency), early.send)
 	r.reconcile(lift)
-}
-
-func (r *region) reconcile(findings order.Reconcile) {
-	e := r.decree(findings)
-	if answer := r.await(e); !e.accepted() {
-		r.fail("the reconciliation %+v got %+v", findings, answer)
-	}
 }
 
 func (w *world) await(e *errand) node.Answer {

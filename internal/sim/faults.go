@@ -7,16 +7,22 @@ import (
 	"kestrelsound.coop/islandline/charter"
 )
 
-// storm lets members trade, and boats sail, while things break.
+// storm is the first act.
 func (w *world) storm() {
-	for _, r := range w.regions {
-		r.bustle()
-	}
 	if w.settings.AddsRegion {
 		w.after(w.between(0, w.settings.Storm-second), w.addRegion)
 	}
 	if w.settings.LosesRegion {
 		w.after(w.between(0, w.settings.Storm-second), w.regions[0].keepBackup)
+	}
+	w.blow(w.settings.Storm)
+}
+
+// blow lets members trade, and boats sail, while things break.
+func (w *world) blow(duration int64) {
+	w.calm = false
+	for _, r := range w.regions {
+		r.bustle()
 	}
 	// Most faults strike one region, so that they overlap.
 	w.often(w.settings.FaultGap, func() {
@@ -25,7 +31,7 @@ func (w *world) storm() {
 		w.note("fault: "+name, victim)
 		faults[name](victim)
 	})
-	w.pass(w.settings.Storm)
+	w.pass(duration)
 }
 
 func (r *region) bustle() {

@@ -10,8 +10,9 @@ import (
 	"kestrelsound.coop/islandline/internal/node"
 )
 
-// forge has a thief with two of a region's checkpoint keys try for an export that
-// was never made. It lies beyond a gap, where no root that is held can expose it.
+// forge has a thief try for an export that was never made, with two of a region's
+// checkpoint keys, and with three that it has retired. The export lies beyond a
+// gap, where no root that is held can expose it.
 func (w *world) forge() {
 	victim := w.anyRegion()
 	source, known := victim.anyOther(), victim.witness.Charter()
@@ -28,33 +29,44 @@ func (w *world) forge() {
 			w.fail("P3: %v signs for exports that were never committed", m)
 		}
 	}
-	forged.Epoch = known.Region(source.id).Epoch
 	unanswered := 0
-	for _, quorum := range source.shortQuorums(known, forged) {
+	try := func(quorum certificate.Quorum, event string) {
 		slice := stream.SliceUnder(certificate.SignedCheckpoint{Checkpoint: forged, Quorum: quorum}, forged.Size-1, forged.Size)
 		unanswered++
 		victim.anyMember().propose(node.ProposeSlices(slice), consensus.Bulk, func(result any) {
 			if unanswered--; result.([]node.Imported)[0].Err == nil {
-				w.fail("P3: r%d takes a slice that only two nodes signed", victim.id)
+				w.fail("P3: r%d takes a forged slice, where %q was due", victim.id, event)
 			}
-			w.note("forgery skipped")
+			w.note(event)
 		})
+	}
+	forged.Epoch = known.Region(source.id).Epoch
+	for _, quorum := range shortQuorums(source.steal(known, forged)) {
+		try(quorum, "forgery skipped")
+	}
+	if forged.Epoch > 0 {
+		forged.Epoch = w.Uint32N(forged.Epoch)
+		try(source.steal(known, forged), "forgery with retired keys skipped")
 	}
 	w.until(10*second, func() bool { return unanswered == 0 })
 }
 
+// steal signs with the keys that three nodes had in the checkpoint's epoch.
+func (r *region) steal(known *charter.Charter, forged certificate.Checkpoint) (quorum certificate.Quorum) {
+	for i, entry := range known.Region(r.id).NodesAt(forged.Epoch)[:charter.Majority] {
+		var err error
+		quorum[i], err = certificate.Sign(known, forged, entry.ID, r.member(entry.ID).keys)
+		r.must(err, "signing with a stolen key")
+	}
+	slices.SortFunc(quorum[:], func(a, b certificate.Signature) int { return int(a.Node) - int(b.Node) })
+	return quorum
+}
+
 // shortQuorums returns the ways to pass two signatures off as three: with a false
 // one in any place, or with one of them twice.
-func (r *region) shortQuorums(known *charter.Charter, note certificate.Note) (quorums []certificate.Quorum) {
-	var signatures []certificate.Signature
-	for _, entry := range known.Region(r.id).Nodes[:charter.Majority] {
-		signature, err := certificate.Sign(known, note, entry.ID, r.member(entry.ID).keys)
-		r.must(err, "signing with a stolen key")
-		signatures = append(signatures, signature)
-	}
-	slices.SortFunc(signatures, func(a, b certificate.Signature) int { return int(a.Node) - int(b.Node) })
+func shortQuorums(whole certificate.Quorum) (quorums []certificate.Quorum) {
 	for place := range charter.Majority {
-		counterfeit, repeated := certificate.Quorum(signatures), certificate.Quorum(signatures)
+		counterfeit, repeated := whole, whole
 		counterfeit[place].Bytes = charter.Signature{}
 		repeated[place] = repeated[(place+1)%charter.Majority]
 		quorums = append(quorums, counterfeit, repeated)

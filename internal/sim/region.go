@@ -24,6 +24,8 @@ type region struct {
 	relayed [][]byte
 	issues  uint64
 	amended uint64 // the number of the last amendment to its entry
+	// loss is what the trustees have booked here.
+	loss charter.Amount
 	// kept is a backup of the whole region, made during the storm.
 	kept []byte
 }
@@ -39,7 +41,6 @@ func (w *world) found() {
 	if !w.until(60*second, w.allAnswered) {
 		w.fail("a new network takes no orders: %s", w.describe())
 	}
-	w.calm = false
 }
 
 func (w *world) foundRegion(entry charter.Region) *region {

@@ -16,7 +16,8 @@ type rules struct {
 	frozen, closed map[charter.AccountID]bool
 	refunded       map[payment]charter.Amount
 	// undo is what to take back if an export returns.
-	undo map[exportID]func()
+	undo   map[exportID]func()
+	halted map[certificate.Stream]bool
 	limits
 }
 
@@ -82,6 +83,7 @@ func (r *rules) followRefund(view *store.View, of payment, amount charter.Amount
 }
 
 func (r *rules) followLine(view *store.View, line ledger.Posting) {
+	r.checkOpen(line)
 	switch id := (exportID{r.id, line.Counterparty.Region, line.Index}); {
 	case line.Amount < 0 && r.frozen[line.Account], line.Kind == ledger.Received && r.closed[line.Account]:
 		r.fail("in r%d, a frozen account pays or a closed one is paid: %+v", r.id, line)

@@ -9,8 +9,8 @@ type settings struct {
 	Storm             int64
 	// A region may join during the storm, and one be lost after the calm.
 	AddsRegion, LosesRegion bool
-	// After the calm one replica may go astray.
-	Strays bool
+	// After the calm one replica may go astray, and one region fork.
+	Strays, Forks bool
 
 	Tuning                  consensus.Tuning
 	SegmentBytes, KeepBytes int64
@@ -54,6 +54,7 @@ func (w *world) chooseSettings() settings {
 		Wishes:        append(someOf(w, wishes), "pay", "export", "export"),
 		AddsRegion:    w.chance(15),
 		LosesRegion:   w.chance(25),
+		Forks:         w.chance(15),
 		Strays:        w.chance(15),
 	}
 }

@@ -7,7 +7,8 @@
 // A run has two acts. In the storm, members trade while things break, and each
 // region's witness checks every entry as it is first applied. In the calm, all
 // is mended, and everything must settle and add up. Then a forger has a try.
-// Some runs go on to lose a whole region, and restore it from a backup.
+// Some runs go on to worse: one replica goes astray, a whole region is rolled
+// back unawares, or one is lost and restored from a backup.
 package sim
 
 import (
@@ -60,6 +61,10 @@ type world struct {
 	calm    bool
 	errands []*errand
 	books   crossings
+	// forked is the region that was rolled back, until its streams begin afresh.
+	forked *region
+	// wreck is the first drive that sank.
+	wreck []byte
 
 	trace   io.Writer
 	outcome Outcome
@@ -85,11 +90,15 @@ func Run(seed uint64, trace io.Writer) (outcome Outcome) {
 	w.found()
 	w.storm()
 	w.settle()
+	w.salvage()
 	w.judge()
 	w.audit()
 	w.forge()
 	if w.settings.Strays {
 		w.anyRegion().anyMember().stray()
+	}
+	if w.settings.Forks {
+		w.anyRegion().fork()
 	}
 	if w.regions[0].kept != nil {
 		w.regions[0].loseAndRestore()

@@ -45,6 +45,11 @@ func TestEveryPromiseHoldsOnFixedAndFreshSeeds(t *testing.T) {
 		"retry answered", "id reused", "read", "export imported", "export returned", "parcel relayed", "boat sunk",
 		"snapshot", "crash in a write", "caught up after losing data", "node replaced", "notice signed", "forgery skipped",
 		"order enrol", "order withdraw", "read-only key turned away", "region added", "audited", "region restored",
+		"order decided once the fence was down", "stream halted", "fork proved by two slices", "fork reconciled", "loss booked",
+		"corrupt store set aside", "log damaged", "digests compared", "stray replica found and healed", "node restored",
+		"rolling restart", "old disk during a replacement", "former trustees turned away", "order pay_many", "order freeze",
+		"order close", "order revoke_key", "order send_home", "order end_standing", "allowance topped up", "import held by a cap",
+		"slice of an earlier epoch taken in", "forgery with retired keys skipped", "wreck unloaded",
 	} {
 		if seen[event] == 0 {
 			t.Errorf("no run saw %q", event)

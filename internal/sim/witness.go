@@ -115,6 +115,9 @@ func (w *witness) apply(entry consensus.Entry) {
 			}
 			w.followHistory(view)
 			w.rules.checkCaps(view)
+			if w.region.forked != nil {
+				w.rules.followHalts(view)
+			}
 		})
 		w.region.checkConservation()
 	}
