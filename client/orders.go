@@ -9,16 +9,17 @@ import (
 
 // A Payment is a signed order to pay, written so that people can read it.
 type Payment struct {
-	Network   charter.NetworkID `json:"network,omitzero" required:"false" doc:"The default is this node's"`
-	From      string            `json:"from" example:"skerry-1042-7kq2"`
-	To        string            `json:"to" doc:"In this region or any other"`
-	Amount    charter.Amount    `json:"amount" minimum:"1" doc:"In minor units"`
-	ID        order.ID          `json:"id" doc:"Chosen by the payer. Sending the same payment under it again is always safe"`
-	Memo      string            `json:"memo,omitempty" doc:"At most 140 bytes"`
-	NotAfter  charter.Time      `json:"not_after,omitempty" doc:"The last time at which it may be applied"`
-	DeliverBy charter.Time      `json:"deliver_by,omitempty" doc:"Another region refuses it if it arrives later"`
-	Key       charter.Key       `json:"key"`
-	Signature charter.Signature `json:"signature" doc:"Ed25519, of: the line 'islandline order v1' with its newline; the network (16 bytes); the payer's region id (2) and account number (4); id (16); not_after (8); the byte 1; the payee's region id (2) and account number (4); amount (8); deliver_by (8); the memo's length as a varint; the memo. Numbers are big-endian, an absent time is 0, and /v1/charter has the ids"`
+	Network    charter.NetworkID `json:"network,omitzero" required:"false" doc:"The default is this node's"`
+	From       string            `json:"from" example:"skerry-1042-7kq2"`
+	To         string            `json:"to" doc:"In this region or any other"`
+	Amount     charter.Amount    `json:"amount" minimum:"1" doc:"In minor units"`
+	ID         order.ID          `json:"id" doc:"Chosen by the payer. Sending the same payment under it again is always safe"`
+	Memo       string            `json:"memo,omitempty" doc:"At most 140 bytes"`
+	NotAfter   charter.Time      `json:"not_after,omitempty" doc:"The last time at which it may be applied"`
+	DeliverBy  charter.Time      `json:"deliver_by,omitempty" doc:"Another region refuses it if it arrives later"`
+	Generation uint32            `json:"generation,omitempty" doc:"That of the payer's region, from /v1/charter"`
+	Key        charter.Key       `json:"key"`
+	Signature  charter.Signature `json:"signature" doc:"Ed25519, of: the line 'islandline order v1' with its newline; the network (16 bytes); the payer's region id (2) and account number (4); id (16); not_after (8); the byte 1; the payee's region id (2) and account number (4); amount (8); deliver_by (8); the memo's length as a varint; the memo; unless it is 0, generation (4). Numbers are big-endian, an absent time is 0, and /v1/charter has the ids"`
 }
 
 // A Receipt is the ledger's one decision on an order. It is durable, and the
@@ -39,7 +40,10 @@ func (c *Client) Send(ctx context.Context, account charter.AccountID, id order.I
 	if c.signer != nil {
 		cosigners = append([]*charter.Secret{c.signer.secret}, cosigners...)
 	}
-	signed, err := order.Order{Network: c.charter.Network, Region: c.region, Account: account, ID: id, Body: body}.Sign(cosigners...)
+	signed, err := order.Order{
+		Network: c.charter.Network, Region: c.region, Generation: c.charter.Region(c.region).Generation,
+		Account: account, ID: id, Body: body,
+	}.Sign(cosigners...)
 	if err != nil {
 		return Receipt{}, &Problem{Answer: Refused, Code: CodeMalformed, Detail: err.Error(), cause: err}
 	}
@@ -68,7 +72,7 @@ func (c *Client) orderRequest(signed *order.Signed) *request {
 	payment := Payment{
 		From: c.address(signed.Account), To: c.charter.FormatAddress(pay.To), Amount: pay.Amount,
 		ID: signed.ID, Memo: pay.Memo, NotAfter: signed.NotAfter, DeliverBy: pay.DeliverBy,
-		Network: signed.Network, Key: signed.Signers[0].Key, Signature: signed.Signers[0].Signature,
+		Network: signed.Network, Generation: signed.Generation, Key: signed.Signers[0].Key, Signature: signed.Signers[0].Signature,
 	}
 	return postJSON("/v1/payments", &payment)
 }

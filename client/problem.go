@@ -54,6 +54,7 @@ const (
 	CodeUnknownAccount Code = "unknown_account"
 	CodeNotEntitled    Code = "not_entitled"
 	CodeFenced         Code = "fenced"
+	CodeBeforeRestore  Code = "before_restore"
 )
 
 // Refusals of requests other than orders.
@@ -114,7 +115,7 @@ func CodeOf(err error) Code {
 // been revoked, says nothing of an earlier attempt.
 func (p *Problem) lasting() bool {
 	switch p.Code {
-	case CodeUnknownAccount, CodeNotEntitled, CodeFenced:
+	case CodeUnknownAccount, CodeNotEntitled, CodeFenced, CodeBeforeRestore:
 		return p.Receipt != nil
 	}
 	return p.Answer == Refused

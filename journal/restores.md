@@ -33,3 +33,25 @@ Founders restore apart and begin at the same index, so consensus cannot see that
 books raised an alarm after the fact; different voters raised none. No command can check, as the other four are stopped. So each
 founder states its origin when it connects (the backup's entry and digest, and the five nodes), and one that has yet to follow the
 new log speaks only to its like. That also keeps two restored nodes from overwriting three that were never lost.
+
+## Ids
+
+To carry out a forgotten local payment again is harmless, since both balances went back too, unless the trustees or the payer have made
+up for it. A forgotten export pays twice: its destination has credited it, and the correction has taken it from the payer. This needs no
+thief. A wallet whose order went unanswered in the disaster keeps sending it, and it would have landed as the fence was lifted.
+
+| Design | Why not |
+|---|---|
+| The reconciliation lists ids to bar | Ids stay at the source, so they were lost with it |
+| Remember as refused what is retried behind the fence | Misses a phone that is off, and a till that waits |
+| Bar payments with the payer, payee, amount and memo of a lost export | Bars next month's rent too |
+| **An order names its region's generation, and a restore voids earlier ones** | Chosen |
+
+The field is left out while it is zero, so a region that was never restarted signs the bytes that it always did. It is no part of an
+order's identity: a retry signed afresh still gets the answer that the backup holds. The command line sends the bytes in its outbox,
+and not a fresh signature, for the same reason. The price is a byte on each stored receipt, and that every device must learn the new charter.
+
+## Keys
+
+Nothing in the ledger can know of a revocation that was lost. But the fence used to refuse a new one, so the owner and the thief raced
+from the moment that it was lifted. Orders that only take a right away now pass the fence, once the streams have restarted.

@@ -10,13 +10,15 @@
 //	not after   8 bytes: milliseconds since 1970, or zero
 //	kind        1 byte
 //	body       as its type describes
+//	generation  4 bytes, left out if zero
 //
 // A signed order is the content's length as a varint, the content, one byte
 // that counts the signatures, and for each a public key and an Ed25519
 // signature of the content. Every order has exactly one encoding.
 //
 // The id belongs to the account. Two signed orders are the same order if their
-// content is the same, whoever signed, so any of a member's devices may retry.
+// content is the same, whoever signed and in whatever generation, so any of a
+// member's devices may retry.
 package order
 
 import (
@@ -73,6 +75,9 @@ type Order struct {
 	// NotAfter, unless zero, is the last time at which the order may be applied.
 	NotAfter charter.Time
 	Body     Body
+	// Generation is the region's, in the signer's charter. A region restored from
+	// a backup takes no order of an earlier one: it may have forgotten carrying it out.
+	Generation uint32
 }
 
 // Content returns the bytes to sign.
@@ -84,7 +89,10 @@ func (o *Order) appendContent(to []byte) []byte {
 	to = appendAddress(to, charter.Address{Region: o.Region, Account: o.Account})
 	to = append(to, o.ID[:]...)
 	to = binary.BigEndian.AppendUint64(to, uint64(o.NotAfter))
-	return AppendBody(to, o.Body)
+	if to = AppendBody(to, o.Body); o.Generation != 0 {
+		to = binary.BigEndian.AppendUint32(to, o.Generation)
+	}
+	return to
 }
 
 // ParseContent reads what Content wrote, so that a signer can see what it says.
@@ -98,7 +106,11 @@ func ParseContent(content []byte) (Order, error) {
 	o.Region, o.Account = charter.RegionID(r.Uint16()), readAccount(r)
 	r.Fill(o.ID[:])
 	o.NotAfter = readTime(r)
-	o.Body = readBody(r)
+	if o.Body = readBody(r); r.Len() > 0 {
+		if o.Generation = r.Uint32(); o.Generation == 0 {
+			r.Fail("generation zero is left out")
+		}
+	}
 	return o, r.Close()
 }
 

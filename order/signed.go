@@ -82,7 +82,15 @@ func (s *Signed) Keys() []charter.Key {
 func (s *Signed) Content() []byte { return s.content }
 
 // Same reports whether two signed orders are one order.
-func (s *Signed) Same(other *Signed) bool { return bytes.Equal(s.content, other.content) }
+func (s *Signed) Same(other *Signed) bool { return bytes.Equal(s.substance(), other.substance()) }
+
+// substance returns the content without its generation.
+func (s *Signed) substance() []byte {
+	if s.Generation == 0 {
+		return s.content
+	}
+	return s.content[:len(s.content)-4]
+}
 
 // Bytes returns the signed order's encoding.
 func (s *Signed) Bytes() []byte { return s.Append(make([]byte, 0, s.Size())) }

@@ -44,7 +44,8 @@ func (s *Server) parsePayment(body []byte) (*order.Signed, error) {
 		return nil, err
 	}
 	return order.Order{
-		Network: network.Network, Region: from.Region, Account: from.Account, ID: payment.ID, NotAfter: payment.NotAfter,
+		Network: network.Network, Region: from.Region, Generation: payment.Generation,
+		Account: from.Account, ID: payment.ID, NotAfter: payment.NotAfter,
 		Body: order.Pay{To: to, Amount: payment.Amount, DeliverBy: payment.DeliverBy, Memo: payment.Memo},
 	}.With(order.Signer{Key: payment.Key, Signature: payment.Signature})
 }

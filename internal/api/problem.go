@@ -41,6 +41,7 @@ var statuses = map[client.Code]int{
 	client.CodeUnknownAccount: http.StatusUnprocessableEntity,
 	client.CodeNotEntitled:    http.StatusForbidden,
 	client.CodeFenced:         http.StatusConflict,
+	client.CodeBeforeRestore:  http.StatusConflict,
 	client.CodeNoPass:         http.StatusUnauthorized,
 	client.CodeBadPass:        http.StatusUnauthorized,
 	client.CodePassExpired:    http.StatusUnauthorized,
@@ -89,6 +90,7 @@ var rejections = []struct {
 	{ledger.ErrUnknownAccount, client.CodeUnknownAccount},
 	{ledger.ErrNotEntitled, client.CodeNotEntitled},
 	{ledger.ErrFenced, client.CodeFenced},
+	{ledger.ErrBeforeRestore, client.CodeBeforeRestore},
 }
 
 // problemOf says what an error means to a client. Whatever it does not

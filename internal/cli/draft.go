@@ -18,6 +18,7 @@ type draftFlags struct {
 
 func (f draftFlags) write(s *session, region charter.RegionID, body order.Body) error {
 	draft := order.Order{Network: s.charter.Network, Region: region, Account: charter.Treasury, ID: order.NewID(), Body: body}
+	draft.Generation = s.charter.Region(region).Generation
 	unsigned, err := draft.With()
 	if err != nil {
 		return usagef("%v", err)

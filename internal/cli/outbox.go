@@ -44,7 +44,8 @@ func readOrder(path string) (*order.Signed, error) {
 // A savedOrder is an order's file in the outbox, locked until it is closed.
 type savedOrder struct {
 	*os.File
-	earlier bool // It was there already, so an earlier attempt is in doubt.
+	order   *order.Signed // to send
+	earlier bool          // It was there already, so an earlier attempt is in doubt.
 }
 
 func (s *session) save(signed *order.Signed) (saved savedOrder, err error) {
@@ -58,6 +59,7 @@ func (s *session) save(signed *order.Signed) (saved savedOrder, err error) {
 	}
 	// Locked before it is written, it is never mistaken for an abandoned order.
 	syscall.Flock(int(saved.Fd()), syscall.LOCK_EX)
+	saved.order = signed
 	held, err := readOrder(saved.Name())
 	switch saved.earlier = err == nil; {
 	case !saved.earlier:
@@ -70,6 +72,8 @@ func (s *session) save(signed *order.Signed) (saved savedOrder, err error) {
 		conflict := failf("the id %s belongs to another order, which has no answer yet. Nothing was sent.", signed.ID)
 		conflict.Answer, conflict.Code, conflict.exit = client.Refused, client.CodeIDConflict, exitRefused
 		err = conflict.hinting(`"islandline resend" learns that order's answer`)
+	case held.Generation != signed.Generation:
+		saved.order = held // Signed afresh, it would pass for one that no restore can have forgotten.
 	}
 	if err != nil {
 		saved.Close()
@@ -100,7 +104,7 @@ func (s *session) abandoned() (orders []*order.Signed) {
 func (s *session) abandonedTwin(signed *order.Signed) *order.Signed {
 	for _, earlier := range s.abandoned() {
 		twin := earlier.Order
-		twin.ID = signed.ID
+		twin.ID, twin.Generation = signed.ID, signed.Generation
 		if bytes.Equal(twin.Content(), signed.Content()) {
 			return earlier
 		}

@@ -19,7 +19,7 @@ type orderFlags struct {
 
 func (f orderFlags) order(s *session, by *actor, body order.Body) order.Order {
 	return order.Order{
-		Network: s.charter.Network, Region: by.region.ID, Account: by.account,
+		Network: s.charter.Network, Region: by.region.ID, Generation: by.region.Generation, Account: by.account,
 		ID: cmp.Or(f.ID, order.NewID()), NotAfter: f.NotAfter.last(), Body: body,
 	}
 }
@@ -46,7 +46,7 @@ func (s *session) deliver(region *client.Client, signed *order.Signed, notFresh 
 		return client.Receipt{}, err
 	}
 	defer saved.Close()
-	receipt, err := region.Submit(s.patience(), signed)
+	receipt, err := region.Submit(s.patience(), saved.order)
 	problem, _ := errors.AsType[*client.Problem](err)
 	// Only the ledger's own answer speaks for earlier attempts.
 	decided := problem == nil || problem.Receipt != nil || problem.Code == client.CodeIDConflict
@@ -73,6 +73,13 @@ func (s *session) explain(problem *client.Problem, signed *order.Signed, inDoubt
 	f.ID = signed.ID.String()
 	detail := sentence(strings.TrimSuffix(strings.TrimSuffix(problem.Detail, nothing), " "))
 	switch {
+	case inDoubt && problem.Code == client.CodeBeforeRestore:
+		f.Message = fmt.Sprintf("%s has been restored from a backup, and will never carry this out now. An earlier attempt got no answer. %s", region, maybe)
+		f.Answer, f.exit = client.Unknown, exitUnknown
+		f.hinting(`ask the payee whether it came before paying again; then delete its file in %s`, s.path("orders"))
+	case problem.Code == client.CodeBeforeRestore:
+		f.Message = fmt.Sprintf("%s refused: %s %s", noun, detail, nothing)
+		f.hinting(`if it is a new order, run "islandline charter --update --region %s", and give it again`, region)
 	case inDoubt && problem.Answer == client.Refused:
 		f.Message = fmt.Sprintf("%s turned this attempt away: %s An earlier one got no answer. %s", region, detail, maybe)
 		f.Answer, f.exit = client.Unknown, exitUnknown

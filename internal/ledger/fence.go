@@ -18,11 +18,14 @@ type Fence struct {
 	// Number is the time of the new log's first word on it. The five nodes restore
 	// apart, so only the log can give them one that differs with each restore.
 	Number charter.Time
-	// Restarted is set by the amendment. It was signed after the restore, so the
-	// generation that it begins is one that no lost history has reached.
-	Restarted bool
-	// Origin says what the region was last restored from. It outlasts the fence.
+
+	// The rest outlasts the fence.
+
+	// Origin says what the region was last restored from.
 	Origin string
+	// Generation is zero until the amendment comes, and then the one that it begins.
+	// It was signed after the restore, so no lost history has reached that.
+	Generation uint32
 }
 
 // Unnumbered reports whether these books have been restored, and have yet to
@@ -42,24 +45,44 @@ func (l *Ledger) Fence() Fence { return l.summary.Fence }
 func (l *Ledger) noteRestart(amendment charter.Amendment) {
 	fence := &l.summary.Fence
 	if amendment.Fence != 0 && amendment.Fence == fence.Number && amendment.Region.ID == l.summary.Region {
-		fence.Restarted = true
+		fence.Generation = amendment.Region.Generation
 	}
 }
 
-// ErrFenced is wrapped by the rejection of whatever must wait for the fence to be lifted.
-var ErrFenced = errors.New("the region was restored from a backup, and is read-only until the trustees reconcile it")
+var (
+	// ErrFenced is wrapped by the rejection of whatever must wait for the fence to be lifted.
+	ErrFenced = errors.New("the region was restored from a backup, and is read-only until the trustees reconcile it")
+	// ErrBeforeRestore rejects an order for ever, since the lost history may hold it.
+	ErrBeforeRestore = errors.New("the order was signed for the region as it was before it was restored from a backup, and will never be carried out now")
+)
 
-// passes returns why the fence keeps an order out, if it does.
-func (f *Fence) passes(body order.Body) error {
-	reconcile, reconciles := body.(order.Reconcile)
-	switch {
-	case !f.Up:
-		return nil
-	case !reconciles:
+// passes returns why an order that the books do not know is kept out, if it is.
+func (f *Fence) passes(o *order.Order) error {
+	if f.Up {
+		if err := f.letsThrough(o.Body); err != nil {
+			return err
+		}
+	}
+	if o.Generation < f.Generation {
+		return ErrBeforeRestore
+	}
+	return nil
+}
+
+// letsThrough admits the orders that take a right away, so that what the backup
+// forgot of those can be done again before a thief can spend. They may write to
+// the streams, and so wait for the restart.
+func (f *Fence) letsThrough(body order.Body) error {
+	switch body := body.(type) {
+	case order.RevokeKey, order.EndStanding, order.Recover, order.Freeze, order.Close, order.Withdraw:
+	case order.Reconcile:
+		if body.Fence != f.Number {
+			return fmt.Errorf("%w: this reconciliation is not for fence %d", ErrFenced, f.Number)
+		}
+	default:
 		return ErrFenced
-	case reconcile.Fence != f.Number:
-		return fmt.Errorf("%w: this reconciliation is not for fence %d", ErrFenced, f.Number)
-	case !f.Restarted:
+	}
+	if f.Generation == 0 {
 		return fmt.Errorf("%w: first an amendment that names fence %d must restart its streams", ErrFenced, f.Number)
 	}
 	return nil

@@ -81,11 +81,11 @@ type summary struct {
 
 func (s *summary) code(c *coder) {
 	number(c, &s.Region)
-	number(c, &s.Accounts)
+	number(c, &s.Accounts, &s.Fence.Generation)
 	number(c, &s.Holdings, &s.Issued, &s.Carried, &s.Loss)
 	number(c, &s.Official, &s.LastIssue, &s.Archived, &s.LastStatement)
 	number(c, &s.Fence.Number)
-	c.flag(&s.Unstated, &s.Fence.Up, &s.Fence.Restarted)
+	c.flag(&s.Unstated, &s.Fence.Up)
 	c.text(&s.Fence.Origin)
 }
 

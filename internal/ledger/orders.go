@@ -49,7 +49,7 @@ func (l *Ledger) Apply(now charter.Time, signed *order.Signed) (r Receipt, repla
 	case known:
 		return Receipt{}, false, ErrIDReused
 	}
-	if err := l.summary.Fence.passes(signed.Body); err != nil {
+	if err := l.summary.Fence.passes(&signed.Order); err != nil {
 		return Receipt{}, false, err
 	}
 

@@ -27,7 +27,7 @@ func (l *Ledger) reconcile(o *order.Order, reconcile order.Reconcile) Refusal {
 	l.summary.Loss += reconcile.Loss
 	l.summary.Unstated = true
 	if l.summary.Fence.Up {
-		l.summary.Fence = Fence{Origin: l.summary.Fence.Origin}
+		l.summary.Fence.Up, l.summary.Fence.Number = false, 0
 		for _, p := range l.peers {
 			l.resume(p)
 		}

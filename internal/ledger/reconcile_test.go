@@ -77,6 +77,58 @@ func TestEachRestoreNeedsARestartOfItsOwn(t *testing.T) {
 	}
 }
 
+func TestAnOrderThatARestoreForgotIsNeverCarriedOutAgain(t *testing.T) {
+	s := tell(t)
+	pay := func() *order.Signed {
+		return s.skerry.Sign(s.ada.Account, order.Pay{To: s.cai.Address(), Amount: 10}, s.ada.Secret)
+	}
+	kept, forgotten := pay(), pay()
+	receipt, _, _ := s.skerry.Submit(kept)
+	backup := s.skerry.Books.Clone()
+	s.skerry.Submit(forgotten)
+	s.Settle()
+	s.restore(s.skerry, backup)
+	s.reopen(s.skerry, order.Reconcile{Corrections: []order.Correction{{Account: s.ada.Account, Amount: -10}}})
+	s.skerry.Restart(s.skerry.Books)
+
+	s.rejected(s.skerry, forgotten, ledger.ErrBeforeRestore)
+	s.replays(kept, receipt)
+	again := kept.Order
+	again.Generation = 1
+	signedAfresh, _ := again.Sign(s.ada.Secret)
+	s.replays(signedAfresh, receipt)
+	s.accepted(s.ada.Pay(s.cai, 1))
+	s.Settle()
+	s.has(s.ada, 79)
+	s.has(s.cai, 21)
+}
+
+func TestARestartWithoutARestoreVoidsNoOrder(t *testing.T) {
+	s := tell(t)
+	signed := s.skerry.Sign(s.ada.Account, order.Pay{To: s.ben.Address(), Amount: 10}, s.ada.Secret)
+	s.takes(s.skerry, s.NewGeneration(1), nil)
+	s.skerry.Submit(signed)
+	s.has(s.ben, 110)
+}
+
+func TestAStolenKeyCanBeStoppedAgainBeforeTheFenceIsLifted(t *testing.T) {
+	s := tell(t)
+	s.ada.Order(order.LoadPurse{Region: 2, Amount: 10})
+	s.Settle()
+	s.restore(s.skerry, s.skerry.Books)
+	recovery := order.Recover{Account: s.ada.Account, Key: s.Secret("new phone").Key()}
+	s.rejected(s.skerry, s.skerry.Sign(charter.Treasury, recovery, s.Regions[1].Registrars...), ledger.ErrFenced)
+	s.takes(s.skerry, s.NewGeneration(1), nil)
+	s.rejected(s.skerry, s.skerry.Sign(s.ada.Account, order.AddKey{Key: charter.Key{1}}, s.ada.Secret), ledger.ErrFenced)
+	s.accepted(s.skerry.AsRegistrars(recovery))
+
+	s.skerry.Submit(s.reconciliation(s.skerry, order.Reconcile{}))
+	s.mayNotSpend(s.ada)
+	s.accepted(with(s.ada, s.Secret("new phone")).Pay(s.ben, 1))
+	s.Settle()
+	s.mayNotSpend(s.ada.In(s.holm))
+}
+
 func TestStrandedExportsSettleByWhatTheirDestinationDid(t *testing.T) {
 	s := tell(t)
 	s.adaExports(1, 2)

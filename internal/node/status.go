@@ -104,7 +104,7 @@ func nextStep(fence *ledger.Fence) string {
 	switch {
 	case fence.Unnumbered():
 		return "four of its founders must start"
-	case !fence.Restarted:
+	case fence.Generation == 0:
 		return fmt.Sprintf("the trustees must first restart its streams for fence %d", fence.Number)
 	}
 	return fmt.Sprintf("the trustees must now reconcile fence %d", fence.Number)

@@ -35,6 +35,7 @@ func (w *world) newID() (id order.ID) {
 
 func (r *region) sign(id order.ID, account charter.AccountID, body order.Body, secrets ...*charter.Secret) *order.Signed {
 	unsigned := order.Order{Network: r.charter.Network, Region: r.id, Account: account, ID: id, Body: body}
+	unsigned.Generation = r.charter.Region(r.id).Generation
 	if !r.calm && r.chance(10) {
 		unsigned.NotAfter = charter.Time(epoch + r.now + r.leapt + r.between(0, second))
 	}

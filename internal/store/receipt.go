@@ -14,14 +14,15 @@ import (
 // what is implied: the network, the region, what the cause says, and those of
 // the signers' keys that are the account's own.
 type stub struct {
-	twin     place // the last receipt before it whose id has the same hash
-	cause    place
-	account  charter.AccountID
-	receipt  ledger.Receipt
-	notAfter charter.Time
-	pay      order.Pay // if body is empty
-	body     []byte
-	signers  []stubSigner
+	twin       place // the last receipt before it whose id has the same hash
+	cause      place
+	account    charter.AccountID
+	receipt    ledger.Receipt
+	notAfter   charter.Time
+	generation uint32
+	pay        order.Pay // if body is empty
+	body       []byte
+	signers    []stubSigner
 }
 
 type stubSigner struct {
@@ -41,7 +42,7 @@ func appendStub(to []byte, twin, toCause place, signed *order.Signed, receipt le
 	to = binary.AppendUvarint(to, uint64(signed.Account))
 	to = binary.AppendUvarint(append(to, byte(receipt.Refusal)), uint64(receipt.Balance))
 	to = binary.AppendUvarint(to, receipt.Number)
-	to = binary.AppendUvarint(to, uint64(signed.NotAfter))
+	to = binary.AppendUvarint(binary.AppendUvarint(to, uint64(signed.NotAfter)), uint64(signed.Generation))
 	if pay, ok := signed.Body.(order.Pay); ok {
 		to = binary.AppendUvarint(appendAddress(append(to, 0), pay.To), uint64(pay.Amount))
 		to = binary.AppendUvarint(to, uint64(pay.DeliverBy))
@@ -68,7 +69,7 @@ func (s *stub) read(r *wire.Reader, at place) {
 	s.cause = at - place(r.Uvarint())
 	s.account = charter.AccountID(r.Uvarint())
 	s.receipt = ledger.Receipt{Refusal: ledger.Refusal(r.Byte()), Balance: charter.Amount(r.Uvarint()), Number: r.Uvarint()}
-	s.notAfter = charter.Time(r.Uvarint())
+	s.notAfter, s.generation = charter.Time(r.Uvarint()), uint32(r.Uvarint())
 	if s.body = append(s.body[:0], r.Bytes(order.MaxBytes)...); len(s.body) == 0 {
 		s.pay = order.Pay{To: readAddress(r), Amount: charter.Amount(r.Uvarint()), DeliverBy: charter.Time(r.Uvarint())}
 	}
@@ -105,7 +106,7 @@ func (r *reader) restore(s *stub) (ledger.Receipt, *order.Signed) {
 	cause := r.causeAt(s.cause)
 	s.receipt.Time, s.pay.Memo = cause.time, cause.memo
 	unsigned := order.Order{
-		Network: r.head.network, Region: r.head.region,
+		Network: r.head.network, Region: r.head.region, Generation: s.generation,
 		Account: s.account, ID: cause.order, NotAfter: s.notAfter, Body: s.pay,
 	}
 	if len(s.body) > 0 {

@@ -145,3 +145,31 @@ func TestRegistrarsGiveALostAccountToANewPhone(t *testing.T) {
 	phone.press("Yes")
 	phone.see("100.00 KSD", "Recovered by the registrars")
 }
+
+func TestAPaymentThatARestoreMayHaveForgottenIsNeitherRefusedNorRepeated(t *testing.T) {
+	w := calm(t)
+	ada, bram := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.skerry, "Bram")
+	// The first attempt is lost, and the second meets a region in its next generation.
+	ada.await(`const real = fetch, answers = [null, { answer: "refused", code: "before_restore", detail: "restored" }];
+		window.fetch = async (url, options) => {
+			if (url === "/v1/charter") {
+				const charter = await (await real(url)).json();
+				charter.regions[0].generation = 1;
+				return Response.json(charter);
+			}
+			if (!url.endsWith("/v1/orders")) return real(url, options);
+			window.sent = options.body;
+			return answers.length ? Response.json(answers.shift(), { status: 409 }) : real(url, options);
+		};
+		return true`)
+	ada.review(bram.address, "7", "")
+	ada.press("Pay 7.00")
+	ada.see("Cannot be confirmed")
+	ada.lacks("Nothing was paid")
+
+	ada.review(bram.address, "2", "")
+	ada.press("Pay 2.00")
+	ada.see("Paid 2.00 KSD")
+	ada.await(`return sent.slice(-101, -97).join() === "0,0,0,1"`)
+	ada.has(98_00)
+}

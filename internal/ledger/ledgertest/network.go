@@ -52,6 +52,9 @@ func (r *Region) Restart(books *Books) { *r = *r.network.Open(r.ID, books) }
 func (r *Region) Sign(account charter.AccountID, body order.Body, secrets ...*charter.Secret) *order.Signed {
 	r.network.orders++
 	o := order.Order{Network: r.Charter().Network, Region: r.ID, Account: account, Body: body}
+	if entry := r.network.Charter.Region(r.ID); entry != nil {
+		o.Generation = entry.Generation
+	}
 	binary.BigEndian.PutUint64(o.ID[8:], r.network.orders)
 	return must(o.Sign(secrets...))
 }

@@ -33,6 +33,7 @@ export async function signOrder({ region, number, key }, id, body) {
     fromHex(id),
     never,
     body,
+    region.generation ? u32(region.generation) : [],
   );
   return concat(counted(content), u8(1), fromHex(key.id), await sign(key, content));
 }

@@ -7,7 +7,7 @@ import { sleep } from "/lib/wait.js";
 const keepDecided = 90 * 24 * 3600 * 1000;
 
 // These depend on the moment, and so say nothing about an earlier attempt that went unanswered.
-const passing = ["unknown_account", "not_entitled", "fenced"];
+const passing = ["unknown_account", "not_entitled", "fenced", "before_restore"];
 
 // Once a second page has taken an order up, neither knows of all the attempts at it.
 const resumed = (entry) => ({ ...entry, resumed: true });
@@ -16,10 +16,14 @@ function decide(entry, reply, unanswered) {
   if (entry.state !== "unknown") return entry;
   if (!reply.answer) return { ...entry, state: "done", receipt: reply };
   const final = reply.receipt || !passing.includes(reply.code) || !(unanswered || entry.resumed);
-  return final ? { ...entry, state: "refused", why: reply.message } : entry;
+  if (final) return { ...entry, state: "refused", why: reply.message };
+  return reply.code === "before_restore" ? { ...entry, state: "forgotten" } : entry;
 }
 
-/** An entry is { id, address, bytes, about, made, state }. Its state is "unknown", then "done" or "refused" for good. */
+/**
+ * An entry is { id, address, bytes, about, made, state }. Its state is "unknown", then for good "done", "refused", or
+ * "forgotten" by a region that was restored from a backup.
+ */
 export class Outbox extends EventTarget {
   #entries = new Map();
   #network;
@@ -67,6 +71,7 @@ export class Outbox extends EventTarget {
     const { region } = this.#network.locate(entry.address);
     for (let attempts = 0, unanswered = false; ; attempts++) {
       const reply = await region.attempt("/v1/orders", { body: entry.bytes }).catch((problem) => problem);
+      if (reply.code === "before_restore") await this.#network.learnGenerations();
       unanswered ||= reply.answer === "unknown";
       if (!reply.answer || reply.answer === "refused") {
         // Should the disk fail here, a later start sends the order again and gets the same answer.

@@ -37,6 +37,14 @@ export function orderScreen({ outbox }, { id }, signal) {
     const { state, receipt, why, address } = outbox.get(id);
     if (state === "refused")
       return verdict("bad", "Refused", h("p", why), h("p", about.amount ? "Nothing was paid." : "Nothing changed."));
+    if (state === "forgotten")
+      return verdict(
+        "plain",
+        "Cannot be confirmed",
+        amount(),
+        h("p", "The island's ledger was restored from a backup. This may have gone through before, and cannot now."),
+        h("p", h("b", "Ask whether it arrived before you do it again.")),
+      );
     const sent = receipt?.export ?? about.export;
     if (state === "done" && sent) return replace("export", { address, id: sent });
     if (state === "done") return verdict("good", about.done, amount(), h("p.aside", moment(receipt.time)));
