@@ -89,3 +89,6 @@ The check read the changes and ran nothing. What it found is still to be done.
 
 **A founder restored from the wrong file is now shut out** (`oldbackup.txtar`). It used to join and raise `replicas_differ`, which the
 script waited for; it now waits for `restored_apart`. `node.TestAReplicaThatDiffersRaisesAnAlarmUntilItIsEmptied` takes over the first alarm.
+
+**An order from before a restore is void** (`errand.rule` in the simulation). The rule let a "fenced" order be decided once the fence was
+down. It now fails if one of an earlier generation is, and if any other is called void. A second order, signed after the restart, keeps the old story.

@@ -88,7 +88,10 @@ func (r *region) liftFence(early *errand) {
 	if !r.until(120*second, r.allAmended) {
 		r.fail("a restored region takes no amendments: %s", r.describe())
 	}
+	late := r.give(charter.Treasury, early.signed.Body, r.network.Regions[r.id].Treasurer)
+	r.await(late)
 	r.after(r.between(0, r.settings.Latency), early.send)
+	r.after(r.between(0, r.settings.Latency), late.send)
 	r.reconcile(lift)
 }
 

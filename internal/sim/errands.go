@@ -77,14 +77,20 @@ func (e *errand) send() {
 	})
 }
 
-// rule takes the answer to one attempt, and whether the fence was up just before.
+// rule takes the answer to one attempt, and the fence as it was just before.
 // The first answer stands for ever, unless it is "fenced", which leaves the id free.
-func (e *errand) rule(answer node.Answer, fenced bool) {
+// An order from before a restore is then void, and any other is decided.
+func (e *errand) rule(answer node.Answer, fence ledger.Fence) {
 	_, lifts := e.signed.Body.(order.Reconcile)
-	switch decided := answer.Err == nil && !answer.Replayed; {
+	decided, void := answer.Err == nil && !answer.Replayed, e.signed.Generation < fence.Generation
+	switch fenced := fence.Up; {
 	case answer.Err == ledger.ErrFenced && !fenced, decided && fenced && !lifts:
 		e.fail("P7: order %v got %+v, and the fence was up: %t", e.signed.ID, answer, fenced)
+	case decided && void, answer.Err == ledger.ErrBeforeRestore && !void:
+		e.fail("P2: order %v of generation %d got %+v after %+v", e.signed.ID, e.signed.Generation, answer, fence)
 	case len(e.rulings) == 0:
+	case e.lastRuling().Err == ledger.ErrFenced && answer.Err == ledger.ErrBeforeRestore:
+		e.note("order void once the fence was down")
 	case e.lastRuling().Err == ledger.ErrFenced && !fenced && decided:
 		e.note("order decided once the fence was down")
 	case decided || answer.Receipt != e.lastRuling().Receipt || answer.Err != e.lastRuling().Err:

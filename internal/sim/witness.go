@@ -103,7 +103,7 @@ func (w *witness) digestAt(index uint64) store.Digest { return w.entries[w.upTo(
 func (w *witness) apply(entry consensus.Entry) {
 	var results []any
 	for _, proposal := range entry.Proposals {
-		fenced := w.fenced()
+		fence := w.fence()
 		alone := consensus.Entry{Index: entry.Index, Time: entry.Time, Proposals: [][]byte{proposal}}
 		result, err := w.Apply(consensus.Run{Entries: []consensus.Entry{alone}, Index: entry.Index})
 		w.region.must(err, "the witness")
@@ -111,7 +111,7 @@ func (w *witness) apply(entry consensus.Entry) {
 		w.region.checkCharter()
 		w.look(func(view *store.View) {
 			if answers, isOrder := result[0].([]node.Answer); isOrder {
-				w.followOrder(view, proposal, answers[0], fenced)
+				w.followOrder(view, proposal, answers[0], fence)
 			}
 			w.followHistory(view)
 			w.rules.checkCaps(view)
@@ -124,9 +124,9 @@ func (w *witness) apply(entry consensus.Entry) {
 	w.entries = append(w.entries, witnessed{entry, results, w.Store.Digest()})
 }
 
-func (w *witness) followOrder(view *store.View, proposal []byte, answer node.Answer, fenced bool) {
+func (w *witness) followOrder(view *store.View, proposal []byte, answer node.Answer, fence ledger.Fence) {
 	if e := w.errands[string(proposal)]; e != nil {
-		e.rule(answer, fenced)
+		e.rule(answer, fence)
 	}
 	if answer.Err != nil || answer.Replayed {
 		return
@@ -139,9 +139,9 @@ func (w *witness) followOrder(view *store.View, proposal []byte, answer node.Ans
 	}
 }
 
-func (w *witness) fenced() (up bool) {
-	w.region.must(w.Store.Read(func(l *ledger.Ledger) { up = l.Fence().Up }), "the witness")
-	return up
+func (w *witness) fence() (fence ledger.Fence) {
+	w.region.must(w.Store.Read(func(l *ledger.Ledger) { fence = l.Fence() }), "the witness")
+	return fence
 }
 
 func (w *witness) look(at func(*store.View)) {

@@ -149,6 +149,7 @@ func TestRegistrarsGiveALostAccountToANewPhone(t *testing.T) {
 func TestAPaymentThatARestoreMayHaveForgottenIsNeitherRefusedNorRepeated(t *testing.T) {
 	w := calm(t)
 	ada, bram := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.skerry, "Bram")
+	ada.review(bram.address, "7", "")
 	// The first attempt is lost, and the second meets a region in its next generation.
 	ada.await(`const real = fetch, answers = [null, { answer: "refused", code: "before_restore", detail: "restored" }];
 		window.fetch = async (url, options) => {
@@ -162,12 +163,14 @@ func TestAPaymentThatARestoreMayHaveForgottenIsNeitherRefusedNorRepeated(t *test
 			return answers.length ? Response.json(answers.shift(), { status: 409 }) : real(url, options);
 		};
 		return true`)
-	ada.review(bram.address, "7", "")
 	ada.press("Pay 7.00")
 	ada.see("Cannot be confirmed")
 	ada.lacks("Nothing was paid")
 
-	ada.review(bram.address, "2", "")
+	ada.await(`return (location.hash = "new-payment")`) // without a reload
+	ada.fill("To", bram.address)
+	ada.fill("Amount", "2")
+	ada.press("Review")
 	ada.press("Pay 2.00")
 	ada.see("Paid 2.00 KSD")
 	ada.await(`return sent.slice(-101, -97).join() === "0,0,0,1"`)
