@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"io"
+	"slices"
 	"sync"
 	"time"
 
@@ -18,6 +19,11 @@ type Links struct {
 // Clock is the body that sets a rehearsing node's clock wrong.
 type Clock struct {
 	Skew charter.Time `json:"skew" doc:"Milliseconds ahead of the machine's clock"`
+}
+
+// A Dismissal names a dead node that is being replaced.
+type Dismissal struct {
+	Node charter.NodeID `json:"node"`
 }
 
 // Statement returns the region's signed statement as of now. This call, and
@@ -40,6 +46,18 @@ func (c *Client) Vouch(ctx context.Context) error {
 	}
 	_, err := c.fetch(ctx, post("/v1/node/vouch", nil))
 	return err
+}
+
+// Dismiss tells the region's nodes that one which is being replaced has been down
+// since before its successor first ran. A false word can lose payments. It succeeds
+// if any node was waiting for that one.
+func (c *Client) Dismiss(ctx context.Context, node charter.NodeID) error {
+	problems := c.Once().callEach(ctx, postJSON("/v1/node/dismiss", Dismissal{node}))
+	if slices.Contains(problems, nil) {
+		return nil
+	}
+	refusal := slices.IndexFunc(problems, func(p *Problem) bool { return p.Answer == Refused })
+	return problems[max(refusal, 0)]
 }
 
 // HandOver makes the leader pass leadership to the best placed of the others.
@@ -70,17 +88,7 @@ func (c *Client) SetClockSkew(ctx context.Context, skew time.Duration) error {
 
 // tellEach tells every node that it can, and fails if it missed one.
 func (c *Client) tellEach(ctx context.Context, r *request) error {
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	problems := make([]*Problem, len(c.nodes.all))
-	var told sync.WaitGroup
-	for i, n := range c.nodes.all {
-		if c.allowed&n.alone() != 0 {
-			told.Go(func() { _, _, problems[i] = c.Pin(i).call(ctx, r) })
-		}
-	}
-	told.Wait()
-	for _, problem := range problems {
+	for _, problem := range c.callEach(ctx, r) {
 		if problem != nil && c.allowed&(c.allowed-1) != 0 {
 			return problem.inDoubt() // The others may have obeyed.
 		} else if problem != nil {
@@ -88,4 +96,23 @@ func (c *Client) tellEach(ctx context.Context, r *request) error {
 		}
 	}
 	return nil
+}
+
+// callEach returns what came of a request at each node that the Client talks to.
+func (c *Client) callEach(ctx context.Context, r *request) []*Problem {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	var called []*Client
+	for i, n := range c.nodes.all {
+		if c.allowed&n.alone() != 0 {
+			called = append(called, c.Pin(i))
+		}
+	}
+	problems := make([]*Problem, len(called))
+	var calls sync.WaitGroup
+	for i, pinned := range called {
+		calls.Go(func() { _, _, problems[i] = pinned.call(ctx, r) })
+	}
+	calls.Wait()
+	return problems
 }

@@ -21,6 +21,7 @@ type Status struct {
 	Leader     charter.NodeID `json:"leader" doc:"0 if it knows of none"`
 	Ready      bool           `json:"ready"`
 	WaitingFor string         `json:"waiting_for,omitempty" doc:"Why it is not ready, and what would help"`
+	Replacing  bool           `json:"replacing,omitempty" doc:"A node that the charter has dropped still votes"`
 	Fenced     string         `json:"fenced,omitempty" doc:"Why the region is read-only"`
 	Rehearsal  bool           `json:"rehearsal,omitempty"`
 	Time       charter.Time   `json:"time"`

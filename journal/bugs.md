@@ -45,3 +45,7 @@ One line each: what was wrong, what found it, and the test that keeps it fixed.
 | A node saved an amendment to its home up to a second after applying it, so homes that were lost in that second named different founders at a restore | `make test` on a quiet machine | `oldbackup.txtar` in `internal/cli` |
 | When keys changed twice in quick succession, the first handover was never signed, so the oldest keys were held only to the later pins | `make test`, one run in two | `TestARegionThatChangedEveryKeyDuringASplitIsRecognised` |
 | A rolled-back region took its peer's statement as acknowledging the new export at an old index, which then stayed pending with no alarm. One that had forgotten only what it received was never found out | `fork.txtar`, now and then | `ledger.TestARollbackHaltsBothEndsWhateverWasForgotten`, `courier.TestAnIndexSpentAgainHaltsBothEndsOfALink` |
+| With two disks lost as a replacement ended, the node with the longest log did not know that it had, and waited for the old voters. Nodes with no leader now learn of commits from each other | Simulation, seed 9530614028000438 and five others | `consensus.TestNodesThatMissedTheEndOfAReplacementLearnOfItWithoutALeader` |
+| A leader that heard a majority but no quorum stayed in office for good, calling itself ready and keeping others from electing one that could commit | Consensus's random replacements, 7 of the first 15,000 seeds | `consensus.TestALeaderWhoseMajorityIsNoQuorumMakesWay` |
+| Replacing a node that was running and leading never finished: its successor's charter did not name it, so the successor refused its connections | Reading the transport's rules; the test failed before the fix | `node.TestARunningLeaderIsReplaced` |
+| `status --wait` called a region healthy while the newcomer was still a learner, and the old node's vote was still needed | Reading the runbook against the code | `cli.TestARegionIsNotHealthyUntilEveryNodeHasFinishedAReplacement` |

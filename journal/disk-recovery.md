@@ -53,6 +53,48 @@ proves the disk old, and the node then counts for nothing.
 A mark on a second device adds a second sync to every write, after the first. Side by side, a crash would look
 like a rollback. That cost has not been measured.
 
+## Losing disks while a node is replaced
+
+A replacement has three steps: add a learner; vote as both the old five and the new; vote as the new alone. A node
+counts by the last step that it *knows* to be committed, and raft tells it only through a leader.
+
+Six of 104,000 simulated networks stalled there for good. In each, two disks were empty or old, so all three sound
+voters were needed. One or two of those knew that the last step was committed. The rest still wanted three of the old
+five, and could not get them: the old node was switched off (three seeds), or refused them for its own log's sake
+(three). Nor would they elect one who knew, whose log was shorter than theirs.
+
+| Option | Verdict |
+|---|---|
+| Count by the last step in the log, committed or not, as the Raft paper does | The library counts for itself, and cannot undo a step. Not tried |
+| Let a node that knows win with a shorter log | Loses entries |
+| **Every message names the last entry that its sender has applied. A node that has had no leader for a second, and holds that entry, takes it as committed** | Chosen: `learnCommit` |
+
+**Why it cannot elect a leader that lacks a committed entry.**
+
+1. What is learned is true. A node applies only committed entries, and an old disk makes that news old, never false.
+   One index and term name one entry and one history before it, since a term has one leader (rule 4). Raft itself
+   compares them with its log, unwritten entries included.
+2. No log changes, and no rule for granting a vote. A candidate still needs a log as good as each voter's, and a quorum
+   by rule 2. One that learns gives up its campaign, so no votes are carried from one count to another.
+3. Only the membership that it counts by changes, and to a committed one. A message from the last leader could have
+   told it the same, so the state is one that raft already reaches. It also takes up the sender's term, as it would
+   have the leader's.
+
+**Why it is enough.** Three sound voters of the new five hold every committed entry between them, so the best of
+their logs holds whatever any node reports. That node learns all that any knows, and the others will vote for it.
+
+**What cannot be cured unaided.** Let the old node be dead, and two more of the old five lose their disks before any
+survivor hears that the last step is committed. The survivors cannot tell this from a history in which those three,
+cut off and not yet counting the newcomer, committed payments by themselves. Moving the step at which the old five stop
+counting only moves the gap. But an operator may know that the old node never ran beside its successor, which rules
+that history out. The status says so, and `islandline dismiss` gives that word. The nodes then answer yes in the dead
+one's name: an old quorum becomes two of the other four, which meets any three of them, and the new five need their
+own quorum as ever. Before the second step the newcomer has no vote, and three lost disks are three lost disks.
+
+A test that strikes at each step then found a second stall. A leader elected just before the old node went could not
+commit, but raft kept it in office, since it counts a majority of any standing. A leader that has had no quorum by
+rule 2 for two seconds now steps down.
+
 ## How we know
 
 `go test ./internal/consensus -run RandomFaults -seeds N` runs two storms for each seed, one by chance and one of

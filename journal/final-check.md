@@ -6,18 +6,17 @@ Made by someone who wrote none of the code, from [the list of promises](../docs/
 | Command | Commit | Result |
 |---|---|---|
 | `drill storm --json`, twenty fresh seeds | 2b283cf | **All twenty kept every promise**, and none was left untried. 6,033,824 payments acknowledged through 3,160 faults |
-| `sim --first N --seeds 2600`, forty ranges from 9530614020000000, a million apart | b192fb3 | **103,952 passed and 6 failed.** All six are [one stall](#still-open). None gave a wrong answer or lost money |
+| `sim --first N --seeds 2600`, forty ranges from 9530614020000000, a million apart | b192fb3 | **103,952 passed and 6 failed.** All six are [one stall](#the-stall). None gave a wrong answer or lost money |
 | `make mutants` | ad1049f | All 35 planted bugs were caught. Not repeated after the last fixes |
 
 The other drills were not run here: [performance.md](../docs/performance.md) has theirs.
 
-## Still open
+## The stall
 
 With two disks empty or old during a node's replacement, a region can be left with three sound voters and no leader. One of them knows that
 the last step of the change is committed. Another does not, so it still wants a majority of the old five; and in the two cases where
 we saw the logs' lengths, it had the longer log, so it would not vote for the first. Raft tells of commits only through a leader.
-Vouching does not help. The cure to try is for a node to learn the commit index from a peer's report. That touches what consensus
-takes as committed, and there was no time left to soak it.
+Vouching does not help. It has since been [cured](disk-recovery.md#losing-disks-while-a-node-is-replaced). At b192fb3:
 
     go run ./cmd/sim --replay 9530614028000438
 

@@ -24,6 +24,7 @@ func (s *Server) addOperatorRoutes() {
 		func(ctx context.Context, _ *struct{}) ([]byte, error) { return s.node.Statement(ctx) })
 	serve(s, s.operating("GET /v1/halts", "halts", "Fetch the evidence against each halted stream"), s.listHalts)
 	serve(s, s.operating("POST /v1/node/vouch", "vouch", "Vouch that this node's disk is the one it last wrote"), s.vouch)
+	serve(s, s.operating("POST /v1/node/dismiss", "dismiss", "Stop waiting for a dead node that is being replaced"), s.dismiss)
 	serve(s, s.operating("POST /v1/node/handover", "handOver", "Pass leadership on, if this node has it"), s.handOver)
 	serve(s, s.operating("POST /v1/node/clock", "skewClock", "Set a rehearsing node's clock wrong"), s.skewClock)
 
@@ -74,6 +75,14 @@ func (s *Server) vouch(ctx context.Context, _ *struct{}) (done, error) {
 		return done{}, refuse(client.CodeCannot, "%v", err)
 	}
 	s.log.Warn("an operator vouched for this node's disk", "key", bearer(ctx))
+	return done{}, nil
+}
+
+func (s *Server) dismiss(ctx context.Context, in *struct{ Body client.Dismissal }) (done, error) {
+	if err := s.node.Dismiss(in.Body.Node); err != nil {
+		return done{}, refuse(client.CodeCannot, "%v", err)
+	}
+	s.log.Warn("an operator dismissed a node", "node", in.Body.Node, "key", bearer(ctx))
 	return done{}, nil
 }
 

@@ -71,6 +71,11 @@ func TestAnOperatorMovesLeadershipAndMustNameTheDiskVouchedFor(t *testing.T) {
 	refused(0, r.operator.Vouch(r.ctx))(t, client.CodeCannot)
 }
 
+func TestNoNodeIsDismissedFromARegionThatHasALeader(t *testing.T) {
+	r := start(t)
+	refused(0, r.operator.Dismiss(r.ctx, 3))(t, client.CodeCannot)
+}
+
 func TestAnyoneMayBringAnAmendmentButOnlyTheTrusteesMayWriteOne(t *testing.T) {
 	r := start(t)
 	draft := charter.Amendment{Network: r.Network.Charter.Network, Number: 1, Region: new(r.Network.NewRegion(3))}.Draft()

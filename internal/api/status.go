@@ -35,10 +35,13 @@ func (s *Server) getStatus(ctx context.Context, _ *struct{}) (client.Status, err
 func (s *Server) publicStatus(c consensus.Status) client.Status {
 	status := client.Status{
 		Region: s.region().Name, Node: s.node.ID(), Leader: charter.NodeID(c.Leader), Ready: c.Ready,
-		WaitingFor: c.Waiting, Rehearsal: s.config.Rehearsal, Time: s.node.Now(),
+		WaitingFor: c.Waiting, Replacing: c.Replacing, Rehearsal: s.config.Rehearsal, Time: s.node.Now(),
 	}
 	if c.CanVouch {
 		status.WaitingFor += fmt.Sprintf("; if this node's disk has not been restored or replaced, run `islandline vouch %d`", status.Node)
+	}
+	if c.CanDismiss != 0 {
+		status.WaitingFor += fmt.Sprintf("; if node %d has been down since before its successor first started, run `islandline dismiss %[1]d`", c.CanDismiss)
 	}
 	// A store that has stopped raises an alarm of its own.
 	s.node.Glance(func(view ledger.View) error {

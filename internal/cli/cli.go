@@ -70,6 +70,7 @@ type commands struct {
 	Evidence evidenceCommand `cmd:"" group:"Operators" help:"Fetch the signed evidence against each halted stream."`
 	Rotate   rotateCommand   `cmd:"" group:"Operators" help:"Make a node's next keys."`
 	Vouch    vouchCommand    `cmd:"" group:"Operators" help:"Tell a waiting node that its disk is current."`
+	Dismiss  dismissCommand  `cmd:"" group:"Operators" help:"Stop waiting for a dead node that is being replaced."`
 	Stepdown stepdownCommand `cmd:"" group:"Operators" help:"Have the leader hand over to another node."`
 
 	Audit   auditCommand   `cmd:"" group:"Anyone" help:"Account for the whole supply, online or from a drive."`

@@ -82,13 +82,19 @@ func askNodes(ctx context.Context, region *client.Client) []nodeAnswer {
 
 func statusOf(ctx context.Context, by *actor) regionStatus {
 	status := regionStatus{Region: by.region.Name, Nodes: askNodes(ctx, by.Client)}
-	ready, alarms, fenced := 0, 0, ""
-	for i, node := range status.Nodes {
+	for i := range status.Nodes {
 		status.Nodes[i].Node = by.region.Nodes[i].ID
+	}
+	return status.judged()
+}
+
+func (status regionStatus) judged() regionStatus {
+	ready, alarms, fenced, replacing := 0, 0, "", false
+	for _, node := range status.Nodes {
 		if node.Ready {
 			ready++
 		}
-		alarms, fenced = alarms+len(node.Alarms), cmp.Or(fenced, node.Fenced)
+		alarms, fenced, replacing = alarms+len(node.Alarms), cmp.Or(fenced, node.Fenced), replacing || node.Replacing
 	}
 	switch {
 	case ready == 0:
@@ -99,6 +105,8 @@ func statusOf(ctx context.Context, by *actor) regionStatus {
 		status.Verdict = fmt.Sprintf("takes payments, with only %d of %d nodes ready", ready, charter.RegionSize)
 	case alarms > 0:
 		status.Verdict = "takes payments, with an ALARM raised"
+	case replacing:
+		status.Verdict = "takes payments, and has not finished replacing a node"
 	default:
 		status.Healthy, status.Verdict = true, "is healthy"
 	}

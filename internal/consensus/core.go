@@ -200,7 +200,11 @@ func (c *Core) drain() {
 			case pb.MsgSnap:
 				c.effects.Transfers = append(c.effects.Transfers, Transfer{To: m.GetTo(), term: m.GetTerm()})
 			default:
-				c.send(c.envelop(m))
+				if to := c.peer(m.GetTo()); to.dismissed {
+					c.agreeFor(to, m)
+				} else {
+					c.send(c.envelop(m))
+				}
 			}
 		}
 		for _, read := range ready.ReadStates {

@@ -179,7 +179,7 @@ func (c *Core) HandOver() bool {
 	for _, id := range c.members.Voters {
 		p := c.peer(id)
 		fit := p != c.self && p.standing != Lost && c.heardWithin(p, 2*heartbeatTicks) && p.acked > 0
-		if fit && (best == nil || p.standing > best.standing || p.standing == best.standing && p.applied > best.applied) {
+		if fit && (best == nil || c.betterPlaced(p, best)) {
 			best = p
 		}
 	}
@@ -187,4 +187,14 @@ func (c *Core) HandOver() bool {
 		c.raft.TransferLeader(best.id)
 	}
 	return best != nil
+}
+
+func (c *Core) betterPlaced(p, than *peer) bool {
+	switch {
+	case p.standing != than.standing:
+		return p.standing > than.standing
+	case c.isUnwanted(p.id) != c.isUnwanted(than.id):
+		return c.isUnwanted(than.id)
+	}
+	return p.applied > than.applied
 }

@@ -20,6 +20,10 @@ func (c *Core) isMember(id NodeID) bool {
 	return slices.Contains(m.Voters, id) || slices.Contains(m.Learners, id) || slices.Contains(m.VotersOutgoing, id)
 }
 
+func (c *Core) isUnwanted(id NodeID) bool {
+	return len(c.applying.wanted) > 0 && !slices.Contains(c.applying.wanted, id)
+}
+
 // learnCommit lets a node that has long had no leader take a peer's word for what
 // is committed. Raft tells of commits only through a leader, and a node counts votes
 // by the last membership that it knows to be committed: so the one node whose log
@@ -55,7 +59,9 @@ func (c *Core) converge() {
 		}
 		return
 	}
-	if len(wanted) == 0 {
+	// A newcomer may refuse to speak to the node that it replaces. A handover holds
+	// up proposals while it lasts, so one that fails is not tried again at once.
+	if len(wanted) == 0 || c.isUnwanted(c.self.id) && c.now%presentTicks == 0 && c.HandOver() {
 		return
 	}
 	joining, leaving := without(wanted, m.Voters), without(m.Voters, wanted)

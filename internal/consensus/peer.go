@@ -24,6 +24,8 @@ type peer struct {
 
 	// metIn is the term that this node was in when it first heard the boot.
 	metIn uint64
+	// dismissed is set while an operator's word stands that the node is gone.
+	dismissed bool
 	follower
 }
 

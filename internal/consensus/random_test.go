@@ -54,9 +54,11 @@ type storm struct {
 	images     map[*member][]image
 	damaged    map[*member]bool
 	rolledBack *member
-	spared     *member
-	wanted     []NodeID
-	lines      int
+	// The spared node's disk is all that knows how far a replacement has got, and
+	// the drowned one has been down since before its own began.
+	spared, drowned *member
+	wanted          []NodeID
+	lines           int
 }
 
 func pick[T any](r *region, choices ...T) T { return choices[r.rand.IntN(len(choices))] }
@@ -250,11 +252,12 @@ func (s *storm) clearUp() {
 	for _, n := range s.nodes[1:] {
 		n.fuse, n.pausedUntil = 0, 0
 		n.start()
-		if len(s.damaged) > 1 && !s.damaged[n] && !n.retired {
+		if (len(s.damaged) > 1 || s.drowned != nil) && !s.damaged[n] && !n.retired {
 			s.check(n.vouch())
 		}
 	}
 	s.run(10_000)
+	s.dismissIfAsked()
 	var members []*member
 	for _, id := range s.wanted {
 		members = append(members, s.nodes[id])

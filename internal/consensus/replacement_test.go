@@ -18,7 +18,8 @@ func TestARegionSurvivesLosingTwoDisksAtAnyStepOfAReplacement(t *testing.T) {
 			for range pick(s.region, 1, 1, 2) {
 				s.wreckReplacement()
 				s.clearUp()
-				s.spared = nil
+				delete(s.damaged, s.drowned)
+				s.spared, s.drowned = nil, nil
 			}
 		})
 	}
@@ -31,6 +32,10 @@ func (s *storm) wreckReplacement() {
 	s.trade(s.about(200))
 	s.backUp()
 	leaver, step := s.replace(), pick(s.region, 1, 2, 2, 3, 3, 3, 3, 3)
+	if s.rand.IntN(3) == 0 {
+		leaver.cutPower()
+		leaver.retired, s.damaged[leaver], s.drowned = true, true, leaver
+	}
 	index := s.hamperStep(step)
 	for patience := 100; *index == 0 && patience > 0; patience-- {
 		s.leader().offer(s.amendment(), Urgent)
@@ -44,13 +49,20 @@ func (s *storm) wreckReplacement() {
 		leader.start()
 		s.trade(s.about(300))
 	}
-	s.dismiss(leaver)
+	s.switchOff(leaver)
 	for _, n := range []*member{pick(s.region, s.leader(), s.leader(), s.any()), s.any(), s.any(), s.any()} {
 		pick(s.region, s.empty, s.empty, s.rollBack)(n)
 	}
 	pick(s.region, s.leader().kill, s.leader().cutPower, s.blackOut, func() {})()
 	s.trade(pick[int64](s.region, 0, 0, 100, 1500))
 	s.tamper = nil
+	for range pick(s.region, 0, 0, 6) { // Recovery has its own troubles.
+		if s.drowned != nil {
+			s.dismiss(s.drowned)
+		}
+		s.trade(s.about(700))
+		s.strike(false)
+	}
 }
 
 func (s *storm) backUp() {
@@ -100,19 +112,45 @@ func (n *member) knownCommit() uint64 {
 	return n.core.commit
 }
 
-// dismiss switches the leaver off for good, if a sound node says that it is no
-// longer a voter. That node is then spared.
-func (s *storm) dismiss(leaver *member) {
+// switchOff ends the leaver's days if a sound node says that it no longer votes. One
+// that has drowned need only have a successor who does. That sound node is spared.
+func (s *storm) switchOff(leaver *member) {
+	wanted := slices.Sorted(slices.Values(s.wanted))
 	for _, n := range s.nodes[1:] {
-		if n.core == nil || n == leaver || s.damaged[n] || s.damaged[leaver] || s.rand.IntN(4) == 0 {
+		if n.core == nil || n == leaver || s.damaged[n] || s.rand.IntN(4) == 0 {
 			continue
 		}
-		if voters := n.core.Status().Voters; slices.Equal(voters, slices.Sorted(slices.Values(s.wanted))) {
+		if slices.Equal(n.core.Status().Voters, wanted) || leaver == s.drowned && n.hasDurably(wanted) {
 			leaver.cutPower()
 			leaver.retired, s.spared = true, n
+			delete(s.damaged, leaver)
 			return
 		}
 	}
+}
+
+func (n *member) hasDurably(voters []NodeID) bool {
+	return slices.Equal(n.core.members.Voters, voters) && n.store.log.State().Commit >= n.core.changedAt
+}
+
+// dismissIfAsked is an operator who does what a status says, if it is true.
+func (s *storm) dismissIfAsked() {
+	asks := func(n *member) bool { return n.core != nil && n.core.Status().CanDismiss == s.drowned.id }
+	if s.drowned != nil && slices.ContainsFunc(s.nodes[1:], asks) {
+		s.dismiss(s.drowned)
+	}
+}
+
+// dismiss tells every node, and returns how many agreed.
+func (r *region) dismiss(gone *member) (agreed int) {
+	for _, n := range r.nodes[1:] {
+		n.step(func(c *Core) {
+			if c.Dismiss(gone.id) == nil {
+				agreed++
+			}
+		})
+	}
+	return agreed
 }
 
 // The three sound voters need each other's votes. The one that knows that the
@@ -160,4 +198,49 @@ func TestALeaderWhoseMajorityIsNoQuorumMakesWay(t *testing.T) {
 	restarted.kill()
 	restarted.start()
 	b.commit("among the three that hear each other")
+}
+
+func TestARegionThatLosesTwoDisksWhileReplacingADeadNodeWaitsForItsDismissal(t *testing.T) {
+	r := newRegion(t, 3)
+	leader, emptied, a, b, dead := r.settle()
+	leader.commit("paid")
+	dead.kill()
+	newcomer := r.addNode()
+	newcomer.start()
+	leader.commit(fmt.Sprintf("[%d,%d,%d,%d,%d]", leader.id, emptied.id, a.id, b.id, newcomer.id))
+	r.await("the second step", func() bool { return len(a.core.leavers()) > 0 })
+	if r.dismiss(dead) > 0 {
+		t.Fatal("it was dismissed from a region that has a leader")
+	}
+	for _, n := range []*member{leader, emptied} {
+		n.swapDisk(emptyDisk)
+		n.start()
+	}
+	r.stalls(a, b, newcomer)
+	if s := a.core.Status(); s.CanDismiss != dead.id || !s.Replacing {
+		t.Fatalf("the status does not ask for the operator: %+v", s)
+	}
+	if r.dismiss(emptied) > 0 || r.dismiss(dead) != 3 {
+		t.Fatalf("the wrong node was dismissed:\n%s", r)
+	}
+	if emptied.commit("later"); !emptied.has("paid") {
+		t.Fatal("a committed line was lost")
+	}
+	r.await("the last step", func() bool { return !emptied.core.Status().Replacing })
+}
+
+// The dismissed node's word completes the old five's quorum, but never the new's.
+func TestADismissedNodeElectsNobodyWithoutThreeOfTheNewVoters(t *testing.T) {
+	r := newRegion(t, 4)
+	leader, other, a, b, dead := r.settle()
+	dead.kill()
+	newcomer := r.addNode()
+	newcomer.start()
+	leader.commit(fmt.Sprintf("[%d,%d,%d,%d,%d]", leader.id, other.id, a.id, b.id, newcomer.id))
+	r.await("the second step", func() bool { return len(a.core.leavers()) > 0 })
+	r.isolate(a, b)
+	if r.run(5000); r.dismiss(dead) < 2 {
+		t.Fatalf("the story has gone astray:\n%s", r)
+	}
+	r.stalls(a, b)
 }

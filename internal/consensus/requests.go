@@ -109,6 +109,13 @@ func (r *Runner) Vouch() error {
 	return err
 }
 
+// Dismiss is Core.Dismiss.
+func (r *Runner) Dismiss(id NodeID) error {
+	err := errClosed
+	r.step(func(c *Core) { err = c.Dismiss(id) })
+	return err
+}
+
 // HandOver returns once another node leads.
 func (r *Runner) HandOver(ctx context.Context) error {
 	var led, begun bool

@@ -31,6 +31,10 @@ type Status struct {
 	Waiting string
 	// CanVouch is set when vouching for this node's disk may end the wait.
 	CanVouch bool
+	// CanDismiss names a node if dismissing it may.
+	CanDismiss NodeID
+	// Replacing is set until this node's disk has the voters that the Machine wants.
+	Replacing bool
 	// Voters has both the old and the new until a change is durable here.
 	Voters, Learners []NodeID
 	// Peers are the other members.
@@ -72,8 +76,13 @@ func (c *Core) Status() Status {
 			s.Peers = append(s.Peers, PeerStatus{p.id, c.heardWithin(p, presentTicks), p.standing, p.applied})
 		}
 	}
+	s.Replacing = len(outgoing)+len(without(c.applying.wanted, c.members.Voters)) > 0
 	if !s.Ready {
 		s.Waiting, s.CanVouch = c.waitingFor()
+	}
+	// Its peers have had time to tell it if the replacement is over.
+	if id := c.dismissible(); id != 0 && c.leader == 0 && s.Standing != Lost && c.now-c.election.heard > 2*presentTicks {
+		s.Waiting, s.CanDismiss = fmt.Sprintf("for one more of nodes %v, which vote until node %d has been replaced", outgoing, id), id
 	}
 	// Until then a crash would leave it lost again, so no other disk may be risked.
 	if s.Standing != Lost && c.storage.State().Lost {

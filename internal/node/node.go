@@ -202,6 +202,10 @@ func (n *Node) WaitReady(ctx context.Context) error { return n.runner.WaitReady(
 // Vouch takes an operator's word that this node's disk is current.
 func (n *Node) Vouch() error { return n.runner.Vouch() }
 
+// Dismiss takes an operator's word that a node which is being replaced has been
+// down since before its successor first ran.
+func (n *Node) Dismiss(id charter.NodeID) error { return n.runner.Dismiss(consensus.NodeID(id)) }
+
 // HandOver passes leadership to another node, if this one has it.
 func (n *Node) HandOver(ctx context.Context) error { return n.runner.HandOver(ctx) }
 

@@ -163,21 +163,41 @@ func TestADiskThatHoldsALedgerCannotBeFoundedAgain(t *testing.T) {
 	}
 }
 
-func TestANodeIsReplacedByAmendmentEvenWhileAnotherIsAway(t *testing.T) {
+// Its successor's charter no longer names it, so the two cannot speak.
+func TestARunningLeaderIsReplaced(t *testing.T) {
 	region := village(t)
+	leader := charter.NodeID(region.Any().Status().Consensus.Leader)
+	amendment := hireSuccessor(t, region, leader)
+	nodetest.Eventually(t, "the amendment", func(ctx context.Context) bool { return region.Any().Notice(ctx, amendment) == nil })
+	successor := region.Start(6)
+	nodetest.Eventually(t, "the successor's vote", func(context.Context) bool {
+		status := successor.Status().Consensus
+		return status.Ready && !status.Replacing
+	})
+}
+
+// hireSuccessor readies node 6 to take another's place, and returns the amendment.
+func hireSuccessor(t *testing.T, region *nodetest.Region, leaver charter.NodeID) (amendment []byte) {
 	network := region.Network
 	entry := *network.Charter.Region(1)
 	keys := network.NodeKeys("successor")
-	entry.Nodes = append(slices.Clone(entry.Nodes[1:]), keys.Public(6))
+	entry.Nodes = slices.DeleteFunc(slices.Clone(entry.Nodes), func(n charter.Node) bool { return n.ID == leaver })
+	entry.Nodes = append(entry.Nodes, keys.Public(6))
 	entry.Nodes[4].Peer = nodetest.FreeAddress(t)
-	amendment := network.Sign(charter.Amendment{Network: network.Charter.Network, Number: 1, Region: &entry}.Draft())
+	amendment = network.Sign(charter.Amendment{Network: network.Charter.Network, Number: 1, Region: &entry}.Draft())
 
-	region.Stop(1)
-	region.Stop(2)
-	successor := region.Configs[1]
+	successor := region.Configs[leaver]
 	successor.ID, successor.Keys, successor.DataDir, successor.Amendments = 6, keys, t.TempDir(), [][]byte{amendment}
 	region.Configs[6] = successor
-	delete(region.Configs, 1)
+	delete(region.Configs, leaver)
+	return amendment
+}
+
+func TestANodeIsReplacedByAmendmentEvenWhileAnotherIsAway(t *testing.T) {
+	region := village(t)
+	amendment := hireSuccessor(t, region, 1)
+	region.Stop(1)
+	region.Stop(2)
 	nodetest.Eventually(t, "the amendment", func(ctx context.Context) bool { return region.Any().Notice(ctx, amendment) == nil })
 	region.Start(6)
 	nodetest.Eventually(t, "the successor's vote", func(context.Context) bool {

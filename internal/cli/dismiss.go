@@ -1,0 +1,24 @@
+package cli
+
+import (
+	"kestrelsound.coop/islandline/charter"
+)
+
+type dismissCommand struct {
+	Node charter.NodeID `arg:"" help:"The number of the node that is being replaced."`
+	Yes  bool           `short:"y" help:"Do not ask."`
+}
+
+func (c dismissCommand) Run(s *session) error {
+	by, err := s.officer(operator)
+	if err != nil {
+		return err
+	}
+	if !c.Yes && !s.confirm("If it ran beside its successor, this can lose payments that were acknowledged.\nHas it been down since before its successor first started?") {
+		return failf("nothing was dismissed").hinting("starting node %d ends the wait without anyone's word", c.Node)
+	}
+	if err := by.Dismiss(s.patience(), c.Node); err != nil {
+		return err
+	}
+	return s.report(fields{"dismissed": c.Node}, "%s no longer waits for node %d.", by.region.Name, c.Node)
+}
