@@ -2,7 +2,10 @@ package client
 
 import (
 	"context"
+	"math"
 	"net/http"
+	"os"
+	"strconv"
 	"sync"
 	"time"
 )
@@ -44,6 +47,24 @@ type node struct {
 	shunned      bool      // it failed, and only a probe or an answer clears that
 	probing      bool
 	probed       time.Time
+
+	slowest time.Duration // of its answers to orders, as it was remembered when noted
+	noted   time.Time
+}
+
+var trialPower, _ = strconv.Atoi(os.Getenv("PACE_CLIENT"))
+
+const (
+	halfLife = time.Second
+	prompt   = 10 * time.Millisecond
+)
+
+func (n *node) delay(now time.Time) time.Duration {
+	return time.Duration(float64(n.slowest) * math.Exp2(-float64(now.Sub(n.noted))/float64(halfLife)))
+}
+
+func (n *node) cost(now time.Time) float64 {
+	return float64(n.owed+1) * math.Pow(float64(prompt+n.delay(now)), float64(trialPower))
 }
 
 func (n *node) alone() nodeSet { return 1 << n.position }
@@ -88,7 +109,7 @@ func (r *roster) choose(want choice) *node {
 		if !want.force && n.fullFor(want.request) || want.wellOnly && health != well {
 			continue
 		}
-		if best == nil || health < bestHealth || health == bestHealth && n.owed < best.owed {
+		if best == nil || health < bestHealth || health == bestHealth && n.cost(now) < best.cost(now) {
 			best, bestHealth = n, health
 		}
 	}
@@ -106,6 +127,9 @@ func (r *roster) report(n *node, sent *request, took time.Duration, problem *Pro
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	now := time.Now()
+	if sent.orders > 0 && took > n.delay(now) {
+		n.slowest, n.noted = took, now
+	}
 	switch {
 	case problem == nil || problem.Answer == Refused:
 		n.progress, n.shunned = now, false

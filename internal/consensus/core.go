@@ -230,6 +230,7 @@ func (c *Core) follow(ready *raft.Ready) {
 	}
 	if n := len(ready.Entries); n > 0 {
 		c.last = ready.Entries[n-1].GetIndex()
+		c.lag.appended(ready.Entries)
 	}
 	if c.role != role || c.leader != leader || c.term != term {
 		c.changeOfOffice(role, c.term != term)

@@ -1,6 +1,10 @@
 package consensus
 
-import "time"
+import (
+	"cmp"
+	"slices"
+	"time"
+)
 
 // The leader paces the Bulk lane. Whatever bulk is in the log and not yet applied
 // stands in the way of the next urgent proposal, so the leader allows only a
@@ -51,7 +55,7 @@ func (p *pacing) committed(now, took int64) {
 // the window grows slowly and shrinks fast.
 func (p *pacing) applied(took, allowance int64) {
 	if took <= 2*min(p.quickest[0], p.quickest[1])+allowance {
-		p.extra = min(p.extra+0.5/(minWindow+p.extra), maxWindow-minWindow)
+		p.extra = min(p.extra+0.5/(minWindow+p.extra), float64(cmp.Or(trialMax, maxWindow)-minWindow))
 	} else {
 		p.extra *= 0.9
 	}
@@ -61,16 +65,32 @@ func (p *pacing) applied(took, allowance int64) {
 // answers its own clients, so the slowest that is keeping up sets the pace.
 func (c *Core) bulkRoom(now int64) int {
 	p, slowest := &c.leading.pace, c.applying.at.Index
+	if trialMajority {
+		slowest = min(slowest, c.appliedByMajority())
+	}
 	for len(p.recent) > 0 && p.recent[0].index <= slowest && now-p.recent[0].at > laggardMs {
 		p.behind, p.recent, p.timed = p.recent[0].index, p.recent[1:], max(p.timed-1, 0)
 	}
 	for _, id := range c.members.Voters {
-		if peer := c.peer(id); peer != c.self && peer.standing == Clean && peer.applied >= p.behind && c.heardWithin(peer, 2*heartbeatTicks) {
+		if peer := c.peer(id); !trialMajority && peer != c.self && peer.standing == Clean && peer.applied >= p.behind && c.heardWithin(peer, 2*heartbeatTicks) {
 			slowest = min(slowest, peer.applied)
 		}
 	}
 	for ; p.timed < len(p.recent) && p.recent[p.timed].index <= slowest; p.timed++ {
-		p.applied(now-p.recent[p.timed].at, c.tuning.BulkDelayMs)
+		p.applied(now-p.recent[p.timed].at, cmp.Or(trialDelayMs, c.tuning.BulkDelayMs))
 	}
-	return max(0, minWindow+int(p.extra)-len(p.recent[p.timed:]))
+	return max(0, cmp.Or(trialFixed, minWindow+int(p.extra))-len(p.recent[p.timed:]))
+}
+
+func (c *Core) appliedByMajority() uint64 {
+	applied := make([]uint64, 0, 8)
+	for _, id := range c.members.Voters {
+		if id == c.self.id {
+			applied = append(applied, c.applying.at.Index)
+		} else {
+			applied = append(applied, c.peer(id).applied)
+		}
+	}
+	slices.Sort(applied)
+	return applied[(len(applied)-1)/2]
 }
