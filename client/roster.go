@@ -2,10 +2,7 @@ package client
 
 import (
 	"context"
-	"math"
 	"net/http"
-	"os"
-	"strconv"
 	"sync"
 	"time"
 )
@@ -47,27 +44,18 @@ type node struct {
 	shunned      bool      // it failed, and only a probe or an answer clears that
 	probing      bool
 	probed       time.Time
-
-	slowest time.Duration // of its answers to orders, as it was remembered when noted
-	noted   time.Time
-}
-
-var trialPower, _ = strconv.Atoi(os.Getenv("PACE_CLIENT"))
-
-const (
-	halfLife = time.Second
-	prompt   = 10 * time.Millisecond
-)
-
-func (n *node) delay(now time.Time) time.Duration {
-	return time.Duration(float64(n.slowest) * math.Exp2(-float64(now.Sub(n.noted))/float64(halfLife)))
-}
-
-func (n *node) cost(now time.Time) float64 {
-	return float64(n.owed+1) * math.Pow(float64(prompt+n.delay(now)), float64(trialPower))
+	delay        delay
 }
 
 func (n *node) alone() nodeSet { return 1 << n.position }
+
+// cost steers load to the node that owes least, and away from one that has lately
+// been slow. The delay is squared so that a node that stalls is not chosen just
+// for owing nothing.
+func (n *node) cost(now time.Time) float64 {
+	delay := n.delay.at(now).Seconds()
+	return float64(n.owed+1) * delay * delay
+}
 
 func (n *node) fullFor(r *request) bool {
 	return n.owed > 0 && n.owed+r.weight() > n.window || r.method == http.MethodGet && n.reads >= maxReads
@@ -87,8 +75,8 @@ type choice struct {
 	force    bool // ignore windows
 }
 
-// choose returns the node that owes least, which steers load away from a slow
-// one, or nil if none will do. The caller must report how the attempt ended.
+// choose returns the healthiest node, and of those the one that costs least, or
+// nil if none will do. The caller must report how the attempt ended.
 func (r *roster) choose(want choice) *node {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -127,8 +115,8 @@ func (r *roster) report(n *node, sent *request, took time.Duration, problem *Pro
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	now := time.Now()
-	if sent.orders > 0 && took > n.delay(now) {
-		n.slowest, n.noted = took, now
+	if sent.orders > 0 { // Other requests differ too much to be compared.
+		n.delay.note(took, now)
 	}
 	switch {
 	case problem == nil || problem.Answer == Refused:

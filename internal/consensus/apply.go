@@ -101,7 +101,7 @@ func (c *Core) Applied(applied Applied) {
 func (c *Core) advance(to bookmark) {
 	if to.Index > c.applying.at.Index {
 		c.applying.at = to
-		takeWhile(&c.lag.bulk, func(index uint64) bool { return index <= to.Index })
+		c.lag.applied(to.Index)
 		c.releaseReads()
 	}
 }

@@ -28,7 +28,7 @@ type Tuning struct {
 	// What arrives meanwhile shares the next round. The default is 1.
 	Pipeline int
 	// BulkDelayMs is about how long Bulk proposals may hold up an urgent one.
-	// The default is 12.
+	// The default is 6.
 	BulkDelayMs int64
 	// FlushBytes of entries are applied between calls of Machine.Flush, which
 	// bounds the time a restart takes. The default is 32 MiB.
@@ -40,7 +40,7 @@ func (t Tuning) withDefaults() Tuning {
 		BatchBytes:  cmp.Or(t.BatchBytes, 1<<20),
 		QueueBytes:  cmp.Or(t.QueueBytes, 16<<20),
 		Pipeline:    cmp.Or(t.Pipeline, 1),
-		BulkDelayMs: cmp.Or(t.BulkDelayMs, 12),
+		BulkDelayMs: cmp.Or(t.BulkDelayMs, 6),
 		FlushBytes:  cmp.Or(t.FlushBytes, 32<<20),
 	}
 }

@@ -59,6 +59,10 @@ func proposalsEntry(lane Lane, time int64, batches [][]byte, batchBytes int) *pb
 	return &pb.Entry{Data: data}
 }
 
+func isBulk(entry *pb.Entry) bool {
+	return entry.GetType() == pb.EntryNormal && len(entry.Data) > 0 && Lane(entry.Data[0]) == Bulk
+}
+
 func welcomeEntry(boot uint64) *pb.Entry {
 	return &pb.Entry{Data: binary.BigEndian.AppendUint64([]byte{welcomeKind}, boot)}
 }

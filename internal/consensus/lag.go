@@ -8,29 +8,38 @@ import (
 
 // A follower answers only what it has itself applied, so one that is far behind
 // says "busy" at once, and its clients go elsewhere. Far is laggardTicks, or so
-// many entries that there is no need to wait and see.
-const laggardEntries = 2000
+// many entries that there is no need to wait and see. It is also more bulk
+// entries than the leader's window can hold, since then a majority is ahead.
+const (
+	laggardTicks   = 10
+	laggardEntries = 2000
+)
 
 // A lag times how long a follower takes to apply what the leader had applied.
 type lag struct {
 	target uint64
 	since  int64
 	late   bool
-	bulk   []uint64
+	bulk   []uint64 // the indexes of the bulk entries that have come, until they are applied
 }
 
 func (c *Core) behind() bool {
-	return c.gap() > laggardEntries || c.lag.late && c.gap() > 0 || trialBehind > 0 && len(c.lag.bulk) > trialBehind && c.gap() > 0
+	return c.gap() > laggardEntries || c.gap() > 0 && (c.lag.late || len(c.lag.bulk) > maxWindow)
 }
 
+// appended notes entries, which replace any that the log held from their place on.
 func (l *lag) appended(entries []*pb.Entry) {
 	kept, _ := slices.BinarySearch(l.bulk, entries[0].GetIndex())
 	l.bulk = l.bulk[:kept]
-	for _, e := range entries {
-		if e.GetType() == pb.EntryNormal && len(e.Data) > 0 && Lane(e.Data[0]) == Bulk {
-			l.bulk = append(l.bulk, e.GetIndex())
+	for _, entry := range entries {
+		if isBulk(entry) {
+			l.bulk = append(l.bulk, entry.GetIndex())
 		}
 	}
+}
+
+func (l *lag) applied(upTo uint64) {
+	takeWhile(&l.bulk, func(index uint64) bool { return index <= upTo })
 }
 
 // gap returns how many more entries the leader was last heard to have applied.

@@ -96,7 +96,7 @@ func (c *Core) lead() {
 	}
 	l.queues, l.rounds = queues, append(l.rounds, departure{c.last, now})
 	for i := firstBulk; i < len(entries); i++ {
-		l.pace.recent = append(l.pace.recent, departure{before + 1 + uint64(i), now})
+		l.pace.window = append(l.pace.window, departure{before + 1 + uint64(i), now})
 	}
 }
 

@@ -1,23 +1,19 @@
 package consensus
 
-import (
-	"cmp"
-	"slices"
-	"time"
-)
+import "slices"
 
 // The leader paces the Bulk lane. Whatever bulk is in the log and not yet applied
 // stands in the way of the next urgent proposal, so the leader allows only a
-// window of it, and steers the window by how long bulk entries take to be applied
-// everywhere. That time is what a slow disk, a busy hour and costly entries all
-// lengthen, and what an urgent proposal behind them would wait.
+// window of it, and steers the window by how long bulk entries take to be applied.
+// That time is what a slow disk, a busy hour and costly entries all lengthen, and
+// what an urgent proposal behind them would wait.
+//
+// The leader waits for itself and a majority. A slower node falls behind, and
+// sends its clients to the others until it has caught up: see lag.go.
 
 const (
-	// With fewer than two, every node idles while the slowest works.
+	// With fewer than two, the nodes idle while one entry is on its way.
 	minWindow, maxWindow = 2, 8
-	// A node that takes laggardTicks to apply a bulk entry stops setting the pace.
-	laggardTicks = 10
-	laggardMs    = laggardTicks * int64(TickInterval/time.Millisecond)
 	// The quickest round is remembered for between one and two memoryMs.
 	memoryMs = 5000
 )
@@ -29,14 +25,10 @@ type departure struct {
 }
 
 type pacing struct {
-	// extra is how many bulk entries the window holds beyond minWindow.
+	// window holds the bulk entries that are still waited for.
+	window []departure
+	// extra is how many it may hold beyond minWindow.
 	extra float64
-	// recent are the bulk entries of the last laggardMs, and any older that the
-	// leader has not applied. The first timed of them have been applied everywhere.
-	recent []departure
-	timed  int
-	// behind is the index of the newest entry to have left recent.
-	behind uint64
 	// quickest is the least time to commit a round, in this period and the last.
 	quickest [2]int64
 	period   int64
@@ -55,33 +47,25 @@ func (p *pacing) committed(now, took int64) {
 // the window grows slowly and shrinks fast.
 func (p *pacing) applied(took, allowance int64) {
 	if took <= 2*min(p.quickest[0], p.quickest[1])+allowance {
-		p.extra = min(p.extra+0.5/(minWindow+p.extra), float64(cmp.Or(trialMax, maxWindow)-minWindow))
+		p.extra = min(p.extra+0.5/(minWindow+p.extra), maxWindow-minWindow)
 	} else {
 		p.extra *= 0.9
 	}
 }
 
-// bulkRoom returns how many bulk proposals may enter the log. Every node
-// answers its own clients, so the slowest that is keeping up sets the pace.
+// bulkRoom returns how many bulk proposals may enter the log.
 func (c *Core) bulkRoom(now int64) int {
-	p, slowest := &c.leading.pace, c.applying.at.Index
-	if trialMajority {
-		slowest = min(slowest, c.appliedByMajority())
-	}
-	for len(p.recent) > 0 && p.recent[0].index <= slowest && now-p.recent[0].at > laggardMs {
-		p.behind, p.recent, p.timed = p.recent[0].index, p.recent[1:], max(p.timed-1, 0)
-	}
-	for _, id := range c.members.Voters {
-		if peer := c.peer(id); !trialMajority && peer != c.self && peer.standing == Clean && peer.applied >= p.behind && c.heardWithin(peer, 2*heartbeatTicks) {
-			slowest = min(slowest, peer.applied)
+	p := &c.leading.pace
+	if len(p.window) > 0 {
+		applied := min(c.applying.at.Index, c.appliedByMajority())
+		for _, entry := range takeWhile(&p.window, func(entry departure) bool { return entry.index <= applied }) {
+			p.applied(now-entry.at, c.tuning.BulkDelayMs)
 		}
 	}
-	for ; p.timed < len(p.recent) && p.recent[p.timed].index <= slowest; p.timed++ {
-		p.applied(now-p.recent[p.timed].at, cmp.Or(trialDelayMs, c.tuning.BulkDelayMs))
-	}
-	return max(0, cmp.Or(trialFixed, minWindow+int(p.extra))-len(p.recent[p.timed:]))
+	return max(0, minWindow+int(p.extra)-len(p.window))
 }
 
+// appliedByMajority returns how much most voters were last heard to have applied.
 func (c *Core) appliedByMajority() uint64 {
 	applied := make([]uint64, 0, 8)
 	for _, id := range c.members.Voters {

@@ -30,3 +30,57 @@ func TestTheBulkWindowFollowsWhatEntriesCost(t *testing.T) {
 		}
 	}
 }
+
+// flood offers bulk proposals through a node, and returns the last.
+func (n *member) flood(proposals int) (last *outcome) {
+	for range proposals {
+		last = n.offer("bulk", Bulk)
+	}
+	return last
+}
+
+func TestTwoSlowFollowersDoNotHoldUpBulk(t *testing.T) {
+	floodMs := func(extraApplyMs int64) int64 {
+		r := newRegion(t, 15)
+		_, a, _, c, d := r.settle()
+		c.extraApplyMs, d.extraApplyMs = extraApplyMs, extraApplyMs
+		began := r.now
+		r.await("the flood to end", a.flood(300).ok)
+		return r.now - began
+	}
+	if healthy, slowed := floodMs(0), floodMs(100); slowed > 2*healthy {
+		t.Errorf("by the fake clock it took %d ms, against %d", slowed, healthy)
+	}
+}
+
+func TestAFollowerThatBulkHasLeftBehindSaysBusyAtOnce(t *testing.T) {
+	for name, slowDown := range map[string]func(*member){
+		"its processor is slow": func(n *member) { n.extraApplyMs = 300 },
+		"its disk is stuck":     func(n *member) { n.diskStuck = true },
+	} {
+		r := newRegion(t, 16)
+		_, a, b, slow, _ := r.settle()
+		slowDown(slow)
+		r.await("the flood to end", a.flood(2*maxWindow).ok)
+		if paid, read := slow.offer("too soon", Urgent), slow.read(); paid.err != ErrBusy || read.err != ErrBusy {
+			t.Errorf("%s: it answered %+v and %+v", name, paid, read)
+		}
+		b.commit("elsewhere")
+		if !slow.diskStuck {
+			slow.commit("later")
+		}
+	}
+}
+
+func TestBulkNeverLeavesAMajorityBehind(t *testing.T) {
+	r := newRegion(t, 17)
+	leader, a, b, c, d := r.settle()
+	b.extraApplyMs, c.extraApplyMs, d.extraApplyMs = 50, 300, 300
+	last := leader.flood(100)
+	r.await("the flood to end", func() bool {
+		if !ready(leader, a, b) {
+			t.Fatalf("one of the quickest three says busy:\n%s", r)
+		}
+		return last.ok()
+	})
+}
