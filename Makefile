@@ -8,7 +8,7 @@ RACE = $(shell $(GO) list ./... | grep -E '/(client|api|courier|node|consensus|l
 PLAIN = $(filter-out $(RACE),$(shell $(GO) list ./...))
 
 # Programs that tests compare against, as command:debian-package.
-TOOLS = hledger:hledger promtool:prometheus gcc:gcc chromium:chromium certutil:libnss3-tools
+TOOLS = hledger:hledger promtool:prometheus gcc:gcc chromium:chromium certutil:libnss3-tools mcopy:mtools
 export PATH := $(PATH):$(CURDIR)/bin/tools
 
 # Several packages start whole regions; more than a few at once starve each other.

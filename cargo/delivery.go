@@ -13,6 +13,9 @@ type Manifest struct {
 	// Unsettled is every record that its destination has not yet certified
 	// receiving, control first.
 	Unsettled []Span `json:"unsettled"`
+	// Relayed is what the answering node holds for other regions, control first.
+	// Only a leader keeps any for long.
+	Relayed []Span `json:"relayed,omitempty"`
 }
 
 // Wanted selects cargo to load. Its zero value selects every notice and all

@@ -77,5 +77,5 @@ regions' statements would arrive 39 times each when a window opens, so they are 
 
 ## Left undone
 
-- A relay's hold is on one node and is not put on drives. A boat carries each source's cargo directly.
+- A relay's hold is on one node. A drive loaded while that node is away carries only the region's own cargo.
 - Drives have been tested on ordinary directories and a full tmpfs, not on FAT32 itself.

@@ -63,10 +63,13 @@ func (c auditCommand) Run(s *session) error {
 func (c auditCommand) gather(s *session, unreached *[]string) (notices [][]byte, err error) {
 	if c.Drive != "" {
 		opened, err := s.openDrive(driveArgument{c.Drive})
-		if err == nil {
-			notices, _ = opened.Notices()
+		if err != nil {
+			return nil, err
+		} else if opened.Blank() {
+			return nil, failf("%s", s.blank(driveArgument{c.Drive}))
 		}
-		return notices, err
+		notices, _ = opened.Notices()
+		return notices, nil
 	}
 	asked, err := s.watchers(operator)
 	if err != nil {

@@ -31,6 +31,11 @@ func (s *session) openDrive(where driveArgument) (*drive.Drive, error) {
 	return opened, nil
 }
 
+// blank says what a directory with no cargo in it may mean.
+func (s *session) blank(where driveArgument) string {
+	return fmt.Sprintf("%s holds nothing of %s's. Unless it is a new drive, see that it is mounted there.", where.Path, s.charter.Name)
+}
+
 // progressBar draws on a terminal, and on nothing else. Call finish before
 // printing anything more.
 func (s *session) progressBar(doing string) (progress drive.Progress, finish func()) {

@@ -12,6 +12,9 @@ func (c inspectCommand) Run(s *session) error {
 	progress, finish := s.progressBar("Reading")
 	contents := opened.Inspect(progress)
 	finish()
+	if opened.Blank() {
+		return s.report(contents, "%s", s.blank(c.Drive))
+	}
 	s.charter = contents.Charter // The drive may know of regions that this office does not.
 
 	var p page

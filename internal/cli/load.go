@@ -1,18 +1,24 @@
 package cli
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
+	"io"
 	"maps"
 	"os"
 	"slices"
+	"time"
 
 	"kestrelsound.coop/islandline/cargo"
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/courier/drive"
 	"kestrelsound.coop/islandline/internal/home"
 )
+
+const leaderPatience = 5 * time.Second
 
 type loadCommand struct {
 	Drive driveArgument `embed:""`
@@ -43,20 +49,55 @@ func (c loadCommand) Run(s *session) error {
 		wanted.Except = before
 	}
 	progress, finish := s.progressBar("Loading")
-	loaded, err := opened.Load(s.ctx, office.region.ID, office, wanted, progress)
+	loaded, err := opened.Load(s.ctx, office.region.ID, leaderFirst{office.Client}, wanted, progress)
 	finish()
 	writeLogbook(logbook, slices.Concat(before, loaded.Written, loaded.Found))
 	switch {
 	case errors.Is(err, drive.ErrFull):
 		if !s.JSON && len(loaded.Written) > 0 {
-			s.report(loaded, "%s", s.describeLoad(loaded))
+			s.report(loaded, "%s", s.describeLoad(office.region.ID, loaded))
 		}
 		return failf("the drive is full, and not all the cargo is on it. What is there is sound, and can sail.").
 			hinting("load the rest on another drive with --new, or leave it for the next boat")
+	case errors.Is(err, drive.ErrUnwritable):
+		return interrupted("loading", err).hinting("if it was pulled out, load it again. If it is locked or damaged, load another")
 	case err != nil:
 		return interrupted("loading", err)
 	}
-	return s.report(loaded, "%sThe drive can be unplugged.", s.describeLoad(loaded))
+	farewell := "The drive can be ejected."
+	if sameDevice(c.Drive.Path, s.path("charter")) {
+		farewell = c.Drive.Path + " is on this computer's own disk. If you meant a drive, mount it and load again."
+	}
+	return s.report(loaded, "%s%s", s.describeLoad(office.region.ID, loaded), farewell)
+}
+
+// leaderFirst loads from the leader, which alone holds what the region relays.
+// Any other node has all the rest.
+type leaderFirst struct{ *client.Client }
+
+func (h leaderFirst) Manifest(ctx context.Context) (cargo.Manifest, error) {
+	asking, cancel := context.WithTimeout(ctx, leaderPatience)
+	defer cancel()
+	if manifest, err := h.leader(asking).Manifest(asking); err == nil {
+		return manifest, nil
+	}
+	return h.Client.Manifest(ctx)
+}
+
+func (h leaderFirst) LoadCargo(ctx context.Context, wanted cargo.Wanted) (io.ReadCloser, error) {
+	if stream, err := h.leader(ctx).LoadCargo(ctx, wanted); err == nil {
+		return stream, nil
+	}
+	return h.Client.LoadCargo(ctx, wanted)
+}
+
+func (h leaderFirst) leader(ctx context.Context) *client.Client {
+	ctx, cancel := context.WithTimeout(ctx, leaderPatience)
+	defer cancel()
+	if position, err := h.Leader(ctx); err == nil {
+		return h.Pin(position).Once()
+	}
+	return h.Once()
 }
 
 // A logbook lists all that this office has ever loaded. It is only a way to
@@ -76,13 +117,17 @@ func writeLogbook(path string, spans []cargo.Span) {
 	}
 }
 
-func (s *session) describeLoad(loaded drive.Loaded) string {
+func (s *session) describeLoad(here charter.RegionID, loaded drive.Loaded) string {
 	var p page
+	var relayed uint64
 	counts := make(map[charter.RegionID][2]uint64)
 	for _, span := range loaded.Written {
 		byKind := counts[span.Stream.Destination]
 		byKind[span.Stream.Kind] += span.Records.Len()
 		counts[span.Stream.Destination] = byKind
+		if span.Stream.Source != here {
+			relayed += span.Records.Len()
+		}
 	}
 	if len(counts) == 0 {
 		p.line("There were no payments to add. Loaded %s.", count(loaded.Notices, "notice"))
@@ -92,6 +137,9 @@ func (s *session) describeLoad(loaded drive.Loaded) string {
 	for _, region := range slices.Sorted(maps.Keys(counts)) {
 		p.line("  for %s\t%s\t%s", s.regionName(region),
 			count(counts[region][certificate.Exports], "export"), count(counts[region][certificate.Controls], "control record"))
+	}
+	if relayed > 0 {
+		p.line("Among them, relayed for other regions: %s.", count(relayed, "record"))
 	}
 	if found := cargo.Records(loaded.Found); found > 0 {
 		p.line("Already on the drive, and intact: %s.", count(found, "record"))

@@ -130,8 +130,8 @@ func (s *session) describeStatus(status regionStatus) string {
 		}
 	}
 	if best.NextIssue != 0 {
-		p.line("  %s hold %s. %s was issued here, and the next issue is number %d.",
-			count(best.Accounts, "account"), s.money(best.Balances), s.money(best.Issued), best.NextIssue)
+		p.line("  %s is in %s. %s was issued here, and the next issue is number %d.",
+			s.money(best.Balances), count(best.Accounts, "account"), s.money(best.Issued), best.NextIssue)
 	}
 	s.describePeers(&p, best)
 	for _, alarm := range alarms {

@@ -15,6 +15,9 @@ func (c unloadCommand) Run(s *session) error {
 	if err != nil {
 		return err
 	}
+	if opened.Blank() {
+		return s.report(cargo.Delivery{}, "%s", s.blank(c.Drive))
+	}
 	progress, finish := s.progressBar("Unloading")
 	delivery, err := opened.Unload(s.ctx, office.region.ID, office, progress)
 	finish()

@@ -153,6 +153,17 @@ func (h *hold) streams() []certificate.Stream {
 	return slices.SortedFunc(maps.Keys(h.parcels), cargo.CompareStreams)
 }
 
+// spans returns all that is held, control first.
+func (h *hold) spans() []cargo.Span {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	spans := h.held.List()
+	slices.SortStableFunc(spans, func(a, b cargo.Span) int {
+		return slices.Index(controlFirst[:], a.Stream.Kind) - slices.Index(controlFirst[:], b.Stream.Kind)
+	})
+	return spans
+}
+
 // needless returns what a caller need not bring here for these destinations:
 // all that is held, and what has arrived of the caller's own.
 func (h *hold) needless(caller charter.RegionID, destinations []charter.RegionID) []cargo.Span {

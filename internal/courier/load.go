@@ -19,16 +19,16 @@ func (c *Courier) Manifest(ctx context.Context) (manifest cargo.Manifest, err er
 	network := c.node.Charter()
 	err = c.node.Glance(func(view ledger.View) error {
 		unsettled := Unsettled(view, network, c.node.Region())
-		manifest = cargo.Manifest{Charter: network.Number, Unsettled: cargo.Wanted{}.Of(unsettled)}
+		manifest = cargo.Manifest{Charter: network.Number, Unsettled: cargo.Wanted{}.Of(unsettled), Relayed: c.hold.spans()}
 		return nil
 	})
 	return manifest, err
 }
 
 // Load writes every notice that this region holds, with a fresh statement of
-// its own, and then the unsettled records that are wanted, control first. It
-// changes nothing: the same records are loaded until their destination
-// certifies them.
+// its own, then the unsettled records that are wanted, control first, and then
+// those that it relays. It changes nothing: the same records are loaded until
+// their destination certifies them.
 func (c *Courier) Load(ctx context.Context, to io.Writer, wanted cargo.Wanted) error {
 	manifest, err := c.Manifest(ctx)
 	if err != nil {
@@ -54,6 +54,26 @@ func (c *Courier) Load(ctx context.Context, to io.Writer, wanted cargo.Wanted) e
 	for _, span := range spans {
 		if err := c.loadSpan(to, checkpoints[span.Stream], span.Records); err != nil {
 			return err
+		}
+	}
+	return c.loadRelayed(to, wanted, manifest.Relayed)
+}
+
+// loadRelayed writes each held parcel that adds a wanted record. A relay cannot
+// open one, so it goes whole.
+func (c *Courier) loadRelayed(to io.Writer, wanted cargo.Wanted, relayed []cargo.Span) error {
+	carried := cargo.Spans{}
+	carried.Add(wanted.Except...)
+	for _, lacking := range wanted.Of(relayed) {
+		for {
+			span, frame := c.hold.next(lacking.Stream, carried)
+			if frame == nil {
+				break
+			}
+			if _, err := to.Write(frame); err != nil {
+				return err
+			}
+			carried.Add(span)
 		}
 	}
 	return nil

@@ -69,6 +69,13 @@ func Open(dir string, network *charter.Charter) (*Drive, error) {
 	return &Drive{root: root, network: network, create: createFile}, nil
 }
 
+// Blank reports whether nothing of this network has ever been loaded here, as
+// on a new drive or the empty mount point of an absent one.
+func (d *Drive) Blank() bool {
+	_, err := os.Stat(d.root)
+	return os.IsNotExist(err)
+}
+
 func dirFor(destination charter.RegionID) string { return fmt.Sprintf("to-%03d", destination) }
 
 func nameFor(source charter.RegionID) string { return fmt.Sprintf("from-%03d", source) }

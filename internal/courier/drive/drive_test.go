@@ -56,7 +56,7 @@ func voyage(t *testing.T) (home, away *port, drive *Drive) {
 }
 
 func (p *port) newDrive() *Drive {
-	drive, err := Open(p.t.TempDir(), p.Network.Charter)
+	drive, err := Open(driveDir(p.t), p.Network.Charter)
 	check(p.t, err)
 	return drive
 }

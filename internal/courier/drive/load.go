@@ -41,9 +41,9 @@ func (l *Loaded) add(spans []cargo.Span, bytes uint64) {
 	l.Written, l.Bytes = written.List(), l.Bytes+bytes
 }
 
-// Load puts a region's notices and its wanted, unsettled records on the drive,
-// leaving out what is there already. Progress is in records. Even with an
-// error, the result says what was safely written.
+// Load puts a region's notices and its wanted records on the drive, unsettled or
+// relayed, leaving out what is there already. Progress is in records. Even with
+// an error, the result says what was safely written.
 func (d *Drive) Load(ctx context.Context, region charter.RegionID, harbour Harbour, wanted cargo.Wanted, progress Progress) (Loaded, error) {
 	var loaded Loaded
 	manifest, err := harbour.Manifest(ctx)
@@ -54,7 +54,7 @@ func (d *Drive) Load(ctx context.Context, region charter.RegionID, harbour Harbo
 	except := slices.Concat(wanted.Except, loaded.Found)
 	wanted.Except = except
 	var done uint64
-	total := cargo.Records(wanted.Of(manifest.Unsettled))
+	total := cargo.Records(wanted.Of(slices.Concat(manifest.Unsettled, manifest.Relayed)))
 	progress.report(0, total)
 	for attempt := 1; ; attempt++ {
 		err := d.fetch(ctx, region, harbour, wanted, &loaded, func(span cargo.Span) {
@@ -92,7 +92,7 @@ func (d *Drive) review(region charter.RegionID, manifest cargo.Manifest, loaded 
 	network, unsettled, found := d.amended(notices), cargo.Spans{}, cargo.Spans{}
 	unsettled.Add(manifest.Unsettled...)
 	files, _ := d.files("", nameFor(region)+"-")
-	loaded.Cleared += clearAway(files, func(parcel *cargo.Parcel) bool {
+	loaded.Cleared += d.clearAway(files, func(parcel *cargo.Parcel) bool {
 		if parcel.Stream.Source == region && unsettled.Count(parcel.Span) == 0 {
 			return false
 		}
@@ -101,15 +101,35 @@ func (d *Drive) review(region charter.RegionID, manifest cargo.Manifest, loaded 
 		}
 		return true
 	})
+	d.findRelayed(manifest.Relayed, network, found)
 	loaded.Found = found.List()
 }
 
+// findRelayed looks for parcels that the region holds for others. Whether they
+// are still needed is for their source and their destination to say.
+func (d *Drive) findRelayed(relayed []cargo.Span, network *charter.Charter, found cargo.Spans) {
+	held := cargo.Spans{}
+	held.Add(relayed...)
+	for stream := range held {
+		files, _ := d.files(dirFor(stream.Destination), nameFor(stream.Source)+"-"+stream.Kind.String())
+		for _, f := range files {
+			f.read(func(piece cargo.Piece) {
+				if parcel := piece.Parcel; parcel != nil && held.Count(parcel.Span) > 0 && parcel.Verify(network) == nil {
+					found.Add(parcel.Span)
+				}
+			})
+		}
+	}
+}
+
 // clearAway removes the files that hold no parcel that is still needed.
-func clearAway(files []file, needed func(*cargo.Parcel) bool) (cleared uint64) {
+func (d *Drive) clearAway(files []file, needed func(*cargo.Parcel) bool) (cleared uint64) {
 	for _, f := range files {
 		keep := false
 		skipped := f.read(func(piece cargo.Piece) { keep = piece.Parcel != nil && needed(piece.Parcel) || keep })
 		if !keep && skipped.TooNew == 0 && os.Remove(f.path) == nil {
+			// FAT has no journal: an entry that outlived its file would name another's clusters.
+			d.syncDirs(f.path)
 			cleared++
 		}
 	}
@@ -163,7 +183,7 @@ func (d *Drive) leaveNotices(region charter.RegionID, notices []cargo.Piece, loa
 		}
 	}
 	files, _ := d.files(dirFor(region), "")
-	loaded.Cleared += clearAway(files, func(parcel *cargo.Parcel) bool { return !arrived.Covers(parcel.Span) })
+	loaded.Cleared += d.clearAway(files, func(parcel *cargo.Parcel) bool { return !arrived.Covers(parcel.Span) })
 	if err := d.writeNotices(region, frames); err != nil {
 		return err
 	}

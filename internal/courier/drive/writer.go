@@ -17,8 +17,12 @@ import (
 // directory entry loses, and what a part-settled file keeps from being cleared.
 const fileBytes = 8 << 20
 
-// ErrFull means that the drive had no room for the rest. What it holds is sound.
-var ErrFull = errors.New("the drive is full")
+var (
+	// ErrFull means that the drive had no room for the rest. What it holds is sound.
+	ErrFull = errors.New("the drive is full")
+	// ErrUnwritable is any other failure of the drive, as opposed to the region.
+	ErrUnwritable = errors.New("the drive cannot be written")
+)
 
 type writableFile interface {
 	io.WriteCloser
@@ -120,6 +124,8 @@ func (d *Drive) syncDirs(path string) {
 func explain(err error) error {
 	if errors.Is(err, syscall.ENOSPC) {
 		return ErrFull
+	} else if err != nil {
+		return fmt.Errorf("%w: %w", ErrUnwritable, err)
 	}
-	return err
+	return nil
 }

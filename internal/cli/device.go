@@ -1,0 +1,20 @@
+package cli
+
+import (
+	"os"
+	"path/filepath"
+	"syscall"
+)
+
+// sameDevice reports whether two paths are, or once made would be, on one file system.
+func sameDevice(a, b string) bool { return deviceOf(a) == deviceOf(b) }
+
+func deviceOf(path string) uint64 {
+	for path, _ = filepath.Abs(path); ; path = filepath.Dir(path) {
+		if info, err := os.Stat(path); err == nil {
+			return uint64(info.Sys().(*syscall.Stat_t).Dev)
+		} else if path == filepath.Dir(path) {
+			return 0
+		}
+	}
+}
