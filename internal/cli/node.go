@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"os"
 	"runtime/debug"
+	"sync"
 	"time"
 
 	"github.com/coreos/go-systemd/v22/daemon"
@@ -43,8 +44,8 @@ func (c nodeCommand) Run(s *session) (err error) {
 	}
 	budgetMemory(h.Config)
 	shareCores()
-	if config.RunDir == "" && config.MarkDir == "" {
-		log.Warn("with no run_dir or mark_dir, this node needs three others up to restart")
+	if err := checkMarks(h, config, log); err != nil {
+		return err
 	}
 	n, err := node.Open(config)
 	if err != nil {
@@ -61,9 +62,10 @@ func (c nodeCommand) Run(s *session) (err error) {
 	}
 	defer func() { err = errors.Join(err, links.Close()) }()
 	ctx, stop := context.WithCancel(s.ctx)
-	kept := make(chan struct{})
-	go func() { keepHome(ctx, h, papers, n, log); close(kept) }()
-	defer func() { stop(); <-kept }()
+	var chores sync.WaitGroup
+	chores.Go(func() { keepHome(ctx, h, papers, n, log) })
+	chores.Go(func() { feedWatchdog(ctx, n) })
+	defer func() { stop(); chores.Wait() }()
 	return c.serve(ctx, h, api.Config{Node: n, Courier: links, Pages: web.Pages(n.Charter), Rehearsal: h.Config.Rehearsal, Log: log})
 }
 
@@ -77,6 +79,37 @@ func nodeConfig(h *home.Home, log *slog.Logger) (*home.Papers, node.Config, erro
 	}
 	config, err := h.Node(papers, log)
 	return papers, config, err
+}
+
+// checkMarks refuses a mark that would go back in time with the data, and so
+// vouch for an old disk. An unmounted second device leaves just such a place.
+func checkMarks(h *home.Home, config node.Config, log *slog.Logger) error {
+	switch {
+	case config.MarkDir == "" && config.RunDir == "":
+		log.Warn("with no run_dir or mark_dir, this node needs three others up to restart")
+	case config.MarkDir != "" && !h.Config.Rehearsal && sameDevice(config.MarkDir, config.DataDir):
+		return usagef("mark_dir %s is on the same device as the data, where a mark proves nothing", config.MarkDir).
+			hinting("mount the second device there. If it is lost, take mark_dir out of config.json")
+	}
+	return nil
+}
+
+// feedWatchdog tells systemd, if it listens, that consensus still answers. It
+// says nothing of the peers: restarting this node would not bring them back.
+func feedWatchdog(ctx context.Context, n *node.Node) {
+	limit, _ := daemon.SdWatchdogEnabled(false)
+	if limit == 0 {
+		return
+	}
+	for tick := time.Tick(limit / 4); ; {
+		n.Leader() // This waits for the lock that every step of consensus takes.
+		daemon.SdNotify(false, daemon.SdNotifyWatchdog)
+		select {
+		case <-ctx.Done():
+			return
+		case <-tick:
+		}
+	}
 }
 
 func (c nodeCommand) logger(s *session) *slog.Logger {

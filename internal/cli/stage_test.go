@@ -64,6 +64,7 @@ func (*stage) layout(ts *testscript.TestScript, args []string) {
 		Dir: ts.MkAbs("office"), Regions: localnet.Regions(count),
 		Tune: func(_ string, _ int, config *home.Config) {
 			config.Small, config.RunDir, config.MarkDir = true, "", append(args, "")[1]
+			config.Rehearsal = config.MarkDir != "" // There is no second device here.
 		},
 	})
 	ts.Check(err)

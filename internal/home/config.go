@@ -42,7 +42,8 @@ type Config struct {
 	MemoryMiB int64 `json:"memory_mib,omitempty"`
 	// Small shrinks every cache, so that many nodes fit on one machine.
 	Small bool `json:"small,omitempty"`
-	// Rehearsal lets an operator skew the node's clock and profile it.
+	// Rehearsal lets an operator skew the node's clock, profile it, and keep
+	// MarkDir on the data's device.
 	Rehearsal bool `json:"rehearsal,omitempty"`
 }
 
