@@ -24,10 +24,11 @@ type request struct {
 	number uint64
 }
 
-// inflow is counted from when its cap was set.
+// An inflow is counted from when its cap was set. An export makes no room under
+// the cap while it is pending.
 type inflow struct {
-	cap, imported, deliveredBefore charter.Amount
-	waiting                        uint64
+	cap, posted, pendingBefore charter.Amount
+	waiting                    uint64
 }
 
 func newLimits() limits {
@@ -54,7 +55,7 @@ func (r *rules) followGrant(id exportID, grant certificate.Export) {
 func (r *rules) followCap(view *store.View, set order.SetCap) {
 	if delete(r.caps, set.Source); set.Cap > 0 {
 		source, _ := view.Peer(set.Source)
-		r.caps[set.Source] = &inflow{cap: set.Cap, deliveredBefore: charter.Amount(source.Delivered.Sum)}
+		r.caps[set.Source] = &inflow{cap: set.Cap, pendingBefore: source.PendingValue}
 	}
 }
 
@@ -65,7 +66,7 @@ func (r *rules) checkCaps(view *store.View) {
 			continue
 		}
 		source, _ := view.Peer(other.id)
-		if net := capped.imported - (charter.Amount(source.Delivered.Sum) - capped.deliveredBefore); net > capped.cap {
+		if net := capped.posted + source.PendingValue - capped.pendingBefore; net > capped.cap {
 			r.fail("r%d has let in a net %d from r%d, whose cap is %d", r.id, net, other.id, capped.cap)
 		}
 		if source.Waiting > capped.waiting {

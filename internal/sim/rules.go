@@ -84,6 +84,9 @@ func (r *rules) followRefund(view *store.View, of payment, amount charter.Amount
 
 func (r *rules) followLine(view *store.View, line ledger.Posting) {
 	r.checkOpen(line)
+	if capped := r.caps[line.Counterparty.Region]; capped != nil {
+		capped.posted += line.Amount
+	}
 	switch id := (exportID{r.id, line.Counterparty.Region, line.Index}); {
 	case line.Amount < 0 && r.frozen[line.Account], line.Kind == ledger.Received && r.closed[line.Account]:
 		r.fail("in r%d, a frozen account pays or a closed one is paid: %+v", r.id, line)
@@ -91,8 +94,6 @@ func (r *rules) followLine(view *store.View, line ledger.Posting) {
 		r.followExport(view, id)
 	case line.Kind == ledger.Returned && r.undo[id] != nil:
 		r.undo[id]()
-	case line.Amount > 0 && line.Kind != ledger.Returned && r.caps[id.destination] != nil:
-		r.caps[id.destination].imported += line.Amount
 	}
 }
 

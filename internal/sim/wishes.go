@@ -40,9 +40,7 @@ var wishes = map[string]func(wisher){
 	"payroll": func(w wisher) {
 		w.orders(order.PayMany{Shares: []order.Share{{To: w.payee(), Amount: w.amount()}, {To: w.payee(), Amount: w.amount()}}})
 	},
-	"refund": func(w wisher) {
-		w.orders(order.Refund{Posting: w.Uint64N(w.view.Postings(w.account) + 2), Amount: w.amount()})
-	},
+	"refund": wisher.refund,
 	"purse": func(w wisher) {
 		if w.chance(70) {
 			w.orders(order.LoadPurse{Region: w.anyOther().id, Amount: w.amount()})
@@ -52,7 +50,7 @@ var wishes = map[string]func(wisher){
 	},
 	"standing": func(w wisher) {
 		if w.chance(75) {
-			w.orders(order.Standing{Region: w.anyOther().id, Cap: 300, Low: 50, High: 120})
+			w.orders(order.Standing{Region: w.anyOther().id, Cap: pick[charter.Amount](w.world, 130, 300), Low: 50, High: 120})
 		} else {
 			w.orders(order.EndStanding{Region: w.anyOther().id})
 		}
@@ -101,6 +99,18 @@ func (r *region) secretOf(account ledger.Account) *charter.Secret {
 }
 
 func (w wisher) orders(body order.Body) { w.give(w.account, body, w.secret) }
+
+// refund mostly gives back the newest payment received, in two parts that may be too much.
+func (w wisher) refund() {
+	line, most := w.Uint64N(w.view.Postings(w.account)+2), w.amount()
+	recent := w.view.Before(w.account, 0, 8)
+	if i := slices.IndexFunc(recent, func(line ledger.Posting) bool { return line.Amount > 0 }); i >= 0 && w.chance(70) {
+		line, most = recent[i].Seq, recent[i].Amount
+	}
+	for range 2 {
+		w.orders(order.Refund{Posting: line, Amount: 1 + charter.Amount(w.Int64N(int64(most)))})
+	}
+}
 
 // payee sometimes names an account that does not exist.
 func (w wisher) payee() charter.AccountID { return charter.AccountID(w.IntN(w.settings.Accounts + 2)) }

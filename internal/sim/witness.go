@@ -44,6 +44,7 @@ type tally struct {
 func newWitness(r *region, fs vfs.FS) *witness {
 	w := &witness{Replica: r.openReplica(fs, 0, nil), region: r, errands: map[string]*errand{}, rules: newRules(r)}
 	w.entries = []witnessed{{after: w.Store.Digest()}}
+	w.look(w.followHistory)
 	return w
 }
 
