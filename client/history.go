@@ -18,7 +18,7 @@ import (
 type Line struct {
 	Seq          uint64         `json:"seq" doc:"1, 2, 3 and so on in commit order, the same on every node"`
 	Time         charter.Time   `json:"time"`
-	Kind         string         `json:"kind" enum:"issued,paid,received,exported,imported,returned,refund_sent,refund_received,corrected,key_added,key_revoked,recovered,frozen,thawed,closed"`
+	Kind         string         `json:"kind" enum:"issued,paid,received,exported,imported,moved_in,returned,refund_sent,refund_received,corrected,key_added,key_revoked,recovered,frozen,thawed,closed"`
 	Amount       charter.Amount `json:"amount" doc:"Negative if it left the account, and zero for an event such as a new key"`
 	Balance      charter.Amount `json:"balance" doc:"After this line"`
 	Counterparty string         `json:"counterparty,omitempty"`
@@ -35,6 +35,7 @@ const (
 	KindReceived       = "received"
 	KindExported       = "exported"
 	KindImported       = "imported"
+	KindMovedIn        = "moved_in" // the holder's own money, from another region
 	KindReturned       = "returned" // a refused export came back
 	KindRefundSent     = "refund_sent"
 	KindRefundReceived = "refund_received"

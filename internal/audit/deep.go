@@ -149,7 +149,7 @@ func (d *deep) checkPosting(p ledger.Posting) {
 	case p.Kind == ledger.KeyRevoked && abroad:
 		d.revoke(p.Account, func(key charter.Key) bool { return key.String() == p.Memo })
 	case p.Amount == 0:
-	case p.Kind == ledger.Imported, p.Kind == ledger.RefundReceived && abroad:
+	case p.Kind == ledger.Imported, p.Kind == ledger.MovedIn, p.Kind == ledger.RefundReceived && abroad:
 		d.checkImport(p)
 	case p.Kind == ledger.Returned:
 		d.checkReturn(p)

@@ -58,7 +58,7 @@ func (s *session) reportLine(line client.Line) {
 	if line.Export != nil {
 		memo = fmt.Sprintf("[%s] %s", line.Export, memo)
 		// Account 0 also stands for a purse, whose number its region chooses.
-		if address, err := s.charter.ParseAddress(with); err == nil && address.Account == charter.Treasury && line.Kind != "imported" {
+		if address, err := s.charter.ParseAddress(with); err == nil && address.Account == charter.Treasury && line.Export.Source != address.Region {
 			with = s.regionName(address.Region)
 		}
 	}

@@ -93,7 +93,9 @@ func (l *Ledger) credit(from *peer, index uint64, export *certificate.Export) {
 	payee, kind := export.Payee, Imported
 	switch {
 	case loadsPurse(export):
-		payee = l.admitLoad(from, export)
+		payee, kind = l.admitLoad(from, export), MovedIn
+	case export.Purpose == certificate.Homecoming:
+		kind = MovedIn
 	case export.Purpose == certificate.Refund:
 		kind = RefundReceived
 	}

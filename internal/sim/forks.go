@@ -90,7 +90,7 @@ func (r *rules) checkOpen(line ledger.Posting) {
 	if line.Kind == ledger.Exported {
 		stream.Source, stream.Destination = stream.Destination, stream.Source
 	}
-	if (line.Kind == ledger.Exported || line.Kind == ledger.Imported) && r.halted[stream] {
+	if (line.Kind == ledger.Exported || line.Kind == ledger.Imported || line.Kind == ledger.MovedIn) && r.halted[stream] {
 		r.fail("P3: r%d posts %+v, though %v is halted", r.id, line, stream)
 	}
 }

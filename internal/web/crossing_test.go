@@ -61,4 +61,5 @@ func TestAPurseIsSpentAtAForeignTillWhileHomeIsDown(t *testing.T) {
 	check(t, w.Start(t.Context()))
 	ada.see("Arrived")
 	ada.has(85_00)
+	ada.till().see("No payments yet today") // Her own money is not takings.
 }

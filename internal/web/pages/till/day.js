@@ -39,7 +39,7 @@ export class Day extends EventTarget {
 
   /** The seq of the sale that a line refunds, if it does. A refund that came back undoes itself. */
   refundOf(line) {
-    return line.refunds ?? (line.kind === "imported" ? undefined : this.#refunded.get(line.export));
+    return line.refunds ?? this.#refunded.get(line.export);
   }
 
   get totals() {
@@ -69,7 +69,7 @@ export class Day extends EventTarget {
     if (account.contact !== "live") return;
     while (account.hasOlder && account.lines[0].time >= this.midnight) await account.loadOlder(1000);
     const unasked = this.lines.filter(
-      (line) => line.export && line.kind !== "imported" && !this.#refunded.has(line.export),
+      (line) => ["exported", "returned"].includes(line.kind) && !this.#refunded.has(line.export),
     );
     for (const line of unasked)
       this.#refunded.set(line.export, (await account.ask(`/exports/${line.export}`)).refunds ?? 0);

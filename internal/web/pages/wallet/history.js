@@ -13,6 +13,7 @@ const kinds = {
   received: ["in", "Received"],
   exported: ["boat", "Sent"],
   imported: ["boat", "Received"],
+  moved_in: ["boat", "Moved here"],
   returned: ["returned", "Returned"],
   refund_sent: ["returned", "Refund given"],
   refund_received: ["returned", "Refund"],
@@ -68,7 +69,7 @@ export function history(account, signal) {
 function lineRow(account, line) {
   const [sign, title] = kinds[line.kind] ?? ["info", line.kind];
   const memo = !line.amount && isKey(line.memo) ? fingerprint(line.memo) : line.memo;
-  const sent = line.export && line.kind !== "imported";
+  const sent = ["exported", "returned"].includes(line.kind);
   const href = sent && link("export", { address: account.address, id: line.export });
   return h(
     "li",
