@@ -50,6 +50,16 @@ type Status struct {
 	DiskFreeBytes uint64  `json:"disk_free_bytes,omitempty"`
 	DiskUsedBytes uint64  `json:"disk_used_bytes,omitempty"`
 	DiskDaysLeft  float64 `json:"disk_days_left,omitempty" doc:"At the rate of the last week. Absent until the node has watched it fill for ten minutes"`
+
+	WrittenSince charter.Time `json:"written_since,omitempty" doc:"The count begins afresh each day, and when the node starts"`
+	WrittenBytes uint64       `json:"written_bytes,omitempty" doc:"Of the orders that the region has kept since then"`
+	Writers      []Writer     `json:"writers,omitempty" doc:"The accounts that gave the most of those"`
+}
+
+// A Writer is an account whose orders take room on disk.
+type Writer struct {
+	Address string `json:"address"`
+	Bytes   uint64 `json:"bytes" doc:"Estimated from a sample"`
 }
 
 // A NodeStatus is one of the region's nodes, as the answering node sees it.

@@ -62,6 +62,10 @@ func (s *Server) fullStatus() client.Status {
 	for _, alarm := range own.Alarms {
 		status.Alarms = append(status.Alarms, client.Alarm{Code: alarm.Code, Detail: alarm.Text})
 	}
+	status.WrittenSince, status.WrittenBytes = own.Writers.Since, own.Writers.Bytes
+	for _, writer := range own.Writers.Heaviest {
+		status.Writers = append(status.Writers, client.Writer{Address: s.address(writer.Account), Bytes: writer.Bytes})
+	}
 	s.meter.fill(&status)
 	s.node.Glance(func(view ledger.View) error {
 		totals, halts := view.Totals(), view.Halts()

@@ -13,7 +13,8 @@ import (
 )
 
 type statusCommand struct {
-	Wait bool `help:"Wait, for as long as --timeout, until it is healthy."`
+	Wait    bool `help:"Wait, for as long as --timeout, until it is healthy."`
+	Writers bool `help:"Also show the accounts whose orders have lately taken the most disk."`
 }
 
 func (statusCommand) Help() string {
@@ -52,7 +53,11 @@ func (c statusCommand) Run(s *session) error {
 	}
 	asking.Wait()
 	for _, status := range statuses {
-		s.report(status, "%s", s.describeStatus(status))
+		words := s.describeStatus(status)
+		if c.Writers {
+			words += describeWriters(status.Nodes)
+		}
+		s.report(status, "%s", words)
 		if !status.Healthy {
 			err = errFinding
 		}
@@ -194,4 +199,18 @@ func (s *session) peerRemark(peer client.PeerStatus) string {
 		return fmt.Sprintf("inflow %s of %s", s.money(peer.Inflow), s.money(*peer.Cap))
 	}
 	return ""
+}
+
+// describeWriters believes the node that has counted most, since a restart begins the count afresh.
+func describeWriters(nodes []nodeAnswer) string {
+	most := slices.MaxFunc(nodes, func(a, b nodeAnswer) int { return cmp.Compare(a.WrittenBytes, b.WrittenBytes) })
+	if len(most.Writers) == 0 {
+		return "  No node reports any writers. It takes some orders, and an operator's or a treasurer's key.\n"
+	}
+	var p page
+	p.line("  About %s of orders since %s, most of all from:", size(most.WrittenBytes), when(most.WrittenSince))
+	for _, writer := range most.Writers {
+		p.line("  %s\t%s\t%d%%", writer.Address, size(writer.Bytes), 100*writer.Bytes/most.WrittenBytes)
+	}
+	return p.String()
 }

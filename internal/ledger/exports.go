@@ -128,6 +128,8 @@ func (l *Ledger) cancel(o *order.Order, cancel order.Cancel) Refusal {
 		e.State = Cancelling
 		l.saveExport(&e)
 		l.askRefusal(l.peer(e.Destination), &e)
+	case l.accounts[o.Account.Slot()].Frozen:
+		return AccountFrozen // Or it could go on filling the disk by asking again.
 	}
 	return Accepted
 }

@@ -277,3 +277,11 @@ func TestTheCapIsOnNetInflow(t *testing.T) {
 	s.Settle()
 	s.exportIs(1, ledger.Delivered, certificate.Imported)
 }
+
+func TestAFrozenAccountCanAskToCancelOnlyOnce(t *testing.T) {
+	s := tell(t)
+	s.adaExports(10)
+	s.accepted(s.skerry.AsRegistrars(order.Freeze{Account: s.ada.Account, Frozen: true}))
+	s.accepted(s.cancel(s.ada, 0))
+	s.refused(s.cancel(s.ada, 0), ledger.AccountFrozen)
+}

@@ -112,7 +112,8 @@ func (a *admission) leave(signed *order.Signed, answer *Answer) {
 			a.besieged[who] = siege
 			a.sieges.Store(int64(len(a.besieged)))
 		}
-	case answer.Err == nil && answer.Receipt.Refusal != ledger.Accepted:
+	case answer.Err == nil && (answer.Receipt.Refusal != ledger.Accepted || signed.Body.Kind() == order.KindSendHome):
+		// Even a frozen account may send for its purse, so only this can bound how often.
 		a.refused[signerOf(signed)] += signed.Size()
 	}
 }

@@ -125,6 +125,7 @@ func (r *Replica) prepareOrders(work *preparation, now charter.Time, batch []byt
 		for i, signed := range orders {
 			answers[i].Receipt, answers[i].Replayed, answers[i].Err = l.Apply(now, signed)
 		}
+		r.writers.note(now, orders, answers)
 		return answers
 	}, nil
 }

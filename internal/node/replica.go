@@ -27,6 +27,7 @@ type Replica struct {
 	verifier certificate.Verifier
 	spare    []*certificate.Slice // buffers for Apply alone
 	counts   counters
+	writers  writerTally
 	digests  digests
 	offers   offers
 	applied  signal // after every run

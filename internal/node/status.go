@@ -19,6 +19,7 @@ type Status struct {
 	Alarms    []Alarm
 	Disk      Disk
 	Counts    Counts
+	Writers   Writers
 }
 
 // An Alarm needs an operator. The runbook has a section for each code.
@@ -37,7 +38,7 @@ type Counts struct {
 
 // Status returns how this node sees things.
 func (n *Node) Status() Status {
-	status := Status{Consensus: n.runner.Status(), Alarms: n.alarms(), Counts: n.Counts()}
+	status := Status{Consensus: n.runner.Status(), Alarms: n.alarms(), Counts: n.Counts(), Writers: n.writers.read()}
 	status.Disk.Used = n.Store.DiskUsage() + uint64(status.Consensus.LogBytes)
 	if usage, err := vfs.Default.GetDiskUsage(n.config.DataDir); err == nil {
 		status.Disk.Free = usage.AvailBytes
