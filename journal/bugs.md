@@ -49,3 +49,7 @@ One line each: what was wrong, what found it, and the test that keeps it fixed.
 | A leader that heard a majority but no quorum stayed in office for good, calling itself ready and keeping others from electing one that could commit | Consensus's random replacements, 7 of the first 15,000 seeds | `consensus.TestALeaderWhoseMajorityIsNoQuorumMakesWay` |
 | Replacing a node that was running and leading never finished: its successor's charter did not name it, so the successor refused its connections | Reading the transport's rules; the test failed before the fix | `node.TestARunningLeaderIsReplaced` |
 | `status --wait` called a region healthy while the newcomer was still a learner, and the old node's vote was still needed | Reading the runbook against the code | `cli.TestARegionIsNotHealthyUntilEveryNodeHasFinishedAReplacement` |
+| A late drive's statement, made before its region changed keys, was reported to the harbour as a forgery | `storm`, seed 514327477626 | `courier.TestAStatementFromBeforeAHandoverIsOldAndNotForged` |
+| A node that had yet to apply an amendment skipped as forged the parcels under its keys, though the same drive had just brought it through another node. They had to wait for the next boat | Reading the code for the cause of the above | `courier.TestANodeThatIsBehindCatchesUpBeforeItCallsAParcelForged` |
+| A drive that was being loaded as the keys changed got parcels under the new keys, and not their amendment | The same | `courier.TestALoadNeedsNoAmendmentThatItDoesNotCarry` |
+| `via` was matched to nodes at start, so a route to a successor was ignored by every node until it restarted | Reading the code, on adding replacements to `storm` | `node.TestASuccessorIsDialledByTheRouteThatWasSetBeforeItsAmendment` |

@@ -57,12 +57,22 @@ func (a *arrival) take(piece cargo.Piece, done func(cargo.Delivery)) {
 	switch {
 	case a.ctx.Err() != nil:
 	case piece.Parcel == nil:
-		report(judge(cargo.Delivery{Notices: 1}, a.node.Notice(a.ctx, piece.Notice)))
+		report(a.takeNotice(piece.Notice))
 	case piece.Parcel.Stream.Destination != a.node.Region() && a.way != byDrive:
 		report(a.keepForRelay(piece), nil)
 	default:
 		a.takeParcel(piece, report)
 	}
+}
+
+// takeNotice counts a statement under retired keys like any other that has been
+// superseded. Every late drive carries one.
+func (a *arrival) takeNotice(notice []byte) (cargo.Delivery, error) {
+	err := a.node.Notice(a.ctx, notice)
+	if errors.Is(err, ledger.ErrRetiredKeys) {
+		err = nil
+	}
+	return judge(cargo.Delivery{Notices: 1}, err)
 }
 
 func (a *arrival) takeParcel(piece cargo.Piece, report func(cargo.Delivery, error)) {
@@ -72,6 +82,13 @@ func (a *arrival) takeParcel(piece cargo.Piece, report func(cargo.Delivery, erro
 	if a.intake.hasApplied(identity) {
 		report(cargo.Delivery{Parcels: 1, Duplicates: piece.Parcel.Records.Len()}, nil)
 		return
+	}
+	// The amendment that names its signer may have come in through another node.
+	if piece.Parcel.Charter > a.node.Charter().Number {
+		if err := a.node.CatchUp(a.ctx); err != nil {
+			report(cargo.Delivery{}, err)
+			return
+		}
 	}
 	slice, skipped := a.intake.unpack(a.node, piece.Parcel)
 	if skipped.Unopened > 0 && a.way != bySibling {

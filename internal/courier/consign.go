@@ -134,7 +134,7 @@ func (s *session) nextParcel(stream certificate.Stream, lacking certificate.Inte
 	}
 	under := s.checkpoints[stream]
 	if lacking.End = min(lacking.End, under.Size); !lacking.Empty() {
-		parcel.frame, lacking.End, err = s.pack(under, lacking)
+		parcel.frame, lacking.End, err = s.pack(s.node.Charter(), under, lacking)
 	}
 	parcel.Span = cargo.Span{Stream: stream, Records: lacking}
 	return parcel, err

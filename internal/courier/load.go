@@ -8,6 +8,7 @@ import (
 
 	"kestrelsound.coop/islandline/cargo"
 	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/ledger"
 )
 
@@ -34,15 +35,18 @@ func (c *Courier) Load(ctx context.Context, to io.Writer, wanted cargo.Wanted) e
 	if err != nil {
 		return err
 	}
+	spans := wanted.Of(manifest.Unsettled)
+	checkpoints, err := c.certify(ctx, spans)
+	if err != nil {
+		return err
+	}
+	// The notices are read last, so that they hold every amendment that the
+	// checkpoints and the seals depend on.
+	network := c.node.Charter()
 	if _, err := c.node.Statement(ctx); err != nil {
 		return fmt.Errorf("making a statement: %w", err)
 	}
 	notices, err := c.readNotices()
-	if err != nil {
-		return err
-	}
-	spans := wanted.Of(manifest.Unsettled)
-	checkpoints, err := c.certify(ctx, spans)
 	if err != nil {
 		return err
 	}
@@ -52,7 +56,7 @@ func (c *Courier) Load(ctx context.Context, to io.Writer, wanted cargo.Wanted) e
 		}
 	}
 	for _, span := range spans {
-		if err := c.loadSpan(to, checkpoints[span.Stream], span.Records); err != nil {
+		if err := c.loadSpan(to, network, checkpoints[span.Stream], span.Records); err != nil {
 			return err
 		}
 	}
@@ -96,9 +100,9 @@ func (c *Courier) certify(ctx context.Context, spans []cargo.Span) (map[certific
 	return checkpoints, nil
 }
 
-func (c *Courier) loadSpan(to io.Writer, under certificate.SignedCheckpoint, records certificate.Interval) error {
+func (c *Courier) loadSpan(to io.Writer, network *charter.Charter, under certificate.SignedCheckpoint, records certificate.Interval) error {
 	for records.End = min(records.End, under.Size); records.First < records.End; {
-		frame, end, err := c.pack(under, records)
+		frame, end, err := c.pack(network, under, records)
 		if err != nil {
 			return err
 		}
@@ -111,11 +115,11 @@ func (c *Courier) loadSpan(to io.Writer, under certificate.SignedCheckpoint, rec
 }
 
 // pack seals as many of the wanted records as one parcel holds.
-func (c *Courier) pack(under certificate.SignedCheckpoint, want certificate.Interval) (frame []byte, end uint64, err error) {
+func (c *Courier) pack(network *charter.Charter, under certificate.SignedCheckpoint, want certificate.Interval) (frame []byte, end uint64, err error) {
 	slice, end, err := c.node.Cut(under, want)
 	if err != nil {
 		return nil, 0, fmt.Errorf("cutting a slice: %w", err)
 	}
-	frame, err = cargo.Seal(c.node.Charter(), c.node.ID(), c.node.Keys(), slice)
+	frame, err = cargo.Seal(network, c.node.ID(), c.node.Keys(), slice)
 	return frame, end, err
 }
