@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"os"
 
-	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/node"
 )
 
@@ -19,16 +18,10 @@ func (h *Home) Node(papers *Papers, log *slog.Logger) (node.Config, error) {
 	if err != nil {
 		return node.Config{}, err
 	}
-	via := map[charter.NodeID]string{}
-	for _, peer := range region.Nodes {
-		if address, ok := h.Config.Via[peer.Peer]; ok {
-			via[peer.ID] = address
-		}
-	}
 	return node.Config{
 		Charter: papers.Founding, Amendments: papers.Amendments, Region: region.ID, ID: h.Config.Node, Keys: h.Keys,
 		DataDir: h.DataDir(), RunDir: h.RunDir(papers.Current.Network), MarkDir: h.markDir(),
-		Listen: h.Listen().Peer, Via: via, Small: h.Config.Small, Log: log,
+		Listen: h.Listen().Peer, Via: h.Config.Via, Small: h.Config.Small, Log: log,
 	}, nil
 }
 

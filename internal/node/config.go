@@ -33,8 +33,8 @@ type Config struct {
 
 	// Listen is where peers connect. The default is the charter's address.
 	Listen string
-	// Via gives addresses to dial instead of the charter's.
-	Via map[charter.NodeID]string
+	// Via maps addresses in the charter, now or once amended, to those to dial instead.
+	Via map[string]string
 	// Small shrinks the caches, for many nodes on one machine.
 	Small bool
 	Log   *slog.Logger

@@ -176,6 +176,27 @@ func TestARunningLeaderIsReplaced(t *testing.T) {
 	})
 }
 
+func TestASuccessorIsDialledByTheRouteThatWasSetBeforeItsAmendment(t *testing.T) {
+	region := village(t)
+	amendment := hireSuccessor(t, region, 1)
+	amended, err := charter.ReadAmendment(amendment)
+	if err != nil {
+		t.Fatal(err)
+	}
+	region.StopAll()
+	successor := region.Configs[6]
+	successor.Listen = nodetest.FreeAddress(t)
+	delete(region.Configs, 6)
+	for id, config := range region.Configs {
+		config.Via = map[string]string{amended.Region.Node(6).Peer: successor.Listen}
+		region.Configs[id] = config
+	}
+	region.StartAll()
+	nodetest.Eventually(t, "the amendment", func(ctx context.Context) bool { return region.Any().Notice(ctx, amendment) == nil })
+	region.Configs[6] = successor
+	region.StartAll()
+}
+
 // hireSuccessor readies node 6 to take another's place, and returns the amendment.
 func hireSuccessor(t *testing.T, region *nodetest.Region, leaver charter.NodeID) (amendment []byte) {
 	network := region.Network

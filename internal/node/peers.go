@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"crypto/tls"
 	"errors"
 	"math/rand/v2"
@@ -16,7 +17,7 @@ import (
 // peers says who belongs to this region, and where they are.
 type peers struct {
 	replica *Replica
-	via     map[charter.NodeID]string
+	via     map[string]string
 	// heard is the charter as far as its amendments are known from outside the
 	// log, which for a new or emptied node is further than its ledger knows.
 	heard atomic.Pointer[charter.Charter]
@@ -110,10 +111,7 @@ func (p *peers) identify(state tls.ConnectionState) (id uint64, ok bool) {
 
 func (p *peers) locate(id uint64) (address string, client *tls.Config, ok bool) {
 	peer, ok := p.find(withID(charter.NodeID(id)))
-	if address = p.via[peer.ID]; address == "" {
-		address = peer.Peer
-	}
-	return address, charter.MutualTLS(p.ownSecret, func(key charter.Key) error {
+	return cmp.Or(p.via[peer.Peer], peer.Peer), charter.MutualTLS(p.ownSecret, func(key charter.Key) error {
 		if key != peer.TLSKey {
 			return errStranger
 		}
