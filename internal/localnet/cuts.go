@@ -1,5 +1,11 @@
 package localnet
 
+import (
+	"errors"
+
+	"kestrelsound.coop/islandline/internal/home"
+)
+
 // startProxies puts a proxy on every route that a node dials, and rewrites the
 // nodes' configs to use them.
 func (n *Network) startProxies() error {
@@ -9,7 +15,7 @@ func (n *Network) startProxies() error {
 	}
 	for _, from := range n.Regions {
 		for _, to := range n.Nodes() {
-			if err := n.proxyTo(from, to); err != nil {
+			if err := errors.Join(n.proxyTo(from, to, to.home.Config.Public), n.proxyTo(from, to, to.spare)); err != nil {
 				return err
 			}
 		}
@@ -17,18 +23,18 @@ func (n *Network) startProxies() error {
 	return each(n.Nodes(), func(node *Node) error { return node.home.Save() })
 }
 
-func (n *Network) proxyTo(from *Region, to *Node) error {
+func (n *Network) proxyTo(from *Region, to *Node, at home.Addresses) error {
 	switch {
-	case from.Absent:
+	case from.Absent || at == home.Addresses{}:
 		return nil
 	case from != to.Region:
 		out, back := pathsBetween(n.linkPaths, from, to.Region)
-		return n.route(from.Nodes, to.home.Config.Public.Link, out, back)
+		return n.route(from.Nodes, at.Link, out, back)
 	}
 	for _, peer := range from.Nodes {
 		if peer != to {
 			out, back := pathsBetween(n.peerPaths, peer, to)
-			if err := n.route([]*Node{peer}, to.home.Config.Public.Peer, out, back); err != nil {
+			if err := n.route([]*Node{peer}, at.Peer, out, back); err != nil {
 				return err
 			}
 		}

@@ -58,9 +58,14 @@ func runRoot(network charter.NetworkID) string {
 	return filepath.Join(memory, "islandline-"+network.String())
 }
 
+func runDir(network charter.NetworkID, region string, node charter.NodeID) string {
+	return filepath.Join(runRoot(network), fmt.Sprintf("%s-%d", region, node))
+}
+
 // A Network is a layout with all of its secrets, and the processes started in it.
 type Network struct {
-	Dir      string
+	Dir string
+	// Charter is as it was when the layout was opened. See Amended.
 	Charter  *charter.Charter
 	Trustees []*charter.Secret // three, of whom two are a quorum
 	Regions  []*Region
@@ -68,6 +73,8 @@ type Network struct {
 	Binary string
 
 	settings settings
+	mu       sync.Mutex // guards papers
+	papers   *home.Papers
 	closers  []io.Closer
 	// prepare runs once, before the first node starts.
 	prepare func() error
@@ -94,7 +101,7 @@ func Open(dir string) (*Network, error) {
 	if err != nil {
 		return nil, err
 	}
-	n.Charter = papers.Current
+	n.Charter, n.papers = papers.Current, papers
 	n.prepare = func() error { return nil }
 	if n.settings.Proxied {
 		n.prepare = sync.OnceValue(n.startProxies)
@@ -162,7 +169,7 @@ func (n *Network) Close() error {
 	started := slices.ContainsFunc(n.Nodes(), (*Node).everStarted)
 	err := each(n.Nodes(), (*Node).Stop)
 	for _, region := range n.Regions {
-		region.client.Close()
+		region.Client().Close()
 	}
 	for _, closer := range n.closers {
 		closer.Close()

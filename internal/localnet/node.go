@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -23,7 +24,8 @@ const (
 	stopPatience = 20 * time.Second
 )
 
-// A Node is one home, and the process that runs in it from time to time.
+// A Node is one home, and the process that runs in it from time to time. When it
+// is replaced, the same value goes on to stand for the newcomer.
 type Node struct {
 	ID     charter.NodeID
 	Region *Region
@@ -34,7 +36,7 @@ type Node struct {
 	Env   []string
 
 	home    *home.Home
-	client  *client.Client
+	spare   home.Addresses // for its replacement
 	process atomic.Pointer[process]
 }
 
@@ -73,7 +75,7 @@ func (n *Node) String() string { return fmt.Sprintf("%s node %d", n.Region.Name,
 func (n *Node) URL() string { return "https://" + n.home.Config.Public.API }
 
 // Client returns a client that talks to this node only.
-func (n *Node) Client() *client.Client { return n.client }
+func (n *Node) Client() *client.Client { return n.Region.Client().Pin(slices.Index(n.Region.Nodes, n)) }
 
 // DataDir holds the node's ledger: empty it or roll it back to play a bad disk.
 func (n *Node) DataDir() string { return n.home.DataDir() }
@@ -139,7 +141,7 @@ func (n *Node) WaitReady(ctx context.Context) error {
 		if p != nil && !p.running() {
 			return true, fmt.Errorf("%s stopped (%v). The end of %s:\n%s", n, p.exit, n.LogFile(), n.LogTail())
 		}
-		if err := n.client.Once().Ready(ctx); err != nil {
+		if err := n.Client().Once().Ready(ctx); err != nil {
 			return false, fmt.Errorf("%s is not ready: %w", n, err)
 		}
 		return true, nil

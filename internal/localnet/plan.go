@@ -31,6 +31,8 @@ type Plan struct {
 	// them, so that it can be cut.
 	Proxied   bool
 	Rehearsal bool
+	// Spares gives each node a second set of ports, so that it can be replaced.
+	Spares bool
 	// Tune has the last word on each node's config. Nodes are numbered from 1.
 	Tune func(region string, node int, config *home.Config)
 }
@@ -124,7 +126,25 @@ func (l *layout) create() (*Network, error) {
 	if err := home.WriteFile(filepath.Join(l.Dir, settingsFile), text, 0o644); err != nil {
 		return nil, err
 	}
-	return Open(l.Dir)
+	n, err := Open(l.Dir)
+	if err == nil && l.Spares {
+		err = l.claimSpares(n)
+	}
+	return n, err
+}
+
+func (l *layout) claimSpares(n *Network) error {
+	for _, region := range n.Regions {
+		port, claim, err := ClaimPorts()
+		if err != nil {
+			return err
+		}
+		l.claims = append(l.claims, claim)
+		for i, node := range region.Nodes {
+			node.spare = addresses("127.0.0.1", port+i*portsPerNode)
+		}
+	}
+	return nil
 }
 
 func (l *layout) addRegion(id charter.RegionID, plan RegionPlan) error {
@@ -175,19 +195,15 @@ func (l *layout) firstPort(id charter.RegionID, plan RegionPlan) (int, error) {
 }
 
 func (l *layout) config(plan RegionPlan, i, port int) home.Config {
-	at := func(host string) home.Addresses {
-		join := func(port int) string { return net.JoinHostPort(host, strconv.Itoa(port)) }
-		return home.Addresses{API: join(port), Peer: join(port + 1), Link: join(port + 2)}
-	}
 	config := home.Config{
-		Region: plan.Name, Node: charter.NodeID(i + 1), Public: at("127.0.0.1"), Rehearsal: l.Rehearsal,
-		RunDir: filepath.Join(runRoot(l.charter.Network), fmt.Sprintf("%s-%d", plan.Name, i+1)),
+		Region: plan.Name, Node: charter.NodeID(i + 1), Public: addresses("127.0.0.1", port), Rehearsal: l.Rehearsal,
+		RunDir: runDir(l.charter.Network, plan.Name, charter.NodeID(i+1)),
 	}
 	switch {
 	case plan.Absent:
 		config.Public = home.Addresses{API: nowhere, Peer: nowhere, Link: nowhere}
 	case plan.Hosts != nil:
-		config.Public, config.Listen = at(plan.Hosts[i]), at("")
+		config.Public, config.Listen = addresses(plan.Hosts[i], port), addresses("", port)
 	}
 	if l.Tune != nil {
 		l.Tune(plan.Name, i+1, &config)
@@ -219,19 +235,23 @@ func (l *layout) found(h *home.Home, papers *home.Papers) error {
 	if slices.Contains(l.settings.Absent, h.Config.Region) {
 		return nil
 	}
+	if err := join(h, papers, l.authority); err != nil {
+		return err
+	}
+	return h.Found()
+}
+
+func join(h *home.Home, papers *home.Papers, authority *home.Authority) error {
 	card, err := h.Card()
 	if err != nil {
 		return err
 	}
 	host, _, _ := net.SplitHostPort(h.Config.Public.API)
-	certificate, err := l.authority.Certify(card, "localhost", host)
+	certificate, err := authority.Certify(card, "localhost", host)
 	if err != nil {
 		return err
 	}
-	if err := h.Join(papers, certificate); err != nil {
-		return err
-	}
-	return h.Found()
+	return h.Join(papers, certificate)
 }
 
 func (l *layout) newSecrets(names ...string) (secrets []*charter.Secret, err error) {

@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"net"
 	"strconv"
+
+	"kestrelsound.coop/islandline/internal/home"
 )
 
 // A region's ports are one block. Blocks lie below the range from which kernels
@@ -52,6 +54,12 @@ func (r *Region) SparePort() int {
 	_, text, _ := net.SplitHostPort(r.Nodes[0].home.Config.Public.API)
 	port, _ := strconv.Atoi(text)
 	return port + portsPerRegion - 1
+}
+
+// addresses returns those of a node whose ports begin at first.
+func addresses(host string, first int) home.Addresses {
+	at := func(port int) string { return net.JoinHostPort(host, strconv.Itoa(port)) }
+	return home.Addresses{API: at(first), Peer: at(first + 1), Link: at(first + 2)}
 }
 
 func loopback(port int) string { return net.JoinHostPort("127.0.0.1", strconv.Itoa(port)) }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -25,7 +26,7 @@ type Region struct {
 	Operator   *charter.Secret
 
 	network *Network
-	client  *client.Client
+	client  atomic.Pointer[client.Client]
 	issuing sync.Mutex
 }
 
@@ -38,30 +39,36 @@ func (n *Network) openRegion(entry *charter.Region) (*Region, error) {
 		ID: entry.ID, Name: entry.Name, Absent: slices.Contains(n.settings.Absent, entry.Name),
 		Registrars: officers[:2], Treasurer: officers[2], Operator: officers[3], network: n,
 	}
-	config := client.Config{Charter: n.Charter, Region: r.ID}
 	for _, node := range entry.Nodes {
 		h, err := home.Open(homeDir(n.Dir, r.Name, node.ID))
 		if err != nil {
 			return nil, err
 		}
 		r.Nodes = append(r.Nodes, &Node{ID: node.ID, Region: r, Home: h.Dir, Keys: h.Keys, home: h})
-		config.Nodes = append(config.Nodes, h.Config.Public.API)
 	}
-	if r.client, err = client.New(config); err != nil {
-		return nil, err
+	return r, r.connect()
+}
+
+// connect makes a client for the nodes' present addresses. Calls that have begun
+// on the last one go on.
+func (r *Region) connect() error {
+	config := client.Config{Charter: r.network.Charter, Region: r.ID}
+	for _, node := range r.Nodes {
+		config.Nodes = append(config.Nodes, node.home.Config.Public.API)
 	}
-	for i, node := range r.Nodes {
-		node.client = r.client.Pin(i)
+	fresh, err := client.New(config)
+	if err == nil {
+		r.client.Store(fresh)
 	}
-	return r, nil
+	return err
 }
 
 // Client returns a client that fails over among the region's nodes.
-func (r *Region) Client() *client.Client { return r.client }
+func (r *Region) Client() *client.Client { return r.client.Load() }
 
 // Leader waits for a node that leads.
 func (r *Region) Leader(ctx context.Context) (*Node, error) {
-	leader, err := r.client.Leader(ctx)
+	leader, err := r.Client().Leader(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", r.Name, err)
 	}
@@ -84,12 +91,12 @@ func (r *Region) Issue(ctx context.Context, amount charter.Amount) error {
 	defer r.issuing.Unlock()
 	trustees := r.network.Trustees
 	for {
-		status, err := r.client.As(r.Operator).Status(ctx)
+		status, err := r.Client().As(r.Operator).Status(ctx)
 		if err != nil {
 			return err
 		}
 		issue := order.Issue{Number: status.NextIssue, Amount: amount}
-		_, err = r.client.As(trustees[0]).Send(ctx, charter.Treasury, order.NewID(), issue, trustees[1])
+		_, err = r.Client().As(trustees[0]).Send(ctx, charter.Treasury, order.NewID(), issue, trustees[1])
 		// A status may come from a node that has yet to apply the last issue.
 		if client.CodeOf(err) != "already_issued" {
 			return err
@@ -100,7 +107,7 @@ func (r *Region) Issue(ctx context.Context, amount charter.Amount) error {
 // Cap has the trustees bound the inflow from a source, or with 0 lift the bound.
 func (r *Region) Cap(ctx context.Context, source *Region, bound charter.Amount) error {
 	trustees := r.network.Trustees
-	_, err := r.client.As(trustees[0]).Send(ctx, charter.Treasury, order.NewID(), order.SetCap{Source: source.ID, Cap: bound}, trustees[1])
+	_, err := r.Client().As(trustees[0]).Send(ctx, charter.Treasury, order.NewID(), order.SetCap{Source: source.ID, Cap: bound}, trustees[1])
 	return err
 }
 
@@ -135,7 +142,7 @@ func (r *Region) open(ctx context.Context, keys []charter.Key) (first charter.Ac
 	for i, key := range keys {
 		members[i].Key = key
 	}
-	receipt, err := r.client.As(r.Registrars[0]).Send(ctx, charter.Treasury, order.NewID(), order.Open{Members: members})
+	receipt, err := r.Client().As(r.Registrars[0]).Send(ctx, charter.Treasury, order.NewID(), order.Open{Members: members})
 	if err != nil {
 		return 0, err
 	}
@@ -148,7 +155,7 @@ func (r *Region) fund(ctx context.Context, first charter.AccountID, count int, b
 	for i := range shares {
 		shares[i] = order.Share{To: first + charter.AccountID(i), Amount: balance}
 	}
-	if _, err := r.client.As(r.Treasurer).Send(ctx, charter.Treasury, order.NewID(), order.PayMany{Shares: shares}); err != nil {
+	if _, err := r.Client().As(r.Treasurer).Send(ctx, charter.Treasury, order.NewID(), order.PayMany{Shares: shares}); err != nil {
 		return fmt.Errorf("funding accounts in %s: %w", r.Name, err)
 	}
 	return nil
