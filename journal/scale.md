@@ -47,7 +47,8 @@ the leader was frozen that slow node won the election, and gave up two seconds l
 work off the queue. There was no time for a third run, and repeating it until the machines were kind would have proved little.
 
 Three machines vanished, unplanned, before their regions had been read back. Their regions went on answering, but the drill waits out a timeout for
-each read that it aims at a silent node, and crawled until we made those addresses unreachable. That is not mended.
+each read that it aims at a silent node, and crawled until we made those addresses unreachable. It now passes over a node that has answered
+nothing for five seconds, until that node is ready again.
 
 ## A flood that crawled
 

@@ -99,9 +99,21 @@ func TestAgedKeepsEveryPromise(t *testing.T) {
 func TestStormKeepsEveryPromiseThroughEveryKindOfFault(t *testing.T) {
 	report := rehearse(t, "storm", Options{Scale: 0.03, For: 10 * time.Second}, "faults")
 	suffered := report.Figures.Get("fault_kinds").(map[string]int)
+	kinds := []string{"replacement", "rotation"}
 	for _, fault := range squallFaults {
-		if suffered[fault.kind] == 0 {
-			t.Errorf("there was no %s", fault.kind)
+		kinds = append(kinds, fault.kind)
+	}
+	for _, mishap := range driveMishaps {
+		kinds = append(kinds, mishap.kind)
+	}
+	for _, kind := range kinds {
+		if suffered[kind] == 0 {
+			t.Errorf("there was no %s", kind)
+		}
+	}
+	for _, verdict := range report.Verdicts[check.Caps : check.Drives+1] {
+		if verdict.Checked == 0 {
+			t.Errorf("%v was not tried", verdict.Promise)
 		}
 	}
 }

@@ -23,19 +23,20 @@ const harbourPatience = 30 * time.Minute
 type harbour struct {
 	charter *charter.Charter
 	region  *localnet.Region
-	office  *client.Client
 
 	mu    sync.Mutex
 	taken cargo.Delivery
 }
 
 func (d *Drill) newHarbour(region *localnet.Region) *harbour {
-	return &harbour{charter: d.Net.Charter, region: region, office: region.Client().As(region.Operator)}
+	return &harbour{charter: d.Net.Charter, region: region}
 }
+
+func (h *harbour) office() *client.Client { return h.region.Client().As(h.region.Operator) }
 
 func (h *harbour) load(ctx context.Context, wanted cargo.Wanted) (frames []byte, err error) {
 	err = h.persist(ctx, "loading", func(ctx context.Context) error {
-		stream, err := h.office.LoadCargo(ctx, wanted)
+		stream, err := h.office().LoadCargo(ctx, wanted)
 		if err != nil {
 			return err
 		}
@@ -49,7 +50,7 @@ func (h *harbour) load(ctx context.Context, wanted cargo.Wanted) (frames []byte,
 // unload hands over frames in one request.
 func (h *harbour) unload(ctx context.Context, frames []byte) error {
 	return h.persist(ctx, "unloading", func(ctx context.Context) error {
-		return h.count(h.office.UnloadCargo(ctx, frames))
+		return h.count(h.office().UnloadCargo(ctx, frames))
 	})
 }
 
@@ -60,7 +61,7 @@ func (h *harbour) loadDrive(ctx context.Context, dir string) error {
 		return err
 	}
 	return h.persist(ctx, "loading", func(ctx context.Context) error {
-		_, err := opened.Load(ctx, h.region.ID, h.office, cargo.Wanted{}, nil)
+		_, err := opened.Load(ctx, h.region.ID, h.office(), cargo.Wanted{}, nil)
 		return err
 	})
 }
@@ -72,7 +73,7 @@ func (h *harbour) unloadDrive(ctx context.Context, dir string, progress drive.Pr
 		return err
 	}
 	return h.persist(ctx, "unloading", func(ctx context.Context) error {
-		return h.count(opened.Unload(ctx, h.region.ID, h.office, progress))
+		return h.count(opened.Unload(ctx, h.region.ID, h.office(), progress))
 	})
 }
 

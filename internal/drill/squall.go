@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"kestrelsound.coop/islandline/internal/drill/errand"
 	"kestrelsound.coop/islandline/internal/drill/load"
 	"kestrelsound.coop/islandline/internal/drill/record"
 	"kestrelsound.coop/islandline/internal/localnet"
@@ -23,6 +24,7 @@ type squall struct {
 	// so it may stop at any later time, and two such could outlast a blackout.
 	brittle   *localnet.Node
 	corrupted bool
+	amendments
 
 	// For the fault in hand: what is recorded of it, and whom it may strike.
 	fault  record.Fault
@@ -51,14 +53,19 @@ var squallFaults = []struct {
 	{"kill", (*squall).kill},
 }
 
-func newSquall(d *Drill, region *localnet.Region) *squall {
+func newSquall(d *Drill, town *errand.Town, away *localnet.Region) *squall {
+	region := town.Home()
 	random := d.Rand("faults of " + region.Name)
-	return &squall{Drill: d, region: region, random: random, brittle: shuffled(random, region.Nodes)[0]}
+	return &squall{
+		Drill: d, region: region, random: random, brittle: shuffled(random, region.Nodes)[0],
+		amendments: amendments{town: town, away: away, choice: d.Rand("amendments of " + region.Name)},
+	}
 }
 
 // blow deals the region its share of the kinds of fault, so that even the
 // shortest storm has them all, and then draws from all of them until the end.
 func (s *squall) blow(ctx context.Context, share int, end time.Time) error {
+	defer s.stories.Wait()
 	each := len(squallFaults) / stormRegions
 	deck := shuffled(s.random, squallFaults[share*each:][:each])
 	for dealt := 0; dealt < each || time.Now().Before(end); dealt++ {
@@ -75,7 +82,7 @@ func (s *squall) blow(ctx context.Context, share int, end time.Time) error {
 }
 
 func (s *squall) suffer(ctx context.Context, kind string, strike func(*squall, context.Context) error) error {
-	if err := s.recover(ctx); err != nil {
+	if err := errors.Join(s.recover(ctx), s.prepareAmendment(ctx)); err != nil {
 		return err
 	}
 	leader, others, err := s.Leader(ctx, s.region)
@@ -84,20 +91,29 @@ func (s *squall) suffer(ctx context.Context, kind string, strike func(*squall, c
 	}
 	// Most faults strike the first of the nodes, which half the time leads.
 	s.leader, s.nodes = leader, slices.Insert(shuffled(s.random, others), s.random.IntN(2)*(1+s.random.IntN(len(others))), leader)
+	finish, err := s.amend(ctx, kind)
+	if err != nil {
+		return err
+	}
 	s.fault = record.Fault{Kind: kind, Region: s.region.ID, From: record.Now()}
 	s.Sayf("%v %s: %s; nodes %v, led by %v", s.fault.From, s.region.Name, kind, places(s.nodes), place(leader))
 	err = strike(s, ctx)
 	s.Net.HealNodesOf(s.region)
 	err = errors.Join(err, s.recover(ctx))
 	s.EndFault(s.fault)
-	return err
+	return errors.Join(err, finish())
 }
 
 func (s *squall) wait(ctx context.Context, least, most time.Duration) {
 	Sleep(ctx, between(s.random, least, most))
 }
 
-func (s *squall) minority() []*localnet.Node { return s.nodes[:1+s.random.IntN(2)] }
+// minority returns one node or two. With a third being replaced, two are too many.
+func (s *squall) minority() []*localnet.Node {
+	struck := s.nodes[:1+s.random.IntN(2)]
+	s.fault.Outage = len(struck) == 2 && s.newcomer != nil && !slices.Contains(struck, s.newcomer)
+	return struck
+}
 
 // pay makes a payment of one between popular accounts, which may be refused.
 func (s *squall) pay(ctx context.Context, via record.Node) record.Order {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -26,9 +27,9 @@ const (
 )
 
 // storm has three regions trade while each suffers one fault after another, and
-// the links between them come and go.
+// the links between them come and go, and a boat goes round with a drive.
 func storm(ctx context.Context, d *Drill) error {
-	plan := localnet.Plan{Regions: localnet.Regions(stormRegions), Proxied: true, Rehearsal: true}
+	plan := localnet.Plan{Regions: localnet.Regions(stormRegions), Proxied: true, Rehearsal: true, Spares: true}
 	if err := d.Start(ctx, plan); err != nil {
 		return err
 	}
@@ -47,28 +48,34 @@ func storm(ctx context.Context, d *Drill) error {
 	unhurried, cancel := context.WithDeadline(ctx, end.Add(patience))
 	defer cancel()
 	for i, region := range d.Net.Regions {
-		squall := newSquall(d, region)
+		next := (i + 1) % len(towns)
+		squall := newSquall(d, towns[i], d.Net.Regions[next])
 		d.supervisors = append(d.supervisors, squall.recover)
-		weather.Go(func() error { return squall.blow(ctx, i, end) })
+		weather.Go(func() error { return squall.blow(unhurried, i, end) })
 		// Errands carry certificates to the next region and expect them credited at
 		// once, so only what comes the other way is capped.
-		next := (i + 1) % len(towns)
 		errands.Go(func() { towns[i].Run(unhurried, lasting, towns[next]) })
 		weather.Go(func() error { return d.capInflow(unhurried, region, towns[next], end) })
 	}
-	weather.Go(func() error { return d.breakLinks(ctx, end) })
+	boat := &ferry{Drill: d, random: d.Rand("ferry"), end: end}
+	weather.Go(func() error { return boat.ply(unhurried) })
+	weather.Go(func() error { return d.breakLinks(ctx, end, &boat.stormbound) })
 	err = weather.Wait()
 	for _, run := range runs {
 		run.Stop()
 	}
 	errands.Wait()
+	d.countFaults()
+	return errors.Join(err, ctx.Err())
+}
+
+func (d *Drill) countFaults() {
 	kinds, faults := map[string]int{}, d.Record.Record().Faults
 	for _, fault := range faults {
 		kinds[fault.Kind]++
 	}
 	d.Figure("faults", len(faults))
 	d.Figure("fault_kinds", kinds)
-	return errors.Join(err, ctx.Err())
 }
 
 // populateStorm opens the accounts that trade, and those that run errands.
@@ -102,7 +109,7 @@ func (d *Drill) stormLoad(region *localnet.Region) load.Spec {
 }
 
 // breakLinks cuts a region off, or one link in one direction, again and again.
-func (d *Drill) breakLinks(ctx context.Context, end time.Time) error {
+func (d *Drill) breakLinks(ctx context.Context, end time.Time, split *atomic.Bool) error {
 	// What was already on its way when the links were cut may still arrive.
 	const inFlight = time.Second
 	random := d.Rand("links")
@@ -111,6 +118,7 @@ func (d *Drill) breakLinks(ctx context.Context, end time.Time) error {
 		fault := record.Fault{Kind: "one-way link cut", Region: regions[0].ID, From: record.Now()}
 		if turn%2 == 0 {
 			fault.Kind = "split"
+			split.Store(true)
 			d.Net.CutRegion(regions[0])
 		} else {
 			d.Net.CutLink(regions[0], regions[1])
@@ -121,6 +129,7 @@ func (d *Drill) breakLinks(ctx context.Context, end time.Time) error {
 			d.Record.AddSplit(record.Split{Region: fault.Region, From: cut, Until: record.Now()})
 		}
 		d.Net.HealLinks()
+		split.Store(false)
 		d.EndFault(fault)
 	}
 	return nil

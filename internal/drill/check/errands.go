@@ -4,7 +4,8 @@ import "kestrelsound.coop/islandline/internal/drill/record"
 
 var topics = map[record.Topic]Promise{
 	record.Payrolls: Payrolls, record.Refunds: Refunds, record.Keys: Keys, record.Accounts: Accounts,
-	record.Purses: Purses, record.Allowances: Allowances, record.Certificates: Certificates, record.Caps: Caps,
+	record.Purses: Purses, record.Allowances: Allowances, record.Certificates: Certificates,
+	record.Caps: Caps, record.Rotations: Rotations, record.Drives: Drives,
 }
 
 func (m *model) checkErrands() {

@@ -39,6 +39,8 @@ const (
 	Allowances
 	Certificates
 	Caps
+	Rotations
+	Drives
 	Evidence
 	promiseCount
 )
@@ -71,6 +73,8 @@ var promises = [promiseCount]struct{ name, text string }{
 	Allowances:   {"allowances", "An allowance tops up once for each request, and never beyond its cap"},
 	Certificates: {"certificates", "A certificate verifies alone, and anyone may hand it in, to be credited once"},
 	Caps:         {"caps", "An export over the cap on inflow waits, and is credited once when the cap is lifted"},
+	Rotations:    {"rotations", "What old keys certified before their handover still settles, once"},
+	Drives:       {"drives", "A sound drive is taken in whole, however late it comes"},
 	Evidence:     {"evidence", "The record is complete enough to judge"},
 }
 

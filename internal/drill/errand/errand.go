@@ -1,5 +1,5 @@
 // Package errand tries the promises that go beyond plain payments: payrolls,
-// refunds, keys, accounts, purses, allowances, certificates and caps.
+// refunds, keys, accounts, purses, allowances, certificates, caps and rotations.
 //
 // An errand is a short story on accounts that nobody else uses. However its calls
 // race, are retried or fail over, each of its steps has one right result. The

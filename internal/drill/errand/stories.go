@@ -133,13 +133,13 @@ func (e *errand) carryByHand() {
 	if !e.expect("fetching its certificate", err, nil) {
 		return
 	}
-	slice, err := certificate.Verify(e.network.Charter, raw)
+	slice, err := certificate.Verify(e.network.Amended(), raw)
 	if e.expect("verifying it with only the charter", err, nil) {
 		export := slice.Exports()[0]
 		e.expect("what it says", []any{export.Payer, export.Payee, export.Amount}, []any{payer.account, payee.account, 30})
 	}
 	for _, region := range append(slices.Clone(e.network.Regions), e.away) {
-		delivery, err := region.Client().HandIn(e.ctx, raw)
+		delivery, err := e.handIn(region, raw)
 		if region == e.away {
 			e.expect("handing it in", err, nil)
 			e.expect("the payee's balance", e.balances(payee)[0], 31)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 
+	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/drill/record"
@@ -90,6 +91,52 @@ func (r *remittance) isHeld() bool {
 		r.expect("its state while it waits", r.state(), client.ExportPending)
 }
 
+// OutliveKeys has an export certified, changes the keys that signed it, and tells
+// the destination of their handover. Only then is the certificate handed in, and
+// the link is paused so that it does not get there first.
+func (t *Town) OutliveKeys(ctx context.Context, away *localnet.Region, changeKeys func() error) {
+	r, ready := t.prepare(ctx, record.Rotations, away, 30)
+	pause := func(paused bool) error { return t.home.Client().As(t.home.Operator).SetLinks(ctx, paused, away.ID) }
+	ready = ready && r.expect("pausing the link", pause(true), nil) && r.remit()
+	if r.expect("changing the keys", changeKeys(), nil) && ready && r.carryHandover() {
+		delivery, err := r.handIn(away, r.certificate)
+		r.expect("handing in a certificate under old keys", err, nil)
+		r.expect("credited now, or from a drive", delivery.Imported+delivery.Duplicates, 1)
+		r.expect("the payee's balance", r.balances(r.payee)[0], r.amount)
+	}
+	if r.expect("resuming the link", pause(false), nil) && ready {
+		r.endsCreditedOnce()
+	}
+}
+
+// carryHandover takes to the destination a handover that is newer than the certificate.
+func (r *remittance) carryHandover() bool {
+	header, _ := certificate.Peek(r.certificate)
+	var found []byte
+	signed := r.await("the new keys sign a handover", func() bool {
+		notices, _ := r.home.Client().Notices(r.ctx)
+		for _, notice := range notices {
+			opened, _ := certificate.OpenNotice(r.network.Amended(), notice)
+			if h, ok := opened.(*certificate.Handover); ok && h.Region == r.home.ID && h.Epoch > header.Checkpoint.Epoch {
+				found = notice
+			}
+		}
+		return found != nil
+	})
+	return signed && r.expect("handing in the amendments", r.away.Submit(r.ctx), nil) &&
+		r.expect("handing in the handover", r.away.Client().PostNotice(r.ctx, found), nil)
+}
+
+// handIn first brings the amendments, if the region has yet to hear of the keys
+// that signed the certificate.
 func (e *errand) handIn(region *localnet.Region, raw []byte) (client.Delivery, error) {
+	header, _ := certificate.Peek(raw)
+	known, err := region.Client().Charter(e.ctx)
+	if err == nil && known.Region(e.home.ID).Epoch < header.Checkpoint.Epoch {
+		err = region.Submit(e.ctx)
+	}
+	if err != nil {
+		return client.Delivery{}, err
+	}
 	return region.Client().HandIn(e.ctx, raw)
 }

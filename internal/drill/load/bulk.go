@@ -36,7 +36,7 @@ func (c *Crowd) Fill(ctx context.Context, spec Spec, first, end int) {
 func (c *Crowd) Junk(ctx context.Context, region charter.RegionID, rate float64) (sent, accepted int) {
 	const senders = 64
 	paths := []string{"/v1/payments", "/v1/orders", "/v1/certificates", "/v1/notices"}
-	web, nodes := c.Browser(region), c.regions[region].client.Nodes()
+	web, nodes := c.Browser(region), c.regions[region].client.Load().Nodes()
 	defer web.CloseIdleConnections()
 	var counts [senders]struct{ sent, accepted int }
 	inParallel(senders, senders, func(sender int) {

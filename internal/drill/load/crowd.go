@@ -28,7 +28,7 @@ type Crowd struct {
 
 // A community is one region's members, numbered from 1, and its treasurer.
 type community struct {
-	client  *client.Client
+	client  atomic.Pointer[client.Client]
 	secrets []atomic.Pointer[charter.Secret]
 }
 
@@ -39,13 +39,18 @@ func NewCrowd(c *charter.Charter, recorder *record.Recorder) *Crowd {
 
 // Join adds a region's members.
 func (c *Crowd) Join(region charter.RegionID, members int, treasurer *charter.Secret) error {
-	regional, err := client.New(client.Config{Charter: c.charter, Region: region})
-	if err != nil {
-		return err
-	}
-	c.regions[region] = &community{regional, make([]atomic.Pointer[charter.Secret], 1+members)}
+	c.regions[region] = &community{secrets: make([]atomic.Pointer[charter.Secret], 1+members)}
 	c.regions[region].secrets[charter.Treasury].Store(treasurer)
-	return nil
+	return c.Connect(region, c.charter)
+}
+
+// Connect sends a region's later calls to the nodes that a charter names.
+func (c *Crowd) Connect(region charter.RegionID, amended *charter.Charter) error {
+	regional, err := client.New(client.Config{Charter: amended, Region: region})
+	if err == nil {
+		c.regions[region].client.Store(regional)
+	}
+	return err
 }
 
 // Keys returns the keys of a region's members, in order.
@@ -63,7 +68,7 @@ func (c *Crowd) Close() {
 		f.stop()
 	}
 	for _, community := range c.regions {
-		community.client.Close()
+		community.client.Load().Close()
 	}
 }
 
@@ -79,7 +84,7 @@ func (c *Crowd) Popular(region charter.RegionID, rank int) record.Account {
 
 // Client returns a client that acts as a member. Its calls are not recorded.
 func (c *Crowd) Client(a record.Account) *client.Client {
-	return c.regions[a.Region].client.As(c.secret(a))
+	return c.regions[a.Region].client.Load().As(c.secret(a))
 }
 
 // secret follows from the network's id, so every machine that shares the load has it.

@@ -38,9 +38,10 @@ func (c *Crowd) Follow(a record.Account, after uint64) {
 	c.followers = append(c.followers, f)
 	go func() {
 		defer close(f.ended)
-		web, nodes := c.Browser(a.Region), c.regions[a.Region].client.Nodes()
+		web := c.Browser(a.Region)
 		defer web.CloseIdleConnections()
 		for sleep(ctx, 20*time.Millisecond) {
+			nodes := c.regions[a.Region].client.Load().Nodes()
 			f.listen(ctx, web, nodes[rand.N(len(nodes))])
 		}
 		c.recorder.AddFeed(f.feed)

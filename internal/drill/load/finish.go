@@ -81,7 +81,7 @@ func (c *Crowd) ReadBack(ctx context.Context, random *rand.Rand, maxLines uint64
 }
 
 func (c *Crowd) ready(ctx context.Context, region charter.RegionID, node record.Node) error {
-	return c.regions[region].client.Pin(int(node) - 1).Ready(ctx)
+	return c.regions[region].client.Load().Pin(int(node) - 1).Ready(ctx)
 }
 
 func inTurn(i int) record.Node { return record.Node(1 + i%charter.RegionSize) }

@@ -25,7 +25,7 @@ func (c *Crowd) send(ctx context.Context, o record.Order, signature charter.Sign
 	if o.Kind == record.Lookup {
 		o.Reply = c.replyOf(through(c.Client(o.Payer), o.Via).Order(ctx, o.Payer.Account, o.ID))
 	} else {
-		o.Reply = c.replyOf(through(c.regions[o.Payer.Region].client, o.Via).Submit(ctx, c.signed(o.Content, signature)))
+		o.Reply = c.replyOf(through(c.regions[o.Payer.Region].client.Load(), o.Via).Submit(ctx, c.signed(o.Content, signature)))
 	}
 	o.Done = record.Now()
 	c.recorder.AddOrder(o)
@@ -65,7 +65,7 @@ func (c *Crowd) SubmitAll(ctx context.Context, orders []record.Order) {
 // sendBatch sends orders of one region in one request.
 func (c *Crowd) sendBatch(ctx context.Context, orders []*record.Order, signed []*order.Signed, due record.Time) {
 	call := begin(due, record.AnyNode)
-	results := c.regions[orders[0].Payer.Region].client.SubmitBatch(ctx, signed)
+	results := c.regions[orders[0].Payer.Region].client.Load().SubmitBatch(ctx, signed)
 	call.Done = record.Now()
 	for i, o := range orders {
 		o.Call, o.Reply = call, c.replyOf(results[i].Receipt, results[i].Err)

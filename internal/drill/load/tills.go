@@ -31,7 +31,7 @@ type till struct {
 
 // openTills connects the run's tills, so that no handshake is timed.
 func (r *Run) openTills() {
-	nodes, trust := r.crowd.regions[r.spec.Region].client.Nodes(), r.crowd.trust(r.spec.Region)
+	nodes, trust := r.crowd.regions[r.spec.Region].client.Load().Nodes(), r.crowd.trust(r.spec.Region)
 	r.queue = make(chan *move, int(r.spec.Rate*r.patience().Seconds())+1)
 	r.tills = make([]till, r.spec.Tills)
 	inParallel(64, len(r.tills), func(i int) {

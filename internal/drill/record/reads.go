@@ -109,4 +109,6 @@ const (
 	Certificates
 	Accounts
 	Caps
+	Rotations
+	Drives
 )
