@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strings"
 
-	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/courier"
 	"kestrelsound.coop/islandline/internal/store"
 )
@@ -69,7 +68,7 @@ func (r *region) mend() {
 	for _, m := range r.serving() {
 		m.pausedUntil, m.disk.fuse = 0, 0
 		m.start()
-		if m.forgetful {
+		if m.lacksData() {
 			forgetful++
 		}
 	}
@@ -89,8 +88,7 @@ func (r *region) mend() {
 
 func (w *world) allReady() bool {
 	for _, r := range w.regions {
-		serving := r.serving()
-		if len(serving) > charter.RegionSize || slices.ContainsFunc(serving, func(m *member) bool {
+		if r.replacing || slices.ContainsFunc(r.serving(), func(m *member) bool {
 			return m.boot == nil || !m.boot.core.Status().Ready || m.boot.Store.Applied().Index < r.witness.seen
 		}) {
 			return false

@@ -43,8 +43,7 @@ func (r *region) loseAndRestore() {
 func (r *region) restore() {
 	lost := r.serving()
 	for _, m := range lost {
-		m.crash(true)
-		m.retired = true
+		m.retire()
 	}
 	r.must(r.witness.Store.Close(), "closing the witness")
 	books := vfs.NewMem()

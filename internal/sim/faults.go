@@ -3,8 +3,6 @@ package sim
 import (
 	"reflect"
 	"slices"
-
-	"kestrelsound.coop/islandline/charter"
 )
 
 // storm is the first act.
@@ -105,7 +103,7 @@ func (m *member) backUp() { m.backups = append(m.backups, m.copyData(m.disk)) }
 func (m *member) mayForget(unaware bool) bool {
 	forgetful := 0
 	for _, other := range m.members {
-		if other != m && other.forgetful {
+		if other != m && other.lacksData() {
 			forgetful++
 		}
 		if other != m && other.unaware && unaware {
@@ -115,6 +113,9 @@ func (m *member) mayForget(unaware bool) bool {
 	return forgetful < 2
 }
 
+// lacksData reports whether the node's place in the region is without a sound disk.
+func (m *member) lacksData() bool { return m.forgetful || m.replacesDead }
+
 // forget restarts the node with other data. Old data looks like any other.
 func (m *member) forget(data *backup) {
 	unaware := len(data.log) > 0
@@ -122,7 +123,7 @@ func (m *member) forget(data *backup) {
 		return
 	}
 	m.note("disk swapped", m, unaware)
-	if unaware && len(m.serving()) > charter.RegionSize {
+	if unaware && m.replacing {
 		m.note("old disk during a replacement")
 	}
 	m.restart(m.chance(70))
@@ -147,51 +148,4 @@ func (m *member) ambush() {
 			m.divide(append(absent[:2:2], turncoat), true, true, m.between(second, 4*second))
 		}
 	})
-}
-
-// replace has the trustees put a new node in this one's place. The old one runs
-// on, or not, until the new one votes.
-func (m *member) replace() {
-	if len(m.serving()) > charter.RegionSize || !m.mayForget(false) || m.forgetful {
-		return
-	}
-	id := charter.NodeID(len(m.members) + 1)
-	successor := m.hire(id, m.network.NodeKeys(m.region.id, id))
-	successor.forgetful = true
-	successor.start()
-	m.amend(successor.keys.Public(id))
-	m.retireFor(successor)
-}
-
-func (m *member) retireFor(successor *member) {
-	if b := successor.boot; b != nil && !successor.forgetful {
-		if voters := b.core.Status().Voters; len(voters) == charter.RegionSize && slices.Contains(voters, uint64(successor.id)) {
-			m.note("node replaced", m, successor)
-			m.crash(true)
-			m.retired, m.forgetful, m.unaware = true, false, false
-			return
-		}
-	}
-	m.after(second/4, func() { m.retireFor(successor) })
-}
-
-// rotate gives the node new keys, and keeps its old ones.
-func (m *member) rotate() {
-	if m.charter.Region(m.region.id).Node(m.id) == nil {
-		return
-	}
-	fresh := m.network.NodeKeys(m.region.id, m.id, m.charter.Number)
-	m.keys.Checkpoint = append(fresh.Checkpoint, m.keys.Checkpoint...)
-	m.keys.TLS = append(fresh.TLS, m.keys.TLS...)
-	m.keys.Cargo = append(fresh.Cargo, m.keys.Cargo...)
-	m.amend(m.keys.Public(m.id))
-}
-
-// amend has the trustees sign a new entry for this node's place in the charter.
-func (m *member) amend(entry charter.Node) {
-	amended := *m.charter.Region(m.region.id)
-	amended.Nodes = slices.Clone(amended.Nodes)
-	*amended.Node(m.id) = entry
-	m.amendRegion(amended)
-	m.press()
 }

@@ -30,6 +30,8 @@ type member struct {
 	// unaware if nothing on its disks can tell it so.
 	forgetful, unaware bool
 	retired            bool
+	// replacesDead is set until it votes in place of a node that is gone.
+	replacesDead bool
 	// astray is set while its ledger is not what the log would make it.
 	astray bool
 }

@@ -21,9 +21,10 @@ type region struct {
 	cuts    map[[2]*member]bool // from, to
 	witness *witness
 	// relayed is cargo for other regions that a boat left here.
-	relayed [][]byte
-	issues  uint64
-	amended uint64 // the number of the last amendment to its entry
+	relayed   [][]byte
+	issues    uint64
+	amended   uint64 // the number of the last amendment to its entry
+	replacing bool   // one of its nodes
 	// loss is what the trustees have booked here.
 	loss charter.Amount
 	// kept is a backup of the whole region, made during the storm.
