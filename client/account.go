@@ -42,7 +42,7 @@ type Standing struct {
 	Granted charter.Amount `json:"granted"`
 	Low     charter.Amount `json:"low"`
 	High    charter.Amount `json:"high"`
-	Asking  bool           `json:"asking,omitempty" doc:"A top-up has been asked for and not yet answered"`
+	Asked   charter.Amount `json:"asked,omitempty" doc:"The top-up that has been asked for and not yet answered"`
 	Ended   bool           `json:"ended,omitempty"`
 }
 

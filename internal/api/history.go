@@ -65,8 +65,10 @@ func (s *Server) lines(postings []ledger.Posting) []client.Line {
 		switch p.Kind {
 		case ledger.Exported, ledger.Returned:
 			lines[i].Export = &client.ExportID{Source: here, Destination: p.Counterparty.Region, Index: p.Index}
-		case ledger.Imported, ledger.MovedIn:
-			lines[i].Export = &client.ExportID{Source: p.Counterparty.Region, Destination: here, Index: p.Index}
+		case ledger.Imported, ledger.MovedIn, ledger.RefundReceived:
+			if p.Counterparty.Region != here {
+				lines[i].Export = &client.ExportID{Source: p.Counterparty.Region, Destination: here, Index: p.Index}
+			}
 		case ledger.RefundSent:
 			lines[i].Refunds = p.Index
 		}

@@ -61,7 +61,7 @@ func (s *Server) standings(view *store.View, account charter.AccountID) []client
 	for _, held := range view.Allowances(account) {
 		all = append(all, client.Standing{
 			From: s.format(held.From), To: s.region().Name,
-			Low: held.Low, High: held.High, Asking: held.Asked != 0, Ended: held.Ended,
+			Low: held.Low, High: held.High, Asked: held.Asked, Ended: held.Ended,
 		})
 	}
 	return all

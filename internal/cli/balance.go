@@ -40,8 +40,8 @@ func (s *session) describeStanding(p *page, address string, standing client.Stan
 	switch {
 	case standing.From == address:
 		p.line("It tops up %s, %s, and has granted %s of %s.", standing.To, marks, s.money(standing.Granted), s.money(standing.Cap))
-	case standing.Asking:
-		p.line("It is topped up by %s, %s, and is waiting for a top-up now.", standing.From, marks)
+	case standing.Asked != 0:
+		p.line("It is topped up by %s, %s, and is waiting for %s now.", standing.From, marks, s.money(standing.Asked))
 	default:
 		p.line("It is topped up by %s, %s.", standing.From, marks)
 	}

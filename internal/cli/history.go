@@ -54,14 +54,19 @@ const lineLayout = "%6v  %-16s  %-15s %12s %12s  %-20s  %s"
 
 func (s *session) reportLine(line client.Line) {
 	number, memo := s.charter.Currency.Number, line.Memo
-	with := line.Counterparty
 	if line.Export != nil {
 		memo = fmt.Sprintf("[%s] %s", line.Export, memo)
-		// Account 0 also stands for a purse, whose number its region chooses.
-		if address, err := s.charter.ParseAddress(with); err == nil && address.Account == charter.Treasury && line.Export.Source != address.Region {
-			with = s.regionName(address.Region)
-		}
 	}
-	text := fmt.Sprintf(lineLayout, line.Seq, when(line.Time), line.Kind, number(line.Amount), number(line.Balance), with, memo)
+	text := fmt.Sprintf(lineLayout, line.Seq, when(line.Time), line.Kind, number(line.Amount), number(line.Balance), s.otherParty(line), memo)
 	s.report(line, "%s", strings.TrimRight(text, " "))
+}
+
+// otherParty gives only the region for an export to account 0, since that also
+// stands for a purse, whose number its region chooses.
+func (s *session) otherParty(line client.Line) string {
+	address, err := s.charter.ParseAddress(line.Counterparty)
+	if err == nil && line.Export != nil && line.Export.Destination == address.Region && address.Account == charter.Treasury {
+		return s.regionName(address.Region)
+	}
+	return line.Counterparty
 }

@@ -14,6 +14,7 @@ import (
 type keyCommand struct {
 	New    newKeyCommand    `cmd:"" help:"Make a key on this machine."`
 	List   listKeysCommand  `cmd:"" help:"List the keys on this machine."`
+	Show   showKeysCommand  `cmd:"" help:"List the keys that may use your account."`
 	Add    addKeyCommand    `cmd:"" help:"Let another device's key use your account."`
 	Revoke revokeKeyCommand `cmd:"" help:"End a key's rights for good."`
 }
@@ -65,6 +66,32 @@ func (s *session) usesOf(key heldKey) []string {
 		}
 	}
 	return uses
+}
+
+type showKeysCommand struct{}
+
+func (showKeysCommand) Run(s *session) error {
+	member, err := s.member()
+	if err != nil {
+		return err
+	}
+	account, err := member.Account(s.patience(), member.account)
+	if err != nil {
+		return err
+	}
+	var p page
+	p.line("key\tmay\t")
+	for _, held := range account.Keys {
+		may, remark := "pay", ""
+		if held.ReadOnly {
+			may = "read"
+		}
+		if held.Key == member.key.Secret.Key() {
+			remark = "this one"
+		}
+		p.line("%s\t%s\t%s", held.Key, may, remark)
+	}
+	return s.report(account.Keys, "%s", &p)
 }
 
 type keyChange struct {

@@ -29,6 +29,9 @@ func (c statementCommand) Run(s *session) error {
 	}
 	query := client.HistoryQuery{From: c.From.first(), Limit: client.MaxPage}
 	if last := c.To.last(); last != 0 {
+		if last < query.From {
+			return usagef("--to is before --from")
+		}
 		query.Until = last + 1
 	}
 	lines := s.allLines(member, query, &err)
@@ -53,6 +56,9 @@ func (s *session) allLines(member *actor, query client.HistoryQuery, failed *err
 			var history client.HistoryPage
 			history, *failed = member.History(s.patience(), member.account, query)
 			for _, line := range history.Lines {
+				if !s.JSON {
+					line.Counterparty = s.otherParty(line)
+				}
 				if query.After = line.Seq; !yield(line) {
 					return
 				}

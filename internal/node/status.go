@@ -87,7 +87,7 @@ func (n *Node) alarms() (alarms []Alarm) {
 		}
 		for _, peer := range view.Peers() {
 			if peer.Waiting > 0 {
-				raise("cap_reached", "%d imports from %s wait for room under its cap", peer.Waiting, held.RegionName(peer.Region))
+				raise("cap_reached", "imports from %s wait for room under its cap: %d so far", held.RegionName(peer.Region), peer.Waiting)
 			} else if peer.NearCap() {
 				raise("cap_near", "net inflow from %s is %s of a cap of %s",
 					held.RegionName(peer.Region), held.Currency.Format(peer.Inflow), held.Currency.Format(peer.Cap))
