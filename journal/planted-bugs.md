@@ -1,6 +1,6 @@
 # Planted bugs
 
-**The problem.** A test that has only ever passed may be unable to fail. So 35 small faults are kept as patches in
+**The problem.** A test that has only ever passed may be unable to fail. So small faults are kept as patches in
 `internal/mutants/testdata`, each naming the tests that must catch it.
 
     make mutants
