@@ -53,3 +53,4 @@ One line each: what was wrong, what found it, and the test that keeps it fixed.
 | A node that had yet to apply an amendment skipped as forged the parcels under its keys, though the same drive had just brought it through another node. They had to wait for the next boat | Reading the code for the cause of the above | `courier.TestANodeThatIsBehindCatchesUpBeforeItCallsAParcelForged` |
 | A drive that was being loaded as the keys changed got parcels under the new keys, and not their amendment | The same | `courier.TestALoadNeedsNoAmendmentThatItDoesNotCarry` |
 | `via` was matched to nodes at start, so a route to a successor was ignored by every node until it restarted | Reading the code, on adding replacements to `storm` | `node.TestASuccessorIsDialledByTheRouteThatWasSetBeforeItsAmendment` |
+| A link waited a minute after each call began before choosing relays, so one that was cut more often never relayed | Reading, for what else a cut forgets | `courier.TestALinkThatKeepsBreakingStillCarriesCargoToARelay` |

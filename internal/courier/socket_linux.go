@@ -19,3 +19,16 @@ func tuneForSatellite(_, _ string, socket syscall.RawConn) error {
 		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentBytes)
 	})
 }
+
+// renewPacing starts BBR afresh on a socket. Left alone for ten seconds, it all
+// but stops for two round trips to measure one, which idles a satellite link for
+// a tenth of the time. That measurement keeps queues short, and so does a cap.
+// The kernel ignores a request for the algorithm in use, hence the detour.
+func renewPacing(socket syscall.RawConn) {
+	_ = socket.Control(func(fd uintptr) {
+		if using, _ := unix.GetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION); using == "bbr" {
+			_ = unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno")
+			_ = unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr")
+		}
+	})
+}

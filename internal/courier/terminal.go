@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"slices"
+	"syscall"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -17,6 +18,8 @@ const (
 	headerBytes = 52 // IP and TCP, which the cap must pay for too
 	// recordOverhead is what TLS adds to each write.
 	recordOverhead = 22
+	// renewPacingEvery is under the ten seconds after which BBR pauses.
+	renewPacingEvery = 8 * time.Second
 )
 
 // A terminal is the region's one satellite dish. Connections queue for it a
@@ -44,7 +47,20 @@ type meteredConn struct {
 	terminal *terminal
 	peer     *peer
 	// patience bounds each turn of a write, not counting the wait for that turn.
-	patience time.Duration
+	patience  time.Duration
+	renewedAt time.Time
+}
+
+// keepPace renews a capped socket's pacing before it would pause.
+func (m *meteredConn) keepPace() {
+	conn, isSocket := m.Conn.(syscall.Conn)
+	if !isSocket || m.terminal.up.Limit() == rate.Inf || time.Since(m.renewedAt) < renewPacingEvery {
+		return
+	}
+	if socket, err := conn.SyscallConn(); err == nil {
+		renewPacing(socket)
+	}
+	m.renewedAt = time.Now()
 }
 
 func (m *meteredConn) Write(data []byte) (written int, err error) {
@@ -53,6 +69,7 @@ func (m *meteredConn) Write(data []byte) (written int, err error) {
 			if err := m.terminal.up.WaitN(m.ctx, withHeaders(len(turn))); err != nil {
 				return written, err
 			}
+			m.keepPace()
 		}
 		if err := m.SetWriteDeadline(time.Now().Add(m.patience)); err != nil {
 			return written, err
