@@ -62,6 +62,8 @@ func newTab(t *testing.T, parent context.Context, options ...chromedp.ContextOpt
 		}
 	}))...)
 	t.Cleanup(cancel)
+	// A deadline on a tab's first call would end the tab with it.
+	defer time.AfterFunc(patience, cancel).Stop()
 	b := tab{t, ctx}
 	check(t, chromedp.Do(ctx, chromedp.EmulateViewport(360, 740)))
 	b.beforeEachPage(`addEventListener("securitypolicyviolation", (e) => { throw new Error("blocked " + e.blockedURI) })`)
@@ -89,7 +91,9 @@ func (b tab) do(steps ...chromedp.Action[chromedp.Void]) {
 }
 
 func (b tab) beforeEachPage(script string) {
-	must(chromedp.Call(b.ctx, page.AddScriptToEvaluateOnNewDocument, page.AddScriptToEvaluateOnNewDocumentParams{Source: script}))(b.T)
+	ctx, cancel := context.WithTimeout(b.ctx, patience)
+	defer cancel()
+	must(chromedp.Call(ctx, page.AddScriptToEvaluateOnNewDocument, page.AddScriptToEvaluateOnNewDocumentParams{Source: script}))(b.T)
 }
 
 // open loads a page afresh, as scanning its code would.
@@ -124,7 +128,9 @@ func (b tab) await(format string, operands ...any) string {
 const pageText = `document.body.innerText.replace(/\s+/g, " ")`
 
 func (b tab) text() string {
-	text, _ := chromedp.Run(b.ctx, chromedp.Evaluate[string](pageText))
+	ctx, cancel := context.WithTimeout(b.ctx, patience)
+	defer cancel()
+	text, _ := chromedp.Run(ctx, chromedp.Evaluate[string](pageText))
 	return text
 }
 
