@@ -54,3 +54,4 @@ One line each: what was wrong, what found it, and the test that keeps it fixed.
 | A drive that was being loaded as the keys changed got parcels under the new keys, and not their amendment | The same | `courier.TestALoadNeedsNoAmendmentThatItDoesNotCarry` |
 | `via` was matched to nodes at start, so a route to a successor was ignored by every node until it restarted | Reading the code, on adding replacements to `storm` | `node.TestASuccessorIsDialledByTheRouteThatWasSetBeforeItsAmendment` |
 | A link waited a minute after each call began before choosing relays, so one that was cut more often never relayed | Reading, for what else a cut forgets | `courier.TestALinkThatKeepsBreakingStillCarriesCargoToARelay` |
+| With its second device unmounted, a node kept its mark on the data's own disk, where it would vouch for an old copy | Following the runbook under systemd | `blackout.txtar` |

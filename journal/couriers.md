@@ -75,7 +75,24 @@ regions' statements would arrive 39 times each when a window opens, so they are 
 - **An index on the drive.** It would be the one file whose loss matters. Frames describe themselves, and a load reads back
   what is there, which also finds rot before the boat sails.
 
+## On real volumes
+
+Drives were tried on 300 MB images from `mkfs.vfat -F 32` and `mkfs.exfat`, mounted by `fusefat` and `exfat-fuse`.
+`go test ./internal/courier/drive -volume DIR` runs the package's tests on any mounted volume.
+
+| | FAT32 | exFAT |
+|---|---|---|
+| Load, load again, inspect, unload, audit | Works; `fsck` finds nothing | The same |
+| Full | `fusefat` says "not permitted", and wrote beyond its image | What fits is sound, and a later load adds the rest |
+| A directory's first sector zeroed | Its files vanish unnoticed; the next load supplies them | The same |
+| That sector filled with noise | The same | Counted as damage. A load stops at that directory |
+| Read-only | Not tried | Unloads; a load says why it cannot |
+| The package's tests | One could not rewrite a file, and the tables ended up corrupt | Pass |
+
+`fusefat` also hung on four shells making and removing files, so its failures say little about us. Names, renames and syncs all
+held. The faults were in what a clerk is told. A drive that could not be written got the advice to try again. And when a mount
+failed, the load went into the empty mount point and said that the drive could be unplugged, while an audit of it found nothing wrong.
+
 ## Left undone
 
 - A relay's hold is on one node. A drive loaded while that node is away carries only the region's own cargo.
-- Drives have been tested on ordinary directories and a full tmpfs, not on FAT32 itself.

@@ -62,5 +62,19 @@ Dates in flags are never relative, since `--deliver-by 3d` would make each retry
 - Paused links were a file on each node, so a node that was down at the time reopened them when it came to lead.
   They are now a row in the books. Having the nodes compare files would have been a second, worse, consensus.
 
-Not tried: the container file has not been built, and the unit has only been read by `systemd-analyze`
-(exposure 1.4), never started, for want of a container engine and of a running systemd.
+## Under systemd
+
+The runbook was followed in a Debian 12 made by `debootstrap` and booted by `systemd-nspawn --private-network -b`, with one
+node under the unit and four beside it. The sandbox (exposure 1.4 by `systemd-analyze`) needed no loosening. A leader's stop
+took 48 ms, handing over on the way. With two others down the node came back on its mark in `/run`, after a restart and after
+a kill; with that removed it waited. What tripped:
+
+- The runbook never gave the second device to the service's user, so the first start failed.
+- With that device unmounted, the mark would go to the mount point, on the data's own disk, and roll back with it. A node now
+  refuses that. Carrying on without the mark was the other choice, but the device would come back holding a stale one.
+- `rotate && systemctl restart` needs root, and as root it left keys that the node could not read. Root is now turned away from
+  another user's home.
+- There was no watchdog. The one added asks only whether consensus's lock can be taken, since a node may rightly wait days for
+  its peers or minutes for a snapshot. A frozen process was restarted after 54 s; a stuck disk alone would not trip it.
+
+The container file has not been built, for want of a container engine.

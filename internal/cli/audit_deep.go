@@ -78,7 +78,7 @@ func (s *session) describeDeep(p *page, deep audit.DeepReport) {
 	if len(deep.Findings) > 0 {
 		verdict = "It does not hold."
 	}
-	p.line("%s: %s, %s and %s checked again; %s come to %s. %s", s.regionName(deep.Region),
+	p.line("%s: %s, %s and %s checked again; %s is in %s. %s", s.regionName(deep.Region),
 		count(deep.Postings, "posting"), count(deep.Orders, "signed order"), count(deep.Slices, "slice"),
-		count(deep.Accounts, "account"), s.money(deep.Balances), verdict)
+		s.money(deep.Balances), count(deep.Accounts, "account"), verdict)
 }

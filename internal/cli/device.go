@@ -18,3 +18,11 @@ func deviceOf(path string) uint64 {
 		}
 	}
 }
+
+// ownerOf returns a file's user, or root if there is no such file.
+func ownerOf(path string) uint32 {
+	if info, err := os.Stat(path); err == nil {
+		return info.Sys().(*syscall.Stat_t).Uid
+	}
+	return 0
+}

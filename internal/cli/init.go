@@ -31,11 +31,23 @@ type homeFlag struct {
 }
 
 func (f homeFlag) open() (*home.Home, error) {
+	if err := f.checkOwner(); err != nil {
+		return nil, err
+	}
 	h, err := home.Open(f.Home)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, usagef("%s is not a node's home: %v", f.Home, err).hinting(`"islandline init node" makes one`)
 	}
 	return h, err
+}
+
+// checkOwner keeps root from leaving files that the node's own user cannot read.
+func (f homeFlag) checkOwner() error {
+	if owner := ownerOf(f.Home); os.Geteuid() == 0 && owner != 0 {
+		return usagef("%s belongs to user %d, who could not read what root wrote there", f.Home, owner).
+			hinting(`run this as that user, such as with "runuser -u islandline -- islandline …"`)
+	}
+	return nil
 }
 
 type initNodeCommand struct {
@@ -51,6 +63,9 @@ func (c initNodeCommand) Run(s *session) error {
 	port, err := strconv.ParseUint(portText, 10, 16)
 	if err != nil || host == "" || port == 0 || port > 65533 {
 		return usagef("%q is not a host and port such as 10.1.0.11:7400", c.Address)
+	}
+	if err := c.Where.checkOwner(); err != nil {
+		return err
 	}
 	at := func(port uint64) string { return net.JoinHostPort(host, strconv.FormatUint(port, 10)) }
 	public := home.Addresses{API: at(port), Peer: at(port + 1), Link: at(port + 2)}

@@ -89,7 +89,7 @@ func checkMarks(h *home.Home, config node.Config, log *slog.Logger) error {
 		log.Warn("with no run_dir or mark_dir, this node needs three others up to restart")
 	case config.MarkDir != "" && !h.Config.Rehearsal && sameDevice(config.MarkDir, config.DataDir):
 		return usagef("mark_dir %s is on the same device as the data, where a mark proves nothing", config.MarkDir).
-			hinting("mount the second device there. If it is lost, take mark_dir out of config.json")
+			hinting("mount the second device there. If it is lost, set mark_dir to \"\" in config.json")
 	}
 	return nil
 }

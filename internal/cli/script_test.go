@@ -38,6 +38,7 @@ func TestScripts(t *testing.T) {
 			env.Values[stageKey{}] = newStage(env)
 			return nil
 		},
+		Condition: func(name string) (bool, error) { return name == "root" && os.Geteuid() == 0, nil },
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){
 			"exits": exits, "capture": capture, "eventually": eventually, "approve": approve, "flip": flip, "each": each, "wipe": wipe, "roll": roll,
 			"ports": onStage((*stage).ports), "layout": onStage((*stage).layout),
