@@ -55,3 +55,5 @@ One line each: what was wrong, what found it, and the test that keeps it fixed.
 | `via` was matched to nodes at start, so a route to a successor was ignored by every node until it restarted | Reading the code, on adding replacements to `storm` | `node.TestASuccessorIsDialledByTheRouteThatWasSetBeforeItsAmendment` |
 | A link waited a minute after each call began before choosing relays, so one that was cut more often never relayed | Reading, for what else a cut forgets | `courier.TestALinkThatKeepsBreakingStillCarriesCargoToARelay` |
 | With its second device unmounted, a node kept its mark on the data's own disk, where it would vouch for an old copy | Following the runbook under systemd | `blackout.txtar` |
+| A node with a stuck disk gave pre-votes, which need no disk, and never the votes. Each election that failed so doubled the wait for the next, to 13 s | Consensus's storms that mend only three nodes, 2 of the first 1,500 seeds | `consensus.TestANodeWithAStuckDiskStaysOutOfElections`, `TestANodeThatRefusesItsVoteDoesNotPutOffItsOwnTurn` |
+| A half cut off leader stayed in office for good, unable to commit, if its third node answered heartbeats but had a hung disk, or if its fourth spoke to it but could not hear it | The same, 14 of 12,000 seeds | `consensus.TestAFollowerWithAHungDiskDoesNotKeepItsLeaderInOffice`, `TestALeaderCountsOnlyThoseWhoAnswerIt` |

@@ -57,7 +57,7 @@ on 16 cores of a busy machine. `make test` checks that every patch still applies
 | sign-before-commit | The simulation: nodes were only asked to sign what was true | It checks that each signer has applied that much, and the forger asks too |
 | unknown-called-busy | The API's test, which took either answer | A new one has an order commit after its answer, which must then have been "unknown" |
 | unknown-called-busy | The storm, tried once | **Still does.** Probably because a call through one node gives up after 5 s, just as the node would say "unknown" |
-| vote-granted-twice, old-disk-confirms-read, old-tail-committed, old-disk-acknowledges | The simulation, 150 seeds each | **Still do.** Each needs a particular story, and only consensus's scripted ones tell it |
+| vote-granted-twice, old-disk-confirms-read, old-tail-committed, old-disk-acknowledges | The simulation, 150 seeds each | **Still do.** Each needs a particular story. Consensus's scripted ones tell it, and so do its random storms: vote-granted-twice in 4 seeds of 200, once a storm rolled back a leader as it won, and each of the others in a seventh or more |
 
 ## Narrow catches
 

@@ -70,7 +70,7 @@ func (c *Core) question() []byte {
 // keeps it until then.
 func (c *Core) admitRead(question *pb.Message) {
 	cleanAndHeard := func(p *peer) Standing {
-		if c.standingIfHeard(p) == Clean {
+		if p.standing == Clean && c.heardWithin(p, leaseTicks) {
 			return Clean
 		}
 		return Lost

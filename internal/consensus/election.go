@@ -91,7 +91,7 @@ func (c *Core) lose(leader NodeID) {
 
 func (c *Core) campaign() {
 	c.election.due = c.after(campaignTicks/2, 2*campaignTicks)
-	if c.self.standing != Lost {
+	if c.self.standing != Lost && !c.writingFor(stuckTicks) {
 		c.election.grants, c.election.refusals = map[NodeID]grant{}, 0
 		must(c.raft.Campaign())
 		c.drain()
@@ -137,8 +137,10 @@ func (c *Core) changeOfOffice(was raft.StateType, newTerm bool) {
 			c.logger.Info("a leader is elected", "leader", c.leader, "term", c.term)
 		}
 	case newTerm || was == raft.StateLeader:
-		patience := int64(campaignTicks) << min(e.failures, maxBackoff)
-		e.due = c.after(patience, 2*patience)
+		// One that has refused its vote has the better log, and keeps its turn.
+		if patience := int64(campaignTicks) << min(e.failures, maxBackoff); c.vote != 0 || was == raft.StateLeader {
+			e.due = c.after(patience, 2*patience)
+		}
 		e.failures++
 	}
 	if c.role == raft.StateLeader {

@@ -13,6 +13,9 @@ import (
 const (
 	// A leader whose disk or Machine is stuck for stuckTicks hands over.
 	stuckTicks = 40
+	// A follower whose disk is stuck for hungTicks stops following, so that a leader
+	// that depends on it makes way.
+	hungTicks = 100
 	// A batch may wait swampedTicks for the log, and as long again for the
 	// Machine. Work that waited longer would be done after its sender gave up.
 	swampedTicks = 20
@@ -141,8 +144,8 @@ func (c *Core) welcome() {
 }
 
 func (c *Core) tickLeader() {
-	stuck := c.writer.busy && c.now-c.writer.since > stuckTicks || c.applying.stuck(c.now) && c.outrun(0)
-	l, quorate := c.leading, c.isQuorum(c.standingIfHeard)
+	stuck := c.writingFor(stuckTicks) || c.applying.stuck(c.now) && c.outrun(0)
+	l, quorate := c.leading, c.isQuorum(c.standingIfFollowing)
 	if quorate && (c.commit > l.earlierCommit || c.commit == c.last) {
 		l.stalledTicks = 0
 	}
@@ -181,8 +184,8 @@ func (l *leadership) shed(before int64) {
 
 func idOf(batch []byte) batchID { return readBatch(wire.NewReader(batch), func([]byte) {}).batchID }
 
-func (c *Core) standingIfHeard(p *peer) Standing {
-	if c.heardWithin(p, leaseTicks) {
+func (c *Core) standingIfFollowing(p *peer) Standing {
+	if p == c.self || c.now-p.answered <= leaseTicks {
 		return p.standing
 	}
 	return Lost

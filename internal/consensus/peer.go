@@ -116,6 +116,7 @@ func (c *Core) admit(p *peer, m Message) {
 // being sought. Raft answers each with a full batch, and as every read sends a
 // heartbeat, those would swamp the leader's network.
 func (c *Core) admitHeartbeatReply(p *peer, m Message) {
+	p.answered = c.now
 	if m.standing != Clean {
 		m.raft.Context = nil // It must not confirm a read.
 	}
@@ -139,7 +140,7 @@ func (c *Core) probing(id NodeID) (probing bool) {
 // but it rests on what an earlier boot may have acknowledged, and this boot may
 // have other entries there, or none.
 func (c *Core) admitFromLeader(m *pb.Message) {
-	if m.GetTerm() == c.term && c.now < c.election.deafUntil {
+	if m.GetTerm() == c.term && c.now < c.election.deafUntil || c.writingFor(hungTicks) {
 		return
 	}
 	if m.GetType() == pb.MsgHeartbeat {

@@ -82,6 +82,8 @@ func (c *Core) admitCandidate(m *pb.Message) {
 	switch {
 	case c.self.standing == Lost: // Rule 5.
 	case m.GetType() == pb.MsgVote && m.GetTerm() == c.term && c.vote != 0: // Rule 4.
+	case m.GetType() == pb.MsgPreVote && c.writingFor(stuckTicks):
+		// The vote itself would never leave, and a failed election slows the next.
 	case m.GetType() == pb.MsgPreVote && c.leader != 0 && c.leading == nil && m.GetTerm() > c.term:
 		// Raft would ignore it, but the candidate may only be the first to
 		// notice that the leader is gone.
@@ -140,6 +142,8 @@ type follower struct {
 	passed uint64
 	// welcome is the index of the entry with the boot's nonce.
 	welcome uint64
+	// answered is the tick of its last reply to a heartbeat.
+	answered int64
 	// probeDue is the tick from which a heartbeat's reply may prompt another probe.
 	probeDue int64
 }

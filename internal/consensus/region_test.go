@@ -180,6 +180,13 @@ func (r *region) isolate(group ...*member) {
 	}
 }
 
+// sever cuts a node off from some others, both ways.
+func (r *region) sever(n *member, others ...*member) {
+	for _, other := range others {
+		r.cut[[2]NodeID{n.id, other.id}], r.cut[[2]NodeID{other.id, n.id}] = true, true
+	}
+}
+
 func (r *region) heal() { clear(r.cut) }
 
 // leader returns the node that leads the latest term, or else the first node.

@@ -187,19 +187,6 @@ func TestNodesThatMissedTheEndOfAReplacementLearnOfItWithoutALeader(t *testing.T
 	leader.commit("later")
 }
 
-// One node hears all the others. The leader hears only that and a restarted node, which
-// raft takes for a majority, and while the first stands by it the other two cannot elect.
-func TestALeaderWhoseMajorityIsNoQuorumMakesWay(t *testing.T) {
-	r := newRegion(t, 2)
-	leader, _, b, c, restarted := r.settle()
-	for _, n := range []*member{b, c} {
-		r.cut[[2]NodeID{leader.id, n.id}], r.cut[[2]NodeID{n.id, leader.id}] = true, true
-	}
-	restarted.kill()
-	restarted.start()
-	b.commit("among the three that hear each other")
-}
-
 func TestARegionThatLosesTwoDisksWhileReplacingADeadNodeWaitsForItsDismissal(t *testing.T) {
 	r := newRegion(t, 3)
 	leader, emptied, a, b, dead := r.settle()

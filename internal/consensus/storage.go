@@ -67,6 +67,8 @@ type writer struct {
 	since         int64 // the tick at which current began
 }
 
+func (c *Core) writingFor(ticks int64) bool { return c.writer.busy && c.now-c.writer.since > ticks }
+
 type pendingWrite struct {
 	needed  bool
 	reset   *raftlog.Point
