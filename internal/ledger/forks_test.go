@@ -182,3 +182,19 @@ func TestAStatementByOldKeysCannotDisplaceOneByNew(t *testing.T) {
 		}
 	}
 }
+
+func TestARecalledPurseStaysSpendableWhileItsWayHomeIsHalted(t *testing.T) {
+	s := tell(t)
+	s.ada.Order(order.LoadPurse{Region: s.holm.ID, Amount: 10})
+	s.Settle()
+	purse, backup := s.ada.In(s.holm), s.holm.Books.Clone()
+	s.ada.Order(order.SendHome{Region: s.holm.ID})
+	recall := s.skerry.Slice(s.holm, control, 0, 1)
+	purse.Pay(s.ben, 1)
+	s.holm.Sail(s.skerry)
+	s.holm.Restart(backup)
+	s.holm.Unload(s.skerry.Notices())
+	s.halted(s.holm.View, s.holm.Stream(1, exports))
+	s.takes(s.holm, recall, nil)
+	s.has(purse, 10)
+}

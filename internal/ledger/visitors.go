@@ -98,7 +98,8 @@ func (l *Ledger) followHome(visitor *Account, asOf uint64, keys []charter.Key, f
 }
 
 // recall sends a purse home because home asked. The request may have overtaken
-// a load, which must then be refused, or it would be left behind.
+// a load, which must then be refused, or it would be left behind. While the way
+// home is halted the money stays, where it can still be spent.
 func (l *Ledger) recall(from *peer, request certificate.SendHome) {
 	visitor := l.visitor(from, request.Home)
 	if visitor == nil || !visitor.Visitor() {
@@ -106,7 +107,7 @@ func (l *Ledger) recall(from *peer, request certificate.SendHome) {
 	}
 	visitor.recalledBefore = max(visitor.recalledBefore, request.Before)
 	l.saveAccount(visitor)
-	if !visitor.Frozen && l.balances[visitor.ID.Slot()] > 0 {
+	if _, refusal := l.reach(from.Region); refusal == Accepted && !visitor.Frozen && l.balances[visitor.ID.Slot()] > 0 {
 		l.lock(from, homecoming(visitor, l.balances[visitor.ID.Slot()], order.ID{}))
 	}
 }
