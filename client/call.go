@@ -71,7 +71,7 @@ func (c *call) run(ctx context.Context) reply {
 		select {
 		case reply := <-c.replies:
 			if c.settles(reply) {
-				return reply
+				return c.hearOut(reply)
 			}
 			timer.Reset(c.pause())
 		case <-timer.C:
@@ -87,6 +87,22 @@ func (c *call) run(ctx context.Context) reply {
 			return reply{problem: cmp.Or(before, c.last, unanswered(false, context.Cause(ctx)))}
 		}
 	}
+}
+
+// hearOut waits a little for slower attempts, when only they keep a refusal in doubt.
+func (c *call) hearOut(answer reply) reply {
+	limit := time.Now().Add(patience)
+	for c.running > 0 && c.request.changes && !c.doubt && answer.problem != nil && !answer.problem.lasting() {
+		select {
+		case slower := <-c.replies:
+			if c.settles(slower) {
+				answer = slower
+			}
+		case <-time.After(time.Until(limit)):
+			return answer
+		}
+	}
+	return answer
 }
 
 // advance starts an attempt if one is due, and says when to look again.

@@ -14,6 +14,7 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/order"
 )
 
 func TestTheThreeAnswersAreNeverConfused(t *testing.T) {
@@ -117,6 +118,16 @@ func TestASilentNodeIsOvertakenAndThenAvoidedUntilItAnswersAProbe(t *testing.T) 
 func TestARefusalIsUnknownWhileAnotherAttemptIsStillOut(t *testing.T) {
 	node := inTurn(hangs, says(client.Refused, client.CodeNotEntitled))
 	if _, err := script(t, node, node).pay(t.Context()); !errors.Is(err, client.ErrUnknown) {
+		t.Error(err)
+	}
+}
+
+func TestARefusalStandsOnceASlowerAttemptIsRefusedToo(t *testing.T) {
+	fenced, overtaken := says(client.Refused, client.CodeFenced), make(chan struct{})
+	node := inTurn(func(w http.ResponseWriter, r *http.Request) { <-overtaken; fenced(w, r) }, fenced)
+	release := sync.OnceFunc(func() { close(overtaken) })
+	_, err := script(t, node, node).Observing(func(client.Attempt) { release() }).Send(t.Context(), 1, order.NewID(), herring)
+	if !errors.Is(err, client.ErrRefused) {
 		t.Error(err)
 	}
 }

@@ -58,3 +58,4 @@ One line each: what was wrong, what found it, and the test that keeps it fixed.
 | A node with a stuck disk gave pre-votes, which need no disk, and never the votes. Each election that failed so doubled the wait for the next, to 13 s | Consensus's storms that mend only three nodes, 2 of the first 1,500 seeds | `consensus.TestANodeWithAStuckDiskStaysOutOfElections`, `TestANodeThatRefusesItsVoteDoesNotPutOffItsOwnTurn` |
 | A half cut off leader stayed in office for good, unable to commit, if its third node answered heartbeats but had a hung disk, or if its fourth spoke to it but could not hear it | The same, 14 of 12,000 seeds | `consensus.TestAFollowerWithAHungDiskDoesNotKeepItsLeaderInOffice`, `TestALeaderCountsOnlyThoseWhoAnswerIt` |
 | A request to send a purse home locked its money into a halted stream | The simulation, seed 2484373689000017 | `ledger.TestARecalledPurseStaysSpendableWhileItsWayHomeIsHalted` |
+| When a slow node had been overtaken, the Go client called "fenced" or "not entitled" unknown, without waiting for the slower attempt to say the same | `disaster.txtar`, 2 runs in 10 on an overloaded machine | `client.TestARefusalStandsOnceASlowerAttemptIsRefusedToo` |
