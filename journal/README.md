@@ -57,6 +57,7 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | | |
 |---|---|
 | [The checker](checker.md) | Judging millions of answers from the clients' record alone |
+| [Amendments and drives in the storm](storm.md) | Changing keys and nodes while they fail, and the sound cargo that was called forged |
 | [The flood and limbo drills](flood-and-limbo.md) | Making three weeks of cargo, and races that prove something |
 | [Simulating whole networks](simulation.md) | Several rare faults at once, and again from the same seed |
 | [The exhaustive search](exhaustive-search.md) | Every order of a few messages, on the real ledger |

@@ -87,6 +87,20 @@ The check read the changes and ran nothing. What it found is still to be done.
 | Caps keep off the errands | The test was wrong. No errand's certificate now meets a cap; a story of "held, then credited once" is missing |
 | The supervisor stays | The test was wrong. Slightly less strict: it excuses any death of the damaged node, and should demand that its log show corruption |
 
+The storm's two are mended. A story sends more than a cap allows, finds it held, and then credited once (e77199c). The supervisor
+excuses only a damaged node whose latest run ended by saying that it is corrupt (61f3b76). It also now counts a node that dies
+unprovoked *during* a fault, which it used to restart without a word.
+
+**The storm gained amendments and drives** (d99e162). Its faults, their order for a seed, its load and its limits are as they were,
+but for this:
+
+- A rotation first restarts five nodes, and a cap may wait for the story's own, so each can put off the next fault.
+- A fault that takes two nodes while a third is being replaced is recorded as an outage, which excuses P6 while it lasts.
+- The story that hands in a certificate verifies it with the amended charter. It first brings the amendments to a region that
+  lacks the certificate's keys, and expects the same answers as before.
+- The read-back gives up on a node that has answered nothing for five seconds, where each read used to wait thirty (d20b077).
+  Either way the read is then made at another node.
+
 **A founder restored from the wrong file is now shut out** (`oldbackup.txtar`). It used to join and raise `replicas_differ`, which the
 script waited for; it now waits for `restored_apart`. `node.TestAReplicaThatDiffersRaisesAnAlarmUntilItIsEmptied` takes over the first alarm.
 

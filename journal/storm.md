@@ -1,0 +1,36 @@
+# Amendments and drives in the storm
+
+The storm never replaced a node, changed a key or carried a drive. The simulation did all three, but it has no TLS and
+no HTTP, and the scripts do them in one fixed order with nothing else failing.
+
+## Choices
+
+**An amendment falls on a fault, and is not one of them.** A region's faults come one at a time, so a replacement dealt from the
+same deck would have met none of them. Every sixth fault strikes as an amendment is submitted. Four kinds demand an answer
+that needs five nodes, and a replacement waits for the next kind.
+
+**A place has two sets of ports, which its nodes take in turn.** Nodes read their routes at start, so the proxies for a successor
+must exist before it does. Otherwise it would be dialled directly, and no cut would hold.
+
+**A drive never shortens a split.** The checker uses "nothing crossed" to catch a refund made on a timeout. Cargo that was loaded
+in a split stays aboard until it ends, so that check is whole. Drives still come first when a link is cut one way, paused or
+changing leaders: at full size they brought 7,000 to 13,000 of 78,000 credits.
+
+**The cap's story has its own cap.** Under the storm's cap of 1, trade the other way makes room at random, so no export is sure
+to wait. The story's cap and its export are each larger than all other trade together.
+
+## What it found
+
+- In the very first run (seed 661372859223) a leader was replaced while it ran. Its successor's charter no longer named it, so they
+  could not speak, and the successor waited for ever. This had just been found by other means too, and dfab766 cures it.
+- A sound drive was reported to hold a forgery. There were three possible causes, and a test showed each to be real. The one that the
+  storm most likely met only alarms the harbour. The other two skip good parcels, which on an island means weeks until the next boat.
+  See [bugs.md](bugs.md).
+
+None gave a wrong answer about money.
+
+## Can the new checks fail?
+
+A build whose caps always had room, and whose handovers allowed no older checkpoint, broke `caps`, `rotations` and `drives` in a
+ten-second storm (seed 331950777857). With one of five nodes frozen as the read-back began, a small `steady` read back its 15,000
+accounts in 14 s, on a busy machine.
