@@ -14,8 +14,7 @@ import "slices"
 const (
 	// With fewer than two, the nodes idle while one entry is on its way.
 	minWindow, maxWindow = 2, 8
-	// The quickest round is remembered for between one and two memoryMs.
-	memoryMs = 5000
+	roundsRemembered     = 32
 )
 
 // A departure is an entry, and when the leader appended it.
@@ -29,24 +28,18 @@ type pacing struct {
 	window []departure
 	// extra is how many it may hold beyond minWindow.
 	extra float64
-	// quickest is the least time to commit a round, in this period and the last.
-	quickest [2]int64
-	period   int64
+	// roundMs is a running mean of the time to commit a round.
+	roundMs float64
 }
 
 // committed notes how long a round took.
-func (p *pacing) committed(now, took int64) {
-	if period := 1 + now/memoryMs; period != p.period {
-		p.quickest, p.period = [2]int64{took, p.quickest[0]}, period
-	}
-	p.quickest[0] = min(p.quickest[0], took)
-}
+func (p *pacing) committed(took int64) { p.roundMs += (float64(took) - p.roundMs) / roundsRemembered }
 
 // applied notes how long a bulk entry took. It may take two rounds, since one
 // tells the followers of the other's commit, and then the allowance. As in TCP,
 // the window grows slowly and shrinks fast.
 func (p *pacing) applied(took, allowance int64) {
-	if took <= 2*min(p.quickest[0], p.quickest[1])+allowance {
+	if float64(took-allowance) <= 2*p.roundMs {
 		p.extra = min(p.extra+0.5/(minWindow+p.extra), maxWindow-minWindow)
 	} else {
 		p.extra *= 0.9

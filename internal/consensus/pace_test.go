@@ -7,8 +7,8 @@ import "testing"
 func window(roundMs, costMs int64) int {
 	const allowance = 12
 	var p pacing
-	for now := int64(0); now < 3*memoryMs; now += roundMs {
-		p.committed(now, roundMs)
+	for i := range int64(1000) {
+		p.committed(roundMs/2 + i%2*roundMs) // Real rounds vary.
 		p.applied(2*roundMs+costMs*int64(minWindow+p.extra), allowance)
 	}
 	return int(minWindow + p.extra)
