@@ -64,3 +64,9 @@ By hand, and not in `make test`: axe-core found no violation in 18 views, light 
 the till's code from a screenshot. No real phone, screen reader, Safari or Firefox has been tried.
 
 `go test ./internal/web` took about 80 s on 16 busy cores, and 131 s confined to two.
+
+## A hang that was not found
+
+`TestARegistrarInvitesFromTheConsole` hung once, and its output was not kept. Some 300 more runs on a crowded machine, a third of
+them eight at a time, did not repeat it. Three of the tests' calls to the browser had no deadline, among them the one that reads a
+page for a failure's message, so a stuck tab would hang where it should fail. They now have one; what stuck is still unknown.
