@@ -18,7 +18,7 @@ cost too much, and the pipeline stood idle between records.
 |---|---|---|
 | SHA-256 was 38% of apply. A tree's messages are 20 and 65 bytes, and the standard library spent a third of its time preparing, and the rest waiting on one chain of instructions | `internal/shabatch` hashes two messages at once. No library does that for RFC 6962's shapes; it is checked against the standard library and falls back to it | Verifying a record: 298–365 ns to 122–153 ns |
 | Three cache misses a credit: balance, closed flag, chain | Read a slice's payees in one tight loop first, so that the misses overlap | A slice's commit, median: 575–932 µs to 478–568 µs |
-| At most two slices in the log until all five had applied them | The leader steers that window by delay (below) | |
+| At most two slices in the log until all five had applied them | The leader [steers that window](pacing.md) by delay | |
 | A lone certificate took a whole place in the window | Small slices share a proposal, by weight, with no timer | `--singles`: 191 s for a quarter of it, to 109 s for all |
 | Eight goroutines screened cargo at once, on two cores | One at a time | Not measured alone |
 
@@ -39,25 +39,8 @@ pays that at each of its hops. At four tenths of full size:
 | **The same, steered to 12 ms** | 3.8–3.9 | 10.2–10.6 | 19.6–21.9 |
 | The same, steered to 18 ms | 3.9 | 10.3 | 25.9 |
 
-Past 12 ms the flood goes no faster and payments suffer. At 50,000 payments a second the extra threads cost nothing
+Past 12 ms the flood went no faster and payments suffered; [the steering](pacing.md) has changed since. At 50,000 payments a second the extra threads cost nothing
 that showed: p99 110 ms against 198.
-
-## A fixed share or an adaptive one
-
-A fixed window is right for one disk, one load and one kind of cargo. The adaptive one (`consensus/pace.go`) times each
-bulk entry from its append until the slowest healthy node has applied it, which is what a payment behind it would
-wait. It grows while that is under two of the quickest recent rounds plus 12 ms, and shrinks fast otherwise. Both were
-in 0706d56, and the fixed one left in 74a9660.
-
-| A quarter of full size, before the scheduler changes | Drain | Worst window |
-|---|---|---|
-| Fixed, 2 | 9.1 s | 32.2 ms |
-| Fixed, 6 | 5.7 s | 45.9 ms |
-| Adaptive, 8 ms | 8.2 s | 26.6 ms |
-
-The window could at first shrink to one. Then a flood on five machines, two of them slowed to half speed, took in under a fifth
-in three minutes. So the floor is now two, the baseline's fixed value (906abea). That run was not repeated, and
-[huge pages](huge-pages.md) may have been its cause as well. The two designs were never compared on a slow disk.
 
 ## What failed, and wrong guesses
 

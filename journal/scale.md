@@ -54,8 +54,7 @@ nothing for five seconds, until that node is ready again.
 
 The last flood ran on five machines of which two had lost up to half of their time to their hosts. Under a fifth was in after
 three minutes, where healthy ones had taken 56 s for all of it, at an earlier commit. The leader sent little more than
-payments alone would need. By our reading of `bulkRoom`, a follower that is slow, but not half a second behind,
-holds the window at one slice. Pacing by the majority, or a floor under the rate, would be the things to try. Neither was built.
+payments alone would need. The slowest follower was setting the pace: [Pacing imports](pacing.md) has the proof and the cure.
 
 ## Costs that we looked for, and did not find
 
