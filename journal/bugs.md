@@ -59,3 +59,4 @@ One line each: what was wrong, what found it, and the test that keeps it fixed.
 | A half cut off leader stayed in office for good, unable to commit, if its third node answered heartbeats but had a hung disk, or if its fourth spoke to it but could not hear it | The same, 14 of 12,000 seeds | `consensus.TestAFollowerWithAHungDiskDoesNotKeepItsLeaderInOffice`, `TestALeaderCountsOnlyThoseWhoAnswerIt` |
 | A request to send a purse home locked its money into a halted stream | The simulation, seed 2484373689000017 | `ledger.TestARecalledPurseStaysSpendableWhileItsWayHomeIsHalted` |
 | When a slow node had been overtaken, the Go client called "fenced" or "not entitled" unknown, without waiting for the slower attempt to say the same | `disaster.txtar`, 2 runs in 10 on an overloaded machine | `client.TestARefusalStandsOnceASlowerAttemptIsRefusedToo` |
+| A leader that became clean during a write never counted that write. With only two followers and nothing else to write, it stalled for good | The same, seeds 1018332 and 1021712 | `consensus.TestALeaderThatBecomesCleanDuringAWriteCountsThatWrite` |

@@ -176,7 +176,9 @@ func (c *Core) admitAck(p *peer, m Message) {
 		}
 		return
 	}
-	p.acked = max(p.acked, index)
+	if p.acked = max(p.acked, index); p == c.self {
+		m.standing = p.standing // As in becomeClean, which may have come during the write.
+	}
 	switch m.standing {
 	case Clean:
 		p.ackedClean = max(p.ackedClean, index)

@@ -156,3 +156,22 @@ func TestAnAppendThatStartsBeforeTheCommitIndexIsNotWasted(t *testing.T) {
 		t.Fatalf("its log went from %d to %d, committed to %d", last, n.core.last, n.core.commit)
 	}
 }
+
+func TestALeaderThatBecomesCleanDuringAWriteCountsThatWrite(t *testing.T) {
+	r := newRegion(t, 6)
+	first, leader, a, b, c := r.settle()
+	leader.extraApplyMs = 1e9 // It never applies its welcome.
+	leader.kill()
+	leader.start()
+	r.run(300)
+	first.step(func(c *Core) { c.raft.TransferLeader(leader.id) })
+	r.run(300)
+	b.kill()
+	c.kill()
+	o := a.offer("paid", Urgent)
+	r.await("the write", func() bool { return leader.core.writer.busy })
+	r.check(leader.vouch())
+	if !r.within(500, o.ok) {
+		t.Fatalf("three clean nodes hold it:\n%s", r)
+	}
+}
