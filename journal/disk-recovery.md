@@ -95,11 +95,23 @@ A test that strikes at each step then found a second stall. A leader elected jus
 commit, but raft kept it in office, since it counts a majority of any standing. A leader that has had no quorum by
 rule 2 for two seconds now steps down.
 
+## Nodes that half work
+
+Every storm used to end with all mended. One that mends only three nodes, and leaves the others half cut off, stuck
+or without their data, found four more ways to stall, listed in [bugs](bugs.md). Three had one root: raft takes any
+answer as a sign of health. Now a leader counts only followers that answer its heartbeats, a node whose disk has been
+stuck for two seconds stays out of elections, and after five it stops following.
+
 ## How we know
 
 `go test ./internal/consensus -run RandomFaults -seeds N` runs two storms for each seed, one by chance and one of
 ambushes. It checks every applied line, answer, read and term, and then demands recovery.
-The last soak, of 5,000 seeds, passed.
+`-run AnyStepOfAReplacement` strikes at each step of a replacement, and `-run ThreeSoundNodes` mends only three nodes.
+With `-first 2000000` the last soak ran 1,500, 9,000 and 11,000 seeds of the three, and all passed.
+
+Of 1,000 replacements, 35 stall without `learnCommit` and 71 without `dismiss`, and 2 apply a wrong line if a peer's word is
+taken without comparing terms. The simulation's six seeds recover at b192fb3 with the cure switched on only once
+their faults have ended, which leaves each story the same until then.
 
 To see whether the tests can fail, each rule was taken out in turn:
 

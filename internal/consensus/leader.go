@@ -78,7 +78,7 @@ func (c *Core) lead() {
 	c.welcome()
 	now := c.config.Steady()
 	for _, round := range takeWhile(&l.rounds, func(round departure) bool { return round.index <= c.commit }) {
-		l.pace.committed(now-round.at)
+		l.pace.committed(now - round.at)
 	}
 	room := c.bulkRoom(now)
 	if len(l.rounds) >= c.tuning.Pipeline || len(l.queues[Urgent].batches)+len(l.queues[Bulk].batches) == 0 {

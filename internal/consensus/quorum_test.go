@@ -160,6 +160,7 @@ func TestAnAppendThatStartsBeforeTheCommitIndexIsNotWasted(t *testing.T) {
 func TestALeaderThatBecomesCleanDuringAWriteCountsThatWrite(t *testing.T) {
 	r := newRegion(t, 6)
 	first, leader, a, b, c := r.settle()
+	leader.diary.Flush()
 	leader.extraApplyMs = 1e9 // It never applies its welcome.
 	leader.kill()
 	leader.start()
@@ -169,7 +170,7 @@ func TestALeaderThatBecomesCleanDuringAWriteCountsThatWrite(t *testing.T) {
 	b.kill()
 	c.kill()
 	o := a.offer("paid", Urgent)
-	r.await("the write", func() bool { return leader.core.writer.busy })
+	r.await("its write", func() bool { return leader.core.leading != nil && leader.core.writer.busy })
 	r.check(leader.vouch())
 	if !r.within(500, o.ok) {
 		t.Fatalf("three clean nodes hold it:\n%s", r)
