@@ -27,6 +27,9 @@ to wait. The story's cap and its export are each larger than all other trade tog
   storm most likely met only alarms the harbour. The other two skip good parcels, which on an island means weeks until the next boat.
   See [bugs.md](bugs.md).
 
+- One storm (seed 681929613040) failed on a fault of its own: it went to copy a successor's disk before that node had made its
+  directory. A successor now has an empty one from the start.
+
 None gave a wrong answer about money.
 
 ## Can the new checks fail?

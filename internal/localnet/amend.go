@@ -77,6 +77,10 @@ func (n *Node) Replace() (retire func() error, err error) {
 	if err != nil {
 		return nil, err
 	}
+	// It has a disk, to copy or to damage, before it has written anything.
+	if err := os.MkdirAll(h.DataDir(), 0o700); err != nil {
+		return nil, err
+	}
 	old.process.Store(n.process.Swap(nil))
 	n.ID, n.Home, n.Keys, n.home = config.Node, h.Dir, h.Keys, h
 	retire = func() error { return errors.Join(old.Kill(), os.RemoveAll(old.DataDir())) }
