@@ -78,7 +78,7 @@ It is now restarted under the same rule as during the storm: only the node whose
 
 ### These four, checked in turn
 
-The check read the changes and ran nothing. What it found is still to be done.
+The check read the changes and ran nothing. What was then done follows the table.
 
 | Change | Verdict |
 |---|---|
@@ -100,6 +100,20 @@ but for this:
   lacks the certificate's keys, and expects the same answers as before.
 - The read-back gives up on a node that has answered nothing for five seconds, where each read used to wait thirty (d20b077).
   Either way the read is then made at another node.
+
+**The loops are back** (d3e2992), in the calm too, and the node is mended: `Replica.OfferNotice` proposes a notice only while it is neither
+held nor already on its way from that node. `Node.Notice` and the simulation's trustees and boats all go through it. At the commit before
+the relaxation, seed 2694631246001167 still fails. With that function added there and used in the calm alone, so that the storm and its 100
+rotations are the same, it passes; used throughout, it passes too. Seed 2054, at its own commit and with the boats as they first were, fails and is cured in the same way.
+
+**"Fenced" is judged at its entry** (101dee7). The witness applies each proposal alone, and knows the fence just before it. In the order of
+the log, "fenced" is right only while the fence is up, nothing but a reconciliation is decided while it is, and an answer may change
+only from "fenced", once the fence is down. Every node's answers must equal the witness's, entry by entry.
+
+**Two mistakes in the simulation's new checks**, mended on the day that they were written. A restored region forgets a loss that it had
+booked, and the check had gone on counting it (seed 1046 and six like it): it still demands the exact sum. And a witness made from a backup
+read its old lines only after its first order, so it counted them against a cap set by that order (seed 3394793461000431). It now reads
+them first, and counts what is delivered from what is no longer pending. A planted bug that ignores the cap is caught as before.
 
 **A founder restored from the wrong file is now shut out** (`oldbackup.txtar`). It used to join and raise `replicas_differ`, which the
 script waited for; it now waits for `restored_apart`. `node.TestAReplicaThatDiffersRaisesAnAlarmUntilItIsEmptied` takes over the first alarm.

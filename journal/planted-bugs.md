@@ -6,7 +6,7 @@
     make mutants
 
 gives each to the compiler as an overlay. Only a test that fails is a catch, and only if the same tests pass without the bug. A patch
-that does not apply or compile, a timeout, or a pattern that matches no test, is an error. All were caught at 38bc84e, in four minutes
+that does not apply or compile, a timeout, or a pattern that matches no test, is an error. The first 35 were caught at 38bc84e, in four minutes
 on 16 cores of a busy machine. `make test` checks that every patch still applies and compiles, and runs the quickest hunts.
 
 "Search" is the exhaustive one, "storm" the drill with its checker, and a package's name its own tests.
@@ -24,7 +24,7 @@ on 16 cores of a busy machine. `make test` checks that every patch still applies
 | import-credited-twice | P3 | Apply does not drop the records that it already holds. | search, simulation |
 | import-in-wrong-region | P3 | A region takes in a slice that is addressed to another. | search, simulation |
 | one-signature-twice | P3 | One node's signature counts as two. | simulation, `certificate` |
-| retired-keys-certify | P3 | Keys that were handed over still certify new exports. | `ledger` |
+| retired-keys-certify | P3 | Keys that were handed over still certify new exports. | `ledger`, simulation |
 | sign-before-commit | P3 | A node signs a checkpoint that it has not itself applied, and so does not know to be committed. | simulation, `node` |
 | two-signatures | P3 | The third signature of a checkpoint is not checked. | simulation, `certificate` |
 | late-cancel-wins | P4 | The destination refuses an export that it has credited. | search, simulation |
@@ -35,8 +35,11 @@ on 16 cores of a busy machine. `make test` checks that every patch still applies
 | deposed-leader-reads | P5 | A node that believes it leads answers reads without asking a quorum. | simulation |
 | follower-reads-stale | P5 | The API reads what its node has, without catching up. | storm |
 | gap-in-feed | P5 | A feed leaves out every seventh line. | storm |
-| allowance-past-cap | P7 | A standing allowance grants more than its cap. | `ledger` |
-| restored-region-spends | P7 | A region restored from a backup takes orders before the trustees reconcile it. | `node` |
+| allowance-past-cap | P7 | A standing allowance grants more than its cap. | `ledger`, simulation |
+| restored-region-spends | P7 | A region restored from a backup takes orders before the trustees reconcile it. | `node`, simulation |
+| former-trustees-issue | P8 | Trustees who have been replaced can still issue money. | simulation |
+| loss-not-booked | P8 | A reconciliation is accepted, and its loss forgotten. | simulation |
+| digests-never-differ | P9 | A replica whose ledger has gone astray raises no alarm. | simulation |
 | replica-reads-own-clock | P9 | Each replica dates an entry by its own clock. | simulation |
 | unknown-called-busy | P9 | An order that may yet be applied is answered "nothing happened". | `api` |
 | empty-disk-votes | P10 | A node that starts on an empty disk counts at once. | simulation, `consensus` |
@@ -47,7 +50,7 @@ on 16 cores of a busy machine. `make test` checks that every patch still applies
 | vote-granted-twice | P10 | A node grants its vote again to a candidate that may have forgotten leading that term. | `consensus` |
 | anyone-reads | Access | Any member's pass reads any account. | `api` |
 | forged-order-paid | Access | A batch of signatures passes unchecked. | `order` |
-| revoked-key-spends | Access | A key spends after it has been revoked. | `ledger` |
+| revoked-key-spends | Access | A key spends after it has been revoked. | `ledger`, simulation |
 
 ## Survivors
 

@@ -54,7 +54,7 @@ func (w *world) chooseSettings() settings {
 		Wishes:        append(someOf(w, wishes), "pay", "export", "export"),
 		AddsRegion:    w.chance(15),
 		LosesRegion:   w.chance(25),
-		Forks:         w.chance(15),
+		Forks:         w.chance(10),
 		Strays:        w.chance(15),
 	}
 }
