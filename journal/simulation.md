@@ -14,17 +14,55 @@ The goroutines around them (`consensus.Runner`, `node.Node`, the link's sessions
 drills cover those.
 
 Checking needs to know the truth at every moment, though any node may be behind or down. So each region has
-a **witness**: a sixth replica that applies each entry alone, the first time any node applies it. That gives
-three checks for the price of one:
+a **witness**: a sixth replica that applies each proposal alone, the first time any node applies it. That gives
+four checks for the price of one:
 
-- every node must apply the same entries, and reach the witness's digest whatever its batches, restarts and snapshots;
+- every node must apply the same entries, and reach the witness's answers and digest whatever its batches, restarts and snapshots;
 - the witnesses' histories, read line by line, must explain every balance, and land each export at most once;
-- after every entry anywhere, balances plus money in flight must equal the supply.
+- after every entry anywhere, balances plus money in flight must equal the supply;
+- a small model, which learns only from accepted orders, holds later lines to them: revoked keys, frozen and closed accounts,
+  recoveries, refunds, allowances, caps on inflow, and who the trustees are.
 
 Then everything is mended, and all orders must be answered and all exports settled. The product's two audits must
-then agree with the witnesses. One run in four goes on to lose a whole region and restore it from a backup made in
-the storm: it must be fenced, nothing may stay in flight after the trustees' reconciliation, and the audit must name
-the very sum by which the balances then differ from the supply.
+then agree with the witnesses. Some runs go on to worse:
+
+| In | What happens | What must follow |
+|---|---|---|
+| 15% | One node's ledger takes an order that no other sees | All four peers find that its digest differs. Emptied, it heals |
+| 10% | All five machines of a region go back, marks and all, to before some trade, and most trade on through another storm | Both ends halt, with evidence that verifies, and no other pair does. Nothing crosses a halted stream. Local payments go on |
+| 25% | A region is lost, and restored from a backup made in the storm | It is fenced |
+
+After either of the last two the trustees follow the runbook. Nothing may stay in flight, and the audit must name the very sum by
+which the balances differ from the supply. With that booked the regions trade again, and conservation is checked at every entry as before.
+
+## What running it for years adds
+
+A feature that is in the workload and has no check of its own can only break conservation. Each now has one. Of 36 bugs planted to try the new checks,
+33 were caught, all within the first 40 of the fixed seeds; three of them are kept as patches. `make test` demands that its seeds reach every case.
+
+In 1,129 seeds at 4234328 (`go run ./cmd/sim --first 335244760000000 --seeds 1129 --for 1h`), all of which passed:
+
+| Case | Times | Case | Times |
+|---|---|---|---|
+| A fork found and reconciled | 125 | A corrupt store set aside | 829 |
+| A stream halted | 516 | A bit flipped in a log or a mark | 995 |
+| A loss booked | 364 | A stray replica found and healed | 160 |
+| Former trustees turned away | 1,247 | A node restored from a verified backup | 934 |
+| A forgery with three retired keys | 363 | A dead node replaced | 346 |
+| A slice of an earlier epoch taken in | 224 | An old disk during a replacement | 102 |
+| An allowance topped up | 2,100 | A rolling restart | 1,356 |
+| Imports held by a cap | 771 | A sunk drive unloaded ninety days late | 955 |
+
+The check of halted streams found a bug in its first hour: a request to send a purse home locked the money into one.
+
+The other three went unnoticed in some 140 seeds each. Two took out one of the several ways in which statements show up a rollback, and
+the others still found it; without the peer's statements altogether, the fourth seed fails. The third took out the check for a log that
+begins after its store ends. One of the 33, refunds that are not added up, first needed a workload that refunds a payment twice, and now has it.
+
+**Left out.** A store is damaged only while its node is down, and in every table at once, since Pebble's goroutines decide which rows lie in which.
+The verdict is the store's own, but setting it aside is the harness's imitation of `node.Open`; the storm flips bits under running nodes. A replica
+goes astray only while nobody pays. Faults stay within two lost disks, so no run needs `dismiss`. CSV, hledger, `status` and newer formats have
+no part here: only the search for a range of dates does.
 
 ## Making it replay
 
@@ -40,7 +78,8 @@ So crashes fall inside every write of the Raft log and its marks, but only betwe
 flushes. Crashes inside those are in the store's own tests. `TestASeedAlwaysTellsTheSameStory` runs 24 seeds
 twice and compares every event.
 
-A seed costs about 0.6 core-seconds, a third of it signatures and key wraps, which are left in.
+A seed cost about 0.6 core-seconds, a third of it signatures and key wraps, which are left in. The cases above added 30%: 241 core-seconds
+against 185 for 200 seeds, side by side on a very busy machine. Forks were then made rarer, from 15% of runs to 10%.
 
 ## Wrong guesses
 
