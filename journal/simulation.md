@@ -99,5 +99,5 @@ The last two gave up more than they needed to, and the last had another cause: s
 
 ## The soak
 
-At b192fb3, 103,958 fresh seeds ran, with some three million faults. Six failed, all by one stall that is still open, and none by a
+At b192fb3, 103,958 fresh seeds ran, with some three million faults. Six failed, all by one stall that has since been cured, and none by a
 wrong answer. The soaks before it found five bugs in the product: see [final-check.md](final-check.md).
