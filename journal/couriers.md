@@ -35,8 +35,8 @@ handshake and slow start (4–8 s to the first credit). Headers alone limit it t
 | **BBR**, cap at 2 Mbit/s | 82% | 80% |
 | **BBR**, no cap | 82% | 83% |
 
-BBR gives up eight points on a clean link, probably to its periodic probing of the round trip, and is three times as fast
-on the link that the islands have. The choice is one word in `socket_linux.go`. The first plan for loss was several
+BBR gives up eight points on a clean link, and is three times as fast on the link that the islands have.
+The choice is one word in `socket_linux.go`. The first plan for loss was several
 connections to each peer, which would have let an export overtake its cancel. BBR made that needless, and it was never
 built. On a kernel without BBR, expect the first row.
 
@@ -44,6 +44,49 @@ Worse runs: with half the backlog, and load between 45 and 190, BBR reached 78%,
 with it. All but the first had ten nodes sharing two threads, and one log shows a leader changing in mid-transfer, which
 cost five seconds. A first attempt never finished. It waited on the courier's own count of credits, which misses a slice
 whose link ended while it was being applied; that is the likely cause, and the benchmark now reads the balance.
+
+### Where the rest went
+
+The benchmark now accounts for the beam's time. Of the 20 points lost on a clean link under a cap, headers took 3, the start 5,
+and 11 were silence: some 1.2 s in every 11.5. That is BBR all but stopping to measure the round trip, which it does to keep queues
+short. A cap does that already, so a capped socket now has BBR started afresh every 8 s (`renewPacing`).
+
+One run gave 90%, and 86% with loss. Three more on a busier machine gave only 78–80% and 77–79%, with the silence back. The cap's meter
+could save up just 36 ms, so any longer pause in the sender was lost for good. It now saves up 250 ms. Three runs each, six at a
+time, at loads of 60 to 125, with the benchmark's priority raised once its backlog was made:
+
+| | No loss | 1% loss | Silent after the start |
+|---|---|---|---|
+| Cap at 2 Mbit/s | 92%, 90%, 90% | 86%, 85%, 84% | 0.3%; with loss 3–6% |
+| No cap, so BBR is left alone | 83%, 82%, 82% | 81%, 80%, 79% | 9–10% |
+
+Add `/loss=0.01,cap=2000000$` to the benchmark's name for one cell. What remains is headers (3.4), TLS and resent packets (0.6, or 1.4
+with loss), and the 4 to 8 s before the first credit. Before the last change, a cap of twice the link's rate gave 82% with loss, so a
+wrong cap did no harm; and at loads of 150 to 400 with no priority, eighteen runs gave 57% to 85%. The satellite is itself a goroutine.
+
+## A line that keeps breaking
+
+    sudo unshare --net go test ./internal/courier -run NONE -bench BrokenLine -benchtime 1x -timeout 1h
+
+The first design lost the parcel that a cut fell in, and made parcels smaller on a line that kept breaking; it is removed in 7674e07.
+At one peer's share among 39, a full parcel with memos takes 11 s, and a new call spends 2 s on round trips before it sends anything.
+Credits a second, one run each, at loads of 60 to 95:
+
+| Cut every | Smaller parcels | **Resuming the frame** |
+|---|---|---|
+| never | 335 | 334 |
+| 8 s | 179 | 260 |
+| 4 s | 63, and unfinished after three minutes | 173 |
+
+Resuming gets about all that the handshakes leave. We had thought that it needed state to survive a change of leader, but it is
+only a hint: the answer names the bytes held by length and checksum, and any frame that begins so is sent without them. TLS gives up
+nothing of a record that is cut, so records are now 4 KB and not 16, which costs 0.4 points of the link.
+
+## A cancel on a live link
+
+Control went first only once it had a checkpoint, and waited 200 ms or more for one, while its export could leave under an older.
+Holding back all exports until control is signed would starve them whenever outcomes flow. So only a parcel with a cancelled export
+in it has control signed out of turn. What a cancel cannot overtake is the parcel being written, and 64 KB in the kernel.
 
 ## Forty regions
 
@@ -67,8 +110,6 @@ regions' statements would arrive 39 times each when a window opens, so they are 
 
 - **One node or five at the terminal.** Five would need to agree on a shared cap and on who sends what. The leader does it
   all, at a cost of one new call after an election, and of link work on the busiest node.
-- **Resuming within a parcel.** Byte offsets would need both ends to keep a half-sent ciphertext through a change of
-  leader. Instead a cut loses one parcel, and a line that keeps breaking gets smaller parcels.
 - **Whom to relay through.** Copying to every peer multiplies a flood by 39, and configured routes go stale. Windows
   repeat, so the peer that reached the destination last is the best guess. When every region lost it at once nobody looks
   better, so one peer is tried anyway, for small backlogs only.

@@ -28,13 +28,19 @@ const (
 type terminal struct{ up, down *rate.Limiter }
 
 func newTerminal(bitsPerSecond int64) *terminal {
-	limit, burst := rate.Inf, 0
-	if bitsPerSecond > 0 {
-		// The burst lets a late timer catch up without losing capacity.
-		limit = rate.Limit(bitsPerSecond) / 8
-		burst = max(2*withHeaders(turnBytes), int(limit/50))
+	return &terminal{newMeter(bitsPerSecond), newMeter(bitsPerSecond)}
+}
+
+// newMeter lets a quarter of a second that went unused be made up at once. That
+// keeps the dish busy through a late timer, or while the next parcel is sealed.
+func newMeter(bitsPerSecond int64) *rate.Limiter {
+	if bitsPerSecond <= 0 {
+		return rate.NewLimiter(rate.Inf, 0)
 	}
-	return &terminal{rate.NewLimiter(limit, burst), rate.NewLimiter(limit, burst)}
+	limit := rate.Limit(bitsPerSecond) / 8
+	meter := rate.NewLimiter(limit, max(2*withHeaders(turnBytes), int(limit/4)))
+	meter.AllowN(time.Now(), meter.Burst()) // Nothing has gone unused yet.
+	return meter
 }
 
 func withHeaders(bytes int) int { return bytes + (bytes+packetBytes-1)/packetBytes*headerBytes }

@@ -55,3 +55,14 @@ func TestPeersShareTheCapEquallyAndASmallStreamWaitsOneRound(t *testing.T) {
 		sending.Wait()
 	})
 }
+
+func TestAnIdleTerminalSavesUpAQuarterOfASecondAndNoMore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const bitsPerSecond, quarter = 2_000_000, 2_000_000 / 8 / 4
+		up := newTerminal(bitsPerSecond).up
+		<-time.After(time.Hour)
+		if !up.AllowN(time.Now(), quarter) || up.AllowN(time.Now(), packetBytes) {
+			t.Errorf("after a rest, %d bytes may go at once, want %d", up.Burst(), quarter)
+		}
+	})
+}
