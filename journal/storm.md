@@ -14,7 +14,7 @@ must exist before it does. Otherwise it would be dialled directly, and no cut wo
 
 **A drive never shortens a split.** The checker uses "nothing crossed" to catch a refund made on a timeout. Cargo that was loaded
 in a split stays aboard until it ends, so that check is whole. Drives still come first when a link is cut one way, paused or
-changing leaders: at full size they brought 7,000 to 13,000 of 78,000 credits.
+changing leaders: at full size they brought 4,600 to 12,900 of some 78,000 credits.
 
 **The cap's story has its own cap.** Under the storm's cap of 1, trade the other way makes room at random, so no export is sure
 to wait. The story's cap and its export are each larger than all other trade together.
@@ -31,6 +31,22 @@ to wait. The story's cap and its export are each larger than all other trade tog
   directory. A successor now has an empty one from the start.
 
 None gave a wrong answer about money.
+
+## The runs
+
+`go run ./cmd/drill storm --seed N`, at full size on 16 cores of a busy machine. None was starved.
+
+| Seed | Faults | Acknowledged | Result |
+|---|---|---|---|
+| 760124706486 | 210 | 312,636 | `drives` broken once, before the cure in a9d8573 |
+| 547558118037 | 212 | 311,452 | passed |
+| 390002062263 | 205 | 301,894 | passed |
+| 681929613040 | 205 | 312,966 | the drill's own fault, above |
+| 719784423166 | 206 | 306,228 | passed |
+| 681929613040, with that mended | 270 | 313,115 | passed, through the same replacement and old disk |
+
+Since a9d8573 eleven more have passed at a tenth or a twentieth of the size, for two minutes or more each. Two of those were starved,
+and said so.
 
 ## Can the new checks fail?
 
