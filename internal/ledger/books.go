@@ -77,5 +77,10 @@ const (
 	inForceTable                     // amendment
 )
 
+// TableBreaks part the tables that change for different reasons: the summary,
+// what members do, and trade between regions. Books that keep the three apart
+// need not rewrite every account during a flood.
+var TableBreaks = [...]Table{charterTable, peerTable}
+
 // A View answers questions from books that were flushed. It needs no lock.
 type View struct{ Reader }

@@ -31,17 +31,15 @@ func (l *Ledger) putClaim(stream certificate.Stream, k claim) {
 }
 
 // contradiction returns a claim that cannot be true if the slice is.
-func (v View) contradiction(from *Peer, s *certificate.Slice, fresh []certificate.Interval, kept *archive) *claim {
-	source, kind, records := from.Region, s.Stream().Kind, s.Records()
+func (v View) contradiction(s *certificate.Slice, cancelled [][]refusal, kept *archive) *claim {
+	source, kind, records := s.Stream().Source, s.Stream().Kind, s.Records()
 	for held := range rows[claim](v, claimTable, streamKey(source, kind, records.First), streamKey(source, kind, records.End+1)) {
 		if s.Contradicts(held.Head) {
 			return &held
 		}
 	}
-	if kind == certificate.Exports && from.early > 0 {
-		if disputed := v.cancelContradiction(s, fresh); disputed != nil {
-			return disputed
-		}
+	if disputed := v.cancelContradiction(s, slices.Concat(cancelled...)); disputed != nil {
+		return disputed
 	}
 	// A checkpoint that is held has been through the rest of these checks.
 	var held claim
@@ -59,13 +57,11 @@ func (v View) contradiction(from *Peer, s *certificate.Slice, fresh []certificat
 }
 
 // cancelContradiction compares exports with the requests that cancelled them.
-func (v View) cancelContradiction(s *certificate.Slice, fresh []certificate.Interval) *claim {
-	for _, run := range fresh {
-		for cancelled := range v.refusals(s.Stream().Source, run) {
-			if head := (certificate.Head{Size: cancelled.index + 1, Root: cancelled.root}); s.Contradicts(head) {
-				request, _ := v.pieceWith(s.Stream().Source, certificate.Controls, cancelled.request)
-				return &claim{head, request.archived}
-			}
+func (v View) cancelContradiction(s *certificate.Slice, cancelled []refusal) *claim {
+	for _, early := range cancelled {
+		if head := (certificate.Head{Size: early.index + 1, Root: early.root}); s.Contradicts(head) {
+			request, _ := v.pieceWith(s.Stream().Source, certificate.Controls, early.request)
+			return &claim{head, request.archived}
 		}
 	}
 	return nil

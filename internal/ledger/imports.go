@@ -3,19 +3,14 @@ package ledger
 import (
 	"errors"
 	"iter"
-	"slices"
 
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
 )
 
 // takeExports decides a run of exports that has arrived for the first time.
-func (l *Ledger) takeExports(from *peer, s *certificate.Slice, run certificate.Interval, archived uint64, counts *Counts) {
-	var cancelled []refusal
-	if from.early > 0 {
-		cancelled = slices.Collect(l.view.refusals(from.Region, run))
-		from.early -= uint64(len(cancelled))
-	}
+func (l *Ledger) takeExports(from *peer, s *certificate.Slice, run certificate.Interval, archived uint64, cancelled []refusal, counts *Counts) {
+	from.early -= uint64(len(cancelled))
 	counts.Duplicates += len(cancelled)
 	l.decide(from, s, run, archived, cancelled, counts)
 }
@@ -102,10 +97,11 @@ func (l *Ledger) credit(from *peer, index uint64, export *certificate.Export) {
 	l.summary.Holdings += export.Amount
 	from.Imported.Add(index, export.Amount)
 	from.addInflow(export.Amount)
-	l.post(Posting{
-		Account: payee, Kind: kind, Amount: export.Amount, Index: index, Memo: export.Memo,
-		Counterparty: charter.Address{Region: from.Region, Account: export.Payer},
-	})
+	// Filling in the fields where they lie spares three copies of the posting.
+	p := &l.imported
+	p.Account, p.Kind, p.Amount, p.Index, p.Memo = payee, kind, export.Amount, index, export.Memo
+	p.Counterparty = charter.Address{Region: from.Region, Account: export.Payer}
+	l.enter(p)
 }
 
 // A refusal is kept for ever. An index that has been received, and has neither

@@ -58,6 +58,7 @@ type Ledger struct {
 	slice    certificate.Slice // the buffers of the slice being applied
 	archive  archive
 	posting  Posting
+	imported Posting
 	payees   []charter.AccountID
 	fetched  charter.Amount // meaningless; see fetchPayees
 }

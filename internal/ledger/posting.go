@@ -71,15 +71,20 @@ func (k PostingKind) String() string {
 	return postingKinds[k]
 }
 
-// post is the only way that a balance changes.
 func (l *Ledger) post(p Posting) {
-	p.Time, p.Balance = l.now, l.balances[p.Account.Slot()]+p.Amount
+	l.posting = p // Passing a field, and not p, spares an allocation.
+	l.enter(&l.posting)
+}
+
+// enter is the only way that a balance changes. It fills in the time and the balance.
+func (l *Ledger) enter(p *Posting) {
+	balance := &l.balances[p.Account.Slot()]
+	p.Time, p.Balance = l.now, *balance+p.Amount
 	if p.Balance < 0 || p.Balance > charter.MaxAmount {
 		broken("account %d would hold %d", p.Account, p.Balance)
 	}
-	l.balances[p.Account.Slot()] = p.Balance
-	l.posting = p // Passing a field, and not p, spares an allocation.
-	l.books.Post(&l.posting)
+	*balance = p.Balance
+	l.books.Post(p)
 }
 
 // note writes an event into an account's history.

@@ -3,6 +3,7 @@ package ledger
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
@@ -46,24 +47,25 @@ func (l *Ledger) ApplyVerified(now charter.Time, s *certificate.Slice) (counts C
 		return Counts{}, ErrMisaddressed
 	}
 	l.now = now
-	fresh, contradiction, err := l.view.examine(&l.summary, &from.Peer, s, &l.archive)
-	switch {
-	case err != nil:
+	fresh := slices.Collect(from.received[stream.Kind].Missing(s.Records()))
+	found, err := l.view.examine(&l.summary, &from.Peer, s, fresh, &l.archive)
+	if err != nil {
 		return Counts{}, err
-	case contradiction != nil:
-		return Counts{}, l.halt(from, stream, contradiction.why(), l.books.Archived(contradiction.archived), s.Bytes())
+	}
+	if disputed := found.contradiction; disputed != nil {
+		return Counts{}, l.halt(from, stream, disputed.why(), l.books.Archived(disputed.archived), s.Bytes())
 	}
 	counts.Duplicates = int(s.Records().Len())
-	if len(fresh) == 0 {
+	if len(found.fresh) == 0 {
 		return counts, nil
 	}
 
-	archived := l.keep(from, s, fresh)
-	for _, run := range fresh {
+	archived := l.keep(from, s, found.fresh)
+	for i, run := range found.fresh {
 		counts.Duplicates -= int(run.Len())
 		l.receive(from, stream.Kind, run)
 		if stream.Kind == certificate.Exports {
-			l.takeExports(from, s, run, archived, &counts)
+			l.takeExports(from, s, run, archived, found.cancelled[i], &counts)
 		} else if err := l.takeControls(from, s, run, &counts); err != nil {
 			return counts, l.halt(from, stream, err.Error(), s.Bytes())
 		}
@@ -71,26 +73,38 @@ func (l *Ledger) ApplyVerified(now charter.Time, s *certificate.Slice) (counts C
 	return counts, nil
 }
 
-// examine returns the runs of a slice that are new, or what it contradicts. It
-// looks for a fork first, since a fork's records pass for duplicates.
-func (v View) examine(home *summary, from *Peer, s *certificate.Slice, kept *archive) ([]certificate.Interval, *claim, error) {
+// A finding is what a slice means to the books.
+type finding struct {
+	fresh         []certificate.Interval // its runs that are new
+	cancelled     [][]refusal            // in each of those, the exports refused before they came
+	contradiction *claim
+}
+
+// examine looks for a fork even if no run is fresh, since a fork's records pass
+// for duplicates.
+func (v View) examine(home *summary, from *Peer, s *certificate.Slice, fresh []certificate.Interval, kept *archive) (finding, error) {
 	checkpoint := s.Checkpoint()
 	switch {
 	case checkpoint.Stream.Destination != home.Region:
-		return nil, nil, ErrMisaddressed
+		return finding{}, ErrMisaddressed
 	case home.Fence.Up:
-		return nil, nil, ErrFenced
+		return finding{}, ErrFenced
 	case checkpoint.Size > certificate.Floor(from.Generation+1):
-		return nil, nil, ErrEarly
+		return finding{}, ErrEarly
 	case s.Records().First < from.floor():
-		return nil, nil, nil // A closed generation is as good as received.
+		return finding{}, nil // A closed generation is as good as received.
 	case from.haltedIn[checkpoint.Stream.Kind]:
-		return nil, nil, ErrHalted
+		return finding{}, ErrHalted
 	case checkpoint.Epoch < from.handedOver && !v.handoverAfter(from.Region, checkpoint.Epoch).Allows(checkpoint.Checkpoint):
-		return nil, nil, ErrRetiredKeys
+		return finding{}, ErrRetiredKeys
 	}
-	fresh := v.notHeld(s)
-	return fresh, v.contradiction(from, s, fresh, kept), nil
+	cancelled := make([][]refusal, len(fresh))
+	if checkpoint.Stream.Kind == certificate.Exports && from.early > 0 {
+		for i, run := range fresh {
+			cancelled[i] = slices.Collect(v.refusals(from.Region, run))
+		}
+	}
+	return finding{fresh, cancelled, v.contradiction(s, cancelled, kept)}, nil
 }
 
 func (l *Ledger) takeControls(from *peer, s *certificate.Slice, run certificate.Interval, counts *Counts) error {
@@ -139,9 +153,10 @@ func (v View) Weigh(s *certificate.Slice) (weight Weight, fresh []certificate.In
 	if !found {
 		return Known, nil, ErrMisaddressed
 	}
-	runs, contradiction, err := v.examine(&home, &from, s, &archive{Reader: v})
+	examined, err := v.examine(&home, &from, s, v.notHeld(s), &archive{Reader: v})
+	runs := examined.fresh
 	switch {
-	case contradiction != nil:
+	case examined.contradiction != nil:
 		return Contradicts, nil, nil
 	case len(runs) == 0:
 		return Known, nil, err

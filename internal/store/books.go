@@ -7,6 +7,7 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/order"
 )
 
 // books are the ledger's Books: the rows, the batch being written, and what is
@@ -144,7 +145,7 @@ func (b *books) ExpectPostings(accounts []charter.AccountID) {
 }
 
 func (b *books) Post(p *ledger.Posting) {
-	b.because(cause{p.Time, p.Order, p.Memo})
+	b.because(p.Time, &p.Order, p.Memo)
 	tape, chain := &b.head.tape, b.growTo(p.Account.Slot())
 	if chain.last < b.committed {
 		b.touched = append(b.touched, p.Account)
@@ -158,11 +159,11 @@ func (b *books) Post(p *ledger.Posting) {
 	}
 }
 
-// because sees that the last cause on the tape is c.
-func (b *books) because(c cause) {
-	if b.head.cause == 0 || c != b.lastCause {
-		b.head.cause, b.lastCause = b.head.tape.end(), c
-		b.wrote(c.append(b.head.tape.open))
+// because sees that the last cause on the tape is this one.
+func (b *books) because(time charter.Time, id *order.ID, memo string) {
+	if last := &b.lastCause; b.head.cause == 0 || time != last.time || *id != last.order || memo != last.memo {
+		b.head.cause, *last = b.head.tape.end(), cause{time, *id, memo}
+		b.wrote(last.append(b.head.tape.open))
 	}
 }
 

@@ -161,7 +161,7 @@ func (b *books) Receipt(account charter.AccountID, id order.ID) (ledger.Receipt,
 }
 
 func (b *books) PutReceipt(signed *order.Signed, receipt ledger.Receipt) {
-	b.because(cause{receipt.Time, signed.ID, memoOf(signed)})
+	b.because(receipt.Time, &signed.ID, memoOf(signed))
 	found, at := b.lookUp(signed.Account, signed.ID), b.head.tape.end()
 	b.index(waitingID{found.hash, at, found.newest != 0}) // Before its page can turn.
 	b.wrote(appendStub(b.head.tape.open, found.newest, at-b.head.cause, signed, receipt, b.keys(signed.Account)))

@@ -8,6 +8,8 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
+
+	"kestrelsound.coop/islandline/internal/ledger"
 )
 
 // The spaces of keys, as the package comment lists them.
@@ -28,10 +30,12 @@ func numberKey(space byte, number uint64) []byte {
 }
 
 // spaceEnd returns the first byte of the keys beyond key's space. The ledger's
-// tables count as one.
+// tables count as three, and the head goes with the first.
 func spaceEnd(key []byte) byte {
-	if key[0] == headSpace {
-		return headSpace + 1
+	for _, table := range ledger.TableBreaks {
+		if key[0] < byte(table) {
+			return byte(table)
+		}
 	}
 	return max(key[0]+1, archiveSpace)
 }
