@@ -1,8 +1,6 @@
 package consensus
 
 import (
-	"slices"
-
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
@@ -44,22 +42,21 @@ func (c *Core) queueCommitted(entries []*pb.Entry) {
 	}
 }
 
-// startJob ends a run before a bulk entry that would keep answers waiting.
+// startJob ends a run before each bulk entry, which would keep the answers to
+// those before it waiting, and the Machine's readers too.
 func (c *Core) startJob() {
 	a := &c.applying
 	if a.running > 0 || len(a.queue) == 0 {
 		return
 	}
-	job, size, awaited := &Job{}, 0, false
+	job, size := &Job{}, 0
 	for _, e := range a.queue {
-		if a.running > 0 && (size+len(e.raw.Data) > c.tuning.BatchBytes || e.lane == Bulk && awaited) {
+		if a.running > 0 && (size+len(e.raw.Data) > c.tuning.BatchBytes || e.lane == Bulk) {
 			break
 		}
 		if len(e.Proposals) > 0 {
 			job.entries = append(job.entries, e.Entry)
 		}
-		awaited = awaited || c.reads.awaits(e.Index) ||
-			slices.ContainsFunc(e.batches, func(b batchHeader) bool { return b.boot == c.self.boot })
 		job.end = e.bookmark()
 		a.running, size = a.running+1, size+len(e.raw.Data)
 	}

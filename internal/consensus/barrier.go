@@ -98,10 +98,6 @@ func (c *Core) confirmRead(answer raft.ReadState) {
 	c.releaseReads()
 }
 
-func (r *reads) awaits(index uint64) bool {
-	return len(r.confirmed) > 0 && r.confirmed[0].index <= index
-}
-
 func (c *Core) releaseReads() {
 	c.finish(takeWhile(&c.reads.confirmed, func(b barrier) bool { return b.index <= c.applying.at.Index }), nil)
 }

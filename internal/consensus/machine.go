@@ -62,6 +62,8 @@ type Entry struct {
 	Time int64
 	// Proposals may be kept, but not changed.
 	Proposals [][]byte
+	// Prepared is nil, or what a Preparer made of each proposal.
+	Prepared []any
 }
 
 // A bookmark is what consensus needs to resume from a Machine's state. It lives

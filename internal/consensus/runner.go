@@ -37,6 +37,7 @@ type Runner struct {
 	transport *transport.Transport
 	intake    intake
 	calls     callPool
+	foresight foresight
 
 	writes chan *Write
 	jobs   chan *Job
@@ -67,13 +68,15 @@ func Start(config Config) (*Runner, error) {
 		config: config, intake: intake{filled: make(chan struct{}, 1)}, done: make(chan struct{}),
 		writes: make(chan *Write, 1), jobs: make(chan *Job, 1), untidy: make(chan struct{}, 1),
 	}
+	r.foresight.machine, _ = config.Machine.(Preparer)
+	r.foresight.work = make(chan struct{}, 1)
 	if err := r.open(); err != nil {
 		config.Network.Listener.Close()
 		return nil, err
 	}
 	r.ctx, r.stop = context.WithCancelCause(context.Background())
 	r.transport = transport.New(config.Network, inbox{r}, config.Logger)
-	for _, work := range []func(){r.tick, r.write, r.tidy, r.apply} {
+	for _, work := range []func(){r.tick, r.write, r.tidy, r.prepare, r.apply} {
 		r.workers.Go(work)
 	}
 	r.transport.Start()
@@ -159,6 +162,7 @@ func (r *Runner) tick() {
 
 func (r *Runner) write() {
 	each(r, r.writes, func(w *Write) error {
+		r.foresight.see(w.log.Entries)
 		if err := r.disk.Write(w); err != nil {
 			return err
 		}
@@ -172,8 +176,16 @@ func (r *Runner) write() {
 
 func (r *Runner) tidy() { each(r, r.untidy, func(struct{}) error { return r.disk.Tidy() }) }
 
+func (r *Runner) prepare() {
+	each(r, r.foresight.work, func(struct{}) error {
+		r.foresight.prepareNext()
+		return nil
+	})
+}
+
 func (r *Runner) apply() {
 	each(r, r.jobs, func(job *Job) error {
+		r.foresight.supply(job)
 		r.machineMu.Lock()
 		applied, err := r.applier.Apply(job)
 		r.machineMu.Unlock()

@@ -4,12 +4,10 @@ import (
 	"errors"
 	"fmt"
 
-	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/store"
-	"kestrelsound.coop/islandline/internal/wire"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -39,8 +37,12 @@ type step func(*ledger.Ledger) (result any)
 func (r *Replica) Apply(run consensus.Run) ([]any, error) {
 	var work preparation
 	for _, entry := range run.Entries {
-		for _, proposal := range entry.Proposals {
-			if err := r.prepare(&work, charter.Time(entry.Time), proposal); err != nil {
+		for i, proposal := range entry.Proposals {
+			var ahead *delivery
+			if entry.Prepared != nil {
+				ahead = entry.Prepared[i].(*delivery)
+			}
+			if err := r.prepare(&work, charter.Time(entry.Time), proposal, ahead); err != nil {
 				return nil, fmt.Errorf("entry %d: %w", entry.Index, err)
 			}
 		}
@@ -69,13 +71,12 @@ func (r *Replica) Apply(run consensus.Run) ([]any, error) {
 
 type preparation struct {
 	steps          []step
-	slices         int // how many of the replica's spare buffers are in use
 	crossesRegions bool
 }
 
 // prepare fails only on a proposal that this version cannot read. To skip one
 // would part this replica from those that can, so the node must stop.
-func (r *Replica) prepare(work *preparation, now charter.Time, proposal []byte) (err error) {
+func (r *Replica) prepare(work *preparation, now charter.Time, proposal []byte, ahead *delivery) (err error) {
 	if len(proposal) == 0 {
 		return errNewerProposal
 	}
@@ -85,7 +86,7 @@ func (r *Replica) prepare(work *preparation, now charter.Time, proposal []byte) 
 	case kindOrders:
 		next, err = r.prepareOrders(work, now, payload)
 	case kindSlices:
-		next, err = r.prepareSlices(work, now, payload)
+		next, err = r.prepareSlices(now, payload, ahead)
 	case kindNotice:
 		next = func(l *ledger.Ledger) any {
 			_, err := l.ApplyNotice(now, payload)
@@ -128,44 +129,4 @@ func (r *Replica) prepareOrders(work *preparation, now charter.Time, batch []byt
 		r.writers.note(now, orders, answers)
 		return answers
 	}, nil
-}
-
-// prepareSlices verifies slices again on every replica, since they create money.
-func (r *Replica) prepareSlices(work *preparation, now charter.Time, payload []byte) (step, error) {
-	var raws [][]byte
-	var verified []*certificate.Slice
-	in := wire.NewReader(payload)
-	for in.Len() > 0 {
-		raws = append(raws, in.Bytes(in.Len()))
-		verified = append(verified, r.verify(work, raws[len(raws)-1]))
-	}
-	if in.Err() != nil {
-		return nil, errNewerProposal
-	}
-	return func(l *ledger.Ledger) any {
-		results := make([]Imported, len(raws))
-		for i, slice := range verified {
-			if slice != nil {
-				results[i].Counts, results[i].Err = l.ApplyVerified(now, slice)
-			} else {
-				// An amendment earlier in this run may have made it good, and
-				// the verdict must not depend on where a replica's runs begin.
-				results[i].Counts, results[i].Err = l.ApplySlice(now, raws[i])
-			}
-		}
-		return results
-	}, nil
-}
-
-// verify returns nil if the charter, as it stood before this run, rejects the slice.
-func (r *Replica) verify(work *preparation, raw []byte) *certificate.Slice {
-	if work.slices == len(r.spare) {
-		r.spare = append(r.spare, new(certificate.Slice))
-	}
-	slice := r.spare[work.slices]
-	if r.verifier.Slice(r.Charter(), raw, slice) != nil {
-		return nil
-	}
-	work.slices++
-	return slice
 }

@@ -25,7 +25,6 @@ type Replica struct {
 	fence   atomic.Pointer[ledger.Fence]
 
 	verifier certificate.Verifier
-	spare    []*certificate.Slice // buffers for Apply alone
 	counts   counters
 	writers  writerTally
 	digests  digests

@@ -3,7 +3,6 @@ package node
 import (
 	"errors"
 	"fmt"
-	"sync"
 
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/internal/ledger"
@@ -12,8 +11,6 @@ import (
 // ErrBadCargo is wrapped by the error about a slice or a notice that was
 // skipped. Sending the same bytes again will not help, until the charter changes.
 var ErrBadCargo = errors.New("bad cargo")
-
-var spareSlices = sync.Pool{New: func() any { return new(certificate.Slice) }}
 
 // Screen spares the log a slice that is forged, and the parts of one that are
 // known. It returns the parts to propose, and how many records it left out.
