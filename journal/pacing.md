@@ -101,9 +101,12 @@ The two runs that were cut short had drained, in 21 and 29 s, but ran out of the
 We kept the adaptive window. Where rounds are slow it drains in two thirds of the time at no cost in p99. Where the
 processors are the limit it stays narrow, and these runs cannot tell it from a fixed two.
 
+On one machine, busy with other work, at a quarter size, one run each: the old pacing gave 10 / 27 and the new 6 / 22.
+
 ## What is left
 
 - A slow **leader** slows a flood and shows in the p99. It hands over only when it is stuck, or 2,000 entries behind.
 - A stalling node still holds the few orders that are sent to find out whether it is well, so it shows in the p99.9.
 - Only a client that sends many orders learns which node stalls. A wallet moves on when it is told busy, or gets no answer.
+- A laggard may need time after the rest have finished: up to 14 s at full size, which the drain includes.
 - While two nodes lag, the other three carry all the payments. If one of those fails, imports wait until a laggard has caught up.
