@@ -73,6 +73,8 @@ type Drill struct {
 	undo     []func() error
 	// supervisors restart a node that finds planted damage only after the faults end.
 	supervisors []func(context.Context) error
+	// inspect, if set, is a scenario's last look at the network, after the read-back.
+	inspect func(context.Context)
 
 	mu       sync.Mutex // guards the rest
 	figures  Figures
@@ -115,11 +117,7 @@ func newDrill(name string, options Options) (*Drill, error) {
 }
 
 func (d *Drill) readBack(ctx context.Context) {
-	for _, supervise := range d.supervisors {
-		if err := supervise(ctx); err != nil {
-			d.Record.AddIncident(err.Error())
-		}
-	}
+	d.supervise(ctx)
 	d.noteCrashes()
 	err := d.Settle(ctx)
 	d.Sayf("reading everything back")
@@ -127,6 +125,17 @@ func (d *Drill) readBack(ctx context.Context) {
 		d.Record.AddIncident(err.Error())
 	}
 	d.Crowd.Close()
+	if d.inspect != nil {
+		d.inspect(ctx)
+	}
+}
+
+func (d *Drill) supervise(ctx context.Context) {
+	for _, revive := range d.supervisors {
+		if err := revive(ctx); err != nil {
+			d.Record.AddIncident(err.Error())
+		}
+	}
 }
 
 func (d *Drill) judge() (*Report, error) {

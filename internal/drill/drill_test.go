@@ -111,7 +111,7 @@ func TestStormKeepsEveryPromiseThroughEveryKindOfFault(t *testing.T) {
 			t.Errorf("there was no %s", kind)
 		}
 	}
-	for _, verdict := range report.Verdicts[check.Caps : check.Drives+1] {
+	for _, verdict := range report.Verdicts[check.Caps : check.Audits+1] {
 		if verdict.Checked == 0 {
 			t.Errorf("%v was not tried", verdict.Promise)
 		}

@@ -108,10 +108,10 @@ func (s *squall) wait(ctx context.Context, least, most time.Duration) {
 	Sleep(ctx, between(s.random, least, most))
 }
 
-// minority returns one node or two. With a third being replaced, two are too many.
+// minority returns one node or two. With a third dead and being replaced, two are too many.
 func (s *squall) minority() []*localnet.Node {
 	struck := s.nodes[:1+s.random.IntN(2)]
-	s.fault.Outage = len(struck) == 2 && s.newcomer != nil && !slices.Contains(struck, s.newcomer)
+	s.fault.Outage = len(struck) == 2 && s.vacancy != nil && !slices.Contains(struck, s.vacancy)
 	return struck
 }
 

@@ -24,7 +24,7 @@ type amendments struct {
 	choice *rand.Rand
 
 	faults, made int
-	newcomer     *localnet.Node // while a replacement is under way
+	vacancy      *localnet.Node // while it is taking the place of a dead node
 	submitting   sync.WaitGroup
 	stories      sync.WaitGroup
 }
@@ -95,20 +95,20 @@ func (s *squall) replace(ctx context.Context) (finish func() error, err error) {
 	fault := record.Fault{Kind: "replacement", Region: s.region.ID, From: record.Now(), Amnesic: []record.Node{place(node)}}
 	s.Sayf("%v %s: replacement of %v in place %d; dead: %v", fault.From, s.region.Name, node, place(node), dead)
 	if s.noteCrash(node); dead {
-		err = node.Kill()
+		s.vacancy, err = node, node.Kill()
 	}
 	retire, replacing := node.Replace()
 	if err := errors.Join(err, replacing); err != nil {
 		return nil, err
 	}
-	s.newcomer, s.corrupted = node, s.corrupted && node != s.brittle
+	s.corrupted = s.corrupted && node != s.brittle
 	submitted, after := make(chan error, 1), between(s.choice, 0, time.Second)
 	go func() {
 		Sleep(ctx, after)
 		submitted <- s.region.Submit(ctx)
 	}()
 	return func() error {
-		s.newcomer = nil
+		s.vacancy = nil
 		defer s.EndFault(fault)
 		err := errors.Join(<-submitted, s.awaitReplacement(ctx))
 		return errors.Join(err, retire(), s.Crowd.Connect(s.region.ID, s.Net.Amended()))

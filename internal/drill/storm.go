@@ -57,6 +57,7 @@ func storm(ctx context.Context, d *Drill) error {
 		errands.Go(func() { towns[i].Run(unhurried, lasting, towns[next]) })
 		weather.Go(func() error { return d.capInflow(unhurried, region, towns[next], end) })
 	}
+	d.inspect = func(ctx context.Context) { d.takeStock(ctx, towns) }
 	boat := &ferry{Drill: d, random: d.Rand("ferry"), end: end}
 	weather.Go(func() error { return boat.ply(unhurried) })
 	weather.Go(func() error { return d.breakLinks(ctx, end, &boat.stormbound) })

@@ -177,7 +177,7 @@ func story() *bank {
 	late.NotAfter = 1
 	b.decide("expired", late)
 	b.Knocks = append(b.Knocks, record.Knock{Call: b.call(), Account: ann})
-	for topic := range record.Drives + 1 {
+	for topic := range record.Audits + 1 {
 		b.Errands = append(b.Errands, record.Errand{Topic: topic, Saw: "1", Want: "1"})
 	}
 	b.crossTheSound()

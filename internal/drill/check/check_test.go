@@ -127,6 +127,7 @@ var lies = []lie{
 	{name: "a feed stops short", breaks: Feed, inLines: true, after: func(b *bank) { b.Feeds[0].Lines = b.Feeds[0].Lines[:2] }},
 	{name: "a feed tells of a payment not yet sent", breaks: P5, inLines: true, after: func(b *bank) { b.Feeds[0].Arrived[1] = b.order("first").Sent - 1 }},
 	{name: "a read misses a pending export", breaks: Pending, after: func(b *bank) { b.Accounts[2].PendingCount, b.Accounts[2].PendingAmount = 1, 10 }},
+	{name: "an errand's accounts gain money", breaks: P8, after: func(b *bank) { b.Errands[record.Supply].Saw = "2" }},
 	{name: "an errand goes wrong", breaks: Purses, after: func(b *bank) { b.Errands[record.Purses].Saw = "2" }},
 	{name: "an account is not read back", breaks: Evidence, after: func(b *bank) { b.Accounts = b.Accounts[:len(b.Accounts)-1] }},
 }

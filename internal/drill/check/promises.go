@@ -41,6 +41,8 @@ const (
 	Caps
 	Rotations
 	Drives
+	Alarms
+	Audits
 	Evidence
 	promiseCount
 )
@@ -75,6 +77,8 @@ var promises = [promiseCount]struct{ name, text string }{
 	Caps:         {"caps", "An export over the cap on inflow waits, and is credited once when the cap is lifted"},
 	Rotations:    {"rotations", "What old keys certified before their handover still settles, once"},
 	Drives:       {"drives", "A sound drive is taken in whole, however late it comes"},
+	Alarms:       {"alarms", "Faults halt no honest stream, and leave no replica that differs"},
+	Audits:       {"audits", "The statements balance, and a backup of each region passes the deep audit"},
 	Evidence:     {"evidence", "The record is complete enough to judge"},
 }
 

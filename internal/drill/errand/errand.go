@@ -35,6 +35,9 @@ type Town struct {
 	home     *localnet.Region
 	recorder *record.Recorder
 	unused   []member
+
+	mu   sync.Mutex
+	told []*errand
 }
 
 // A member is an account, and a key that is used on it.
@@ -57,7 +60,7 @@ func (m member) with(secret *charter.Secret) member {
 
 // Open opens and funds accounts enough for so many errands.
 func Open(ctx context.Context, network *localnet.Network, home *localnet.Region, recorder *record.Recorder, errands int) (*Town, error) {
-	t := &Town{network, home, recorder, make([]member, castSize*errands)}
+	t := &Town{network: network, home: home, recorder: recorder, unused: make([]member, castSize*errands)}
 	keys := make([]charter.Key, len(t.unused))
 	for i := range t.unused {
 		t.unused[i] = member{region: home, secret: charter.NewSecret()}
@@ -81,7 +84,8 @@ func (t *Town) Run(ctx context.Context, over time.Duration, away *Town) {
 	casts := slices.Collect(slices.Chunk(t.unused, castSize))
 	for i, cast := range casts {
 		story := stories[i%len(stories)]
-		e := &errand{Town: t, ctx: ctx, topic: story.topic, cast: cast, away: away.home}
+		e := &errand{Town: t, ctx: ctx, topic: story.topic, cast: cast, away: away.home, funds: castSize * openingBalance}
+		t.enter(e)
 		running.Go(func() { story.tell(e) })
 		e.pause(over / time.Duration(len(casts)))
 	}
@@ -93,6 +97,7 @@ type errand struct {
 	topic record.Topic
 	cast  []member
 	away  *localnet.Region
+	funds charter.Amount // all that its cast began with
 }
 
 // expect records a step, and reports whether the story can go on.

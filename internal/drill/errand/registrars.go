@@ -36,6 +36,7 @@ func (e *errand) recoverAnAccount() {
 	e.does("a recovery by one registrar", e.registrar(), recovery, refused)
 	_, answer := e.send(e.registrar(), recovery, e.home.Registrars[1])
 	e.expect("a recovery by two", answer, applied)
+	e.cast[0] = owner
 	e.expect("a read by the lost key is refused", e.isShutOut(thief), true)
 	e.does("a payment by the lost key", thief, pay(shop, 1), refused)
 	e.does("a payment by the new key", owner, pay(shop, 10), applied)

@@ -23,7 +23,7 @@ type remittance struct {
 }
 
 func (t *Town) prepare(ctx context.Context, topic record.Topic, away *localnet.Region, amount charter.Amount) (r *remittance, ready bool) {
-	r = &remittance{errand: &errand{Town: t, ctx: ctx, topic: topic, away: away}, amount: amount}
+	r = &remittance{errand: &errand{Town: t, ctx: ctx, topic: topic, away: away, funds: amount}, amount: amount}
 	open := func(region *localnet.Region, balance charter.Amount) (m member, err error) {
 		m = member{region: region, secret: charter.NewSecret()}
 		m.account, err = region.Populate(ctx, []charter.Key{m.secret.Key()}, balance)
@@ -34,6 +34,9 @@ func (t *Town) prepare(ctx context.Context, topic record.Topic, away *localnet.R
 		r.payee, err = open(away, 0)
 	}
 	r.cast = []member{r.payer, r.payee}
+	if err == nil {
+		t.enter(r.errand)
+	}
 	return r, r.expect("opening two accounts", err, nil)
 }
 

@@ -27,7 +27,6 @@ var (
 	lineKinds = map[string]record.LineKind{
 		client.KindPaid: record.PaymentLine, client.KindReceived: record.PaymentLine,
 		client.KindExported: record.ExportLine, client.KindImported: record.ImportLine, client.KindReturned: record.RefundLine,
-		client.KindMovedIn: record.ImportLine,
 	}
 	states = map[string]record.State{
 		client.ExportPending: record.Pending, client.ExportCancelling: record.Pending,

@@ -111,4 +111,7 @@ const (
 	Caps
 	Rotations
 	Drives
+	Supply
+	Alarms
+	Audits
 )
