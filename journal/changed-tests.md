@@ -120,3 +120,35 @@ script waited for; it now waits for `restored_apart`. `node.TestAReplicaThatDiff
 
 **An order from before a restore is void** (`errand.rule` in the simulation). The rule let a "fenced" order be decided once the fence was
 down. It now fails if one of an earlier generation is, and if any other is called void. A second order, signed after the restart, keeps the old story.
+
+## Everything since b3fa14a, checked
+
+By someone who wrote none of it, from the differences in every test, script, planted bug, and in the simulation and the drill, and
+not from the notes above. Two relaxations were found, both small, and both are mended.
+
+| Change | Was the test wrong? | As strict? |
+|---|---|---|
+| Simulation: the loops are back (d3e2992) | No; this undoes a relaxation | Yes. They go through `OfferNotice`, as a real node's do, and the limits are the same |
+| Simulation: answers are judged at their entries (101dee7) | It was too lax | Stricter. The final books are now compared with the log's last ruling and not with what the client heard, but all that it hears must be among the rulings, and those may differ only after "fenced" |
+| Simulation: orders from before a restore (f5054e1) | Yes: the promise changed, and the old rule let such an order be paid | Stricter, in both directions |
+| Simulation: a rolled-back region (75e91e7) | | Yes. A halt is excused only between the rollback and its cure, and only on that region's streams. The sum after a restore is still exact, and conservation now resumes after it |
+| Simulation: a new witness reads its history first (66e141f) | Yes. It counted old lines against a new cap | Yes. No limit changed, and its wishes now meet more limits |
+| Simulation: a dead leaver counts as a lost disk until its successor votes (a950376) | | Yes: running leavers meet the same faults as before. It does keep the simulation from the case that needs `dismiss` |
+| Storm: who may stop by itself (61f3b76); held by a cap (e77199c) | They were too lax | Stricter |
+| Storm: the read-back gives a silent node 5 s (d20b077) | It was slow | Yes. A read that failed was made at another node before, too, and a node that is only slow keeps its turn |
+| Storm: two nodes struck during a replacement are an outage (d99e162) | | **No; mended.** While the leaver runs, three of the old five and three of the new are left, and P6 applies. It is now an outage only if the leaver is dead |
+| Storm: amendments are brought before a certificate (d99e162) | | Yes. It brings them only to a region that lacks the keys, which could not verify it, and expects the same answers |
+| Storm: amendments put faults off (d99e162) | | Each fault is as it was, but there are fewer. Seed 760124706486 had 85 on nodes and disks beside its 15 amendments. `faults` now counts amendments and drives too, and is not comparable with earlier figures |
+| Checker: `moved_in` was read as an import (1a32f9c) | No, and nobody listed the change | **No; mended.** The load has no purses, so an ordinary import under that name would have passed |
+| `oldbackup.txtar` (f9adb42) | Yes: a founder from the wrong file is now shut out | Yes. A test of real nodes has the old alarm, and its ending |
+| `disaster.txtar`: an early reconciliation is refused when submitted, not when drafted | Yes: that check moved into the ledger | Stricter |
+| `blackout.txtar` rehearses (8a1ad4c) | Yes: its marks were on the data's device, which a node now refuses | Yes. Rehearsal changes nothing about marks but that refusal, which the script now demands too |
+| The cap on a link makes up 250 ms (392b565) | No test changed | The old test starts with nothing saved up, and so cannot see the burst. A new one bounds it |
+| `consensus/random_test.go` | Only rearranged | Yes. The draws and limits are the same, and nobody is spared or dismissed except in the new tests |
+| Four planted bugs, refreshed for slices that are verified ahead | | Yes. Each is the same fault at its new line. `refusal-forgotten` now also skips comparing a cancel's root, which the test that must catch it never meets |
+
+Storm seed 760124706486, which broke `drives` before a9d8573, was run again at full size at 4c210b6. It kept every promise, with 313,644 payments
+acknowledged and 65 sound drives. Timing is not replayed, so the regression test is the better evidence.
+
+**Added to the storm at this check:** each story's accounts and purses are summed once all has settled, no node may then raise an alarm, and
+the product's own audits must pass. All three failed when faults were planted for them.
