@@ -30,7 +30,7 @@ func TestAnExportIsFollowedFromPendingToArrived(t *testing.T) {
 	home, away := startTwo(t)
 	id := *home.give(alice, order.Pay{To: away.at(bob), Amount: 300, Memo: "rope"}).Export
 	if got := home.account(alice); got.Balance != 700 || got.PendingAmount != 300 || got.Pending[0].ID != id ||
-		got.Pending[0].Payee != away.address(bob) || got.Pending[0].Words != "waiting for the next link or boat" {
+		got.Pending[0].Payee != away.address(bob) || got.Pending[0].Words != "waiting to hear from r2" {
 		t.Errorf("%+v", got)
 	}
 	proof := must(home.as(alice).Certificate(home.ctx, alice, id))(t)

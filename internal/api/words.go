@@ -30,8 +30,8 @@ func (s *Server) export(e ledger.Export) client.Export {
 		out.Payee = s.format(charter.Address{Region: e.Destination, Account: e.Record.Payee})
 	}
 	switch e.State {
-	case ledger.Pending:
-		out.State, out.Words = client.ExportPending, "waiting for the next link or boat"
+	case ledger.Pending: // It may not have left, or be held by a cap, or be credited already.
+		out.State, out.Words = client.ExportPending, "waiting to hear from "+out.Region
 	case ledger.Cancelling:
 		out.State, out.Words = client.ExportCancelling, "asked to cancel; it comes back unless it reached "+out.Region+" first"
 	case ledger.Delivered:

@@ -113,7 +113,7 @@ func TestTheDemosLinksWorkAtOnceAndItsControlsTellTheStory(t *testing.T) {
 	console.see("0 of 1 islands linked")
 	console.press("Pay Holm")
 	console.see("30.00 KSD in flight")
-	wallet.see("970.00 KSD", "Waiting for the next link or boat")
+	wallet.see("970.00 KSD", "Waiting to hear")
 	console.press("Sail the boat")
 	console.see("1 credited", "Nothing is waiting to leave", "Every unit issued is accounted for")
 	wallet.see("Sent arrived wool")

@@ -10,7 +10,7 @@ func TestAPaymentToAnotherIslandWaitsThenArrivesOrReturns(t *testing.T) {
 	ada.review(cora.address, "30", "wool")
 	ada.see("is not paid until it arrives")
 	ada.press("Pay 30.00")
-	ada.see("On its way", "Waiting for the next link or boat")
+	ada.see("On its way", "Waiting to hear from Holm")
 	ada.lacks("Paid")
 
 	regretted := member{tab: ada.anotherTab(), origin: ada.origin}

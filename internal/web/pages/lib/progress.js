@@ -103,7 +103,7 @@ export async function exportScreen(app, { address, id }, signal) {
 function journey(account, sent) {
   const there = capital(sent.region);
   const [tone, title, words] = {
-    pending: ["wait", "On its way", sentence(sent.words)],
+    pending: ["wait", "On its way", `Waiting to hear from ${there}.`],
     cancelling: ["wait", "Asked to cancel", `It comes back unless it reached ${there} first.`],
     imported: ["good", "Arrived", `Credited on ${there}.`],
     refunded: [
