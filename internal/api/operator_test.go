@@ -5,6 +5,7 @@ import (
 	"crypto/x509"
 	"encoding/json"
 	"encoding/pem"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -74,6 +75,22 @@ func TestAnOperatorMovesLeadershipAndMustNameTheDiskVouchedFor(t *testing.T) {
 func TestNoNodeIsDismissedFromARegionThatHasALeader(t *testing.T) {
 	r := start(t)
 	refused(0, r.operator.Dismiss(r.ctx, 3))(t, client.CodeCannot)
+}
+
+func TestANodeWithNoLeaderDismissesOnlyOneThatIsBeingReplaced(t *testing.T) {
+	r := start(t)
+	for id := range r.Configs {
+		r.crash(id)
+	}
+	r.restart(2)
+	var err error
+	nodetest.Eventually(t, "node 2 to answer", func(ctx context.Context) bool {
+		err = r.operator.Dismiss(ctx, 3)
+		return errors.Is(err, client.ErrRefused)
+	})
+	if !strings.Contains(err.Error(), "node 3 is not in the last step of being replaced") {
+		t.Error(err)
+	}
 }
 
 func TestAnyoneMayBringAnAmendmentButOnlyTheTrusteesMayWriteOne(t *testing.T) {
