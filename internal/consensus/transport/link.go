@@ -1,7 +1,9 @@
 package transport
 
 import (
+	"cmp"
 	"encoding/binary"
+	"errors"
 	"sync"
 	"time"
 )
@@ -84,6 +86,8 @@ func (t *Transport) maintain(l *link) {
 	}
 }
 
+var errHungUp = errors.New("it hung up: it is stopping, or its charter does not name this node")
+
 // pump writes the backlog until the connection fails. All that gathers during
 // one write leaves in the next.
 func (t *Transport) pump(l *link, conn *Conn) error {
@@ -92,7 +96,7 @@ func (t *Transport) pump(l *link, conn *Conn) error {
 	t.running.Go(func() {
 		// The peer sends nothing this way, so TLS has nothing to answer.
 		_, err := conn.socket.Read(make([]byte, 1))
-		closed <- err
+		closed <- cmp.Or(err, errHungUp)
 	})
 	var buffer []byte
 	for {
