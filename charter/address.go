@@ -40,6 +40,9 @@ type Address struct {
 // ErrAddress is wrapped by every failure of ParseAddress.
 var ErrAddress = errors.New("bad address")
 
+// ErrNoRegion is the ErrAddress that a later amendment may cure.
+var ErrNoRegion = fmt.Errorf("%w: the charter has no region", ErrAddress)
+
 // RegionName returns a region's name, or its number if the charter lacks it.
 func (c *Charter) RegionName(id RegionID) string {
 	if region := c.Region(id); region != nil {
@@ -65,7 +68,7 @@ func (c *Charter) ParseAddress(text string) (Address, error) {
 	}
 	region := c.RegionNamed(name)
 	if region == nil {
-		return Address{}, fmt.Errorf("%w: this network has no region %.60q", ErrAddress, name)
+		return Address{}, fmt.Errorf("%w %.60q", ErrNoRegion, name)
 	}
 	if lookalikes.Replace(check) != c.checkCharacters(written[:len(name)+1+len(number)]) {
 		return Address{}, fmt.Errorf("%w: %.60q has a typo, or belongs to another network", ErrAddress, text)

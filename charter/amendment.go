@@ -67,7 +67,7 @@ func (c *Charter) Preview(amendment Amendment) (*Charter, error) {
 		return nil, ErrAlreadyAmended
 	case amendment.Number > c.Number+1:
 		return nil, fmt.Errorf("%w: this is number %d and the next is %d", ErrAmendmentEarly, amendment.Number, c.Number+1)
-	case amendment.Fence != 0 && !c.restartedBy(amendment):
+	case amendment.Fence != 0 && !c.RestartedBy(amendment):
 		return nil, errors.New("an amendment that names a fence must raise a region's generation")
 	}
 	amended := *c
@@ -87,7 +87,8 @@ func (c *Charter) Preview(amendment Amendment) (*Charter, error) {
 	return &amended, nil
 }
 
-func (c *Charter) restartedBy(amendment Amendment) bool {
+// RestartedBy reports whether an amendment raises a region's generation.
+func (c *Charter) RestartedBy(amendment Amendment) bool {
 	next := amendment.Region
 	return next != nil && c.Region(next.ID) != nil && next.Generation > c.Region(next.ID).Generation
 }

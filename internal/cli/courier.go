@@ -55,6 +55,6 @@ func (s *session) progressBar(doing string) (progress drive.Progress, finish fun
 // interrupted explains a load or an unload that did not finish.
 func interrupted(what string, err error) *failure {
 	f := failureOf(err)
-	f.Message = fmt.Sprintf("%s did not finish: %s Nothing is lost.", what, sentence(f.Message))
+	f.Message = fmt.Sprintf("%s did not finish: %s Nothing is lost.", what, sentence(cause(err)))
 	return f.hinting("run the same command again; it carries on, and nothing is ever counted twice")
 }

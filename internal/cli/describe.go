@@ -62,6 +62,8 @@ func describeAmendment(before *charter.Charter, amendment charter.Amendment) str
 	}
 	if amendment.Fence != 0 {
 		p.line("It is for the restore behind fence %d, of %s, and for no other.", amendment.Fence, when(amendment.Fence))
+	} else if before.RestartedBy(amendment) {
+		p.line("It names no fence, so it is for a fork. It cannot help to lift the fence of a restored region.")
 	}
 	return strings.TrimSuffix(p.String(), "\n")
 }

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"strings"
@@ -56,10 +55,18 @@ func failureOf(err error) *failure {
 	if problem, ok := errors.AsType[*client.Problem](err); ok {
 		f.Answer, f.Code, f.Hint, f.exit = problem.Answer, problem.Code, problem.Hint, exits[problem.Answer]
 		if problem.Code == client.CodeUnavailable {
-			f.Hint = cmp.Or(f.Hint, `"islandline status" shows which nodes answer`)
+			f.Hint = `"islandline status" shows which nodes answer, and what they wait for` // All five were tried.
 		}
 	}
 	return f
+}
+
+// cause leaves out a problem's answer, for a sentence that gives its own.
+func cause(err error) string {
+	if problem, ok := errors.AsType[*client.Problem](err); ok {
+		return strings.Replace(err.Error(), problem.Error(), problem.Detail, 1)
+	}
+	return err.Error()
 }
 
 // fail prints an error, if there is one, and returns the exit status.

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -171,7 +172,7 @@ func (c initCertificateCommand) Run(s *session) error {
 
 type initJoinCommand struct {
 	Charter     string   `arg:"" help:"The signed charter, with any amendments."`
-	Certificate string   `arg:"" help:"This node's, from the authority."`
+	Certificate string   `arg:"" optional:"" help:"This node's, from the authority. Default: the one that it has."`
 	Where       homeFlag `embed:""`
 }
 
@@ -184,8 +185,10 @@ func (c initJoinCommand) Run(s *session) error {
 	if err != nil {
 		return err
 	}
-	certificate, err := os.ReadFile(c.Certificate)
-	if err != nil {
+	certificate, err := os.ReadFile(cmp.Or(c.Certificate, h.CertificateFile()))
+	if c.Certificate == "" && errors.Is(err, os.ErrNotExist) {
+		return usagef("this node has no certificate yet").hinting(`name the one that "islandline init certificate" made for it, after the charter`)
+	} else if err != nil {
 		return err
 	}
 	if err := h.Join(papers, certificate); err != nil {

@@ -87,11 +87,18 @@ func (s *session) parseAddress(text string) (charter.Address, error) {
 	if err != nil {
 		key, keyErr := s.readKey(text)
 		if keyErr != nil || key.Account == "" {
-			return address, usagef("%v", err)
+			return address, badAddress(err)
 		}
 		return s.charter.ParseAddress(key.Account)
 	}
 	return address, nil
+}
+
+func badAddress(err error) *failure {
+	if errors.Is(err, charter.ErrNoRegion) {
+		return usagef("%v", err).hinting(newRegions)
+	}
+	return usagef("%v", err)
 }
 
 // An actor is a key at work on an account. Officers work on the treasury's.

@@ -62,7 +62,7 @@ func readRows(path string, fewest, most int) ([][]string, error) {
 	}
 	for i, row := range rows {
 		if len(row) < fewest || len(row) > most {
-			return nil, usagef("%s, row %d: it has %d columns and should have %d or %d", path, i+1, len(row), fewest, most)
+			return nil, usagef("%s, row %d: it has %s and should have %d or %d, with commas between", path, i+1, count(uint64(len(row)), "column"), fewest, most)
 		}
 		rows[i] = append(row, make([]string, most-len(row))...)
 	}

@@ -77,7 +77,7 @@ func askNodes(ctx context.Context, region *client.Client) []nodeAnswer {
 				status, err = region.Pin(i).Once().Status(ctx)
 			}
 			if answers[i] = (nodeAnswer{Status: status, Address: address}); err != nil {
-				answers[i].Error = err.Error()
+				answers[i].Error = cause(err)
 			}
 		})
 	}

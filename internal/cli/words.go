@@ -17,14 +17,15 @@ func (s *session) parseAmount(text string) (charter.Amount, error) {
 	return amount, nil
 }
 
+const newRegions = `"islandline charter" lists the regions, and "islandline charter --update" learns of new ones`
+
 func (s *session) parseRegion(name string) (*charter.Region, error) {
 	if err := s.readCharter(); err != nil {
 		return nil, err
 	}
 	region := s.charter.RegionNamed(name)
 	if region == nil {
-		return nil, usagef("the charter has no region %q", name).
-			hinting(`"islandline charter" lists them, and "islandline charter --update" learns of new ones`)
+		return nil, usagef("the charter has no region %q", name).hinting(newRegions)
 	}
 	return region, nil
 }

@@ -116,7 +116,7 @@ func (h *Home) Join(papers *Papers, certificate []byte) error {
 	if err := h.checkCertificate(certificate, papers.Current.Authority, region.Hostname); err != nil {
 		return err
 	}
-	if err := WriteFile(h.path(certificateFile), certificate, public); err != nil {
+	if err := WriteFile(h.CertificateFile(), certificate, public); err != nil {
 		return err
 	}
 	return papers.Write(h.CharterFile())
@@ -144,11 +144,12 @@ func (h *Home) Papers() (*Papers, error) { return ReadPapers(h.CharterFile()) }
 
 // Certificate returns the installed API certificate with its secret.
 func (h *Home) Certificate() (tls.Certificate, error) {
-	return tls.LoadX509KeyPair(h.path(certificateFile), h.path(apiKeyFile))
+	return tls.LoadX509KeyPair(h.CertificateFile(), h.path(apiKeyFile))
 }
 
-func (h *Home) CharterFile() string { return h.path(charterFile) }
-func (h *Home) CardFile() string    { return h.path(cardFile) }
+func (h *Home) CharterFile() string     { return h.path(charterFile) }
+func (h *Home) CardFile() string        { return h.path(cardFile) }
+func (h *Home) CertificateFile() string { return h.path(certificateFile) }
 
 // path resolves a name against the home, unless it is absolute.
 func (h *Home) path(name string) string {
