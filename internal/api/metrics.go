@@ -31,6 +31,8 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	own.counter("refused_imports_total", "Exports that the region refused.", counts.RefusedImports)
 	own.counter("duplicates_total", "Records that had already arrived.", counts.Duplicates)
 	own.counter("bad_slices_total", "Slices that were forged, damaged or misaddressed.", counts.BadSlices)
+	own.gauge("relayed_bytes", "Cargo that the node keeps for other regions.", float64(status.RelayedBytes))
+	own.counter("relayed_parcels_total", "Parcels that the node took for other regions.", c.courier.Status().Taken.Relayed)
 	own.counter("evictions_total", "Idle connections and slow requests dropped to make room.",
 		c.connections.evicted()+c.requests.evicted()+c.arriving.evicted())
 	if certificate, err := c.config.Certificate(); err == nil && certificate.Leaf != nil {

@@ -40,7 +40,7 @@ func TestStatusAndMetricsShowWhatIsPendingAndHowFastItGoes(t *testing.T) {
 		t.Errorf("%+v", nodes)
 	}
 	metrics := string(r.request("GET /metrics", r.pass(r.officers.Operator), nil).body)
-	for _, want := range []string{`islandline_pending_amount{peer="r2"} 30`, `islandline_answers_total{answer="applied"}`, "islandline_ready"} {
+	for _, want := range []string{"islandline_relayed_parcels_total 0", `islandline_pending_amount{peer="r2"} 30`, `islandline_answers_total{answer="applied"}`, "islandline_ready"} {
 		if !strings.Contains(metrics, want) {
 			t.Errorf("no %s in %s", want, metrics)
 		}
