@@ -50,7 +50,7 @@ func (c *Core) Receive(from NodeID, data []byte) error {
 		return fmt.Errorf("another process claims to be node %d", from)
 	}
 	p := c.peer(from)
-	if m.boot != p.boot {
+	if m.boot != p.boot || p.dismissed {
 		c.meet(p, m.boot)
 	}
 	p.standing, p.applied = max(p.standing, m.standing), max(p.applied, m.applied.Index)
@@ -69,7 +69,7 @@ func (c *Core) Receive(from NodeID, data []byte) error {
 	return nil
 }
 
-// meet forgets all that a peer's earlier boot said.
+// meet forgets all that a peer's earlier boot said, or that was said in its name.
 func (c *Core) meet(p *peer, boot uint64) {
 	c.drain()
 	*p = peer{id: p.id, boot: boot, metIn: c.term}

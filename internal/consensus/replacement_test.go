@@ -231,3 +231,20 @@ func TestADismissedNodeElectsNobodyWithoutThreeOfTheNewVoters(t *testing.T) {
 	}
 	r.stalls(a, b)
 }
+
+func TestADismissedNodeThatWasOnlyCutOffSpeaksForItselfAgain(t *testing.T) {
+	r := newRegion(t, 4)
+	leader, other, a, b, silent := r.settle()
+	newcomer := r.addNode()
+	r.isolate(silent)
+	newcomer.start()
+	leader.commit(fmt.Sprintf("[%d,%d,%d,%d,%d]", leader.id, other.id, a.id, b.id, newcomer.id))
+	r.await("the second step", func() bool { return len(a.core.leavers()) > 0 })
+	r.isolate(a, b)
+	if r.run(5000); r.dismiss(silent) < 2 {
+		t.Fatalf("the story has gone astray:\n%s", r)
+	}
+	r.heal()
+	r.isolate(a, b, silent)
+	r.await("its voice to end the dismissal", func() bool { return !a.core.peer(silent.id).dismissed })
+}
