@@ -65,10 +65,23 @@ func (c *Core) question() []byte {
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, c.self.boot), c.reads.question)
 }
 
-// admitRead passes a question to raft only on a clean leader, since raft counts
+func (c *Core) admitRead(question *pb.Message) {
+	if c.leading != nil {
+		c.leading.questions = append(c.leading.questions, question)
+	}
+}
+
+func (c *Core) confirmReads() {
+	for _, question := range c.leading.questions {
+		c.askRaft(question)
+	}
+	c.leading.questions = nil
+}
+
+// askRaft passes a question to raft only on a clean leader, since raft counts
 // the leader's own word, and only with a prospect of an answer, since raft
 // keeps it until then.
-func (c *Core) admitRead(question *pb.Message) {
+func (c *Core) askRaft(question *pb.Message) {
 	cleanAndHeard := func(p *peer) Standing {
 		if p.standing == Clean && c.heardWithin(p, leaseTicks) {
 			return Clean

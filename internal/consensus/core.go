@@ -27,6 +27,9 @@ type Tuning struct {
 	// Pipeline is how many rounds of entries the leader leaves uncommitted.
 	// What arrives meanwhile shares the next round. The default is 1.
 	Pipeline int
+	// RoundMs is the least time from the start of a busy round to the start of the
+	// next. The default is 2.
+	RoundMs int64
 	// BulkDelayMs is about how long Bulk proposals may hold up an urgent one.
 	// The default is 6.
 	BulkDelayMs int64
@@ -41,6 +44,7 @@ func (t Tuning) withDefaults() Tuning {
 		QueueBytes:  cmp.Or(t.QueueBytes, 16<<20),
 		Pipeline:    cmp.Or(t.Pipeline, 1),
 		BulkDelayMs: cmp.Or(t.BulkDelayMs, 6),
+		RoundMs:     cmp.Or(t.RoundMs, 2),
 		FlushBytes:  cmp.Or(t.FlushBytes, 32<<20),
 	}
 }
@@ -74,6 +78,8 @@ type Effects struct {
 	Job *Job
 	// Each Transfer goes to Applier.Snapshot, and then Transferred is due.
 	Transfers []Transfer
+	// AlarmMs from now, unless it is zero, Effects is due even with no input.
+	AlarmMs int64
 }
 
 // A Core is one boot of one node. It is not safe for concurrent use. Call
@@ -202,7 +208,7 @@ func (c *Core) drain() {
 			default:
 				if to := c.peer(m.GetTo()); to.dismissed {
 					c.agreeFor(to, m)
-				} else {
+				} else if c.isNews(m) {
 					c.send(c.envelop(m))
 				}
 			}

@@ -34,6 +34,9 @@ type leadership struct {
 	swamped bool
 	rounds  []departure // the end of each uncommitted round
 	pace    pacing
+	rest    rest
+	// questions are reads that wait for the end of a rest, to travel with a round.
+	questions []*pb.Message
 	// misled is set when a node turns out to have lost entries that it had
 	// acknowledged. Raft never lowers its count of them within a term.
 	misled bool
@@ -67,9 +70,9 @@ func (c *Core) enqueue(lane Lane, batch []byte) {
 	}
 }
 
-// lead starts a round with all that is waiting, if the pipeline has room. No
-// timer is involved: a lone proposal goes at once, and under load each round
-// gathers what came during the last.
+// lead starts a round with all that is waiting, if the pipeline has room. A lone
+// proposal goes at once, and under load each round gathers what came during the
+// last and the rest after it. Bulk does not wait for a rest: it has its own pace.
 func (c *Core) lead() {
 	l := c.leading
 	if l == nil {
@@ -80,8 +83,14 @@ func (c *Core) lead() {
 	for _, round := range takeWhile(&l.rounds, func(round departure) bool { return round.index <= c.commit }) {
 		l.pace.committed(now - round.at)
 	}
+	if len(l.questions) > 0 && !c.resting(now) {
+		c.confirmReads()
+	}
 	room := c.bulkRoom(now)
 	if len(l.rounds) >= c.tuning.Pipeline || len(l.queues[Urgent].batches)+len(l.queues[Bulk].batches) == 0 {
+		return
+	}
+	if min(len(l.queues[Bulk].batches), room) == 0 && c.resting(now) {
 		return
 	}
 	queues, time := l.queues, c.time()
@@ -96,6 +105,10 @@ func (c *Core) lead() {
 	before := c.last
 	if len(entries) == 0 || !c.propose(entries...) {
 		return
+	}
+	c.confirmReads()
+	if l.rest = (rest{}); len(l.queues[Urgent].batches) >= busyBatches {
+		l.rest.until = now + c.tuning.RoundMs
 	}
 	l.queues, l.rounds = queues, append(l.rounds, departure{c.last, now})
 	for i := firstBulk; i < len(entries); i++ {

@@ -144,6 +144,9 @@ func (n *member) carryOut(effects Effects) {
 			c.Applied(applied)
 		})
 	}
+	if effects.AlarmMs > 0 {
+		n.later(effects.AlarmMs, func(*Core) {})
+	}
 	for _, t := range effects.Transfers {
 		n.transfer(n, t)
 	}

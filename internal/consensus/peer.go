@@ -155,7 +155,11 @@ func (c *Core) admitFromLeader(m *pb.Message) {
 	if m.GetTerm() >= c.term {
 		c.hearLeader()
 	}
-	c.step(m)
+	if c.onlyCommits(m) {
+		c.stepSilently(m)
+	} else {
+		c.step(m)
+	}
 }
 
 // trimCommitted makes an append start at the commit index, since raft ignores the

@@ -146,6 +146,7 @@ type follower struct {
 	answered int64
 	// probeDue is the tick from which a heartbeat's reply may prompt another probe.
 	probeDue int64
+	told     telling
 }
 
 // countsFor returns what the follower's acknowledgements are worth to an entry.

@@ -42,6 +42,7 @@ type Runner struct {
 	writes chan *Write
 	jobs   chan *Job
 	untidy chan struct{}
+	alarm  *time.Timer
 
 	ctx     context.Context
 	stop    context.CancelCauseFunc
@@ -67,6 +68,7 @@ func Start(config Config) (*Runner, error) {
 	r := &Runner{
 		config: config, intake: intake{filled: make(chan struct{}, 1)}, done: make(chan struct{}),
 		writes: make(chan *Write, 1), jobs: make(chan *Job, 1), untidy: make(chan struct{}, 1),
+		alarm: time.NewTimer(TickInterval),
 	}
 	r.foresight.machine, _ = config.Machine.(Preparer)
 	r.foresight.work = make(chan struct{}, 1)
@@ -139,6 +141,9 @@ func (r *Runner) dispatch(effects Effects) {
 	for _, t := range effects.Transfers {
 		r.workers.Go(func() { r.transfer(t) })
 	}
+	if effects.AlarmMs > 0 {
+		r.alarm.Reset(time.Duration(effects.AlarmMs) * time.Millisecond)
+	}
 	if r.stepped != nil {
 		close(r.stepped)
 		r.stepped = nil
@@ -152,6 +157,8 @@ func (r *Runner) tick() {
 		select {
 		case <-ticker.C:
 			r.step((*Core).Tick)
+		case <-r.alarm.C:
+			r.step(func(*Core) {})
 		case <-r.intake.filled:
 			r.step(r.intake.emptyInto)
 		case <-r.ctx.Done():

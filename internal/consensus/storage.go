@@ -65,6 +65,7 @@ type writer struct {
 	current, next pendingWrite
 	busy          bool
 	since         int64 // the tick at which current began
+	silent        bool  // raft's acknowledgements are to be dropped
 }
 
 func (c *Core) writingFor(ticks int64) bool { return c.writer.busy && c.now-c.writer.since > ticks }
@@ -94,6 +95,7 @@ func (c *Core) queueWrite(m *pb.Message) {
 		}
 		switch {
 		case reply.GetTo() == raft.None: // It answers learnCommit.
+		case reply.GetType() == pb.MsgAppResp && c.writer.silent:
 		case reply.GetType() == pb.MsgPreVoteResp: // It promises nothing.
 			c.release(c.envelop(reply))
 		case w.needed:

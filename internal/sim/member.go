@@ -187,6 +187,9 @@ func (m *member) carryOut(b *boot) {
 			b.core.Applied(applied)
 		})
 	}
+	if effects.AlarmMs > 0 {
+		m.later(effects.AlarmMs, func(*boot) {})
+	}
 	for _, transfer := range effects.Transfers {
 		m.later(m.latency(), func(b *boot) { m.transfer(b, transfer) })
 	}
