@@ -3,6 +3,7 @@ package store
 import (
 	"encoding/binary"
 	"math/bits"
+	"os"
 	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
@@ -46,10 +47,19 @@ func (s *sieve) mayHold(hash uint64) bool {
 	return !s.whole.Load() || word.Load()&mask == mask
 }
 
+// claim writes to every page. Otherwise the first payments would each wait for
+// the kernel twice, for a page to read and then for one to write.
+func (s *sieve) claim() {
+	for i := 0; i < len(s.words); i += os.Getpagesize() / 8 {
+		s.words[i].Or(0)
+	}
+}
+
 // fill runs beside Apply, so that a restart does not wait for it.
 func (s *Store) fill(sieves ...*sieve) {
 	s.View(func(v *View) error { // A failure stops the store.
 		for _, sieve := range sieves {
+			sieve.claim()
 			for key := range scan(v.books.rows, []byte{sieve.from}, []byte{sieve.to}) {
 				if err := s.Err(); err != nil {
 					return err
