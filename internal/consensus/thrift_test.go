@@ -1,0 +1,91 @@
+package consensus
+
+import (
+	"fmt"
+	"testing"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// instant makes all but the nodes' own waiting take no time.
+func instant(r *region) { r.networkMs, r.diskMs, r.applyMs = 0, 0, 0 }
+
+// busyRound has the leader start a round with enough batches to rest after.
+func busyRound(leader *member) {
+	leader.offer("opens a round", Urgent)
+	for i := range busyBatches {
+		leader.offer(fmt.Sprint("shares the next ", i), Urgent)
+	}
+	leader.run(0)
+}
+
+func TestMembersWhoPayInTurnNeverWaitForARest(t *testing.T) {
+	r := newRegion(t, 1, instant)
+	_, a, _, _, _ := r.settle()
+	for i := range 10 {
+		if paid := a.offer(fmt.Sprint("paid ", i), Urgent); !r.within(0, paid.ok) {
+			t.Fatalf("payment %d waited", i)
+		}
+	}
+}
+
+func TestWhatComesAfterABusyRoundWaitsOnlyForTheRestToEnd(t *testing.T) {
+	r := newRegion(t, 1, instant)
+	leader, a, b, _, _ := r.settle()
+	busyRound(leader)
+	paid, read := a.offer("paid", Urgent), b.read()
+	if r.run(1); paid.done || read.done {
+		t.Fatalf("during the rest the payment is %+v and the read %+v", paid, read)
+	}
+	if r.run(1); !paid.ok() || !read.ok() {
+		t.Fatalf("after the rest the payment is %+v and the read %+v", paid, read)
+	}
+}
+
+func TestBulkEndsARestForAllThatWaits(t *testing.T) {
+	r := newRegion(t, 1, instant)
+	leader, a, b, _, _ := r.settle()
+	busyRound(leader)
+	paid, read := a.offer("paid", Urgent), b.read()
+	r.run(0)
+	imported := a.offer("imported", Bulk)
+	if r.run(0); !paid.ok() || !read.ok() || !imported.ok() {
+		t.Fatalf("the payment is %+v, the read %+v and the import %+v", paid, read, imported)
+	}
+}
+
+func TestARoundCostsAFollowerThreeMessagesHoweverManyReadDuringIt(t *testing.T) {
+	r := newRegion(t, 1, instant)
+	leader, a, _, _, _ := r.settle()
+	r.run(10) // To be between ticks.
+	r.diskMs = 10
+	sent := map[pb.MessageType]int{}
+	r.tamper = func(from NodeID, m *Message) bool {
+		if from == a.id || m.To == a.id {
+			sent[m.raft.GetType()]++
+		}
+		return true
+	}
+	leader.offer("paid", Urgent)
+	for range 5 {
+		r.await("a read", leader.read().ok)
+	}
+	if r.run(20); !a.has("paid") || sent[pb.MsgApp] != 2 || sent[pb.MsgAppResp] != 1 {
+		t.Fatalf("it has %q, after %v", a.diary.lines(), sent)
+	}
+}
+
+func TestALeaderLearnsOfEntriesWhoseAcknowledgementWasLost(t *testing.T) {
+	r := newRegion(t, 1)
+	leader, a, _, _, _ := r.settle()
+	lost := false
+	r.tamper = func(from NodeID, m *Message) bool {
+		first := !lost && from == a.id && m.raft.GetType() == pb.MsgAppResp
+		lost = lost || first
+		return !first
+	}
+	leader.commit("paid")
+	if r.run(300); !lost || leader.core.match(a.id) != leader.core.last {
+		t.Fatalf("the leader knows of %d entries of %d", leader.core.match(a.id), leader.core.last)
+	}
+}
