@@ -47,6 +47,9 @@ func TestBulkEndsARestForAllThatWaits(t *testing.T) {
 	leader, a, b, _, _ := r.settle()
 	busyRound(leader)
 	paid, read := a.offer("paid", Urgent), b.read()
+	for i := range busyBatches {
+		b.offer(fmt.Sprint("keeps it busy ", i), Urgent)
+	}
 	r.run(0)
 	imported := a.offer("imported", Bulk)
 	if r.run(0); !paid.ok() || !read.ok() || !imported.ok() {
@@ -60,17 +63,15 @@ func TestARoundCostsAFollowerThreeMessagesHoweverManyReadDuringIt(t *testing.T) 
 	r.run(10) // To be between ticks.
 	r.diskMs = 10
 	sent := map[pb.MessageType]int{}
-	r.tamper = func(from NodeID, m *Message) bool {
-		if from == a.id || m.To == a.id {
-			sent[m.raft.GetType()]++
-		}
+	r.tamper = func(_ NodeID, m *Message) bool {
+		sent[m.raft.GetType()]++
 		return true
 	}
 	leader.offer("paid", Urgent)
 	for range 5 {
 		r.await("a read", leader.read().ok)
 	}
-	if r.run(20); !a.has("paid") || sent[pb.MsgApp] != 2 || sent[pb.MsgAppResp] != 1 {
+	if r.run(20); !a.has("paid") || sent[pb.MsgApp] != 2*4 || sent[pb.MsgAppResp] != 4 {
 		t.Fatalf("it has %q, after %v", a.diary.lines(), sent)
 	}
 }
