@@ -62,3 +62,4 @@ One line each: what was wrong, what found it, and the test that keeps it fixed.
 | A leader that became clean during a write never counted that write. With only two followers and nothing else to write, it stalled for good | The same, seeds 1018332 and 1021712 | `consensus.TestALeaderThatBecomesCleanDuringAWriteCountsThatWrite` |
 | A node proposed every copy of a notice until the first was applied, in the payments' lane, so repeated amendments could swamp a slow log | Simulation, seeds 2054 and 2694631246001167 | `node.TestANoticeIsProposedOnlyWhileItIsNeitherHeldNorOnItsWay` |
 | A node went on agreeing in the name of a dismissed one that had only been cut off, and was now heard again | Reading, at the final check | `consensus.TestADismissedNodeThatWasOnlyCutOffSpeaksForItselfAgain` |
+| For up to 200 ms after a pause was acknowledged, a link still carried new exports | `harbour.txtar`, once, on a busy machine | `courier.TestNothingPaidAfterAPauseLeavesOnALinkThatIsStillClosing` |

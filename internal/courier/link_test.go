@@ -215,3 +215,24 @@ func TestAForkIsShownEvenThoughThePeerSaysItHasThoseRecords(t *testing.T) {
 	window(true, home, away)
 	away.await("the halt", func(view *store.View) bool { return len(view.Halts()) > 0 })
 }
+
+func TestNothingPaidAfterAPauseLeavesOnALinkThatIsStillClosing(t *testing.T) {
+	home, away := pair(t)
+	linked := func(context.Context) bool {
+		for _, c := range home.couriers {
+			if slices.ContainsFunc(c.Status().Peers, func(p PeerStatus) bool { return p.Connected }) {
+				return true
+			}
+		}
+		return false
+	}
+	away.setPaused(false)
+	home.setPaused(false)
+	nodetest.Eventually(t, "the link to open", linked)
+	home.setPaused(true)
+	home.export(away.ID, 1, noMemo)
+	nodetest.Eventually(t, "the link to close", func(ctx context.Context) bool { return !linked(ctx) })
+	if away.taken().Credited > 0 {
+		t.Fatal("an export crossed a paused link")
+	}
+}
