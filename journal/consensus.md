@@ -16,7 +16,7 @@ Except where a figure is given these were reasoned, and the alternative was not 
 | Choice | Instead of | Why |
 |---|---|---|
 | Whichever goroutine has an input steps the core, under a lock | One loop fed by channels | A proposal takes half a dozen steps, and each would cost a wake-up |
-| The leader starts a round when the last has committed, with all that has queued | An entry for each proposal, or a timer | An entry costs the leader 16 messages. A lone proposal still goes at once, and under load the commit index rides on the next append |
+| The leader starts a round when the last has committed, with all that has queued | An entry for each proposal, or a timer | An entry costs the leader 16 messages. A lone proposal still goes at once. After a busy round the leader now [rests](peak.md#less-for-each-round) |
 | The commit index is not written by itself | A sync for each commit | Raft learns it again. This was wrong twice: see below |
 | Bulk is admitted by a window of proposals that a majority has yet to apply | A share of bytes | A lone certificate costs hundreds of times more to apply, for its size, than a slice. Every node answers its own clients, so [the leader's progress alone is not enough](pacing.md) |
 | Index, term and membership travel inside the store, as an opaque bookmark | Keeping them with the log | No crash, snapshot or backup can part them from the state |

@@ -65,11 +65,67 @@ Two earlier trials at 60,000/s on the busy machine had a p99 of 202 ms over 45 s
 60,000/s is touched, and not held. `aged` needed no work. Its 20 million payments went in at 155,000/s at best and
 132,000/s at the end.
 
+## Less for each round
+
+At 4,000/s a region used 4.7 cores, which the flood could have had. We expected needless messages. `perf` showed 61% in
+the kernel, and first something that Go's own profiler cannot see: the runtime's monitor thread, which naps for 20 µs at a
+time while system calls are frequent, was 12.5% of the nodes' time. Three changes were tried, one on top of another:
+
+- **Say less.** A follower does not acknowledge an append that only tells of a commit, and the leader does not answer each
+  read's heartbeats with empty appends. Alone that is worth nothing that we could measure, perhaps because cheaper rounds
+  only come more often. It stayed because with rests each commit is told in a message of its own.
+- **Rest.** A round of three batches or more is followed no sooner than 2 ms after it began, and reads wait to share the
+  next round's packets. A lone payment never makes such a round, and bulk never waits.
+- **Slack.** The kernel may end the node's sleeps a millisecond late. Only a thread can set its own slack, and Go's call
+  for all threads is closed to programs with cgo, so the node sets it and executes itself again.
+
+`drill steady --scale 0.05 --rate 4000 --for 5s` on the quiet machine, with a run at 10,000/s beside it on other cores.
+Three alternating runs; cores are the five nodes' together.
+
+| | Cores at 4,000/s | p50, ms | p99, ms | Cores at 10,000/s |
+|---|---|---|---|---|
+| As it was | 5.1 / 4.5 / 4.8 | 3.8 / 4.0 / 3.0 | 14.5 / 8.7 / 7.1 | 7.3 / 6.4 / 6.8 |
+| Slack alone | 3.5 / 3.5 / 3.5 | 3.1 / 3.0 / 3.4 | 5.6 / 5.6 / 7.2 | 5.4 / 5.3 / 5.4 |
+| Saying less alone | 4.7 / 4.8 / 4.8 | 3.2 / 3.2 / 3.1 | 7.4 / 6.0 / 5.4 | 6.7 / 6.6 / 6.6 |
+| and rests | 4.2 / 4.0 / 3.9 | 3.7 / 3.4 / 3.3 | 6.5 / 8.6 / 7.7 | 6.4 / 6.1 / 6.1 |
+| and slack of 0.3 ms | 3.5 / 3.5 / 3.2 | 3.4 / 3.3 / 3.2 | 5.6 / 12.4 / 5.0 | 5.3 / 5.6 / 5.1 |
+| **and slack of 1 ms** | 2.9 / 2.9 / 2.8 | 3.3 / 3.3 / 3.2 | 5.6 / 7.9 / 5.2 | 4.8 / 4.7 / 4.5 |
+| and rests of 3 ms | 2.6 / 2.6 / 2.4 | 4.0 / 3.9 / 3.8 | 6.3 / 6.1 / 7.0 | 4.5 / 4.3 / 4.2 |
+
+At 10,000/s p99 was 27 to 65 ms in every row. Then whole drills, again two at a time, alternating, every promise kept. The
+host disturbed the first of each "before".
+
+| | Before | After |
+|---|---|---|
+| `steady --for 15s`, a follower's cores | 0.96 / 0.90 / 0.93 | 0.54 / 0.52 / 0.55 |
+| p50, ms | 5.0 / 2.8 / 2.7 | 3.5 / 3.2 / 3.4 |
+| p99, ms | 24.7 / 6.4 / 6.5 | 8.9 / 6.7 / 7.6 |
+| Lone payments, at 100/s: p50, ms | 2.7 / 2.4 / 2.4 | 2.3 / 2.6 / 2.3 |
+| p99 of only 500, ms | 4.4 / 8.1 / 4.2 | 6.6 / 14.7 / 4.0 |
+| `flood --scale 0.4 --rate 4000`, drain, s | 21.0 / 14.4 / 14.7 | 12.8 / 14.6 / 12.6 |
+| worst window, ms | 32.7 / 22.6 / 23.1 | 22.7 / 24.6 / 20.6 |
+| Saturated, payments a second | 32,313 / 49,010 / 48,949 | 49,966 / 47,212 / 52,245 |
+| `market`, slowest burst, s | 1.79 / 1.05 / 1.08 | 1.09 / 0.94 / 0.89 |
+| `overload --scale 0.3 --rate 50000`, goodput | 28,496 / 35,385 / 32,423 | 32,055 / 33,429 / 38,119 |
+
+So two fifths of the time is given back, and at 4,000/s a payment takes about half a millisecond longer, perhaps a whole one
+at p99. The peak is unchanged.
+
+## Two things that did not help
+
+**The first seconds.** `steady`'s worst second is usually its first or second, with a p99 of 25 to 66 ms in five of the
+six runs above. First touches of the sieves were a suspect, so a node now claims their 80 MiB at the start. The
+first second was still 59, 7 and 25 ms, against 66, 7 and 47. We suspect the tills' connections being opened, and did not prove it.
+
+**Profile-guided compilation**, from a profile of the peak: saturated, 45,026 / 42,135 / 41,953 a second against 27,804 /
+44,464 / 41,145, on a disturbed host. It adds half a minute to a first build, and was not kept. That profile is flat: signatures
+are a sixth of a node's time, and JSON, deadlines and the background read about 2 to 5% each, so we left the handler alone.
+
 ## What is left
 
 - Saturated, the leader uses 1.9 cores and the others 1.65. Our guess is that Go polls sockets in turn, so that a
   message of consensus waits behind every member's request that is ready, and followers idle meanwhile.
 - HTTP is the largest cost, and a third of it is the kernel. By the profile, a loop of our own for this one route
   might save a seventh of the whole. We did not think that worth a second HTTP server facing strangers.
-- At 4,000/s a follower uses 0.8 of a core, mostly on the system calls of small rounds. Rounds grow with the load, so
-  this does not limit the peak, and fewer rounds would slow a lone payment. We left it.
+- A message is still handed to a goroutine for each peer, which writes it. We guess that writing it on the spot would
+  save a twentieth at 4,000/s, and did not build it.
