@@ -119,7 +119,7 @@ first second was still 59, 7 and 25 ms, against 66, 7 and 47. We suspect the til
 
 **Profile-guided compilation**, from a profile of the peak: saturated, 45,026 / 42,135 / 41,953 a second against 27,804 /
 44,464 / 41,145, on a disturbed host. It adds half a minute to a first build, and was not kept. That profile is flat: signatures
-are a sixth of a node's time, and JSON, deadlines and the background read about 2 to 5% each, so we left the handler alone.
+are a sixth of a node's time, and JSON, deadlines and the background read about 2 to 6% each, so we left the handler alone.
 
 ## What is left
 

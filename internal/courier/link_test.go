@@ -229,7 +229,7 @@ func TestNothingPaidAfterAPauseLeavesOnALinkThatIsStillClosing(t *testing.T) {
 	away.setPaused(false)
 	home.setPaused(false)
 	nodetest.Eventually(t, "the link to open", linked)
-	home.setPaused(true)
+	nodetest.Eventually(t, "the pause", func(ctx context.Context) bool { return home.Any().SetPaused(ctx, true) == nil })
 	home.export(away.ID, 1, noMemo)
 	nodetest.Eventually(t, "the link to close", func(ctx context.Context) bool { return !linked(ctx) })
 	if away.taken().Credited > 0 {
