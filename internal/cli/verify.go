@@ -9,6 +9,8 @@ import (
 	"kestrelsound.coop/islandline/client"
 )
 
+const genuine = "Genuine: three nodes of %s signed it."
+
 type verifyCommand struct {
 	Files []string `arg:"" name:"file" help:"Certificates, refusals, orders, amendments or statements. Two slices of one stream, or two statements of one region, are also compared."`
 }
@@ -66,9 +68,18 @@ func (s *session) verify(document []byte) error {
 		return s.verifyAmendment(document)
 	}
 	if notice, err := certificate.OpenNotice(s.charter, document); err == nil {
-		return s.report(fields{"notice": string(notice.Text())}, "%s\nThree of its region's nodes signed that.", notice.Text())
+		return s.report(fields{"notice": string(notice.Text())}, "%s", s.describeNotice(notice))
 	}
 	return s.verifySlice(document)
+}
+
+func (s *session) describeNotice(notice certificate.Note) string {
+	if statement, ok := notice.(*certificate.Statement); ok {
+		return fmt.Sprintf(genuine+"\nStatement %d, of %s: its accounts held %s.",
+			s.regionName(statement.Region), statement.Number, when(statement.Made), s.money(statement.Balances))
+	}
+	handover := notice.(*certificate.Handover)
+	return fmt.Sprintf(genuine+"\nIt hands its streams over to the keys of epoch %d.", s.regionName(handover.Region), handover.Epoch)
 }
 
 func (s *session) verifyOrder(document []byte) error {
@@ -111,7 +122,7 @@ func (s *session) verifySlice(document []byte) error {
 	}
 	stream := slice.Stream()
 	var p page
-	p.line("Genuine: three nodes of %s signed it.", s.regionName(stream.Source))
+	p.line(genuine, s.regionName(stream.Source))
 	records := s.describeExports(&p, slice)
 	for _, control := range slice.Controls() {
 		if outcome, ok := control.(certificate.Outcome); ok {
