@@ -41,7 +41,7 @@ func (c *Client) Backup(ctx context.Context) (io.ReadCloser, error) {
 // Vouch tells a node that its disk is the one it last wrote. A false word can
 // lose payments, so the Client must be pinned to that node.
 func (c *Client) Vouch(ctx context.Context) error {
-	if c.allowed&(c.allowed-1) != 0 {
+	if c.allowed.several() {
 		return &Problem{Answer: Refused, Code: CodeCannot, Detail: "name the one node whose disk is vouched for"}
 	}
 	_, err := c.fetch(ctx, post("/v1/node/vouch", nil))
@@ -63,7 +63,7 @@ func (c *Client) Dismiss(ctx context.Context, node charter.NodeID) error {
 // HandOver makes the leader pass leadership to the best placed of the others.
 // Through a pinned Client it does so only if that node leads.
 func (c *Client) HandOver(ctx context.Context) error {
-	if c.allowed&(c.allowed-1) != 0 {
+	if c.allowed.several() {
 		leader, err := c.Leader(ctx)
 		if err != nil {
 			return err
@@ -89,7 +89,7 @@ func (c *Client) SetClockSkew(ctx context.Context, skew time.Duration) error {
 // tellEach tells every node that it can, and fails if it missed one.
 func (c *Client) tellEach(ctx context.Context, r *request) error {
 	for _, problem := range c.callEach(ctx, r) {
-		if problem != nil && c.allowed&(c.allowed-1) != 0 {
+		if problem != nil && c.allowed.several() {
 			return problem.inDoubt() // The others may have obeyed.
 		} else if problem != nil {
 			return problem

@@ -25,6 +25,8 @@ const (
 // A nodeSet has a bit for each position in the roster.
 type nodeSet uint32
 
+func (s nodeSet) several() bool { return s&(s-1) != 0 }
+
 // A roster chooses among a region's nodes by how they have been answering.
 type roster struct {
 	all []*node

@@ -83,6 +83,31 @@ func keysOf(account ledger.Account) []client.AccountKey {
 	return keys
 }
 
+func (s *Server) purses(view *store.View, account charter.AccountID) []client.Purse {
+	purses := []client.Purse{}
+	for _, region := range view.Purses(account) {
+		purses = append(purses, client.Purse{Region: s.node.Charter().RegionName(region)})
+	}
+	return purses
+}
+
+func (s *Server) standings(view *store.View, account charter.AccountID) []client.Standing {
+	network, all := s.node.Charter(), []client.Standing{}
+	for _, paid := range view.Standings(account) {
+		all = append(all, client.Standing{
+			From: s.address(account), To: network.RegionName(paid.Region),
+			Cap: paid.Cap, Granted: paid.Granted, Low: paid.Low, High: paid.High, Ended: paid.Ended,
+		})
+	}
+	for _, held := range view.Allowances(account) {
+		all = append(all, client.Standing{
+			From: s.format(held.From), To: s.region().Name,
+			Low: held.Low, High: held.High, Asked: held.Asked, Ended: held.Ended,
+		})
+	}
+	return all
+}
+
 func (s *Server) getReceipt(ctx context.Context, in *struct {
 	AddressParam
 	ID string `path:"id"`

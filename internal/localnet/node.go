@@ -44,8 +44,8 @@ type process struct {
 	*os.Process
 	exited chan struct{}
 	exit   error // set before exited is closed
-	// dismissed is set once it has been told to end, even if it already had.
-	dismissed atomic.Bool
+	// toldToEnd is set by Stop and Kill, even if it had already ended.
+	toldToEnd atomic.Bool
 	logStart  int64
 }
 
@@ -61,10 +61,10 @@ func (p *process) running() bool {
 	}
 }
 
-// dismiss reports whether there is still a process to end.
-func (p *process) dismiss() bool {
+// expectEnd reports whether there is still a process to end.
+func (p *process) expectEnd() bool {
 	if p != nil {
-		p.dismissed.Store(true)
+		p.toldToEnd.Store(true)
 	}
 	return p.running()
 }
@@ -152,7 +152,7 @@ func (n *Node) WaitReady(ctx context.Context) error {
 // it to by Stop or Kill.
 func (n *Node) Died() bool {
 	p := n.process.Load()
-	return p != nil && !p.running() && !p.dismissed.Load()
+	return p != nil && !p.running() && !p.toldToEnd.Load()
 }
 
 // LogTail returns the last of the output of the node's latest run.
@@ -173,7 +173,7 @@ func (n *Node) LogTail() string {
 // Stop asks the process to end, and waits. If it has to be killed, that is an error.
 func (n *Node) Stop() error {
 	p := n.process.Load()
-	if !p.dismiss() {
+	if !p.expectEnd() {
 		return nil
 	}
 	p.Signal(syscall.SIGTERM)
@@ -189,7 +189,7 @@ func (n *Node) Stop() error {
 // Kill ends the process without warning, and waits.
 func (n *Node) Kill() error {
 	p := n.process.Load()
-	if !p.dismiss() {
+	if !p.expectEnd() {
 		return nil
 	}
 	if err := p.Kill(); err != nil && !errors.Is(err, os.ErrProcessDone) {

@@ -21,8 +21,8 @@ const (
 	checkpointWeight = 512 // for its three signatures
 )
 
-// A consignment is one screened slice on its way to the log.
-type consignment struct {
+// A queuedSlice has been screened, and is on its way to the log.
+type queuedSlice struct {
 	raw    []byte
 	weight uint64
 	done   chan Imported
@@ -41,7 +41,7 @@ func (n *Node) Import(ctx context.Context, raw []byte) (ledger.Counts, error) {
 	n.counts.screenedOut(duplicates, err)
 	total := ledger.Counts{Duplicates: duplicates}
 	for i := 0; i < len(parts) && err == nil; i++ {
-		imported := n.consign(ctx, parts[i])
+		imported := n.enqueue(ctx, parts[i])
 		total.Add(imported.Counts)
 		err = imported.Err
 	}
@@ -59,17 +59,17 @@ func (n *Node) screenInTurn(ctx context.Context, raw []byte) (parts [][]byte, du
 	}
 }
 
-func (n *Node) consign(ctx context.Context, raw []byte) Imported {
+func (n *Node) enqueue(ctx context.Context, raw []byte) Imported {
 	header, _ := certificate.Peek(raw) // It has been verified.
-	c := consignment{raw, header.Records.Len(), make(chan Imported, 1)}
+	slice := queuedSlice{raw, header.Records.Len(), make(chan Imported, 1)}
 	if header.Checkpoint.Stream.Kind == certificate.Controls {
-		c.weight *= controlWeight
+		slice.weight *= controlWeight
 	}
-	for queue := n.consignments; ; {
+	for queue := n.importing; ; {
 		select {
-		case queue <- c:
+		case queue <- slice:
 			queue = nil
-		case imported := <-c.done:
+		case imported := <-slice.done:
 			return imported
 		case <-ctx.Done():
 			return Imported{Err: ErrUnknown}
@@ -79,24 +79,24 @@ func (n *Node) consign(ctx context.Context, raw []byte) Imported {
 	}
 }
 
-// carry proposes consignments until the node stops. When all the porters are
+// carry proposes queued slices until the node stops. When all the porters are
 // busy, small slices queue, and then share a proposal.
 func (n *Node) carry() {
 	for {
 		select {
-		case first := <-n.consignments:
-			n.deliver(n.loadUp(first))
+		case first := <-n.importing:
+			n.proposeLoad(n.loadUp(first))
 		case <-n.life.Done():
 			return
 		}
 	}
 }
 
-func (n *Node) loadUp(first consignment) []consignment {
-	load := []consignment{first}
+func (n *Node) loadUp(first queuedSlice) []queuedSlice {
+	load := []queuedSlice{first}
 	for weight := first.weight + checkpointWeight; weight < fullLoad; {
 		select {
-		case next := <-n.consignments:
+		case next := <-n.importing:
 			load, weight = append(load, next), weight+next.weight+checkpointWeight
 		default:
 			return load
@@ -105,7 +105,7 @@ func (n *Node) loadUp(first consignment) []consignment {
 	return load
 }
 
-func (n *Node) deliver(load []consignment) {
+func (n *Node) proposeLoad(load []queuedSlice) {
 	raws := make([][]byte, len(load))
 	for i := range load {
 		raws[i] = load[i].raw

@@ -55,8 +55,8 @@ type Node struct {
 	unanswered atomic.Int64 // requests that have been proposed
 	answered   signal       // whenever that falls
 
-	screening    chan struct{}
-	consignments chan consignment
+	screening chan struct{}
+	importing chan queuedSlice
 
 	certified  sync.Map // certificate.Stream to its newest SignedCheckpoint
 	dissenters sync.Map // the charter.NodeIDs whose digests differ from ours
@@ -92,13 +92,13 @@ func open(config Config, heard *charter.Charter) (*Node, error) {
 		return nil, err
 	}
 	n := &Node{
-		config:       config,
-		log:          config.logger(),
-		admission:    newAdmission(),
-		vetting:      vetting{turn: make(chan struct{}, 1)},
-		requests:     make(chan *request, maxOrdersInFlight),
-		screening:    make(chan struct{}, 1),
-		consignments: make(chan consignment),
+		config:    config,
+		log:       config.logger(),
+		admission: newAdmission(),
+		vetting:   vetting{turn: make(chan struct{}, 1)},
+		requests:  make(chan *request, maxOrdersInFlight),
+		screening: make(chan struct{}, 1),
+		importing: make(chan queuedSlice),
 	}
 	n.life, n.end = context.WithCancel(context.Background())
 	n.closing = sync.OnceValue(n.close)
