@@ -62,6 +62,19 @@ Dates in flags are never relative, since `--deliver-by 3d` would make each retry
 - Paused links were a file on each node, so a node that was down at the time reopened them when it came to lead.
   They are now a row in the books. Having the nodes compare files would have been a second, worse, consensus.
 
+## By hand, by a stranger
+
+Someone who had not seen the code replaced a node, added a region, restored one, reconciled a fork and interrupted a
+drive's load, from the runbook alone. No money went astray. What tripped:
+
+- Five disks rolled back under marks that survived. Each node said that it waited for the others, and the runbook did not
+  say that none would come. The way out is `backup salvage` and a whole-region restore.
+- A restore's first step was `init join` with the newest charter, which demanded the certificate again.
+- `amend --restart` without `--fence` drafted, in silence, an amendment that could not lift the fence. The signers are now told.
+- `verify` showed a statement, which is the evidence of most forks, as a hash.
+- An export held by its destination's cap was "waiting for the next link or boat". The source is not told which exports are
+  held, only how many, so the words now claim no more than it knows: "waiting to hear from holm".
+
 ## Under systemd
 
 The runbook was followed in a Debian 12 made by `debootstrap` and booted by `systemd-nspawn --private-network -b`, with one

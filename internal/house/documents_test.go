@@ -1,0 +1,76 @@
+package house
+
+import (
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+var link = regexp.MustCompile(`\[([^\]]*)\]\(([^)#:]+)[^):]*\)`)
+
+func read(t *testing.T, path string) string {
+	t.Helper()
+	text, err := os.ReadFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return string(text)
+}
+
+func TestEachLinkLeadsToAFile(t *testing.T) {
+	pages, _ := filepath.Glob("../../*/*.md")
+	for _, page := range append(pages, "../../README.md") {
+		for _, match := range link.FindAllStringSubmatch(read(t, page), -1) {
+			if _, err := os.Stat(filepath.Join(filepath.Dir(page), match[2])); err != nil {
+				t.Errorf("%s links to %s, which is gone", page, match[2])
+			}
+		}
+	}
+}
+
+func TestTheReadmeNamesTestsThatExist(t *testing.T) {
+	notInNames := regexp.MustCompile(`\W`)
+	for _, match := range link.FindAllStringSubmatch(read(t, "../../README.md"), -1) {
+		words, file := match[1], match[2]
+		declaration := regexp.MustCompile(`(?i)func Test` + notInNames.ReplaceAllString(words, "") + `\(`)
+		if strings.HasSuffix(file, "_test.go") && !declaration.MatchString(read(t, "../../"+file)) {
+			t.Errorf("%s has no test named %q", file, words)
+		}
+	}
+}
+
+func TestTheJournalIndexesEveryEntry(t *testing.T) {
+	index := read(t, "../../journal/README.md")
+	entries, _ := filepath.Glob("../../journal/*.md")
+	for _, entry := range entries {
+		if name := filepath.Base(entry); name != "README.md" && !strings.Contains(index, "("+name+")") {
+			t.Errorf("journal/README.md does not list %s", name)
+		}
+	}
+}
+
+func TestEachPromiseNamesTestsThatExist(t *testing.T) {
+	exists, declared := map[string]bool{}, regexp.MustCompile(`(?m)^func (Test\w+)`)
+	err := filepath.WalkDir("../..", func(path string, entry fs.DirEntry, err error) error {
+		exists[filepath.Base(path)] = true
+		if err != nil || !strings.HasSuffix(path, "_test.go") {
+			return err
+		}
+		source, err := os.ReadFile(path)
+		for _, match := range declared.FindAllStringSubmatch(string(source), -1) {
+			exists[filepath.Base(filepath.Dir(path))+"."+match[1]] = true
+		}
+		return err
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, name := range regexp.MustCompile(`\w+\.(Test\w+|txtar)`).FindAllString(read(t, "../../docs/promises.md"), -1) {
+		if !exists[name] {
+			t.Errorf("docs/promises.md names %s, which is gone", name)
+		}
+	}
+}
