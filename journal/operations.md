@@ -62,10 +62,10 @@ Dates in flags are never relative, since `--deliver-by 3d` would make each retry
 - Paused links were a file on each node, so a node that was down at the time reopened them when it came to lead.
   They are now a row in the books. Having the nodes compare files would have been a second, worse, consensus.
 
-## By hand, by a stranger
+## By hand
 
-Someone who had not seen the code replaced a node, added a region, restored one, reconciled a fork and interrupted a
-drive's load, from the runbook alone. No money went astray. What tripped:
+Replacing a node, adding a region, restoring one, reconciling a fork and interrupting a drive's load were each done by
+hand, typing what the runbook says. No money went astray. What tripped:
 
 - Five disks rolled back under marks that survived. Each node said that it waited for the others, and the runbook did not
   say that none would come. The way out is `backup salvage` and a whole-region restore.
