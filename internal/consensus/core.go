@@ -30,8 +30,8 @@ type Tuning struct {
 	// RoundMs is the least time from the start of a busy round to the start of the
 	// next. The default is 2.
 	RoundMs int64
-	// BulkDelayMs is about how long Bulk proposals may hold up an urgent one.
-	// The default is 6.
+	// BulkDelayMs is how much longer than two rounds a Bulk proposal may take to be
+	// applied before the window shrinks. More trades latency for speed. The default is 1.
 	BulkDelayMs int64
 	// FlushBytes of entries are applied between calls of Machine.Flush, which
 	// bounds the time a restart takes. The default is 32 MiB.
@@ -43,7 +43,7 @@ func (t Tuning) withDefaults() Tuning {
 		BatchBytes:  cmp.Or(t.BatchBytes, 1<<20),
 		QueueBytes:  cmp.Or(t.QueueBytes, 16<<20),
 		Pipeline:    cmp.Or(t.Pipeline, 1),
-		BulkDelayMs: cmp.Or(t.BulkDelayMs, 6),
+		BulkDelayMs: cmp.Or(t.BulkDelayMs, 1),
 		RoundMs:     cmp.Or(t.RoundMs, 2),
 		FlushBytes:  cmp.Or(t.FlushBytes, 32<<20),
 	}
