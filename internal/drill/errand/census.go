@@ -3,6 +3,8 @@ package errand
 import (
 	"context"
 	"errors"
+	"slices"
+	"sync"
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/drill/record"
@@ -17,10 +19,17 @@ func (t *Town) enter(e *errand) {
 // Count is for when all has settled. No errand's money leaves its cast, so each
 // must hold what it began with, however late a drive or a retry came after its end.
 func (t *Town) Count(ctx context.Context) {
-	for _, e := range t.told {
-		e.ctx, e.topic = ctx, record.Supply
-		held, err := e.holdings()
-		e.expect("what its accounts and their purses hold in the end", []any{held, err}, []any{e.funds, nil})
+	const counters = 32
+	var counting sync.WaitGroup
+	defer counting.Wait()
+	for share := range slices.Chunk(t.told, 1+len(t.told)/counters) {
+		counting.Go(func() {
+			for _, e := range share {
+				e.ctx, e.topic = ctx, record.Supply
+				held, err := e.holdings()
+				e.expect("what its accounts and their purses hold in the end", []any{held, err}, []any{e.funds, nil})
+			}
+		})
 	}
 }
 
