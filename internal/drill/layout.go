@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"strconv"
 	"strings"
 	"time"
 
@@ -16,26 +17,29 @@ import (
 type Layout struct {
 	Network    string        `help:"Where the layout goes." required:"" placeholder:"DIR"`
 	Hosts      string        `help:"A line for each region: its name, and its five machines." required:"" placeholder:"FILE"`
+	Shared     bool          `help:"Let a machine run several nodes. Each takes ports ten above the last one's."`
 	Absent     int           `help:"So many more regions that never run. A flood needs 39."`
 	LinkRate   int64         `help:"Each region's cap on its terminal, in bits a second."`
 	RelayAfter time.Duration `help:"How long a region is out of reach before its cargo goes by relay."`
 }
 
-// LayOut makes the keys, the charter, and a home to copy to each machine. Every
-// node takes the usual ports, so that one firewall rule fits them all.
+// LayOut makes the keys, the charter, and a home to copy to each machine. A
+// machine's first node takes the usual ports, so that one firewall rule fits all.
 func LayOut(l Layout) error {
-	regions, err := readHosts(l.Hosts)
+	regions, err := readHosts(l.Hosts, l.Shared)
 	if err != nil {
 		return err
 	}
 	for range l.Absent {
 		regions = append(regions, localnet.RegionPlan{Absent: true})
 	}
+	placed := map[string]int{}
 	network, err := localnet.Create(localnet.Plan{Dir: l.Network, Regions: regions, Tune: func(_ string, _ int, config *home.Config) {
 		config.LinkBitsPerSecond, config.RelayAfterSeconds = l.LinkRate, int64(l.RelayAfter.Seconds())
 		if present := config.Listen != (home.Addresses{}); present {
 			host, _, _ := net.SplitHostPort(config.Public.API)
-			config.Public, config.Listen = usualPorts(host), usualPorts("")
+			config.Public, config.Listen = ports(host, placed[host]), ports("", placed[host])
+			placed[host]++
 		}
 	}})
 	if err != nil {
@@ -44,11 +48,13 @@ func LayOut(l Layout) error {
 	return network.Close()
 }
 
-func usualPorts(host string) home.Addresses {
-	return home.Addresses{API: net.JoinHostPort(host, "7400"), Peer: net.JoinHostPort(host, "7401"), Link: net.JoinHostPort(host, "7402")}
+// ports returns the addresses of a node that follows so many others on its machine.
+func ports(host string, others int) home.Addresses {
+	at := func(usual int) string { return net.JoinHostPort(host, strconv.Itoa(usual+10*others)) }
+	return home.Addresses{API: at(7400), Peer: at(7401), Link: at(7402)}
 }
 
-func readHosts(path string) (regions []localnet.RegionPlan, err error) {
+func readHosts(path string, shared bool) (regions []localnet.RegionPlan, err error) {
 	text, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
@@ -60,8 +66,8 @@ func readHosts(path string) (regions []localnet.RegionPlan, err error) {
 			continue
 		}
 		for _, host := range words[1:] {
-			if taken[host] {
-				return nil, fmt.Errorf("%s names %s twice, and each node needs a machine of its own", path, host)
+			if taken[host] && !shared {
+				return nil, fmt.Errorf("%s names %s twice, and without --shared each node needs a machine of its own", path, host)
 			}
 			taken[host] = true
 		}

@@ -2,6 +2,7 @@ package drill
 
 import (
 	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -50,5 +51,21 @@ func TestALayoutGivesEachNodeItsOwnMachine(t *testing.T) {
 	}
 	if link := network.Charter.Regions[1].Nodes[2].Link; link != "h:7402" || !network.Regions[2].Absent {
 		t.Errorf("holm's third node takes links at %s, and the third region is %+v", link, network.Regions[2])
+	}
+}
+
+func TestNodesThatShareAMachineTakePortsOfTheirOwn(t *testing.T) {
+	l := Layout{Network: t.TempDir(), Hosts: filepath.Join(t.TempDir(), "hosts"), Shared: true}
+	if err := errors.Join(os.WriteFile(l.Hosts, []byte("skerry a b a c a\n"), 0o644), LayOut(l)); err != nil {
+		t.Fatal(err)
+	}
+	network, err := localnet.Open(l.Network)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for i, want := range []string{"a:7402", "b:7402", "a:7412", "c:7402", "a:7422"} {
+		if link := network.Charter.Regions[0].Nodes[i].Link; link != want {
+			t.Errorf("node %d takes links at %s, not %s", i+1, link, want)
+		}
 	}
 }
