@@ -152,3 +152,8 @@ acknowledged and 65 sound drives. Timing is not replayed, so the regression test
 
 **Added to the storm at this check:** each story's accounts and purses are summed once all has settled, no node may then raise an alarm, and
 the product's own audits must pass. All three failed when faults were planted for them.
+
+**`make fuzz` failed twice with no finding**, on a busy machine: "context deadline exceeded", as each fuzzer's 20 s ended, with no input.
+Go's coordinator compares its deadline with a context that may not have been cancelled yet ([issue 75804](https://go.dev/issue/75804)). A real error replaces that one.
+The script now passes that bare message alone, and the times and targets are the same. This change and the storm's above are by their checker, and so
+want a second reader.
