@@ -1,7 +1,7 @@
 # What broke on separate machines
 
 The figures and the set-up are in [docs/scale.md](../docs/scale.md). Two faults of the product showed only here and
-were fixed. Two weaknesses remain, and the test had faults of its own.
+were fixed. The largest region's p99 is still missed, and the test had faults of its own.
 
 ## A returning node unseated its leader
 
@@ -49,6 +49,35 @@ work off the queue. There was no time for a third run, and repeating it until th
 Three machines vanished, unplanned, before their regions had been read back. Their regions went on answering, but the drill waits out a timeout for
 each read that it aims at a silent node, and crawled until we made those addresses unreachable. It now passes over a node that has answered
 nothing for five seconds, until that node is ready again.
+
+## The third run missed, and shows where
+
+By 84a149b a node spent less on each round, and a lagging follower sent its clients elsewhere. We expected that to be enough. It
+was not: the largest region's p99 was 1.6 s, with its load on time. We had asked for 242 machines and were refused, so thirty small
+regions ran on one machine each. The largest had five as before, with the same peers, load and timetable, and we took them as they came.
+
+Replacing the frozen leader now cost it two bad seconds, where it had cost twelve. Three things remain. **None is cured**, since there
+was no time to try a cure on the machines.
+
+**Settling is dear, and the pacing does not know it.** After the heal every second was bad, the five machines were full, and the log
+went from some 110 entries a second to between 16 and 50. We profiled 15 s then, and 15 s of the split. Apply went from 0.12 of a core to 0.25, and
+settling exports made up nearly all of the difference, at roughly 30 µs each. Four fifths of that are Pebble's point reads in `closeExport`:
+the store reads each row that it overwrites or deletes, to take it out of the digest. A flood, for which imports were tuned, settles
+next to nothing. And `node/imports.go` weighs a control record as 16 imports, though one outcome may settle thousands of exports, so payments can wait
+behind an entry far longer than the window means them to. Two cures suggest themselves: weigh an outcome by the exports that it settles, and hand the store
+the old row, which the ledger already has.
+
+**A queue feeds itself.** With thousands of orders waiting, clients dial more connections and crowd the shared ones. Handshakes and HTTP/2's
+scheduler took 11% of the nodes' time after the heal, and next to none before.
+
+**A returning node unseated its leader again**, once in 80 returns. It had missed 18 s of 10,000 a second. The followers chose another
+leader 0.6 s after it found the old one, who heard of it 0.3 s later still, and the region needed eight seconds to recover. A window had just opened, and
+there was a queue already. We take it that sending the backlog starved the leader's machine, but have no profile of that moment. No other region had an election that we did not cause.
+
+The cut was made by each machine's own firewall, on its own clock, within 0.1 s of second 30. The links' counters show no byte received
+from then until the first window. The largest region's series comes from checking its part alone, which breaks promises for want of the other 39 parts; the verdict is that on all forty.
+
+A rehearsal lost three nodes to its power cuts for good, since we had copied their homes without syncing them.
 
 ## A flood that crawled
 
