@@ -1,17 +1,58 @@
 # The final check
 
-Made by someone who wrote none of the code, from [the list of promises](../docs/promises.md). The product is that of b192fb3;
-2b283cf changed only the drill. Storms and soak ran on virtual machines of 8 cores, one storm to a machine.
+Made by someone who wrote none of the product but one line, from [the list of promises](../docs/promises.md), which was drawn up afresh
+for it. The commit is e9d7705. The planted bugs ran at 84a149b, which has the same Go code. All else ran on virtual machines of 8 cores,
+one storm to a machine.
 
-| Command | Commit | Result |
-|---|---|---|
-| `drill storm --json`, twenty fresh seeds | 2b283cf | **All twenty kept every promise**, and none was left untried. 6,033,824 payments acknowledged through 3,160 faults |
-| `sim --first N --seeds 2600`, forty ranges from 9530614020000000, a million apart | b192fb3 | **103,952 passed and 6 failed.** All six are [one stall](#the-stall). None gave a wrong answer or lost money |
-| `make mutants` | ad1049f | All 35 planted bugs were caught. Not repeated after the last fixes |
+| Command | Result |
+|---|---|
+| `drill storm --json`, 52 fresh seeds | **All 52 kept every promise**, and none was left untried. 15,843,990 payments acknowledged |
+| `sim --first N --seeds 2400 --for 8m`, 46 ranges from 8208598778000000, a million apart | **110,400 passed and none failed** |
+| `go test ./internal/consensus -run 'Random\|ThreeSound\|AnyStep' -first 8208598750000000 -seeds 3000` | Passed |
+| `go test ./internal/ledger -run Interleaving -v -long-search` | Passed. The largest case has **15,441,000 states** and 602,744,215 transitions; the others 549,422, 1,378 and 929 states |
+| `make mutants` | All 39 planted bugs were caught, each by every test that it names: 61 hunts |
+| `make fuzz EACH=10s WORKERS=8` | 22 fuzzers, 8.6 million inputs, no finding. That is brief: the three slowest tried only 539, 2,227 and 7,030 |
 
 The other drills were not run here: [performance.md](../docs/performance.md) has theirs.
 
-## The stall
+## What failed, or was found
+
+No storm and no seed failed, so neither was repeated.
+
+| What | Then |
+|---|---|
+| Reading: a dismissed node that had only been cut off stayed dismissed once it was heard again | Fixed before the runs above; it is that one line. See [bugs.md](bugs.md) |
+| Reading: two fault tests had been relaxed | Made strict again before the runs. See [changed-tests.md](changed-tests.md) |
+| The first `make fuzz`, at 84a149b on a busy machine, failed for two fuzzers with no input | A known race in Go's own coordinator. The script was changed: see [changed-tests.md](changed-tests.md) |
+
+Learning commits from peers, dismissal, the halts on a rollback, generations, slices verified ahead and the rests between rounds were
+read for anything that could lose money or give a wrong answer. Nothing else was found in what was committed.
+
+## The storms
+
+Together they had 4,640 faults of nodes and disks, 431 replacements, 413 rotations, 623 cuts between regions, 1,000 caps and 3,265 mishaps
+to drives. Of the exports, 3,964,166 were imported and 347,923 refunded.
+
+None was starved: the drill used at most 1.8 cores and the nodes 5.2. It left 549 payments unsent, at most 183 in one storm, and every
+payment that it sent was answered. The longest gap in each storm was between 4.7 and 5.5 s, which is about the length of the outages that it
+makes on purpose. These runs say nothing about latency. Their seeds:
+
+    625231270613 475733675205 180597136796 806490477716 488590513559 457683104888 558851573492 60506238134
+    176817917250 747139997872 673797957446 566300316066 158679455211 330051196090 293907772208 639472192353
+    829284187247 893443374466 887730393513 475725287328 613568195309 670271612337 402314092389 544349529542
+    662329775236 724713090300 477863316982 93879990543 859425943822 679146683582 531007143187 845976690536
+    778676218173 708934458368 313910912524 723155984705 895733992466 747885128599 654539215054 86259695813
+    661738111770 140670817862 522256532180 497057680333 113925994069 417730389581 772412117722 70882896558
+    384346375375 432361287867 346295940667 712510555790
+
+## The soak
+
+Its seeds restored 27,537 regions from backups, reconciled 11,038 rollbacks, replaced 81,492 nodes, and swapped 396,268 disks for old or
+empty ones. An operator vouched for a disk 55,697 times.
+
+## The check before this one
+
+At b192fb3 twenty storms kept every promise. Of 103,958 seeds, six failed, all in one stall.
 
 With two disks empty or old during a node's replacement, a region can be left with three sound voters and no leader. One of them knows that
 the last step of the change is committed. Another does not, so it still wants a majority of the old five; and in the two cases where
@@ -22,10 +63,7 @@ Vouching does not help. It has since been [cured](disk-recovery.md#losing-disks-
 
 The others are 9530614020001535, 9530614021001173, 9530614021001553, 9530614037000907 and 9530614052000401.
 
-## What failed on the way
-
-The check was started four times. Each fix to the product has its test in [bugs.md](bugs.md), and each change to a fault test its
-reasons in [changed-tests.md](changed-tests.md).
+That check was started four times:
 
 | Run | Failures | Cause |
 |---|---|---|
@@ -43,32 +81,3 @@ reasons in [changed-tests.md](changed-tests.md).
 
 A fix can change the story that a seed tells, so an old seed's passing proves little, and the regression tests are the evidence.
 Of those eleven, nine pass at b192fb3. Seeds 8420593004000237 and 8420593055001470 end in the open stall.
-
-## The twenty storms
-
-Eight cores carried them: the drill used at most 1.8 and the nodes 5. The load's lateness is over three seconds at p99. We put that down
-to payments queueing behind a region's thousand callers in the outages of about five seconds that the storm makes on purpose. These
-runs say nothing about latency.
-
-| Seed | Promises | Acknowledged | Unanswered | Faults | Longest gap, ms | Load lag p99, ms |
-|---|---|---|---|---|---|---|
-| 993174472502 | kept | 308948 | 7 | 162 | 5225 | 3466 |
-| 121881952424 | kept | 300171 | 0 | 158 | 4930 | 3407 |
-| 512015781529 | kept | 295593 | 28 | 154 | 5230 | 3388 |
-| 752818400176 | kept | 301094 | 215 | 142 | 5166 | 3604 |
-| 317862427392 | kept | 295686 | 0 | 142 | 5133 | 3370 |
-| 593863334702 | kept | 300305 | 0 | 166 | 5023 | 3307 |
-| 634110822281 | kept | 301081 | 0 | 167 | 5173 | 3427 |
-| 170974011411 | kept | 296255 | 0 | 164 | 4969 | 3233 |
-| 281472500991 | kept | 307522 | 4 | 161 | 5188 | 3296 |
-| 770955774891 | kept | 307177 | 0 | 158 | 5256 | 3574 |
-| 314628889900 | kept | 297818 | 0 | 147 | 5304 | 3561 |
-| 976463066276 | kept | 308918 | 0 | 151 | 5187 | 3515 |
-| 120658883881 | kept | 302866 | 0 | 146 | 5137 | 3780 |
-| 570147791734 | kept | 299398 | 31 | 149 | 5038 | 3484 |
-| 480657777681 | kept | 293794 | 0 | 160 | 5042 | 3329 |
-| 552566666112 | kept | 308196 | 0 | 153 | 4867 | 3210 |
-| 924129484606 | kept | 318466 | 0 | 170 | 5067 | 3445 |
-| 290140228934 | kept | 292705 | 0 | 159 | 5113 | 3410 |
-| 568692621635 | kept | 295634 | 0 | 170 | 5081 | 3572 |
-| 423407870787 | kept | 302197 | 0 | 181 | 4976 | 3244 |
