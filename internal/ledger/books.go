@@ -30,6 +30,9 @@ type Books interface {
 	Reader
 	Put(t Table, key, value []byte)
 	Delete(t Table, key []byte)
+	// Replace is Put, or Delete if value is nil, for a row known to hold exactly
+	// the bytes of old. Those two must read a row to take it out of the digest.
+	Replace(t Table, key, old, value []byte)
 	// Expect is a hint that these orders come next.
 	Expect(orders []*order.Signed)
 	// PutReceipt keeps an order, its signatures and its answer for ever.

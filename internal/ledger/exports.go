@@ -93,7 +93,7 @@ func (l *Ledger) lock(to *peer, e Export) uint64 {
 	e.Destination, e.Made, e.Record.Made = to.Region, l.now, l.now
 	e.Index = l.extend(to, certificate.Exports, e.Record.AppendLeaf(make([]byte, 0, 32)))
 	l.saveExport(&e)
-	l.put(pendingTable, e.pendingKey(), &pending{e.Destination, e.Index, e.Record.Amount})
+	l.put(pendingTable, e.pendingKey(), e.pending())
 	if to.PendingCount == 0 {
 		to.OldestPending = e.Made
 	}
@@ -111,9 +111,9 @@ func (e *Export) posting(kind PostingKind, amount charter.Amount) Posting {
 	}
 }
 
-func (l *Ledger) saveExport(e *Export) {
-	l.put(recordTable, streamKey(e.Destination, certificate.Exports, e.Index), e)
-}
+func (l *Ledger) saveExport(e *Export) { l.put(recordTable, e.key(), e) }
+
+func (e *Export) key() []byte { return streamKey(e.Destination, certificate.Exports, e.Index) }
 
 // cancel only asks. Even if the certificate seems never to have left, a copy
 // may be on a boat, so nothing comes back without the destination's refusal.
@@ -151,6 +151,8 @@ func (p *pending) code(c *coder) {
 	number(c, &p.index)
 	number(c, &p.amount)
 }
+
+func (e *Export) pending() *pending { return &pending{e.Destination, e.Index, e.Record.Amount} }
 
 func (e *Export) pendingKey() []byte {
 	return key(uint64(e.Record.Payer), uint64(e.Destination), e.Index)

@@ -60,12 +60,13 @@ func (l *Ledger) judged(by *peer, outcome certificate.Outcome) (exports []Export
 
 // closeExport ends a pending export one way or the other, in a single step.
 func (l *Ledger) closeExport(to *peer, e *Export, verdict certificate.Verdict, outcome uint64) {
+	open := encoded(e)
 	e.State, e.Settled, e.Reason, e.Outcome = Delivered, l.now, verdict, outcome
 	if verdict.Refused() {
 		e.State = Refunded
 	}
-	l.saveExport(e)
-	l.books.Delete(pendingTable, e.pendingKey())
+	l.books.Replace(recordTable, e.key(), open, encoded(e))
+	l.books.Replace(pendingTable, e.pendingKey(), encoded(e.pending()), nil)
 	to.PendingCount--
 	to.PendingValue -= e.Record.Amount
 	if verdict.Refused() {

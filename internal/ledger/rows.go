@@ -109,10 +109,12 @@ func decode(t Table, value []byte, into row) {
 	}
 }
 
-func (l *Ledger) put(t Table, key []byte, r row) {
+func (l *Ledger) put(t Table, key []byte, r row) { l.books.Put(t, key, encoded(r)) }
+
+func encoded(r row) []byte {
 	c := coder{out: make([]byte, 0, 128)}
 	r.code(&c)
-	l.books.Put(t, key, c.out)
+	return c.out
 }
 
 func (v View) get(t Table, key []byte, into row) bool {

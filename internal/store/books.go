@@ -131,6 +131,16 @@ func (b *books) Delete(table ledger.Table, key []byte) {
 	must(b.batch.Delete(key, nil))
 }
 
+func (b *books) Replace(table ledger.Table, key, old, value []byte) {
+	key = tableKey(table, key)
+	b.discount(key, old)
+	if value == nil {
+		must(b.batch.Delete(key, nil))
+		return
+	}
+	b.insert(key, value)
+}
+
 func (b *books) Archive(number uint64, slice []byte) {
 	b.insert(numberKey(archiveSpace, number), slice)
 }

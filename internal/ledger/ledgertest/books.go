@@ -90,6 +90,17 @@ func (b *Books) Delete(t ledger.Table, key []byte) {
 	}
 }
 
+func (b *Books) Replace(t ledger.Table, key, old, value []byte) {
+	if at, found := b.seek(rowKey(t, key)); !found || b.rows[at].value != string(old) {
+		panic("ledgertest: a row is not what it was known to be")
+	}
+	if value == nil {
+		b.Delete(t, key)
+		return
+	}
+	b.Put(t, key, value)
+}
+
 func (b *Books) Receipt(account charter.AccountID, id order.ID) (ledger.Receipt, *order.Signed, bool) {
 	at, found := b.receipts[orderName{account, id}]
 	if !found {
