@@ -169,22 +169,31 @@ func (v View) Weigh(s *certificate.Slice) (weight Weight, fresh []certificate.In
 	return New, fresh, nil
 }
 
-// A control record's work is counted in exports settled. One outcome may settle
-// thousands, so a full slice of them would otherwise settle millions at once.
+// One outcome may settle thousands of exports, so a full slice of them would
+// settle millions at once if it were not taken in bites.
 const (
 	workPerRecord = 4
 	workPerBite   = 1024
 )
 
-func appendBites(bites []certificate.Interval, s *certificate.Slice, run certificate.Interval) []certificate.Interval {
-	var work uint64
-	for at := run.First; at < run.End; at++ {
+// ControlWork estimates the work in a run of control records, in exports settled.
+func ControlWork(s *certificate.Slice, run certificate.Interval) (work uint64) {
+	first := s.Records().First
+	for _, record := range s.Controls()[run.First-first : run.End-first] {
 		work += workPerRecord
-		if outcome, ok := s.Controls()[at-s.Records().First].(certificate.Outcome); ok {
+		if outcome, ok := record.(certificate.Outcome); ok {
 			for _, decided := range outcome.Runs {
 				work += decided.Count
 			}
 		}
+	}
+	return work
+}
+
+func appendBites(bites []certificate.Interval, s *certificate.Slice, run certificate.Interval) []certificate.Interval {
+	var work uint64
+	for at := run.First; at < run.End; at++ {
+		work += ControlWork(s, certificate.Interval{First: at, End: at + 1})
 		if work >= workPerBite || at+1 == run.End {
 			bites = append(bites, certificate.Interval{First: run.First, End: at + 1})
 			run.First, work = at+1, 0

@@ -14,18 +14,17 @@ import (
 const porters = 8
 
 // A proposal of slices should take about as long to apply as one full slice of
-// exports, which is the unit here.
+// exports. One import is the unit here.
 const (
 	fullLoad         = certificate.MaxRecords
-	controlWeight    = 16
+	settleWeight     = 4
 	checkpointWeight = 512 // for its three signatures
 )
 
 // A queuedSlice has been screened, and is on its way to the log.
 type queuedSlice struct {
-	raw    []byte
-	weight uint64
-	done   chan Imported
+	Part
+	done chan Imported
 }
 
 // Import takes in one slice, or certificate, and returns when it is applied. It
@@ -49,7 +48,7 @@ func (n *Node) Import(ctx context.Context, raw []byte) (ledger.Counts, error) {
 }
 
 // screenInTurn keeps screening to one core, however much cargo comes.
-func (n *Node) screenInTurn(ctx context.Context, raw []byte) (parts [][]byte, duplicates int, err error) {
+func (n *Node) screenInTurn(ctx context.Context, raw []byte) (parts []Part, duplicates int, err error) {
 	select {
 	case n.screening <- struct{}{}:
 		defer func() { <-n.screening }()
@@ -59,12 +58,8 @@ func (n *Node) screenInTurn(ctx context.Context, raw []byte) (parts [][]byte, du
 	}
 }
 
-func (n *Node) enqueue(ctx context.Context, raw []byte) Imported {
-	header, _ := certificate.Peek(raw) // It has been verified.
-	slice := queuedSlice{raw, header.Records.Len(), make(chan Imported, 1)}
-	if header.Checkpoint.Stream.Kind == certificate.Controls {
-		slice.weight *= controlWeight
-	}
+func (n *Node) enqueue(ctx context.Context, part Part) Imported {
+	slice := queuedSlice{part, make(chan Imported, 1)}
 	for queue := n.importing; ; {
 		select {
 		case queue <- slice:
@@ -108,7 +103,7 @@ func (n *Node) loadUp(first queuedSlice) []queuedSlice {
 func (n *Node) proposeLoad(load []queuedSlice) {
 	raws := make([][]byte, len(load))
 	for i := range load {
-		raws[i] = load[i].raw
+		raws[i] = load[i].Raw
 	}
 	result, err := n.runner.Propose(n.life, ProposeSlices(raws...), consensus.Bulk)
 	for i := range load {

@@ -12,10 +12,16 @@ import (
 // skipped. Sending the same bytes again will not help, until the charter changes.
 var ErrBadCargo = errors.New("bad cargo")
 
+// A Part is some of a screened slice, to be proposed whole.
+type Part struct {
+	Raw    []byte
+	weight uint64
+}
+
 // Screen spares the log a slice that is forged, and the parts of one that are
 // known. It returns the parts to propose, and how many records it left out.
 // Only apply decides: whatever Screen lets through is checked again there.
-func (r *Replica) Screen(raw []byte) (parts [][]byte, duplicates int, err error) {
+func (r *Replica) Screen(raw []byte) (parts []Part, duplicates int, err error) {
 	slice := spareSlices.Get().(*certificate.Slice)
 	defer spareSlices.Put(slice)
 	if err := r.verifier.Slice(r.Charter(), raw, slice); err != nil {
@@ -38,15 +44,23 @@ func (r *Replica) Screen(raw []byte) (parts [][]byte, duplicates int, err error)
 	}
 	duplicates = int(slice.Records().Len())
 	for _, run := range fresh {
-		part := raw
+		part := Part{raw, weigh(slice, run)}
 		if run != slice.Records() {
-			if part, err = slice.Cut(run); err != nil {
+			if part.Raw, err = slice.Cut(run); err != nil {
 				return nil, 0, err
 			}
 		}
 		parts, duplicates = append(parts, part), duplicates-int(run.Len())
 	}
 	return parts, duplicates, nil
+}
+
+// weigh estimates the work of applying a run of a slice's records, in imports.
+func weigh(slice *certificate.Slice, run certificate.Interval) uint64 {
+	if slice.Stream().Kind == certificate.Controls {
+		return settleWeight * ledger.ControlWork(slice, run)
+	}
+	return run.Len()
 }
 
 // skipped explains why the ledger took nothing from a piece of cargo.

@@ -207,7 +207,7 @@ func (m *member) screen(b *boot, piece cargo.Piece) (proposals [][]byte) {
 		m.note("slice of an earlier epoch taken in")
 	}
 	for _, part := range parts {
-		proposals = append(proposals, node.ProposeSlices(part))
+		proposals = append(proposals, node.ProposeSlices(part.Raw))
 	}
 	return proposals
 }
