@@ -42,11 +42,41 @@ pays that at each of its hops. At four tenths of full size:
 Past 12 ms the flood went no faster and payments suffered; [the steering](pacing.md) has changed since. At 50,000 payments a second the extra threads cost nothing
 that showed: p99 110 ms against 198.
 
+## A second round
+
+At b3fa14a a node spent half of its time in apply, where a payment waits for all of it, and a seventh in Pebble's flushes and compactions.
+
+| Bottleneck | Change |
+|---|---|
+| Every replica hashed each slice on the goroutine that applies: three tenths of apply | A slice is verified as soon as it is in the log, beside its sync and the slices before it (`consensus/foresight.go`). One rejected then is tried again in its turn, so the verdict cannot depend on when a replica looked |
+| Pebble rewrote all 14 MB of accounts five times in a flood, at 0.4 s each. Its log of compactions showed why: each flush had one file that ran from the summary to the streams, across them | Tables that change for different reasons get files of their own |
+| Each slice opened four of Pebble's iterators, at some 70 µs each | What is new comes from the intervals in memory, and early cancels are read once |
+| A posting was copied three times, and each copy waited on the writes before it | An import's is filled in where it lies |
+| A run of several slices kept new payments from even looking at their accounts | A run ends before every slice, which is also less code |
+
+Drain in seconds / worst window in milliseconds, full size, two floods at a time. The host withheld much time in some rounds, so only the two lines of a
+pair can be compared, and each kept to its own half of the cores:
+
+| | | | |
+|---|---|---|---|
+| Before (1a7ecac) | 59 / 66 | 46 / 30 | 36 / 29 |
+| Fewer scans, copies and rewrites | 54 / 46 | 43 / 30 | 32 / 24 |
+| | | | |
+| And verified ahead | 39 / 33 | 31 / 27 | 48 / 30 |
+| And a run for each slice | 37 / 30 | 30 / 25 | 46 / 32 |
+
+Verifying ahead was not measured against its absence in one pair. With all of it, [cheaper rounds](peak.md) and the new [pacing](pacing.md), three
+alternating pairs gave 56, 43 and 36 s at b3fa14a against 38, 29 and 26, at much the same p99. Part of that gain was then spent on the p99.
+
 ## What failed, and wrong guesses
 
-- I expected to move verification off the apply goroutine, to overlap the fsync. Once hashing was cheap it was a fifth
-  of apply, not worth a second path through the code. It is the next thing to try.
-- Ending a run of apply after every slice, so that readers wait less for the lock: 21.9 ms against 19.6. Dropped.
+- In the first round I judged verifying ahead not worth a second path through the code, and dropped ending a run after every slice
+  (21.9 ms against 19.6, one run each). The second round took up both.
+- Varints written without branches. The profile blamed mispredictions, but a posting's eight took 50–58 ns against the standard library's 44–48.
+- Reading payees ahead 64 at a time, to keep them in the nearest cache: no better than a whole slice's.
+- Giving verification, screening and Pebble's work threads of low priority, one run each on a busy machine, against 28 / 23 and 28 / 30 without.
+  At the kernel's idle priority the median fell by a third, but the result was 46 / 168, we suppose because a payment ends up waiting for a slice that
+  nobody has time to verify. Nice 6 gave 29 / 25, and only longer turns 33 / 23. None of the three was committed.
 - Two or three rounds in flight instead of one: no difference beyond the noise, and more writes.
 - I took the slow first two fifths of the drive for a fault. They hold the cancels, and run beside the second drive, so
   they bring most of the new records.

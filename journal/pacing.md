@@ -64,7 +64,7 @@ The window grows while a slice, from its append until a majority has applied it,
 Otherwise it shrinks fast. It stays between two and eight.
 
 A majority is quicker than the slowest node, so the old allowance of 12 ms opened the window wider: on one healthy machine the
-worst window went from 21 ms to 32. It is now 6, after this trial of eight runs each with no node slowed:
+worst window went from 21 ms to 32. It became 6, and [then 1](#the-allowance-again), after this trial of eight runs each with no node slowed:
 
 | | Median | Worst of each |
 |---|---|---|
@@ -102,6 +102,23 @@ We kept the adaptive window. Where rounds are slow it drains in two thirds of th
 processors are the limit it stays narrow, and these runs cannot tell it from a fixed two.
 
 On one machine, busy with other work, at a quarter size, one run each: the old pacing gave 10 / 27 and the new 6 / 22.
+
+### The allowance again
+
+On a machine with quick rounds, allowing for the usual round turned out to feed on itself: a wider window makes rounds slower, which
+allows a wider window. Drain improved and the p99 grew worse than before any of this. At full size, two floods at a time on one 32-core
+machine whose host was busy in the first round and quiet in the last:
+
+| Allowance | Three runs |
+|---|---|
+| b3fa14a: the slowest node, the quickest round, 12 ms | 56 / 31, 43 / 28, 36 / 31 |
+| 6 ms | 29 / 34, 29 / 34, 24 / 33 |
+| 3 ms | 38 / 33, 29 / 31, 26 / 28 |
+| −1 ms | 35 / 28, 34 / 25, 30 / 20 |
+
+Neither number may be bought with the other, so it is now 1 ms (d4dc010), which alone on a quiet machine gave 25 / 21, 23 / 21 and 25 / 20. The
+window then opens only where a round is much slower than apply, as on a slow disk. The runs above on slow disks and slow networks, and those on
+five machines in docs/scale.md, all had an allowance of 6 and **were not repeated with 1**; the gain with 3 ms of delay may have shrunk.
 
 ## What is left
 
