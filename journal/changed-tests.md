@@ -158,3 +158,23 @@ the product's own audits must pass. All three failed when faults were planted fo
 Go's coordinator compares its deadline with a context that may not have been cancelled yet ([issue 75804](https://go.dev/issue/75804)). A real error replaces that one.
 The script now passes that bare message alone, and the times and targets are the same. This change and the storm's above are by their checker, and so
 want a second reader.
+
+## The checker's own changes, checked
+
+By someone who wrote none of them, from the differences. One was a relaxation, and is mended.
+
+| Change | Was the test wrong? | As strict? |
+|---|---|---|
+| Storm: an outage only if the leaver is dead; `moved_in` is no import (6fee6c2) | They were too lax | Stricter. Each only takes an excuse away, and no draw, limit or load changed |
+| Storm: the stories' sums, the alarms and the audits (6fee6c2) | New checks | Stricter. They come after the read-back and take nothing out. One is looser than it looks: see below |
+| Storm: the stories are counted side by side (5a41e67) | It was slow | Yes. Every story is still counted once, against the same sum and within the same time, and a read that fails is still a breach |
+| `make fuzz` passes Go's bare "context deadline exceeded" (e9d7705) | Yes. The race is there in Go 1.26.8 | **No; mended.** See below |
+
+**The fuzzers.** A real error does not always replace Go's. If time ends while a failing input is being minimized, and the race strikes,
+Go saves the input but reports only the deadline. With the race forced by an overlay on `internal/fuzz`, and a fuzzer made to fail, the script
+passed. It now also looks for Go's line about minimizing a failing input: that fuzzer fails, and a sound one passes. The mending is one
+pattern, which matches all that the old one did, and nobody else has read it.
+
+**The audit** is run up to four times while it gives no verdict, because a node may find its planted damage as it makes the backup. A backup
+whose rows do not add up to its digest gives no verdict either. So the storm fails if every attempt meets such a backup, but could forgive one
+replica's, and a storm that passes does not say how many attempts it took.
