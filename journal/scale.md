@@ -56,16 +56,14 @@ By 84a149b a node spent less on each round, and a lagging follower sent its clie
 was not: the largest region's p99 was 1.6 s, with its load on time. We had asked for 242 machines and were refused, so thirty small
 regions ran on one machine each. The largest had five as before, with the same peers, load and timetable, and we took them as they came.
 
-Replacing the frozen leader now cost it two bad seconds, where it had cost twelve. Three things remain. **None is cured**, since there
-was no time to try a cure on the machines.
+Replacing the frozen leader now cost it two bad seconds, where it had cost twelve. Three things remained.
 
-**Settling is dear, and the pacing does not know it.** After the heal every second was bad, the five machines were full, and the log
+**Settling was dear, and the pacing did not know it.** After the heal every second was bad, the five machines were full, and the log
 went from some 110 entries a second to between 16 and 50. We profiled 15 s then, and 15 s of the split. Apply went from 0.12 of a core to 0.25, and
-settling exports made up nearly all of the difference, at roughly 30 µs each. Four fifths of that are Pebble's point reads in `closeExport`:
-the store reads each row that it overwrites or deletes, to take it out of the digest. A flood, for which imports were tuned, settles
-next to nothing. And `node/imports.go` weighs a control record as 16 imports, though one outcome may settle thousands of exports, so payments can wait
-behind an entry far longer than the window means them to. Two cures suggest themselves: weigh an outcome by the exports that it settles, and hand the store
-the old row, which the ledger already has.
+settling exports made up nearly all of the difference, at roughly 30 µs each. Four fifths of that were Pebble's point reads in `closeExport`:
+the store read each row that it overwrote or deleted, to take it out of the digest. A flood, for which imports were tuned, settles
+next to nothing. And though the ledger cuts outcomes into bites of about a thousand exports, the node weighed a control record as 16 imports
+whatever it settled, and so packed up to eight bites into one entry for payments to wait behind.
 
 **A queue feeds itself.** With thousands of orders waiting, clients dial more connections and crowd the shared ones. Handshakes and HTTP/2's
 scheduler took 11% of the nodes' time after the heal, and next to none before.
@@ -78,6 +76,21 @@ The cut was made by each machine's own firewall, on its own clock, within 0.1 s 
 from then until the first window. The largest region's series comes from checking its part alone, which breaks promises for want of the other 39 parts; the verdict is that on all forty.
 
 A rehearsal lost three nodes to its power cuts for good, since we had copied their homes without syncing them.
+
+## The fourth run: settling is cured, and catching up is not
+
+The ledger now hands the store the old rows, which it already has (5f14720), and an outcome is weighed by what it settles (0685cd0).
+The price of the first is that an export's row must encode again to the bytes that were stored; the tests' books panic if it does not.
+On one busy machine neither change showed in `limbo`, and `BenchmarkCrossing`, whose rows are all in memory, went only from 19 and 22 µs to 14 and 17.
+
+On 200 machines, in the same 15 s after the heal, an export cost roughly 6 µs in place of 30. The largest region settled its 185,000 in 12 s
+where it had needed over 40, and had one bad second after the heal in place of forty, and none from a boat or a window. Handshakes stayed under
+1%. These were other machines, a little kinder: during the split a node used 0.70 of a core where it had used 0.76. We did not try the two changes apart.
+
+**Its p99 was 455 ms, which is still a miss.** One payment in a hundred is 3.6 s of the run. Losing two leaders spends about a third of that, and
+two nodes that caught up spent the rest and more: the first held payments for up to 1.8 s. A leader sends a backlog as fast as it is taken, and this
+one has a quarter of a core to spare. In the second largest region a returning node again unseated the leader, once in 80 returns, for a gap of 0.7 s.
+The next thing to try is to pace a backlog at a small multiple of the live rate. That leaves the region a node short for longer, and was not built.
 
 ## A flood that crawled
 
