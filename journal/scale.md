@@ -87,8 +87,8 @@ On 200 machines, in the same 15 s after the heal, an export cost roughly 6 µs i
 where it had needed over 40, and had one bad second after the heal in place of forty, and none from a boat or a window. Handshakes stayed under
 1%. These were other machines, a little kinder: during the split a node used 0.70 of a core where it had used 0.76. We did not try the two changes apart.
 
-**Its p99 was 455 ms, which is still a miss.** One payment in a hundred is 3.6 s of the run. Losing two leaders spends about a third of that, and
-two nodes that caught up spent the rest and more: the first held payments for up to 1.8 s. A leader sends a backlog as fast as it is taken, and this
+**Its p99 was 455 ms, which is still a miss.** One payment in a hundred is 3.6 s of the run. Judging by each second's figures, losing two leaders spent about 2 s, and
+two nodes that caught up about 3 s: the first held payments for up to 1.8 s. A leader sends a backlog as fast as it is taken, and this
 one has a quarter of a core to spare. In the second largest region a returning node again unseated the leader, once in 80 returns, for a gap of 0.7 s.
 The next thing to try is to pace a backlog at a small multiple of the live rate. That leaves the region a node short for longer, and was not built.
 
