@@ -1,5 +1,36 @@
 # The final check
 
+## Repeated after the last fixes
+
+Two commits to the settling of exports, 5f14720 and 0685cd0, came after the full check below. So someone who wrote none of the code repeated it,
+more briefly, at 0685cd0. All ran on one machine of 32 cores: two storms at a time on 8 cores each, and the rest beside them. Nothing failed, and nothing was rerun.
+
+| Command | Result |
+|---|---|
+| `drill storm --json --no-pin`, 10 fresh seeds | **Nine kept every promise**, and left none untried. 2,789,088 payments acknowledged. The tenth broke none, but was starved and is not counted |
+| `sim --for 10m`, from seed 2803986968000000 | **6,802 passed and none failed** |
+| `go test ./internal/ledger -run Interleaving` | Passed, with 549,422, 1,378 and 929 states. The largest case, which needs `-long-search`, was not repeated |
+| `make mutants` | All 39 planted bugs were caught, each by every test that it names: 61 hunts |
+
+The fuzzers and the random tests of consensus were not repeated. The nine storms had 1,491 faults of all kinds, 56 replacements and 60 rotations
+among them; 696,919 exports were imported and 59,472 refunded. They left 1,441 payments unsent, 1,137 of them in the first, and all that they sent were answered.
+
+    437151625654 159901038574 517834741049 972901511189 456825807087 26336772451 309173595796 305618323895 171639086061
+
+The starved one, 760861377592, left 4,932 unsent. It ran beside the first, while other checks were compiling and running; the cause was not established.
+
+**Can `Books.Replace` be given bytes that are not the row's?** The digest would then drift from the rows. No way was found. Its one caller encodes
+an export that the same outcome has just read from the open batch, and that encoding is canonical. An outcome's runs cannot overlap, so no export is
+closed twice, and nothing between the reading and the closing writes those rows. A pending row is written once, from fields that never change.
+The sieve already holds the key. Two such faults were planted: forgetting that an export was being cancelled, and leaving the pending row in the digest.
+The simulation caught them in 3 and 7 of 16 seeds, and the ledger's tests caught the first. The store's own tests caught neither.
+An outcome's new weight decides only which slices share a proposal.
+
+[The list of promises](../docs/promises.md) still matches the README and what has changed in the other documents, and every test that it names exists.
+One change to `make fuzz` proved a relaxation, and is mended: see [changed-tests.md](changed-tests.md#the-checkers-own-changes-checked).
+
+## The full check
+
 Made by someone who wrote none of the product but one line, from [the list of promises](../docs/promises.md), which was drawn up afresh
 for it. The commit is e9d7705. The planted bugs ran at 84a149b, which has the same Go code. All else ran on virtual machines of 8 cores,
 one storm to a machine.
