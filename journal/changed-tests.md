@@ -18,7 +18,7 @@ must be as strict, and someone who did not write it checks that. These are the c
 | Pages: enrolment waits for the service worker; the map of 40 regions counts laden routes (9e98440) | Neither was a fault of the ledger's. No page can work offline before its worker is active. The version without the wait was never committed | The labels may now not overlap at all. The amount written for one peer is no longer checked |
 | The run on 200 machines was repeated with one region's load offered from other machines | A missed latency, which the second run missed too. By its author's figures, not measured again here, the load itself left 1.87 s late | Yes, while the rate and the limits are the same and both runs are reported |
 | The first of those runs was checked again, with its split noted from second 46 in place of 40 | The nodes' counters show links alive until between 40 and 45. See [scale.md](scale.md) | Not yet checked by anyone but its author. The record and the checker are the same, and both verdicts are kept |
-| The whole network's third run had thirty small regions on one machine each (84a149b) | No: 200 machines were not to be had | Not yet checked by anyone but its author. Load, timetable, limits and the largest region's five machines are the same, and it missed again. The thirty had it easier, and replace nothing that the first two runs showed |
+| The whole network's third run had thirty small regions on one machine each (84a149b) | No: 200 machines were not to be had | No: the thirty had it easier, and the documents say so. Load, timetable, limits and the largest region's five machines are the same, and it missed again. No claim rests on it, since the fourth run had all 200 |
 
 **The power cut.** The correction made a directory's unsynced names reach the disk all together or not at all. Before, each
 had its own chance, which also gives a renamed file both its names. They have it again, now with their synced contents.
@@ -173,7 +173,7 @@ By someone who wrote none of them, from the differences. One was a relaxation, a
 **The fuzzers.** A real error does not always replace Go's. If time ends while a failing input is being minimized, and the race strikes,
 Go saves the input but reports only the deadline. With the race forced by an overlay on `internal/fuzz`, and a fuzzer made to fail, the script
 passed. It now also looks for Go's line about minimizing a failing input: that fuzzer fails, and a sound one passes. The mending is one
-pattern, which matches all that the old one did, and nobody else has read it.
+pattern (7f22c37). A second reader agrees that it matches all that the old one did, and so can only fail more.
 
 **The audit** is run up to four times while it gives no verdict, because a node may find its planted damage as it makes the backup. A backup
 whose rows do not add up to its digest gives no verdict either. So the storm fails if every attempt meets such a backup, but could forgive one
