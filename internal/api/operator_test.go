@@ -111,7 +111,7 @@ func TestAnyoneMayBringAnAmendmentButOnlyTheTrusteesMayWriteOne(t *testing.T) {
 func TestTheDocumentsShellExamplesPayAndRead(t *testing.T) {
 	for _, tool := range []string{"curl", "openssl", "basenc"} {
 		if _, err := exec.LookPath(tool); err != nil {
-			t.Skip(err)
+			t.Skipf("the guide's examples need %s: %v", tool, err)
 		}
 	}
 	r, dir := start(t), t.TempDir()

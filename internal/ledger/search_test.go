@@ -41,7 +41,7 @@ func TestEveryInterleavingSettlesExactlyOnce(t *testing.T) {
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			if c.long && !*longSearch {
-				t.Skip("needs -long-search")
+				t.Skip("its 15 million states are too many for every run: ask with -long-search")
 			}
 			s := newSearch(c.journeys)
 			s.run(t)
