@@ -81,11 +81,13 @@ func (s *session) firstLacking() (map[certificate.Stream]certificate.Interval, e
 	own := make(map[certificate.Stream]certificate.Interval)
 	return own, s.node.Glance(func(view ledger.View) error {
 		for region, to := range s.destinations {
+			if !to.open {
+				continue
+			}
 			for _, kind := range controlFirst {
 				stream := certificate.Stream{Source: s.node.Region(), Destination: region, Kind: kind}
 				unsettled := unsettledIn(view, stream)
-				if lacking := s.sent.Lacking(unsettled); to.open && len(lacking) > 0 &&
-					(!to.guess || cargo.Records(unsettled) <= guessRecords) {
+				if lacking := s.sent.Lacking(unsettled); len(lacking) > 0 && (!to.guess || cargo.Records(unsettled) <= guessRecords) {
 					own[stream] = lacking[0].Records
 				}
 			}

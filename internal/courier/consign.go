@@ -113,10 +113,14 @@ func (s *session) sendParcel(parcel sealed) error {
 
 // streams returns those of a kind that may have a parcel for the peer now.
 func (s *session) streams(now time.Time, own map[certificate.Stream]certificate.Interval, kind certificate.Kind) []certificate.Stream {
-	held := slices.DeleteFunc(s.hold.streams(), func(stream certificate.Stream) bool {
-		to := s.destinations[stream.Destination]
-		return to == nil || !to.open || !to.best || stream.Source == s.peer.region
-	})
+	var held []certificate.Stream
+	for region, to := range s.destinations {
+		if to.open && to.best {
+			held = append(held, s.hold.streamsTo(region, kind)...)
+		}
+	}
+	held = slices.DeleteFunc(held, func(stream certificate.Stream) bool { return stream.Source == s.peer.region })
+	slices.SortFunc(held, cargo.CompareStreams)
 	streams := append(slices.SortedFunc(maps.Keys(own), cargo.CompareStreams), held...)
 	return slices.DeleteFunc(streams, func(stream certificate.Stream) bool {
 		return stream.Kind != kind || !s.reached(now, s.setbacks[stream].until)

@@ -153,6 +153,19 @@ func (h *hold) streams() []certificate.Stream {
 	return slices.SortedFunc(maps.Keys(h.parcels), cargo.CompareStreams)
 }
 
+// streamsTo returns those of them that go one way, in no order. It is asked before
+// every parcel on every link, and a relay holds thousands of streams.
+func (h *hold) streamsTo(destination charter.RegionID, kind certificate.Kind) (streams []certificate.Stream) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for source := range h.charged {
+		if stream := (certificate.Stream{Source: source, Destination: destination, Kind: kind}); h.parcels[stream] != nil {
+			streams = append(streams, stream)
+		}
+	}
+	return streams
+}
+
 // spans returns all that is held, control first.
 func (h *hold) spans() []cargo.Span {
 	h.mu.Lock()
