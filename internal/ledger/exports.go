@@ -92,7 +92,7 @@ func (l *Ledger) reach(region charter.RegionID) (*peer, Refusal) {
 func (l *Ledger) lock(to *peer, e Export) uint64 {
 	e.Destination, e.Made, e.Record.Made = to.Region, l.now, l.now
 	e.Index = l.extend(to, certificate.Exports, e.Record.AppendLeaf(make([]byte, 0, 32)))
-	l.saveExport(&e)
+	l.put(recordTable, e.key(), &e)
 	l.put(pendingTable, e.pendingKey(), e.pending())
 	if to.PendingCount == 0 {
 		to.OldestPending = e.Made
@@ -111,8 +111,6 @@ func (e *Export) posting(kind PostingKind, amount charter.Amount) Posting {
 	}
 }
 
-func (l *Ledger) saveExport(e *Export) { l.put(recordTable, e.key(), e) }
-
 func (e *Export) key() []byte { return streamKey(e.Destination, certificate.Exports, e.Index) }
 
 // cancel only asks. Even if the certificate seems never to have left, a copy
@@ -125,8 +123,9 @@ func (l *Ledger) cancel(o *order.Order, cancel order.Cancel) Refusal {
 	case !e.State.Open():
 		return AlreadySettled
 	case e.State == Pending:
+		pending := encoded(&e)
 		e.State = Cancelling
-		l.saveExport(&e)
+		l.books.Replace(recordTable, e.key(), pending, encoded(&e))
 		l.askRefusal(l.peer(e.Destination), &e)
 	case l.accounts[o.Account.Slot()].Frozen:
 		return AccountFrozen // Or it could go on filling the disk by asking again.
@@ -135,7 +134,7 @@ func (l *Ledger) cancel(o *order.Order, cancel order.Cancel) Refusal {
 }
 
 func (l *Ledger) askRefusal(to *peer, e *Export) {
-	root := l.view.stream(to.Region, certificate.Exports).root(e.Index + 1)
+	root := l.exportsRoot(to, e.Index+1)
 	l.tell(to, certificate.CancelRequest{Index: e.Index, Amount: e.Record.Amount, Root: root})
 }
 

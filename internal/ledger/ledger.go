@@ -57,6 +57,7 @@ type Ledger struct {
 	verifier certificate.Verifier
 	slice    certificate.Slice // the buffers of the slice being applied
 	archive  archive
+	subtrees []rememberedSubtree
 	posting  Posting
 	imported Posting
 	payees   []charter.AccountID

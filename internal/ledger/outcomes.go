@@ -39,7 +39,7 @@ func (l *Ledger) settle(by *peer, at uint64, outcome certificate.Outcome) error 
 func (l *Ledger) judged(by *peer, outcome certificate.Outcome) (exports []Export, err error) {
 	stranded := outcome.Judged.Size <= by.floor()
 	if _, had := l.view.Export(by.Region, outcome.Judged.Size-1); !had ||
-		l.view.stream(by.Region, certificate.Exports).root(outcome.Judged.Size) != outcome.Judged.Root {
+		l.exportsRoot(by, outcome.Judged.Size) != outcome.Judged.Root {
 		return nil, fmt.Errorf("an outcome judges %d exports under a root that this region never had", outcome.Judged.Size)
 	}
 	for _, run := range outcome.Runs {

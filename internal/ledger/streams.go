@@ -57,8 +57,10 @@ func (o outbound) frontier(size uint64) certificate.Frontier {
 }
 
 // root returns the root at a size that the stream has had.
-func (o outbound) root(size uint64) certificate.Hash {
-	root, err := certificate.RootAt(o, size)
+func (o outbound) root(size uint64) certificate.Hash { return rootAt(o, size) }
+
+func rootAt(stream certificate.Storage, size uint64) certificate.Hash {
+	root, err := certificate.RootAt(stream, size)
 	if err != nil {
 		broken("%v", err)
 	}

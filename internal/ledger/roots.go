@@ -1,0 +1,46 @@
+package ledger
+
+import (
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/charter"
+)
+
+// Each cancel, and each outcome, needs a root that a stream had in the past, which
+// is made of a dozen kept hashes. Those never change, and the higher ones are part
+// of many roots, so the ledger remembers the ones that it has lately read.
+const rememberedSubtrees = 1 << 14
+
+type rememberedSubtree struct {
+	destination charter.RegionID
+	subtree     certificate.Subtree
+	hash        certificate.Hash
+}
+
+// A rememberedStream is a stream of exports, read through that memory.
+type rememberedStream struct {
+	outbound
+	memory *[]rememberedSubtree
+}
+
+// Kept implements [certificate.Storage].
+func (r rememberedStream) Kept(subtree certificate.Subtree) (certificate.Hash, error) {
+	if *r.memory == nil {
+		*r.memory = make([]rememberedSubtree, rememberedSubtrees)
+	}
+	const scatter = 2654435761
+	place := subtree.Index + (uint64(r.destination)<<8+uint64(subtree.Level))*scatter
+	held := &(*r.memory)[place%rememberedSubtrees]
+	if held.destination != r.destination || held.subtree != subtree {
+		hash, err := r.outbound.Kept(subtree)
+		if err != nil {
+			return hash, err
+		}
+		*held = rememberedSubtree{r.destination, subtree, hash}
+	}
+	return held.hash, nil
+}
+
+// exportsRoot returns the root at a size that the exports to a peer have had.
+func (l *Ledger) exportsRoot(to *peer, size uint64) certificate.Hash {
+	return rootAt(rememberedStream{l.view.stream(to.Region, certificate.Exports), &l.subtrees}, size)
+}
