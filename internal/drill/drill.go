@@ -39,8 +39,9 @@ type Options struct {
 	Singles  bool `help:"Flood with lone certificates, and as many forged." group:"Scenarios"`
 	Failover bool `help:"Kill the leader twice during the flood." group:"Scenarios" xor:"followers"`
 
-	Slow  int           `help:"Withhold half of the time of so many followers, in steady or flood." group:"Scenarios" xor:"followers"`
-	Stall time.Duration `help:"About how long a slow follower is stopped at a time." default:"100ms" group:"Scenarios"`
+	Slow       int           `help:"Withhold half of the time of so many followers, in steady or flood." group:"Scenarios" xor:"followers"`
+	SlowLeader bool          `help:"Do that to the node that leads at the start." group:"Scenarios"`
+	Stall      time.Duration `help:"About how long a slow node is stopped at a time." default:"100ms" group:"Scenarios"`
 
 	Network string `help:"Drill a fresh network that is already running, given a copy of its layout." placeholder:"DIR" group:"Machine"`
 	At      int64  `help:"With --network, begin market's bursts at this Unix time and every 15 s after, for you to fail the leader in." placeholder:"SECONDS" group:"Machine"`

@@ -11,24 +11,28 @@ import (
 	"kestrelsound.coop/islandline/internal/localnet"
 )
 
-// starve does to Slow followers what an overbooked host does to its guests: it
-// stops each for about Stall, lets it run for about as long, and so on. Calling
-// relent ends that, and records the fault.
+// starve does to Slow followers, and to a SlowLeader, what an overbooked host does
+// to its guests: it stops each for about Stall, lets it run for about as long, and
+// so on. Calling relent ends that, and records the fault.
 func (d *Drill) starve(ctx context.Context, region *localnet.Region) (relent func() error, err error) {
-	if d.Slow == 0 {
+	if d.Slow == 0 && !d.SlowLeader {
 		return func() error { return nil }, nil
 	}
-	_, followers, err := d.Leader(ctx, region)
+	leader, followers, err := d.Leader(ctx, region)
 	if err != nil {
 		return nil, err
 	}
 	if d.Slow < 0 || d.Slow > len(followers) || d.Stall < time.Millisecond {
 		return nil, fmt.Errorf("from 1 to %d followers can be slow, and for 1ms at a time or more", len(followers))
 	}
+	slow := followers[:d.Slow]
+	if d.SlowLeader {
+		slow = append(slow, leader)
+	}
 	fault := record.Fault{Kind: "starvation", Region: region.ID, From: record.Now()}
 	ctx, cancel := context.WithCancel(ctx)
 	var hosts errgroup.Group
-	for _, node := range followers[:d.Slow] {
+	for _, node := range slow {
 		hosts.Go(func() error { return d.stutter(ctx, node) })
 	}
 	return func() error {
