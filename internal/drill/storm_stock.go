@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"slices"
 	"strings"
+	"time"
 
 	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/drill/errand"
@@ -21,27 +22,49 @@ func (d *Drill) takeStock(ctx context.Context, towns []*errand.Town) {
 	for _, town := range towns {
 		town.Count(ctx)
 	}
-	d.audit(ctx)
+	d.audit(ctx, 10*time.Second)
 	for _, node := range d.ownNodes() {
 		d.hearAlarms(ctx, node)
 	}
 }
 
-// audit runs the product's own. A backup reads all of a store, so the node that
-// makes it may only now find its damage, and stop. A verdict is never asked twice.
-func (d *Drill) audit(ctx context.Context) {
-	var verdict, complaint strings.Builder
+// audit runs the product's own, and repeats it only while a fault kept a backup
+// from arriving. Another attempt may ask another replica, so a backup that came
+// whole gets no second chance. Dying is how long a node may take to exit.
+func (d *Drill) audit(ctx context.Context, dying time.Duration) {
 	var err error
-	for attempt := 0; verdict.Len() == 0 && attempt <= stormRegions; attempt++ {
+	attempts := 0
+	for again := true; again && attempts <= stormRegions; attempts++ {
 		d.supervise(ctx)
+		var verdict, complaint strings.Builder
 		command := exec.CommandContext(ctx, d.Net.Binary, "audit", "--deep", "--settled", "--dir", d.Net.Dir)
 		command.Stdout, command.Stderr = &verdict, &complaint
-		err = command.Run()
+		if err = command.Run(); err != nil {
+			err = fmt.Errorf("%w:\n%s%s", err, &verdict, &complaint)
+			d.Sayf("the audit failed: %v", err)
+		}
+		again = err != nil && verdict.Len() == 0 && d.interrupted(ctx, dying, command.ProcessState.ExitCode(), complaint.String())
 	}
-	if err != nil {
-		err = fmt.Errorf("%w:\n%s%s", err, &verdict, &complaint)
-	}
+	d.Figure("audit_attempts", attempts)
 	d.Record.AddErrand(record.Errand{Topic: record.Audits, At: record.Now(), What: "the audit's error", Saw: fmt.Sprint(err), Want: "<nil>"})
+}
+
+// interrupted reports whether an audit met a busy region, or lost a node that has
+// stopped. A backup reads all of a store, so its node may only now find the damage
+// that the storm did to it. The supervisor judges whether that is why it stopped.
+func (d *Drill) interrupted(ctx context.Context, dying time.Duration, exit int, complaint string) bool {
+	const busy, unknown = 4, 5
+	if exit != unknown && !strings.HasPrefix(complaint, "islandline: fetching the history of ") {
+		return exit == busy
+	}
+	ctx, cancel := context.WithTimeout(ctx, dying)
+	defer cancel()
+	for !slices.ContainsFunc(d.ownNodes(), (*localnet.Node).Died) {
+		if !Sleep(ctx, 50*time.Millisecond) {
+			return false
+		}
+	}
+	return true
 }
 
 // hearAlarms allows only the alarm that tells of a damaged store, long since healed.
