@@ -20,8 +20,9 @@ type auditCommand struct {
 
 type auditResult struct {
 	audit.Report
-	Unreached []string           `json:"unreached,omitempty"`
-	Deep      []audit.DeepReport `json:"deep,omitempty"`
+	Unreached  []string           `json:"unreached,omitempty"`
+	Deep       []audit.DeepReport `json:"deep,omitempty"`
+	Unfinished string             `json:"unfinished,omitempty"`
 }
 
 func (c auditCommand) Run(s *session) error {
@@ -35,9 +36,7 @@ func (c auditCommand) Run(s *session) error {
 	}
 	result.Report = audit.Statements(s.charter, notices)
 	if c.Deep {
-		if result.Deep, err = s.auditOperated(); err != nil {
-			return err
-		}
+		result.Deep, err = s.auditOperated()
 	}
 	s.charter = result.Charter
 
@@ -49,7 +48,13 @@ func (c auditCommand) Run(s *session) error {
 		findings = append(findings, deep.Findings...)
 	}
 	s.describeFindings(&p, findings)
-	if len(findings) == 0 {
+	switch {
+	case err != nil && len(findings) == 0:
+		return err
+	case err != nil: // What was found must not be lost: a second run may ask a sound replica.
+		result.Unfinished = err.Error()
+		p.line("The deep audit did not finish: %s", sentence(result.Unfinished))
+	case len(findings) == 0:
 		p.line("%s", verdictOn(result.Report))
 	}
 	if err := s.report(result, "%s", p.String()); err != nil || len(findings) == 0 && (result.Settled || !c.Settled) {

@@ -36,14 +36,17 @@ func (s *session) auditBackupFile(path string) error {
 }
 
 // auditOperated audits a fresh backup of each region that this machine operates.
+// If one fails, it returns the reports on those before it.
 func (s *session) auditOperated() (reports []audit.DeepReport, err error) {
 	operated, err := s.officers(operator)
 	if err == nil && len(operated) == 0 {
 		err = usagef("a deep audit needs an operator's key").hinting("or ask an operator for a backup, and name it with --backup")
 	}
-	for i := 0; err == nil && i < len(operated); i++ {
-		var report audit.DeepReport
-		report, err = s.auditRegion(operated[i])
+	for _, region := range operated {
+		report, err := s.auditRegion(region)
+		if err != nil {
+			return reports, err
+		}
 		reports = append(reports, report)
 	}
 	return reports, err
@@ -68,7 +71,7 @@ func (s *session) auditRegion(operated *actor) (report audit.DeepReport, err err
 	length, err := io.Copy(backup, stream)
 	if err != nil {
 		return report, failf("fetching the history of %s: %v", operated.region.Name, err).
-			hinting("it needs room for two copies of the ledger; TMPDIR says where")
+			hinting("if a node stopped, run it again; it needs room for two copies of the ledger, and TMPDIR says where")
 	}
 	return audit.Backup(s.ctx, s.papers.Founding, io.NewSectionReader(backup, 0, length), filepath.Join(scratch, "store"))
 }
