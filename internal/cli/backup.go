@@ -119,7 +119,8 @@ func (s *session) restoreRegion(h *home.Home, config node.Config, backup io.Read
 	}
 	return s.report(fields{"restored": config.DataDir, "fenced": true, "founders": founders},
 		"Restored, as one of nodes %v. Restore the other four from the same file: it speaks only to those that name the same five.\n"+
-			"The region stays read-only until the trustees reconcile it.", founders)
+			"The region stays read-only until the trustees reconcile it.\n"+
+			"It has forgotten every revocation, recovery and freeze since the backup, so stolen keys work again: redo those before the fence is lifted.", founders)
 }
 
 func (f homeFlag) stoppedNode() (*home.Home, node.Config, error) {

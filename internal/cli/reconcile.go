@@ -67,6 +67,7 @@ func (s *session) describeReconcile(region charter.RegionID, reconcile order.Rec
 	p.line("Reconcile %s: %q", s.regionName(region), reconcile.Reason)
 	if reconcile.Fence != 0 {
 		p.line("  Lift fence %d, of %s.", reconcile.Fence, when(reconcile.Fence))
+		p.line("  Unless every revocation, recovery and freeze since the backup has been made again, stolen keys can then spend.")
 	}
 	for _, correction := range reconcile.Corrections {
 		address := s.charter.FormatAddress(charter.Address{Region: region, Account: correction.Account})

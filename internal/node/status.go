@@ -108,7 +108,7 @@ func nextStep(fence *ledger.Fence) string {
 	case fence.Generation == 0:
 		return fmt.Sprintf("the trustees must first restart its streams for fence %d", fence.Number)
 	}
-	return fmt.Sprintf("the trustees must now reconcile fence %d", fence.Number)
+	return fmt.Sprintf("once every revocation, recovery and freeze since the backup is made again, the trustees must reconcile fence %d", fence.Number)
 }
 
 type counters struct {
