@@ -178,3 +178,8 @@ pattern (7f22c37). A second reader agrees that it matches all that the old one d
 **The audit** is run up to four times while it gives no verdict, because a node may find its planted damage as it makes the backup. A backup
 whose rows do not add up to its digest gives no verdict either. So the storm fails if every attempt meets such a backup, but could forgive one
 replica's, and a storm that passes does not say how many attempts it took.
+
+It is now repeated only if a region was busy, or if a backup was cut short and a node has stopped, which the supervisor must then excuse.
+The report gives `audit_attempts`. With a bug planted so that the first backup made lacks one row, `drill storm --scale 0.05 --for 15s --seed 7`
+passed under the old rule, and breaks `audits` under the new. The product had the same weakness: `audit --deep` dropped its findings if
+a later region's backup failed. It now prints them, and a storm never asks twice for a verdict. This change wants a second reader.
