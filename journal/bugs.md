@@ -63,3 +63,4 @@ One line each: what was wrong, what found it, and the test that keeps it fixed.
 | A node proposed every copy of a notice until the first was applied, in the payments' lane, so repeated amendments could swamp a slow log | Simulation, seeds 2054 and 2694631246001167 | `node.TestANoticeIsProposedOnlyWhileItIsNeitherHeldNorOnItsWay` |
 | A node went on agreeing in the name of a dismissed one that had only been cut off, and was now heard again | Reading, at the final check | `consensus.TestADismissedNodeThatWasOnlyCutOffSpeaksForItselfAgain` |
 | For up to 200 ms after a pause was acknowledged, a link still carried new exports | `harbour.txtar`, once, on a busy machine | `courier.TestNothingPaidAfterAPauseLeavesOnALinkThatIsStillClosing` |
+| With no node ready, `status` gave an emptied node's totals as the region's: no money, and one account | `dismissal.txtar`, as it was written | That script |

@@ -20,5 +20,6 @@ func (c dismissCommand) Run(s *session) error {
 	if err := by.Dismiss(s.patience(), c.Node); err != nil {
 		return err
 	}
-	return s.report(fields{"dismissed": c.Node}, "%s no longer waits for node %d.", by.region.Name, c.Node)
+	return s.report(fields{"dismissed": c.Node},
+		`%s no longer waits for node %d. "islandline status" shows whether it waits for anything else.`, by.region.Name, c.Node)
 }

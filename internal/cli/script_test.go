@@ -3,6 +3,8 @@ package cli_test
 import (
 	"errors"
 	"fmt"
+	"math"
+	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -12,9 +14,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/rogpeppe/go-internal/testscript"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"kestrelsound.coop/islandline/internal/cli"
+	"kestrelsound.coop/islandline/internal/consensus/raftlog"
 )
 
 func TestMain(m *testing.M) {
@@ -41,7 +46,8 @@ func TestScripts(t *testing.T) {
 		Condition: func(name string) (bool, error) { return name == "root" && os.Geteuid() == 0, nil },
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){
 			"exits": exits, "capture": capture, "eventually": eventually, "approve": approve, "flip": flip, "each": each, "wipe": wipe, "roll": roll,
-			"ports": onStage((*stage).ports), "layout": onStage((*stage).layout),
+			"rewind": rewind,
+			"ports":  onStage((*stage).ports), "layout": onStage((*stage).layout),
 			"up": onStage((*stage).up), "down": onStage((*stage).down), "crash": onStage((*stage).crash),
 			"crowd": onStage((*stage).crowd), "disperse": onStage((*stage).disperse),
 		},
@@ -109,5 +115,28 @@ func each(ts *testscript.TestScript, _ bool, args []string) {
 func wipe(ts *testscript.TestScript, _ bool, args []string) {
 	for _, dir := range homes(ts, args) {
 		ts.Check(os.RemoveAll(filepath.Join(dir, "data")))
+	}
+}
+
+// rewind HOME… leaves the logs of crashed nodes as they were just before the last step
+// of a replacement. That moment lasts a round trip, so no signal could be sure to hit it.
+// Their stores have flushed nothing so new, since a script writes too little.
+func rewind(ts *testscript.TestScript, _ bool, args []string) {
+	for _, dir := range homes(ts, args) {
+		log, err := raftlog.Open(raftlog.Options{FS: vfs.Default, Dir: filepath.Join(dir, "data", "log"), Nonce: rand.Uint64()})
+		ts.Check(err)
+		first, _ := log.FirstIndex()
+		last, _ := log.LastIndex()
+		entries, err := log.Entries(first, last+1, math.MaxUint64)
+		ts.Check(err)
+		lastStep := slices.IndexFunc(entries, func(e *raftpb.Entry) bool {
+			return e.GetType() == raftpb.EntryConfChangeV2 && len(e.Data) == 0
+		})
+		if lastStep < 1 {
+			ts.Fatalf("%s has seen no replacement", dir)
+		}
+		state, kept := log.State(), entries[lastStep-1:lastStep]
+		state.Commit = kept[0].GetIndex()
+		ts.Check(errors.Join(log.Write(&raftlog.Write{State: state, Entries: kept}), log.Close()))
 	}
 }

@@ -125,8 +125,9 @@ func (s *session) describeStatus(status regionStatus) string {
 	best := status.Nodes[0].Status
 	for _, node := range status.Nodes {
 		p.line("  node %d\t%s\t%s", node.Node, node.Address, describeNode(node))
-		if node.Ready && (!best.Ready || node.Node == node.Leader) {
-			best = node.Status // Only the leader holds the links.
+		// Only the leader holds the links. With none ready, an emptied node must not speak for the books.
+		if node.Ready && (!best.Ready || node.Node == node.Leader) || !best.Ready && node.Applied > best.Applied {
+			best = node.Status
 		}
 		for _, alarm := range node.Alarms {
 			if !slices.Contains(alarms, alarm) {
