@@ -17,7 +17,10 @@ among them; 696,919 exports were imported and 59,472 refunded. They left 1,441 p
 
     437151625654 159901038574 517834741049 972901511189 456825807087 26336772451 309173595796 305618323895 171639086061
 
-The starved one, 760861377592, left 4,932 unsent. It ran beside the first, while other checks were compiling and running; the cause was not established.
+The starved one, 760861377592, left 4,932 unsent. It ran beside the first, while other checks were compiling and running. Its log narrows the cause, and does not prove it. A storm drops a payment
+if the drill comes to it 100 ms late, or if 20,000 calls wait. The second would have shown in the lag, whose p99 was an ordinary 3.8 s. So the drill
+itself was late, for some 1.6 s in all. Those first two storms used no more processor time than the rest, yet their medians were 49 and 51 ms against
+24 to 30, and their third region reached its first fault at 20 s against 10 to 13. That points to a machine busy with the other checks, which began in the same second.
 
 **Can `Books.Replace` be given bytes that are not the row's?** The digest would then drift from the rows. No way was found. Its one caller encodes
 an export that the same outcome has just read from the open batch, and that encoding is canonical. An outcome's runs cannot overlap, so no export is

@@ -73,7 +73,8 @@ hand, typing what the runbook says. No money went astray. What tripped:
 - `amend --restart` without `--fence` drafted, in silence, an amendment that could not lift the fence. The signers are now told.
 - `verify` showed a statement, which is the evidence of most forks, as a hash.
 - An export held by its destination's cap was "waiting for the next link or boat". The source is not told which exports are
-  held, only how many, so the words now claim no more than it knows: "waiting to hear from holm".
+  held, only how many, so the words now claim no more than it knows: "waiting to hear from holm". Later it turned out that it can
+  work out which, with no change of format: see `View.Held`. The payer is now told, and advised that it can be cancelled.
 
 ## Under systemd
 
@@ -89,5 +90,9 @@ a kill; with that removed it waited. What tripped:
   another user's home.
 - There was no watchdog. The one added asks only whether consensus's lock can be taken, since a node may rightly wait days for
   its peers or minutes for a snapshot. A frozen process was restarted after 54 s; a stuck disk alone would not trip it.
+
+It was tried again in the same way once the node had begun to execute itself afresh for its timer slack, and the unit needed no change.
+`@system-service` has `prctl`, `execve` and `sched_setattr`, and the process keeps its id, so readiness and the watchdog still count: it was left for
+75 s. Every thread had the slack and the short turn, under the filter, also after a restart and a kill with two others down.
 
 The container file has not been built, for want of a container engine.
