@@ -58,6 +58,7 @@ type Export struct {
 	DeliverBy charter.Time   `json:"deliver_by,omitempty"`
 	Memo      string         `json:"memo,omitempty"`
 	State     string         `json:"state" enum:"pending,cancelling,imported,refunded"`
+	Held      bool           `json:"held,omitempty" doc:"It is pending, and when last heard was waiting for room under its destination's cap on inflow"`
 	Settled   charter.Time   `json:"settled,omitempty" doc:"When the source learned the outcome"`
 	Reason    string         `json:"reason,omitempty" doc:"Why the destination refused it"`
 	Words     string         `json:"words" doc:"The state, for a member to read"`

@@ -52,11 +52,16 @@ func (s *Server) listPending(ctx context.Context, in *struct {
 
 func (s *Server) pending(view *store.View, account ledger.Account, from client.ExportID, limit int) client.ExportPage {
 	page := client.ExportPage{Exports: []client.Export{}}
+	var destination charter.RegionID
+	var held certificate.Intervals
 	for export := range view.PendingFrom(account.ID, from.Destination, from.Index) {
 		if page.More = len(page.Exports) == limit; page.More {
 			break
 		}
-		page.Exports = append(page.Exports, s.export(export))
+		if export.Destination != destination {
+			destination, held = export.Destination, view.Held(export.Destination)
+		}
+		page.Exports = append(page.Exports, s.export(export, held))
 	}
 	return page
 }
@@ -77,8 +82,12 @@ func (s *Server) readExport(ctx context.Context, in *exportPath, read func(*stor
 }
 
 func (s *Server) getExport(ctx context.Context, in *exportPath) (out client.Export, err error) {
-	err = s.readExport(ctx, in, func(_ *store.View, export ledger.Export) error {
-		out = s.export(export)
+	err = s.readExport(ctx, in, func(view *store.View, export ledger.Export) error {
+		var held certificate.Intervals
+		if export.State == ledger.Pending {
+			held = view.Held(export.Destination)
+		}
+		out = s.export(export, held)
 		return nil
 	})
 	return out, err
@@ -88,7 +97,7 @@ func (s *Server) getRefusal(ctx context.Context, in *exportPath) (proof []byte, 
 	err = s.readExport(ctx, in, func(view *store.View, export ledger.Export) error {
 		var refused bool
 		if proof, refused = view.RefusalProof(export.Destination, export.Index); !refused {
-			return refuse(client.CodeNotFound, "no refusal has come: %s", s.export(export).Words)
+			return refuse(client.CodeNotFound, "no refusal has come: %s", s.export(export, view.Held(export.Destination)).Words)
 		}
 		return nil
 	})
@@ -121,7 +130,7 @@ var reasons = map[certificate.Verdict]string{
 	certificate.Stranded:     "the trustees closed its stream before it arrived",
 }
 
-func (s *Server) export(e ledger.Export) client.Export {
+func (s *Server) export(e ledger.Export, held certificate.Intervals) client.Export {
 	out := client.Export{
 		ID:     client.ExportID{Source: s.node.Region(), Destination: e.Destination, Index: e.Index},
 		Amount: e.Record.Amount, Purpose: e.Record.Purpose.String(), Memo: e.Record.Memo, Order: e.Order, Refunds: e.Refunds,
@@ -133,8 +142,11 @@ func (s *Server) export(e ledger.Export) client.Export {
 		out.Payee = s.format(charter.Address{Region: e.Destination, Account: e.Record.Payee})
 	}
 	switch e.State {
-	case ledger.Pending: // It may not have left, or be held by a cap, or be credited already.
+	case ledger.Pending: // It may not have left, or be credited already.
 		out.State, out.Words = client.ExportPending, "waiting to hear from "+out.Region
+		if out.Held = held.Contains(e.Index); out.Held {
+			out.Words = "held by " + out.Region + "'s cap on inflow when last heard; wait for room, or cancel it"
+		}
 	case ledger.Cancelling:
 		out.State, out.Words = client.ExportCancelling, "asked to cancel; it comes back unless it reached "+out.Region+" first"
 	case ledger.Delivered:

@@ -69,6 +69,11 @@ func TestImportsOverACapWaitVisibly(t *testing.T) {
 	if peer := status.Peers[0]; peer.Held != 1 || *peer.Cap != 100 || peer.Known != 1 || peer.Decided != 0 || len(status.Alarms) != 1 {
 		t.Errorf("%+v", status)
 	}
+	sail(away, home)
+	pending := home.account(alice).Pending[0]
+	if alone := must(home.as(alice).Export(home.ctx, alice, pending.ID))(t); !pending.Held || alone != pending {
+		t.Errorf("the payer is told %+v, and %+v", pending, alone)
+	}
 	away.decree(order.SetCap{Source: home.ID, Cap: 1000}, away.Network.Trustees[:2]...)
 	nodetest.Eventually(t, "the import", func(context.Context) bool { return away.account(bob).Balance == 1300 })
 }

@@ -35,6 +35,37 @@ func (p *Peer) addInflow(amount charter.Amount) {
 // NearCap reports whether honest trade should be given more room soon.
 func (p *Peer) NearCap() bool { return p.Cap != 0 && (p.Inflow >= p.Cap-p.Cap/4 || p.Waiting > 0) }
 
+// Held returns indexes among which every open export was waiting under its
+// destination's cap, as of that region's newest statement. It had received them,
+// and none of the outcomes that it had written by then decides them. While one of
+// those outcomes is still on its way, nothing is known.
+func (v View) Held(destination charter.RegionID) (held certificate.Intervals) {
+	notice, found := first(v.NoticesOf(Statement, destination))
+	if !found {
+		return held
+	}
+	statement, err := certificate.ReopenNotice(notice.Raw)
+	if err != nil {
+		broken("the statement held of region %d: %v", destination, err)
+	}
+	pair := statement.(*certificate.Statement).Pair(v.Region())
+	if pair == nil || pair.Waiting == 0 {
+		return held
+	}
+	to, _ := v.Peer(destination)
+	controls := v.indexes(receivedTable, destination, certificate.Controls)
+	_, missing := first(controls.Missing(certificate.Interval{First: to.floor(), End: pair.ControlsMade}))
+	if missing || pair.Generation != to.Generation || to.Halted() {
+		return held
+	}
+	for in := range pair.ExportsReceived.All() {
+		if in.First = max(in.First, to.floor()); in.First < in.End {
+			held.Add(in)
+		}
+	}
+	return held
+}
+
 // waiting is a run of exports that lie undecided in the archive.
 type waiting struct {
 	certificate.Interval

@@ -268,6 +268,23 @@ func TestExportsOverTheCapWaitAndCanStillBeCancelled(t *testing.T) {
 	}
 }
 
+func TestTheSourceKnowsWhatIsHeldOnceItHasEveryOutcome(t *testing.T) {
+	s := tell(t)
+	s.holm.AsTrustees(order.SetCap{Source: s.skerry.ID, Cap: 25})
+	s.adaExports(20, 30)
+	s.skerry.Sail(s.holm)
+	s.adaExports(1)
+	s.skerry.Unload(s.holm.Notices())
+	if held := s.skerry.View.Held(s.holm.ID); held.Len() > 0 {
+		t.Fatalf("it takes %v for held, and one of those was credited", held)
+	}
+	s.holm.Sail(s.skerry)
+	s.exportIs(0, ledger.Delivered, certificate.Imported)
+	if held := s.skerry.View.Held(s.holm.ID); !held.Contains(1) || held.Contains(2) {
+		t.Fatalf("it takes %v for held: 1 is, and 2 never left", held)
+	}
+}
+
 func TestTheCapIsOnNetInflow(t *testing.T) {
 	s := tell(t)
 	s.holm.AsTrustees(order.SetCap{Source: s.skerry.ID, Cap: 25})

@@ -1,6 +1,12 @@
 package web_test
 
-import "testing"
+import (
+	"io"
+	"testing"
+
+	"kestrelsound.coop/islandline/cargo"
+	"kestrelsound.coop/islandline/internal/localnet"
+)
 
 func TestAPaymentToAnotherIslandWaitsThenArrivesOrReturns(t *testing.T) {
 	w := rough(t)
@@ -27,6 +33,28 @@ func TestAPaymentToAnotherIslandWaitsThenArrivesOrReturns(t *testing.T) {
 	ada.press("Close")
 	ada.see("70.00 KSD", "Sent arrived wool", "Sent returned a mistake")
 	cora.has(130_00)
+}
+
+func TestAPayerIsToldThatACapHoldsTheirPaymentAndCanCancelIt(t *testing.T) {
+	w := rough(t)
+	ada, cora := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.holm, "Cora")
+	check(t, w.holm.Cap(t.Context(), w.skerry, 10_00))
+	defer func() { check(t, w.holm.Cap(t.Context(), w.skerry, 0)) }()
+	ada.review(cora.address, "30", "wool")
+	ada.press("Pay 30.00")
+	ada.see("Left Skerry")
+	sail(t, w.skerry, w.holm)
+	sail(t, w.holm, w.skerry) // Among 40 regions, a link brings a statement only once a minute.
+	ada.see("Held up", "has a cap")
+	ada.press("Ask to cancel")
+	ada.press("Send the request")
+	ada.see("Returned 30.00 KSD")
+}
+
+func sail(t *testing.T, from, to *localnet.Region) {
+	loaded := must(from.Client().As(from.Operator).LoadCargo(t.Context(), cargo.Wanted{}))(t)
+	defer loaded.Close()
+	must(to.Client().As(to.Operator).UnloadCargo(t.Context(), must(io.ReadAll(loaded))(t)))(t)
 }
 
 func TestAPurseIsSpentAtAForeignTillWhileHomeIsDown(t *testing.T) {

@@ -104,6 +104,11 @@ function journey(account, sent) {
   const there = capital(sent.region);
   const [tone, title, words] = {
     pending: ["wait", "On its way", `Waiting to hear from ${there}.`],
+    held: [
+      "wait",
+      "Held up",
+      `It reached ${there}, which has a cap on what it takes from here. Wait until there is room, or ask to cancel.`,
+    ],
     cancelling: ["wait", "Asked to cancel", `It comes back unless it reached ${there} first.`],
     imported: ["good", "Arrived", `Credited on ${there}.`],
     refunded: [
@@ -111,7 +116,7 @@ function journey(account, sent) {
       "Returned",
       `${sentence(sent.words.replace("returned: ", ""))} The money is back in your balance.`,
     ],
-  }[sent.state];
+  }[sent.held ? "held" : sent.state];
   const step = (state, text, detail) => h(`li.${state}`, h("b", text), h("small", detail));
   return [
     verdict(tone, title, figure(sent.amount)),

@@ -26,7 +26,7 @@ const kinds = {
   closed: ["alert", "Account closed"],
 };
 
-const underWay = { pending: "Waiting to hear", cancelling: "Asked to cancel" };
+const underWay = { pending: "Waiting to hear", held: "Held by a cap", cancelling: "Asked to cancel" };
 
 export function pendingExports(account, signal) {
   const row = (sent) =>
@@ -36,7 +36,7 @@ export function pendingExports(account, signal) {
         "a.row",
         { href: link("export", { address: account.address, id: sent.id }) },
         h("span.disc.wait", icon("boat")),
-        h("span.what", h("b", `To ${capital(sent.region)}`), h("small", underWay[sent.state])),
+        h("span.what", h("b", `To ${capital(sent.region)}`), h("small", underWay[sent.held ? "held" : sent.state])),
         h("b.sum", money.digits(sent.amount)),
       ),
     );
