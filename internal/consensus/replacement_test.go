@@ -187,15 +187,21 @@ func TestNodesThatMissedTheEndOfAReplacementLearnOfItWithoutALeader(t *testing.T
 	leader.commit("later")
 }
 
+// replaceHalfway starts a newcomer, and returns once a knows that it votes beside
+// the node that it replaces: the one not named.
+func (r *region) replaceHalfway(newcomer, leader, other, a, b *member) {
+	newcomer.start()
+	leader.commit(fmt.Sprintf("[%d,%d,%d,%d,%d]", leader.id, other.id, a.id, b.id, newcomer.id))
+	r.await("the second step", func() bool { return len(a.core.leavers()) > 0 })
+}
+
 func TestARegionThatLosesTwoDisksWhileReplacingADeadNodeWaitsForItsDismissal(t *testing.T) {
 	r := newRegion(t, 3)
 	leader, emptied, a, b, dead := r.settle()
 	leader.commit("paid")
 	dead.kill()
 	newcomer := r.addNode()
-	newcomer.start()
-	leader.commit(fmt.Sprintf("[%d,%d,%d,%d,%d]", leader.id, emptied.id, a.id, b.id, newcomer.id))
-	r.await("the second step", func() bool { return len(a.core.leavers()) > 0 })
+	r.replaceHalfway(newcomer, leader, emptied, a, b)
 	if r.dismiss(dead) > 0 {
 		t.Fatal("it was dismissed from a region that has a leader")
 	}
@@ -222,9 +228,7 @@ func TestADismissedNodeElectsNobodyWithoutThreeOfTheNewVoters(t *testing.T) {
 	leader, other, a, b, dead := r.settle()
 	dead.kill()
 	newcomer := r.addNode()
-	newcomer.start()
-	leader.commit(fmt.Sprintf("[%d,%d,%d,%d,%d]", leader.id, other.id, a.id, b.id, newcomer.id))
-	r.await("the second step", func() bool { return len(a.core.leavers()) > 0 })
+	r.replaceHalfway(newcomer, leader, other, a, b)
 	r.isolate(a, b)
 	if r.run(5000); r.dismiss(dead) < 2 {
 		t.Fatalf("the story has gone astray:\n%s", r)
@@ -237,9 +241,7 @@ func TestADismissedNodeThatWasOnlyCutOffSpeaksForItselfAgain(t *testing.T) {
 	leader, other, a, b, silent := r.settle()
 	newcomer := r.addNode()
 	r.isolate(silent)
-	newcomer.start()
-	leader.commit(fmt.Sprintf("[%d,%d,%d,%d,%d]", leader.id, other.id, a.id, b.id, newcomer.id))
-	r.await("the second step", func() bool { return len(a.core.leavers()) > 0 })
+	r.replaceHalfway(newcomer, leader, other, a, b)
 	r.isolate(a, b)
 	if r.run(5000); r.dismiss(silent) < 2 {
 		t.Fatalf("the story has gone astray:\n%s", r)
