@@ -26,6 +26,7 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	own.gauge("disk_used_bytes", "The store and the log.", float64(status.DiskUsedBytes))
 	own.gauge("disk_free_bytes", "Left on the data disk.", float64(status.DiskFreeBytes))
 	own.counter("elections_total", "Terms in which the node has known a leader.", consensus.Elections)
+	own.counter("slow_handovers_total", "Times that the node gave up the lead for being slower than most.", consensus.SlowHandOvers)
 	own.counter("orders_total", "Orders that the region decided.", counts.Orders)
 	own.counter("imports_total", "Exports that the region credited.", counts.Credited)
 	own.counter("refused_imports_total", "Exports that the region refused.", counts.RefusedImports)

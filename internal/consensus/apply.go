@@ -63,7 +63,7 @@ func (c *Core) startJob() {
 	if a.unflushed += size; a.unflushed >= c.tuning.FlushBytes {
 		job.flush, a.unflushed = true, 0
 	}
-	c.effects.Job, a.since = job, c.now
+	c.effects.Job, a.since, c.gauge.jobBegan = job, c.now, c.config.Steady()
 }
 
 func (e *committed) bookmark() bookmark {
@@ -73,6 +73,7 @@ func (e *committed) bookmark() bookmark {
 // Applied tells the Core that its Job is done.
 func (c *Core) Applied(applied Applied) {
 	a := &c.applying
+	c.gauge.note(c.gauge.jobBegan, c.config.Steady())
 	done := a.queue[:a.running]
 	a.queue, a.running = a.queue[a.running:], 0
 	a.durable, a.wanted = applied.durable, applied.members

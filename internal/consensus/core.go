@@ -58,7 +58,7 @@ type CoreConfig struct {
 	Applier *Applier
 	Rand    *rand.Rand
 	// Wall is this node's idea of Unix time, and Steady any clock that never
-	// jumps, both in milliseconds. They decide nothing but entries' times.
+	// jumps, both in milliseconds. Safety rests on neither.
 	Wall, Steady func() int64
 	Tuning       Tuning
 	// Logger may be nil.
@@ -112,6 +112,7 @@ type Core struct {
 	writer   writer
 	applying applying
 	lag      lag
+	gauge    gauge
 	lanes    [2]outbox
 	reads    reads
 	counts   Counts
@@ -166,6 +167,7 @@ func (c *Core) Tick() {
 	c.tickLag()
 	c.tickProposals()
 	c.tickReads()
+	c.tickGauge()
 	c.tickReports()
 }
 

@@ -65,19 +65,14 @@ func (c *Core) Disconnected(id NodeID) {
 	}
 }
 
-// lose gives up on a leader. The others take turns to campaign, a tick apart
-// and starting with the next in order, so that they do not split the vote. One
-// that has much left to apply goes last.
+// lose gives up on a leader. The others take turns to campaign, a tick apart,
+// so that they do not split the vote.
 func (c *Core) lose(leader NodeID) {
 	c.drain()
 	if leader != c.leader || c.leading != nil {
 		return
 	}
-	voters, e := c.members.Voters, &c.election
-	turn := (slices.Index(voters, c.self.id) - slices.Index(voters, leader) - 1 + len(voters)) % max(len(voters), 1)
-	if c.behind() {
-		turn += len(voters)
-	}
+	turn, e := c.turnAfter(leader), &c.election
 	must(c.raft.ForgetLeader())
 	c.drain()
 	e.due = c.now + int64(turn) + 1
@@ -87,6 +82,25 @@ func (c *Core) lose(leader NodeID) {
 	} else if turn == 0 {
 		c.campaign()
 	}
+}
+
+// turnAfter returns this node's place among those who may succeed a leader: in order
+// from the leader on, but last if it is unfit or has much left to apply.
+func (c *Core) turnAfter(leader NodeID) (turn int) {
+	voters := c.members.Voters
+	next, last := slices.Index(voters, leader)+1, c.self.unfit || c.behind()
+	for _, id := range slices.Concat(voters[next:], voters[:next]) {
+		if id == c.self.id {
+			break
+		}
+		if last || !c.peer(id).unfit {
+			turn++
+		}
+	}
+	if last {
+		turn += len(voters)
+	}
+	return turn
 }
 
 func (c *Core) campaign() {
@@ -172,7 +186,9 @@ func (c *Core) stepDown() {
 
 // HandOver starts passing leadership to the best placed voter, and reports
 // whether this node leads and has one.
-func (c *Core) HandOver() bool {
+func (c *Core) HandOver() bool { return c.handOverAmong(func(*peer) bool { return true }) }
+
+func (c *Core) handOverAmong(eligible func(*peer) bool) bool {
 	c.drain()
 	if c.leading == nil {
 		return false
@@ -180,8 +196,8 @@ func (c *Core) HandOver() bool {
 	var best *peer
 	for _, id := range c.members.Voters {
 		p := c.peer(id)
-		fit := p != c.self && p.standing != Lost && c.heardWithin(p, 2*heartbeatTicks) && p.acked > 0
-		if fit && (best == nil || c.betterPlaced(p, best)) {
+		able := p != c.self && p.standing != Lost && c.heardWithin(p, 2*heartbeatTicks) && p.acked > 0
+		if able && eligible(p) && (best == nil || c.betterPlaced(p, best)) {
 			best = p
 		}
 	}
@@ -197,6 +213,8 @@ func (c *Core) betterPlaced(p, than *peer) bool {
 		return p.standing > than.standing
 	case c.isUnwanted(p.id) != c.isUnwanted(than.id):
 		return c.isUnwanted(than.id)
+	case p.unfit != than.unfit:
+		return than.unfit
 	}
 	return p.applied > than.applied
 }

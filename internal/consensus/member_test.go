@@ -29,6 +29,7 @@ type member struct {
 	applier      *Applier
 	pausedUntil  int64
 	extraApplyMs int64
+	extraDiskMs  int64
 	diskStuck    bool
 	afterStep    func()
 }
@@ -131,7 +132,7 @@ func (n *member) carryOut(effects Effects) {
 		n.send(n, &effects.Messages[i])
 	}
 	if effects.Write != nil && !n.diskStuck {
-		n.later(n.about(n.diskMs), func(c *Core) {
+		n.later(n.about(n.diskMs)+n.extraDiskMs, func(c *Core) {
 			if n.survives(n.store.Write(effects.Write)) && n.survives(n.store.Tidy()) {
 				n.later(0, (*Core).Persisted)
 			}

@@ -31,6 +31,7 @@ type Message struct {
 	term     uint64
 	applied  raftlog.Point
 	clock    int64
+	form     form
 
 	raft  *pb.Message
 	lane  Lane
@@ -45,6 +46,7 @@ func (m *Message) Append(data []byte) []byte {
 		data = binary.AppendUvarint(data, number)
 	}
 	data = binary.AppendVarint(data, m.clock)
+	data = wire.AppendBool(binary.AppendUvarint(data, m.form.taskMicros), m.form.unfit)
 	switch m.kind {
 	case raftMessage:
 		return appendRaft(data, m.raft)
@@ -74,6 +76,7 @@ func decodeMessage(from, to NodeID, data []byte) (Message, error) {
 		To: to, kind: messageKind(r.Byte()), standing: Standing(r.Byte()),
 		boot: r.Uint64(), toBoot: r.Uint64(), term: r.Uvarint(),
 		applied: raftlog.Point{Index: r.Uvarint(), Term: r.Uvarint()}, clock: r.Varint(),
+		form: form{taskMicros: r.Uvarint(), unfit: r.Bool()},
 	}
 	switch m.kind {
 	case raftMessage:

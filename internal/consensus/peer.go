@@ -21,6 +21,7 @@ type peer struct {
 	applied  uint64
 	heard    int64 // tick
 	clock    int64 // its wall clock less our steady one
+	form
 
 	// metIn is the term that this node was in when it first heard the boot.
 	metIn uint64
@@ -54,7 +55,7 @@ func (c *Core) Receive(from NodeID, data []byte) error {
 		c.meet(p, m.boot)
 	}
 	p.standing, p.applied = max(p.standing, m.standing), max(p.applied, m.applied.Index)
-	p.heard, p.clock = c.now, m.clock-c.config.Steady()
+	p.heard, p.clock, p.form = c.now, m.clock-c.config.Steady(), m.form
 	c.learnCommit(&m)
 	switch m.kind {
 	case raftMessage:
@@ -183,7 +184,7 @@ func (c *Core) envelop(m *pb.Message) Message {
 
 // send replaces the last message to the same node if m makes it pointless.
 func (c *Core) send(m Message) {
-	m.term, m.applied, m.clock = c.term, c.applying.at.Point, c.config.Wall()
+	m.term, m.applied, m.clock, m.form = c.term, c.applying.at.Point, c.config.Wall(), c.self.form
 	sent := c.effects.Messages
 	for i := len(sent) - 1; i >= 0; i-- {
 		if sent[i].To == m.To {

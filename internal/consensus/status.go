@@ -12,9 +12,11 @@ const (
 	presentTicks = 2*reportTicks + 1
 )
 
+func (c *Core) reportDue() bool { return c.now%reportTicks == 1 }
+
 func (c *Core) tickReports() {
 	for _, p := range c.peers {
-		if c.now%reportTicks == 1 && p != c.self && c.isMember(p.id) {
+		if c.reportDue() && p != c.self && c.isMember(p.id) {
 			c.send(c.envelope(reportMessage, p.id))
 		}
 	}
@@ -55,7 +57,9 @@ type PeerStatus struct {
 // Counts are of events since the node started.
 type Counts struct {
 	// Elections counts the terms in which the node has known a leader.
-	Elections                        uint64
+	Elections uint64
+	// SlowHandOvers counts the times that it gave up the lead for being slow.
+	SlowHandOvers                    uint64
 	SnapshotsSent, SnapshotsReceived uint64
 }
 

@@ -116,7 +116,7 @@ func (c *Core) startWrite() {
 		return
 	}
 	w.current, w.next = w.next, pendingWrite{replies: w.current.replies[:0]}
-	w.busy, w.since = true, c.now
+	w.busy, w.since, c.gauge.writeBegan = true, c.now, c.config.Steady()
 	c.effects.Write = &Write{clean: c.self.standing == Clean, log: raftlog.Write{
 		State: raftlog.State{Term: c.term, Vote: c.vote, Commit: c.commit, Lost: c.self.standing == Lost},
 		Reset: w.current.reset, Entries: w.current.entries,
@@ -127,6 +127,7 @@ func (c *Core) startWrite() {
 // Persisted tells the Core that its Write is durable.
 func (c *Core) Persisted() {
 	c.writer.busy = false
+	c.gauge.note(c.gauge.writeBegan, c.config.Steady())
 	for _, reply := range c.writer.current.replies {
 		c.release(reply)
 	}
