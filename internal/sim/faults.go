@@ -46,6 +46,7 @@ var faults = map[string]func(*member){
 	"power cut": func(m *member) { m.restart(true) },
 	"fuse":      func(m *member) { m.disk.fuse = 1 + m.IntN(12) },
 	"pause":     func(m *member) { m.pausedUntil = m.now + m.outage() },
+	"slow":      func(m *member) { m.slowUntil = m.now + m.between(second, 15*second) },
 	"hand over": func(m *member) { m.later(0, func(b *boot) { b.core.HandOver() }) },
 	"blackout": func(m *member) {
 		for _, each := range m.serving() {

@@ -25,6 +25,7 @@ type member struct {
 
 	boot        *boot // nil while it is down
 	pausedUntil int64
+	slowUntil   int64
 	backups     []*backup
 	// forgetful is set from when it loses data until it is clean again, and
 	// unaware if nothing on its disks can tell it so.
@@ -42,6 +43,8 @@ type boot struct {
 	log     *consensus.Disk
 	applier *consensus.Applier
 	core    *consensus.Core
+
+	slowHandOvers uint64 // that have been noted
 }
 
 func (m *member) String() string { return fmt.Sprintf("r%d/%d", m.region.id, m.id) }
@@ -161,6 +164,10 @@ func (m *member) later(delay int64, input func(*boot)) {
 func (m *member) tick() {
 	m.later(consensus.TickInterval.Milliseconds()+m.between(-2, 2), func(b *boot) {
 		b.core.Tick()
+		if m.now < m.slowUntil && b.core.Status().SlowHandOvers > b.slowHandOvers {
+			m.note("slow leader handed over", m)
+			b.slowHandOvers++
+		}
 		if m.forgetful && b.core.Status().Standing == consensus.Clean {
 			m.note("caught up after losing data", m)
 			m.forgetful, m.unaware = false, false
@@ -178,10 +185,10 @@ func (m *member) carryOut(b *boot) {
 		m.send(charter.NodeID(effects.Messages[i].To), effects.Messages[i].Append(nil))
 	}
 	if effects.Write != nil {
-		m.later(m.between(0, m.settings.DiskLatency), func(b *boot) { m.write(b, effects.Write) })
+		m.later(m.taskTime(), func(b *boot) { m.write(b, effects.Write) })
 	}
 	if effects.Job != nil {
-		m.later(m.between(0, m.settings.DiskLatency), func(b *boot) {
+		m.later(m.taskTime(), func(b *boot) {
 			applied, err := b.applier.Apply(effects.Job)
 			m.must(err, "applying")
 			b.core.Applied(applied)
@@ -196,6 +203,14 @@ func (m *member) carryOut(b *boot) {
 	for _, answer := range effects.Answers {
 		answer()
 	}
+}
+
+// taskTime is how long a write or a job takes.
+func (m *member) taskTime() int64 {
+	if m.now < m.slowUntil {
+		return m.between(0, 4*m.settings.DiskLatency+10)
+	}
+	return m.between(0, m.settings.DiskLatency)
 }
 
 func (m *member) write(b *boot, write *consensus.Write) {
