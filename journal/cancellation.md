@@ -59,5 +59,5 @@ The two dear ones work out the stream's root at one index, from up to 31 leaves 
 the time in the profile. It buys the guarantee that no refund is ever made on an outcome about another history.
 
 One control slice can hold 4,096 outcomes of 4,096 exports each, and would stop payments for as long as it took to settle
-them. So the ledger divides a control slice by its work before it is proposed. One outcome is never divided, which leaves
-4,096 exports as the longest step.
+them. So the ledger divides a control slice by its work before it is proposed. One outcome is never divided, so a
+destination [now writes none of more than 512](payments-first.md#the-ebb).

@@ -231,16 +231,55 @@ func TestSettledRegionsHaveNothingMoreToSay(t *testing.T) {
 
 func TestHeavyControlRecordsAreWeighedIntoBites(t *testing.T) {
 	s := tell(t)
-	rich := s.skerry.Member("rich", 3000)
-	for index := range uint64(3000) {
-		if rich.Pay(s.cai, 1); index%600 == 599 {
-			s.takes(s.holm, s.skerry.Slice(s.holm, exports, index-599, index+1), nil)
+	rich := s.skerry.Member("rich", 1500)
+	for index := range uint64(1500) {
+		if rich.Pay(s.cai, 1); index%300 == 299 {
+			s.takes(s.holm, s.skerry.Slice(s.holm, exports, index-299, index+1), nil)
 		}
 	}
 	outcomes, _ := certificate.Verify(s.Charter, s.holm.Slice(s.skerry, control, 0, 5))
 	want := []certificate.Interval{{End: 2}, {First: 2, End: 4}, {First: 4, End: 5}}
 	if _, bites, _ := s.skerry.View.Weigh(outcomes); !slices.Equal(bites, want) {
 		t.Errorf("the bites are %v, want %v", bites, want)
+	}
+}
+
+func TestALongSliceIsAnsweredByOutcomesThatSettleOneAtATime(t *testing.T) {
+	s := tell(t)
+	rich := s.skerry.Member("rich", 1100)
+	for range 1100 {
+		rich.Pay(s.cai, 1)
+	}
+	s.takes(s.holm, s.skerry.Slice(s.holm, exports, 0, 1100), nil)
+	for _, step := range []struct{ outcome, pending uint64 }{{1, 588}, {2, 512}, {0, 0}} {
+		s.takes(s.skerry, s.holm.Slice(s.skerry, control, step.outcome, step.outcome+1), nil)
+		if listed, _ := s.skerry.View.PendingTotal(rich.Account); listed != step.pending {
+			t.Fatalf("outcome %d leaves %d pending, want %d", step.outcome, listed, step.pending)
+		}
+	}
+}
+
+func TestEachCancelNamesTheRootOfItsOwnStream(t *testing.T) {
+	n := ledgertest.New(3)
+	payer := n.Ledgers[0].Member("payer", 1000)
+	for _, to := range n.Ledgers[1:] {
+		payee := to.Member("payee", 0)
+		for range 200 {
+			payer.Pay(payee, 1)
+		}
+	}
+	for index := range uint64(200) {
+		for _, to := range n.Ledgers[1:] {
+			payer.Order(order.Cancel{Destination: to.ID, Index: index})
+		}
+	}
+	if n.Settle(); payer.Balance() != 1000 {
+		t.Errorf("%d came back", payer.Balance()-600)
+	}
+	for _, to := range n.Ledgers[1:] {
+		if peer := peerOf(to, n.Ledgers[0]); peer.Halted() {
+			t.Errorf("region %d saw a fork", to.ID)
+		}
 	}
 }
 

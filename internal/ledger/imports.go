@@ -18,7 +18,7 @@ func (l *Ledger) takeExports(from *peer, s *certificate.Slice, run certificate.I
 // decide gives each export of a run its one outcome, and tells the source. It
 // passes over those already cancelled, and those for which the cap has no room.
 func (l *Ledger) decide(from *peer, s *certificate.Slice, run certificate.Interval, archived uint64, cancelled []refusal, counts *Counts) {
-	var outcome certificate.Outcome
+	var outcomes outcomes
 	var held []waiting
 	exports := s.Exports()[run.First-s.Records().First:]
 	l.fetchPayees(exports[:run.Len()])
@@ -42,15 +42,35 @@ func (l *Ledger) decide(from *peer, s *certificate.Slice, run certificate.Interv
 			counts.Waiting++
 			continue
 		}
-		outcome.Add(index, verdict)
+		outcomes.add(index, verdict)
 		l.afterGrant(from, export, verdict)
 	}
 	l.wait(from, held)
-	if len(outcome.Runs) > 0 {
-		outcome.Judged.Size = run.End
-		outcome.Judged.Root, _ = s.RootAt(run.End)
-		l.tell(from, outcome)
+	if outcomes.decided > 0 {
+		root, _ := s.RootAt(run.End)
+		for _, outcome := range outcomes.list {
+			outcome.Judged = certificate.Head{Size: run.End, Root: root}
+			l.tell(from, outcome)
+		}
 	}
+}
+
+// exportsPerOutcome keeps the source's payments moving. It settles an outcome in one
+// step, and to settle an export is ten times the work of importing it.
+const exportsPerOutcome = 512
+
+// outcomes gathers verdicts, in the order of their indexes.
+type outcomes struct {
+	list    []certificate.Outcome
+	decided int
+}
+
+func (o *outcomes) add(index uint64, verdict certificate.Verdict) {
+	if o.decided%exportsPerOutcome == 0 {
+		o.list = append(o.list, certificate.Outcome{})
+	}
+	o.list[len(o.list)-1].Add(index, verdict)
+	o.decided++
 }
 
 // fetchPayees brings the payees' accounts into the processor's cache. Deciding an

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -19,6 +20,7 @@ func (l *Ledger) settle(by *peer, at uint64, outcome certificate.Outcome) error 
 		verdict, _ := outcome.VerdictOn(exports[i].Index)
 		l.closeExport(by, &exports[i], verdict, at)
 	}
+	l.unlist(exports)
 	// An outcome on exports that arrived shows that all between them arrived too.
 	head, tail := outcome.Runs[0], outcome.Runs[len(outcome.Runs)-1]
 	if head.Verdict != certificate.Cancelled {
@@ -43,22 +45,23 @@ func (l *Ledger) judged(by *peer, outcome certificate.Outcome) (exports []Export
 		return nil, fmt.Errorf("an outcome judges %d exports under a root that this region never had", outcome.Judged.Size)
 	}
 	for _, run := range outcome.Runs {
-		decided := slices.Collect(l.view.exports(by.Region, certificate.Interval{First: run.First, End: run.First + run.Count}))
-		if uint64(len(decided)) != run.Count {
-			return nil, fmt.Errorf("an outcome decides exports from %d on that this region never made", run.First)
-		}
-		for _, e := range decided {
-			if e.State.Open() {
+		var made uint64
+		exports = slices.Grow(exports, int(min(run.Count, certificate.MaxRecords)))
+		for e := range l.view.exports(by.Region, certificate.Interval{First: run.First, End: run.First + run.Count}) {
+			if made++; e.State.Open() {
 				exports = append(exports, e)
 			} else if !stranded { // A stranded export may have been asked about twice.
 				return nil, fmt.Errorf("a second outcome says %s of export %d, already %s", run.Verdict, e.Index, e.State)
 			}
 		}
+		if made != run.Count {
+			return nil, fmt.Errorf("an outcome decides exports from %d on that this region never made", run.First)
+		}
 	}
 	return exports, nil
 }
 
-// closeExport ends a pending export one way or the other, in a single step.
+// closeExport ends a pending export one way or the other. The same step must unlist it.
 func (l *Ledger) closeExport(to *peer, e *Export, verdict certificate.Verdict, outcome uint64) {
 	open := encoded(e)
 	e.State, e.Settled, e.Reason, e.Outcome = Delivered, l.now, verdict, outcome
@@ -66,7 +69,6 @@ func (l *Ledger) closeExport(to *peer, e *Export, verdict certificate.Verdict, o
 		e.State = Refunded
 	}
 	l.books.Replace(recordTable, e.key(), open, encoded(e))
-	l.books.Replace(pendingTable, e.pendingKey(), encoded(e.pending()), nil)
 	to.PendingCount--
 	to.PendingValue -= e.Record.Amount
 	if verdict.Refused() {
@@ -77,6 +79,19 @@ func (l *Ledger) closeExport(to *peer, e *Export, verdict certificate.Verdict, o
 	to.addInflow(-e.Record.Amount)
 	if e.Index >= to.floor() {
 		to.Delivered.Add(e.Index, e.Record.Amount)
+	}
+}
+
+// unlist takes closed exports off their payers' lists. It comes after all their own
+// rows and goes by payer, since rows are written far faster in the order of their keys.
+func (l *Ledger) unlist(exports []Export) {
+	byPayer := make([]*Export, len(exports))
+	for i := range exports {
+		byPayer[i] = &exports[i]
+	}
+	slices.SortFunc(byPayer, func(a, b *Export) int { return cmp.Compare(a.Record.Payer, b.Record.Payer) })
+	for _, e := range byPayer {
+		l.books.Replace(pendingTable, e.pendingKey(), encoded(e.pending()), nil)
 	}
 }
 

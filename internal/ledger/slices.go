@@ -169,11 +169,11 @@ func (v View) Weigh(s *certificate.Slice) (weight Weight, fresh []certificate.In
 	return New, fresh, nil
 }
 
-// One outcome may settle thousands of exports, so a full slice of them would
+// One outcome may settle hundreds of exports, so a full slice of them would
 // settle millions at once if it were not taken in bites.
 const (
 	workPerRecord = 4
-	workPerBite   = 1024
+	workPerBite   = exportsPerOutcome
 )
 
 // ControlWork estimates the work in a run of control records, in exports settled.

@@ -17,7 +17,7 @@ const porters = 8
 // exports. One import is the unit here.
 const (
 	fullLoad         = certificate.MaxRecords
-	settleWeight     = 4
+	settleWeight     = 8
 	checkpointWeight = 512 // for its three signatures
 )
 
