@@ -16,6 +16,9 @@ const (
 	// half of what a payment does, and to keep one waiting costs nothing.
 	maxOrdersInFlight = 8192
 	maxBytesInFlight  = 16 << 20
+	// Heavy requests leave the last of it to members who pay one by one.
+	heavyOrdersInFlight = maxOrdersInFlight * 7 / 8
+	heavyBytesInFlight  = maxBytesInFlight * 7 / 8
 	// One payer may take a small share of that room.
 	payerOrdersInFlight = maxOrdersInFlight / 16
 	payerBytesInFlight  = maxBytesInFlight / 8
@@ -75,14 +78,17 @@ func newAdmission() *admission {
 }
 
 // enter reports whether the order may go ahead. If so, leave must follow.
-// covered says that the order is a payment within its payer's balance.
-func (a *admission) enter(signed *order.Signed, covered bool) bool {
+// covered says that the order is a payment within its payer's balance, and heavy
+// that it came in a heavy request.
+func (a *admission) enter(signed *order.Signed, covered, heavy bool) bool {
 	who := payerOf(signed)
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	held, refused := a.inFlight[who], a.refused[signerOf(signed)]
 	switch {
 	case a.total.orders >= maxOrdersInFlight || a.total.bytes >= maxBytesInFlight:
+		return false
+	case heavy && (a.total.orders >= heavyOrdersInFlight || a.total.bytes >= heavyBytesInFlight):
 		return false
 	case held.orders >= payerOrdersInFlight || held.bytes >= payerBytesInFlight:
 		return false

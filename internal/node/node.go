@@ -21,6 +21,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/internal/ledger"
@@ -51,6 +53,7 @@ type Node struct {
 
 	admission  *admission
 	vetting    vetting
+	window     *semaphore.Weighted // of heavy requests' work
 	requests   chan *request
 	unanswered atomic.Int64 // requests that have been proposed
 	answered   signal       // whenever that falls
@@ -96,6 +99,7 @@ func open(config Config, heard *charter.Charter) (*Node, error) {
 		log:       config.logger(),
 		admission: newAdmission(),
 		vetting:   vetting{turn: make(chan struct{}, 1)},
+		window:    semaphore.NewWeighted(heavyWindow),
 		requests:  make(chan *request, maxOrdersInFlight),
 		screening: make(chan struct{}, 1),
 		importing: make(chan queuedSlice),

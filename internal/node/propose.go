@@ -109,6 +109,9 @@ func (n *Node) answer(requests []*request, answers []Answer) {
 		for i, signed := range request.orders {
 			n.admission.leave(signed, &request.answers[i])
 		}
+		if request.room > 0 {
+			n.window.Release(int64(request.room))
+		}
 		close(request.done)
 	}
 }

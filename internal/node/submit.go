@@ -12,6 +12,8 @@ type request struct {
 	orders  []*order.Signed
 	places  []int // of each order among the caller's
 	bytes   int
+	work    int
+	room    int // what it holds of the window for heavy requests
 	answers []Answer
 	done    chan struct{}
 }
@@ -22,9 +24,12 @@ func (n *Node) Submit(ctx context.Context, orders ...*order.Signed) []Answer {
 	answers := make([]Answer, len(orders))
 	covered := n.turnAwayStrangers(ctx, orders, answers)
 	n.vet(ctx, orders, answers)
-	requests := n.admit(orders, covered, answers)
+	heavy := n.isHeavy(orders)
+	requests := n.admit(orders, covered, heavy, answers)
 	for _, request := range requests {
-		n.requests <- request // It has room for all that admission lets in.
+		if !heavy || n.takeRoom(ctx, request) {
+			n.requests <- request // It has room for all that admission lets in.
+		}
 	}
 	for _, request := range requests {
 		answered := n.await(ctx, request.done)
@@ -91,23 +96,24 @@ func (n *Node) turnAwayStrangers(ctx context.Context, orders []*order.Signed, an
 }
 
 // admit gathers the remaining orders that there is room for into requests.
-func (n *Node) admit(orders []*order.Signed, covered []bool, answers []Answer) (requests []*request) {
+func (n *Node) admit(orders []*order.Signed, covered []bool, heavy bool, answers []Answer) (requests []*request) {
 	var open *request
 	for place, signed := range orders {
 		if answers[place].Err != nil || answers[place].Replayed {
 			continue
 		}
-		if !n.admission.enter(signed, covered[place]) {
+		if !n.admission.enter(signed, covered[place], heavy) {
 			answers[place].Err = ErrBusy
 			n.counts.busy.Add(1)
 			continue
 		}
-		if open == nil || len(open.orders) >= proposalOrders || open.bytes >= proposalBytes {
+		work := n.workOf(signed)
+		if open == nil || len(open.orders) >= proposalOrders || open.bytes >= proposalBytes || open.work+work > requestWork {
 			open = &request{done: make(chan struct{})}
 			requests = append(requests, open)
 		}
 		open.orders, open.places = append(open.orders, signed), append(open.places, place)
-		open.bytes += signed.Size()
+		open.bytes, open.work = open.bytes+signed.Size(), open.work+work
 	}
 	return requests
 }

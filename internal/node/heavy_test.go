@@ -1,0 +1,81 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"testing/synctest"
+
+	"golang.org/x/sync/semaphore"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/order"
+)
+
+// stalledNode proposes nothing, so what is bound for the log stays in its queue.
+func stalledNode(t *testing.T, replica *Replica) *Node {
+	return &Node{
+		Replica: replica, life: t.Context(), admission: newAdmission(),
+		window: semaphore.NewWeighted(heavyWindow), requests: make(chan *request, maxOrdersInFlight),
+	}
+}
+
+func treasuryPays(count int, to charter.RegionID) (orders []*order.Signed) {
+	for i := range count {
+		orders = append(orders, inTreasury(byte(i), order.Pay{To: charter.Address{Region: to}, Amount: 1}, fuzzed.Regions[1].Treasurer))
+	}
+	return orders
+}
+
+func TestALonePaymentGoesAheadOfAllButAWindowOfABatch(t *testing.T) {
+	replica, batch, lone := loneReplica(t), treasuryPays(400, 2), treasuryPays(1, 1)
+	synctest.Test(t, func(t *testing.T) {
+		n := stalledNode(t, replica)
+		go n.Submit(t.Context(), batch...)
+		synctest.Wait()
+		go n.Submit(t.Context(), lone...)
+		synctest.Wait()
+		ahead, answered := 0, 0
+		for r := <-n.requests; answered < len(batch)+1; synctest.Wait() {
+			if r.orders[0] == lone[0] {
+				ahead = answered
+			}
+			answered += len(r.orders)
+			if n.answer([]*request{r}, make([]Answer, len(r.orders))); answered <= len(batch) {
+				r = <-n.requests
+			}
+		}
+		if ahead != heavyWindow/exportWork {
+			t.Errorf("%d exports went ahead of the payment", ahead)
+		}
+	})
+}
+
+func TestWhatIsStillWaitingWhenTimeIsUpIsBusyAndHoldsNoRoom(t *testing.T) {
+	replica, batch := loneReplica(t), treasuryPays(400, 2)
+	synctest.Test(t, func(t *testing.T) {
+		n, sent := stalledNode(t, replica), heavyWindow/exportWork
+		ctx, giveUp := context.WithCancel(t.Context())
+		go func() {
+			synctest.Wait()
+			giveUp()
+		}()
+		for i, answer := range n.Submit(ctx, batch...) {
+			if errors.Is(answer.Err, ErrUnknown) != (i < sent) || errors.Is(answer.Err, ErrBusy) != (i >= sent) {
+				t.Fatalf("order %d got %v", i, answer.Err)
+			}
+		}
+		if held := n.admission.total.orders; held != sent {
+			t.Errorf("%d orders hold room, and %d were sent on", held, sent)
+		}
+	})
+}
+
+func TestBatchesLeaveRoomForALonePayment(t *testing.T) {
+	a, signed := newAdmission(), *treasuryPays(1, 1)[0]
+	for signed.Account = 1; a.enter(&signed, true, true); signed.Account++ {
+	}
+	if !a.enter(&signed, true, false) {
+		t.Error("the payment was turned away")
+	}
+}
