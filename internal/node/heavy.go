@@ -7,25 +7,28 @@ import (
 )
 
 // A member's payment waits for every order that is ahead of it, and those who send
-// batches can put thousands there. So a heavy request waits outside for room in a
-// small window, and a light one goes straight by. Work is counted in local payments.
+// batches can put thousands there. So heavy requests have a queue of their own for
+// their signatures, and may join it only as room comes free in a small window.
 const (
-	// lightWork is the most that a request can be without waiting.
-	lightWork = 16
-	// heavyWindow is a few milliseconds of applying, which keeps the log busy when
-	// all five nodes have as much.
-	heavyWindow = 1024
+	// The window is a few milliseconds of applying, which keeps the log busy when
+	// all five nodes have as much in it.
+	heavyWindow = 256 * exportWork
 	// requestWork lets one request be checked and synced while another is applied.
 	requestWork = heavyWindow / 2
+	// lightWork is the most that a request can be without counting as heavy.
+	lightWork = 64
 
-	exportWork = 4  // It writes rows, as a local payment does not.
-	cancelWork = 12 // It reads them too, and works out an old root.
+	// A local payment counts for little: it is applied faster than a region can
+	// check signatures, so it does not pile up in the log.
+	paymentWork = 1
+	exportWork  = 16 // It writes rows.
+	cancelWork  = 48 // It reads them too, and works out an old root.
 	// A payroll, or an order that opens many accounts, is as much work as it is long.
-	bytesPerWork = 256
+	shortOrderBytes, bytesPerWork = 512, 32
 )
 
 func (n *Node) workOf(signed *order.Signed) int {
-	work := 1
+	work := paymentWork
 	switch body := signed.Body.(type) {
 	case order.Pay:
 		if body.To.Region != n.region {
@@ -34,7 +37,7 @@ func (n *Node) workOf(signed *order.Signed) int {
 	case order.Cancel:
 		work = cancelWork
 	}
-	return min(max(work, signed.Size()/bytesPerWork), requestWork)
+	return min(max(work, (signed.Size()-shortOrderBytes)/bytesPerWork), requestWork)
 }
 
 func (n *Node) isHeavy(orders []*order.Signed) bool {
@@ -45,12 +48,16 @@ func (n *Node) isHeavy(orders []*order.Signed) bool {
 	return work > lightWork
 }
 
-// takeRoom waits its turn for room in the window, which is given back with the
-// request's answers. If time is up first, the request is answered busy.
-func (n *Node) takeRoom(ctx context.Context, r *request) bool {
+// queueHeavy waits its turn for room in the window, which is given back with the
+// request's answers. If time is up first, or the node stops, the request is answered busy.
+func (n *Node) queueHeavy(ctx context.Context, r *request) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(n.life, cancel)()
 	if n.window.Acquire(ctx, int64(r.work)) == nil {
 		r.room = r.work
-		return true
+		n.heavy <- r // It has a place for each unit of the window.
+		return
 	}
 	answers := make([]Answer, len(r.orders))
 	for i := range answers {
@@ -58,5 +65,4 @@ func (n *Node) takeRoom(ctx context.Context, r *request) bool {
 	}
 	n.counts.busy.Add(uint64(len(answers)))
 	n.answer([]*request{r}, answers)
-	return false
 }

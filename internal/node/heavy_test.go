@@ -5,6 +5,7 @@ import (
 	"errors"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -16,7 +17,7 @@ import (
 func stalledNode(t *testing.T, replica *Replica) *Node {
 	return &Node{
 		Replica: replica, life: t.Context(), admission: newAdmission(),
-		window: semaphore.NewWeighted(heavyWindow), requests: make(chan *request, maxOrdersInFlight),
+		window: semaphore.NewWeighted(heavyWindow), heavy: make(chan *request, heavyWindow), requests: make(chan *request, maxOrdersInFlight),
 	}
 }
 
@@ -35,18 +36,19 @@ func TestALonePaymentGoesAheadOfAllButAWindowOfABatch(t *testing.T) {
 		synctest.Wait()
 		go n.Submit(t.Context(), lone...)
 		synctest.Wait()
-		ahead, answered := 0, 0
-		for r := <-n.requests; answered < len(batch)+1; synctest.Wait() {
-			if r.orders[0] == lone[0] {
-				ahead = answered
-			}
-			answered += len(r.orders)
-			if n.answer([]*request{r}, make([]Answer, len(r.orders))); answered <= len(batch) {
-				r = <-n.requests
-			}
+		if len(n.requests) != 1 {
+			t.Errorf("the payment is one of %d in its queue", len(n.requests))
 		}
-		if ahead != heavyWindow/exportWork {
-			t.Errorf("%d exports went ahead of the payment", ahead)
+		for left := len(batch); left > 0; synctest.Wait() {
+			want, sent := min(left, heavyWindow/exportWork), 0
+			for range len(n.heavy) {
+				r := <-n.heavy
+				sent += len(r.orders)
+				n.answer([]*request{r}, make([]Answer, len(r.orders)))
+			}
+			if left -= sent; sent != want {
+				t.Fatalf("%d exports were on their way at once, and not %d", sent, want)
+			}
 		}
 	})
 }
@@ -67,6 +69,18 @@ func TestWhatIsStillWaitingWhenTimeIsUpIsBusyAndHoldsNoRoom(t *testing.T) {
 		}
 		if held := n.admission.total.orders; held != sent {
 			t.Errorf("%d orders hold room, and %d were sent on", held, sent)
+		}
+	})
+}
+
+func TestABatchDoesNotWaitForANodeThatHasStopped(t *testing.T) {
+	replica, batch := loneReplica(t), treasuryPays(400, 2)
+	synctest.Test(t, func(t *testing.T) {
+		n := stalledNode(t, replica)
+		n.life, n.end = context.WithCancel(t.Context())
+		time.AfterFunc(time.Second, n.end)
+		if last := n.Submit(t.Context(), batch...)[len(batch)-1]; !errors.Is(last.Err, ErrBusy) {
+			t.Errorf("the last order got %v", last.Err)
 		}
 	})
 }

@@ -54,6 +54,7 @@ type Node struct {
 	admission  *admission
 	vetting    vetting
 	window     *semaphore.Weighted // of heavy requests' work
+	heavy      chan *request
 	requests   chan *request
 	unanswered atomic.Int64 // requests that have been proposed
 	answered   signal       // whenever that falls
@@ -100,6 +101,7 @@ func open(config Config, heard *charter.Charter) (*Node, error) {
 		admission: newAdmission(),
 		vetting:   vetting{turn: make(chan struct{}, 1)},
 		window:    semaphore.NewWeighted(heavyWindow),
+		heavy:     make(chan *request, heavyWindow),
 		requests:  make(chan *request, maxOrdersInFlight),
 		screening: make(chan struct{}, 1),
 		importing: make(chan queuedSlice),

@@ -18,13 +18,16 @@ const (
 	signaturesAtOnce = 128
 )
 
-// propose turns requests into proposals until the node stops.
+// propose turns requests into proposals until the node stops. A heavy request takes
+// turns with all the light ones that have queued.
 func (n *Node) propose() {
 	signatures := signatureChecker{atOnce: signaturesAtOnce}
 	for {
 		select {
 		case first := <-n.requests:
 			n.verifyAndPropose(n.gather(first), &signatures)
+		case heavy := <-n.heavy:
+			n.verifyAndPropose([]*request{heavy}, &signatures)
 		case <-n.life.Done():
 			return
 		}

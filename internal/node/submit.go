@@ -27,7 +27,9 @@ func (n *Node) Submit(ctx context.Context, orders ...*order.Signed) []Answer {
 	heavy := n.isHeavy(orders)
 	requests := n.admit(orders, covered, heavy, answers)
 	for _, request := range requests {
-		if !heavy || n.takeRoom(ctx, request) {
+		if heavy {
+			n.queueHeavy(ctx, request)
+		} else {
 			n.requests <- request // It has room for all that admission lets in.
 		}
 	}
