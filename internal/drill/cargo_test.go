@@ -25,6 +25,13 @@ func TestFloodOfSinglesCreditsNoForgery(t *testing.T) {
 	}
 }
 
+func TestEbbSettlesEveryExportByOneDrive(t *testing.T) {
+	report := rehearse(t, "ebb", Options{Scale: 0.002}, "imported", "refunded", "load_s", "settle_s")
+	if report.CancelledRefunded == 0 || report.CancelledImported != 0 {
+		t.Errorf("of the cancelled, %d were imported and %d refunded", report.CancelledImported, report.CancelledRefunded)
+	}
+}
+
 func TestLimboEndsEachExportOneWay(t *testing.T) {
 	report := rehearse(t, "limbo", Options{Scale: 0.004}, "imported", "refunded", "both", "neither", "settle_s")
 	if report.CancelledImported == 0 || report.CancelledRefunded == 0 {

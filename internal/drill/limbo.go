@@ -117,8 +117,12 @@ func (l *limboRun) legEnd(stream certificate.Stream, leg int) uint64 {
 	return l.sizes[stream] * uint64(leg+1) / limboLegs
 }
 
+func cancelOf(export record.Order, random *rand.Rand) record.Order {
+	return record.Order{Content: record.Content{Kind: record.Cancel, ID: load.NewID(random), Payer: export.Payer, Cancels: export.Export}}
+}
+
 func (l *limboRun) planCancel(export record.Order) {
-	cancel := record.Order{Content: record.Content{Kind: record.Cancel, ID: load.NewID(l.random), Payer: export.Payer, Cancels: export.Export}}
+	cancel := cancelOf(export, l.random)
 	if l.random.IntN(3) == 0 {
 		l.early = append(l.early, cancel)
 		l.Record.Expect(record.Expectation{Export: export.Export, Fate: record.MustRefuse})

@@ -12,6 +12,7 @@ type Scenario struct {
 var Scenarios = []Scenario{
 	{"steady", "4,000 payments a second for a minute.", steady},
 	{"flood", "The same, while 30 million certificates arrive on drives.", flood},
+	{"ebb", "4,000 payments a second, while two million exports are loaded on a drive and then settled.", ebb},
 	{"market", "10,000 buyers pay one account in half a second, while the leader fails.", market},
 	{"limbo", "500,000 exports race their cancels through a split, bad boats and wrong clocks.", limbo},
 	{"peak", "The highest rate that is held for a minute with p99 under 300 ms.", peak},
