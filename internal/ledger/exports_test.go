@@ -265,7 +265,7 @@ func TestEachCancelNamesTheRootOfItsOwnStream(t *testing.T) {
 	for _, to := range n.Ledgers[1:] {
 		payee := to.Member("payee", 0)
 		for range 200 {
-			payer.Pay(payee, 1)
+			payer.Pay(payee, charter.Amount(to.ID)) // The two streams must differ.
 		}
 	}
 	for index := range uint64(200) {
@@ -274,7 +274,7 @@ func TestEachCancelNamesTheRootOfItsOwnStream(t *testing.T) {
 		}
 	}
 	if n.Settle(); payer.Balance() != 1000 {
-		t.Errorf("%d came back", payer.Balance()-600)
+		t.Errorf("%d came back", payer.Balance())
 	}
 	for _, to := range n.Ledgers[1:] {
 		if peer := peerOf(to, n.Ledgers[0]); peer.Halted() {
