@@ -56,22 +56,31 @@ func (s *Server) submitOne(limit int64, parse func([]byte) (*order.Signed, error
 		if err != nil {
 			return err
 		}
-		signed, err := parse(body)
-		if errors.Is(err, charter.ErrAddress) {
-			// The payee's region may be newer than this node's charter.
-			if err = s.catchUp(ctx); err == nil {
-				signed, err = parse(body)
-			}
-		}
+		receipt, err := s.decide(ctx, body, parse)
 		if err != nil {
 			return err
 		}
-		verdict := s.verdict(signed, s.submit(ctx, signed)[0])
-		if verdict.Problem != nil {
-			return (*problem)(verdict.Problem)
-		}
-		return writeJSON(w, &verdict.Receipt)
+		return writeJSON(w, receipt)
 	}
+}
+
+// decide has the one order in a body carried out.
+func (s *Server) decide(ctx context.Context, body []byte, parse func([]byte) (*order.Signed, error)) (*client.Receipt, error) {
+	signed, err := parse(body)
+	if errors.Is(err, charter.ErrAddress) {
+		// The payee's region may be newer than this node's charter.
+		if err = s.catchUp(ctx); err == nil {
+			signed, err = parse(body)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	verdict := s.verdict(signed, s.submit(ctx, signed)[0])
+	if verdict.Problem != nil {
+		return nil, (*problem)(verdict.Problem)
+	}
+	return &verdict.Receipt, nil
 }
 
 func (s *Server) submitBatch(ctx context.Context, w http.ResponseWriter, r *http.Request) error {
