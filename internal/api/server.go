@@ -107,7 +107,6 @@ func (s *Server) newHTTP() *http.Server {
 		Handler: http.HandlerFunc(s.serveHTTP),
 		TLSConfig: &tls.Config{
 			MinVersion:     tls.VersionTLS13,
-			NextProtos:     []string{"h2", "http/1.1"},
 			GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return s.config.Certificate() },
 		},
 		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: 8192, MaxReadFrameSize: 16 << 10, WriteByteTimeout: stall},
@@ -124,7 +123,7 @@ func (s *Server) newHTTP() *http.Server {
 
 // Serve adds TLS to a listener and serves it. It returns nil after Shutdown.
 func (s *Server) Serve(listener net.Listener) error {
-	if err := s.http.Serve(s.divide(listener)); !errors.Is(err, http.ErrServerClosed) {
+	if err := s.http.ServeTLS(listener, "", ""); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}
 	return nil
