@@ -7,6 +7,8 @@ import (
 	"kestrelsound.coop/islandline/order"
 )
 
+const paymentsPath = "/v1/payments"
+
 // A Payment is a signed order to pay, written so that people can read it.
 type Payment struct {
 	Network    charter.NetworkID `json:"network,omitzero" required:"false" doc:"The default is this node's"`
@@ -74,7 +76,7 @@ func (c *Client) orderRequest(signed *order.Signed) *request {
 		ID: signed.ID, Memo: pay.Memo, NotAfter: signed.NotAfter, DeliverBy: pay.DeliverBy,
 		Network: signed.Network, Generation: signed.Generation, Key: signed.Signers[0].Key, Signature: signed.Signers[0].Signature,
 	}
-	return postJSON("/v1/payments", &payment)
+	return postJSON(paymentsPath, &payment)
 }
 
 // Order returns the receipt of an order, refused or not. CodeNotFound means

@@ -8,15 +8,11 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptrace"
-	"sync"
 	"sync/atomic"
 	"time"
 )
 
 const (
-	maxWarm     = 1024 // HTTP/1.1 connections to one node
-	maxDialing  = 4    // at once, since each handshake costs the node ten payments
-	warmAfter   = 32   // requests; a client that makes fewer needs only one connection
 	dialFor     = 10 * time.Second
 	idleFor     = 45 * time.Second // less than a node allows, so the node never closes first
 	maxResponse = 64 << 20
@@ -31,13 +27,8 @@ const (
 type wires struct {
 	address        string
 	single, shared *http.Transport
-
-	mu      sync.Mutex
-	idle    []*http.ClientConn
-	warm    int // idle, in use, or being dialled
-	misses  int
-	dialing int
-	closed  bool
+	// A node spends less on a connection that has only ever brought payments.
+	payments, others *pool
 }
 
 func newWires(address string, trust *tls.Config) *wires {
@@ -55,7 +46,8 @@ func newWires(address string, trust *tls.Config) *wires {
 	shared.Protocols.SetHTTP2(true)
 	shared.MaxConnsPerHost = 2
 	shared.HTTP2 = &http.HTTP2Config{SendPingTimeout: 5 * time.Second, PingTimeout: 10 * time.Second}
-	return &wires{address: address, single: single, shared: shared}
+	connect := func() (*http.ClientConn, error) { return single.NewClientConn(context.Background(), "https", address) }
+	return &wires{address: address, single: single, shared: shared, payments: &pool{connect: connect}, others: &pool{connect: connect}}
 }
 
 func (w *wires) request(ctx context.Context, method, path string, body io.Reader) *http.Request {
@@ -74,8 +66,12 @@ var noValue = []string{""}
 // no byte of the request can have reached the node.
 func (w *wires) exchange(request *http.Request) (status int, body []byte, left bool, err error) {
 	var response *http.Response
-	if conn := w.take(); conn != nil {
-		defer w.giveBack(conn)
+	pool := w.others
+	if request.URL.Path == paymentsPath {
+		pool = w.payments
+	}
+	if conn := pool.take(); conn != nil {
+		defer pool.giveBack(conn)
 		left = true
 		response, err = conn.RoundTrip(request)
 	} else {
@@ -104,61 +100,9 @@ func readBody(response *http.Response) ([]byte, error) {
 	return body, err
 }
 
-func (w *wires) take() *http.ClientConn {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	for len(w.idle) > 0 {
-		conn := w.idle[len(w.idle)-1]
-		w.idle = w.idle[:len(w.idle)-1]
-		if conn.Err() == nil {
-			return conn
-		}
-		w.warm--
-	}
-	w.misses++
-	if w.misses > warmAfter && w.warm < maxWarm && w.dialing < maxDialing && !w.closed {
-		w.dialing++
-		w.warm++
-		go w.dial()
-	}
-	return nil
-}
-
-func (w *wires) dial() {
-	conn, err := w.single.NewClientConn(context.Background(), "https", w.address)
-	if err == nil {
-		w.giveBack(conn)
-	}
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	w.dialing--
-	if err != nil {
-		w.warm, w.misses = w.warm-1, 0
-	}
-}
-
-func (w *wires) giveBack(conn *http.ClientConn) {
-	w.mu.Lock()
-	keep := !w.closed && conn.Available() > 0
-	if keep {
-		w.idle = append(w.idle, conn)
-	} else {
-		w.warm--
-	}
-	w.mu.Unlock()
-	if !keep {
-		conn.Close()
-	}
-}
-
 func (w *wires) close() {
-	w.mu.Lock()
-	idle := w.idle
-	w.idle, w.closed = nil, true
-	w.mu.Unlock()
-	for _, conn := range idle {
-		conn.Close()
-	}
+	w.payments.close()
+	w.others.close()
 	w.single.CloseIdleConnections()
 	w.shared.CloseIdleConnections()
 }

@@ -26,10 +26,7 @@ func (l *lobby) enter(weight int64, evict func()) *seat {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for l.room < weight && l.seats.Len() > 0 {
-		stillest := l.seats.Front().Value.(*seat)
-		l.remove(stillest)
-		stillest.evict()
-		l.evictions++
+		l.evictStillest()
 	}
 	s := &seat{weight: weight, evict: evict}
 	s.place = l.seats.PushBack(s)
@@ -53,10 +50,25 @@ func (l *lobby) leave(s *seat) {
 	}
 }
 
+func (l *lobby) evictAll() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for l.seats.Len() > 0 {
+		l.evictStillest()
+	}
+}
+
 func (l *lobby) evicted() uint64 {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.evictions
+}
+
+func (l *lobby) evictStillest() {
+	stillest := l.seats.Front().Value.(*seat)
+	l.remove(stillest)
+	stillest.evict()
+	l.evictions++
 }
 
 func (l *lobby) remove(s *seat) {

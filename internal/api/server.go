@@ -66,6 +66,10 @@ type Server struct {
 	// working holds a token for each read that is using a core.
 	working chan struct{}
 
+	expresses sync.WaitGroup
+	heads     heads
+	returns   returns
+
 	passes passCache
 	pulse  pulse
 	meter  *meter
@@ -95,10 +99,12 @@ func New(config Config) *Server {
 		working:     make(chan struct{}, max(runtime.NumCPU()/2, 1)),
 	}
 	s.closing, s.beginClose = context.WithCancel(context.Background())
+	s.returns = returns{make(chan net.Conn), s.closing}
 	s.meter = newMeter(s)
 	s.addRoutes()
 	s.http = s.newHTTP()
 	s.background.Go(func() { s.meter.run(s.closing) })
+	s.background.Go(func() { s.http.Serve(s.returns) })
 	return s
 }
 
@@ -107,6 +113,7 @@ func (s *Server) newHTTP() *http.Server {
 		Handler: http.HandlerFunc(s.serveHTTP),
 		TLSConfig: &tls.Config{
 			MinVersion:     tls.VersionTLS13,
+			NextProtos:     []string{"h2", "http/1.1"}, // Or serving the returns would turn HTTP/2 off.
 			GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return s.config.Certificate() },
 		},
 		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: 8192, MaxReadFrameSize: 16 << 10, WriteByteTimeout: stall},
@@ -134,14 +141,22 @@ func (s *Server) Serve(listener net.Listener) error {
 func (s *Server) Shutdown(ctx context.Context) error {
 	s.beginClose()
 	s.background.Wait()
+	defer context.AfterFunc(ctx, s.connections.evictAll)()
 	if s.http.Shutdown(ctx) != nil {
+		s.connections.evictAll()
 		return s.http.Close()
 	}
+	s.expresses.Wait()
 	return nil
 }
 
 func (s *Server) serveHTTP(w http.ResponseWriter, r *http.Request) {
-	s.connections.touch(r.Context().Value(seatKey{}).(*seat))
+	seat := r.Context().Value(seatKey{}).(*seat)
+	s.connections.touch(seat)
+	if r.Context().Value(returnedKey{}) == nil && plainPayment(r) {
+		s.serveExpress(w, r, seat)
+		return
+	}
 	defer s.requests.leave(s.requests.enter(1, func() { interrupt(w) }))
 	// Any page may call any node: a request's only authority is what it signs
 	// or bears, never a cookie.
@@ -158,18 +173,28 @@ func (s *Server) serveHTTP(w http.ResponseWriter, r *http.Request) {
 	s.mux.ServeHTTP(w, r)
 }
 
+var longAgo = time.Unix(1, 0)
+
 // interrupt fails whatever a request is waiting on its client for.
 func interrupt(w http.ResponseWriter) {
-	controller, past := http.NewResponseController(w), time.Unix(1, 0)
-	controller.SetReadDeadline(past)
-	controller.SetWriteDeadline(past)
+	controller := http.NewResponseController(w)
+	controller.SetReadDeadline(longAgo)
+	controller.SetWriteDeadline(longAgo)
 }
 
-type seatKey struct{}
+type (
+	seatKey     struct{}
+	returnedKey struct{}
+)
 
 func (s *Server) seatConnection(ctx context.Context, conn net.Conn) context.Context {
 	// Closing the TLS layer could wait on the very client that is being evicted.
-	seat := s.connections.enter(1, func() { conn.(*tls.Conn).NetConn().Close() })
+	socket := conn.(interface{ NetConn() net.Conn }).NetConn()
+	ctx, cancel := context.WithCancel(ctx)
+	seat := s.connections.enter(1, func() { socket.Close(); cancel() })
+	if _, ok := conn.(returned); ok {
+		ctx = context.WithValue(ctx, returnedKey{}, true)
+	}
 	s.seats.Store(conn, seat)
 	return context.WithValue(ctx, seatKey{}, seat)
 }
