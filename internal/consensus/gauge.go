@@ -3,7 +3,7 @@ package consensus
 // A majority hides a slow follower, but every payment passes through the leader. So
 // each node times its own tasks and tells the others. All write and apply the same
 // entries and keep the same ticks, which makes their times comparable: leading adds
-// about a third at worst, and a machine with half the speed takes twice as long.
+// a third or so, and a machine with half the speed takes twice as long.
 //
 // A slow node passes up its turn in elections, and hands over if it leads. Should it be
 // the office that made it slow, the next leader will be slow too. So one that has handed
@@ -15,7 +15,7 @@ const (
 	// A node outdoes another that takes slowPercent of its time, and slackMicros more.
 	slowPercent, slackMicros = 160, 200
 	// Each report adds a strike if a majority outdoes the node, and otherwise takes one away.
-	slowStrikes, maxStrikes = 3, 5
+	slowStrikes, maxStrikes = 5, 8
 	// A leader that hands over for being slow stands aside for ten minutes.
 	asideTicks = 12_000
 )

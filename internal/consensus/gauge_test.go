@@ -40,7 +40,7 @@ func TestASlowLeaderHandsOverToAQuickNode(t *testing.T) {
 			story.slowDown(leader)
 			a.pay(1000, story.pauseMs)
 			story.slowDown(alsoSlow) // Too late to be known as slow.
-			a.pay(7000, story.pauseMs)
+			a.pay(9000, story.pauseMs)
 			if now := r.leader(); now == leader || now == alsoSlow || now.core.term != term+1 {
 				t.Fatalf("nodes %d and %d are slow, since term %d:\n%s", leader.id, alsoSlow.id, term, r)
 			}
@@ -52,18 +52,18 @@ func TestALeaderThatIsNotClearlyAndLastinglySlowerThanMostKeepsTheLead(t *testin
 	for name, story := range map[string]func(leader, a, b *member){
 		"it takes a third longer": func(leader, a, _ *member) {
 			leader.extraApplyMs = 1
-			a.pay(8000, 0)
+			a.pay(10_000, 0)
 		},
 		"only two are quicker": func(leader, a, b *member) {
 			leader.extraDiskMs, a.extraDiskMs, b.extraDiskMs = 10, 10, 10
-			a.pay(8000, 0)
+			a.pay(10_000, 0)
 		},
 		"it has a bad second now and then": func(leader, a, _ *member) {
-			for range 3 {
+			for range 4 {
 				leader.extraDiskMs = 100
 				a.pay(900, 0)
 				leader.extraDiskMs = 0
-				a.pay(4100, 0)
+				a.pay(3100, 0)
 			}
 		},
 	} {
@@ -105,9 +105,9 @@ func TestASlowNodeIsPassedOverAtNoCostUntilItIsQuickAgain(t *testing.T) {
 			r := newRegion(t, 23)
 			leader, next, a := r.settleOnLast()
 			next.extraApplyMs = 10
-			if a.pay(5000, 0); recovers {
+			if a.pay(7000, 0); recovers {
 				next.extraApplyMs = 0
-				a.pay(5000, 0)
+				a.pay(7000, 0)
 			}
 			r.run(300) // All have applied the same, so only their order would decide.
 			leave(leader)
