@@ -2,17 +2,11 @@ package transport
 
 import (
 	"cmp"
-	"encoding/binary"
 	"errors"
-	"sync"
 	"time"
 )
 
 const (
-	// maxBacklogBytes of messages wait for one peer; later ones are lost.
-	maxBacklogBytes = 16 << 20
-	// spareBytes is the largest buffer kept for reuse.
-	spareBytes   = 2 << 20
 	writeTimeout = 3 * time.Second
 	firstRedial  = 20 * time.Millisecond
 	lastRedial   = 500 * time.Millisecond
@@ -23,11 +17,9 @@ const (
 // A link carries this node's messages to one peer.
 type link struct {
 	to     uint64
-	filled chan struct{} // there is a backlog
+	queue  queue
+	filled chan struct{} // the queue has messages
 	redial chan struct{} // the peer has been heard from, so it is up
-
-	mu      sync.Mutex
-	backlog []byte
 }
 
 // A Message can append its bytes to a buffer.
@@ -36,12 +28,7 @@ type Message interface{ Append([]byte) []byte }
 // Send queues a message, or loses it. It never waits, and does not keep m.
 func (t *Transport) Send(to uint64, m Message) {
 	l := t.link(to)
-	l.mu.Lock()
-	if start := len(l.backlog); start < maxBacklogBytes {
-		l.backlog = m.Append(append(l.backlog, 0, 0, 0, 0))
-		binary.BigEndian.PutUint32(l.backlog[start:], uint32(len(l.backlog)-start-lengthBytes))
-	}
-	l.mu.Unlock()
+	l.queue.add(m)
 	signal(l.filled)
 }
 
@@ -73,7 +60,7 @@ func (t *Transport) maintain(l *link) {
 			t.logger.Info("a peer is out of reach", "peer", l.to, "error", err)
 			reported = true
 		}
-		l.swap(nil)
+		l.queue.take(nil)
 		if !t.pause(wait, l.redial) {
 			return
 		}
@@ -88,7 +75,7 @@ func (t *Transport) maintain(l *link) {
 
 var errHungUp = errors.New("it hung up: it is stopping, or its charter does not name this node")
 
-// pump writes the backlog until the connection fails. All that gathers during
+// pump writes the queue until the connection fails. All that gathers during
 // one write leaves in the next.
 func (t *Transport) pump(l *link, conn *Conn) error {
 	defer conn.Close()
@@ -98,29 +85,22 @@ func (t *Transport) pump(l *link, conn *Conn) error {
 		_, err := conn.socket.Read(make([]byte, 1))
 		closed <- cmp.Or(err, errHungUp)
 	})
-	var buffer []byte
+	var pages []*page
 	for {
 		select {
 		case err := <-closed:
 			return err
 		case <-l.filled:
 		}
-		buffer = l.swap(buffer)
+		pages = l.queue.take(pages)
 		conn.socket.SetWriteDeadline(time.Now().Add(writeTimeout))
-		if err := conn.write(buffer); err != nil {
-			return err
+		for _, p := range pages {
+			if err := conn.write(p.frames); err != nil {
+				return err
+			}
+			p.free()
 		}
 	}
-}
-
-func (l *link) swap(spare []byte) (backlog []byte) {
-	if cap(spare) > spareBytes {
-		spare = nil
-	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	backlog, l.backlog = l.backlog, spare[:0]
-	return backlog
 }
 
 // listen hands over a peer's messages, as many at a time as have arrived.

@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"log/slog"
 	"net"
+	"runtime"
 	"testing"
 
 	"kestrelsound.coop/islandline/charter"
@@ -65,14 +66,32 @@ func TestMessagesOfAnySizeArriveInOrderAndThenTheBreak(t *testing.T) {
 	}
 }
 
-func TestTheBacklogForAnAbsentPeerIsBounded(t *testing.T) {
+func TestTheQueueForAnAbsentPeerIsBounded(t *testing.T) {
 	sender, _ := start(t, "")
-	sender.Close() // Nothing empties the backlog now.
+	sender.Close() // Nothing empties the queue now.
 	for range 100 {
 		sender.Send(2, make(text, 1<<20))
 	}
-	if size := len(sender.link(2).backlog); size > maxBacklogBytes+2<<20 {
+	size := 0
+	for _, p := range sender.link(2).queue.take(nil) {
+		size += len(p.frames)
+	}
+	if size > maxQueueBytes+2<<20 {
 		t.Fatalf("%d bytes are waiting", size)
+	}
+}
+
+func TestALongQueueIsNotCopiedAsItGrows(t *testing.T) {
+	var q queue
+	var before, after runtime.MemStats
+	message := make(text, 1<<20)
+	runtime.ReadMemStats(&before)
+	for range 8 {
+		q.add(message)
+	}
+	runtime.ReadMemStats(&after)
+	if allocated := after.TotalAlloc - before.TotalAlloc; allocated > 12<<20 {
+		t.Errorf("8 MiB of messages took %d MiB", allocated>>20)
 	}
 }
 
