@@ -8,11 +8,13 @@ import (
 
 // A follower answers only what it has itself applied, so one that is far behind
 // says "busy" at once, and its clients go elsewhere. Far is laggardTicks, or so
-// many entries that there is no need to wait and see. It is also more bulk
-// entries than the leader's window can hold, since then a majority is ahead.
+// many entries that there is no need to wait and see: fewer if they have not even
+// come, since arrears are rationed. It is also more bulk entries than the leader's
+// window can hold, since then a majority is ahead.
 const (
 	laggardTicks   = 10
 	laggardEntries = 2000
+	missedEntries  = 32
 )
 
 // A lag times how long a follower takes to apply what the leader had applied.
@@ -24,7 +26,9 @@ type lag struct {
 }
 
 func (c *Core) behind() bool {
-	return c.gap() > laggardEntries || c.gap() > 0 && (c.lag.late || len(c.lag.bulk) > maxWindow)
+	gap := c.gap()
+	inArrears := c.applying.at.Index+gap > c.last+missedEntries
+	return gap > laggardEntries || gap > 0 && (inArrears || c.lag.late || len(c.lag.bulk) > maxWindow)
 }
 
 // appended notes entries, which replace any that the log held from their place on.

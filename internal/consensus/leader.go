@@ -83,6 +83,7 @@ func (c *Core) lead() {
 	for _, round := range takeWhile(&l.rounds, func(round departure) bool { return round.index <= c.commit }) {
 		l.pace.committed(now - round.at)
 	}
+	c.useSpareTime()
 	if len(l.questions) > 0 && !c.resting(now) {
 		c.confirmReads()
 	}
@@ -106,6 +107,7 @@ func (c *Core) lead() {
 	if len(entries) == 0 || !c.propose(entries...) {
 		return
 	}
+	c.earnRation(entries)
 	c.confirmReads()
 	if l.rest = (rest{}); len(l.queues[Urgent].batches) >= busyBatches {
 		l.rest.until = now + c.tuning.RoundMs

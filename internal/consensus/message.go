@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"encoding/binary"
+	"slices"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
@@ -62,6 +63,7 @@ func appendRaft(data []byte, m *pb.Message) []byte {
 		data = binary.AppendUvarint(data, number)
 	}
 	data = wire.AppendBytes(data, m.Context)
+	data = slices.Grow(data, sizeOf(m.Entries)+len(m.Entries)*2*binary.MaxVarintLen64)
 	for _, entry := range m.Entries {
 		data = append(binary.AppendUvarint(data, entry.GetTerm()), byte(entry.GetType()))
 		data = wire.AppendBytes(data, entry.Data)

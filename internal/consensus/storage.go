@@ -15,6 +15,7 @@ import (
 type storage struct {
 	*raftlog.Log
 	applied *bookmark
+	ration  int   // the bytes of arrears that may be sent; one entry can overdraw it
 	err     error // why the node must stop
 }
 
@@ -35,7 +36,7 @@ func (s *storage) Snapshot() (*pb.Snapshot, error) {
 // Entries turns a failed read, at which raft would panic, into an orderly stop.
 // Raft gets a blank entry, and no effect of it leaves the Core.
 func (s *storage) Entries(from, to, maxBytes uint64) ([]*pb.Entry, error) {
-	entries, err := s.Log.Entries(from, to, maxBytes)
+	entries, err := s.rationed(from, to, maxBytes)
 	if err != nil && !errors.Is(err, raft.ErrCompacted) {
 		s.err = err
 		return []*pb.Entry{{Index: &from}}, nil

@@ -1,0 +1,51 @@
+package consensus
+
+import pb "go.etcd.io/raft/v3/raftpb"
+
+// A follower's arrears are the entries that it has missed. Raft sends them as fast
+// as they are taken, which on a full machine or a thin network keeps payments
+// waiting. So they are rationed. They get a multiple of what each round carries, and
+// so always shrink, and a piece whenever the leader has nothing else to do.
+
+const (
+	// arrearsShare is that multiple, for all followers together. With three, a node
+	// is current again in half the time that it was away.
+	arrearsShare = 3
+	// piecesInBatch pieces make Tuning.BatchBytes, which is the most that is saved up.
+	piecesInBatch = 8
+)
+
+func (c *Core) earnRation(round []*pb.Entry) {
+	c.storage.ration = min(c.storage.ration+arrearsShare*sizeOf(round), c.tuning.BatchBytes)
+}
+
+// useSpareTime grants a piece if nothing is being committed: either nobody is
+// paying, or those who are may be waiting for the very follower that is behind. A
+// short stall is no sign of that: arrears on a full network cause one themselves.
+func (c *Core) useSpareTime() {
+	l := c.leading
+	if len(l.rounds)+len(l.queues[Urgent].batches)+len(l.queues[Bulk].batches) == 0 || l.stalledTicks > leaseTicks {
+		c.storage.ration = max(c.storage.ration, c.tuning.BatchBytes/piecesInBatch, 1)
+	}
+}
+
+// rationed reads entries. Those that this node has applied can only be another's
+// arrears. Given none, raft sends an empty append, and asks again with the next.
+func (s *storage) rationed(from, to, maxBytes uint64) ([]*pb.Entry, error) {
+	if from > s.applied.Index {
+		return s.Log.Entries(from, to, maxBytes)
+	}
+	if s.ration <= 0 {
+		return nil, nil
+	}
+	entries, err := s.Log.Entries(from, to, min(maxBytes, uint64(s.ration)))
+	s.ration -= sizeOf(entries)
+	return entries, err
+}
+
+func sizeOf(entries []*pb.Entry) (size int) {
+	for _, entry := range entries {
+		size += len(entry.Data)
+	}
+	return size
+}

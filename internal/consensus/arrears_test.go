@@ -1,0 +1,101 @@
+package consensus
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+func TestReadsDoNotMultiplyWhatAReturningNodeIsSent(t *testing.T) {
+	const missed = 200
+	r := newRegion(t, 1, withRunDir)
+	leader, away, _, _, _ := r.settle()
+	away.kill()
+	for i := range missed {
+		leader.commit(fmt.Sprint(i))
+	}
+	// The disk is slow, so that many heartbeats are answered before the first append.
+	r.diskMs = 60
+	sent := 0
+	r.tamper = func(_ NodeID, m *Message) bool {
+		if m.To == away.id && m.raft.GetType() == pb.MsgApp {
+			sent += len(m.raft.GetEntries())
+		}
+		return true
+	}
+	away.start()
+	for range 1000 {
+		leader.read()
+		r.run(1)
+	}
+	r.await("the node to catch up", func() bool { return ready(away) })
+	if sent > 4*missed {
+		t.Errorf("it missed %d entries, and was sent %d", missed, sent)
+	}
+}
+
+// busyFor has a node propose a line of 100 bytes every millisecond.
+func (n *member) busyFor(ms int) {
+	for range ms {
+		n.offer(strings.Repeat("x", 100), Urgent)
+		n.run(1)
+	}
+}
+
+func withSmallBatches(r *region) { r.tuning.BatchBytes = 4 << 10 }
+
+func TestABusyLeaderRationsArrears(t *testing.T) {
+	r := newRegion(t, 2, withRunDir, withSmallBatches)
+	leader, away, other, _, _ := r.settle()
+	away.kill()
+	leader.busyFor(3000)
+	sent := map[NodeID]int{}
+	r.tamper = func(_ NodeID, m *Message) bool {
+		sent[m.To] += sizeOf(m.raft.GetEntries())
+		return true
+	}
+	away.start()
+	leader.busyFor(400)
+	if most := (arrearsShare + 1) * sent[other.id]; sent[away.id] > most {
+		t.Errorf("it was sent %d bytes while another was sent %d", sent[away.id], sent[other.id])
+	}
+	if leader.busyFor(2600); !ready(away) {
+		t.Errorf("it has not caught up, in as long as it was away:\n%s", r)
+	}
+}
+
+func TestArrearsAreNotRationedWhenNothingElseIsMoving(t *testing.T) {
+	for _, needed := range []bool{false, true} {
+		r := newRegion(t, 3, withRunDir, withSmallBatches)
+		leader, away, _, c, d := r.settle()
+		away.kill()
+		leader.busyFor(1000)
+		r.run(100)
+		if needed {
+			c.kill()
+			d.kill()
+			leader.offer("this waits for it", Urgent)
+		}
+		term := leader.core.term
+		away.start()
+		caughtUp := func() bool { return away.core.applying.at.Index == leader.core.last }
+		if !r.within(2000, caughtUp) || leader.core.term != term {
+			t.Errorf("needed for a majority: %v; it has not caught up under the same leader:\n%s", needed, r)
+		}
+	}
+}
+
+func TestAFollowerInArrearsSaysBusyAtOnce(t *testing.T) {
+	r := newRegion(t, 4, withSmallBatches)
+	leader, away, _, _, _ := r.settle()
+	r.sever(away, leader)
+	leader.busyFor(400)
+	r.heal()
+	r.await("it to hear of its arrears", func() bool { return away.core.gap() > missedEntries })
+	if paid := away.offer("too soon", Urgent); paid.err != ErrBusy {
+		t.Errorf("it answered %+v", paid)
+	}
+	away.commit("later")
+}
