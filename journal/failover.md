@@ -13,6 +13,7 @@ connected. One timeout cannot do both: short enough for the first, it holds elec
 | Paused, mute, or without power | 450 ms of silence, with a heartbeat every 100 |
 | Deaf | It hears no majority for 350 to 700 ms, and says that it resigns, so the others do not wait a further 450 |
 | Its disk or store is stuck for 2 s, or it is far behind in applying | It hands over |
+| [Slower than most](slow-leaders.md) for five seconds | It hands over |
 | Stopped on purpose | It hands over first |
 
 Heartbeats never wait for the disk, so a slow sync causes no election. The survivors campaign in turn, not after

@@ -122,7 +122,7 @@ five machines in docs/scale.md, all had an allowance of 6 and **were not repeate
 
 ## What is left
 
-- A slow **leader** slows a flood and shows in the p99. It hands over only when it is stuck, or 2,000 entries behind.
+- A slow **leader** slows a flood and shows in the p99. It has since learned to [hand over](slow-leaders.md).
 - A stalling node still holds the few orders that are sent to find out whether it is well, so it shows in the p99.9.
 - Only a client that sends many orders learns which node stalls. A wallet moves on when it is told busy, or gets no answer.
 - A laggard may need time after the rest have finished: up to 14 s at full size, which the drain includes.
