@@ -57,9 +57,13 @@ func (s *Server) serveExpress(w http.ResponseWriter, r *http.Request, seat *seat
 func (e *express) run(ctx context.Context, payment []byte) (unread []byte) {
 	defer context.AfterFunc(e.closing, func() { e.conn.SetReadDeadline(longAgo) })()
 	for e.answer(ctx, payment) {
-		if _, err := e.in.Peek(1); err != nil {
+		start, err := e.in.Peek(4)
+		if err != nil {
 			return nil
 		}
+		// Some clients end a body with a new line. net/http allows as much, but only
+		// after a request that it has read itself.
+		e.in.Discard(len(start) - len(bytes.TrimLeft(start, "\r\n")))
 		arrived, _ := e.in.Peek(e.in.Buffered())
 		var size int
 		if payment, size = e.heads.cutPayment(arrived); size == 0 {

@@ -11,6 +11,7 @@ import (
 const (
 	headsKept    = 1024
 	maxHeadBytes = 1024
+	hostLetters  = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789.-_:[]"
 )
 
 // plainPayment reports whether a request is a payment that asks nothing more of
@@ -19,13 +20,16 @@ func plainPayment(r *http.Request) bool {
 	if r.Method != http.MethodPost || r.RequestURI != "/v1/payments" || r.Proto != "HTTP/1.1" {
 		return false
 	}
+	// The parser lets an odd host through, and a space in a name, and leaves the server to refuse them.
+	if r.Host == "" || strings.Trim(r.Host, hostLetters) != "" {
+		return false
+	}
 	for name := range r.Header {
-		// The parser lets a space in a name through, and leaves the server to refuse it.
 		if name == "Origin" || name == "Expect" || strings.Contains(name, " ") {
 			return false
 		}
 	}
-	return r.Host != "" && !r.Close && r.ContentLength > 0 && r.ContentLength <= smallBody
+	return !r.Close && r.ContentLength > 0 && r.ContentLength <= smallBody
 }
 
 // heads remembers the heads of plain payments, byte for byte. A till sends the
