@@ -64,3 +64,5 @@ One line each: what was wrong, what found it, and the test that keeps it fixed.
 | A node went on agreeing in the name of a dismissed one that had only been cut off, and was now heard again | Reading, at the final check | `consensus.TestADismissedNodeThatWasOnlyCutOffSpeaksForItselfAgain` |
 | For up to 200 ms after a pause was acknowledged, a link still carried new exports | `harbour.txtar`, once, on a busy machine | `courier.TestNothingPaidAfterAPauseLeavesOnALinkThatIsStillClosing` |
 | With no node ready, `status` gave an emptied node's totals as the region's: no money, and one account | `dismissal.txtar`, as it was written | That script |
+| Rationed arrears were released only by a commit that was overdue. Imports stopped until the next payment if the bulk window waited for a follower in arrears, and a whole region stopped if its leader had to hand over to one | A second reader | `consensus.TestBulkThatWaitsForAFollowerDoesNotKeepItsArrearsFromIt`, `TestALeaderThatMustHandOverToAFollowerSendsItsArrears` |
+| A borrowed connection gave net/http the new line with which some clients end a body, and their next payment was answered 400. It also took a malformed `Host` | Sending the same bytes to a borrowed connection and an ordinary one | `api.TestARequestIsAnsweredAlikeWhateverItsConnectionBroughtBefore` |

@@ -19,12 +19,12 @@ func (c *Core) earnRation(round []*pb.Entry) {
 	c.storage.ration = min(c.storage.ration+arrearsShare*sizeOf(round), c.tuning.BatchBytes)
 }
 
-// useSpareTime grants a piece if nothing is being committed: either nobody is
-// paying, or those who are may be waiting for the very follower that is behind. A
-// short stall is no sign of that: arrears on a full network cause one themselves.
+// useSpareTime grants a piece if no rounds are leaving. Either nobody is paying, or
+// a commit, the bulk window or a handover may be waiting for the very follower that is
+// behind. A short stall is no sign of that: arrears on a full network cause one themselves.
 func (c *Core) useSpareTime() {
 	l := c.leading
-	if len(l.rounds)+len(l.queues[Urgent].batches)+len(l.queues[Bulk].batches) == 0 || l.stalledTicks > leaseTicks {
+	if len(l.rounds)+len(l.queues[Urgent].batches)+len(l.queues[Bulk].batches) == 0 || c.now-l.lastRound > leaseTicks {
 		c.storage.ration = max(c.storage.ration, c.tuning.BatchBytes/piecesInBatch, 1)
 	}
 }

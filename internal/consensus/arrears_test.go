@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"kestrelsound.coop/islandline/internal/consensus/raftlog"
 )
 
 func TestReadsDoNotMultiplyWhatAReturningNodeIsSent(t *testing.T) {
@@ -98,4 +100,47 @@ func TestAFollowerInArrearsSaysBusyAtOnce(t *testing.T) {
 		t.Errorf("it answered %+v", paid)
 	}
 	away.commit("later")
+}
+
+func TestBulkThatWaitsForAFollowerDoesNotKeepItsArrearsFromIt(t *testing.T) {
+	r := newRegion(t, 5, withRunDir, withSmallBatches)
+	leader, away, _, c, d := r.settle()
+	r.sever(away, leader)
+	leader.busyFor(1000)
+	r.run(100)
+	// Two nodes help to fill the window, and die before they have said that they applied it.
+	before := leader.core.last
+	r.tamper = func(from NodeID, m *Message) bool {
+		if from == c.id || from == d.id {
+			m.applied = raftlog.Point{}
+		}
+		return true
+	}
+	var last *outcome
+	for range minWindow + 1 {
+		last = leader.offer("bulk", Bulk)
+	}
+	r.await("the window to be committed", func() bool { return leader.core.commit == before+minWindow })
+	c.kill()
+	d.kill()
+	r.heal()
+	if !r.within(3000, last.ok) {
+		t.Errorf("the last was answered %+v:\n%s", last, r)
+	}
+}
+
+func TestALeaderThatMustHandOverToAFollowerSendsItsArrears(t *testing.T) {
+	r := newRegion(t, 6, withRunDir, withSmallBatches)
+	leader, away, b, c, d := r.settle()
+	for _, other := range []*member{b, c, d} {
+		other.core.gauge.asideUntil = asideTicks
+	}
+	r.sever(away, leader)
+	leader.busyFor(3000)
+	r.heal()
+	leader.busyFor(200)
+	leader.core.leading.misled = true
+	if leader.busyFor(3000); leader.core.leading != nil {
+		t.Errorf("it neither commits nor has handed over:\n%s", r)
+	}
 }

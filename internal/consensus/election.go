@@ -158,7 +158,7 @@ func (c *Core) changeOfOffice(was raft.StateType, newTerm bool) {
 		e.failures++
 	}
 	if c.role == raft.StateLeader {
-		c.leading = &leadership{taken: [2]map[batchID]int64{{}, {}}, first: c.last, changing: c.last}
+		c.leading = &leadership{taken: [2]map[batchID]int64{{}, {}}, first: c.last, changing: c.last, lastRound: c.now}
 		for _, p := range c.peers {
 			p.follower = follower{}
 		}

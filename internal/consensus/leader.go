@@ -33,8 +33,10 @@ type leadership struct {
 	// swamped is set while the Machine is too far behind to take on more.
 	swamped bool
 	rounds  []departure // the end of each uncommitted round
-	pace    pacing
-	rest    rest
+	// lastRound is the tick at which the latest left, or the term began.
+	lastRound int64
+	pace      pacing
+	rest      rest
 	// questions are reads that wait for the end of a rest, to travel with a round.
 	questions []*pb.Message
 	// misled is set when a node turns out to have lost entries that it had
@@ -108,6 +110,7 @@ func (c *Core) lead() {
 		return
 	}
 	c.earnRation(entries)
+	l.lastRound = c.now
 	c.confirmReads()
 	if l.rest = (rest{}); len(l.queues[Urgent].batches) >= busyBatches {
 		l.rest.until = now + c.tuning.RoundMs
