@@ -182,4 +182,21 @@ replica's, and a storm that passes does not say how many attempts it took.
 It is now repeated only if a region was busy, or if a backup was cut short and a node has stopped, which the supervisor must then excuse.
 The report gives `audit_attempts`. With a bug planted so that the first backup made lacks one row, `drill storm --scale 0.05 --for 15s --seed 7`
 passed under the old rule, and breaks `audits` under the new. The product had the same weakness: `audit --deep` dropped its findings if
-a later region's backup failed. It now prints them, and a storm never asks twice for a verdict. This change wants a second reader.
+a later region's backup failed. It now prints them, and a storm never asks twice for a verdict. A second reader's verdict is below.
+
+## Everything since 698d948, checked
+
+By someone who wrote none of it, from the differences in every test, script, fuzzer's corpus, and in the simulation and the drill.
+None was a relaxation.
+
+| Change | Was the test wrong? | As strict? |
+|---|---|---|
+| Storm: the audit is repeated only after a fault (a782ef0) | It was too lax | Stricter. It is repeated in some of the cases that it was before and in no others, and no more often. A node that has stopped is still judged by the supervisor |
+| Three stories of a replacement share their opening (8761183) | Only rearranged | Yes. The same three steps, with the nodes in the same places, and the same seeds |
+| Simulation: a node can turn slow (5e22aa8) | A new fault | Yes. No limit changed, and a node that is not slow draws its times as before. Each other fault is drawn a little less often, and every seed tells a new story. That matters for the swamped leader, which only the `sore` seeds guard: with its cure taken out, they still fail |
+| Transport: the bound on a peer's queue (51d6d7f) | No; what it looks into changed | Yes. The same messages and the same bound, summed over the pages themselves and not read from the queue's own count |
+| `TestReadsDoNotMultiplyWhatAReturningNodeIsSent` moved beside the arrears (8c7949e) | Not a line changed | Yes. Rationing could have hidden its bug, but with that put back the node is sent 8,644 entries, and 800 are allowed |
+| `TestHeavyControlRecordsAreWeighedIntoBites` has half the exports (06a6383) | A bite is half what it was | Yes. It expects the same bites |
+| Four inputs of the fuzzer of messages (227f213) | The envelope grew by two fields | Yes. Two zero bytes are put in for them |
+| `crossing.txtar`, `disaster.txtar`, `TestImportsOverACapWaitVisibly`, the simulation's list of events | Lines added | Stricter |
+| Drill: `--slow-leader` (4166b83); `limbo` shares its cancels with `ebb` (2386e69) | | Yes. Without the flag nothing differs, and the draws are the same |
