@@ -4,8 +4,8 @@ import pb "go.etcd.io/raft/v3/raftpb"
 
 // A follower's arrears are the entries that it has missed. Raft sends them as fast
 // as they are taken, which on a full machine or a thin network keeps payments
-// waiting. So they are rationed. They get a multiple of what each round carries, and
-// so always shrink, and a piece whenever the leader has nothing else to do.
+// waiting. So they are rationed. They get a multiple of what each round carries, so
+// that they shrink under load, and a piece whenever no rounds are leaving.
 
 const (
 	// arrearsShare is that multiple, for all followers together. With three, a node

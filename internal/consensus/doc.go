@@ -35,4 +35,8 @@
 // gathers batches into a round of entries. storage.go syncs them on every node
 // at once, and only then lets replies go. apply.go hands what is committed to
 // the [Machine], and the result back to the caller.
+//
+// Three files keep that way short, and none bears on safety: pace.go holds back
+// the Bulk lane, arrears.go what a follower has missed, and gauge.go takes the lead
+// from a slow node.
 package consensus
