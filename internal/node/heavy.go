@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 
+	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -46,6 +47,16 @@ func (n *Node) isHeavy(orders []*order.Signed) bool {
 		work += n.workOf(orders[i])
 	}
 	return work > lightWork
+}
+
+// lane sends a request that is slow to apply the way of imports. Five full windows of
+// those would keep the quickest nodes applying without a pause, and leave the others,
+// and the members who pay through them, ever further behind.
+func (r *request) lane() consensus.Lane {
+	if r.work > requestWork/2 {
+		return consensus.Bulk
+	}
+	return consensus.Urgent
 }
 
 // queueHeavy waits its turn for room in the window, which is given back with the

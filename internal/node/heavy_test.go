@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -91,5 +92,16 @@ func TestBatchesLeaveRoomForALonePayment(t *testing.T) {
 	}
 	if !a.enter(&signed, true, false) {
 		t.Error("the payment was turned away")
+	}
+}
+
+func TestOnlyABatchThatIsSlowToApplyTakesTheBulkLane(t *testing.T) {
+	replica := loneReplica(t)
+	for to, want := range map[charter.RegionID]consensus.Lane{1: consensus.Urgent, 2: consensus.Bulk} {
+		orders := treasuryPays(proposalOrders, to)
+		requests := stalledNode(t, replica).admit(orders, make([]bool, len(orders)), true, make([]Answer, len(orders)))
+		if got := requests[0].lane(); got != want {
+			t.Errorf("payments to region %d take lane %d", to, got)
+		}
 	}
 }
