@@ -40,3 +40,16 @@ func TestANodeThatStalledIsSparedUntilTheOthersAreLoadedOrTimeHasPassed(t *testi
 		}
 	})
 }
+
+func TestALonePaymentIsNeitherHeldBackNorSteeredByBatches(t *testing.T) {
+	r := &roster{all: []*node{{window: minWindow}, {position: 1, window: minWindow}}}
+	batch, payment := &request{method: http.MethodPost, orders: minWindow}, &request{method: http.MethodPost, orders: 1}
+	quick, slow := r.all[0], r.all[1]
+	r.report(r.choose(choice{among: quick.alone(), request: batch}), batch, time.Second, nil, false)
+	r.report(r.choose(choice{among: slow.alone(), request: payment}), payment, 500*time.Millisecond, nil, false)
+	for r.choose(choice{among: quick.alone(), request: batch}) != nil {
+	}
+	if chosen := r.choose(choice{among: quick.alone() | slow.alone(), request: payment}); chosen != quick {
+		t.Error("the payment did not go to the node that is slow only with batches")
+	}
+}

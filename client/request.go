@@ -25,6 +25,8 @@ type request struct {
 
 func (r *request) weight() int { return max(r.orders, 1) }
 
+func (r *request) isBatch() bool { return r.orders > 1 }
+
 func get(path string) *request { return &request{method: http.MethodGet, path: path} }
 
 func post(path string, body []byte) *request {

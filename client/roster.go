@@ -42,11 +42,14 @@ type node struct {
 
 	owed, window int
 	reads        int       // among the owed
+	batched      int       // among the owed
 	progress     time.Time // its last answer, or when it last began to owe one
 	shunned      bool      // it failed, and only a probe or an answer clears that
 	probing      bool
 	probed       time.Time
-	delay        delay
+	// A node keeps batches waiting so that it need not keep the rest, which
+	// are therefore neither held back by them here nor judged by them.
+	delay, batchDelay delay
 }
 
 func (n *node) alone() nodeSet { return 1 << n.position }
@@ -54,18 +57,35 @@ func (n *node) alone() nodeSet { return 1 << n.position }
 // cost steers load to the node that owes least, and away from one that has lately
 // been slow. The delay is squared so that a node that stalls is not chosen just
 // for owing nothing.
-func (n *node) cost(now time.Time) float64 {
-	delay := n.delay.at(now).Seconds()
-	return float64(n.owed+1) * delay * delay
+func (n *node) cost(r *request, now time.Time) float64 {
+	delay := n.delayOf(r).at(now).Seconds()
+	return float64(n.ahead(r)+1) * delay * delay
+}
+
+// ahead returns how much of what the node owes a request would wait behind.
+func (n *node) ahead(r *request) int {
+	if r.isBatch() {
+		return n.owed
+	}
+	return n.owed - n.batched
+}
+
+func (n *node) delayOf(r *request) *delay {
+	if r.isBatch() {
+		return &n.batchDelay
+	}
+	return &n.delay
 }
 
 func (n *node) fullFor(r *request) bool {
-	return n.owed > 0 && n.owed+r.weight() > n.window || r.method == http.MethodGet && n.reads >= maxReads
+	return n.ahead(r) > 0 && n.ahead(r)+r.weight() > n.window || r.method == http.MethodGet && n.reads >= maxReads
 }
 
 func (n *node) owe(r *request, times int) {
 	if n.owed += times * r.weight(); r.method == http.MethodGet {
 		n.reads += times
+	} else if r.isBatch() {
+		n.batched += times * r.weight()
 	}
 }
 
@@ -99,7 +119,7 @@ func (r *roster) choose(want choice) *node {
 		if !want.force && n.fullFor(want.request) || want.wellOnly && health != well {
 			continue
 		}
-		if best == nil || health < bestHealth || health == bestHealth && n.cost(now) < best.cost(now) {
+		if best == nil || health < bestHealth || health == bestHealth && n.cost(want.request, now) < best.cost(want.request, now) {
 			best, bestHealth = n, health
 		}
 	}
@@ -118,7 +138,7 @@ func (r *roster) report(n *node, sent *request, took time.Duration, problem *Pro
 	defer r.mu.Unlock()
 	now := time.Now()
 	if sent.orders > 0 { // Other requests differ too much to be compared.
-		n.delay.note(took, now)
+		n.delayOf(sent).note(took, now)
 	}
 	switch {
 	case problem == nil || problem.Answer == Refused:
