@@ -123,14 +123,16 @@ func TestANodeRestoredApartFromTheRestIsShutOut(t *testing.T) {
 
 func TestAReplicaThatDiffersRaisesAnAlarmUntilItIsEmptied(t *testing.T) {
 	region := village(t)
+	wantBalance(t, region.Nodes[3], 1, 1000) // Or it may not yet know the payer.
 	region.Stop(3)
 	config := region.Configs[3]
 	books, err := store.Open(store.Config{Dir: filepath.Join(config.DataDir, "store"), Charter: config.Charter, Region: config.Region})
 	if err != nil {
 		t.Fatal(err)
 	}
-	err = books.Apply(books.Applied(), func(l *ledger.Ledger) { l.Apply(1, pay(region, 1, 2, 1)) })
-	if err := errors.Join(err, books.Close()); err != nil {
+	var unplanted error
+	err = books.Apply(books.Applied(), func(l *ledger.Ledger) { _, _, unplanted = l.Apply(1, pay(region, 1, 2, 1)) })
+	if err := errors.Join(err, unplanted, books.Close()); err != nil {
 		t.Fatal(err)
 	}
 	alarmed := func(ctx context.Context) bool {
