@@ -19,14 +19,26 @@ func (c *Core) earnRation(round []*pb.Entry) {
 	c.storage.ration = min(c.storage.ration+arrearsShare*sizeOf(round), c.tuning.BatchBytes)
 }
 
-// useSpareTime grants a piece if no rounds are leaving. Either nobody is paying, or
-// a commit, the bulk window or a handover may be waiting for the very follower that is
-// behind. A short stall is no sign of that: arrears on a full network cause one themselves.
+// useSpareTime grants a piece if no rounds are leaving: either nobody is paying, or a
+// handover may be waiting for the very follower that is behind. A short stall is no sign
+// of that: arrears on a full network cause one themselves. If there is no quorum
+// without that follower, it gets all that raft will send.
 func (c *Core) useSpareTime() {
 	l := c.leading
-	if len(l.rounds)+len(l.queues[Urgent].batches)+len(l.queues[Bulk].batches) == 0 || c.now-l.lastRound > leaseTicks {
+	idle := len(l.rounds)+len(l.queues[Urgent].batches)+len(l.queues[Bulk].batches) == 0
+	switch stalled := c.now-l.lastRound > leaseTicks; {
+	case stalled && !c.isQuorum(c.standingIfCurrent):
+		c.storage.ration = batchesInFlight * c.tuning.BatchBytes
+	case stalled || idle:
 		c.storage.ration = max(c.storage.ration, c.tuning.BatchBytes/piecesInBatch, 1)
 	}
+}
+
+func (c *Core) standingIfCurrent(p *peer) Standing {
+	if p != c.self && p.acked < c.applying.at.Index {
+		return Lost
+	}
+	return c.standingIfFollowing(p)
 }
 
 // rationed reads entries. Those that this node has applied can only be another's

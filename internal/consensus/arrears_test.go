@@ -144,3 +144,24 @@ func TestALeaderThatMustHandOverToAFollowerSendsItsArrears(t *testing.T) {
 		t.Errorf("it neither commits nor has handed over:\n%s", r)
 	}
 }
+
+func TestAFollowerThatTheQuorumNeedsGetsItsArrearsInWholeBatches(t *testing.T) {
+	r := newRegion(t, 7, withRunDir, withSmallBatches)
+	leader, away, _, c, d := r.settle()
+	away.kill()
+	leader.busyFor(2000)
+	c.kill()
+	d.kill()
+	r.diskMs = 10
+	appends, sent := 0, 0
+	r.tamper = func(_ NodeID, m *Message) bool {
+		if size := sizeOf(m.raft.GetEntries()); m.To == away.id && size > 0 {
+			appends, sent = appends+1, sent+size
+		}
+		return true
+	}
+	away.start()
+	if leader.commit("this waits for it"); sent/appends < r.tuning.BatchBytes/2 {
+		t.Errorf("it was sent %d bytes in %d appends", sent, appends)
+	}
+}
