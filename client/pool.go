@@ -3,12 +3,16 @@ package client
 import (
 	"net/http"
 	"sync"
+	"time"
 )
 
 const (
 	maxWarm    = 1024 // connections in a pool
-	maxDialing = 4    // at once, since each handshake costs the node ten payments
+	maxDialing = 4    // at once
 	warmAfter  = 32   // requests; a client that makes fewer needs only one connection
+	// dialEvery spaces handshakes. Each costs the node ten payments, and a pool
+	// runs dry just when the node has fallen behind.
+	dialEvery = 10 * time.Millisecond
 )
 
 // A pool keeps HTTP/1.1 connections to one node, and grows when it is found empty.
@@ -20,6 +24,7 @@ type pool struct {
 	warm    int // idle, in use, or being dialled
 	misses  int
 	dialing int
+	dialled time.Time
 	closed  bool
 }
 
@@ -36,9 +41,8 @@ func (p *pool) take() *http.ClientConn {
 		p.warm--
 	}
 	p.misses++
-	if p.misses > warmAfter && p.warm < maxWarm && p.dialing < maxDialing && !p.closed {
-		p.dialing++
-		p.warm++
+	if p.misses > warmAfter && p.warm < maxWarm && p.dialing < maxDialing && time.Since(p.dialled) >= dialEvery && !p.closed {
+		p.warm, p.dialing, p.dialled = p.warm+1, p.dialing+1, time.Now()
 		go p.dial()
 	}
 	return nil
