@@ -26,10 +26,10 @@ func (c *Core) earnRation(round []*pb.Entry) {
 func (c *Core) useSpareTime() {
 	l := c.leading
 	idle := len(l.rounds)+len(l.queues[Urgent].batches)+len(l.queues[Bulk].batches) == 0
-	switch stalled := c.now-l.lastRound > leaseTicks; {
-	case stalled && !c.isQuorum(c.standingIfCurrent):
+	switch {
+	case !c.isQuorum(c.standingIfCurrent):
 		c.storage.ration = batchesInFlight * c.tuning.BatchBytes
-	case stalled || idle:
+	case idle || c.now-l.lastRound > leaseTicks:
 		c.storage.ration = max(c.storage.ration, c.tuning.BatchBytes/piecesInBatch, 1)
 	}
 }

@@ -165,3 +165,19 @@ func TestAFollowerThatTheQuorumNeedsGetsItsArrearsInWholeBatches(t *testing.T) {
 		t.Errorf("it was sent %d bytes in %d appends", sent, appends)
 	}
 }
+
+func TestANewLeaderDoesNotRationTheFollowerThatItNeeds(t *testing.T) {
+	for seed := range uint64(6) {
+		r := newRegion(t, seed, withRunDir, withSmallBatches)
+		leader, a, _, away, dead := r.settle()
+		dead.kill()
+		r.sever(away, leader)
+		leader.busyFor(300)
+		leader.kill()
+		paid := a.offer("this waits for it", Urgent)
+		r.await("a new leader", func() bool { return a.core.leader != 0 && a.core.leader != leader.id })
+		if !r.within(leaseTicks*TickInterval.Milliseconds()/2, paid.ok) {
+			t.Errorf("seed %d: the payment is %+v:\n%s", seed, paid, r)
+		}
+	}
+}
