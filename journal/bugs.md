@@ -66,4 +66,5 @@ One line each: what was wrong, what found it, and the test that keeps it fixed.
 | With no node ready, `status` gave an emptied node's totals as the region's: no money, and one account | `dismissal.txtar`, as it was written | That script |
 | Rationed arrears were released only by a commit that was overdue. Imports stopped until the next payment if the bulk window waited for a follower in arrears, and a whole region stopped if its leader had to hand over to one | A second reader | `consensus.TestBulkThatWaitsForAFollowerDoesNotKeepItsArrearsFromIt`, `TestALeaderThatMustHandOverToAFollowerSendsItsArrears` |
 | A borrowed connection gave net/http the new line with which some clients end a body, and their next payment was answered 400. It also took a malformed `Host` | Sending the same bytes to a borrowed connection and an ordinary one | `api.TestARequestIsAnsweredAlikeWhateverItsConnectionBroughtBefore` |
-| A follower without which there was no quorum still got its arrears one piece to a round trip. In the fake region, with 30 MB missed and 10 ms disks, payments waited 3.9 s and an election, against 0.25 s unrationed. They now wait 0.66 s | A second reader | `consensus.TestAFollowerThatTheQuorumNeedsGetsItsArrearsInWholeBatches` |
+| A follower without which there was no quorum still got its arrears one piece to a round trip. In the fake region, with 30 MB missed and 10 ms disks, payments waited 3.9 s and an election, against 0.25 s unrationed. A new leader that needed one lost up to 0.5 s more | A second reader | `consensus.TestAFollowerThatTheQuorumNeedsGetsItsArrearsInWholeBatches`, `TestANewLeaderDoesNotRationTheFollowerThatItNeeds` |
+| A node that was behind took a batch of exports into the bulk lane, where it would wait until it was unknown, instead of saying busy | The same | `node.TestOnlyABatchThatIsSlowToApplyTakesTheBulkLane` |

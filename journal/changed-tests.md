@@ -200,4 +200,4 @@ None was a relaxation.
 | Four inputs of the fuzzer of messages (227f213) | The envelope grew by two fields | Yes. Two zero bytes are put in for them |
 | `crossing.txtar`, `disaster.txtar`, `TestImportsOverACapWaitVisibly`, the simulation's list of events | Lines added | Stricter |
 | Drill: `--slow-leader` (4166b83); `limbo` shares its cancels with `ebb` (2386e69) | | Yes. Without the flag nothing differs, and the draws are the same |
-| `TestAReplicaThatDiffersRaisesAnAlarmUntilItIsEmptied` waits for its node to know the payer | Yes. It failed once on a busy machine, waiting for an alarm. A node that is stopped before it has applied the opening rejects the planted payment, and so does not differ: that happened in 3 of 155 crowded runs | Not yet checked. It now also fails if nothing was planted |
+| `TestAReplicaThatDiffersRaisesAnAlarmUntilItIsEmptied` waits for its node to know the payer | Yes. It failed once on a busy machine, waiting for an alarm. A node that is stopped before it has applied the opening rejects the planted payment, and so does not differ: that happened in 3 of 155 crowded runs | Stricter. It waits only before the fault is planted, expects the same alarm, and now also fails if nothing was planted |

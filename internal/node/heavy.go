@@ -51,9 +51,10 @@ func (n *Node) isHeavy(orders []*order.Signed) bool {
 
 // lane sends a request that is slow to apply the way of imports. Five full windows of
 // those would keep the quickest nodes applying without a pause, and leave the others,
-// and the members who pay through them, ever further behind.
-func (r *request) lane() consensus.Lane {
-	if r.work > requestWork/2 {
+// and the members who pay through them, ever further behind. A node that is behind
+// already must say busy at once, and only the urgent lane does.
+func (r *request) lane(status func() consensus.Status) consensus.Lane {
+	if r.work > requestWork/2 && status().Ready {
 		return consensus.Bulk
 	}
 	return consensus.Urgent

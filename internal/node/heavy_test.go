@@ -100,8 +100,11 @@ func TestOnlyABatchThatIsSlowToApplyTakesTheBulkLane(t *testing.T) {
 	for to, want := range map[charter.RegionID]consensus.Lane{1: consensus.Urgent, 2: consensus.Bulk} {
 		orders := treasuryPays(proposalOrders, to)
 		requests := stalledNode(t, replica).admit(orders, make([]bool, len(orders)), true, make([]Answer, len(orders)))
-		if got := requests[0].lane(); got != want {
+		if got := requests[0].lane(func() consensus.Status { return consensus.Status{Ready: true} }); got != want {
 			t.Errorf("payments to region %d take lane %d", to, got)
+		}
+		if requests[0].lane(func() (behind consensus.Status) { return }) != consensus.Urgent {
+			t.Errorf("a node that is behind would keep payments to region %d waiting", to)
 		}
 	}
 }

@@ -87,7 +87,7 @@ func (n *Node) verifyAndPropose(requests []*request, signatures *signatureChecke
 		return
 	}
 	n.unanswered.Add(int64(len(requests)))
-	n.runner.Submit(ProposeOrders(genuine...), requests[0].lane(), func(result any, err error) {
+	n.runner.Submit(ProposeOrders(genuine...), requests[0].lane(n.Consensus), func(result any, err error) {
 		applied, _ := result.([]Answer)
 		for i := range answers {
 			switch {
