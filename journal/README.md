@@ -43,6 +43,7 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | [Pacing imports](pacing.md) | Whom a flood waits for, and a window that steers itself |
 | [Payments go first](payments-first.md) | What a payment waited for behind batches, cancels and outcomes |
 | [The peak](peak.md) | Where a payment's microseconds go |
+| [A cheaper request](express.md) | fasthttp, or borrowing a connection from `net/http` |
 | [Huge pages](huge-pages.md) | A tenth more at the peak on one machine, and 20 ms stalls on another |
 | [Overload](overload.md) | We blamed the forgeries, and it was the readers |
 | [A fair PostgreSQL](postgres.md) | Making the rival as fast as we could |

@@ -40,8 +40,8 @@ The first version dialled one connection at a time. In a profile at 30,000/s abo
 still under HTTP/2, so it now dials four at a time, and resumes sessions.
 
 Writing straight to the socket saves the client a third and the node nothing, and cannot tell that an idle
-connection has died until it has risked an order on it. We kept the library. `fasthttp` was not measured: one of its
-dependencies could not be fetched.
+connection has died until it has risked an order on it. We kept the library. On the node's side, `fasthttp` was
+measured later, and [lost](express.md).
 
 ## Parsing a payment
 

@@ -126,6 +126,7 @@ are a sixth of a node's time, and JSON, deadlines and the background read about 
 - Saturated, the leader uses 1.9 cores and the others 1.65. Our guess is that Go polls sockets in turn, so that a
   message of consensus waits behind every member's request that is ready, and followers idle meanwhile.
 - HTTP is the largest cost, and a third of it is the kernel. By the profile, a loop of our own for this one route
-  might save a seventh of the whole. We did not think that worth a second HTTP server facing strangers.
+  might save a seventh of the whole. We did not think that worth a second HTTP server facing strangers, and later
+  [found a way without one](express.md).
 - A message is still handed to a goroutine for each peer, which writes it. We guess that writing it on the spot would
   save a twentieth at 4,000/s, and did not build it.
