@@ -5,18 +5,24 @@ import pb "go.etcd.io/raft/v3/raftpb"
 // A follower's arrears are the entries that it has missed. Raft sends them as fast
 // as they are taken, which on a full machine or a thin network keeps payments
 // waiting. So they are rationed. They get a multiple of what each round carries, so
-// that they shrink under load, and a piece whenever no rounds are leaving.
+// that they shrink under any load, and a piece whenever there is time to spare.
 
 const (
 	// arrearsShare is that multiple, for all followers together. With three, a node
-	// is current again in half the time that it was away.
+	// is current again in half the time that it was away, at worst.
 	arrearsShare = 3
 	// piecesInBatch pieces make Tuning.BatchBytes, which is the most that is saved up.
 	piecesInBatch = 8
+	// A round that commits within quickRoundMs met no queue worth the name.
+	quickRoundMs = 5
 )
 
 func (c *Core) earnRation(round []*pb.Entry) {
 	c.storage.ration = min(c.storage.ration+arrearsShare*sizeOf(round), c.tuning.BatchBytes)
+}
+
+func (c *Core) grantPiece() {
+	c.storage.ration = max(c.storage.ration, c.tuning.BatchBytes/piecesInBatch, 1)
 }
 
 // useSpareTime grants a piece if no rounds are leaving: either nobody is paying, or a
@@ -30,7 +36,7 @@ func (c *Core) useSpareTime() {
 	case !c.isQuorum(c.standingIfCurrent):
 		c.storage.ration = batchesInFlight * c.tuning.BatchBytes
 	case idle || c.now-l.lastRound > leaseTicks:
-		c.storage.ration = max(c.storage.ration, c.tuning.BatchBytes/piecesInBatch, 1)
+		c.grantPiece()
 	}
 }
 

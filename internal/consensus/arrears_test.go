@@ -50,6 +50,7 @@ func withSmallBatches(r *region) { r.tuning.BatchBytes = 4 << 10 }
 
 func TestABusyLeaderRationsArrears(t *testing.T) {
 	r := newRegion(t, 2, withRunDir, withSmallBatches)
+	r.diskMs = 2 * quickRoundMs
 	leader, away, other, _, _ := r.settle()
 	away.kill()
 	leader.busyFor(3000)
@@ -65,6 +66,17 @@ func TestABusyLeaderRationsArrears(t *testing.T) {
 	}
 	if leader.busyFor(2600); !ready(away) {
 		t.Errorf("it has not caught up, in as long as it was away:\n%s", r)
+	}
+}
+
+func TestQuickRoundsLeaveRoomForMoreArrears(t *testing.T) {
+	r := newRegion(t, 7, withRunDir, func(r *region) { r.tuning.BatchBytes, r.diskMs = 64<<10, 1 })
+	leader, away, _, _, _ := r.settle()
+	away.kill()
+	leader.busyFor(6000)
+	away.start()
+	if leader.busyFor(1000); !ready(away) {
+		t.Errorf("it has not caught up, in a sixth of the time that it was away:\n%s", r)
 	}
 }
 

@@ -84,6 +84,9 @@ func (c *Core) lead() {
 	now := c.config.Steady()
 	for _, round := range takeWhile(&l.rounds, func(round departure) bool { return round.index <= c.commit }) {
 		l.pace.committed(now - round.at)
+		if now-round.at <= quickRoundMs {
+			c.grantPiece()
+		}
 	}
 	c.useSpareTime()
 	if len(l.questions) > 0 && !c.resting(now) {
