@@ -201,3 +201,7 @@ None was a relaxation.
 | `crossing.txtar`, `disaster.txtar`, `TestImportsOverACapWaitVisibly`, the simulation's list of events | Lines added | Stricter |
 | Drill: `--slow-leader` (4166b83); `limbo` shares its cancels with `ebb` (2386e69) | | Yes. Without the flag nothing differs, and the draws are the same |
 | `TestAReplicaThatDiffersRaisesAnAlarmUntilItIsEmptied` waits for its node to know the payer | Yes. It failed once on a busy machine, waiting for an alarm. A node that is stopped before it has applied the opening rejects the planted payment, and so does not differ: that happened in 3 of 155 crowded runs | Stricter. It waits only before the fault is planted, expects the same alarm, and now also fails if nothing was planted |
+
+One later change was a relaxation. In 02d87d7 `TestABusyLeaderRationsArrears` was given slow disks, though it still passed without them.
+It then no longer failed when the share was doubled, as it had. Its first setting is back, unchanged, and slow rounds in large batches
+are a second case. Together they fail with no rationing, with twice or a third of the share, if every round counts as quick, and if a quick round earns without limit.

@@ -49,8 +49,16 @@ func (n *member) busyFor(ms int) {
 func withSmallBatches(r *region) { r.tuning.BatchBytes = 4 << 10 }
 
 func TestABusyLeaderRationsArrears(t *testing.T) {
-	r := newRegion(t, 2, withRunDir, withSmallBatches)
-	r.diskMs = 2 * quickRoundMs
+	t.Run("in small batches", func(t *testing.T) {
+		expectRationing(t, newRegion(t, 2, withRunDir, withSmallBatches))
+	})
+	// Here a piece is more than a round earns, so one granted wrongly would show.
+	t.Run("in slow rounds", func(t *testing.T) {
+		expectRationing(t, newRegion(t, 2, withRunDir, func(r *region) { r.tuning.BatchBytes, r.diskMs = 64<<10, 2*quickRoundMs }))
+	})
+}
+
+func expectRationing(t *testing.T, r *region) {
 	leader, away, other, _, _ := r.settle()
 	away.kill()
 	leader.busyFor(3000)
