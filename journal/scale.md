@@ -1,7 +1,7 @@
 # What broke on separate machines
 
-The figures and the set-up are in [docs/scale.md](../docs/scale.md). Two faults of the product showed only here and
-were fixed. The largest region's p99 is still missed, and the test had faults of its own.
+The figures and the set-up are in [docs/scale.md](../docs/scale.md). Several faults of the product showed only here, and
+it took five runs to bring the largest region's p99 under 300 ms. The test had faults of its own.
 
 ## A returning node unseated its leader
 
@@ -90,7 +90,18 @@ where it had needed over 40, and had one bad second after the heal in place of f
 **Its p99 was 455 ms, which is still a miss.** One payment in a hundred is 3.6 s of the run. Judging by each second's figures, losing two leaders spent about 2 s, and
 two nodes that caught up about 3 s: the first held payments for up to 1.8 s. A leader sends a backlog as fast as it is taken, and this
 one has a quarter of a core to spare. In the second largest region a returning node again unseated the leader, once in 80 returns, for a gap of 0.7 s.
-The next thing to try is to pace a backlog at a small multiple of the live rate. That leaves the region a node short for longer, and was not built.
+
+## The fifth and sixth runs
+
+Twice we had explained a stall by the leader's lack of time, without a profile of the moment. Twenty machines and one profile found
+[a buffer that was regrown under a lock](arrears.md). With that cured, arrears rationed, [cheaper requests](express.md) and quicker machines, the
+largest region's p99 was 39 ms.
+
+That run was easier than it should have been. Our script failed to restart the ten leaders that had lost power, and nothing in the verdict says so,
+since four nodes are a sound region. We noticed only when a later run could not settle: a dead node's firewall had never been opened again, and its
+machine now held a leader. The sixth run had all 80 returns, counted from the machines' own logs, and gave 37 ms.
+
+So a leader that alone cannot reach the other regions keeps the lead, and its region's exports wait. A region has one terminal, and we left that.
 
 ## A flood that crawled
 
