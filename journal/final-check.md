@@ -1,6 +1,50 @@
 # The final check
 
-## Repeated after the last fixes
+## Before the first release
+
+Made at 02d87d7, from a clean checkout, by someone who wrote none of the product. No record showed a broken promise, but **one run of the
+simulation crashed**, on a bug in the product: see below. Nothing was rerun.
+
+| Command | Result |
+|---|---|
+| `drill storm --json --no-pin`, 34 fresh seeds, 8 cores each | **All kept every promise**, and none was left untried. 10,386,834 payments acknowledged among 7,137 faults |
+| `sim --for`, in 199 fresh ranges | **286,108 passed and none failed**. A 200th process crashed after twelve minutes, and its seeds are not counted |
+| A second client and checker, below: 10 runs, and one of nodes built with `-race` | All kept P1, P2, P5 and P7 to P10, and no race was reported |
+| `go test ./internal/consensus -run 'Random\|ThreeSound\|AnyStep' -first 3307517830000000 -seeds 3000` | Passed |
+| `go test ./internal/ledger -run Interleaving -v -long-search` | Passed. The largest case has 15,441,000 states |
+| `make mutants` | All 39 planted bugs were caught, each by every test that it names: 61 hunts |
+| `make fuzz EACH=20s WORKERS=8` | 23 fuzzers, 18 million inputs, no finding. The three slowest tried only 3,368, 3,578 and 12,887 |
+
+No storm was starved, and none repeated its audit. They left 1,911 payments unsent, at most 569 in one, and all that they sent were answered.
+The first twenty ran two at a time on one busy machine of 32 cores, and the rest on a machine each. The storms' seeds:
+
+    102789056666 147380045921 195639112403 219739643604 24540726103 251926382453 258004627263 29581554479 344021601963
+    393470991754 424533720034 481435350039 553761785493 61254799595 639989900063 752211579180 836055308098 92749999898
+    939884326974 990489550270 77035342925 798761591365 661084391208 762889684698 33308848243 926949535994 577602050941
+    690837714880 464678721845 740653582299 399740999976 595680762219 314315318060 49864645203
+
+**The crash** was a division by zero in Pebble's cache of files, reached from a compaction. Its seed is lost, since `sim` names its range only
+at the end, and the timing of Pebble's goroutines is not replayed anyway. `pebble.Open` flushes even an empty log, and that flush can start compactions.
+If the opening then fails, it closes the cache under them. In a damaged store one compaction finds the damage, the store refuses new files, and so
+the opening does fail: a node that should set its store aside panics instead. Opening such a store in a loop gave the same stack within a second.
+Our first guess, a race with `Close`, gave nothing in 70,000 tries.
+
+**The second client.** The storm sends no batches and pipelines nothing, and both now take paths of their own through a node. So a client was
+written from [api.md](../docs/api.md), [formats.md](../docs/formats.md) and the layout of a verdict. It shares no code with this repository, and is not kept in it.
+It loads two regions for two minutes over plain HTTP/1.1, with retries, reused ids, forgeries, cancels, cut requests and hang-ups.
+Meanwhile nodes are killed, paused, slowed, emptied, rolled back, and confined as in the storm. Then it reads every history, and demands one order
+of all payments, refusals and reads that fits them and its own clock.
+
+The ten runs had 302 faults, 27 handovers by slow leaders, 10,446,220 payments acknowledged and 1,678,935 reads. Orders went 5.3 million times on
+kept connections, 3.2 million times pipelined, and 8.8 million times in batches. None of the 172,731 that were only told busy left a trace.
+It was first shown four planted bugs, and caught each: `follower-reads-stale`, `order-paid-twice`, `unknown-called-busy`, and a borrowed connection
+that repeats its last receipt. Under `-race`, which left the nodes far short of processor, recovering from a lost or old disk took up to two minutes;
+otherwise no fault and its recovery took more than 21 s.
+
+**Not checked.** No record of clients judges the `held` mark on an export: two tests do. The second client cut no wires and dropped no unsynced writes.
+Every test that the list of promises names exists. One test had been relaxed, and is mended: see [changed-tests.md](changed-tests.md).
+
+## Repeated at 0685cd0
 
 Two commits to the settling of exports, 5f14720 and 0685cd0, came after the full check below. So someone who wrote none of the code repeated it,
 more briefly, at 0685cd0. All ran on one machine of 32 cores: two storms at a time on 8 cores each, and the rest beside them. Nothing failed, and nothing was rerun.
@@ -32,7 +76,7 @@ An outcome's new weight decides only which slices share a proposal.
 [The list of promises](../docs/promises.md) still matches the README and what has changed in the other documents, and every test that it names exists.
 One change to `make fuzz` proved a relaxation, and is mended: see [changed-tests.md](changed-tests.md#the-checkers-own-changes-checked).
 
-## The full check
+## The full check at e9d7705
 
 Made by someone who wrote none of the product but one line, from [the list of promises](../docs/promises.md), which was drawn up afresh
 for it. The commit is e9d7705. The planted bugs ran at 84a149b, which has the same Go code. All else ran on virtual machines of 8 cores,
