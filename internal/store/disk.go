@@ -63,7 +63,10 @@ func (d *disk) open(dir string) (err error) {
 	}
 	// Without its manifest Pebble would start afresh, and delete the tables.
 	d.options.ErrorIfNotExists = slices.ContainsFunc(names, isTable)
-	d.db, err = pebble.Open(dir, d.options)
+	allowCompactions := withholdCompactions(d.options)
+	if d.db, err = pebble.Open(dir, d.options); err == nil {
+		allowCompactions()
+	}
 	return err
 }
 

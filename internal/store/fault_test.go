@@ -4,13 +4,16 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"log/slog"
 	"math/rand/v2"
+	"runtime"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
@@ -152,6 +155,54 @@ func TestCompactionThatTheManifestMissedDeletesNothing(t *testing.T) {
 		t.Errorf("Close returned %v", err)
 	}
 	st.checkRecovers(t, memory, 100)
+}
+
+// uncompacted returns the configuration of a disk that is overdue for compaction.
+func uncompacted(t *testing.T, memory Memory) Config {
+	config, options := configOn(vfs.NewMem()), memory.options()
+	config.Memory, config.Log = memory, slog.New(slog.DiscardHandler)
+	options.FS, options.DisableAutomaticCompactions = config.FS, true
+	db, err := pebble.Open(config.Dir, options)
+	for i := 0; i < 30 && err == nil; i++ {
+		err = errors.Join(db.Set(headKey, nil, pebble.NoSync), db.Flush())
+	}
+	if err != nil || db.Close() != nil {
+		t.Fatal("preparing the disk:", err)
+	}
+	return config
+}
+
+// Without the cure it is the compaction that fails this test, by a panic.
+func TestAnOpeningThatFailsLeavesNoCompactionRunning(t *testing.T) {
+	for _, memory := range []Memory{Tiny, Small} {
+		config := uncompacted(t, memory)
+		sound := config.FS
+		config.FS = errorfs.Wrap(sound, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if strings.HasSuffix(op.Path, ".dbtmp") { // It is the last file that an opening writes.
+				return syscall.ENOSPC
+			}
+			return nil
+		}))
+		for range 10 {
+			if _, err := openDisk(config); !errors.Is(err, syscall.ENOSPC) {
+				t.Fatalf("opening returned %v", err)
+			}
+		}
+		config.FS = sound
+		d, err := openDisk(config)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if err := errors.Join(d.db.Set(headKey, nil, pebble.NoSync), d.db.Flush()); err != nil {
+			t.Fatal(err)
+		}
+		for d.db.Metrics().Compact.Count == 0 { // They must begin again after a flush.
+			runtime.Gosched()
+		}
+		if err := d.close(); err != nil {
+			t.Error(err)
+		}
+	}
 }
 
 func TestDamagedFileIsCalledCorruptOrChangesNoAnswer(t *testing.T) {

@@ -2,6 +2,7 @@ package store
 
 import (
 	"math"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -79,4 +80,17 @@ func (m Memory) options() *pebble.Options {
 // are numbered upwards, so their files overlap nothing and need no rewriting.
 func splitBySpace(start []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
 	return pebble.SpanPolicy{}, []byte{spaceEnd(start)}, nil
+}
+
+// withholdCompactions allows none until the first flush after allow, and then one
+// at a time. Pebble would begin one while it opens, and if the opening then failed,
+// free the caches under it.
+func withholdCompactions(options *pebble.Options) (allow func()) {
+	var least atomic.Int32
+	options.CompactionConcurrencyRange = func() (int, int) { return int(least.Load()), 1 }
+	// Neither backlog nor garbage may raise the number above the least.
+	options.Experimental.L0CompactionConcurrency = math.MaxInt32
+	options.Experimental.CompactionDebtConcurrency = math.MaxInt64
+	options.Experimental.CompactionGarbageFractionForMaxConcurrency = func() float64 { return 0 }
+	return func() { least.Store(1) }
 }
