@@ -68,4 +68,4 @@ One line each: what was wrong, what found it, and the test that keeps it fixed.
 | A borrowed connection gave net/http the new line with which some clients end a body, and their next payment was answered 400. It also took a malformed `Host` | Sending the same bytes to a borrowed connection and an ordinary one | `api.TestARequestIsAnsweredAlikeWhateverItsConnectionBroughtBefore` |
 | A follower without which there was no quorum still got its arrears one piece to a round trip. In the fake region, with 30 MB missed and 10 ms disks, payments waited 3.9 s and an election, against 0.25 s unrationed. A new leader that needed one lost up to 0.5 s more | A second reader | `consensus.TestAFollowerThatTheQuorumNeedsGetsItsArrearsInWholeBatches`, `TestANewLeaderDoesNotRationTheFollowerThatItNeeds` |
 | A node that was behind took a batch of exports into the bulk lane, where it would wait until it was unknown, instead of saying busy | The same | `node.TestOnlyABatchThatIsSlowToApplyTakesTheBulkLane` |
-| A store whose opening failed at the last step, on a full or failing disk, could panic in place of reporting why. Pebble had begun a compaction, and freed its caches under it. The node was stopping anyway | One crash of the soak; it depends on timing | `store.TestAnOpeningThatFailsLeavesNoCompactionRunning` |
+| A store whose opening failed at the last step, on a full or failing disk or over a damaged table, could panic in place of reporting why or being set aside. Pebble had begun a compaction, and freed its caches under it | One crash of the soak; it depends on timing | `store.TestAnOpeningThatFailsLeavesNoCompactionRunning` |
