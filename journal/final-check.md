@@ -1,5 +1,26 @@
 # The final check
 
+## Repeated after the last fix
+
+The check below found one bug, and e242481 mends it. So the check was repeated there, from a clean checkout. **Nothing failed, and nothing was rerun.**
+
+| Command | Result |
+|---|---|
+| `drill storm --json --no-pin`, 22 fresh seeds, 8 cores each | **All kept every promise**, and none was left untried or starved. 6,683,717 payments acknowledged among 4,832 faults; 592 unsent |
+| `sim --first N --for 450s`, 26 ranges from 3356813000000000, a million apart | **137,668 passed and none failed** |
+| The second client, 3 runs | All kept their promises. 2,875,004 payments acknowledged among 87 faults |
+| `go test ./internal/ledger -run Interleaving -v -long-search` | Passed, with 15,441,000 states in the largest case |
+| `make mutants` | All 39 planted bugs were caught: 61 hunts |
+| `make fuzz EACH=5s WORKERS=8` | 23 fuzzers, 3.7 million inputs, no finding. That is very brief |
+
+The crash came once in some 290,000 seeds, so these seeds say little about it. The evidence is `store.TestAnOpeningThatFailsLeavesNoCompactionRunning`,
+which panics without the cure, and the loop over a damaged store, which had crashed at about its 41st opening and now survived over 800.
+The long random tests of consensus and the run under `-race` were not repeated. The storms' seeds:
+
+    109819837120 190349140334 301979770110 415325341592 657901136949 713770031756 82161332458 997729494781 170889835812
+    341949959307 466293079500 990145029868 306529461489 615838752963 724198579879 748657711489 487444097933 591287113232
+    168992426231 835845624122 105062979224 990900998229
+
 ## Before the first release
 
 Made at 02d87d7, from a clean checkout, by someone who wrote none of the product. No record showed a broken promise, but **one run of the
