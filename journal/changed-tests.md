@@ -205,3 +205,4 @@ None was a relaxation.
 One later change was a relaxation. In 02d87d7 `TestABusyLeaderRationsArrears` was given slow disks, though it still passed without them.
 It then no longer failed when the share was doubled, as it had. Its first setting is back, unchanged, and slow rounds in large batches
 are a second case. Together they fail with no rationing, with twice or a third of the share, if every round counts as quick, and if a quick round earns without limit.
+That repair, 28d8c4e, was read in turn by the author of the relaxation: its first case is the old test, and the second only adds.

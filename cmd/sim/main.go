@@ -51,6 +51,7 @@ func main() {
 }
 
 func soak(first, seeds uint64, deadline time.Time) (passed bool) {
+	fmt.Fprintln(os.Stderr, "the first seed is", first) // A crash would take it along.
 	var (
 		workers     sync.WaitGroup
 		started     atomic.Uint64
