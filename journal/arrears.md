@@ -13,9 +13,9 @@ any second stall shows at once.
 We had assumed that a nearly full leader had no time to send 35 MB, and set out to pace it. A profile of those three seconds, less one of
 three calm ones, said otherwise. The leader spent 0.35 s in `growslice`, **holding the lock that every step of consensus needs.**
 Each peer's messages were appended to one buffer. It was regrown a quarter at a time to four megabytes, in memory never touched before,
-and then thrown away for being large. No heartbeat left meanwhile. On one machine, where memory is cheaper to touch, we had never seen it.
+and then thrown away for being large. No heartbeat can leave while that lock is held, which probably explains the lost offices too. On one machine we had never seen it.
 
-Messages now wait in pages, which are reused and never copied (51d6d7f).
+Messages now wait in pages, which are reused, so that a long queue is never copied (51d6d7f).
 
 | | 10,000 payments a second | 16,000 |
 |---|---|---|
