@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -30,7 +31,9 @@ func (c signCommand) Run(s *session) error {
 		return err
 	}
 	draft, err := s.readDraft(document)
-	if err != nil {
+	if errors.Is(err, charter.ErrAmendmentEarly) {
+		return failf("%s: %v", c.File, err).hinting("your charter is out of date: copy the drafter's over %s", s.path("charter"))
+	} else if err != nil {
 		return fmt.Errorf("%s: %w", c.File, err)
 	}
 	isEntitled := func(key heldKey) bool { return slices.Contains(draft.entitled, key.Secret.Key()) }

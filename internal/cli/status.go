@@ -121,7 +121,6 @@ func (status regionStatus) judged() regionStatus {
 func (s *session) describeStatus(status regionStatus) string {
 	var p page
 	p.line("%s %s", status.Region, sentence(status.Verdict))
-	var alarms []client.Alarm
 	best := status.Nodes[0].Status
 	for _, node := range status.Nodes {
 		p.line("  node %d\t%s\t%s", node.Node, node.Address, describeNode(node))
@@ -129,10 +128,10 @@ func (s *session) describeStatus(status regionStatus) string {
 		if node.Ready && (!best.Ready || node.Node == node.Leader) || !best.Ready && node.Applied > best.Applied {
 			best = node.Status
 		}
-		for _, alarm := range node.Alarms {
-			if !slices.Contains(alarms, alarm) {
-				alarms = append(alarms, alarm)
-			}
+	}
+	for _, member := range best.Nodes {
+		if !slices.ContainsFunc(status.Nodes, func(node nodeAnswer) bool { return node.Node == member.ID }) {
+			p.line(`  Node %d is missing from your charter. Run "islandline charter --update".`, member.ID)
 		}
 	}
 	if best.NextIssue != 0 {
@@ -140,10 +139,31 @@ func (s *session) describeStatus(status regionStatus) string {
 			s.money(best.Balances), count(best.Accounts, "account"), s.money(best.Issued), best.NextIssue)
 	}
 	s.describePeers(&p, best)
-	for _, alarm := range alarms {
-		p.line("  ALARM %s: %s", alarm.Code, alarm.Detail)
-	}
+	describeAlarms(&p, status.Nodes)
 	return p.String()
+}
+
+// describeAlarms gives each alarm once, and says who raised it unless all did.
+func describeAlarms(p *page, nodes []nodeAnswer) {
+	var alarms []client.Alarm
+	raisers := map[client.Alarm][]charter.NodeID{}
+	for _, node := range nodes {
+		for _, alarm := range node.Alarms {
+			if raisers[alarm] == nil {
+				alarms = append(alarms, alarm)
+			}
+			raisers[alarm] = append(raisers[alarm], node.Node)
+		}
+	}
+	for _, alarm := range alarms {
+		where := ""
+		if by := raisers[alarm]; len(by) == 1 {
+			where = fmt.Sprintf(" (on node %d)", by[0])
+		} else if len(by) < len(nodes) {
+			where = fmt.Sprintf(" (on nodes %v)", by)
+		}
+		p.line("  ALARM %s: %s%s", alarm.Code, alarm.Detail, where)
+	}
 }
 
 func describeNode(node nodeAnswer) string {

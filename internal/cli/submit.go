@@ -72,12 +72,11 @@ func (s *session) submitAmendment(document []byte) error {
 	if _, err := s.charter.Amend(document); err != nil && !errors.Is(err, charter.ErrAlreadyAmended) {
 		return fmt.Errorf("the amendment has no force: %w", err)
 	}
-	first := &s.charter.Regions[0]
-	if s.Region != "" {
-		if first, err = s.parseRegion(s.Region); err != nil {
-			return err
-		}
-	} else if amendment.Region != nil && s.charter.Region(amendment.Region.ID) != nil {
+	first, err := s.nearestRegion()
+	if err != nil {
+		return err
+	}
+	if s.Region == "" && amendment.Region != nil && s.charter.Region(amendment.Region.ID) != nil {
 		first = s.charter.Region(amendment.Region.ID)
 	}
 	region, err := s.connect(first.ID)
@@ -85,7 +84,7 @@ func (s *session) submitAmendment(document []byte) error {
 		return err
 	}
 	if err := region.PostNotice(s.patience(), document); err != nil {
-		return err
+		return anotherWillDo(first, err)
 	}
 	if err := s.keepAmendments(document); err != nil {
 		return err
