@@ -60,6 +60,8 @@ func description() string {
 	var text strings.Builder
 	text.WriteString("One region of a payment ledger. Any node takes any request. Amounts are in minor units, " +
 		"times are milliseconds since 1970, and ids, keys and signatures are hexadecimal.\n\n" +
+		"A node's certificate comes from the `authority` in the charter. Binary bodies are specified in docs/formats.md, " +
+		"and the rules for retries and passes in docs/api.md.\n\n" +
 		"Refusals that the ledger records, and replays for ever:\n\n")
 	for _, refusal := range ledger.Refusals() {
 		text.WriteString("- `" + refusal.Code() + "`: " + refusal.Error() + "\n")
