@@ -1,9 +1,11 @@
 package localnet
 
 import (
+	"errors"
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 // A path is one direction between two nodes or two regions. While it is cut,
@@ -78,22 +80,29 @@ func proxy(target string, out, back *path) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	go func() {
-		for {
-			near, err := listener.Accept()
+	go forwardCalls(listener, target, out, back)
+	return listener, nil
+}
+
+// forwardCalls outlasts a shortage of descriptors. To give up would be a cut that
+// nobody asked for, and that no healing undoes.
+func forwardCalls(listener net.Listener, target string, out, back *path) {
+	for {
+		near, err := listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		} else if err != nil {
+			time.Sleep(100 * time.Millisecond)
+			continue
+		}
+		go func() {
+			far, err := net.Dial("tcp", target)
 			if err != nil {
+				near.Close()
 				return
 			}
-			go func() {
-				far, err := net.Dial("tcp", target)
-				if err != nil {
-					near.Close()
-					return
-				}
-				go back.carry(far, near)
-				out.carry(near, far)
-			}()
-		}
-	}()
-	return listener, nil
+			go back.carry(far, near)
+			out.carry(near, far)
+		}()
+	}
 }

@@ -3,6 +3,7 @@ package localnet
 import (
 	"io"
 	"net"
+	"syscall"
 	"testing"
 )
 
@@ -55,5 +56,25 @@ func TestAOneWayCutLosesOneDirectionAndHealingClosesTheHoledConnection(t *testin
 	}
 	if near, far = throughProxy(t, &out, &back); !arrives(near, far) {
 		t.Error("nothing passes after healing")
+	}
+}
+
+// A shortListener is out of descriptors once, and then closed.
+type shortListener struct {
+	net.Listener
+	asked int
+}
+
+func (l *shortListener) Accept() (net.Conn, error) {
+	if l.asked++; l.asked == 1 {
+		return nil, syscall.EMFILE
+	}
+	return nil, net.ErrClosed
+}
+
+func TestAProxyOutlastsAShortageOfDescriptors(t *testing.T) {
+	var listener shortListener
+	if forwardCalls(&listener, "", nil, nil); listener.asked != 2 {
+		t.Errorf("the proxy asked for %d connections before it stopped, want 2", listener.asked)
 	}
 }
