@@ -2,12 +2,9 @@ package node
 
 import (
 	"context"
-	"fmt"
-	"sync"
 	"time"
 
 	"kestrelsound.coop/islandline/certificate"
-	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/internal/ledger"
 )
@@ -45,6 +42,9 @@ func (n *Node) certify(ctx context.Context, streams []certificate.Stream) ([]cer
 		stale, notes = append(stale, &signed[i]), append(notes, checkpoint)
 	}
 	quorums, err := n.gatherSignatures(ctx, notes)
+	if len(notes) > 0 && ctx.Err() == nil {
+		n.noteSigning(ctx, err)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -117,50 +117,4 @@ func (n *Node) sealOvertaken(ctx context.Context) {
 			_, _ = n.runner.Propose(ctx, ProposeNotice(Seal(handover, quorums[0])), consensus.Urgent)
 		}
 	}
-}
-
-// gatherSignatures asks all five nodes to sign, and returns a quorum for each
-// note as soon as it can.
-func (n *Node) gatherSignatures(ctx context.Context, notes []certificate.Note) ([]certificate.Quorum, error) {
-	if len(notes) == 0 {
-		return nil, nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
-	var asking sync.WaitGroup
-	defer asking.Wait()
-	defer cancel()
-
-	held, members, appeal := n.Charter(), n.Members(), n.appealFor(notes)
-	replies := make(chan reply, len(members))
-	for _, member := range members {
-		asking.Go(func() { replies <- n.ask(ctx, member, appeal) })
-	}
-	signatures := make([][]certificate.Signature, len(notes))
-	for range members {
-		if reply := <-replies; len(reply.Signatures) == len(notes) {
-			for i, signature := range reply.Signatures {
-				if signature.Node != 0 {
-					signatures[i] = append(signatures[i], signature)
-				}
-			}
-		}
-		if quorums := combineAll(held, notes, signatures); quorums != nil {
-			return quorums, nil
-		}
-	}
-	return nil, fmt.Errorf("%w: fewer than three nodes would sign", ErrBusy)
-}
-
-func combineAll(held *charter.Charter, notes []certificate.Note, signatures [][]certificate.Signature) []certificate.Quorum {
-	quorums := make([]certificate.Quorum, len(notes))
-	for i, note := range notes {
-		if len(signatures[i]) < charter.Majority {
-			return nil
-		}
-		var err error
-		if quorums[i], err = certificate.Combine(held, note, signatures[i]...); err != nil {
-			return nil
-		}
-	}
-	return quorums
 }

@@ -1,0 +1,97 @@
+package node_test
+
+import (
+	"context"
+	"io"
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/node"
+	"kestrelsound.coop/islandline/internal/node/nodetest"
+	"kestrelsound.coop/islandline/order"
+)
+
+var abroad = certificate.Stream{Source: 1, Destination: 2}
+
+func TestSigningDoesNotCostHandshakes(t *testing.T) {
+	const checkpoints = 200
+	region := village(t)
+	region.StopAll()
+	var calls atomic.Int64
+	config := region.Configs[1]
+	config.Via = map[string]string{}
+	for _, peer := range region.Network.Charter.Region(1).Nodes {
+		config.Via[peer.Peer] = countCalls(t, peer.Peer, &calls)
+	}
+	region.Configs[1] = config
+	region.StartAll()
+
+	asker, before := region.Nodes[1], calls.Load()
+	for range checkpoints {
+		region.Do(1, order.Pay{To: charter.Address{Region: 2, Account: 1}, Amount: 1}, region.Member(1))
+		nodetest.Eventually(t, "a checkpoint", func(ctx context.Context) bool {
+			if asker.CatchUp(ctx) != nil {
+				return false
+			}
+			_, err := asker.Certify(ctx, abroad)
+			return err == nil
+		})
+	}
+	if dialled := calls.Load() - before; dialled > checkpoints/2 {
+		t.Errorf("%d checkpoints took %d new connections", checkpoints, dialled)
+	}
+}
+
+// countCalls returns an address that leads to another.
+func countCalls(t *testing.T, address string, calls *atomic.Int64) string {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { listener.Close() })
+	go func() {
+		for near, err := listener.Accept(); err == nil; near, err = listener.Accept() {
+			far, err := net.Dial("tcp", address)
+			if err != nil {
+				near.Close()
+				continue
+			}
+			calls.Add(1)
+			go func() { io.Copy(near, far); near.Close() }()
+			go func() { io.Copy(far, near); far.Close() }()
+		}
+	}()
+	return listener.Addr().String()
+}
+
+func TestALeaderThatGetsNoCheckpointSignedForAMinuteHandsOver(t *testing.T) {
+	region := village(t)
+	region.StopAll()
+	for id, config := range region.Configs {
+		config.Keys = &charter.NodeKeys{TLS: config.Keys.TLS, Cargo: config.Keys.Cargo}
+		region.Configs[id] = config
+	}
+	region.StartAll()
+	region.Do(1, order.Pay{To: charter.Address{Region: 2, Account: 1}, Amount: 1}, region.Member(1))
+
+	// An election may take the lead away too, so it must happen in the very call that is due.
+	nodetest.Eventually(t, "a handover", func(ctx context.Context) bool {
+		leader := region.Nodes[region.Any().Leader()]
+		return leader != nil && stillLeadsAfterFailingToCertify(ctx, t, leader, 0) &&
+			stillLeadsAfterFailingToCertify(ctx, t, leader, 10*time.Second) &&
+			!stillLeadsAfterFailingToCertify(ctx, t, leader, time.Minute)
+	})
+}
+
+func stillLeadsAfterFailingToCertify(ctx context.Context, t *testing.T, leader *node.Node, later time.Duration) bool {
+	leader.SkewClock(later)
+	defer leader.SkewClock(0)
+	if _, err := leader.Certify(ctx, abroad); err == nil {
+		t.Fatal("nodes with no checkpoint keys signed")
+	}
+	return leader.Leads()
+}
