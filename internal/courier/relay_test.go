@@ -85,6 +85,27 @@ func TestCargoFollowsAChainOfRelays(t *testing.T) {
 	islands[3].awaitBalance(purse + 10)
 }
 
+func TestARelayGivesUpAWayThatHasClosedForOneThatIsOpen(t *testing.T) {
+	t.Parallel()
+	islands := archipelago(t, 4, 4, Config{RelayAfter: 200 * time.Millisecond})
+	west, near, far, east := islands[0], islands[1], islands[2], islands[3]
+	window(true, west, east)
+	window(true, west, near)
+	nodetest.Eventually(t, "a way to the east through the west", func(context.Context) bool {
+		relay := near.leader()
+		relay.mu.Lock()
+		defer relay.mu.Unlock()
+		relays, guess := relay.routes.relays(time.Now(), east.ID)
+		return slices.Equal(relays, []charter.RegionID{west.ID}) && !guess
+	})
+
+	window(true, near, far)
+	window(true, far, east)
+	window(false, west, east)
+	west.export(east.ID, 10, noMemo)
+	west.awaitSettled()
+}
+
 // parcelOf seals an export from one region to region 3.
 func parcelOf(t *testing.T, network *chartertest.Network, from charter.RegionID, kind certificate.Kind, index uint64) (cargo.Span, []byte) {
 	source := certificatetest.NewSource(network, from, 3, kind)
@@ -168,10 +189,12 @@ func TestRelaysAreFewAndOnlyThoseBetterPlaced(t *testing.T) {
 	routes.heard(now, 5, []reach{{far, time.Hour}})
 	routes.heard(now, 6, []reach{{far, 3 * time.Hour}})
 	expect(false, 5, 6)
-	routes.heard(now, 4, []reach{{far, 0}})
+	routes.heard(now, 4, []reach{{far, time.Hour - hop/2}})
 	expect(false, 5, 6) // They already have copies.
 	routes.lost(now, 5)
-	expect(false, 6, 4)
+	expect(false, 4, 6) // It is a hop better placed, and more.
+	routes.heard(now, 3, []reach{{far, 0}})
+	expect(false, 3, 4)
 }
 
 func TestAStatementIsAskedOfOnePeerAtATimeAndAlwaysOfItsAuthor(t *testing.T) {

@@ -79,7 +79,9 @@ func (r *routes) reach(now time.Time, network *charter.Charter) (reaches []reach
 
 // relays returns the connected peers that should carry cargo for a destination,
 // best first. When none is known to be better placed than this region, it
-// names one as a guess. A choice stands while it can, so copies do not spread.
+// names one as a guess. A choice stands, so that copies do not spread, until a
+// peer is better placed by a whole hop. Without that, two regions could each keep
+// the other as their way, for ever, on the strength of a third that neither uses.
 func (r *routes) relays(now time.Time, destination charter.RegionID) (peers []charter.RegionID, guess bool) {
 	direct := r.lastLink[destination]
 	if r.connected[destination] || now.Sub(cmp.Or(direct, r.started)) < r.hop {
@@ -95,9 +97,13 @@ func (r *routes) relays(now time.Time, destination charter.RegionID) (peers []ch
 	seniority := func(peer charter.RegionID) int {
 		return slices.Index(append(slices.Clip(r.chosen[destination]), peer), peer)
 	}
-	slices.SortStableFunc(peers, func(a, b charter.RegionID) int {
-		return cmp.Or(seniority(a)-seniority(b), r.through[b][destination].Compare(r.through[a][destination]))
-	})
+	fresher := func(a, b charter.RegionID) int { return r.through[b][destination].Compare(r.through[a][destination]) }
+	slices.SortStableFunc(peers, func(a, b charter.RegionID) int { return cmp.Or(seniority(a)-seniority(b), fresher(a, b)) })
+	if !guess {
+		if best := slices.MinFunc(peers, fresher); r.through[best][destination].Sub(r.through[peers[0]][destination]) >= r.hop {
+			peers = slices.Insert(slices.DeleteFunc(peers, func(peer charter.RegionID) bool { return peer == best }), 0, best)
+		}
+	}
 	r.chosen[destination] = peers[:min(copies, len(peers))]
 	return r.chosen[destination], guess
 }
