@@ -125,7 +125,27 @@ func (c *call) advance(ctx context.Context) time.Duration {
 	switch {
 	case node != nil:
 		c.running, c.waiting, c.launched = c.running+1, c.waiting|node.alone(), time.Now()
-		go func() { c.replies <- c.attempt(ctx, node) }()
+		switch {
+		case want.wellOnly:
+			stats[1].Add(1)
+		case c.running > 1:
+			stats[2].Add(1)
+		case c.last == nil || c.last == errHeldBack:
+			stats[0].Add(1)
+		case c.last.Code == CodeBusy:
+			stats[3].Add(1)
+		default:
+			stats[4].Add(1)
+		}
+		go func() {
+			r := c.attempt(ctx, node)
+			if want.wellOnly {
+				c.nodes.mu.Lock()
+				node.repeats -= c.request.weight()
+				c.nodes.mu.Unlock()
+			}
+			c.replies <- r
+		}()
 		return quietAfter + time.Millisecond
 	case c.running == 0:
 		c.failed, c.failures, c.last = 0, c.failures+1, errHeldBack

@@ -33,6 +33,7 @@ type roster struct {
 
 	mu      sync.Mutex // guards these and every node's fields
 	turn    int
+	spent   float64
 	fastest time.Duration // the quickest answer so far: nearly all of it is distance
 }
 
@@ -41,6 +42,8 @@ type node struct {
 	wires    *wires
 
 	owed, window int
+	repeats      int
+	silence      delay
 	reads        int       // among the owed
 	batched      int       // among the owed
 	progress     time.Time // its last answer, or when it last began to owe one
@@ -119,6 +122,9 @@ func (r *roster) choose(want choice) *node {
 		if !want.force && n.fullFor(want.request) || want.wellOnly && health != well {
 			continue
 		}
+		if want.wellOnly && (Opt == "none" || Opt == "cap" && n.repeats > 0 && n.repeats+want.request.weight() > Num || Opt == "bucket" && r.spent >= float64(Num)) {
+			continue
+		}
 		if best == nil || health < bestHealth || health == bestHealth && n.cost(want.request, now) < best.cost(want.request, now) {
 			best, bestHealth = n, health
 		}
@@ -128,6 +134,10 @@ func (r *roster) choose(want choice) *node {
 			best.progress = now
 		}
 		best.owe(want.request, +1)
+		if want.wellOnly {
+			best.repeats += want.request.weight()
+			r.spent += float64(want.request.weight())
+		}
 	}
 	return best
 }
@@ -142,6 +152,8 @@ func (r *roster) report(n *node, sent *request, took time.Duration, problem *Pro
 	}
 	switch {
 	case problem == nil || problem.Answer == Refused:
+		n.silence.note(now.Sub(n.progress), now)
+		r.spent = max(0, r.spent-0.1*float64(sent.weight()))
 		n.progress, n.shunned = now, false
 		n.window = min(n.window+sent.weight(), maxWindow)
 		if r.fastest == 0 || took < r.fastest {
@@ -172,7 +184,7 @@ func (r *roster) health(n *node, now time.Time) health {
 	switch {
 	case n.shunned:
 		return shunned
-	case n.owed > 0 && now.Sub(n.progress) > quietAfter+2*r.fastest:
+	case n.owed > 0 && now.Sub(n.progress) > quietAfter+2*r.fastest && (Opt != "learn" || now.Sub(n.progress) > 2*n.silence.at(now)):
 		return quiet
 	}
 	return well
