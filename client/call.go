@@ -116,7 +116,7 @@ func (c *call) advance(ctx context.Context) time.Duration {
 		if c.once || c.running == maxRunning || !overdue && !c.nodes.allQuiet(c.waiting) {
 			return c.review()
 		}
-		want.among, want.wellOnly = c.allowed&^c.waiting, !overdue
+		want.among, want.repeat = c.allowed&^c.waiting, !overdue
 		if want.among == 0 && overdue {
 			want.among = c.allowed
 		}
@@ -125,27 +125,7 @@ func (c *call) advance(ctx context.Context) time.Duration {
 	switch {
 	case node != nil:
 		c.running, c.waiting, c.launched = c.running+1, c.waiting|node.alone(), time.Now()
-		switch {
-		case want.wellOnly:
-			stats[1].Add(1)
-		case c.running > 1:
-			stats[2].Add(1)
-		case c.last == nil || c.last == errHeldBack:
-			stats[0].Add(1)
-		case c.last.Code == CodeBusy:
-			stats[3].Add(1)
-		default:
-			stats[4].Add(1)
-		}
-		go func() {
-			r := c.attempt(ctx, node)
-			if want.wellOnly {
-				c.nodes.mu.Lock()
-				node.repeats -= c.request.weight()
-				c.nodes.mu.Unlock()
-			}
-			c.replies <- r
-		}()
+		go func() { c.replies <- c.attempt(ctx, node, want) }()
 		return quietAfter + time.Millisecond
 	case c.running == 0:
 		c.failed, c.failures, c.last = 0, c.failures+1, errHeldBack
@@ -166,11 +146,11 @@ func (c *call) review() time.Duration {
 
 var errHeldBack = &Problem{Answer: Busy, Code: CodeBusy, Detail: "every node already has as much as it can take"}
 
-func (c *call) attempt(ctx context.Context, n *node) reply {
+func (c *call) attempt(ctx context.Context, n *node, chosen choice) reply {
 	start := time.Now()
 	status, body, left, err := n.wires.exchange(c.prepare(ctx, n, c.request, bytes.NewReader(c.request.body)))
 	problem := c.judge(c.request, status, body, left, err)
-	c.ended(ctx, n, c.request, start, problem)
+	c.ended(ctx, n, chosen, start, problem)
 	return reply{n, body, problem}
 }
 

@@ -21,12 +21,12 @@ func TestANodeThatStalledIsSparedUntilTheOthersAreLoadedOrTimeHasPassed(t *testi
 			}
 			share := stalling.owed
 			for _, n := range chosen {
-				r.report(n, payment, time.Millisecond, nil, false)
+				r.report(n, choice{request: payment}, time.Millisecond, nil, false)
 			}
 			return share
 		}
 		for _, took := range []time.Duration{100 * time.Millisecond, time.Millisecond} {
-			r.report(r.choose(choice{among: stalling.alone(), request: payment}), payment, took, nil, false)
+			r.report(r.choose(choice{among: stalling.alone(), request: payment}), choice{request: payment}, took, nil, false)
 		}
 		if share := shareOf(100); share != 0 {
 			t.Errorf("it got %d of 100 payments", share)
@@ -45,8 +45,8 @@ func TestALonePaymentIsNeitherHeldBackNorSteeredByBatches(t *testing.T) {
 	r := &roster{all: []*node{{window: minWindow}, {position: 1, window: minWindow}}}
 	batch, payment := &request{method: http.MethodPost, orders: minWindow}, &request{method: http.MethodPost, orders: 1}
 	quick, slow := r.all[0], r.all[1]
-	r.report(r.choose(choice{among: quick.alone(), request: batch}), batch, time.Second, nil, false)
-	r.report(r.choose(choice{among: slow.alone(), request: payment}), payment, 500*time.Millisecond, nil, false)
+	r.report(r.choose(choice{among: quick.alone(), request: batch}), choice{request: batch}, time.Second, nil, false)
+	r.report(r.choose(choice{among: slow.alone(), request: payment}), choice{request: payment}, 500*time.Millisecond, nil, false)
 	for r.choose(choice{among: quick.alone(), request: batch}) != nil {
 	}
 	if chosen := r.choose(choice{among: quick.alone() | slow.alone(), request: payment}); chosen != quick {

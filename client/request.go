@@ -70,9 +70,9 @@ func (c *Client) judge(r *request, status int, body []byte, left bool, err error
 }
 
 // ended tells the roster and the observer of an attempt.
-func (c *Client) ended(ctx context.Context, n *node, r *request, start time.Time, problem *Problem) {
+func (c *Client) ended(ctx context.Context, n *node, chosen choice, start time.Time, problem *Problem) {
 	end := time.Now()
-	c.nodes.report(n, r, end.Sub(start), problem, ctx.Err() != nil)
+	c.nodes.report(n, chosen, end.Sub(start), problem, ctx.Err() != nil)
 	if c.observe != nil {
 		c.observe(Attempt{n.position, start, end, failure(problem)})
 	}

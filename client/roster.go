@@ -10,14 +10,18 @@ import (
 const (
 	maxNodes = 16
 	// quietAfter is how long a node may owe answers, and give none at all,
-	// before others are tried. A loaded node keeps answering, so load alone
-	// never sets off second attempts.
+	// before others are tried. A node that is only loaded keeps answering.
 	quietAfter = 150 * time.Millisecond
 	// A node's window bounds the orders that it owes answers to.
 	minWindow, maxWindow = 256, 4096
 	// maxReads is as many as a node has a place for. More would slow it, and
 	// be answered no sooner than if they waited here.
 	maxReads = 256
+	// maxRepeats bounds what a node owes that a quiet node owes too. On a full
+	// network all fall quiet by turns, and to repeat everything would keep it full.
+	// So repeats go at the pace of their answers: at once if only one node is at
+	// fault, and in a trickle if the whole region is slow.
+	maxRepeats = 64
 
 	probeEvery, probeFor = 100 * time.Millisecond, 2 * time.Second
 )
@@ -33,7 +37,6 @@ type roster struct {
 
 	mu      sync.Mutex // guards these and every node's fields
 	turn    int
-	spent   float64
 	fastest time.Duration // the quickest answer so far: nearly all of it is distance
 }
 
@@ -42,10 +45,9 @@ type node struct {
 	wires    *wires
 
 	owed, window int
-	repeats      int
-	silence      delay
 	reads        int       // among the owed
 	batched      int       // among the owed
+	repeats      int       // among the owed
 	progress     time.Time // its last answer, or when it last began to owe one
 	shunned      bool      // it failed, and only a probe or an answer clears that
 	probing      bool
@@ -84,7 +86,15 @@ func (n *node) fullFor(r *request) bool {
 	return n.ahead(r) > 0 && n.ahead(r)+r.weight() > n.window || r.method == http.MethodGet && n.reads >= maxReads
 }
 
-func (n *node) owe(r *request, times int) {
+func (n *node) takesRepeat(r *request) bool {
+	return n.repeats == 0 || n.repeats+r.weight() <= maxRepeats
+}
+
+func (n *node) owe(chosen choice, times int) {
+	r := chosen.request
+	if chosen.repeat {
+		n.repeats += times * r.weight()
+	}
 	if n.owed += times * r.weight(); r.method == http.MethodGet {
 		n.reads += times
 	} else if r.isBatch() {
@@ -94,10 +104,10 @@ func (n *node) owe(r *request, times int) {
 
 // A choice says what an attempt may settle for.
 type choice struct {
-	among    nodeSet
-	request  *request
-	wellOnly bool // none, rather than a node that is quiet or shunned
-	force    bool // ignore windows
+	among   nodeSet
+	request *request
+	repeat  bool // a quiet node may yet answer, so only a well one with room will do
+	force   bool // ignore windows
 }
 
 // choose returns the healthiest node, and of those the one that costs least, or
@@ -119,10 +129,7 @@ func (r *roster) choose(want choice) *node {
 			go r.probe(n)
 		}
 		health := r.health(n, now)
-		if !want.force && n.fullFor(want.request) || want.wellOnly && health != well {
-			continue
-		}
-		if want.wellOnly && (Opt == "none" || Opt == "cap" && n.repeats > 0 && n.repeats+want.request.weight() > Num || Opt == "bucket" && r.spent >= float64(Num)) {
+		if !want.force && n.fullFor(want.request) || want.repeat && (health != well || !n.takesRepeat(want.request)) {
 			continue
 		}
 		if best == nil || health < bestHealth || health == bestHealth && n.cost(want.request, now) < best.cost(want.request, now) {
@@ -133,27 +140,21 @@ func (r *roster) choose(want choice) *node {
 		if best.owed == 0 {
 			best.progress = now
 		}
-		best.owe(want.request, +1)
-		if want.wellOnly {
-			best.repeats += want.request.weight()
-			r.spent += float64(want.request.weight())
-		}
+		best.owe(want, +1)
 	}
 	return best
 }
 
 // report records how an attempt ended.
-func (r *roster) report(n *node, sent *request, took time.Duration, problem *Problem, abandoned bool) {
+func (r *roster) report(n *node, chosen choice, took time.Duration, problem *Problem, abandoned bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	now := time.Now()
+	now, sent := time.Now(), chosen.request
 	if sent.orders > 0 { // Other requests differ too much to be compared.
 		n.delayOf(sent).note(took, now)
 	}
 	switch {
 	case problem == nil || problem.Answer == Refused:
-		n.silence.note(now.Sub(n.progress), now)
-		r.spent = max(0, r.spent-0.1*float64(sent.weight()))
 		n.progress, n.shunned = now, false
 		n.window = min(n.window+sent.weight(), maxWindow)
 		if r.fastest == 0 || took < r.fastest {
@@ -167,7 +168,7 @@ func (r *roster) report(n *node, sent *request, took time.Duration, problem *Pro
 	case !abandoned || r.health(n, now) == quiet:
 		n.shunned = true
 	}
-	n.owe(sent, -1)
+	n.owe(chosen, -1)
 }
 
 // A health ranks nodes, best first. During an election all are quiet, and the
@@ -184,7 +185,7 @@ func (r *roster) health(n *node, now time.Time) health {
 	switch {
 	case n.shunned:
 		return shunned
-	case n.owed > 0 && now.Sub(n.progress) > quietAfter+2*r.fastest && (Opt != "learn" || now.Sub(n.progress) > 2*n.silence.at(now)):
+	case n.owed > 0 && now.Sub(n.progress) > quietAfter+2*r.fastest:
 		return quiet
 	}
 	return well
