@@ -69,6 +69,7 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | [What is fuzzed](fuzzing.md) | Each decoder that faces a member, a peer or a drive |
 | [Planted bugs](planted-bugs.md) | Whether the tests can fail |
 | [What broke on separate machines](scale.md) | The faults that loopback had hidden |
+| [Exports that did not settle](unsettled.md) | One stalled drill, with no logs, and the four faults behind and beside it |
 | [Bugs that the tests found](bugs.md) | One line each, with the test that keeps it fixed |
 | [Fault tests that were changed](changed-tests.md) | Each one, why, and whether it is still as strict |
 | [The final check](final-check.md) | The last full run of the storms, the simulation and the planted bugs |

@@ -69,3 +69,7 @@ One line each: what was wrong, what found it, and the test that keeps it fixed.
 | A follower without which there was no quorum still got its arrears one piece to a round trip. In the fake region, with 30 MB missed and 10 ms disks, payments waited 3.9 s and an election, against 0.25 s unrationed. A new leader that needed one lost up to 0.5 s more | A second reader | `consensus.TestAFollowerThatTheQuorumNeedsGetsItsArrearsInWholeBatches`, `TestANewLeaderDoesNotRationTheFollowerThatItNeeds` |
 | A node that was behind took a batch of exports into the bulk lane, where it would wait until it was unknown, instead of saying busy | The same | `node.TestOnlyABatchThatIsSlowToApplyTakesTheBulkLane` |
 | A store whose opening failed at the last step, on a full or failing disk or over a damaged table, could panic in place of reporting why or being set aside. Pebble had begun a compaction, and freed its caches under it | One crash of the soak; it depends on timing | `store.TestAnOpeningThatFailsLeavesNoCompactionRunning` |
+| A drill's proxy stopped for good when its process ran short of descriptors: a cut that no healing undid | `drill network`, [once](unsettled.md) | `localnet.TestAProxyOutlastsAShortageOfDescriptors` |
+| Each checkpoint hung up on its two slowest signers, and so needed two new connections | The same | `node.TestSigningDoesNotCostHandshakes` |
+| A leader that could open no new connection stayed in office, and nothing left its region | The same | `node.TestALeaderThatGetsNoCheckpointSignedForAMinuteHandsOver` |
+| A relay kept its first choice of way for ever, even if that led back to the source and another was open | Reading, for the cause of the above | `courier.TestARelayGivesUpAWayThatHasClosedForOneThatIsOpen` |

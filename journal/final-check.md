@@ -2,7 +2,7 @@
 
 ## Repeated after the last fix
 
-Afterwards `drill network`, which was not part of this check, [failed to settle once](scale.md#open-exports-that-did-not-settle). The check must be repeated when that is cured.
+Afterwards `drill network`, which was not part of this check, [failed to settle once](unsettled.md). The check must be repeated when that is cured.
 
 The check below found one bug, and e242481 mends it. So the check was repeated there, from a clean checkout. **Nothing failed, and nothing was rerun.**
 

@@ -103,22 +103,6 @@ machine now held a leader. The sixth run had all 80 returns, counted from the ma
 
 So a leader that alone cannot reach the other regions keeps the lead, and its region's exports wait. A region has one terminal, and we left that.
 
-## Open: exports that did not settle
-
-    go run ./cmd/drill network --scale 0.1 --rate 2000 --for 48s --seed 826289413903
-
-At 56667c9, on one machine of 32 cores, the largest region still had 29 exports pending some four minutes after every link was up. Settling
-usually takes a second. We stopped the drill a minute short of its own limit, so the checker did not run, and we have no logs and do not know whether they would have settled.
-A second run of the same seed, made to get logs, settled in 1.1 s and kept every promise. **Nothing was changed in between, so the bug is still there.**
-
-None of these leads has been tested:
-
-- A session does not send again what its peer has given a receipt for, or said that it has. If the peer then loses that, only a new session asks again.
-- A stream whose parcel was skipped rests for twice as long each time, up to ten minutes.
-- 37f6808 changed which streams a link looks at, and came after the earlier runs on one machine. So did the handing over by slow leaders.
-
-Run it with `--keep` until it recurs, and ask `islandline status` which peer the exports wait for.
-
 ## A flood that crawled
 
 The last flood ran on five machines of which two had lost up to half of their time to their hosts. Under a fifth was in after
