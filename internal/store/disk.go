@@ -16,6 +16,7 @@ type disk struct {
 	db      *pebble.DB
 	options *pebble.Options
 	log     *slog.Logger
+	trickle trickle
 
 	stopping sync.Once
 	stopped  chan struct{}
@@ -35,6 +36,7 @@ func openDisk(config Config) (*disk, error) {
 		return nil, errors.Join(err, lock.Close())
 	}
 	d := &disk{log: config.Log, stopped: make(chan struct{}), options: config.Memory.options()}
+	d.trickle.least = config.Memory.sizes().trickle
 	d.options.Lock, d.options.Logger = lock, d
 	d.options.FS = files{config.FS, d}
 	d.options.EventListener = &pebble.EventListener{

@@ -27,7 +27,7 @@ func (f files) Create(name string, category vfs.DiskWriteCategory) (vfs.File, er
 	case err != nil:
 		return nil, err
 	case isTable(name):
-		return bufferedFile{file, bufio.NewWriterSize(file, 128<<10)}, nil
+		return buffered(tricklingFile{file, f.disk}), nil
 	case strings.HasPrefix(f.PathBase(name), "MANIFEST"):
 		return manifestFile{file, f.disk}, nil
 	}
@@ -65,11 +65,24 @@ func (f manifestFile) try(write func() error) error {
 	return nil
 }
 
+// A tricklingFile waits for its turn before each write.
+type tricklingFile struct {
+	vfs.File
+	disk *disk
+}
+
+func (f tricklingFile) Write(data []byte) (int, error) {
+	f.disk.trickle.wait(len(data), f.disk.stopped)
+	return f.File.Write(data)
+}
+
 // A bufferedFile gathers Pebble's writes, which are a system call for each 4 KiB.
 type bufferedFile struct {
 	vfs.File
 	buffer *bufio.Writer
 }
+
+func buffered(file vfs.File) vfs.File { return bufferedFile{file, bufio.NewWriterSize(file, 128<<10)} }
 
 func (f bufferedFile) Write(data []byte) (int, error) { return f.buffer.Write(data) }
 func (f bufferedFile) Close() error                   { return errors.Join(f.buffer.Flush(), f.File.Close()) }

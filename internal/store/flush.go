@@ -82,7 +82,10 @@ func (s *Store) flushBeyond(bytes, backlog int) error {
 		return err
 	}
 	defer s.users.Done()
-	if running := s.startFlush(bytes); len(running) > backlog {
+	running := s.startFlush(bytes)
+	// The pace takes some seconds to rise, and Apply must never wait for that.
+	s.disk.trickle.hurry.Store(len(running) > backlog/2)
+	if len(running) > backlog {
 		select {
 		case <-running[len(running)-backlog-1].done:
 		case <-s.disk.stopped:

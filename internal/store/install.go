@@ -88,13 +88,14 @@ func (t *tableWriter) add(key, value []byte) error {
 }
 
 func (t *tableWriter) begin() error {
-	fs, disk := t.store.disk.options.FS, t.store.disk
+	// These tables do not trickle: a node that needs them is answering nobody.
+	fs, disk := t.store.config.FS, t.store.disk
 	path := fs.PathJoin(t.dir, fmt.Sprintf("%d.sst", len(t.paths)))
 	file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: disk.options.BytesPerSync})
+	file = vfs.NewSyncingFile(buffered(file), vfs.SyncingFileOptions{BytesPerSync: disk.options.BytesPerSync})
 	options := disk.options.MakeWriterOptions(len(disk.options.Levels)-1, disk.db.TableFormat())
 	t.table, t.paths = sstable.NewWriter(objstorageprovider.NewFileWritable(file), options), append(t.paths, path)
 	return nil

@@ -29,6 +29,9 @@ type sizes struct {
 	scatter int
 	// backlog is how many flushes may be unfinished before Apply waits.
 	backlog int
+	// trickle is the slowest pace at which tables are written, in bytes a second.
+	// Without one they are not paced.
+	trickle float64
 	// memtable has room to spare, so that Pebble rarely flushes unasked.
 	memtable uint64
 	// cache holds the memtables, and blocks in what they leave.
@@ -41,7 +44,7 @@ type sizes struct {
 
 func (m Memory) sizes() sizes {
 	return [...]sizes{
-		Full:  {flushBytes: 32 << 20, scatter: 16 << 20, backlog: 4, memtable: 64 << 20, cache: 256 << 20, sieve: 64 << 20, file: 32 << 20},
+		Full:  {flushBytes: 32 << 20, scatter: 16 << 20, backlog: 4, trickle: 24 << 20, memtable: 64 << 20, cache: 256 << 20, sieve: 64 << 20, file: 32 << 20},
 		Small: {flushBytes: 2 << 20, backlog: 2, memtable: 4 << 20, cache: 12 << 20, sieve: 512 << 10, file: 8 << 20},
 		Tiny:  {flushBytes: 64 << 10, backlog: 0, memtable: 4 << 20, cache: 1 << 20, sieve: 2 << 10, file: 64 << 10},
 	}[m]
