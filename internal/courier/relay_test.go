@@ -195,6 +195,18 @@ func TestRelaysAreFewAndOnlyThoseBetterPlaced(t *testing.T) {
 	expect(false, 4, 6) // It is a hop better placed, and more.
 	routes.heard(now, 3, []reach{{far, 0}})
 	expect(false, 3, 4)
+
+	now = now.Add(hop - time.Second)
+	routes.heard(now, 6, []reach{{far, 0}})
+	expect(false, 3, 4) // Just short of a hop.
+	now = now.Add(time.Second)
+	routes.heard(now, 6, []reach{{far, 0}})
+	expect(false, 6, 3)
+
+	routes.heard(now, 5, []reach{{far, 0}})
+	routes.lost(now, 6)
+	routes.heard(now, 3, []reach{{far, hop / 2}})
+	expect(false, 3, 5) // The second choice moves up, ahead of a fresher newcomer.
 }
 
 func TestAStatementIsAskedOfOnePeerAtATimeAndAlwaysOfItsAuthor(t *testing.T) {
