@@ -47,14 +47,14 @@ type node struct {
 	owed, window int
 	reads        int       // among the owed
 	batched      int       // among the owed
-	repeats      int       // among the owed
 	progress     time.Time // its last answer, or when it last began to owe one
 	shunned      bool      // it failed, and only a probe or an answer clears that
 	probing      bool
 	probed       time.Time
 	// A node keeps batches waiting so that it need not keep the rest, which
 	// are therefore neither held back by them here nor judged by them.
-	delay, batchDelay delay
+	delay, batchDelay     delay
+	repeats, batchRepeats int // among the owed
 }
 
 func (n *node) alone() nodeSet { return 1 << n.position }
@@ -86,14 +86,22 @@ func (n *node) fullFor(r *request) bool {
 	return n.ahead(r) > 0 && n.ahead(r)+r.weight() > n.window || r.method == http.MethodGet && n.reads >= maxReads
 }
 
+func (n *node) repeatsLike(r *request) *int {
+	if r.isBatch() {
+		return &n.batchRepeats
+	}
+	return &n.repeats
+}
+
 func (n *node) takesRepeat(r *request) bool {
-	return n.repeats == 0 || n.repeats+r.weight() <= maxRepeats
+	owed := *n.repeatsLike(r)
+	return owed == 0 || owed+r.weight() <= maxRepeats
 }
 
 func (n *node) owe(chosen choice, times int) {
 	r := chosen.request
 	if chosen.repeat {
-		n.repeats += times * r.weight()
+		*n.repeatsLike(r) += times * r.weight()
 	}
 	if n.owed += times * r.weight(); r.method == http.MethodGet {
 		n.reads += times

@@ -42,5 +42,8 @@ func TestRepeatsGoAtThePaceOfTheirAnswers(t *testing.T) {
 		if got := taken(batch); got != 1 {
 			t.Errorf("%d full batches were repeated at once", got)
 		}
+		if got := taken(repeat); got != maxRepeats {
+			t.Errorf("a repeated batch left room for %d lone repeats", got)
+		}
 	})
 }
