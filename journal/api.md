@@ -55,7 +55,7 @@ A second attempt after a fixed delay doubles the load just when a region is slow
 the *node* has answered anybody in the last 150 ms. A loaded node keeps answering and is left alone. A paused one
 is overtaken, then avoided until it passes `/readyz`, so no payment serves as a probe. In an election all go quiet
 together, and requests stay put, since each node proposes again by itself. A node that only stalls now and then is
-[given fewer orders](pacing.md#whom-to-wait-for).
+[given fewer orders](pacing.md#whom-to-wait-for). On a full network that was not enough, and [repeats are limited too](repeats.md).
 
 A refusal is not always final. If one attempt went unanswered and the next finds the key revoked, the first may
 have been applied; the client reports unknown. The first batch client kept resending such an order until its

@@ -58,6 +58,6 @@ catching up was quick.
 ## What is left
 
 - The 3,652 above began with a stall of the leader's network, while a node was frozen and none was catching up. On a wire that is half full
-  already, the clients' repeats took twenty seconds to die down. We did not try a budget for repeats.
+  already, the clients' repeats took twenty seconds to die down. They have [since been limited](repeats.md).
 - A snapshot has its own fixed limit of 100 MiB/s, and was not tried on the thin network.
 - A follower could send the arrears, since a majority hides a slow one. That needs a second protocol beside raft, and was not built.
