@@ -49,10 +49,10 @@ is repeated regardless, so the limit gives nothing up. A second reader saw that 
 | Slowest burst, s | 1.0, 0.86, 0.93 | 1.0, 1.1, 0.88 |
 | `flood --failover`: p99, ms | 121 | 55 |
 | `flood --slow 2`: worst window p99, ms | 23 | 25 |
-| `overload --rate 40000`: goodput a second | 65,438 | 58,207 |
-| Its recovery, s | 0.3 | 0.4 |
+| `overload --rate 40000`: goodput a second | 65,438, 54,297 | 58,207, 56,425 |
+| Its recovery, s | 0.3, 0.7 | 0.4, 0.6 |
 
-The last four rows are single runs on a busy machine, and we claim neither the gain nor the loss: `overload` first sends each payment on a plain connection, not through this client.
+The last four rows are one or two runs on a busy machine, and we claim neither the gain nor the loss: `overload` first sends each payment on a plain connection, not through this client.
 
 ## What is left
 
