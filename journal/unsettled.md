@@ -40,7 +40,8 @@ its logs we cannot prove that it was the same. The checker failed this run, for 
 ## The cures
 
 - The proxy waits, and accepts again. This alone was the drill's fault.
-- Calls for signatures are left to finish, and their connections are kept.
+- Calls for signatures are left to finish, and their connections are kept. At first any number were, and a second reader got a node to hold 5,859 descriptors
+  by asking for checkpoints beside two silent followers. Now 32 are.
 - A leader that has had no checkpoint signed for a minute hands over. A full table in a firewall would do to a real node what the proxies did.
   We count only checkpoints: an overtaken handover may rightly stay unsigned for long, and must not unseat anyone.
 

@@ -39,6 +39,7 @@ func (n *Node) startChores() {
 // and lets in imports that a cap held back.
 func (n *Node) lead(ctx context.Context) {
 	if !n.Leads() {
+		n.unsignedSince.Store(nil)
 		return
 	}
 	if err := n.sealNotices(ctx); err != nil {

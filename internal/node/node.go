@@ -62,9 +62,10 @@ type Node struct {
 	screening chan struct{}
 	importing chan queuedSlice
 
-	certified     sync.Map     // certificate.Stream to its newest SignedCheckpoint
-	unsignedSince atomic.Int64 // the charter.Time since which Certify has failed, or zero
-	dissenters    sync.Map     // the charter.NodeIDs whose digests differ from ours
+	certified     sync.Map                  // certificate.Stream to its newest SignedCheckpoint
+	unsignedSince atomic.Pointer[time.Time] // when Certify began to fail, while this node leads
+	asking        atomic.Int64              // calls for signatures under way
+	dissenters    sync.Map                  // the charter.NodeIDs whose digests differ from ours
 	skew          atomic.Int64
 
 	life    context.Context

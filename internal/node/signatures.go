@@ -12,7 +12,8 @@ import (
 )
 
 const (
-	signingTime = 5 * time.Second
+	signingTime      = 5 * time.Second
+	mostPatientCalls = 32
 	// A leader that has had no checkpoint signed for unsignedFor hands over. If no
 	// node can do better, that costs the region a moment each minute.
 	unsignedFor = time.Minute
@@ -24,6 +25,8 @@ func (n *Node) gatherSignatures(ctx context.Context, notes []certificate.Note) (
 	if len(notes) == 0 {
 		return nil, nil
 	}
+	ctx, cancel := context.WithTimeout(ctx, signingTime)
+	defer cancel()
 	held, members := n.Charter(), n.Members()
 	replies := n.askAll(ctx, members, n.appealFor(notes))
 	signatures := make([][]certificate.Signature, len(notes))
@@ -47,23 +50,31 @@ func (n *Node) gatherSignatures(ctx context.Context, notes []certificate.Note) (
 	return nil, fmt.Errorf("%w: fewer than three nodes would sign", ErrBusy)
 }
 
-// askAll yields one reply for each member. Calls outlive the caller's interest,
-// since to hang up on the two slowest would cost two handshakes a checkpoint.
+// askAll yields one reply for each member.
 func (n *Node) askAll(ctx context.Context, members []consensus.NodeID, asked appeal) <-chan reply {
 	self, replies := consensus.NodeID(n.id), make(chan reply, len(members))
 	for _, member := range members {
 		if member != self {
-			go func() {
-				ctx, cancel := context.WithTimeout(n.life, signingTime)
-				defer cancel()
-				replies <- n.ask(ctx, member, asked)
-			}()
+			go func() { replies <- n.askToTheEnd(ctx, member, asked) }()
 		}
 	}
 	if slices.Contains(members, self) {
 		replies <- n.reply(ctx, asked)
 	}
 	return replies
+}
+
+// askToTheEnd lets a call outlive its caller's interest, since to hang up on the two
+// slowest would cost two handshakes a checkpoint. Only so many may: a silent node
+// would otherwise hold a connection for every checkpoint of the last seconds.
+func (n *Node) askToTheEnd(ctx context.Context, member consensus.NodeID, asked appeal) reply {
+	defer n.asking.Add(-1)
+	if n.asking.Add(1) > mostPatientCalls {
+		return n.ask(ctx, member, asked)
+	}
+	ctx, cancel := context.WithTimeout(n.life, signingTime)
+	defer cancel()
+	return n.ask(ctx, member, asked)
 }
 
 func combineAll(held *charter.Charter, notes []certificate.Note, signatures [][]certificate.Signature) []certificate.Quorum {
@@ -84,14 +95,14 @@ func combineAll(held *charter.Charter, notes []certificate.Note, signatures [][]
 // signed. The log keeps its connections while appeals need new ones, so a node can
 // go on leading, and look healthy, though nothing leaves its region.
 func (n *Node) noteSigning(ctx context.Context, failure error) {
-	now := n.Now()
 	if failure == nil || !n.Leads() {
-		n.unsignedSince.Store(0)
+		n.unsignedSince.Store(nil)
 		return
 	}
-	n.unsignedSince.CompareAndSwap(0, int64(now))
+	now := time.Now().Add(time.Duration(n.skew.Load())) // Unlike n.Now, it is steady.
+	n.unsignedSince.CompareAndSwap(nil, &now)
 	since := n.unsignedSince.Load()
-	if since != 0 && now.UTC().Sub(charter.Time(since).UTC()) >= unsignedFor && n.unsignedSince.CompareAndSwap(since, 0) {
+	if since != nil && now.Sub(*since) >= unsignedFor && n.unsignedSince.CompareAndSwap(since, nil) {
 		n.log.Warn("this node hands over, having had no checkpoint signed for a minute", "error", failure)
 		ctx, cancel := context.WithTimeout(ctx, signingTime)
 		defer cancel()

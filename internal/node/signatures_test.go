@@ -30,20 +30,40 @@ func TestSigningDoesNotCostHandshakes(t *testing.T) {
 	region.Configs[1] = config
 	region.StartAll()
 
-	asker, before := region.Nodes[1], calls.Load()
+	before := calls.Load()
 	for range checkpoints {
-		region.Do(1, order.Pay{To: charter.Address{Region: 2, Account: 1}, Amount: 1}, region.Member(1))
-		nodetest.Eventually(t, "a checkpoint", func(ctx context.Context) bool {
-			if asker.CatchUp(ctx) != nil {
-				return false
-			}
-			_, err := asker.Certify(ctx, abroad)
-			return err == nil
-		})
+		exportAndCertify(t, region)
 	}
 	if dialled := calls.Load() - before; dialled > checkpoints/2 {
 		t.Errorf("%d checkpoints took %d new connections", checkpoints, dialled)
 	}
+}
+
+func TestCallsToASilentNodeDoNotPileUp(t *testing.T) {
+	region := village(t)
+	region.Stop(5)
+	silent, err := net.Listen("tcp", region.Network.Charter.Region(1).Node(5).Peer)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer silent.Close()
+	for range 150 {
+		exportAndCertify(t, region)
+		if calls := region.Nodes[1].CallsForSignatures(); calls > 64 {
+			t.Fatalf("%d calls are under way", calls)
+		}
+	}
+}
+
+func exportAndCertify(t *testing.T, region *nodetest.Region) {
+	region.Do(1, order.Pay{To: charter.Address{Region: 2, Account: 1}, Amount: 1}, region.Member(1))
+	nodetest.Eventually(t, "a checkpoint", func(ctx context.Context) bool {
+		if region.Nodes[1].CatchUp(ctx) != nil {
+			return false
+		}
+		_, err := region.Nodes[1].Certify(ctx, abroad)
+		return err == nil
+	})
 }
 
 // countCalls returns an address that leads to another.
