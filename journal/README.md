@@ -43,6 +43,7 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | [Making the flood fast](flood-speed.md) | Hashing two at a time, verifying ahead, and a tail that was the scheduler |
 | [Slow leaders](slow-leaders.md) | Telling a slow machine from a hard office, and handing over without flapping |
 | [Pacing imports](pacing.md) | Whom a flood waits for, and a window that steers itself |
+| [A flood on slow disks](slow-disks.md) | The disk had time to spare, and the store wrote in bursts |
 | [Payments go first](payments-first.md) | What a payment waited for behind batches, cancels and outcomes |
 | [The peak](peak.md) | Where a payment's microseconds go |
 | [A cheaper request](express.md) | fasthttp, or borrowing a connection from `net/http` |
