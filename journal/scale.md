@@ -99,7 +99,7 @@ largest region's p99 was 39 ms.
 
 That run was easier than it should have been. Our script failed to restart the ten leaders that had lost power, and nothing in the verdict says so,
 since four nodes are a sound region. We noticed only when a later run could not settle: a dead node's firewall had never been opened again, and its
-machine now held a leader. The sixth run had all 80 returns, counted from the machines' own logs, and gave 37 ms.
+machine now held a leader. The sixth run had all 80 returns, counted from the machines' own logs, and gave 37 ms. A seventh, with the released code on slower machines, gave 70.
 
 So a leader that alone cannot reach the other regions keeps the lead, and its region's exports wait. A region has one terminal, and we left that.
 
