@@ -216,8 +216,9 @@ By someone who wrote none of it, from the differences in every test and script, 
 | `TestRelaysAreFewAndOnlyThoseBetterPlaced` expects other relays (c960ec5) | Yes. It demanded that a choice stand against a peer six hops better placed, which is the rule that let cargo circle | It still fails if no choice stands, if every choice does, or if a third copy is made. But a margin of two hops, or of five, passed too. It now pins the margin to the second (e19d7a9), with added lines only |
 | The proxy accepts again after an error (1efc7a6) | Yes. A dead proxy was a cut that no record showed and no healing undid, so the checker's "once all is delivered" never came | Yes. No load, limit, seed or check changed, and a cut still swallows every byte. It does take away the accident that exposed a real fault: see below |
 | Two tests of the client's delays pass a `choice` to `report` (cfe9ba0) | Only its signature changed | Yes |
-| `runbook.txtar` | Lines added | Stricter |
+| `TestSigningDoesNotCostHandshakes` shares its loop with a new test (e775d5e) | Only rearranged | Yes. The same 200 checkpoints, and the same bound |
+| `runbook.txtar`, `TestRepeatsGoAtThePaceOfTheirAnswers` | Lines added | Stricter |
 
 With the proxy mended, no drill has a leader that keeps its log's connections and can make no new ones. The new test of the handover takes the keys from
-all five nodes, so it cannot show that handing over helps. We therefore made that fault alone, on a leader with a live link, in a test that takes too long to keep.
+all five nodes, so it cannot show that handing over helps. At e19d7a9 we therefore made that fault alone, on a leader with a live link, in a test that takes too long to keep.
 With its new connections refused, the exports were credited after 61 s; with them left unanswered, after 65 s. Each time another node had taken the lead.

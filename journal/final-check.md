@@ -1,27 +1,64 @@
 # The final check
 
-## Repeated after the last fix
+## After the last fix
 
-Afterwards `drill network`, which was not part of this check, [failed to settle once](unsettled.md). The check must be repeated when that is cured.
-
-The check below found one bug, and e242481 mends it. So the check was repeated there, from a clean checkout. **Nothing failed, and nothing was rerun.**
+Made at 46e767c, from a clean checkout, by someone who wrote none of the product. Since the check before it, [signing and relaying](unsettled.md), the
+client's repeats and the writing of tables had changed. **No promise was broken, and nothing was rerun.**
 
 | Command | Result |
 |---|---|
-| `drill storm --json --no-pin`, 22 fresh seeds, 8 cores each | **All kept every promise**, and none was left untried or starved. 6,683,717 payments acknowledged among 4,832 faults; 592 unsent |
-| `sim --first N --for 450s`, 26 ranges from 3356813000000000, a million apart | **137,668 passed and none failed** |
-| The second client, 3 runs | All kept their promises. 2,875,004 payments acknowledged among 87 faults |
-| `go test ./internal/ledger -run Interleaving -v -long-search` | Passed, with 15,441,000 states in the largest case |
-| `make mutants` | All 39 planted bugs were caught: 61 hunts |
-| `make fuzz EACH=5s WORKERS=8` | 23 fuzzers, 3.7 million inputs, no finding. That is very brief |
+| `drill storm --json --no-pin`, 22 fresh seeds, 8 cores each | **All kept every promise**, and none was left untried or starved. 6,728,777 payments acknowledged among 3,737 faults |
+| `sim --first N`, 52 ranges from 8948303024000000, a million apart, and one from 1909011900000000 | **127,399 passed and none failed** |
+| [The second client](#before-the-first-release), 5 runs | All kept their promises. 5,036,996 payments acknowledged among 298 faults |
+| `drill network --scale 0.1 --rate 2000 --for 48s --no-pin`, 8 runs on 16 cores | All settled and kept every promise. Four were stalled on purpose: see below |
+| `drill flood --failover`, `limbo`, `market`, `ebb` and `aged`, once each at full size | All kept every promise |
+| `drill storm --scale 0.1 --seed 427516738720`, of nodes built with `-race` | Kept every promise, and no race was reported |
+| `go test ./internal/consensus -run 'Random\|ThreeSound\|AnyStep' -first 9730706006000000 -seeds 3000` | Passed |
+| `go test ./internal/ledger -run Interleaving -v -long-search` | Passed. The largest case has 15,441,000 states |
+| `make mutants` | All 39 planted bugs were caught, each by every test that it names: 61 hunts |
+| `make fuzz EACH=20s WORKERS=8` | 23 fuzzers, 19.8 million inputs, no finding. The three slowest tried only 7,362, 12,791 and 30,447 |
 
-The crash came once in some 290,000 seeds, so these seeds say little about it. The evidence is `store.TestAnOpeningThatFailsLeavesNoCompactionRunning`,
+All but the 52 ranges shared one busy machine of 32 cores, so these runs say nothing about latency. The storms left 1,735 payments unsent, at most 525 in one, and all that
+they sent were answered. One, 964413439017, repeated its audit, as it may when a node stops and cuts its backup short. Their seeds:
+
+    124243175261 163926352326 983700634322 968325708440 707648570229 333029622908 161047097068 989840420872 706444946590
+    775216903757 995255925944 683037129711 637715008353 256579728551 940057780967 123692443733 964413439017 514224790420
+    547543035860 723843189721 773775031231 615170763477
+
+**The whole network.** Four runs were left alone, and the first of them had the seed that once failed to settle. In the other four, 100 busy loops took the same cores for ten
+seconds, from three seconds into the last window. The drill reports those as starved, which was the point.
+
+| Seed | Stalled | Longest gap in a region's answers | Settled after the load stopped |
+|---|---|---|---|
+| 826289413903, 311504902212, 330360339778, 750968157209 | No | 0.6 to 2.1 s | 0.7 to 4.4 s |
+| 195189214054, 578027453433, 532868465956 | Yes | 14 to 21 s | 1.3 to 3.9 s |
+| 481383484574 | Yes | **39 s** | **30 s** |
+
+That last run was slow for over a minute after a stall of ten seconds. Every payment was answered in the end, with a p99.9 of 46 s. We had not kept its logs, and
+do not know why. Two more stalled runs were made to find out, the first two in the middle row, and it did not recur. In both the drill reached its limit of 20,000
+descriptors just after the stall, and its proxies need those to connect anything. That may be the cause.
+
+**Found by reading,** before the runs. Each could cost only time, and each is mended.
+
+| What | Then |
+|---|---|
+| Calls for signatures that outlive their caller had no bound. With two followers silent and certificates in demand, a test held 5,859 descriptors, against 164 before | At most 32 do (e775d5e) |
+| A leader's minute without a signature went by the wall clock, and went on counting after it had lost the lead | It is steady, and starts afresh (e775d5e) |
+| In the Go client one repeated batch held back every lone payment's repeat to that node | They are counted apart (e0db796) |
+
+The list of promises was drawn up again from the documents. It gained seven rows, each of which already had a test, and every test that it names exists.
+No test had been relaxed: see [changed-tests.md](changed-tests.md#everything-since-8018991-checked).
+
+**Not checked.** `steady`, `peak` and `overload` were not run here: [performance.md](../docs/performance.md) has theirs. No record of clients judges the handover by a
+leader that gets nothing signed, since no drill makes that fault. Only tests do. The pacing of tables met killed processes, but no power cut and no slow disk.
+
+## Repeated at e242481
+
+The check below found one bug, and e242481 mends it. Repeated there, nothing failed: 22 storms with 6,683,717 payments acknowledged, 137,668 seeds from 3356813000000000,
+three runs of the second client, the long search, the 39 planted bugs, and five seconds of each fuzzer. It left out `drill network`, which then [failed to settle once](unsettled.md).
+
+The crash came once in some 290,000 seeds, so those seeds say little about it. The evidence is `store.TestAnOpeningThatFailsLeavesNoCompactionRunning`,
 which panics without the cure, and the loop over a damaged store, which had crashed at about its 41st opening and now survived over 800.
-The long random tests of consensus and the run under `-race` were not repeated. The storms' seeds:
-
-    109819837120 190349140334 301979770110 415325341592 657901136949 713770031756 82161332458 997729494781 170889835812
-    341949959307 466293079500 990145029868 306529461489 615838752963 724198579879 748657711489 487444097933 591287113232
-    168992426231 835845624122 105062979224 990900998229
 
 ## Before the first release
 
