@@ -37,6 +37,7 @@ seconds, from three seconds into the last window. The drill reports those as sta
 That last run was slow for over a minute after a stall of ten seconds. Every payment was answered in the end, with a p99.9 of 46 s. We had not kept its logs, and
 do not know why. Two more stalled runs were made to find out, the first two in the middle row, and it did not recur. In both the drill reached its limit of 20,000
 descriptors just after the stall, and its proxies need those to connect anything. That may be the cause.
+Three more with that very seed, made for logs, had gaps of 10 to 13 s, and reached the limit too. In the one that we looked into, over 100 threads were waiting for the 16 cores even before the stall.
 
 **Found by reading,** before the runs. Each could cost only time, and each is mended.
 
