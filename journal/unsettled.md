@@ -35,7 +35,8 @@ the first to find a proxy dead. When a stall then cost it its other two connecti
 connections, so it went on leading, took in exports, and sent no outcome. `status` said "healthy" and "linked now".
 
 In the run that stalled, four regions were like that, and the second largest had 30 exports pending to one of them. That is the shape of the first failure, though without
-its logs we cannot prove that it was the same. The checker failed this run, for 853 exports that were neither delivered nor refunded and the balances that they upset.
+its logs we cannot prove that it was the same. The checker failed this run: 853 exports were neither delivered nor refunded, 1,426 checks of P2 failed, and balances with pending exports
+exceeded the supply by 18,048.14. An export that is credited while its source still shows it pending would do all that, and the few findings that we read fit. We did not trace each one.
 
 ## The cures
 
