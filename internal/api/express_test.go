@@ -54,7 +54,7 @@ func (c till) send(pieces ...string) {
 	}
 }
 
-var varying = regexp.MustCompile(`\w+, \d+ \w+ \d+ [\d:]+ GMT|,"replayed":true|Content-Length:\[\d+\]`)
+var varying = regexp.MustCompile(`\w+, \d+ \w+ \d+ [\d:]+ GMT|,"replayed":true|(Content-Length|Region-Time):\[\d+\]`)
 
 // hear returns all of the next response that is the same each time.
 func (c till) hear() string {
