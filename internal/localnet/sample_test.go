@@ -26,7 +26,7 @@ import (
 
 // Each release leaves a sample in testdata: the homes and disks of skerry's five
 // nodes, a backup, a certificate, and a drive from holm that has yet to arrive.
-// Every later version must carry on from every sample.
+// Every later version must carry on from every sample, and from one of its own.
 var keepSample = flag.String("keep-sample", "", "write testdata/`NAME`.zip; never replace that of a released version")
 
 var (
@@ -46,14 +46,13 @@ func must[Value any](value Value, err error) Value {
 
 func TestThisVersionCarriesOnFromEverySample(t *testing.T) {
 	binary := must(localnet.Build(t.Context(), t.TempDir()))
-	if *keepSample != "" {
-		makeSample(t, binary, filepath.Join("testdata", *keepSample+".zip"))
-	}
 	samples := must(filepath.Glob("testdata/*.zip"))
-	if len(samples) == 0 {
-		t.Fatal("there is no sample")
+	fresh := filepath.Join(t.TempDir(), "this-version.zip")
+	if *keepSample != "" {
+		fresh = filepath.Join("testdata", *keepSample+".zip")
 	}
-	for _, sample := range samples {
+	makeSample(t, binary, fresh)
+	for _, sample := range append(samples, fresh) {
 		t.Run(filepath.Base(sample), func(t *testing.T) {
 			network := unpackSample(t, sample)
 			network.Binary = binary

@@ -9,8 +9,11 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/consensus"
+	"kestrelsound.coop/islandline/internal/consensus/raftlog"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/store"
 )
@@ -103,6 +106,9 @@ func (c Config) disk() consensus.DiskConfig {
 }
 
 func (c Config) openStore() (*store.Store, error) {
+	if err := raftlog.CheckFormat(vfs.Default, c.path(logDir)); err != nil {
+		return nil, err
+	}
 	if _, err := os.Stat(c.path(condemnedFile)); err == nil {
 		return nil, fmt.Errorf("%w, as the last run found", store.ErrCorrupt)
 	}

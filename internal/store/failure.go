@@ -18,6 +18,8 @@ var (
 	// ErrNewerFormat means that a later version wrote the store or snapshot.
 	// Nothing is wrong with it: run that version.
 	ErrNewerFormat = errors.New("a newer version of Islandline wrote this")
+	// ErrOlderFormat means that a version from before the first release wrote it.
+	ErrOlderFormat = errors.New("an older version of Islandline wrote this")
 	// ErrForeign means that a store or snapshot is another region's.
 	ErrForeign = errors.New("this belongs to another network or region")
 	// ErrBadSnapshot means that a snapshot is damaged or incomplete.

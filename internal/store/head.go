@@ -9,7 +9,7 @@ import (
 )
 
 // format numbers the layout of all rows. It is the head's first byte.
-const format = 1
+const format = 2
 
 // The head is the row that every commit rewrites.
 type head struct {
@@ -41,8 +41,11 @@ func (h *head) append(to []byte) []byte {
 // parseHead keeps a reference to row.
 func parseHead(row []byte) (h head, err error) {
 	r := wire.NewReader(row)
-	if written := r.Byte(); written > format {
-		return h, fmt.Errorf("%w: its format is %d, and this version reads up to %d", ErrNewerFormat, written, format)
+	switch written := r.Byte(); {
+	case written > format:
+		return h, fmt.Errorf("%w: its format is %d, and this version reads only %d", ErrNewerFormat, written, format)
+	case written < format && written > 0:
+		return h, fmt.Errorf("%w: its format is %d, and this version reads only %d", ErrOlderFormat, written, format)
 	}
 	r.Fill(h.network[:])
 	h.region = charter.RegionID(r.Uint16())

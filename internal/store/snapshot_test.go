@@ -96,7 +96,7 @@ func FuzzSnapshot(f *testing.F) {
 		frames.send()
 		frames.send()
 		for _, from := range []io.Reader{bytes.NewReader(rows), stream} {
-			if _, err := VerifySnapshot(from); err != nil && !errors.Is(err, ErrBadSnapshot) && !errors.Is(err, ErrNewerFormat) {
+			if _, err := VerifySnapshot(from); err != nil && !errors.Is(err, ErrBadSnapshot) && !errors.Is(err, ErrNewerFormat) && !errors.Is(err, ErrOlderFormat) {
 				t.Errorf("an error of no known kind: %v", err)
 			}
 		}
