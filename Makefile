@@ -14,16 +14,20 @@ export PATH := $(PATH):$(CURDIR)/bin/tools
 # Several packages start whole regions; more than a few at once starve each other.
 TESTFLAGS ?= -p 2 -timeout 30m
 
+# Go's cache of results cannot see what a child process reads, and many tests build
+# the product in one. So no result is ever replayed, whatever TESTFLAGS says.
+TEST = $(GO) test $(TESTFLAGS) -count=1
+
 .PHONY: build test lint tools demo clean
 
 build:
 	$(GO) build -trimpath -o bin/ ./cmd/...
 
 test: tools lint
-	$(GO) test $(TESTFLAGS) $(PLAIN)
-	$(GO) test $(TESTFLAGS) -race $(RACE)
+	$(TEST) $(PLAIN)
+	$(TEST) -race $(RACE)
 	@# The detector turns on Pebble's own checks, which make the fault tests 20 times slower.
-	$(GO) test $(TESTFLAGS) -race -run 'Beside|Watcher|Instant' ./internal/store
+	$(TEST) -race -run 'Beside|Watcher|Instant' ./internal/store
 
 lint:
 	@unformatted=$$(gofmt -l .); test -z "$$unformatted" || { echo "run gofmt -w on:"; echo "$$unformatted"; exit 1; }
@@ -49,7 +53,7 @@ soak:
 # Each hunt uses several cores, so only a few run at once.
 .PHONY: mutants
 mutants:
-	$(GO) test ./internal/mutants -v -count 1 -timeout 2h -parallel $$(( ($$(nproc) + 3) / 4 )) -all
+	$(GO) test ./internal/mutants -v -count=1 -timeout 2h -parallel $$(( ($$(nproc) + 3) / 4 )) -all
 
 # make bench DRILLS="steady 'flood --hot'" RUNS=1 picks from the main drills.
 # Both targets end with a table; see docs/performance.md.

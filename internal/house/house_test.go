@@ -92,3 +92,15 @@ func TestConsensusKnowsNothingOfMoney(t *testing.T) {
 		}
 	}
 }
+
+func TestMakeNeverReplaysACachedResult(t *testing.T) {
+	out, err := exec.Command("make", "-C", "../..", "--dry-run", "test", "mutants", "TESTFLAGS=-v").Output()
+	if err != nil || !strings.Contains(string(out), "go test ") {
+		t.Fatalf("make would run no test (%v):\n%s", err, out)
+	}
+	for line := range strings.Lines(string(out)) {
+		if strings.Contains(line, "go test ") && !slices.Contains(strings.Fields(line), "-count=1") {
+			t.Errorf("this may replay a cached result: %.80s", line)
+		}
+	}
+}
