@@ -97,7 +97,7 @@ func TestAgedKeepsEveryPromise(t *testing.T) {
 }
 
 func TestStormKeepsEveryPromiseThroughEveryKindOfFault(t *testing.T) {
-	report := rehearse(t, "storm", Options{Scale: 0.03, For: 10 * time.Second}, "faults")
+	report := rehearse(t, "storm", Options{Scale: 0.03, For: 10 * time.Second}, "faults", "snapshots_installed")
 	suffered := report.Figures.Get("fault_kinds").(map[string]int)
 	kinds := []string{"replacement", "rotation"}
 	for _, fault := range squallFaults {

@@ -1,9 +1,13 @@
 package drill
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,6 +18,7 @@ import (
 	"kestrelsound.coop/islandline/internal/drill/errand"
 	"kestrelsound.coop/islandline/internal/drill/load"
 	"kestrelsound.coop/islandline/internal/drill/record"
+	"kestrelsound.coop/islandline/internal/home"
 	"kestrelsound.coop/islandline/internal/localnet"
 )
 
@@ -21,6 +26,9 @@ const (
 	stormRegions = 3
 	stormRate    = 1000
 	stormCallers = 1000
+	// The log holds two or three seconds of payments, so that some nodes come back
+	// in time for it and others need a snapshot. Opening the accounts overruns it.
+	stormLogKiB = 512
 	// A balance is worth only a few payments, so that which payments are refused
 	// depends on the exact order of them all.
 	stormBalance charter.Amount = 2 * usualAmount
@@ -30,6 +38,7 @@ const (
 // the links between them come and go, and a boat goes round with a drive.
 func storm(ctx context.Context, d *Drill) error {
 	plan := localnet.Plan{Regions: localnet.Regions(stormRegions), Proxied: true, Rehearsal: true, Spares: true}
+	plan.Tune = func(_ string, _ int, config *home.Config) { config.LogKiB = uint32(d.Scaled(stormLogKiB)) }
 	if err := d.Start(ctx, plan); err != nil {
 		return err
 	}
@@ -67,7 +76,26 @@ func storm(ctx context.Context, d *Drill) error {
 	}
 	errands.Wait()
 	d.countFaults()
-	return errors.Join(err, ctx.Err())
+	return errors.Join(err, d.countSnapshots(), ctx.Err())
+}
+
+// countSnapshots reads the nodes' logs, which outlast the kills and replacements
+// that reset their counters. A storm that installed none has not tried them.
+func (d *Drill) countSnapshots() error {
+	installed := 0
+	err := filepath.WalkDir(d.Net.Dir, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.Name() != localnet.LogName {
+			return nil // A running node's files come and go.
+		}
+		said, err := os.ReadFile(path)
+		installed += bytes.Count(said, []byte(`msg="a snapshot arrived"`))
+		return err
+	})
+	d.Figure("snapshots_installed", installed)
+	if err == nil && installed == 0 {
+		return errors.New("no node installed a snapshot")
+	}
+	return err
 }
 
 func (d *Drill) countFaults() {

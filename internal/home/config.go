@@ -40,6 +40,9 @@ type Config struct {
 	RelayAfterSeconds int64 `json:"relay_after_seconds,omitempty"`
 	// MemoryMiB is the memory that the node may plan on. Zero is the default.
 	MemoryMiB int64 `json:"memory_mib,omitempty"`
+	// LogKiB is how much of the Raft log is kept for nodes that fall behind. One
+	// that has missed more is sent a snapshot. Zero is the default.
+	LogKiB uint32 `json:"log_kib,omitempty"`
 	// Small shrinks every cache, so that many nodes fit on one machine.
 	Small bool `json:"small,omitempty"`
 	// Rehearsal lets an operator skew the node's clock, profile it, and keep

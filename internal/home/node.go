@@ -22,6 +22,7 @@ func (h *Home) Node(papers *Papers, log *slog.Logger) (node.Config, error) {
 		Charter: papers.Founding, Amendments: papers.Amendments, Region: region.ID, ID: h.Config.Node, Keys: h.Keys,
 		DataDir: h.DataDir(), RunDir: h.RunDir(papers.Current.Network), MarkDir: h.markDir(),
 		Listen: h.Listen().Peer, Via: h.Config.Via, Small: h.Config.Small, Log: log,
+		LogBytes: int64(h.Config.LogKiB) << 10,
 	}, nil
 }
 

@@ -83,8 +83,11 @@ func (n *Node) DataDir() string { return n.home.DataDir() }
 // RunDir holds the node's mark in memory: remove it to play a power cut.
 func (n *Node) RunDir() string { return n.home.RunDir(n.Region.network.Charter.Network) }
 
+// LogName is the name of the LogFile in each node's home.
+const LogName = "node.log"
+
 // LogFile collects the output of every run.
-func (n *Node) LogFile() string { return filepath.Join(n.Home, "node.log") }
+func (n *Node) LogFile() string { return filepath.Join(n.Home, LogName) }
 
 // Running reports whether the process exists, paused or not.
 func (n *Node) Running() bool { return n.process.Load().running() }

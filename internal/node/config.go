@@ -38,6 +38,8 @@ type Config struct {
 	Listen string
 	// Via maps addresses in the charter, now or once amended, to those to dial instead.
 	Via map[string]string
+	// LogBytes of the Raft log are kept for nodes that fall behind. Zero is the default.
+	LogBytes int64
 	// Small shrinks the caches, for many nodes on one machine.
 	Small bool
 	Log   *slog.Logger
@@ -102,7 +104,19 @@ func (c Config) disk() consensus.DiskConfig {
 		Owner:   fmt.Sprintf("%s-%d-%d", c.Charter.Network, c.Region, c.ID),
 		RunDir:  c.RunDir,
 		MarkDir: c.MarkDir,
+
+		KeepBytes:    c.LogBytes,
+		SegmentBytes: min(c.LogBytes/4, raftlog.DefaultSegmentBytes),
 	}
+}
+
+// tuning flushes the store at least as often as a short log turns over, since
+// only what has been flushed can leave the log.
+func (c Config) tuning() consensus.Tuning {
+	if c.LogBytes >= consensus.DefaultFlushBytes {
+		return consensus.Tuning{}
+	}
+	return consensus.Tuning{FlushBytes: int(c.LogBytes)}
 }
 
 func (c Config) openStore() (*store.Store, error) {
