@@ -59,7 +59,7 @@ func rotated(t *testing.T) *charter.Charter {
 	region := *network.Charter.Region(1)
 	region.Nodes = slices.Clone(region.Nodes)
 	region.Nodes[0] = network.NodeKeys("rotated").Public(1)
-	amended, err := network.Charter.Preview(charter.Amendment{Network: network.Charter.Network, Number: 1, Region: &region})
+	amended, err := network.Charter.Preview(network.Charter.Next(charter.Amendment{Region: &region}))
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -8,10 +8,14 @@ import (
 
 // An Amendment changes a charter. It names its place in the one sequence of
 // amendments, so every region arrives at the same charter by any route.
+// [Charter.Next] fills in that place.
 type Amendment struct {
 	Network NetworkID `json:"network"`
 	Number  uint64    `json:"number"`
-	Reason  string    `json:"reason,omitempty"`
+	// Amends is the Hash of the charter that the signers saw. The amendment
+	// changes no other.
+	Amends Hash   `json:"amends"`
+	Reason string `json:"reason,omitempty"`
 	// Region replaces the entry with the same id, or adds a region.
 	Region *Region `json:"region,omitempty"`
 	// Fence is the number of the fence that a restored region is behind, if this
@@ -19,14 +23,29 @@ type Amendment struct {
 	Fence Time `json:"fence,omitempty"`
 	// Trustees replaces the trustees. The outgoing ones sign.
 	Trustees *Trustees `json:"trustees,omitempty"`
+	// Mends ends a fork: the trustees have brought every branch to the charter
+	// that this amends, so a rival to any earlier amendment no longer matters.
+	Mends bool `json:"mends,omitempty"`
 }
 
 var (
-	// ErrAlreadyAmended means that an amendment's number has been applied.
+	// ErrAlreadyAmended means that an amendment has been applied, or that it
+	// belongs to a fork that has been mended.
 	ErrAlreadyAmended = errors.New("that amendment is already applied")
 	// ErrAmendmentEarly means that an earlier amendment must come first.
 	ErrAmendmentEarly = errors.New("an earlier amendment is missing")
+	// ErrForked means that an amendment belongs to another branch of the charter.
+	// From Amend it also means that the trustees did sign it.
+	ErrForked = errors.New("the charter has forked")
 )
+
+// Next returns a change as the amendment that follows this charter.
+func (c *Charter) Next(change Amendment) Amendment {
+	change.Network = c.Network
+	change.Number = c.Number + 1
+	change.Amends = c.Hash()
+	return change
+}
 
 // Draft returns the amendment as a document for the trustees to Sign.
 func (a Amendment) Draft() []byte { return draft(amendmentHeading, a) }
@@ -38,41 +57,65 @@ func IsAmendment(document []byte) bool { return hasHeading(document, amendmentHe
 // says whether it has any force.
 func ReadAmendment(document []byte) (Amendment, error) {
 	var amendment Amendment
-	err := read(document, amendmentHeading, &amendment)
+	err := read(document, amendmentHeading, MaxAmendmentBytes, &amendment)
 	return amendment, err
 }
 
 // Amend verifies the next amendment and returns the charter that results.
+// Anyone can offer one, so nothing that grows with the network is done until
+// the signatures have been checked.
 func (c *Charter) Amend(document []byte) (*Charter, error) {
 	amendment, err := ReadAmendment(document)
 	if err != nil {
 		return nil, err
 	}
-	amended, err := c.Preview(amendment)
-	if err != nil {
+	if err := c.checkNews(amendment); err != nil {
 		return nil, err
 	}
-	if err := c.Trustees.checkSigned(document); err != nil {
+	if err := c.At(amendment.Number - 1).Trustees.checkSigned(document); err != nil {
 		return nil, err
 	}
-	return amended, nil
+	return c.Preview(amendment)
+}
+
+// checkNews passes the next amendment, and a rival to an earlier one.
+func (c *Charter) checkNews(amendment Amendment) error {
+	switch {
+	case amendment.Network != c.Network:
+		return errors.New("the amendment is for another network")
+	case amendment.Number > c.Number+1:
+		return fmt.Errorf("%w: this is number %d and the next is %d", ErrAmendmentEarly, amendment.Number, c.Number+1)
+	case amendment.Number == 0:
+		return errors.New("amendments are numbered from 1")
+	case amendment.Number < c.Mended:
+		return ErrAlreadyAmended
+	case amendment.Number <= c.Number && c.At(amendment.Number).madeBy == amendment.Hash():
+		return ErrAlreadyAmended
+	}
+	return nil
 }
 
 // Preview returns the charter that an amendment would make if it were signed.
 func (c *Charter) Preview(amendment Amendment) (*Charter, error) {
+	if err := c.checkNews(amendment); err != nil {
+		return nil, err
+	}
 	switch {
-	case amendment.Network != c.Network:
-		return nil, errors.New("the amendment is for another network")
 	case amendment.Number <= c.Number:
-		return nil, ErrAlreadyAmended
-	case amendment.Number > c.Number+1:
-		return nil, fmt.Errorf("%w: this is number %d and the next is %d", ErrAmendmentEarly, amendment.Number, c.Number+1)
+		return nil, fmt.Errorf("%w: a different amendment %d is in force here", ErrForked, amendment.Number)
+	case amendment.Amends != c.Hash():
+		return nil, fmt.Errorf("%w: amendment %d amends the charter %.16s…, and this one is %.16s…", ErrForked, amendment.Number, amendment.Amends, c.Hash())
 	case amendment.Fence != 0 && !c.RestartedBy(amendment):
 		return nil, errors.New("an amendment that names a fence must raise a region's generation")
 	}
 	amended := *c
 	amended.Number = amendment.Number
 	amended.Regions = slices.Clone(c.Regions)
+	amended.previous = c
+	amended.madeBy = amendment.Hash()
+	if amendment.Mends {
+		amended.Mended = amendment.Number
+	}
 	if amendment.Trustees != nil {
 		amended.Trustees = *amendment.Trustees
 	}
@@ -81,7 +124,10 @@ func (c *Charter) Preview(amendment Amendment) (*Charter, error) {
 			return nil, fmt.Errorf("region %s: %w", amendment.Region.Name, err)
 		}
 	}
-	if err := amended.Check(); err != nil {
+	if err := amended.checkShape(); err != nil {
+		return nil, err
+	}
+	if err := amended.changeKeys(); err != nil {
 		return nil, err
 	}
 	return &amended, nil

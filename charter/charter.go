@@ -2,9 +2,13 @@
 // every other format uses: regions, accounts, addresses, amounts and keys.
 //
 // A charter file is a signed note (c2sp.org/signed-note) whose text is the line
-// "islandline charter v1" and a JSON document. A quorum of the trustees that it
+// "islandline charter v2" and a JSON document. A quorum of the trustees that it
 // names must have signed it. It changes only by numbered amendments, which are
-// signed notes too, and which apply in order. Nothing in it expires.
+// signed notes too, and each of which names the hash of the charter that it
+// amends. Nothing in it expires.
+//
+// Anyone can write a charter and sign it as its own trustees. So whoever relies
+// on one pins its [Charter.Fingerprint], and takes only amendments from others.
 package charter
 
 import (
@@ -40,6 +44,12 @@ type Charter struct {
 	Regions   []Region `json:"regions"`
 	// Number counts the amendments applied.
 	Number uint64 `json:"-"`
+	// Mended is the number of the last amendment that ended a fork.
+	Mended uint64 `json:"-"`
+
+	previous *Charter      // the charter that the last amendment amended
+	madeBy   Hash          // of that amendment
+	ended    []appointment // by that amendment
 }
 
 // Trustees issue the supply and amend the charter. Their keys stay offline.
@@ -136,6 +146,19 @@ var (
 
 // Check returns the first reason why the charter could not run a network.
 func (c *Charter) Check() error {
+	if err := c.checkShape(); err != nil {
+		return err
+	}
+	for _, held := range c.appointments() {
+		if err := held.check(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkShape is Check without the arithmetic on each key.
+func (c *Charter) checkShape() error {
 	switch {
 	case c.Network == NetworkID{}:
 		return errors.New("the charter has no network id")
@@ -145,6 +168,8 @@ func (c *Charter) Check() error {
 		return errors.New("a currency has 0 to 8 decimals")
 	case c.Trustees.Quorum < 1 || c.Trustees.Quorum > len(c.Trustees.Keys):
 		return fmt.Errorf("%d trustees cannot form a quorum of %d", len(c.Trustees.Keys), c.Trustees.Quorum)
+	case len(c.Trustees.Keys) > maxTrustees:
+		return fmt.Errorf("a charter has at most %d trustees", maxTrustees)
 	case len(c.Regions) == 0:
 		return errors.New("the charter has no region")
 	}
@@ -191,7 +216,9 @@ func (r *Region) check() error {
 }
 
 const (
-	maxNodeID = 1<<32 - 1
+	// maxTrustees is the most signatures that a signed note may bear.
+	maxTrustees = 100
+	maxNodeID   = 1<<32 - 1
 	// maxGeneration keeps every index of a stream exact in JavaScript.
 	maxGeneration = 1<<16 - 1
 )

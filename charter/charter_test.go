@@ -66,7 +66,7 @@ func replacing(network *chartertest.Network, held *charter.Charter, place int, i
 	region := held.Regions[0]
 	region.Nodes = slices.Clone(region.Nodes)
 	region.Nodes[place] = network.NodeKeys("new", id).Public(id)
-	return charter.Amendment{Network: held.Network, Number: held.Number + 1, Region: &region}
+	return held.Next(charter.Amendment{Region: &region})
 }
 
 func TestReplacingANodeBeginsAnEpochAndKeepsTheOldOne(t *testing.T) {
@@ -100,7 +100,7 @@ func TestAmendmentsApplyOnceInOrderAndOnlyWhenSigned(t *testing.T) {
 		t.Errorf("early: %v", err)
 	}
 	both := replacing(network, amended, 1, 7)
-	both.Number = 1
+	both = network.Charter.Next(both)
 	if _, err := network.Charter.Preview(both); err == nil {
 		t.Error("two nodes were replaced at once")
 	}

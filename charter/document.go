@@ -5,17 +5,17 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-
-	"golang.org/x/mod/sumdb/note"
 )
 
 const (
-	charterHeading   = "islandline charter v1\n"
-	amendmentHeading = "islandline amendment v1\n"
-	trusteeName      = "trustee"
+	charterHeading   = "islandline charter v2\n"
+	amendmentHeading = "islandline amendment v2\n"
 
-	// MaxDocumentBytes bounds a charter or an amendment: room for 2,000 regions.
+	// MaxDocumentBytes bounds a founding charter: room for 2,000 regions.
 	MaxDocumentBytes = 8 << 20
+	// MaxAmendmentBytes bounds an amendment, which every region keeps for ever:
+	// room for a region with 500 officers, and every trustee's signature.
+	MaxAmendmentBytes = 64 << 10
 )
 
 // Draft returns the founding charter as a document for the trustees to Sign.
@@ -42,51 +42,13 @@ func Open(founding []byte, amendments ...[]byte) (*Charter, error) {
 // can look before signing.
 func Read(document []byte) (*Charter, error) {
 	var charter Charter
-	if err := read(document, charterHeading, &charter); err != nil {
+	if err := read(document, charterHeading, MaxDocumentBytes, &charter); err != nil {
 		return nil, err
 	}
 	if err := charter.Check(); err != nil {
 		return nil, err
 	}
 	return &charter, nil
-}
-
-// Sign adds trustees' signatures to a charter or an amendment, keeping those
-// that it has.
-func Sign(document []byte, trustees ...*Secret) ([]byte, error) {
-	unsigned := &note.Note{Text: string(textOf(document))}
-	if len(unsigned.Text) < len(document) {
-		_, err := note.Open(document, note.VerifierList())
-		signed, ok := errors.AsType[*note.UnverifiedNoteError](err)
-		if !ok {
-			return nil, fmt.Errorf("the document's signatures are unreadable: %w", err)
-		}
-		unsigned = signed.Note
-	}
-	signers := make([]note.Signer, len(trustees))
-	for i, trustee := range trustees {
-		signers[i] = trustee.NoteSigner(trusteeName)
-	}
-	return note.Sign(unsigned, signers...)
-}
-
-func (t Trustees) checkSigned(document []byte) error {
-	verifiers := make([]note.Verifier, len(t.Keys))
-	for i, key := range t.Keys {
-		verifiers[i] = key.NoteVerifier(trusteeName)
-	}
-	// note.Open lists each known key at most once, however often it signed.
-	signatures := 0
-	if opened, err := note.Open(document, note.VerifierList(verifiers...)); err == nil {
-		if opened.Text != string(textOf(document)) {
-			return errors.New("the trustees signed another text")
-		}
-		signatures = len(opened.Sigs)
-	}
-	if signatures < t.Quorum {
-		return fmt.Errorf("it has %d valid trustees' signatures and needs %d", signatures, t.Quorum)
-	}
-	return nil
 }
 
 func draft(heading string, content any) []byte {
@@ -97,21 +59,22 @@ func draft(heading string, content any) []byte {
 	return fmt.Appendf(nil, "%s%s\n", heading, body)
 }
 
-func read(document []byte, heading string, content any) error {
-	if len(document) > MaxDocumentBytes {
-		return errors.New("the document is too large")
+// read accepts only the very bytes that draft would write. JSON has many ways
+// to say one thing, and some, such as a field given twice, mislead a reader.
+func read(document []byte, heading string, maxBytes int, content any) error {
+	if len(document) > maxBytes {
+		return fmt.Errorf("the document is larger than %d bytes", maxBytes)
 	}
-	body, ok := bytes.CutPrefix(textOf(document), []byte(heading))
+	text := textOf(document)
+	body, ok := bytes.CutPrefix(text, []byte(heading))
 	if !ok {
-		return fmt.Errorf("the document does not begin %q: it is something else, or of a newer version", heading)
+		return fmt.Errorf("the document does not begin %q: it is something else, or of another version", heading)
 	}
-	decoder := json.NewDecoder(bytes.NewReader(body))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(content); err != nil {
+	if err := json.Unmarshal(body, content); err != nil {
 		return fmt.Errorf("the document is unreadable: %w", err)
 	}
-	if len(bytes.TrimSpace(body[decoder.InputOffset():])) > 0 {
-		return errors.New("the document has text after its end")
+	if !bytes.Equal(text, draft(heading, content)) {
+		return errors.New("the document is not exactly as a draft is written: it has been edited, or has a field of a newer version")
 	}
 	return nil
 }

@@ -95,7 +95,7 @@ func TestANodeWithNoLeaderDismissesOnlyOneThatIsBeingReplaced(t *testing.T) {
 
 func TestAnyoneMayBringAnAmendmentButOnlyTheTrusteesMayWriteOne(t *testing.T) {
 	r := start(t)
-	draft := charter.Amendment{Network: r.Network.Charter.Network, Number: 1, Region: new(r.Network.NewRegion(3))}.Draft()
+	draft := r.Network.Charter.Next(charter.Amendment{Region: new(r.Network.NewRegion(3))}).Draft()
 	refused(0, r.client.PostNotice(r.ctx, must(charter.Sign(draft, r.Network.Trustees[0], r.officers.Operator))(t)))(t, client.CodeBadCargo)
 	if err := r.client.PostNotice(r.ctx, r.Network.Sign(draft)); err != nil {
 		t.Fatal(err)

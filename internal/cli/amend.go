@@ -20,7 +20,7 @@ func (c amendCommand) Run(s *session) (err error) {
 	if err := s.readCharter(); err != nil {
 		return err
 	}
-	amendment := charter.Amendment{Network: s.charter.Network, Number: s.charter.Number + 1, Reason: c.Reason, Fence: c.Fence}
+	amendment := s.charter.Next(charter.Amendment{Reason: c.Reason, Fence: c.Fence})
 	switch entry := s.entryFor(filepath.Base(c.From)); {
 	case c.Quorum != 0:
 		amendment.Trustees = new(charter.Trustees)

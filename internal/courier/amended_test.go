@@ -25,7 +25,7 @@ func nextKeys(i *island) (amend func()) {
 	i.StartAll()
 	i.openCourier(5)
 	entry.Node(5).CheckpointKey = i.Configs[5].Keys.Public(5).CheckpointKey
-	amendment := i.Network.Sign(charter.Amendment{Network: i.Network.Charter.Network, Number: 1, Region: &entry}.Draft())
+	amendment := i.Network.Sign(i.Network.Charter.Next(charter.Amendment{Region: &entry}).Draft())
 	return func() {
 		nodetest.Eventually(i.t, "the amendment", func(ctx context.Context) bool { return i.Nodes[1].Notice(ctx, amendment) == nil })
 	}

@@ -149,6 +149,7 @@ func TestANodeThatWasDownLearnsOfAPause(t *testing.T) {
 func rotateEveryKey(i *island) {
 	entry := *i.Network.Charter.Region(i.ID)
 	entry.Nodes = slices.Clone(entry.Nodes)
+	amended := i.Network.Charter
 	for at, old := range entry.Nodes {
 		i.stop(old.ID)
 		keys := i.Configs[old.ID].Keys
@@ -157,7 +158,11 @@ func rotateEveryKey(i *island) {
 		i.openCourier(old.ID)
 		entry.Nodes[at] = keys.Public(old.ID)
 		entry.Nodes[at].Peer, entry.Nodes[at].Link, entry.Nodes[at].API = old.Peer, old.Link, old.API
-		amendment := i.Network.Sign(charter.Amendment{Network: i.Network.Charter.Network, Number: uint64(at + 1), Region: &entry}.Draft())
+		amendment := i.Network.Sign(amended.Next(charter.Amendment{Region: &entry}).Draft())
+		var err error
+		if amended, err = amended.Amend(amendment); err != nil {
+			i.t.Fatal(err)
+		}
 		nodetest.Eventually(i.t, "the amendment", func(ctx context.Context) bool { return i.Any().Notice(ctx, amendment) == nil })
 	}
 }

@@ -97,7 +97,7 @@ func TestANodeThatCameAfterTheSealingHasASiblingOpenTheParcel(t *testing.T) {
 	entry, keys := *network.Charter.Region(away.ID), network.NodeKeys("successor")
 	entry.Nodes = append(slices.Clone(entry.Nodes[1:]), keys.Public(6))
 	entry.Nodes[4].Peer, entry.Nodes[4].Link = nodetest.FreeAddress(t), nodetest.FreeAddress(t)
-	amendment := network.Sign(charter.Amendment{Network: network.Charter.Network, Number: 1, Region: &entry}.Draft())
+	amendment := network.Sign(network.Charter.Next(charter.Amendment{Region: &entry}).Draft())
 	away.stop(1)
 	successor := away.Configs[1]
 	successor.ID, successor.Keys, successor.DataDir, successor.Amendments = 6, keys, t.TempDir(), [][]byte{amendment}

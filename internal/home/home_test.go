@@ -45,7 +45,11 @@ func newFounding(t *testing.T) founding {
 func (f founding) papers() *home.Papers { return must(home.OpenPapers(f.Sign(f.Charter.Draft()))) }
 
 func (f founding) amendment(number uint64) []byte {
-	return f.Sign(charter.Amendment{Network: f.Charter.Network, Number: number, Reason: "islandline amendment v1\n"}.Draft())
+	before := f.Charter
+	for before.Number+1 < number {
+		before = must(before.Amend(f.amendment(before.Number + 1)))
+	}
+	return f.Sign(before.Next(charter.Amendment{Reason: "islandline amendment v2\n"}).Draft())
 }
 
 func TestAnEmptiedNodeCannotFoundAgain(t *testing.T) {

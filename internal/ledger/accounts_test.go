@@ -34,7 +34,7 @@ func TestASignerWhoHasLostTheirRightsStillGetsAnOldAnswer(t *testing.T) {
 
 	s.skerry.AsRegistrars(order.Recover{Account: s.ada.Account, Key: charter.Key{1}})
 	region := *s.Charter.Region(1)
-	region.Treasurers = []charter.Key{{2}}
+	region.Treasurers = []charter.Key{s.Secret("next treasurer").Key()}
 	s.takes(s.skerry, s.Amend(region), nil)
 	s.skerry.Restart(s.skerry.Books)
 

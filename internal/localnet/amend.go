@@ -39,7 +39,7 @@ func (r *Region) Amend(reason string) error {
 		}
 		entry.Nodes = append(entry.Nodes, card.Node)
 	}
-	amendment := charter.Amendment{Network: n.Charter.Network, Number: n.papers.Current.Number + 1, Reason: reason, Region: &entry}
+	amendment := n.papers.Current.Next(charter.Amendment{Reason: reason, Region: &entry})
 	signed, err := charter.Sign(amendment.Draft(), n.Trustees...)
 	if err != nil {
 		return err

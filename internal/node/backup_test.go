@@ -94,8 +94,8 @@ func TestANodeRestoredApartFromTheRestIsShutOut(t *testing.T) {
 		"with other founders": func(region *nodetest.Region, odd *node.Config, _ *[]byte) {
 			entry := *odd.Charter.Region(region.ID)
 			entry.Nodes = slices.Clone(entry.Nodes)
-			entry.Nodes[4].ID = 6
-			odd.Amendments = [][]byte{region.Network.Sign(charter.Amendment{Network: odd.Charter.Network, Number: 1, Region: &entry}.Draft())}
+			entry.Nodes[4] = region.Network.NodeKeys("another founder").Public(6)
+			odd.Amendments = [][]byte{region.Network.Sign(odd.Charter.Next(charter.Amendment{Region: &entry}).Draft())}
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

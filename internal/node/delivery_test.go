@@ -19,7 +19,7 @@ func rotated(t *testing.T, network *chartertest.Network) (amendment []byte) {
 		secret, keys := network.Secret("rotated", node.ID), network.Regions[2].Nodes[node.ID]
 		keys.Checkpoint, entry.Nodes[i].CheckpointKey = append(keys.Checkpoint, secret), secret.Key()
 	}
-	amendment = network.Sign(charter.Amendment{Network: network.Charter.Network, Number: 1, Region: &entry}.Draft())
+	amendment = network.Sign(network.Charter.Next(charter.Amendment{Region: &entry}).Draft())
 	amended, err := network.Charter.Amend(amendment)
 	if err != nil {
 		t.Fatal(err)

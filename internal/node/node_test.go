@@ -205,7 +205,7 @@ func hireSuccessor(t *testing.T, region *nodetest.Region, leaver charter.NodeID)
 	entry.Nodes = slices.DeleteFunc(slices.Clone(entry.Nodes), func(n charter.Node) bool { return n.ID == leaver })
 	entry.Nodes = append(entry.Nodes, keys.Public(6))
 	entry.Nodes[4].Peer = nodetest.FreeAddress(t)
-	amendment = network.Sign(charter.Amendment{Network: network.Charter.Network, Number: 1, Region: &entry}.Draft())
+	amendment = network.Sign(network.Charter.Next(charter.Amendment{Region: &entry}).Draft())
 
 	successor := region.Configs[leaver]
 	successor.ID, successor.Keys, successor.DataDir, successor.Amendments = 6, keys, t.TempDir(), [][]byte{amendment}
@@ -243,7 +243,7 @@ func TestANodeThatMissedTheChangeOfItsOwnTLSKeyRejoins(t *testing.T) {
 	keys.Rotate()
 	entry.Nodes = slices.Clone(entry.Nodes)
 	entry.Nodes[0].TLSKey = keys.TLS[0].Key()
-	amendment := region.Network.Sign(charter.Amendment{Network: region.Network.Charter.Network, Number: 1, Region: &entry}.Draft())
+	amendment := region.Network.Sign(region.Network.Charter.Next(charter.Amendment{Region: &entry}).Draft())
 	for _, n := range region.Nodes {
 		nodetest.Eventually(t, "the amendment", func(ctx context.Context) bool { return n.Notice(ctx, amendment) == nil })
 	}

@@ -10,7 +10,7 @@ import (
 
 func TestANoticeIsProposedOnlyWhileItIsNeitherHeldNorOnItsWay(t *testing.T) {
 	r := loneReplica(t)
-	amendment := fuzzed.Sign(charter.Amendment{Network: fuzzed.Charter.Network, Number: 1, Trustees: &fuzzed.Charter.Trustees}.Draft())
+	amendment := fuzzed.Sign(fuzzed.Charter.Next(charter.Amendment{Trustees: &fuzzed.Charter.Trustees}).Draft())
 	var proposed []func(any, error)
 	var verdicts []error
 	offerTwice := func() {

@@ -18,8 +18,7 @@ type edition struct {
 
 // amendCharter has the trustees sign the next amendment.
 func (w *world) amendCharter(amendment charter.Amendment, successors []*charter.Secret) {
-	amendment.Network, amendment.Number = w.charter.Network, w.charter.Number+1
-	signed := w.network.Sign(amendment.Draft())
+	signed := w.network.Sign(w.charter.Next(amendment).Draft())
 	var err error
 	w.charter, err = w.charter.Amend(signed)
 	w.must(err, "amending")
@@ -67,9 +66,11 @@ func (r *region) changeTrustees() {
 	for _, successor := range successors {
 		named.Keys = append(named.Keys, successor.Key())
 	}
-	coup := charter.Amendment{Network: r.charter.Network, Number: r.charter.Number + 2, Trustees: new(r.charter.Trustees)}
-	signedCoup := r.network.Sign(coup.Draft())
 	r.amendCharter(charter.Amendment{Trustees: &named}, successors)
+	// The coup names fresh keys, so that only its signers are wrong with it.
+	usurpers := charter.Trustees{Keys: []charter.Key{r.network.Secret("usurper", r.charter.Number).Key()}, Quorum: 1}
+	signedCoup, err := charter.Sign(r.charter.Next(charter.Amendment{Trustees: &usurpers}).Draft(), ousted...)
+	r.must(err, "signing a coup")
 	r.press()
 	for range 2 {
 		r.after(r.between(0, 2*second), func() {

@@ -23,7 +23,7 @@ func FuzzInspect(f *testing.F) {
 	added := network.NewRegion(3)
 	f.Add(parcel)
 	f.Add(statement.Seal(certificatetest.Sign(network, 2, statement)))
-	f.Add(network.Sign(charter.Amendment{Network: network.Charter.Network, Number: 1, Region: &added}.Draft()))
+	f.Add(network.Sign(network.Charter.Next(charter.Amendment{Region: &added}).Draft()))
 
 	drive, err := Open(f.TempDir(), network.Charter)
 	check(f, err)

@@ -1,0 +1,50 @@
+package charter
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"slices"
+)
+
+// A Hash is the SHA-256 of a charter or an amendment, written in hexadecimal.
+type Hash [sha256.Size]byte
+
+func (h Hash) String() string                   { return hex.EncodeToString(h[:]) }
+func (h Hash) MarshalText() ([]byte, error)     { return hex.AppendEncode(nil, h[:]), nil }
+func (h *Hash) UnmarshalText(text []byte) error { return DecodeHex(h[:], text, "a hash") }
+
+// Hash identifies an amendment by its text, whichever trustees have signed it.
+func (a Amendment) Hash() Hash { return sha256.Sum256(a.Draft()) }
+
+// Fingerprint is the hash of the founding charter's text, which is the root of
+// all trust in a network. No amendment changes it.
+func (c *Charter) Fingerprint() Hash { return sha256.Sum256(c.At(0).Draft()) }
+
+// Hash identifies the charter as it stands, and is what the next amendment names.
+//
+// It covers what the charter says and not the amendments that led there. So if
+// the trustees have signed two amendments of one number, they can bring both
+// branches to one hash with further amendments, and no region has to undo any.
+func (c *Charter) Hash() Hash {
+	if c.previous == nil {
+		return c.Fingerprint()
+	}
+	state := *c
+	state.Regions = slices.SortedFunc(slices.Values(c.Regions), func(a, b Region) int { return cmp.Compare(a.ID, b.ID) })
+	text := fmt.Appendf(state.Draft(), "founded %s\nnumber %d\n", c.Fingerprint(), c.Number)
+	for _, region := range state.Regions {
+		text = fmt.Appendf(text, "region %d epoch %d\n", region.ID, region.Epoch)
+	}
+	return sha256.Sum256(text)
+}
+
+// At returns the charter as it stood after so many amendments, or as it stands
+// if it has had no more.
+func (c *Charter) At(number uint64) *Charter {
+	for c.Number > number {
+		c = c.previous
+	}
+	return c
+}
