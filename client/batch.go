@@ -67,6 +67,10 @@ func (b *batch) send(ctx context.Context, c *Client, open []int) int {
 		r.body, r.orders = b.orders[i].Append(r.body), r.orders+1
 	}
 	body, doubt, whole := c.call(ctx, r)
+	if whole != nil && whole.Answer == Refused {
+		// It is this request that will never be applied. Its orders might be, one by one.
+		whole = &Problem{Answer: NotNow, Code: whole.Code, Detail: whole.Detail}
+	}
 	var verdicts []Verdict
 	if whole == nil {
 		var err error
@@ -80,7 +84,7 @@ func (b *batch) send(ctx context.Context, c *Client, open []int) int {
 			verdict = verdicts[position]
 		}
 		b.doubt[i] = b.doubt[i] || doubt || verdict.Problem != nil && verdict.Problem.Answer == Unknown
-		b.settled[i] = verdict.Problem == nil || verdict.Problem.Answer == Refused
+		b.settled[i] = verdict.Problem == nil || Declined(verdict.Problem)
 		switch {
 		case verdict.Problem == nil:
 			b.results[i] = Result{Receipt: verdict.Receipt}
@@ -96,9 +100,9 @@ func (b *batch) send(ctx context.Context, c *Client, open []int) int {
 // A Verdict is a node's answer to one order: a Problem, or else a Receipt.
 //
 // The answer to a batch is a verdict for each order, in order. Each begins with
-// a byte: 0 applied, 1 refused and recorded, 2 refused, 3 busy, 4 unknown. All
-// but 0 go on with a code and a detail, and then 0 and 1 with a receipt: id,
-// time, balance, replayed, opened, and the export's source, destination and
+// a byte: 0 applied, 1 refused and recorded, 2 refused, 3 busy, 4 unknown, 5 not
+// now. All but 0 go on with a code and a detail, and then 0 and 1 with a receipt:
+// id, time, balance, replayed, opened, and the export's source, destination and
 // index. Text follows its length, and integers are varints.
 type Verdict struct {
 	Receipt Receipt
@@ -110,7 +114,7 @@ const (
 	verdictRecorded
 )
 
-var verdictAnswers = []Answer{verdictRecorded: Refused, Refused, Busy, Unknown}
+var verdictAnswers = []Answer{verdictRecorded: Refused, Refused, Busy, Unknown, NotNow}
 
 // Append appends the verdict's encoding.
 func (v *Verdict) Append(to []byte) []byte {

@@ -40,11 +40,11 @@ func TestABatchSendsAgainOnlyWhatIsUnanswered(t *testing.T) {
 			if id[0] < 2 {
 				t.Errorf("order %d was sent again", id[0])
 			}
-			return &client.Problem{Answer: client.Refused, Code: client.CodeNotEntitled}
+			return &client.Problem{Answer: client.NotNow, Code: client.CodeNotEntitled}
 		}),
 	))
 	results := region.SubmitBatch(t.Context(), region.orders(4))
-	for i, want := range []error{nil, client.ErrRefused, client.ErrRefused, client.ErrUnknown} {
+	for i, want := range []error{nil, client.ErrRefused, client.ErrNotNow, client.ErrUnknown} {
 		if !errors.Is(results[i].Err, want) {
 			t.Errorf("order %d: got %v, want %v", i, results[i].Err, want)
 		}

@@ -89,10 +89,10 @@ func (c *call) run(ctx context.Context) reply {
 	}
 }
 
-// hearOut waits a little for slower attempts, when only they keep a refusal in doubt.
+// hearOut waits a little for slower attempts, when only they keep an answer in doubt.
 func (c *call) hearOut(answer reply) reply {
 	limit := time.Now().Add(patience)
-	for c.running > 0 && c.request.changes && !c.doubt && answer.problem != nil && !answer.problem.lasting() {
+	for c.running > 0 && c.request.changes && !c.doubt && answer.problem != nil && answer.problem.Answer != Refused {
 		select {
 		case slower := <-c.replies:
 			if c.settles(slower) {
@@ -168,7 +168,7 @@ func (c *call) settles(r reply) bool {
 	}
 	// Waiting does not cure a certificate from the wrong authority.
 	_, distrusted := errors.AsType[*tls.CertificateVerificationError](r.problem)
-	return c.once || distrusted && allFailed || r.problem.Answer == Refused && r.problem.Code != CodePassExpired
+	return c.once || distrusted && allFailed || Declined(r.problem) && r.problem.Code != CodePassExpired
 }
 
 // pause is the wait after a failure. A broken node is left at once, but a busy

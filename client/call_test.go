@@ -17,13 +17,13 @@ import (
 	"kestrelsound.coop/islandline/order"
 )
 
-func TestTheThreeAnswersAreNeverConfused(t *testing.T) {
+func TestTheFourAnswersAreNeverConfused(t *testing.T) {
 	busy, unknown := says(client.Busy, client.CodeBusy), says(client.Unknown, client.CodeUnknown)
 	proxy := func(w http.ResponseWriter, _ *http.Request) {
 		http.Error(w, "no upstream", http.StatusServiceUnavailable)
 	}
 	garbled := func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, "<html>") }
-	revoked, overdrawn := says(client.Refused, client.CodeNotEntitled), says(client.Refused, "insufficient_funds")
+	revoked, overdrawn := says(client.NotNow, client.CodeNotEntitled), says(client.Refused, "insufficient_funds")
 	for name, c := range map[string]struct {
 		parts []http.HandlerFunc
 		want  error
@@ -35,12 +35,12 @@ func TestTheThreeAnswersAreNeverConfused(t *testing.T) {
 		"cut off, then busy":               {[]http.HandlerFunc{dies, busy}, client.ErrUnknown},
 		"a proxy's error, then busy":       {[]http.HandlerFunc{proxy, busy}, client.ErrUnknown},
 		"an unreadable success":            {[]http.HandlerFunc{garbled}, client.ErrUnknown},
-		"busy, then a revoked key":         {[]http.HandlerFunc{busy, revoked}, client.ErrRefused},
+		"busy, then a revoked key":         {[]http.HandlerFunc{busy, revoked}, client.ErrNotNow},
 		"unknown, then a revoked key":      {[]http.HandlerFunc{unknown, revoked}, client.ErrUnknown},
 		"unknown, then a recorded refusal": {[]http.HandlerFunc{unknown, overdrawn}, client.ErrRefused},
 	} {
 		err := script(t, inTurn(c.parts...)).payUntil(t, len(c.parts))
-		for _, answer := range []error{client.ErrRefused, client.ErrBusy, client.ErrUnknown} {
+		for _, answer := range []error{client.ErrRefused, client.ErrNotNow, client.ErrBusy, client.ErrUnknown} {
 			if errors.Is(err, answer) != (answer == c.want) {
 				t.Errorf("%s: got %v, want %v", name, err, c.want)
 			}
@@ -115,19 +115,19 @@ func TestASilentNodeIsOvertakenAndThenAvoidedUntilItAnswersAProbe(t *testing.T) 
 	payWhile(func() bool { return region.attemptsAt(1) < tried+10 })
 }
 
-func TestARefusalIsUnknownWhileAnotherAttemptIsStillOut(t *testing.T) {
-	node := inTurn(hangs, says(client.Refused, client.CodeNotEntitled))
+func TestNotNowIsUnknownWhileAnotherAttemptIsStillOut(t *testing.T) {
+	node := inTurn(hangs, says(client.NotNow, client.CodeNotEntitled))
 	if _, err := script(t, node, node).pay(t.Context()); !errors.Is(err, client.ErrUnknown) {
 		t.Error(err)
 	}
 }
 
-func TestARefusalStandsOnceASlowerAttemptIsRefusedToo(t *testing.T) {
-	fenced, overtaken := says(client.Refused, client.CodeFenced), make(chan struct{})
+func TestNotNowStandsOnceASlowerAttemptIsToldTheSame(t *testing.T) {
+	fenced, overtaken := says(client.NotNow, client.CodeFenced), make(chan struct{})
 	node := inTurn(func(w http.ResponseWriter, r *http.Request) { <-overtaken; fenced(w, r) }, fenced)
 	release := sync.OnceFunc(func() { close(overtaken) })
 	_, err := script(t, node, node).Observing(func(client.Attempt) { release() }).Send(t.Context(), 1, order.NewID(), herring)
-	if !errors.Is(err, client.ErrRefused) {
+	if !errors.Is(err, client.ErrNotNow) {
 		t.Error(err)
 	}
 }
@@ -159,7 +159,7 @@ func TestAPassFollowsANodeWhoseClockIsYearsAhead(t *testing.T) {
 		pass, err := client.OpenPass(strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer "), region.network.Charter.Network, 1)
 		if err != nil || pass.Until < now {
 			w.WriteHeader(http.StatusUnauthorized)
-			json.NewEncoder(w).Encode(client.Problem{Answer: client.Refused, Code: client.CodePassExpired, Time: now})
+			json.NewEncoder(w).Encode(client.Problem{Answer: client.NotNow, Code: client.CodePassExpired, Time: now})
 			return
 		}
 		io.WriteString(w, "{}")

@@ -44,7 +44,7 @@ func (c *Client) UnloadCargo(ctx context.Context, frames []byte) (cargo.Delivery
 		} else if errors.Is(err, ErrBusy) && doubt != nil {
 			err = doubt
 		}
-		if err == nil || errors.Is(err, ErrRefused) || attempt == unloadAttempts {
+		if err == nil || Declined(err) || attempt == unloadAttempts {
 			return delivery, err
 		}
 		select {

@@ -2,10 +2,12 @@
 // JSON that the API speaks.
 //
 // A call spreads over the region's nodes, leaves one that has gone quiet, and
-// retries until its context ends. Every error matches exactly one of three
-// answers: [ErrRefused] is final, [ErrBusy] means that nothing happened, and
-// [ErrUnknown] means that the same order should be sent again. An order is
-// applied at most once however often it is sent, so save its id before sending.
+// retries until its context ends. Every error matches exactly one of four
+// answers: [ErrRefused] is final, [ErrNotNow] and [ErrBusy] mean that this call
+// did nothing, and [ErrUnknown] means that the same order should be sent again.
+// An order is applied at most once however often it is sent, so save its id before
+// sending. After one call has ended in ErrUnknown, only a receipt or ErrRefused
+// from a later one settles the order.
 //
 //	region, err := client.New(client.Config{Charter: c, Region: from.Region})
 //	receipt, err := region.As(secret).Send(ctx, from.Account, id, order.Pay{To: to, Amount: 1240})
@@ -40,7 +42,7 @@ type Config struct {
 type Attempt struct {
 	Node       int // a position in Client.Nodes
 	Start, End time.Time
-	Err        error // nil, or one of the three answers
+	Err        error // nil, or one of the four answers
 }
 
 // A Client is safe for concurrent use. Share one among all accounts: it holds

@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"iter"
@@ -71,7 +70,7 @@ const Heartbeat = 300 * time.Millisecond
 
 // Feed yields each line after the given one as it commits, with no gap and no
 // repeat, moving to another node whenever it has to. It ends when ctx does, or
-// by yielding a refusal, as when the key is revoked.
+// by yielding why the region declines, as when the key is revoked.
 func (c *Client) Feed(ctx context.Context, account charter.AccountID, after uint64) iter.Seq2[Line, error] {
 	return func(yield func(Line, error) bool) {
 		for failures := 0; ctx.Err() == nil; failures++ {
@@ -82,7 +81,7 @@ func (c *Client) Feed(ctx context.Context, account charter.AccountID, after uint
 			if err == nil {
 				return
 			}
-			if errors.Is(err, ErrRefused) && CodeOf(err) != CodePassExpired {
+			if Declined(err) && CodeOf(err) != CodePassExpired {
 				yield(Line{}, err)
 				return
 			}

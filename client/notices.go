@@ -58,7 +58,7 @@ func (c *Client) Charter(ctx context.Context) (*charter.Charter, error) {
 			continue
 		}
 		if current, err = current.Amend(notice); err != nil {
-			return nil, &Problem{Answer: Refused, Code: CodeBadCargo, Detail: err.Error(), cause: err}
+			return nil, because(CodeBadCargo, err)
 		}
 	}
 	return current, nil

@@ -42,7 +42,7 @@ func (c *Client) Backup(ctx context.Context) (io.ReadCloser, error) {
 // lose payments, so the Client must be pinned to that node.
 func (c *Client) Vouch(ctx context.Context) error {
 	if c.allowed.several() {
-		return &Problem{Answer: Refused, Code: CodeCannot, Detail: "name the one node whose disk is vouched for"}
+		return NewProblem(CodeCannot, "name the one node whose disk is vouched for")
 	}
 	_, err := c.fetch(ctx, post("/v1/node/vouch", nil))
 	return err
@@ -56,7 +56,7 @@ func (c *Client) Dismiss(ctx context.Context, node charter.NodeID) error {
 	if slices.Contains(problems, nil) {
 		return nil
 	}
-	refusal := slices.IndexFunc(problems, func(p *Problem) bool { return p.Answer == Refused })
+	refusal := slices.IndexFunc(problems, func(p *Problem) bool { return Declined(p) })
 	return problems[max(refusal, 0)]
 }
 

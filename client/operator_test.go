@@ -16,16 +16,16 @@ func TestADismissalGoesToEveryNodeAndSucceedsIfAnyWasWaiting(t *testing.T) {
 	waitsForNode3 := func(w http.ResponseWriter, r *http.Request) {
 		var dismissal client.Dismissal
 		if json.NewDecoder(r.Body).Decode(&dismissal); dismissal.Node != 3 {
-			says(client.Refused, client.CodeCannot)(w, r)
+			says(client.NotNow, client.CodeCannot)(w, r)
 			return
 		}
 		told.Add(1)
 	}
-	s := script(t, dies, says(client.Refused, client.CodeCannot), waitsForNode3, waitsForNode3, waitsForNode3)
+	s := script(t, dies, says(client.NotNow, client.CodeCannot), waitsForNode3, waitsForNode3, waitsForNode3)
 	if err := s.Dismiss(t.Context(), 3); err != nil || told.Load() != 3 {
 		t.Errorf("%d nodes were told: %v", told.Load(), err)
 	}
-	if err := s.Dismiss(t.Context(), 4); !errors.Is(err, client.ErrRefused) {
+	if err := s.Dismiss(t.Context(), 4); !errors.Is(err, client.ErrNotNow) {
 		t.Errorf("a dead node's silence hid the others' refusal: %v", err)
 	}
 }

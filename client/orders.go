@@ -47,7 +47,7 @@ func (c *Client) Send(ctx context.Context, account charter.AccountID, id order.I
 		Account: account, ID: id, Body: body,
 	}.Sign(cosigners...)
 	if err != nil {
-		return Receipt{}, &Problem{Answer: Refused, Code: CodeMalformed, Detail: err.Error(), cause: err}
+		return Receipt{}, because(CodeMalformed, err)
 	}
 	return c.Submit(ctx, signed)
 }

@@ -4,14 +4,20 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net/http"
 
 	"kestrelsound.coop/islandline/charter"
 )
 
-// The three answers. Every error from a call matches exactly one.
+// The four answers. Every error from a call matches exactly one.
 var (
-	// ErrRefused is final. Nothing moved.
+	// ErrRefused is final: what was sent will never be applied, whoever sends
+	// it again and whatever other attempts are still out.
 	ErrRefused = errors.New("refused")
+	// ErrNotNow means that the region did not accept it, for a reason that may
+	// pass. Nothing happened, but the same bytes may be applied if anyone sends
+	// them later, or to the region that they were meant for.
+	ErrNotNow = errors.New("not accepted now")
 	// ErrBusy means that no attempt reached the ledger. Nothing happened.
 	ErrBusy = errors.New("busy")
 	// ErrUnknown means that an attempt may have been applied. Send the same
@@ -22,82 +28,52 @@ var (
 // An Answer says what a Problem means for the money.
 type Answer string
 
-// The three answers as they are written in JSON.
+// The four answers as they are written in JSON.
 const (
 	Refused Answer = "refused"
+	NotNow  Answer = "not_now"
 	Busy    Answer = "busy"
 	Unknown Answer = "unknown"
 )
 
-// A Code names a problem for programs, and never changes its meaning. The
-// OpenAPI document lists them all.
-type Code string
-
-// The commonest of the refusals that the ledger records.
-const (
-	CodeInsufficientFunds Code = "insufficient_funds"
-	CodeUnknownPayee      Code = "unknown_payee"
-	CodeExpired           Code = "expired"
-	CodeAlreadySettled    Code = "already_settled"
-)
-
-// Refusals that leave the order's id unused.
-const (
-	CodeMalformed      Code = "malformed"
-	CodeTooLarge       Code = "too_large"
-	CodeBadAddress     Code = "bad_address"
-	CodeBadSignature   Code = "bad_signature"
-	CodeWrongNetwork   Code = "wrong_network"
-	CodeWrongRegion    Code = "wrong_region"
-	CodeIDConflict     Code = "id_conflict"
-	CodeInvitationUsed Code = "invitation_used"
-	CodeUnknownAccount Code = "unknown_account"
-	CodeNotEntitled    Code = "not_entitled"
-	CodeFenced         Code = "fenced"
-	CodeBeforeRestore  Code = "before_restore"
-)
-
-// Refusals of requests other than orders.
-const (
-	CodeNoPass      Code = "no_pass"
-	CodeBadPass     Code = "bad_pass"
-	CodePassExpired Code = "pass_expired"
-	CodeForbidden   Code = "forbidden"
-	CodeNotFound    Code = "not_found"
-	CodeBadCargo    Code = "bad_cargo"
-	CodeCannot      Code = "cannot"
-)
-
-// Codes of the other two answers.
-const (
-	CodeBusy        Code = "busy"        // a queue is full
-	CodeUnavailable Code = "unavailable" // the node cannot be reached, or cannot reach its region
-	CodeUnknown     Code = "unknown"
-)
+var answerErrors = map[Answer]error{Refused: ErrRefused, NotNow: ErrNotNow, Busy: ErrBusy, Unknown: ErrUnknown}
 
 // A Problem is the body of every HTTP error (RFC 9457), and the type of every
 // error from a call.
 type Problem struct {
 	Title   string       `json:"title"`
 	Status  int          `json:"status"`
-	Answer  Answer       `json:"answer" enum:"refused,busy,unknown" doc:"refused is final; busy means that nothing happened; unknown means send the same order again"`
+	Answer  Answer       `json:"answer" enum:"refused,not_now,busy,unknown" doc:"refused is final; not_now means that nothing happened, for a reason that may pass; busy means that nothing happened; unknown means send the same order again"`
 	Code    Code         `json:"code" doc:"Stable, for programs"`
 	Detail  string       `json:"detail"`
 	Hint    string       `json:"hint,omitempty" doc:"What to do next"`
 	Receipt *Receipt     `json:"receipt,omitempty" doc:"Present if the ledger recorded the refusal, which the same id now replays for ever"`
 	Time    charter.Time `json:"time,omitempty" doc:"With pass_expired, the node's clock"`
 
+	// Latest is set if the answer is unknown only because of an earlier attempt.
+	// It is what the last attempt was told.
+	Latest *Problem `json:"-"`
+
 	cause error
 }
 
-func (p *Problem) Error() string { return string(p.Answer) + ": " + p.Detail }
+// NewProblem returns a problem with the answer and HTTP status that its code has.
+func NewProblem(code Code, detail string) *Problem {
+	status := code.status()
+	return &Problem{Title: http.StatusText(status), Status: status, Answer: code.Answer(), Code: code, Detail: detail}
+}
+
+// because returns the problem of an error that was found here, and not by a node.
+func because(code Code, cause error) *Problem {
+	problem := NewProblem(code, cause.Error())
+	problem.cause = cause
+	return problem
+}
+
+func (p *Problem) Error() string { return fmt.Sprintf("%v: %s", answerErrors[p.Answer], p.Detail) }
 
 // Is matches the problem's answer.
-func (p *Problem) Is(target error) bool {
-	return p.Answer == Refused && target == ErrRefused ||
-		p.Answer == Busy && target == ErrBusy ||
-		p.Answer == Unknown && target == ErrUnknown
-}
+func (p *Problem) Is(target error) bool { return target == answerErrors[p.Answer] }
 
 // Unwrap returns the network's error, if there was one.
 func (p *Problem) Unwrap() error { return p.cause }
@@ -110,24 +86,17 @@ func CodeOf(err error) Code {
 	return ""
 }
 
-// lasting reports whether the refusal also holds for every other attempt at
-// the same order. One that depends on the moment, such as a key that has just
-// been revoked, says nothing of an earlier attempt.
-func (p *Problem) lasting() bool {
-	switch p.Code {
-	case CodeUnknownAccount, CodeNotEntitled, CodeFenced, CodeBeforeRestore:
-		return p.Receipt != nil
-	}
-	return p.Answer == Refused
-}
+// Declined reports whether the region considered a request and said no, for
+// good or for now. To send it again at once would teach nothing.
+func Declined(err error) bool { return errors.Is(err, ErrRefused) || errors.Is(err, ErrNotNow) }
 
 // inDoubt returns the problem as it stands when another attempt may have been
-// applied: unknown, unless it is a lasting refusal.
+// applied. Only a refusal speaks for attempts other than its own.
 func (p *Problem) inDoubt() *Problem {
-	if p.Answer == Unknown || p.lasting() {
+	if p.Answer == Unknown || p.Answer == Refused {
 		return p
 	}
-	return &Problem{Answer: Unknown, Code: CodeUnknown, cause: p.cause,
+	return &Problem{Answer: Unknown, Code: CodeUnknown, Latest: p, cause: p.cause,
 		Detail: "one attempt got no answer, and another got this: " + p.Detail}
 }
 
@@ -143,11 +112,8 @@ func unanswered(mayHaveLanded bool, cause error) *Problem {
 // from a proxy, which cannot know what the node did.
 func readProblem(status int, body []byte, changes bool) *Problem {
 	var problem Problem
-	if json.Unmarshal(body, &problem) == nil {
-		switch problem.Answer {
-		case Refused, Busy, Unknown:
-			return &problem
-		}
+	if json.Unmarshal(body, &problem) == nil && answerErrors[problem.Answer] != nil {
+		return &problem
 	}
 	return unanswered(changes, fmt.Errorf("HTTP status %d from something other than a node: %.100q", status, body))
 }

@@ -162,7 +162,7 @@ func (r *roster) report(n *node, chosen choice, took time.Duration, problem *Pro
 		n.delayOf(sent).note(took, now)
 	}
 	switch {
-	case problem == nil || problem.Answer == Refused:
+	case problem == nil || Declined(problem):
 		n.progress, n.shunned = now, false
 		n.window = min(n.window+sent.weight(), maxWindow)
 		if r.fastest == 0 || took < r.fastest {

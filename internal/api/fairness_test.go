@@ -45,7 +45,7 @@ func TestOnePayerTakesOnlyAShareOfTheQueue(t *testing.T) {
 			return r.Sign(charter.Treasury, order.Freeze{Account: carol}, alias(), r.officers.Registrars[0])
 		},
 	} {
-		if admitted, err := r.rush(next, r.payment(bob, 1)); admitted > 512 || errors.Is(err, client.ErrRefused) {
+		if admitted, err := r.rush(next, r.payment(bob, 1)); admitted > 512 || client.Declined(err) {
 			t.Errorf("%s had %d orders let in, and another member got %v", name, admitted, err)
 		}
 	}

@@ -91,7 +91,7 @@ func (s *Server) handOver(ctx context.Context, _ *struct{}) (done, error) {
 	err := s.node.HandOver(ctx)
 	switch {
 	case err != nil && ctx.Err() != nil:
-		return done{}, newProblem(client.Unknown, client.CodeUnknown, "no other node has taken over yet")
+		return done{}, newProblem(client.CodeUnknown, "no other node has taken over yet")
 	case err != nil:
 		return done{}, refuse(client.CodeCannot, "%v", err)
 	}

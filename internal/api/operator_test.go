@@ -86,7 +86,7 @@ func TestANodeWithNoLeaderDismissesOnlyOneThatIsBeingReplaced(t *testing.T) {
 	var err error
 	nodetest.Eventually(t, "node 2 to answer", func(ctx context.Context) bool {
 		err = r.operator.Dismiss(ctx, 3)
-		return errors.Is(err, client.ErrRefused)
+		return errors.Is(err, client.ErrNotNow)
 	})
 	if !strings.Contains(err.Error(), "node 3 is not in the last step of being replaced") {
 		t.Error(err)

@@ -88,7 +88,7 @@ func TestABadPaymentGetsAClearErrorAndLeavesItsIDFree(t *testing.T) {
 		payment := maps.Clone(r.paymentJSON(genuine))
 		payment[c.field] = c.value
 		got := r.request("POST /v1/payments", "", must(json.Marshal(payment))(t)).problem
-		if got.Answer != client.Refused || got.Code != c.want || got.Receipt != nil {
+		if got.Answer != c.want.Answer() || got.Code != c.want || got.Receipt != nil {
 			t.Errorf("%s = %.20v: got %+v, want %s", c.field, c.value, got, c.want)
 		}
 	}

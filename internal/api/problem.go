@@ -28,59 +28,31 @@ func (p *problem) hint(text string) *problem {
 	return p
 }
 
-// statuses gives the HTTP status of each code that is not the ledger's own.
-var statuses = map[client.Code]int{
-	client.CodeMalformed:      http.StatusBadRequest,
-	client.CodeBadAddress:     http.StatusBadRequest,
-	client.CodeTooLarge:       http.StatusRequestEntityTooLarge,
-	client.CodeBadSignature:   http.StatusForbidden,
-	client.CodeWrongNetwork:   http.StatusUnprocessableEntity,
-	client.CodeWrongRegion:    http.StatusUnprocessableEntity,
-	client.CodeIDConflict:     http.StatusConflict,
-	client.CodeInvitationUsed: http.StatusConflict,
-	client.CodeUnknownAccount: http.StatusUnprocessableEntity,
-	client.CodeNotEntitled:    http.StatusForbidden,
-	client.CodeFenced:         http.StatusConflict,
-	client.CodeBeforeRestore:  http.StatusConflict,
-	client.CodeNoPass:         http.StatusUnauthorized,
-	client.CodeBadPass:        http.StatusUnauthorized,
-	client.CodePassExpired:    http.StatusUnauthorized,
-	client.CodeForbidden:      http.StatusForbidden,
-	client.CodeNotFound:       http.StatusNotFound,
-	client.CodeBadCargo:       http.StatusUnprocessableEntity,
-	client.CodeCannot:         http.StatusConflict,
-	client.CodeBusy:           http.StatusTooManyRequests,
-	client.CodeUnavailable:    http.StatusServiceUnavailable,
-	client.CodeUnknown:        http.StatusGatewayTimeout,
+func newProblem(code client.Code, detail string) *problem {
+	return (*problem)(client.NewProblem(code, detail))
 }
 
-func newProblem(answer client.Answer, code client.Code, detail string) *problem {
-	status, ok := statuses[code]
-	if !ok {
-		status = http.StatusUnprocessableEntity
-	}
-	return &problem{Title: http.StatusText(status), Status: status, Answer: answer, Code: code, Detail: detail}
-}
-
+// refuse says no, for good or for now: the code decides which.
 func refuse(code client.Code, format string, args ...any) *problem {
-	return newProblem(client.Refused, code, fmt.Sprintf(format, args...))
+	return newProblem(code, fmt.Sprintf(format, args...))
 }
 
 var (
-	errBusy        = newProblem(client.Busy, client.CodeBusy, "the node has as much as it can take").hint("wait a little and send it again")
-	errUnavailable = newProblem(client.Busy, client.CodeUnavailable, "this node cannot answer for its region just now").hint("try another node")
-	errCutShort    = newProblem(client.Busy, client.CodeUnavailable, "the request's body did not all arrive").hint("send it again")
-	errUnknown     = newProblem(client.Unknown, client.CodeUnknown, "the region did not answer in time, and may yet carry this out").
+	errBusy        = newProblem(client.CodeBusy, "the node has as much as it can take").hint("wait a little and send it again")
+	errUnavailable = newProblem(client.CodeUnavailable, "this node cannot answer for its region just now").hint("try another node")
+	errCutShort    = newProblem(client.CodeUnavailable, "the request's body did not all arrive").hint("send it again")
+	errUnknown     = newProblem(client.CodeUnknown, "the region did not answer in time, and may yet carry this out").
 			hint("send exactly the same again, to any node; it is never applied twice")
 )
 
-// rejections are the errors from below that are final, and leave no record.
+// rejections are the errors from below that change nothing, and leave no record.
 var rejections = []struct {
 	err  error
 	code client.Code
 }{
 	{node.ErrBadCargo, client.CodeBadCargo},
 	{order.ErrMalformed, client.CodeMalformed},
+	{charter.ErrNoRegion, client.CodeNoRegion}, // before ErrAddress, which it wraps
 	{charter.ErrAddress, client.CodeBadAddress},
 	{order.ErrSignature, client.CodeBadSignature},
 	{order.ErrWrongNetwork, client.CodeWrongNetwork},
@@ -109,7 +81,7 @@ func (s *Server) problemOf(err error) *problem {
 	}
 	for _, rejection := range rejections {
 		if errors.Is(err, rejection.err) {
-			return newProblem(client.Refused, rejection.code, err.Error())
+			return newProblem(rejection.code, err.Error())
 		}
 	}
 	s.log.Error("a request failed", "error", err)

@@ -20,7 +20,7 @@ func (s *Server) verdict(signed *order.Signed, answer node.Answer) client.Verdic
 	if answer.Receipt.Refusal == ledger.Accepted {
 		return client.Verdict{Receipt: receipt}
 	}
-	refusal := newProblem(client.Refused, receipt.Refusal, answer.Receipt.Refusal.Error())
+	refusal := newProblem(receipt.Refusal, answer.Receipt.Refusal.Error())
 	if pay, ok := signed.Body.(order.Pay); ok && answer.Receipt.Refusal == ledger.InsufficientFunds {
 		currency := s.node.Charter().Currency
 		refusal.Detail = "the balance is " + currency.Format(receipt.Balance) + " and the payment is " + currency.Format(pay.Amount)

@@ -10,7 +10,6 @@ import (
 	"crypto/x509"
 	"encoding/json"
 	"encoding/pem"
-	"errors"
 	"io"
 	"net"
 	"net/http"
@@ -216,7 +215,7 @@ func must[Value any](value Value, err error) func(testing.TB) Value {
 func refused[Value any](_ Value, err error) func(testing.TB, client.Code) {
 	return func(t testing.TB, want client.Code) {
 		t.Helper()
-		if !errors.Is(err, client.ErrRefused) || client.CodeOf(err) != want {
+		if !client.Declined(err) || client.CodeOf(err) != want {
 			t.Errorf("got %s (%v), want the refusal %s", client.CodeOf(err), err, want)
 		}
 	}

@@ -156,7 +156,7 @@ func (s *Server) guard(route route, answer handler) http.HandlerFunc {
 func (s *Server) responses(gives any) map[string]*huma.Response {
 	return map[string]*huma.Response{
 		"200":     {Description: "OK", Content: s.content(gives, jsonType)},
-		"default": {Description: "Refused, busy or unknown", Content: s.content(problem{}, problemType)},
+		"default": {Description: "Refused, not accepted now, busy or unknown", Content: s.content(problem{}, problemType)},
 	}
 }
 

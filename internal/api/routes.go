@@ -1,11 +1,9 @@
 package api
 
 import (
-	"maps"
 	"net/http"
 	"path"
 	"reflect"
-	"slices"
 	"strings"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -66,9 +64,9 @@ func description() string {
 	for _, refusal := range ledger.Refusals() {
 		text.WriteString("- `" + refusal.Code() + "`: " + refusal.Error() + "\n")
 	}
-	text.WriteString("\nOther codes:")
-	for _, code := range slices.Sorted(maps.Keys(statuses)) {
-		text.WriteString(" `" + string(code) + "`")
+	text.WriteString("\nOther codes, each with its answer:\n\n")
+	for _, code := range client.Codes() {
+		text.WriteString("- `" + string(code) + "`: " + string(code.Answer()) + "\n")
 	}
 	return text.String()
 }

@@ -21,7 +21,7 @@ Start with "islandline demo".
 
 Exit status: 0 done; 1 failed, or a check found something wrong; 2 bad
 arguments; 3 refused, which is final; 4 busy, and nothing happened; 5 unknown,
-so send the same order again.`
+so send the same order again; 6 not accepted now, and nothing happened.`
 
 type options struct {
 	Dir     string        `env:"ISLANDLINE_DIR" placeholder:"DIR" help:"Where your charter and keys are. Default: ./islandline-demo if it exists, else your config directory."`

@@ -14,6 +14,7 @@ const (
 	exitRefused
 	exitBusy
 	exitUnknown
+	exitNotNow
 )
 
 // A failure is an error as a person or a script should meet it.
@@ -45,7 +46,9 @@ func (f *failure) hinting(format string, args ...any) *failure {
 // errFinding ends a check whose report has already said what is wrong.
 var errFinding = errors.New("the check found something wrong")
 
-var exits = map[client.Answer]int{client.Refused: exitRefused, client.Busy: exitBusy, client.Unknown: exitUnknown}
+var exits = map[client.Answer]int{
+	client.Refused: exitRefused, client.NotNow: exitNotNow, client.Busy: exitBusy, client.Unknown: exitUnknown,
+}
 
 func failureOf(err error) *failure {
 	if f, ok := errors.AsType[*failure](err); ok {

@@ -49,7 +49,7 @@ func (s *session) deliver(region *client.Client, signed *order.Signed, notFresh 
 	receipt, err := region.Submit(s.patience(), saved.order)
 	problem, _ := errors.AsType[*client.Problem](err)
 	// Only the ledger's own answer speaks for earlier attempts.
-	decided := problem == nil || problem.Receipt != nil || problem.Code == client.CodeIDConflict
+	decided := problem == nil || problem.Answer == client.Refused
 	inDoubt := !decided && (problem.Answer == client.Unknown || saved.earlier)
 	if !inDoubt {
 		os.Remove(saved.Name())
@@ -78,9 +78,9 @@ func (s *session) explain(problem *client.Problem, signed *order.Signed, inDoubt
 		f.Answer, f.exit = client.Unknown, exitUnknown
 		f.hinting(`ask the payee whether it came before paying again; then delete its file in %s`, s.path("orders"))
 	case problem.Code == client.CodeBeforeRestore:
-		f.Message = fmt.Sprintf("%s refused: %s %s", noun, detail, nothing)
+		f.Message = fmt.Sprintf("%s not accepted: %s %s", noun, detail, nothing)
 		f.hinting(`if it is a new order, run "islandline charter --update --region %s", and give it again`, region)
-	case inDoubt && problem.Answer == client.Refused:
+	case inDoubt && problem.Answer == client.NotNow:
 		f.Message = fmt.Sprintf("%s turned this attempt away: %s An earlier one got no answer. %s", region, detail, maybe)
 		f.Answer, f.exit = client.Unknown, exitUnknown
 		f.hinting(`"islandline receipt %s", with a key in good standing, tells; then delete its file in %s`, f.ID, s.path("orders"))
@@ -88,6 +88,8 @@ func (s *session) explain(problem *client.Problem, signed *order.Signed, inDoubt
 		f.Message = fmt.Sprintf("no answer from %s: %s %s", region, detail, maybe)
 		f.Answer, f.exit = client.Unknown, exitUnknown
 		f.hinting(`run "islandline resend", or the same command with --id %s; it is never applied twice`, f.ID)
+	case problem.Answer == client.NotNow:
+		f.Message = fmt.Sprintf("%s not accepted now: %s %s", noun, detail, nothing)
 	case problem.Answer == client.Busy:
 		f.Message = fmt.Sprintf("%s could not take the %s: %s %s", region, noun, detail, nothing)
 	default:

@@ -2,7 +2,6 @@ package drill
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"sync"
@@ -99,7 +98,7 @@ func (h *harbour) persist(ctx context.Context, doing string, attempt func(contex
 		if err == nil {
 			return nil
 		}
-		if errors.Is(err, client.ErrRefused) || !Sleep(ctx, 100*time.Millisecond) {
+		if client.Declined(err) || !Sleep(ctx, 100*time.Millisecond) {
 			return fmt.Errorf("%s cargo at %s: %w", doing, h.region.Name, err)
 		}
 	}

@@ -1,12 +1,15 @@
 package house
 
 import (
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
+
+	"kestrelsound.coop/islandline/client"
 )
 
 var link = regexp.MustCompile(`\[([^\]]*)\]\(([^)#:]+)[^):]*\)`)
@@ -71,6 +74,16 @@ func TestEachPromiseNamesTestsThatExist(t *testing.T) {
 	for _, name := range regexp.MustCompile(`\w+\.(Test\w+|txtar)`).FindAllString(read(t, "../../docs/promises.md"), -1) {
 		if !exists[name] {
 			t.Errorf("docs/promises.md names %s, which is gone", name)
+		}
+	}
+}
+
+func TestTheAPIDocumentGivesEachCodeItsAnswer(t *testing.T) {
+	document := read(t, "../../docs/api.md")
+	for _, code := range client.Codes() {
+		row := regexp.MustCompile(fmt.Sprintf("(?m)^\\|[^|]*`%s`[^|]*\\| `%s` \\|", code, code.Answer()))
+		if !row.MatchString(document) {
+			t.Errorf("docs/api.md has no row that gives %s the answer %s", code, code.Answer())
 		}
 	}
 }

@@ -100,7 +100,7 @@ func TestARefusalOfTheMomentDoesNotSettleAnUnansweredOrder(t *testing.T) {
 	ada.review(bram.address, "10", "")
 	ada.see("Check and pay")
 	ada.await(`const send = fetch;
-		const fenced = async () => Response.json({ answer: "refused", code: "fenced", detail: "it is read-only" }, { status: 409 });
+		const fenced = async () => Response.json({ answer: "not_now", code: "fenced", detail: "it is read-only" }, { status: 409 });
 		return (window.fetch = (...request) => ((window.fetch = fenced), send(...request).then(() => Promise.reject(new TypeError()))))`)
 	ada.press("Pay 10.00")
 	ada.see("Not confirmed yet", "It is read-only")
@@ -151,7 +151,7 @@ func TestAPaymentThatARestoreMayHaveForgottenIsNeitherRefusedNorRepeated(t *test
 	ada, bram := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.skerry, "Bram")
 	ada.review(bram.address, "7", "")
 	// The first attempt is lost, and the second meets a region in its next generation.
-	ada.await(`const real = fetch, answers = [null, { answer: "refused", code: "before_restore", detail: "restored" }];
+	ada.await(`const real = fetch, answers = [null, { answer: "not_now", code: "before_restore", detail: "restored" }];
 		window.fetch = async (url, options) => {
 			if (url === "/v1/charter") {
 				const charter = await (await real(url)).json();

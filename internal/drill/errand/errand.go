@@ -8,7 +8,6 @@ package errand
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -129,7 +128,7 @@ func (e *errand) sendAs(id order.ID, m member, body order.Body, cosigners ...*ch
 		switch {
 		case err == nil:
 			return receipt, applied
-		case errors.Is(err, client.ErrRefused):
+		case client.Declined(err):
 			return receipt, refused
 		case !e.pause(50 * time.Millisecond):
 			return receipt, err.Error()
@@ -171,7 +170,7 @@ func (e *errand) account(m member) (client.Account, error) {
 		ctx, cancel := context.WithTimeout(e.ctx, time.Second)
 		account, err := m.client().Pin(rand.N(charter.RegionSize)).Account(ctx, m.account)
 		cancel()
-		if err == nil || errors.Is(err, client.ErrRefused) && client.CodeOf(err) != client.CodePassExpired || e.ctx.Err() != nil {
+		if err == nil || client.Declined(err) && client.CodeOf(err) != client.CodePassExpired || e.ctx.Err() != nil {
 			return account, err
 		}
 	}

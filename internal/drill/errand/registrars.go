@@ -1,8 +1,6 @@
 package errand
 
 import (
-	"errors"
-
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/order"
@@ -12,7 +10,7 @@ func (e *errand) registrar() member { return member{e.home, charter.Treasury, e.
 
 func (e *errand) isShutOut(m member) bool {
 	_, err := e.account(m)
-	return errors.Is(err, client.ErrRefused)
+	return client.Declined(err)
 }
 
 func (e *errand) freeze() {

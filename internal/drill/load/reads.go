@@ -2,7 +2,6 @@ package load
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
 	"kestrelsound.coop/islandline/client"
@@ -66,7 +65,7 @@ func (c *Crowd) readExport(ctx context.Context, payer record.Account, read recor
 // unread records a read that was refused, which an owner's never may be. An
 // expired pass is no refusal to a client that is allowed its second attempt.
 func (c *Crowd) unread(a record.Account, call record.Call, err error) error {
-	if errors.Is(err, client.ErrRefused) && client.CodeOf(err) != client.CodePassExpired {
+	if client.Declined(err) && client.CodeOf(err) != client.CodePassExpired {
 		call.Done = record.Now()
 		c.codeOf(client.CodeOf(err), err)
 		c.recorder.AddKnock(record.Knock{Call: call, Account: a, Owner: true})
@@ -83,7 +82,7 @@ func (c *Crowd) trespass(ctx context.Context, a record.Account, history bool) {
 	} else {
 		_, err = stranger.Account(ctx, a.Account)
 	}
-	if knock.Done, knock.Served = record.Now(), err == nil; err == nil || errors.Is(err, client.ErrRefused) {
+	if knock.Done, knock.Served = record.Now(), err == nil; err == nil || client.Declined(err) {
 		c.recorder.AddKnock(knock)
 	}
 }

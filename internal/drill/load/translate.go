@@ -41,7 +41,7 @@ func (c *Crowd) replyOf(receipt client.Receipt, err error) record.Reply {
 		reply.Answer, reply.Code = record.Refused, c.codeOf(receipt.Refusal, err)
 	case err == nil:
 		reply.Answer = record.Applied
-	case errors.Is(err, client.ErrRefused):
+	case client.Declined(err):
 		reply.Answer, reply.Code = record.Rejected, c.codeOf(client.CodeOf(err), err)
 	case errors.Is(err, client.ErrBusy):
 		reply.Answer = record.Busy

@@ -2,12 +2,10 @@
 // second tap, a reload, a second tab or a dead node can only ever repeat it, and the ledger applies it once.
 
 import { signOrder } from "/lib/orders.js";
+import { declined } from "/lib/region.js";
 import { sleep } from "/lib/wait.js";
 
 const keepDecided = 90 * 24 * 3600 * 1000;
-
-// These depend on the moment, and so say nothing about an earlier attempt that went unanswered.
-const passing = ["unknown_account", "not_entitled", "fenced", "before_restore"];
 
 // Once a second page has taken an order up, neither knows of all the attempts at it.
 const resumed = (entry) => ({ ...entry, resumed: true });
@@ -15,7 +13,7 @@ const resumed = (entry) => ({ ...entry, resumed: true });
 function decide(entry, reply, unanswered) {
   if (entry.state !== "unknown") return entry;
   if (!reply.answer) return { ...entry, state: "done", receipt: reply };
-  const final = reply.receipt || !passing.includes(reply.code) || !(unanswered || entry.resumed);
+  const final = reply.answer === "refused" || !(unanswered || entry.resumed);
   if (final) return { ...entry, state: "refused", why: reply.message };
   return reply.code === "before_restore" ? { ...entry, state: "forgotten" } : entry;
 }
@@ -73,7 +71,7 @@ export class Outbox extends EventTarget {
       const reply = await region.attempt("/v1/orders", { body: entry.bytes }).catch((problem) => problem);
       if (reply.code === "before_restore") await this.#network.learnGenerations();
       unanswered ||= reply.answer === "unknown";
-      if (!reply.answer || reply.answer === "refused") {
+      if (!reply.answer || declined(reply)) {
         // Should the disk fail here, a later start sends the order again and gets the same answer.
         entry = await this.#change(entry.id, (saved = entry) => decide(saved, reply, unanswered)).catch(() =>
           decide(resumed(entry), reply),

@@ -86,7 +86,7 @@ export async function exportScreen(app, { address, id }, signal) {
   const actions = h("div.stack");
   poll(signal, 1000, async () => {
     const sent = await account.ask(`/exports/${encodeURIComponent(id)}`).catch((problem) => {
-      if (problem.answer === "refused") show(status, note("wait", problem.message));
+      if (["refused", "not_now"].includes(problem.answer)) show(status, note("wait", problem.message));
       throw problem;
     });
     show(

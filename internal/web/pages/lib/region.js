@@ -5,7 +5,10 @@ import { capital, sentence } from "/lib/words.js";
 const patience = 8000; // longer than a node waits for its region
 const passLife = 10 * 60 * 1000;
 
-/** One of the three answers: refused, busy or unknown. */
+/** Whether the region considered a request and said no, for good or for now. */
+export const declined = (problem) => ["refused", "not_now"].includes(problem?.answer);
+
+/** One of the four answers: refused, not_now, busy or unknown. */
 export class Problem extends Error {
   constructor({ answer, code, detail, receipt, time }) {
     super(sentence(detail));
@@ -39,7 +42,7 @@ export class Region {
       try {
         return await this.attempt(path, options);
       } catch (problem) {
-        if (problem.answer === "refused") throw problem;
+        if (declined(problem)) throw problem;
         if (left === 1) throw this.#silence();
       }
     }
@@ -66,7 +69,7 @@ export class Region {
       this.setClock(problem.time);
       return this.open(path, { key, body, signal, door, renewed: true });
     }
-    if (problem?.answer !== "refused" && door === this.doors[this.#door]) this.moveOn();
+    if (!declined(problem) && door === this.doors[this.#door]) this.moveOn();
     throw problem?.answer ? new Problem(problem) : this.#silence();
   }
 

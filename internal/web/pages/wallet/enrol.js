@@ -45,7 +45,7 @@ export function enrol({ network }, { invitation }) {
       orders.enrol(key.id),
     );
     const receipt = await region.ask("/v1/orders", { body }).catch(({ answer, code, message }) => {
-      throw new Error(answer === "refused" ? (refusals[code] ?? message) : `${message} It is safe to try again.`);
+      throw new Error(["refused", "not_now"].includes(answer) ? (refusals[code] ?? message) : `${message} It is safe to try again.`);
     });
     await hold(network, "wallet", { key, address: receipt.opened });
   }
