@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -45,14 +46,15 @@ func openDisk(config Config) (*disk, error) {
 	}
 	d.options.EnsureDefaults()
 	if err := d.open(config.Dir); err != nil {
-		return nil, errors.Join(diagnose(err), lock.Close())
+		// After a failure, whatever else went wrong follows from it.
+		return nil, errors.Join(cmp.Or(d.failure(), diagnose(err)), lock.Close())
 	}
 	d.close = sync.OnceValue(func() error { return errors.Join(d.db.Close(), lock.Close()) })
 	return d, nil
 }
 
 func (d *disk) open(dir string) (err error) {
-	defer func() { // Pebble panics if it cannot sync the directory.
+	defer func() { // Pebble reports some errors by a panic.
 		if cause := recover(); cause != nil {
 			if err, _ = cause.(error); err == nil {
 				err = fmt.Errorf("%v", cause)

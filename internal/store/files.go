@@ -12,7 +12,8 @@ import (
 //
 // Once the disk has failed it leaves the files as they are: a manifest write
 // that reported failure may have happened, so the tables that it names must not
-// be cleaned away.
+// be cleaned away. Tables are then refused, and other files go nowhere, because
+// Pebble would try for ever to make the manifest that it needs to finish opening.
 type files struct {
 	vfs.FS
 	disk *disk
@@ -20,7 +21,10 @@ type files struct {
 
 func (f files) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	if err := f.disk.failure(); err != nil {
-		return nil, err
+		if isTable(name) {
+			return nil, err
+		}
+		return vfs.NewMem().Create("nowhere", category)
 	}
 	file, err := f.FS.Create(name, category)
 	switch {
@@ -29,9 +33,17 @@ func (f files) Create(name string, category vfs.DiskWriteCategory) (vfs.File, er
 	case isTable(name):
 		return buffered(tricklingFile{file, f.disk}), nil
 	case strings.HasPrefix(f.PathBase(name), "MANIFEST"):
-		return manifestFile{file, f.disk}, nil
+		return vitalFile{file, f.disk}, nil
 	}
 	return file, nil
+}
+
+func (f files) OpenDir(name string) (vfs.File, error) {
+	dir, err := f.FS.OpenDir(name)
+	if err != nil {
+		return nil, err
+	}
+	return vitalFile{dir, f.disk}, nil
 }
 
 func (f files) Remove(name string) error {
@@ -43,20 +55,21 @@ func (f files) Remove(name string) error {
 
 func isTable(name string) bool { return strings.HasSuffix(name, ".sst") }
 
-// A manifestFile tells its errors to the disk and not to Pebble, which cannot
-// survive them. Nothing is written after one, and nothing more counts as durable.
-type manifestFile struct {
+// A vitalFile is a manifest or a directory. It tells its errors to the disk and not
+// to Pebble, which cannot survive them. Nothing is written after one, and nothing
+// more counts as durable.
+type vitalFile struct {
 	vfs.File
 	disk *disk
 }
 
-func (f manifestFile) Write(data []byte) (int, error) {
+func (f vitalFile) Write(data []byte) (int, error) {
 	return len(data), f.try(func() error { _, err := f.File.Write(data); return err })
 }
 
-func (f manifestFile) Sync() error { return f.try(f.File.Sync) }
+func (f vitalFile) Sync() error { return f.try(f.File.Sync) }
 
-func (f manifestFile) try(write func() error) error {
+func (f vitalFile) try(write func() error) error {
 	if f.disk.failure() == nil {
 		if err := write(); err != nil {
 			f.disk.fail(err)
