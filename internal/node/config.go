@@ -16,6 +16,7 @@ import (
 	"kestrelsound.coop/islandline/internal/consensus/raftlog"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/store"
+	"kestrelsound.coop/islandline/internal/watchfs"
 )
 
 // Config says which node this is, and where it keeps things.
@@ -43,6 +44,8 @@ type Config struct {
 	// Small shrinks the caches, for many nodes on one machine.
 	Small bool
 	Log   *slog.Logger
+
+	files *watchfs.FS // of a running node
 }
 
 // What DataDir holds.
@@ -91,6 +94,13 @@ func (c Config) checkEmpty() error {
 
 func (c Config) path(name string) string { return filepath.Join(c.DataDir, name) }
 
+func (c Config) fs() vfs.FS {
+	if c.files == nil {
+		return vfs.Default
+	}
+	return c.files
+}
+
 func (c Config) logger() *slog.Logger {
 	if c.Log == nil {
 		return slog.New(slog.DiscardHandler)
@@ -100,6 +110,7 @@ func (c Config) logger() *slog.Logger {
 
 func (c Config) disk() consensus.DiskConfig {
 	return consensus.DiskConfig{
+		FS:      c.fs(),
 		Dir:     c.path(logDir),
 		Owner:   fmt.Sprintf("%s-%d-%d", c.Charter.Network, c.Region, c.ID),
 		RunDir:  c.RunDir,
@@ -126,7 +137,7 @@ func (c Config) openStore() (*store.Store, error) {
 	if _, err := os.Stat(c.path(condemnedFile)); err == nil {
 		return nil, fmt.Errorf("%w, as the last run found", store.ErrCorrupt)
 	}
-	config := store.Config{Dir: c.path(storeDir), Charter: c.Charter, Region: c.Region, Log: c.Log}
+	config := store.Config{FS: c.fs(), Dir: c.path(storeDir), Charter: c.Charter, Region: c.Region, Log: c.Log}
 	if c.Small {
 		config.Memory = store.Small
 	}

@@ -65,7 +65,6 @@ func Found(t testing.TB, network *chartertest.Network, id charter.RegionID) *Reg
 			t.Fatal(err)
 		}
 	}
-	t.Cleanup(r.StopAll)
 	r.StartAll()
 	return r
 }
@@ -78,6 +77,7 @@ func (r *Region) Start(id charter.NodeID) *node.Node {
 		r.t.Fatal(err)
 	}
 	r.Nodes[id] = started
+	r.t.Cleanup(r.StopAll) // before its directories go
 	return started
 }
 
