@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -78,6 +79,7 @@ func (m *member) start() {
 	if b.log, err = consensus.OpenDisk(m.diskConfig(), m.Uint64()|1, b.Bookmark()); !m.survives(err) {
 		return
 	}
+	m.checkLogIsOnDisk()
 	b.core, err = consensus.NewCore(consensus.CoreConfig{
 		ID: uint64(m.id), Disk: b.log, Applier: b.applier, Tuning: m.settings.Tuning,
 		Rand:   rand.New(rand.NewPCG(m.Uint64(), 0)),
@@ -109,11 +111,15 @@ func (r *region) papers() node.Config {
 
 func (m *member) wall() int64 { return epoch + m.now + m.leapt + m.skew }
 
-// survives reports whether a step on the disk went well. Only a blown fuse
-// excuses one that did not, and then the node dies, as it would in earnest.
+// survives reports whether a step on the disk went well. Only a blown fuse or a
+// failed sync excuses one that did not, and then the node dies, as it would in earnest.
 func (m *member) survives(err error) bool {
 	if err == nil {
 		return true
+	}
+	if errors.Is(err, syscall.EIO) && m.disk.cache != nil {
+		m.stopAtFailedSync()
+		return false
 	}
 	if !m.disk.blown {
 		m.fail("%v stopped: %v", m, err)
