@@ -48,7 +48,7 @@ type Problem struct {
 	Detail  string       `json:"detail"`
 	Hint    string       `json:"hint,omitempty" doc:"What to do next"`
 	Receipt *Receipt     `json:"receipt,omitempty" doc:"Present if the ledger recorded the refusal, which the same id now replays for ever"`
-	Time    charter.Time `json:"time,omitempty" doc:"With pass_expired, the node's clock"`
+	Time    charter.Time `json:"time,omitempty" doc:"With pass_expired, the region's time"`
 
 	// Latest is set if the answer is unknown only because of an earlier attempt.
 	// It is what the last attempt was told.

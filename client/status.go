@@ -10,7 +10,7 @@ import (
 
 // Readiness is the answer of a node that can reach its region.
 type Readiness struct {
-	Time charter.Time `json:"time" doc:"The node's clock"`
+	Time charter.Time `json:"time" doc:"The region's time"`
 }
 
 // A Status is one node's view, which it gives without asking the others.

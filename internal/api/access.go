@@ -39,7 +39,7 @@ func (s *Server) identify(r *http.Request, route route) (charter.Key, error) {
 		return charter.Key{}, err
 	}
 	if now := s.node.Now(); pass.Until < now {
-		expired := refuse(client.CodePassExpired, "by this node's clock the pass has expired").
+		expired := refuse(client.CodePassExpired, "by the region's time the pass has expired").
 			hint("sign another that lasts beyond the time given here")
 		expired.Time = now
 		return charter.Key{}, expired

@@ -1,10 +1,12 @@
 package consensus
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"io"
 
+	"kestrelsound.coop/islandline/internal/consensus/clock"
 	"kestrelsound.coop/islandline/internal/wire"
 )
 
@@ -21,7 +23,8 @@ type Applier struct {
 // A Job is committed entries for an Applier.
 type Job struct {
 	entries []Entry
-	end     bookmark
+	end     bookmark     // but for its stamp
+	stamp   *clock.Stamp // the newest among the entries, if any has one
 	flush   bool
 }
 
@@ -43,6 +46,7 @@ func NewApplier(machine Machine) (*Applier, error) {
 func (a *Applier) Apply(job *Job) (Applied, error) {
 	applied := Applied{skipped: a.at.Index}
 	if job.end.Index > a.at.Index {
+		job.end.stamp = *cmp.Or(job.stamp, &a.at.stamp)
 		run, proposals := Run{Entries: job.entries, Index: job.end.Index, Bookmark: job.end.encode()}, 0
 		for len(run.Entries) > 0 && run.Entries[0].Index <= a.at.Index {
 			run.Entries = run.Entries[1:]

@@ -34,7 +34,8 @@
 // propose.go batches it and sends it to the leader, again if need be. leader.go
 // gathers batches into a round of entries. storage.go syncs them on every node
 // at once, and only then lets replies go. apply.go hands what is committed to
-// the [Machine], and the result back to the caller.
+// the [Machine], and the result back to the caller. time.go stamps each entry
+// with the region's time, by the rule in package clock.
 //
 // Three files keep that way short, and none bears on safety: pace.go holds back
 // the Bulk lane, arrears.go what a follower has missed, and gauge.go takes the lead

@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"kestrelsound.coop/islandline/internal/consensus/clock"
 )
 
 // A copyist prepares a proposal by remembering it.
@@ -17,7 +19,7 @@ func (c *copyist) Prepare(proposal []byte) any {
 }
 
 func entryOf(index uint64, lane Lane, text string) *pb.Entry {
-	entry := proposalsEntry(lane, 0, [][]byte{encodeBatch(batchID{}, []proposal{{data: []byte(text)}}, 0)}, 0)
+	entry := proposalsEntry(lane, clock.Stamp{}, [][]byte{encodeBatch(batchID{}, []proposal{{data: []byte(text)}}, 0)}, 0)
 	entry.Index = &index
 	return entry
 }

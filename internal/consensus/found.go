@@ -42,7 +42,7 @@ func NextEra(backupBookmark []byte, founders []NodeID) (index uint64, machineBoo
 	if err != nil {
 		return 0, nil, err
 	}
-	next := bookmark{members: &pb.ConfState{}}
+	next := bookmark{members: &pb.ConfState{}, stamp: lost.stamp}
 	next.Index, next.Term = (lost.Index/eraEntries+1)*eraEntries, (lost.Term/eraTerms+1)*eraTerms
 	next.members.Voters, err = sortFounders(founders)
 	return next.Index, next.encode(), err

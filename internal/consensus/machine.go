@@ -7,6 +7,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"kestrelsound.coop/islandline/internal/consensus/clock"
 	"kestrelsound.coop/islandline/internal/consensus/raftlog"
 	"kestrelsound.coop/islandline/internal/wire"
 )
@@ -58,8 +59,11 @@ type Run struct {
 // An Entry is a group of proposals that were committed together.
 type Entry struct {
 	Index uint64
-	// Time is the median of the nodes' clocks in Unix milliseconds. It can step back.
+	// Time is the region's date, in Unix milliseconds. It can jump either way.
 	Time int64
+	// Elapsed is how many milliseconds the region has been seen to run. It never
+	// falls, and no wall clock moves it, so it is the one to measure a period by.
+	Elapsed int64
 	// Proposals may be kept, but not changed.
 	Proposals [][]byte
 	// Prepared is nil, or what a Preparer made of each proposal.
@@ -71,6 +75,7 @@ type Entry struct {
 type bookmark struct {
 	raftlog.Point
 	members *pb.ConfState
+	stamp   clock.Stamp // the newest up to that point
 }
 
 const bookmarkVersion = 1
@@ -88,7 +93,7 @@ func (b bookmark) encode() []byte {
 			data = binary.AppendUvarint(data, id)
 		}
 	}
-	return data
+	return b.stamp.Append(data)
 }
 
 func decodeBookmark(data []byte) (bookmark, error) {
@@ -106,6 +111,7 @@ func decodeBookmark(data []byte) (bookmark, error) {
 			*set = append(*set, r.Uvarint())
 		}
 	}
+	b.stamp = clock.ReadStamp(r)
 	if err := r.Close(); err != nil {
 		return bookmark{}, fmt.Errorf("bookmark: %w", err)
 	}

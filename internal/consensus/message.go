@@ -6,6 +6,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"kestrelsound.coop/islandline/internal/consensus/clock"
 	"kestrelsound.coop/islandline/internal/consensus/raftlog"
 	"kestrelsound.coop/islandline/internal/wire"
 )
@@ -31,7 +32,9 @@ type Message struct {
 	standing Standing // the sender's, when it decided to say this
 	term     uint64
 	applied  raftlog.Point
-	clock    int64
+	clock    int64       // the sender's wall clock
+	stamp    clock.Stamp // the newest in the sender's log
+	stampAge int64
 	form     form
 
 	raft  *pb.Message
@@ -47,6 +50,7 @@ func (m *Message) Append(data []byte) []byte {
 		data = binary.AppendUvarint(data, number)
 	}
 	data = binary.AppendVarint(data, m.clock)
+	data = binary.AppendVarint(m.stamp.Append(data), m.stampAge)
 	data = wire.AppendBool(binary.AppendUvarint(data, m.form.taskMicros), m.form.unfit)
 	switch m.kind {
 	case raftMessage:
@@ -78,6 +82,7 @@ func decodeMessage(from, to NodeID, data []byte) (Message, error) {
 		To: to, kind: messageKind(r.Byte()), standing: Standing(r.Byte()),
 		boot: r.Uint64(), toBoot: r.Uint64(), term: r.Uvarint(),
 		applied: raftlog.Point{Index: r.Uvarint(), Term: r.Uvarint()}, clock: r.Varint(),
+		stamp: clock.ReadStamp(r), stampAge: r.Varint(),
 		form: form{taskMicros: r.Uvarint(), unfit: r.Bool()},
 	}
 	switch m.kind {

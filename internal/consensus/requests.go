@@ -116,6 +116,29 @@ func (r *Runner) Dismiss(id NodeID) error {
 	return err
 }
 
+// ConfirmTime is Core.ConfirmTime, and returns once that is committed. If this node
+// has lost the lead by then, or ctx ends, the error is ErrUnknown.
+func (r *Runner) ConfirmTime(ctx context.Context, date int64) error {
+	var index, term uint64
+	err := errClosed
+	r.step(func(c *Core) {
+		index, err = c.ConfirmTime(date)
+		term = c.term
+	})
+	if err != nil {
+		return err
+	}
+	var committed bool
+	err = r.await(ctx, func(c *Core) bool {
+		committed = c.term == term && c.commit >= index
+		return committed || c.term != term
+	})
+	if err != nil || !committed {
+		return ErrUnknown
+	}
+	return nil
+}
+
 // HandOver returns once another node leads.
 func (r *Runner) HandOver(ctx context.Context) error {
 	var led, begun bool

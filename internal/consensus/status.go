@@ -3,6 +3,8 @@ package consensus
 import (
 	"fmt"
 	"slices"
+
+	"kestrelsound.coop/islandline/internal/consensus/clock"
 )
 
 // Every node reports to every other each reportTicks, so that any of them can
@@ -42,7 +44,16 @@ type Status struct {
 	// Peers are the other members.
 	Peers    []PeerStatus
 	LogBytes int64
+	// Time is the region's. WrongClocks are those of the members in touch that disagree with it.
+	Time        clock.Stamp
+	WrongClocks []WrongClock
 	Counts
+}
+
+// A WrongClock is a node's clock, and how far it is ahead of the region's time.
+type WrongClock struct {
+	ID      NodeID
+	AheadMs int64
 }
 
 // PeerStatus is what a node last heard from another.
@@ -80,6 +91,8 @@ func (c *Core) Status() Status {
 			s.Peers = append(s.Peers, PeerStatus{p.id, c.heardWithin(p, presentTicks), p.standing, p.applied})
 		}
 	}
+	s.Time = c.Time()
+	s.WrongClocks = c.wrongClocks(s.Time.Date)
 	s.Replacing = len(outgoing)+len(without(c.applying.wanted, c.members.Voters)) > 0
 	if !s.Ready {
 		s.Waiting, s.CanVouch = c.waitingFor()

@@ -1,0 +1,126 @@
+// Package clock holds the rule by which a region keeps time, though its
+// machines' clocks may be wrong. It is pure. All times are in milliseconds.
+//
+// The leader puts a [Stamp] on each entry of the log, and works it out from the
+// stamp before:
+//
+//  1. The date advances by the time that has elapsed, which is measured by
+//     monotonic clocks. Nobody can set those.
+//  2. If a majority of the voters' wall clocks agree on a later date, it goes
+//     forward to that. The region may really have been switched off.
+//  3. If they agree on an earlier date, it goes back only to undo such a jump.
+//     Anything before that is known to have passed, so clocks that say 1970 are
+//     ignored, and what had expired stays expired.
+//
+// Wall clocks and monotonic clocks drift apart, and readings take time to
+// travel. So a date that is only a little ahead waits for the clocks to catch up.
+package clock
+
+import "slices"
+
+const (
+	// Tolerance is how far apart clocks may be and still agree. A quartz clock
+	// with no time server drifts that far in about five months.
+	Tolerance = 5 * 60 * 1000
+	// jitter is the most that is put down to a late reading, and not to a jump.
+	// A leader resigns long before its followers' words are that late.
+	jitter = 10 * 1000
+)
+
+// A Stamp is a region's time at one instant. The zero Stamp comes before the first.
+type Stamp struct {
+	// Date is the time since 1970.
+	Date int64
+	// Elapsed is how long the region has been seen to run. No wall clock moves it.
+	// It never falls, never outruns true time, and misses the length of a blackout.
+	Elapsed int64
+	// Jumped is how far Date has jumped forward, less what has been undone or
+	// confirmed. It is therefore how far Date may yet go back.
+	Jumped int64
+	// Doubt is how much longer a jump is worth an alarm. It begins as the size of the
+	// jump, so that a power cut is soon forgotten and a wrong year is not.
+	Doubt int64
+	// Set is false until clocks first agree. Until then Date is a guess.
+	Set bool
+}
+
+// Readings are what the voters' wall clocks say at one instant.
+type Readings struct {
+	// Clocks has one reading for each voter that is in touch.
+	Clocks []int64
+	// Majority is counted among all the voters, whether or not they are in touch.
+	Majority int
+}
+
+// After returns the stamp as it is some time later, if no wall clock is consulted.
+func (s Stamp) After(elapsed int64) Stamp {
+	s.Date += elapsed
+	s.Elapsed += elapsed
+	s.Doubt = max(s.Doubt-elapsed, 0)
+	return s
+}
+
+// Next returns the stamp that follows s, some time later.
+func (s Stamp) Next(elapsed int64, readings Readings) Stamp {
+	next := s.After(elapsed)
+	agreed, ok := readings.nearest(next.Date)
+	gap := agreed - next.Date
+	switch {
+	case !ok && s == Stamp{} && len(readings.Clocks) > 0:
+		next.Date = readings.median()
+	case !ok:
+	case !s.Set:
+		next.Date = agreed
+		next.Set = true
+	case gap > jitter:
+		next.Date = agreed
+		next.Jumped += gap
+		if gap > Tolerance {
+			next.Doubt += gap
+		}
+	case gap >= -jitter:
+		next.Date = max(agreed, s.Date)
+	case gap >= -(s.Jumped + Tolerance):
+		undone := min(-gap, s.Jumped)
+		next.Date = max(agreed, s.Date-undone)
+		next.Jumped -= undone
+		next.Doubt = max(next.Doubt-undone, 0)
+	}
+	return next
+}
+
+// Confirm takes a person's word for the date, if a majority of the clocks bear it
+// out. The date then goes to theirs, even backwards, and no earlier jump can be undone.
+func (s Stamp) Confirm(date int64, readings Readings) (confirmed Stamp, ok bool) {
+	agreed, ok := readings.nearest(date)
+	if !ok || !Agree(agreed, date) {
+		return s, false
+	}
+	return Stamp{Date: agreed, Elapsed: s.Elapsed, Set: true}, true
+}
+
+// Agree reports whether two times are within Tolerance of each other.
+func Agree(a, b int64) bool { return max(a-b, b-a) <= Tolerance }
+
+// nearest moves a date only as far as a majority of the clocks all ask for, so that
+// fewer cannot move it at all. With five in touch, that is to their median. It
+// reports false unless some majority agree with each other.
+func (r Readings) nearest(date int64) (agreed int64, ok bool) {
+	clocks := r.sorted()
+	for first := 0; first+r.Majority <= len(clocks); first++ {
+		if Agree(clocks[first], clocks[first+r.Majority-1]) {
+			atLeast := clocks[len(clocks)-r.Majority]
+			atMost := clocks[r.Majority-1]
+			return min(max(date, atLeast), atMost), true
+		}
+	}
+	return 0, false
+}
+
+func (r Readings) median() int64 { return r.sorted()[len(r.Clocks)/2] }
+
+// sorted sorts in place, since the order of the readings means nothing.
+func (r Readings) sorted() []int64 {
+	slices.Sort(r.Clocks)
+	return r.Clocks
+}

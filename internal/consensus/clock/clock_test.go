@@ -1,0 +1,182 @@
+package clock_test
+
+import (
+	"testing"
+
+	"kestrelsound.coop/islandline/internal/consensus/clock"
+	"kestrelsound.coop/islandline/internal/wire"
+)
+
+const (
+	second = 1000
+	minute = 60 * second
+	day    = 24 * 60 * minute
+	today  = 20_000 * day
+	// reset is how wrong a clock is that began again from 1970 today.
+	reset = -today
+	ahead = 400 * day
+)
+
+// A region knows the true time, which its stamp does not.
+type region struct {
+	*testing.T
+	now   int64
+	stamp clock.Stamp
+}
+
+func found(t *testing.T) *region {
+	r := &region{T: t, now: today}
+	r.run(0, all(0)...)
+	return r
+}
+
+func all(wrongBy int64) []int64 { return []int64{wrongBy, wrongBy, wrongBy, wrongBy, wrongBy} }
+
+func (r *region) readings(wrongBy ...int64) clock.Readings {
+	readings := clock.Readings{Majority: 3}
+	for _, by := range wrongBy {
+		readings.Clocks = append(readings.Clocks, r.now+by)
+	}
+	return readings
+}
+
+// run lets time pass, and then reads the clocks that are in touch.
+func (r *region) run(elapsed int64, wrongBy ...int64) {
+	r.now += elapsed
+	r.stamp = r.stamp.Next(elapsed, r.readings(wrongBy...))
+}
+
+func (r *region) wantWrongBy(want int64) {
+	r.Helper()
+	if got := r.stamp.Date - r.now; got != want {
+		r.Fatalf("the date is wrong by %d ms, and should be by %d: %+v", got, want, r.stamp)
+	}
+}
+
+func (r *region) wantDoubt(want bool) {
+	r.Helper()
+	if got := r.stamp.Doubt > 0; got != want {
+		r.Fatalf("in doubt: %t: %+v", got, r.stamp)
+	}
+}
+
+func TestWithoutThreeClocksThatAgreeTheDateAdvancesByElapsedTime(t *testing.T) {
+	for name, wrongBy := range map[string][]int64{
+		"two fast of five":           {ahead, ahead, 0, 0, 0},
+		"two fast of four":           {ahead, ahead, 0, 0},
+		"two fast of three":          {ahead, ahead, 0},
+		"two fast, alone":            {ahead, ahead},
+		"two slow of three":          {-day, -day, 0},
+		"two a little fast of three": {4 * minute, 4 * minute, 0},
+		"two a little slow of three": {-4 * minute, -4 * minute, 0},
+		"five that disagree":         {day, 2 * day, 3 * day, 4 * day, 5 * day},
+		"a chain, each near a next":  {4 * minute, 8 * minute, 12 * minute, 16 * minute, 20 * minute},
+		"none":                       {},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := found(t)
+			r.now += 2 * day // An old blackout leaves room to go back.
+			r.run(0, all(0)...)
+			r.run(minute, wrongBy...)
+			r.wantWrongBy(0)
+		})
+	}
+}
+
+func TestClocksThatSay1970AreIgnored(t *testing.T) {
+	r := found(t)
+	r.run(minute, all(reset)...)
+	r.run(day, all(reset)...)
+	r.wantWrongBy(0)
+}
+
+func TestTheDateFollowsThreeClocksAheadAndComesBackWithThem(t *testing.T) {
+	r := found(t)
+	r.run(minute, ahead, ahead, ahead, 0, 0)
+	r.wantWrongBy(ahead)
+	r.run(100*day, all(2*ahead)...)
+	r.run(minute, all(reset)...)
+	r.wantWrongBy(2 * ahead)
+	r.wantDoubt(true)
+	r.run(minute, 0, 0, 0, ahead, ahead)
+	r.wantWrongBy(0)
+	r.wantDoubt(false)
+	if want := int64(100*day + 3*minute); r.stamp.Elapsed != want {
+		t.Errorf("%d ms have elapsed, and the stamp says %d", want, r.stamp.Elapsed)
+	}
+	r.run(minute, all(-day)...) // The jumps are undone, so this would be the past.
+	r.wantWrongBy(0)
+}
+
+func TestAMonthsBlackoutIsCountedAndNotUndoneBy1970(t *testing.T) {
+	r := found(t)
+	r.now += 30 * day
+	r.run(0, all(0)...)
+	r.wantWrongBy(0)
+	r.wantDoubt(true)
+	r.run(minute, all(reset)...)
+	r.wantWrongBy(0)
+	r.run(30*day, all(0)...)
+	r.wantDoubt(false)
+}
+
+func TestAfterABlackoutThatWipesTheClocksTheDateResumes(t *testing.T) {
+	r := found(t)
+	r.now += day
+	r.run(0, all(reset)...)
+	r.run(minute, all(reset)...)
+	r.wantWrongBy(-day)
+	r.run(minute, all(0)...)
+	r.wantWrongBy(0)
+}
+
+func TestADateThatIsALittleAheadWaitsAndNeverGoesBack(t *testing.T) {
+	for _, slow := range []int64{2 * second, 4 * minute} {
+		r := found(t)
+		r.run(second, all(-slow)...)
+		r.wantWrongBy(-second)
+		r.run(slow, all(-slow)...)
+		r.wantWrongBy(-slow)
+	}
+}
+
+func TestAGuessAtTheFoundingGivesWayToAgreement(t *testing.T) {
+	r := &region{T: t, now: today}
+	r.run(0, ahead, 2*ahead, 0)
+	r.run(minute, day, 2*day, 0)
+	r.wantWrongBy(ahead)
+	r.run(minute, all(0)...)
+	r.wantWrongBy(0)
+}
+
+func TestAPersonAndThreeClocksTogetherCanSetAnyDate(t *testing.T) {
+	r := &region{T: t, now: today}
+	r.run(0, all(ahead)...)
+	r.run(minute, all(0)...)
+	r.wantWrongBy(ahead)
+	for _, wrongBy := range [][]int64{all(reset), all(ahead), {0, 0, ahead, ahead}} {
+		if _, ok := r.stamp.Confirm(r.now, r.readings(wrongBy...)); ok {
+			t.Errorf("clocks wrong by %v bore out the true date", wrongBy)
+		}
+	}
+	r.stamp, _ = r.stamp.Confirm(r.now+minute, r.readings(0, 0, 0))
+	r.wantWrongBy(0)
+}
+
+func TestAConfirmedJumpCannotBeUndone(t *testing.T) {
+	r := found(t)
+	r.now += 30 * day
+	r.run(0, all(0)...)
+	r.stamp, _ = r.stamp.Confirm(r.now, r.readings(all(0)...))
+	r.wantDoubt(false)
+	r.run(minute, all(-day)...)
+	r.wantWrongBy(0)
+}
+
+func TestAStampIsReadAsItWasWritten(t *testing.T) {
+	stamp := clock.Stamp{Date: -1, Elapsed: today, Jumped: ahead, Doubt: day, Set: true}
+	r := wire.NewReader(stamp.Append(nil))
+	if read := clock.ReadStamp(r); read != stamp || r.Close() != nil {
+		t.Errorf("read %+v, %v", read, r.Err())
+	}
+}

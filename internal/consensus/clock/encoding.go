@@ -1,0 +1,23 @@
+package clock
+
+import (
+	"encoding/binary"
+
+	"kestrelsound.coop/islandline/internal/wire"
+)
+
+// MaxStampBytes bounds an encoded Stamp. Most take 14.
+const MaxStampBytes = 4*binary.MaxVarintLen64 + 1
+
+// Append appends the stamp's four numbers as signed varints, and then its flag.
+func (s Stamp) Append(to []byte) []byte {
+	for _, number := range [...]int64{s.Date, s.Elapsed, s.Jumped, s.Doubt} {
+		to = binary.AppendVarint(to, number)
+	}
+	return wire.AppendBool(to, s.Set)
+}
+
+// ReadStamp reads what Append wrote.
+func ReadStamp(r *wire.Reader) Stamp {
+	return Stamp{Date: r.Varint(), Elapsed: r.Varint(), Jumped: r.Varint(), Doubt: r.Varint(), Set: r.Bool()}
+}

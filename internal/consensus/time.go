@@ -1,0 +1,188 @@
+package consensus
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"kestrelsound.coop/islandline/internal/consensus/clock"
+)
+
+// Package clock has the rule for the region's time. This file carries its stamps
+// from leader to leader, and across restarts.
+
+const (
+	// An idle leader logs the time every idleStampMs. If every node then loses both
+	// its power and its clock, the region forgets no more than that.
+	idleStampMs = 10_000
+	// It also logs the time once the followers' idea of it is out by strayMs.
+	strayMs = 1000
+	// roundingMs is what two steady clocks can gain on each other by counting whole
+	// milliseconds. Passed back and forth with each message, it would add up.
+	roundingMs = 2
+)
+
+// An agedStamp is a stamp, and a reading of our steady clock by which it had been made.
+type agedStamp struct {
+	clock.Stamp
+	madeBy int64
+}
+
+// timekeeping is what a node knows of the region's time.
+type timekeeping struct {
+	// logged is the newest stamp in this node's log. If it comes to lead, it goes on from there.
+	logged agedStamp
+	// told is the newest that a leader has spoken of, at the tick toldAt. It is what
+	// clients hear, since the log of a node that is catching up is in the past.
+	told   agedStamp
+	toldAt int64
+}
+
+// recallStamp finds the newest stamp when the node starts. How long ago that
+// was made, only a peer that has kept running can tell.
+func (c *Core) recallStamp() error {
+	c.time = timekeeping{logged: agedStamp{c.applying.at.stamp, c.config.Steady()}, toldAt: never}
+	for index := c.last; index > c.applying.at.Index; index-- {
+		entries, err := c.storage.Log.Entries(index, index+1, math.MaxUint64)
+		if err != nil {
+			return fmt.Errorf("reading the time of entry %d: %w", index, err)
+		}
+		if stamp, stamped := stampOf(entries[0]); stamped {
+			c.time.logged.Stamp = stamp
+			break
+		}
+	}
+	return nil
+}
+
+// noteStamps takes the newest stamp from entries that have just been appended.
+func (c *Core) noteStamps(entries []*pb.Entry) {
+	for i := len(entries) - 1; i >= 0; i-- {
+		if stamp, stamped := stampOf(entries[i]); stamped {
+			c.noteStamp(stamp, c.config.Steady())
+			return
+		}
+	}
+}
+
+func (c *Core) noteStamp(stamp clock.Stamp, madeBy int64) {
+	if stamp == c.time.logged.Stamp {
+		madeBy = min(madeBy, c.time.logged.madeBy)
+	}
+	c.time.logged = agedStamp{stamp, madeBy}
+}
+
+// hearStamp takes a peer's word for how old its newest stamp is. If that is not
+// also ours, it says nothing of ours: the time between the two may have been
+// counted already, as a jump.
+func (c *Core) hearStamp(from NodeID, stamp clock.Stamp, age int64) {
+	madeBy := c.config.Steady() - age + roundingMs
+	if stamp == c.time.logged.Stamp {
+		c.noteStamp(stamp, madeBy)
+	}
+	if from == c.leader {
+		c.time.told = agedStamp{stamp, madeBy}
+		c.time.toldAt = c.now
+	}
+}
+
+// readings returns the voters' wall clocks as of a reading of our steady one.
+func (c *Core) readings(steady int64) clock.Readings {
+	voters := c.members.Voters
+	clocks := make([]int64, 0, len(voters))
+	for _, id := range voters {
+		if reading, known := c.clockOf(c.peer(id), steady); known {
+			clocks = append(clocks, reading)
+		}
+	}
+	return clock.Readings{Clocks: clocks, Majority: len(voters)/2 + 1}
+}
+
+func (c *Core) clockOf(p *peer, steady int64) (reading int64, known bool) {
+	if p == c.self {
+		return c.config.Wall(), true
+	}
+	return steady + p.clock, c.heardWithin(p, presentTicks)
+}
+
+// nextStamp returns the stamp for an entry made at a reading of the steady clock.
+func (c *Core) nextStamp(steady int64) clock.Stamp {
+	return c.time.logged.Next(steady-c.time.logged.madeBy, c.readings(steady))
+}
+
+// proposeStamped appends entries that bear a stamp made at that reading.
+func (c *Core) proposeStamped(stamp clock.Stamp, steady int64, entries ...*pb.Entry) bool {
+	accepted := c.propose(entries...)
+	if accepted {
+		c.noteStamp(stamp, steady)
+		c.time.told = c.time.logged
+	}
+	return accepted
+}
+
+// logTime makes the leader log the time if that is due, and no proposal has done so.
+func (c *Core) logTime() {
+	steady := c.config.Steady()
+	age := steady - c.time.logged.madeBy
+	next := c.nextStamp(steady)
+	strayed := next.Date - c.time.logged.After(age).Date
+	if age >= idleStampMs || max(strayed, -strayed) >= strayMs || next.Set != c.time.logged.Set {
+		c.proposeStamped(next, steady, proposalsEntry(Urgent, next, nil, 0))
+	}
+	c.time.told = c.time.logged
+	c.time.toldAt = c.now
+}
+
+// Time returns the region's present time, as well as this node can tell.
+func (c *Core) Time() clock.Stamp {
+	steady := c.config.Steady()
+	known := c.time.told
+	if c.time.toldAt == never {
+		known = c.time.logged
+	}
+	if c.now-c.time.toldAt <= presentTicks {
+		// The leader has newer readings of the clocks than we have.
+		return known.After(steady - known.madeBy)
+	}
+	readings := c.readings(steady)
+	now := known.Next(steady-known.madeBy, readings)
+	if c.time.toldAt == never && len(readings.Clocks) < readings.Majority {
+		// Nobody has said how long this node was down, so its own clock is the best guess.
+		now.Date = max(now.Date, c.config.Wall())
+	}
+	return now
+}
+
+// ConfirmTime takes an operator's word for the date, as clock.Stamp.Confirm does.
+// Only the leader can. It returns the index of the entry that records it.
+func (c *Core) ConfirmTime(date int64) (index uint64, err error) {
+	c.drain()
+	if c.leading == nil {
+		return 0, errors.New("this node does not lead")
+	}
+	steady := c.config.Steady()
+	confirmed, ok := c.nextStamp(steady).Confirm(date, c.readings(steady))
+	if !ok {
+		return 0, fmt.Errorf("no majority of the nodes' clocks is within %v of that time", clock.Tolerance*time.Millisecond)
+	}
+	if !c.proposeStamped(confirmed, steady, proposalsEntry(Urgent, confirmed, nil, 0)) {
+		return 0, errors.New("this node is handing over the lead")
+	}
+	return c.last, nil
+}
+
+// wrongClocks returns how far ahead of a date each member's clock is that
+// disagrees with it.
+func (c *Core) wrongClocks(date int64) (wrong []WrongClock) {
+	steady := c.config.Steady()
+	for _, p := range c.peers {
+		reading, known := c.clockOf(p, steady)
+		if known && c.isMember(p.id) && !clock.Agree(reading, date) {
+			wrong = append(wrong, WrongClock{ID: p.id, AheadMs: reading - date})
+		}
+	}
+	return wrong
+}
