@@ -8,9 +8,12 @@ import (
 var floodKeys = []string{"credited", "refused", "duplicates_rejected", "drain_s", "wire_bytes_per_certificate", "signatures_checked"}
 
 func TestFloodKeepsEveryPromiseThoughItsLeaderIsKilledTwice(t *testing.T) {
-	report := rehearse(t, "flood", Options{Scale: 0.01, Failover: true, Hot: true}, append(floodKeys, "catch_up_s")...)
-	if report.Credited+report.Refused != floodCertificates/100 || report.Refused == 0 {
+	report := rehearse(t, "flood", Options{Scale: 0.04, Failover: true, Hot: true}, append(floodKeys, "catch_up_s")...)
+	if report.Credited+report.Refused != floodCertificates/25 || report.Refused == 0 {
 		t.Errorf("%d were credited and %d refused", report.Credited, report.Refused)
+	}
+	if in := report.Figures.Get("last_kill_percent").(uint64); in < 10 || in > 55 {
+		t.Errorf("%d%% of the drive was in before the second kill", in)
 	}
 }
 

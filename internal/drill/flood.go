@@ -41,6 +41,7 @@ func flood(ctx context.Context, d *Drill) error {
 	if err := f.makeBacklog(ctx); err != nil {
 		return err
 	}
+	f.failover = f.newFailover(ctx)
 	relent, err := d.starve(ctx, region)
 	if err != nil {
 		return err
@@ -50,12 +51,7 @@ func flood(ctx context.Context, d *Drill) error {
 	defer d.Offer(ctx, payments).Stop()
 	Sleep(ctx, floodLeadIn)
 
-	group, running := errgroup.WithContext(ctx)
-	group.Go(func() error { return f.drain(running) })
-	if d.Failover {
-		group.Go(func() error { return f.failOver(running) })
-	}
-	if err := errors.Join(group.Wait(), relent()); err != nil {
+	if err := errors.Join(f.drain(ctx), f.failover.finish(), relent()); err != nil {
 		return err
 	}
 	return f.report(ctx)
@@ -68,6 +64,7 @@ type flooding struct {
 	harbour      *harbour
 	certificates int
 	backlog      *backlog.Backlog
+	failover     *failover
 	percentIn    atomic.Uint64 // of the whole drive
 }
 
@@ -124,8 +121,7 @@ func (f *flooding) unloadDrives(ctx context.Context) error {
 	group, running := errgroup.WithContext(ctx)
 	group.Go(func() error { return f.harbour.unloadDrive(running, f.backlog.Half.Dir, nil) })
 	group.Go(func() error {
-		defer f.percentIn.Store(100)
-		return f.harbour.unloadDrive(running, f.backlog.Whole.Dir, func(done, total uint64) {
+		return f.harbour.unloadDriveThrough(running, f.backlog.Whole.Dir, f.failover.watch, func(done, total uint64) {
 			if percent := 100 * done / max(total, 1); f.percentIn.Swap(percent)/20 < percent/20 {
 				f.Sayf("%d%% of the first drive is in", percent)
 			}
@@ -135,35 +131,6 @@ func (f *flooding) unloadDrives(ctx context.Context) error {
 		return err
 	}
 	return f.harbour.unloadDrive(ctx, f.backlog.Spares.Dir, nil)
-}
-
-// failOver kills the leader twice, and starts it again a quarter of a drive later.
-func (f *flooding) failOver(ctx context.Context) (err error) {
-	var returns errgroup.Group
-	var took [2]time.Duration
-	defer func() {
-		err = cmp.Or(returns.Wait(), err)
-		f.Figure("catch_up_s", max(took[0], took[1]))
-	}()
-	for i, percent := range []uint64{15, 55} {
-		f.await(ctx, percent)
-		revive, err := f.KillLeader(ctx, f.region)
-		if err != nil {
-			return err
-		}
-		f.Sayf("the leader is killed")
-		f.await(ctx, percent+25)
-		returns.Go(func() error {
-			defer func(start time.Time) { took[i] = time.Since(start) }(time.Now())
-			return revive()
-		})
-	}
-	return nil
-}
-
-func (f *flooding) await(ctx context.Context, percent uint64) {
-	for f.percentIn.Load() < percent && Sleep(ctx, 10*time.Millisecond) {
-	}
 }
 
 // caughtUp returns when each node has answered a read. Reads are linearizable, so

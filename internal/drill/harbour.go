@@ -67,12 +67,18 @@ func (h *harbour) loadDrive(ctx context.Context, dir string) error {
 
 // unloadDrive does what "islandline courier unload" does.
 func (h *harbour) unloadDrive(ctx context.Context, dir string, progress drive.Progress) error {
+	return h.unloadDriveThrough(ctx, dir, func(office drive.Harbour) drive.Harbour { return office }, progress)
+}
+
+// unloadDriveThrough lets the caller stand between the drive and the region, anew
+// for each attempt.
+func (h *harbour) unloadDriveThrough(ctx context.Context, dir string, wrap func(drive.Harbour) drive.Harbour, progress drive.Progress) error {
 	opened, err := drive.Open(dir, h.charter)
 	if err != nil {
 		return err
 	}
 	return h.persist(ctx, "unloading", func(ctx context.Context) error {
-		return h.count(opened.Unload(ctx, h.region.ID, h.office(), progress))
+		return h.count(opened.Unload(ctx, h.region.ID, wrap(h.office()), progress))
 	})
 }
 
