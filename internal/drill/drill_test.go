@@ -51,7 +51,7 @@ func rehearse(t *testing.T, name string, options Options, keys ...string) *Repor
 		t.Fatalf("the report is not JSON (%v): %s", err, &line)
 	}
 	always := "scenario seed scale promises_ok acknowledged unanswered payments_per_s p50_ms p99_ms p999_ms " +
-		"worst_window_p99_ms longest_gap_ms peak_rss_mib cores fsync_ms commit"
+		"worst_window_p99_ms longest_gap_ms read_p99_ms reads_unanswered peak_rss_mib cores fsync_ms commit"
 	for _, key := range append(strings.Fields(always), keys...) {
 		if object[key] == nil {
 			t.Errorf("the report lacks %s", key)
@@ -97,7 +97,12 @@ func TestAgedKeepsEveryPromise(t *testing.T) {
 }
 
 func TestStormKeepsEveryPromiseThroughEveryKindOfFault(t *testing.T) {
-	report := rehearse(t, "storm", Options{Scale: 0.03, For: 10 * time.Second}, "faults", "snapshots_installed")
+	saved := filepath.Join(t.TempDir(), "record")
+	report := rehearse(t, "storm", Options{Scale: 0.03, For: 10 * time.Second, Save: saved}, "faults", "snapshots_installed")
+	mustNoticeSilence(t, saved)
+	if report.Figures.Get("refusals_repeated") == 0 {
+		t.Error("no refused order was sent again")
+	}
 	suffered := report.Figures.Get("fault_kinds").(map[string]int)
 	kinds := []string{"replacement", "rotation"}
 	for _, fault := range squallFaults {
@@ -176,4 +181,24 @@ func checkRegionByRegion(t *testing.T, network *localnet.Network, opened string,
 		t.Fatal(err)
 	}
 	mustHold(t, Judge(whole, measure.Span{}))
+}
+
+// mustNoticeSilence holds back every answer that came during a split until long after
+// it, and demands that each split then breaks P6.
+func mustNoticeSilence(t *testing.T, saved string) {
+	t.Helper()
+	r, err := record.Load(saved)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, split := range r.Splits {
+		for i := range r.Orders {
+			if o := &r.Orders[i]; o.Payer.Region == split.Region && o.Done >= split.From && o.Done < split.Until {
+				o.Done = split.Until.Add(time.Hour)
+			}
+		}
+	}
+	if broken := check.Check(r).Verdicts[check.P6].Broken; broken == 0 || broken != int64(len(r.Splits)) {
+		t.Errorf("with every answer silenced, %d of %d splits broke P6", broken, len(r.Splits))
+	}
 }

@@ -166,7 +166,7 @@ func (l *limboRun) crossCalmly(ctx context.Context) error {
 		return err
 	}
 	for _, region := range l.Net.Regions {
-		l.Record.AddSplit(record.Split{Region: region.ID, From: l.cut, Until: record.Now()})
+		l.endSplit(ctx, region.ID, l.cut)
 	}
 	if err := l.fleet.sail(ctx, pieces, calm); err != nil {
 		return err
@@ -228,11 +228,14 @@ const ninetyDays = 90 * 24 * time.Hour
 
 // setClocks gives each node a clock of its own.
 func (l *limboRun) setClocks(ctx context.Context, skew func() time.Duration) error {
+	from := record.Now()
 	for _, node := range l.Net.Nodes() {
 		if err := node.Client().As(node.Region.Operator).SetClockSkew(ctx, skew()); err != nil {
 			return fmt.Errorf("setting the clock of %v: %w", node, err)
 		}
 	}
-	l.Record.AddFault(record.Fault{Kind: "clocks jump", From: record.Now(), Until: record.Now()})
+	for _, region := range l.Net.Regions {
+		l.EndFault(record.Fault{Kind: "clocks jump", Region: region.ID, From: from, ClockError: ninetyDays})
+	}
 	return nil
 }

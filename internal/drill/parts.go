@@ -150,7 +150,7 @@ func SaveNote(note Note) error {
 	var r record.Record
 	from, until := record.Time(note.From)*1e9, record.Time(note.Until)*1e9
 	for _, opening := range opened.Openings {
-		r.Faults = append(r.Faults, record.Fault{Kind: note.Kind, Region: opening.Region, From: from, Until: until})
+		r.Faults = append(r.Faults, record.Fault{Kind: note.Kind, Region: opening.Region, From: from, Until: until, LinksOnly: note.Kind == "split"})
 		if note.Kind == "split" {
 			r.Splits = append(r.Splits, record.Split{Region: opening.Region, From: from, Until: until})
 		}

@@ -74,10 +74,11 @@ func plain(figure Figure) any {
 func hundredths(x float64) float64         { return math.Round(x*100) / 100 }
 func milliseconds(d time.Duration) float64 { return hundredths(d.Seconds() * 1000) }
 
-// Judge checks a record, and measures the payments in a span of it.
+// Judge checks a record, and measures the payments and reads in a span of it.
 func Judge(r *record.Record, span measure.Span) *Report {
 	report := &Report{Result: check.Check(r), Latency: measure.Payments(r.Orders, span), Surprises: r.Surprises}
 	l, figures := report.Latency, &report.Figures
+	reads := measure.Reads(r.Reads, span)
 	figures.set(
 		Figure{"scenario", r.Scenario}, Figure{"seed", r.Seed}, Figure{"scale", json.Number(fmt.Sprint(r.Scale))},
 		Figure{"promises_ok", report.OK()},
@@ -85,6 +86,7 @@ func Judge(r *record.Record, span measure.Span) *Report {
 		Figure{"payments_per_s", l.PerSecond()},
 		Figure{"p50_ms", l.P50}, Figure{"p99_ms", l.P99}, Figure{"p999_ms", l.P999},
 		Figure{"worst_window_p99_ms", l.WorstWindowP99}, Figure{"longest_gap_ms", l.LongestGap},
+		Figure{"reads", reads.Due}, Figure{"read_p99_ms", reads.P99}, Figure{"reads_unanswered", reads.Unanswered},
 		Figure{"load_lag_p99_ms", l.LagP99}, Figure{"load_late", l.Late}, Figure{"load_unsent", l.Unsent},
 		Figure{"load_starved", l.Starved()}, Figure{"peak_rss_mib", 0},
 	)

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"kestrelsound.coop/islandline/internal/drill/errand"
-	"kestrelsound.coop/islandline/internal/drill/load"
 	"kestrelsound.coop/islandline/internal/drill/record"
 	"kestrelsound.coop/islandline/internal/localnet"
 )
@@ -115,18 +114,11 @@ func (s *squall) minority() []*localnet.Node {
 	return struck
 }
 
-// pay makes a payment of one between popular accounts, which may be refused.
-func (s *squall) pay(ctx context.Context, via record.Node) record.Order {
-	payer, payee := s.Crowd.Popular(s.region.ID, 0), s.Crowd.Popular(s.region.ID, 1)
-	content := record.Content{ID: load.NewID(rand.New(rand.NewPCG(s.Seed, uint64(record.Now())))), Payer: payer, Payee: payee, Amount: 1}
-	return s.Crowd.Submit(ctx, record.Order{Content: content, Call: record.Call{Via: via}})
-}
-
 // mustPay demands a decision from the nodes that are up, with no help.
 func (s *squall) mustPay(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	if o := s.pay(ctx, record.AnyNode); !o.Answer.Decided() && !s.foundDamage(s.brittle) {
+	if o := s.payOne(ctx, s.region.ID, record.AnyNode); !o.Answer.Decided() && !s.foundDamage(s.brittle) {
 		return fmt.Errorf("the region did not resume unaided: %v", &o)
 	}
 	return nil

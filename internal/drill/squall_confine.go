@@ -42,7 +42,7 @@ func (s *squall) confine(ctx context.Context, amnesic *localnet.Node, old string
 	paying, cancel := context.WithTimeout(ctx, 10*time.Second)
 	defer cancel()
 	term := s.term(paying, leader)
-	paid := s.pay(paying, place(leader)).Answer.Decided()
+	paid := s.payOne(paying, s.region.ID, place(leader)).Answer.Decided()
 	err = s.swapDisk(amnesic, old)
 	staged := paid && term != 0 && s.term(paying, leader) == term
 	s.part(holders, []*localnet.Node{amnesic})
@@ -74,7 +74,7 @@ func (s *squall) question(ctx context.Context, nodes []record.Node, lasting time
 	for Sleep(ctx, 50*time.Millisecond) {
 		for _, via := range nodes {
 			asking.Go(func() { _, _ = s.Crowd.ReadAccountVia(ctx, s.Crowd.Popular(s.region.ID, 0), via) })
-			asking.Go(func() { s.pay(ctx, via) })
+			asking.Go(func() { s.payOne(ctx, s.region.ID, via) })
 		}
 	}
 	asking.Wait()

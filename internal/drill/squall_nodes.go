@@ -73,7 +73,8 @@ func (s *squall) part(some, others []*localnet.Node) {
 // jumpClocks sets some of the clocks wrong, the majority's too, and right again.
 func (s *squall) jumpClocks(ctx context.Context) error {
 	struck := s.nodes[:1+s.random.IntN(len(s.nodes))]
-	for _, most := range []time.Duration{20 * time.Minute, 0} {
+	s.fault.ClockError = 20 * time.Minute
+	for _, most := range []time.Duration{s.fault.ClockError, 0} {
 		for _, node := range struck {
 			// A node that misses the second call is put right by its next restart.
 			_ = node.Client().As(s.region.Operator).SetClockSkew(ctx, between(s.random, -most, most+1))

@@ -144,7 +144,7 @@ func (d *Drill) breakLinks(ctx context.Context, end time.Time, split *atomic.Boo
 	random := d.Rand("links")
 	for turn := 0; time.Now().Before(end) && Sleep(ctx, between(random, time.Second, 5*time.Second)); turn++ {
 		regions := shuffled(random, d.Net.Regions)
-		fault := record.Fault{Kind: "one-way link cut", Region: regions[0].ID, From: record.Now()}
+		fault := record.Fault{Kind: "one-way link cut", Region: regions[0].ID, From: record.Now(), LinksOnly: true}
 		if turn%2 == 0 {
 			fault.Kind = "split"
 			split.Store(true)
@@ -155,7 +155,7 @@ func (d *Drill) breakLinks(ctx context.Context, end time.Time, split *atomic.Boo
 		cut := record.Now().Add(inFlight)
 		Sleep(ctx, between(random, 3*time.Second, 12*time.Second))
 		if fault.Kind == "split" {
-			d.Record.AddSplit(record.Split{Region: fault.Region, From: cut, Until: record.Now()})
+			d.endSplit(ctx, fault.Region, cut)
 		}
 		d.Net.HealLinks()
 		split.Store(false)
@@ -178,7 +178,7 @@ func (d *Drill) capInflow(ctx context.Context, region *localnet.Region, source *
 			return nil
 		}
 		oneCap.Lock()
-		fault := record.Fault{Kind: "cap", Region: region.ID, From: record.Now()}
+		fault := record.Fault{Kind: "cap", Region: region.ID, From: record.Now(), LinksOnly: true}
 		err := region.Cap(ctx, source.Home(), 1)
 		Sleep(ctx, between(random, 2*time.Second, 8*time.Second))
 		err = errors.Join(err, region.Cap(ctx, source.Home(), 0))

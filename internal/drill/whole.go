@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -22,6 +23,8 @@ const (
 	// wholeRate is a twentieth of the network's peak: one machine runs every node.
 	wholeRate     = 3000
 	satelliteBits = 2_000_000
+	// shortestSplit gives the nodes time to notice, however short the drill is.
+	shortestSplit = 6 * time.Second
 )
 
 // wholeNetwork is every region at once, through a split, boats and windows.
@@ -121,9 +124,12 @@ func (d *Drill) splitAll(ctx context.Context, beat time.Duration) error {
 		})
 	}
 	err := failures.Wait()
+	Sleep(ctx, cut.Add(shortestSplit).Sub(record.Now()))
+	var splits sync.WaitGroup
 	for _, region := range d.Net.Regions {
-		d.Record.AddSplit(record.Split{Region: region.ID, From: cut, Until: record.Now()})
+		splits.Go(func() { d.endSplit(ctx, region.ID, cut) })
 	}
+	splits.Wait()
 	for _, voyage := range []string{"out", "home"} {
 		if err == nil {
 			d.Sayf("the boats sail %s", voyage)

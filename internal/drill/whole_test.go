@@ -15,13 +15,16 @@ import (
 
 func TestASmallNetworkSettlesAfterASplitBoatsAndWindows(t *testing.T) {
 	small := Scenario{Name: "network", play: func(ctx context.Context, d *Drill) error { return d.playNetwork(ctx, 4) }}
-	report, err := Run(t.Context(), small, Options{Scale: 0.001, Rate: 150, For: 9 * time.Second, Binary: program, Lines: 1e6, Progress: t.Output()})
+	saved := filepath.Join(t.TempDir(), "record")
+	options := Options{Scale: 0.001, Rate: 150, For: 9 * time.Second, Binary: program, Lines: 1e6, Save: saved, Progress: t.Output()}
+	report, err := Run(t.Context(), small, options)
 	if err != nil {
 		t.Fatal(err)
 	}
 	if mustHold(t, report); report.Imported == 0 || report.Verdicts[check.P6].Checked == 0 {
 		t.Error("nothing crossed, or nothing was paid in the split")
 	}
+	mustNoticeSilence(t, saved)
 	var table strings.Builder
 	if err := report.WriteRegions(&table); err != nil || strings.Count(table.String(), "\n") != 1+4 {
 		t.Errorf("the table of regions (%v):\n%s", err, &table)

@@ -22,7 +22,7 @@ type backlog struct {
 func (m *model) postBacklogs() {
 	for i := range m.Backlogs {
 		b := &m.Backlogs[i]
-		if len(b.Amounts) != len(b.Payees) || len(b.Fates) != len(b.Payees) {
+		if len(b.Payers) != len(b.Payees) || len(b.Amounts) != len(b.Payees) || len(b.Fates) != len(b.Payees) {
 			m.fail(Evidence, "the backlog from region %d has columns of unequal length", b.Source)
 			continue
 		}
@@ -80,10 +80,17 @@ func (m *model) postBacklog(b *backlog) {
 			m.fail(P3, "export %v was imported for nobody", id)
 		} else {
 			m.counts.Credited++
-			accounts[b.Payees[i]].backlogCount++
-			accounts[b.Payees[i]].backlogSum += b.Amounts[i]
+			accounts[b.Payees[i]].postBacklog(b.Offered, b.Amounts[i])
 		}
 	}
+}
+
+func (a *account) postBacklog(offered record.Time, amount charter.Amount) {
+	if a.backlogCount == 0 || offered < a.backlogOffered {
+		a.backlogOffered = offered
+	}
+	a.backlogCount++
+	a.backlogSum += amount
 }
 
 func (b *backlog) id(index uint64) record.ExportID {
@@ -104,6 +111,11 @@ func (m *model) matchBacklog(a *account, b *backlog, line *record.Line) *step {
 	case b.credited[i/32].Or(bit)&bit != 0:
 		m.fail(P3, "%v shows %v, which it was credited before", a.address, line)
 	default:
+		m.checkLine(a, line, record.Line{
+			Kind: record.ImportLine, Amount: b.Amounts[i], Export: b.id(i),
+			Counterparty: record.Account{Region: b.Source, Account: b.Payers[i]},
+			Seq:          line.Seq, Balance: line.Balance, Time: line.Time,
+		})
 		s := newStep(nil, b.Offered, never)
 		a.backlogSteps = append(a.backlogSteps, s)
 		return s

@@ -39,7 +39,7 @@ func newBank() *bank {
 	b.Openings = []record.Opening{{Region: skerry, Count: 3, Balance: openingBalance, Lines: 1}, {Region: holm, Count: 2, Balance: openingBalance, Lines: 1}}
 	b.Issues = []record.Issue{{Region: skerry, Amount: 3 * openingBalance}, {Region: holm, Amount: 2 * openingBalance}}
 	for _, a := range []record.Account{ann, bob, cat, dan, eve} {
-		b.post(a, record.Line{Kind: record.PaymentLine, Amount: openingBalance})
+		b.post(a, record.Line{Kind: record.PaymentLine, Amount: openingBalance, Counterparty: record.Account{Region: a.Region}})
 	}
 	return b
 }
@@ -113,8 +113,12 @@ func (b *bank) settle(id record.ExportID, state record.State) {
 	if e.State = state; state == record.Imported {
 		b.post(e.Payee, record.Line{Kind: record.ImportLine, Amount: e.Amount, Counterparty: b.payers[id], Export: id, Memo: 7})
 	} else {
-		b.post(b.payers[id], record.Line{Kind: record.RefundLine, Amount: e.Amount, Counterparty: e.Payee, Export: id})
+		b.post(b.payers[id], record.Line{Kind: record.RefundLine, Amount: e.Amount, Counterparty: e.Payee, Export: id, Order: b.orderOf(id), Memo: 7})
 	}
+}
+
+func (b *bank) orderOf(id record.ExportID) order.ID {
+	return b.Orders[slices.IndexFunc(b.Orders, func(o record.Order) bool { return o.Export == id })].ID
 }
 
 func (b *bank) read(a record.Account, final bool) {
@@ -125,6 +129,7 @@ func (b *bank) read(a record.Account, final bool) {
 		}
 	}
 	b.Accounts = append(b.Accounts, read)
+	b.Reads = append(b.Reads, record.Read{Call: read.Call, Account: a, Answered: true})
 }
 
 func (b *bank) readExport(id record.ExportID, final bool) {
@@ -162,7 +167,9 @@ func story() *bank {
 	b.read(ann, false)
 	b.pay("second", bob, ann, 5)
 	b.pay("overdraft", cat, ann, 101)
-	b.answer("retry", first.Content, first.Reply)
+	replay := first.Reply
+	replay.Replayed = true
+	b.answer("retry", first.Content, replay)
 	b.answer("lookup", record.Content{Kind: record.Lookup, Payer: ann, ID: first.ID}, first.Reply)
 	other := first.Content
 	other.Amount++
@@ -176,6 +183,9 @@ func story() *bank {
 	late := b.content(cat, bob, 3)
 	late.NotAfter = 1
 	b.decide("expired", late)
+	stranger := b.content(cat, bob, 1)
+	stranger.Flaw = record.Stranger
+	b.answer("stranger", stranger, record.Reply{Answer: record.NotNow, Code: record.NotEntitled})
 	b.Knocks = append(b.Knocks, record.Knock{Call: b.call(), Account: ann})
 	for topic := range record.Audits + 1 {
 		b.Errands = append(b.Errands, record.Errand{Topic: topic, Saw: "1", Want: "1"})
@@ -209,7 +219,7 @@ func (b *bank) crossTheSound() {
 func (b *bank) takeABacklog() {
 	b.Backlogs = []record.Backlog{{
 		Source: faraway, Destination: skerry, Offered: b.now,
-		Payees: []charter.AccountID{3, 3, 2}, Amounts: []charter.Amount{8, 8, 9},
+		Payers: []charter.AccountID{50, 51, 52}, Payees: []charter.AccountID{3, 3, 2}, Amounts: []charter.Amount{8, 8, 9},
 		Fates: []record.Fate{record.MustImport, record.MustImport, record.MustRefuse},
 	}}
 	b.Outcomes = []record.Outcome{
@@ -222,5 +232,8 @@ func (b *bank) takeABacklog() {
 
 func (b *bank) importBacklog(a record.Account, index uint64, amount charter.Amount) {
 	b.call()
-	b.post(a, record.Line{Kind: record.ImportLine, Amount: amount, Export: record.ExportID{Source: faraway, Destination: skerry, Index: index}})
+	b.post(a, record.Line{
+		Kind: record.ImportLine, Amount: amount, Counterparty: record.Account{Region: faraway, Account: b.Backlogs[0].Payers[index]},
+		Export: record.ExportID{Source: faraway, Destination: skerry, Index: index},
+	})
 }

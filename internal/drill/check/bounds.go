@@ -68,8 +68,10 @@ func (m *model) during(a *account, h *history, call record.Call) (surely, perhap
 		surely[side] = h.tallies.done[side].before(call.Sent - m.Skew)
 		perhaps[side] = h.tallies.sent[side].before(call.Done + m.Skew + 1)
 	}
-	perhaps[creditSide].count += a.backlogCount
-	perhaps[creditSide].sum += a.backlogSum
+	if !m.after(a.backlogOffered, call.Done) {
+		perhaps[creditSide].count += a.backlogCount
+		perhaps[creditSide].sum += a.backlogSum
+	}
 	return surely, perhaps
 }
 

@@ -59,6 +59,7 @@ func Check(r *record.Record) Result {
 	m.checkKnocks()
 	m.checkErrands()
 	m.checkSplits()
+	m.checkReadsWereAnswered()
 	m.checkConfinements()
 	m.checkAnswersUnderFaults()
 	return Result{Verdicts: m.conclude(), Counts: m.counts}
@@ -75,6 +76,10 @@ func (m *model) checkAccount(a *account) {
 	sights = append(sights, m.checkReceipts(a, h)...)
 	m.placeSights(a, h, sights)
 	m.checkPending(a, h)
+	if !h.whole {
+		m.checkGrowth(a, sights)
+		m.checkMovements(a, h)
+	}
 	if h.whole {
 		m.checkLinearizable(a, h, sights)
 		atomic.AddInt64(&m.counts.WholeHistories, 1)

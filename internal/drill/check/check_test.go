@@ -16,6 +16,8 @@ type lie struct {
 	before  func(*bank)
 	after   func(*bank)
 	inLines bool // only histories can show it
+	// inBounds lies are told where no history is read. With one, they break another promise.
+	inBounds bool
 }
 
 // repeat posts an account's line a second time.
@@ -36,7 +38,7 @@ func (b *bank) page(a record.Account) *record.Page {
 var lies = []lie{
 	{name: "an acknowledged payment is rolled back", breaks: P1, before: func(b *bank) { b.dropLast(cat, bob) }},
 	{name: "a decided order is not found", breaks: P1, after: func(b *bank) {
-		b.order("lookup").Reply = record.Reply{Answer: record.Rejected, Code: record.NotFound}
+		b.order("lookup").Reply = record.Reply{Answer: record.NotNow, Code: record.NotFound}
 	}},
 	{name: "a line is rewritten", breaks: P1, inLines: true, after: func(b *bank) { b.Feeds[0].Lines[1].Time++ }},
 	{name: "a payment is applied twice", breaks: P2, before: func(b *bank) { b.repeat(ann, record.PaymentLine); b.repeat(bob, record.PaymentLine) }},
@@ -44,6 +46,11 @@ var lies = []lie{
 	{name: "a refusal is forgotten", breaks: P2, before: func(b *bank) {
 		b.pay("top-up", ann, cat, 1)
 		b.decide("second try", b.order("overdraft").Content)
+	}},
+	{name: "an order that was refused without a receipt is paid later", breaks: P2, before: func(b *bank) {
+		c := b.content(ann, bob, 1)
+		b.answer("", c, record.Reply{Answer: record.Rejected, Code: record.IDConflict})
+		b.decide("", c)
 	}},
 	{name: "an export is credited twice", breaks: P3, inLines: true, before: func(b *bank) { b.repeat(dan, record.ImportLine) }},
 	{name: "an export is credited to another payee", breaks: P3, inLines: true, before: func(b *bank) {
@@ -104,6 +111,10 @@ var lies = []lie{
 	{name: "a sound order is turned away", breaks: Refusals, after: func(b *bank) {
 		b.order("busy").Reply = record.Reply{Answer: record.Rejected, Code: record.NotEntitled}
 	}},
+	{name: "a sound order is put off", breaks: Refusals, after: func(b *bank) {
+		b.order("busy").Reply = record.Reply{Answer: record.NotNow, Code: record.NotEntitled}
+	}},
+	{name: "an answer that may change is called final", breaks: Refusals, after: func(b *bank) { b.order("stranger").Answer = record.Rejected }},
 	{name: "an owner may not read", breaks: Refusals, after: func(b *bank) { b.Knocks[0].Owner = true }},
 	{name: "a pending export is called settled", breaks: Refusals, after: func(b *bank) {
 		b.order("cancel").Answer, b.order("cancel").Code = record.Refused, record.AlreadySettled
@@ -114,6 +125,29 @@ var lies = []lie{
 	{name: "a forgery gets a receipt", breaks: Access, after: func(b *bank) { b.order("forged").Reply = b.order("after forgery").Reply }},
 	{name: "a stranger reads", breaks: Access, after: func(b *bank) { b.Knocks[0].Served = true }},
 	{name: "an expired order is applied", breaks: Deadlines, after: func(b *bank) { b.order("second").NotAfter = 1 }},
+	{name: "a ledger whose clock stands still applies an order a day late", breaks: Deadlines, before: func(b *bank) {
+		c := b.content(ann, bob, 1)
+		c.NotAfter = b.time() + 5000
+		b.decide("late", c)
+		b.now = b.now.Add(24 * time.Hour)
+		b.order("late").Call = b.call()
+	}},
+	{name: "a backlog's import names another payer", breaks: History, inLines: true, after: func(b *bank) { b.page(cat).Lines[3].Counterparty = ann }},
+	{name: "a backlog's credits are seen, and then are gone", breaks: P1, inBounds: true, before: func(b *bank) {
+		b.read(cat, false)
+		b.read(cat, false)
+		gone := &b.Accounts[len(b.Accounts)-1]
+		gone.Seq -= 2
+		gone.Balance -= 16
+	}},
+	{name: "a backlog's credits leave the balance, and their lines stay", breaks: P5, before: func(b *bank) {
+		b.read(cat, false)
+		b.Accounts[len(b.Accounts)-1].Balance -= 16
+	}},
+	{name: "a backlog's credit is seen before it was offered", breaks: P5, after: func(b *bank) {
+		b.Accounts = append(b.Accounts, record.AccountRead{Account: cat, Call: b.Accounts[0].Call, Seq: 2, Balance: openingBalance + 8})
+	}},
+	{name: "a read is refused while payments are taken", breaks: Reads, before: func(b *bank) { b.refuseARead() }},
 	{name: "an export is imported late", breaks: Deadlines, inLines: true, after: func(b *bank) { b.order("delivered").DeliverBy = 1 }},
 	{name: "a cancel that came first loses", breaks: Cancels, after: func(b *bank) { b.Expectations[0].Export = b.order("delivered").Export }},
 	{name: "a backlog's cancel loses", breaks: Cancels, after: func(b *bank) { b.Backlogs[0].Fates[0] = record.MustRefuse }},
@@ -151,7 +185,7 @@ func TestAnHonestRecordKeepsEveryPromiseAndTriesThemAll(t *testing.T) {
 func TestEachLieBreaksItsPromise(t *testing.T) {
 	for _, lie := range lies {
 		t.Run(lie.name, func(t *testing.T) {
-			for _, histories := range []bool{true, lie.inLines} {
+			for _, histories := range []bool{!lie.inBounds, lie.inLines} {
 				b := story()
 				if lie.before != nil {
 					lie.before(b)

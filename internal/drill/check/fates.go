@@ -72,6 +72,9 @@ func (m *model) checkSupply() {
 				m.fail(Evidence, "%v was not read after settling", a.address)
 				continue
 			}
+			if a.final.PendingCount != 0 {
+				m.fail(Pending, "after settling came the %v", a.final)
+			}
 			difference += int64(a.final.Balance + a.final.PendingAmount - a.backlogSum)
 		}
 	}

@@ -3,6 +3,7 @@ package check
 import (
 	"slices"
 
+	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/drill/record"
 	"kestrelsound.coop/islandline/order"
 )
@@ -46,6 +47,9 @@ func (m *model) checkLines(a *account, h *history) {
 		m.checkRunningBalance(a, h.entries[i-1], h.entries[i])
 		if h.entries[i].seq > a.opening.Lines {
 			m.match(a, &h.entries[i], unseen)
+			m.checkLineDate(a, h.entries[i])
+		} else {
+			m.checkOpeningLine(a, h.entries[i].line)
 		}
 	}
 	m.count(History, len(h.entries)-1)
@@ -95,14 +99,34 @@ func (m *model) match(a *account, e *entry, unseen map[cause]posting) {
 	}
 	delete(unseen, causeOf(a, line))
 	e.posting = p
-	if want := p.complete(*line); *line != want {
-		m.fail(History, "%v shows %v for %v, and should show %v", a.address, line, p.step.order, want)
-	}
+	m.checkLine(a, line, p.line(line))
 	if deliverBy := p.step.order.DeliverBy; p.kind == record.ImportLine && deliverBy != 0 {
 		m.count(Deadlines, 1)
 		if line.Time > deliverBy {
 			m.fail(Deadlines, "%v shows %v, which was to be delivered by %d", a.address, line, deliverBy)
 		}
+	}
+}
+
+func (m *model) checkLine(a *account, line *record.Line, want record.Line) {
+	if *line != want {
+		m.fail(History, "%v shows %v, and should show %v", a.address, line, want)
+	}
+}
+
+// checkOpeningLine is for the treasury's payment that opened an account, whose id and
+// date the record does not have.
+func (m *model) checkOpeningLine(a *account, line *record.Line) {
+	m.checkLine(a, line, record.Line{
+		Kind: record.PaymentLine, Counterparty: record.Account{Region: a.address.Region, Account: charter.Treasury},
+		Seq: line.Seq, Amount: line.Amount, Balance: line.Balance, Time: line.Time, Order: line.Order,
+	})
+}
+
+// checkLineDate is for imports and refunds. Other lines bear their receipt's date.
+func (m *model) checkLineDate(a *account, e entry) {
+	if e.step != nil && a.final != nil && (e.kind == record.ImportLine || e.kind == record.RefundLine) {
+		m.checkDate(a.address.Region, e.line.Time, e.step.sent, min(e.step.done, a.final.Done), e.line)
 	}
 }
 
@@ -134,20 +158,24 @@ func (a *account) wasOnlyToldBusy(id order.ID) bool {
 	return busy
 }
 
-// complete overwrites what the order and its receipt determine of a line.
-func (p posting) complete(line record.Line) record.Line {
+// line returns the line that a posting must have left. It takes from the one that was
+// seen only what no order determines, and each of those fields has a check of its own.
+func (p posting) line(seen *record.Line) record.Line {
 	o := p.step.order
-	line.Amount = p.amount
+	want := record.Line{
+		Kind: p.kind, Amount: p.amount, Counterparty: o.Payee, Order: o.ID, Export: o.Export, Memo: o.Memo,
+		Seq: seen.Seq, Balance: seen.Balance, Time: seen.Time,
+	}
 	switch {
 	case p.amount < 0:
-		line.Balance, line.Time = o.Balance, o.Time
-		line.Counterparty, line.Order, line.Memo = o.Payee, o.ID, o.Memo
+		want.Balance = o.Balance
+		want.Time = o.Time
 	case p.kind == record.PaymentLine:
-		line.Time, line.Memo = o.Time, o.Memo
+		want.Counterparty = o.Payer
+		want.Time = o.Time
 	case p.kind == record.ImportLine:
-		line.Counterparty, line.Memo = o.Payer, o.Memo
-	case p.kind == record.RefundLine:
-		line.Counterparty = o.Payee
+		want.Counterparty = o.Payer
+		want.Order = order.ID{} // A certificate does not carry it.
 	}
-	return line
+	return want
 }

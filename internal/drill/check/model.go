@@ -44,6 +44,8 @@ type account struct {
 	backlogCount uint64
 	backlogSum   charter.Amount
 	backlogSteps []*step
+	// backlogOffered is when the first backlog that pays it was handed over.
+	backlogOffered record.Time
 }
 
 // A posting is a line that an account's history must hold.

@@ -17,6 +17,7 @@ func (m *model) decideOrders(a *account) {
 		}
 		if decision := m.decide(calls[:n]); decision != nil {
 			m.checkDecision(decision.order)
+			m.checkDate(a.address.Region, decision.order.Time, decision.sent, decision.done, decision.order)
 			a.decisions = append(a.decisions, decision)
 		}
 		calls = calls[n:]
@@ -38,6 +39,7 @@ func (m *model) decide(calls []*record.Order) *step {
 		decision = newStep(first, earliestSending(calls, first), first.Done)
 	}
 	for _, call := range calls {
+		m.checkForm(call)
 		switch {
 		case call.Flaw != record.Sound:
 			m.checkFlawed(call)
@@ -54,6 +56,27 @@ func (m *model) decide(calls []*record.Order) *step {
 		}
 	}
 	return decision
+}
+
+// checkForm demands that a reply holds nothing that its kind of answer cannot have.
+func (m *model) checkForm(call *record.Order) {
+	want := call.Reply
+	switch call.Answer {
+	case record.Unknown, record.Busy:
+		want = record.Reply{Answer: call.Answer}
+	case record.Rejected, record.NotNow:
+		want = record.Reply{Answer: call.Answer, Code: call.Code}
+	case record.Refused:
+		want.Export = record.ExportID{}
+	case record.Applied:
+		want.Code = record.NoCode
+		if call.Kind != record.Lookup && !call.Crosses() {
+			want.Export = record.ExportID{}
+		}
+	}
+	if call.Reply != want {
+		m.fail(History, "%v has fields that mean nothing: %#v", call, call.Reply)
+	}
 }
 
 func sound(call *record.Order) bool { return call.Kind != record.Lookup && call.Flaw == record.Sound }
@@ -80,6 +103,9 @@ func (m *model) checkRetry(retry, first *record.Order) {
 		m.fail(P2, "one order got two answers: %v; then %v", first, retry)
 		m.suspectDisk(retry.Payer, retry.Call)
 	}
+	if retry.Answer.Decided() && !retry.Replayed && m.after(retry.Sent, first.Done) {
+		m.fail(P2, "a retry was not marked as replayed: %v; then %v", first, retry)
+	}
 }
 
 func (m *model) checkConflict(call *record.Order, decision *step) {
@@ -101,15 +127,22 @@ func (m *model) checkUndecided(call *record.Order) {
 	}
 }
 
+// Only a forgery can be refused for good. A stranger's key may yet be added to the
+// account, and a foreign order may yet reach its own network.
+var repliesToFlaws = map[record.Flaw]record.Reply{
+	record.Forged:   {Answer: record.Rejected, Code: record.BadSignature},
+	record.Stranger: {Answer: record.NotNow, Code: record.NotEntitled},
+	record.Foreign:  {Answer: record.NotNow, Code: record.WrongNetwork},
+}
+
 func (m *model) checkFlawed(call *record.Order) {
 	m.count(Access, 1)
-	want := map[record.Flaw]record.Code{
-		record.Forged: record.BadSignature, record.Stranger: record.NotEntitled, record.Foreign: record.WrongNetwork,
-	}
-	if call.Answer.Decided() {
+	switch {
+	case call.Answer.Decided():
 		m.fail(Access, "the ledger gave a receipt for a %v", call)
-	} else if call.Answer == record.Rejected && call.Code != want[call.Flaw] {
-		m.fail(Refusals, "the wrong reason was given for a %v", call)
+	case call.Answer == record.Unknown || call.Answer == record.Busy:
+	case call.Reply != repliesToFlaws[call.Flaw]:
+		m.fail(Refusals, "the wrong answer or reason was given for a %v", call)
 	}
 }
 
@@ -117,15 +150,15 @@ func (m *model) checkLookup(lookup *record.Order, decision *step, calls []*recor
 	m.count(P5, 1)
 	switch {
 	case lookup.Answer == record.Unknown:
-	case lookup.Answer == record.Rejected && lookup.Code != record.NotFound:
+	case lookup.Answer == record.Rejected || lookup.Answer == record.NotNow && lookup.Code != record.NotFound:
 		m.fail(Refusals, "an owner's read was turned away: %v", lookup)
-	case lookup.Answer == record.Rejected && decision != nil:
+	case lookup.Answer == record.NotNow && decision != nil:
 		if m.after(lookup.Sent, decision.done) {
 			m.fail(P1, "%v, after %v", lookup, decision.order)
 			m.suspectDisk(lookup.Payer, lookup.Call)
 		}
 		decision.unseenAt(lookup.Sent)
-	case lookup.Answer == record.Rejected:
+	case lookup.Answer == record.NotNow:
 	case decision == nil && slices.ContainsFunc(calls, toldBusy):
 		m.fail(Busy, "%v, though its sender was told busy", lookup)
 	case decision == nil:

@@ -29,6 +29,7 @@ const (
 	Deadlines
 	Cancels
 	History
+	Reads
 	Feed
 	Pending
 	Payrolls
@@ -62,9 +63,10 @@ var promises = [promiseCount]struct{ name, text string }{
 	IDs:          {"ids", "The same id with other content is an error"},
 	Busy:         {"busy", "Busy means that nothing happened"},
 	Access:       {"access", "Only an account's keys can spend or read it; a forgery uses up no id"},
-	Deadlines:    {"deadlines", "Nothing is applied after its last time, or imported after its deliver-by date"},
+	Deadlines:    {"deadlines", "Dates are true, and nothing is applied after its last time or imported after its deliver-by date"},
 	Cancels:      {"cancels", "A cancel that arrives first wins, and a late one changes nothing"},
 	History:      {"history", "History is numbered without gaps, with true lines and running balances"},
+	Reads:        {"reads", "A region that takes payments answers reads"},
 	Feed:         {"feed", "A feed brings every line once, in order, through any failover"},
 	Pending:      {"pending", "A balance and its pending exports are read at one instant"},
 	Payrolls:     {"payrolls", "A payment to many payees pays all of them or none"},

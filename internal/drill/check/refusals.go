@@ -45,7 +45,11 @@ func (m *model) checkReceipts(a *account, h *history) (sights []sight) {
 			broken = Refusals
 		}
 		if !h.whole {
-			if least, most := m.balanceBounds(a, h, call); o.Balance < least || o.Balance > most {
+			least, most := m.balanceBounds(a, h, call)
+			if o.Kind == record.Pay && o.Answer == record.Applied {
+				most -= o.Amount // It has surely seen its own debit.
+			}
+			if o.Balance < least || o.Balance > most {
 				m.fail(broken, "%v, but the balance lay in [%d, %d]", o, least, most)
 			}
 			continue

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/drill/record"
 )
 
@@ -16,27 +15,36 @@ const (
 	shortestSplit  = 5 * time.Second
 )
 
-// checkSplits demands that a region went on paying while it was cut off, except
-// while a fault may have cost it its majority.
+// checkSplits demands that a region went on paying while it was cut off. The time
+// in which a fault may have cost it its majority is not counted, and all the rest is.
 func (m *model) checkSplits() {
 	for _, split := range m.Splits {
 		asked, answered := m.localPayments(split)
 		m.count(P6, len(answered))
-		for i, sent := range asked {
-			until := sent.Add(longestSilence)
-			if i == 0 && len(answered) == 0 {
-				until = max(min(until, split.Until), sent.Add(shortestSplit))
-			}
-			if until > split.Until {
-				break
-			}
-			next, _ := slices.BinarySearch(answered, sent)
-			if (next == len(answered) || answered[next] > until) && !m.outage(split.Region, sent, until) {
-				m.fail(P6, "region %d was cut off, and decided no payment from %v to %v", split.Region, sent, until)
-				break
-			}
+		if from, until, found := m.findSilence(split, asked, answered); found {
+			m.fail(P6, "region %d was cut off, and decided no payment from %v to %v", split.Region, from, until)
 		}
 	}
+}
+
+func (m *model) findSilence(split record.Split, asked, answered []record.Time) (from, until record.Time, found bool) {
+	limit := longestSilence
+	if len(answered) == 0 {
+		limit = shortestSplit
+	}
+	for _, sent := range asked {
+		until := split.Until
+		if next, _ := slices.BinarySearch(answered, sent); next < len(answered) {
+			until = answered[next]
+		}
+		if m.lastsUnexcused(limit, split.Region, sent, until, isOutage) {
+			return sent, until, true
+		}
+	}
+	// A region that stops paying once it has noticed the split is found here, however
+	// short the split was meant to be.
+	next, _ := slices.BinarySearch(answered, split.Awaited)
+	return split.Awaited, split.Until, split.Awaited != 0 && next == len(answered)
 }
 
 // localPayments returns when payments were due or sent during a split, and when
@@ -63,10 +71,4 @@ func (m *model) localPayments(split record.Split) (asked, answered []record.Time
 	slices.Sort(asked)
 	slices.Sort(answered)
 	return asked, answered
-}
-
-func (m *model) outage(region charter.RegionID, from, until record.Time) bool {
-	return slices.ContainsFunc(m.Faults, func(f record.Fault) bool {
-		return f.Outage && f.Region == region && f.From < until && f.Until > from
-	})
 }

@@ -26,7 +26,7 @@ func (c *Crowd) Fill(ctx context.Context, spec Spec, first, end int) {
 			orders, signed = append(orders, &record.Order{Content: content}), append(signed, c.signed(content, c.sign(content)))
 		}
 		if len(orders) > 0 {
-			c.sendBatch(ctx, orders, signed, 0)
+			c.sendBatch(ctx, orders, signed, record.Call{})
 		}
 	})
 }

@@ -56,9 +56,12 @@ func (r *Run) launch(ctx context.Context, m *move) {
 	})
 }
 
-// drop records a payment that the drill gave up without sending.
+// drop records a payment or a read that the drill gave up without sending.
 func (r *Run) drop(m *move) {
-	if m.act <= retry {
+	switch m.act {
+	case lookUp, readPayer, readPayee, readPage:
+		r.noteRead(m, record.Now(), false)
+	case pay, retry:
 		unsent := r.orderOf(m)
 		unsent.Sent, unsent.Done, unsent.Answer, unsent.Pace = unsent.Due, record.Now(), record.Busy, record.Unsent
 		r.crowd.recorder.AddOrder(unsent)
@@ -80,7 +83,7 @@ func (r *Run) flush(ctx context.Context) {
 		for i, m := range moves {
 			orders[i], signed[i] = new(r.orderOf(m)), r.crowd.signed(m.content, m.signature)
 		}
-		r.crowd.sendBatch(ctx, orders, signed, r.Start.Add(moves[len(moves)-1].at))
+		r.crowd.sendBatch(ctx, orders, signed, record.Call{Due: r.Start.Add(moves[len(moves)-1].at)})
 	})
 }
 
@@ -101,7 +104,7 @@ func (r *Run) orderOf(m *move) record.Order {
 	}
 }
 
-// play makes one move. A read that goes unanswered shows nothing, and is dropped.
+// play makes one move.
 func (r *Run) play(parent context.Context, m *move) {
 	if m.act == trick {
 		r.playTrick(parent, m.content)
@@ -109,11 +112,7 @@ func (r *Run) play(parent context.Context, m *move) {
 	}
 	ctx, cancel := r.patient(parent, m.via != record.AnyNode || m.act > retry)
 	defer cancel()
-	c, call := r.crowd, record.Call{Due: r.Start.Add(m.at), Via: m.via}
-	payee := m.content.Payee
-	if m.content.Crosses() {
-		payee = m.content.Payer // This machine may be unable to reach the other region.
-	}
+	c := r.crowd
 	switch m.act {
 	case pay, retry:
 		o := r.orderOf(m)
@@ -129,13 +128,43 @@ func (r *Run) play(parent context.Context, m *move) {
 		}
 	case forge:
 		c.send(ctx, r.orderOf(m), m.signature)
+	default:
+		sent := record.Now()
+		r.noteRead(m, sent, r.read(ctx, m))
+	}
+}
+
+// read makes a move that is a read, and reports whether it was answered.
+func (r *Run) read(ctx context.Context, m *move) bool {
+	c := r.crowd
+	call := record.Call{Due: r.Start.Add(m.at), Via: m.via}
+	var err error
+	switch m.act {
 	case lookUp:
-		c.Submit(ctx, record.Order{Content: record.Content{Kind: record.Lookup, Payer: m.content.Payer, ID: m.content.ID}, Call: call})
-	case readPayer:
-		_, _ = c.readAccount(ctx, record.AccountRead{Account: m.content.Payer, Call: call})
-	case readPayee:
-		_, _ = c.readAccount(ctx, record.AccountRead{Account: payee, Call: call})
+		lookup := record.Content{Kind: record.Lookup, Payer: m.content.Payer, ID: m.content.ID}
+		reply := c.Submit(ctx, record.Order{Content: lookup, Call: call}).Reply
+		return reply.Answer.Decided() || reply.Code == record.NotFound
 	case readPage:
-		_, _ = c.ReadPage(ctx, record.Page{Account: payee, Call: call, NewestFirst: true, Limit: 10})
+		_, err = c.ReadPage(ctx, record.Page{Account: m.reader(), Call: call, NewestFirst: true, Limit: 10})
+	default:
+		_, err = c.readAccount(ctx, record.AccountRead{Account: m.reader(), Call: call})
+	}
+	return err == nil
+}
+
+// reader returns the account that a read is about. It is never in another region,
+// which this machine may be unable to reach.
+func (m *move) reader() record.Account {
+	if m.act == lookUp || m.act == readPayer || m.content.Crosses() {
+		return m.content.Payer
+	}
+	return m.content.Payee
+}
+
+// noteRead passes over a single attempt at one node, which may well be down.
+func (r *Run) noteRead(m *move, sent record.Time, answered bool) {
+	if m.via == record.AnyNode {
+		call := record.Call{Due: r.Start.Add(m.at), Sent: sent, Done: record.Now()}
+		r.crowd.recorder.AddRead(record.Read{Call: call, Account: m.reader(), Answered: answered, Timed: !r.spec.Untimed})
 	}
 }

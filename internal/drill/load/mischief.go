@@ -21,7 +21,7 @@ type prank struct {
 
 var tricks = []func(prank){
 	prank.forgeFirst, prank.reuseID, prank.raceOwnDeadline, prank.payNobody, prank.snoop, prank.readOwnWrite,
-	prank.cancel, prank.cancel, prank.cancel, prank.raceDeliveryDate,
+	prank.cancel, prank.cancel, prank.cancel, prank.raceDeliveryDate, prank.overdrawByOne,
 }
 
 func (r *Run) playTrick(ctx context.Context, payment record.Content) {
@@ -63,6 +63,18 @@ func (p prank) raceOwnDeadline() {
 func (p prank) payNobody() {
 	p.payment.Payee.Account += 1 << 30
 	p.submit(p.payment)
+}
+
+// overdrawByOne is refused, is then given what it lacked, and tries again. So even a
+// small drill ends with refused orders that their payers could now afford.
+func (p prank) overdrawByOne() {
+	payer := p.payment.Payer
+	account, err := p.crowd.ReadAccount(p.ctx, payer)
+	p.payment.Amount = account.Balance + 1
+	if err == nil && p.submit(p.payment).Answer == record.Refused {
+		p.submit(record.Content{ID: NewID(p.random), Payer: p.crowd.neighbour(payer), Payee: payer, Amount: 1})
+		p.submit(p.payment)
+	}
 }
 
 func (p prank) snoop() { p.crowd.trespass(p.ctx, p.payment.Payer, p.random.IntN(2) == 0) }

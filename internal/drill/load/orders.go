@@ -58,14 +58,15 @@ func (c *Crowd) SubmitAll(ctx context.Context, orders []record.Order) {
 		for j, o := range batches[i] {
 			signed[j] = c.signed(o.Content, c.sign(o.Content))
 		}
-		c.sendBatch(ctx, batches[i], signed, 0)
+		c.sendBatch(ctx, batches[i], signed, record.Call{})
 	})
 }
 
-// sendBatch sends orders of one region in one request.
-func (c *Crowd) sendBatch(ctx context.Context, orders []*record.Order, signed []*order.Signed, due record.Time) {
-	call := begin(due, record.AnyNode)
-	results := c.regions[orders[0].Payer.Region].client.Load().SubmitBatch(ctx, signed)
+// sendBatch sends orders of one region in one request. The call may say when it was
+// due, and name a node for a single attempt.
+func (c *Crowd) sendBatch(ctx context.Context, orders []*record.Order, signed []*order.Signed, call record.Call) {
+	call = begin(call.Due, call.Via)
+	results := through(c.regions[orders[0].Payer.Region].client.Load(), call.Via).SubmitBatch(ctx, signed)
 	call.Done = record.Now()
 	for i, o := range orders {
 		o.Call, o.Reply = call, c.replyOf(results[i].Receipt, results[i].Err)

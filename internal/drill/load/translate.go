@@ -41,8 +41,10 @@ func (c *Crowd) replyOf(receipt client.Receipt, err error) record.Reply {
 		reply.Answer, reply.Code = record.Refused, c.codeOf(receipt.Refusal, err)
 	case err == nil:
 		reply.Answer = record.Applied
-	case client.Declined(err):
+	case errors.Is(err, client.ErrRefused):
 		reply.Answer, reply.Code = record.Rejected, c.codeOf(client.CodeOf(err), err)
+	case errors.Is(err, client.ErrNotNow):
+		reply.Answer, reply.Code = record.NotNow, c.codeOf(client.CodeOf(err), err)
 	case errors.Is(err, client.ErrBusy):
 		reply.Answer = record.Busy
 	}

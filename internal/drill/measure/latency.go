@@ -18,15 +18,15 @@ const Never = 1e9 * time.Millisecond
 
 const windowSeconds = 10
 
-// A Span selects the timed payments that were due from one time until another,
+// A Span selects the timed payments and reads that were due from one time until another,
 // in one region or in all. The zero value selects them all.
 type Span struct {
 	From, Until record.Time
 	Region      charter.RegionID
 }
 
-func (s Span) holds(o *record.Order) bool {
-	return o.Timed && o.Due >= s.From && (s.Until == 0 || o.Due < s.Until) && (s.Region == 0 || o.Payer.Region == s.Region)
+func (s Span) holds(due record.Time, region charter.RegionID) bool {
+	return due >= s.From && (s.Until == 0 || due < s.Until) && (s.Region == 0 || region == s.Region)
 }
 
 // Latency describes the payments of a span.
@@ -82,7 +82,7 @@ func Payments(orders []record.Order, span Span) Latency {
 	var all []*record.Order
 	regions := map[charter.RegionID][]*record.Order{}
 	for i := range orders {
-		if o := &orders[i]; span.holds(o) {
+		if o := &orders[i]; o.Timed && span.holds(o.Due, o.Payer.Region) {
 			all, regions[o.Payer.Region] = append(all, o), append(regions[o.Payer.Region], o)
 		}
 	}

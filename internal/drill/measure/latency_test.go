@@ -77,3 +77,20 @@ func TestASpanSelectsByDueTime(t *testing.T) {
 		t.Errorf("%d payments in %d seconds, p99.9 %v", l.Acknowledged, len(l.Seconds), l.P999)
 	}
 }
+
+func TestAReadIsTimedFromWhenItWasDueAndIsInfinitelySlowWithoutAnAnswer(t *testing.T) {
+	reads := make([]record.Read, 200)
+	for i := range reads {
+		due := record.Time(1 + i)
+		call := record.Call{Due: due, Sent: due.Add(time.Millisecond), Done: due.Add(3 * time.Millisecond)}
+		reads[i] = record.Read{Call: call, Answered: i >= 3, Timed: true}
+	}
+	for from, want := range map[record.Time]ReadLatency{
+		1: {Due: 200, Unanswered: 3, P99: Never},
+		3: {Due: 198, Unanswered: 1, P99: 3 * time.Millisecond},
+	} {
+		if got := Reads(reads, Span{From: from}); got != want {
+			t.Errorf("from %d: got %+v, want %+v", from, got, want)
+		}
+	}
+}

@@ -13,7 +13,7 @@ import (
 
 // A file is a Zstandard stream of gobs: this label, the number of pieces, and
 // the pieces, which are records to be merged.
-const label = "islandline drill record v1"
+const label = "islandline drill record v2"
 
 // Save writes the record to a file.
 func (r *Record) Save(path string) (err error) {

@@ -142,16 +142,19 @@ const (
 	// Applied and Refused come with a receipt, which must hold for ever.
 	Applied
 	Refused
-	// Rejected is a refusal without a receipt: the id is not used up. For a
-	// Lookup it means that the order is undecided.
+	// Rejected is a refusal without a receipt. The id is not used up, but those
+	// bytes must never be applied.
 	Rejected
+	// NotNow means that this call changed nothing, and that a later one might. For
+	// a Lookup it means that the order is undecided.
+	NotNow
 )
 
 // Decided reports whether the answer came with a receipt.
 func (a Answer) Decided() bool { return a == Applied || a == Refused }
 
 func (a Answer) String() string {
-	return [...]string{"unknown", "busy", "applied", "refused", "rejected"}[a]
+	return [...]string{"unknown", "busy", "applied", "refused", "rejected", "not now"}[a]
 }
 
 // A Code is the reason given for a refusal, among those that can be right.

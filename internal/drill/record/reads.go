@@ -7,8 +7,17 @@ import (
 	"kestrelsound.coop/islandline/order"
 )
 
-// An AccountRead is an account as one call saw it. Like other reads, it is
-// recorded only if it was answered.
+// A Read is one of the load's reads, of any kind, that was free to try every node.
+// It is recorded whether or not it was answered. What it saw is recorded apart.
+type Read struct {
+	Call
+	Account  Account
+	Answered bool
+	// Timed reads count in the latency figures.
+	Timed bool
+}
+
+// An AccountRead is an account as one call saw it.
 type AccountRead struct {
 	Call
 	Account Account

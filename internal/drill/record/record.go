@@ -24,6 +24,7 @@ type Record struct {
 	Backlogs []Backlog
 
 	Orders   []Order
+	Reads    []Read
 	Accounts []AccountRead
 	Pages    []Page
 	Feeds    []Feed
@@ -52,6 +53,7 @@ func (r *Record) Merge(other *Record) {
 	r.Issues = append(r.Issues, other.Issues...)
 	r.Backlogs = append(r.Backlogs, other.Backlogs...)
 	r.Orders = append(r.Orders, other.Orders...)
+	r.Reads = append(r.Reads, other.Reads...)
 	r.Accounts = append(r.Accounts, other.Accounts...)
 	r.Pages = append(r.Pages, other.Pages...)
 	r.Feeds = append(r.Feeds, other.Feeds...)
@@ -108,6 +110,10 @@ type Fault struct {
 	From, Until Time
 	// Outage means that the region may have had no working majority.
 	Outage bool
+	// LinksOnly means that the region's own nodes and wires were left alone.
+	LinksOnly bool
+	// ClockError is the most by which any clock was set wrong.
+	ClockError time.Duration
 	// Amnesic nodes came back with an old, empty or damaged disk.
 	Amnesic []Node
 	// Confined nodes could reach only each other, and none of them held
@@ -119,4 +125,7 @@ type Fault struct {
 type Split struct {
 	Region      charter.RegionID
 	From, Until Time
+	// Awaited, if set, is when the drill made one more payment. It kept the split up
+	// until that was decided, or until only a region that is stuck could be silent.
+	Awaited Time
 }

@@ -13,6 +13,7 @@ const (
 // A Recorder gathers a Record from many goroutines. The zero value is ready.
 type Recorder struct {
 	orders   pile[Order]
+	reads    pile[Read]
 	accounts pile[AccountRead]
 
 	mu     sync.Mutex
@@ -53,6 +54,7 @@ func (r *Recorder) Record() *Record {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.record.Orders = r.orders.moveTo(r.record.Orders)
+	r.record.Reads = r.reads.moveTo(r.record.Reads)
 	r.record.Accounts = r.accounts.moveTo(r.record.Accounts)
 	soFar := r.record
 	return &soFar
@@ -79,6 +81,7 @@ func add[T any](r *Recorder, to *[]T, entries ...T) {
 }
 
 func (r *Recorder) AddOrder(o Order)             { r.orders.add(o) }
+func (r *Recorder) AddRead(read Read)            { r.reads.add(read) }
 func (r *Recorder) AddAccountRead(a AccountRead) { r.accounts.add(a) }
 func (r *Recorder) AddOpening(o Opening)         { add(r, &r.record.Openings, o) }
 func (r *Recorder) AddIssue(i Issue)             { add(r, &r.record.Issues, i) }
