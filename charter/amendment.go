@@ -130,6 +130,8 @@ func (c *Charter) Preview(amendment Amendment) (*Charter, error) {
 	if err := amended.changeKeys(); err != nil {
 		return nil, err
 	}
+	amended.fingerprint = c.Fingerprint()
+	amended.hash = amended.hashOfState()
 	return &amended, nil
 }
 

@@ -20,7 +20,12 @@ func (a Amendment) Hash() Hash { return sha256.Sum256(a.Draft()) }
 
 // Fingerprint is the hash of the founding charter's text, which is the root of
 // all trust in a network. No amendment changes it.
-func (c *Charter) Fingerprint() Hash { return sha256.Sum256(c.At(0).Draft()) }
+func (c *Charter) Fingerprint() Hash {
+	if c.previous == nil {
+		return sha256.Sum256(c.Draft())
+	}
+	return c.fingerprint
+}
 
 // Hash identifies the charter as it stands, and is what the next amendment names.
 //
@@ -31,6 +36,10 @@ func (c *Charter) Hash() Hash {
 	if c.previous == nil {
 		return c.Fingerprint()
 	}
+	return c.hash
+}
+
+func (c *Charter) hashOfState() Hash {
 	state := *c
 	state.Regions = slices.SortedFunc(slices.Values(c.Regions), func(a, b Region) int { return cmp.Compare(a.ID, b.ID) })
 	text := fmt.Appendf(state.Draft(), "founded %s\nnumber %d\n", c.Fingerprint(), c.Number)
@@ -47,4 +56,15 @@ func (c *Charter) At(number uint64) *Charter {
 		c = c.previous
 	}
 	return c
+}
+
+// LastEntry returns what the charter says of a node, or said last if the node
+// has been replaced. It returns nil for one that was never in the region.
+func (c *Charter) LastEntry(region RegionID, id NodeID) *Node {
+	for ; c != nil && c.Region(region) != nil; c = c.previous {
+		if node := c.Region(region).Node(id); node != nil {
+			return node
+		}
+	}
+	return nil
 }

@@ -47,9 +47,12 @@ type Charter struct {
 	// Mended is the number of the last amendment that ended a fork.
 	Mended uint64 `json:"-"`
 
-	previous *Charter      // the charter that the last amendment amended
-	madeBy   Hash          // of that amendment
-	ended    []appointment // by that amendment
+	// The rest is set only on a charter that has been amended.
+	previous    *Charter      // the charter that the last amendment amended
+	madeBy      Hash          // of that amendment
+	ended       []appointment // by that amendment
+	fingerprint Hash
+	hash        Hash
 }
 
 // Trustees issue the supply and amend the charter. Their keys stay offline.

@@ -11,8 +11,8 @@ import (
 	"math/big"
 )
 
-// NodeKeys are one node's secrets, newest first. Older ones are kept, because
-// the charter says when a new key takes over, and old cargo may still arrive.
+// NodeKeys are one node's secrets, newest first. There are several of a kind,
+// because the charter says when a new key takes over, and old cargo may still arrive.
 type NodeKeys struct {
 	Checkpoint []*Secret `json:"checkpoint"`
 	TLS        []*Secret `json:"tls"`

@@ -81,6 +81,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.region }} has found a fork, and halted a stream."
+      - alert: CharterForked
+        expr: max by (region) (islandline_alarms{code="charter_forked"}) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.region }} was shown an amendment of another branch of the charter."
       - alert: Fenced
         expr: max by (region) (islandline_fenced) > 0
         labels: {severity: critical}
@@ -97,7 +102,7 @@ groups:
         annotations:
           summary: "The store of {{ $labels.instance }} has failed or was corrupt."
       - alert: OtherAlarm
-        expr: islandline_alarms{code!~"cap_near|cap_reached|stream_halted|fenced|replicas_differ|store_.*"} > 0
+        expr: islandline_alarms{code!~"cap_near|cap_reached|stream_halted|charter_forked|fenced|replicas_differ|store_.*"} > 0
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} raises {{ $labels.code }}."

@@ -63,6 +63,9 @@ func (s *Server) listHalts(ctx context.Context, _ *struct{}) (out client.Halts, 
 				Time: halt.Time, Why: halt.Why, Evidence: halt.Evidence,
 			})
 		}
+		for _, rival := range view.Rivals(s.node.Charter()) {
+			out.Rivals = append(out.Rivals, client.Rival{Number: rival.Number, Time: rival.Time, Amendment: rival.Raw})
+		}
 		return nil
 	})
 	return out, err

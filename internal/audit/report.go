@@ -80,6 +80,7 @@ const (
 	Unsettled      Code = "unsettled"       // an outcome arrived and was not acted on
 	Halted         Code = "halted"          // a stream has forked
 	TwoStatements  Code = "two_statements"  // a region signed two under one number
+	CharterForked  Code = "charter_forked"  // the trustees signed two amendments of one number
 	UnbookedLoss   Code = "unbooked_loss"   // a restore lost or doubled value
 	ForgedOrder    Code = "forged_order"    // an order lacks its signer's signature
 	ForgedCargo    Code = "forged_cargo"    // an archived slice does not verify

@@ -3,6 +3,7 @@ package audit
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"slices"
 
 	"kestrelsound.coop/islandline/certificate"
@@ -17,6 +18,9 @@ func Statements(known *charter.Charter, notices [][]byte) Report {
 	a.charter = charters[len(charters)-1]
 	for _, raw := range notices {
 		if charter.IsAmendment(raw) {
+			if _, err := a.charter.Amend(raw); errors.Is(err, charter.ErrForked) {
+				a.findings.add(CharterForked, 0, "%v", err)
+			}
 			continue
 		}
 		note, err := certificate.OpenNotice(a.charter, raw)

@@ -8,10 +8,11 @@ import (
 )
 
 type amendCommand struct {
-	From    string       `arg:"" name:"directory" help:"A region's directory in the roll, as the region should now be. With --quorum, the roll itself; with --restart, just the region's name."`
+	From    string       `arg:"" optional:"" name:"directory" help:"A region's directory in the roll, as the region should now be. With --quorum, the roll itself; with --restart, just the region's name."`
 	Reason  string       `required:"" help:"Kept in the charter for ever."`
 	Quorum  int          `xor:"what" help:"Replace the trustees with those in the roll, of whom so many decide."`
 	Restart bool         `xor:"what" help:"Begin the region's streams afresh, after a restore or a fork."`
+	Mend    bool         `xor:"what" help:"End a fork of the charter, once every branch shows the same hash."`
 	Fence   charter.Time `placeholder:"NUMBER" help:"With --restart after a restore: the fence's number, which status shows."`
 	Draft   draftFlags   `embed:""`
 }
@@ -20,8 +21,11 @@ func (c amendCommand) Run(s *session) (err error) {
 	if err := s.readCharter(); err != nil {
 		return err
 	}
-	amendment := s.charter.Next(charter.Amendment{Reason: c.Reason, Fence: c.Fence})
+	amendment := s.charter.Next(charter.Amendment{Reason: c.Reason, Fence: c.Fence, Mends: c.Mend})
 	switch entry := s.entryFor(filepath.Base(c.From)); {
+	case c.Mend:
+	case c.From == "":
+		err = usagef("name the directory in the roll that is to be written into the charter")
 	case c.Quorum != 0:
 		amendment.Trustees = new(charter.Trustees)
 		*amendment.Trustees, err = home.RollTrustees(c.From, c.Quorum)

@@ -1,42 +1,81 @@
 package cli
 
 import (
+	"errors"
 	"slices"
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/home"
 )
 
 type charterCommand struct {
-	Update bool `help:"First fetch the amendments that a region holds: --region, or that of your keys."`
+	Update bool   `xor:"source" help:"First fetch the amendments that a region holds: --region, or that of your keys."`
+	From   string `xor:"source" placeholder:"FILE" help:"First take the amendments in someone else's charter file."`
+	Switch bool   `help:"If the charter has forked, leave your branch for theirs."`
 }
 
 func (c charterCommand) Run(s *session) error {
 	if err := s.readCharter(); err != nil {
 		return err
 	}
-	if c.Update {
-		if err := s.fetchAmendments(); err != nil {
-			return err
-		}
-	}
-	return s.report(fields{"charter": s.charter, "amendments": s.charter.Number}, "%s", describeCharter(s.charter))
-}
-
-func (s *session) fetchAmendments() error {
-	from, err := s.nearestRegion()
+	amendments, err := c.offered(s)
 	if err != nil {
 		return err
+	}
+	err = s.keepAmendments(amendments...)
+	if errors.Is(err, charter.ErrForked) && c.Switch {
+		err = s.switchBranch(amendments)
+	} else if errors.Is(err, charter.ErrForked) {
+		return failf("%v", err).hinting("tell the trustees, and see CharterForked in the runbook")
+	}
+	if err != nil {
+		return err
+	}
+	held := s.charter
+	return s.report(fields{"charter": held, "amendments": held.Number, "fingerprint": held.Fingerprint(), "hash": held.Hash()},
+		"%s\n%s\nAs it stands, its hash is %s.", describeCharter(held), describeFingerprint(held), held.Hash())
+}
+
+// offered returns another's amendments. Their founding charter is never taken.
+func (c charterCommand) offered(s *session) ([][]byte, error) {
+	if c.Update {
+		return s.regionsAmendments()
+	} else if c.From == "" {
+		return nil, nil
+	}
+	theirs, err := home.ReadPapers(c.From)
+	if err != nil {
+		return nil, err
+	}
+	if !theirs.SameFounding(s.papers) {
+		return nil, failf("%s begins with another charter than yours, so it is a counterfeit or another network's. Nothing was taken from it", c.From)
+	}
+	return theirs.Amendments, nil
+}
+
+func (s *session) switchBranch(amendments [][]byte) error {
+	if err := s.papers.Replace(amendments); err != nil {
+		return err
+	}
+	s.charter = s.papers.Current
+	return s.papers.Write(s.path("charter"))
+}
+
+func (s *session) regionsAmendments() ([][]byte, error) {
+	from, err := s.nearestRegion()
+	if err != nil {
+		return nil, err
 	}
 	region, err := s.connect(from.ID)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	notices, err := region.Notices(s.patience())
 	if err != nil {
-		return anotherWillDo(from, err)
+		return nil, anotherWillDo(from, err)
 	}
-	return s.keepAmendments(notices...)
+	return slices.DeleteFunc(notices, func(notice []byte) bool { return !charter.IsAmendment(notice) }), nil
 }
 
 // nearestRegion is for errands that any region can do. Others may be out of

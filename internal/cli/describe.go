@@ -1,9 +1,11 @@
 package cli
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/order"
@@ -35,10 +37,22 @@ func (s *session) describe(o order.Order) string {
 	return fmt.Sprintf("An order of %s, of kind %s: %+v", local(o.Account), o.Body.Kind(), o.Body)
 }
 
+// describeDraft adds the terms that every order has.
+func (s *session) describeDraft(o order.Order) string {
+	giver := s.charter.FormatAddress(charter.Address{Region: o.Region, Account: o.Account})
+	return fmt.Sprintf("%s\nIt is order %s of %s, in generation %d, on network %s.\nIt is void after %s.",
+		s.describe(o), o.ID, giver, o.Generation, o.Network, o.NotAfter.UTC().Format(time.RFC3339Nano))
+}
+
+func describeFingerprint(c *charter.Charter) string {
+	return fmt.Sprintf("The founding charter's fingerprint is %s.", c.Fingerprint())
+}
+
 func describeCharter(c *charter.Charter) string {
 	var p page
 	p.line("%q, network %s, with %s.", c.Name, c.Network, count(c.Number, "amendment"))
 	p.line("Its currency is %s, with %d decimals.", c.Currency.Code, c.Currency.Decimals)
+	p.line("Members' devices trust the authority whose authority.crt has the SHA-256 %x.", sha256.Sum256([]byte(c.Authority)))
 	describeTrustees(&p, c.Trustees)
 	for _, region := range c.Regions {
 		describeRegion(&p, &charter.Region{}, &region)
@@ -49,6 +63,10 @@ func describeCharter(c *charter.Charter) string {
 func describeAmendment(before *charter.Charter, amendment charter.Amendment) string {
 	var p page
 	p.line("Amendment %d: %q", amendment.Number, amendment.Reason)
+	p.line("It amends the charter %s, of network %s.", amendment.Amends, amendment.Network)
+	if amendment.Mends {
+		p.line("It says that every branch of the charter has been brought to that hash, and ends the alarm about earlier forks.")
+	}
 	if amendment.Trustees != nil {
 		describeTrustees(&p, *amendment.Trustees)
 	}
@@ -89,7 +107,9 @@ func describeRegion(p *page, held, next *charter.Region) {
 	for _, node := range next.Nodes {
 		if !slices.Contains(held.Nodes, node) {
 			p.line("  node %d\tAPI %q, peer %q, link %q", node.ID, node.API, node.Peer, node.Link)
-			p.line("\tcheckpoint %.16s…, TLS %.16s…, cargo %.16s…", node.CheckpointKey, node.TLSKey, node.CargoKey)
+			p.line("\tcheckpoint %s", node.CheckpointKey)
+			p.line("\tTLS        %s", node.TLSKey)
+			p.line("\tcargo      %s", node.CargoKey)
 		}
 	}
 	for _, role := range []role{registrar, treasurer, operator} {

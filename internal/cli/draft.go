@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"io/fs"
+	"time"
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/home"
@@ -12,6 +13,10 @@ import (
 // What several people must sign is drafted into a file, which goes from one
 // signer's machine to the next and is then submitted.
 
+// draftLife leaves time for boats to take a draft to each signer and back. After
+// it, one that was signed and then thought better of is harmless.
+const draftLife = 90 * 24 * time.Hour
+
 type draftFlags struct {
 	Out string `short:"o" required:"" placeholder:"FILE" help:"Where to write the draft."`
 }
@@ -19,11 +24,12 @@ type draftFlags struct {
 func (f draftFlags) write(s *session, region charter.RegionID, body order.Body) error {
 	draft := order.Order{Network: s.charter.Network, Region: region, Account: charter.Treasury, ID: order.NewID(), Body: body}
 	draft.Generation = s.charter.Region(region).Generation
+	draft.NotAfter = charter.TimeOf(time.Now().Add(draftLife))
 	unsigned, err := draft.With()
 	if err != nil {
 		return usagef("%v", err)
 	}
-	return f.writeDocument(s, encodeOrder(unsigned), s.describe(draft))
+	return f.writeDocument(s, encodeOrder(unsigned), s.describeDraft(draft))
 }
 
 func (f draftFlags) writeDocument(s *session, document []byte, meaning string) error {

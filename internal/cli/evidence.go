@@ -18,6 +18,9 @@ func (c evidenceCommand) Run(s *session) error {
 	if err != nil {
 		return err
 	}
+	if err := c.keepRivals(s, by); err != nil {
+		return err
+	}
 	halts, err := by.Halts(s.patience())
 	if err != nil {
 		return err
@@ -39,6 +42,25 @@ func (c evidenceCommand) Run(s *session) error {
 		s.report(fields{"source": source, "destination": destination, "time": halt.Time, "why": halt.Why, "files": files},
 			"The stream from %s to %s was halted at %s: %s.\n  islandline verify %s",
 			source, destination, when(halt.Time), halt.Why, strings.Join(files, " "))
+	}
+	return nil
+}
+
+func (c evidenceCommand) keepRivals(s *session, by *actor) error {
+	rivals, err := by.Rivals(s.patience())
+	if err != nil {
+		return err
+	}
+	for _, rival := range rivals {
+		if err := os.MkdirAll(c.Into, 0o700); err != nil {
+			return err
+		}
+		file := filepath.Join(c.Into, fmt.Sprintf("%s-rival-%d", by.region.Name, rival.Number))
+		if err := home.WriteFile(file, rival.Amendment, 0o644); err != nil {
+			return err
+		}
+		s.report(fields{"amendment": rival.Number, "time": rival.Time, "file": file},
+			"At %s, %s was shown an amendment %d of another branch of the charter.\n  islandline verify %s", when(rival.Time), by.region.Name, rival.Number, file)
 	}
 	return nil
 }

@@ -157,6 +157,9 @@ func (c initCertificateCommand) Run(s *session) error {
 		if err != nil {
 			return err
 		}
+		if err := checkFiledUnderItsRegion(path, card); err != nil {
+			return err
+		}
 		certificate, err := authority.Certify(card)
 		if err != nil {
 			return err
@@ -170,10 +173,25 @@ func (c initCertificateCommand) Run(s *session) error {
 	return nil
 }
 
+// checkFiledUnderItsRegion keeps one region's operator from getting a certificate
+// for another's name. They write the card, but the secretary files it.
+func checkFiledUnderItsRegion(path string, card home.Card) error {
+	path, err := filepath.Abs(path)
+	if err != nil {
+		return err
+	}
+	if filed := filepath.Base(filepath.Dir(path)); filed != card.Region {
+		return failf("%s is filed under %s, but asks to be certified as a node of %q", path, filed, card.Region).
+			hinting("keep each card in the roll, in the directory of the region that sent it")
+	}
+	return nil
+}
+
 type initJoinCommand struct {
-	Charter     string   `arg:"" help:"The signed charter, with any amendments."`
-	Certificate string   `arg:"" optional:"" help:"This node's, from the authority. Default: the one that it has."`
-	Where       homeFlag `embed:""`
+	Charter     string       `arg:"" help:"The signed charter, with any amendments."`
+	Certificate string       `arg:"" optional:"" help:"This node's, from the authority. Default: the one that it has."`
+	Fingerprint charter.Hash `placeholder:"HASH" help:"Refuse any other founding charter. Get it from a trustee, and not from whoever brought the file."`
+	Where       homeFlag     `embed:""`
 }
 
 func (c initJoinCommand) Run(s *session) error {
@@ -185,6 +203,10 @@ func (c initJoinCommand) Run(s *session) error {
 	if err != nil {
 		return err
 	}
+	fingerprint := papers.Current.Fingerprint()
+	if c.Fingerprint != (charter.Hash{}) && c.Fingerprint != fingerprint {
+		return failf("the fingerprint of %s is %s, so it is a counterfeit or another network's", c.Charter, fingerprint)
+	}
 	certificate, err := os.ReadFile(cmp.Or(c.Certificate, h.CertificateFile()))
 	if c.Certificate == "" && errors.Is(err, os.ErrNotExist) {
 		return usagef("this node has no certificate yet").hinting(`name the one that "islandline init certificate" made for it, after the charter`)
@@ -194,7 +216,8 @@ func (c initJoinCommand) Run(s *session) error {
 	if err := h.Join(papers, certificate); err != nil {
 		return err
 	}
-	return s.report(fields{"network": papers.Current.Network}, "This is node %d of %s, in %q.", h.Config.Node, h.Config.Region, papers.Current.Name)
+	return s.report(fields{"network": papers.Current.Network, "fingerprint": fingerprint},
+		"This is node %d of %s, in %q.\n%s", h.Config.Node, h.Config.Region, papers.Current.Name, describeFingerprint(papers.Current))
 }
 
 type initFoundCommand struct {

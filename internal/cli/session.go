@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"text/tabwriter"
 
 	"kestrelsound.coop/islandline/charter"
@@ -20,7 +21,8 @@ import (
 const demoDir = "islandline-demo"
 
 // A session is what every command works with: the options, and a directory
-// that holds "charter", "keys/" and the unanswered "orders/".
+// that holds "charter", its "fingerprint", "keys/", the unanswered "orders/" and
+// the amendments that were "signed/".
 type session struct {
 	options
 	// ctx ends on Ctrl-C. Each request to a region takes patience from it.
@@ -62,7 +64,21 @@ func (s *session) readCharter() (err error) {
 		return err
 	}
 	s.charter = s.papers.Current
-	return nil
+	return s.pin(s.charter)
+}
+
+// pin ties the directory to the first founding charter that is used or signed there.
+func (s *session) pin(c *charter.Charter) error {
+	path := s.path("fingerprint")
+	err := home.Pin(path, c.Fingerprint())
+	if errors.Is(err, home.ErrOtherCharter) {
+		return failf("%v", err).hinting("it may be a counterfeit. Put the true one back, and give any other network a --dir of its own")
+	}
+	// A directory that cannot be written, and was never pinned, is as fixed as its pin would be.
+	if _, absent := os.Stat(path); absent != nil && (errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS)) {
+		return nil
+	}
+	return err
 }
 
 // patience returns the context for one request.

@@ -22,7 +22,9 @@ type signCommand struct {
 type draft struct {
 	meaning  string
 	entitled []charter.Key
-	sign     func(*charter.Secret) ([]byte, error)
+	// check, if set, may rule a signer out before they are asked.
+	check func(charter.Key) error
+	sign  func(*charter.Secret) ([]byte, error)
 }
 
 func (c signCommand) Run(s *session) error {
@@ -32,7 +34,7 @@ func (c signCommand) Run(s *session) error {
 	}
 	draft, err := s.readDraft(document)
 	if errors.Is(err, charter.ErrAmendmentEarly) {
-		return failf("%s: %v", c.File, err).hinting("your charter is out of date: copy the drafter's over %s", s.path("charter"))
+		return failf("%s: %v", c.File, err).hinting(`your charter is out of date: "islandline charter --from FILE" takes the amendments from the drafter's`)
 	} else if err != nil {
 		return fmt.Errorf("%s: %w", c.File, err)
 	}
@@ -42,6 +44,11 @@ func (c signCommand) Run(s *session) error {
 		return err
 	} else if !isEntitled(key) {
 		return usagef("the key %s is not one of those that may sign this", key.name)
+	}
+	if draft.check != nil {
+		if err := draft.check(key.Secret.Key()); err != nil {
+			return err
+		}
 	}
 	fmt.Fprintln(s.stderr, draft.meaning)
 	if !c.Yes && !s.confirm("Sign it as "+key.name+"?") {
@@ -57,13 +64,8 @@ func (c signCommand) Run(s *session) error {
 }
 
 func (s *session) readDraft(document []byte) (draft, error) {
-	signNote := func(secret *charter.Secret) ([]byte, error) { return charter.Sign(document, secret) }
 	if !isOrder(document) && !charter.IsAmendment(document) {
-		founding, err := charter.Read(document)
-		if err != nil {
-			return draft{}, err
-		}
-		return draft{describeCharter(founding), founding.Trustees.Keys, signNote}, nil
+		return s.readDraftCharter(document)
 	}
 	if err := s.readCharter(); err != nil {
 		return draft{}, err
@@ -71,14 +73,52 @@ func (s *session) readDraft(document []byte) (draft, error) {
 	if isOrder(document) {
 		return s.readDraftOrder(document)
 	}
+	return s.readDraftAmendment(document)
+}
+
+func (s *session) readDraftCharter(document []byte) (draft, error) {
+	founding, err := charter.Read(document)
+	if err != nil {
+		return draft{}, err
+	}
+	return draft{
+		meaning:  describeCharter(founding) + "\n" + describeFingerprint(founding),
+		entitled: founding.Trustees.Keys,
+		sign: func(secret *charter.Secret) ([]byte, error) {
+			if err := os.MkdirAll(s.path(), 0o700); err != nil {
+				return nil, err
+			}
+			if err := s.pin(founding); err != nil {
+				return nil, err
+			}
+			return charter.Sign(document, secret)
+		},
+	}, nil
+}
+
+// readDraftAmendment shows an amendment as its difference from the signer's own
+// charter, which is the only one that it can amend.
+func (s *session) readDraftAmendment(document []byte) (draft, error) {
 	amendment, err := charter.ReadAmendment(document)
 	if err != nil {
 		return draft{}, err
 	}
-	if _, err := s.charter.Preview(amendment); err != nil {
+	if _, err := s.charter.Preview(amendment); errors.Is(err, charter.ErrForked) {
+		return draft{}, fmt.Errorf("it was drafted from another charter than yours, which signing it would fork (%w)", err)
+	} else if err != nil {
 		return draft{}, err
 	}
-	return draft{describeAmendment(s.charter, amendment), s.charter.Trustees.Keys, signNote}, nil
+	return draft{
+		meaning:  describeAmendment(s.charter, amendment),
+		entitled: s.charter.Trustees.Keys,
+		check:    func(signer charter.Key) error { return s.checkNoRivalSigned(amendment, signer) },
+		sign: func(secret *charter.Secret) ([]byte, error) {
+			if err := s.noteSigned(amendment, secret.Key()); err != nil {
+				return nil, err
+			}
+			return charter.Sign(document, secret)
+		},
+	}, nil
 }
 
 func (s *session) readDraftOrder(document []byte) (draft, error) {
@@ -87,17 +127,30 @@ func (s *session) readDraftOrder(document []byte) (draft, error) {
 		return draft{}, err
 	}
 	region := s.charter.Region(signed.Region)
-	if signed.Network != s.charter.Network || region == nil {
+	switch {
+	case signed.Network != s.charter.Network || region == nil:
 		return draft{}, failf("the order is for a network or region that your charter does not name")
+	case !takesSeveralSigners(signed.Body.Kind()):
+		return draft{}, failf("an order of kind %s is never drafted for others to sign", signed.Body.Kind())
+	case signed.NotAfter == 0:
+		return draft{}, failf("the order never expires, so whoever holds it could use it in ten years")
 	}
 	entitled := region.Registrars
 	if signed.Body.Kind() >= order.KindIssue {
 		entitled = s.charter.Trustees.Keys
 	}
-	return draft{s.describe(signed.Order), entitled, func(secret *charter.Secret) ([]byte, error) {
-		signed.Countersign(secret)
-		return encodeOrder(signed), nil
-	}}, nil
+	return draft{
+		meaning:  s.describeDraft(signed.Order),
+		entitled: entitled,
+		sign: func(secret *charter.Secret) ([]byte, error) {
+			signed.Countersign(secret)
+			return encodeOrder(signed), nil
+		},
+	}, nil
+}
+
+func takesSeveralSigners(kind order.Kind) bool {
+	return kind >= order.KindIssue || kind == order.KindRecover
 }
 
 func (s *session) confirm(question string) bool {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"os"
 
@@ -103,16 +104,14 @@ func (s *session) verifyAmendment(document []byte) error {
 	if err != nil {
 		return err
 	}
-	before := s.papers.Founding
-	for _, earlier := range s.papers.Amendments {
-		if before.Number+1 < amendment.Number {
-			before, _ = before.Amend(earlier) // Verified when the papers were read.
-		}
-	}
-	if _, err := before.Amend(document); err != nil {
+	before := s.charter.At(amendment.Number - 1)
+	verdict := "A quorum of trustees has signed it."
+	if _, err := s.charter.Amend(document); errors.Is(err, charter.ErrForked) {
+		verdict += fmt.Sprintf(" But %v.", err)
+	} else if _, err := before.Amend(document); err != nil {
 		return err
 	}
-	return s.report(amendment, "%s\nA quorum of trustees has signed it.", describeAmendment(before, amendment))
+	return s.report(amendment, "%s\n%s", describeAmendment(before, amendment), verdict)
 }
 
 func (s *session) verifySlice(document []byte) error {

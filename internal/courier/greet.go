@@ -1,11 +1,13 @@
 package courier
 
 import (
+	"encoding/binary"
 	"errors"
 	"slices"
 	"time"
 
 	"kestrelsound.coop/islandline/cargo"
+	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/ledger"
 )
@@ -40,8 +42,9 @@ func (s *session) introduce() error {
 	if err := errors.Join(s.send(kindHello, kindAnswer, first.encode(), keep), s.drain()); err != nil {
 		return err
 	}
+	lacked := lackedBy(reply, s.node.Charter())
 	for _, notice := range s.board.list() {
-		if notice.Kind == ledger.Amendment && notice.Number > reply.charter {
+		if notice.Kind == ledger.Amendment && lacked.Contains(notice.Number) {
 			if err := errors.Join(s.sendFrame(cargo.FrameNotice(notice.Raw), func(cargo.Delivery) {}), s.drain()); err != nil {
 				return err
 			}
@@ -61,6 +64,29 @@ func (s *session) introduce() error {
 	default:
 		return errStranger
 	}
+}
+
+// branchOf tells apart two charters that have had as many amendments. It is only
+// a hint, since what it leads to is verified, so it is short.
+func branchOf(network *charter.Charter) uint64 {
+	if network.Number == 0 {
+		return 0
+	}
+	hash := network.Hash()
+	return binary.BigEndian.Uint64(hash[:])
+}
+
+// lackedBy returns the numbers of the amendments to send to a peer. One that is
+// on another branch of the charter could apply none, so it gets just enough to
+// show it so.
+func lackedBy(peer answer, network *charter.Charter) certificate.Interval {
+	if peer.charter > network.Number {
+		return certificate.Interval{}
+	}
+	if peer.branch != branchOf(network.At(peer.charter)) {
+		return certificate.Interval{First: peer.charter, End: min(peer.charter+1, network.Number) + 1}
+	}
+	return certificate.Interval{First: peer.charter + 1, End: network.Number + 1}
 }
 
 // greet sends a notice that the peer asked for, or a hello if one is due.

@@ -71,6 +71,7 @@ type answer struct {
 	standing  standing
 	leader    charter.NodeID
 	charter   uint64 // amendments applied
+	branch    uint64 // see branchOf
 	interests []interest
 	have      []cargo.Span
 	reach     []reach
@@ -130,6 +131,7 @@ func parseHello(body []byte) (h hello, err error) {
 func (a answer) encode() []byte {
 	body := binary.AppendUvarint([]byte{byte(a.standing)}, uint64(a.leader))
 	body = binary.AppendUvarint(body, a.charter)
+	body = binary.AppendUvarint(body, a.branch)
 	body = appendList(body, a.interests, func(to []byte, i interest) []byte { return append(to, byte(i)) })
 	body = appendList(body, a.have, func(to []byte, span cargo.Span) []byte {
 		to = appendRegion(appendRegion(to, span.Stream.Source), span.Stream.Destination)
@@ -145,6 +147,7 @@ func (a answer) encode() []byte {
 func parseAnswer(body []byte) (a answer, err error) {
 	r := wire.NewReader(body)
 	a.standing, a.leader, a.charter = standing(r.Byte()), charter.NodeID(r.Uvarint()), r.Uvarint()
+	a.branch = r.Uvarint()
 	a.interests = readList(r, func() interest { return interest(r.Byte()) })
 	a.have = readList(r, func() cargo.Span {
 		stream := certificate.Stream{Source: readRegion(r), Destination: readRegion(r), Kind: certificate.Kind(r.Byte())}

@@ -15,7 +15,7 @@ import (
 var (
 	sampleHello  = hello{[]offer{{ledger.Statement, 1, 0, 300, 0x0a0b0c0d}}, []charter.RegionID{2}}
 	sampleAnswer = answer{
-		welcome, 4, 7, []interest{sendIt},
+		welcome, 4, 7, 9, []interest{sendIt},
 		[]cargo.Span{{Stream: certificate.Stream{Source: 1, Destination: 2}, Records: certificate.Interval{End: 4096}}},
 		[]reach{{3, time.Minute}}, beginning{9000, 0x01020304},
 	}

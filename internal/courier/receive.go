@@ -74,7 +74,7 @@ func (c *Courier) answerHello(caller *peer, body []byte) ([]byte, error) {
 		return nil, err
 	}
 	now, network, home, from := time.Now(), c.node.Charter(), c.node.Region(), caller.region
-	reply := answer{standing: welcome, leader: c.node.ID(), charter: network.Number, begun: beginningOf(caller.begun)}
+	reply := answer{standing: welcome, leader: c.node.ID(), charter: network.Number, branch: branchOf(network), begun: beginningOf(caller.begun)}
 	for _, o := range greeting.offers {
 		wanted := askAgain // An amendment may yet add the region.
 		if network.Region(o.region) != nil {

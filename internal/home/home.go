@@ -84,25 +84,15 @@ func (h *Home) Save() error {
 	return WriteFile(h.path(configFile), marshal(h.Config), public)
 }
 
-// Rotate adds fresh checkpoint and cargo secrets, and a TLS secret if asked,
-// and puts them on the card. They are unused until an amendment names them.
-func (h *Home) Rotate(tlsToo bool) error {
-	h.Keys.Rotate()
-	if !tlsToo {
-		h.Keys.TLS = h.Keys.TLS[1:]
-	}
-	if err := WriteFile(h.path(keysFile), marshal(h.Keys), secret); err != nil {
-		return err
-	}
-	return h.Save()
-}
-
 // Join installs a charter that names this node, and its API certificate. Both
 // may be installed again, to renew the one or bring the other up to date.
 func (h *Home) Join(papers *Papers, certificate []byte) error {
 	region, err := h.Region(papers.Current)
 	if err != nil {
 		return err
+	}
+	if region.Node(h.Config.Node) == nil {
+		return fmt.Errorf("node %d of %s has been replaced", h.Config.Node, region.Name)
 	}
 	switch held, err := h.Papers(); {
 	case errors.Is(err, fs.ErrNotExist):
@@ -122,14 +112,15 @@ func (h *Home) Join(papers *Papers, certificate []byte) error {
 	return papers.Write(h.CharterFile())
 }
 
-// Region returns this node's region, provided that the charter names this node
-// by keys that it holds.
+// Region returns this node's region, provided that the charter names this node,
+// or once did, by keys that it holds.
 func (h *Home) Region(c *charter.Charter) (*charter.Region, error) {
 	region := c.RegionNamed(h.Config.Region)
 	if region == nil {
 		return nil, fmt.Errorf("the charter has no region %s", h.Config.Region)
 	}
-	node := region.Node(h.Config.Node)
+	// A node that the charter has dropped votes until its successor does.
+	node := c.LastEntry(region.ID, h.Config.Node)
 	if node == nil {
 		return nil, fmt.Errorf("the charter has no node %d in %s", h.Config.Node, region.Name)
 	}

@@ -151,3 +151,23 @@ func TestAMisspeltSettingIsAnError(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestRetiredSigningSecretsAreDeletedButNoneThatMayBeNeeded(t *testing.T) {
+	f := newFounding(t)
+	running := must(home.Open(f.home.Dir))
+	if err := f.home.Rotate(true); err != nil {
+		t.Fatal(err)
+	}
+	named := must(f.home.Card()).Node
+	f.Charter.Regions[0].Nodes[0] = named
+	if err := errors.Join(f.home.Rotate(true), running.DeleteRetiredSecrets(f.Charter)); err != nil {
+		t.Fatal(err)
+	}
+	keys := must(home.Open(f.home.Dir)).Keys
+	if len(keys.Checkpoint) != 2 || len(keys.TLS) != 2 || len(keys.Cargo) != 3 {
+		t.Errorf("it holds %d checkpoint, %d TLS and %d cargo secrets", len(keys.Checkpoint), len(keys.TLS), len(keys.Cargo))
+	}
+	if keys.CheckpointSecret(named.CheckpointKey) == nil || keys.Public(1) != f.home.Keys.Public(1) {
+		t.Error("it has lost the secrets in use, or the next ones")
+	}
+}

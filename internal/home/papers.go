@@ -63,9 +63,19 @@ func (p *Papers) Amend(amendments ...[]byte) error {
 	return nil
 }
 
+// Replace takes a whole run of amendments, from the first, in place of those held.
+func (p *Papers) Replace(amendments [][]byte) error {
+	replaced := Papers{Founding: p.Founding, Current: p.Founding, founding: p.founding}
+	if err := replaced.Amend(amendments...); err != nil {
+		return err
+	}
+	*p = replaced
+	return nil
+}
+
 // SameFounding reports whether both began with the same charter.
 func (p *Papers) SameFounding(other *Papers) bool {
-	return bytes.Equal(p.Founding.Draft(), other.Founding.Draft())
+	return p.Founding.Fingerprint() == other.Founding.Fingerprint()
 }
 
 // Write replaces a charter file.

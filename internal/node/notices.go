@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -61,10 +62,7 @@ func (r *Replica) OfferNotice(raw []byte, propose Proposer, done func(error)) {
 // isNews verifies a notice, and reports whether the ledger lacks it.
 func (r *Replica) isNews(raw []byte) (news bool, err error) {
 	if charter.IsAmendment(raw) {
-		if _, err = r.Charter().Amend(raw); errors.Is(err, charter.ErrAlreadyAmended) {
-			return false, nil
-		}
-		return err == nil, skipped(err)
+		return r.isNewAmendment(raw)
 	}
 	notice, err := certificate.OpenNotice(r.Charter(), raw)
 	if err != nil {
@@ -75,6 +73,24 @@ func (r *Replica) isNews(raw []byte) (news bool, err error) {
 		return nil
 	})
 	return news, err
+}
+
+// isNewAmendment counts the first rival of a number as news, so that every
+// replica keeps it.
+func (r *Replica) isNewAmendment(raw []byte) (news bool, err error) {
+	_, verdict := r.Charter().Amend(raw)
+	switch {
+	case errors.Is(verdict, charter.ErrAlreadyAmended):
+		return false, nil
+	case !errors.Is(verdict, charter.ErrForked):
+		return verdict == nil, skipped(verdict)
+	}
+	rival, _ := charter.ReadAmendment(raw) // Amend has read it once.
+	err = r.Glance(func(view ledger.View) error {
+		news = !view.HoldsRival(rival.Number)
+		return nil
+	})
+	return news, cmp.Or(err, skipped(verdict))
 }
 
 // offers holds those who wait for each notice that is on its way.

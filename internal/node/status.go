@@ -81,6 +81,9 @@ func (n *Node) alarms() (alarms []Alarm) {
 		raise("fenced", "read-only since it was restored from %s; %s", fence.Origin, nextStep(fence))
 	}
 	err := n.Glance(func(view ledger.View) error {
+		if rivals := view.Rivals(held); len(rivals) > 0 {
+			raise("charter_forked", "the trustees signed an amendment %d that does not fit this region's charter, so other regions may hold another", rivals[0].Number)
+		}
 		for _, halt := range view.Halts() {
 			raise("stream_halted", "the stream from %s to %s is halted: %s",
 				held.RegionName(halt.Stream.Source), held.RegionName(halt.Stream.Destination), halt.Why)

@@ -1,0 +1,73 @@
+package charter_test
+
+import (
+	"errors"
+	"testing"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/charter/chartertest"
+)
+
+// enact returns the next amendment, signed, and the charter that it makes.
+func enact(network *chartertest.Network, held *charter.Charter, change charter.Amendment) ([]byte, *charter.Charter) {
+	document := network.Sign(held.Next(change).Draft())
+	return document, must(held.Amend(document))
+}
+
+func withOperator(held *charter.Charter, id charter.RegionID, operator charter.Key) charter.Amendment {
+	region := *held.Region(id)
+	region.Operators = []charter.Key{operator}
+	return charter.Amendment{Region: &region}
+}
+
+func TestAnAmendmentOfAnotherBranchIsAForkOnlyIfTheTrusteesSignedIt(t *testing.T) {
+	network := chartertest.New("branches", 2)
+	_, ours := enact(network, network.Charter, charter.Amendment{Reason: "ours"})
+	rival, theirs := enact(network, network.Charter, withOperator(network.Charter, 2, network.Secret("operator").Key()))
+	sequel, _ := enact(network, theirs, charter.Amendment{Reason: "sequel"})
+	for name, document := range map[string][]byte{"of the same number": rival, "of the next number": sequel} {
+		if _, err := ours.Amend(document); !errors.Is(err, charter.ErrForked) {
+			t.Errorf("%s: %v", name, err)
+		}
+		draft := must(charter.ReadAmendment(document)).Draft()
+		if _, err := ours.Amend(must(charter.Sign(draft, network.Trustees[0]))); err == nil || errors.Is(err, charter.ErrForked) {
+			t.Errorf("%s, signed by one trustee: %v", name, err)
+		}
+	}
+	resigned := must(charter.Sign(must(charter.ReadAmendment(rival)).Draft(), network.Trustees[1:]...))
+	if _, err := theirs.Amend(resigned); !errors.Is(err, charter.ErrAlreadyAmended) {
+		t.Errorf("the same amendment, signed by another quorum: %v", err)
+	}
+}
+
+func TestBranchesThatAreBroughtToOneStateAreMendedByOneAmendment(t *testing.T) {
+	network := chartertest.New("mending", 2)
+	first := withOperator(network.Charter, 1, network.Secret("first").Key())
+	second := withOperator(network.Charter, 2, network.Secret("second").Key())
+	_, ours := enact(network, network.Charter, first)
+	rival, theirs := enact(network, network.Charter, second)
+	_, ours = enact(network, ours, second)
+	mend, ours := enact(network, ours, charter.Amendment{Mends: true})
+
+	_, astray := enact(network, theirs, charter.Amendment{Reason: "changes nothing"})
+	if _, err := astray.Amend(mend); !errors.Is(err, charter.ErrForked) {
+		t.Errorf("on a branch that still differs: %v", err)
+	}
+	_, theirs = enact(network, theirs, first)
+	if mended := must(theirs.Amend(mend)); mended.Hash() != ours.Hash() {
+		t.Error("the mended branches differ")
+	}
+	if _, err := ours.Amend(rival); !errors.Is(err, charter.ErrAlreadyAmended) {
+		t.Errorf("a rival that comes after the mending: %v", err)
+	}
+}
+
+func TestAnAmendmentDraftedFromACounterfeitChangesNothingTrue(t *testing.T) {
+	network := chartertest.New("counterfeit", 1)
+	counterfeit := *network.Charter
+	counterfeit.Currency.Decimals++
+	document := network.Sign(counterfeit.Next(charter.Amendment{}).Draft())
+	if _, err := network.Charter.Amend(document); !errors.Is(err, charter.ErrForked) {
+		t.Errorf("amending: %v", err)
+	}
+}

@@ -1,0 +1,116 @@
+package cli
+
+import (
+	"fmt"
+	"reflect"
+	"strings"
+	"testing"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/charter/chartertest"
+	"kestrelsound.coop/islandline/order"
+)
+
+func TestNoSignedFieldOfACharterCanChangeUnseen(t *testing.T) {
+	founding := chartertest.New("shown", 2).Charter
+	checkEveryFieldIsShown(t, founding, founding.Draft, func() string { return describeCharter(founding) })
+}
+
+func TestNoSignedFieldOfAnAmendmentCanChangeUnseen(t *testing.T) {
+	held := chartertest.New("shown", 2).Charter
+	drafter := chartertest.New("shown", 2)
+	for name, region := range map[string]charter.Region{"that changes nothing": drafter.Charter.Regions[0], "that adds a region": drafter.NewRegion(3)} {
+		t.Run(name, func(t *testing.T) {
+			amendment := held.Next(charter.Amendment{Region: &region, Trustees: &drafter.Charter.Trustees})
+			signed := func() []byte { return amendment.Draft() }
+			checkEveryFieldIsShown(t, &amendment, signed, func() string { return describeAmendment(held, amendment) })
+		})
+	}
+}
+
+func TestNoSignedFieldOfADraftOrderCanChangeUnseen(t *testing.T) {
+	s := &session{charter: chartertest.New("shown", 3).Charter}
+	bodies := map[order.Kind]order.Body{
+		order.KindRecover:   order.Recover{Account: 7},
+		order.KindIssue:     order.Issue{Number: 1, Amount: 5},
+		order.KindSetCap:    order.SetCap{Source: 2, Cap: 5},
+		order.KindReconcile: order.Reconcile{Corrections: []order.Correction{{Account: 7, Amount: 5}}},
+	}
+	for number := range 256 {
+		kind := order.Kind(number)
+		if !takesSeveralSigners(kind) || strings.ContainsAny(kind.String(), "0123456789") {
+			continue // A kind that does not exist goes by its number.
+		} else if bodies[kind] == nil {
+			t.Fatalf("this test has no order of kind %s", kind)
+		}
+		t.Run(kind.String(), func(t *testing.T) {
+			draft := order.Order{Network: s.charter.Network, Region: 1, NotAfter: 1_800_000_000_000, Body: bodies[kind]}
+			checkEveryFieldIsShown(t, &draft, draft.Content, func() string { return s.describeDraft(draft) })
+		})
+	}
+}
+
+// checkEveryFieldIsShown changes each field of a document in turn. Whatever
+// changes the bytes that are signed must change the words that are shown.
+func checkEveryFieldIsShown(t *testing.T, document any, signed func() []byte, shown func() string) {
+	signedBefore := string(signed())
+	shownBefore := shown()
+	changes := 0
+	changeEach(reflect.ValueOf(document), "", func(field string) {
+		if string(signed()) == signedBefore {
+			return
+		}
+		changes++
+		if shown() == shownBefore {
+			t.Errorf("%s can change unseen", field)
+		}
+	})
+	if changes == 0 {
+		t.Error("no change reached the signed bytes")
+	}
+}
+
+// changeEach makes the least change to each part of a value, calls try, and undoes it.
+func changeEach(value reflect.Value, field string, try func(field string)) {
+	with := func(changed reflect.Value) {
+		before := reflect.New(value.Type()).Elem()
+		before.Set(value)
+		value.Set(changed.Convert(value.Type()))
+		try(field)
+		value.Set(before)
+	}
+	switch kind := value.Kind(); {
+	case kind == reflect.Pointer && value.IsNil():
+		with(reflect.New(value.Type().Elem()))
+	case kind == reflect.Pointer:
+		changeEach(value.Elem(), field, try)
+	case kind == reflect.Interface:
+		before := value.Elem()
+		held := reflect.New(before.Type()).Elem()
+		held.Set(before)
+		changeEach(held, field, func(field string) { value.Set(held); try(field) })
+		value.Set(before)
+	case kind == reflect.Struct:
+		for i := range value.NumField() {
+			if part := value.Type().Field(i); part.IsExported() {
+				changeEach(value.Field(i), field+"."+part.Name, try)
+			}
+		}
+	case kind == reflect.Slice || kind == reflect.Array:
+		for i := range value.Len() {
+			changeEach(value.Index(i), fmt.Sprintf("%s[%d]", field, i), try)
+		}
+		if kind == reflect.Slice {
+			with(reflect.Append(value, reflect.Zero(value.Type().Elem())))
+			with(value.Slice(0, max(0, value.Len()-1)))
+		}
+	case kind == reflect.String:
+		with(reflect.ValueOf(value.String() + "x"))
+	case kind == reflect.Bool:
+		with(reflect.ValueOf(!value.Bool()))
+	case value.CanInt():
+		with(reflect.ValueOf(value.Int() + 1))
+	default:
+		with(reflect.ValueOf(value.Uint() + 1))
+	}
+}

@@ -1,0 +1,49 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/home"
+)
+
+// Two amendments of one charter, each signed by a quorum, fork it. If a quorum is
+// a majority, some trustee must have signed both. So each signer keeps a copy of
+// the amendment that they signed for each charter, and signs no other.
+
+func (s *session) signedFile(amendment charter.Amendment, signer charter.Key) string {
+	return s.path("signed", fmt.Sprintf("amendment-%d-%.16s-%.16s", amendment.Number, amendment.Amends, signer))
+}
+
+// checkNoRivalSigned fails if the signer has signed another amendment of the same charter.
+func (s *session) checkNoRivalSigned(amendment charter.Amendment, signer charter.Key) error {
+	path := s.signedFile(amendment, signer)
+	document, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	earlier, err := charter.ReadAmendment(document)
+	if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	if earlier.Hash() == amendment.Hash() {
+		return nil
+	}
+	return failf("you have signed a different amendment %d, %q, and two would fork the charter. Nothing was signed", earlier.Number, earlier.Reason).
+		hinting("have that one submitted, and this drafted again after it. Only if it was never submitted, and every copy is destroyed, delete %s", path)
+}
+
+// noteSigned must come before the signature leaves this process.
+func (s *session) noteSigned(amendment charter.Amendment, signer charter.Key) error {
+	path := s.signedFile(amendment, signer)
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
+	}
+	return home.WriteFile(path, amendment.Draft(), 0o644)
+}

@@ -1,0 +1,38 @@
+package ledger
+
+import (
+	"slices"
+
+	"kestrelsound.coop/islandline/charter"
+)
+
+// A Rival is an amendment that the trustees signed for another branch of the
+// charter than this region's. It changes nothing here, but the regions that
+// applied it disagree with this one about who holds which key.
+type Rival struct {
+	Number uint64
+	Time   charter.Time // when this region was first shown it
+	Raw    []byte
+}
+
+func (r *Rival) code(c *coder) {
+	number(c, &r.Number)
+	number(c, &r.Time)
+	c.bytes(&r.Raw)
+}
+
+// keepRival keeps the first rival of each number, which is evidence enough.
+func (l *Ledger) keepRival(raw []byte) {
+	amendment, _ := charter.ReadAmendment(raw) // Amend has read it once.
+	if !l.view.HoldsRival(amendment.Number) {
+		l.put(charterTable, key(amendment.Number), &Rival{amendment.Number, l.now, raw})
+	}
+}
+
+// HoldsRival reports whether a rival of that number is kept.
+func (v View) HoldsRival(number uint64) bool { return v.Get(charterTable, key(number)) != nil }
+
+// Rivals returns the evidence of every fork that a charter has not mended.
+func (v View) Rivals(held *charter.Charter) []Rival {
+	return slices.Collect(rows[Rival](v, charterTable, key(max(1, held.Mended)), nil))
+}
