@@ -16,6 +16,8 @@ const (
 	sliceTag     = 'S'
 	statementTag = 'T'
 	handoverTag  = 'H'
+
+	confirmationTag = 'C'
 )
 
 // readTagged returns a reader over what follows the tag and the version.

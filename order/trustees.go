@@ -28,14 +28,16 @@ func (s SetCap) append(to []byte) []byte { return appendNumber(appendRegion(to, 
 func readSetCap(r *wire.Reader) Body     { return SetCap{Source: readRegion(r), Cap: readAmountOrZero(r)} }
 
 // Reconcile books what the trustees found after a restore or a fork, and lifts
-// the region's fence. A quorum of trustees signs.
+// the region's fence if it names it. A quorum of trustees signs.
 type Reconcile struct {
-	// Fence is the number of the fence to lift, or zero if there is none.
+	// Fence is the number of the fence to lift, or zero to lift none.
 	Fence charter.Time
 	// Loss is supply that is gone for good, or if negative, that is held twice.
 	Loss        charter.Amount
 	Corrections []Correction
-	Reason      string
+	// Exports are corrected after those, in the order given.
+	Exports []ExportCorrection
+	Reason  string
 }
 
 // A Correction gives an account value that a restore lost, or if negative, takes
@@ -52,6 +54,7 @@ func (c Reconcile) append(to []byte) []byte {
 	to = appendList(to, c.Corrections, func(to []byte, correction Correction) []byte {
 		return appendNumber(appendAccount(to, correction.Account), correction.Amount)
 	})
+	to = appendList(to, c.Exports, appendExportCorrection)
 	return wire.AppendBytes(to, c.Reason)
 }
 
@@ -59,6 +62,9 @@ func readReconcile(r *wire.Reader) Body {
 	c := Reconcile{Fence: readTime(r), Loss: readChange(r)}
 	for range r.Count(MaxList) {
 		c.Corrections = append(c.Corrections, Correction{readAccount(r), readChange(r)})
+	}
+	for range r.Count(MaxExportCorrections) {
+		c.Exports = append(c.Exports, readExportCorrection(r))
 	}
 	c.Reason = readText(r)
 	return c

@@ -63,11 +63,7 @@ func (d *deep) movesOf(o *order.Order) (moves []move) {
 	case order.Issue:
 		moves = append(moves, move{account: charter.Treasury, amount: body.Amount})
 	case order.Reconcile:
-		for _, correction := range body.Corrections {
-			if correction.Amount != 0 {
-				moves = append(moves, move{correction.Account, correction.Amount, here(charter.Treasury)})
-			}
-		}
+		moves = d.movesOfReconcile(body)
 	}
 	return moves
 }

@@ -54,12 +54,13 @@ type commands struct {
 
 	Account accountCommand `cmd:"" group:"Registrars" help:"Open, recover, freeze and close accounts."`
 
-	Issue     issueCommand     `cmd:"" group:"Trustees" help:"Draft an order that creates supply."`
-	Cap       capCommand       `cmd:"" group:"Trustees" help:"Draft an order that bounds the inflow from a region."`
-	Reconcile reconcileCommand `cmd:"" group:"Trustees" help:"Draft an order that books a loss, and reopens a restored region."`
-	Amend     amendCommand     `cmd:"" group:"Trustees" help:"Draft an amendment: a new node, key, officer or region."`
-	Sign      signCommand      `cmd:"" group:"Trustees" help:"Read a draft and add your signature, offline."`
-	Submit    submitCommand    `cmd:"" group:"Trustees" help:"Hand in a signed order, amendment, certificate or refusal."`
+	Issue       issueCommand       `cmd:"" group:"Trustees" help:"Draft an order that creates supply."`
+	Cap         capCommand         `cmd:"" group:"Trustees" help:"Draft an order that bounds the inflow from a region."`
+	Corrections correctionsCommand `cmd:"" group:"Trustees" help:"Work out what a restored or forked region has forgotten, and draft the corrections."`
+	Reconcile   reconcileCommand   `cmd:"" group:"Trustees" help:"Draft an order that books a loss, and reopens a restored region."`
+	Amend       amendCommand       `cmd:"" group:"Trustees" help:"Draft an amendment: a new node, key, officer or region."`
+	Sign        signCommand        `cmd:"" group:"Trustees" help:"Read a draft and add your signature, offline."`
+	Submit      submitCommand      `cmd:"" group:"Trustees" help:"Hand in a signed order, amendment, certificate or refusal."`
 
 	Init     initCommand     `cmd:"" group:"Operators" help:"Found a network, or prepare a node for one."`
 	Node     nodeCommand     `cmd:"" group:"Operators" help:"Run a node."`
@@ -68,6 +69,7 @@ type commands struct {
 	Courier  courierCommand  `cmd:"" group:"Operators" help:"Load, unload and inspect the drives that boats carry."`
 	Links    linksCommand    `cmd:"" group:"Operators" help:"Pause and resume the links to other regions."`
 	Evidence evidenceCommand `cmd:"" group:"Operators" help:"Fetch the signed evidence against each halted stream."`
+	Confirm  confirmCommand  `cmd:"" group:"Operators" help:"Fetch the signed record of the trade with a restored or forked region."`
 	Rotate   rotateCommand   `cmd:"" group:"Operators" help:"Make a node's next keys."`
 	Vouch    vouchCommand    `cmd:"" group:"Operators" help:"Tell a waiting node that its disk is current."`
 	Dismiss  dismissCommand  `cmd:"" group:"Operators" help:"Stop waiting for a dead node that is being replaced."`

@@ -22,24 +22,38 @@ type draftFlags struct {
 }
 
 func (f draftFlags) write(s *session, region charter.RegionID, body order.Body) error {
+	unsigned, err := s.draftOrder(region, body)
+	if err != nil {
+		return err
+	}
+	return f.writeDocument(s, encodeOrder(unsigned), s.describeDraft(unsigned.Order))
+}
+
+func (s *session) draftOrder(region charter.RegionID, body order.Body) (*order.Signed, error) {
 	draft := order.Order{Network: s.charter.Network, Region: region, Account: charter.Treasury, ID: order.NewID(), Body: body}
 	draft.Generation = s.charter.Region(region).Generation
 	draft.NotAfter = charter.TimeOf(time.Now().Add(draftLife))
 	unsigned, err := draft.With()
 	if err != nil {
-		return usagef("%v", err)
+		return nil, usagef("%v", err)
 	}
-	return f.writeDocument(s, encodeOrder(unsigned), s.describeDraft(draft))
+	return unsigned, nil
 }
 
 func (f draftFlags) writeDocument(s *session, document []byte, meaning string) error {
-	if err := home.CreateFile(f.Out, document, 0o644); errors.Is(err, fs.ErrExist) {
-		return usagef("%s exists, and may hold signatures", f.Out).hinting("name another file")
-	} else if err != nil {
+	if err := createDraft(f.Out, document); err != nil {
 		return err
 	}
 	return s.report(fields{"file": f.Out, "meaning": meaning},
 		"%s\nIt has no force yet. Each signer runs \"islandline sign %s\".", meaning, f.Out)
+}
+
+func createDraft(path string, document []byte) error {
+	err := home.CreateFile(path, document, 0o644)
+	if errors.Is(err, fs.ErrExist) {
+		return usagef("%s exists, and may hold signatures", path).hinting("name another file")
+	}
+	return err
 }
 
 type issueCommand struct {

@@ -2,6 +2,7 @@ package home
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -41,6 +42,22 @@ func StreamFile(path string, mode fs.FileMode, write func(io.Writer) error) erro
 		return err
 	}
 	return SyncDir(filepath.Dir(path))
+}
+
+// StreamNewFile is StreamFile for a file that must not exist. It fails with
+// fs.ErrExist if one does, before or after write.
+func StreamNewFile(path string, mode fs.FileMode, write func(io.Writer) error) error {
+	absent := func() error {
+		_, err := os.Lstat(path)
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil
+		}
+		return cmp.Or(err, fmt.Errorf("%s: %w; name another", path, fs.ErrExist))
+	}
+	if err := absent(); err != nil {
+		return err
+	}
+	return StreamFile(path, mode, func(w io.Writer) error { return cmp.Or(write(w), absent()) })
 }
 
 // CreateFile writes a new file durably, and fails with fs.ErrExist rather than

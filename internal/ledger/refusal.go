@@ -37,6 +37,8 @@ const (
 	UnknownInvitation
 	InvitationEnded
 	AlreadyEnrolled
+	AlreadyCorrected
+	CorrectionOutdated
 )
 
 var refusals = [...]struct{ code, text string }{
@@ -69,6 +71,9 @@ var refusals = [...]struct{ code, text string }{
 	UnknownInvitation: {"unknown_invitation", "no registrar here made that invitation"},
 	InvitationEnded:   {"invitation_ended", "the invitation has expired or been withdrawn; ask a registrar for another"},
 	AlreadyEnrolled:   {"already_enrolled", "that invitation has already opened an account"},
+
+	AlreadyCorrected:   {"already_corrected", "one of those exports has been corrected; work the corrections out again, from a new confirmation"},
+	CorrectionOutdated: {"correction_outdated", "a region has been restarted since it confirmed its books; work the corrections out again"},
 }
 
 // Refusals lists every refusal.

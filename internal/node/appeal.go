@@ -7,6 +7,7 @@ import (
 
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/internal/consensus"
+	"kestrelsound.coop/islandline/internal/ledger"
 )
 
 // An appeal is what one node asks of another in its region, outside the log.
@@ -21,10 +22,11 @@ type appeal struct {
 	Amendments bool `json:"amendments,omitempty"`
 }
 
-// A signable is a checkpoint, or else the text of a notice.
+// A signable is a checkpoint, a page of a confirmation, or else the text of a notice.
 type signable struct {
-	Checkpoint []byte `json:"checkpoint,omitempty"`
-	Notice     []byte `json:"notice,omitempty"`
+	Checkpoint []byte       `json:"checkpoint,omitempty"`
+	Notice     []byte       `json:"notice,omitempty"`
+	Page       *ledger.Page `json:"page,omitempty"`
 }
 
 type reply struct {
@@ -37,9 +39,12 @@ type reply struct {
 func (n *Node) appealFor(notes []certificate.Note) appeal {
 	asked := appeal{Applied: n.Store.Applied().Index, Sign: make([]signable, len(notes))}
 	for i, note := range notes {
-		if checkpoint, ok := note.(certificate.Checkpoint); ok {
-			asked.Sign[i].Checkpoint, _ = checkpoint.AppendBinary(nil)
-		} else {
+		switch note := note.(type) {
+		case certificate.Checkpoint:
+			asked.Sign[i].Checkpoint, _ = note.AppendBinary(nil)
+		case *certificate.Confirmation:
+			asked.Sign[i].Page = &ledger.Page{Peer: note.Peer, Outward: note.Outward, First: note.Covers.First}
+		default:
 			asked.Sign[i].Notice = note.Text()
 		}
 	}
@@ -77,6 +82,8 @@ func (n *Node) reply(ctx context.Context, asked appeal) (replied reply) {
 		var checkpoint certificate.Checkpoint
 		if checkpoint.UnmarshalBinary(item.Checkpoint) == nil {
 			signature, _ = n.SignCheckpoint(checkpoint)
+		} else if item.Page != nil {
+			signature, _ = n.SignConfirmation(*item.Page)
 		} else {
 			signature, _ = n.SignNotice(item.Notice)
 		}

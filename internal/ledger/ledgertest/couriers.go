@@ -116,3 +116,18 @@ func (n *Network) Settle() {
 		}
 	}
 }
+
+// Confirm returns the region's whole confirmation to a peer, signed, as one file.
+func (r *Region) Confirm(peer *Region) (file []byte) {
+	for _, outward := range []bool{true, false} {
+		for page := (ledger.Page{Peer: peer.ID, Outward: outward}); ; {
+			confirmation, proofs, err := r.View.Confirm(r.Charter(), page)
+			if err != nil {
+				break
+			}
+			file = append(file, confirmation.Seal(r.network.Quorum(r.ID, confirmation), proofs)...)
+			page.First = confirmation.Covers.End
+		}
+	}
+	return file
+}

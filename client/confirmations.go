@@ -1,0 +1,15 @@
+package client
+
+import (
+	"context"
+	"fmt"
+
+	"kestrelsound.coop/islandline/charter"
+)
+
+// Confirmation returns one signed page of what the region's books say of its
+// closed trade with a peer: of its exports if outward, and otherwise of what it has
+// credited. certificate.OpenConfirmation reads it. It needs an operator's key.
+func (c *Client) Confirmation(ctx context.Context, peer charter.RegionID, outward bool, first uint64) ([]byte, error) {
+	return c.fetch(ctx, get(fmt.Sprintf("/v1/confirmations/%d?outward=%t&first=%d", peer, outward, first)))
+}

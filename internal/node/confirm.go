@@ -1,0 +1,51 @@
+package node
+
+import (
+	"context"
+
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/internal/ledger"
+)
+
+// Confirm returns a page of the region's confirmation to a peer, signed by three nodes.
+func (n *Node) Confirm(ctx context.Context, page ledger.Page) (sealed []byte, err error) {
+	// An export may settle while the nodes read the page, and then they differ.
+	for range signingAttempts {
+		if err := n.CatchUp(ctx); err != nil {
+			return nil, err
+		}
+		confirmation, proofs, refused := n.Confirmation(page)
+		if refused != nil {
+			return nil, refused
+		}
+		var quorums []certificate.Quorum
+		quorums, err = n.gatherSignatures(ctx, []certificate.Note{confirmation})
+		if err == nil {
+			return confirmation.Seal(quorums[0], proofs), nil
+		}
+	}
+	return nil, err
+}
+
+// Confirmation returns a page as this replica has it, unsigned.
+func (r *Replica) Confirmation(page ledger.Page) (confirmation *certificate.Confirmation, proofs [][]byte, err error) {
+	var refused error
+	err = r.Glance(func(view ledger.View) error {
+		confirmation, proofs, refused = view.Confirm(r.Charter(), page)
+		return nil
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	return confirmation, proofs, refused
+}
+
+// SignConfirmation signs this replica's own reading of a page. The signature is
+// good only for a node whose reading is the same.
+func (r *Replica) SignConfirmation(page ledger.Page) (certificate.Signature, error) {
+	confirmation, _, err := r.Confirmation(page)
+	if err != nil {
+		return certificate.Signature{}, err
+	}
+	return certificate.Sign(r.Charter(), confirmation, r.id, r.keys)
+}
