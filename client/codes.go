@@ -29,18 +29,19 @@ const (
 	CodeNoPass         Code = "no_pass"
 	CodeBadPass        Code = "bad_pass"
 
-	CodeWrongNetwork   Code = "wrong_network"
-	CodeWrongRegion    Code = "wrong_region"
-	CodeNoRegion       Code = "no_region"
-	CodeUnknownAccount Code = "unknown_account"
-	CodeNotEntitled    Code = "not_entitled"
-	CodeFenced         Code = "fenced"
-	CodeBeforeRestore  Code = "before_restore"
-	CodePassExpired    Code = "pass_expired"
-	CodeForbidden      Code = "forbidden"
-	CodeNotFound       Code = "not_found"
-	CodeBadCargo       Code = "bad_cargo"
-	CodeCannot         Code = "cannot"
+	CodeWrongNetwork     Code = "wrong_network"
+	CodeWrongRegion      Code = "wrong_region"
+	CodeNoRegion         Code = "no_region"
+	CodeUnknownAccount   Code = "unknown_account"
+	CodeNotEntitled      Code = "not_entitled"
+	CodeFenced           Code = "fenced"
+	CodeBeforeRestore    Code = "before_restore"
+	CodeFutureGeneration Code = "future_generation"
+	CodePassExpired      Code = "pass_expired"
+	CodeForbidden        Code = "forbidden"
+	CodeNotFound         Code = "not_found"
+	CodeBadCargo         Code = "bad_cargo"
+	CodeCannot           Code = "cannot"
 
 	CodeBusy        Code = "busy"        // a queue is full
 	CodeUnavailable Code = "unavailable" // the node cannot be reached, or cannot reach its region
@@ -67,18 +68,19 @@ var meanings = map[Code]meaning{
 	CodeIDConflict:     {Refused, http.StatusConflict},
 	CodeInvitationUsed: {Refused, http.StatusConflict},
 
-	CodeWrongNetwork:   {NotNow, http.StatusUnprocessableEntity}, // It is sent where it was meant to go.
-	CodeWrongRegion:    {NotNow, http.StatusUnprocessableEntity}, // The same.
-	CodeNoRegion:       {NotNow, http.StatusBadRequest},          // An amendment adds the region.
-	CodeUnknownAccount: {NotNow, http.StatusUnprocessableEntity}, // The account is opened.
-	CodeNotEntitled:    {NotNow, http.StatusForbidden},           // The key is added, or its holder appointed.
-	CodeFenced:         {NotNow, http.StatusConflict},            // The trustees lift the fence.
-	CodeBeforeRestore:  {NotNow, http.StatusConflict},            // A better backup shows that it was applied.
-	CodePassExpired:    {NotNow, http.StatusUnauthorized},        // A clock is put right.
-	CodeForbidden:      {NotNow, http.StatusForbidden},           // The key is added.
-	CodeNotFound:       {NotNow, http.StatusNotFound},            // The order is decided, or the account opened.
-	CodeBadCargo:       {NotNow, http.StatusUnprocessableEntity}, // The amendment that names its signers arrives.
-	CodeCannot:         {NotNow, http.StatusConflict},            // The node's state changes.
+	CodeWrongNetwork:     {NotNow, http.StatusUnprocessableEntity}, // It is sent where it was meant to go.
+	CodeWrongRegion:      {NotNow, http.StatusUnprocessableEntity}, // The same.
+	CodeNoRegion:         {NotNow, http.StatusBadRequest},          // An amendment adds the region.
+	CodeUnknownAccount:   {NotNow, http.StatusUnprocessableEntity}, // The account is opened.
+	CodeNotEntitled:      {NotNow, http.StatusForbidden},           // The key is added, or its holder appointed.
+	CodeFenced:           {NotNow, http.StatusConflict},            // The trustees lift the fence.
+	CodeBeforeRestore:    {NotNow, http.StatusConflict},            // A better backup shows that it was applied.
+	CodeFutureGeneration: {NotNow, http.StatusConflict},            // The amendment that restarts the region arrives.
+	CodePassExpired:      {NotNow, http.StatusUnauthorized},        // A clock is put right.
+	CodeForbidden:        {NotNow, http.StatusForbidden},           // The key is added.
+	CodeNotFound:         {NotNow, http.StatusNotFound},            // The order is decided, or the account opened.
+	CodeBadCargo:         {NotNow, http.StatusUnprocessableEntity}, // The amendment that names its signers arrives.
+	CodeCannot:           {NotNow, http.StatusConflict},            // The node's state changes.
 
 	CodeBusy:        {Busy, http.StatusTooManyRequests},
 	CodeUnavailable: {Busy, http.StatusServiceUnavailable},

@@ -90,11 +90,19 @@ const RecoveryQuorum = 2
 type Recover struct {
 	Account charter.AccountID
 	Key     charter.Key
+	// Drafted ranks the recoveries of one account: an older one never undoes a newer.
+	Drafted charter.Time
 }
 
-func (Recover) Kind() Kind                { return KindRecover }
-func (c Recover) append(to []byte) []byte { return append(appendAccount(to, c.Account), c.Key[:]...) }
-func readRecover(r *wire.Reader) Body     { return Recover{Account: readAccount(r), Key: readKey(r)} }
+func (Recover) Kind() Kind { return KindRecover }
+
+func (c Recover) append(to []byte) []byte {
+	return appendNumber(append(appendAccount(to, c.Account), c.Key[:]...), c.Drafted)
+}
+
+func readRecover(r *wire.Reader) Body {
+	return Recover{Account: readAccount(r), Key: readKey(r), Drafted: readTime(r)}
+}
 
 // Freeze stops an account from spending, or lets it again. A registrar signs.
 type Freeze struct {

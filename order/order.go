@@ -77,6 +77,7 @@ type Order struct {
 	Body     Body
 	// Generation is the region's, in the signer's charter. A region restored from
 	// a backup takes no order of an earlier one: it may have forgotten carrying it out.
+	// No region takes one of a generation that it has not begun.
 	Generation uint32
 }
 

@@ -21,11 +21,19 @@ func readIssue(r *wire.Reader) Body     { return Issue{Number: r.Uint64(), Amoun
 type SetCap struct {
 	Source charter.RegionID
 	Cap    charter.Amount
+	// Drafted ranks the caps on one source: an older one never undoes a newer.
+	Drafted charter.Time
 }
 
-func (SetCap) Kind() Kind                { return KindSetCap }
-func (s SetCap) append(to []byte) []byte { return appendNumber(appendRegion(to, s.Source), s.Cap) }
-func readSetCap(r *wire.Reader) Body     { return SetCap{Source: readRegion(r), Cap: readAmountOrZero(r)} }
+func (SetCap) Kind() Kind { return KindSetCap }
+
+func (s SetCap) append(to []byte) []byte {
+	return appendNumber(appendNumber(appendRegion(to, s.Source), s.Cap), s.Drafted)
+}
+
+func readSetCap(r *wire.Reader) Body {
+	return SetCap{Source: readRegion(r), Cap: readAmountOrZero(r), Drafted: readTime(r)}
+}
 
 // Reconcile books what the trustees found after a restore or a fork, and lifts
 // the region's fence if it names it. A quorum of trustees signs.

@@ -63,6 +63,7 @@ var rejections = []struct {
 	{ledger.ErrNotEntitled, client.CodeNotEntitled},
 	{ledger.ErrFenced, client.CodeFenced},
 	{ledger.ErrBeforeRestore, client.CodeBeforeRestore},
+	{ledger.ErrFutureGeneration, client.CodeFutureGeneration},
 }
 
 // problemOf says what an error means to a client. Whatever it does not

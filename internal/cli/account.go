@@ -75,6 +75,7 @@ func (c openCommand) members(s *session) (members []order.Member, err error) {
 type recoverCommand struct {
 	Address string     `arg:""`
 	Key     string     `arg:"" help:"The member's new public key."`
+	Dated   datedFlag  `embed:""`
 	Draft   draftFlags `embed:""`
 }
 
@@ -90,7 +91,7 @@ func (c recoverCommand) Run(s *session) error {
 	if err != nil {
 		return err
 	}
-	return c.Draft.write(s, address.Region, order.Recover{Account: address.Account, Key: key})
+	return c.Draft.write(s, address.Region, order.Recover{Account: address.Account, Key: key, Drafted: c.Dated.time()})
 }
 
 type accountChange struct {

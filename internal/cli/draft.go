@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"io/fs"
 	"time"
 
@@ -56,6 +58,22 @@ func createDraft(path string, document []byte) error {
 	return err
 }
 
+// datedFlag dates an order that replaces the one before it.
+type datedFlag struct {
+	Dated moment `placeholder:"TIME" help:"Of two such orders, the one dated later holds. Default: now."`
+}
+
+func (f datedFlag) time() charter.Time {
+	return cmp.Or(f.Dated.first(), charter.Time(time.Now().UnixMilli()))
+}
+
+func describeDate(drafted charter.Time) string {
+	if time.Until(time.UnixMilli(int64(drafted))) > 24*time.Hour {
+		return fmt.Sprintf("\nWARNING: it is dated %s, in the future. Whoever keeps it could undo any order drafted before then.", when(drafted))
+	}
+	return fmt.Sprintf("\nIt is dated %s, and gives way to any dated later.", when(drafted))
+}
+
 type issueCommand struct {
 	Into   string     `arg:"" name:"region" help:"The region whose treasury receives it."`
 	Amount string     `arg:""`
@@ -79,6 +97,7 @@ type capCommand struct {
 	In     string     `arg:"" name:"region" help:"The region to protect."`
 	Source string     `arg:"" help:"The region whose inflow is bounded."`
 	Amount string     `arg:"" help:"The most net inflow, counted afresh from now. 0 lifts the cap."`
+	Dated  datedFlag  `embed:""`
 	Draft  draftFlags `embed:""`
 }
 
@@ -95,5 +114,5 @@ func (c capCommand) Run(s *session) error {
 	if err != nil {
 		return err
 	}
-	return c.Draft.write(s, region.ID, order.SetCap{Source: source.ID, Cap: amount})
+	return c.Draft.write(s, region.ID, order.SetCap{Source: source.ID, Cap: amount, Drafted: c.Dated.time()})
 }

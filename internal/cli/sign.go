@@ -135,6 +135,10 @@ func (s *session) readDraftOrder(document []byte) (draft, error) {
 	case signed.NotAfter == 0:
 		return draft{}, failf("the order never expires, so whoever holds it could use it in ten years")
 	}
+	if signed.Generation > region.Generation {
+		return draft{}, failf("the order is for generation %d of %s, and by your charter that is in generation %d", signed.Generation, region.Name, region.Generation).
+			hinting("bring your charter up to date; if it is so already, the order would lie in wait for a restore, so do not sign it")
+	}
 	entitled := region.Registrars
 	if signed.Body.Kind() >= order.KindIssue {
 		entitled = s.charter.Trustees.Keys

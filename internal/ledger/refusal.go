@@ -39,6 +39,7 @@ const (
 	AlreadyEnrolled
 	AlreadyCorrected
 	CorrectionOutdated
+	Superseded
 )
 
 var refusals = [...]struct{ code, text string }{
@@ -74,6 +75,7 @@ var refusals = [...]struct{ code, text string }{
 
 	AlreadyCorrected:   {"already_corrected", "one of those exports has been corrected; work the corrections out again, from a new confirmation"},
 	CorrectionOutdated: {"correction_outdated", "a region has been restarted since it confirmed its books; work the corrections out again"},
+	Superseded:         {"superseded", "an order that was drafted later has been carried out; draft this again if it is still wanted"},
 }
 
 // Refusals lists every refusal.

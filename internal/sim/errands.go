@@ -81,14 +81,15 @@ func (e *errand) send() {
 // The first answer stands for ever, unless it is "fenced", which leaves the id free.
 // An order from before a restore is then void, and any other is decided.
 func (e *errand) rule(answer node.Answer, fence ledger.Fence) {
-	_, lifts := e.signed.Body.(order.Reconcile)
 	decided, void := answer.Err == nil && !answer.Replayed, e.signed.Generation < fence.Generation
 	switch fenced := fence.Up; {
-	case answer.Err == ledger.ErrFenced && !fenced, decided && fenced && !lifts:
+	case answer.Err == ledger.ErrFenced && !fenced, decided && fenced && !passesFence(e.signed.Body):
 		e.fail("P7: order %v got %+v, and the fence was up: %t", e.signed.ID, answer, fenced)
 	case decided && void, answer.Err == ledger.ErrBeforeRestore && !void:
 		e.fail("P2: order %v of generation %d got %+v after %+v", e.signed.ID, e.signed.Generation, answer, fence)
-	case len(e.rulings) == 0:
+	case decided && e.signed.Generation > e.witness.Charter().Region(e.id).Generation:
+		e.fail("P2: order %v is decided before its generation %d has begun", e.signed.ID, e.signed.Generation)
+	case len(e.rulings) == 0, e.lastRuling().Err == ledger.ErrFutureGeneration:
 	case e.lastRuling().Err == ledger.ErrFenced && answer.Err == ledger.ErrBeforeRestore:
 		e.note("order void once the fence was down")
 	case e.lastRuling().Err == ledger.ErrFenced && !fenced && decided:
@@ -97,6 +98,11 @@ func (e *errand) rule(answer node.Answer, fence ledger.Fence) {
 		e.fail("P2: order %v was answered %+v, and then %+v", e.signed.ID, e.lastRuling(), answer)
 	}
 	e.rulings = append(e.rulings, answer)
+}
+
+// passesFence lists what the simulated trustees order behind a fence.
+func passesFence(body order.Body) bool {
+	return body.Kind() == order.KindReconcile || body.Kind() == order.KindSetCap
 }
 
 func (e *errand) lastRuling() node.Answer { return e.rulings[len(e.rulings)-1] }
