@@ -13,6 +13,7 @@ type Account struct {
 	State         string         `json:"state" enum:"open,frozen,closed"`
 	Balance       charter.Amount `json:"balance" doc:"Spendable now. Pending exports have already left it"`
 	Seq           uint64         `json:"seq" doc:"The newest line of its history, and so where a feed begins"`
+	History       string         `json:"history,omitempty" doc:"As on a line"`
 	PendingAmount charter.Amount `json:"pending_amount"`
 	PendingCount  int            `json:"pending_count"`
 	Pending       []Export       `json:"pending" doc:"The first 100, by destination and then by age"`

@@ -40,6 +40,7 @@ const (
 	CodePassExpired      Code = "pass_expired"
 	CodeForbidden        Code = "forbidden"
 	CodeNotFound         Code = "not_found"
+	CodeStaleCursor      Code = "stale_cursor"
 	CodeBadCargo         Code = "bad_cargo"
 	CodeCannot           Code = "cannot"
 
@@ -79,6 +80,7 @@ var meanings = map[Code]meaning{
 	CodePassExpired:      {NotNow, http.StatusUnauthorized},        // A clock is put right.
 	CodeForbidden:        {NotNow, http.StatusForbidden},           // The key is added.
 	CodeNotFound:         {NotNow, http.StatusNotFound},            // The order is decided, or the account opened.
+	CodeStaleCursor:      {NotNow, http.StatusGone},                // Another backup is restored, from before the restart.
 	CodeBadCargo:         {NotNow, http.StatusUnprocessableEntity}, // The amendment that names its signers arrives.
 	CodeCannot:           {NotNow, http.StatusConflict},            // The node's state changes.
 

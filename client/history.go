@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"net/url"
 	"time"
 
 	"kestrelsound.coop/islandline/charter"
@@ -16,6 +17,7 @@ import (
 // A Line is one entry of an account's history.
 type Line struct {
 	Seq          uint64         `json:"seq" doc:"1, 2, 3 and so on in commit order, the same on every node"`
+	History      string         `json:"history,omitempty" doc:"Names the history that seq counts in, once the region has been restored or restarted. Send it with any seq"`
 	Time         charter.Time   `json:"time"`
 	Kind         string         `json:"kind" enum:"issued,paid,received,exported,imported,moved_in,returned,refund_sent,refund_received,corrected,key_added,key_revoked,recovered,frozen,thawed,closed"`
 	Amount       charter.Amount `json:"amount" doc:"Negative if it left the account, and zero for an event such as a new key"`
@@ -44,6 +46,7 @@ const (
 // A HistoryQuery selects lines. Its zero value asks for the oldest hundred.
 type HistoryQuery struct {
 	After, Before uint64       // only lines with After < Seq < Before
+	History       string       // that of the line which After or Before came from
 	From, Until   charter.Time // only lines with From <= Time < Until
 	NewestFirst   bool
 	Limit         int // at most MaxPage
@@ -60,26 +63,43 @@ type HistoryPage struct {
 
 // History returns one page of an account's history.
 func (c *Client) History(ctx context.Context, account charter.AccountID, q HistoryQuery) (HistoryPage, error) {
-	path := fmt.Sprintf("%s/history?after=%d&before=%d&from=%d&until=%d&newest_first=%t&limit=%d",
-		c.accountPath(account), q.After, q.Before, q.From, q.Until, q.NewestFirst, q.Limit)
+	path := fmt.Sprintf("%s/history?after=%d&before=%d&history=%s&from=%d&until=%d&newest_first=%t&limit=%d",
+		c.accountPath(account), q.After, q.Before, url.QueryEscape(q.History), q.From, q.Until, q.NewestFirst, q.Limit)
 	return fetchJSON[HistoryPage](ctx, c, get(path))
 }
 
 // Heartbeat is the longest that a healthy feed stays silent.
 const Heartbeat = 300 * time.Millisecond
 
-// Feed yields each line after the given one as it commits, with no gap and no
+// Feed is FeedFrom, for a reader that begins at line 0, or whose region has never been restored.
+func (c *Client) Feed(ctx context.Context, account charter.AccountID, after uint64) iter.Seq2[Line, error] {
+	return c.FeedFrom(ctx, account, Cursor{Seq: after})
+}
+
+// FeedFrom yields each line after the given one as it commits, with no gap and no
 // repeat, moving to another node whenever it has to. It ends when ctx does, or
 // by yielding why the region declines, as when the key is revoked.
-func (c *Client) Feed(ctx context.Context, account charter.AccountID, after uint64) iter.Seq2[Line, error] {
+//
+// If the region has been restored since the cursor was taken, it yields an error
+// with [CodeStaleCursor]: some lines that the reader holds may have been forgotten. A
+// reader that goes on must drop them all, and is given the history from its first line.
+func (c *Client) FeedFrom(ctx context.Context, account charter.AccountID, after Cursor) iter.Seq2[Line, error] {
 	return func(yield func(Line, error) bool) {
 		for failures := 0; ctx.Err() == nil; failures++ {
 			err := c.follow(ctx, account, after, func(line Line) bool {
-				after, failures = line.Seq, 0
+				after = line.Cursor()
+				failures = 0
 				return yield(line, nil)
 			})
 			if err == nil {
 				return
+			}
+			if CodeOf(err) == CodeStaleCursor {
+				if !yield(Line{}, err) {
+					return
+				}
+				after = Cursor{}
+				continue
 			}
 			if Declined(err) && CodeOf(err) != CodePassExpired {
 				yield(Line{}, err)
@@ -91,7 +111,7 @@ func (c *Client) Feed(ctx context.Context, account charter.AccountID, after uint
 }
 
 // follow reads one node's feed until it fails, or take wants no more.
-func (c *Client) follow(ctx context.Context, account charter.AccountID, after uint64, take func(Line) bool) error {
+func (c *Client) follow(ctx context.Context, account charter.AccountID, after Cursor, take func(Line) bool) error {
 	n, err := c.findNode(ctx)
 	if err != nil {
 		return err
@@ -104,7 +124,8 @@ func (c *Client) follow(ctx context.Context, account charter.AccountID, after ui
 		cancel()
 	})
 	defer watchdog.Stop()
-	events, err := c.open(ctx, n, n.wires.shared, get(fmt.Sprintf("%s/feed?after=%d", c.accountPath(account), after)), nil)
+	path := fmt.Sprintf("%s/feed?after=%d&history=%s", c.accountPath(account), after.Seq, url.QueryEscape(after.History))
+	events, err := c.open(ctx, n, n.wires.shared, get(path), nil)
 	if err != nil {
 		return err
 	}
@@ -112,11 +133,12 @@ func (c *Client) follow(ctx context.Context, account charter.AccountID, after ui
 	for text := bufio.NewScanner(events); text.Scan(); watchdog.Reset(silence) {
 		if data, ok := bytes.CutPrefix(text.Bytes(), []byte("data: ")); ok {
 			line, err := decode[Line](data, false)
-			if err != nil || line.Seq != after+1 {
+			if err != nil || line.Seq != after.Seq+1 {
 				break // Cut short: the next node sends it whole.
 			}
 			watchdog.Stop() // A slow reader is not a silent node.
-			if after++; !take(line) {
+			after = line.Cursor()
+			if !take(line) {
 				return nil
 			}
 		}

@@ -21,6 +21,7 @@ type historyQuery struct {
 	AddressParam
 	After       uint64       `query:"after" doc:"Only lines with a greater seq"`
 	Before      uint64       `query:"before" doc:"Unless 0, only lines with a smaller seq"`
+	History     string       `query:"history" doc:"That of the line which after or before came from"`
 	From        charter.Time `query:"from" minimum:"0" doc:"Only lines at or after this time"`
 	Until       charter.Time `query:"until" minimum:"0" doc:"Unless 0, only lines before this time"`
 	NewestFirst bool         `query:"newest_first"`
@@ -29,17 +30,30 @@ type historyQuery struct {
 
 func (s *Server) getHistory(ctx context.Context, q *historyQuery) (page client.HistoryPage, err error) {
 	err = s.readAccount(ctx, q.Address, func(view *store.View, account ledger.Account) error {
+		if err := checkCursor(view, client.Cursor{Seq: max(q.After, q.Before), History: q.History}); err != nil {
+			return err
+		}
 		after, last := q.bounds(view, account.ID)
 		count := min(last-after, uint64(cmp.Or(q.Limit, defaultPage)))
 		if page.More = count < last-after; q.NewestFirst {
 			after = last - count
 		}
-		if page.Lines = s.lines(view.After(account.ID, after, int(count))); q.NewestFirst {
+		if page.Lines = s.lines(view, view.After(account.ID, after, int(count))); q.NewestFirst {
 			slices.Reverse(page.Lines)
 		}
 		return nil
 	})
 	return page, err
+}
+
+// checkCursor turns away a number that counts in another history than the view's.
+// Line 0 is the start of any.
+func checkCursor(view *store.View, cursor client.Cursor) error {
+	if cursor.Seq == 0 || cursor.History == view.HistoryName() {
+		return nil
+	}
+	return refuse(client.CodeStaleCursor, "line %.60s is from before the region was restored or restarted, and may have been forgotten", cursor).
+		hint("drop the lines that you hold, read them again, and send each seq with its line's history")
 }
 
 // bounds returns the lines asked for, as after < seq <= last. Dates choose only
@@ -54,12 +68,13 @@ func (q *historyQuery) bounds(view *store.View, account charter.AccountID) (afte
 	return min(after, last), last
 }
 
-func (s *Server) lines(postings []ledger.Posting) []client.Line {
+func (s *Server) lines(view *store.View, postings []ledger.Posting) []client.Line {
 	here := s.node.Region()
+	history := view.HistoryName()
 	lines := make([]client.Line, len(postings))
 	for i, p := range postings {
 		lines[i] = client.Line{
-			Seq: p.Seq, Time: p.Time, Kind: p.Kind.String(), Amount: p.Amount, Balance: p.Balance,
+			Seq: p.Seq, History: history, Time: p.Time, Kind: p.Kind.String(), Amount: p.Amount, Balance: p.Balance,
 			Counterparty: s.format(p.Counterparty), Order: p.Order, Memo: p.Memo,
 		}
 		switch p.Kind {

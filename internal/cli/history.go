@@ -10,9 +10,9 @@ import (
 )
 
 type historyCommand struct {
-	Limit  int    `short:"n" default:"20" help:"How many of the newest lines to show."`
-	Before uint64 `placeholder:"LINE" xor:"follow" help:"Show only lines before this one."`
-	Follow bool   `short:"f" xor:"follow" help:"Go on to show each line as it commits."`
+	Limit  int           `short:"n" default:"20" help:"How many of the newest lines to show."`
+	Before client.Cursor `placeholder:"LINE" xor:"follow" help:"Show only lines before this one."`
+	Follow bool          `short:"f" xor:"follow" help:"Go on to show each line as it commits."`
 }
 
 func (c historyCommand) Run(s *session) error {
@@ -20,7 +20,7 @@ func (c historyCommand) Run(s *session) error {
 	if err != nil {
 		return err
 	}
-	query := client.HistoryQuery{NewestFirst: true, Before: c.Before, Limit: min(max(c.Limit, 1), client.MaxPage)}
+	query := client.HistoryQuery{NewestFirst: true, Before: c.Before.Seq, History: c.Before.History, Limit: min(max(c.Limit, 1), client.MaxPage)}
 	history, err := member.History(s.patience(), member.account, query)
 	if err != nil {
 		return err
@@ -29,18 +29,22 @@ func (c historyCommand) Run(s *session) error {
 	if !s.JSON {
 		fmt.Fprintf(s.stdout, lineLayout+"\n", "line", "time", "", "amount", "balance", "with", "memo")
 	}
-	var newest uint64
+	var newest client.Cursor
 	for _, line := range history.Lines {
 		s.reportLine(line)
-		newest = line.Seq
+		newest = line.Cursor()
 	}
 	if !c.Follow {
 		if history.More && !s.JSON {
-			fmt.Fprintf(s.stdout, "For earlier lines, add --before %d.\n", history.Lines[0].Seq)
+			fmt.Fprintf(s.stdout, "For earlier lines, add --before %s.\n", history.Lines[0].Cursor())
 		}
 		return nil
 	}
-	for line, err := range member.Feed(s.ctx, member.account, newest) {
+	for line, err := range member.FeedFrom(s.ctx, member.account, newest) {
+		if client.CodeOf(err) == client.CodeStaleCursor {
+			fmt.Fprintln(s.stderr, "The region has been restored or restarted, and may have forgotten lines shown above. This is how the history ends now.")
+			return c.Run(s)
+		}
 		if err != nil {
 			return err
 		}
@@ -57,7 +61,7 @@ func (s *session) reportLine(line client.Line) {
 	if line.Export != nil {
 		memo = fmt.Sprintf("[%s] %s", line.Export, memo)
 	}
-	text := fmt.Sprintf(lineLayout, line.Seq, when(line.Time), line.Kind, number(line.Amount), number(line.Balance), s.otherParty(line), memo)
+	text := fmt.Sprintf(lineLayout, line.Cursor(), when(line.Time), line.Kind, number(line.Amount), number(line.Balance), s.otherParty(line), memo)
 	s.report(line, "%s", strings.TrimRight(text, " "))
 }
 

@@ -6,10 +6,10 @@ import (
 )
 
 type refundCommand struct {
-	Line   uint64     `arg:"" help:"The payment's number in your history."`
-	Amount string     `arg:"" optional:"" help:"Default: all of it."`
-	Memo   string     `short:"m" help:"A note that both sides see."`
-	Order  orderFlags `embed:""`
+	Line   client.Cursor `arg:"" help:"The payment's number in your history."`
+	Amount string        `arg:"" optional:"" help:"Default: all of it."`
+	Memo   string        `short:"m" help:"A note that both sides see."`
+	Order  orderFlags    `embed:""`
 }
 
 func (c refundCommand) Run(s *session) error {
@@ -17,15 +17,16 @@ func (c refundCommand) Run(s *session) error {
 	if err != nil {
 		return err
 	}
-	found, err := member.History(s.patience(), member.account, client.HistoryQuery{After: max(c.Line, 1) - 1, Limit: 1})
+	query := client.HistoryQuery{Before: c.Line.Seq + 1, History: c.Line.History, NewestFirst: true, Limit: 1}
+	found, err := member.History(s.patience(), member.account, query)
 	if err != nil {
 		return err
 	}
-	if len(found.Lines) == 0 || found.Lines[0].Seq != c.Line || found.Lines[0].Amount <= 0 {
-		return usagef("line %d of the history is not a payment received", c.Line).hinting(`"islandline history" numbers the lines`)
+	if len(found.Lines) == 0 || found.Lines[0].Seq != c.Line.Seq || found.Lines[0].Amount <= 0 {
+		return usagef("line %s of the history is not a payment received", c.Line).hinting(`"islandline history" numbers the lines`)
 	}
 	payment := found.Lines[0]
-	refund := order.Refund{Posting: c.Line, Amount: payment.Amount, Memo: c.Memo}
+	refund := order.Refund{Posting: c.Line.Seq, Amount: payment.Amount, Memo: c.Memo}
 	if c.Amount != "" {
 		if refund.Amount, err = s.parseAmount(c.Amount); err != nil {
 			return err

@@ -59,7 +59,9 @@ func (s *session) allLines(member *actor, query client.HistoryQuery, failed *err
 				if !s.JSON {
 					line.Counterparty = s.otherParty(line)
 				}
-				if query.After = line.Seq; !yield(line) {
+				query.After = line.Seq
+				query.History = line.History
+				if !yield(line) {
 					return
 				}
 			}
