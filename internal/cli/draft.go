@@ -68,10 +68,11 @@ func (f datedFlag) time() charter.Time {
 }
 
 func describeDate(drafted charter.Time) string {
-	if time.Until(time.UnixMilli(int64(drafted))) > 24*time.Hour {
-		return fmt.Sprintf("\nWARNING: it is dated %s, in the future. Whoever keeps it could undo any order drafted before then.", when(drafted))
+	date := drafted.UTC().Format(time.RFC3339Nano)
+	if time.Until(drafted.UTC()) > 24*time.Hour {
+		return fmt.Sprintf("\nWARNING: it is dated %s, in the future. Whoever keeps it could undo any order drafted before then.", date)
 	}
-	return fmt.Sprintf("\nIt is dated %s, and gives way to any dated later.", when(drafted))
+	return fmt.Sprintf("\nIt is dated %s, and gives way to any dated later.", date)
 }
 
 type issueCommand struct {
