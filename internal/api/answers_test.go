@@ -15,9 +15,7 @@ func TestAnOrderThatIsPaidLaterWasNeverCalledRefused(t *testing.T) {
 	phone := home.Network.Secret("phone")
 	newcomer := home.Network.Secret("newcomer")
 
-	amendment := home.Network.Sign(charter.Amendment{
-		Network: home.Network.Charter.Network, Number: 1, Region: new(home.Network.NewRegion(3)),
-	}.Draft())
+	amendment := home.Network.Sign(home.Network.Charter.Next(charter.Amendment{Region: new(home.Network.NewRegion(3))}).Draft())
 	amended := must(home.Network.Charter.Amend(amendment))(t)
 	wellInformed := must(client.New(client.Config{Charter: amended, Region: home.ID, Nodes: home.client.Nodes()}))(t)
 	defer wellInformed.Close()
