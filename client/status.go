@@ -18,6 +18,7 @@ type Readiness struct {
 type Status struct {
 	Region     string         `json:"region"`
 	Node       charter.NodeID `json:"node"`
+	Lineage    string         `json:"lineage,omitempty" doc:"Names the region's history since its founding or its last restore"`
 	Leader     charter.NodeID `json:"leader" doc:"0 if it knows of none"`
 	Ready      bool           `json:"ready"`
 	WaitingFor string         `json:"waiting_for,omitempty" doc:"Why it is not ready, and what would help"`

@@ -37,6 +37,9 @@ func (s *Server) publicStatus(c consensus.Status) client.Status {
 		Region: s.region().Name, Node: s.node.ID(), Leader: charter.NodeID(c.Leader), Ready: c.Ready,
 		WaitingFor: c.Waiting, Replacing: c.Replacing, Rehearsal: s.config.Rehearsal, Time: s.node.Now(),
 	}
+	if c.Lineage != 0 {
+		status.Lineage = c.Lineage.String()
+	}
 	if c.CanVouch {
 		status.WaitingFor += fmt.Sprintf("; if this node's disk has not been restored or replaced, run `islandline vouch %d`", status.Node)
 	}
@@ -46,7 +49,7 @@ func (s *Server) publicStatus(c consensus.Status) client.Status {
 	// A store that has stopped raises an alarm of its own.
 	s.node.Glance(func(view ledger.View) error {
 		if fence := view.Totals().Fence; fence.Up {
-			status.Fenced = "the whole region was restored from " + fence.Origin
+			status.Fenced = "the whole region was restored from a backup"
 		}
 		return nil
 	})

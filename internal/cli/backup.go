@@ -7,6 +7,7 @@ import (
 	"os"
 	"sync"
 
+	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/home"
 	"kestrelsound.coop/islandline/internal/node"
 	"kestrelsound.coop/islandline/internal/store"
@@ -80,9 +81,10 @@ func (c verifyBackupCommand) Run(s *session) error {
 }
 
 type restoreBackupCommand struct {
-	File        string   `arg:""`
-	Where       homeFlag `embed:""`
-	WholeRegion bool     `help:"Every node's data is lost. Run this on all five with the same file; the region comes back fenced."`
+	File        string           `arg:""`
+	Where       homeFlag         `embed:""`
+	WholeRegion bool             `help:"Every node's data is lost. Run this on all five with the same file; the region comes back fenced."`
+	Without     []charter.NodeID `placeholder:"NODE" help:"With --whole-region: a node that cannot start. Name it to all the others; it joins later."`
 }
 
 func (c restoreBackupCommand) Run(s *session) error {
@@ -97,7 +99,10 @@ func (c restoreBackupCommand) Run(s *session) error {
 	defer file.Close()
 	backup := bufio.NewReaderSize(file, 1<<20)
 	if c.WholeRegion {
-		return s.restoreRegion(h, config, backup)
+		return s.restoreRegion(h, config, backup, c.Without)
+	}
+	if len(c.Without) > 0 {
+		return usagef("--without goes with --whole-region")
 	}
 	if err := node.RestoreNode(config, backup); err != nil {
 		return fmt.Errorf("nothing was restored: %w", err)
@@ -106,19 +111,19 @@ func (c restoreBackupCommand) Run(s *session) error {
 		"Restored. Start it, and it catches up from the others before it votes or answers.")
 }
 
-func (s *session) restoreRegion(h *home.Home, config node.Config, backup io.Reader) error {
+func (s *session) restoreRegion(h *home.Home, config node.Config, backup io.Reader, absent []charter.NodeID) error {
 	if running, err := s.regionRuns(h); err != nil {
 		return err
 	} else if running {
 		return failf("%s is still running, so nothing was restored", h.Config.Region).
 			hinting("restore this node alone, without --whole-region")
 	}
-	founders, err := node.RestoreRegion(config, backup)
+	founders, err := node.RestoreRegion(config, backup, absent...)
 	if err != nil {
 		return fmt.Errorf("nothing was restored: %w", err)
 	}
 	return s.report(fields{"restored": config.DataDir, "fenced": true, "founders": founders},
-		"Restored, as one of nodes %v. Restore the other four from the same file: it speaks only to those that name the same five.\n"+
+		"Restored, as one of nodes %v. Restore the others from the same file and start them: it waits for all but any named with --without.\n"+
 			"The region stays read-only until the trustees reconcile it.\n"+
 			"It has forgotten every revocation, recovery and freeze since the backup, so stolen keys work again: redo those before the fence is lifted.", founders)
 }

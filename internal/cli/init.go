@@ -25,6 +25,7 @@ type initCommand struct {
 	Certificate initCertificateCommand `cmd:"" help:"4. Offline: make a certificate beside each card."`
 	Join        initJoinCommand        `cmd:"" help:"5. On each node: install the charter and its certificate."`
 	Found       initFoundCommand       `cmd:"" help:"6. On each node of a new region, once: found it."`
+	Rejoin      initRejoinCommand      `cmd:"" help:"On a stopped node that is shut out, or refuses its disk: set aside what is not its region's."`
 }
 
 type homeFlag struct {
@@ -221,7 +222,8 @@ func (c initJoinCommand) Run(s *session) error {
 }
 
 type initFoundCommand struct {
-	Where homeFlag `embed:""`
+	Without []charter.NodeID `placeholder:"NODE" help:"A founder that cannot start. Name it to all the others; it joins later."`
+	Where   homeFlag         `embed:""`
 }
 
 func (c initFoundCommand) Run(s *session) error {
@@ -235,30 +237,35 @@ func (c initFoundCommand) Run(s *session) error {
 	} else if running {
 		return failf("%s is already running, so it cannot be founded", h.Config.Region).hinting(rejoin)
 	}
-	if err := h.Found(); errors.Is(err, home.ErrFounded) {
+	if err := h.Found(c.Without...); errors.Is(err, home.ErrFounded) {
 		return failf("%v", err).hinting(rejoin)
 	} else if err != nil {
 		return err
 	}
-	return s.report(fields{"founded": h.Config.Region}, `Founded. %s opens once four of its founders run "islandline node".`, h.Config.Region)
+	return s.report(fields{"founded": h.Config.Region}, `Founded. %s opens once all its founders run "islandline node".`, h.Config.Region)
 }
 
 // regionRuns reports whether any node of a home's region is answering members.
 func (s *session) regionRuns(h *home.Home) (bool, error) {
+	answers, err := s.askRegionOf(h)
+	return slices.ContainsFunc(answers, func(node nodeAnswer) bool { return node.Leader != 0 }), err
+}
+
+func (s *session) askRegionOf(h *home.Home) ([]nodeAnswer, error) {
 	papers, err := h.Papers()
 	if err != nil {
-		return false, err
+		return nil, err
 	}
 	s.papers, s.charter = papers, papers.Current
 	entry, err := h.Region(s.charter)
 	if err != nil {
-		return false, err
+		return nil, err
 	}
 	region, err := s.connect(entry.ID)
 	if err != nil {
-		return false, err
+		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, 3*time.Second)
 	defer cancel()
-	return slices.ContainsFunc(askNodes(ctx, region), func(node nodeAnswer) bool { return node.Leader != 0 }), nil
+	return askNodes(ctx, region), nil
 }

@@ -129,6 +129,9 @@ func (s *session) describeStatus(status regionStatus) string {
 			best = node.Status
 		}
 	}
+	if best.Ready {
+		p.line("  Its lineage is %s.", best.Lineage)
+	}
 	for _, member := range best.Nodes {
 		if !slices.ContainsFunc(status.Nodes, func(node nodeAnswer) bool { return node.Node == member.ID }) {
 			p.line(`  Node %d is missing from your charter. Run "islandline charter --update".`, member.ID)

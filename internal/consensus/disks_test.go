@@ -156,7 +156,7 @@ func TestEmptyDisksNeverVoteOrFoundARegion(t *testing.T) {
 		t.Fatalf("vouching for an empty disk after a restart gave %v", err)
 	}
 	c.kill()
-	if err := Found(c.diskConfig(), []NodeID{1, 2, 3, 4, 5}); err == nil {
+	if err := Found(c.diskConfig(), r.founding()); err == nil {
 		t.Fatal("a disk with a log was founded again")
 	}
 }

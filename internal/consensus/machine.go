@@ -76,9 +76,10 @@ type bookmark struct {
 	raftlog.Point
 	members *pb.ConfState
 	stamp   clock.Stamp // the newest up to that point
+	lineage Lineage
 }
 
-const bookmarkVersion = 1
+const bookmarkVersion = 2
 
 func (b bookmark) sets() [4]*[]uint64 {
 	return [...]*[]uint64{&b.members.Voters, &b.members.VotersOutgoing, &b.members.Learners, &b.members.LearnersNext}
@@ -87,6 +88,7 @@ func (b bookmark) sets() [4]*[]uint64 {
 func (b bookmark) encode() []byte {
 	data := append(make([]byte, 0, 32), bookmarkVersion)
 	data = binary.AppendUvarint(binary.AppendUvarint(data, b.Index), b.Term)
+	data = binary.BigEndian.AppendUint64(data, uint64(b.lineage))
 	for _, set := range b.sets() {
 		data = binary.AppendUvarint(data, uint64(len(*set)))
 		for _, id := range *set {
@@ -106,6 +108,7 @@ func decodeBookmark(data []byte) (bookmark, error) {
 		r.Fail("unknown version %d", version)
 	}
 	b.Index, b.Term = r.Uvarint(), r.Uvarint()
+	b.lineage = Lineage(r.Uint64())
 	for _, set := range b.sets() {
 		for range r.Count(maxMembers) {
 			*set = append(*set, r.Uvarint())

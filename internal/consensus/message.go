@@ -14,11 +14,12 @@ import (
 type messageKind byte
 
 const (
-	raftMessage    messageKind = iota
-	forwardMessage             // a batch of proposals, for the leader
-	reportMessage              // nothing but the envelope
-	resignMessage              // the sender has stopped leading
-	yieldMessage               // the sender cannot win an election, and the receiver may
+	raftMessage     messageKind = iota
+	forwardMessage              // a batch of proposals, for the leader
+	reportMessage               // nothing but the envelope
+	resignMessage               // the sender has stopped leading
+	yieldMessage                // the sender cannot win an election, and the receiver may
+	foundingMessage             // the sender's share in a new lineage
 	messageKinds
 )
 
@@ -27,6 +28,7 @@ type Message struct {
 	To NodeID
 
 	kind     messageKind
+	lineage  Lineage
 	boot     uint64   // the sender's nonce
 	toBoot   uint64   // the receiver's, as the sender knew it
 	standing Standing // the sender's, when it decided to say this
@@ -40,6 +42,9 @@ type Message struct {
 	raft  *pb.Message
 	lane  Lane
 	batch []byte
+
+	share  Lineage
+	origin uint64
 }
 
 // Append appends the bytes that the receiver gives to Core.Receive.
@@ -52,7 +57,10 @@ func (m *Message) Append(data []byte) []byte {
 	data = binary.AppendVarint(data, m.clock)
 	data = binary.AppendVarint(m.stamp.Append(data), m.stampAge)
 	data = wire.AppendBool(binary.AppendUvarint(data, m.form.taskMicros), m.form.unfit)
+	data = binary.BigEndian.AppendUint64(data, uint64(m.lineage))
 	switch m.kind {
+	case foundingMessage:
+		return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(data, uint64(m.share)), m.origin)
 	case raftMessage:
 		return appendRaft(data, m.raft)
 	case forwardMessage:
@@ -85,7 +93,11 @@ func decodeMessage(from, to NodeID, data []byte) (Message, error) {
 		stamp: clock.ReadStamp(r), stampAge: r.Varint(),
 		form: form{taskMicros: r.Uvarint(), unfit: r.Bool()},
 	}
+	m.lineage = Lineage(r.Uint64())
 	switch m.kind {
+	case foundingMessage:
+		m.share = Lineage(r.Uint64())
+		m.origin = r.Uint64()
 	case raftMessage:
 		m.raft = readRaft(r, from, to)
 	case forwardMessage:

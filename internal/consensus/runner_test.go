@@ -38,11 +38,13 @@ func newFleet(t testing.TB, size int, adjust func(*Config)) *fleet {
 		ids, f.secrets[id+1] = append(ids, id+1), chartertest.New("fleet", 1).Secret("node", id)
 	}
 	for _, id := range ids {
-		config := &Config{ID: id, Machine: &diary{}, Disk: DiskConfig{Dir: t.TempDir(), RunDir: t.TempDir(), Owner: "test"}}
+		config := &Config{ID: id, Machine: &diary{}, Disk: DiskConfig{Dir: t.TempDir(), HomeDir: t.TempDir(), RunDir: t.TempDir(), Owner: "test"}}
 		if f.configs[id] = config; adjust != nil {
 			adjust(config)
 		}
-		f.check(Found(config.Disk, ids))
+		founding, err := NewFounding("a test", ids, nil, NewShare())
+		f.check(err)
+		f.check(Found(config.Disk, founding))
 		f.start(id)
 	}
 	for _, id := range ids {
@@ -230,7 +232,7 @@ func TestAStrangersCallIsNotHeard(t *testing.T) {
 		c.OnCall = func(context.Context, NodeID, []byte) ([]byte, error) { return nil, nil }
 	})
 	stranger, err := Start(Config{
-		ID: 2, Machine: &diary{}, Disk: DiskConfig{Dir: t.TempDir()},
+		ID: 2, Machine: &diary{}, Disk: DiskConfig{Dir: t.TempDir(), HomeDir: t.TempDir()},
 		Network: f.network(chartertest.New("elsewhere", 1).Secret("node")),
 	})
 	f.check(err)

@@ -29,6 +29,9 @@ type Status struct {
 	ID, Leader            NodeID
 	Term, Commit, Applied uint64
 	Standing              Standing
+	// Lineage is zero until the node has met its region.
+	Lineage   Lineage
+	Strangers []Stranger
 	// Ready is set on a clean node that has a leader, and is not far behind it.
 	Ready bool
 	// Waiting says, when the node is not ready, what it waits for.
@@ -101,6 +104,13 @@ func (c *Core) Status() Status {
 	if id := c.dismissible(); id != 0 && c.leader == 0 && s.Standing != Lost && c.now-c.election.heard > 2*presentTicks {
 		s.Waiting, s.CanDismiss = fmt.Sprintf("for one more of nodes %v, which vote until node %d has been replaced", outgoing, id), id
 	}
+	s.Strangers = c.shutOut()
+	if waiting := c.waitingToMeet(); waiting != "" {
+		s.Waiting = waiting
+		s.CanVouch = false
+		return s
+	}
+	s.Lineage = c.pin.Lineage
 	// Until then a crash would leave it lost again, so no other disk may be risked.
 	if s.Standing != Lost && c.storage.State().Lost {
 		s.Standing, s.Ready, s.Waiting = Lost, false, "for its disk to record that it has caught up"

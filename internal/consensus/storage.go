@@ -15,6 +15,7 @@ import (
 type storage struct {
 	*raftlog.Log
 	applied *bookmark
+	pin     *Pin
 	ration  int   // the bytes of arrears that may be sent; one entry can overdraw it
 	err     error // why the node must stop
 }
@@ -25,9 +26,9 @@ func (s *storage) InitialState() (*pb.HardState, *pb.ConfState, error) {
 }
 
 // Snapshot only describes one. What is sent is the Machine's state when the
-// transfer starts, which is no older.
+// transfer starts, which is no older. A founder's first state names only its share.
 func (s *storage) Snapshot() (*pb.Snapshot, error) {
-	if s.applied.Index == 0 {
+	if s.applied.Index == 0 || s.applied.lineage != s.pin.Lineage {
 		return nil, raft.ErrSnapshotTemporarilyUnavailable
 	}
 	return s.applied.snapshot(), nil
@@ -119,7 +120,7 @@ func (c *Core) startWrite() {
 	w.current, w.next = w.next, pendingWrite{replies: w.current.replies[:0]}
 	w.busy, w.since, c.gauge.writeBegan = true, c.now, c.config.Steady()
 	c.effects.Write = &Write{clean: c.self.standing == Clean, log: raftlog.Write{
-		State: raftlog.State{Term: c.term, Vote: c.vote, Commit: c.commit, Lost: c.self.standing == Lost},
+		State: raftlog.State{Term: c.term, Vote: c.vote, Commit: c.commit, Lost: c.self.standing == Lost, Lineage: uint64(c.pin.Lineage)},
 		Reset: w.current.reset, Entries: w.current.entries,
 		Durable: min(c.applying.durable, c.applying.at.Index), Wanted: c.wantedByFollowers(),
 	}}

@@ -182,7 +182,7 @@ func TestARestoredRegionGoesOnFromItsBackupsTime(t *testing.T) {
 	r := newRegion(t, 5)
 	leader, _, _, _, _ := r.settle()
 	leader.commit("paid")
-	_, encoded, err := NextEra(leader.diary.Bookmark(), []NodeID{1, 2, 3, 4, 5})
+	_, encoded, err := NextEra(leader.diary.Bookmark(), r.founding())
 	r.check(err)
 	next, err := decodeBookmark(encoded)
 	if err != nil || next.stamp.Date != r.times[0] {

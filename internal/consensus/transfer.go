@@ -68,6 +68,9 @@ func (r *Runner) receiveSnapshot(from NodeID, conn *transport.Conn) error {
 	if err != nil {
 		return err
 	}
+	if err := r.disk.CheckOffer(offer); err != nil {
+		return err
+	}
 	chunks := &chunkReader{conn: conn}
 	r.machineMu.Lock()
 	err = r.applier.Restore(offer, chunks)

@@ -10,6 +10,7 @@
 //	charter       the founding charter, followed by its amendments
 //	api.crt       its API certificate, from the cooperative's authority
 //	founded       present once this node has founded or joined its region
+//	lineage       which history of its region it belongs to
 //	data/         the ledger, unless the config puts it elsewhere
 //	courier/      cargo relayed for other regions
 package home

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"os"
 
+	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/node"
 )
 
@@ -20,7 +21,7 @@ func (h *Home) Node(papers *Papers, log *slog.Logger) (node.Config, error) {
 	}
 	return node.Config{
 		Charter: papers.Founding, Amendments: papers.Amendments, Region: region.ID, ID: h.Config.Node, Keys: h.Keys,
-		DataDir: h.DataDir(), RunDir: h.RunDir(papers.Current.Network), MarkDir: h.markDir(),
+		HomeDir: h.Dir, DataDir: h.DataDir(), RunDir: h.RunDir(papers.Current.Network), MarkDir: h.markDir(),
 		Listen: h.Listen().Peer, Via: h.Config.Via, Small: h.Config.Small, Log: log,
 		LogBytes: int64(h.Config.LogKiB) << 10,
 	}, nil
@@ -29,7 +30,8 @@ func (h *Home) Node(papers *Papers, log *slog.Logger) (node.Config, error) {
 // Found makes the node one of its region's founders. It works once in a home's
 // life: were a node with an emptied disk to found again, it could help to elect
 // a leader that knows nothing of the payments made since.
-func (h *Home) Found() error {
+// But a founding that still waits may be begun again without the node it waits for.
+func (h *Home) Found(absent ...charter.NodeID) error {
 	papers, err := h.Papers()
 	if err != nil {
 		return err
@@ -38,12 +40,19 @@ func (h *Home) Found() error {
 	if err != nil {
 		return err
 	}
+	pin, err := config.Pin()
+	if err != nil {
+		return err
+	}
+	if pin.Unsettled() && len(absent) > 0 {
+		return node.Found(config, absent...)
+	}
 	if first, err := h.EndFounding(); err != nil {
 		return err
-	} else if !first {
+	} else if !first || pin.Lineage != 0 {
 		return ErrFounded
 	}
-	if err := node.Found(config); err != nil {
+	if err := node.Found(config, absent...); err != nil {
 		return errors.Join(err, os.Remove(h.path(foundedFile)))
 	}
 	return nil

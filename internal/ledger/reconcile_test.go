@@ -13,7 +13,7 @@ import (
 func (s *story) restore(region *ledgertest.Region, backup *ledgertest.Books) {
 	s.Now += 1000
 	region.Restart(backup.Clone())
-	region.PutUpFence("a backup")
+	region.PutUpFence()
 	region.Release(s.Now)
 	region.Flush()
 	region.Restart(region.Books)

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"slices"
 
+	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/store"
@@ -46,34 +46,49 @@ func writeBackup(books *store.Store, to io.Writer) error {
 
 // RestoreNode fills an empty DataDir from a backup. The node gets no log, so it
 // counts for nothing until it has caught up with the living region.
+// The backup must be of the node's lineage; a node that has none takes the backup's.
 func RestoreNode(config Config, backup io.Reader) error {
-	return restore(config, backup, func(*store.Store) error { return nil })
+	pin, err := config.Pin()
+	if err != nil {
+		return err
+	}
+	return restore(config, backup, func(books *store.Store) (err error) {
+		if pin.Lineage != 0 {
+			return checkLineage(pin, "the backup", books)
+		}
+		pin.Lineage, err = consensus.LineageOf(books.Applied().Consensus)
+		if err != nil {
+			return err
+		}
+		return config.disk().WritePin(pin)
+	})
 }
 
-// RestoreRegion founds a lost region again, and returns its founders. It must be
-// run with the same backup and amendments on each of its nodes, or they will
-// refuse to speak to each other.
-func RestoreRegion(config Config, backup io.Reader) (founders []consensus.NodeID, err error) {
+// RestoreRegion founds a lost region again in a new lineage, and returns its
+// founders. It must be run with the same backup and amendments on each of them but
+// the absent, or they will wait for each other.
+func RestoreRegion(config Config, backup io.Reader, absent ...charter.NodeID) (founders []consensus.NodeID, err error) {
+	var founding consensus.Founding
 	var bookmark []byte
 	err = restore(config, backup, func(books *store.Store) (err error) {
-		founders, err = config.Fence(books)
+		founding, err = config.Fence(books, consensus.NewShare(), absent...)
 		bookmark = books.Applied().Consensus
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
-	return founders, consensus.FoundAgain(config.disk(), bookmark)
+	return founding.Founders, consensus.FoundAgain(config.disk(), founding, bookmark)
 }
 
 // Fence makes restored books the start of a new log. What was spent after the
 // backup could now be spent twice, so they are read-only until the trustees
 // reconcile them. The backup may name nodes that have since been replaced, so the
 // founders come from whichever charter is newer.
-func (c Config) Fence(books *store.Store) (founders []consensus.NodeID, err error) {
+func (c Config) Fence(books *store.Store, share consensus.Lineage, absent ...charter.NodeID) (consensus.Founding, error) {
 	newest, err := c.amended()
 	if err != nil {
-		return nil, err
+		return consensus.Founding{}, err
 	}
 	err = books.Read(func(l *ledger.Ledger) {
 		if l.Charter().Number > newest.Number {
@@ -81,15 +96,18 @@ func (c Config) Fence(books *store.Store) (founders []consensus.NodeID, err erro
 		}
 	})
 	if err != nil {
-		return nil, err
+		return consensus.Founding{}, err
 	}
-	founders = slices.Sorted(slices.Values(membersOf(newest.Region(c.Region))))
-	index, bookmark, err := consensus.NextEra(books.Applied().Consensus, founders)
+	source := fmt.Sprintf("a backup at %x with digest %v", books.Applied().Consensus, books.Digest())
+	founding, err := c.founding(source, newest, share, absent)
 	if err != nil {
-		return nil, err
+		return consensus.Founding{}, err
 	}
-	origin := fmt.Sprintf("a backup of entry %d (digest %v), as nodes %v", books.Applied().Index, books.Digest(), founders)
-	return founders, books.Apply(store.Position{Index: index, Consensus: bookmark}, func(l *ledger.Ledger) { l.PutUpFence(origin) })
+	index, bookmark, err := consensus.NextEra(books.Applied().Consensus, founding)
+	if err != nil {
+		return consensus.Founding{}, err
+	}
+	return founding, books.Apply(store.Position{Index: index, Consensus: bookmark}, (*ledger.Ledger).PutUpFence)
 }
 
 func restore(config Config, backup io.Reader, then func(*store.Store) error) error {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -25,10 +24,10 @@ func backUp(t *testing.T, region *nodetest.Region) []byte {
 	return made.Bytes()
 }
 
-func restoreAsFounder(t *testing.T, config node.Config, backup []byte) {
+func restoreAsFounder(t *testing.T, config node.Config, backup []byte, absent ...charter.NodeID) {
 	os.RemoveAll(config.DataDir)
 	config.RunDir = "" // An operator's shell is not told where the service keeps its mark.
-	if _, err := node.RestoreRegion(config, bytes.NewReader(backup)); err != nil {
+	if _, err := node.RestoreRegion(config, bytes.NewReader(backup), absent...); err != nil {
 		t.Fatal(err)
 	}
 }
@@ -68,21 +67,17 @@ func TestARegionRestoredFromABackupIsFenced(t *testing.T) {
 
 // Its log alone would rebuild neither the restored books nor the fence.
 func TestANodeThatJoinsARestoredRegionGetsItsBooks(t *testing.T) {
-	for name, fill := range map[string]func(node.Config, io.Reader) error{
-		"empty":                         func(node.Config, io.Reader) error { return nil },
-		"with a backup of the lost log": node.RestoreNode,
-	} {
-		t.Run(name, func(t *testing.T) {
-			region := village(t)
-			backup := loseAndRestore(t, region)
-			region.Stop(3)
-			if err := errors.Join(os.RemoveAll(region.Configs[3].DataDir), fill(region.Configs[3], bytes.NewReader(backup))); err != nil {
-				t.Fatal(err)
-			}
-			region.StartAll()
-			wantFenced(t, region, region.Nodes[3])
-		})
+	region := village(t)
+	lost := loseAndRestore(t, region)
+	region.Stop(3)
+	if err := os.RemoveAll(region.Configs[3].DataDir); err != nil {
+		t.Fatal(err)
 	}
+	if err := node.RestoreNode(region.Configs[3], bytes.NewReader(lost)); !node.Foreign(err) {
+		t.Errorf("seeding it from a backup of the lost lineage got %v", err)
+	}
+	region.StartAll()
+	wantFenced(t, region, region.Nodes[3])
 }
 
 func TestANodeRestoredApartFromTheRestIsShutOut(t *testing.T) {
@@ -114,6 +109,12 @@ func TestANodeRestoredApartFromTheRestIsShutOut(t *testing.T) {
 			nodetest.Eventually(t, "both sides say why", func(context.Context) bool {
 				return raises(region.Nodes[1], "restored_apart") && raises(region.Nodes[2], "restored_apart")
 			})
+			region.StopAll()
+			for id := charter.NodeID(2); id <= charter.RegionSize; id++ {
+				restoreAsFounder(t, region.Configs[id], backup, 1)
+				region.Start(id)
+			}
+			region.Start(1)
 			if err := region.Nodes[2].WaitReady(nodetest.Patience(t)); err != nil || region.Nodes[1].Consensus().Ready {
 				t.Errorf("the four wait (%v), or the odd one has joined them", err)
 			}

@@ -29,6 +29,8 @@ type Config struct {
 	ID         charter.NodeID
 	Keys       *charter.NodeKeys
 
+	// HomeDir holds the note of the node's lineage, apart from the data.
+	HomeDir string
 	DataDir string
 	// RunDir, in memory, and MarkDir, on a second device, hold the marks that
 	// prove DataDir current after a restart and a power cut. Each is optional,
@@ -54,19 +56,30 @@ const (
 	storeDir      = "store"
 	condemnedFile = "corrupt"    // the store failed a checksum while running
 	asidePrefix   = "set-aside-" // a corrupt log and store, kept for an operator
+	foreignPrefix = "foreign-"   // a log and store that an operator said are not this node's
 )
 
 // Found writes a founder's first log. It is the only way for an empty disk to
 // get a vote without catching up, so nothing calls it but an operator's command.
-func Found(config Config) error {
-	founding, err := config.amended()
+// The region opens once all its founders but the absent have met.
+func Found(config Config, absent ...charter.NodeID) error {
+	founding, err := config.Founding(consensus.NewShare(), absent...)
 	if err != nil {
 		return err
 	}
 	if err := config.checkEmpty(); err != nil {
 		return err
 	}
-	return consensus.Found(config.disk(), membersOf(founding.Region(config.Region)))
+	return consensus.Found(config.disk(), founding)
+}
+
+// Founding returns this node's part in founding a new region.
+func (c Config) Founding(share consensus.Lineage, absent ...charter.NodeID) (consensus.Founding, error) {
+	amended, err := c.amended()
+	if err != nil {
+		return consensus.Founding{}, err
+	}
+	return c.founding("a new ledger", amended, share, absent)
 }
 
 func (c Config) amended() (*charter.Charter, error) {
@@ -112,7 +125,8 @@ func (c Config) disk() consensus.DiskConfig {
 	return consensus.DiskConfig{
 		FS:      c.fs(),
 		Dir:     c.path(logDir),
-		Owner:   fmt.Sprintf("%s-%d-%d", c.Charter.Network, c.Region, c.ID),
+		Owner:   c.Owner(),
+		HomeDir: c.HomeDir,
 		RunDir:  c.RunDir,
 		MarkDir: c.MarkDir,
 
@@ -131,7 +145,17 @@ func (c Config) tuning() consensus.Tuning {
 }
 
 func (c Config) openStore() (*store.Store, error) {
-	if err := raftlog.CheckFormat(vfs.Default, c.path(logDir)); err != nil {
+	pin, err := c.Pin()
+	if err != nil {
+		return nil, err
+	}
+	return c.openStoreUnder(pin)
+}
+
+// openStoreUnder asks the log first whose disk this is. A store that has never
+// been flushed does not say, and opening it would make it this node's.
+func (c Config) openStoreUnder(pin consensus.Pin) (*store.Store, error) {
+	if err := c.disk().CheckLog(pin); err != nil {
 		return nil, err
 	}
 	if _, err := os.Stat(c.path(condemnedFile)); err == nil {
@@ -177,15 +201,15 @@ func (c Config) condemn() {
 
 // setAside empties DataDir without deleting anything. The log goes first: a
 // store without one counts for nothing, so a crash halfway is safe.
-func (c Config) setAside() error {
-	aside, err := os.MkdirTemp(c.DataDir, asidePrefix+time.Now().UTC().Format("20060102-"))
+func (c Config) setAside(prefix string) (aside string, err error) {
+	aside, err = os.MkdirTemp(c.DataDir, prefix+time.Now().UTC().Format("20060102-"))
 	if err != nil {
-		return err
+		return "", err
 	}
 	for _, name := range []string{logDir, storeDir, condemnedFile} {
 		if err := os.Rename(c.path(name), filepath.Join(aside, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
+			return "", err
 		}
 	}
-	return nil
+	return aside, nil
 }

@@ -48,7 +48,7 @@ func TestDataInTheFirstFormatIsRefusedAndLeftUntouched(t *testing.T) {
 	}
 	before := filesIn(t, dir)
 	network := nodetest.Network(t, 1)
-	config := node.Config{Charter: network.Charter, Region: 1, ID: 1, Keys: network.Regions[1].Nodes[1], Small: true}
+	config := node.Config{Charter: network.Charter, Region: 1, ID: 1, Keys: network.Regions[1].Nodes[1], HomeDir: t.TempDir(), Small: true}
 
 	for _, name := range []string{"killed", "stopped"} {
 		config.DataDir = filepath.Join(dir, name)

@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	"kestrelsound.coop/islandline/charter"
@@ -26,8 +25,6 @@ type peers struct {
 	voters atomic.Pointer[func() []uint64]
 	// shutOut is set while the node has not been ready for some time.
 	shutOut atomic.Bool
-	// estranged holds an error for each charter.NodeID that is of another origin.
-	estranged sync.Map
 }
 
 func (p *peers) newest() *charter.Charter {
@@ -96,10 +93,8 @@ func (p *peers) transport(listener net.Listener) transport.Config {
 			}
 			return nil
 		}),
-		Identify:  p.identify,
-		Locate:    p.locate,
-		Introduce: p.introduce,
-		Welcome:   p.welcome,
+		Identify: p.identify,
+		Locate:   p.locate,
 	}
 }
 

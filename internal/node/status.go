@@ -65,10 +65,9 @@ func (n *Node) alarms() (alarms []Alarm) {
 			raise("replicas_differ", "this node's ledger differs from node %d's", peer)
 		}
 	}
-	for _, peer := range membersOf(n.peers.newest().Region(n.region)) {
-		if why, estranged := n.peers.estranged.Load(charter.NodeID(peer)); estranged {
-			raise("restored_apart", "node %d is shut out: %v", peer, why)
-		}
+	agreement := n.runner.Status()
+	for _, stranger := range agreement.Strangers {
+		alarms = append(alarms, strangerAlarm(agreement.Lineage, stranger))
 	}
 	if aside, _ := filepath.Glob(n.config.path(asidePrefix + "*")); len(aside) > 0 {
 		raise("store_set_aside", "a corrupt store was set aside in %s: check the disk, then delete it", filepath.Base(aside[0]))
@@ -78,7 +77,7 @@ func (n *Node) alarms() (alarms []Alarm) {
 		raise("key_missing", "the charter names a key that this node does not hold: restart it if it has rotated since it started")
 	}
 	if fence := n.fence.Load(); fence.Up {
-		raise("fenced", "read-only since it was restored from %s; %s", fence.Origin, nextStep(fence))
+		raise("fenced", "read-only since it was restored from a backup; %s", nextStep(fence))
 	}
 	err := n.Glance(func(view ledger.View) error {
 		if rivals := view.Rivals(held); len(rivals) > 0 {
@@ -107,7 +106,7 @@ func (n *Node) alarms() (alarms []Alarm) {
 func nextStep(fence *ledger.Fence) string {
 	switch {
 	case fence.Unnumbered():
-		return "four of its founders must start"
+		return "its founders must start"
 	case fence.Generation == 0:
 		return fmt.Sprintf("the trustees must first restart its streams for fence %d", fence.Number)
 	}

@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"errors"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -39,37 +40,48 @@ func (r *region) loseAndRestore() {
 }
 
 // restore founds the region again from its backup, with today's five nodes. One
-// may be left empty, or restored as if it alone had been lost.
+// may be left out, and join as an empty node.
 func (r *region) restore() {
 	lost := r.serving()
 	for _, m := range lost {
 		m.retire()
 	}
 	r.must(r.witness.Store.Close(), "closing the witness")
+	var absent []charter.NodeID
+	if r.chance(50) {
+		absent = append(absent, lost[0].id)
+	}
 	books := vfs.NewMem()
-	bookmark := r.unpack(r.kept, books, true)
+	r.unpackFenced(r.kept, books, absent)
 	r.members, r.witness = nil, newWitness(r, books)
-	for i, was := range lost {
+	for _, was := range lost {
 		m := r.hire(was.id, was.keys)
-		if founds := i > 0 || r.chance(50); founds {
-			r.unpack(r.kept, m.disk.store, true)
-			r.must(consensus.FoundAgain(m.diskConfig(), bookmark), "founding again")
-		} else if r.chance(50) {
-			r.unpack(r.kept, m.disk.store, false)
+		if !slices.Contains(absent, m.id) {
+			founding, bookmark := r.unpackFenced(r.kept, m.disk.store, absent)
+			r.must(consensus.FoundAgain(m.diskConfig(), founding, bookmark), "founding again")
 		}
 		m.start()
 	}
 }
 
-func (r *region) unpack(kept []byte, onto vfs.FS, fenced bool) (bookmark []byte) {
+// unpack fills a store from a backup, and returns the backup's lineage.
+func (r *region) unpack(kept []byte, onto vfs.FS) consensus.Lineage {
 	books := r.openReplica(onto, 0, nil).Store
-	_, err := books.Install(bytes.NewReader(kept))
-	if err == nil && fenced {
-		_, err = r.papers().Fence(books)
-	}
-	bookmark = books.Applied().Consensus
+	at, err := books.Install(bytes.NewReader(kept))
 	r.must(errors.Join(err, books.Close()), "restoring")
-	return bookmark
+	lineage, err := consensus.LineageOf(at.Consensus)
+	r.must(err, "restoring")
+	return lineage
+}
+
+// unpackFenced makes a store that of a founder of a restored region.
+func (r *region) unpackFenced(kept []byte, onto vfs.FS, absent []charter.NodeID) (consensus.Founding, []byte) {
+	r.unpack(kept, onto)
+	books := r.openReplica(onto, 0, nil).Store
+	founding, err := r.papers().Fence(books, r.share(), absent...)
+	bookmark := books.Applied().Consensus
+	r.must(errors.Join(err, books.Close()), "restoring")
+	return founding, bookmark
 }
 
 // liftFence has an order that was turned away sent again, just as the fence comes down.

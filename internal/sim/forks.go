@@ -53,7 +53,7 @@ func (r *region) freezeFrame() (revert func()) {
 		r.pass(second) // What the lost history still had on the wire dies away.
 		r.must(r.witness.Store.Close(), "closing the witness")
 		fs := vfs.NewMem()
-		r.unpack(books, fs, false)
+		r.unpack(books, fs)
 		r.witness = newWitness(r, fs)
 		r.witness.entries, r.witness.seen = was.entries, was.seen
 		for _, m := range nodes {

@@ -36,6 +36,8 @@ type member struct {
 	replacesDead bool
 	// astray is set while its ledger is not what the log would make it.
 	astray bool
+	// meddled is set while its disk or its pin may not be its own.
+	meddled bool
 }
 
 // A boot does for a Core what consensus.Runner does in earnest.
@@ -52,7 +54,7 @@ func (m *member) String() string { return fmt.Sprintf("r%d/%d", m.region.id, m.i
 
 func (m *member) diskConfig() consensus.DiskConfig {
 	config := consensus.DiskConfig{
-		FS: m.disk.fused(), Dir: logDir, Owner: "node",
+		FS: m.disk.fused(), Dir: logDir, HomeDir: homeDir, Owner: m.ownPapers().Owner(),
 		SegmentBytes: m.settings.SegmentBytes, KeepBytes: m.settings.KeepBytes,
 	}
 	if m.settings.RunDirs {
@@ -65,7 +67,7 @@ func (m *member) diskConfig() consensus.DiskConfig {
 }
 
 func (m *member) start() {
-	if m.boot != nil || m.retired {
+	if m.boot != nil || m.retired || m.refusesDisk() {
 		return
 	}
 	if m.disk.rotten {
@@ -109,6 +111,12 @@ func (r *region) papers() node.Config {
 	return node.Config{Charter: r.network.Charter, Amendments: r.amendments, Region: r.id}
 }
 
+func (m *member) ownPapers() node.Config {
+	papers := m.papers()
+	papers.ID = m.id
+	return papers
+}
+
 func (m *member) wall() int64 { return epoch + m.now + m.leapt + m.skew }
 
 // survives reports whether a step on the disk went well. Only a blown fuse or a
@@ -119,6 +127,9 @@ func (m *member) survives(err error) bool {
 	}
 	if errors.Is(err, syscall.EIO) && m.disk.cache != nil {
 		m.stopAtFailedSync()
+		return false
+	}
+	if node.Foreign(err) && m.refused(err) {
 		return false
 	}
 	if !m.disk.blown {
@@ -238,7 +249,7 @@ func (m *member) transfer(b *boot, transfer consensus.Transfer) {
 	delay, restored := m.between(1, 300), false
 	if to := m.region.member(charter.NodeID(transfer.To)); m.reaches(to) {
 		to.later(delay, func(b *boot) {
-			if restored = b.applier.Restore(offer, &stream) == nil; restored {
+			if restored = b.log.CheckOffer(offer) == nil && b.applier.Restore(offer, &stream) == nil; restored {
 				m.note("snapshot", m, to)
 				to.later(m.between(0, 5), func(b *boot) { m.must(b.core.Restored(uint64(m.id), offer), "restoring") })
 			}

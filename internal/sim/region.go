@@ -50,12 +50,17 @@ func (w *world) foundRegion(entry charter.Region) *region {
 	r.witness = newWitness(r, vfs.NewMem())
 	for _, founder := range entry.Nodes {
 		m := r.hire(founder.ID, w.network.Regions[r.id].Nodes[founder.ID])
-		w.must(consensus.Found(m.diskConfig(), []uint64{1, 2, 3, 4, 5}), "founding")
+		founding, err := m.ownPapers().Founding(w.share())
+		w.must(err, "founding")
+		w.must(consensus.Found(m.diskConfig(), founding), "founding")
 		m.start()
 	}
 	r.populate()
 	return r
 }
+
+// share draws a founder's part in a lineage.
+func (w *world) share() consensus.Lineage { return consensus.Lineage(w.Uint64() | 1) }
 
 // addRegion has the trustees admit one more. Only boats tell the others of it.
 func (w *world) addRegion() {

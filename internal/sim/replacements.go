@@ -9,7 +9,7 @@ import (
 // replace has the trustees put a new node in this one's place. The old one is
 // dead already, or else runs on, among the faults, until the new one votes.
 func (m *member) replace() {
-	if m.replacing || !m.mayForget(false) || m.forgetful {
+	if m.witness.lineage == 0 || m.replacing || !m.mayForget(false) || m.forgetful {
 		return
 	}
 	id := charter.NodeID(len(m.members) + 1)

@@ -61,7 +61,14 @@ func (m *member) rotLog() {
 	if len(names) == 0 {
 		return
 	}
-	data := written(files[pick(m.world, names...)])
+	name := pick(m.world, names...)
+	if strings.HasPrefix(name, homeDir) {
+		if m.witness.lineage == 0 {
+			return // A founding that loses a share must be begun again.
+		}
+		m.meddle()
+	}
+	data := written(files[name])
 	data[m.IntN(len(data))] ^= 1 << m.IntN(8)
 	m.note("log damaged", m)
 	m.disk.log, m.forgetful, m.unaware = m.develop(files), true, true
@@ -94,10 +101,21 @@ func (m *member) restoreAlone() {
 	m.after(m.between(0, 2*second), func() {
 		if !m.calm && !m.retired && m.mayForget(false) {
 			m.forget(&backup{})
-			m.unpack(kept, m.disk.store, false)
+			m.seed(kept)
 			m.note("node restored", m)
 		}
 	})
+}
+
+// seed does what node.RestoreNode does.
+func (m *member) seed(kept []byte) {
+	lineage := m.unpack(kept, m.disk.store)
+	pin, err := m.diskConfig().ReadPin()
+	if err == nil && pin.Lineage == 0 {
+		m.must(m.diskConfig().WritePin(consensus.Pin{Lineage: lineage}), "pinning")
+	} else if pin.Check("the backup", lineage) != nil {
+		m.disk.store = vfs.NewCrashableMem()
+	}
 }
 
 // restartInTurn stops and starts each node as an upgrade would.

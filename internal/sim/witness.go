@@ -26,6 +26,8 @@ type witness struct {
 	accounts []tally
 	errands  map[string]*errand // by proposal
 	rules    *rules
+	// lineage is zero until an order has been applied.
+	lineage consensus.Lineage
 }
 
 type witnessed struct {
@@ -56,6 +58,7 @@ type watched struct {
 
 func (w watched) Apply(run consensus.Run) ([]any, error) {
 	m, witness := w.member, w.member.witness
+	witness.followLineage(m, run)
 	from := w.Store.Applied().Index
 	known := witness.entries[witness.upTo(from):witness.upTo(run.Index)]
 	for i, entry := range run.Entries {

@@ -23,6 +23,9 @@ type State struct {
 	Term, Vote, Commit uint64
 	// Lost is set while the node is known to have forgotten promises.
 	Lost bool
+	// Owner and Lineage say whose log this is, and of which history.
+	Owner   string
+	Lineage uint64
 }
 
 // A Stamp names one write to one log. No copy of the log that lacks the write
@@ -59,6 +62,7 @@ func (r *record) encode(buffer []byte, entries []*pb.Entry, into *segment) []byt
 		buffer = binary.AppendUvarint(buffer, *number)
 	}
 	buffer = wire.AppendBool(wire.AppendBool(buffer, r.state.Lost), r.reset)
+	buffer = wire.AppendBytes(buffer, []byte(r.state.Owner))
 	for _, entry := range entries {
 		buffer = append(binary.AppendUvarint(buffer, entry.GetTerm()), byte(entry.GetType()))
 		buffer = wire.AppendBytes(buffer, entry.Data)
@@ -85,6 +89,7 @@ func decodeRecord(contents []byte, offset int, from *segment) (r record, end int
 		*number = reader.Uvarint()
 	}
 	r.state.Lost, r.reset = reader.Bool(), reader.Bool()
+	r.state.Owner = string(reader.Bytes(len(body)))
 	for reader.Len() > 0 {
 		term, kind, data := reader.Uvarint(), pb.EntryType(reader.Byte()), reader.Bytes(len(body))
 		r.note(term, kind, data, from, int64(end-reader.Len()))
@@ -92,9 +97,9 @@ func decodeRecord(contents []byte, offset int, from *segment) (r record, end int
 	return r, end, reader.Close() == nil
 }
 
-func (r *record) numbers() [9]*uint64 {
+func (r *record) numbers() [10]*uint64 {
 	return [...]*uint64{
-		&r.sequence, &r.state.Term, &r.state.Vote, &r.state.Commit,
+		&r.sequence, &r.state.Term, &r.state.Vote, &r.state.Commit, &r.state.Lineage,
 		&r.base.Index, &r.base.Term, &r.last.Index, &r.last.Term, &r.first,
 	}
 }

@@ -1,7 +1,7 @@
 // Package transport connects the nodes of one region over mutual TLS.
 //
 // Everything on a connection is a frame: a four-byte length and that many
-// bytes. The first frame is a version, a [Purpose] and any introduction. Each node
+// bytes. The first frame is a version and a [Purpose]. Each node
 // dials one lasting connection to each peer for its messages, which may be lost,
 // and others for work that must not hold those up.
 package transport
@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	version      = 1
+	version      = 2
 	setupTimeout = 2 * time.Second
 	// maxStrangers bounds the connections that have yet to say who they are.
 	maxStrangers = 256
@@ -42,10 +42,6 @@ type Config struct {
 	Identify func(tls.ConnectionState) (id uint64, ok bool)
 	// Locate is asked at every dial. The configuration must accept only that peer.
 	Locate func(id uint64) (address string, client *tls.Config, ok bool)
-	// Introduce, if set, gives the bytes for the other end's Welcome, which may
-	// turn the connection away.
-	Introduce func() []byte
-	Welcome   func(from uint64, introduction []byte) error
 }
 
 // A Handler takes what arrives. Its methods are called concurrently.
@@ -139,14 +135,11 @@ func (t *Transport) greet(conn *Conn) (from uint64, purpose Purpose, err error) 
 	if err != nil {
 		return 0, 0, err
 	}
-	if len(hello) < 2 || hello[0] != version {
+	if len(hello) != 2 || hello[0] != version {
 		t.logger.Warn("a peer speaks another version of the protocol", "peer", from)
 		return 0, 0, errors.New("unknown version")
 	}
-	if t.config.Welcome != nil {
-		err = t.config.Welcome(from, hello[2:])
-	}
-	return from, Purpose(hello[1]), err
+	return from, Purpose(hello[1]), nil
 }
 
 // Dial opens a connection that the peer's Handler will serve.
@@ -167,21 +160,13 @@ func (t *Transport) Dial(ctx context.Context, to uint64, purpose Purpose) (*Conn
 	}
 	conn := t.newConn(raw, func(under net.Conn) *tls.Conn { return tls.Client(under, tuned(client)) })
 	if err = conn.tls.HandshakeContext(ctx); err == nil {
-		err = conn.WriteFrame(t.hello(purpose))
+		err = conn.WriteFrame([]byte{version, byte(purpose)})
 	}
 	if err != nil {
 		conn.Close()
 		return nil, fmt.Errorf("node %d at %s: %w", to, address, err)
 	}
 	return conn, nil
-}
-
-func (t *Transport) hello(purpose Purpose) []byte {
-	hello := []byte{version, byte(purpose)}
-	if t.config.Introduce != nil {
-		hello = append(hello, t.config.Introduce()...)
-	}
-	return hello
 }
 
 func tuned(config *tls.Config) *tls.Config {

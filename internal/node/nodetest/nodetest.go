@@ -59,7 +59,7 @@ func Found(t testing.TB, network *chartertest.Network, id charter.RegionID) *Reg
 	for member, keys := range network.Regions[id].Nodes {
 		r.Configs[member] = node.Config{
 			Charter: network.Charter, Region: id, ID: member, Keys: keys,
-			DataDir: t.TempDir(), RunDir: t.TempDir(), Small: true,
+			HomeDir: t.TempDir(), DataDir: t.TempDir(), RunDir: t.TempDir(), Small: true,
 		}
 		if err := node.Found(r.Configs[member]); err != nil {
 			t.Fatal(err)

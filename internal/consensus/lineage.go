@@ -1,0 +1,138 @@
+package consensus
+
+import (
+	"encoding/binary"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"kestrelsound.coop/islandline/internal/consensus/raftlog"
+)
+
+// A Lineage names one history of a region: all that follows from one founding,
+// or from one restore of the whole region. Indexes and terms mean nothing across
+// lineages, so every log record, bookmark, mark and message names its own. Zero
+// is none.
+type Lineage uint64
+
+// NewShare draws one founder's part in a new lineage.
+func NewShare() Lineage { return Lineage(rand.Uint64() | 1) }
+
+func (l Lineage) String() string {
+	if l == 0 {
+		return "none"
+	}
+	return fmt.Sprintf("%016x", uint64(l))
+}
+
+// MarshalText gives sixteen hexadecimal digits.
+func (l Lineage) MarshalText() ([]byte, error) { return []byte(l.String()), nil }
+
+// UnmarshalText reads what MarshalText gives of any lineage but zero.
+func (l *Lineage) UnmarshalText(text []byte) error {
+	raw, err := hex.DecodeString(string(text))
+	if err != nil || len(raw) != 8 || binary.BigEndian.Uint64(raw) == 0 {
+		return fmt.Errorf("%q is not a lineage, which is 16 hexadecimal digits", text)
+	}
+	*l = Lineage(binary.BigEndian.Uint64(raw))
+	return nil
+}
+
+// LineageOf returns the lineage of a Machine, a snapshot or a backup, given its
+// bookmark. It is zero for one that has applied nothing.
+func LineageOf(machineBookmark []byte) (Lineage, error) {
+	at, err := decodeBookmark(machineBookmark)
+	return at.lineage, err
+}
+
+// A Pin is a node's note of the lineage that it belongs to. It is kept apart from
+// the data, so that whichever disk is put in the machine must answer to it.
+type Pin struct {
+	// Lineage is zero on a node that has yet to meet its region. On a founder it is
+	// the founder's share until all have met.
+	Lineage  Lineage  `json:"lineage,omitzero"`
+	Founding Founding `json:"founding,omitzero"`
+}
+
+// Unsettled reports whether the node is a founder that has yet to meet the others.
+func (p Pin) Unsettled() bool { return p.Lineage != 0 && p.Lineage == p.Founding.Share }
+
+// Check returns a *ForeignError unless the node may believe data of a lineage.
+// It believes what has none, since that holds nothing.
+func (p Pin) Check(what string, lineage Lineage) error {
+	if lineage == 0 || lineage == p.Lineage || lineage == p.Founding.Share {
+		return nil
+	}
+	return &ForeignError{What: what, Owner: "lineage " + lineage.String(), Want: "lineage " + p.Lineage.String()}
+}
+
+// A ForeignError refuses data that is another node's, or of another lineage.
+type ForeignError struct{ What, Owner, Want string }
+
+func (e *ForeignError) Error() string {
+	return fmt.Sprintf("%s belongs to %s, and this node to %s", e.What, e.Owner, e.Want)
+}
+
+// PinFile is the name of the Pin in DiskConfig.HomeDir.
+const PinFile = "lineage"
+
+// ReadPin returns the node's Pin, which is zero if it has none.
+func (c DiskConfig) ReadPin() (pin Pin, err error) {
+	path := c.files().PathJoin(c.HomeDir, PinFile)
+	file, err := c.files().Open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return Pin{}, nil
+	}
+	if err != nil {
+		return Pin{}, err
+	}
+	defer file.Close()
+	decoder := json.NewDecoder(file)
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(&pin); err != nil {
+		return Pin{}, fmt.Errorf("reading %s: %w", path, err)
+	}
+	return pin, nil
+}
+
+// WritePin replaces the node's Pin, atomically and durably.
+func (c DiskConfig) WritePin(pin Pin) error {
+	files := c.files()
+	path := files.PathJoin(c.HomeDir, PinFile)
+	text, err := json.Marshal(pin)
+	must(err)
+	if err := raftlog.MakeDir(files, c.HomeDir); err != nil {
+		return err
+	}
+	file, err := files.Create(path+".new", vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(append(text, '\n'))
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := files.Rename(path+".new", path); err != nil {
+		return err
+	}
+	return raftlog.SyncDir(files, c.HomeDir)
+}
+
+// CheckLog returns an error unless the log, if there is one, is in this version's
+// format, and is this node's in the pinned lineage. It changes nothing.
+func (c DiskConfig) CheckLog(pin Pin) error {
+	state, err := raftlog.Peek(c.files(), c.Dir)
+	if err != nil {
+		return err
+	}
+	what := "the log in " + c.Dir
+	if state.Owner != "" && state.Owner != c.Owner {
+		return &ForeignError{What: what, Owner: state.Owner, Want: c.Owner}
+	}
+	return pin.Check(what, Lineage(state.Lineage))
+}

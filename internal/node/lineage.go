@@ -1,0 +1,105 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/consensus"
+	"kestrelsound.coop/islandline/internal/store"
+)
+
+// Foreign reports whether an error refuses a log, a store or a backup as that of
+// another network, region, node or lineage.
+func Foreign(err error) bool {
+	_, foreign := errors.AsType[*consensus.ForeignError](err)
+	return foreign || errors.Is(err, store.ErrForeign)
+}
+
+// Owner is the name that a node writes in its log and its mark.
+func (c Config) Owner() string {
+	return fmt.Sprintf("%s-region-%d-node-%d", c.Charter.Network, c.Region, c.ID)
+}
+
+// Pin returns the node's note of its lineage.
+func (c Config) Pin() (consensus.Pin, error) { return c.disk().ReadPin() }
+
+// founding returns this node's part in a lineage that begins from source, with the
+// nodes that a charter names.
+func (c Config) founding(source string, by *charter.Charter, share consensus.Lineage, absent []charter.NodeID) (consensus.Founding, error) {
+	if slices.Contains(absent, c.ID) {
+		return consensus.Founding{}, fmt.Errorf("this is node %d, which is to be left out", c.ID)
+	}
+	var left []consensus.NodeID
+	for _, id := range absent {
+		left = append(left, consensus.NodeID(id))
+	}
+	source = fmt.Sprintf("%s, region %d, %s", by.Network, c.Region, source)
+	return consensus.NewFounding(source, membersOf(by.Region(c.Region)), left, share)
+}
+
+// Rejoin takes an operator's word that a stopped node belongs to a lineage; zero
+// means the one that it has. Data that is another's is first set aside, whole, in
+// the directory returned. The node then catches up like any empty one.
+func Rejoin(config Config, lineage consensus.Lineage) (aside string, err error) {
+	disk := config.disk()
+	pin, err := disk.ReadPin()
+	if err != nil && lineage == 0 {
+		return "", err
+	}
+	if lineage != 0 && lineage != pin.Lineage {
+		pin = consensus.Pin{Lineage: lineage}
+	}
+	lock, err := disk.Lock()
+	if err == nil {
+		defer lock.Close()
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return "", err
+	}
+	err = config.checkData(pin)
+	if Foreign(err) {
+		aside, err = config.setAside(foreignPrefix)
+	}
+	if err != nil {
+		return "", err
+	}
+	return aside, disk.WritePin(pin)
+}
+
+// checkData returns an error unless DataDir could be opened under a pin.
+func (c Config) checkData(pin consensus.Pin) error {
+	books, err := c.openStoreUnder(pin)
+	if errors.Is(err, store.ErrCorrupt) {
+		return nil // Open sets it aside.
+	}
+	if err != nil {
+		return err
+	}
+	return errors.Join(checkLineage(pin, "the ledger", books), books.Close())
+}
+
+func checkLineage(pin consensus.Pin, what string, books *store.Store) error {
+	lineage, err := consensus.LineageOf(books.Applied().Consensus)
+	if err != nil {
+		return err
+	}
+	return pin.Check(what, lineage)
+}
+
+// strangerAlarm says why a node of the region is shut out.
+func strangerAlarm(own consensus.Lineage, stranger consensus.Stranger) Alarm {
+	shutOut := func(code, why string) Alarm {
+		return Alarm{code, fmt.Sprintf("node %d is shut out: %s", stranger.ID, why)}
+	}
+	switch {
+	case own == 0 && stranger.Founding:
+		return shutOut("restored_apart", "it was given another backup, or names other founders")
+	case own == 0:
+		return shutOut("other_lineage", fmt.Sprintf("it is of lineage %v, and this node waits to begin a new one", stranger.Lineage))
+	case stranger.Founding:
+		return shutOut("other_lineage", fmt.Sprintf("it waits to begin a new lineage, and this node is of lineage %v", own))
+	}
+	return shutOut("other_lineage", fmt.Sprintf("it is of lineage %v, and this node of lineage %v", stranger.Lineage, own))
+}
