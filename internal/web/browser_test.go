@@ -153,11 +153,49 @@ func (b tab) lacks(phrases ...string) {
 const findControl = `const control = [...document.querySelectorAll("main :is(a, button, summary)")]
 	.find((element) => element.checkVisibility() && element.innerText.startsWith(%s));`
 
-// press uses the keyboard, so that every journey is known to work with one.
+// press uses the keyboard, so that every journey is known to work with one. If
+// the button gives an order, it first ticks the box that consents to it.
 func (b tab) press(label string) {
 	b.Helper()
-	b.await(findControl+`control.focus(); return document.activeElement === control`, label)
+	for b.await(findControl+focusBoxOrControl, label) == "box" {
+		b.do(chromedp.KeyEvent(" "))
+	}
 	b.do(chromedp.KeyEvent("\r"))
+}
+
+const focusBoxOrControl = `const box = control.form?.elements.consent;
+	if (box?.ariaDisabled === "true") return false;
+	const next = box && !box.checked ? box : control;
+	next.focus();
+	return document.activeElement === next && (next === box ? "box" : "control")`
+
+// linger lets the page run for as long as a person might look at it.
+func (b tab) linger(span time.Duration) {
+	b.Helper()
+	b.await(`return new Promise((resolve) => setTimeout(resolve, %s, true))`, json.Number(fmt.Sprint(span.Milliseconds())))
+}
+
+// flakyNetwork gives each later page a global, `network`. Set to "down", every
+// request fails at once. Set to "one way", requests arrive and answers are
+// lost. Set to "silent", every packet is dropped. The last order is in `sent`.
+func (b tab) flakyNetwork() {
+	b.beforeEachPage(`{ const real = fetch;
+		const silence = (signal) => new Promise((_, fail) => signal?.addEventListener("abort", () => fail(signal.reason)));
+		window.fetch = async (url, options = {}) => {
+			if (options.body) window.sent = options.body;
+			if (window.network === "down") throw new TypeError();
+			if (window.network === "silent") return silence(options.signal);
+			const response = await real(url, options);
+			if (window.network === "one way") throw new TypeError();
+			if (!url.includes("/feed")) return response;
+			const lossy = new TransformStream({ transform: (piece, out) => void (window.network || out.enqueue(piece)) });
+			return new Response(response.body.pipeThrough(lossy), response);
+		} }`)
+}
+
+func (b tab) setNetwork(state string) {
+	b.Helper()
+	b.await(`window.network = %s; return true`, state)
 }
 
 func (b tab) fill(label, value string) {

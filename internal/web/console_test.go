@@ -80,6 +80,26 @@ func TestTheConsoleShowsFortyRegionsABacklogAnAlarmAndADeadNode(t *testing.T) {
 	console.see("is not answering.", "4 of 5 nodes up", "Working", "Leader")
 }
 
+func TestTheConsoleGivesNoGoodNewsWithoutEvidence(t *testing.T) {
+	console := calm(t).console(t, "skerry-treasurer")
+	console.see("Working")
+	console.flakyNetwork()
+	console.reload()
+	goodNews := []string{"Working", "Alarms None", "has been decided", "Nothing is waiting", "accounted for"}
+
+	console.see("Working", "Alarms None")
+	console.setNetwork("silent")
+	console.see("No node is answering")
+	console.lacks(goodNews...)
+	console.await(`return !document.querySelector("table .badge.good")`)
+
+	// To a dismissed officer's pass a node answers as it does to none.
+	console.beforeEachPage(`{ const real = fetch; window.fetch = (url, options) => real(url, { ...options, headers: {} }) }`)
+	console.reload()
+	console.see("can see no alarms")
+	console.lacks(goodNews...)
+}
+
 // startDemo runs the demo, and returns the links that it prints.
 func (w *world) startDemo(t *testing.T) map[string]string {
 	demo := exec.Command(w.Binary, "demo", "--dir", t.TempDir(), "--regions", "2", "--port", "0")

@@ -3,6 +3,7 @@ package web_test
 import (
 	"io"
 	"testing"
+	"time"
 
 	"kestrelsound.coop/islandline/cargo"
 	"kestrelsound.coop/islandline/internal/localnet"
@@ -49,6 +50,26 @@ func TestAPayerIsToldThatACapHoldsTheirPaymentAndCanCancelIt(t *testing.T) {
 	ada.press("Ask to cancel")
 	ada.press("Send the request")
 	ada.see("Returned 30.00 KSD")
+}
+
+func TestAMemberHasTimeToReadARequestToCancel(t *testing.T) {
+	w := rough(t)
+	ada, cora := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.holm, "Cora")
+	w.cutOff(w.skerry)
+	ada.review(cora.address, "30", "a mistake")
+	ada.press("Pay 30.00")
+	ada.press("Ask to cancel")
+	ada.see("Holm decides")
+	ada.linger(3 * time.Second)
+	ada.see("Holm decides", "Send the request")
+}
+
+func TestALinkAloneDoesNotSayThatMoneyWasSent(t *testing.T) {
+	ada := calm(t).enrol(t, islands(t).skerry, "Ada")
+	ada.await(`window.fetch = () => Promise.reject(new TypeError());
+		return (location.hash = "export?id=1-2-999999&address=" + %s)`, ada.address)
+	ada.see("Asking where it has got to")
+	ada.lacks("Sent")
 }
 
 func sail(t *testing.T, from, to *localnet.Region) {

@@ -153,12 +153,19 @@ func (w *world) enrolAt(t *testing.T, region *localnet.Region, origin, name stri
 	m.address = m.await(`return document.querySelector(".sea .code").innerText`)
 	address := must(w.Charter.ParseAddress(m.address))(t)
 	m.account = address.Account
-	m.addDevice(origin+"/wallet#add-device?key="+second.Key().String(), "pay")
+	m.await(addKeyAtOnce, second.Key())
 	must(region.Client().As(region.Treasurer).Send(t.Context(), charter.Treasury, order.NewID(), order.Pay{To: address, Amount: 100_00}))(t)
 	m.see("100.00 KSD")
 	m.await(`return (await navigator.serviceWorker.getRegistration()).active.state === "activated"`)
 	return m
 }
+
+// addKeyAtOnce skips the form, whose quiet second every test would otherwise wait for.
+const addKeyAtOnce = `const orders = await import("/lib/orders.js");
+	const network = await (await import("/lib/network.js")).Network.load();
+	const { key, address } = await network.shelf.get("holder/wallet");
+	const body = await orders.signOrder({ ...network.locate(address), key }, "1".repeat(32), orders.addKey(%s, false));
+	return network.here.ask("/v1/orders", { body })`
 
 func (m member) addDevice(link, rights string) {
 	m.Helper()
@@ -167,6 +174,34 @@ func (m member) addDevice(link, rights string) {
 	m.press("Add this device")
 	m.see("Device added")
 	m.press("Close")
+}
+
+// anotherDevice returns the member on a second device, with a key of its own.
+func (m member) anotherDevice() member {
+	m.Helper()
+	other := m
+	other.tab = newDevice(m.T)
+	other.open(m.origin + "/wallet#join")
+	m.addDevice(other.scan(), "pay")
+	other.press("Yes")
+	other.see("History")
+	return other
+}
+
+func (m member) loadPurse(region *localnet.Region, amount string) {
+	m.Helper()
+	m.open(m.origin + "/wallet#load-purse?region=" + region.Name)
+	m.fill("Amount", amount)
+	m.press("Load the purse")
+	m.see("Arrived")
+	m.press("Close")
+}
+
+// pays has the ledger pay another member, without the wallet.
+func (w *world) pays(from, to member, amount charter.Amount, memo string) {
+	from.Helper()
+	pay := order.Pay{To: must(w.Charter.ParseAddress(to.address))(from.T), Amount: amount, Memo: memo}
+	must(from.ledger.Send(from.Context(), from.account, order.NewID(), pay))(from.T)
 }
 
 // review fills in a payment, and stops at the screen that confirms it.

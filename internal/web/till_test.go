@@ -5,7 +5,9 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	"kestrelsound.coop/islandline/internal/home"
 	"kestrelsound.coop/islandline/internal/localnet"
 	"kestrelsound.coop/islandline/order"
 )
@@ -45,6 +47,106 @@ func TestASaleIsPaidOnceRefundedAndDownloaded(t *testing.T) {
 	if !slices.Equal(got, want) {
 		t.Errorf("the download has %q, want %q", got, want)
 	}
+}
+
+// memo returns the memo of the sale on the screen.
+func (b tab) memo() string { return b.await(`return document.querySelector(".sale bdi").textContent`) }
+
+func TestATillCountsRefundsAgainstASale(t *testing.T) {
+	w := calm(t)
+	ada, bram := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.skerry, "Bram")
+	till := bram.till()
+	till.charge("12.40", "Herring")
+	memo, sale := till.memo(), till.await(`return location.href`)
+	refund := func(amount string) {
+		till.press("Refund")
+		till.fill("Amount", amount)
+		till.press("Give the refund")
+		till.see("Refunded " + amount)
+		till.open(sale)
+	}
+	w.pays(ada, bram, 12_40, memo)
+	w.pays(ada, bram, 12_40, memo)
+	till.see("Paid 12.40 KSD", "2 payments")
+
+	refund("12.40")
+	till.see("Paid 12.40 KSD", "Refunded: 12.40")
+	till.lacks("Refund the", "overpaid")
+	refund("2.40")
+	till.see("Partly refunded 2.40 KSD", "10.00 KSD has been kept")
+	refund("10.00")
+	till.see("Refunded 12.40 KSD", "Refunded: 24.80")
+	till.lacks("Paid")
+}
+
+func TestATillCountsARefundThatCrossedToAnotherIsland(t *testing.T) {
+	w := calm(t)
+	ada, cora := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.holm, "Cora")
+	till := cora.till()
+	till.charge("15", "Yarn")
+	sale := till.await(`return location.href`)
+	w.pays(ada, cora, 15_00, till.memo())
+	till.press("Refund")
+	till.press("Give the refund")
+	till.see("Arrived")
+
+	till.beforeEachPage(`new MutationObserver(() => (window.saidPaid ||= document.querySelector(".sale .verdict.good")))
+		.observe(document, { childList: true, subtree: true })`)
+	till.open(sale)
+	till.see("Refunded 15.00 KSD")
+	if till.await(`return window.saidPaid ? "yes" : "no"`) == "yes" {
+		t.Error("the till said Paid before it had looked up the refund")
+	}
+}
+
+func TestAStallThatPaysItselfHasSoldNothing(t *testing.T) {
+	w := calm(t)
+	ada, bram := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.skerry, "Bram")
+	till := bram.till()
+	link := till.charge("12.40", "Herring")
+	w.pays(bram, bram, 12_40, till.memo())
+	w.pays(ada, bram, 1, "a later line")
+	till.see("a later line")
+	till.lacks("Paid", "2 payments")
+	bram.open(link)
+	bram.see("That is your own account")
+}
+
+func TestATillThatHearsNothingStopsSayingLive(t *testing.T) {
+	w := calm(t)
+	ada, bram := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.skerry, "Bram")
+	till := bram.till()
+	till.flakyNetwork()
+	till.reload()
+	till.charge("12.40", "Herring")
+	till.setNetwork("silent")
+	w.pays(ada, bram, 12_40, till.memo())
+	till.linger(4 * time.Second) // The page's own timers fire in order, however slow the machine.
+	till.lacks("Live", "Waiting for payment")
+	till.see("Reconnecting", "may be missing")
+	till.setNetwork("")
+	till.see("Live", "Paid 12.40 KSD")
+}
+
+func TestOneWrongClockLeavesTheTakingsAlone(t *testing.T) {
+	w := rough(t)
+	node := w.skerry.Nodes[0] // The till's own
+	papers := must(home.Open(node.Home))(t)
+	papers.Config.Rehearsal = true
+	check(t, papers.Save())
+	check(t, node.Stop())
+	check(t, w.Start(t.Context()))
+	ada, bram := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.skerry, "Bram")
+	operator := node.Client().As(w.skerry.Operator)
+	check(t, operator.SetClockSkew(t.Context(), 48*time.Hour))
+	defer operator.SetClockSkew(t.Context(), 0)
+
+	till := bram.till()
+	till.beforeEachPage(`{ const now = Date.now; Date.now = () => now() + 400 * 864e5 }`)
+	till.reload()
+	till.see("Live", "Takings")
+	w.pays(ada, bram, 12_40, "")
+	till.see("1 payment: 12.40")
 }
 
 // download returns the rows of the file that the till offers to save.

@@ -52,7 +52,7 @@ func TestADoubleTapALostAnswerAndAReloadPayOnce(t *testing.T) {
 	ada.see("Check and pay")
 	ada.await(`const send = fetch;
 		return (window.fetch = (url, options) => send(url, options).then((r) => (options.body ? Promise.reject(new TypeError()) : r)))`)
-	ada.await(findControl+`control.click(); control.click(); setTimeout(() => control.click()); return true`, "Pay 10.00")
+	ada.await(findControl+`control.form.elements.consent.checked = true; control.click(); control.click(); setTimeout(() => control.click()); return true`, "Pay 10.00")
 
 	bram.see("110.00 KSD")
 	ada.see("Not confirmed yet", "Do not do it again")
@@ -77,21 +77,6 @@ func TestADoubleTapOnReviewDoesNotAlsoPay(t *testing.T) {
 		t.Error("the second tap pressed Pay")
 	}
 	ada.has(100_00)
-}
-
-func TestAnOrderThatNeverLeftIsSentAtTheNextVisit(t *testing.T) {
-	w := calm(t)
-	ada, bram := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.skerry, "Bram")
-	ada.review(bram.address, "10", "")
-	ada.see("Check and pay")
-	ada.await(`return (window.fetch = () => Promise.reject(new TypeError()))`)
-	ada.press("Pay 10.00")
-	ada.press("Close")
-	ada.see("Payment of 10.00 KSD is not confirmed yet")
-	ada.has(100_00)
-	ada.open(ada.origin + "/wallet")
-	ada.see("90.00 KSD")
-	bram.has(110_00)
 }
 
 func TestARefusalOfTheMomentDoesNotSettleAnUnansweredOrder(t *testing.T) {
@@ -153,7 +138,7 @@ func TestAPaymentThatARestoreMayHaveForgottenIsNeitherRefusedNorRepeated(t *test
 	// The first attempt is lost, and the second meets a region in its next generation.
 	ada.await(`const real = fetch, answers = [null, { answer: "not_now", code: "before_restore", detail: "restored" }];
 		window.fetch = async (url, options) => {
-			if (url === "/v1/charter") {
+			if (url.endsWith("/v1/charter")) {
 				const charter = await (await real(url)).json();
 				charter.regions[0].generation = 1;
 				return Response.json(charter);

@@ -8,6 +8,8 @@ import { count, plural, sentence, span } from "/lib/words.js";
 
 const total = (items, name) => items.reduce((sum, item) => sum + item[name], 0);
 
+const cannotTell = () => note("wait", "Unknown, until a node in touch with the region answers.");
+
 /** A node is up if it answers us or if the best informed node hears it. */
 function members({ status, answering }) {
   return (status.nodes ?? []).map((node) => {
@@ -17,6 +19,8 @@ function members({ status, answering }) {
 }
 
 export function alarms(watch) {
+  if (watch.silent && watch.dismissed)
+    return note("bad", "This key is no longer an operator's or a treasurer's, so the console can see no alarms.");
   if (watch.silent) return note("bad", "No node is answering this console. Any figures below are out of date.");
   if (!watch.status) return [];
   const raised = new Map();
@@ -42,9 +46,16 @@ export function summary(watch) {
   const tile = (name, value, detail) => h("div.card", h("dt", name), h("dd", h("b", value), h("small", detail)));
   const [up, linked] = [members(watch).filter((node) => node.up), peers.filter(({ state }) => state === "linked")];
   const payments = watch.silent ? "Unknown" : status.fenced ? "Read-only" : status.ready ? "Working" : "Waiting";
+  // Each node knows only its own alarms.
+  const heard = `${answering.length} of ${members(watch).length} nodes answered`;
+  const quiet = members(watch).every(({ own }) => own) ? "None" : "Unknown";
   return [
     tile("Payments", payments, `${up.length} of ${members(watch).length} nodes up`),
-    tile("Links", watch.secondHand ? "Unknown" : `${linked.length} of ${peers.length}`, "islands linked now"),
+    tile(
+      "Links",
+      watch.secondHand || !watch.current ? "Unknown" : `${linked.length} of ${peers.length}`,
+      "islands linked now",
+    ),
     tile(
       "Pending exports",
       money.digits(total(peers, "pending_amount")),
@@ -55,7 +66,7 @@ export function summary(watch) {
       money.digits(status.balances ?? 0),
       `${money.code()}, in ${plural(status.accounts ?? 0, "account")}`,
     ),
-    tile("Alarms", raised ? count(raised) : "None", `on ${plural(answering.length, "node")} asked`),
+    tile("Alarms", raised ? count(raised) : quiet, heard),
   ];
 }
 
@@ -91,13 +102,14 @@ export function nodes(watch) {
   ];
 }
 
-export function flood({ backlog, floodStart, status }) {
+export function flood({ backlog, floodStart, status, current }) {
   const ever = facts(
     ["Imported, ever", count(status.imported ?? 0)],
     ["Refused", count(status.refused ?? 0)],
     ["Held by a cap", backlog.held && count(backlog.held)],
   );
-  if (!backlog.left) return [note("good", "Every export that we know of has been decided."), ever];
+  if (!backlog.left)
+    return [current ? note("good", "Every export that we know of has been decided.") : cannotTell(), ever];
   const [done, rate] = [backlog.decided - floodStart, status.imports_per_second];
   return [
     h(
@@ -115,9 +127,9 @@ export function flood({ backlog, floodStart, status }) {
   ];
 }
 
-export function stuck({ peers, status }) {
+export function stuck({ peers, status, current }) {
   const waiting = peers.filter((peer) => peer.pending).sort((a, b) => a.oldest_pending - b.oldest_pending);
-  if (!waiting.length) return note("good", "Nothing is waiting to leave.");
+  if (!waiting.length) return current ? note("good", "Nothing is waiting to leave.") : cannotTell();
   const row = (peer) => [
     peer.title,
     span(status.time - peer.oldest_pending),
@@ -130,7 +142,7 @@ export function stuck({ peers, status }) {
   ];
 }
 
-export function audit({ report, status }) {
+export function audit({ report, status, auditIsCurrent }) {
   if (!report) return h("p.aside", "Reading the statements…");
   const late = report.regions.filter(({ missing, stale }) => missing || stale).length;
   const oldest = Math.min(...report.regions.map(({ made }) => made || Infinity));
@@ -139,6 +151,7 @@ export function audit({ report, status }) {
     `Not exact yet: waiting for ${late ? plural(late, "newer statement") : "newer statements"}.`,
   );
   if (report.exact) verdict = note("good", "Every unit issued is accounted for.");
+  if (!auditIsCurrent) verdict = cannotTell();
   if (report.findings?.length || (report.exact && report.difference)) verdict = note("bad", "The books do not agree.");
   return [
     verdict,

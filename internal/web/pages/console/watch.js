@@ -2,18 +2,22 @@ import { poll } from "/lib/wait.js";
 
 export const samplesKept = 120;
 const staleAfter = 4000;
+const auditEvery = 3000;
 
 /** Asks every node for its status once a second. Each knows its own alarms and latency, and only the leader the links. */
 export class Watch extends EventTarget {
   /** The best informed status so far, and the audit. */
   status;
   report;
+  /** True if the nodes answer, but no longer tell this key more than they tell anyone. */
+  dismissed = false;
   /** { rate, p99 } for each second, with gaps where there was no answer. */
   samples = [];
   /** How many imports were decided when the present backlog was first seen. */
   floodStart;
   #heard = new Map();
-  #began = Date.now();
+  #began = performance.now();
+  #audited;
 
   constructor(network, key, signal) {
     super();
@@ -22,11 +26,17 @@ export class Watch extends EventTarget {
     for (const door of region.doors) {
       poll(signal, 1000, async () => {
         const status = await region.attempt("/v1/status", { key, door });
-        this.#heard.set(status.node, { status, at: Date.now() });
+        // The public status has no alarms, which is not to say that there are none.
+        this.dismissed = !status.nodes;
+        if (this.dismissed) return;
+        this.#heard.set(status.node, { status, at: performance.now() });
         if (!this.status) this.#digest();
       });
     }
-    poll(signal, 3000, async () => void (this.report = await region.ask("/v1/audit", { key })));
+    poll(signal, auditEvery, async () => {
+      this.report = await region.ask("/v1/audit", { key });
+      this.#audited = performance.now();
+    });
     poll(signal, 1000, async () => {
       this.#sample();
       this.#digest();
@@ -36,13 +46,22 @@ export class Watch extends EventTarget {
   /** The statuses of the nodes that are answering. */
   get answering() {
     return [...this.#heard.values()]
-      .filter(({ at }) => at > Date.now() - staleAfter)
+      .filter(({ at }) => at > performance.now() - staleAfter)
       .map(({ status }) => status)
       .sort((a, b) => a.node - b.node);
   }
 
   get silent() {
-    return !this.answering.length && Date.now() - this.#began > staleAfter;
+    return !this.answering.length && performance.now() - this.#began > staleAfter;
+  }
+
+  /** Whether the status is fresh, and from a node in touch with its region. Good news needs that. */
+  get current() {
+    return this.answering.includes(this.status) && this.status.ready;
+  }
+
+  get auditIsCurrent() {
+    return this.current && performance.now() - this.#audited < auditEvery + 2 * staleAfter;
   }
 
   /** True if there is a leader, and the status is not its own. */
@@ -65,9 +84,16 @@ export class Watch extends EventTarget {
           decided: 0,
           ...this.status.peers?.find(({ id }) => id === region.id),
         };
-        const state = peer.halted ? "halted" : peer.linked ? "linked" : this.secondHand ? "unknown" : "apart";
+        const state = this.#linkState(peer);
         return { ...peer, title: region.title, name: region.name, state, inbound: Math.max(0, flight(region, here)) };
       });
+  }
+
+  #linkState({ halted, linked }) {
+    if (halted) return "halted";
+    if (!this.current) return "unknown";
+    if (linked) return "linked";
+    return this.secondHand ? "unknown" : "apart";
   }
 
   /** Exports to this region that are known of, and not yet decided. */

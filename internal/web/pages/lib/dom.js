@@ -40,10 +40,10 @@ export function show(parent, ...children) {
   }
 }
 
-/** Keeps an element filled with what draw returns, whenever the source says "change". */
-export function live(element, source, signal, draw) {
+/** Keeps an element filled with what draw returns, whenever a source (or one of a list) says "change". */
+export function live(element, sources, signal, draw) {
   const redraw = () => show(element, draw());
-  source.addEventListener("change", redraw, { signal });
+  for (const source of [sources].flat()) source.addEventListener("change", redraw, { signal });
   redraw();
   return element;
 }

@@ -23,15 +23,15 @@ export const enrol = (key) => concat([34], fromHex(key));
 
 export const newID = () => randomHex(16);
 
-/** Returns the bytes to post. Officers give their orders from account number 0. */
-export async function signOrder({ region, number, key }, id, body) {
+/** Returns the bytes to post. Officers give their orders from account number 0. A `notAfter` of 0 means no deadline. */
+export async function signOrder({ region, number, key }, id, body, notAfter = 0) {
   const content = concat(
     utf8("islandline order v1\n"),
     fromHex(region.networkID),
     u16(region.id),
     u32(number),
     fromHex(id),
-    never,
+    u64(notAfter),
     body,
     region.generation ? u32(region.generation) : [],
   );

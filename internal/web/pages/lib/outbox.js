@@ -1,41 +1,54 @@
-// An order is on the device's disk before it is sent, and is sent as those same bytes until a node decides it. So a
-// second tap, a reload, a second tab or a dead node can only ever repeat it, and the ledger applies it once.
+// An order is on the device's disk before it is sent, and is only ever repeated under the same id, which the ledger
+// decides once. So a second tap, a reload, a second tab or a dead node cannot make it happen twice.
+//
+// Nor may it happen by surprise. It expires soon, and is sent only while the member watches it. At other times the
+// device just asks what became of it. To call it off, the device sends a cancellation: the same order under the same id,
+// but long expired. Whichever of the two reaches the ledger first takes the id, and the receipt says which did. So it
+// is always the region that says an order failed, and never a clock.
 
 import { signOrder } from "/lib/orders.js";
 import { declined } from "/lib/region.js";
 import { sleep } from "/lib/wait.js";
 
+// Long enough to ride out a change of leader on a bad network, and short enough that the buyer is still at the stall.
+const orderLife = 2 * 60 * 1000;
+const longExpired = 1;
 const keepDecided = 90 * 24 * 3600 * 1000;
 
 // Once a second page has taken an order up, neither knows of all the attempts at it.
 const resumed = (entry) => ({ ...entry, resumed: true });
 
-function decide(entry, reply, unanswered) {
-  if (entry.state !== "unknown") return entry;
-  if (!reply.answer) return { ...entry, state: "done", receipt: reply };
-  const final = reply.answer === "refused" || !(unanswered || entry.resumed);
-  if (final) return { ...entry, state: "refused", why: reply.message };
-  return reply.code === "before_restore" ? { ...entry, state: "forgotten" } : entry;
-}
+/** Whether the ledger has used the entry's id up without carrying anything out. */
+export const usedUp = (entry) => Boolean(entry?.receipt?.refusal);
+
+/** Whether the entry has been carried out, or may have been. */
+export const stands = (entry) => ["unknown", "done", "forgotten"].includes(entry?.state);
 
 /**
- * An entry is { id, address, bytes, about, made, state }. Its state is "unknown", then for good "done", "refused", or
- * "forgotten" by a region that was restored from a backup.
+ * An entry is { id, address, bytes, cancellation, notAfter, about, made, state }. Its state is "unknown", and then
+ *
+ *     "done" or "refused"  with the ledger's receipt
+ *     "declined"           if its only attempt was turned away, which leaves the id free
+ *     "forgotten"          if the region was restored from a backup, and cannot say
  */
 export class Outbox extends EventTarget {
   #entries = new Map();
+  #sending = new Set();
+  #interrupts = new Map();
   #network;
+  #key;
   #prefix;
 
-  /** Opens the outbox of one account's holder, and carries on with whatever was left undecided. */
-  static async open(network, address) {
+  /** Opens the outbox of one account's holder, and asks after whatever was left undecided. */
+  static async open(network, { key, address }) {
     const outbox = new Outbox();
     outbox.#network = network;
+    outbox.#key = key;
     outbox.#prefix = `order/${address}/`;
     for (const entry of await network.shelf.under(outbox.#prefix)) {
-      if (entry.state === "unknown") outbox.#take(await outbox.#change(entry.id, resumed));
-      else if (entry.made > Date.now() - keepDecided) outbox.#take(entry);
-      else await outbox.#change(entry.id, () => undefined);
+      if (entry.state === "unknown") outbox.#pursue(await outbox.#change(entry.id, resumed));
+      else if (entry.made > Date.now() - keepDecided) outbox.#note(entry);
+      else await network.shelf.put(outbox.#prefix + entry.id, undefined);
     }
     return outbox;
   }
@@ -44,51 +57,122 @@ export class Outbox extends EventTarget {
     return this.#entries.get(id);
   }
 
-  get undecided() {
-    return [...this.#entries.values()].filter((entry) => entry.state === "unknown");
+  get entries() {
+    return [...this.#entries.values()];
   }
 
-  get done() {
-    return [...this.#entries.values()].filter((entry) => entry.state === "done");
-  }
-
-  /** Returns once the order is saved. If one with that id already is, that one stands. `about` is for the screens. */
+  /**
+   * Returns once the order is saved. If one with that id already is, that one stands. `about` is for the screens, except
+   * that an order which is `lasting` never expires and is sent from any screen.
+   */
   async give(account, id, body, about) {
-    const bytes = await signOrder(account, id, body);
-    const fresh = { id, address: account.address, bytes, about, made: Date.now(), state: "unknown" };
-    const entry = await this.#change(id, (saved) => (saved ? resumed(saved) : fresh));
-    if (!this.#entries.has(id)) this.#take(entry);
+    const notAfter = about.lasting ? 0 : (await account.region.time()) + orderLife;
+    const sign = async () => ({
+      bytes: await signOrder(account, id, body, notAfter),
+      cancellation: await signOrder(account, id, body, longExpired),
+      generation: account.region.generation,
+    });
+    const fresh = {
+      id,
+      address: account.address,
+      notAfter,
+      about,
+      made: Date.now(),
+      state: "unknown",
+      ...(await sign()),
+    };
+    const entry = await this.#network.shelf.update(this.#prefix + id, (saved) =>
+      saved && saved.state !== "declined" ? resumed(saved) : fresh,
+    );
+    this.#sending.add(id);
+    if (this.get(id)?.state !== "unknown") this.#pursue(entry, sign);
   }
 
-  #take(entry) {
-    this.#note(entry);
-    if (entry.state === "unknown") this.#send(entry);
+  /** Sends an order until the signal aborts. */
+  send(id, signal) {
+    this.#sending.add(id);
+    signal.addEventListener("abort", () => this.#sending.delete(id));
+    this.#interrupts.get(id)?.();
+    this.dispatchEvent(new Event("change"));
   }
 
-  async #send(entry) {
+  /** What the device is doing about an undecided order: "sending", "cancelling" or "asking". */
+  doing(id) {
+    const { calledOff, notAfter, address } = this.get(id);
+    if (!notAfter) return "sending";
+    if (calledOff || this.#network.locate(address).region.clock.now() > notAfter) return "cancelling";
+    return this.#sending.has(id) ? "sending" : "asking";
+  }
+
+  async callOff(id) {
+    await this.#change(id, (entry) => ({ ...entry, calledOff: true }));
+    this.#interrupts.get(id)?.();
+  }
+
+  /** Records that the member has been shown how an order ended. */
+  markSeen(id) {
+    return this.#change(id, (entry) => ({ ...entry, seen: true }));
+  }
+
+  /** Follows an order until it is decided. Only the page that gave it can `sign` it again. */
+  async #pursue(entry, sign) {
+    const { id } = entry;
     const { region } = this.#network.locate(entry.address);
-    for (let attempts = 0, unanswered = false; ; attempts++) {
-      const reply = await region.attempt("/v1/orders", { body: entry.bytes }).catch((problem) => problem);
-      if (reply.code === "before_restore") await this.#network.learnGenerations();
-      unanswered ||= reply.answer === "unknown";
-      if (!reply.answer || declined(reply)) {
-        // Should the disk fail here, a later start sends the order again and gets the same answer.
-        entry = await this.#change(entry.id, (saved = entry) => decide(saved, reply, unanswered)).catch(() =>
-          decide(resumed(entry), reply),
-        );
-        if (entry.state !== "unknown") return this.#note(entry);
-      }
-      this.#note({ ...entry, why: reply.message });
-      await sleep(Math.min(100 * 1.3 ** attempts, 5000));
+    this.#note(entry);
+    for (let attempts = 0, unanswered = false; this.get(id).state === "unknown"; attempts++) {
+      const doing = this.doing(id);
+      const reply = await this.#attempt(region, this.get(id), doing).catch((problem) => problem);
+      unanswered ||= reply.answer === "unknown" || reply.code === "id_conflict" || doing !== "sending";
+      const turnedAway = declined(reply) && !reply.receipt && !unanswered;
+      if (turnedAway || reply.code === "before_restore") await region.learnGeneration().catch(console.debug);
+      const signedAgain = turnedAway && region.generation !== this.get(id).generation && (await sign?.());
+      await this.#change(id, (saved) => {
+        if (saved.state !== "unknown") return saved;
+        const inDoubt = unanswered || saved.resumed;
+        return { ...saved, ...(signedAgain && !inDoubt ? signedAgain : outcome(reply, inDoubt)) };
+      }).catch(() => {
+        // The disk has failed. A later start asks again, and gets the same answer.
+        this.#note({ ...this.get(id), ...outcome(reply, true) });
+      });
+      if (this.get(id).state === "unknown" && this.doing(id) === doing) await this.#backOff(id, attempts);
     }
   }
 
-  #change(id, change) {
-    return this.#network.shelf.update(this.#prefix + id, change);
+  /** Returns the receipt for the entry's id, whoever took it, or throws a Problem. */
+  async #attempt(region, { id, address, bytes, cancellation }, doing) {
+    const lookUp = () => region.attempt(`/v1/accounts/${address}/orders/${id}`, { key: this.#key });
+    if (doing === "asking") return lookUp();
+    try {
+      return await region.attempt("/v1/orders", { body: doing === "sending" ? bytes : cancellation });
+    } catch (problem) {
+      if (problem.code !== "id_conflict") throw problem;
+      const receipt = await lookUp().catch(() => Promise.reject(problem));
+      return { ...receipt, foreign: doing === "sending" };
+    }
+  }
+
+  #backOff(id, attempts) {
+    const interrupted = new Promise((resolve) => this.#interrupts.set(id, resolve));
+    return Promise.race([interrupted, sleep(Math.min(100 * 1.3 ** attempts, 5000))]);
+  }
+
+  async #change(id, change) {
+    return this.#note(await this.#network.shelf.update(this.#prefix + id, (saved = this.get(id)) => change(saved)));
   }
 
   #note(entry) {
     this.#entries.set(entry.id, entry);
     this.dispatchEvent(new Event("change"));
+    return entry;
   }
+}
+
+/** What a reply adds to an undecided entry. Only a receipt speaks for attempts other than its own. */
+function outcome(reply, inDoubt) {
+  const receipt = reply instanceof Error ? reply.receipt : reply;
+  const why = reply.message;
+  if (receipt?.id) return { state: receipt.refusal ? "refused" : "done", receipt, why };
+  if (declined(reply) && !inDoubt) return { state: "declined", why };
+  if (reply.code === "before_restore") return { state: "forgotten" };
+  return { why: reply.code === "not_found" ? "It has not been decided." : why };
 }

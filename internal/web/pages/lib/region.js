@@ -1,4 +1,5 @@
 import { toHex, utf8 } from "/lib/bytes.js";
+import { Clock } from "/lib/clock.js";
 import { sign } from "/lib/keys.js";
 import { capital, sentence } from "/lib/words.js";
 
@@ -10,30 +11,32 @@ export const declined = (problem) => ["refused", "not_now"].includes(problem?.an
 
 /** One of the four answers: refused, not_now, busy or unknown. */
 export class Problem extends Error {
-  constructor({ answer, code, detail, receipt, time }) {
+  constructor({ answer, code, detail, receipt }) {
     super(sentence(detail));
-    Object.assign(this, { answer, code, receipt, time });
+    Object.assign(this, { answer, code, receipt });
   }
 }
 
 /** A region's API, through whichever of its doors works. */
 export class Region {
+  clock = new Clock();
   #door = 0;
-  #skew = 0;
   #passes = new Map();
 
   constructor(networkID, entry, doors) {
     Object.assign(this, entry, { networkID, doors, title: capital(entry.name) });
   }
 
-  /** The region's time, as far as this device has learned it. */
-  now() {
-    return Date.now() + this.#skew;
+  /** The region's time, for a deadline. It asks only if no earlier answer tells it. */
+  async time() {
+    if (!this.clock.reliable) await this.ask("/readyz");
+    return this.clock.now();
   }
 
-  setClock(time) {
-    this.#skew = time - Date.now();
-    this.#passes.clear();
+  /** Orders name their region's generation, which a restore raises. Other islands may not hear of that for weeks. */
+  async learnGeneration() {
+    const { regions } = await this.ask("/v1/charter");
+    this.generation = regions.find(({ id }) => id === this.id).generation;
   }
 
   /** Asks for JSON, trying each door until one answers or refuses. Only for what is safe to ask twice. */
@@ -56,17 +59,20 @@ export class Region {
 
   /** Returns a successful response, from the door given or else the one in favour. */
   async open(path, { key, body, signal, door = this.doors[this.#door], renewed }) {
-    let problem;
+    let response, problem;
     try {
       const headers = key ? { Authorization: await this.#pass(key) } : {};
-      const response = await fetch(door + path, { method: body ? "POST" : "GET", headers, body, signal });
+      response = await fetch(door + path, { method: body ? "POST" : "GET", headers, body, signal });
+      // A node that is busy or out of touch may not know the time.
+      const time = response.headers.get("Region-Time");
+      if (time && response.status < 429) this.clock.set(Number(time));
       if (response.ok) return response;
       problem = await response.json();
     } catch {
       // Only a node can say what a node did, so all else is unknown.
     }
-    if (problem?.code === "pass_expired" && !renewed) {
-      this.setClock(problem.time);
+    if (response?.status === 401 && !renewed) {
+      this.#passes.clear();
       return this.open(path, { key, body, signal, door, renewed: true });
     }
     if (!declined(problem) && door === this.doors[this.#door]) this.moveOn();
@@ -82,8 +88,11 @@ export class Region {
   }
 
   async #pass(key) {
-    if (!(this.#passes.get(key.id)?.until > this.now() + passLife / 2)) {
-      const until = this.now() + passLife;
+    // The device's date is a fair first guess: a wrong one only costs a second request.
+    const now = this.clock.now() ?? Date.now();
+    const left = this.#passes.get(key.id)?.until - now;
+    if (!(left > passLife / 2 && left < 2 * passLife)) {
+      const until = now + passLife;
       const signature = await sign(key, utf8(`islandline pass v1\n${this.networkID}\n${this.id}\n${until}\n`));
       this.#passes.set(key.id, { until, text: `Bearer ${key.id}.${until}.${toHex(signature)}` });
     }

@@ -10,8 +10,11 @@ export function link(screen, query = {}) {
 
 export const go = (screen, query) => location.assign(link(screen, query));
 
-/** Like go, but Back will not return to the screen that is being left. */
-export const replace = (screen, query) => location.replace(link(screen, query));
+/** Like go, but Back will not return to the screen that is being left. No link can give a screen its `state`. */
+export function replace(screen, query, state = null) {
+  history.replaceState(state, "", link(screen, query));
+  dispatchEvent(new Event("hashchange"));
+}
 
 /** Opens a screen in a freshly loaded page. */
 export function restart(screen = "", query) {

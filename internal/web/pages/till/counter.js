@@ -4,7 +4,7 @@ import { h, live } from "/lib/dom.js";
 import * as money from "/lib/money.js";
 import * as orders from "/lib/orders.js";
 import { amountField, badge, field, figure, form, memoText, note, qr, verdict } from "/lib/parts.js";
-import { undecided } from "/lib/progress.js";
+import { reminders } from "/lib/progress.js";
 import { go, link } from "/lib/router.js";
 import { clock } from "/lib/words.js";
 import { takings } from "/till/takings.js";
@@ -30,7 +30,7 @@ function layout(till, signal, ...front) {
       signal,
       () => account.contact === "revoked" && revoked(till.network, "till"),
     ),
-    undecided(till, signal),
+    reminders(till, signal),
     h("div.counter", h("section.card.stack", front), takings(till.day, signal)),
   ];
 }
@@ -54,32 +54,23 @@ export function counter(till, _, signal) {
 
 export function sale(till, query, signal) {
   const { day } = till;
-  const [amount, memo] = [money.parse(query.amount), memoOf(query.item, query.sale)];
+  const amount = money.parse(query.amount);
+  const memo = memoOf(query.item, query.sale);
   const request = link("pay", { to: day.account.address, amount: query.amount, memo, sale: query.sale });
   const code = qr(`${location.origin}/wallet${request}`, `Link that pays ${money.format(amount)}`);
   function state() {
-    const [payment, ...again] = day.paymentsOf({ memo, amount });
-    if (payment) {
-      return [
-        verdict(
-          "good",
-          "Paid",
-          figure(amount),
-          h("p", memoText(memo)),
-          h("p.aside", `${clock(payment.time)} · ${payment.counterparty}`),
-        ),
-        again.length > 0 &&
-          note("wait", "This code has been paid more than once. Refund the others from today's list."),
-        h("a.button", { href: "#" }, "Next sale"),
-      ];
-    }
+    const { payments, kept } = day.standingOf({ memo, amount });
+    if (payments.length) return [settled(payments[0], kept), h("a.button", { href: "#" }, "Next sale")];
     return [
       figure(amount),
       h("p", memoText(memo)),
       code,
-      day.account.contact === "unreachable"
-        ? note("wait", "Reconnecting. A payment made meanwhile will show here: do not ask for it again.")
-        : h("p", badge("wait", "Waiting for payment")),
+      day.account.contact === "live" && day.whole
+        ? h("p", badge("wait", "Waiting for payment"))
+        : note(
+            "wait",
+            "The till cannot see payments just now. One made meanwhile will show here: do not ask for it again.",
+          ),
       h(
         "p.aside",
         till.network.demo
@@ -90,4 +81,19 @@ export function sale(till, query, signal) {
     ];
   }
   return layout(till, signal, live(h("div.stack.centred.sale", { role: "status" }), day, signal, state));
+}
+
+/** A sale is paid while the stall has kept its price. */
+function settled({ amount, memo, time, counterparty }, kept) {
+  const say = (tone, title, shown) =>
+    verdict(tone, title, figure(shown), h("p", memoText(memo)), h("p.aside", `${clock(time)} · ${counterparty}`));
+  if (kept === undefined) return say("wait", "Checking for refunds…", amount);
+  if (kept === 0) return say("plain", "Refunded", amount);
+  if (kept < amount)
+    return [say("plain", "Partly refunded", amount - kept), h("p", `${money.format(kept)} has been kept.`)];
+  return [
+    say("good", "Paid", amount),
+    kept > amount &&
+      note("wait", `This code has been overpaid by ${money.format(kept - amount)}. Refund that from today's list.`),
+  ];
 }

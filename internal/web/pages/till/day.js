@@ -15,26 +15,25 @@ export class Day extends EventTarget {
     const { signal } = new AbortController();
     account.addEventListener("change", () => this.dispatchEvent(new Event("change")));
     account.watch(signal);
-    poll(signal, 1000, async () => (account.region.setClock((await account.region.ask("/readyz")).time), true));
     poll(signal, 500, () => this.#complete());
   }
 
+  /** The time is the region's. Only the time zone is the device's. */
   get midnight() {
-    return new Date(this.account.region.now()).setHours(0, 0, 0, 0);
+    return new Date(this.account.region.clock.now()).setHours(0, 0, 0, 0);
   }
 
-  // A clock can step back, so the day is all that follows its first line.
+  // The region's time can jump either way, so the day is all that follows the first line that bears its date.
   get lines() {
     const { midnight, account } = this;
-    const first = account.lines.findIndex((line) => line.time >= midnight);
+    const nextMidnight = new Date(midnight).setHours(24);
+    const first = account.lines.findIndex(({ time }) => time >= midnight && time < nextMidnight);
     return first < 0 ? [] : account.lines.slice(first);
   }
 
   /** Payments received. What a treasury gives is not trade. */
   get sales() {
-    return this.lines.filter(
-      ({ kind, counterparty }) => ["received", "imported"].includes(kind) && counterparty.split("-")[1] !== "0",
-    );
+    return this.lines.filter((line) => this.#cameIn(line) && line.counterparty.split("-")[1] !== "0");
   }
 
   /** The seq of the sale that a line refunds, if it does. A refund that came back undoes itself. */
@@ -57,10 +56,32 @@ export class Day extends EventTarget {
     return given;
   }
 
-  /** The lines that paid a sale. The memo is the payer's to write, so it counts only together with the amount. */
-  paymentsOf({ memo, amount }) {
-    return this.account.lines.filter(
-      (line) => ["received", "imported"].includes(line.kind) && line.memo === memo && line.amount === amount,
+  /**
+   * The lines that paid a sale, and how much of them has been `kept`: undefined while a line that may be a refund is
+   * being looked up. The memo is the payer's to write, so it counts only together with the amount.
+   */
+  standingOf({ memo, amount }) {
+    const payments = this.account.lines.filter(
+      (line) => this.#cameIn(line) && line.memo === memo && line.amount === amount,
+    );
+    if (!payments.length) return { payments, kept: 0 };
+    if (this.#mayRefund(payments).length) return { payments };
+    const { refunds } = this;
+    return { payments, kept: payments.reduce((kept, line) => kept + line.amount - (refunds.get(line.seq) ?? 0), 0) };
+  }
+
+  #cameIn({ kind, counterparty }) {
+    return ["received", "imported"].includes(kind) && counterparty !== this.account.address;
+  }
+
+  /** A line does not say whether its export is a refund. These are the ones that have yet to be looked up. */
+  #unasked(lines) {
+    return lines.filter((line) => ["exported", "returned"].includes(line.kind) && !this.#refunded.has(line.export));
+  }
+
+  #mayRefund(payments) {
+    return this.#unasked(this.account.lines).filter((line) =>
+      payments.some(({ seq, counterparty }) => seq < line.seq && counterparty === line.counterparty),
     );
   }
 
@@ -68,13 +89,12 @@ export class Day extends EventTarget {
     const { account } = this;
     if (account.contact !== "live") return;
     while (account.hasOlder && account.lines[0].time >= this.midnight) await account.loadOlder(1000);
-    const unasked = this.lines.filter(
-      (line) => ["exported", "returned"].includes(line.kind) && !this.#refunded.has(line.export),
-    );
-    for (const line of unasked)
-      this.#refunded.set(line.export, (await account.ask(`/exports/${line.export}`)).refunds ?? 0);
-    if (unasked.length || this.#date !== this.midnight) {
-      [this.whole, this.#date] = [true, this.midnight];
+    const imports = account.lines.filter(({ kind }) => kind === "imported");
+    const unasked = new Set([...this.#unasked(this.lines), ...this.#mayRefund(imports)].map((line) => line.export));
+    for (const id of unasked) this.#refunded.set(id, (await account.ask(`/exports/${id}`)).refunds ?? 0);
+    if (unasked.size || this.#date !== this.midnight) {
+      this.whole = true;
+      this.#date = this.midnight;
       this.dispatchEvent(new Event("change"));
     }
   }

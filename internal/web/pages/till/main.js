@@ -1,9 +1,10 @@
 import { Account } from "/lib/account.js";
 import { awaitAccount, hold, holder, sampleMembers } from "/lib/device.js";
 import { h } from "/lib/dom.js";
+import { cancelScreen, exportScreen } from "/lib/export.js";
 import { Outbox } from "/lib/outbox.js";
 import { form } from "/lib/parts.js";
-import { exportScreen, orderScreen } from "/lib/progress.js";
+import { orderScreen } from "/lib/progress.js";
 import { route } from "/lib/router.js";
 import { start } from "/lib/start.js";
 import { counter, sale } from "/till/counter.js";
@@ -44,8 +45,8 @@ start(async (network) => {
   const till = {
     network,
     day: new Day(account),
-    outbox: await Outbox.open(network, held.address),
+    outbox: await Outbox.open(network, held),
     account: () => account,
   };
-  return route(till, { "": counter, sale, refund, order: orderScreen, export: exportScreen });
+  return route(till, { "": counter, sale, refund, order: orderScreen, export: exportScreen, cancel: cancelScreen });
 });

@@ -1,8 +1,8 @@
 import { h, live } from "/lib/dom.js";
 import * as money from "/lib/money.js";
+import { orderForm } from "/lib/order-form.js";
 import * as orders from "/lib/orders.js";
-import { amountField, badge, facts, figure, heading, memoText } from "/lib/parts.js";
-import { orderForm } from "/lib/progress.js";
+import { amountField, badge, facts, figure, heading, memoText, note } from "/lib/parts.js";
 import { link } from "/lib/router.js";
 import { clock, day as dayName, moment, plural } from "/lib/words.js";
 import { download } from "/till/csv.js";
@@ -15,6 +15,7 @@ export function takings(day, signal) {
     const { sales, refunds, totals } = day;
     const row = (line) => saleRow(line, refunds.get(line.seq) ?? 0, day.account.spends);
     return [
+      day.account.contact !== "live" && note("wait", "The newest payments may be missing from these figures."),
       h(
         "div.sea",
         h("h2", `Takings, ${dayName(day.midnight)}`),
@@ -58,7 +59,7 @@ function saleRow(line, refunded, mayRefund) {
   );
 }
 
-export async function refund(till, query) {
+export async function refund(till, query, signal) {
   const { account } = till.day;
   const [line] = (await account.ask(`/history?after=${Number(query.seq) - 1}&limit=1`)).lines;
   if (!line) throw new Error("The account has no such payment.");
@@ -79,7 +80,13 @@ export async function refund(till, query) {
     heading("Refund"),
     h(
       "section.card",
-      orderForm(till, { compose }, facts(...details), amountField(query.amount), h("button", "Give the refund")),
+      orderForm(
+        till,
+        { compose, consent: "I mean to give this money back", signal },
+        facts(...details),
+        amountField(query.amount),
+        h("button", "Give the refund"),
+      ),
     ),
   ];
 }

@@ -1,9 +1,9 @@
 import { h } from "/lib/dom.js";
 import { icon } from "/lib/icons.js";
 import { fingerprint, isKey } from "/lib/keys.js";
+import { orderForm } from "/lib/order-form.js";
 import * as orders from "/lib/orders.js";
 import { choice, facts, field, form, heading, note } from "/lib/parts.js";
-import { orderForm } from "/lib/progress.js";
 import { go, link } from "/lib/router.js";
 
 export async function devices(wallet) {
@@ -47,7 +47,7 @@ export async function devices(wallet) {
   ];
 }
 
-export function addDevice(wallet, { key }) {
+export function addDevice(wallet, { key }, signal) {
   if (!isKey(key)) throw new Error("That link has no device's key in it.");
   const about = { title: "New device", done: "Device added", facts: [["Check code", fingerprint(key)]] };
   const compose = ({ rights }) => [wallet.home, orders.addKey(key, rights !== "pay"), about];
@@ -61,7 +61,7 @@ export function addDevice(wallet, { key }) {
       "section.card",
       orderForm(
         wallet,
-        { compose },
+        { compose, consent: "That device is mine, and is in front of me", signal },
         facts(...about.facts),
         choice("It may", "rights", [
           ["look", "Only look, and take payments as a till"],
@@ -73,16 +73,21 @@ export function addDevice(wallet, { key }) {
   ];
 }
 
-export function removeDevice(wallet, { key }) {
+export function removeDevice(wallet, { key }, signal) {
   if (!isKey(key)) throw new Error("That link has no device's key in it.");
-  const about = { title: "Removing a device", done: "Device removed", facts: [["Check code", fingerprint(key)]] };
+  const about = {
+    title: "Removing a device",
+    done: "Device removed",
+    lasting: true,
+    facts: [["Check code", fingerprint(key)]],
+  };
   return [
     heading("Remove a device", "#devices"),
     h(
       "section.card",
       orderForm(
         wallet,
-        { compose: () => [wallet.home, orders.revokeKey(key), about] },
+        { compose: () => [wallet.home, orders.revokeKey(key), about], consent: "I want that device removed", signal },
         facts(...about.facts),
         h(
           "p",

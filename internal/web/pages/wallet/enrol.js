@@ -5,6 +5,7 @@ import { h } from "/lib/dom.js";
 import { keyFromSeed } from "/lib/keys.js";
 import * as orders from "/lib/orders.js";
 import { choice, field, form, heading, note } from "/lib/parts.js";
+import { declined } from "/lib/region.js";
 import { link } from "/lib/router.js";
 import { recoverySteps } from "/wallet/devices.js";
 
@@ -44,8 +45,9 @@ export function enrol({ network }, { invitation }) {
       invited.id.slice(0, 32),
       orders.enrol(key.id),
     );
-    const receipt = await region.ask("/v1/orders", { body }).catch(({ answer, code, message }) => {
-      throw new Error(["refused", "not_now"].includes(answer) ? (refusals[code] ?? message) : `${message} It is safe to try again.`);
+    const receipt = await region.ask("/v1/orders", { body }).catch((problem) => {
+      const { code, message } = problem;
+      throw new Error(declined(problem) ? (refusals[code] ?? message) : `${message} It is safe to try again.`);
     });
     await hold(network, "wallet", { key, address: receipt.opened });
   }
@@ -97,7 +99,7 @@ export function recover(app, _, signal) {
 export function visitor({ network }) {
   function goHome({ region }) {
     localStorage.setItem("home", region);
-    location.assign(`${network.region(region).doors[0]}/wallet${location.hash}`);
+    location.replace(`${network.region(region).doors[0]}/wallet${location.hash}`);
   }
   const others = network.regions.filter((region) => region !== network.here).map(({ name, title }) => [name, title]);
   return [

@@ -2,7 +2,7 @@ import { revoked } from "/lib/device.js";
 import { h, live } from "/lib/dom.js";
 import { icon } from "/lib/icons.js";
 import { figure, heading, note } from "/lib/parts.js";
-import { undecided } from "/lib/progress.js";
+import { reminders } from "/lib/progress.js";
 import { link } from "/lib/router.js";
 import { moment } from "/lib/words.js";
 import { history, pendingExports } from "/wallet/history.js";
@@ -15,9 +15,9 @@ export function home(wallet, _, signal) {
   account.watch(signal);
   return [
     h("h1.unseen", "Wallet"),
-    balance(account, signal, () => account.summary?.name ?? "Your account"),
+    balance(wallet, account, signal, () => account.summary?.name ?? "Your account"),
     warnings(wallet, account, signal),
-    undecided(wallet, signal),
+    reminders(wallet, signal),
     h(
       "nav.actions",
       { "aria-label": "Wallet" },
@@ -43,7 +43,7 @@ export async function purse(wallet, { region: name }, signal) {
   account.watch(signal);
   return [
     top,
-    balance(account, signal, () => "Travel purse"),
+    balance(wallet, account, signal, () => "Travel purse"),
     warnings(wallet, account, signal),
     h(
       "nav.actions",
@@ -57,17 +57,16 @@ export async function purse(wallet, { region: name }, signal) {
   ];
 }
 
-function balance(account, signal, name) {
-  return live(h("section.sea", { "aria-label": "Balance" }), account, signal, () => {
-    const { summary, lines, contact } = account;
-    const newest = lines.at(-1)?.seq > summary?.seq ? lines.at(-1) : summary;
+function balance({ outbox }, account, signal, name) {
+  return live(h("section.sea", { "aria-label": "Balance" }), [account, outbox], signal, () => {
+    const newest = account.balance(outbox);
     return [
       h("p", h("bdi", name())),
       newest ? figure(newest.balance) : h("p.figure", "…"),
       h(
         "p.foot",
         h("span.code", account.address),
-        summary && contact !== "live" && h("span", `As of ${moment(summary.seen)}`),
+        newest && account.contact !== "live" && h("span", `As of ${moment(newest.time)}`),
       ),
     ];
   });
@@ -81,6 +80,7 @@ function warnings({ network, home }, account, signal) {
     return [
       contact === "unreachable" &&
         note("wait", `${region.title} cannot be reached from here just now. The money there is safe.`),
+      summary?.fenced && note("bad", `${region.title} was restored from a backup, and takes no payments just now.`),
       summary?.state === "frozen" && note("bad", "This account is frozen, and cannot pay. A registrar can say why."),
       summary?.state === "closed" && note("bad", "This account is closed."),
       !account.spends && note("plain", "This device can look, but not pay."),

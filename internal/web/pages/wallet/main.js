@@ -1,5 +1,6 @@
 import { holder } from "/lib/device.js";
-import { exportScreen, orderScreen } from "/lib/progress.js";
+import { cancelScreen, exportScreen } from "/lib/export.js";
+import { orderScreen } from "/lib/progress.js";
 import { route } from "/lib/router.js";
 import { start } from "/lib/start.js";
 import { addDevice, devices, lostKey, removeDevice } from "/wallet/devices.js";
@@ -25,6 +26,7 @@ start(async (network) => {
     receive,
     order: orderScreen,
     export: exportScreen,
+    cancel: cancelScreen,
     "load-purse": loadPurse,
     "send-home": sendHome,
     devices,

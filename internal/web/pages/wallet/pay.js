@@ -1,17 +1,18 @@
-import { sha256 } from "/lib/bytes.js";
 import { h } from "/lib/dom.js";
 import * as money from "/lib/money.js";
+import { orderForm } from "/lib/order-form.js";
 import * as orders from "/lib/orders.js";
 import { amountField, copyButton, facts, field, figure, form, heading, note, qr } from "/lib/parts.js";
-import { orderForm } from "/lib/progress.js";
 import { link, replace } from "/lib/router.js";
+import { sleep } from "/lib/wait.js";
+import { givenFor, hasPaid, saleDigest, saleID } from "/wallet/sale.js";
 
 /** Asks for a payment's details. `from` names the region whose account should pay. */
 export function pay(wallet, query) {
   async function review({ to, amount, memo }) {
     money.parse(amount);
     orders.text(memo);
-    const { payee } = await findPayee(wallet, to, query.from);
+    const { payee } = await findPayee(wallet, { to, from: query.from });
     replace("pay", { to: payee.address, amount, memo, from: query.from });
   }
   return [
@@ -39,31 +40,38 @@ export function pay(wallet, query) {
 }
 
 /** Where a link to pay lands. Nothing in a link is believed: the payee's name comes from the ledger. */
-export async function confirm(wallet, query) {
+export async function confirm(wallet, query, signal) {
   if (!query.to || !query.amount) return pay(wallet, query);
-  const { memo, sale } = query;
+  const { outbox, home } = wallet;
+  const { memo } = query;
   const amount = money.parse(query.amount);
-  const id = sale ? await saleID(wallet, query) : undefined;
-  if (wallet.outbox.get(id)) return replace("order", { id });
+  const to = wallet.network.locate(query.to);
+  const sale = query.sale && (await saleDigest(to, amount, memo, query.sale));
+  const given = sale && givenFor(outbox, sale);
+  if (given) return replace("order", { id: given.id });
 
-  const { account, payee, to } = await findPayee(wallet, query.to, query.from);
-  const [body, abroad] = [orders.pay(to, amount, memo), to.region !== account.region];
-  const source =
-    account === wallet.home ? `Your account on ${account.region.title}` : `Your purse on ${account.region.title}`;
+  const { account, payee } = await findPayee(wallet, query);
+  const abroad = to.region !== account.region;
+  const paidByPurse = sale && abroad && (await askPurse(wallet, to.region, sale));
+  if (paidByPurse === "yes")
+    return [heading("Already paid"), note("good", `Your purse on ${to.region.title} has paid this code.`)];
+
+  const body = orders.pay(to, amount, memo);
   const details = [
     ["To", payee.name],
     ["Address", payee.address],
     ["Memo", memo],
-    ["From", source],
+    ["From", `Your ${account === home ? "account" : "purse"} on ${account.region.title}`],
   ];
-  const about = { title: "Payment", done: "Paid", amount, facts: details };
+  const about = { title: "Payment", done: "Paid", amount, facts: details, sale, retry: ["pay", query] };
+  const id = sale ? await saleID(outbox, account, sale) : undefined;
   return [
     heading("Check and pay", sale ? "#" : link("new-payment", query)),
     h(
       "section.card",
       orderForm(
         wallet,
-        { id, compose: () => [account, body, about] },
+        { id, compose: () => [account, body, about], consent: "I mean to pay this", signal },
         h("div.centred", figure(amount)),
         facts(...details),
         abroad &&
@@ -71,35 +79,44 @@ export async function confirm(wallet, query) {
             "wait",
             `This goes to ${to.region.title} by the next link or boat, and is not paid until it arrives. The name cannot be checked from here.`,
           ),
+        paidByPurse === "unknown" &&
+          note("bad", `Your purse on ${to.region.title} cannot be asked whether another device has paid this code.`),
         h("button", `Pay ${money.format(amount)}`),
       ),
     ),
-    account !== wallet.home &&
+    account !== home &&
       h(
         "a.button.quiet",
-        { href: link("pay", { ...query, from: wallet.home.region.name }) },
-        `Pay from ${wallet.home.region.title} instead`,
+        { href: link("pay", { ...query, from: home.region.name }) },
+        `Pay from ${home.region.title} instead`,
       ),
   ];
 }
 
-/** A till's code gives the same id however often it is scanned. Only a refusal, which paid nothing, frees another. */
-async function saleID({ outbox }, { to, amount, memo, sale }) {
-  for (let refusals = 0; ; refusals++) {
-    const id = (await sha256(JSON.stringify(["islandline sale", to, amount, memo, sale, refusals]))).slice(0, 32);
-    if (outbox.get(id)?.state !== "refused") return id;
-  }
+/**
+ * A purse and its home are in two ledgers, and no rule on ids spans both. So before a sale is paid from afar, the purse
+ * on its island is asked whether it has paid: "yes", "no", or "unknown" if it does not soon say.
+ */
+async function askPurse(wallet, region, sale) {
+  if (!wallet.purseRegions.includes(region)) return "no";
+  const answer = wallet
+    .purse(region)
+    .then(async (purse) => ((await hasPaid(purse, sale)) ? "yes" : "no"))
+    .catch(() => "unknown");
+  return Promise.race([answer, sleep(3000).then(() => "unknown")]);
 }
 
 /** Chooses the account to pay from, by default a purse on the payee's island, and has its region check the address. */
-async function findPayee(wallet, address, from) {
-  const to = wallet.network.locate(address);
-  const region = wallet.network.region(from) ?? to.region;
-  const purse = wallet.purseRegions.includes(region) && (await wallet.purse(region).catch(() => undefined));
+async function findPayee(wallet, { to, from, sale }) {
+  const region = wallet.network.region(from) ?? wallet.network.locate(to).region;
+  // All of a member's devices must choose the same account for a sale, or its id could not stop a second payment.
+  const purse = (sale || wallet.purseRegions.includes(region)) && (await wallet.discoverPurse(region));
   const check = async (account) => {
-    const payee = await account.region.ask(`/v1/payees/${address.trim()}`, { key: wallet.key });
+    const payee = await account.region.ask(`/v1/payees/${to.trim()}`, { key: wallet.key });
     if (payee.state === "closed") throw new Error("That account is closed.");
-    return { account, payee, to };
+    if (payee.address === account.address)
+      throw new Error("That is your own account, so paying it would move nothing.");
+    return { account, payee };
   };
   if (!purse) return check(wallet.home);
   return check(purse).catch((problem) =>

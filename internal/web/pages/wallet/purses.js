@@ -1,12 +1,14 @@
 import { h, live, show } from "/lib/dom.js";
 import { icon } from "/lib/icons.js";
 import * as money from "/lib/money.js";
+import { orderForm } from "/lib/order-form.js";
 import * as orders from "/lib/orders.js";
 import { amountField, choice, heading, note } from "/lib/parts.js";
-import { orderForm } from "/lib/progress.js";
 import { link } from "/lib/router.js";
 import { poll } from "/lib/wait.js";
-import { moment } from "/lib/words.js";
+import { capital, moment } from "/lib/words.js";
+
+const lookEvery = 3000;
 
 export function purseList(wallet, signal) {
   const rows = new Map();
@@ -18,31 +20,58 @@ export function purseList(wallet, signal) {
   });
 }
 
-// Only the purse's own region knows what is left in it.
+// Only the purse's own region knows what is left in it, and whether it can be spent.
 function purseRow(wallet, region, signal) {
   const row = h("a.row", { href: link("purse", { region: region.name }) });
-  const draw = (state, summary) =>
+  const draw = (state, known) =>
     show(
       row,
       h("span.disc", icon("wallet")),
       h("span.what", h("b", region.title), h("small", state)),
-      summary && h("b.sum", money.digits(summary.balance)),
+      known && h("b.sum", money.digits(known.balance)),
     );
-  draw("Looking…");
-  poll(signal, 3000, async () => {
-    let purse;
+  const loading = () =>
+    Boolean(wallet.home.summary?.pending.some((sent) => sent.region === region.name && !sent.payee));
+  let purse;
+  let wasLoading;
+  let lapse;
+  function drawLastKnown() {
+    const known = purse?.balance(wallet.outbox);
+    draw(known ? `As of ${moment(known.time)}` : "Out of reach from here", known);
+  }
+  async function look() {
+    wasLoading = loading();
     try {
       purse = await wallet.purse(region);
       await purse?.refresh();
-      draw(purse ? "Ready to spend there" : "Not arrived yet", purse?.summary);
-    } catch {
-      draw(purse?.summary ? `As of ${moment(purse.summary.seen)}` : "Out of reach from here", purse?.summary);
+      if (purse) draw(readiness(purse.summary), purse.summary);
+      else draw(loading() ? "Waiting to hear" : "Nothing there for this device");
+      renew();
+    } catch (problem) {
+      if (problem.code !== "forbidden") return drawLastKnown();
+      draw("This device may no longer use it");
+      renew();
     }
-  });
+  }
+  // A request can hang for far longer than its last answer stays true.
+  function renew() {
+    clearTimeout(lapse);
+    lapse = setTimeout(drawLastKnown, 2 * lookEvery);
+  }
+  draw("Looking…");
+  renew();
+  poll(signal, lookEvery, look);
+  wallet.home.addEventListener("change", () => loading() === wasLoading || look(), { signal });
   return h("li", row);
 }
 
-export function loadPurse(wallet, query) {
+function readiness({ state, fenced, balance }) {
+  if (state !== "open") return capital(state);
+  if (fenced) return "Cannot be spent just now";
+  return balance > 0 ? "Ready to spend there" : "Empty";
+}
+
+export function loadPurse(wallet, query, signal) {
   const { network, home } = wallet;
   const others = network.regions.filter((region) => region !== home.region).map(({ name, title }) => [name, title]);
   if (!others.length)
@@ -65,7 +94,7 @@ export function loadPurse(wallet, query) {
       "section.card",
       orderForm(
         wallet,
-        { compose },
+        { compose, consent: "I mean to send this ahead", signal },
         choice("Island", "region", others, query.region),
         amountField(),
         h("button", "Load the purse"),
@@ -74,7 +103,7 @@ export function loadPurse(wallet, query) {
   ];
 }
 
-export async function sendHome(wallet, query) {
+export async function sendHome(wallet, query, signal) {
   const region = wallet.network.region(query.region);
   // On the island the purse can be emptied at once. From anywhere else, home asks for it.
   const purse = await wallet.purse(region).catch(() => undefined);
@@ -94,7 +123,7 @@ export async function sendHome(wallet, query) {
       "section.card",
       orderForm(
         wallet,
-        { compose },
+        { compose, consent: "I have finished spending there", signal },
         h("p", `All that is left on ${region.title} returns to ${wallet.home.region.title} by the next link or boat.`),
         h("button", "Send it home"),
       ),

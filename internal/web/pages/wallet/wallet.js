@@ -8,7 +8,7 @@ export class Wallet {
   static async open(network, { key, address }) {
     const wallet = Object.assign(new Wallet(), { network, key });
     wallet.home = await wallet.account(address);
-    wallet.outbox = await Outbox.open(network, address);
+    wallet.outbox = await Outbox.open(network, { key, address });
     return wallet;
   }
 
@@ -28,9 +28,24 @@ export class Wallet {
 
   /** Where purses have been sent, by home's last word and by what this device has sent since. */
   get purseRegions() {
-    const loaded = this.outbox.done.map(({ about }) => about.purse);
+    const loaded = this.outbox.entries.filter(({ state }) => state === "done").map(({ about }) => about.purse);
     const known = this.home.summary?.purses.map(({ region }) => region) ?? [];
     return this.network.regions.filter(({ name }) => loaded.includes(name) || known.includes(name));
+  }
+
+  /**
+   * The purse in a region, even if another device loaded it since this one last heard from home. Either island can say,
+   * so it waits for neither in particular.
+   */
+  async discoverPurse(region) {
+    if (region === this.home.region) return undefined;
+    const there = this.purse(region).catch(() => undefined);
+    if (this.purseRegions.includes(region)) return there;
+    const byHome = this.home.refresh().then(
+      () => (this.purseRegions.includes(region) ? there : undefined),
+      () => there,
+    );
+    return Promise.race([there.then((purse) => purse ?? byHome), byHome]);
   }
 
   async #findPurse(region) {

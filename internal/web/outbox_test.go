@@ -1,0 +1,134 @@
+package web_test
+
+import (
+	"encoding/hex"
+	"testing"
+	"time"
+
+	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/order"
+)
+
+// payUnheard leaves the member with a payment of 10.00 that has had no answer.
+func (m member) payUnheard(to member, network string) *order.Signed {
+	m.Helper()
+	m.flakyNetwork()
+	m.review(to.address, "10", "")
+	m.see("Check and pay")
+	m.setNetwork(network)
+	m.press("Pay 10.00")
+	m.see("Not confirmed yet")
+	sent := m.await(`return (await import("/lib/bytes.js")).toHex(sent)`)
+	return must(order.Parse(must(hex.DecodeString(sent))(m.T)))(m.T)
+}
+
+// anHourPasses moves on both of the page's clocks.
+func (b tab) anHourPasses() {
+	b.await(`const date = Date.now, elapsed = performance.now.bind(performance);
+		Date.now = () => date() + 36e5;
+		return (performance.now = () => elapsed() + 36e5)`)
+}
+
+func TestAPaymentExpiresSoonByTheRegionsTimeAndNotThePhones(t *testing.T) {
+	w := calm(t)
+	ada, bram := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.skerry, "Bram")
+	ada.beforeEachPage(`{ const now = Date.now; Date.now = () => now() + 400 * 864e5 }`)
+	began := time.Now()
+	deadline := time.UnixMilli(int64(ada.payUnheard(bram, "down").NotAfter))
+	if deadline.Before(began.Add(time.Minute)) || deadline.After(time.Now().Add(3*time.Minute)) {
+		t.Errorf("a payment made at %v may be carried out until %v", began, deadline)
+	}
+}
+
+func TestAnAbandonedPaymentIsNotSentAtTheNextVisit(t *testing.T) {
+	w := calm(t)
+	ada, bram := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.skerry, "Bram")
+	abandoned := ada.payUnheard(bram, "down")
+	ada.open(ada.origin + "/wallet")
+	ada.see("History")
+	ada.linger(2 * time.Second)
+	ada.has(100_00)
+
+	ada.see("Payment of 10.00 KSD is not confirmed yet")
+	ada.press("Payment of")
+	ada.see("has stopped sending it")
+	ada.press("Call it off")
+	ada.see("Not made", "Nothing was paid")
+	// Not even a copy that was held up on its way can pay now.
+	if _, err := ada.ledger.Submit(t.Context(), abandoned); client.CodeOf(err) != client.CodeIDConflict {
+		t.Errorf("the order that was called off is answered with %v", err)
+	}
+	ada.has(100_00)
+}
+
+func TestBackDoesNotSendAPaymentThatWasLeft(t *testing.T) {
+	w := calm(t)
+	ada, bram := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.skerry, "Bram")
+	ada.payUnheard(bram, "down")
+	ada.await(`document.querySelector("a.back").click(); return true`)
+	ada.see("is not confirmed yet")
+	ada.setNetwork("")
+	ada.await(`history.back(); return true`)
+	ada.see("has stopped sending it")
+	ada.has(100_00)
+}
+
+func TestOnlyTheRegionSaysHowAnExpiredPaymentEnded(t *testing.T) {
+	w := calm(t)
+	ada, bram := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.skerry, "Bram")
+	for _, story := range []struct{ network, ending string }{
+		{"one way", "Payment of 10.00 KSD has been accepted"},
+		{"down", "Payment of 10.00 KSD was not made"},
+	} {
+		ada.payUnheard(bram, story.network)
+		bram.see("110.00 KSD")
+		ada.setNetwork("down")
+		ada.anHourPasses()
+		ada.see("Not confirmed yet", "calling it off")
+		ada.lacks("Nothing was paid")
+		ada.press("Close")
+		ada.see("is not confirmed yet")
+		ada.setNetwork("")
+		ada.see(story.ending)
+		ada.has(90_00)
+	}
+}
+
+func TestAPaymentThatIsNotAcceptedNowCanBeTriedAgain(t *testing.T) {
+	w := calm(t)
+	ada, bram := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.skerry, "Bram")
+	link := bram.till().charge("10", "")
+	ada.open(link)
+	ada.see("Check and pay")
+	ada.await(`const real = fetch;
+		const fenced = async () => Response.json({ answer: "not_now", code: "fenced", detail: "it is read-only" }, { status: 409 });
+		return (window.fetch = () => ((window.fetch = real), fenced()))`)
+	ada.press("Pay 10.00")
+	ada.see("Not accepted", "It is read-only")
+
+	// That left the sale's id free, so the second try must use it, as any other device will.
+	ada.press("Try again")
+	ada.press("Pay 10.00")
+	ada.see("Paid 10.00 KSD")
+	tablet := ada.anotherDevice()
+	tablet.open(link)
+	tablet.press("Pay 10.00")
+	tablet.see("It was not paid again")
+	ada.has(90_00)
+}
+
+func TestBackNeverReturnsToALiveFormForAPaymentMade(t *testing.T) {
+	w := calm(t)
+	ada, bram := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.skerry, "Bram")
+	ada.review(bram.address, "10", "rent")
+	ada.see("Check and pay")
+	ada.await(`document.querySelector("a.back").click(); return true`)
+	ada.press("Review")
+	ada.press("Pay 10.00")
+	ada.see("Paid 10.00 KSD")
+
+	ada.await(`history.back(); return true`)
+	ada.await(`return /History|Check and pay/.test(document.body.innerText)`)
+	ada.linger(time.Second)
+	ada.lacks("Pay 10.00")
+}

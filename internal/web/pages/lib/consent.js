@@ -1,0 +1,27 @@
+// Any site can open any of these screens under a finger that is tapping for another reason, and knows where every
+// button will be. So an order takes two acts in two places: a tick in a box, and a press of the button. And the box
+// heeds nothing until the screen has been in front, and left alone, for long enough to be noticed.
+
+import { h } from "/lib/dom.js";
+
+const noticeTime = 1000; // as Firefox gives its own security prompts
+
+/** Returns the labelled box, which is named "consent" in its form. It listens until the signal aborts. */
+export function consentBox(label, signal) {
+  const box = h("input", { type: "checkbox", name: "consent" });
+  const ready = () => box.ariaDisabled === "false" && !document.hidden;
+  let timer;
+  function startOver() {
+    box.checked = false;
+    box.ariaDisabled = "true";
+    clearTimeout(timer);
+    timer = setTimeout(() => (box.ariaDisabled = "false"), noticeTime);
+  }
+  for (const name of ["pointerdown", "pointerup", "keydown"])
+    addEventListener(name, () => ready() || startOver(), { capture: true, signal });
+  // Another window may have covered this one, and moved aside between two taps.
+  for (const name of ["focus", "blur", "pageshow", "visibilitychange"]) addEventListener(name, startOver, { signal });
+  box.addEventListener("click", (event) => ready() || event.preventDefault());
+  startOver();
+  return h("label.consent", box, h("span", label));
+}

@@ -1,0 +1,68 @@
+package web_test
+
+import (
+	"testing"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/order"
+)
+
+func TestAPurseIsReadyToSpendOnlyWhileItsIslandSaysSo(t *testing.T) {
+	w := calm(t)
+	ada := w.enrol(t, w.skerry, "Ada")
+	ada.flakyNetwork()
+	ada.loadPurse(w.holm, "40")
+	ada.see("Holm Ready to spend there 40.00")
+	ada.setNetwork("silent")
+	ada.see("Holm As of")
+	ada.reload()
+	ada.see("Holm Ready to spend there 40.00")
+
+	registrar := w.skerry.Client().As(w.skerry.Registrars[0])
+	must(registrar.Send(t.Context(), charter.Treasury, order.NewID(), order.Freeze{Account: ada.account, Frozen: true}))(t)
+	ada.see("Holm Frozen 40.00")
+}
+
+func TestAPurseThatHasArrivedIsNotSaidToBeOnItsWay(t *testing.T) {
+	w := rough(t)
+	ada := w.enrol(t, w.skerry, "Ada")
+	ada.loadPurse(w.holm, "40")
+	w.cutOff(w.skerry) // So Holm does not hear of the tablet's key.
+	tablet := ada.anotherDevice()
+	tablet.see("Sent arrived", "Holm Nothing there for this device")
+}
+
+func TestAnOfflineBalanceIsNoOlderThanTheDevicesLastPayment(t *testing.T) {
+	w := calm(t)
+	ada, bram := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.skerry, "Bram")
+	ada.review(bram.address, "10", "")
+	ada.press("Pay 10.00")
+	ada.see("Paid 10.00 KSD")
+	ada.beforeEachPage(`window.fetch = () => Promise.reject(new TypeError())`)
+	ada.open(ada.origin + "/wallet")
+	ada.see("As of", "cannot be reached")
+	ada.lacks("100.00 KSD")
+	ada.see("90.00 KSD")
+}
+
+func TestAPurseIsSpentThoughHomeHasNotHeardOfItsIslandsRestore(t *testing.T) {
+	w := calm(t)
+	ada, cora := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.holm, "Cora")
+	ada.loadPurse(w.holm, "40")
+	// Home's charter gives Holm another generation than Holm's own does, and Holm turns that one away.
+	ada.beforeEachPage(`{ const real = fetch;
+		window.fetch = async (url, options = {}) => {
+			if (options.body?.slice(-101, -97).join() === "0,0,0,7")
+				return Response.json({ answer: "not_now", code: "before_restore", detail: "restored" }, { status: 409 });
+			const response = await real(url, options);
+			if (!url.endsWith("/v1/charter") || url.includes("holm")) return response;
+			const charter = await response.json();
+			charter.regions[1].generation = 7;
+			return Response.json(charter);
+		} }`)
+	ada.review(cora.address, "15", "yarn")
+	ada.see("Your purse on Holm")
+	ada.press("Pay 15.00")
+	ada.see("Paid 15.00 KSD")
+	cora.has(115_00)
+}

@@ -1,0 +1,68 @@
+package web_test
+
+import (
+	"strings"
+	"testing"
+)
+
+func TestASaleIsPaidOnceByTwoDevicesAfterARefusal(t *testing.T) {
+	w := calm(t)
+	ada, bram := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.skerry, "Bram")
+	tablet := ada.anotherDevice()
+	link := bram.till().charge("150", "Oars")
+	ada.open(link)
+	ada.press("Pay 150.00")
+	ada.see("Refused", "Nothing was paid")
+	w.pays(bram, ada, 100_00, "a loan")
+	ada.press("Try again")
+	ada.press("Pay 150.00")
+	ada.see("Paid 150.00 KSD")
+	w.pays(bram, ada, 150_00, "enough to pay twice")
+
+	// The tablet knows of neither attempt, and has the link in another spelling.
+	tablet.open(strings.NewReplacer("150.00", "150", bram.address, strings.ToUpper(bram.address)).Replace(link))
+	tablet.press("Pay 150.00")
+	tablet.see("Another of your devices tried")
+	tablet.press("Try again")
+	tablet.press("Pay 150.00")
+	tablet.see("Paid 150.00 KSD", "It was not paid again")
+	ada.has(200_00)
+}
+
+func TestAStrangerCannotUseUpASalesID(t *testing.T) {
+	w := calm(t)
+	ada, bram, mallory := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.skerry, "Bram"), w.enrol(t, w.skerry, "Mallory")
+	w.pays(bram, ada, 100_00, "")
+	link := bram.till().charge("150", "Oars")
+	mallory.open(link)
+	mallory.press("Pay 150.00")
+	mallory.see("Refused")
+	// Nor by having the buyer pay another code under the same reference.
+	for _, amount := range []string{"0.01", "150.00"} {
+		ada.open(strings.Replace(link, "150.00", amount, 1))
+		ada.press("Pay " + amount)
+		ada.see("Paid " + amount)
+	}
+	ada.has(49_99)
+}
+
+func TestASaleIsPaidOnceByADeviceThatHasNotHeardOfThePurse(t *testing.T) {
+	w := calm(t)
+	ada, cora := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.holm, "Cora")
+	tablet, laptop := ada.anotherDevice(), ada.anotherDevice()
+	tablet.open("about:blank")
+	ada.loadPurse(w.holm, "40")
+	link := strings.Replace(cora.till().charge("15", "Yarn"), cora.origin, ada.origin, 1)
+	for _, device := range []member{ada, tablet} {
+		device.open(link)
+		device.see("Check and pay")
+		device.lacks("Your account on Skerry")
+		device.press("Pay 15.00")
+		device.see("Paid 15.00 KSD")
+	}
+	laptop.open(link)
+	laptop.press("Pay from Skerry instead")
+	laptop.see("Already paid")
+	ada.has(60_00)
+	cora.has(115_00)
+}
