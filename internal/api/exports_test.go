@@ -3,6 +3,8 @@ package api_test
 import (
 	"context"
 	"io"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"kestrelsound.coop/islandline/cargo"
@@ -51,6 +53,32 @@ func TestAnExportIsFollowedFromPendingToArrived(t *testing.T) {
 	sent, came := home.history(alice, client.HistoryQuery{After: 1})[0], away.history(bob, client.HistoryQuery{After: 1})[0]
 	if *sent.Export != id || *came.Export != id || came.Balance != 1300 || came.Counterparty != home.address(alice) || came.Memo != "rope" {
 		t.Errorf("sent %+v, came %+v", sent, came)
+	}
+}
+
+// A flood is imports without a pause, so no read may have to wait for them to end.
+func TestEveryNodeAnswersReadsBetweenImports(t *testing.T) {
+	home, away := startTwo(t)
+	reading, stop := context.WithCancel(t.Context())
+	var readers sync.WaitGroup
+	defer readers.Wait()
+	defer stop()
+	var answered atomic.Int32
+	home.give(alice, order.Pay{To: away.at(bob), Amount: 1})
+	sail(home, away)
+	for node := range charter.RegionSize {
+		readers.Go(func() {
+			if _, err := away.as(bob).Pin(node).Account(reading, bob); err == nil {
+				answered.Add(1)
+			}
+		})
+	}
+	for imports := 1; answered.Load() < charter.RegionSize; imports++ {
+		if imports == 300 {
+			t.Fatalf("%d nodes answered a read during %d imports", answered.Load(), imports)
+		}
+		home.give(alice, order.Pay{To: away.at(bob), Amount: 1})
+		sail(home, away)
 	}
 }
 

@@ -124,6 +124,23 @@ func TestAGrantThatComesBackRestoresTheCap(t *testing.T) {
 	}
 }
 
+func TestAGrantUnderEarlierTermsThatComesBackDoesNotWidenTheNewCap(t *testing.T) {
+	s := tell(t)
+	s.accepted(s.ada.Order(order.Standing{Region: s.holm.ID, Cap: 30, Low: 10, High: 30}))
+	s.skerry.Sail(s.holm)
+	s.holm.Sail(s.skerry)
+	s.has(s.ada, 70)
+	s.accepted(s.cancel(s.ada, 0))
+	s.accepted(s.ada.Order(order.Standing{Region: s.holm.ID, Cap: 20, Low: 10, High: 50}))
+	s.Settle()
+	s.exportIs(0, ledger.Refunded, certificate.Cancelled)
+	granted := s.skerry.View.Standings(s.ada.Account)[0].Granted
+	if granted < 0 || granted > 20 {
+		t.Fatalf("%d of a cap of 20 counts as granted", granted)
+	}
+	s.has(s.ada, 100-granted)
+}
+
 func TestARevokedAllowanceDeclinesARequestThatCrossedIt(t *testing.T) {
 	s := tell(t)
 	s.ada.Order(order.Standing{Region: s.holm.ID, Cap: 30, Low: 10, High: 30})

@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	pb "go.etcd.io/raft/v3/raftpb"
 
 	"kestrelsound.coop/islandline/internal/disktest"
 )
@@ -48,6 +50,35 @@ func TestWhatIsFoundAfterAFailedSyncSurvivesAPowerCut(t *testing.T) {
 			if l != nil {
 				check(t, l.Close())
 			}
+		}
+	}
+}
+
+func TestWhatIsFoundAfterAKillSurvivesAPowerCut(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	killed := false
+	l, err := Open(options(errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if killed && (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) {
+			return errorfs.ErrInjected
+		}
+		return nil
+	})), 1))
+	check(t, err)
+	check(t, l.Write(&Write{Entries: []*pb.Entry{entry(1, 1, "synced")}}))
+	killed = true
+	if l.Write(&Write{Entries: []*pb.Entry{entry(2, 1, "only written")}}) == nil {
+		t.Fatal("the process was to die between its write and its sync")
+	}
+	check(t, l.Close())
+
+	// The next boot finds the entry, and may acknowledge it without another write.
+	found, err := Open(options(disk, 2))
+	check(t, err)
+	kept, err := Open(options(disk.CrashClone(vfs.CrashCloneCfg{}), 3))
+	check(t, err)
+	for when, l := range map[string]*Log{"kill": found, "power cut": kept} {
+		if last, _ := l.LastIndex(); last != 2 {
+			t.Errorf("after the %s the log ends at %d", when, last)
 		}
 	}
 }
