@@ -34,6 +34,23 @@ func TestAPaymentIsAppliedOnceAndSeenThroughEveryNode(t *testing.T) {
 		t.Errorf("got %+v, want %+v", line, want)
 	}
 	refused(r.as(alice).Send(r.ctx, alice, payment.ID, order.Pay{To: r.at(bob), Amount: 1}))(t, client.CodeIDConflict)
+
+	// A node that has missed a payment shows nothing until it can learn of it.
+	r.crash(1)
+	r.give(alice, order.Pay{To: r.at(bob), Amount: 10})
+	for _, id := range []charter.NodeID{2, 3, 4, 5} {
+		r.crash(id)
+	}
+	r.restart(1)
+	if got, err := r.as(bob).Pin(0).Once().Account(r.ctx, bob); err == nil {
+		t.Errorf("alone, it shows %+v", got)
+	}
+	for _, id := range []charter.NodeID{2, 3, 4, 5} {
+		r.restart(id)
+	}
+	if got := must(r.as(bob).Pin(0).Account(r.ctx, bob))(t); got.Balance != 1250 {
+		t.Errorf("with the others back, it shows %+v", got)
+	}
 }
 
 func TestARefusalIsRememberedWithItsReceipt(t *testing.T) {

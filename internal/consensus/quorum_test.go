@@ -103,6 +103,23 @@ func TestNothingIsAnsweredBeforeAMajorityHasSyncedIt(t *testing.T) {
 	if r.run(3000); outcomes[0].ok() || outcomes[1].ok() {
 		t.Fatal("it was answered")
 	}
+
+	// What is answered by the barest majority outlasts a power cut at that instant.
+	r = newRegion(t, 2)
+	leader, _, _, c, d = r.settle()
+	r.isolate(c, d)
+	leader.commit("paid")
+	for _, n := range r.nodes[1:] {
+		n.cutPower()
+	}
+	r.heal()
+	for _, n := range r.nodes[1:] {
+		n.start()
+	}
+	c.commit("later")
+	if !c.has("paid") {
+		t.Fatal("an answered line was lost")
+	}
 }
 
 // The old disk is longer than what the leader believes it holds, and different.

@@ -80,6 +80,11 @@ func TestSlicesImportOnceInAnyOrderAndAtAnyCut(t *testing.T) {
 	if received := s.holm.View.Received(s.skerry.Stream(2, exports)); received.Len() != 1 {
 		t.Errorf("the duplicate state is %d intervals", received.Len())
 	}
+	voe := s.Open(3, new(ledgertest.Books))
+	s.takes(voe, s.Amend(s.NewRegion(3)), nil)
+	dee := voe.Member("dee", 0) // She has Cai's number.
+	s.takes(voe, s.skerry.Slice(s.holm, exports, 0, 6), ledger.ErrMisaddressed)
+	s.has(dee, 0)
 }
 
 func TestCargoForAnotherRegionOrDamagedChangesNothing(t *testing.T) {

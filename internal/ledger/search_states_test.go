@@ -49,6 +49,7 @@ type local struct {
 
 	balances charter.Amount
 	halted   bool
+	timesOut bool          // the passing of time alone would move money
 	exports  []exportFacts // by journey
 	credits  map[exportName]int
 	refused  map[exportName]bool
@@ -144,8 +145,23 @@ func (s *search) localOf(region *ledgertest.Region, digest [32]byte) int32 {
 	for _, peer := range region.View.Peers() {
 		l.cargo = slices.Concat(l.cargo, s.cutsOf(region, region.Stream(peer.Region, exports)), s.cutsOf(region, region.Stream(peer.Region, control)))
 	}
+	if slices.ContainsFunc(l.exports, func(e exportFacts) bool { return e.made && e.State.Open() }) {
+		l.timesOut = s.movesMoneyInTenYears(region)
+	}
 	s.localIDs[digest], s.locals = int32(len(s.locals)), append(s.locals, l)
 	return s.localIDs[digest]
+}
+
+// movesMoneyInTenYears tells the region the time in each way that needs no word from
+// another. It is no move of the search, since dates would multiply the states.
+func (s *search) movesMoneyInTenYears(region *ledgertest.Region) bool {
+	const tenYears = 10 * 365 * 24 * 3600 * 1000
+	before := slices.Clone(region.Balances())
+	s.network.Now += tenYears
+	defer func() { s.network.Now -= tenYears }()
+	region.MakeStatement(s.network.Now)
+	region.Order(1, order.Cancel{Destination: 99}, s.network.Secret("member")) // It is refused.
+	return !slices.Equal(region.Balances(), before)
 }
 
 // follow finds how far a journey has come at its source, and offers its orders:

@@ -102,6 +102,9 @@ func (s *search) check(now state, quiet bool) (fault string) {
 		if total += s.locals[id].balances; s.locals[id].halted {
 			return "honest regions halted a stream"
 		}
+		if s.locals[id].timesOut {
+			return "a pending export is freed by time alone"
+		}
 	}
 	for i, j := range s.journeys {
 		source := s.locals[now[j.from-1]].exports[i]

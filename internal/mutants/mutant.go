@@ -141,6 +141,8 @@ func (t *Tree) compile(ctx context.Context, args ...string) error {
 func (t *Tree) command(ctx context.Context, dir, name string, args ...string) *exec.Cmd {
 	cmd := exec.CommandContext(ctx, name, args...)
 	cmd.Dir, cmd.Env = dir, append(os.Environ(), "TMPDIR="+t.Scratch, "GIT_CEILING_DIRECTORIES="+filepath.Dir(t.Scratch))
+	// A property test need not shrink a planted failure, and must not save it in the tree.
+	cmd.Env = append(cmd.Env, "RAPID_NOFAILFILE=true", "RAPID_SHRINKTIME=0s")
 	if t.overlay != "" {
 		cmd.Env = append(cmd.Env, "GOFLAGS="+os.Getenv("GOFLAGS")+" -overlay="+t.overlay)
 	}

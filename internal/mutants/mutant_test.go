@@ -12,7 +12,7 @@ import (
 var all = flag.Bool("all", false, "hunt every mutant with every test that it names")
 
 // quick are the only tests run without -all.
-var quick = Tests{"./internal/ledger", "Interleaving/round_the_ring$"}
+var quick = Tests{"./internal/ledger", "TestEveryInterleavingSettlesExactlyOnce/round_the_ring$"}
 
 func TestEveryPlantedBugIsCaught(t *testing.T) {
 	patches, _ := filepath.Glob("testdata/*.patch")

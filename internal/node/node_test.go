@@ -53,6 +53,11 @@ func TestAnOrderSentThroughEveryNodeAtOnceIsPaidOnce(t *testing.T) {
 	if answer := region.Submit(payment); answer.Err != nil || answer.Receipt.Balance != 700 {
 		t.Errorf("the retry got %+v", answer)
 	}
+	region.StopAll()
+	region.StartAll()
+	if answer := region.Submit(payment); answer.Err != nil || answer.Receipt.Balance != 700 {
+		t.Errorf("after a restart the retry got %+v", answer)
+	}
 	for _, through := range region.Nodes {
 		wantBalance(t, through, 2, 1300)
 	}
