@@ -39,5 +39,5 @@
 //
 // Three files keep that way short, and none bears on safety: pace.go holds back
 // the Bulk lane, arrears.go what a follower has missed, and gauge.go takes the lead
-// from a slow node.
+// from a slow node. room.go tells the region how full its disks are.
 package consensus

@@ -24,8 +24,9 @@ const (
 type form struct {
 	// taskMicros is the mean time that a write or a job took, or that a tick was late.
 	taskMicros uint64
-	// unfit is set on a node that is slow, or stands aside.
+	// unfit is set on a node that is slow, stands aside, or has trouble with its disk.
 	unfit bool
+	room  Room
 }
 
 // A gauge times this node's tasks, by the steady clock.
@@ -60,7 +61,7 @@ func (c *Core) tickGauge() {
 		g.strikes, g.asideUntil = 0, c.now+asideTicks
 		c.counts.SlowHandOvers++
 	}
-	c.self.unfit = g.strikes >= slowStrikes || c.now < g.asideUntil
+	c.self.unfit = g.strikes >= slowStrikes || c.now < g.asideUntil || c.savingRoom || c.damaged
 }
 
 // outdoes reports whether a node is fit to lead, and clearly quicker than this one.

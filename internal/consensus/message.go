@@ -57,6 +57,7 @@ func (m *Message) Append(data []byte) []byte {
 	data = binary.AppendVarint(data, m.clock)
 	data = binary.AppendVarint(m.stamp.Append(data), m.stampAge)
 	data = wire.AppendBool(binary.AppendUvarint(data, m.form.taskMicros), m.form.unfit)
+	data = append(data, byte(m.form.room))
 	data = binary.BigEndian.AppendUint64(data, uint64(m.lineage))
 	switch m.kind {
 	case foundingMessage:
@@ -91,7 +92,7 @@ func decodeMessage(from, to NodeID, data []byte) (Message, error) {
 		boot: r.Uint64(), toBoot: r.Uint64(), term: r.Uvarint(),
 		applied: raftlog.Point{Index: r.Uvarint(), Term: r.Uvarint()}, clock: r.Varint(),
 		stamp: clock.ReadStamp(r), stampAge: r.Varint(),
-		form: form{taskMicros: r.Uvarint(), unfit: r.Bool()},
+		form: form{taskMicros: r.Uvarint(), unfit: r.Bool(), room: Room(r.Byte())},
 	}
 	m.lineage = Lineage(r.Uint64())
 	switch m.kind {
@@ -105,7 +106,7 @@ func decodeMessage(from, to NodeID, data []byte) (Message, error) {
 		m.batch = data[len(data)-r.Len():]
 		readBatch(r, func([]byte) {})
 	}
-	if m.kind >= messageKinds || m.standing > Clean || m.lane > Bulk {
+	if m.kind >= messageKinds || m.standing > Clean || m.lane > Bulk || m.form.room > Exhausted {
 		r.Fail("unknown kind of message")
 	}
 	return m, r.Close()

@@ -88,7 +88,7 @@ func (c *Core) Propose(data []byte, lane Lane, done func(result any, err error))
 // canAsk reports whether requests may go to a leader.
 func (c *Core) canAsk() bool { return c.leader != 0 && c.self.standing == Clean }
 
-func (c *Core) ready() bool { return c.canAsk() && !c.behind() }
+func (c *Core) ready() bool { return c.canAsk() && !c.behind() && !c.savingRoom }
 
 func (c *Core) sendProposals() {
 	if !c.canAsk() {

@@ -152,6 +152,11 @@ func (r *Runner) HandOver(ctx context.Context) error {
 	return r.await(ctx, func(c *Core) bool { return c.leader != 0 && c.leading == nil })
 }
 
+// SetDiskHealth is as in Core.
+func (r *Runner) SetDiskHealth(health DiskHealth) {
+	r.step(func(c *Core) { c.SetDiskHealth(health) })
+}
+
 // WaitReady returns once Status would say Ready.
 func (r *Runner) WaitReady(ctx context.Context) error { return r.await(ctx, (*Core).ready) }
 

@@ -17,8 +17,14 @@ const (
 func (c *Core) reportDue() bool { return c.now%reportTicks == 1 }
 
 func (c *Core) tickReports() {
+	if c.reportDue() {
+		c.report()
+	}
+}
+
+func (c *Core) report() {
 	for _, p := range c.peers {
-		if c.reportDue() && p != c.self && c.isMember(p.id) {
+		if p != c.self && c.isMember(p.id) {
 			c.send(c.envelope(reportMessage, p.id))
 		}
 	}
@@ -50,6 +56,8 @@ type Status struct {
 	// Time is the region's. WrongClocks are those of the members in touch that disagree with it.
 	Time        clock.Stamp
 	WrongClocks []WrongClock
+	// Room is the most that a quorum of the region's disks have.
+	Room Room
 	Counts
 }
 
@@ -85,7 +93,7 @@ func (c *Core) Status() Status {
 	}
 	s := Status{
 		ID: c.self.id, Leader: c.leader, Term: c.term, Commit: c.commit, Applied: c.applying.at.Index,
-		Standing: c.self.standing, Ready: c.ready(), LogBytes: c.storage.Bytes(), Counts: c.counts,
+		Standing: c.self.standing, Ready: c.ready(), LogBytes: c.storage.Bytes(), Counts: c.counts, Room: c.room(),
 		Voters:   slices.Concat(c.members.Voters, without(outgoing, c.members.Voters)),
 		Learners: slices.Clone(c.members.Learners),
 	}
@@ -121,6 +129,8 @@ func (c *Core) Status() Status {
 func (c *Core) waitingFor() (what string, canVouch bool) {
 	standing, reason := c.self.standing, c.config.Disk.reason
 	switch {
+	case c.savingRoom:
+		return "for room on its disk", false
 	case c.canAsk():
 		return fmt.Sprintf("to catch up from node %d: it is %d entries behind", c.leader, c.gap()), false
 	case c.leader != 0 && c.leading == nil:

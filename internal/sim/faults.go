@@ -71,6 +71,7 @@ var faults = map[string]func(*member){
 	"rotate":          (*member).rotate,
 	"new trustees":    (*member).changeTrustees,
 	"corrupt store":   (*member).rotStore,
+	"ailing disks":    (*member).ail,
 	"failed sync":     (*member).failSync,
 	"corrupt log":     (*member).rotLog,
 	"restore node":    (*member).restoreAlone,

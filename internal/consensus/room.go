@@ -1,0 +1,65 @@
+package consensus
+
+// A region's disks fill together, since all hold the same history. Each node tells
+// the others how much room it has, so that the region can take less before any
+// disk refuses a write. None of this bears on safety.
+
+// Room says how full a disk is. Where the lines lie is up to the caller.
+type Room uint8
+
+const (
+	Ample Room = iota
+	// Low leaves no room for what can as well wait elsewhere.
+	Low
+	// Full leaves only the room that is kept for emergencies.
+	Full
+	// Exhausted leaves about enough to restart. Such a node takes no entries
+	// while the others can do without it.
+	Exhausted
+)
+
+// DiskHealth is what a node knows of its own disk.
+type DiskHealth struct {
+	Room Room
+	// Damaged means that the Machine works, and cannot send a snapshot.
+	Damaged bool
+}
+
+// SetDiskHealth takes the latest news of this node's disk.
+func (c *Core) SetDiskHealth(health DiskHealth) {
+	c.damaged = health.Damaged
+	if health.Room != c.self.room {
+		c.self.room = health.Room
+		c.report()
+	}
+}
+
+// room returns the most room that a quorum has. With no quorum in touch nothing
+// can be written anyway, and the disks are not to blame.
+func (c *Core) room() Room {
+	for room := Ample; room <= Exhausted; room++ {
+		if c.hasQuorumWith(room) {
+			return room
+		}
+	}
+	return Ample
+}
+
+func (c *Core) hasQuorumWith(least Room) bool {
+	return c.isQuorum(func(p *peer) Standing {
+		if p.room > least {
+			return Lost
+		}
+		return c.standingIfPresent(p)
+	})
+}
+
+// tickRoom decides whether this node saves its last room, which one that has just
+// started does until it has heard from the others. A leader that must, or that
+// could not bring an emptied node back, hands over.
+func (c *Core) tickRoom() {
+	c.savingRoom = c.self.room == Exhausted && (c.now <= presentTicks || c.hasQuorumWith(Full))
+	if c.reportDue() && (c.savingRoom || c.damaged) {
+		c.handOverAmong(func(p *peer) bool { return p.standing == Clean && !p.unfit })
+	}
+}
