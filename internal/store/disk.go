@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -18,6 +19,9 @@ type disk struct {
 	options *pebble.Options
 	log     *slog.Logger
 	trickle trickle
+	damage  atomic.Pointer[Damage]
+
+	allowCompactions func(bool)
 
 	stopping sync.Once
 	stopped  chan struct{}
@@ -41,8 +45,8 @@ func openDisk(config Config) (*disk, error) {
 	d.options.Lock, d.options.Logger = lock, d
 	d.options.FS = files{config.FS, d}
 	d.options.EventListener = &pebble.EventListener{
-		BackgroundError: d.fail,
-		DataCorruption:  func(info pebble.DataCorruptionInfo) { d.fail(info.Details) },
+		BackgroundError: d.failInBackground,
+		DataCorruption:  func(pebble.DataCorruptionInfo) {}, // Whoever was reading gets the error.
 	}
 	d.options.EnsureDefaults()
 	if err := d.open(config.Dir); err != nil {
@@ -67,9 +71,9 @@ func (d *disk) open(dir string) (err error) {
 	}
 	// Without its manifest Pebble would start afresh, and delete the tables.
 	d.options.ErrorIfNotExists = slices.ContainsFunc(names, isTable)
-	allowCompactions := withholdCompactions(d.options)
+	d.allowCompactions = withholdCompactions(d.options)
 	if d.db, err = pebble.Open(dir, d.options); err == nil {
-		allowCompactions()
+		d.allowCompactions(true)
 	}
 	return err
 }
@@ -105,6 +109,16 @@ func (d *disk) failure() error {
 func (d *disk) fail(err error) {
 	if !errors.Is(err, pebble.ErrCancelledCompaction) {
 		d.stop(diagnose(err))
+	}
+}
+
+// failInBackground survives a compaction that meets a bad block. That changed
+// nothing, but would be tried again without end.
+func (d *disk) failInBackground(err error) {
+	if pebble.IsCorruptionError(err) {
+		d.noteDamage(diagnose(err))
+	} else {
+		d.fail(err)
 	}
 }
 

@@ -45,13 +45,19 @@ func (f *frozenBooks) close() {
 	f.store.users.Done()
 }
 
-// guard stops the store if read unwinds. Other panics are the caller's own.
+// guard returns why read unwound, and stops the store unless that was Damage.
+// Other panics are the caller's own.
 func (f *frozenBooks) guard(read func() error) (err error) {
 	defer func() {
 		switch cause := recover(); cause.(type) {
 		case nil:
 		case failure, ledger.Broken:
-			err = f.store.disk.stop(explain(cause))
+			err = explain(cause)
+			if isDamage(err) {
+				err = f.store.disk.noteDamage(err)
+			} else {
+				err = f.store.disk.stop(err)
+			}
 		default:
 			panic(cause)
 		}

@@ -88,12 +88,18 @@ func splitBySpace(start []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
 // withholdCompactions allows none until the first flush after allow, and then one
 // at a time. Pebble would begin one while it opens, and if the opening then failed,
 // free the caches under it.
-func withholdCompactions(options *pebble.Options) (allow func()) {
+func withholdCompactions(options *pebble.Options) (allow func(bool)) {
 	var least atomic.Int32
 	options.CompactionConcurrencyRange = func() (int, int) { return int(least.Load()), 1 }
 	// Neither backlog nor garbage may raise the number above the least.
 	options.Experimental.L0CompactionConcurrency = math.MaxInt32
 	options.Experimental.CompactionDebtConcurrency = math.MaxInt64
 	options.Experimental.CompactionGarbageFractionForMaxConcurrency = func() float64 { return 0 }
-	return func() { least.Store(1) }
+	return func(allowed bool) {
+		if allowed {
+			least.Store(1)
+		} else {
+			least.Store(0)
+		}
+	}
 }

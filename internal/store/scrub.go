@@ -1,0 +1,106 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
+)
+
+// Damage is a part of the files that cannot be read.
+//
+// Only an Apply that needs that part stops the store. A view, a snapshot, a scrub or a
+// compaction fails alone, since all the rest is sound and may be the best copy left.
+type Damage struct {
+	Err   error
+	Found time.Time
+}
+
+// Damage returns the first that was found since the store was opened, or nil.
+func (s *Store) Damage() *Damage { return s.disk.damage.Load() }
+
+// isDamage includes a sector that the device itself cannot read.
+func isDamage(err error) bool { return errors.Is(err, ErrCorrupt) || errors.Is(err, syscall.EIO) }
+
+func (d *disk) noteDamage(err error) error {
+	if d.damage.CompareAndSwap(nil, &Damage{err, time.Now()}) {
+		d.log.Error("the store is damaged", "cause", err)
+	}
+	d.allowCompactions(false)
+	return err
+}
+
+// Scrub reads every table at so many bytes a second, and checks every block. Old
+// history is otherwise read only when another node depends on it. It goes around
+// Pebble, so that it fills no cache and keeps no old table from being deleted.
+func (s *Store) Scrub(ctx context.Context, bytesPerSecond int) error {
+	if err := s.enter(); err != nil {
+		return err
+	}
+	defer s.users.Done()
+	levels, err := s.disk.db.SSTables()
+	if err != nil {
+		return err
+	}
+	pace := rate.NewLimiter(rate.Limit(bytesPerSecond), scrubBurstBytes)
+	for _, level := range levels {
+		for _, table := range level {
+			err := s.scrubTable(ctx, fmt.Sprintf("%s.sst", table.BackingSSTNum), pace)
+			switch {
+			case ctx.Err() != nil:
+				return ctx.Err()
+			case err == nil || errors.Is(err, fs.ErrNotExist): // A compaction has read it, and deleted it.
+			case isDamage(diagnose(err)):
+				return s.disk.noteDamage(diagnose(err))
+			default:
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (s *Store) scrubTable(ctx context.Context, name string, pace *rate.Limiter) error {
+	file, err := s.config.FS.Open(s.config.FS.PathJoin(s.config.Dir, name))
+	if err != nil {
+		return err
+	}
+	readable, err := sstable.NewSimpleReadable(pacedFile{file, ctx, pace})
+	if err != nil {
+		return errors.Join(err, file.Close())
+	}
+	table, err := sstable.NewReader(ctx, readable, s.disk.options.MakeReaderOptions())
+	if err != nil {
+		return errors.Join(fmt.Errorf("%s: %w", name, err), readable.Close())
+	}
+	defer table.Close()
+	if err := table.ValidateBlockChecksums(); err != nil {
+		return fmt.Errorf("%s: %w", name, err)
+	}
+	return nil
+}
+
+const scrubBurstBytes = 256 << 10
+
+// A pacedFile waits for its turn before each read.
+type pacedFile struct {
+	vfs.File
+	ctx  context.Context
+	pace *rate.Limiter
+}
+
+func (f pacedFile) ReadAt(into []byte, offset int64) (int, error) {
+	turn := f.pace.ReserveN(time.Now(), min(len(into), scrubBurstBytes))
+	select {
+	case <-time.After(turn.Delay()):
+		return f.File.ReadAt(into, offset)
+	case <-f.ctx.Done():
+		return 0, f.ctx.Err()
+	}
+}

@@ -1,0 +1,77 @@
+package store
+
+import (
+	"errors"
+	"io"
+	"math"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"kestrelsound.coop/islandline/internal/ledger"
+)
+
+// rot flips a bit under a running store, in a table that only old history needs.
+func rot(t *testing.T, s *Store) {
+	for _, table := range slices.Concat(check(s.disk.db.SSTables())...) {
+		if table.Smallest.UserKey[0] != markSpace {
+			continue
+		}
+		path := s.config.FS.PathJoin(s.config.Dir, table.BackingSSTNum.String()+".sst")
+		file := check(s.config.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified))
+		var b [1]byte
+		check(file.ReadAt(b[:], 10))
+		b[0] ^= 1
+		check(file.WriteAt(b[:], 10))
+		file.Close()
+		return
+	}
+	t.Fatal("no table holds marks")
+}
+
+func TestRotInOldHistoryIsFoundAndLeavesTheStoreRunning(t *testing.T) {
+	for name, find := range map[string]func(*Store) error{
+		"scrub": func(s *Store) error { return s.Scrub(t.Context(), math.MaxInt32) },
+		"snapshot": func(s *Store) error {
+			snapshot := check(s.Snapshot())
+			defer snapshot.Close()
+			_, err := snapshot.WriteTo(io.Discard)
+			return err
+		},
+		"compaction": func(s *Store) error {
+			// Two deletions of nothing make a table that overlaps all the marks.
+			for _, key := range [][]byte{{markSpace}, {markSpace, 0xff}} {
+				s.disk.db.Delete(key, nil)
+			}
+			s.AllowCompactions(true)
+			if err := s.disk.db.Compact(t.Context(), []byte{markSpace}, []byte{markSpace + 1}, false); err != nil {
+				return diagnose(err)
+			}
+			return nil
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			disk := vfs.NewMem()
+			s := newStory(t, 1, 20, 600).told(t, disk, 600)
+			s.Close()
+			s = open(t, disk) // with nothing cached, and no compaction until it writes
+			if err := s.Scrub(t.Context(), math.MaxInt32); err != nil || s.Damage() != nil {
+				t.Fatalf("a sound store: %v, %v", err, s.Damage())
+			}
+			s.Close()
+			s = open(t, disk)
+			defer s.Close()
+			rot(t, s)
+			if err := find(s); !errors.Is(err, ErrCorrupt) {
+				t.Fatalf("got %v", err)
+			}
+			if err := s.Apply(Position{Index: 601}, func(*ledger.Ledger) {}); err != nil {
+				t.Errorf("applying: %v", err)
+			}
+			if err := s.Close(); err != nil || s.Damage() == nil {
+				t.Errorf("closing returned %v, and the damage is %v", err, s.Damage())
+			}
+		})
+	}
+}
