@@ -59,7 +59,7 @@ type Delivery struct {
 
 	// Parcels offered to this region as a relay.
 	Relayed   uint64 `json:"relayed" doc:"Parcels kept for another region"`
-	OverQuota uint64 `json:"over_quota" doc:"Parcels for another region that there was no room for"`
+	OverQuota uint64 `json:"over_quota" doc:"Parcels that there was no room for, in the relay or on the disks"`
 }
 
 // Counts returns the address of every count, in the order of the fields.

@@ -46,6 +46,7 @@ const (
 
 	CodeBusy        Code = "busy"        // a queue is full
 	CodeUnavailable Code = "unavailable" // the node cannot be reached, or cannot reach its region
+	CodeDiskFull    Code = "disk_full"   // the region takes no new orders until an operator makes room
 	CodeUnknown     Code = "unknown"
 )
 
@@ -86,6 +87,7 @@ var meanings = map[Code]meaning{
 
 	CodeBusy:        {Busy, http.StatusTooManyRequests},
 	CodeUnavailable: {Busy, http.StatusServiceUnavailable},
+	CodeDiskFull:    {Busy, http.StatusInsufficientStorage},
 	CodeUnknown:     {Unknown, http.StatusGatewayTimeout},
 }
 

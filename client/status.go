@@ -48,9 +48,11 @@ type Status struct {
 	Duplicates        uint64  `json:"duplicates,omitempty" doc:"On this node since it started, as is signatures_checked"`
 	SignaturesChecked uint64  `json:"signatures_checked,omitempty"`
 
-	DiskFreeBytes uint64  `json:"disk_free_bytes,omitempty"`
-	DiskUsedBytes uint64  `json:"disk_used_bytes,omitempty"`
-	DiskDaysLeft  float64 `json:"disk_days_left,omitempty" doc:"At the rate of the last week. Absent until the node has watched it fill for ten minutes"`
+	DiskFreeBytes  uint64  `json:"disk_free_bytes,omitempty"`
+	DiskUsedBytes  uint64  `json:"disk_used_bytes,omitempty"`
+	DiskDaysLeft   float64 `json:"disk_days_left,omitempty" doc:"Until the floor, at the rate of the last week. Absent if no end is in sight"`
+	DiskFloorBytes uint64  `json:"disk_floor_bytes,omitempty" doc:"With less than this free, the disk counts as full"`
+	DiskFull       bool    `json:"disk_full,omitempty" doc:"Fewer than three nodes are above their floors, so members' new orders are answered disk_full"`
 
 	WrittenSince charter.Time `json:"written_since,omitempty" doc:"The count begins afresh each day, and when the node starts"`
 	WrittenBytes uint64       `json:"written_bytes,omitempty" doc:"Of the orders that the region has kept since then"`

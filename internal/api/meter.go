@@ -15,13 +15,8 @@ import (
 	"kestrelsound.coop/islandline/internal/node"
 )
 
-// The recent past is the last ten readings, a second apart. The disk's growth
-// is judged over as much of the last week as the node has been up.
-const (
-	recentReadings = 11
-	diskReadings   = 7 * 24
-	diskWarmUp     = 10 * time.Minute
-)
+// The recent past is the last ten readings, a second apart.
+const recentReadings = 11
 
 // A meter keeps the rates that the status shows.
 type meter struct {
@@ -30,15 +25,14 @@ type meter struct {
 	latency  prometheus.Histogram
 	answers  struct{ applied, refused, busy, unknown prometheus.Counter }
 
-	mu             sync.Mutex
-	recent, hourly []reading
+	mu     sync.Mutex
+	recent []reading
 }
 
 type reading struct {
 	at      time.Time
 	counts  node.Counts
 	latency *dto.Histogram
-	disk    uint64
 }
 
 func newMeter(s *Server) *meter {
@@ -92,31 +86,25 @@ func (m *meter) run(ctx context.Context) {
 func (m *meter) read() {
 	var latency dto.Metric
 	m.latency.Write(&latency)
-	now := reading{time.Now(), m.node.Counts(), latency.Histogram, m.node.Store.DiskUsage()}
+	now := reading{time.Now(), m.node.Counts(), latency.Histogram}
 
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.recent = append(m.recent[max(len(m.recent)+1-recentReadings, 0):], now)
-	if len(m.hourly) == 0 || now.at.Sub(m.hourly[len(m.hourly)-1].at) >= time.Hour {
-		m.hourly = append(m.hourly[max(len(m.hourly)+1-diskReadings, 0):], now)
-	}
 }
 
-// fill adds the rates to a status that has the disk's free bytes.
+// fill adds the rates to a status.
 func (m *meter) fill(status *client.Status) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if len(m.recent) < 2 {
 		return
 	}
-	then, now, oldest := m.recent[0], m.recent[len(m.recent)-1], m.hourly[0]
+	then, now := m.recent[0], m.recent[len(m.recent)-1]
 	seconds := now.at.Sub(then.at).Seconds()
 	status.PaymentsPerSecond = float64(now.counts.Orders-then.counts.Orders) / seconds
 	status.ImportsPerSecond = float64(now.counts.Credited-then.counts.Credited) / seconds
 	status.P99Millis = 1000 * p99(then.latency, now.latency)
-	if watched := now.at.Sub(oldest.at); watched >= diskWarmUp && now.disk > oldest.disk {
-		status.DiskDaysLeft = float64(status.DiskFreeBytes) / float64(now.disk-oldest.disk) * watched.Hours() / 24
-	}
 }
 
 // p99 returns the top of the bucket that holds the 99th percentile of what was

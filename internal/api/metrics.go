@@ -26,6 +26,8 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	own.gauge("accounts", "Accounts in the region.", float64(status.Accounts))
 	own.gauge("disk_used_bytes", "The store and the log.", float64(status.DiskUsedBytes))
 	own.gauge("disk_free_bytes", "Left on the data disk.", float64(status.DiskFreeBytes))
+	own.gauge("disk_floor_bytes", "With less than this left, the disk counts as full.", float64(status.DiskFloorBytes))
+	own.gauge("disk_full", "1 if the region takes no new orders from members, for want of room.", flag(status.DiskFull))
 	own.counter("elections_total", "Terms in which the node has known a leader.", consensus.Elections)
 	own.counter("slow_handovers_total", "Times that the node gave up the lead for being slower than most.", consensus.SlowHandOvers)
 	own.counter("orders_total", "Orders that the region decided.", counts.Orders)

@@ -40,8 +40,10 @@ func refuse(code client.Code, format string, args ...any) *problem {
 var (
 	errBusy        = newProblem(client.CodeBusy, "the node has as much as it can take").hint("wait a little and send it again")
 	errUnavailable = newProblem(client.CodeUnavailable, "this node cannot answer for its region just now").hint("try another node")
-	errCutShort    = newProblem(client.CodeUnavailable, "the request's body did not all arrive").hint("send it again")
-	errUnknown     = newProblem(client.CodeUnknown, "the region did not answer in time, and may yet carry this out").
+	errDiskFull    = newProblem(client.CodeDiskFull, "the region's disks are too full to take this").
+			hint("tell the region's operator, and send it again when there is room")
+	errCutShort = newProblem(client.CodeUnavailable, "the request's body did not all arrive").hint("send it again")
+	errUnknown  = newProblem(client.CodeUnknown, "the region did not answer in time, and may yet carry this out").
 			hint("send exactly the same again, to any node; it is never applied twice")
 )
 
@@ -75,6 +77,8 @@ func (s *Server) problemOf(err error) *problem {
 	switch {
 	case errors.Is(err, node.ErrUnknown), errors.Is(err, context.Canceled), errors.Is(err, context.DeadlineExceeded):
 		return errUnknown
+	case errors.Is(err, node.ErrDiskFull):
+		return errDiskFull
 	case errors.Is(err, node.ErrBusy) && s.node.Consensus().Ready:
 		return errBusy
 	case errors.Is(err, node.ErrBusy):

@@ -40,6 +40,7 @@ func (s *Server) publicStatus(c consensus.Status) client.Status {
 	if c.Lineage != 0 {
 		status.Lineage = c.Lineage.String()
 	}
+	status.DiskFull = c.Room >= consensus.Full
 	if c.CanVouch {
 		status.WaitingFor += fmt.Sprintf("; if this node's disk has not been restored or replaced, run `islandline vouch %d`", status.Node)
 	}
@@ -62,6 +63,8 @@ func (s *Server) fullStatus() client.Status {
 	status.Term, status.Applied, status.Nodes = own.Consensus.Term, own.Consensus.Applied, s.nodeStatuses(own.Consensus)
 	status.Duplicates, status.SignaturesChecked = own.Counts.Duplicates, own.Counts.SignaturesChecked
 	status.DiskUsedBytes, status.DiskFreeBytes = own.Disk.Used, own.Disk.Free
+	status.DiskFloorBytes = own.Disk.Floor
+	status.DiskDaysLeft = own.Disk.DaysLeft
 	for _, alarm := range own.Alarms {
 		status.Alarms = append(status.Alarms, client.Alarm{Code: alarm.Code, Detail: alarm.Text})
 	}

@@ -106,6 +106,8 @@ func (status regionStatus) judged() regionStatus {
 		status.Verdict = "is NOT ANSWERING"
 	case fenced != "":
 		status.Verdict = "is FENCED, and takes no payments: " + fenced
+	case slices.ContainsFunc(status.Nodes, func(node nodeAnswer) bool { return node.DiskFull }):
+		status.Verdict = "is FULL, and takes no new orders from members until three disks have room"
 	case ready < charter.RegionSize:
 		status.Verdict = fmt.Sprintf("takes payments, with only %d of %d nodes ready", ready, charter.RegionSize)
 	case alarms > 0:

@@ -49,6 +49,7 @@ func describeDelivery(d cargo.Delivery) string {
 		{d.Misaddressed, "meant for another region"},
 		{d.Unopened, "sealed to keys that no running node holds"},
 		{d.Halted, `of a halted stream, or this region is fenced; see "islandline status"`},
+		{d.OverQuota, "more than this region's disks have room for; make room, and unload again"},
 		{d.TooNew, "written by a newer version of islandline; upgrade, and unload again"},
 	} {
 		if skipped.pieces > 0 {

@@ -57,7 +57,7 @@ func (c *Courier) keepForRelay(piece cargo.Piece) cargo.Delivery {
 		return cargo.Delivery{Misaddressed: 1}
 	case parcel.Verify(network) != nil || parcel.Epoch != network.Region(parcel.Stream.Source).Epoch:
 		return cargo.Delivery{Forged: 1}
-	case !c.hold.keep(parcel.Span, piece.Frame):
+	case !c.node.HasSpareRoom() || !c.hold.keep(parcel.Span, piece.Frame):
 		return cargo.Delivery{OverQuota: 1}
 	default:
 		c.wake(parcel.Stream.Destination)

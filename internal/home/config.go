@@ -43,6 +43,8 @@ type Config struct {
 	// LogKiB is how much of the Raft log is kept for nodes that fall behind. One
 	// that has missed more is sent a snapshot. Zero is the default.
 	LogKiB uint32 `json:"log_kib,omitempty"`
+	// DiskFloorMiB is the free room below which the data disk counts as full. Zero is the default.
+	DiskFloorMiB uint64 `json:"disk_floor_mib,omitempty"`
 	// Small shrinks every cache, so that many nodes fit on one machine.
 	Small bool `json:"small,omitempty"`
 	// Rehearsal lets an operator skew the node's clock, profile it, and keep

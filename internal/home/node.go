@@ -23,7 +23,8 @@ func (h *Home) Node(papers *Papers, log *slog.Logger) (node.Config, error) {
 		Charter: papers.Founding, Amendments: papers.Amendments, Region: region.ID, ID: h.Config.Node, Keys: h.Keys,
 		HomeDir: h.Dir, DataDir: h.DataDir(), RunDir: h.RunDir(papers.Current.Network), MarkDir: h.markDir(),
 		Listen: h.Listen().Peer, Via: h.Config.Via, Small: h.Config.Small, Log: log,
-		LogBytes: int64(h.Config.LogKiB) << 10,
+		FloorBytes: h.Config.DiskFloorMiB << 20,
+		LogBytes:   int64(h.Config.LogKiB) << 10,
 	}, nil
 }
 

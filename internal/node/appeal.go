@@ -20,6 +20,8 @@ type appeal struct {
 	Digests bool `json:"digests,omitempty"`
 	// Amendments asks for all amendments of the charter.
 	Amendments bool `json:"amendments,omitempty"`
+	// HealthWithin asks how the other node's store is, by a scrub no older than this.
+	HealthWithin time.Duration `json:"health_within,omitempty"`
 }
 
 // A signable is a checkpoint, a page of a confirmation, or else the text of a notice.
@@ -32,6 +34,7 @@ type signable struct {
 type reply struct {
 	// Signatures answers Sign item by item, with a zero for each that is denied.
 	Signatures []certificate.Signature `json:"signatures,omitempty"`
+	Health     health                  `json:"health,omitzero"`
 	Digests    []Digest                `json:"digests,omitempty"`
 	Amendments [][]byte                `json:"amendments,omitempty"`
 }
@@ -88,6 +91,9 @@ func (n *Node) reply(ctx context.Context, asked appeal) (replied reply) {
 			signature, _ = n.SignNotice(item.Notice)
 		}
 		replied.Signatures = append(replied.Signatures, signature)
+	}
+	if asked.HealthWithin > 0 {
+		replied.Health = n.health(asked.HealthWithin)
 	}
 	if asked.Digests {
 		replied.Digests = n.Digests()

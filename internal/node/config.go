@@ -43,6 +43,10 @@ type Config struct {
 	Via map[string]string
 	// LogBytes of the Raft log are kept for nodes that fall behind. Zero is the default.
 	LogBytes int64
+	// FloorBytes is the free room below which the disk counts as full. Zero is the default.
+	FloorBytes uint64
+	// DiskUsage, if set, measures DataDir's disk in place of the system.
+	DiskUsage func(dir string) (vfs.DiskUsage, error)
 	// Small shrinks the caches, for many nodes on one machine.
 	Small bool
 	Log   *slog.Logger

@@ -2,8 +2,10 @@ package node
 
 import (
 	"context"
+	"os"
 	"time"
 
+	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -17,4 +19,15 @@ func (n *Node) Besiege(signed *order.Signed) {
 	defer n.admission.mu.Unlock()
 	n.admission.besieged[payerOf(signed)] = time.Hour
 	n.admission.sieges.Store(int64(len(n.admission.besieged)))
+}
+
+func (n *Node) Rooms() (own, region consensus.Room) { return n.ownRoom(), n.regionRoom() }
+
+func (n *Node) CanSpareStore(ctx context.Context) bool {
+	return n.canSpareStore(ctx, n.Store.Damage().Found)
+}
+
+func (c Config) PretendEmptyADayAgo() error {
+	var g growth
+	return os.WriteFile(c.path(growthFile), g.note(reading{At: time.Now().Add(-day)}), 0o600)
 }

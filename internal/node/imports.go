@@ -59,6 +59,9 @@ func (n *Node) screenInTurn(ctx context.Context, raw []byte) (parts []Part, dupl
 }
 
 func (n *Node) enqueue(ctx context.Context, part Part) Imported {
+	if !n.hasRoomFor(part) {
+		return Imported{Err: ErrDiskFull}
+	}
 	slice := queuedSlice{part, make(chan Imported, 1)}
 	for queue := n.importing; ; {
 		select {

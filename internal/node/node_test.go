@@ -259,6 +259,16 @@ func TestANodeThatMissedTheChangeOfItsOwnTLSKeyRejoins(t *testing.T) {
 // carry takes all of one stream to its destination.
 func carry(t *testing.T, from, to *nodetest.Region, kind certificate.Kind) ledger.Counts {
 	t.Helper()
+	counts, err := to.Any().Import(nodetest.Patience(t), cut(t, from, to, kind))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return counts
+}
+
+// cut returns all of one stream as a slice.
+func cut(t *testing.T, from, to *nodetest.Region, kind certificate.Kind) []byte {
+	t.Helper()
 	ctx, source := nodetest.Patience(t), from.Any()
 	if err := source.CatchUp(ctx); err != nil {
 		t.Fatal(err)
@@ -271,11 +281,7 @@ func carry(t *testing.T, from, to *nodetest.Region, kind certificate.Kind) ledge
 	if err != nil {
 		t.Fatal(err)
 	}
-	counts, err := to.Any().Import(ctx, raw)
-	if err != nil {
-		t.Fatal(err)
-	}
-	return counts
+	return raw
 }
 
 func TestMoneyCrossesOnceAndARefusalComesBack(t *testing.T) {

@@ -14,8 +14,9 @@ var ErrBadCargo = errors.New("bad cargo")
 
 // A Part is some of a screened slice, to be proposed whole.
 type Part struct {
-	Raw    []byte
-	weight uint64
+	Raw     []byte
+	weight  uint64
+	exports bool // and not control records
 }
 
 // Screen spares the log a slice that is forged, and the parts of one that are
@@ -44,7 +45,7 @@ func (r *Replica) Screen(raw []byte) (parts []Part, duplicates int, err error) {
 	}
 	duplicates = int(slice.Records().Len())
 	for _, run := range fresh {
-		part := Part{raw, weigh(slice, run)}
+		part := Part{raw, weigh(slice, run), slice.Stream().Kind == certificate.Exports}
 		if run != slice.Records() {
 			if part.Raw, err = slice.Cut(run); err != nil {
 				return nil, 0, err

@@ -6,8 +6,6 @@ import (
 	"path/filepath"
 	"sync/atomic"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/internal/ledger"
@@ -25,9 +23,6 @@ type Status struct {
 // An Alarm needs an operator. The runbook has a section for each code.
 type Alarm struct{ Code, Text string }
 
-// Disk is the data disk, in bytes.
-type Disk struct{ Used, Free uint64 }
-
 // Counts are events since the node started.
 type Counts struct {
 	// Of the whole region, as this node applied them:
@@ -38,11 +33,9 @@ type Counts struct {
 
 // Status returns how this node sees things.
 func (n *Node) Status() Status {
-	status := Status{Consensus: n.runner.Status(), Alarms: n.alarms(), Counts: n.Counts(), Writers: n.writers.read()}
-	status.Disk.Used = n.Store.DiskUsage() + uint64(status.Consensus.LogBytes)
-	if usage, err := vfs.Default.GetDiskUsage(n.config.DataDir); err == nil {
-		status.Disk.Free = usage.AvailBytes
-	}
+	status := Status{Consensus: n.runner.Status(), Counts: n.Counts(), Writers: n.writers.read()}
+	status.Disk = n.disk(status.Consensus.LogBytes)
+	status.Alarms = n.alarms(status.Disk)
 	return status
 }
 
@@ -56,7 +49,7 @@ func (n *Node) Counts() Counts {
 	return counts
 }
 
-func (n *Node) alarms() (alarms []Alarm) {
+func (n *Node) alarms(disk Disk) (alarms []Alarm) {
 	raise := func(code, format string, args ...any) {
 		alarms = append(alarms, Alarm{code, fmt.Sprintf(format, args...)})
 	}
@@ -69,6 +62,7 @@ func (n *Node) alarms() (alarms []Alarm) {
 	for _, stranger := range agreement.Strangers {
 		alarms = append(alarms, strangerAlarm(agreement.Lineage, stranger))
 	}
+	n.diskAlarms(disk, raise)
 	if aside, _ := filepath.Glob(n.config.path(asidePrefix + "*")); len(aside) > 0 {
 		raise("store_set_aside", "a corrupt store was set aside in %s: check the disk, then delete it", filepath.Base(aside[0]))
 	}
@@ -98,7 +92,7 @@ func (n *Node) alarms() (alarms []Alarm) {
 		return nil
 	})
 	if err != nil {
-		raise("store_failed", "the store has stopped: %v", err)
+		raise("store_failed", "the store could not be read: %v", err)
 	}
 	return alarms
 }

@@ -24,6 +24,7 @@ func (n *Node) Submit(ctx context.Context, orders ...*order.Signed) []Answer {
 	answers := make([]Answer, len(orders))
 	covered := n.turnAwayStrangers(ctx, orders, answers)
 	n.vet(ctx, orders, answers)
+	n.turnAwayIfFull(ctx, orders, answers)
 	heavy := n.isHeavy(orders)
 	requests := n.admit(orders, covered, heavy, answers)
 	for _, request := range requests {

@@ -4,6 +4,7 @@ package nodetest
 
 import (
 	"context"
+	"errors"
 	"net"
 	"testing"
 	"time"
@@ -135,7 +136,7 @@ func (r *Region) Submit(signed *order.Signed) (answer node.Answer) {
 	r.t.Helper()
 	Eventually(r.t, "a definite answer", func(ctx context.Context) bool {
 		answer = r.Any().Submit(ctx, signed)[0]
-		return answer.Err != node.ErrBusy && answer.Err != node.ErrUnknown
+		return !errors.Is(answer.Err, node.ErrBusy) && answer.Err != node.ErrUnknown
 	})
 	return answer
 }

@@ -1,0 +1,101 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"kestrelsound.coop/islandline/internal/consensus"
+	"kestrelsound.coop/islandline/internal/store"
+)
+
+// A store with a bad block still holds all the rest, and its node still votes. So
+// a node gives one up only when the region can spare it: all the others are ready,
+// and one has been read from end to end, without fault, since the damage was found.
+
+const (
+	// The first scrub keeps out of the way of a restart.
+	firstScrub, scrubInterval = 10 * time.Minute, day
+	// scrubBytesPerSecond reads 100 GB in under four hours, and is a twelfth of a slow disk.
+	scrubBytesPerSecond = 8 << 20
+)
+
+type scrubs struct {
+	wanted chan struct{}
+	// sound is when the last scrub that found nothing began.
+	sound atomic.Pointer[time.Time]
+}
+
+// A health is a node's word on its store.
+type health struct {
+	Ready   bool `json:"ready,omitempty"`
+	Damaged bool `json:"damaged,omitempty"`
+	// Scrubbed is set if a scrub that began within the time asked about found nothing.
+	Scrubbed bool `json:"scrubbed,omitempty"`
+}
+
+// scrub reads the store daily, and when a damaged peer asks, until the node stops.
+func (n *Node) scrub() {
+	for wait := firstScrub; ; wait = scrubInterval {
+		select {
+		case <-time.After(wait):
+		case <-n.scrubs.wanted:
+		case <-n.life.Done():
+			return
+		}
+		began := time.Now()
+		if n.Store.Scrub(n.life, scrubBytesPerSecond) == nil {
+			n.scrubs.sound.Store(&began)
+		}
+	}
+}
+
+// health starts a scrub if none was recent enough.
+func (n *Node) health(within time.Duration) health {
+	h := health{Ready: n.runner.Status().Ready, Damaged: n.Store.Damage() != nil}
+	if h.Damaged || !h.Ready {
+		return h
+	}
+	began := n.scrubs.sound.Load()
+	h.Scrubbed = began != nil && time.Since(*began) <= within
+	if !h.Scrubbed {
+		select {
+		case n.scrubs.wanted <- struct{}{}:
+		default: // One is running.
+		}
+	}
+	return h
+}
+
+// mendStore stops a node whose damaged store can be spared. Its next start sets
+// the store aside, and fetches another.
+func (n *Node) mendStore(ctx context.Context) {
+	damage := n.Store.Damage()
+	if damage == nil || !n.canSpareStore(ctx, damage.Found) {
+		return
+	}
+	n.runner.Fail(fmt.Errorf("%w, and a restart will now fetch it from another node (%v)", store.ErrCorrupt, damage.Err))
+}
+
+// canSpareStore lets damaged nodes go in the order of their ids.
+func (n *Node) canSpareStore(ctx context.Context, damagedSince time.Time) bool {
+	status := n.runner.Status()
+	disk := n.disk(status.LogBytes)
+	// What is set aside stays on the disk.
+	if status.Replacing || n.Leads() || disk.Floor > 0 && disk.Free < disk.Used+disk.Floor {
+		return false
+	}
+	hasSoundCopy := false
+	for _, peer := range n.Members() {
+		if peer == consensus.NodeID(n.id) {
+			continue
+		}
+		theirs := n.ask(ctx, peer, appeal{HealthWithin: time.Since(damagedSince)}).Health
+		if !theirs.Ready || theirs.Damaged && peer < consensus.NodeID(n.id) {
+			return false
+		}
+		hasSoundCopy = hasSoundCopy || theirs.Scrubbed
+	}
+	return hasSoundCopy
+}

@@ -1,0 +1,151 @@
+package node_test
+
+import (
+	"context"
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/consensus"
+	"kestrelsound.coop/islandline/internal/node"
+	"kestrelsound.coop/islandline/internal/node/nodetest"
+	"kestrelsound.coop/islandline/internal/store"
+	"kestrelsound.coop/islandline/order"
+)
+
+const oldMemo = "a memo that only a snapshot reads"
+
+// agedVillage has history that has left the nodes' logs and caches.
+func agedVillage(t *testing.T) *nodetest.Region {
+	region := village(t)
+	region.StopAll()
+	for id, config := range region.Configs {
+		config.LogBytes = 16 << 10
+		region.Configs[id] = config
+	}
+	region.StartAll()
+	// A slice is kept as it came, and no restart reads it.
+	away := nodetest.Found(t, region.Network, 2)
+	away.Populate(1, 1000)
+	away.Do(1, order.Pay{To: charter.Address{Region: 1, Account: 3}, Amount: 1, Memo: oldMemo}, away.Member(1))
+	carry(t, away, region, certificate.Exports)
+	away.StopAll()
+	for range 40 {
+		var payments []*order.Signed
+		for range 20 {
+			payments = append(payments, pay(region, 1, 2, 1))
+		}
+		region.Any().Submit(nodetest.Patience(t), payments...)
+	}
+	for _, n := range region.Nodes {
+		wantBalance(t, n, 1, 200)
+	}
+	region.StopAll()
+	region.StartAll()
+	return region
+}
+
+// rot flips a bit in a running node's oldest history.
+func rot(t *testing.T, config node.Config) {
+	tables, _ := filepath.Glob(filepath.Join(config.DataDir, "store", "*.sst"))
+	for _, table := range tables {
+		content, _ := os.ReadFile(table)
+		at := strings.Index(string(content), oldMemo)
+		if at < 0 {
+			continue
+		}
+		file, err := os.OpenFile(table, os.O_WRONLY, 0)
+		if err == nil {
+			_, err = file.WriteAt([]byte{content[at] ^ 1}, int64(at))
+		}
+		if err := errors.Join(err, file.Close()); err != nil {
+			t.Fatal(err)
+		}
+		return
+	}
+	t.Fatal("no table holds the old memo")
+}
+
+// Whichever of the three leads meets its rot in sending a snapshot. Had each then
+// given up its store, two would be left, and no region.
+func TestRotOnThreeNodesIsMendedOneAtATimeBesideAnEmptiedOne(t *testing.T) {
+	region := agedVillage(t)
+	leader := region.Any().Leader()
+	ids := slices.DeleteFunc([]charter.NodeID{1, 2, 3, 4, 5}, func(id charter.NodeID) bool { return id == leader })
+	rotten, emptied := []charter.NodeID{leader, ids[0], ids[1]}, ids[2]
+	region.Stop(emptied)
+	for _, id := range rotten {
+		rot(t, region.Configs[id])
+	}
+	for _, id := range rotten[1:] {
+		if err := region.Nodes[id].Store.Scrub(t.Context(), 1<<30); !errors.Is(err, store.ErrCorrupt) || !warns(region.Nodes[id], "store_damaged", "") {
+			t.Fatalf("the scrub of node %d returned %v", id, err)
+		}
+		if region.Nodes[id].CanSpareStore(nodetest.Patience(t)) {
+			t.Fatalf("node %d would give up its store while another is down", id)
+		}
+	}
+	if err := os.RemoveAll(region.Configs[emptied].DataDir); err != nil {
+		t.Fatal(err)
+	}
+	region.Start(emptied)
+
+	mended := 0
+	nodetest.Eventually(t, "all three to be mended", func(context.Context) bool {
+		for id, n := range region.Nodes {
+			if n.Err() == nil {
+				continue
+			}
+			for _, other := range region.Nodes {
+				if other != n && (other.Err() != nil || other.Consensus().Standing != consensus.Clean) {
+					t.Fatalf("node %d gave up its store while node %d had none", id, other.ID())
+				}
+			}
+			awaitStop(t, region, n)
+			region.Start(id)
+			mended++
+			break
+		}
+		return mended == len(rotten)
+	})
+	region.StartAll()
+	for id, n := range region.Nodes {
+		wantBalance(t, n, 1, 200)
+		if err := n.Store.Scrub(t.Context(), 1<<30); err != nil {
+			t.Errorf("node %d: %v", id, err)
+		}
+	}
+}
+
+func TestWithRotOnEveryNodeNoneGivesUpItsStore(t *testing.T) {
+	region := agedVillage(t)
+	for _, config := range region.Configs {
+		rot(t, config)
+	}
+	first := region.Nodes[1]
+	if region.Any().Leader() == 1 {
+		first = region.Nodes[2]
+	}
+	if err := first.Backup(nodetest.Patience(t), io.Discard); !errors.Is(err, store.ErrCorrupt) {
+		t.Fatalf("the backup returned %v", err)
+	}
+	// The others have not noticed theirs, until they are asked.
+	nodetest.Eventually(t, "all to find their rot", func(ctx context.Context) bool {
+		found := true
+		for id, n := range region.Nodes {
+			if n.Store.Damage() == nil {
+				found = false
+			} else if n.CanSpareStore(ctx) {
+				t.Fatalf("node %d would give up its store", id)
+			}
+		}
+		return found
+	})
+	region.Do(2, order.Pay{To: charter.Address{Region: 1, Account: 3}, Amount: 1}, region.Member(2))
+}
