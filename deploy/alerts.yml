@@ -34,17 +34,23 @@ groups:
         annotations:
           summary: "{{ $labels.region }} keeps changing its leader."
       - alert: DiskFilling
-        expr: predict_linear(islandline_disk_free_bytes[2d], 120 * 86400) < 0
+        expr: predict_linear(islandline_disk_free_bytes[2d], 120 * 86400) < islandline_disk_floor_bytes
         for: 6h
         labels: {severity: warning}
         annotations:
           summary: "The disk of {{ $labels.instance }} will be full within 120 days."
       - alert: DiskNearlyFull
-        expr: islandline_disk_free_bytes < 5 * 1024 ^ 3
+        expr: max by (region, instance) (islandline_alarms{code=~"disk_.*"}) > 0
         for: 5m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} has under 5 GiB of disk left."
+          summary: "{{ $labels.instance }} is short of disk, or will be within 30 days."
+      - alert: DiskFull
+        expr: max by (region) (islandline_disk_full) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.region }} has no room for members' new orders."
       - alert: ClockWrong
         expr: abs(islandline_clock_seconds - timestamp(islandline_clock_seconds)) > 300
         for: 15m
@@ -100,9 +106,9 @@ groups:
         expr: islandline_alarms{code=~"store_.*"} > 0
         labels: {severity: warning}
         annotations:
-          summary: "The store of {{ $labels.instance }} has failed or was corrupt."
+          summary: "The store of {{ $labels.instance }} has failed, is damaged, or was set aside."
       - alert: OtherAlarm
-        expr: islandline_alarms{code!~"cap_near|cap_reached|stream_halted|charter_forked|fenced|replicas_differ|store_.*"} > 0
+        expr: islandline_alarms{code!~"cap_near|cap_reached|stream_halted|charter_forked|fenced|replicas_differ|disk_.*|store_.*"} > 0
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} raises {{ $labels.code }}."

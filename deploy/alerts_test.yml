@@ -47,3 +47,19 @@ tests:
       - expr: count by (alertname, peer) (ALERTS)
         eval_time: 2m
         exp_samples: [{labels: '{alertname="PeerSilent", peer="voe"}', value: 1}]
+
+  - name: a disk that is filling pages, and a full region pages once more
+    interval: 1m
+    input_series:
+      - {series: 'islandline_alarms{region="skerry", instance="1", code="disk_filling"}', values: '1x20'}
+      - {series: 'islandline_disk_full{region="skerry", instance="1"}', values: '0x9 1x10'}
+      - {series: 'islandline_disk_full{region="skerry", instance="2"}', values: '0x9 1x10'}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 8m
+        exp_samples: [{labels: '{alertname="DiskNearlyFull"}', value: 1}]
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="DiskNearlyFull"}', value: 1}
+          - {labels: '{alertname="DiskFull"}', value: 1}

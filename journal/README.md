@@ -28,6 +28,7 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 |---|---|
 | [Consensus](consensus.md) | What we put around raft, so that payments and imports can share a log |
 | [Old and empty disks](disk-recovery.md) | A node that has forgotten what it acknowledged, and cannot know it |
+| [Disks that fail, fill or rot](failing-disks.md) | Writes that succeed and are gone, five disks that fill as one, and a cure for rot that spread it |
 | [Failover](failover.md) | Noticing a killed, paused or deaf leader, which one timeout cannot do |
 | [A node that comes back](arrears.md) | We paced the leader, and the fault was a buffer; then a thin network needed the pacing after all |
 | [Repeats on a full network](repeats.md) | A stall that fed itself, and why a budget of repeats was the wrong cure |
