@@ -83,6 +83,9 @@ func (b *batch) send(ctx context.Context, c *Client, open []int) int {
 		if whole == nil {
 			verdict = verdicts[position]
 		}
+		if verdict.Problem == nil && !verdict.Receipt.shows(b.orders[i]) {
+			verdict.Problem = errNoReceipt
+		}
 		b.doubt[i] = b.doubt[i] || doubt || verdict.Problem != nil && verdict.Problem.Answer == Unknown
 		b.settled[i] = verdict.Problem == nil || Declined(verdict.Problem)
 		switch {

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -23,6 +24,7 @@ func TestTheFourAnswersAreNeverConfused(t *testing.T) {
 		http.Error(w, "no upstream", http.StatusServiceUnavailable)
 	}
 	garbled := func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, "<html>") }
+	hollow := func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, "{}") }
 	revoked, overdrawn := says(client.NotNow, client.CodeNotEntitled), says(client.Refused, "insufficient_funds")
 	for name, c := range map[string]struct {
 		parts []http.HandlerFunc
@@ -35,6 +37,7 @@ func TestTheFourAnswersAreNeverConfused(t *testing.T) {
 		"cut off, then busy":               {[]http.HandlerFunc{dies, busy}, client.ErrUnknown},
 		"a proxy's error, then busy":       {[]http.HandlerFunc{proxy, busy}, client.ErrUnknown},
 		"an unreadable success":            {[]http.HandlerFunc{garbled}, client.ErrUnknown},
+		"a success that is no receipt":     {[]http.HandlerFunc{hollow}, client.ErrUnknown},
 		"busy, then a revoked key":         {[]http.HandlerFunc{busy, revoked}, client.ErrNotNow},
 		"unknown, then a revoked key":      {[]http.HandlerFunc{unknown, revoked}, client.ErrUnknown},
 		"unknown, then a recorded refusal": {[]http.HandlerFunc{unknown, overdrawn}, client.ErrRefused},
@@ -76,6 +79,7 @@ func TestEveryRetryIsTheSameBytes(t *testing.T) {
 		return func(w http.ResponseWriter, r *http.Request) {
 			body, _ := io.ReadAll(r.Body)
 			bodies.Store(string(body), true)
+			r.Body = io.NopCloser(bytes.NewReader(body))
 			next(w, r)
 		}
 	}

@@ -62,8 +62,18 @@ func (c *Client) Submit(ctx context.Context, signed *order.Signed) (Receipt, err
 		result := problem.result()
 		return result.Receipt, result.Err
 	}
-	return decode[Receipt](body, true)
+	receipt, err := decode[Receipt](body, true)
+	if err == nil && !receipt.shows(signed) {
+		return Receipt{}, errNoReceipt
+	}
+	return receipt, err
 }
+
+// shows reports whether the receipt says that this order was applied. A status of 200
+// alone does not: something other than a node may have given it.
+func (r *Receipt) shows(signed *order.Signed) bool { return r.ID == signed.ID && r.Refusal == "" }
+
+var errNoReceipt = NewProblem(CodeUnknown, "the answer is not a receipt for this order")
 
 // orderRequest uses the readable form for every order that has one.
 func (c *Client) orderRequest(signed *order.Signed) *request {
