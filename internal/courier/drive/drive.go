@@ -12,10 +12,14 @@
 // of frames that speak for themselves, and a name only says where to look. So a
 // drive that is pulled, full or rotting loses just the frames that were hit,
 // and the next load, which finds them missing, supplies them.
+//
+// Anyone may have had the drive. So no symbolic link on it is followed, and nothing
+// is written but into a file that has just been made.
 package drive
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -54,6 +58,7 @@ type Drive struct {
 	root    string
 	network *charter.Charter
 	create  func(path string) (writableFile, error)
+	open    func(path string) (io.ReadCloser, error)
 }
 
 // Open returns the drive at dir, which must exist: otherwise a drive that was
@@ -66,8 +71,23 @@ func Open(dir string, network *charter.Charter) (*Drive, error) {
 		return nil, fmt.Errorf("%s is not a directory", dir)
 	}
 	root := filepath.Join(dir, "islandline", network.Network.String()[:8])
-	return &Drive{root: root, network: network, create: createFile}, nil
+	if err := errors.Join(noLink(filepath.Dir(root)), noLink(root)); err != nil {
+		return nil, err
+	}
+	return &Drive{root: root, network: network, create: createFile, open: openFile}, nil
 }
+
+// ErrLink means that a symbolic link stands where one of the drive's directories should.
+var ErrLink = errors.New("a symbolic link, which is never followed")
+
+func noLink(path string) error {
+	if info, err := os.Lstat(path); err == nil && info.Mode()&fs.ModeSymlink != 0 {
+		return fmt.Errorf("%s is %w", path, ErrLink)
+	}
+	return nil
+}
+
+func openFile(path string) (io.ReadCloser, error) { return os.Open(path) }
 
 // Blank reports whether nothing of this network has ever been loaded here, as
 // on a new drive or the empty mount point of an absent one.
@@ -86,10 +106,10 @@ type file struct {
 }
 
 // files lists the cargo under a directory of the drive whose names begin with
-// prefix. What cannot be listed counts as damage.
+// prefix. What cannot be listed counts as damage, and so does a link.
 func (d *Drive) files(dir, prefix string) (files []file, skipped cargo.Delivery) {
 	filepath.WalkDir(filepath.Join(d.root, dir), func(path string, entry fs.DirEntry, err error) error {
-		if err != nil && !os.IsNotExist(err) {
+		if err != nil && !os.IsNotExist(err) || err == nil && entry.Type()&fs.ModeSymlink != 0 {
 			skipped.Damaged++
 		}
 		// Some systems leave a hidden companion beside every file.
@@ -113,11 +133,12 @@ func totalBytes(files []file) (bytes uint64) {
 }
 
 // read visits a file's sound frames, and counts the rest. A file that cannot be
-// read to its end is damaged too, and is no reason to stop.
-func (f file) read(visit func(cargo.Piece)) cargo.Delivery {
-	opened, err := os.Open(f.path)
+// read to its end counts as damaged too, and is no reason to stop. But then whole is
+// false: the fault may be the reader's, and nobody knows what the rest holds.
+func (d *Drive) read(f file, visit func(cargo.Piece)) (skipped cargo.Delivery, whole bool) {
+	opened, err := d.open(f.path)
 	if err != nil {
-		return cargo.Delivery{Damaged: 1}
+		return cargo.Delivery{Damaged: 1}, false
 	}
 	defer opened.Close()
 	for reader := cargo.NewReader(opened); ; {
@@ -130,6 +151,6 @@ func (f file) read(visit func(cargo.Piece)) cargo.Delivery {
 		if err != io.EOF {
 			skipped.Damaged = max(skipped.Damaged, 1)
 		}
-		return skipped
+		return skipped, err == io.EOF
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"syscall"
 	"testing"
+	"testing/iotest"
 
 	"kestrelsound.coop/islandline/cargo"
 	"kestrelsound.coop/islandline/charter"
@@ -216,5 +217,53 @@ func TestALoadCarriesOnWhereItsStreamBroke(t *testing.T) {
 func TestADriveThatIsNotMountedIsNeverMadeUp(t *testing.T) {
 	if _, err := Open(filepath.Join(t.TempDir(), "usb"), nil); !errors.Is(err, fs.ErrNotExist) {
 		t.Fatal(err)
+	}
+}
+
+func TestNoLinkOnADriveIsFollowed(t *testing.T) {
+	home, away, _ := voyage(t)
+	home.export(away.ID, 1)
+	root := filepath.Join("islandline", home.Network.Charter.Network.String()[:8])
+	for link, target := range map[string]string{
+		"islandline":                         "",
+		root:                                 "",
+		root + "/notices":                    "",
+		root + "/to-002":                     "",
+		root + "/notices/from-001.cargo":     "from-001.cargo.new",
+		root + "/notices/from-001.cargo.new": "from-001.cargo.new",
+	} {
+		dir, office := t.TempDir(), t.TempDir()
+		secret := filepath.Join(office, "from-001.cargo.new")
+		check(t, os.WriteFile(secret, []byte("secret"), 0o600))
+		check(t, os.MkdirAll(filepath.Dir(filepath.Join(dir, link)), 0o755))
+		check(t, os.Symlink(filepath.Join(office, target), filepath.Join(dir, link)))
+
+		drive, err := Open(dir, home.Network.Charter)
+		if err == nil {
+			_, err = drive.Load(nodetest.Patience(t), home.ID, home, cargo.Wanted{}, nil)
+		}
+		if isDirectory := target == ""; errors.Is(err, ErrLink) != isDirectory {
+			t.Errorf("with a link at %s: %v", link, err)
+		}
+		entries, _ := os.ReadDir(office)
+		if content, _ := os.ReadFile(secret); string(content) != "secret" || len(entries) != 1 {
+			t.Errorf("with a link at %s, the office has %v, and its secret reads %.10q", link, entries, content)
+		}
+	}
+}
+
+func TestAFileThatCouldNotBeReadIsNotClearedAway(t *testing.T) {
+	home, away, drive := voyage(t)
+	home.export(away.ID, 1)
+	home.load(drive, cargo.Wanted{})
+	for _, drive.open = range []func(string) (io.ReadCloser, error){
+		func(string) (io.ReadCloser, error) { return nil, fs.ErrPermission },
+		func(string) (io.ReadCloser, error) { return io.NopCloser(iotest.ErrReader(syscall.EIO)), nil },
+	} {
+		away.load(drive, cargo.Wanted{})
+	}
+	drive.open = openFile
+	if delivery := away.unload(drive); delivery.Credited != 1 {
+		t.Errorf("once it can be read: %+v", delivery)
 	}
 }

@@ -49,7 +49,7 @@ func (d *Drive) Inspect(progress Progress) Contents {
 	files, skipped := d.files("", "")
 	streams, carried := make(map[certificate.Stream]StreamContents), cargo.Spans{}
 	for _, f := range files {
-		skipped.Add(f.read(func(piece cargo.Piece) {
+		passedOver, _ := d.read(f, func(piece cargo.Piece) {
 			if piece.Parcel == nil {
 				return
 			} else if piece.Parcel.Verify(contents.Charter) != nil {
@@ -60,7 +60,8 @@ func (d *Drive) Inspect(progress Progress) Contents {
 			of.Stream, of.Parcels, of.Bytes = piece.Parcel.Stream, of.Parcels+1, of.Bytes+uint64(len(piece.Frame))
 			streams[of.Stream] = of
 			carried.Add(piece.Parcel.Span)
-		}))
+		})
+		skipped.Add(passedOver)
 		progress.report(skipped.Bytes, totalBytes(files))
 	}
 	for _, stream := range slices.SortedFunc(maps.Keys(streams), cargo.CompareStreams) {

@@ -31,6 +31,8 @@ type Loaded struct {
 	Found   []cargo.Span `json:"found"`
 	Notices uint64       `json:"notices"`
 	Bytes   uint64       `json:"bytes"`
+	// LeftOut counts the unsettled records that were excepted, and are not on this drive.
+	LeftOut uint64 `json:"left_out"`
 	// Cleared counts files removed because their destination has all they held.
 	Cleared uint64 `json:"cleared"`
 }
@@ -54,7 +56,10 @@ func (d *Drive) Load(ctx context.Context, region charter.RegionID, harbour Harbo
 	except := slices.Concat(wanted.Except, loaded.Found)
 	wanted.Except = except
 	var done uint64
-	total := cargo.Records(wanted.Of(slices.Concat(manifest.Unsettled, manifest.Relayed)))
+	unsettled := slices.Concat(manifest.Unsettled, manifest.Relayed)
+	total := cargo.Records(wanted.Of(unsettled))
+	everything := cargo.Wanted{To: wanted.To, Except: loaded.Found}
+	loaded.LeftOut = cargo.Records(everything.Of(unsettled)) - total
 	progress.report(0, total)
 	for attempt := 1; ; attempt++ {
 		err := d.fetch(ctx, region, harbour, wanted, &loaded, func(span cargo.Span) {
@@ -113,7 +118,7 @@ func (d *Drive) findRelayed(relayed []cargo.Span, network *charter.Charter, foun
 	for stream := range held {
 		files, _ := d.files(dirFor(stream.Destination), nameFor(stream.Source)+"-"+stream.Kind.String())
 		for _, f := range files {
-			f.read(func(piece cargo.Piece) {
+			d.read(f, func(piece cargo.Piece) {
 				if parcel := piece.Parcel; parcel != nil && held.Count(parcel.Span) > 0 && parcel.Verify(network) == nil {
 					found.Add(parcel.Span)
 				}
@@ -122,12 +127,12 @@ func (d *Drive) findRelayed(relayed []cargo.Span, network *charter.Charter, foun
 	}
 }
 
-// clearAway removes the files that hold no parcel that is still needed.
+// clearAway removes the files that are seen to hold no parcel that is still needed.
 func (d *Drive) clearAway(files []file, needed func(*cargo.Parcel) bool) (cleared uint64) {
 	for _, f := range files {
 		keep := false
-		skipped := f.read(func(piece cargo.Piece) { keep = piece.Parcel != nil && needed(piece.Parcel) || keep })
-		if !keep && skipped.TooNew == 0 && os.Remove(f.path) == nil {
+		skipped, whole := d.read(f, func(piece cargo.Piece) { keep = piece.Parcel != nil && needed(piece.Parcel) || keep })
+		if whole && !keep && skipped.TooNew == 0 && os.Remove(f.path) == nil {
 			// FAT has no journal: an entry that outlived its file would name another's clusters.
 			d.syncDirs(f.path)
 			cleared++

@@ -25,7 +25,7 @@ func (d *Drive) Notices() (notices [][]byte, skipped cargo.Delivery) {
 	files, skipped := d.files(noticesDir, "")
 	room := maxNoticeBytes
 	for _, f := range files {
-		skipped.Add(f.read(func(piece cargo.Piece) {
+		passedOver, _ := d.read(f, func(piece cargo.Piece) {
 			if piece.Notice == nil {
 				return
 			} else if room -= len(piece.Frame) + 64; room < 0 {
@@ -33,7 +33,8 @@ func (d *Drive) Notices() (notices [][]byte, skipped cargo.Delivery) {
 				return
 			}
 			all = append(all, placed{placeOf(piece.Notice), slices.Clone(piece.Notice)})
-		}))
+		})
+		skipped.Add(passedOver)
 	}
 	slices.SortFunc(all, func(a, b placed) int {
 		return cmp.Or(slices.Compare(a.place[:], b.place[:]), bytes.Compare(a.notice, b.notice))

@@ -30,11 +30,16 @@ type writableFile interface {
 	Sync() error
 }
 
+// createFile makes a new file in one of the root's directories. With O_EXCL, not even
+// a link under its name is followed.
 func createFile(path string) (writableFile, error) {
+	if err := noLink(filepath.Dir(path)); err != nil {
+		return nil, err
+	}
 	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
 		return nil, err
 	}
-	return os.Create(path)
+	return os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
 }
 
 // A writer puts parcels in files of one stream each. A parcel counts as
@@ -95,6 +100,10 @@ func (w *writer) finish() error {
 // writeNotices replaces the notices that a region left on the drive before.
 func (d *Drive) writeNotices(from charter.RegionID, frames []byte) error {
 	path := filepath.Join(d.root, noticesDir, nameFor(from)+suffix)
+	if err := noLink(filepath.Dir(path)); err != nil {
+		return explain(err)
+	}
+	os.Remove(path + ".new") // A load that was interrupted may have left it.
 	file, err := d.create(path + ".new")
 	if err != nil {
 		return explain(err)
