@@ -26,6 +26,12 @@ type Dismissal struct {
 	Node charter.NodeID `json:"node"`
 }
 
+// A Vouching names the node whose disk is vouched for. Any other node declines it, in
+// case the two have each other's addresses.
+type Vouching struct {
+	Node charter.NodeID `json:"node"`
+}
+
 // Statement returns the region's signed statement as of now. This call, and
 // all that follow in this file, need an operator's key.
 func (c *Client) Statement(ctx context.Context) ([]byte, error) {
@@ -39,12 +45,15 @@ func (c *Client) Backup(ctx context.Context) (io.ReadCloser, error) {
 }
 
 // Vouch tells a node that its disk is the one it last wrote. A false word can
-// lose payments, so the Client must be pinned to that node.
+// lose payments, so the Client must be pinned to that node, and only the node that
+// the charter lists at that position will take it.
 func (c *Client) Vouch(ctx context.Context) error {
-	if c.allowed.several() {
+	listed := c.charter.Region(c.region).Nodes
+	position := slices.IndexFunc(c.nodes.all, func(n *node) bool { return c.allowed == n.alone() })
+	if position < 0 || position >= len(listed) {
 		return NewProblem(CodeCannot, "name the one node whose disk is vouched for")
 	}
-	_, err := c.fetch(ctx, post("/v1/node/vouch", nil))
+	_, err := c.fetch(ctx, postJSON("/v1/node/vouch", Vouching{listed[position].ID}))
 	return err
 }
 

@@ -27,6 +27,7 @@ type Status struct {
 	Rehearsal  bool           `json:"rehearsal,omitempty"`
 	Time       charter.Time   `json:"time"`
 
+	Full         bool         `json:"full,omitempty" doc:"The pass may see what follows. Without this, having no alarms means nothing"`
 	Term         uint64       `json:"term,omitempty"`
 	Applied      uint64       `json:"applied,omitempty"`
 	Nodes        []NodeStatus `json:"nodes,omitempty"`

@@ -74,7 +74,11 @@ func (s *Server) listHalts(ctx context.Context, _ *struct{}) (out client.Halts, 
 
 type done struct{}
 
-func (s *Server) vouch(ctx context.Context, _ *struct{}) (done, error) {
+func (s *Server) vouch(ctx context.Context, in *struct{ Body client.Vouching }) (done, error) {
+	if in.Body.Node != s.node.ID() {
+		return done{}, refuse(client.CodeCannot, "this is node %d, and it was reached at the address of node %d", s.node.ID(), in.Body.Node).
+			hint("nothing was vouched for; check the nodes' addresses, and any router between")
+	}
 	if err := s.node.Vouch(); err != nil {
 		return done{}, refuse(client.CodeCannot, "%v", err)
 	}

@@ -60,6 +60,7 @@ func (s *Server) publicStatus(c consensus.Status) client.Status {
 func (s *Server) fullStatus() client.Status {
 	own := s.node.Status()
 	status := s.publicStatus(own.Consensus)
+	status.Full = true
 	status.Term, status.Applied, status.Nodes = own.Consensus.Term, own.Consensus.Applied, s.nodeStatuses(own.Consensus)
 	status.Duplicates, status.SignaturesChecked = own.Counts.Duplicates, own.Counts.SignaturesChecked
 	status.DiskUsedBytes, status.DiskFreeBytes = own.Disk.Used, own.Disk.Free

@@ -21,7 +21,7 @@ type accountCommand struct {
 type openCommand struct {
 	Key  string `arg:"" optional:"" help:"A public key: hexadecimal, a .pub file, or a name."`
 	Name string `help:"The name shown to those who pay the account."`
-	File string `placeholder:"CSV" help:"Lines of key and optional name. Running the same file again opens nothing twice."`
+	File string `placeholder:"CSV" help:"Lines of key and optional name. Running the same file again opens nothing twice, but an edited file opens every row afresh."`
 }
 
 func (c openCommand) Run(s *session) error {
@@ -36,7 +36,7 @@ func (c openCommand) Run(s *session) error {
 	for batch := range slices.Chunk(members, order.MaxList) {
 		open := order.Open{Members: batch}
 		digest := sha256.Sum256(order.AppendBody(nil, open))
-		receipt, err := s.send(by, orderFlags{ID: order.ID(digest[:16])}, open)
+		receipt, err := s.send(by, orderFlags{ID: new(order.ID(digest[:16]))}, open)
 		if err != nil {
 			return err
 		}
@@ -54,20 +54,32 @@ func (c openCommand) Run(s *session) error {
 }
 
 func (c openCommand) members(s *session) (members []order.Member, err error) {
-	rows := [][]string{{c.Key, c.Name}}
-	if (c.Key == "") == (c.File == "") {
+	rows := []row{{cells: []string{c.Key, c.Name}}}
+	switch {
+	case (c.Key == "") == (c.File == ""):
 		return nil, usagef("give a key or --file")
-	} else if c.File != "" {
-		if rows, err = readRows(c.File, 1, 2); err != nil {
-			return nil, err
-		}
-	}
-	for _, row := range rows {
-		key, err := s.parsePublicKey(row[0])
+	case c.File != "" && c.Name != "":
+		return nil, usagef("with --file, each name goes in the file")
+	case c.File != "":
+		rows, err = readRows(c.File, 1, 2)
 		if err != nil {
 			return nil, err
 		}
-		members = append(members, order.Member{Key: key, Name: row[1]})
+	}
+	if len(rows) == 0 {
+		return nil, usagef("%s has no rows", c.File)
+	}
+	lineOf := map[charter.Key]int{}
+	for _, row := range rows {
+		key, err := s.parsePublicKey(row.cells[0])
+		if err != nil {
+			return nil, err
+		}
+		if lineOf[key] != 0 {
+			return nil, usagef("%s: lines %d and %d have the same key. Nothing was opened.", c.File, lineOf[key], row.line)
+		}
+		lineOf[key] = row.line
+		members = append(members, order.Member{Key: key, Name: row.cells[1]})
 	}
 	return members, nil
 }

@@ -18,6 +18,10 @@ type auditCommand struct {
 	Settled bool   `help:"Fail unless every statement is there and current, and nothing is pending."`
 }
 
+func (auditCommand) Help() string {
+	return "It exits 1 if it finds something wrong, and 5 if it finds nothing but has no statement at all from some region."
+}
+
 type auditResult struct {
 	audit.Report
 	Unreached  []string           `json:"unreached,omitempty"`
@@ -57,10 +61,14 @@ func (c auditCommand) Run(s *session) error {
 	case len(findings) == 0:
 		p.line("%s", verdictOn(result.Report))
 	}
-	if err := s.report(result, "%s", p.String()); err != nil || len(findings) == 0 && (result.Settled || !c.Settled) {
-		return err
+	s.report(result, "%s", p.String())
+	switch {
+	case len(findings) > 0, c.Settled && !result.Settled:
+		return errFinding
+	case slices.ContainsFunc(result.Regions, func(region audit.Region) bool { return region.Missing }):
+		return exitStatus(exitUnknown)
 	}
-	return errFinding
+	return nil
 }
 
 // gather has each region that this machine operates make a fresh statement, and

@@ -7,6 +7,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"io"
 	"os"
 	"os/signal"
@@ -27,6 +28,7 @@ type options struct {
 	Dir     string        `env:"ISLANDLINE_DIR" placeholder:"DIR" help:"Where your charter and keys are. Default: ./islandline-demo if it exists, else your config directory."`
 	As      string        `env:"ISLANDLINE_AS" placeholder:"KEY" help:"The key to act with, by name or path, if more than one would do."`
 	Region  string        `env:"ISLANDLINE_REGION" placeholder:"NAME" help:"The region to act in: an officer's, or that of your travel purse."`
+	Account string        `env:"ISLANDLINE_ACCOUNT" placeholder:"ADDRESS" help:"The account to use, or \"treasury\", if the key may use more than one."`
 	JSON    bool          `help:"Print JSON."`
 	Timeout time.Duration `default:"30s" help:"How long to keep trying for an answer."`
 }
@@ -95,12 +97,31 @@ func run(ctx context.Context, args []string, stdout, stderr io.Writer) int {
 	var root commands
 	parser := kong.Must(&root, kong.Name("islandline"), kong.Description(description), kong.Writers(stdout, stderr),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true, FlagsLast: true}))
-	s := &session{ctx: ctx, stdout: stdout, stderr: stderr}
+	out := &checkedWriter{to: stdout}
+	s := &session{ctx: ctx, stdout: out, stderr: stderr}
 	command, err := parser.Parse(args)
+	if err == nil {
+		err = checkArguments(command)
+	}
 	if err != nil {
 		return s.fail(usagef("%v", err).hinting("add --help to see what the command takes"))
 	}
 	s.options = root.Options
 	defer s.close()
-	return s.fail(command.Run(s))
+	err = command.Run(s)
+	return s.fail(s.conclude(err, out.err()))
+}
+
+// conclude returns how a command has ended, given its own error and that of its output.
+func (s *session) conclude(err, unprinted error) error {
+	if unprinted != nil && (err == nil || errors.Is(err, unprinted)) {
+		err = failf("the output was lost: %v", unprinted)
+	}
+	if err == nil || len(s.unreported) == 0 {
+		return err
+	}
+	// Whoever saw a plain failure would give the order again, under a new id.
+	f := unknownf("the order was applied, but the command could not finish: %v", err)
+	f.ID = s.unreported[0].order.ID.String()
+	return f.hinting(`"islandline resend" prints its receipt, and does not apply it again`)
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"sync"
 
@@ -25,6 +26,9 @@ func (s *session) openDrive(where driveArgument) (*drive.Drive, error) {
 		return nil, err
 	}
 	opened, err := drive.Open(where.Path, s.charter)
+	if errors.Is(err, drive.ErrLink) {
+		return nil, failf("%v", err).hinting("someone has tampered with the drive: use another")
+	}
 	if err != nil {
 		return nil, usagef("%v", err).hinting("is the drive plugged in and mounted? The directory must exist")
 	}

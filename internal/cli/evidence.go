@@ -5,8 +5,6 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
-
-	"kestrelsound.coop/islandline/internal/home"
 )
 
 type evidenceCommand struct {
@@ -34,7 +32,7 @@ func (c evidenceCommand) Run(s *session) error {
 		var files []string
 		for j, evidence := range halt.Evidence {
 			files = append(files, filepath.Join(c.Into, fmt.Sprintf("%s-%d%c", by.region.Name, i+1, 'a'+j)))
-			if err := home.WriteFile(files[j], evidence, 0o600); err != nil {
+			if err := saveNew(files[j], evidence); err != nil {
 				return err
 			}
 		}
@@ -56,7 +54,7 @@ func (c evidenceCommand) keepRivals(s *session, by *actor) error {
 			return err
 		}
 		file := filepath.Join(c.Into, fmt.Sprintf("%s-rival-%d", by.region.Name, rival.Number))
-		if err := home.WriteFile(file, rival.Amendment, 0o644); err != nil {
+		if err := saveNew(file, rival.Amendment); err != nil {
 			return err
 		}
 		s.report(fields{"amendment": rival.Number, "time": rival.Time, "file": file},

@@ -7,7 +7,6 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
-	"kestrelsound.coop/islandline/internal/home"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -19,6 +18,9 @@ type exportCommand struct {
 }
 
 func (c exportCommand) Run(s *session) error {
+	if c.Certificate != "" && c.Certificate == c.Refusal {
+		return usagef("the certificate and the refusal need a file each")
+	}
 	payer, err := s.member()
 	if err != nil {
 		return err
@@ -41,7 +43,7 @@ func (c exportCommand) Run(s *session) error {
 		if err != nil {
 			return err
 		}
-		if err := home.WriteFile(file, proof, 0o600); err != nil {
+		if err := saveNew(file, proof); err != nil {
 			return err
 		}
 		p.line(`Saved %s. "islandline verify" checks it offline, and "islandline submit" hands it in.`, file)

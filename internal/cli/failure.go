@@ -38,13 +38,23 @@ func usagef(format string, args ...any) *failure {
 	return &failure{Message: fmt.Sprintf(format, args...), exit: exitUsage}
 }
 
+// unknownf is a failure that leaves in doubt what happened.
+func unknownf(format string, args ...any) *failure {
+	return &failure{Message: fmt.Sprintf(format, args...), Answer: client.Unknown, exit: exitUnknown}
+}
+
 func (f *failure) hinting(format string, args ...any) *failure {
 	f.Hint = fmt.Sprintf(format, args...)
 	return f
 }
 
-// errFinding ends a check whose report has already said what is wrong.
-var errFinding = errors.New("the check found something wrong")
+// An exitStatus ends a command whose report has already said what is wrong.
+type exitStatus int
+
+func (e exitStatus) Error() string { return fmt.Sprint("exit status ", int(e)) }
+
+// errFinding ends a check that has found something wrong.
+const errFinding = exitStatus(exitFailed)
 
 var exits = map[client.Answer]int{
 	client.Refused: exitRefused, client.NotNow: exitNotNow, client.Busy: exitBusy, client.Unknown: exitUnknown,
@@ -76,16 +86,17 @@ func cause(err error) string {
 func (s *session) fail(err error) int {
 	if err == nil {
 		return 0
-	} else if errors.Is(err, errFinding) {
-		return exitFailed
+	}
+	if status, reported := errors.AsType[exitStatus](err); reported {
+		return int(status)
 	}
 	f := failureOf(err)
 	if s.JSON {
-		s.report(f, "")
+		s.print(f, "")
 	}
-	fmt.Fprintln(s.stderr, "islandline:", f.Message)
+	fmt.Fprintln(s.stderr, "islandline:", harmless(f.Message))
 	if f.Hint != "" {
-		fmt.Fprintln(s.stderr, "hint:", f.Hint)
+		fmt.Fprintln(s.stderr, "hint:", harmless(f.Hint))
 	}
 	return f.exit
 }

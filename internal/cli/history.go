@@ -16,11 +16,14 @@ type historyCommand struct {
 }
 
 func (c historyCommand) Run(s *session) error {
+	if c.Limit < 1 {
+		return usagef("--limit is at least 1")
+	}
 	member, err := s.member()
 	if err != nil {
 		return err
 	}
-	query := client.HistoryQuery{NewestFirst: true, Before: c.Before.Seq, History: c.Before.History, Limit: min(max(c.Limit, 1), client.MaxPage)}
+	query := client.HistoryQuery{NewestFirst: true, Before: c.Before.Seq, History: c.Before.History, Limit: min(c.Limit, client.MaxPage)}
 	history, err := member.History(s.patience(), member.account, query)
 	if err != nil {
 		return err
@@ -48,7 +51,9 @@ func (c historyCommand) Run(s *session) error {
 		if err != nil {
 			return err
 		}
-		s.reportLine(line)
+		if err := s.reportLine(line); err != nil {
+			return err
+		}
 	}
 	return nil
 }
@@ -56,13 +61,13 @@ func (c historyCommand) Run(s *session) error {
 // The columns have fixed widths, since lines may go on arriving.
 const lineLayout = "%6v  %-16s  %-15s %12s %12s  %-20s  %s"
 
-func (s *session) reportLine(line client.Line) {
-	number, memo := s.charter.Currency.Number, line.Memo
+func (s *session) reportLine(line client.Line) error {
+	number, memo := s.charter.Currency.Number, oneLine(line.Memo)
 	if line.Export != nil {
 		memo = fmt.Sprintf("[%s] %s", line.Export, memo)
 	}
 	text := fmt.Sprintf(lineLayout, line.Cursor(), when(line.Time), line.Kind, number(line.Amount), number(line.Balance), s.otherParty(line), memo)
-	s.report(line, "%s", strings.TrimRight(text, " "))
+	return s.report(line, "%s", strings.TrimRight(text, " "))
 }
 
 // otherParty gives only the region for an export to account 0, since that also

@@ -26,7 +26,7 @@ type newKeyCommand struct {
 func (c newKeyCommand) Run(s *session) error {
 	key, path := home.KeyFile{Secret: charter.NewSecret()}, s.keyPath(c.Name)
 	if err := key.Create(path); errors.Is(err, fs.ErrExist) {
-		return usagef("%s exists, and a secret is never replaced", path)
+		return usagef("%s or its public half exists, and a key is never replaced", path)
 	} else if err != nil {
 		return err
 	}

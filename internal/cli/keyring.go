@@ -67,16 +67,23 @@ func (s *session) chosenKey(whose string, fits func(heldKey) bool) (heldKey, err
 	return keys[0], nil
 }
 
-// parsePublicKey accepts a key in hexadecimal, a .pub file, or a held key's name.
+// parsePublicKey accepts a key in hexadecimal, the path of a public key's file, or a
+// held key's name. A path is never looked for among the held keys.
 func (s *session) parsePublicKey(text string) (key charter.Key, err error) {
 	if key.UnmarshalText([]byte(text)) == nil {
 		return key, nil
 	}
-	if key, err = home.ReadPublicKey(home.PublicKeyFile(s.keyPath(strings.TrimSuffix(text, ".pub")))); err == nil {
-		return key, nil
+	path := text
+	if held := s.keyPath(text); strings.HasSuffix(held, ".key") && exists(home.PublicKeyFile(held)) {
+		if held != text && exists(text) {
+			return key, usagef("%s is both a file and the name of a key that you hold", text).
+				hinting("write ./%s or %s", text, home.PublicKeyFile(held))
+		}
+		path = home.PublicKeyFile(held)
 	}
-	if key, err = home.ReadPublicKey(text); err != nil {
-		return key, usagef("%q is not 64 hexadecimal digits, a .pub file, or the name of a key", text)
+	key, err = home.ReadPublicKey(path)
+	if err != nil {
+		return key, usagef("%q is not 64 hexadecimal digits, a .pub file, or the name of a key: %v", text, err)
 	}
 	return key, nil
 }
@@ -117,24 +124,51 @@ func (s *session) actor(key heldKey, address charter.Address) (*actor, error) {
 	return &actor{connected.As(key.Secret), key, s.charter.Region(address.Region), address.Account}, nil
 }
 
+func (s *session) addressOf(a *actor) string {
+	return s.charter.FormatAddress(charter.Address{Region: a.region.ID, Account: a.account})
+}
+
 // member returns the account that the chosen key spends: its own, a treasury,
-// or with --region, its travel purse there.
+// or with --region, its travel purse there. If it could be either of the first two,
+// --account must say which.
 func (s *session) member() (*actor, error) {
 	if err := s.readCharter(); err != nil {
 		return nil, err
+	}
+	if s.Account == "treasury" {
+		return s.officer(treasurer)
 	}
 	key, err := s.chosenKey("an account's", func(key heldKey) bool { return key.Account != "" })
 	if err != nil {
 		return nil, err
 	}
-	if regions := s.regionsOf(key, treasurer); len(regions) == 1 {
-		return s.actor(key, charter.Address{Region: regions[0].ID, Account: charter.Treasury})
+	if s.Account != "" {
+		return s.namedAccount(key)
 	}
-	address, err := s.charter.ParseAddress(key.Account)
-	if err == nil && (s.Region == "" || s.Region == s.regionName(address.Region)) {
-		return s.actor(key, address)
+	own, err := s.charter.ParseAddress(key.Account)
+	hasOwn := err == nil
+	treasuries := s.regionsOf(key, treasurer)
+	switch {
+	case len(treasuries) > 0 && hasOwn && own.Account != charter.Treasury:
+		return nil, usagef("the key %s may use both %s and the treasury of %s", key.name, key.Account, treasuries[0].Name).
+			hinting(`name one with --account: its address, or "treasury"`)
+	case len(treasuries) == 1:
+		return s.actor(key, charter.Address{Region: treasuries[0].ID, Account: charter.Treasury})
+	case hasOwn && (s.Region == "" || s.Region == s.regionName(own.Region)):
+		return s.actor(key, own)
 	}
 	return s.findAccount(key)
+}
+
+func (s *session) namedAccount(key heldKey) (*actor, error) {
+	address, err := s.charter.ParseAddress(s.Account)
+	if err != nil {
+		return nil, badAddress(err)
+	}
+	if s.Region != "" && s.Region != s.regionName(address.Region) {
+		return nil, usagef("%s is not in %s", s.Account, s.Region)
+	}
+	return s.actor(key, address)
 }
 
 // findAccount asks a region which account a key has there. A key that knew of
@@ -160,7 +194,7 @@ func (s *session) findAccount(key heldKey) (*actor, error) {
 			hinting("a travel purse opens when its first money arrives, by link or by boat")
 	} else if len(addresses) > 1 {
 		return nil, usagef("the key %s may use %s", key.name, strings.Join(addresses, " and ")).
-			hinting(`put one of them in %s as "account"`, key.path)
+			hinting("name one with --account")
 	}
 	address, err := s.charter.ParseAddress(addresses[0])
 	if err == nil && key.Account == "" {

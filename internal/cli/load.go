@@ -51,7 +51,11 @@ func (c loadCommand) Run(s *session) error {
 	progress, finish := s.progressBar("Loading")
 	loaded, err := opened.Load(s.ctx, office.region.ID, leaderFirst{office.Client}, wanted, progress)
 	finish()
-	writeLogbook(logbook, slices.Concat(before, loaded.Written, loaded.Found))
+	// What is on this computer's own disk, or on a failing drive, will not sail.
+	unmounted := sameDevice(c.Drive.Path, s.path("charter"))
+	if !unmounted && !errors.Is(err, drive.ErrUnwritable) {
+		writeLogbook(logbook, slices.Concat(before, loaded.Written, loaded.Found))
+	}
 	switch {
 	case errors.Is(err, drive.ErrFull):
 		if !s.JSON && len(loaded.Written) > 0 {
@@ -65,7 +69,7 @@ func (c loadCommand) Run(s *session) error {
 		return interrupted("loading", err)
 	}
 	farewell := "The drive can be ejected."
-	if sameDevice(c.Drive.Path, s.path("charter")) {
+	if unmounted {
 		farewell = c.Drive.Path + " is on this computer's own disk. If you meant a drive, mount it and load again."
 	}
 	return s.report(loaded, "%s%s", s.describeLoad(office.region.ID, loaded), farewell)
@@ -143,6 +147,9 @@ func (s *session) describeLoad(here charter.RegionID, loaded drive.Loaded) strin
 	}
 	if found := cargo.Records(loaded.Found); found > 0 {
 		p.line("Already on the drive, and intact: %s.", count(found, "record"))
+	}
+	if loaded.LeftOut > 0 {
+		p.line("Not yet settled, but left out as being on an earlier drive: %s. A load without --new takes those too.", count(loaded.LeftOut, "record"))
 	}
 	if loaded.Cleared > 0 {
 		p.line("Cleared away %s, delivered or damaged.", count(loaded.Cleared, "file"))

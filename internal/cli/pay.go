@@ -25,6 +25,8 @@ func (c payCommand) Run(s *session) error {
 	verb := "Paid"
 	if pay.To.Region != payer.region.ID {
 		verb = "Sent"
+	} else if pay.DeliverBy != 0 {
+		return usagef("--deliver-by is for a payment to another region").hinting("--not-after bounds when a payment may be made")
 	}
 	return s.sendAndReport(payer, c.Order, pay, "%s %s to %s.", verb, s.money(pay.Amount), s.charter.FormatAddress(pay.To))
 }

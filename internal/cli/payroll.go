@@ -1,8 +1,7 @@
 package cli
 
 import (
-	"encoding/csv"
-	"os"
+	"fmt"
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/order"
@@ -10,6 +9,7 @@ import (
 
 type payrollCommand struct {
 	File  string     `arg:"" help:"CSV lines of address, amount and an optional memo."`
+	Yes   bool       `short:"y" help:"Do not show the payments and ask."`
 	Order orderFlags `embed:""`
 }
 
@@ -18,53 +18,63 @@ func (c payrollCommand) Run(s *session) error {
 	if err != nil {
 		return err
 	}
-	rows, err := readRows(c.File, 2, 3)
+	shares, err := s.readPayroll(c.File, payer.region)
 	if err != nil {
 		return err
 	}
-	var payroll order.PayMany
-	var total charter.Amount
-	for i, row := range rows {
-		share, err := s.parseShare(payer.region, row)
-		if err != nil {
-			return usagef("%s, row %d: %v. Nothing was paid.", c.File, i+1, err)
-		}
-		payroll.Shares, total = append(payroll.Shares, share), total+share.Amount
+	var total charter.Amount // order.MaxList shares of charter.MaxAmount fit.
+	var p page
+	for _, share := range shares {
+		total += share.Amount
+		payee := s.charter.FormatAddress(charter.Address{Region: payer.region.ID, Account: share.To})
+		p.line("  %s\t%15s\t%s", payee, s.charter.Currency.Number(share.Amount), oneLine(share.Memo))
 	}
-	return s.sendAndReport(payer, c.Order, payroll, "Paid %s to %s.", s.money(total), count(len(rows), "account"))
+	payments := count(len(shares), "payment")
+	question := fmt.Sprintf("%sMake %s from %s, of %s in all?", &p, payments, s.addressOf(payer), s.money(total))
+	if !c.Yes && !s.confirm(question) {
+		return failf("the payroll was not confirmed. Nothing was paid.").hinting("a script can add --yes")
+	}
+	return s.sendAndReport(payer, c.Order, order.PayMany{Shares: shares}, "Paid %s in %s.", s.money(total), payments)
 }
 
-func (s *session) parseShare(region *charter.Region, row []string) (order.Share, error) {
-	to, err := s.parseAddress(row[0])
+func (s *session) readPayroll(path string, region *charter.Region) (shares []order.Share, err error) {
+	rows, err := readRows(path, 2, 3)
+	if err != nil {
+		return nil, err
+	}
+	if len(rows) == 0 || len(rows) > order.MaxList {
+		return nil, usagef("%s has %d rows, and a payroll has 1 to %d. Nothing was paid.", path, len(rows), order.MaxList)
+	}
+	lineOf := map[order.Share]int{}
+	for _, row := range rows {
+		share, err := s.parseShare(region, row)
+		if err == nil && lineOf[share] != 0 {
+			err = fmt.Errorf("it repeats line %d; if both are meant, give them different memos", lineOf[share])
+		}
+		if err != nil {
+			return nil, usagef("%s, line %d: %v. Nothing was paid.", path, row.line, err)
+		}
+		lineOf[share] = row.line
+		shares = append(shares, share)
+	}
+	return shares, nil
+}
+
+func (s *session) parseShare(region *charter.Region, row row) (order.Share, error) {
+	payee, written, memo := row.cells[0], row.cells[1], row.cells[2]
+	to, err := s.parseAddress(payee)
 	if err != nil {
 		return order.Share{}, err
 	}
 	if to.Region != region.ID {
-		return order.Share{}, usagef("%s is not in %s, and only local payments can be all or none", row[0], region.Name)
+		return order.Share{}, fmt.Errorf("%s is not in %s, and only local payments can be all or none", payee, region.Name)
 	}
-	amount, err := s.parseAmount(row[1])
-	return order.Share{To: to.Account, Amount: amount, Memo: row[2]}, err
-}
-
-// readRows reads a CSV file in which # starts a comment, and pads each row to
-// the most columns.
-func readRows(path string, fewest, most int) ([][]string, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, err
+	if err := row.checkAmountIsWhole(); err != nil {
+		return order.Share{}, err
 	}
-	defer file.Close()
-	reader := csv.NewReader(file)
-	reader.Comment, reader.FieldsPerRecord, reader.TrimLeadingSpace = '#', -1, true
-	rows, err := reader.ReadAll()
-	if err != nil {
-		return nil, usagef("%s: %v", path, err)
+	amount, err := s.parseAmount(written)
+	if err == nil && !amount.Payable() {
+		err = fmt.Errorf("%q is nothing to pay", written)
 	}
-	for i, row := range rows {
-		if len(row) < fewest || len(row) > most {
-			return nil, usagef("%s, row %d: it has %s and should have %d or %d, with commas between", path, i+1, count(uint64(len(row)), "column"), fewest, most)
-		}
-		rows[i] = append(row, make([]string, most-len(row))...)
-	}
-	return rows, nil
+	return order.Share{To: to.Account, Amount: amount, Memo: memo}, err
 }

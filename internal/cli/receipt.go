@@ -1,9 +1,16 @@
 package cli
 
-import "kestrelsound.coop/islandline/order"
+import (
+	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/order"
+)
 
 type receiptCommand struct {
 	ID order.ID `arg:"" help:"The order's id."`
+}
+
+func (receiptCommand) Help() string {
+	return "It exits 0 only if the order was applied: 3 if it was refused, and 5 if it has not been decided."
 }
 
 func (c receiptCommand) Run(s *session) error {
@@ -13,10 +20,14 @@ func (c receiptCommand) Run(s *session) error {
 	}
 	receipt, err := member.Order(s.patience(), member.account, c.ID)
 	switch {
+	case client.CodeOf(err) == client.CodeNotFound:
+		return unknownf("no order has been decided under that id, but one that was sent may yet be").
+			hinting(`only sending it again settles it: run "islandline resend", or the same command with --id %s`, c.ID)
 	case err != nil:
 		return err
 	case receipt.Refusal != "":
-		return s.report(receipt, "Refused at %s: %s.", when(receipt.Time), receipt.Refusal)
+		s.report(receipt, "Refused at %s: %s.", when(receipt.Time), receipt.Refusal)
+		return exitStatus(exitRefused)
 	case receipt.Export != nil:
 		return s.report(receipt, "Applied at %s, as export %s.", when(receipt.Time), receipt.Export)
 	}

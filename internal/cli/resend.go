@@ -1,35 +1,62 @@
 package cli
 
+import (
+	"slices"
+
+	"kestrelsound.coop/islandline/order"
+)
+
 type resendCommand struct{}
 
 func (resendCommand) Run(s *session) error {
 	if err := s.readCharter(); err != nil {
 		return err
 	}
-	orders := s.abandoned()
-	if len(orders) == 0 {
+	box := s.readOutbox()
+	if len(box.abandoned)+len(box.unreadable)+box.sending == 0 {
 		return s.report(fields{}, "Every order has had its answer.")
 	}
-	var worst error
-	for _, signed := range orders {
-		region, err := s.connect(signed.Region)
-		if err != nil {
-			return err
-		}
-		receipt, err := s.deliver(region, signed, true)
-		if err == nil {
-			s.report(receipt, "Applied once, at %s: %s", when(receipt.Time), s.describe(signed.Order))
-			continue
-		}
-		f := failureOf(err)
-		f.Message = s.describe(signed.Order) + "\n" + f.Message
-		// One failure is returned, for the exit status; doubt outranks a refusal.
-		if worst != nil && failureOf(worst).exit == exitUnknown {
-			s.fail(f)
-		} else {
-			s.fail(worst)
-			worst = f
+	var failures []error
+	for _, err := range box.unreadable {
+		failures = append(failures, unknownf("a saved order cannot be read, and may have been applied: %v", err).
+			hinting(`its file is named for its id: ask "islandline receipt" about that, and then delete the file`))
+	}
+	if box.sending > 0 {
+		failures = append(failures, unknownf("another command is still sending %s", count(box.sending, "order")))
+	}
+	for _, signed := range box.abandoned {
+		if err := s.resend(signed); err != nil {
+			f := failureOf(err)
+			f.Message = s.describe(signed.Order) + "\n" + f.Message
+			failures = append(failures, f)
 		}
 	}
-	return worst
+	return s.worstOf(failures)
+}
+
+func (s *session) resend(signed *order.Signed) error {
+	region, err := s.connect(signed.Region)
+	if err != nil {
+		return unknownf("%v", err)
+	}
+	receipt, err := s.deliver(region, signed, true)
+	if err != nil {
+		return err
+	}
+	return s.report(receipt, "Applied once, at %s: %s", when(receipt.Time), s.describe(signed.Order))
+}
+
+// worstOf returns one failure, for the exit status, and prints the others. Doubt
+// outranks a refusal.
+func (s *session) worstOf(failures []error) error {
+	if len(failures) == 0 {
+		return nil
+	}
+	worst := max(0, slices.IndexFunc(failures, func(err error) bool { return failureOf(err).exit == exitUnknown }))
+	for i, err := range failures {
+		if i != worst {
+			s.fail(err)
+		}
+	}
+	return failures[worst]
 }

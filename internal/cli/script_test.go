@@ -11,6 +11,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -18,8 +19,10 @@ import (
 	"github.com/rogpeppe/go-internal/testscript"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/cli"
 	"kestrelsound.coop/islandline/internal/consensus/raftlog"
+	"kestrelsound.coop/islandline/internal/home"
 )
 
 func TestMain(m *testing.M) {
@@ -41,18 +44,54 @@ func TestScripts(t *testing.T) {
 			env.Setenv("ISLANDLINE_DIR", env.WorkDir+"/office")
 			env.Setenv("XDG_RUNTIME_DIR", env.WorkDir+"/run")
 			env.Values[stageKey{}] = newStage(env)
+			env.Values[testKey{}] = env.T()
 			return nil
 		},
-		Condition: func(name string) (bool, error) { return name == "root" && os.Geteuid() == 0, nil },
+		Condition: condition,
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){
 			"exits": exits, "capture": capture, "eventually": eventually, "approve": approve, "flip": flip, "each": each, "wipe": wipe, "roll": roll,
-			"rewind": rewind,
-			"ports":  onStage((*stage).ports), "layout": onStage((*stage).layout),
+			"rewind": rewind, "address": address, "mount": mount,
+			"ports": onStage((*stage).ports), "layout": onStage((*stage).layout),
 			"up": onStage((*stage).up), "down": onStage((*stage).down), "crash": onStage((*stage).crash),
 			"crowd": onStage((*stage).crowd), "disperse": onStage((*stage).disperse),
 		},
 	})
 }
+
+// condition judges [root] and [exists:PATH].
+func condition(name string) (bool, error) {
+	if path, ok := strings.CutPrefix(name, "exists:"); ok {
+		_, err := os.Stat(path)
+		return err == nil, nil
+	}
+	return name == "root" && os.Geteuid() == 0, nil
+}
+
+// address NAME REGION NUMBER sets a variable to an address, whether or not it has been opened.
+func address(ts *testscript.TestScript, _ bool, args []string) {
+	papers, err := home.ReadPapers(ts.MkAbs("office/charter"))
+	ts.Check(err)
+	number, err := strconv.Atoi(args[2])
+	ts.Check(err)
+	region := papers.Current.RegionNamed(args[1])
+	ts.Setenv(args[0], papers.Current.FormatAddress(charter.Address{Region: region.ID, Account: charter.AccountID(number)}))
+}
+
+// mount PATH makes an empty drive appear there, on a file system of its own. Where
+// the machine has none to offer, the script ends.
+func mount(ts *testscript.TestScript, _ bool, args []string) {
+	dir, err := os.MkdirTemp("/dev/shm", "islandline-drive")
+	if err != nil {
+		ts.Value(testKey{}).(testscript.T).Skip("no second file system: ", err)
+	}
+	ts.Defer(func() { os.RemoveAll(dir) })
+	if cli.SameDevice(dir, ts.MkAbs(".")) {
+		ts.Value(testKey{}).(testscript.T).Skip("no second file system")
+	}
+	ts.Check(os.Symlink(dir, ts.MkAbs(args[0])))
+}
+
+type testKey struct{}
 
 // exits STATUS COMMAND… runs a command that must exit with that status.
 func exits(ts *testscript.TestScript, _ bool, args []string) {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"os"
 	"strings"
 
 	"kestrelsound.coop/islandline/client"
@@ -13,14 +12,18 @@ import (
 
 // orderFlags belong to every command that sends an order.
 type orderFlags struct {
-	ID       order.ID `placeholder:"HEX" help:"The order's id, to send it again. It is never applied twice."`
-	NotAfter moment   `placeholder:"TIME" help:"Refuse the order if it has not been applied by then."`
+	ID       *order.ID `placeholder:"HEX" help:"The order's id, to send it again. It is never applied twice."`
+	NotAfter moment    `placeholder:"TIME" help:"Refuse the order if it has not been applied by then."`
 }
 
 func (f orderFlags) order(s *session, by *actor, body order.Body) order.Order {
+	id := order.NewID()
+	if f.ID != nil {
+		id = *f.ID
+	}
 	return order.Order{
 		Network: s.charter.Network, Region: by.region.ID, Generation: by.region.Generation, Account: by.account,
-		ID: cmp.Or(f.ID, order.NewID()), NotAfter: f.NotAfter.last(), Body: body,
+		ID: id, NotAfter: f.NotAfter.last(), Body: body,
 	}
 }
 
@@ -30,34 +33,37 @@ func (s *session) send(by *actor, flags orderFlags, body order.Body) (client.Rec
 	if err != nil {
 		return client.Receipt{}, usagef("%v", err)
 	}
-	if twin := s.abandonedTwin(signed); twin != nil && flags.ID == (order.ID{}) {
-		return client.Receipt{}, usagef("the same order was sent before and got no answer, so it may have been applied. Nothing new was sent.").
+	if twin := s.readOutbox().twinOf(signed); twin != nil && flags.ID == nil {
+		return client.Receipt{}, usagef("the same order was sent before and its answer was not seen, so it may have been applied. Nothing new was sent.").
 			hinting(`run "islandline resend", or this command with --id %s, to learn its answer`, twin.ID)
 	}
-	return s.deliver(by.Client, signed, flags.ID != order.ID{})
+	return s.deliver(by.Client, signed, flags.ID != nil)
 }
 
 // deliver sends a signed order, which stays in the outbox for as long as its
-// answer is in doubt. An order that is not fresh may have been sent from
-// elsewhere too.
+// answer is in doubt, or if it is applied, until the command has reported that.
+// An order that is not fresh may have been sent from elsewhere too.
 func (s *session) deliver(region *client.Client, signed *order.Signed, notFresh bool) (client.Receipt, error) {
 	saved, err := s.save(signed)
 	if err != nil {
 		return client.Receipt{}, err
 	}
-	defer saved.Close()
 	receipt, err := region.Submit(s.patience(), saved.order)
+	if err == nil {
+		s.unreported = append(s.unreported, saved)
+		return receipt, nil
+	}
 	problem, _ := errors.AsType[*client.Problem](err)
-	// Only the ledger's own answer speaks for earlier attempts.
-	decided := problem == nil || problem.Answer == client.Refused
+	// Other refusals are of these bytes alone, and an earlier attempt may have had other signatures.
+	decided := problem.Receipt != nil || problem.Code == client.CodeIDConflict || problem.Code == client.CodeInvitationUsed
 	inDoubt := !decided && (problem.Answer == client.Unknown || saved.earlier)
-	if !inDoubt {
-		os.Remove(saved.Name())
+	if inDoubt {
+		saved.Close()
+	} else {
+		saved.discard()
 	}
-	if problem == nil {
-		return receipt, err
-	}
-	return receipt, s.explain(problem, signed, inDoubt, notFresh && !decided)
+	// What the last attempt was told says more than that an earlier one is in doubt.
+	return receipt, s.explain(cmp.Or(problem.Latest, problem), signed, inDoubt, notFresh && !decided)
 }
 
 // explain says what became of an order that was not applied, or not for certain.
@@ -80,7 +86,7 @@ func (s *session) explain(problem *client.Problem, signed *order.Signed, inDoubt
 	case problem.Code == client.CodeBeforeRestore:
 		f.Message = fmt.Sprintf("%s not accepted: %s %s", noun, detail, nothing)
 		f.hinting(`if it is a new order, run "islandline charter --update --region %s", and give it again`, region)
-	case inDoubt && problem.Answer == client.NotNow:
+	case inDoubt && client.Declined(problem):
 		f.Message = fmt.Sprintf("%s turned this attempt away: %s An earlier one got no answer. %s", region, detail, maybe)
 		f.Answer, f.exit = client.Unknown, exitUnknown
 		f.hinting(`"islandline receipt %s", with a key in good standing, tells; then delete its file in %s`, f.ID, s.path("orders"))
@@ -109,7 +115,7 @@ func (s *session) sendAndReport(by *actor, flags orderFlags, body order.Body, do
 	if receipt.Export != nil {
 		p.line(`It is on its way by the next link or boat; follow it with "islandline export %s".`, receipt.Export)
 	}
-	if receipt.Replayed && flags.ID != (order.ID{}) { // Otherwise only this command's own retry was.
+	if receipt.Replayed && flags.ID != nil { // Otherwise only this command's own retry was.
 		p.line("This was done at %s, and has not been done again.", when(receipt.Time))
 	} else if movesMoney(body) {
 		p.line("The balance is %s.", s.money(receipt.Balance))

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -33,9 +32,14 @@ type session struct {
 	papers  *home.Papers
 	charter *charter.Charter
 	cleanUp []func()
+	// unreported are the orders that were applied, and that report has yet to tell of.
+	unreported []savedOrder
 }
 
 func (s *session) close() {
+	for _, saved := range s.unreported {
+		saved.Close()
+	}
 	for _, clean := range s.cleanUp {
 		clean()
 	}
@@ -43,18 +47,30 @@ func (s *session) close() {
 
 func (s *session) path(names ...string) string {
 	dir := s.Dir
-	if _, err := os.Stat(demoDir); dir == "" && err == nil {
+	if dir == "" && exists(demoDir) {
 		dir = demoDir
 	} else if dir == "" {
-		config, _ := os.UserConfigDir()
-		dir = filepath.Join(config, "islandline")
+		dir = configDir()
 	}
 	return filepath.Join(dir, filepath.Join(names...))
+}
+
+func configDir() string {
+	config, _ := os.UserConfigDir()
+	return filepath.Join(config, "islandline")
+}
+
+func exists(path string) bool {
+	_, err := os.Lstat(path)
+	return err == nil
 }
 
 func (s *session) readCharter() (err error) {
 	if s.papers != nil {
 		return nil
+	}
+	if s.Dir == "" && exists(demoDir) && exists(filepath.Join(configDir(), "charter")) {
+		return usagef("there is a demo in ./%s, and a network in %s", demoDir, configDir()).hinting("name one with --dir")
 	}
 	s.papers, err = home.ReadPapers(s.path("charter"))
 	if errors.Is(err, fs.ErrNotExist) {
@@ -94,15 +110,6 @@ func (s *session) connect(region charter.RegionID) (*client.Client, error) {
 		s.cleanUp = append(s.cleanUp, connected.Close)
 	}
 	return connected, err
-}
-
-// report prints a result: the value with --json, and otherwise the words.
-func (s *session) report(value any, format string, args ...any) error {
-	if s.JSON {
-		return json.NewEncoder(s.stdout).Encode(value)
-	}
-	_, err := fmt.Fprintln(s.stdout, strings.TrimSuffix(fmt.Sprintf(format, args...), "\n"))
-	return err
 }
 
 // fields is a result that has no type of its own.

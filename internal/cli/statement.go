@@ -44,7 +44,7 @@ func (c statementCommand) Run(s *session) error {
 	case c.Format == "csv":
 		writeCSV(out, s.charter.Currency, lines)
 	default:
-		writeJournal(out, s.charter.Currency, s.charter.FormatAddress(charter.Address{Region: member.region.ID, Account: member.account}), lines)
+		writeJournal(out, s.charter.Currency, s.addressOf(member), lines)
 	}
 	return cmp.Or(err, out.Flush())
 }
@@ -58,6 +58,7 @@ func (s *session) allLines(member *actor, query client.HistoryQuery, failed *err
 			for _, line := range history.Lines {
 				if !s.JSON {
 					line.Counterparty = s.otherParty(line)
+					line.Memo = oneLine(line.Memo)
 				}
 				query.After = line.Seq
 				query.History = line.History

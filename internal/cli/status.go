@@ -18,7 +18,7 @@ type statusCommand struct {
 }
 
 func (statusCommand) Help() string {
-	return "It exits 1 unless every node is ready and no alarm is raised. Without an operator's or a treasurer's key it shows only the nodes."
+	return "It exits 0 only if every node says that it is ready and has no alarm. Only an operator or a treasurer is told of alarms, so that takes the key of one."
 }
 
 // A nodeAnswer is one node's status, or why it gave none.
@@ -87,7 +87,12 @@ func askNodes(ctx context.Context, region *client.Client) []nodeAnswer {
 
 func statusOf(ctx context.Context, by *actor) regionStatus {
 	status := regionStatus{Region: by.region.Name, Nodes: askNodes(ctx, by.Client)}
-	for i := range status.Nodes {
+	for i, answer := range status.Nodes {
+		if answer.Error == "" && (answer.Region != by.region.Name || answer.Node != by.region.Nodes[i].ID) {
+			// That node may be sound, but it says nothing for this one.
+			stranger := fmt.Sprintf("%s's node %d answers at its address", answer.Region, answer.Node)
+			status.Nodes[i] = nodeAnswer{Address: answer.Address, Error: stranger}
+		}
 		status.Nodes[i].Node = by.region.Nodes[i].ID
 	}
 	return status.judged()
@@ -112,6 +117,8 @@ func (status regionStatus) judged() regionStatus {
 		status.Verdict = fmt.Sprintf("takes payments, with only %d of %d nodes ready", ready, charter.RegionSize)
 	case alarms > 0:
 		status.Verdict = "takes payments, with an ALARM raised"
+	case slices.ContainsFunc(status.Nodes, func(node nodeAnswer) bool { return !node.Full }):
+		status.Verdict = "takes payments, but its alarms CANNOT BE SEEN without the key of a serving operator or treasurer"
 	case replacing:
 		status.Verdict = "takes payments, and has not finished replacing a node"
 	default:

@@ -11,7 +11,7 @@ import (
 
 // Whoever waits for health goes on to switch the old node off, or replace another.
 func TestARegionIsNotHealthyUntilEveryNodeHasFinishedAReplacement(t *testing.T) {
-	status := regionStatus{Nodes: slices.Repeat([]nodeAnswer{{Status: client.Status{Ready: true}}}, charter.RegionSize)}
+	status := regionStatus{Nodes: slices.Repeat([]nodeAnswer{{Status: client.Status{Ready: true, Full: true}}}, charter.RegionSize)}
 	if judged := status.judged(); !judged.Healthy {
 		t.Fatalf("with five ready nodes it %s", judged.Verdict)
 	}

@@ -14,6 +14,9 @@ func (stepdownCommand) Run(s *session) error {
 	if err != nil {
 		return err
 	}
-	leader := by.region.Nodes[position].ID
-	return s.report(fields{"leader": leader}, "Node %d leads %s.", leader, by.region.Name)
+	leader, err := by.Pin(position).Status(s.patience())
+	if err != nil {
+		return err
+	}
+	return s.report(fields{"leader": leader.Node}, "Node %d leads %s.", leader.Node, by.region.Name)
 }

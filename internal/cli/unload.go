@@ -6,6 +6,10 @@ type unloadCommand struct {
 	Drive driveArgument `embed:""`
 }
 
+func (unloadCommand) Help() string {
+	return "It exits 1 if it had to skip anything, or if nothing of this network is there, as at an empty mount point."
+}
+
 func (c unloadCommand) Run(s *session) error {
 	office, err := s.officer(operator)
 	if err != nil {
@@ -16,7 +20,7 @@ func (c unloadCommand) Run(s *session) error {
 		return err
 	}
 	if opened.Blank() {
-		return s.report(cargo.Delivery{}, "%s", s.blank(c.Drive))
+		return failf("%s", s.blank(c.Drive))
 	}
 	progress, finish := s.progressBar("Unloading")
 	delivery, err := opened.Unload(s.ctx, office.region.ID, office, progress)
@@ -27,7 +31,11 @@ func (c unloadCommand) Run(s *session) error {
 	if delivery.Bytes == 0 && delivery.Skipped() == 0 {
 		return s.report(delivery, "The drive holds no cargo for %s.", office.region.Name)
 	}
-	return s.report(delivery, "Unloaded %s at %s: %s", size(delivery.Bytes), office.region.Name, describeDelivery(delivery))
+	s.report(delivery, "Unloaded %s at %s: %s", size(delivery.Bytes), office.region.Name, describeDelivery(delivery))
+	if delivery.Skipped() > 0 {
+		return errFinding
+	}
+	return nil
 }
 
 func describeDelivery(d cargo.Delivery) string {

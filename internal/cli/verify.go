@@ -13,7 +13,7 @@ import (
 const genuine = "Genuine: three nodes of %s signed it."
 
 type verifyCommand struct {
-	Files []string `arg:"" name:"file" help:"Certificates, refusals, orders, amendments or statements. Two slices of one stream, or two statements of one region, are also compared."`
+	Files []string `arg:"" name:"file" help:"Certificates, refusals, orders, amendments or statements. Slices of one stream, or statements of one region, are also compared."`
 }
 
 func (c verifyCommand) Run(s *session) error {
@@ -31,10 +31,14 @@ func (c verifyCommand) Run(s *session) error {
 		}
 		documents = append(documents, document)
 	}
-	if len(documents) != 2 {
-		return nil
+	for i, later := range documents {
+		for _, earlier := range documents[:i] {
+			if err := s.compare(earlier, later); err != nil {
+				return err
+			}
+		}
 	}
-	return s.compare(documents[0], documents[1])
+	return nil
 }
 
 // compare looks for a fork in two documents that have been verified.

@@ -2,6 +2,7 @@ package home
 
 import (
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -16,10 +17,13 @@ type KeyFile struct {
 }
 
 // Create writes a new key file, NAME.key, and its public half beside it as
-// NAME.pub. It never replaces a secret.
+// NAME.pub. It fails with fs.ErrExist rather than replace either.
 func (k KeyFile) Create(path string) error {
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return err
+	}
+	if _, err := os.Lstat(PublicKeyFile(path)); err == nil {
+		return &fs.PathError{Op: "create", Path: PublicKeyFile(path), Err: fs.ErrExist}
 	}
 	if err := CreateFile(path, marshal(k), secret); err != nil {
 		return err

@@ -1,0 +1,52 @@
+package cli
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/charter/chartertest"
+)
+
+func TestAPayrollIsReadOnlyIfItCanMeanOneThing(t *testing.T) {
+	s := &session{options: options{Dir: t.TempDir()}, charter: chartertest.New("payroll", 1).Charter}
+	payee := s.charter.FormatAddress(charter.Address{Region: 1, Account: 2})
+	const unreadable = -1
+	for text, want := range map[string]charter.Amount{
+		"@,1250.00\n":                1250_00,
+		"\uFEFF@, 12.5, May\r\n":     12_50,
+		"@,12,2031-05 wages":         12_00,
+		"@,12,":                      12_00,
+		`@, 12, "250.00"`:            12_00,
+		"@,1,wages\n@,1,bonus\n":     2_00,
+		"@,1,250.00\n":               unreadable,
+		"@,1, 250\n":                 unreadable,
+		"@,12,50\n":                  unreadable,
+		"@,1,250.00 KSD\n":           unreadable,
+		"@,1,250.00,May\n":           unreadable,
+		`@,"1,250.00"`:               unreadable,
+		"@,1.250\n":                  unreadable,
+		"@,0\n":                      unreadable,
+		"@;12\n":                     unreadable,
+		"@,1,wages\n@,1.00,wages\n":  unreadable,
+		"# nobody is paid in June\n": unreadable,
+	} {
+		path := filepath.Join(s.Dir, "wages.csv")
+		if err := os.WriteFile(path, []byte(strings.ReplaceAll(text, "@", payee)), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		shares, err := s.readPayroll(path, s.charter.Region(1))
+		var total charter.Amount
+		for _, share := range shares {
+			total += share.Amount
+		}
+		if err != nil {
+			total = unreadable
+		}
+		if total != want {
+			t.Errorf("%q pays %d (%v), and should pay %d", text, total, err, want)
+		}
+	}
+}
