@@ -40,7 +40,7 @@ func (w Wanted) Of(unsettled []Span) []Span {
 type Delivery struct {
 	Bytes   uint64 `json:"bytes"`
 	Parcels uint64 `json:"parcels" doc:"Sound parcels addressed to this region"`
-	Notices uint64 `json:"notices" doc:"Sound amendments, handovers and statements"`
+	Notices uint64 `json:"notices" doc:"Sound amendments and statements"`
 
 	// The records in those parcels.
 	Credited   uint64 `json:"credited" doc:"Exports imported"`

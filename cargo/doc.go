@@ -9,7 +9,7 @@
 // The checksums only tell damage from cargo. A reader that meets damage looks
 // for the next sound frame, so one flipped bit costs one frame.
 //
-// A frame of kind 2 holds a notice: an amendment, a handover or a statement,
+// A frame of kind 2 holds a notice: an amendment or a statement,
 // which verifies alone and travels in the clear. A frame of kind 1 holds a
 // parcel, which is one slice that only its destination can read:
 //

@@ -38,7 +38,7 @@ type Piece struct {
 	Notice []byte
 }
 
-// FrameNotice returns an amendment, a handover or a statement as a frame.
+// FrameNotice returns an amendment or a statement as a frame.
 func FrameNotice(notice []byte) []byte {
 	frame := make([]byte, headBytes, headBytes+len(notice))
 	return finishFrame(append(frame, notice...), kindNotice)

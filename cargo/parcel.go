@@ -93,19 +93,28 @@ func parseParcel(body []byte) (*Parcel, error) {
 	return p, nil
 }
 
-// Verify checks that a node of the source, in any of its epochs, sealed this
-// very parcel under this label. It needs no secret.
+// Verify checks that a node of the source sealed this very parcel under this label.
+// It needs no secret. If the keys that it names have since been made void, the error
+// is [certificate.ErrVoidKeys]: the parcel is then either a thief's or of no more use.
 func (p *Parcel) Verify(network *charter.Charter) error {
 	if p.Network != network.Network {
 		return ErrWrongNetwork
 	}
-	if source := network.Region(p.Stream.Source); source != nil {
-		for _, node := range source.NodesAt(p.Epoch) {
-			if node.ID == p.Signer && node.CheckpointKey.Verify(p.signedBytes(), p.signature[:]) &&
-				sha256.Sum256(p.sealed) == p.Digest {
-				return nil
-			}
+	source := network.Region(p.Stream.Source)
+	if source == nil || !p.sealedBy(source) {
+		return fmt.Errorf("%w: not sealed by node %d of region %d in epoch %d", ErrForged, p.Signer, p.Stream.Source, p.Epoch)
+	}
+	if p.Epoch < source.FirstEpoch {
+		return certificate.ErrVoidKeys
+	}
+	return nil
+}
+
+func (p *Parcel) sealedBy(source *charter.Region) bool {
+	for _, node := range source.NodesAt(p.Epoch) {
+		if node.ID == p.Signer {
+			return node.CheckpointKey.Verify(p.signedBytes(), p.signature[:]) && sha256.Sum256(p.sealed) == p.Digest
 		}
 	}
-	return fmt.Errorf("%w: not sealed by node %d of region %d in epoch %d", ErrForged, p.Signer, p.Stream.Source, p.Epoch)
+	return false
 }

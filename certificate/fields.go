@@ -13,10 +13,8 @@ import (
 const (
 	version = 1
 
-	sliceTag     = 'S'
-	statementTag = 'T'
-	handoverTag  = 'H'
-
+	sliceTag        = 'S'
+	statementTag    = 'T'
 	confirmationTag = 'C'
 )
 

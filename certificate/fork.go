@@ -82,8 +82,8 @@ func (p *Pair) forgets(was *Pair, mostListed int) bool {
 func lacks(listed, earlier *Intervals, mostListed int) bool {
 	known := listed.Clone()
 	if listed.Len() >= mostListed {
-		gaps := slices.Collect(listed.Missing(Interval{End: listed.Last().First}))
-		known.Add(gaps[len(gaps)-1])
+		all := slices.Collect(listed.All())
+		known.Add(Interval{all[len(all)-2].End, all[len(all)-1].First})
 	}
 	for in := range earlier.All() {
 		if !known.Covers(in) {

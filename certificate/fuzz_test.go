@@ -54,14 +54,13 @@ func FuzzLeaf(f *testing.F) {
 
 func FuzzNotice(f *testing.F) {
 	f.Add(sealed(sampleStatement()))
-	f.Add(sealed(sampleHandover()))
 	f.Fuzz(func(t *testing.T, raw []byte) {
 		certificate.OpenNotice(network.Charter, raw)
 		opened, err := certificate.ReopenNotice(raw)
 		if err != nil {
 			return
 		}
-		if body, _ := opened.(interface{ AppendBinary([]byte) ([]byte, error) }).AppendBinary(nil); !bytes.HasPrefix(raw, body) {
+		if body, _ := opened.(*certificate.Statement).AppendBinary(nil); !bytes.HasPrefix(raw, body) {
 			t.Errorf("written again as %x", body)
 		}
 	})

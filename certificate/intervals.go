@@ -188,7 +188,7 @@ func (s *Intervals) AppendBinary(b []byte) ([]byte, error) { return s.append(b),
 // UnmarshalBinary reads what AppendBinary wrote.
 func (s *Intervals) UnmarshalBinary(b []byte) error {
 	r := wire.NewReader(b)
-	*s = readIntervals(r)
+	*s = readIntervals(r, len(b))
 	return r.Close()
 }
 
@@ -201,8 +201,8 @@ func (s *Intervals) append(b []byte) []byte {
 	return b
 }
 
-func readIntervals(r *wire.Reader) (s Intervals) {
-	all := make([]Interval, r.Count(r.Len()/2))
+func readIntervals(r *wire.Reader, most int) (s Intervals) {
+	all := make([]Interval, r.Count(min(most, r.Len()/2)))
 	var end uint64
 	for i := range all {
 		gap, length := readIndex(r), readIndex(r)

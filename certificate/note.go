@@ -11,7 +11,7 @@ import (
 )
 
 // A Note is something that a region says with the signatures of three nodes: a
-// [Checkpoint], a *[Statement], a *[Handover] or a *[Confirmation].
+// [Checkpoint], a *[Statement] or a *[Confirmation].
 type Note interface {
 	// Text returns the bytes that are signed: the text of a C2SP signed note.
 	Text() []byte
@@ -52,6 +52,10 @@ func (a author) key(c *charter.Charter, id charter.NodeID) (charter.Key, error) 
 	}
 	return charter.Key{}, fmt.Errorf("%w: %s had no node %d in epoch %d", ErrNoQuorum, region.Name, id, a.epoch)
 }
+
+// void reports whether the author's keys were retired before its region's present
+// generation. The charter must have the region.
+func (a author) void(c *charter.Charter) bool { return a.epoch < c.Region(a.region).FirstEpoch }
 
 // A Signature is one node's word for a note.
 type Signature struct {

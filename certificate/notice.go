@@ -8,8 +8,9 @@ import (
 	"kestrelsound.coop/islandline/charter"
 )
 
-// MaxNoticeBytes bounds a statement or a handover: room for a million intervals.
-const MaxNoticeBytes = 4 << 20
+// MaxNoticeBytes bounds a statement. It has room for every interval that one may
+// list, and for the figures of a thousand pairs.
+const MaxNoticeBytes = 1 << 20
 
 // noticeText stands for a notice's bytes by their hash. Its first line has a
 // word where a checkpoint's has a destination, so neither passes for the other.
@@ -19,50 +20,64 @@ func noticeText(by author, kind string, body []byte) []byte {
 		by.network, by.region, kind, base64.StdEncoding.EncodeToString(hash[:]), by.epoch)
 }
 
-// IsNotice reports whether raw claims to be a statement or a handover.
-func IsNotice(raw []byte) bool {
-	return len(raw) > 0 && (raw[0] == statementTag || raw[0] == handoverTag)
+// IsNotice reports whether raw claims to be a statement.
+func IsNotice(raw []byte) bool { return len(raw) > 0 && raw[0] == statementTag }
+
+// OpenNotice verifies a notice, and returns a *[Statement]. It refuses one by void
+// keys, and one that the charter shows no region could have made.
+func OpenNotice(c *charter.Charter, raw []byte) (Note, error) {
+	statement, quorum, err := readNotice(raw)
+	if err != nil {
+		return nil, err
+	}
+	keys, err := quorum.keys(c, statement.author())
+	if err != nil {
+		return nil, err
+	}
+	if err := statement.fits(c); err != nil {
+		return nil, err
+	}
+	if err := new(Verifier).check(statement.Text(), &quorum, keys); err != nil {
+		return nil, err
+	}
+	return statement, nil
 }
 
-// OpenNotice verifies a notice, and returns a *[Statement] or a *[Handover].
-func OpenNotice(c *charter.Charter, raw []byte) (Note, error) {
-	notice, quorum, err := readNotice(raw)
-	if err != nil {
-		return nil, err
+// fits keeps a statement to the regions and generations that the charter has. So
+// what it says is bounded, and none of it reaches into a generation yet to come.
+func (s *Statement) fits(c *charter.Charter) error {
+	author := c.Region(s.Region)
+	switch {
+	case s.author().void(c):
+		return ErrVoidKeys
+	case s.Number >= Floor(author.Generation+1):
+		return fmt.Errorf("%w (statement %d of region %d)", ErrUnknownSigner, s.Number, s.Region)
 	}
-	keys, err := quorum.keys(c, notice.author())
-	if err != nil {
-		return nil, err
+	for _, pair := range s.Pairs {
+		peer := c.Region(pair.Peer)
+		if peer == nil || pair.Generation > author.Generation+peer.Generation {
+			return fmt.Errorf("%w (region %d, generation %d)", ErrUnknownSigner, pair.Peer, pair.Generation)
+		}
 	}
-	if err := new(Verifier).check(notice.Text(), &quorum, keys); err != nil {
-		return nil, err
-	}
-	return notice, nil
+	return nil
 }
 
 // ReopenNotice is for a notice that the caller once verified and has kept
 // since. It takes the signatures on trust.
 func ReopenNotice(raw []byte) (Note, error) {
-	notice, _, err := readNotice(raw)
-	return notice, err
+	statement, _, err := readNotice(raw)
+	if err != nil {
+		return nil, err
+	}
+	return statement, nil
 }
 
-func readNotice(raw []byte) (notice Note, quorum Quorum, err error) {
-	if !IsNotice(raw) {
-		return nil, quorum, fmt.Errorf("%w: neither a statement nor a handover", ErrMalformed)
-	}
-	r, err := readTagged(raw, raw[0], MaxNoticeBytes)
+func readNotice(raw []byte) (*Statement, Quorum, error) {
+	r, err := readTagged(raw, statementTag, MaxNoticeBytes)
 	if err != nil {
-		return nil, quorum, err
+		return nil, Quorum{}, err
 	}
-	if raw[0] == statementTag {
-		notice = readStatement(r)
-	} else {
-		notice = readHandover(r)
-	}
-	quorum = readQuorum(r)
-	if err := r.Close(); err != nil {
-		return nil, quorum, err
-	}
-	return notice, quorum, nil
+	statement := readStatement(r)
+	quorum := readQuorum(r)
+	return statement, quorum, r.Close()
 }

@@ -29,51 +29,42 @@ func sampleStatement() *certificate.Statement {
 	}
 }
 
-func sampleHandover() *certificate.Handover {
-	return &certificate.Handover{Network: network.Charter.Network, Region: 1, Pins: []certificate.Pin{{Destination: 2, Head: payments(5).Head()}}}
-}
-
-type notice interface {
-	certificate.Note
-	Seal(certificate.Quorum) []byte
-}
-
-func sealed(n notice) []byte { return n.Seal(certificatetest.Sign(network, 1, n)) }
+func sealed(s *certificate.Statement) []byte { return s.Seal(certificatetest.Sign(network, 1, s)) }
 
 func TestANoticeOpensOnlyAsItWasSealed(t *testing.T) {
-	for _, sample := range []notice{sampleStatement(), sampleHandover()} {
-		raw := sealed(sample)
-		if opened, err := certificate.OpenNotice(network.Charter, raw); err != nil || !reflect.DeepEqual(opened, sample) {
-			t.Errorf("got %+v (%v)", opened, err)
+	sample := sampleStatement()
+	raw := sealed(sample)
+	if opened, err := certificate.OpenNotice(network.Charter, raw); err != nil || !reflect.DeepEqual(opened, sample) {
+		t.Errorf("got %+v (%v)", opened, err)
+	}
+	damage(raw, func(damaged []byte) {
+		if _, err := certificate.OpenNotice(network.Charter, damaged); err == nil {
+			t.Fatalf("accepted %x", damaged)
 		}
-		damage(raw, func(damaged []byte) {
-			if _, err := certificate.OpenNotice(network.Charter, damaged); err == nil {
-				t.Fatalf("accepted %x", damaged)
-			}
-		})
-		foreign := certificate.Quorum{signAs(2, 1, sample), signAs(2, 2, sample), signAs(2, 3, sample)}
-		if _, err := certificate.OpenNotice(network.Charter, sample.Seal(foreign)); err == nil {
-			t.Errorf("another region signed a %T", sample)
-		}
+	})
+	foreign := certificate.Quorum{signAs(2, 1, sample), signAs(2, 2, sample), signAs(2, 3, sample)}
+	if _, err := certificate.OpenNotice(network.Charter, sample.Seal(foreign)); err == nil {
+		t.Error("another region signed the statement")
 	}
 }
 
-func TestAfterAHandoverOldKeysCertifyNothingPastThePins(t *testing.T) {
-	source, handover := payments(6), sampleHandover()
-	handover.Epoch = 1
-	altered, newer := source.Checkpoint(5).Checkpoint, source.Checkpoint(6).Checkpoint
-	altered.Root[0]++
-	newer.Epoch = 1
-	for checkpoint, want := range map[certificate.Checkpoint]bool{
-		source.Checkpoint(4).Checkpoint:          true,
-		source.Checkpoint(5).Checkpoint:          true,
-		source.Checkpoint(6).Checkpoint:          false,
-		controlSource().Checkpoint(1).Checkpoint: false,
-		altered:                                  false,
-		newer:                                    true,
+func TestAStatementThatNoRegionCouldHaveMadeIsRefusedThoughItIsSigned(t *testing.T) {
+	for name, lie := range map[string]func(*certificate.Statement){
+		"a number of the next generation":   func(s *certificate.Statement) { s.Number = certificate.Floor(1) },
+		"a pair in the next generation":     func(s *certificate.Statement) { s.Pairs[0].Generation = 1 },
+		"a stream into the next generation": func(s *certificate.Statement) { s.Pairs[0].ExportsMade = certificate.Floor(1) },
+		"receipts into the next generation": func(s *certificate.Statement) { s.Pairs[0].ControlsReceived.Add(span(0, certificate.Floor(1))) },
+		"a peer that does not exist":        func(s *certificate.Statement) { s.Pairs[1].Peer = 999 },
+		"more intervals than may be listed": func(s *certificate.Statement) {
+			for i := range uint64(certificate.MostListed(len(s.Pairs))) + 1 {
+				s.Pairs[0].ControlsReceived.Add(span(2*i, 2*i+1))
+			}
+		},
 	} {
-		if handover.Allows(checkpoint) != want {
-			t.Errorf("want %v for\n%s", want, checkpoint.Text())
+		statement := sampleStatement()
+		lie(statement)
+		if _, err := certificate.OpenNotice(network.Charter, sealed(statement)); err == nil {
+			t.Errorf("accepted %s", name)
 		}
 	}
 }

@@ -45,6 +45,8 @@ const (
 	Recalled
 	// Stranded means that its generation was closed before it was decided.
 	Stranded
+	// NoKey means that the purse it was to load had revoked every key that could spend it.
+	NoKey
 )
 
 // Refused reports whether the verdict entitles the payer to a refund.
@@ -52,10 +54,10 @@ func (v Verdict) Refused() bool { return v != Imported }
 
 // String returns the verdict's stable code.
 func (v Verdict) String() string {
-	if v > Stranded {
+	if v > NoKey {
 		return "unknown"
 	}
-	return [...]string{"imported", "cancelled", "unknown_payee", "closed_payee", "too_late", "overflow", "recalled", "stranded"}[v]
+	return [...]string{"imported", "cancelled", "unknown_payee", "closed_payee", "too_late", "overflow", "recalled", "stranded", "no_key"}[v]
 }
 
 // Add records the verdict on an index above all those added before.
@@ -97,7 +99,7 @@ func readOutcome(r *wire.Reader) Outcome {
 	}
 	var end uint64
 	for i := range o.Runs {
-		run := Run{end + readIndex(r), readIndex(r), Verdict(readAtMost(r, uint64(Stranded), "a verdict"))}
+		run := Run{end + readIndex(r), readIndex(r), Verdict(readAtMost(r, uint64(NoKey), "a verdict"))}
 		o.Runs[i], end = run, run.First+run.Count
 		if run.Count == 0 || end > o.Judged.Size {
 			r.Fail("a run that is empty, or beyond the stream judged")

@@ -1,8 +1,10 @@
 package certificate
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math"
+	"slices"
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/wire"
@@ -68,12 +70,11 @@ func MostListed(peers int) int { return max(2, (1<<15)/2/max(1, peers)) }
 
 // Pair returns what the statement says about a peer, or nil.
 func (s *Statement) Pair(peer charter.RegionID) *Pair {
-	for i := range s.Pairs {
-		if s.Pairs[i].Peer == peer {
-			return &s.Pairs[i]
-		}
+	at, found := slices.BinarySearchFunc(s.Pairs, peer, func(p Pair, peer charter.RegionID) int { return cmp.Compare(p.Peer, peer) })
+	if !found {
+		return nil
 	}
-	return nil
+	return &s.Pairs[at]
 }
 
 // Text implements [Note].
@@ -114,8 +115,9 @@ func readStatement(r *wire.Reader) *Statement {
 	s.Number, s.Made = r.Uvarint(), charter.Time(r.Uvarint())
 	s.Issued, s.Balances = readAmount(r), readAmount(r)
 	s.Carried, s.Loss = charter.Amount(r.Varint()), charter.Amount(r.Varint())
-	for i := range r.Count(math.MaxUint16) {
-		pair := readPair(r)
+	peers := r.Count(math.MaxUint16)
+	for i := range peers {
+		pair := readPair(r, MostListed(peers))
 		if r.Err() != nil || pair.Peer == s.Region || i > 0 && pair.Peer <= s.Pairs[i-1].Peer {
 			r.Fail("the peers are not other regions, in order")
 			break
@@ -135,14 +137,18 @@ func (p *Pair) append(b []byte) []byte {
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, p.ExportsMark), p.ControlsMark)
 }
 
-func readPair(r *wire.Reader) Pair {
+func readPair(r *wire.Reader, mostListed int) Pair {
 	p := Pair{Peer: readRegion(r), Generation: uint32(readAtMost(r, maxSize>>GenerationLevel, "a generation")), Halted: r.Bool()}
 	p.ExportsMade, p.ControlsMade, p.Stranded = readIndex(r), readIndex(r), readAmount(r)
 	p.Waiting, p.RefusedEarly = readIndex(r), readIndex(r)
 	for _, tally := range []*Tally{&p.Exported, &p.Arrived, &p.Refunded, &p.Imported, &p.Refused} {
 		*tally = readTally(r)
 	}
-	p.ExportsReceived, p.ControlsReceived = readIntervals(r), readIntervals(r)
+	p.ExportsReceived, p.ControlsReceived = readIntervals(r, mostListed), readIntervals(r, mostListed)
 	p.ExportsMark, p.ControlsMark = r.Uint64(), r.Uint64()
+	highest := max(p.ExportsMade, p.ControlsMade, p.ExportsReceived.Last().End, p.ControlsReceived.Last().End)
+	if highest >= Floor(p.Generation+1) {
+		r.Fail("a stream of %d records in generation %d", highest, p.Generation)
+	}
 	return p
 }

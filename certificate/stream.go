@@ -25,8 +25,8 @@
 // holds the charter calls [Verify], or uses a [Verifier]; a Slice has no
 // contents until it has been verified.
 //
-// Two other notes are signed like checkpoints, and travel alone as notices: a
-// [Statement] of a region's books, and a [Handover] to new keys.
+// A [Statement] of a region's books is signed like a checkpoint, and travels
+// alone as a notice.
 //
 // Every value has one encoding, and decoders refuse any other. docs/formats.md
 // gives the bytes, and testdata/ holds vectors.
@@ -47,8 +47,9 @@ var (
 	ErrMalformed     = wire.ErrMalformed
 	ErrNewerFormat   = errors.New("certificate: written in a newer format; upgrade islandline")
 	ErrWrongNetwork  = errors.New("certificate: belongs to another network")
-	ErrUnknownSigner = errors.New("certificate: the charter has no such region or key epoch; an amendment may be missing")
+	ErrUnknownSigner = errors.New("certificate: the charter has no such region, generation or key epoch; an amendment may be missing")
 	ErrNoQuorum      = errors.New("certificate: not signed by three nodes of its region")
+	ErrVoidKeys      = errors.New("certificate: signed by keys that were retired before their region's streams were restarted")
 	ErrBadProof      = errors.New("certificate: the records do not lead to the signed root")
 )
 
@@ -109,3 +110,8 @@ const GenerationLevel = 36
 // Floor returns the first index of a generation. The generation of the streams
 // between two regions is the sum of the two regions' own.
 func Floor(generation uint32) uint64 { return uint64(generation) << GenerationLevel }
+
+// Ceiling returns the highest number, be it an index or a size, of the generation
+// that an index lies in. Whatever a record or a statement counts is kept at or below
+// its own ceiling, so no number that a thief signs can outlast his generation.
+func Ceiling(index uint64) uint64 { return index | (1<<GenerationLevel - 1) }

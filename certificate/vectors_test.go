@@ -53,7 +53,7 @@ func vectors() []vector {
 	resized.Size--
 	redirected.Stream.Destination = 3
 	invalid := func(name string, raw []byte) vector { return vector{Name: name, Bytes: hex.EncodeToString(raw)} }
-	noticeVector := func(name string, n notice) vector {
+	noticeVector := func(name string, n *certificate.Statement) vector {
 		return vector{Name: name, Valid: true, Bytes: hex.EncodeToString(sealed(n)), Signed: string(n.Text())}
 	}
 	return []vector{
@@ -62,7 +62,6 @@ func vectors() []vector {
 		sliceVector("every kind of control record", controlSource(), 0, uint64(len(everyControl))),
 		sliceVector("two blocks from the middle of a stream", payments(1000), 333, 400),
 		noticeVector("a statement", sampleStatement()),
-		noticeVector("a handover", sampleHandover()),
 		invalid("one node signed twice", source.SliceUnder(twice, 0, 1)),
 		invalid("a size that was not signed", source.SliceUnder(resized, 0, 1)),
 		invalid("a destination that was not signed", source.SliceUnder(redirected, 0, 1)),

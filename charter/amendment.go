@@ -181,6 +181,10 @@ func (c *Charter) setRegion(next Region) error {
 		next.Epoch++
 		next.Past = append(slices.Clone(held.Past), held.Nodes)
 	}
+	next.FirstEpoch = held.FirstEpoch
+	if next.Generation != held.Generation {
+		next.FirstEpoch = next.Epoch
+	}
 	*held = next
 	return nil
 }

@@ -44,7 +44,7 @@ func (c *Charter) hashOfState() Hash {
 	state.Regions = slices.SortedFunc(slices.Values(c.Regions), func(a, b Region) int { return cmp.Compare(a.ID, b.ID) })
 	text := fmt.Appendf(state.Draft(), "founded %s\nnumber %d\n", c.Fingerprint(), c.Number)
 	for _, region := range state.Regions {
-		text = fmt.Appendf(text, "region %d epoch %d\n", region.ID, region.Epoch)
+		text = fmt.Appendf(text, "region %d epochs %d to %d\n", region.ID, region.FirstEpoch, region.Epoch)
 	}
 	return sha256.Sum256(text)
 }

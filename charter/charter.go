@@ -74,12 +74,15 @@ type Region struct {
 	Treasurers []Key `json:"treasurers"`
 	Operators  []Key `json:"operators"`
 	// Generation is raised by one to begin all the region's streams afresh, in
-	// both directions, after it forked or was restored from a backup.
+	// both directions, after it forked, was restored from a backup, or had its keys stolen.
 	Generation uint32 `json:"generation,omitempty"`
 	// Epoch counts the amendments that changed a node or its checkpoint key.
 	// Past holds the nodes of each earlier epoch.
 	Epoch uint32   `json:"-"`
 	Past  [][]Node `json:"-"`
+	// FirstEpoch is the epoch in which the present generation began. The keys of
+	// earlier epochs are void: nothing more is taken on their word.
+	FirstEpoch uint32 `json:"-"`
 }
 
 // A Node is the public half of one node: a key for each of its three jobs, and

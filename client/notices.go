@@ -15,7 +15,7 @@ type Delivery struct {
 	Control    uint64 `json:"control" doc:"Outcomes, cancel requests and other control records applied"`
 }
 
-// Notices are documents that verify alone: amendments, handovers and statements.
+// Notices are documents that verify alone: amendments and statements.
 type Notices struct {
 	Notices [][]byte `json:"notices" doc:"In the order in which they apply"`
 }
@@ -32,13 +32,13 @@ func (c *Client) HandIn(ctx context.Context, slice []byte) (Delivery, error) {
 	return fetchJSON[Delivery](ctx, c, post("/v1/certificates", slice))
 }
 
-// PostNotice gives the region an amendment, a handover or a statement.
+// PostNotice gives the region an amendment or a statement.
 func (c *Client) PostNotice(ctx context.Context, notice []byte) error {
 	_, err := c.fetch(ctx, post("/v1/notices", notice))
 	return err
 }
 
-// Notices returns every amendment and handover that the region holds, and each
+// Notices returns every amendment that the region holds, and each
 // region's newest statement.
 func (c *Client) Notices(ctx context.Context) ([][]byte, error) {
 	held, err := fetchJSON[Notices](ctx, c, get("/v1/notices"))

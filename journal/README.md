@@ -19,6 +19,7 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | [Allowances](allowances.md) | Spending on another island in a split, but never in two places |
 | [Couriers](couriers.md) | Filling a slow satellite link, with carriers that remember nothing |
 | [Forks](forks.md) | Noticing that a region has told two histories, and the way back |
+| [Stolen keys](stolen-keys.md) | Why handovers could not retire a thief, and what is left without them |
 | [Restores](restores.md) | Account numbers, ids and keys that a restored region has forgotten |
 | [The audit](audit.md) | Adding up forty regions that are never all reachable, when a plain sum is blind |
 

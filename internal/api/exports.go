@@ -127,6 +127,7 @@ var reasons = map[certificate.Verdict]string{
 	certificate.TooLate:      "it arrived after its deliver-by date",
 	certificate.Overflow:     "the amount was more than could be held there",
 	certificate.Recalled:     "the purse had been sent home",
+	certificate.NoKey:        "every key of the purse has been revoked: add a new device, and load it again",
 	certificate.Stranded:     "the trustees closed its stream before it arrived",
 }
 

@@ -17,11 +17,11 @@ const maxNotice = 1 << 20
 
 func (s *Server) addNoticeRoutes() {
 	serve(s, route{pattern: "GET /v1/charter", name: "charter", summary: "Read the charter as amended", gate: s.reads}, s.getCharter)
-	serve(s, route{pattern: "GET /v1/notices", name: "notices", summary: "List amendments, handovers and the newest statements",
+	serve(s, route{pattern: "GET /v1/notices", name: "notices", summary: "List amendments and the newest statements",
 		gate: s.reads}, s.listNotices)
 	serve(s, route{pattern: "GET /v1/audit", name: "audit", summary: "Account for the supply, from the statements that the region holds",
 		access: overseer, gate: s.operations}, s.getAudit)
-	s.handle(route{pattern: "POST /v1/notices", name: "postNotice", summary: "Hand in an amendment, a handover or a statement",
+	s.handle(route{pattern: "POST /v1/notices", name: "postNotice", summary: "Hand in an amendment or a statement",
 		takes: binaryType, gives: client.Delivery{}}, s.handIn(maxNotice, s.takeNotice))
 	s.handle(route{pattern: "POST /v1/certificates", name: "handIn", summary: "Hand in a certificate or a refusal",
 		takes: binaryType, gives: client.Delivery{}}, s.handIn(certificate.MaxSliceBytes, s.takeSlice))

@@ -39,17 +39,6 @@ func (d *deep) followOffices() {
 	d.official++
 }
 
-// purseKeys returns all that a travel purse ever had. They come from its home by
-// no order of this region's, so only their revocations are followed.
-func purseKeys(account *ledger.Account) (keys []charter.Key) {
-	if account.Visitor() {
-		for _, held := range account.Keys {
-			keys = append(keys, held.Key)
-		}
-	}
-	return keys
-}
-
 func (d *deep) entrust(account charter.AccountID, key charter.Key) {
 	if d.opened(account) {
 		d.keys[account.Slot()] = append(d.keys[account.Slot()], key)

@@ -105,9 +105,6 @@ func (d *deep) checkArchive(ctx context.Context) {
 	var slice certificate.Slice
 	for number := uint64(0); number < d.totals.Archived && ctx.Err() == nil; number++ {
 		raw := d.books.Archived(number)
-		if certificate.IsNotice(raw) {
-			continue
-		}
 		d.report.Slices++
 		if err := verifier.Slice(d.newest, raw, &slice); err != nil || slice.Stream().Destination != d.report.Region {
 			d.find(ForgedCargo, "slice %d of the archive is not another region's word to this one", number)

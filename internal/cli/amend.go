@@ -13,6 +13,7 @@ type amendCommand struct {
 	Quorum  int          `xor:"what" help:"Replace the trustees with those in the roll, of whom so many decide."`
 	Restart bool         `xor:"what" help:"Begin the region's streams afresh, after a restore or a fork."`
 	Mend    bool         `xor:"what" help:"End a fork of the charter, once every branch shows the same hash."`
+	Stolen  bool         `xor:"what" name:"stolen-keys" help:"Make the region's old checkpoint keys void, and begin its streams afresh. The roll must have five new ones."`
 	Fence   charter.Time `placeholder:"NUMBER" help:"With --restart after a restore: the fence's number, which status shows."`
 	Draft   draftFlags   `embed:""`
 }
@@ -33,6 +34,10 @@ func (c amendCommand) Run(s *session) (err error) {
 		_, err = s.parseRegion(filepath.Base(c.From))
 		entry.Generation++
 		amendment.Region = &entry
+	case c.Stolen:
+		entry, err = withNewKeys(c.From, entry, s.charter)
+		entry.Generation++
+		amendment.Region = &entry
 	default:
 		entry, err = home.RollRegion(c.From, entry, []byte(s.charter.Authority))
 		amendment.Region = &entry
@@ -44,6 +49,24 @@ func (c amendCommand) Run(s *session) (err error) {
 		return failf("that amendment would be refused: %v", err)
 	}
 	return c.Draft.writeDocument(s, amendment.Draft(), describeAmendment(s.charter, amendment))
+}
+
+// withNewKeys returns a region as the roll has it, if none of its checkpoint keys is left.
+// Nobody can know that a thief who took three did not take the other two.
+func withNewKeys(dir string, was charter.Region, network *charter.Charter) (charter.Region, error) {
+	if len(was.Nodes) == 0 {
+		return was, failf("the charter has no region named %s", filepath.Base(dir))
+	}
+	is, err := home.RollRegion(dir, was, []byte(network.Authority))
+	if err != nil {
+		return is, err
+	}
+	for _, node := range is.Nodes {
+		if old := was.Node(node.ID); old != nil && old.CheckpointKey == node.CheckpointKey {
+			return is, failf("node %d still has its old checkpoint key. Run islandline rotate on it, and copy its new card to the roll", node.ID)
+		}
+	}
+	return is, nil
 }
 
 // entryFor returns the region with that name, or a blank one with the next id.

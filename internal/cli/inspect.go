@@ -32,7 +32,7 @@ func (c inspectCommand) Run(s *session) error {
 	for _, made := range contents.Statements {
 		p.line("%s\t%s", s.regionName(made.Region), when(made.Time))
 	}
-	p.line("\n%s and %s.", count(contents.Amendments, "amendment"), count(contents.Handovers, "handover"))
+	p.line("\n%s.", count(contents.Amendments, "amendment"))
 	if contents.TooNew > 0 {
 		p.line("Written by a newer version of islandline, and not checked: %s.", count(contents.TooNew, "piece"))
 	}

@@ -72,19 +72,20 @@ func (s *session) verify(document []byte) error {
 	case charter.IsAmendment(document):
 		return s.verifyAmendment(document)
 	}
-	if notice, err := certificate.OpenNotice(s.charter, document); err == nil {
-		return s.report(fields{"notice": string(notice.Text())}, "%s", s.describeNotice(notice))
+	if certificate.IsNotice(document) {
+		return s.verifyStatement(document)
 	}
 	return s.verifySlice(document)
 }
 
-func (s *session) describeNotice(notice certificate.Note) string {
-	if statement, ok := notice.(*certificate.Statement); ok {
-		return fmt.Sprintf(genuine+"\nStatement %d, of %s: its accounts held %s.",
-			s.regionName(statement.Region), statement.Number, when(statement.Made), s.money(statement.Balances))
+func (s *session) verifyStatement(document []byte) error {
+	notice, err := certificate.OpenNotice(s.charter, document)
+	if err != nil {
+		return err
 	}
-	handover := notice.(*certificate.Handover)
-	return fmt.Sprintf(genuine+"\nIt hands its streams over to the keys of epoch %d.", s.regionName(handover.Region), handover.Epoch)
+	statement := notice.(*certificate.Statement)
+	return s.report(fields{"notice": string(statement.Text())}, genuine+"\nStatement %d, of %s: its accounts held %s.",
+		s.regionName(statement.Region), statement.Number, when(statement.Made), s.money(statement.Balances))
 }
 
 func (s *session) verifyOrder(document []byte) error {

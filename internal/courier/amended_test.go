@@ -9,11 +9,8 @@ import (
 	"testing"
 
 	"kestrelsound.coop/islandline/cargo"
-	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
-	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/node/nodetest"
-	"kestrelsound.coop/islandline/internal/store"
 )
 
 // nextKeys gives node 5 its next keys, and returns what brings them into force.
@@ -39,25 +36,17 @@ func mustTakeAll(t *testing.T, at *Courier, frames []byte, credited uint64) {
 	}
 }
 
-func TestAStatementFromBeforeAHandoverIsOldAndNotForged(t *testing.T) {
+func TestAStatementFromBeforeARotationIsOldAndNotForged(t *testing.T) {
 	home, away := pair(t)
 	home.export(away.ID, 3, noMemo)
 	late := home.load()
 	nextKeys(home)()
-	home.await("the handover", func(view *store.View) bool {
-		return len(slices.Collect(view.NoticesOf(ledger.Handover, home.ID))) == 1
-	})
 	for _, piece := range home.load() {
-		if note, _ := certificate.ReopenNotice(piece.Notice); piece.Parcel == nil && !isStatement(note) {
+		if piece.Parcel == nil {
 			mustTakeAll(t, away.couriers[1], piece.Frame, 0)
 		}
 	}
 	mustTakeAll(t, away.couriers[1], framesOf(late), 3)
-}
-
-func isStatement(note certificate.Note) bool {
-	_, is := note.(*certificate.Statement)
-	return is
 }
 
 // A laggard has not applied its region's amendments until it is told to catch up.

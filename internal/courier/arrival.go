@@ -66,12 +66,12 @@ func (a *arrival) take(piece cargo.Piece, done func(cargo.Delivery)) {
 	}
 }
 
-// takeNotice counts a statement under retired keys like any other that has been
+// takeNotice counts a statement under void keys like any other that has been
 // superseded. Every late drive carries one. A rival amendment is genuine too,
 // and has been kept as evidence.
 func (a *arrival) takeNotice(notice []byte) (cargo.Delivery, error) {
 	err := a.node.Notice(a.ctx, notice)
-	if errors.Is(err, ledger.ErrRetiredKeys) || errors.Is(err, charter.ErrForked) {
+	if errors.Is(err, certificate.ErrVoidKeys) || errors.Is(err, charter.ErrForked) {
 		err = nil
 	}
 	return judge(cargo.Delivery{Notices: 1}, err)

@@ -121,16 +121,14 @@ func gossipEvery(network *charter.Charter) time.Duration {
 	return max(time.Second, peers*peers*100*time.Millisecond)
 }
 
-// offers returns the handovers and statements that the peer may lack. Any
-// handover, and this region's own statement, is urgent until it has been offered.
-// The peer is offered its own statement too: if it lacks that, it has been rolled back.
+// offers returns the statements that the peer may lack. This region's own is urgent
+// until it has been offered. The peer is offered its own statement too: if it lacks that, it has been rolled back.
 func (s *session) offers() (notices []ledger.Notice, urgent bool) {
 	for _, notice := range s.board.list() {
 		hasIt, offered := s.offered[offerOf(notice)]
-		theirHandover := notice.Kind == ledger.Handover && notice.Region == s.peer.region
-		if notice.Kind != ledger.Amendment && !theirHandover && !hasIt && len(notices) < maxListed {
+		if notice.Kind == ledger.Statement && !hasIt && len(notices) < maxListed {
 			notices = append(notices, notice)
-			urgent = urgent || !offered && (notice.Kind == ledger.Handover || notice.Region == s.node.Region())
+			urgent = urgent || !offered && notice.Region == s.node.Region()
 		}
 	}
 	return notices, urgent

@@ -125,6 +125,26 @@ func (h *hold) noteArrived(spans ...cargo.Span) {
 	}
 }
 
+// noteStatement believes a destination's newest statement in place of all that it said
+// before, so what is remembered of a destination is never more than one statement.
+func (h *hold) noteStatement(statement *certificate.Statement) {
+	h.mu.Lock()
+	maps.DeleteFunc(h.arrived, func(stream certificate.Stream, _ *certificate.Intervals) bool {
+		return stream.Destination == statement.Region
+	})
+	h.mu.Unlock()
+	h.noteArrived(cargo.Acknowledged(statement)...)
+}
+
+// dropClosed lets go of the parcels of closed generations, which no destination takes.
+func (h *hold) dropClosed(network *charter.Charter) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, stream := range slices.Collect(maps.Keys(h.parcels)) {
+		h.evict(stream, func(held cargo.Span) bool { return held.Records.First < floorOf(network, stream) })
+	}
+}
+
 // drop lets go of one parcel, and would take its records again.
 func (h *hold) drop(span cargo.Span) {
 	h.mu.Lock()

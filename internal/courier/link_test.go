@@ -177,8 +177,9 @@ func TestARegionThatChangedEveryKeyDuringASplitIsRecognised(t *testing.T) {
 	home.awaitSettled()
 	away.awaitSettled()
 	home.awaitBalance(purse - 2)
-	home.await("the handovers", func(view *store.View) bool {
-		return len(slices.Collect(view.NoticesOf(ledger.Handover, away.ID))) == charter.RegionSize
+	home.await("a statement by the newest keys", func(view *store.View) bool {
+		held := slices.Collect(view.NoticesOf(ledger.Statement, away.ID))
+		return len(held) == 1 && held[0].Epoch == charter.RegionSize
 	})
 }
 

@@ -41,7 +41,7 @@ type hello struct {
 	asks []charter.RegionID
 }
 
-// An offer names a handover or a statement.
+// An offer names a statement.
 type offer struct {
 	kind   ledger.NoticeKind
 	region charter.RegionID

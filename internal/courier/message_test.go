@@ -24,7 +24,7 @@ var (
 
 func TestMessagesAreEncodedAsTheProtocolDocumentShows(t *testing.T) {
 	for want, body := range map[string][]byte{
-		"0103000100ac020a0b0c0d010002":                           sampleHello.encode(),
+		"0102000100ac020a0b0c0d010002":                           sampleHello.encode(),
 		"000407090101010001000200008020010003e0d403a84601020304": sampleAnswer.encode(),
 		"000100c801020000000000000000000000":                     encodeReceipt(sampleReceipt),
 	} {

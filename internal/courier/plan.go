@@ -68,8 +68,8 @@ func Unpack(network *charter.Charter, home charter.RegionID, secrets []*ecdh.Pri
 	if parcel.Network != network.Network || parcel.Stream.Destination != home {
 		return nil, cargo.Delivery{Misaddressed: 1}
 	}
-	if parcel.Verify(network) != nil {
-		return nil, cargo.Delivery{Forged: 1}
+	if err := parcel.Verify(network); err != nil {
+		return nil, unverified(parcel, err)
 	}
 	slice, err := parcel.Open(secrets)
 	switch {
@@ -82,4 +82,13 @@ func Unpack(network *charter.Charter, home charter.RegionID, secrets []*ecdh.Pri
 	default:
 		return nil, cargo.Delivery{Forged: 1}
 	}
+}
+
+// unverified counts a parcel whose label did not verify. One by void keys comes on
+// every late drive, and its closed generation is as good as received.
+func unverified(parcel *cargo.Parcel, why error) cargo.Delivery {
+	if errors.Is(why, certificate.ErrVoidKeys) {
+		return cargo.Delivery{Parcels: 1, Duplicates: parcel.Records.Len()}
+	}
+	return cargo.Delivery{Forged: 1}
 }

@@ -47,15 +47,18 @@ func (s *session) reviewRelaying(now time.Time) (regions []charter.RegionID) {
 	return regions
 }
 
-// keepForRelay puts a parcel for another region in the hold. It must be sealed
-// in its source's present epoch, or a retired key could use up that quota.
+// keepForRelay puts a parcel for another region in the hold. It must be of its stream's
+// present generation, or a thief could leave junk in the place of the next one's cargo.
 func (c *Courier) keepForRelay(piece cargo.Piece) cargo.Delivery {
 	network, parcel := c.node.Charter(), piece.Parcel
-	switch {
-	case parcel.Network != network.Network || network.Region(parcel.Stream.Destination) == nil ||
-		parcel.Stream.Source == c.node.Region():
+	if parcel.Network != network.Network || network.Region(parcel.Stream.Destination) == nil || parcel.Stream.Source == c.node.Region() {
 		return cargo.Delivery{Misaddressed: 1}
-	case parcel.Verify(network) != nil || parcel.Epoch != network.Region(parcel.Stream.Source).Epoch:
+	}
+	if err := parcel.Verify(network); err != nil {
+		return unverified(parcel, err)
+	}
+	switch {
+	case parcel.Records.End > certificate.Ceiling(floorOf(network, parcel.Stream)):
 		return cargo.Delivery{Forged: 1}
 	case !c.node.HasSpareRoom() || !c.hold.keep(parcel.Span, piece.Frame):
 		return cargo.Delivery{OverQuota: 1}
@@ -63,4 +66,13 @@ func (c *Courier) keepForRelay(piece cargo.Piece) cargo.Delivery {
 		c.wake(parcel.Stream.Destination)
 		return cargo.Delivery{Relayed: 1}
 	}
+}
+
+// floorOf returns the first index of a stream's present generation.
+func floorOf(network *charter.Charter, stream certificate.Stream) uint64 {
+	source, destination := network.Region(stream.Source), network.Region(stream.Destination)
+	if source == nil || destination == nil {
+		return 0
+	}
+	return certificate.Floor(source.Generation + destination.Generation)
 }

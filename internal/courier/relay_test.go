@@ -154,7 +154,7 @@ func TestAHoldOutlastsARestartDropsWhatIsSpoiledAndLetsGoOnAStatement(t *testing
 	check(t, err)
 	statement := &certificate.Statement{Region: 3, Pairs: []certificate.Pair{{Peer: 1}}}
 	statement.Pairs[0].ExportsReceived.Add(certificate.Interval{End: 2})
-	hold.noteArrived(cargo.Acknowledged(statement)...)
+	hold.noteStatement(statement)
 	hold.keep(parcelOf(t, network, 1, certificate.Exports, 0))
 
 	next, _ := hold.next(spans[0].Stream, nil)

@@ -228,7 +228,8 @@ func TestSettledRegionsHaveNothingMoreToSay(t *testing.T) {
 	s.cancel(s.ada, 1)
 	s.Settle()
 	s.ada.Pay(s.ben, 1)
-	if s.skerry.StatementDue() || s.holm.StatementDue() || len(s.skerry.View.Unsigned()) > 0 ||
+	_, unsigned := s.skerry.View.Unsigned()
+	if s.skerry.StatementDue() || s.holm.StatementDue() || unsigned ||
 		len(s.skerry.Load(s.holm, control, exports))+len(s.holm.Load(s.skerry, control, exports)) > 0 {
 		t.Error("there is still something to send")
 	}

@@ -125,64 +125,6 @@ func TestARegionLearnsFromAStatementThatItHasForgotten(t *testing.T) {
 	s.refused(s.ada.Pay(s.cai, 1), ledger.StreamHalted)
 }
 
-func TestOldKeysCertifyOnlyWhatCameBeforeTheHandover(t *testing.T) {
-	s := tell(t)
-	s.adaExports(10)
-	slowBoat := s.skerry.Slice(s.holm, exports, 0, 1)
-	thief := s.Open(1, s.skerry.Books.Clone())
-
-	s.takes(s.skerry, s.Rotate(1), nil)
-	s.adaExports(20)
-	s.takes(s.holm, s.skerry.Slice(s.holm, exports, 1, 2), certificate.ErrUnknownSigner)
-	s.holm.Unload(s.skerry.Notices())
-	s.holm.Restart(s.holm.Books)
-
-	thief.Order(s.ben.Account, order.Pay{To: s.cai.Address(), Amount: 99}, s.ben.Secret)
-	s.takes(s.holm, thief.Slice(s.holm, exports, 1, 2), ledger.ErrRetiredKeys)
-	s.takes(s.holm, slowBoat, nil)
-	s.has(s.cai, 10)
-	s.Settle()
-	s.has(s.cai, 30)
-}
-
-func TestOnlyTheNewestHandoverWaitsForSignatures(t *testing.T) {
-	s := tell(t)
-	s.adaExports(10)
-	thief := s.Open(1, s.skerry.Books.Clone())
-	s.takes(s.skerry, s.Rotate(1), nil)
-	s.takes(s.skerry, s.Rotate(1), nil)
-	for _, note := range s.skerry.View.Unsigned() {
-		if handover, ok := note.(*certificate.Handover); ok && handover.Epoch != 2 {
-			t.Errorf("the region waits for the keys of epoch %d, which may be gone", handover.Epoch)
-		}
-	}
-
-	s.holm.Unload(s.skerry.Notices())
-	if left := s.skerry.View.Unsigned(); len(left) > 0 {
-		t.Errorf("%d notices are still unsigned", len(left))
-	}
-	thief.Order(s.ben.Account, order.Pay{To: s.cai.Address(), Amount: 99}, s.ben.Secret)
-	s.takes(s.holm, thief.Slice(s.holm, exports, 1, 2), ledger.ErrRetiredKeys)
-	s.Settle()
-	s.has(s.cai, 10)
-}
-
-func TestAStatementByOldKeysCannotDisplaceOneByNew(t *testing.T) {
-	s := tell(t)
-	forged := s.skerry.Statement(s.Now)
-	forged.Number = 1 << 60
-	s.takes(s.holm, forged.Seal(s.Quorum(1, forged)), nil)
-	s.takes(s.skerry, s.Rotate(1), nil)
-	s.Settle()
-	forged.Number++
-	s.holm.Take(forged.Seal(s.Quorum(1, forged)))
-	for held := range s.holm.View.NoticesOf(ledger.Statement, 1) {
-		if held.Epoch != 1 {
-			t.Errorf("the statement held is of epoch %d", held.Epoch)
-		}
-	}
-}
-
 func TestARecalledPurseStaysSpendableWhileItsWayHomeIsHalted(t *testing.T) {
 	s := tell(t)
 	s.ada.Order(order.LoadPurse{Region: s.holm.ID, Amount: 10})

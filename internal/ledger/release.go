@@ -14,11 +14,11 @@ func (l *Ledger) Releasable() bool {
 	return slices.ContainsFunc(l.peers, (*peer).releasable)
 }
 
-func (p *peer) releasable() bool { return !p.unasked.Empty() || p.mayAdmit() }
+func (p *peer) releasable() bool { return p.unrestated != 0 || !p.unasked.Empty() || p.mayAdmit() }
 
 // Release takes one short step through work that would hold up payments if it
-// were done at once: asking about stranded exports, and importing those that
-// waited for room under a cap. Behind a fence its one step is to number it.
+// were done at once: restating purses, asking about stranded exports, and importing
+// those that waited for room under a cap. Behind a fence its one step is to number it.
 func (l *Ledger) Release(now charter.Time) Counts {
 	if !l.Releasable() {
 		return Counts{}
@@ -29,9 +29,13 @@ func (l *Ledger) Release(now charter.Time) Counts {
 		return Counts{}
 	}
 	next := l.peers[slices.IndexFunc(l.peers, (*peer).releasable)]
-	if next.unasked.Empty() {
+	switch {
+	case next.unrestated != 0:
+		l.restatePurses(next)
+	case !next.unasked.Empty():
+		l.askStranded(next)
+	default:
 		return l.admitWaiting(next)
 	}
-	l.askStranded(next)
 	return Counts{}
 }

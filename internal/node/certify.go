@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"time"
 
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/internal/consensus"
@@ -70,7 +69,7 @@ func (n *Node) Statement(ctx context.Context) (statement []byte, err error) {
 			return nil, busyOrUnknown(err)
 		}
 	}
-	if err := n.sealNotices(ctx); err != nil {
+	if err := n.sealStatement(ctx); err != nil {
 		return nil, err
 	}
 	err = n.Glance(func(view ledger.View) error {
@@ -82,39 +81,24 @@ func (n *Node) Statement(ctx context.Context) (statement []byte, err error) {
 	return statement, err
 }
 
-// sealNotices gets the region's unsigned notices signed, and into the ledger.
-func (n *Node) sealNotices(ctx context.Context) error {
-	n.sealOvertaken(ctx)
+// sealStatement gets the region's newest statement signed, and into the ledger.
+func (n *Node) sealStatement(ctx context.Context) error {
 	for attempt := 1; ; attempt++ {
-		notices, err := n.Unsigned()
-		if err != nil {
+		statement, err := n.Unsigned()
+		if statement == nil {
 			return err
 		}
-		quorums, err := n.gatherSignatures(ctx, notices)
+		quorums, err := n.gatherSignatures(ctx, []certificate.Note{statement})
 		if err != nil {
-			// Another node may have sealed or superseded them meanwhile.
+			// Another node may have sealed or superseded it meanwhile.
 			if attempt == signingAttempts || n.CatchUp(ctx) != nil {
 				return err
 			}
 			continue
 		}
-		for i, notice := range notices {
-			if _, err := n.runner.Propose(ctx, ProposeNotice(Seal(notice, quorums[i])), consensus.Urgent); err != nil {
-				return busyOrUnknown(err)
-			}
+		if _, err := n.runner.Propose(ctx, ProposeNotice(statement.Seal(quorums[0])), consensus.Urgent); err != nil {
+			return busyOrUnknown(err)
 		}
 		return nil
-	}
-}
-
-// sealOvertaken tries briefly for each epoch's own handover, whose pins are the
-// tightest. A later one covers for it, so a failure must hold nothing back.
-func (n *Node) sealOvertaken(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, time.Second)
-	defer cancel()
-	for _, handover := range n.overtaken() {
-		if quorums, err := n.gatherSignatures(ctx, []certificate.Note{handover}); err == nil {
-			_, _ = n.runner.Propose(ctx, ProposeNotice(Seal(handover, quorums[0])), consensus.Urgent)
-		}
 	}
 }

@@ -39,15 +39,12 @@ func (n *Node) startChores() {
 	n.every(10*time.Second, n.compareDigests)
 }
 
-// lead does what the ledger needs done by some node: it gets handovers signed,
-// and lets in imports that a cap held back.
+// lead does what the ledger needs done by some node: it restates what a new
+// generation has lost, and lets in imports that a cap held back.
 func (n *Node) lead(ctx context.Context) {
 	if !n.Leads() {
 		n.unsignedSince.Store(nil)
 		return
-	}
-	if err := n.sealNotices(ctx); err != nil {
-		n.log.Debug("notices stay unsigned for now", "error", err)
 	}
 	for n.releasable() {
 		if _, err := n.runner.Propose(ctx, ProposeRelease(), consensus.Bulk); err != nil {

@@ -3,10 +3,8 @@ package node
 import (
 	"bytes"
 	"errors"
-	"slices"
 
 	"kestrelsound.coop/islandline/certificate"
-	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/ledger"
 )
 
@@ -51,55 +49,27 @@ func (r *Replica) SignCheckpoint(checkpoint certificate.Checkpoint) (certificate
 	return certificate.Sign(held, checkpoint, r.id, r.keys)
 }
 
-// Unsigned returns the region's own notices that still need signatures.
-func (r *Replica) Unsigned() (notices []certificate.Note, err error) {
+// Unsigned returns the region's newest statement if it still needs signatures, or nil.
+func (r *Replica) Unsigned() (statement *certificate.Statement, err error) {
 	err = r.Glance(func(view ledger.View) error {
-		notices = view.Unsigned()
-		return nil
-	})
-	return notices, err
-}
-
-// overtaken returns the unsigned handovers that a later one has followed, while
-// enough of their epochs' nodes remain to sign them.
-func (r *Replica) overtaken() (handovers []certificate.Note) {
-	region := r.Charter().Region(r.region)
-	_ = r.Glance(func(view ledger.View) error { // A stopped store has none to give.
-		for epoch := uint32(1); region != nil && epoch < region.Epoch; epoch++ {
-			remaining := slices.DeleteFunc(slices.Clone(region.NodesAt(epoch)), func(signer charter.Node) bool {
-				return region.Node(signer.ID) == nil
-			})
-			handover, made := view.Own(ledger.Handover, uint64(epoch))
-			if made && len(remaining) >= charter.Majority && !view.Holds(ledger.NoticeOf(handover, nil)) {
-				handovers = append(handovers, handover)
-			}
+		if newest, unsigned := view.Unsigned(); unsigned {
+			statement = newest
 		}
 		return nil
 	})
-	return handovers
+	return statement, err
 }
 
-// SignNotice signs the statement or handover that has this text, if this
-// replica's ledger made one.
+// SignNotice signs the statement that has this text, if this replica's ledger made one.
 func (r *Replica) SignNotice(text []byte) (certificate.Signature, error) {
-	notices, err := r.Unsigned()
+	statement, err := r.Unsigned()
 	if err != nil {
 		return certificate.Signature{}, err
 	}
-	notices = append(notices, r.overtaken()...)
-	i := slices.IndexFunc(notices, func(notice certificate.Note) bool { return bytes.Equal(notice.Text(), text) })
-	if i < 0 {
+	if statement == nil || !bytes.Equal(statement.Text(), text) {
 		return certificate.Signature{}, errNotApplied
 	}
-	return certificate.Sign(r.Charter(), notices[i], r.id, r.keys)
-}
-
-// Seal returns a statement or a handover as it travels, with its signatures.
-func Seal(notice certificate.Note, quorum certificate.Quorum) []byte {
-	if handover, ok := notice.(*certificate.Handover); ok {
-		return handover.Seal(quorum)
-	}
-	return notice.(*certificate.Statement).Seal(quorum)
+	return certificate.Sign(r.Charter(), statement, r.id, r.keys)
 }
 
 // Cut encodes the wanted records of a stream under a checkpoint, or as many of

@@ -77,8 +77,11 @@ func FuzzNoProposalBreaksTheLedgerOrIssuesSupply(f *testing.F) {
 func FuzzAnAppealGetsOnlyWhatIsTrueSigned(f *testing.F) {
 	n := &Node{Replica: loneReplica(f), life: context.Background()}
 	checkpoint, _ := n.Checkpoint(certificate.Stream{Source: 1, Destination: 2, Kind: certificate.Exports})
-	notices, _ := n.Unsigned()
-	for _, seed := range []appeal{n.appealFor(append(notices, checkpoint)), {Digests: true, Amendments: true}} {
+	notes := []certificate.Note{checkpoint}
+	if statement, _ := n.Unsigned(); statement != nil {
+		notes = append(notes, statement)
+	}
+	for _, seed := range []appeal{n.appealFor(notes), {Digests: true, Amendments: true}} {
 		request, _ := json.Marshal(seed)
 		f.Add(request, []byte(nil))
 	}

@@ -235,9 +235,9 @@ func TestANodeIsReplacedByAmendmentEvenWhileAnotherIsAway(t *testing.T) {
 	region.Stop(4)
 	region.Submit(pay(region, 1, 2, 7))
 	wantBalance(t, region.Nodes[2], 2, 1007)
-	nodetest.Eventually(t, "the handover", func(context.Context) bool {
-		unsigned, err := region.Nodes[6].Unsigned()
-		return err == nil && len(unsigned) == 0
+	nodetest.Eventually(t, "a statement that the successor helps to sign", func(ctx context.Context) bool {
+		statement, err := region.Nodes[6].Statement(ctx)
+		return err == nil && statement != nil
 	})
 }
 

@@ -12,7 +12,7 @@ import (
 	"kestrelsound.coop/islandline/internal/ledger"
 )
 
-// Notice takes in an amendment, a handover or a statement.
+// Notice takes in an amendment or a statement.
 func (n *Node) Notice(ctx context.Context, raw []byte) error {
 	err := n.awaitNotice(ctx, raw)
 	if mayBeBehind(err) {

@@ -42,8 +42,9 @@ func (r *region) currentStatement() (statement []byte) {
 	var due bool
 	r.must(r.witness.Store.Read(func(l *ledger.Ledger) { due = l.StatementDue() }), "the witness")
 	r.witness.look(func(view *store.View) {
+		_, unsigned := view.Unsigned()
 		for notice := range view.Notices() {
-			if notice.Kind == ledger.Statement && notice.Region == r.id && !due && len(view.Unsigned()) == 0 {
+			if notice.Kind == ledger.Statement && notice.Region == r.id && !due && !unsigned {
 				statement = notice.Raw
 			}
 		}

@@ -227,11 +227,12 @@ func (r *region) doChores() {
 			m.propose(node.ProposeStatement(), consensus.Urgent, func(any) {})
 		}
 	}), "looking for chores")
-	notices, err := m.boot.Unsigned()
-	r.must(err, "listing notices")
-	for _, notice := range notices {
-		if quorum, ok := m.gather(notice, func(b *boot) (certificate.Signature, error) { return b.SignNotice(notice.Text()) }); ok {
-			m.propose(node.ProposeNotice(node.Seal(notice, quorum)), consensus.Urgent, func(any) { r.note("notice signed") })
-		}
+	statement, err := m.boot.Unsigned()
+	r.must(err, "looking for an unsigned statement")
+	if statement == nil {
+		return
+	}
+	if quorum, ok := m.gather(statement, func(b *boot) (certificate.Signature, error) { return b.SignNotice(statement.Text()) }); ok {
+		m.propose(node.ProposeNotice(statement.Seal(quorum)), consensus.Urgent, func(any) { r.note("notice signed") })
 	}
 }

@@ -37,7 +37,7 @@ func FuzzInspect(f *testing.F) {
 				t.Fatalf("%+v passed for genuine", of)
 			}
 		}
-		if contents.Bytes != uint64(len(content)) || contents.Handovers > 0 || contents.Charter.Number > 1 {
+		if contents.Bytes != uint64(len(content)) || contents.Charter.Number > 1 {
 			t.Fatalf("%+v", contents)
 		}
 	})

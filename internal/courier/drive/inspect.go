@@ -1,6 +1,7 @@
 package drive
 
 import (
+	"errors"
 	"maps"
 	"slices"
 
@@ -16,11 +17,11 @@ type Contents struct {
 	Streams    []StreamContents `json:"streams"`
 	Statements []Made           `json:"statements"`
 	Amendments uint64           `json:"amendments"`
-	Handovers  uint64           `json:"handovers"`
-	Bytes      uint64           `json:"bytes"`
-	Damaged    uint64           `json:"damaged"`
-	Forged     uint64           `json:"forged"`
-	TooNew     uint64           `json:"too_new"`
+
+	Bytes   uint64 `json:"bytes"`
+	Damaged uint64 `json:"damaged"`
+	Forged  uint64 `json:"forged"`
+	TooNew  uint64 `json:"too_new"`
 }
 
 // StreamContents is the part of one stream that is on a drive.
@@ -52,8 +53,11 @@ func (d *Drive) Inspect(progress Progress) Contents {
 		passedOver, _ := d.read(f, func(piece cargo.Piece) {
 			if piece.Parcel == nil {
 				return
-			} else if piece.Parcel.Verify(contents.Charter) != nil {
-				contents.Forged++
+			}
+			if err := piece.Parcel.Verify(contents.Charter); err != nil {
+				if !errors.Is(err, certificate.ErrVoidKeys) {
+					contents.Forged++
+				}
 				return
 			}
 			of := streams[piece.Parcel.Stream]
@@ -85,13 +89,13 @@ func (c *Contents) readNotices(notices [][]byte) cargo.Spans {
 			continue
 		}
 		note, err := certificate.OpenNotice(c.Charter, notice)
-		if statement, ok := note.(*certificate.Statement); err != nil {
-			c.Forged++
-		} else if ok {
+		switch {
+		case err == nil:
+			statement := note.(*certificate.Statement)
 			arrived.Add(cargo.Acknowledged(statement)...)
 			newest[statement.Region] = max(newest[statement.Region], statement.Made)
-		} else {
-			c.Handovers++
+		case !errors.Is(err, certificate.ErrVoidKeys): // Such a one may merely be old.
+			c.Forged++
 		}
 	}
 	for _, region := range slices.Sorted(maps.Keys(newest)) {

@@ -14,7 +14,7 @@ import (
 // notices, each region's copy different, come to some 10 MiB.
 const maxNoticeBytes = 128 << 20
 
-// Notices returns each amendment, handover and statement on the drive once, in
+// Notices returns each amendment and statement on the drive once, in
 // the order in which they apply. They have not been verified.
 func (d *Drive) Notices() (notices [][]byte, skipped cargo.Delivery) {
 	type placed struct {
@@ -45,20 +45,18 @@ func (d *Drive) Notices() (notices [][]byte, skipped cargo.Delivery) {
 	return slices.CompactFunc(notices, bytes.Equal), skipped
 }
 
-// placeOf sorts amendments by number, then handovers by epoch, then statements.
+// placeOf sorts amendments by number, and then statements.
 // The newest of those goes first, so that the rest cost the region nothing.
 func placeOf(notice []byte) [3]uint64 {
 	if amendment, err := charter.ReadAmendment(notice); err == nil {
 		return [3]uint64{0, amendment.Number}
 	}
-	switch note, _ := certificate.ReopenNotice(notice); note := note.(type) {
-	case *certificate.Handover:
-		return [3]uint64{1, uint64(note.Epoch)}
-	case *certificate.Statement:
-		return [3]uint64{2, ^uint64(note.Epoch), ^note.Number}
-	default:
-		return [3]uint64{3}
+	note, err := certificate.ReopenNotice(notice)
+	if err != nil {
+		return [3]uint64{2}
 	}
+	statement := note.(*certificate.Statement)
+	return [3]uint64{1, ^uint64(statement.Epoch), ^statement.Number}
 }
 
 // amended returns the office's charter, brought up to date by what the drive

@@ -77,7 +77,7 @@ var promises = [promiseCount]struct{ name, text string }{
 	Allowances:   {"allowances", "An allowance tops up once for each request, and never beyond its cap"},
 	Certificates: {"certificates", "A certificate verifies alone, and anyone may hand it in, to be credited once"},
 	Caps:         {"caps", "An export over the cap on inflow waits, and is credited once when the cap is lifted"},
-	Rotations:    {"rotations", "What old keys certified before their handover still settles, once"},
+	Rotations:    {"rotations", "What old keys certified before they were retired still settles, once"},
 	Drives:       {"drives", "A sound drive is taken in whole, however late it comes"},
 	Alarms:       {"alarms", "Faults halt no honest stream, and leave no replica that differs"},
 	Audits:       {"audits", "The statements balance, and a backup of each region passes the deep audit"},

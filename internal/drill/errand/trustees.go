@@ -94,14 +94,14 @@ func (r *remittance) isHeld() bool {
 		r.expect("its state while it waits", r.state(), client.ExportPending)
 }
 
-// OutliveKeys has an export certified, changes the keys that signed it, and tells
-// the destination of their handover. Only then is the certificate handed in, and
+// OutliveKeys has an export certified, changes the keys that signed it, and gives
+// the destination a statement by the new ones. Only then is the certificate handed in, and
 // the link is paused so that it does not get there first.
 func (t *Town) OutliveKeys(ctx context.Context, away *localnet.Region, changeKeys func() error) {
 	r, ready := t.prepare(ctx, record.Rotations, away, 30)
 	pause := func(paused bool) error { return t.home.Client().As(t.home.Operator).SetLinks(ctx, paused, away.ID) }
 	ready = ready && r.expect("pausing the link", pause(true), nil) && r.remit()
-	if r.expect("changing the keys", changeKeys(), nil) && ready && r.carryHandover() {
+	if r.expect("changing the keys", changeKeys(), nil) && ready && r.carryStatement() {
 		delivery, err := r.handIn(away, r.certificate)
 		r.expect("handing in a certificate under old keys", err, nil)
 		r.expect("credited now, or from a drive", delivery.Imported+delivery.Duplicates, 1)
@@ -112,22 +112,22 @@ func (t *Town) OutliveKeys(ctx context.Context, away *localnet.Region, changeKey
 	}
 }
 
-// carryHandover takes to the destination a handover that is newer than the certificate.
-func (r *remittance) carryHandover() bool {
+// carryStatement takes to the destination a statement by newer keys than the certificate's.
+func (r *remittance) carryStatement() bool {
 	header, _ := certificate.Peek(r.certificate)
 	var found []byte
-	signed := r.await("the new keys sign a handover", func() bool {
+	signed := r.await("the new keys sign a statement", func() bool {
 		notices, _ := r.home.Client().Notices(r.ctx)
 		for _, notice := range notices {
 			opened, _ := certificate.OpenNotice(r.network.Amended(), notice)
-			if h, ok := opened.(*certificate.Handover); ok && h.Region == r.home.ID && h.Epoch > header.Checkpoint.Epoch {
+			if s, ok := opened.(*certificate.Statement); ok && s.Region == r.home.ID && s.Epoch > header.Checkpoint.Epoch {
 				found = notice
 			}
 		}
 		return found != nil
 	})
 	return signed && r.expect("handing in the amendments", r.away.Submit(r.ctx), nil) &&
-		r.expect("handing in the handover", r.away.Client().PostNotice(r.ctx, found), nil)
+		r.expect("handing in the statement", r.away.Client().PostNotice(r.ctx, found), nil)
 }
 
 // handIn first brings the amendments, if the region has yet to hear of the keys

@@ -57,11 +57,8 @@ func (r *Region) Load(to *Region, kinds ...certificate.Kind) (cargo [][]byte) {
 func (r *Region) Notices() (cargo [][]byte) {
 	r.MakeStatement(r.network.Now)
 	r.Flush()
-	for _, note := range r.View.Unsigned() {
-		signed := note.(interface {
-			Seal(certificate.Quorum) []byte
-		}).Seal(r.network.Quorum(r.ID, note))
-		must(r.Take(signed))
+	if statement, unsigned := r.View.Unsigned(); unsigned {
+		must(r.Take(statement.Seal(r.network.Quorum(r.ID, statement))))
 	}
 	for notice := range r.View.Notices() {
 		cargo = append(cargo, notice.Raw)

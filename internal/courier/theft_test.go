@@ -1,0 +1,97 @@
+package courier
+
+import (
+	"context"
+	"os"
+	"testing"
+	"time"
+
+	"kestrelsound.coop/islandline/cargo"
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/certificate/certificatetest"
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/charter/chartertest"
+	"kestrelsound.coop/islandline/internal/node/nodetest"
+)
+
+func (i *island) awaitAmendment(number uint64) {
+	i.t.Helper()
+	nodetest.Eventually(i.t, "the amendment to spread", func(context.Context) bool { return i.leader().node.Charter().Number == number })
+}
+
+func TestCargoAtARelayOutlivesARotationOfItsSourcesKeys(t *testing.T) {
+	t.Parallel()
+	islands := archipelago(t, 4, 4, Config{RelayAfter: 200 * time.Millisecond})
+	west, near, far, east := islands[0], islands[1], islands[2], islands[3]
+	rotate := nextKeys(west)
+	west.export(east.ID, 10, noMemo)
+	window(true, west, near)
+	near.awaitHeld(certificate.Stream{Source: west.ID, Destination: east.ID, Kind: certificate.Exports}, 9)
+	rotate()
+	near.awaitAmendment(1)
+	window(true, near, far)
+	window(true, far, east)
+	east.awaitBalance(purse + 10)
+}
+
+func TestARelayCarriesCargoAgainOnceAThiefsStatementIsVoid(t *testing.T) {
+	t.Parallel()
+	islands := archipelago(t, 3, 3, Config{RelayAfter: 200 * time.Millisecond})
+	west, middle, east := islands[0], islands[1], islands[2]
+	for _, end := range []uint64{certificate.Ceiling(0), 1 << 62} {
+		forged := &certificate.Statement{Network: east.Network.Charter.Network, Region: east.ID, Number: end >> 30, Pairs: []certificate.Pair{{Peer: west.ID}}}
+		forged.Pairs[0].ExportsReceived.Add(certificate.Interval{End: end})
+		_ = middle.leader().node.Notice(nodetest.Patience(t), forged.Seal(certificatetest.Sign(east.Network, east.ID, forged)))
+		check(t, middle.leader().refreshBoard())
+	}
+
+	nextKeys(east)()
+	check(t, east.Nodes[1].CatchUp(nodetest.Patience(t)))
+	entry := *east.Nodes[1].Charter().Region(east.ID)
+	entry.Generation++
+	restart := east.Network.Sign(east.Nodes[1].Charter().Next(charter.Amendment{Region: &entry}).Draft())
+	nodetest.Eventually(t, "the restart", func(ctx context.Context) bool { return east.Any().Notice(ctx, restart) == nil })
+	window(true, middle, east)
+	window(true, west, middle)
+	west.awaitAmendment(2)
+
+	west.export(east.ID, 10, noMemo)
+	east.awaitBalance(purse + 10)
+}
+
+func TestARelayRemembersOnlyADestinationsNewestStatement(t *testing.T) {
+	hold, err := openHold(t.TempDir(), 1<<20)
+	check(t, err)
+	for round := range uint64(20) {
+		statement := &certificate.Statement{Region: 3, Pairs: []certificate.Pair{{Peer: 1}}}
+		statement.Pairs[0].ExportsReceived.Add(certificate.Interval{First: 2 * round, End: 2*round + 1})
+		hold.noteStatement(statement)
+	}
+	if remembered := hold.arrived.List(); len(remembered) != 1 {
+		t.Errorf("it remembers %v", remembered)
+	}
+}
+
+func TestAVoidKeyLabelsNothingAndARelayDropsWhatItLabelled(t *testing.T) {
+	network, dir := chartertest.New("void", 3), t.TempDir()
+	hold, err := openHold(dir, 1<<20)
+	check(t, err)
+	span, frame := parcelOf(t, network, 1, certificate.Exports, 0)
+	hold.keep(span, frame)
+
+	entry := *network.Charter.Region(1)
+	entry.Nodes = append([]charter.Node{}, entry.Nodes...)
+	entry.Node(1).CheckpointKey = network.Secret("new").Key()
+	entry.Generation++
+	cured, err := network.Charter.Preview(network.Charter.Next(charter.Amendment{Region: &entry}))
+	check(t, err)
+	hold.dropClosed(cured)
+	if files, _ := os.ReadDir(dir); len(files) > 0 || hold.bytes() > 0 {
+		t.Errorf("%d files and %d bytes are still held", len(files), hold.bytes())
+	}
+	piece, err := cargo.Parse(frame)
+	check(t, err)
+	if slice, _ := Unpack(cured, 3, network.Regions[3].Nodes[1].CargoSecrets(), piece.Parcel); slice != nil {
+		t.Error("a parcel under a void key was opened")
+	}
+}

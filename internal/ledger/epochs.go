@@ -1,0 +1,70 @@
+package ledger
+
+import (
+	"slices"
+
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/charter"
+)
+
+// A region's checkpoint keys change from time to time, and each set is an epoch.
+// Cargo that old keys signed may be on a boat for months, so those keys stay good
+// for what was written in their time. Two things say where that time ended, and
+// neither rests on the old keys' own word:
+//
+//   - A statement by later keys gives the size of each stream. Older keys had
+//     stopped signing by then, so they may certify no more than that.
+//   - A new generation, which only the trustees can begin, starts each stream
+//     afresh. Keys that had been retired by then may certify none of it.
+//
+// Both are kept as a keyLimit. Limits only ever add to each other, so a thief who
+// signs a generous one gains nothing, and a stingy one ends with its generation.
+
+// A keyLimit bounds what the keys of all epochs before one may certify.
+type keyLimit struct {
+	epoch uint32
+	sizes [2]uint64 // by kind
+}
+
+func (k *keyLimit) code(c *coder) {
+	number(c, &k.epoch)
+	number(c, &k.sizes[0], &k.sizes[1])
+}
+
+// retired reports whether a checkpoint goes beyond what its keys may certify.
+func (p *Peer) retired(checkpoint certificate.Checkpoint) bool {
+	return slices.ContainsFunc(p.keyLimits, func(limit keyLimit) bool {
+		return checkpoint.Epoch < limit.epoch && checkpoint.Size > limit.sizes[checkpoint.Stream.Kind]
+	})
+}
+
+// limitOlderKeys keeps the first word of each epoch, which is the tightest.
+func (p *peer) limitOlderKeys(epoch uint32, exports, controls uint64) {
+	known := slices.ContainsFunc(p.keyLimits, func(limit keyLimit) bool { return limit.epoch >= epoch })
+	if epoch > 0 && !known {
+		p.keyLimits = append(p.keyLimits, keyLimit{epoch, [2]uint64{exports, controls}})
+		p.unsaved = true
+	}
+}
+
+// followKeys acts on an amendment to a region's entry. If that has made keys void,
+// they may have been stolen, and so nothing is left standing on their word.
+func (l *Ledger) followKeys(was *charter.Region, fenced bool) {
+	is := l.charter.Region(was.ID)
+	if is.ID == l.summary.Region && is.Epoch != was.Epoch {
+		l.summary.Unstated = true // The next statement limits the old keys.
+	}
+	if is.FirstEpoch == was.FirstEpoch {
+		return
+	}
+	held, found := first(l.view.NoticesOf(Statement, is.ID))
+	if found && held.Epoch < is.FirstEpoch {
+		l.books.Delete(noticeTable, held.key())
+	}
+	// A region that is only being restored cannot restate its purses for days, and
+	// nobody has said that its keys were stolen. Its travellers go on spending.
+	onlyRestored := fenced && is.Epoch == was.Epoch
+	if from := l.peer(is.ID); from != nil && !onlyRestored {
+		from.doubtedBelow = from.floor()
+	}
+}
