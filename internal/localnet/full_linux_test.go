@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -53,17 +54,17 @@ func withOwnMounts(t *testing.T) (binary string) {
 	return ""
 }
 
-// moveToSmallDisk puts a stopped node's data on a disk of 64 MiB, whose floor is 16.
-// A file that can later be deleted takes 28.
+// moveToSmallDisk puts a stopped node's data on a disk of 128 MiB, whose floor is 32.
+// A file that can later be deleted takes 76.
 func moveToSmallDisk(t *testing.T, node *localnet.Node) {
 	dir := node.DataDir()
 	check(t, errors.Join(os.Rename(dir, dir+".old"), os.Mkdir(dir, 0o700)))
-	if err := syscall.Mount("disk", dir, "tmpfs", 0, "size=64m"); err != nil {
+	if err := syscall.Mount("disk", dir, "tmpfs", 0, "size=128m"); err != nil {
 		t.Skipf("this system allows no mount: %v", err)
 	}
 	t.Cleanup(func() { syscall.Unmount(dir, syscall.MNT_DETACH) })
 	check(t, os.CopyFS(dir, os.DirFS(dir+".old")))
-	check(t, os.WriteFile(clutter(node), make([]byte, 28<<20), 0o600))
+	check(t, os.WriteFile(clutter(node), make([]byte, 76<<20), 0o600))
 }
 
 func clutter(node *localnet.Node) string { return filepath.Join(node.DataDir(), "clutter") }
@@ -126,7 +127,7 @@ func TestRealDisksThatFillCostTimeAndNothingElse(t *testing.T) {
 	// Compactions may have given room back. The clutter takes it, so that the region stays full.
 	for _, node := range region.Nodes {
 		check(t, node.Kill())
-		leaveFree(t, node, 12<<20)
+		leaveFree(t, node, 24<<20)
 	}
 	for _, node := range region.Nodes {
 		check(t, node.Start())
@@ -157,6 +158,15 @@ func TestRealDisksThatFillCostTimeAndNothingElse(t *testing.T) {
 	for _, node := range region.Nodes {
 		check(t, os.Remove(clutter(node)))
 	}
+	// Now it has bytes to spare, and no more files.
+	var disk syscall.Statfs_t
+	check(t, syscall.Statfs(stuffed.DataDir(), &disk))
+	limitFiles(t, stuffed, disk.Files-disk.Ffree)
+	check(t, stuffed.Start())
+	if err := stuffed.WaitReady(ctx); err == nil || !strings.Contains(err.Error(), "opening the store") {
+		t.Errorf("started on a disk that refuses files: %v", err)
+	}
+	limitFiles(t, stuffed, 1000)
 	check(t, stuffed.Start())
 	_, err = payer.Send(ctx, 1, waiting, payroll)
 	check(t, err)
@@ -164,6 +174,16 @@ func TestRealDisksThatFillCostTimeAndNothingElse(t *testing.T) {
 	if want := charter.Amount(opening - (len(paid)+1)*len(payroll.Shares)); err != nil || account.Balance != want {
 		t.Errorf("the payer holds %d, want %d: %v", account.Balance, want, err)
 	}
+
+	check(t, syscall.Unmount(stuffed.DataDir(), syscall.MNT_DETACH))
+	nodetest.Eventually(t, "a node whose disk is unmounted to stop", func(context.Context) bool { return stuffed.Died() })
+	if said := stuffed.LogTail(); !strings.Contains(said, "while the node ran") {
+		t.Errorf("it said: %s", said)
+	}
+}
+
+func limitFiles(t *testing.T, node *localnet.Node, files uint64) {
+	check(t, syscall.Mount("", node.DataDir(), "", syscall.MS_REMOUNT, fmt.Sprint("nr_inodes=", files)))
 }
 
 // leaveFree lets the clutter grow until no more than so many bytes are free.

@@ -31,9 +31,9 @@ func (n *Node) every(interval time.Duration, chore func(context.Context)) {
 func (n *Node) startChores() {
 	n.every(time.Second, func(context.Context) { n.admission.refill(time.Second) })
 	n.every(time.Second, n.checkFiles)
-	n.every(250*time.Millisecond, n.checkRoom)
+	n.every(100*time.Millisecond, n.checkRoom)
 	n.every(time.Second, n.noteGrowth)
-	n.every(2*time.Second, n.mendStore)
+	n.every(500*time.Millisecond, n.mendStore)
 	n.every(250*time.Millisecond, n.lead)
 	n.every(2*time.Second, n.learnAmendments)
 	n.every(10*time.Second, n.compareDigests)

@@ -19,6 +19,8 @@ const (
 	firstScrub, scrubInterval = 10 * time.Minute, day
 	// scrubBytesPerSecond reads 100 GB in under four hours, and is a twelfth of a slow disk.
 	scrubBytesPerSecond = 8 << 20
+	// A damaged peer is waiting for this one, which takes half of a slow disk.
+	hurriedBytesPerSecond = 48 << 20
 )
 
 type scrubs struct {
@@ -38,14 +40,16 @@ type health struct {
 // scrub reads the store daily, and when a damaged peer asks, until the node stops.
 func (n *Node) scrub() {
 	for wait := firstScrub; ; wait = scrubInterval {
+		pace := scrubBytesPerSecond
 		select {
 		case <-time.After(wait):
 		case <-n.scrubs.wanted:
+			pace = hurriedBytesPerSecond
 		case <-n.life.Done():
 			return
 		}
 		began := time.Now()
-		if n.Store.Scrub(n.life, scrubBytesPerSecond) == nil {
+		if n.Store.Scrub(n.life, pace) == nil {
 			n.scrubs.sound.Store(&began)
 		}
 	}
