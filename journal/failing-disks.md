@@ -41,8 +41,8 @@ same rule that counts votes. The [runbook](../docs/runbook.md) lists what stops 
 - **The forecast** goes by the store's own growth, since free room jumps with other programs' files. It lived in memory, so a restart
   silenced it; it is now one reading a day in a file. It does not see another program filling the disk. The fixed levels, and Prometheus, do.
 
-The floor of 2 GiB is a sum of Pebble's limits, not a measurement. On five real disks of 64 MiB, with small caches, one member's
-payrolls were answered `disk_full` after about a hundred, and no node died.
+The floor of 2 GiB is a sum of Pebble's limits, not a measurement. In one run on five real disks of 700 MiB, whose floor
+is 175, eight streams of payrolls were answered `disk_full` after six seconds. No node died, and each had 135 MiB left once it had flushed.
 
 **Why the checks missed it.** The storm filled one disk at a time, by a limit on one process, killed that node a few seconds later, and
 started it with the limit gone. Nothing ever started on a full disk, and nothing filled more than one.
