@@ -54,7 +54,7 @@ func (c *Charter) changeKeys() error {
 		}
 		serving := slices.ContainsFunc(before, func(held appointment) bool { return held.key == begun.key && held.node == 0 })
 		bars := func(ended appointment) bool { return ended == begun || ended.key == begun.key && !serving }
-		for past := c; past != nil; past = past.previous {
+		for past := range c.History() {
 			if slices.ContainsFunc(past.ended, bars) {
 				return fmt.Errorf("the %s key %s was retired by amendment %d, and a retired key never returns", begun.job, begun.key, past.Number)
 			}

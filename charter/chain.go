@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
+	"iter"
 	"slices"
 )
 
@@ -61,10 +62,20 @@ func (c *Charter) At(number uint64) *Charter {
 // LastEntry returns what the charter says of a node, or said last if the node
 // has been replaced. It returns nil for one that was never in the region.
 func (c *Charter) LastEntry(region RegionID, id NodeID) *Node {
-	for ; c != nil && c.Region(region) != nil; c = c.previous {
-		if node := c.Region(region).Node(id); node != nil {
-			return node
+	for past := range c.History() {
+		if entry := past.Region(region); entry != nil && entry.Node(id) != nil {
+			return entry.Node(id)
 		}
 	}
 	return nil
+}
+
+// History yields the charter, and then each that came before it.
+func (c *Charter) History() iter.Seq[*Charter] {
+	return func(yield func(*Charter) bool) {
+		past := c
+		for past != nil && yield(past) {
+			past = past.previous
+		}
+	}
 }

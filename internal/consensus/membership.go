@@ -47,7 +47,7 @@ func (c *Core) learnCommit(m *Message) {
 
 // converge takes one step towards the members that the Machine wants. Newcomers
 // learn until they are clean and caught up, and then take the leavers' places in
-// one joint change, so that a region of five never votes as four or six.
+// a joint change, so that a region of five never votes as four or six.
 func (c *Core) converge() {
 	l, m, wanted := c.leading, c.members, c.applying.wanted
 	if c.applying.at.Index < l.changing || c.self.standing != Clean {
@@ -69,24 +69,34 @@ func (c *Core) converge() {
 		c.change(&pb.ConfChangeV2{Changes: changes(pb.ConfChangeRemoveNode, unwanted[0])})
 	} else if unknown := without(joining, m.Learners); len(unknown) > 0 {
 		c.change(&pb.ConfChangeV2{Changes: changes(pb.ConfChangeAddLearnerNode, unknown[0])})
-	} else if len(joining)+len(leaving) > 0 && c.canTakeOver(wanted, joining) {
-		c.change(&pb.ConfChangeV2{
-			Transition: pb.ConfChangeTransitionJointExplicit.Enum(),
-			Changes:    append(changes(pb.ConfChangeAddNode, joining...), changes(pb.ConfChangeRemoveNode, leaving...)...),
-		})
+	} else {
+		c.promote(joining, leaving)
 	}
 }
 
-// canTakeOver reports whether the wanted voters could commit at once.
-func (c *Core) canTakeOver(wanted, joining []NodeID) bool {
+// promote gives a vote to each newcomer that is ready, without waiting for the
+// others, who may be weeks away. As many leavers lose theirs, the silent ones first.
+func (c *Core) promote(joining, leaving []NodeID) {
 	current := func(p *peer) Standing {
 		if p.standing == Clean && c.heardWithin(p, 2*heartbeatTicks) && p.acked >= c.leading.earlierCommit {
 			return Clean
 		}
 		return Lost
 	}
-	lagging := slices.ContainsFunc(joining, func(id NodeID) bool { return current(c.peer(id)) != Clean })
-	return !lagging && c.isQuorumOf(wanted, current)
+	lags := func(id NodeID) bool { return current(c.peer(id)) != Clean }
+	ready := slices.DeleteFunc(slices.Clone(joining), lags)
+	active := slices.DeleteFunc(slices.Clone(leaving), lags)
+	awaited := len(joining) - len(ready)
+	dropped := slices.Concat(without(leaving, active), active)[:max(0, len(leaving)-awaited)]
+	voters := slices.Concat(without(c.members.Voters, dropped), ready)
+	// The new voters must be able to commit at once.
+	if len(ready)+len(dropped) == 0 || !c.isQuorumOf(voters, current) {
+		return
+	}
+	c.change(&pb.ConfChangeV2{
+		Transition: pb.ConfChangeTransitionJointExplicit.Enum(),
+		Changes:    append(changes(pb.ConfChangeAddNode, ready...), changes(pb.ConfChangeRemoveNode, dropped...)...),
+	})
 }
 
 func (c *Core) change(change *pb.ConfChangeV2) {

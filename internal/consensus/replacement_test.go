@@ -250,3 +250,24 @@ func TestADismissedNodeThatWasOnlyCutOffSpeaksForItselfAgain(t *testing.T) {
 	r.isolate(a, b, silent)
 	r.await("its voice to end the dismissal", func() bool { return !a.core.peer(silent.id).dismissed })
 }
+
+// A flood takes nodes 4 and 5. Both amendments come on one boat, but only one new machine.
+func TestASuccessorThatIsReadyVotesThoughAnotherIsLate(t *testing.T) {
+	r := newRegion(t, 1, withRunDir, withMarkDir)
+	r.settle()
+	for _, drowned := range r.nodes[4:6] {
+		drowned.cutPower()
+		drowned.retired = true
+	}
+	six := r.addNode()
+	r.addNode()
+	r.nodes[1].commit("[1,2,3,6,5]")
+	r.nodes[1].commit("[1,2,3,6,7]")
+	six.start()
+	r.await("node 6 to vote among five", func() bool {
+		voters := six.core.Status().Voters
+		return len(voters) == 5 && slices.Contains(voters, six.id)
+	})
+	r.nodes[3].kill()
+	r.nodes[1].commit("bread")
+}

@@ -140,9 +140,16 @@ func (r *Runner) ConfirmTime(ctx context.Context, date int64) error {
 }
 
 // HandOver returns once another node leads.
-func (r *Runner) HandOver(ctx context.Context) error {
+func (r *Runner) HandOver(ctx context.Context) error { return r.handOver(ctx, (*Core).HandOver) }
+
+// HandOverTo is HandOver to one of these nodes.
+func (r *Runner) HandOverTo(ctx context.Context, ids []NodeID) error {
+	return r.handOver(ctx, func(c *Core) bool { return c.HandOverTo(ids) })
+}
+
+func (r *Runner) handOver(ctx context.Context, begin func(*Core) bool) error {
 	var led, begun bool
-	r.step(func(c *Core) { led, begun = c.leading != nil, c.HandOver() })
+	r.step(func(c *Core) { led, begun = c.leading != nil, begin(c) })
 	if !led {
 		return nil
 	}

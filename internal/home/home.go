@@ -9,6 +9,7 @@
 //	node.card     all that is public about it, for the charter's drafters
 //	charter       the founding charter, followed by its amendments
 //	api.crt       its API certificate, from the cooperative's authority
+//	departed      the nodes that it has seen leave the region, and never hears again
 //	founded       present once this node has founded or joined its region
 //	lineage       which history of its region it belongs to
 //	data/         the ledger, unless the config puts it elsewhere
@@ -33,6 +34,7 @@ const (
 	cardFile        = "node.card"
 	charterFile     = "charter"
 	certificateFile = "api.crt"
+	departedFile    = "departed"
 	foundedFile     = "founded"
 )
 

@@ -19,13 +19,24 @@ func (h *Home) Node(papers *Papers, log *slog.Logger) (node.Config, error) {
 	if err != nil {
 		return node.Config{}, err
 	}
+	var departed []charter.NodeID
+	if err := readJSON(h.path(departedFile), &departed); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return node.Config{}, err
+	}
 	return node.Config{
-		Charter: papers.Founding, Amendments: papers.Amendments, Region: region.ID, ID: h.Config.Node, Keys: h.Keys,
+		Departed: departed,
+		Charter:  papers.Founding, Amendments: papers.Amendments, Region: region.ID, ID: h.Config.Node, Keys: h.Keys,
 		HomeDir: h.Dir, DataDir: h.DataDir(), RunDir: h.RunDir(papers.Current.Network), MarkDir: h.markDir(),
 		Listen: h.Listen().Peer, Via: h.Config.Via, Small: h.Config.Small, Log: log,
 		FloorBytes: h.Config.DiskFloorMiB << 20,
 		LogBytes:   int64(h.Config.LogKiB) << 10,
 	}, nil
+}
+
+// KeepDeparted saves what node.Node.Departed returned. It is kept apart from the
+// data, so that an old copy of that cannot let a replaced node back in.
+func (h *Home) KeepDeparted(departed []charter.NodeID) error {
+	return WriteFile(h.path(departedFile), marshal(departed), public)
 }
 
 // Found makes the node one of its region's founders. It works once in a home's

@@ -18,8 +18,6 @@ type appeal struct {
 	Sign    []signable `json:"sign,omitempty"`
 	// Digests asks for the other node's recent digests of its state.
 	Digests bool `json:"digests,omitempty"`
-	// Amendments asks for all amendments of the charter.
-	Amendments bool `json:"amendments,omitempty"`
 	// HealthWithin asks how the other node's store is, by a scrub no older than this.
 	HealthWithin time.Duration `json:"health_within,omitempty"`
 }
@@ -36,7 +34,7 @@ type reply struct {
 	Signatures []certificate.Signature `json:"signatures,omitempty"`
 	Health     health                  `json:"health,omitzero"`
 	Digests    []Digest                `json:"digests,omitempty"`
-	Amendments [][]byte                `json:"amendments,omitempty"`
+	CanSeal    bool                    `json:"can_seal,omitempty"`
 }
 
 func (n *Node) appealFor(notes []certificate.Note) appeal {
@@ -98,9 +96,7 @@ func (n *Node) reply(ctx context.Context, asked appeal) (replied reply) {
 	if asked.Digests {
 		replied.Digests = n.Digests()
 	}
-	if asked.Amendments {
-		replied.Amendments = n.Amendments()
-	}
+	replied.CanSeal = n.CanSeal()
 	return replied
 }
 

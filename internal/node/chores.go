@@ -35,7 +35,8 @@ func (n *Node) startChores() {
 	n.every(time.Second, n.noteGrowth)
 	n.every(500*time.Millisecond, n.mendStore)
 	n.every(250*time.Millisecond, n.lead)
-	n.every(2*time.Second, n.learnAmendments)
+	n.every(time.Second, n.keepInTouch)
+	n.every(time.Second, n.yieldIfKeyless)
 	n.every(10*time.Second, n.compareDigests)
 }
 
@@ -57,17 +58,23 @@ func (n *Node) releasable() (releasable bool) {
 	return n.Store.Read(func(l *ledger.Ledger) { releasable = l.Releasable() }) == nil && releasable
 }
 
-// learnAmendments rescues a node that was away while a peer was replaced or
-// a key was changed, and so cannot speak to the leader that would tell it.
-func (n *Node) learnAmendments(ctx context.Context) {
-	ready := n.runner.Status().Ready
-	if n.peers.shutOut.Store(!ready); ready {
+// yieldIfKeyless hands the lead to a node that can seal cargo, if this one cannot:
+// only the leader keeps links. If none can, a handover would only hold payments up.
+func (n *Node) yieldIfKeyless(ctx context.Context) {
+	if !n.Leads() || n.CanSeal() {
 		return
 	}
-	for _, peer := range membersOf(n.peers.newest().Region(n.region)) {
+	var able []consensus.NodeID
+	for _, peer := range n.Members() {
 		asking, cancel := context.WithTimeout(ctx, time.Second)
-		n.peers.learn(n.ask(asking, peer, appeal{Amendments: true}).Amendments)
+		if n.ask(asking, peer, appeal{Applied: n.Store.Applied().Index}).CanSeal {
+			able = append(able, peer)
+		}
 		cancel()
+	}
+	if len(able) > 0 {
+		n.log.Warn("this node hands over, since it lacks the key that the charter names")
+		_ = n.runner.HandOverTo(ctx, able) // If that fails, it is soon due again.
 	}
 }
 

@@ -25,9 +25,11 @@ type Config struct {
 	// one that admits this node; the rest come through the log.
 	Charter    *charter.Charter
 	Amendments [][]byte
-	Region     charter.RegionID
-	ID         charter.NodeID
-	Keys       *charter.NodeKeys
+	// Departed is what Node.Departed last returned, kept away from DataDir.
+	Departed []charter.NodeID
+	Region   charter.RegionID
+	ID       charter.NodeID
+	Keys     *charter.NodeKeys
 
 	// HomeDir holds the note of the node's lineage, apart from the data.
 	HomeDir string

@@ -5,6 +5,7 @@ import (
 	"os"
 	"time"
 
+	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/order"
 )
@@ -30,4 +31,10 @@ func (n *Node) CanSpareStore(ctx context.Context) bool {
 func (c Config) PretendEmptyADayAgo() error {
 	var g growth
 	return os.WriteFile(c.path(growthFile), g.note(reading{At: time.Now().Add(-day)}), 0o600)
+}
+
+// Recognises reports whether a TLS key opens a peer's connection to the node.
+func (n *Node) Recognises(key charter.Key) bool {
+	_, known := n.peers.Identify(key)
+	return known
 }

@@ -81,7 +81,7 @@ func FuzzAnAppealGetsOnlyWhatIsTrueSigned(f *testing.F) {
 	if statement, _ := n.Unsigned(); statement != nil {
 		notes = append(notes, statement)
 	}
-	for _, seed := range []appeal{n.appealFor(notes), {Digests: true, Amendments: true}} {
+	for _, seed := range []appeal{n.appealFor(notes), {Digests: true}} {
 		request, _ := json.Marshal(seed)
 		f.Add(request, []byte(nil))
 	}

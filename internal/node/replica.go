@@ -61,6 +61,16 @@ func (r *Replica) ID() charter.NodeID { return r.id }
 // Keys returns the node's secrets.
 func (r *Replica) Keys() *charter.NodeKeys { return r.keys }
 
+// CanSeal reports whether the node holds the checkpoint key that its charter
+// names for it, without which it can neither seal cargo nor help to certify it.
+func (r *Replica) CanSeal() bool {
+	region := r.Charter().Region(r.region)
+	if region == nil || region.Node(r.id) == nil {
+		return false
+	}
+	return r.keys.CheckpointSecret(region.Node(r.id).CheckpointKey) != nil
+}
+
 // Changed returns a channel that is closed when a stream next grows or cargo is
 // next applied. Ask for it first, then look.
 func (r *Replica) Changed() <-chan struct{} { return r.changed.next() }

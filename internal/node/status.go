@@ -67,7 +67,7 @@ func (n *Node) alarms(disk Disk) (alarms []Alarm) {
 		raise("store_set_aside", "a corrupt store was set aside in %s: check the disk, then delete it", filepath.Base(aside[0]))
 	}
 	held := n.Charter()
-	if self := held.Region(n.region).Node(n.id); self != nil && n.keys.CheckpointSecret(self.CheckpointKey) == nil && n.peers.newest() == held {
+	if held.Region(n.region).Node(n.id) != nil && !n.CanSeal() && n.peers.Newest().Number == held.Number {
 		raise("key_missing", "the charter names a key that this node does not hold: restart it if it has rotated since it started")
 	}
 	if fence := n.fence.Load(); fence.Up {

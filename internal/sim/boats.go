@@ -55,7 +55,7 @@ func (w *world) salvage() {
 
 // load does what a courier does, from this node's ledger, however stale.
 func (m *member) load() (drive []byte) {
-	if !m.awake() || m.boot.Charter().Region(m.region.id).Node(m.id) == nil {
+	if !m.awake() || !m.boot.CanSeal() {
 		return nil
 	}
 	b := m.boot
@@ -90,7 +90,7 @@ func (m *member) pack(under certificate.SignedCheckpoint, records certificate.In
 		}
 		slice, end, err := b.Cut(under, want)
 		m.must(err, "cutting a slice")
-		frame, err := cargo.Seal(b.Charter(), m.id, m.keys, slice)
+		frame, err := cargo.Seal(b.Charter(), m.id, b.Keys(), slice)
 		m.must(err, "sealing a parcel")
 		if m.calm || !m.chance(15) { // A parcel lost leaves a gap.
 			frames = append(frames, frame...)
@@ -120,7 +120,7 @@ func (m *member) certify(stream certificate.Stream) certificate.SignedCheckpoint
 func (m *member) gather(note certificate.Note, sign func(*boot) (certificate.Signature, error)) (certificate.Quorum, bool) {
 	var signatures []certificate.Signature
 	for _, i := range m.Perm(len(m.members)) {
-		if peer := m.members[i]; len(signatures) < charter.Majority && peer.awake() && m.reaches(peer) && peer.reaches(m) {
+		if peer := m.members[i]; len(signatures) < charter.Majority && peer.awake() && m.reaches(peer) && peer.reaches(m) && m.speaksTo(peer) {
 			if signature, err := sign(peer.boot); err == nil {
 				signatures = append(signatures, signature)
 			}

@@ -88,7 +88,7 @@ func (r *region) mend() {
 
 func (w *world) allReady() bool {
 	for _, r := range w.regions {
-		if r.replacing || slices.ContainsFunc(r.serving(), func(m *member) bool {
+		if r.replacing > 0 || !r.leaderCanSeal() || slices.ContainsFunc(r.serving(), func(m *member) bool {
 			return m.boot == nil || !m.boot.core.Status().Ready || m.boot.Store.Applied().Index < r.witness.seen
 		}) {
 			return false

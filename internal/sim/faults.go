@@ -69,6 +69,7 @@ var faults = map[string]func(*member){
 	"long split":      func(m *member) { m.leapt += m.between(day, 90*day) },
 	"replace":         (*member).replace,
 	"rotate":          (*member).rotate,
+	"rotate unheeded": (*member).rotateUnheeded,
 	"new trustees":    (*member).changeTrustees,
 	"corrupt store":   (*member).rotStore,
 	"ailing disks":    (*member).ail,
@@ -126,7 +127,7 @@ func (m *member) forget(data *backup) {
 		return
 	}
 	m.note("disk swapped", m, unaware)
-	if unaware && m.replacing {
+	if unaware && m.replacing > 0 {
 		m.note("old disk during a replacement")
 	}
 	m.restart(m.chance(70))

@@ -22,6 +22,7 @@ type member struct {
 	id   charter.NodeID
 	keys *charter.NodeKeys
 	disk *disk
+	kept homeFiles
 	skew int64
 
 	boot        *boot // nil while it is down
@@ -32,6 +33,8 @@ type member struct {
 	// unaware if nothing on its disks can tell it so.
 	forgetful, unaware bool
 	retired            bool
+	// changing is set from when it is hired as a successor, or is given one, until that is over.
+	changing bool
 	// replacesDead is set until it votes in place of a node that is gone.
 	replacesDead bool
 	// astray is set while its ledger is not what the log would make it.
@@ -43,9 +46,10 @@ type member struct {
 // A boot does for a Core what consensus.Runner does in earnest.
 type boot struct {
 	*node.Replica
-	log     *consensus.Disk
-	applier *consensus.Applier
-	core    *consensus.Core
+	log       *consensus.Disk
+	applier   *consensus.Applier
+	core      *consensus.Core
+	directory *node.Directory
 
 	slowHandOvers uint64 // that have been noted
 }
@@ -73,7 +77,8 @@ func (m *member) start() {
 	if m.disk.rotten {
 		m.setAside()
 	}
-	b := &boot{Replica: m.openReplica(m.disk.store, m.id, m.keys)}
+	b := &boot{Replica: m.openReplica(m.disk.store, m.id, new(*m.keys))}
+	b.directory = m.openDirectory(b.Replica)
 	m.boot = b
 	var err error
 	b.applier, err = consensus.NewApplier(watched{b.Replica, m})
@@ -90,6 +95,7 @@ func (m *member) start() {
 		Logger: slog.New(narrator{slog.DiscardHandler, m}),
 	})
 	m.must(err, "starting consensus")
+	m.keepInTouch(b)
 	m.tick()
 }
 
@@ -247,7 +253,7 @@ func (m *member) transfer(b *boot, transfer consensus.Transfer) {
 		stream.Truncate(m.IntN(stream.Len()))
 	}
 	delay, restored := m.between(1, 300), false
-	if to := m.region.member(charter.NodeID(transfer.To)); m.reaches(to) {
+	if to := m.region.member(charter.NodeID(transfer.To)); m.reaches(to) && m.speaksTo(to) {
 		to.later(delay, func(b *boot) {
 			if restored = b.log.CheckOffer(offer) == nil && b.applier.Restore(offer, &stream) == nil; restored {
 				m.note("snapshot", m, to)
@@ -261,13 +267,18 @@ func (m *member) transfer(b *boot, transfer consensus.Transfer) {
 // send delays, repeats or loses a message.
 func (m *member) send(id charter.NodeID, message []byte) {
 	to := m.region.member(id)
+	call := m.dial(id)
 	for first := true; first || !m.calm && m.chance(m.settings.RepeatPercent); first = false {
 		if !m.reaches(to) || !m.calm && m.chance(m.settings.LossPercent) {
 			continue
 		}
 		// It goes to whichever boot runs when it arrives.
 		m.after(m.latency(), func() {
-			to.later(0, func(b *boot) { m.must(b.core.Receive(uint64(m.id), message), "receiving") })
+			to.later(0, func(b *boot) {
+				if call.admittedBy(b) {
+					m.must(b.core.Receive(uint64(m.id), message), "receiving")
+				}
+			})
 		})
 	}
 }

@@ -24,7 +24,7 @@ type region struct {
 	relayed   [][]byte
 	issues    uint64
 	amended   uint64 // the number of the last amendment to its entry
-	replacing bool   // one of its nodes
+	replacing int    // how many of its nodes are being replaced
 	// loss is what the trustees have booked here.
 	loss charter.Amount
 	// kept is a backup of the whole region, made during the storm.
@@ -72,6 +72,7 @@ func (w *world) addRegion() {
 
 func (r *region) hire(id charter.NodeID, keys *charter.NodeKeys) *member {
 	m := &member{region: r, id: id, keys: keys, disk: &disk{log: vfs.NewCrashableMem(), store: vfs.NewCrashableMem()}}
+	m.kept.amendments = r.charter.Number
 	r.members = append(r.members, m)
 	return m
 }

@@ -7,29 +7,47 @@ import (
 )
 
 // replace has the trustees put a new node in this one's place. The old one is
-// dead already, or else runs on, among the faults, until the new one votes.
+// dead already, or else runs on, among the faults, until it has lost its vote.
+// Two may be under way at once, and a successor may be long in coming.
 func (m *member) replace() {
-	if m.witness.lineage == 0 || m.replacing || !m.mayForget(false) || m.forgetful {
+	if m.witness.lineage == 0 || m.replacing == 2 || m.changing || !m.mayForget(false) || m.forgetful {
 		return
 	}
+	dead := m.chance(40)
+	successor := m.hireSuccessor(dead)
+	m.after(pick(m.world, 0, 0, m.between(0, 8*second)), successor.start)
+}
+
+func (m *member) hireSuccessor(dead bool) *member {
 	id := charter.NodeID(len(m.members) + 1)
-	successor := m.hire(id, m.network.NodeKeys(m.region.id, id))
-	m.replacing, successor.forgetful, successor.replacesDead = true, true, m.chance(40)
-	if successor.replacesDead {
+	keys := m.network.NodeKeys(m.region.id, id)
+	if dead {
 		m.note("node died for good", m)
 		m.retire()
 	}
-	successor.start()
-	m.amend(successor.keys.Public(id))
+	m.amend(keys.Public(id))
+	successor := m.hire(id, keys)
+	successor.forgetful = true
+	successor.replacesDead = dead
+	successor.changing = true
+	m.changing = true
+	m.replacing++
+	if m.replacing > 1 {
+		m.note("replacements overlap")
+	}
 	m.retireFor(successor)
+	return successor
 }
 
 func (m *member) retireFor(successor *member) {
 	if b := successor.boot; b != nil && !successor.forgetful {
-		if voters := b.core.Status().Voters; len(voters) == charter.RegionSize && slices.Contains(voters, uint64(successor.id)) {
+		voters := b.core.Status().Voters
+		if len(voters) == charter.RegionSize && slices.Contains(voters, uint64(successor.id)) && !slices.Contains(voters, uint64(m.id)) {
 			m.note("node replaced", m, successor)
 			m.retire()
-			m.replacing, successor.replacesDead = false, false
+			m.replacing--
+			successor.replacesDead = false
+			successor.changing = false
 			return
 		}
 	}
@@ -50,7 +68,25 @@ func (m *member) rotate() {
 	m.keys.Checkpoint = append(fresh.Checkpoint, m.keys.Checkpoint...)
 	m.keys.TLS = append(fresh.TLS, m.keys.TLS...)
 	m.keys.Cargo = append(fresh.Cargo, m.keys.Cargo...)
+	if m.boot != nil {
+		*m.boot.Keys() = *m.keys
+	}
 	m.amend(m.keys.Public(m.id))
+}
+
+// rotateUnheeded gives the node a new checkpoint key, but nobody restarts it, so
+// it runs on without. That may happen to one node of a region at a time.
+func (m *member) rotateUnheeded() {
+	if m.charter.Region(m.region.id).Node(m.id) == nil || slices.ContainsFunc(m.members, (*member).lacksNewestKey) {
+		return
+	}
+	fresh := m.network.NodeKeys(m.region.id, m.id, m.charter.Number)
+	m.keys.Checkpoint = append(fresh.Checkpoint, m.keys.Checkpoint...)
+	m.amend(m.keys.Public(m.id))
+}
+
+func (m *member) lacksNewestKey() bool {
+	return m.boot != nil && m.boot.Keys().Checkpoint[0] != m.keys.Checkpoint[0]
 }
 
 // amend has the trustees sign a new entry for this node's place in the charter.

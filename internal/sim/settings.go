@@ -11,6 +11,8 @@ type settings struct {
 	AddsRegion, LosesRegion bool
 	// After the calm one replica may go astray, and one region fork.
 	Strays, Forks bool
+	// ChangesShifts has two nodes miss some amendments, and then be needed.
+	ChangesShifts bool
 
 	Tuning                  consensus.Tuning
 	SegmentBytes, KeepBytes int64
@@ -55,6 +57,7 @@ func (w *world) chooseSettings() settings {
 		AddsRegion:    w.chance(15),
 		LosesRegion:   w.chance(25),
 		Forks:         w.chance(10),
+		ChangesShifts: w.chance(15),
 		Strays:        w.chance(15),
 	}
 }

@@ -94,6 +94,9 @@ func Run(seed uint64, trace io.Writer) (outcome Outcome) {
 	w.judge()
 	w.audit()
 	w.forge()
+	if w.settings.ChangesShifts {
+		w.anyRegion().changeShifts()
+	}
 	if w.settings.Strays {
 		w.anyRegion().anyMember().stray()
 	}

@@ -51,6 +51,8 @@ func TestEveryPromiseHoldsOnFixedAndFreshSeeds(t *testing.T) {
 		"rolling restart", "old disk during a replacement", "former trustees turned away", "order pay_many", "order freeze",
 		"order close", "order revoke_key", "order send_home", "order end_standing", "allowance topped up", "import held by a cap",
 		"slice of an earlier epoch taken in", "forgery with retired keys skipped", "wreck unloaded", "node died for good",
+		"replacements overlap", "node restarted while being replaced", "keyless leader handed over", "amendment learnt from a stranger",
+		"departed node shut out of an old disk", "shifts changed",
 		"slow leader handed over", "sync failed", "entries declined for want of room",
 	} {
 		if seen[event] == 0 {

@@ -45,11 +45,12 @@ func (s *socket) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-func (t *Transport) newConn(raw net.Conn, secure func(net.Conn) *tls.Conn) *Conn {
+// newConn returns a Conn that is closed when ctx ends.
+func newConn(ctx context.Context, raw net.Conn, secure func(net.Conn) *tls.Conn) *Conn {
 	c := &Conn{socket: &socket{Conn: raw, reader: bufio.NewReaderSize(raw, 64<<10)}}
 	c.tls = secure(c.socket)
 	c.reader = bufio.NewReaderSize(c.tls, 16<<10)
-	c.forget = context.AfterFunc(t.ctx, func() { raw.Close() })
+	c.forget = context.AfterFunc(ctx, func() { raw.Close() })
 	return c
 }
 
@@ -63,13 +64,15 @@ func (c *Conn) SetTimeout(d time.Duration) {
 }
 
 // ReadFrame returns the next frame, which is the caller's to keep.
-func (c *Conn) ReadFrame() ([]byte, error) {
+func (c *Conn) ReadFrame() ([]byte, error) { return c.readFrame(MaxFrameBytes) }
+
+func (c *Conn) readFrame(maxBytes uint32) ([]byte, error) {
 	header, err := c.reader.Peek(lengthBytes)
 	if err != nil {
 		return nil, err
 	}
 	size := binary.BigEndian.Uint32(header)
-	if size > MaxFrameBytes {
+	if size > maxBytes {
 		return nil, fmt.Errorf("a frame of %d bytes is too large", size)
 	}
 	c.reader.Discard(lengthBytes)

@@ -7,6 +7,7 @@
 package transport
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -20,6 +21,8 @@ import (
 const (
 	version      = 2
 	setupTimeout = 2 * time.Second
+	// maxHelloBytes leaves room to see that a hello is of another version.
+	maxHelloBytes = 1 << 10
 	// maxStrangers bounds the connections that have yet to say who they are.
 	maxStrangers = 256
 )
@@ -35,8 +38,9 @@ const Messages Purpose = 0
 type Config struct {
 	// Listener accepts plain TCP. Close closes it.
 	Listener net.Listener
-	// Server must require a certificate of clients.
-	Server *tls.Config
+	// Server must require a certificate of clients. Whose it is, Identify decides.
+	Server    *tls.Config
+	Strangers Strangers
 	// Identify names the peer that a connection has proved to be from. It is
 	// asked again from time to time, so that a withdrawn key stops working.
 	Identify func(tls.ConnectionState) (id uint64, ok bool)
@@ -107,13 +111,14 @@ func (t *Transport) accept() {
 }
 
 func (t *Transport) serve(raw net.Conn, greeted func()) {
-	conn := t.newConn(raw, func(under net.Conn) *tls.Conn { return tls.Server(under, tuned(t.config.Server)) })
+	conn := newConn(t.ctx, raw, func(under net.Conn) *tls.Conn { return tls.Server(under, tuned(t.config.Server)) })
 	defer conn.Close()
 	from, purpose, err := t.greet(conn)
 	greeted()
 	switch {
 	case err != nil:
 		t.logger.Debug("refused a connection", "from", raw.RemoteAddr(), "error", err)
+	case purpose == forStrangers: // It has been answered, while it still counted as one.
 	case purpose == Messages:
 		t.listen(from, conn)
 	default:
@@ -127,13 +132,16 @@ func (t *Transport) greet(conn *Conn) (from uint64, purpose Purpose, err error) 
 	if err := conn.tls.Handshake(); err != nil {
 		return 0, 0, err
 	}
+	hello, err := conn.readFrame(maxHelloBytes)
+	if err != nil {
+		return 0, 0, err
+	}
+	if bytes.Equal(hello, []byte{version, byte(forStrangers)}) {
+		return 0, forStrangers, t.answerStranger(conn)
+	}
 	from, ok := t.config.Identify(conn.tls.ConnectionState())
 	if !ok {
 		return 0, 0, errors.New("it is not from a node of this region")
-	}
-	hello, err := conn.ReadFrame()
-	if err != nil {
-		return 0, 0, err
 	}
 	if len(hello) != 2 || hello[0] != version {
 		t.logger.Warn("a peer speaks another version of the protocol", "peer", from)
@@ -158,7 +166,7 @@ func (t *Transport) Dial(ctx context.Context, to uint64, purpose Purpose) (*Conn
 	if err != nil {
 		return nil, err
 	}
-	conn := t.newConn(raw, func(under net.Conn) *tls.Conn { return tls.Client(under, tuned(client)) })
+	conn := newConn(t.ctx, raw, func(under net.Conn) *tls.Conn { return tls.Client(under, tuned(client)) })
 	if err = conn.tls.HandshakeContext(ctx); err == nil {
 		err = conn.WriteFrame([]byte{version, byte(purpose)})
 	}

@@ -1,0 +1,169 @@
+package node
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/consensus"
+)
+
+// A Directory decides who may speak to a node as one of its peers, and says where
+// they are. It has no clock or socket, so the simulation runs it as it is.
+//
+// It goes by the newest charter that it has heard of, which may be ahead of the
+// ledger's: a node must know its peers before it can follow their log. A node
+// that the charter has dropped is still a peer, since it votes until its
+// successor has caught up. Once this node has seen it leave the voters it has
+// departed, and its key never works again, whatever an old disk says.
+type Directory struct {
+	replica *Replica
+	// arrival is the charter just before it admitted this node, or the founding one.
+	arrival *charter.Charter
+
+	mu       sync.Mutex
+	newest   *charter.Charter
+	heard    [][]byte         // the last of newest's amendments; the ledger has the rest
+	compared *charter.Charter // the ledger's, when newest was last compared with it
+	voters   []consensus.NodeID
+	departed []charter.NodeID
+	// reviewed is the ledger's charter, which it had by the entry reviewedAt.
+	reviewed   *charter.Charter
+	reviewedAt uint64
+}
+
+// NewDirectory starts from what a node keeps away from its data: a charter, all
+// the amendments that made it, and what Departed last returned.
+func NewDirectory(replica *Replica, known *charter.Charter, amendments [][]byte, departed []charter.NodeID) *Directory {
+	arrival := known
+	for arrival.Number > 0 && arrival.LastEntry(replica.region, replica.id) != nil {
+		arrival = arrival.At(arrival.Number - 1)
+	}
+	return &Directory{replica: replica, arrival: arrival, newest: known, heard: slices.Clone(amendments), departed: slices.Clone(departed)}
+}
+
+// Newest returns the newest charter that the node knows of.
+func (d *Directory) Newest() *charter.Charter {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.current()
+}
+
+// current takes the ledger's charter if that is as new, or is on another branch.
+func (d *Directory) current() *charter.Charter {
+	applied := d.replica.Charter()
+	if applied == d.compared {
+		return d.newest
+	}
+	d.compared = applied
+	if applied.Number >= d.newest.Number || d.newest.At(applied.Number).Hash() != applied.Hash() {
+		d.newest = applied
+		d.heard = nil
+	}
+	return d.newest
+}
+
+// Find returns the charter's last word on a peer, or nil if that is no peer.
+func (d *Directory) Find(id charter.NodeID) *charter.Node {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	newest := d.current()
+	if present := newest.Region(d.replica.region).Node(id); present != nil {
+		return present
+	}
+	if !d.mayStillVote(id) {
+		return nil
+	}
+	return newest.LastEntry(d.replica.region, id)
+}
+
+// mayStillVote judges a node that the charter has dropped. One that was dropped
+// before this node was admitted most likely left long ago, and a newcomer that
+// replays the log passes through times when it voted. So it must be a voter now.
+func (d *Directory) mayStillVote(id charter.NodeID) bool {
+	if slices.Contains(d.departed, id) {
+		return false
+	}
+	region := d.replica.region
+	droppedEarlier := d.arrival.LastEntry(region, id) != nil && d.arrival.Region(region).Node(id) == nil
+	return !droppedEarlier || slices.Contains(d.voters, consensus.NodeID(id))
+}
+
+// Identify returns the peer that holds a TLS key.
+func (d *Directory) Identify(key charter.Key) (charter.NodeID, bool) {
+	holds := func(node charter.Node) bool { return node.TLSKey == key }
+	for c := range d.Newest().History() {
+		region := c.Region(d.replica.region)
+		if region == nil {
+			break
+		}
+		if at := slices.IndexFunc(region.Nodes, holds); at >= 0 {
+			peer := d.Find(region.Nodes[at].ID)
+			return region.Nodes[at].ID, peer != nil && holds(*peer)
+		}
+	}
+	return 0, false
+}
+
+// OwnSecret returns the TLS secret to show. A node that lacks the one which the
+// charter names shows another: that makes it a stranger, who can still ask for news.
+func (d *Directory) OwnSecret() *charter.Secret {
+	keys := d.replica.keys
+	if self := d.Newest().LastEntry(d.replica.region, d.replica.id); self != nil {
+		return cmp.Or(keys.TLSSecret(self.TLSKey), keys.TLS[0])
+	}
+	return keys.TLS[0]
+}
+
+// Review follows who votes. Call it often.
+func (d *Directory) Review(status consensus.Status) {
+	applied := d.replica.Charter()
+	index := d.replica.Store.Applied().Index
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.voters = nil
+	if status.Standing != consensus.Lost {
+		d.voters = status.Voters
+	}
+	if applied != d.reviewed {
+		d.reviewed = applied
+		d.reviewedAt = index
+	}
+	// An earlier status might lack a node that has yet to join.
+	if status.Applied < d.reviewedAt || len(status.Voters) == 0 {
+		return
+	}
+	members := slices.Concat(status.Voters, status.Learners)
+	for _, id := range droppedBy(applied, d.replica.region) {
+		if !slices.Contains(members, consensus.NodeID(id)) && !slices.Contains(d.departed, id) {
+			d.departed = append(d.departed, id)
+		}
+	}
+}
+
+// Departed returns the nodes that have been seen to leave the voters for good.
+func (d *Directory) Departed() []charter.NodeID {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return slices.Clone(d.departed)
+}
+
+// droppedBy returns the nodes that a region once had, and has no longer.
+func droppedBy(c *charter.Charter, id charter.RegionID) (dropped []charter.NodeID) {
+	region := c.Region(id)
+	if region == nil {
+		return nil
+	}
+	for past := range c.History() {
+		if past.Region(id) == nil {
+			break
+		}
+		for _, node := range past.Region(id).Nodes {
+			if region.Node(node.ID) == nil && !slices.Contains(dropped, node.ID) {
+				dropped = append(dropped, node.ID)
+			}
+		}
+	}
+	return dropped
+}
