@@ -20,6 +20,7 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | [Couriers](couriers.md) | Filling a slow satellite link, with carriers that remember nothing |
 | [Forks](forks.md) | Noticing that a region has told two histories, and the way back |
 | [Stolen keys](stolen-keys.md) | Why handovers could not retire a thief, and what is left without them |
+| [One root of trust](root-of-trust.md) | A charter that vouches for itself, and mending a fork of it without undoing anything |
 | [Restores](restores.md) | Account numbers, ids and keys that a restored region has forgotten |
 | [The audit](audit.md) | Adding up forty regions that are never all reachable, when a plain sum is blind |
 
@@ -30,6 +31,7 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | [Consensus](consensus.md) | What we put around raft, so that payments and imports can share a log |
 | [Old and empty disks](disk-recovery.md) | A node that has forgotten what it acknowledged, and cannot know it |
 | [Disks that fail, fill or rot](failing-disks.md) | Writes that succeed and are gone, five disks that fill as one, and a cure for rot that spread it |
+| [Who may speak to whom](peers.md) | Nodes that refused the only one who could tell them, and successors that waited for each other |
 | [Failover](failover.md) | Noticing a killed, paused or deaf leader, which one timeout cannot do |
 | [A node that comes back](arrears.md) | We paced the leader, and the fault was a buffer; then a thin network needed the pacing after all |
 | [Repeats on a full network](repeats.md) | A stall that fed itself, and why a budget of repeats was the wrong cure |
