@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 
 	"kestrelsound.coop/islandline/internal/audit"
+	"kestrelsound.coop/islandline/internal/consensus"
 )
 
 func (s *session) auditBackupFile(path string) error {
@@ -26,10 +27,19 @@ func (s *session) auditBackupFile(path string) error {
 	if err != nil {
 		return err
 	}
+	info, err := readBackupFile(path)
+	if err != nil {
+		return err
+	}
 	var p page
+	p.line("%s", info.describe(path, s.regionName(info.Region)))
 	s.describeDeep(&p, report)
 	s.describeFindings(&p, report.Findings)
-	if err := s.report(report, "%s", p.String()); err != nil || len(report.Findings) == 0 {
+	result := struct {
+		audit.DeepReport
+		consensus.Place
+	}{report, info.place}
+	if err := s.report(result, "%s", p.String()); err != nil || len(report.Findings) == 0 {
 		return err
 	}
 	return errFinding

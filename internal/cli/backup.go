@@ -2,26 +2,26 @@ package cli
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
-	"sync"
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/home"
 	"kestrelsound.coop/islandline/internal/node"
-	"kestrelsound.coop/islandline/internal/store"
 )
 
 type backupCommand struct {
 	Make    makeBackupCommand    `cmd:"" help:"Copy a region's ledger into a file, while payments go on."`
 	Salvage salvageBackupCommand `cmd:"" help:"Make one from a stopped node's disk, when its region cannot answer."`
-	Verify  verifyBackupCommand  `cmd:"" help:"Check a backup's every byte, and recompute its balances from its history."`
+	Verify  verifyBackupCommand  `cmd:"" help:"Say what a backup holds, check its every byte, and recompute its balances from its history."`
 	Restore restoreBackupCommand `cmd:"" help:"Fill a stopped node's empty data directory from a backup."`
 }
 
 type makeBackupCommand struct {
-	File string `arg:"" help:"It is replaced only by a whole backup. It holds every member's history: keep it safe."`
+	File string `arg:"" help:"Only an older backup of the same history is replaced, and only by a whole one. It holds every member's history: keep it safe."`
 }
 
 func (c makeBackupCommand) Run(s *session) error {
@@ -29,47 +29,35 @@ func (c makeBackupCommand) Run(s *session) error {
 	if err != nil {
 		return err
 	}
+	old, err := readBackupFile(c.File)
+	exists := !errors.Is(err, fs.ErrNotExist)
+	if exists && err != nil {
+		return c.spare(fmt.Errorf("it is not a sound backup: %w", err))
+	}
 	backup, err := by.Backup(s.ctx)
 	if err != nil {
 		return err
 	}
 	defer backup.Close()
-	return s.keepBackup(c.File, by.region.Name, backup)
-}
-
-func (s *session) keepBackup(path, region string, backup io.Reader) error {
-	var info store.SnapshotInfo
-	err := home.StreamFile(path, 0o600, func(file io.Writer) (err error) {
-		info, err = store.VerifySnapshot(io.TeeReader(backup, file))
-		return err
+	var made backupInfo
+	err = home.StreamFile(c.File, 0o600, func(file io.Writer) (err error) {
+		made, err = readBackup(io.TeeReader(backup, file))
+		if err != nil {
+			return fmt.Errorf("no backup was made: %w", err)
+		}
+		if err := made.checkReplaces(old); exists && err != nil {
+			return c.spare(err)
+		}
+		return nil
 	})
 	if err != nil {
-		return fmt.Errorf("no backup was made: %w", err)
-	}
-	return s.report(fields{"file": path, "region": region, "index": info.Position.Index, "bytes": info.Bytes},
-		"%s holds %s as of log entry %d, in %s.", path, region, info.Position.Index, size(uint64(info.Bytes)))
-}
-
-type salvageBackupCommand struct {
-	File  string   `arg:""`
-	Where homeFlag `embed:""`
-}
-
-func (c salvageBackupCommand) Run(s *session) error {
-	h, config, err := c.Where.stoppedNode()
-	if err != nil {
 		return err
 	}
-	backup, into := io.Pipe()
-	var salvaging sync.WaitGroup
-	defer salvaging.Wait()
-	defer backup.Close()
-	salvaging.Go(func() { into.CloseWithError(node.Salvage(config, into)) })
-	begun := bufio.NewReader(backup)
-	if _, err := begun.Peek(1); err != nil {
-		return fmt.Errorf("no backup was made: %w", err) // It would otherwise be called a damaged one.
-	}
-	return s.keepBackup(c.File, h.Config.Region, begun)
+	return s.report(made.fields(c.File, by.region.Name), "%s", made.describe(c.File, by.region.Name))
+}
+
+func (c makeBackupCommand) spare(why error) error {
+	return failf("no backup was made, and %s is as it was: %v", c.File, why).hinting("name another file, or move that one aside")
 }
 
 type verifyBackupCommand struct {

@@ -22,19 +22,6 @@ func (n *Node) Backup(ctx context.Context, to io.Writer) error {
 	return writeBackup(n.Store, to)
 }
 
-// Salvage writes a backup from a stopped node's store, for a region with too few
-// nodes left to answer. It holds only committed entries, but perhaps not the last.
-func Salvage(config Config, to io.Writer) error {
-	if entries, _ := os.ReadDir(config.path(storeDir)); len(entries) == 0 {
-		return fmt.Errorf("%s holds no ledger", config.DataDir)
-	}
-	books, err := config.openStore()
-	if err != nil {
-		return err
-	}
-	return errors.Join(writeBackup(books, to), books.Close())
-}
-
 func writeBackup(books *store.Store, to io.Writer) error {
 	snapshot, err := books.Snapshot()
 	if err != nil {
@@ -53,6 +40,9 @@ func RestoreNode(config Config, backup io.Reader) error {
 		return err
 	}
 	return restore(config, backup, func(books *store.Store) (err error) {
+		if err := checkNotSalvaged(books.Applied().Consensus); err != nil {
+			return err
+		}
 		if pin.Lineage != 0 {
 			return checkLineage(pin, "the backup", books)
 		}

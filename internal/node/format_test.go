@@ -53,7 +53,8 @@ func TestDataInTheFirstFormatIsRefusedAndLeftUntouched(t *testing.T) {
 	for _, name := range []string{"killed", "stopped"} {
 		config.DataDir = filepath.Join(dir, name)
 		_, opening := node.Open(config)
-		for _, err := range []error{opening, node.Salvage(config, io.Discard)} {
+		_, salvaging := node.Salvage(config, t.TempDir(), true, io.Discard)
+		for _, err := range []error{opening, salvaging} {
 			if err == nil || !strings.Contains(err.Error(), "format") {
 				t.Errorf("the disk of a %s node got %v", name, err)
 			}

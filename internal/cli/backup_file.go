@@ -1,0 +1,67 @@
+package cli
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/consensus"
+	"kestrelsound.coop/islandline/internal/store"
+)
+
+// A backupInfo says what a sound backup holds.
+type backupInfo struct {
+	store.SnapshotInfo
+	place consensus.Place
+}
+
+func readBackup(from io.Reader) (info backupInfo, err error) {
+	info.SnapshotInfo, err = store.VerifySnapshot(from)
+	if err != nil {
+		return info, err
+	}
+	info.place, err = consensus.PlaceOf(info.Position.Consensus)
+	return info, err
+}
+
+func readBackupFile(path string) (backupInfo, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return backupInfo{}, err
+	}
+	defer file.Close()
+	return readBackup(bufio.NewReaderSize(file, 1<<20))
+}
+
+// checkReplaces returns an error unless b holds all that the old backup does. Across
+// lineages the entries' numbers say nothing: a rehearsal's are higher than the real thing's.
+func (b backupInfo) checkReplaces(old backupInfo) error {
+	switch {
+	case b.Network != old.Network || b.Region != old.Region:
+		return errors.New("it is a backup of another region or network")
+	case b.place.Lineage != old.place.Lineage:
+		return fmt.Errorf("it is of lineage %v, and the region now of %v, so it may hold what a restore has forgotten", old.place.Lineage, b.place.Lineage)
+	case b.place.Index < old.place.Index:
+		return fmt.Errorf("it reaches log entry %d, and the region only %d", old.place.Index, b.place.Index)
+	}
+	return nil
+}
+
+func (b backupInfo) describe(path, region string) string {
+	text := fmt.Sprintf("%s holds %s as of log entry %d, in %s.\nThat is term %d of lineage %v, at %s.",
+		path, region, b.place.Index, size(uint64(b.Bytes)), b.place.Term, b.place.Lineage, when(charter.Time(b.place.Time)))
+	if b.place.Replayed {
+		text += " It was salvaged, so it can restore only a whole region."
+	}
+	return text
+}
+
+func (b backupInfo) fields(path, region string) fields {
+	return fields{
+		"file": path, "region": region, "index": b.place.Index, "bytes": b.Bytes,
+		"term": b.place.Term, "lineage": b.place.Lineage, "time": b.place.Time, "salvaged": b.place.Replayed,
+	}
+}

@@ -1,0 +1,58 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"os"
+
+	"kestrelsound.coop/islandline/internal/consensus"
+	"kestrelsound.coop/islandline/internal/home"
+	"kestrelsound.coop/islandline/internal/node"
+)
+
+type salvageBackupCommand struct {
+	File          string   `arg:"" help:"A new file. Keep the nightly backup: it may be the better one."`
+	Where         homeFlag `embed:""`
+	CommittedOnly bool     `help:"Leave out the log's last entries, which it does not know to be committed. Acknowledged payments may be among them."`
+}
+
+func (c salvageBackupCommand) Run(s *session) error {
+	h, config, err := c.Where.stoppedNode()
+	if err != nil {
+		return err
+	}
+	scratch, err := os.MkdirTemp("", "islandline-salvage")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(scratch)
+	var replayed consensus.Replayed
+	err = home.StreamNewFile(c.File, 0o600, func(file io.Writer) (err error) {
+		replayed, err = node.Salvage(config, scratch, !c.CommittedOnly, file)
+		return err
+	})
+	if err != nil {
+		return fmt.Errorf("no backup was made: %w", err)
+	}
+	made, err := readBackupFile(c.File)
+	if err != nil {
+		return fmt.Errorf("%s was written, and does not read back: %w", c.File, err)
+	}
+	var p page
+	p.line("%s", made.describe(c.File, h.Config.Region))
+	if replayed.Unconfirmed > 0 {
+		fate := "it holds them"
+		if c.CommittedOnly {
+			fate = "they are left out"
+		}
+		p.line("Entries at the end of the log that the node did not know to be committed: %d; %s.", replayed.Unconfirmed, fate)
+	}
+	if replayed.Incomplete {
+		p.line("WARNING: the node's log is damaged or has a gap, so the newest payments may be missing.")
+	}
+	p.line("Of several backups of one lineage, restore the one with the highest term, and then the highest entry.")
+	result := made.fields(c.File, h.Config.Region)
+	result["unconfirmed"] = replayed.Unconfirmed
+	result["incomplete"] = replayed.Incomplete
+	return s.report(result, "%s", &p)
+}
