@@ -14,7 +14,7 @@ func (s *story) restore(region *ledgertest.Region, backup *ledgertest.Books) {
 	s.Now += 1000
 	region.Restart(backup.Clone())
 	region.PutUpFence()
-	region.Release(s.Now)
+	region.NumberFence(uint64(s.Now))
 	region.Flush()
 	region.Restart(region.Books)
 }

@@ -47,6 +47,9 @@ func (n *Node) lead(ctx context.Context) {
 		n.unsignedSince.Store(nil)
 		return
 	}
+	if n.fence.Load().Unnumbered() {
+		_, _ = n.runner.Propose(ctx, ProposeFence(n.runner.Status().Lineage), consensus.Urgent)
+	}
 	for n.releasable() {
 		if _, err := n.runner.Propose(ctx, ProposeRelease(), consensus.Bulk); err != nil {
 			return

@@ -1,6 +1,9 @@
 package node
 
 import (
+	"encoding/binary"
+
+	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/internal/wire"
 	"kestrelsound.coop/islandline/order"
 )
@@ -14,6 +17,7 @@ const (
 	kindStatement = 4 // make a statement, if anything has changed
 	kindRelease   = 5 // import what was waiting for room under a cap
 	kindPause     = 6 // how many changes came before, whether to pause, and the peers
+	kindFence     = 7 // the lineage, to number a restored region's fence
 )
 
 // ProposeOrders returns a proposal whose result is one Answer for each order.
@@ -47,3 +51,8 @@ func ProposeStatement() []byte { return []byte{kindStatement} }
 
 // ProposeRelease returns a proposal whose result is like that of one slice.
 func ProposeRelease() []byte { return []byte{kindRelease} }
+
+// ProposeFence returns a proposal that numbers the fence of a region just restored.
+func ProposeFence(lineage consensus.Lineage) []byte {
+	return binary.BigEndian.AppendUint64([]byte{kindFence}, uint64(lineage))
+}

@@ -220,6 +220,9 @@ func (r *region) doChores() {
 		return
 	}
 	r.must(m.boot.Store.Read(func(l *ledger.Ledger) {
+		if l.Fence().Unnumbered() && m.leads() {
+			m.propose(node.ProposeFence(m.boot.core.Status().Lineage), consensus.Urgent, func(any) {})
+		}
 		if l.Releasable() {
 			m.propose(node.ProposeRelease(), consensus.Bulk, func(any) { r.note("imports released") })
 		}
