@@ -50,6 +50,8 @@ func TestAnOpenFeedTellsOfARestartAndStartsAfresh(t *testing.T) {
 		heard = append(heard, line.Cursor().String()+string(client.CodeOf(err)))
 		if len(heard) == 1 {
 			r.restartStreams(t)
+		}
+		if len(heard) == 3 {
 			r.give(alice, order.Pay{To: r.at(bob), Amount: 1})
 		}
 		if line.Seq == 2 {

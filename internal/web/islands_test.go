@@ -52,7 +52,9 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
-var startWorld = sync.OnceValues(func() (*world, error) {
+var startWorld = sync.OnceValues(newWorld)
+
+func newWorld() (*world, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), 10*time.Minute)
 	defer cancel()
 	dir, err := os.MkdirTemp("", "islandline-web-")
@@ -85,7 +87,7 @@ var startWorld = sync.OnceValues(func() (*world, error) {
 	}
 	w.browser, teardown = browser, append(teardown, stop)
 	return w, errors.Join(w.skerry.Issue(ctx, 1_000_000_00), w.holm.Issue(ctx, 1_000_000_00))
-})
+}
 
 func islands(t *testing.T) *world { return must(startWorld())(t) }
 

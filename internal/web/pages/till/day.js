@@ -14,6 +14,7 @@ export class Day extends EventTarget {
     this.account = account;
     const { signal } = new AbortController();
     account.addEventListener("change", () => this.dispatchEvent(new Event("change")));
+    account.addEventListener("reset", () => this.#forget());
     account.watch(signal);
     poll(signal, 500, () => this.#complete());
   }
@@ -68,6 +69,12 @@ export class Day extends EventTarget {
     if (this.#mayRefund(payments).length) return { payments };
     const { refunds } = this;
     return { payments, kept: payments.reduce((kept, line) => kept + line.amount - (refunds.get(line.seq) ?? 0), 0) };
+  }
+
+  #forget() {
+    this.whole = false;
+    this.#date = undefined;
+    this.#refunded.clear();
   }
 
   #cameIn({ kind, counterparty }) {

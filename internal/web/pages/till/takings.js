@@ -1,3 +1,4 @@
+import { cursor } from "/lib/account.js";
 import { h, live } from "/lib/dom.js";
 import * as money from "/lib/money.js";
 import { orderForm } from "/lib/order-form.js";
@@ -36,7 +37,7 @@ export function takings(day, signal) {
 }
 
 function saleRow(line, refunded, mayRefund) {
-  const href = link("refund", { seq: line.seq, amount: money.plain(line.amount - refunded) });
+  const href = link("refund", { seq: line.seq, history: line.history ?? "", amount: money.plain(line.amount - refunded) });
   return h(
     "li.row",
     h(
@@ -61,8 +62,9 @@ function saleRow(line, refunded, mayRefund) {
 
 export async function refund(till, query, signal) {
   const { account } = till.day;
-  const [line] = (await account.ask(`/history?after=${Number(query.seq) - 1}&limit=1`)).lines;
-  if (!line) throw new Error("The account has no such payment.");
+  const next = { seq: Number(query.seq) + 1, history: query.history };
+  const [line] = (await account.ask(`/history?${cursor("before", next)}&newest_first=true&limit=1`)).lines;
+  if (line?.seq !== Number(query.seq)) throw new Error("The account has no such payment.");
   const details = [
     ["To", line.counterparty],
     ["Was paid", `${money.format(line.amount)}, ${moment(line.time)}`],

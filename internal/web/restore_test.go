@@ -1,0 +1,77 @@
+package web_test
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"testing"
+	"time"
+)
+
+// run gives a command as the network's officers and trustees would.
+func (w *world) run(t *testing.T, args ...string) {
+	t.Helper()
+	if out, err := w.command(args...); err != nil {
+		t.Fatalf("islandline %v: %v\n%s", args, err, out)
+	}
+}
+
+func (w *world) command(args ...string) ([]byte, error) {
+	command := exec.Command(w.Binary, append([]string{"--dir", w.Dir}, args...)...)
+	command.Dir = w.Dir
+	return command.CombinedOutput()
+}
+
+// decree drafts, signs and submits.
+func (w *world) decree(t *testing.T, args ...string) {
+	draft := filepath.Join(t.TempDir(), "draft")
+	w.run(t, append(args, "--reason", "fire", "-o", draft)...)
+	w.run(t, "sign", "--yes", "--as", "trustee-1", draft)
+	w.run(t, "sign", "--yes", "--as", "trustee-2", draft)
+	w.run(t, "submit", draft)
+}
+
+// restoreSkerry returns the number of the fence that it is then behind.
+func (w *world) restoreSkerry(t *testing.T, backup string) string {
+	for _, node := range w.skerry.Nodes {
+		check(t, node.Kill())
+		check(t, os.RemoveAll(node.DataDir()))
+	}
+	for _, node := range w.skerry.Nodes {
+		w.run(t, "backup", "restore", "--whole-region", backup, "--home", node.Home)
+	}
+	check(t, w.Start(t.Context()))
+	numbered := regexp.MustCompile(`for fence (\d+)`)
+	for deadline := time.Now().Add(patience); time.Now().Before(deadline); {
+		status, _ := w.command("status", "--region", "skerry")
+		if match := numbered.FindSubmatch(status); match != nil {
+			return string(match[1])
+		}
+	}
+	t.Fatal("the fence has no number")
+	return ""
+}
+
+func TestAnOpenTillStartsAfreshAfterARestore(t *testing.T) {
+	w := must(newWorld())(t) // No other test could share a world that forgets.
+	t.Cleanup(func() { w.Close() })
+	ada, bram := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.skerry, "Bram")
+	till := bram.till()
+	w.pays(ada, bram, 1_00, "kept")
+	w.run(t, "backup", "make", "--region", "skerry", "backup")
+	w.pays(ada, bram, 20_00, "forgotten")
+	till.see("2 payments: 21.00")
+
+	fence := w.restoreSkerry(t, "backup")
+	till.see("Live", "1 payment: 1.00")
+	w.decree(t, "amend", "skerry", "--restart", "--fence", fence)
+	w.decree(t, "reconcile", "skerry", "--fence", fence)
+
+	// The new sale takes the forgotten one's number.
+	ada.review(bram.address, "4.00", "new")
+	ada.press("Pay 4.00")
+	till.see("Live", "2 payments: 5.00")
+	till.press("Refund")
+	till.see("Was paid")
+}
