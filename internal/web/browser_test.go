@@ -51,8 +51,10 @@ type tab struct {
 }
 
 // newDevice returns a tab that shares no storage with any other.
-func newDevice(t *testing.T) tab {
-	return newTab(t, islands(t).browser, chromedp.WithNewBrowserContext())
+func newDevice(t *testing.T) tab { return islands(t).newDevice(t) }
+
+func (w *world) newDevice(t *testing.T) tab {
+	return newTab(t, w.browser, chromedp.WithNewBrowserContext())
 }
 
 func newTab(t *testing.T, parent context.Context, options ...chromedp.ContextOption) tab {
