@@ -20,10 +20,12 @@ func TestReadsDoNotMultiplyWhatAReturningNodeIsSent(t *testing.T) {
 	}
 	// The disk is slow, so that many heartbeats are answered before the first append.
 	r.diskMs = 60
-	sent := 0
+	sent, lastMissed := 0, leader.core.last
 	r.tamper = func(_ NodeID, m *Message) bool {
-		if m.To == away.id && m.raft.GetType() == pb.MsgApp {
-			sent += len(m.raft.GetEntries())
+		for _, entry := range m.raft.GetEntries() {
+			if m.To == away.id && m.raft.GetType() == pb.MsgApp && entry.GetIndex() <= lastMissed {
+				sent++
+			}
 		}
 		return true
 	}
@@ -68,11 +70,20 @@ func expectRationing(t *testing.T, r *region) {
 		return true
 	}
 	away.start()
+	began := r.now
 	leader.busyFor(400)
+	// One batch may have been saved up. If that would hide the rate, look again after it.
+	if r.tuning.BatchBytes > sent[other.id] {
+		if sent[away.id] > arrearsShare*sent[other.id]+r.tuning.BatchBytes {
+			t.Errorf("it was first sent %d bytes while another was sent %d", sent[away.id], sent[other.id])
+		}
+		clear(sent)
+		leader.busyFor(400)
+	}
 	if most := (arrearsShare + 1) * sent[other.id]; sent[away.id] > most {
 		t.Errorf("it was sent %d bytes while another was sent %d", sent[away.id], sent[other.id])
 	}
-	if leader.busyFor(2600); !ready(away) {
+	if leader.busyFor(int(began + 3000 - r.now)); !ready(away) {
 		t.Errorf("it has not caught up, in as long as it was away:\n%s", r)
 	}
 }

@@ -24,9 +24,12 @@
 //     which may have forgotten that it led that term.
 //  5. A disk known to be empty, old or corrupt is [Lost]. It counts for nothing
 //     until rule 3, and only [Found] starts a region.
+//  6. A mark proves nothing once the log has welcomed a later run of its node.
+//  7. A disk, a mark or a peer of another [Lineage] is never believed.
 //
 // The rules sit around the library, which is not changed: quorum.go holds back
-// the replies that raft must not count yet. membership.go replaces nodes, and lets
+// the replies that raft must not count yet. runs.go has rules 3 and 6, and
+// lineage.go and strangers.go rule 7. membership.go replaces nodes, and lets
 // those with no leader learn from each other how far a replacement has got.
 //
 // # A proposal's way

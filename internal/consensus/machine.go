@@ -77,6 +77,7 @@ type bookmark struct {
 	members *pb.ConfState
 	stamp   clock.Stamp // the newest up to that point
 	lineage Lineage
+	runs    []welcome // of each member, the latest
 }
 
 const bookmarkVersion = 2
@@ -86,7 +87,7 @@ func (b bookmark) sets() [4]*[]uint64 {
 }
 
 func (b bookmark) encode() []byte {
-	data := append(make([]byte, 0, 32), bookmarkVersion)
+	data := append(make([]byte, 0, 160), bookmarkVersion)
 	data = binary.AppendUvarint(binary.AppendUvarint(data, b.Index), b.Term)
 	data = binary.BigEndian.AppendUint64(data, uint64(b.lineage))
 	for _, set := range b.sets() {
@@ -94,6 +95,10 @@ func (b bookmark) encode() []byte {
 		for _, id := range *set {
 			data = binary.AppendUvarint(data, id)
 		}
+	}
+	data = binary.AppendUvarint(data, uint64(len(b.runs)))
+	for _, w := range b.runs {
+		data = w.append(binary.AppendUvarint(data, w.index))
 	}
 	return b.stamp.Append(data)
 }
@@ -113,6 +118,9 @@ func decodeBookmark(data []byte) (bookmark, error) {
 		for range r.Count(maxMembers) {
 			*set = append(*set, r.Uvarint())
 		}
+	}
+	for range r.Count(maxMembers) {
+		b.runs = append(b.runs, readWelcome(r, r.Uvarint()))
 	}
 	b.stamp = clock.ReadStamp(r)
 	if err := r.Close(); err != nil {

@@ -32,6 +32,7 @@ type Message struct {
 	boot     uint64   // the sender's nonce
 	toBoot   uint64   // the receiver's, as the sender knew it
 	standing Standing // the sender's, when it decided to say this
+	claim    claim    // likewise
 	term     uint64
 	applied  raftlog.Point
 	clock    int64       // the sender's wall clock
@@ -59,6 +60,7 @@ func (m *Message) Append(data []byte) []byte {
 	data = wire.AppendBool(binary.AppendUvarint(data, m.form.taskMicros), m.form.unfit)
 	data = append(data, byte(m.form.room))
 	data = binary.BigEndian.AppendUint64(data, uint64(m.lineage))
+	data = m.claim.append(data)
 	switch m.kind {
 	case foundingMessage:
 		return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(data, uint64(m.share)), m.origin)
@@ -95,6 +97,7 @@ func decodeMessage(from, to NodeID, data []byte) (Message, error) {
 		form: form{taskMicros: r.Uvarint(), unfit: r.Bool(), room: Room(r.Byte())},
 	}
 	m.lineage = Lineage(r.Uint64())
+	m.claim = readClaim(r)
 	switch m.kind {
 	case foundingMessage:
 		m.share = Lineage(r.Uint64())

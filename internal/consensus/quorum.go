@@ -8,7 +8,7 @@ import (
 )
 
 // Standing is how far a node's memory of its promises can be trusted. Within a
-// boot it only rises.
+// boot it only rises, unless the log shows that the node has run elsewhere.
 type Standing uint8
 
 const (
@@ -33,17 +33,22 @@ func (c *Core) Vouch() error {
 	if c.self.standing == Lost {
 		return ErrLost
 	}
-	c.becomeClean("an operator vouched for its disk")
+	grounds := c.self.claim
+	grounds.vouched = true
+	c.becomeClean(grounds, "an operator vouched for its disk")
 	return nil
 }
 
-func (c *Core) becomeClean(reason string) {
-	if c.self.standing == Clean {
+func (c *Core) becomeClean(grounds claim, reason string) {
+	c.drain()
+	was := c.self.standing
+	c.self.claimed = Clean
+	c.self.claim = grounds
+	c.judgeClaims()
+	c.writer.next.needed = true // The disk and the mark should say so too.
+	if was == Clean || c.self.standing != Clean {
 		return
 	}
-	c.drain()
-	c.self.standing = Clean
-	c.writer.next.needed = true // The disk and the marks should say so too.
 	c.logger.Info("this node is clean", "because", reason)
 	if c.leading != nil {
 		// It has led this term without a break, so its own log is what it seems.

@@ -126,8 +126,16 @@ func (c *Core) Status() Status {
 	return s
 }
 
+// reason says why this node has the standing that it has.
+func (c *Core) reason() string {
+	if c.self.standing < c.self.claimed {
+		return "it has since run on another disk, or without its mark"
+	}
+	return c.config.Disk.reason
+}
+
 func (c *Core) waitingFor() (what string, canVouch bool) {
-	standing, reason := c.self.standing, c.config.Disk.reason
+	standing, reason := c.self.standing, c.reason()
 	switch {
 	case c.savingRoom:
 		return "for room on its disk", false

@@ -119,8 +119,12 @@ func (c *Core) startWrite() {
 	}
 	w.current, w.next = w.next, pendingWrite{replies: w.current.replies[:0]}
 	w.busy, w.since, c.gauge.writeBegan = true, c.now, c.config.Steady()
-	c.effects.Write = &Write{clean: c.self.standing == Clean, log: raftlog.Write{
-		State: raftlog.State{Term: c.term, Vote: c.vote, Commit: c.commit, Lost: c.self.standing == Lost, Lineage: uint64(c.pin.Lineage)},
+	state := raftlog.State{
+		Term: c.term, Vote: c.vote, Commit: c.commit, Lost: c.self.standing == Lost,
+		Welcomed: c.self.claim.welcomed, Lineage: uint64(c.pin.Lineage),
+	}
+	c.effects.Write = &Write{clean: c.self.claimed == Clean, run: c.runToResume(), log: raftlog.Write{
+		State: state,
 		Reset: w.current.reset, Entries: w.current.entries,
 		Durable: min(c.applying.durable, c.applying.at.Index), Wanted: c.wantedByFollowers(),
 	}}

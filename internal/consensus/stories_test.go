@@ -233,7 +233,7 @@ func TestALeaderThatCannotReadItsLogStopsWithoutSendingIt(t *testing.T) {
 	for i := range 50 {
 		leader.commit(fmt.Sprint(i))
 	}
-	r.check(leader.fs.Remove("/data/log/0000000002.log"))
+	r.check(leader.fs.RemoveAll("/data/log"))
 
 	c, term := leader.core, leader.core.term
 	c.raft.ReportUnreachable(n.id)

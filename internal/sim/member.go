@@ -66,6 +66,7 @@ func (m *member) diskConfig() consensus.DiskConfig {
 	}
 	if m.settings.SecondDevices {
 		config.MarkDir = markDir
+		config.MarkSlots = 3
 	}
 	return config
 }

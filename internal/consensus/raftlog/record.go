@@ -23,6 +23,8 @@ type State struct {
 	Term, Vote, Commit uint64
 	// Lost is set while the node is known to have forgotten promises.
 	Lost bool
+	// Welcomed is the index of the entry that last admitted the node to its region.
+	Welcomed uint64
 	// Owner and Lineage say whose log this is, and of which history.
 	Owner   string
 	Lineage uint64
@@ -97,9 +99,9 @@ func decodeRecord(contents []byte, offset int, from *segment) (r record, end int
 	return r, end, reader.Close() == nil
 }
 
-func (r *record) numbers() [10]*uint64 {
+func (r *record) numbers() [11]*uint64 {
 	return [...]*uint64{
-		&r.sequence, &r.state.Term, &r.state.Vote, &r.state.Commit, &r.state.Lineage,
+		&r.sequence, &r.state.Term, &r.state.Vote, &r.state.Commit, &r.state.Welcomed, &r.state.Lineage,
 		&r.base.Index, &r.base.Term, &r.last.Index, &r.last.Term, &r.first,
 	}
 }

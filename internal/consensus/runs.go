@@ -1,0 +1,201 @@
+package consensus
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"kestrelsound.coop/islandline/internal/wire"
+)
+
+// A mark shows that a disk is the last one written beside it. It cannot show that
+// the node has not since run on a spare, or from a shell with no mark. The log
+// can, because each start of a node is welcomed there. This is rule 6.
+//
+// A run is one boot of a node, together with any that follow it, by its mark,
+// before it has applied its welcome. A run that could not prove itself makes no
+// promise alone until three other nodes have committed its welcome. So any later
+// majority includes one of those, and can elect only a leader whose log has that
+// welcome. The leader then knows that an earlier run's mark is stale.
+
+// A claim is the ground on which a node calls itself clean.
+type claim struct {
+	run      uint64
+	welcomed uint64 // the index of the last welcome of its own that it applied
+	vouched  bool   // by an operator, since that welcome
+}
+
+func (c claim) append(data []byte) []byte {
+	data = binary.BigEndian.AppendUint64(data, c.run)
+	data = binary.AppendUvarint(data, c.welcomed)
+	return wire.AppendBool(data, c.vouched)
+}
+
+func readClaim(r *wire.Reader) claim {
+	return claim{run: r.Uint64(), welcomed: r.Uvarint(), vouched: r.Bool()}
+}
+
+// A welcome is the log's record that a run of a node has begun.
+type welcome struct {
+	index uint64
+	node  NodeID
+	run   uint64
+	// proven is set if the run was clean already, and so need not wait for this entry.
+	proven bool
+}
+
+func (w welcome) append(data []byte) []byte {
+	data = binary.AppendUvarint(data, w.node)
+	data = binary.BigEndian.AppendUint64(data, w.run)
+	return wire.AppendBool(data, w.proven)
+}
+
+func readWelcome(r *wire.Reader, index uint64) welcome {
+	return welcome{index: index, node: r.Uvarint(), run: r.Uint64(), proven: r.Bool()}
+}
+
+// upholds reports whether a claim stands, if w is its node's latest run.
+func (w welcome) upholds(c claim) bool {
+	return c.vouched || c.welcomed >= w.index || w.proven && c.run == w.run
+}
+
+// latestRun returns the first welcome of a node's last run, given welcomes in log order.
+func latestRun(welcomes []welcome, node NodeID) (latest welcome) {
+	for _, w := range welcomes {
+		if w.node == node && w.run != latest.run {
+			latest = w
+		}
+	}
+	return latest
+}
+
+// noteWelcomes follows entries that have just been appended, and may have replaced others.
+func (c *Core) noteWelcomes(entries []*pb.Entry) {
+	kept := len(c.welcomes)
+	c.welcomes = slices.DeleteFunc(c.welcomes, func(w welcome) bool { return w.index >= entries[0].GetIndex() })
+	changed := len(c.welcomes) < kept
+	for _, entry := range entries {
+		if !isWelcome(entry) {
+			continue
+		}
+		// A malformed one stops the node if it is ever committed.
+		if e, err := decodeEntry(entry); err == nil {
+			c.welcomes = append(c.welcomes, e.welcome)
+			changed = true
+		}
+	}
+	if changed {
+		c.judgeClaims()
+	}
+}
+
+// recallWelcomes reads, when the node starts, those that the Machine has not applied.
+func (c *Core) recallWelcomes() error {
+	c.resetWelcomes(c.applying.at.runs)
+	for index := c.applying.at.Index + 1; index <= c.last; {
+		entries, err := c.storage.Log.Entries(index, c.last+1, uint64(c.tuning.BatchBytes))
+		if err != nil {
+			return fmt.Errorf("reading entry %d: %w", index, err)
+		}
+		c.noteWelcomes(entries)
+		index += uint64(len(entries))
+	}
+	return nil
+}
+
+// resetWelcomes starts again from a bookmark's runs, with no entries after it.
+func (c *Core) resetWelcomes(runs []welcome) {
+	c.runs = runs
+	c.welcomes = slices.Clone(runs)
+	c.judgeClaims()
+}
+
+// commitWelcomes brings c.runs up to a committed index, and keeps only what is
+// needed: the latest run of each member.
+func (c *Core) commitWelcomes(index uint64) {
+	split := slices.IndexFunc(c.welcomes, func(w welcome) bool { return w.index > index })
+	if split < 0 {
+		split = len(c.welcomes)
+	}
+	committed := c.welcomes[:split]
+	c.runs = nil
+	for _, w := range committed {
+		if c.isMember(w.node) && w == latestRun(committed, w.node) {
+			c.runs = append(c.runs, w)
+		}
+	}
+	c.welcomes = slices.Concat(c.runs, c.welcomes[split:])
+}
+
+// judge returns what a node's word on its own standing is worth, by this node's log.
+func (c *Core) judge(node NodeID, claimed Standing, grounds claim) Standing {
+	if claimed == Clean && !latestRun(c.welcomes, node).upholds(grounds) {
+		return Suspect
+	}
+	return claimed
+}
+
+// judgeClaims judges this node too, since its log may have caught up with another run.
+func (c *Core) judgeClaims() {
+	for _, p := range c.peers {
+		if !p.dismissed {
+			p.standing = c.judge(p.id, p.claimed, p.claim)
+		}
+	}
+}
+
+// hearClaim notes what a message says of its sender, and corrects its standing.
+func (c *Core) hearClaim(p *peer, m *Message) {
+	p.claimed = max(p.claimed, m.standing)
+	if m.claim.welcomed > p.claim.welcomed || m.claim.welcomed == p.claim.welcomed && !p.claim.vouched {
+		p.claim = m.claim
+	}
+	p.standing = c.judge(p.id, p.claimed, p.claim)
+	m.standing = c.judge(p.id, m.standing, m.claim)
+}
+
+// welcome is rule 3. A boot is welcomed once it has acknowledged an entry made
+// since it was met: that tests its log, and keeps the late messages of a dead boot
+// from ending its successor's run. One that a snapshot carried past its welcome
+// gets another.
+func (c *Core) welcome() {
+	for _, p := range c.peers {
+		if p.dismissed || !c.heardWithin(p, leaseTicks) || !c.isMember(p.id) {
+			continue
+		}
+		if p.metAt == c.last {
+			c.propose(&pb.Entry{})
+		}
+		applied := p.applied
+		if p == c.self {
+			applied = c.applying.at.Index
+		}
+		if p.acked <= p.metAt || applied < p.welcome || c.hasBeenWelcomed(p) {
+			continue
+		}
+		if c.propose(welcomeEntry(p.boot, welcome{node: p.id, run: p.claim.run, proven: p.standing == Clean})) {
+			p.welcome = c.last
+		}
+	}
+}
+
+func (c *Core) hasBeenWelcomed(p *peer) bool {
+	latest := latestRun(c.welcomes, p.id)
+	return p.standing == Clean && !p.claim.vouched && latest.run == p.claim.run && p.claim.welcomed >= latest.index
+}
+
+// applyWelcome runs when this boot has applied a welcome of its own.
+func (c *Core) applyWelcome(index uint64) {
+	c.welcomed = true
+	c.becomeClean(claim{run: c.self.claim.run, welcomed: index}, "it has applied its welcome")
+}
+
+// runToResume is what the mark tells the next boot.
+func (c *Core) runToResume() uint64 {
+	if c.welcomed {
+		return 0
+	}
+	return c.self.claim.run
+}

@@ -1,0 +1,179 @@
+package consensus
+
+import (
+	"fmt"
+	"io"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// A machine is all that a node has locally: its data, its mark and its pin.
+type machine struct {
+	fs    *vfs.MemFS
+	diary *diary
+	stray bool
+}
+
+// clone stops the node, and returns a copy of its machine.
+func (n *member) clone() machine {
+	n.kill()
+	return machine{n.fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: n.rand}), n.diary.reopened(), n.stray}
+}
+
+func (n *member) moveTo(m machine) {
+	n.kill()
+	n.fs = m.fs
+	n.diary = m.diary
+	n.stray = m.stray
+	n.start()
+}
+
+// startWithout starts the node as from a shell, which is not told where its mark is.
+func (n *member) startWithout(dir *string) {
+	kept := *dir
+	*dir = ""
+	n.start()
+	*dir = kept
+}
+
+// Each story runs the node somewhere else. Its first machine then comes back, with
+// a disk and a mark that agree, to the two nodes that missed a payment.
+func TestAMarkProvesNothingOnceItsNodeHasRunWithoutIt(t *testing.T) {
+	stories := map[string]func(n *member){
+		"a spare stands in": func(n *member) {
+			n.swapDisk(emptyDisk)
+			n.check(n.fs.RemoveAll("/run"))
+			n.start()
+		},
+		"it is run from a shell":      func(n *member) { n.startWithout(&n.disk.RunDir) },
+		"it is run with a copy of it": func(n *member) { n.start() },
+	}
+	memories := map[string]func(*region){"in the log": func(*region) {}, "in a snapshot": withShortLog}
+	for name, runElsewhere := range stories {
+		for kept, memory := range memories {
+			t.Run(name+", and that is "+kept, func(t *testing.T) {
+				r := newRegion(t, 1, withRunDir, memory)
+				leader, a, n, b, c := r.settle()
+				first := n.clone()
+				c.kill()
+				runElsewhere(n)
+				for i := range 60 {
+					n.commit(fmt.Sprint("elsewhere ", i))
+				}
+				c.start()
+				c.commit("all five")
+				b.commit("all five again")
+				b.kill()
+				c.kill()
+				n.commit("paid")
+
+				leader.kill()
+				a.kill()
+				n.moveTo(first)
+				b.start()
+				c.start()
+				r.stalls(n, b, c)
+
+				a.start()
+				if n.commit("later"); !n.has("paid") {
+					t.Fatal("a committed line was lost")
+				}
+			})
+		}
+	}
+}
+
+// The leader and one friend could commit with the old machine, were it clean.
+func TestALeaderDoesNotCountAStaleMark(t *testing.T) {
+	r := newRegion(t, 2, withRunDir)
+	deposed, a, n, b, c := r.settle()
+	first := n.clone()
+	n.startWithout(&r.disk.RunDir)
+	n.commit("from a shell")
+	r.run(500)
+	r.isolate(deposed, a)
+	deposed.pausedUntil = r.now + 5000
+	b.commit("under the new leader")
+
+	n.kill()
+	r.heal()
+	r.isolate(b, c)
+	r.run(deposed.pausedUntil - r.now)
+	n.moveTo(first)
+	r.stalls(deposed, a, n)
+}
+
+// With two nodes down, no other pair would hear that the node has run on.
+func TestANodeWithASecondDeviceDoesNotRunOnWithoutIt(t *testing.T) {
+	r := newRegion(t, 3, withRunDir, withMarkDir)
+	leader, a, n, b, c := r.settle()
+	b.kill()
+	c.kill()
+	n.kill()
+	n.startWithout(&r.disk.MarkDir)
+	r.stalls(leader, a, n)
+}
+
+func TestWithTwoDownAThirdMayRestartAgainAndAgain(t *testing.T) {
+	r := newRegion(t, 4, withRunDir)
+	_, _, n, b, c := r.settle()
+	b.kill()
+	c.kill()
+	for life := range int64(150) {
+		n.kill()
+		n.start()
+		r.run(life)
+		if life%10 == 0 {
+			n.commit(fmt.Sprint("after ", life))
+		}
+	}
+}
+
+func TestAStaleMarkDoesNotCondemnANewerDisk(t *testing.T) {
+	r := newRegion(t, 5, withRunDir)
+	leader, n, _, _, _ := r.settle()
+	for i := range 100 {
+		leader.commit(fmt.Sprint(i))
+	}
+	n.swapDisk(emptyDisk)
+	n.startWithout(&r.disk.RunDir)
+	n.commit("on a new disk, in few writes")
+	r.run(100)
+	n.kill()
+	if n.start(); n.core.self.standing != Suspect {
+		t.Fatalf("it is %v, because %s", n.core.self.standing, n.core.reason())
+	}
+}
+
+func TestMarksAreSpreadOverASecondDevice(t *testing.T) {
+	config := DiskConfig{FS: vfs.NewMem(), Owner: "a node", MarkDir: "/second"}
+	reopen := func() (*markFile, mark) {
+		f, err := openMarkFile(config)
+		must(err)
+		found, err := f.read()
+		must(err)
+		return f, found
+	}
+	f, _ := reopen()
+	const writes = defaultMarkSlots + 10
+	for i := range uint64(writes) {
+		must(f.write(mark{welcomed: i, clean: true}))
+	}
+	ring, err := io.ReadAll(f.file)
+	must(err)
+	for at := 0; at < defaultMarkSlots*slotBytes; at += slotBytes {
+		if m, sound := f.decode(ring[at:][:markBytes]); !sound || m.welcomed < 10 {
+			t.Fatalf("the page at %d holds %+v", at, m)
+		}
+	}
+	if _, found := reopen(); found.welcomed != writes-1 {
+		t.Errorf("the newest mark is taken to be %+v", found)
+	}
+
+	_, err = f.file.WriteAt([]byte("rot"), 9*slotBytes)
+	must(err)
+	if _, found := reopen(); found.clean {
+		t.Errorf("with the newest mark damaged, %+v is believed", found)
+	}
+}
