@@ -14,12 +14,8 @@
 package client
 
 import (
-	"crypto/tls"
-	"crypto/x509"
-	"errors"
 	"fmt"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"kestrelsound.coop/islandline/charter"
@@ -53,8 +49,7 @@ type Client struct {
 	charter *charter.Charter
 	region  charter.RegionID
 	nodes   *roster
-	// clockLead is how far a node's clock has been seen ahead of ours, in ms.
-	clockLead *atomic.Int64
+	clock   *regionClock
 
 	signer  *signer
 	allowed nodeSet
@@ -81,30 +76,20 @@ func New(config Config) (*Client, error) {
 	if len(addresses) > maxNodes {
 		return nil, fmt.Errorf("%d addresses are too many for one region", len(addresses))
 	}
+	clock := newRegionClock()
 	nodes := &roster{}
 	for i, address := range addresses {
 		address = strings.TrimSuffix(strings.TrimPrefix(address, "https://"), "/")
-		nodes.all = append(nodes.all, &node{position: i, window: maxWindow, wires: newWires(address, trust)})
+		nodes.all = append(nodes.all, &node{position: i, window: maxWindow, wires: newWires(address, trust, clock)})
 	}
 	return &Client{
-		charter:   config.Charter,
-		region:    config.Region,
-		nodes:     nodes,
-		clockLead: new(atomic.Int64),
-		allowed:   1<<len(addresses) - 1,
-		observe:   config.Observe,
+		charter: config.Charter,
+		region:  config.Region,
+		nodes:   nodes,
+		clock:   clock,
+		allowed: 1<<len(addresses) - 1,
+		observe: config.Observe,
 	}, nil
-}
-
-func trustOf(c *charter.Charter, region *charter.Region) (*tls.Config, error) {
-	trust := &tls.Config{ServerName: region.Hostname, MinVersion: tls.VersionTLS13}
-	if c.Authority != "" {
-		trust.RootCAs = x509.NewCertPool()
-		if !trust.RootCAs.AppendCertsFromPEM([]byte(c.Authority)) {
-			return nil, errors.New("the charter's authority is not a PEM certificate")
-		}
-	}
-	return trust, nil
 }
 
 // Close releases the connections of the Client and of all its views.

@@ -21,6 +21,11 @@ type Clock struct {
 	Skew charter.Time `json:"skew" doc:"Milliseconds ahead of the machine's clock"`
 }
 
+// A Confirmation is an operator's word for the time.
+type Confirmation struct {
+	Time charter.Time `json:"time" doc:"The time now, by a clock that the operator trusts"`
+}
+
 // A Dismissal names a dead node that is being replaced.
 type Dismissal struct {
 	Node charter.NodeID `json:"node"`
@@ -80,6 +85,18 @@ func (c *Client) HandOver(ctx context.Context) error {
 		c = c.Pin(leader)
 	}
 	_, err := c.fetch(ctx, post("/v1/node/handover", nil))
+	return err
+}
+
+// ConfirmTime tells the region what the time is. If three of its nodes' clocks say
+// the same, the region's time goes to theirs, even backwards, and its jumps until
+// now are taken to be true. A false word can revive deadlines that had passed.
+func (c *Client) ConfirmTime(ctx context.Context, now charter.Time) error {
+	leader, err := c.Leader(ctx)
+	if err != nil {
+		return err
+	}
+	_, err = c.Pin(leader).fetch(ctx, postJSON("/v1/time", Confirmation{now}))
 	return err
 }
 

@@ -20,7 +20,7 @@ import (
 //	REGION in decimal
 //	UNTIL in milliseconds
 //
-// A pass has no start, and a node that finds one expired tells its own time,
+// A pass has no start, and a node that finds one expired tells the region's time,
 // so a wrong clock at either end costs one more request and nothing else.
 type Pass struct {
 	Key       charter.Key
@@ -28,7 +28,7 @@ type Pass struct {
 	Signature charter.Signature
 }
 
-// SignPass returns a pass that lasts until that time on a node's clock.
+// SignPass returns a pass that lasts until then, by the region's time.
 func SignPass(secret *charter.Secret, network charter.NetworkID, region charter.RegionID, until charter.Time) Pass {
 	return Pass{secret.Key(), until, secret.Sign(passText(network, region, until))}
 }
@@ -62,18 +62,14 @@ type signer struct {
 	pass   atomic.Pointer[Pass]
 }
 
-// authorization returns the header's value, renewing the pass at half its life.
+// authorization returns the header's value, renewing the pass at half its life,
+// and when the region's time turns out to be earlier than it was signed for.
 func (c *Client) authorization() string {
-	now := charter.TimeOf(time.Now()) + charter.Time(c.clockLead.Load())
+	now := c.clock.now()
 	pass := c.signer.pass.Load()
-	if pass == nil || pass.Until < now+passLife/2 {
+	if pass == nil || pass.Until < now+passLife/2 || pass.Until > now+2*passLife {
 		pass = new(SignPass(c.signer.secret, c.charter.Network, c.region, now+passLife))
 		c.signer.pass.Store(pass)
 	}
 	return "Bearer " + pass.String()
-}
-
-// followClock makes later passes good on a node whose clock reads so.
-func (c *Client) followClock(reading charter.Time) {
-	c.clockLead.Store(int64(reading - charter.TimeOf(time.Now())))
 }

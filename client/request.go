@@ -64,7 +64,7 @@ func (c *Client) judge(r *request, status int, body []byte, left bool, err error
 	}
 	problem := readProblem(status, body, r.changes)
 	if problem.Code == CodePassExpired {
-		c.followClock(problem.Time)
+		c.clock.set(problem.Time)
 	}
 	return problem
 }
@@ -123,7 +123,7 @@ func (c *Client) open(ctx context.Context, n *node, by *http.Transport, r *reque
 	return nil, c.judge(r, response.StatusCode, text, true, err)
 }
 
-// findNode returns a node that is ready, and whose clock the pass suits.
+// findNode returns a node that is ready, and so learns the time to sign a pass by.
 func (c *Client) findNode(ctx context.Context) (*node, error) {
 	ctx, cancel := withDeadline(ctx)
 	defer cancel()
@@ -131,9 +131,6 @@ func (c *Client) findNode(ctx context.Context) (*node, error) {
 	answer := attempts.run(ctx)
 	if answer.problem != nil {
 		return nil, answer.problem
-	}
-	if ready, err := decode[Readiness](answer.body, false); err == nil && c.signer != nil {
-		c.followClock(ready.Time)
 	}
 	return answer.from, nil
 }

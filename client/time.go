@@ -1,5 +1,57 @@
 package client
 
+import (
+	"context"
+	"net/http"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"kestrelsound.coop/islandline/charter"
+)
+
 // TimeHeader is on every answer of the API. It gives the region's present time,
 // in milliseconds since 1970.
 const TimeHeader = "Region-Time"
+
+// Deadline returns what the region's time will be after so long, for an order's
+// NotAfter or a payment's DeliverBy. It asks a node that is ready. Never take a
+// deadline from this machine's clock: either that or the region's time may be wrong.
+func (c *Client) Deadline(ctx context.Context, after time.Duration) (charter.Time, error) {
+	ready, err := fetchJSON[Readiness](ctx, c, get("/readyz"))
+	if err != nil {
+		return 0, err
+	}
+	return ready.Time + charter.Time(after.Milliseconds()), nil
+}
+
+// A regionClock follows the time that the region last told, by this machine's
+// monotonic clock. Until it has been told, its guess is this machine's wall clock.
+type regionClock struct {
+	began  time.Time
+	offset atomic.Int64 // the region's time at began
+}
+
+func newRegionClock() *regionClock {
+	c := &regionClock{began: time.Now()}
+	c.offset.Store(c.began.UnixMilli())
+	return c
+}
+
+func (c *regionClock) now() charter.Time {
+	return charter.Time(c.offset.Load() + time.Since(c.began).Milliseconds())
+}
+
+// set ignores a difference of under a second, so that a busy client's
+// goroutines only read the offset.
+func (c *regionClock) set(told charter.Time) {
+	if ahead := told - c.now(); max(ahead, -ahead) >= 1000 {
+		c.offset.Store(int64(told) - time.Since(c.began).Milliseconds())
+	}
+}
+
+func (c *regionClock) hear(answer *http.Response) {
+	if told, err := strconv.ParseInt(answer.Header.Get(TimeHeader), 10, 64); err == nil {
+		c.set(charter.Time(told))
+	}
+}
