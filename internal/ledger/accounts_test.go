@@ -160,6 +160,31 @@ func TestAnInvitationEndsWhenItExpiresOrIsWithdrawn(t *testing.T) {
 	s.accepted(enrol("prompt")) // A retry still gets its first answer.
 }
 
+func TestAnInvitationMadeWhileTheDateWasAheadStillLastsOnlyItsDays(t *testing.T) {
+	const day = 24 * 60 * 60 * 1000
+	s := tell(t)
+	s.Now += 400 * day
+	for _, name := range []string{"prompt", "late"} {
+		s.accepted(s.skerry.AsRegistrars(order.Invite{Invitation: s.Secret(name).Key(), Days: 2}))
+	}
+	s.Now -= 400 * day
+	s.skerry.Restart(s.skerry.Books)
+	enrolAfter := func(elapsed int64, name string) ledger.Receipt {
+		invitation := s.Secret(name)
+		enrol := s.skerry.Sign(charter.Treasury, order.Enrol{Key: s.Secret(name + "'s phone").Key()}, invitation).Order
+		enrol.ID = order.EnrolID(invitation.Key())
+		signed, _ := enrol.Sign(invitation)
+		s.skerry.SetElapsed(elapsed)
+		receipt, _, err := s.skerry.Submit(signed)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return receipt
+	}
+	s.accepted(enrolAfter(day, "prompt"))
+	s.refused(enrolAfter(3*day, "late"), ledger.InvitationEnded)
+}
+
 func TestAnOfficerWhoHasChangedOfficeStillGetsAnOldAnswer(t *testing.T) {
 	s := tell(t)
 	treasurer := s.skerry.Treasury().Secret

@@ -10,16 +10,19 @@ const day = 24 * 60 * 60 * 1000
 // An invitation needs no mark of use. It can sign under one id only, so the
 // receipt under that id is the mark.
 type invitation struct {
-	Key       charter.Key
-	Name      string
-	Until     charter.Time // zero for ever
-	Withdrawn bool
+	Key   charter.Key
+	Name  string
+	Until charter.Time // zero for ever
+	// UntilElapsed ends it too, in case it was made while the date was ahead.
+	UntilElapsed int64
+	Withdrawn    bool
 }
 
 func (i *invitation) code(c *coder) {
 	c.fixed(i.Key[:])
 	c.text(&i.Name)
 	number(c, &i.Until)
+	number(c, &i.UntilElapsed)
 	c.flag(&i.Withdrawn)
 }
 
@@ -31,6 +34,7 @@ func (l *Ledger) invite(invite order.Invite) Refusal {
 	invited := invitation{Key: invite.Invitation, Name: invite.Name}
 	if invite.Days != 0 {
 		invited.Until = l.now + charter.Time(invite.Days)*day
+		invited.UntilElapsed = l.elapsed + int64(invite.Days)*day
 	}
 	l.invitations[invited.Key] = true
 	l.put(invitationTable, id[:], &invited)
@@ -42,7 +46,8 @@ func (l *Ledger) enrol(o *order.Order, enrol order.Enrol) (uint64, Refusal) {
 	if !l.view.get(invitationTable, o.ID[:], &invited) {
 		broken("no invitation for enrolment %s", o.ID)
 	}
-	if invited.Withdrawn || invited.Until != 0 && l.now > invited.Until {
+	lapsed := invited.Until != 0 && (l.now > invited.Until || l.elapsed > invited.UntilElapsed)
+	if invited.Withdrawn || lapsed {
 		return 0, InvitationEnded
 	}
 	return l.open(order.Member{Key: enrol.Key, Name: invited.Name})
