@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net/http"
 	"net/http/pprof"
@@ -10,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/node"
 	"kestrelsound.coop/islandline/internal/store"
 )
 
@@ -27,6 +29,7 @@ func (s *Server) addOperatorRoutes() {
 	serve(s, s.operating("POST /v1/node/vouch", "vouch", "Vouch that this node's disk is the one it last wrote"), s.vouch)
 	serve(s, s.operating("POST /v1/node/dismiss", "dismiss", "Stop waiting for a dead node that is being replaced"), s.dismiss)
 	serve(s, s.operating("POST /v1/node/handover", "handOver", "Pass leadership on, if this node has it"), s.handOver)
+	serve(s, s.operating("POST /v1/time", "confirmTime", "Tell the leader that the nodes' clocks are right"), s.confirmTime)
 	serve(s, s.operating("POST /v1/node/clock", "skewClock", "Set a rehearsing node's clock wrong"), s.skewClock)
 
 	backup := s.operating("GET /v1/backup", "backup", "Stream the region's state at one instant")
@@ -103,6 +106,18 @@ func (s *Server) handOver(ctx context.Context, _ *struct{}) (done, error) {
 	case err != nil:
 		return done{}, refuse(client.CodeCannot, "%v", err)
 	}
+	return done{}, nil
+}
+
+func (s *Server) confirmTime(ctx context.Context, in *struct{ Body client.Confirmation }) (done, error) {
+	err := s.node.ConfirmTime(ctx, in.Body.Time)
+	switch {
+	case errors.Is(err, node.ErrUnknown):
+		return done{}, err
+	case err != nil:
+		return done{}, refuse(client.CodeCannot, "%v", err)
+	}
+	s.log.Warn("an operator confirmed the time", "time", in.Body.Time.UTC(), "key", bearer(ctx))
 	return done{}, nil
 }
 

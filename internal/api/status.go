@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
@@ -69,6 +70,7 @@ func (s *Server) fullStatus() client.Status {
 	for _, alarm := range own.Alarms {
 		status.Alarms = append(status.Alarms, client.Alarm{Code: alarm.Code, Detail: alarm.Text})
 	}
+	status.Alarms = append(status.Alarms, s.certificateAlarms()...)
 	status.WrittenSince, status.WrittenBytes = own.Writers.Since, own.Writers.Bytes
 	for _, writer := range own.Writers.Heaviest {
 		status.Writers = append(status.Writers, client.Writer{Address: s.address(writer.Account), Bytes: writer.Bytes})
@@ -86,6 +88,17 @@ func (s *Server) fullStatus() client.Status {
 	})
 	s.addLinks(&status)
 	return status
+}
+
+// certificateAlarms tells an operator what members' browsers see. The Go client
+// allows for a fast clock, and so does not notice at first.
+func (s *Server) certificateAlarms() []client.Alarm {
+	certificate, err := s.config.Certificate()
+	if err != nil || certificate.Leaf == nil || s.node.Now() <= charter.TimeOf(certificate.Leaf.NotAfter) {
+		return nil
+	}
+	lapsed := certificate.Leaf.NotAfter.Format(time.DateOnly)
+	return []client.Alarm{{Code: "certificate_expired", Detail: "by the region's time, this node's API certificate lapsed on " + lapsed}}
 }
 
 func (s *Server) nodeStatuses(c consensus.Status) (nodes []client.NodeStatus) {

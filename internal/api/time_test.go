@@ -1,13 +1,18 @@
 package api_test
 
 import (
+	"context"
+	"fmt"
 	"net/http"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/node/nodetest"
+	"kestrelsound.coop/islandline/order"
 )
 
 func TestEveryAnswerTellsTheRegionsTime(t *testing.T) {
@@ -37,4 +42,79 @@ func TestEveryAnswerTellsTheRegionsTime(t *testing.T) {
 	if exposed := answers["a page's call"].Get("Access-Control-Expose-Headers"); exposed != client.TimeHeader {
 		t.Errorf("a page of another origin may read only %q", exposed)
 	}
+}
+
+// setClocks sets every node's clock, and waits until each raises just these alarms.
+func (r *region) setClocks(skew time.Duration, alarms ...string) {
+	for _, node := range r.Nodes {
+		node.SkewClock(skew)
+	}
+	r.awaitAlarms(alarms...)
+}
+
+func (r *region) awaitAlarms(want ...string) {
+	for node := range charter.RegionSize {
+		nodetest.Eventually(r.t, fmt.Sprint("the alarms ", want), func(ctx context.Context) bool {
+			status, err := r.operator.Pin(node).Status(ctx)
+			var raised []string
+			for _, alarm := range status.Alarms {
+				raised = append(raised, alarm.Code)
+			}
+			return err == nil && status.Ready && slices.Equal(slices.Compact(raised), want)
+		})
+	}
+}
+
+func (r *region) payBy(notAfter charter.Time) (*order.Signed, error) {
+	payment := r.payment(alice, 1).Order
+	payment.NotAfter = notAfter
+	signed := must(payment.Sign(r.Member(alice)))(r.t)
+	_, err := r.client.Submit(r.ctx, signed)
+	return signed, err
+}
+
+func TestARegionPaysThroughAJumpOfAllItsClocksAndThenItsDatesComeBack(t *testing.T) {
+	for name, c := range map[string]struct {
+		skew   time.Duration
+		alarms []string
+	}{
+		"to 1970":        {time.Until(time.Unix(0, 0)), []string{"clock_wrong"}},
+		"400 days ahead": {400 * 24 * time.Hour, []string{"time_jumped", "certificate_expired"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := start(t)
+			deadline := func(after time.Duration) charter.Time { return must(r.client.Deadline(r.ctx, after))(t) }
+			lapsed := deadline(-time.Minute)
+
+			r.setClocks(c.skew, c.alarms...)
+			must(r.payBy(deadline(time.Hour)))(t)
+			must(r.as(alice).Account(r.ctx, alice))(t)
+			refused(r.payBy(lapsed))(t, "expired")
+			soon := deadline(0)
+			nodetest.Eventually(t, "a deadline to run out", func(context.Context) bool { return deadline(-2*time.Second) > soon })
+			late, err := r.payBy(soon)
+			refused(0, err)(t, "expired")
+
+			r.setClocks(0)
+			must(r.payBy(charter.TimeOf(time.Now().Add(time.Hour))))(t)
+			refused(r.payBy(lapsed))(t, "expired")
+			refused(r.client.Submit(r.ctx, late))(t, "expired")
+		})
+	}
+}
+
+func TestTwoFastClocksExpireNoOrderWhileAThirdNodeIsDown(t *testing.T) {
+	r := start(t)
+	r.crash(5)
+	r.Nodes[1].SkewClock(24 * time.Hour)
+	r.Nodes[2].SkewClock(24 * time.Hour)
+	nodetest.Eventually(t, "the leader to know of both clocks, and of the loss", func(context.Context) bool {
+		for _, node := range r.Nodes {
+			if status := node.Consensus(); node.Leads() && len(status.WrongClocks) == 2 {
+				return !status.Peers[len(status.Peers)-1].Heard
+			}
+		}
+		return false
+	})
+	must(r.payBy(charter.TimeOf(time.Now().Add(time.Hour))))(t)
 }

@@ -77,6 +77,8 @@ type commands struct {
 	Dismiss  dismissCommand  `cmd:"" group:"Operators" help:"Stop waiting for a dead node that is being replaced."`
 	Stepdown stepdownCommand `cmd:"" group:"Operators" help:"Have the leader hand over to another node."`
 
+	ConfirmTime confirmTimeCommand `cmd:"" group:"Operators" help:"Tell a region that its nodes' clocks are right."`
+
 	Audit   auditCommand   `cmd:"" group:"Anyone" help:"Account for the whole supply, online or from a drive."`
 	Verify  verifyCommand  `cmd:"" group:"Anyone" help:"Check a certificate, refusal or other signed file, offline."`
 	Charter charterCommand `cmd:"" group:"Anyone" help:"Show the charter, or fetch its amendments."`

@@ -51,6 +51,7 @@ func TestScripts(t *testing.T) {
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){
 			"exits": exits, "capture": capture, "eventually": eventually, "approve": approve, "flip": flip, "each": each, "wipe": wipe, "roll": roll,
 			"rewind": rewind, "address": address, "mount": mount,
+			"clocks": clocks, "ahead": ahead,
 			"ports": onStage((*stage).ports), "layout": onStage((*stage).layout),
 			"up": onStage((*stage).up), "down": onStage((*stage).down), "crash": onStage((*stage).crash),
 			"crowd": onStage((*stage).crowd), "disperse": onStage((*stage).disperse),

@@ -2,6 +2,7 @@ package cli_test
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -128,6 +129,33 @@ func (s *stage) end(ts *testscript.TestScript, patterns []string, signal os.Sign
 		delete(s.nodes, dir)
 	}
 	return err
+}
+
+// clocks DURATION HOME… sets the clocks of stopped nodes wrong by so much. The word
+// 1970 sets them to that.
+func clocks(ts *testscript.TestScript, _ bool, args []string) {
+	skew, err := time.ParseDuration(args[0])
+	if args[0] == "1970" {
+		skew, err = time.Until(time.Unix(0, 0)), nil
+	}
+	ts.Check(err)
+	for _, dir := range homes(ts, args[1:]) {
+		path := filepath.Join(dir, "config.json")
+		var config home.Config
+		ts.Check(json.Unmarshal([]byte(ts.ReadFile(path)), &config))
+		config.Rehearsal = true
+		config.ClockSkewMs = skew.Milliseconds()
+		text, err := json.Marshal(config)
+		ts.Check(err)
+		ts.Check(os.WriteFile(path, text, 0o600))
+	}
+}
+
+// ahead NAME DURATION sets a variable to the true time after so long.
+func ahead(ts *testscript.TestScript, _ bool, args []string) {
+	after, err := time.ParseDuration(args[1])
+	ts.Check(err)
+	ts.Setenv(args[0], time.Now().Add(after).UTC().Format(time.RFC3339))
 }
 
 // crowd PAYER PAYEE pays one minor unit over and over, from several goroutines,

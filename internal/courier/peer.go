@@ -55,7 +55,7 @@ func signal(to chan struct{}) {
 	}
 }
 
-func (p *peer) heard() { p.lastHeard.Store(int64(charter.TimeOf(time.Now()))) }
+func (p *peer) heard(now charter.Time) { p.lastHeard.Store(int64(now)) }
 
 func (c *Courier) superviseLinks() {
 	for alive := true; alive; alive = rest(c.ctx, 200*time.Millisecond) {

@@ -23,7 +23,7 @@ func (c *Courier) receive(arrival *arrival, line *line, from *peer) {
 		if err != nil {
 			break
 		}
-		from.heard()
+		from.heard(c.node.Now())
 		next := make(chan reply, 1)
 		replies <- next
 		if kind == kindHello && arrival.way == byLink {

@@ -133,7 +133,7 @@ func (s *session) dealWith(r reply) error {
 	oldest := s.awaited[0]
 	s.awaited, s.awaitedBytes, s.lastReply = s.awaited[1:], s.awaitedBytes-oldest.bytes, time.Now()
 	if s.line.leadsTo(s.peer.region) {
-		s.peer.heard()
+		s.peer.heard(s.node.Now())
 	}
 	return oldest.then(r.body)
 }

@@ -23,7 +23,7 @@ type Status struct {
 type PeerStatus struct {
 	Region            charter.RegionID
 	Connected, Paused bool
-	// LastHeard is by this machine's clock, or zero for never.
+	// LastHeard is by the region's time, or zero for never.
 	LastHeard                charter.Time
 	SentBytes, ReceivedBytes uint64
 }

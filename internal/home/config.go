@@ -50,6 +50,8 @@ type Config struct {
 	// Rehearsal lets an operator skew the node's clock, profile it, and keep
 	// MarkDir on the data's device.
 	Rehearsal bool `json:"rehearsal,omitempty"`
+	// ClockSkewMs is how wrong a rehearsing node's clock is when it starts.
+	ClockSkewMs int64 `json:"clock_skew_ms,omitempty"`
 }
 
 // Addresses are a node's three host:port pairs.

@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
+	"time"
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/node"
@@ -23,6 +24,9 @@ func (h *Home) Node(papers *Papers, log *slog.Logger) (node.Config, error) {
 	if err := readJSON(h.path(departedFile), &departed); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return node.Config{}, err
 	}
+	if h.Config.ClockSkewMs != 0 && !h.Config.Rehearsal {
+		return node.Config{}, errors.New("clock_skew_ms is only for a rehearsal")
+	}
 	return node.Config{
 		Departed: departed,
 		Charter:  papers.Founding, Amendments: papers.Amendments, Region: region.ID, ID: h.Config.Node, Keys: h.Keys,
@@ -30,6 +34,7 @@ func (h *Home) Node(papers *Papers, log *slog.Logger) (node.Config, error) {
 		Listen: h.Listen().Peer, Via: h.Config.Via, Small: h.Config.Small, Log: log,
 		FloorBytes: h.Config.DiskFloorMiB << 20,
 		LogBytes:   int64(h.Config.LogKiB) << 10,
+		ClockSkew:  time.Duration(h.Config.ClockSkewMs) * time.Millisecond,
 	}, nil
 }
 

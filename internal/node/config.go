@@ -49,6 +49,8 @@ type Config struct {
 	FloorBytes uint64
 	// DiskUsage, if set, measures DataDir's disk in place of the system.
 	DiskUsage func(dir string) (vfs.DiskUsage, error)
+	// ClockSkew sets the node's clock wrong from the start, for a rehearsal.
+	ClockSkew time.Duration
 	// Small shrinks the caches, for many nodes on one machine.
 	Small bool
 	Log   *slog.Logger

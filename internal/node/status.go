@@ -53,6 +53,7 @@ func (n *Node) alarms(disk Disk) (alarms []Alarm) {
 	raise := func(code, format string, args ...any) {
 		alarms = append(alarms, Alarm{code, fmt.Sprintf(format, args...)})
 	}
+	raiseClockAlarms(n.runner.Status(), raise)
 	for _, peer := range n.Members() {
 		if _, differs := n.dissenters.Load(charter.NodeID(peer)); differs {
 			raise("replicas_differ", "this node's ledger differs from node %d's", peer)

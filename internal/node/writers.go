@@ -53,7 +53,7 @@ func (t *writerTally) note(now charter.Time, orders []*order.Signed, answers []A
 
 func (t *writerTally) add(now charter.Time, account charter.AccountID, bytes uint64) {
 	next := t.read()
-	if t.bytes == nil || now-next.Since > tallyLife {
+	if t.bytes == nil || now-next.Since > tallyLife || now < next.Since {
 		t.bytes, next = map[charter.AccountID]uint64{}, Writers{Since: now}
 	}
 	t.bytes[account] += bytes

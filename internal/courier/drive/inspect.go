@@ -82,7 +82,7 @@ func (d *Drive) Inspect(progress Progress) Contents {
 
 // readNotices counts the notices, and returns what their statements acknowledge.
 func (c *Contents) readNotices(notices [][]byte) cargo.Spans {
-	arrived, newest := cargo.Spans{}, make(map[charter.RegionID]charter.Time)
+	arrived, newest := cargo.Spans{}, make(map[charter.RegionID]*certificate.Statement)
 	for _, notice := range notices {
 		if amendment, err := charter.ReadAmendment(notice); err == nil && amendment.Number <= c.Charter.Number {
 			c.Amendments++
@@ -93,13 +93,16 @@ func (c *Contents) readNotices(notices [][]byte) cargo.Spans {
 		case err == nil:
 			statement := note.(*certificate.Statement)
 			arrived.Add(cargo.Acknowledged(statement)...)
-			newest[statement.Region] = max(newest[statement.Region], statement.Made)
+			// Its number says which is newer. Its date may have gone back.
+			if known := newest[statement.Region]; known == nil || statement.Number > known.Number {
+				newest[statement.Region] = statement
+			}
 		case !errors.Is(err, certificate.ErrVoidKeys): // Such a one may merely be old.
 			c.Forged++
 		}
 	}
 	for _, region := range slices.Sorted(maps.Keys(newest)) {
-		c.Statements = append(c.Statements, Made{region, newest[region]})
+		c.Statements = append(c.Statements, Made{region, newest[region].Made})
 	}
 	return arrived
 }
