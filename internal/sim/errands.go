@@ -45,7 +45,10 @@ func (r *region) sign(id order.ID, account charter.AccountID, body order.Body, s
 }
 
 func (r *region) giveUnder(id order.ID, account charter.AccountID, body order.Body, secrets ...*charter.Secret) *errand {
-	signed := r.sign(id, account, body, secrets...)
+	return r.giveSigned(r.sign(id, account, body, secrets...))
+}
+
+func (r *region) giveSigned(signed *order.Signed) *errand {
 	e := &errand{region: r, signed: signed}
 	r.errands = append(r.errands, e)
 	r.witness.errands[string(node.ProposeOrders(signed))] = e

@@ -65,7 +65,8 @@ var faults = map[string]func(*member){
 		}
 	},
 	"ambush":          (*member).ambush,
-	"clock jump":      func(m *member) { m.skew = m.between(-400*day, 400*day) },
+	"clock jump":      func(m *member) { m.setClock(m.between(-400*day, 400*day)) },
+	"wrong clocks":    (*member).wrongClocks,
 	"long split":      func(m *member) { m.leapt += m.between(day, 90*day) },
 	"replace":         (*member).replace,
 	"rotate":          (*member).rotate,

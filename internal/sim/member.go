@@ -23,7 +23,7 @@ type member struct {
 	keys *charter.NodeKeys
 	disk *disk
 	kept homeFiles
-	skew int64
+	wallClock
 
 	boot        *boot // nil while it is down
 	pausedUntil int64
@@ -88,11 +88,12 @@ func (m *member) start() {
 		return
 	}
 	m.checkLogIsOnDisk()
+	booted := m.now
 	b.core, err = consensus.NewCore(consensus.CoreConfig{
 		ID: uint64(m.id), Disk: b.log, Applier: b.applier, Tuning: m.settings.Tuning,
 		Rand:   rand.New(rand.NewPCG(m.Uint64(), 0)),
 		Wall:   m.wall,
-		Steady: func() int64 { return m.now },
+		Steady: func() int64 { return m.now - booted },
 		Logger: slog.New(narrator{slog.DiscardHandler, m}),
 	})
 	m.must(err, "starting consensus")
@@ -123,8 +124,6 @@ func (m *member) ownPapers() node.Config {
 	papers.ID = m.id
 	return papers
 }
-
-func (m *member) wall() int64 { return epoch + m.now + m.leapt + m.skew }
 
 // survives reports whether a step on the disk went well. Only a blown fuse or a
 // failed sync excuses one that did not, and then the node dies, as it would in earnest.

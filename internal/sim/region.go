@@ -29,6 +29,8 @@ type region struct {
 	loss charter.Amount
 	// kept is a backup of the whole region, made during the storm.
 	kept []byte
+	// foundedAt is how far the true time had leapt when the region was founded.
+	foundedAt int64
 }
 
 // found starts the regions, and waits until their members have money.
@@ -45,7 +47,7 @@ func (w *world) found() {
 }
 
 func (w *world) foundRegion(entry charter.Region) *region {
-	r := &region{world: w, id: entry.ID, cuts: map[[2]*member]bool{}}
+	r := &region{world: w, id: entry.ID, foundedAt: w.leapt, cuts: map[[2]*member]bool{}}
 	w.regions = append(w.regions, r)
 	r.witness = newWitness(r, vfs.NewMem())
 	for _, founder := range entry.Nodes {

@@ -13,6 +13,8 @@ type settings struct {
 	Strays, Forks bool
 	// ChangesShifts has two nodes miss some amendments, and then be needed.
 	ChangesShifts bool
+	// TriesClocks has all of one region's clocks go wrong after the calm, and be put right.
+	TriesClocks bool
 
 	Tuning                  consensus.Tuning
 	SegmentBytes, KeepBytes int64
@@ -58,6 +60,7 @@ func (w *world) chooseSettings() settings {
 		LosesRegion:   w.chance(25),
 		Forks:         w.chance(10),
 		ChangesShifts: w.chance(15),
+		TriesClocks:   w.chance(30),
 		Strays:        w.chance(15),
 	}
 }

@@ -91,6 +91,9 @@ func Run(seed uint64, trace io.Writer) (outcome Outcome) {
 	w.storm()
 	w.settle()
 	w.salvage()
+	if w.settings.TriesClocks {
+		w.anyRegion().tryClocks()
+	}
 	w.judge()
 	w.audit()
 	w.forge()

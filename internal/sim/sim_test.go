@@ -54,6 +54,7 @@ func TestEveryPromiseHoldsOnFixedAndFreshSeeds(t *testing.T) {
 		"replacements overlap", "node restarted while being replaced", "keyless leader handed over", "amendment learnt from a stranger",
 		"departed node shut out of an old disk", "shifts changed",
 		"slow leader handed over", "sync failed", "entries declined for want of room",
+		"two clocks wrong with a node down", "clocks wiped by a blackout", "time jumped", "paid in 1970", "paid 400 days ahead", "dates came back",
 	} {
 		if seen[event] == 0 {
 			t.Errorf("no run saw %q", event)

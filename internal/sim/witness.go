@@ -94,7 +94,7 @@ func (m *member) checkAgreement(run []witnessed, results []any) {
 }
 
 func sameEntry(a, b consensus.Entry) bool {
-	return a.Index == b.Index && a.Time == b.Time && slices.EqualFunc(a.Proposals, b.Proposals, bytes.Equal)
+	return a.Index == b.Index && a.Time == b.Time && a.Elapsed == b.Elapsed && slices.EqualFunc(a.Proposals, b.Proposals, bytes.Equal)
 }
 
 // upTo returns how many of the entries witnessed are at or below an index.
@@ -105,10 +105,11 @@ func (w *witness) upTo(index uint64) int {
 func (w *witness) digestAt(index uint64) store.Digest { return w.entries[w.upTo(index)-1].after }
 
 func (w *witness) apply(entry consensus.Entry) {
+	w.region.judgeTime(entry, w.entries[len(w.entries)-1].Entry)
 	var results []any
 	for _, proposal := range entry.Proposals {
 		fence := w.fence()
-		alone := consensus.Entry{Index: entry.Index, Time: entry.Time, Proposals: [][]byte{proposal}}
+		alone := consensus.Entry{Index: entry.Index, Time: entry.Time, Elapsed: entry.Elapsed, Proposals: [][]byte{proposal}}
 		result, err := w.Apply(consensus.Run{Entries: []consensus.Entry{alone}, Index: entry.Index})
 		w.region.must(err, "the witness")
 		results = append(results, result[0])
