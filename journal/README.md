@@ -35,6 +35,7 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | [Failover](failover.md) | Noticing a killed, paused or deaf leader, which one timeout cannot do |
 | [A node that comes back](arrears.md) | We paced the leader, and the fault was a buffer; then a thin network needed the pacing after all |
 | [Repeats on a full network](repeats.md) | A stall that fed itself, and why a budget of repeats was the wrong cure |
+| [The region's time](time.md) | Clocks that say 1970 or next year, and a region that may really have been off for a month |
 | [The raft log](raft-log.md) | Pebble, or files of its own |
 | [The store](storage.md) | Keeping up with a flood on two cores, whatever the disk does |
 | [How history is laid out](history-layout.md) | A key for each posting, or a tape |
