@@ -44,7 +44,7 @@ says both. It needs three clocks to bear the person out, so a slip of the hand a
   founding date. The tests on the fake clock found that.
 
 Each entry also has `Elapsed`, which no wall clock moves. An invitation ends by whichever of the two comes first, since one made 400 days ahead
-would otherwise last 400 days.
+would otherwise last 400 days. For the same reason it keeps a cap or a recovery that was dated ahead from shutting out later ones.
 
 ## TLS
 

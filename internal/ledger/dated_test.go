@@ -44,6 +44,18 @@ func TestACapDatedInTheFutureShutsOutNoLaterOne(t *testing.T) {
 	s.accepted(s.holm.AsTrustees(order.SetCap{Source: 1, Cap: 1, Drafted: s.Now}))
 }
 
+func TestACapSetWhileTheDateWasAheadShutsOutOnlyOlderOnes(t *testing.T) {
+	s := tell(t)
+	older := order.SetCap{Source: 1, Cap: 100, Drafted: s.Now - week}
+	newer := order.SetCap{Source: 1, Cap: 5, Drafted: s.Now + week}
+	s.Now += 57 * week
+	s.accepted(s.holm.AsTrustees(order.SetCap{Source: 1, Cap: 1, Drafted: s.Now}))
+	s.Now -= 55 * week
+	s.holm.SetElapsed(2 * week)
+	s.refused(s.holm.AsTrustees(older), ledger.Superseded)
+	s.accepted(s.holm.AsTrustees(newer))
+}
+
 func TestAnOrderWaitsForTheGenerationThatItNames(t *testing.T) {
 	s := tell(t)
 	backup := s.skerry.Books.Clone()
