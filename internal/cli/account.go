@@ -103,7 +103,7 @@ func (c recoverCommand) Run(s *session) error {
 	if err != nil {
 		return err
 	}
-	return c.Draft.write(s, address.Region, order.Recover{Account: address.Account, Key: key, Drafted: c.Dated.time()})
+	return c.Draft.write(s, address.Region, order.Recover{Account: address.Account, Key: key, Drafted: c.Dated.time(s, address.Region)})
 }
 
 type accountChange struct {

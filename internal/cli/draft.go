@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -34,7 +33,7 @@ func (f draftFlags) write(s *session, region charter.RegionID, body order.Body) 
 func (s *session) draftOrder(region charter.RegionID, body order.Body) (*order.Signed, error) {
 	draft := order.Order{Network: s.charter.Network, Region: region, Account: charter.Treasury, ID: order.NewID(), Body: body}
 	draft.Generation = s.charter.Region(region).Generation
-	draft.NotAfter = charter.TimeOf(time.Now().Add(draftLife))
+	draft.NotAfter = s.draftingTime(region) + charter.Time(draftLife.Milliseconds())
 	unsigned, err := draft.With()
 	if err != nil {
 		return nil, usagef("%v", err)
@@ -63,8 +62,11 @@ type datedFlag struct {
 	Dated moment `placeholder:"TIME" help:"Of two such orders, the one dated later holds. Default: now."`
 }
 
-func (f datedFlag) time() charter.Time {
-	return cmp.Or(f.Dated.first(), charter.Time(time.Now().UnixMilli()))
+func (f datedFlag) time(s *session, region charter.RegionID) charter.Time {
+	if dated := f.Dated.first(); dated != 0 {
+		return dated
+	}
+	return s.draftingTime(region)
 }
 
 func describeDate(drafted charter.Time) string {
@@ -115,5 +117,5 @@ func (c capCommand) Run(s *session) error {
 	if err != nil {
 		return err
 	}
-	return c.Draft.write(s, region.ID, order.SetCap{Source: source.ID, Cap: amount, Drafted: c.Dated.time()})
+	return c.Draft.write(s, region.ID, order.SetCap{Source: source.ID, Cap: amount, Drafted: c.Dated.time(s, region.ID)})
 }

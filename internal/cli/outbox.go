@@ -179,14 +179,15 @@ func readAbandoned(path string) (*order.Signed, error) {
 	return decodeOrder(text)
 }
 
-// twinOf returns an abandoned order that differs only in its id: the mark of
-// someone about to pay twice by running a command again.
+// twinOf returns an abandoned order that differs only in its id and deadlines: the
+// mark of someone about to pay twice by running a command again.
 func (box outbox) twinOf(signed *order.Signed) *order.Signed {
+	wanted := withoutDeadlines(signed.Order)
 	for _, earlier := range box.abandoned {
-		twin := earlier.Order
+		twin := withoutDeadlines(earlier.Order)
 		twin.ID = signed.ID
 		twin.Generation = signed.Generation
-		if bytes.Equal(twin.Content(), signed.Content()) {
+		if bytes.Equal(twin.Content(), wanted.Content()) {
 			return earlier
 		}
 	}

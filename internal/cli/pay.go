@@ -6,7 +6,7 @@ type payCommand struct {
 	To        string     `arg:"" help:"An address, or the name of a key that you hold."`
 	Amount    string     `arg:"" help:"Such as 12.40."`
 	Memo      string     `short:"m" help:"A note that both sides see."`
-	DeliverBy moment     `placeholder:"TIME" help:"Have another region return the payment if it arrives later."`
+	DeliverBy deadline   `placeholder:"TIME" help:"Have another region return the payment if it arrives later, or after a period such as 48h."`
 	Order     orderFlags `embed:""`
 }
 
@@ -15,11 +15,14 @@ func (c payCommand) Run(s *session) error {
 	if err != nil {
 		return err
 	}
-	pay := order.Pay{Memo: c.Memo, DeliverBy: c.DeliverBy.last()}
+	pay := order.Pay{Memo: c.Memo}
 	if pay.To, err = s.parseAddress(c.To); err != nil {
 		return err
 	}
 	if pay.Amount, err = s.parseAmount(c.Amount); err != nil {
+		return err
+	}
+	if pay.DeliverBy, err = c.DeliverBy.resolve(s, payer, c.Order); err != nil {
 		return err
 	}
 	verb := "Paid"

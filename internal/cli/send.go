@@ -13,7 +13,7 @@ import (
 // orderFlags belong to every command that sends an order.
 type orderFlags struct {
 	ID       *order.ID `placeholder:"HEX" help:"The order's id, to send it again. It is never applied twice."`
-	NotAfter moment    `placeholder:"TIME" help:"Refuse the order if it has not been applied by then."`
+	NotAfter deadline  `placeholder:"TIME" help:"Refuse the order if it has not been applied by then, or within a period such as 10m."`
 }
 
 func (f orderFlags) order(s *session, by *actor, body order.Body) order.Order {
@@ -23,13 +23,19 @@ func (f orderFlags) order(s *session, by *actor, body order.Body) order.Order {
 	}
 	return order.Order{
 		Network: s.charter.Network, Region: by.region.ID, Generation: by.region.Generation, Account: by.account,
-		ID: id, NotAfter: f.NotAfter.last(), Body: body,
+		ID: id, Body: body,
 	}
 }
 
 // send signs an order, saves it, and sends it until it has an answer.
 func (s *session) send(by *actor, flags orderFlags, body order.Body) (client.Receipt, error) {
-	signed, err := flags.order(s, by, body).Sign(by.key.Secret)
+	notAfter, err := flags.NotAfter.resolve(s, by, flags)
+	if err != nil {
+		return client.Receipt{}, err
+	}
+	unsigned := flags.order(s, by, body)
+	unsigned.NotAfter = notAfter
+	signed, err := unsigned.Sign(by.key.Secret)
 	if err != nil {
 		return client.Receipt{}, usagef("%v", err)
 	}

@@ -32,6 +32,8 @@ type session struct {
 	papers  *home.Papers
 	charter *charter.Charter
 	cleanUp []func()
+	// draftedAt is set by draftingTime.
+	draftedAt charter.Time
 	// unreported are the orders that were applied, and that report has yet to tell of.
 	unreported []savedOrder
 }
