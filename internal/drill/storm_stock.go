@@ -69,6 +69,7 @@ func (d *Drill) interrupted(ctx context.Context, dying time.Duration, exit int, 
 
 // hearAlarms allows only the alarm that tells of a damaged store, long since healed.
 func (d *Drill) hearAlarms(ctx context.Context, node *localnet.Node) {
+	d.awaitMending(ctx, node)
 	d.supervise(ctx)
 	status, err := node.Client().As(node.Region.Operator).Status(ctx)
 	alarms := slices.DeleteFunc(status.Alarms, func(alarm client.Alarm) bool { return alarm.Code == "store_set_aside" })
@@ -76,4 +77,19 @@ func (d *Drill) hearAlarms(ctx context.Context, node *localnet.Node) {
 		Topic: record.Alarms, At: record.Now(), Account: record.Account{Region: node.Region.ID},
 		What: fmt.Sprint("the alarms of ", node), Saw: fmt.Sprint(alarms, err), Want: "[] <nil>",
 	})
+}
+
+// awaitMending waits while a node keeps a damaged store. It must stop by itself, to
+// fetch another, once the region can spare it. If it never does, its alarm stands.
+func (d *Drill) awaitMending(ctx context.Context, node *localnet.Node) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	isDamage := func(alarm client.Alarm) bool { return alarm.Code == "store_damaged" }
+	for {
+		d.supervise(ctx)
+		status, err := node.Client().Once().As(node.Region.Operator).Status(ctx)
+		if err == nil && !slices.ContainsFunc(status.Alarms, isDamage) || !Sleep(ctx, 200*time.Millisecond) {
+			return
+		}
+	}
 }
