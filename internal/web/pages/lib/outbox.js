@@ -6,6 +6,7 @@
 // but long expired. Whichever of the two reaches the ledger first takes the id, and the receipt says which did. So it
 // is always the region that says an order failed, and never a clock.
 
+import { attempt, leavesDoubt, outcome } from "/lib/attempt.js";
 import { signOrder } from "/lib/orders.js";
 import { declined } from "/lib/region.js";
 import { sleep } from "/lib/wait.js";
@@ -93,7 +94,6 @@ export class Outbox extends EventTarget {
     this.#sending.add(id);
     signal.addEventListener("abort", () => this.#sending.delete(id));
     this.#interrupts.get(id)?.();
-    this.dispatchEvent(new Event("change"));
   }
 
   /** What the device is doing about an undecided order: "sending", "cancelling" or "asking". */
@@ -118,37 +118,29 @@ export class Outbox extends EventTarget {
   async #pursue(entry, sign) {
     const { id } = entry;
     const { region } = this.#network.locate(entry.address);
+    let inDoubt = false; // whether an attempt other than the latest may have been carried out
     this.#note(entry);
-    for (let attempts = 0, unanswered = false; this.get(id).state === "unknown"; attempts++) {
+    for (let attempts = 0; this.get(id).state === "unknown"; attempts++) {
       const doing = this.doing(id);
-      const reply = await this.#attempt(region, this.get(id), doing).catch((problem) => problem);
-      unanswered ||= reply.answer === "unknown" || reply.code === "id_conflict" || doing !== "sending";
-      const turnedAway = declined(reply) && !reply.receipt && !unanswered;
+      const reply = await attempt(region, this.#key, this.get(id), doing);
+      inDoubt ||= doing !== "sending" || leavesDoubt(reply);
+      const turnedAway = declined(reply) && !reply.receipt && !inDoubt;
       if (turnedAway || reply.code === "before_restore") await region.learnGeneration().catch(console.debug);
-      const signedAgain = turnedAway && region.generation !== this.get(id).generation && (await sign?.());
-      await this.#change(id, (saved) => {
-        if (saved.state !== "unknown") return saved;
-        const inDoubt = unanswered || saved.resumed;
-        return { ...saved, ...(signedAgain && !inDoubt ? signedAgain : outcome(reply, inDoubt)) };
-      }).catch(() => {
-        // The disk has failed. A later start asks again, and gets the same answer.
-        this.#note({ ...this.get(id), ...outcome(reply, true) });
-      });
+      const outdated = turnedAway && region.generation !== this.get(id).generation;
+      await this.#record(id, reply, inDoubt, outdated && (await sign?.()));
       if (this.get(id).state === "unknown" && this.doing(id) === doing) await this.#backOff(id, attempts);
     }
   }
 
-  /** Returns the receipt for the entry's id, whoever took it, or throws a Problem. */
-  async #attempt(region, { id, address, bytes, cancellation }, doing) {
-    const lookUp = () => region.attempt(`/v1/accounts/${address}/orders/${id}`, { key: this.#key });
-    if (doing === "asking") return lookUp();
-    try {
-      return await region.attempt("/v1/orders", { body: doing === "sending" ? bytes : cancellation });
-    } catch (problem) {
-      if (problem.code !== "id_conflict") throw problem;
-      const receipt = await lookUp().catch(() => Promise.reject(problem));
-      return { ...receipt, foreign: doing === "sending" };
+  /** Saves what a reply says of an order. If it was certainly not carried out, a new signature may take its place. */
+  async #record(id, reply, inDoubt, signedAgain) {
+    function change(saved) {
+      if (saved.state !== "unknown") return saved;
+      if (inDoubt || saved.resumed) return { ...saved, ...outcome(reply, true) };
+      return { ...saved, ...(signedAgain || outcome(reply, false)) };
     }
+    // Should the disk fail here, a later start asks again and gets the same answer.
+    await this.#change(id, change).catch(() => this.#note(change(resumed(this.get(id)))));
   }
 
   #backOff(id, attempts) {
@@ -165,14 +157,4 @@ export class Outbox extends EventTarget {
     this.dispatchEvent(new Event("change"));
     return entry;
   }
-}
-
-/** What a reply adds to an undecided entry. Only a receipt speaks for attempts other than its own. */
-function outcome(reply, inDoubt) {
-  const receipt = reply instanceof Error ? reply.receipt : reply;
-  const why = reply.message;
-  if (receipt?.id) return { state: receipt.refusal ? "refused" : "done", receipt, why };
-  if (declined(reply) && !inDoubt) return { state: "declined", why };
-  if (reply.code === "before_restore") return { state: "forgotten" };
-  return { why: reply.code === "not_found" ? "It has not been decided." : why };
 }

@@ -51,7 +51,7 @@ const endings = {
   refused(entry) {
     const { receipt, why } = entry;
     const reason = why ?? sentence(`the ledger's reason is: ${receipt.refusal.replaceAll("_", " ")}`);
-    if (receipt.foreign)
+    if (receipt.foreign && entry.about.sale && !entry.calledOff)
       return verdict(
         "plain",
         "Not made",
