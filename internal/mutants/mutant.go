@@ -72,7 +72,10 @@ func (t *Tree) Plant(ctx context.Context, m Mutant) error {
 		if err := errors.Join(err, os.MkdirAll(filepath.Dir(planted), 0o700), os.WriteFile(planted, source, 0o600)); err != nil {
 			return err
 		}
-		replace[original], build = planted, append(build, filepath.Dir(original))
+		replace[original] = planted
+		if filepath.Ext(file) == ".go" { // Any other file is embedded.
+			build = append(build, filepath.Dir(original))
+		}
 	}
 	apply := t.command(ctx, t.Scratch, "git", "apply", "--unidiff-zero", "--ignore-whitespace")
 	apply.Stdin = strings.NewReader(m.patch)
@@ -83,6 +86,9 @@ func (t *Tree) Plant(ctx context.Context, m Mutant) error {
 	t.overlay = filepath.Join(t.Scratch, "overlay.json")
 	if err := os.WriteFile(t.overlay, overlay, 0o600); err != nil {
 		return err
+	}
+	if len(build) == 1 {
+		return nil
 	}
 	return t.compile(ctx, build...)
 }
