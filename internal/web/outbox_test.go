@@ -113,7 +113,7 @@ func TestAPaymentThatIsNotAcceptedNowCanBeTriedAgain(t *testing.T) {
 	tablet := ada.anotherDevice()
 	tablet.open(link)
 	tablet.press("Pay 10.00")
-	tablet.see("It was not paid again")
+	tablet.see("Paid 10.00 KSD")
 	ada.has(90_00)
 }
 
