@@ -104,5 +104,11 @@ func newTree(t *testing.T) *Tree {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return &Tree{Root: root, Scratch: t.TempDir()}
+	// The name from t.TempDir is too long for the socket that Chromium puts under it.
+	scratch, err := os.MkdirTemp("", "mutant-")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { os.RemoveAll(scratch) })
+	return &Tree{Root: root, Scratch: scratch}
 }
