@@ -54,6 +54,12 @@ func wantFenced(t *testing.T, region *nodetest.Region, n *node.Node) {
 	if answer := region.Submit(pay(region, 1, 3, 1000)); !errors.Is(answer.Err, ledger.ErrFenced) {
 		t.Errorf("spending the same money again got %+v", answer)
 	}
+	n.Glance(func(view ledger.View) error {
+		if !view.Fenced() {
+			t.Error("a reader is not told of the fence")
+		}
+		return nil
+	})
 	if !raises(n, "fenced") {
 		t.Error("no alarm says why")
 	}

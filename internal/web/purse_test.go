@@ -17,6 +17,10 @@ func TestAPurseIsReadyToSpendOnlyWhileItsIslandSaysSo(t *testing.T) {
 	ada.see("Holm As of")
 	ada.reload()
 	ada.see("Holm Ready to spend there 40.00")
+	ada.await(`const read = Response.prototype.json;
+		return (Response.prototype.json = function () { return read.call(this).then((answer) => ({ ...answer, fenced: true })) })`)
+	ada.see("Holm Cannot be spent just now")
+	ada.reload()
 
 	registrar := w.skerry.Client().As(w.skerry.Registrars[0])
 	must(registrar.Send(t.Context(), charter.Treasury, order.NewID(), order.Freeze{Account: ada.account, Frozen: true}))(t)
