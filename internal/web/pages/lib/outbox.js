@@ -98,9 +98,9 @@ export class Outbox extends EventTarget {
 
   /** What the device is doing about an undecided order: "sending", "cancelling" or "asking". */
   doing(id) {
-    const { calledOff, notAfter, address } = this.get(id);
+    const { calledOff, notAfter } = this.get(id);
     if (!notAfter) return "sending";
-    if (calledOff || this.#network.locate(address).region.clock.now() > notAfter) return "cancelling";
+    if (calledOff) return "cancelling";
     return this.#sending.has(id) ? "sending" : "asking";
   }
 
@@ -121,6 +121,9 @@ export class Outbox extends EventTarget {
     let inDoubt = false; // whether an attempt other than the latest may have been carried out
     this.#note(entry);
     for (let attempts = 0; this.get(id).state === "unknown"; attempts++) {
+      // Once overdue it stays called off, though the region's time may step back.
+      const overdue = entry.notAfter && region.clock.now() > entry.notAfter;
+      if (overdue && !this.get(id).calledOff) await this.callOff(id).catch(console.warn);
       const doing = this.doing(id);
       const reply = await attempt(region, this.#key, this.get(id), doing);
       inDoubt ||= doing !== "sending" || leavesDoubt(reply);
