@@ -138,20 +138,22 @@ func TestAPaymentThatARestoreMayHaveForgottenIsNeitherRefusedNorRepeated(t *test
 	// The first attempt is lost, and the second meets a region in its next generation.
 	ada.await(`const real = fetch, answers = [null, { answer: "not_now", code: "before_restore", detail: "restored" }];
 		window.fetch = async (url, options) => {
-			if (url.endsWith("/v1/charter")) {
+			if (url.endsWith("/v1/charter") && !window.sent) {
 				const charter = await (await real(url)).json();
 				charter.regions[0].generation = 1;
 				return Response.json(charter);
 			}
 			if (!url.endsWith("/v1/orders")) return real(url, options);
-			window.sent = options.body;
-			return answers.length ? Response.json(answers.shift(), { status: 409 }) : real(url, options);
+			if (answers.length) return Response.json(answers.shift(), { status: 409 });
+			window.sent ??= options.body;
+			return real(url, options);
 		};
 		return true`)
 	ada.press("Pay 7.00")
 	ada.see("Cannot be confirmed")
 	ada.lacks("Nothing was paid")
 
+	// The next payment names that generation. The real region has not reached it, and so the wallet signs again.
 	ada.await(`return (location.hash = "new-payment")`) // without a reload
 	ada.fill("To", bram.address)
 	ada.fill("Amount", "2")
