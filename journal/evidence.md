@@ -24,6 +24,9 @@ The cancellation is the same order with a deadline of 1 ms after 1970. The ledge
 "expired", which uses the id up, or says that the id is taken, and the receipt then says how. A payment that goes well
 makes the same requests as before, and one more signature. The two minutes are a judgement, and were not measured.
 
+At first the wallet compared the deadline with the region's time at each attempt. When that time stepped back, an order
+that it had said it was calling off was no longer overdue; a test met this by chance. The decision is now saved.
+
 ## One code, many devices
 
 A deadline makes each device's bytes differ, so the second device is told `id_conflict`, and reads the receipt. Asking
