@@ -25,6 +25,9 @@ var (
 	ErrBusy = errors.New("busy: nothing happened")
 	// ErrUnknown means that the proposal may have been applied, or may yet be.
 	ErrUnknown = errors.New("no answer in time: the proposal may still be applied")
+	// ErrResent comes with a result, and is no failure. The proposal was sent to a leader
+	// more than once, so a later copy may be applied too, and have another result.
+	ErrResent = errors.New("the proposal was applied, and may be applied again")
 	// ErrTooLarge refuses a proposal over MaxProposalBytes.
 	ErrTooLarge = errors.New("the proposal is too large")
 )
@@ -60,6 +63,7 @@ type batch struct {
 	proposals []proposal
 	sentAt    int64
 	resendAt  int64
+	copies    int // sent so far. The transport may lose a message, but never repeats one.
 }
 
 // An outbox holds one lane's unanswered proposals.
@@ -72,7 +76,8 @@ type outbox struct {
 }
 
 // Propose has data applied by every node, at least once unless it fails, and
-// gives done the result of the first time here. Data must not change afterwards.
+// gives done the result of the first time here, with ErrResent unless that is the
+// only time. Data must not change afterwards.
 func (c *Core) Propose(data []byte, lane Lane, done func(result any, err error)) {
 	box, p := &c.lanes[lane], proposal{data, done, c.now}
 	switch {
@@ -117,6 +122,7 @@ func (c *Core) forwardDue(lane Lane) {
 			continue
 		}
 		b.resendAt = c.now + max(resendTicks[lane], c.now-b.sentAt)
+		b.copies++
 		if c.leading != nil {
 			c.enqueue(lane, b.data)
 			continue
@@ -148,24 +154,45 @@ func (c *Core) tickProposals() {
 		})
 		c.fail(box.release(expired), ErrBusy)
 		for len(box.sent) > 0 && c.now-box.sent[0].sentAt > giveUpTicks[lane] {
-			c.fail(box.take(box.sent[0].number), ErrUnknown)
+			c.fail(box.take(box.sent[0].number).proposals, ErrUnknown)
 		}
 	}
 }
 
-// take removes a batch and returns its proposals, or nil if it was answered.
-func (o *outbox) take(number uint64) []proposal {
+// take removes a batch and returns it, or nil if it was answered.
+func (o *outbox) take(number uint64) *batch {
 	i, found := slices.BinarySearchFunc(o.sent, number, func(b *batch, n uint64) int { return cmp.Compare(b.number, n) })
 	if !found {
 		return nil
 	}
-	proposals := o.release(o.sent[i].proposals)
+	taken := o.sent[i]
+	o.release(taken.proposals)
 	if i == 0 {
 		o.sent[0], o.sent = nil, o.sent[1:]
 	} else {
 		o.sent = slices.Delete(o.sent, i, i+1)
 	}
-	return proposals
+	return taken
+}
+
+// answer gives each proposal its result.
+func (b *batch) answer(results []any) {
+	var caveat error
+	if b.copies > 1 {
+		caveat = ErrResent
+	}
+	for i, p := range b.proposals {
+		p.done(results[i], caveat)
+	}
+}
+
+// Failure returns the error that a proposal's done was given, unless it is ErrResent.
+// It is for proposals whose second application can do no harm.
+func Failure(err error) error {
+	if err == ErrResent {
+		return nil
+	}
+	return err
 }
 
 func (o *outbox) release(proposals []proposal) []proposal {

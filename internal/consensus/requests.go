@@ -67,7 +67,7 @@ func (r *Runner) Submit(data []byte, lane Lane, done func(result any, err error)
 }
 
 // Propose submits data and returns the Machine's result for it. If ctx ends
-// first, the error is ErrUnknown.
+// first, the error is ErrUnknown. It never returns ErrResent.
 func (r *Runner) Propose(ctx context.Context, data []byte, lane Lane) (any, error) {
 	if ctx.Err() != nil {
 		return nil, fmt.Errorf("%w: %w", ErrBusy, ctx.Err())
@@ -76,7 +76,7 @@ func (r *Runner) Propose(ctx context.Context, data []byte, lane Lane) (any, erro
 	answered := make(chan error, 1)
 	r.Submit(data, lane, func(given any, err error) {
 		result = given
-		answered <- err
+		answered <- Failure(err)
 	})
 	select {
 	case err := <-answered:

@@ -88,6 +88,25 @@ func TestBusyMeansThatNothingHappened(t *testing.T) {
 	}
 }
 
+func TestAProposalThatIsAppliedTwiceWasAnsweredAsResent(t *testing.T) {
+	r := newRegion(t, 3)
+	leader, n, _, _, _ := r.settle()
+	prompt := n.offer("prompt", Urgent)
+	r.await("an answer", prompt.ok)
+
+	// The node does not hear that its proposal is committed, and sends it again.
+	r.cut[[2]NodeID{leader.id, n.id}] = true
+	unheard := n.offer("unheard", Urgent)
+	r.await("the leader to be missed", func() bool { return n.core.leader == 0 })
+	leader.kill()
+	r.heal()
+	r.await("a second copy", func() bool { return slices.Equal(r.history, []string{"prompt", "unheard", "unheard"}) })
+	r.await("an answer", unheard.ok)
+	if prompt.resent || !unheard.resent {
+		t.Fatalf("sent once: %+v; applied twice: %+v", prompt, unheard)
+	}
+}
+
 func TestAnUrgentProposalOvertakesAllButAWindowOfBulk(t *testing.T) {
 	r := newRegion(t, 4, func(r *region) { r.applyMs = 10 })
 	_, a, b, dead, _ := r.settle()

@@ -51,7 +51,7 @@ func (r *Replica) OfferNotice(raw []byte, propose Proposer, done func(error)) {
 		return
 	}
 	propose(ProposeNotice(raw), consensus.Urgent, func(result any, err error) {
-		if err != nil {
+		if consensus.Failure(err) != nil {
 			r.offers.answer(notice, busyOrUnknown(err))
 		} else {
 			r.offers.answer(notice, skipped(result.(Noticed).Err))

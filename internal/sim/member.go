@@ -298,7 +298,7 @@ func (m *member) awake() bool { return m.boot != nil && m.now >= m.pausedUntil }
 func (m *member) propose(data []byte, lane consensus.Lane, done func(result any)) {
 	m.later(0, func(b *boot) {
 		b.core.Propose(data, lane, func(result any, err error) {
-			if err == nil {
+			if consensus.Failure(err) == nil {
 				done(result)
 			}
 		})
