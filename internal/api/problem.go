@@ -68,6 +68,16 @@ var rejections = []struct {
 	{ledger.ErrFutureGeneration, client.CodeFutureGeneration},
 }
 
+// CodeOf returns the code with which the API answers an error, if that is a rejection.
+func CodeOf(err error) (code client.Code, rejected bool) {
+	for _, rejection := range rejections {
+		if errors.Is(err, rejection.err) {
+			return rejection.code, true
+		}
+	}
+	return "", false
+}
+
 // problemOf says what an error means to a client. Whatever it does not
 // recognise is unknown, which is the one answer that is never false.
 func (s *Server) problemOf(err error) *problem {
@@ -84,10 +94,8 @@ func (s *Server) problemOf(err error) *problem {
 	case errors.Is(err, node.ErrBusy):
 		return errUnavailable
 	}
-	for _, rejection := range rejections {
-		if errors.Is(err, rejection.err) {
-			return newProblem(rejection.code, err.Error())
-		}
+	if code, rejected := CodeOf(err); rejected {
+		return newProblem(code, err.Error())
 	}
 	s.log.Error("a request failed", "error", err)
 	return errFailed

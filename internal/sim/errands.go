@@ -149,6 +149,7 @@ func (e *errand) reuse() {
 		}
 		e.note("id reused")
 	})
+	e.sendOnce(signed)
 }
 
 // read asks a node for a linearizable read. It must then hold all that any node

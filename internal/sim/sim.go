@@ -61,6 +61,8 @@ type world struct {
 	calm    bool
 	errands []*errand
 	books   crossings
+	// rejections are of orders that no errand looks after.
+	rejections []rejection
 	// forked is the region that was rolled back, until its streams begin afresh.
 	forked *region
 	// wreck is the first drive that sank.
@@ -90,6 +92,7 @@ func Run(seed uint64, trace io.Writer) (outcome Outcome) {
 	w.found()
 	w.storm()
 	w.settle()
+	w.resendRefused()
 	w.salvage()
 	if w.settings.TriesClocks {
 		w.anyRegion().tryClocks()
