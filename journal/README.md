@@ -61,6 +61,7 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | | |
 |---|---|
 | [The API and its client](api.md) | HTTP/1.1 or HTTP/2, passes, and when to try another node |
+| [What an answer means](answers.md) | "Refused" was not final, and exit status 0 was only the absence of bad news |
 | [The pages](browser.md) | A wallet that pays once, on a cheap phone, far from home |
 | [What the pages may say](evidence.md) | "Paid" and "Live" need evidence, a payment can be called off, and a tap must be meant |
 | [Running it](operations.md) | The founding, the outbox, and what following the runbook found |
