@@ -29,6 +29,7 @@ const (
 	CodeNoPass         Code = "no_pass"
 	CodeBadPass        Code = "bad_pass"
 
+	CodeTooNew           Code = "too_new"
 	CodeWrongNetwork     Code = "wrong_network"
 	CodeWrongRegion      Code = "wrong_region"
 	CodeNoRegion         Code = "no_region"
@@ -70,6 +71,7 @@ var meanings = map[Code]meaning{
 	CodeIDConflict:     {Refused, http.StatusConflict},
 	CodeInvitationUsed: {Refused, http.StatusConflict},
 
+	CodeTooNew:           {NotNow, http.StatusBadRequest},          // The node is upgraded, or another already is.
 	CodeWrongNetwork:     {NotNow, http.StatusUnprocessableEntity}, // It is sent where it was meant to go.
 	CodeWrongRegion:      {NotNow, http.StatusUnprocessableEntity}, // The same.
 	CodeNoRegion:         {NotNow, http.StatusBadRequest},          // An amendment adds the region.

@@ -27,16 +27,22 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"strings"
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/wire"
 )
 
-const label = "islandline order v1\n"
+const (
+	anyLabel = "islandline order v"
+	label    = anyLabel + "1\n"
+)
 
 var (
 	// ErrMalformed is wrapped by every error about an order's form.
 	ErrMalformed = wire.ErrMalformed
+	// ErrNewer is the ErrMalformed that an upgrade may cure.
+	ErrNewer = fmt.Errorf("%w: the order may be of a newer version", ErrMalformed)
 	// ErrSignature means that a signature is not that of its key.
 	ErrSignature = errors.New("the signature does not match the order")
 	// ErrWrongNetwork means that an order was signed for another network.
@@ -99,15 +105,23 @@ func (o *Order) appendContent(to []byte) []byte {
 // ParseContent reads what Content wrote, so that a signer can see what it says.
 func ParseContent(content []byte) (Order, error) {
 	r := wire.NewReader(content)
-	if string(r.Take(len(label))) != label {
-		return Order{}, fmt.Errorf("%w: this is not an order, or it is of a newer version", ErrMalformed)
+	switch given := string(r.Take(len(label))); {
+	case !strings.HasPrefix(given, anyLabel):
+		return Order{}, fmt.Errorf("%w: this is not an order", ErrMalformed)
+	case given != label:
+		return Order{}, ErrNewer
 	}
 	var o Order
 	r.Fill(o.Network[:])
 	o.Region, o.Account = charter.RegionID(r.Uint16()), readAccount(r)
 	r.Fill(o.ID[:])
 	o.NotAfter = readTime(r)
-	if o.Body = readBody(r); r.Len() > 0 {
+	hasKind := r.Len() > 0
+	o.Body = readBody(r)
+	if hasKind && o.Body == nil {
+		return Order{}, fmt.Errorf("%w (%v)", ErrNewer, r.Err())
+	}
+	if r.Len() > 0 {
 		if o.Generation = r.Uint32(); o.Generation == 0 {
 			r.Fail("generation zero is left out")
 		}

@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"bytes"
 	"errors"
 	"testing"
 
@@ -46,6 +47,26 @@ func TestAnOrderThatIsPaidLaterWasNeverCalledRefused(t *testing.T) {
 		c.meanwhile()
 		if _, err := c.then.Submit(home.ctx, c.order); err != nil {
 			t.Errorf("%s: once the reason had passed: %v", code, err)
+		}
+	}
+}
+
+func TestAnOrderThatANewerNodeMightApplyIsNotRefused(t *testing.T) {
+	r := start(t)
+	signed := r.Sign(alice, order.Pay{To: r.at(bob), Amount: 1}, r.Member(alice))
+	body := order.AppendBody(nil, signed.Body)
+	unknownKind := append([]byte{0xff}, body[1:]...)
+	for name, c := range map[string]struct {
+		from, to []byte
+		want     client.Answer
+	}{
+		"a later version": {[]byte("order v1"), []byte("order v2"), client.NotNow},
+		"an unknown kind": {body, unknownKind, client.NotNow},
+		"no order at all": {[]byte("order v1"), []byte("otter v1"), client.Refused},
+	} {
+		got := r.request("POST /v1/orders", "", bytes.Replace(signed.Bytes(), c.from, c.to, 1))
+		if got.problem.Answer != c.want {
+			t.Errorf("%s: %s", name, got.body)
 		}
 	}
 }

@@ -53,6 +53,7 @@ var rejections = []struct {
 	code client.Code
 }{
 	{node.ErrBadCargo, client.CodeBadCargo},
+	{order.ErrNewer, client.CodeTooNew}, // before ErrMalformed, which it wraps
 	{order.ErrMalformed, client.CodeMalformed},
 	{charter.ErrNoRegion, client.CodeNoRegion}, // before ErrAddress, which it wraps
 	{charter.ErrAddress, client.CodeBadAddress},
