@@ -117,3 +117,22 @@ func changeEach(value reflect.Value, field string, try func(field string)) {
 		with(reflect.ValueOf(value.Uint() + 1))
 	}
 }
+
+func TestOnlyADraftThatExpiresAndIsForSeveralSignersIsSigned(t *testing.T) {
+	s := &session{charter: chartertest.New("drafts", 1).Charter}
+	issue := order.Issue{Number: 1, Amount: 5}
+	for want, draft := range map[string]order.Order{
+		"never expires": {Body: issue},
+		"never drafted": {Body: order.Pay{To: charter.Address{Region: 1}, Amount: 5}, NotAfter: 1},
+	} {
+		draft.Network = s.charter.Network
+		draft.Region = 1
+		unsigned, err := draft.With()
+		if err != nil {
+			t.Fatal(err)
+		}
+		if _, err := s.readDraftOrder(encodeOrder(unsigned)); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want %q", err, want)
+		}
+	}
+}

@@ -100,3 +100,12 @@ func TestAnOldDiskDoesNotLetADepartedNodeBackIn(t *testing.T) {
 		t.Errorf("with voters %v, it takes the departed node's key: %t", rolledBack.Consensus().Voters, rolledBack.Recognises(stolen))
 	}
 }
+
+func TestANodeThatHasBeenReplacedCannotFoundItsRegion(t *testing.T) {
+	region := village(t)
+	leaver := region.Configs[3]
+	leaver.Amendments = [][]byte{hireSuccessor(t, region, 3)}
+	if _, err := leaver.Founding(1); err == nil {
+		t.Error("it is a founder")
+	}
+}

@@ -32,6 +32,9 @@ func (c Config) founding(source string, by *charter.Charter, share consensus.Lin
 	if slices.Contains(absent, c.ID) {
 		return consensus.Founding{}, fmt.Errorf("this is node %d, which is to be left out", c.ID)
 	}
+	if by.Region(c.Region).Node(c.ID) == nil && by.LastEntry(c.Region, c.ID) != nil {
+		return consensus.Founding{}, fmt.Errorf("node %d has been replaced, so it cannot be a founder", c.ID)
+	}
 	var left []consensus.NodeID
 	for _, id := range absent {
 		left = append(left, consensus.NodeID(id))
