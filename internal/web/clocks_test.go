@@ -1,0 +1,39 @@
+package web_test
+
+import (
+	"testing"
+	"time"
+
+	"kestrelsound.coop/islandline/internal/home"
+	"kestrelsound.coop/islandline/internal/localnet"
+)
+
+// restartWithClocks stops all of a region's nodes, and starts them with their clocks wrong by so much.
+func (w *world) restartWithClocks(t *testing.T, region *localnet.Region, skew time.Duration) {
+	for _, node := range region.Nodes {
+		papers := must(home.Open(node.Home))(t)
+		papers.Config.Rehearsal = skew != 0
+		papers.Config.ClockSkewMs = skew.Milliseconds()
+		check(t, papers.Save())
+		check(t, node.Stop())
+	}
+	check(t, w.Start(t.Context()))
+}
+
+func TestAnOpenWalletPaysWhateverBecomesOfTheRegionsClocks(t *testing.T) {
+	w := rough(t)
+	ada, bram := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.skerry, "Bram")
+	defer func() {
+		if t.Failed() {
+			w.restartWithClocks(t, w.skerry, 0)
+		}
+	}()
+	for _, skew := range []time.Duration{time.Until(time.Unix(0, 0)), 400 * 24 * time.Hour, 0} {
+		w.restartWithClocks(t, w.skerry, skew)
+		ada.review(bram.address, "10", "")
+		ada.press("Pay 10.00")
+		ada.see("Paid")
+		ada.press("Close")
+	}
+	ada.has(70_00)
+}
