@@ -35,6 +35,9 @@ type Status struct {
 	ID, Leader            NodeID
 	Term, Commit, Applied uint64
 	Standing              Standing
+	// Run names the node's present run, and Welcomed is the index of the last welcome
+	// of its own that it applied.
+	Run, Welcomed uint64
 	// Lineage is zero until the node has met its region.
 	Lineage   Lineage
 	Strangers []Stranger
@@ -112,6 +115,8 @@ func (c *Core) Status() Status {
 	if id := c.dismissible(); id != 0 && c.leader == 0 && s.Standing != Lost && c.now-c.election.heard > 2*presentTicks {
 		s.Waiting, s.CanDismiss = fmt.Sprintf("for one more of nodes %v, which vote until node %d has been replaced", outgoing, id), id
 	}
+	s.Run = c.self.claim.run
+	s.Welcomed = c.self.claim.welcomed
 	s.Strangers = c.shutOut()
 	if waiting := c.waitingToMeet(); waiting != "" {
 		s.Waiting = waiting

@@ -64,6 +64,9 @@ func (w *world) voyage(patience int64) {
 // one is needed: with fewer than four intact disks.
 func (r *region) mend() {
 	r.cuts = nil
+	for _, m := range r.members {
+		m.dismissSpare()
+	}
 	forgetful := 0
 	for _, m := range r.serving() {
 		m.pausedUntil, m.disk.fuse = 0, 0

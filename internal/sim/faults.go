@@ -64,20 +64,25 @@ var faults = map[string]func(*member){
 			m.forget(pick(m.world, m.backups...))
 		}
 	},
-	"ambush":          (*member).ambush,
-	"clock jump":      func(m *member) { m.setClock(m.between(-400*day, 400*day)) },
-	"wrong clocks":    (*member).wrongClocks,
-	"long split":      func(m *member) { m.leapt += m.between(day, 90*day) },
-	"replace":         (*member).replace,
-	"rotate":          (*member).rotate,
-	"rotate unheeded": (*member).rotateUnheeded,
-	"new trustees":    (*member).changeTrustees,
-	"corrupt store":   (*member).rotStore,
-	"ailing disks":    (*member).ail,
-	"failed sync":     (*member).failSync,
-	"corrupt log":     (*member).rotLog,
-	"restore node":    (*member).restoreAlone,
-	"rolling restart": func(m *member) { m.restartInTurn(m.serving()) },
+	"foreign disk":     (*member).foreignDisk,
+	"stray spares":     (*member).straySpares,
+	"stale mark":       (*member).staleMark,
+	"run from a shell": (*member).runFromShell,
+	"homecoming":       (*member).homecoming,
+	"ambush":           (*member).ambush,
+	"clock jump":       func(m *member) { m.setClock(m.between(-400*day, 400*day)) },
+	"wrong clocks":     (*member).wrongClocks,
+	"long split":       func(m *member) { m.leapt += m.between(day, 90*day) },
+	"replace":          (*member).replace,
+	"rotate":           (*member).rotate,
+	"rotate unheeded":  (*member).rotateUnheeded,
+	"new trustees":     (*member).changeTrustees,
+	"corrupt store":    (*member).rotStore,
+	"ailing disks":     (*member).ail,
+	"failed sync":      (*member).failSync,
+	"corrupt log":      (*member).rotLog,
+	"restore node":     (*member).restoreAlone,
+	"rolling restart":  func(m *member) { m.restartInTurn(m.serving()) },
 }
 
 func (w *world) outage() int64 { return w.between(0, pick[int64](w, 50, second, 4*second)) }
@@ -101,7 +106,13 @@ func (r *region) divide(side []*member, deaf, mute bool, duration int64) {
 	r.after(duration, func() { clear(cuts) })
 }
 
-func (m *member) backUp() { m.backups = append(m.backups, m.copyData(m.disk)) }
+func (m *member) backUp() {
+	if kept := m.keepRelic(); kept != nil {
+		m.backups = append(m.backups, kept.data)
+	} else if !m.meddled {
+		m.backups = append(m.backups, m.copyData(m.disk))
+	}
+}
 
 // mayForget keeps the faults within what the design tolerates: two of five
 // nodes without their data, of which one does not know it.

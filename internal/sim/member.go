@@ -41,6 +41,12 @@ type member struct {
 	astray bool
 	// meddled is set while its disk or its pin may not be its own.
 	meddled bool
+	// markless is set while it starts where it cannot see its mark.
+	markless bool
+	// A spare is a machine of another lineage, and no witness watches it. One that
+	// has taken this node's address is its understudy.
+	spare      bool
+	understudy *member
 }
 
 // A boot does for a Core what consensus.Runner does in earnest.
@@ -51,7 +57,8 @@ type boot struct {
 	core      *consensus.Core
 	directory *node.Directory
 
-	slowHandOvers uint64 // that have been noted
+	slowHandOvers  uint64 // that have been noted
+	welcomedBefore uint64 // Status.Welcomed at its start
 }
 
 func (m *member) String() string { return fmt.Sprintf("r%d/%d", m.region.id, m.id) }
@@ -61,10 +68,10 @@ func (m *member) diskConfig() consensus.DiskConfig {
 		FS: m.disk.fused(), Dir: logDir, HomeDir: homeDir, Owner: m.ownPapers().Owner(),
 		SegmentBytes: m.settings.SegmentBytes, KeepBytes: m.settings.KeepBytes,
 	}
-	if m.settings.RunDirs {
+	if m.settings.RunDirs && !m.markless {
 		config.RunDir = runDir
 	}
-	if m.settings.SecondDevices {
+	if m.settings.SecondDevices && !m.markless {
 		config.MarkDir = markDir
 		config.MarkSlots = 3
 	}
@@ -82,7 +89,7 @@ func (m *member) start() {
 	b.directory = m.openDirectory(b.Replica)
 	m.boot = b
 	var err error
-	b.applier, err = consensus.NewApplier(watched{b.Replica, m})
+	b.applier, err = consensus.NewApplier(m.machine(b))
 	m.must(err, "reading the bookmark")
 	if b.log, err = consensus.OpenDisk(m.diskConfig(), m.Uint64()|1, b.Bookmark()); !m.survives(err) {
 		return
@@ -97,8 +104,24 @@ func (m *member) start() {
 		Logger: slog.New(narrator{slog.DiscardHandler, m}),
 	})
 	m.must(err, "starting consensus")
-	m.keepInTouch(b)
+	b.welcomedBefore = b.core.Status().Welcomed
+	if !m.spare {
+		m.keepInTouch(b)
+	}
 	m.tick()
+}
+
+func (m *member) machine(b *boot) consensus.Machine {
+	if m.spare {
+		return b.Replica
+	}
+	return watched{b.Replica, m}
+}
+
+// hasCaughtUp does not take the word of a mark, which may be stale.
+func (b *boot) hasCaughtUp() bool {
+	status := b.core.Status()
+	return status.Standing == consensus.Clean && status.Welcomed > b.welcomedBefore
 }
 
 func (r *region) openReplica(fs vfs.FS, id charter.NodeID, keys *charter.NodeKeys) *node.Replica {
@@ -191,7 +214,7 @@ func (m *member) tick() {
 			m.note("slow leader handed over", m)
 			b.slowHandOvers++
 		}
-		if m.forgetful && b.core.Status().Standing == consensus.Clean {
+		if m.forgetful && b.hasCaughtUp() {
 			m.note("caught up after losing data", m)
 			m.forgetful, m.unaware = false, false
 		}
@@ -266,7 +289,7 @@ func (m *member) transfer(b *boot, transfer consensus.Transfer) {
 
 // send delays, repeats or loses a message.
 func (m *member) send(id charter.NodeID, message []byte) {
-	to := m.region.member(id)
+	to := m.region.member(id).atAddress()
 	call := m.dial(id)
 	for first := true; first || !m.calm && m.chance(m.settings.RepeatPercent); first = false {
 		if !m.reaches(to) || !m.calm && m.chance(m.settings.LossPercent) {
@@ -276,14 +299,16 @@ func (m *member) send(id charter.NodeID, message []byte) {
 		m.after(m.latency(), func() {
 			to.later(0, func(b *boot) {
 				if call.admittedBy(b) {
-					m.must(b.core.Receive(uint64(m.id), message), "receiving")
+					to.receive(b, m, message)
 				}
 			})
 		})
 	}
 }
 
-func (m *member) reaches(to *member) bool { return to != nil && !m.cuts[[2]*member{m, to}] }
+func (m *member) reaches(to *member) bool {
+	return to != nil && m.understudy == nil && to.understudy == nil && !m.cuts[[2]*member{m, to}]
+}
 
 func (w *world) latency() int64 {
 	if !w.calm && w.IntN(500) == 0 {

@@ -20,6 +20,8 @@ type region struct {
 	members []*member
 	cuts    map[[2]*member]bool // from, to
 	witness *witness
+	// rehearsed is set once spares have been run for it.
+	rehearsed bool
 	// relayed is cargo for other regions that a boat left here.
 	relayed   [][]byte
 	issues    uint64
@@ -52,13 +54,17 @@ func (w *world) foundRegion(entry charter.Region) *region {
 	r.witness = newWitness(r, vfs.NewMem())
 	for _, founder := range entry.Nodes {
 		m := r.hire(founder.ID, w.network.Regions[r.id].Nodes[founder.ID])
-		founding, err := m.ownPapers().Founding(w.share())
-		w.must(err, "founding")
-		w.must(consensus.Found(m.diskConfig(), founding), "founding")
+		m.found()
 		m.start()
 	}
 	r.populate()
 	return r
+}
+
+func (m *member) found() {
+	founding, err := m.ownPapers().Founding(m.share())
+	m.must(err, "founding")
+	m.must(consensus.Found(m.diskConfig(), founding), "founding")
 }
 
 // share draws a founder's part in a lineage.
@@ -140,6 +146,9 @@ func (w *world) anyRegion() *region { return pick(w, w.regions...) }
 func (w *world) dismantle() {
 	for _, r := range w.regions {
 		for _, m := range r.members {
+			if spare := m.understudy; spare != nil && spare.boot != nil {
+				spare.boot.Store.Close()
+			}
 			if m.boot != nil {
 				m.boot.Store.Close()
 			}

@@ -67,6 +67,7 @@ type world struct {
 	forked *region
 	// wreck is the first drive that sank.
 	wreck []byte
+	attic []*relic
 
 	trace   io.Writer
 	outcome Outcome

@@ -54,6 +54,7 @@ func TestEveryPromiseHoldsOnFixedAndFreshSeeds(t *testing.T) {
 		"replacements overlap", "node restarted while being replaced", "keyless leader handed over", "amendment learnt from a stranger",
 		"departed node shut out of an old disk", "shifts changed",
 		"lone order refused", "lone order not_now", "rejection withheld, since a copy may follow", "refused order sent again",
+		"foreign disk refused", "foreign disk set aside", "stray spare shut out", "stale mark", "old disk back with its mark",
 		"slow leader handed over", "sync failed", "entries declined for want of room",
 		"two clocks wrong with a node down", "clocks wiped by a blackout", "time jumped", "paid in 1970", "paid 400 days ahead", "dates came back",
 	} {

@@ -1,0 +1,222 @@
+package sim
+
+import (
+	"errors"
+	"reflect"
+	"slices"
+
+	"kestrelsound.coop/islandline/internal/consensus"
+	"kestrelsound.coop/islandline/internal/node"
+	"kestrelsound.coop/islandline/internal/store"
+)
+
+// foreignDisk puts another's data in the machine, or only its store. The node must
+// refuse it. Its own disk then comes back, or an operator has it start empty.
+func (m *member) foreignDisk() {
+	m.fillAttic()
+	foreign := m.anyRelic(func(r *relic) bool { return !m.owns(r) })
+	if foreign == nil || m.witness.lineage == 0 || m.meddled {
+		return
+	}
+	m.restart(true)
+	data := *foreign.data
+	if foreign.lineage != m.witness.lineage && m.chance(30) {
+		data.log = nil
+	}
+	own := m.disk
+	m.disk = m.swapData(own, &data)
+	before := m.photograph(m.disk.log)
+	applied, err := m.tryDisk()
+	switch {
+	case node.Foreign(err) && reflect.DeepEqual(before, m.photograph(m.disk.log)):
+		m.note("foreign disk refused", m, err)
+	case err != nil || applied > 0 || len(data.log) > 0:
+		m.fail("P10: %v is given a disk of %s, lineage %v, and changes it or says %v", m, foreign.owner, foreign.lineage, err)
+	}
+	m.disk = own
+	if len(data.log) > 0 && m.chance(30) && m.mayForget(false) {
+		m.disk = m.swapData(own, &data)
+		m.forgetful, m.unaware = true, false
+		m.meddle()
+	}
+}
+
+// tryDisk opens the node's data as node.Open does, and closes it again.
+func (m *member) tryDisk() (applied uint64, err error) {
+	config := m.diskConfig()
+	pin, err := config.ReadPin()
+	m.must(err, "reading the pin")
+	if err := config.CheckLog(pin); err != nil {
+		return 0, err
+	}
+	books, err := store.Open(m.storeConfig(m.disk.store))
+	if err != nil {
+		return 0, err
+	}
+	at := books.Applied()
+	log, err := consensus.OpenDisk(config, 1, at.Consensus)
+	if err == nil {
+		err = log.Close()
+	}
+	return at.Index, errors.Join(err, books.Close())
+}
+
+// straySpares has machines of another lineage take the addresses of any number of
+// the region's nodes, which go on running unheard.
+func (m *member) straySpares() {
+	m.fillAttic()
+	duration := m.between(second, 4*second)
+	for _, each := range m.serving() {
+		if each == m || m.chance(25) {
+			each.standIn(duration)
+		}
+	}
+}
+
+func (m *member) standIn(duration int64) {
+	machine := m.anyRelic(func(r *relic) bool { return r.owner == m.ownPapers().Owner() && !m.owns(r) })
+	if machine == nil || m.witness.lineage == 0 || m.understudy != nil {
+		return
+	}
+	// Three spares are all that a new node would know of its region.
+	for _, other := range m.serving() {
+		if other.changing && m.spares() >= 2 {
+			return
+		}
+	}
+	m.note("stray spare", m)
+	spare := &member{region: m.region, id: m.id, keys: m.keys, kept: m.kept, disk: m.machineOf(machine), spare: true}
+	m.understudy = spare
+	spare.start()
+	m.after(duration, func() {
+		if m.understudy == spare {
+			m.dismissSpare()
+		}
+	})
+}
+
+func (r *region) spares() (count int) {
+	for _, m := range r.members {
+		if m.understudy != nil {
+			count++
+		}
+	}
+	return count
+}
+
+func (m *member) dismissSpare() {
+	if m.understudy != nil {
+		m.understudy.retire()
+		m.understudy = nil
+	}
+}
+
+// atAddress returns the machine that has the node's address.
+func (m *member) atAddress() *member {
+	if m != nil && m.understudy != nil {
+		return m.understudy
+	}
+	return m
+}
+
+// receive gives a message to a boot. One between a spare and a node must change nothing.
+func (m *member) receive(b *boot, from *member, message []byte) {
+	if from.spare == m.spare {
+		m.must(b.core.Receive(uint64(from.id), message), "receiving")
+		return
+	}
+	before := b.core.Status()
+	m.must(b.core.Receive(uint64(from.id), message), "receiving")
+	after := b.core.Status()
+	if after.Term != before.Term || after.Lineage != before.Lineage || !slices.Equal(after.Peers, before.Peers) {
+		m.fail("P10: %v listens to %v, of another lineage", m, from)
+	}
+	if len(after.Strangers) > 0 {
+		m.note("stray spare shut out")
+	}
+}
+
+// staleMark restarts the node with any mark that ever was, under its own mark's name.
+func (m *member) staleMark() {
+	m.fillAttic()
+	// Its own may match an old disk. That is excused within the mark's run.
+	stale := m.anyRelic(func(r *relic) bool { return !m.owns(r) || !m.forgetful || m.hasOutrun(r) })
+	if stale == nil || stale.mark == nil || m.meddled {
+		return
+	}
+	m.note("stale mark", m, m.owns(stale))
+	m.plantMark(stale)
+	m.start()
+}
+
+func (m *member) plantMark(from *relic) {
+	m.crash(true)
+	files := m.photograph(m.disk.log)
+	files[m.markPath()] = from.mark
+	m.disk.log = m.develop(files)
+}
+
+// runFromShell restarts the node where it cannot see its mark.
+func (m *member) runFromShell() {
+	m.crash(false)
+	m.markless = true
+	m.start()
+	m.markless = false
+}
+
+// hasOutrun reports whether a relic's run is over: the node has been welcomed to
+// another, and all but one of its peers know it.
+func (m *member) hasOutrun(r *relic) bool {
+	if m.boot == nil {
+		return false
+	}
+	status := m.boot.core.Status()
+	unaware := 0
+	for _, other := range m.serving() {
+		if other.boot == nil || other.forgetful || other.boot.Store.Applied().Index < status.Welcomed {
+			unaware++
+		}
+	}
+	return status.Run != r.run && status.Welcomed > max(r.welcomed, m.boot.welcomedBefore) && unaware <= 1
+}
+
+// homecoming is an ambush by a machine that the node has left. It comes back with a
+// disk and a mark that agree.
+func (m *member) homecoming() {
+	left := m.keepRelic()
+	if left == nil || left.mark == nil {
+		return
+	}
+	pick(m.world, m.runFromShell, func() { m.forget(&backup{}) }, func() { m.restart(false) })()
+	var wait func()
+	wait = func() {
+		switch {
+		case m.calm || m.retired:
+		case !m.hasOutrun(left):
+			m.after(second/4, wait)
+		default:
+			m.comeHome(left)
+		}
+	}
+	m.after(second/4, wait)
+}
+
+func (m *member) comeHome(left *relic) {
+	others := slices.DeleteFunc(m.serving(), func(other *member) bool { return other == m || other.leads() })
+	m.Shuffle(len(others), reflect.Swapper(others))
+	absent := others[:min(2, len(others))]
+	m.divide(absent, true, true, 10*second)
+	for range 3 {
+		m.wish()
+	}
+	m.after(m.between(200, second), func() {
+		if m.calm || m.retired || m.meddled || !m.mayForget(true) {
+			return
+		}
+		m.note("old disk back with its mark", m)
+		m.forget(left.data)
+		m.plantMark(left)
+		m.start()
+		m.divide(append(slices.Clone(absent), m), true, true, m.between(second, 4*second))
+	})
+}
