@@ -30,6 +30,7 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 |---|---|
 | [Consensus](consensus.md) | What we put around raft, so that payments and imports can share a log |
 | [Old and empty disks](disk-recovery.md) | A node that has forgotten what it acknowledged, and cannot know it |
+| [Whose disk it is](lineages.md) | Rehearsals, spares and stale marks, and a name that no operator can reuse |
 | [Disks that fail, fill or rot](failing-disks.md) | Writes that succeed and are gone, five disks that fill as one, and a cure for rot that spread it |
 | [Who may speak to whom](peers.md) | Nodes that refused the only one who could tell them, and successors that waited for each other |
 | [Failover](failover.md) | Noticing a killed, paused or deaf leader, which one timeout cannot do |

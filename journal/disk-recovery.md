@@ -136,6 +136,8 @@ it missed seven. The soak found no breach of safety, but several stalls and stor
 
 ## What it does not cover
 
+Foreign disks and stale marks came [later](lineages.md).
+
 - Two silently old disks at once, or a wrong `vouch`.
 - A snapshot of a whole virtual machine, which brings the mark back with the disk.
 - Three lost disks. The region stops, and is restored from a backup.

@@ -33,6 +33,7 @@ Founders restore apart and begin at the same index, so consensus cannot see that
 books raised an alarm after the fact; different voters raised none. No command can check, as the other four are stopped. So each
 founder states its origin when it connects (the backup's entry and digest, and the five nodes), and one that has yet to follow the
 new log speaks only to its like. That also keeps two restored nodes from overwriting three that were never lost.
+That proved too little, and [lineages](lineages.md) have replaced it.
 
 ## Ids
 
