@@ -19,10 +19,11 @@ func (n *Node) Backup(ctx context.Context, to io.Writer) error {
 	if err := n.CatchUp(ctx); err != nil {
 		return err
 	}
-	return writeBackup(n.Store, to)
+	return WriteBackup(n.Store, to)
 }
 
-func writeBackup(books *store.Store, to io.Writer) error {
+// WriteBackup writes the store as it stands.
+func WriteBackup(books *store.Store, to io.Writer) error {
 	snapshot, err := books.Snapshot()
 	if err != nil {
 		return err

@@ -36,7 +36,7 @@ func Salvage(config Config, scratch string, unconfirmed bool, to io.Writer) (con
 	if books.Applied().Index == 0 {
 		return replayed, fmt.Errorf("%s holds no ledger, or only a log whose beginning is lost", config.DataDir)
 	}
-	return replayed, writeBackup(books, to)
+	return replayed, WriteBackup(books, to)
 }
 
 // copyData returns the configuration of a copy of the node's data. It fails while the node runs.

@@ -84,21 +84,26 @@ func (r *region) unpackFenced(kept []byte, onto vfs.FS, absent []charter.NodeID)
 	return founding, bookmark
 }
 
-// liftFence has an order that was turned away sent again, just as the fence comes down.
-func (r *region) liftFence(early *errand) {
-	var lift order.Reconcile
-	for began := r.now; lift.Fence == 0; {
+// restartBehindFence has the trustees restart a restored region's streams, and returns its fence.
+func (r *region) restartBehindFence() (fence charter.Time) {
+	for began := r.now; fence == 0; {
 		if r.now-began > 20*second {
 			r.fail("a restored region does not number its fence: %s", r.describe())
 		}
 		r.doChores()
 		r.pass(second)
-		r.witness.look(func(view *store.View) { lift.Fence = view.Totals().Fence.Number })
+		r.witness.look(func(view *store.View) { fence = view.Totals().Fence.Number })
 	}
-	r.raiseGeneration(lift.Fence)
+	r.raiseGeneration(fence)
 	if !r.until(120*second, r.allAmended) {
 		r.fail("a restored region takes no amendments: %s", r.describe())
 	}
+	return fence
+}
+
+// liftFence has an order that was turned away sent again, just as the fence comes down.
+func (r *region) liftFence(early *errand) {
+	lift := order.Reconcile{Fence: r.restartBehindFence()}
 	late := r.give(charter.Treasury, early.signed.Body, r.network.Regions[r.id].Treasurer)
 	r.await(late)
 	r.after(r.between(0, r.settings.Latency), early.send)

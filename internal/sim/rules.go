@@ -88,7 +88,7 @@ func (r *rules) followLine(view *store.View, line ledger.Posting) {
 		capped.posted += line.Amount
 	}
 	switch id := (exportID{r.id, line.Counterparty.Region, line.Index}); {
-	case line.Amount < 0 && r.frozen[line.Account], line.Kind == ledger.Received && r.closed[line.Account]:
+	case line.Amount < 0 && r.frozen[line.Account] && line.Kind != ledger.Corrected, line.Kind == ledger.Received && r.closed[line.Account]:
 		r.fail("in r%d, a frozen account pays or a closed one is paid: %+v", r.id, line)
 	case line.Kind == ledger.Exported:
 		r.followExport(view, id)

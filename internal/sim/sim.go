@@ -8,7 +8,8 @@
 // region's witness checks every entry as it is first applied. In the calm, all
 // is mended, and everything must settle and add up. Then a forger has a try.
 // Some runs go on to worse: one replica goes astray, a whole region is rolled
-// back unawares, or one is lost and restored from a backup.
+// back unawares, or one is lost and restored from a backup. Some end in a
+// run of such losses, which the trustees correct.
 package sim
 
 import (
@@ -112,6 +113,9 @@ func Run(seed uint64, trace io.Writer) (outcome Outcome) {
 	}
 	if w.regions[0].kept != nil {
 		w.regions[0].loseAndRestore()
+	}
+	if w.chance(recoveryChance) {
+		w.recoverByHand()
 	}
 	return w.outcome
 }

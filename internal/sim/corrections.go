@@ -1,0 +1,67 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/internal/audit"
+	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/store"
+	"kestrelsound.coop/islandline/order"
+)
+
+var remedies = [...]string{order.ChargePayer: "payer charged", order.CreditPayee: "payee credited", order.ChargePayee: "payee charged"}
+
+// correct does what "islandline corrections" does, with whatever the regions can
+// confirm just now, and has the trustees order it.
+func (r *region) correct() audit.Plan {
+	r.awaitAll()
+	var held audit.Confirmations
+	for _, peer := range r.regions {
+		if peer != r {
+			r.confirm(peer, &held)
+			peer.confirm(r, &held)
+		}
+	}
+	plan := audit.Corrections(r.charter, r.id, &held)
+	if len(plan.Missing) > 0 {
+		r.note("confirmation missing", plan.Missing)
+	}
+	// No region here is captured, so the trustees take each one's word.
+	for _, reconcile := range audit.Orders(slices.Concat(plan.Corrections, plan.Unproved), "forgotten") {
+		r.reconcile(reconcile)
+		for _, c := range reconcile.Exports {
+			r.note(remedies[c.Remedy], c)
+			r.note("corrected a " + certificate.Purpose(c.Purpose).String())
+		}
+	}
+	r.witness.look(func(view *store.View) { r.loss = view.Totals().Loss })
+	return plan
+}
+
+// confirm adds the pages that three of the region's nodes will sign.
+func (r *region) confirm(to *region, held *audit.Confirmations) {
+	for _, outward := range []bool{true, false} {
+		page := ledger.Page{Peer: to.id, Outward: outward}
+		for failures := 0; ; {
+			m := r.anyMember()
+			confirmation, proofs, err := m.boot.Confirmation(page)
+			if errors.Is(err, ledger.ErrNothingClosed) {
+				break
+			}
+			r.must(err, "confirming")
+			quorum, signed := m.gather(confirmation, func(b *boot) (certificate.Signature, error) { return b.SignConfirmation(page) })
+			if signed {
+				_ = held.Add(r.charter, confirmation.Seal(quorum, proofs)) // Its keys may be void, and then the plan misses it.
+				page.First = confirmation.Covers.End
+				continue
+			}
+			failures++
+			if failures == 40 {
+				r.fail("r%d cannot get %+v signed: %s", r.id, page, r.describe())
+			}
+			r.pass(second / 4)
+		}
+	}
+}

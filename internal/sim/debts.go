@@ -1,0 +1,141 @@
+package sim
+
+import (
+	"maps"
+	"slices"
+	"strings"
+
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/store"
+	"kestrelsound.coop/islandline/order"
+)
+
+// debts are a second opinion on a region's corrections. They say by how much each
+// account's trade abroad differs from what the other regions' histories show of it.
+// They come of summing lines, and match no export with another.
+type debts struct {
+	*region
+	here *store.View
+	// owed is what each account, even one that is gone, has still to be given. A debt to the region is negative.
+	owed map[charter.AccountID]charter.Amount
+}
+
+// judgeCorrections demands that every account has borne exactly what was paid out
+// abroad in its name, and been given all that was sent to it. Nothing may be in flight.
+func (r *region) judgeCorrections() {
+	r.witness.look(func(here *store.View) {
+		d := debts{r, here, map[charter.AccountID]charter.Amount{}}
+		for _, peer := range r.regions {
+			if peer != r {
+				peer.witness.look(d.addAbroad)
+			}
+		}
+		bookedByHand, treasuryRanDry := d.subtractHere()
+		var unpaid charter.Amount
+		for _, account := range slices.Sorted(maps.Keys(d.owed)) {
+			if d.owed[account] > 0 || d.owed[account] < 0 && !treasuryRanDry {
+				r.fail("P3, P8: after the corrections in r%d, account %d is still out by %d", r.id, account, d.owed[account])
+			}
+			unpaid += d.owed[account]
+		}
+		if booked := here.Totals().Loss - bookedByHand; booked != unpaid {
+			r.fail("P8: the corrections in r%d booked a loss of %d, and left %v unpaid", r.id, booked, d.owed)
+		}
+		if unpaid != 0 {
+			r.note("correction left unpaid", unpaid)
+		}
+	})
+}
+
+func (d debts) addAbroad(there *store.View) {
+	peer := there.Region()
+	for event := range there.History() {
+		line := event.Posting
+		switch {
+		case event.Order != nil:
+			d.addCorrectedAbroad(peer, acceptedReconcile(event).Exports)
+		case line.Amount == 0 || line.Counterparty.Region != d.id:
+		case line.Kind == ledger.Exported || line.Kind == ledger.Returned:
+			sent, _ := there.Export(d.id, line.Index)
+			d.owed[d.payee(peer, sent.Record)] -= line.Amount
+		default:
+			taken := certificate.Export{Payer: line.Counterparty.Account, Payee: line.Account}
+			if account, _ := there.Account(line.Account); line.Kind == ledger.MovedIn && !account.Visitor() && account.ID != charter.Treasury {
+				taken.Purpose = certificate.Homecoming
+			}
+			d.owed[d.payer(peer, taken)] -= line.Amount
+		}
+	}
+}
+
+// addCorrectedAbroad counts what a peer has itself forgotten, and put back.
+func (d debts) addCorrectedAbroad(peer charter.RegionID, corrections []order.ExportCorrection) {
+	for _, c := range corrections {
+		export := certificate.Export{Payer: c.Payer, Payee: c.Payee, Purpose: certificate.Purpose(c.Purpose)}
+		switch {
+		case c.Peer != d.id:
+		case c.Remedy == order.ChargePayer:
+			d.owed[d.payee(peer, export)] += c.Amount
+		case c.Remedy == order.CreditPayee:
+			d.owed[d.payer(peer, export)] -= c.Amount
+		default:
+			d.owed[d.payer(peer, export)] += c.Amount
+		}
+	}
+}
+
+func (d debts) payee(source charter.RegionID, e certificate.Export) charter.AccountID {
+	if e.Purpose == certificate.Purse || e.Purpose == certificate.Grant {
+		e.Payee, _ = d.here.Visitor(charter.Address{Region: source, Account: e.Payer})
+	}
+	return e.Payee
+}
+
+func (d debts) payer(destination charter.RegionID, e certificate.Export) charter.AccountID {
+	if e.Purpose == certificate.Homecoming {
+		e.Payer, _ = d.here.Visitor(charter.Address{Region: destination, Account: e.Payee})
+	}
+	return e.Payer
+}
+
+// subtractHere takes off what the region's own history has done about each debt.
+func (d debts) subtractHere() (bookedByHand charter.Amount, treasuryRanDry bool) {
+	balances := map[charter.AccountID]charter.Amount{}
+	for event := range d.here.History() {
+		line := event.Posting
+		if event.Order != nil {
+			reconcile := acceptedReconcile(event)
+			bookedByHand += reconcile.Loss
+			treasuryRanDry = treasuryRanDry || len(reconcile.Exports) > 0 && balances[charter.Treasury] == 0
+			continue
+		}
+		balances[line.Account] = line.Balance
+		switch {
+		case line.Kind == ledger.Corrected && !strings.HasPrefix(line.Memo, "export "):
+		case line.Kind == ledger.Corrected && line.Counterparty.Account != charter.Treasury:
+			d.checkStandIn(line, balances[line.Counterparty.Account])
+			d.owed[line.Counterparty.Account] -= line.Amount
+		case line.Kind == ledger.Corrected, line.Kind != ledger.Issued && line.Counterparty.Region != d.id:
+			d.owed[line.Account] -= line.Amount
+		}
+	}
+	return bookedByHand, treasuryRanDry
+}
+
+// checkStandIn lets the treasury act only for an account that is gone, or has paid all that it had.
+func (d debts) checkStandIn(line ledger.Posting, balance charter.Amount) {
+	_, exists := d.here.Account(line.Counterparty.Account)
+	if line.Account != charter.Treasury || exists && (line.Amount > 0 || balance > 0) {
+		d.fail("r%d posts %+v for an account that holds %d", d.id, line, balance)
+	}
+	d.note("treasury stood in", line)
+}
+
+func acceptedReconcile(event ledger.Event) order.Reconcile {
+	if reconcile, is := event.Order.Body.(order.Reconcile); is && event.Receipt.Refusal == ledger.Accepted {
+		return reconcile
+	}
+	return order.Reconcile{}
+}
