@@ -22,6 +22,7 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | [Stolen keys](stolen-keys.md) | Why handovers could not retire a thief, and what is left without them |
 | [One root of trust](root-of-trust.md) | A charter that vouches for itself, and mending a fork of it without undoing anything |
 | [Restores](restores.md) | Account numbers, ids and keys that a restored region has forgotten |
+| [Recovery by hand](recovery.md) | Corrections that nobody has to add up, salvage, cursors, and orders that arrive out of turn |
 | [The audit](audit.md) | Adding up forty regions that are never all reachable, when a plain sum is blind |
 
 ## Five nodes, one region

@@ -9,7 +9,7 @@ import (
 	"kestrelsound.coop/islandline/order"
 )
 
-const recoveryChance = 100 // percent
+const recoveryChance = 25 // percent
 
 // A recovery is the last act: regions lose their past, one after another, while
 // boats are at sea, and the trustees put it right with the product's own sums.
@@ -70,6 +70,11 @@ func (rec *recovery) backUp(r *region) {
 func (rec *recovery) mingle() {
 	r := rec.anyRegion()
 	rec.payAlong(route{r, r.anyOther()})
+	if rec.chance(20) { // If this is forgotten, not even the treasury can pay it back.
+		rec.await(r.issue(50 * opening))
+		windfall := order.Pay{To: charter.Address{Region: r.anyOther().id, Account: 1}, Amount: 50 * opening}
+		rec.await(r.give(charter.Treasury, windfall, rec.network.Regions[r.id].Treasurer))
+	}
 	for range rec.between(1, 4) {
 		for range rec.IntN(12) {
 			rec.anyRegion().wish()

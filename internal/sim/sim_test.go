@@ -55,6 +55,8 @@ func TestEveryPromiseHoldsOnFixedAndFreshSeeds(t *testing.T) {
 		"departed node shut out of an old disk", "shifts changed",
 		"lone order refused", "lone order not_now", "rejection withheld, since a copy may follow", "refused order sent again",
 		"foreign disk refused", "foreign disk set aside", "stray spare shut out", "stale mark", "old disk back with its mark",
+		"recovered by hand", "disks salvaged", "unconfirmed entries salvaged", "confirmation missing", "payer charged", "payee credited",
+		"corrected a purse", "corrected a grant", "treasury stood in", "correction left unpaid",
 		"slow leader handed over", "sync failed", "entries declined for want of room",
 		"two clocks wrong with a node down", "clocks wiped by a blackout", "time jumped", "paid in 1970", "paid 400 days ahead", "dates came back",
 	} {
