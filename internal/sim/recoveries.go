@@ -70,7 +70,7 @@ func (rec *recovery) backUp(r *region) {
 func (rec *recovery) mingle() {
 	r := rec.anyRegion()
 	rec.payAlong(route{r, r.anyOther()})
-	if rec.chance(20) { // If this is forgotten, not even the treasury can pay it back.
+	if rec.chance(40) { // If this is forgotten, not even the treasury can pay it back.
 		rec.await(r.issue(50 * opening))
 		windfall := order.Pay{To: charter.Address{Region: r.anyOther().id, Account: 1}, Amount: 50 * opening}
 		rec.await(r.give(charter.Treasury, windfall, rec.network.Regions[r.id].Treasurer))
@@ -157,4 +157,9 @@ func (rec *recovery) reopen(r *region) {
 		}
 	}
 	rec.pass(second)
+	// Meanwhile stranded exports are being asked about, and answered.
+	for range rec.IntN(3) {
+		rec.voyage(5 * second)
+		r.correct()
+	}
 }
