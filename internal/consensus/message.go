@@ -40,9 +40,10 @@ type Message struct {
 	stampAge int64
 	form     form
 
-	raft  *pb.Message
-	lane  Lane
-	batch []byte
+	raft   *pb.Message
+	lane   Lane
+	batch  []byte
+	serial uint64 // counts the sender's forwards in that lane, from 1
 
 	share  Lineage
 	origin uint64
@@ -67,7 +68,7 @@ func (m *Message) Append(data []byte) []byte {
 	case raftMessage:
 		return appendRaft(data, m.raft)
 	case forwardMessage:
-		return append(append(data, byte(m.lane)), m.batch...)
+		return append(binary.AppendUvarint(append(data, byte(m.lane)), m.serial), m.batch...)
 	}
 	return data
 }
@@ -106,6 +107,7 @@ func decodeMessage(from, to NodeID, data []byte) (Message, error) {
 		m.raft = readRaft(r, from, to)
 	case forwardMessage:
 		m.lane = Lane(r.Byte())
+		m.serial = r.Uvarint()
 		m.batch = data[len(data)-r.Len():]
 		readBatch(r, func([]byte) {})
 	}

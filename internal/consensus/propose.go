@@ -63,7 +63,7 @@ type batch struct {
 	proposals []proposal
 	sentAt    int64
 	resendAt  int64
-	copies    int // sent so far. The transport may lose a message, but never repeats one.
+	copies    int // sent so far. Each enters the log at most once.
 }
 
 // An outbox holds one lane's unanswered proposals.
@@ -71,6 +71,7 @@ type outbox struct {
 	waiting []proposal // never sent
 	sent    []*batch   // by number
 	number  uint64
+	serial  uint64 // of the last forward
 	bytes   int
 	movedAt int64 // the last tick at which there was a leader to send to
 }
@@ -128,7 +129,10 @@ func (c *Core) forwardDue(lane Lane) {
 			continue
 		}
 		m := c.envelope(forwardMessage, c.leader)
-		m.lane, m.batch = lane, b.data
+		c.lanes[lane].serial++
+		m.lane = lane
+		m.batch = b.data
+		m.serial = c.lanes[lane].serial
 		c.send(m)
 	}
 }
@@ -222,7 +226,7 @@ func (c *Core) Abandon() []func() {
 		for _, b := range box.sent {
 			c.fail(b.proposals, ErrUnknown)
 		}
-		*box = outbox{number: box.number}
+		*box = outbox{number: box.number, serial: box.serial}
 	}
 	c.expireReads(c.now + 1)
 	answers := c.effects.Answers

@@ -342,3 +342,22 @@ func TestANodeThatIsBehindItsLearnerOffersToBeVouchedFor(t *testing.T) {
 	n.start()
 	r.await("the status to offer it", func() bool { return n.core.Status().CanVouch })
 }
+
+func TestAProposalThatTheNetworkRepeatsIsLoggedOnce(t *testing.T) {
+	r := newRegion(t, 11)
+	leader, follower, _, _, _ := r.settle()
+	var forward []byte
+	r.tamper = func(_ NodeID, m *Message) bool {
+		if m.kind == forwardMessage {
+			forward = m.Append(nil)
+		}
+		return true
+	}
+	follower.commit("once")
+	r.run(100)
+	leader.step(func(c *Core) { r.check(c.Receive(follower.id, forward)) })
+	r.run(1000)
+	if len(r.history) != 1 {
+		t.Errorf("applied %q", r.history)
+	}
+}
