@@ -89,7 +89,7 @@ func (c *Charter) checkNews(amendment Amendment) error {
 		return errors.New("amendments are numbered from 1")
 	case amendment.Number < c.Mended:
 		return ErrAlreadyAmended
-	case amendment.Number <= c.Number && c.At(amendment.Number).madeBy == amendment.Hash():
+	case amendment.Number <= c.Number && c.At(amendment.Number).madeBy.Hash() == amendment.Hash():
 		return ErrAlreadyAmended
 	}
 	return nil
@@ -112,7 +112,7 @@ func (c *Charter) Preview(amendment Amendment) (*Charter, error) {
 	amended.Number = amendment.Number
 	amended.Regions = slices.Clone(c.Regions)
 	amended.previous = c
-	amended.madeBy = amendment.Hash()
+	amended.madeBy = amendment
 	if amendment.Mends {
 		amended.Mended = amendment.Number
 	}

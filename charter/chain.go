@@ -59,6 +59,9 @@ func (c *Charter) At(number uint64) *Charter {
 	return c
 }
 
+// MadeBy returns the latest amendment, which is not to be changed. A founding charter's is empty.
+func (c *Charter) MadeBy() Amendment { return c.madeBy }
+
 // LastEntry returns what the charter says of a node, or said last if the node
 // has been replaced. It returns nil for one that was never in the region.
 func (c *Charter) LastEntry(region RegionID, id NodeID) *Node {

@@ -49,7 +49,7 @@ type Charter struct {
 
 	// The rest is set only on a charter that has been amended.
 	previous    *Charter      // the charter that the last amendment amended
-	madeBy      Hash          // of that amendment
+	madeBy      Amendment     // that amendment
 	ended       []appointment // by that amendment
 	fingerprint Hash
 	hash        Hash

@@ -40,6 +40,7 @@ func (c *Confirmations) Add(known *charter.Charter, file []byte) error {
 type confirmed struct {
 	exports, imports []certificate.Entry
 	proofs           [][]byte
+	past             past // of the region whose books these are
 }
 
 // books puts together one region's pages about another, or says why it cannot.
@@ -65,6 +66,7 @@ func (c *Confirmations) books(known *charter.Charter, from, of charter.RegionID)
 	if len(outward)+len(inward) == 0 {
 		return books, []Missing{{from, of, why}}
 	}
+	books.past = pastOf(known, from, of)
 	var exportsEnd, importsEnd uint64
 	books.exports, _, exportsEnd = join(outward)
 	books.imports, books.proofs, importsEnd = join(inward)

@@ -8,94 +8,163 @@ import (
 	"kestrelsound.coop/islandline/order"
 )
 
-// A move is the part of a posting that an order must answer for.
-type move struct {
-	account      charter.AccountID
-	amount       charter.Amount
-	counterparty charter.Address
+// A ruling is what an order that was carried out must have done.
+type ruling struct {
+	*order.Order
+	receipt ledger.Receipt
+	by      *account
+
+	lines  []ledger.Posting
+	number uint64 // for its receipt
 }
 
-// checkOrder holds an order against the postings just before its receipt.
+func (r *ruling) post(p ledger.Posting) {
+	p.Time = r.receipt.Time
+	p.Order = r.ID
+	r.lines = append(r.lines, p)
+}
+
+// forbid reports an order that was carried out though it broke a rule, if it did.
+func (d *deep) forbid(r *ruling, broke bool, why string) {
+	if broke {
+		d.find(ForbiddenOrder, "order %s of account %d (%s) was carried out, though %s", r.ID, r.Account, r.Body.Kind(), why)
+	}
+}
+
+// checkOrder holds an order to its receipt, and to the lines just before that.
 func (d *deep) checkOrder(signed *order.Signed, receipt ledger.Receipt) {
+	d.ids.add(signed.Account, signed.ID)
+	d.disown(d.strangers(signed, receipt), nil)
 	if signed.Account == charter.Treasury {
 		d.followOffices()
 	}
+	r := ruling{Order: &signed.Order, receipt: receipt, by: d.account(signed.Account)}
 	if signed.CheckFor(d.inForce.Network, d.report.Region) != nil || !d.mayHaveSigned(signed) {
 		d.find(ForgedOrder, "order %s of account %d is not signed by anyone who could give it here", signed.ID, signed.Account)
 	}
-	var ordered []move
+	if r.by == nil {
+		return
+	}
 	if receipt.Refusal == ledger.Accepted {
-		ordered = d.movesOf(&signed.Order)
-		d.noteTerms(&signed.Order)
-		d.followKeys(&signed.Order, receipt)
+		d.rule(&r, signed.Keys())
 	}
-	d.expect(ordered, "order "+signed.ID.String())
+	d.claimLines(&r)
+	balance := r.by.balance
+	if signed.Body.Kind() == order.KindEnrol {
+		balance = 0 // A newcomer is not shown the treasury's.
+	}
+	if receipt.Balance != balance || receipt.Number != r.number {
+		d.find(Unbalanced, "the receipt of order %s of account %d gives a balance of %d and the number %d, and its history %d and %d",
+			signed.ID, signed.Account, receipt.Balance, receipt.Number, balance, r.number)
+	}
+	d.passStatements()
 }
 
-func (d *deep) expect(ordered []move, by string) {
-	if !slices.Equal(ordered, d.unproved) {
-		d.find(UnorderedEntry, "%s accounts for %v, and the history has %v", by, ordered[:min(3, len(ordered))], d.unproved[:min(3, len(d.unproved))])
+// strangers counts the unclaimed lines that came before an order's own.
+func (d *deep) strangers(signed *order.Signed, receipt ledger.Receipt) int {
+	lines := len(d.unclaimed)
+	if receipt.Refusal != ledger.Accepted {
+		return lines
 	}
-	d.unproved = d.unproved[:0]
-}
-
-func (d *deep) movesOf(o *order.Order) (moves []move) {
-	here := func(account charter.AccountID) charter.Address {
-		return charter.Address{Region: o.Region, Account: account}
-	}
-	pay := func(to charter.Address, amount charter.Amount) {
-		if moves = append(moves, move{o.Account, -amount, to}); to.Region == o.Region {
-			moves = append(moves, move{to.Account, amount, here(o.Account)})
+	switch signed.Body.(type) {
+	case order.Pay, order.Refund, order.LoadPurse, order.SendHome:
+		// An export is its order's only line. Those before it may be grants or recalls, which have
+		// no id, and so cannot be told by their id from an order whose id is zero.
+		_, recalls := signed.Body.(order.SendHome)
+		if a := d.account(signed.Account); recalls && (a == nil || a.purse == nil) {
+			return lines
+		}
+		if lines > 0 && d.unclaimed[lines-1].Kind == ledger.Exported {
+			return lines - 1
 		}
 	}
-	switch body := o.Body.(type) {
+	for lines > 0 && d.unclaimed[lines-1].Order == signed.ID && d.isLocal(&d.unclaimed[lines-1]) {
+		lines--
+	}
+	return lines
+}
+
+func (d *deep) isLocal(p *ledger.Posting) bool {
+	return p.Kind == ledger.Issued || p.Counterparty.Region == d.report.Region
+}
+
+func (d *deep) claimLines(r *ruling) {
+	if len(d.unclaimed) != len(r.lines) {
+		d.find(UnorderedEntry, "order %s of account %d calls for %d lines, and the history has %d", r.ID, r.Account, len(r.lines), len(d.unclaimed))
+	}
+	for i := range d.unclaimed {
+		p := &d.unclaimed[i]
+		if len(d.unclaimed) == len(r.lines) && !sameLine(p, r.lines[i]) {
+			d.find(UnorderedEntry, "%s is not what order %s of account %d calls for", describe(p), r.ID, r.Account)
+		}
+		d.book(p)
+	}
+	d.unclaimed = d.unclaimed[:0]
+}
+
+// rule works out what an order must do, and takes on its effects other than lines.
+func (d *deep) rule(r *ruling, signers []charter.Key) {
+	d.forbid(r, r.NotAfter != 0 && r.receipt.Time > r.NotAfter, "its time had passed")
+	d.forbid(r, r.Generation < d.restoredInto, "it was signed before the region was restored")
+	known := d.newest() // Only the treasury's orders have a place among the amendments.
+	if r.Account == charter.Treasury {
+		known = d.inForce
+	}
+	if home := known.Region(d.report.Region); home != nil {
+		d.forbid(r, r.Generation > home.Generation, "it names a generation that has not begun")
+	}
+	switch body := r.Body.(type) {
 	case order.Pay:
-		pay(body.To, body.Amount)
+		d.pay(r, body)
 	case order.PayMany:
-		for _, share := range body.Shares {
-			pay(here(share.To), share.Amount)
-		}
+		d.payMany(r, body)
 	case order.Refund:
-		original, _ := d.books.Posting(o.Account, body.Posting)
-		pay(original.Counterparty, body.Amount)
+		d.refund(r, body)
+	case order.Cancel:
+		e, found := d.view.Export(body.Destination, body.Index)
+		d.forbid(r, !found || e.Record.Payer != r.Account, "the account made no such export")
+		once(&d.tradeWith(body.Destination).cancelled, body.Index)
 	case order.LoadPurse:
-		pay(charter.Address{Region: body.Region}, body.Amount)
-	case order.Issue:
-		moves = append(moves, move{account: charter.Treasury, amount: body.Amount})
-	case order.Reconcile:
-		moves = d.movesOfReconcile(body)
-	}
-	return moves
-}
-
-// An allowance is an account's leave for one region to ask it for top-ups.
-type allowance struct {
-	account charter.AccountID
-	region  charter.RegionID
-}
-
-// noteTerms remembers what an order allows later lines and orders to do.
-func (d *deep) noteTerms(o *order.Order) {
-	switch body := o.Body.(type) {
-	case order.Issue:
-		d.issued += body.Amount
-	case order.Invite:
-		d.invited[body.Invitation] = true
+		d.loadPurse(r, body)
+	case order.SendHome:
+		d.sendHome(r, body)
 	case order.Standing:
-		d.granted[allowance{o.Account, body.Region}] = body.Cap
+		d.beginAllowance(r, body)
+	case order.EndStanding:
+		d.forbid(r, d.allowances[allowanceKey{r.Account, body.Region}] == nil, "there was no such allowance")
+		delete(d.allowances, allowanceKey{r.Account, body.Region})
+	default:
+		d.administer(r, signers)
 	}
+}
+
+// followOffices moves on to the charter under which the treasury's next order
+// was answered.
+func (d *deep) followOffices() {
+	for _, later := range d.charters[slices.Index(d.charters, d.inForce)+1:] {
+		if d.view.InForceAfter(later.Number) > d.official {
+			break
+		}
+		d.inForce = later
+	}
+	d.official++
 }
 
 // mayHaveSigned asks whether the signers had the right at this point of the history.
 func (d *deep) mayHaveSigned(signed *order.Signed) bool {
-	signers, kind, home := signed.Keys(), signed.Body.Kind(), d.inForce.Region(d.report.Region)
+	signers := signed.Keys()
+	kind := signed.Body.Kind()
+	by := d.account(signed.Account)
+	home := d.inForce.Region(d.report.Region)
 	switch {
-	case !d.opened(signed.Account) || home == nil:
+	case by == nil:
 		return false
 	case signed.Account != charter.Treasury:
-		return kind < order.KindOpen && charter.CountAmong(d.keys[signed.Account.Slot()], signers) > 0
+		return kind < order.KindOpen && slices.ContainsFunc(signers, by.spends)
+	case home == nil:
+		return false
 	case kind == order.KindEnrol:
-		return slices.ContainsFunc(signers, func(key charter.Key) bool { return d.invited[key] })
+		return d.invitationOf(signed.ID, signers) != nil
 	case kind >= order.KindIssue:
 		return d.inForce.Trustees.Approve(signers)
 	case kind == order.KindRecover:

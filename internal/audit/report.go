@@ -8,6 +8,7 @@ package audit
 import (
 	"fmt"
 
+	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
 )
 
@@ -49,6 +50,9 @@ type Region struct {
 	Missing  bool           `json:"missing"`
 	// Stale means that another region knows of something this one did later.
 	Stale bool `json:"stale"`
+
+	// Statement is the statement itself, unless it is Missing.
+	Statement *certificate.Statement `json:"-"`
 }
 
 // A Flight is the exports from one region that another has not imported. That
@@ -85,6 +89,10 @@ const (
 	ForgedOrder    Code = "forged_order"    // an order lacks its signer's signature
 	ForgedCargo    Code = "forged_cargo"    // an archived slice does not verify
 	UnorderedEntry Code = "unordered_entry" // money moved otherwise than an order said
+	UsedTwice      Code = "used_twice"      // an id, an issue number, an invitation or a correction was
+	ForbiddenOrder Code = "forbidden_order" // an order was carried out that had to be refused
+	ForgedAccount  Code = "forged_account"  // an account, or a key or state of one, that nobody signed for
+	NotAsStated    Code = "not_as_stated"   // the history is not that of the region's signed statement
 )
 
 // maxFindings keeps a wrecked ledger's report readable.

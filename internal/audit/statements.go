@@ -109,7 +109,7 @@ func (a *auditor) sumUp(region charter.Region) Region {
 	if s == nil {
 		return Region{ID: region.ID, Name: region.Name, Missing: true}
 	}
-	summed := Region{ID: region.ID, Name: region.Name, Made: s.Made, Issued: s.Issued, Balances: s.Balances, Stale: a.stale[region.ID]}
+	summed := Region{ID: region.ID, Name: region.Name, Made: s.Made, Issued: s.Issued, Balances: s.Balances, Stale: a.stale[region.ID], Statement: s}
 	due := s.Issued + s.Carried
 	for _, pair := range s.Pairs {
 		due += charter.Amount(pair.Imported.Sum - pair.Exported.Sum + pair.Refunded.Sum)

@@ -40,7 +40,7 @@ func (c auditCommand) Run(s *session) error {
 	}
 	result.Report = audit.Statements(s.charter, notices)
 	if c.Deep {
-		result.Deep, err = s.auditOperated()
+		result.Deep, err = s.auditOperated(result.Regions)
 	}
 	s.charter = result.Charter
 

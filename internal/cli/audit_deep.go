@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/internal/audit"
 	"kestrelsound.coop/islandline/internal/consensus"
 )
@@ -46,14 +47,21 @@ func (s *session) auditBackupFile(path string) error {
 }
 
 // auditOperated audits a fresh backup of each region that this machine operates.
-// If one fails, it returns the reports on those before it.
-func (s *session) auditOperated() (reports []audit.DeepReport, err error) {
+// Each is held to the statement that was fetched before it, so that one node cannot
+// hand over old books, or others. If one fails, it returns the reports on those before it.
+func (s *session) auditOperated(stated []audit.Region) (reports []audit.DeepReport, err error) {
+	var signed []*certificate.Statement
+	for _, region := range stated {
+		if !region.Missing {
+			signed = append(signed, region.Statement)
+		}
+	}
 	operated, err := s.officers(operator)
 	if err == nil && len(operated) == 0 {
 		err = usagef("a deep audit needs an operator's key").hinting("or ask an operator for a backup, and name it with --backup")
 	}
 	for _, region := range operated {
-		report, err := s.auditRegion(region)
+		report, err := s.auditRegion(region, signed)
 		if err != nil {
 			return reports, err
 		}
@@ -62,7 +70,7 @@ func (s *session) auditOperated() (reports []audit.DeepReport, err error) {
 	return reports, err
 }
 
-func (s *session) auditRegion(operated *actor) (report audit.DeepReport, err error) {
+func (s *session) auditRegion(operated *actor, signed []*certificate.Statement) (report audit.DeepReport, err error) {
 	scratch, err := os.MkdirTemp("", "islandline-audit")
 	if err != nil {
 		return report, err
@@ -83,13 +91,16 @@ func (s *session) auditRegion(operated *actor) (report audit.DeepReport, err err
 		return report, failf("fetching the history of %s: %v", operated.region.Name, err).
 			hinting("if a node stopped, run it again; it needs room for two copies of the ledger, and TMPDIR says where")
 	}
-	return audit.Backup(s.ctx, s.papers.Founding, io.NewSectionReader(backup, 0, length), filepath.Join(scratch, "store"))
+	return audit.Backup(s.ctx, s.papers.Founding, io.NewSectionReader(backup, 0, length), filepath.Join(scratch, "store"), signed...)
 }
 
 func (s *session) describeDeep(p *page, deep audit.DeepReport) {
 	verdict := "All of it holds."
-	if len(deep.Findings) > 0 {
+	switch {
+	case len(deep.Findings) > 0:
 		verdict = "It does not hold."
+	case deep.Statement == 0:
+		verdict += " No signed statement vouches that it is the region's own history."
 	}
 	p.line("%s: %s, %s and %s checked again; %s is in %s. %s", s.regionName(deep.Region),
 		count(deep.Postings, "posting"), count(deep.Orders, "signed order"), count(deep.Slices, "slice"),

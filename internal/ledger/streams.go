@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"iter"
 	"slices"
 
 	"kestrelsound.coop/islandline/certificate"
@@ -135,6 +136,16 @@ func (v View) AsksToCancel(destination charter.RegionID, controls, exports certi
 		return !asks
 	})
 	return asks
+}
+
+// Told yields the control records that this region wrote for another in one generation.
+func (v View) Told(destination charter.RegionID, generation uint32) iter.Seq[certificate.Control] {
+	return func(yield func(certificate.Control) bool) {
+		_ = v.stream(destination, certificate.Controls).Leaves(certificate.Floor(generation), certificate.Floor(generation+1), func(leaf []byte) bool {
+			record, _ := certificate.ParseControl(leaf)
+			return yield(record)
+		})
+	}
 }
 
 // Unsettled returns the records of one of this region's streams that the

@@ -1,0 +1,95 @@
+package audit
+
+import (
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/order"
+)
+
+// exported takes the next index of a stream, holds the record that the destination
+// is sent to the one that was due, and returns the line that it calls for.
+func (d *deep) exported(to charter.RegionID, index uint64, due certificate.Export, id order.ID, at charter.Time) ledger.Posting {
+	t := d.tradeWith(to)
+	if index != max(t.nextExport, certificate.Floor(generationOf(index))) {
+		d.find(Unbalanced, "export %d to region %d is out of its turn", index, to)
+	}
+	t.nextExport = index + 1
+	t.in(generationOf(index)).exported.Add(index, due.Amount)
+
+	e, found := d.view.Export(to, index)
+	due.Made = at
+	due.KeysAsOf = e.Record.KeysAsOf
+	if !found || e.Order != id || e.Made != at || string(e.Record.AppendLeaf(nil)) != string(due.AppendLeaf(nil)) {
+		d.find(UnorderedEntry, "export %d to region %d is not the one that account %d was debited for", index, to, due.Payer)
+	}
+	return ledger.Posting{
+		Account: due.Payer, Time: at, Kind: ledger.Exported, Amount: -due.Amount,
+		Counterparty: charter.Address{Region: to, Account: due.Payee}, Order: id, Index: index, Memo: due.Memo,
+	}
+}
+
+// checkUnorderedExport knows two that need no order of their own: a purse that
+// its home has recalled, and a grant under an allowance.
+func (d *deep) checkUnorderedExport(p *ledger.Posting) {
+	to := p.Counterparty.Region
+	payer := d.account(p.Account)
+	var due certificate.Export
+	var allowed bool
+	switch {
+	case payer == nil:
+	case payer.purse != nil:
+		due = payer.homecoming()
+		allowed = to == payer.row.Home.Region && payer.purse.recalls > 0
+		payer.purse.recalls--
+	default:
+		e, _ := d.view.Export(to, p.Index)
+		due = certificate.Export{Amount: -p.Amount, Purpose: certificate.Grant, Ref: e.Record.Ref, Keys: payer.keys}
+		allowed = !payer.closed && d.grant(allowanceKey{p.Account, to}, due)
+	}
+	due.Payer = p.Account
+	if !allowed || payer.frozen || !sameLine(p, d.exported(to, p.Index, due, order.ID{}, p.Time)) {
+		d.unexplained(p)
+	}
+}
+
+// grant draws on an allowance, and reports whether its terms and a request that
+// had not been answered allow that.
+func (d *deep) grant(key allowanceKey, grant certificate.Export) bool {
+	request, asked := d.controlAt(key.region, grant.Ref).(certificate.TopUpRequest)
+	terms := d.allowances[key]
+	if !asked || request.Account != key.account || terms == nil || !once(&d.tradeWith(key.region).granted, grant.Ref) {
+		return false
+	}
+	terms.left -= grant.Amount
+	return terms.left >= 0 && grant.Amount <= min(request.Amount, terms.high)
+}
+
+// checkReturn holds a refund to the export as it left, and to its destination's signed refusal.
+func (d *deep) checkReturn(p *ledger.Posting) {
+	to := p.Counterparty.Region
+	t := d.tradeWith(to)
+	e, found := d.view.Export(to, p.Index)
+	due := ledger.Posting{
+		Account: e.Record.Payer, Time: e.Settled, Kind: ledger.Returned, Amount: e.Record.Amount,
+		Counterparty: charter.Address{Region: to, Account: e.Record.Payee}, Order: e.Order, Index: p.Index, Memo: e.Record.Memo,
+	}
+	if !found || p.Index >= t.nextExport || !once(&t.returned, p.Index) || !sameLine(p, due) {
+		d.find(NeverRefused, "%s returns export %d again, or not as it left", describe(p), p.Index)
+		return
+	}
+	outcome, _ := d.controlAt(to, e.Outcome).(certificate.Outcome)
+	if verdict, decided := outcome.VerdictOn(p.Index); !decided || !verdict.Refused() {
+		d.find(NeverRefused, "%s returns export %d without that region's signed refusal", describe(p), p.Index)
+	}
+	if generationOf(e.Outcome) == generationOf(p.Index) { // A statement does not tally stranded exports.
+		t.in(generationOf(p.Index)).refunded.Add(p.Index, p.Amount)
+	}
+	if payment, refunds := t.refunds[p.Index]; refunds {
+		d.refunded[payment] -= p.Amount
+	}
+	terms := d.allowances[allowanceKey{p.Account, to}]
+	if e.Record.Purpose == certificate.Grant && terms != nil && p.Index >= terms.firstExport {
+		terms.left += p.Amount
+	}
+}

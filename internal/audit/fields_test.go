@@ -1,0 +1,226 @@
+package audit_test
+
+import (
+	"fmt"
+	"maps"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/audit"
+	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
+	"kestrelsound.coop/islandline/order"
+)
+
+// everything is a story with each kind of order, and each kind of line.
+func everything(t *testing.T) (d *disaster, secrets map[charter.Key]*charter.Secret) {
+	d = beforeDisaster(t)
+	do := func(receipt ledger.Receipt) ledger.Receipt {
+		t.Helper()
+		if receipt.Refusal != ledger.Accepted {
+			t.Fatal(receipt.Refusal)
+		}
+		d.Now += 1000
+		d.Settle()
+		return receipt
+	}
+	last := func(m ledgertest.Member) uint64 { return uint64(len(m.Region.Books.Postings(m.Account))) }
+	phone, invitation := d.Secret("phone"), d.Secret("invitation")
+
+	backup := d.skerry.Books.Clone()
+	do(d.ada.Pay(d.cai, 3))
+	d.holm.Unload(d.restore(d.skerry, backup))
+	do(d.skerry.AsTrustees(order.Reconcile{
+		Fence: d.skerry.Fence().Number, Loss: -2, Reason: "fire",
+		Corrections: []order.Correction{{Account: d.ben.Account, Amount: 2}}, Exports: d.plan(d.skerry).Corrections,
+	}))
+
+	do(d.ada.Order(order.Pay{To: d.ben.Address(), Amount: 9, Memo: "fish"}))
+	do(d.ben.Order(order.Refund{Posting: last(d.ben), Amount: 2, Memo: "bones"}))
+	do(d.ada.Order(order.PayMany{Shares: []order.Share{{To: d.ben.Account, Amount: 1, Memo: "wages"}}}))
+	do(d.ada.Order(order.Pay{To: d.cai.Address(), Amount: 9, Memo: "wool", DeliverBy: d.Now + 5000}))
+	do(d.cai.Order(order.Refund{Posting: last(d.cai), Amount: 2, Memo: "moths"}))
+	do(d.ada.Order(order.Cancel{Destination: 2, Index: d.ada.Pay(d.cai, 4).Number}))
+	d.ada.Pay(d.ben, 1000)
+
+	do(d.ada.Order(order.LoadPurse{Region: 2, Amount: 10}))
+	do(d.ada.Order(order.AddKey{Key: phone.Key()}))
+	do(d.skerry.Order(d.ada.Account, order.Pay{To: d.ben.Address(), Amount: 1}, phone))
+	do(d.ada.Order(order.RevokeKey{Key: phone.Key()}))
+	do(d.skerry.AsRegistrars(order.Freeze{Account: d.ada.Account, Frozen: true}))
+	do(d.skerry.AsRegistrars(order.Freeze{Account: d.ada.Account}))
+	do(d.ada.In(d.holm).Order(order.SendHome{Region: 2}))
+	do(d.ada.Order(order.Standing{Region: 2, Cap: 8, Low: 4, High: 8}))
+	do(d.ada.Order(order.EndStanding{Region: 2}))
+	do(d.ada.Order(order.SendHome{Region: 2}))
+
+	do(d.holm.AsRegistrars(order.Invite{Invitation: invitation.Key(), Name: "dee", Days: 1}))
+	do(enrol(d.holm, invitation, d.Secret("dee").Key()))
+	do(d.holm.AsRegistrars(order.Invite{Invitation: phone.Key(), Name: "nobody"}))
+	do(d.holm.AsRegistrars(order.Withdraw{Invitation: phone.Key()}))
+	do(d.holm.AsRegistrars(order.Recover{Account: d.cai.Account, Key: phone.Key()}))
+	do(d.holm.AsRegistrars(order.Close{Account: d.cai.Account}))
+	do(d.holm.AsTrustees(order.SetCap{Source: 1, Cap: 500}))
+
+	secrets = map[charter.Key]*charter.Secret{}
+	all := append([]*charter.Secret{d.ada.Secret, d.ben.Secret, d.cai.Secret, phone, invitation}, d.Trustees...)
+	for _, region := range d.Regions {
+		all = append(append(all, region.Registrars...), region.Treasurer)
+	}
+	for _, secret := range all {
+		secrets[secret.Key()] = secret
+	}
+	return d, secrets
+}
+
+func enrol(region *ledgertest.Region, invitation *charter.Secret, key charter.Key) ledger.Receipt {
+	o := region.Sign(charter.Treasury, order.Enrol{Key: key}).Order
+	o.ID = order.EnrolID(invitation.Key())
+	signed, _ := o.Sign(invitation)
+	receipt, _, _ := region.Submit(signed)
+	return receipt
+}
+
+// changeEach changes each field below a value in turn, visits, and puts it back.
+func changeEach(v reflect.Value, path string, visit func(field string)) {
+	was := reflect.New(v.Type()).Elem()
+	was.Set(v)
+	defer v.Set(was)
+	switch {
+	case v.Kind() == reflect.Struct:
+		for i := range v.NumField() {
+			changeEach(v.Field(i), path+"."+v.Type().Field(i).Name, visit)
+		}
+		return
+	case v.Kind() == reflect.Interface:
+		inner := reflect.New(v.Elem().Type()).Elem()
+		inner.Set(v.Elem())
+		changeEach(inner, path, func(field string) {
+			v.Set(inner)
+			visit(field)
+		})
+		return
+	case v.Kind() == reflect.Slice:
+		v.Set(reflect.AppendSlice(reflect.Zero(v.Type()), was))
+		changeEach(v.Index(0), path, visit) // The story leaves no list empty.
+		return
+	case v.Kind() == reflect.Array:
+		v.Index(0).SetUint(v.Index(0).Uint() ^ 1)
+	case v.Kind() == reflect.Bool:
+		v.SetBool(!v.Bool())
+	case v.Kind() == reflect.String:
+		v.SetString(v.String() + "!")
+	case v.Type() == reflect.TypeFor[ledger.Refusal]():
+		v.SetUint(1 - min(1, v.Uint()))
+	case v.CanUint():
+		v.SetUint(v.Uint() + 1)
+	default:
+		v.SetInt(v.Int() + 1)
+	}
+	visit(path)
+}
+
+// unjudged lists the changes that the audit may pass, under the reason why. An
+// order that is changed here is signed again, so that a false signature is no help.
+var unjudged = map[string][]string{
+	"Nothing signed says when a record from abroad arrived. Its time matters only against a deadline.": {
+		"imported line.Time", "moved_in line.Time", "refund_received line.Time",
+		"key_added line.Time", "key_revoked line.Time", "frozen line.Time", "thawed line.Time",
+	},
+	"An order with no line is dated by its receipt alone. That too matters only against a deadline.": {
+		"refused receipt.Time", "cancel receipt.Time", "send_home receipt.Time", "standing receipt.Time", "end_standing receipt.Time",
+		"open receipt.Time", "invite receipt.Time", "withdraw receipt.Time", "enrol receipt.Time", "set_cap receipt.Time",
+	},
+	"Nor does anything repeat its id, so any that is unused will do.": {
+		"cancel.ID", "send_home.ID", "standing.ID", "end_standing.ID", "open.ID", "invite.ID", "withdraw.ID", "set_cap.ID",
+	},
+	"These only take a right away. Had they been refused, all that followed would still be allowed.": {
+		"end_standing receipt.Refusal", "send_home receipt.Refusal", "withdraw receipt.Refusal",
+	},
+	"The change allows more, or is as good a value, so all that followed is still allowed.": {
+		"standing.Body.Cap", "standing.Body.High", "invite.Body.Days", "issue.Body.Number", "recover.Body.Drafted",
+	},
+	"The field has no effect here: on a local payment, on an invitation never used, or since only the peer reads it.": {
+		"pay.Body.DeliverBy", "invite.Body.Name", "standing.Body.Low",
+		"reconcile.Body.Exports.Mark", "reconcile.Body.Exports.Payee", "reconcile.Body.Exports.Purpose",
+	},
+	"A cap only delays credits that their source has signed, and counts deliveries, which write no line.": {
+		"set_cap receipt.Refusal", "set_cap.Body.Cap", "set_cap.Body.Drafted",
+	},
+}
+
+func TestChangingAnyFieldOfAnyLineReceiptOrOrderIsFound(t *testing.T) {
+	t.Parallel()
+	d, secrets := everything(t)
+	kinds := map[string]bool{}
+	missed := map[string]bool{}
+	for _, region := range d.Ledgers {
+		if found := d.deep(region); len(found) > 0 {
+			t.Fatalf("the true books have findings: %v", found)
+		}
+		judge := func(field string) {
+			found := codes(d.deep(region))
+			// A forger would keep the sums right, so only a line's own sums may be left to them.
+			if strings.Contains(field, " line.") && !strings.HasSuffix(field, ".Balance") && !strings.HasSuffix(field, ".Seq") {
+				found = slices.DeleteFunc(found, func(code audit.Code) bool { return code == audit.Unbalanced || code == audit.NotAsStated })
+			}
+			if len(found) == 0 {
+				missed[field] = true
+			}
+		}
+		for i := range region.Books.Events {
+			event := &region.Books.Events[i]
+			if event.Order == nil {
+				kinds[event.Posting.Kind.String()+" line"] = true
+				changeEach(reflect.ValueOf(&event.Posting).Elem(), fmt.Sprint(event.Posting.Kind, " line"), judge)
+				continue
+			}
+			signed := event.Order
+			name := signed.Body.Kind().String()
+			if event.Receipt.Refusal != ledger.Accepted {
+				changeEach(reflect.ValueOf(&event.Receipt).Elem(), "refused receipt", judge)
+				continue
+			}
+			kinds[name] = true
+			changeEach(reflect.ValueOf(&event.Receipt).Elem(), name+" receipt", judge)
+			changed := signed.Order
+			changeEach(reflect.ValueOf(&changed).Elem(), name, func(field string) {
+				event.Order, _ = changed.With()
+				for _, key := range signed.Keys() {
+					event.Order.Countersign(secrets[key])
+				}
+				judge(field)
+			})
+			event.Order = signed
+		}
+	}
+
+	for kind := range 256 {
+		if name := order.Kind(kind).String(); !strings.HasPrefix(name, "kind_") && !kinds[name] {
+			t.Errorf("the story has no order of kind %s", name)
+		}
+		if name := ledger.PostingKind(kind).String(); name != "unknown" && !kinds[name+" line"] {
+			t.Errorf("the story has no line of kind %s", name)
+		}
+	}
+	for _, fields := range unjudged {
+		for _, field := range fields {
+			if !missed[field] {
+				t.Errorf("%s is excused, and need not be", field)
+			}
+			delete(missed, field)
+		}
+	}
+	if len(missed) > 0 {
+		t.Errorf("the audit passes a change to each of %q", slices.Sorted(maps.Keys(missed)))
+	}
+}
+
+func (d *disaster) deep(region *ledgertest.Region, signed ...*certificate.Statement) []audit.Finding {
+	report, _ := audit.Deep(d.Context(), d.Founding, region.Books, signed...)
+	return report.Findings
+}

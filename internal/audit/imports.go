@@ -1,0 +1,64 @@
+package audit
+
+import (
+	"slices"
+
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/ledger"
+)
+
+// checkImport holds a credit from abroad to the export that its source signed.
+func (d *deep) checkImport(p *ledger.Posting) {
+	source := p.Counterparty.Region
+	t := d.tradeWith(source)
+	if !once(&t.credited, p.Index) {
+		d.find(DecidedTwice, "export %d from region %d was credited twice", p.Index, source)
+	}
+	s := d.sliceWith(source, certificate.Exports, p.Index)
+	if s == nil {
+		d.disown(len(d.unclaimed), nil)
+		d.find(NeverExported, "%s credits export %d, which that region never signed", describe(p), p.Index)
+		return
+	}
+	// These two outlast the slice, which the lines before this one may close.
+	export := s.Exports()[p.Index-s.Records().First]
+	archived := d.archive.number
+
+	due := ledger.Posting{
+		Account: export.Payee, Time: p.Time, Kind: ledger.Imported, Amount: export.Amount,
+		Counterparty: charter.Address{Region: source, Account: export.Payer}, Index: p.Index, Memo: export.Memo,
+	}
+	var load *word
+	switch export.Purpose {
+	case certificate.Refund:
+		due.Kind = ledger.RefundReceived
+	case certificate.Homecoming:
+		due.Kind = ledger.MovedIn
+	case certificate.Purse, certificate.Grant:
+		due.Kind = ledger.MovedIn
+		due.Account = charter.Treasury
+		if a := d.purses[due.Counterparty]; a != nil {
+			due.Account = a.row.ID
+			load = &word{purse: a, rank: min(export.KeysAsOf, certificate.Ceiling(p.Index)), keys: slices.Clone(export.Keys)}
+		} else if export.Payer != charter.Treasury {
+			d.find(NeverExported, "%s is a load, and there is no purse for it", describe(p))
+		}
+	}
+	d.disown(len(d.unclaimed), load)
+	d.hearBefore(archived)
+	if load != nil {
+		load.hear()
+	}
+	t.in(generationOf(p.Index)).imported.Add(p.Index, p.Amount)
+
+	payee := d.account(p.Account)
+	switch {
+	case !sameLine(p, due):
+		d.find(NeverExported, "%s is not export %d as that region signed it", describe(p), p.Index)
+	case export.DeliverBy != 0 && p.Time > export.DeliverBy:
+		d.find(ForbiddenOrder, "%s was credited after its deadline", describe(p))
+	case payee != nil && payee.closed && (export.Purpose == certificate.Payment || isLoad(export.Purpose)):
+		d.find(ForbiddenOrder, "%s was credited to a closed account", describe(p))
+	}
+}

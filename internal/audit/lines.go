@@ -1,0 +1,65 @@
+package audit
+
+import (
+	"fmt"
+	"slices"
+
+	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/order"
+)
+
+// mostLines is as many as one order can write: a reconciliation with both lists full.
+const mostLines = order.MaxList + 2*order.MaxExportCorrections
+
+// takeLine sets a line aside until it is known whether an order caused it. A credit
+// from abroad, which is nearly every line of a flood, need not wait.
+func (d *deep) takeLine(p ledger.Posting) {
+	credited := p.Kind == ledger.Imported || p.Kind == ledger.MovedIn || p.Kind == ledger.RefundReceived
+	if credited && p.Counterparty.Region != d.report.Region {
+		d.checkImport(&p)
+		d.book(&p)
+		d.passStatements()
+		return
+	}
+	d.unclaimed = append(d.unclaimed, p)
+	if len(d.unclaimed) == 2*mostLines {
+		d.disown(mostLines, nil)
+	}
+}
+
+// disown books the first few unclaimed lines, which no order caused. So another
+// region's record must have. Next is the load that was credited after them, if any.
+func (d *deep) disown(lines int, next *word) {
+	for i := range d.unclaimed[:lines] {
+		switch p := &d.unclaimed[i]; p.Kind {
+		case ledger.Returned:
+			d.checkReturn(p)
+		case ledger.Exported:
+			d.checkUnorderedExport(p)
+		case ledger.KeyAdded, ledger.KeyRevoked, ledger.Frozen, ledger.Thawed:
+			d.checkNewsFromHome(p, next)
+		default:
+			d.unexplained(p)
+		}
+		d.book(&d.unclaimed[i])
+		d.passStatements()
+	}
+	d.unclaimed = slices.Delete(d.unclaimed, 0, lines)
+}
+
+func (d *deep) unexplained(p *ledger.Posting) {
+	d.find(UnorderedEntry, "nothing that was signed calls for %s", describe(p))
+}
+
+// sameLine compares a line with the one that was due. The number and the running
+// balance are left to book.
+func sameLine(p *ledger.Posting, due ledger.Posting) bool {
+	due.Seq = p.Seq
+	due.Balance = p.Balance
+	return *p == due
+}
+
+func describe(p *ledger.Posting) string {
+	return fmt.Sprintf("line %d of account %d (%s %d, with account %d of region %d)",
+		p.Seq, p.Account, p.Kind, p.Amount, p.Counterparty.Account, p.Counterparty.Region)
+}

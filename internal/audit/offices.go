@@ -1,0 +1,161 @@
+package audit
+
+import (
+	"slices"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/order"
+)
+
+const day = 24 * 60 * 60 * 1000
+
+type invitation struct {
+	name            string
+	until           charter.Time // zero for ever
+	withdrawn, used bool
+}
+
+// administer is rule for the orders that keep accounts, and for the trustees'.
+func (d *deep) administer(r *ruling, signers []charter.Key) {
+	switch body := r.Body.(type) {
+	case order.AddKey:
+		d.addKey(r, body)
+	case order.RevokeKey:
+		d.forbid(r, !r.by.holds(body.Key), "the account had no such key")
+		d.revoke(r.by, body.Key)
+		d.note(r, r.Account, ledger.KeyRevoked, body.Key.String())
+	case order.Open:
+		r.number = r.receipt.Number
+		for i, member := range body.Members {
+			d.open(r.number+uint64(i), member)
+		}
+	case order.Invite:
+		d.invite(r, body)
+	case order.Withdraw:
+		d.withdraw(r, body)
+	case order.Enrol:
+		d.enrol(r, body, d.invitationOf(r.ID, signers))
+	case order.Recover:
+		d.recoverAccount(r, body)
+	case order.Freeze:
+		d.freeze(r, body)
+	case order.Close:
+		d.closeAccount(r, body)
+	case order.Issue:
+		d.issue(r, body)
+	case order.SetCap:
+		d.forbid(r, body.Source == d.report.Region || d.inForce.Region(body.Source) == nil, "there is no such other region")
+	case order.Reconcile:
+		d.reconcile(r, body)
+	default:
+		d.forbid(r, true, "this audit knows no rule for it")
+	}
+}
+
+func (d *deep) note(r *ruling, account charter.AccountID, event ledger.PostingKind, memo string) {
+	r.post(ledger.Posting{Account: account, Kind: event, Counterparty: d.here(r.Account), Memo: memo})
+}
+
+func (d *deep) addKey(r *ruling, add order.AddKey) {
+	d.maySpend(r)
+	d.forbid(r, d.everHeld(r.by, add.Key), "the account had that key, or had revoked it")
+	d.forbid(r, r.by.purse != nil || r.Account == charter.Treasury && !add.ReadOnly, "the account may not choose its own keys")
+	if add.ReadOnly {
+		r.by.readers = append(r.by.readers, add.Key)
+	} else {
+		r.by.keys = append(r.by.keys, add.Key)
+	}
+	d.note(r, r.Account, ledger.KeyAdded, add.Key.String())
+}
+
+func (d *deep) invite(r *ruling, invite order.Invite) {
+	if d.invitations[invite.Invitation] != nil {
+		d.find(UsedTwice, "the invitation of %q was made twice", invite.Name)
+		return
+	}
+	invited := &invitation{name: invite.Name}
+	if invite.Days != 0 {
+		invited.until = r.receipt.Time + charter.Time(invite.Days)*day
+	}
+	d.invitations[invite.Invitation] = invited
+}
+
+func (d *deep) withdraw(r *ruling, withdraw order.Withdraw) {
+	invited := d.invitations[withdraw.Invitation]
+	d.forbid(r, invited == nil || invited.used, "there was no such invitation, or it had been used")
+	if invited != nil {
+		invited.withdrawn = true
+	}
+}
+
+// invitationOf returns the one that signed an enrolment under its own id, or nil.
+func (d *deep) invitationOf(id order.ID, signers []charter.Key) *invitation {
+	for _, key := range signers {
+		if d.invitations[key] != nil && id == order.EnrolID(key) {
+			return d.invitations[key]
+		}
+	}
+	return nil
+}
+
+func (d *deep) enrol(r *ruling, enrol order.Enrol, invited *invitation) {
+	r.number = r.receipt.Number
+	if invited == nil {
+		return // It has been reported as forged.
+	}
+	if invited.used {
+		d.find(UsedTwice, "the invitation of %q opened a second account, %d", invited.name, r.number)
+	}
+	d.forbid(r, invited.withdrawn || invited.until != 0 && r.receipt.Time > invited.until, "the invitation had ended")
+	invited.used = true
+	d.open(r.number, order.Member{Key: enrol.Key, Name: invited.name})
+}
+
+// inCare returns the account that registrars have acted on. If they may not, it
+// returns one that belongs to nobody.
+func (d *deep) inCare(r *ruling, id charter.AccountID) *account {
+	if a := d.account(id); a != nil && id != charter.Treasury {
+		return a
+	}
+	d.forbid(r, true, "it names no member's account")
+	return new(account)
+}
+
+func (d *deep) recoverAccount(r *ruling, recovery order.Recover) {
+	a := d.inCare(r, recovery.Account)
+	d.forbid(r, a.purse != nil, "a purse's keys are its home's")
+	d.forbid(r, d.everHeld(a, recovery.Key), "the account had that key, or had revoked it")
+	d.forbid(r, recovery.Drafted < a.recovered, "a later recovery had been carried out")
+	a.recovered = min(recovery.Drafted, r.receipt.Time)
+	for _, key := range slices.Concat(a.keys, a.readers) {
+		d.revoke(a, key)
+	}
+	a.keys = []charter.Key{recovery.Key}
+	d.note(r, recovery.Account, ledger.Recovered, recovery.Key.String())
+}
+
+func (d *deep) freeze(r *ruling, freeze order.Freeze) {
+	a := d.inCare(r, freeze.Account)
+	switch {
+	case freeze.Frozen && !a.frozen:
+		d.note(r, freeze.Account, ledger.Frozen, "")
+	case !freeze.Frozen && a.frozen:
+		d.note(r, freeze.Account, ledger.Thawed, "")
+	}
+	a.frozen = freeze.Frozen
+}
+
+func (d *deep) closeAccount(r *ruling, closing order.Close) {
+	d.inCare(r, closing.Account).closed = true
+	d.note(r, closing.Account, ledger.Closed, "")
+}
+
+func (d *deep) issue(r *ruling, issue order.Issue) {
+	if d.issues[issue.Number] || issue.Number == 0 {
+		d.find(UsedTwice, "issue number %d was used twice, or is zero", issue.Number)
+	}
+	d.issues[issue.Number] = true
+	d.issued += issue.Amount
+	r.post(ledger.Posting{Account: charter.Treasury, Kind: ledger.Issued, Amount: issue.Amount})
+}

@@ -1,0 +1,175 @@
+package audit
+
+import (
+	"slices"
+
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/ledger"
+)
+
+// A purse's keys are whatever its home last said. The archive has every such word,
+// but not when it came. It does have them in order, so a line that one slice caused
+// shows that all earlier slices had been taken in. The audit counts a word as heard
+// from the first line that shows it, and so never blames an order that came before.
+
+type purse struct {
+	frozen  bool    // at home, by its lines
+	heard   word    // the highest in rank that it must have followed
+	unheard []*word // its visitor changes, in the order of the archive
+	recalls int     // in the archive, less those that have sent it home
+}
+
+// A word is the state of a purse's home account, from a load or a visitor change.
+type word struct {
+	purse  *account
+	rank   uint64
+	keys   []charter.Key
+	frozen bool
+
+	// These are of a visitor change only.
+	archived uint64
+	index    uint64
+}
+
+// changes are the visitor changes to all purses that may not have been heard yet,
+// in the order of the archive.
+type changes []*word
+
+func (w *word) hear() {
+	if p := w.purse.purse; w.rank >= p.heard.rank {
+		p.heard = *w
+	}
+}
+
+// spends reports whether a key has the right, at this point of the history.
+func (a *account) spends(key charter.Key) bool {
+	return slices.Contains(a.keys, key) && (a.purse == nil || slices.Contains(a.purse.heard.keys, key))
+}
+
+func (a *account) followsHome() bool {
+	return among(a.keys, a.purse.heard.keys) && (a.purse.frozen || !a.purse.heard.frozen)
+}
+
+// notePurses finds out which rows that claim to be purses are, and queues the changes to them.
+func (d *deep) notePurses(s *certificate.Slice, archived uint64) {
+	source := s.Stream().Source
+	mentioned := func(home charter.AccountID) *account {
+		a := d.purses[charter.Address{Region: source, Account: home}]
+		if a == nil {
+			return &account{purse: new(purse)}
+		}
+		a.opened = true
+		return a
+	}
+	for i := range s.Exports() {
+		if export := &s.Exports()[i]; isLoad(export.Purpose) {
+			mentioned(export.Payer)
+		}
+	}
+	t := d.tradeWith(source)
+	for i, record := range s.Controls() {
+		index := s.Records().First + uint64(i)
+		if !once(&t.controls, index) {
+			continue
+		}
+		t.lastControl[generationOf(index)] = archived
+		switch record := record.(type) {
+		case certificate.Standing:
+			mentioned(record.Account)
+		case certificate.SendHome:
+			mentioned(record.Home).purse.recalls++
+		case certificate.VisitorChange:
+			w := &word{mentioned(record.Home), index + 1, record.Keys, record.Frozen, archived, index}
+			w.purse.purse.unheard = append(w.purse.purse.unheard, w)
+			d.changes = append(d.changes, w)
+		}
+	}
+}
+
+// hearBefore hears the changes in the slices before one.
+func (d *deep) hearBefore(archived uint64) {
+	for len(d.changes) > 0 && d.changes[0].archived < archived {
+		d.hearNext()
+	}
+}
+
+func (d *deep) hearNext() {
+	w := d.changes[0]
+	d.changes = d.changes[1:]
+	w.purse.purse.unheard = w.purse.purse.unheard[1:]
+	if !d.mayHaveHalted(w) {
+		w.hear()
+	}
+}
+
+// mayHaveHalted reports whether the ledger may rightly have passed a change over. A
+// record that halts its stream does so in mid-slice, and no other slice follows in that generation.
+func (d *deep) mayHaveHalted(w *word) bool {
+	home := w.purse.row.Home.Region
+	generation := generationOf(w.index)
+	if d.tradeWith(home).lastControl[generation] != w.archived {
+		return false
+	}
+	peer, _ := d.view.Peer(home)
+	return peer.Halted() || generation < peer.Generation
+}
+
+// checkNewsFromHome demands a word of home's for a line that changes a purse's keys, or
+// freezes or thaws it. Load is the one that was credited next, if any.
+func (d *deep) checkNewsFromHome(p *ledger.Posting, load *word) {
+	a := d.account(p.Account)
+	if a == nil || a.purse == nil {
+		d.unexplained(p)
+		return
+	}
+	due := ledger.Posting{Account: p.Account, Time: p.Time, Kind: p.Kind, Counterparty: a.row.Home}
+	var key charter.Key
+	if p.Kind == ledger.KeyAdded || p.Kind == ledger.KeyRevoked {
+		_ = key.UnmarshalText([]byte(p.Memo)) // If it is no key, the memo will not be the one due.
+		due.Memo = key.String()
+	}
+	var says func(*word) bool
+	switch p.Kind {
+	case ledger.KeyAdded:
+		says = func(w *word) bool { return slices.Contains(w.keys, key) && !d.everHeld(a, key) }
+	case ledger.KeyRevoked:
+		says = func(w *word) bool { return !slices.Contains(w.keys, key) && a.holds(key) }
+	default:
+		says = func(w *word) bool { return w.frozen == (p.Kind == ledger.Frozen) && w.frozen != a.purse.frozen }
+	}
+	if !sameLine(p, due) || !d.homeSaid(a, says, load) {
+		d.unexplained(p)
+		return
+	}
+	switch p.Kind {
+	case ledger.KeyAdded:
+		a.keys = append(a.keys, key)
+	case ledger.KeyRevoked:
+		a.drop(key)
+	default:
+		a.purse.frozen = p.Kind == ledger.Frozen
+	}
+}
+
+// homeSaid looks for the earliest word that says something and had not been outranked.
+func (d *deep) homeSaid(a *account, says func(*word) bool, load *word) bool {
+	rank := a.purse.heard.rank
+	if rank > 0 && says(&a.purse.heard) || load != nil && load.purse == a && load.rank >= rank && says(load) {
+		return true
+	}
+	for _, w := range a.purse.unheard {
+		if w.rank >= rank && says(w) {
+			for d.changes[0] != w {
+				d.hearNext()
+			}
+			d.hearNext()
+			w.hear() // Its line shows that no halt came first.
+			return true
+		}
+		if !d.mayHaveHalted(w) {
+			rank = max(rank, w.rank)
+		}
+	}
+	return false
+}
