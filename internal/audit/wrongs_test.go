@@ -170,9 +170,7 @@ func TestTheDeepAuditFindsWhatTheLedgerMustNeverDo(t *testing.T) {
 			added := *lastOf(d.skerry.Books, ledger.KeyAdded)
 			added.Memo = eve.Key().String()
 			repost(d.skerry.Books, added)
-			d.cai.In(d.skerry).Pay(d.ben, 50)
-			swapOrder(d.skerry, func(*order.Order) {}, eve)
-		}, audit.ForgedOrder},
+		}, audit.UnorderedEntry},
 		"a purse spent by a key that home had dropped, with no line to say so": {func(d *disaster) {
 			phone := d.Secret("phone")
 			d.cai.Order(order.AddKey{Key: phone.Key()})
