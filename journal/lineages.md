@@ -78,4 +78,6 @@ their nodes, and lose nothing.
 The simulation keeps copies of its machines as they were, and runs rehearsals, second foundings and another network on the side. Their disks,
 stores and marks turn up in any machine, and whole spares take the addresses of any number of nodes. A node's own old disk returns with its
 mark once that run is over. It runs the code that refuses a disk, judges a mark and shuts out a peer. It imitates `init rejoin`, which
-`spares.txtar` runs on real processes. Six planted bugs each undo one rule, and the stories in `internal/consensus` catch all six.
+`spares.txtar` runs on real processes. Six planted bugs each undo one rule, and the stories in `internal/consensus` catch all six. The
+simulation's fixed seeds were tried on three of them, and caught those. With `-first 5000000 -seeds 1500`, the three random tests of
+`internal/consensus` passed.

@@ -36,6 +36,7 @@ func (r *region) loseAndRestore() {
 	}
 	r.liftFence(early)
 	r.bookLoss()
+	r.haunt()
 	r.note("region restored")
 }
 
@@ -60,6 +61,7 @@ func (r *region) restore() {
 			founding, bookmark := r.unpackFenced(r.kept, m.disk.store, absent)
 			r.must(consensus.FoundAgain(m.diskConfig(), founding, bookmark), "founding again")
 		}
+		m.keepLostMark()
 		m.start()
 	}
 }

@@ -220,3 +220,20 @@ func (m *member) comeHome(left *relic) {
 		m.divide(append(slices.Clone(absent), m), true, true, m.between(second, 4*second))
 	})
 }
+
+// keepLostMark leaves a mark of the lost lineage in the machine of a restored node.
+func (m *member) keepLostMark() {
+	if lost := m.anyRelic(func(r *relic) bool { return r.owner == m.ownPapers().Owner() && r.mark != nil }); lost != nil {
+		m.note("lost log's mark kept", m)
+		m.plantMark(lost)
+	}
+}
+
+// haunt has the lost lineage's machines, disks and marks turn up in a restored region.
+func (r *region) haunt() {
+	for range 3 {
+		pick(r.world, (*member).straySpares, (*member).foreignDisk, (*member).staleMark)(r.anyMember())
+		r.pass(r.between(0, second))
+	}
+	r.trade(route{r, r})
+}
