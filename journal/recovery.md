@@ -84,3 +84,6 @@ Each comes back from any backup that it has made, or from one of its disks. The 
 again at the end. The judge sums the lines of both regions' histories for each account, and matches no export with another.
 In 387 runs that all had this act, with 3,582 corrections, it found nothing that the smaller tests had not. It never charged a payee,
 which needs a fork at just the right moment; `audit.TestCorrectionsAfterAForkTellTwoExportsAtOneIndexApart` covers that.
+
+One planted bug survives the simulation, and is caught only by a test of `audit`: crediting an import that is still in flight at its source.
+By reading, the balances end right even so. Either the stranded export is then answered as imported, or it is refunded and the last round of corrections charges the payee.
