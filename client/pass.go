@@ -55,6 +55,9 @@ func passText(network charter.NetworkID, region charter.RegionID, until charter.
 	return fmt.Appendf(nil, "islandline pass v1\n%s\n%d\n%d\n", network, region, until)
 }
 
+// MaxPassLife is how far beyond the region's time a pass may end.
+const MaxPassLife = 24 * time.Hour
+
 const passLife = charter.Time(time.Hour / time.Millisecond)
 
 type signer struct {

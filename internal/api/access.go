@@ -3,7 +3,6 @@ package api
 import (
 	"context"
 	"net/http"
-	"slices"
 	"strings"
 	"sync"
 
@@ -22,47 +21,43 @@ const (
 	operator               // the pass of one of the region's operators
 )
 
-// identify returns the key whose pass the request bears, if the route wants one.
-// What that key may do is asked afresh each time, so revoking it is immediate.
-func (s *Server) identify(r *http.Request, route route) (charter.Key, error) {
+// identify returns the pass that the request bears, if the route wants one.
+// What its key may do is asked afresh each time, so revoking it is immediate.
+func (s *Server) identify(r *http.Request, route route) (client.Pass, error) {
 	need, header := route.access, r.Header.Get("Authorization")
 	if need == anyone || need == optional && header == "" {
-		return charter.Key{}, nil
+		return client.Pass{}, nil
 	}
 	scheme, text, _ := strings.Cut(header, " ")
 	if !strings.EqualFold(scheme, "Bearer") {
-		return charter.Key{}, refuse(client.CodeNoPass, "this needs a pass").
+		return client.Pass{}, refuse(client.CodeNoPass, "this needs a pass").
 			hint("send Authorization: Bearer KEY.UNTIL.SIGNATURE")
 	}
 	pass, err := s.openPass(r.Context(), text, route)
 	if err != nil {
-		return charter.Key{}, err
+		return client.Pass{}, err
 	}
-	if now := s.node.Now(); pass.Until < now {
-		expired := refuse(client.CodePassExpired, "by the region's time the pass has expired").
-			hint("sign another that lasts beyond the time given here")
-		expired.Time = now
-		return charter.Key{}, expired
+	if err := s.checkTime(pass); err != nil {
+		return client.Pass{}, err
 	}
-	if need == operator && !slices.Contains(s.region().Operators, pass.Key) {
-		return charter.Key{}, refuse(client.CodeForbidden, "this needs the key of one of %s's operators", s.region().Name)
-	}
-	if need == overseer && !s.oversees(pass.Key) {
-		return charter.Key{}, refuse(client.CodeForbidden, "this needs the key of one of %s's operators or treasurers", s.region().Name)
-	}
-	return pass.Key, nil
+	return pass, need.judge(s.region(), pass.Key)
 }
 
-func (s *Server) oversees(key charter.Key) bool {
-	return slices.Contains(s.region().Operators, key) || slices.Contains(s.region().Treasurers, key)
-}
-
-// region is empty on a new region's node until the amendment that adds it applies.
-func (s *Server) region() *charter.Region {
-	if region := s.node.Charter().Region(s.node.Region()); region != nil {
-		return region
+// checkTime calls a pass expired if it ends too late as well, since the remedy is
+// the same: the region's time may be earlier than its signer thought.
+func (s *Server) checkTime(pass client.Pass) error {
+	now := s.node.Now()
+	var untimely *problem
+	switch {
+	case pass.Until < now:
+		untimely = refuse(client.CodePassExpired, "by the region's time the pass has expired")
+	case pass.Until-now > charter.Time(client.MaxPassLife.Milliseconds()):
+		untimely = refuse(client.CodePassExpired, "by the region's time the pass would last for more than a day")
+	default:
+		return nil
 	}
-	return &charter.Region{}
+	untimely.Time = now
+	return untimely.hint("sign another that ends within a day after the time given here")
 }
 
 // openPass makes a read with a new pass wait its turn as a stranger, before any
@@ -121,10 +116,19 @@ func (c *passCache) put(text string, pass client.Pass) {
 	c.newer[strings.Clone(text)] = pass
 }
 
-type bearerKey struct{}
+// A caller is whoever made a request that bore a good pass.
+type caller struct {
+	pass client.Pass
+	// office is what the region must confirm that the pass's key holds, or anyone.
+	office access
+}
+
+type callerKey struct{}
+
+func callerOf(ctx context.Context) caller {
+	who, _ := ctx.Value(callerKey{}).(caller)
+	return who
+}
 
 // bearer returns the key that identify found, or the zero key.
-func bearer(ctx context.Context) charter.Key {
-	key, _ := ctx.Value(bearerKey{}).(charter.Key)
-	return key
-}
+func bearer(ctx context.Context) charter.Key { return callerOf(ctx).pass.Key }

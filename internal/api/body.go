@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"io"
@@ -27,7 +28,7 @@ func (s *Server) readBody(w http.ResponseWriter, r *http.Request, limit int64) (
 		size = limit
 	}
 	if size > smallBody {
-		defer s.arriving.leave(s.arriving.enter(size, func() { interrupt(w) }))
+		defer s.arriving.Leave(s.arriving.Enter(connectionOf(r.Context()).host, size, func() { interrupt(w) }))
 	}
 	if r.ContentLength >= 0 {
 		body = make([]byte, size)
@@ -82,13 +83,22 @@ func (r streamReader) Read(into []byte) (int, error) {
 	return r.body.Read(into)
 }
 
+type writerFunc func([]byte) (int, error)
+
+func (write writerFunc) Write(data []byte) (int, error) { return write(data) }
+
 // stream sends what write writes. If that fails part of the way, it breaks the
 // connection, so that the client cannot take the part for the whole.
-func (s *Server) stream(w http.ResponseWriter, write func(io.Writer) error) error {
+func (s *Server) stream(ctx context.Context, w http.ResponseWriter, write func(io.Writer) error) error {
 	w.Header()["Content-Type"] = binaryHeader
 	w.Header().Set("Cache-Control", "no-store")
 	out := &streamWriter{ResponseWriter: w}
-	err := write(out)
+	err := write(writerFunc(func(data []byte) (int, error) {
+		if err := s.stillInOffice(ctx); err != nil {
+			return 0, err
+		}
+		return out.Write(data)
+	}))
 	if err != nil && out.begun {
 		s.log.Warn("a stream to a client was cut short", "error", err)
 		panic(http.ErrAbortHandler)

@@ -33,7 +33,7 @@ func (s *Server) loadCargo(ctx context.Context, w http.ResponseWriter, r *http.R
 	if err := json.Unmarshal(body, &wanted); err != nil {
 		return refuse(client.CodeMalformed, "what is wanted is unreadable: %.200v", err)
 	}
-	return s.stream(w, func(out io.Writer) error { return s.courier.Load(ctx, out, wanted) })
+	return s.stream(ctx, w, func(out io.Writer) error { return s.courier.Load(ctx, out, wanted) })
 }
 
 func (s *Server) unloadCargo(ctx context.Context, w http.ResponseWriter, r *http.Request) error {

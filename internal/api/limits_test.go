@@ -2,28 +2,11 @@ package api
 
 import (
 	"context"
-	"slices"
 	"testing"
 	"testing/synctest"
 
 	"kestrelsound.coop/islandline/charter"
 )
-
-func TestAFullLobbyEvictsWhoeverHasBeenStillLongest(t *testing.T) {
-	l, evicted := &lobby{room: 4}, []string{}
-	enter := func(name string, weight int64) *seat {
-		return l.enter(weight, func() { evicted = append(evicted, name) })
-	}
-	active, idle, gone := enter("active", 1), enter("idle", 1), enter("gone", 1)
-	enter("slow", 1)
-	l.touch(active)
-	l.leave(gone)
-	enter("large", 3)
-	l.leave(idle)
-	if !slices.Equal(evicted, []string{"idle", "slow"}) || l.room != 0 {
-		t.Errorf("evicted %v, leaving room for %d", evicted, l.room)
-	}
-}
 
 func TestOneKeyCannotFillAGateAndItsQueueIsBounded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

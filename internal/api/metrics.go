@@ -37,8 +37,8 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	own.counter("bad_slices_total", "Slices that were forged, damaged or misaddressed.", counts.BadSlices)
 	own.gauge("relayed_bytes", "Cargo that the node keeps for other regions.", float64(status.RelayedBytes))
 	own.counter("relayed_parcels_total", "Parcels that the node took for other regions.", c.courier.Status().Taken.Relayed)
-	own.counter("evictions_total", "Idle connections and slow requests dropped to make room.",
-		c.connections.evicted()+c.requests.evicted()+c.arriving.evicted())
+	own.counter("evictions_total", "Idle connections, slow requests, unread answers and feeds dropped to make room.",
+		c.connections.Evictions()+c.requests.Evictions()+c.arriving.Evictions()+c.unsent.Evictions()+c.following.Evictions())
 	if certificate, err := c.config.Certificate(); err == nil && certificate.Leaf != nil {
 		own.gauge("api_certificate_expiry_seconds", "When the API's certificate lapses.", float64(certificate.Leaf.NotAfter.Unix()))
 	}

@@ -69,7 +69,7 @@ func (s *Server) handIn(limit int64, take func(context.Context, []byte) (client.
 		ctx, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
 		if len(raw) > smallBody {
-			defer s.arriving.leave(s.arriving.enter(int64(len(raw)), cancel))
+			defer s.arriving.Leave(s.arriving.Enter(connectionOf(ctx).host, int64(len(raw)), cancel))
 		}
 		var delivery client.Delivery
 		err = s.handIns.pass(ctx, charter.Key{}, func() (err error) {

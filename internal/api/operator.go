@@ -21,16 +21,23 @@ func (s *Server) operating(pattern, name, summary string) route {
 	return route{pattern: pattern, name: name, summary: summary, access: operator, gate: s.operations}
 }
 
+// tending is operating, for a route about the node that is asked.
+func (s *Server) tending(pattern, name, summary string) route {
+	tends := s.operating(pattern, name, summary)
+	tends.local = true
+	return tends
+}
+
 func (s *Server) addOperatorRoutes() {
 	serve(s, s.operating("POST /v1/statements", "statement", "Make the region's signed statement, as of now"),
 		func(ctx context.Context, _ *struct{}) ([]byte, error) { return s.node.Statement(ctx) })
 	serve(s, s.operating("GET /v1/halts", "halts", "Fetch the evidence against each halted stream"), s.listHalts)
 	serve(s, s.operating("GET /v1/confirmations/{peer}", "confirm", "Fetch a signed page of the closed trade with another region"), s.confirm)
-	serve(s, s.operating("POST /v1/node/vouch", "vouch", "Vouch that this node's disk is the one it last wrote"), s.vouch)
-	serve(s, s.operating("POST /v1/node/dismiss", "dismiss", "Stop waiting for a dead node that is being replaced"), s.dismiss)
-	serve(s, s.operating("POST /v1/node/handover", "handOver", "Pass leadership on, if this node has it"), s.handOver)
+	serve(s, s.tending("POST /v1/node/vouch", "vouch", "Vouch that this node's disk is the one it last wrote"), s.vouch)
+	serve(s, s.tending("POST /v1/node/dismiss", "dismiss", "Stop waiting for a dead node that is being replaced"), s.dismiss)
+	serve(s, s.tending("POST /v1/node/handover", "handOver", "Pass leadership on, if this node has it"), s.handOver)
 	serve(s, s.operating("POST /v1/time", "confirmTime", "Tell the leader that the nodes' clocks are right"), s.confirmTime)
-	serve(s, s.operating("POST /v1/node/clock", "skewClock", "Set a rehearsing node's clock wrong"), s.skewClock)
+	serve(s, s.tending("POST /v1/node/clock", "skewClock", "Set a rehearsing node's clock wrong"), s.skewClock)
 
 	backup := s.operating("GET /v1/backup", "backup", "Stream the region's state at one instant")
 	backup.gate, backup.streams, backup.gives = s.streams, true, binaryType
@@ -41,10 +48,10 @@ func (s *Server) addOperatorRoutes() {
 		monitoring.ServeHTTP(w, r.WithContext(ctx))
 		return nil
 	}
-	metrics := s.operating("GET /metrics", "metrics", "Read Prometheus metrics")
+	metrics := s.tending("GET /metrics", "metrics", "Read Prometheus metrics")
 	metrics.gives = "text/plain"
 	s.handle(metrics, monitor)
-	s.mux.Handle("GET /debug/pprof/", s.guard(route{access: operator, gate: s.operations, streams: true}, monitor))
+	s.mux.Handle("GET /debug/pprof/", s.guard(route{access: operator, gate: s.operations, streams: true, local: true}, monitor))
 }
 
 // Monitoring serves /metrics and /debug/pprof/ with no pass. It is for a
@@ -131,5 +138,5 @@ func (s *Server) skewClock(_ context.Context, in *struct{ Body client.Clock }) (
 
 func (s *Server) backUp(ctx context.Context, w http.ResponseWriter, _ *http.Request) error {
 	s.log.Info("an operator is taking a backup", "key", bearer(ctx))
-	return s.stream(w, func(out io.Writer) error { return s.node.Backup(ctx, out) })
+	return s.stream(ctx, w, func(out io.Writer) error { return s.node.Backup(ctx, out) })
 }

@@ -1,16 +1,23 @@
 package api
 
 import (
+	"slices"
+
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/node"
+	"kestrelsound.coop/islandline/internal/store"
 	"kestrelsound.coop/islandline/order"
 )
 
 func (s *Server) verdict(signed *order.Signed, answer node.Answer) client.Verdict {
 	if answer.Err != nil {
 		return client.Verdict{Problem: (*client.Problem)(s.problemOf(answer.Err))}
+	}
+	withheld := answer.Replayed && !s.mayKnowBalance(signed)
+	if withheld {
+		answer.Receipt.Balance = 0
 	}
 	receipt, err := s.receipt(signed, answer.Receipt)
 	if err != nil {
@@ -21,12 +28,31 @@ func (s *Server) verdict(signed *order.Signed, answer node.Answer) client.Verdic
 		return client.Verdict{Receipt: receipt}
 	}
 	refusal := newProblem(receipt.Refusal, answer.Receipt.Refusal.Error())
-	if pay, ok := signed.Body.(order.Pay); ok && answer.Receipt.Refusal == ledger.InsufficientFunds {
+	if pay, ok := signed.Body.(order.Pay); ok && !withheld && answer.Receipt.Refusal == ledger.InsufficientFunds {
 		currency := s.node.Charter().Currency
 		refusal.Detail = "the balance is " + currency.Format(receipt.Balance) + " and the payment is " + currency.Format(pay.Amount)
 	}
 	refusal.Receipt = new(receipt)
 	return client.Verdict{Problem: (*client.Problem)(refusal)}
+}
+
+// mayKnowBalance reports whether the signers of an order that was replayed may be told
+// the balance on its receipt. A revoked key is owed the answers to its own orders,
+// but it can also sign a copy of one that another key gave later.
+func (s *Server) mayKnowBalance(signed *order.Signed) (may bool) {
+	signers := signed.Keys()
+	_ = s.node.Store.View(func(view *store.View) error {
+		account, _ := view.Account(signed.Account)
+		may = slices.ContainsFunc(signers, func(key charter.Key) bool { return s.mayRead(view.View, account, key) })
+		if may {
+			return nil
+		}
+		if _, original, known := view.Receipt(signed.Account, signed.ID); known {
+			may = slices.ContainsFunc(original.Keys(), func(key charter.Key) bool { return slices.Contains(signers, key) })
+		}
+		return nil
+	})
+	return may
 }
 
 func (s *Server) receipt(signed *order.Signed, r ledger.Receipt) (client.Receipt, error) {

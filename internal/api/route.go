@@ -21,6 +21,9 @@ type route struct {
 	gate    *gate // nil if the route bounds its own work and time
 	// streams is set if the route takes as long as its client keeps up.
 	streams bool
+	// local is set if an officer's route concerns only this node. It must work with
+	// no quorum, so the node's own charter has the last word on who may use it.
+	local bool
 	// For a route added by handle: a value of the JSON type, or a content type.
 	takes, gives any
 }
@@ -43,13 +46,17 @@ func (r route) operation() huma.Operation {
 
 // admit checks a request's pass, and returns the context to answer it in.
 func (s *Server) admit(route route, r *http.Request) (context.Context, context.CancelFunc, error) {
-	key, err := s.identify(r, route)
+	pass, err := s.identify(r, route)
 	if err != nil {
 		return nil, nil, err
 	}
 	ctx := r.Context()
 	if route.access != anyone {
-		ctx = context.WithValue(ctx, bearerKey{}, key)
+		who := caller{pass: pass}
+		if route.access >= overseer && !route.local {
+			who.office = route.access
+		}
+		ctx = context.WithValue(ctx, callerKey{}, who)
 	}
 	if route.gate == nil {
 		return ctx, func() {}, nil
@@ -63,6 +70,16 @@ func (s *Server) admit(route route, r *http.Request) (context.Context, context.C
 	return ctx, func() { stop(); cancel() }, nil
 }
 
+// inTurn runs an admitted request's work once it has passed the route's gate.
+func (s *Server) inTurn(ctx context.Context, route route, work func() error) error {
+	return route.gate.pass(ctx, bearer(ctx), func() error {
+		if err := s.inOffice(ctx); err != nil {
+			return err
+		}
+		return work()
+	})
+}
+
 type output struct {
 	CacheControl string `header:"Cache-Control" hidden:"true"`
 	ContentType  string `header:"Content-Type" hidden:"true"`
@@ -70,7 +87,7 @@ type output struct {
 }
 
 // serve adds a route whose parameters and answer huma checks and describes. The
-// gate is left before the answer is written, so a slow reader holds nothing.
+// gate is left before the answer is written, so a slow reader holds no turn.
 func serve[In, Out any](s *Server, route route, answer func(context.Context, *In) (Out, error)) {
 	operation := route.operation()
 	operation.MaxBodyBytes = smallBody
@@ -91,8 +108,12 @@ func serve[In, Out any](s *Server, route route, answer func(context.Context, *In
 	}}
 	huma.Register(s.api, operation, func(ctx context.Context, in *In) (*output, error) {
 		out := &output{CacheControl: "no-store", ContentType: contentType}
-		err := route.gate.pass(ctx, bearer(ctx), func() error {
+		err := s.inTurn(ctx, route, func() error {
 			content, err := answer(ctx, in)
+			// A change that was made must not be called forbidden, and tells nothing.
+			if _, changed := any(content).(done); err == nil && !changed {
+				err = s.stillInOffice(ctx)
+			}
 			if err == nil {
 				out.Body, err = s.encode(ctx, route, content)
 			}
@@ -145,7 +166,7 @@ func (s *Server) guard(route route, answer handler) http.HandlerFunc {
 		ctx, cancel, err := s.admit(route, r)
 		if err == nil {
 			defer cancel()
-			err = route.gate.pass(ctx, bearer(ctx), func() error { return answer(ctx, w, r) })
+			err = s.inTurn(ctx, route, func() error { return answer(ctx, w, r) })
 		}
 		if err != nil {
 			s.writeProblem(w, err)

@@ -27,7 +27,7 @@ func (s *Server) addStatusRoutes() {
 // getStatus asks no other node and waits at no gate: it is needed most when
 // nothing else works.
 func (s *Server) getStatus(ctx context.Context, _ *struct{}) (client.Status, error) {
-	if s.oversees(bearer(ctx)) {
+	if overseer.judge(s.region(), bearer(ctx)) == nil {
 		return s.fullStatus(), nil
 	}
 	return s.publicStatus(s.node.Consensus()), nil

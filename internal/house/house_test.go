@@ -30,7 +30,7 @@ var floors = [][]string{
 	{"certificate"},
 	{"order"},
 	{"charter"},
-	{"internal/wire", "internal/shabatch", "internal/watchfs", "internal/disktest"},
+	{"internal/wire", "internal/shabatch", "internal/watchfs", "internal/disktest", "internal/lobby"},
 }
 
 // roomOf returns the entry of floors that holds pkg, and how far down it is.

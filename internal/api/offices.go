@@ -1,0 +1,75 @@
+package api
+
+import (
+	"context"
+	"slices"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/ledger"
+)
+
+// The charter gives the rights of office, and a node that is behind has an old one.
+// So an officer is judged three times: by what the node has, which turns strangers
+// away cheaply; once it has caught up, before anything is done; and by the state
+// that the answer came from, before any of it is sent.
+
+// judge refuses a key that does not hold the office which a route needs.
+func (need access) judge(region *charter.Region, key charter.Key) error {
+	switch {
+	case need < overseer || slices.Contains(region.Operators, key):
+		return nil
+	case need == operator:
+		return refuse(client.CodeForbidden, "this needs the key of one of %s's operators", region.Name)
+	case !slices.Contains(region.Treasurers, key):
+		return refuse(client.CodeForbidden, "this needs the key of one of %s's operators or treasurers", region.Name)
+	}
+	return nil
+}
+
+// inOffice judges the bearer by all that the region has acknowledged.
+func (s *Server) inOffice(ctx context.Context) error {
+	if callerOf(ctx).office == anyone {
+		return nil
+	}
+	waiting, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	if err := s.catchUp(waiting); err != nil {
+		return err
+	}
+	return s.stillInOffice(ctx)
+}
+
+// stillInOffice judges the bearer by a state no older than any read so far.
+func (s *Server) stillInOffice(ctx context.Context) error {
+	who := callerOf(ctx)
+	if who.office == anyone {
+		return nil
+	}
+	var verdict error = errUnavailable
+	_ = s.node.Glance(func(view ledger.View) error {
+		verdict = who.office.judge(s.regionIn(view), who.pass.Key)
+		return nil
+	})
+	return verdict
+}
+
+// region is empty on a new region's node until the amendment that adds it applies.
+func (s *Server) region() *charter.Region { return s.entryIn(s.node.Charter()) }
+
+// regionIn is region, but never older than the view. The node's copy of the
+// charter follows its store by a moment.
+func (s *Server) regionIn(view ledger.View) *charter.Region {
+	held := s.node.Charter()
+	if view.Holds(ledger.Notice{Kind: ledger.Amendment, Number: held.Number + 1}) {
+		held = view.Charter()
+	}
+	return s.entryIn(held)
+}
+
+func (s *Server) entryIn(network *charter.Charter) *charter.Region {
+	if region := network.Region(s.node.Region()); region != nil {
+		return region
+	}
+	return &charter.Region{}
+}

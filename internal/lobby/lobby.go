@@ -1,0 +1,162 @@
+// Package lobby bounds what a node holds for callers who may be slow or hostile:
+// connections, requests, unsent bytes. Turning newcomers away would let whoever
+// came first shut everyone out. So a full lobby makes room by eviction, from the
+// caller who holds most, which gives each a max-min fair share.
+package lobby
+
+import (
+	"container/list"
+	"sync"
+)
+
+// A Lobby shares a fixed amount of room among callers.
+type Lobby[Caller comparable] struct {
+	mu        sync.Mutex
+	free      int64
+	share     int64
+	holdings  map[Caller]*holding[Caller]
+	moves     uint64 // orders seats by when they last moved
+	evictions uint64
+}
+
+type holding[Caller comparable] struct {
+	caller Caller
+	weight int64
+	seats  list.List // stillest first
+}
+
+// A Seat is some room that one caller holds.
+type Seat[Caller comparable] struct {
+	weight  int64
+	evict   func()
+	moved   uint64
+	holding *holding[Caller]
+	place   *list.Element // nil once it has left
+}
+
+// New returns a lobby with so much room in all, and at most share for one caller.
+func New[Caller comparable](room, share int64) *Lobby[Caller] {
+	return &Lobby[Caller]{free: room, share: share, holdings: make(map[Caller]*holding[Caller])}
+}
+
+// Enter always succeeds, if need be by evicting the caller's own seats. evict
+// must not block or use the lobby, and is never called after Leave.
+func (l *Lobby[Caller]) Enter(caller Caller, weight int64, evict func()) *Seat[Caller] {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for l.holdings[caller] != nil && l.held(caller)+weight > l.share {
+		l.evictFrom(l.holdings[caller])
+	}
+	for l.free < weight && len(l.holdings) > 0 {
+		l.evictFrom(l.heaviest())
+	}
+	return l.seat(caller, weight, evict)
+}
+
+// TryEnter is for callers who come straight back when evicted, and would only
+// push each other out in turn. It gives one unit of room, or returns nil if the
+// caller holds most already, or if room could be made only at an equal's expense.
+func (l *Lobby[Caller]) TryEnter(caller Caller, most int64, evict func()) *Seat[Caller] {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.held(caller) >= min(most, l.share) {
+		return nil
+	}
+	if l.free < 1 {
+		heaviest := l.heaviest()
+		if heaviest.weight <= l.held(caller)+1 {
+			return nil
+		}
+		l.evictFrom(heaviest)
+	}
+	return l.seat(caller, 1, evict)
+}
+
+// Touch makes a seat the last of its caller's to be evicted.
+func (l *Lobby[Caller]) Touch(s *Seat[Caller]) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if s.place != nil {
+		l.moves++
+		s.moved = l.moves
+		s.holding.seats.MoveToBack(s.place)
+	}
+}
+
+// Leave gives a seat's room back, unless it has left or been evicted already.
+func (l *Lobby[Caller]) Leave(s *Seat[Caller]) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if s.place != nil {
+		l.remove(s)
+	}
+}
+
+// EvictAll empties the lobby.
+func (l *Lobby[Caller]) EvictAll() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, held := range l.holdings {
+		for held.seats.Len() > 0 {
+			l.evictFrom(held)
+		}
+	}
+}
+
+// Evictions counts the seats that have been evicted.
+func (l *Lobby[Caller]) Evictions() uint64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.evictions
+}
+
+func (l *Lobby[Caller]) held(caller Caller) int64 {
+	if held := l.holdings[caller]; held != nil {
+		return held.weight
+	}
+	return 0
+}
+
+// heaviest returns the largest holding, and of equals the one that has been still
+// for longest. It looks at every caller, but only when the lobby is full.
+func (l *Lobby[Caller]) heaviest() (most *holding[Caller]) {
+	for _, held := range l.holdings {
+		if most == nil || held.weight > most.weight || held.weight == most.weight && held.stillest().moved < most.stillest().moved {
+			most = held
+		}
+	}
+	return most
+}
+
+func (h *holding[Caller]) stillest() *Seat[Caller] { return h.seats.Front().Value.(*Seat[Caller]) }
+
+func (l *Lobby[Caller]) seat(caller Caller, weight int64, evict func()) *Seat[Caller] {
+	held := l.holdings[caller]
+	if held == nil {
+		held = &holding[Caller]{caller: caller}
+		l.holdings[caller] = held
+	}
+	l.moves++
+	s := &Seat[Caller]{weight: weight, evict: evict, moved: l.moves, holding: held}
+	s.place = held.seats.PushBack(s)
+	held.weight += weight
+	l.free -= weight
+	return s
+}
+
+func (l *Lobby[Caller]) evictFrom(held *holding[Caller]) {
+	s := held.stillest()
+	l.remove(s)
+	s.evict()
+	l.evictions++
+}
+
+func (l *Lobby[Caller]) remove(s *Seat[Caller]) {
+	s.holding.seats.Remove(s.place)
+	s.place = nil
+	s.holding.weight -= s.weight
+	l.free += s.weight
+	if s.holding.seats.Len() == 0 {
+		delete(l.holdings, s.holding.caller)
+	}
+}

@@ -1,0 +1,69 @@
+package lobby
+
+import (
+	"slices"
+	"testing"
+)
+
+// A room names each seat by its caller's letter and a digit.
+type room struct {
+	*Lobby[byte]
+	evicted []string
+}
+
+func (r *room) evict(name string) func() { return func() { r.evicted = append(r.evicted, name) } }
+
+func (r *room) enter(name string, weight int64) *Seat[byte] {
+	return r.Enter(name[0], weight, r.evict(name))
+}
+
+func (r *room) expect(t *testing.T, free int64, evicted ...string) {
+	t.Helper()
+	if !slices.Equal(r.evicted, evicted) || r.free != free {
+		t.Errorf("evicted %v, leaving room for %d", r.evicted, r.free)
+	}
+}
+
+func TestAFullLobbyEvictsWhoeverHasBeenStillLongest(t *testing.T) {
+	for _, names := range [][5]string{{"a1", "a2", "a3", "a4", "a5"}, {"a1", "b1", "c1", "d1", "e1"}} {
+		r := &room{Lobby: New[byte](4, 4)}
+		active := r.enter(names[0], 1)
+		idle := r.enter(names[1], 1)
+		gone := r.enter(names[2], 1)
+		r.enter(names[3], 1)
+		r.Touch(active)
+		r.Leave(gone)
+		r.enter(names[4], 3)
+		r.Leave(idle)
+		r.expect(t, 0, names[1], names[3])
+	}
+}
+
+func TestWhoeverHoldsMostMakesTheRoom(t *testing.T) {
+	r := &room{Lobby: New[byte](8, 6)}
+	r.enter("a1", 1)
+	for _, name := range []string{"h1", "h2", "h3", "h4"} {
+		r.enter(name, 2)
+	}
+	r.expect(t, 1, "h1") // It was over its share.
+	r.enter("b1", 2)
+	r.expect(t, 1, "h1", "h2")
+	r.EvictAll()
+	if r.free != 8 || len(r.holdings) != 0 {
+		t.Errorf("an empty lobby has room for %d, and remembers %d callers", r.free, len(r.holdings))
+	}
+}
+
+func TestEqualsDoNotPushEachOtherOut(t *testing.T) {
+	r := &room{Lobby: New[byte](3, 3)}
+	var seated []string
+	for _, name := range []string{"h1", "h2", "h3", "a1", "a2", "b1", "c1"} {
+		if r.TryEnter(name[0], 2, r.evict(name)) != nil {
+			seated = append(seated, name)
+		}
+	}
+	if !slices.Equal(seated, []string{"h1", "h2", "a1", "b1"}) {
+		t.Errorf("seated %v", seated)
+	}
+	r.expect(t, 0, "h1")
+}
