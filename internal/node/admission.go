@@ -2,7 +2,6 @@ package node
 
 import (
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"kestrelsound.coop/islandline/charter"
@@ -68,9 +67,8 @@ type admission struct {
 	// refused is in bytes, and by key, so that a thief cannot spend the budget of
 	// the device that would revoke the stolen one.
 	refused map[payer]int
-	// besieged payers are vetted for this much longer. sieges counts them.
+	// besieged payers are vetted for this much longer.
 	besieged map[payer]time.Duration
-	sieges   atomic.Int64
 }
 
 func newAdmission() *admission {
@@ -116,7 +114,6 @@ func (a *admission) leave(signed *order.Signed, answer *Answer) {
 	case anyoneCouldSend(answer):
 		if held.orders > payerOrdersInFlight/2 || held.bytes > payerBytesInFlight/2 {
 			a.besieged[who] = siege
-			a.sieges.Store(int64(len(a.besieged)))
 		}
 	case answer.Err == nil && (answer.Receipt.Refusal != ledger.Accepted || signed.Body.Kind() == order.KindSendHome):
 		// Even a frozen account may send for its purse, so only this can bound how often.
@@ -141,5 +138,4 @@ func (a *admission) refill(elapsed time.Duration) {
 			delete(a.besieged, who)
 		}
 	}
-	a.sieges.Store(int64(len(a.besieged)))
 }

@@ -19,7 +19,6 @@ func (n *Node) Besiege(signed *order.Signed) {
 	n.admission.mu.Lock()
 	defer n.admission.mu.Unlock()
 	n.admission.besieged[payerOf(signed)] = time.Hour
-	n.admission.sieges.Store(int64(len(n.admission.besieged)))
 }
 
 func (n *Node) Rooms() (own, region consensus.Room) { return n.ownRoom(), n.regionRoom() }

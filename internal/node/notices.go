@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"time"
 
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
@@ -26,7 +27,14 @@ func (n *Node) Notice(ctx context.Context, raw []byte) error {
 
 func (n *Node) awaitNotice(ctx context.Context, raw []byte) error {
 	verdict := make(chan error, 1)
-	n.OfferNotice(raw, n.runner.Submit, func(err error) { verdict <- err })
+	propose := func(proposal []byte, lane consensus.Lane, done func(any, error)) {
+		if n.statementLimits.allow(time.Now(), raw) {
+			n.runner.Submit(proposal, lane, done)
+		} else {
+			done(nil, ErrTooManyStatements)
+		}
+	}
+	n.OfferNotice(raw, propose, func(err error) { verdict <- err })
 	select {
 	case err := <-verdict:
 		return err
