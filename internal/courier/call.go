@@ -25,6 +25,7 @@ func (c *Courier) keepLink(ctx context.Context, p *peer) {
 	for ctx.Err() == nil {
 		nodes := c.node.Charter().Region(p.region).Nodes
 		at := max(0, slices.IndexFunc(nodes, func(node charter.Node) bool { return uint64(node.ID) == p.leader.Load() }))
+		began := time.Now()
 		welcomed, err := c.call(ctx, p, nodes[at])
 		switch {
 		case welcomed:
@@ -42,6 +43,7 @@ func (c *Courier) keepLink(ctx context.Context, p *peer) {
 		select {
 		case <-time.After(redialAfter(time.Since(downSince))):
 		case <-p.calling:
+			rest(ctx, linger-time.Since(began)) // However often it calls.
 		case <-ctx.Done():
 		}
 	}

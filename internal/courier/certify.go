@@ -103,15 +103,17 @@ func (s *session) mayCertify(now time.Time, region charter.RegionID) bool {
 	if region != s.peer.region {
 		gap = s.config.RelayAfter / 2 // Relayed cargo waits hours for a window anyway.
 	}
-	if to.signAt.IsZero() {
+	booked := s.peer.signAt
+	if booked[region].IsZero() {
 		if !s.reached(now, to.signedAt.Add(gap)) {
 			return false
 		}
-		to.signAt = now.Add(s.signing.ReserveN(now, 1).DelayFrom(now))
+		booked[region] = now.Add(s.signing.ReserveN(now, 1).DelayFrom(now))
 	}
-	if !s.reached(now, to.signAt) {
+	if !s.reached(now, booked[region]) {
 		return false
 	}
-	to.signedAt, to.signAt = now, time.Time{}
+	to.signedAt = now
+	delete(booked, region)
 	return true
 }

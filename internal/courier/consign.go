@@ -1,6 +1,7 @@
 package courier
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -27,9 +28,9 @@ type destination struct {
 	open  bool // the peer has said what it has
 	guess bool // the peer is not known to be any better placed than we are
 	best  bool // the peer also takes what this region holds for others
-	// signAt is when the next checkpoint has been booked for, if one has.
-	signedAt, signAt time.Time
-	askedAt          time.Time
+
+	signedAt time.Time
+	askedAt  time.Time
 }
 
 // A setback rests a stream whose parcel the peer skipped, for longer each time.
@@ -106,6 +107,9 @@ func (s *session) consign(now time.Time) (busy bool, err error) {
 
 func (s *session) sendParcel(parcel sealed) error {
 	s.sent.Add(parcel.Span)
+	if s.sent[parcel.Stream].Len() > maxScattered {
+		return errors.New("the call has too much to remember, and starts afresh")
+	}
 	s.peer.forget(parcel.Span)
 	s.peer.unreceipted = append(s.peer.unreceipted, parcel)
 	return s.sendFrame(parcel.frame, func(result cargo.Delivery) { s.receipted(parcel.Span, result) })

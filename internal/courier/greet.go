@@ -94,7 +94,11 @@ func (s *session) greet(now time.Time) (sent bool, err error) {
 	if len(s.queued) > 0 {
 		notice := s.queued[0]
 		s.queued, s.offered[offerOf(notice)] = s.queued[1:], true
-		return true, s.sendFrame(cargo.FrameNotice(notice.Raw), func(cargo.Delivery) {})
+		return true, s.sendFrame(cargo.FrameNotice(notice.Raw), func(result cargo.Delivery) {
+			if result.OverQuota > 0 {
+				s.offered[offerOf(notice)] = false
+			}
+		})
 	}
 	if s.unanswered {
 		return false, nil

@@ -18,6 +18,9 @@ const (
 	blockBytes = 4 << 10
 	// heldName is a parcel's source, destination, kind, first index and end.
 	heldName = "%d-%d-%d-%d-%d.cargo"
+	// maxScattered bounds the intervals that are remembered of one relayed stream,
+	// whose source may number its parcels as it likes. It is a megabyte of them.
+	maxScattered = 1 << 16
 )
 
 // A hold keeps other regions' parcels, one to a file, until their destination
@@ -121,6 +124,9 @@ func (h *hold) noteArrived(spans ...cargo.Span) {
 	for i, span := range spans {
 		if i == 0 || span.Stream != spans[i-1].Stream {
 			h.evict(span.Stream, h.arrived.Covers)
+			if known := h.arrived[span.Stream]; known != nil && known.Len() > maxScattered {
+				delete(h.arrived, span.Stream)
+			}
 		}
 	}
 }

@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"kestrelsound.coop/islandline/cargo"
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/certificate/certificatetest"
 	"kestrelsound.coop/islandline/charter"
@@ -195,13 +194,13 @@ func TestAStrangerIsToldNothingAndCanHandOverNoCargo(t *testing.T) {
 	defer conn.Close()
 
 	check(t, writeMessage(conn, kindHello, hello{asks: []charter.RegionID{away.ID}}.encode()))
-	_, body, err := readMessage(conn, cargo.MaxFrameBytes)
+	_, body, err := readMessage(conn, fromCalled)
 	if check(t, err); !slices.Equal(body, answer{standing: stranger}.encode()) {
 		t.Errorf("the stranger was told %x", body)
 	}
 	genuine := home.load()
 	check(t, writeMessage(conn, kindFrame, genuine[len(genuine)-1].Frame))
-	if _, _, err := readMessage(conn, cargo.MaxFrameBytes); err == nil || away.taken().Parcels > 0 {
+	if _, _, err := readMessage(conn, fromCalled); err == nil || away.taken().Parcels > 0 {
 		t.Error("the stranger's parcel was taken")
 	}
 }

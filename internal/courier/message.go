@@ -26,6 +26,20 @@ const (
 	kindRest // of the frame whose beginning the answer named
 )
 
+// limits gives the most bytes that each kind of message may have. A kind that is
+// not among them ends the call.
+type limits map[byte]uint32
+
+// maxListBytes is room for maxListed of the longest items that any message lists.
+const maxListBytes = 64 * maxListed
+
+// What each end of a call may send.
+var (
+	fromCaller   = limits{kindHello: maxListBytes, kindFrame: cargo.MaxFrameBytes, kindRest: cargo.MaxFrameBytes}
+	fromCalled   = limits{kindAnswer: maxListBytes, kindReceipt: 128}
+	fromStranger = limits{kindHello: maxListBytes, kindFrame: maxAmendmentBytes}
+)
+
 // linkProtocol is agreed in the TLS handshake, so a later one is refused there.
 const linkProtocol = "islandline-link/1"
 
@@ -96,14 +110,14 @@ func writeMessage(to io.Writer, kind byte, body []byte) error {
 }
 
 // readMessage returns as much of the body as came, even with an error.
-func readMessage(from io.Reader, limit uint32) (kind byte, body []byte, err error) {
+func readMessage(from io.Reader, allowed limits) (kind byte, body []byte, err error) {
 	var head [5]byte
 	if _, err := io.ReadFull(from, head[:]); err != nil {
 		return 0, nil, err
 	}
 	length := binary.BigEndian.Uint32(head[1:])
-	if length > limit {
-		return 0, nil, fmt.Errorf("a message of %d bytes is over the limit of %d", length, limit)
+	if limit, known := allowed[head[0]]; !known || length > limit {
+		return 0, nil, fmt.Errorf("no message of kind %d and %d bytes may come from that end", head[0], length)
 	}
 	body = make([]byte, length)
 	n, err := io.ReadFull(from, body)
@@ -122,7 +136,7 @@ func (h hello) encode() []byte {
 func parseHello(body []byte) (h hello, err error) {
 	r := wire.NewReader(body)
 	h.offers = readList(r, func() offer {
-		return offer{ledger.NoticeKind(r.Byte()), readRegion(r), uint32(readAtMost(r, math.MaxUint32)), r.Uvarint(), r.Uint32()}
+		return offer{readChoice(r, ledger.Statement, ledger.Statement), readRegion(r), uint32(readAtMost(r, math.MaxUint32)), r.Uvarint(), r.Uint32()}
 	})
 	h.asks = readList(r, func() charter.RegionID { return readRegion(r) })
 	return h, r.Close()
@@ -146,11 +160,14 @@ func (a answer) encode() []byte {
 
 func parseAnswer(body []byte) (a answer, err error) {
 	r := wire.NewReader(body)
-	a.standing, a.leader, a.charter = standing(r.Byte()), charter.NodeID(r.Uvarint()), r.Uvarint()
+	a.standing = readChoice(r, welcome, stranger)
+	a.leader = charter.NodeID(r.Uvarint())
+	a.charter = r.Uvarint()
 	a.branch = r.Uvarint()
-	a.interests = readList(r, func() interest { return interest(r.Byte()) })
+	a.interests = readList(r, func() interest { return readChoice(r, haveIt, askAgain) })
 	a.have = readList(r, func() cargo.Span {
-		stream := certificate.Stream{Source: readRegion(r), Destination: readRegion(r), Kind: certificate.Kind(r.Byte())}
+		stream := certificate.Stream{Source: readRegion(r), Destination: readRegion(r)}
+		stream.Kind = readChoice(r, certificate.Exports, certificate.Controls)
 		first, count := readAtMost(r, math.MaxInt64), readAtMost(r, math.MaxInt64)
 		return cargo.Span{Stream: stream, Records: certificate.Interval{First: first, End: first + count}}
 	})
@@ -197,6 +214,17 @@ func appendRegion(to []byte, region charter.RegionID) []byte {
 }
 
 func readRegion(r *wire.Reader) charter.RegionID { return charter.RegionID(r.Uint16()) }
+
+// readChoice reads one of a run of constants, so that no other value of their
+// type ever reaches code that indexes or switches by it.
+func readChoice[Choice ~uint8](r *wire.Reader, first, last Choice) Choice {
+	choice := Choice(r.Byte())
+	if choice < first || choice > last {
+		r.Fail("%d is not a %T", choice, choice)
+		return first
+	}
+	return choice
+}
 
 func readAtMost(r *wire.Reader, limit uint64) uint64 {
 	value := r.Uvarint()

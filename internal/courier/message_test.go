@@ -43,7 +43,7 @@ func FuzzMessages(f *testing.F) {
 		f.Add(message.Bytes())
 	}
 	f.Fuzz(func(t *testing.T, message []byte) {
-		_, body, err := readMessage(bytes.NewReader(message), 1<<16)
+		_, body, err := readMessage(bytes.NewReader(message), limits{kindHello: 1 << 16, kindAnswer: 1 << 16, kindReceipt: 1 << 16})
 		if err != nil {
 			body = message
 		}

@@ -6,8 +6,14 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"kestrelsound.coop/islandline/charter"
 )
+
+// hellosPerSecond is ten times what an honest peer sends. A few bytes of hello
+// cost a read of all that has been received.
+const hellosPerSecond = 20
 
 // A peer is another region, as the terminal sees it.
 type peer struct {
@@ -23,12 +29,16 @@ type peer struct {
 	keeper      sync.Mutex
 	patience    time.Duration
 	unreceipted []sealed
+	// signAt is when each destination's next checkpoint has been booked for. A
+	// booking outlasts its call, or a peer that kept hanging up could book every turn.
+	signAt map[charter.RegionID]time.Time
 	// Short breaks do not end a window.
 	windowOpened, lastCut time.Time
 
 	// Likewise one at a time takes its calls.
-	listener sync.Mutex
+	listener chan struct{}
 	begun    []byte
+	hellos   *rate.Limiter
 
 	// Guarded by Courier.mu.
 	link   *link
@@ -45,7 +55,15 @@ type link struct {
 }
 
 func newPeer(region charter.RegionID) *peer {
-	return &peer{region: region, work: make(chan struct{}, 1), calling: make(chan struct{}, 1), patience: leastPatience}
+	return &peer{
+		region:   region,
+		work:     make(chan struct{}, 1),
+		calling:  make(chan struct{}, 1),
+		patience: leastPatience,
+		signAt:   make(map[charter.RegionID]time.Time),
+		listener: make(chan struct{}, 1),
+		hellos:   rate.NewLimiter(hellosPerSecond, hellosPerSecond),
+	}
 }
 
 func signal(to chan struct{}) {

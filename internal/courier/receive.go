@@ -2,6 +2,7 @@ package courier
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"kestrelsound.coop/islandline/cargo"
@@ -14,19 +15,30 @@ import (
 // whole frame that came before the cut is still applied.
 func (c *Courier) receive(arrival *arrival, line *line, from *peer) {
 	// A call waits for the one before it to end, and so answers for all that it brought.
-	from.listener.Lock()
-	defer from.listener.Unlock()
+	select {
+	case from.listener <- struct{}{}:
+		defer func() { <-from.listener }()
+	case <-line.meter.ctx.Done():
+		_ = arrival.finish() // Nothing was started.
+		return
+	}
 	replies := make(chan chan reply, windowMessages)
-	c.running.Go(func() { sendReplies(arrival, line, replies) })
+	// Answers may be large, so only one may queue: a caller awaits it before its next hello.
+	var answering atomic.Bool
+	c.running.Go(func() { sendReplies(arrival, line, replies, &answering) })
 	for {
 		kind, body, err := from.nextMessage(line)
 		if err != nil {
+			break
+		}
+		if kind == kindHello && (answering.Load() || from.hellos.Wait(line.meter.ctx) != nil) {
 			break
 		}
 		from.heard(c.node.Now())
 		next := make(chan reply, 1)
 		replies <- next
 		if kind == kindHello && arrival.way == byLink {
+			answering.Store(true)
 			body, err := c.answerHello(from, body)
 			next <- reply{kindAnswer, body, err}
 		} else {
@@ -55,10 +67,13 @@ func (a *arrival) takeFrame(frame []byte, done func(cargo.Delivery)) {
 
 // sendReplies keeps replies in the order of their messages. After a failure it
 // goes on emptying the queue, so that the reader is never left waiting.
-func sendReplies(arrival *arrival, line *line, replies <-chan chan reply) {
+func sendReplies(arrival *arrival, line *line, replies <-chan chan reply, answering *atomic.Bool) {
 	for next := range replies {
 		select {
 		case r := <-next:
+			if r.kind == kindAnswer {
+				answering.Store(false)
+			}
 			if r.err != nil || writeMessage(line, r.kind, r.body) != nil {
 				line.hangUp()
 			}
@@ -93,7 +108,13 @@ func (c *Courier) answerHello(caller *peer, body []byte) ([]byte, error) {
 			return nil
 		})
 	}
-	relayed := slices.DeleteFunc(greeting.asks, func(region charter.RegionID) bool { return region == home })
+	// Going by the charter counts each destination once, however often it is asked about.
+	var relayed []charter.RegionID
+	for _, region := range network.Regions {
+		if region.ID != home && slices.Contains(greeting.asks, region.ID) {
+			relayed = append(relayed, region.ID)
+		}
+	}
 	reply.have = append(reply.have, c.hold.needless(from, relayed)...)
 	return reply.encode(), err
 }

@@ -59,7 +59,7 @@ func (p *peer) forget(span cargo.Span) {
 // nextMessage reads a message from the peer. It gives the rest of a frame its
 // beginning, and keeps what has come of a frame that is cut off.
 func (p *peer) nextMessage(from *line) (kind byte, body []byte, err error) {
-	kind, body, err = readMessage(from, cargo.MaxFrameBytes)
+	kind, body, err = readMessage(from, fromCaller)
 	if kind == kindRest {
 		kind, body, p.begun = kindFrame, append(p.begun, body...), nil
 	}

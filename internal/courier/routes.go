@@ -71,7 +71,7 @@ func (r *routes) reach(now time.Time, network *charter.Charter) (reaches []reach
 			}
 		}
 		if !latest.IsZero() {
-			reaches = append(reaches, reach{region.ID, now.Sub(latest)})
+			reaches = append(reaches, reach{region.ID, max(0, now.Sub(latest))})
 		}
 	}
 	return reaches

@@ -2,8 +2,10 @@ package courier
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
+	"sync/atomic"
 	"time"
 
 	"kestrelsound.coop/islandline/cargo"
@@ -25,6 +27,7 @@ type session struct {
 	ctx  context.Context
 
 	replies      chan reply
+	answerDue    atomic.Bool // shared with readReplies
 	awaited      []awaited
 	awaitedBytes int
 	lastReply    time.Time
@@ -139,10 +142,14 @@ func (s *session) dealWith(r reply) error {
 }
 
 func (s *session) readReplies() {
-	// Replies are small but for an answer, whose lists are bounded.
-	const replyLimit = 64 * maxListed
 	for r := (reply{}); r.err == nil; {
-		r.kind, r.body, r.err = readMessage(s.line, replyLimit)
+		r.kind, r.body, r.err = readMessage(s.line, fromCalled)
+		if r.kind == kindAnswer && r.err == nil {
+			// Answers may be large, so none that is unasked for may queue.
+			if due := s.answerDue.Swap(false); !due {
+				r.err = errors.New("an answer came to no hello")
+			}
+		}
 		select {
 		case s.replies <- r:
 		case <-s.ctx.Done():
@@ -152,6 +159,9 @@ func (s *session) readReplies() {
 }
 
 func (s *session) send(kind, replyKind byte, body []byte, then func([]byte) error) error {
+	if kind == kindHello {
+		s.answerDue.Store(true)
+	}
 	if err := writeMessage(s.line, kind, body); err != nil {
 		return err
 	}

@@ -76,7 +76,7 @@ func (l *line) hand(frame []byte) (cargo.Delivery, error) {
 	if err := writeMessage(l, kindFrame, frame); err != nil {
 		return cargo.Delivery{}, err
 	}
-	_, body, err := readMessage(l, maxListed)
+	_, body, err := readMessage(l, fromCalled)
 	if err != nil {
 		return cargo.Delivery{}, err
 	}
