@@ -61,7 +61,7 @@ func (l *Ledger) withdraw(withdraw order.Withdraw) Refusal {
 	if !l.view.get(invitationTable, id[:], &invited) || invited.Key != withdraw.Invitation {
 		return UnknownInvitation
 	}
-	if receipt, _, used := l.books.Receipt(charter.Treasury, id); used && receipt.Refusal == Accepted {
+	if receipt, _, used := l.books.ReceiptUpTo(charter.Treasury, id, 0); used && receipt.Refusal == Accepted {
 		return AlreadyEnrolled
 	}
 	invited.Withdrawn = true

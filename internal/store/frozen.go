@@ -97,11 +97,15 @@ func (f *frozenBooks) chain(account charter.AccountID) (c chain) {
 }
 
 func (f *frozenBooks) Receipt(account charter.AccountID, id order.ID) (ledger.Receipt, *order.Signed, bool) {
+	return f.ReceiptUpTo(account, id, order.MaxBytes)
+}
+
+func (f *frozenBooks) ReceiptUpTo(account charter.AccountID, id order.ID, bytes int) (ledger.Receipt, *order.Signed, bool) {
 	hash, newest := hashID(account, id), place(0)
 	now := f.present(func(b *books) { newest = b.waiting.newest(hash) })
 	defer now.close()
 	if newest == 0 {
 		newest = now.spilled(hash)
 	}
-	return now.findReceipt(newest, f.head.tape.end(), account, id)
+	return now.findReceipt(newest, f.head.tape.end(), account, id, bytes)
 }

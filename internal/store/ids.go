@@ -157,13 +157,21 @@ func (b *books) Expect(orders []*order.Signed) {
 }
 
 func (b *books) Receipt(account charter.AccountID, id order.ID) (ledger.Receipt, *order.Signed, bool) {
-	return b.findReceipt(b.lookUp(account, id).newest, b.head.tape.end(), account, id)
+	return b.ReceiptUpTo(account, id, order.MaxBytes)
+}
+
+func (b *books) ReceiptUpTo(account charter.AccountID, id order.ID, bytes int) (ledger.Receipt, *order.Signed, bool) {
+	return b.findReceipt(b.lookUp(account, id).newest, b.head.tape.end(), account, id, bytes)
 }
 
 func (b *books) PutReceipt(signed *order.Signed, receipt ledger.Receipt) {
 	b.because(receipt.Time, &signed.ID, memoOf(signed))
 	found, at := b.lookUp(signed.Account, signed.ID), b.head.tape.end()
 	b.index(waitingID{found.hash, at, found.newest != 0}) // Before its page can turn.
-	b.wrote(appendStub(b.head.tape.open, found.newest, at-b.head.cause, signed, receipt, b.keys(signed.Account)))
+	page, long := appendStub(b.head.tape.open, found.newest, at-b.head.cause, signed, receipt, b.keys(signed.Account))
+	if long != nil {
+		b.insert(numberKey(bodySpace, uint64(at)), long)
+	}
+	b.wrote(page)
 	found.fresh = false
 }

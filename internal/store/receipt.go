@@ -20,10 +20,15 @@ type stub struct {
 	receipt    ledger.Receipt
 	notAfter   charter.Time
 	generation uint32
-	pay        order.Pay // if body is empty
-	body       []byte
+	pay        order.Pay // if bodyBytes is zero
+	bodyBytes  int
+	body       []byte // unless it is long
 	signers    []stubSigner
 }
+
+// A body longer than this has a row of its own. On the tape it would swell a page,
+// and be read with every posting and receipt that lies beside it.
+const longBody = 512
 
 type stubSigner struct {
 	order.Signer
@@ -36,7 +41,8 @@ func memoOf(signed *order.Signed) string {
 	return pay.Memo
 }
 
-func appendStub(to []byte, twin, toCause place, signed *order.Signed, receipt ledger.Receipt, keys []ledger.AccountKey) []byte {
+// appendStub also returns the order's body, if that is too long to go in.
+func appendStub(to []byte, twin, toCause place, signed *order.Signed, receipt ledger.Receipt, keys []ledger.AccountKey) (page, long []byte) {
 	to = binary.AppendUvarint(append(to, receiptTag), uint64(twin))
 	to = binary.AppendUvarint(to, uint64(toCause))
 	to = binary.AppendUvarint(to, uint64(signed.Account))
@@ -46,8 +52,11 @@ func appendStub(to []byte, twin, toCause place, signed *order.Signed, receipt le
 	if pay, ok := signed.Body.(order.Pay); ok {
 		to = binary.AppendUvarint(appendAddress(append(to, 0), pay.To), uint64(pay.Amount))
 		to = binary.AppendUvarint(to, uint64(pay.DeliverBy))
+	} else if body := order.AppendBody(nil, signed.Body); len(body) <= longBody {
+		to = wire.AppendBytes(to, body)
 	} else {
-		to = wire.AppendBytes(to, order.AppendBody(nil, signed.Body))
+		to = binary.AppendUvarint(to, uint64(len(body)))
+		long = body
 	}
 	to = binary.AppendUvarint(to, uint64(len(signed.Signers)))
 	for i := range signed.Signers {
@@ -58,7 +67,7 @@ func appendStub(to []byte, twin, toCause place, signed *order.Signed, receipt le
 		}
 		to = append(to, signer.Signature[:]...)
 	}
-	return to
+	return to, long
 }
 
 func (s *stub) read(r *wire.Reader, at place) {
@@ -70,8 +79,11 @@ func (s *stub) read(r *wire.Reader, at place) {
 	s.account = charter.AccountID(r.Uvarint())
 	s.receipt = ledger.Receipt{Refusal: ledger.Refusal(r.Byte()), Balance: charter.Amount(r.Uvarint()), Number: r.Uvarint()}
 	s.notAfter, s.generation = charter.Time(r.Uvarint()), uint32(r.Uvarint())
-	if s.body = append(s.body[:0], r.Bytes(order.MaxBytes)...); len(s.body) == 0 {
+	s.bodyBytes = int(min(r.Uvarint(), order.MaxBytes))
+	if s.bodyBytes == 0 {
 		s.pay = order.Pay{To: readAddress(r), Amount: charter.Amount(r.Uvarint()), DeliverBy: charter.Time(r.Uvarint())}
+	} else if s.bodyBytes <= longBody {
+		s.body = append(s.body[:0], r.Take(s.bodyBytes)...)
 	}
 	s.signers = s.signers[:0]
 	for range r.Count(r.Len()) {
@@ -85,15 +97,19 @@ func (s *stub) read(r *wire.Reader, at place) {
 }
 
 // findReceipt looks for an order among the twins from newest back, taking only
-// one that lies before end.
-func (r *reader) findReceipt(newest, end place, account charter.AccountID, id order.ID) (ledger.Receipt, *order.Signed, bool) {
+// one that lies before end. It leaves out an order whose body is longer than most.
+func (r *reader) findReceipt(newest, end place, account charter.AccountID, id order.ID, most int) (ledger.Receipt, *order.Signed, bool) {
 	for at := newest; at != 0; {
 		var s stub
 		record := wire.NewReader(r.bytesAt(at))
 		s.read(record, at)
 		sound(record, "a receipt")
 		if at < end && s.account == account && r.causeAt(s.cause).order == id {
-			receipt, signed := r.restore(&s)
+			if s.bodyBytes > most {
+				s.receipt.Time = r.causeAt(s.cause).time
+				return s.receipt, nil, true
+			}
+			receipt, signed := r.restore(&s, at)
 			return receipt, signed, true
 		}
 		at = s.twin
@@ -102,14 +118,17 @@ func (r *reader) findReceipt(newest, end place, account charter.AccountID, id or
 }
 
 // restore puts back what a stub leaves out.
-func (r *reader) restore(s *stub) (ledger.Receipt, *order.Signed) {
+func (r *reader) restore(s *stub, at place) (ledger.Receipt, *order.Signed) {
 	cause := r.causeAt(s.cause)
 	s.receipt.Time, s.pay.Memo = cause.time, cause.memo
 	unsigned := order.Order{
 		Network: r.head.network, Region: r.head.region, Generation: s.generation,
 		Account: s.account, ID: cause.order, NotAfter: s.notAfter, Body: s.pay,
 	}
-	if len(s.body) > 0 {
+	if s.bodyBytes > longBody {
+		s.body = r.rows.get(numberKey(bodySpace, uint64(at)), s.body[:0])
+	}
+	if s.bodyBytes > 0 {
 		var err error
 		if unsigned.Body, err = order.ParseBody(s.body); err != nil {
 			corrupt("order %s: %v", cause.order, err)

@@ -16,6 +16,7 @@ import (
 const (
 	headSpace    = 0x00
 	archiveSpace = 'A'
+	bodySpace    = 'B'
 	idSpace      = 'I'
 	markSpace    = 'M'
 	pageSpace    = 'P'

@@ -110,7 +110,7 @@ func (v *View) History() iter.Seq[ledger.Event] {
 				counts[record.link.Account]++
 				event.Posting = v.books.complete(&record.link, counts[record.link.Account])
 			} else {
-				event.Receipt, event.Order = v.books.restore(&record.stub)
+				event.Receipt, event.Order = v.books.restore(&record.stub, record.at)
 			}
 			if !yield(event) {
 				return

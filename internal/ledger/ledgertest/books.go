@@ -109,6 +109,14 @@ func (b *Books) Receipt(account charter.AccountID, id order.ID) (ledger.Receipt,
 	return b.Events[at].Receipt, b.Events[at].Order, true
 }
 
+func (b *Books) ReceiptUpTo(account charter.AccountID, id order.ID, bytes int) (ledger.Receipt, *order.Signed, bool) {
+	receipt, signed, found := b.Receipt(account, id)
+	if found && len(order.AppendBody(nil, signed.Body)) > bytes {
+		signed = nil
+	}
+	return receipt, signed, found
+}
+
 func (b *Books) PutReceipt(signed *order.Signed, r ledger.Receipt) {
 	if b.receipts == nil {
 		b.receipts = map[orderName]int{}
