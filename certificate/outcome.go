@@ -6,8 +6,13 @@ import (
 	"kestrelsound.coop/islandline/internal/wire"
 )
 
-// MaxRuns lets one outcome record judge a full slice, however it was decided.
-const MaxRuns = MaxRecords
+// MaxJudged bounds the exports that one outcome decides. The source settles them in
+// one step, while its payments wait, and to settle an export is ten times the work
+// of importing it.
+const MaxJudged = 512
+
+// MaxRuns lets each of those have a verdict of its own.
+const MaxRuns = MaxJudged
 
 // An Outcome is the destination's decision on some exports of the reverse
 // stream. Each index appears in exactly one outcome record, ever.
@@ -97,12 +102,17 @@ func readOutcome(r *wire.Reader) Outcome {
 	if len(o.Runs) == 0 {
 		r.Fail("an outcome of nothing")
 	}
-	var end uint64
+	var end, judged uint64
 	for i := range o.Runs {
 		run := Run{end + readIndex(r), readIndex(r), Verdict(readAtMost(r, uint64(NoKey), "a verdict"))}
 		o.Runs[i], end = run, run.First+run.Count
 		if run.Count == 0 || end > o.Judged.Size {
 			r.Fail("a run that is empty, or beyond the stream judged")
+			break
+		}
+		judged += run.Count
+		if judged > MaxJudged {
+			r.Fail("an outcome of more than %d exports", MaxJudged)
 			break
 		}
 	}

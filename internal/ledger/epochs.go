@@ -60,6 +60,7 @@ func (l *Ledger) followKeys(was *charter.Region, fenced bool) {
 	held, found := first(l.view.NoticesOf(Statement, is.ID))
 	if found && held.Epoch < is.FirstEpoch {
 		l.books.Delete(noticeTable, held.key())
+		l.books.Delete(rankTable, key(uint64(is.ID)))
 	}
 	// A region that is only being restored cannot restate its purses for days, and
 	// nobody has said that its keys were stolen. Its travellers go on spending.

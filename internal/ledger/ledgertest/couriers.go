@@ -1,6 +1,7 @@
 package ledgertest
 
 import (
+	"errors"
 	"slices"
 
 	"kestrelsound.coop/islandline/certificate"
@@ -73,7 +74,21 @@ func (r *Region) Take(raw []byte) (ledger.Counts, error) {
 		_, err := r.ApplyNotice(r.network.Now, raw)
 		return ledger.Counts{}, err
 	}
-	return r.ApplySlice(r.network.Now, raw)
+	counts, err := r.ApplySlice(r.network.Now, raw)
+	if errors.Is(err, ledger.ErrTooCostly) {
+		return r.takeInBites(must(certificate.Verify(r.Charter(), raw)))
+	}
+	return counts, err
+}
+
+func (r *Region) takeInBites(slice *certificate.Slice) (total ledger.Counts, err error) {
+	_, bites, err := r.View.Weigh(slice)
+	for i := 0; i < len(bites) && err == nil; i++ {
+		var counts ledger.Counts
+		counts, err = r.ApplySlice(r.network.Now, must(slice.Cut(bites[i])))
+		total.Add(counts)
+	}
+	return total, err
 }
 
 // Unload takes cargo in, skipping what is not wanted as a courier does, and

@@ -1,0 +1,134 @@
+package ledger
+
+import (
+	"slices"
+
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/charter"
+)
+
+const (
+	// admitStep bounds the exports that one entry of the log decides anew.
+	admitStep = certificate.MaxRecords
+	// maxWaitingRuns bounds the rows that wait under one peer's cap, and so the steps
+	// of a sweep. While the cap is full a whole slice is one run, so honest cargo has room
+	// for millions of exports. One that would begin a further run is refused.
+	maxWaitingRuns = 256 * resumeStep
+)
+
+// waiting is a run of exports that lie undecided in the archive.
+type waiting struct {
+	certificate.Interval
+	least    charter.Amount
+	archived uint64
+	bytes    uint64 // of that slice
+}
+
+func (w *waiting) code(c *coder) {
+	number(c, &w.First, &w.End, &w.archived, &w.bytes)
+	number(c, &w.least)
+}
+
+// A sweep goes through a peer's waiting runs, oldest first and a few in each entry,
+// to admit what fits. The zero value has yet to begin.
+type sweep struct {
+	next  uint64         // runs that end above this are unread
+	least charter.Amount // of those that it has left waiting
+}
+
+func continues(runs []waiting, index uint64) bool {
+	return len(runs) > 0 && runs[len(runs)-1].End == index
+}
+
+// mayWait reports whether there is room for an export to wait, after some runs not yet saved.
+func (p *Peer) mayWait(runs []waiting, index uint64) bool {
+	return continues(runs, index) || p.waitingRuns+uint64(len(runs)) < maxWaitingRuns
+}
+
+func appendWaiting(runs []waiting, index uint64, amount charter.Amount) []waiting {
+	if !continues(runs, index) {
+		runs = append(runs, waiting{Interval: certificate.Interval{First: index}, least: amount})
+	}
+	last := &runs[len(runs)-1]
+	last.End = index + 1
+	last.least = min(last.least, amount)
+	return runs
+}
+
+func (l *Ledger) wait(from *peer, runs []waiting, s *certificate.Slice, archived uint64) {
+	for _, run := range runs {
+		run.archived = archived
+		run.bytes = uint64(len(s.Bytes()))
+		l.put(waitingTable, key(uint64(from.Region), run.End), &run)
+		from.Waiting += run.Len()
+		from.waitingRuns++
+		from.leastWaiting = lesser(from.leastWaiting, run.least)
+		if from.sweep.next != 0 {
+			from.sweep.least = lesser(from.sweep.least, run.least)
+		}
+	}
+}
+
+// lesser is min, where zero stands for no amount at all.
+func lesser(a, b charter.Amount) charter.Amount {
+	if a == 0 {
+		return b
+	}
+	return min(a, b)
+}
+
+func (v View) waits(source charter.RegionID, index uint64) bool {
+	run, found := first(rows[waiting](v, waitingTable, key(uint64(source), index+1), after(key(uint64(source)))))
+	return found && run.Contains(index)
+}
+
+func (p *Peer) mayAdmit() bool {
+	return p.leastWaiting != 0 && p.hasRoom(p.leastWaiting) && !p.haltedIn[certificate.Exports]
+}
+
+// admitWaiting takes a step of the sweep, and decides what the cap now has room for.
+func (l *Ledger) admitWaiting(from *peer) (counts Counts) {
+	from.unsaved = true
+	for _, run := range l.takeWaiting(from) {
+		l.changed(from)
+		cancelled := slices.Collect(l.view.refusals(from.Region, run.Interval))
+		from.Waiting -= run.Len() - uint64(len(cancelled))
+		l.decide(from, l.archive.open(run.archived), run.Interval, run.archived, cancelled, &counts)
+	}
+	if !from.mayAdmit() {
+		from.sweep = sweep{} // When there is room again, the oldest come first.
+	}
+	return counts
+}
+
+// takeWaiting removes the next runs of which something fits under the cap.
+func (l *Ledger) takeWaiting(from *peer) (taken []waiting) {
+	var read, exports uint64
+	var opened reopening
+	finished := true
+	source := uint64(from.Region)
+	for run := range rows[waiting](l.view, waitingTable, key(source, max(from.floor(), from.sweep.next)+1), after(key(source))) {
+		if read == resumeStep || exports >= admitStep || opened.work >= workPerBite {
+			finished = false
+			break
+		}
+		read++
+		from.sweep.next = run.End
+		if !from.hasRoom(run.least) {
+			from.sweep.least = lesser(from.sweep.least, run.least)
+			continue
+		}
+		taken = append(taken, run)
+		exports += run.Len()
+		opened.add(run.archived, run.bytes)
+	}
+	if finished {
+		from.leastWaiting = from.sweep.least
+		from.sweep = sweep{}
+	}
+	for _, run := range taken {
+		l.books.Delete(waitingTable, key(source, run.End))
+		from.waitingRuns--
+	}
+	return taken
+}
