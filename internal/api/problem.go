@@ -54,6 +54,7 @@ var rejections = []struct {
 }{
 	{node.ErrBadCargo, client.CodeBadCargo},
 	{order.ErrNewer, client.CodeTooNew}, // before ErrMalformed, which it wraps
+	{ledger.ErrNoRule, client.CodeTooNew},
 	{order.ErrMalformed, client.CodeMalformed},
 	{charter.ErrNoRegion, client.CodeNoRegion}, // before ErrAddress, which it wraps
 	{charter.ErrAddress, client.CodeBadAddress},

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"sync"
 
 	"kestrelsound.coop/islandline/certificate"
@@ -49,7 +50,7 @@ func (r *Replica) prepareSlices(now charter.Time, payload []byte, d *delivery) (
 		d = r.verify(payload)
 	}
 	if d == nil {
-		return nil, errNewerProposal
+		return nil, errors.New("slices that cannot be told apart")
 	}
 	return func(l *ledger.Ledger) any { return d.apply(l, now) }, nil
 }

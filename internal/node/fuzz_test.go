@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -61,7 +62,9 @@ func FuzzNoProposalBreaksTheLedgerOrIssuesSupply(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, proposal []byte) {
 		r := loneReplica(t)
-		_ = applyNext(r, proposal, proposal, ProposeStatement()) // It may be of a newer version.
+		if err := applyNext(r, proposal, proposal, ProposeStatement()); err != nil && !errors.Is(err, errNewerProposal) {
+			t.Fatal(err)
+		}
 		err := r.Store.View(func(view *store.View) error {
 			if totals := view.Totals(); totals.Issued != 100 || totals.Balances+totals.Pending > 103 {
 				t.Errorf("the totals are %+v", totals)

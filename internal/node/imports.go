@@ -30,6 +30,18 @@ type queuedSlice struct {
 // Import takes in one slice, or certificate, and returns when it is applied. It
 // waits its turn behind other imports, and behind every payment.
 func (n *Node) Import(ctx context.Context, raw []byte) (ledger.Counts, error) {
+	total, err := n.importOnce(ctx, raw)
+	for errors.Is(err, ledger.ErrTooCostly) {
+		// A part grew in cost after it was cut, so what is left is cut again.
+		var more ledger.Counts
+		more, err = n.importOnce(ctx, raw)
+		more.Duplicates = 0
+		total.Add(more)
+	}
+	return total, err
+}
+
+func (n *Node) importOnce(ctx context.Context, raw []byte) (ledger.Counts, error) {
 	parts, duplicates, err := n.screenInTurn(ctx, raw)
 	if mayBeBehind(err) {
 		if err := n.CatchUp(ctx); err != nil {

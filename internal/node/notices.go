@@ -58,13 +58,25 @@ func (r *Replica) OfferNotice(raw []byte, propose Proposer, done func(error)) {
 	if first := r.offers.join(notice, done); !first {
 		return
 	}
-	propose(ProposeNotice(raw), consensus.Urgent, func(result any, err error) {
+	propose(ProposeNotice(raw), laneOfNotice(raw), func(result any, err error) {
 		if consensus.Failure(err) != nil {
 			r.offers.answer(notice, busyOrUnknown(err))
 		} else {
 			r.offers.answer(notice, skipped(result.(Noticed).Err))
 		}
 	})
+}
+
+// A statement about 39 peers is some 5 KiB, unless it lists very many gaps.
+const ordinaryStatementBytes = 16 << 10
+
+// laneOfNotice keeps long statements, of which a peer may send any number, from
+// holding up payments.
+func laneOfNotice(raw []byte) consensus.Lane {
+	if certificate.IsNotice(raw) && len(raw) > ordinaryStatementBytes {
+		return consensus.Bulk
+	}
+	return consensus.Urgent
 }
 
 // isNews verifies a notice, and reports whether the ledger lacks it.

@@ -59,7 +59,7 @@ func preparePause(payload []byte) (step, error) {
 		peers = append(peers, charter.RegionID(in.Uint16()))
 	}
 	if in.Err() != nil {
-		return nil, errNewerProposal
+		return nil, fmt.Errorf("a pause: %w", in.Err())
 	}
 	return func(l *ledger.Ledger) any { return l.SetPaused(afterChanges, paused, peers) }, nil
 }

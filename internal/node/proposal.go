@@ -20,6 +20,12 @@ const (
 	kindFence     = 7 // the lineage, to number a restored region's fence
 )
 
+// Every replica must make the same of every proposal, whatever its version. So a version
+// that gives meaning to bytes which this one cannot read, be they a new kind of proposal or
+// of order, must put them behind this mark. Here a marked proposal stops the node until it
+// is upgraded. Whatever else cannot be read is meaningless, in all versions and for ever.
+const newerMark = "\x00newer format"
+
 // ProposeOrders returns a proposal whose result is one Answer for each order.
 // The caller vouches for the signatures: no other replica checks them.
 func ProposeOrders(orders ...*order.Signed) []byte {

@@ -67,6 +67,9 @@ func (n *Node) alarms(disk Disk) (alarms []Alarm) {
 	if aside, _ := filepath.Glob(n.config.path(asidePrefix + "*")); len(aside) > 0 {
 		raise("store_set_aside", "a corrupt store was set aside in %s: check the disk, then delete it", filepath.Base(aside[0]))
 	}
+	if last := n.counts.meaningless.Load(); last != nil {
+		raise("meaningless_entry", "the log held something that means nothing, and it was passed over: %v", last.Why)
+	}
 	held := n.Charter()
 	if held.Region(n.region).Node(n.id) != nil && !n.CanSeal() && n.peers.Newest().Number == held.Number {
 		raise("key_missing", "the charter names a key that this node does not hold: restart it if it has rotated since it started")
@@ -110,6 +113,8 @@ func nextStep(fence *ledger.Fence) string {
 
 type counters struct {
 	orders, refused, credited, refusedImports, busy, duplicates, badSlices atomic.Uint64
+
+	meaningless atomic.Pointer[Meaningless] // the last that was applied
 }
 
 // note counts the results of an applied run.
@@ -124,8 +129,12 @@ func (c *counters) note(results []any) {
 					if answer.Receipt.Refusal != ledger.Accepted {
 						refused++
 					}
+				} else if answer.Err == ledger.ErrNoRule {
+					c.meaningless.Store(&Meaningless{answer.Err})
 				}
 			}
+		case Meaningless:
+			c.meaningless.Store(&result)
 		case []Imported:
 			for _, imported := range result {
 				c.credited.Add(uint64(imported.Counts.Credited))
