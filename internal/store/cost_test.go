@@ -1,0 +1,344 @@
+package store
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/certificate/certificatetest"
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/order"
+)
+
+// What some entries cost beyond their size. None of these grows with history.
+const (
+	// A refund walks back through one stride of postings, each perhaps on a page of its own.
+	costOfAWalk = stride * (pageBytes + 1024)
+	// A record of a few bytes may read and write a purse's row, or export a load with its keys.
+	costPerPurse = 4 << 10
+	// A step of Release, or the hidden work of a control slice.
+	costOfAStep = 1 << 20
+	// An amendment, or the lifting of a fence, may save every peer.
+	costPerPeer = 2 << 10
+)
+
+var attacks = map[string]func(*victim){
+	"ids clash with a payroll":        clashWithAPayroll,
+	"refunds walk among payrolls":     refundAmongPayrolls,
+	"an account with every feature":   useEveryFeature,
+	"small loads of a full purse":     loadFullPurses,
+	"purses without number":           openPurses,
+	"standing allowances":             askForTopUps,
+	"exports wait one by one":         waitOneByOne,
+	"cancels hop between slices":      cancelBetweenSlices,
+	"outcomes on a long pending list": settleALongList,
+	"statements with many gaps":       stateManyGaps,
+	"a restart with every peer":       restartEveryPeer,
+}
+
+// Each entry is measured on the real store, those that prepare an attack too. A new kind of
+// order or of control record fails here until some attack uses it, and so until it has a rule.
+func TestNoEntryCostsMuchMoreThanItsSizeWhateverCameBefore(t *testing.T) {
+	var seen kindsSeen
+	ran := 0
+	for name, attack := range attacks {
+		t.Run(name, func(t *testing.T) {
+			attack(newVictim(t, &seen))
+			ran++
+		})
+	}
+	if ran < len(attacks) {
+		return
+	}
+	for tag := range 256 {
+		if name := order.Kind(tag).String(); !strings.HasPrefix(name, "kind_") && !seen.orders[tag] {
+			t.Errorf("no attack gives an order of kind %s", name)
+		}
+		_, err := certificate.ParseControl([]byte{byte(tag)})
+		if !strings.Contains(err.Error(), "no control record") && !seen.controls[tag] {
+			t.Errorf("no attack sends a control record with the tag %d", tag)
+		}
+	}
+}
+
+func (v *victim) want(what string, got, want int) {
+	v.Helper()
+	if got != want {
+		v.Fatalf("%s: %d, want %d", what, got, want)
+	}
+}
+
+// refusedPayroll is as long as an order can be, and costs its payer nothing.
+func (v *victim) refusedPayroll() *order.Signed {
+	share := order.Share{To: trudy, Amount: charter.MaxAmount, Memo: strings.Repeat("x", order.MaxMemoBytes)}
+	payroll := v.signed(mallory, order.PayMany{Shares: slices.Repeat([]order.Share{share}, order.MaxList)}, keyOf(mallory, 0))
+	check(v.try(payroll))
+	return payroll
+}
+
+func clashWithAPayroll(v *victim) {
+	payroll := v.refusedPayroll()
+	small := payroll.Order
+	small.Body = order.Pay{To: charter.Address{Region: home}, Amount: 1}
+	if _, err := v.try(check(small.With(payroll.Signers...))); !errors.Is(err, ledger.ErrIDReused) {
+		v.Fatalf("the clash got %v", err)
+	}
+	if receipt, err := v.try(payroll); err != nil || receipt.Refusal != ledger.InsufficientFunds || receipt.Time != victimsTime {
+		v.Fatalf("the retry got %+v and %v", receipt, err)
+	}
+
+	// To withdraw an invitation is to look up the id of its enrolment.
+	invitation := keyOf(9, 9)
+	v.asRegistrars(order.Invite{Invitation: invitation})
+	long := v.byRegistrars(order.Open{Members: slices.Repeat([]order.Member{{Name: strings.Repeat("x", 100)}}, order.MaxList)})
+	long.Order.ID = order.EnrolID(invitation)
+	check(v.try(check(long.Order.With(long.Signers...))))
+	check(v.try(v.byRegistrars(order.Withdraw{Invitation: invitation})))
+}
+
+func refundAmongPayrolls(v *victim) {
+	for range stride {
+		v.as(mallory, order.Pay{To: charter.Address{Region: home, Account: trudy}, Amount: 5})
+		v.refusedPayroll()
+		v.export(abroad, 30) // These turn the page.
+	}
+	v.allow(costOfAWalk, func() { v.as(trudy, order.Refund{Posting: 2, Amount: 1}) })
+}
+
+// useEveryFeature gives the remaining kinds of order, for an account that has had a hundred
+// keys, and has a purse and an allowance in every region.
+func useEveryFeature(v *victim) {
+	for device := range byte(100) {
+		v.as(mallory, order.AddKey{Key: keyOf(mallory, device+1)})
+		if device >= certificate.MaxKeys-2 {
+			v.as(mallory, order.RevokeKey{Key: keyOf(mallory, device+1)})
+		}
+	}
+	for _, region := range v.network.Charter.Regions[1:] {
+		v.as(mallory, order.LoadPurse{Region: region.ID, Amount: 1})
+		v.as(mallory, order.Standing{Region: region.ID, Cap: 9, Low: 1, High: 2})
+	}
+	for range 100 {
+		v.as(mallory, order.LoadPurse{Region: abroad, Amount: 1})
+	}
+	v.as(mallory, order.Cancel{Destination: abroad, Index: 62})
+	v.as(mallory, order.EndStanding{Region: abroad})
+	v.as(mallory, order.SendHome{Region: abroad})
+	v.allow(40*costPerPeer, func() { // Each purse is told.
+		v.as(mallory, order.AddKey{Key: keyOf(mallory, 200)})
+		v.as(mallory, order.RevokeKey{Key: keyOf(mallory, 200)})
+		v.asRegistrars(order.Freeze{Account: mallory, Frozen: true})
+		v.asRegistrars(order.Close{Account: mallory})
+		v.asRegistrars(order.Recover{Account: mallory, Key: keyOf(mallory, 201)})
+	})
+	invitation := keyOf(9, 9)
+	v.asRegistrars(order.Invite{Invitation: invitation})
+	enrolment := v.unsigned(charter.Treasury, order.Enrol{Key: keyOf(9, 0)})
+	enrolment.ID = order.EnrolID(invitation)
+	v.submit(check(enrolment.With(order.Signer{Key: invitation})))
+}
+
+// fillPurse gives a purse one set of keys after another, and returns the last.
+func (v *victim) fillPurse(of charter.AccountID, sets int) (keys []charter.Key) {
+	var changes []certificate.Control
+	for set := range sets {
+		keys = nil
+		for device := range byte(certificate.MaxKeys) {
+			keys = append(keys, keyOf(charter.AccountID(set), device))
+		}
+		changes = append(changes, certificate.VisitorChange{Home: of, Keys: keys})
+	}
+	v.sendControls(abroad, changes...)
+	return keys
+}
+
+func loadFullPurses(v *victim) {
+	const purses = 200
+	load := certificate.Export{Payer: 1, Amount: 1, Purpose: certificate.Purse, KeysAsOf: 1 << 20}
+	load.Keys = v.fillPurse(1, 2000)[:1]
+	credited := v.sendExports(abroad, slices.Repeat([]certificate.Export{load}, certificate.MaxRecords)...).Credited
+	v.want("loads credited", credited, certificate.MaxRecords)
+	v.sendControls(abroad, slices.Repeat([]certificate.Control{certificate.SendHome{Home: 1}}, certificate.MaxRecords)...)
+
+	var loads []certificate.Export
+	for load.Payer = 2; len(loads) < purses; load.Payer++ {
+		load.Keys = v.fillPurse(load.Payer, 3)[:1]
+		loads = append(loads, load)
+	}
+	v.allow(2*purses*costPerPurse, func() { v.sendExports(abroad, loads...) })
+}
+
+func openPurses(v *victim) {
+	const most = 100_000
+	var changes []certificate.Control
+	for account := range charter.AccountID(most + 10) {
+		changes = append(changes, certificate.VisitorChange{Home: account + 1})
+	}
+	v.allow(certificate.MaxRecords*128, func() { v.sendControls(abroad, changes...) })
+	v.query(func(now ledger.View) { v.want("accounts", now.Totals().Accounts, 3+most) })
+
+	load := certificate.Export{Payer: most + 5, Amount: 1, Purpose: certificate.Purse, Keys: []charter.Key{{1}}, KeysAsOf: 1 << 20}
+	v.want("loads refused for want of room", v.sendExports(abroad, load).Refused, 1)
+	v.want("loads from another region", v.sendExports(abroad+1, load).Credited, 1)
+	load.Payer = 5
+	v.want("loads of a purse that is open", v.sendExports(abroad, load).Credited, 1)
+	v.asRegistrars(order.Open{Members: []order.Member{{Key: keyOf(9, 0)}}})
+}
+
+func askForTopUps(v *victim) {
+	const records = 500
+	for device := range byte(certificate.MaxKeys - 1) {
+		v.as(mallory, order.AddKey{Key: keyOf(mallory, device+1)})
+	}
+	v.as(mallory, order.Standing{Region: abroad, Cap: 1e6, Low: 1, High: 2})
+	var asked []certificate.Control
+	for at := range uint64(records) {
+		asked = append(asked,
+			certificate.TopUpRequest{Account: mallory, Amount: 1},
+			certificate.Standing{Account: 7, Low: 1, High: 2, Number: at},
+			certificate.TopUpDecline{Account: 7, Request: at})
+	}
+	v.allow(records*costPerPurse, func() { v.sendControls(abroad, asked...) })
+}
+
+func waitOneByOne(v *victim) {
+	const most = 1 << 16
+	v.asTrustees(order.SetCap{Source: abroad, Cap: 1e6})
+	// The small ones pass the cap, so each large one is a run by itself.
+	pair := []certificate.Export{{Payee: trudy, Amount: 5e6}, {Payee: trudy, Amount: 1}}
+	v.allow(certificate.MaxRecords*128, func() {
+		v.sendExports(abroad, slices.Repeat(pair, most-1)...)
+		v.sendExports(abroad, certificate.Export{Payee: trudy, Amount: 2e6}, pair[1])
+		v.want("exports refused for want of room", v.sendExports(abroad, slices.Repeat(pair, 10)...).Refused, 10)
+	})
+	v.allow(costOfAStep, func() {
+		v.asTrustees(order.SetCap{Source: abroad, Cap: 2e6}) // Only the last fits.
+		v.want("exports admitted", v.release().Credited, 1)
+		v.asTrustees(order.SetCap{Source: abroad})
+		v.release()
+	})
+	v.query(func(now ledger.View) {
+		peer, _ := now.Peer(abroad)
+		v.want("exports imported", int(peer.Imported.Count), 2*most+10)
+	})
+}
+
+func cancelBetweenSlices(v *victim) {
+	const slicesSent, each, cancels = 8, 900, 200
+	v.asTrustees(order.SetCap{Source: abroad, Cap: 1})
+	export := certificate.Export{Payee: trudy, Amount: 2, Memo: strings.Repeat("x", certificate.MaxMemo)}
+	for range slicesSent {
+		v.sendExports(abroad, slices.Repeat([]certificate.Export{export}, each)...)
+	}
+	var requests []certificate.Control
+	for i := range uint64(cancels) {
+		head := v.source(abroad, certificate.Exports).HeadAt(i%2*each + i + 1)
+		requests = append(requests, certificate.CancelRequest{Index: head.Size - 1, Amount: 2, Root: head.Root})
+	}
+	v.allow(costOfAStep, func() {
+		v.want("exports cancelled", v.sendControls(abroad, requests...).Refused, cancels)
+		v.asTrustees(order.SetCap{Source: abroad})
+		v.release()
+	})
+}
+
+func settleALongList(v *victim) {
+	const exports = 40 * 512
+	v.export(abroad, exports)
+	wantPending := func(want int) {
+		v.query(func(now ledger.View) {
+			count, value := now.PendingTotal(mallory)
+			v.want("pending exports", int(count), want)
+			v.want("pending value", int(value), want)
+		})
+	}
+	wantPending(exports)
+	var outcomes []certificate.Control
+	for first := uint64(0); first < exports; first += 512 {
+		run := certificate.Run{First: first, Count: min(512, exports-3-first), Verdict: certificate.TooLate}
+		outcomes = append(outcomes, certificate.Outcome{Judged: v.head(abroad, exports), Runs: []certificate.Run{run}})
+	}
+	v.allow(costOfAStep, func() { v.sendControls(abroad, outcomes...) })
+	wantPending(3)
+
+	source := v.source(abroad, certificate.Controls)
+	source.Control(certificate.Outcome{Judged: v.head(abroad, exports), Runs: []certificate.Run{{Count: exports}}})
+	if _, err := certificate.Verify(v.network.Charter, source.Slice(source.Size()-1, source.Size())); !errors.Is(err, certificate.ErrMalformed) {
+		v.Fatalf("one outcome on them all got %v", err)
+	}
+}
+
+func stateManyGaps(v *victim) {
+	const gaps = 16_000
+	v.export(abroad, 2*gaps+1)
+	statement := func(number uint64, received certificate.Intervals, made charter.Time) []byte {
+		s := &certificate.Statement{Network: v.network.Charter.Network, Region: abroad, Number: number, Made: made}
+		mark := certificate.Mark(v.head(abroad, received.Last().End).Root)
+		s.Pairs = []certificate.Pair{{Peer: home, ExportsReceived: received, ExportsMark: mark, Waiting: 1}}
+		return s.Seal(certificatetest.Sign(v.network, abroad, s))
+	}
+	var odd, all certificate.Intervals
+	for i := range uint64(gaps) {
+		odd.Add(certificate.Interval{First: 2*i + 1, End: 2*i + 2})
+	}
+	all.Add(certificate.Interval{End: 2 * gaps})
+
+	long := statement(1, odd, 0)
+	v.allow(gaps*64, func() { check(0, v.notice(long)) })
+	// The statement that is replaced is read once, to look for a fork.
+	v.allow(2*len(long), func() { check(0, v.notice(statement(2, all, 0))) })
+	v.query(func(now ledger.View) {
+		unsettled := now.Unsettled(certificate.Stream{Source: home, Destination: abroad})
+		if !slices.Equal(unsettled, []certificate.Interval{{First: 2 * gaps, End: 2*gaps + 1}}) {
+			v.Fatalf("couriers would carry %v", unsettled)
+		}
+	})
+
+	// Nothing replaces a long statement here, so there can be any number of short ones.
+	v.allow(costOfAStep, func() {
+		_ = v.notice(statement(3, odd, 0))
+		_ = v.notice(statement(3, all, 1))
+	})
+	_ = v.notice(statement(3, all, 2))
+	_ = v.notice(statement(2, all, 0))
+	v.allow(40*costPerPeer, func() { v.apply(1, func(l *ledger.Ledger) { l.MakeStatement(victimsTime) }) })
+	v.apply(1, func(l *ledger.Ledger) { l.SetPaused(0, true, nil) })
+}
+
+func restartEveryPeer(v *victim) {
+	const stranded, gaps = 100, 2000
+	for _, region := range v.network.Charter.Regions[1:] {
+		v.export(region.ID, stranded)
+	}
+	source := v.source(abroad, certificate.Controls)
+	source.Control(slices.Repeat([]certificate.Control{certificate.TopUpDecline{}}, 2*gaps)...)
+	under := source.Checkpoint(source.Size())
+	for i := range uint64(gaps) {
+		v.take(source.SliceUnder(under, 2*i, 2*i+1))
+	}
+	stated := &certificate.Statement{Network: v.network.Charter.Network, Region: abroad, Number: 1, Pairs: []certificate.Pair{{Peer: home, Waiting: 1}}}
+	check(0, v.notice(stated.Seal(certificatetest.Sign(v.network, abroad, stated))))
+	v.query(func(now ledger.View) { now.Held(abroad) })
+
+	entry := *v.network.Charter.Region(home)
+	entry.Generation++
+	amendment := v.network.Sign(v.network.Charter.Next(charter.Amendment{Region: &entry}).Draft())
+	v.allow(40*costPerPeer, func() { check(0, v.notice(amendment)) })
+	v.allow(costOfAStep, func() { v.release() })
+	v.query(func(now ledger.View) {
+		asked := now.Size(certificate.Stream{Source: home, Destination: 40, Kind: certificate.Controls}) - certificate.Floor(1)
+		v.want("stranded exports asked about", int(asked), stranded)
+	})
+
+	var reconcile order.Reconcile
+	for index := range uint64(order.MaxExportCorrections) {
+		reconcile.Exports = append(reconcile.Exports, order.ExportCorrection{
+			Remedy: order.CreditPayee, Peer: abroad, Generation: 1, Index: index,
+			Payer: charter.AccountID(index + 1), Amount: 1, Purpose: uint8(certificate.Purse),
+		})
+	}
+	v.asTrustees(reconcile)
+}
