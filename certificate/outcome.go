@@ -44,7 +44,8 @@ const (
 	ClosedPayee
 	// TooLate means that the export arrived after its deliver-by time.
 	TooLate
-	// Overflow means that the destination could not hold the amount.
+	// Overflow means that the destination could not hold the amount, or had no room for
+	// another purse, or for the export to wait.
 	Overflow
 	// Recalled means that the purse it was to load had been sent home.
 	Recalled

@@ -125,7 +125,7 @@ var reasons = map[certificate.Verdict]string{
 	certificate.UnknownPayee: "there is no such payee",
 	certificate.ClosedPayee:  "the payee's account is closed",
 	certificate.TooLate:      "it arrived after its deliver-by date",
-	certificate.Overflow:     "the amount was more than could be held there",
+	certificate.Overflow:     "there was no room for it there",
 	certificate.Recalled:     "the purse had been sent home",
 	certificate.NoKey:        "every key of the purse has been revoked: add a new device, and load it again",
 	certificate.Stranded:     "the trustees closed its stream before it arrived",

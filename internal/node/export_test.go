@@ -37,3 +37,8 @@ func (n *Node) Recognises(key charter.Key) bool {
 	_, known := n.peers.Identify(key)
 	return known
 }
+
+// ProposeAnything puts bytes in the log, as only a faulty node would.
+func (n *Node) ProposeAnything(ctx context.Context, proposal []byte) (any, error) {
+	return n.runner.Propose(ctx, proposal, consensus.Urgent)
+}

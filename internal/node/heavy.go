@@ -23,7 +23,7 @@ const (
 	// check signatures, so it does not pile up in the log.
 	paymentWork = 1
 	exportWork  = 16 // It writes rows.
-	cancelWork  = 48 // It reads them too, and works out an old root.
+	cancelWork  = 48 // It reads them too, and works out an old root. A refund reads as much.
 	// A payroll, or an order that opens many accounts, is as much work as it is long.
 	shortOrderBytes, bytesPerWork = 512, 32
 )
@@ -35,8 +35,10 @@ func (n *Node) workOf(signed *order.Signed) int {
 		if body.To.Region != n.region {
 			work = exportWork
 		}
-	case order.Cancel:
+	case order.Cancel, order.Refund:
 		work = cancelWork
+	case order.AddKey, order.RevokeKey, order.LoadPurse, order.SendHome, order.Standing, order.EndStanding:
+		work = exportWork
 	}
 	return min(max(work, (signed.Size()-shortOrderBytes)/bytesPerWork), requestWork)
 }

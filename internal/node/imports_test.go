@@ -8,7 +8,7 @@ import (
 )
 
 func TestOutcomesShareAProposalOnlyIfTheySettleLittle(t *testing.T) {
-	for settled, want := range map[uint64]int{10: 3, 2000: 1} {
+	for settled, want := range map[uint64]int{10: 3, certificate.MaxJudged: 1} {
 		source := certificatetest.NewSource(fuzzed, 2, 1, certificate.Controls)
 		source.Control(certificate.Outcome{Judged: certificate.Head{Size: settled}, Runs: []certificate.Run{{Count: settled}}})
 		parts, _, err := loneReplica(t).Screen(source.Slice(0, 1))

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/certificate/certificatetest"
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/consensus"
 )
@@ -32,5 +34,21 @@ func TestANoticeIsProposedOnlyWhileItIsNeitherHeldNorOnItsWay(t *testing.T) {
 
 	if want := []error{ErrUnknown, ErrUnknown, nil, nil, nil, nil}; len(proposed) != 2 || !slices.Equal(verdicts, want) {
 		t.Errorf("%d proposals gave %v, want 2 to give %v", len(proposed), verdicts, want)
+	}
+}
+
+func TestALongStatementWaitsBehindPayments(t *testing.T) {
+	for gaps, want := range map[uint64]consensus.Lane{10: consensus.Urgent, 10_000: consensus.Bulk} {
+		statement := &certificate.Statement{Network: fuzzed.Charter.Network, Region: 2, Number: 1, Pairs: []certificate.Pair{{Peer: 1}}}
+		for i := range gaps {
+			statement.Pairs[0].ExportsReceived.Add(certificate.Interval{First: 2 * i, End: 2*i + 1})
+		}
+		var lanes []consensus.Lane
+		loneReplica(t).OfferNotice(statement.Seal(certificatetest.Sign(fuzzed, 2, statement)),
+			func(_ []byte, lane consensus.Lane, _ func(any, error)) { lanes = append(lanes, lane) },
+			func(verdict error) { t.Errorf("it was not proposed: %v", verdict) })
+		if !slices.Equal(lanes, []consensus.Lane{want}) {
+			t.Errorf("a statement with %d gaps took the lanes %v, want %v", gaps, lanes, want)
+		}
 	}
 }
