@@ -19,7 +19,7 @@ import (
 // forgetful are books that keep no receipt at hand, and so no id is ever used up.
 type forgetful struct{ *ledgertest.Books }
 
-func (forgetful) Receipt(charter.AccountID, order.ID) (ledger.Receipt, *order.Signed, bool) {
+func (forgetful) ReceiptUpTo(charter.AccountID, order.ID, int) (ledger.Receipt, *order.Signed, bool) {
 	return ledger.Receipt{}, nil, false
 }
 
