@@ -39,6 +39,10 @@ func (s *ids) add(account charter.AccountID, id order.ID) {
 	if hash < s.first || hash > s.last {
 		return
 	}
+	if len(s.hashes) == mostHashes/32 {
+		// To grow by steps from here would leave several times as much garbage.
+		s.hashes = slices.Grow(s.hashes, mostHashes-len(s.hashes))
+	}
 	s.hashes = append(s.hashes, hash)
 	if len(s.hashes) < mostHashes {
 		return
