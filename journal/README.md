@@ -80,6 +80,7 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | [What is fuzzed](fuzzing.md) | Each decoder that faces a member, a peer or a drive |
 | [Planted bugs](planted-bugs.md) | Whether the tests can fail |
 | [Checks that could not fail](blind-checks.md) | A storm with no snapshots, a split too short to judge, and lies that the checker believed |
+| [A reason for every line](deep-audit.md) | Thefts that the deep audit passed, and telling a forgery from what was forgotten |
 | [What broke on separate machines](scale.md) | The faults that loopback had hidden |
 | [Exports that did not settle](unsettled.md) | One stalled drill, with no logs, and the four faults behind and beside it |
 | [Bugs that the tests found](bugs.md) | One line each, with the test that keeps it fixed |
