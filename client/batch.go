@@ -1,9 +1,13 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
+	"errors"
+	"math"
 	"slices"
+	"time"
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/wire"
@@ -44,7 +48,7 @@ func (c *Client) SubmitBatch(ctx context.Context, orders []*order.Signed) []Resu
 			rest = rest[b.send(ctx, c, rest):]
 		}
 		open = slices.DeleteFunc(open, func(i int) bool { return b.settled[i] })
-		if len(open) == 0 || c.once || !sleep(ctx, backOff(round)) {
+		if len(open) == 0 || c.once || !sleep(ctx, b.pause(open, round)) {
 			return b.results
 		}
 	}
@@ -55,6 +59,21 @@ type batch struct {
 	results []Result
 	settled []bool // sending this order again would teach nothing
 	doubt   []bool // some attempt at this order may have been applied unheard
+}
+
+// pause waits as long as the node asked only if every open order is over budget, so
+// that one payer in a gateway's batch holds up no other.
+func (b *batch) pause(open []int, round int) time.Duration {
+	shortest := time.Duration(math.MaxInt64)
+	for _, i := range open {
+		problem, _ := errors.AsType[*Problem](b.results[i].Err)
+		problem = cmp.Or(problem.Latest, problem)
+		if problem.Code != CodeOverBudget {
+			return backOff(round)
+		}
+		shortest = min(shortest, problem.wait())
+	}
+	return shortest
 }
 
 // send submits as many of the open orders as fit in a request, and returns how many.
@@ -106,7 +125,8 @@ func (b *batch) send(ctx context.Context, c *Client, open []int) int {
 // a byte: 0 applied, 1 refused and recorded, 2 refused, 3 busy, 4 unknown, 5 not
 // now. All but 0 go on with a code and a detail, and then 0 and 1 with a receipt:
 // id, time, balance, replayed, opened, and the export's source, destination and
-// index. Text follows its length, and integers are varints.
+// index. The code over_budget has its retry_after in that place. Text follows its
+// length, and integers are varints.
 type Verdict struct {
 	Receipt Receipt
 	Problem *Problem
@@ -130,7 +150,11 @@ func (v *Verdict) Append(to []byte) []byte {
 		return appendReceipt(to, p.Receipt)
 	}
 	to = append(to, byte(2+slices.Index(verdictAnswers[2:], p.Answer)))
-	return wire.AppendBytes(wire.AppendBytes(to, p.Code), p.Detail)
+	to = wire.AppendBytes(wire.AppendBytes(to, p.Code), p.Detail)
+	if p.Code == CodeOverBudget {
+		to = binary.AppendUvarint(to, uint64(p.RetryAfter))
+	}
+	return to
 }
 
 func appendReceipt(to []byte, r *Receipt) []byte {
@@ -162,6 +186,8 @@ func ParseVerdicts(data []byte, count int) ([]Verdict, error) {
 		}
 		if kind <= verdictRecorded {
 			verdict.Receipt = readReceipt(r)
+		} else if verdict.Problem.Code == CodeOverBudget {
+			verdict.Problem.RetryAfter = int(min(r.Uvarint(), MaxRetryAfter))
 		}
 		if kind == verdictRecorded {
 			verdict.Receipt.Refusal, verdict.Problem.Receipt = verdict.Problem.Code, &verdict.Receipt

@@ -177,6 +177,8 @@ func (c *call) pause() time.Duration {
 	switch {
 	case c.running > 0:
 		return c.review()
+	case c.last.Code == CodeOverBudget:
+		return c.last.wait()
 	case c.last.Code == CodeBusy || c.last.Code == CodeDiskFull:
 		return backOff(c.failures)
 	case c.failures < bits.OnesCount32(uint32(c.allowed)):

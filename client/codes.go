@@ -48,6 +48,7 @@ const (
 	CodeBusy        Code = "busy"        // a queue is full
 	CodeUnavailable Code = "unavailable" // the node cannot be reached, or cannot reach its region
 	CodeDiskFull    Code = "disk_full"   // the region takes no new orders until an operator makes room
+	CodeOverBudget  Code = "over_budget" // the signing key has written too much lately, and must wait
 	CodeUnknown     Code = "unknown"
 )
 
@@ -90,6 +91,7 @@ var meanings = map[Code]meaning{
 	CodeBusy:        {Busy, http.StatusTooManyRequests},
 	CodeUnavailable: {Busy, http.StatusServiceUnavailable},
 	CodeDiskFull:    {Busy, http.StatusInsufficientStorage},
+	CodeOverBudget:  {Busy, http.StatusTooManyRequests},
 	CodeUnknown:     {Unknown, http.StatusGatewayTimeout},
 }
 

@@ -4,7 +4,9 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
+	"time"
 
 	"kestrelsound.coop/islandline/charter"
 )
@@ -38,17 +40,22 @@ const (
 
 var answerErrors = map[Answer]error{Refused: ErrRefused, NotNow: ErrNotNow, Busy: ErrBusy, Unknown: ErrUnknown}
 
+// MaxRetryAfter is the most seconds that a node asks for, since a registrar may raise
+// the budget meanwhile.
+const MaxRetryAfter = 60
+
 // A Problem is the body of every HTTP error (RFC 9457), and the type of every
 // error from a call.
 type Problem struct {
-	Title   string       `json:"title"`
-	Status  int          `json:"status"`
-	Answer  Answer       `json:"answer" enum:"refused,not_now,busy,unknown" doc:"refused is final; not_now means that nothing happened, for a reason that may pass; busy means that nothing happened; unknown means send the same order again"`
-	Code    Code         `json:"code" doc:"Stable, for programs"`
-	Detail  string       `json:"detail"`
-	Hint    string       `json:"hint,omitempty" doc:"What to do next"`
-	Receipt *Receipt     `json:"receipt,omitempty" doc:"Present if the ledger recorded the refusal, which the same id now replays for ever"`
-	Time    charter.Time `json:"time,omitempty" doc:"With pass_expired, the region's time"`
+	Title      string       `json:"title"`
+	Status     int          `json:"status"`
+	Answer     Answer       `json:"answer" enum:"refused,not_now,busy,unknown" doc:"refused is final; not_now means that nothing happened, for a reason that may pass; busy means that nothing happened; unknown means send the same order again"`
+	Code       Code         `json:"code" doc:"Stable, for programs"`
+	Detail     string       `json:"detail"`
+	Hint       string       `json:"hint,omitempty" doc:"What to do next"`
+	Receipt    *Receipt     `json:"receipt,omitempty" doc:"Present if the ledger recorded the refusal, which the same id now replays for ever"`
+	Time       charter.Time `json:"time,omitempty" doc:"With pass_expired, the region's time"`
+	RetryAfter int          `json:"retry_after,omitempty" doc:"With over_budget, the seconds to wait. The Retry-After header says the same"`
 
 	// Latest is set if the answer is unknown only because of an earlier attempt.
 	// It is what the last attempt was told.
@@ -71,6 +78,13 @@ func because(code Code, cause error) *Problem {
 }
 
 func (p *Problem) Error() string { return fmt.Sprintf("%v: %s", answerErrors[p.Answer], p.Detail) }
+
+// wait is how long the node asked to be left alone, with jitter so that those who
+// were told together do not come back together.
+func (p *Problem) wait() time.Duration {
+	asked := time.Duration(min(max(p.RetryAfter, 1), MaxRetryAfter)) * time.Second
+	return asked + rand.N(asked/4)
+}
 
 // Is matches the problem's answer.
 func (p *Problem) Is(target error) bool { return target == answerErrors[p.Answer] }

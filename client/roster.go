@@ -168,7 +168,7 @@ func (r *roster) report(n *node, chosen choice, took time.Duration, problem *Pro
 		if r.fastest == 0 || took < r.fastest {
 			r.fastest = took
 		}
-	case problem.Code == CodeDiskFull: // The node is well, and any other would say the same.
+	case problem.Code == CodeDiskFull || problem.Code == CodeOverBudget: // The node is well, and any other would say the same.
 		n.progress = now
 	case problem.Code == CodeBusy:
 		n.progress = now

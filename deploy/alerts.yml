@@ -51,6 +51,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.region }} has no room for members' new orders."
+      - alert: OverBudget
+        expr: max by (region) (islandline_alarms{code="over_budget"}) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "An account in {{ $labels.region }} has used up its budget for writing, or nearly. Status names it."
       - alert: ClockWrong
         expr: abs(islandline_clock_seconds - timestamp(islandline_clock_seconds)) > 300
         for: 15m
@@ -108,7 +114,7 @@ groups:
         annotations:
           summary: "The store of {{ $labels.instance }} has failed, is damaged, or was set aside."
       - alert: OtherAlarm
-        expr: islandline_alarms{code!~"cap_near|cap_reached|stream_halted|charter_forked|fenced|replicas_differ|disk_.*|store_.*"} > 0
+        expr: islandline_alarms{code!~"cap_near|cap_reached|stream_halted|charter_forked|fenced|replicas_differ|over_budget|disk_.*|store_.*"} > 0
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} raises {{ $labels.code }}."

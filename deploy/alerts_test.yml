@@ -48,6 +48,16 @@ tests:
         eval_time: 2m
         exp_samples: [{labels: '{alertname="PeerSilent", peer="voe"}', value: 1}]
 
+  - name: an account over its budget warns once for the region
+    interval: 1m
+    input_series:
+      - {series: 'islandline_alarms{region="skerry", instance="1", code="over_budget"}', values: '1x5'}
+      - {series: 'islandline_alarms{region="skerry", instance="2", code="over_budget"}', values: '1x5'}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples: [{labels: '{alertname="OverBudget"}', value: 1}]
+
   - name: a disk that is filling pages, and a full region pages once more
     interval: 1m
     input_series:

@@ -124,3 +124,27 @@ type Close struct{ Account charter.AccountID }
 func (Close) Kind() Kind                { return KindClose }
 func (c Close) append(to []byte) []byte { return appendAccount(to, c.Account) }
 func readClose(r *wire.Reader) Body     { return Close{readAccount(r)} }
+
+// MaxBudget bounds how many standard budgets one account may be given.
+const MaxBudget = 1000
+
+// SetBudget gives an account so many times the standard budget for what it writes
+// and sends abroad. It cannot go below the standard. A registrar signs.
+type SetBudget struct {
+	Account charter.AccountID
+	Times   uint16
+}
+
+func (SetBudget) Kind() Kind { return KindSetBudget }
+
+func (s SetBudget) append(to []byte) []byte {
+	return binary.BigEndian.AppendUint16(appendAccount(to, s.Account), s.Times)
+}
+
+func readSetBudget(r *wire.Reader) Body {
+	set := SetBudget{Account: readAccount(r), Times: r.Uint16()}
+	if set.Times < 1 || set.Times > MaxBudget {
+		r.Fail("a budget is from 1 to %d times the standard", MaxBudget)
+	}
+	return set
+}

@@ -35,6 +35,7 @@ var (
 		order.Recover{Account: 4, Key: bob.Key()},
 		order.Freeze{Account: 4, Frozen: true},
 		order.Close{Account: 4},
+		order.SetBudget{Account: 4, Times: 10},
 		order.Issue{Number: 1, Amount: 2},
 		order.SetCap{Source: 2, Cap: 3},
 		order.Reconcile{Fence: 5, Loss: -7, Corrections: []order.Correction{{Account: 2, Amount: -3}}, Reason: "flood"},

@@ -89,7 +89,7 @@ func TestOthersCannotUseUpAMembersShareOfTheQueue(t *testing.T) {
 }
 
 func TestRefusalsCannotFillTheDisk(t *testing.T) {
-	r := start(t)
+	r := startFrugal(t)
 	for name, c := range map[string]struct {
 		payer charter.AccountID
 		body  order.Body
@@ -111,7 +111,7 @@ func TestRefusalsCannotFillTheDisk(t *testing.T) {
 
 // A thief who has spent the account's budget of refusals must not outlast its recovery.
 func TestRefusalsToAStolenKeyDoNotStopItsOwner(t *testing.T) {
-	r := start(t)
+	r := startFrugal(t)
 	stolen := r.Network.Secret("stolen")
 	r.give(alice, order.AddKey{Key: stolen.Key()})
 	for range 4 {

@@ -31,6 +31,7 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	own.counter("elections_total", "Terms in which the node has known a leader.", consensus.Elections)
 	own.counter("slow_handovers_total", "Times that the node gave up the lead for being slower than most.", consensus.SlowHandOvers)
 	own.counter("orders_total", "Orders that the region decided.", counts.Orders)
+	own.counter("over_budget_total", "Orders that the node told to wait for their account's budget.", counts.OverBudget)
 	own.counter("imports_total", "Exports that the region credited.", counts.Credited)
 	own.counter("refused_imports_total", "Exports that the region refused.", counts.RefusedImports)
 	own.counter("duplicates_total", "Records that had already arrived.", counts.Duplicates)

@@ -109,13 +109,12 @@ func TestARevokedKeyLearnsOnlyTheBalancesOfItsOwnOrders(t *testing.T) {
 }
 
 func TestAForgerCannotTellWhetherABalanceCoversAPayment(t *testing.T) {
-	r := start(t)
-	// Past its budget of refusals, but short of twice that, a key may make only covered payments.
-	for spent := 0; spent < 80<<10; {
+	r := startFrugal(t)
+	// Once it has spent its share for refusals, a key may make only covered payments.
+	for r.Nodes[1].Counts().OverBudget == 0 && r.ctx.Err() == nil {
 		var orders []*order.Signed
 		for range 50 {
 			orders = append(orders, r.payment(alice, 2*opening))
-			spent += orders[0].Size()
 		}
 		r.client.Pin(0).Once().SubmitBatch(r.ctx, orders)
 	}

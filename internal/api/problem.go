@@ -5,7 +5,10 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"net/http"
+	"strconv"
+	"time"
 
 	"github.com/danielgtaylor/huma/v2"
 
@@ -86,6 +89,9 @@ func (s *Server) problemOf(err error) *problem {
 	if known, ok := errors.AsType[*problem](err); ok {
 		return known
 	}
+	if over, ok := errors.AsType[node.OverBudget](err); ok {
+		return overBudget(over)
+	}
 	switch {
 	case errors.Is(err, node.ErrUnknown), errors.Is(err, context.Canceled), errors.Is(err, context.DeadlineExceeded):
 		return errUnknown
@@ -103,6 +109,13 @@ func (s *Server) problemOf(err error) *problem {
 	return errFailed
 }
 
+func overBudget(over node.OverBudget) *problem {
+	seconds := int(math.Ceil(over.Wait.Seconds()))
+	p := refuse(client.CodeOverBudget, "%v, and must wait %v", over, time.Duration(seconds)*time.Second)
+	p.RetryAfter = min(seconds, client.MaxRetryAfter)
+	return p.hint("send it again then, or ask a registrar to raise the account's budget")
+}
+
 var errFailed = &problem{
 	Title: "Internal Server Error", Status: http.StatusInternalServerError, Answer: client.Unknown, Code: client.CodeUnknown,
 	Detail: "the node failed, and its log says why", Hint: errUnknown.Hint,
@@ -113,6 +126,9 @@ func (s *Server) writeProblem(w http.ResponseWriter, err error) {
 	w.Header().Set("Content-Type", problemType)
 	if p.Status == http.StatusUnauthorized {
 		w.Header().Set("WWW-Authenticate", "Bearer")
+	}
+	if p.RetryAfter != 0 {
+		w.Header().Set("Retry-After", strconv.Itoa(p.RetryAfter))
 	}
 	w.WriteHeader(p.Status)
 	json.NewEncoder(w).Encode(p)

@@ -20,6 +20,7 @@ type account struct {
 	lines          uint64
 	keys, readers  []charter.Key // those that may spend, and those that may only read
 	frozen, closed bool
+	budget         uint16
 	recovered      charter.Time // when its latest recovery was drafted
 
 	purse *purse // nil unless the row says that it is one
@@ -129,7 +130,7 @@ func (d *deep) checkAccounts() {
 		switch {
 		case !a.opened:
 			d.find(ForgedAccount, "no order opened account %d, and no other region asked for it as a purse", a.row.ID)
-		case !a.matchesRow():
+		case !a.matchesRow() || a.budget != a.row.Budget:
 			d.find(ForgedAccount, "the keys or the state of account %d are not what its history makes them", a.row.ID)
 		case a.purse != nil && !a.followsHome():
 			d.find(ForgedAccount, "purse %d has not followed the last word of its home", a.row.ID)

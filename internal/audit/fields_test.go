@@ -63,6 +63,7 @@ func everything(t *testing.T) (d *disaster, secrets map[charter.Key]*charter.Sec
 	do(d.holm.AsRegistrars(order.Invite{Invitation: phone.Key(), Name: "nobody"}))
 	do(d.holm.AsRegistrars(order.Withdraw{Invitation: phone.Key()}))
 	do(d.holm.AsRegistrars(order.Recover{Account: d.cai.Account, Key: phone.Key()}))
+	do(d.holm.AsRegistrars(order.SetBudget{Account: d.cai.Account, Times: 2}))
 	do(d.holm.AsRegistrars(order.Close{Account: d.cai.Account}))
 	do(d.holm.AsTrustees(order.SetCap{Source: 1, Cap: 500}))
 
@@ -134,9 +135,10 @@ var unjudged = map[string][]string{
 	"An order with no line is dated by its receipt alone. That too matters only against a deadline.": {
 		"refused receipt.Time", "cancel receipt.Time", "send_home receipt.Time", "standing receipt.Time", "end_standing receipt.Time",
 		"open receipt.Time", "invite receipt.Time", "withdraw receipt.Time", "enrol receipt.Time", "set_cap receipt.Time",
+		"set_budget receipt.Time",
 	},
 	"Nor does anything repeat its id, so any that is unused will do.": {
-		"cancel.ID", "send_home.ID", "standing.ID", "end_standing.ID", "open.ID", "invite.ID", "withdraw.ID", "set_cap.ID",
+		"cancel.ID", "send_home.ID", "standing.ID", "end_standing.ID", "open.ID", "invite.ID", "withdraw.ID", "set_cap.ID", "set_budget.ID",
 	},
 	"These only take a right away. Had they been refused, all that followed would still be allowed.": {
 		"end_standing receipt.Refusal", "send_home receipt.Refusal", "withdraw receipt.Refusal",

@@ -42,6 +42,8 @@ func (d *deep) administer(r *ruling, signers []charter.Key) {
 		d.freeze(r, body)
 	case order.Close:
 		d.closeAccount(r, body)
+	case order.SetBudget:
+		d.inCare(r, body.Account).budget = body.Times
 	case order.Issue:
 		d.issue(r, body)
 	case order.SetCap:

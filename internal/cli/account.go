@@ -2,6 +2,7 @@ package cli
 
 import (
 	"crypto/sha256"
+	"fmt"
 	"slices"
 
 	"kestrelsound.coop/islandline/charter"
@@ -16,6 +17,7 @@ type accountCommand struct {
 	Freeze   freezeCommand   `cmd:"" help:"Stop an account from spending."`
 	Thaw     thawCommand     `cmd:"" help:"Let it spend again."`
 	Close    closeCommand    `cmd:"" help:"Stop an account from being paid, for good."`
+	Budget   budgetCommand   `cmd:"" help:"Let an account write and send abroad more than the standard."`
 }
 
 type openCommand struct {
@@ -143,4 +145,17 @@ func (c thawCommand) Run(s *session) error {
 
 func (c closeCommand) Run(s *session) error {
 	return accountChange(c).send(s, "closed", func(a charter.AccountID) order.Body { return order.Close{Account: a} })
+}
+
+type budgetCommand struct {
+	Address string     `arg:""`
+	Times   uint16     `arg:"" help:"How many standard budgets, up to 1000. 1 puts it back."`
+	Order   orderFlags `embed:""`
+}
+
+func (c budgetCommand) Run(s *session) error {
+	state := fmt.Sprintf("allowed %d times the standard budget", c.Times)
+	return accountChange{c.Address, c.Order}.send(s, state, func(a charter.AccountID) order.Body {
+		return order.SetBudget{Account: a, Times: c.Times}
+	})
 }

@@ -45,6 +45,8 @@ type Config struct {
 	LogKiB uint32 `json:"log_kib,omitempty"`
 	// DiskFloorMiB is the free room below which the data disk counts as full. Zero is the default.
 	DiskFloorMiB uint64 `json:"disk_floor_mib,omitempty"`
+	// BudgetMiB is what one key may write at once. Zero is the default.
+	BudgetMiB uint64 `json:"budget_mib,omitempty"`
 	// Small shrinks every cache, so that many nodes fit on one machine.
 	Small bool `json:"small,omitempty"`
 	// Rehearsal lets an operator skew the node's clock, profile it, and keep

@@ -32,9 +32,10 @@ func (h *Home) Node(papers *Papers, log *slog.Logger) (node.Config, error) {
 		Charter:  papers.Founding, Amendments: papers.Amendments, Region: region.ID, ID: h.Config.Node, Keys: h.Keys,
 		HomeDir: h.Dir, DataDir: h.DataDir(), RunDir: h.RunDir(papers.Current.Network), MarkDir: h.markDir(),
 		Listen: h.Listen().Peer, Via: h.Config.Via, Small: h.Config.Small, Log: log,
-		FloorBytes: h.Config.DiskFloorMiB << 20,
-		LogBytes:   int64(h.Config.LogKiB) << 10,
-		ClockSkew:  time.Duration(h.Config.ClockSkewMs) * time.Millisecond,
+		FloorBytes:  h.Config.DiskFloorMiB << 20,
+		BudgetBytes: h.Config.BudgetMiB << 20,
+		LogBytes:    int64(h.Config.LogKiB) << 10,
+		ClockSkew:   time.Duration(h.Config.ClockSkewMs) * time.Millisecond,
 	}, nil
 }
 

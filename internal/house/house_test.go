@@ -24,7 +24,7 @@ var floors = [][]string{
 	{"internal/audit"},
 	{"internal/store"},
 	{"internal/consensus"},
-	{"internal/ledger"},
+	{"internal/ledger", "internal/budget"},
 	{"client"},
 	{"cargo"},
 	{"certificate"},

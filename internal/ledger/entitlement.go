@@ -43,6 +43,29 @@ func (l *Ledger) entitledNow(signed *order.Signed) bool {
 	return signersAmong(signed, l.home().Registrars) > 0
 }
 
+// EntitledSigners returns the keys by whose right an order is given, or none if it lacks
+// the right. Anyone can add a signature by a key of their own, so the rest mean nothing.
+func (l *Ledger) EntitledSigners(signed *order.Signed) []charter.Key {
+	if !l.entitledNow(signed) {
+		return nil
+	}
+	return slices.DeleteFunc(signed.Keys(), func(key charter.Key) bool { return !l.hasSay(key, signed) })
+}
+
+func (l *Ledger) hasSay(key charter.Key, signed *order.Signed) bool {
+	switch {
+	case signed.Account != charter.Treasury:
+		return l.accounts[signed.Account.Slot()].spends(key)
+	case fromMember(signed.Body):
+		return slices.Contains(l.home().Treasurers, key)
+	case fromTrustees(signed.Body):
+		return slices.Contains(l.charter.Trustees.Keys, key)
+	case signed.Body.Kind() == order.KindEnrol:
+		return l.invitations[key] && signed.ID == order.EnrolID(key)
+	}
+	return slices.Contains(l.home().Registrars, key)
+}
+
 func (l *Ledger) entitledOnce(signed *order.Signed) bool {
 	if signed.Account != charter.Treasury {
 		return fromMember(signed.Body) && anySigner(signed, l.accounts[signed.Account.Slot()].onceSpent)

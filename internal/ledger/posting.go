@@ -73,6 +73,7 @@ func (k PostingKind) String() string {
 
 func (l *Ledger) post(p Posting) {
 	l.posting = p // Passing a field, and not p, spares an allocation.
+	l.wrote(lineBytes + len(p.Memo))
 	l.enter(&l.posting)
 }
 

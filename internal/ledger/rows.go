@@ -109,7 +109,11 @@ func decode(t Table, value []byte, into row) {
 	}
 }
 
-func (l *Ledger) put(t Table, key []byte, r row) { l.books.Put(t, key, encoded(r)) }
+func (l *Ledger) put(t Table, key []byte, r row) {
+	value := encoded(r)
+	l.wrote(rowBytes + len(key) + len(value))
+	l.books.Put(t, key, value)
+}
 
 func encoded(r row) []byte {
 	c := coder{out: make([]byte, 0, 128)}

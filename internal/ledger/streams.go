@@ -77,6 +77,7 @@ func (l *Ledger) extend(to *peer, kind certificate.Kind, leaf []byte) (index uin
 		l.books.Put(subtreeTable, l.view.stream(to.Region, kind).subtreeKey(subtree), hash[:])
 	})
 	to.sizes[kind]++
+	l.wrote(rowBytes + recordCopies*len(leaf))
 	l.changed(to)
 	return index
 }

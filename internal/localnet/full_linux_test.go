@@ -105,6 +105,9 @@ func TestRealDisksThatFillCostTimeAndNothingElse(t *testing.T) {
 	}
 
 	// One member pays until the region will take no more.
+	raise := order.SetBudget{Account: 1, Times: order.MaxBudget} // Or it would have to wait before that.
+	_, err = region.Client().As(region.Registrars[0]).Send(ctx, charter.Treasury, order.NewID(), raise)
+	check(t, err)
 	payer := region.Client().As(member)
 	var paid []order.ID
 	waiting := order.NewID()

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -21,68 +22,64 @@ const (
 	// One payer may take a small share of that room.
 	payerOrdersInFlight = maxOrdersInFlight / 16
 	payerBytesInFlight  = maxBytesInFlight / 8
-
-	// A refusal is remembered for ever, so each key has a budget of refused
-	// bytes, about 400 payments' worth, which refills slowly. Past it only
-	// payments that the balance covers get in, and past twice that, nothing.
-	refusalBudgetBytes   = 64 << 10
-	refusalRefillPerSec  = 16
-	refusalHardStopBytes = 2 * refusalBudgetBytes
 )
 
-// A payer is whoever answers for an order: an account, or one of the several
-// officers who give orders in the treasury's name.
+// A payer has a share of the room: an account, or one of the several officers
+// who give orders in the treasury's name.
 type payer struct {
 	account charter.AccountID
-	key     [8]byte
+	officer [8]byte
+	// joint orders have a share apart, which one officer alone cannot fill.
+	joint bool
 }
 
-func payerOf(signed *order.Signed) payer {
+// payerOf puts the orders of all who have left office in one share.
+func payerOf(l *ledger.Ledger, signed *order.Signed) payer {
+	who := payer{account: signed.Account}
 	if signed.Account != charter.Treasury {
-		return payer{account: signed.Account}
+		return who
 	}
-	return signerOf(signed)
+	if officers := l.EntitledSigners(signed); len(officers) > 0 {
+		who.officer = [8]byte(officers[0][:])
+		who.joint = slices.ContainsFunc(officers, func(key charter.Key) bool { return key != officers[0] })
+	}
+	return who
 }
 
-// signerOf tells an account's keys apart. Anyone can add a signature by a fresh
-// key, so orders with several are told apart only by the office that gives them.
-func signerOf(signed *order.Signed) payer {
-	switch kind := signed.Body.Kind(); {
-	case kind == order.KindEnrol:
-		return payer{signed.Account, [8]byte(signed.ID[:])} // The invitation decides the id.
-	case len(signed.Signers) != 1:
-		return payer{signed.Account, [8]byte{byte(kind / order.KindOpen)}}
-	}
-	return payer{signed.Account, [8]byte(signed.Signers[0].Key[:])}
+// A ticket is what admission needs to know of an order.
+type ticket struct {
+	payer payer
+	// spent is set if a signer has used up a share, so that the order may be over budget.
+	spent bool
+	// effect is set if the order is over budget, and excused because it would take
+	// effect. Of many that ask the same only one will, so they get in one at a time.
+	effect string
 }
 
 type load struct{ orders, bytes int }
 
 // admission decides which orders the node takes on, so that memory stays
-// bounded and no payer can crowd out the rest or fill the disk with refusals.
+// bounded and no payer can crowd out the rest.
 type admission struct {
 	mu       sync.Mutex
 	total    load
 	inFlight map[payer]load
-	// refused is in bytes, and by key, so that a thief cannot spend the budget of
-	// the device that would revoke the stolen one.
-	refused map[payer]int
+	effects  map[string]bool // of the tickets in flight
 	// besieged payers are vetted for this much longer.
 	besieged map[payer]time.Duration
 }
 
 func newAdmission() *admission {
-	return &admission{inFlight: map[payer]load{}, refused: map[payer]int{}, besieged: map[payer]time.Duration{}}
+	return &admission{inFlight: map[payer]load{}, effects: map[string]bool{}, besieged: map[payer]time.Duration{}}
 }
 
 // enter reports whether the order may go ahead. If so, leave must follow.
-// covered says that the order is a payment within its payer's balance, and heavy
-// that it came in a heavy request.
-func (a *admission) enter(signed *order.Signed, covered, heavy bool) bool {
-	who := payerOf(signed)
+// heavy says that it came in a heavy request.
+func (a *admission) enter(signed *order.Signed, t ticket, heavy bool) bool {
+	who := t.payer
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	held, refused := a.inFlight[who], a.refused[signerOf(signed)]
+	held := a.inFlight[who]
 	switch {
 	case a.total.orders >= maxOrdersInFlight || a.total.bytes >= maxBytesInFlight:
 		return false
@@ -90,8 +87,11 @@ func (a *admission) enter(signed *order.Signed, covered, heavy bool) bool {
 		return false
 	case held.orders >= payerOrdersInFlight || held.bytes >= payerBytesInFlight:
 		return false
-	case refused >= refusalHardStopBytes || refused >= refusalBudgetBytes && !covered:
+	case a.effects[t.effect]:
 		return false
+	}
+	if t.effect != "" {
+		a.effects[t.effect] = true
 	}
 	a.total = load{a.total.orders + 1, a.total.bytes + signed.Size()}
 	a.inFlight[who] = load{held.orders + 1, held.bytes + signed.Size()}
@@ -99,8 +99,8 @@ func (a *admission) enter(signed *order.Signed, covered, heavy bool) bool {
 }
 
 // leave gives back an order's room, and learns from its answer.
-func (a *admission) leave(signed *order.Signed, answer *Answer) {
-	who := payerOf(signed)
+func (a *admission) leave(signed *order.Signed, t ticket, answer *Answer) {
+	who := t.payer
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.total = load{a.total.orders - 1, a.total.bytes - signed.Size()}
@@ -110,29 +110,16 @@ func (a *admission) leave(signed *order.Signed, answer *Answer) {
 	} else {
 		delete(a.inFlight, who)
 	}
-	switch {
-	case anyoneCouldSend(answer):
-		if held.orders > payerOrdersInFlight/2 || held.bytes > payerBytesInFlight/2 {
-			a.besieged[who] = siege
-		}
-	case answer.Err == nil && (answer.Receipt.Refusal != ledger.Accepted || signed.Body.Kind() == order.KindSendHome):
-		// Even a frozen account may send for its purse, so only this can bound how often.
-		a.refused[signerOf(signed)] += signed.Size()
+	delete(a.effects, t.effect)
+	if anyoneCouldSend(answer) && (held.orders > payerOrdersInFlight/2 || held.bytes > payerBytesInFlight/2) {
+		a.besieged[who] = siege
 	}
 }
 
-// refill credits every budget of refusals, and ends sieges, as time passes.
-func (a *admission) refill(elapsed time.Duration) {
-	forgiven := int(elapsed.Seconds() * refusalRefillPerSec)
+// endSieges lifts those that have lasted long enough.
+func (a *admission) endSieges(elapsed time.Duration) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	for who, refused := range a.refused {
-		if refused > forgiven {
-			a.refused[who] = refused - forgiven
-		} else {
-			delete(a.refused, who)
-		}
-	}
 	for who := range a.besieged {
 		if a.besieged[who] -= elapsed; a.besieged[who] <= 0 {
 			delete(a.besieged, who)

@@ -47,6 +47,8 @@ type Config struct {
 	LogBytes int64
 	// FloorBytes is the free room below which the disk counts as full. Zero is the default.
 	FloorBytes uint64
+	// BudgetBytes is what one key may write at once, and sets the rate of refill. Zero is the default.
+	BudgetBytes uint64
 	// DiskUsage, if set, measures DataDir's disk in place of the system.
 	DiskUsage func(dir string) (vfs.DiskUsage, error)
 	// ClockSkew sets the node's clock wrong from the start, for a rehearsal.

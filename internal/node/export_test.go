@@ -18,7 +18,7 @@ func (n *Node) CallsForSignatures() int64 { return n.asking.Load() }
 func (n *Node) Besiege(signed *order.Signed) {
 	n.admission.mu.Lock()
 	defer n.admission.mu.Unlock()
-	n.admission.besieged[payerOf(signed)] = time.Hour
+	n.admission.besieged[payer{account: signed.Account}] = time.Hour
 }
 
 func (n *Node) Rooms() (own, region consensus.Room) { return n.ownRoom(), n.regionRoom() }

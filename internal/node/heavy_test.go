@@ -87,10 +87,12 @@ func TestABatchDoesNotWaitForANodeThatHasStopped(t *testing.T) {
 }
 
 func TestBatchesLeaveRoomForALonePayment(t *testing.T) {
-	a, signed := newAdmission(), *treasuryPays(1, 1)[0]
-	for signed.Account = 1; a.enter(&signed, true, true); signed.Account++ {
+	a, signed := newAdmission(), treasuryPays(1, 1)[0]
+	var next ticket
+	for a.enter(signed, next, true) {
+		next.payer.account++
 	}
-	if !a.enter(&signed, true, false) {
+	if !a.enter(signed, next, false) {
 		t.Error("the payment was turned away")
 	}
 }
@@ -99,7 +101,7 @@ func TestOnlyABatchThatIsSlowToApplyTakesTheBulkLane(t *testing.T) {
 	replica := loneReplica(t)
 	for to, want := range map[charter.RegionID]consensus.Lane{1: consensus.Urgent, 2: consensus.Bulk} {
 		orders := treasuryPays(proposalOrders, to)
-		requests := stalledNode(t, replica).admit(orders, make([]bool, len(orders)), true, make([]Answer, len(orders)))
+		requests := stalledNode(t, replica).admit(orders, make([]ticket, len(orders)), true, make([]Answer, len(orders)))
 		if got := requests[0].lane(func() consensus.Status { return consensus.Status{Ready: true} }); got != want {
 			t.Errorf("payments to region %d take lane %d", to, got)
 		}

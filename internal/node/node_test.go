@@ -104,15 +104,15 @@ func TestInACrowdWithForgersEachOrderGetsItsOwnAnswer(t *testing.T) {
 }
 
 func TestAPayerWhoIsRefusedOverAndOverIsSlowedButCanStillPay(t *testing.T) {
-	region := village(t)
+	region := withBudget(t, smallBudget)
 	through, busy := region.Any(), 0
 	for range 20 {
 		overdrafts := make([]*order.Signed, 100)
 		for i := range overdrafts {
-			overdrafts[i] = pay(region, 1, 2, 5000)
+			overdrafts[i] = pay(region, 1, 2, 5_000_000)
 		}
 		for _, answer := range through.Submit(nodetest.Patience(t), overdrafts...) {
-			if answer.Err == node.ErrBusy {
+			if errors.Is(answer.Err, node.ErrBusy) {
 				busy++
 			}
 		}
@@ -120,7 +120,7 @@ func TestAPayerWhoIsRefusedOverAndOverIsSlowedButCanStillPay(t *testing.T) {
 	if busy < 1000 {
 		t.Errorf("only %d of 2,000 overdrafts were turned away", busy)
 	}
-	for _, answer := range through.Submit(nodetest.Patience(t), pay(region, 1, 2, 1), pay(region, 2, 1, 5000)) {
+	for _, answer := range through.Submit(nodetest.Patience(t), pay(region, 1, 2, 1), pay(region, 2, 1, 5_000_000)) {
 		if answer.Err != nil {
 			t.Errorf("a covered payment, or another member's order, got %v", answer.Err)
 		}

@@ -7,6 +7,7 @@ import (
 
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/budget"
 	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/store"
@@ -26,6 +27,7 @@ type Replica struct {
 
 	verifier certificate.Verifier
 	counts   counters
+	budgets  *budget.Meter
 	writers  writerTally
 	digests  digests
 	offers   offers
@@ -35,7 +37,7 @@ type Replica struct {
 
 // NewReplica returns the replica that one node keeps in a store.
 func NewReplica(books *store.Store, id charter.NodeID, keys *charter.NodeKeys) (*Replica, error) {
-	r := &Replica{Store: books, id: id, keys: keys}
+	r := &Replica{Store: books, id: id, keys: keys, budgets: budget.NewMeter(budget.DefaultShareBytes)}
 	err := books.Read(func(l *ledger.Ledger) {
 		r.region = l.Region()
 		r.remember(l.Charter(), l.Fence())

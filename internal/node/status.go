@@ -28,7 +28,7 @@ type Counts struct {
 	// Of the whole region, as this node applied them:
 	Orders, Refused, Credited, RefusedImports uint64
 	// Of this node:
-	Busy, Duplicates, BadSlices, SignaturesChecked uint64
+	Busy, OverBudget, Duplicates, BadSlices, SignaturesChecked uint64
 }
 
 // Status returns how this node sees things.
@@ -81,6 +81,7 @@ func (n *Node) alarms(disk Disk) (alarms []Alarm) {
 		if rivals := view.Rivals(held); len(rivals) > 0 {
 			raise("charter_forked", "the trustees signed an amendment %d that does not fit this region's charter, so other regions may hold another", rivals[0].Number)
 		}
+		n.budgetAlarms(view, raise)
 		for _, halt := range view.Halts() {
 			raise("stream_halted", "the stream from %s to %s is halted: %s",
 				held.RegionName(halt.Stream.Source), held.RegionName(halt.Stream.Destination), halt.Why)
@@ -112,7 +113,7 @@ func nextStep(fence *ledger.Fence) string {
 }
 
 type counters struct {
-	orders, refused, credited, refusedImports, busy, duplicates, badSlices atomic.Uint64
+	orders, refused, credited, refusedImports, busy, overBudget, duplicates, badSlices atomic.Uint64
 
 	meaningless atomic.Pointer[Meaningless] // the last that was applied
 }
@@ -158,6 +159,7 @@ func (c *counters) read() Counts {
 	return Counts{
 		Orders: c.orders.Load(), Refused: c.refused.Load(),
 		Credited: c.credited.Load(), RefusedImports: c.refusedImports.Load(),
-		Busy: c.busy.Load(), Duplicates: c.duplicates.Load(), BadSlices: c.badSlices.Load(),
+		Busy: c.busy.Load(), OverBudget: c.overBudget.Load(),
+		Duplicates: c.duplicates.Load(), BadSlices: c.badSlices.Load(),
 	}
 }

@@ -10,7 +10,8 @@ import (
 // A request is admitted orders on their way to the log.
 type request struct {
 	orders  []*order.Signed
-	places  []int // of each order among the caller's
+	places  []int    // of each order among the caller's
+	tickets []ticket // by those places
 	bytes   int
 	work    int
 	room    int // what it holds of the window for heavy requests
@@ -22,11 +23,13 @@ type request struct {
 // returns when their outcomes are on a majority of the region's disks.
 func (n *Node) Submit(ctx context.Context, orders ...*order.Signed) []Answer {
 	answers := make([]Answer, len(orders))
-	covered := n.turnAwayStrangers(ctx, orders, answers)
-	n.vet(ctx, orders, answers)
+	tickets := n.issueTickets(ctx, orders, answers)
+	n.catchUpIfSpent(ctx, tickets, answers)
+	n.vet(ctx, orders, tickets, answers)
+	n.turnAwayOverBudget(orders, tickets, answers)
 	n.turnAwayIfFull(ctx, orders, answers)
 	heavy := n.isHeavy(orders)
-	requests := n.admit(orders, covered, heavy, answers)
+	requests := n.admit(orders, tickets, heavy, answers)
 	for _, request := range requests {
 		if heavy {
 			n.queueHeavy(ctx, request)
@@ -61,18 +64,20 @@ func (n *Node) await(ctx context.Context, done <-chan struct{}) bool {
 	}
 }
 
-// turnAwayStrangers rejects, before any signature is checked, orders whose signers have no
-// standing here. It reports which are payments that their balances cover.
-func (n *Node) turnAwayStrangers(ctx context.Context, orders []*order.Signed, answers []Answer) (covered []bool) {
-	covered = make([]bool, len(orders))
+// issueTickets turns away, before any signature is checked, orders whose signers have no
+// standing here. The rest get a ticket.
+func (n *Node) issueTickets(ctx context.Context, orders []*order.Signed, answers []Answer) []ticket {
+	tickets := make([]ticket, len(orders))
 	look := func() (allEntitled bool) {
 		allEntitled = true
 		err := n.Store.Read(func(l *ledger.Ledger) {
 			for i, signed := range orders {
 				answers[i].Err = l.Entitled(signed)
-				pay, ok := signed.Body.(order.Pay)
-				covered[i] = ok && pay.Amount <= l.Balance(signed.Account)
-				allEntitled = allEntitled && answers[i].Err == nil
+				if answers[i].Err != nil {
+					allEntitled = false
+					continue
+				}
+				tickets[i] = ticket{payer: payerOf(l, signed), spent: n.hasSpent(l, signed)}
 			}
 		})
 		if err != nil {
@@ -83,36 +88,36 @@ func (n *Node) turnAwayStrangers(ctx context.Context, orders []*order.Signed, an
 		return allEntitled
 	}
 	if look() {
-		return covered
+		return tickets
 	}
 	// This node may only be behind, and not know the account or the key yet.
 	if n.runner.Barrier(ctx) == nil {
 		look()
-		return covered
+		return tickets
 	}
 	for i, signed := range orders {
 		if answers[i].Err != nil && signed.CheckFor(n.Charter().Network, n.region) == nil {
 			answers[i].Err = ErrBusy
 		}
 	}
-	return covered
+	return tickets
 }
 
 // admit gathers the remaining orders that there is room for into requests.
-func (n *Node) admit(orders []*order.Signed, covered []bool, heavy bool, answers []Answer) (requests []*request) {
+func (n *Node) admit(orders []*order.Signed, tickets []ticket, heavy bool, answers []Answer) (requests []*request) {
 	var open *request
 	for place, signed := range orders {
 		if answers[place].Err != nil || answers[place].Replayed {
 			continue
 		}
-		if !n.admission.enter(signed, covered[place], heavy) {
+		if !n.admission.enter(signed, tickets[place], heavy) {
 			answers[place].Err = ErrBusy
 			n.counts.busy.Add(1)
 			continue
 		}
 		work := n.workOf(signed)
 		if open == nil || len(open.orders) >= proposalOrders || open.bytes >= proposalBytes || open.work+work > requestWork {
-			open = &request{done: make(chan struct{})}
+			open = &request{tickets: tickets, done: make(chan struct{})}
 			requests = append(requests, open)
 		}
 		open.orders, open.places = append(open.orders, signed), append(open.places, place)

@@ -3,8 +3,6 @@ package node_test
 import (
 	"testing"
 
-	"kestrelsound.coop/islandline/internal/node"
-	"kestrelsound.coop/islandline/internal/node/nodetest"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -23,21 +21,4 @@ func TestAnOperatorSeesWhoseOrdersFillTheDisk(t *testing.T) {
 	if n.Submit(t.Context(), orders...); n.Status().Writers.Bytes != writers.Bytes {
 		t.Error("retries were counted, though they leave nothing on disk")
 	}
-}
-
-func TestSendingForAPurseOverAndOverIsRationed(t *testing.T) {
-	region := nodetest.Found(t, nodetest.Network(t, 2), 1)
-	region.Populate(1, 10)
-	region.Do(1, order.LoadPurse{Region: 2, Amount: 1}, region.Member(1))
-	through := region.Any()
-	for range 20 {
-		requests := make([]*order.Signed, 100)
-		for i := range requests {
-			requests[i] = region.Sign(1, order.SendHome{Region: 2}, region.Member(1))
-		}
-		if through.Submit(nodetest.Patience(t), requests...)[0].Err == node.ErrBusy {
-			return
-		}
-	}
-	t.Error("all 2,000 requests were kept")
 }

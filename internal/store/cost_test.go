@@ -131,6 +131,7 @@ func useEveryFeature(v *victim) {
 		v.as(mallory, order.AddKey{Key: keyOf(mallory, 200)})
 		v.as(mallory, order.RevokeKey{Key: keyOf(mallory, 200)})
 		v.asRegistrars(order.Freeze{Account: mallory, Frozen: true})
+		v.asRegistrars(order.SetBudget{Account: mallory, Times: 2})
 		v.asRegistrars(order.Close{Account: mallory})
 		v.asRegistrars(order.Recover{Account: mallory, Key: keyOf(mallory, 201)})
 	})

@@ -40,6 +40,26 @@ func TestAPaymentExpiresSoonByTheRegionsTimeAndNotThePhones(t *testing.T) {
 	}
 }
 
+func TestAWalletThatIsOverBudgetSaysSoAndWaitsAsLongAsItIsTold(t *testing.T) {
+	w := calm(t)
+	ada, bram := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.skerry, "Bram")
+	ada.beforeEachPage(`{ const real = fetch;
+		window.sentAt = [];
+		window.fetch = async (url, options = {}) => {
+			if (!options.body || sentAt.push(performance.now()) > 1) return real(url, options);
+			const problem = { answer: "busy", code: "over_budget", detail: "this key must wait", retry_after: 2 };
+			return Response.json(problem, { status: 429 });
+		} }`)
+	ada.review(bram.address, "10", "")
+	ada.see("Check and pay")
+	ada.press("Pay 10.00")
+	ada.see("This key must wait")
+	bram.see("110.00 KSD")
+	if got := ada.await(`return sentAt[1] - sentAt[0] > 1900 ? "waited" : "hurried"`); got != "waited" {
+		t.Errorf("the wallet %s", got)
+	}
+}
+
 func TestAnAbandonedPaymentIsNotSentAtTheNextVisit(t *testing.T) {
 	w := calm(t)
 	ada, bram := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.skerry, "Bram")

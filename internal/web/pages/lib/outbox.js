@@ -131,7 +131,7 @@ export class Outbox extends EventTarget {
       if (turnedAway || reply.code === "before_restore") await region.learnGeneration().catch(console.debug);
       const outdated = turnedAway && region.generation !== this.get(id).generation;
       await this.#record(id, reply, inDoubt, outdated && (await sign?.()));
-      if (this.get(id).state === "unknown" && this.doing(id) === doing) await this.#backOff(id, attempts);
+      if (this.get(id).state === "unknown" && this.doing(id) === doing) await this.#backOff(id, attempts, reply);
     }
   }
 
@@ -146,9 +146,10 @@ export class Outbox extends EventTarget {
     await this.#change(id, change).catch(() => this.#note(change(resumed(this.get(id)))));
   }
 
-  #backOff(id, attempts) {
+  #backOff(id, attempts, { retryAfter = 0 }) {
     const interrupted = new Promise((resolve) => this.#interrupts.set(id, resolve));
-    return Promise.race([interrupted, sleep(Math.min(100 * 1.3 ** attempts, 5000))]);
+    const usual = Math.min(100 * 1.3 ** attempts, 5000);
+    return Promise.race([interrupted, sleep(Math.max(usual, 1000 * retryAfter))]);
   }
 
   async #change(id, change) {

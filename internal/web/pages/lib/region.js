@@ -11,9 +11,9 @@ export const declined = (problem) => ["refused", "not_now"].includes(problem?.an
 
 /** One of the four answers: refused, not_now, busy or unknown. */
 export class Problem extends Error {
-  constructor({ answer, code, detail, receipt }) {
+  constructor({ answer, code, detail, receipt, retry_after: retryAfter }) {
     super(sentence(detail));
-    Object.assign(this, { answer, code, receipt });
+    Object.assign(this, { answer, code, receipt, retryAfter });
   }
 }
 
@@ -75,7 +75,8 @@ export class Region {
       this.#passes.clear();
       return this.open(path, { key, body, signal, door, renewed: true });
     }
-    if (!declined(problem) && door === this.doors[this.#door]) this.moveOn();
+    const sameAtEveryDoor = declined(problem) || problem?.code === "over_budget";
+    if (!sameAtEveryDoor && door === this.doors[this.#door]) this.moveOn();
     throw problem?.answer ? new Problem(problem) : this.#silence();
   }
 

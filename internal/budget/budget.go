@@ -1,0 +1,222 @@
+// Package budget rate-limits what one account writes to its region's disks and
+// sends abroad. Orders cost no money, and are kept for ever.
+//
+// Each of an account's keys has two token buckets, called shares: one for orders
+// that were accepted and one for those refused. A key waits while it owes more than
+// a share holds. The account has one rate of refill for each share, which is divided
+// among its keys that owe. Each officer of the treasury counts as an account.
+//
+// A [Meter] has no clock, goroutine or I/O. It is told what was written, and how
+// much time has elapsed.
+package budget
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"kestrelsound.coop/islandline/charter"
+)
+
+const (
+	// DefaultShareBytes holds 300,000 exports with the longest memos, and a third to spare.
+	DefaultShareBytes = 512 << 20
+	// refillMS is how long an empty share takes to fill. By default that is 99 kB a
+	// second, so both shares together take a fortnight over 256 GB.
+	refillMS = 90 * 60 * 1000
+	// tightening divides every budget near a full disk. A key may still write 8 MiB at once.
+	tightening = 64
+	// An account that stays within this fraction of a share is not worth a record.
+	smallFraction = 512
+)
+
+// A Share is one of a key's two buckets.
+type Share int
+
+// The shares.
+const (
+	Accepted Share = iota
+	Refused
+)
+
+// A Signer is the key that answers for an order.
+type Signer struct {
+	Account charter.AccountID
+	Key     charter.Key
+	// Times is how many standard budgets the account has: one or more.
+	Times int
+}
+
+// A Meter keeps every account's budget. Advance and Charge must be called by one
+// goroutine at a time; any may call the rest.
+type Meter struct {
+	shareBytes float64
+	elapsed    int64
+	refilledAt int64
+	// smallUntil is, by account slot, when its small spending will have been
+	// refilled. For nearly every payment this one number is all that is touched.
+	smallUntil []int64
+
+	mu      sync.Mutex
+	debtors map[holder]*debtor
+	tight   bool
+}
+
+// A holder has a budget of its own: an account, or one officer of the treasury.
+type holder struct {
+	account charter.AccountID
+	officer charter.Key
+}
+
+func (s Signer) holder() holder {
+	if s.Account == charter.Treasury {
+		return holder{s.Account, s.Key}
+	}
+	return holder{account: s.Account}
+}
+
+// NewMeter returns a meter in which nobody owes anything.
+func NewMeter(shareBytes uint64) *Meter {
+	return &Meter{shareBytes: float64(shareBytes), debtors: map[holder]*debtor{}}
+}
+
+// Advance refills the budgets, given the milliseconds that the region has run.
+func (m *Meter) Advance(elapsed int64) {
+	m.elapsed = elapsed
+	passed := elapsed - m.refilledAt
+	if passed < 1000 {
+		return
+	}
+	m.refilledAt = elapsed
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for who, d := range m.debtors {
+		d.refill(m.limit(d) * float64(passed) / refillMS)
+		if len(d.keys) == 0 {
+			delete(m.debtors, who)
+		}
+	}
+}
+
+// Charge counts bytes that have been written. No debt is forgiven, so orders that
+// were already on their way when a share ran out only lengthen the wait.
+func (m *Meter) Charge(signer Signer, share Share, bytes uint64) {
+	if m.chargeSmall(signer.Account, bytes) {
+		return
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	d := m.debtors[signer.holder()]
+	if d == nil {
+		d = new(debtor)
+		m.debtors[signer.holder()] = d
+	}
+	d.times = signer.Times
+	owed := d.add(signer.Key)
+	// A covered payment gets in whatever its key's refusals, and may be refused after
+	// all if it races another. Whoever lives on that must run out of something.
+	if share == Refused && owed[Refused] > 2*m.limit(d) {
+		share = Accepted
+	}
+	owed[share] += float64(bytes)
+}
+
+// chargeSmall reports whether the bytes fitted in the account's small spending.
+func (m *Meter) chargeSmall(account charter.AccountID, bytes uint64) bool {
+	slot := account.Slot()
+	if slot >= len(m.smallUntil) {
+		m.smallUntil = append(m.smallUntil, make([]int64, slot+1-len(m.smallUntil))...)
+	}
+	takes := int64(float64(bytes) * smallFraction * refillMS / m.shareBytes)
+	until := max(m.smallUntil[slot], m.elapsed) + takes
+	if until > m.elapsed+refillMS {
+		return false
+	}
+	m.smallUntil[slot] = until
+	return true
+}
+
+// Owes reports whether any of an account's keys might have to wait.
+func (m *Meter) Owes(account charter.AccountID) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if account == charter.Treasury {
+		return len(m.debtors) > 0 // Its officers are not listed under it.
+	}
+	return m.debtors[holder{account: account}] != nil
+}
+
+// Wait returns how long it will be until the signer may draw on a share, or zero.
+func (m *Meter) Wait(signer Signer, share Share) time.Duration {
+	return m.wait(signer, func(d *debtor) (float64, int) {
+		return d.owedBy(signer.Key)[share], d.keysOwing(share)
+	})
+}
+
+// WaitForKey is Wait for an order that adds a key. A new key brings new shares,
+// so all that the account owes must fit in one, revoked keys' debts included.
+func (m *Meter) WaitForKey(signer Signer) time.Duration {
+	return m.wait(signer, func(d *debtor) (float64, int) { return d.owed(), 1 })
+}
+
+func (m *Meter) wait(signer Signer, debt func(*debtor) (owed float64, refillDividedBy int)) time.Duration {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	d := m.debtors[signer.holder()]
+	if d == nil {
+		return 0
+	}
+	d.times = signer.Times
+	owed, divisor := debt(d)
+	excess := max(owed/m.limit(d)-1, 0)
+	return time.Duration(math.Ceil(excess*refillMS*float64(divisor))) * time.Millisecond
+}
+
+// limit is what one of a debtor's shares holds.
+func (m *Meter) limit(d *debtor) float64 {
+	if m.tight {
+		return m.shareBytes * float64(d.times) / tightening
+	}
+	return m.shareBytes * float64(d.times)
+}
+
+// SetTimes notes that a registrar has changed an account's budget.
+func (m *Meter) SetTimes(account charter.AccountID, times int) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if d := m.debtors[holder{account: account}]; d != nil {
+		d.times = times
+	}
+}
+
+// SetTight shrinks every budget, or restores it, so that the heaviest writers are
+// the first to wait when disks are nearly full.
+func (m *Meter) SetTight(tight bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.tight = tight
+}
+
+// A Spender is an account or an officer that has used most of a share, or more.
+type Spender struct {
+	Account charter.AccountID
+	Officer charter.Key // if the account is the treasury
+	// Used is all that its keys owe, as a fraction of one share.
+	Used float64
+}
+
+// Spenders returns them, most first. It begins at three quarters, so that one who is
+// held at the limit stays on the list.
+func (m *Meter) Spenders() (spenders []Spender) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for who, d := range m.debtors {
+		if used := d.owed() / m.limit(d); used >= 0.75 {
+			spenders = append(spenders, Spender{who.account, who.officer, used})
+		}
+	}
+	slices.SortFunc(spenders, func(a, b Spender) int { return cmp.Compare(b.Used, a.Used) })
+	return spenders
+}

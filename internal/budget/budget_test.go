@@ -1,0 +1,88 @@
+package budget
+
+import (
+	"testing"
+	"time"
+
+	"kestrelsound.coop/islandline/charter"
+)
+
+var (
+	owner = Signer{Account: 1, Key: charter.Key{1}, Times: 1}
+	thief = Signer{Account: 1, Key: charter.Key{2}, Times: 1}
+)
+
+// spend charges a share until its signer must wait, and returns how much that took.
+func spend(m *Meter, signer Signer, share Share) (bytes uint64) {
+	const step = 1 << 20
+	for ; m.Wait(signer, share) == 0; bytes += step {
+		m.Charge(signer, share, step)
+	}
+	return bytes
+}
+
+func TestOneAccountCannotWrite256GBInAWeekWhateverItDoesWithKeys(t *testing.T) {
+	m := NewMeter(DefaultShareBytes)
+	var written uint64
+	keys := make([]Signer, 16)
+	for minute := range int64(7 * 24 * 60) {
+		m.Advance(minute * 60_000)
+		mayAdd := m.WaitForKey(owner) == 0
+		for i := range keys {
+			if mayAdd || minute == 0 {
+				keys[i] = Signer{Account: 1, Key: charter.Key{byte(i), byte(minute), byte(minute >> 8)}, Times: 1}
+			}
+			written += spend(m, keys[i], Accepted) + spend(m, keys[i], Refused)
+		}
+		if written > 160e9 {
+			t.Fatalf("%d GB after %d minutes", written/1e9, minute)
+		}
+	}
+	t.Logf("%d GB in a week", written/1e9)
+}
+
+func TestKeysSharesAndOfficersDoNotDrawOnEachOther(t *testing.T) {
+	m := NewMeter(DefaultShareBytes)
+	spend(m, thief, Accepted)
+	spend(m, thief, Refused)
+	spend(m, Signer{Key: thief.Key, Times: 1}, Accepted)
+	for name, spent := range map[string]uint64{
+		"the owner's refusals": spend(m, owner, Refused),
+		"the owner's payments": spend(m, owner, Accepted),
+		"another account":      spend(m, Signer{Account: 2, Key: thief.Key, Times: 1}, Accepted),
+		"another officer":      spend(m, Signer{Key: owner.Key, Times: 1}, Accepted),
+	} {
+		if spent < DefaultShareBytes {
+			t.Errorf("%s: only %d bytes", name, spent)
+		}
+	}
+}
+
+func TestTheWaitThatIsGivenIsEnoughAndNoMore(t *testing.T) {
+	m := NewMeter(DefaultShareBytes)
+	m.Charge(owner, Accepted, DefaultShareBytes+10<<20)
+	m.Charge(thief, Accepted, DefaultShareBytes)
+	wait := m.Wait(owner, Accepted)
+	m.Advance((wait - time.Second).Milliseconds())
+	if m.Wait(owner, Accepted) == 0 {
+		t.Errorf("it was less than %v", wait)
+	}
+	m.Advance(wait.Milliseconds() + 1)
+	if left := m.Wait(owner, Accepted); left != 0 {
+		t.Errorf("after %v, %v is left", wait, left)
+	}
+	m.Advance(3 * refillMS)
+	if m.Owes(owner.Account) {
+		t.Error("the account is remembered after it has been refilled")
+	}
+}
+
+func TestRefusalsThatKeepSlippingInUseUpTheOtherShare(t *testing.T) {
+	m := NewMeter(DefaultShareBytes)
+	for range 5 {
+		m.Charge(owner, Refused, DefaultShareBytes)
+	}
+	if m.Wait(owner, Accepted) == 0 {
+		t.Error("they could go on for ever")
+	}
+}

@@ -1,0 +1,164 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/budget"
+	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/order"
+)
+
+// Every replica charges every order as it applies it, by the log's elapsed time, so it
+// is no use to try another node. But the count is not part of the ledger, where it
+// would add a write to each payment, and only the node that is offered an order acts on it.
+
+// An OverBudget is an ErrBusy for one key, which has written too much lately.
+type OverBudget struct {
+	// Wait is how long the key must wait, unless a registrar raises the budget.
+	Wait time.Duration
+}
+
+func (OverBudget) Error() string { return "this key has used up its share of the account's budget" }
+func (OverBudget) Unwrap() error { return ErrBusy }
+
+// applyOrder charges an order's signer for what it wrote. A replay or a rejection
+// writes nothing, and anyone could have sent it.
+func (r *Replica) applyOrder(l *ledger.Ledger, now charter.Time, signed *order.Signed) (answer Answer) {
+	var key charter.Key
+	if len(signed.Signers) == 1 {
+		key = signed.Signers[0].Key
+	} else if l.Entitled(signed) == nil {
+		key, _ = r.readiestSigner(l, now, signed) // Afterwards it may have revoked itself.
+	}
+	before := l.Written()
+	answer.Receipt, answer.Replayed, answer.Err = l.Apply(now, signed)
+	if answer.Err != nil || answer.Replayed {
+		return answer
+	}
+	share := budget.Refused
+	if answer.Receipt.Refusal == ledger.Accepted {
+		share = budget.Accepted
+	}
+	if set, ok := signed.Body.(order.SetBudget); ok && share == budget.Accepted {
+		r.budgets.SetTimes(set.Account, int(set.Times))
+	}
+	r.budgets.Charge(signerOf(l, signed, key), share, l.Written()-before)
+	return answer
+}
+
+func signerOf(l *ledger.Ledger, signed *order.Signed, key charter.Key) budget.Signer {
+	return budget.Signer{Account: signed.Account, Key: key, Times: l.Budget(signed.Account)}
+}
+
+// readiestSigner returns the entitled signer with the shortest wait, so that one who
+// is over budget holds up nothing that others have signed too.
+func (r *Replica) readiestSigner(l *ledger.Ledger, now charter.Time, signed *order.Signed) (readiest charter.Key, least time.Duration) {
+	for i, key := range l.EntitledSigners(signed) {
+		if wait := r.waitOf(l, now, signed, key); i == 0 || wait < least {
+			readiest = key
+			least = wait
+		}
+	}
+	return readiest, least
+}
+
+// waitOf asks for room in both shares, since the order's fate is not known yet. A
+// covered payment's is, so no run of refusals holds one up.
+func (r *Replica) waitOf(l *ledger.Ledger, now charter.Time, signed *order.Signed, key charter.Key) time.Duration {
+	signer := signerOf(l, signed, key)
+	if signed.Body.Kind() == order.KindAddKey {
+		return r.budgets.WaitForKey(signer)
+	}
+	accepted := r.budgets.Wait(signer, budget.Accepted)
+	refused := r.budgets.Wait(signer, budget.Refused)
+	if refused > accepted && !l.Covers(now, &signed.Order) {
+		return refused
+	}
+	return accepted
+}
+
+// hasSpent reports whether an entitled order may have to wait. It looks at no balance.
+func (r *Replica) hasSpent(l *ledger.Ledger, signed *order.Signed) bool {
+	if !r.budgets.Owes(signed.Account) {
+		return false
+	}
+	return slices.ContainsFunc(l.EntitledSigners(signed), func(key charter.Key) bool {
+		signer := signerOf(l, signed, key)
+		if signed.Body.Kind() == order.KindAddKey {
+			return r.budgets.WaitForKey(signer) > 0
+		}
+		return r.budgets.Wait(signer, budget.Accepted) > 0 || r.budgets.Wait(signer, budget.Refused) > 0
+	})
+}
+
+// catchUpIfSpent makes sure that no order is held for want of news: of its own receipt,
+// of a raise, or of the export that it cancels.
+func (n *Node) catchUpIfSpent(ctx context.Context, tickets []ticket, answers []Answer) {
+	if !slices.ContainsFunc(tickets, func(t ticket) bool { return t.spent }) {
+		return
+	}
+	behind := n.CatchUp(ctx)
+	for i := range tickets {
+		if tickets[i].spent && answers[i].Err == nil {
+			answers[i].Err = behind
+		}
+	}
+}
+
+// turnAwayOverBudget comes after vet, which has answered forgeries and retries.
+func (n *Node) turnAwayOverBudget(orders []*order.Signed, tickets []ticket, answers []Answer) {
+	for i, signed := range orders {
+		if tickets[i].spent && answers[i].Err == nil && !answers[i].Replayed {
+			tickets[i].effect, answers[i].Err = n.checkBudget(signed)
+		}
+	}
+}
+
+// checkBudget returns an OverBudget if the order must wait. If it goes on only because
+// it protects an account, its effect is returned.
+func (n *Node) checkBudget(signed *order.Signed) (effect string, err error) {
+	now := n.Now()
+	var wait time.Duration
+	if n.Store.Read(func(l *ledger.Ledger) { _, wait = n.readiestSigner(l, now, signed) }) != nil {
+		return "", ErrBusy
+	}
+	if wait == 0 {
+		return "", nil
+	}
+	err = n.Glance(func(view ledger.View) error {
+		if view.Protects(now, &signed.Order) {
+			effect = effectOf(signed)
+		}
+		return nil
+	})
+	switch {
+	case err != nil:
+		return "", ErrBusy
+	case effect == "":
+		n.counts.overBudget.Add(1)
+		return "", OverBudget{wait}
+	}
+	return effect, nil
+}
+
+// effectOf is the same for orders that ask the same under different ids.
+func effectOf(signed *order.Signed) string {
+	return fmt.Sprintf("%d %T %[2]v", signed.Account, signed.Body)
+}
+
+// budgetAlarms names the few who have used most, which is enough to begin with.
+func (n *Node) budgetAlarms(view ledger.View, raise func(code, format string, args ...any)) {
+	spenders := n.budgets.Spenders()
+	for _, spender := range spenders[:min(len(spenders), mostWriters)] {
+		account, _ := view.Account(spender.Account)
+		if spender.Account == charter.Treasury {
+			account.Name = "officer " + spender.Officer.String()
+		}
+		address := n.Charter().FormatAddress(charter.Address{Region: n.region, Account: spender.Account})
+		raise("over_budget", "%s (%q) has used %.0f%% of its budget for writing", address, account.Name, 100*spender.Used)
+	}
+}
