@@ -2,17 +2,17 @@ package ledger
 
 import "kestrelsound.coop/islandline/certificate"
 
-// Most control records cost what their size suggests. Two do not: an outcome settles
-// hundreds of exports, and a cancel request may reopen the archived slice that holds
-// its export. So a slice of them is taken in bites. Work is counted in exports settled.
+// Some records are far more work than a plain import. An outcome settles hundreds of
+// exports, a cancel request may reopen the archived slice that holds its export, and a
+// load or another control record may change all of a purse's keys. So a slice of those
+// is taken in bites. Work is counted in exports settled.
 const (
 	workPerRecord = 4
 	workPerBite   = certificate.MaxJudged
 	// bytesPerWork makes it a bite to hash a full slice of plain exports again.
 	bytesPerWork = 64
-	// mostHiddenWork is what one entry may do beyond what its size suggests. It leaves
-	// room for a bite to have grown since it was weighed.
-	mostHiddenWork = 4 * workPerBite
+	// workPerEntry leaves room for a bite to have grown since it was weighed.
+	workPerEntry = 4 * workPerBite
 )
 
 // maxGaps bounds the intervals received of one stream, which are kept in memory. A slice
@@ -33,55 +33,67 @@ func (r *reopening) add(archived, bytes uint64) {
 	}
 }
 
-// hiddenWork sums what some control records do beyond what their size suggests.
-type hiddenWork struct {
-	settled  uint64
-	reopened reopening
-}
-
-func (w *hiddenWork) total() uint64 { return w.settled + w.reopened.work }
-
-func (w *hiddenWork) add(v View, from *Peer, record certificate.Control) {
-	w.settled += settles(record)
-	request, cancels := record.(certificate.CancelRequest)
-	if !cancels || request.Index >= from.floor() && from.Waiting == 0 {
-		return
+// Work estimates the work in a run of records, beyond that of plain imports. It does
+// without the books, and so leaves out the archive.
+func Work(s *certificate.Slice, run certificate.Interval) (work uint64) {
+	first := s.Records().First
+	if s.Stream().Kind == certificate.Exports {
+		exports := s.Exports()[run.First-first : run.End-first]
+		for i := range exports {
+			if loadsPurse(&exports[i]) {
+				work += workPerRecord
+			}
+		}
+		return work
 	}
-	if held, arrived := v.pieceWith(from.Region, certificate.Exports, request.Index); arrived {
-		w.reopened.add(held.archived, held.bytes)
-	}
-}
-
-func settles(record certificate.Control) (exports uint64) {
-	outcome, _ := record.(certificate.Outcome)
-	for _, decided := range outcome.Runs {
-		exports += decided.Count
-	}
-	return exports
-}
-
-func controlsIn(s *certificate.Slice, run certificate.Interval) []certificate.Control {
-	return s.Controls()[run.First-s.Records().First:][:run.Len()]
-}
-
-// ControlWork estimates the work in a run of control records, without the books.
-func ControlWork(s *certificate.Slice, run certificate.Interval) (work uint64) {
-	for _, record := range controlsIn(s, run) {
-		work += workPerRecord + settles(record)
+	for _, record := range s.Controls()[run.First-first : run.End-first] {
+		outcome, _ := record.(certificate.Outcome)
+		for _, decided := range outcome.Runs {
+			work += decided.Count
+		}
+		work += workPerRecord
 	}
 	return work
 }
 
+// IsOneBite reports whether some exports may be applied in one entry.
+func IsOneBite(s *certificate.Slice, run certificate.Interval) bool {
+	return s.Stream().Kind == certificate.Exports && Work(s, run) <= workPerBite
+}
+
+// An estimate sums the work of some records.
+type estimate struct {
+	records  uint64
+	reopened reopening
+}
+
+func (e *estimate) total() uint64 { return e.records + e.reopened.work }
+
+func (e *estimate) add(v View, from *Peer, s *certificate.Slice, at uint64) {
+	e.records += Work(s, certificate.Interval{First: at, End: at + 1})
+	if s.Stream().Kind == certificate.Exports {
+		return
+	}
+	request, cancels := s.Controls()[at-s.Records().First].(certificate.CancelRequest)
+	if !cancels || request.Index >= from.floor() && from.Waiting == 0 {
+		return
+	}
+	if held, arrived := v.pieceWith(from.Region, certificate.Exports, request.Index); arrived {
+		e.reopened.add(held.archived, held.bytes)
+	}
+}
+
 func (v View) appendBites(bites []certificate.Interval, from *Peer, s *certificate.Slice, run certificate.Interval) []certificate.Interval {
-	var hidden hiddenWork
-	bite := certificate.Interval{First: run.First, End: run.First}
-	for _, record := range controlsIn(s, run) {
-		hidden.add(v, from, record)
-		bite.End++
-		if bite.Len()*workPerRecord+hidden.total() >= workPerBite || bite.End == run.End {
-			bites = append(bites, bite)
-			bite.First = bite.End
-			hidden = hiddenWork{}
+	if IsOneBite(s, run) {
+		return append(bites, run)
+	}
+	var work estimate
+	for at := run.First; at < run.End; at++ {
+		work.add(v, from, s, at)
+		if work.total() >= workPerBite || at+1 == run.End {
+			bites = append(bites, certificate.Interval{First: run.First, End: at + 1})
+			run.First = at + 1
+			work = estimate{}
 		}
 	}
 	return bites
@@ -97,16 +109,16 @@ func (l *Ledger) canAfford(from *peer, s *certificate.Slice, fresh []certificate
 	if !joins && received.Len() >= maxGaps {
 		return ErrTooManyGaps
 	}
-	if s.Stream().Kind == certificate.Exports {
+	if IsOneBite(s, s.Records()) {
 		return nil
 	}
-	var hidden hiddenWork
+	var work estimate
 	for _, run := range fresh {
-		for _, record := range controlsIn(s, run) {
-			if hidden.total() > mostHiddenWork {
+		for at := run.First; at < run.End; at++ {
+			if work.total() > workPerEntry {
 				return ErrTooCostly
 			}
-			hidden.add(l.view, &from.Peer, record)
+			work.add(l.view, &from.Peer, s, at)
 		}
 	}
 	return nil

@@ -39,9 +39,12 @@ func (r *Replica) Screen(raw []byte) (parts []Part, duplicates int, err error) {
 		return nil, 0, err
 	case weight == ledger.Contradicts:
 		fresh = []certificate.Interval{slice.Records()} // All of it is evidence.
-	case len(fresh) > 1 && slice.Stream().Kind == certificate.Exports:
+	case len(fresh) > 1:
 		// A proof for each run would cost more than the duplicates between them.
-		fresh = []certificate.Interval{{First: fresh[0].First, End: fresh[len(fresh)-1].End}}
+		all := certificate.Interval{First: fresh[0].First, End: fresh[len(fresh)-1].End}
+		if ledger.IsOneBite(slice, all) {
+			fresh = []certificate.Interval{all}
+		}
 	}
 	duplicates = int(slice.Records().Len())
 	for _, run := range fresh {
@@ -58,10 +61,7 @@ func (r *Replica) Screen(raw []byte) (parts []Part, duplicates int, err error) {
 
 // weigh estimates the work of applying a run of a slice's records, in imports.
 func weigh(slice *certificate.Slice, run certificate.Interval) uint64 {
-	if slice.Stream().Kind == certificate.Controls {
-		return settleWeight * ledger.ControlWork(slice, run)
-	}
-	return run.Len()
+	return run.Len() + settleWeight*ledger.Work(slice, run)
 }
 
 // skipped explains why the ledger took nothing from a piece of cargo.

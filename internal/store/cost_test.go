@@ -17,9 +17,7 @@ import (
 const (
 	// A refund walks back through one stride of postings, each perhaps on a page of its own.
 	costOfAWalk = stride * (pageBytes + 1024)
-	// A record of a few bytes may read and write a purse's row, or export a load with its keys.
-	costPerPurse = 4 << 10
-	// A step of Release, or the hidden work of a control slice.
+	// A step of Release, or as much of a slice as one entry may take.
 	costOfAStep = 1 << 20
 	// An amendment, or the lifting of a fence, may save every peer.
 	costPerPeer = 2 << 10
@@ -157,7 +155,7 @@ func (v *victim) fillPurse(of charter.AccountID, sets int) (keys []charter.Key) 
 }
 
 func loadFullPurses(v *victim) {
-	const purses = 200
+	const purses = 1500
 	load := certificate.Export{Payer: 1, Amount: 1, Purpose: certificate.Purse, KeysAsOf: 1 << 20}
 	load.Keys = v.fillPurse(1, 2000)[:1]
 	credited := v.sendExports(abroad, slices.Repeat([]certificate.Export{load}, certificate.MaxRecords)...).Credited
@@ -169,7 +167,8 @@ func loadFullPurses(v *victim) {
 		load.Keys = v.fillPurse(load.Payer, 3)[:1]
 		loads = append(loads, load)
 	}
-	v.allow(2*purses*costPerPurse, func() { v.sendExports(abroad, loads...) })
+	// Each of these revokes fifteen keys, so not all may go in one entry.
+	v.allow(costOfAStep, func() { v.want("loads credited", v.sendExports(abroad, loads...).Credited, purses) })
 }
 
 func openPurses(v *victim) {
@@ -178,7 +177,7 @@ func openPurses(v *victim) {
 	for account := range charter.AccountID(most + 10) {
 		changes = append(changes, certificate.VisitorChange{Home: account + 1})
 	}
-	v.allow(certificate.MaxRecords*128, func() { v.sendControls(abroad, changes...) })
+	v.allow(costOfAStep, func() { v.sendControls(abroad, changes...) })
 	v.query(func(now ledger.View) { v.want("accounts", now.Totals().Accounts, 3+most) })
 
 	load := certificate.Export{Payer: most + 5, Amount: 1, Purpose: certificate.Purse, Keys: []charter.Key{{1}}, KeysAsOf: 1 << 20}
@@ -202,7 +201,7 @@ func askForTopUps(v *victim) {
 			certificate.Standing{Account: 7, Low: 1, High: 2, Number: at},
 			certificate.TopUpDecline{Account: 7, Request: at})
 	}
-	v.allow(records*costPerPurse, func() { v.sendControls(abroad, asked...) })
+	v.allow(costOfAStep, func() { v.sendControls(abroad, asked...) })
 }
 
 func waitOneByOne(v *victim) {

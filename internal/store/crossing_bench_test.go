@@ -39,8 +39,21 @@ func BenchmarkCrossing(b *testing.B) {
 		}
 	}
 	cargo := func(slices [][]byte) func(*ledger.Ledger) {
-		slice, _ := certificate.Verify(n.Charter, slices[0])
-		return func(l *ledger.Ledger) { l.ApplyVerified(n.Now, slice) }
+		whole, _ := certificate.Verify(n.Charter, slices[0])
+		_, runs, _ := n.Open(whole.Stream().Destination, new(ledgertest.Books)).View.Weigh(whole)
+		var bites []*certificate.Slice
+		for _, run := range runs {
+			raw, _ := whole.Cut(run)
+			bite, _ := certificate.Verify(n.Charter, raw)
+			bites = append(bites, bite)
+		}
+		return func(l *ledger.Ledger) {
+			for _, bite := range bites {
+				if _, err := l.ApplyVerified(n.Now, bite); err != nil {
+					b.Error(err)
+				}
+			}
+		}
 	}
 	steps := []struct {
 		unit        string
