@@ -20,6 +20,7 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | [Couriers](couriers.md) | Filling a slow satellite link, with carriers that remember nothing |
 | [Forks](forks.md) | Noticing that a region has told two histories, and the way back |
 | [Stolen keys](stolen-keys.md) | Why handovers could not retire a thief, and what is left without them |
+| [What one entry may cost](bounded-costs.md) | Small entries that did much work, counted in bytes, and entries that mean nothing |
 | [One root of trust](root-of-trust.md) | A charter that vouches for itself, and mending a fork of it without undoing anything |
 | [Restores](restores.md) | Account numbers, ids and keys that a restored region has forgotten |
 | [Recovery by hand](recovery.md) | Corrections that nobody has to add up, salvage, cursors, and orders that arrive out of turn |
