@@ -56,6 +56,7 @@ type Delivery struct {
 	Unopened     uint64 `json:"unopened" doc:"Parcels sealed to keys that no reachable node holds"`
 	Halted       uint64 `json:"halted" doc:"Pieces of a halted stream, or for a fenced region"`
 	TooNew       uint64 `json:"too_new" doc:"Pieces in a format newer than this version reads"`
+	TooOld       uint64 `json:"too_old" doc:"Pieces in an older format, which this version does not read"`
 
 	// Parcels offered to this region as a relay.
 	Relayed   uint64 `json:"relayed" doc:"Parcels kept for another region"`
@@ -67,7 +68,7 @@ func (d *Delivery) Counts() []*uint64 {
 	return []*uint64{
 		&d.Bytes, &d.Parcels, &d.Notices,
 		&d.Credited, &d.Refused, &d.Controls, &d.Duplicates, &d.Waiting,
-		&d.Damaged, &d.Forged, &d.Misaddressed, &d.Unopened, &d.Halted, &d.TooNew,
+		&d.Damaged, &d.Forged, &d.Misaddressed, &d.Unopened, &d.Halted, &d.TooNew, &d.TooOld,
 		&d.Relayed, &d.OverQuota,
 	}
 }
@@ -82,5 +83,5 @@ func (d *Delivery) Add(other Delivery) {
 
 // Skipped returns the number of pieces that were neither taken in nor kept.
 func (d Delivery) Skipped() uint64 {
-	return d.Damaged + d.Forged + d.Misaddressed + d.Unopened + d.Halted + d.TooNew + d.OverQuota
+	return d.Damaged + d.Forged + d.Misaddressed + d.Unopened + d.Halted + d.TooNew + d.TooOld + d.OverQuota
 }

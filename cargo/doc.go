@@ -3,7 +3,7 @@
 // Cargo is a run of frames with nothing between them, so files and streams of
 // it can be joined or cut at any frame. Integers are big-endian.
 //
-//	frame   "ISLC" | version 1 | kind | body length (4) | body's CRC-32C (4)
+//	frame   "ISLC" | version 2 | kind | body length (4) | body's CRC-32C (4)
 //	        | CRC-32C of those 14 bytes (4) | body
 //
 // The checksums only tell damage from cargo. A reader that meets damage looks

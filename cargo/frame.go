@@ -11,7 +11,7 @@ import (
 
 const (
 	magic     = "ISLC"
-	version   = 1
+	version   = 2
 	headBytes = 18
 
 	kindParcel = 1
@@ -26,6 +26,8 @@ var (
 	ErrDamaged = errors.New("damaged cargo")
 	// ErrNewerFormat means that a sound frame needs a later version to read it.
 	ErrNewerFormat = errors.New("cargo in a newer format")
+	// ErrOlderFormat means that an earlier version wrote a sound frame.
+	ErrOlderFormat = errors.New("cargo in an older format")
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -89,6 +91,8 @@ func Parse(frame []byte) (Piece, error) {
 		return Piece{Frame: frame, Parcel: parcel}, nil
 	case frameVersion > version:
 		return Piece{}, ErrNewerFormat
+	case frameVersion < version:
+		return Piece{}, ErrOlderFormat
 	default:
 		return Piece{}, fmt.Errorf("%w: no such kind of frame", ErrDamaged)
 	}

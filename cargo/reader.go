@@ -48,6 +48,9 @@ func (r *Reader) Next() (Piece, error) {
 		case errors.Is(err, ErrNewerFormat):
 			r.window = r.window[length:]
 			r.skipped.TooNew++
+		case errors.Is(err, ErrOlderFormat):
+			r.window = r.window[length:]
+			r.skipped.TooOld++
 		default:
 			r.passOver(length)
 		}

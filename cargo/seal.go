@@ -102,6 +102,9 @@ func (p *Parcel) Open(secrets []*ecdh.PrivateKey) ([]byte, error) {
 	if errors.Is(err, certificate.ErrNewerFormat) {
 		return nil, ErrNewerFormat
 	}
+	if errors.Is(err, certificate.ErrOlderFormat) {
+		return nil, ErrOlderFormat
+	}
 	if err != nil || (Span{header.Checkpoint.Stream, header.Records}) != p.Span {
 		return nil, fmt.Errorf("%w: the contents are not what the label says", ErrForged)
 	}

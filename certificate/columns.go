@@ -56,7 +56,8 @@ func (w *exportWriter) append(b []byte) []byte {
 
 // readExports reads the rest of r, and hashes each export's leaf. This is the
 // inner loop of a backlog, so it allocates nothing for a payment.
-func (s *Slice) readExports(r *wire.Reader, count int) (leafBytes int) {
+func (s *Slice) readExports(r *wire.Reader, records Interval, saltAt func(uint64) Salt) (leafBytes int) {
+	count := int(records.Len())
 	start := readAtMost(r, maxSeconds, "a time")
 	rest, ok := r.Rest(), false
 	for i := range s.columns {
@@ -74,11 +75,11 @@ func (s *Slice) readExports(r *wire.Reader, count int) (leafBytes int) {
 		r.Fail("an export's details: %v", err)
 		return 0
 	}
-	leaf := append(s.leaf[:0], leafPrefix)
+	leaf := s.leaf
 	for i := range s.exports {
-		leaf = s.exports[i].AppendLeaf(leaf[:1])
+		leaf = s.exports[i].AppendLeaf(appendLeafHead(leaf[:0], saltAt(records.First+uint64(i))))
 		s.hashes.add(leaf)
-		leafBytes += len(leaf) - 1
+		leafBytes += len(leaf) - leafHeadBytes
 	}
 	s.leaf = leaf
 	return leafBytes

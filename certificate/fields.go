@@ -11,7 +11,7 @@ import (
 
 // Whatever travels begins with a letter for what it is, and this version.
 const (
-	version = 1
+	version = 2
 
 	sliceTag        = 'S'
 	statementTag    = 'T'
@@ -21,8 +21,10 @@ const (
 // readTagged returns a reader over what follows the tag and the version.
 func readTagged(raw []byte, tag byte, limit int) (*wire.Reader, error) {
 	switch {
-	case len(raw) < 2 || raw[0] != tag || raw[1] < version:
+	case len(raw) < 2 || raw[0] != tag || raw[1] == 0:
 		return nil, fmt.Errorf("%w: it does not begin %c %d", ErrMalformed, tag, version)
+	case raw[1] < version:
+		return nil, ErrOlderFormat
 	case raw[1] > version:
 		return nil, ErrNewerFormat
 	case len(raw) > limit:

@@ -32,8 +32,9 @@ func NewFrontier(storage Storage, size uint64) (Frontier, error) {
 
 // Append adds a leaf and returns its index. It calls keep with each completed
 // subtree that the stream's [Storage] must be able to return.
-func (f *Frontier) Append(leaf []byte, keep func(Subtree, Hash)) uint64 {
-	index, hash := f.size, hashLeaf(leaf)
+func (f *Frontier) Append(salter *Salter, leaf []byte, keep func(Subtree, Hash)) uint64 {
+	index := f.size
+	hash := hashLeaf(salter.Salt(index), leaf)
 	f.size++
 	for level := uint8(1); f.size%(1<<level) == 0; level++ {
 		last := len(f.edge) - 1

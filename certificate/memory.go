@@ -2,20 +2,29 @@ package certificate
 
 import "fmt"
 
-// Memory is a whole stream held in memory, for tests and tools. The zero value
-// is an empty stream. It may be read concurrently while nothing appends.
+// Memory is a whole stream held in memory, for tests and tools. It may be read
+// concurrently while nothing appends. The zero value is an empty stream whose
+// secret is all zeros, and so hides nothing.
 type Memory struct {
+	secret   Secret
+	salter   *Salter
 	frontier Frontier
 	leaves   []byte
 	ends     []int // where each leaf ends in leaves
 	kept     [64][]Hash
 }
 
+// NewMemory returns an empty stream that has a secret.
+func NewMemory(secret Secret) Memory { return Memory{secret: secret} }
+
 // Append adds a leaf and returns its index.
 func (m *Memory) Append(leaf []byte) uint64 {
+	if m.salter == nil {
+		m.salter = NewSalter(m.secret)
+	}
 	m.leaves = append(m.leaves, leaf...)
 	m.ends = append(m.ends, len(m.leaves))
-	return m.frontier.Append(leaf, func(t Subtree, hash Hash) {
+	return m.frontier.Append(m.salter, leaf, func(t Subtree, hash Hash) {
 		m.kept[t.Level] = append(m.kept[t.Level], hash)
 	})
 }
@@ -43,6 +52,9 @@ func (m *Memory) Leaves(first, end uint64, visit func(leaf []byte) bool) error {
 	}
 	return nil
 }
+
+// Secret implements [Storage].
+func (m *Memory) Secret(uint32) (Secret, error) { return m.secret, nil }
 
 // Kept implements [Storage].
 func (m *Memory) Kept(t Subtree) (Hash, error) {

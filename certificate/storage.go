@@ -12,6 +12,8 @@ type Storage interface {
 	Leaves(first, end uint64, visit func(leaf []byte) bool) error
 	// Kept returns a hash that [Frontier.Append] asked to be kept.
 	Kept(Subtree) (Hash, error)
+	// Secret returns the secret of a generation that has any records.
+	Secret(generation uint32) (Secret, error)
 }
 
 // RootAt returns the root that a stream had at the given size.
@@ -23,7 +25,8 @@ func RootAt(storage Storage, size uint64) (Hash, error) {
 
 // CutSlice encodes the records from want.First on as a slice under a
 // checkpoint. It stops at want.End or when the slice is full, and returns the
-// index of the first record left out.
+// index of the first record left out. Only a slice of one record is without the
+// stream's [Secret].
 func CutSlice(storage Storage, under SignedCheckpoint, want Interval) (raw []byte, end uint64, err error) {
 	if want.Empty() || want.End > under.Size {
 		return nil, 0, fmt.Errorf("certificate: cannot cut %v from a stream of %d", want, under.Size)
@@ -34,8 +37,12 @@ func CutSlice(storage Storage, under SignedCheckpoint, want Interval) (raw []byt
 	if err := cmp.Or(err, writer.err()); err != nil {
 		return nil, 0, err
 	}
+	secret, err := storage.Secret(GenerationOf(want.First))
+	if err != nil {
+		return nil, 0, err
+	}
 	tree := storedTree{storage: storage, size: under.Size}
-	raw = writer.finish(func(t Subtree) Hash { return hashRange(t.leaves(under.Size), tree.full) })
+	raw = writer.finish(secret.fieldFor(writer.records), func(t Subtree) Hash { return hashRange(t.leaves(under.Size), tree.full) })
 	if tree.err != nil {
 		return nil, 0, tree.err
 	}
@@ -67,8 +74,11 @@ func (s *storedTree) block(index uint64) []Hash {
 	}
 	leaves := Subtree{KeptLevel, index}.leaves(s.size)
 	hashes := make([]Hash, 0, 1<<KeptLevel)
-	s.err = cmp.Or(s.err, s.storage.Leaves(leaves.First, leaves.End, func(leaf []byte) bool {
-		hashes = append(hashes, hashLeaf(leaf))
+	secret, err := s.storage.Secret(GenerationOf(leaves.First))
+	salter := NewSalter(secret)
+	s.err = cmp.Or(s.err, err, s.storage.Leaves(leaves.First, leaves.End, func(leaf []byte) bool {
+		salt := salter.Salt(leaves.First + uint64(len(hashes)))
+		hashes = append(hashes, hashLeaf(salt, leaf))
 		return true
 	}))
 	if s.err == nil && uint64(len(hashes)) != leaves.Len() {

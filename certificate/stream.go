@@ -3,7 +3,8 @@
 //
 // A [Stream] is an append-only Merkle log, hashed as RFC 6962 hashes one. Each
 // direction has two: one of [Export] records, and one of [Control] records
-// that cancel and settle them. A record's canonical bytes are its leaf.
+// that cancel and settle them. A record's canonical bytes are its leaf, which is
+// hashed behind a [Salt], so that no proof gives away another record.
 //
 // A [Checkpoint] names a stream, a size and a root. Three distinct nodes of
 // the source sign its text, which is a C2SP checkpoint:
@@ -15,7 +16,7 @@
 //
 // A [Slice] is a run of records with one proof and one signed checkpoint:
 //
-//	'S' version checkpoint first count proof records
+//	'S' version checkpoint first count salt proof records
 //
 // A certificate is a slice of one export, and its proof is the export's
 // RFC 6962 audit path. The newest checkpoint covers all that came before it,
@@ -46,6 +47,7 @@ import (
 var (
 	ErrMalformed     = wire.ErrMalformed
 	ErrNewerFormat   = errors.New("certificate: written in a newer format; upgrade islandline")
+	ErrOlderFormat   = errors.New("certificate: written in an older format, which this version does not read")
 	ErrWrongNetwork  = errors.New("certificate: belongs to another network")
 	ErrUnknownSigner = errors.New("certificate: the charter has no such region, generation or key epoch; an amendment may be missing")
 	ErrNoQuorum      = errors.New("certificate: not signed by three nodes of its region")
@@ -110,6 +112,9 @@ const GenerationLevel = 36
 // Floor returns the first index of a generation. The generation of the streams
 // between two regions is the sum of the two regions' own.
 func Floor(generation uint32) uint64 { return uint64(generation) << GenerationLevel }
+
+// GenerationOf returns the generation that an index lies in.
+func GenerationOf(index uint64) uint32 { return uint32(index >> GenerationLevel) }
 
 // Ceiling returns the highest number, be it an index or a size, of the generation
 // that an index lies in. Whatever a record or a statement counts is kept at or below

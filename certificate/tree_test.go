@@ -16,7 +16,11 @@ import (
 // reference builds the same tree with the library that transparency logs use.
 func reference(t *testing.T, source *certificatetest.Source) *testonly.Tree {
 	tree := testonly.New(rfc6962.DefaultHasher)
-	if err := source.Leaves(0, source.Size(), func(leaf []byte) bool { tree.AppendData(leaf); return true }); err != nil {
+	err := source.Leaves(0, source.Size(), func(leaf []byte) bool {
+		tree.AppendData(slices.Concat(referenceSalt(source, tree.Size()), leaf))
+		return true
+	})
+	if err != nil {
 		t.Fatal(err)
 	}
 	return tree
@@ -79,7 +83,7 @@ func TestAStoredFrontierCarriesOn(t *testing.T) {
 		if frontier.UnmarshalBinary(stored[:len(stored)-1]) == nil || frontier.UnmarshalBinary(stored) != nil {
 			t.Fatalf("the frontier of size %d is misread", frontier.Size())
 		}
-		frontier.Append(leaf, func(certificate.Subtree, certificate.Hash) {})
+		frontier.Append(certificate.NewSalter(secretOf(source)), leaf, func(certificate.Subtree, certificate.Hash) {})
 		return true
 	})
 	if frontier.Head() != source.Head() {
@@ -101,9 +105,13 @@ func (s lostLeaves) Leaves(first, end uint64, visit func([]byte) bool) error {
 	return s.Storage.Leaves(first, end-1, visit)
 }
 
+type lostSecret struct{ certificate.Storage }
+
+func (lostSecret) Secret(uint32) (certificate.Secret, error) { return certificate.Secret{}, errDisk }
+
 func TestBrokenStorageGivesAnErrorAndNoSlice(t *testing.T) {
 	source := payments(100)
-	for _, storage := range []certificate.Storage{lostHashes{source}, lostLeaves{source}} {
+	for _, storage := range []certificate.Storage{lostHashes{source}, lostLeaves{source}, lostSecret{source}} {
 		if _, _, err := certificate.CutSlice(storage, source.Checkpoint(100), span(40, 50)); err == nil {
 			t.Errorf("%T gave a slice", storage)
 		}

@@ -23,6 +23,7 @@ type vector struct {
 	Valid   bool               `json:"valid"`
 	Bytes   string             `json:"bytes"`
 	Signed  string             `json:"signed,omitempty"`
+	Salts   []string           `json:"salts,omitempty"`
 	Leaves  []string           `json:"leaves,omitempty"`
 	Roots   []certificate.Hash `json:"roots,omitempty"` // at each size from the first index to the end
 	Meaning []string           `json:"meaning,omitempty"`
@@ -39,6 +40,7 @@ func sliceVector(name string, source *certificatetest.Source, first, end uint64)
 		if record, _ = certificate.ParseExport(leaf); source.Stream.Kind == certificate.Controls {
 			record, _ = certificate.ParseControl(leaf)
 		}
+		v.Salts = append(v.Salts, hex.EncodeToString(referenceSalt(source, first+uint64(len(v.Salts)))))
 		v.Leaves = append(v.Leaves, hex.EncodeToString(leaf))
 		v.Meaning = append(v.Meaning, strings.TrimPrefix(fmt.Sprintf("%T%+v", record, record), "certificate."))
 		return true

@@ -56,9 +56,10 @@ func (w *sliceWriter) err() error {
 }
 
 // finish returns the slice, with a proof made of the hashes that it asks for.
-func (w *sliceWriter) finish(hashOf func(Subtree) Hash) []byte {
+func (w *sliceWriter) finish(salt saltField, hashOf func(Subtree) Hash) []byte {
 	b := w.under.append([]byte{sliceTag, version})
 	b = appendNumbers(b, w.records.First, w.records.Len())
+	b = append(b, salt[:]...)
 	for subtree := range proofSubtrees(w.records, w.under.Size) {
 		hash := hashOf(subtree)
 		b = append(b, hash[:]...)

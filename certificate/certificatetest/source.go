@@ -3,6 +3,8 @@
 package certificatetest
 
 import (
+	"crypto/sha256"
+
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/charter/chartertest"
@@ -15,9 +17,11 @@ type Source struct {
 	Stream  certificate.Stream
 }
 
-// NewSource returns an empty stream.
+// NewSource returns an empty stream, whose secret is made from its name.
 func NewSource(network *chartertest.Network, from, to charter.RegionID, kind certificate.Kind) *Source {
-	return &Source{Network: network, Stream: certificate.Stream{Source: from, Destination: to, Kind: kind}}
+	stream := certificate.Stream{Source: from, Destination: to, Kind: kind}
+	name := sha256.Sum256([]byte(stream.String()))
+	return &Source{Memory: certificate.NewMemory(certificate.Secret(name[:])), Network: network, Stream: stream}
 }
 
 // Export appends exports.

@@ -106,6 +106,7 @@ func TestTheDeepAuditOfABackupFindsWhatALyingNodeLetIn(t *testing.T) {
 }
 
 func (n islands) replayHolm(l *ledger.Ledger) {
+	l.AddEntropy(ledgertest.Entropy(n.holm.ID))
 	for event := range n.holm.Books.History() {
 		if event.Order != nil {
 			l.Apply(n.Now, event.Order)

@@ -39,6 +39,7 @@ func (d *disaster) through(region *ledgertest.Region, books ledger.Books, story 
 	if err != nil {
 		d.Fatal(err)
 	}
+	opened.AddEntropy(ledger.Entropy{}) // Blind books have hidden what there was.
 	region.Ledger = opened
 	story()
 	region.Restart(region.Books)

@@ -79,9 +79,12 @@ func (c auditCommand) gather(s *session, unreached *[]string) (notices [][]byte,
 		if err != nil {
 			return nil, err
 		} else if opened.Blank() {
-			return nil, failf("%s", s.blank(driveArgument{c.Drive}))
+			return nil, failf("%s", s.blank(opened, driveArgument{c.Drive}))
 		}
-		notices, _ = opened.Notices()
+		notices, skipped := opened.Notices()
+		if skipped.TooOld > 0 {
+			return nil, failf(olderDrive, c.Drive)
+		}
 		return notices, nil
 	}
 	asked, err := s.watchers(operator)

@@ -35,8 +35,14 @@ func (s *session) openDrive(where driveArgument) (*drive.Drive, error) {
 	return opened, nil
 }
 
-// blank says what a directory with no cargo in it may mean.
-func (s *session) blank(where driveArgument) string {
+// olderDrive says why the cargo at a path is of no use.
+const olderDrive = "%s holds cargo in an older format, which this version does not read. It is left as it is."
+
+// blank says what a drive with none of this network's cargo on it may mean.
+func (s *session) blank(opened *drive.Drive, where driveArgument) string {
+	if opened.HoldsOlder() {
+		return fmt.Sprintf(olderDrive, where.Path)
+	}
 	return fmt.Sprintf("%s holds nothing of %s's. Unless it is a new drive, see that it is mounted there.", where.Path, s.charter.Name)
 }
 

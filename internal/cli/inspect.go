@@ -13,7 +13,7 @@ func (c inspectCommand) Run(s *session) error {
 	contents := opened.Inspect(progress)
 	finish()
 	if opened.Blank() {
-		return failf("%s", s.blank(c.Drive))
+		return failf("%s", s.blank(opened, c.Drive))
 	}
 	s.charter = contents.Charter // The drive may know of regions that this office does not.
 
@@ -36,7 +36,10 @@ func (c inspectCommand) Run(s *session) error {
 	if contents.TooNew > 0 {
 		p.line("Written by a newer version of islandline, and not checked: %s.", count(contents.TooNew, "piece"))
 	}
-	if contents.Damaged+contents.Forged+contents.TooNew == 0 {
+	if contents.TooOld > 0 {
+		p.line("In an older format, which this version does not read: %s.", count(contents.TooOld, "piece"))
+	}
+	if contents.Damaged+contents.Forged+contents.TooNew+contents.TooOld == 0 {
 		return s.report(contents, "%sNothing is damaged.", p.String())
 	}
 	p.line("Damaged: %s. Not signed by anyone in the charter: %s.", count(contents.Damaged, "piece"), count(contents.Forged, "piece"))

@@ -63,6 +63,8 @@ func (c loadCommand) Run(s *session) error {
 		}
 		return failf("the drive is full, and not all the cargo is on it. What is there is sound, and can sail.").
 			hinting("load the rest on another drive with --new, or leave it for the next boat")
+	case errors.Is(err, cargo.ErrOlderFormat):
+		return failf(olderDrive, c.Drive.Path).hinting("nothing was loaded; use another drive, or move those files away")
 	case errors.Is(err, drive.ErrUnwritable):
 		return interrupted("loading", err).hinting("if it was pulled out, load it again. If it is locked or damaged, load another")
 	case err != nil:

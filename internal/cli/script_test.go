@@ -45,7 +45,9 @@ func TestScripts(t *testing.T) {
 			env.Setenv("XDG_RUNTIME_DIR", env.WorkDir+"/run")
 			env.Values[stageKey{}] = newStage(env)
 			env.Values[testKey{}] = env.T()
-			return nil
+			older, err := filepath.Abs("../../cargo/testdata/v1")
+			env.Setenv("V1", older)
+			return err
 		},
 		Condition: condition,
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){

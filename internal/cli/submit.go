@@ -95,6 +95,9 @@ func (s *session) submitAmendment(document []byte) error {
 
 func (s *session) submitSlice(document []byte) error {
 	header, err := certificate.Peek(document)
+	if errors.Is(err, certificate.ErrOlderFormat) || errors.Is(err, certificate.ErrNewerFormat) {
+		return failf("%v", err)
+	}
 	if err != nil {
 		return usagef("that is not an order, an amendment, a certificate or a refusal: %v", err)
 	}

@@ -20,7 +20,7 @@ func (c unloadCommand) Run(s *session) error {
 		return err
 	}
 	if opened.Blank() {
-		return failf("%s", s.blank(c.Drive))
+		return failf("%s", s.blank(opened, c.Drive))
 	}
 	progress, finish := s.progressBar("Unloading")
 	delivery, err := opened.Unload(s.ctx, office.region.ID, office, progress)
@@ -59,6 +59,7 @@ func describeDelivery(d cargo.Delivery) string {
 		{d.Halted, `of a halted stream, or this region is fenced; see "islandline status"`},
 		{d.OverQuota, "more than this region's disks have room for; make room, and unload again"},
 		{d.TooNew, "written by a newer version of islandline; upgrade, and unload again"},
+		{d.TooOld, "in an older format, which this version does not read; left on the drive"},
 	} {
 		if skipped.pieces > 0 {
 			p.line("  %d\t%s", skipped.pieces, skipped.why)

@@ -148,6 +148,8 @@ func judge(applied cargo.Delivery, err error) (cargo.Delivery, error) {
 		return cargo.Delivery{OverQuota: 1}, nil
 	case errors.Is(err, certificate.ErrNewerFormat):
 		return cargo.Delivery{TooNew: 1}, nil
+	case errors.Is(err, certificate.ErrOlderFormat):
+		return cargo.Delivery{TooOld: 1}, nil
 	case errors.Is(err, node.ErrBadCargo):
 		return cargo.Delivery{Forged: 1}, nil
 	default:

@@ -79,6 +79,8 @@ func Unpack(network *charter.Charter, home charter.RegionID, secrets []*ecdh.Pri
 		return nil, cargo.Delivery{Unopened: 1}
 	case errors.Is(err, cargo.ErrNewerFormat):
 		return nil, cargo.Delivery{TooNew: 1}
+	case errors.Is(err, cargo.ErrOlderFormat):
+		return nil, cargo.Delivery{TooOld: 1}
 	default:
 		return nil, cargo.Delivery{Forged: 1}
 	}

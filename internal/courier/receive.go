@@ -58,8 +58,11 @@ func (a *arrival) takeFrame(frame []byte, done func(cargo.Delivery)) {
 		return
 	}
 	skipped := cargo.Delivery{Damaged: 1}
-	if err == cargo.ErrNewerFormat {
+	switch err {
+	case cargo.ErrNewerFormat:
 		skipped = cargo.Delivery{TooNew: 1}
+	case cargo.ErrOlderFormat:
+		skipped = cargo.Delivery{TooOld: 1}
 	}
 	a.count(skipped)
 	done(skipped)

@@ -32,6 +32,7 @@ func (f *forgetful) Put(t ledger.Table, key, value []byte) {
 func crowd(n *ledgertest.Network, accounts int) *ledger.Ledger {
 	books := &forgetful{Books: new(ledgertest.Books)}
 	l, _ := ledger.Open(books, n.Founding, 2, nil)
+	l.AddEntropy(ledgertest.Entropy(2))
 	books.opening = true
 	members := make([]order.Member, 1000)
 	for i := range members {

@@ -32,6 +32,8 @@ func (s *lyingStream) Kept(subtree certificate.Subtree) (certificate.Hash, error
 	return s.kept[subtree], nil
 }
 
+func (s *lyingStream) Secret(uint32) (certificate.Secret, error) { return certificate.Secret{}, nil }
+
 func newLiar(b *bustle) *liar {
 	l := &liar{bustle: b, floor: certificate.Floor(b.Charter.Region(2).Generation)}
 	for kind := range l.streams {
@@ -49,7 +51,7 @@ func (l *liar) lie(victim *ledgertest.Region) []byte {
 	if kind == exports {
 		leaf = l.export(victim).AppendLeaf(nil)
 	}
-	s.leaves[s.Append(leaf, func(at certificate.Subtree, hash certificate.Hash) { s.kept[at] = hash })] = leaf
+	s.leaves[s.Append(certificate.NewSalter(certificate.Secret{}), leaf, func(at certificate.Subtree, hash certificate.Hash) { s.kept[at] = hash })] = leaf
 	checkpoint := certificate.Checkpoint{Network: l.Charter.Network, Stream: l.Ledgers[1].Stream(1, kind), Head: s.Head()}
 	first := s.Size() - 1 - l.Uint64N(min(4, s.Size()-l.floor))
 	raw, _, _ := certificate.CutSlice(s, certificate.SignedCheckpoint{Checkpoint: checkpoint, Quorum: l.Quorum(2, checkpoint)},

@@ -73,7 +73,7 @@ func (l *Ledger) extend(to *peer, kind certificate.Kind, leaf []byte) (index uin
 	if to.sizes[kind]+1 >= certificate.Floor(to.Generation+1) {
 		broken("the stream to region %d has outgrown its generation", to.Region)
 	}
-	index = to.frontiers[kind].Append(leaf, func(subtree certificate.Subtree, hash certificate.Hash) {
+	index = to.frontiers[kind].Append(l.salter(to, kind), leaf, func(subtree certificate.Subtree, hash certificate.Hash) {
 		l.books.Put(subtreeTable, l.view.stream(to.Region, kind).subtreeKey(subtree), hash[:])
 	})
 	to.sizes[kind]++

@@ -1,7 +1,6 @@
 package ledger_test
 
 import (
-	"crypto/sha256"
 	"math"
 	"slices"
 	"testing"
@@ -40,7 +39,8 @@ func (f thief) forgeAt(kind certificate.Kind, index uint64, leaf []byte) []byte 
 	return raw
 }
 
-// copiesOf is a stream that has one leaf at every index.
+// copiesOf is a stream that has one leaf at every index of its last few. The kept
+// hashes before them are made up.
 type copiesOf []byte
 
 func (c copiesOf) Leaves(first, end uint64, visit func([]byte) bool) error {
@@ -50,12 +50,10 @@ func (c copiesOf) Leaves(first, end uint64, visit func([]byte) bool) error {
 }
 
 func (c copiesOf) Kept(subtree certificate.Subtree) (certificate.Hash, error) {
-	hash := certificate.Hash(sha256.Sum256(slices.Concat([]byte{0}, c)))
-	for range subtree.Level {
-		hash = sha256.Sum256(slices.Concat([]byte{1}, hash[:], hash[:]))
-	}
-	return hash, nil
+	return certificate.Hash{subtree.Level}, nil
 }
+
+func (c copiesOf) Secret(uint32) (certificate.Secret, error) { return certificate.Secret{}, nil }
 
 func (f thief) mint(amount charter.Amount) []byte {
 	return f.forge(exports, (&certificate.Export{Payer: 1, Payee: f.cai.Account, Amount: amount}).AppendLeaf(nil))

@@ -120,7 +120,7 @@ func (n *Node) proposeLoad(load []queuedSlice) {
 	for i := range load {
 		raws[i] = load[i].Raw
 	}
-	result, err := n.runner.Propose(n.life, ProposeSlices(raws...), consensus.Bulk)
+	result, err := n.runner.Propose(n.life, n.WithEntropy(ProposeSlices(raws...)), consensus.Bulk)
 	for i := range load {
 		if err != nil {
 			load[i].done <- Imported{Err: ErrUnknown}

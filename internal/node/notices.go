@@ -58,7 +58,7 @@ func (r *Replica) OfferNotice(raw []byte, propose Proposer, done func(error)) {
 	if first := r.offers.join(notice, done); !first {
 		return
 	}
-	propose(ProposeNotice(raw), laneOfNotice(raw), func(result any, err error) {
+	propose(r.WithEntropy(ProposeNotice(raw)), laneOfNotice(raw), func(result any, err error) {
 		if consensus.Failure(err) != nil {
 			r.offers.answer(notice, busyOrUnknown(err))
 		} else {

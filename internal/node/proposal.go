@@ -18,6 +18,7 @@ const (
 	kindRelease   = 5 // import what was waiting for room under a cap
 	kindPause     = 6 // how many changes came before, whether to pause, and the peers
 	kindFence     = 7 // the lineage, to number a restored region's fence
+	kindEntropy   = 8 // 32 random bytes, and then a proposal of another kind
 )
 
 // Every replica must make the same of every proposal, whatever its version. So a version

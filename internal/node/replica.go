@@ -1,6 +1,7 @@
 package node
 
 import (
+	"crypto/rand"
 	"fmt"
 	"io"
 	"sync/atomic"
@@ -18,12 +19,15 @@ import (
 // has applied. It is consensus's Machine, and the simulation runs it as it is.
 type Replica struct {
 	Store *store.Store
+	// Random is crypto/rand's reader, but in the simulation. Apply never reads it.
+	Random io.Reader
 
-	region  charter.RegionID
-	id      charter.NodeID
-	keys    *charter.NodeKeys
-	charter atomic.Pointer[charter.Charter]
-	fence   atomic.Pointer[ledger.Fence]
+	region     charter.RegionID
+	id         charter.NodeID
+	keys       *charter.NodeKeys
+	charter    atomic.Pointer[charter.Charter]
+	fence      atomic.Pointer[ledger.Fence]
+	hasEntropy atomic.Bool
 
 	verifier certificate.Verifier
 	counts   counters
@@ -37,18 +41,19 @@ type Replica struct {
 
 // NewReplica returns the replica that one node keeps in a store.
 func NewReplica(books *store.Store, id charter.NodeID, keys *charter.NodeKeys) (*Replica, error) {
-	r := &Replica{Store: books, id: id, keys: keys, budgets: budget.NewMeter(budget.DefaultShareBytes)}
+	r := &Replica{Store: books, Random: rand.Reader, id: id, keys: keys, budgets: budget.NewMeter(budget.DefaultShareBytes)}
 	err := books.Read(func(l *ledger.Ledger) {
 		r.region = l.Region()
-		r.remember(l.Charter(), l.Fence())
+		r.remember(l.Charter(), l.Fence(), l.HasEntropy())
 	})
 	return r, err
 }
 
-// remember keeps what a new connection needs, which must not wait for the store.
-func (r *Replica) remember(amended *charter.Charter, fence ledger.Fence) {
+// remember keeps what a new connection or proposal needs, which must not wait for the store.
+func (r *Replica) remember(amended *charter.Charter, fence ledger.Fence, hasEntropy bool) {
 	r.charter.Store(amended)
 	r.fence.Store(&fence)
+	r.hasEntropy.Store(hasEntropy)
 }
 
 // Charter returns the charter as amended by what this replica has applied.
@@ -116,5 +121,5 @@ func (r *Replica) Restore(snapshot io.Reader) error {
 	}
 	defer r.changed.raise()
 	defer r.applied.raise()
-	return r.Store.Read(func(l *ledger.Ledger) { r.remember(l.Charter(), l.Fence()) })
+	return r.Store.Read(func(l *ledger.Ledger) { r.remember(l.Charter(), l.Fence(), l.HasEntropy()) })
 }

@@ -78,7 +78,8 @@ func (r *region) fillAttic() {
 	}
 	r.rehearsed = true
 	elsewhere := &world{
-		Rand: r.Rand, settings: r.settings, network: r.network, charter: r.charter, amendments: r.amendments,
+		entropy: r.entropy,
+		Rand:    r.Rand, settings: r.settings, network: r.network, charter: r.charter, amendments: r.amendments,
 		editions: r.editions, now: r.now, calm: true, outcome: Outcome{Seen: map[string]int{}},
 	}
 	spares := &region{world: elsewhere, id: r.id}

@@ -130,6 +130,7 @@ func (r *region) openReplica(fs vfs.FS, id charter.NodeID, keys *charter.NodeKey
 	r.must(r.papers().AdmitRegion(books), "admitting a region")
 	replica, err := node.NewReplica(books, id, keys)
 	r.must(err, "opening a replica")
+	replica.Random = r.entropy
 	return replica
 }
 
@@ -322,7 +323,7 @@ func (m *member) awake() bool { return m.boot != nil && m.now >= m.pausedUntil }
 // propose gives a proposal to this node. done may never be called.
 func (m *member) propose(data []byte, lane consensus.Lane, done func(result any)) {
 	m.later(0, func(b *boot) {
-		b.core.Propose(data, lane, func(result any, err error) {
+		b.core.Propose(b.WithEntropy(data), lane, func(result any, err error) {
 			if consensus.Failure(err) == nil {
 				done(result)
 			}

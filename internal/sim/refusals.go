@@ -24,7 +24,7 @@ type rejection struct {
 // sendOnce sends an order through a node that screens nothing, and does not try again.
 func (r *region) sendOnce(signed *order.Signed) {
 	r.anyMember().later(0, func(b *boot) {
-		b.core.Propose(node.ProposeOrders(signed), consensus.Urgent, func(result any, err error) {
+		b.core.Propose(b.WithEntropy(node.ProposeOrders(signed)), consensus.Urgent, func(result any, err error) {
 			answer := node.Answers(1, result, err)[0]
 			if code, rejected := api.CodeOf(answer.Err); rejected {
 				r.rejections = append(r.rejections, rejection{r, signed, code})

@@ -15,6 +15,7 @@ package sim
 import (
 	"container/heap"
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"hash/fnv"
 	"io"
@@ -47,6 +48,8 @@ type Outcome struct {
 // A world is one run.
 type world struct {
 	*rand.Rand
+	// entropy is for the nodes' secrets, which decide nothing in a story.
+	entropy  *rand.ChaCha8
 	settings settings
 	network  *chartertest.Network
 	// charter is the trustees' own copy, with every amendment that they have signed.
@@ -77,6 +80,7 @@ type world struct {
 // Run plays the seed's story. If trace is not nil, it tells the story there.
 func Run(seed uint64, trace io.Writer) (outcome Outcome) {
 	w := &world{Rand: rand.New(rand.NewPCG(seed, 0)), trace: trace, books: crossings{exports: map[exportID]*crossing{}}}
+	w.entropy = rand.NewChaCha8(sha256.Sum256(fmt.Append(nil, seed)))
 	w.outcome.Seen = map[string]int{}
 	defer func() {
 		switch cause := recover().(type) {

@@ -116,7 +116,8 @@ func (w *witness) apply(entry consensus.Entry) {
 		w.region.checkCharter()
 		w.look(func(view *store.View) {
 			if answers, isOrder := result[0].([]node.Answer); isOrder {
-				w.followOrder(view, proposal, answers[0], fence)
+				_, orders := node.SplitEntropy(proposal)
+				w.followOrder(view, orders, answers[0], fence)
 			}
 			w.followHistory(view)
 			w.rules.checkCaps(view)

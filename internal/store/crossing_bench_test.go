@@ -72,6 +72,7 @@ func BenchmarkCrossing(b *testing.B) {
 		var stores [2]*store.Store
 		for i, region := range n.Ledgers {
 			stores[i], _ = store.Open(store.Config{Dir: b.TempDir(), Charter: n.Founding, Region: region.ID})
+			stores[i].Apply(store.Position{}, func(l *ledger.Ledger) { l.AddEntropy(ledgertest.Entropy(region.ID)) })
 		}
 		for i, step := range steps {
 			start := time.Now()

@@ -83,6 +83,7 @@ func newVictim(t *testing.T, seen *kindsSeen) *victim {
 	b := v.store.books
 	b.rows = meteredRows{b.rows, &v.read}
 	b.ledger = check(ledger.Open(meteredBooks{b, &v.read}, v.network.Charter, home, nil))
+	v.apply(0, func(l *ledger.Ledger) { l.AddEntropy(ledger.Entropy{}) })
 
 	v.asTrustees(order.Issue{Number: 1, Amount: 1e12})
 	v.asRegistrars(order.Open{Members: []order.Member{{Key: keyOf(mallory, 0)}, {Key: keyOf(trudy, 0)}}})

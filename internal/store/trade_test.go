@@ -96,7 +96,11 @@ func (t *trade) entry(signed *order.Signed) entry {
 // opening issues money, and opens and funds every account.
 func (t *trade) opening(funds charter.Amount) []entry {
 	issue := t.unsigned(charter.Treasury, order.Issue{Number: 1, Amount: funds * charter.Amount(t.accounts)})
-	entries := []entry{t.entry(check(issue.Sign(network.Trustees[:2]...)))}
+	issuing := t.entry(check(issue.Sign(network.Trustees[:2]...)))
+	entries := []entry{func(l *ledger.Ledger) string {
+		l.AddEntropy(ledger.Entropy{})
+		return issuing(l)
+	}}
 	for first := 1; first <= t.accounts; first += order.MaxList {
 		var open order.Open
 		var payroll order.PayMany

@@ -25,6 +25,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"kestrelsound.coop/islandline/cargo"
@@ -94,6 +95,22 @@ func openFile(path string) (io.ReadCloser, error) { return os.Open(path) }
 func (d *Drive) Blank() bool {
 	_, err := os.Stat(d.root)
 	return os.IsNotExist(err)
+}
+
+// HoldsOlder reports whether an earlier version has left notices here, as each of its
+// loads did. Those of any network count, since that version's charters are not read either.
+func (d *Drive) HoldsOlder() bool {
+	everyNetwork, _ := d.files("..", "")
+	return d.anyOlder(slices.DeleteFunc(everyNetwork, func(f file) bool {
+		return !strings.EqualFold(filepath.Base(filepath.Dir(f.path)), noticesDir)
+	}))
+}
+
+func (d *Drive) anyOlder(files []file) bool {
+	return slices.ContainsFunc(files, func(f file) bool {
+		skipped, _ := d.read(f, func(cargo.Piece) {})
+		return skipped.TooOld > 0
+	})
 }
 
 func dirFor(destination charter.RegionID) string { return fmt.Sprintf("to-%03d", destination) }

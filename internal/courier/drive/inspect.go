@@ -22,6 +22,7 @@ type Contents struct {
 	Damaged uint64 `json:"damaged"`
 	Forged  uint64 `json:"forged"`
 	TooNew  uint64 `json:"too_new"`
+	TooOld  uint64 `json:"too_old"`
 }
 
 // StreamContents is the part of one stream that is on a drive.
@@ -76,7 +77,10 @@ func (d *Drive) Inspect(progress Progress) Contents {
 		}
 		contents.Streams = append(contents.Streams, of)
 	}
-	contents.Bytes, contents.Damaged, contents.TooNew = skipped.Bytes, skipped.Damaged, skipped.TooNew
+	contents.Bytes = skipped.Bytes
+	contents.Damaged = skipped.Damaged
+	contents.TooNew = skipped.TooNew
+	contents.TooOld = skipped.TooOld
 	return contents
 }
 

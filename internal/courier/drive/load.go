@@ -45,9 +45,14 @@ func (l *Loaded) add(spans []cargo.Span, bytes uint64) {
 
 // Load puts a region's notices and its wanted records on the drive, unsettled or
 // relayed, leaving out what is there already. Progress is in records. Even with
-// an error, the result says what was safely written.
+// an error, the result says what was safely written. Cargo in an older format is never
+// removed or replaced: if some is in the way, the error is [cargo.ErrOlderFormat].
 func (d *Drive) Load(ctx context.Context, region charter.RegionID, harbour Harbour, wanted cargo.Wanted, progress Progress) (Loaded, error) {
 	var loaded Loaded
+	// The region's file of notices is the only one that a load replaces unread.
+	if replaced, _ := d.files(noticesDir, nameFor(region)); d.anyOlder(replaced) {
+		return loaded, cargo.ErrOlderFormat
+	}
 	manifest, err := harbour.Manifest(ctx)
 	if err != nil {
 		return loaded, err
@@ -132,7 +137,7 @@ func (d *Drive) clearAway(files []file, needed func(*cargo.Parcel) bool) (cleare
 	for _, f := range files {
 		keep := false
 		skipped, whole := d.read(f, func(piece cargo.Piece) { keep = piece.Parcel != nil && needed(piece.Parcel) || keep })
-		if whole && !keep && skipped.TooNew == 0 && os.Remove(f.path) == nil {
+		if whole && !keep && skipped.TooNew+skipped.TooOld == 0 && os.Remove(f.path) == nil {
 			// FAT has no journal: an entry that outlived its file would name another's clusters.
 			d.syncDirs(f.path)
 			cleared++
@@ -170,7 +175,7 @@ func (d *Drive) copy(region charter.RegionID, stream *cargo.Reader, loaded *Load
 	if err != io.EOF {
 		return fmt.Errorf("%w: %w", errCutOff, err)
 	} else if stream.Skipped().Skipped() > 0 {
-		return fmt.Errorf("%w: it ended within a parcel, or is in a newer format", errCutOff)
+		return fmt.Errorf("%w: it ended within a parcel, or is in a newer or an older format", errCutOff)
 	}
 	return nil
 }
