@@ -162,7 +162,7 @@ func TestTheDeepAuditFindsWhatTheLedgerMustNeverDo(t *testing.T) {
 			d.cai.Order(order.Standing{Region: 1, Cap: 5, Low: 1, High: 5})
 			d.holm.Sail(d.skerry)
 			d.cai.Order(order.Cancel{Destination: 1, Index: d.cai.Pay(d.ada, 1).Number})
-			d.skerry.Books.Kept[0] = d.holm.Slice(d.skerry, certificate.Controls, 1, 2)
+			d.skerry.Books.Kept[0] = d.holm.Slice(d.skerry, certificate.Controls, 2, 3)
 		}, audit.ForgedAccount},
 		"a purse given a key that its home never listed": {func(d *disaster) {
 			d.cai.Order(order.LoadPurse{Region: 1, Amount: 50})

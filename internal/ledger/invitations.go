@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"slices"
+
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/order"
 )
@@ -16,6 +18,8 @@ type invitation struct {
 	// UntilElapsed ends it too, in case it was made while the date was ahead.
 	UntilElapsed int64
 	Withdrawn    bool
+	// By has the registrars who signed it. It is good only while one of them serves.
+	By []charter.Key
 }
 
 func (i *invitation) code(c *coder) {
@@ -24,14 +28,20 @@ func (i *invitation) code(c *coder) {
 	number(c, &i.Until)
 	number(c, &i.UntilElapsed)
 	c.flag(&i.Withdrawn)
+	list(c, &i.By, func(registrar *charter.Key) { c.fixed(registrar[:]) })
 }
 
-func (l *Ledger) invite(invite order.Invite) Refusal {
+// serving returns those of some keys that are registrars' now.
+func (l *Ledger) serving(keys []charter.Key) []charter.Key {
+	return slices.DeleteFunc(slices.Clone(keys), func(key charter.Key) bool { return !slices.Contains(l.home().Registrars, key) })
+}
+
+func (l *Ledger) invite(invite order.Invite, signers []charter.Key) Refusal {
 	id := order.EnrolID(invite.Invitation)
 	if l.view.Get(invitationTable, id[:]) != nil {
 		return AlreadyInvited
 	}
-	invited := invitation{Key: invite.Invitation, Name: invite.Name}
+	invited := invitation{Key: invite.Invitation, Name: invite.Name, By: l.serving(signers)}
 	if invite.Days != 0 {
 		invited.Until = l.now + charter.Time(invite.Days)*day
 		invited.UntilElapsed = l.elapsed + int64(invite.Days)*day
@@ -47,7 +57,7 @@ func (l *Ledger) enrol(o *order.Order, enrol order.Enrol) (uint64, Refusal) {
 		broken("no invitation for enrolment %s", o.ID)
 	}
 	lapsed := invited.Until != 0 && (l.now > invited.Until || l.elapsed > invited.UntilElapsed)
-	if invited.Withdrawn || lapsed {
+	if invited.Withdrawn || lapsed || len(l.serving(invited.By)) == 0 {
 		return 0, InvitationEnded
 	}
 	return l.open(order.Member{Key: enrol.Key, Name: invited.Name})

@@ -70,7 +70,7 @@ var refusals = [...]struct{ code, text string }{
 	AlreadyInvited:    {"already_invited", "that invitation has been made before"},
 	NotFenced:         {"not_fenced", "the region is not behind that fence"},
 	UnknownInvitation: {"unknown_invitation", "no registrar here made that invitation"},
-	InvitationEnded:   {"invitation_ended", "the invitation has expired or been withdrawn; ask a registrar for another"},
+	InvitationEnded:   {"invitation_ended", "the invitation has expired or been withdrawn, or its registrar has left; ask a registrar for another"},
 	AlreadyEnrolled:   {"already_enrolled", "that invitation has already opened an account"},
 
 	AlreadyCorrected:   {"already_corrected", "one of those exports has been corrected; work the corrections out again, from a new confirmation"},
