@@ -44,13 +44,15 @@ clean:
 	rm -rf bin
 
 # make soak FOR=8h simulates fresh seeds on every core for that long. Then a region
-# with valid keys attacks running nodes over their links, for ATTACK.
+# with valid keys attacks running nodes over their links, and thieves of every kind of
+# key attack ledgers, each for ATTACK.
 FOR ?= 10m
 ATTACK ?= 5m
 .PHONY: soak
 soak:
 	$(GO) run ./cmd/sim --for $(FOR)
 	$(GO) test ./internal/courier -count=1 -timeout 0 -run SignsAnything -attack-for $(ATTACK) -attack-seed $$(date +%s)
+	$(GO) test ./internal/adversary -v -count=1 -timeout 0 -run Soak -for $(ATTACK)
 
 # make mutants plants each bug in internal/mutants/testdata, and demands that tests fail.
 # Each hunt uses several cores, so only a few run at once.

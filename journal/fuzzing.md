@@ -22,7 +22,7 @@ runs every fuzzer in turn. `go test` replays the corpora kept in each package's 
 | A node, to a client | Verdicts on a batch | `client.FuzzVerdictsSurviveTheWire` |
 
 A fuzzer cannot sign. So `FuzzSlice` mends the root of whatever it makes, and records that are well signed and mean
-anything are left to `ledger.TestACapturedRegionIsBoundedByItsCap`.
+anything are left to [the signing adversary](adversary.md).
 
 Not fuzzed: answers that a client reads with `encoding/json`, files that their own user writes (keys, configuration,
 payrolls), and the rows inside a snapshot whose checksums hold, which only a captured node could make.

@@ -14,7 +14,7 @@ const module = "kestrelsound.coop/islandline/"
 // on lower floors, and its own subpackages.
 var floors = [][]string{
 	{"cmd", "internal/house", "internal/mutants"},
-	{"internal/drill", "internal/sim", "internal/cli"},
+	{"internal/drill", "internal/sim", "internal/adversary", "internal/cli"},
 	{"internal/localnet"},
 	{"internal/home"},
 	{"internal/web"},

@@ -1,8 +1,6 @@
 package ledger_test
 
 import (
-	"errors"
-	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -11,7 +9,6 @@ import (
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/audit"
 	"kestrelsound.coop/islandline/internal/ledger"
-	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -81,32 +78,6 @@ func TestAnyForkCanBeLeftBehindAndItsLossBooked(t *testing.T) {
 		forked.AsTrustees(order.Reconcile{Loss: found.Difference})
 		if report := b.audit(t); !report.Settled || report.Balances+report.Loss != bustleSupply {
 			t.Fatalf("after the reconciliation: %+v", report)
-		}
-	})
-}
-
-// A captured region can sign anything. It may halt its own streams and forge
-// value up to its cap, but it cannot stop a node or take a member's money.
-func TestACapturedRegionIsBoundedByItsCap(t *testing.T) {
-	t.Parallel()
-	rapid.Check(t, func(t *rapid.T) {
-		b := newBustle()
-		victim, liar := b.Ledgers[0], newLiar(b)
-		victim.AsTrustees(order.SetCap{Source: 2, Cap: 50})
-		ada := ledgertest.Member{Region: victim, Account: 1, Secret: b.Secret("ada")}
-		for range 5 {
-			ada.Order(order.Pay{To: charter.Address{Region: 2, Account: 1}, Amount: 4})
-		}
-		for i, seed := range scripts.Draw(t, "script") {
-			b.Rand = rand.New(rand.NewPCG(seed, uint64(i)))
-			if _, err := victim.Take(liar.lie(victim)); errors.Is(err, ledger.ErrFork) {
-				b.announce(b.NewGeneration(2))
-				liar = newLiar(b)
-			}
-		}
-		victim.Notices()
-		if totals := victim.View.Totals(); totals.Balances+totals.Pending > 300+50 || victim.Balance(0) < 100 || ada.Balance() < 80 {
-			t.Fatalf("the victim holds %+v, of which %v", totals, victim.Balances())
 		}
 	})
 }

@@ -73,6 +73,12 @@ func (o outbound) Secret(generation uint32) (certificate.Secret, error) {
 	return certificate.Secret(secret), nil
 }
 
+// Secret returns that of one of this region's streams, if it has a record in that generation.
+func (v View) Secret(stream certificate.Stream, generation uint32) (certificate.Secret, bool) {
+	secret, err := v.stream(stream.Destination, stream.Kind).Secret(generation)
+	return secret, err == nil
+}
+
 // salter returns the salter of the generation that an index lies in.
 func (o outbound) salter(index uint64) *certificate.Salter {
 	secret, err := o.Secret(certificate.GenerationOf(index))

@@ -1,0 +1,71 @@
+package adversary
+
+import (
+	"fmt"
+	"reflect"
+
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/order"
+)
+
+// records has one of each type that a stream can hold, and an export for each purpose.
+var records = []any{
+	certificate.Export{Purpose: certificate.Payment}, certificate.Export{Purpose: certificate.Purse},
+	certificate.Export{Purpose: certificate.Homecoming}, certificate.Export{Purpose: certificate.Grant},
+	certificate.Export{Purpose: certificate.Refund},
+	certificate.CancelRequest{}, certificate.Outcome{}, certificate.Standing{}, certificate.TopUpRequest{},
+	certificate.TopUpDecline{}, certificate.VisitorChange{}, certificate.SendHome{},
+}
+
+// bodies has one of each kind of order.
+var bodies = []order.Body{
+	order.Pay{}, order.Cancel{}, order.PayMany{}, order.Refund{}, order.AddKey{}, order.RevokeKey{},
+	order.LoadPurse{}, order.SendHome{}, order.Standing{}, order.EndStanding{},
+	order.Open{}, order.Invite{}, order.Enrol{}, order.Recover{}, order.Freeze{}, order.Close{}, order.Withdraw{},
+	order.SetBudget{}, order.Issue{}, order.SetCap{}, order.Reconcile{},
+}
+
+// Coverage records what adversaries have sent, so that a test can tell what they
+// never do. The zero value is empty.
+type Coverage struct {
+	// Taken holds the types, and the exports' purposes, of which some message had its effect.
+	Taken map[string]bool
+	// Varied has every field of a type that was sent, as "certificate.Export.Amount".
+	// It is true if well-formed messages have had two different values there.
+	Varied map[string]bool
+
+	first map[string]string
+}
+
+// sent notes a well-formed message.
+func (c *Coverage) sent(message any) {
+	if c.Varied == nil {
+		c.Varied = map[string]bool{}
+		c.first = map[string]string{}
+	}
+	walk(copyOf(message), "", func(field reflect.Value, name string) bool {
+		if name == "" || c.Varied[name] {
+			return true
+		}
+		value := fmt.Sprint(field)
+		if _, known := c.first[name]; !known {
+			c.first[name] = value
+		}
+		c.Varied[name] = value != c.first[name]
+		return true
+	})
+}
+
+// taken notes a message that a region acted on.
+func (c *Coverage) taken(message any) {
+	if c.Taken == nil {
+		c.Taken = map[string]bool{}
+	}
+	c.Taken[fmt.Sprintf("%T", message)] = true
+	if export, ok := message.(certificate.Export); ok {
+		c.Taken[export.Purpose.String()] = true
+	}
+}
+
+// brief describes a message in a line of the log.
+func brief(message any) string { return fmt.Sprintf("%T%.400s", message, fmt.Sprintf("%+v", message)) }

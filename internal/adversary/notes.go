@@ -1,0 +1,110 @@
+package adversary
+
+import (
+	"slices"
+
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/internal/audit"
+	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/order"
+)
+
+// forgeStatement changes the robbed region's own, and may hand it back to its author.
+func (t *thief) forgeStatement(victim *region) {
+	for range tries {
+		statement := t.region(robbed).Statement(t.Now)
+		statement.Epoch = t.epochToClaim()
+		statement.Number += t.Uint64N(50)
+		if t.chance(t.wild) {
+			statement.Number = t.boundary()
+		}
+		pair := statement.Pair(victim.ID)
+		t.mutate(at(pair))
+		if !t.chance(t.sloppy) {
+			pair.ExportsMark = markOf(victim, certificate.Exports, pair.ExportsReceived.Last().End)
+			pair.ControlsMark = markOf(victim, certificate.Controls, pair.ControlsReceived.Last().End)
+		}
+		if t.chance(0.5) {
+			t.mutate(at(statement))
+		}
+		raw := statement.Seal(t.sign(statement, statement.Epoch))
+		if _, err := certificate.ReopenNotice(raw); err != nil {
+			continue
+		}
+		t.coverage.sent(*statement)
+		t.log("forged %s", brief(*statement))
+		to := pick(t.dice, victim, victim, victim, t.region(robbed))
+		if t.send(to, raw) {
+			t.coverage.taken(*statement)
+		}
+		audit.Statements(to.Charter(), append(to.Notices(), raw)) // It may find anything, but not panic.
+		to.View.Held(robbed)
+		return
+	}
+}
+
+func markOf(victim *region, kind certificate.Kind, size uint64) uint64 {
+	root, _ := victim.View.Root(victim.Stream(robbed, kind), size)
+	return certificate.Mark(root)
+}
+
+// forgeConfirmation lies to trustees who are working out a victim's corrections. They
+// sign whatever is called proved, and a copy of the victim's books takes it.
+func (t *thief) forgeConfirmation(victim *region) {
+	var held audit.Confirmations
+	source := t.region(robbed)
+	if err := held.Add(victim.Charter(), victim.Confirm(source.Region)); err != nil {
+		return
+	}
+	for _, outward := range []bool{true, false} {
+		page, proofs, err := source.View.Confirm(source.Charter(), ledger.Page{Peer: victim.ID, Outward: outward})
+		if err != nil {
+			return // No generation has been closed.
+		}
+		t.observe(*page)
+		page.Epoch = t.epochToClaim()
+		t.addEntries(page)
+		if t.chance(0.5) {
+			t.mutate(at(page))
+		}
+		t.coverage.sent(*page)
+		if held.Add(victim.Charter(), page.Seal(t.sign(page, page.Epoch), proofs)) != nil {
+			return
+		}
+		if t.voidAt(victim) {
+			fail("after the cure, a confirmation under the old keys is believed")
+		}
+		t.log("forged %s", brief(*page))
+	}
+	plan := audit.Corrections(victim.Charter(), victim.ID, &held)
+	if len(plan.Corrections) == 0 {
+		return
+	}
+	t.coverage.taken(certificate.Confirmation{})
+	for _, c := range plan.Corrections {
+		root, made := t.made[exportName{victim.ID, c.Peer, c.Index}]
+		if c.Remedy == order.ChargePayer && (!made || certificate.Mark(root) != c.Mark) {
+			fail("r%d would charge a member for an export that it never made: %+v", victim.ID, c)
+		}
+	}
+	copied := t.Open(victim.ID, victim.Books.Clone())
+	for _, reconcile := range audit.Orders(plan.Corrections, "on a thief's word") {
+		copied.AsTrustees(reconcile)
+	}
+	copied.Restart(copied.Books) // Books that do not add up do not open.
+}
+
+func (t *thief) addEntries(page *certificate.Confirmation) {
+	var more []certificate.Entry
+	t.fill(at(&more), "")
+	for _, entry := range more {
+		if !page.Outward {
+			entry.State = certificate.Paid
+		}
+		entry.Index %= page.Covers.End
+		if entry.Amount.Payable() {
+			page.Entries = append(page.Entries, entry)
+		}
+	}
+	slices.SortFunc(page.Entries, certificate.CompareEntries)
+}
