@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"sync"
 	"testing"
 
 	"kestrelsound.coop/islandline/charter"
@@ -92,6 +93,23 @@ func TestAnswersThatAreNeverReadAreDropped(t *testing.T) {
 	if _, err := io.CopyN(io.Discard, first.Body, 100); err == nil {
 		t.Error("the node still holds the first of 40 MiB of answers")
 	}
+	r.stillServes()
+}
+
+func TestSmallAnswersThatAreNeverReadCountAsRequests(t *testing.T) {
+	r := start(t)
+	hoarder := r.hoarder(1)
+	health := must(http.NewRequestWithContext(t.Context(), "GET", "https://"+r.client.Nodes()[0]+"/healthz", nil))(t)
+	must(hoarder.transport.RoundTrip(health))(t) // The rest share its connection.
+	var asking sync.WaitGroup
+	for range 8 {
+		asking.Go(func() {
+			for range 17000 / 8 {
+				hoarder.transport.RoundTrip(health)
+			}
+		})
+	}
+	asking.Wait()
 	r.stillServes()
 }
 
