@@ -5,6 +5,7 @@
 package lobby
 
 import (
+	"container/heap"
 	"container/list"
 	"sync"
 )
@@ -15,14 +16,9 @@ type Lobby[Caller comparable] struct {
 	free      int64
 	share     int64
 	holdings  map[Caller]*holding[Caller]
+	ranking   ranking[Caller]
 	moves     uint64 // orders seats by when they last moved
 	evictions uint64
-}
-
-type holding[Caller comparable] struct {
-	caller Caller
-	weight int64
-	seats  list.List // stillest first
 }
 
 // A Seat is some room that one caller holds.
@@ -48,7 +44,7 @@ func (l *Lobby[Caller]) Enter(caller Caller, weight int64, evict func()) *Seat[C
 		l.evictFrom(l.holdings[caller])
 	}
 	for l.free < weight && len(l.holdings) > 0 {
-		l.evictFrom(l.heaviest())
+		l.evictFrom(l.ranking[0])
 	}
 	return l.seat(caller, weight, evict)
 }
@@ -63,7 +59,7 @@ func (l *Lobby[Caller]) TryEnter(caller Caller, most int64, evict func()) *Seat[
 		return nil
 	}
 	if l.free < 1 {
-		heaviest := l.heaviest()
+		heaviest := l.ranking[0]
 		if heaviest.weight <= l.held(caller)+1 {
 			return nil
 		}
@@ -80,6 +76,7 @@ func (l *Lobby[Caller]) Touch(s *Seat[Caller]) {
 		l.moves++
 		s.moved = l.moves
 		s.holding.seats.MoveToBack(s.place)
+		heap.Fix(&l.ranking, s.holding.rank)
 	}
 }
 
@@ -96,10 +93,8 @@ func (l *Lobby[Caller]) Leave(s *Seat[Caller]) {
 func (l *Lobby[Caller]) EvictAll() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for _, held := range l.holdings {
-		for held.seats.Len() > 0 {
-			l.evictFrom(held)
-		}
+	for len(l.ranking) > 0 {
+		l.evictFrom(l.ranking[0])
 	}
 }
 
@@ -117,19 +112,6 @@ func (l *Lobby[Caller]) held(caller Caller) int64 {
 	return 0
 }
 
-// heaviest returns the largest holding, and of equals the one that has been still
-// for longest. It looks at every caller, but only when the lobby is full.
-func (l *Lobby[Caller]) heaviest() (most *holding[Caller]) {
-	for _, held := range l.holdings {
-		if most == nil || held.weight > most.weight || held.weight == most.weight && held.stillest().moved < most.stillest().moved {
-			most = held
-		}
-	}
-	return most
-}
-
-func (h *holding[Caller]) stillest() *Seat[Caller] { return h.seats.Front().Value.(*Seat[Caller]) }
-
 func (l *Lobby[Caller]) seat(caller Caller, weight int64, evict func()) *Seat[Caller] {
 	held := l.holdings[caller]
 	if held == nil {
@@ -141,6 +123,11 @@ func (l *Lobby[Caller]) seat(caller Caller, weight int64, evict func()) *Seat[Ca
 	s.place = held.seats.PushBack(s)
 	held.weight += weight
 	l.free -= weight
+	if held.seats.Len() == 1 {
+		heap.Push(&l.ranking, held)
+	} else {
+		heap.Fix(&l.ranking, held.rank)
+	}
 	return s
 }
 
@@ -158,5 +145,8 @@ func (l *Lobby[Caller]) remove(s *Seat[Caller]) {
 	l.free += s.weight
 	if s.holding.seats.Len() == 0 {
 		delete(l.holdings, s.holding.caller)
+		heap.Remove(&l.ranking, s.holding.rank)
+	} else {
+		heap.Fix(&l.ranking, s.holding.rank)
 	}
 }

@@ -1,6 +1,7 @@
 package lobby
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 )
@@ -66,4 +67,20 @@ func TestEqualsDoNotPushEachOtherOut(t *testing.T) {
 		t.Errorf("seated %v", seated)
 	}
 	r.expect(t, 0, "h1")
+}
+
+func TestTheCallerAtTheTopAlwaysHoldsMost(t *testing.T) {
+	random, r := rand.New(rand.NewPCG(1, 2)), &room{Lobby: New[byte](100, 30)}
+	var seats []*Seat[byte]
+	for range 10_000 {
+		seats = append(seats, r.Enter(byte(random.IntN(20)), 1+random.Int64N(5), func() {}))
+		recent := seats[max(0, len(seats)-100):]
+		r.Touch(recent[random.IntN(len(recent))])
+		r.Leave(recent[random.IntN(len(recent))])
+		for _, held := range r.holdings {
+			if r.ranking[held.rank] != held || r.ranking.Less(held.rank, 0) {
+				t.Fatalf("caller %d is ranked wrongly", held.caller)
+			}
+		}
+	}
 }
