@@ -15,7 +15,10 @@ func (s *Server) verdict(signed *order.Signed, answer node.Answer) client.Verdic
 	if answer.Err != nil {
 		return client.Verdict{Problem: (*client.Problem)(s.problemOf(answer.Err))}
 	}
-	withheld := answer.Replayed && !s.mayKnowBalance(signed)
+	withheld, err := s.withholdsBalance(signed, answer)
+	if err != nil {
+		return client.Verdict{Problem: (*client.Problem)(errUnknown)}
+	}
 	if withheld {
 		answer.Receipt.Balance = 0
 	}
@@ -36,12 +39,16 @@ func (s *Server) verdict(signed *order.Signed, answer node.Answer) client.Verdic
 	return client.Verdict{Problem: (*client.Problem)(refusal)}
 }
 
-// mayKnowBalance reports whether the signers of an order that was replayed may be told
+// withholdsBalance reports whether the signers of an order may not be told
 // the balance on its receipt. A revoked key is owed the answers to its own orders,
 // but it can also sign a copy of one that another key gave later.
-func (s *Server) mayKnowBalance(signed *order.Signed) (may bool) {
+func (s *Server) withholdsBalance(signed *order.Signed, answer node.Answer) (bool, error) {
+	if !answer.Replayed {
+		return false, nil
+	}
+	var may bool
 	signers := signed.Keys()
-	_ = s.node.Store.View(func(view *store.View) error {
+	err := s.node.Store.View(func(view *store.View) error {
 		account, _ := view.Account(signed.Account)
 		may = slices.ContainsFunc(signers, func(key charter.Key) bool { return s.mayRead(view.View, account, key) })
 		if may {
@@ -52,7 +59,7 @@ func (s *Server) mayKnowBalance(signed *order.Signed) (may bool) {
 		}
 		return nil
 	})
-	return may
+	return !may, err
 }
 
 func (s *Server) receipt(signed *order.Signed, r ledger.Receipt) (client.Receipt, error) {
