@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"regexp"
 	"strings"
-	"sync"
 	"testing"
 
 	"kestrelsound.coop/islandline/charter"
@@ -99,18 +99,13 @@ func TestAnswersThatAreNeverReadAreDropped(t *testing.T) {
 func TestSmallAnswersThatAreNeverReadCountAsRequests(t *testing.T) {
 	r := start(t)
 	hoarder := r.hoarder(1)
-	health := must(http.NewRequestWithContext(t.Context(), "GET", "https://"+r.client.Nodes()[0]+"/healthz", nil))(t)
-	must(hoarder.transport.RoundTrip(health))(t) // The rest share its connection.
-	var asking sync.WaitGroup
-	for range 8 {
-		asking.Go(func() {
-			for range 17000 / 8 {
-				hoarder.transport.RoundTrip(health)
-			}
-		})
+	for range 20 {
+		must(hoarder.get("/healthz", r.Member(alice)))(t)
 	}
-	asking.Wait()
-	r.stillServes()
+	metrics := r.request("GET /metrics", r.pass(r.officers.Operator), nil).body
+	if counted := regexp.MustCompile(`(?m)^islandline_requests_open (.*)$`).FindSubmatch(metrics); string(counted[1]) != "21" {
+		t.Errorf("twenty unread answers and this request count as %s", counted[1])
+	}
 }
 
 func TestOneAccountsKeysShareItsFeeds(t *testing.T) {

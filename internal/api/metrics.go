@@ -38,6 +38,7 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	own.counter("bad_slices_total", "Slices that were forged, damaged or misaddressed.", counts.BadSlices)
 	own.gauge("relayed_bytes", "Cargo that the node keeps for other regions.", float64(status.RelayedBytes))
 	own.counter("relayed_parcels_total", "Parcels that the node took for other regions.", c.courier.Status().Taken.Relayed)
+	own.gauge("requests_open", "Requests whose answers have yet to be made or read.", float64(maxRequests-c.requests.Free()))
 	own.counter("evictions_total", "Idle connections, slow requests, unread answers and feeds dropped to make room.",
 		c.connections.Evictions()+c.requests.Evictions()+c.arriving.Evictions()+c.unsent.Evictions()+c.following.Evictions())
 	if certificate, err := c.config.Certificate(); err == nil && certificate.Leaf != nil {

@@ -98,6 +98,13 @@ func (l *Lobby[Caller]) EvictAll() {
 	}
 }
 
+// Free returns the room that nobody holds.
+func (l *Lobby[Caller]) Free() int64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.free
+}
+
 // Evictions counts the seats that have been evicted.
 func (l *Lobby[Caller]) Evictions() uint64 {
 	l.mu.Lock()
