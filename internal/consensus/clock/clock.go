@@ -53,7 +53,9 @@ type Readings struct {
 }
 
 // After returns the stamp as it is some time later, if no wall clock is consulted.
+// Rounding can make a stamp that has just arrived seem not yet made, which counts as no time.
 func (s Stamp) After(elapsed int64) Stamp {
+	elapsed = max(elapsed, 0)
 	s.Date += elapsed
 	s.Elapsed += elapsed
 	s.Doubt = max(s.Doubt-elapsed, 0)

@@ -180,3 +180,10 @@ func TestAStampIsReadAsItWasWritten(t *testing.T) {
 		t.Errorf("read %+v, %v", read, r.Err())
 	}
 }
+
+func TestAStampThatSeemsNotYetMadeRaisesNoDoubt(t *testing.T) {
+	stamp := clock.Stamp{Date: 5000, Elapsed: 1000, Set: true}
+	if got := stamp.After(-2); got != stamp {
+		t.Errorf("got %+v", got)
+	}
+}
