@@ -26,6 +26,10 @@ statement wait would have been simpler than turning it away, but an honest regio
 cargo behind. For the same reason we took out a limit on worthless frames that we had just written: junk given to a relay would
 have slowed that relay's own link. So a parcel that opens with no key still costs four calls to the other nodes, one parcel at a time.
 
+A relay bounds what it remembers by believing each statement in place of all before it. That also wiped out receipts which were newer
+than the statement, so the relay took delivered cargo again and held it until the next window. A relay test failed on it once under
+load, and then 14 times of 14 on one core with the race detector. Receipts now outlive one statement, and the same runs passed 25 times of 25.
+
 The adversary in `internal/courier` holds one region's keys. It makes a sound message of each kind, and pushes up to two fields,
 found by reflection, to their edges. Its first version halted its own streams within two seconds, after which the victims read
 nothing more of them, so it now leaves statements and outcomes until its hundredth frame. Its values are seeded, and its timing is not.

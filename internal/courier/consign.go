@@ -159,7 +159,7 @@ func (s *session) receipted(span cargo.Span, result cargo.Delivery) {
 		s.cleared.Add(span)
 		s.sent.Add(span)
 		if handedOver {
-			s.hold.noteArrived(span)
+			s.hold.noteReceipt(span)
 		}
 	case handedOver:
 		s.hold.drop(span) // Only its source can seal it afresh.

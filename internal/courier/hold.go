@@ -34,6 +34,8 @@ type hold struct {
 	charged map[charter.RegionID]int64 // by source
 	held    cargo.Spans
 	arrived cargo.Spans // what destinations are known to have
+	// receipted is what they have said by receipts since their last statements.
+	receipted cargo.Spans
 }
 
 type heldParcel struct {
@@ -47,7 +49,7 @@ func openHold(dir string, quota int64) (*hold, error) {
 	}
 	files, err := os.ReadDir(dir)
 	h := &hold{
-		dir: dir, quota: quota, held: cargo.Spans{}, arrived: cargo.Spans{},
+		dir: dir, quota: quota, held: cargo.Spans{}, arrived: cargo.Spans{}, receipted: cargo.Spans{},
 		parcels: make(map[certificate.Stream][]heldParcel), charged: make(map[charter.RegionID]int64),
 	}
 	for _, file := range files {
@@ -131,15 +133,34 @@ func (h *hold) noteArrived(spans ...cargo.Span) {
 	}
 }
 
+// noteReceipt is noteArrived for a parcel that its destination has just taken.
+func (h *hold) noteReceipt(span cargo.Span) {
+	h.mu.Lock()
+	h.receipted.Add(span)
+	if h.receipted[span.Stream].Len() > maxScattered {
+		delete(h.receipted, span.Stream)
+	}
+	h.mu.Unlock()
+	h.noteArrived(span)
+}
+
 // noteStatement believes a destination's newest statement in place of all that it said
-// before, so what is remembered of a destination is never more than one statement.
+// before, which bounds what is remembered. Receipts outlive one statement, since it
+// may have been made before them.
 func (h *hold) noteStatement(statement *certificate.Statement) {
 	h.mu.Lock()
 	maps.DeleteFunc(h.arrived, func(stream certificate.Stream, _ *certificate.Intervals) bool {
 		return stream.Destination == statement.Region
 	})
+	known := cargo.Acknowledged(statement)
+	for stream, records := range h.receipted {
+		if stream.Destination == statement.Region {
+			known = append(known, cargo.Spans{stream: records}.List()...)
+			delete(h.receipted, stream)
+		}
+	}
 	h.mu.Unlock()
-	h.noteArrived(cargo.Acknowledged(statement)...)
+	h.noteArrived(known...)
 }
 
 // dropClosed lets go of the parcels of closed generations, which no destination takes.

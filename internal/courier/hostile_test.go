@@ -170,3 +170,16 @@ func TestARegionsStatementsAreTakenOnlySoFastAndHoldUpNoOthers(t *testing.T) {
 		t.Error("another region's statement is turned away")
 	}
 }
+
+func TestAReceiptOutlivesOneStatementAndNoMore(t *testing.T) {
+	hold, err := openHold(t.TempDir(), 1<<20)
+	check(t, err)
+	span := cargo.Span{Stream: certificate.Stream{Source: 1, Destination: 2}, Records: certificate.Interval{End: 9}}
+	hold.noteReceipt(span)
+	for _, believed := range []bool{true, false} {
+		hold.noteStatement(&certificate.Statement{Region: 2})
+		if hold.arrived.Covers(span) != believed {
+			t.Errorf("believing the receipt should be %t", believed)
+		}
+	}
+}
