@@ -18,10 +18,17 @@ type (
 	Salt   [aes.BlockSize]byte
 )
 
-// A Salter works out the salts of one stream. It is not safe for concurrent use.
+// saltsAtOnce is enough to keep a processor's AES units busy. One at a time, each
+// salt would wait for its own rounds, and add a quarter to the cost of verifying.
+const saltsAtOnce = 32
+
+// A Salter works out the salts of one stream, fastest in order of index. It is not
+// safe for concurrent use.
 type Salter struct {
-	cipher cipher.Block
-	block  Salt // A local one would be allocated for each salt.
+	cipher    cipher.Block
+	keystream cipher.Stream // continues from held.End
+	held      Interval
+	salts     [saltsAtOnce * aes.BlockSize]byte
 }
 
 // NewSalter returns the salter of the stream that has a secret.
@@ -33,10 +40,20 @@ func NewSalter(secret Secret) *Salter {
 // Salt returns the salt of the record at an index. It is that index encrypted with
 // the secret, so it says nothing of the secret or of any other salt.
 func (s *Salter) Salt(index uint64) Salt {
-	s.block = Salt{}
-	binary.BigEndian.PutUint64(s.block[8:], index)
-	s.cipher.Encrypt(s.block[:], s.block[:])
-	return s.block
+	if !s.held.Contains(index) {
+		s.refill(index)
+	}
+	return Salt(s.salts[(index-s.held.First)*aes.BlockSize:])
+}
+
+func (s *Salter) refill(first uint64) {
+	if s.keystream == nil || first != s.held.End {
+		counter := binary.BigEndian.AppendUint64(make([]byte, 8, aes.BlockSize), first)
+		s.keystream = cipher.NewCTR(s.cipher, counter)
+	}
+	clear(s.salts[:])
+	s.keystream.XORKeyStream(s.salts[:], s.salts[:])
+	s.held = Interval{first, first + saltsAtOnce}
 }
 
 // A saltField is what a slice carries of its salts: the Salt of a lone record, or

@@ -3,7 +3,6 @@ package certificate_test
 import (
 	"bytes"
 	"crypto/aes"
-	"crypto/cipher"
 	"encoding/binary"
 	"strings"
 	"testing"
@@ -17,13 +16,23 @@ func secretOf(source *certificatetest.Source) certificate.Secret {
 	return secret
 }
 
-// referenceSalt takes a salt from the keystream of AES in counter mode.
+// referenceSalt encrypts one index, as docs/formats.md says.
 func referenceSalt(source *certificatetest.Source, index uint64) []byte {
 	secret := secretOf(source)
 	keyed, _ := aes.NewCipher(secret[:])
-	salt := make([]byte, aes.BlockSize)
-	cipher.NewCTR(keyed, binary.BigEndian.AppendUint64(make([]byte, 8), index)).XORKeyStream(salt, salt)
+	salt := binary.BigEndian.AppendUint64(make([]byte, 8), index)
+	keyed.Encrypt(salt, salt)
 	return salt
+}
+
+func TestSaltsCanBeAskedForInAnyOrder(t *testing.T) {
+	source := payments(0)
+	salter := certificate.NewSalter(secretOf(source))
+	for _, index := range []uint64{0, 31, 32, 33, 5, 37, 36, 1<<32 - 1, 1 << 32, certificate.Floor(3), 1 << 62, 0} {
+		if salt := salter.Salt(index); !bytes.Equal(salt[:], referenceSalt(source, index)) {
+			t.Errorf("the salt of %d is %x", index, salt)
+		}
+	}
 }
 
 func TestALoneRecordCarriesItsOwnSaltAndNoOther(t *testing.T) {
