@@ -19,7 +19,7 @@ type (
 )
 
 // saltsAtOnce is enough to keep a processor's AES units busy. One at a time, each
-// salt would wait for its own rounds, and add a quarter to the cost of verifying.
+// salt would wait for its own rounds, and add a third to the cost of verifying.
 const saltsAtOnce = 32
 
 // A Salter works out the salts of one stream, fastest in order of index. It is not

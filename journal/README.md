@@ -14,6 +14,7 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | | |
 |---|---|
 | [Certificates](certificates.md) | How 30 million exports are proved at seven bytes each, and one can still be proved alone |
+| [Salted leaves](salts.md) | Hashes that could be read by guessing, and giving a pure ledger a secret |
 | [When checkpoints are signed](checkpoints-on-demand.md) | On demand, so that a region with no link up signs nothing |
 | [Cancellation](cancellation.md) | Getting back money that may be on a boat, and why no timeout may free it |
 | [Allowances](allowances.md) | Spending on another island in a split, but never in two places |
