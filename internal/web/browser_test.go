@@ -188,7 +188,7 @@ func (b tab) flakyNetwork() {
 			if (window.network === "down") throw new TypeError();
 			if (window.network === "silent") return silence(options.signal);
 			const response = await real(url, options);
-			if (window.network === "one way") throw new TypeError();
+			if (["one way", "down"].includes(window.network)) throw new TypeError();
 			if (!url.includes("/feed")) return response;
 			const lossy = new TransformStream({ transform: (piece, out) => void (window.network || out.enqueue(piece)) });
 			return new Response(response.body.pipeThrough(lossy), response);
