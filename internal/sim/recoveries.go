@@ -29,10 +29,16 @@ func (w *world) recoverByHand() {
 	rec := &recovery{world: w, backups: map[*region][][]byte{}}
 	rec.mingle()
 	for _, r := range w.regions {
+		if w.chance(50) {
+			w.await(r.issue(opening)) // so that the treasury has something to stand in with
+		}
 		rec.backUp(r)
 	}
 	stricken := w.anyRegion()
 	for disasters := w.between(1, 3); disasters > 0; disasters-- {
+		if w.chance(40) {
+			rec.spendAGiftAbroad(stricken)
+		}
 		rec.mingle()
 		rec.lose(stricken)
 		rec.reopen(stricken)
@@ -87,6 +93,15 @@ func (rec *recovery) mingle() {
 		rec.landABoat()
 	}
 	rec.awaitAll()
+}
+
+// spendAGiftAbroad has a member export more than any backup says that they had.
+func (rec *recovery) spendAGiftAbroad(r *region) {
+	const member, gift = 1, 20 * opening
+	rec.await(r.issue(gift))
+	rec.await(r.give(charter.Treasury, order.Pay{To: charter.Address{Region: r.id, Account: member}, Amount: gift}, rec.network.Regions[r.id].Treasurer))
+	rec.await(r.give(member, order.Pay{To: charter.Address{Region: r.anyOther().id, Account: 1}, Amount: gift}, r.device(member, 0)))
+	rec.voyage(5 * second)
 }
 
 // landABoat may have one of the drives at sea unloaded, at one port. It sails on to others.
