@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"kestrelsound.coop/islandline/internal/drill"
+	"kestrelsound.coop/islandline/internal/drill/load"
 )
 
 var errBroken = errors.New("a promise was broken")
@@ -83,6 +84,7 @@ func collectSeldom() {
 }
 
 func main() {
+	load.WorkIfAsked()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	collectSeldom()

@@ -32,21 +32,28 @@ func (c *noteCommand) Run() error { return drill.SaveNote(c.Note) }
 type populateCommand struct {
 	Part     part  `embed:""`
 	Accounts []int `help:"How many for each region in turn. The last number serves for the rest." required:""`
+	Phones   bool  `help:"Give them the names and histories that offer --phones needs."`
 }
 
 func (c *populateCommand) Run(ctx context.Context) error {
-	return drill.PopulateAll(ctx, c.Part.options(), c.Accounts)
+	options := c.Part.options()
+	options.Phones = c.Phones
+	return drill.PopulateAll(ctx, options, c.Accounts)
 }
 
 type offerCommand struct {
 	Part part `embed:""`
 	drill.Share
-	At int64 `help:"Begin at this Unix time." placeholder:"SECONDS"`
+	At       int64 `help:"Begin at this Unix time." placeholder:"SECONDS"`
+	Phones   bool  `help:"Pay as the wallet does, from a new phone each time, while tills watch."`
+	Lopsided bool  `help:"Send half of the phones to the node that leads at the start."`
 }
 
 func (c *offerCommand) Run(ctx context.Context) error {
 	options := c.Part.options()
 	options.At = c.At
+	options.Phones = c.Phones
+	options.Lopsided = c.Lopsided
 	return drill.OfferShare(ctx, options, c.Share)
 }
 

@@ -28,6 +28,7 @@ func aged(ctx context.Context, d *Drill) error {
 	}
 	oldest := past
 	oldest.Rate, oldest.Again, oldest.Reads, oldest.Retries = past.Rate*past.Retries, true, 0, 0
+	oldest.Untimed = d.Phones // They go by the Go client, and the figures are the phones'.
 	lasting := d.Lasting(time.Minute)
 	payments, retries := d.Offer(ctx, d.chosen(region)), d.Offer(ctx, oldest)
 	defer retries.Stop()
@@ -75,7 +76,7 @@ func (d *Drill) timeReturn(ctx context.Context, region *localnet.Region, key str
 		return err
 	}
 	node := followers[d.Rand(key).IntN(len(followers))]
-	fault := record.Fault{Kind: "kill", Region: region.ID, From: record.Now()}
+	fault := record.Fault{Kind: "kill", Region: region.ID, From: record.Now(), Struck: []record.Node{place(node)}}
 	if err := node.Kill(); err != nil {
 		return err
 	}

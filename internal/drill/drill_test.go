@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"kestrelsound.coop/islandline/internal/drill/check"
+	"kestrelsound.coop/islandline/internal/drill/load"
 	"kestrelsound.coop/islandline/internal/drill/measure"
 	"kestrelsound.coop/islandline/internal/drill/record"
 	"kestrelsound.coop/islandline/internal/localnet"
@@ -22,6 +23,7 @@ import (
 var program string
 
 func TestMain(m *testing.M) {
+	load.WorkIfAsked()
 	dir, err := os.MkdirTemp("", "drill-test-")
 	if err == nil {
 		program, err = localnet.Build(context.Background(), dir)

@@ -14,6 +14,7 @@ import (
 	"kestrelsound.coop/islandline/cargo"
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/drill/backlog"
+	"kestrelsound.coop/islandline/internal/drill/load"
 	"kestrelsound.coop/islandline/internal/drill/record"
 	"kestrelsound.coop/islandline/internal/localnet"
 )
@@ -29,11 +30,7 @@ const (
 // flood is the main job: members pay at the usual rate while their region takes
 // in three weeks of exports from all the others.
 func flood(ctx context.Context, d *Drill) error {
-	plan := localnet.Plan{Regions: localnet.Regions(1 + floodSources)}
-	for i := range floodSources {
-		plan.Regions[1+i].Absent = true
-	}
-	region, err := d.StartUsual(ctx, plan)
+	region, err := d.StartUsual(ctx, localnet.Plan{Regions: oneOfForty()})
 	if err != nil {
 		return err
 	}
@@ -50,6 +47,9 @@ func flood(ctx context.Context, d *Drill) error {
 	payments.Rate = cmp.Or(d.Rate, payments.Rate)
 	defer d.Offer(ctx, payments).Stop()
 	Sleep(ctx, floodLeadIn)
+	if d.Phones {
+		Sleep(ctx, load.Thinking+load.HomeStay) // Until there are as many on each screen as there will be.
+	}
 
 	if err := errors.Join(f.drain(ctx), f.failover.finish(), relent()); err != nil {
 		return err
@@ -79,7 +79,7 @@ func (f *flooding) makeBacklog(ctx context.Context) error {
 	f.Sayf("making %d certificates in %d regions", f.certificates, floodSources)
 	f.backlog, err = backlog.Make(ctx, backlog.Plan{
 		Network: f.Net, Destination: f.region.ID, Dir: dir, Seed: f.Rand("backlog").Uint64(),
-		Certificates: f.certificates, Singles: f.Singles, Hot: f.Hot,
+		Certificates: f.certificates, Singles: f.Singles, Hot: f.Hot, Memos: f.Phones,
 		Accounts: f.Crowd.Members(f.region.ID),
 		Popular:  func(rank int) record.Account { return f.Crowd.Popular(f.region.ID, rank) },
 	})
@@ -109,7 +109,7 @@ func (f *flooding) drain(ctx context.Context) error {
 	}
 	end := record.Now()
 	f.Sayf("unloaded in %.1f s, and every outcome was certified %.1f s later", unloaded.Sub(start).Seconds(), end.Sub(unloaded).Seconds())
-	f.Measure(start, end)
+	f.Measure(start.Add(-f.thinking()), end)
 	f.Figure("drain_s", end.Sub(start))
 	outcomes, err := f.backlog.Outcomes(frames)
 	f.Record.AddOutcomes(outcomes...)

@@ -65,10 +65,7 @@ func market(ctx context.Context, d *Drill) error {
 		if err != nil {
 			return err
 		}
-		took := latency.Last.Sub(latency.First)
-		if latency.Unanswered > 0 {
-			took = measure.Never
-		}
+		took := d.burstTook(latency)
 		slowest, all, decided = max(slowest, took), all+took, decided+latency.Acknowledged+latency.Refused
 		d.Sayf("%s: all answered in %v, longest gap %v", mishap.name, took.Round(time.Millisecond), latency.LongestGap.Round(time.Millisecond))
 		d.Figure("burst_s", slowest)
@@ -79,6 +76,19 @@ func market(ctx context.Context, d *Drill) error {
 	return nil
 }
 
+// burstTook runs from the first tap until every buyer is answered, and with phones, until
+// every sale is on the stall's till too.
+func (d *Drill) burstTook(latency measure.Latency) time.Duration {
+	screens := d.Screens(latency.First)
+	switch {
+	case latency.Unanswered > 0 || screens.Unshown > 0:
+		return measure.Never
+	case d.Phones:
+		return max(latency.Last, screens.LastShown).Sub(screens.FirstTap)
+	}
+	return latency.Last.Sub(latency.First)
+}
+
 func (d *Drill) burst(ctx context.Context, region *localnet.Region, stall record.Account, m mishap) (measure.Latency, error) {
 	buying, spending := d.marketLoads(region, stall, m.name)
 	buyers, spender := d.Crowd.Prepare(ctx, buying), d.Crowd.Prepare(ctx, spending)
@@ -86,11 +96,12 @@ func (d *Drill) burst(ctx context.Context, region *localnet.Region, stall record
 	if err != nil {
 		return measure.Latency{}, err
 	}
-	d.profiler.start(ctx, 2*time.Second)
+	d.profiler.start(ctx, d.thinking()+2*time.Second)
 	buyers.Begin(ctx)
+	Sleep(ctx, d.thinking())
 	spender.Begin(ctx)
 	Sleep(ctx, marketBurst/4+time.Duration(d.Rand(m.name).Int64N(int64(marketBurst/2))))
-	fault := record.Fault{Kind: m.name, Region: region.ID, From: record.Now()}
+	fault := record.Fault{Kind: m.name, Region: region.ID, From: record.Now(), Struck: []record.Node{place(leader)}}
 	if m.begin != nil {
 		err = m.begin(d, leader, others)
 	}
@@ -116,6 +127,7 @@ func (d *Drill) burstOnCue(ctx context.Context, region *localnet.Region, stall r
 		return measure.Latency{}, err
 	}
 	buyers.Begin(ctx)
+	Sleep(ctx, d.thinking())
 	spender.Begin(ctx)
 	buyers.Wait()
 	spender.Wait()
@@ -135,5 +147,9 @@ func (d *Drill) marketLoads(region *localnet.Region, stall record.Account, name 
 	}
 	spending.Rate, spending.For = buying.Rate/buyersForEachSpend, marketBurst
 	spending.Payer, spending.MaxAmount = only(stall), usualAmount*buyersForEachSpend*5/4
+	if d.Phones { // The stall spends through the Go client, and the figures are its buyers'.
+		spending.Phones = nil
+		spending.Untimed = true
+	}
 	return buying, spending
 }

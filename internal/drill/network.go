@@ -126,7 +126,11 @@ func (d *Drill) Populate(ctx context.Context, region *localnet.Region, count int
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	if first, err := region.Populate(ctx, d.Crowd.Keys(region.ID), balance); err != nil || first != 1 {
+	var past localnet.Past
+	if d.Phones {
+		past = localnet.Past{Name: func(i int) string { return record.NameOf(charter.AccountID(1 + i)) }, Lines: screenful}
+	}
+	if first, err := region.PopulateWith(ctx, d.Crowd.Keys(region.ID), balance, past); err != nil || first != 1 {
 		return cmp.Or(err, fmt.Errorf("%s already had accounts, and a drill needs a fresh network", region.Name))
 	}
 	// Asking every node also opens a connection to each, before any clock starts.
@@ -140,7 +144,7 @@ func (d *Drill) Populate(ctx context.Context, region *localnet.Region, count int
 	d.Record.AddIssue(record.Issue{Region: region.ID, Amount: charter.Amount(count) * balance})
 	d.Record.AddOpening(record.Opening{Region: region.ID, Count: count, Balance: balance, Lines: opened.Seq})
 	d.Sayf("%s has %d accounts", region.Name, count)
-	return nil
+	return d.chooseFavourite(ctx, region)
 }
 
 // Settle waits until no running region has an export pending to another.

@@ -33,7 +33,7 @@ func (d *Drill) KillLeader(ctx context.Context, region *localnet.Region) (revive
 	if err != nil {
 		return nil, err
 	}
-	fault := record.Fault{Kind: "kill", Region: region.ID, From: record.Now()}
+	fault := record.Fault{Kind: "kill", Region: region.ID, From: record.Now(), Struck: []record.Node{place(leader)}}
 	return func() error {
 		defer d.EndFault(fault)
 		return d.Revive(ctx, leader)

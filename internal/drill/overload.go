@@ -17,6 +17,7 @@ const overloadTills = 12_000
 // overload offers three times the peak, and then the usual load with no pause
 // between. The usual figures are of the second part.
 func overload(ctx context.Context, d *Drill) error {
+	d.overwhelming = true
 	region, err := d.StartUsual(ctx, localnet.Plan{})
 	if err != nil {
 		return err
@@ -25,6 +26,9 @@ func overload(ctx context.Context, d *Drill) error {
 	crush, calm := d.chosen(region), d.Usual(region)
 	crush.Rate, crush.For, crush.Patience = 3*peak, d.Lasting(time.Minute)/3, time.Second
 	crush.Tills, crush.Forgeries = d.Scaled(overloadTills), 0.03
+	if d.Phones {
+		crush.Patience = 0 // A wallet goes on trying.
+	}
 	calm.For = d.Lasting(time.Minute) / 3
 	d.Sayf("offering %.0f payments a second for %v", crush.Rate, crush.For)
 
@@ -50,11 +54,12 @@ func overload(ctx context.Context, d *Drill) error {
 	return nil
 }
 
-// goodput is the rate at which fresh payments got their answers between two times.
+// goodput is the rate at which fresh payments got their answers between two times,
+// their members' thinking aside.
 func (d *Drill) goodput(from, until record.Time) float64 {
 	orders, answered := d.Record.Record().Orders, 0
 	for i := range orders {
-		if o := &orders[i]; o.Timed && !o.Retry && o.Due >= from && o.Done < until && measure.Of(o) != measure.Never {
+		if o := &orders[i]; o.Timed && !o.Retry && o.Due >= from && o.Due < until && o.Done < until.Add(o.Thought) && measure.Of(o) != measure.Never {
 			answered++
 		}
 	}

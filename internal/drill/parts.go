@@ -61,6 +61,7 @@ type Share struct {
 	Batch    int           `help:"Orders in each request."`
 	Crossing float64       `help:"The share of payments that go to other regions."`
 	Mischief float64       `help:"The share that come with a cancel, a forgery or a deadline."`
+	NoTills  bool          `help:"With --phones, leave the region's tills to another share."`
 }
 
 // OfferShare offers a share of the load, and gets an answer to every order.
@@ -69,12 +70,22 @@ func OfferShare(ctx context.Context, options Options, share Share) error {
 	if err != nil {
 		return err
 	}
+	if options.Phones && slices.ContainsFunc(opened.Openings, func(o record.Opening) bool { return o.Lines < screenful }) {
+		return errors.New("phones need accounts with names and histories: run populate with --phones")
+	}
+	options.Batch = share.Batch
 	return part(ctx, options, opened.Openings, func(d *Drill) error {
 		region := d.Net.Region(share.Region)
 		if region == nil || share.Rate <= 0 || share.For <= 0 {
 			return fmt.Errorf("a share needs a rate, a time, and one of the network's regions, not %q", share.Region)
 		}
+		if err := d.chooseFavourite(ctx, region); err != nil {
+			return err
+		}
 		spec := d.Usual(region)
+		if d.Phones {
+			spec.Phones.TillsElsewhere = share.NoTills
+		}
 		spec.Rate, spec.For, spec.Batch, spec.Mischief = share.Rate, share.For, share.Batch, share.Mischief
 		for _, opening := range opened.Openings {
 			if opening.Region != region.ID {
@@ -89,7 +100,7 @@ func OfferShare(ctx context.Context, options Options, share Share) error {
 		latency := d.Latency(0, 0)
 		d.Sayf("%s: %.0f payments a second, p99 %v, worst window %v", region.Name, latency.PerSecond(), latency.P99, latency.WorstWindowP99)
 		d.Crowd.Resolve(ctx, d.Rand("replays"))
-		return nil
+		return d.Crowd.CloseTills(ctx, region.ID)
 	})
 }
 

@@ -90,6 +90,9 @@ func Judge(r *record.Record, span measure.Span) *Report {
 		Figure{"load_lag_p99_ms", l.LagP99}, Figure{"load_late", l.Late}, Figure{"load_unsent", l.Unsent},
 		Figure{"load_starved", l.Starved()}, Figure{"peak_rss_mib", 0},
 	)
+	if len(r.Visits) > 0 {
+		figures.set(phoneFigures(r, span, l)...)
+	}
 	if len(l.Regions) > 1 {
 		figures.set(Figure{"regions", len(l.Regions)}, Figure{"worst_region_p99_ms", l.Regions[report.worstFirst()[0]].P99})
 	}

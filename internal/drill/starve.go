@@ -33,6 +33,7 @@ func (d *Drill) starve(ctx context.Context, region *localnet.Region) (relent fun
 	ctx, cancel := context.WithCancel(ctx)
 	var hosts errgroup.Group
 	for _, node := range slow {
+		fault.Struck = append(fault.Struck, place(node))
 		hosts.Go(func() error { return d.stutter(ctx, node) })
 	}
 	return func() error {

@@ -114,6 +114,26 @@ func (r *Region) Cap(ctx context.Context, source *Region, bound charter.Amount) 
 // Populate opens an account for each key, with consecutive numbers from first,
 // and issues and pays each a balance. Nobody else may open accounts meanwhile.
 func (r *Region) Populate(ctx context.Context, keys []charter.Key, balance charter.Amount) (first charter.AccountID, err error) {
+	return r.PopulateWith(ctx, keys, balance, Past{})
+}
+
+// A Past is what new accounts have beside a key and a balance.
+type Past struct {
+	// Name, if set, is told the place of an account's key.
+	Name func(i int) string
+	// Lines is how many payments bring the balance, if more than one.
+	Lines int
+}
+
+// PopulateWith is Populate for accounts that have names and histories.
+func (r *Region) PopulateWith(ctx context.Context, keys []charter.Key, balance charter.Amount, past Past) (first charter.AccountID, err error) {
+	members := make([]order.Member, len(keys))
+	for i, key := range keys {
+		members[i].Key = key
+		if past.Name != nil {
+			members[i].Name = past.Name(i)
+		}
+	}
 	if balance > 0 {
 		if err := r.Issue(ctx, balance*charter.Amount(len(keys))); err != nil {
 			return 0, fmt.Errorf("issuing in %s: %w", r.Name, err)
@@ -121,7 +141,7 @@ func (r *Region) Populate(ctx context.Context, keys []charter.Key, balance chart
 	}
 	funding, ctx := errgroup.WithContext(ctx)
 	funding.SetLimit(2)
-	for batch := range slices.Chunk(keys, order.MaxList) {
+	for batch := range slices.Chunk(members, order.MaxList) {
 		opened, err := r.open(ctx, batch)
 		if err != nil {
 			funding.Go(func() error { return fmt.Errorf("opening accounts in %s: %w", r.Name, err) })
@@ -130,18 +150,19 @@ func (r *Region) Populate(ctx context.Context, keys []charter.Key, balance chart
 		if first == 0 {
 			first = opened
 		}
-		if balance > 0 {
-			funding.Go(func() error { return r.fund(ctx, opened, len(batch), balance) })
+		unpaid := balance
+		for left := max(past.Lines, 1); left > 0; left-- {
+			part := unpaid / charter.Amount(left)
+			unpaid -= part
+			if part > 0 {
+				funding.Go(func() error { return r.fund(ctx, opened, len(batch), part) })
+			}
 		}
 	}
 	return first, funding.Wait()
 }
 
-func (r *Region) open(ctx context.Context, keys []charter.Key) (first charter.AccountID, err error) {
-	members := make([]order.Member, len(keys))
-	for i, key := range keys {
-		members[i].Key = key
-	}
+func (r *Region) open(ctx context.Context, members []order.Member) (first charter.AccountID, err error) {
 	receipt, err := r.Client().As(r.Registrars[0]).Send(ctx, charter.Treasury, order.NewID(), order.Open{Members: members})
 	if err != nil {
 		return 0, err

@@ -131,6 +131,7 @@ type member struct {
 	tab
 	origin, address string
 	account         charter.AccountID
+	secret          *charter.Secret
 	ledger          *client.Client
 }
 
@@ -148,7 +149,7 @@ func (w *world) enrol(t *testing.T, region *localnet.Region, name string) member
 func (w *world) enrolAt(t *testing.T, region *localnet.Region, origin, name string) member {
 	t.Helper()
 	second := charter.NewSecret()
-	m := member{tab: w.newDevice(t), origin: origin, ledger: region.Client().As(second)}
+	m := member{tab: w.newDevice(t), origin: origin, secret: second, ledger: region.Client().As(second)}
 	m.open(origin + w.invite(t, region, name))
 	m.press("Open my account")
 	m.see(name, "0.00 KSD")

@@ -22,7 +22,8 @@ type backlog struct {
 func (m *model) postBacklogs() {
 	for i := range m.Backlogs {
 		b := &m.Backlogs[i]
-		if len(b.Payers) != len(b.Payees) || len(b.Amounts) != len(b.Payees) || len(b.Fates) != len(b.Payees) {
+		if len(b.Payers) != len(b.Payees) || len(b.Amounts) != len(b.Payees) || len(b.Fates) != len(b.Payees) ||
+			len(b.Memos) > 0 && len(b.Memos) != len(b.Payees) {
 			m.fail(Evidence, "the backlog from region %d has columns of unequal length", b.Source)
 			continue
 		}
@@ -97,6 +98,13 @@ func (b *backlog) id(index uint64) record.ExportID {
 	return record.ExportID{Source: b.Source, Destination: b.Destination, Index: index}
 }
 
+func (b *backlog) memo(index uint64) record.Memo {
+	if len(b.Memos) == 0 {
+		return 0
+	}
+	return b.Memos[index]
+}
+
 // matchBacklog returns the step behind an import line, if the line is true.
 func (m *model) matchBacklog(a *account, b *backlog, line *record.Line) *step {
 	i := line.Export.Index
@@ -112,7 +120,7 @@ func (m *model) matchBacklog(a *account, b *backlog, line *record.Line) *step {
 		m.fail(P3, "%v shows %v, which it was credited before", a.address, line)
 	default:
 		m.checkLine(a, line, record.Line{
-			Kind: record.ImportLine, Amount: b.Amounts[i], Export: b.id(i),
+			Kind: record.ImportLine, Amount: b.Amounts[i], Export: b.id(i), Memo: b.memo(i),
 			Counterparty: record.Account{Region: b.Source, Account: b.Payers[i]},
 			Seq:          line.Seq, Balance: line.Balance, Time: line.Time,
 		})

@@ -190,6 +190,7 @@ func story() *bank {
 	for topic := range record.Audits + 1 {
 		b.Errands = append(b.Errands, record.Errand{Topic: topic, Saw: "1", Want: "1"})
 	}
+	b.scan()
 	b.crossTheSound()
 	b.takeABacklog()
 	b.Faults = append(b.Faults, record.Fault{Kind: "confinement", Region: skerry, From: b.now, Until: b.now.Add(time.Minute),
@@ -198,6 +199,14 @@ func story() *bank {
 	b.Orders[len(b.Orders)-1].Via = 1
 	b.now = b.now.Add(time.Minute)
 	return b
+}
+
+func (b *bank) scan() {
+	b.Charters = append(b.Charters, record.CharterRead{Account: ann, Here: skerry})
+	b.Payees = append(b.Payees,
+		record.PayeeRead{Account: ann, Payee: bob, Shown: bob, Name: record.SumOf(record.NameOf(bob.Account)), Open: true},
+		record.PayeeRead{Account: ann, Payee: dan, Shown: dan, Elsewhere: true},
+	)
 }
 
 func (b *bank) crossTheSound() {

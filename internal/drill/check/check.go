@@ -57,6 +57,7 @@ func Check(r *record.Record) Result {
 	m.checkFates()
 	m.checkSupply()
 	m.checkKnocks()
+	m.checkScans()
 	m.checkErrands()
 	m.checkSplits()
 	m.checkReadsWereAnswered()

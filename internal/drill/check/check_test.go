@@ -41,6 +41,16 @@ var lies = []lie{
 		b.order("lookup").Reply = record.Reply{Answer: record.NotNow, Code: record.NotFound}
 	}},
 	{name: "a line is rewritten", breaks: P1, inLines: true, after: func(b *bank) { b.Feeds[0].Lines[1].Time++ }},
+	{name: "a till that closes early lacks a line", breaks: Feed, inLines: true, after: func(b *bank) {
+		feed := &b.Feeds[0]
+		feed.Left = true
+		feed.Owed = uint64(len(feed.Lines))
+		feed.Lines = feed.Lines[:len(feed.Lines)-1]
+	}},
+	{name: "an older page skips a line", breaks: History, inLines: true, after: func(b *bank) {
+		b.Pages = append(b.Pages, record.Page{Call: b.call(), Account: bob, NewestFirst: true, Before: 3, Limit: 10, Lines: b.lines[bob][:1]})
+	}},
+	{name: "a certificate's memo is lost", breaks: History, inLines: true, after: func(b *bank) { b.Backlogs[0].Memos = []record.Memo{7, 0, 0} }},
 	{name: "a payment is applied twice", breaks: P2, before: func(b *bank) { b.repeat(ann, record.PaymentLine); b.repeat(bob, record.PaymentLine) }},
 	{name: "a retry gets a new receipt", breaks: P2, after: func(b *bank) { b.order("retry").Balance -= 30 }},
 	{name: "a refusal is forgotten", breaks: P2, before: func(b *bank) {

@@ -12,7 +12,7 @@ import (
 )
 
 // asked matches the fields that say what the drill asked, and not what it was told.
-var asked = regexp.MustCompile(`^(Call|Content|Timed|Retry|Pace|Final|After|NewestFirst|Limit|Arrived|Owner|Topic|At|What)$`)
+var asked = regexp.MustCompile(`^(Call|Content|Timed|Thought|Lag|Left|Owed|Till|Before|Retry|Pace|Final|After|NewestFirst|Limit|Arrived|Owner|Topic|At|What)$`)
 
 // unknowable matches the changes that leave a record which an honest network could give.
 var unknowable = regexp.MustCompile(strings.Join([]string{
@@ -54,7 +54,7 @@ func (b *bank) fields() (all []field) {
 			all = append(all, field{path, v})
 		}
 	}
-	for _, list := range []string{"Orders", "Accounts", "Pages", "Feeds", "Exports", "Knocks", "Errands", "Outcomes"} {
+	for _, list := range []string{"Orders", "Accounts", "Pages", "Feeds", "Exports", "Knocks", "Errands", "Outcomes", "Payees", "Charters"} {
 		walk(list, reflect.ValueOf(&b.Record).Elem().FieldByName(list))
 	}
 	return all

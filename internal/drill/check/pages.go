@@ -19,6 +19,9 @@ func (m *model) checkPages(a *account) (sights []sight) {
 		switch n := uint64(len(page.Lines)); {
 		case n == 0:
 			s.most = page.After
+		case page.Before > 0:
+			s.least = page.Lines[0].Seq
+			s.most = unbounded
 		case page.NewestFirst:
 			s.least, s.most = page.Lines[0].Seq, page.Lines[0].Seq
 		case page.More:
@@ -34,6 +37,9 @@ func (m *model) checkPages(a *account) (sights []sight) {
 func wellCut(page *record.Page) bool {
 	n := len(page.Lines)
 	if n > page.Limit || page.More && n < page.Limit {
+		return false
+	}
+	if page.Before > 0 && (n == 0 || page.Lines[0].Seq != page.Before-1) {
 		return false
 	}
 	for i, line := range page.Lines {
@@ -74,8 +80,12 @@ func (m *model) checkFeeds(a *account) (sights []sight) {
 			last = line.Seq
 			sights = append(sights, sight{Call: record.Call{Done: feed.Arrived[i]}, least: last, most: unbounded, what: line})
 		}
-		if a.final != nil && last < a.final.Seq {
-			m.fail(Feed, "the feed of %v stopped at line %d of %d", a.address, last, a.final.Seq)
+		owed := feed.Owed
+		if a.final != nil && !feed.Left {
+			owed = a.final.Seq
+		}
+		if last < owed {
+			m.fail(Feed, "the feed of %v stopped at line %d of %d", a.address, last, owed)
 		}
 	}
 	return sights

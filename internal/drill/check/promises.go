@@ -66,7 +66,7 @@ var promises = [promiseCount]struct{ name, text string }{
 	Deadlines:    {"deadlines", "Dates are true, and nothing is applied after its last time or imported after its deliver-by date"},
 	Cancels:      {"cancels", "A cancel that arrives first wins, and a late one changes nothing"},
 	History:      {"history", "History is numbered without gaps, with true lines and running balances"},
-	Reads:        {"reads", "A region that takes payments answers reads"},
+	Reads:        {"reads", "A region that takes payments answers reads, and shows a scan its true payee"},
 	Feed:         {"feed", "A feed brings every line once, in order, through any failover"},
 	Pending:      {"pending", "A balance and its pending exports are read at one instant"},
 	Payrolls:     {"payrolls", "A payment to many payees pays all of them or none"},

@@ -12,6 +12,7 @@ import (
 // longestRead is a little less than the five seconds for which the load tries a
 // read at one node after another. The loads that mean to overwhelm a region give
 // up sooner, so the reads that it sheds under those are counted and not judged.
+// Pages never give up so soon, so under those loads their reads are marked.
 const longestRead = 4 * time.Second
 
 // checkReadsWereAnswered demands an answer to each read, unless a fault had struck
@@ -22,7 +23,7 @@ func (m *model) checkReadsWereAnswered() {
 	decided := map[charter.RegionID][]record.Call{}
 	for _, read := range m.Reads {
 		region := read.Account.Region
-		if read.Answered || !m.lastsUnexcused(longestRead, region, read.Sent, read.Done, strikesNodes) {
+		if read.Answered || read.Sheddable || !m.lastsUnexcused(longestRead, region, read.Sent, read.Done, strikesNodes) {
 			continue
 		}
 		if decided[region] == nil {

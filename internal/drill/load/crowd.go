@@ -1,5 +1,5 @@
 // Package load plays a network's members. It drives the public API through the
-// Go client, and records every call with its answer and its times.
+// Go client or as phones do, and records every call with its answer and its times.
 package load
 
 import (
@@ -24,12 +24,14 @@ type Crowd struct {
 	recorder  *record.Recorder
 	regions   map[charter.RegionID]*community
 	followers []*follower
+	workers   workers
 }
 
 // A community is one region's members, numbered from 1, and its treasurer.
 type community struct {
-	client  atomic.Pointer[client.Client]
-	secrets []atomic.Pointer[charter.Secret]
+	client   atomic.Pointer[client.Client]
+	secrets  []atomic.Pointer[charter.Secret]
+	counters counters
 }
 
 // NewCrowd returns a crowd with no members yet.
@@ -64,6 +66,7 @@ func (c *Crowd) Keys(region charter.RegionID) []charter.Key {
 
 // Close stops following feeds, and releases the connections.
 func (c *Crowd) Close() {
+	c.workers.dismiss()
 	for _, f := range c.followers {
 		f.stop()
 	}

@@ -23,6 +23,8 @@ func (r *Run) dispatch(ctx context.Context, m *move) {
 		m.pace = record.Late
 	}
 	switch {
+	case m.act == pay && r.spec.onPhones():
+		r.ring(m)
 	case r.spec.Batch > 1 && m.act <= retry:
 		if r.batch = append(r.batch, m); len(r.batch) == r.spec.Batch {
 			r.flush(ctx)

@@ -90,15 +90,19 @@ func (f *follower) listen(ctx context.Context, web *http.Client, node string) {
 }
 
 // finish gives the feed time to bring a line, and then records it as it stands.
-// It waits as long as lines keep coming.
 func (f *follower) finish(ctx context.Context, seq uint64) {
+	awaitLine(ctx, f.last.Load, seq)
+	f.stop()
+}
+
+// awaitLine waits for a feed to bring a line, as long as lines keep coming.
+func awaitLine(ctx context.Context, newest func() uint64, seq uint64) {
 	const patience = 30 * time.Second
-	for last, since := f.last.Load(), time.Now(); last < seq && time.Since(since) < patience && sleep(ctx, 10*time.Millisecond); {
-		if now := f.last.Load(); now > last {
+	for last, since := newest(), time.Now(); last < seq && time.Since(since) < patience && sleep(ctx, 10*time.Millisecond); {
+		if now := newest(); now > last {
 			last, since = now, time.Now()
 		}
 	}
-	f.stop()
 }
 
 func (f *follower) stop() {

@@ -145,5 +145,8 @@ func (c *Crowd) finishFeeds(ctx context.Context, finals []record.AccountRead) {
 			}
 		}
 	}
+	for region := range c.regions {
+		finished.Go(func() { c.closeCounters(region, finals, false) })
+	}
 	finished.Wait()
 }

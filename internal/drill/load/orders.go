@@ -82,7 +82,7 @@ func (c *Crowd) unsigned(content record.Content) order.Order {
 	if content.Kind == record.Cancel {
 		o.Body = order.Cancel{Destination: content.Cancels.Destination, Index: content.Cancels.Index}
 	} else {
-		o.Body = order.Pay{To: content.Payee, Amount: content.Amount, DeliverBy: content.DeliverBy, Memo: memoText(content.Memo)}
+		o.Body = order.Pay{To: content.Payee, Amount: content.Amount, DeliverBy: content.DeliverBy, Memo: content.Memo.Text()}
 	}
 	if content.Flaw == record.Foreign {
 		o.Network[0]++

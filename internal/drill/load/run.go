@@ -38,6 +38,8 @@ type Run struct {
 	turns     chan struct{} // one for each of the Callers that is busy
 	tills     []till
 	queue     chan *move // of payments that wait for a till
+	workers   []*worker  // that play its phones
+	rung      int        // phones so far
 }
 
 // Offer signs ahead, starts the clock, and returns.
@@ -62,7 +64,11 @@ func (c *Crowd) Prepare(ctx context.Context, spec Spec) *Run {
 		r.stretches <- promise
 	}
 	go r.signOn(ahead*stretchPayments, total, deal)
-	if spec.Tills > 0 && spec.Batch <= 1 {
+	if spec.onPhones() {
+		if err := r.openPhones(); err != nil {
+			c.recorder.AddIncident(err.Error())
+		}
+	} else if spec.Tills > 0 && spec.Batch <= 1 {
 		r.openTills()
 	}
 	if spec.Callers > 0 {
@@ -98,6 +104,9 @@ func (r *Run) Begin(ctx context.Context) *Run {
 func (r *Run) pace(ctx context.Context) {
 	if r.queue != nil {
 		defer close(r.queue)
+	}
+	if r.spec.onPhones() {
+		defer r.closePhones(ctx)
 	}
 	for promise := range r.stretches {
 		moves := <-promise

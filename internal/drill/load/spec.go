@@ -26,6 +26,8 @@ type Spec struct {
 	// wait their turn, at no cost, and those that the drill is too busy to start on
 	// time are dropped. It is for a drill that must stay free to carry the wires.
 	Callers int
+	// Phones, if set, make the payments in place of the Go client.
+	Phones *Phones
 	// Patience is how long a call waits for its answer. Zero means a minute.
 	Patience time.Duration
 	// Untimed payments stay out of the latency figures.
@@ -61,6 +63,7 @@ type move struct {
 	act       act
 	via       record.Node
 	pace      record.Pace
+	habits    habits
 }
 
 type act uint8
@@ -128,6 +131,9 @@ func (d *dealer) payment(n int) record.Content {
 	default:
 		c.Payee = d.popular(d.Region)
 	}
+	if d.Phones != nil {
+		d.perhapsSell(&c)
+	}
 	if c.Payee == c.Payer {
 		c.Payee = d.neighbour(c.Payer)
 	}
@@ -155,7 +161,9 @@ func (d *dealer) stretch(first, end int) []move {
 		if act == forge {
 			m.content.Flaw = record.Forged
 		}
-		if act <= forge {
+		if act == pay && d.onPhones() {
+			m.habits = d.habits()
+		} else if act <= forge {
 			m.signature = d.sign(m.content)
 		}
 		moves = append(moves, m)
@@ -163,7 +171,7 @@ func (d *dealer) stretch(first, end int) []move {
 	d.reseed(first, 1)
 	for n := first; n < end; n++ {
 		add(pay, n)
-		if d.chance(d.Retries) {
+		if !d.onPhones() && d.chance(d.Retries) {
 			add(retry, d.earlier(n))
 		}
 		if d.chance(d.Reads) {

@@ -124,7 +124,7 @@ func (t *till) exchange(payment []byte) (status int, body []byte, err error) {
 func (c *Crowd) paymentJSON(p record.Content, signature charter.Signature) []byte {
 	text, err := json.Marshal(client.Payment{
 		Network: c.charter.Network, From: c.charter.FormatAddress(p.Payer), To: c.charter.FormatAddress(p.Payee),
-		Amount: p.Amount, ID: p.ID, Memo: memoText(p.Memo), Key: c.secret(p.Payer).Key(), Signature: signature,
+		Amount: p.Amount, ID: p.ID, Memo: p.Memo.Text(), Key: c.secret(p.Payer).Key(), Signature: signature,
 	})
 	if err != nil {
 		panic(err) // Every type of the client's can be marshalled.

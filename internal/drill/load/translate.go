@@ -2,9 +2,6 @@ package load
 
 import (
 	"errors"
-	"math"
-	"strconv"
-	"strings"
 
 	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/drill/record"
@@ -65,7 +62,7 @@ func (c *Crowd) codeOf(code client.Code, err error) record.Code {
 func (c *Crowd) lineOf(line client.Line) record.Line {
 	return record.Line{
 		Seq: line.Seq, Time: line.Time, Kind: lineKinds[line.Kind], Amount: line.Amount, Balance: line.Balance,
-		Counterparty: c.accountOf(line.Counterparty), Order: line.Order, Export: exportID(line.Export), Memo: memoOf(line.Memo),
+		Counterparty: c.accountOf(line.Counterparty), Order: line.Order, Export: exportID(line.Export), Memo: record.MemoOf(line.Memo),
 	}
 }
 
@@ -83,21 +80,4 @@ func exportID(id *client.ExportID) record.ExportID {
 		return record.ExportID{}
 	}
 	return record.ExportID(*id)
-}
-
-const memoPrefix = "invoice "
-
-func memoText(memo record.Memo) string {
-	if memo == 0 {
-		return ""
-	}
-	return memoPrefix + strconv.FormatUint(uint64(memo), 10)
-}
-
-func memoOf(text string) record.Memo {
-	number, _ := strconv.ParseUint(strings.TrimPrefix(text, memoPrefix), 10, 32)
-	if memoText(record.Memo(number)) != text {
-		return math.MaxUint32
-	}
-	return record.Memo(number)
 }

@@ -33,6 +33,10 @@ func (s Span) holds(due record.Time, region charter.RegionID) bool {
 type Latency struct {
 	// First is when the first was due, and Last when the last answer came.
 	First, Last record.Time
+	// End is when the last call ended, answered or not.
+	End record.Time
+	// Thought is how long members with phones thought before they paid.
+	Thought time.Duration
 	// Acknowledged payments were applied, and Refused ones rightly refused. A
 	// deliberate retry counts in neither, but like any call it may go Unanswered.
 	Acknowledged, Refused, Unanswered int
@@ -62,17 +66,17 @@ func (l Latency) PerSecond() float64 {
 	if l.Last <= l.First {
 		return 0
 	}
-	return float64(l.Acknowledged+l.Refused) / l.Last.Sub(l.First).Seconds()
+	return float64(l.Acknowledged+l.Refused) / (l.Last.Sub(l.First) - l.Thought).Seconds()
 }
 
 // Starved reports whether the drill failed its own schedule for more than one
 // payment in a hundred, and so offered less load than it was meant to.
 func (l Latency) Starved() bool { return 100*(l.Late+l.Unsent) > l.Due }
 
-// Of returns how long an order took, from when it was due to its answer.
+// Of returns how long an order took, from when it was due to its answer, less any thinking.
 func Of(o *record.Order) time.Duration {
 	if o.Answer == record.Applied || o.Code == record.InsufficientFunds && o.Balance < o.Amount {
-		return o.Done.Sub(o.Due)
+		return o.Done.Sub(o.Due) - o.Thought
 	}
 	return Never
 }
@@ -106,17 +110,35 @@ func describe(orders []*record.Order) (l Latency) {
 	}
 	latencies := sorted(orders, Of)
 	l.P50, l.P99, l.P999 = quantile(latencies, 0.5), quantile(latencies, 0.99), quantile(latencies, 0.999)
-	l.LagP99 = quantile(sorted(orders, func(o *record.Order) time.Duration { return o.Sent.Sub(o.Due) }), 0.99)
+	l.LagP99 = quantile(sorted(orders, lag), 0.99)
 	for _, second := range bySecond(orders, l.First) {
 		l.Seconds = append(l.Seconds, Second{len(second), quantile(second, 0.5), quantile(second, 0.99), quantile(second, 1)})
 	}
 	return l
 }
 
+// lag returns how much of an order's latency was the drill's own lateness.
+func lag(o *record.Order) time.Duration {
+	if o.Thought > 0 {
+		return o.Lag
+	}
+	return o.Sent.Sub(o.Due)
+}
+
+// owedFrom returns when a region began to owe an order its decision.
+func owedFrom(o *record.Order) record.Time {
+	if o.Thought > 0 {
+		return o.Sent
+	}
+	return o.Due
+}
+
 func (l *Latency) count(o *record.Order) {
 	if l.First == 0 || o.Due < l.First {
 		l.First = o.Due
 	}
+	l.End = max(l.End, o.Done)
+	l.Thought = max(l.Thought, o.Thought)
 	switch l.Due++; o.Pace {
 	case record.Late:
 		l.Late++
@@ -201,7 +223,7 @@ func longestGap(orders []*record.Order) (longest time.Duration) {
 			longest = max(longest, gapEnd.Sub(min(max(o.Done, owedSince), gapEnd)))
 			gapEnd = o.Done
 		}
-		owedSince, gapEnd = min(owedSince, o.Due), max(gapEnd, o.Done)
+		owedSince, gapEnd = min(owedSince, owedFrom(o)), max(gapEnd, o.Done)
 	}
 	return max(longest, gapEnd.Sub(min(owedSince, gapEnd)))
 }

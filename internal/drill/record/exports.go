@@ -41,7 +41,7 @@ const (
 func (s State) String() string { return [...]string{"missing", "pending", "imported", "refunded"}[s] }
 
 // A Backlog is the stream of a region that the drill plays itself: the export
-// at index i pays Amounts[i] from Payers[i] to Payees[i] with no memo, and must meet Fates[i].
+// at index i pays Amounts[i] from Payers[i] to Payees[i], and must meet Fates[i].
 type Backlog struct {
 	Source, Destination charter.RegionID
 	// Offered is when the first of it was handed over.
@@ -50,6 +50,8 @@ type Backlog struct {
 	Payees  []charter.AccountID
 	Amounts []charter.Amount
 	Fates   []Fate
+	// Memos is empty if no export has one.
+	Memos []Memo
 }
 
 // A Fate is what the destination must decide.

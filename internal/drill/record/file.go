@@ -27,21 +27,30 @@ func (r *Record) Save(path string) (err error) {
 		return err
 	}
 	encoder := gob.NewEncoder(compressed)
+	return errors.Join(encoder.Encode(label), r.Encode(encoder), compressed.Close())
+}
+
+// Encode writes the record to a stream, for Decode.
+func (r *Record) Encode(encoder *gob.Encoder) error {
 	pieces := r.pieces()
-	err = errors.Join(encoder.Encode(label), encoder.Encode(len(pieces)))
+	err := encoder.Encode(len(pieces))
 	for _, piece := range pieces {
 		if err == nil {
 			err = encoder.Encode(piece)
 		}
 	}
-	return errors.Join(err, compressed.Close())
+	return err
 }
 
 // pieces cuts the record up, because gob holds a whole value in memory twice.
 func (r *Record) pieces() []*Record {
 	rest := *r
 	rest.Orders, rest.Pages, rest.Backlogs = nil, nil, nil
+	rest.Feeds = nil
 	pieces := []*Record{&rest}
+	for feeds := range slices.Chunk(r.Feeds, 1<<8) {
+		pieces = append(pieces, &Record{Feeds: feeds})
+	}
 	for orders := range slices.Chunk(r.Orders, blockEntries) {
 		pieces = append(pieces, &Record{Orders: orders})
 	}
@@ -77,12 +86,20 @@ func (r *Record) mergeFrom(file io.Reader) error {
 	defer compressed.Close()
 	decoder := gob.NewDecoder(compressed)
 	var found string
-	var pieces int
-	if err := errors.Join(decoder.Decode(&found), decoder.Decode(&pieces)); err != nil {
+	if err := decoder.Decode(&found); err != nil {
 		return err
 	}
 	if found != label {
 		return fmt.Errorf("it is labelled %q", found)
+	}
+	return r.Decode(decoder)
+}
+
+// Decode merges in the next record of a stream.
+func (r *Record) Decode(decoder *gob.Decoder) error {
+	var pieces int
+	if err := decoder.Decode(&pieces); err != nil {
+		return err
 	}
 	for range pieces {
 		var piece Record

@@ -40,6 +40,9 @@ type Order struct {
 	// Retry marks an order that the load sent again on purpose.
 	Retry bool
 	Pace  Pace
+	// For a phone's payment, Due is the scan and Sent the tap. Thought is the time between
+	// that the member took, which is no latency, and Lag is what the drill's lateness added.
+	Thought, Lag time.Duration
 }
 
 // A Pace says whether the drill kept to its own schedule for a payment.
@@ -108,9 +111,6 @@ const (
 )
 
 func (f Flaw) String() string { return [...]string{"", "forged ", "stranger's ", "foreign "}[f] }
-
-// A Memo stands for the text "invoice N". Zero is no memo.
-type Memo uint32
 
 // A Reply is what a call got back.
 type Reply struct {

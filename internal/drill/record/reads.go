@@ -15,6 +15,9 @@ type Read struct {
 	Answered bool
 	// Timed reads count in the latency figures.
 	Timed bool
+	// Sheddable means that a page went on trying under a load that was meant to overwhelm
+	// the region.
+	Sheddable bool
 }
 
 // An AccountRead is an account as one call saw it.
@@ -39,12 +42,12 @@ func (r *AccountRead) String() string {
 type Page struct {
 	Call
 	Account Account
-	// After is an exclusive cursor. Pages that are NewestFirst have none.
-	After       uint64
-	NewestFirst bool
-	Limit       int
-	Lines       []Line
-	More        bool
+	// After is an exclusive cursor. Pages that are NewestFirst may have Before instead.
+	After, Before uint64
+	NewestFirst   bool
+	Limit         int
+	Lines         []Line
+	More          bool
 }
 
 // A Feed is what one follower of an account received, across every failover.
@@ -54,6 +57,12 @@ type Feed struct {
 	Lines   []Line
 	// Arrived holds the time at which each line came.
 	Arrived []Time
+	// Left means that the follower stopped before the end, or goes on in a later entry. It
+	// must then have had the line that it was Owed, and otherwise the very last.
+	Left bool
+	Owed uint64
+	// Till means that the follower was one, which shows "Paid" when a sale's line comes.
+	Till bool
 }
 
 // A Line is one line of an account's history.

@@ -33,6 +33,11 @@ type Record struct {
 	Errands  []Errand
 	Outcomes []Outcome
 
+	Visits   []Visit
+	Payees   []PayeeRead
+	Charters []CharterRead
+	Drops    []Drop
+
 	Faults       []Fault
 	Splits       []Split
 	Expectations []Expectation
@@ -61,6 +66,10 @@ func (r *Record) Merge(other *Record) {
 	r.Knocks = append(r.Knocks, other.Knocks...)
 	r.Errands = append(r.Errands, other.Errands...)
 	r.Outcomes = append(r.Outcomes, other.Outcomes...)
+	r.Visits = append(r.Visits, other.Visits...)
+	r.Payees = append(r.Payees, other.Payees...)
+	r.Charters = append(r.Charters, other.Charters...)
+	r.Drops = append(r.Drops, other.Drops...)
 	r.Faults = append(r.Faults, other.Faults...)
 	r.Splits = append(r.Splits, other.Splits...)
 	r.Expectations = append(r.Expectations, other.Expectations...)
@@ -75,6 +84,9 @@ var origin = time.Now()
 
 // Now reads the drill's clock.
 func Now() Time { return Time(origin.UnixNano()) + Time(time.Since(origin)) }
+
+// TimeOf returns what the drill's clock read at a time that this process took.
+func TimeOf(t time.Time) Time { return Time(origin.UnixNano()) + Time(t.Sub(origin)) }
 
 // Add returns the time d later.
 func (t Time) Add(d time.Duration) Time { return t + Time(d) }
@@ -114,6 +126,8 @@ type Fault struct {
 	LinksOnly bool
 	// ClockError is the most by which any clock was set wrong.
 	ClockError time.Duration
+	// Struck nodes are those that it was done to, where that excuses their dropped feeds.
+	Struck []Node
 	// Amnesic nodes came back with an old, empty or damaged disk.
 	Amnesic []Node
 	// Confined nodes could reach only each other, and none of them held

@@ -53,6 +53,19 @@ func (p *pile[T]) moveTo(all []T) []T {
 func (r *Recorder) Record() *Record {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	return r.gather()
+}
+
+// Take is like Record, but forgets what it returns.
+func (r *Recorder) Take() *Record {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	taken := r.gather()
+	r.record = Record{}
+	return taken
+}
+
+func (r *Recorder) gather() *Record {
 	r.record.Orders = r.orders.moveTo(r.record.Orders)
 	r.record.Reads = r.reads.moveTo(r.record.Reads)
 	r.record.Accounts = r.accounts.moveTo(r.record.Accounts)
@@ -92,6 +105,10 @@ func (r *Recorder) AddExportRead(e ExportRead)   { add(r, &r.record.Exports, e) 
 func (r *Recorder) AddKnock(k Knock)             { add(r, &r.record.Knocks, k) }
 func (r *Recorder) AddErrand(e Errand)           { add(r, &r.record.Errands, e) }
 func (r *Recorder) AddOutcomes(o ...Outcome)     { add(r, &r.record.Outcomes, o...) }
+func (r *Recorder) AddVisit(v Visit)             { add(r, &r.record.Visits, v) }
+func (r *Recorder) AddPayeeRead(p PayeeRead)     { add(r, &r.record.Payees, p) }
+func (r *Recorder) AddCharterRead(c CharterRead) { add(r, &r.record.Charters, c) }
+func (r *Recorder) AddDrop(d Drop)               { add(r, &r.record.Drops, d) }
 func (r *Recorder) AddFault(f Fault)             { add(r, &r.record.Faults, f) }
 func (r *Recorder) AddSplit(s Split)             { add(r, &r.record.Splits, s) }
 func (r *Recorder) AddIncident(text string)      { add(r, &r.record.Incidents, text) }

@@ -1,0 +1,90 @@
+package drill
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"kestrelsound.coop/islandline/internal/drill/load"
+	"kestrelsound.coop/islandline/internal/drill/measure"
+	"kestrelsound.coop/islandline/internal/drill/record"
+	"kestrelsound.coop/islandline/internal/localnet"
+)
+
+// screenful is how many lines of history each account begins with, if members use phones.
+// The home screen has room for about half of them.
+const screenful = 20
+
+// phoneScenarios are those that can be played with phones. "parts" stands for offer.
+var phoneScenarios = []string{"steady", "flood", "market", "peak", "overload", "aged", "network", "parts"}
+
+func checkPhoneOptions(scenario string, o Options) error {
+	switch {
+	case o.Lopsided && !o.Phones:
+		return errors.New("--lopsided needs --phones")
+	case o.Phones && o.Batch > 1:
+		return errors.New("a phone sends one order at a time, so --batch cannot go with --phones")
+	case o.Phones && !slices.Contains(phoneScenarios, scenario):
+		return fmt.Errorf("%s cannot be played with --phones", scenario)
+	}
+	return nil
+}
+
+// thinking is how long after a payment is due its member taps "Pay", at the soonest.
+func (d *Drill) thinking() time.Duration {
+	if d.Phones {
+		return load.Thinking
+	}
+	return 0
+}
+
+// chooseFavourite sends half of a region's phones to the node that leads now, if
+// Options.Lopsided asks for that.
+func (d *Drill) chooseFavourite(ctx context.Context, region *localnet.Region) error {
+	if !d.Lopsided {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	leader, err := region.Leader(ctx)
+	if err != nil {
+		return err
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.favourites[region.ID] = place(leader)
+	return nil
+}
+
+// Screens measures the phones that were due from some time on. Like Latency, it is for
+// the pauses between loads.
+func (d *Drill) Screens(from record.Time) measure.Screens {
+	return measure.Phones(d.Record.Record(), measure.Span{From: from})
+}
+
+// phoneFigures are those that only a record with phones has.
+func phoneFigures(r *record.Record, span measure.Span, l measure.Latency) Figures {
+	screens := measure.Phones(r, span)
+	return Figures{
+		{"phones", screens.Phones}, {"till_p99_ms", screens.TillP99}, {"sales_unshown", screens.Unshown},
+		{"home_p99_ms", screens.HomeP99}, {"feeds_dropped", measure.FeedsDropped(r, l.First, l.End)},
+		{"round_trips", screens.RoundTrips},
+	}
+}
+
+// phoneCosts are the processor time that a payment took of all the nodes, and that a
+// phone took of the processes that play them.
+func (d *Drill) phoneCosts(l measure.Latency) Figures {
+	var cores float64
+	for _, node := range d.watch.Cores(l.First, l.End)[1:] {
+		cores += node
+	}
+	nodes := cores * l.End.Sub(l.First).Seconds() * 1000 / float64(max(1, l.Acknowledged+l.Refused))
+	phones := d.Crowd.WorkersSpent().Seconds() * 1000 / float64(max(1, len(d.Record.Record().Visits)))
+	if d.Network != "" {
+		return Figures{{"load_cpu_ms_per_phone", phones}}
+	}
+	return Figures{{"cpu_ms_per_payment", nodes}, {"load_cpu_ms_per_phone", phones}}
+}

@@ -1,0 +1,215 @@
+package web_test
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"log"
+	"maps"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/chromedp/cdproto/cdp"
+	"github.com/chromedp/cdproto/serviceworker"
+	"github.com/chromedp/chromedp"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/drill/load"
+	"kestrelsound.coop/islandline/internal/drill/phone"
+	"kestrelsound.coop/islandline/internal/localnet"
+	"kestrelsound.coop/islandline/order"
+)
+
+// A wiretap stands in front of a node, speaks the protocol that the node would choose with
+// a browser, and counts the connections and requests that reach it. It hears what the
+// browser sends for itself, which no page can see.
+type wiretap struct {
+	*httptest.Server
+	mu    sync.Mutex
+	heard map[string]int
+}
+
+func (w *world) tap(t *testing.T, node *localnet.Node) *wiretap {
+	target := must(url.Parse(node.URL()))(t)
+	trust := &tls.Config{RootCAs: w.RootCAs(), NextProtos: []string{"h2", "http/1.1"}}
+	probe := must(tls.Dial("tcp", target.Host, trust))(t)
+	defer probe.Close()
+
+	proxy := httputil.NewSingleHostReverseProxy(target)
+	proxy.Transport = &http.Transport{TLSClientConfig: &tls.Config{RootCAs: w.RootCAs()}, DisableCompression: true}
+	proxy.ErrorLog = log.New(io.Discard, "", 0)
+	tap := &wiretap{heard: map[string]int{}}
+	tap.Server = httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		tap.note(kindOf(r))
+		proxy.ServeHTTP(w, r)
+	}))
+	tap.Config.ErrorLog = proxy.ErrorLog
+	tap.EnableHTTP2 = probe.ConnectionState().NegotiatedProtocol == "h2"
+	tap.TLS = &tls.Config{
+		Certificates: []tls.Certificate{must(tls.LoadX509KeyPair(filepath.Join(node.Home, "api.crt"), filepath.Join(node.Home, "api.key")))(t)},
+		VerifyConnection: func(state tls.ConnectionState) error {
+			tap.note(fmt.Sprint("a connection with ", state.CurveID, " and ", state.NegotiatedProtocol))
+			return nil
+		},
+	}
+	tap.StartTLS()
+	t.Cleanup(func() {
+		tap.Listener.Close()
+		tap.CloseClientConnections()
+	})
+	return tap
+}
+
+var particulars = regexp.MustCompile(`\w+-\d+-\w{4}|(after|before)=[1-9]\d*`)
+
+// kindOf describes a request, apart from whose it is.
+func kindOf(r *http.Request) string {
+	kind := r.Method + " " + particulars.ReplaceAllString(r.URL.RequestURI(), "…")
+	for _, header := range []string{"Authorization", "If-None-Match"} {
+		if r.Header.Get(header) != "" {
+			kind += " with " + header
+		}
+	}
+	return kind
+}
+
+func (tap *wiretap) note(what string) {
+	tap.mu.Lock()
+	defer tap.mu.Unlock()
+	tap.heard[what]++
+}
+
+// take returns what has been heard since it was last called.
+func (tap *wiretap) take() map[string]int {
+	tap.mu.Lock()
+	defer tap.mu.Unlock()
+	heard := tap.heard
+	tap.heard = map[string]int{}
+	return heard
+}
+
+func (tap *wiretap) origin(w *world) string {
+	_, port, _ := net.SplitHostPort(tap.Listener.Addr().String())
+	return "https://" + w.Charter.Region(w.skerry.ID).Hostname + ":" + port
+}
+
+// mustHear waits for the script to send all that Chromium did.
+func (tap *wiretap) mustHear(t *testing.T, screen string, chromium map[string]int) {
+	t.Helper()
+	if len(chromium) == 0 {
+		t.Fatalf("for %s, nothing was heard of Chromium", screen)
+	}
+	script := map[string]int{}
+	deadline := time.Now().Add(patience)
+	for tick := time.Tick(25 * time.Millisecond); ; <-tick {
+		for kind, count := range tap.take() {
+			script[kind] += count
+		}
+		missing := slices.DeleteFunc(slices.Sorted(maps.Keys(chromium)), func(kind string) bool { return script[kind] >= chromium[kind] })
+		if len(missing) == 0 {
+			t.Logf("for %s, Chromium sent %v\nand the script %v", screen, chromium, script)
+			return
+		}
+		if time.Now().After(deadline) {
+			t.Fatalf("for %s, internal/drill/phone sends too little of:\n%s\nChromium sent %v\nand the script %v",
+				screen, strings.Join(missing, "\n"), chromium, script)
+		}
+	}
+}
+
+// pocket leaves a device as it is between two sales: no page, no worker and no connection.
+func (b tab) pocket(tap *wiretap) {
+	b.linger(load.Thinking) // Or the last page's check for a new worker would be heard later.
+	b.open("about:blank")
+	must(chromedp.Call(b.ctx, serviceworker.Enable, cdp.Empty{}))(b.T)
+	must(chromedp.Call(b.ctx, serviceworker.StopAllWorkers, cdp.Empty{}))(b.T)
+	tap.CloseClientConnections()
+	b.linger(time.Second)
+	tap.take()
+}
+
+// scripted returns the drill's device for a member, at a tap of its own. Its site has
+// fetched the pages once, so its cache is warm.
+func (w *world) scripted(t *testing.T, m member) (*phone.Device, *wiretap) {
+	tap := w.tap(t, w.skerry.Nodes[0])
+	site := phone.NewSite(w.Charter, w.skerry.ID, []string{tap.Listener.Addr().String()})
+	check(t, site.Install(t.Context()))
+	tap.take()
+	return site.NewDevice(charter.Address{Region: w.skerry.ID, Account: m.account}, m.secret, 0, deaf{}), tap
+}
+
+type deaf struct{}
+
+func (deaf) Read(phone.Reading)            {}
+func (deaf) Line(client.Line)              {}
+func (deaf) Dropped(int, time.Time, error) {}
+
+func TestTheDrillsPhoneSendsAllThatChromiumDoesFromScanToHomeScreen(t *testing.T) {
+	w := calm(t)
+	browsers := w.tap(t, w.skerry.Nodes[0])
+	ada := w.enrolAt(t, w.skerry, browsers.origin(w), "Ada")
+	bram := w.enrol(t, w.skerry, "Bram")
+	link := strings.Replace(bram.till().charge("5", "Oars"), bram.origin, ada.origin, 1)
+	ada.pocket(browsers)
+	device, scripts := w.scripted(t, ada)
+
+	ada.open(link)
+	ada.see("Check and pay")
+	ada.linger(load.Thinking)
+	ada.press("Pay 5.00")
+	ada.see("Paid 5.00")
+	payment := browsers.take()
+	ada.press("Close")
+	ada.see("History", "Oars")
+	ada.linger(load.HomeStay)
+	home := browsers.take()
+
+	stall := charter.Address{Region: w.skerry.ID, Account: bram.account}
+	check(t, device.Scan(t.Context(), stall))
+	pay := order.Order{Network: w.Charter.Network, Region: w.skerry.ID, Account: ada.account, ID: order.NewID(), Body: order.Pay{To: stall, Amount: 1}}
+	must(device.Pay(t.Context(), must(pay.Sign(ada.secret))(t)))(t)
+	scripts.mustHear(t, "a payment", payment)
+	go device.Home(t.Context(), func() {})
+	scripts.mustHear(t, "the home screen", home)
+}
+
+func TestTheDrillsTillSendsAllThatChromiumDoesThroughASale(t *testing.T) {
+	w := calm(t)
+	browsers := w.tap(t, w.skerry.Nodes[0])
+	ada := w.enrol(t, w.skerry, "Ada")
+	bram := w.enrolAt(t, w.skerry, browsers.origin(w), "Bram")
+	for range phone.Newest.Limit { // So that today's lines take a second page.
+		w.pays(ada, bram, 1, "")
+	}
+	till := bram.tab
+	till.open(bram.origin + "/till")
+	till.press("Take payments into")
+	till.see("Live")
+	till.pocket(browsers)
+	device, scripts := w.scripted(t, bram)
+
+	till.open(bram.origin + "/till")
+	link := must(url.Parse(till.charge("5", "Oars")))(t)
+	w.pays(ada, bram, 5_00, must(url.Parse(link.EscapedFragment()))(t).Query().Get("memo"))
+	till.see("Paid 5.00")
+	till.linger(load.Thinking)
+	chromium := browsers.take()
+
+	ready, nowReady := context.WithTimeout(t.Context(), patience)
+	go device.Till(t.Context(), nowReady)
+	<-ready.Done()
+	w.pays(ada, bram, 5_00, "")
+	scripts.mustHear(t, "a till", chromium)
+}
