@@ -87,8 +87,16 @@ func (s *session) firstLacking() (map[certificate.Stream]certificate.Interval, e
 			for _, kind := range controlFirst {
 				stream := certificate.Stream{Source: s.node.Region(), Destination: region, Kind: kind}
 				unsettled := unsettledIn(view, stream)
-				if lacking := s.sent.Lacking(unsettled); len(lacking) > 0 && (!to.guess || cargo.Records(unsettled) <= guessRecords) {
-					own[stream] = lacking[0].Records
+				lacking := s.sent.Lacking(unsettled)
+				if len(lacking) == 0 || to.guess && cargo.Records(unsettled) > guessRecords {
+					continue
+				}
+				next := lacking[0].Records
+				if s.overtakes(stream, own) {
+					next = s.firstUncancelled(view, lacking)
+				}
+				if !next.Empty() {
+					own[stream] = next
 				}
 			}
 		}

@@ -21,7 +21,8 @@ type consignments struct {
 	cleared, sent cargo.Spans
 	checkpoints   map[certificate.Stream]certificate.SignedCheckpoint
 	setbacks      map[certificate.Stream]setback
-	turn          int
+	turns         [len(controlFirst)]int // by kind
+	share         linkShare
 }
 
 type destination struct {
@@ -45,6 +46,7 @@ func newConsignments(windowOpened time.Time) consignments {
 		cleared: cargo.Spans{}, sent: cargo.Spans{},
 		checkpoints: make(map[certificate.Stream]certificate.SignedCheckpoint),
 		setbacks:    make(map[certificate.Stream]setback),
+		share:       linkShare{passed: make(map[certificate.Stream]uint64)},
 	}
 }
 
@@ -78,31 +80,46 @@ func (s *session) open(asked []charter.RegionID, have []cargo.Span) error {
 	})
 }
 
-// consign sends one parcel if there is one to send: control before exports, and
-// the streams of a kind by turns, so that a small one never waits for a large.
+// consign sends one parcel if there is one to send: control first, unless exports are
+// owed their share, and the streams of a kind by turns, so that a small one never
+// waits for a large.
 func (s *session) consign(now time.Time) (busy bool, err error) {
 	own, err := s.ownLacking(now)
 	if err != nil {
 		return false, err
 	}
-	for _, kind := range controlFirst {
+	for _, kind := range s.share.kinds() {
 		streams := s.streams(now, own, kind)
 		for i := range streams {
-			stream := streams[(s.turn+i)%len(streams)]
-			parcel, err := s.nextParcel(stream, own[stream])
-			if err != nil {
-				return false, err
-			} else if parcel.frame == nil {
-				continue
+			busy, err := s.consignFrom(streams[(s.turns[kind]+i)%len(streams)], own)
+			if busy || err != nil {
+				s.turns[kind] += i + 1
+				return busy, err
 			}
-			if hurried, err := s.hurryCancels(parcel.Span, own); hurried || err != nil {
-				return hurried, err
-			}
-			s.turn += i + 1
-			return true, s.sendParcel(parcel)
 		}
 	}
 	return false, nil
+}
+
+func (s *session) consignFrom(stream certificate.Stream, own map[certificate.Stream]certificate.Interval) (busy bool, err error) {
+	overtakes := s.overtakes(stream, own)
+	if overtakes && stream.Source != s.node.Region() {
+		return false, nil // A relay cannot read which exports have been cancelled.
+	}
+	parcel, err := s.nextParcel(stream, own[stream])
+	if err != nil || parcel.frame == nil {
+		return false, err
+	}
+	if overtakes && (parcel.Records.First < own[stream].First || parcel.Records.End > own[stream].End) {
+		return false, nil // It was begun in an earlier call, and may hold one that has been cancelled since.
+	}
+	if !overtakes {
+		if hurried, err := s.hurryCancels(parcel.Span, own); hurried || err != nil {
+			return hurried, err
+		}
+	}
+	s.share.note(parcel)
+	return true, s.sendParcel(parcel)
 }
 
 func (s *session) sendParcel(parcel sealed) error {

@@ -15,7 +15,7 @@ import (
 // simulation makes them just as a running node does.
 
 // controlFirst is the order in which a pair's streams travel and are taken in.
-// A cancel behind its export would always lose.
+// A cancel behind its export would always lose. On a link, other exports may overtake.
 var controlFirst = [...]certificate.Kind{certificate.Controls, certificate.Exports}
 
 // Unsettled returns every record of home's that its destination has not

@@ -1,0 +1,69 @@
+package courier
+
+import (
+	"slices"
+	"sync"
+	"testing"
+
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/internal/node/nodetest"
+	"kestrelsound.coop/islandline/order"
+)
+
+// A cuttingNode reports each slice that its courier cuts.
+type cuttingNode struct {
+	Node
+	onCut func(certificate.Kind, certificate.Interval)
+}
+
+func (n cuttingNode) Cut(under certificate.SignedCheckpoint, want certificate.Interval) ([]byte, uint64, error) {
+	slice, end, err := n.Node.Cut(under, want)
+	n.onCut(under.Stream.Kind, certificate.Interval{First: want.First, End: end})
+	return slice, end, err
+}
+
+func TestExportsPassABacklogOfControlRecordsButNeverTheirOwnCancels(t *testing.T) {
+	home, away := pair(t)
+	const backlog = 3 * certificate.MaxRecords
+	var mu sync.Mutex
+	var overtook []uint64 // the exports that left before the last control record
+	var controlSent uint64
+	home.reopenCouriers(func(n Node) Node {
+		return cuttingNode{n, func(kind certificate.Kind, records certificate.Interval) {
+			mu.Lock()
+			defer mu.Unlock()
+			if kind == certificate.Controls {
+				controlSent = max(controlSent, records.End)
+				return
+			}
+			for index := records.First; index < records.End && controlSent < backlog; index++ {
+				overtook = append(overtook, index)
+			}
+		}}
+	})
+	home.export(away.ID, 4, noMemo)
+	for range backlog / 256 {
+		orders := make([]*order.Signed, 256)
+		for i := range orders {
+			orders[i] = home.Sign(1, order.Standing{Region: away.ID, Cap: 1, Low: 1, High: 2}, home.Member(1))
+		}
+		for i, answer := range home.Any().Submit(nodetest.Patience(t), orders...) {
+			if answer.Err != nil {
+				home.Submit(orders[i])
+			}
+		}
+	}
+	home.Do(1, order.EndStanding{Region: away.ID}, home.Member(1))
+	for _, index := range []uint64{0, 2} {
+		home.Do(1, order.Cancel{Destination: away.ID, Index: index}, home.Member(1))
+	}
+
+	window(true, home, away)
+	home.awaitSettled()
+	mu.Lock()
+	slices.Sort(overtook)
+	if !slices.Equal(slices.Compact(overtook), []uint64{1, 3}) {
+		t.Errorf("these exports left before the backlog had: %v", overtook)
+	}
+	mu.Unlock()
+}
