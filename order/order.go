@@ -18,7 +18,7 @@
 //
 // The id belongs to the account. Two signed orders are the same order if their
 // content is the same, whoever signed and in whatever generation, so any of a
-// member's devices may retry.
+// member's devices may retry. In the treasury each officer has ids of their own.
 package order
 
 import (

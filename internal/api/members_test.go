@@ -125,3 +125,23 @@ func TestAnInvitationEnrolsOneMember(t *testing.T) {
 	}
 	refused(enrol(charter.NewSecret().Key()))(t, client.CodeInvitationUsed)
 }
+
+func TestOfficersWhoShareAnIDEachKeepTheirOwnReceipt(t *testing.T) {
+	r := start(t)
+	id := order.NewID()
+	treasurer := r.client.As(r.officers.Treasurer)
+	rogue := r.client.As(r.officers.Registrars[0])
+	refused(rogue.Send(r.ctx, charter.Treasury, id, order.Freeze{Account: 99}))(t, "no_such_account")
+	must(r.client.Send(r.ctx, charter.Treasury, id, order.Issue{Number: 2, Amount: 10}, r.Network.Trustees[:2]...))(t)
+	pay := order.Pay{To: r.at(alice), Amount: 3}
+	paid := must(treasurer.Send(r.ctx, charter.Treasury, id, pay))(t)
+	refused(r.client.Send(r.ctx, charter.Treasury, id, order.Freeze{Account: 98}, r.officers.Registrars[1]))(t, "no_such_account")
+
+	if found := must(treasurer.Order(r.ctx, charter.Treasury, id))(t); found.Refusal != "" || found.Balance != paid.Balance {
+		t.Errorf("the treasurer looks up %+v, and was given %+v", found, paid)
+	}
+	if again := must(treasurer.Send(r.ctx, charter.Treasury, id, pay))(t); !again.Replayed || r.account(alice).Balance != opening+3 {
+		t.Errorf("sent again, the payment gets %+v", again)
+	}
+	refused(rogue.Send(r.ctx, charter.Treasury, id, order.Freeze{Account: 97}))(t, client.CodeIDConflict)
+}

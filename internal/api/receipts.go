@@ -54,8 +54,8 @@ func (s *Server) withholdsBalance(signed *order.Signed, answer node.Answer) (boo
 		if may {
 			return nil
 		}
-		if _, original, known := view.Receipt(signed.Account, signed.ID); known {
-			may = slices.ContainsFunc(original.Keys(), func(key charter.Key) bool { return slices.Contains(signers, key) })
+		if original, known := view.DecisionOf(signed); known {
+			may = slices.ContainsFunc(original.Signers, func(key charter.Key) bool { return slices.Contains(signers, key) })
 		}
 		return nil
 	})

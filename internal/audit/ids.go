@@ -2,6 +2,7 @@ package audit
 
 import (
 	"context"
+	"crypto/sha256"
 	"hash/maphash"
 	"math"
 	"slices"
@@ -28,14 +29,26 @@ type ids struct {
 type orderName struct {
 	account charter.AccountID
 	id      order.ID
+	// asks tells the treasury's orders apart, since each officer has ids of their own.
+	asks [sha256.Size]byte
+}
+
+func nameOf(signed *order.Signed) orderName {
+	name := orderName{account: signed.Account, id: signed.ID}
+	if signed.Account == charter.Treasury {
+		asked := signed.Order
+		asked.Generation = 0
+		name.asks = sha256.Sum256(asked.Content())
+	}
+	return name
 }
 
 func newIDs() ids {
 	return ids{seed: maphash.MakeSeed(), last: math.MaxUint64, repeated: map[uint64]bool{}}
 }
 
-func (s *ids) add(account charter.AccountID, id order.ID) {
-	hash := maphash.Comparable(s.seed, orderName{account, id})
+func (s *ids) add(name orderName) {
+	hash := maphash.Comparable(s.seed, name)
 	if hash < s.first || hash > s.last {
 		return
 	}
@@ -79,10 +92,10 @@ func (s *ids) nextPass() bool {
 // checkIDs follows the first pass. Two ids may share a hash by chance, so a last
 // pass compares the suspects themselves.
 func (d *deep) checkIDs(ctx context.Context) {
-	eachOrder := func(visit func(charter.AccountID, order.ID)) {
+	eachOrder := func(visit func(orderName)) {
 		for event := range until(ctx, d.books.History()) {
 			if event.Order != nil {
-				visit(event.Order.Account, event.Order.ID)
+				visit(nameOf(event.Order))
 			}
 		}
 	}
@@ -93,14 +106,13 @@ func (d *deep) checkIDs(ctx context.Context) {
 		return
 	}
 	answers := map[orderName]int{}
-	eachOrder(func(account charter.AccountID, id order.ID) {
-		name := orderName{account, id}
+	eachOrder(func(name orderName) {
 		if !d.ids.repeated[maphash.Comparable(d.ids.seed, name)] {
 			return
 		}
 		answers[name]++
 		if answers[name] == 2 {
-			d.find(UsedTwice, "the id %s of account %d was used more than once", id, account)
+			d.find(UsedTwice, "the id %s of account %d was used more than once", name.id, name.account)
 		}
 	})
 }

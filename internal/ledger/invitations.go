@@ -71,8 +71,10 @@ func (l *Ledger) withdraw(withdraw order.Withdraw) Refusal {
 	if !l.view.get(invitationTable, id[:], &invited) || invited.Key != withdraw.Invitation {
 		return UnknownInvitation
 	}
-	if receipt, _, used := l.books.ReceiptUpTo(charter.Treasury, id, 0); used && receipt.Refusal == Accepted {
-		return AlreadyEnrolled
+	for _, decided := range l.books.Decisions(charter.Treasury, id, 0) {
+		if decided.Receipt.Refusal == Accepted && slices.Contains(decided.Signers, invited.Key) {
+			return AlreadyEnrolled
+		}
 	}
 	invited.Withdrawn = true
 	l.put(invitationTable, id[:], &invited)

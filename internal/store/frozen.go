@@ -100,12 +100,27 @@ func (f *frozenBooks) Receipt(account charter.AccountID, id order.ID) (ledger.Re
 	return f.ReceiptUpTo(account, id, order.MaxBytes)
 }
 
-func (f *frozenBooks) ReceiptUpTo(account charter.AccountID, id order.ID, bytes int) (ledger.Receipt, *order.Signed, bool) {
+func (f *frozenBooks) ReceiptUpTo(account charter.AccountID, id order.ID, bytes int) (r ledger.Receipt, signed *order.Signed, found bool) {
+	f.lookUp(account, id, func(now *frozenBooks, newest place) {
+		r, signed, found = now.findReceipt(newest, f.head.tape.end(), account, id, bytes)
+	})
+	return r, signed, found
+}
+
+func (f *frozenBooks) Decisions(account charter.AccountID, id order.ID, bytes int) (decisions []ledger.Decision) {
+	f.lookUp(account, id, func(now *frozenBooks, newest place) {
+		decisions = now.findDecisions(newest, f.head.tape.end(), account, id, bytes)
+	})
+	return decisions
+}
+
+// lookUp gives read the newest receipt with an id's hash, and the books that hold it.
+func (f *frozenBooks) lookUp(account charter.AccountID, id order.ID, read func(now *frozenBooks, newest place)) {
 	hash, newest := hashID(account, id), place(0)
 	now := f.present(func(b *books) { newest = b.waiting.newest(hash) })
 	defer now.close()
 	if newest == 0 {
 		newest = now.spilled(hash)
 	}
-	return now.findReceipt(newest, f.head.tape.end(), account, id, bytes)
+	read(now, newest)
 }

@@ -164,6 +164,10 @@ func (b *books) ReceiptUpTo(account charter.AccountID, id order.ID, bytes int) (
 	return b.findReceipt(b.lookUp(account, id).newest, b.head.tape.end(), account, id, bytes)
 }
 
+func (b *books) Decisions(account charter.AccountID, id order.ID, bytes int) []ledger.Decision {
+	return b.findDecisions(b.lookUp(account, id).newest, b.head.tape.end(), account, id, bytes)
+}
+
 func (b *books) PutReceipt(signed *order.Signed, receipt ledger.Receipt) {
 	b.because(receipt.Time, &signed.ID, memoOf(signed))
 	found, at := b.lookUp(signed.Account, signed.ID), b.head.tape.end()

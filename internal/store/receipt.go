@@ -2,6 +2,7 @@ package store
 
 import (
 	"encoding/binary"
+	"iter"
 	"slices"
 
 	"kestrelsound.coop/islandline/charter"
@@ -96,25 +97,53 @@ func (s *stub) read(r *wire.Reader, at place) {
 	}
 }
 
-// findReceipt looks for an order among the twins from newest back, taking only
-// one that lies before end. It leaves out an order whose body is longer than most.
-func (r *reader) findReceipt(newest, end place, account charter.AccountID, id order.ID, most int) (ledger.Receipt, *order.Signed, bool) {
-	for at := newest; at != 0; {
-		var s stub
-		record := wire.NewReader(r.bytesAt(at))
-		s.read(record, at)
-		sound(record, "a receipt")
-		if at < end && s.account == account && r.causeAt(s.cause).order == id {
-			if s.bodyBytes > most {
-				s.receipt.Time = r.causeAt(s.cause).time
-				return s.receipt, nil, true
+// stubsOf yields an id's stubs among the twins from newest back, taking only those
+// that lie before end.
+func (r *reader) stubsOf(newest, end place, account charter.AccountID, id order.ID) iter.Seq2[*stub, place] {
+	return func(yield func(*stub, place) bool) {
+		for at := newest; at != 0; {
+			var s stub
+			record := wire.NewReader(r.bytesAt(at))
+			s.read(record, at)
+			sound(record, "a receipt")
+			if at < end && s.account == account && r.causeAt(s.cause).order == id && !yield(&s, at) {
+				return
 			}
-			receipt, signed := r.restore(&s, at)
-			return receipt, signed, true
+			at = s.twin
 		}
-		at = s.twin
+	}
+}
+
+// findReceipt returns the newest of those.
+func (r *reader) findReceipt(newest, end place, account charter.AccountID, id order.ID, most int) (ledger.Receipt, *order.Signed, bool) {
+	for s, at := range r.stubsOf(newest, end, account, id) {
+		receipt, signed := r.restoreUpTo(s, at, most)
+		return receipt, signed, true
 	}
 	return ledger.Receipt{}, nil, false
+}
+
+// findDecisions returns them all, oldest first.
+func (r *reader) findDecisions(newest, end place, account charter.AccountID, id order.ID, most int) (decisions []ledger.Decision) {
+	for s, at := range r.stubsOf(newest, end, account, id) {
+		var decided ledger.Decision
+		decided.Receipt, decided.Order = r.restoreUpTo(s, at, most)
+		for _, signer := range r.signersOf(s, id) {
+			decided.Signers = append(decided.Signers, signer.Key)
+		}
+		decisions = append(decisions, decided)
+	}
+	slices.Reverse(decisions)
+	return decisions
+}
+
+// restoreUpTo leaves out an order whose body is longer than most.
+func (r *reader) restoreUpTo(s *stub, at place, most int) (ledger.Receipt, *order.Signed) {
+	if s.bodyBytes > most {
+		s.receipt.Time = r.causeAt(s.cause).time
+		return s.receipt, nil
+	}
+	return r.restore(s, at)
 }
 
 // restore puts back what a stub leaves out.
@@ -138,14 +167,19 @@ func (r *reader) restore(s *stub, at place) (ledger.Receipt, *order.Signed) {
 	if err != nil {
 		corrupt("order %s: %v", cause.order, err)
 	}
+	signed.Signers = r.signersOf(s, cause.order)
+	return s.receipt, signed
+}
+
+func (r *reader) signersOf(s *stub, id order.ID) (signers []order.Signer) {
 	keys := r.keysOf(s.account)
 	for _, signer := range s.signers {
 		if signer.own > uint64(len(keys)) {
-			corrupt("order %s names key %d of account %d, which has %d", cause.order, signer.own, s.account, len(keys))
+			corrupt("order %s names key %d of account %d, which has %d", id, signer.own, s.account, len(keys))
 		} else if signer.own > 0 {
 			signer.Key = keys[signer.own-1].Key
 		}
-		signed.Signers = append(signed.Signers, signer.Signer)
+		signers = append(signers, signer.Signer)
 	}
-	return s.receipt, signed
+	return signers
 }

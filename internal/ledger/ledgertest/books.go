@@ -117,6 +117,18 @@ func (b *Books) ReceiptUpTo(account charter.AccountID, id order.ID, bytes int) (
 	return receipt, signed, found
 }
 
+func (b *Books) Decisions(account charter.AccountID, id order.ID, _ int) (decisions []ledger.Decision) {
+	if _, found := b.receipts[orderName{account, id}]; !found {
+		return nil
+	}
+	for _, event := range b.Events {
+		if signed := event.Order; signed != nil && signed.Account == account && signed.ID == id {
+			decisions = append(decisions, ledger.Decision{Receipt: event.Receipt, Signers: signed.Keys(), Order: signed})
+		}
+	}
+	return decisions
+}
+
 func (b *Books) PutReceipt(signed *order.Signed, r ledger.Receipt) {
 	if b.receipts == nil {
 		b.receipts = map[orderName]int{}
