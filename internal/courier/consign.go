@@ -113,10 +113,10 @@ func (s *session) consignFrom(stream certificate.Stream, own map[certificate.Str
 	if overtakes && (parcel.Records.First < own[stream].First || parcel.Records.End > own[stream].End) {
 		return false, nil // It was begun in an earlier call, and may hold one that has been cancelled since.
 	}
-	if !overtakes {
-		if hurried, err := s.hurryCancels(parcel.Span, own); hurried || err != nil {
-			return hurried, err
-		}
+	if overtakes {
+		s.share.passed[stream] = parcel.Records.End // What is lacking would bridge a short run, and send it again.
+	} else if hurried, err := s.hurryCancels(parcel.Span, own); hurried || err != nil {
+		return hurried, err
 	}
 	s.share.note(parcel)
 	return true, s.sendParcel(parcel)

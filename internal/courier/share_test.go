@@ -61,8 +61,7 @@ func TestExportsPassABacklogOfControlRecordsButNeverTheirOwnCancels(t *testing.T
 	window(true, home, away)
 	home.awaitSettled()
 	mu.Lock()
-	slices.Sort(overtook)
-	if !slices.Equal(slices.Compact(overtook), []uint64{1, 3}) {
+	if !slices.Equal(overtook, []uint64{1, 3}) {
 		t.Errorf("these exports left before the backlog had: %v", overtook)
 	}
 	mu.Unlock()
