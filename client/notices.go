@@ -10,7 +10,7 @@ import (
 type Delivery struct {
 	Imported   uint64 `json:"imported" doc:"Exports credited"`
 	Refused    uint64 `json:"refused" doc:"Exports refused, which their source will refund"`
-	Duplicates uint64 `json:"duplicates" doc:"Records that had already arrived"`
+	Duplicates uint64 `json:"duplicates" doc:"Records that had already arrived, or are from before a restart of their stream. They may not have been credited"`
 	Held       uint64 `json:"held" doc:"Exports that wait for room under the cap on inflow"`
 	Control    uint64 `json:"control" doc:"Outcomes, cancel requests and other control records applied"`
 }

@@ -43,7 +43,7 @@ func (s *Server) publicStatus(c consensus.Status) client.Status {
 	}
 	status.DiskFull = c.Room >= consensus.Full
 	if c.CanVouch {
-		status.WaitingFor += fmt.Sprintf("; if this node's disk has not been restored or replaced, run `islandline vouch %d`", status.Node)
+		status.WaitingFor += fmt.Sprintf("; if no spare has stood in for this node, and its disk has not been restored or replaced, run `islandline vouch %d`", status.Node)
 	}
 	if c.CanDismiss != 0 {
 		status.WaitingFor += fmt.Sprintf("; if node %d has been down since before its successor first started, run `islandline dismiss %[1]d`", c.CanDismiss)
@@ -51,7 +51,7 @@ func (s *Server) publicStatus(c consensus.Status) client.Status {
 	// A store that has stopped raises an alarm of its own.
 	s.node.Glance(func(view ledger.View) error {
 		if fence := view.Totals().Fence; fence.Up {
-			status.Fenced = "the whole region was restored from a backup"
+			status.Fenced = "the whole region was restored from a backup, on these machines or on others"
 		}
 		return nil
 	})

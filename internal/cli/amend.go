@@ -2,6 +2,7 @@ package cli
 
 import (
 	"path/filepath"
+	"slices"
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/home"
@@ -48,7 +49,23 @@ func (c amendCommand) Run(s *session) (err error) {
 	if _, err := s.charter.Preview(amendment); err != nil {
 		return failf("that amendment would be refused: %v", err)
 	}
+	if c.Fence != 0 && s.runsUnfenced(amendment.Region.ID) {
+		return failf("%s is not behind a fence, and an amendment that names one would put it there", amendment.Region.Name).
+			hinting("check the region's name. Leave out --fence unless it has just been restored")
+	}
 	return c.Draft.writeDocument(s, amendment.Draft(), describeAmendment(s.charter, amendment))
+}
+
+// runsUnfenced is false for a region that does not answer, since a draft may be made far from any network.
+func (s *session) runsUnfenced(id charter.RegionID) bool {
+	region, err := s.connect(id)
+	if err != nil {
+		return false
+	}
+	answers := askNodes(s.ctx, region)
+	ready := slices.ContainsFunc(answers, func(node nodeAnswer) bool { return node.Ready })
+	fenced := slices.ContainsFunc(answers, func(node nodeAnswer) bool { return node.Fenced != "" })
+	return ready && !fenced
 }
 
 // withNewKeys returns a region as the roll has it, if none of its checkpoint keys is left.

@@ -113,7 +113,7 @@ func (c auditCommand) gather(s *session, unreached *[]string) (notices [][]byte,
 func noticesOf(ctx context.Context, region *client.Client, operated bool) ([][]byte, error) {
 	notices, err := region.Notices(ctx)
 	if err == nil && operated {
-		if fresh, err := region.Statement(ctx); err == nil {
+		if fresh, err := region.Statement(ctx); err == nil && len(fresh) > 0 {
 			notices = append(notices, fresh)
 		}
 	}

@@ -79,7 +79,7 @@ func describeAmendment(before *charter.Charter, amendment charter.Amendment) str
 		describeRegion(&p, held, next)
 	}
 	if amendment.Fence != 0 {
-		p.line("It is for the restore behind fence %d, and for no other.", amendment.Fence)
+		p.line("It is for the restore behind fence %d, and for no other. Any other copy of the region stops taking payments: never sign this for a rehearsal.", amendment.Fence)
 	} else if before.RestartedBy(amendment) {
 		p.line("It names no fence, so it is for a fork. It cannot help to lift the fence of a restored region.")
 	}

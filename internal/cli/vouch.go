@@ -20,7 +20,7 @@ func (c vouchCommand) Run(s *session) error {
 	if position < 0 {
 		return usagef("%s has no node %d", by.region.Name, c.Node)
 	}
-	if !c.Yes && !s.confirm("If its disk was restored, copied or rolled back, this can lose payments that were acknowledged.\nIs it the very disk that the node last wrote?") {
+	if !c.Yes && !s.confirm("If its disk was restored, copied or rolled back, or a spare has stood in for it, this can lose payments that were acknowledged.\nIs it the very disk that the node last wrote?") {
 		return failf("nothing was vouched for").hinting("starting a fourth node ends the wait without anyone's word")
 	}
 	if err := by.Pin(position).Vouch(s.patience()); err != nil {

@@ -214,3 +214,41 @@ func TestABacklogOfStrandedExportsIsAskedAboutInSteps(t *testing.T) {
 	s.has(rich, 400)
 	s.has(s.cai, 300)
 }
+
+func TestBooksThatARestoreLeftBehindAreFencedByItsAmendment(t *testing.T) {
+	for _, restoredBefore := range []bool{false, true} {
+		s := tell(t)
+		if restoredBefore {
+			s.restore(s.skerry, s.skerry.Books)
+			s.reopen(s.skerry, order.Reconcile{})
+		}
+		leftBehind := s.skerry.Books.Clone()
+		s.restore(s.skerry, leftBehind)
+		amendment := s.NewGeneration(1)
+
+		s.skerry.Restart(leftBehind)
+		s.takes(s.skerry, amendment, nil)
+		pay := order.Pay{To: s.ben.Address(), Amount: 1}
+		s.rejected(s.skerry, s.skerry.Sign(s.ada.Account, pay, s.ada.Secret), ledger.ErrFenced)
+		s.rejected(s.skerry, s.reconciliation(s.skerry, order.Reconcile{}), ledger.ErrFenced)
+
+		// The trustees may yet choose these books.
+		s.skerry.NumberFence(1)
+		s.reopen(s.skerry, order.Reconcile{})
+	}
+}
+
+func TestARestartRepeatedForALiftedFenceDoesNotPutItBack(t *testing.T) {
+	s := tell(t)
+	s.restore(s.skerry, s.skerry.Books)
+	s.takes(s.skerry, s.NewGeneration(1), nil)
+	lift := s.reconciliation(s.skerry, order.Reconcile{})
+	repeated := s.NewGeneration(1)
+	if _, _, err := s.skerry.Submit(lift); err != nil {
+		t.Fatal(err)
+	}
+	s.takes(s.skerry, repeated, nil)
+	if s.skerry.Fence().Up {
+		t.Error("it is fenced again")
+	}
+}

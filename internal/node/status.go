@@ -72,10 +72,10 @@ func (n *Node) alarms(disk Disk) (alarms []Alarm) {
 	}
 	held := n.Charter()
 	if held.Region(n.region).Node(n.id) != nil && !n.CanSeal() && n.peers.Newest().Number == held.Number {
-		raise("key_missing", "the charter names a key that this node does not hold: restart it if it has rotated since it started")
+		raise("key_missing", "the charter names a key that this node does not hold: restart it if it has rotated since it started, and otherwise rotate it again")
 	}
 	if fence := n.fence.Load(); fence.Up {
-		raise("fenced", "read-only since it was restored from a backup; %s", nextStep(fence))
+		raise("fenced", "read-only since it was restored from a backup. If that was on other machines, stop these. Otherwise %s", nextStep(fence))
 	}
 	err := n.Glance(func(view ledger.View) error {
 		if rivals := view.Rivals(held); len(rivals) > 0 {
