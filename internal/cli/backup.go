@@ -106,14 +106,16 @@ func (s *session) restoreRegion(h *home.Home, config node.Config, backup io.Read
 		return failf("%s is still running, so nothing was restored", h.Config.Region).
 			hinting("restore this node alone, without --whole-region")
 	}
-	founders, err := node.RestoreRegion(config, backup, absent...)
+	founders, from, err := node.RestoreRegion(config, backup, absent...)
 	if err != nil {
 		return fmt.Errorf("nothing was restored: %w", err)
 	}
-	return s.report(fields{"restored": config.DataDir, "fenced": true, "founders": founders},
-		"Restored, as one of nodes %v. Restore the others from the same file and start them: it waits for all but any named with --without.\n"+
+	return s.report(fields{"restored": config.DataDir, "fenced": true, "founders": founders, "backup": from},
+		"The backup is of lineage %v, at %s. If there is a later one, start no node, and restore that.\n"+
+			"Restored, as one of nodes %v. Restore the others from the same file and start them: it waits for all but any named with --without.\n"+
 			"The region stays read-only until the trustees reconcile it.\n"+
-			"It has forgotten every revocation, recovery and freeze since the backup, so stolen keys work again: redo those before the fence is lifted.", founders)
+			"It has forgotten every revocation, recovery and freeze since the backup, so stolen keys work again: redo those before the fence is lifted.",
+		from.Lineage, when(charter.Time(from.Time)), founders)
 }
 
 func (f homeFlag) stoppedNode() (*home.Home, node.Config, error) {

@@ -237,9 +237,12 @@ func (c initFoundCommand) Run(s *session) error {
 	} else if running {
 		return failf("%s is already running, so it cannot be founded", h.Config.Region).hinting(rejoin)
 	}
-	if err := h.Found(c.Without...); errors.Is(err, home.ErrFounded) {
+	switch err := h.Found(c.Without...); {
+	case errors.Is(err, home.ErrFounded), errors.Is(err, home.ErrSuccessor):
 		return failf("%v", err).hinting(rejoin)
-	} else if err != nil {
+	case errors.Is(err, home.ErrRestoring):
+		return failf("%v", err).hinting(`repeat "islandline backup restore --whole-region", which takes --without too`)
+	case err != nil:
 		return err
 	}
 	return s.report(fields{"founded": h.Config.Region}, `Founded. %s opens once all its founders run "islandline node".`, h.Config.Region)

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"slices"
 
 	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/internal/node"
@@ -21,23 +22,32 @@ func (c initRejoinCommand) Run(s *session) error {
 	if err != nil {
 		return err
 	}
+	lineage := c.Lineage
+	if lineage == 0 {
+		pin, err := config.Pin()
+		if err != nil {
+			return err
+		}
+		lineage = pin.Lineage
+	}
 	for _, answer := range answers {
-		if answer.Ready && c.Lineage != 0 && answer.Lineage != c.Lineage.String() {
+		if answer.Ready && answer.Lineage != lineage.String() {
 			return failf("%s is running as lineage %s, so nothing was changed", h.Config.Region, answer.Lineage).
 				hinting("give that lineage, or first stop the nodes that have it")
 		}
 	}
-	aside, err := node.Rejoin(config, c.Lineage)
-	if err != nil {
+	// A region that is down may be waiting for this very disk, and an empty node is no help to it.
+	running := slices.ContainsFunc(answers, func(node nodeAnswer) bool { return node.Ready })
+	aside, err := node.Rejoin(config, lineage, running)
+	if node.Foreign(err) {
+		return failf("%v. %s is not answering and may need this disk, so nothing was changed", err, h.Config.Region).
+			hinting("check the lineage, and that each disk is in its own machine. Otherwise run this again once the region is up")
+	} else if err != nil {
 		return failf("nothing was changed: %v", err)
 	}
-	pin, err := config.Pin()
-	if err != nil {
-		return err
-	}
-	return s.report(fields{"lineage": pin.Lineage, "set_aside": aside},
+	return s.report(fields{"lineage": lineage, "set_aside": aside},
 		"This node's lineage is %v. Set aside: %s.\nStart it, and it catches up from the others before it votes or answers.",
-		pin.Lineage, cmp.Or(aside, "nothing"))
+		lineage, cmp.Or(aside, "nothing"))
 }
 
 // explainForeign tells the operator of a node that refuses its disk what to do.

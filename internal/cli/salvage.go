@@ -31,7 +31,10 @@ func (c salvageBackupCommand) Run(s *session) error {
 		replayed, err = node.Salvage(config, scratch, !c.CommittedOnly, file)
 		return err
 	})
-	if err != nil {
+	if node.Foreign(err) {
+		return failf("no backup was made: %v", err).
+			hinting(`if the disk is this node's own, stop the region and run "islandline init rejoin LINEAGE" with the disk's lineage`)
+	} else if err != nil {
 		return fmt.Errorf("no backup was made: %w", err)
 	}
 	made, err := readBackupFile(c.File)
@@ -48,7 +51,7 @@ func (c salvageBackupCommand) Run(s *session) error {
 		p.line("Entries at the end of the log that the node did not know to be committed: %d; %s.", replayed.Unconfirmed, fate)
 	}
 	if replayed.Incomplete {
-		p.line("WARNING: the node's log is damaged or has a gap, so the newest payments may be missing.")
+		p.line("WARNING: the node's log is damaged, missing or was still catching up, so the newest payments may be missing.")
 	}
 	p.line("Of several backups of one lineage, restore the one with the highest term, and then the highest entry.")
 	result := made.fields(c.File, h.Config.Region)

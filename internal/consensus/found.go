@@ -20,6 +20,8 @@ type Founding struct {
 	// one place in the log, so raft takes them to hold the same state.
 	Origin uint64  `json:"origin"`
 	Share  Lineage `json:"share"`
+	// Restored is set if the founders begin from a backup.
+	Restored bool `json:"restored,omitempty"`
 }
 
 // NewFounding returns a founding from the state that source describes. The share

@@ -16,7 +16,8 @@ type Replayed struct {
 	// to be committed. A node learns of a commit late, and writes it down later, so the last
 	// acknowledged entries are among them. So are any that a later leader overwrote.
 	Unconfirmed int
-	// Incomplete means that the log is damaged or has a gap, so it may have held more.
+	// Incomplete means that the log is damaged, has a gap, is missing or was still catching up,
+	// so the node may once have held more.
 	Incomplete bool
 }
 
@@ -39,7 +40,8 @@ func Replay(config DiskConfig, machine Machine, unconfirmed bool) (replayed Repl
 	state := log.State()
 	first, _ := log.FirstIndex()
 	last, _ := log.LastIndex()
-	replayed.Incomplete = log.Damaged() || applier.at.Index+1 < first
+	newest, _ := log.Stamps()
+	replayed.Incomplete = log.Damaged() || applier.at.Index+1 < first || newest.Sequence == 0 || state.Lost
 	if term, err := log.Term(applier.at.Index); err != nil || term != applier.at.Term {
 		last = 0 // The log does not lead on from the Machine's state.
 	}

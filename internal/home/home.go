@@ -116,7 +116,8 @@ func (h *Home) Join(papers *Papers, certificate []byte) error {
 }
 
 // Region returns this node's region, provided that the charter names this node,
-// or once did, by keys that it holds.
+// or once did, by a TLS key that it holds. It may lack its checkpoint key, as a home
+// from before a rotation does: its vote may be needed for the amendment that mends that.
 func (h *Home) Region(c *charter.Charter) (*charter.Region, error) {
 	region := c.RegionNamed(h.Config.Region)
 	if region == nil {
@@ -127,7 +128,7 @@ func (h *Home) Region(c *charter.Charter) (*charter.Region, error) {
 	if node == nil {
 		return nil, fmt.Errorf("the charter has no node %d in %s", h.Config.Node, region.Name)
 	}
-	if h.Keys.TLSSecret(node.TLSKey) == nil || h.Keys.CheckpointSecret(node.CheckpointKey) == nil {
+	if h.Keys.TLSSecret(node.TLSKey) == nil {
 		return nil, fmt.Errorf("the charter names other keys for node %d of %s than those in %s", node.ID, region.Name, h.Dir)
 	}
 	return region, nil

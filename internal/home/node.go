@@ -11,8 +11,14 @@ import (
 	"kestrelsound.coop/islandline/internal/node"
 )
 
-// ErrFounded means that a node has already taken part in a founding.
-var ErrFounded = errors.New("this node has already helped to found its region")
+var (
+	// ErrFounded means that a node has already taken part in a founding.
+	ErrFounded = errors.New("this node has already helped to found its region")
+	// ErrSuccessor means that a node came to its region later, so the region may have a past.
+	ErrSuccessor = errors.New("this node replaces another, so it cannot found its region")
+	// ErrRestoring means that a node waits to begin its region again from a backup.
+	ErrRestoring = errors.New("this node's region is being restored, and founding it would leave it empty")
+)
 
 // Node returns what the node that lives here is opened with.
 func (h *Home) Node(papers *Papers, log *slog.Logger) (node.Config, error) {
@@ -62,7 +68,12 @@ func (h *Home) Found(absent ...charter.NodeID) error {
 	if err != nil {
 		return err
 	}
-	if pin.Unsettled() && len(absent) > 0 {
+	switch {
+	case pin.Unsettled() && pin.Founding.Restored:
+		return ErrRestoring
+	case isSuccessor(papers.Current, config.Region, config.ID):
+		return ErrSuccessor
+	case pin.Unsettled() && len(absent) > 0:
 		return node.Found(config, absent...)
 	}
 	if first, err := h.EndFounding(); err != nil {
@@ -74,6 +85,16 @@ func (h *Home) Found(absent ...charter.NodeID) error {
 		return errors.Join(err, os.Remove(h.path(foundedFile)))
 	}
 	return nil
+}
+
+// isSuccessor reports whether the charter first had the region without the node.
+func isSuccessor(c *charter.Charter, region charter.RegionID, id charter.NodeID) (successor bool) {
+	for past := range c.History() {
+		if entry := past.Region(region); entry != nil {
+			successor = entry.Node(id) == nil
+		}
+	}
+	return successor
 }
 
 // EndFounding rules out any later Found, and reports whether this was the first

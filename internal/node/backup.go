@@ -56,20 +56,24 @@ func RestoreNode(config Config, backup io.Reader) error {
 }
 
 // RestoreRegion founds a lost region again in a new lineage, and returns its
-// founders. It must be run with the same backup and amendments on each of them but
+// founders and the backup's place. It must be run with the same backup and amendments on each of them but
 // the absent, or they will wait for each other.
-func RestoreRegion(config Config, backup io.Reader, absent ...charter.NodeID) (founders []consensus.NodeID, err error) {
+func RestoreRegion(config Config, backup io.Reader, absent ...charter.NodeID) (founders []consensus.NodeID, from consensus.Place, err error) {
 	var founding consensus.Founding
 	var bookmark []byte
 	err = restore(config, backup, func(books *store.Store) (err error) {
+		from, err = consensus.PlaceOf(books.Applied().Consensus)
+		if err != nil {
+			return err
+		}
 		founding, err = config.Fence(books, consensus.NewShare(), absent...)
 		bookmark = books.Applied().Consensus
 		return err
 	})
 	if err != nil {
-		return nil, err
+		return nil, from, err
 	}
-	return founding.Founders, consensus.FoundAgain(config.disk(), founding, bookmark)
+	return founding.Founders, from, consensus.FoundAgain(config.disk(), founding, bookmark)
 }
 
 // Fence makes restored books the start of a new log. What was spent after the
@@ -94,6 +98,7 @@ func (c Config) Fence(books *store.Store, share consensus.Lineage, absent ...cha
 	if err != nil {
 		return consensus.Founding{}, err
 	}
+	founding.Restored = true
 	index, bookmark, err := consensus.NextEra(books.Applied().Consensus, founding)
 	if err != nil {
 		return consensus.Founding{}, err

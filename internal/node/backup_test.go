@@ -27,7 +27,7 @@ func backUp(t *testing.T, region *nodetest.Region) []byte {
 func restoreAsFounder(t *testing.T, config node.Config, backup []byte, absent ...charter.NodeID) {
 	os.RemoveAll(config.DataDir)
 	config.RunDir = "" // An operator's shell is not told where the service keeps its mark.
-	if _, err := node.RestoreRegion(config, bytes.NewReader(backup), absent...); err != nil {
+	if _, _, err := node.RestoreRegion(config, bytes.NewReader(backup), absent...); err != nil {
 		t.Fatal(err)
 	}
 }

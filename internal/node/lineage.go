@@ -8,6 +8,8 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/consensus"
+	"kestrelsound.coop/islandline/internal/consensus/raftlog"
+	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/store"
 )
 
@@ -45,8 +47,9 @@ func (c Config) founding(source string, by *charter.Charter, share consensus.Lin
 
 // Rejoin takes an operator's word that a stopped node belongs to a lineage; zero
 // means the one that it has. Data that is another's is first set aside, whole, in
-// the directory returned. The node then catches up like any empty one.
-func Rejoin(config Config, lineage consensus.Lineage) (aside string, err error) {
+// the directory returned. The node then catches up like any empty one. Unless the
+// data canBeSpared, it is left where it is, and the error is Foreign.
+func Rejoin(config Config, lineage consensus.Lineage, canBeSpared bool) (aside string, err error) {
 	disk := config.disk()
 	pin, err := disk.ReadPin()
 	if err != nil && lineage == 0 {
@@ -61,8 +64,8 @@ func Rejoin(config Config, lineage consensus.Lineage) (aside string, err error) 
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return "", err
 	}
-	err = config.checkData(pin)
-	if Foreign(err) {
+	err = config.checkData(&pin)
+	if Foreign(err) && canBeSpared {
 		aside, err = config.setAside(foreignPrefix)
 	}
 	if err != nil {
@@ -71,16 +74,39 @@ func Rejoin(config Config, lineage consensus.Lineage) (aside string, err error) 
 	return aside, disk.WritePin(pin)
 }
 
-// checkData returns an error unless DataDir could be opened under a pin.
-func (c Config) checkData(pin consensus.Pin) error {
-	books, err := c.openStoreUnder(pin)
+// checkData returns an error unless DataDir could be opened under a pin, to
+// which it may add a founder's share.
+func (c Config) checkData(pin *consensus.Pin) error {
+	books, err := c.openStoreUnder(*pin)
 	if errors.Is(err, store.ErrCorrupt) {
 		return nil // Open sets it aside.
 	}
 	if err != nil {
 		return err
 	}
-	return errors.Join(checkLineage(pin, "the ledger", books), books.Close())
+	if err := c.recoverShare(pin, books); err != nil {
+		return errors.Join(err, books.Close())
+	}
+	return errors.Join(checkLineage(*pin, "the ledger", books), books.Close())
+}
+
+// recoverShare mends a pin that has forgotten a restore. Until a restored store is next
+// flushed, which may take weeks, it names only its founder's share, and the log beside it speaks for it.
+func (c Config) recoverShare(pin *consensus.Pin, books *store.Store) error {
+	log, err := raftlog.Peek(c.fs(), c.path(logDir))
+	if err != nil || log.Lineage == 0 || pin.Founding.Share != 0 {
+		return err
+	}
+	var justRestored bool
+	err = books.Read(func(l *ledger.Ledger) { justRestored = l.Fence().Unnumbered() })
+	if err != nil || !justRestored {
+		return err
+	}
+	named, err := consensus.LineageOf(books.Applied().Consensus)
+	if named != pin.Lineage {
+		pin.Founding.Share = named
+	}
+	return err
 }
 
 func checkLineage(pin consensus.Pin, what string, books *store.Store) error {

@@ -34,7 +34,7 @@ func TestAnothersDiskIsRefusedUntouchedUntilAnOperatorSetsItAside(t *testing.T) 
 			t.Fatalf("the disk of %s got %v, or was changed", name, err)
 		}
 
-		aside, err := node.Rejoin(own, 0)
+		aside, err := node.Rejoin(own, 0, true)
 		if err != nil || filepath.Dir(aside) != own.DataDir || !maps.Equal(before, filesIn(t, aside)) {
 			t.Fatalf("the disk of %s is not whole in %q: %v", name, aside, err)
 		}
@@ -46,7 +46,7 @@ func TestAnothersDiskIsRefusedUntouchedUntilAnOperatorSetsItAside(t *testing.T) 
 func TestRejoiningKeepsANodesOwnDisk(t *testing.T) {
 	region := village(t)
 	config, lineage := region.Configs[3], region.Nodes[3].Consensus().Lineage
-	if _, err := node.Rejoin(config, lineage+2); err == nil {
+	if _, err := node.Rejoin(config, lineage+2, true); err == nil {
 		t.Fatal("a running node was given another lineage")
 	}
 	region.Stop(3)
@@ -56,7 +56,7 @@ func TestRejoiningKeepsANodesOwnDisk(t *testing.T) {
 	if _, err := node.Open(config); !node.Foreign(err) {
 		t.Fatalf("a disk that nothing ties to the node got %v", err)
 	}
-	if aside, err := node.Rejoin(config, lineage); aside != "" || err != nil {
+	if aside, err := node.Rejoin(config, lineage, true); aside != "" || err != nil {
 		t.Fatalf("it set aside %q: %v", aside, err)
 	}
 	region.Configs[3] = config

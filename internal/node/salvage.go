@@ -25,6 +25,13 @@ func Salvage(config Config, scratch string, unconfirmed bool, to io.Writer) (con
 		return consensus.Replayed{}, fmt.Errorf("in a copy of %s: %w", config.DataDir, err)
 	}
 	defer books.Close()
+	pin, err := config.Pin()
+	if err != nil {
+		return consensus.Replayed{}, err
+	}
+	if err := checkLineage(pin, "the ledger", books); err != nil {
+		return consensus.Replayed{}, err
+	}
 	replica, err := NewReplica(books, config.ID, config.Keys)
 	if err != nil {
 		return consensus.Replayed{}, err
