@@ -89,4 +89,5 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | [Exports that did not settle](unsettled.md) | One stalled drill, with no logs, and the four faults behind and beside it |
 | [Bugs that the tests found](bugs.md) | One line each, with the test that keeps it fixed |
 | [Fault tests that were changed](changed-tests.md) | Each one, why, and whether it is still as strict |
+| [A tired operator's review](review-operator.md) | Slips with real processes: a restore founded empty, and lost machines that spent again |
 | [The final check](final-check.md) | The last full run of the storms, the simulation and the planted bugs |
