@@ -19,7 +19,10 @@ func (t *thief) cure() {
 	t.curedBy = t.Charter.Number
 }
 
+// clearUp follows the runbook: corrections, the fence if there is one, and the caps. Only
+// what the corrections leave to the trustees' judgement may have to be booked as a sum.
 func (t *thief) clearUp() {
+	proved := t.correct()
 	if source := t.region(robbed); source.Fence().Up {
 		t.reopen(source)
 	}
@@ -29,52 +32,72 @@ func (t *thief) clearUp() {
 	t.setCaps(0)
 	t.settle()
 	t.forging = false
-	t.bookLoss()
-}
 
-// reopen corrects what a restored region has forgotten, and lifts its fence.
-func (t *thief) reopen(restored *region) {
-	var held audit.Confirmations
-	for _, peer := range t.regions {
-		if peer != restored {
-			must(0, held.Add(t.Charter, slices.Concat(restored.Confirm(peer.Region), peer.Confirm(restored.Region))))
+	report := audit.Statements(t.Founding, t.regions[0].Notices())
+	for _, found := range report.Findings {
+		if proved || found.Code != audit.UnbookedLoss {
+			fail("after the corrections the audit finds: %s", found.Text)
 		}
 	}
-	plan := audit.Corrections(t.Charter, robbed, &held)
-	for _, reconcile := range audit.Orders(plan.Corrections, "restored") {
-		t.asTrustees(restored, reconcile)
+	if report.Difference != 0 {
+		t.asTrustees(t.region(robbed), order.Reconcile{Loss: report.Difference, Reason: "theft"})
 	}
+}
+
+// correct makes every region's corrections, and reports whether none was left out as unproved.
+func (t *thief) correct() (proved bool) {
+	proved = true
+	confirmed := t.confirmations()
+	for _, r := range t.regions {
+		plan := audit.Corrections(t.Charter, r.ID, confirmed)
+		t.log("r%d makes %d corrections, and leaves out %d", r.ID, len(plan.Corrections), len(plan.Unproved))
+		for _, reconcile := range audit.Orders(plan.Corrections, "theft") {
+			t.asTrustees(r, reconcile)
+		}
+		proved = proved && len(plan.Unproved) == 0
+	}
+	confirmed = t.confirmations()
+	for _, r := range t.regions {
+		for _, again := range audit.Corrections(t.Charter, r.ID, confirmed).Corrections {
+			fail("r%d has made its corrections, and is told to make another: %+v", r.ID, again)
+		}
+	}
+	return proved
+}
+
+// confirmations returns those of both ends of all trade with the robbed region.
+func (t *thief) confirmations() *audit.Confirmations {
+	held := new(audit.Confirmations)
+	source := t.region(robbed)
+	for _, peer := range t.regions[:robbed-1] {
+		err := held.Add(t.Charter, slices.Concat(source.Confirm(peer.Region), peer.Confirm(source.Region)))
+		if err != nil {
+			fail("a true confirmation of the trade with r%d is not believed: %v", peer.ID, err)
+		}
+	}
+	return held
+}
+
+// reopen lifts a fence. The backup may have forgotten changes of keys, so every member is given a new one.
+func (t *thief) reopen(restored *region) {
 	t.asTrustees(restored, order.Reconcile{Fence: restored.Fence().Number})
-	// The backup may have forgotten changes of keys, so every member is given a new one.
 	for _, member := range t.members {
-		if member.Region == robbed {
+		if member.Region == restored.ID {
 			t.recover(member)
 		}
 	}
 	t.settle()
 }
 
-// takeBackFortunes is for what a thief minted where there was no cap. It could leave
-// a region no room to hold any more.
+// takeBackFortunes is for what a thief minted where there was no cap, and passed on. It
+// could leave a region no room to hold any more.
 func (w *world) takeBackFortunes(r *region) {
 	const fortune = 1_000_000
 	for _, account := range slices.Collect(r.View.Accounts()) {
 		if excess := r.Balance(account.ID) - fortune; excess > 0 {
-			w.asTrustees(r, order.Reconcile{Corrections: []order.Correction{{Account: account.ID, Amount: -excess}}})
+			taken := order.Correction{Account: account.ID, Amount: -excess}
+			w.asTrustees(r, order.Reconcile{Corrections: []order.Correction{taken}, Loss: excess})
 		}
-	}
-}
-
-// bookLoss books what the audit shows of the forgeries. It may show nothing else.
-func (w *world) bookLoss() {
-	report := audit.Statements(w.Founding, w.regions[0].Notices())
-	for _, found := range report.Findings {
-		if found.Code != audit.UnbookedLoss {
-			fail("after the cure the audit finds: %s", found.Text)
-		}
-	}
-	if report.Difference != 0 {
-		w.asTrustees(w.region(robbed), order.Reconcile{Loss: report.Difference, Reason: "theft"})
 	}
 }
 
