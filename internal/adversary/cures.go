@@ -9,14 +9,15 @@ import (
 	"kestrelsound.coop/islandline/order"
 )
 
-// cure gives the amendment to one region, and leaves the boats to spread it. If the
+// cure gives the amendment to all regions, or to one for the boats to spread. If the
 // machines were taken too, the robbed region starts again from a backup.
 func (t *thief) cure() {
 	if t.chance(0.25) {
 		t.restore(t.region(robbed), t.backup)
 	}
-	t.amend(t.Cure(robbed))
+	pick(t.dice, t.amend, t.announce)(t.Cure(robbed))
 	t.curedBy = t.Charter.Number
+	t.moves = append(t.moves, t.forgeStatement, t.sendAgain, t.spendPurse, t.spendPurse)
 }
 
 // clearUp follows the runbook: corrections, the fence if there is one, and the caps. Only

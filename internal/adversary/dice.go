@@ -16,6 +16,7 @@ import (
 type dice struct {
 	*rand.Rand
 	wild float64 // the chance of a boundary value
+	zero float64 // the chance of a zero, which often means that a field is not in use
 	long float64 // the chance of a long list, or a long burst
 
 	// Values seen in true messages and books. Most rules are reached only by a value that means something.
@@ -124,8 +125,8 @@ func (d *dice) fillScalar(v reflect.Value, name string) {
 		v.SetBool(d.chance(0.4))
 	case v.Kind() == reflect.String:
 		v.SetString(strings.Repeat(pick(d, "x", "x", "x", "é", "\x1b", "\xff"), pick(d, 0, 0, 1, 1, 70, 140, 256)))
-	case d.chance(0.1):
-		v.SetZero() // which often means that a field is not in use
+	case d.chance(d.zero):
+		v.SetZero()
 	case isNumber(v) && wild:
 		setNumber(v, d.boundary())
 	case isNumber(v) && len(seen) > 0 && d.chance(0.7):

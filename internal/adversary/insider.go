@@ -15,6 +15,9 @@ const insiders charter.RegionID = 1
 
 var insidersAccount = charter.Address{Region: insiders, Account: membersEach}
 
+// ordersAtOnce is how many bursts of orders one step has, since each is far cheaper than a slice.
+const ordersAtOnce = 4
+
 // An insider signs orders, with stolen keys and with some of his own making.
 type insider struct {
 	*world
@@ -45,7 +48,7 @@ func (a *insider) holds(key charter.Key) bool {
 func (a *insider) attack() {
 	victim := a.region(pick(a.dice, insiders, insiders, 2))
 	a.study(victim)
-	for range 4 {
+	for range ordersAtOnce {
 		a.order(victim)
 	}
 }

@@ -29,8 +29,11 @@ func (w *world) live() {
 		w.unload(pick(w.dice, w.atSea...)) // It may come in again.
 	case roll < 96:
 		here.open(w.Founding, here.Books)
-	case !here.Fence().Up:
-		w.amend(pick(w.dice, w.Rotate, w.replaceNode, w.replaceNode, w.NewGeneration)(here.ID))
+	case here.Fence().Up:
+	case roll < 97 && w.restarts:
+		w.amend(w.NewGeneration(here.ID))
+	default:
+		w.amend(pick(w.dice, w.Rotate, w.replaceNode, w.replaceNode)(here.ID))
 	}
 }
 

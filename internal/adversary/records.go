@@ -2,30 +2,54 @@ package adversary
 
 import (
 	"reflect"
-	"slices"
 
-	"kestrelsound.coop/islandline/cargo"
 	"kestrelsound.coop/islandline/certificate"
-	"kestrelsound.coop/islandline/charter"
 )
 
 // tries is how often the adversary throws the dice for a message that is well formed.
 const tries = 100
 
+// forgeRecords sends records that are wholly invented, or are like true ones or his own.
 func (t *thief) forgeRecords(victim *region) {
-	record, cut := t.forgeSlices(victim, !t.chance(t.sloppy))
+	t.sendRecords(victim, t.anyModels(victim), t.burst())
+}
+
+func (t *thief) anyModels(victim *region) []any {
+	return pick(t.dice, t.truths(victim), t.said, nil, nil)
+}
+
+// pressOn climbs towards what costs most. He varies the dearest record that he has
+// found, with long lists, and sends it alone or by the hundred.
+func (t *thief) pressOn(victim *region) {
+	if t.dearest == nil {
+		t.forgeRecords(victim)
+		return
+	}
+	usual := t.long
+	t.long = 0.9
+	t.sendRecords(victim, []any{t.dearest}, pick(t.dice, 1, 1, t.burst()))
+	t.long = usual
+}
+
+func (t *thief) sendRecords(victim *region, models []any, count int) {
+	before := victim.written
+	record, cut := t.forgeSlices(victim, models, count, !t.chance(t.sloppy))
 	for _, raw := range cut {
 		if t.send(victim, raw) {
 			t.coverage.taken(record)
 			t.coverage.taken(certificate.Checkpoint{})
 		}
 	}
+	if cost := (victim.written - before) / count; cost > t.dearestCost && len(victim.View.Halts()) == 0 {
+		t.dearest = record
+		t.dearestCost = cost
+	}
 }
 
 // forgeSlices certifies a burst of like records, and returns the first of them too. Unless
 // he is careful, their roots and their checkpoint are as arbitrary as the rest.
-func (t *thief) forgeSlices(victim *region, careful bool) (record any, cut [][]byte) {
-	next, made := t.makeUp(victim, careful)
+func (t *thief) forgeSlices(victim *region, models []any, count int, careful bool) (record any, cut [][]byte) {
+	next, made := t.makeUp(victim, models, careful)
 	if !made {
 		return nil, nil
 	}
@@ -33,7 +57,6 @@ func (t *thief) forgeSlices(victim *region, careful bool) (record any, cut [][]b
 	t.coverage.sent(record)
 	t.said = append(t.said[max(0, len(t.said)-3):], record)
 
-	count := t.burst()
 	stream := t.placeFor(victim, kindOf(record), count)
 	first := stream.size()
 	advance := t.series(next)
@@ -61,9 +84,8 @@ func (t *thief) forgeSlices(victim *region, careful bool) (record any, cut [][]b
 	return record, stream.cut(certificate.SignedCheckpoint{Checkpoint: checkpoint, Quorum: t.sign(checkpoint, checkpoint.Epoch)}, forged)
 }
 
-// makeUp returns a record that is wholly invented, or is like a true one or one of his own.
-func (t *thief) makeUp(victim *region, careful bool) (record reflect.Value, made bool) {
-	models := pick(t.dice, t.truths(victim), t.said, nil, nil)
+// makeUp returns a record that is like one of the models, or with none, is wholly invented.
+func (t *thief) makeUp(victim *region, models []any, careful bool) (record reflect.Value, made bool) {
 	blank := pick(t.dice, t.types...)
 	for range tries {
 		if len(models) > 0 {
@@ -134,44 +156,4 @@ func (t *thief) placeFor(victim *region, kind certificate.Kind, count int) *forg
 	elsewhere := forkOf(t.region(robbed).Region, certificate.Stream{}, 0)
 	elsewhere.leap(end - uint64(count))
 	return elsewhere
-}
-
-// forgeParcel seals a forged slice under any label. The sealer takes the label from
-// the slice and from its charter, so he doctors his copy of that.
-func (t *thief) forgeParcel(victim *region) {
-	_, cut := t.forgeSlices(victim, t.chance(0.5))
-	if len(cut) == 0 {
-		return
-	}
-	doctored := *t.stolenAt
-	doctored.Regions = slices.Clone(doctored.Regions)
-	if t.chance(0.5) {
-		t.fill(at(&doctored.Number), "")
-		t.fill(at(&doctored.Region(robbed).Epoch), "")
-	}
-	header, err := certificate.Peek(cut[0])
-	if err != nil || header.Checkpoint.Stream.Source != robbed {
-		return
-	}
-	doctored.Network = header.Checkpoint.Network
-	signer := 1 + charter.NodeID(t.IntN(charter.Majority))
-	frame, err := cargo.Seal(&doctored, signer, t.Regions[robbed].Nodes[signer], cut[0])
-	if err != nil {
-		return
-	}
-	piece, err := cargo.Parse(frame)
-	if err != nil {
-		return
-	}
-	t.coverage.sent(piece.Parcel.Label)
-	if piece.Parcel.Verify(victim.Charter()) != nil {
-		return
-	}
-	if t.voidAt(victim) {
-		fail("r%d has applied the cure, and would relay a parcel that the old keys labelled", victim.ID)
-	}
-	t.coverage.taken(piece.Parcel.Label)
-	if slice, err := piece.Parcel.Open(t.Regions[victim.ID].Nodes[1].CargoSecrets()); err == nil {
-		t.send(victim, slice)
-	}
 }

@@ -1,11 +1,8 @@
 package adversary
 
 import (
-	"slices"
-
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
-	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
 )
 
@@ -23,15 +20,13 @@ type thief struct {
 	streams  map[certificate.Stream]*forgedStream
 	said     []any      // his latest records, to build on
 	sent     []delivery // all his cargo, to send again
+	// dearest is the record that has made a victim write most, and dearestCost is how much.
+	dearest     any
+	dearestCost int
 	// traveller has the keys that he gives to purses.
 	traveller *insider
 	// curedBy is the number of the amendment that makes his keys void, once there is one.
 	curedBy uint64
-}
-
-type delivery struct {
-	to  *region
-	raw []byte
 }
 
 func newThief(w *world) *thief {
@@ -48,6 +43,9 @@ func newThief(w *world) *thief {
 	}
 	t.moves = someOf(w.dice, t.forgeStatement, t.forgeStatement, t.forgeConfirmation, t.forgeConfirmation, t.forgeParcel, t.sendAgain, t.spendPurse)
 	t.moves = append(t.moves, t.forgeRecords, t.forgeRecords, t.forgeRecords, t.forgeRecords)
+	if w.chance(0.4) {
+		t.moves = append(t.moves, t.pressOn, t.pressOn, t.pressOn, t.pressOn)
+	}
 	w.setCaps(0, 50, 3000, 3000)
 	w.forging = true
 	return t
@@ -56,7 +54,7 @@ func newThief(w *world) *thief {
 func (t *thief) attack() {
 	victim := t.region(pick[charter.RegionID](t.dice, 1, 1, 1, 2))
 	peer, _ := victim.View.Peer(robbed)
-	if peer.Halted() && t.curedBy == 0 && t.chance(0.3) {
+	if peer.Halted() && t.restarts && t.curedBy == 0 && t.chance(0.3) {
 		t.log("the trustees take it for a fork, and only restart the streams")
 		t.announce(t.NewGeneration(robbed))
 	}
@@ -115,38 +113,6 @@ func (t *thief) sign(note certificate.Note, epoch uint32) (quorum certificate.Qu
 	return quorum
 }
 
-// send hands a region a slice or a statement, and judges what it did.
-func (t *thief) send(to *region, raw []byte) (taken bool) {
-	t.sent = append(t.sent, delivery{to, raw})
-	written := to.written
-	lines := len(to.Books.Events)
-	open := pendingToRobbed(to)
-	err := t.take(to, raw)
-	t.log("  r%d: %v", to.ID, err)
-	taken = to.written > written
-	if taken && t.voidAt(to) {
-		fail("r%d has applied the cure, and takes cargo under the old keys", to.ID)
-	}
-	for _, event := range to.Books.Events[lines:] {
-		t.judgeLine(to, event.Posting)
-	}
-	t.excuseIfClosed(to, open)
-	return taken && err == nil
-}
-
-func (t *thief) voidAt(r *region) bool { return t.curedBy != 0 && r.Charter().Number >= t.curedBy }
-
-// judgeLine allows him the robbed region's purses, and what a standing allowance grants.
-func (t *thief) judgeLine(in *region, line ledger.Posting) {
-	account, _ := in.Account(line.Account)
-	granted := slices.ContainsFunc(in.View.Standings(line.Account), func(s ledger.Standing) bool {
-		return s.Region == robbed && !s.Ended && s.Granted <= s.Cap && line.Kind == ledger.Exported
-	})
-	if line.Amount <= 0 && account.Home.Region != robbed && !granted {
-		fail("a forgery touches an account of r%d: %+v", in.ID, line)
-	}
-}
-
 // sendAgain matters most after the cure, for cargo that was signed with it in mind.
 func (t *thief) sendAgain(*region) {
 	if len(t.sent) > 0 {
@@ -158,8 +124,10 @@ func (t *thief) sendAgain(*region) {
 
 func (t *thief) spendPurse(victim *region) {
 	t.traveller.powerless = !t.forging
-	accepted := t.traveller.order(victim)
-	if accepted != nil && t.voidAt(victim) {
-		fail("r%d has applied the cure, and a key that the thief gave a purse still does %s", victim.ID, brief(accepted))
+	for range ordersAtOnce {
+		accepted := t.traveller.order(victim)
+		if accepted != nil && t.voidAt(victim) {
+			fail("r%d has applied the cure, and a key that the thief gave a purse still does %s", victim.ID, brief(accepted))
+		}
 	}
 }

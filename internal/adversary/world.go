@@ -36,6 +36,9 @@ type world struct {
 	// forging is set from a theft of checkpoint keys until the cure is complete. Meanwhile
 	// the robbed region's streams may be in any state.
 	forging bool
+	// restarts says whether the trustees ever begin a generation except as a cure. Once they
+	// have, the corrections cannot always tell what was forged from what was forgotten.
+	restarts bool
 	crossings
 }
 
@@ -45,6 +48,8 @@ func newWorld(seed uint64, coverage *Coverage, log func(string, ...any)) *world 
 		coverage: coverage, log: log, keys: map[charter.Address]*charter.Secret{}, crossings: newCrossings(),
 	}
 	w.wild = pick(w.dice, 0.03, 0.1, 0.3)
+	w.restarts = w.chance(0.5)
+	w.zero = pick(w.dice, 0.05, 0.2, 0.4)
 	w.long = pick(w.dice, 0, 0, 0.02, 0.1, 0.3)
 	for _, opened := range w.Ledgers {
 		r := &region{Region: opened}
