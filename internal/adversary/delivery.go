@@ -1,6 +1,7 @@
 package adversary
 
 import (
+	"errors"
 	"slices"
 
 	"kestrelsound.coop/islandline/certificate"
@@ -15,6 +16,10 @@ type delivery struct {
 // send hands a region a slice or a statement, and judges what it did.
 func (t *thief) send(to *region, raw []byte) (taken bool) {
 	t.sent = append(t.sent, delivery{to, raw})
+	if t.stealthy && t.curedBy == 0 && t.wouldHalt(to, raw) {
+		t.log("  he holds it back")
+		return false
+	}
 	written := to.written
 	lines := len(to.Books.Events)
 	open := pendingToRobbed(to)
@@ -32,6 +37,12 @@ func (t *thief) send(to *region, raw []byte) (taken bool) {
 	}
 	t.excuseIfClosed(to, open)
 	return taken && err == nil
+}
+
+// wouldHalt tries cargo on a copy of a region's books.
+func (t *thief) wouldHalt(to *region, raw []byte) bool {
+	_, err := t.Open(to.ID, to.Books.Clone()).Take(raw)
+	return errors.Is(err, ledger.ErrFork)
 }
 
 func (t *thief) voidAt(r *region) bool { return t.curedBy != 0 && r.Charter().Number >= t.curedBy }

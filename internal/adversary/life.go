@@ -29,7 +29,7 @@ func (w *world) live() {
 		w.unload(pick(w.dice, w.atSea...)) // It may come in again.
 	case roll < 96:
 		here.open(w.Founding, here.Books)
-	case here.Fence().Up:
+	case here.Fence().Up, w.forging && here.ID == robbed && !w.rotatesMeanwhile:
 	case roll < 97 && w.restarts:
 		w.amend(w.NewGeneration(here.ID))
 	default:

@@ -18,16 +18,19 @@ func (t *thief) anyModels(victim *region) []any {
 	return pick(t.dice, t.truths(victim), t.said, nil, nil)
 }
 
-// pressOn climbs towards what costs most. He varies the dearest record that he has
-// found, with long lists, and sends it alone or by the hundred.
+// pressOn climbs towards what costs most. He tries lone records with long lists, and
+// sends the dearest that he has found, varied a little, by the hundred. Then he sends
+// one more, which may have to deal with all that those left behind.
 func (t *thief) pressOn(victim *region) {
-	if t.dearest == nil {
-		t.forgeRecords(victim)
-		return
-	}
 	usual := t.long
 	t.long = 0.9
-	t.sendRecords(victim, []any{t.dearest}, pick(t.dice, 1, 1, t.burst()))
+	for range 10 {
+		t.sendRecords(victim, nil, 1)
+	}
+	if t.dearest != nil {
+		t.sendRecords(victim, []any{t.dearest}, t.burst())
+		t.sendRecords(victim, t.said[len(t.said)-1:], 1)
+	}
 	t.long = usual
 }
 
@@ -40,7 +43,8 @@ func (t *thief) sendRecords(victim *region, models []any, count int) {
 			t.coverage.taken(certificate.Checkpoint{})
 		}
 	}
-	if cost := (victim.written - before) / count; cost > t.dearestCost && len(victim.View.Halts()) == 0 {
+	peer, _ := victim.View.Peer(robbed)
+	if cost := (victim.written - before) / count; cost > t.dearestCost && !peer.Halted() {
 		t.dearest = record
 		t.dearestCost = cost
 	}
@@ -136,7 +140,7 @@ func (t *thief) streamTo(victim *region, kind certificate.Kind) *forgedStream {
 		return held
 	}
 	stream := forkOf(source.Region, name, source.Size(name))
-	if floorOf(stream.size()) != floor || t.chance(0.75) {
+	if floorOf(stream.size()) != floor || t.stealthy || t.chance(0.5) {
 		stream.leap(floor + 1<<20)
 	}
 	t.streams[name] = stream

@@ -15,6 +15,7 @@ type thief struct {
 	stolenAt *charter.Charter
 	backup   *ledgertest.Books // of the robbed region, at the theft
 	sloppy   float64           // the chance that he does not make a message agree with itself
+	stealthy bool              // He avoids halts, since a halted stream takes no more lies.
 	moves    []func(victim *region)
 	types    []any // the records that he favours
 	streams  map[certificate.Stream]*forgedStream
@@ -33,7 +34,7 @@ func newThief(w *world) *thief {
 	t := &thief{
 		world: w, loot: map[charter.Key]*charter.Secret{}, epoch: w.Charter.Region(robbed).Epoch,
 		stolenAt: w.Charter, backup: w.region(robbed).Books.Clone(),
-		sloppy: pick(w.dice, 0, 0.02, 0.1), types: someOf(w.dice, records...),
+		sloppy: pick(w.dice, 0, 0.02, 0.1), stealthy: w.chance(0.5), types: someOf(w.dice, records...),
 		streams: map[certificate.Stream]*forgedStream{}, traveller: newInsider(w, Nodes),
 	}
 	for node := range charter.NodeID(charter.Majority) {
@@ -44,7 +45,10 @@ func newThief(w *world) *thief {
 	t.moves = someOf(w.dice, t.forgeStatement, t.forgeStatement, t.forgeConfirmation, t.forgeConfirmation, t.forgeParcel, t.sendAgain, t.spendPurse)
 	t.moves = append(t.moves, t.forgeRecords, t.forgeRecords, t.forgeRecords, t.forgeRecords)
 	if w.chance(0.4) {
-		t.moves = append(t.moves, t.pressOn, t.pressOn, t.pressOn, t.pressOn)
+		t.moves = append(t.moves, t.pressOn, t.pressOn, t.pressOn)
+	}
+	for _, r := range w.regions {
+		w.catchUp(r)
 	}
 	w.setCaps(0, 50, 3000, 3000)
 	w.forging = true
@@ -88,7 +92,7 @@ func (t *thief) epochToClaim() uint32 {
 	for t.secretOf(1, latest+1) != nil {
 		latest++
 	}
-	return pick(t.dice, latest, latest, latest, t.Uint32N(latest+2))
+	return pick(t.dice, latest, latest, latest, latest, latest, t.Uint32N(latest+2))
 }
 
 func (t *thief) secretOf(node charter.NodeID, epoch uint32) *charter.Secret {

@@ -39,6 +39,8 @@ type world struct {
 	// restarts says whether the trustees ever begin a generation except as a cure. Once they
 	// have, the corrections cannot always tell what was forged from what was forgotten.
 	restarts bool
+	// rotatesMeanwhile lets the robbed region change keys during the theft, which cuts it short.
+	rotatesMeanwhile bool
 	crossings
 }
 
@@ -49,6 +51,7 @@ func newWorld(seed uint64, coverage *Coverage, log func(string, ...any)) *world 
 	}
 	w.wild = pick(w.dice, 0.03, 0.1, 0.3)
 	w.restarts = w.chance(0.5)
+	w.rotatesMeanwhile = w.chance(0.4)
 	w.zero = pick(w.dice, 0.05, 0.2, 0.4)
 	w.long = pick(w.dice, 0, 0, 0.02, 0.1, 0.3)
 	for _, opened := range w.Ledgers {
