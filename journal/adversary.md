@@ -22,7 +22,9 @@ It fills messages by reflection, so a new field is attacked without anyone remem
 the victim's books and the robbed region's true records, and some from a list of boundaries. A burst repeats one message while some of its numbers and keys
 advance, which is how lists grow. Each story favours some kinds of message, and so goes further with them.
 
-A forged stream mostly begins far beyond the true one. One that begins at the true end is exposed by the next boat, and a halted stream takes no more lies.
+A forged stream mostly begins far beyond the true one, since one that begins at the true end is exposed by the next boat. A halted stream takes no more lies, so
+half the thieves first try their cargo on a copy of the victim's books. Some steer by cost: they keep the record that made a victim write most, send it
+by the hundred, and then send one more.
 
 A test reads the source of `certificate`, `order` and `cargo`. It fails if a signed type was never acted on, or a field never had two values.
 
@@ -32,7 +34,7 @@ After every entry: no halt between honest regions, the cap by the history's own 
 After the cure: that the old keys write nothing, that each true export was credited or refunded once, that both audits pass, that each purse and allowance
 is as its home says, and that every member can use every feature. A true export is known by its root, since a forgery may have its index.
 
-Two things are excused. An export that a forged outcome closed may be lost or doubled, and the audit must then show a loss that the trustees can book. And what
+Two things are excused. An export that a forged outcome closed may be lost or doubled, until the runbook's corrections, which must leave the audit exact unless they call something unproved. And what
 was ordered at a purse before the cure stands, even if the thief's key ordered it.
 
 ## What it found
@@ -50,8 +52,26 @@ Reading the code beside the second showed that a thief could also use up the num
 
 A treasurer can add keys that read the treasury, and they outlast the office. We left that to the runbook, and the adversary's cure revokes them.
 
+## Whether it can fail
+
+We planted bugs, and ran the 48 stories of stolen checkpoint keys that `make test` has. They take some 20 seconds on four cores.
+
+| Planted bug | First seed to find it | Of the 48 |
+|---|---|---|
+| `purse-keeps-every-key`: a purse's row grows without bound | 1 | 4 |
+| `void-keys-sign-statements`: retired keys can halt a region | 3 | 28 |
+| `rank-outlives-generation`: a thief keeps a purse | 1 | 17 |
+| `cap-lets-all-through` | 1 | 30 |
+| `doubted-purse-takes-orders` | 2 | 6 |
+| `rotation-sets-no-limit` | 19 | 3 |
+
+The adversary was tuned while the first was planted, so that one is no blind trial. It knows nothing of keys or purses for the purpose. When
+a new kind of order arrived, for budgets, the test of coverage failed until it was listed.
+
 ## Wrong guesses
 
+- Random bursts did not find the unbounded row in 48 stories. With a little steering they found it in 2 of 144. It takes a long list, fresh keys, one purse and
+  a long burst all at once. Ten cheap tries before each burst made it 8 of 96.
 - We first let another registrar renew a dismissed one's invitation. The deep audit would have had to learn of it, and a new invitation does as well.
 - The first limit on writes failed on a halt, which keeps a copy of the slice that was contradicted. That happens once for a stream, and the limit now allows for one such copy.
 - Choosing the field to change from among all of a statement's meant that its own few were hardly ever chosen. It is now chosen level by level.
