@@ -87,6 +87,7 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | [A reason for every line](deep-audit.md) | Thefts that the deep audit passed, and telling a forgery from what was forgotten |
 | [What broke on separate machines](scale.md) | The faults that loopback had hidden |
 | [Exports that did not settle](unsettled.md) | One stalled drill, with no logs, and the four faults behind and beside it |
+| [A budget for what one account writes](budgets.md) | Why it is counted at apply and enforced at admission; officers' ids; exports' share of the link |
 | [Bugs that the tests found](bugs.md) | One line each, with the test that keeps it fixed |
 | [Fault tests that were changed](changed-tests.md) | Each one, why, and whether it is still as strict |
 | [A tired operator's review](review-operator.md) | Slips with real processes: a restore founded empty, and lost machines that spent again |

@@ -56,4 +56,5 @@ machine, and busier for the first). The room went from 4,096 orders to 8,192, on
 A ration of accepted orders for each account was considered and not built. Any that lets a payroll or a market's till gateway through, at
 thousands a second, lets through gigabytes a day; and refusing payments to oneself only makes it take two accounts. So the nodes name the
 heaviest writers, from one order in each 4 KiB, and a person decides. A freeze used not to be enough: a frozen account could still repeat a
-cancel, or send for its purse, without end. The first is now refused, and the second is rationed like a refusal.
+cancel, or send for its purse, without end. The first is now refused, and the second was rationed like a refusal.
+[A budget](budgets.md) has since been built after all.
