@@ -108,15 +108,20 @@ func readRecover(r *wire.Reader) Body {
 type Freeze struct {
 	Account charter.AccountID
 	Frozen  bool
+	// Drafted, unless zero, is the region's time when a thaw was signed. It then lifts no
+	// freeze that came later. A freeze always takes effect, and leaves this zero.
+	Drafted charter.Time
 }
 
 func (Freeze) Kind() Kind { return KindFreeze }
 
 func (f Freeze) append(to []byte) []byte {
-	return wire.AppendBool(appendAccount(to, f.Account), f.Frozen)
+	return appendNumber(wire.AppendBool(appendAccount(to, f.Account), f.Frozen), f.Drafted)
 }
 
-func readFreeze(r *wire.Reader) Body { return Freeze{Account: readAccount(r), Frozen: r.Bool()} }
+func readFreeze(r *wire.Reader) Body {
+	return Freeze{Account: readAccount(r), Frozen: r.Bool(), Drafted: readTime(r)}
+}
 
 // Close stops an account from being paid, for good. A registrar signs.
 type Close struct{ Account charter.AccountID }

@@ -61,6 +61,24 @@ func NewID() (id ID) {
 	return id
 }
 
+// All of a region's officers share the treasury's ids, and a draft shows its id to many
+// people before it is signed. So an id that begins with draftMark and then a kind is
+// kept for orders of that kind, which no lone officer can give.
+const draftMark = "draft\x00"
+
+// NewDraftID returns a random id that only an order of one kind may use in a treasury.
+func NewDraftID(kind Kind) ID {
+	id := NewID()
+	copy(id[:], draftMark)
+	id[len(draftMark)] = byte(kind)
+	return id
+}
+
+// OpenTo reports whether a treasury's order of some kind may use the id.
+func (id ID) OpenTo(kind Kind) bool {
+	return string(id[:len(draftMark)]) != draftMark || id[len(draftMark)] == byte(kind)
+}
+
 // ParseID reads 32 hexadecimal digits.
 func ParseID(text string) (id ID, err error) {
 	err = id.UnmarshalText([]byte(text))

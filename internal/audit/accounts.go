@@ -21,7 +21,8 @@ type account struct {
 	keys, readers  []charter.Key // those that may spend, and those that may only read
 	frozen, closed bool
 	budget         uint16
-	recovered      charter.Time // when its latest recovery was drafted
+	debt           debt
+	briefings      []*briefing
 
 	purse *purse // nil unless the row says that it is one
 }
@@ -106,6 +107,7 @@ func (d *deep) everHeld(a *account, key charter.Key) bool {
 
 // book moves a line's money, whether or not the line had a reason.
 func (d *deep) book(p *ledger.Posting) {
+	d.booked++
 	a := d.account(p.Account)
 	if a == nil {
 		d.find(Unbalanced, "the history has a line for account %d, which had not been opened", p.Account)
@@ -127,6 +129,7 @@ func (d *deep) checkAccounts() {
 		if held := d.books.Balance(a.row.ID); held != a.balance {
 			d.find(Unbalanced, "account %d holds %d, and its history comes to %d", a.row.ID, held, a.balance)
 		}
+		d.checkBriefings(a)
 		switch {
 		case !a.opened:
 			d.find(ForgedAccount, "no order opened account %d, and no other region asked for it as a purse", a.row.ID)

@@ -84,6 +84,8 @@ func (d *deep) checkReturn(p *ledger.Posting) {
 	}
 	if generationOf(e.Outcome) == generationOf(p.Index) { // A statement does not tally stranded exports.
 		t.in(generationOf(p.Index)).refunded.Add(p.Index, p.Amount)
+	} else {
+		d.allowRepayment(p)
 	}
 	if payment, refunds := t.refunds[p.Index]; refunds {
 		d.refunded[payment] -= p.Amount

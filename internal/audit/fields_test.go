@@ -146,8 +146,8 @@ var unjudged = map[string][]string{
 	"The change allows more, or is as good a value, so all that followed is still allowed.": {
 		"standing.Body.Cap", "standing.Body.High", "invite.Body.Days", "issue.Body.Number", "recover.Body.Drafted",
 	},
-	"The field has no effect here: on a local payment, on an invitation never used, or since only the peer reads it.": {
-		"pay.Body.DeliverBy", "invite.Body.Name", "standing.Body.Low",
+	"The field has no effect here: on a local payment, on a freeze, on an invitation never used, or since only the peer reads it.": {
+		"pay.Body.DeliverBy", "freeze.Body.Drafted", "invite.Body.Name", "standing.Body.Low",
 		"reconcile.Body.Exports.Mark", "reconcile.Body.Exports.Payee", "reconcile.Body.Exports.Purpose",
 	},
 	"A cap only delays credits that their source has signed, and counts deliveries, which write no line.": {

@@ -34,6 +34,8 @@ func (d *deep) disown(lines int, next *word) {
 		switch p := &d.unclaimed[i]; p.Kind {
 		case ledger.Returned:
 			d.checkReturn(p)
+		case ledger.Corrected:
+			d.checkRepayment(p)
 		case ledger.Exported:
 			d.checkUnorderedExport(p)
 		case ledger.KeyAdded, ledger.KeyRevoked, ledger.Frozen, ledger.Thawed:

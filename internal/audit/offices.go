@@ -12,7 +12,8 @@ const day = 24 * 60 * 60 * 1000
 
 type invitation struct {
 	name            string
-	until           charter.Time // zero for ever
+	by              []charter.Key // its signers
+	until           charter.Time  // zero for ever
 	withdrawn, used bool
 }
 
@@ -23,6 +24,7 @@ func (d *deep) administer(r *ruling, signers []charter.Key) {
 		d.addKey(r, body)
 	case order.RevokeKey:
 		d.forbid(r, !r.by.holds(body.Key), "the account had no such key")
+		r.by.passBriefings()
 		d.revoke(r.by, body.Key)
 		d.note(r, r.Account, ledger.KeyRevoked, body.Key.String())
 	case order.Open:
@@ -31,7 +33,7 @@ func (d *deep) administer(r *ruling, signers []charter.Key) {
 			d.open(r.number+uint64(i), member)
 		}
 	case order.Invite:
-		d.invite(r, body)
+		d.invite(r, body, signers)
 	case order.Withdraw:
 		d.withdraw(r, body)
 	case order.Enrol:
@@ -48,6 +50,8 @@ func (d *deep) administer(r *ruling, signers []charter.Key) {
 		d.issue(r, body)
 	case order.SetCap:
 		d.forbid(r, body.Source == d.report.Region || d.inForce.Region(body.Source) == nil, "there is no such other region")
+		d.checkDate(r, uint64(body.Source), body.Drafted)
+		d.noteDate(r, uint64(body.Source), body.Drafted)
 	case order.Reconcile:
 		d.reconcile(r, body)
 	default:
@@ -63,6 +67,7 @@ func (d *deep) addKey(r *ruling, add order.AddKey) {
 	d.maySpend(r)
 	d.forbid(r, d.everHeld(r.by, add.Key), "the account had that key, or had revoked it")
 	d.forbid(r, r.by.purse != nil || r.Account == charter.Treasury && !add.ReadOnly, "the account may not choose its own keys")
+	r.by.passBriefings()
 	if add.ReadOnly {
 		r.by.readers = append(r.by.readers, add.Key)
 	} else {
@@ -71,12 +76,12 @@ func (d *deep) addKey(r *ruling, add order.AddKey) {
 	d.note(r, r.Account, ledger.KeyAdded, add.Key.String())
 }
 
-func (d *deep) invite(r *ruling, invite order.Invite) {
+func (d *deep) invite(r *ruling, invite order.Invite, signers []charter.Key) {
 	if d.invitations[invite.Invitation] != nil {
 		d.find(UsedTwice, "the invitation of %q was made twice", invite.Name)
 		return
 	}
-	invited := &invitation{name: invite.Name}
+	invited := &invitation{name: invite.Name, by: signers}
 	if invite.Days != 0 {
 		invited.until = r.receipt.Time + charter.Time(invite.Days)*day
 	}
@@ -110,6 +115,8 @@ func (d *deep) enrol(r *ruling, enrol order.Enrol, invited *invitation) {
 		d.find(UsedTwice, "the invitation of %q opened a second account, %d", invited.name, r.number)
 	}
 	d.forbid(r, invited.withdrawn || invited.until != 0 && r.receipt.Time > invited.until, "the invitation had ended")
+	home := d.inForce.Region(d.report.Region)
+	d.forbid(r, home == nil || charter.CountAmong(home.Registrars, invited.by) == 0, "the registrar who invited had left office")
 	invited.used = true
 	d.open(r.number, order.Member{Key: enrol.Key, Name: invited.name})
 }
@@ -128,8 +135,9 @@ func (d *deep) recoverAccount(r *ruling, recovery order.Recover) {
 	a := d.inCare(r, recovery.Account)
 	d.forbid(r, a.purse != nil, "a purse's keys are its home's")
 	d.forbid(r, d.everHeld(a, recovery.Key), "the account had that key, or had revoked it")
-	d.forbid(r, recovery.Drafted < a.recovered, "a later recovery had been carried out")
-	a.recovered = min(recovery.Drafted, r.receipt.Time)
+	d.checkDate(r, uint64(recovery.Account), recovery.Drafted)
+	d.noteDate(r, uint64(recovery.Account), recovery.Drafted)
+	a.passBriefings()
 	for _, key := range slices.Concat(a.keys, a.readers) {
 		d.revoke(a, key)
 	}
@@ -139,6 +147,12 @@ func (d *deep) recoverAccount(r *ruling, recovery order.Recover) {
 
 func (d *deep) freeze(r *ruling, freeze order.Freeze) {
 	a := d.inCare(r, freeze.Account)
+	if freeze.Frozen {
+		d.noteDate(r, uint64(freeze.Account), r.receipt.Time)
+	} else if freeze.Drafted != 0 {
+		d.checkDate(r, uint64(freeze.Account), freeze.Drafted)
+	}
+	a.passBriefings()
 	switch {
 	case freeze.Frozen && !a.frozen:
 		d.note(r, freeze.Account, ledger.Frozen, "")

@@ -78,14 +78,17 @@ func (d *deep) strangers(signed *order.Signed, receipt ledger.Receipt) int {
 			return lines - 1
 		}
 	}
-	for lines > 0 && d.unclaimed[lines-1].Order == signed.ID && d.isLocal(&d.unclaimed[lines-1]) {
+	for lines > 0 && d.mayHaveCaused(signed, &d.unclaimed[lines-1]) {
 		lines--
 	}
 	return lines
 }
 
-func (d *deep) isLocal(p *ledger.Posting) bool {
-	return p.Kind == ledger.Issued || p.Counterparty.Region == d.report.Region
+func (d *deep) mayHaveCaused(signed *order.Signed, p *ledger.Posting) bool {
+	if p.Kind == ledger.Corrected && signed.Body.Kind() != order.KindReconcile {
+		return false // A repayment may have no id either.
+	}
+	return p.Order == signed.ID && (p.Kind == ledger.Issued || p.Counterparty.Region == d.report.Region)
 }
 
 func (d *deep) claimLines(r *ruling) {

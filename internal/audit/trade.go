@@ -64,8 +64,7 @@ func (d *deep) checkTold(peer charter.RegionID, generation uint32, record certif
 	switch record := record.(type) {
 	case certificate.Outcome:
 		for _, run := range record.Runs {
-			// An answer about a closed generation may be about another history's export.
-			if generationOf(run.First) == generation {
+			if generationOf(run.First) == generation || d.answersFromArchive(peer, record.Judged) {
 				d.checkVerdict(peer, run)
 			}
 		}
@@ -74,14 +73,18 @@ func (d *deep) checkTold(peer charter.RegionID, generation uint32, record certif
 		if generationOf(record.Index) == generation && !d.tradeWith(peer).cancelled.Contains(record.Index) {
 			d.find(UnorderedEntry, "region %d was asked to refuse export %d, which its payer never cancelled", peer, record.Index)
 		}
-	case certificate.VisitorChange:
-		a := d.account(record.Home)
-		for _, key := range record.Keys {
-			if a == nil || !d.everHeld(a, key) {
-				d.find(ForgedAccount, "region %d was told that account %d has the key %s, which it never had", peer, record.Home, key)
-			}
-		}
 	}
+}
+
+// answersFromArchive reports whether an answer about a stranded export must agree with the
+// credits. It need not if it is about another history's export, or the trustees have corrected that.
+func (d *deep) answersFromArchive(peer charter.RegionID, judged certificate.Head) bool {
+	index := judged.Size - 1
+	if d.corrected[correctedExport{peer, false, index, certificate.Mark(judged.Root)}] != 0 {
+		return false
+	}
+	s := d.sliceWith(peer, certificate.Exports, index)
+	return s != nil && !s.Contradicts(judged)
 }
 
 func (d *deep) checkVerdict(peer charter.RegionID, run certificate.Run) {

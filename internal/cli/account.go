@@ -113,16 +113,22 @@ type accountChange struct {
 	Order   orderFlags `embed:""`
 }
 
-func (c accountChange) send(s *session, state string, change func(charter.AccountID) order.Body) error {
+// parties returns the account, and a registrar of its region.
+func (c accountChange) parties(s *session) (address charter.Address, by *actor, err error) {
 	if err := s.readCharter(); err != nil {
-		return err
+		return address, nil, err
 	}
-	address, err := s.parseAddress(c.Address)
+	address, err = s.parseAddress(c.Address)
 	if err != nil {
-		return err
+		return address, nil, err
 	}
 	s.Region = s.regionName(address.Region)
-	by, err := s.officer(registrar)
+	by, err = s.officer(registrar)
+	return address, by, err
+}
+
+func (c accountChange) send(s *session, state string, change func(charter.AccountID) order.Body) error {
+	address, by, err := c.parties(s)
 	if err != nil {
 		return err
 	}
@@ -131,7 +137,6 @@ func (c accountChange) send(s *session, state string, change func(charter.Accoun
 
 type (
 	freezeCommand accountChange
-	thawCommand   accountChange
 	closeCommand  accountChange
 )
 
@@ -139,8 +144,29 @@ func (c freezeCommand) Run(s *session) error {
 	return accountChange(c).send(s, "frozen", func(a charter.AccountID) order.Body { return order.Freeze{Account: a, Frozen: true} })
 }
 
+type thawCommand struct {
+	Address string     `arg:""`
+	Dated   moment     `placeholder:"TIME" help:"It lifts no freeze made after this. Default: now."`
+	Order   orderFlags `embed:""`
+}
+
 func (c thawCommand) Run(s *session) error {
-	return accountChange(c).send(s, "thawed", func(a charter.AccountID) order.Body { return order.Freeze{Account: a} })
+	address, by, err := accountChange{c.Address, c.Order}.parties(s)
+	if err != nil {
+		return err
+	}
+	thaw := order.Freeze{Account: address.Account, Drafted: c.Dated.first()}
+	if thaw.Drafted == 0 {
+		if c.Order.ID != nil {
+			return usagef("a thaw is dated, and so is another order each time: --id needs --dated. Nothing was sent.").
+				hinting(`"islandline resend" repeats an order that got no answer`)
+		}
+		thaw.Drafted, err = by.Deadline(s.patience(), 0)
+		if err != nil {
+			return err
+		}
+	}
+	return s.sendAndReport(by, c.Order, thaw, "%s is thawed.", s.charter.FormatAddress(address))
 }
 
 func (c closeCommand) Run(s *session) error {

@@ -19,7 +19,8 @@ type auditCommand struct {
 }
 
 func (auditCommand) Help() string {
-	return "It exits 1 if it finds something wrong, and 5 if it finds nothing but has no statement at all from some region."
+	return "It exits 1 if it finds something wrong, and 5 if it finds nothing but has no statement at all from some region, " +
+		"or with --deep, none that vouches for a history."
 }
 
 type auditResult struct {
@@ -65,7 +66,8 @@ func (c auditCommand) Run(s *session) error {
 	switch {
 	case len(findings) > 0, c.Settled && !result.Settled:
 		return errFinding
-	case slices.ContainsFunc(result.Regions, func(region audit.Region) bool { return region.Missing }):
+	case slices.ContainsFunc(result.Regions, func(region audit.Region) bool { return region.Missing }),
+		slices.ContainsFunc(result.Deep, unvouched):
 		return exitStatus(exitUnknown)
 	}
 	return nil

@@ -46,6 +46,10 @@ func (s *session) auditBackupFile(path string) error {
 	return errFinding
 }
 
+// unvouched reports whether a history may be one that a node cut short or made up. A
+// node need only mark its books as restored to have them held to no statement.
+func unvouched(deep audit.DeepReport) bool { return deep.Statement == 0 }
+
 // auditOperated audits a fresh backup of each region that this machine operates.
 // Each is held to the statement that was fetched before it, so that one node cannot
 // hand over old books, or others. If one fails, it returns the reports on those before it.
@@ -99,7 +103,7 @@ func (s *session) describeDeep(p *page, deep audit.DeepReport) {
 	switch {
 	case len(deep.Findings) > 0:
 		verdict = "It does not hold."
-	case deep.Statement == 0:
+	case unvouched(deep):
 		verdict += " No signed statement vouches that it is the region's own history."
 	}
 	p.line("%s: %s, %s and %s checked again; %s is in %s. %s", s.regionName(deep.Region),

@@ -31,7 +31,7 @@ func (f draftFlags) write(s *session, region charter.RegionID, body order.Body) 
 }
 
 func (s *session) draftOrder(region charter.RegionID, body order.Body) (*order.Signed, error) {
-	draft := order.Order{Network: s.charter.Network, Region: region, Account: charter.Treasury, ID: order.NewID(), Body: body}
+	draft := order.Order{Network: s.charter.Network, Region: region, Account: charter.Treasury, ID: order.NewDraftID(body.Kind()), Body: body}
 	draft.Generation = s.charter.Region(region).Generation
 	draft.NotAfter = s.draftingTime(region) + charter.Time(draftLife.Milliseconds())
 	unsigned, err := draft.With()
@@ -72,7 +72,7 @@ func (f datedFlag) time(s *session, region charter.RegionID) charter.Time {
 func describeDate(drafted charter.Time) string {
 	date := drafted.UTC().Format(time.RFC3339Nano)
 	if time.Until(drafted.UTC()) > 24*time.Hour {
-		return fmt.Sprintf("\nWARNING: it is dated %s, in the future. Whoever keeps it could undo any order drafted before then.", date)
+		return fmt.Sprintf("\nWARNING: it is dated %s, in the future. Whoever keeps it until then could undo any order drafted meanwhile.", date)
 	}
 	return fmt.Sprintf("\nIt is dated %s, and gives way to any dated later.", date)
 }

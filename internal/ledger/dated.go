@@ -7,14 +7,18 @@ import (
 
 // A cap or a recovery is drafted into a file, which may spend weeks on a boat or in
 // a pocket, and which anyone may hand in. Each replaces the one before it, so each
-// says when it was drafted, and an older one never undoes a newer.
+// says when it was drafted, and an older one never undoes a newer. A thaw that got
+// no answer may likewise be sent again long after, and must not undo a later freeze.
 
 // elapsedRow ends the key under which is kept the elapsed time at which the latest was carried out.
 const elapsedRow = 1
 
 // superseded reports whether an order about the same region or account, drafted later, has been carried out.
 func (l *Ledger) superseded(kind order.Kind, subject uint64, drafted charter.Time) bool {
-	latest, _ := l.view.count(draftedTable, key(uint64(kind), subject))
+	latest, found := l.view.count(draftedTable, key(uint64(kind), subject))
+	if drafted > l.now+day {
+		return found // It was drafted by a wrong clock, and so may be older than any.
+	}
 	if charter.Time(latest) > l.now {
 		// The date was ahead then, and has come back. Work out when that truly was.
 		elapsedThen, _ := l.view.count(draftedTable, key(uint64(kind), subject, elapsedRow))

@@ -85,3 +85,50 @@ func TestACapThatARestoreForgotCanBeSetAgainBeforeAnythingComesIn(t *testing.T) 
 	s.Settle()
 	s.has(s.cai, 0)
 }
+
+func TestAThawNeverUndoesAFreezeThatCameAfterItWasSigned(t *testing.T) {
+	for _, thawedBetween := range []bool{true, false} {
+		s := tell(t)
+		freeze := order.Freeze{Account: s.ada.Account, Frozen: true}
+		s.accepted(s.skerry.AsRegistrars(freeze))
+		unanswered := order.Freeze{Account: s.ada.Account, Drafted: s.Now}
+		if thawedBetween {
+			s.accepted(s.skerry.AsRegistrars(unanswered))
+		}
+		s.Now += week
+		s.accepted(s.skerry.AsRegistrars(freeze))
+
+		s.refused(s.skerry.AsRegistrars(unanswered), ledger.Superseded)
+		s.refused(s.ada.Pay(s.ben, 1), ledger.AccountFrozen)
+		s.accepted(s.skerry.AsRegistrars(order.Freeze{Account: s.ada.Account, Drafted: s.Now}))
+		s.accepted(s.ada.Pay(s.ben, 1))
+	}
+}
+
+func TestARecoveryDraftedWhileTheDateWasAheadUndoesNoLaterOne(t *testing.T) {
+	s := tell(t)
+	s.Now += 57 * week
+	lostAtSea := order.Recover{Account: s.ada.Account, Key: s.Secret("second phone").Key(), Drafted: s.Now}
+	s.Now -= 56 * week
+	s.accepted(s.skerry.AsRegistrars(order.Recover{Account: s.ada.Account, Key: s.Secret("third phone").Key(), Drafted: s.Now}))
+	s.refused(s.skerry.AsRegistrars(lostAtSea), ledger.Superseded)
+}
+
+func TestNoOtherOfficerCanUseUpTheIDOfADraft(t *testing.T) {
+	s := tell(t)
+	draft := s.skerry.Sign(charter.Treasury, order.SetCap{Source: 2, Cap: 1}).Order
+	draft.ID = order.NewDraftID(order.KindSetCap)
+	for officer, body := range map[*charter.Secret]order.Body{
+		s.Regions[1].Registrars[0]: order.Freeze{Account: s.ada.Account},
+		s.Regions[1].Treasurer:     order.Pay{To: s.ada.Address(), Amount: 1},
+	} {
+		squatter := draft
+		squatter.Body = body
+		signed, _ := squatter.Sign(officer)
+		s.rejected(s.skerry, signed, ledger.ErrNotEntitled)
+	}
+	signed, _ := draft.Sign(s.Trustees[:2]...)
+	if receipt, _, err := s.skerry.Submit(signed); err != nil || receipt.Refusal != ledger.Accepted {
+		t.Errorf("the draft got %v, error %v", receipt.Refusal, err)
+	}
+}

@@ -29,6 +29,8 @@ func (l *Ledger) entitledNow(signed *order.Signed) bool {
 		return fromMember(signed.Body) && anySigner(signed, l.accounts[signed.Account.Slot()].spends)
 	}
 	switch {
+	case !signed.ID.OpenTo(signed.Body.Kind()):
+		return false
 	case fromMember(signed.Body):
 		return signersAmong(signed, l.home().Treasurers) > 0
 	case fromTrustees(signed.Body):

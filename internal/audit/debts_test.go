@@ -1,0 +1,79 @@
+package audit_test
+
+import (
+	"testing"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/audit"
+	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
+	"kestrelsound.coop/islandline/order"
+)
+
+// payTwice has Ada pay a wrong address before the backup, and the right one, with the
+// money that came back, after it. The restored books must refund the first again.
+func payTwice(t *testing.T) *disaster {
+	d := beforeDisaster(t)
+	d.skerry.AsTrustees(order.Issue{Number: 99, Amount: 500})
+	d.ada.Order(order.Pay{To: charter.Address{Region: 2, Account: 99}, Amount: 100})
+	backup := d.skerry.Books.Clone()
+	d.Settle()
+	d.ada.Pay(d.cai, 70)
+	d.Settle()
+	d.recover(d.skerry, backup)
+	return d
+}
+
+func TestAStrandedRefundFirstRepaysTheTreasuryThatStoodIn(t *testing.T) {
+	d := payTwice(t)
+	d.ends(30, 100, 170)
+	if held := d.skerry.Treasury().Balance(); held != 500 {
+		t.Errorf("the treasury holds %d", held)
+	}
+
+	d.ada.Order(order.Pay{To: charter.Address{Region: 2, Account: 99}, Amount: 30})
+	d.skerry.Unload([][]byte{d.NewGeneration(2)})
+	d.Settle()
+	d.ends(30, 100, 170)
+}
+
+func TestCorrectionsComeToTheSameWhicheverRegionConfirmsFirst(t *testing.T) {
+	for _, peers := range [][]int{{1, 2}, {2, 1}} {
+		d := &disaster{T: t, Network: ledgertest.New(3)}
+		skerry := d.Ledgers[0]
+		ada, cai, dee := skerry.Member("ada", 0), d.Ledgers[1].Member("cai", 0), d.Ledgers[2].Member("dee", 100)
+		skerry.AsTrustees(order.Issue{Number: 99, Amount: 500})
+		backup := skerry.Books.Clone()
+		dee.Pay(ada, 100)
+		d.Settle()
+		ada.Pay(cai, 80)
+		d.Settle()
+
+		restart := d.restore(skerry, backup)
+		for _, at := range peers {
+			peer := d.Ledgers[at]
+			peer.Unload(restart)
+			plan := d.planFrom(skerry, skerry.Confirm(peer), peer.Confirm(skerry))
+			d.order(skerry, order.Reconcile{Exports: plan.Corrections}, ledger.Accepted)
+			skerry.Restart(skerry.Books)
+		}
+		if ada.Balance() != 20 || skerry.Treasury().Balance() != 500 {
+			t.Errorf("in the order %v, Ada has %d and the treasury %d", peers, ada.Balance(), skerry.Treasury().Balance())
+		}
+		if found := d.deep(skerry); len(found) > 0 {
+			t.Errorf("in the order %v, the findings are %v", peers, found)
+		}
+	}
+}
+
+func TestARepaymentThatWasNotOwedIsFound(t *testing.T) {
+	d := payTwice(t)
+	lines := d.skerry.Books.Postings(d.ada.Account)
+	taken := lines[len(lines)-1]
+	given := *lastOf(d.skerry.Books, ledger.Corrected)
+	taken.Amount = -5
+	given.Amount = 5
+	repost(d.skerry.Books, taken)
+	repost(d.skerry.Books, given)
+	d.finds(d.skerry, audit.UnorderedEntry)
+}
