@@ -22,7 +22,8 @@ func TestASaleIsPaidOnceByTwoDevicesAfterARefusal(t *testing.T) {
 	// The tablet knows of neither attempt, and has the link in another spelling.
 	tablet.open(strings.NewReplacer("150.00", "150", bram.address, strings.ToUpper(bram.address)).Replace(link))
 	tablet.press("Pay 150.00")
-	tablet.see("Another of your devices tried")
+	tablet.see("Another of your devices tried", "It may have paid it since")
+	tablet.lacks("Nothing was paid")
 	tablet.press("Try again")
 	tablet.press("Pay 150.00")
 	tablet.see("Paid 150.00 KSD", "It was not paid again")
@@ -49,8 +50,9 @@ func TestAStrangerCannotUseUpASalesID(t *testing.T) {
 func TestASaleIsPaidOnceByADeviceThatHasNotHeardOfThePurse(t *testing.T) {
 	w := calm(t)
 	ada, cora := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.holm, "Cora")
-	tablet, laptop := ada.anotherDevice(), ada.anotherDevice()
+	tablet, laptop, spare := ada.anotherDevice(), ada.anotherDevice(), ada.anotherDevice()
 	tablet.open("about:blank")
+	spare.open("about:blank")
 	ada.loadPurse(w.holm, "40")
 	link := strings.Replace(cora.till().charge("15", "Yarn"), cora.origin, ada.origin, 1)
 	for _, device := range []member{ada, tablet} {
@@ -63,6 +65,8 @@ func TestASaleIsPaidOnceByADeviceThatHasNotHeardOfThePurse(t *testing.T) {
 	laptop.open(link)
 	laptop.press("Pay from Skerry instead")
 	laptop.see("Already paid")
+	spare.open(link + "&from=skerry")
+	spare.see("Already paid")
 	ada.has(60_00)
 	cora.has(115_00)
 }

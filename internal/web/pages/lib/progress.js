@@ -53,10 +53,10 @@ const endings = {
     const reason = why ?? sentence(`the ledger's reason is: ${receipt.refusal.replaceAll("_", " ")}`);
     if (receipt.foreign && entry.about.sale && !entry.calledOff)
       return verdict(
-        "plain",
-        "Not made",
-        h("p", "Another of your devices tried this code, and did not pay it."),
-        nothingHappened(entry),
+        "wait",
+        "Not paid by this device",
+        h("p", "Another of your devices tried this code, and was refused. It may have paid it since."),
+        h("p", h("b", "Try again before you pay any other way. "), "The code is never paid twice."),
       );
     if (receipt.refusal === "expired")
       return verdict(

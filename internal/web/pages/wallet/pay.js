@@ -98,12 +98,12 @@ export async function confirm(wallet, query, signal) {
  * on its island is asked whether it has paid: "yes", "no", or "unknown" if it does not soon say.
  */
 async function askPurse(wallet, region, sale) {
-  if (!wallet.purseRegions.includes(region)) return "no";
-  const answer = wallet
-    .purse(region)
-    .then(async (purse) => ((await hasPaid(purse, sale)) ? "yes" : "no"))
-    .catch(() => "unknown");
-  return Promise.race([answer, sleep(3000).then(() => "unknown")]);
+  async function ask() {
+    const sentAhead = () => wallet.purseRegions.includes(region);
+    if (!sentAhead()) await wallet.home.refresh(); // Another device may have loaded one.
+    return sentAhead() && (await hasPaid(await wallet.purse(region), sale)) ? "yes" : "no";
+  }
+  return Promise.race([ask().catch(() => "unknown"), sleep(3000).then(() => "unknown")]);
 }
 
 /** Chooses the account to pay from, by default a purse on the payee's island, and has its region check the address. */
