@@ -77,3 +77,16 @@ func TestARepaymentThatWasNotOwedIsFound(t *testing.T) {
 	repost(d.skerry.Books, given)
 	d.finds(d.skerry, audit.UnorderedEntry)
 }
+
+func TestACorrectionThatCreditsAnImportAgainIsFound(t *testing.T) {
+	d := beforeDisaster(t)
+	d.ada.Pay(d.cai, 30)
+	d.Settle()
+	d.holm.Unload([][]byte{d.NewGeneration(1)})
+	page, _, _ := d.holm.View.Confirm(d.Charter, ledger.Page{Peer: 1})
+	again := order.ExportCorrection{
+		Remedy: order.CreditPayee, Peer: 1, Generation: 1, Mark: page.Entries[0].Mark, Payee: d.cai.Account, Amount: 30,
+	}
+	d.order(d.holm, order.Reconcile{Exports: []order.ExportCorrection{again}}, ledger.Accepted)
+	d.finds(d.holm, audit.DecidedTwice)
+}
