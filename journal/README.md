@@ -85,6 +85,7 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | [Planted bugs](planted-bugs.md) | Whether the tests can fail |
 | [Checks that could not fail](blind-checks.md) | A storm with no snapshots, a split too short to judge, and lies that the checker believed |
 | [A reason for every line](deep-audit.md) | Thefts that the deep audit passed, and telling a forgery from what was forgotten |
+| [A fraud examiner's review](review-examiner.md) | Profit from a restore, old orders that undo new ones, and wrongs that the deep audit passed |
 | [What broke on separate machines](scale.md) | The faults that loopback had hidden |
 | [Exports that did not settle](unsettled.md) | One stalled drill, with no logs, and the four faults behind and beside it |
 | [A budget for what one account writes](budgets.md) | Why it is counted at apply and enforced at admission; officers' ids; exports' share of the link |
