@@ -14,6 +14,7 @@ import (
 	"kestrelsound.coop/islandline/cargo"
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/drill/backlog"
+	"kestrelsound.coop/islandline/internal/drill/hostile"
 	"kestrelsound.coop/islandline/internal/drill/load"
 	"kestrelsound.coop/islandline/internal/drill/record"
 	"kestrelsound.coop/islandline/internal/localnet"
@@ -30,12 +31,20 @@ const (
 // flood is the main job: members pay at the usual rate while their region takes
 // in three weeks of exports from all the others.
 func flood(ctx context.Context, d *Drill) error {
-	region, err := d.StartUsual(ctx, localnet.Plan{Regions: oneOfForty()})
+	plan := localnet.Plan{Regions: oneOfForty()}
+	gang, err := d.newGang(&plan)
 	if err != nil {
 		return err
 	}
-	f := &flooding{Drill: d, region: region, harbour: d.newHarbour(region)}
+	region, err := d.StartUsual(ctx, plan)
+	if err != nil {
+		return err
+	}
+	f := &flooding{Drill: d, region: region, harbour: d.newHarbour(region), gang: gang}
 	if err := f.makeBacklog(ctx); err != nil {
+		return err
+	}
+	if err := f.prepareAttacks(ctx); err != nil {
 		return err
 	}
 	f.failover = f.newFailover(ctx)
@@ -51,7 +60,7 @@ func flood(ctx context.Context, d *Drill) error {
 		Sleep(ctx, load.Thinking+load.HomeStay) // Until there are as many on each screen as there will be.
 	}
 
-	if err := errors.Join(f.drain(ctx), f.failover.finish(), relent()); err != nil {
+	if err := errors.Join(f.drainUnderAttack(ctx), f.failover.finish(), relent()); err != nil {
 		return err
 	}
 	return f.report(ctx)
@@ -65,6 +74,7 @@ type flooding struct {
 	certificates int
 	backlog      *backlog.Backlog
 	failover     *failover
+	gang         *hostile.Gang // or nil
 	percentIn    atomic.Uint64 // of the whole drive
 }
 
@@ -77,9 +87,14 @@ func (f *flooding) makeBacklog(ctx context.Context) error {
 		f.certificates = f.Scaled(floodSingles)
 	}
 	f.Sayf("making %d certificates in %d regions", f.certificates, floodSources)
+	others := 0
+	if f.gang != nil {
+		others = hostile.MostAccounts
+	}
 	f.backlog, err = backlog.Make(ctx, backlog.Plan{
 		Network: f.Net, Destination: f.region.ID, Dir: dir, Seed: f.Rand("backlog").Uint64(),
 		Certificates: f.certificates, Singles: f.Singles, Hot: f.Hot, Memos: f.Phones,
+		Sources: floodSources, Others: others,
 		Accounts: f.Crowd.Members(f.region.ID),
 		Popular:  func(rank int) record.Account { return f.Crowd.Popular(f.region.ID, rank) },
 	})
@@ -103,7 +118,7 @@ func (f *flooding) drain(ctx context.Context) error {
 			return err
 		}
 	}
-	frames, err := f.harbour.load(ctx, cargo.Wanted{})
+	frames, err := f.harbour.load(ctx, cargo.Wanted{To: f.backlog.Sources()})
 	if err != nil {
 		return err
 	}

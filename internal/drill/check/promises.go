@@ -44,6 +44,7 @@ const (
 	Drives
 	Alarms
 	Audits
+	Attacks
 	Evidence
 	promiseCount
 )
@@ -81,6 +82,7 @@ var promises = [promiseCount]struct{ name, text string }{
 	Drives:       {"drives", "A sound drive is taken in whole, however late it comes"},
 	Alarms:       {"alarms", "Faults halt no honest stream, and leave no replica that differs"},
 	Audits:       {"audits", "The statements balance, and a backup of each region passes the deep audit"},
+	Attacks:      {"attacks", "An attacker gets only right answers, and its accounts hold what its receipts say"},
 	Evidence:     {"evidence", "The record is complete enough to judge"},
 }
 

@@ -132,4 +132,5 @@ const (
 	Supply
 	Alarms
 	Audits
+	Attacks
 )
