@@ -77,6 +77,7 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | [The checker](checker.md) | Judging millions of answers from the clients' record alone |
 | [Amendments and drives in the storm](storm.md) | Changing keys and nodes while they fail, and the sound cargo that was called forged |
 | [The flood and limbo drills](flood-and-limbo.md) | Making three weeks of cargo, and races that prove something |
+| [The hostile flood](hostile-flood.md) | Every known attack at once, and what each does to nodes that lack its defence |
 | [Simulating whole networks](simulation.md) | Several rare faults at once, and again from the same seed |
 | [The signing adversary](adversary.md) | A liar with valid keys, the cure, and what outlived it |
 | [The exhaustive search](exhaustive-search.md) | Every order of a few messages, on the real ledger |

@@ -187,7 +187,7 @@ func story() *bank {
 	stranger.Flaw = record.Stranger
 	b.answer("stranger", stranger, record.Reply{Answer: record.NotNow, Code: record.NotEntitled})
 	b.Knocks = append(b.Knocks, record.Knock{Call: b.call(), Account: ann})
-	for topic := range record.Audits + 1 {
+	for topic := range record.Attacks + 1 {
 		b.Errands = append(b.Errands, record.Errand{Topic: topic, Saw: "1", Want: "1"})
 	}
 	b.scan()

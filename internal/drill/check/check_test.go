@@ -173,6 +173,7 @@ var lies = []lie{
 	{name: "a read misses a pending export", breaks: Pending, after: func(b *bank) { b.Accounts[2].PendingCount, b.Accounts[2].PendingAmount = 1, 10 }},
 	{name: "an errand's accounts gain money", breaks: P8, after: func(b *bank) { b.Errands[record.Supply].Saw = "2" }},
 	{name: "an errand goes wrong", breaks: Purses, after: func(b *bank) { b.Errands[record.Purses].Saw = "2" }},
+	{name: "an attacker gets a wrong answer", breaks: Attacks, after: func(b *bank) { b.Errands[record.Attacks].Saw = "2" }},
 	{name: "an account is not read back", breaks: Evidence, after: func(b *bank) { b.Accounts = b.Accounts[:len(b.Accounts)-1] }},
 }
 

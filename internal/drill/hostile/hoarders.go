@@ -53,8 +53,8 @@ func (g *Gang) get(ctx context.Context, web *http.Transport, turn int, path, pas
 	return string(accepted), response.Body
 }
 
-// hoard asks for a path so many times a second, and reads none of the answers.
-func (r *raid) hoard(host int, perSecond float64, path, pass string) {
+// hoard asks one node for a path so many times a second, and reads none of the answers.
+func (r *raid) hoard(host, node int, perSecond float64, path, pass string) {
 	period := min(time.Second, time.Duration(float64(time.Second)/perSecond))
 	r.workers = append(r.workers, func(_, going context.Context) {
 		web := r.browser(host, 1)
@@ -63,9 +63,9 @@ func (r *raid) hoard(host int, perSecond float64, path, pass string) {
 		defer asking.Wait()
 		ticker := time.NewTicker(period)
 		defer ticker.Stop()
-		for turn := host; going.Err() == nil; turn++ {
+		for going.Err() == nil {
 			asking.Go(func() {
-				answer, _ := r.get(going, web, turn, path, pass) // The end of going closes the body.
+				answer, _ := r.get(going, web, node, path, pass) // The end of going closes the body.
 				r.count(0, answer)
 			})
 			select {
@@ -88,14 +88,14 @@ func leavePagesUnread(ctx context.Context, r *raid) error {
 			return err
 		}
 		path := r.pathOf(m, fmt.Sprint("/history?limit=", client.MaxPage))
-		r.hoard(1+i, perSecond*r.force/float64(len(members)), path, r.pass(m.secret, 12*time.Hour))
+		r.hoard(1+i, 0, perSecond*r.force/float64(len(members)), path, r.pass(m.secret, 12*time.Hour))
 	}
 	return nil
 }
 
 // leaveChartersUnread needs no key at all.
 func leaveChartersUnread(_ context.Context, r *raid) error {
-	r.hoard(100, 1000*r.force, "/v1/charter", "")
+	r.hoard(100, 1, 1000*r.force, "/v1/charter", "")
 	return nil
 }
 
