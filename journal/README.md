@@ -82,6 +82,7 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | [The signing adversary](adversary.md) | A liar with valid keys, the cure, and what outlived it |
 | [The exhaustive search](exhaustive-search.md) | Every order of a few messages, on the real ledger |
 | [What a caller or a peer can make a node hold](doors.md) | Fair shares of memory and feeds, and an adversary with valid keys on the links |
+| [Measuring with members' own clients](phones.md) | Why the drills missed what a wallet costs, and how phones and tills are played |
 | [What is fuzzed](fuzzing.md) | Each decoder that faces a member, a peer or a drive |
 | [Planted bugs](planted-bugs.md) | Whether the tests can fail |
 | [Checks that could not fail](blind-checks.md) | A storm with no snapshots, a split too short to judge, and lies that the checker believed |

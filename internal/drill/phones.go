@@ -82,7 +82,7 @@ func (d *Drill) phoneCosts(l measure.Latency) Figures {
 		cores += node
 	}
 	nodes := cores * l.End.Sub(l.First).Seconds() * 1000 / float64(max(1, l.Acknowledged+l.Refused))
-	phones := d.Crowd.WorkersSpent().Seconds() * 1000 / float64(max(1, len(d.Record.Record().Visits)))
+	phones := d.Crowd.PhonesSpent().Seconds() * 1000 / float64(max(1, len(d.Record.Record().Visits)))
 	if d.Network != "" {
 		return Figures{{"load_cpu_ms_per_phone", phones}}
 	}

@@ -25,6 +25,8 @@ type Crowd struct {
 	regions   map[charter.RegionID]*community
 	followers []*follower
 	workers   workers
+	// phonesSpent is a time.Duration.
+	phonesSpent atomic.Int64
 }
 
 // A community is one region's members, numbered from 1, and its treasurer.

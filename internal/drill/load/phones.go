@@ -136,6 +136,9 @@ func (r *Run) closePhones(ctx context.Context) {
 			}
 		}
 	}
+	for _, w := range r.workers {
+		r.crowd.phonesSpent.Add(int64(w.spent))
+	}
 	if !r.spec.Phones.TillsElsewhere {
 		ctx, cancel := context.WithTimeout(ctx, r.patience())
 		defer cancel()

@@ -60,9 +60,8 @@ type worker struct {
 
 // workers are all that a crowd has started.
 type workers struct {
-	mu    sync.Mutex
-	all   []*worker
-	spent time.Duration
+	mu  sync.Mutex
+	all []*worker
 }
 
 // hire starts a worker for each job, and waits until all are ready.
@@ -117,15 +116,10 @@ func (c *Crowd) startWorker(cores int) (*worker, error) {
 // ask sends a job or a cue, and adds the report that answers it to the record.
 func (c *Crowd) ask(w *worker, message any) (*record.Record, error) {
 	report := new(record.Record)
-	var spent time.Duration
-	if err := errors.Join(w.cues.Encode(message), report.Decode(w.reports), w.reports.Decode(&spent)); err != nil {
+	if err := errors.Join(w.cues.Encode(message), report.Decode(w.reports), w.reports.Decode(&w.spent)); err != nil {
 		return report, fmt.Errorf("a process that plays phones or tills has failed: %w", err)
 	}
 	c.recorder.Merge(report)
-	c.workers.mu.Lock()
-	defer c.workers.mu.Unlock()
-	c.workers.spent += spent - w.spent
-	w.spent = spent
 	return report, nil
 }
 
@@ -142,12 +136,8 @@ func (c *Crowd) askAll(asked []*worker, message cue) []*record.Record {
 	return reports
 }
 
-// WorkersSpent returns the processor time that phones and tills have taken, by their reports.
-func (c *Crowd) WorkersSpent() time.Duration {
-	c.workers.mu.Lock()
-	defer c.workers.mu.Unlock()
-	return c.workers.spent
-}
+// PhonesSpent returns the processor time that the phones of finished runs took.
+func (c *Crowd) PhonesSpent() time.Duration { return time.Duration(c.phonesSpent.Load()) }
 
 // dismiss ends every worker. Each exits when its input does, even if the drill has died.
 func (w *workers) dismiss() {
