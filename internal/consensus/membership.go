@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"slices"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -75,7 +76,8 @@ func (c *Core) converge() {
 }
 
 // promote gives a vote to each newcomer that is ready, without waiting for the
-// others, who may be weeks away. As many leavers lose theirs, the silent ones first.
+// others, who may be weeks away. As many leavers lose theirs, the longest silent
+// first: one that is only behind may yet be needed for a majority.
 func (c *Core) promote(joining, leaving []NodeID) {
 	current := func(p *peer) Standing {
 		if p.standing == Clean && c.heardWithin(p, 2*heartbeatTicks) && p.acked >= c.leading.earlierCommit {
@@ -86,8 +88,10 @@ func (c *Core) promote(joining, leaving []NodeID) {
 	lags := func(id NodeID) bool { return current(c.peer(id)) != Clean }
 	ready := slices.DeleteFunc(slices.Clone(joining), lags)
 	active := slices.DeleteFunc(slices.Clone(leaving), lags)
+	lagging := without(leaving, active)
+	slices.SortStableFunc(lagging, func(a, b NodeID) int { return cmp.Compare(c.peer(a).heard, c.peer(b).heard) })
 	awaited := len(joining) - len(ready)
-	dropped := slices.Concat(without(leaving, active), active)[:max(0, len(leaving)-awaited)]
+	dropped := slices.Concat(lagging, active)[:max(0, len(leaving)-awaited)]
 	voters := slices.Concat(without(c.members.Voters, dropped), ready)
 	// The new voters must be able to commit at once.
 	if len(ready)+len(dropped) == 0 || !c.isQuorumOf(voters, current) {

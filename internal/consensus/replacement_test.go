@@ -271,3 +271,29 @@ func TestASuccessorThatIsReadyVotesThoughAnotherIsLate(t *testing.T) {
 	r.nodes[3].kill()
 	r.nodes[1].commit("bread")
 }
+
+// Node 5 is dead and node 4 is only behind, so it is 5 whose vote the region can spare.
+func TestTheFirstSuccessorTakesTheVoteOfTheLeaverThatIsDead(t *testing.T) {
+	r := newRegion(t, 1, withRunDir, withMarkDir)
+	r.settle()
+	behind, dead := r.nodes[4], r.nodes[5]
+	behind.kill()
+	dead.cutPower()
+	dead.retired = true
+	six := r.addNode()
+	r.addNode()
+	r.nodes[1].commit("[1,2,3,4,6]")
+	behind.start()
+	r.await("node 4 to be ready", func() bool { return ready(behind) })
+	behind.diskStuck = true
+	r.nodes[1].commit("[1,2,3,7,6]")
+	r.run(200)
+	six.start()
+	r.await("node 6 to vote among five", func() bool {
+		voters := six.core.Status().Voters
+		return len(voters) == 5 && slices.Contains(voters, six.id)
+	})
+	if voters := six.core.Status().Voters; slices.Contains(voters, dead.id) {
+		t.Errorf("the voters are %v", voters)
+	}
+}
