@@ -20,12 +20,10 @@ func TestReadsDoNotMultiplyWhatAReturningNodeIsSent(t *testing.T) {
 	}
 	// The disk is slow, so that many heartbeats are answered before the first append.
 	r.diskMs = 60
-	sent, lastMissed := 0, leader.core.last
+	sent := 0
 	r.tamper = func(_ NodeID, m *Message) bool {
-		for _, entry := range m.raft.GetEntries() {
-			if m.To == away.id && m.raft.GetType() == pb.MsgApp && entry.GetIndex() <= lastMissed {
-				sent++
-			}
+		if m.To == away.id && m.raft.GetType() == pb.MsgApp {
+			sent += len(m.raft.GetEntries())
 		}
 		return true
 	}
@@ -79,6 +77,9 @@ func expectRationing(t *testing.T, r *region) {
 		}
 		clear(sent)
 		leader.busyFor(400)
+		if sent[away.id] > arrearsShare*sent[other.id]+r.tuning.BatchBytes/piecesInBatch {
+			t.Errorf("it was then sent %d bytes while another was sent %d", sent[away.id], sent[other.id])
+		}
 	}
 	if most := (arrearsShare + 1) * sent[other.id]; sent[away.id] > most {
 		t.Errorf("it was sent %d bytes while another was sent %d", sent[away.id], sent[other.id])
