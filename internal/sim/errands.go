@@ -3,6 +3,7 @@ package sim
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"slices"
 
 	"kestrelsound.coop/islandline/charter"
@@ -86,18 +87,18 @@ func (e *errand) send() {
 func (e *errand) rule(answer node.Answer, fence ledger.Fence) {
 	decided, void := answer.Err == nil && !answer.Replayed, e.signed.Generation < fence.Generation
 	switch fenced := fence.Up; {
-	case answer.Err == ledger.ErrFenced && !fenced, decided && fenced && !passesFence(e.signed.Body):
+	case errors.Is(answer.Err, ledger.ErrFenced) && !fenced, decided && fenced && !passesFence(e.signed.Body):
 		e.fail("P7: order %v got %+v, and the fence was up: %t", e.signed.ID, answer, fenced)
 	case decided && void, answer.Err == ledger.ErrBeforeRestore && !void:
 		e.fail("P2: order %v of generation %d got %+v after %+v", e.signed.ID, e.signed.Generation, answer, fence)
 	case decided && e.signed.Generation > e.witness.Charter().Region(e.id).Generation:
 		e.fail("P2: order %v is decided before its generation %d has begun", e.signed.ID, e.signed.Generation)
 	case len(e.rulings) == 0, e.lastRuling().Err == ledger.ErrFutureGeneration:
-	case e.lastRuling().Err == ledger.ErrFenced && answer.Err == ledger.ErrBeforeRestore:
+	case errors.Is(e.lastRuling().Err, ledger.ErrFenced) && answer.Err == ledger.ErrBeforeRestore:
 		e.note("order void once the fence was down")
-	case e.lastRuling().Err == ledger.ErrFenced && !fenced && decided:
+	case errors.Is(e.lastRuling().Err, ledger.ErrFenced) && !fenced && decided:
 		e.note("order decided once the fence was down")
-	case decided || answer.Receipt != e.lastRuling().Receipt || answer.Err != e.lastRuling().Err:
+	case decided || answer.Receipt != e.lastRuling().Receipt || fmt.Sprint(answer.Err) != fmt.Sprint(e.lastRuling().Err):
 		e.fail("P2: order %v was answered %+v, and then %+v", e.signed.ID, e.lastRuling(), answer)
 	}
 	e.rulings = append(e.rulings, answer)
@@ -111,7 +112,7 @@ func passesFence(body order.Body) bool {
 func (e *errand) lastRuling() node.Answer { return e.rulings[len(e.rulings)-1] }
 
 func (e *errand) hear(answer node.Answer) {
-	if !slices.Contains(e.rulings, answer) {
+	if !slices.ContainsFunc(e.rulings, func(ruling node.Answer) bool { return sameAnswer(ruling, answer) }) {
 		e.fail("P1, P2: order %v was answered %+v, and the log says %+v", e.signed.ID, answer, e.rulings)
 	}
 	if e.answer != nil {

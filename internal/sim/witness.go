@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"sort"
 
@@ -85,12 +86,18 @@ func (m *member) checkAgreement(run []witnessed, results []any) {
 	}
 	for _, entry := range run {
 		for i, want := range entry.results {
-			if want, isOrder := want.([]node.Answer); isOrder && !slices.Equal(want, results[i].([]node.Answer)) {
+			if want, isOrder := want.([]node.Answer); isOrder && !slices.EqualFunc(want, results[i].([]node.Answer), sameAnswer) {
 				m.fail("P9: at entry %d %v answers %+v, and the other replicas %+v", entry.Index, m, results[i], want)
 			}
 		}
 		results = results[len(entry.results):]
 	}
+}
+
+// sameAnswer compares errors by their words, since each replica makes its own value
+// of one that names a fence.
+func sameAnswer(a, b node.Answer) bool {
+	return a.Receipt == b.Receipt && a.Replayed == b.Replayed && fmt.Sprint(a.Err) == fmt.Sprint(b.Err)
 }
 
 func sameEntry(a, b consensus.Entry) bool {
