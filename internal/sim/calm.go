@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/courier"
 	"kestrelsound.coop/islandline/internal/store"
 )
@@ -60,17 +61,24 @@ func (w *world) voyage(patience int64) {
 	w.until(patience, func() bool { return unloading == 0 })
 }
 
-// mend restarts every node. An operator is called only where the rules say that
-// one is needed: with fewer than four intact disks.
+// mend restarts every node.
 func (r *region) mend() {
 	r.cuts = nil
 	for _, m := range r.members {
 		m.dismissSpare()
 	}
-	forgetful := 0
 	for _, m := range r.serving() {
 		m.pausedUntil, m.disk.fuse = 0, 0
 		m.start()
+	}
+	r.callOperator()
+}
+
+// callOperator does so only where the rules say that one is needed: with fewer
+// than four intact disks.
+func (r *region) callOperator() {
+	forgetful := 0
+	for _, m := range r.serving() {
 		if m.lacksData() {
 			forgetful++
 		}
@@ -78,6 +86,7 @@ func (r *region) mend() {
 	if forgetful < 2 {
 		return
 	}
+	r.after(5*second, r.dismissDead)
 	r.after(10*second, func() {
 		for _, m := range r.serving() {
 			m.later(0, func(b *boot) {
@@ -87,6 +96,20 @@ func (r *region) mend() {
 			})
 		}
 	})
+}
+
+// dismissDead gives the runbook's word for a leaver that died before its successor
+// was hired. With one replacement at a time the faults allowed never call for it. With
+// two, the first successor may have taken the other leaver's vote, if both were silent.
+func (r *region) dismissDead() {
+	for _, m := range r.serving() {
+		m.later(0, func(b *boot) {
+			dead := r.member(charter.NodeID(b.core.Status().CanDismiss))
+			if r.replacing > 1 && dead != nil && dead.died && b.core.Dismiss(uint64(dead.id)) == nil {
+				r.note("dead node dismissed", m, dead)
+			}
+		})
+	}
 }
 
 func (w *world) allReady() bool {

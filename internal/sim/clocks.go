@@ -30,10 +30,16 @@ func (m *member) wall() int64 {
 	return m.trueTime() + m.skew
 }
 
-// setClock waits for the region's first entry, since a region that is founded on
-// wrong clocks has no better time to keep, and needs an operator.
+// setClock leaves three clocks right until the region's first entry, since a region
+// that is founded on wrong clocks has no better time to keep, and needs an operator.
 func (m *member) setClock(skew int64) {
-	if len(m.witness.entries) > 1 {
+	wrong := 0
+	for _, other := range m.members {
+		if other != m && other.skew != 0 {
+			wrong++
+		}
+	}
+	if len(m.witness.entries) > 1 || wrong < 2 {
 		m.skew = skew
 	}
 }

@@ -110,7 +110,7 @@ func (m *member) backUp() {
 	if kept := m.keepRelic(); kept != nil {
 		m.backups = append(m.backups, kept.data)
 	} else if !m.meddled {
-		m.backups = append(m.backups, m.copyMachine())
+		m.backups = append(m.backups, m.copyData(m.disk))
 	}
 }
 
@@ -149,13 +149,6 @@ func (m *member) forget(data *backup) {
 	}
 }
 
-// copyMachine copies whatever data is in the node's machine, which may be another's.
-func (m *member) copyMachine() *backup {
-	data := m.copyData(m.disk)
-	data.foreign = m.meddled
-	return data
-}
-
 // ambush is the hardest case for old disks. Entries commit on three nodes, and
 // one of them comes back without those, shut in with the two that missed them.
 func (m *member) ambush() {
@@ -163,7 +156,7 @@ func (m *member) ambush() {
 	others := slices.DeleteFunc(m.serving(), func(other *member) bool { return other == leader })
 	m.Shuffle(len(others), reflect.Swapper(others))
 	absent, turncoat := others[:2], pick(m.world, others[2], leader)
-	before := pick(m.world, turncoat.copyMachine(), turncoat.copyMachine(), &backup{})
+	before := pick(m.world, m.copyData(turncoat.disk), m.copyData(turncoat.disk), &backup{})
 	m.divide(absent, true, true, 10*second)
 	for range 3 {
 		m.wish()

@@ -62,7 +62,10 @@ func (m *member) rejoin() {
 		pin = consensus.Pin{Lineage: m.witness.lineage}
 	}
 	m.must(config.WritePin(pin), "pinning")
-	if node.Foreign(config.CheckLog(pin)) {
+	if err := config.CheckLog(pin); node.Foreign(err) {
+		if !m.disk.foreign {
+			m.fail("%v refuses its own disk, though its pin is sound: %v", m, err)
+		}
 		m.note("foreign disk set aside", m)
 		m.disk = m.swapData(m.disk, &backup{})
 		m.forgetful, m.unaware = true, false

@@ -35,6 +35,8 @@ type member struct {
 	retired            bool
 	// changing is set from when it is hired as a successor, or is given one, until that is over.
 	changing bool
+	// died is set if it was gone for good before its successor was hired.
+	died bool
 	// replacesDead is set until it votes in place of a node that is gone.
 	replacesDead bool
 	// astray is set while its ledger is not what the log would make it.
@@ -43,6 +45,8 @@ type member struct {
 	meddled bool
 	// markless is set while it starts where it cannot see its mark.
 	markless bool
+	// doubtfulMark is set once it has been given an old mark, or has run without its own.
+	doubtfulMark bool
 	// A spare is a machine of another lineage, and no witness watches it. One that
 	// has taken this node's address is its understudy.
 	spare      bool
@@ -118,10 +122,11 @@ func (m *member) machine(b *boot) consensus.Machine {
 	return watched{b.Replica, m}
 }
 
-// hasCaughtUp does not take the word of a mark, which may be stale.
-func (b *boot) hasCaughtUp() bool {
-	status := b.core.Status()
-	return status.Standing == consensus.Clean && status.Welcomed > b.welcomedBefore
+// hasCaughtUp takes the node's word, so that the next fault comes as soon as it
+// claims to be clean. Only a mark that may be stale excuses it from being right.
+func (m *member) hasCaughtUp() bool {
+	status := m.boot.core.Status()
+	return status.Standing == consensus.Clean && (!m.doubtfulMark || status.Welcomed > m.boot.welcomedBefore)
 }
 
 func (r *region) openReplica(fs vfs.FS, id charter.NodeID, keys *charter.NodeKeys) *node.Replica {
@@ -215,7 +220,7 @@ func (m *member) tick() {
 			m.note("slow leader handed over", m)
 			b.slowHandOvers++
 		}
-		if m.forgetful && b.hasCaughtUp() {
+		if m.forgetful && m.hasCaughtUp() {
 			m.note("caught up after losing data", m)
 			m.forgetful, m.unaware = false, false
 		}

@@ -20,6 +20,7 @@ func (m *member) foreignDisk() {
 	}
 	m.restart(true)
 	data := *foreign.data
+	data.foreign = true
 	if foreign.lineage != m.witness.lineage && m.chance(30) {
 		data.log = nil
 	}
@@ -151,6 +152,7 @@ func (m *member) staleMark() {
 
 func (m *member) plantMark(from *relic) {
 	m.crash(true)
+	m.doubtfulMark = true
 	files := m.photograph(m.disk.log)
 	files[m.markPath()] = from.mark
 	m.disk.log = m.develop(files)
@@ -160,6 +162,7 @@ func (m *member) plantMark(from *relic) {
 func (m *member) runFromShell() {
 	m.crash(false)
 	m.markless = true
+	m.doubtfulMark = true
 	m.start()
 	m.markless = false
 }
@@ -235,5 +238,6 @@ func (r *region) haunt() {
 		pick(r.world, (*member).straySpares, (*member).foreignDisk, (*member).staleMark)(r.anyMember())
 		r.pass(r.between(0, second))
 	}
+	r.callOperator()
 	r.trade(route{r, r})
 }
