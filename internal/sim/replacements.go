@@ -10,10 +10,11 @@ import (
 // dead already, or else runs on, among the faults, until it has lost its vote.
 // Two may be under way at once, and a successor may be long in coming.
 func (m *member) replace() {
-	if m.witness.lineage == 0 || m.replacing == 2 || m.changing || !m.mayForget(false) || m.forgetful {
+	if m.replacing == 2 || m.changing || !m.mayForget(false) || m.forgetful {
 		return
 	}
-	dead := m.chance(40)
+	// A founding that loses a founder must be begun again.
+	dead := m.chance(40) && m.witness.lineage != 0
 	successor := m.hireSuccessor(dead)
 	m.after(pick(m.world, 0, 0, m.between(0, 8*second)), successor.start)
 }
