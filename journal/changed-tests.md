@@ -222,3 +222,50 @@ By someone who wrote none of it, from the differences in every test and script, 
 With the proxy mended, no drill has a leader that keeps its log's connections and can make no new ones. The new test of the handover takes the keys from
 all five nodes, so it cannot show that handing over helps. At e19d7a9 we therefore made that fault alone, on a leader with a live link, in a test that takes too long to keep.
 With its new connections refused, the exports were credited after 61 s; with them left unanswered, after 65 s. Each time another node had taken the lead.
+
+## Everything from 59ff19d to 967659a, checked
+
+By someone who wrote none of it, from the differences in the simulation, the drill and its checker, the planted bugs, the scripts, and the tests
+of consensus, nodes, the store, the ledger, couriers, the API and the client. Six changes relaxed a test further than the product required. They are undone.
+
+| Relaxation | What was found | Now |
+|---|---|---|
+| `TestReadsDoNotMultiplyWhatAReturningNodeIsSent` counted only the missed entries | The limit still read 800, but four copies had come to 805 or more, and now came to exactly 800. The old test failed on 7 of 24 seeds at 59ff19d, and on 9 at 967659a | The old test is back, and the system is fixed: a returning node is probed once a heartbeat, not twice. No seed of the 24 sends more than 605 |
+| `paying.txtar` asked `resend` until nothing was in doubt | Nobody had listed it. The first asking settles what is in doubt, so the check could hardly fail | It waits for its four payers to exit, and asks once |
+| Simulation: no clock jumped before a region's first entry | Only three wrong clocks need an operator | Two may be wrong. 32 runs that forced it passed |
+| Simulation: no node was replaced before its region's first order | Only a founder that dies stops a founding | A living one may be replaced. 28 runs that forced it passed |
+| Simulation: a node that had lost data held off further faults until it had a new welcome | That shields a node that calls itself clean too early. Only a stale mark calls for it | Other nodes are taken at their word again |
+| Simulation: any copy of a machine that had been meddled with might be refused | A damaged pin was enough, and the operator then emptied a sound disk without complaint | Being foreign follows the data. To refuse its own disk under a sound pin fails the run |
+
+The rest stand.
+
+| Change | Was the test wrong? | As strict? |
+|---|---|---|
+| `TestABusyLeaderRationsArrears/in_slow_rounds` | Yes. Its limit was below what the design allows, and 4 of 24 seeds broke it at 59ff19d | It fails with no rationing, with twice or a third of the share, if every round counts as quick, and if two batches are saved up. Its second look is now held to the share plus one piece, which catches a share of 3.5. Pieces that add up are caught by neither the old test nor this one |
+| `TestALeaderThatCannotReadItsLog…` removes the whole log | Yes. The entries that it needs have moved from the second segment to the third | Yes. It fails if the error is dropped |
+| The tests of handovers | The feature is gone | Their successors fail if old keys certify exports or control records past the limit, if the limit is off by one, or if it binds only the epoch before. One thing is no longer pinned: the root at exactly the last size. The threat model allows it, and smaller sizes never were pinned |
+| `TestACapturedRegionIsBoundedByItsCap` gave way to the adversary | No | Yes. The adversary fails if earlier inflow is not counted against the cap |
+| The storm waits for `store_damaged` to clear | A node now keeps a damaged store until the region can spare it | Yes, by reading. An alarm that stands still fails, and the time for taking stock is unchanged |
+| Simulation: at most two stray spares during a replacement; a failed sync stops a node; no pin is damaged during a founding | New faults, within what the runbook says | Nothing that was demanded before is excused |
+| Simulation: a correction may debit a frozen account, and a cap passes the fence | The ledger at 59ff19d allowed the first, and the second is a new rule | Yes |
+| The checker, `flood --failover`, restores `--without` a node, the other scripts | | As strict or stricter, by reading |
+
+### Two replacements, and the wrong leaver
+
+Seed 2460665490000466 at 3929a5a did not recover. Node 5 was dead and node 4 alive, and both were being replaced. The first successor took the vote of
+node 4, because a leaver that was merely behind ranked with a dead one, and the lower number went first. Two disks were then lost in the second change,
+and only `dismiss` could help. That is within the promise, but the region had thrown away a living voter to get there. Now the leaver that has been silent
+longest goes first, and with that alone the seed passes. No leader can always tell which of two silent nodes will return, so the simulated operator also
+dismisses, as the runbook says: only when `status` offers it, two replacements overlap, and the node died before its successor was hired.
+With that alone the seed passes too. The test of a late successor missed it because both its leavers are dead.
+
+Seed 117 at 2b12fe9 was the simulation's fault. After a restore it took two disks and a third node's mark, and sent no operator to vouch. It now does, on the same terms as in the calm.
+
+### Replicas that seemed to differ behind a fence
+
+Seeds 1063, 1027, 1149 and 10070166857649892599 failed on a tree that was never landed, and we reproduced all four. The replicas agreed, word for word, and the
+fence's number had no part in it. An act left a cap's order in flight, which reached the restored region before its restart. The error for that names the fence,
+so each replica makes its own value of it, and the witness compared errors by identity. With the act ending as it does now, all four pass on that tree.
+The comparison was as old as 59ff19d and could have raised the same false alarm again, so it now goes by the words.
+
+The dismissal, the vouching after a restore and this comparison are the checker's own changes, and have yet to be read by another.
