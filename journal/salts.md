@@ -48,6 +48,15 @@ The first guess was that one AES block for each record would not show beside two
 now made in counter mode, 32 at a time. The benchmarks of importing in the ledger, and of exporting and cancelling in the store, varied more
 between runs than between the two versions.
 
+The whole flood, `go run ./cmd/drill flood`, was then run three times each, alternately, on a quiet machine of 32 cores. Every run kept every promise.
+The salts do not show beside the difference between runs.
+
+| | No salts (2856ba4) | Salts (83e1d4b, with 7979f4b applied) |
+|---|---|---|
+| Drain, s | 34.1, 30.9, 30.0 | 31.8, 32.0, 30.7 |
+| Worst window's p99, ms | 30.9, 23.6, 22.3 | 22.9, 23.6, 21.5 |
+| Bytes for each certificate | 11.2 | 11.2 |
+
 ## What is still shown
 
 The audit needs totals and digests in the clear, so a quiet stream still shows its amounts. Salting the digests would
