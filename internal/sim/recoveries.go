@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/node"
 	"kestrelsound.coop/islandline/internal/store"
 	"kestrelsound.coop/islandline/order"
@@ -97,11 +98,29 @@ func (rec *recovery) mingle() {
 
 // spendAGiftAbroad has a member export more than any backup says that they had.
 func (rec *recovery) spendAGiftAbroad(r *region) {
-	const member, gift = 1, 20 * opening
+	const gift = 20 * opening
+	member, found := r.oldestMember()
+	if !found {
+		return
+	}
 	rec.await(r.issue(gift))
-	rec.await(r.give(charter.Treasury, order.Pay{To: charter.Address{Region: r.id, Account: member}, Amount: gift}, rec.network.Regions[r.id].Treasurer))
-	rec.await(r.give(member, order.Pay{To: charter.Address{Region: r.anyOther().id, Account: 1}, Amount: gift}, r.device(member, 0)))
+	rec.await(r.give(charter.Treasury, order.Pay{To: charter.Address{Region: r.id, Account: member.ID}, Amount: gift}, rec.network.Regions[r.id].Treasurer))
+	rec.await(r.give(member.ID, order.Pay{To: charter.Address{Region: r.anyOther().id}, Amount: gift}, r.secretOf(member)))
 	rec.voyage(5 * second)
+}
+
+// oldestMember may find none: a region can be restored from before it opened any account.
+func (r *region) oldestMember() (oldest ledger.Account, found bool) {
+	r.witness.look(func(view *store.View) {
+		for account := range view.Accounts() {
+			if account.ID != charter.Treasury && !account.Visitor() {
+				oldest = account
+				found = true
+				return
+			}
+		}
+	})
+	return oldest, found
 }
 
 // landABoat may have one of the drives at sea unloaded, at one port. It sails on to others.
