@@ -58,6 +58,7 @@ func soak(first, seeds uint64, deadline time.Time) (passed bool) {
 		mu          sync.Mutex
 		ran, failed uint64
 		seen        = map[string]int{}
+		seenBy      = map[string]int{} // how many seeds saw each event
 	)
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
@@ -71,6 +72,7 @@ func soak(first, seeds uint64, deadline time.Time) (passed bool) {
 				ran++
 				for event, count := range outcome.Seen {
 					seen[event] += count
+					seenBy[event]++
 				}
 				if outcome.Failure != nil {
 					failed++
@@ -81,8 +83,9 @@ func soak(first, seeds uint64, deadline time.Time) (passed bool) {
 		})
 	}
 	workers.Wait()
+	fmt.Printf("%12s %9s  %s\n", "TIMES", "SEEDS", "EVENT")
 	for _, event := range slices.Sorted(maps.Keys(seen)) {
-		fmt.Printf("%12d  %s\n", seen[event], event)
+		fmt.Printf("%12d %9d  %s\n", seen[event], seenBy[event], event)
 	}
 	fmt.Printf("seeds from %d: %d passed, %d failed\n", first, ran-failed, failed)
 	return failed == 0
