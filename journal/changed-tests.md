@@ -268,4 +268,7 @@ fence's number had no part in it. An act left a cap's order in flight, which rea
 so each replica makes its own value of it, and the witness compared errors by identity. With the act ending as it does now, all four pass on that tree.
 The comparison was as old as 59ff19d and could have raised the same false alarm again, so it now goes by the words.
 
-The dismissal, the vouching after a restore and this comparison are the checker's own changes, and have yet to be read by another.
+Two of 371 fresh seeds then failed, 1037054832000248 and 1037054832000258 at 4e881af. The act that spends a gift abroad waited for an order that
+its signer could not give: the account was missing from the backup in one, and was not that member's in the other. Since a119809 it picks a member whom the region knows, which covers both.
+
+The dismissal, the vouching after a restore and the comparison of errors are the checker's own changes, and have yet to be read by another.
