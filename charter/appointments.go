@@ -43,7 +43,8 @@ func (c *Charter) appointments() (all []appointment) {
 // changeKeys notes the appointments that the last amendment ended, and checks
 // those that it began. A key is usually retired because it may have been stolen,
 // so it never returns: a draft made from an old list would otherwise look like
-// an ordinary rotation. A person who still serves may take up another office.
+// an ordinary rotation. A person who still serves may take up another office,
+// but no office keeps a node's key alive.
 func (c *Charter) changeKeys() error {
 	before := c.previous.appointments()
 	after := c.appointments()
@@ -53,7 +54,9 @@ func (c *Charter) changeKeys() error {
 			return err
 		}
 		serving := slices.ContainsFunc(before, func(held appointment) bool { return held.key == begun.key && held.node == 0 })
-		bars := func(ended appointment) bool { return ended == begun || ended.key == begun.key && !serving }
+		bars := func(ended appointment) bool {
+			return ended == begun || ended.key == begun.key && (ended.node != 0 || !serving)
+		}
 		for past := range c.History() {
 			if slices.ContainsFunc(past.ended, bars) {
 				return fmt.Errorf("the %s key %s was retired by amendment %d, and a retired key never returns", begun.job, begun.key, past.Number)

@@ -80,3 +80,23 @@ func TestAKeyThatNoSecretHasIsRefusedInEveryJob(t *testing.T) {
 		}
 	}
 }
+
+func TestANodesKeyCannotOutliveItsRetirementInAnOffice(t *testing.T) {
+	held := chartertest.New("parked", 1).Charter
+	stolen := held.Region(1).Nodes[0].CheckpointKey
+	steps := []func(*charter.Region){
+		func(r *charter.Region) { r.Operators = append(r.Operators, stolen) },
+		func(r *charter.Region) { r.Nodes[0].CheckpointKey = charter.NewSecret().Key() },
+		func(r *charter.Region) { r.Nodes[1].CheckpointKey = stolen },
+	}
+	for _, step := range steps {
+		amendment := restating(held)
+		step(amendment.Region)
+		next, err := held.Preview(amendment)
+		if err != nil {
+			return
+		}
+		held = next
+	}
+	t.Error("a retired checkpoint key serves again")
+}
