@@ -19,14 +19,12 @@ type Fork struct {
 var ErrNoFork = errors.New("certificate: the slices agree wherever they can be compared")
 
 // Verify checks the evidence with nothing but the charter. It returns the
-// stream, and a size at which the two slices prove different roots.
+// stream, and a size at which the two slices prove different roots. Evidence stays
+// good when its keys are made void.
 func (f Fork) Verify(c *charter.Charter) (Stream, uint64, error) {
-	held, err := Verify(c, f.Held)
-	if err != nil {
-		return Stream{}, 0, err
-	}
-	offered, err := Verify(c, f.Offered)
-	if err != nil {
+	var verifier Verifier
+	held, offered := new(Slice), new(Slice)
+	if err := cmp.Or(verifier.Slice(c, f.Held, held), verifier.Slice(c, f.Offered, offered)); err != nil {
 		return Stream{}, 0, err
 	}
 	if size, forked := held.ForksFrom(offered); forked {

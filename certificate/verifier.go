@@ -26,11 +26,15 @@ type proven struct {
 
 const remembered = 2048
 
-// Verify verifies one slice, or certificate, with nothing but the charter.
+// Verify verifies one slice, or certificate, with nothing but the charter. It refuses
+// one under void keys, which a thief may have signed at any time.
 func Verify(c *charter.Charter, raw []byte) (*Slice, error) {
 	slice := new(Slice)
 	if err := new(Verifier).Slice(c, raw, slice); err != nil {
 		return nil, err
+	}
+	if slice.Checkpoint().author().void(c) {
+		return nil, ErrVoidKeys
 	}
 	return slice, nil
 }
@@ -38,8 +42,9 @@ func Verify(c *charter.Charter, raw []byte) (*Slice, error) {
 // Slice verifies raw and puts its contents into a slice, whose buffers it
 // reuses. After an error that slice is empty.
 //
-// It says that the source signed these records. Whether they are for this
-// region, new, and consistent with all seen before is for the caller to ask.
+// It says that keys of the source signed these records. Whether those keys are void,
+// and whether the records are for this region, new, and consistent with all seen
+// before, is for the caller to ask.
 func (v *Verifier) Slice(c *charter.Charter, raw []byte, into *Slice) error {
 	return into.open(raw, func(signed SignedCheckpoint) error { return v.Checkpoint(c, signed) })
 }

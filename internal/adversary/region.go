@@ -90,8 +90,10 @@ func (w *world) apply(r *region, raw []byte) (err error) {
 		w.entry(r, "a notice", len(raw), func() { _, err = r.ApplyNotice(w.Now, raw) })
 		return err
 	}
-	slice, err := certificate.Verify(r.Charter(), raw)
-	if err != nil {
+	// As at a node, it is left to the ledger to judge the keys' epoch.
+	var verifier certificate.Verifier
+	slice := new(certificate.Slice)
+	if err := verifier.Slice(r.Charter(), raw, slice); err != nil {
 		return err
 	}
 	// A node would drop a slice that is not new, but its books may be behind the log.

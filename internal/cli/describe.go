@@ -81,7 +81,7 @@ func describeAmendment(before *charter.Charter, amendment charter.Amendment) str
 	if amendment.Fence != 0 {
 		p.line("It is for the restore behind fence %d, and for no other. Any other copy of the region stops taking payments: never sign this for a rehearsal.", amendment.Fence)
 	} else if before.RestartedBy(amendment) {
-		p.line("It names no fence, so it is for a fork. It cannot help to lift the fence of a restored region.")
+		p.line("It names no fence, so it is for a fork or a theft. It cannot help to lift the fence of a restored region.")
 	}
 	return strings.TrimSuffix(p.String(), "\n")
 }
@@ -98,6 +98,7 @@ func describeRegion(p *page, held, next *charter.Region) {
 	p.line("Region %d, %s, at %q:", next.ID, next.Name, next.Hostname)
 	if next.Generation != held.Generation {
 		p.line("  Its streams with every other region begin afresh, as generation %d.", next.Generation)
+		describeKeptKeys(p, held, next)
 	}
 	for _, node := range held.Nodes {
 		if next.Node(node.ID) == nil {
@@ -123,5 +124,21 @@ func describeRegion(p *page, held, next *charter.Region) {
 				p.line("  %s\t%s", role.name, key)
 			}
 		}
+	}
+}
+
+// describeKeptKeys tells a restart from the cure for stolen keys. No signer knows the
+// old keys by sight, so a list of keys would not.
+func describeKeptKeys(p *page, held, next *charter.Region) {
+	var kept uint64
+	for _, node := range next.Nodes {
+		if slices.ContainsFunc(held.Nodes, func(old charter.Node) bool { return old.CheckpointKey == node.CheckpointKey }) {
+			kept++
+		}
+	}
+	if kept > 0 {
+		p.line("  It keeps %s, so it is no cure for stolen keys.", count(kept, "checkpoint key"))
+	} else if len(held.Nodes) > 0 {
+		p.line("  All its checkpoint keys are new, and the old ones become void.")
 	}
 }

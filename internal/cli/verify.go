@@ -21,12 +21,16 @@ func (c verifyCommand) Run(s *session) error {
 		return err
 	}
 	var documents [][]byte
+	var void error // Slices under void keys are still compared, as evidence of the theft.
 	for _, file := range c.Files {
 		document, err := os.ReadFile(file)
 		if err != nil {
 			return err
 		}
-		if err := s.verify(document); err != nil {
+		err = s.verify(document)
+		if errors.Is(err, certificate.ErrVoidKeys) && !certificate.IsNotice(document) {
+			void = fmt.Errorf("%s proves nothing now: %w", file, err)
+		} else if err != nil {
 			return fmt.Errorf("%s does not verify: %w", file, err)
 		}
 		documents = append(documents, document)
@@ -38,7 +42,7 @@ func (c verifyCommand) Run(s *session) error {
 			}
 		}
 	}
-	return nil
+	return void
 }
 
 // compare looks for a fork in two documents that have been verified.

@@ -68,7 +68,8 @@ func (s *story) has(member ledgertest.Member, want charter.Amount) {
 func (s *story) takes(region *ledgertest.Region, raw []byte, want error) ledger.Counts {
 	s.Helper()
 	weight, before := ledger.New, region.Books.Digest()
-	slice, notASlice := certificate.Verify(region.Charter(), raw)
+	slice := new(certificate.Slice)
+	notASlice := new(certificate.Verifier).Slice(region.Charter(), raw, slice)
 	if notASlice == nil {
 		weight, _, _ = region.View.Weigh(slice)
 	}
