@@ -144,7 +144,7 @@ func judge(applied cargo.Delivery, err error) (cargo.Delivery, error) {
 		return applied, nil
 	case errors.Is(err, ledger.ErrFork), errors.Is(err, ledger.ErrHalted), errors.Is(err, ledger.ErrFenced):
 		return cargo.Delivery{Halted: 1}, nil
-	case errors.Is(err, node.ErrDiskFull), errors.Is(err, node.ErrTooManyStatements):
+	case errors.Is(err, node.ErrDiskFull), errors.Is(err, node.ErrTooManyStatements), errors.Is(err, node.ErrPeerOverBudget):
 		return cargo.Delivery{OverQuota: 1}, nil
 	case errors.Is(err, certificate.ErrNewerFormat):
 		return cargo.Delivery{TooNew: 1}, nil

@@ -52,21 +52,17 @@ func (r *Replica) prepareSlices(now charter.Time, payload []byte, d *delivery) (
 	if d == nil {
 		return nil, errors.New("slices that cannot be told apart")
 	}
-	return func(l *ledger.Ledger) any { return d.apply(l, now) }, nil
+	return func(l *ledger.Ledger) any { return r.applyDelivery(l, now, d) }, nil
 }
 
-// apply uses the delivery up.
-func (d *delivery) apply(l *ledger.Ledger, now charter.Time) []Imported {
+// applyDelivery uses the delivery up.
+func (r *Replica) applyDelivery(l *ledger.Ledger, now charter.Time, d *delivery) []Imported {
 	results := make([]Imported, len(d.raws))
 	for i, slice := range d.verified {
-		if slice == nil {
-			// An amendment since then may have made it good, and the verdict must
-			// not depend on how early a replica looked.
-			results[i].Counts, results[i].Err = l.ApplySlice(now, d.raws[i])
-			continue
+		results[i] = r.applySlice(l, now, d.raws[i], slice)
+		if slice != nil {
+			spareSlices.Put(slice)
 		}
-		results[i].Counts, results[i].Err = l.ApplyVerified(now, slice)
-		spareSlices.Put(slice)
 	}
 	return results
 }

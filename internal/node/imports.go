@@ -74,6 +74,9 @@ func (n *Node) enqueue(ctx context.Context, part Part) Imported {
 	if !n.hasRoomFor(part) {
 		return Imported{Err: ErrDiskFull}
 	}
+	if n.peerBudgets.MustWait(part.source) {
+		return Imported{Err: ErrPeerOverBudget}
+	}
 	slice := queuedSlice{part, make(chan Imported, 1)}
 	for queue := n.importing; ; {
 		select {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/internal/budget"
 	"kestrelsound.coop/islandline/internal/ledger"
 )
 
@@ -17,6 +18,7 @@ type Part struct {
 	Raw     []byte
 	weight  uint64
 	exports bool // and not control records
+	source  budget.Peer
 }
 
 // Screen spares the log a slice that is forged, and the parts of one that are
@@ -48,7 +50,7 @@ func (r *Replica) Screen(raw []byte) (parts []Part, duplicates int, err error) {
 	}
 	duplicates = int(slice.Records().Len())
 	for _, run := range fresh {
-		part := Part{raw, weigh(slice, run), slice.Stream().Kind == certificate.Exports}
+		part := Part{raw, weigh(slice, run), slice.Stream().Kind == certificate.Exports, peerOf(slice.Checkpoint().Checkpoint)}
 		if run != slice.Records() {
 			if part.Raw, err = slice.Cut(run); err != nil {
 				return nil, 0, err

@@ -82,6 +82,7 @@ func (n *Node) alarms(disk Disk) (alarms []Alarm) {
 			raise("charter_forked", "the trustees signed an amendment %d that does not fit this region's charter, so other regions may hold another", rivals[0].Number)
 		}
 		n.budgetAlarms(view, raise)
+		n.peerBudgetAlarms(raise)
 		for _, halt := range view.Halts() {
 			raise("stream_halted", "the stream from %s to %s is halted: %s",
 				held.RegionName(halt.Stream.Source), held.RegionName(halt.Stream.Destination), halt.Why)

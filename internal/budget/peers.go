@@ -1,0 +1,120 @@
+package budget
+
+import (
+	"slices"
+	"sync"
+
+	"kestrelsound.coop/islandline/charter"
+)
+
+// Another region's slices cost it nothing to make, compress a hundredfold, and are kept
+// for ever even if every export is refused. So each region has a budget too.
+
+// A limit is the bytes that may be written at once, and how fast that refills.
+type limit struct{ atOnce, perSecond int64 }
+
+var limits = [...]limit{
+	// Room for a backlog of a hundred million exports, and for some 160 GB in a week.
+	ample: {8 << 30, 256 << 10},
+	// The gigabyte between low disks and full ones then lasts for ten days.
+	tight: {16 << 20, 1 << 10},
+}
+
+const (
+	ample = iota
+	tight
+)
+
+// A Peer is one epoch of a region's keys, so that what a thief wrote does not hold
+// up the keys that replace his.
+type Peer struct {
+	Region charter.RegionID
+	Epoch  uint32
+}
+
+func (p Peer) isVoid(network *charter.Charter) bool {
+	region := network.Region(p.Region)
+	return region != nil && p.Epoch < region.FirstEpoch
+}
+
+// Peers meters what other regions write. The zero value is ready, and safe for concurrent use.
+type Peers struct {
+	mu      sync.Mutex
+	elapsed int64
+	tight   bool
+	debts   map[Peer]*peerDebt
+}
+
+type peerDebt struct {
+	bytes      [len(limits)]int64
+	refilledAt int64
+}
+
+// Advance gives the region's elapsed time, in milliseconds.
+func (p *Peers) Advance(elapsed int64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.elapsed = elapsed
+}
+
+// SetTight says whether the disks are nearly full.
+func (p *Peers) SetTight(tight bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.tight = tight
+}
+
+// Charge counts what a peer's slice has written.
+func (p *Peers) Charge(peer Peer, bytes uint64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.debts == nil {
+		p.debts = make(map[Peer]*peerDebt)
+	}
+	if p.debts[peer] == nil {
+		p.debts[peer] = &peerDebt{refilledAt: p.elapsed}
+	}
+	debt := p.debts[peer]
+	debt.refill(p.elapsed)
+	debt.bytes[ample] += int64(bytes)
+	if p.tight {
+		debt.bytes[tight] += int64(bytes)
+	}
+}
+
+// MustWait reports whether a peer has used up its budget.
+func (p *Peers) MustWait(peer Peer) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.debts[peer] != nil && p.used(p.debts[peer]) >= 1
+}
+
+// Spenders returns the regions that have used most of a budget, or more, under keys that are not void.
+func (p *Peers) Spenders(network *charter.Charter) (regions []charter.RegionID) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for peer, debt := range p.debts {
+		if p.used(debt) >= 0.75 && !peer.isVoid(network) {
+			regions = append(regions, peer.Region)
+		}
+	}
+	slices.Sort(regions)
+	return slices.Compact(regions)
+}
+
+func (p *Peers) used(debt *peerDebt) float64 {
+	debt.refill(p.elapsed)
+	used := float64(debt.bytes[ample]) / float64(limits[ample].atOnce)
+	if p.tight {
+		used = max(used, float64(debt.bytes[tight])/float64(limits[tight].atOnce))
+	}
+	return used
+}
+
+func (d *peerDebt) refill(elapsed int64) {
+	seconds := max(0, elapsed-d.refilledAt) / 1000
+	d.refilledAt += seconds * 1000
+	for i, limit := range limits {
+		d.bytes[i] = max(0, d.bytes[i]-seconds*limit.perSecond)
+	}
+}
