@@ -1,6 +1,7 @@
 package adversary
 
 import (
+	"math"
 	"slices"
 
 	"kestrelsound.coop/islandline/charter"
@@ -141,7 +142,7 @@ func (a *insider) clearUp() {
 	a.powerless = true
 	for _, r := range a.regions {
 		for _, secret := range a.secrets {
-			for _, account := range append(r.View.AccountsOf(secret.Key()), charter.Treasury) {
+			for _, account := range append(r.View.AccountsOf(secret.Key(), math.MaxInt), charter.Treasury) {
 				if r.MayRead(account, secret.Key()) {
 					fail("after the cure, a stolen key may read account %d of r%d", account, r.ID)
 				}

@@ -1,6 +1,7 @@
 package adversary
 
 import (
+	"math"
 	"reflect"
 	"slices"
 
@@ -100,7 +101,7 @@ func (a *insider) order(to *region) (accepted order.Body) {
 func (a *insider) makeUp(to *region) (o order.Order, signers []*charter.Secret, made bool) {
 	accounts := []charter.AccountID{charter.Treasury}
 	for _, secret := range a.secrets {
-		accounts = append(accounts, to.View.AccountsOf(secret.Key())...)
+		accounts = append(accounts, to.View.AccountsOf(secret.Key(), math.MaxInt)...)
 	}
 	if len(a.given) > 0 {
 		accounts = append(accounts, pick(a.dice, a.given...).Account)

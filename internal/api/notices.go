@@ -89,8 +89,20 @@ func (s *Server) takeNotice(ctx context.Context, raw []byte) (client.Delivery, e
 
 func (s *Server) takeSlice(ctx context.Context, raw []byte) (client.Delivery, error) {
 	counts, err := s.node.Import(ctx, raw)
+	if err == nil && counts.Duplicates > 0 && s.isClosed(raw) {
+		return client.Delivery{}, refuse(client.CodeCannot, "the trustees have closed that stream, so nothing more of it is taken in").
+			hint("only the accounts' histories show whether it was paid; a true export that was not goes back to its payer")
+	}
 	return client.Delivery{
 		Imported: uint64(counts.Credited), Refused: uint64(counts.Refused), Duplicates: uint64(counts.Duplicates),
 		Held: uint64(counts.Waiting), Control: uint64(counts.Control),
 	}, err
+}
+
+// isClosed reports whether a slice that verified is of a closed generation. The ledger
+// counts all those as duplicates, even one that is forged or never arrived.
+func (s *Server) isClosed(slice []byte) bool {
+	header, _ := certificate.Peek(slice)
+	held, stream := s.node.Charter(), header.Checkpoint.Stream
+	return header.Records.First < certificate.Floor(held.Region(stream.Source).Generation+held.Region(stream.Destination).Generation)
 }

@@ -119,7 +119,7 @@ func (s *session) submitSlice(document []byte) error {
 	case delivery.Held > 0:
 		verdict = "holds it until there is room under the cap on inflow"
 	case delivery.Duplicates > 0:
-		verdict = "already had it, or has begun that stream afresh since. This does not show that it was credited"
+		verdict = "already had it. This does not show that it was credited"
 	}
 	return s.report(delivery, "%s %s.", s.regionName(destination), verdict)
 }

@@ -19,7 +19,7 @@ func TestADeviceSpendsUntilItIsRevoked(t *testing.T) {
 	s.mayNotSpend(s.ada)
 	s.accepted(tablet.Pay(s.ben, 1))
 	s.refused(tablet.Order(order.AddKey{Key: s.ada.Secret.Key()}), ledger.KeyKnown)
-	if s.skerry.MayRead(s.ada.Account, s.ada.Secret.Key()) || len(s.skerry.View.AccountsOf(s.ada.Secret.Key())) > 0 {
+	if s.skerry.MayRead(s.ada.Account, s.ada.Secret.Key()) || len(s.skerry.View.AccountsOf(s.ada.Secret.Key(), 9)) > 0 {
 		t.Error("a revoked key can still read")
 	}
 }
@@ -55,7 +55,7 @@ func TestABookkeeperReadsAndCannotSpend(t *testing.T) {
 	if !s.skerry.MayRead(s.ada.Account, key.Key()) || s.skerry.MayRead(s.ben.Account, key.Key()) {
 		t.Error("the bookkeeper should read Ada's account and not Ben's")
 	}
-	if got := s.skerry.View.AccountsOf(key.Key()); !slices.Equal(got, []charter.AccountID{0, s.ada.Account}) {
+	if got := s.skerry.View.AccountsOf(key.Key(), 9); !slices.Equal(got, []charter.AccountID{0, s.ada.Account}) {
 		t.Errorf("the bookkeeper's accounts are %v", got)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -85,8 +86,8 @@ func TestAThiefsKeyGivesNoOrderAtAPurseInDoubt(t *testing.T) {
 	if f.holm.View.Protects(f.Now, &order.Order{Account: purse.Account, Body: revoke}) {
 		t.Error("a revocation that will be refused is let past the budget")
 	}
-	f.refused(with(purse, f.secret).Order(revoke), ledger.AccountFrozen)
-	f.refused(with(purse, f.secret).Order(order.SendHome{Region: 2}), ledger.AccountFrozen)
+	f.inDoubt(with(purse, f.secret), revoke)
+	f.inDoubt(with(purse, f.secret), order.SendHome{Region: 2})
 	f.Settle()
 	f.accepted(purse.Pay(f.cai, 20))
 }
@@ -136,4 +137,18 @@ func TestADismissedRegistrarsInvitationsEnd(t *testing.T) {
 	s.skerry.Restart(s.skerry.Books)
 	s.refused(enrol("planted"), ledger.InvitationEnded)
 	s.accepted(enrol("shared"))
+}
+
+// Each purse has a budget of its own, and a thief may have made up 100,000.
+func TestAPurseThatAThiefMadeUpWritesNothingAfterTheCure(t *testing.T) {
+	f := rob(t)
+	f.tellHolm(certificate.VisitorChange{Home: 77, Keys: []charter.Key{f.secret.Key()}})
+	madeUp := ledgertest.Member{Region: f.skerry, Account: 77}.In(f.holm)
+	f.cure()
+	f.Settle()
+	before := f.holm.Books.Digest()
+	f.holm.Submit(f.holm.Sign(madeUp.Account, order.Pay{To: f.cai.Address(), Amount: 1}, f.secret))
+	if f.holm.Books.Digest() != before {
+		t.Error("the thief's order was written to the books")
+	}
 }

@@ -80,6 +80,12 @@ func (f thief) cure() {
 	f.holm.Restart(f.holm.Books)
 }
 
+// inDoubt checks that an order at a purse is turned away, and leaves no trace.
+func (f thief) inDoubt(purse ledgertest.Member, body order.Body) {
+	f.Helper()
+	f.rejected(purse.Region, purse.Region.Sign(purse.Account, body, purse.Secret), ledger.ErrInDoubt)
+}
+
 // tradesAsBefore uses exports, purses and statements in both directions.
 func (f thief) tradesAsBefore() {
 	f.Helper()
@@ -219,10 +225,10 @@ func TestAPurseIsNotSpentBetweenTheCureAndItsHomesWord(t *testing.T) {
 	}
 	madeUp := ledgertest.Member{Region: f.skerry, Account: 77, Secret: f.secret}.In(f.holm)
 	f.cure()
-	f.refused(with(f.ada.In(f.holm), f.secret).Pay(f.cai, 1), ledger.AccountFrozen)
+	f.inDoubt(with(f.ada.In(f.holm), f.secret), order.Pay{To: f.cai.Address(), Amount: 1})
 	f.Settle()
 	f.accepted(f.ada.In(f.holm).Pay(f.cai, 1))
-	f.refused(madeUp.Pay(f.cai, 1), ledger.AccountFrozen)
+	f.inDoubt(madeUp, order.Pay{To: f.cai.Address(), Amount: 1})
 }
 
 func TestEveryTrueExportSettlesOnceAfterTheCure(t *testing.T) {

@@ -50,8 +50,7 @@ export class Wallet {
 
   async #findPurse(region) {
     const { key } = this;
-    for (const address of (await region.ask("/v1/accounts", { key })).addresses) {
-      if ((await region.ask(`/v1/accounts/${address}`, { key })).home === this.home.address) return address;
-    }
+    const { addresses } = await region.ask(`/v1/accounts?home=${this.home.address}`, { key });
+    return addresses[0];
   }
 }
