@@ -94,4 +94,5 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | [Bugs that the tests found](bugs.md) | One line each, with the test that keeps it fixed |
 | [Fault tests that were changed](changed-tests.md) | Each one, why, and whether it is still as strict |
 | [A tired operator's review](review-operator.md) | Slips with real processes: a restore founded empty, and lost machines that spent again |
+| [A bridge auditor's review](review-bridge.md) | What outlived the cure for stolen keys, and a peer that could fill the disks |
 | [The final check](final-check.md) | The last full run of the storms, the simulation and the planted bugs |
