@@ -69,9 +69,11 @@ const (
 )
 
 // forceSweeps leaves tens of thousands of exports waiting under a cap, each a run by
-// itself. With a member's help it then keeps making room for one that waits behind them all.
+// itself. It then keeps making room for one that waits behind them all, by settling
+// exports that a member has made to it.
 func forceSweeps(ctx context.Context, r *raid) error {
-	members, err := r.enlist(ctx, 1, shuttle)
+	shuttles := r.scaled(20_000)
+	members, err := r.enlist(ctx, 1, shuttle*charter.Amount(shuttles))
 	if err != nil {
 		return err
 	}
@@ -80,48 +82,62 @@ func forceSweeps(ctx context.Context, r *raid) error {
 		return err
 	}
 	runs := r.scaled(60_000)
-	pair := []leaf{&certificate.Export{Payer: 1, Payee: m.account, Amount: boulder}, &certificate.Export{Payer: 1, Payee: m.account, Amount: 1}}
+	pair := []leaf{
+		&certificate.Export{Payer: 1, Payee: m.account, Amount: boulder},
+		&certificate.Export{Payer: 1, Payee: m.account, Amount: 1},
+	}
 	if _, taken := r.handIn(ctx, certificate.Exports, slices.Repeat(pair, runs)...); !taken {
 		return errors.New("the exports that were to wait were not taken")
 	}
 	r.books.post(m.account, charter.Amount(runs), runs, 0)
 	clear(r.counts)
-	r.repeat(1, func(ctx context.Context, _ int) {
-		if err := r.sweepOnce(ctx, m); err != nil {
-			r.fail("%v", err)
+	judged, err := r.exportShuttles(ctx, m, shuttles)
+	if err != nil {
+		return err
+	}
+	r.repeat(1, func(ctx context.Context, turn int) {
+		if turn >= shuttles {
+			return
 		}
+		outcome := certificate.Outcome{Judged: judged}
+		outcome.Add(judged.Size-uint64(shuttles-turn), certificate.Imported)
+		r.handIn(ctx, certificate.Exports, &certificate.Export{Payer: 1, Payee: m.account, Amount: shuttle})
+		r.handIn(ctx, certificate.Controls, outcome)
+		r.books.post(m.account, shuttle, 1, -1)
+		r.awaitBalance(ctx, m, shuttle*charter.Amount(turn+1))
 	})
 	return nil
 }
 
-// sweepOnce sends the shuttle in, to wait, and the member's own out, to make room for it.
-func (r *raid) sweepOnce(ctx context.Context, m *member) error {
-	r.handIn(ctx, certificate.Exports, &certificate.Export{Payer: 1, Payee: m.account, Amount: shuttle})
+// exportShuttles makes so many exports to the captured region, and returns the head of
+// the stream that they end.
+func (r *raid) exportShuttles(ctx context.Context, m *member, count int) (certificate.Head, error) {
 	out := order.Pay{To: charter.Address{Region: r.captured.ID, Account: 1}, Amount: shuttle}
-	receipt, err := r.insist(ctx, r.sign(m, out, 1), accepted)
+	last, err := r.insist(ctx, r.sign(m, out, count), accepted)
 	if err != nil {
-		return err
+		return certificate.Head{}, err
 	}
-	raw, err := r.client.As(m.secret).Certificate(ctx, m.account, *receipt.Export)
+	raw, err := r.client.As(m.secret).Certificate(ctx, m.account, *last.Export)
 	if err != nil {
-		return err
+		return certificate.Head{}, err
 	}
 	slice, err := certificate.Verify(r.network.Charter, raw)
 	if err != nil {
-		return err
+		return certificate.Head{}, err
 	}
-	outcome := certificate.Outcome{Judged: slice.Checkpoint().Head}
-	outcome.Add(receipt.Export.Index, certificate.Imported)
-	r.handIn(ctx, certificate.Controls, outcome)
-	r.books.post(m.account, shuttle, 1, -1)
+	return slice.Checkpoint().Head, nil
+}
+
+func (r *raid) awaitBalance(ctx context.Context, m *member, least charter.Amount) {
 	for {
 		account, err := r.client.As(m.secret).Account(ctx, m.account)
 		if err != nil {
-			return fmt.Errorf("waiting for an export that has room to be credited: %w", err)
+			r.fail("an export that has room under the cap was not credited: %v", err)
+			return
 		}
-		if account.Balance >= shuttle {
+		if account.Balance >= least {
 			r.add("sweeps", 1)
-			return nil
+			return
 		}
 		pause(ctx, 5*time.Millisecond)
 	}
@@ -142,17 +158,21 @@ func postWideStatements(_ context.Context, r *raid) error {
 	return nil
 }
 
-// postManyStatements sends sound statements without end. Each lists as many gaps as it
-// may, and other ones than the last. They leave the victim out, or it would see a fork.
+// postManyStatements sends sound statements without end. Each lists other gaps than the
+// last: as many as it may, or as fit in a statement of ordinary size, which is applied
+// among the payments. They leave the victim out, or it would see a fork.
 func postManyStatements(_ context.Context, r *raid) error {
-	r.repeat(10, func(ctx context.Context, turn int) {
+	r.repeat(40, func(ctx context.Context, turn int) {
 		var pairs []certificate.Pair
 		for _, region := range r.network.Regions {
 			if region != r.home && region != r.captured.Region {
 				pairs = append(pairs, certificate.Pair{Peer: region.ID})
 			}
 		}
-		gaps := uint64(certificate.MostListed(len(pairs)))
+		gaps := uint64(80)
+		if turn%8 == 0 {
+			gaps = uint64(certificate.MostListed(len(pairs)))
+		}
 		var received certificate.Intervals
 		for i := range gaps {
 			first := 2 * (gaps*r.forger.statements.Load() + i)
