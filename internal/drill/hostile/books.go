@@ -68,6 +68,9 @@ func (b *books) apply(signed *order.Signed) {
 }
 
 func (b *books) doubt(signed *order.Signed) {
+	if signed.Body.Kind() == order.KindStanding {
+		return // It moves no position, and there may be very many to look up.
+	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.doubtful == nil {
