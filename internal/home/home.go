@@ -17,6 +17,7 @@
 package home
 
 import (
+	"cmp"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -45,19 +46,44 @@ type Home struct {
 	Keys   *charter.NodeKeys
 }
 
-// Create makes a home and the node's secrets. It never replaces a secret.
+// Create makes a home and the node's secrets. It never replaces a secret. The
+// config is written last, so a home that lacks one was cut short, and Create
+// finishes it with the secrets that it finds.
 func Create(dir string, config Config) (*Home, error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
-	h := &Home{Dir: dir, Config: config, Keys: charter.NewNodeKeys()}
-	if err := CreateFile(h.path(keysFile), marshal(h.Keys), secret); err != nil {
-		return nil, err
+	h := &Home{Dir: dir, Config: config}
+	for _, name := range []string{configFile, charterFile} {
+		if _, err := os.Lstat(h.path(name)); !errors.Is(err, fs.ErrNotExist) {
+			return nil, cmp.Or(err, fmt.Errorf("%s: %w", h.path(name), fs.ErrExist))
+		}
 	}
-	if _, err := createCertificateKey(h.path(apiKeyFile)); err != nil {
+	if err := h.createKeys(); err != nil {
 		return nil, err
 	}
 	return h, h.Save()
+}
+
+// createKeys makes whichever secrets the home lacks.
+func (h *Home) createKeys() error {
+	for _, name := range []string{keysFile, apiKeyFile} {
+		// A crash may leave a file's name without its content.
+		if info, err := os.Stat(h.path(name)); err == nil && info.Size() == 0 {
+			if err := os.Remove(h.path(name)); err != nil {
+				return err
+			}
+		}
+	}
+	err := CreateFile(h.path(keysFile), marshal(charter.NewNodeKeys()), secret)
+	if err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	_, err = createCertificateKey(h.path(apiKeyFile))
+	if err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return h.readKeys()
 }
 
 // Open reads a home.
@@ -66,13 +92,20 @@ func Open(dir string) (*Home, error) {
 	if err := readJSON(h.path(configFile), &h.Config); err != nil {
 		return nil, err
 	}
-	if err := readJSON(h.path(keysFile), &h.Keys); err != nil {
+	if err := h.readKeys(); err != nil {
 		return nil, err
 	}
-	if h.Keys == nil || len(h.Keys.Checkpoint) == 0 || len(h.Keys.TLS) == 0 || len(h.Keys.Cargo) == 0 {
-		return nil, fmt.Errorf("%s lacks a key", h.path(keysFile))
-	}
 	return h, nil
+}
+
+func (h *Home) readKeys() error {
+	if err := readJSON(h.path(keysFile), &h.Keys); err != nil {
+		return err
+	}
+	if h.Keys == nil || len(h.Keys.Checkpoint) == 0 || len(h.Keys.TLS) == 0 || len(h.Keys.Cargo) == 0 {
+		return fmt.Errorf("%s lacks a key", h.path(keysFile))
+	}
+	return nil
 }
 
 // Save writes the config, and the card that follows from it.
