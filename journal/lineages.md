@@ -34,7 +34,8 @@ Until it has met the others a founder's lineage is its own share, so it needs no
 check is the first thing that `Core.Receive` does, so the simulation runs it. The transport's introductions and the fence's origin are gone.
 
 The disk alone cannot say which lineage is right: four disks from a rehearsal would agree with each other. So the home pins it, and
-only a command on that node changes the pin. A new node has no pin, and takes the lineage of three peers. The trustees' word moves no
+only a command on that node changes the pin. A new node has no pin, and is given one by `init join`. (It once took the lineage of
+three peers, until [three spares](review-operator.md#closed-afterwards) were tried.) The trustees' word moves no
 node, since the operator who restores a region is at each node anyway.
 
 ## Marks

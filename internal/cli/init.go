@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/internal/home"
 )
 
@@ -189,10 +190,11 @@ func checkFiledUnderItsRegion(path string, card home.Card) error {
 }
 
 type initJoinCommand struct {
-	Charter     string       `arg:"" help:"The signed charter, with any amendments."`
-	Certificate string       `arg:"" optional:"" help:"This node's, from the authority. Default: the one that it has."`
-	Fingerprint charter.Hash `placeholder:"HASH" help:"Refuse any other founding charter. Get it from a trustee, and not from whoever brought the file."`
-	Where       homeFlag     `embed:""`
+	Charter     string            `arg:"" help:"The signed charter, with any amendments."`
+	Certificate string            `arg:"" optional:"" help:"This node's, from the authority. Default: the one that it has."`
+	Fingerprint charter.Hash      `placeholder:"HASH" help:"Refuse any other founding charter. Get it from a trustee, and not from whoever brought the file."`
+	Lineage     consensus.Lineage `placeholder:"LINEAGE" help:"For a node that joins a running region: the region's, as its last backup names it. Default: the one that its nodes agree on, unless they are fenced."`
+	Where       homeFlag          `embed:""`
 }
 
 func (c initJoinCommand) Run(s *session) error {
@@ -217,8 +219,12 @@ func (c initJoinCommand) Run(s *session) error {
 	if err := h.Join(papers, certificate); err != nil {
 		return err
 	}
-	return s.report(fields{"network": papers.Current.Network, "fingerprint": fingerprint},
-		"This is node %d of %s, in %q.\n%s", h.Config.Node, h.Config.Region, papers.Current.Name, describeFingerprint(papers.Current))
+	lineage, err := s.joinLineage(h, c.Lineage)
+	if err != nil {
+		return err
+	}
+	return s.report(fields{"network": papers.Current.Network, "fingerprint": fingerprint, "lineage": lineage},
+		"This is node %d of %s, in %q.\n%s\n%s", h.Config.Node, h.Config.Region, papers.Current.Name, describeLineage(lineage), describeFingerprint(papers.Current))
 }
 
 type initFoundCommand struct {
@@ -231,7 +237,7 @@ func (c initFoundCommand) Run(s *session) error {
 	if err != nil {
 		return err
 	}
-	const rejoin = `just start it with "islandline node": a node with no data catches up from the others`
+	const rejoin = `start it with "islandline node": a node with no data catches up from the others. If it has no lineage, first repeat "islandline init join"`
 	if running, err := s.regionRuns(h); err != nil {
 		return err
 	} else if running {

@@ -33,7 +33,7 @@ func (c initRejoinCommand) Run(s *session) error {
 	for _, answer := range answers {
 		if answer.Ready && answer.Lineage != lineage.String() {
 			return failf("%s is running as lineage %s, so nothing was changed", h.Config.Region, answer.Lineage).
-				hinting("give that lineage, or first stop the nodes that have it")
+				hinting("give that lineage, or first stop the nodes that have it: " + whichLineage)
 		}
 	}
 	// A region that is down may be waiting for this very disk, and an empty node is no help to it.

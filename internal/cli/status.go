@@ -106,7 +106,10 @@ func (status regionStatus) judged() regionStatus {
 		}
 		alarms, fenced, replacing = alarms+len(node.Alarms), cmp.Or(fenced, node.Fenced), replacing || node.Replacing
 	}
+	lineages := byLineage(status.Nodes)
 	switch {
+	case len(lineages) > 1:
+		status.Verdict = "has STRAY MACHINES at its addresses, for its nodes' lineages differ: " + describeLineages(lineages)
 	case ready == 0:
 		status.Verdict = "is NOT ANSWERING"
 	case fenced != "":
@@ -137,6 +140,11 @@ func (s *session) describeStatus(status regionStatus) string {
 		if node.Ready && (!best.Ready || node.Node == node.Leader) || !best.Ready && node.Applied > best.Applied {
 			best = node.Status
 		}
+	}
+	if len(byLineage(status.Nodes)) > 1 { // The best node's books may be a spare's.
+		p.line("  Do not go by which are ready: %s.", whichLineage)
+		describeAlarms(&p, status.Nodes)
+		return p.String()
 	}
 	if best.Ready {
 		p.line("  Its lineage is %s.", best.Lineage)

@@ -53,7 +53,7 @@ func LineageOf(machineBookmark []byte) (Lineage, error) {
 // A Pin is a node's note of the lineage that it belongs to. It is kept apart from
 // the data, so that whichever disk is put in the machine must answer to it.
 type Pin struct {
-	// Lineage is zero on a node that has yet to meet its region. On a founder it is
+	// Lineage is zero on a node that has yet to be told it. On a founder it is
 	// the founder's share until all have met.
 	Lineage  Lineage  `json:"lineage,omitzero"`
 	Founding Founding `json:"founding,omitzero"`

@@ -9,16 +9,13 @@ import (
 )
 
 // Nodes of different lineages are strangers. Nothing that a stranger says reaches
-// raft, and no node ever changes its lineage on a stranger's word, save two that
-// have no history yet:
+// raft, and no node ever changes its lineage on a stranger's word, save a founder,
+// which takes the hash of all the founders' shares. Its own share is fresh, so no
+// earlier founding or rehearsal can have had that lineage, whatever an operator
+// types and whichever old machines are switched on.
 //
-//   - A founder takes the hash of all the founders' shares. Its own share is fresh,
-//     so no earlier founding or rehearsal can have had that lineage, whatever an
-//     operator types and whichever old machines are switched on.
-//   - A new, empty node takes the lineage that a majority of its region has.
-
-// adoptionQuorum is a majority of a region of five.
-const adoptionQuorum = 3
+// Any other new node must be told its lineage before it starts. It cannot count
+// heads, since spare machines may hold every one of its peers' addresses.
 
 // A stranger is what a node of another lineage last said of itself.
 type stranger struct {
@@ -52,8 +49,7 @@ func (c *Core) hearStranger(from NodeID, m *Message) {
 	c.strangers[from] = s
 
 	switch {
-	case c.pin.Lineage == 0:
-		c.adoptLineage(m.lineage)
+	case c.pin.Lineage == 0: // It waits to be told.
 	case c.pin.Unsettled():
 		c.combineShares()
 	case m.kind == foundingMessage && m.lineage == m.share && m.origin == c.pin.Founding.Origin:
@@ -66,18 +62,6 @@ func (c *Core) hearFellow(from NodeID) {
 	if _, was := c.strangers[from]; was {
 		delete(c.strangers, from)
 		c.send(c.envelope(reportMessage, from))
-	}
-}
-
-func (c *Core) adoptLineage(lineage Lineage) {
-	holders := 0
-	for _, s := range c.strangers {
-		if s.lineage == lineage && c.now-s.heard <= presentTicks {
-			holders++
-		}
-	}
-	if holders >= adoptionQuorum {
-		c.settleLineage(lineage)
 	}
 }
 
@@ -158,7 +142,7 @@ func (c *Core) shutOut() (list []Stranger) {
 func (c *Core) waitingToMeet() string {
 	switch {
 	case c.pin.Lineage == 0:
-		return fmt.Sprintf("to hear from %d nodes of one lineage, because it has never met its region", adoptionQuorum)
+		return `for an operator to give it its region's lineage: stop it, and run "islandline init rejoin LINEAGE"`
 	case !c.pin.Unsettled():
 		return ""
 	case len(c.missingFounders()) > 0:

@@ -125,7 +125,7 @@ func TestAnEmptyNodeIsNotCapturedByStraySpares(t *testing.T) {
 		newHome bool
 	}{
 		"an emptied node, by any number": {spares: 4},
-		"a new node, by a minority":      {spares: 2, newHome: true},
+		"a new node, by any number":      {spares: 4, newHome: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r, backup := backedUp(t)
@@ -147,6 +147,12 @@ func TestAnEmptyNodeIsNotCapturedByStraySpares(t *testing.T) {
 			clear(r.leaders)
 			for _, other := range r.nodes[1:5] {
 				other.moveTo(own[other])
+			}
+			if story.newHome {
+				if status := n.core.Status(); status.Lineage != 0 || !strings.Contains(status.Waiting, "init rejoin") {
+					t.Fatalf("it does not wait to be told its lineage: %+v", status)
+				}
+				n.tellLineage()
 			}
 			if n.commit("later"); !n.has("paid") {
 				t.Fatalf("it has %q", n.diary.lines())

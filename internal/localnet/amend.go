@@ -93,5 +93,21 @@ func (n *Node) Replace() (retire func() error, err error) {
 	}
 	network.mu.Lock()
 	defer network.mu.Unlock()
-	return retire, join(h, network.papers, authority)
+	return retire, errors.Join(join(h, network.papers, authority), passLineage(old.home, h, network.papers))
+}
+
+func passLineage(leaver, successor *home.Home, papers *home.Papers) error {
+	from, err := leaver.Node(papers, nil)
+	if err != nil {
+		return err
+	}
+	pin, err := from.Pin()
+	if err != nil {
+		return err
+	}
+	to, err := successor.Node(papers, nil)
+	if err != nil {
+		return err
+	}
+	return to.Join(pin.Lineage)
 }

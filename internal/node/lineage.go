@@ -28,6 +28,18 @@ func (c Config) Owner() string {
 // Pin returns the node's note of its lineage.
 func (c Config) Pin() (consensus.Pin, error) { return c.disk().ReadPin() }
 
+// Join gives a new node its region's lineage. One that has another is left as it is.
+func (c Config) Join(lineage consensus.Lineage) error {
+	pin, err := c.Pin()
+	if err != nil {
+		return err
+	}
+	if pin.Lineage != 0 {
+		return pin.Check("the region named", lineage)
+	}
+	return c.disk().WritePin(consensus.Pin{Lineage: lineage})
+}
+
 // founding returns this node's part in a lineage that begins from source, with the
 // nodes that a charter names.
 func (c Config) founding(source string, by *charter.Charter, share consensus.Lineage, absent []charter.NodeID) (consensus.Founding, error) {

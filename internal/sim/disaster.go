@@ -60,6 +60,8 @@ func (r *region) restore() {
 		if !slices.Contains(absent, m.id) {
 			founding, bookmark := r.unpackFenced(r.kept, m.disk.store, absent)
 			r.must(consensus.FoundAgain(m.diskConfig(), founding, bookmark), "founding again")
+		} else {
+			m.tellLineage()
 		}
 		m.keepLostMark()
 		m.start()

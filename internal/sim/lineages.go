@@ -17,6 +17,31 @@ func (w *witness) followLineage(m *member, run consensus.Run) {
 	}
 }
 
+// tellLineage does what "init join" does for a new node, once its region has a
+// lineage. The node may have been running without one, among any spares.
+func (m *member) tellLineage() {
+	if m.retired {
+		return
+	}
+	if m.witness.lineage == 0 {
+		m.after(second/4, m.tellLineage)
+		return
+	}
+	pin, err := m.diskConfig().ReadPin()
+	if err != nil || pin.Lineage != 0 {
+		return
+	}
+	running := m.boot != nil
+	m.crash(false)
+	config := m.diskConfig()
+	config.FS = m.disk.log
+	m.must(config.WritePin(consensus.Pin{Lineage: m.witness.lineage}), "pinning")
+	if running {
+		m.note("running node told its lineage", m)
+		m.start()
+	}
+}
+
 // refusesDisk asks what a node asks before it opens its store. Only one whose
 // disk or pin has been meddled with may refuse, and an operator then sees to it.
 func (m *member) refusesDisk() bool {

@@ -37,6 +37,7 @@ func (m *member) hireSuccessor(dead bool) *member {
 	if m.replacing > 1 {
 		m.note("replacements overlap")
 	}
+	m.after(pick(m.world, 0, 0, m.between(0, 4*second)), successor.tellLineage)
 	m.retireFor(successor)
 	return successor
 }

@@ -55,7 +55,7 @@ func TestEveryPromiseHoldsOnFixedAndFreshSeeds(t *testing.T) {
 		"departed node shut out of an old disk", "shifts changed",
 		"lone order refused", "lone order not_now", "rejection withheld, since a copy may follow", "refused order sent again",
 		"foreign disk refused", "foreign disk set aside", "stray spare shut out", "stale mark", "old disk back with its mark",
-		"lost log's mark kept",
+		"lost log's mark kept", "running node told its lineage",
 		"recovered by hand", "disks salvaged", "unconfirmed entries salvaged", "confirmation missing", "payer charged", "payee credited",
 		"corrected a purse", "corrected a grant", "treasury stood in", "correction left unpaid",
 		"slow leader handed over", "sync failed", "entries declined for want of room",

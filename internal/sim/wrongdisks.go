@@ -79,12 +79,6 @@ func (m *member) standIn(duration int64) {
 	if machine == nil || m.witness.lineage == 0 || m.understudy != nil {
 		return
 	}
-	// Three spares are all that a new node would know of its region.
-	for _, other := range m.serving() {
-		if other.changing && m.spares() >= 2 {
-			return
-		}
-	}
 	m.note("stray spare", m)
 	spare := &member{region: m.region, id: m.id, keys: m.keys, kept: m.kept, disk: m.machineOf(machine), spare: true}
 	m.understudy = spare
@@ -94,15 +88,6 @@ func (m *member) standIn(duration int64) {
 			m.dismissSpare()
 		}
 	})
-}
-
-func (r *region) spares() (count int) {
-	for _, m := range r.members {
-		if m.understudy != nil {
-			count++
-		}
-	}
-	return count
 }
 
 func (m *member) dismissSpare() {
