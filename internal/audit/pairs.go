@@ -15,20 +15,22 @@ type crossing struct {
 	out, in             *certificate.Pair
 }
 
-func (a *auditor) pair(region, peer charter.RegionID) *certificate.Pair {
-	if s := a.statements[region]; s != nil && s.Pair(peer) != nil {
+func pairIn(s *certificate.Statement, peer charter.RegionID) *certificate.Pair {
+	if s != nil && s.Pair(peer) != nil {
 		return s.Pair(peer)
 	}
 	return &certificate.Pair{} // A region that had not heard of the peer had no trade with it.
 }
 
 func (a *auditor) follow(source, destination charter.RegionID) {
-	c := crossing{source, destination, a.pair(source, destination), a.pair(destination, source)}
+	c := crossing{source, destination, pairIn(a.statements[source], destination), pairIn(a.statements[destination], source)}
 	a.checkEnds(c)
 	flying := c.out.Exported.Minus(c.out.Refunded)
-	if a.comparable(c) {
+	sent := a.covering(source, destination)
+	decided := a.covering(destination, source)
+	if sent != nil && decided != nil {
 		flying = flying.Minus(c.in.Imported)
-		a.compareEnds(c)
+		a.compareEnds(c, sent, decided)
 	} else {
 		flying = flying.Minus(c.out.Arrived)
 	}
@@ -55,15 +57,26 @@ func (a *auditor) checkEnds(c crossing) {
 	}
 }
 
-// comparable reports whether the two statements could be of one instant: that
-// is, whether neither has received what the other had not yet written.
-func (a *auditor) comparable(c crossing) bool {
-	if a.statements[c.source] == nil || a.statements[c.destination] == nil {
-		return false
+// covering returns a region's account of its trade with a peer, as of a time when it
+// had written all that the peer's statement has received. If there is none, the
+// region's statement is stale.
+func (a *auditor) covering(region, peer charter.RegionID) *certificate.Pair {
+	first, later := a.statements[region], a.later[region]
+	if first == nil || a.statements[peer] == nil {
+		return nil
 	}
-	sourceStale, destinationStale := behind(c.out, c.in), behind(c.in, c.out)
-	a.stale[c.source] = a.stale[c.source] || sourceStale
-	return !sourceStale && !destinationStale
+	own, other := pairIn(first, peer), pairIn(a.statements[peer], region)
+	if !behind(own, other) {
+		return own
+	}
+	// Trade explains a later statement. A restart or a reconciliation changes the sums.
+	newer := pairIn(later, peer)
+	if later == nil || behind(newer, other) || newer.Generation != own.Generation || later.Carried != first.Carried || later.Loss != first.Loss {
+		a.stale[region] = true
+		return nil
+	}
+	a.trading = true
+	return newer
 }
 
 func behind(own, other *certificate.Pair) bool {
@@ -80,15 +93,16 @@ func end(set *certificate.Intervals) (end uint64) {
 	return end
 }
 
-func (a *auditor) compareEnds(c crossing) {
+// compareEnds holds what each end has received to the other's covering account.
+func (a *auditor) compareEnds(c crossing, sent, decided *certificate.Pair) {
 	from, to := a.name(c.source), a.name(c.destination)
-	if !mayInclude(c.out.Exported, c.in.Imported.Plus(c.in.Refused)) {
+	if !mayInclude(sent.Exported, c.in.Imported.Plus(c.in.Refused)) {
 		a.findings.add(NeverExported, c.destination, "what %s imported and refused is not what %s exported", to, from)
 	}
-	if !mayInclude(c.in.Refused, c.out.Refunded) {
+	if !mayInclude(decided.Refused, c.out.Refunded) {
 		a.findings.add(NeverRefused, c.source, "%s refunded an export that %s did not refuse", from, to)
 	}
-	if !mayInclude(c.in.Imported, c.out.Arrived) {
+	if !mayInclude(decided.Imported, c.out.Arrived) {
 		a.findings.add(NeverImported, c.source, "%s closed as delivered an export that %s did not import", from, to)
 	}
 	heardAll := c.out.ControlsReceived.Prefix() == c.in.ControlsMade

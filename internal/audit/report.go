@@ -22,7 +22,8 @@ type Report struct {
 	// the report is Exact, a missing or stale statement may explain it.
 	Difference charter.Amount `json:"difference"`
 	// Exact means that every region has a statement, and that together they are
-	// a state that the network could have been in at one instant.
+	// a state that the network could have been in at one instant, or else that
+	// later statements cover the trade between them: see [Recheck].
 	Exact bool `json:"exact"`
 	// Settled means that besides, no export is pending anywhere.
 	Settled bool `json:"settled"`
@@ -57,6 +58,7 @@ type Region struct {
 
 // A Flight is the exports from one region that another has not imported. That
 // is less than the source has pending, which includes those it has yet to hear of.
+// After a [Recheck] it is negative if more was imported since the source's statement.
 type Flight struct {
 	Source      charter.RegionID `json:"source"`
 	Destination charter.RegionID `json:"destination"`

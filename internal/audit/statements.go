@@ -13,6 +13,20 @@ import (
 // Statements audits the supply from notices, given in any order and with any
 // repeats. It uses the amendments, and each region's newest statement.
 func Statements(known *charter.Charter, notices [][]byte) Report {
+	return read(known, notices).finish()
+}
+
+// Recheck is Statements for a network that trades, where each statement is soon
+// behind what another region has received. So is that of a region which never sent
+// what was credited. Notices gathered later tell the two apart: a statement is not
+// stale if its region's later one covers all that its peers had received.
+func Recheck(known *charter.Charter, notices, later [][]byte) Report {
+	a := read(known, notices)
+	a.later = read(known, later).statements
+	return a.finish()
+}
+
+func read(known *charter.Charter, notices [][]byte) *auditor {
 	a := &auditor{statements: map[charter.RegionID]*certificate.Statement{}, stale: map[charter.RegionID]bool{}}
 	charters := amended(known, notices)
 	a.charter = charters[len(charters)-1]
@@ -30,7 +44,7 @@ func Statements(known *charter.Charter, notices [][]byte) Report {
 			a.report.Skipped++
 		}
 	}
-	return a.finish()
+	return a
 }
 
 // amended returns the charter, and what each further amendment makes of it.
@@ -56,9 +70,12 @@ func amended(known *charter.Charter, notices [][]byte) []*charter.Charter {
 type auditor struct {
 	charter    *charter.Charter
 	statements map[charter.RegionID]*certificate.Statement
+	later      map[charter.RegionID]*certificate.Statement
 	stale      map[charter.RegionID]bool
-	findings   findings
-	report     Report
+	// trading is set once a later statement has had to speak for an earlier.
+	trading  bool
+	findings findings
+	report   Report
 }
 
 func (a *auditor) name(region charter.RegionID) string { return a.charter.Region(region).Name }
@@ -94,7 +111,7 @@ func (a *auditor) finish() Report {
 	}
 	r.Difference = r.Issued - r.Balances - r.InFlight - r.Loss
 	r.Exact = !slices.ContainsFunc(r.Regions, func(region Region) bool { return region.Missing || region.Stale || region.Stranded != 0 })
-	r.Settled = r.Exact && !slices.ContainsFunc(r.Regions, func(region Region) bool { return region.Pending != 0 })
+	r.Settled = r.Exact && !a.trading && !slices.ContainsFunc(r.Regions, func(region Region) bool { return region.Pending != 0 })
 	if r.Exact && r.Difference != 0 && len(a.findings) == 0 {
 		a.findings.add(UnbookedLoss, 0, "the regions differ from the supply issued: the trustees must correct it, or book a loss of %s", a.money(r.Difference))
 	}

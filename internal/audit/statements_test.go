@@ -72,6 +72,29 @@ func TestAStaleOrMissingStatementIsNamedAndIsNoFinding(t *testing.T) {
 	}
 }
 
+func TestALaterStatementTellsTradeFromACreditThatWasNeverSent(t *testing.T) {
+	n := trade()
+	n.ada.Pay(n.cai, 5)
+	n.holm.Unload(n.skerry.Load(n.holm, certificate.Exports))
+	first := n.holm.Notices()
+	if r := audit.Recheck(n.Founding, first, first); r.Exact || !r.Regions[0].Stale {
+		t.Fatalf("with nothing newer: %+v", r)
+	}
+	later := n.skerry.Notices()
+	r := audit.Recheck(n.Founding, first, later)
+	if !r.Exact || r.Settled || r.Difference != 0 || r.InFlight != -5 || len(r.Findings) > 0 {
+		t.Fatalf("once Skerry has owned to the export: %+v", r)
+	}
+
+	// In another history, Skerry sent something else under that number.
+	other := trade()
+	other.ada.Pay(other.cai, 4)
+	r = audit.Recheck(n.Founding, first, other.skerry.Notices())
+	if !slices.Equal(codes(r.Findings), []audit.Code{audit.NeverExported}) {
+		t.Fatalf("once Skerry has denied it: %+v", r)
+	}
+}
+
 // Each fault keeps its region's own figures in step, as a bug in the rules
 // would, so the supply's plain sum still balances.
 func TestFaultsThatAPlainSumHidesAreFound(t *testing.T) {

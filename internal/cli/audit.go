@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
@@ -16,11 +17,12 @@ type auditCommand struct {
 	Deep    bool   `xor:"from" help:"Also recompute each region that you operate from its history, and check every signature again."`
 	Backup  string `placeholder:"FILE" xor:"from" help:"Do only that, on a backup."`
 	Settled bool   `help:"Fail unless every statement is there and current, and nothing is pending."`
+	Wait    bool   `help:"Wait, for as long as --timeout, until the sums are exact, or with --settled until nothing is pending."`
 }
 
 func (auditCommand) Help() string {
-	return "It exits 1 if it finds something wrong, and 5 if it finds nothing but has no statement at all from some region, " +
-		"or with --deep, none that vouches for a history."
+	return "It exits 0 only if the sums are exact, and 1 if it finds something wrong. It exits 5 if it cannot tell: " +
+		"a statement is missing or stale, value is stranded, or with --deep, no statement vouches for a history."
 }
 
 type auditResult struct {
@@ -34,12 +36,10 @@ func (c auditCommand) Run(s *session) error {
 	if c.Backup != "" {
 		return s.auditBackupFile(c.Backup)
 	}
-	var result auditResult
-	notices, err := c.gather(s, &result.Unreached)
+	result, err := c.auditSupply(s)
 	if err != nil {
 		return err
 	}
-	result.Report = audit.Statements(s.charter, notices)
 	if c.Deep {
 		result.Deep, err = s.auditOperated(result.Regions)
 	}
@@ -66,11 +66,45 @@ func (c auditCommand) Run(s *session) error {
 	switch {
 	case len(findings) > 0, c.Settled && !result.Settled:
 		return errFinding
-	case slices.ContainsFunc(result.Regions, func(region audit.Region) bool { return region.Missing }),
-		slices.ContainsFunc(result.Deep, unvouched):
+	case !result.Exact, slices.ContainsFunc(result.Deep, unvouched):
 		return exitStatus(exitUnknown)
 	}
 	return nil
+}
+
+// auditSupply looks a second time if it must, since regions that trade are never
+// caught at one instant. With --wait it goes on looking.
+func (c auditCommand) auditSupply(s *session) (result auditResult, err error) {
+	patience := s.patience()
+	first, err := c.gather(s, &result.Unreached)
+	if err != nil {
+		return result, err
+	}
+	result.Report = audit.Statements(s.charter, first)
+	for !c.decides(result.Report) {
+		result.Unreached = nil
+		later, err := c.gather(s, &result.Unreached)
+		if err != nil {
+			return result, err
+		}
+		result.Report = audit.Statements(s.charter, slices.Concat(first, later))
+		if rechecked := audit.Recheck(s.charter, first, later); !c.decides(result.Report) && c.decides(rechecked) {
+			result.Report = rechecked
+		}
+		if !c.Wait || c.decides(result.Report) {
+			break
+		}
+		select {
+		case <-patience.Done():
+			return result, nil
+		case <-time.After(time.Second): // as often as a region makes a statement by itself
+		}
+	}
+	return result, nil
+}
+
+func (c auditCommand) decides(report audit.Report) bool {
+	return len(report.Findings) > 0 || report.Settled || report.Exact && !c.Settled
 }
 
 // gather has each region that this machine operates make a fresh statement, and
@@ -137,6 +171,9 @@ func (s *session) describeSupply(p *page, result auditResult) {
 	for _, flight := range result.Flights {
 		p.line("%s\t%s\t%d\t%s", s.regionName(flight.Source), s.regionName(flight.Destination), flight.Count, s.money(flight.Value))
 	}
+	if slices.ContainsFunc(result.Flights, func(flight audit.Flight) bool { return flight.Value < 0 }) {
+		p.line("A negative value was sent after its source's statement, and a later one covers it.")
+	}
 	p.line("\nIssued\t%s\nBalances\t%s\nIn flight\t%s", s.money(result.Issued), s.money(result.Balances), s.money(result.InFlight))
 	if result.Loss != 0 {
 		p.line("Booked as lost\t%s", s.money(result.Loss))
@@ -183,5 +220,6 @@ func verdictOn(report audit.Report) string {
 	case report.Exact:
 		return "The audit balances. Some exports are still pending."
 	}
-	return "Nothing is wrong so far, but the sums are not exact while a statement is missing or stale, or value is stranded."
+	return "The audit CANNOT TELL: the sums are not exact while a statement is missing or stale, or value is stranded. " +
+		"Run it with --wait, or again after the next boat."
 }
