@@ -150,14 +150,38 @@ func (s *session) member() (*actor, error) {
 	treasuries := s.regionsOf(key, treasurer)
 	switch {
 	case len(treasuries) > 0 && hasOwn && own.Account != charter.Treasury:
-		return nil, usagef("the key %s may use both %s and the treasury of %s", key.name, key.Account, treasuries[0].Name).
-			hinting(`name one with --account: its address, or "treasury"`)
+		return nil, eitherAccount(key, key.Account, treasuries[0])
 	case len(treasuries) == 1:
-		return s.actor(key, charter.Address{Region: treasuries[0].ID, Account: charter.Treasury})
+		return s.onlyTreasury(key, treasuries[0])
 	case hasOwn && (s.Region == "" || s.Region == s.regionName(own.Region)):
 		return s.actor(key, own)
 	}
 	return s.findAccount(key)
+}
+
+// onlyTreasury asks the region whether a treasurer's key has an account there too, since
+// another device can give it one without this machine's knowledge.
+func (s *session) onlyTreasury(key heldKey, region *charter.Region) (*actor, error) {
+	treasury, err := s.actor(key, charter.Address{Region: region.ID, Account: charter.Treasury})
+	if err != nil {
+		return nil, err
+	}
+	addresses, err := treasury.FindAccounts(s.patience())
+	if err != nil {
+		return nil, failf("%s did not say which accounts the key %s may use: %v. Nothing was sent.", region.Name, key.name, err).
+			hinting(`"--account treasury" needs no answer`)
+	}
+	for _, address := range addresses {
+		if address != s.addressOf(treasury) {
+			return nil, eitherAccount(key, address, region)
+		}
+	}
+	return treasury, nil
+}
+
+func eitherAccount(key heldKey, own string, treasury *charter.Region) error {
+	return usagef("the key %s may use both %s and the treasury of %s", key.name, own, treasury.Name).
+		hinting(`name one with --account: its address, or "treasury"`)
 }
 
 func (s *session) namedAccount(key heldKey) (*actor, error) {
