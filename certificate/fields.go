@@ -81,3 +81,11 @@ func readKeys(r *wire.Reader) (keys []charter.Key) {
 	}
 	return keys
 }
+
+func appendAddress(b []byte, address charter.Address) []byte {
+	return appendNumbers(b, uint64(address.Region), uint64(address.Account))
+}
+
+func readAddress(r *wire.Reader) charter.Address {
+	return charter.Address{Region: readRegion(r), Account: readAccount(r)}
+}

@@ -37,6 +37,7 @@ var everyExport = []certificate.Export{
 	{Payer: 7, Payee: 1042, Amount: 1240, Made: 1_800_000_000_000},
 	{Payer: 8, Payee: 9, Amount: 5, Made: 1_800_000_003_000, Memo: "two sacks of meal", DeliverBy: 1_801_000_000_500},
 	{Payer: 1<<32 - 1, Amount: charter.MaxAmount, Made: 1_799_999_990_000},
+	{Payer: 9, Payee: 3, Amount: 75, Made: 1_800_000_004_000, Home: charter.Address{Region: 3, Account: 12}},
 	{Payer: 7, Amount: 50_000, Made: 1_800_000_004_000, Purpose: certificate.Purse, KeysAsOf: 2, Keys: []charter.Key{{1}, {2}}},
 	{Payer: 3, Payee: 4, Amount: 1, Made: 1_800_000_004_000, Purpose: certificate.Homecoming},
 	{Payer: 3, Payee: 4, Amount: 2, Made: 1_800_000_005_000, Purpose: certificate.Grant, Ref: 6},

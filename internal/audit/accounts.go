@@ -32,10 +32,11 @@ type heldKey struct {
 	key     charter.Key
 }
 
-// A line names one posting.
-type line struct {
-	account charter.AccountID
-	seq     uint64
+// A payment is one that an account has received, and may refund.
+type payment struct {
+	payee  charter.AccountID
+	source charter.RegionID
+	number uint64 // the export's index, or for a local payment, its line's
 }
 
 func (d *deep) readAccounts() {

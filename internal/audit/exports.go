@@ -19,7 +19,10 @@ func (d *deep) exported(to charter.RegionID, index uint64, due certificate.Expor
 
 	e, found := d.view.Export(to, index)
 	due.Made = at
-	due.KeysAsOf = e.Record.KeysAsOf
+	if isLoad(due.Purpose) {
+		due.KeysAsOf = e.Record.KeysAsOf
+		d.checkKeysAsOf(to, index, due)
+	}
 	if !found || e.Order != id || e.Made != at || string(e.Record.AppendLeaf(nil)) != string(due.AppendLeaf(nil)) {
 		d.find(UnorderedEntry, "export %d to region %d is not the one that account %d was debited for", index, to, due.Payer)
 	}
@@ -40,8 +43,14 @@ func (d *deep) checkUnorderedExport(p *ledger.Posting) {
 	case payer == nil:
 	case payer.purse != nil:
 		due = payer.homecoming()
-		allowed = to == payer.row.Home.Region && payer.purse.recalls > 0
-		payer.purse.recalls--
+		allowed = to == payer.row.Home.Region
+		if again := min(payer.purse.stranded, payer.balance); again == -p.Amount {
+			due.Amount = again
+		} else {
+			allowed = allowed && payer.purse.recalls > 0
+			payer.purse.recalls--
+		}
+		payer.purse.stranded = 0
 	default:
 		e, _ := d.view.Export(to, p.Index)
 		due = certificate.Export{Amount: -p.Amount, Purpose: certificate.Grant, Ref: e.Record.Ref, Keys: payer.keys}
@@ -87,8 +96,12 @@ func (d *deep) checkReturn(p *ledger.Posting) {
 	} else {
 		d.allowRepayment(p)
 	}
-	if payment, refunds := t.refunds[p.Index]; refunds {
-		d.refunded[payment] -= p.Amount
+	if e.Record.Purpose == certificate.Refund {
+		d.refunded[payment{p.Account, to, e.Record.Ref}] -= p.Amount
+	}
+	recalled := e.Record.Purpose == certificate.Homecoming && e.Order == order.ID{}
+	if a := d.account(p.Account); recalled && a != nil && a.purse != nil && generationOf(e.Outcome) != generationOf(p.Index) {
+		a.purse.stranded = p.Amount
 	}
 	terms := d.allowances[allowanceKey{p.Account, to}]
 	if e.Record.Purpose == certificate.Grant && terms != nil && p.Index >= terms.firstExport {

@@ -150,6 +150,10 @@ var unjudged = map[string][]string{
 		"pay.Body.DeliverBy", "freeze.Body.Drafted", "invite.Body.Name", "standing.Body.Low",
 		"reconcile.Body.Exports.Mark", "reconcile.Body.Exports.Payee", "reconcile.Body.Exports.Purpose",
 	},
+	"These matter only in the correction of a refund or of a purse's payment, and the story has neither.": {
+		"reconcile.Body.Exports.Ref", "reconcile.Body.Exports.PayerHome.Account",
+		"reconcile.Body.Exports.PayeeHome.Region", "reconcile.Body.Exports.PayeeHome.Account",
+	},
 	"A cap only delays credits that their source has signed, and counts deliveries, which write no line.": {
 		"set_cap receipt.Refusal", "set_cap.Body.Cap", "set_cap.Body.Drafted",
 	},

@@ -36,16 +36,18 @@ func (d *deep) refund(r *ruling, refund order.Refund) {
 	original, found := d.books.Posting(r.Account, refund.Posting)
 	received := original.Kind == ledger.Received || original.Kind == ledger.Imported
 	d.forbid(r, !found || !received || refund.Posting > r.by.lines, "it names no payment that the account had received")
-	payment := line{r.Account, refund.Posting}
-	d.refunded[payment] += refund.Amount
-	d.forbid(r, d.refunded[payment] > original.Amount, "the refunds then exceeded the payment")
-
 	payer := original.Counterparty
+	sale := payment{r.Account, payer.Region, original.Index}
+	if payer.Region == d.report.Region {
+		sale.number = refund.Posting
+	}
+	d.refunded[sale] += refund.Amount
+	d.forbid(r, d.refunded[sale] > original.Amount, "the refunds then exceeded the payment")
+
 	if payer.Region != d.report.Region {
 		d.export(r, payer.Region, certificate.Export{
 			Payee: payer.Account, Amount: refund.Amount, Purpose: certificate.Refund, Ref: original.Index, Memo: refund.Memo,
 		})
-		d.tradeWith(payer.Region).refunds[r.number] = payment
 		return
 	}
 	r.post(ledger.Posting{
@@ -96,12 +98,16 @@ type allowanceKey struct {
 
 func (d *deep) beginAllowance(r *ruling, terms order.Standing) {
 	d.mayCommit(r)
+	r.by.notePurse(terms.Region)
 	d.allowances[allowanceKey{r.Account, terms.Region}] = &allowance{terms.Cap, terms.High, d.tradeWith(terms.Region).nextExport}
 }
 
 // export expects the order to have made one, under the index that its receipt gives.
 func (d *deep) export(r *ruling, to charter.RegionID, record certificate.Export) {
 	record.Payer = r.Account
+	if record.Purpose != certificate.Homecoming {
+		record.Home = r.by.row.Home
+	}
 	r.number = r.receipt.Number
 	r.lines = append(r.lines, d.exported(to, r.number, record, r.ID, r.receipt.Time))
 }

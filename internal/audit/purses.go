@@ -18,6 +18,8 @@ type purse struct {
 	heard   word    // the highest in rank that it must have followed
 	unheard []*word // its visitor changes, in the order of the archive
 	recalls int     // in the archive, less those that have sent it home
+	// stranded is what a recall had sent home, and has just come back. It may be sent again.
+	stranded charter.Amount
 }
 
 // A word is the state of a purse's home account, from a load or a visitor change.

@@ -14,8 +14,18 @@ import (
 // A briefing is what one region has been told of one account.
 type briefing struct {
 	peer      charter.RegionID
-	unmatched []certificate.VisitorChange // the history has yet to reach these
+	begun     bool     // the account has had a purse there, and so its changes are told
+	unmatched []toldAt // the history has yet to reach these
 	last      certificate.VisitorChange
+	// matched is the size of the control stream after the last change that the history has
+	// reached, and outdated is that after the last that the history has left behind.
+	matched, outdated uint64
+	believed          certificate.VisitorChange // the last that it has reached
+}
+
+type toldAt struct {
+	certificate.VisitorChange
+	index uint64
 }
 
 func (a *account) briefingOf(peer charter.RegionID) *briefing {
@@ -35,16 +45,19 @@ func (a *account) is(told certificate.VisitorChange) bool {
 func (d *deep) readBriefings() {
 	for _, peer := range d.view.Peers() {
 		for generation := range peer.Generation + 1 {
+			index := certificate.Floor(generation)
 			for record := range d.view.Told(peer.Region, generation) {
 				if change, is := record.(certificate.VisitorChange); is {
-					d.brief(peer.Region, change)
+					d.brief(peer.Region, toldAt{change, index})
 				}
+				index++
 			}
+			d.tradeWith(peer.Region).controlsMade[generation] = index
 		}
 	}
 }
 
-func (d *deep) brief(peer charter.RegionID, change certificate.VisitorChange) {
+func (d *deep) brief(peer charter.RegionID, change toldAt) {
 	a := d.row(change.Home)
 	if a == nil {
 		d.find(ForgedAccount, "region %d was told the keys of account %d, which does not exist", peer, change.Home)
@@ -55,7 +68,7 @@ func (d *deep) brief(peer charter.RegionID, change certificate.VisitorChange) {
 	}
 	b := a.briefingOf(peer)
 	b.unmatched = append(b.unmatched, change)
-	b.last = change
+	b.last = change.VisitorChange
 }
 
 // noteLoad matters if the region is told nothing more, and so goes on believing the load.
@@ -63,14 +76,44 @@ func (a *account) noteLoad(peer charter.RegionID) {
 	if a.briefingOf(peer) == nil {
 		a.briefings = append(a.briefings, &briefing{peer: peer, last: certificate.VisitorChange{Keys: slices.Clone(a.keys)}})
 	}
+	a.notePurse(peer)
+}
+
+func (a *account) notePurse(peer charter.RegionID) {
+	if b := a.briefingOf(peer); b != nil {
+		b.begun = true
+	}
 }
 
 // passBriefings must be called before each change to an account's keys, and each freeze or thaw.
 func (a *account) passBriefings() {
 	for _, b := range a.briefings {
-		for len(b.unmatched) > 0 && a.is(b.unmatched[0]) {
+		if !a.is(b.believed) {
+			b.outdated = b.matched
+		}
+		for b.begun && len(b.unmatched) > 0 && a.is(b.unmatched[0].VisitorChange) {
+			b.believed = b.unmatched[0].VisitorChange
+			b.matched = b.unmatched[0].index + 1
 			b.unmatched = b.unmatched[1:]
 		}
+	}
+}
+
+// checkKeysAsOf holds a load to its place among the changes that its purse was told of.
+// Too high, it would make the purse ignore later revocations. Too low, it would let an old key back.
+func (d *deep) checkKeysAsOf(peer charter.RegionID, index uint64, load certificate.Export) {
+	lowest := certificate.Floor(generationOf(index))
+	highest := d.tradeWith(peer).controlsMade[generationOf(index)]
+	if a := d.account(load.Payer); a != nil && a.briefingOf(peer) != nil {
+		a.passBriefings()
+		b := a.briefingOf(peer)
+		lowest = max(lowest, b.outdated)
+		if len(b.unmatched) > 0 {
+			highest = min(highest, b.unmatched[0].index)
+		}
+	}
+	if load.KeysAsOf < lowest || load.KeysAsOf > highest {
+		d.find(UnorderedEntry, "export %d to region %d misstates when its keys were those of account %d", index, peer, load.Payer)
 	}
 }
 

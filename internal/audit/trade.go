@@ -13,7 +13,7 @@ type trade struct {
 	credited, returned certificate.Intervals // of their exports, and of ours
 	cancelled          certificate.Intervals // our exports that their payers asked to have back
 	granted            certificate.Intervals // their top-up requests
-	refunds            map[uint64]line       // the payment that each of our exports refunds, if any
+	controlsMade       map[uint32]uint64     // the size of our control stream, by generation
 
 	arrivals    [2]arrival            // the last looked up, by kind
 	controls    certificate.Intervals // those met so far in the archive
@@ -25,7 +25,7 @@ type tallies struct{ imported, exported, refunded certificate.Tally }
 
 func (d *deep) tradeWith(region charter.RegionID) *trade {
 	if d.trade[region] == nil {
-		d.trade[region] = &trade{tallies: map[uint32]*tallies{}, refunds: map[uint64]line{}, lastControl: map[uint32]uint64{}}
+		d.trade[region] = &trade{tallies: map[uint32]*tallies{}, controlsMade: map[uint32]uint64{}, lastControl: map[uint32]uint64{}}
 	}
 	return d.trade[region]
 }

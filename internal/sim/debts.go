@@ -33,6 +33,7 @@ func (r *region) judgeCorrections() {
 			}
 		}
 		bookedByHand, treasuryRanDry := d.subtractHere()
+		d.mergeForgottenPurses()
 		var unpaid charter.Amount
 		for _, account := range slices.Sorted(maps.Keys(d.owed)) {
 			if d.owed[account] > 0 || d.owed[account] < 0 && !treasuryRanDry {
@@ -47,6 +48,17 @@ func (r *region) judgeCorrections() {
 			r.note("correction left unpaid", unpaid)
 		}
 	})
+}
+
+// mergeForgottenPurses counts what was done under a purse's forgotten number as that purse's.
+func (d debts) mergeForgottenPurses() {
+	for number, home := range d.purseHomes {
+		_, remembered := d.here.Account(number)
+		if purse, reopened := d.here.Visitor(home); reopened && !remembered {
+			d.owed[purse] += d.owed[number]
+			delete(d.owed, number)
+		}
+	}
 }
 
 func (d debts) addAbroad(there *store.View) {
@@ -129,6 +141,9 @@ func (d debts) checkStandIn(line ledger.Posting, balance charter.Amount) {
 	_, exists := d.here.Account(line.Counterparty.Account)
 	if line.Account != charter.Treasury || exists && (line.Amount > 0 || balance > 0) {
 		d.fail("r%d posts %+v for an account that holds %d", d.id, line, balance)
+	}
+	if _, wasPurse := d.purseHomes[line.Counterparty.Account]; wasPurse && !exists && line.Amount < 0 {
+		d.fail("r%d posts %+v for a purse whose number it has forgotten", d.id, line)
 	}
 	d.note("treasury stood in", line)
 }

@@ -98,7 +98,14 @@ func (r *rules) followLine(view *store.View, line ledger.Posting) {
 }
 
 func (r *rules) followExport(view *store.View, id exportID) {
-	switch export, _ := view.Export(id.destination, id.index); export.Record.Purpose {
+	export, _ := view.Export(id.destination, id.index)
+	if payer, _ := view.Account(export.Record.Payer); payer.Visitor() {
+		if r.purseHomes == nil {
+			r.purseHomes = map[charter.AccountID]charter.Address{}
+		}
+		r.purseHomes[payer.ID] = payer.Home
+	}
+	switch export.Record.Purpose {
 	case certificate.Refund:
 		r.undo[id] = func() { r.refunded[payment{export.Record.Payer, export.Refunds}] -= export.Record.Amount }
 	case certificate.Grant:
