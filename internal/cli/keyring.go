@@ -114,6 +114,8 @@ type actor struct {
 	key     heldKey
 	region  *charter.Region
 	account charter.AccountID
+	// presumed means that nobody named the treasury, and the region has yet to say that the key has no other account.
+	presumed bool
 }
 
 func (s *session) actor(key heldKey, address charter.Address) (*actor, error) {
@@ -121,7 +123,7 @@ func (s *session) actor(key heldKey, address charter.Address) (*actor, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &actor{connected.As(key.Secret), key, s.charter.Region(address.Region), address.Account}, nil
+	return &actor{Client: connected.As(key.Secret), key: key, region: s.charter.Region(address.Region), account: address.Account}, nil
 }
 
 func (s *session) addressOf(a *actor) string {
@@ -152,30 +154,20 @@ func (s *session) member() (*actor, error) {
 	case len(treasuries) > 0 && hasOwn && own.Account != charter.Treasury:
 		return nil, eitherAccount(key, key.Account, treasuries[0])
 	case len(treasuries) == 1:
-		return s.onlyTreasury(key, treasuries[0])
+		return s.presumeTreasury(key, treasuries[0])
 	case hasOwn && (s.Region == "" || s.Region == s.regionName(own.Region)):
 		return s.actor(key, own)
 	}
 	return s.findAccount(key)
 }
 
-// onlyTreasury asks the region whether a treasurer's key has an account there too, since
-// another device can give it one without this machine's knowledge.
-func (s *session) onlyTreasury(key heldKey, region *charter.Region) (*actor, error) {
+// presumeTreasury is for a treasurer's key that has no other account, as far as this machine knows.
+func (s *session) presumeTreasury(key heldKey, region *charter.Region) (*actor, error) {
 	treasury, err := s.actor(key, charter.Address{Region: region.ID, Account: charter.Treasury})
 	if err != nil {
 		return nil, err
 	}
-	addresses, err := treasury.FindAccounts(s.patience())
-	if err != nil {
-		return nil, failf("%s did not say which accounts the key %s may use: %v. Nothing was sent.", region.Name, key.name, err).
-			hinting(`"--account treasury" needs no answer`)
-	}
-	for _, address := range addresses {
-		if address != s.addressOf(treasury) {
-			return nil, eitherAccount(key, address, region)
-		}
-	}
+	treasury.presumed = true
 	return treasury, nil
 }
 

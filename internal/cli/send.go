@@ -39,11 +39,38 @@ func (s *session) send(by *actor, flags orderFlags, body order.Body) (client.Rec
 	if err != nil {
 		return client.Receipt{}, usagef("%v", err)
 	}
-	if twin := s.readOutbox().twinOf(signed); twin != nil && flags.ID == nil {
+	twin := s.readOutbox().twinOf(signed)
+	if twin != nil && flags.ID == nil {
 		return client.Receipt{}, usagef("the same order was sent before and its answer was not seen, so it may have been applied. Nothing new was sent.").
 			hinting(`run "islandline resend", or this command with --id %s, to learn its answer`, twin.ID)
 	}
+	if by.presumed && twin == nil {
+		if err := s.confirmTreasury(by, signed, flags.ID != nil); err != nil {
+			return client.Receipt{}, err
+		}
+	}
 	return s.deliver(by.Client, signed, flags.ID != nil)
+}
+
+// confirmTreasury asks the region whether a treasurer's key has an account there too, since
+// another device can give it one without this machine's knowledge.
+func (s *session) confirmTreasury(by *actor, unsent *order.Signed, notFresh bool) error {
+	addresses, err := by.FindAccounts(s.patience())
+	if problem, ok := errors.AsType[*client.Problem](err); ok {
+		if problem.Answer == client.Unknown {
+			problem.Answer = client.Busy // Only a question went unanswered.
+		}
+		return s.explain(problem, unsent, false, notFresh)
+	} else if err != nil {
+		return err
+	}
+	for _, address := range addresses {
+		if address != s.addressOf(by) {
+			return eitherAccount(by.key, address, by.region)
+		}
+	}
+	by.presumed = false
+	return nil
 }
 
 // deliver sends a signed order, which stays in the outbox for as long as its
