@@ -64,16 +64,16 @@ The fence's number was a date. Once the region's time could resume from a backup
 
 | Order | If it comes late or twice | Now |
 |---|---|---|
-| Cap | Undid a newer cap | Dated, and the later holds |
+| Cap | Undid a newer cap | Names the cap that it replaces |
 | Recovery | Gave the account back to a phone since lost | The same |
 | Issue, amendment | Numbered already | |
 | Invitation, withdrawal, closing | Cannot be undone, or is refused | |
 | Correction of an export | | Refused the second time |
 | Correction by hand, loss | Two drafts meant as one are both booked | Not mended; the runbook warns |
-| Thaw | Undoes a later freeze, if its registrar sends it again | Not mended; the runbook warns |
+| Thaw | Undid a later freeze, if its registrar sent it again | Names the freeze that it lifts |
 
-A cap is dated and not numbered so that it can be drafted during a split, without knowing the last number. A thaw is not dated
-because running the command again under the same id must sign the same bytes.
+Caps and recoveries were at first dated, so that they could be drafted during a split without knowing the last one. A draft
+could claim a future date; [the examiner's review](review-examiner.md#the-second-round) tells what took the place of dates.
 
 A restore does forget caps, and the fence used to refuse a new one, so imports came in before it could be set. It now lets caps through.
 

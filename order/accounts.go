@@ -90,37 +90,37 @@ const RecoveryQuorum = 2
 type Recover struct {
 	Account charter.AccountID
 	Key     charter.Key
-	// Drafted ranks the recoveries of one account: an older one never undoes a newer.
-	Drafted charter.Time
+	// Replaces is the account's last recovery, or zero if it has had none. See [Subject].
+	Replaces ID
 }
 
 func (Recover) Kind() Kind { return KindRecover }
 
 func (c Recover) append(to []byte) []byte {
-	return appendNumber(append(appendAccount(to, c.Account), c.Key[:]...), c.Drafted)
+	return append(append(appendAccount(to, c.Account), c.Key[:]...), c.Replaces[:]...)
 }
 
 func readRecover(r *wire.Reader) Body {
-	return Recover{Account: readAccount(r), Key: readKey(r), Drafted: readTime(r)}
+	return Recover{Account: readAccount(r), Key: readKey(r), Replaces: readID(r)}
 }
 
 // Freeze stops an account from spending, or lets it again. A registrar signs.
 type Freeze struct {
 	Account charter.AccountID
 	Frozen  bool
-	// Drafted, unless zero, is the region's time when a thaw was signed. It then lifts no
-	// freeze that came later. A freeze always takes effect, and leaves this zero.
-	Drafted charter.Time
+	// Replaces is, for a thaw, the account's last freeze. See [Subject]. A freeze
+	// always takes effect, and leaves this zero.
+	Replaces ID
 }
 
 func (Freeze) Kind() Kind { return KindFreeze }
 
 func (f Freeze) append(to []byte) []byte {
-	return appendNumber(wire.AppendBool(appendAccount(to, f.Account), f.Frozen), f.Drafted)
+	return append(wire.AppendBool(appendAccount(to, f.Account), f.Frozen), f.Replaces[:]...)
 }
 
 func readFreeze(r *wire.Reader) Body {
-	return Freeze{Account: readAccount(r), Frozen: r.Bool(), Drafted: readTime(r)}
+	return Freeze{Account: readAccount(r), Frozen: r.Bool(), Replaces: readID(r)}
 }
 
 // Close stops an account from being paid, for good. A registrar signs.

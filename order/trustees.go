@@ -21,18 +21,18 @@ func readIssue(r *wire.Reader) Body     { return Issue{Number: r.Uint64(), Amoun
 type SetCap struct {
 	Source charter.RegionID
 	Cap    charter.Amount
-	// Drafted ranks the caps on one source: an older one never undoes a newer.
-	Drafted charter.Time
+	// Replaces is the last cap on that source, or zero if there has been none. See [Subject].
+	Replaces ID
 }
 
 func (SetCap) Kind() Kind { return KindSetCap }
 
 func (s SetCap) append(to []byte) []byte {
-	return appendNumber(appendNumber(appendRegion(to, s.Source), s.Cap), s.Drafted)
+	return append(appendNumber(appendRegion(to, s.Source), s.Cap), s.Replaces[:]...)
 }
 
 func readSetCap(r *wire.Reader) Body {
-	return SetCap{Source: readRegion(r), Cap: readAmountOrZero(r), Drafted: readTime(r)}
+	return SetCap{Source: readRegion(r), Cap: readAmountOrZero(r), Replaces: readID(r)}
 }
 
 // Reconcile books what the trustees found after a restore or a fork, and lifts

@@ -103,7 +103,7 @@ func (w *world) enlist(r *region) {
 func (w *world) recover(member charter.Address) {
 	w.keys[member] = w.newSecret()
 	w.Now += 1000
-	w.asRegistrars(w.region(member.Region), order.Recover{Account: member.Account, Key: w.keys[member].Key(), Drafted: w.Now})
+	w.asRegistrars(w.region(member.Region), order.Recover{Account: member.Account, Key: w.keys[member].Key()})
 }
 
 // setCaps gives each region one of some caps on what it takes from the robbed one. Zero is none.
@@ -114,7 +114,7 @@ func (w *world) setCaps(limits ...charter.Amount) {
 		r.inflow = 0
 		before, _ := r.View.Peer(robbed)
 		r.pendingAtCap = before.PendingValue
-		w.asTrustees(r, order.SetCap{Source: robbed, Cap: r.limit, Drafted: w.Now})
+		w.asTrustees(r, order.SetCap{Source: robbed, Cap: r.limit})
 	}
 }
 
@@ -142,11 +142,11 @@ func (w *world) as(owner charter.Address, body order.Body) ledger.Receipt {
 }
 
 func (w *world) asRegistrars(r *region, body order.Body) ledger.Receipt {
-	return w.insist(r, charter.Treasury, body, w.Regions[r.ID].Registrars...)
+	return w.insist(r, charter.Treasury, r.View.Replacing(body), w.Regions[r.ID].Registrars...)
 }
 
 func (w *world) asTrustees(r *region, body order.Body) ledger.Receipt {
-	return w.insist(r, charter.Treasury, body, w.Trustees...)
+	return w.insist(r, charter.Treasury, r.View.Replacing(body), w.Trustees...)
 }
 
 // restore starts a region again from a backup, behind a fence.

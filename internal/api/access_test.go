@@ -30,7 +30,7 @@ func (r *region) operations() (routes []string) {
 // A new route is taken to be an operator's until it is named here.
 var openRoutes = []string{
 	"POST /v1/payments", "POST /v1/orders", "POST /v1/batches", "POST /v1/certificates", "POST /v1/notices", "GET /v1/notices",
-	"GET /v1/charter", "GET /v1/payees/{address}", "GET /v1/status", "GET /healthz", "GET /readyz",
+	"GET /v1/charter", "GET /v1/payees/{address}", "GET /v1/caps/{source}", "GET /v1/status", "GET /healthz", "GET /readyz",
 }
 
 func TestEveryRouteTurnsAwayNoPassAndTheWrongOne(t *testing.T) {
@@ -50,6 +50,9 @@ func TestEveryRouteTurnsAwayNoPassAndTheWrongOne(t *testing.T) {
 		if strings.Contains(route, "/v1/accounts") {
 			owner, other = other, owner
 		}
+		if strings.Contains(route, "/v1/registry") {
+			owner = r.officers.Registrars[0]
+		}
 		stolen := client.SignPass(r.Member(bob), network, 1, later)
 		stolen.Key = owner.Key()
 		wrong := map[string]client.Code{
@@ -61,7 +64,7 @@ func TestEveryRouteTurnsAwayNoPassAndTheWrongOne(t *testing.T) {
 		for _, stranger := range []*charter.Secret{other, r.Member(bob), r.officers.Treasurer, r.officers.Registrars[0],
 			r.Network.Trustees[0], r.Network.Regions[2].Operator, charter.NewSecret()} {
 			// Anyone may list their own accounts, and a treasurer may see the audit.
-			if route != "GET /v1/accounts" && (route != "GET /v1/audit" || stranger != r.officers.Treasurer) {
+			if stranger != owner && route != "GET /v1/accounts" && (route != "GET /v1/audit" || stranger != r.officers.Treasurer) {
 				wrong[r.pass(stranger)] = client.CodeForbidden
 			}
 		}

@@ -74,7 +74,7 @@ func TestImportsOverACapWaitVisibly(t *testing.T) {
 	if alone := must(home.as(alice).Export(home.ctx, alice, pending.ID))(t); !pending.Held || alone != pending {
 		t.Errorf("the payer is told %+v, and %+v", pending, alone)
 	}
-	away.decree(order.SetCap{Source: home.ID, Cap: 1000}, away.Network.Trustees[:2]...)
+	away.decree(must(away.client.Replacing(away.ctx, order.SetCap{Source: home.ID, Cap: 1000}))(t), away.Network.Trustees[:2]...)
 	nodetest.Eventually(t, "the import", func(context.Context) bool { return away.account(bob).Balance == 1300 })
 }
 

@@ -27,6 +27,7 @@ func (s *Server) addRoutes() {
 
 	s.addOrderRoutes()
 	s.addAccountRoutes()
+	s.addSubjectRoutes()
 	s.addHistoryRoutes()
 	s.addExportRoutes()
 	s.addNoticeRoutes()

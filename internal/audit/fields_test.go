@@ -144,10 +144,10 @@ var unjudged = map[string][]string{
 		"end_standing receipt.Refusal", "send_home receipt.Refusal", "withdraw receipt.Refusal",
 	},
 	"The change allows more, or is as good a value, so all that followed is still allowed.": {
-		"standing.Body.Cap", "standing.Body.High", "invite.Body.Days", "issue.Body.Number", "recover.Body.Drafted",
+		"standing.Body.Cap", "standing.Body.High", "invite.Body.Days", "issue.Body.Number",
 	},
 	"The field has no effect here: on a local payment, on a freeze, on an invitation never used, or since only the peer reads it.": {
-		"pay.Body.DeliverBy", "freeze.Body.Drafted", "invite.Body.Name", "standing.Body.Low",
+		"pay.Body.DeliverBy", "freeze.Body.Replaces", "invite.Body.Name", "standing.Body.Low",
 		"reconcile.Body.Exports.Mark", "reconcile.Body.Exports.Payee", "reconcile.Body.Exports.Purpose",
 	},
 	"These matter only in the correction of a refund or of a purse's payment, and the story has neither.": {
@@ -155,7 +155,7 @@ var unjudged = map[string][]string{
 		"reconcile.Body.Exports.PayeeHome.Region", "reconcile.Body.Exports.PayeeHome.Account",
 	},
 	"A cap only delays credits that their source has signed, and counts deliveries, which write no line.": {
-		"set_cap receipt.Refusal", "set_cap.Body.Cap", "set_cap.Body.Drafted",
+		"set_cap receipt.Refusal", "set_cap.Body.Cap",
 	},
 }
 

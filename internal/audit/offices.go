@@ -50,8 +50,8 @@ func (d *deep) administer(r *ruling, signers []charter.Key) {
 		d.issue(r, body)
 	case order.SetCap:
 		d.forbid(r, body.Source == d.report.Region || d.inForce.Region(body.Source) == nil, "there is no such other region")
-		d.checkDate(r, uint64(body.Source), body.Drafted)
-		d.noteDate(r, uint64(body.Source), body.Drafted)
+		d.checkReplaces(r, uint64(body.Source), body.Replaces)
+		d.noteLast(r, uint64(body.Source))
 	case order.Reconcile:
 		d.reconcile(r, body)
 	default:
@@ -135,8 +135,8 @@ func (d *deep) recoverAccount(r *ruling, recovery order.Recover) {
 	a := d.inCare(r, recovery.Account)
 	d.forbid(r, a.purse != nil, "a purse's keys are its home's")
 	d.forbid(r, d.everHeld(a, recovery.Key), "the account had that key, or had revoked it")
-	d.checkDate(r, uint64(recovery.Account), recovery.Drafted)
-	d.noteDate(r, uint64(recovery.Account), recovery.Drafted)
+	d.checkReplaces(r, uint64(recovery.Account), recovery.Replaces)
+	d.noteLast(r, uint64(recovery.Account))
 	a.passBriefings()
 	for _, key := range slices.Concat(a.keys, a.readers) {
 		d.revoke(a, key)
@@ -148,9 +148,9 @@ func (d *deep) recoverAccount(r *ruling, recovery order.Recover) {
 func (d *deep) freeze(r *ruling, freeze order.Freeze) {
 	a := d.inCare(r, freeze.Account)
 	if freeze.Frozen {
-		d.noteDate(r, uint64(freeze.Account), r.receipt.Time)
-	} else if freeze.Drafted != 0 {
-		d.checkDate(r, uint64(freeze.Account), freeze.Drafted)
+		d.noteLast(r, uint64(freeze.Account))
+	} else {
+		d.checkReplaces(r, uint64(freeze.Account), freeze.Replaces)
 	}
 	a.passBriefings()
 	switch {

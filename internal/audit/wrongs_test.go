@@ -118,9 +118,9 @@ func TestTheDeepAuditFindsWhatTheLedgerMustNeverDo(t *testing.T) {
 			d.through(d.skerry, blind{d.skerry.Books}, func() { d.ada.Order(order.AddKey{Key: phone}) })
 		}, audit.ForbiddenOrder},
 		"an older recovery undoing a newer": {func(d *disaster) {
-			d.skerry.AsRegistrars(order.Recover{Account: d.ada.Account, Key: d.Secret("new").Key(), Drafted: d.Now})
+			d.skerry.AsRegistrars(order.Recover{Account: d.ada.Account, Key: d.Secret("new").Key()})
 			d.through(d.skerry, blind{d.skerry.Books}, func() {
-				d.skerry.AsRegistrars(order.Recover{Account: d.ada.Account, Key: d.Secret("lost").Key(), Drafted: d.Now - 1})
+				d.skerry.Order(charter.Treasury, order.Recover{Account: d.ada.Account, Key: d.Secret("lost").Key()}, d.Regions[1].Registrars...)
 			})
 		}, audit.ForbiddenOrder},
 		"an order past its time": {func(d *disaster) {

@@ -87,10 +87,10 @@ func (c openCommand) members(s *session) (members []order.Member, err error) {
 }
 
 type recoverCommand struct {
-	Address string     `arg:""`
-	Key     string     `arg:"" help:"The member's new public key."`
-	Dated   datedFlag  `embed:""`
-	Draft   draftFlags `embed:""`
+	Address string       `arg:""`
+	Key     string       `arg:"" help:"The member's new public key."`
+	Last    replacesFlag `embed:""`
+	Draft   draftFlags   `embed:""`
 }
 
 func (c recoverCommand) Run(s *session) error {
@@ -105,7 +105,8 @@ func (c recoverCommand) Run(s *session) error {
 	if err != nil {
 		return err
 	}
-	return c.Draft.write(s, address.Region, order.Recover{Account: address.Account, Key: key, Drafted: c.Dated.time(s, address.Region)})
+	recovery := order.Recover{Account: address.Account, Key: key}
+	return c.Draft.write(s, address.Region, c.Last.fillDraft(s, address.Region, recovery))
 }
 
 type accountChange struct {
@@ -145,9 +146,9 @@ func (c freezeCommand) Run(s *session) error {
 }
 
 type thawCommand struct {
-	Address string     `arg:""`
-	Dated   moment     `placeholder:"TIME" help:"It lifts no freeze made after this. Default: now."`
-	Order   orderFlags `embed:""`
+	Address string       `arg:""`
+	Last    replacesFlag `embed:""`
+	Order   orderFlags   `embed:""`
 }
 
 func (c thawCommand) Run(s *session) error {
@@ -155,13 +156,15 @@ func (c thawCommand) Run(s *session) error {
 	if err != nil {
 		return err
 	}
-	thaw := order.Freeze{Account: address.Account, Drafted: c.Dated.first()}
-	if thaw.Drafted == 0 {
-		if c.Order.ID != nil {
-			return usagef("a thaw is dated, and so is another order each time: --id needs --dated. Nothing was sent.").
-				hinting(`"islandline resend" repeats an order that got no answer`)
-		}
-		thaw.Drafted, err = by.Deadline(s.patience(), 0)
+	var thaw order.Body = order.Freeze{Account: address.Account}
+	switch {
+	case c.Last.Replaces != nil:
+		thaw = order.Replacing(*c.Last.Replaces, thaw)
+	case c.Order.ID != nil:
+		return usagef("a thaw names the freeze that it lifts, and so may be another order each time: --id needs --replaces. Nothing was sent.").
+			hinting(`"islandline resend" repeats an order that got no answer`)
+	default:
+		thaw, err = by.Replacing(s.patience(), thaw)
 		if err != nil {
 			return err
 		}

@@ -40,13 +40,16 @@ func (d deadline) resolve(s *session, by *actor, flags orderFlags) (charter.Time
 	return by.Deadline(s.patience(), d.period)
 }
 
+// draftPatience is how long a draft waits for each answer from its region.
+const draftPatience = 2 * time.Second
+
 // draftingTime returns the time by which to date this command's drafts. That is the
 // region's if it answers promptly. A draft may also be made far from any network.
 func (s *session) draftingTime(region charter.RegionID) charter.Time {
 	if s.draftedAt != 0 {
 		return s.draftedAt
 	}
-	ctx, cancel := context.WithTimeout(s.ctx, 2*time.Second)
+	ctx, cancel := context.WithTimeout(s.ctx, draftPatience)
 	defer cancel()
 	connected, err := s.connect(region)
 	if err == nil {

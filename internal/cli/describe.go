@@ -23,16 +23,16 @@ func (s *session) describe(o order.Order) string {
 	case order.Pay:
 		return fmt.Sprintf("%s pays %s to %s.", local(o.Account), s.money(body.Amount), s.charter.FormatAddress(body.To))
 	case order.Recover:
-		return fmt.Sprintf("Replace every key of %s with %s.", local(body.Account), body.Key) + describeDate(body.Drafted)
+		return fmt.Sprintf("Replace every key of %s with %s.", local(body.Account), body.Key) + describeReplaces(body.Replaces)
 	case order.Issue:
 		return fmt.Sprintf("Issue number %d of %s: create %s in its treasury.", body.Number, region, s.money(body.Amount))
 	case order.Reconcile:
 		return s.describeReconcile(o.Region, body)
 	case order.SetCap:
 		if body.Cap == 0 {
-			return fmt.Sprintf("Lift the cap on what %s takes in from %s.", region, s.regionName(body.Source)) + describeDate(body.Drafted)
+			return fmt.Sprintf("Lift the cap on what %s takes in from %s.", region, s.regionName(body.Source)) + describeReplaces(body.Replaces)
 		}
-		return fmt.Sprintf("From now, %s takes in at most %s net from %s.", region, s.money(body.Cap), s.regionName(body.Source)) + describeDate(body.Drafted)
+		return fmt.Sprintf("From now, %s takes in at most %s net from %s.", region, s.money(body.Cap), s.regionName(body.Source)) + describeReplaces(body.Replaces)
 	}
 	return fmt.Sprintf("An order of %s, of kind %s: %+v", local(o.Account), o.Body.Kind(), o.Body)
 }

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"errors"
-	"fmt"
 	"io/fs"
 	"time"
 
@@ -57,26 +56,6 @@ func createDraft(path string, document []byte) error {
 	return err
 }
 
-// datedFlag dates an order that replaces the one before it.
-type datedFlag struct {
-	Dated moment `placeholder:"TIME" help:"Of two such orders, the one dated later holds. Default: now."`
-}
-
-func (f datedFlag) time(s *session, region charter.RegionID) charter.Time {
-	if dated := f.Dated.first(); dated != 0 {
-		return dated
-	}
-	return s.draftingTime(region)
-}
-
-func describeDate(drafted charter.Time) string {
-	date := drafted.UTC().Format(time.RFC3339Nano)
-	if time.Until(drafted.UTC()) > 24*time.Hour {
-		return fmt.Sprintf("\nWARNING: it is dated %s, in the future. Whoever keeps it until then could undo any order drafted meanwhile.", date)
-	}
-	return fmt.Sprintf("\nIt is dated %s, and gives way to any dated later.", date)
-}
-
 type issueCommand struct {
 	Into   string     `arg:"" name:"region" help:"The region whose treasury receives it."`
 	Amount string     `arg:""`
@@ -97,11 +76,11 @@ func (c issueCommand) Run(s *session) error {
 }
 
 type capCommand struct {
-	In     string     `arg:"" name:"region" help:"The region to protect."`
-	Source string     `arg:"" help:"The region whose inflow is bounded."`
-	Amount string     `arg:"" help:"The most net inflow, counted afresh from now. 0 lifts the cap."`
-	Dated  datedFlag  `embed:""`
-	Draft  draftFlags `embed:""`
+	In     string       `arg:"" name:"region" help:"The region to protect."`
+	Source string       `arg:"" help:"The region whose inflow is bounded."`
+	Amount string       `arg:"" help:"The most net inflow, counted afresh from now. 0 lifts the cap."`
+	Last   replacesFlag `embed:""`
+	Draft  draftFlags   `embed:""`
 }
 
 func (c capCommand) Run(s *session) error {
@@ -117,5 +96,5 @@ func (c capCommand) Run(s *session) error {
 	if err != nil {
 		return err
 	}
-	return c.Draft.write(s, region.ID, order.SetCap{Source: source.ID, Cap: amount, Drafted: c.Dated.time(s, region.ID)})
+	return c.Draft.write(s, region.ID, c.Last.fillDraft(s, region.ID, order.SetCap{Source: source.ID, Cap: amount}))
 }

@@ -154,7 +154,7 @@ func (b *bustle) audit(t *rapid.T) audit.Report {
 func (b *bustle) heal() {
 	for _, region := range b.Ledgers {
 		for _, source := range b.Ledgers {
-			region.Submit(region.Sign(charter.Treasury, order.SetCap{Source: source.ID}, b.Trustees...))
+			region.Submit(region.Sign(charter.Treasury, region.View.Replacing(order.SetCap{Source: source.ID}), b.Trustees...))
 		}
 	}
 	b.Settle()

@@ -75,7 +75,7 @@ var refusals = [...]struct{ code, text string }{
 
 	AlreadyCorrected:   {"already_corrected", "one of those exports has been corrected; work the corrections out again, from a new confirmation"},
 	CorrectionOutdated: {"correction_outdated", "a region has been restarted since it confirmed its books; work the corrections out again"},
-	Superseded:         {"superseded", "a later order has been carried out, or this one is dated in the future; give this again if it is still wanted"},
+	Superseded:         {"superseded", "it does not replace the last cap, recovery or freeze, so a later order may have been carried out; draft it again if it is still wanted"},
 }
 
 // Refusals lists every refusal.

@@ -5,55 +5,56 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
 	"kestrelsound.coop/islandline/order"
 )
 
 const week = 7 * 24 * 3600 * 1000
 
+// kept gives an order just as it was drafted, with the signatures of both registrars or two trustees.
+func (s *story) kept(region *ledgertest.Region, body order.Body) ledger.Receipt {
+	if body.Kind() == order.KindSetCap {
+		return region.Order(charter.Treasury, body, s.Trustees[:2]...)
+	}
+	return region.Order(charter.Treasury, body, s.Regions[region.ID].Registrars...)
+}
+
 func TestAnOlderCapNeverUndoesANewerOne(t *testing.T) {
 	s := tell(t)
-	renewal := order.SetCap{Source: 1, Cap: 100, Drafted: s.Now}
-	s.Now += 3 * week
-	s.accepted(s.holm.AsTrustees(order.SetCap{Source: 1, Cap: 1, Drafted: s.Now}))
+	s.accepted(s.holm.AsTrustees(order.SetCap{Source: 1, Cap: 50}))
+	renewal := s.holm.View.Replacing(order.SetCap{Source: 1, Cap: 100})
+	s.accepted(s.holm.AsTrustees(order.SetCap{Source: 1, Cap: 1}))
 	s.ada.Pay(s.cai, 100)
 	s.takes(s.holm, s.NewGeneration(1), nil)
 	s.holm.Restart(s.holm.Books)
 
-	s.refused(s.holm.AsTrustees(renewal), ledger.Superseded)
+	s.refused(s.kept(s.holm, renewal), ledger.Superseded)
 	if held := peerOf(s.holm, s.skerry).Cap; held != 1 {
 		t.Errorf("the cap is %d", held)
 	}
 }
 
-func TestAnOlderRecoveryNeverUndoesANewerOne(t *testing.T) {
-	s := tell(t)
-	lostAtSea := order.Recover{Account: s.ada.Account, Key: s.Secret("second phone").Key(), Drafted: s.Now}
-	s.Now += week
-	s.accepted(s.skerry.AsRegistrars(order.Recover{Account: s.ada.Account, Key: s.Secret("third phone").Key(), Drafted: s.Now}))
+func TestAnOlderRecoveryNeverUndoesANewerOneWhateverTheClocksSay(t *testing.T) {
+	for _, weeksKept := range []charter.Time{-57, 0, 57} {
+		s := tell(t)
+		lostAtSea := order.Recover{Account: s.ada.Account, Key: s.Secret("second phone").Key()}
+		s.accepted(s.skerry.AsRegistrars(order.Recover{Account: s.ada.Account, Key: s.Secret("third phone").Key()}))
+		s.Now += weeksKept * week
 
-	s.refused(s.skerry.AsRegistrars(lostAtSea), ledger.Superseded)
-	s.accepted(with(s.ada, s.Secret("third phone")).Pay(s.ben, 1))
-	lostAtSea.Account = s.ben.Account
-	s.accepted(s.skerry.AsRegistrars(lostAtSea))
+		s.refused(s.kept(s.skerry, lostAtSea), ledger.Superseded)
+		s.accepted(with(s.ada, s.Secret("third phone")).Pay(s.ben, 1))
+		lostAtSea.Account = s.ben.Account
+		s.accepted(s.kept(s.skerry, lostAtSea))
+	}
 }
 
-func TestACapDatedInTheFutureShutsOutNoLaterOne(t *testing.T) {
+func TestCapsDraftedFarFromTheRegionAreTakenInTheirOrder(t *testing.T) {
 	s := tell(t)
-	s.accepted(s.holm.AsTrustees(order.SetCap{Source: 1, Cap: 100, Drafted: s.Now + 500*week}))
-	s.Now++
-	s.accepted(s.holm.AsTrustees(order.SetCap{Source: 1, Cap: 1, Drafted: s.Now}))
-}
-
-func TestACapSetWhileTheDateWasAheadShutsOutOnlyOlderOnes(t *testing.T) {
-	s := tell(t)
-	older := order.SetCap{Source: 1, Cap: 100, Drafted: s.Now - week}
-	newer := order.SetCap{Source: 1, Cap: 5, Drafted: s.Now + week}
-	s.Now += 57 * week
-	s.accepted(s.holm.AsTrustees(order.SetCap{Source: 1, Cap: 1, Drafted: s.Now}))
-	s.Now -= 55 * week
-	s.holm.SetElapsed(2 * week)
-	s.refused(s.holm.AsTrustees(older), ledger.Superseded)
-	s.accepted(s.holm.AsTrustees(newer))
+	first := s.holm.Sign(charter.Treasury, order.SetCap{Source: 1, Cap: 100}, s.Trustees[:2]...)
+	second := order.SetCap{Source: 1, Cap: 1, Replaces: first.ID}
+	s.refused(s.kept(s.holm, second), ledger.Superseded)
+	s.holm.Submit(first)
+	s.accepted(s.kept(s.holm, second))
 }
 
 func TestAnOrderWaitsForTheGenerationThatItNames(t *testing.T) {
@@ -72,7 +73,7 @@ func TestAnOrderWaitsForTheGenerationThatItNames(t *testing.T) {
 func TestACapThatARestoreForgotCanBeSetAgainBeforeAnythingComesIn(t *testing.T) {
 	s := tell(t)
 	backup := s.holm.Books.Clone()
-	emergency := order.SetCap{Source: 1, Cap: 1, Drafted: s.Now}
+	emergency := order.SetCap{Source: 1, Cap: 1}
 	s.accepted(s.holm.AsTrustees(emergency))
 	s.restore(s.holm, backup)
 	restart := s.NewGeneration(2)
@@ -80,7 +81,7 @@ func TestACapThatARestoreForgotCanBeSetAgainBeforeAnythingComesIn(t *testing.T) 
 	s.takes(s.skerry, restart, nil)
 	s.ada.Pay(s.cai, 100)
 
-	s.accepted(s.holm.AsTrustees(emergency))
+	s.accepted(s.kept(s.holm, emergency))
 	s.accepted(s.holm.AsTrustees(order.Reconcile{Fence: s.holm.Fence().Number}))
 	s.Settle()
 	s.has(s.cai, 0)
@@ -91,27 +92,18 @@ func TestAThawNeverUndoesAFreezeThatCameAfterItWasSigned(t *testing.T) {
 		s := tell(t)
 		freeze := order.Freeze{Account: s.ada.Account, Frozen: true}
 		s.accepted(s.skerry.AsRegistrars(freeze))
-		unanswered := order.Freeze{Account: s.ada.Account, Drafted: s.Now}
+		unanswered := s.skerry.View.Replacing(order.Freeze{Account: s.ada.Account})
 		if thawedBetween {
 			s.accepted(s.skerry.AsRegistrars(unanswered))
 		}
-		s.Now += week
 		s.accepted(s.skerry.AsRegistrars(freeze))
 
-		s.refused(s.skerry.AsRegistrars(unanswered), ledger.Superseded)
+		s.refused(s.kept(s.skerry, unanswered), ledger.Superseded)
+		s.refused(s.kept(s.skerry, order.Freeze{Account: s.ada.Account}), ledger.Superseded)
 		s.refused(s.ada.Pay(s.ben, 1), ledger.AccountFrozen)
-		s.accepted(s.skerry.AsRegistrars(order.Freeze{Account: s.ada.Account, Drafted: s.Now}))
+		s.accepted(s.skerry.AsRegistrars(order.Freeze{Account: s.ada.Account}))
 		s.accepted(s.ada.Pay(s.ben, 1))
 	}
-}
-
-func TestARecoveryDraftedWhileTheDateWasAheadUndoesNoLaterOne(t *testing.T) {
-	s := tell(t)
-	s.Now += 57 * week
-	lostAtSea := order.Recover{Account: s.ada.Account, Key: s.Secret("second phone").Key(), Drafted: s.Now}
-	s.Now -= 56 * week
-	s.accepted(s.skerry.AsRegistrars(order.Recover{Account: s.ada.Account, Key: s.Secret("third phone").Key(), Drafted: s.Now}))
-	s.refused(s.skerry.AsRegistrars(lostAtSea), ledger.Superseded)
 }
 
 func TestNoOtherOfficerCanUseUpTheIDOfADraft(t *testing.T) {

@@ -107,7 +107,11 @@ func (r *Region) Issue(ctx context.Context, amount charter.Amount) error {
 // Cap has the trustees bound the inflow from a source, or with 0 lift the bound.
 func (r *Region) Cap(ctx context.Context, source *Region, bound charter.Amount) error {
 	trustees := r.network.Trustees
-	_, err := r.Client().As(trustees[0]).Send(ctx, charter.Treasury, order.NewID(), order.SetCap{Source: source.ID, Cap: bound}, trustees[1])
+	body, err := r.Client().Replacing(ctx, order.SetCap{Source: source.ID, Cap: bound})
+	if err != nil {
+		return err
+	}
+	_, err = r.Client().As(trustees[0]).Send(ctx, charter.Treasury, order.NewID(), body, trustees[1])
 	return err
 }
 

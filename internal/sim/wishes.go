@@ -63,10 +63,10 @@ var wishes = map[string]func(wisher){
 	"new device": wisher.payFromANewDevice,
 	"invitation": wisher.invite,
 	"registrars": func(w wisher) {
-		w.give(charter.Treasury, pick[order.Body](w.world,
+		w.give(charter.Treasury, w.afterTheLast(pick[order.Body](w.world,
 			order.Freeze{Account: w.account, Frozen: true}, order.Freeze{Account: w.account}, order.Freeze{Account: w.account},
 			order.Close{Account: w.account}, order.Recover{Account: w.account, Key: w.device(w.account, w.IntN(devices)).Key()},
-		), w.network.Regions[w.id].Registrars...)
+		)), w.network.Regions[w.id].Registrars...)
 	},
 	"issue": func(w wisher) {
 		w.issues -= w.Uint64N(2) // Sometimes a number is used again.
@@ -121,14 +121,20 @@ func (w wisher) amount() charter.Amount {
 }
 
 func (r *region) setCap(source *region, limit charter.Amount) *errand {
-	return r.decree(order.SetCap{Source: source.id, Cap: limit})
+	return r.decree(r.afterTheLast(order.SetCap{Source: source.id, Cap: limit}))
 }
 
-// liftCap tries again if the trustees change meanwhile.
+// afterTheLast has an order name the last about its subject. Another may yet overtake it.
+func (r *region) afterTheLast(body order.Body) order.Body {
+	r.witness.look(func(view *store.View) { body = view.Replacing(body) })
+	return body
+}
+
+// liftCap tries again if the trustees or the cap change meanwhile.
 func (r *region) liftCap(source *region) {
 	lifting := r.setCap(source, 0)
 	lifting.then = func() {
-		if lifting.answer.Err == ledger.ErrNotEntitled {
+		if lifting.answer.Err == ledger.ErrNotEntitled || lifting.answer.Receipt.Refusal == ledger.Superseded {
 			r.liftCap(source)
 		}
 	}

@@ -180,6 +180,7 @@ func (v *victim) asRegistrars(body order.Body) ledger.Receipt {
 
 func (v *victim) asTrustees(body order.Body) {
 	v.Helper()
+	view(v.T, v.store, func(now *View) { body = now.Replacing(body) })
 	v.submit(check(v.unsigned(charter.Treasury, body).Sign(v.network.Trustees[:2]...)))
 }
 

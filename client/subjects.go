@@ -1,0 +1,49 @@
+package client
+
+import (
+	"context"
+	"fmt"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/order"
+)
+
+// A Registry gives the orders that an account's next recovery and thaw must replace.
+type Registry struct {
+	LastRecovery order.ID `json:"last_recovery" doc:"All zeros if there has been none"`
+	LastFreeze   order.ID `json:"last_freeze" doc:"All zeros if there has been none"`
+}
+
+// A LastCap gives the order that the next cap on one source must replace.
+type LastCap struct {
+	Order order.ID `json:"order" doc:"All zeros if there has been none"`
+}
+
+// Replacing asks the region which order a cap, a recovery or a thaw must replace, and fills
+// that in. Any other order is returned as it is. Only a registrar may ask about an account.
+//
+// Call it once, and send that same body on every attempt. A body that was filled in
+// afresh would undo whatever had been ordered in between.
+func (c *Client) Replacing(ctx context.Context, body order.Body) (order.Body, error) {
+	subject, replaces := order.SubjectOf(body)
+	if !replaces {
+		return body, nil
+	}
+	last, err := c.last(ctx, subject)
+	if err != nil {
+		return nil, err
+	}
+	return order.Replacing(last, body), nil
+}
+
+func (c *Client) last(ctx context.Context, subject order.Subject) (order.ID, error) {
+	if subject.Kind == order.KindSetCap {
+		last, err := fetchJSON[LastCap](ctx, c, get(fmt.Sprintf("/v1/caps/%d", subject.Number)))
+		return last.Order, err
+	}
+	registry, err := fetchJSON[Registry](ctx, c, get("/v1/registry/"+c.address(charter.AccountID(subject.Number))))
+	if subject.Kind == order.KindRecover {
+		return registry.LastRecovery, err
+	}
+	return registry.LastFreeze, err
+}

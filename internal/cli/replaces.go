@@ -1,0 +1,56 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/order"
+)
+
+// replacesFlag is for a cap, a recovery or a thaw, each of which names the order before it.
+type replacesFlag struct {
+	Replaces *order.ID `placeholder:"ID" help:"The last such order, or for a thaw, the last freeze. Default: ask the region."`
+}
+
+// fillDraft may be far from any network. It then assumes that there has been no such
+// order, which is safe: if there has, the draft is refused.
+func (f replacesFlag) fillDraft(s *session, region charter.RegionID, body order.Body) order.Body {
+	if f.Replaces != nil {
+		return order.Replacing(*f.Replaces, body)
+	}
+	filled, err := s.askReplacing(region, body)
+	if err != nil {
+		fmt.Fprintf(s.stderr, "islandline: %s did not say which order this replaces, so the draft is good only if it is the first of its kind.\n"+
+			"hint: otherwise draft it with --replaces and the id of the last. Asking about an account takes a registrar's key\n", s.regionName(region))
+		return body
+	}
+	return filled
+}
+
+func (s *session) askReplacing(region charter.RegionID, body order.Body) (order.Body, error) {
+	connected, err := s.connect(region)
+	if err != nil {
+		return nil, err
+	}
+	keys, err := s.candidates()
+	if err != nil {
+		return nil, err
+	}
+	for _, key := range keys {
+		if slices.Contains(s.charter.Region(region).Registrars, key.Secret.Key()) {
+			connected = connected.As(key.Secret)
+		}
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, draftPatience)
+	defer cancel()
+	return connected.Replacing(ctx, body)
+}
+
+func describeReplaces(last order.ID) string {
+	if last == (order.ID{}) {
+		return "\nIt is refused unless it is the first such order."
+	}
+	return fmt.Sprintf("\nIt replaces order %s, and is refused unless that is the last such order.", last)
+}
