@@ -135,6 +135,8 @@ func (a *insider) fillOrder(to *region, o *order.Order, signers []*charter.Secre
 		o.ID = pick(a.dice, o.ID, earlier.ID)
 		body = copyOf(earlier.Body)
 		a.mutate(body)
+	case a.chance(0.03):
+		body = copyOf(lastRefund(to, o.Account))
 	case a.chance(0.2):
 		body = copyOf(a.errand(to, a.region(pick[charter.RegionID](a.dice, 2, robbed)), o.Account))
 		a.mutate(body)
@@ -149,6 +151,17 @@ func (a *insider) fillOrder(to *region, o *order.Order, signers []*charter.Secre
 	if a.chance(a.wild) {
 		a.mutate(at(o))
 	}
+}
+
+// lastRefund gives back part of the newest payment that an account received. The dice seldom find its line.
+func lastRefund(in *region, account charter.AccountID) order.Refund {
+	refund := order.Refund{Amount: 1}
+	for _, line := range in.Books.Postings(account) {
+		if line.Kind == ledger.Received || line.Kind == ledger.Imported {
+			refund.Posting = line.Seq
+		}
+	}
+	return refund
 }
 
 // send gives a region one order, and judges what it did.
