@@ -58,12 +58,22 @@ func (m *member) load() (drive []byte) {
 	if !m.awake() || !m.boot.CanSeal() {
 		return nil
 	}
-	b := m.boot
-	var spans []cargo.Span
-	m.must(b.Glance(func(view ledger.View) error {
+	m.must(m.boot.Glance(func(view ledger.View) error {
 		for notice := range view.Notices() {
 			drive = append(drive, cargo.FrameNotice(notice.Raw)...)
 		}
+		return nil
+	}), "listing notices")
+	return append(drive, m.loadParcels()...)
+}
+
+func (m *member) loadParcels() (drive []byte) {
+	if !m.awake() || !m.boot.CanSeal() {
+		return nil
+	}
+	b := m.boot
+	var spans []cargo.Span
+	m.must(b.Glance(func(view ledger.View) error {
 		spans = courier.Unsettled(view, b.Charter(), m.region.id)
 		return nil
 	}), "listing cargo")

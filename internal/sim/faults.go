@@ -58,31 +58,28 @@ var faults = map[string]func(*member){
 		deaf, mute := m.chance(70), m.chance(70)
 		m.divide(side, deaf, mute, m.outage())
 	},
-	"empty disk": func(m *member) { m.forget(&backup{}) },
-	"old disk": func(m *member) {
-		if len(m.backups) > 0 {
-			m.forget(pick(m.world, m.backups...))
-		}
-	},
-	"foreign disk":     (*member).foreignDisk,
-	"stray spares":     (*member).straySpares,
-	"stale mark":       (*member).staleMark,
-	"run from a shell": (*member).runFromShell,
-	"homecoming":       (*member).homecoming,
-	"ambush":           (*member).ambush,
-	"clock jump":       func(m *member) { m.setClock(m.between(-400*day, 400*day)) },
-	"wrong clocks":     (*member).wrongClocks,
-	"long split":       func(m *member) { m.leapt += m.between(day, 90*day) },
-	"replace":          (*member).replace,
-	"rotate":           (*member).rotate,
-	"rotate unheeded":  (*member).rotateUnheeded,
-	"new trustees":     (*member).changeTrustees,
-	"corrupt store":    (*member).rotStore,
-	"ailing disks":     (*member).ail,
-	"failed sync":      (*member).failSync,
-	"corrupt log":      (*member).rotLog,
-	"restore node":     (*member).restoreAlone,
-	"rolling restart":  func(m *member) { m.restartInTurn(m.serving()) },
+	"empty disk":        func(m *member) { m.forget(&backup{}) },
+	"old disk":          (*member).oldDisk,
+	"foreign disk":      (*member).foreignDisk,
+	"stray spares":      (*member).straySpares,
+	"stale mark":        (*member).staleMark,
+	"run from a shell":  (*member).runFromShell,
+	"homecoming":        (*member).homecoming,
+	"ambush":            (*member).ambush,
+	"clock jump":        func(m *member) { m.setClock(m.between(-400*day, 400*day)) },
+	"wrong clocks":      (*member).wrongClocks,
+	"long split":        func(m *member) { m.leapt += m.between(day, 90*day) },
+	"replace":           (*member).replace,
+	"rough replacement": (*member).replaceRoughly,
+	"rotate":            (*member).rotate,
+	"rotate unheeded":   (*member).rotateUnheeded,
+	"new trustees":      (*member).changeTrustees,
+	"corrupt store":     (*member).rotStore,
+	"ailing disks":      (*member).ail,
+	"failed sync":       (*member).failSync,
+	"corrupt log":       (*member).rotLog,
+	"restore node":      (*member).restoreAlone,
+	"rolling restart":   func(m *member) { m.restartInTurn(m.serving()) },
 }
 
 func (w *world) outage() int64 { return w.between(0, pick[int64](w, 50, second, 4*second)) }
@@ -146,6 +143,12 @@ func (m *member) forget(data *backup) {
 	m.disk, m.forgetful, m.unaware = m.swapData(m.disk, data), true, unaware
 	if data.foreign {
 		m.meddle()
+	}
+}
+
+func (m *member) oldDisk() {
+	if len(m.backups) > 0 {
+		m.forget(pick(m.world, m.backups...))
 	}
 }
 

@@ -13,9 +13,13 @@ import (
 // another storm. Both ends must halt with evidence, and the runbook reopen them.
 func (r *region) fork() {
 	peer, revert := r.anyOther(), r.freezeFrame()
-	r.trade(pick(r.world, route{r, peer}, route{peer, r}))
+	forgotten := pick(r.world, route{r, peer}, route{peer, r})
+	r.trade(forgotten)
 	r.errands, r.books, r.forked = nil, crossings{abandoned: true}, r
 	revert()
+	if forgotten.from == r && r.chance(70) {
+		r.reuseAnIndex(peer)
+	}
 	if r.chance(70) {
 		r.issue(opening)
 		r.blow(r.between(0, 3*second))
@@ -35,6 +39,17 @@ func (r *region) fork() {
 	r.forked = nil
 	r.bookLoss()
 	r.note("fork reconciled")
+}
+
+// reuseAnIndex has a rolled-back region export again, and sends the slices ahead of any
+// statement, which would otherwise nearly always be first to give the fork away.
+func (r *region) reuseAnIndex(peer *region) {
+	r.awaitAll()
+	r.payAlong(route{r, peer})
+	r.awaitAll()
+	unloaded := false
+	peer.anyMember().unload(r.anyMember().loadParcels(), func() { unloaded = true })
+	r.until(5*second, func() bool { return unloaded })
 }
 
 // freezeFrame returns a function that takes the region back to this instant.

@@ -19,6 +19,19 @@ func (m *member) replace() {
 	m.after(pick(m.world, 0, 0, m.between(0, 8*second)), successor.start)
 }
 
+// replaceRoughly adds to a replacement the faults that chance seldom times so well:
+// the leaver restarts, and another node is replaced too, or gets an old disk.
+func (m *member) replaceRoughly() {
+	m.replace()
+	m.after(m.between(0, 2*second), func() {
+		if m.calm || m.retired || !m.changing {
+			return
+		}
+		m.restart(m.chance(50))
+		pick(m.world, (*member).replace, (*member).oldDisk)(m.anyMember())
+	})
+}
+
 func (m *member) hireSuccessor(dead bool) *member {
 	id := charter.NodeID(len(m.members) + 1)
 	keys := m.network.NodeKeys(m.region.id, id)
