@@ -40,10 +40,28 @@ A mistyped fence, followed by the right one. Lifting the fence before any correc
 disks and every clock at 1970. Backups and officers' orders in a full region. Backing up and verifying a fenced region.
 The rules for marks, runs and shares, and the corrections, were read and not attacked afresh; no fault was seen in them.
 
+## Closed afterwards
+
+**`audit` exited 0 when a stale statement hid 30.00 that was held twice.** Exiting 5 whenever a statement is stale had been tried,
+and then any audit of a region that was trading did so. Nor can one set of statements do better: an import that its source's statement
+does not show is either newer than that statement or was never sent. But each check between two regions needs only that the
+sender's figures be no older than the receiver's. So `audit` now gathers twice, and holds each first statement to its peers' later ones.
+With every operator's key the second look is enough, however busy the regions. With one region's, `--wait` waits for the others'
+statements to arrive. Whatever is still not exact exits 5. The tests are `inexact` and `TestALaterStatementTellsTradeFromACreditThatWasNeverSent`.
+
+**Three spares of one rehearsal spoke for the region.** `status` gave their lineage as its own, and a new node took the lineage of
+any three peers. The simulation had been kept to two spares while a node was new, which is how it missed this. No count of heads can be
+safe, since spares may hold every address, so that rule is gone: a new node waits until it is told. `init join --lineage` tells it.
+Demanding that flag was the stricter choice, but would have broken every written procedure. Without it, `init join` takes the lineage
+only if all the nodes that answer agree and none is fenced, as a rehearsal's always are. `status` names every lineage that it meets, and
+chooses none. The simulation's limit is lifted, and it often starts a new node before telling it. The tests are `outnumbered`
+and `TestAnEmptyNodeIsNotCapturedByStraySpares`.
+
+**`init node`, killed after it had written its secrets, could not be run again.** It now finishes a home that has neither a config nor
+a charter, and keeps the secrets that it finds. The test is `newhome`.
+
 ## Left
 
 - Lost machines that come back take local payments until they hear of the restore. Nothing tells them sooner. The README says so.
-- `audit` exits 0 when a stale statement leaves a difference, even of 30.00 that really is held twice. Exiting 5 was tried, and then any
-  audit of a region that was trading did so. The text says that the sums are not exact, and the runbook now does too.
-- With three spares of one rehearsal running, `status` gives their lineage as the region's. They are fenced, and the alarm names both.
-- `init node`, killed after it has written its secrets, cannot be run again until the directory is deleted.
+- If such machines are the only ones that answer, `status` shows their lineage, and `init join` without `--lineage` takes it. The real
+  nodes then shut the newcomer out, and `init rejoin` mends it.
