@@ -2,6 +2,7 @@
 
 [docs/](../docs) says what Islandline is. The journal says why: for each decision, the problem, the options, what was
 measured and which guesses were wrong. A design that lost has left the code, and its entry names the commit that held it.
+An entry is left as it was written. If a later one overturns part of it, a note under its title says so.
 
 Most figures here were taken along the way, on a busy machine, to choose between options. The published ones are in
 [docs/performance.md](../docs/performance.md) and [docs/scale.md](../docs/scale.md).
@@ -19,31 +20,50 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | [Cancellation](cancellation.md) | Getting back money that may be on a boat, and why no timeout may free it |
 | [Allowances](allowances.md) | Spending on another island in a split, but never in two places |
 | [Couriers](couriers.md) | Filling a slow satellite link, with carriers that remember nothing |
+| [The audit](audit.md) | Adding up forty regions that are never all reachable, when a plain sum is blind |
+| [A reason for every line](deep-audit.md) | Thefts that the deep audit passed, and telling a forgery from what was forgotten |
+
+## When a region forgets, or is robbed
+
+| | |
+|---|---|
 | [Forks](forks.md) | Noticing that a region has told two histories, and the way back |
-| [Stolen keys](stolen-keys.md) | Why handovers could not retire a thief, and what is left without them |
-| [What one entry may cost](bounded-costs.md) | Small entries that did much work, counted in bytes, and entries that mean nothing |
-| [One root of trust](root-of-trust.md) | A charter that vouches for itself, and mending a fork of it without undoing anything |
 | [Restores](restores.md) | Account numbers, ids and keys that a restored region has forgotten |
 | [Recovery by hand](recovery.md) | Corrections that nobody has to add up, salvage, cursors, and orders that arrive out of turn |
-| [The audit](audit.md) | Adding up forty regions that are never all reachable, when a plain sum is blind |
+| [Stolen keys](stolen-keys.md) | A cure that cured nothing, since it asked the suspect keys where they themselves stopped |
+| [One root of trust](root-of-trust.md) | A charter that vouches for itself, and mending a fork of it without undoing anything |
 
 ## Five nodes, one region
 
 | | |
 |---|---|
 | [Consensus](consensus.md) | What we put around raft, so that payments and imports can share a log |
+| [Failover](failover.md) | Noticing a killed, paused or deaf leader, which one timeout cannot do |
+| [Who may speak to whom](peers.md) | Nodes that refused the only one who could tell them, and successors that waited for each other |
+| [The region's time](time.md) | Clocks that say 1970 or next year, and a region that may really have been off for a month |
+| [A node that comes back](arrears.md) | We paced the leader, and the fault was a buffer; then a thin network needed the pacing after all |
+| [Repeats on a full network](repeats.md) | A stall that fed itself, and why a budget of repeats was the wrong cure |
+
+## Disks
+
+| | |
+|---|---|
 | [Old and empty disks](disk-recovery.md) | A node that has forgotten what it acknowledged, and cannot know it |
 | [Whose disk it is](lineages.md) | Rehearsals, spares and stale marks, and a name that no operator can reuse |
 | [Disks that fail, fill or rot](failing-disks.md) | Writes that succeed and are gone, five disks that fill as one, and a cure for rot that spread it |
-| [Who may speak to whom](peers.md) | Nodes that refused the only one who could tell them, and successors that waited for each other |
-| [Failover](failover.md) | Noticing a killed, paused or deaf leader, which one timeout cannot do |
-| [A node that comes back](arrears.md) | We paced the leader, and the fault was a buffer; then a thin network needed the pacing after all |
-| [Repeats on a full network](repeats.md) | A stall that fed itself, and why a budget of repeats was the wrong cure |
-| [The region's time](time.md) | Clocks that say 1970 or next year, and a region that may really have been off for a month |
 | [The raft log](raft-log.md) | Pebble, or files of its own |
 | [The store](storage.md) | Keeping up with a flood on two cores, whatever the disk does |
 | [How history is laid out](history-layout.md) | A key for each posting, or a tape |
 | [Remembering every id](ids.md) | Looking, nearly always in vain, for one random id among all that came before |
+
+## One party must not stop a region
+
+| | |
+|---|---|
+| [What one entry may cost](bounded-costs.md) | Small entries that did much work, counted in bytes, and entries that mean nothing |
+| [A budget for what one account writes](budgets.md) | Orders that cost nothing and are kept for ever, and a limit that no honest payer should meet |
+| [What a caller or a peer can make a node hold](doors.md) | Fair shares of memory and feeds, and an adversary with valid keys on the links |
+| [Overload](overload.md) | We blamed the forgeries, and it was the readers |
 
 ## Speed
 
@@ -57,7 +77,6 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | [The peak](peak.md) | Where a payment's microseconds go |
 | [A cheaper request](express.md) | fasthttp, or borrowing a connection from `net/http` |
 | [Huge pages](huge-pages.md) | A tenth more at the peak on one machine, and 20 ms stalls on another |
-| [Overload](overload.md) | We blamed the forgeries, and it was the readers |
 | [A fair PostgreSQL](postgres.md) | Making the rival as fast as we could |
 
 ## The people who use it
@@ -78,21 +97,31 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | [Amendments and drives in the storm](storm.md) | Changing keys and nodes while they fail, and the sound cargo that was called forged |
 | [The flood and limbo drills](flood-and-limbo.md) | Making three weeks of cargo, and races that prove something |
 | [The hostile flood](hostile-flood.md) | Every known attack at once, and what each does to nodes that lack its defence |
+| [Measuring with members' own clients](phones.md) | Why the drills missed what a wallet costs, and how phones and tills are played |
 | [Simulating whole networks](simulation.md) | Several rare faults at once, and again from the same seed |
 | [The signing adversary](adversary.md) | A liar with valid keys, the cure, and what outlived it |
 | [The exhaustive search](exhaustive-search.md) | Every order of a few messages, on the real ledger |
-| [What a caller or a peer can make a node hold](doors.md) | Fair shares of memory and feeds, and an adversary with valid keys on the links |
-| [Measuring with members' own clients](phones.md) | Why the drills missed what a wallet costs, and how phones and tills are played |
 | [What is fuzzed](fuzzing.md) | Each decoder that faces a member, a peer or a drive |
 | [Planted bugs](planted-bugs.md) | Whether the tests can fail |
 | [Checks that could not fail](blind-checks.md) | A storm with no snapshots, a split too short to judge, and lies that the checker believed |
-| [A reason for every line](deep-audit.md) | Thefts that the deep audit passed, and telling a forgery from what was forgotten |
-| [A fraud examiner's review](review-examiner.md) | Profit from a restore, old orders that undo new ones, and wrongs that the deep audit passed |
+
+## What the checks found
+
+| | |
+|---|---|
+| [Bugs that the tests found](bugs.md) | One line each, with the test that keeps it fixed |
 | [What broke on separate machines](scale.md) | The faults that loopback had hidden |
 | [Exports that did not settle](unsettled.md) | One stalled drill, with no logs, and the four faults behind and beside it |
-| [A budget for what one account writes](budgets.md) | Why it is counted at apply and enforced at admission; officers' ids; exports' share of the link |
-| [Bugs that the tests found](bugs.md) | One line each, with the test that keeps it fixed |
 | [Fault tests that were changed](changed-tests.md) | Each one, why, and whether it is still as strict |
-| [A tired operator's review](review-operator.md) | Slips with real processes: a restore founded empty, and lost machines that spent again |
-| [A bridge auditor's review](review-bridge.md) | What outlived the cure for stolen keys, and a peer that could fill the disks |
 | [The final check](final-check.md) | The last full run of the storms, the simulation and the planted bugs |
+
+## Reviews
+
+An independent review of 59ff19d found 69 defects that every check had passed. The entries above that answer it each say why the checks
+missed their class. Then the mended system was attacked again, by people who had written none of it.
+
+| | |
+|---|---|
+| [A bridge auditor's review](review-bridge.md) | What outlived the cure for stolen keys, and a peer that could fill the disks |
+| [A fraud examiner's review](review-examiner.md) | Profit from a restore, old orders that undo new ones, and wrongs that the deep audit passed |
+| [A tired operator's review](review-operator.md) | Slips with real processes: a restore founded empty, and lost machines that spent again |

@@ -1,5 +1,8 @@
 # Allowances
 
+> **Since this was written:** a purse's keys and ranks [end with their generation](stolen-keys.md#purses).
+> What waits under a cap is released in [smaller steps](bounded-costs.md).
+
 **The problem.** A member wants to spend on another island while it is cut off from home, and a treasury wants to be refilled
 before it runs dry. The value must never be spendable in both places, and the records that manage it come in any order.
 

@@ -1,5 +1,8 @@
 # The API and its client
 
+> **Since this was written:** there are [four answers](answers.md), so that a refusal is always final.
+> At a limit, a node drops [from the caller who holds most](doors.md).
+
 Every figure here is from one 32-core virtual machine that other work was using. They rank options; they are not
 the project's published speeds.
 

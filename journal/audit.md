@@ -1,5 +1,7 @@
 # The audit
 
+> **Since this was written:** the deep audit passed several thefts, and now demands [a reason for every line](deep-audit.md).
+
 **The problem.** Forty regions are never all reachable, so there is no instant at which to add them up. And the obvious sum is
 blind: with in flight = exported − imported − refunded, a double credit raises balances and lowers in flight alike.
 `TestFaultsThatAPlainSumHidesAreFound` plants seven faults, and checks that the difference is zero for every one.

@@ -1,5 +1,8 @@
 # The pages
 
+> **Since this was written:** an abandoned order is no longer sent at the next visit, and every order takes a tick in a box.
+> See [What the pages may say](evidence.md).
+
 Little here was a contest of numbers. The options below were weighed on paper unless a run is named.
 
 ## A purse, when the key is at home

@@ -1,5 +1,8 @@
 # Bugs that the tests found
 
+> **Since this was written:** handovers of keys [are gone](stolen-keys.md), with the tests of them that some lines name.
+> Those that [the reviews](README.md#reviews) found are in entries of their own.
+
 One line each: what was wrong, what found it, and the test that keeps it fixed.
 
 | Bug | Found by | Regression test |
@@ -58,7 +61,7 @@ One line each: what was wrong, what found it, and the test that keeps it fixed.
 | A node with a stuck disk gave pre-votes, which need no disk, and never the votes. Each election that failed so doubled the wait for the next, to 13 s | Consensus's storms that mend only three nodes, 2 of the first 1,500 seeds | `consensus.TestANodeWithAStuckDiskStaysOutOfElections`, `TestANodeThatRefusesItsVoteDoesNotPutOffItsOwnTurn` |
 | A half cut off leader stayed in office for good, unable to commit, if its third node answered heartbeats but had a hung disk, or if its fourth spoke to it but could not hear it | The same, 14 of 12,000 seeds | `consensus.TestAFollowerWithAHungDiskDoesNotKeepItsLeaderInOffice`, `TestALeaderCountsOnlyThoseWhoAnswerIt` |
 | A request to send a purse home locked its money into a halted stream | The simulation, seed 2484373689000017 | `ledger.TestARecalledPurseStaysSpendableWhileItsWayHomeIsHalted` |
-| When a slow node had been overtaken, the Go client called "fenced" or "not entitled" unknown, without waiting for the slower attempt to say the same | `disaster.txtar`, 2 runs in 10 on an overloaded machine | `client.TestARefusalStandsOnceASlowerAttemptIsRefusedToo` |
+| When a slow node had been overtaken, the Go client called "fenced" or "not entitled" unknown, without waiting for the slower attempt to say the same | `disaster.txtar`, 2 runs in 10 on an overloaded machine | `client.TestNotNowStandsOnceASlowerAttemptIsToldTheSame` |
 | A leader that became clean during a write never counted that write. With only two followers and nothing else to write, it stalled for good | The same, seeds 1018332 and 1021712 | `consensus.TestALeaderThatBecomesCleanDuringAWriteCountsThatWrite` |
 | A node proposed every copy of a notice until the first was applied, in the payments' lane, so repeated amendments could swamp a slow log | Simulation, seeds 2054 and 2694631246001167 | `node.TestANoticeIsProposedOnlyWhileItIsNeitherHeldNorOnItsWay` |
 | A node went on agreeing in the name of a dismissed one that had only been cut off, and was now heard again | Reading, at the final check | `consensus.TestADismissedNodeThatWasOnlyCutOffSpeaksForItselfAgain` |

@@ -1,5 +1,8 @@
 # Certificates
 
+> **Since this was written:** leaves are [salted](salts.md), which makes a lone certificate 16 bytes longer.
+> The handovers of the last section [are gone](stolen-keys.md).
+
 **The problem.** After three weeks apart, a region takes in 30 million exports from 39 sources. Each of its five
 2-core nodes must check every one for itself while payments go on, and they may have come over 2 Mbit/s. Yet one payer
 must also be able to take one export and prove it alone.

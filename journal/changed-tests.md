@@ -263,7 +263,7 @@ Seed 117 at 2b12fe9 was the simulation's fault. After a restore it took two disk
 
 ### Replicas that seemed to differ behind a fence
 
-Seeds 1063, 1027, 1149 and 10070166857649892599 failed on a tree that was never landed, and we reproduced all four. The replicas agreed, word for word, and the
+Seeds 1063, 1027, 1149 and 10070166857649892599 failed on a tree that was never merged, and we reproduced all four. The replicas agreed, word for word, and the
 fence's number had no part in it. An act left a cap's order in flight, which reached the restored region before its restart. The error for that names the fence,
 so each replica makes its own value of it, and the witness compared errors by identity. With the act ending as it does now, all four pass on that tree.
 The comparison was as old as 59ff19d and could have raised the same false alarm again, so it now goes by the words.
@@ -271,4 +271,4 @@ The comparison was as old as 59ff19d and could have raised the same false alarm 
 Two of 371 fresh seeds then failed, 1037054832000248 and 1037054832000258 at 4e881af. The act that spends a gift abroad waited for an order that
 its signer could not give: the account was missing from the backup in one, and was not that member's in the other. Since a119809 it picks a member whom the region knows, which covers both.
 
-The dismissal, the vouching after a restore and the comparison of errors are the checker's own changes, and have yet to be read by another.
+The dismissal, the vouching after a restore and the comparison of errors were changed by whoever made this check, and have yet to be read by another.

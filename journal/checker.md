@@ -1,5 +1,7 @@
 # The checker, and the drills that feed it
 
+> **Since this was written:** the checker was shown to [believe several lies](blind-checks.md), and has been mended.
+
 The checker was written from the promises, the documents and the public packages, without sight of the ledger,
 the store, consensus or the API's code. [docs/drills.md](../docs/drills.md) lists what it demands.
 

@@ -1,5 +1,7 @@
 # Consensus: what we put around raft
 
+> **Since this was written:** the median of the clocks proved too easy to move, and [the region's time](time.md) has replaced it.
+
 ## The problem
 
 A payment must cross five disks in a few milliseconds while 25 MB/s of imports share the same log, on nodes

@@ -1,5 +1,8 @@
 # Old and empty disks
 
+> **Since this was written:** [lineages](lineages.md) deal with foreign disks and stale marks.
+> [Disks that fail, fill or rot](failing-disks.md) deals with failed syncs, full disks and bad blocks.
+
 ## The problem
 
 Raft trusts a node to remember its votes and the entries that it acknowledged. A node restored from a backup, or
@@ -135,8 +138,6 @@ it missed seven. The soak found no breach of safety, but several stalls and stor
 [bugs](bugs.md); nearly all came from raft not being shown what a follower really holds.
 
 ## What it does not cover
-
-Foreign disks and stale marks came [later](lineages.md).
 
 - Two silently old disks at once, or a wrong `vouch`.
 - A snapshot of a whole virtual machine, which brings the mark back with the disk.

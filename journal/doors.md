@@ -36,7 +36,7 @@ nothing more of them, so it now leaves statements and outcomes until its hundred
 
 ## The API
 
-We wanted no new mechanism, since the handling of connections is to be reworked for phones. The lobby, which dropped whoever had been still
+We wanted no new mechanism. The lobby, which dropped whoever had been still
 for longest, now drops from the caller who holds most, and serves for unsent bytes, feeds and the links' callers too. A fixed limit for
 each account would only have raised the number of accounts that it takes, from four to a few dozen. With fair shares it takes 2,048.
 
@@ -53,4 +53,4 @@ such as `vouch`, are needed when there is no quorum, so they can only go by the 
 
 A revoked key must still get the answers to its own orders, but could sign a copy of a later one and read the balance on its
 receipt. It now gets the receipt without the balance. And admission did look at the balance before the signature: once a key was past its
-budget of refusals, a forgery was "busy" if the balance fell short and "bad signature" if not. Such a key's orders are now verified first.
+share of refusals, a forgery was "busy" if the balance fell short and "bad signature" if not. Such a key's orders are now verified first.

@@ -36,7 +36,7 @@ Reading the old scheme found two more ways to pay twice from one account. It mov
 even one that left the id free for another device. And it counted a purse's refusals against home's ids. Now only a
 recorded refusal moves on, and the paying account is part of the id.
 
-The proof that we were given used a purse and its home, which no rule on ids can join, since they are two ledgers that
+The review's own case used a purse and its home, which no rule on ids can join, since they are two ledgers that
 may be apart. We considered using up the purse's id before paying from home, but the next id would then be free. So
 devices agree on the account instead, and [the limit is stated](../docs/pages.md#wallet).
 

@@ -1,5 +1,8 @@
 # Forks, and the way back from one
 
+> **Since this was written:** one amendment proved to be no cure for [stolen keys](stolen-keys.md), and the trustees now
+> [correct each export](recovery.md#corrections) where they had booked one difference.
+
 **The problem.** A region put back to an old backup writes new exports at indexes that it has already used. To the
 destination they look like duplicates, and would be dropped in silence; its outcomes would refund the wrong payers.
 

@@ -17,7 +17,7 @@ runs every fuzzer in turn. `go test` replays the corpora kept in each package's 
 | | Snapshots, and so backups | `store.FuzzSnapshot` |
 | Another region | Hellos, answers and receipts | `courier.FuzzMessages` |
 | A link or a drive | Frames; parcels and their compression; a drive's files | `cargo.FuzzReader`, `cargo.FuzzOpen`, `drive.FuzzInspect` |
-| | Slices; records; statements and handovers; charters and amendments | `certificate.FuzzSlice`, `FuzzLeaf`, `FuzzNotice`, `charter.FuzzDocuments` |
+| | Slices; records; statements; charters and amendments | `certificate.FuzzSlice`, `FuzzLeaf`, `FuzzNotice`, `charter.FuzzDocuments` |
 | Its own disk | The log's segments | `raftlog.FuzzAnySegmentOpensOrIsRefused` |
 | A node, to a client | Verdicts on a batch | `client.FuzzVerdictsSurviveTheWire` |
 

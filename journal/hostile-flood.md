@@ -14,7 +14,7 @@ prepared the ledger so that a small request would be dear, left an answer unread
 The checker's model knows payments and cancels. We could have taught it payrolls, keys, allowances, purses and caps, but that is a second
 ledger. So the attackers have accounts that no honest member pays, and their steps are recorded as errands. Each request has one right answer,
 and each account must end as its receipts say. On its first run this found that a registrar could still void the trustees' order by taking its id,
-whose cure had not yet been merged.
+which [officers' own ids](budgets.md#officers-ids) have since cured.
 
 Attackers who hoard connect from loopback addresses of their own, since nodes share room out by host. The others share the honest members' address.
 

@@ -1,5 +1,8 @@
 # Running it: the founding, the outbox and restores
 
+> **Since this was written:** a founding or a restore begins a [lineage](lineages.md), and a node keeps one mark.
+> Salvage and the fence's number have [changed](recovery.md), and the charter is known by [its fingerprint](root-of-trust.md).
+
 These were settled by argument and by following the runbook on real processes. None was a matter of speed, so
 there are no figures, and the alternatives were not built.
 

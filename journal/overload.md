@@ -1,5 +1,7 @@
 # Overload
 
+> **Since this was written:** [a budget for each account](budgets.md) has been built after all, and has replaced the ration of refusals.
+
 `drill overload` offers three times the peak, with a read for every ten payments, 3% forgeries and random bytes.
 Machines and methods are as in [peak.md](peak.md).
 
@@ -57,4 +59,3 @@ A ration of accepted orders for each account was considered and not built. Any t
 thousands a second, lets through gigabytes a day; and refusing payments to oneself only makes it take two accounts. So the nodes name the
 heaviest writers, from one order in each 4 KiB, and a person decides. A freeze used not to be enough: a frozen account could still repeat a
 cancel, or send for its purse, without end. The first is now refused, and the second was rationed like a refusal.
-[A budget](budgets.md) has since been built after all.

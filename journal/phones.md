@@ -1,7 +1,7 @@
 # Measuring with members' own clients
 
 The first release's figures came from the Go client, over a few pooled connections. Members use the wallet in a browser. A review
-played the wallet's requests against the same nodes, and the brief's 300 ms was missed at an eighth of its rate. `--phones` makes that
+played the wallet's requests against the same nodes, and the target of 300 ms was missed at an eighth of the required rate. `--phones` makes that
 the measure. It was built before anything was changed for speed, so that later work has a fixed start.
 
 ## Why the earlier checks missed it

@@ -1,5 +1,7 @@
 # Recovery by hand
 
+> **Since this was written:** [a review](review-examiner.md) went further: a thaw is dated, and what the treasury pays for a member is a debt that repays itself.
+
 Four faults were reproduced in what people do after a region is lost. `backup salvage` read the store and not the log, and so
 replaced a good backup with an empty ledger. The runbook's rule for corrections doubled an export that was still on a boat:
 members held 230 of 200. An open till went on from a line's number that the restored region had given to another line. And an

@@ -1,5 +1,8 @@
 # What a restored region has forgotten
 
+> **Since this was written:** [lineages](lineages.md) have replaced the founders' origin.
+> [Recovery by hand](recovery.md) adds corrections, cursors and a new number for the fence.
+
 A region founded again from a backup has lost a piece of its history, and the rest of the world has not. The
 [generations](forks.md) deal with its streams. This is about everything else. All of it was found by reading, and
 settled by argument: there are no figures.
@@ -33,7 +36,6 @@ Founders restore apart and begin at the same index, so consensus cannot see that
 books raised an alarm after the fact; different voters raised none. No command can check, as the other four are stopped. So each
 founder states its origin when it connects (the backup's entry and digest, and the five nodes), and one that has yet to follow the
 new log speaks only to its like. That also keeps two restored nodes from overwriting three that were never lost.
-That proved too little, and [lineages](lineages.md) have replaced it.
 
 ## Ids
 

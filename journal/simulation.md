@@ -1,5 +1,8 @@
 # Simulating whole networks
 
+> **Since this was written:** it also judges [the time](time.md), [foreign disks](lineages.md), [whose key a node takes](peers.md)
+> and [corrections after a restore](recovery.md#what-the-simulation-does-now).
+
 ## The problem
 
 The bugs that would ruin a currency need several rare things at once: a power cut inside a write, on a

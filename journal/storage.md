@@ -1,5 +1,7 @@
 # The store on Pebble
 
+> **Since this was written:** a [daily scrub](failing-disks.md#a-cure-for-rot-that-spread-it) reads the cold pages too.
+
 The store must keep up with a flood on two cores without ever holding a payment for long, and must not give a wrong
 answer whatever the disk does. The layouts of [history](history-layout.md) and of [ids](ids.md) have their own entries.
 

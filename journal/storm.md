@@ -1,5 +1,7 @@
 # Amendments and drives in the storm
 
+> **Since this was written:** handovers of keys [are gone](stolen-keys.md), and the storm proved to have [installed no snapshot](blind-checks.md).
+
 The storm never replaced a node, changed a key or carried a drive. The simulation did all three, but it has no TLS and
 no HTTP, and the scripts do them in one fixed order with nothing else failing.
 

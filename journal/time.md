@@ -2,7 +2,7 @@
 
 ## The problem
 
-An entry's time was the median of whichever clocks the leader had lately heard. Reviewers showed two failures. With one node down, two fast
+An entry's time was the median of whichever clocks the leader had lately heard. A review showed two failures. With one node down, two fast
 clocks were the median, and in a half-second outage the leader's alone was, so a valid order was refused for good as expired. And when
 every clock began again in 1970, as cheap machines do after a blackout with no time server, the region followed them, and carried out an
 order 60 days past its deadline. Nothing raised an alarm.

@@ -1,5 +1,7 @@
 # Exports that did not settle
 
+> **Since this was written:** handovers of keys [are gone](stolen-keys.md).
+
 ## The problem
 
     go run ./cmd/drill network --scale 0.1 --rate 2000 --for 48s --seed 826289413903
