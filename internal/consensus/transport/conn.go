@@ -25,6 +25,7 @@ type Conn struct {
 	tls    *tls.Conn
 	reader *bufio.Reader
 	forget func() bool
+	peer   *peerKey // nil for a stranger
 }
 
 // A socket lets several TLS records share a system call, in both directions.
@@ -77,8 +78,13 @@ func (c *Conn) readFrame(maxBytes uint32) ([]byte, error) {
 	}
 	c.reader.Discard(lengthBytes)
 	frame := make([]byte, size)
-	_, err = io.ReadFull(c.reader, frame)
-	return frame, err
+	if _, err := io.ReadFull(c.reader, frame); err != nil {
+		return nil, err
+	}
+	if err := c.peer.check(); err != nil {
+		return nil, err
+	}
+	return frame, nil
 }
 
 // WriteFrame sends one frame.
@@ -91,6 +97,7 @@ func (c *Conn) WriteFrame(frame []byte) error {
 }
 
 func (c *Conn) write(data []byte) (err error) {
+	err = c.peer.check()
 	for s := c.socket; len(data) > 0 && err == nil; {
 		step := min(len(data), writeStepBytes)
 		s.corked, s.held = true, s.held[:0]

@@ -10,8 +10,6 @@ const (
 	writeTimeout = 3 * time.Second
 	firstRedial  = 20 * time.Millisecond
 	lastRedial   = 500 * time.Millisecond
-	// recheckEvery so often, a connection's key is identified again.
-	recheckEvery = 5 * time.Second
 )
 
 // A link carries this node's messages to one peer.
@@ -126,19 +124,13 @@ func (t *Transport) listen(from uint64, conn *Conn) {
 func (t *Transport) deliver(from uint64, conn *Conn) {
 	const mostAtOnce = 64
 	var messages [][]byte
-	for checked := time.Now(); ; {
+	for {
 		frame, err := conn.ReadFrame()
 		if err != nil {
 			return
 		}
 		if messages = append(messages, frame); conn.reader.Buffered() > 0 && len(messages) < mostAtOnce {
 			continue
-		}
-		if time.Since(checked) > recheckEvery {
-			if _, ok := t.config.Identify(conn.tls.ConnectionState()); !ok {
-				return
-			}
-			checked = time.Now()
 		}
 		if err := t.handler.Receive(from, messages); err != nil {
 			t.logger.Warn("dropping a peer's connection", "peer", from, "error", err)

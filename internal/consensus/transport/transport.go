@@ -41,8 +41,8 @@ type Config struct {
 	// Server must require a certificate of clients. Whose it is, Identify decides.
 	Server    *tls.Config
 	Strangers Strangers
-	// Identify names the peer that a connection has proved to be from. It is
-	// asked again from time to time, so that a withdrawn key stops working.
+	// Identify names the peer that a connection has proved to be from. It is asked again
+	// from time to time, at both ends, so that a withdrawn key stops working.
 	Identify func(tls.ConnectionState) (id uint64, ok bool)
 	// Locate is asked at every dial. The configuration must accept only that peer.
 	Locate func(id uint64) (address string, client *tls.Config, ok bool)
@@ -147,6 +147,7 @@ func (t *Transport) greet(conn *Conn) (from uint64, purpose Purpose, err error) 
 		t.logger.Warn("a peer speaks another version of the protocol", "peer", from)
 		return 0, 0, errors.New("unknown version")
 	}
+	conn.peer = t.keyOf(conn)
 	return from, Purpose(hello[1]), nil
 }
 
@@ -174,6 +175,7 @@ func (t *Transport) Dial(ctx context.Context, to uint64, purpose Purpose) (*Conn
 		conn.Close()
 		return nil, fmt.Errorf("node %d at %s: %w", to, address, err)
 	}
+	conn.peer = t.keyOf(conn)
 	return conn, nil
 }
 
