@@ -79,5 +79,11 @@ func (c *Courier) tlsSecret() *charter.Secret {
 	return nil
 }
 
+// knows reports whether the key at the other end of a line is still in the charter.
+func (c *Courier) knows(l *line) bool {
+	region, _ := c.node.Charter().NodeWithTLSKey(l.node.TLSKey)
+	return region != nil
+}
+
 // leadsTo reports whether the other end is a present node of a region.
 func (l *line) leadsTo(region charter.RegionID) bool { return l.region != nil && l.region.ID == region }

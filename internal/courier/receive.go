@@ -31,6 +31,10 @@ func (c *Courier) receive(arrival *arrival, line *line, from *peer) {
 		if err != nil {
 			break
 		}
+		// An amendment ends every link, but a sibling's line is not one.
+		if arrival.way == bySibling && !c.knows(line) {
+			break
+		}
 		if kind == kindHello && (answering.Load() || from.hellos.Wait(line.meter.ctx) != nil) {
 			break
 		}
