@@ -62,6 +62,13 @@ func TestOthersCannotUseUpAMembersShareOfTheQueue(t *testing.T) {
 			must(r.client.Submit(r.ctx, old))(r.t)
 			return old
 		},
+		"under an id that is taken": func(r *region) *order.Signed {
+			old := r.payment(alice, 1)
+			must(r.client.Submit(r.ctx, old))(r.t)
+			other := old.Order
+			other.Body = order.Pay{To: r.at(bob), Amount: 1}
+			return must(other.Sign(r.Member(alice)))(r.t)
+		},
 		"signed by a revoked key": func(r *region) *order.Signed {
 			stolen := r.Network.Secret("stolen")
 			r.give(alice, order.AddKey{Key: stolen.Key()})
@@ -120,4 +127,20 @@ func TestRefusalsToAStolenKeyDoNotStopItsOwner(t *testing.T) {
 	owner := r.as(alice).Pin(0)
 	must(owner.Send(r.ctx, alice, order.NewID(), order.RevokeKey{Key: stolen.Key()}))(t)
 	must(owner.Send(r.ctx, alice, order.NewID(), order.Pay{To: r.at(bob), Amount: 1}))(t)
+}
+
+func TestAThiefsOrdersCannotCrowdOutTheRevocationOfHisKey(t *testing.T) {
+	r := start(t)
+	for name, body := range map[string]order.Body{
+		"payments":    order.Pay{To: r.at(99), Amount: 1},
+		"revocations": order.RevokeKey{Key: r.Member(bob).Key()},
+	} {
+		stolen := r.Network.Secret(name)
+		r.give(alice, order.AddKey{Key: stolen.Key()})
+		revocation := r.Sign(alice, order.RevokeKey{Key: stolen.Key()}, r.Member(alice))
+		_, err := r.rush(func() *order.Signed { return r.Sign(alice, body, stolen) }, revocation)
+		if err != nil {
+			t.Errorf("behind the thief's %s, the owner gets %v", name, err)
+		}
+	}
 }

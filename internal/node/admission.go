@@ -22,13 +22,18 @@ const (
 	// One payer may take a small share of that room.
 	payerOrdersInFlight = maxOrdersInFlight / 16
 	payerBytesInFlight  = maxBytesInFlight / 8
+	// Each of its keys has room besides for revocations, so that a thief who fills
+	// that share cannot keep out the order that stops him.
+	revocationsInFlight = 16
 )
 
 // A payer has a share of the room: an account, or one of the several officers
 // who give orders in the treasury's name.
 type payer struct {
 	account charter.AccountID
-	officer [8]byte
+	// signer is the start of an officer's key, or of a member's that is revoking.
+	signer   [8]byte
+	revoking bool
 	// joint orders have a share apart, which one officer alone cannot fill.
 	joint bool
 }
@@ -36,14 +41,23 @@ type payer struct {
 // payerOf puts the orders of all who have left office in one share.
 func payerOf(l *ledger.Ledger, signed *order.Signed) payer {
 	who := payer{account: signed.Account}
-	if signed.Account != charter.Treasury {
+	who.revoking = signed.Body.Kind() == order.KindRevokeKey
+	if signed.Account != charter.Treasury && !who.revoking {
 		return who
 	}
-	if officers := l.EntitledSigners(signed); len(officers) > 0 {
-		who.officer = [8]byte(officers[0][:])
-		who.joint = slices.ContainsFunc(officers, func(key charter.Key) bool { return key != officers[0] })
+	if signers := l.EntitledSigners(signed); len(signers) > 0 {
+		who.signer = [8]byte(signers[0][:])
+		who.joint = !who.revoking && slices.ContainsFunc(signers, func(key charter.Key) bool { return key != signers[0] })
 	}
 	return who
+}
+
+// mostOrders is how many of its orders may be in flight.
+func (p payer) mostOrders() int {
+	if p.revoking {
+		return revocationsInFlight
+	}
+	return payerOrdersInFlight
 }
 
 // A ticket is what admission needs to know of an order.
@@ -85,7 +99,7 @@ func (a *admission) enter(signed *order.Signed, t ticket, heavy bool) bool {
 		return false
 	case heavy && (a.total.orders >= heavyOrdersInFlight || a.total.bytes >= heavyBytesInFlight):
 		return false
-	case held.orders >= payerOrdersInFlight || held.bytes >= payerBytesInFlight:
+	case held.orders >= who.mostOrders() || held.bytes >= payerBytesInFlight:
 		return false
 	case a.effects[t.effect]:
 		return false
@@ -111,7 +125,7 @@ func (a *admission) leave(signed *order.Signed, t ticket, answer *Answer) {
 		delete(a.inFlight, who)
 	}
 	delete(a.effects, t.effect)
-	if anyoneCouldSend(answer) && (held.orders > payerOrdersInFlight/2 || held.bytes > payerBytesInFlight/2) {
+	if anyoneCouldSend(answer) && (held.orders > who.mostOrders()/2 || held.bytes > payerBytesInFlight/2) {
 		a.besieged[who] = siege
 	}
 }

@@ -1,11 +1,14 @@
 package node_test
 
 import (
+	"context"
 	"errors"
+	"slices"
 	"testing"
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/node/nodetest"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -28,5 +31,51 @@ func TestABesiegedPayersOtherOrderIsNotGivenTheFirstOnesReceipt(t *testing.T) {
 	}
 	if answer := region.Submit(first); !answer.Replayed || answer.Receipt != paid.Receipt {
 		t.Errorf("the first got %+v, and then %+v", paid, answer)
+	}
+}
+
+// A restore voids every order that it forgot, and the tills still have them.
+func TestCopiesOfAnOrderFromBeforeARestoreDoNotKeepItsPayerOut(t *testing.T) {
+	region := village(t)
+	void := pay(region, 1, 2, 1)
+	loseAndRestore(t, region)
+	wantFenced(t, region, region.Any())
+	liftFence(t, region)
+	own := void.Order
+	own.ID = order.NewID()
+	own.Generation = 1
+	signed, err := own.Sign(region.Member(1))
+	if err != nil {
+		t.Fatal(err)
+	}
+	rush := append(slices.Repeat([]*order.Signed{void}, 1000), signed)
+	through := region.Any()
+	for range 20 { // The node is taken in at first.
+		err = through.Submit(nodetest.Patience(t), rush...)[1000].Err
+		if err == nil {
+			return
+		}
+	}
+	t.Errorf("the payer still gets %v", err)
+}
+
+func liftFence(t *testing.T, region *nodetest.Region) {
+	var fence ledger.Fence
+	nodetest.Eventually(t, "the fence's number", func(context.Context) bool {
+		err := region.Any().Store.Read(func(l *ledger.Ledger) { fence = l.Fence() })
+		return err == nil && fence.Number != 0
+	})
+	entry := *region.Network.Charter.Region(region.ID)
+	entry.Generation++
+	restart := region.Network.Charter.Next(charter.Amendment{Region: &entry, Fence: fence.Number})
+	submitToAll(t, region, region.Network.Sign(restart.Draft()))
+	lift := region.Sign(charter.Treasury, order.Reconcile{Fence: fence.Number}).Order
+	lift.Generation = entry.Generation
+	signed, err := lift.Sign(region.Network.Trustees...)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if answer := region.Submit(signed); answer.Err != nil || answer.Receipt.Refusal != ledger.Accepted {
+		t.Fatalf("the reconciliation got %+v", answer)
 	}
 }
