@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
@@ -76,4 +77,23 @@ func TestPursesPlantedUnderAKeyHideNoneOfItsOwn(t *testing.T) {
 	if found := must(r.as(dave).FindAccounts(r.ctx))(t); len(found) != 1 {
 		t.Errorf("after the cure, a lookup gives %d accounts", len(found))
 	}
+}
+
+func TestAThiefsPurseHoldsNoFeedAfterTheCure(t *testing.T) {
+	r := start(t)
+	secret := r.Network.Secret("thief")
+	thief := certificatetest.NewSource(r.Network, 2, 1, certificate.Controls)
+	thief.Control(certificate.VisitorChange{Home: 77, Keys: []charter.Key{secret.Key()}})
+	must(r.client.HandIn(r.ctx, thief.Slice(0, 1)))(t)
+	path := "/v1/accounts/" + r.address(dave+1) + "/feed"
+	hoarder := r.hoarder(1 << 16)
+	earlier := must(hoarder.get(path, secret))(t)
+	if earlier.StatusCode != http.StatusOK {
+		t.Fatalf("before the cure, a feed gets %s", earlier.Status)
+	}
+	r.cureNeighbour()
+	if later := must(hoarder.get(path, secret))(t); later.StatusCode == http.StatusOK {
+		t.Fatal("the thief opens a feed")
+	}
+	r.awaitEnd(earlier.Body)
 }

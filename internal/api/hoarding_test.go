@@ -4,9 +4,11 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"regexp"
 	"strings"
+	"sync"
 	"testing"
 
 	"kestrelsound.coop/islandline/charter"
@@ -105,6 +107,32 @@ func TestSmallAnswersThatAreNeverReadCountAsRequests(t *testing.T) {
 	metrics := r.request("GET /metrics", r.pass(r.officers.Operator), nil).body
 	if counted := regexp.MustCompile(`(?m)^islandline_requests_open (.*)$`).FindSubmatch(metrics); string(counted[1]) != "21" {
 		t.Errorf("twenty unread answers and this request count as %s", counted[1])
+	}
+}
+
+func TestAHostWithManyConnectionsCannotEvictAnotherHostsBusiest(t *testing.T) {
+	r := start(t)
+	const each = 128 // So many connections, with so many requests each, fill the node.
+	market := r.hoarder(1)
+	first := must(market.get("/healthz", r.Member(alice)))(t)
+	for range 2 * each {
+		must(market.get("/healthz", r.Member(alice)))(t)
+	}
+	var opening sync.WaitGroup
+	for range each {
+		stranger := r.hoarder(1)
+		stranger.transport.DialContext = (&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 99)}}).DialContext
+		request := must(http.NewRequestWithContext(t.Context(), "GET", "https://"+r.client.Nodes()[0]+"/healthz", nil))(t)
+		opening.Go(func() {
+			for range each {
+				stranger.transport.RoundTrip(request) // Some are evicted.
+			}
+		})
+	}
+	opening.Wait()
+	r.stillServes()
+	if _, err := io.ReadAll(first.Body); err != nil {
+		t.Errorf("the market's connection was dropped: %v", err)
 	}
 }
 
