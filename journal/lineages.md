@@ -71,6 +71,8 @@ their nodes, and lose nothing.
 
 - The first alarm for a stranger fired at every founding, since founders settle a few milliseconds apart. A stranger must now be heard for a second.
 - The simulation's bit flips found the pin file within a minute: a damaged key's name read as "no lineage". Unknown fields are now an error.
+  Much later, seed 1275367007000402 flipped a digit in the pin of a node that was still empty, which then began a log in a lineage that
+  nobody had. With a log beside it such a pin had always been contradicted. The pin now has a checksum.
 - One more welcome in the log tipped two tests of flow control over their limits. On the commit before, 2 and 4 of 12 other seeds were over them too.
   Both now state the bound that the design gives.
 

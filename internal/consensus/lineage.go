@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io/fs"
 	"math/rand/v2"
 
@@ -81,8 +82,20 @@ func (e *ForeignError) Error() string {
 // PinFile is the name of the Pin in DiskConfig.HomeDir.
 const PinFile = "lineage"
 
+// A pinFile is a Pin with its checksum. On an empty node nothing else would show that a digit had rotted.
+type pinFile struct {
+	Pin
+	Checksum uint32 `json:"checksum"`
+}
+
+func (p Pin) checksum() uint32 {
+	text, err := json.Marshal(p)
+	must(err)
+	return crc32.ChecksumIEEE(text)
+}
+
 // ReadPin returns the node's Pin, which is zero if it has none.
-func (c DiskConfig) ReadPin() (pin Pin, err error) {
+func (c DiskConfig) ReadPin() (Pin, error) {
 	path := c.files().PathJoin(c.HomeDir, PinFile)
 	file, err := c.files().Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -94,17 +107,22 @@ func (c DiskConfig) ReadPin() (pin Pin, err error) {
 	defer file.Close()
 	decoder := json.NewDecoder(file)
 	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(&pin); err != nil {
-		return Pin{}, fmt.Errorf("reading %s: %w", path, err)
+	var read pinFile
+	err = decoder.Decode(&read)
+	if err == nil && read.Checksum != read.checksum() {
+		err = errors.New("its checksum is wrong")
 	}
-	return pin, nil
+	if err != nil {
+		return Pin{}, fmt.Errorf(`%s is damaged, and "islandline init rejoin LINEAGE" writes it anew: %w`, path, err)
+	}
+	return read.Pin, nil
 }
 
 // WritePin replaces the node's Pin, atomically and durably.
 func (c DiskConfig) WritePin(pin Pin) error {
 	files := c.files()
 	path := files.PathJoin(c.HomeDir, PinFile)
-	text, err := json.Marshal(pin)
+	text, err := json.Marshal(pinFile{pin, pin.checksum()})
 	must(err)
 	if err := raftlog.MakeDir(files, c.HomeDir); err != nil {
 		return err

@@ -3,6 +3,8 @@ package consensus
 import (
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -206,4 +208,28 @@ func TestTheLostLogsMarksDoNotCondemnARestoredRegion(t *testing.T) {
 	}
 	r.startAll()
 	r.nodes[1].commit("later")
+}
+
+// An empty node has no log to contradict its pin, and would begin one in whatever lineage it read.
+func TestAPinWithAnyBitFlippedIsNotMisread(t *testing.T) {
+	config := DiskConfig{HomeDir: t.TempDir()}
+	pin := Pin{Lineage: 0x84599c3c0fcec28d}
+	if err := config.WritePin(pin); err != nil {
+		t.Fatal(err)
+	}
+	path := filepath.Join(config.HomeDir, PinFile)
+	text, err := os.ReadFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for bit := range 8 * len(text) {
+		damaged := slices.Clone(text)
+		damaged[bit/8] ^= 1 << (bit % 8)
+		if err := os.WriteFile(path, damaged, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if read, err := config.ReadPin(); err == nil && read.Lineage != pin.Lineage {
+			t.Fatalf("%s is read as %v", damaged, read.Lineage)
+		}
+	}
 }
