@@ -113,9 +113,6 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | [What broke on separate machines](scale.md) | The faults that loopback had hidden |
 | [Exports that did not settle](unsettled.md) | One stalled drill, with no logs, and the four faults behind and beside it |
 | [Fault tests that were changed](changed-tests.md) | Each one, why, and whether it is still as strict |
-| [A tired operator's review](review-operator.md) | Slips with real processes: a restore founded empty, and lost machines that spent again |
-| [A bridge auditor's review](review-bridge.md) | What outlived the cure for stolen keys, and a peer that could fill the disks |
-| [A penetration tester's review](review-pentest.md) | Connections that outlived their keys, and ways to crowd a member out |
 | [The final check](final-check.md) | The last full run of the storms, the simulation and the planted bugs |
 
 ## Reviews
@@ -128,3 +125,4 @@ missed their class. Then the mended system was attacked again, by people who had
 | [A bridge auditor's review](review-bridge.md) | What outlived the cure for stolen keys, and a peer that could fill the disks |
 | [A fraud examiner's review](review-examiner.md) | Profit from a restore, old orders that undo new ones, and wrongs that the deep audit passed |
 | [A tired operator's review](review-operator.md) | Slips with real processes: a restore founded empty, and lost machines that spent again |
+| [A penetration tester's review](review-pentest.md) | Connections that outlived their keys, and ways to crowd a member out |
