@@ -91,6 +91,18 @@ func TestEveryFlippedBitIsCaughtEvenWithTheChecksumsRepaired(t *testing.T) {
 	}
 }
 
+// A relay that called it forged would strand cargo which its source believes is held.
+func TestAParcelStillVerifiesAfterItsSealerIsReplaced(t *testing.T) {
+	parcel := must(Parse(sealed(trickle(1, "")))).Parcel
+	entry := *islands.Charter.Region(1)
+	entry.Nodes = slices.DeleteFunc(slices.Clone(entry.Nodes), func(n charter.Node) bool { return n.ID == parcel.Signer })
+	entry.Nodes = append(entry.Nodes, islands.NodeKeys("successor").Public(6))
+	replacement := islands.Sign(islands.Charter.Next(charter.Amendment{Region: &entry}).Draft())
+	if err := parcel.Verify(must(islands.Charter.Amend(replacement))); err != nil {
+		t.Fatal(err)
+	}
+}
+
 func TestARegionCannotSealInAnothersName(t *testing.T) {
 	parcel := must(Parse(sealed(trickle(1, "")))).Parcel
 	parcel.signature = islands.Regions[3].Nodes[4].Checkpoint[0].Sign(parcel.signedBytes())

@@ -118,3 +118,24 @@ func TestTwoFastClocksExpireNoOrderWhileAThirdNodeIsDown(t *testing.T) {
 	})
 	must(r.payBy(charter.TimeOf(time.Now().Add(time.Hour))))(t)
 }
+
+func TestAnExportOrInvitationThatHasRunOutStaysSoWhenAllClocksSay1970(t *testing.T) {
+	const day = 24 * time.Hour
+	home, away := startTwo(t)
+	tomorrow := must(home.client.Deadline(home.ctx, day))(t)
+	id := *home.give(alice, order.Pay{To: away.at(bob), Amount: 300, DeliverBy: tomorrow}).Export
+	invitation := charter.NewSecret()
+	away.decree(order.Invite{Invitation: invitation.Key(), Name: "Ona", Days: 1}, away.officers.Registrars[0])
+
+	away.setClocks(3*day, "time_jumped", "certificate_expired")
+	must(0, away.operator.ConfirmTime(away.ctx, charter.TimeOf(time.Now().Add(3*day))))(t)
+	away.setClocks(time.Until(time.Unix(0, 0)), "clock_wrong", "certificate_expired")
+
+	sail(home, away)
+	sail(away, home)
+	if got := must(home.as(alice).Export(home.ctx, alice, id))(t); got.State != client.ExportRefunded {
+		t.Errorf("two days after its last time, the export is %+v", got)
+	}
+	enrol := order.Enrol{Key: charter.NewSecret().Key()}
+	refused(away.client.Send(away.ctx, charter.Treasury, order.EnrolID(invitation.Key()), enrol, invitation))(t, "invitation_ended")
+}

@@ -157,6 +157,10 @@ func TestRealDisksThatFillCostTimeAndNothingElse(t *testing.T) {
 	if err := stuffed.WaitReady(ctx); err == nil || !strings.Contains(err.Error(), "no space left on device") {
 		t.Errorf("started on a disk with no room: %v", err)
 	}
+	salvaged := filepath.Join(t.TempDir(), "salvaged")
+	if said, err := command("backup", "salvage", salvaged, "--home", stuffed.Home); err != nil {
+		t.Errorf("salvaging a disk with no room: %s", said)
+	}
 
 	for _, node := range region.Nodes {
 		check(t, os.Remove(clutter(node)))

@@ -110,6 +110,19 @@ func TestRefusedPayrollsDoNotLockAnEmployerOutOfCoveredPayments(t *testing.T) {
 	mustPass(t, region, "the corrected payroll", region.Sign(1, longPayroll(2), region.Member(1)))
 }
 
+func TestCancelsThatComeTooLateDoNotLockAPayerOutOfCoveredPayments(t *testing.T) {
+	region := withBudget(t, smallBudget)
+	var cancels []*order.Signed
+	for index := range uint64(1000) { // None of these exports is pending.
+		cancels = append(cancels, region.Sign(1, order.Cancel{Destination: 2, Index: index}, region.Member(1)))
+	}
+	for batch := range slices.Chunk(cancels, 100) {
+		offer(t, region.Any(), batch...)
+	}
+	mustWait(t, region, "another cancel", region.Sign(1, order.Cancel{Destination: 2}, region.Member(1)))
+	mustPass(t, region, "a covered payment", pay(region, 1, 2, 1))
+}
+
 func TestAThiefWhoSpendsTheBudgetDoesNotHoldTheOwnerUp(t *testing.T) {
 	region := withBudget(t, smallBudget)
 	stolen := region.Network.Secret("stolen")
