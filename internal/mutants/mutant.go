@@ -122,13 +122,15 @@ func (t *Tree) Test(ctx context.Context, tests Tests) (failure string, err error
 	return "", nil
 }
 
-// follow reads up to the first test that fails, and returns the last few lines.
+// follow reads up to the first test that fails or panics, and returns the last few lines.
 func follow(lines *bufio.Scanner) (last string, failed bool) {
 	const kept = 40
 	var said []string
 	for lines.Buffer(nil, 16<<20); !failed && lines.Scan(); {
 		line := strings.TrimLeft(lines.Text(), "\x16 ")
-		if failed = strings.HasPrefix(line, "--- FAIL"); !strings.HasPrefix(line, "===") {
+		crashed := strings.HasPrefix(line, "panic: ") && !strings.HasPrefix(line, "panic: test timed out")
+		failed = crashed || strings.HasPrefix(line, "--- FAIL")
+		if !strings.HasPrefix(line, "===") {
 			said = append(said[max(0, len(said)+1-kept):], line)
 		}
 	}
