@@ -30,7 +30,7 @@ Only the last was built. A node accepts only a lineage that its own fresh share 
 reuse, and the commands kept their spelling. It needs no agreement protocol, because the set of founders is fixed beforehand. That is also its
 price: all five must start once, unless all are told which one is absent, where four used to be enough.
 
-Until it has met the others a founder's lineage is its own share, so it needs no special state to be a stranger to everyone. The
+Until it has met the others a founder's lineage is its own share, so it needs no special state to be foreign to everyone. The
 check is the first thing that `Core.Receive` does, so the simulation runs it. The transport's introductions and the fence's origin are gone.
 
 The disk alone cannot say which lineage is right: four disks from a rehearsal would agree with each other. So the home pins it, and
@@ -69,7 +69,7 @@ their nodes, and lose nothing.
 
 ## What went wrong on the way
 
-- The first alarm for a stranger fired at every founding, since founders settle a few milliseconds apart. A stranger must now be heard for a second.
+- The first alarm for a node of another lineage fired at every founding, since founders settle a few milliseconds apart. It must now be heard for a second.
 - The simulation's bit flips found the pin file within a minute: a damaged key's name read as "no lineage". Unknown fields are now an error.
   Much later, seed 1275367007000402 flipped a digit in the pin of a node that was still empty, which then began a log in a lineage that
   nobody had. With a log beside it such a pin had always been contradicted. The pin now has a checksum.

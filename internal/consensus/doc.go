@@ -29,7 +29,7 @@
 //
 // The rules sit around the library, which is not changed: quorum.go holds back
 // the replies that raft must not count yet. runs.go has rules 3 and 6, and
-// lineage.go and strangers.go rule 7. membership.go replaces nodes, and lets
+// lineage.go and foreigners.go rule 7. membership.go replaces nodes, and lets
 // those with no leader learn from each other how far a replacement has got.
 //
 // # A proposal's way

@@ -39,8 +39,8 @@ type Status struct {
 	// of its own that it applied.
 	Run, Welcomed uint64
 	// Lineage is zero until the node has met its region.
-	Lineage   Lineage
-	Strangers []Stranger
+	Lineage    Lineage
+	Foreigners []Foreigner
 	// Ready is set on a clean node that has a leader, and is not far behind it.
 	Ready bool
 	// Waiting says, when the node is not ready, what it waits for.
@@ -117,7 +117,7 @@ func (c *Core) Status() Status {
 	}
 	s.Run = c.self.claim.run
 	s.Welcomed = c.self.claim.welcomed
-	s.Strangers = c.shutOut()
+	s.Foreigners = c.shutOut()
 	if waiting := c.waitingToMeet(); waiting != "" {
 		s.Waiting = waiting
 		s.CanVouch = false

@@ -129,18 +129,18 @@ func checkLineage(pin consensus.Pin, what string, books *store.Store) error {
 	return pin.Check(what, lineage)
 }
 
-// strangerAlarm says why a node of the region is shut out.
-func strangerAlarm(own consensus.Lineage, stranger consensus.Stranger) Alarm {
+// foreignerAlarm says why a node of the region is shut out.
+func foreignerAlarm(own consensus.Lineage, foreigner consensus.Foreigner) Alarm {
 	shutOut := func(code, why string) Alarm {
-		return Alarm{code, fmt.Sprintf("node %d is shut out: %s", stranger.ID, why)}
+		return Alarm{code, fmt.Sprintf("node %d is shut out: %s", foreigner.ID, why)}
 	}
 	switch {
-	case own == 0 && stranger.Founding:
+	case own == 0 && foreigner.Founding:
 		return shutOut("restored_apart", "it was given another backup, or names other founders")
 	case own == 0:
-		return shutOut("other_lineage", fmt.Sprintf("it is of lineage %v, and this node waits to begin a new one", stranger.Lineage))
-	case stranger.Founding:
+		return shutOut("other_lineage", fmt.Sprintf("it is of lineage %v, and this node waits to begin a new one", foreigner.Lineage))
+	case foreigner.Founding:
 		return shutOut("other_lineage", fmt.Sprintf("it waits to begin a new lineage, and this node is of lineage %v", own))
 	}
-	return shutOut("other_lineage", fmt.Sprintf("it is of lineage %v, and this node of lineage %v", stranger.Lineage, own))
+	return shutOut("other_lineage", fmt.Sprintf("it is of lineage %v, and this node of lineage %v", foreigner.Lineage, own))
 }

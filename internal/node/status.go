@@ -60,8 +60,8 @@ func (n *Node) alarms(disk Disk) (alarms []Alarm) {
 		}
 	}
 	agreement := n.runner.Status()
-	for _, stranger := range agreement.Strangers {
-		alarms = append(alarms, strangerAlarm(agreement.Lineage, stranger))
+	for _, foreigner := range agreement.Foreigners {
+		alarms = append(alarms, foreignerAlarm(agreement.Lineage, foreigner))
 	}
 	n.diskAlarms(disk, raise)
 	if aside, _ := filepath.Glob(n.config.path(asidePrefix + "*")); len(aside) > 0 {

@@ -117,7 +117,7 @@ func (m *member) receive(b *boot, from *member, message []byte) {
 	if after.Term != before.Term || after.Lineage != before.Lineage || !slices.Equal(after.Peers, before.Peers) {
 		m.fail("P10: %v listens to %v, of another lineage", m, from)
 	}
-	if len(after.Strangers) > 0 {
+	if len(after.Foreigners) > 0 {
 		m.note("stray spare shut out")
 	}
 }

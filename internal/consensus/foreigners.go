@@ -8,8 +8,8 @@ import (
 	"slices"
 )
 
-// Nodes of different lineages are strangers. Nothing that a stranger says reaches
-// raft, and no node ever changes its lineage on a stranger's word, save a founder,
+// Nodes of different lineages are foreigners. Nothing that a foreigner says reaches
+// raft, and no node ever changes its lineage on a foreigner's word, save a founder,
 // which takes the hash of all the founders' shares. Its own share is fresh, so no
 // earlier founding or rehearsal can have had that lineage, whatever an operator
 // types and whichever old machines are switched on.
@@ -17,8 +17,8 @@ import (
 // Any other new node must be told its lineage before it starts. It cannot count
 // heads, since spare machines may hold every one of its peers' addresses.
 
-// A stranger is what a node of another lineage last said of itself.
-type stranger struct {
+// A foreigner is what a node of another lineage last said of itself.
+type foreigner struct {
 	lineage      Lineage
 	since, heard int64 // the first and the last tick
 	// share and origin are known if it has spoken as a founder.
@@ -26,17 +26,17 @@ type stranger struct {
 	origin uint64
 }
 
-// Stranger describes a node that this one has lately heard and shuts out.
-type Stranger struct {
+// Foreigner describes a node that this one has lately heard and shuts out.
+type Foreigner struct {
 	ID      NodeID
 	Lineage Lineage
 	// Founding is set if it is a founder that has yet to meet the others.
 	Founding bool
 }
 
-// hearStranger takes a message from another lineage.
-func (c *Core) hearStranger(from NodeID, m *Message) {
-	s, known := c.strangers[from]
+// hearForeigner takes a message from another lineage.
+func (c *Core) hearForeigner(from NodeID, m *Message) {
+	s, known := c.foreigners[from]
 	if !known || s.lineage != m.lineage {
 		s.since = c.now
 	}
@@ -46,7 +46,7 @@ func (c *Core) hearStranger(from NodeID, m *Message) {
 		s.share = m.share
 		s.origin = m.origin
 	}
-	c.strangers[from] = s
+	c.foreigners[from] = s
 
 	switch {
 	case c.pin.Lineage == 0: // It waits to be told.
@@ -57,10 +57,10 @@ func (c *Core) hearStranger(from NodeID, m *Message) {
 	}
 }
 
-// hearFellow greets a node that was a stranger, since it has ignored this one so far.
+// hearFellow greets a node that was a foreigner, since it has ignored this one so far.
 func (c *Core) hearFellow(from NodeID) {
-	if _, was := c.strangers[from]; was {
-		delete(c.strangers, from)
+	if _, was := c.foreigners[from]; was {
+		delete(c.foreigners, from)
 		c.send(c.envelope(reportMessage, from))
 	}
 }
@@ -84,7 +84,7 @@ func (c *Core) sendShare(to NodeID) {
 // missingFounders returns those that have offered no share for this founding.
 func (c *Core) missingFounders() []NodeID {
 	return slices.DeleteFunc(c.pin.Founding.present(), func(id NodeID) bool {
-		return id == c.self.id || c.strangers[id].origin == c.pin.Founding.Origin
+		return id == c.self.id || c.foreigners[id].origin == c.pin.Founding.Origin
 	})
 }
 
@@ -96,7 +96,7 @@ func (c *Core) combineShares() {
 	founders := c.pin.Founding.present()
 	shares := binary.BigEndian.AppendUint64(nil, c.pin.Founding.Origin)
 	for _, id := range founders {
-		share := c.strangers[id].share
+		share := c.foreigners[id].share
 		if id == c.self.id {
 			share = c.pin.Founding.Share
 		}
@@ -105,7 +105,7 @@ func (c *Core) combineShares() {
 	lineage := Lineage(hash(shares))
 	for _, id := range founders {
 		// One that has settled on something else is left from an earlier founding.
-		if s := c.strangers[id]; s.lineage != s.share && s.lineage != lineage {
+		if s := c.foreigners[id]; s.lineage != s.share && s.lineage != lineage {
 			return
 		}
 	}
@@ -117,22 +117,22 @@ func (c *Core) settleLineage(lineage Lineage) {
 	c.drain()
 	c.pin.Lineage = lineage
 	c.writer.next.needed = true
-	for _, id := range slices.Sorted(maps.Keys(c.strangers)) {
+	for _, id := range slices.Sorted(maps.Keys(c.foreigners)) {
 		c.send(c.envelope(reportMessage, id))
-		c.strangers[id] = stranger{}
+		c.foreigners[id] = foreigner{}
 	}
 	c.logger.Info("this node has met its region", "lineage", lineage)
 }
 
-// shutOut returns the strangers that need an operator. Fellow founders settle a
+// shutOut returns the foreigners that need an operator. Fellow founders settle a
 // moment apart, so one must have been heard for a while.
-func (c *Core) shutOut() (list []Stranger) {
-	for _, id := range slices.Sorted(maps.Keys(c.strangers)) {
-		s := c.strangers[id]
+func (c *Core) shutOut() (list []Foreigner) {
+	for _, id := range slices.Sorted(maps.Keys(c.foreigners)) {
+		s := c.foreigners[id]
 		founding := s.lineage == s.share
 		expected := c.pin.Lineage == 0 || c.pin.Unsettled() && founding && s.origin == c.pin.Founding.Origin
 		if !expected && s.heard-s.since >= reportTicks && c.now-s.heard <= presentTicks {
-			list = append(list, Stranger{ID: id, Lineage: s.lineage, Founding: founding})
+			list = append(list, Foreigner{ID: id, Lineage: s.lineage, Founding: founding})
 		}
 	}
 	return list

@@ -68,8 +68,8 @@ func (r *region) wantShutOut(spare *member, by *member) {
 	r.t.Helper()
 	r.run(5000)
 	by.commit("without the spare")
-	strangers := by.core.Status().Strangers
-	if ready(spare) || by.has("rehearsed 0") || len(strangers) != 1 || strangers[0].ID != spare.id {
+	foreigners := by.core.Status().Foreigners
+	if ready(spare) || by.has("rehearsed 0") || len(foreigners) != 1 || foreigners[0].ID != spare.id {
 		r.t.Fatalf("the spare is not shut out:\n%s", r)
 	}
 }
