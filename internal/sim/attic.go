@@ -90,7 +90,9 @@ func (r *region) fillAttic() {
 		kept = r.takeBackup(from.boot.Store)
 	case "other network":
 		other := chartertest.New("another simulation", 1)
-		elsewhere.network, elsewhere.charter, elsewhere.amendments = other, other.Charter, nil
+		elsewhere.network = other
+		elsewhere.charter = other.Charter
+		elsewhere.amendments = nil
 		elsewhere.editions = []edition{{other.Charter, other.Trustees}}
 		spares.id = 1
 		keysOf = func(id charter.NodeID) *charter.NodeKeys { return other.Regions[1].Nodes[id] }

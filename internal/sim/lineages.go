@@ -93,7 +93,8 @@ func (m *member) rejoin() {
 		}
 		m.note("foreign disk set aside", m)
 		m.disk = m.swapData(m.disk, &backup{})
-		m.forgetful, m.unaware = true, false
+		m.forgetful = true
+		m.unaware = false
 	}
 	m.start()
 }

@@ -37,7 +37,8 @@ func (m *member) foreignDisk() {
 	m.disk = own
 	if len(data.log) > 0 && m.chance(30) && m.mayForget(false) {
 		m.disk = m.swapData(own, &data)
-		m.forgetful, m.unaware = true, false
+		m.forgetful = true
+		m.unaware = false
 		m.meddle()
 	}
 }
