@@ -139,13 +139,18 @@ func (p *Pair) append(b []byte) []byte {
 
 func readPair(r *wire.Reader, mostListed int) Pair {
 	p := Pair{Peer: readRegion(r), Generation: uint32(readAtMost(r, maxSize>>GenerationLevel, "a generation")), Halted: r.Bool()}
-	p.ExportsMade, p.ControlsMade, p.Stranded = readIndex(r), readIndex(r), readAmount(r)
-	p.Waiting, p.RefusedEarly = readIndex(r), readIndex(r)
+	p.ExportsMade = readIndex(r)
+	p.ControlsMade = readIndex(r)
+	p.Stranded = readAmount(r)
+	p.Waiting = readIndex(r)
+	p.RefusedEarly = readIndex(r)
 	for _, tally := range []*Tally{&p.Exported, &p.Arrived, &p.Refunded, &p.Imported, &p.Refused} {
 		*tally = readTally(r)
 	}
-	p.ExportsReceived, p.ControlsReceived = readIntervals(r, mostListed), readIntervals(r, mostListed)
-	p.ExportsMark, p.ControlsMark = r.Uint64(), r.Uint64()
+	p.ExportsReceived = readIntervals(r, mostListed)
+	p.ControlsReceived = readIntervals(r, mostListed)
+	p.ExportsMark = r.Uint64()
+	p.ControlsMark = r.Uint64()
 	highest := max(p.ExportsMade, p.ControlsMade, p.ExportsReceived.Last().End, p.ControlsReceived.Last().End)
 	if highest >= Floor(p.Generation+1) {
 		r.Fail("a stream of %d records in generation %d", highest, p.Generation)

@@ -35,10 +35,12 @@ func (s *Server) getHistory(ctx context.Context, q *historyQuery) (page client.H
 		}
 		after, last := q.bounds(view, account.ID)
 		count := min(last-after, uint64(cmp.Or(q.Limit, defaultPage)))
-		if page.More = count < last-after; q.NewestFirst {
+		page.More = count < last-after
+		if q.NewestFirst {
 			after = last - count
 		}
-		if page.Lines = s.lines(view, view.After(account.ID, after, int(count))); q.NewestFirst {
+		page.Lines = s.lines(view, view.After(account.ID, after, int(count)))
+		if q.NewestFirst {
 			slices.Reverse(page.Lines)
 		}
 		return nil

@@ -100,7 +100,8 @@ func (m *meter) fill(status *client.Status) {
 	if len(m.recent) < 2 {
 		return
 	}
-	then, now := m.recent[0], m.recent[len(m.recent)-1]
+	then := m.recent[0]
+	now := m.recent[len(m.recent)-1]
 	seconds := now.at.Sub(then.at).Seconds()
 	status.PaymentsPerSecond = float64(now.counts.Orders-then.counts.Orders) / seconds
 	status.ImportsPerSecond = float64(now.counts.Credited-then.counts.Credited) / seconds

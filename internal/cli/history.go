@@ -62,7 +62,8 @@ func (c historyCommand) Run(s *session) error {
 const lineLayout = "%6v  %-16s  %-15s %12s %12s  %-20s  %s"
 
 func (s *session) reportLine(line client.Line) error {
-	number, memo := s.charter.Currency.Number, oneLine(line.Memo)
+	number := s.charter.Currency.Number
+	memo := oneLine(line.Memo)
 	if line.Export != nil {
 		memo = fmt.Sprintf("[%s] %s", line.Export, memo)
 	}

@@ -61,7 +61,9 @@ func (s *session) readPayroll(path string, region *charter.Region) (shares []ord
 }
 
 func (s *session) parseShare(region *charter.Region, row row) (order.Share, error) {
-	payee, written, memo := row.cells[0], row.cells[1], row.cells[2]
+	payee := row.cells[0]
+	written := row.cells[1]
+	memo := row.cells[2]
 	to, err := s.parseAddress(payee)
 	if err != nil {
 		return order.Share{}, err

@@ -57,7 +57,8 @@ var restOfAmount = regexp.MustCompile(`^\d[\d.]*(\s|[A-Za-z]|$)`)
 // checkAmountIsWhole is for a row of address, amount and note. A comma within the
 // amount would make its rest the note, and leave a smaller amount that looks sound.
 func (r row) checkAmountIsWhole() error {
-	amount, note := r.cells[1], r.cells[2]
+	amount := r.cells[1]
+	note := r.cells[2]
 	if restOfAmount.MatchString(note) && !r.lastQuoted {
 		return fmt.Errorf("%q may be one amount with a comma in it. Leave the comma out, or if %q is a note, put it in quotes",
 			amount+","+note, note)

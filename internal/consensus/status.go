@@ -140,7 +140,8 @@ func (c *Core) reason() string {
 }
 
 func (c *Core) waitingFor() (what string, canVouch bool) {
-	standing, reason := c.self.standing, c.reason()
+	standing := c.self.standing
+	reason := c.reason()
 	switch {
 	case c.savingRoom:
 		return "for room on its disk", false

@@ -16,7 +16,8 @@ import (
 
 const (
 	// The first scrub keeps out of the way of a restart.
-	firstScrub, scrubInterval = 10 * time.Minute, day
+	firstScrub    = 10 * time.Minute
+	scrubInterval = day
 	// scrubBytesPerSecond reads 100 GB in under four hours, and is a twelfth of a slow disk.
 	scrubBytesPerSecond = 8 << 20
 	// A damaged peer is waiting for this one, which takes half of a slow disk.

@@ -86,7 +86,8 @@ func (d *Drive) Inspect(progress Progress) Contents {
 
 // readNotices counts the notices, and returns what their statements acknowledge.
 func (c *Contents) readNotices(notices [][]byte) cargo.Spans {
-	arrived, newest := cargo.Spans{}, make(map[charter.RegionID]*certificate.Statement)
+	arrived := cargo.Spans{}
+	newest := make(map[charter.RegionID]*certificate.Statement)
 	for _, notice := range notices {
 		if amendment, err := charter.ReadAmendment(notice); err == nil && amendment.Number <= c.Charter.Number {
 			c.Amendments++

@@ -21,7 +21,8 @@ const (
 	linkBitsPerSecond = 2_000_000
 	// A weaker gang gets a smaller budget, so that it still runs out. The least is
 	// enough to prepare any attack.
-	usualBudgetMiB, leastBudgetMiB = 512, 16
+	usualBudgetMiB = 512
+	leastBudgetMiB = 16
 )
 
 // A farRegion runs no nodes. The gang answers the links to it.

@@ -14,8 +14,9 @@ import (
 
 const (
 	// Of 300,000 accounts, those ranked 1,000 to 6,000 by popularity are tills.
-	membersBeforeTills, membersPerTill = 300, 60
-	workerTills                        = 1250
+	membersBeforeTills = 300
+	membersPerTill     = 60
+	workerTills        = 1250
 	// tillsOpening is how many tills a worker opens at once.
 	tillsOpening = 16
 	// openingPatience is so long that only a region which is stuck runs out of it.

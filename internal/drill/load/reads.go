@@ -82,7 +82,9 @@ func (c *Crowd) trespass(ctx context.Context, a record.Account, history bool) {
 	} else {
 		_, err = stranger.Account(ctx, a.Account)
 	}
-	if knock.Done, knock.Served = record.Now(), err == nil; err == nil || client.Declined(err) {
+	knock.Done = record.Now()
+	knock.Served = err == nil
+	if err == nil || client.Declined(err) {
 		c.recorder.AddKnock(knock)
 	}
 }

@@ -35,13 +35,16 @@ func (c *Crowd) replyOf(receipt client.Receipt, err error) record.Reply {
 	reply := record.Reply{Time: receipt.Time, Balance: receipt.Balance, Export: exportID(receipt.Export), Replayed: receipt.Replayed}
 	switch {
 	case receipt.Refusal != "":
-		reply.Answer, reply.Code = record.Refused, c.codeOf(receipt.Refusal, err)
+		reply.Answer = record.Refused
+		reply.Code = c.codeOf(receipt.Refusal, err)
 	case err == nil:
 		reply.Answer = record.Applied
 	case errors.Is(err, client.ErrRefused):
-		reply.Answer, reply.Code = record.Rejected, c.codeOf(client.CodeOf(err), err)
+		reply.Answer = record.Rejected
+		reply.Code = c.codeOf(client.CodeOf(err), err)
 	case errors.Is(err, client.ErrNotNow):
-		reply.Answer, reply.Code = record.NotNow, c.codeOf(client.CodeOf(err), err)
+		reply.Answer = record.NotNow
+		reply.Code = c.codeOf(client.CodeOf(err), err)
 	case errors.Is(err, client.ErrBusy):
 		reply.Answer = record.Busy
 	}
