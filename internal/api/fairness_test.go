@@ -116,7 +116,7 @@ func TestRefusalsCannotFillTheDisk(t *testing.T) {
 	}
 }
 
-// A thief who has spent the account's budget of refusals must not outlast its recovery.
+// A thief who has spent a key's share of refusals must not outlast its recovery.
 func TestRefusalsToAStolenKeyDoNotStopItsOwner(t *testing.T) {
 	r := startFrugal(t)
 	stolen := r.Network.Secret("stolen")

@@ -21,7 +21,8 @@ func (s *Server) operating(pattern, name, summary string) route {
 	return route{pattern: pattern, name: name, summary: summary, access: operator, gate: s.operations}
 }
 
-// tending is operating, for a route about the node that is asked.
+// tending describes an operator's route that concerns only the node that is asked,
+// and so must work when the region has no quorum.
 func (s *Server) tending(pattern, name, summary string) route {
 	tends := s.operating(pattern, name, summary)
 	tends.local = true

@@ -110,7 +110,8 @@ func serve[In, Out any](s *Server, route route, answer func(context.Context, *In
 		out := &output{CacheControl: "no-store", ContentType: contentType}
 		err := s.inTurn(ctx, route, func() error {
 			content, err := answer(ctx, in)
-			// A change that was made must not be called forbidden, and tells nothing.
+			// An officer who was dismissed meanwhile is shown nothing. The exception is a
+			// bare "done": it reveals nothing, and "forbidden" would deny a change that was made.
 			if _, changed := any(content).(done); err == nil && !changed {
 				err = s.stillInOffice(ctx)
 			}

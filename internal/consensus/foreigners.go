@@ -57,7 +57,8 @@ func (c *Core) hearForeigner(from NodeID, m *Message) {
 	}
 }
 
-// hearFellow greets a node that was a foreigner, since it has ignored this one so far.
+// hearFellow takes note of a message from our own lineage. If its sender was a
+// foreigner until now it has ignored all that we said, so we report to it again.
 func (c *Core) hearFellow(from NodeID) {
 	if _, was := c.foreigners[from]; was {
 		delete(c.foreigners, from)
@@ -151,7 +152,7 @@ func (c *Core) waitingToMeet() string {
 	return "for the other founders, of which one is left from an earlier founding"
 }
 
-// hash never returns zero.
+// hash returns 64 bits of SHA-256. It is never zero, which stands for no lineage.
 func hash(data []byte) uint64 {
 	sum := sha256.Sum256(data)
 	return binary.BigEndian.Uint64(sum[:]) | 1

@@ -1,8 +1,9 @@
 package consensus
 
-// A repeatFilter drops a forward that the network has repeated, with a sliding window like IPsec's. A node that
-// sent a batch once tells its caller that the result is the only one, so the leader must not
-// log it twice. One that is too far overtaken to tell is dropped too, and will be sent again.
+// A repeatFilter is an anti-replay window, like IPsec's, for the batches that a follower
+// forwards. A node that sent a batch once tells its caller that the result is the only
+// one, so the leader must not log it twice if the network repeats it. A batch too old
+// for the window is dropped too, and its sender will send it again.
 type repeatFilter struct {
 	highest uint64
 	seen    uint64 // bit n stands for highest-n

@@ -10,9 +10,10 @@ import (
 	"kestrelsound.coop/islandline/internal/wire"
 )
 
-// A mark shows that a disk is the last one written beside it. It cannot show that
-// the node has not since run on a spare, or from a shell with no mark. The log
-// can, because each start of a node is welcomed there. This is rule 6.
+// A node's mark is a note of its last write, kept off its disk, by which it can tell
+// that the disk has not been rolled back. It cannot show that the node has not since
+// run on a spare, or from a shell with no mark. The log can, because the leader
+// appends an entry, a welcome, for each start of a node. This is rule 6 of doc.go.
 //
 // A run is one boot of a node, together with any that follow it, by its mark,
 // before it has applied its welcome. A run that could not prove itself makes no
@@ -91,7 +92,8 @@ func (c *Core) noteWelcomes(entries []*pb.Entry) {
 	}
 }
 
-// recallWelcomes reads, when the node starts, those that the Machine has not applied.
+// recallWelcomes reads, when the node starts, the welcomes that are in the log and
+// that the Machine has not applied.
 func (c *Core) recallWelcomes() error {
 	c.resetWelcomes(c.applying.at.runs)
 	for index := c.applying.at.Index + 1; index <= c.last; {
@@ -156,7 +158,8 @@ func (c *Core) hearClaim(p *peer, m *Message) {
 	m.standing = c.judge(p.id, m.standing, m.claim)
 }
 
-// welcome is rule 3. A boot is welcomed once it has acknowledged an entry made
+// welcome proposes the welcomes that are due, which is rule 3.
+// A boot is welcomed once it has acknowledged an entry made
 // since it was met: that tests its log, and keeps the late messages of a dead boot
 // from ending its successor's run. One that a snapshot carried past its welcome
 // gets another.
@@ -192,7 +195,8 @@ func (c *Core) applyWelcome(index uint64) {
 	c.becomeClean(claim{run: c.self.claim.run, welcomed: index}, "it has applied its welcome")
 }
 
-// runToResume is what the mark tells the next boot.
+// runToResume returns the run that the next boot should carry on, or zero if
+// it must begin its own. It is kept in the mark.
 func (c *Core) runToResume() uint64 {
 	if c.welcomed {
 		return 0

@@ -18,7 +18,7 @@ const (
 	// An idle leader logs the time every idleStampMs. If every node then loses both
 	// its power and its clock, the region forgets no more than that.
 	idleStampMs = 10_000
-	// It also logs the time once the followers' idea of it is out by strayMs.
+	// strayMs is how far out the followers' idea of the time may be before the leader logs it.
 	strayMs = 1000
 	// roundingMs is what two steady clocks can gain on each other by counting whole
 	// milliseconds. Passed back and forth with each message, it would add up.

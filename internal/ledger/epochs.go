@@ -53,7 +53,8 @@ func (l *Ledger) followKeys(was *charter.Region, fenced bool) {
 	is := l.charter.Region(was.ID)
 	if is.ID == l.summary.Region && is.Epoch != was.Epoch {
 		l.summary.Unstated = true // The next statement limits the old keys.
-		// Nobody can sign the last one any more, and behind a fence no next one replaces it.
+		// A statement that awaits the old keys' signatures can no longer get them. Behind
+		// a fence no new one would replace it, and the nodes would be asked for ever.
 		l.books.Delete(unsignedTable, key(0))
 	}
 	if is.FirstEpoch == was.FirstEpoch {

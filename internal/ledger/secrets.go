@@ -73,7 +73,8 @@ func (o outbound) Secret(generation uint32) (certificate.Secret, error) {
 	return certificate.Secret(secret), nil
 }
 
-// Secret returns that of one of this region's streams, if it has a record in that generation.
+// Secret returns the secret that salts one of this region's streams in a generation.
+// A stream has none until its first record.
 func (v View) Secret(stream certificate.Stream, generation uint32) (certificate.Secret, bool) {
 	secret, err := v.stream(stream.Destination, stream.Kind).Secret(generation)
 	return secret, err == nil

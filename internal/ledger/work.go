@@ -4,12 +4,14 @@ import "kestrelsound.coop/islandline/certificate"
 
 // Some records are far more work than a plain import. An outcome settles hundreds of
 // exports, a cancel request may reopen the archived slice that holds its export, and a
-// load or another control record may change all of a purse's keys. So a slice of those
-// is taken in bites. Work is counted in exports settled.
+// load or another control record may change all of a purse's keys. No payment is applied
+// meanwhile, so a slice of those is cut into bites: runs of records that each go in an
+// entry of their own. The unit of work is what it takes to settle one export.
 const (
 	workPerRecord = 4
 	workPerBite   = certificate.MaxJudged
-	// bytesPerWork makes it a bite to hash a full slice of plain exports again.
+	// bytesPerWork prices reading the archive: to hash a full slice of plain exports
+	// again comes to about one bite.
 	bytesPerWork = 64
 	// workPerEntry leaves room for a bite to have grown since it was weighed.
 	workPerEntry = 4 * workPerBite
@@ -19,11 +21,11 @@ const (
 // that would add one more is left to be sent again. It is a variable for a test's sake.
 var maxGaps = 1 << 20
 
-// A reopening counts the work of reading some archived slices in turn. It does not ask
-// which is open now, since that differs between replicas.
+// A reopening counts the work of reading some archived slices in turn. It ignores
+// which slice is cached now, since every replica must come to the same count.
 type reopening struct {
 	work uint64
-	last uint64 // one more than its number
+	last uint64 // one more than the number of the slice counted last, or zero
 }
 
 func (r *reopening) add(archived, bytes uint64) {

@@ -28,7 +28,7 @@ func TestWhatCannotBeReadChangesNothingEvenInPart(t *testing.T) {
 func TestAProposalOfANewerVersionIsNeverSkipped(t *testing.T) {
 	r := loneReplica(t)
 	index := r.Store.Applied().Index
-	err := applyNext(r, ProposeStatement(), []byte(newerMark+"\x02"))
+	err := applyNext(r, ProposeStatement(), []byte(newerPrefix+"\x02"))
 	if !errors.Is(err, errNewerProposal) || r.Store.Applied().Index != index {
 		t.Fatalf("the error is %v, and the replica has gone from entry %d to %d", err, index, r.Store.Applied().Index)
 	}

@@ -56,8 +56,8 @@ func RestoreNode(config Config, backup io.Reader) error {
 }
 
 // RestoreRegion founds a lost region again in a new lineage, and returns its
-// founders and the backup's place. It must be run with the same backup and amendments on each of them but
-// the absent, or they will wait for each other.
+// founders and the backup's place. Every founder that is not absent must be given
+// the same backup and amendments, or they will wait for each other.
 func RestoreRegion(config Config, backup io.Reader, absent ...charter.NodeID) (founders []consensus.NodeID, from consensus.Place, err error) {
 	var founding consensus.Founding
 	var bookmark []byte

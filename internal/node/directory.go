@@ -130,7 +130,7 @@ func (d *Directory) Review(status consensus.Status) {
 		d.reviewed = applied
 		d.reviewedAt = index
 	}
-	// An earlier status might lack a node that has yet to join.
+	// In a status older than the charter, a node that has yet to join would seem to have left.
 	if status.Applied < d.reviewedAt || len(status.Voters) == 0 {
 		return
 	}

@@ -13,7 +13,7 @@ import (
 const (
 	kindOrders    = 1 // signed orders, one after another, their signatures checked
 	kindSlices    = 2 // slices, each behind its length
-	kindNotice    = 3 // one amendment, handover or statement
+	kindNotice    = 3 // one amendment or statement
 	kindStatement = 4 // make a statement, if anything has changed
 	kindRelease   = 5 // import what was waiting for room under a cap
 	kindPause     = 6 // how many changes came before, whether to pause, and the peers
@@ -23,9 +23,9 @@ const (
 
 // Every replica must make the same of every proposal, whatever its version. So a version
 // that gives meaning to bytes which this one cannot read, be they a new kind of proposal or
-// of order, must put them behind this mark. Here a marked proposal stops the node until it
+// of order, must put them behind this prefix. Here such a proposal stops the node until it
 // is upgraded. Whatever else cannot be read is meaningless, in all versions and for ever.
-const newerMark = "\x00newer format"
+const newerPrefix = "\x00newer format"
 
 // ProposeOrders returns a proposal whose result is one Answer for each order.
 // The caller vouches for the signatures: no other replica checks them.

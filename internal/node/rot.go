@@ -20,7 +20,7 @@ const (
 	scrubInterval = day
 	// scrubBytesPerSecond reads 100 GB in under four hours, and is a twelfth of a slow disk.
 	scrubBytesPerSecond = 8 << 20
-	// A damaged peer is waiting for this one, which takes half of a slow disk.
+	// hurriedBytesPerSecond is for a scrub that a damaged peer is waiting for. It is half of a slow disk.
 	hurriedBytesPerSecond = 48 << 20
 )
 

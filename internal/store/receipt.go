@@ -97,8 +97,8 @@ func (s *stub) read(r *wire.Reader, at place) {
 	}
 }
 
-// stubsOf yields an id's stubs among the twins from newest back, taking only those
-// that lie before end.
+// stubsOf yields the stored receipts of an id that lie before end. It follows the
+// chain of receipts whose ids hash alike, from newest back.
 func (r *reader) stubsOf(newest, end place, account charter.AccountID, id order.ID) iter.Seq2[*stub, place] {
 	return func(yield func(*stub, place) bool) {
 		for at := newest; at != 0; {
