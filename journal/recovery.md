@@ -1,6 +1,6 @@
 # Recovery by hand
 
-> **Since this was written:** [a review](review-examiner.md) went further: a thaw is dated, and what the treasury pays for a member is a debt that repays itself.
+> **Since this was written:** [a review](review-examiner.md) went further. What the treasury pays for a member is now a debt that repays itself.
 
 Four faults were reproduced in what people do after a region is lost. `backup salvage` read the store and not the log, and so
 replaced a good backup with an empty ledger. The runbook's rule for corrections doubled an export that was still on a boat:

@@ -1,5 +1,7 @@
 # The region's time
 
+> **Since this was written:** caps and recoveries [no longer have dates](review-examiner.md#the-second-round), so `Elapsed` has no part in ranking them.
+
 ## The problem
 
 An entry's time was the median of whichever clocks the leader had lately heard. A review showed two failures. With one node down, two fast
