@@ -1,5 +1,49 @@
 # The final check
 
+## The promises under load, again
+
+Made by someone who wrote none of the product, after the defects of its reviews were closed. Commits were still arriving, so it must be
+repeated after the last. **No money was lost or doubled. One sentence of the API's document was false, and one storm failed for want of disk.**
+
+| Run | Commit | Seeds | Result |
+|---|---|---|---|
+| `drill storm` | 4e881af | 445701512449 | Kept every promise |
+| | 4e881af | 611543504661 | **Failed** its audit: see below. Every other line was kept |
+| | dbdd425 | 322928003380 920141446565 589788602551 | Kept every promise |
+| | 8fcf3ae | 138473283206 | Broke none, but was starved and is not counted |
+| `drill limbo`, `market` | 4e881af | 751310047995, 323308620823 | Kept every promise that they try |
+| `drill network --scale 0.1 --rate 500 --for 48s` | 4e881af | 585473050075 | The same |
+| The third client | dbdd425 | 2289893708 2128460165 512023586 912482293 1437995484 3619012240 3208003251 1051420256 2636845728 2298819875 2668094366 | Kept every promise |
+| | 8fcf3ae | 1916731111 489609057 2374451223 1169192463 | Kept every promise |
+
+The machine was overloaded and short of disk, so all nodes kept their data in memory, where a sync costs nothing. These runs say nothing of latency or of syncs.
+
+**What the drills' checker cannot judge.** It is given no foreign disk, rehearsal's machine, stale mark, deleted file, exhausted budget, stolen key or restore,
+and no batch among faults. It judges attacks only in `flood --hostile`, which was not run here.
+
+**The third client** was written from the documents and the layouts of the answers. It shares no code with this repository, and is not kept in it.
+It loads two regions for over a minute with single orders and batches, cancels, purses, forgeries, and orders that race the adding and revoking
+of their keys. Meanwhile each region meets the first five of those faults, and clocks that are 400 days fast or in 1970. One rotates its keys in a split.
+Then a thief's copies of the other trade in its name until the cure, and the corrections are booked. At the end every refused order is sent again, with
+its payer now rich, and every history is read from all five nodes. The fifteen runs judged 1,262,044 orders and 271,790 reads. Of the orders, 1,340
+were told "not now" with an earlier attempt out, and were applied. The first run had no purses.
+
+It was shown fifteen planted bugs in eight runs, and each run failed. Six named a promise that their bugs break, and in two the region
+stopped before the record could be judged. Bugs that shared a run were not tried alone.
+
+**What failed.**
+
+- [api.md](../docs/api.md) said of `over_budget` that every node says the same. With seed 1912313647, a node that had just been paused let an order
+  through, since a node judges budgets by what it has applied. Pausing a follower on purpose shows it again. The order is charged all the same, and to
+  catch up before every order would slow all payments, so the documents were changed. The client now lets each node pass one order, and then demands the wait.
+- In the failed storm the machine's disk was full, and `audit --deep` could not write its backup to `TMPDIR`. It said so. That seed was not run again.
+- The client had three errors of its own, in two trials with seed 3855103077 that are not counted. It measured a budget in bytes sent and not bytes kept,
+  restored spares within reach of the living region, which is refused, and left one promise out of its tally.
+- In one run with planted bugs no node ever answered, and its logs were not kept. Two runs may have chosen the same addresses, which they no longer can.
+
+**Not covered under load:** the restore of a whole region, `vouch`, `dismiss`, a region's budget for cargo, another network's disk, relays, a thief who signs
+what no real node would, a forked charter, and the pages. Only tests, the simulation and the signing adversary judge those.
+
 ## After the last fix
 
 Made at 46e767c, from a clean checkout, by someone who wrote none of the product. Since the check before it, [signing and relaying](unsettled.md), the
