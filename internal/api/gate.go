@@ -5,21 +5,32 @@ import (
 	"sync"
 
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/lobby"
 )
 
 // A gate lets a few requests through at once and makes a bounded number wait,
-// which also slows a client that polls in a loop. No one key can fill it.
-// Requests without a pass count as one key.
+// which also slows a client that polls in a loop. Its time is shared fairly among
+// hosts, and then among a host's keys. No one key can fill it, and a host's
+// requests without a pass count as one key.
 type gate struct {
-	slots          chan struct{}
-	room, keyLimit int
+	queue    *lobby.Queue
+	keyLimit int
 
 	mu    sync.Mutex
-	byKey map[charter.Key]int
+	byKey map[lobby.Sender]int
 }
 
 func newGate(through, waiting, keyLimit int) *gate {
-	return &gate{slots: make(chan struct{}, through), room: through + waiting, keyLimit: keyLimit, byKey: map[charter.Key]int{}}
+	return &gate{queue: lobby.NewQueue(through, waiting), keyLimit: keyLimit, byKey: map[lobby.Sender]int{}}
+}
+
+// senderOf puts the host first, because anyone can sign passes with any number of keys.
+func senderOf(ctx context.Context, key charter.Key) lobby.Sender {
+	sender := lobby.Sender{Member: key}
+	if from, ok := ctx.Value(connectionKey{}).(*connection); ok {
+		sender.Group = from.host
+	}
+	return sender
 }
 
 // pass runs work in its turn, or returns errBusy. A nil gate is always open.
@@ -27,27 +38,26 @@ func (g *gate) pass(ctx context.Context, key charter.Key, work func() error) err
 	if g == nil {
 		return work()
 	}
-	if !g.count(key, +1) {
+	sender := senderOf(ctx, key)
+	limited := sender
+	if key != (charter.Key{}) {
+		limited.Group = nil // A key has one limit, from however many hosts.
+	}
+	if !g.count(limited, +1) {
 		return errBusy
 	}
-	defer g.count(key, -1)
-	select {
-	case g.slots <- struct{}{}:
-		defer func() { <-g.slots }()
-		return work()
-	case <-ctx.Done():
-		return errBusy
-	}
+	defer g.count(limited, -1)
+	return takeTurn(ctx, g.queue, sender, work)
 }
 
-func (g *gate) count(key charter.Key, change int) bool {
+func (g *gate) count(key lobby.Sender, change int) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if change > g.room || g.byKey[key]+change > g.keyLimit {
+	if g.byKey[key]+change > g.keyLimit {
 		return false
 	}
-	g.room -= change
-	if g.byKey[key] += change; g.byKey[key] == 0 {
+	g.byKey[key] += change
+	if g.byKey[key] == 0 {
 		delete(g.byKey, key)
 	}
 	return true
@@ -56,11 +66,14 @@ func (g *gate) count(key charter.Key, change int) bool {
 // work runs a read's computation on no more than half of the cores, which keeps
 // the rest for payments however much is being read.
 func (s *Server) work(ctx context.Context, compute func() error) error {
-	select {
-	case s.working <- struct{}{}:
-		defer func() { <-s.working }()
-		return compute()
-	case <-ctx.Done():
+	return takeTurn(ctx, s.working, senderOf(ctx, bearer(ctx)), compute)
+}
+
+func takeTurn(ctx context.Context, queue *lobby.Queue, sender lobby.Sender, work func() error) error {
+	release, err := queue.Acquire(ctx, sender, 1)
+	if err != nil {
 		return errBusy
 	}
+	defer release()
+	return work()
 }

@@ -25,8 +25,8 @@ func TestOneKeyCannotFillAGateAndItsQueueIsBounded(t *testing.T) {
 		}
 		close(finish)
 		synctest.Wait()
-		if len(answers) != 3 || g.room != 3 || len(g.byKey) != 0 {
-			t.Errorf("%d answered; room %d; keys %v", len(answers), g.room, g.byKey)
+		if len(answers) != 3 || len(g.byKey) != 0 {
+			t.Errorf("%d answered; keys %v", len(answers), g.byKey)
 		}
 	})
 }

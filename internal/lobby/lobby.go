@@ -2,6 +2,8 @@
 // connections, requests, unsent bytes. Turning newcomers away would let whoever
 // came first shut everyone out. So a full lobby makes room by eviction, from the
 // caller who holds most, which gives each a max-min fair share.
+//
+// What is soon given back, such as a core, is shared by waiting in a [Queue].
 package lobby
 
 import (
