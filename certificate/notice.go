@@ -72,6 +72,17 @@ func ReopenNotice(raw []byte) (Note, error) {
 	return statement, nil
 }
 
+// PeekNotice returns the region and the epoch that a statement claims as its author's.
+// It reads no further, and verifies nothing.
+func PeekNotice(raw []byte) (region charter.RegionID, epoch uint32, err error) {
+	r, err := readTagged(raw, statementTag, MaxNoticeBytes)
+	if err != nil {
+		return 0, 0, err
+	}
+	by := readAuthor(r)
+	return by.region, by.epoch, r.Err()
+}
+
 func readNotice(raw []byte) (*Statement, Quorum, error) {
 	r, err := readTagged(raw, statementTag, MaxNoticeBytes)
 	if err != nil {

@@ -26,6 +26,9 @@ func (n *Node) Notice(ctx context.Context, raw []byte) error {
 }
 
 func (n *Node) awaitNotice(ctx context.Context, raw []byte) error {
+	if n.statementLimits.isOver(time.Now(), raw) {
+		return ErrTooManyStatements
+	}
 	verdict := make(chan error, 1)
 	propose := func(proposal []byte, lane consensus.Lane, done func(any, error)) {
 		if n.statementLimits.allow(time.Now(), raw) {

@@ -21,8 +21,8 @@ const (
 	leastStatementBytes = statementBytesPerSecond / 4
 )
 
-// ErrTooManyStatements means that a statement was sound, but its author is over
-// its rate limit. It is not waited for, since whoever brought it may be an honest
+// ErrTooManyStatements means that a statement's author is over its rate limit, whether or
+// not the statement is sound. It is not waited for, since whoever brought it may be an honest
 // third region with cargo behind it.
 var ErrTooManyStatements = fmt.Errorf("%w: that region has made too many statements lately", ErrBusy)
 
@@ -38,11 +38,19 @@ type author struct {
 	epoch  uint32
 }
 
+// isOver reads only a notice's first bytes, and charges nobody. It reports whether allow
+// would refuse the notice, so that it need not be parsed and verified first.
+func (l *statementLimits) isOver(now time.Time, notice []byte) bool {
+	by, isStatement := authorOf(notice)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return isStatement && l.byAuthor[by] != nil && l.byAuthor[by].TokensAt(now) < float64(costOf(notice))
+}
+
 // allow charges a statement's author. The notice must have been verified and
 // found to be news, or anyone could spend that author's allowance.
 func (l *statementLimits) allow(now time.Time, notice []byte) bool {
-	note, _ := certificate.ReopenNotice(notice)
-	statement, isStatement := note.(*certificate.Statement)
+	by, isStatement := authorOf(notice)
 	if !isStatement {
 		return true
 	}
@@ -51,9 +59,15 @@ func (l *statementLimits) allow(now time.Time, notice []byte) bool {
 	if l.byAuthor == nil {
 		l.byAuthor = make(map[author]*rate.Limiter)
 	}
-	by := author{statement.Region, statement.Epoch}
 	if l.byAuthor[by] == nil {
 		l.byAuthor[by] = rate.NewLimiter(statementBytesPerSecond, statementBurstBytes)
 	}
-	return l.byAuthor[by].AllowN(now, max(len(notice), leastStatementBytes))
+	return l.byAuthor[by].AllowN(now, costOf(notice))
 }
+
+func authorOf(notice []byte) (by author, isStatement bool) {
+	region, epoch, err := certificate.PeekNotice(notice)
+	return author{region, epoch}, err == nil
+}
+
+func costOf(statement []byte) int { return max(len(statement), leastStatementBytes) }
