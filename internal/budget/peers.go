@@ -3,12 +3,14 @@ package budget
 import (
 	"slices"
 	"sync"
+	"time"
 
 	"kestrelsound.coop/islandline/charter"
 )
 
 // Another region's slices cost it nothing to make, compress a hundredfold, and are kept
-// for ever even if every export is refused. So each region has a budget too.
+// for ever even if every export is refused. So each region has a budget too, and its
+// members' purses here share another of the same size.
 
 // A limit is the bytes that may be written at once, and how fast that refills.
 type limit struct{ atOnce, perSecond int64 }
@@ -64,7 +66,7 @@ func (p *Peers) SetTight(tight bool) {
 	p.tight = tight
 }
 
-// Charge counts what a peer's slice has written.
+// Charge counts what a peer has written.
 func (p *Peers) Charge(peer Peer, bytes uint64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -83,10 +85,29 @@ func (p *Peers) Charge(peer Peer, bytes uint64) {
 }
 
 // MustWait reports whether a peer has used up its budget.
-func (p *Peers) MustWait(peer Peer) bool {
+func (p *Peers) MustWait(peer Peer) bool { return p.Wait(peer) > 0 }
+
+// Wait returns how long it will be until a peer may write again, or zero.
+func (p *Peers) Wait(peer Peer) time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.debts[peer] != nil && p.used(p.debts[peer]) >= 1
+	debt := p.debts[peer]
+	if debt == nil {
+		return 0
+	}
+	debt.refill(p.elapsed)
+	wait := limits[ample].wait(debt.bytes[ample])
+	if p.tight {
+		wait = max(wait, limits[tight].wait(debt.bytes[tight]))
+	}
+	return wait
+}
+
+func (l limit) wait(owed int64) time.Duration {
+	if owed < l.atOnce {
+		return 0
+	}
+	return time.Duration((owed-l.atOnce)/l.perSecond+1) * time.Second
 }
 
 // Spenders returns the regions that have used most of a budget, or more, under keys that are not void.

@@ -16,13 +16,16 @@ import (
 // is no use to try another node. But the count is not part of the ledger, where it
 // would add a write to each payment, and only the node that is offered an order acts on it.
 
-// An OverBudget is an ErrBusy for one key, which has written too much lately.
+// An OverBudget is an ErrBusy for one key, which has written too much lately, or for a
+// purse whose home region's purses together have.
 type OverBudget struct {
 	// Wait is how long the key must wait, unless a registrar raises the budget.
 	Wait time.Duration
 }
 
-func (OverBudget) Error() string { return "this key has used up its share of the account's budget" }
+func (OverBudget) Error() string {
+	return "this key has used up its share of the account's budget, or a region's purses have used up theirs"
+}
 func (OverBudget) Unwrap() error { return ErrBusy }
 
 // applyOrder charges an order's signer for what it wrote. A replay or a rejection
@@ -47,6 +50,7 @@ func (r *Replica) applyOrder(l *ledger.Ledger, now charter.Time, signed *order.S
 		r.budgets.SetTimes(set.Account, int(set.Times))
 	}
 	r.budgets.Charge(signerOf(l, signed, key), share, l.Written()-before)
+	r.chargePool(l, signed, share, l.Written()-before)
 	return answer
 }
 
@@ -83,6 +87,9 @@ func (r *Replica) waitOf(l *ledger.Ledger, now charter.Time, signed *order.Signe
 
 // hasSpent reports whether an entitled order may have to wait. It looks at no balance.
 func (r *Replica) hasSpent(l *ledger.Ledger, signed *order.Signed) bool {
+	if r.poolWait(l, signed.Account) > 0 {
+		return true
+	}
 	if !r.budgets.Owes(signed.Account) {
 		return false
 	}
@@ -123,14 +130,20 @@ func (n *Node) turnAwayOverBudget(orders []*order.Signed, tickets []ticket, answ
 func (n *Node) checkBudget(signed *order.Signed) (effect string, err error) {
 	now := n.Now()
 	var wait time.Duration
-	if n.Store.Read(func(l *ledger.Ledger) { _, wait = n.readiestSigner(l, now, signed) }) != nil {
+	var goesHome bool
+	err = n.Store.Read(func(l *ledger.Ledger) {
+		_, wait = n.readiestSigner(l, now, signed)
+		wait = max(wait, n.poolWait(l, signed.Account))
+		goesHome = l.SendsPurseHome(now, &signed.Order)
+	})
+	if err != nil {
 		return "", ErrBusy
 	}
 	if wait == 0 {
 		return "", nil
 	}
 	err = n.Glance(func(view ledger.View) error {
-		if view.Protects(now, &signed.Order) {
+		if goesHome || view.Protects(now, &signed.Order) {
 			effect = effectOf(signed)
 		}
 		return nil

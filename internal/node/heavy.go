@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"kestrelsound.coop/islandline/internal/consensus"
+	"kestrelsound.coop/islandline/internal/lobby"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -63,13 +64,15 @@ func (r *request) lane(status func() consensus.Status) consensus.Lane {
 }
 
 // queueHeavy waits its turn for room in the window, which is given back with the
-// request's answers. If time is up first, or the node stops, the request is answered busy.
+// request's answers. Payers share the window fairly, and a batch counts as its first
+// order's payer. If time is up first, or the node stops, the request is answered busy.
 func (n *Node) queueHeavy(ctx context.Context, r *request) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(n.life, cancel)()
-	if n.window.Acquire(ctx, int64(r.work)) == nil {
-		r.room = r.work
+	sender := lobby.Sender{Group: r.tickets[r.places[0]].payer}
+	if release, err := n.window.Acquire(ctx, sender, r.work); err == nil {
+		r.release = release
 		n.heavy <- r // It has a place for each unit of the window.
 		return
 	}

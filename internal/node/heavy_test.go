@@ -7,10 +7,9 @@ import (
 	"testing/synctest"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/consensus"
+	"kestrelsound.coop/islandline/internal/lobby"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -18,7 +17,7 @@ import (
 func stalledNode(t *testing.T, replica *Replica) *Node {
 	return &Node{
 		Replica: replica, life: t.Context(), admission: newAdmission(),
-		window: semaphore.NewWeighted(heavyWindow), heavy: make(chan *request, heavyWindow), requests: make(chan *request, maxOrdersInFlight),
+		window: lobby.NewQueue(heavyWindow, maxOrdersInFlight), heavy: make(chan *request, heavyWindow), requests: make(chan *request, maxOrdersInFlight),
 	}
 }
 

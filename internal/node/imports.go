@@ -8,6 +8,7 @@ import (
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/lobby"
 )
 
 // porters is how many proposals of slices a node has under way at once.
@@ -19,6 +20,9 @@ const (
 	fullLoad         = certificate.MaxRecords
 	settleWeight     = 8
 	checkpointWeight = 512 // for its three signatures
+	// loadingWindow has a load ready for each porter, beside the one that it carries.
+	// Slices wait for room in it by source, so no region can keep the porters to itself.
+	loadingWindow = 2 * porters * fullLoad
 )
 
 // A queuedSlice has been screened, and is on its way to the log.
@@ -59,15 +63,16 @@ func (n *Node) importOnce(ctx context.Context, raw []byte) (ledger.Counts, error
 	return total, err
 }
 
-// screenInTurn keeps screening to one core, however much cargo comes.
+// screenInTurn keeps screening to one core, however much cargo comes. The regions
+// that slices say they are from share that core fairly.
 func (n *Node) screenInTurn(ctx context.Context, raw []byte) (parts []Part, duplicates int, err error) {
-	select {
-	case n.screening <- struct{}{}:
-		defer func() { <-n.screening }()
-		return n.Screen(raw)
-	case <-ctx.Done():
+	header, _ := certificate.Peek(raw) // Screen says what is wrong with it.
+	release, err := n.screening.Acquire(ctx, lobby.Sender{Group: header.Checkpoint.Stream.Source}, 1)
+	if err != nil {
 		return nil, 0, ErrBusy
 	}
+	defer release()
+	return n.Screen(raw)
 }
 
 func (n *Node) enqueue(ctx context.Context, part Part) Imported {
@@ -77,6 +82,11 @@ func (n *Node) enqueue(ctx context.Context, part Part) Imported {
 	if n.peerBudgets.MustWait(part.source) {
 		return Imported{Err: ErrPeerOverBudget}
 	}
+	release, err := n.loading.Acquire(ctx, lobby.Sender{Group: part.source.Region}, int(min(part.weight+checkpointWeight, fullLoad)))
+	if err != nil {
+		return Imported{Err: ErrUnknown} // Earlier parts may have been applied.
+	}
+	defer release()
 	slice := queuedSlice{part, make(chan Imported, 1)}
 	for queue := n.importing; ; {
 		select {

@@ -29,15 +29,16 @@ type Replica struct {
 	fence      atomic.Pointer[ledger.Fence]
 	hasEntropy atomic.Bool
 
-	verifier    certificate.Verifier
-	counts      counters
-	budgets     *budget.Meter
-	peerBudgets budget.Peers
-	writers     writerTally
-	digests     digests
-	offers      offers
-	applied     signal // after every run
-	changed     signal // after a run that concerns couriers
+	verifier     certificate.Verifier
+	counts       counters
+	budgets      *budget.Meter
+	peerBudgets  budget.Peers
+	purseBudgets budget.Peers // by the purses' home
+	writers      writerTally
+	digests      digests
+	offers       offers
+	applied      signal // after every run
+	changed      signal // after a run that concerns couriers
 }
 
 // NewReplica returns the replica that one node keeps in a store.

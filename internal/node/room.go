@@ -87,6 +87,7 @@ func (n *Node) checkRoom(context.Context) {
 	status := n.runner.Status()
 	n.budgets.SetTight(status.Room >= consensus.Low)
 	n.peerBudgets.SetTight(status.Room >= consensus.Low)
+	n.purseBudgets.SetTight(status.Room >= consensus.Low)
 	before := consensus.Room(n.rooms.region.Swap(uint32(status.Room)))
 	if (before >= consensus.Full) != (status.Room >= consensus.Full) {
 		n.log.Warn("the region's disks have crossed the floor", "takes_new_orders", status.Room < consensus.Full)

@@ -14,7 +14,7 @@ type request struct {
 	tickets []ticket // by those places
 	bytes   int
 	work    int
-	room    int // what it holds of the window for heavy requests
+	release func() // gives back what it holds of the window for heavy requests
 	answers []Answer
 	done    chan struct{}
 }

@@ -1,0 +1,57 @@
+package node
+
+import (
+	"time"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/budget"
+	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/order"
+)
+
+// A region can open 100,000 purses here for nothing, and each is an account with a
+// budget. So all of one region's purses draw on a shared budget as well.
+
+// poolOf returns the shared budget that an account draws on, if it is a purse. The cure
+// for stolen keys begins a new one. A purse whose budget a registrar has raised is
+// vouched for, and draws on none.
+func poolOf(l *ledger.Ledger, account charter.AccountID) (pool budget.Peer, pooled bool) {
+	home := l.HomeOf(account)
+	if home == 0 || l.Budget(account) > 1 {
+		return budget.Peer{}, false
+	}
+	return budget.Peer{Region: home, Epoch: l.Charter().Region(home).FirstEpoch}, true
+}
+
+func (r *Replica) poolWait(l *ledger.Ledger, account charter.AccountID) time.Duration {
+	pool, pooled := poolOf(l, account)
+	if !pooled {
+		return 0
+	}
+	return r.purseBudgets.Wait(pool)
+}
+
+// chargePool counts what a purse's order wrote. Once the pool is spent, only orders that
+// protect a purse get in. Home can give cause for those without end, with a load to send
+// back or a key to revoke, so they are charged to its cargo, under any keys that it may use.
+func (r *Replica) chargePool(l *ledger.Ledger, signed *order.Signed, share budget.Share, bytes uint64) {
+	pool, pooled := poolOf(l, signed.Account)
+	if !pooled {
+		return
+	}
+	kind := signed.Body.Kind()
+	causedByHome := kind == order.KindSendHome || kind == order.KindRevokeKey || kind == order.KindEndStanding
+	if causedByHome && share == budget.Accepted && r.purseBudgets.MustWait(pool) {
+		for epoch := pool.Epoch; epoch <= l.Charter().Region(pool.Region).Epoch; epoch++ {
+			r.peerBudgets.Charge(budget.Peer{Region: pool.Region, Epoch: epoch}, bytes)
+		}
+	}
+	r.purseBudgets.Charge(pool, bytes)
+}
+
+func (n *Node) purseBudgetAlarms(raise func(code, format string, args ...any)) {
+	held := n.Charter()
+	for _, region := range n.purseBudgets.Spenders(held) {
+		raise("over_budget", "the purses of members of %s have used most of the budget that they share", held.RegionName(region))
+	}
+}
