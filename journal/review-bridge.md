@@ -36,6 +36,6 @@ another payment from a certificate or a refusal. A test in which a registrar use
 ## Left
 
 - Until the cure, a captured region can fill another's disks through its purses, since each has a member's budget. One budget for all of a
-  region's visitors would let one of them hold up the rest.
+  region's visitors would let one of them hold up the rest. We [later chose that](fair-shares.md#a-budget-for-a-regions-purses).
 - A peer's budget is in memory, so restarting a node lets one more through.
 - With 256 purses planted under a traveller's key before their own, the command line needs `--account`. The wallet does not.
