@@ -17,8 +17,11 @@ const (
 	reviewEvery = 40 * time.Millisecond
 	// patience is how long a call waits on a node that answers others, in case
 	// its own connection is dead. It doubles with each attempt.
-	patience   = 3 * time.Second
-	maxRunning = 5
+	patience = 3 * time.Second
+	// readPatience is shorter: a member's read is cheap and safe to repeat, and a
+	// node whose readers are many may still answer payments at once.
+	readPatience = 750 * time.Millisecond
+	maxRunning   = 5
 )
 
 // A call is one request's attempts, from the first to the answer.
@@ -112,7 +115,7 @@ func (c *call) advance(ctx context.Context) time.Duration {
 		return time.Hour
 	}
 	if c.running > 0 {
-		overdue := time.Since(c.launched) > patience<<(c.running-1)
+		overdue := time.Since(c.launched) > c.patience()<<(c.running-1)
 		if c.once || c.running == maxRunning || !overdue && !c.nodes.allQuiet(c.waiting) {
 			return c.review()
 		}
@@ -132,6 +135,13 @@ func (c *call) advance(ctx context.Context) time.Duration {
 		return backOff(c.failures)
 	}
 	return c.review()
+}
+
+func (c *call) patience() time.Duration {
+	if c.request.isMembersRead() {
+		return min(readPatience+2*c.nodes.roundTrip(), patience)
+	}
+	return patience
 }
 
 // review is the wait before a call looks at its nodes again. After a second it

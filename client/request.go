@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strings"
 	"time"
 )
 
@@ -26,6 +27,10 @@ type request struct {
 func (r *request) weight() int { return max(r.orders, 1) }
 
 func (r *request) isBatch() bool { return r.orders > 1 }
+
+func (r *request) isMembersRead() bool {
+	return r.method == http.MethodGet && (strings.HasPrefix(r.path, "/v1/accounts") || strings.HasPrefix(r.path, "/v1/payees/"))
+}
 
 func get(path string) *request { return &request{method: http.MethodGet, path: path} }
 

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"crypto/tls"
 	"net/http"
 	"testing"
 	"testing/synctest"
@@ -46,4 +47,22 @@ func TestRepeatsGoAtThePaceOfTheirAnswers(t *testing.T) {
 			t.Errorf("a repeated batch left room for %d lone repeats", got)
 		}
 	})
+}
+
+func TestAMembersReadSoonLeavesANodeThatAnswersOnlyOthers(t *testing.T) {
+	for path, repeated := range map[string]bool{"/v1/accounts/skerry-1-ywe2": true, "/v1/audit": false} {
+		synctest.Test(t, func(t *testing.T) {
+			slow := &node{window: maxWindow, owed: 1, progress: time.Now()}
+			other := &node{position: 1, window: maxWindow, wires: newWires("not an address", new(tls.Config), newRegionClock())}
+			c := call{
+				Client:  &Client{nodes: &roster{all: []*node{slow, other}}, allowed: 0b11, clock: newRegionClock()},
+				request: get(path), replies: make(chan reply, 1),
+				running: 1, waiting: slow.alone(), launched: time.Now().Add(-time.Second),
+			}
+			c.advance(t.Context())
+			if got := c.running == 2; got != repeated {
+				t.Errorf("after a second, that %s was sent again is %t", path, got)
+			}
+		})
+	}
 }
