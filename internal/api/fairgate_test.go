@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -13,7 +14,8 @@ import (
 	"kestrelsound.coop/islandline/internal/lobby"
 )
 
-// readFrom takes a read's turns as a route does: at the gate, and then for a core.
+// readFrom takes a read's turns as a route does: at the gate, and for a core once the
+// region has confirmed that the node is up to date.
 func readFrom(ctx context.Context, s *Server, host byte, key charter.Key, costing time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
@@ -21,6 +23,7 @@ func readFrom(ctx context.Context, s *Server, host byte, key charter.Key, costin
 	ctx = context.WithValue(ctx, connectionKey{}, &connection{host: from})
 	ctx = context.WithValue(ctx, callerKey{}, caller{pass: client.Pass{Key: key}})
 	return s.inTurn(ctx, route{gate: s.reads}, func() error {
+		<-time.After(500 * time.Millisecond)
 		return s.work(ctx, func() error {
 			<-time.After(costing)
 			return nil
@@ -30,26 +33,48 @@ func readFrom(ctx context.Context, s *Server, host byte, key charter.Key, costin
 
 func TestAMembersReadIsAnsweredThoughOthersHaveFilledTheQueue(t *testing.T) {
 	for name, sender := range map[string]func(i int) (host byte, key charter.Key){
-		"members elsewhere":    func(i int) (byte, charter.Key) { return byte(2 + i%20), charter.Key{2, byte(i % 20)} },
-		"a member at her host": func(int) (byte, charter.Key) { return 1, charter.Key{2} },
-		"a stranger's keys":    func(i int) (byte, charter.Key) { return 2, charter.Key{2, byte(i), byte(i >> 8)} },
-		"a stranger with none": func(int) (byte, charter.Key) { return 2, charter.Key{} },
+		"members elsewhere":     func(i int) (byte, charter.Key) { return byte(2 + i%20), charter.Key{2, byte(i % 20)} },
+		"a member at that host": func(int) (byte, charter.Key) { return 1, charter.Key{2} },
+		"a stranger's keys":     func(i int) (byte, charter.Key) { return 2, charter.Key{2, byte(i), byte(i >> 8)} },
+		"a stranger with none":  func(int) (byte, charter.Key) { return 2, charter.Key{} },
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			s := &Server{reads: newGate(128, 512, 256), working: lobby.NewQueue(1, maxRequests)}
+			s := &Server{reads: newReadGate(), working: lobby.NewQueue(1, maxRequests)}
 			var hoarders sync.WaitGroup
 			defer hoarders.Wait()
-			for i := range 700 {
+			for i := range 5000 {
 				host, key := sender(i)
-				hoarders.Go(func() { _ = readFrom(t.Context(), s, host, key, 50*time.Millisecond) })
+				hoarders.Go(func() { _ = readFrom(t.Context(), s, host, key, 10*time.Millisecond) })
 			}
-			synctest.Wait()
-			// A new pass is checked before its key is known.
-			for _, key := range []charter.Key{{}, {1}} {
-				if err := readFrom(t.Context(), s, 1, key, time.Millisecond); err != nil {
-					t.Errorf("against %s, her read got %v", name, err)
-				}
+			<-time.After(time.Millisecond)
+			var members sync.WaitGroup
+			var unanswered atomic.Int64
+			for i := range 100 { // The first has a new pass, whose key is not yet known.
+				members.Go(func() {
+					if readFrom(t.Context(), s, 1, charter.Key{0, byte(i)}, 100*time.Microsecond) != nil {
+						unanswered.Add(1)
+					}
+				})
+			}
+			members.Wait()
+			if unanswered.Load() > 0 {
+				t.Errorf("against %s, %d reads from one host had no answer", name, unanswered.Load())
 			}
 		})
 	}
+}
+
+func TestAReadKeepsItsCoreUntilItLeavesIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &Server{working: lobby.NewQueue(1, 0)}
+		read := keepingCore(t.Context())
+		nothing := func() error { return nil }
+		if s.work(read, nothing) != nil || s.work(t.Context(), nothing) == nil || s.work(read, nothing) != nil {
+			t.Error("the core was not kept for the read alone")
+		}
+		leaveCore(read)
+		if err := s.work(t.Context(), nothing); err != nil {
+			t.Errorf("after it was left, another got %v", err)
+		}
+	})
 }

@@ -24,6 +24,10 @@ func newGate(through, waiting, keyLimit int) *gate {
 	return &gate{queue: lobby.NewQueue(through, waiting), keyLimit: keyLimit, byKey: map[lobby.Sender]int{}}
 }
 
+// newReadGate only limits each key. Reads wait for a core instead, since most of a
+// read's time is spent waiting for the region, and that keeps no other read from anything.
+func newReadGate() *gate { return newGate(maxRequests, 0, 256) }
+
 // senderOf puts the host first, because anyone can sign passes with any number of keys.
 func senderOf(ctx context.Context, key charter.Key) lobby.Sender {
 	sender := lobby.Sender{Member: key}
@@ -66,7 +70,38 @@ func (g *gate) count(key lobby.Sender, change int) bool {
 // work runs a read's computation on no more than half of the cores, which keeps
 // the rest for payments however much is being read.
 func (s *Server) work(ctx context.Context, compute func() error) error {
-	return takeTurn(ctx, s.working, senderOf(ctx, bearer(ctx)), compute)
+	sender := senderOf(ctx, bearer(ctx))
+	kept, keeps := ctx.Value(keptCoreKey{}).(*keptCore)
+	if !keeps {
+		return takeTurn(ctx, s.working, sender, compute)
+	}
+	if kept.release == nil {
+		release, err := s.working.Acquire(ctx, sender, 1)
+		if err != nil {
+			return errBusy
+		}
+		kept.release = release
+	}
+	return compute()
+}
+
+// A keptCore is a turn at a core that a read keeps from finding its answer until it has
+// encoded it. So the read queues once, and holds no page in memory while it does.
+type keptCore struct{ release func() }
+
+type keptCoreKey struct{}
+
+func keepingCore(ctx context.Context) context.Context {
+	return context.WithValue(ctx, keptCoreKey{}, new(keptCore))
+}
+
+// leaveCore gives back a kept turn, if there is one. It must come before any wait.
+func leaveCore(ctx context.Context) {
+	kept, keeps := ctx.Value(keptCoreKey{}).(*keptCore)
+	if keeps && kept.release != nil {
+		kept.release()
+		kept.release = nil
+	}
 }
 
 func takeTurn(ctx context.Context, queue *lobby.Queue, sender lobby.Sender, work func() error) error {

@@ -108,6 +108,10 @@ func serve[In, Out any](s *Server, route route, answer func(context.Context, *In
 	}}
 	huma.Register(s.api, operation, func(ctx context.Context, in *In) (*output, error) {
 		out := &output{CacheControl: "no-store", ContentType: contentType}
+		if route.gate == s.reads {
+			ctx = keepingCore(ctx)
+			defer leaveCore(ctx)
+		}
 		err := s.inTurn(ctx, route, func() error {
 			content, err := answer(ctx, in)
 			// An officer who was dismissed meanwhile is shown nothing. The exception is a

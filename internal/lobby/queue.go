@@ -12,6 +12,10 @@ import (
 // sender with fewer waiting.
 var ErrFull = errors.New("the queue is full")
 
+// longestCharge is the most that one turn counts for. Time is read from the wall clock,
+// and whoever held a turn while the process was stalled must not pay for the stall.
+const longestCharge = 10 * time.Millisecond
+
 // A Sender is whoever a request is charged to. Time is shared among groups, and then
 // among a group's members, so a group gains nothing by inventing members. Both must be
 // comparable, and may be nil.
@@ -117,7 +121,7 @@ func (q *Queue) dispatch() {
 func (q *Queue) release(r *request) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	took := time.Since(r.began)
+	took := min(time.Since(r.began), longestCharge)
 	q.usual += (took - q.usual) / 8
 	q.free += r.weight
 	r.flow.end(r.charged, costOf(r.weight, took))

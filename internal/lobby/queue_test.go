@@ -125,3 +125,17 @@ func TestARequestThatIsGivenUpLetsLighterOnesIn(t *testing.T) {
 		}
 	})
 }
+
+func TestWhoeverHeldATurnDuringAStallDoesNotPayForIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := NewQueue(1, 1000)
+		besiege(t, q, func(worker, _ int) Sender { return Sender{Group: worker % 20} })
+		go take(t.Context(), q, Sender{Group: "home"}, time.Second)
+		synctest.Wait()
+		start := time.Now()
+		err := take(t.Context(), q, Sender{Group: "home"}, cheap)
+		if waited := time.Since(start); err != nil || waited > 2*time.Second {
+			t.Errorf("after a stall of a second, her next request had waited %v: %v", waited, err)
+		}
+	})
+}
