@@ -146,8 +146,10 @@ func obstructOfficers(ctx context.Context, r *raid) error {
 		expired.NotAfter = 1
 		r.add("bytes_kept", r.give(ctx, turn, []*order.Signed{must(expired.Sign(rogue, throwaway))}, client.CodeExpired))
 	})
+	var lastCap, lastRecovery order.ID
 	r.every(time.Second, func(ctx context.Context, turn int) {
-		decree := r.draft(charter.Treasury, order.SetCap{Source: r.neighbour.ID, Cap: charter.Amount(1 + turn)})
+		decree := r.draft(charter.Treasury, order.SetCap{Source: r.neighbour.ID, Cap: charter.Amount(1 + turn), Replaces: lastCap})
+		lastCap = decree.ID
 		theft := r.draft(charter.Treasury, order.Freeze{Account: members[0].account})
 		theft.ID = decree.ID
 		theft.NotAfter = 1
@@ -155,7 +157,8 @@ func obstructOfficers(ctx context.Context, r *raid) error {
 		r.officiate(ctx, must(decree.Sign(r.network.Trustees[:2]...)))
 
 		members[0].secret = charter.NewSecret()
-		recovery := r.draft(charter.Treasury, order.Recover{Account: members[0].account, Key: members[0].secret.Key()})
+		recovery := r.draft(charter.Treasury, order.Recover{Account: members[0].account, Key: members[0].secret.Key(), Replaces: lastRecovery})
+		lastRecovery = recovery.ID
 		r.officiate(ctx, must(recovery.Sign(r.home.Registrars...)))
 	})
 	return nil
