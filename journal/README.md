@@ -113,6 +113,7 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | [What broke on separate machines](scale.md) | The faults that loopback had hidden |
 | [Exports that did not settle](unsettled.md) | One stalled drill, with no logs, and the four faults behind and beside it |
 | [Fault tests that were changed](changed-tests.md) | Each one, why, and whether it is still as strict |
+| [Fair shares](fair-shares.md) | Why honest reads went unanswered under attack, and one budget for a region's purses |
 | [The final check](final-check.md) | The last full run of the storms, the simulation and the planted bugs |
 
 ## Reviews

@@ -71,6 +71,8 @@ when payments' p99 was over two seconds. We have not shown that the busy machine
 
 ## What is still dear
 
+[Fair shares](fair-shares.md) has since found why those reads waited, and mended the first three of these and the fifth.
+
 - **Imports crawl.** They went at 30,000 a second, so thirty million would take some seventeen minutes. Payrolls, refunds, allowances and the
   captured region's slices all use the bulk lane, and nothing shares it among senders.
 - A read of an account with pending exports parses its destination's whole statement, which a captured region can make long. That was 8% of one node's profile.
