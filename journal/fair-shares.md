@@ -42,9 +42,13 @@ The load differed, so the times do not compare well, and the run that passed had
 | Before | about 70 | 3 of 19,792 | | | 100 s |
 | Fair queues only | about 100 | 7 of 19,776 | 3.4 s | 1.5 s | 101 s |
 | And the process's cores, with waits logged | 120 to 160 | 4 of 19,794 | 2.7 s | 1.0 s | 64 s |
-| All four mended | from about 110 down to 60 | 0 of 19,825 | 1.1 s | 0.6 s | 49 s |
+| All four mended | from about 120 down to 60 | 0 of 19,825 | 1.1 s | 0.6 s | 49 s |
 
 The third also broke `attacks`, through a fault of the drill: its honest officers had not learned to name the order that theirs replaces. We stopped one more run after half a minute, to mend that.
+
+We then ran `drill flood --hostile --for 60s` once at full size, pinned to 14 cores that other work shared (seed 302675380576). Every promise that it tries was kept. Thirty million certificates
+drained in 64 s, and all 24,280 reads were answered. Payments' p99 was 326 ms, reads' 954 ms, and no node passed 1,343 MiB. The drill reported itself starved, being late for 1.2% of its payments.
+An honest till was told "unavailable" for 30 of 480 feeds, which we have not explained.
 
 **Why the earlier checks missed it.** The gate's test asked whether one key could fill it, and twenty keys can. The pages' attack alone left reads slow and not unanswered,
 and no test had a light sender arrive behind a heavy one.
