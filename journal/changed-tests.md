@@ -271,4 +271,32 @@ The comparison was as old as 59ff19d and could have raised the same false alarm 
 Two of 371 fresh seeds then failed, 1037054832000248 and 1037054832000258 at 4e881af. The act that spends a gift abroad waited for an order that
 its signer could not give: the account was missing from the backup in one, and was not that member's in the other. Since a119809 it picks a member whom the region knows, which covers both.
 
-The dismissal, the vouching after a restore and the comparison of errors were changed by whoever made this check, and have yet to be read by another.
+The dismissal, the vouching after a restore and the comparison of errors were changed by whoever made this check. Another read them, below.
+
+## Everything from 967659a to 593048e, checked
+
+By someone who wrote none of it, from the differences in the simulation, the drill's checker, the tests of consensus and, since 69beabb, the
+adversary, the drill and the scripts. Nothing was run. Five changes excuse more than they had to, and all five stood at 593048e.
+
+| Relaxation | What now passes | The smallest way back |
+|---|---|---|
+| Simulation: a forgotten purse's number and the reopened purse share one debt (1b7fd0f) | The ledger's change forced a new rule, and it is stricter in that the treasury may not pay for that number. But a credit to the number may go to the purse or the treasury, where the ledger has one right answer: the purse, if it had paid that peer | Move a debt to the purse peer by peer, by that rule, and do not merge the sums |
+| Simulation: an operator vouches in `haunt` (ac2b704) | Seed 117 needed it, having lost two disks and a third node's mark. But the operator comes whenever two disks are lost, and three nodes with sound marks are promised to need nobody | Come only if one of the three has no mark to trust |
+| The outside check of promises lets each node pass one order over its budget | It failed at a node that had been paused. The document was changed (e43b578) and the node was not. The document excuses a node that is behind; the check excuses all five, and does not judge the answers that come before the first `over_budget`. Its pause of a follower is a harder case | Excuse only a node that is seen to be behind, and fail on any other answer |
+| With `--phones`, no read in `overload` must be answered (df2eefd) | No older run is judged differently. But the mark covers the usual load that follows the crush, whose reads are judged without `--phones` | Mark the crush and the search for the peak alone |
+| `flood --hostile --for` ends the attacks on time (42a9916) | They used to last until the flood had drained as well, so an attack that stops imports can now be waited out. It was not listed. No test uses `--for` with attacks, and without it nothing differs | Wait for the drain before the attacks stop |
+
+The rest stand.
+
+| Change | Verdict |
+|---|---|
+| Simulation: the operator dismisses (ac2b704) | Looser than before, but the test demanded more than the promise, which has allowed `dismiss` since dfab766. Its terms are narrower than the runbook's. The simulation no longer catches the wrong choice of leaver; `TestTheFirstSuccessorTakesTheVoteOfTheLeaverThatIsDead` and a planted bug are there for that |
+| Simulation: errors are compared by their words (a648390) | As strict. Receipts and replays are compared as before. A wrapped "fenced" is now held to the same rules as a bare one, and so also fails if the fence is down |
+| Simulation: a new node is told its lineage; four spares may face it | Forced by `init join`, and stricter in the spares |
+| Caps, thaws and recoveries name the order that they replace: the simulation, the adversary, the storm's errand, and the officers under the registrar's attack | Forced by the new orders. Each honest order must still be accepted, and a thaw that names no freeze must be refused. The audit's test excuses two fields fewer |
+| An order at a purse in doubt, and a closed stream's certificate | Forced, and stricter: the order must leave no trace, and the certificate is declined |
+| The adversary verifies slices as a node does | As strict. The ledger still meets void keys |
+| The adversary's meter allows a halt its copy of the evidence | Fair, but wide: any entry may write as much as it reopened, up to one slice. That cannot grow with history |
+| A feed that a phone left is held only to the line that it owed | As strict. Only `--phones` marks one, and its tills that stay to the end owe every line |
+| The gift is spent by the oldest member; rough replacements, reused indexes, a thief's refunds, sharper sweeps and statements | As strict. Acts were added or changed, and no limit was |
+| `doubt.txtar` names its account; three scripts wait for the deep audit; four new fields of a correction are not judged in the audit's story | Forced by the commands and the format. No earlier demand is gone |
