@@ -40,3 +40,24 @@ drill's one schedule feeds through pipes. Tills have processes of their own, so 
 A phone uses Go's own HTTP client, which follows whichever protocol the node picks. One profile, at 300 phones a second in a process on a
 busy machine, gave 2.2 ms a phone: a quarter in the handshake and a fifth in system calls. We did not write a leaner client, since
 no one part was large. A certificate's chain is checked once in each process, which changes nothing for the node.
+
+## The starting figures
+
+These are of a1a3f09, the commit that completed `--phones`, on a machine of 32 cores that ran nothing else. Its host withheld 4% to 10% of the time.
+
+`go run ./cmd/drill steady --phones`, three runs:
+
+| | | | |
+|---|---|---|---|
+| Paid | 140,316 | 124,534 | 148,900 |
+| Unanswered | 98,262 | 114,231 | 89,557 |
+| Median wait, s | 40 | 49 | 33 |
+| Feeds dropped | 13,017 | 16,102 | 13,536 |
+| Nodes' processor for each payment, ms | 7.0 | 8.3 | 6.9 |
+| Load's processor for each phone, ms | 5.6 | 5.6 | 5.4 |
+
+No promise about money broke. The one about reads broke 73,000 to 92,000 times in each run, as scans were turned away. The load reported
+itself starved in all three, since a phone that is turned away tries again, so these show a collapse and do not measure its depth well.
+
+`go run ./cmd/drill flood --phones --rate 500` gave no figures, because we stopped each of three runs after 235 s. They had taken in a fifth of the
+first drive after 159, 191 and 215 s. The pooled flood is over in about 30 s, so beside 5,000 tills it is many times slower. We have not profiled it.
