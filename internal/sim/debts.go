@@ -20,20 +20,25 @@ type debts struct {
 	here *store.View
 	// owed is what each account, even one that is gone, has still to be given. A debt to the region is negative.
 	owed map[charter.AccountID]charter.Amount
+	// payers are the accounts from which a peer has credited something.
+	payers map[charter.AccountID]bool
+}
+
+func (r *region) newDebts(here *store.View) debts {
+	return debts{r, here, map[charter.AccountID]charter.Amount{}, map[charter.AccountID]bool{}}
 }
 
 // judgeCorrections demands that every account has borne exactly what was paid out
 // abroad in its name, and been given all that was sent to it. Nothing may be in flight.
 func (r *region) judgeCorrections() {
 	r.witness.look(func(here *store.View) {
-		d := debts{r, here, map[charter.AccountID]charter.Amount{}}
+		d := r.newDebts(here)
 		for _, peer := range r.regions {
 			if peer != r {
-				peer.witness.look(d.addAbroad)
+				peer.witness.look(d.addPeer)
 			}
 		}
 		bookedByHand, treasuryRanDry := d.subtractHere()
-		d.mergeForgottenPurses()
 		var unpaid charter.Amount
 		for _, account := range slices.Sorted(maps.Keys(d.owed)) {
 			if d.owed[account] > 0 || d.owed[account] < 0 && !treasuryRanDry {
@@ -50,14 +55,20 @@ func (r *region) judgeCorrections() {
 	})
 }
 
-// mergeForgottenPurses counts what was done under a purse's forgotten number as that purse's.
-func (d debts) mergeForgottenPurses() {
-	for number, home := range d.purseHomes {
+// addPeer adds what one peer's history shows. What was done under a purse's forgotten
+// number is that purse's, if it paid that peer. Otherwise nothing ties the two together.
+func (d debts) addPeer(there *store.View) {
+	shown := d.newDebts(d.here)
+	shown.addAbroad(there)
+	for number, owed := range shown.owed {
+		home, wasPurse := d.purseHomes[number]
 		_, remembered := d.here.Account(number)
-		if purse, reopened := d.here.Visitor(home); reopened && !remembered {
-			d.owed[purse] += d.owed[number]
-			delete(d.owed, number)
+		if wasPurse && !remembered && shown.payers[number] {
+			if purse, reopened := d.here.Visitor(home); reopened {
+				number = purse
+			}
 		}
+		d.owed[number] += owed
 	}
 }
 
@@ -78,6 +89,7 @@ func (d debts) addAbroad(there *store.View) {
 				taken.Purpose = certificate.Homecoming
 			}
 			d.owed[d.payer(peer, taken)] -= line.Amount
+			d.payers[taken.Payer] = true
 		}
 	}
 }
@@ -92,6 +104,7 @@ func (d debts) addCorrectedAbroad(peer charter.RegionID, corrections []order.Exp
 			d.owed[d.payee(peer, export)] += c.Amount
 		case c.Remedy == order.CreditPayee:
 			d.owed[d.payer(peer, export)] -= c.Amount
+			d.payers[c.Payer] = true
 		default:
 			d.owed[d.payer(peer, export)] += c.Amount
 		}

@@ -224,6 +224,9 @@ func (r *region) haunt() {
 		pick(r.world, (*member).straySpares, (*member).foreignDisk, (*member).staleMark)(r.anyMember())
 		r.pass(r.between(0, second))
 	}
-	r.callOperator()
+	// With sound marks on second devices, nobody need vouch for a disk.
+	if !r.settings.SecondDevices || slices.ContainsFunc(r.serving(), func(m *member) bool { return m.doubtfulMark }) {
+		r.callOperator()
+	}
 	r.trade(route{r, r})
 }
