@@ -7,7 +7,6 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"sync"
 
 	"kestrelsound.coop/islandline/internal/drill/hostile"
 	"kestrelsound.coop/islandline/internal/drill/record"
@@ -40,25 +39,18 @@ func (f *flooding) prepareAttacks(ctx context.Context) error {
 	return f.gang.Prepare(ctx, f.Net, f.region, f.Record)
 }
 
-// drainUnderAttack is drain, beside the attacks if there are any. They last as long as
-// it does, or for Options.For, and theirs is the time that counts.
+// drainUnderAttack is drain, beside the attacks if there are any. With Options.For
+// they go on for at least that long, and all of that time counts.
 func (f *flooding) drainUnderAttack(ctx context.Context) error {
 	if f.gang == nil {
 		return f.drain(ctx)
 	}
 	start := record.Now()
 	f.gang.Start(ctx)
-	drained := make(chan error, 1)
-	go func() { drained <- f.drain(ctx) }()
-	awaitDrain := sync.OnceValue(func() error { return <-drained })
-	if f.For > 0 {
-		Sleep(ctx, f.For)
-	} else {
-		_ = awaitDrain() // Its error is returned below.
-	}
-	end := record.Now()
-	err := errors.Join(f.gang.Stop(ctx), awaitDrain())
-	f.Measure(start, end)
+	err := f.drain(ctx)
+	Sleep(ctx, f.For-record.Now().Sub(start))
+	f.Measure(start, record.Now())
+	err = errors.Join(err, f.gang.Stop(ctx))
 	f.Sayf("the attacks have ended")
 	counts := f.gang.Judge(ctx)
 	for _, name := range slices.Sorted(maps.Keys(counts)) {

@@ -28,6 +28,7 @@ func overload(ctx context.Context, d *Drill) error {
 	crush.Tills, crush.Forgeries = d.Scaled(overloadTills), 0.03
 	if d.Phones {
 		crush.Patience = 0 // A wallet goes on trying.
+		calm.Phones.Overwhelming = false
 	}
 	calm.For = d.Lasting(time.Minute) / 3
 	d.Sayf("offering %.0f payments a second for %v", crush.Rate, crush.For)
