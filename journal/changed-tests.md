@@ -286,6 +286,10 @@ adversary, the drill and the scripts. Nothing was run. Five changes excuse more 
 | With `--phones`, no read in `overload` must be answered (df2eefd) | No older run is judged differently. But the mark covers the usual load that follows the crush, whose reads are judged without `--phones` | Mark the crush and the search for the peak alone |
 | `flood --hostile --for` ends the attacks on time (42a9916) | They used to last until the flood had drained as well, so an attack that stops imports can now be waited out. It was not listed. No test uses `--for` with attacks, and without it nothing differs | Wait for the drain before the attacks stop |
 
+Three have since been undone in the way given, and a further reader confirmed that: the purse's debts, the reads in `overload`, and the attacks' end.
+**Two are still to do.** The vouching in `haunt` is narrowed, but its condition is nearly always true: it should look only at nodes that have their data, and
+at whether their marks can be trusted now. And a node that is behind still lets an order past its budget.
+
 The rest stand.
 
 | Change | Verdict |
