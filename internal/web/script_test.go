@@ -111,6 +111,13 @@ func (tap *wiretap) mustHear(t *testing.T, screen string, chromium map[string]in
 	if len(chromium) == 0 {
 		t.Fatalf("for %s, nothing was heard of Chromium", screen)
 	}
+	// A page causes one check for a new worker, which Chromium makes when it likes. On a
+	// busy machine, the check of the page before may be heard as well.
+	for kind := range chromium {
+		if strings.Contains(kind, phone.Worker.Path) {
+			chromium[kind] = 1
+		}
+	}
 	script := map[string]int{}
 	deadline := time.Now().Add(patience)
 	for tick := time.Tick(25 * time.Millisecond); ; <-tick {
