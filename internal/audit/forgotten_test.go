@@ -71,3 +71,19 @@ func (d *disaster) refunds(line uint64, amount charter.Amount, want ledger.Refus
 		d.Errorf("refunding %d of line %d got %s, want %s", amount, line, got.Code(), want.Code())
 	}
 }
+
+func TestAForgottenPurseThatHasOnlyGoneHomeIsStillCreditedWhatItWasPaid(t *testing.T) {
+	d := beforeDisaster(t)
+	d.holm.AsTrustees(order.Issue{Number: 99, Amount: 500})
+	backup := d.holm.Books.Clone()
+	d.ada.Order(order.LoadPurse{Region: 2, Amount: 40})
+	d.Settle()
+	d.ada.In(d.holm).Order(order.SendHome{Region: 2})
+	d.ben.Pay(d.ada.In(d.holm), 7)
+	d.Settle()
+
+	d.recover(d.holm, backup)
+	if purse, treasury := d.ada.In(d.holm).Balance(), d.holm.Treasury().Balance(); purse != 7 || treasury != 500 {
+		t.Errorf("the purse holds %d and the treasury %d, want 7 and 500", purse, treasury)
+	}
+}
