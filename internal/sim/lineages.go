@@ -87,7 +87,12 @@ func (m *member) rejoin() {
 		pin = consensus.Pin{Lineage: m.witness.lineage}
 	}
 	m.must(config.WritePin(pin), "pinning")
-	if err := config.CheckLog(pin); node.Foreign(err) {
+	// Rot can hide whose a log is, and then only the store beside it tells.
+	err := config.CheckLog(pin)
+	if !node.Foreign(err) && m.disk.foreign {
+		_, err = m.tryDisk()
+	}
+	if node.Foreign(err) {
 		if !m.disk.foreign {
 			m.fail("%v refuses its own disk, though its pin is sound: %v", m, err)
 		}
