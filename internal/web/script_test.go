@@ -39,6 +39,9 @@ type wiretap struct {
 	*httptest.Server
 	mu    sync.Mutex
 	heard map[string]int
+	// A page causes one check for a new worker, which Chromium makes when it likes. checkDue
+	// is set from the page until the check, and checkCarried if one was due at the last take.
+	checkDue, checkCarried bool
 }
 
 func (w *world) tap(t *testing.T, node *localnet.Node) *wiretap {
@@ -89,14 +92,28 @@ func (tap *wiretap) note(what string) {
 	tap.mu.Lock()
 	defer tap.mu.Unlock()
 	tap.heard[what]++
+	switch {
+	case strings.HasPrefix(what, "GET /till"), strings.HasPrefix(what, "GET /wallet"):
+		tap.checkDue = true
+	case isWorkerCheck(what):
+		tap.checkDue = false
+	}
 }
 
-// take returns what has been heard since it was last called.
+func isWorkerCheck(kind string) bool { return strings.HasPrefix(kind, "GET "+phone.Worker.Path) }
+
+// take returns what has been heard since it was last called, less a check that an earlier page caused.
 func (tap *wiretap) take() map[string]int {
 	tap.mu.Lock()
 	defer tap.mu.Unlock()
 	heard := tap.heard
 	tap.heard = map[string]int{}
+	for kind, count := range heard {
+		if tap.checkCarried && isWorkerCheck(kind) && count > 1 {
+			heard[kind]--
+		}
+	}
+	tap.checkCarried = tap.checkDue
 	return heard
 }
 
@@ -110,13 +127,6 @@ func (tap *wiretap) mustHear(t *testing.T, screen string, chromium map[string]in
 	t.Helper()
 	if len(chromium) == 0 {
 		t.Fatalf("for %s, nothing was heard of Chromium", screen)
-	}
-	// A page causes one check for a new worker, which Chromium makes when it likes. On a
-	// busy machine, the check of the page before may be heard as well.
-	for kind := range chromium {
-		if strings.Contains(kind, phone.Worker.Path) {
-			chromium[kind] = 1
-		}
 	}
 	script := map[string]int{}
 	deadline := time.Now().Add(patience)
