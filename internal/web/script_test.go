@@ -17,6 +17,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -39,9 +40,8 @@ type wiretap struct {
 	*httptest.Server
 	mu    sync.Mutex
 	heard map[string]int
-	// A page causes one check for a new worker, which Chromium makes when it likes. checkDue
-	// is set from the page until the check, and checkCarried if one was due at the last take.
-	checkDue, checkCarried bool
+	// checkDue is set from a page until its check for a new worker, which Chromium makes when it likes.
+	checkDue atomic.Bool
 }
 
 func (w *world) tap(t *testing.T, node *localnet.Node) *wiretap {
@@ -55,6 +55,12 @@ func (w *world) tap(t *testing.T, node *localnet.Node) *wiretap {
 	proxy.ErrorLog = log.New(io.Discard, "", 0)
 	tap := &wiretap{heard: map[string]int{}}
 	tap.Server = httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch r.URL.Path {
+		case "/wallet", "/till":
+			tap.checkDue.Store(true)
+		case phone.Worker.Path:
+			tap.checkDue.Store(false)
+		}
 		tap.note(kindOf(r))
 		proxy.ServeHTTP(w, r)
 	}))
@@ -92,28 +98,14 @@ func (tap *wiretap) note(what string) {
 	tap.mu.Lock()
 	defer tap.mu.Unlock()
 	tap.heard[what]++
-	switch {
-	case strings.HasPrefix(what, "GET /till"), strings.HasPrefix(what, "GET /wallet"):
-		tap.checkDue = true
-	case isWorkerCheck(what):
-		tap.checkDue = false
-	}
 }
 
-func isWorkerCheck(kind string) bool { return strings.HasPrefix(kind, "GET "+phone.Worker.Path) }
-
-// take returns what has been heard since it was last called, less a check that an earlier page caused.
+// take returns what has been heard since it was last called.
 func (tap *wiretap) take() map[string]int {
 	tap.mu.Lock()
 	defer tap.mu.Unlock()
 	heard := tap.heard
 	tap.heard = map[string]int{}
-	for kind, count := range heard {
-		if tap.checkCarried && isWorkerCheck(kind) && count > 1 {
-			heard[kind]--
-		}
-	}
-	tap.checkCarried = tap.checkDue
 	return heard
 }
 
@@ -149,6 +141,9 @@ func (tap *wiretap) mustHear(t *testing.T, screen string, chromium map[string]in
 // pocket leaves a device as it is between two sales: no page, no worker and no connection.
 func (b tab) pocket(tap *wiretap) {
 	b.linger(load.Thinking) // Or the last page's check for a new worker would be heard later.
+	for deadline := time.Now().Add(patience / 4); tap.checkDue.Load() && time.Now().Before(deadline); {
+		b.linger(time.Second)
+	}
 	b.open("about:blank")
 	must(chromedp.Call(b.ctx, serviceworker.Enable, cdp.Empty{}))(b.T)
 	must(chromedp.Call(b.ctx, serviceworker.StopAllWorkers, cdp.Empty{}))(b.T)
