@@ -22,12 +22,13 @@ type auditCommand struct {
 
 func (auditCommand) Help() string {
 	return "It exits 0 only if the sums are exact, and 1 if it finds something wrong. It exits 5 if it cannot tell: " +
-		"a statement is missing or stale, value is stranded, or with --deep, no statement vouches for a history."
+		"a statement is missing or stale, a region is fenced, value is stranded, or with --deep, no statement vouches for a history."
 }
 
 type auditResult struct {
 	audit.Report
 	Unreached  []string           `json:"unreached,omitempty"`
+	Fenced     []string           `json:"fenced,omitempty"`
 	Deep       []audit.DeepReport `json:"deep,omitempty"`
 	Unfinished string             `json:"unfinished,omitempty"`
 }
@@ -59,6 +60,8 @@ func (c auditCommand) Run(s *session) error {
 	case err != nil: // What was found must not be lost: a second run may ask a sound replica.
 		result.Unfinished = err.Error()
 		p.line("The deep audit did not finish: %s", sentence(result.Unfinished))
+	case len(findings) == 0 && result.Exact && len(result.Fenced) > 0:
+		p.line("These statements agree, but %s has been restored from a backup, and has made none since.", result.Fenced[0])
 	case len(findings) == 0:
 		p.line("%s", verdictOn(result.Report))
 	}
@@ -66,7 +69,7 @@ func (c auditCommand) Run(s *session) error {
 	switch {
 	case len(findings) > 0, c.Settled && !result.Settled:
 		return errFinding
-	case !result.Exact, slices.ContainsFunc(result.Deep, unvouched):
+	case !result.Exact, len(result.Fenced) > 0, slices.ContainsFunc(result.Deep, unvouched):
 		return exitStatus(exitUnknown)
 	}
 	return nil
@@ -76,14 +79,13 @@ func (c auditCommand) Run(s *session) error {
 // caught at one instant. With --wait it goes on looking.
 func (c auditCommand) auditSupply(s *session) (result auditResult, err error) {
 	patience := s.patience()
-	first, err := c.gather(s, &result.Unreached)
+	first, err := c.gather(s, &result)
 	if err != nil {
 		return result, err
 	}
 	result.Report = audit.Statements(s.charter, first)
 	for !c.decides(result.Report) {
-		result.Unreached = nil
-		later, err := c.gather(s, &result.Unreached)
+		later, err := c.gather(s, &result)
 		if err != nil {
 			return result, err
 		}
@@ -109,7 +111,7 @@ func (c auditCommand) decides(report audit.Report) bool {
 
 // gather has each region that this machine operates make a fresh statement, and
 // takes all the notices that they hold. With no such key, it asks every region.
-func (c auditCommand) gather(s *session, unreached *[]string) (notices [][]byte, err error) {
+func (c auditCommand) gather(s *session, result *auditResult) (notices [][]byte, err error) {
 	if c.Drive != "" {
 		opened, err := s.openDrive(driveArgument{c.Drive})
 		if err != nil {
@@ -128,20 +130,36 @@ func (c auditCommand) gather(s *session, unreached *[]string) (notices [][]byte,
 		return nil, err
 	}
 	held, failures, ctx := make([][][]byte, len(asked)), make([]error, len(asked)), s.patience()
+	fenced := make([]bool, len(asked))
 	var asking sync.WaitGroup
 	for i, region := range asked {
-		asking.Go(func() { held[i], failures[i] = noticesOf(ctx, region.Client, region.key.Secret != nil) })
+		asking.Go(func() {
+			held[i], failures[i] = noticesOf(ctx, region.Client, region.key.Secret != nil)
+			fenced[i] = failures[i] == nil && isFenced(ctx, region.Client)
+		})
 	}
 	asking.Wait()
+	result.Unreached = nil
+	result.Fenced = nil
 	for i, failure := range failures {
 		if failure != nil {
-			*unreached = append(*unreached, asked[i].region.Name)
+			result.Unreached = append(result.Unreached, asked[i].region.Name)
+		}
+		if fenced[i] {
+			result.Fenced = append(result.Fenced, asked[i].region.Name)
 		}
 	}
-	if len(*unreached) == len(asked) {
+	if len(result.Unreached) == len(asked) {
 		return nil, failures[0]
 	}
 	return slices.Concat(held...), nil
+}
+
+// isFenced reports whether a region says that it has been restored. Its statements may
+// then agree with all the others', and yet be of books that no longer exist.
+func isFenced(ctx context.Context, region *client.Client) bool {
+	status, err := region.Status(ctx)
+	return err == nil && status.Fenced != ""
 }
 
 // noticesOf does without a fresh statement if the region will make none, as a
