@@ -304,3 +304,9 @@ The rest stand.
 | A feed that a phone left is held only to the line that it owed | As strict. Only `--phones` marks one, and its tills that stay to the end owe every line |
 | The gift is spent by the oldest member; rough replacements, reused indexes, a thief's refunds, sharper sweeps and statements | As strict. Acts were added or changed, and no limit was |
 | `doubt.txtar` names its account; three scripts wait for the deep audit; four new fields of a correction are not judged in the audit's story | Forced by the commands and the format. No earlier demand is gone |
+
+## After 593048e
+
+The simulated operator's `rejoin` now looks at the store as well as the log, as the real command does. Another reader found it as strict. The comparison of the drill's
+till with Chromium failed once on a busy machine, with two checks for a new worker against one. Two attempts to leave a late check out of the count were each
+found to be looser, and were withdrawn. As the second reader proposed, it now waits for the earlier page's check, and counts everything.

@@ -1,5 +1,32 @@
 # The final check
 
+## At 593048e and just after
+
+**No money was lost or doubled on real nodes. The simulation found one true defect, now fixed, and three of its seeds still fail.**
+
+| Run | Commit | Result |
+|---|---|---|
+| `drill storm`, 12 seeds | 593048e | Each kept every promise. They installed some fifty snapshots each |
+| The outside check of 29 promises, 3 seeds | 593048e | Two kept all. In seed 3727600790 two paused nodes died, and it kept the other 28 |
+| Planted bugs, but for the five of the pages | 593048e | 185 of 185 caught |
+| Simulation | 593048e | 7,540 seeds passed, and none failed |
+| Simulation, with a stricter judge of purses' debts | 593048e | 15,748 passed, and 4 failed |
+| Simulation | 072c5ac | 27,401 passed, 1 failed, and 1 did not end |
+
+The two paused nodes died in the same instant, at about the time when the shell that had started the check ended. That shell kills stopped processes
+when it ends, as we then showed with `sleep`.
+
+Three of the failures are mended. In seeds 35387863000321 and 35387863001682, corrections gave the treasury what had been paid to a forgotten purse, if that
+purse had done nothing abroad but go home. In 35387863001275 the simulated operator, unlike the real command, overlooked a foreign store beside a rotten log.
+
+These still fail, with `go run ./cmd/sim --replay SEED` at 072c5ac:
+
+| Seed | What happens | What we know |
+|---|---|---|
+| 3775094618000471 | It does not end, and reached 7 GB | It is busy with raft messages, just after stray spares stood in, on a network that repeats 15% of messages. We have not found the loop |
+| 2093526229000379 | A region does not recover | In overlapping replacements a living leaver lost its vote and a dead one kept it. Two more disks were then lost, which left two of five voters. By reading, that is more than is promised, but the leaver was the wrong one |
+| 1319568013000026 | Keys that were merely rotated mint one unit | By reading, no statement by the new keys had reached the victim, which is a limit that the threat model states. We have not traced it |
+
 ## The promises under load, again
 
 Made by someone who wrote none of the product, after the defects of its reviews were closed. Commits were still arriving, so it must be
