@@ -27,7 +27,7 @@ test: tools lint
 	$(TEST) $(PLAIN)
 	$(TEST) -race $(RACE)
 	@# The detector turns on Pebble's own checks, which make the fault tests 20 times slower.
-	$(TEST) -race -run 'Beside|Watcher|Instant' ./internal/store
+	$(TEST) -race -run 'Beside|Watch|Instant' ./internal/store
 
 lint:
 	@unformatted=$$(gofmt -l .); test -z "$$unformatted" || { echo "run gofmt -w on:"; echo "$$unformatted"; exit 1; }

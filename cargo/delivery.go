@@ -52,7 +52,7 @@ type Delivery struct {
 	// Pieces that were not taken in. Whatever they held, a later load supplies.
 	Damaged      uint64 `json:"damaged" doc:"Stretches of bytes that were not sound frames"`
 	Forged       uint64 `json:"forged" doc:"Pieces that nobody in this region's charter signed"`
-	Misaddressed uint64 `json:"misaddressed" doc:"Parcels for another region or network"`
+	Misaddressed uint64 `json:"misaddressed" doc:"Parcels of another network, or that came back to their source"`
 	Unopened     uint64 `json:"unopened" doc:"Parcels sealed to keys that no reachable node holds"`
 	Halted       uint64 `json:"halted" doc:"Pieces of a halted stream, or for a fenced region"`
 	TooNew       uint64 `json:"too_new" doc:"Pieces in a format newer than this version reads"`

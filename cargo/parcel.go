@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
@@ -52,6 +53,20 @@ func (l Label) appendTo(to []byte) []byte {
 	to = binary.BigEndian.AppendUint64(to, l.Charter)
 	to = binary.BigEndian.AppendUint32(to, l.Epoch)
 	return binary.BigEndian.AppendUint64(to, uint64(l.Signer))
+}
+
+// Outdated reports whether the destination has since replaced every node that the parcel was
+// sealed to, so that none can open it. A rotation does no such harm: a node keeps its cargo secrets.
+func (l Label) Outdated(network *charter.Charter) bool {
+	if l.Charter >= network.Number {
+		return false
+	}
+	then := network.At(l.Charter).Region(l.Stream.Destination)
+	now := network.Region(l.Stream.Destination)
+	if then == nil || now == nil {
+		return false
+	}
+	return !slices.ContainsFunc(then.Nodes, func(node charter.Node) bool { return now.Node(node.ID) != nil })
 }
 
 // context binds the signature and every wrap to this label.

@@ -16,6 +16,7 @@ const (
 	sliceTag        = 'S'
 	statementTag    = 'T'
 	confirmationTag = 'C'
+	volumeTag       = 'V'
 )
 
 // readTagged returns a reader over what follows the tag and the version.

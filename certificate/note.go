@@ -11,7 +11,7 @@ import (
 )
 
 // A Note is something that a region says with the signatures of three nodes: a
-// [Checkpoint], a *[Statement] or a *[Confirmation].
+// [Checkpoint], a *[Statement], a *[Confirmation] or a [VolumeSeal].
 type Note interface {
 	// Text returns the bytes that are signed: the text of a C2SP signed note.
 	Text() []byte

@@ -53,8 +53,18 @@ func (c *Charter) RegionName(id RegionID) string {
 
 // FormatAddress writes an address for people.
 func (c *Charter) FormatAddress(address Address) string {
-	stem := c.RegionName(address.Region) + "-" + strconv.FormatUint(uint64(address.Account), 10)
-	return stem + "-" + c.checkCharacters(stem)
+	return string(c.AppendAddress(make([]byte, 0, 32), address))
+}
+
+// AppendAddress appends what FormatAddress returns.
+func (c *Charter) AppendAddress(to []byte, address Address) []byte {
+	start := len(to)
+	to = append(to, c.RegionName(address.Region)...)
+	to = append(to, '-')
+	to = strconv.AppendUint(to, uint64(address.Account), 10)
+	check := c.checkCharacters(to[start:])
+	to = append(to, '-')
+	return append(to, check[:]...)
 }
 
 // ParseAddress reads an address, and catches a typo before money moves.
@@ -70,7 +80,8 @@ func (c *Charter) ParseAddress(text string) (Address, error) {
 	if region == nil {
 		return Address{}, fmt.Errorf("%w %.60q", ErrNoRegion, name)
 	}
-	if lookalikes.Replace(check) != c.checkCharacters(written[:len(name)+1+len(number)]) {
+	right := c.checkCharacters([]byte(written[:len(name)+1+len(number)]))
+	if lookalikes.Replace(check) != string(right[:]) {
 		return Address{}, fmt.Errorf("%w: %.60q has a typo, or belongs to another network", ErrAddress, text)
 	}
 	return Address{region.ID, AccountID(account)}, nil
@@ -78,8 +89,8 @@ func (c *Charter) ParseAddress(text string) (Address, error) {
 
 var lookalikes = strings.NewReplacer("o", "0", "i", "1", "l", "1")
 
-func (c *Charter) checkCharacters(stem string) string {
+func (c *Charter) checkCharacters(stem []byte) [4]byte {
 	const alphabet = "0123456789abcdefghjkmnpqrstvwxyz"
-	sum := crc32.ChecksumIEEE(append(c.Network[:], stem...))
-	return string([]byte{alphabet[sum>>15&31], alphabet[sum>>10&31], alphabet[sum>>5&31], alphabet[sum&31]})
+	sum := crc32.Update(crc32.ChecksumIEEE(c.Network[:]), crc32.IEEETable, stem)
+	return [4]byte{alphabet[sum>>15&31], alphabet[sum>>10&31], alphabet[sum>>5&31], alphabet[sum&31]}
 }

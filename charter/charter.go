@@ -123,6 +123,24 @@ func (r *Region) NodesAt(epoch uint32) []Node {
 	return nil
 }
 
+// Successor returns the present node that holds a former node's place, after any number
+// of replacements. It returns 0 for a present node, and for one that never served.
+func (r *Region) Successor(former NodeID) NodeID {
+	holder := former
+	for epoch := range r.Epoch {
+		before := Region{Nodes: r.NodesAt(epoch)}
+		after := Region{Nodes: r.NodesAt(epoch + 1)}
+		if before.Node(holder) != nil && after.Node(holder) == nil {
+			// An amendment replaces one node at most, so its one newcomer took this place.
+			holder = find(after.Nodes, func(node *Node) bool { return before.Node(node.ID) == nil }).ID
+		}
+	}
+	if holder == former {
+		return 0
+	}
+	return holder
+}
+
 func find[Item any](items []Item, matches func(*Item) bool) *Item {
 	for i := range items {
 		if matches(&items[i]) {

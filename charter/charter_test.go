@@ -84,6 +84,20 @@ func TestReplacingANodeBeginsAnEpochAndKeepsTheOldOne(t *testing.T) {
 	}
 }
 
+func TestAFormerNodesSuccessorIsWhoeverHoldsItsPlaceNow(t *testing.T) {
+	network := chartertest.New("successors", 1)
+	held := network.Charter
+	for i, place := range []int{4, 1, 4} {
+		amendment := replacing(network, held, place, charter.NodeID(6+i))
+		held = must(held.Preview(amendment))
+	}
+	for former, want := range map[charter.NodeID]charter.NodeID{5: 8, 6: 8, 2: 7, 1: 0, 8: 0, 9: 0} {
+		if got := held.Region(1).Successor(former); got != want {
+			t.Errorf("node %d is succeeded by %d, and not %d", former, got, want)
+		}
+	}
+}
+
 func TestAmendmentsApplyOnceInOrderAndOnlyWhenSigned(t *testing.T) {
 	network := chartertest.New("order", 1)
 	draft := replacing(network, network.Charter, 0, 6).Draft()

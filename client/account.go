@@ -26,8 +26,10 @@ type Account struct {
 
 // An AccountKey may read an account and, unless it is read-only, spend from it.
 type AccountKey struct {
-	Key      charter.Key `json:"key"`
-	ReadOnly bool        `json:"read_only,omitempty"`
+	Key      charter.Key     `json:"key"`
+	ReadOnly bool            `json:"read_only,omitempty"`
+	Daily    charter.Amount  `json:"daily,omitempty" doc:"If given, the key may only pay, and no more than this in any 24 hours"`
+	Left     *charter.Amount `json:"left,omitempty" doc:"How much of daily it may pay now"`
 }
 
 // A Purse is a region where the account has loaded a travel purse. Only that
@@ -50,10 +52,12 @@ type Standing struct {
 
 // A Payee is what anyone may know of an address before paying it.
 type Payee struct {
-	Address string `json:"address"`
-	Region  string `json:"region"`
-	Name    string `json:"name,omitempty"`
-	State   string `json:"state" enum:"open,closed,elsewhere" doc:"elsewhere: the address is well formed, and only its own region can say more"`
+	Address      string `json:"address"`
+	Region       string `json:"region"`
+	Name         string `json:"name,omitempty"`
+	NameWithheld bool   `json:"name_withheld,omitempty" doc:"The asker's account has been told too many names lately"`
+	Visitor      string `json:"visitor,omitempty" doc:"For a travel purse, which has no name: the region that its holder is from"`
+	State        string `json:"state" enum:"open,closed,elsewhere" doc:"elsewhere: the address is well formed, and only its own region can say more"`
 }
 
 // Accounts lists addresses.
@@ -79,7 +83,7 @@ func (c *Client) FindAccounts(ctx context.Context) ([]string, error) {
 }
 
 // Payee confirms that an account of this region exists. It gives the name only
-// to the key of a member or an officer.
+// to the key of an officer, or of a member who has not asked for very many.
 func (c *Client) Payee(ctx context.Context, account charter.AccountID) (Payee, error) {
 	return fetchJSON[Payee](ctx, c, get("/v1/payees/"+c.address(account)))
 }

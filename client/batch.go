@@ -124,9 +124,9 @@ func (b *batch) send(ctx context.Context, c *Client, open []int) int {
 // The answer to a batch is a verdict for each order, in order. Each begins with
 // a byte: 0 applied, 1 refused and recorded, 2 refused, 3 busy, 4 unknown, 5 not
 // now. All but 0 go on with a code and a detail, and then 0 and 1 with a receipt:
-// id, time, balance, replayed, opened, and the export's source, destination and
-// index. The code over_budget has its retry_after in that place. Text follows its
-// length, and integers are varints.
+// id, time, balance, balance_withheld, replayed, opened, and the export's source,
+// destination and index. The code over_budget has its retry_after in that place.
+// Text follows its length, and integers are varints.
 type Verdict struct {
 	Receipt Receipt
 	Problem *Problem
@@ -160,6 +160,7 @@ func (v *Verdict) Append(to []byte) []byte {
 func appendReceipt(to []byte, r *Receipt) []byte {
 	to = binary.AppendUvarint(append(to, r.ID[:]...), uint64(r.Time))
 	to = binary.AppendUvarint(to, uint64(r.Balance))
+	to = wire.AppendBool(to, r.BalanceWithheld)
 	to = wire.AppendBytes(wire.AppendBool(to, r.Replayed), r.Opened)
 	var export ExportID
 	if r.Export != nil {
@@ -199,6 +200,7 @@ func ParseVerdicts(data []byte, count int) ([]Verdict, error) {
 func readReceipt(r *wire.Reader) (receipt Receipt) {
 	r.Fill(receipt.ID[:])
 	receipt.Time, receipt.Balance = charter.Time(r.Uvarint()), charter.Amount(r.Uvarint())
+	receipt.BalanceWithheld = r.Bool()
 	receipt.Replayed, receipt.Opened = r.Bool(), string(r.Bytes(maxText))
 	if export := (ExportID{charter.RegionID(r.Uvarint()), charter.RegionID(r.Uvarint()), r.Uvarint()}); export.Source != 0 {
 		receipt.Export = new(export)

@@ -14,7 +14,7 @@ import (
 const (
 	defaultDeadline = 30 * time.Second
 	// reviewEvery is how often a waiting call asks whether its node has gone quiet.
-	reviewEvery = 40 * time.Millisecond
+	reviewEvery = 20 * time.Millisecond
 	// patience is how long a call waits on a node that answers others, in case
 	// its own connection is dead. It doubles with each attempt.
 	patience = 3 * time.Second
@@ -129,7 +129,7 @@ func (c *call) advance(ctx context.Context) time.Duration {
 	case node != nil:
 		c.running, c.waiting, c.launched = c.running+1, c.waiting|node.alone(), time.Now()
 		go func() { c.replies <- c.attempt(ctx, node, want) }()
-		return quietAfter + time.Millisecond
+		return outpacedAfter + time.Millisecond
 	case c.running == 0:
 		c.failed, c.failures, c.last = 0, c.failures+1, errHeldBack
 		return backOff(c.failures)
@@ -144,14 +144,15 @@ func (c *call) patience() time.Duration {
 	return patience
 }
 
-// review is the wait before a call looks at its nodes again. After a second it
-// lengthens: a gateway with thousands of calls waiting out an outage would
+// review is the wait before a call looks at its nodes again. It lengthens, and after a
+// second steeply: a gateway with thousands of calls waiting out an outage would
 // otherwise spend all its time waking them, and never see the outage end.
 func (c *call) review() time.Duration {
-	if waited := time.Since(c.launched); waited > time.Second {
+	waited := time.Since(c.launched)
+	if waited > time.Second {
 		return min(waited/2, patience)
 	}
-	return reviewEvery
+	return max(waited/8, reviewEvery)
 }
 
 var errHeldBack = &Problem{Answer: Busy, Code: CodeBusy, Detail: "every node already has as much as it can take"}
@@ -178,7 +179,7 @@ func (c *call) settles(r reply) bool {
 	}
 	// Waiting does not cure a certificate from the wrong authority.
 	_, distrusted := errors.AsType[*tls.CertificateVerificationError](r.problem)
-	return c.once || distrusted && allFailed || Declined(r.problem) && r.problem.Code != CodePassExpired
+	return c.once || distrusted && allFailed || notWorthRepeating(r.problem)
 }
 
 // pause is the wait after a failure. A broken node is left at once, but a busy

@@ -11,40 +11,51 @@ import (
 )
 
 const (
-	// unloadPatience bounds one attempt to unload, so that a node that has gone
-	// silent does not keep the cargo from the others.
+	// unloadPatience bounds one attempt to unload, for a node that is alive and gets nowhere.
 	unloadPatience = 2 * time.Minute
-	unloadAttempts = 8
+	cargoAttempts  = 8
 )
 
 // Manifest says what the region has to send. This call, and all that follow in
 // this file, need an operator's key.
 func (c *Client) Manifest(ctx context.Context) (cargo.Manifest, error) {
-	return fetchJSON[cargo.Manifest](ctx, c, get("/v1/cargo/manifest"))
+	r := get("/v1/cargo/manifest")
+	if c.once { // No other node is asked meanwhile, so this one's silence must end the call.
+		return watchedJSON[cargo.Manifest](ctx, c, r, nil, silenceLimit)
+	}
+	return fetchJSON[cargo.Manifest](ctx, c, r)
 }
 
 // LoadCargo streams the region's notices and then the parcels that are wanted,
 // control first. It changes nothing, so a stream that breaks is asked for again.
+// It breaks within two seconds if its node falls silent.
 func (c *Client) LoadCargo(ctx context.Context, wanted cargo.Wanted) (io.ReadCloser, error) {
 	r := postJSON("/v1/cargo/load", wanted)
-	return c.stream(ctx, r, bytes.NewReader(r.body))
+	for attempt := 1; ; attempt++ {
+		stream, err := c.watchedStream(ctx, r, bytes.NewReader(r.body), silenceLimit<<(attempt-1))
+		again := errors.Is(err, errSilent) && !c.once || CodeOf(err) == CodePassExpired
+		if !again || attempt == cargoAttempts || !sleep(ctx, backOff(attempt)) {
+			return stream, err
+		}
+	}
 }
 
 // UnloadCargo hands the region some megabytes of cargo, and returns when all of
-// it has been applied. It tries other nodes if one fails, and whatever a failed
-// attempt had applied then counts among the duplicates.
+// it has been applied. It tries other nodes if one fails or falls silent, and whatever
+// a failed attempt had applied then counts among the duplicates.
 func (c *Client) UnloadCargo(ctx context.Context, frames []byte) (cargo.Delivery, error) {
 	var doubt error
 	for attempt := 1; ; attempt++ {
 		attemptCtx, cancel := context.WithTimeout(ctx, unloadPatience)
-		delivery, err := c.StreamCargo(attemptCtx, bytes.NewReader(frames))
+		// On a thin line the cargo itself can delay the heartbeats, so each attempt allows longer.
+		delivery, err := watchedJSON[cargo.Delivery](attemptCtx, c, post("/v1/cargo", nil), bytes.NewReader(frames), silenceLimit<<(attempt-1))
 		cancel()
 		if errors.Is(err, ErrUnknown) {
 			doubt = err
 		} else if errors.Is(err, ErrBusy) && doubt != nil {
 			err = doubt
 		}
-		if err == nil || Declined(err) || attempt == unloadAttempts {
+		if err == nil || notWorthRepeating(err) || attempt == cargoAttempts {
 			return delivery, err
 		}
 		select {
@@ -57,14 +68,5 @@ func (c *Client) UnloadCargo(ctx context.Context, frames []byte) (cargo.Delivery
 
 // StreamCargo is one attempt to hand the region cargo of any length.
 func (c *Client) StreamCargo(ctx context.Context, frames io.Reader) (cargo.Delivery, error) {
-	answer, err := c.stream(ctx, post("/v1/cargo", nil), frames)
-	if err != nil {
-		return cargo.Delivery{}, err
-	}
-	defer answer.Close()
-	body, err := io.ReadAll(io.LimitReader(answer, maxResponse))
-	if err != nil {
-		return cargo.Delivery{}, unanswered(true, err)
-	}
-	return decode[cargo.Delivery](body, true)
+	return watchedJSON[cargo.Delivery](ctx, c, post("/v1/cargo", nil), frames, unloadPatience)
 }

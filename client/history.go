@@ -19,10 +19,11 @@ type Line struct {
 	Seq          uint64         `json:"seq" doc:"1, 2, 3 and so on in commit order, the same on every node"`
 	History      string         `json:"history,omitempty" doc:"Names the history that seq counts in, once the region has been restored or restarted. Send it with any seq"`
 	Time         charter.Time   `json:"time"`
-	Kind         string         `json:"kind" enum:"issued,paid,received,exported,imported,moved_in,returned,refund_sent,refund_received,corrected,key_added,key_revoked,recovered,frozen,thawed,closed"`
+	Kind         string         `json:"kind" enum:"issued,paid,received,exported,imported,moved_in,returned,refund_sent,refund_received,corrected,key_added,key_revoked,key_limited,recovered,frozen,thawed,closed"`
 	Amount       charter.Amount `json:"amount" doc:"Negative if it left the account, and zero for an event such as a new key"`
 	Balance      charter.Amount `json:"balance" doc:"After this line"`
 	Counterparty string         `json:"counterparty,omitempty"`
+	Name         string         `json:"name,omitempty" doc:"The counterparty's, if it is in this region and the money came from it"`
 	Order        order.ID       `json:"order,omitzero" required:"false" doc:"On both sides of a local payment, the payer's id"`
 	Export       *ExportID      `json:"export,omitempty" doc:"The same at both ends of a payment between regions"`
 	Refunds      uint64         `json:"refunds,omitempty" doc:"On a refund sent within the region, the line that it refunds"`
@@ -71,6 +72,23 @@ func (c *Client) History(ctx context.Context, account charter.AccountID, q Histo
 // Heartbeat is the longest that a healthy feed stays silent.
 const Heartbeat = 300 * time.Millisecond
 
+// These describe the route that screens use, /v1/accounts/{address}/live.
+const (
+	// LiveHeartbeat is its Heartbeat.
+	LiveHeartbeat = time.Second
+	// Screenful is how many lines it begins with, unless it is given a cursor. A phone shows about half as many.
+	Screenful = 16
+)
+
+// A Skip is that route's word that it will not send the lines with After < Seq <= Last,
+// which are to be read from the history.
+type Skip struct {
+	After uint64 `json:"after"`
+	Last  uint64 `json:"last"`
+	// OnlyImports is set if they are all of KindImported.
+	OnlyImports bool `json:"only_imports,omitempty"`
+}
+
 // Feed is FeedFrom, for a reader that begins at line 0, or whose region has never been restored.
 func (c *Client) Feed(ctx context.Context, account charter.AccountID, after uint64) iter.Seq2[Line, error] {
 	return c.FeedFrom(ctx, account, Cursor{Seq: after})
@@ -101,7 +119,7 @@ func (c *Client) FeedFrom(ctx context.Context, account charter.AccountID, after 
 				after = Cursor{}
 				continue
 			}
-			if Declined(err) && CodeOf(err) != CodePassExpired {
+			if notWorthRepeating(err) {
 				yield(Line{}, err)
 				return
 			}

@@ -24,6 +24,7 @@ type Notices struct {
 type CharterView struct {
 	charter.Charter
 	Amendments uint64           `json:"amendments" doc:"How many have been applied"`
+	Version    string           `json:"version" doc:"Changes whenever the charter does, and is in the Region-Node header of every answer"`
 	Here       charter.RegionID `json:"here" doc:"The answering node's region"`
 }
 

@@ -2,6 +2,8 @@ package client
 
 import (
 	"context"
+	"crypto/sha256"
+	"fmt"
 	"io"
 	"slices"
 	"sync"
@@ -46,7 +48,28 @@ func (c *Client) Statement(ctx context.Context) ([]byte, error) {
 // Backup streams the region's state at one instant, while payments go on. It
 // is also what the deep audit reads.
 func (c *Client) Backup(ctx context.Context) (io.ReadCloser, error) {
-	return c.stream(ctx, get("/v1/backup"), nil)
+	return c.download(ctx, get("/v1/backup"))
+}
+
+// BackupIncrement is Backup without the closed volumes and id files that the caller
+// holds, which it names by their hashes.
+func (c *Client) BackupIncrement(ctx context.Context, held [][sha256.Size]byte) (io.ReadCloser, error) {
+	r := post("/v1/backup", nil)
+	r.changes = false
+	for _, hash := range held {
+		r.body = append(r.body, hash[:]...)
+	}
+	return c.download(ctx, r)
+}
+
+// GiveVolume sends the file of a closed volume to the node that the Client is pinned to,
+// which takes it only if it is that part of its own history.
+func (c *Client) GiveVolume(ctx context.Context, number uint64, file io.Reader) error {
+	answer, err := c.stream(ctx, post(fmt.Sprint("/v1/node/volumes/", number), nil), io.NopCloser(file))
+	if err != nil {
+		return err
+	}
+	return answer.Close()
 }
 
 // Vouch tells a node that its disk is the one it last wrote. A false word can

@@ -60,6 +60,9 @@ const MaxPassLife = 24 * time.Hour
 
 const passLife = charter.Time(time.Hour / time.Millisecond)
 
+// passAttempts bounds how often a stream is asked for again, while the region's time keeps jumping.
+const passAttempts = 5
+
 type signer struct {
 	secret *charter.Secret
 	pass   atomic.Pointer[Pass]

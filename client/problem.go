@@ -104,6 +104,10 @@ func CodeOf(err error) Code {
 // good or for now. To send it again at once would teach nothing.
 func Declined(err error) bool { return errors.Is(err, ErrRefused) || errors.Is(err, ErrNotNow) }
 
+// notWorthRepeating is Declined, but for an expired pass: that answer has taught the
+// client the region's time, so the next attempt bears a good one.
+func notWorthRepeating(err error) bool { return Declined(err) && CodeOf(err) != CodePassExpired }
+
 // inDoubt returns the problem as it stands when another attempt may have been
 // applied. Only a refusal speaks for attempts other than its own.
 func (p *Problem) inDoubt() *Problem {

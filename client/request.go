@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -114,6 +115,17 @@ func (c *Client) stream(ctx context.Context, r *request, body io.Reader) (io.Rea
 		return nil, err
 	}
 	return c.open(ctx, n, n.wires.single, r, body)
+}
+
+// download streams the answer to a short request, which it sends again if the region's
+// time jumped just as the pass was signed.
+func (c *Client) download(ctx context.Context, r *request) (io.ReadCloser, error) {
+	for failures := 0; ; failures++ {
+		answer, err := c.stream(ctx, r, bytes.NewReader(r.body))
+		if CodeOf(err) != CodePassExpired || failures == passAttempts || !sleep(ctx, backOff(failures)) {
+			return answer, err
+		}
+	}
 }
 
 func (c *Client) open(ctx context.Context, n *node, by *http.Transport, r *request, body io.Reader) (io.ReadCloser, error) {

@@ -12,6 +12,10 @@ const (
 	// quietAfter is how long a node may owe answers, and give none at all,
 	// before others are tried. A node that is only loaded keeps answering.
 	quietAfter = 150 * time.Millisecond
+	// A node is quiet sooner once another has answered outpacedAfter later than it last did.
+	// That is less than a region takes to replace a frozen leader, so the first answer
+	// under the new one sends the old one's calls elsewhere.
+	outpacedAfter = 50 * time.Millisecond
 	// A node's window bounds the orders that it owes answers to.
 	minWindow, maxWindow = 256, 4096
 	// maxReads is as many as a node has a place for. More would slow it, and
@@ -35,9 +39,10 @@ func (s nodeSet) several() bool { return s&(s-1) != 0 }
 type roster struct {
 	all []*node
 
-	mu      sync.Mutex // guards these and every node's fields
-	turn    int
-	fastest time.Duration // the quickest answer so far: nearly all of it is distance
+	mu       sync.Mutex // guards these and every node's fields
+	turn     int
+	answered time.Time     // the latest answer from any node
+	fastest  time.Duration // the quickest answer so far: nearly all of it is distance
 }
 
 type node struct {
@@ -164,6 +169,7 @@ func (r *roster) report(n *node, chosen choice, took time.Duration, problem *Pro
 	switch {
 	case problem == nil || Declined(problem):
 		n.progress, n.shunned = now, false
+		r.answered = now
 		n.window = min(n.window+sent.weight(), maxWindow)
 		if r.fastest == 0 || took < r.fastest {
 			r.fastest = took
@@ -196,6 +202,8 @@ func (r *roster) health(n *node, now time.Time) health {
 	case n.shunned:
 		return shunned
 	case n.owed > 0 && now.Sub(n.progress) > quietAfter+2*r.fastest:
+		return quiet
+	case n.owed > n.batched && r.answered.Sub(n.progress) > outpacedAfter+2*r.fastest:
 		return quiet
 	}
 	return well

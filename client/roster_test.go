@@ -66,3 +66,23 @@ func TestAMembersReadSoonLeavesANodeThatAnswersOnlyOthers(t *testing.T) {
 		})
 	}
 }
+
+func TestANodeIsQuietSoonerIfOthersAreAnswering(t *testing.T) {
+	for _, othersAnswer := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			frozen, other := &node{window: maxWindow}, &node{position: 1, window: maxWindow}
+			r := &roster{all: []*node{frozen, other}}
+			order := &request{method: http.MethodPost, orders: 1}
+			r.choose(choice{among: frozen.alone(), request: order})
+			elsewhere := choice{among: other.alone(), request: order}
+			r.choose(elsewhere)
+			time.Sleep(70 * time.Millisecond)
+			if othersAnswer {
+				r.report(other, elsewhere, time.Millisecond, nil, false)
+			}
+			if quiet := r.allQuiet(frozen.alone()); quiet != othersAnswer {
+				t.Errorf("others answer: %t, and it is quiet: %t", othersAnswer, quiet)
+			}
+		})
+	}
+}

@@ -35,6 +35,11 @@ type Status struct {
 	LinksPaused  bool         `json:"links_paused,omitempty"`
 	RelayedBytes int64        `json:"relayed_bytes,omitempty" doc:"Cargo that this node keeps for other regions"`
 	Alarms       []Alarm      `json:"alarms,omitempty"`
+	Warnings     []Alarm      `json:"warnings,omitempty" doc:"Weaknesses in how the node is set up. They leave it healthy"`
+
+	Copying       *Progress `json:"copying,omitempty" doc:"It is fetching a copy of the ledger from other nodes"`
+	Volumes       uint64    `json:"volumes,omitempty" doc:"How many closed volumes the region's history has. They are numbered from 1"`
+	LackedVolumes []Volumes `json:"lacked_volumes,omitempty" doc:"Those of which this node has no sound copy yet"`
 
 	Accounts  uint64         `json:"accounts,omitempty"`
 	Issued    charter.Amount `json:"issued,omitempty"`
@@ -58,6 +63,27 @@ type Status struct {
 	WrittenSince charter.Time `json:"written_since,omitempty" doc:"The count begins afresh each day, and when the node starts"`
 	WrittenBytes uint64       `json:"written_bytes,omitempty" doc:"Of the orders that the region has kept since then"`
 	Writers      []Writer     `json:"writers,omitempty" doc:"The accounts that gave the most of those"`
+}
+
+// Progress is how far a copy has got.
+type Progress struct {
+	Bytes      uint64 `json:"bytes"`
+	TotalBytes uint64 `json:"total_bytes" doc:"An estimate, or 0 until a peer has answered"`
+	Trouble    string `json:"trouble,omitempty" doc:"Why the last step failed, if it did"`
+}
+
+// Volumes are closed volumes of history, from First to Last.
+type Volumes struct {
+	First uint64 `json:"first"`
+	Last  uint64 `json:"last"`
+}
+
+// LackedCount returns how many closed volumes the node has no sound copy of.
+func (s Status) LackedCount() (count uint64) {
+	for _, run := range s.LackedVolumes {
+		count += run.Last - run.First + 1
+	}
+	return count
 }
 
 // A Writer is an account whose orders take room on disk.

@@ -10,13 +10,13 @@ import (
 
 // A Registry gives the orders that an account's next recovery and thaw must replace.
 type Registry struct {
-	LastRecovery order.ID `json:"last_recovery" doc:"All zeros if there has been none"`
-	LastFreeze   order.ID `json:"last_freeze" doc:"All zeros if there has been none"`
+	LastRecovery order.ID `json:"last_recovery" doc:"Its digest, or all zeros if there has been none"`
+	LastFreeze   order.ID `json:"last_freeze" doc:"Its digest, or all zeros if there has been none"`
 }
 
 // A LastCap gives the order that the next cap on one source must replace.
 type LastCap struct {
-	Order order.ID `json:"order" doc:"All zeros if there has been none"`
+	Order order.ID `json:"order" doc:"Its digest, or all zeros if there has been none"`
 }
 
 // Replacing asks the region which order a cap, a recovery or a thaw must replace, and fills

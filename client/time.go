@@ -14,6 +14,11 @@ import (
 // in milliseconds since 1970.
 const TimeHeader = "Region-Time"
 
+// NodeHeader is on every answer too. Its three words are the node's id, the Version of
+// its CharterView, and the edition of its pages. So whoever keeps a copy of the charter
+// or the pages learns that they have changed without asking.
+const NodeHeader = "Region-Node"
+
 // Deadline returns what the region's time will be after so long, for an order's
 // NotAfter or a payment's DeliverBy. It asks a node that is ready. Never take a
 // deadline from this machine's clock: either that or the region's time may be wrong.

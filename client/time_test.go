@@ -1,13 +1,16 @@
 package client_test
 
 import (
+	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"kestrelsound.coop/islandline/cargo"
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
 )
@@ -34,4 +37,34 @@ func TestPassesAndDeadlinesFollowTheRegionsTimeBothWays(t *testing.T) {
 			t.Errorf("on %v the pass has %v to run", date, life)
 		}
 	}
+}
+
+// The region's time may jump between the request that learns it and the one that uses it.
+func TestAStreamSignsAnotherPassIfTheRegionsTimeHasJustJumped(t *testing.T) {
+	for name, stream := range map[string]func(*scripted) error{
+		"unload": func(r *scripted) error { _, err := r.UnloadCargo(t.Context(), []byte("frames")); return err },
+		"load":   func(r *scripted) error { return closed(r.LoadCargo(t.Context(), cargo.Wanted{})) },
+		"backup": func(r *scripted) error { return closed(r.Backup(t.Context())) },
+	} {
+		var jumped atomic.Bool
+		region := script(t, func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path != "/readyz" && jumped.CompareAndSwap(false, true) {
+				w.Header().Set("Content-Type", "application/problem+json")
+				w.WriteHeader(http.StatusUnauthorized)
+				json.NewEncoder(w).Encode(client.Problem{Answer: client.NotNow, Code: client.CodePassExpired, Time: 60_000})
+				return
+			}
+			fmt.Fprint(w, "{}")
+		})
+		if err := stream(region); err != nil || !jumped.Load() {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func closed(stream io.ReadCloser, err error) error {
+	if err != nil {
+		return err
+	}
+	return stream.Close()
 }

@@ -67,6 +67,7 @@ func TestAWrongClockHereStopsNoHandshakeAndExcusesNoImpostor(t *testing.T) {
 		node := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, "{}") }))
 		node.TLS = &tls.Config{Certificates: []tls.Certificate{certificate}}
 		node.Config.ErrorLog = log.New(io.Discard, "", 0)
+		node.EnableHTTP2 = true
 		node.StartTLS()
 		region, err := client.New(client.Config{Charter: network, Region: 1, Nodes: []string{node.URL}})
 		if err != nil {

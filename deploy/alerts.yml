@@ -16,6 +16,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} runs, and cannot answer members."
+      - alert: HistoryIncomplete
+        expr: islandline_volumes_lacked > 0
+        for: 12h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has no sound copy of {{ $value }} volumes of history."
       - alert: RegionAtRisk
         expr: sum by (region) (islandline_ready) == 3
         for: 5m

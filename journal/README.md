@@ -20,6 +20,7 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | [Cancellation](cancellation.md) | Getting back money that may be on a boat, and why no timeout may free it |
 | [Allowances](allowances.md) | Spending on another island in a split, but never in two places |
 | [Couriers](couriers.md) | Filling a slow satellite link, with carriers that remember nothing |
+| [Short windows, bad relays and one boat](windows.md) | Noticing a link in seconds, going round a liar, and an island with one port |
 | [The audit](audit.md) | Adding up forty regions that are never all reachable, when a plain sum is blind |
 | [A reason for every line](deep-audit.md) | Thefts that the deep audit passed, and telling a forgery from what was forgotten |
 
@@ -28,7 +29,9 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | | |
 |---|---|
 | [Forks](forks.md) | Noticing that a region has told two histories, and the way back |
+| [An audit that carries on](audit-bookmarks.md) | A bookmark at a seal, for an audit that looks ahead |
 | [Restores](restores.md) | Account numbers, ids and keys that a restored region has forgotten |
+| [Backups that add only what is new](backups.md) | An encrypted directory that may be interrupted, and a restore that serves before its history has come |
 | [Recovery by hand](recovery.md) | Corrections that nobody has to add up, salvage, cursors, and orders that arrive out of turn |
 | [Stolen keys](stolen-keys.md) | A cure that cured nothing, since it asked the suspect keys where they themselves stopped |
 | [One root of trust](root-of-trust.md) | A charter that vouches for itself, and mending a fork of it without undoing anything |
@@ -49,12 +52,15 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | | |
 |---|---|
 | [Old and empty disks](disk-recovery.md) | A node that has forgotten what it acknowledged, and cannot know it |
+| [The mark on a second device](mark-device.md) | What a stick that is seldom written can prove, and what it cannot |
 | [Whose disk it is](lineages.md) | Rehearsals, spares and stale marks, and a name that no operator can reuse |
 | [Disks that fail, fill or rot](failing-disks.md) | Writes that succeed and are gone, five disks that fill as one, and a cure for rot that spread it |
+| [Repairing a node](repair.md) | A copy that was thrown away at every election, and voting before history has come |
 | [The raft log](raft-log.md) | Pebble, or files of its own |
 | [The store](storage.md) | Keeping up with a flood on two cores, whatever the disk does |
 | [How history is laid out](history-layout.md) | A key for each posting, or a tape |
-| [Remembering every id](ids.md) | Looking, nearly always in vain, for one random id among all that came before |
+| [History in sealed volumes](volumes.md) | Applying the log without reading history, so that history can be fetched later, or leave |
+| [Remembering every id](ids.md) | Looking, nearly always in vain, for one id among billions: a packed index, or ids dated by volume |
 
 ## One party must not stop a region
 
@@ -62,6 +68,7 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 |---|---|
 | [What one entry may cost](bounded-costs.md) | Small entries that did much work, counted in bytes, and entries that mean nothing |
 | [A budget for what one account writes](budgets.md) | Orders that cost nothing and are kept for ever, and a limit that no honest payer should meet |
+| [The last ways for one party to hinder a region](last-hindrances.md) | A forgery that took all the room, 39 purses, a node that was behind, and a seed that asked too much |
 | [What a caller or a peer can make a node hold](doors.md) | Fair shares of memory and feeds, and an adversary with valid keys on the links |
 | [Overload](overload.md) | We blamed the forgeries, and it was the readers |
 
@@ -70,12 +77,16 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | | |
 |---|---|
 | [Making the flood fast](flood-speed.md) | Hashing two at a time, verifying ahead, and a tail that was the scheduler |
+| [The failure detector](failure-detector.md) | A quick fixed timeout against an adaptive one, and what needless elections cost |
 | [Slow leaders](slow-leaders.md) | Telling a slow machine from a hard office, and handing over without flapping |
 | [Pacing imports](pacing.md) | Whom a flood waits for, and a window that steers itself |
 | [A flood on slow disks](slow-disks.md) | The disk had time to spare, and the store wrote in bursts |
 | [Payments go first](payments-first.md) | What a payment waited for behind batches, cancels and outcomes |
 | [The peak](peak.md) | Where a payment's microseconds go |
 | [A cheaper request](express.md) | fasthttp, or borrowing a connection from `net/http` |
+| [What a connection costs](connections.md) | Nine thousand idle phones, and a handshake that we cannot make cheaper |
+| [One scheduler](scheduler.md) | Turns at the cores by class, in place of six gates and queues |
+| [A flood beside phones](lulls.md) | We gave the nodes headroom, and the tail was garbage collection |
 | [Huge pages](huge-pages.md) | A tenth more at the peak on one machine, and 20 ms stalls on another |
 | [A fair PostgreSQL](postgres.md) | Making the rival as fast as we could |
 
@@ -87,6 +98,9 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | [What an answer means](answers.md) | "Refused" was not final, and exit status 0 was only the absence of bad news |
 | [The pages](browser.md) | A wallet that pays once, on a cheap phone, far from home |
 | [What the pages may say](evidence.md) | "Paid" and "Live" need evidence, a payment can be called off, and a tap must be meant |
+| [A stolen phone](limits.md) | What a PIN can and cannot do, and a daily limit that survives wrong clocks |
+| [Names, without a directory](names.md) | Showing who paid, while no member can list everyone |
+| [Paying with no network](relayed.md) | A code that the till sends, and every way that it could have learned the balance |
 | [Running it](operations.md) | The founding, the outbox, and what following the runbook found |
 
 ## How we know
@@ -98,6 +112,9 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | [The flood and limbo drills](flood-and-limbo.md) | Making three weeks of cargo, and races that prove something |
 | [The hostile flood](hostile-flood.md) | Every known attack at once, and what each does to nodes that lack its defence |
 | [Measuring with members' own clients](phones.md) | Why the drills missed what a wallet costs, and how phones and tills are played |
+| [A scan of two requests](two-requests.md) | Keeping the charter and the pages on the phone, without letting them go stale |
+| [Feeds from memory](live.md) | One request for a screen, a sale behind a million imports, and tills whose node has died |
+| [Hedging in the wallet](hedging.md) | A hung node, a slow link, a crowd, and an island out of reach |
 | [Simulating whole networks](simulation.md) | Several rare faults at once, and again from the same seed |
 | [The signing adversary](adversary.md) | A liar with valid keys, the cure, and what outlived it |
 | [The exhaustive search](exhaustive-search.md) | Every order of a few messages, on the real ledger |
@@ -114,6 +131,8 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | [Exports that did not settle](unsettled.md) | One stalled drill, with no logs, and the four faults behind and beside it |
 | [Fault tests that were changed](changed-tests.md) | Each one, why, and whether it is still as strict |
 | [Fair shares](fair-shares.md) | Why honest reads went unanswered under attack, and one budget for a region's purses |
+| [Two seeds that failed in consensus](last-seeds.md) | Messages without end, and a successor that took the wrong vote |
+| [A sound store that was called corrupt](unmounted.md) | An unmounted disk, an error without a name, and format 3 |
 | [The final check](final-check.md) | The last full run of the storms, the simulation and the planted bugs |
 
 ## Reviews
@@ -126,4 +145,7 @@ missed their class. Then the mended system was attacked again, by people who had
 | [A bridge auditor's review](review-bridge.md) | What outlived the cure for stolen keys, and a peer that could fill the disks |
 | [A fraud examiner's review](review-examiner.md) | Profit from a restore, old orders that undo new ones, and wrongs that the deep audit passed |
 | [A tired operator's review](review-operator.md) | Slips with real processes: a restore founded empty, and lost machines that spent again |
+| [A second reading of the reviews' fixes](second-reading.md) | Drafts that came back, a correction that a thief could redirect, and three rotten stores |
+| [A hostile stranger's review](review-stranger.md) | Work that took no turn at a core, and memory that no limit counted |
+| [A fraud examiner at the till](review-till.md) | One code for two sales, two tabs for one, and half of a feed taken for all of it |
 | [A penetration tester's review](review-pentest.md) | Connections that outlived their keys, and ways to crowd a member out |

@@ -1,5 +1,7 @@
 # A node that comes back
 
+> **Since this was written:** a snapshot is [pulled from a follower](repair.md).
+
 A follower's *arrears* are the entries that it missed while it was away. On [200 machines](scale.md#the-fourth-run-settling-is-cured-and-catching-up-is-not)
 sending them held the largest region's payments for up to 1.8 s, and twice cost a leader its office. That alone kept the region's p99 over 300 ms.
 

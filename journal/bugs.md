@@ -76,3 +76,4 @@ One line each: what was wrong, what found it, and the test that keeps it fixed.
 | Each checkpoint hung up on its two slowest signers, and so needed two new connections | The same | `node.TestSigningDoesNotCostHandshakes` |
 | A leader that could open no new connection stayed in office, and nothing left its region | The same | `node.TestALeaderThatGetsNoCheckpointSignedForAMinuteHandsOver` |
 | A relay kept its first choice of way for ever, even if that led back to the source and another was open | Reading, for the cause of the above | `courier.TestARelayGivesUpAWayThatHasClosedForOneThatIsOpen` |
+| Unloading, loading or a backup gave up if the region's time jumped just after the client had learnt it. Other calls signed a new pass | `drill limbo --scale 0.3`, four runs in eight | `client.TestAStreamSignsAnotherPassIfTheRegionsTimeHasJustJumped` |

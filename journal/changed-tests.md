@@ -290,6 +290,8 @@ Three have since been undone in the way given, and a further reader confirmed th
 **Two are still to do.** The vouching in `haunt` is narrowed, but its condition is nearly always true: it should look only at nodes that have their data, and
 at whether their marks can be trusted now. And a node that is behind still lets an order past its budget.
 
+The vouching has since been made so: the simulation follows each node's mark through the faults. Its operator also [no longer dismisses](last-seeds.md#the-wrong-leaver-again).
+
 The rest stand.
 
 | Change | Verdict |
@@ -310,3 +312,98 @@ The rest stand.
 The simulated operator's `rejoin` now looks at the store as well as the log, as the real command does. Another reader found it as strict. The comparison of the drill's
 till with Chromium failed once on a busy machine, with two checks for a new worker against one. Two attempts to leave a late check out of the count were each
 found to be looser, and were withdrawn. As the second reader proposed, it now waits for the earlier page's check, and counts everything.
+
+## Everything from e59a708 to 9138328, checked
+
+By someone who wrote none of it, from the differences in every test, script and planted bug, and in the simulation and the drill. The drill's checker did not change.
+One change left the tests weaker, and it is mended: the new HTTP server (6e94012).
+
+| Relaxation | What was found | Now |
+|---|---|---|
+| `TestBodiesThatNeverComeCannotShutMembersOut` sent the start of each body | Heads with no body at all were no longer tried | Both are (f2e2a2a), and the first overfills the room for connections |
+| The hoarders speak only HTTP/2, as they always did | But a node now gives everyone else HTTP/1.1, by other code, and nothing left an answer unread there | A test and a planted bug (f2e2a2a). The hostile drill's hoarders still use HTTP/2 alone |
+| The table of odd requests moved to `httpd` | It lost a bad host, a bad name and a folded length | They are back (f2e2a2a) |
+| `FuzzAPaymentIsCutWhereNetHTTPWouldCutIt` went with its parser | Another parser took that one's place, and nothing fuzzed it | `FuzzRequestsAreCutWhereNetHTTPWouldCutThem`. 830,000 inputs found no request cut elsewhere. fasthttp takes `Transfer-Encoding: identity`, which net/http refuses, and then reads no further request |
+
+The rest stand.
+
+| Change | Was the test wrong? | As strict? |
+|---|---|---|
+| Simulation: the forger waits for a later statement (2d845ec, seed 1319568013000026) | Yes. The promise and the threat model, both older than the failure, begin when that statement has come | Yes. The forgery is still tried in every such run, and the wait is bounded and can fail. With the limit on old keys made one epoch late, 51 of 179 seeds fail |
+| Simulation: the operator vouches only for want of a sound mark (2cc01d5) | It excused too much | Stricter. In 97 restores the old rule would have sent for him every time, and the new one does in 61, never where the old would not. But only 2 of the 97 had lost two disks, so that he mattered |
+| Simulation: nobody dismisses (8769f9a); a storm of messages fails the run (4e5873f); crowds (aaa64f2) | | Stricter. The first takes away help, and the others add a way to fail. Only strangers' jobs can be shed |
+| Simulation: a forgotten purse's debts are merged again (b8f9958) | Forced: the ledger now gives the purse all that was paid to its number | Yes. The sum must still be exact, and is now the purse's alone |
+| The audit's test passes over `Relayed` (ce9b1dd) | Yes. It went on with an order that could not be made | Nothing that was judged is excused. But no payment in the story has a deadline, so the mark is never judged. Neither the ledger nor the audit has a rule about it |
+| Pacing (db6ce6b): the test of the adaptive window is gone, and the seeds choose a window in place of a delay | The mechanism is gone | Yes. Windows of 2 and 8 are still drawn, the floods are as long, and the simulated processors add a fault |
+| The tests of a gate's limit for a key, of a full queue, and the planted bug `fair-reads-wait-in-a-slot` (6e94012) | Those mechanisms are gone, and the API's guide no longer promises them | The limit on requests bounds the queues, and has its tests. So has a key's limit on feeds |
+| The comparison with Chromium no longer waits for a check of the worker; a sale takes four round trips and not five (bc7ca12, c35789b) | The pages no longer make those requests | Yes. Whatever Chromium sends while the screen is open is still counted |
+| With `--phones` the read-back has ten minutes, and a flood gives up after ten (94b7164) | | Yes. A read-back that runs out of time is an incident, and a flood that gives up reports that it never drained |
+| A full region's refund is set up through a second account (8d15829); drafts name digests (f1e73d9); older formats (16f33b8) | Forced by the new rules | The same demands, or more |
+
+**The sound store that was called corrupt** (c65b4b5). With the fix taken out, a disk that goes just before it is measured, or before a table is made, gives exactly
+`the store is corrupt: no such file or directory`, and the real test's last step does unmount a running node's disk. So the explanation fits, and the test was left alone.
+The failed run's own log was not kept, so which line failed rests on its author's word.
+
+## Volumes, the id index, pulled copies and the failure detector, checked
+
+By someone who wrote none of it, from the authors' notes and from what each commit took out of a test or a script. Four tests had
+become weaker. One of those was in nobody's notes.
+
+| Relaxation | What was found | Now |
+|---|---|---|
+| `harbour.txtar` (ff87e8c) | A new story was saved under the old one's name. That took away the only script of lost, rotting, unmounted and unwritable drives, which the list of promises still cited | It is back, word for word, and passes. The new story is `oneport.txtar` |
+| `TestDamagedFileIsCalledCorruptOrChangesNoAnswer` (7a2741c) | "Out of reach" is right for a closed volume that was removed, but it was accepted for any removed file | Only for a closed volume |
+| `TestASnapshotCutBetweenChunksDoesNotLookWhole` went with the pushed snapshot (625abe3) | The test named in its place flips bits, and cuts nothing short | `TestACopyWithAnyOneReplyCutShortIsWholeOrRefused` |
+| `TestClosingVolumesChangesNoLineOfHistory` lost its final heal (7a2741c) | It was wrong to demand the same order of events, since a new cap leaves what waits in a closed volume to a later entry. But nothing then asked that the books settle | They must settle, with the supply whole |
+
+The rest stand.
+
+| Change | Was the test wrong? | As strict? |
+|---|---|---|
+| The tests of spilled ids, twins and sheets are gone (29297e8, 7a2741c) | Those mechanisms are gone | Stricter. A real store restarts, with no closed volume, and the index meets a power cut before every write |
+| The audit's forgetful books hide two more things (29297e8) | Yes. The ledger was no longer fooled, so there was no wrong to find | Yes. The same findings are demanded |
+| The index's rot is a sector and not a block; 11,500 reads in place of 11,000 (0edc5df) | Blocks became a quarter of the size | The damage is harder. The bound is on cost, and is 5% looser |
+| Rot moved to a volume, and back to a row (7a2741c, 625abe3) | Forced, each time | Yes, and rot in a volume has its own test. The leader now meets its rot before the emptied node returns, and not while that is served |
+| Simulation: only a real table makes a store corrupt (625abe3, seed 436) | Yes. No start reads the parts of a copy | Yes. If it finds only parts it now does no damage, which `TestAPartThatHasRottedSinceItCameIsFetchedAgain` does instead |
+| A bad second of 100 ms syncs must keep the lead: now 150 ms of those, or 900 ms of 12 (0915da6) | The promise changed, and the old case is one that must now hand over | Weaker by design. The README says what needless elections cost |
+| The next in turn stutters 150 ms after the leader, not 1,000 (0915da6) | Yes. It was by then the leader | Yes. It failed again after the change, and the system was mended |
+| A stuck leader is given a second's patience (0915da6) | Yes. It would be replaced before the moment that the test is about | Yes |
+| An unsigned leader takes its handicap in the call that is due, and hands over afterwards (0915da6) | Forced | Nearly. A chance election would satisfy the second half, but `TestALeaderMakesWayOnlyForAFitNodeWithALesserHandicap` leaves nothing to chance |
+| Regions within one process have a second's patience (0915da6) | | As they were. So the tests of `node` and `api` never meet the quick detector; real processes and `consensus` do |
+| Three nodes restart after a sudden cut only with `mark_every_write` (5249942) | No: the promise was narrowed, and says so | The old story runs under that setting, and the simulation has a stricter check |
+| A third region's parcel is relayed, not misaddressed (ff87e8c) | The rule changed | Yes. The counts are still exact |
+| The pressed follower's members take 1 core, not 0.8 (7551a82) | Yes. The smaller headroom would take 533 entries a second to fill, and the fake region makes 500 | Yes. The tolerance is the same |
+| The compared phone can reach only its tap (f7f3901); Close is pressed once the receipt shows (0131cac); a scan that times out is made again (2c5bae9) | Yes. Each raced with something that it was not about | Yes. The last counts bytes, and still fails if no scan is answered |
+| The audit passes over a read-only limited key; the simulation's limited key pays once it is accepted (72fd554) | Yes. Neither order could be made | Yes |
+| An old browser works, where it was told that it could not (98284c6); backups are directories (33259a7); a node is kept from fetching its volumes back (9f09f94) | Forced | The same demands, or more |
+
+**Two reads that nobody answered** (`storm --scale 0.3`, seed 774980688293, at 3a8ee43). The storm ran at idle priority on a machine with a load of 120,
+and broke the promise about reads. It then passed on free cores, which shows nothing. The record shows more:
+
+- Both reads began at 53.274 s past the minute, had five seconds, and came back at 60.253. No node can hold a call past its own deadline.
+- Ten other reads, begun within 45 ms of them, came back within the same 10 ms. Seven were to *another region*, and all had been answered.
+- The region answered the other 395 reads that were sent to it in those five seconds, and elected nobody.
+
+So one thread of the drill was off its processor, with those calls, and the test was wrong to count that time as time in which a read was tried.
+The storm now makes a read once more if it comes back unanswered over a second after its own deadline, and judges both tries as one read.
+A drill that keeps its deadlines judges exactly as before. One that does not could now miss a single real silence of five seconds, which its record could
+not have told from its own. Its check follows.
+
+## The last five, checked
+
+By someone who wrote none of them, from their differences. None of the failures was reproduced. Three changes left the tests weaker, and they are mended as the end of this section says.
+
+| Change | Was the test wrong? | As strict? |
+|---|---|---|
+| Storm: a read that the drill slept through is made once more (9687d97) | Probably. Calls to another region were held up with those two, which points at the drill. The cause is not proved | **No.** Coming back late does not show that the read went untried. Five seconds of real silence pass if the drill is then a second late and the next try is answered. The report does not count second tries, so a pass cannot show that it needed none |
+| API: four tests at a time, and a bare request is made again while it is `unavailable` (2848c6b) | Yes. A starved node may rightly say so, and no test was about sharing a process with thirty regions | The four at a time are. **The retry is not.** It never asks whether the node was behind, so a fit node may now be needlessly `unavailable` for two minutes, at any bare request or for the batch's sound order. And the dismissed operator, who asked without pause while the node caught up, now rests 10 ms after each refusal and could miss a brief opening. That test still caught its planted bug, three times of three |
+| Pages: six tests at a time, and the wiretap asks again after a 503 (102b46a) | Yes. A page rightly leaves such a node for a door that no tap hears | The six at a time are. **The retry is not, quite.** What a page sends is counted as before, but a needless 503 from a fit node used to fail "a payment takes two requests", and is now hidden |
+| A relay's hold must empty only once it has its destination's statement (fd4fca8) | Yes. Receipts are in one leader's memory, and no promise says that they outlast it. Which loss struck the failed run is not proved | Yes. Every demand stays, and the statement must come. Letting go at a receipt alone was tried only when the statement was late, and now always is, though by a direct call and not over a link |
+| `salvage.txtar` and `disaster.txtar` (33259a7) | Forced: a backup is a directory | Yes. `diff -r` compares every byte, and sees added files too. The same file is refused and left untouched. The flipped bit is in the state, and `TestADamagedFileIsNamedAndTheNextBackupBringsItAgain` cuts short the files beside it |
+
+The storm again judges a read by its one try, and leaves a starved run to say that it was starved. The two retries are made only
+while the node itself says that it is not ready, and the dismissed operator does not rest. Nobody else has checked this mending.
+
+**A till's day is 300 lines at most (0273014).** This changed the drill's load after a flood on an aged region had broken the promise about reads. The drill was wrong to date
+three months of payments today. On a young region a till opens with about twenty lines, and nothing changes. On an aged one the load is **lighter** than the run that failed, and
+nothing replaces that run. So its failure stands: thousands of tills that reread long days at once, beside a flood, [cost phones their payments](scale.md#phones-on-slow-machines).

@@ -1,6 +1,7 @@
 # Couriers
 
 > **Since this was written:** exports [share a link with control](budgets.md#the-link), and links are [checked against a hostile peer](doors.md#links).
+> [Windows, relays and boats](windows.md) have been reworked.
 
 Cargo has to cross a 2 Mbit/s satellite link with a 600 ms round trip, on drives that rot, and through regions that
 nobody trusts. The rule that keeps this simple is that a courier remembers nothing that matters: what to send is always

@@ -1,5 +1,7 @@
 # A cheaper request
 
+> **Since this was written:** the express has gone, and [fasthttp serves every route](connections.md).
+
 HTTP was a third of a saturated node. At 10,000/s, a profile gave `net/http` 18% outside our handlers. Over half of that was
 system calls and handshakes that any server makes. The rest was parsing, writing, deadlines, and a goroutine for each request that
 watches for a hang-up.

@@ -1,5 +1,7 @@
 # Disks that fail, fill or rot
 
+> **Since this was written:** most rot is now [mended in place](repair.md), and no leader sends a snapshot.
+
 The first design had one answer to any trouble with a disk: the node stops, and the other four carry it. A review found
 three ways in which that is wrong. Some trouble gives no error. Some comes to all five at once. And for some, stopping is the harm.
 
@@ -59,7 +61,7 @@ whole. A daily scrub checks every block of every table. It reads the files itsel
 our first test did, which flipped a bit in a page that the restart had just cached, and made a perfect backup.
 
 **What is left.** A node that needs the bad block in order to start, or to apply an entry, still sets its store aside at once. Nothing is
-deleted, but three such nodes at once stop the region. If all five are damaged, the region runs on and no node can be
+deleted, but three such nodes at once stop the region, until an operator [gives them their logs back](second-reading.md#three-rotten-stores). If all five are damaged, the region runs on and no node can be
 refilled, since nothing yet joins the sound parts of several stores. The scrub reads through the kernel's cache, so it finds rot under a cached
 page only once that page has gone.
 

@@ -55,3 +55,4 @@ going out. Go has no way to put consensus ahead of ten thousand requests.
 ## Not tried
 
 Shorter timeouts, or ones that adapt. 450 ms leaves room under the target, and we preferred no needless elections.
+Both were [tried later](failure-detector.md), and that is what runs now.

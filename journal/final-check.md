@@ -1,8 +1,29 @@
 # The final check
 
+## With volumes, the id index and pulled copies
+
+**Eleven runs, from 844ebb8 to 3f89d6f, gave no wrong answer:** 967,000 orders and 296 faults. The client, which is not kept here, is by someone who wrote
+none of the code. It speaks plain HTTPS to one region of five processes, one attempt at a time, and records all that it sends and gets back.
+
+- **The load** is payments by all three routes, payrolls, orders that a till and a phone send at once, ids of every style, retries and reuses of old ones,
+  strangers' keys, balances, receipts, pages of history, `/feed` and `/live`. At the end every order is sent again, and every history is read from every node.
+- **The faults** are kills, pauses, a leader cut off, empty and old disks, kills during a copy, blackouts, rot in volumes and id files, and deleted volumes.
+  A volume closes at 24 to 96 KiB. In four runs the id index was built smaller, since at its real size it merges almost nothing before half a million ids.
+- **The record is held to 31 rules.** They cover P1, P2, P5 and P7 to P10, the four answers, history, both feeds, what a till may learn, healing unaided, and the deep audit.
+- **It can fail.** The planted bugs `ids-lost-at-restart` and `gap-in-feed` broke 21 rules and 3.
+
+| Found | Then |
+|---|---|
+| A node that lacked a volume did not name it, as the API's guide says that it does | Mended meanwhile, in 9f09f94. Later runs saw it named |
+| A node that was killed and had lost a recently closed volume set its whole store aside, and copied another | It costs time only, and was left |
+| Five more runs failed by the client's own mistakes. One took "the balance is too small" for a balance. Four replaced or deleted a file under a running node, which rightly stopped | The first rule now forbids any digit. The node is killed first, and those two seeds were run again |
+
+It has one region, so it says nothing of P3, P4 or P6, and it drops no unsynced writes. It ran at idle priority on a busy machine, so it says nothing of speed.
+The [changed tests](changed-tests.md#volumes-the-id-index-pulled-copies-and-the-failure-detector-checked) were checked too, and one storm's failure traced.
+
 ## At 593048e and just after
 
-**No money was lost or doubled on real nodes. The simulation found one true defect, now fixed, and three of its seeds still fail.**
+**No money was lost or doubled on real nodes. The simulation found one true defect, now fixed, and three of its seeds still failed.** They pass now.
 
 | Run | Commit | Result |
 |---|---|---|
@@ -19,13 +40,19 @@ when it ends, as we then showed with `sleep`.
 Three of the failures are mended. In seeds 35387863000321 and 35387863001682, corrections gave the treasury what had been paid to a forgotten purse, if that
 purse had done nothing abroad but go home. In 35387863001275 the simulated operator, unlike the real command, overlooked a foreign store beside a rotten log.
 
-These still fail, with `go run ./cmd/sim --replay SEED` at 072c5ac:
+These still failed, with `go run ./cmd/sim --replay SEED` at 072c5ac:
 
 | Seed | What happens | What we know |
 |---|---|---|
 | 3775094618000471 | It does not end, and reached 7 GB | It is busy with raft messages, just after stray spares stood in, on a network that repeats 15% of messages. We have not found the loop |
 | 2093526229000379 | A region does not recover | In overlapping replacements a living leaver lost its vote and a dead one kept it. Two more disks were then lost, which left two of five voters. By reading, that is more than is promised, but the leaver was the wrong one |
 | 1319568013000026 | Keys that were merely rotated mint one unit | By reading, no statement by the new keys had reached the victim, which is a limit that the threat model states. We have not traced it |
+
+The first two were defects of consensus, and have since been [traced and mended](last-seeds.md). In the third the reading was right,
+and the simulation [demanded more than can be given](last-hindrances.md#keys-that-were-merely-rotated).
+
+At 8e0ef38 the first two pass, and so did 2,174 fresh seeds from 1004552625000000 and 1,640 from 3502832481500000, with none failing.
+Whoever mended consensus ran those.
 
 ## The promises under load, again
 
@@ -63,6 +90,7 @@ stopped before the record could be judged. Bugs that shared a run were not tried
 - [api.md](../docs/api.md) said of `over_budget` that every node says the same. With seed 1912313647, a node that had just been paused let an order
   through, since a node judges budgets by what it has applied. Pausing a follower on purpose shows it again. The order is charged all the same, and to
   catch up before every order would slow all payments, so the documents were changed. The client now lets each node pass one order, and then demands the wait.
+  The node has [since been mended](last-hindrances.md#a-node-that-is-behind), and the sentence restored.
 - In the failed storm the machine's disk was full, and `audit --deep` could not write its backup to `TMPDIR`. It said so. That seed was not run again.
 - The client had three errors of its own, in two trials with seed 3855103077 that are not counted. It measured a budget in bytes sent and not bytes kept,
   restored spares within reach of the living region, which is refused, and left one promise out of its tally.
@@ -291,3 +319,5 @@ That check was started four times:
 
 A fix can change the story that a seed tells, so an old seed's passing proves little, and the regression tests are the evidence.
 Of those eleven, nine pass at b192fb3. Seeds 8420593004000237 and 8420593055001470 end in the open stall.
+
+The outside check of one region was repeated at 9b728ed, after the last of those fixes, with two seeds. Both kept every rule.

@@ -80,3 +80,8 @@ when payments' p99 was over two seconds. We have not shown that the busy machine
 - The 12,800 feeds of `feeds` open at once, and that alone took payments' p99 to 1.3 s.
 - Reads wait for a core in order of arrival, so an honest one waits behind every hoarder's.
 - A budget is an account's, and begins full. A hundred members who all wrote payrolls could add 100 GiB before the first of them waited. Here one does.
+
+## With the scheduler
+
+One run at full size, at 9b728ed, on a quiet machine (seed 501029005071): every promise was kept and nobody went unpaid. The worst window's p99 was 82 ms, the flood took 155 s,
+and no node held over 1,436 MiB. An earlier run at aaa64f2, on a busy machine, had a worst window of 211 ms.

@@ -1,5 +1,7 @@
 # Pacing imports
 
+> **Since this was written:** the window is fixed, and imports also keep to [what every node can spare](lulls.md).
+
 Imports and payments share one log, so a payment waits for whatever slices are ahead of it. The leader lets only a window of
 slices be unapplied. Two things had to be chosen: whom it waits for, and how wide the window is.
 

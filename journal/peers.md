@@ -24,7 +24,8 @@ The decision of whose key to take is now `node.Directory`, which has no socket. 
 every message.
 
 The leader gives a vote to each successor that is ready, and takes as many from the leavers, silent ones first. That need not be the
-node that the charter replaced with it: consensus is not told who succeeds whom, and a dead leaver is the better one to lose.
+node that the charter replaced with it: consensus is not told who succeeds whom, and a dead leaver is the better one to lose. That guess
+[proved wrong](last-seeds.md#the-wrong-leaver-again), and consensus is now told.
 
 A leader without its key hands over only to a node that says it has its own. If nobody was restarted, handing over would pause
 payments every second and gain nothing.

@@ -18,7 +18,13 @@ on 16 cores of a busy machine. `make test` checks that every patch still applies
 | ack-before-sync | P1 | The log acknowledges a write that it has not synced. | simulation, `consensus` |
 | ack-before-write | P1 | A node's promises leave while its write is still queued. | simulation, `consensus` |
 | log-trimmed-early | P1 | The log is trimmed to what the store has applied, flushed or not. | simulation |
-| ids-lost-at-restart | P2 | The newest ids, which wait in memory, are not recovered from the history. | simulation |
+| votes-without-scarce-history | P1 | An emptied node votes though fewer than three others have the volumes that it lacks. | simulation, `node` |
+| restored-node-votes-without-history | P1 | A node restored without some volumes votes, however few others have them. | simulation, `consensus` |
+| rotten-copy-counts | P1 | A volume with known rot counts as one of its three copies. | `node` |
+| history-never-refills | P1 | A node never fetches the volumes that it went without. | simulation, storm |
+| rot-is-never-mended | P1 | A rotten file is struck off the list, and left as it is. | simulation, storm |
+| fetched-file-is-not-synced | P1 | A fetched file gets its name before it is on the disk. | `chunked` |
+| ids-lost-at-restart | P2 | The newest ids, which wait in memory, are not recovered from the journal. | simulation |
 | ids-missing-from-snapshot | P2 | A node installs a snapshot without its index of ids. | simulation |
 | order-paid-twice | P2 | Apply does not look an order's id up. | simulation |
 | refused-order-forgotten | P2 | A refusal is not kept, so a retry may be carried out. | simulation, storm |

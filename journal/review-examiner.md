@@ -66,8 +66,8 @@ gone, and now does not for a purse's. It forgets its count of refunds when the r
 
 - A restore forgets a purse's local payments, as it does anyone's. If home never heard that a load had arrived, the load goes back as stranded,
   and the treasury is left with a debt from a purse that nobody need fill.
-- A payment to a forgotten purse's number, from a region that the purse never paid, goes to the treasury, as for any forgotten account.
-- Whoever chooses an order's id, and uses zeros or one that an old draft names, makes that draft good again. The command line's drafts have random ids.
+- A payment to a forgotten purse's number, from a region that the purse never paid, went to the treasury. [Since mended](second-reading.md).
+- Whoever chooses an order's id, and uses zeros or one that an old draft names, made that draft good again. [Since mended](second-reading.md).
 - `pay` asks only the treasury's own region. It cannot see an unrecorded account of the same key elsewhere.
 
 ## What held

@@ -109,6 +109,39 @@ The last flood ran on five machines of which two had lost up to half of their ti
 three minutes, where healthy ones had taken 56 s for all of it, at an earlier commit. The leader sent little more than
 payments alone would need. The slowest follower was setting the pace: [Pacing imports](pacing.md) has the proof and the cure.
 
+## Phones on slow machines
+
+A phone is many small packets through a tunnel that uses the node's own cores. At 4,000 a second on two cores, the tunnel and kernel took 0.8
+of a core and the host withheld 0.4, which left the node 0.75. Given four, it used 1.5 for the phones alone. So the collapse says little of real machines'
+capacity, but it does show its shape: 750 a second were paid, where the same machines paid 1,500 when offered no more. We did not cure that.
+
+Our first try made all of the load on one machine, which filled up with retries and sent two minutes late. It left 79% of its phones unpaid, and is not in the table.
+We then suspected the load machine in the runs on four cores too. Sharing the load among four machines changed nothing.
+
+The first flood after 100 million payments is not in the table either. A till reads back to midnight as it opens, and a drill's whole past is today's, so
+5,000 tills set out to read ten million lines. They had not finished in five minutes, and gave up. Beside that reading, 3,600 phones a second and the flood, 4% of
+phones went unpaid and the promise about reads broke 1,746 times. The drill now takes a till's day to be 300 lines at most. But very busy tills that all reopen at once could do the same, and no drill
+covers that.
+
+## A cold start waits for small reads
+
+After a blackout the aged region took 39 s to recover, against an aim of 10. We repeated it and watched the disks. For seven seconds each node read some
+600 MB at the cap, to open its store. Then four of the five made 2,400 to 4,100 reads a second, of 4 KiB each, for over twenty seconds, and wrote next to nothing.
+We take those to be the log's replay: past 64 million payments each id costs [one read](ids.md), and the page cache that had hidden it was gone. One node had little to replay,
+and sat idle until the others were done. With the cap on operations lifted, recovery took 10 to 13 s.
+
+So an old region needs disks that do far more small reads a second than it makes payments. Any SSD does, but a rented volume may not. A node that was away for three minutes
+took 44 s to be ready, probably for the same reason. That outage was our script's mistake: it started the node before the killed one had let go of its lock, so
+the run's own `restart_s` means nothing. Another node, killed and started with a warm cache, was ready in 4.8 s.
+
+Two cures were not built. Ids that are in the log being replayed could carry the verdict of their first lookup. Or the store could flush more often once lookups cost a read.
+
+## Leaders hand over among equals
+
+No silent leader kept its region waiting for more than 87 ms, and in the six runs of `market` and the plain `flood` no sound one was deposed for silence. Under phones that happened
+once or twice a run on two cores, and never on four, except in the run with the tills' reading. Most needless elections are hand-overs: 12 in three minutes of one flood with phones, and 38 in the 24 minutes
+of the aged fill, whose machines were all full. No gap in that flood was over 130 ms. Whether the next leader was ever any quicker, we did not measure.
+
 ## Costs that we looked for, and did not find
 
 The courier was written with forty peers in mind, and its budgets held. A trading region's link carries about 20 kB/s

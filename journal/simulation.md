@@ -69,19 +69,25 @@ no part here: only the search for a range of dates does.
 
 ## Making it replay
 
-Three things were not deterministic, and none needed a fork of a library.
+Four things were not deterministic, and none needed a fork of a library.
 
 | Source of chance | Cure |
 |---|---|
 | Raft's election timer draws on `crypto/rand` | Only leaders' rafts are ticked; the Core times elections with the seed's generator |
 | Pebble's `CrashClone` walks a map while it draws, so a seed does not fix what it tears | Take the synced and the written image, and tear sectors ourselves |
 | Pebble flushes and compacts on its own goroutines | With no write-ahead log, what survives a crash is what was flushed, and `store.Tiny` waits for each flush |
+| The id index merges on its own goroutine | A Tiny index has one merge at a time, and Apply waits for it. With `store.Config.AwaitMerge`, so do a start and an install |
 
 So crashes fall inside every write of the Raft log and its marks, but only between the store's commits and
 flushes. Crashes inside those are in the store's own tests. `TestASeedAlwaysTellsTheSameStory` runs 24 seeds
 twice and compares every event.
 
-A seed cost about 0.6 core-seconds, a third of it signatures and key wraps, which are left in. The cases above added 30%: 241 core-seconds
+That test found the fourth, on a busy machine. Twelve runs of its seed at once told two stories, which parted while a
+restarted node was copying a peer's ledger. A copy links any id file that the node already has, so it took fewer steps if the
+merge that its start had begun again happened to be finished. Only the simulation waits there: a real node should start at once,
+and the store's own tests should still crash and close in the middle of that merge.
+
+With volumes and repairs a seed now costs about 3 core-seconds. Before them it cost about 0.6, a third of it signatures and key wraps, which are left in. The cases above added 30%: 241 core-seconds
 against 185 for 200 seeds, side by side on a very busy machine. Forks were then made rarer, from 15% of runs to 10%.
 
 ## Wrong guesses

@@ -70,3 +70,5 @@ handovers caused. The row above it is the repeat, after HTTP had become cheaper.
 
 - A leader whose **network** alone is slow keeps the lead. So does one that is less than 1.6 times as slow, or one of three slow nodes.
 - A region's first election comes before anything is known. A node with only a slow disk or processor looks well while the region is idle.
+
+[The failure detector](failure-detector.md) later added the network to the measure, and a quicker rule for a leader that is plainly slow.

@@ -1,6 +1,7 @@
 # The store on Pebble
 
-> **Since this was written:** a [daily scrub](failing-disks.md#a-cure-for-rot-that-spread-it) reads the cold pages too.
+> **Since this was written:** a [daily scrub](failing-disks.md#a-cure-for-rot-that-spread-it) reads the cold pages too, and the tape has
+> moved out of Pebble, into [volumes](volumes.md).
 
 The store must keep up with a flood on two cores without ever holding a payment for long, and must not give a wrong
 answer whatever the disk does. The layouts of [history](history-layout.md) and of [ids](ids.md) have their own entries.
@@ -42,7 +43,7 @@ tables, checks them against the digest, and swaps them in with one manifest edit
 **The digest is a sum of one hash a row.** A hash chained over the writes would differ between replicas, because the
 ledger saves its counters once a commit. A sum also lets a backup be verified from its contents. Its price is reading the
 old value of each table row that is written. That was 8% of a node's time in the first full flood drill, until the
-table keys got a sieve as the ids have.
+table keys got a Bloom filter. [That has since gone](ids.md#what-a-start-reads): the ledger now says which rows are new.
 
 ## Following the flood
 

@@ -66,15 +66,59 @@ func (Enrol) Kind() Kind                { return KindEnrol }
 func (e Enrol) append(to []byte) []byte { return append(to, e.Key[:]...) }
 func readEnrol(r *wire.Reader) Body     { return Enrol{readKey(r)} }
 
-// AddKey lets another device use the account, or only read it.
+// AddKey lets another device use the account, or only read it, or only pay so much a day.
+// The key is followed by a byte that says which, and in the last case by the amount.
 type AddKey struct {
 	Key      charter.Key
 	ReadOnly bool
+	// Daily, unless zero, makes it a limited key. See [LimitKey].
+	Daily charter.Amount
 }
 
-func (AddKey) Kind() Kind                { return KindAddKey }
-func (a AddKey) append(to []byte) []byte { return wire.AppendBool(append(to, a.Key[:]...), a.ReadOnly) }
-func readAddKey(r *wire.Reader) Body     { return AddKey{Key: readKey(r), ReadOnly: r.Bool()} }
+// The bits of that byte. They exclude each other.
+const (
+	readOnlyKey = 1 << iota
+	limitedKey
+)
+
+func (AddKey) Kind() Kind { return KindAddKey }
+
+func (a AddKey) append(to []byte) []byte {
+	to = append(to, a.Key[:]...)
+	var rights byte
+	if a.ReadOnly {
+		rights = readOnlyKey
+	}
+	if a.Daily == 0 {
+		return append(to, rights)
+	}
+	return appendNumber(append(to, rights|limitedKey), a.Daily)
+}
+
+func readAddKey(r *wire.Reader) Body {
+	add := AddKey{Key: readKey(r)}
+	switch r.Byte() {
+	case 0:
+	case readOnlyKey:
+		add.ReadOnly = true
+	case limitedKey:
+		add.Daily = readAmount(r)
+	default:
+		r.Fail("a key is full, read-only or limited, and only one of those")
+	}
+	return add
+}
+
+// LimitKey lets a key that can spend do nothing but pay, and pay no more than Daily in any
+// 24 hours. The amount can be changed again, but the key never regains its other rights.
+type LimitKey struct {
+	Key   charter.Key
+	Daily charter.Amount
+}
+
+func (LimitKey) Kind() Kind                { return KindLimitKey }
+func (k LimitKey) append(to []byte) []byte { return appendNumber(append(to, k.Key[:]...), k.Daily) }
+func readLimitKey(r *wire.Reader) Body     { return LimitKey{Key: readKey(r), Daily: readAmount(r)} }
 
 // RevokeKey ends a key's rights for good.
 type RevokeKey struct{ Key charter.Key }
@@ -90,7 +134,7 @@ const RecoveryQuorum = 2
 type Recover struct {
 	Account charter.AccountID
 	Key     charter.Key
-	// Replaces is the account's last recovery, or zero if it has had none. See [Subject].
+	// Replaces is the digest of the account's last recovery, or zero if it has had none. See [Subject].
 	Replaces ID
 }
 
@@ -108,7 +152,7 @@ func readRecover(r *wire.Reader) Body {
 type Freeze struct {
 	Account charter.AccountID
 	Frozen  bool
-	// Replaces is, for a thaw, the account's last freeze. See [Subject]. A freeze
+	// Replaces is, for a thaw, the digest of the account's last freeze. See [Subject]. A freeze
 	// always takes effect, and leaves this zero.
 	Replaces ID
 }

@@ -8,7 +8,7 @@
 //	account     4 bytes
 //	id         16 bytes
 //	not after   8 bytes: milliseconds since 1970, or zero
-//	kind        1 byte
+//	kind        1 byte; a relayed payment has 11 in place of 1
 //	body       as its type describes
 //	generation  4 bytes, left out if zero
 //
@@ -17,14 +17,13 @@
 // signature of the content. Every order has exactly one encoding.
 //
 // The id belongs to the account. Two signed orders are the same order if their
-// content is the same, whoever signed and in whatever generation, so any of a
-// member's devices may retry. In the treasury each officer has ids of their own.
+// content is the same, whoever signed, in whatever generation, and whether relayed
+// or not. So any of a member's devices may retry, and so may a till. In the treasury
+// each officer has ids of their own.
 package order
 
 import (
-	"crypto/rand"
 	"encoding/binary"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"strings"
@@ -51,44 +50,6 @@ var (
 	ErrWrongRegion = errors.New("the order is for another region")
 )
 
-// An ID is chosen by the payer, in any style. Sending an order again under the
-// same id is always safe.
-type ID [16]byte
-
-// NewID returns a random id.
-func NewID() (id ID) {
-	rand.Read(id[:])
-	return id
-}
-
-// All of a region's officers share the treasury's ids, and a draft shows its id to many
-// people before it is signed. So an id that begins with draftMark and then a kind is
-// kept for orders of that kind, which no lone officer can give.
-const draftMark = "draft\x00"
-
-// NewDraftID returns a random id that only an order of one kind may use in a treasury.
-func NewDraftID(kind Kind) ID {
-	id := NewID()
-	copy(id[:], draftMark)
-	id[len(draftMark)] = byte(kind)
-	return id
-}
-
-// OpenTo reports whether a treasury's order of some kind may use the id.
-func (id ID) OpenTo(kind Kind) bool {
-	return string(id[:len(draftMark)]) != draftMark || id[len(draftMark)] == byte(kind)
-}
-
-// ParseID reads 32 hexadecimal digits.
-func ParseID(text string) (id ID, err error) {
-	err = id.UnmarshalText([]byte(text))
-	return id, err
-}
-
-func (id ID) String() string                   { return hex.EncodeToString(id[:]) }
-func (id ID) MarshalText() ([]byte, error)     { return hex.AppendEncode(nil, id[:]), nil }
-func (id *ID) UnmarshalText(text []byte) error { return charter.DecodeHex(id[:], text, "an id") }
-
 // An Order asks one region to do one thing, once.
 type Order struct {
 	Network charter.NetworkID
@@ -98,7 +59,10 @@ type Order struct {
 	ID      ID
 	// NotAfter, unless zero, is the last time at which the order may be applied.
 	NotAfter charter.Time
-	Body     Body
+	// Relayed marks a payment that the payer hands to another to send. No answer to
+	// these bytes gives the balance. It must have a NotAfter.
+	Relayed bool
+	Body    Body
 	// Generation is the region's, in the signer's charter. A region restored from
 	// a backup takes no order of an earlier one: it may have forgotten carrying it out.
 	// No region takes one of a generation that it has not begun.
@@ -114,7 +78,12 @@ func (o *Order) appendContent(to []byte) []byte {
 	to = appendAddress(to, charter.Address{Region: o.Region, Account: o.Account})
 	to = append(to, o.ID[:]...)
 	to = binary.BigEndian.AppendUint64(to, uint64(o.NotAfter))
-	if to = AppendBody(to, o.Body); o.Generation != 0 {
+	if o.Relayed && o.Body.Kind() == KindPay {
+		to = o.Body.append(append(to, relayedPay))
+	} else {
+		to = AppendBody(to, o.Body)
+	}
+	if o.Generation != 0 {
 		to = binary.BigEndian.AppendUint32(to, o.Generation)
 	}
 	return to
@@ -135,7 +104,13 @@ func ParseContent(content []byte) (Order, error) {
 	r.Fill(o.ID[:])
 	o.NotAfter = readTime(r)
 	hasKind := r.Len() > 0
-	o.Body = readBody(r)
+	o.Relayed = hasKind && content[kindAt] == relayedPay
+	if o.Relayed {
+		r.Byte()
+		o.Body = readPay(r)
+	} else {
+		o.Body = readBody(r)
+	}
 	if hasKind && o.Body == nil {
 		return Order{}, fmt.Errorf("%w (%v)", ErrNewer, r.Err())
 	}
@@ -144,7 +119,10 @@ func ParseContent(content []byte) (Order, error) {
 			r.Fail("generation zero is left out")
 		}
 	}
-	return o, r.Close()
+	if err := r.Close(); err != nil {
+		return o, err
+	}
+	return o, o.checkRelayed()
 }
 
 // CheckFor returns an error unless the order is meant for this region.

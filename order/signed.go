@@ -2,6 +2,7 @@ package order
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"fmt"
 	"slices"
 
@@ -50,6 +51,9 @@ func (o Order) With(signers ...Signer) (*Signed, error) {
 	if o.Body == nil {
 		return nil, fmt.Errorf("%w: the order has no body", ErrMalformed)
 	}
+	if err := o.checkRelayed(); err != nil {
+		return nil, err
+	}
 	signed, err := parseUnsigned(o.Content())
 	if err != nil {
 		return nil, err
@@ -82,7 +86,20 @@ func (s *Signed) Keys() []charter.Key {
 func (s *Signed) Content() []byte { return s.content }
 
 // Same reports whether two signed orders are one order.
-func (s *Signed) Same(other *Signed) bool { return bytes.Equal(s.substance(), other.substance()) }
+func (s *Signed) Same(other *Signed) bool {
+	ours := s.substance()
+	theirs := other.substance()
+	return s.Body.Kind() == other.Body.Kind() && // The byte itself also says who relays.
+		bytes.Equal(ours[:kindAt], theirs[:kindAt]) &&
+		bytes.Equal(ours[kindAt+1:], theirs[kindAt+1:])
+}
+
+// Fingerprint is a hash that two orders share exactly when they are the Same.
+func (s *Signed) Fingerprint() [sha256.Size]byte {
+	substance := slices.Clone(s.substance())
+	substance[kindAt] = byte(s.Body.Kind())
+	return sha256.Sum256(substance)
+}
 
 // substance returns the content without its generation.
 func (s *Signed) substance() []byte {

@@ -1,13 +1,26 @@
 package order
 
+import "crypto/sha256"
+
 // A Subject is what a cap, a recovery or a thaw is about. Each undoes an earlier order, and
 // may spend weeks on a boat or in a pocket first. So each names the order that it replaces,
 // and is refused unless that is still the subject's last: a compare-and-set.
 //
-// A date or a count would not do. A draft can claim a future one, and wait for it to come.
+// It names that order by its [Order.Digest]. A date or a count would not do: a draft can
+// claim a future one, and wait for it to come. Nor would an id, which a later order can take.
 type Subject struct {
 	Kind   Kind
 	Number uint64 // the account, or for a cap, the source region
+}
+
+// Digest returns the name by which a later order replaces this one: the first 16 bytes of
+// the SHA-256 of its content, without the generation. Nobody can choose it, and a region
+// carries out the same content only once, so a digest that has been replaced never comes back.
+func (o *Order) Digest() ID {
+	substance := *o
+	substance.Generation = 0
+	sum := sha256.Sum256(substance.Content())
+	return ID(sum[:len(ID{})])
 }
 
 // SubjectOf returns false for an order that replaces none.
@@ -23,7 +36,7 @@ func SubjectOf(body Body) (Subject, bool) {
 	return Subject{}, false
 }
 
-// Replacing returns a cap, a recovery or a thaw with the order that it replaces
+// Replacing returns a cap, a recovery or a thaw with the digest of the order that it replaces
 // filled in, and any other order as it is.
 func Replacing(last ID, body Body) Body {
 	switch body := body.(type) {

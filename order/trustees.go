@@ -21,7 +21,7 @@ func readIssue(r *wire.Reader) Body     { return Issue{Number: r.Uint64(), Amoun
 type SetCap struct {
 	Source charter.RegionID
 	Cap    charter.Amount
-	// Replaces is the last cap on that source, or zero if there has been none. See [Subject].
+	// Replaces is the digest of the last cap on that source, or zero if there has been none. See [Subject].
 	Replaces ID
 }
 

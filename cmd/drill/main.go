@@ -18,6 +18,7 @@ import (
 
 	"kestrelsound.coop/islandline/internal/drill"
 	"kestrelsound.coop/islandline/internal/drill/load"
+	"kestrelsound.coop/islandline/internal/drill/sky"
 )
 
 var errBroken = errors.New("a promise was broken")
@@ -62,6 +63,9 @@ type scenarioCommand struct {
 }
 
 func (c *scenarioCommand) Run(ctx context.Context) error {
+	if c.scenario.NeedsOwnNetwork() && !sky.IsIsolated() {
+		return rerunIsolated(ctx)
+	}
 	c.Progress = os.Stderr
 	report, err := drill.Run(ctx, c.scenario, c.Options)
 	if report == nil {
@@ -71,6 +75,18 @@ func (c *scenarioCommand) Run(ctx context.Context) error {
 		fmt.Fprintln(os.Stderr, "drill: while tidying up:", err)
 	}
 	return c.Output.write(report)
+}
+
+// rerunIsolated returns only if it could not start.
+func rerunIsolated(ctx context.Context) error {
+	again := sky.Isolated(ctx, os.Args[1:]...)
+	again.Stdout = os.Stdout
+	again.Stderr = os.Stderr
+	if err := again.Run(); again.ProcessState == nil {
+		return fmt.Errorf("this scenario needs a network namespace of its own: %w", err)
+	}
+	os.Exit(again.ProcessState.ExitCode())
+	return nil
 }
 
 // collectSeldom spends up to half of the machine's memory on keeping the drill's
@@ -99,6 +115,7 @@ func main() {
 		LayOut   layOutCommand   `cmd:"" help:"Lay out a network for a list of machines." group:"Parts, for many machines"`
 		Populate populateCommand `cmd:"" help:"Open and fund accounts in a running network." group:"Parts, for many machines"`
 		Offer    offerCommand    `cmd:"" help:"Offer one share of the load." group:"Parts, for many machines"`
+		Unload   unloadCommand   `cmd:"" help:"Unload the flood, while shares of the load run." group:"Parts, for many machines"`
 		Note     noteCommand     `cmd:"" help:"Record a split or a fault that you caused." group:"Parts, for many machines"`
 		ReadBack readBackCommand `cmd:"" help:"Merge the shares, read back how everything ended, and check." group:"Parts, for many machines"`
 		Check    checkCommand    `cmd:"" help:"Merge saved records and check them." group:"Parts, for many machines"`

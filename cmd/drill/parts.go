@@ -33,12 +33,13 @@ type populateCommand struct {
 	Part     part  `embed:""`
 	Accounts []int `help:"How many for each region in turn. The last number serves for the rest." required:""`
 	Phones   bool  `help:"Give them the names and histories that offer --phones needs."`
+	Payments int   `help:"Then make so many payments in each region, of which only sums are recorded."`
 }
 
 func (c *populateCommand) Run(ctx context.Context) error {
 	options := c.Part.options()
 	options.Phones = c.Phones
-	return drill.PopulateAll(ctx, options, c.Accounts)
+	return drill.PopulateAll(ctx, options, c.Accounts, c.Payments)
 }
 
 type offerCommand struct {
@@ -46,6 +47,7 @@ type offerCommand struct {
 	drill.Share
 	At       int64 `help:"Begin at this Unix time." placeholder:"SECONDS"`
 	Phones   bool  `help:"Pay as the wallet does, from a new phone each time, while tills watch."`
+	Relayed  bool  `help:"As --phones, but a buyer at a till shows a code, and the till sends the order."`
 	Lopsided bool  `help:"Send half of the phones to the node that leads at the start."`
 }
 
@@ -53,8 +55,25 @@ func (c *offerCommand) Run(ctx context.Context) error {
 	options := c.Part.options()
 	options.At = c.At
 	options.Phones = c.Phones
+	options.Relayed = c.Relayed
 	options.Lopsided = c.Lopsided
 	return drill.OfferShare(ctx, options, c.Share)
+}
+
+type unloadCommand struct {
+	Part part `embed:""`
+	drill.Flood
+	At     int64   `help:"Begin at this Unix time." placeholder:"SECONDS"`
+	Scale  float64 `help:"Multiplies the 30 million certificates." default:"1"`
+	Phones bool    `help:"Give half of the certificates a memo, as flood --phones does."`
+}
+
+func (c *unloadCommand) Run(ctx context.Context) error {
+	options := c.Part.options()
+	options.At = c.At
+	options.Scale = c.Scale
+	options.Phones = c.Phones
+	return drill.UnloadFlood(ctx, options, c.Flood)
 }
 
 // shares are saved records, to be merged.

@@ -43,6 +43,29 @@ func (t *thief) forgeStatement(victim *region) {
 	}
 }
 
+// forgeSeal gets a seal into a log, as only one of that region's nodes could. It must count
+// nowhere but at home. A volume is closed first, so later cargo meets history that is out of reach.
+func (t *thief) forgeSeal(victim *region) {
+	to := pick(t.dice, victim, t.region(robbed))
+	seal := certificate.VolumeSeal{Network: to.Charter().Network, Region: robbed, Epoch: t.epochToClaim(), Number: to.OpenVolume()}
+	t.entry(to, "the close of a volume", 0, func() { to.CloseVolume(seal.Number) })
+	if t.chance(0.7) {
+		t.mutate(at(&seal))
+	}
+	t.coverage.sent(seal)
+	t.log("forged %s", brief(seal))
+	raw := seal.Seal(t.sign(seal, seal.Epoch))
+	var err error
+	t.entry(to, "a seal", len(raw), func() { err = to.ApplySeal(raw) })
+	switch {
+	case err != nil:
+	case to.ID != robbed || t.voidAt(to) || to.SealedVolumes() >= to.OpenVolume():
+		fail("r%d takes the seal %+v", to.ID, seal)
+	default:
+		t.coverage.taken(seal)
+	}
+}
+
 func markOf(victim *region, kind certificate.Kind, size uint64) uint64 {
 	root, _ := victim.View.Root(victim.Stream(robbed, kind), size)
 	return certificate.Mark(root)

@@ -1,6 +1,7 @@
 package adversary
 
 import (
+	"errors"
 	"fmt"
 
 	"kestrelsound.coop/islandline/certificate"
@@ -53,6 +54,16 @@ func (w *world) entry(r *region, what string, size int, apply func()) {
 	}
 }
 
+// exhibiting is entry, and again with the exhibits that it wants, which add to its size.
+func (w *world) exhibiting(r *region, what string, size int, apply func() error) (err error) {
+	w.entry(r, what, size, func() { err = apply() })
+	for wanted := new(ledger.Wanted); errors.As(err, &wanted); {
+		exhibits := r.View.Exhibits(wanted)
+		w.entry(r, what, size+len(exhibits.Bytes()), func() { r.WithExhibits(exhibits, func() { err = apply() }) })
+	}
+	return err
+}
+
 // judgeInflow goes by the history, and not by the ledger's own count.
 func (w *world) judgeInflow(r *region, events []ledger.Event) {
 	for _, event := range events {
@@ -68,8 +79,9 @@ func (w *world) judgeInflow(r *region, events []ledger.Event) {
 }
 
 func (w *world) submit(r *region, signed *order.Signed) (receipt ledger.Receipt, replayed bool, err error) {
-	w.entry(r, "an order to "+signed.Body.Kind().String(), signed.Size(), func() {
+	err = w.exhibiting(r, "an order to "+signed.Body.Kind().String(), signed.Size(), func() error {
 		receipt, replayed, err = r.Apply(w.Now, signed)
+		return err
 	})
 	if err == nil && !replayed && receipt.Refusal == ledger.Accepted {
 		w.noteOrderAtPurse(r, signed)
@@ -117,8 +129,9 @@ func (w *world) takeSlice(r *region, slice *certificate.Slice) (err error) {
 		items = max(items, min(ledger.Work(slice, slice.Records()), certificate.MaxRecords))
 	}
 	before := r.View.Received(slice.Stream())
-	w.entry(r, fmt.Sprintf("a slice of %d like %T", slice.Records().Len(), first), len(slice.Bytes())+bytesPerItem*int(items), func() {
-		_, err = r.ApplyVerified(w.Now, slice)
+	err = w.exhibiting(r, fmt.Sprintf("a slice of %d like %T", slice.Records().Len(), first), len(slice.Bytes())+bytesPerItem*int(items), func() error {
+		_, err := r.ApplyVerified(w.Now, slice)
+		return err
 	})
 	if err == nil && slice.Stream().Kind == certificate.Exports {
 		w.noteArrivals(slice, &before)
@@ -133,6 +146,9 @@ func (w *world) release(r *region) {
 		if step == mostSteps {
 			fail("r%d never comes to the end of its deferred work", r.ID)
 		}
-		w.entry(r, "a step of deferred work", bytesPerItem*certificate.MaxRecords, func() { r.Release(w.Now) })
+		w.exhibiting(r, "a step of deferred work", bytesPerItem*certificate.MaxRecords, func() error {
+			_, err := r.Release(w.Now)
+			return err
+		})
 	}
 }

@@ -42,7 +42,7 @@ func newThief(w *world) *thief {
 			t.loot[secret.Key()] = secret
 		}
 	}
-	t.moves = someOf(w.dice, t.forgeStatement, t.forgeStatement, t.forgeConfirmation, t.forgeConfirmation, t.forgeParcel, t.sendAgain, t.spendPurse)
+	t.moves = someOf(w.dice, t.forgeStatement, t.forgeStatement, t.forgeConfirmation, t.forgeConfirmation, t.forgeParcel, t.forgeSeal, t.sendAgain, t.spendPurse)
 	t.moves = append(t.moves, t.forgeRecords, t.forgeRecords, t.forgeRecords, t.forgeRecords)
 	if w.chance(0.4) {
 		t.moves = append(t.moves, t.pressOn, t.pressOn, t.pressOn)

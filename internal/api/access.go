@@ -8,6 +8,8 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/lobby"
+	"kestrelsound.coop/islandline/internal/schedule"
 )
 
 // An access says who may use a route.
@@ -23,8 +25,7 @@ const (
 
 // identify returns the pass that the request bears, if the route wants one.
 // What its key may do is asked afresh each time, so revoking it is immediate.
-func (s *Server) identify(r *http.Request, route route) (client.Pass, error) {
-	need, header := route.access, r.Header.Get("Authorization")
+func (s *Server) identify(ctx context.Context, header string, need access) (client.Pass, error) {
 	if need == anyone || need == optional && header == "" {
 		return client.Pass{}, nil
 	}
@@ -33,7 +34,7 @@ func (s *Server) identify(r *http.Request, route route) (client.Pass, error) {
 		return client.Pass{}, refuse(client.CodeNoPass, "this needs a pass").
 			hint("send Authorization: Bearer KEY.UNTIL.SIGNATURE")
 	}
-	pass, err := s.openPass(r.Context(), text, route)
+	pass, err := s.openPass(ctx, text)
 	if err != nil {
 		return client.Pass{}, err
 	}
@@ -41,6 +42,20 @@ func (s *Server) identify(r *http.Request, route route) (client.Pass, error) {
 		return client.Pass{}, err
 	}
 	return pass, need.judge(s.region(), pass.Key)
+}
+
+// authorization returns a request's header of that name. A member's read may have its
+// pass in the URL instead, which spares a page at another origin the CORS preflight.
+// A URL is more often logged than a header is, so officers' routes do not allow it.
+func authorization(r *http.Request, need access) string {
+	header := r.Header.Get("Authorization")
+	if header != "" || need > member || r.Method != http.MethodGet {
+		return header
+	}
+	if pass := r.URL.Query().Get("pass"); pass != "" {
+		return "Bearer " + pass
+	}
+	return ""
 }
 
 // checkTime calls a pass expired if it ends too late as well, since the remedy is
@@ -63,22 +78,17 @@ func (s *Server) checkTime(pass client.Pass) error {
 // openPass makes a read with a new pass wait its turn as a stranger, before any
 // work is spent on it. Otherwise a crowd of readers would fill the cores with
 // checking passes for reads that then wait until nobody wants them.
-func (s *Server) openPass(ctx context.Context, text string, route route) (pass client.Pass, err error) {
+func (s *Server) openPass(ctx context.Context, text string) (pass client.Pass, err error) {
 	if pass, ok := s.passes.get(text); ok {
 		return pass, nil
 	}
-	check := func() error {
+	err = s.work(ctx, func() error {
 		if pass, err = client.OpenPass(text, s.node.Charter().Network, s.node.Region()); err != nil {
 			return refuse(client.CodeBadPass, "%v", err)
 		}
 		s.passes.put(text, pass)
 		return nil
-	}
-	if route.gate == s.reads {
-		err = s.reads.pass(ctx, charter.Key{}, func() error { return s.work(ctx, check) })
-	} else {
-		err = s.work(ctx, check)
-	}
+	})
 	return pass, err
 }
 
@@ -116,18 +126,26 @@ func (c *passCache) put(text string, pass client.Pass) {
 	c.newer[strings.Clone(text)] = pass
 }
 
-// A caller is whoever made a request that bore a good pass.
+// A caller is whoever made a request. Only that request's goroutine may use it.
 type caller struct {
-	pass client.Pass
+	host lobby.Host
+	pass client.Pass // zero until a good one is found
 	// office is what the region must confirm that the pass's key holds, or anyone.
 	office access
+
+	// class is that of its turns at a core, and core the one that it holds now.
+	class     schedule.Class
+	core      *schedule.Turn
+	keepsCore bool
 }
 
 type callerKey struct{}
 
-func callerOf(ctx context.Context) caller {
-	who, _ := ctx.Value(callerKey{}).(caller)
-	return who
+func callerOf(ctx context.Context) *caller {
+	if who, ok := ctx.Value(callerKey{}).(*caller); ok {
+		return who
+	}
+	return &caller{class: schedule.Read}
 }
 
 // bearer returns the key that identify found, or the zero key.

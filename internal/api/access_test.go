@@ -173,3 +173,22 @@ func TestAPageFromAnotherRegionMayCall(t *testing.T) {
 		}
 	}
 }
+
+func TestAPassInTheURLOpensOnlyAMembersReads(t *testing.T) {
+	r := start(t)
+	until := charter.TimeOf(time.Now().Add(time.Hour))
+	inURL := func(secret *charter.Secret) string {
+		return "?pass=" + client.SignPass(secret, r.Network.Charter.Network, r.ID, until).String()
+	}
+	account := "GET /v1/accounts/" + r.address(alice)
+	for request, want := range map[string]client.Code{
+		account + inURL(r.Member(alice)):             "",
+		account + inURL(r.Member(bob)):               client.CodeForbidden,
+		account + "?pass=nonsense":                   client.CodeBadPass,
+		"GET /v1/audit" + inURL(r.officers.Operator): client.CodeNoPass,
+	} {
+		if got := r.request(request, "", nil); got.problem.Code != want {
+			t.Errorf("%.60s is answered %s", request, got.body)
+		}
+	}
+}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/httpd"
 )
 
 const (
@@ -16,7 +17,7 @@ const (
 	problemType = "application/problem+json"
 	binaryType  = "application/octet-stream"
 
-	smallBody = 4 << 10
+	smallBody = httpd.SmallBody
 )
 
 // readBody returns a body of at most limit bytes.
@@ -28,9 +29,9 @@ func (s *Server) readBody(w http.ResponseWriter, r *http.Request, limit int64) (
 		size = limit
 	}
 	if size > smallBody {
-		defer s.arriving.Leave(s.arriving.Enter(connectionOf(r.Context()).host, size, func() { interrupt(w) }))
+		defer s.arriving.Leave(s.arriving.Enter(httpd.HostOf(r.Context()), size, func() { interrupt(w) }))
 	}
-	if r.ContentLength >= 0 {
+	if r.ContentLength >= 0 && size <= smallBody { // A larger one is given memory only as it comes.
 		body = make([]byte, size)
 		_, err = io.ReadFull(r.Body, body)
 	} else {
@@ -44,6 +45,28 @@ func (s *Server) readBody(w http.ResponseWriter, r *http.Request, limit int64) (
 	return body, nil
 }
 
+// holding returns the context in which a request waits for the region. It counts a large
+// body until release, and ends early if the room is needed.
+func (s *Server) holding(ctx context.Context, body []byte) (_ context.Context, release func()) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	if len(body) <= smallBody {
+		return ctx, cancel
+	}
+	seat := s.arriving.Enter(httpd.HostOf(ctx), int64(len(body)), cancel)
+	return ctx, func() {
+		s.arriving.Leave(seat)
+		cancel()
+	}
+}
+
+// interrupt fails whatever a request is waiting on its client for.
+func interrupt(w http.ResponseWriter) {
+	longAgo := time.Unix(1, 0)
+	controller := http.NewResponseController(w)
+	controller.SetReadDeadline(longAgo)
+	controller.SetWriteDeadline(longAgo)
+}
+
 var jsonHeader, binaryHeader = []string{jsonType}, []string{binaryType}
 
 func writeJSON(w http.ResponseWriter, content any) error {
@@ -52,7 +75,7 @@ func writeJSON(w http.ResponseWriter, content any) error {
 	return nil
 }
 
-// A streamWriter gives the client a fresh allowance of time for each write.
+// A streamWriter sends each write at once, and gives the client a fresh allowance of time for it.
 type streamWriter struct {
 	http.ResponseWriter
 	begun bool
@@ -60,12 +83,13 @@ type streamWriter struct {
 
 func (w *streamWriter) Write(data []byte) (int, error) {
 	w.begun = true
-	w.extend()
-	return w.ResponseWriter.Write(data)
-}
-
-func (w *streamWriter) extend() {
-	http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Now().Add(stall))
+	controller := http.NewResponseController(w.ResponseWriter)
+	controller.SetWriteDeadline(time.Now().Add(httpd.Stall))
+	n, err := w.ResponseWriter.Write(data)
+	if err != nil {
+		return n, err
+	}
+	return n, controller.Flush()
 }
 
 // A streamReader does the same for each read. It also puts off the deadline for
@@ -77,7 +101,7 @@ type streamReader struct {
 
 func (r streamReader) Read(into []byte) (int, error) {
 	controller := http.NewResponseController(r.w)
-	controller.SetReadDeadline(time.Now().Add(stall))
+	controller.SetReadDeadline(time.Now().Add(httpd.Stall))
 	controller.SetWriteDeadline(time.Time{})
 	defer controller.SetReadDeadline(time.Time{})
 	return r.body.Read(into)

@@ -6,9 +6,11 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"time"
 
 	"kestrelsound.coop/islandline/cargo"
 	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/httpd"
 	"kestrelsound.coop/islandline/internal/node"
 )
 
@@ -38,13 +40,12 @@ func (s *Server) loadCargo(ctx context.Context, w http.ResponseWriter, r *http.R
 
 func (s *Server) unloadCargo(ctx context.Context, w http.ResponseWriter, r *http.Request) error {
 	delivery, err := s.courier.Unload(ctx, streamReader{r.Body, w})
-	out := &streamWriter{ResponseWriter: w}
-	out.extend()
+	http.NewResponseController(w).SetWriteDeadline(time.Now().Add(httpd.Stall))
 	if err != nil {
 		s.log.Warn("unloading cargo stopped part of the way", "error", err)
 		return errUnknown // Even if the node was busy, the part before was applied.
 	}
-	return writeJSON(out, delivery)
+	return writeJSON(w, delivery)
 }
 
 func (s *Server) setLinks(ctx context.Context, in *struct{ Body client.Links }) (done, error) {
@@ -60,6 +61,10 @@ func (s *Server) setLinks(ctx context.Context, in *struct{ Body client.Links }) 
 func (s *Server) addLinks(status *client.Status) {
 	links := s.courier.Status()
 	status.LinksPaused, status.RelayedBytes = links.Paused, links.HeldBytes
+	if links.NoBBR != nil && len(links.Peers) > 0 {
+		detail := links.NoBBR.Error() + ", so a link that loses one packet in a hundred carries a fifth of what it could"
+		status.Warnings = append(status.Warnings, client.Alarm{Code: "no_bbr", Detail: detail})
+	}
 	for _, link := range links.Peers {
 		for i := range status.Peers {
 			if peer := &status.Peers[i]; peer.ID == link.Region {

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/httpd"
 	"kestrelsound.coop/islandline/internal/node/nodetest"
 	"kestrelsound.coop/islandline/order"
 )
@@ -37,14 +38,27 @@ func TestIdleSocketsCannotShutMembersOut(t *testing.T) {
 	r.stillServes()
 }
 
+// beginBatches sends the heads of many large batches, and only so many bytes of each body.
+func (r *region) beginBatches(count, bodyBytes int) {
+	trust := r.http.Transport.(*http.Transport).TLSClientConfig
+	for range count {
+		conn := must(tls.Dial("tcp", r.client.Nodes()[0], trust))(r.t)
+		r.t.Cleanup(func() { conn.Close() })
+		fmt.Fprintf(conn, "POST /v1/batches HTTP/1.1\r\nHost: r1\r\nContent-Length: %d\r\n\r\n", client.MaxBatchBytes)
+		conn.Write(make([]byte, bodyBytes))
+	}
+}
+
+// A body that has not begun takes no room for bodies, so these overfill the room for connections.
 func TestBodiesThatNeverComeCannotShutMembersOut(t *testing.T) {
 	r := start(t)
-	trust := r.http.Transport.(*http.Transport).TLSClientConfig
-	for range 100 {
-		conn := must(tls.Dial("tcp", r.client.Nodes()[0], trust))(t)
-		defer conn.Close()
-		fmt.Fprintf(conn, "POST /v1/batches HTTP/1.1\r\nHost: r1\r\nContent-Length: %d\r\n\r\n", client.MaxBatchBytes)
-	}
+	r.beginBatches(2*connections, 0)
+	r.stillServes()
+}
+
+func TestBodiesThatNeverEndCannotShutMembersOut(t *testing.T) {
+	r := start(t)
+	r.beginBatches(100, httpd.SmallBody)
 	r.stillServes()
 }
 

@@ -17,6 +17,7 @@ func (s *Server) addExportRoutes() {
 	serve(s, s.reading(exports+"/{id}/refusal", "refusal", "Fetch the destination's signed refusal"), s.getRefusal)
 	certifying := s.reading(exports+"/{id}/certificate", "certificate", "Fetch an export's certificate")
 	certifying.gate = s.proofs
+	certifying.reads = false // It must keep no core while other nodes sign.
 	serve(s, certifying, s.getCertificate)
 }
 
@@ -116,7 +117,10 @@ func (s *Server) getCertificate(ctx context.Context, in *exportPath) (proof []by
 	if signed[0].Size>>certificate.GenerationLevel != export.Index>>certificate.GenerationLevel {
 		return nil, refuse(client.CodeCannot, "the trustees have since closed that export's stream, so it can no longer be delivered")
 	}
-	proof, _, err = s.node.Cut(signed[0], certificate.Interval{First: export.Index, End: export.Index + 1})
+	err = s.work(ctx, func() (err error) {
+		proof, _, err = s.node.Cut(signed[0], certificate.Interval{First: export.Index, End: export.Index + 1})
+		return err
+	})
 	return proof, err
 }
 

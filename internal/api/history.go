@@ -14,7 +14,7 @@ import (
 
 func (s *Server) addHistoryRoutes() {
 	serve(s, s.reading("/v1/accounts/{address}/history", "history", "Read a page of history, in commit order"), s.getHistory)
-	s.addFeedRoute()
+	s.addFeedRoutes()
 }
 
 type historyQuery struct {
@@ -71,24 +71,39 @@ func (q *historyQuery) bounds(view *store.View, account charter.AccountID) (afte
 }
 
 func (s *Server) lines(view *store.View, postings []ledger.Posting) []client.Line {
-	here := s.node.Region()
 	history := view.HistoryName()
 	lines := make([]client.Line, len(postings))
-	for i, p := range postings {
-		lines[i] = client.Line{
-			Seq: p.Seq, History: history, Time: p.Time, Kind: p.Kind.String(), Amount: p.Amount, Balance: p.Balance,
-			Counterparty: s.format(p.Counterparty), Order: p.Order, Memo: p.Memo,
-		}
-		switch p.Kind {
-		case ledger.Exported, ledger.Returned:
-			lines[i].Export = &client.ExportID{Source: here, Destination: p.Counterparty.Region, Index: p.Index}
-		case ledger.Imported, ledger.MovedIn, ledger.RefundReceived:
-			if p.Counterparty.Region != here {
-				lines[i].Export = &client.ExportID{Source: p.Counterparty.Region, Destination: here, Index: p.Index}
-			}
-		case ledger.RefundSent:
-			lines[i].Refunds = p.Index
-		}
+	for i := range postings {
+		lines[i] = lineOf(s.node.Charter(), s.node.Names(), s.node.Region(), history, &postings[i])
 	}
 	return lines
+}
+
+func lineOf(network *charter.Charter, names *ledger.Names, here charter.RegionID, history string, p *ledger.Posting) client.Line {
+	line := client.Line{
+		Seq: p.Seq, History: history, Time: p.Time, Kind: p.Kind.String(), Amount: p.Amount, Balance: p.Balance,
+		Name: payerName(names, here, p), Order: p.Order, Memo: p.Memo,
+	}
+	if p.Counterparty.Region != 0 {
+		line.Counterparty = network.FormatAddress(p.Counterparty)
+	}
+	if export, crossed := exportOf(p, here); crossed {
+		line.Export = new(export)
+	}
+	if p.Kind == ledger.RefundSent {
+		line.Refunds = p.Index
+	}
+	return line
+}
+
+// exportOf returns the export behind a posting, if its money crossed between regions.
+func exportOf(p *ledger.Posting, here charter.RegionID) (export client.ExportID, crossed bool) {
+	there := p.Counterparty.Region
+	switch p.Kind {
+	case ledger.Exported, ledger.Returned:
+		return client.ExportID{Source: here, Destination: there, Index: p.Index}, true
+	case ledger.Imported, ledger.MovedIn, ledger.RefundReceived:
+		return client.ExportID{Source: there, Destination: here, Index: p.Index}, there != here
+	}
+	return client.ExportID{}, false
 }

@@ -26,7 +26,8 @@ type hoarder struct {
 // hoarder lets the node send window bytes of each answer.
 func (r *region) hoarder(window int) hoarder {
 	transport := r.http.Transport.(*http.Transport).Clone()
-	transport.ForceAttemptHTTP2 = true
+	transport.Protocols = new(http.Protocols)
+	transport.Protocols.SetHTTP2(true)
 	transport.HTTP2 = &http.HTTP2Config{MaxReceiveBufferPerStream: window}
 	r.t.Cleanup(transport.CloseIdleConnections)
 	return hoarder{r, transport}

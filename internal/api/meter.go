@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"errors"
+	"regexp"
 	"sync"
 	"time"
 
@@ -47,7 +48,8 @@ func newMeter(s *Server) *meter {
 	m.answers.applied, m.answers.refused = answers.WithLabelValues("applied"), answers.WithLabelValues("refused")
 	m.answers.busy, m.answers.unknown = answers.WithLabelValues("busy"), answers.WithLabelValues("unknown")
 	m.registry.MustRegister(m.latency, answers, statusCollector{s},
-		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+		collectors.NewGoCollector(collectors.WithGoCollectorRuntimeMetrics(collectorTime)),
+		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	return m
 }
 
@@ -120,3 +122,6 @@ func p99(then, now *dto.Histogram) (bound float64) {
 	}
 	return bound
 }
+
+// collectorTime selects the processor time that garbage collection has taken.
+var collectorTime = collectors.GoRuntimeMetricsRule{Matcher: regexp.MustCompile(`^/cpu/classes/gc/total:`)}

@@ -1,10 +1,13 @@
 package api
 
 import (
+	"time"
+
 	"github.com/prometheus/client_golang/prometheus"
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/schedule"
 )
 
 // A statusCollector shows Prometheus what the status shows an operator.
@@ -24,6 +27,8 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	own.gauge("clock_seconds", "The node's clock.", seconds(c.node.Clock()))
 	own.gauge("region_time_seconds", "The region's time, as the node has it.", seconds(status.Time))
 	own.gauge("accounts", "Accounts in the region.", float64(status.Accounts))
+	own.gauge("volumes", "Closed volumes of the region's history.", float64(status.Volumes))
+	own.gauge("volumes_lacked", "Those of which the node has no sound copy.", float64(status.LackedCount()))
 	own.gauge("disk_used_bytes", "The store and the log.", float64(status.DiskUsedBytes))
 	own.gauge("disk_free_bytes", "Left on the data disk.", float64(status.DiskFreeBytes))
 	own.gauge("disk_floor_bytes", "With less than this left, the disk counts as full.", float64(status.DiskFloorBytes))
@@ -38,11 +43,18 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	own.counter("bad_slices_total", "Slices that were forged, damaged or misaddressed.", counts.BadSlices)
 	own.gauge("relayed_bytes", "Cargo that the node keeps for other regions.", float64(status.RelayedBytes))
 	own.counter("relayed_parcels_total", "Parcels that the node took for other regions.", c.courier.Status().Taken.Relayed)
-	own.gauge("requests_open", "Requests whose answers have yet to be made or read.", float64(maxRequests-c.requests.Free()))
+	usage := c.http.Usage()
+	own.gauge("connections_open", "Clients that are connected, idle or not.", float64(usage.Connections))
+	own.gauge("requests_open", "Requests whose answers have yet to be made or read.", float64(usage.Requests))
+	own.gauge("feeds_open", "Feeds that tills, wallets and programs are following.", float64(c.screens.Held()+c.programs.Held()))
 	own.counter("evictions_total", "Idle connections, slow requests, unread answers and feeds dropped to make room.",
-		c.connections.Evictions()+c.requests.Evictions()+c.arriving.Evictions()+c.unsent.Evictions()+c.following.Evictions())
+		usage.Evictions+c.arriving.Evictions()+c.screens.Evictions()+c.programs.Evictions())
 	if certificate, err := c.config.Certificate(); err == nil && certificate.Leaf != nil {
 		own.gauge("api_certificate_expiry_seconds", "When the API's certificate lapses.", float64(certificate.Leaf.NotAfter.Unix()))
+	}
+
+	for class := range schedule.Classes {
+		series{metrics, prometheus.Labels{"class": class.String()}}.turns(c.node.Cores.Totals(class))
 	}
 
 	alarms := map[string]float64{}
@@ -55,6 +67,17 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	for _, peer := range status.Peers {
 		series{metrics, prometheus.Labels{"peer": peer.Region}}.peer(peer, status.Time)
 	}
+}
+
+func (s series) turns(totals schedule.Totals) {
+	s.counter("turns_total", "Turns at a core that jobs of the class have had.", totals.Done)
+	s.counter("turns_shed_total", "Jobs of the class that got no turn in time.", totals.Shed)
+	s.seconds("turns_waited_seconds_total", "How long those that had a turn waited for it.", totals.Waited)
+	s.seconds("turns_seconds_total", "How long their turns took.", totals.Spent)
+}
+
+func (s series) seconds(name, help string, total time.Duration) {
+	s.metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc("islandline_"+name, help, nil, s.labels), prometheus.CounterValue, total.Seconds())
 }
 
 func (s series) peer(peer client.PeerStatus, now charter.Time) {

@@ -5,9 +5,9 @@ import (
 	"net/http"
 
 	"kestrelsound.coop/islandline/certificate"
-	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/audit"
+	"kestrelsound.coop/islandline/internal/schedule"
 	"kestrelsound.coop/islandline/internal/store"
 )
 
@@ -16,22 +16,16 @@ import (
 const maxNotice = 1 << 20
 
 func (s *Server) addNoticeRoutes() {
-	serve(s, route{pattern: "GET /v1/charter", name: "charter", summary: "Read the charter as amended", gate: s.reads}, s.getCharter)
+	s.handle(route{pattern: "GET /v1/charter", name: "charter", summary: "Read the charter as amended",
+		gives: client.CharterView{}}, s.getCharter)
 	serve(s, route{pattern: "GET /v1/notices", name: "notices", summary: "List amendments and the newest statements",
-		gate: s.reads}, s.listNotices)
+		reads: true}, s.listNotices)
 	serve(s, route{pattern: "GET /v1/audit", name: "audit", summary: "Account for the supply, from the statements that the region holds",
 		access: overseer, gate: s.operations}, s.getAudit)
 	s.handle(route{pattern: "POST /v1/notices", name: "postNotice", summary: "Hand in an amendment or a statement",
 		takes: binaryType, gives: client.Delivery{}}, s.handIn(maxNotice, s.takeNotice))
 	s.handle(route{pattern: "POST /v1/certificates", name: "handIn", summary: "Hand in a certificate or a refusal",
 		takes: binaryType, gives: client.Delivery{}}, s.handIn(certificate.MaxSliceBytes, s.takeSlice))
-}
-
-// getCharter asks no other node, so that a page can find the others through a
-// node that is cut off.
-func (s *Server) getCharter(context.Context, *struct{}) (client.CharterView, error) {
-	held := s.node.Charter()
-	return client.CharterView{Charter: *held, Amendments: held.Number, Here: s.node.Region()}, nil
 }
 
 func (s *Server) listNotices(ctx context.Context, _ *struct{}) (out client.Notices, err error) {
@@ -52,6 +46,7 @@ func (s *Server) getAudit(ctx context.Context, _ *struct{}) (report audit.Report
 	if err != nil {
 		return report, err
 	}
+	callerOf(ctx).class = schedule.Background
 	err = s.work(ctx, func() error {
 		report = audit.Statements(s.node.Charter(), held.Notices)
 		return nil
@@ -66,13 +61,10 @@ func (s *Server) handIn(limit int64, take func(context.Context, []byte) (client.
 		if err != nil {
 			return err
 		}
-		ctx, cancel := context.WithTimeout(ctx, patience)
-		defer cancel()
-		if len(raw) > smallBody {
-			defer s.arriving.Leave(s.arriving.Enter(connectionOf(ctx).host, int64(len(raw)), cancel))
-		}
+		ctx, release := s.holding(ctx, raw)
+		defer release()
 		var delivery client.Delivery
-		err = s.handIns.pass(ctx, charter.Key{}, func() (err error) {
+		err = pass(ctx, s.handIns, func() (err error) {
 			delivery, err = take(ctx, raw)
 			return err
 		})

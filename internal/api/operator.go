@@ -3,7 +3,6 @@ package api
 import (
 	"context"
 	"errors"
-	"io"
 	"net/http"
 	"net/http/pprof"
 	"time"
@@ -40,9 +39,7 @@ func (s *Server) addOperatorRoutes() {
 	serve(s, s.operating("POST /v1/time", "confirmTime", "Tell the leader that the nodes' clocks are right"), s.confirmTime)
 	serve(s, s.tending("POST /v1/node/clock", "skewClock", "Set a rehearsing node's clock wrong"), s.skewClock)
 
-	backup := s.operating("GET /v1/backup", "backup", "Stream the region's state at one instant")
-	backup.gate, backup.streams, backup.gives = s.streams, true, binaryType
-	s.handle(backup, s.backUp)
+	s.addBackupRoutes()
 
 	monitoring := s.Monitoring()
 	monitor := func(ctx context.Context, w http.ResponseWriter, r *http.Request) error {
@@ -135,9 +132,4 @@ func (s *Server) skewClock(_ context.Context, in *struct{ Body client.Clock }) (
 	}
 	s.node.SkewClock(time.Duration(in.Body.Skew) * time.Millisecond)
 	return done{}, nil
-}
-
-func (s *Server) backUp(ctx context.Context, w http.ResponseWriter, _ *http.Request) error {
-	s.log.Info("an operator is taking a backup", "key", bearer(ctx))
-	return s.stream(ctx, w, func(out io.Writer) error { return s.node.Backup(ctx, out) })
 }

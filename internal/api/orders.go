@@ -5,13 +5,16 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/go-json-experiment/json"
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/httpd"
 	"kestrelsound.coop/islandline/internal/node"
+	"kestrelsound.coop/islandline/internal/schedule"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -45,7 +48,7 @@ func (s *Server) parsePayment(body []byte) (*order.Signed, error) {
 	}
 	return order.Order{
 		Network: network.Network, Region: from.Region, Generation: payment.Generation,
-		Account: from.Account, ID: payment.ID, NotAfter: payment.NotAfter,
+		Account: from.Account, ID: payment.ID, NotAfter: payment.NotAfter, Relayed: payment.Relayed,
 		Body: order.Pay{To: to, Amount: payment.Amount, DeliverBy: payment.DeliverBy, Memo: payment.Memo},
 	}.With(order.Signer{Key: payment.Key, Signature: payment.Signature})
 }
@@ -56,9 +59,14 @@ func (s *Server) submitOne(limit int64, parse func([]byte) (*order.Signed, error
 		if err != nil {
 			return err
 		}
+		ctx, release := s.holding(ctx, body)
+		defer release()
 		receipt, err := s.decide(ctx, body, parse)
 		if err != nil {
 			return err
+		}
+		if r.Header["Origin"] != nil {
+			httpd.ExpectNoMore(ctx) // A phone is put away once it has its receipt.
 		}
 		return writeJSON(w, receipt)
 	}
@@ -84,29 +92,27 @@ func (s *Server) decide(ctx context.Context, body []byte, parse func([]byte) (*o
 }
 
 func (s *Server) submitBatch(ctx context.Context, w http.ResponseWriter, r *http.Request) error {
-	rest, err := s.readBody(w, r, client.MaxBatchBytes)
+	body, err := s.readBody(w, r, client.MaxBatchBytes)
 	if err != nil {
 		return err
 	}
+	ctx, release := s.holding(ctx, body)
+	defer release()
 	var orders []*order.Signed
-	var unreadable []error // for each place in the batch
-	for len(rest) > 0 {
-		if len(unreadable) == client.MaxBatch {
-			return refuse(client.CodeTooLarge, "a batch has at most %d orders", client.MaxBatch)
-		}
-		var signed *order.Signed
-		signed, rest, err = order.Next(rest)
-		if unreadable = append(unreadable, err); err == nil {
-			orders = append(orders, signed)
-		}
+	var unreadable []*problem // for each place in the batch
+	callerOf(ctx).class = schedule.Batch
+	err = s.work(ctx, func() (err error) {
+		orders, unreadable, err = s.parseBatch(body)
+		return err
+	})
+	if err != nil {
+		return err
 	}
 	answers := s.submit(ctx, orders...)
 	out := make([]byte, 0, 40*len(unreadable))
-	for _, err := range unreadable {
-		var verdict client.Verdict
-		if err != nil {
-			verdict.Problem = (*client.Problem)(s.problemOf(err))
-		} else {
+	for _, why := range unreadable {
+		verdict := client.Verdict{Problem: (*client.Problem)(why)}
+		if why == nil {
 			verdict, orders, answers = s.verdict(orders[0], answers[0]), orders[1:], answers[1:]
 		}
 		out = verdict.Append(out)
@@ -116,11 +122,38 @@ func (s *Server) submitBatch(ctx context.Context, w http.ResponseWriter, r *http
 	return nil
 }
 
+// parseBatch needs a turn at a core, since two bytes can make an order that must be explained.
+func (s *Server) parseBatch(rest []byte) (orders []*order.Signed, unreadable []*problem, err error) {
+	for len(rest) > 0 {
+		if len(unreadable) == client.MaxBatch {
+			return nil, nil, refuse(client.CodeTooLarge, "a batch has at most %d orders", client.MaxBatch)
+		}
+		var signed *order.Signed
+		var why *problem
+		signed, rest, err = order.Next(rest)
+		if err != nil {
+			why = s.problemOf(err)
+		} else {
+			orders = append(orders, signed)
+		}
+		unreadable = append(unreadable, why)
+	}
+	return orders, unreadable, nil
+}
+
 func (s *Server) submit(ctx context.Context, orders ...*order.Signed) []node.Answer {
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
 	start := time.Now()
-	answers := s.node.Submit(ctx, orders...)
+	var answers []node.Answer
+	if s.node.Lagging() { // The log would refuse them, after they had waited for this node's store.
+		answers = slices.Repeat([]node.Answer{{Err: node.ErrBusy}}, len(orders))
+	} else {
+		answers = s.node.Submit(ctx, orders...)
+	}
 	s.meter.count(answers, time.Since(start))
+	if slices.ContainsFunc(answers, isNews) {
+		httpd.Refund(ctx) // Its payer's budget has been charged.
+	}
 	return answers
 }
+
+func isNews(answer node.Answer) bool { return answer.Err == nil && !answer.Replayed }

@@ -141,7 +141,11 @@ func TestEachOrderOfABatchStandsAlone(t *testing.T) {
 
 	damaged := orders[0].Append(orders[3].Bytes())
 	damaged[1] = '?'
-	verdicts := must(client.ParseVerdicts(r.request("POST /v1/batches", "", append(damaged, 0xff)).body, 3))(t)
+	var verdicts []client.Verdict
+	r.outwait("the sound order", func() (unavailable bool) {
+		verdicts = must(client.ParseVerdicts(r.request("POST /v1/batches", "", append(damaged, 0xff)).body, 3))(t)
+		return verdicts[1].Problem != nil && verdicts[1].Problem.Code == client.CodeUnavailable
+	})
 	if verdicts[0].Problem.Code != client.CodeMalformed || !verdicts[1].Receipt.Replayed || verdicts[2].Problem.Code != client.CodeMalformed {
 		t.Errorf("%+v", verdicts)
 	}
@@ -162,7 +166,7 @@ func TestWithoutAMajorityNothingIsRefusedOrRead(t *testing.T) {
 	if _, err := r.as(alice).Pin(0).Once().Account(r.ctx, alice); client.CodeOf(err) != client.CodeUnavailable {
 		t.Errorf("a read: %v", err)
 	}
-	if status := must(r.client.Pin(0).Status(r.ctx))(t); status.Ready || status.WaitingFor == "" || r.request("GET /readyz", "", nil).StatusCode != 503 {
+	if status := must(r.client.Pin(0).Status(r.ctx))(t); status.Ready || status.WaitingFor == "" || r.requestOnce("GET /readyz", "", nil).StatusCode != 503 {
 		t.Errorf("status: %+v", status)
 	}
 	r.restart(3)

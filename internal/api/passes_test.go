@@ -67,7 +67,7 @@ func TestADismissedOperatorGetsNothingFromANodeThatIsCatchingUp(t *testing.T) {
 	} {
 		asking.Go(func() {
 			for r.ctx.Err() == nil {
-				got := r.request(route, r.pass(r.officers.Operator), []byte(`{"paused": false}`))
+				got := r.requestOnce(route, r.pass(r.officers.Operator), []byte(`{"paused": false}`))
 				if got.StatusCode == http.StatusOK {
 					t.Errorf("%s is served", route)
 				}

@@ -16,6 +16,7 @@ import (
 	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/node"
+	"kestrelsound.coop/islandline/internal/store/volume"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -92,12 +93,15 @@ func (s *Server) problemOf(err error) *problem {
 	if over, ok := errors.AsType[node.OverBudget](err); ok {
 		return overBudget(over)
 	}
+	if missing, ok := errors.AsType[volume.OutOfReach](err); ok {
+		return refuse(client.CodeUnavailable, "%v", missing).hint("try another node")
+	}
 	switch {
 	case errors.Is(err, node.ErrUnknown), errors.Is(err, context.Canceled), errors.Is(err, context.DeadlineExceeded):
 		return errUnknown
 	case errors.Is(err, node.ErrDiskFull):
 		return errDiskFull
-	case errors.Is(err, node.ErrBusy) && s.node.Consensus().Ready:
+	case errors.Is(err, node.ErrBusy) && !s.node.Lagging() && s.node.Consensus().Ready:
 		return errBusy
 	case errors.Is(err, node.ErrBusy):
 		return errUnavailable

@@ -27,6 +27,7 @@ func (s *Server) verdict(signed *order.Signed, answer node.Answer) client.Verdic
 		return client.Verdict{Problem: (*client.Problem)(errUnknown)}
 	}
 	receipt.Replayed = answer.Replayed
+	receipt.BalanceWithheld = withheld
 	if answer.Receipt.Refusal == ledger.Accepted {
 		return client.Verdict{Receipt: receipt}
 	}
@@ -39,10 +40,13 @@ func (s *Server) verdict(signed *order.Signed, answer node.Answer) client.Verdic
 	return client.Verdict{Problem: (*client.Problem)(refusal)}
 }
 
-// withholdsBalance reports whether the signers of an order may not be told
-// the balance on its receipt. A revoked key is owed the answers to its own orders,
-// but it can also sign a copy of one that another key gave later.
+// withholdsBalance reports whether the sender of an order may not be told
+// the balance on its receipt. A relayed order says so itself. A revoked key is owed the
+// answers to its own orders, but it can also sign a copy of one that another key gave later.
 func (s *Server) withholdsBalance(signed *order.Signed, answer node.Answer) (bool, error) {
+	if signed.Relayed {
+		return true, nil
+	}
 	if !answer.Replayed {
 		return false, nil
 	}
@@ -54,7 +58,8 @@ func (s *Server) withholdsBalance(signed *order.Signed, answer node.Answer) (boo
 		if may {
 			return nil
 		}
-		if original, known := view.DecisionOf(signed); known {
+		// Whoever relayed the order could have added a signature to it.
+		if original, known := view.DecisionOf(signed); known && !original.Order.Relayed {
 			may = slices.ContainsFunc(original.Signers, func(key charter.Key) bool { return slices.Contains(signers, key) })
 		}
 		return nil

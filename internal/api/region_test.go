@@ -51,10 +51,16 @@ type region struct {
 
 func start(t testing.TB) *region { return startRegions(t, 2, 1)[0] }
 
+// seats bounds the tests that run at once. The race detector makes poor use of more cores, and
+// nodes that starve drop feeds and idle connections which a test is counting on.
+var seats = make(chan struct{}, 4)
+
 // startRegions runs the first few of a charter's regions.
 func startRegions(t testing.TB, chartered, running int) (regions []*region) {
 	if test, ok := t.(*testing.T); ok {
 		test.Parallel() // Most of a test is the wait for an election.
+		seats <- struct{}{}
+		t.Cleanup(func() { <-seats })
 	}
 	network := nodetest.Network(t, chartered)
 	certificate := selfSigned(t, network.Charter)
@@ -177,8 +183,28 @@ type response struct {
 	problem client.Problem
 }
 
-// request makes a bare request, such as "GET /v1/status", of the first node.
+// request makes a bare request, such as "GET /v1/status", of the first node. On a busy machine
+// that may fall behind the others, so it is asked again while it is unavailable for that reason.
 func (r *region) request(line, pass string, body []byte, headers ...string) (got response) {
+	r.t.Helper()
+	r.outwait(line, func() (unavailable bool) {
+		got = r.requestOnce(line, pass, body, headers...)
+		return got.problem.Code == client.CodeUnavailable
+	})
+	return got
+}
+
+// outwait repeats what the first node turns away while it is unfit. A fit node's answer stands.
+func (r *region) outwait(what string, try func() (unavailable bool)) {
+	r.t.Helper()
+	fit := func() bool { return r.Nodes[1].Consensus().Ready && !r.Nodes[1].Lagging() }
+	nodetest.Eventually(r.t, "the node to take "+what, func(context.Context) bool {
+		wasFit := fit()
+		return !try() || wasFit && fit()
+	})
+}
+
+func (r *region) requestOnce(line, pass string, body []byte, headers ...string) (got response) {
 	r.t.Helper()
 	method, path, _ := strings.Cut(line, " ")
 	request := must(http.NewRequestWithContext(r.t.Context(), method, "https://"+r.client.Nodes()[0]+path, bytes.NewReader(body)))(r.t)

@@ -9,6 +9,9 @@ import (
 
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
+
+	"kestrelsound.coop/islandline/internal/httpd"
+	"kestrelsound.coop/islandline/internal/schedule"
 )
 
 // A route is one operation of the API. Its name and summary go in the OpenAPI
@@ -18,7 +21,12 @@ type route struct {
 	name    string
 	summary string
 	access  access
-	gate    *gate // nil if the route bounds its own work and time
+	gate    *schedule.Turns // nil for most
+	// reads is set if the route only reads the store. It then takes one turn at a core, and
+	// keeps it from finding its answer until it has encoded it, so no page waits in memory.
+	reads bool
+	// urgent is set if a member cannot pay without it.
+	urgent bool
 	// streams is set if the route takes as long as its client keeps up.
 	streams bool
 	// local is set if an officer's route concerns only this node. It must work with
@@ -45,34 +53,28 @@ func (r route) operation() huma.Operation {
 }
 
 // admit checks a request's pass, and returns the context to answer it in.
-func (s *Server) admit(route route, r *http.Request) (context.Context, context.CancelFunc, error) {
-	pass, err := s.identify(r, route)
-	if err != nil {
-		return nil, nil, err
+func (s *Server) admit(ctx context.Context, route route, r *http.Request) (context.Context, error) {
+	who := &caller{host: httpd.HostOf(ctx), class: schedule.Read}
+	// Or one stranger could ask all day, and leave handshakes a fifth of the cores.
+	if route.urgent && httpd.ClaimUrgency(ctx) {
+		who.class = schedule.Payment
 	}
-	ctx := r.Context()
-	if route.access != anyone {
-		who := caller{pass: pass}
-		if route.access >= overseer && !route.local {
-			who.office = route.access
-		}
-		ctx = context.WithValue(ctx, callerKey{}, who)
+	if route.access >= overseer && !route.local {
+		who.office = route.access
 	}
-	if route.gate == nil {
-		return ctx, func() {}, nil
+	ctx = context.WithValue(ctx, callerKey{}, who)
+	pass, err := s.identify(ctx, authorization(r, route.access), route.access)
+	who.pass = pass
+	who.keepsCore = route.reads
+	if err == nil && route.access >= overseer {
+		httpd.Exempt(ctx)
 	}
-	if !route.streams {
-		ctx, cancel := context.WithTimeout(ctx, patience)
-		return ctx, cancel, nil
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	stop := context.AfterFunc(s.closing, cancel)
-	return ctx, func() { stop(); cancel() }, nil
+	return ctx, err
 }
 
 // inTurn runs an admitted request's work once it has passed the route's gate.
 func (s *Server) inTurn(ctx context.Context, route route, work func() error) error {
-	return route.gate.pass(ctx, bearer(ctx), func() error {
+	return pass(ctx, route.gate, func() error {
 		if err := s.inOffice(ctx); err != nil {
 			return err
 		}
@@ -98,20 +100,18 @@ func serve[In, Out any](s *Server, route route, answer func(context.Context, *In
 	operation.Responses = s.responses(gives)
 	operation.Middlewares = huma.Middlewares{func(call huma.Context, next func(huma.Context)) {
 		r, w := humago.Unwrap(call)
-		ctx, cancel, err := s.admit(route, r)
+		ctx, cancel := context.WithTimeout(r.Context(), patience)
+		defer cancel()
+		ctx, err := s.admit(ctx, route, r)
 		if err != nil {
 			s.writeProblem(w, err)
 			return
 		}
-		defer cancel()
 		next(huma.WithContext(call, ctx))
 	}}
 	huma.Register(s.api, operation, func(ctx context.Context, in *In) (*output, error) {
 		out := &output{CacheControl: "no-store", ContentType: contentType}
-		if route.gate == s.reads {
-			ctx = keepingCore(ctx)
-			defer leaveCore(ctx)
-		}
+		defer leaveCore(ctx)
 		err := s.inTurn(ctx, route, func() error {
 			content, err := answer(ctx, in)
 			// An officer who was dismissed meanwhile is shown nothing. The exception is a
@@ -142,7 +142,7 @@ func (s *Server) encode(ctx context.Context, route route, content any) (body []b
 		body = append(body, '\n')
 		return err
 	}
-	if route.gate == s.reads {
+	if route.reads {
 		err = s.work(ctx, marshal)
 	} else {
 		err = marshal()
@@ -168,14 +168,35 @@ func (s *Server) handle(route route, answer handler, parameters ...*huma.Param) 
 
 func (s *Server) guard(route route, answer handler) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		ctx, cancel, err := s.admit(route, r)
+		ctx, cancel := s.timeFor(route, r)
+		defer cancel()
+		ctx, err := s.admit(ctx, route, r)
 		if err == nil {
-			defer cancel()
 			err = s.inTurn(ctx, route, func() error { return answer(ctx, w, r) })
 		}
 		if err != nil {
 			s.writeProblem(w, err)
 		}
+	}
+}
+
+// timeFor leaves an open route to bound its own time, which begins once its body has come.
+func (s *Server) timeFor(route route, r *http.Request) (context.Context, context.CancelFunc) {
+	switch {
+	case route.streams:
+		return s.untilClosing(r.Context())
+	case route.access != anyone:
+		return context.WithTimeout(r.Context(), patience)
+	}
+	return r.Context(), func() {}
+}
+
+func (s *Server) untilClosing(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	stop := context.AfterFunc(s.closing, cancel)
+	return ctx, func() {
+		stop()
+		cancel()
 	}
 }
 

@@ -10,6 +10,8 @@ import (
 	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/node"
+	"kestrelsound.coop/islandline/internal/store"
 )
 
 func (s *Server) addStatusRoutes() {
@@ -58,6 +60,30 @@ func (s *Server) publicStatus(c consensus.Status) client.Status {
 	return status
 }
 
+func progressOf(copying *node.Progress) *client.Progress {
+	if copying == nil {
+		return nil
+	}
+	progress := &client.Progress{Bytes: copying.Done, TotalBytes: copying.Total}
+	if copying.Trouble != nil {
+		progress.Trouble = copying.Trouble.Error()
+	}
+	return progress
+}
+
+func lackedVolumes(holdings store.Holdings) (runs []client.Volumes) {
+	for number := uint64(1); number <= holdings.Closed; number++ {
+		switch last := len(runs) - 1; {
+		case holdings.HasSound(number):
+		case last >= 0 && runs[last].Last == number-1:
+			runs[last].Last = number
+		default:
+			runs = append(runs, client.Volumes{First: number, Last: number})
+		}
+	}
+	return runs
+}
+
 func (s *Server) fullStatus() client.Status {
 	own := s.node.Status()
 	status := s.publicStatus(own.Consensus)
@@ -65,12 +91,18 @@ func (s *Server) fullStatus() client.Status {
 	status.Term, status.Applied, status.Nodes = own.Consensus.Term, own.Consensus.Applied, s.nodeStatuses(own.Consensus)
 	status.Duplicates, status.SignaturesChecked = own.Counts.Duplicates, own.Counts.SignaturesChecked
 	status.DiskUsedBytes, status.DiskFreeBytes = own.Disk.Used, own.Disk.Free
+	status.Copying = progressOf(s.node.Copying())
+	status.Volumes = own.Holdings.Closed
+	status.LackedVolumes = lackedVolumes(own.Holdings)
 	status.DiskFloorBytes = own.Disk.Floor
 	status.DiskDaysLeft = own.Disk.DaysLeft
 	for _, alarm := range own.Alarms {
 		status.Alarms = append(status.Alarms, client.Alarm{Code: alarm.Code, Detail: alarm.Text})
 	}
 	status.Alarms = append(status.Alarms, s.certificateAlarms()...)
+	for _, warning := range own.Warnings {
+		status.Warnings = append(status.Warnings, client.Alarm{Code: warning.Code, Detail: warning.Text})
+	}
 	status.WrittenSince, status.WrittenBytes = own.Writers.Since, own.Writers.Bytes
 	for _, writer := range own.Writers.Heaviest {
 		status.Writers = append(status.Writers, client.Writer{Address: s.address(writer.Account), Bytes: writer.Bytes})

@@ -2,7 +2,6 @@ package api
 
 import (
 	"context"
-	"slices"
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
@@ -12,8 +11,9 @@ import (
 
 func (s *Server) addSubjectRoutes() {
 	serve(s, s.reading("/v1/registry/{address}", "registry", "Find, as a registrar, the orders that a recovery or a thaw must replace"), s.getRegistry)
+	serve(s, s.reading("/v1/registry/invitations", "invitations", "List, as a registrar, the invitations and what each has opened"), s.getInvitations)
 	serve(s, route{pattern: "GET /v1/caps/{source}", name: "lastCap", summary: "Find the order that a new cap must replace",
-		gate: s.reads}, s.getLastCap)
+		reads: true}, s.getLastCap)
 }
 
 func (s *Server) getRegistry(ctx context.Context, in *AddressParam) (out client.Registry, err error) {
@@ -21,13 +21,9 @@ func (s *Server) getRegistry(ctx context.Context, in *AddressParam) (out client.
 	if err != nil {
 		return out, err
 	}
-	err = s.read(ctx, func(view *store.View) error {
-		if !slices.Contains(s.regionIn(view.View).Registrars, bearer(ctx)) {
-			return refuse(client.CodeForbidden, "this needs the key of one of %s's registrars", s.region().Name)
-		}
+	err = s.readAsRegistrar(ctx, func(view *store.View) {
 		out.LastRecovery = view.Last(order.Subject{Kind: order.KindRecover, Number: uint64(account)})
 		out.LastFreeze = view.Last(order.Subject{Kind: order.KindFreeze, Number: uint64(account)})
-		return nil
 	})
 	return out, err
 }

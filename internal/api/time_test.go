@@ -19,7 +19,7 @@ func TestEveryAnswerTellsTheRegionsTime(t *testing.T) {
 	r := start(t)
 	const origin = "Origin: https://r2.example"
 	began := charter.TimeOf(time.Now().Add(-time.Minute))
-	express := r.expressTill(r.client.Nodes()[0])
+	express := r.usedTill(r.client.Nodes()[0])
 	express.send(post(r.paymentText()), post("{}"))
 	answers := map[string]http.Header{
 		"a read":         r.request("GET /v1/charter", "", nil).Header,
@@ -39,7 +39,7 @@ func TestEveryAnswerTellsTheRegionsTime(t *testing.T) {
 			t.Errorf("%s was answered with the time %q", name, header.Get(client.TimeHeader))
 		}
 	}
-	if exposed := answers["a page's call"].Get("Access-Control-Expose-Headers"); exposed != client.TimeHeader {
+	if exposed := answers["a page's call"].Get("Access-Control-Expose-Headers"); exposed != "Region-Time, Region-Node" {
 		t.Errorf("a page of another origin may read only %q", exposed)
 	}
 }

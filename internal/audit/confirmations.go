@@ -38,7 +38,6 @@ func (c *Confirmations) Add(known *charter.Charter, file []byte) error {
 
 // confirmed is all that one region's books say of its closed trade with another.
 type confirmed struct {
-	region           charter.RegionID
 	exports, imports []certificate.Entry
 	proofs           [][]byte
 	past             past // of the region whose books these are
@@ -67,7 +66,6 @@ func (c *Confirmations) books(known *charter.Charter, from, of charter.RegionID)
 	if len(outward)+len(inward) == 0 {
 		return books, []Missing{{from, of, why}}
 	}
-	books.region = from
 	books.past = pastOf(known, from, of)
 	var exportsEnd, importsEnd uint64
 	books.exports, _, exportsEnd = join(outward)

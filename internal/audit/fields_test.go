@@ -51,6 +51,10 @@ func everything(t *testing.T) (d *disaster, secrets map[charter.Key]*charter.Sec
 	do(d.ada.Order(order.AddKey{Key: phone.Key()}))
 	do(d.skerry.Order(d.ada.Account, order.Pay{To: d.ben.Address(), Amount: 1}, phone))
 	do(d.ada.Order(order.RevokeKey{Key: phone.Key()}))
+	do(d.ben.Order(order.AddKey{Key: phone.Key(), Daily: 5}))
+	do(d.ada.Order(order.AddKey{Key: invitation.Key()}))
+	do(d.ada.Order(order.LimitKey{Key: invitation.Key(), Daily: 5}))
+	do(d.skerry.Order(d.ada.Account, order.Pay{To: d.ben.Address(), Amount: 5}, invitation))
 	do(d.skerry.AsRegistrars(order.Freeze{Account: d.ada.Account, Frozen: true}))
 	do(d.skerry.AsRegistrars(order.Freeze{Account: d.ada.Account}))
 	do(d.ada.In(d.holm).Order(order.SendHome{Region: 2}))
@@ -146,13 +150,12 @@ var unjudged = map[string][]string{
 	"The change allows more, or is as good a value, so all that followed is still allowed.": {
 		"standing.Body.Cap", "standing.Body.High", "invite.Body.Days", "issue.Body.Number",
 	},
-	"The field has no effect here: on a local payment, on a freeze, on an invitation never used, or since only the peer reads it.": {
-		"pay.Body.DeliverBy", "freeze.Body.Replaces", "invite.Body.Name", "standing.Body.Low",
+	"The field has no effect here: on a local payment, on an invitation never used, or since only the peer reads it.": {
+		"pay.Body.DeliverBy", "invite.Body.Name", "standing.Body.Low",
 		"reconcile.Body.Exports.Mark", "reconcile.Body.Exports.Payee", "reconcile.Body.Exports.Purpose",
 	},
 	"These matter only in the correction of a refund or of a purse's payment, and the story has neither.": {
 		"reconcile.Body.Exports.Ref", "reconcile.Body.Exports.PayerHome.Account",
-		"reconcile.Body.Exports.PayeeHome.Region", "reconcile.Body.Exports.PayeeHome.Account",
 	},
 	"A cap only delays credits that their source has signed, and counts deliveries, which write no line.": {
 		"set_cap receipt.Refusal", "set_cap.Body.Cap",
@@ -195,7 +198,14 @@ func TestChangingAnyFieldOfAnyLineReceiptOrOrderIsFound(t *testing.T) {
 			changeEach(reflect.ValueOf(&event.Receipt).Elem(), name+" receipt", judge)
 			changed := signed.Order
 			changeEach(reflect.ValueOf(&changed).Elem(), name, func(field string) {
-				event.Order, _ = changed.With()
+				var err error
+				event.Order, err = changed.With()
+				if err != nil && strings.HasSuffix(field, ".Relayed") {
+					return // Only a payment with a deadline can have the mark, so no books can hold this.
+				}
+				if err != nil && strings.HasSuffix(field, ".ReadOnly") {
+					return // Nor can a limited key be read-only.
+				}
 				for _, key := range signed.Keys() {
 					event.Order.Countersign(secrets[key])
 				}

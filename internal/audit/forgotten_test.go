@@ -1,11 +1,14 @@
 package audit_test
 
 import (
+	"slices"
 	"testing"
 
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/audit"
 	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -85,5 +88,100 @@ func TestAForgottenPurseThatHasOnlyGoneHomeIsStillCreditedWhatItWasPaid(t *testi
 	d.recover(d.holm, backup)
 	if purse, treasury := d.ada.In(d.holm).Balance(), d.holm.Treasury().Balance(); purse != 7 || treasury != 500 {
 		t.Errorf("the purse holds %d and the treasury %d, want 7 and 500", purse, treasury)
+	}
+}
+
+// purseOnHolm loses all that Holm knew of Ada's purse, which Dee had paid 10 from a third
+// region. It returns that region, and the number that the purse had.
+func purseOnHolm(t *testing.T, spent charter.Amount) (d *disaster, third *ledgertest.Region, number charter.AccountID) {
+	d = &disaster{T: t, Network: ledgertest.New(3)}
+	d.skerry = d.Ledgers[0]
+	d.holm = d.Ledgers[1]
+	third = d.Ledgers[2]
+	d.ada = d.skerry.Member("ada", 100)
+	d.ben = d.skerry.Member("ben", 100)
+	dee := third.Member("dee", 100)
+	d.holm.AsTrustees(order.Issue{Number: 99, Amount: 500})
+	backup := d.holm.Books.Clone()
+
+	d.ada.Order(order.LoadPurse{Region: 2, Amount: 40})
+	d.Settle()
+	number = d.ada.In(d.holm).Account
+	dee.Pay(d.ada.In(d.holm), 10)
+	d.Settle()
+	if spent > 0 {
+		d.ada.In(d.holm).Pay(d.ben, spent)
+		d.Settle()
+	}
+	restart := d.restore(d.holm, backup)
+	d.skerry.Unload(restart)
+	third.Unload(restart)
+	return d, third, number
+}
+
+// correctHolmFor carries out one plan, from the confirmations of just some peers.
+func (d *disaster) correctHolmFor(peers ...*ledgertest.Region) {
+	d.Helper()
+	var files [][]byte
+	for _, peer := range peers {
+		files = append(files, d.holm.Confirm(peer), peer.Confirm(d.holm))
+	}
+	d.order(d.holm, order.Reconcile{Exports: d.planFrom(d.holm, files...).Corrections}, ledger.Accepted)
+	d.holm.Restart(d.holm.Books)
+}
+
+func TestAForgottenPurseIsCreditedWhatARegionThatItNeverPaidHadSentIt(t *testing.T) {
+	for _, first := range []string{"both", "the payer's", "the purse's home"} {
+		d, third, _ := purseOnHolm(t, 45)
+		switch first {
+		case "the payer's":
+			d.correctHolmFor(third)
+		case "the purse's home":
+			d.correctHolmFor(d.skerry)
+		}
+		d.correctHolmFor(d.skerry, third)
+
+		if purse, treasury := d.ada.In(d.holm).Balance(), d.holm.Treasury().Balance(); purse != 5 || treasury != 500 {
+			t.Errorf("with %s confirmed first, the purse holds %d and the treasury %d, want 5 and 500", first, purse, treasury)
+		}
+		if report, _ := audit.Deep(t.Context(), d.Founding, d.holm.Books); len(report.Findings)+len(report.Unclaimed) > 0 {
+			t.Errorf("with %s confirmed first, the audit says %+v", first, report)
+		}
+	}
+}
+
+func TestTheAuditListsWhatTheTreasuryTookInForANumberThatNobodyCanPlace(t *testing.T) {
+	d, third, number := purseOnHolm(t, 0)
+	d.correctHolmFor(d.skerry, third)
+
+	report, _ := audit.Deep(t.Context(), d.Founding, d.holm.Books)
+	if want := []audit.Unclaimed{{Account: number, Amount: 10}}; !slices.Equal(report.Unclaimed, want) || len(report.Findings) > 0 {
+		t.Errorf("the audit says %+v, want %+v listed", report, want)
+	}
+}
+
+// The thief's export says that a member's account is the purse of Eve, the thief's friend on Holm.
+func TestAThiefCannotHaveAMembersCorrectionPaidToAPurse(t *testing.T) {
+	d := beforeDisaster(t)
+	eve := d.holm.Member("eve", 1)
+	thief := d.Open(d.skerry.ID, d.skerry.Books.Clone())
+	victim := d.skerry.Member("victim", 0)
+	eve.Order(order.LoadPurse{Region: 1, Amount: 1})
+	thief.Unload(d.holm.Load(thief, certificate.Exports))
+	if purse := eve.In(thief); purse.Account != victim.Account {
+		t.Fatalf("the thief's books give the purse number %d", purse.Account)
+	}
+	d.cai.Pay(victim, 60)
+	thief.Unload(d.holm.Load(thief, certificate.Exports))
+	eve.In(thief).Pay(d.cai, 1)
+	d.holm.Unload(thief.Load(d.holm, certificate.Exports))
+	d.holm.Unload(thief.Load(d.holm, certificate.Controls))
+	cure := [][]byte{d.Cure(d.skerry.ID)}
+	d.skerry.Unload(cure)
+	d.holm.Unload(cure)
+
+	d.order(d.skerry, order.Reconcile{Exports: d.plan(d.skerry).Corrections}, ledger.Accepted)
+	if victim.Balance() != 60 {
+		t.Errorf("the payee holds %d of 60, and Eve's purse %d", victim.Balance(), eve.In(d.skerry).Balance())
 	}
 }

@@ -2,12 +2,15 @@ package audit
 
 import (
 	"context"
+	"crypto/rand"
 	"crypto/sha256"
-	"hash/maphash"
+	"encoding/binary"
+	"iter"
 	"math"
 	"slices"
 
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -16,14 +19,25 @@ var mostHashes = 32 << 20
 
 // ids finds orders that share an account and an id, without the ledger's own index.
 //
-// It keeps eight bytes of a hash of each, under a seed that no forger knows. When it
+// It keeps eight bytes of a hash of each, under a salt that no forger knows. When it
 // is full it gives up the upper half of its range of hashes, which another pass
 // through the history must cover. So 100 million orders take four passes.
 type ids struct {
-	seed        maphash.Seed
+	salt        idSalt
 	first, last uint64 // the range of hashes that this pass keeps
 	hashes      []uint64
 	repeated    map[uint64]bool
+
+	// With a bookmark, earlier visits the hashes from before it, and keep takes those for the next.
+	earlier func(visit func(hash uint64)) error
+	keep    func(hash uint64)
+}
+
+type idSalt [16]byte
+
+func newIDSalt() (salt idSalt) {
+	rand.Read(salt[:])
+	return salt
 }
 
 type orderName struct {
@@ -44,11 +58,26 @@ func nameOf(signed *order.Signed) orderName {
 }
 
 func newIDs() ids {
-	return ids{seed: maphash.MakeSeed(), last: math.MaxUint64, repeated: map[uint64]bool{}}
+	none := func(func(uint64)) error { return nil }
+	return ids{salt: newIDSalt(), last: math.MaxUint64, repeated: map[uint64]bool{}, earlier: none}
+}
+
+func (s *ids) hash(name orderName) uint64 {
+	text := append(make([]byte, 0, 128), s.salt[:]...)
+	text = binary.BigEndian.AppendUint32(text, uint32(name.account))
+	sum := sha256.Sum256(append(append(text, name.id[:]...), name.asks[:]...))
+	return binary.BigEndian.Uint64(sum[:])
 }
 
 func (s *ids) add(name orderName) {
-	hash := maphash.Comparable(s.seed, name)
+	hash := s.hash(name)
+	if s.keep != nil {
+		s.keep(hash)
+	}
+	s.addHash(hash)
+}
+
+func (s *ids) addHash(hash uint64) {
 	if hash < s.first || hash > s.last {
 		return
 	}
@@ -91,23 +120,23 @@ func (s *ids) nextPass() bool {
 
 // checkIDs follows the first pass. Two ids may share a hash by chance, so a last
 // pass compares the suspects themselves.
-func (d *deep) checkIDs(ctx context.Context) {
-	eachOrder := func(visit func(orderName)) {
-		for event := range until(ctx, d.books.History()) {
-			if event.Order != nil {
-				visit(nameOf(event.Order))
-			}
+func (d *deep) checkIDs(ctx context.Context) error {
+	eachOrder := func(visit func(orderName)) { eachOrderOf(until(ctx, d.history), visit) }
+	for ctx.Err() == nil {
+		if err := d.ids.earlier(d.ids.addHash); err != nil {
+			return err
 		}
-	}
-	for d.ids.nextPass() && ctx.Err() == nil {
+		if !d.ids.nextPass() {
+			break
+		}
 		eachOrder(d.ids.add)
 	}
 	if len(d.ids.repeated) == 0 {
-		return
+		return nil
 	}
 	answers := map[orderName]int{}
-	eachOrder(func(name orderName) {
-		if !d.ids.repeated[maphash.Comparable(d.ids.seed, name)] {
+	eachOrderOf(until(ctx, d.books.History()), func(name orderName) {
+		if !d.ids.repeated[d.ids.hash(name)] {
 			return
 		}
 		answers[name]++
@@ -115,4 +144,13 @@ func (d *deep) checkIDs(ctx context.Context) {
 			d.find(UsedTwice, "the id %s of account %d was used more than once", name.id, name.account)
 		}
 	})
+	return nil
+}
+
+func eachOrderOf(history iter.Seq[ledger.Event], visit func(orderName)) {
+	for event := range history {
+		if event.Order != nil {
+			visit(nameOf(event.Order))
+		}
+	}
 }

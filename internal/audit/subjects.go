@@ -9,5 +9,5 @@ func (d *deep) checkReplaces(r *ruling, number uint64, replaces order.ID) {
 }
 
 func (d *deep) noteLast(r *ruling, number uint64) {
-	d.last[order.Subject{Kind: r.Body.Kind(), Number: number}] = r.ID
+	d.last[order.Subject{Kind: r.Body.Kind(), Number: number}] = r.Digest()
 }

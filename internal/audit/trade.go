@@ -23,9 +23,13 @@ type trade struct {
 // tallies are those that a statement gives.
 type tallies struct{ imported, exported, refunded certificate.Tally }
 
+func newTrade() *trade {
+	return &trade{tallies: map[uint32]*tallies{}, controlsMade: map[uint32]uint64{}, lastControl: map[uint32]uint64{}}
+}
+
 func (d *deep) tradeWith(region charter.RegionID) *trade {
 	if d.trade[region] == nil {
-		d.trade[region] = &trade{tallies: map[uint32]*tallies{}, controlsMade: map[uint32]uint64{}, lastControl: map[uint32]uint64{}}
+		d.trade[region] = newTrade()
 	}
 	return d.trade[region]
 }

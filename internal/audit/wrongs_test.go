@@ -23,6 +23,16 @@ func (forgetful) ReceiptUpTo(charter.AccountID, order.ID, int) (ledger.Receipt, 
 	return ledger.Receipt{}, nil, false
 }
 
+func (forgetful) Used(charter.AccountID, order.ID) bool { return false }
+
+// Get hides the ledger's own summaries of the treasury's orders, which are kept by id.
+func (f forgetful) Get(t ledger.Table, key []byte) []byte {
+	if t > ledger.TableBreaks[1] && len(key) == len(order.ID{}) {
+		return nil
+	}
+	return f.Books.Get(t, key)
+}
+
 // blind are books in which a single row is never found, though scans see it.
 type blind struct{ *ledgertest.Books }
 
@@ -71,6 +81,7 @@ func (d *disaster) finds(region *ledgertest.Region, want audit.Code) {
 	if found := d.deep(region); !slices.Contains(codes(found), want) {
 		d.Errorf("the findings are %v, want %s", found, want)
 	}
+	d.checkBookmarks(region)
 }
 
 func TestOneSignatureAppliedTwiceIsFoundHoweverManyPassesItTakes(t *testing.T) {
@@ -111,6 +122,20 @@ func TestTheDeepAuditFindsWhatTheLedgerMustNeverDo(t *testing.T) {
 			d.ben.Order(order.Refund{Posting: 2, Amount: 6})
 			d.through(d.skerry, blind{d.skerry.Books}, func() { d.ben.Order(order.Refund{Posting: 2, Amount: 6}) })
 		}, audit.ForbiddenOrder},
+		"a day's payments beyond a key's limit": {func(d *disaster) {
+			phone := d.Secret("phone")
+			pay := func() { d.skerry.Order(d.ada.Account, order.Pay{To: d.ben.Address(), Amount: 6}, phone) }
+			d.ada.Order(order.AddKey{Key: phone.Key(), Daily: 10})
+			pay()
+			d.Now += 23 * 3600 * 1000
+			d.through(d.skerry, blind{d.skerry.Books}, pay)
+		}, audit.ForbiddenOrder},
+		"a limited key adding another": {func(d *disaster) {
+			phone := d.Secret("phone")
+			d.ada.Order(order.AddKey{Key: phone.Key(), Daily: 10})
+			d.ada.Order(order.AddKey{Key: d.Secret("thief").Key()})
+			swapOrder(d.skerry, func(*order.Order) {}, phone)
+		}, audit.ForgedOrder},
 		"a revoked key added again": {func(d *disaster) {
 			phone := d.Secret("phone").Key()
 			d.ada.Order(order.AddKey{Key: phone})

@@ -12,7 +12,7 @@ func BenchmarkPayment(b *testing.B) {
 	m := NewMeter(DefaultShareBytes)
 	for i := int64(0); b.Loop(); i++ {
 		payer := Signer{Account: 1 + rand.N[charter.AccountID](300_000), Times: 1}
-		m.Owes(payer.Account)
+		m.NearLimit(payer.Account)
 		m.Advance(i / 100)
 		m.Charge(payer, Accepted, 260)
 	}

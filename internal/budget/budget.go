@@ -30,6 +30,11 @@ const (
 	tightening = 64
 	// An account that stays within this fraction of a share is not worth a record.
 	smallFraction = 512
+	// An account with less than this fraction of a standard share left is near its limit.
+	// By default that is 128 MiB, and the most that one was seen to write is 38 MB a second.
+	marginFraction = 4
+	// most is the part of a budget whose use raises an alarm.
+	most = 0.75
 )
 
 // A Share is one of a key's two buckets.
@@ -138,14 +143,24 @@ func (m *Meter) chargeSmall(account charter.AccountID, bytes uint64) bool {
 	return true
 }
 
-// Owes reports whether any of an account's keys might have to wait.
-func (m *Meter) Owes(account charter.AccountID) bool {
+// NearLimit reports whether any of an account's keys must wait, or might have to
+// after a few seconds of writing as fast as a region can.
+func (m *Meter) NearLimit(account charter.AccountID) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if account == charter.Treasury {
-		return len(m.debtors) > 0 // Its officers are not listed under it.
+	if account != charter.Treasury {
+		return m.nearLimit(m.debtors[holder{account: account}])
 	}
-	return m.debtors[holder{account: account}] != nil
+	for who, d := range m.debtors { // Its officers are not listed under it.
+		if who.account == account && m.nearLimit(d) {
+			return true
+		}
+	}
+	return false
+}
+
+func (m *Meter) nearLimit(d *debtor) bool {
+	return d != nil && m.limit(d)-d.owed() < m.shareBytes/marginFraction
 }
 
 // Wait returns how long it will be until the signer may draw on a share, or zero.
@@ -213,7 +228,7 @@ func (m *Meter) Spenders() (spenders []Spender) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for who, d := range m.debtors {
-		if used := d.owed() / m.limit(d); used >= 0.75 {
+		if used := d.owed() / m.limit(d); used >= most {
 			spenders = append(spenders, Spender{who.account, who.officer, used})
 		}
 	}

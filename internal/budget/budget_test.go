@@ -72,7 +72,7 @@ func TestTheWaitThatIsGivenIsEnoughAndNoMore(t *testing.T) {
 		t.Errorf("after %v, %v is left", wait, left)
 	}
 	m.Advance(3 * refillMS)
-	if m.Owes(owner.Account) {
+	if len(m.debtors) > 0 {
 		t.Error("the account is remembered after it has been refilled")
 	}
 }
@@ -84,5 +84,20 @@ func TestRefusalsThatKeepSlippingInUseUpTheOtherShare(t *testing.T) {
 	}
 	if m.Wait(owner, Accepted) == 0 {
 		t.Error("they could go on for ever")
+	}
+}
+
+func TestAnAccountIsNearItsLimitWellBeforeItMustWait(t *testing.T) {
+	officer := Signer{Account: charter.Treasury, Key: owner.Key, Times: 1}
+	for _, signer := range []Signer{owner, officer} {
+		m := NewMeter(DefaultShareBytes)
+		m.Charge(signer, Accepted, DefaultShareBytes-130<<20)
+		if m.NearLimit(signer.Account) {
+			t.Errorf("account %d is near its limit with 130 MiB left", signer.Account)
+		}
+		m.Charge(signer, Accepted, 4<<20)
+		if !m.NearLimit(signer.Account) || m.Wait(signer, Accepted) > 0 {
+			t.Errorf("account %d is not near its limit with 126 MiB left, or waits", signer.Account)
+		}
 	}
 }

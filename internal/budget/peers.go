@@ -103,6 +103,14 @@ func (p *Peers) Wait(peer Peer) time.Duration {
 	return wait
 }
 
+// NearLimit reports whether a peer has used most of its budget, or more.
+func (p *Peers) NearLimit(peer Peer) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	debt := p.debts[peer]
+	return debt != nil && p.used(debt) >= most
+}
+
 func (l limit) wait(owed int64) time.Duration {
 	if owed < l.atOnce {
 		return 0
@@ -115,7 +123,7 @@ func (p *Peers) Spenders(network *charter.Charter) (regions []charter.RegionID) 
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for peer, debt := range p.debts {
-		if p.used(debt) >= 0.75 && !peer.isVoid(network) {
+		if p.used(debt) >= most && !peer.isVoid(network) {
 			regions = append(regions, peer.Region)
 		}
 	}

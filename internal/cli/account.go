@@ -10,14 +10,15 @@ import (
 )
 
 type accountCommand struct {
-	Invite   inviteCommand   `cmd:"" help:"Make an invitation with which one person can enrol."`
-	Withdraw withdrawCommand `cmd:"" help:"End an invitation that has not been used."`
-	Open     openCommand     `cmd:"" help:"Open an account for a key, or for each key in a file."`
-	Recover  recoverCommand  `cmd:"" help:"Draft the replacement of an account's lost keys, for two registrars to sign."`
-	Freeze   freezeCommand   `cmd:"" help:"Stop an account from spending."`
-	Thaw     thawCommand     `cmd:"" help:"Let it spend again."`
-	Close    closeCommand    `cmd:"" help:"Stop an account from being paid, for good."`
-	Budget   budgetCommand   `cmd:"" help:"Let an account write and send abroad more than the standard."`
+	Invite      inviteCommand      `cmd:"" help:"Make an invitation with which one person can enrol."`
+	Invitations invitationsCommand `cmd:"" help:"List the invitations, and the account that each has opened."`
+	Withdraw    withdrawCommand    `cmd:"" help:"End an invitation that has not been used."`
+	Open        openCommand        `cmd:"" help:"Open an account for a key, or for each key in a file."`
+	Recover     recoverCommand     `cmd:"" help:"Draft the replacement of an account's lost keys, for two registrars to sign."`
+	Freeze      freezeCommand      `cmd:"" help:"Stop an account from spending."`
+	Thaw        thawCommand        `cmd:"" help:"Let it spend again."`
+	Close       closeCommand       `cmd:"" help:"Stop an account from being paid, for good."`
+	Budget      budgetCommand      `cmd:"" help:"Let an account write and send abroad more than the standard."`
 }
 
 type openCommand struct {

@@ -15,9 +15,12 @@ import (
 type auditCommand struct {
 	Drive   string `placeholder:"DIR" xor:"from" help:"Read the statements on a drive, and ask no region."`
 	Deep    bool   `xor:"from" help:"Also recompute each region that you operate from its history, and check every signature again."`
-	Backup  string `placeholder:"FILE" xor:"from" help:"Do only that, on a backup."`
+	Backup  string `placeholder:"BACKUP" xor:"from" help:"Do only that, on a backup."`
 	Settled bool   `help:"Fail unless every statement is there and current, and nothing is pending."`
 	Wait    bool   `help:"Wait, for as long as --timeout, until the sums are exact, or with --settled until nothing is pending."`
+
+	Key       backupKeyFlag `embed:""`
+	Bookmarks bookmarkFlag  `embed:""`
 }
 
 func (auditCommand) Help() string {
@@ -35,14 +38,14 @@ type auditResult struct {
 
 func (c auditCommand) Run(s *session) error {
 	if c.Backup != "" {
-		return s.auditBackupFile(c.Backup)
+		return s.auditBackup(c.Backup, c.Key, c.Bookmarks)
 	}
 	result, err := c.auditSupply(s)
 	if err != nil {
 		return err
 	}
 	if c.Deep {
-		result.Deep, err = s.auditOperated(result.Regions)
+		result.Deep, err = s.auditOperated(result.Regions, c.Bookmarks)
 	}
 	s.charter = result.Charter
 

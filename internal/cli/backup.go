@@ -2,26 +2,28 @@ package cli
 
 import (
 	"bufio"
-	"errors"
 	"fmt"
 	"io"
-	"io/fs"
-	"os"
+	"maps"
+	"slices"
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/home"
 	"kestrelsound.coop/islandline/internal/node"
+	"kestrelsound.coop/islandline/internal/store"
 )
 
 type backupCommand struct {
-	Make    makeBackupCommand    `cmd:"" help:"Copy a region's ledger into a file, while payments go on."`
+	Make    makeBackupCommand    `cmd:"" help:"Add what is new in a region's ledger to an encrypted directory, while payments go on."`
 	Salvage salvageBackupCommand `cmd:"" help:"Make one from a stopped node's disk, when its region cannot answer."`
 	Verify  verifyBackupCommand  `cmd:"" help:"Say what a backup holds, check its every byte, and recompute its balances from its history."`
 	Restore restoreBackupCommand `cmd:"" help:"Fill a stopped node's empty data directory from a backup."`
+	Refill  refillBackupCommand  `cmd:"" help:"Give a region's running nodes the history that they lack, newest first."`
 }
 
 type makeBackupCommand struct {
-	File string `arg:"" help:"Only an older backup of the same history is replaced, and only by a whole one. It holds every member's history: keep it safe."`
+	Into string        `arg:"" name:"backup" help:"A new directory, or one with older backups of the same history. It may be on a drive."`
+	Key  backupKeyFlag `embed:""`
 }
 
 func (c makeBackupCommand) Run(s *session) error {
@@ -29,68 +31,77 @@ func (c makeBackupCommand) Run(s *session) error {
 	if err != nil {
 		return err
 	}
-	old, err := readBackupFile(c.File)
-	exists := !errors.Is(err, fs.ErrNotExist)
-	if exists && err != nil {
-		return c.spare(fmt.Errorf("it is not a sound backup: %w", err))
+	if err := c.Key.makeIfFirst(s, c.Into); err != nil {
+		return err
 	}
-	backup, err := by.Backup(s.ctx)
+	dir, err := c.Key.dir(s, c.Into)
 	if err != nil {
 		return err
 	}
-	defer backup.Close()
-	var made backupInfo
-	err = home.StreamFile(c.File, 0o600, func(file io.Writer) (err error) {
-		made, err = readBackup(io.TeeReader(backup, file))
-		if err != nil {
-			return fmt.Errorf("no backup was made: %w", err)
-		}
-		if err := made.checkReplaces(old); exists && err != nil {
-			return c.spare(err)
-		}
-		return nil
-	})
+	var unanswered error
+	added, err := dir.Add(func(held store.Held) (increment io.ReadCloser, err error) {
+		increment, unanswered = by.BackupIncrement(s.ctx, slices.Collect(maps.Keys(held)))
+		return increment, unanswered
+	}, checkFollows)
+	if unanswered != nil {
+		return unanswered
+	} else if err != nil {
+		return failf("no backup was made, and any earlier one in %s is as it was: %v", c.Into, err).
+			hinting("if it was cut short, run it again, and it keeps what had come; otherwise name another directory")
+	}
+	made, err := describeSnapshot(added.SnapshotInfo)
 	if err != nil {
 		return err
 	}
-	return s.report(made.fields(c.File, by.region.Name), "%s", made.describe(c.File, by.region.Name))
-}
-
-func (c makeBackupCommand) spare(why error) error {
-	return failf("no backup was made, and %s is as it was: %v", c.File, why).hinting("name another file, or move that one aside")
+	result := made.fields(c.Into, by.region.Name)
+	result["written"] = added.Written
+	return s.report(result, "%s\nOf that, %s was written now.", made.describe(c.Into, by.region.Name), size(uint64(added.Written)))
 }
 
 type verifyBackupCommand struct {
-	File string `arg:""`
+	From      string        `arg:"" name:"backup"`
+	Key       backupKeyFlag `embed:""`
+	Bookmarks bookmarkFlag  `embed:""`
 }
 
 func (c verifyBackupCommand) Run(s *session) error {
-	return s.auditBackupFile(c.File)
+	return s.auditBackup(c.From, c.Key, c.Bookmarks)
 }
 
 type restoreBackupCommand struct {
-	File        string           `arg:""`
-	Where       homeFlag         `embed:""`
-	WholeRegion bool             `help:"Every node's data is lost. Run this on all five with the same file; the region comes back fenced."`
-	Without     []charter.NodeID `placeholder:"NODE" help:"With --whole-region: a node that cannot start. Name it to all the others; it joins later."`
+	From         string           `arg:"" name:"backup"`
+	Key          backupKeyFlag    `embed:""`
+	Where        homeFlag         `embed:""`
+	WholeRegion  bool             `xor:"way" help:"Every node's data is lost. Run this on all five with the same backup; the region comes back fenced."`
+	Without      []charter.NodeID `placeholder:"NODE" help:"With --whole-region: a node that cannot start. Name it to all the others; it joins later."`
+	HistoryLater bool             `help:"With --whole-region: take only the newest state, which is quick. Start the nodes, and then run \"backup refill\"."`
+	WithLog      string           `xor:"way" placeholder:"DIR" help:"Three nodes have set corrupt stores aside: also take back this node's log, from its data/set-aside-* of this outage."`
 }
 
 func (c restoreBackupCommand) Run(s *session) error {
+	// A lone node would vote without its history, whether or not three others had that.
+	if !c.WholeRegion && (len(c.Without) > 0 || c.HistoryLater) {
+		return usagef("--without and --history-later go with --whole-region")
+	}
 	h, config, err := c.Where.stoppedNode()
 	if err != nil {
 		return err
 	}
-	file, err := os.Open(c.File)
+	snapshot, err := c.Key.open(s, c.From, !c.HistoryLater)
 	if err != nil {
 		return err
 	}
-	defer file.Close()
-	backup := bufio.NewReaderSize(file, 1<<20)
+	defer snapshot.Close()
+	backup := bufio.NewReaderSize(snapshot, 1<<20)
 	if c.WholeRegion {
-		return s.restoreRegion(h, config, backup, c.Without)
+		return c.restoreRegion(s, h, config, backup)
 	}
-	if len(c.Without) > 0 {
-		return usagef("--without goes with --whole-region")
+	if c.WithLog != "" {
+		if err := node.RestoreWithLog(config, backup, c.WithLog); err != nil {
+			return fmt.Errorf("nothing was restored: %w", err)
+		}
+		return s.report(fields{"restored": config.DataDir, "fenced": false},
+			"Restored, with its own log. Start it: the region goes on once four nodes that have their logs are up.")
 	}
 	if err := node.RestoreNode(config, backup); err != nil {
 		return fmt.Errorf("nothing was restored: %w", err)
@@ -99,23 +110,27 @@ func (c restoreBackupCommand) Run(s *session) error {
 		"Restored. Start it, and it catches up from the others before it votes or answers.")
 }
 
-func (s *session) restoreRegion(h *home.Home, config node.Config, backup io.Reader, absent []charter.NodeID) error {
+func (c restoreBackupCommand) restoreRegion(s *session, h *home.Home, config node.Config, backup io.Reader) error {
 	if running, err := s.regionRuns(h); err != nil {
 		return err
 	} else if running {
 		return failf("%s is still running, so nothing was restored", h.Config.Region).
 			hinting("restore this node alone, without --whole-region")
 	}
-	founders, from, err := node.RestoreRegion(config, backup, absent...)
+	founders, from, err := node.RestoreRegion(config, backup, c.Without...)
 	if err != nil {
 		return fmt.Errorf("nothing was restored: %w", err)
 	}
+	var later string
+	if c.HistoryLater {
+		later = "\nOlder history is in the backup alone until \"islandline backup refill\" has run. Keep it safe."
+	}
 	return s.report(fields{"restored": config.DataDir, "fenced": true, "founders": founders, "backup": from},
 		"The backup is of lineage %v, at %s. If there is a later one, start no node, and restore that.\n"+
-			"Restored, as one of nodes %v. Restore the others from the same file and start them: it waits for all but any named with --without.\n"+
+			"Restored, as one of nodes %v. Restore the others from the same backup and start them: it waits for all but any named with --without.\n"+
 			"The region stays read-only until the trustees reconcile it.\n"+
-			"It has forgotten every revocation, recovery and freeze since the backup, so stolen keys work again: redo those before the fence is lifted.",
-		from.Lineage, when(charter.Time(from.Time)), founders)
+			"It has forgotten every revocation, recovery and freeze since the backup, so stolen keys work again: redo those before the fence is lifted.%s",
+		from.Lineage, when(charter.Time(from.Time)), founders, later)
 }
 
 func (f homeFlag) stoppedNode() (*home.Home, node.Config, error) {

@@ -4,8 +4,8 @@ import (
 	"bufio"
 	"errors"
 	"fmt"
-	"io"
 	"os"
+	"slices"
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/consensus"
@@ -18,13 +18,9 @@ type backupInfo struct {
 	place consensus.Place
 }
 
-func readBackup(from io.Reader) (info backupInfo, err error) {
-	info.SnapshotInfo, err = store.VerifySnapshot(from)
-	if err != nil {
-		return info, err
-	}
-	info.place, err = consensus.PlaceOf(info.Position.Consensus)
-	return info, err
+func describeSnapshot(snapshot store.SnapshotInfo) (backupInfo, error) {
+	place, err := consensus.PlaceOf(snapshot.Position.Consensus)
+	return backupInfo{snapshot, place}, err
 }
 
 func readBackupFile(path string) (backupInfo, error) {
@@ -33,7 +29,23 @@ func readBackupFile(path string) (backupInfo, error) {
 		return backupInfo{}, err
 	}
 	defer file.Close()
-	return readBackup(bufio.NewReaderSize(file, 1<<20))
+	snapshot, err := store.VerifySnapshot(bufio.NewReaderSize(file, 1<<20))
+	if err != nil {
+		return backupInfo{}, err
+	}
+	return describeSnapshot(snapshot)
+}
+
+func checkFollows(next, last store.SnapshotInfo) error {
+	made, err := describeSnapshot(next)
+	if err != nil {
+		return err
+	}
+	old, err := describeSnapshot(last)
+	if err != nil {
+		return err
+	}
+	return made.checkReplaces(old)
 }
 
 // checkReplaces returns an error unless b holds all that the old backup does. Across
@@ -46,6 +58,8 @@ func (b backupInfo) checkReplaces(old backupInfo) error {
 		return fmt.Errorf("it is of lineage %v, and the region now of %v, so it may hold what a restore has forgotten", old.place.Lineage, b.place.Lineage)
 	case b.place.Index < old.place.Index:
 		return fmt.Errorf("it reaches log entry %d, and the region only %d", old.place.Index, b.place.Index)
+	case len(b.Volumes) < len(old.Volumes) || !slices.Equal(b.Volumes[:len(old.Volumes)], old.Volumes):
+		return errors.New("the node that answered has another history than this backup, which is evidence: keep it")
 	}
 	return nil
 }

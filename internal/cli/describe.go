@@ -40,8 +40,15 @@ func (s *session) describe(o order.Order) string {
 // describeDraft adds the terms that every order has.
 func (s *session) describeDraft(o order.Order) string {
 	giver := s.charter.FormatAddress(charter.Address{Region: o.Region, Account: o.Account})
-	return fmt.Sprintf("%s\nIt is order %s of %s, in generation %d, on network %s.\nIt is void after %s.",
+	text := fmt.Sprintf("%s\nIt is order %s of %s, in generation %d, on network %s.\nIt is void after %s.",
 		s.describe(o), o.ID, giver, o.Generation, o.Network, o.NotAfter.UTC().Format(time.RFC3339Nano))
+	if o.Relayed {
+		text += "\nIt is for another to send, who is not told the balance."
+	}
+	if _, replaceable := order.SubjectOf(o.Body); replaceable {
+		text += fmt.Sprintf("\nThe next such order must name its digest, %s.", o.Digest())
+	}
+	return text
 }
 
 func describeFingerprint(c *charter.Charter) string {

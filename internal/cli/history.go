@@ -64,6 +64,9 @@ const lineLayout = "%6v  %-16s  %-15s %12s %12s  %-20s  %s"
 func (s *session) reportLine(line client.Line) error {
 	number := s.charter.Currency.Number
 	memo := oneLine(line.Memo)
+	if line.Name != "" {
+		memo = fmt.Sprintf("(%s) %s", oneLine(line.Name), memo)
+	}
 	if line.Export != nil {
 		memo = fmt.Sprintf("[%s] %s", line.Export, memo)
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"net"
 	"os"
@@ -58,7 +59,7 @@ type initNodeCommand struct {
 	ID      charter.NodeID `arg:"" help:"1 to 5 at first. A replacement takes a number never used before."`
 	Address string         `arg:"" help:"HOST:PORT of its API. Its peers use the next port, and other regions the one after."`
 	Where   homeFlag       `embed:""`
-	MarkDir string         `type:"path" placeholder:"DIR" help:"A directory on a second device, which lets it prove its disk current after a power cut."`
+	Mark    markFlags      `embed:""`
 }
 
 func (c initNodeCommand) Run(s *session) error {
@@ -72,12 +73,17 @@ func (c initNodeCommand) Run(s *session) error {
 	}
 	at := func(port uint64) string { return net.JoinHostPort(host, strconv.FormatUint(port, 10)) }
 	public := home.Addresses{API: at(port), Peer: at(port + 1), Link: at(port + 2)}
-	h, err := home.Create(c.Where.Home, home.Config{Region: c.Of, Node: c.ID, Public: public, MarkDir: c.MarkDir})
+	config := home.Config{Region: c.Of, Node: c.ID, Public: public, MarkEveryWrite: c.Mark.MarkEveryWrite}
+	if config.MarkDir, err = c.Mark.choose(c.Where.Home); err != nil {
+		return err
+	}
+	h, err := home.Create(c.Where.Home, config)
 	if errors.Is(err, fs.ErrExist) {
 		return usagef("%s already holds a node's secrets, which are never replaced", c.Where.Home)
 	} else if err != nil {
 		return err
 	}
+	fmt.Fprintln(s.stderr, describeMark(config))
 	return s.reportCard(h)
 }
 

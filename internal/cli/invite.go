@@ -1,9 +1,11 @@
 package cli
 
 import (
+	"slices"
 	"strings"
 
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -28,6 +30,33 @@ func (c inviteCommand) Run(s *session) error {
 	return s.report(fields{"invitation": invitation, "key": secret.Key()},
 		"Give this to %s alone. It works once%s:\n  islandline enrol %s\nShould it go astray:\n  islandline account withdraw %s",
 		c.Name, within, invitation, secret.Key())
+}
+
+type invitationsCommand struct{}
+
+func (invitationsCommand) Run(s *session) error {
+	by, err := s.officer(registrar)
+	if err != nil {
+		return err
+	}
+	all := []client.Invitation{}
+	for after := (charter.Key{}); ; after = all[len(all)-1].Key {
+		next, err := by.Invitations(s.patience(), after)
+		if err != nil {
+			return err
+		}
+		all = append(all, next.Invitations...)
+		if !next.More {
+			break
+		}
+	}
+	slices.SortStableFunc(all, func(a, b client.Invitation) int { return strings.Compare(a.Name, b.Name) })
+	var p page
+	p.line("name\tstate\topened\tregistrar\tkey")
+	for _, invited := range all {
+		p.line("%s\t%s\t%s\t%.16s\t%s", oneLine(invited.Name), invited.State, invited.Opened, invited.By[0], invited.Key)
+	}
+	return s.report(all, "%s", &p)
 }
 
 type withdrawCommand struct {

@@ -9,6 +9,7 @@ import (
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/internal/home"
+	"kestrelsound.coop/islandline/internal/node"
 )
 
 // whichLineage is the one way to find a region's lineage that no stray machine can sway.
@@ -56,10 +57,7 @@ func (s *session) joinLineage(h *home.Home, named consensus.Lineage) (consensus.
 		return 0, err
 	}
 	if named != 0 {
-		if err := config.Join(named); err != nil {
-			return 0, failf("the charter is installed, but %v", err).hinting(`only "islandline init rejoin LINEAGE" changes a node's lineage`)
-		}
-		return named, nil
+		return named, explainJoin(config.Join(named))
 	}
 	pin, err := config.Pin()
 	if err != nil || pin.Lineage != 0 {
@@ -73,7 +71,18 @@ func (s *session) joinLineage(h *home.Home, named consensus.Lineage) (consensus.
 	if err != nil || lineage == 0 {
 		return 0, err
 	}
-	return lineage, config.Join(lineage)
+	return lineage, explainJoin(config.Join(lineage))
+}
+
+func explainJoin(err error) error {
+	if err == nil {
+		return nil
+	}
+	failure := failf("the charter is installed, but %v", err)
+	if node.Foreign(err) {
+		return failure.hinting(`only "islandline init rejoin LINEAGE" changes a node's lineage`)
+	}
+	return failure
 }
 
 func describeLineage(lineage consensus.Lineage) string {

@@ -18,7 +18,10 @@ import (
 	"kestrelsound.coop/islandline/internal/home"
 )
 
-const leaderPatience = 5 * time.Second
+const (
+	leaderPatience = 5 * time.Second
+	leaderAttempts = 3
+)
 
 type loadCommand struct {
 	Drive driveArgument `embed:""`
@@ -82,28 +85,27 @@ func (c loadCommand) Run(s *session) error {
 type leaderFirst struct{ *client.Client }
 
 func (h leaderFirst) Manifest(ctx context.Context) (cargo.Manifest, error) {
-	asking, cancel := context.WithTimeout(ctx, leaderPatience)
-	defer cancel()
-	if manifest, err := h.leader(asking).Manifest(asking); err == nil {
-		return manifest, nil
-	}
-	return h.Client.Manifest(ctx)
+	return askLeaderFirst(ctx, h.Client, func(node *client.Client) (cargo.Manifest, error) { return node.Manifest(ctx) })
 }
 
 func (h leaderFirst) LoadCargo(ctx context.Context, wanted cargo.Wanted) (io.ReadCloser, error) {
-	if stream, err := h.leader(ctx).LoadCargo(ctx, wanted); err == nil {
-		return stream, nil
-	}
-	return h.Client.LoadCargo(ctx, wanted)
+	return askLeaderFirst(ctx, h.Client, func(node *client.Client) (io.ReadCloser, error) { return node.LoadCargo(ctx, wanted) })
 }
 
-func (h leaderFirst) leader(ctx context.Context) *client.Client {
-	ctx, cancel := context.WithTimeout(ctx, leaderPatience)
-	defer cancel()
-	if position, err := h.Leader(ctx); err == nil {
-		return h.Pin(position).Once()
+// askLeaderFirst looks for the leader afresh after a failure, since one that has fallen silent is soon replaced.
+func askLeaderFirst[Answer any](ctx context.Context, region *client.Client, ask func(*client.Client) (Answer, error)) (Answer, error) {
+	for range leaderAttempts {
+		finding, cancel := context.WithTimeout(ctx, leaderPatience)
+		position, err := region.Leader(finding)
+		cancel()
+		if err != nil {
+			break
+		}
+		if answer, err := ask(region.Pin(position).Once()); err == nil {
+			return answer, err
+		}
 	}
-	return h.Once()
+	return ask(region)
 }
 
 // A logbook lists all that this office has ever loaded. It is only a way to

@@ -11,7 +11,7 @@ import (
 
 // replacesFlag is for a cap, a recovery or a thaw, each of which names the order before it.
 type replacesFlag struct {
-	Replaces *order.ID `placeholder:"ID" help:"The last such order, or for a thaw, the last freeze. Default: ask the region."`
+	Replaces *order.ID `placeholder:"DIGEST" help:"That of the last such order, or for a thaw, of the last freeze. Default: ask the region."`
 }
 
 // fillDraft may be far from any network. It then assumes that there has been no such
@@ -23,7 +23,7 @@ func (f replacesFlag) fillDraft(s *session, region charter.RegionID, body order.
 	filled, err := s.askReplacing(region, body)
 	if err != nil {
 		fmt.Fprintf(s.stderr, "islandline: %s did not say which order this replaces, so the draft is good only if it is the first of its kind.\n"+
-			"hint: otherwise draft it with --replaces and the id of the last. Asking about an account takes a registrar's key\n", s.regionName(region))
+			"hint: otherwise draft it with --replaces and the digest of the last. Asking about an account takes a registrar's key\n", s.regionName(region))
 		return body
 	}
 	return filled
@@ -52,5 +52,5 @@ func describeReplaces(last order.ID) string {
 	if last == (order.ID{}) {
 		return "\nIt is refused unless it is the first such order."
 	}
-	return fmt.Sprintf("\nIt replaces order %s, and is refused unless that is the last such order.", last)
+	return fmt.Sprintf("\nIt replaces the order with digest %s, and is refused unless that is the last such order.", last)
 }

@@ -13,7 +13,18 @@ import (
 type salvageBackupCommand struct {
 	File          string   `arg:"" help:"A new file. Keep the nightly backup: it may be the better one."`
 	Where         homeFlag `embed:""`
-	CommittedOnly bool     `help:"Leave out the log's last entries, which it does not know to be committed. Acknowledged payments may be among them."`
+	CommittedOnly bool     `xor:"extent" help:"Leave out the log's last entries, which it does not know to be committed. Acknowledged payments may be among them."`
+	StoreOnly     bool     `xor:"extent" help:"Leave out the whole log. This is the file for \"backup restore --with-log\", and not for --whole-region."`
+}
+
+func (c salvageBackupCommand) extent() node.Extent {
+	switch {
+	case c.StoreOnly:
+		return node.StoreOnly
+	case c.CommittedOnly:
+		return node.CommittedOnly
+	}
+	return node.WholeLog
 }
 
 func (c salvageBackupCommand) Run(s *session) error {
@@ -28,7 +39,7 @@ func (c salvageBackupCommand) Run(s *session) error {
 	defer os.RemoveAll(scratch)
 	var replayed consensus.Replayed
 	err = home.StreamNewFile(c.File, 0o600, func(file io.Writer) (err error) {
-		replayed, err = node.Salvage(config, scratch, !c.CommittedOnly, file)
+		replayed, err = node.Salvage(config, scratch, c.extent(), file)
 		return err
 	})
 	if node.Foreign(err) {
@@ -49,6 +60,9 @@ func (c salvageBackupCommand) Run(s *session) error {
 			fate = "they are left out"
 		}
 		p.line("Entries at the end of the log that the node did not know to be committed: %d; %s.", replayed.Unconfirmed, fate)
+	}
+	if c.StoreOnly {
+		p.line("It lacks the payments that are in the log alone, so it is only for \"backup restore --with-log\".")
 	}
 	if replayed.Incomplete {
 		p.line("WARNING: the node's log is damaged, missing or was still catching up, so the newest payments may be missing.")

@@ -41,8 +41,7 @@ func (s *session) send(by *actor, flags orderFlags, body order.Body) (client.Rec
 	}
 	twin := s.readOutbox().twinOf(signed)
 	if twin != nil && flags.ID == nil {
-		return client.Receipt{}, usagef("the same order was sent before and its answer was not seen, so it may have been applied. Nothing new was sent.").
-			hinting(`run "islandline resend", or this command with --id %s, to learn its answer`, twin.ID)
+		return client.Receipt{}, errTwin(twin)
 	}
 	if by.presumed && twin == nil {
 		if err := s.confirmTreasury(by, signed, flags.ID != nil); err != nil {
@@ -50,6 +49,14 @@ func (s *session) send(by *actor, flags orderFlags, body order.Body) (client.Rec
 		}
 	}
 	return s.deliver(by.Client, signed, flags.ID != nil)
+}
+
+func errTwin(twin *order.Signed) error {
+	refusal := usagef("the same order was sent before and its answer was not seen, so it may have been applied. Nothing new was sent.")
+	if twin.Relayed {
+		return refusal.hinting(`it was shown as a code; run "islandline resend" to learn its answer`)
+	}
+	return refusal.hinting(`run "islandline resend", or this command with --id %s, to learn its answer`, twin.ID)
 }
 
 // confirmTreasury asks the region whether a treasurer's key has an account there too, since
@@ -150,7 +157,7 @@ func (s *session) sendAndReport(by *actor, flags orderFlags, body order.Body, do
 	}
 	if receipt.Replayed && flags.ID != nil { // Otherwise only this command's own retry was.
 		p.line("This was done at %s, and has not been done again.", when(receipt.Time))
-	} else if movesMoney(body) {
+	} else if movesMoney(body) && !receipt.BalanceWithheld {
 		p.line("The balance is %s.", s.money(receipt.Balance))
 	}
 	return s.report(receipt, "%s", &p)

@@ -18,7 +18,7 @@ type statusCommand struct {
 }
 
 func (statusCommand) Help() string {
-	return "It exits 0 only if every node says that it is ready and has no alarm. Only an operator or a treasurer is told of alarms, so that takes the key of one."
+	return "It exits 0 only if every node says that it is ready, has all of history and has no alarm. Only an operator or a treasurer is told of alarms, so that takes the key of one."
 }
 
 // A nodeAnswer is one node's status, or why it gave none.
@@ -122,6 +122,8 @@ func (status regionStatus) judged() regionStatus {
 		status.Verdict = "takes payments, with an ALARM raised"
 	case slices.ContainsFunc(status.Nodes, func(node nodeAnswer) bool { return !node.Full }):
 		status.Verdict = "takes payments, but its alarms CANNOT BE SEEN without the key of a serving operator or treasurer"
+	case slices.ContainsFunc(status.Nodes, func(node nodeAnswer) bool { return node.LackedCount() > 0 }):
+		status.Verdict = "takes payments, but not every node has all of its history"
 	case replacing:
 		status.Verdict = "takes payments, and has not finished replacing a node"
 	default:
@@ -158,17 +160,23 @@ func (s *session) describeStatus(status regionStatus) string {
 		p.line("  %s is in %s. %s was issued here, and the next issue is number %d.",
 			s.money(best.Balances), count(best.Accounts, "account"), s.money(best.Issued), best.NextIssue)
 	}
+	describeCopies(&p, best.Volumes, status.Nodes)
 	s.describePeers(&p, best)
 	describeAlarms(&p, status.Nodes)
 	return p.String()
 }
 
-// describeAlarms gives each alarm once, and says who raised it unless all did.
 func describeAlarms(p *page, nodes []nodeAnswer) {
+	describeRaised(p, "ALARM", nodes, func(node nodeAnswer) []client.Alarm { return node.Alarms })
+	describeRaised(p, "Warning", nodes, func(node nodeAnswer) []client.Alarm { return node.Warnings })
+}
+
+// describeRaised gives each alarm once, and says who raised it unless all did.
+func describeRaised(p *page, label string, nodes []nodeAnswer, raisedBy func(nodeAnswer) []client.Alarm) {
 	var alarms []client.Alarm
 	raisers := map[client.Alarm][]charter.NodeID{}
 	for _, node := range nodes {
-		for _, alarm := range node.Alarms {
+		for _, alarm := range raisedBy(node) {
 			if raisers[alarm] == nil {
 				alarms = append(alarms, alarm)
 			}
@@ -182,7 +190,7 @@ func describeAlarms(p *page, nodes []nodeAnswer) {
 		} else if len(by) < len(nodes) {
 			where = fmt.Sprintf(" (on nodes %v)", by)
 		}
-		p.line("  ALARM %s: %s%s", alarm.Code, alarm.Detail, where)
+		p.line("  %s %s: %s%s", label, alarm.Code, alarm.Detail, where)
 	}
 }
 
@@ -190,12 +198,17 @@ func describeNode(node nodeAnswer) string {
 	switch {
 	case node.Error != "":
 		return "no answer (" + node.Error + ")"
+	case node.Copying != nil:
+		return describeCopying(*node.Copying)
 	case !node.Ready:
 		return "waiting: " + node.WaitingFor
 	}
 	words := "follows"
 	if node.Node == node.Leader {
 		words = "leads"
+	}
+	if lacked := node.LackedCount(); lacked > 0 {
+		words += fmt.Sprintf(", and is fetching history: it has %d of %s", node.Volumes-lacked, count(node.Volumes, "volume"))
 	}
 	if node.DiskFreeBytes != 0 {
 		words += fmt.Sprintf("\t%s used, %s free", size(node.DiskUsedBytes), size(node.DiskFreeBytes))

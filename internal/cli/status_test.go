@@ -37,3 +37,19 @@ func TestAnAlarmSaysWhichNodesRaisedItUnlessAllDid(t *testing.T) {
 		}
 	}
 }
+
+// Whoever waits for health goes on to empty another disk.
+func TestARegionIsNotHealthyUntilEveryNodeHasAllOfHistory(t *testing.T) {
+	status := regionStatus{Nodes: slices.Repeat([]nodeAnswer{{Status: client.Status{Ready: true, Full: true, Volumes: 9}}}, charter.RegionSize)}
+	status.Nodes[1].LackedVolumes = []client.Volumes{{First: 1, Last: 6}}
+	status.Nodes[2].LackedVolumes = []client.Volumes{{First: 4, Last: 4}}
+	if judged := status.judged(); judged.Healthy {
+		t.Fatalf("it %s", judged.Verdict)
+	}
+	status.Nodes[3] = nodeAnswer{Error: "it is down"}
+	var p page
+	describeCopies(&p, 9, status.Nodes)
+	if want := "3 of volumes 1 to 3, ONLY 2 of volume 4, 3 of volumes 5 to 6, 4 of volumes 7 to 9."; !strings.Contains(p.String(), want) {
+		t.Errorf("%q is not in %q", want, p.String())
+	}
+}

@@ -42,6 +42,9 @@ func describeDelivery(d cargo.Delivery) string {
 	var p page
 	p.line("%d credited, %d refused, %d already here.", d.Credited, d.Refused, d.Duplicates)
 	p.line("With them came %s and %s.", count(d.Controls, "control record"), count(d.Notices, "notice"))
+	if d.Relayed > 0 {
+		p.line("To be passed on to other regions: %s.", count(d.Relayed, "parcel"))
+	}
 	if d.Waiting > 0 {
 		p.line("Waiting until the trustees raise the cap on inflow: %s.", count(d.Waiting, "export"))
 	}
@@ -54,7 +57,7 @@ func describeDelivery(d cargo.Delivery) string {
 	}{
 		{d.Damaged, "damaged; if this keeps happening, replace the drive"},
 		{d.Forged, "not signed by anyone in this region's charter; an amendment may be missing"},
-		{d.Misaddressed, "meant for another region"},
+		{d.Misaddressed, "of another network, or this region's own"},
 		{d.Unopened, "sealed to keys that no running node holds"},
 		{d.Halted, `of a halted stream, or this region is fenced; see "islandline status"`},
 		{d.OverQuota, "more than this region's disks have room for; make room, and unload again"},

@@ -2,12 +2,9 @@ package consensus
 
 import (
 	"cmp"
-	"encoding/binary"
 	"fmt"
-	"io"
 
 	"kestrelsound.coop/islandline/internal/consensus/clock"
-	"kestrelsound.coop/islandline/internal/wire"
 )
 
 // An Applier does a Core's work on a Machine, one call at a time.
@@ -34,6 +31,8 @@ type Applied struct {
 	results []any
 	durable uint64
 	members []NodeID
+	// successors is by the voter that each is to replace.
+	successors map[NodeID]NodeID
 }
 
 // NewApplier returns an Applier that resumes from the machine's bookmark.
@@ -67,43 +66,22 @@ func (a *Applier) Apply(job *Job) (Applied, error) {
 		a.machine.Flush()
 	}
 	applied.durable, applied.members = a.machine.Durable(), a.machine.Members()
+	applied.successors = a.successors(applied.members)
 	return applied, nil
 }
 
-// A Transfer asks for a snapshot to be sent to a node that the log cannot help.
-type Transfer struct {
-	To   NodeID
-	term uint64
-}
-
-// Snapshot captures the state for a transfer. The offer describes it, and the
-// receiver gives both to Restore.
-func (a *Applier) Snapshot(t Transfer) (offer []byte, snapshot Snapshot, err error) {
-	snapshot, err = a.machine.Snapshot()
-	return append(binary.AppendUvarint(nil, t.term), a.at.encode()...), snapshot, err
-}
-
-// Restore installs a snapshot, or leaves it unread if the Machine has all that
-// it holds. Either way, Core.Restored comes next.
-func (a *Applier) Restore(offer []byte, snapshot io.Reader) error {
-	_, offered, err := decodeOffer(offer)
-	if err != nil || offered.Index <= a.at.Index {
-		return err
+// successors asks who is to replace each voter that is not wanted. It is nearly always nil.
+func (a *Applier) successors(wanted []NodeID) map[NodeID]NodeID {
+	if len(wanted) == 0 {
+		return nil
 	}
-	if err := a.machine.Restore(snapshot); err != nil {
-		return err
+	leaving := without(a.at.members.GetVoters(), wanted)
+	if len(leaving) == 0 {
+		return nil
 	}
-	if a.at, err = decodeBookmark(a.machine.Bookmark()); err != nil || a.at.Point != offered.Point {
-		panic(fmt.Sprintf("consensus: a snapshot of %v restored the machine to %v (%v)", offered.Point, a.at.Point, err))
+	successors := map[NodeID]NodeID{}
+	for _, id := range leaving {
+		successors[id] = a.machine.Successor(id)
 	}
-	return nil
-}
-
-func decodeOffer(offer []byte) (term uint64, at bookmark, err error) {
-	r := wire.NewReader(offer)
-	term = r.Uvarint()
-	if at, err = decodeBookmark(r.Rest()); err == nil && (at.Index == 0 || at.Term > term) {
-		err = fmt.Errorf("%w: an offer in term %d of a snapshot at %v", wire.ErrMalformed, term, at.Point)
-	}
-	return term, at, err
+	return successors
 }

@@ -149,10 +149,10 @@ func TestBulkThatWaitsForAFollowerDoesNotKeepItsArrearsFromIt(t *testing.T) {
 		return true
 	}
 	var last *outcome
-	for range minWindow + 1 {
+	for range leader.core.tuning.BulkWindow + 1 {
 		last = leader.offer("bulk", Bulk)
 	}
-	r.await("the window to be committed", func() bool { return leader.core.commit == before+minWindow })
+	r.await("the window to be committed", func() bool { return leader.core.commit == before+uint64(leader.core.tuning.BulkWindow) })
 	c.kill()
 	d.kill()
 	r.heal()

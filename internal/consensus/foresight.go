@@ -19,7 +19,7 @@ type Preparer interface {
 
 const (
 	// Results may be large, so only the next few entries are prepared.
-	preparedAhead = maxWindow
+	preparedAhead = laggardBulk
 	// A node further behind than this prepares entries as it applies them.
 	foreseenAtMost = 256
 )

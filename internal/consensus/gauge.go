@@ -1,81 +1,143 @@
 package consensus
 
-// A majority hides a slow follower, but every payment passes through the leader. So
-// each node times its own tasks and tells the others. All write and apply the same
-// entries and keep the same ticks, which makes their times comparable: leading adds
-// a third or so, and a machine with half the speed takes twice as long.
-//
-// A slow node passes up its turn in elections, and hands over if it leads. Should it be
-// the office that made it slow, the next leader will be slow too. So one that has handed
-// over stands aside for a while, and after two have, no majority is left to outdo a third.
-//
-// None of this bears on safety. A slow network does not show here.
-
-const (
-	// A node outdoes another that takes slowPercent of its time, and slackMicros more.
-	slowPercent, slackMicros = 160, 200
-	// Each report adds a strike if a majority outdoes the node, and otherwise takes one away.
-	slowStrikes, maxStrikes = 5, 8
-	// A leader that hands over for being slow stands aside for ten minutes.
-	asideTicks = 12_000
+import (
+	"slices"
+	"time"
 )
 
-// A form is how a node did between its last two reports.
-type form struct {
-	// taskMicros is the mean time that a write or a job took, or that a tick was late.
-	taskMicros uint64
-	// unfit is set on a node that is slow, stands aside, or has trouble with its disk.
-	unfit bool
-	room  Room
-}
+// A majority hides a slow follower, but every payment passes through the leader. So each
+// node measures its delay, which is what it would add to a payment, and tells the others:
+// a write, a job of applying, a wait for the processor, and a round trip to a majority.
+// All write and apply the same entries, which makes their delays comparable: leading adds
+// a third or so, and a machine with half the speed takes twice as long.
+//
+// A node is plainly slow if it is far behind a majority for some ticks, and mildly slow if
+// it is somewhat behind for some seconds. Either way it passes up its turn in elections,
+// and hands over if it leads. A plainly slow follower also sends its members elsewhere.
+// None of this bears on safety.
 
-// A gauge times this node's tasks, by the steady clock.
+// A margin is how far one delay must exceed another to count: by a ratio, and then some.
+type margin struct{ percent, micros uint64 }
+
+var (
+	mildMargin  = margin{160, 200}
+	plainMargin = margin{300, 10_000}
+)
+
+func (m margin) separates(quick, slow uint64) bool { return quick*m.percent/100+m.micros < slow }
+
+const (
+	tickMs = int64(TickInterval / time.Millisecond)
+	// The usual delay is a moving average over about usualTicks.
+	usualTicks = 10
+	// Each report adds a strike if a majority outdoes the node, and otherwise takes one away.
+	slowStrikes, maxStrikes = 5, 8
+	// A node is plainly slow once it has been so for this many times
+	// Tuning.PatienceMs. That outlasts a garbage collection or a flush of the store.
+	plainPatiences = 5
+)
+
 type gauge struct {
-	writeBegan, jobBegan, tickDue int64
-	spentMs, tasks                uint64 // since the last report
-	strikes                       int
-	asideUntil                    int64 // tick
+	writes, jobs stopwatch
+	tickDue      int64 // by the steady clock
+	// strikes counts reports in which the node was mildly slow, and slowMs the time in
+	// which it was plainly so. Each falls again while it is not.
+	strikes     int
+	slowMs      int64
+	plainlySlow bool
+	asideUntil  int64 // tick
 }
 
-func (g *gauge) note(began, now int64) {
-	g.spentMs, g.tasks = g.spentMs+uint64(max(0, now-began)), g.tasks+1
-}
-
-// tickGauge changes this node's form only as it is about to be reported, so that all
-// the nodes go by the same.
+// tickGauge changes whether this node is unfit only as that is reported, so that all the
+// nodes go by the same.
 func (c *Core) tickGauge() {
-	g, now := &c.gauge, c.config.Steady()
+	g := &c.gauge
+	now := c.config.Steady()
 	if c.now == 1 {
 		g.tickDue = now
 	}
-	g.note(g.tickDue, now)
-	g.tickDue = now + TickInterval.Milliseconds()
-	if !c.reportDue() {
-		return
+	lateMs := max(0, now-g.tickDue)
+	g.tickDue = now + tickMs
+	c.self.recentMicros = c.measureDelay(now, lateMs)
+	c.self.usualMicros = (c.self.usualMicros*(usualTicks-1) + c.self.recentMicros) / usualTicks
+	c.judgeTick(tickMs + min(lateMs, tickMs)) // One long stall does not make a node slow.
+	if c.reportDue() {
+		c.judgeReport()
 	}
-	c.self.taskMicros, g.spentMs, g.tasks = 1000*g.spentMs/g.tasks, 0, 0
-	if !c.outdoneByMajority() {
+	slow := g.plainlySlow || g.strikes >= slowStrikes || c.now < g.asideUntil
+	if unfit := slow || c.savingRoom || c.damaged; unfit != c.self.unfit {
+		c.self.unfit = unfit
+		c.report()
+	}
+}
+
+func (c *Core) measureDelay(now, lateMs int64) (micros uint64) {
+	g := &c.gauge
+	roundTripMs := c.ofMajority(func(p *peer) int64 { return p.path.roundTripMs })
+	return uint64(g.writes.readMicros(now) + g.jobs.readMicros(now) + 1000*(lateMs+roundTripMs))
+}
+
+func (c *Core) judgeTick(lastedMs int64) {
+	g := &c.gauge
+	limit := c.backedOff(plainPatiences * c.tuning.PatienceMs)
+	if c.isMajority(c.plainlyOutdoes) {
+		g.slowMs = min(g.slowMs+lastedMs, 2*limit)
+		c.probe() // Followers seldom hear from each other, and all may have slowed together.
+	} else {
+		g.slowMs = max(g.slowMs-lastedMs, 0)
+	}
+	g.plainlySlow = g.slowMs >= limit
+}
+
+func (c *Core) judgeReport() {
+	g := &c.gauge
+	if c.isMajority(c.mildlyOutdoes) {
+		g.strikes = min(g.strikes+1, maxStrikes)
+	} else {
 		g.strikes = max(g.strikes-1, 0)
-	} else if g.strikes = min(g.strikes+1, maxStrikes); g.strikes >= slowStrikes && c.handOverAmong(c.outdoes) {
-		c.logger.Warn("this node hands over, being slower than most", "task_micros", c.self.taskMicros)
-		g.strikes, g.asideUntil = 0, c.now+asideTicks
-		c.counts.SlowHandOvers++
 	}
-	c.self.unfit = g.strikes >= slowStrikes || c.now < g.asideUntil || c.savingRoom || c.damaged
 }
 
-// outdoes reports whether a node is fit to lead, and clearly quicker than this one.
-func (c *Core) outdoes(p *peer) bool {
-	return c.heardWithin(p, presentTicks) && p.standing == Clean && !p.unfit &&
-		p.taskMicros*slowPercent/100+slackMicros < c.self.taskMicros
+// mildlyOutdoes reports whether a node is fit to lead, and clearly quicker than this one.
+func (c *Core) mildlyOutdoes(p *peer) bool {
+	return c.isFit(p) && mildMargin.separates(p.usualMicros, c.self.usualMicros)
 }
 
-func (c *Core) outdoneByMajority() bool {
-	quicker := 0
+func (c *Core) plainlyOutdoes(p *peer) bool {
+	return c.isSound(p) && plainMargin.separates(p.recentMicros, c.self.recentMicros)
+}
+
+func (c *Core) isSound(p *peer) bool { return c.heardWithin(p, presentTicks) && p.standing == Clean }
+
+func (c *Core) isFit(p *peer) bool { return c.isSound(p) && !p.unfit }
+
+// usualDelayMs returns the delay that a majority keep within.
+func (c *Core) usualDelayMs() int64 {
+	return c.ofMajority(func(p *peer) int64 { return int64(p.usualMicros / 1000) })
+}
+
+func (c *Core) isMajority(counts func(*peer) bool) bool {
+	count := 0
 	for _, id := range c.members.Voters {
-		if c.outdoes(c.peer(id)) {
-			quicker++
+		if counts(c.peer(id)) {
+			count++
 		}
 	}
-	return quicker > len(c.members.Voters)/2
+	return count > len(c.members.Voters)/2
+}
+
+// ofMajority returns the least value that a majority of the voters do not exceed, or
+// zero if too few are in touch.
+func (c *Core) ofMajority(value func(*peer) int64) int64 {
+	values := make([]int64, 0, 8)
+	for _, id := range c.members.Voters {
+		if p := c.peer(id); c.heardWithin(p, presentTicks) {
+			values = append(values, value(p))
+		}
+	}
+	if len(values) <= len(c.members.Voters)/2 {
+		return 0
+	}
+	slices.Sort(values)
+	return values[len(c.members.Voters)/2]
 }

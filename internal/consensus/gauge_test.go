@@ -27,18 +27,20 @@ func TestASlowLeaderHandsOverToAQuickNode(t *testing.T) {
 	for name, story := range map[string]struct {
 		slowDown func(*member)
 		pauseMs  int64
+		// headStartMs is how much earlier the leader slows down than the next in turn.
+		headStartMs int64
 	}{
-		"its processor is slow":           {func(n *member) { n.extraApplyMs = 4 }, 0},
-		"its disk is slow":                {func(n *member) { n.extraDiskMs = 4 }, 0},
-		"its host withholds time":         {(*member).stutter, 0},
-		"and does so when few are paying": {(*member).stutter, 1000},
+		"its processor is slow":           {func(n *member) { n.extraApplyMs = 4 }, 0, 1000},
+		"its disk is slow":                {func(n *member) { n.extraDiskMs = 4 }, 0, 1000},
+		"its host withholds time":         {(*member).stutter, 0, 150},
+		"and does so when few are paying": {(*member).stutter, 1000, 150},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRegion(t, 20)
 			leader, alsoSlow, a := r.settleOnLast()
 			term := leader.core.term
 			story.slowDown(leader)
-			a.pay(1000, story.pauseMs)
+			a.pay(story.headStartMs, min(story.pauseMs, story.headStartMs))
 			story.slowDown(alsoSlow) // Too late to be known as slow.
 			a.pay(9000, story.pauseMs)
 			if now := r.leader(); now == leader || now == alsoSlow || now.core.term != term+1 {
@@ -58,9 +60,17 @@ func TestALeaderThatIsNotClearlyAndLastinglySlowerThanMostKeepsTheLead(t *testin
 			leader.extraDiskMs, a.extraDiskMs, b.extraDiskMs = 10, 10, 10
 			a.pay(10_000, 0)
 		},
-		"it has a bad second now and then": func(leader, a, _ *member) {
+		"it has a dreadful moment now and then": func(leader, a, _ *member) {
 			for range 4 {
 				leader.extraDiskMs = 100
+				a.pay(150, 0)
+				leader.extraDiskMs = 0
+				a.pay(850, 0)
+			}
+		},
+		"it has a bad second now and then": func(leader, a, _ *member) {
+			for range 4 {
+				leader.extraDiskMs = 12
 				a.pay(900, 0)
 				leader.extraDiskMs = 0
 				a.pay(3100, 0)

@@ -9,12 +9,14 @@ import (
 // A follower answers only what it has itself applied, so one that is far behind
 // says "busy" at once, and its clients go elsewhere. Far is laggardTicks, or so
 // many entries that there is no need to wait and see: fewer if they have not even
-// come, since arrears are rationed. It is also more bulk entries than the leader's
-// window can hold, since then a majority is ahead.
+// come, since arrears are rationed. It is also laggardBulk entries, which is more
+// than the leader's window holds, since then a majority is ahead. A node that has lost its
+// data, or needs a snapshot, is always far behind.
 const (
 	laggardTicks   = 10
 	laggardEntries = 2000
 	missedEntries  = 32
+	laggardBulk    = 8
 )
 
 // A lag times how long a follower takes to apply what the leader had applied.
@@ -26,10 +28,16 @@ type lag struct {
 }
 
 func (c *Core) behind() bool {
+	if c.stranded() || c.self.standing == Lost {
+		return true
+	}
 	gap := c.gap()
 	inArrears := c.applying.at.Index+gap > c.last+missedEntries
-	return gap > laggardEntries || gap > 0 && (inArrears || c.lag.late || len(c.lag.bulk) > maxWindow)
+	return gap > laggardEntries || gap > 0 && (inArrears || c.lag.late || len(c.lag.bulk) > laggardBulk)
 }
+
+// lagging reports whether a member would do better at another node.
+func (c *Core) lagging() bool { return c.behind() || c.gauge.plainlySlow && c.leading == nil }
 
 // appended notes entries, which replace any that the log held from their place on.
 func (l *lag) appended(entries []*pb.Entry) {

@@ -3,7 +3,6 @@ package consensus
 import (
 	"encoding/binary"
 	"fmt"
-	"io"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
@@ -18,7 +17,7 @@ type NodeID = uint64
 // A Machine is the state that the nodes agree on. Its methods are called from
 // one goroutine at a time.
 type Machine interface {
-	// Bookmark returns the bookmark of the last Apply or Restore, or nil.
+	// Bookmark returns the bookmark of the last Apply or snapshot, or nil.
 	Bookmark() []byte
 	// Apply applies the run's entries, of which there may be none, and records
 	// its index and bookmark atomically with their effects. It need not sync.
@@ -33,18 +32,9 @@ type Machine interface {
 	// Members returns the nodes that should be voting, or nil for no change.
 	// It is asked after every Apply, and the result must not change later.
 	Members() []NodeID
-	// Snapshot captures the state, with its bookmark, quickly.
-	Snapshot() (Snapshot, error)
-	// Restore replaces the state by a snapshot's, atomically and durably. If it
-	// fails, as it must when reading does, the old state remains.
-	Restore(snapshot io.Reader) error
-}
-
-// A Snapshot is a Machine's state at one instant. It is written out while the
-// Machine goes on applying.
-type Snapshot interface {
-	io.WriterTo
-	io.Closer
+	// Successor returns the one of Members that was named to take a node's place, or 0.
+	// It is asked only while there are Members, and of a voter that is not among them.
+	Successor(former NodeID) NodeID
 }
 
 // A Run is a stretch of the committed log.

@@ -3,7 +3,6 @@ package consensus
 import (
 	"bytes"
 	"encoding/json"
-	"io"
 	"slices"
 	"sync"
 )
@@ -42,6 +41,27 @@ func (d *diary) Bookmark() []byte  { return d.state.Bookmark }
 func (d *diary) Durable() uint64   { return d.flushed.Index }
 func (d *diary) Members() []NodeID { return d.state.Members }
 
+// Successor takes it that each list's newcomers replace those that it leaves out, in order.
+func (d *diary) Successor(former NodeID) NodeID {
+	holder := former
+	before := []NodeID{1, 2, 3, 4, 5}
+	for _, line := range d.state.Lines {
+		var after []NodeID
+		if json.Unmarshal([]byte(line), &after) != nil {
+			continue
+		}
+		newcomers := without(after, before)
+		if i := slices.Index(without(before, after), holder); i >= 0 && i < len(newcomers) {
+			holder = newcomers[i]
+		}
+		before = after
+	}
+	if holder == former {
+		return 0
+	}
+	return holder
+}
+
 func (d *diary) Flush() {
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -68,22 +88,21 @@ func (d *diary) Apply(run Run) (results []any, err error) {
 	return results, err
 }
 
-type diarySnapshot struct{ *bytes.Reader }
-
-func (diarySnapshot) Close() error { return nil }
-
-func (d *diary) Snapshot() (Snapshot, error) {
-	data, err := json.Marshal(d.state)
-	return diarySnapshot{bytes.NewReader(data)}, err
-}
-
-func (d *diary) Restore(snapshot io.Reader) error {
-	var state diaryState
-	if err := json.NewDecoder(snapshot).Decode(&state); err != nil {
-		return err
-	}
+// snapshot returns the diary's state, which later entries leave as it is.
+func (d *diary) snapshot() diaryState {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.state, d.flushed = state, state
-	return nil
+	state := d.state
+	state.Lines = slices.Clone(state.Lines)
+	return state
+}
+
+// installer returns what Restore needs to make a snapshot the diary's state.
+func (d *diary) installer(state diaryState) func() error {
+	return func() error {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		d.state, d.flushed = state, state
+		return nil
+	}
 }

@@ -39,12 +39,11 @@ func FuzzAMessageDecodesToWhatEncodesIt(f *testing.F) {
 	})
 }
 
-func FuzzAnOfferDecodesToWhatEncodesIt(f *testing.F) {
+func FuzzABookmarkDecodesToWhatEncodesIt(f *testing.F) {
 	leader, _, _, _, _ := newRegion(f, 1).settle()
-	offer, _, _ := leader.applier.Snapshot(Transfer{term: leader.core.term})
-	f.Add(offer)
+	f.Add(leader.diary.Bookmark())
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if _, at, err := decodeOffer(data); err == nil && !bytes.HasSuffix(data, at.encode()) {
+		if at, err := decodeBookmark(data); err == nil && len(data) > 0 && !bytes.Equal(data, at.encode()) {
 			t.Fatalf("%x came back as %x", data, at.encode())
 		}
 	})

@@ -1,32 +1,88 @@
 package consensus
 
-import "testing"
+import (
+	"testing"
+	"time"
+)
 
-// window returns what the window comes to when a round takes roundMs, and each
-// bulk entry in the window adds costMs to the time that all of them take.
-func window(roundMs, costMs int64) int {
-	const allowance = 12
-	var p pacing
-	for i := range int64(1000) {
-		p.committed(roundMs/2 + i%2*roundMs) // Real rounds vary.
-		p.applied(2*roundMs+costMs*int64(minWindow+p.extra), allowance)
+// withProcessor gives a node two cores, of which its members keep so many busy. Each bulk
+// entry costs it costMs more.
+func (n *member) withProcessor(membersCores, costMs float64) {
+	const millisecond = float64(time.Millisecond)
+	began := n.now
+	serving := func() time.Duration { return time.Duration(membersCores * float64(n.now-began) * millisecond) }
+	used := func() time.Duration {
+		return serving() + time.Duration(costMs*float64(len(n.diary.lines()))*millisecond)
 	}
-	return int(minWindow + p.extra)
+	n.core.config.Processor = Processor{Cores: 2, Used: used, Serving: serving}
 }
 
-func TestTheBulkWindowFollowsWhatEntriesCost(t *testing.T) {
-	for _, c := range []struct {
-		name            string
-		roundMs, costMs int64
-		least, most     int
-	}{
-		{"cheap entries fill it", 1, 1, maxWindow, maxWindow},
-		{"dearer ones get the allowance", 1, 3, 4, 5},
-		{"a slow disk is not held against them", 30, 3, 4, 5},
-		{"in a busy hour they still move", 1, 100, minWindow, minWindow},
+// bulkPerSecond returns the rate of a flood, over a second that begins after so many milliseconds of it.
+func (n *member) bulkPerSecond(afterMs int64) float64 {
+	n.run(1000)
+	n.flood(1500)
+	n.run(afterMs)
+	before := len(n.history)
+	n.run(1000)
+	return float64(len(n.history) - before)
+}
+
+// quick makes a region that takes in 500 bulk entries a second if nothing paces them.
+func quick(r *region) {
+	instant(r)
+	r.applyMs = 2
+}
+
+func TestBulkLeavesTheMostPressedFollowerItsHeadroomWhateverAnEntryCosts(t *testing.T) {
+	for _, costMs := range []float64{1.5, 3, 8} {
+		r := newRegion(t, 18, quick)
+		leader, a, b, _, _ := r.settle()
+		leader.withProcessor(0, costMs)
+		a.withProcessor(0.3, costMs)
+		b.withProcessor(1, costMs)
+		busy := (1 + a.bulkPerSecond(1500)*costMs/1000) / 2
+		if want := 1 - mostHeadroom; busy < want-0.03 || busy > want+0.03 {
+			t.Errorf("at %v ms an entry the follower is %.2f busy, want %.2f", costMs, busy, want)
+		}
+	}
+}
+
+func TestAFloodIsPacedFromItsFirstSecond(t *testing.T) {
+	r := newRegion(t, 18, quick)
+	_, a, b, _, _ := r.settle()
+	b.withProcessor(0.8, 3)
+	if busy := (0.8 + a.bulkPerSecond(0)*3/1000) / 2; busy > 1.03-mostHeadroom {
+		t.Errorf("the follower is %.2f busy", busy)
+	}
+}
+
+func TestANodeWithNothingToSpareCannotStallBulk(t *testing.T) {
+	r := newRegion(t, 19, quick)
+	_, a, b, _, _ := r.settle()
+	b.withProcessor(2, 0)
+	if got, want := a.bulkPerSecond(500), float64(leastBulkPerSecond); got < want-2 || got > want+2 {
+		t.Errorf("%v entries a second, want %v", got, want)
+	}
+}
+
+func TestBulkIsNotPacedForANodeThatServesNoMembers(t *testing.T) {
+	for name, spoil := range map[string]func(*member){
+		"nobody pays through it": func(n *member) { n.withProcessor(0, 20) },
+		"it has died": func(n *member) {
+			n.withProcessor(2, 0)
+			n.run(500)
+			n.cutPower()
+		},
+		"it is behind": func(n *member) {
+			n.withProcessor(2, 0)
+			n.extraApplyMs = 300
+		},
 	} {
-		if got := window(c.roundMs, c.costMs); got < c.least || got > c.most {
-			t.Errorf("%s: the window is %d, want %d to %d", c.name, got, c.least, c.most)
+		r := newRegion(t, 20, quick)
+		_, a, b, _, _ := r.settle()
+		spoil(b)
+		if got := a.bulkPerSecond(1000); got < 300 {
+			t.Errorf("%s: %v entries a second", name, got)
 		}
 	}
 }
@@ -61,7 +117,7 @@ func TestAFollowerThatBulkHasLeftBehindSaysBusyAtOnce(t *testing.T) {
 		r := newRegion(t, 16)
 		_, a, b, slow, _ := r.settle()
 		slowDown(slow)
-		r.await("the flood to end", a.flood(2*maxWindow).ok)
+		r.await("the flood to end", a.flood(2*laggardBulk).ok)
 		if paid, read := slow.offer("too soon", Urgent), slow.read(); paid.err != ErrBusy || read.err != ErrBusy {
 			t.Errorf("%s: it answered %+v and %+v", name, paid, read)
 		}

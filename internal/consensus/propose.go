@@ -84,7 +84,7 @@ func (c *Core) Propose(data []byte, lane Lane, done func(result any, err error))
 	switch {
 	case len(data) > MaxProposalBytes:
 		c.fail([]proposal{p}, ErrTooLarge)
-	case lane == Urgent && c.behind(), box.bytes > 0 && box.bytes+p.cost() > c.tuning.QueueBytes:
+	case lane == Urgent && c.lagging(), box.bytes > 0 && box.bytes+p.cost() > c.tuning.QueueBytes:
 		c.fail([]proposal{p}, ErrBusy)
 	default:
 		box.waiting, box.bytes = append(box.waiting, p), box.bytes+p.cost()

@@ -297,3 +297,30 @@ func TestTheFirstSuccessorTakesTheVoteOfTheLeaverThatIsDead(t *testing.T) {
 		t.Errorf("the voters are %v", voters)
 	}
 }
+
+// Both leavers are silent, and the one that is only restarting has been silent for longer.
+func TestASuccessorTakesTheVoteOfTheNodeThatItWasNamedToReplace(t *testing.T) {
+	r := newRegion(t, 1, withRunDir, withMarkDir)
+	leader, a, b, restarting, dead := r.settle()
+	restarting.kill()
+	r.run(200)
+	dead.cutPower()
+	dead.retired = true
+	late := r.addNode()
+	prompt := r.addNode()
+	leader.commit(fmt.Sprintf("[%d,%d,%d,%d,%d]", leader.id, a.id, b.id, late.id, dead.id))
+	leader.commit(fmt.Sprintf("[%d,%d,%d,%d,%d]", leader.id, a.id, b.id, late.id, prompt.id))
+	prompt.start()
+	r.await("the successor to vote among five", func() bool {
+		voters := prompt.core.Status().Voters
+		return len(voters) == 5 && slices.Contains(voters, prompt.id)
+	})
+	if voters := prompt.core.Status().Voters; slices.Contains(voters, dead.id) {
+		t.Fatalf("node %d is dead, and the voters are %v", dead.id, voters)
+	}
+	restarting.start()
+	r.await("the restart", func() bool { return ready(restarting) })
+	a.kill()
+	b.kill()
+	prompt.commit("with two more nodes down")
+}

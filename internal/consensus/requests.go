@@ -140,16 +140,12 @@ func (r *Runner) ConfirmTime(ctx context.Context, date int64) error {
 }
 
 // HandOver returns once another node leads.
-func (r *Runner) HandOver(ctx context.Context) error { return r.handOver(ctx, (*Core).HandOver) }
-
-// HandOverTo is HandOver to one of these nodes.
-func (r *Runner) HandOverTo(ctx context.Context, ids []NodeID) error {
-	return r.handOver(ctx, func(c *Core) bool { return c.HandOverTo(ids) })
-}
-
-func (r *Runner) handOver(ctx context.Context, begin func(*Core) bool) error {
+func (r *Runner) HandOver(ctx context.Context) error {
 	var led, begun bool
-	r.step(func(c *Core) { led, begun = c.leading != nil, begin(c) })
+	r.step(func(c *Core) {
+		led = c.leading != nil
+		begun = c.HandOver()
+	})
 	if !led {
 		return nil
 	}
@@ -157,6 +153,11 @@ func (r *Runner) handOver(ctx context.Context, begin func(*Core) bool) error {
 		return errors.New("no other node is fit to lead")
 	}
 	return r.await(ctx, func(c *Core) bool { return c.leader != 0 && c.leading == nil })
+}
+
+// SetHandicap is as in Core.
+func (r *Runner) SetHandicap(handicap Handicap) {
+	r.step(func(c *Core) { c.SetHandicap(handicap) })
 }
 
 // SetDiskHealth is as in Core.

@@ -21,7 +21,7 @@ const (
 // DiskHealth is what a node knows of its own disk.
 type DiskHealth struct {
 	Room Room
-	// Damaged means that the Machine works, and cannot send a snapshot.
+	// Damaged means that the Machine works, but some of it cannot be read.
 	Damaged bool
 }
 
@@ -50,16 +50,15 @@ func (c *Core) hasQuorumWith(least Room) bool {
 		if p.room > least {
 			return Lost
 		}
+		if c.now <= presentTicks {
+			return Clean // A node that has just started may not have heard from it yet.
+		}
 		return c.standingIfPresent(p)
 	})
 }
 
 // tickRoom decides whether this node saves its last room, which one that has just
-// started does until it has heard from the others. A leader that must, or that
-// could not bring an emptied node back, hands over.
+// started does until it has heard from the others.
 func (c *Core) tickRoom() {
 	c.savingRoom = c.self.room == Exhausted && (c.now <= presentTicks || c.hasQuorumWith(Full))
-	if c.reportDue() && (c.savingRoom || c.damaged) {
-		c.handOverAmong(func(p *peer) bool { return p.standing == Clean && !p.unfit })
-	}
 }

@@ -32,6 +32,23 @@ func TestARegionHasTheRoomOfItsThirdBestDiskThatIsInTouch(t *testing.T) {
 	r.awaitRoom(Ample, leader, a, b, c)
 }
 
+func TestANodeThatHasJustStartedDoesNotTakeUnheardDisksForFull(t *testing.T) {
+	for seed := range uint64(5) {
+		r := newRegion(t, seed)
+		leader, a, restarted, c, d := r.settle()
+		setRoom(Full, leader, a)
+		c.extraNetworkMs, d.extraNetworkMs = 200, 200
+		restarted.kill()
+		restarted.start()
+		for range 300 {
+			r.run(10)
+			if room := restarted.core.Status().Room; room != Ample {
+				t.Fatalf("seed %d: three disks have room, and it says that the room is %d", seed, room)
+			}
+		}
+	}
+}
+
 func TestAnExhaustedNodeSavesItsLastRoomUntilTheOthersNeedIt(t *testing.T) {
 	r := newRegion(t, 1)
 	exhausted, a, b, c, d := r.settle()

@@ -5,7 +5,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"slices"
 	"strings"
@@ -160,7 +159,7 @@ func TestEveryNodeAnswersAndAllAgreeThroughALeadersCrash(t *testing.T) {
 	}
 }
 
-func TestAnEmptiedNodeRejoinsFromAStreamedSnapshot(t *testing.T) {
+func TestAnEmptiedNodeRejoinsFromASnapshot(t *testing.T) {
 	f := newFleet(t, 5, func(c *Config) { c.Disk.SegmentBytes, c.Disk.KeepBytes, c.Tuning.FlushBytes = 16<<10, 1, 1 })
 	for i := range 60 {
 		f.commit(f.runners[1], fmt.Sprint(i, strings.Repeat("x", 20_000)), Bulk)
@@ -168,6 +167,9 @@ func TestAnEmptiedNodeRejoinsFromAStreamedSnapshot(t *testing.T) {
 	f.check(f.runners[5].Close())
 	f.configs[5].Machine, f.configs[5].Disk.Dir = &diary{}, t.TempDir()
 	f.start(5)
+	f.check(f.runners[5].await(t.Context(), func(c *Core) bool { return c.stranded() && len(c.Need().Donors) > 0 }))
+	state := f.configs[f.runners[5].Need().Donors[0]].Machine.(*diary).snapshot()
+	f.check(f.runners[5].Restore(state.Bookmark, f.configs[5].Machine.(*diary).installer(state)))
 	if !slices.Equal(f.read(5)[:60], f.read(1)[:60]) || f.runners[5].Status().SnapshotsReceived == 0 {
 		t.Fatalf("it did not catch up by a snapshot: %+v", f.runners[5].Status())
 	}
@@ -207,11 +209,11 @@ func TestARegionOfOneResumesFromItsLog(t *testing.T) {
 
 func TestCallsReachAPeerAcrossItsRestart(t *testing.T) {
 	f := newFleet(t, 3, func(c *Config) {
-		c.OnCall = func(_ context.Context, from NodeID, request []byte) ([]byte, error) {
+		c.OnCall = func(_ context.Context, from NodeID, request, reply []byte) ([]byte, error) {
 			if len(request) == 0 {
 				return nil, errors.New("nothing asked")
 			}
-			return fmt.Appendf(nil, "%s from %d to %d", request, from, c.ID), nil
+			return fmt.Appendf(reply, "%s from %d to %d", request, from, c.ID), nil
 		}
 	})
 	for range 2 {
@@ -229,7 +231,7 @@ func TestCallsReachAPeerAcrossItsRestart(t *testing.T) {
 
 func TestAStrangersCallIsNotHeard(t *testing.T) {
 	f := newFleet(t, 1, func(c *Config) {
-		c.OnCall = func(context.Context, NodeID, []byte) ([]byte, error) { return nil, nil }
+		c.OnCall = func(_ context.Context, _ NodeID, _, reply []byte) ([]byte, error) { return reply, nil }
 	})
 	stranger, err := Start(Config{
 		ID: 2, Machine: &diary{}, Disk: DiskConfig{Dir: t.TempDir(), HomeDir: t.TempDir()},
@@ -239,31 +241,6 @@ func TestAStrangersCallIsNotHeard(t *testing.T) {
 	defer stranger.Close()
 	if _, err := stranger.Call(t.Context(), 1, []byte("hello")); err == nil {
 		t.Fatal("the call was answered")
-	}
-}
-
-// A gullible Machine restores whatever ends in io.EOF.
-type gullible struct {
-	*diary
-	read chan error
-}
-
-func (g gullible) Restore(snapshot io.Reader) error {
-	_, err := io.ReadAll(snapshot)
-	g.read <- err
-	return io.ErrUnexpectedEOF
-}
-
-func TestASnapshotCutBetweenChunksDoesNotLookWhole(t *testing.T) {
-	read := make(chan error, 1)
-	f := newFleet(t, 2, func(c *Config) { c.Machine = gullible{&diary{}, read} })
-	conn, err := f.runners[1].transport.Dial(t.Context(), 2, forSnapshot)
-	f.check(err)
-	at, _ := decodeBookmark(nil)
-	at.Index, at.Term = 1000, 1
-	f.check(errors.Join(conn.WriteFrame(append([]byte{1}, at.encode()...)), conn.WriteFrame([]byte("the first half"))))
-	if conn.Close(); <-read == nil {
-		t.Fatal("the Machine saw a clean end")
 	}
 }
 

@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"fmt"
-	"io"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -143,37 +142,5 @@ func TestAStaleMarkDoesNotCondemnANewerDisk(t *testing.T) {
 	n.kill()
 	if n.start(); n.core.self.standing != Suspect {
 		t.Fatalf("it is %v, because %s", n.core.self.standing, n.core.reason())
-	}
-}
-
-func TestMarksAreSpreadOverASecondDevice(t *testing.T) {
-	config := DiskConfig{FS: vfs.NewMem(), Owner: "a node", MarkDir: "/second"}
-	reopen := func() (*markFile, mark) {
-		f, err := openMarkFile(config)
-		must(err)
-		found, err := f.read()
-		must(err)
-		return f, found
-	}
-	f, _ := reopen()
-	const writes = defaultMarkSlots + 10
-	for i := range uint64(writes) {
-		must(f.write(mark{welcomed: i, clean: true}))
-	}
-	ring, err := io.ReadAll(f.file)
-	must(err)
-	for at := 0; at < defaultMarkSlots*slotBytes; at += slotBytes {
-		if m, sound := f.decode(ring[at:][:markBytes]); !sound || m.welcomed < 10 {
-			t.Fatalf("the page at %d holds %+v", at, m)
-		}
-	}
-	if _, found := reopen(); found.welcomed != writes-1 {
-		t.Errorf("the newest mark is taken to be %+v", found)
-	}
-
-	_, err = f.file.WriteAt([]byte("rot"), 9*slotBytes)
-	must(err)
-	if _, found := reopen(); found.clean {
-		t.Errorf("with the newest mark damaged, %+v is believed", found)
 	}
 }

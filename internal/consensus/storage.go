@@ -25,8 +25,7 @@ func (s *storage) InitialState() (*pb.HardState, *pb.ConfState, error) {
 	return &pb.HardState{Term: &state.Term, Vote: &state.Vote, Commit: &state.Commit}, s.applied.members, nil
 }
 
-// Snapshot only describes one. What is sent is the Machine's state when the
-// transfer starts, which is no older. A founder's first state names only its share.
+// Snapshot only describes one: see snapshots.go. A founder's first state names only its share.
 func (s *storage) Snapshot() (*pb.Snapshot, error) {
 	if s.applied.Index == 0 || s.applied.lineage != s.pin.Lineage {
 		return nil, raft.ErrSnapshotTemporarilyUnavailable
@@ -118,7 +117,9 @@ func (c *Core) startWrite() {
 		return
 	}
 	w.current, w.next = w.next, pendingWrite{replies: w.current.replies[:0]}
-	w.busy, w.since, c.gauge.writeBegan = true, c.now, c.config.Steady()
+	w.busy = true
+	w.since = c.now
+	c.gauge.writes.start(c.config.Steady())
 	state := raftlog.State{
 		Term: c.term, Vote: c.vote, Commit: c.commit, Lost: c.self.standing == Lost,
 		Welcomed: c.self.claim.welcomed, Lineage: uint64(c.pin.Lineage),
@@ -126,14 +127,16 @@ func (c *Core) startWrite() {
 	c.effects.Write = &Write{clean: c.self.claimed == Clean, run: c.runToResume(), log: raftlog.Write{
 		State: state,
 		Reset: w.current.reset, Entries: w.current.entries,
-		Durable: min(c.applying.durable, c.applying.at.Index), Wanted: c.wantedByFollowers(),
+		Durable: min(c.applying.durable, c.applying.at.Index), Wanted: c.wantedByPeers(),
 	}}
+	c.effects.Write.cacheable = !c.adrift()
+	c.effects.Write.atMs = c.config.Steady()
 }
 
 // Persisted tells the Core that its Write is durable.
 func (c *Core) Persisted() {
 	c.writer.busy = false
-	c.gauge.note(c.gauge.writeBegan, c.config.Steady())
+	c.gauge.writes.stop(c.config.Steady())
 	for _, reply := range c.writer.current.replies {
 		c.release(reply)
 	}

@@ -11,23 +11,37 @@ import pb "go.etcd.io/raft/v3/raftpb"
 // their answer never make one.
 const busyBatches = 3
 
-// A rest is the leader's pause between the start of a busy round and the next.
-type rest struct {
-	until int64 // by the steady clock
-	// alarmed is set once the caller has been asked to come back at the end.
-	alarmed bool
+// longestRestMs is the pause after a busy round when a processor is full.
+const longestRestMs = 10
+
+// restMs returns the leader's pause from the start of a busy round to the next. The busier
+// any node is, the more it is worth waiting so that proposals share a round.
+func (c *Core) restMs() int64 {
+	rest := c.tuning.RoundMs
+	for _, p := range c.peers {
+		if c.heardWithin(p, leaseTicks) {
+			rest = max(rest, longestRestMs*int64(p.load.busyPercent)/100)
+		}
+	}
+	return rest
 }
 
 // resting reports whether work that is waiting must wait on.
 func (c *Core) resting(now int64) bool {
-	r := &c.leading.rest
-	if now >= r.until {
+	if now >= c.leading.restUntil {
 		return false
 	}
-	if !r.alarmed {
-		r.alarmed, c.effects.AlarmMs = true, r.until-now
-	}
+	c.wakeAt(c.leading.restUntil, now)
 	return true
+}
+
+// wakeAt asks the caller to come back at a later time, unless it is to come by then anyway.
+func (c *Core) wakeAt(later, now int64) {
+	l := c.leading
+	if l.alarm <= now || later < l.alarm {
+		l.alarm = later
+		c.effects.AlarmMs = later - now
+	}
 }
 
 // A telling is the leader's last append to a follower.

@@ -42,6 +42,21 @@ func TestWhatComesAfterABusyRoundWaitsOnlyForTheRestToEnd(t *testing.T) {
 	}
 }
 
+func TestARestIsLongerWhileAFollowersProcessorIsBusy(t *testing.T) {
+	r := newRegion(t, 1, instant)
+	leader, a, b, _, _ := r.settle()
+	b.withProcessor(1.1, 0)
+	r.run(1000)
+	if lone := a.offer("alone", Urgent); !r.within(0, lone.ok) {
+		t.Fatal("a lone payment waited")
+	}
+	busyRound(leader)
+	paid := a.offer("paid", Urgent)
+	if r.within(4, paid.ok) || !r.within(1, paid.ok) {
+		t.Fatalf("the rest was not 5 ms: the payment is %+v", paid)
+	}
+}
+
 func TestBulkEndsARestForAllThatWaits(t *testing.T) {
 	r := newRegion(t, 1, instant)
 	leader, a, b, _, _ := r.settle()

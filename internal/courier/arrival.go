@@ -17,9 +17,9 @@ import (
 type way int
 
 const (
-	byDrive   way = iota
-	byLink        // may hold parcels to relay
-	bySibling     // likewise, from a node of this region, and is never passed back
+	byDrive way = iota
+	byLink
+	bySibling // from a node of this region, and is never passed back
 )
 
 // An arrival is one run of cargo being taken in. Many slices are in flight at
@@ -59,7 +59,7 @@ func (a *arrival) take(piece cargo.Piece, done func(cargo.Delivery)) {
 	case a.ctx.Err() != nil:
 	case piece.Parcel == nil:
 		report(a.takeNotice(piece.Notice))
-	case piece.Parcel.Stream.Destination != a.node.Region() && a.way != byDrive:
+	case piece.Parcel.Stream.Destination != a.node.Region():
 		report(a.keepForRelay(piece), nil)
 	default:
 		a.takeParcel(piece, report)

@@ -1,11 +1,12 @@
 package courier
 
 import (
+	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"math/rand/v2"
 	"os"
-	"slices"
 	"time"
 
 	"kestrelsound.coop/islandline/charter"
@@ -21,58 +22,84 @@ var (
 func (c *Courier) keepLink(ctx context.Context, p *peer) {
 	p.keeper.Lock()
 	defer p.keeper.Unlock()
-	downSince, redirected := time.Now(), false
+	var (
+		search       search
+		redirected   bool
+		failingSince = time.Now()
+	)
 	for ctx.Err() == nil {
-		nodes := c.node.Charter().Region(p.region).Nodes
-		at := max(0, slices.IndexFunc(nodes, func(node charter.Node) bool { return uint64(node.ID) == p.leader.Load() }))
 		began := time.Now()
-		welcomed, err := c.call(ctx, p, nodes[at])
+		node := search.next(p, c.node.Charter().Region(p.region).Nodes)
+		welcomed, err := c.call(ctx, p, node, &search)
+		wait := redialAfter(time.Since(failingSince))
 		switch {
 		case welcomed:
-			downSince = time.Now()
+			failingSince = time.Now()
+			wait = redialAfter(0)
 			c.config.Log.Info("link down", "peer", p.region, "why", err)
+		case errors.Is(err, errUnreachable):
+			failingSince = time.Now()
+			wait = jitter(c.probeInterval()) - time.Since(began)
 		case errors.Is(err, errElsewhere) && !redirected:
 			redirected = true
 			continue
 		case !errors.Is(err, errElsewhere):
-			c.config.Log.Debug("no link", "peer", p.region, "node", nodes[at].ID, "why", err)
-			p.leader.CompareAndSwap(uint64(nodes[at].ID), 0)
-			p.leader.CompareAndSwap(0, uint64(nodes[(at+1)%len(nodes)].ID))
+			c.config.Log.Debug("no link", "peer", p.region, "node", node.ID, "why", err)
+			if !errors.Is(err, errOutage) {
+				p.leader.CompareAndSwap(uint64(node.ID), 0)
+			}
 		}
 		redirected = false
-		select {
-		case <-time.After(redialAfter(time.Since(downSince))):
-		case <-p.calling:
-			rest(ctx, linger-time.Since(began)) // However often it calls.
-		case <-ctx.Done():
-		}
+		search.invited = awaitRedial(ctx, p, wait)
+		rest(ctx, linger-time.Since(began)) // However often it calls.
 	}
 }
 
-// redialAfter keeps the delay in noticing that a split has healed small beside
-// the split itself, and a long split nearly silent.
-func redialAfter(down time.Duration) time.Duration {
-	wait := min(max(down/30, 250*time.Millisecond), time.Minute)
-	return wait - rand.N(wait/4)
+// awaitRedial reports whether the wait ended because the peer called.
+func awaitRedial(ctx context.Context, p *peer, wait time.Duration) (invited bool) {
+	select {
+	case <-p.calling:
+		return true
+	default:
+	}
+	select {
+	case <-p.calling:
+		return true
+	case <-p.windowOpening:
+	case <-time.After(wait):
+	case <-ctx.Done():
+	}
+	return false
 }
+
+// redialAfter is for a peer that answers and turns the call away, which costs a handshake
+// each time. Whatever ends that, such as an election or an operator, has it call us.
+func redialAfter(failing time.Duration) time.Duration {
+	return jitter(min(max(failing/30, 250*time.Millisecond), time.Minute))
+}
+
+func jitter(wait time.Duration) time.Duration { return wait - wait/8 + rand.N(wait/4) }
 
 // call runs one session until it fails.
-func (c *Courier) call(ctx context.Context, p *peer, node charter.Node) (welcomed bool, err error) {
-	line, err := c.dial(ctx, node, p)
+func (c *Courier) call(ctx context.Context, p *peer, node charter.Node, search *search) (welcomed bool, err error) {
+	conn, err := c.probe(ctx, p, node, search)
 	if err != nil {
+		p.answers.Store(false)
 		return false, err
 	}
-	defer line.hangUp()
-	if time.Since(p.lastCut) > c.config.RelayAfter/10 {
-		p.windowOpened = time.Now()
+	ctx, end := context.WithCancelCause(ctx)
+	defer end(nil)
+	c.running.Go(func() { watchForOutage(ctx, conn, end) })
+	line, err := c.shakeHands(ctx, &meteredConn{Conn: conn, terminal: c.terminal, peer: p, patience: p.patience}, tls.Client)
+	p.answers.Store(err == nil)
+	if err != nil {
+		return false, cmp.Or(context.Cause(ctx), err)
 	}
 	s := c.newSession(p, line)
 	err = s.run()
+	err = cmp.Or(context.Cause(ctx), err)
 	if errors.Is(err, os.ErrDeadlineExceeded) && s.welcomed {
 		p.patience = min(2*p.patience, mostPatience)
-	}
-	if s.welcomed {
-		p.lastCut = time.Now()
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -16,6 +16,12 @@ import (
 // export after a lull leaves at once, and those behind it share a parcel.
 const linger = 200 * time.Millisecond
 
+// A round of checkpoints costs about leastParcelBytes, and may have signingShare of the terminal.
+const (
+	leastParcelBytes = 1550
+	signingShare     = 0.05
+)
+
 // ownLacking returns the first records that the peer lacks in each of this
 // region's streams, and has them certified when their turn has come. A pair's
 // two streams are certified together, so no export leaves ahead of its cancel.
@@ -88,7 +94,7 @@ func (s *session) firstLacking() (map[certificate.Stream]certificate.Interval, e
 				stream := certificate.Stream{Source: s.node.Region(), Destination: region, Kind: kind}
 				unsettled := unsettledIn(view, stream)
 				lacking := s.sent.Lacking(unsettled)
-				if len(lacking) == 0 || to.guess && cargo.Records(unsettled) > guessRecords {
+				if len(lacking) == 0 || to.sample && lacking[0].Records.First >= unsettled[0].Records.First+sampleRecords {
 					continue
 				}
 				next := lacking[0].Records
@@ -109,7 +115,9 @@ func (s *session) firstLacking() (map[certificate.Stream]certificate.Interval, e
 func (s *session) mayCertify(now time.Time, region charter.RegionID) bool {
 	to, gap := s.destinations[region], linger
 	if region != s.peer.region {
-		gap = s.config.RelayAfter / 2 // Relayed cargo waits hours for a window anyway.
+		// Each parcel takes a block of the relay's quota, so they come ever less often in a long window.
+		gap = min(now.Sub(s.began)/4, s.config.RelayAfter/2)
+		gap = max(gap, s.routes.grace/2)
 	}
 	booked := s.peer.signAt
 	if booked[region].IsZero() {

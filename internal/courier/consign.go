@@ -15,20 +15,22 @@ import (
 // consignments is how far a session has got with parcels.
 type consignments struct {
 	// destinations are the peer itself, and those that it is to relay for.
-	destinations map[charter.RegionID]*destination
-	routedAt     time.Time
+	destinations     map[charter.RegionID]*destination
+	began, reviewDue time.Time
 	// cleared is what the peer needs no more of. Sent adds what is on its way.
 	cleared, sent cargo.Spans
 	checkpoints   map[certificate.Stream]certificate.SignedCheckpoint
 	setbacks      map[certificate.Stream]setback
-	turns         [len(controlFirst)]int // by kind
+	turns         [len(controlFirst)]int     // by kind
+	flows         map[charter.RegionID]*flow // by source
+	sentBytes     int                        // of parcels
 	share         linkShare
+	sources       fairQueue
 }
 
 type destination struct {
-	open  bool // the peer has said what it has
-	guess bool // the peer is not known to be any better placed than we are
-	best  bool // the peer also takes what this region holds for others
+	open bool // the peer has said what it has
+	role
 
 	signedAt time.Time
 	askedAt  time.Time
@@ -40,12 +42,13 @@ type setback struct {
 	rest  time.Duration
 }
 
-func newConsignments(windowOpened time.Time) consignments {
+func newConsignments(now time.Time) consignments {
 	return consignments{
-		destinations: make(map[charter.RegionID]*destination), routedAt: windowOpened,
+		destinations: make(map[charter.RegionID]*destination), began: now,
 		cleared: cargo.Spans{}, sent: cargo.Spans{},
 		checkpoints: make(map[certificate.Stream]certificate.SignedCheckpoint),
 		setbacks:    make(map[certificate.Stream]setback),
+		flows:       make(map[charter.RegionID]*flow),
 		share:       linkShare{passed: make(map[certificate.Stream]uint64)},
 	}
 }
@@ -54,7 +57,7 @@ func newConsignments(windowOpened time.Time) consignments {
 func (s *session) open(asked []charter.RegionID, have []cargo.Span) error {
 	for _, region := range asked {
 		if region == s.peer.region {
-			s.destinations[region] = &destination{best: true}
+			s.destinations[region] = &destination{role: role{held: true}}
 		}
 		s.destinations[region].open = true
 	}
@@ -80,16 +83,37 @@ func (s *session) open(asked []charter.RegionID, have []cargo.Span) error {
 	})
 }
 
-// consign sends one parcel if there is one to send: control first, unless exports are
-// owed their share, and the streams of a kind by turns, so that a small one never
-// waits for a large.
+// consign sends one parcel if there is one to send. This region's own cargo has half of
+// the link, and the regions that it relays for share the rest equally.
 func (s *session) consign(now time.Time) (busy bool, err error) {
 	own, err := s.ownLacking(now)
 	if err != nil {
 		return false, err
 	}
+	home, held := s.node.Region(), s.heldFor()
+	for _, source := range s.sources.inOrder(slices.Insert(slices.Sorted(maps.Keys(held)), 0, home)) {
+		before, weight := s.sentBytes, len(held)
+		if source == home {
+			weight = 1
+			busy, err = s.consignOwn(now, own)
+		} else {
+			busy, err = s.consignHeld(now, source, held[source])
+		}
+		if busy || err != nil {
+			s.sources.charge(source, weight*(s.sentBytes-before))
+			return busy, err
+		}
+	}
+	return false, nil
+}
+
+// consignOwn sends control first, unless exports are owed their share, and the streams
+// of a kind by turns, so that a small one never waits for a large.
+func (s *session) consignOwn(now time.Time, own map[certificate.Stream]certificate.Interval) (busy bool, err error) {
 	for _, kind := range s.share.kinds() {
-		streams := s.streams(now, own, kind)
+		streams := slices.DeleteFunc(slices.SortedFunc(maps.Keys(own), cargo.CompareStreams), func(stream certificate.Stream) bool {
+			return stream.Kind != kind || s.rests(now, stream)
+		})
 		for i := range streams {
 			busy, err := s.consignFrom(streams[(s.turns[kind]+i)%len(streams)], own)
 			if busy || err != nil {
@@ -101,11 +125,12 @@ func (s *session) consign(now time.Time) (busy bool, err error) {
 	return false, nil
 }
 
+func (s *session) rests(now time.Time, stream certificate.Stream) bool {
+	return !s.reached(now, s.setbacks[stream].until)
+}
+
 func (s *session) consignFrom(stream certificate.Stream, own map[certificate.Stream]certificate.Interval) (busy bool, err error) {
 	overtakes := s.overtakes(stream, own)
-	if overtakes && stream.Source != s.node.Region() {
-		return false, nil // A relay cannot read which exports have been cancelled.
-	}
 	parcel, err := s.nextParcel(stream, own[stream])
 	if err != nil || parcel.frame == nil {
 		return false, err
@@ -127,38 +152,24 @@ func (s *session) sendParcel(parcel sealed) error {
 	if s.sent[parcel.Stream].Len() > maxScattered {
 		return errors.New("the call has too much to remember, and starts afresh")
 	}
+	s.sentBytes += len(parcel.frame)
 	s.peer.forget(parcel.Span)
 	s.peer.unreceipted = append(s.peer.unreceipted, parcel)
 	return s.sendFrame(parcel.frame, func(result cargo.Delivery) { s.receipted(parcel.Span, result) })
 }
 
-// streams returns those of a kind that may have a parcel for the peer now.
-func (s *session) streams(now time.Time, own map[certificate.Stream]certificate.Interval, kind certificate.Kind) []certificate.Stream {
-	var held []certificate.Stream
-	for region, to := range s.destinations {
-		if to.open && to.best {
-			held = append(held, s.hold.streamsTo(region, kind)...)
-		}
-	}
-	held = slices.DeleteFunc(held, func(stream certificate.Stream) bool { return stream.Source == s.peer.region })
-	slices.SortFunc(held, cargo.CompareStreams)
-	streams := append(slices.SortedFunc(maps.Keys(own), cargo.CompareStreams), held...)
-	return slices.DeleteFunc(streams, func(stream certificate.Stream) bool {
-		return stream.Kind != kind || !s.reached(now, s.setbacks[stream].until)
-	})
-}
-
 // nextParcel returns no frame if the stream has nothing ready.
 func (s *session) nextParcel(stream certificate.Stream, lacking certificate.Interval) (parcel sealed, err error) {
-	if stream.Source != s.node.Region() {
-		parcel.Span, parcel.frame = s.hold.next(stream, s.sent)
-		return parcel, nil
-	}
 	if begun, found := s.resumable(stream, lacking.First); found {
 		return begun, nil
 	}
 	under := s.checkpoints[stream]
-	if lacking.End = min(lacking.End, under.Size); !lacking.Empty() {
+	lacking.End = min(lacking.End, under.Size)
+	if !lacking.Empty() {
+		if lacking.Len() > s.peer.parcelRecords {
+			lacking.End = lacking.First + s.peer.parcelRecords
+			s.peer.parcelRecords = min(2*s.peer.parcelRecords, certificate.MaxRecords)
+		}
 		parcel.frame, lacking.End, err = s.pack(s.node.Charter(), under, lacking)
 	}
 	parcel.Span = cargo.Span{Stream: stream, Records: lacking}
@@ -170,17 +181,22 @@ func (s *session) nextParcel(stream certificate.Stream, lacking certificate.Inte
 func (s *session) receipted(span cargo.Span, result cargo.Delivery) {
 	s.peer.forget(span)
 	stream, now := span.Stream, time.Now()
+	if stream.Source != s.node.Region() {
+		s.flows[stream.Source].receipted(result)
+	}
 	handedOver := stream.Source != s.node.Region() && stream.Destination == s.peer.region
-	switch {
-	case result.Skipped() == 0:
+	if result.Skipped() == 0 {
 		s.cleared.Add(span)
 		s.sent.Add(span)
 		if handedOver {
 			s.hold.noteReceipt(span)
 		}
-	case handedOver:
+		return
+	}
+	if passing := result.Halted+result.OverQuota+result.TooNew > 0; handedOver && !passing {
 		s.hold.drop(span) // Only its source can seal it afresh.
-	case !s.setbacks[stream].until.After(now):
+	}
+	if !s.setbacks[stream].until.After(now) {
 		rest := min(max(2*s.setbacks[stream].rest, time.Second), 10*time.Minute)
 		s.setbacks[stream] = setback{now.Add(rest), rest}
 		s.config.Log.Warn("a peer skipped cargo", "peer", s.peer.region, "stream", stream, "receipt", result, "retry_in", rest)

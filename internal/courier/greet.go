@@ -106,7 +106,7 @@ func (s *session) greet(now time.Time) (sent bool, err error) {
 	offers, urgent := s.offers()
 	asks := s.reviewRelaying(now)
 	if !urgent && len(asks) == 0 && !s.reached(now, s.greetedAt.Add(s.config.RelayAfter)) &&
-		(len(offers) == 0 || !s.reached(now, s.greetedAt.Add(gossipEvery(s.node.Charter())))) {
+		(len(offers) == 0 || !s.reached(now, s.greetedAt.Add(s.gossipEvery()))) {
 		return false, nil
 	}
 	return true, s.send(kindHello, kindAnswer, s.hello(now, offers, asks).encode(), func(body []byte) error {
@@ -119,10 +119,11 @@ func (s *session) greet(now time.Time) (sent bool, err error) {
 }
 
 // gossipEvery paces offers of third regions' statements. Each peer is offered
-// every region's, so this holds their cost near 200 bytes a second at any size.
-func gossipEvery(network *charter.Charter) time.Duration {
-	peers := time.Duration(len(network.Regions) - 1)
-	return max(time.Second, peers*peers*100*time.Millisecond)
+// every region's, so this holds their share of the terminal the same at any size.
+func (c *Courier) gossipEvery() time.Duration {
+	const offerBytes, share = 20, 0.0008
+	peers := len(c.node.Charter().Regions) - 1
+	return max(time.Second, c.config.timeToSend(peers*peers*offerBytes, share))
 }
 
 // offers returns the statements that the peer may lack. This region's own is urgent

@@ -1,12 +1,15 @@
 package courier
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
+	"io"
 	"maps"
-	"os"
-	"path/filepath"
 	"slices"
 	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"kestrelsound.coop/islandline/cargo"
 	"kestrelsound.coop/islandline/certificate"
@@ -16,22 +19,25 @@ import (
 const (
 	// blockBytes is the least that a file costs on disk.
 	blockBytes = 4 << 10
-	// heldName is a parcel's source, destination, kind, first index and end.
-	heldName = "%d-%d-%d-%d-%d.cargo"
+	// heldName is a parcel's source, destination, kind, first index, end and charter.
+	heldName = "%d-%d-%d-%d-%d-%d.cargo"
 	// maxScattered bounds the intervals that are remembered of one relayed stream,
 	// whose source may number its parcels as it likes. It is a megabyte of them.
 	maxScattered = 1 << 16
 )
 
-// A hold keeps other regions' parcels, one to a file, until their destination
+// A Hold keeps other regions' parcels, one to a file, until their destination
 // has them. Nothing is synced: the source still has whatever is lost here.
-type hold struct {
+// It has no clock or goroutine, so the simulation's relays use it too.
+type Hold struct {
+	files vfs.FS
 	dir   string
 	quota int64
 
 	mu      sync.Mutex
 	parcels map[certificate.Stream][]heldParcel
-	charged map[charter.RegionID]int64 // by source
+	// charged is by source, and then by destination.
+	charged map[charter.RegionID]map[charter.RegionID]int64
 	held    cargo.Spans
 	arrived cargo.Spans // what destinations are known to have
 	// receipted is what they have said by receipts since their last statements.
@@ -40,67 +46,166 @@ type hold struct {
 
 type heldParcel struct {
 	cargo.Span
-	bytes int64
+	charter uint64 // as on its label
+	bytes   int64
 }
 
-func openHold(dir string, quota int64) (*hold, error) {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+// OpenHold returns the hold in dir, which keeps quota bytes for each source.
+func OpenHold(files vfs.FS, dir string, quota int64) (*Hold, error) {
+	if err := files.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
-	files, err := os.ReadDir(dir)
-	h := &hold{
-		dir: dir, quota: quota, held: cargo.Spans{}, arrived: cargo.Spans{}, receipted: cargo.Spans{},
-		parcels: make(map[certificate.Stream][]heldParcel), charged: make(map[charter.RegionID]int64),
+	names, err := files.List(dir)
+	h := &Hold{
+		files: files, dir: dir, quota: quota, held: cargo.Spans{}, arrived: cargo.Spans{}, receipted: cargo.Spans{},
+		parcels: make(map[certificate.Stream][]heldParcel), charged: make(map[charter.RegionID]map[charter.RegionID]int64),
 	}
-	for _, file := range files {
-		var s cargo.Span
-		_, nameErr := fmt.Sscanf(file.Name(), heldName,
-			&s.Stream.Source, &s.Stream.Destination, &s.Stream.Kind, &s.Records.First, &s.Records.End)
-		if info, err := file.Info(); nameErr == nil && err == nil {
-			h.enter(heldParcel{s, inBlocks(info.Size())})
+	var found []heldParcel
+	for _, name := range names {
+		var p heldParcel
+		_, nameErr := fmt.Sscanf(name, heldName,
+			&p.Stream.Source, &p.Stream.Destination, &p.Stream.Kind, &p.Records.First, &p.Records.End, &p.charter)
+		if info, err := files.Stat(files.PathJoin(dir, name)); nameErr == nil && err == nil {
+			p.bytes = inBlocks(info.Size())
+			found = append(found, p)
 		}
+	}
+	slices.SortFunc(found, func(a, b heldParcel) int { return cmp.Compare(a.Records.First, b.Records.First) })
+	for _, parcel := range found {
+		h.enter(parcel)
 	}
 	return h, err
 }
 
 func inBlocks(bytes int64) int64 { return max(1, (bytes+blockBytes-1)/blockBytes) * blockBytes }
 
-func (h *hold) path(s cargo.Span) string {
-	return filepath.Join(h.dir, fmt.Sprintf(heldName,
-		s.Stream.Source, s.Stream.Destination, s.Stream.Kind, s.Records.First, s.Records.End))
+func (h *Hold) path(p heldParcel) string {
+	return h.files.PathJoin(h.dir, fmt.Sprintf(heldName,
+		p.Stream.Source, p.Stream.Destination, p.Stream.Kind, p.Records.First, p.Records.End, p.charter))
 }
 
-func (h *hold) enter(parcel heldParcel) {
+func (h *Hold) enter(parcel heldParcel) {
 	h.parcels[parcel.Stream] = append(h.parcels[parcel.Stream], parcel)
-	h.charged[parcel.Stream.Source] += parcel.bytes
+	h.charge(parcel.Stream, parcel.bytes)
 	h.held.Add(parcel.Span)
 }
 
-// keep stores a verified parcel unless its records are here or have arrived,
-// and reports false if there is no room. Exports leave some for control.
-func (h *hold) keep(span cargo.Span, frame []byte) bool {
+func (h *Hold) charge(stream certificate.Stream, bytes int64) {
+	if h.charged[stream.Source] == nil {
+		h.charged[stream.Source] = make(map[charter.RegionID]int64)
+	}
+	h.charged[stream.Source][stream.Destination] += bytes
+}
+
+// Keep takes a parcel for another region than home. It must be of its stream's present
+// generation, or a thief could leave junk in the place of the next one's cargo.
+func (h *Hold) Keep(network *charter.Charter, home charter.RegionID, piece cargo.Piece) cargo.Delivery {
+	parcel := piece.Parcel
+	if parcel.Network != network.Network || network.Region(parcel.Stream.Destination) == nil || parcel.Stream.Source == home {
+		return cargo.Delivery{Misaddressed: 1}
+	}
+	if err := parcel.Verify(network); err != nil {
+		return unverified(parcel, err)
+	}
+	switch {
+	case parcel.Records.End > certificate.Ceiling(floorOf(network, parcel.Stream)):
+		return cargo.Delivery{Forged: 1}
+	case parcel.Outdated(network):
+		return cargo.Delivery{Unopened: 1}
+	case !h.store(piece):
+		return cargo.Delivery{OverQuota: 1}
+	default:
+		return cargo.Delivery{Relayed: 1}
+	}
+}
+
+// floorOf returns the first index of a stream's present generation.
+func floorOf(network *charter.Charter, stream certificate.Stream) uint64 {
+	source, destination := network.Region(stream.Source), network.Region(stream.Destination)
+	if source == nil || destination == nil {
+		return 0
+	}
+	return certificate.Floor(source.Generation + destination.Generation)
+}
+
+// store writes a verified parcel unless its records are here or have arrived,
+// and reports false if there is no room.
+func (h *Hold) store(piece cargo.Piece) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if h.held.Covers(span) || h.arrived.Covers(span) {
+	parcel := heldParcel{piece.Parcel.Span, piece.Parcel.Charter, inBlocks(int64(len(piece.Frame)))}
+	if h.held.Covers(parcel.Span) || h.arrived.Covers(parcel.Span) {
 		return true
 	}
-	parcel, quota := heldParcel{span, inBlocks(int64(len(frame)))}, h.quota
-	if span.Stream.Kind == certificate.Exports {
-		quota -= quota / 8
-	}
-	if h.charged[span.Stream.Source]+parcel.bytes > quota {
+	if !h.makeRoom(parcel) {
 		return false
 	}
-	if os.WriteFile(h.path(span), frame, 0o600) != nil {
-		os.Remove(h.path(span))
+	if h.write(h.path(parcel), piece.Frame) != nil {
+		h.files.Remove(h.path(parcel))
 		return false
 	}
 	h.enter(parcel)
 	return true
 }
 
-// next returns the oldest parcel of a stream that is not covered by except.
-func (h *hold) next(stream certificate.Stream, except cargo.Spans) (span cargo.Span, frame []byte) {
+// makeRoom keeps a source within its quota, of which exports leave some for control. It
+// drops from the longest queue, so that cargo for a region that nobody reaches may use all
+// that is spare, and never what another destination needs.
+func (h *Hold) makeRoom(parcel heldParcel) bool {
+	quota := h.quota
+	if parcel.Stream.Kind == certificate.Exports {
+		quota -= quota / 8
+	}
+	queues := h.charged[parcel.Stream.Source]
+	for sum(queues)+parcel.bytes > quota {
+		longest := parcel.Stream
+		for _, destination := range slices.Sorted(maps.Keys(queues)) {
+			if queues[destination] > queues[longest.Destination] {
+				longest.Destination = destination
+			}
+		}
+		if queues[longest.Destination] <= queues[parcel.Stream.Destination]+parcel.bytes {
+			return false
+		}
+		// Exports go first, so that none is left without its cancel.
+		if longest.Kind = certificate.Exports; h.parcels[longest] == nil {
+			longest.Kind = certificate.Controls
+		}
+		newest := h.parcels[longest][len(h.parcels[longest])-1]
+		h.evict(longest, func(held heldParcel) bool { return held == newest })
+	}
+	return true
+}
+
+func sum(queues map[charter.RegionID]int64) (total int64) {
+	for _, bytes := range queues {
+		total += bytes
+	}
+	return total
+}
+
+func (h *Hold) write(path string, frame []byte) error {
+	file, err := h.files.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(slices.Clone(frame)) // A vfs.File may change what it is given.
+	return errors.Join(err, file.Close())
+}
+
+// read returns nothing of a file that cannot be read.
+func (h *Hold) read(parcel heldParcel) []byte {
+	file, err := h.files.Open(h.path(parcel))
+	if err != nil {
+		return nil
+	}
+	defer file.Close()
+	frame, _ := io.ReadAll(file)
+	return frame
+}
+
+// Next returns the oldest parcel of a stream that is not covered by except.
+func (h *Hold) Next(stream certificate.Stream, except cargo.Spans) (span cargo.Span, frame []byte) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for {
@@ -108,24 +213,24 @@ func (h *hold) next(stream certificate.Stream, except cargo.Spans) (span cargo.S
 		if at < 0 {
 			return cargo.Span{}, nil
 		}
-		span = h.parcels[stream][at].Span
-		frame, _ = os.ReadFile(h.path(span))
-		if piece, err := cargo.Parse(frame); err == nil && piece.Parcel != nil && piece.Parcel.Span == span {
-			return span, frame
+		parcel := h.parcels[stream][at]
+		frame = h.read(parcel)
+		if piece, err := cargo.Parse(frame); err == nil && piece.Parcel != nil && piece.Parcel.Span == parcel.Span {
+			return parcel.Span, frame
 		}
-		h.evict(stream, func(held cargo.Span) bool { return held == span })
+		h.evict(stream, func(held heldParcel) bool { return held == parcel })
 	}
 }
 
 // noteArrived lets go of all that the spans cover, and takes none of it again.
 // Only the destination's own word may be passed here.
-func (h *hold) noteArrived(spans ...cargo.Span) {
+func (h *Hold) noteArrived(spans ...cargo.Span) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.arrived.Add(spans...)
 	for i, span := range spans {
 		if i == 0 || span.Stream != spans[i-1].Stream {
-			h.evict(span.Stream, h.arrived.Covers)
+			h.evict(span.Stream, func(held heldParcel) bool { return h.arrived.Covers(held.Span) })
 			if known := h.arrived[span.Stream]; known != nil && known.Len() > maxScattered {
 				delete(h.arrived, span.Stream)
 			}
@@ -134,7 +239,7 @@ func (h *hold) noteArrived(spans ...cargo.Span) {
 }
 
 // noteReceipt is noteArrived for a parcel that its destination has just taken.
-func (h *hold) noteReceipt(span cargo.Span) {
+func (h *Hold) noteReceipt(span cargo.Span) {
 	h.mu.Lock()
 	h.receipted.Add(span)
 	if h.receipted[span.Stream].Len() > maxScattered {
@@ -144,10 +249,10 @@ func (h *hold) noteReceipt(span cargo.Span) {
 	h.noteArrived(span)
 }
 
-// noteStatement believes a destination's newest statement in place of all that it said
+// NoteStatement believes a destination's newest statement in place of all that it said
 // before, which bounds what is remembered. Receipts outlive one statement, since it
 // may have been made before them.
-func (h *hold) noteStatement(statement *certificate.Statement) {
+func (h *Hold) NoteStatement(statement *certificate.Statement) {
 	h.mu.Lock()
 	maps.DeleteFunc(h.arrived, func(stream certificate.Stream, _ *certificate.Intervals) bool {
 		return stream.Destination == statement.Region
@@ -163,30 +268,35 @@ func (h *hold) noteStatement(statement *certificate.Statement) {
 	h.noteArrived(known...)
 }
 
-// dropClosed lets go of the parcels of closed generations, which no destination takes.
-func (h *hold) dropClosed(network *charter.Charter) {
+// DropUseless lets go of the parcels that amendments have spoiled: those of closed
+// generations, and those that their destination may no longer open. Otherwise their source
+// would be told that they are held, and never seal them afresh.
+func (h *Hold) DropUseless(network *charter.Charter) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for _, stream := range slices.Collect(maps.Keys(h.parcels)) {
-		h.evict(stream, func(held cargo.Span) bool { return held.Records.First < floorOf(network, stream) })
+		h.evict(stream, func(held heldParcel) bool {
+			label := cargo.Label{Span: held.Span, Charter: held.charter}
+			return held.Records.First < floorOf(network, stream) || label.Outdated(network)
+		})
 	}
 }
 
 // drop lets go of one parcel, and would take its records again.
-func (h *hold) drop(span cargo.Span) {
+func (h *Hold) drop(span cargo.Span) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.evict(span.Stream, func(held cargo.Span) bool { return held == span })
+	h.evict(span.Stream, func(held heldParcel) bool { return held.Span == span })
 }
 
-func (h *hold) evict(stream certificate.Stream, unwanted func(cargo.Span) bool) {
+func (h *Hold) evict(stream certificate.Stream, unwanted func(heldParcel) bool) {
 	parcels := h.parcels[stream]
 	delete(h.parcels, stream)
 	delete(h.held, stream)
 	for _, parcel := range parcels {
-		h.charged[stream.Source] -= parcel.bytes
-		if unwanted(parcel.Span) {
-			os.Remove(h.path(parcel.Span))
+		h.charge(stream, -parcel.bytes)
+		if unwanted(parcel) {
+			h.files.Remove(h.path(parcel))
 		} else {
 			h.enter(parcel)
 		}
@@ -194,27 +304,39 @@ func (h *hold) evict(stream certificate.Stream, unwanted func(cargo.Span) bool) 
 }
 
 // streams returns the streams of which something is held.
-func (h *hold) streams() []certificate.Stream {
+func (h *Hold) streams() []certificate.Stream {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	return slices.SortedFunc(maps.Keys(h.parcels), cargo.CompareStreams)
 }
 
-// streamsTo returns those of them that go one way, in no order. It is asked before
-// every parcel on every link, and a relay holds thousands of streams.
-func (h *hold) streamsTo(destination charter.RegionID, kind certificate.Kind) (streams []certificate.Stream) {
+// sourcesFor returns the regions whose cargo for a destination is held, in no order. It is
+// asked before every parcel on every link, and a relay holds thousands of streams.
+func (h *Hold) sourcesFor(destination charter.RegionID) (sources []charter.RegionID) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	for source := range h.charged {
-		if stream := (certificate.Stream{Source: source, Destination: destination, Kind: kind}); h.parcels[stream] != nil {
-			streams = append(streams, stream)
+	for source, queues := range h.charged {
+		if queues[destination] > 0 {
+			sources = append(sources, source)
 		}
 	}
-	return streams
+	return sources
 }
 
-// spans returns all that is held, control first.
-func (h *hold) spans() []cargo.Span {
+// oldest returns the first index that is held of a stream.
+func (h *Hold) oldest(stream certificate.Stream) uint64 {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if held := h.held[stream]; held != nil {
+		for records := range held.All() {
+			return records.First
+		}
+	}
+	return 0
+}
+
+// Spans returns all that is held, control first.
+func (h *Hold) Spans() []cargo.Span {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	spans := h.held.List()
@@ -226,7 +348,7 @@ func (h *hold) spans() []cargo.Span {
 
 // needless returns what a caller need not bring here for these destinations:
 // all that is held, and what has arrived of the caller's own.
-func (h *hold) needless(caller charter.RegionID, destinations []charter.RegionID) []cargo.Span {
+func (h *Hold) needless(caller charter.RegionID, destinations []charter.RegionID) []cargo.Span {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	spans := h.held.List()
@@ -241,11 +363,11 @@ func (h *hold) needless(caller charter.RegionID, destinations []charter.RegionID
 	return slices.DeleteFunc(spans, func(span cargo.Span) bool { return !slices.Contains(destinations, span.Stream.Destination) })
 }
 
-func (h *hold) bytes() (total int64) {
+func (h *Hold) bytes() (total int64) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	for _, charged := range h.charged {
-		total += charged
+	for _, queues := range h.charged {
+		total += sum(queues)
 	}
 	return total
 }

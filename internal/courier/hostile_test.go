@@ -11,6 +11,8 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"kestrelsound.coop/islandline/cargo"
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/certificate/certificatetest"
@@ -48,7 +50,7 @@ func TestFalseOffersCannotKeepAThirdRegionsStatementOut(t *testing.T) {
 }
 
 func TestAStreamThatIsRelayedInCrumbsIsNotRememberedForEver(t *testing.T) {
-	hold, err := openHold(t.TempDir(), 1<<20)
+	hold, err := OpenHold(vfs.Default, t.TempDir(), 1<<20)
 	check(t, err)
 	stream := certificate.Stream{Source: 1, Destination: 2}
 	for i := range uint64(maxScattered + 10) {
@@ -172,12 +174,12 @@ func TestARegionsStatementsAreTakenOnlySoFastAndHoldUpNoOthers(t *testing.T) {
 }
 
 func TestAReceiptOutlivesOneStatementAndNoMore(t *testing.T) {
-	hold, err := openHold(t.TempDir(), 1<<20)
+	hold, err := OpenHold(vfs.Default, t.TempDir(), 1<<20)
 	check(t, err)
 	span := cargo.Span{Stream: certificate.Stream{Source: 1, Destination: 2}, Records: certificate.Interval{End: 9}}
 	hold.noteReceipt(span)
 	for _, believed := range []bool{true, false} {
-		hold.noteStatement(&certificate.Statement{Region: 2})
+		hold.NoteStatement(&certificate.Statement{Region: 2})
 		if hold.arrived.Covers(span) != believed {
 			t.Errorf("believing the receipt should be %t", believed)
 		}

@@ -2,6 +2,7 @@ package courier
 
 import (
 	"context"
+	"crypto/rand"
 	"io"
 	"log/slog"
 	"net"
@@ -143,7 +144,7 @@ func (i *island) export(to charter.RegionID, count int, memo func() string) {
 
 func noMemo() string { return "" }
 
-func randomMemo() string { return order.NewID().String() }
+func randomMemo() string { return rand.Text()[:16] + rand.Text()[:16] }
 
 func (i *island) await(what string, holds func(*store.View) bool) {
 	i.t.Helper()

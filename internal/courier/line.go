@@ -1,10 +1,10 @@
 package courier
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
+	"io"
 	"net"
 	"time"
 
@@ -23,6 +23,8 @@ const (
 type line struct {
 	*tls.Conn
 	meter *meteredConn
+	// first is what awaitWord has read and Read has yet to give.
+	first []byte
 	// region and node hold that key in this node's charter. They are nil for a
 	// stranger, who may be a peer with keys from an amendment that one end lacks.
 	// Amendments verify alone, so those may pass, and nothing else.
@@ -32,18 +34,13 @@ type line struct {
 	hangUp context.CancelFunc
 }
 
-// dial calls a node, through the terminal unless it is one of this region's.
-func (c *Courier) dial(ctx context.Context, node charter.Node, p *peer) (*line, error) {
-	dialer := net.Dialer{Timeout: dialTime, KeepAlive: 2 * time.Minute, Control: tuneForSatellite}
-	conn, err := dialer.DialContext(ctx, "tcp", cmp.Or(c.config.Via[node.Link], node.Link))
+// dial calls a node for a few words, which do not queue at the terminal.
+func (c *Courier) dial(ctx context.Context, node charter.Node) (*line, error) {
+	conn, err := c.connect(ctx, node)
 	if err != nil {
 		return nil, err
 	}
-	meter := &meteredConn{Conn: conn, patience: leastPatience}
-	if p != nil {
-		meter.terminal, meter.peer, meter.patience = c.terminal, p, p.patience
-	}
-	return c.shakeHands(ctx, meter, tls.Client)
+	return c.shakeHands(ctx, &meteredConn{Conn: conn, patience: leastPatience}, tls.Client)
 }
 
 // shakeHands returns a line that lasts no longer than ctx.
@@ -70,6 +67,24 @@ func (c *Courier) shakeHands(ctx context.Context, meter *meteredConn, side func(
 		return nil, err
 	}
 	return l, nil
+}
+
+// awaitWord reports whether the other end says anything.
+func (l *line) awaitWord() bool {
+	limit := time.AfterFunc(leastPatience, l.hangUp)
+	defer limit.Stop()
+	l.first = make([]byte, 1)
+	_, err := io.ReadFull(l.Conn, l.first)
+	return err == nil
+}
+
+func (l *line) Read(into []byte) (int, error) {
+	if len(l.first) == 0 {
+		return l.Conn.Read(into)
+	}
+	n := copy(into, l.first)
+	l.first = l.first[n:]
+	return n, nil
 }
 
 func (c *Courier) tlsSecret() *charter.Secret {

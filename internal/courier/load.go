@@ -20,7 +20,7 @@ func (c *Courier) Manifest(ctx context.Context) (manifest cargo.Manifest, err er
 	network := c.node.Charter()
 	err = c.node.Glance(func(view ledger.View) error {
 		unsettled := Unsettled(view, network, c.node.Region())
-		manifest = cargo.Manifest{Charter: network.Number, Unsettled: cargo.Wanted{}.Of(unsettled), Relayed: c.hold.spans()}
+		manifest = cargo.Manifest{Charter: network.Number, Unsettled: cargo.Wanted{}.Of(unsettled), Relayed: c.hold.Spans()}
 		return nil
 	})
 	return manifest, err
@@ -70,7 +70,7 @@ func (c *Courier) loadRelayed(to io.Writer, wanted cargo.Wanted, relayed []cargo
 	carried.Add(wanted.Except...)
 	for _, lacking := range wanted.Of(relayed) {
 		for {
-			span, frame := c.hold.next(lacking.Stream, carried)
+			span, frame := c.hold.Next(lacking.Stream, carried)
 			if frame == nil {
 				break
 			}

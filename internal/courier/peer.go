@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
 )
 
@@ -20,8 +21,11 @@ type peer struct {
 	region  charter.RegionID
 	work    chan struct{} // there may be something to send
 	calling chan struct{} // it has just called, so it may be within reach
+	// windowOpening has no buffer. It ends the wait before the next probe.
+	windowOpening chan struct{}
 
 	leader                   atomic.Uint64 // the node to call first
+	answers                  atomic.Bool   // the latest call to it got as far as a handshake
 	lastHeard                atomic.Int64
 	sentBytes, receivedBytes atomic.Uint64
 
@@ -29,11 +33,11 @@ type peer struct {
 	keeper      sync.Mutex
 	patience    time.Duration
 	unreceipted []sealed
+	// parcelRecords bounds the next parcel, and doubles whenever it binds.
+	parcelRecords uint64
 	// signAt is when each destination's next checkpoint has been booked for. A
 	// booking outlasts its call, or a peer that kept hanging up could book every turn.
 	signAt map[charter.RegionID]time.Time
-	// Short breaks do not end a window.
-	windowOpened, lastCut time.Time
 
 	// Likewise one at a time takes its calls.
 	listener chan struct{}
@@ -56,13 +60,15 @@ type link struct {
 
 func newPeer(region charter.RegionID) *peer {
 	return &peer{
-		region:   region,
-		work:     make(chan struct{}, 1),
-		calling:  make(chan struct{}, 1),
-		patience: leastPatience,
-		signAt:   make(map[charter.RegionID]time.Time),
-		listener: make(chan struct{}, 1),
-		hellos:   rate.NewLimiter(hellosPerSecond, hellosPerSecond),
+		region:        region,
+		work:          make(chan struct{}, 1),
+		calling:       make(chan struct{}, 1),
+		windowOpening: make(chan struct{}),
+		patience:      leastPatience,
+		parcelRecords: certificate.MaxRecords,
+		signAt:        make(map[charter.RegionID]time.Time),
+		listener:      make(chan struct{}, 1),
+		hellos:        rate.NewLimiter(hellosPerSecond, hellosPerSecond),
 	}
 }
 

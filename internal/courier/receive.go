@@ -41,12 +41,15 @@ func (c *Courier) receive(arrival *arrival, line *line, from *peer) {
 		from.heard(c.node.Now())
 		next := make(chan reply, 1)
 		replies <- next
-		if kind == kindHello && arrival.way == byLink {
+		switch {
+		case kind != kindHello:
+			arrival.takeFrame(body, func(result cargo.Delivery) { next <- reply{kindReceipt, encodeReceipt(result), nil} })
+		case arrival.way == bySibling:
+			next <- reply{kindReceipt, encodeReceipt(cargo.Delivery{}), c.hearOfBoat(body)}
+		default:
 			answering.Store(true)
 			body, err := c.answerHello(from, body)
 			next <- reply{kindAnswer, body, err}
-		} else {
-			arrival.takeFrame(body, func(result cargo.Delivery) { next <- reply{kindReceipt, encodeReceipt(result), nil} })
 		}
 	}
 	line.hangUp()

@@ -9,20 +9,46 @@ import (
 	"kestrelsound.coop/islandline/charter"
 )
 
-// guessRecords is the most that goes to a relay chosen by guess: half a day of
-// an ordinary stream. A flood would only reach its destination twice.
-const guessRecords = 4 * certificate.MaxRecords
+// sampleRecords is the most of a stream that goes to a relay which is only being tried: half
+// a day of an ordinary one. A flood would only reach its destination twice.
+const sampleRecords = 4 * certificate.MaxRecords
+
+// A role is what a peer carries for one destination.
+type role struct {
+	// sample limits it to the oldest records that wait in each stream.
+	sample bool
+	// held is set if it takes what this region holds for others, besides this region's own.
+	held bool
+}
+
+// roleOf reports whether a peer is to relay for a destination, and how.
+func (r *routes) roleOf(now time.Time, peer, destination charter.RegionID) (_ role, relays bool) {
+	chosen, guess := r.relays(now, destination)
+	if len(chosen) == 0 {
+		return role{}, false
+	}
+	if peer == chosen[0] {
+		return role{sample: guess, held: !guess}, true
+	}
+	// The second relay may be the detour, which gives it what is held too.
+	other, proven := r.detourTo(now, destination, chosen[:1])
+	second := slices.Contains(chosen, peer)
+	if peer != other {
+		return role{}, second
+	}
+	claimsAWay := !r.through[peer][destination].IsZero()
+	return role{sample: !proven && !second, held: claimsAWay}, true
+}
 
 // reviewRelaying decides which destinations the peer relays for, and returns
 // those to ask it about: new ones, and now and then the rest, since a relay may
-// lose what it holds. The first review waits too, because when a window opens,
-// the other peers are about to connect as well.
+// lose what it holds. Reviews come thick as a call begins, when other links are coming up too.
 func (s *session) reviewRelaying(now time.Time) (regions []charter.RegionID) {
-	if !s.reached(now, s.routedAt.Add(s.config.RelayAfter/10)) {
+	if !s.reached(now, s.reviewDue) {
 		return nil
 	}
-	s.routedAt = now
-	s.reached(now, now.Add(s.config.RelayAfter/10))
+	s.reviewDue = now.Add(min(max(now.Sub(s.began)/4, linger), s.config.RelayAfter/10))
+	s.reached(now, s.reviewDue)
 	network := s.node.Charter()
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -30,8 +56,8 @@ func (s *session) reviewRelaying(now time.Time) (regions []charter.RegionID) {
 		if region.ID == s.peer.region || region.ID == s.node.Region() {
 			continue
 		}
-		relays, guess := s.routes.relays(now, region.ID)
-		if !slices.Contains(relays, s.peer.region) {
+		role, relays := s.routes.roleOf(now, s.peer.region, region.ID)
+		if !relays {
 			delete(s.destinations, region.ID)
 			continue
 		}
@@ -42,37 +68,19 @@ func (s *session) reviewRelaying(now time.Time) (regions []charter.RegionID) {
 		if now.Sub(to.askedAt) >= 3*s.config.RelayAfter {
 			regions, to.askedAt, to.open = append(regions, region.ID), now, false
 		}
-		to.guess, to.best = guess, !guess && relays[0] == s.peer.region
+		to.role = role
 	}
 	return regions
 }
 
-// keepForRelay puts a parcel for another region in the hold. It must be of its stream's
-// present generation, or a thief could leave junk in the place of the next one's cargo.
+// keepForRelay puts a parcel for another region in the hold.
 func (c *Courier) keepForRelay(piece cargo.Piece) cargo.Delivery {
-	network, parcel := c.node.Charter(), piece.Parcel
-	if parcel.Network != network.Network || network.Region(parcel.Stream.Destination) == nil || parcel.Stream.Source == c.node.Region() {
-		return cargo.Delivery{Misaddressed: 1}
-	}
-	if err := parcel.Verify(network); err != nil {
-		return unverified(parcel, err)
-	}
-	switch {
-	case parcel.Records.End > certificate.Ceiling(floorOf(network, parcel.Stream)):
-		return cargo.Delivery{Forged: 1}
-	case !c.node.HasSpareRoom() || !c.hold.keep(parcel.Span, piece.Frame):
+	if !c.node.HasSpareRoom() {
 		return cargo.Delivery{OverQuota: 1}
-	default:
-		c.wake(parcel.Stream.Destination)
-		return cargo.Delivery{Relayed: 1}
 	}
-}
-
-// floorOf returns the first index of a stream's present generation.
-func floorOf(network *charter.Charter, stream certificate.Stream) uint64 {
-	source, destination := network.Region(stream.Source), network.Region(stream.Destination)
-	if source == nil || destination == nil {
-		return 0
+	result := c.hold.Keep(c.node.Charter(), c.node.Region(), piece)
+	if result.Relayed > 0 {
+		c.wake(piece.Parcel.Stream.Destination)
 	}
-	return certificate.Floor(source.Generation + destination.Generation)
+	return result
 }

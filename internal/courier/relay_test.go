@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"kestrelsound.coop/islandline/cargo"
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/certificate/certificatetest"
@@ -35,6 +37,10 @@ func TestRegionsWhoseWindowsNeverOverlapSettleThroughARelay(t *testing.T) {
 	west, middle, east := islands[0], islands[1], islands[2]
 	west.export(east.ID, 100, noMemo)
 	west.Do(1, order.Cancel{Destination: east.ID, Index: 99}, west.Member(1))
+	first := func(count uint64, kind certificate.Kind) cargo.Span {
+		return cargo.Span{Stream: certificate.Stream{Source: west.ID, Destination: east.ID, Kind: kind}, Records: certificate.Interval{End: count}}
+	}
+	exports, cancel := first(100, certificate.Exports), first(1, certificate.Controls)
 
 	window(true, west, middle)
 	middle.awaitHeld(certificate.Stream{Source: west.ID, Destination: east.ID, Kind: certificate.Exports}, 99)
@@ -51,6 +57,18 @@ func TestRegionsWhoseWindowsNeverOverlapSettleThroughARelay(t *testing.T) {
 	east.awaitBalance(purse + 99)
 	outcomes := certificate.Stream{Source: east.ID, Destination: west.ID, Kind: certificate.Controls}
 	east.await("the outcomes", func(view *store.View) bool { middle.awaitHeld(outcomes, view.Size(outcomes)-1); return true })
+	// Receipts are lost with a call or a leader. Only a statement lets the relay refuse that cargo for good.
+	middle.await("east's word that it has all", func(view *store.View) bool {
+		for notice := range view.NoticesOf(ledger.Statement, east.ID) {
+			note, _ := certificate.ReopenNotice(notice.Raw)
+			has := cargo.Spans{}
+			has.Add(cargo.Acknowledged(note.(*certificate.Statement))...)
+			if has.Covers(exports) && has.Covers(cancel) {
+				return true
+			}
+		}
+		return false
+	})
 	window(false, middle, east)
 
 	window(true, west, middle)
@@ -72,6 +90,23 @@ func TestWhatARelayLosesIsSentAgainOnTheSameLink(t *testing.T) {
 	middle.awaitHeld(only.Stream, 0)
 	middle.leader().hold.drop(only)
 	middle.awaitHeld(only.Stream, 0)
+}
+
+func TestARelayLetsGoAtTheDestinationsReceiptWithoutAStatement(t *testing.T) {
+	t.Parallel()
+	islands := archipelago(t, 2, 3, Config{RelayAfter: 200 * time.Millisecond})
+	west, middle := islands[0], islands[1]
+	west.export(3, 1, noMemo)
+	window(true, west, middle)
+	only := cargo.Span{Stream: certificate.Stream{Source: west.ID, Destination: 3}, Records: certificate.Interval{End: 1}}
+	middle.awaitHeld(only.Stream, 0)
+
+	call := &session{Courier: middle.leader(), peer: &peer{region: 3}, consignments: newConsignments(time.Now())}
+	call.flows[west.ID] = new(flow)
+	call.receipted(only, cargo.Delivery{})
+	if held := call.hold.Spans(); len(held) > 0 {
+		t.Errorf("it still holds %v", held)
+	}
 }
 
 func TestCargoFollowsAChainOfRelays(t *testing.T) {
@@ -107,7 +142,7 @@ func TestARelayGivesUpAWayThatHasClosedForOneThatIsOpen(t *testing.T) {
 }
 
 // parcelOf seals an export from one region to region 3.
-func parcelOf(t *testing.T, network *chartertest.Network, from charter.RegionID, kind certificate.Kind, index uint64) (cargo.Span, []byte) {
+func parcelOf(t *testing.T, network *chartertest.Network, from charter.RegionID, kind certificate.Kind, index uint64) cargo.Piece {
 	source := certificatetest.NewSource(network, from, 3, kind)
 	for range index + 1 {
 		if kind == certificate.Exports {
@@ -118,46 +153,48 @@ func parcelOf(t *testing.T, network *chartertest.Network, from charter.RegionID,
 	}
 	frame, err := cargo.Seal(network.Charter, 1, network.Regions[from].Nodes[1], source.Slice(index, index+1))
 	check(t, err)
-	return cargo.Span{Stream: source.Stream, Records: certificate.Interval{First: index, End: index + 1}}, frame
+	piece, err := cargo.Parse(frame)
+	check(t, err)
+	return piece
 }
 
 func TestEachSourceHasItsOwnQuotaWithRoomKeptForControl(t *testing.T) {
 	network := chartertest.New("quota", 3)
-	hold, err := openHold(t.TempDir(), 8*blockBytes)
+	hold, err := OpenHold(vfs.Default, t.TempDir(), 8*blockBytes)
 	check(t, err)
 	for index := range uint64(9) {
-		if kept := hold.keep(parcelOf(t, network, 1, certificate.Exports, index)); kept != (index < 7) {
+		if kept := hold.store(parcelOf(t, network, 1, certificate.Exports, index)); kept != (index < 7) {
 			t.Errorf("parcel %d kept: %v", index, kept)
 		}
 	}
-	if !hold.keep(parcelOf(t, network, 1, certificate.Exports, 2)) || hold.bytes() != 7*blockBytes {
+	if !hold.store(parcelOf(t, network, 1, certificate.Exports, 2)) || hold.bytes() != 7*blockBytes {
 		t.Errorf("a second copy left %d bytes held", hold.bytes())
 	}
-	if !hold.keep(parcelOf(t, network, 1, certificate.Controls, 0)) || !hold.keep(parcelOf(t, network, 2, certificate.Exports, 0)) {
+	if !hold.store(parcelOf(t, network, 1, certificate.Controls, 0)) || !hold.store(parcelOf(t, network, 2, certificate.Exports, 0)) {
 		t.Error("one source's exports crowded out its control, or another source")
 	}
 }
 
 func TestAHoldOutlastsARestartDropsWhatIsSpoiledAndLetsGoOnAStatement(t *testing.T) {
 	network, dir := chartertest.New("hold", 3), t.TempDir()
-	hold, err := openHold(dir, 1<<20)
+	hold, err := OpenHold(vfs.Default, dir, 1<<20)
 	check(t, err)
 	var spans []cargo.Span
 	for index := range uint64(4) {
-		span, frame := parcelOf(t, network, 1, certificate.Exports, index)
-		hold.keep(span, frame)
-		spans = append(spans, span)
+		piece := parcelOf(t, network, 1, certificate.Exports, index)
+		hold.store(piece)
+		spans = append(spans, piece.Parcel.Span)
 	}
-	check(t, os.Truncate(hold.path(spans[2]), 100))
+	check(t, os.Truncate(hold.path(heldParcel{Span: spans[2]}), 100))
 
-	hold, err = openHold(dir, 1<<20)
+	hold, err = OpenHold(vfs.Default, dir, 1<<20)
 	check(t, err)
 	statement := &certificate.Statement{Region: 3, Pairs: []certificate.Pair{{Peer: 1}}}
 	statement.Pairs[0].ExportsReceived.Add(certificate.Interval{End: 2})
-	hold.noteStatement(statement)
-	hold.keep(parcelOf(t, network, 1, certificate.Exports, 0))
+	hold.NoteStatement(statement)
+	hold.store(parcelOf(t, network, 1, certificate.Exports, 0))
 
-	next, _ := hold.next(spans[0].Stream, nil)
+	next, _ := hold.Next(spans[0].Stream, nil)
 	if files, _ := os.ReadDir(dir); next != spans[3] || len(files) != 1 || hold.bytes() != blockBytes {
 		t.Errorf("next is %v, among %d files and %d bytes", next, len(files), hold.bytes())
 	}
@@ -166,7 +203,7 @@ func TestAHoldOutlastsARestartDropsWhatIsSpoiledAndLetsGoOnAStatement(t *testing
 func TestRelaysAreFewAndOnlyThoseBetterPlaced(t *testing.T) {
 	const hop, far = 10 * time.Minute, charter.RegionID(9)
 	now := time.Unix(1e9, 0)
-	routes := newRoutes(now, hop)
+	routes := newRoutes(hop)
 	expect := func(wantGuess bool, want ...charter.RegionID) {
 		t.Helper()
 		if got, guess := routes.relays(now, far); !slices.Equal(got, want) || guess != wantGuess {
@@ -207,6 +244,35 @@ func TestRelaysAreFewAndOnlyThoseBetterPlaced(t *testing.T) {
 	routes.lost(now, 6)
 	routes.heard(now, 3, []reach{{far, hop / 2}})
 	expect(false, 3, 5) // The second choice moves up, ahead of a fresher newcomer.
+}
+
+func TestRelayingStartsWithTheWindowOnlyForARegionThatMissedTheLast(t *testing.T) {
+	const relay, regular, absent = charter.RegionID(2), charter.RegionID(3), charter.RegionID(4)
+	now := time.Unix(1e9, 0)
+	routes := newRoutes(10 * time.Minute)
+	open := func() { routes.heard(now, relay, []reach{{regular, 0}, {absent, 0}}) }
+	expect := func(destination charter.RegionID, want bool) {
+		t.Helper()
+		if relays, _ := routes.relays(now, destination); len(relays) > 0 != want {
+			t.Errorf("the relays for region %d are %v", destination, relays)
+		}
+	}
+	open()
+	expect(absent, false) // Nothing is known yet.
+	routes.heard(now, regular, nil)
+	now = now.Add(routes.grace)
+	expect(absent, true)
+	routes.lost(now, relay)
+	routes.lost(now, regular)
+
+	now = now.Add(6 * time.Hour)
+	open()
+	routes.lost(now, relay) // A false start is no window.
+	open()
+	expect(absent, true)
+	expect(regular, false)
+	now = now.Add(routes.grace)
+	expect(regular, true)
 }
 
 func TestAStatementIsAskedOfOnePeerAtATimeAndAlwaysOfItsAuthor(t *testing.T) {

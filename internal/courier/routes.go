@@ -19,28 +19,44 @@ const maxRelays = 2
 // further wait, which keeps cargo from going in circles, and keeps it at home
 // when a destination has simply closed its window to everyone.
 type routes struct {
-	hop       time.Duration
-	started   time.Time
+	hop time.Duration
+	// grace is how long the peers that share a window take to connect.
+	grace time.Duration
+	// A window lasts while any peer is connected, and through breaks shorter than grace.
+	// One that is itself shorter does not count as the previous.
+	opened, previouslyOpened, lastLost time.Time
+
 	connected map[charter.RegionID]bool
 	lastLink  map[charter.RegionID]time.Time
+	lastBoat  map[charter.RegionID]time.Time // less boatHops
 	// through holds, by peer and destination, when that way was last open.
 	through map[charter.RegionID]map[charter.RegionID]time.Time
 	chosen  map[charter.RegionID][]charter.RegionID
+	// detours are for the destinations whose cargo is waiting: see detours.go.
+	detours map[charter.RegionID]*detour
 }
 
-func newRoutes(now time.Time, hop time.Duration) *routes {
+func newRoutes(hop time.Duration) *routes {
 	return &routes{
 		hop:       hop,
-		started:   now,
+		grace:     min(hop/10, 10*time.Second),
 		connected: make(map[charter.RegionID]bool),
 		lastLink:  make(map[charter.RegionID]time.Time),
+		lastBoat:  make(map[charter.RegionID]time.Time),
 		through:   make(map[charter.RegionID]map[charter.RegionID]time.Time),
 		chosen:    make(map[charter.RegionID][]charter.RegionID),
+		detours:   make(map[charter.RegionID]*detour),
 	}
 }
 
 // heard records that a peer is connected, and whom it can reach.
 func (r *routes) heard(now time.Time, peer charter.RegionID, reaches []reach) {
+	if len(r.connected) == 0 && now.Sub(r.lastLost) > r.grace {
+		if r.settled(r.lastLost) {
+			r.previouslyOpened = r.opened
+		}
+		r.opened = now
+	}
 	r.connected[peer] = true
 	r.through[peer] = make(map[charter.RegionID]time.Time)
 	for _, reach := range reaches {
@@ -52,7 +68,35 @@ func (r *routes) lost(now time.Time, peer charter.RegionID) {
 	if r.connected[peer] {
 		delete(r.connected, peer)
 		r.lastLink[peer] = now
+		r.lastLost = now
 	}
+}
+
+func (r *routes) settled(now time.Time) bool { return now.Sub(r.opened) >= r.grace }
+
+// closed reports whether there is reason to think that the direct way to a region will not open.
+func (r *routes) closed(now time.Time, region charter.RegionID) bool {
+	last := r.lastLink[region]
+	switch {
+	case r.connected[region]:
+		return false
+	case last.Before(r.previouslyOpened): // A whole window has gone by without it.
+		return true
+	default:
+		return r.settled(now) && now.Sub(last) >= r.hop
+	}
+}
+
+func (r *routes) boatCame(at time.Time, from charter.RegionID) {
+	r.lastBoat[from] = at.Add(-boatHops * r.hop)
+}
+
+// direct returns when a region that is not connected was last within this one's own reach.
+func (r *routes) direct(region charter.RegionID) time.Time {
+	if r.lastBoat[region].After(r.lastLink[region]) {
+		return r.lastBoat[region]
+	}
+	return r.lastLink[region]
 }
 
 // peers returns the regions that are connected.
@@ -61,7 +105,7 @@ func (r *routes) peers() []charter.RegionID { return slices.Sorted(maps.Keys(r.c
 // reach says how long ago each region was within reach, by any way.
 func (r *routes) reach(now time.Time, network *charter.Charter) (reaches []reach) {
 	for _, region := range network.Regions {
-		latest := r.lastLink[region.ID]
+		latest := r.direct(region.ID)
 		if r.connected[region.ID] {
 			latest = now
 		}
@@ -83,14 +127,16 @@ func (r *routes) reach(now time.Time, network *charter.Charter) (reaches []reach
 // peer is better placed by a whole hop. Without that, two regions could each keep
 // the other as their way, for ever, on the strength of a third that neither uses.
 func (r *routes) relays(now time.Time, destination charter.RegionID) (peers []charter.RegionID, guess bool) {
-	direct := r.lastLink[destination]
-	if r.connected[destination] || now.Sub(cmp.Or(direct, r.started)) < r.hop {
+	direct := r.direct(destination)
+	if !r.closed(now, destination) {
 		return nil, false
 	}
 	peers, copies := r.peers(), maxRelays
 	noBetter := func(peer charter.RegionID) bool { return !r.through[peer][destination].After(direct) }
 	if better := slices.DeleteFunc(slices.Clone(peers), noBetter); len(better) > 0 {
 		peers = better
+	} else if !r.settled(now) || direct.After(r.lastLink[destination]) {
+		return nil, false // A peer that is about to connect, or the next boat, is better than a guess.
 	} else {
 		copies, guess = 1, true
 	}

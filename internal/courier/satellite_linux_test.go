@@ -31,7 +31,7 @@ const (
 //
 //	sudo unshare --net go test ./internal/courier -run NONE -bench Satellite -benchtime 1x -timeout 1h
 func BenchmarkSatellite(b *testing.B) {
-	for _, loss := range []float64{0, 0.01} {
+	for _, loss := range []float64{0, 0.01, 0.03} {
 		for _, limit := range []int64{0, satelliteBits, 2 * satelliteBits} {
 			b.Run(fmt.Sprintf("loss=%v,cap=%d", loss, limit), func(b *testing.B) { drainOverSatellite(b, loss, limit) })
 		}

@@ -57,7 +57,7 @@ type awaited struct {
 func (c *Courier) newSession(p *peer, line *line) *session {
 	return &session{
 		Courier: c, peer: p, line: line, ctx: line.meter.ctx,
-		replies: make(chan reply, windowMessages), greetings: newGreetings(), consignments: newConsignments(p.windowOpened),
+		replies: make(chan reply, windowMessages), greetings: newGreetings(), consignments: newConsignments(time.Now()),
 	}
 }
 

@@ -47,10 +47,6 @@ func (s *session) overtakes(stream certificate.Stream, own map[certificate.Strea
 	}
 	control := stream
 	control.Kind = certificate.Controls
-	if stream.Source != s.node.Region() {
-		_, frame := s.hold.next(control, s.sent)
-		return frame != nil
-	}
 	queued := own[control]
 	return !queued.Empty() && queued.First < s.checkpoints[control].Size
 }

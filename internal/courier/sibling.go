@@ -19,7 +19,7 @@ func (c *Courier) askSiblingsToOpen(ctx context.Context, frame []byte) cargo.Del
 		if err != nil {
 			continue
 		}
-		result, err := line.hand(frame)
+		result, err := line.hand(kindFrame, frame)
 		line.hangUp()
 		if err == nil && result.Unopened == 0 {
 			return result
@@ -47,11 +47,11 @@ func (c *Courier) passHold(leader charter.Node) error {
 	defer line.hangUp()
 	for _, stream := range c.hold.streams() {
 		for c.node.Leader() == leader.ID {
-			span, frame := c.hold.next(stream, nil)
+			span, frame := c.hold.Next(stream, nil)
 			if frame == nil {
 				break
 			}
-			if _, err := line.hand(frame); err != nil {
+			if _, err := line.hand(kindFrame, frame); err != nil {
 				return err
 			}
 			c.hold.drop(span)
@@ -61,7 +61,7 @@ func (c *Courier) passHold(leader charter.Node) error {
 }
 
 func (c *Courier) dialSibling(ctx context.Context, node charter.Node) (*line, error) {
-	line, err := c.dial(ctx, node, nil)
+	line, err := c.dial(ctx, node)
 	if err == nil && !line.leadsTo(c.node.Region()) {
 		line.hangUp()
 		return nil, errStranger
@@ -69,11 +69,11 @@ func (c *Courier) dialSibling(ctx context.Context, node charter.Node) (*line, er
 	return line, err
 }
 
-// hand sends one frame and waits for its receipt.
-func (l *line) hand(frame []byte) (cargo.Delivery, error) {
+// hand sends one message and waits for its receipt.
+func (l *line) hand(kind byte, message []byte) (cargo.Delivery, error) {
 	limit := time.AfterFunc(leastPatience, l.hangUp)
 	defer limit.Stop()
-	if err := writeMessage(l, kindFrame, frame); err != nil {
+	if err := writeMessage(l, kind, message); err != nil {
 		return cargo.Delivery{}, err
 	}
 	_, body, err := readMessage(l, fromCalled)

@@ -2,8 +2,17 @@
 
 package courier
 
-import "syscall"
+import (
+	"errors"
+	"net"
+	"syscall"
+	"time"
+)
 
 func tuneForSatellite(_, _ string, _ syscall.RawConn) error { return nil }
 
 func renewPacing(syscall.RawConn) {}
+
+func checkBBR() error { return errors.New("only Linux has BBR") }
+
+func silence(net.Conn) (retrying bool, unheard time.Duration) { return false, 0 }

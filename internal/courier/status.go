@@ -17,6 +17,8 @@ type Status struct {
 	Taken cargo.Delivery
 	// HeldBytes is the disk taken by other regions' cargo.
 	HeldBytes int64
+	// NoBBR, if set, is why a lossy link cannot be filled.
+	NoBBR error
 }
 
 // PeerStatus is the state of the link to one region.
@@ -31,7 +33,7 @@ type PeerStatus struct {
 // Status returns the state of the links and the relay.
 func (c *Courier) Status() Status {
 	pauses := c.node.Pauses()
-	status := Status{Paused: pauses.All, HeldBytes: c.hold.bytes()}
+	status := Status{Paused: pauses.All, HeldBytes: c.hold.bytes(), NoBBR: checkBBR()}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	status.Taken = c.taken

@@ -6,7 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"kestrelsound.coop/islandline/cargo"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/certificate/certificatetest"
 	"kestrelsound.coop/islandline/charter"
@@ -60,12 +61,12 @@ func TestARelayCarriesCargoAgainOnceAThiefsStatementIsVoid(t *testing.T) {
 }
 
 func TestARelayRemembersOnlyADestinationsNewestStatement(t *testing.T) {
-	hold, err := openHold(t.TempDir(), 1<<20)
+	hold, err := OpenHold(vfs.Default, t.TempDir(), 1<<20)
 	check(t, err)
 	for round := range uint64(20) {
 		statement := &certificate.Statement{Region: 3, Pairs: []certificate.Pair{{Peer: 1}}}
 		statement.Pairs[0].ExportsReceived.Add(certificate.Interval{First: 2 * round, End: 2*round + 1})
-		hold.noteStatement(statement)
+		hold.NoteStatement(statement)
 	}
 	if remembered := hold.arrived.List(); len(remembered) != 1 {
 		t.Errorf("it remembers %v", remembered)
@@ -74,10 +75,10 @@ func TestARelayRemembersOnlyADestinationsNewestStatement(t *testing.T) {
 
 func TestAVoidKeyLabelsNothingAndARelayDropsWhatItLabelled(t *testing.T) {
 	network, dir := chartertest.New("void", 3), t.TempDir()
-	hold, err := openHold(dir, 1<<20)
+	hold, err := OpenHold(vfs.Default, dir, 1<<20)
 	check(t, err)
-	span, frame := parcelOf(t, network, 1, certificate.Exports, 0)
-	hold.keep(span, frame)
+	piece := parcelOf(t, network, 1, certificate.Exports, 0)
+	hold.store(piece)
 
 	entry := *network.Charter.Region(1)
 	entry.Nodes = append([]charter.Node{}, entry.Nodes...)
@@ -85,12 +86,10 @@ func TestAVoidKeyLabelsNothingAndARelayDropsWhatItLabelled(t *testing.T) {
 	entry.Generation++
 	cured, err := network.Charter.Preview(network.Charter.Next(charter.Amendment{Region: &entry}))
 	check(t, err)
-	hold.dropClosed(cured)
+	hold.DropUseless(cured)
 	if files, _ := os.ReadDir(dir); len(files) > 0 || hold.bytes() > 0 {
 		t.Errorf("%d files and %d bytes are still held", len(files), hold.bytes())
 	}
-	piece, err := cargo.Parse(frame)
-	check(t, err)
 	if slice, _ := Unpack(cured, 3, network.Regions[3].Nodes[1].CargoSecrets(), piece.Parcel); slice != nil {
 		t.Error("a parcel under a void key was opened")
 	}

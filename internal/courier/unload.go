@@ -17,8 +17,8 @@ const (
 	maxUnloads = 8
 )
 
-// Unload takes cargo in, and returns when all of it has been applied. Bad cargo
-// is counted, and is never an error. After an error, send the same again.
+// Unload takes cargo in, and returns when all of it has been applied, or kept to
+// be passed on. Bad cargo is counted, and is never an error. After an error, send the same again.
 func (c *Courier) Unload(ctx context.Context, from io.Reader) (cargo.Delivery, error) {
 	if err := c.intake.unloads.Acquire(ctx, 1); err != nil {
 		return cargo.Delivery{}, err
@@ -39,9 +39,11 @@ func (c *Courier) Unload(ctx context.Context, from io.Reader) (cargo.Delivery, e
 		var pieces []cargo.Piece
 		pieces, readErr = readAhead(reader)
 		Sort(pieces)
+		taken := c.watchForNews(pieces)
 		for _, piece := range pieces {
 			arrival.take(piece, count)
 		}
+		taken()
 	}
 	err := arrival.finish()
 	if err == nil && readErr != io.EOF {

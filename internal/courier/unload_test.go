@@ -84,7 +84,7 @@ func TestBadCargoIsCountedAndTheGoodBehindItIsTaken(t *testing.T) {
 		good[:len(good)/2],
 		good,
 	)
-	unload(t, home.couriers[1], frames, cargo.Delivery{Parcels: 1, Credited: 1, Damaged: 2, Forged: 3, Misaddressed: 2})
+	unload(t, home.couriers[1], frames, cargo.Delivery{Parcels: 1, Credited: 1, Damaged: 2, Forged: 3, Misaddressed: 1, Relayed: 1})
 	home.awaitBalance(purse + 5)
 }
 

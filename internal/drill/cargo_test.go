@@ -1,8 +1,12 @@
 package drill
 
 import (
+	"path/filepath"
 	"testing"
 	"time"
+
+	"kestrelsound.coop/islandline/internal/drill/record"
+	"kestrelsound.coop/islandline/internal/localnet"
 )
 
 var floodKeys = []string{"credited", "refused", "duplicates_rejected", "drain_s", "wire_bytes_per_certificate", "signatures_checked"}
@@ -17,6 +21,15 @@ func TestFloodKeepsEveryPromiseThoughItsLeaderIsKilledTwice(t *testing.T) {
 	}
 }
 
+// Market rehearses the other mishaps.
+func TestFloodKeepsEveryPromiseThoughItsLeaderIsSlowedTwice(t *testing.T) {
+	for _, kind := range []string{"cpu", "disk", "network"} {
+		t.Run(kind, func(t *testing.T) {
+			rehearse(t, "flood", Options{Scale: 0.005, Fail: kind}, append(floodKeys, "catch_up_s", "hits_apart_s", "elections")...)
+		})
+	}
+}
+
 func TestFloodKeepsEveryPromiseBesideTwoSlowFollowers(t *testing.T) {
 	rehearse(t, "flood", Options{Scale: 0.01, Slow: 2, Stall: 50 * time.Millisecond}, floodKeys...)
 }
@@ -25,6 +38,42 @@ func TestFloodOfSinglesCreditsNoForgery(t *testing.T) {
 	report := rehearse(t, "flood", Options{Scale: 0.003, Singles: true}, floodKeys...)
 	if forged := report.Figures.Get("forged_pieces").(uint64); forged < 900 {
 		t.Errorf("only %d of 900 forgeries were counted", forged)
+	}
+}
+
+func TestAFloodInPartsComesToARegionWithAPast(t *testing.T) {
+	dir := t.TempDir()
+	network, err := localnet.Create(localnet.Plan{Dir: filepath.Join(dir, "network"), Regions: oneOfForty()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer network.Close()
+	network.Binary = program
+	if err := network.Start(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	opened, flooded, paid := filepath.Join(dir, "opened"), filepath.Join(dir, "flooded"), filepath.Join(dir, "paid")
+	if err := PopulateAll(t.Context(), Options{Scale: 1, Network: network.Dir, Save: opened}, []int{300}, 5000); err != nil {
+		t.Fatal(err)
+	}
+	flood := Flood{Opened: opened, Region: network.Regions[0].Name}
+	if err := UnloadFlood(t.Context(), Options{Scale: 0.001, Network: network.Dir, Save: flooded}, flood); err != nil {
+		t.Fatal(err)
+	}
+	share := Share{Opened: opened, Region: flood.Region, Rate: 200, For: time.Second / 2}
+	if err := OfferShare(t.Context(), Options{Scale: 1, Network: network.Dir, Save: paid}, share); err != nil {
+		t.Fatal(err)
+	}
+	merged, err := record.Load(opened, flooded, paid)
+	if err != nil {
+		t.Fatal(err)
+	}
+	report, err := ReadBack(t.Context(), Options{Scale: 1, Network: network.Dir, Save: filepath.Join(dir, "whole"), Lines: 1e6}, merged)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if mustHold(t, report); report.Credited == 0 || len(merged.Openings[0].Pasts) == 0 {
+		t.Errorf("%d were credited, and %d accounts have a past", report.Credited, len(merged.Openings[0].Pasts))
 	}
 }
 

@@ -22,8 +22,15 @@ import (
 // program is the product, built once for every test.
 var program string
 
+// programVariable passes it to a test that runs in a process of its own.
+const programVariable = "ISLANDLINE_TEST_PROGRAM"
+
 func TestMain(m *testing.M) {
 	load.WorkIfAsked()
+	if program = os.Getenv(programVariable); program != "" {
+		m.Run()
+		return
+	}
 	dir, err := os.MkdirTemp("", "drill-test-")
 	if err == nil {
 		program, err = localnet.Build(context.Background(), dir)
@@ -82,8 +89,17 @@ func TestSteadyKeepsEveryPromiseAndItsRecordChecksAlone(t *testing.T) {
 	}
 }
 
+func TestSteadyKeepsEveryPromiseOnCappedDisks(t *testing.T) {
+	options := Options{Scale: 0.02, For: 4 * time.Second, Slow: 1, SlowLeader: true, SlowDisks: true, Stall: 600 * time.Millisecond}
+	rehearse(t, "steady", options, "disk_bytes_per_payment")
+}
+
+func TestSteadyKeepsEveryPromiseWithTheRunbooksSticks(t *testing.T) {
+	rehearse(t, "steady", Options{Scale: 0.02, For: 2 * time.Second, Stick: 10 * time.Millisecond})
+}
+
 func TestMarketKeepsEveryPromise(t *testing.T) {
-	rehearse(t, "market", Options{Scale: 0.02}, "burst_s", "kill_gap_ms", "pause_gap_ms", "deaf_gap_ms")
+	rehearse(t, "market", Options{Scale: 0.02}, "burst_s", "kill_gap_ms", "pause_gap_ms", "deaf_gap_ms", "mute_gap_ms")
 }
 
 func TestPeakKeepsEveryPromiseInBatchesToOneMerchant(t *testing.T) {
@@ -95,7 +111,8 @@ func TestOverloadKeepsEveryPromise(t *testing.T) {
 }
 
 func TestAgedKeepsEveryPromise(t *testing.T) {
-	rehearse(t, "aged", Options{Scale: 0.001, For: 3 * time.Second}, "restart_s", "catch_up_s")
+	rehearse(t, "aged", Options{Scale: 0.001, For: 3 * time.Second, Payments: 35_000_000},
+		"restart_s", "catch_up_s", "votes_again_s", "whole_again_s", "blackout_s", "fill_ratio", "summed_retried")
 }
 
 func TestStormKeepsEveryPromiseThroughEveryKindOfFault(t *testing.T) {
@@ -141,7 +158,7 @@ func TestSharesFromSeparateProcessesMergeIntoOneGoodRecord(t *testing.T) {
 	if err := network.Start(t.Context()); err != nil {
 		t.Fatal(err)
 	}
-	if err := PopulateAll(t.Context(), next(), []int{50, 20}); err != nil {
+	if err := PopulateAll(t.Context(), next(), []int{50, 20}, 0); err != nil {
 		t.Fatal(err)
 	}
 	for _, region := range []int{0, 0, 1} {

@@ -16,6 +16,7 @@ import (
 	"kestrelsound.coop/islandline/internal/drill/backlog"
 	"kestrelsound.coop/islandline/internal/drill/hostile"
 	"kestrelsound.coop/islandline/internal/drill/load"
+	"kestrelsound.coop/islandline/internal/drill/measure"
 	"kestrelsound.coop/islandline/internal/drill/record"
 	"kestrelsound.coop/islandline/internal/localnet"
 )
@@ -31,17 +32,21 @@ const (
 // flood is the main job: members pay at the usual rate while their region takes
 // in three weeks of exports from all the others.
 func flood(ctx context.Context, d *Drill) error {
-	plan := localnet.Plan{Regions: oneOfForty()}
+	plan := localnet.Plan{Regions: oneOfForty(), Proxied: mishaps[d.Fail].proxied, SlowSyncs: mishaps[d.Fail].slowSyncs}
 	gang, err := d.newGang(&plan)
 	if err != nil {
 		return err
 	}
-	region, err := d.StartUsual(ctx, plan)
-	if err != nil {
+	d.ageFirst(d.Payments)
+	if err := d.Start(ctx, plan); err != nil {
 		return err
 	}
+	region := d.Net.Regions[0]
 	f := &flooding{Drill: d, region: region, harbour: d.newHarbour(region), gang: gang}
-	if err := f.makeBacklog(ctx); err != nil {
+	var preparing errgroup.Group // One waits for the nodes, and the other for the drill's own cores.
+	preparing.Go(func() error { return d.populateUsual(ctx, region) })
+	preparing.Go(func() error { return f.makeBacklog(ctx, d.usualMembers()) })
+	if err := preparing.Wait(); err != nil {
 		return err
 	}
 	if err := f.prepareAttacks(ctx); err != nil {
@@ -54,16 +59,33 @@ func flood(ctx context.Context, d *Drill) error {
 	}
 	payments := d.Usual(region)
 	payments.Rate = cmp.Or(d.Rate, payments.Rate)
-	defer d.Offer(ctx, payments).Stop()
-	Sleep(ctx, floodLeadIn)
-	if d.Phones {
-		Sleep(ctx, load.Thinking+load.HomeStay) // Until there are as many on each screen as there will be.
-	}
+	run := d.Crowd.Offer(ctx, payments)
+	defer run.Stop()
+	Sleep(ctx, max(floodLeadIn, d.warmUp()))
+	d.profile(ctx, 0, 0)
 
+	defer f.giveUpInTime(run)()
 	if err := errors.Join(f.drainUnderAttack(ctx), f.failover.finish(), relent()); err != nil {
 		return err
 	}
 	return f.report(ctx)
+}
+
+// giveUpInTime stops the payments if the drain outlasts Options.GiveUp. The drain goes on
+// alone, so that the record can still be checked, but it has no time to report.
+func (f *flooding) giveUpInTime(payments *load.Run) (ended func()) {
+	if f.GiveUp == 0 {
+		return func() {}
+	}
+	timer := time.AfterFunc(f.GiveUp, func() {
+		f.Sayf("the flood has not drained in %v, so members stop paying", f.GiveUp)
+		payments.Stop()
+	})
+	return func() {
+		if !timer.Stop() {
+			f.Figure("drain_s", measure.Never)
+		}
+	}
 }
 
 // A flooding is one run of flood.
@@ -78,7 +100,7 @@ type flooding struct {
 	percentIn    atomic.Uint64 // of the whole drive
 }
 
-func (f *flooding) makeBacklog(ctx context.Context) error {
+func (f *flooding) makeBacklog(ctx context.Context, members int) error {
 	dir, err := f.TempDir()
 	if err != nil {
 		return err
@@ -95,8 +117,8 @@ func (f *flooding) makeBacklog(ctx context.Context) error {
 		Network: f.Net, Destination: f.region.ID, Dir: dir, Seed: f.Rand("backlog").Uint64(),
 		Certificates: f.certificates, Singles: f.Singles, Hot: f.Hot, Memos: f.Phones,
 		Sources: floodSources, Others: others,
-		Accounts: f.Crowd.Members(f.region.ID),
-		Popular:  func(rank int) record.Account { return f.Crowd.Popular(f.region.ID, rank) },
+		Accounts: members,
+		Popular:  func(rank int) record.Account { return load.PopularAmong(members, f.region.ID, rank) },
 	})
 	debug.FreeOSMemory() // Now, and not while latency is measured.
 	return err
@@ -113,7 +135,7 @@ func (f *flooding) drain(ctx context.Context) error {
 		return err
 	}
 	unloaded := record.Now()
-	if !f.Failover { // A node that was killed is timed apart.
+	if f.Fail == "" { // A node that was hit is timed apart.
 		if err := f.caughtUp(ctx, f.region.Nodes...); err != nil {
 			return err
 		}
@@ -124,8 +146,7 @@ func (f *flooding) drain(ctx context.Context) error {
 	}
 	end := record.Now()
 	f.Sayf("unloaded in %.1f s, and every outcome was certified %.1f s later", unloaded.Sub(start).Seconds(), end.Sub(unloaded).Seconds())
-	f.Measure(start.Add(-f.thinking()), end)
-	f.Figure("drain_s", end.Sub(start))
+	f.Record.Merge(&record.Record{Drain: record.Drain{From: start, Until: end}})
 	outcomes, err := f.backlog.Outcomes(frames)
 	f.Record.AddOutcomes(outcomes...)
 	return err

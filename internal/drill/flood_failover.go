@@ -14,18 +14,25 @@ import (
 	"kestrelsound.coop/islandline/internal/courier/drive"
 )
 
-// A failover kills the leader twice in a flood, and starts it again a quarter of a
-// drive later. Each step is taken just before the request that passes its share of
-// the drive, so the flood cannot be over first, however small or quick it is.
+// longestMishap ends a mishap that holds the flood itself up, as one may when the
+// drive is being unloaded at the node that it befalls.
+const longestMishap = 8 * time.Second
+
+// A failover hits the leader twice in a flood, and mends it a quarter of a drive
+// later. Each step is taken just before the request that passes its share of the
+// drive, so the flood cannot be over first, however small or quick it is.
 type failover struct {
 	*flooding
 	ctx context.Context
 
-	mu      sync.Mutex
-	steps   []failoverStep // those still to come
-	revive  func() error   // of the leader that was killed last
-	returns errgroup.Group
-	slowest time.Duration
+	mu       sync.Mutex
+	steps    []failoverStep     // those still to come
+	endHit   context.CancelFunc // of the latest hit
+	firstHit time.Time
+
+	returns   errgroup.Group
+	returnsMu sync.Mutex
+	slowest   time.Duration
 }
 
 type failoverStep struct {
@@ -36,31 +43,47 @@ type failoverStep struct {
 // newFailover returns one with no steps, unless the options ask for them.
 func (f *flooding) newFailover(ctx context.Context) *failover {
 	o := &failover{flooding: f, ctx: ctx}
-	if f.Failover {
-		o.steps = []failoverStep{{15, o.kill}, {40, o.restart}, {55, o.kill}, {80, o.restart}}
+	if f.Fail != "" {
+		o.steps = []failoverStep{{15, o.hit}, {40, o.relent}, {55, o.hit}, {80, o.relent}}
 	}
 	return o
 }
 
-func (o *failover) kill() (err error) {
-	o.revive, err = o.KillLeader(o.ctx, o.region)
-	o.Figure("last_kill_percent", o.percentIn.Load())
-	o.Sayf("the leader is killed")
-	return err
-}
-
-func (o *failover) restart() error {
-	revive := o.revive
-	o.returns.Go(func() error {
-		start := time.Now()
-		err := revive()
-		o.mu.Lock()
-		defer o.mu.Unlock()
-		o.slowest = max(o.slowest, time.Since(start))
-		o.Figure("catch_up_s", o.slowest)
+func (o *failover) hit() error {
+	leader, _, err := o.Leader(o.ctx, o.region)
+	if err != nil {
 		return err
+	}
+	if o.firstHit.IsZero() {
+		o.firstHit = time.Now()
+	}
+	o.Figure("hits_apart_s", time.Since(o.firstHit))
+	o.Figure("last_kill_percent", o.percentIn.Load())
+	mend, err := o.strike(o.ctx, o.Fail, leader)
+	if err != nil {
+		return err
+	}
+	o.Sayf("%v leads, and is hit: %s", leader, o.Fail)
+	lasting, end := context.WithTimeout(o.ctx, longestMishap)
+	o.endHit = end
+	o.returns.Go(func() error {
+		<-lasting.Done()
+		defer o.noteReturn(time.Now())
+		return mend()
 	})
 	return nil
+}
+
+func (o *failover) relent() error {
+	o.endHit()
+	return nil
+}
+
+func (o *failover) noteReturn(start time.Time) {
+	o.returnsMu.Lock()
+	defer o.returnsMu.Unlock()
+	o.slowest = max(o.slowest, time.Since(start))
+	o.Figure("catch_up_s", o.slowest)
 }
 
 // reach takes the steps that are due once so many bytes of the drive have been offered.
@@ -76,7 +99,7 @@ func (o *failover) reach(offered uint64) error {
 	return nil
 }
 
-// finish waits until the nodes that were killed are back.
+// finish waits until the nodes that were hit are back.
 func (o *failover) finish() error {
 	err := o.returns.Wait()
 	if len(o.steps) > 0 {

@@ -19,26 +19,13 @@ const (
 	marketEvery = 15 * time.Second
 )
 
-// A mishap befalls the leader in the middle of a burst, and lasts until every
-// buyer has been answered.
-type mishap struct {
-	name  string
-	begin func(d *Drill, leader *localnet.Node, others []*localnet.Node) error
-}
+// marketBursts names what befalls the leader in the middle of each burst. It lasts
+// until every buyer has been answered.
+var marketBursts = []string{calmBurst, "kill", "pause", "deaf", "mute"}
 
-var mishaps = []mishap{
-	{"calm", nil},
-	{"kill", func(_ *Drill, leader *localnet.Node, _ []*localnet.Node) error { return leader.Kill() }},
-	{"pause", func(_ *Drill, leader *localnet.Node, _ []*localnet.Node) error { return leader.Pause() }},
-	{"deaf", func(d *Drill, leader *localnet.Node, others []*localnet.Node) error {
-		for _, other := range others {
-			d.Net.CutNodes(other, leader)
-		}
-		return nil
-	}},
-}
+const calmBurst = "calm"
 
-// market is a crowd paying one stall at once, four times over.
+// market is a crowd paying one stall at once, five times over.
 func market(ctx context.Context, d *Drill) error {
 	if d.Network != "" && d.At == 0 {
 		return errors.New("on another machine the leader is yours to fail, so say with --at when to begin")
@@ -55,22 +42,22 @@ func market(ctx context.Context, d *Drill) error {
 	d.Follow(region, 0)
 	var slowest, all time.Duration
 	var decided int
-	for i, mishap := range mishaps {
+	for i, kind := range marketBursts {
 		var latency measure.Latency
 		if d.Network == "" {
-			latency, err = d.burst(ctx, region, stall, mishap)
+			latency, err = d.burst(ctx, region, stall, kind)
 		} else {
-			latency, err = d.burstOnCue(ctx, region, stall, mishap.name, time.Duration(i)*marketEvery)
+			latency, err = d.burstOnCue(ctx, region, stall, kind, time.Duration(i)*marketEvery)
 		}
 		if err != nil {
 			return err
 		}
 		took := d.burstTook(latency)
 		slowest, all, decided = max(slowest, took), all+took, decided+latency.Acknowledged+latency.Refused
-		d.Sayf("%s: all answered in %v, longest gap %v", mishap.name, took.Round(time.Millisecond), latency.LongestGap.Round(time.Millisecond))
+		d.Sayf("%s: all answered in %v, longest gap %v", kind, took.Round(time.Millisecond), latency.LongestGap.Round(time.Millisecond))
 		d.Figure("burst_s", slowest)
-		d.Figure(mishap.name+"_burst_s", took)
-		d.Figure(mishap.name+"_gap_ms", latency.LongestGap)
+		d.Figure(kind+"_burst_s", took)
+		d.Figure(kind+"_gap_ms", latency.LongestGap)
 	}
 	d.Figure("payments_per_s", float64(decided)/all.Seconds())
 	return nil
@@ -89,30 +76,26 @@ func (d *Drill) burstTook(latency measure.Latency) time.Duration {
 	return latency.Last.Sub(latency.First)
 }
 
-func (d *Drill) burst(ctx context.Context, region *localnet.Region, stall record.Account, m mishap) (measure.Latency, error) {
-	buying, spending := d.marketLoads(region, stall, m.name)
+func (d *Drill) burst(ctx context.Context, region *localnet.Region, stall record.Account, kind string) (measure.Latency, error) {
+	buying, spending := d.marketLoads(region, stall, kind)
 	buyers, spender := d.Crowd.Prepare(ctx, buying), d.Crowd.Prepare(ctx, spending)
-	leader, others, err := d.Leader(ctx, region)
+	leader, _, err := d.Leader(ctx, region)
 	if err != nil {
 		return measure.Latency{}, err
 	}
-	d.profiler.start(ctx, d.thinking()+2*time.Second)
+	d.profile(ctx, 0, d.thinking()+2*time.Second)
 	buyers.Begin(ctx)
 	Sleep(ctx, d.thinking())
 	spender.Begin(ctx)
-	Sleep(ctx, marketBurst/4+time.Duration(d.Rand(m.name).Int64N(int64(marketBurst/2))))
-	fault := record.Fault{Kind: m.name, Region: region.ID, From: record.Now(), Struck: []record.Node{place(leader)}}
-	if m.begin != nil {
-		err = m.begin(d, leader, others)
+	Sleep(ctx, marketBurst/4+time.Duration(d.Rand(kind).Int64N(int64(marketBurst/2))))
+	var mend func() error
+	if kind != calmBurst {
+		mend, err = d.strike(ctx, kind, leader)
 	}
 	buyers.Wait()
 	spender.Wait()
-	if m.begin != nil {
-		if d.Net.HealNodes(); leader.Running() {
-			err = errors.Join(err, leader.Resume())
-		}
-		err = errors.Join(err, d.Revive(ctx, leader))
-		d.EndFault(fault)
+	if mend != nil {
+		err = mend()
 	}
 	// Each burst finds the region at rest, whatever befell the last.
 	Sleep(ctx, time.Second)

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"runtime"
 	"time"
@@ -27,6 +26,7 @@ const (
 // Start lays out the plan and starts its nodes, or with Options.Network, opens
 // the layout of nodes that are running elsewhere.
 func (d *Drill) Start(ctx context.Context, plan localnet.Plan) (err error) {
+	plan.SlowSyncs = plan.SlowSyncs || d.SlowDisks
 	if d.Network != "" {
 		err = d.attach(plan)
 	} else {
@@ -36,9 +36,10 @@ func (d *Drill) Start(ctx context.Context, plan localnet.Plan) (err error) {
 		return err
 	}
 	d.Crowd = load.NewCrowd(d.Net.Charter, d.Record)
-	pids := []func() int{os.Getpid}
+	d.Crowd.ProfileDir = d.profiler.dir
+	pids := []func() []int{d.Crowd.PIDs}
 	for _, node := range d.ownNodes() {
-		pids = append(pids, node.PID)
+		pids = append(pids, func() []int { return []int{node.PID()} })
 	}
 	d.watch = measure.NewWatch(pids...)
 	d.undo = append(d.undo, func() error {
@@ -62,6 +63,8 @@ func (d *Drill) attach(plan localnet.Plan) (err error) {
 
 func (d *Drill) launch(ctx context.Context, plan localnet.Plan) (err error) {
 	plan.Dir = filepath.Join(d.work, "network")
+	plan.StickSync = d.Stick
+	plan.MarkEveryWrite = d.EveryWrite
 	if d.Net, err = localnet.Create(plan); err != nil {
 		return err
 	}
@@ -124,15 +127,23 @@ func (d *Drill) Populate(ctx context.Context, region *localnet.Region, count int
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	funding, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	var past localnet.Past
 	if d.Phones {
 		past = localnet.Past{Name: func(i int) string { return record.NameOf(charter.AccountID(1 + i)) }, Lines: screenful}
 	}
-	if first, err := region.PopulateWith(ctx, d.Crowd.Keys(region.ID), balance, past); err != nil || first != 1 {
+	if first, err := region.PopulateWith(funding, d.Crowd.Keys(region.ID), balance, past); err != nil || first != 1 {
 		return cmp.Or(err, fmt.Errorf("%s already had accounts, and a drill needs a fresh network", region.Name))
 	}
+	opening := record.Opening{Region: region.ID, Count: count, Balance: balance}
+	if d.past != nil {
+		if opening.Pasts, err = d.past(ctx, region); err != nil {
+			return err
+		}
+	}
+	ctx, cancel = context.WithTimeout(ctx, patience)
+	defer cancel()
 	// Asking every node also opens a connection to each, before any clock starts.
 	var opened record.AccountRead
 	for via := range record.Node(charter.RegionSize) {
@@ -142,7 +153,11 @@ func (d *Drill) Populate(ctx context.Context, region *localnet.Region, count int
 		return err
 	}
 	d.Record.AddIssue(record.Issue{Region: region.ID, Amount: charter.Amount(count) * balance})
-	d.Record.AddOpening(record.Opening{Region: region.ID, Count: count, Balance: balance, Lines: opened.Seq})
+	opening.Lines = opened.Seq
+	if opening.Pasts != nil {
+		opening.Lines -= opening.Pasts[opened.Account.Account].Lines
+	}
+	d.Record.AddOpening(opening)
 	d.Sayf("%s has %d accounts", region.Name, count)
 	return d.chooseFavourite(ctx, region)
 }

@@ -33,11 +33,24 @@ func (d *Drill) KillLeader(ctx context.Context, region *localnet.Region) (revive
 	if err != nil {
 		return nil, err
 	}
-	fault := record.Fault{Kind: "kill", Region: region.ID, From: record.Now(), Struck: []record.Node{place(leader)}}
-	return func() error {
-		defer d.EndFault(fault)
-		return d.Revive(ctx, leader)
-	}, leader.Kill()
+	return d.strike(ctx, "kill", leader)
+}
+
+// countElections has the report say how many terms a region begins from now on.
+func (d *Drill) countElections(ctx context.Context, region *localnet.Region) {
+	before := latestTerm(ctx, region)
+	d.elections = func(ctx context.Context) uint64 { return max(latestTerm(ctx, region), before) - before }
+}
+
+// latestTerm returns the highest term of the nodes that answer.
+func latestTerm(ctx context.Context, region *localnet.Region) (term uint64) {
+	for _, node := range region.Nodes {
+		asking, cancel := context.WithTimeout(ctx, 3*time.Second)
+		status, _ := node.Client().As(region.Operator).Once().Status(asking)
+		cancel()
+		term = max(term, status.Term)
+	}
+	return term
 }
 
 // EndFault records a fault as lasting until now.

@@ -48,6 +48,11 @@ func overload(ctx context.Context, d *Drill) error {
 	d.Figure("goodput_per_s", d.goodput(during.Start, after.Start))
 	d.Figure("recovery_s", recovery(d.Record.Record().Orders, after.Start))
 	d.Figure("junk", junk)
+	if d.Phones {
+		crushed := d.Latency(during.Start, after.Start)
+		d.Figure("crush_lag_p99_ms", crushed.LagP99)
+		d.noteIfLoadLimited(crushed)
+	}
 	d.Figure("dropped_per_s", float64(during.Dropped())/crush.For.Seconds())
 	if accepted > 0 {
 		return fmt.Errorf("nodes accepted %d requests of random bytes", accepted)

@@ -12,9 +12,10 @@ import (
 )
 
 // The parts of a drill, for a network that runs on other machines: LayOut and
-// PopulateAll once, OfferShare on each machine that makes load, and then ReadBack
-// once or ReadBackRegion for each region. It is for the operator to start them,
-// to carry the records that they save, and to cause the faults.
+// PopulateAll once, OfferShare on each machine that makes load, UnloadFlood if
+// there is to be one, and then ReadBack once or ReadBackRegion for each region. It
+// is for the operator to start them, to carry the records that they save, and
+// to cause the faults.
 
 // part runs one of them, with the members of the regions that are open so far.
 func part(ctx context.Context, options Options, opened []record.Opening, play func(*Drill) error) (err error) {
@@ -40,10 +41,14 @@ func part(ctx context.Context, options Options, opened []record.Opening, play fu
 	return d.Record.Record().Save(d.Save)
 }
 
-// PopulateAll opens so many accounts in each region in turn.
-func PopulateAll(ctx context.Context, options Options, accounts []int) error {
+// PopulateAll opens so many accounts in each region that runs, and gives it a past of so many payments.
+func PopulateAll(ctx context.Context, options Options, accounts []int, payments int) error {
 	return part(ctx, options, nil, func(d *Drill) error {
+		d.ageFirst(payments)
 		for i, region := range d.Net.Regions {
+			if region.Absent {
+				continue
+			}
 			if err := d.Populate(ctx, region, accounts[min(i, len(accounts)-1)], usualBalance); err != nil {
 				return err
 			}
@@ -70,7 +75,10 @@ func OfferShare(ctx context.Context, options Options, share Share) error {
 	if err != nil {
 		return err
 	}
-	if options.Phones && slices.ContainsFunc(opened.Openings, func(o record.Opening) bool { return o.Lines < screenful }) {
+	if options.Relayed && share.NoTills {
+		return errors.New("--relayed needs the share's own tills, so it cannot go with --no-tills")
+	}
+	if (options.Phones || options.Relayed) && slices.ContainsFunc(opened.Openings, func(o record.Opening) bool { return o.Lines < screenful }) {
 		return errors.New("phones need accounts with names and histories: run populate with --phones")
 	}
 	options.Batch = share.Batch
@@ -101,6 +109,39 @@ func OfferShare(ctx context.Context, options Options, share Share) error {
 		d.Sayf("%s: %.0f payments a second, p99 %v, worst window %v", region.Name, latency.PerSecond(), latency.P99, latency.WorstWindowP99)
 		d.Crowd.Resolve(ctx, d.Rand("replays"))
 		return d.Crowd.CloseTills(ctx, region.ID)
+	})
+}
+
+// A Flood is the part that unloads a backlog, while shares of the load run beside it.
+type Flood struct {
+	Opened string `help:"The record that populate saved." required:"" placeholder:"FILE"`
+	Region string `help:"The region that the drives come to." required:""`
+}
+
+// UnloadFlood makes flood's backlog, and drains it. The merged record is then measured for as
+// long as that took, so every share should begin before it and outlast it.
+func UnloadFlood(ctx context.Context, options Options, flood Flood) error {
+	opened, err := record.Load(flood.Opened)
+	if err != nil {
+		return err
+	}
+	return part(ctx, options, opened.Openings, func(d *Drill) error {
+		region := d.Net.Region(flood.Region)
+		if !slices.ContainsFunc(opened.Openings, func(o record.Opening) bool { return region != nil && o.Region == region.ID }) {
+			return fmt.Errorf("the record opens no region named %q", flood.Region)
+		}
+		if !slices.ContainsFunc(d.Net.Regions, func(r *localnet.Region) bool { return r.Absent }) {
+			return fmt.Errorf("a flood comes from regions that never run: lay the network out with --absent %d", floodSources)
+		}
+		f := &flooding{Drill: d, region: region, harbour: d.newHarbour(region)}
+		f.failover = f.newFailover(ctx)
+		if err := f.makeBacklog(ctx, d.Crowd.Members(region.ID)); err != nil {
+			return err
+		}
+		if err := d.awaitCue(ctx, 0); err != nil {
+			return err
+		}
+		return f.drain(ctx)
 	})
 }
 

@@ -3,6 +3,7 @@ package drill
 import (
 	"cmp"
 	"context"
+	"math"
 	"time"
 
 	"kestrelsound.coop/islandline/internal/drill/measure"
@@ -20,8 +21,12 @@ const (
 	// Each till has one payment in flight. This many never keep one waiting at
 	// 60,000 a second, unless the nodes take over 80 ms.
 	peakTills = 5000
-	// fewestPhones is the lowest rate that the search for the phones' peak can end at.
-	fewestPhones = 250
+	// The search for the phones' peak begins at their target, and moves by phonesStep at a
+	// time. A trial far beyond the peak leaves a jam, which would spoil the next.
+	targetPhones = 8000
+	phonesStep   = 1.25
+	// searchRange bounds how far from its first rate a search goes, each way.
+	searchRange = 32
 )
 
 // peak finds the highest rate that short trials sustain, and then holds it,
@@ -45,25 +50,45 @@ func peak(ctx context.Context, d *Drill) error {
 	}
 }
 
-// searchPeak doubles the rate until a trial fails, and then bisects.
+// searchPeak steps up or down until one trial has held and one has failed, and then bisects.
 func (d *Drill) searchPeak(ctx context.Context, region *localnet.Region) float64 {
 	if given := cmp.Or(d.Rate, d.From); given > 0 {
 		return given
 	}
 	trial := min(d.Lasting(time.Minute)/5, 4*time.Second)
-	good, bad := usualRate*d.Scale, 0.0
+	s := search{first: 4 * usualRate * d.Scale, least: usualRate * d.Scale, step: 2}
 	if d.Phones {
 		trial = 3 * trial // Scans, taps and home screens must overlap.
-		good = fewestPhones * d.Scale
+		s = search{first: targetPhones * d.Scale, least: targetPhones * d.Scale / searchRange, step: phonesStep}
 	}
-	ceiling := 128 * good
-	for rate := 4 * good; ctx.Err() == nil && good < ceiling && (bad == 0 || bad/good > precision); {
-		if _, held := d.try(ctx, region, rate, trial, false); held {
+	return s.run(func(rate float64) bool {
+		if ctx.Err() != nil {
+			return false
+		}
+		_, held := d.try(ctx, region, rate, trial, false)
+		return held
+	})
+}
+
+// A search finds the highest rate that holds. It takes the least for granted.
+type search struct{ first, least, step float64 }
+
+func (s search) run(holds func(rate float64) bool) float64 {
+	good := s.least
+	bad := math.Inf(1)
+	for rate := s.first; bad/good > precision && good < searchRange*s.first; {
+		if holds(rate) {
 			good = rate
 		} else {
 			bad = rate
 		}
-		if rate = 2 * good; bad > 0 {
+		// Whichever bound no trial has found yet is approached by steps.
+		switch {
+		case math.IsInf(bad, 1):
+			rate = good * s.step
+		case good == s.least:
+			rate = max(bad/s.step, math.Sqrt(good*bad))
+		default:
 			rate = (good + bad) / 2
 		}
 	}
@@ -77,7 +102,7 @@ func (d *Drill) try(ctx context.Context, region *localnet.Region, rate float64, 
 	spec.Tills = d.Scaled(peakTills)
 	run := d.Crowd.Prepare(ctx, spec)
 	if profiled {
-		d.profiler.start(ctx, lasting)
+		d.profile(ctx, d.warmUp(), lasting)
 	}
 	run.Begin(ctx).Wait()
 	latency := d.Latency(run.Start, 0)
@@ -87,7 +112,25 @@ func (d *Drill) try(ctx context.Context, region *localnet.Region, rate float64, 
 		p99 += ", and at the tills " + inWords(tills)
 	}
 	d.Sayf("%.0f a second for %v: p99 %s; waiting to be sent, %v", rate, lasting, p99, latency.LagP99.Round(time.Millisecond/10))
-	return latency, max(latency.P99, tills) < tolerable
+	held := max(latency.P99, tills) < tolerable
+	if !held { // The last rate to fail is the one that bounds the peak.
+		d.noteIfLoadLimited(latency)
+	}
+	return latency, held
+}
+
+// noteIfLoadLimited reports whether a load that a region did not keep up with was too much
+// for the drill too. Its lateness is sampled twice in a payment, and is met at every step.
+func (d *Drill) noteIfLoadLimited(latency measure.Latency) {
+	if !d.Phones {
+		return
+	}
+	limited := latency.Starved() || latency.LagP99 > tolerable/5
+	if limited {
+		d.Sayf("the drill itself fell behind: by %v at p99, and it was late for %d of %d payments",
+			latency.LagP99.Round(time.Millisecond), latency.Late+latency.Unsent, latency.Due)
+	}
+	d.Figure("load_limited", limited)
 }
 
 func inWords(latency time.Duration) string {

@@ -40,6 +40,14 @@ func (d *Drill) thinking() time.Duration {
 	return 0
 }
 
+// warmUp is how long a load takes to have as many members on each screen as it ever will.
+func (d *Drill) warmUp() time.Duration {
+	if d.Phones {
+		return load.Thinking + load.HomeStay
+	}
+	return 0
+}
+
 // chooseFavourite sends half of a region's phones to the node that leads now, if
 // Options.Lopsided asks for that.
 func (d *Drill) chooseFavourite(ctx context.Context, region *localnet.Region) error {

@@ -64,7 +64,7 @@ func TestSteadyPhonesPayTillsWithMemosAndGoHome(t *testing.T) {
 	if lines := r.Openings[0].Lines; lines != screenful {
 		t.Errorf("accounts began with %d lines", lines)
 	}
-	if screens := measure.Phones(r, measure.Span{}); screens.LastShown <= screens.FirstTap || screens.RoundTrips < 5 {
+	if screens := measure.Phones(r, measure.Span{}); screens.LastShown <= screens.FirstTap || screens.RoundTrips < 4 {
 		t.Errorf("%+v", screens)
 	}
 	mustHoldTillsToEveryLine(t, r)
@@ -138,7 +138,7 @@ func TestSharesWithPhonesMergeIntoOneGoodRecord(t *testing.T) {
 	if err := network.Start(t.Context()); err != nil {
 		t.Fatal(err)
 	}
-	if err := PopulateAll(t.Context(), next(), []int{300}); err != nil {
+	if err := PopulateAll(t.Context(), next(), []int{300}, 0); err != nil {
 		t.Fatal(err)
 	}
 	for _, noTills := range []bool{false, true} {

@@ -2,6 +2,7 @@ package drill
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -9,6 +10,8 @@ import (
 	"os"
 	"path/filepath"
 	"runtime/pprof"
+	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -23,16 +26,18 @@ const longestProfile = 20 * time.Second
 // value takes none.
 type profiler struct {
 	dir      string
-	monitors map[string]string // a file's stem, to the address that serves its node's profiles
+	monitors map[*localnet.Node]monitor
 	once     sync.Once
 	taking   errgroup.Group
 }
 
+// prepare gives each node a monitoring listener. Call it before they start.
 func (p *profiler) prepare(dir string, nodes []*localnet.Node) error {
 	if dir == "" {
 		return nil
 	}
-	p.dir, p.monitors = dir, map[string]string{}
+	p.dir = dir
+	p.monitors = map[*localnet.Node]monitor{}
 	for _, node := range nodes {
 		free, err := net.Listen("tcp", "127.0.0.1:0")
 		if err != nil {
@@ -40,43 +45,83 @@ func (p *profiler) prepare(dir string, nodes []*localnet.Node) error {
 		}
 		defer free.Close()
 		node.Env = append(node.Env, "ISLANDLINE_MONITOR="+free.Addr().String())
-		p.monitors[fmt.Sprintf("%s-%d", node.Region.Name, node.ID)] = free.Addr().String()
+		p.monitors[node] = monitor(free.Addr().String())
 	}
 	return os.MkdirAll(dir, 0o755)
 }
 
-func (p *profiler) start(ctx context.Context, lasting time.Duration) {
+// profile begins the run's one profile after a wait, and returns at once. It ends with
+// the load, if that has a known length.
+func (d *Drill) profile(ctx context.Context, wait, load time.Duration) {
+	p := &d.profiler
 	if p.dir == "" {
 		return
 	}
-	if lasting == 0 || lasting > longestProfile {
-		lasting = longestProfile
+	wait += d.ProfileAfter
+	lasting := longestProfile
+	if load > 0 {
+		lasting = max(time.Second, min(lasting, load-wait)).Truncate(time.Second)
 	}
 	p.once.Do(func() {
-		p.taking.Go(func() error { return p.profileSelf(ctx, lasting) })
-		for stem, address := range p.monitors {
+		p.taking.Go(func() error {
+			Sleep(ctx, wait)
+			return p.profileSelf(ctx, lasting)
+		})
+		for node := range p.monitors {
 			p.taking.Go(func() error {
-				// A scenario may kill the node meanwhile, and then it has no profile.
-				if p.fetch(stem+".cpu", address, fmt.Sprint("profile?seconds=", max(1, int(lasting.Seconds())))) == nil {
-					return p.fetch(stem+".heap", address, "heap")
+				Sleep(ctx, wait)
+				summary, err := p.profileNode(ctx, node, lasting)
+				if err != nil { // A scenario may kill the node meanwhile.
+					summary = fmt.Sprintf("%v has no profile: %v", node, err)
 				}
+				d.Sayf("%s", summary)
 				return nil
 			})
 		}
 	})
 }
 
-func (p *profiler) fetch(name, address, profile string) error {
-	response, err := (&http.Client{Timeout: 3 * longestProfile}).Get("http://" + address + "/debug/pprof/" + profile)
-	if err != nil {
-		return err
+// profileNode saves a node's processor time and allocations over a time, and then its
+// heap. It returns a summary, which it saves too.
+func (p *profiler) profileNode(ctx context.Context, node *localnet.Node, lasting time.Duration) (string, error) {
+	name := fmt.Sprintf("%s-%d", node.Region.Name, node.ID)
+	if leads(ctx, node) {
+		name += "-leader"
 	}
-	defer response.Body.Close()
-	content, err := io.ReadAll(response.Body)
+	stem := filepath.Join(p.dir, name)
+	m := p.monitors[node]
+	before, err := m.metrics()
 	if err != nil {
-		return err
+		return "", err
 	}
-	return os.WriteFile(filepath.Join(p.dir, name), content, 0o644)
+	seconds := fmt.Sprint("?seconds=", lasting.Seconds())
+	var saving errgroup.Group
+	saving.Go(func() error { return m.save(stem+".cpu", "/debug/pprof/profile"+seconds) })
+	saving.Go(func() error { return m.save(stem+".allocs", "/debug/pprof/allocs"+seconds) })
+	Sleep(ctx, lasting)
+	after, err := m.metrics()
+	if err := errors.Join(err, saving.Wait(), m.save(stem+".heap", "/debug/pprof/heap")); err != nil {
+		return "", err
+	}
+	summary := name + ": " + summarise(before, after, lasting)
+	return summary, os.WriteFile(stem+".txt", []byte(summary+"\n"), 0o644)
+}
+
+func leads(ctx context.Context, node *localnet.Node) bool {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	leader, _ := node.Region.Leader(ctx) // If there is none, this node is not it.
+	return leader == node
+}
+
+// summarise says what a node used between two readings of its metrics.
+func summarise(before, after map[string]float64, lasting time.Duration) string {
+	growth := func(metric string) float64 { return after[metric] - before[metric] }
+	rate := func(metric string) float64 { return growth(metric) / lasting.Seconds() }
+	return fmt.Sprintf("%.2f cores, %.0f MB/s allocated, %.0f collections on %.2f cores with %.1f ms of pauses; then %.0f goroutines, %.0f files, %.0f MiB",
+		rate("process_cpu_seconds_total"), rate("go_memstats_alloc_bytes_total")/1e6,
+		growth("go_gc_duration_seconds_count"), rate("go_cpu_classes_gc_total_cpu_seconds_total"), growth("go_gc_duration_seconds_sum")*1e3,
+		after["go_goroutines"], after["process_open_fds"], after["process_resident_memory_bytes"]/(1<<20))
 }
 
 func (p *profiler) profileSelf(ctx context.Context, lasting time.Duration) error {
@@ -94,3 +139,40 @@ func (p *profiler) profileSelf(ctx context.Context, lasting time.Duration) error
 }
 
 func (p *profiler) wait() error { return p.taking.Wait() }
+
+// A monitor is the address of a node's monitoring listener.
+type monitor string
+
+func (m monitor) get(path string) ([]byte, error) {
+	web := http.Client{Timeout: 3 * longestProfile}
+	response, err := web.Get("http://" + string(m) + path)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("%s was answered %s", path, response.Status)
+	}
+	return io.ReadAll(response.Body)
+}
+
+func (m monitor) save(file, path string) error {
+	content, err := m.get(path)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(file, content, 0o644)
+}
+
+// metrics returns those that have no labels.
+func (m monitor) metrics() (map[string]float64, error) {
+	text, err := m.get("/metrics")
+	values := map[string]float64{}
+	for line := range strings.SplitSeq(string(text), "\n") {
+		name, number, _ := strings.Cut(line, " ")
+		if value, err := strconv.ParseFloat(number, 64); err == nil {
+			values[name] = value
+		}
+	}
+	return values, err
+}

@@ -15,6 +15,7 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/drill/check"
+	"kestrelsound.coop/islandline/internal/drill/load"
 	"kestrelsound.coop/islandline/internal/drill/measure"
 	"kestrelsound.coop/islandline/internal/drill/record"
 )
@@ -74,8 +75,12 @@ func plain(figure Figure) any {
 func hundredths(x float64) float64         { return math.Round(x*100) / 100 }
 func milliseconds(d time.Duration) float64 { return hundredths(d.Seconds() * 1000) }
 
-// Judge checks a record, and measures the payments and reads in a span of it.
+// Judge checks a record, and measures the payments and reads in a span of it. If the
+// record has a flood, the span by default is that of its drain.
 func Judge(r *record.Record, span measure.Span) *Report {
+	if span == (measure.Span{}) {
+		span = duringDrain(r)
+	}
 	report := &Report{Result: check.Check(r), Latency: measure.Payments(r.Orders, span), Surprises: r.Surprises}
 	l, figures := report.Latency, &report.Figures
 	reads := measure.Reads(r.Reads, span)
@@ -92,12 +97,18 @@ func Judge(r *record.Record, span measure.Span) *Report {
 	)
 	if len(r.Visits) > 0 {
 		figures.set(phoneFigures(r, span, l)...)
+		figures.set(figuresOfEachWay(r, span)...)
 	}
 	if len(l.Regions) > 1 {
 		figures.set(Figure{"regions", len(l.Regions)}, Figure{"worst_region_p99_ms", l.Regions[report.worstFirst()[0]].P99})
 	}
 	if len(r.Backlogs) > 0 {
 		figures.set(Figure{"credited", report.Credited}, Figure{"refused", report.Refused})
+	}
+	if r.Drain.Until != 0 {
+		// Shares of a load end when they were told to, whether or not the flood has.
+		outlasted := slices.ContainsFunc(r.Orders, func(o record.Order) bool { return o.Timed && o.Due >= r.Drain.Until.Add(-time.Second) })
+		figures.set(Figure{"drain_s", r.Drain.Until.Sub(r.Drain.From)}, Figure{"load_outlasted_drain", outlasted})
 	}
 	if report.Exports > 0 {
 		figures.set(
@@ -111,6 +122,16 @@ func Judge(r *record.Record, span measure.Span) *Report {
 		Figure{"whole_histories", report.WholeHistories}, Figure{"lines_compared", report.Lines},
 	)
 	return report
+}
+
+// duringDrain selects the payments for which members waited during a flood, or all if
+// there was none.
+func duringDrain(r *record.Record) measure.Span {
+	span := measure.Span{From: r.Drain.From, Until: r.Drain.Until}
+	if span.Until != 0 && len(r.Visits) > 0 {
+		span.From = span.From.Add(-load.Thinking)
+	}
+	return span
 }
 
 // resources returns what the drill and its nodes used while payments were timed.
@@ -174,11 +195,18 @@ func (r *Report) WriteText(w io.Writer) error {
 		if figure.Value == milliseconds(measure.Never) {
 			figure.Value = "never answered"
 		}
+		if figure.Value == measure.Never.Seconds() {
+			figure.Value = "never"
+		}
 		fmt.Fprintf(table, "%s\t%v\n", figure.Key, figure.Value)
 	}
 	if l := r.Latency; l.Starved() {
 		fmt.Fprintf(table, "\nSTARVED: the drill offered less load than it should have, so this run proves less. Of %d payments,\n"+
 			"it never sent %d, and came to %d more than %v late. Give it more cores, or lower --scale.\n", l.Due, l.Unsent, l.Late, record.MaxLateness)
+	}
+	if r.Figures.Get("load_limited") == true {
+		fmt.Fprintf(table, "\nLIMITED BY THE LOAD: the drill fell behind its own schedule at its highest rate, so the region may be able to do more,\n"+
+			"and was pressed less than it should have been. Give the drill more cores.\n")
 	}
 	return table.Flush()
 }

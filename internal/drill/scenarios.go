@@ -17,7 +17,11 @@ var Scenarios = []Scenario{
 	{"limbo", "500,000 exports race their cancels through a split, bad boats and wrong clocks.", limbo},
 	{"peak", "The highest rate that is held for a minute with p99 under 300 ms.", peak},
 	{"overload", "Three times the peak, with junk and polling, and then an ordinary load.", overload},
-	{"aged", "An ordinary load on a ledger of 20 million payments, with a restart and an emptied node.", aged},
+	{"aged", "An ordinary load on a ledger of 20 million payments or more, with a restart, an emptied node and a blackout.", aged},
 	{"storm", "Three regions trade for two minutes under every kind of fault.", storm},
 	{"network", "Forty regions trade through a split, failures, boats and satellite windows.", wholeNetwork},
+	{"windows", "Eight regions settle by short, thin, lossy satellite windows, relays and one boat.", windows},
 }
+
+// NeedsOwnNetwork reports whether the scenario must run in a process from sky.Isolated.
+func (s Scenario) NeedsOwnNetwork() bool { return s.Name == "windows" }

@@ -31,10 +31,10 @@ type amendments struct {
 
 // needFive are the faults whose promises count on five nodes, and so never fall
 // on a replacement.
-var needFive = []string{"blackout", "third restart", "confined old disk", "confined empty disk"}
+var needFive = []string{"blackout", "third restart", "confined old disk", "confined empty disk", "disks in turn"}
 
 // loseADisk may, unless some damage lies unnoticed too: three lost disks stop a region.
-var loseADisk = []string{"old disk", "empty disk", "corrupt disk"}
+var loseADisk = []string{"old disk", "empty disk", "corrupt disk", "interrupted copy"}
 
 func (s *squall) amendmentIsDue() bool { return s.faults >= s.made*faultsPerAmendment }
 func (s *squall) rotatesNext() bool    { return (s.made+int(s.region.ID))%2 == 0 }

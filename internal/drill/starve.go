@@ -46,13 +46,21 @@ func (d *Drill) starve(ctx context.Context, region *localnet.Region) (relent fun
 func (d *Drill) stutter(ctx context.Context, node *localnet.Node) error {
 	random := d.Rand(fmt.Sprint("starving ", node))
 	for Sleep(ctx, between(random, d.Stall/2, d.Stall*3/2)) {
-		if err := node.Pause(); err != nil {
+		end, err := d.stall(node)
+		if err != nil {
 			return err
 		}
 		Sleep(ctx, between(random, d.Stall/2, d.Stall*3/2))
-		if err := node.Resume(); err != nil {
+		if err := end(); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (d *Drill) stall(node *localnet.Node) (end func() error, err error) {
+	if d.SlowDisks {
+		return delaySyncs(node, d.Stall), nil
+	}
+	return node.Resume, node.Pause()
 }

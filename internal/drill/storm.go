@@ -29,6 +29,8 @@ const (
 	// The log holds two or three seconds of payments, so that some nodes come back
 	// in time for it and others need a snapshot. Opening the accounts overruns it.
 	stormLogKiB = 512
+	// A volume is closed every few seconds, so that faults strike at all stages of that.
+	stormVolumeKiB = 512
 	// A balance is worth only a few payments, so that which payments are refused
 	// depends on the exact order of them all.
 	stormBalance charter.Amount = 2 * usualAmount
@@ -38,7 +40,10 @@ const (
 // the links between them come and go, and a boat goes round with a drive.
 func storm(ctx context.Context, d *Drill) error {
 	plan := localnet.Plan{Regions: localnet.Regions(stormRegions), Proxied: true, Rehearsal: true, Spares: true}
-	plan.Tune = func(_ string, _ int, config *home.Config) { config.LogKiB = uint32(d.Scaled(stormLogKiB)) }
+	plan.Tune = func(_ string, _ int, config *home.Config) {
+		config.LogKiB = uint32(d.Scaled(stormLogKiB))
+		config.VolumeKiB = uint32(d.Scaled(stormVolumeKiB))
+	}
 	if err := d.Start(ctx, plan); err != nil {
 		return err
 	}

@@ -19,6 +19,9 @@ func (d *Drill) takeStock(ctx context.Context, towns []*errand.Town) {
 	ctx, cancel := context.WithTimeout(ctx, 3*patience)
 	defer cancel()
 	d.Sayf("taking stock")
+	for _, node := range d.ownNodes() {
+		d.awaitWhole(ctx, node)
+	}
 	for _, town := range towns {
 		town.Count(ctx)
 	}
@@ -26,6 +29,24 @@ func (d *Drill) takeStock(ctx context.Context, towns []*errand.Town) {
 	for _, node := range d.ownNodes() {
 		d.hearAlarms(ctx, node)
 	}
+}
+
+// awaitWhole demands that a node fetch, unaided, all the history that the storm took from it.
+func (d *Drill) awaitWhole(ctx context.Context, node *localnet.Node) {
+	var err error
+	for deadline := time.Now().Add(patience); ; {
+		d.supervise(ctx)
+		asking, cancel := context.WithTimeout(ctx, time.Second)
+		err = node.WaitWhole(asking)
+		cancel()
+		if err == nil || time.Now().After(deadline) || ctx.Err() != nil {
+			break
+		}
+	}
+	d.Record.AddErrand(record.Errand{
+		Topic: record.Alarms, At: record.Now(), Account: record.Account{Region: node.Region.ID},
+		What: fmt.Sprint("what is missing from ", node), Saw: fmt.Sprint(err), Want: "<nil>",
+	})
 }
 
 // audit runs the product's own, and repeats it only while a fault kept a backup

@@ -27,8 +27,12 @@ type Config struct {
 	// restarts. It must never be rolled back with the data, so it belongs in
 	// memory. The default is the directory that systemd or the login provides.
 	RunDir string `json:"run_dir,omitempty"`
-	// MarkDir, on a second device, holds a mark that also outlasts a power cut.
+	// MarkDir, on a second device, takes the mark when the node stops in good order, so
+	// that it outlasts the power.
 	MarkDir string `json:"mark_dir,omitempty"`
+	// MarkEveryWrite makes every commit wait for MarkDir, which then covers a power cut
+	// that comes without warning too. It would wear a cheap stick out.
+	MarkEveryWrite bool `json:"mark_every_write,omitempty"`
 
 	// LinkBitsPerSecond caps the region's terminal, each way. Zero is no cap.
 	LinkBitsPerSecond int64 `json:"link_bits_per_second,omitempty"`
@@ -43,6 +47,8 @@ type Config struct {
 	// LogKiB is how much of the Raft log is kept for nodes that fall behind. One
 	// that has missed more is sent a snapshot. Zero is the default.
 	LogKiB uint32 `json:"log_kib,omitempty"`
+	// VolumeKiB is how long a volume of history grows before it is closed. Zero is the default.
+	VolumeKiB uint32 `json:"volume_kib,omitempty"`
 	// DiskFloorMiB is the free room below which the data disk counts as full. Zero is the default.
 	DiskFloorMiB uint64 `json:"disk_floor_mib,omitempty"`
 	// BudgetMiB is what one key may write at once. Zero is the default.
@@ -76,6 +82,8 @@ func (h *Home) DataDir() string { return h.path(cmp.Or(h.Config.DataDir, "data")
 func (h *Home) RunDir(network charter.NetworkID) string {
 	name := fmt.Sprintf("%s-%s-%d", network, h.Config.Region, h.Config.Node)
 	switch service, login := os.Getenv("RUNTIME_DIRECTORY"), os.Getenv("XDG_RUNTIME_DIR"); {
+	case h.Config.MarkEveryWrite && h.Config.MarkDir != "":
+		return ""
 	case h.Config.RunDir != "":
 		return h.path(h.Config.RunDir)
 	case service != "":

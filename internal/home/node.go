@@ -40,6 +40,7 @@ func (h *Home) Node(papers *Papers, log *slog.Logger) (node.Config, error) {
 		Listen: h.Listen().Peer, Via: h.Config.Via, Small: h.Config.Small, Log: log,
 		FloorBytes:  h.Config.DiskFloorMiB << 20,
 		BudgetBytes: h.Config.BudgetMiB << 20,
+		VolumeBytes: int64(h.Config.VolumeKiB) << 10,
 		LogBytes:    int64(h.Config.LogKiB) << 10,
 		ClockSkew:   time.Duration(h.Config.ClockSkewMs) * time.Millisecond,
 	}, nil

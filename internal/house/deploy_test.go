@@ -51,7 +51,7 @@ func TestAlertsUseOnlyMetricsThatExist(t *testing.T) {
 
 func TestTheRunbookExplainsEveryAlertAndAlarm(t *testing.T) {
 	headings := strings.Join(matches(t, `(?m)^### (.*)`, "docs/runbook.md"), "\n")
-	alerts, alarms := matches(t, `alert: (\w+)`, "deploy/alerts.yml"), matches(t, `raise\("(\w+)"`, "internal/node/*.go")
+	alerts, alarms := matches(t, `alert: (\w+)`, "deploy/alerts.yml"), matches(t, `(?:raise|warn)\("(\w+)"`, "internal/node/*.go")
 	for _, name := range append(alerts, alarms...) {
 		if !strings.Contains(headings, name) {
 			t.Errorf("the runbook has no section on %s", name)

@@ -21,7 +21,7 @@ var floors = [][]string{
 	{"internal/api"},
 	{"internal/courier"},
 	{"internal/node"},
-	{"internal/audit"},
+	{"internal/audit", "internal/backup"},
 	{"internal/store"},
 	{"internal/consensus"},
 	{"internal/ledger", "internal/budget"},
@@ -30,7 +30,8 @@ var floors = [][]string{
 	{"certificate"},
 	{"order"},
 	{"charter"},
-	{"internal/wire", "internal/shabatch", "internal/watchfs", "internal/disktest", "internal/lobby"},
+	{"internal/httpd"},
+	{"internal/schedule", "internal/wire", "internal/shabatch", "internal/watchfs", "internal/disktest", "internal/lobby"},
 }
 
 // roomOf returns the entry of floors that holds pkg, and how far down it is.

@@ -44,11 +44,11 @@ func (l *Ledger) repay(account charter.AccountID, given charter.Amount, cause or
 }
 
 // trackDebt follows a correction of which an account has left some part unpaid, or none.
-func (l *Ledger) trackDebt(party charter.AccountID, c order.ExportCorrection, unpaid charter.Amount, cause order.ID) {
+func (l *Ledger) trackDebt(party charter.AccountID, remedy order.Remedy, amount, unpaid charter.Amount, cause order.ID) {
 	switch {
 	case party == charter.Treasury || !l.Exists(party):
-	case c.Remedy == order.CreditPayee:
-		l.repay(party, c.Amount, cause)
+	case remedy == order.CreditPayee:
+		l.repay(party, amount, cause)
 	case unpaid < 0:
 		l.addDebt(party, -unpaid)
 	}

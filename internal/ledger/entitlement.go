@@ -26,7 +26,8 @@ func (l *Ledger) Entitled(signed *order.Signed) error {
 
 func (l *Ledger) entitledNow(signed *order.Signed) bool {
 	if signed.Account != charter.Treasury {
-		return fromMember(signed.Body) && anySigner(signed, l.accounts[signed.Account.Slot()].spends)
+		account := l.accounts.get(signed.Account)
+		return fromMember(signed.Body) && anySigner(signed, func(key charter.Key) bool { return account.mayGive(signed.Body.Kind(), key) })
 	}
 	switch {
 	case !signed.ID.OpenTo(signed.Body.Kind()):
@@ -57,7 +58,7 @@ func (l *Ledger) EntitledSigners(signed *order.Signed) []charter.Key {
 func (l *Ledger) hasSay(key charter.Key, signed *order.Signed) bool {
 	switch {
 	case signed.Account != charter.Treasury:
-		return l.accounts[signed.Account.Slot()].spends(key)
+		return l.accounts.get(signed.Account).mayGive(signed.Body.Kind(), key)
 	case fromMember(signed.Body):
 		return slices.Contains(l.home().Treasurers, key)
 	case fromTrustees(signed.Body):
@@ -70,7 +71,7 @@ func (l *Ledger) hasSay(key charter.Key, signed *order.Signed) bool {
 
 func (l *Ledger) entitledOnce(signed *order.Signed) bool {
 	if signed.Account != charter.Treasury {
-		return fromMember(signed.Body) && anySigner(signed, l.accounts[signed.Account.Slot()].onceSpent)
+		return fromMember(signed.Body) && anySigner(signed, l.accounts.get(signed.Account).onceSpent)
 	}
 	for office, serving := range l.offices() {
 		if anySigner(signed, func(key charter.Key) bool { return l.officers[office][key] && !slices.Contains(serving, key) }) {
@@ -106,6 +107,28 @@ func signersAmong(signed *order.Signed, keys []charter.Key) (distinct int) {
 func (a *Account) MayRead(in *charter.Region, key charter.Key) bool {
 	held := a.key(key)
 	return held != nil && !held.Revoked || a.ID == charter.Treasury && slices.Contains(in.Treasurers, key)
+}
+
+// An Access is what a key may do with an account's history.
+type Access struct {
+	MayRead bool
+	// Stopped is set if the account is frozen, here or at home, or is closed.
+	Stopped bool
+	// InDoubt is set if the account is a purse whose keys may be a thief's.
+	InDoubt bool
+}
+
+// Access looks only at memory, and allocates nothing.
+func (l *Ledger) Access(id charter.AccountID, key charter.Key) Access {
+	if !l.Exists(id) {
+		return Access{}
+	}
+	account := l.accounts.get(id)
+	home := &charter.Region{}
+	if id == charter.Treasury && l.home() != nil {
+		home = l.home()
+	}
+	return Access{MayRead: account.MayRead(home, key), Stopped: account.Stopped(), InDoubt: l.inDoubt(account)}
 }
 
 // home returns this region's entry in the charter, or nil before it is added.

@@ -17,8 +17,8 @@ func (l *Ledger) Expect(orders []*order.Signed) {
 	}
 	var seen charter.Amount
 	for _, signed := range orders {
-		if l.Exists(signed.Account) && len(l.accounts[signed.Account.Slot()].Keys) > 0 {
-			seen += l.balances[signed.Account.Slot()] + charter.Amount(l.accounts[signed.Account.Slot()].Keys[0].Key[0])
+		if l.Exists(signed.Account) {
+			seen += l.balances[signed.Account.Slot()] + charter.Amount(l.accounts.entries[signed.Account.Slot()].whole)
 		}
 		if pay, ok := signed.Body.(order.Pay); ok && l.Exists(pay.To.Account) {
 			seen += l.balances[pay.To.Account.Slot()]

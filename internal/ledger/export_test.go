@@ -8,3 +8,11 @@ func LimitGaps(t *testing.T, gaps int) {
 	maxGaps = gaps
 	t.Cleanup(func() { maxGaps = was })
 }
+
+// RecordRows counts the rows that hold records of this region's streams.
+func RecordRows(v View) (count int) {
+	for range v.Scan(recordTable, nil, nil) {
+		count++
+	}
+	return count
+}

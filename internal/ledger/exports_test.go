@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/certificate/certificatetest"
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
@@ -179,9 +180,10 @@ func TestTheDestinationRefusesWhatItCannotCredit(t *testing.T) {
 
 func TestARefundLandsInAFrozenClosedAccountOfAFullRegion(t *testing.T) {
 	s := tell(t)
-	rich := s.holm.Member("rich", charter.MaxAmount)
+	rich := s.holm.Member("rich", 201)
+	s.accepted(s.skerry.Member("heir", charter.MaxAmount-201).Pay(s.ada, charter.MaxAmount-201))
 	s.ada.Order(order.Pay{To: charter.Address{Region: 2, Account: 99}, Amount: 100})
-	rich.Pay(s.ada, charter.MaxAmount-200)
+	rich.Pay(s.ada, 1)
 	rich.Pay(s.ada, 1) // Only the pending 100 stands in its way.
 	s.holm.Sail(s.skerry)
 	s.skerry.AsRegistrars(order.Freeze{Account: s.ada.Account, Frozen: true})
@@ -346,4 +348,21 @@ func TestAFrozenAccountCanAskToCancelOnlyOnce(t *testing.T) {
 	s.accepted(s.skerry.AsRegistrars(order.Freeze{Account: s.ada.Account, Frozen: true}))
 	s.accepted(s.cancel(s.ada, 0))
 	s.refused(s.cancel(s.ada, 0), ledger.AccountFrozen)
+}
+
+func TestCancelRequestsInAnyOrderRefuseEachExportOnce(t *testing.T) {
+	s := tell(t)
+	source := certificatetest.NewSource(s.Network.Network, s.skerry.ID, s.holm.ID, control)
+	for _, slice := range []struct {
+		indexes []uint64
+		refused int
+	}{{[]uint64{3, 3, 7, 5, 5, 7, 3}, 3}, {[]uint64{1, 2, 3, 4, 5, 6, 7, 8, 8, 2}, 5}} {
+		first := source.Size()
+		for _, index := range slice.indexes {
+			source.Control(certificate.CancelRequest{Index: index, Amount: 1})
+		}
+		if counts := s.takes(s.holm, source.Slice(first, source.Size()), nil); counts.Refused != slice.refused {
+			t.Errorf("the requests %v refused %d exports", slice.indexes, counts.Refused)
+		}
+	}
 }

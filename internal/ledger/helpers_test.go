@@ -26,8 +26,10 @@ type story struct {
 	ada, ben, cai ledgertest.Member
 }
 
-func tell(t *testing.T) *story {
-	s := &story{T: t, Network: ledgertest.New(2)}
+func tell(t *testing.T) *story { return tellAmong(t, 2) }
+
+func tellAmong(t *testing.T, regions int) *story {
+	s := &story{T: t, Network: ledgertest.New(regions)}
 	s.skerry, s.holm = s.Ledgers[0], s.Ledgers[1]
 	s.ada, s.ben, s.cai = s.skerry.Member("ada", 100), s.skerry.Member("ben", 100), s.holm.Member("cai", 0)
 	return s

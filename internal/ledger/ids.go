@@ -1,7 +1,7 @@
 package ledger
 
 import (
-	"bytes"
+	"errors"
 	"slices"
 
 	"kestrelsound.coop/islandline/charter"
@@ -19,17 +19,37 @@ type Decision struct {
 	Order   *order.Signed // nil if it was longer than the caller would read
 }
 
+// AnsweredLongAgo is Apply's error for an id whose receipt the books no longer have at
+// hand. Nothing has changed. Whoever waits for the answer gets it from [View.Recall].
+type AnsweredLongAgo struct {
+	// Otherwise is the rejection, should that receipt prove to be another order's.
+	Otherwise error
+}
+
+func (AnsweredLongAgo) Error() string { return "that id was used long ago" }
+
+// ErrNoReceipt means that a used id's receipt could not be found. It says nothing of the order.
+var ErrNoReceipt = errors.New("that id is used, and its receipt cannot be found")
+
+// Recall finishes what Apply began. Without an error, the order is a replay.
+func (v View) Recall(signed *order.Signed, longAgo AnsweredLongAgo) (Receipt, error) {
+	switch receipt, known, same := v.Answered(signed); {
+	case same:
+		return receipt, nil
+	case known:
+		return Receipt{}, longAgo.Otherwise
+	}
+	return Receipt{}, ErrNoReceipt
+}
+
 // Answered returns a receipt under an order's id, and whether it was for that
 // very order. It reads no more than the order is long, whatever first had the id.
 func (v View) Answered(signed *order.Signed) (r Receipt, known, same bool) {
-	r, original, known := v.ReceiptUpTo(signed.Account, signed.ID, len(signed.Content()))
-	same = original != nil && original.Same(signed)
-	if known && !same && signed.Account == charter.Treasury {
-		if decided, found := v.DecisionOf(signed); found {
-			return decided.Receipt, true, true
-		}
+	if signed.Account == charter.Treasury {
+		return v.officialOrders(signed.ID).answered(signed)
 	}
-	return r, known, same
+	r, original, known := v.ReceiptUpTo(signed.Account, signed.ID, len(signed.Content()))
+	return r, known, original != nil && original.Same(signed)
 }
 
 // DecisionOf returns the decision on this very order, with its first signers.
@@ -50,28 +70,4 @@ func (v View) DecisionFor(key charter.Key, account charter.AccountID, id order.I
 	}
 	own := slices.IndexFunc(decisions, func(d Decision) bool { return slices.Contains(d.Signers, key) })
 	return decisions[max(own, 0)], true
-}
-
-// mayShareID reports whether a new order may have an id that another has. One of its
-// officers must not have used it yet.
-func (l *Ledger) mayShareID(signed *order.Signed) bool {
-	if signed.Account != charter.Treasury {
-		return false
-	}
-	fresh := l.EntitledSigners(signed)
-	for _, decided := range l.books.Decisions(signed.Account, signed.ID, len(signed.Content())) {
-		if decided.didTheSame(signed) {
-			return false
-		}
-		fresh = slices.DeleteFunc(fresh, func(key charter.Key) bool { return slices.Contains(decided.Signers, key) })
-	}
-	return len(fresh) > 0
-}
-
-// didTheSame catches an officer who retries another's order under a new deadline.
-func (d Decision) didTheSame(signed *order.Signed) bool {
-	if d.Receipt.Refusal != Accepted || d.Order == nil {
-		return false
-	}
-	return bytes.Equal(order.AppendBody(nil, d.Order.Body), order.AppendBody(nil, signed.Body))
 }

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"iter"
 	"slices"
 
 	"kestrelsound.coop/islandline/charter"
@@ -31,6 +32,11 @@ func (i *invitation) code(c *coder) {
 	list(c, &i.By, func(registrar *charter.Key) { c.fixed(registrar[:]) })
 }
 
+func (i *invitation) ended(in *charter.Region, now charter.Time, elapsed int64) bool {
+	lapsed := i.Until != 0 && (now > i.Until || elapsed > i.UntilElapsed)
+	return i.Withdrawn || lapsed || charter.CountAmong(in.Registrars, i.By) == 0
+}
+
 // serving returns those of some keys that are registrars' now.
 func (l *Ledger) serving(keys []charter.Key) []charter.Key {
 	return slices.DeleteFunc(slices.Clone(keys), func(key charter.Key) bool { return !slices.Contains(l.home().Registrars, key) })
@@ -56,8 +62,7 @@ func (l *Ledger) enrol(o *order.Order, enrol order.Enrol) (uint64, Refusal) {
 	if !l.view.get(invitationTable, o.ID[:], &invited) {
 		broken("no invitation for enrolment %s", o.ID)
 	}
-	lapsed := invited.Until != 0 && (l.now > invited.Until || l.elapsed > invited.UntilElapsed)
-	if invited.Withdrawn || lapsed || len(l.serving(invited.By)) == 0 {
+	if invited.ended(l.home(), l.now, l.elapsed) {
 		return 0, InvitationEnded
 	}
 	return l.open(order.Member{Key: enrol.Key, Name: invited.Name})
@@ -71,12 +76,43 @@ func (l *Ledger) withdraw(withdraw order.Withdraw) Refusal {
 	if !l.view.get(invitationTable, id[:], &invited) || invited.Key != withdraw.Invitation {
 		return UnknownInvitation
 	}
-	for _, decided := range l.books.Decisions(charter.Treasury, id, 0) {
-		if decided.Receipt.Refusal == Accepted && slices.Contains(decided.Signers, invited.Key) {
-			return AlreadyEnrolled
-		}
+	if l.view.openedBy(invited.Key) != 0 {
+		return AlreadyEnrolled
 	}
 	invited.Withdrawn = true
 	l.put(invitationTable, id[:], &invited)
 	return Accepted
+}
+
+// openedBy returns the account that an invitation has opened, or zero.
+func (v View) openedBy(invitation charter.Key) charter.AccountID {
+	for _, decided := range v.officialOrders(order.EnrolID(invitation)) {
+		if decided.Receipt.Refusal == Accepted && slices.Contains(decided.Signers, invitation) {
+			return charter.AccountID(decided.Receipt.Number)
+		}
+	}
+	return 0
+}
+
+// An Invitation is one that a registrar has made, and what has become of it.
+type Invitation struct {
+	Key   charter.Key
+	Name  string
+	By    []charter.Key
+	Until charter.Time // zero for ever
+	// Opened is the account that it opened, or zero. If none, it still can unless it has Ended.
+	Opened charter.AccountID
+	Ended  bool
+}
+
+// Invitations yields those whose keys come after one, as they stand at some time.
+func (v View) Invitations(afterKey charter.Key, in *charter.Region, now charter.Time, elapsed int64) iter.Seq[Invitation] {
+	from := order.EnrolID(afterKey)
+	return func(yield func(Invitation) bool) {
+		for i := range rows[invitation](v, invitationTable, after(from[:]), nil) {
+			if !yield(Invitation{i.Key, i.Name, i.By, i.Until, v.openedBy(i.Key), i.ended(in, now, elapsed)}) {
+				return
+			}
+		}
+	}
 }

@@ -31,10 +31,16 @@ func (l *Ledger) canOpen(accounts int) bool {
 
 // seat puts an account in memory, in the next slot.
 func (l *Ledger) seat(account Account) {
-	slot := uint64(len(l.accounts))
+	slot := uint64(l.accounts.len())
 	for len(l.slots) <= account.ID.Generation() {
 		l.slots = append(l.slots, certificate.Interval{First: slot, End: slot})
 	}
 	l.slots[account.ID.Generation()].End++
-	l.accounts, l.closed = append(l.accounts, account), append(l.closed, account.Closed)
+	l.accounts.add(account)
+	l.closed = append(l.closed, account.Closed)
+	for _, held := range account.Keys {
+		if !held.Revoked {
+			l.holders.add(held.Key, account.ID)
+		}
+	}
 }

@@ -8,21 +8,26 @@ import (
 
 // Releasable reports whether Release has work to do.
 func (l *Ledger) Releasable() bool {
-	return !l.summary.Fence.Up && slices.ContainsFunc(l.peers, (*peer).releasable)
+	return !l.summary.Fence.Up && (slices.ContainsFunc(l.peers, (*peer).releasable) || slices.ContainsFunc(l.peers, (*peer).mayShelve))
 }
 
 func (p *peer) releasable() bool { return p.unrestated != 0 || !p.unasked.Empty() || p.mayAdmit() }
 
 // Release takes one short step through work that would hold up payments if it
-// were done at once: restating purses, asking about stranded exports, and importing
-// those that waited for room under a cap.
-func (l *Ledger) Release(now charter.Time) Counts {
+// were done at once: restating purses, asking about stranded exports, importing those
+// that waited for room under a cap, and last, shelving what has settled.
+// Its only error is a *[Wanted].
+func (l *Ledger) Release(now charter.Time) (Counts, error) {
 	if !l.Releasable() {
-		return Counts{}
+		return Counts{}, nil
 	}
 	l.now = now
-	next := l.peers[slices.IndexFunc(l.peers, (*peer).releasable)]
-	switch {
+	at := slices.IndexFunc(l.peers, (*peer).releasable)
+	if at < 0 {
+		l.shelve(l.peers[slices.IndexFunc(l.peers, (*peer).mayShelve)])
+		return Counts{}, nil
+	}
+	switch next := l.peers[at]; {
 	case next.unrestated != 0:
 		l.restatePurses(next)
 	case !next.unasked.Empty():
@@ -30,5 +35,5 @@ func (l *Ledger) Release(now charter.Time) Counts {
 	default:
 		return l.admitWaiting(next)
 	}
-	return Counts{}
+	return Counts{}, nil
 }

@@ -16,10 +16,15 @@ type rememberedSubtree struct {
 	hash        certificate.Hash
 }
 
-// A rememberedStream is a stream of exports, read through that memory.
+// A rememberedStream is a stream of exports, read through that memory. It has nothing that is shelved.
 type rememberedStream struct {
 	outbound
 	memory *[]rememberedSubtree
+}
+
+// Leaves implements [certificate.Storage].
+func (r rememberedStream) Leaves(first, end uint64, visit func(leaf []byte) bool) error {
+	return visitLeaves(r.tableRows(certificate.Interval{First: first, End: end}), visit)
 }
 
 // Kept implements [certificate.Storage].

@@ -115,6 +115,13 @@ func (l *Ledger) put(t Table, key []byte, r row) {
 	l.books.Put(t, key, value)
 }
 
+// insert is put for a row that cannot exist yet, such as the next of a stream.
+func (l *Ledger) insert(t Table, key []byte, r row) {
+	value := encoded(r)
+	l.wrote(rowBytes + len(key) + len(value))
+	l.books.Replace(t, key, nil, value)
+}
+
 func encoded(r row) []byte {
 	c := coder{out: make([]byte, 0, 128)}
 	r.code(&c)

@@ -39,6 +39,10 @@ func (l *Ledger) derive(from []byte) Entropy {
 	return Entropy(mac.Sum(nil))
 }
 
+// IDSalt returns a secret with which the books may hash ids. It changes with the pool,
+// so they must keep it.
+func (l *Ledger) IDSalt() Entropy { return l.derive([]byte("ids")) }
+
 // salter returns the salter of one of this region's streams, in its present generation.
 func (l *Ledger) salter(to *peer, kind certificate.Kind) *certificate.Salter {
 	if to.salters[kind] != nil {

@@ -24,9 +24,12 @@ func (v View) stream(destination charter.RegionID, kind certificate.Kind) outbou
 
 // Leaves implements [certificate.Storage].
 func (o outbound) Leaves(first, end uint64, visit func(leaf []byte) bool) error {
-	from, to := streamKey(o.destination, o.kind, first), streamKey(o.destination, o.kind, end)
-	for _, value := range o.Scan(recordTable, from, to) {
-		if !visit(wire.NewReader(value).Bytes(len(value))) {
+	return visitLeaves(o.rows(certificate.Interval{First: first, End: end}), visit)
+}
+
+func visitLeaves(rows iter.Seq[recordRow], visit func(leaf []byte) bool) error {
+	for row := range rows {
+		if !visit(wire.NewReader(row.value).Bytes(len(row.value))) {
 			break
 		}
 	}
@@ -74,10 +77,11 @@ func (l *Ledger) extend(to *peer, kind certificate.Kind, leaf []byte) (index uin
 		broken("the stream to region %d has outgrown its generation", to.Region)
 	}
 	index = to.frontiers[kind].Append(l.salter(to, kind), leaf, func(subtree certificate.Subtree, hash certificate.Hash) {
-		l.books.Put(subtreeTable, l.view.stream(to.Region, kind).subtreeKey(subtree), hash[:])
+		l.books.Replace(subtreeTable, l.view.stream(to.Region, kind).subtreeKey(subtree), nil, hash[:])
 	})
 	to.sizes[kind]++
 	l.wrote(rowBytes + recordCopies*len(leaf))
+	l.sent++
 	l.changed(to)
 	return index
 }
@@ -86,7 +90,7 @@ func (l *Ledger) extend(to *peer, kind certificate.Kind, leaf []byte) (index uin
 func (l *Ledger) tell(to *peer, record certificate.Control) (index uint64) {
 	leaf := record.AppendLeaf(nil)
 	index = l.extend(to, certificate.Controls, leaf)
-	l.books.Put(recordTable, streamKey(to.Region, certificate.Controls, index), wire.AppendBytes(nil, leaf))
+	l.books.Replace(recordTable, streamKey(to.Region, certificate.Controls, index), nil, wire.AppendBytes(nil, leaf))
 	return index
 }
 

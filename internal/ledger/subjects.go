@@ -2,12 +2,12 @@ package ledger
 
 import "kestrelsound.coop/islandline/order"
 
-// A lastOrder is the latest cap, recovery or freeze of one [order.Subject].
+// A lastOrder is the digest of the latest cap, recovery or freeze of one [order.Subject].
 type lastOrder order.ID
 
 func (id *lastOrder) code(c *coder) { c.fixed(id[:]) }
 
-// Last returns the order that the next about a subject must replace, or zero if there has been none.
+// Last returns the digest of the order that the next about a subject must replace, or zero if there has been none.
 func (v View) Last(subject order.Subject) order.ID {
 	var last lastOrder
 	v.get(lastOrderTable, key(uint64(subject.Kind), subject.Number), &last)
@@ -30,5 +30,6 @@ func (l *Ledger) superseded(body order.Body, replaces order.ID) bool {
 
 func (l *Ledger) noteLast(o *order.Order) {
 	subject, _ := order.SubjectOf(o.Body)
-	l.put(lastOrderTable, key(uint64(subject.Kind), subject.Number), (*lastOrder)(&o.ID))
+	last := lastOrder(o.Digest())
+	l.put(lastOrderTable, key(uint64(subject.Kind), subject.Number), &last)
 }

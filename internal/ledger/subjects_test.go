@@ -51,7 +51,7 @@ func TestAnOlderRecoveryNeverUndoesANewerOneWhateverTheClocksSay(t *testing.T) {
 func TestCapsDraftedFarFromTheRegionAreTakenInTheirOrder(t *testing.T) {
 	s := tell(t)
 	first := s.holm.Sign(charter.Treasury, order.SetCap{Source: 1, Cap: 100}, s.Trustees[:2]...)
-	second := order.SetCap{Source: 1, Cap: 1, Replaces: first.ID}
+	second := order.SetCap{Source: 1, Cap: 1, Replaces: first.Digest()}
 	s.refused(s.kept(s.holm, second), ledger.Superseded)
 	s.holm.Submit(first)
 	s.accepted(s.kept(s.holm, second))
@@ -123,4 +123,55 @@ func TestNoOtherOfficerCanUseUpTheIDOfADraft(t *testing.T) {
 	if receipt, _, err := s.skerry.Submit(signed); err != nil || receipt.Refusal != ledger.Accepted {
 		t.Errorf("the draft got %v, error %v", receipt.Refusal, err)
 	}
+}
+
+// under gives an order an id of the drafter's choosing, and the signatures of some officers.
+func (s *story) under(id order.ID, body order.Body, officers ...*charter.Secret) ledger.Receipt {
+	s.Helper()
+	draft := s.skerry.Sign(charter.Treasury, s.skerry.View.Replacing(body), officers...).Order
+	draft.ID = id
+	signed, _ := draft.Sign(officers...)
+	receipt, _, err := s.skerry.Submit(signed)
+	if err != nil {
+		s.Fatal(err)
+	}
+	return receipt
+}
+
+func TestNoChoiceOfIDMakesAnOldDraftGoodAgain(t *testing.T) {
+	kinds := map[string]func(s *story) (old, newer order.Body, officers []*charter.Secret){
+		"a cap": func(s *story) (old, newer order.Body, officers []*charter.Secret) {
+			return order.SetCap{Source: 2}, order.SetCap{Source: 2, Cap: 1}, s.Trustees[:2]
+		},
+		"a recovery": func(s *story) (old, newer order.Body, officers []*charter.Secret) {
+			old = order.Recover{Account: s.ada.Account, Key: s.Secret("stolen phone").Key()}
+			return old, order.Recover{Account: s.ada.Account, Key: s.Secret("new phone").Key()}, s.Regions[1].Registrars
+		},
+		"a thaw": func(s *story) (old, newer order.Body, officers []*charter.Secret) {
+			return order.Freeze{Account: s.ada.Account}, order.Freeze{Account: s.ada.Account, Frozen: true}, s.Regions[1].Registrars[:1]
+		},
+	}
+	for kind, orders := range kinds {
+		for name, named := range map[string]order.ID{"none": {}, "an order that was never submitted": {7}} {
+			t.Run(kind+" that names "+name, func(t *testing.T) {
+				s := tell(t)
+				old, newer, officers := orders(s)
+				s.accepted(s.under(named, newer, officers...))
+				s.refused(s.kept(s.skerry, order.Replacing(named, old)), ledger.Superseded)
+			})
+		}
+	}
+}
+
+func TestASecondRegistrarCannotBringBackTheFreezeThatAnOldThawNames(t *testing.T) {
+	s := tell(t)
+	registrars := s.Regions[1].Registrars
+	freeze := order.Freeze{Account: s.ada.Account, Frozen: true}
+	s.accepted(s.under(order.ID{7}, freeze, registrars[0]))
+	old := s.skerry.View.Replacing(order.Freeze{Account: s.ada.Account})
+	s.accepted(s.skerry.AsRegistrars(freeze))
+
+	freeze.Replaces = order.ID{1} // A freeze ignores it, and yet is now another order.
+	s.accepted(s.under(order.ID{7}, freeze, registrars[1]))
+	s.refused(s.kept(s.skerry, old), ledger.Superseded)
 }

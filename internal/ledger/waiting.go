@@ -87,9 +87,13 @@ func (p *Peer) mayAdmit() bool {
 }
 
 // admitWaiting takes a step of the sweep, and decides what the cap now has room for.
-func (l *Ledger) admitWaiting(from *peer) (counts Counts) {
+func (l *Ledger) admitWaiting(from *peer) (counts Counts, err error) {
+	taken, err := l.takeWaiting(from)
+	if err != nil {
+		return Counts{}, err
+	}
 	from.unsaved = true
-	for _, run := range l.takeWaiting(from) {
+	for _, run := range taken {
 		l.changed(from)
 		cancelled := slices.Collect(l.view.refusals(from.Region, run.Interval))
 		from.Waiting -= run.Len() - uint64(len(cancelled))
@@ -98,14 +102,16 @@ func (l *Ledger) admitWaiting(from *peer) (counts Counts) {
 	if !from.mayAdmit() {
 		from.sweep = sweep{} // When there is room again, the oldest come first.
 	}
-	return counts
+	return counts, nil
 }
 
 // takeWaiting removes the next runs of which something fits under the cap.
-func (l *Ledger) takeWaiting(from *peer) (taken []waiting) {
+func (l *Ledger) takeWaiting(from *peer) (taken []waiting, err error) {
 	var read, exports uint64
 	var opened reopening
 	finished := true
+	swept := from.sweep
+	l.needed = nil
 	source := uint64(from.Region)
 	for run := range rows[waiting](l.view, waitingTable, key(source, max(from.floor(), from.sweep.next)+1), after(key(source))) {
 		if read == resumeStep || exports >= admitStep || opened.work >= workPerBite {
@@ -113,15 +119,20 @@ func (l *Ledger) takeWaiting(from *peer) (taken []waiting) {
 			break
 		}
 		read++
-		from.sweep.next = run.End
+		swept.next = run.End
 		if !from.hasRoom(run.least) {
-			from.sweep.least = lesser(from.sweep.least, run.least)
+			swept.least = lesser(swept.least, run.least)
 			continue
 		}
 		taken = append(taken, run)
 		exports += run.Len()
 		opened.add(run.archived, run.bytes)
+		l.need(run.archived)
 	}
+	if err := l.wanted(); err != nil {
+		return nil, err
+	}
+	from.sweep = swept
 	if finished {
 		from.leastWaiting = from.sweep.least
 		from.sweep = sweep{}
@@ -130,5 +141,5 @@ func (l *Ledger) takeWaiting(from *peer) (taken []waiting) {
 		l.books.Delete(waitingTable, key(source, run.End))
 		from.waitingRuns--
 	}
-	return taken
+	return taken, nil
 }

@@ -3,38 +3,47 @@
 // came first shut everyone out. So a full lobby makes room by eviction, from the
 // caller who holds most, which gives each a max-min fair share.
 //
-// What is soon given back, such as a core, is shared by waiting in a [Queue].
+// What is soon given back, such as a core, is shared by package schedule.
 package lobby
 
 import (
 	"container/heap"
 	"container/list"
+	"math"
 	"sync"
 )
 
 // A Lobby shares a fixed amount of room among callers.
 type Lobby[Caller comparable] struct {
 	mu        sync.Mutex
+	room      int64
 	free      int64
 	share     int64
 	holdings  map[Caller]*holding[Caller]
 	ranking   ranking[Caller]
-	moves     uint64 // orders seats by when they last moved
+	pinned    map[*Seat[Caller]]struct{}
+	moves     int64 // orders seats by when they last moved
 	evictions uint64
 }
 
 // A Seat is some room that one caller holds.
 type Seat[Caller comparable] struct {
+	// Earlier is the room that its caller held already when it entered.
+	Earlier int64
+
 	weight  int64
 	evict   func()
-	moved   uint64
+	moved   int64
 	holding *holding[Caller]
-	place   *list.Element // nil once it has left
+	place   *list.Element // nil once it has left, or is pinned
 }
 
 // New returns a lobby with so much room in all, and at most share for one caller.
 func New[Caller comparable](room, share int64) *Lobby[Caller] {
-	return &Lobby[Caller]{free: room, share: share, holdings: make(map[Caller]*holding[Caller])}
+	return &Lobby[Caller]{
+		room: room, free: room, share: share,
+		holdings: map[Caller]*holding[Caller]{}, pinned: map[*Seat[Caller]]struct{}{},
+	}
 }
 
 // Enter always succeeds, if need be by evicting the caller's own seats. evict
@@ -82,12 +91,39 @@ func (l *Lobby[Caller]) Touch(s *Seat[Caller]) {
 	}
 }
 
+// Retire makes a seat the first of its caller's to be evicted, until it is touched. Among
+// callers who hold as much, retired seats go before any other, and oldest first.
+func (l *Lobby[Caller]) Retire(s *Seat[Caller]) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if s.place != nil {
+		l.moves++
+		s.moved = math.MinInt64 + l.moves
+		s.holding.seats.MoveToFront(s.place)
+		heap.Fix(&l.ranking, s.holding.rank)
+	}
+}
+
+// Pin keeps a seat from being evicted to make room, and from counting against its caller. It
+// is for what some other limit already shares fairly. It does nothing once most are pinned.
+func (l *Lobby[Caller]) Pin(s *Seat[Caller], most int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if s.place != nil && len(l.pinned) < most {
+		l.remove(s)
+		l.free -= s.weight
+		l.pinned[s] = struct{}{}
+	}
+}
+
 // Leave gives a seat's room back, unless it has left or been evicted already.
 func (l *Lobby[Caller]) Leave(s *Seat[Caller]) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if s.place != nil {
 		l.remove(s)
+	} else if _, pinned := l.pinned[s]; pinned {
+		l.unpin(s)
 	}
 }
 
@@ -98,13 +134,17 @@ func (l *Lobby[Caller]) EvictAll() {
 	for len(l.ranking) > 0 {
 		l.evictFrom(l.ranking[0])
 	}
+	for s := range l.pinned {
+		l.unpin(s)
+		s.evict()
+	}
 }
 
-// Free returns the room that nobody holds.
-func (l *Lobby[Caller]) Free() int64 {
+// Held returns the room that callers hold.
+func (l *Lobby[Caller]) Held() int64 {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.free
+	return l.room - l.free
 }
 
 // Evictions counts the seats that have been evicted.
@@ -128,7 +168,7 @@ func (l *Lobby[Caller]) seat(caller Caller, weight int64, evict func()) *Seat[Ca
 		l.holdings[caller] = held
 	}
 	l.moves++
-	s := &Seat[Caller]{weight: weight, evict: evict, moved: l.moves, holding: held}
+	s := &Seat[Caller]{Earlier: held.weight, weight: weight, evict: evict, moved: l.moves, holding: held}
 	s.place = held.seats.PushBack(s)
 	held.weight += weight
 	l.free -= weight
@@ -145,6 +185,11 @@ func (l *Lobby[Caller]) evictFrom(held *holding[Caller]) {
 	l.remove(s)
 	s.evict()
 	l.evictions++
+}
+
+func (l *Lobby[Caller]) unpin(s *Seat[Caller]) {
+	delete(l.pinned, s)
+	l.free += s.weight
 }
 
 func (l *Lobby[Caller]) remove(s *Seat[Caller]) {

@@ -25,6 +25,21 @@ func (r *room) expect(t *testing.T, free int64, evicted ...string) {
 	}
 }
 
+func TestAPinnedSeatTakesRoomUntilItLeavesAndIsNotEvicted(t *testing.T) {
+	r := &room{Lobby: New[byte](3, 3)}
+	pinned := r.enter("a1", 1)
+	r.Pin(pinned, 1)
+	r.Pin(r.enter("a2", 1), 1)
+	r.enter("b1", 2)
+	r.expect(t, 0, "a2")
+	r.Leave(pinned)
+	r.Leave(pinned)
+	r.expect(t, 1, "a2")
+	r.Pin(r.enter("c1", 1), 1)
+	r.EvictAll()
+	r.expect(t, 3, "a2", "b1", "c1")
+}
+
 func TestAFullLobbyEvictsWhoeverHasBeenStillLongest(t *testing.T) {
 	for _, names := range [][5]string{{"a1", "a2", "a3", "a4", "a5"}, {"a1", "b1", "c1", "d1", "e1"}} {
 		r := &room{Lobby: New[byte](4, 4)}

@@ -2,6 +2,7 @@ package localnet
 
 import (
 	"errors"
+	"time"
 
 	"kestrelsound.coop/islandline/internal/home"
 )
@@ -82,6 +83,16 @@ func (n *Network) Isolate(node *Node) {
 	for _, peer := range node.Region.Nodes {
 		n.CutNodes(node, peer)
 		n.CutNodes(peer, node)
+	}
+}
+
+// Delay holds up all that a node sends to the others of its region, until it is
+// called again with zero.
+func (n *Network) Delay(from *Node, by time.Duration) {
+	for ends, path := range n.proxied().peerPaths {
+		if ends[0] == from {
+			path.delay.Store(int64(by))
+		}
 	}
 }
 

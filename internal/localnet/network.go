@@ -22,6 +22,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/home"
@@ -33,8 +34,10 @@ const (
 )
 
 type settings struct {
-	Proxied bool     `json:"proxied"`
-	Absent  []string `json:"absent,omitempty"`
+	Proxied   bool          `json:"proxied"`
+	SlowSyncs bool          `json:"slow_syncs,omitempty"`
+	StickSync time.Duration `json:"stick_sync,omitempty"`
+	Absent    []string      `json:"absent,omitempty"`
 }
 
 var trusteeNames = []string{"trustee-1", "trustee-2", "trustee-3"}

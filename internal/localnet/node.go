@@ -35,9 +35,10 @@ type Node struct {
 	Cores []int
 	Env   []string
 
-	home    *home.Home
-	spare   home.Addresses // for its replacement
-	process atomic.Pointer[process]
+	home      *home.Home
+	spare     home.Addresses // for its replacement
+	process   atomic.Pointer[process]
+	syncDelay atomic.Int64
 }
 
 type process struct {
@@ -124,7 +125,7 @@ func (n *Node) Start() error {
 	started := make(chan error)
 	go func() {
 		runtime.LockOSThread() // Never unlocked: a pinned thread must not be used again.
-		if err := spawn(cmd, n.Cores); err != nil {
+		if err := n.launch(cmd); err != nil {
 			started <- fmt.Errorf("starting %s: %w", n, err)
 			return
 		}
@@ -135,6 +136,30 @@ func (n *Node) Start() error {
 		close(p.exited)
 	}()
 	return <-started
+}
+
+func (n *Node) launch(cmd *exec.Cmd) error {
+	if n.Region.network.settings.SlowSyncs {
+		if err := interceptSyncs(n.delayOfSync); err != nil {
+			return err
+		}
+	}
+	return spawn(cmd, n.Cores)
+}
+
+func (n *Node) delayOfSync(path string) time.Duration {
+	if filepath.Base(filepath.Dir(path)) == stickDir {
+		return n.Region.network.settings.StickSync
+	}
+	return time.Duration(n.syncDelay.Load())
+}
+
+// DelaySyncs makes each of the node's syncs take so much longer from now on.
+func (n *Node) DelaySyncs(by time.Duration) {
+	if !n.Region.network.settings.SlowSyncs {
+		panic("localnet: only a network planned with SlowSyncs can have them")
+	}
+	n.syncDelay.Store(int64(by))
 }
 
 // WaitReady waits until the node answers members, or its process ends.
@@ -148,6 +173,17 @@ func (n *Node) WaitReady(ctx context.Context) error {
 			return false, fmt.Errorf("%s is not ready: %w", n, err)
 		}
 		return true, nil
+	})
+}
+
+// WaitWhole waits until the node answers, and holds every volume of history.
+func (n *Node) WaitWhole(ctx context.Context) error {
+	return poll(ctx, func(ctx context.Context) (bool, error) {
+		status, err := n.Client().As(n.Region.Operator).Once().Status(ctx)
+		if err == nil && (!status.Ready || !status.Full || status.LackedCount() > 0) {
+			err = fmt.Errorf("%s is not whole: it lacks %d volumes, and says %q", n, status.LackedCount(), status.WaitingFor)
+		}
+		return err == nil, err
 	})
 }
 

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"time"
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/home"
@@ -29,8 +30,14 @@ type Plan struct {
 	BasePort int
 	// Proxied passes all traffic between nodes through the process that starts
 	// them, so that it can be cut.
-	Proxied   bool
-	Rehearsal bool
+	Proxied bool
+	// SlowSyncs passes every sync through that process too, so that they can be delayed.
+	SlowSyncs bool
+	// StickSync, if set, gives each node a second device for its mark, whose syncs take so
+	// much longer. It is a directory of the home. MarkEveryWrite is as in home.Config.
+	StickSync      time.Duration
+	MarkEveryWrite bool
+	Rehearsal      bool
 	// Spares gives each node a second set of ports, so that it can be replaced.
 	Spares bool
 	// Tune has the last word on each node's config. Nodes are numbered from 1.
@@ -94,6 +101,8 @@ type layout struct {
 
 func (l *layout) create() (*Network, error) {
 	l.settings.Proxied = l.Proxied
+	l.settings.SlowSyncs = l.SlowSyncs || l.StickSync > 0
+	l.settings.StickSync = l.StickSync
 	l.charter = charter.Charter{
 		Network:  charter.NewNetworkID(),
 		Name:     cmp.Or(l.Name, "Kestrel Sound Cooperative"),
@@ -205,11 +214,18 @@ func (l *layout) config(plan RegionPlan, i, port int) home.Config {
 	case plan.Hosts != nil:
 		config.Public, config.Listen = addresses(plan.Hosts[i], port), addresses("", port)
 	}
+	if l.StickSync > 0 {
+		config.MarkDir = stickDir
+		config.MarkEveryWrite = l.MarkEveryWrite
+		config.Rehearsal = true
+	}
 	if l.Tune != nil {
 		l.Tune(plan.Name, i+1, &config)
 	}
 	return config
 }
+
+const stickDir = "stick"
 
 // nowhere refuses every connection at once.
 const nowhere = "127.0.0.1:1"

@@ -56,6 +56,12 @@ func (r *Region) SparePort() int {
 	return port + portsPerRegion - 1
 }
 
+// LinkPort returns where a node will take links, in a plan with a BasePort. Regions
+// are numbered from 1, and their nodes from 0.
+func (p Plan) LinkPort(region, node int) int {
+	return p.BasePort + (region-1)*portsPerRegion + node*portsPerNode + 2
+}
+
 // addresses returns those of a node whose ports begin at first.
 func addresses(host string, first int) home.Addresses {
 	at := func(port int) string { return net.JoinHostPort(host, strconv.Itoa(port)) }

@@ -11,7 +11,8 @@ import (
 // A path is one direction between two nodes or two regions. While it is cut,
 // what is sent along it vanishes and the sender is not told.
 type path struct {
-	cut atomic.Bool
+	cut   atomic.Bool
+	delay atomic.Int64 // a time.Duration
 
 	mu sync.Mutex
 	// open maps each connection to whether it has lost bytes. One that has can
@@ -58,6 +59,8 @@ func (p *path) carry(from, to net.Conn) {
 		delete(p.open, from)
 		p.mu.Unlock()
 	}()
+	line := delayLine{to: to}
+	defer line.flush()
 	buffer := make([]byte, 32<<10)
 	for {
 		n, err := from.Read(buffer)
@@ -67,7 +70,7 @@ func (p *path) carry(from, to net.Conn) {
 		if p.swallow(from) {
 			continue
 		}
-		if _, err := to.Write(buffer[:n]); err != nil {
+		if err := line.write(buffer[:n], time.Duration(p.delay.Load())); err != nil {
 			return
 		}
 	}

@@ -63,6 +63,8 @@ func (p payer) mostOrders() int {
 // A ticket is what admission needs to know of an order.
 type ticket struct {
 	payer payer
+	// unsure is set if the node must catch up before it can judge the signers' budgets.
+	unsure bool
 	// spent is set if a signer has used up a share, so that the order may be over budget.
 	spent bool
 	// effect is set if the order is over budget, and excused because it would take
@@ -79,12 +81,14 @@ type admission struct {
 	total    load
 	inFlight map[payer]load
 	effects  map[string]bool // of the tickets in flight
+	// wasted counts, since the sieges were last looked at, the orders that anyone could have sent.
+	wasted map[payer]int
 	// besieged payers are vetted for this much longer.
 	besieged map[payer]time.Duration
 }
 
 func newAdmission() *admission {
-	return &admission{inFlight: map[payer]load{}, effects: map[string]bool{}, besieged: map[payer]time.Duration{}}
+	return &admission{inFlight: map[payer]load{}, effects: map[string]bool{}, wasted: map[payer]int{}, besieged: map[payer]time.Duration{}}
 }
 
 // enter reports whether the order may go ahead. If so, leave must follow.
@@ -125,7 +129,11 @@ func (a *admission) leave(signed *order.Signed, t ticket, answer *Answer) {
 		delete(a.inFlight, who)
 	}
 	delete(a.effects, t.effect)
-	if anyoneCouldSend(answer) && (held.orders > who.mostOrders()/2 || held.bytes > payerBytesInFlight/2) {
+	if !anyoneCouldSend(answer) {
+		return
+	}
+	a.wasted[who]++
+	if max(held.orders, a.wasted[who]) > who.mostOrders()/2 || held.bytes > payerBytesInFlight/2 {
 		a.besieged[who] = siege
 	}
 }
@@ -134,6 +142,7 @@ func (a *admission) leave(signed *order.Signed, t ticket, answer *Answer) {
 func (a *admission) endSieges(elapsed time.Duration) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	clear(a.wasted)
 	for who := range a.besieged {
 		if a.besieged[who] -= elapsed; a.besieged[who] <= 0 {
 			delete(a.besieged, who)

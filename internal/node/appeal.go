@@ -18,15 +18,18 @@ type appeal struct {
 	Sign    []signable `json:"sign,omitempty"`
 	// Digests asks for the other node's recent digests of its state.
 	Digests bool `json:"digests,omitempty"`
+	// Stock asks which closed volumes the other node has.
+	Stock bool `json:"stock,omitempty"`
 	// HealthWithin asks how the other node's store is, by a scrub no older than this.
 	HealthWithin time.Duration `json:"health_within,omitempty"`
 }
 
-// A signable is a checkpoint, a page of a confirmation, or else the text of a notice.
+// A signable is a checkpoint, a page of a confirmation, a seal, or else the text of a notice.
 type signable struct {
-	Checkpoint []byte       `json:"checkpoint,omitempty"`
-	Notice     []byte       `json:"notice,omitempty"`
-	Page       *ledger.Page `json:"page,omitempty"`
+	Checkpoint []byte                  `json:"checkpoint,omitempty"`
+	Notice     []byte                  `json:"notice,omitempty"`
+	Page       *ledger.Page            `json:"page,omitempty"`
+	Seal       *certificate.VolumeSeal `json:"seal,omitempty"`
 }
 
 type reply struct {
@@ -34,7 +37,7 @@ type reply struct {
 	Signatures []certificate.Signature `json:"signatures,omitempty"`
 	Health     health                  `json:"health,omitzero"`
 	Digests    []Digest                `json:"digests,omitempty"`
-	CanSeal    bool                    `json:"can_seal,omitempty"`
+	Stock      *Stock                  `json:"stock,omitempty"`
 }
 
 func (n *Node) appealFor(notes []certificate.Note) appeal {
@@ -45,6 +48,8 @@ func (n *Node) appealFor(notes []certificate.Note) appeal {
 			asked.Sign[i].Checkpoint, _ = note.AppendBinary(nil)
 		case *certificate.Confirmation:
 			asked.Sign[i].Page = &ledger.Page{Peer: note.Peer, Outward: note.Outward, First: note.Covers.First}
+		case certificate.VolumeSeal:
+			asked.Sign[i].Seal = &note
 		default:
 			asked.Sign[i].Notice = note.Text()
 		}
@@ -66,12 +71,16 @@ func (n *Node) ask(ctx context.Context, peer consensus.NodeID, asked appeal) (re
 	return replied
 }
 
-func (n *Node) serveAppeal(ctx context.Context, _ consensus.NodeID, request []byte) ([]byte, error) {
+func (n *Node) serveCall(ctx context.Context, from consensus.NodeID, request, to []byte) ([]byte, error) {
+	if len(request) > 0 && request[0] == lendCall {
+		return n.lend(ctx, from, request[1:], to)
+	}
 	var asked appeal
 	if err := json.Unmarshal(request, &asked); err != nil {
 		return nil, err
 	}
-	return json.Marshal(n.reply(ctx, asked))
+	replied, err := json.Marshal(n.reply(ctx, asked))
+	return append(to, replied...), err
 }
 
 func (n *Node) reply(ctx context.Context, asked appeal) (replied reply) {
@@ -85,6 +94,8 @@ func (n *Node) reply(ctx context.Context, asked appeal) (replied reply) {
 			signature, _ = n.SignCheckpoint(checkpoint)
 		} else if item.Page != nil {
 			signature, _ = n.SignConfirmation(*item.Page)
+		} else if item.Seal != nil {
+			signature, _ = n.SignSeal(*item.Seal)
 		} else {
 			signature, _ = n.SignNotice(item.Notice)
 		}
@@ -93,10 +104,12 @@ func (n *Node) reply(ctx context.Context, asked appeal) (replied reply) {
 	if asked.HealthWithin > 0 {
 		replied.Health = n.health(asked.HealthWithin)
 	}
+	if asked.Stock {
+		replied.Stock = n.Stock()
+	}
 	if asked.Digests {
 		replied.Digests = n.Digests()
 	}
-	replied.CanSeal = n.CanSeal()
 	return replied
 }
 

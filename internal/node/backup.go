@@ -11,15 +11,45 @@ import (
 	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/store"
+	"kestrelsound.coop/islandline/internal/store/volume"
 )
 
 // Backup writes all that the region had acknowledged before the call, while
 // payments go on. store.VerifySnapshot checks the result.
 func (n *Node) Backup(ctx context.Context, to io.Writer) error {
-	if err := n.CatchUp(ctx); err != nil {
+	if err := n.readyToBackUp(ctx, nil); err != nil {
 		return err
 	}
 	return WriteBackup(n.Store, to)
+}
+
+// BackupIncrement is Backup without the files that its reader holds.
+func (n *Node) BackupIncrement(ctx context.Context, to io.Writer, held store.Held) error {
+	if err := n.readyToBackUp(ctx, held); err != nil {
+		return err
+	}
+	snapshot, err := n.Store.Snapshot()
+	if err != nil {
+		return err
+	}
+	return errors.Join(snapshot.WriteIncrement(to, held), snapshot.Close())
+}
+
+// readyToBackUp sees that the backup will be current, whole, and one that a restore takes.
+func (n *Node) readyToBackUp(ctx context.Context, held store.Held) error {
+	if err := n.CatchUp(ctx); err != nil {
+		return err
+	}
+	missing, err := n.Store.MissingVolumes()
+	if err != nil {
+		return err
+	}
+	for _, label := range missing {
+		if !held[label.Root] {
+			return fmt.Errorf("%w: %w", ErrBusy, volume.OutOfReach{Volume: label.Number})
+		}
+	}
+	return n.Store.CheckSeal()
 }
 
 // WriteBackup writes the store as it stands.
@@ -115,6 +145,9 @@ func restore(config Config, backup io.Reader, then func(*store.Store) error) err
 		return err
 	}
 	if _, err = books.Install(backup); err == nil {
+		err = books.CheckSeal()
+	}
+	if err == nil {
 		err = then(books)
 	}
 	if err = errors.Join(err, books.Close()); err != nil {

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"context"
 	"fmt"
 	"slices"
 	"time"
@@ -38,6 +37,7 @@ func (r *Replica) applyOrder(l *ledger.Ledger, now charter.Time, signed *order.S
 		key, _ = r.readiestSigner(l, now, signed) // Afterwards it may have revoked itself.
 	}
 	before := l.Written()
+	sentBefore := l.Sent()
 	answer.Receipt, answer.Replayed, answer.Err = l.Apply(now, signed)
 	if answer.Err != nil || answer.Replayed {
 		return answer
@@ -49,7 +49,11 @@ func (r *Replica) applyOrder(l *ledger.Ledger, now charter.Time, signed *order.S
 	if set, ok := signed.Body.(order.SetBudget); ok && share == budget.Accepted {
 		r.budgets.SetTimes(set.Account, int(set.Times))
 	}
-	r.budgets.Charge(signerOf(l, signed, key), share, l.Written()-before)
+	cost := l.Written() - before
+	if l.Sent() != sentBefore {
+		cost *= weightAbroad(l, signed.Account)
+	}
+	r.budgets.Charge(signerOf(l, signed, key), share, cost)
 	r.chargePool(l, signed, share, l.Written()-before)
 	return answer
 }
@@ -79,7 +83,11 @@ func (r *Replica) waitOf(l *ledger.Ledger, now charter.Time, signed *order.Signe
 	}
 	accepted := r.budgets.Wait(signer, budget.Accepted)
 	refused := r.budgets.Wait(signer, budget.Refused)
-	if refused > accepted && !l.Covers(now, &signed.Order) {
+	if signed.Relayed {
+		// A wait uses no id up, so the bearer could ask again and again whether it is covered.
+		return max(accepted, refused)
+	}
+	if refused > accepted && !l.Covers(now, signed) {
 		return refused
 	}
 	return accepted
@@ -90,9 +98,6 @@ func (r *Replica) hasSpent(l *ledger.Ledger, signed *order.Signed) bool {
 	if r.poolWait(l, signed.Account) > 0 {
 		return true
 	}
-	if !r.budgets.Owes(signed.Account) {
-		return false
-	}
 	return slices.ContainsFunc(l.EntitledSigners(signed), func(key charter.Key) bool {
 		signer := signerOf(l, signed, key)
 		if signed.Body.Kind() == order.KindAddKey {
@@ -100,20 +105,6 @@ func (r *Replica) hasSpent(l *ledger.Ledger, signed *order.Signed) bool {
 		}
 		return r.budgets.Wait(signer, budget.Accepted) > 0 || r.budgets.Wait(signer, budget.Refused) > 0
 	})
-}
-
-// catchUpIfSpent makes sure that no order is held for want of news: of its own receipt,
-// of a raise, or of the export that it cancels.
-func (n *Node) catchUpIfSpent(ctx context.Context, tickets []ticket, answers []Answer) {
-	if !slices.ContainsFunc(tickets, func(t ticket) bool { return t.spent }) {
-		return
-	}
-	behind := n.CatchUp(ctx)
-	for i := range tickets {
-		if tickets[i].spent && answers[i].Err == nil {
-			answers[i].Err = behind
-		}
-	}
 }
 
 // turnAwayOverBudget comes after vet, which has answered forgeries and retries.

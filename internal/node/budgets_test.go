@@ -19,7 +19,11 @@ const smallBudget = 100 << 10
 
 func withBudget(t *testing.T, bytes uint64) *nodetest.Region {
 	t.Parallel()
-	region := nodetest.Found(t, nodetest.Network(t, 2), 1)
+	return foundWithBudget(t, 2, bytes)
+}
+
+func foundWithBudget(t *testing.T, regions int, bytes uint64) *nodetest.Region {
+	region := nodetest.Found(t, nodetest.Network(t, regions), 1)
 	region.StopAll()
 	for id, config := range region.Configs {
 		config.BudgetBytes = bytes

@@ -42,7 +42,7 @@ func (n *Node) certify(ctx context.Context, streams []certificate.Stream) ([]cer
 	}
 	quorums, err := n.gatherSignatures(ctx, notes)
 	if len(notes) > 0 && ctx.Err() == nil {
-		n.noteSigning(ctx, err)
+		n.noteSigning(err)
 	}
 	if err != nil {
 		return nil, err

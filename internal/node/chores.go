@@ -34,9 +34,13 @@ func (n *Node) startChores() {
 	n.every(100*time.Millisecond, n.checkRoom)
 	n.every(time.Second, n.noteGrowth)
 	n.every(500*time.Millisecond, n.mendStore)
+	n.every(loanLife, func(context.Context) { n.Store.ExpireLoans() })
 	n.every(250*time.Millisecond, n.lead)
+	n.every(250*time.Millisecond, n.closeFullVolume)
+	n.every(500*time.Millisecond, n.sealVolume)
+	n.every(maxStaleness/4, n.stayCurrent)
 	n.every(time.Second, n.keepInTouch)
-	n.every(time.Second, n.yieldIfKeyless)
+	n.every(250*time.Millisecond, n.reportHandicap)
 	n.every(10*time.Second, n.compareDigests)
 }
 
@@ -44,14 +48,17 @@ func (n *Node) startChores() {
 // generation has lost, and lets in imports that a cap held back.
 func (n *Node) lead(ctx context.Context) {
 	if !n.Leads() {
-		n.unsignedSince.Store(nil)
 		return
 	}
 	if n.fence.Load().Unnumbered() {
 		_, _ = n.runner.Propose(ctx, ProposeFence(n.runner.Status().Lineage), consensus.Urgent)
 	}
 	for n.releasable() {
-		if _, err := n.runner.Propose(ctx, ProposeRelease(), consensus.Bulk); err != nil {
+		result, err := n.runner.Propose(ctx, ProposeRelease(), consensus.Bulk)
+		if err == nil {
+			_, err = n.proposeAgain(ctx, importJob(n.region, 1), ProposeRelease(), result)
+		}
+		if err != nil {
 			return
 		}
 	}
@@ -59,26 +66,6 @@ func (n *Node) lead(ctx context.Context) {
 
 func (n *Node) releasable() (releasable bool) {
 	return n.Store.Read(func(l *ledger.Ledger) { releasable = l.Releasable() }) == nil && releasable
-}
-
-// yieldIfKeyless hands the lead to a node that can seal cargo, if this one cannot:
-// only the leader keeps links. If none can, a handover would only hold payments up.
-func (n *Node) yieldIfKeyless(ctx context.Context) {
-	if !n.Leads() || n.CanSeal() {
-		return
-	}
-	var able []consensus.NodeID
-	for _, peer := range n.Members() {
-		asking, cancel := context.WithTimeout(ctx, time.Second)
-		if n.ask(asking, peer, appeal{Applied: n.Store.Applied().Index}).CanSeal {
-			able = append(able, peer)
-		}
-		cancel()
-	}
-	if len(able) > 0 {
-		n.log.Warn("this node hands over, since it lacks the key that the charter names")
-		_ = n.runner.HandOverTo(ctx, able) // If that fails, it is soon due again.
-	}
 }
 
 func (n *Node) compareDigests(ctx context.Context) {

@@ -13,6 +13,9 @@ import (
 // Now returns the region's time, which is what deadlines and passes are judged by.
 func (n *Node) Now() charter.Time { return charter.Time(n.runner.Now()) }
 
+// Elapsed returns how long the region had been seen to run, at the last entry applied here.
+func (n *Node) Elapsed() int64 { return n.elapsed.Load() }
+
 // Clock reads this machine's own clock, which may be wrong.
 func (n *Node) Clock() charter.Time {
 	return charter.TimeOf(time.Now().Add(time.Duration(n.skew.Load())))

@@ -34,9 +34,9 @@ type Config struct {
 	// HomeDir holds the note of the node's lineage, apart from the data.
 	HomeDir string
 	DataDir string
-	// RunDir, in memory, and MarkDir, on a second device, hold the marks that
-	// prove DataDir current after a restart and a power cut. Each is optional,
-	// and must lie outside DataDir.
+	// RunDir, in memory, and MarkDir, on a second device, hold the mark that proves
+	// DataDir current, as in consensus.DiskConfig. Each is optional, and must lie
+	// outside DataDir.
 	RunDir, MarkDir string
 
 	// Listen is where peers connect. The default is the charter's address.
@@ -45,6 +45,8 @@ type Config struct {
 	Via map[string]string
 	// LogBytes of the Raft log are kept for nodes that fall behind. Zero is the default.
 	LogBytes int64
+	// VolumeBytes is how long a volume grows before this node, if it leads, closes it. Zero is the default.
+	VolumeBytes int64
 	// FloorBytes is the free room below which the disk counts as full. Zero is the default.
 	FloorBytes uint64
 	// BudgetBytes is what one key may write at once, and sets the rate of refill. Zero is the default.
@@ -53,6 +55,10 @@ type Config struct {
 	DiskUsage func(dir string) (vfs.DiskUsage, error)
 	// ClockSkew sets the node's clock wrong from the start, for a rehearsal.
 	ClockSkew time.Duration
+	// Processor, if set, lets imports be paced by what this node can spare. The node fills in Serving.
+	Processor consensus.Processor
+	// Patience is how long a leader may leave this node unanswered. Zero is the default.
+	Patience time.Duration
 	// Small shrinks the caches, for many nodes on one machine.
 	Small bool
 	Log   *slog.Logger
@@ -148,10 +154,11 @@ func (c Config) disk() consensus.DiskConfig {
 // tuning flushes the store at least as often as a short log turns over, since
 // only what has been flushed can leave the log.
 func (c Config) tuning() consensus.Tuning {
-	if c.LogBytes >= consensus.DefaultFlushBytes {
-		return consensus.Tuning{}
+	tuning := consensus.Tuning{PatienceMs: c.Patience.Milliseconds()}
+	if c.LogBytes < consensus.DefaultFlushBytes {
+		tuning.FlushBytes = int(c.LogBytes)
 	}
-	return consensus.Tuning{FlushBytes: int(c.LogBytes)}
+	return tuning
 }
 
 func (c Config) openStore() (*store.Store, error) {
@@ -172,6 +179,7 @@ func (c Config) openStoreUnder(pin consensus.Pin) (*store.Store, error) {
 		return nil, fmt.Errorf("%w, as the last run found", store.ErrCorrupt)
 	}
 	config := store.Config{FS: c.fs(), Dir: c.path(storeDir), Charter: c.Charter, Region: c.Region, Log: c.Log}
+	config.Spares, _ = filepath.Glob(c.path(filepath.Join(asidePrefix+"*", storeDir)))
 	if c.Small {
 		config.Memory = store.Small
 	}
@@ -200,6 +208,18 @@ func (c Config) AdmitRegion(books *store.Store) (err error) {
 		}
 	})
 	return errors.Join(err, failed)
+}
+
+// lockStopped fails while the node runs, and keeps one that has a log from starting.
+func (c Config) lockStopped() (unlock func() error, err error) {
+	lock, err := c.disk().Lock()
+	if errors.Is(err, fs.ErrNotExist) {
+		return func() error { return nil }, nil
+	}
+	if err != nil {
+		return nil, fmt.Errorf("the node must be stopped: %w", err)
+	}
+	return lock.Close, nil
 }
 
 // condemn tells the next start that the store is corrupt, though it may open.

@@ -12,6 +12,8 @@ import (
 
 func (n *Node) CompareDigests(ctx context.Context) { n.compareDigests(ctx) }
 
+func (n *Node) IsUnsigned() bool { return n.handicap()&unsigned != 0 }
+
 func (n *Node) CallsForSignatures() int64 { return n.asking.Load() }
 
 // Besiege has the node vet the orders of this one's payer, as after a flood of copies.

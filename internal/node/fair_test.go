@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"errors"
-	"math"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -13,14 +12,14 @@ import (
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/budget"
 	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
-	"kestrelsound.coop/islandline/internal/lobby"
+	"kestrelsound.coop/islandline/internal/schedule"
 	"kestrelsound.coop/islandline/order"
 )
 
 func TestOneRegionsSlicesDoNotKeepAnothersFromTheLog(t *testing.T) {
 	replica := loneReplica(t)
 	synctest.Test(t, func(t *testing.T) {
-		n := &Node{Replica: replica, life: t.Context(), loading: lobby.NewQueue(loadingWindow, math.MaxInt), importing: make(chan queuedSlice)}
+		n := &Node{Replica: replica, life: t.Context(), loading: schedule.NewTurns(loadingWindow), importing: make(chan queuedSlice)}
 		for _, source := range [...]charter.RegionID{2, 3} {
 			for range 200 {
 				go n.enqueue(t.Context(), Part{weight: fullLoad, source: budget.Peer{Region: source}})
@@ -47,15 +46,15 @@ func TestOnePayersBatchesDoNotKeepAnothersFromTheLog(t *testing.T) {
 		for _, account := range [...]charter.AccountID{1, 2} {
 			for range 50 {
 				tickets := []ticket{{payer: payer{account: account}}}
-				go n.queueHeavy(t.Context(), &request{places: []int{0}, tickets: tickets, work: requestWork, done: make(chan struct{})})
+				go n.proposeHeavy(t.Context(), &request{orders: treasuryPays(1, 1), places: []int{0}, tickets: tickets, work: requestWork, done: make(chan struct{})})
 			}
 			synctest.Wait()
 		}
 		proposed := map[charter.AccountID]int{}
 		for range 20 {
-			r := <-n.heavy
+			r := <-n.proposed
 			proposed[r.tickets[0].payer.account]++
-			n.answer([]*request{r}, nil)
+			r.apply()
 			synctest.Wait()
 		}
 		if proposed[2] < 8 {
@@ -65,7 +64,7 @@ func TestOnePayersBatchesDoNotKeepAnothersFromTheLog(t *testing.T) {
 }
 
 func TestAStatementOverItsAuthorsLimitIsNotEvenVerified(t *testing.T) {
-	n := &Node{Replica: loneReplica(t)}
+	n := &Node{Replica: loneReplica(t), Cores: schedule.NewCores()}
 	statement := &certificate.Statement{Network: fuzzed.Charter.Network, Region: 2, Number: 1}
 	quorum := certificatetest.Sign(fuzzed, 2, statement)
 	statement.Number++
@@ -102,5 +101,27 @@ func TestWhatPassesASpentPoolIsChargedToItsHomesCargo(t *testing.T) {
 		if got := r.peerBudgets.MustWait(budget.Peer{Region: 2, Epoch: l.Charter().Region(2).Epoch}); got != step.charged {
 			t.Errorf("after %T, that cargo must wait is %t", step.body, got)
 		}
+	}
+}
+
+func TestForgeriesThatNeverFillAPayersRoomStillBesiegeIt(t *testing.T) {
+	a := newAdmission()
+	signed, forged := treasuryPays(1, 1)[0], ticket{payer: payer{account: 1}}
+	send := func(count int) {
+		for range count {
+			a.enter(signed, forged, false)
+			a.leave(signed, forged, &Answer{Err: order.ErrSignature})
+		}
+	}
+	for range 10 {
+		send(100)
+		a.endSieges(time.Second)
+	}
+	if a.mustVet(forged) {
+		t.Error("a hundred a second are a siege")
+	}
+	send(1000)
+	if !a.mustVet(forged) {
+		t.Error("a thousand in a second are none")
 	}
 }

@@ -35,27 +35,37 @@ func filesIn(t *testing.T, dir string) map[string]string {
 	return files
 }
 
-// The archive holds a backup and two data directories, written before logs and
-// stores named their owner.
-func TestDataInTheFirstFormatIsRefusedAndLeftUntouched(t *testing.T) {
-	archive, err := zip.OpenReader("testdata/format1.zip")
+// unpack returns a copy of what an older version wrote, and a node to open it with.
+func unpack(t *testing.T, format string) (dir string, config node.Config) {
+	t.Helper()
+	archive, err := zip.OpenReader("testdata/" + format + ".zip")
 	if err != nil {
 		t.Fatal(err)
 	}
-	dir := t.TempDir()
+	dir = t.TempDir()
 	if err := errors.Join(os.CopyFS(dir, archive), archive.Close()); err != nil {
 		t.Fatal(err)
 	}
-	before := filesIn(t, dir)
 	network := nodetest.Network(t, 1)
-	config := node.Config{Charter: network.Charter, Region: 1, ID: 1, Keys: network.Regions[1].Nodes[1], HomeDir: t.TempDir(), Small: true}
+	return dir, node.Config{Charter: network.Charter, Region: 1, ID: 1, Keys: network.Regions[1].Nodes[1], HomeDir: t.TempDir(), Small: true}
+}
 
+// Each archive holds a backup, and the data of a node that was killed and of one that was stopped.
+func TestDataInAnOlderFormatIsRefusedAndLeftUntouched(t *testing.T) {
+	for _, format := range []string{"format1", "format2"} {
+		t.Run(format, func(t *testing.T) { checkRefusedAndUntouched(t, format) })
+	}
+}
+
+func checkRefusedAndUntouched(t *testing.T, format string) {
+	dir, config := unpack(t, format)
+	before := filesIn(t, dir)
 	for _, name := range []string{"killed", "stopped"} {
 		config.DataDir = filepath.Join(dir, name)
 		_, opening := node.Open(config)
-		_, salvaging := node.Salvage(config, t.TempDir(), true, io.Discard)
+		_, salvaging := node.Salvage(config, t.TempDir(), node.WholeLog, io.Discard)
 		for _, err := range []error{opening, salvaging} {
-			if err == nil || !strings.Contains(err.Error(), "format") {
+			if err == nil || !strings.Contains(err.Error(), "in format") {
 				t.Errorf("the disk of a %s node got %v", name, err)
 			}
 		}
@@ -70,5 +80,26 @@ func TestDataInTheFirstFormatIsRefusedAndLeftUntouched(t *testing.T) {
 	}
 	if !maps.Equal(before, filesIn(t, dir)) {
 		t.Error("the old files were changed")
+	}
+}
+
+// A node that was restored and never started has no log to give the format away. So Pebble
+// opens the store, and writes itself a new manifest, but the tables stay as they are.
+func TestAnOlderStoreWithoutALogIsRefusedAndKeepsItsTables(t *testing.T) {
+	dir, config := unpack(t, "format2")
+	config.DataDir = filepath.Join(dir, "restored")
+	tables := func() map[string]string {
+		files := filesIn(t, config.DataDir)
+		maps.DeleteFunc(files, func(path, _ string) bool { return filepath.Ext(path) != ".sst" })
+		return files
+	}
+	before := tables()
+	for range 2 {
+		if _, err := node.Open(config); !errors.Is(err, store.ErrOlderFormat) {
+			t.Fatalf("got %v", err)
+		}
+	}
+	if len(before) == 0 || !maps.Equal(before, tables()) {
+		t.Error("the old tables were changed")
 	}
 }

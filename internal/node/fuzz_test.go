@@ -101,7 +101,7 @@ func FuzzAnAppealGetsOnlyWhatIsTrueSigned(f *testing.F) {
 	impatient, cancel := context.WithCancel(context.Background())
 	cancel()
 	f.Fuzz(func(t *testing.T, request, compact []byte) {
-		_, _ = n.serveAppeal(impatient, 2, request)
+		_, _ = n.serveCall(impatient, 2, request, nil)
 		var asked certificate.Checkpoint
 		if n.reply(impatient, appeal{Sign: []signable{{Checkpoint: compact}}}).Signatures[0].Node == 0 {
 			return

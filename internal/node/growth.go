@@ -113,8 +113,11 @@ func (n *Node) diskAlarms(disk Disk, raise func(code, format string, args ...any
 	case disk.DaysLeft > 0 && disk.DaysLeft < warningDays:
 		raise("disk_filling", "at the recent rate the disk will be full in %.1f days", disk.DaysLeft)
 	}
-	if needs := n.rooms.snapshotNeeds.Load(); needs > disk.Free {
-		raise("disk_full", "catching up needs room for a copy of the ledger: at least %d MiB", needs>>20)
+	if disk.room() == consensus.Exhausted && n.runner.Need().Index > 0 {
+		raise("disk_full", "catching up needs more room for a copy of the ledger, and will go on when there is")
+	}
+	if rotten := n.Store.Rotten(); len(rotten) > 0 {
+		raise("store_damaged", "%s has rotted, and is mended as soon as a node in reach has a sound copy of the bad part", rotten[0].Name)
 	}
 	if damage := n.Store.Damage(); damage != nil {
 		raise("store_damaged", "the store is kept until it is safe to fetch another: %v", damage.Err)

@@ -9,16 +9,32 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/consensus"
-	"kestrelsound.coop/islandline/internal/lobby"
+	"kestrelsound.coop/islandline/internal/schedule"
 	"kestrelsound.coop/islandline/order"
 )
 
-// stalledNode proposes nothing, so what is bound for the log stays in its queue.
-func stalledNode(t *testing.T, replica *Replica) *Node {
-	return &Node{
+// A stalled node has a log that takes proposals, and answers one only when the test says so.
+type stalled struct {
+	*Node
+	proposed chan proposed
+}
+
+type proposed struct {
+	*request
+	done func(any, error)
+}
+
+func (p proposed) apply() { p.done(make([]Answer, len(p.orders)), nil) }
+
+func stalledNode(t *testing.T, replica *Replica) stalled {
+	log := make(chan proposed, maxOrdersInFlight)
+	n := &Node{
 		Replica: replica, life: t.Context(), admission: newAdmission(),
-		window: lobby.NewQueue(heavyWindow, maxOrdersInFlight), heavy: make(chan *request, heavyWindow), requests: make(chan *request, maxOrdersInFlight),
+		Cores: schedule.NewCores(), queue: newOrderQueue(), window: schedule.NewTurns(fullLoad),
+		toLog: func(first *request, _ []byte, done func(any, error)) { log <- proposed{first, done} },
 	}
+	n.currentAt.Store(new(time.Now()))
+	return stalled{n, log}
 }
 
 func treasuryPays(count int, to charter.RegionID) (orders []*order.Signed) {
@@ -36,15 +52,18 @@ func TestALonePaymentGoesAheadOfAllButAWindowOfABatch(t *testing.T) {
 		synctest.Wait()
 		go n.Submit(t.Context(), lone...)
 		synctest.Wait()
-		if len(n.requests) != 1 {
-			t.Errorf("the payment is one of %d in its queue", len(n.requests))
+		if r := n.takeRequest(); r == nil || len(r.orders) != 1 || n.takeRequest() != nil {
+			t.Error("the payment is not alone in its queue")
 		}
 		for left := len(batch); left > 0; synctest.Wait() {
-			want, sent := min(left, heavyWindow/exportWork), 0
-			for range len(n.heavy) {
-				r := <-n.heavy
-				sent += len(r.orders)
-				n.answer([]*request{r}, make([]Answer, len(r.orders)))
+			want, sent := min(left, fullLoad/exportWork), 0
+			var inLog []proposed
+			for range len(n.proposed) {
+				inLog = append(inLog, <-n.proposed)
+			}
+			for _, p := range inLog {
+				sent += len(p.orders)
+				p.apply()
 			}
 			if left -= sent; sent != want {
 				t.Fatalf("%d exports were on their way at once, and not %d", sent, want)
@@ -56,7 +75,7 @@ func TestALonePaymentGoesAheadOfAllButAWindowOfABatch(t *testing.T) {
 func TestWhatIsStillWaitingWhenTimeIsUpIsBusyAndHoldsNoRoom(t *testing.T) {
 	replica, batch := loneReplica(t), treasuryPays(400, 2)
 	synctest.Test(t, func(t *testing.T) {
-		n, sent := stalledNode(t, replica), heavyWindow/exportWork
+		n, sent := stalledNode(t, replica), fullLoad/exportWork
 		ctx, giveUp := context.WithCancel(t.Context())
 		go func() {
 			synctest.Wait()
@@ -108,4 +127,28 @@ func TestOnlyABatchThatIsSlowToApplyTakesTheBulkLane(t *testing.T) {
 			t.Errorf("a node that is behind would keep payments to region %d waiting", to)
 		}
 	}
+}
+
+func TestPayersTakeTurnsAtTheSignaturesAndWhatWaitsTooLongIsBusy(t *testing.T) {
+	replica := loneReplica(t)
+	synctest.Test(t, func(t *testing.T) {
+		n := stalledNode(t, replica)
+		put := func(account charter.AccountID) *request {
+			r := n.admit(treasuryPays(1, 1), []ticket{{payer: payer{account: account}}}, false, make([]Answer, 1))[0]
+			n.queue.put(r)
+			return r
+		}
+		var last *request
+		for range 100 {
+			last = put(1)
+		}
+		other := put(2)
+		if first, second := n.takeRequest(), n.takeRequest(); first != other && second != other {
+			t.Error("a payer waited behind all of another's orders")
+		}
+		<-time.After(orderPatience + 1)
+		if n.takeRequest() != nil || !errors.Is(last.answers[0].Err, ErrBusy) || n.admission.total.orders != 2 {
+			t.Errorf("the last got %v, and %d hold room", last.answers, n.admission.total.orders)
+		}
+	})
 }

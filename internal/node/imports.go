@@ -8,22 +8,15 @@ import (
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/internal/ledger"
-	"kestrelsound.coop/islandline/internal/lobby"
+	"kestrelsound.coop/islandline/internal/schedule"
 )
 
 // porters is how many proposals of slices a node has under way at once.
 const porters = 8
 
-// A proposal of slices should take about as long to apply as one full slice of
-// exports. One import is the unit here.
-const (
-	fullLoad         = certificate.MaxRecords
-	settleWeight     = 8
-	checkpointWeight = 512 // for its three signatures
-	// loadingWindow has a load ready for each porter, beside the one that it carries.
-	// Slices wait for room in it by source, so no region can keep the porters to itself.
-	loadingWindow = 2 * porters * fullLoad
-)
+// loadingWindow has a load ready for each porter, beside the one that it carries.
+// Slices wait for room in it by source, so no region can keep the porters to itself.
+const loadingWindow = 2 * porters * fullLoad
 
 // A queuedSlice has been screened, and is on its way to the log.
 type queuedSlice struct {
@@ -63,16 +56,19 @@ func (n *Node) importOnce(ctx context.Context, raw []byte) (ledger.Counts, error
 	return total, err
 }
 
-// screenInTurn keeps screening to one core, however much cargo comes. The regions
-// that slices say they are from share that core fairly.
+// screenInTurn charges a slice to the region that it says it is from.
 func (n *Node) screenInTurn(ctx context.Context, raw []byte) (parts []Part, duplicates int, err error) {
 	header, _ := certificate.Peek(raw) // Screen says what is wrong with it.
-	release, err := n.screening.Acquire(ctx, lobby.Sender{Group: header.Checkpoint.Stream.Source}, 1)
+	turn, err := n.Cores.Acquire(ctx, importJob(header.Checkpoint.Stream.Source, 1))
 	if err != nil {
 		return nil, 0, ErrBusy
 	}
-	defer release()
+	defer turn.Release()
 	return n.Screen(raw)
+}
+
+func importJob(source charter.RegionID, size int) schedule.Job {
+	return schedule.Job{Class: schedule.Import, Sender: schedule.Sender{Group: source}, Size: size}
 }
 
 func (n *Node) enqueue(ctx context.Context, part Part) Imported {
@@ -82,18 +78,18 @@ func (n *Node) enqueue(ctx context.Context, part Part) Imported {
 	if n.peerBudgets.MustWait(part.source) {
 		return Imported{Err: ErrPeerOverBudget}
 	}
-	release, err := n.loading.Acquire(ctx, lobby.Sender{Group: part.source.Region}, int(min(part.weight+checkpointWeight, fullLoad)))
+	turn, err := n.loading.Acquire(ctx, importJob(part.source.Region, int(min(part.weight+checkpointWork, fullLoad))))
 	if err != nil {
 		return Imported{Err: ErrUnknown} // Earlier parts may have been applied.
 	}
-	defer release()
+	defer turn.Release()
 	slice := queuedSlice{part, make(chan Imported, 1)}
 	for queue := n.importing; ; {
 		select {
 		case queue <- slice:
 			queue = nil
 		case imported := <-slice.done:
-			return imported
+			return n.finishImport(ctx, part, imported)
 		case <-ctx.Done():
 			return Imported{Err: ErrUnknown}
 		case <-n.life.Done():
@@ -117,10 +113,10 @@ func (n *Node) carry() {
 
 func (n *Node) loadUp(first queuedSlice) []queuedSlice {
 	load := []queuedSlice{first}
-	for weight := first.weight + checkpointWeight; weight < fullLoad; {
+	for weight := first.weight + checkpointWork; weight < fullLoad; {
 		select {
 		case next := <-n.importing:
-			load, weight = append(load, next), weight+next.weight+checkpointWeight
+			load, weight = append(load, next), weight+next.weight+checkpointWork
 		default:
 			return load
 		}
@@ -139,8 +135,7 @@ func (n *Node) proposeLoad(load []queuedSlice) {
 			load[i].done <- Imported{Err: ErrUnknown}
 			continue
 		}
-		imported := result.([]Imported)[i]
-		load[i].done <- Imported{imported.Counts, skipped(imported.Err)}
+		load[i].done <- result.([]Imported)[i]
 	}
 }
 

@@ -3,7 +3,6 @@ package node
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 	"slices"
 
 	"kestrelsound.coop/islandline/charter"
@@ -37,6 +36,11 @@ func (c Config) Join(lineage consensus.Lineage) error {
 	if pin.Lineage != 0 {
 		return pin.Check("the region named", lineage)
 	}
+	unlock, err := c.lockStopped() // A running node would not notice, and would go on waiting.
+	if err != nil {
+		return err
+	}
+	defer unlock()
 	return c.disk().WritePin(consensus.Pin{Lineage: lineage})
 }
 
@@ -70,12 +74,11 @@ func Rejoin(config Config, lineage consensus.Lineage, canBeSpared bool) (aside s
 	if lineage != 0 && lineage != pin.Lineage {
 		pin = consensus.Pin{Lineage: lineage}
 	}
-	lock, err := disk.Lock()
-	if err == nil {
-		defer lock.Close()
-	} else if !errors.Is(err, fs.ErrNotExist) {
+	unlock, err := config.lockStopped()
+	if err != nil {
 		return "", err
 	}
+	defer unlock()
 	err = config.checkData(&pin)
 	if Foreign(err) && canBeSpared {
 		aside, err = config.setAside(foreignPrefix)

@@ -11,6 +11,7 @@ import (
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/schedule"
 )
 
 // Notice takes in an amendment or a statement.
@@ -37,7 +38,10 @@ func (n *Node) awaitNotice(ctx context.Context, raw []byte) error {
 			done(nil, ErrTooManyStatements)
 		}
 	}
-	n.OfferNotice(raw, propose, func(err error) { verdict <- err })
+	offer := func() { n.OfferNotice(raw, propose, func(err error) { verdict <- err }) }
+	if n.Cores.Do(ctx, schedule.Job{Class: schedule.Import}, offer) != nil {
+		return ErrBusy
+	}
 	select {
 	case err := <-verdict:
 		return err

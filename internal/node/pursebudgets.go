@@ -49,6 +49,16 @@ func (r *Replica) chargePool(l *ledger.Ledger, signed *order.Signed, share budge
 	r.purseBudgets.Charge(pool, bytes)
 }
 
+// weightAbroad is how many times an account is charged for an order that sends something
+// to another region. A member may have a purse in every region but home, and aim them
+// all at one, where no account is charged. Together they then get one account's budget.
+func weightAbroad(l *ledger.Ledger, account charter.AccountID) uint64 {
+	if l.HomeOf(account) == 0 {
+		return 1
+	}
+	return uint64(len(l.Charter().Regions) - 1)
+}
+
 func (n *Node) purseBudgetAlarms(raise func(code, format string, args ...any)) {
 	held := n.Charter()
 	for _, region := range n.purseBudgets.Spenders(held) {

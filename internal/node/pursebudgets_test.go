@@ -1,7 +1,9 @@
 package node_test
 
 import (
+	"errors"
 	"slices"
+	"strings"
 	"testing"
 
 	"kestrelsound.coop/islandline/certificate"
@@ -9,6 +11,7 @@ import (
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/node"
 	"kestrelsound.coop/islandline/internal/node/nodetest"
 	"kestrelsound.coop/islandline/order"
 )
@@ -69,5 +72,39 @@ func TestOneRegionsPursesShareABudgetThatHoldsUpNobodyElse(t *testing.T) {
 	for _, body := range []order.Body{order.RevokeKey{Key: lost.Key()}, order.Cancel{Destination: 3}, order.SendHome{Region: 1}} {
 		mustPass(t, here, body.Kind().String(), here.Sign(purses[0], body, secret))
 		mustWait(t, here, "another "+body.Kind().String(), here.Sign(purses[0], body, secret))
+	}
+}
+
+// A member can have a purse in every other region, and have them all pay into one.
+func TestAllOfAMembersPursesSendAbroadNoMoreThanOneAccountCan(t *testing.T) {
+	t.Parallel()
+	const regions = 9
+	here := foundWithBudget(t, regions, 4*smallBudget)
+	secret := here.Network.Secret("traveller")
+	purses := openPurses(t, here, certificatetest.NewSource(here.Network, 2, 1, certificate.Exports), 2, 2, secret.Key())
+	// accepted counts the payments that get in, twenty at a time, before the first must wait.
+	accepted := func(payer charter.AccountID, key *charter.Secret, to charter.RegionID) (count int) {
+		pay := order.Pay{To: charter.Address{Region: to, Account: 2}, Amount: 1, Memo: strings.Repeat("m", order.MaxMemoBytes)}
+		for {
+			batch := make([]*order.Signed, 20)
+			for i := range batch {
+				batch[i] = here.Sign(payer, pay, key)
+			}
+			answer := offer(t, here.Any(), batch...)[0]
+			if _, over := errors.AsType[node.OverBudget](answer.Err); over {
+				return count
+			}
+			if answer.Err != nil || answer.Receipt.Refusal != ledger.Accepted {
+				t.Fatalf("a payment gets %+v", answer)
+			}
+			count += len(batch)
+		}
+	}
+	byMember := accepted(1, here.Member(1), 2)
+	if byPurse := accepted(purses[0], secret, 2); (regions-1)*(byPurse-20) > byMember {
+		t.Errorf("an account sends %d payments abroad, and each of %d purses %d", byMember, regions-1, byPurse)
+	}
+	if locally := accepted(purses[1], secret, 1); locally < byMember {
+		t.Errorf("a purse makes only %d payments where it is", locally)
 	}
 }

@@ -2,7 +2,6 @@ package node
 
 import (
 	"crypto/rand"
-	"fmt"
 	"io"
 	"sync/atomic"
 
@@ -28,6 +27,8 @@ type Replica struct {
 	charter    atomic.Pointer[charter.Charter]
 	fence      atomic.Pointer[ledger.Fence]
 	hasEntropy atomic.Bool
+	elapsed    atomic.Int64
+	names      atomic.Pointer[ledger.Names]
 
 	verifier     certificate.Verifier
 	counts       counters
@@ -47,6 +48,7 @@ func NewReplica(books *store.Store, id charter.NodeID, keys *charter.NodeKeys) (
 	err := books.Read(func(l *ledger.Ledger) {
 		r.region = l.Region()
 		r.remember(l.Charter(), l.Fence(), l.HasEntropy())
+		r.names.Store(new(l.Names()))
 	})
 	return r, err
 }
@@ -60,6 +62,9 @@ func (r *Replica) remember(amended *charter.Charter, fence ledger.Fence, hasEntr
 
 // Charter returns the charter as amended by what this replica has applied.
 func (r *Replica) Charter() *charter.Charter { return r.charter.Load() }
+
+// Names returns those of all the accounts in any line that this replica has applied.
+func (r *Replica) Names() *ledger.Names { return r.names.Load() }
 
 // Region returns the replica's region.
 func (r *Replica) Region() charter.RegionID { return r.region }
@@ -102,6 +107,11 @@ func (r *Replica) Flush() { r.Store.FlushSoon() }
 // Members implements consensus.Machine: the charter says who should vote.
 func (r *Replica) Members() []consensus.NodeID { return membersOf(r.Charter().Region(r.region)) }
 
+// Successor implements consensus.Machine.
+func (r *Replica) Successor(former consensus.NodeID) consensus.NodeID {
+	return consensus.NodeID(r.Charter().Region(r.region).Successor(charter.NodeID(former)))
+}
+
 func membersOf(region *charter.Region) []consensus.NodeID {
 	if region == nil {
 		return nil
@@ -111,17 +121,4 @@ func membersOf(region *charter.Region) []consensus.NodeID {
 		members[i] = consensus.NodeID(node.ID)
 	}
 	return members
-}
-
-// Snapshot implements consensus.Machine.
-func (r *Replica) Snapshot() (consensus.Snapshot, error) { return r.Store.Snapshot() }
-
-// Restore implements consensus.Machine.
-func (r *Replica) Restore(snapshot io.Reader) error {
-	if _, err := r.Store.Install(snapshot); err != nil {
-		return fmt.Errorf("installing a snapshot: %w", err)
-	}
-	defer r.changed.raise()
-	defer r.applied.raise()
-	return r.Store.Read(func(l *ledger.Ledger) { r.remember(l.Charter(), l.Fence(), l.HasEntropy()) })
 }

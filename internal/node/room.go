@@ -65,9 +65,6 @@ func (c Config) measureDisk() Disk {
 // rooms holds the last reading, so that no payment waits for a measurement.
 type rooms struct {
 	own, region atomic.Uint32 // each a consensus.Room
-	// snapshotNeeds is the least room that a snapshot is known to need, from when
-	// one would not fit until the node has caught up.
-	snapshotNeeds atomic.Uint64
 }
 
 func (n *Node) ownRoom() consensus.Room    { return consensus.Room(n.rooms.own.Load()) }
@@ -91,9 +88,6 @@ func (n *Node) checkRoom(context.Context) {
 	before := consensus.Room(n.rooms.region.Swap(uint32(status.Room)))
 	if (before >= consensus.Full) != (status.Room >= consensus.Full) {
 		n.log.Warn("the region's disks have crossed the floor", "takes_new_orders", status.Room < consensus.Full)
-	}
-	if status.Ready {
-		n.rooms.snapshotNeeds.Store(0)
 	}
 }
 

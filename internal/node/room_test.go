@@ -141,13 +141,13 @@ func TestANodeWarnsLongBeforeItsDiskIsLow(t *testing.T) {
 }
 
 func TestASnapshotThatWouldFillTheDiskWaitsForRoom(t *testing.T) {
-	region := agedVillage(t)
+	region, _ := agedVillage(t)
 	region.Stop(1)
 	config := region.Configs[1]
 	var roomy atomic.Bool
 	config.FloorBytes = floor
 	config.DiskUsage = func(dir string) (vfs.DiskUsage, error) {
-		incoming, _ := os.ReadDir(filepath.Join(dir, "store", "incoming"))
+		incoming, _ := os.ReadDir(filepath.Join(dir, "store", "copy"))
 		switch {
 		case roomy.Load():
 			return vfs.DiskUsage{AvailBytes: 100 * floor}, nil

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
@@ -10,9 +11,12 @@ import (
 	"kestrelsound.coop/islandline/internal/store"
 )
 
-// A store with a bad block still holds all the rest, and its node still votes. So
-// a node gives one up only when the region can spare it: all the others are ready,
-// and one has been read from end to end, without fault, since the damage was found.
+// Scrubs look for rot. The Repairer mends what they find in a closed volume or an id file.
+//
+// A store with a bad block in the rest, its rows or its open volume, still works, and its node
+// still votes. So a node gives those up only when the region can spare it: all the others are
+// ready, and one's hot state has been read without fault since the damage was found. Its
+// closed volumes and id files then pass to the next store.
 
 const (
 	// The first scrub keeps out of the way of a restart.
@@ -38,7 +42,7 @@ type health struct {
 	Scrubbed bool `json:"scrubbed,omitempty"`
 }
 
-// scrub reads the store daily, and when a damaged peer asks, until the node stops.
+// scrub reads the hot state daily, and when a damaged peer asks, until the node stops.
 func (n *Node) scrub() {
 	for wait := firstScrub; ; wait = scrubInterval {
 		pace := scrubBytesPerSecond
@@ -52,6 +56,18 @@ func (n *Node) scrub() {
 		began := time.Now()
 		if n.Store.Scrub(n.life, pace) == nil {
 			n.scrubs.sound.Store(&began)
+		}
+	}
+}
+
+// scrubHistory reads the closed volumes daily, or as often as its pace allows. It starts
+// anywhere, so that a node which is often restarted still comes to them all.
+func (n *Node) scrubHistory() {
+	for wait := firstScrub; n.sleep(wait); wait = scrubInterval {
+		count := uint64(len(n.Store.Volumes()))
+		start := rand.Uint64N(count + 1)
+		for i := uint64(0); i < count && n.life.Err() == nil; i++ {
+			_ = n.Store.ScrubVolume(n.life, 1+(start+i)%count, scrubBytesPerSecond) // The store notes any rot.
 		}
 	}
 }
@@ -86,9 +102,9 @@ func (n *Node) mendStore(ctx context.Context) {
 // canSpareStore lets damaged nodes go in the order of their ids.
 func (n *Node) canSpareStore(ctx context.Context, damagedSince time.Time) bool {
 	status := n.runner.Status()
-	disk := n.disk(status.LogBytes)
-	// What is set aside stays on the disk.
-	if status.Replacing || n.Leads() || disk.Floor > 0 && disk.Free < disk.Used+disk.Floor {
+	disk := n.config.measureDisk()
+	// The rows and the log that are set aside stay on the disk.
+	if status.Replacing || n.Leads() || disk.Floor > 0 && disk.Free < n.Store.HotBytes()+disk.Floor {
 		return false
 	}
 	hasSoundCopy := false

@@ -1,13 +1,14 @@
 package node_test
 
 import (
+	"bytes"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"io"
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 
 	"kestrelsound.coop/islandline/certificate"
@@ -19,21 +20,20 @@ import (
 	"kestrelsound.coop/islandline/order"
 )
 
-const oldMemo = "a memo that only a snapshot reads"
-
 // agedVillage has history that has left the nodes' logs and caches.
-func agedVillage(t *testing.T) *nodetest.Region {
-	region := village(t)
+func agedVillage(t *testing.T) (region *nodetest.Region, oldRow []byte) {
+	region = village(t)
 	region.StopAll()
 	for id, config := range region.Configs {
 		config.LogBytes = 16 << 10
+		config.VolumeBytes = 1
 		region.Configs[id] = config
 	}
 	region.StartAll()
-	// A slice is kept as it came, and no restart reads it.
+	// A slice's hash is kept in a row that no restart reads.
 	away := nodetest.Found(t, region.Network, 2)
 	away.Populate(1, 1000)
-	away.Do(1, order.Pay{To: charter.Address{Region: 1, Account: 3}, Amount: 1, Memo: oldMemo}, away.Member(1))
+	away.Do(1, order.Pay{To: charter.Address{Region: 1, Account: 3}, Amount: 1}, away.Member(1))
 	carry(t, away, region, certificate.Exports)
 	away.StopAll()
 	for range 40 {
@@ -46,21 +46,30 @@ func agedVillage(t *testing.T) *nodetest.Region {
 	for _, n := range region.Nodes {
 		wantBalance(t, n, 1, 200)
 	}
+	awaitSeal(t, region)
+	err := region.Any().Store.View(func(view *store.View) error {
+		hash := sha256.Sum256(view.Archived(0))
+		oldRow = hash[:]
+		return nil
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
 	region.StopAll()
 	region.StartAll()
-	return region
+	return region, oldRow
 }
 
-// rot flips a bit in a running node's oldest history.
-func rot(t *testing.T, config node.Config) {
+// rot flips a bit in a running node's rows.
+func rot(t *testing.T, config node.Config, row []byte) {
 	tables, _ := filepath.Glob(filepath.Join(config.DataDir, "store", "*.sst"))
-	for _, table := range tables {
-		content, _ := os.ReadFile(table)
-		at := strings.Index(string(content), oldMemo)
+	for _, path := range tables {
+		content, _ := os.ReadFile(path)
+		at := bytes.Index(content, row)
 		if at < 0 {
 			continue
 		}
-		file, err := os.OpenFile(table, os.O_WRONLY, 0)
+		file, err := os.OpenFile(path, os.O_WRONLY, 0)
 		if err == nil {
 			_, err = file.WriteAt([]byte{content[at] ^ 1}, int64(at))
 		}
@@ -69,19 +78,19 @@ func rot(t *testing.T, config node.Config) {
 		}
 		return
 	}
-	t.Fatal("no table holds the old memo")
+	t.Fatal("no table holds the old row")
 }
 
-// Whichever of the three leads meets its rot in sending a snapshot. Had each then
+// Whichever of the three leads meets its rot in making a snapshot. Had each then
 // given up its store, two would be left, and no region.
 func TestRotOnThreeNodesIsMendedOneAtATimeBesideAnEmptiedOne(t *testing.T) {
-	region := agedVillage(t)
+	region, oldRow := agedVillage(t)
 	leader := region.Any().Leader()
 	ids := slices.DeleteFunc([]charter.NodeID{1, 2, 3, 4, 5}, func(id charter.NodeID) bool { return id == leader })
 	rotten, emptied := []charter.NodeID{leader, ids[0], ids[1]}, ids[2]
 	region.Stop(emptied)
 	for _, id := range rotten {
-		rot(t, region.Configs[id])
+		rot(t, region.Configs[id], oldRow)
 	}
 	for _, id := range rotten[1:] {
 		if err := region.Nodes[id].Store.Scrub(t.Context(), 1<<30); !errors.Is(err, store.ErrCorrupt) || !warns(region.Nodes[id], "store_damaged", "") {
@@ -90,6 +99,9 @@ func TestRotOnThreeNodesIsMendedOneAtATimeBesideAnEmptiedOne(t *testing.T) {
 		if region.Nodes[id].CanSpareStore(nodetest.Patience(t)) {
 			t.Fatalf("node %d would give up its store while another is down", id)
 		}
+	}
+	if err := node.WriteBackup(region.Nodes[leader].Store, io.Discard); !errors.Is(err, store.ErrCorrupt) {
+		t.Fatalf("the leader's snapshot returned %v", err)
 	}
 	if err := os.RemoveAll(region.Configs[emptied].DataDir); err != nil {
 		t.Fatal(err)
@@ -121,12 +133,22 @@ func TestRotOnThreeNodesIsMendedOneAtATimeBesideAnEmptiedOne(t *testing.T) {
 			t.Errorf("node %d: %v", id, err)
 		}
 	}
+	// The rot cost none of them its history.
+	for _, id := range rotten {
+		nodetest.Eventually(t, "every volume", func(context.Context) bool { return !region.Nodes[id].Incomplete() })
+		dir, first := region.Configs[id].DataDir, "store/volumes/00000001.vol"
+		aside, _ := filepath.Glob(filepath.Join(dir, "set-aside-*", first))
+		old, _ := os.Stat(aside[0])
+		if now, _ := os.Stat(filepath.Join(dir, first)); !os.SameFile(old, now) {
+			t.Errorf("node %d has fetched a volume that it had", id)
+		}
+	}
 }
 
 func TestWithRotOnEveryNodeNoneGivesUpItsStore(t *testing.T) {
-	region := agedVillage(t)
+	region, oldRow := agedVillage(t)
 	for _, config := range region.Configs {
-		rot(t, config)
+		rot(t, config, oldRow)
 	}
 	first := region.Nodes[1]
 	if region.Any().Leader() == 1 {

@@ -9,13 +9,24 @@ import (
 	"kestrelsound.coop/islandline/internal/consensus"
 )
 
+// An Extent says how much of its log a salvage adds to a store.
+type Extent uint8
+
+const (
+	// WholeLog includes the last entries, which the log does not know to be committed.
+	WholeLog Extent = iota
+	// CommittedOnly leaves those out.
+	CommittedOnly
+	// StoreOnly makes an ordinary backup, which a node of the same lineage can be restored from.
+	StoreOnly
+)
+
 // Salvage writes a backup from a stopped node's store and log, for a region with too
 // few nodes left to answer. The disk may be the last there is, so it works on a copy,
 // in an empty scratch directory.
 //
 // The store is flushed only now and then, so the newest payments are in the log alone.
-// With unconfirmed, it also applies those that the log does not know to be committed.
-func Salvage(config Config, scratch string, unconfirmed bool, to io.Writer) (consensus.Replayed, error) {
+func Salvage(config Config, scratch string, extent Extent, to io.Writer) (consensus.Replayed, error) {
 	copied, err := config.copyData(scratch)
 	if err != nil {
 		return consensus.Replayed{}, err
@@ -36,7 +47,10 @@ func Salvage(config Config, scratch string, unconfirmed bool, to io.Writer) (con
 	if err != nil {
 		return consensus.Replayed{}, err
 	}
-	replayed, err := consensus.Replay(copied.disk(), replica, unconfirmed)
+	var replayed consensus.Replayed
+	if extent != StoreOnly {
+		replayed, err = consensus.Replay(copied.disk(), replica, extent == WholeLog)
+	}
 	if err != nil {
 		return replayed, err
 	}

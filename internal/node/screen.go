@@ -61,11 +61,6 @@ func (r *Replica) Screen(raw []byte) (parts []Part, duplicates int, err error) {
 	return parts, duplicates, nil
 }
 
-// weigh estimates the work of applying a run of a slice's records, in imports.
-func weigh(slice *certificate.Slice, run certificate.Interval) uint64 {
-	return run.Len() + settleWeight*ledger.Work(slice, run)
-}
-
 // skipped explains why the ledger took nothing from a piece of cargo.
 func skipped(reason error) error {
 	if reason == nil {

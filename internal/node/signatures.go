@@ -14,9 +14,6 @@ import (
 const (
 	signingTime      = 5 * time.Second
 	mostPatientCalls = 32
-	// A leader that has had no checkpoint signed for unsignedFor hands over. If no
-	// node can do better, that costs the region a moment each minute.
-	unsignedFor = time.Minute
 )
 
 // gatherSignatures asks all five nodes to sign, and returns a quorum for each
@@ -89,23 +86,4 @@ func combineAll(held *charter.Charter, notes []certificate.Note, signatures [][]
 		}
 	}
 	return quorums
-}
-
-// noteSigning makes way for another leader if this one cannot get checkpoints
-// signed. The log keeps its connections while appeals need new ones, so a node can
-// go on leading, and look healthy, though nothing leaves its region.
-func (n *Node) noteSigning(ctx context.Context, failure error) {
-	if failure == nil || !n.Leads() {
-		n.unsignedSince.Store(nil)
-		return
-	}
-	now := time.Now().Add(time.Duration(n.skew.Load())) // Unlike n.Now, it is steady.
-	n.unsignedSince.CompareAndSwap(nil, &now)
-	since := n.unsignedSince.Load()
-	if since != nil && now.Sub(*since) >= unsignedFor && n.unsignedSince.CompareAndSwap(since, nil) {
-		n.log.Warn("this node hands over, having had no checkpoint signed for a minute", "error", failure)
-		ctx, cancel := context.WithTimeout(ctx, signingTime)
-		defer cancel()
-		_ = n.HandOver(ctx) // If that fails, it is due again in a minute.
-	}
 }

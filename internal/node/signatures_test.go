@@ -98,20 +98,22 @@ func TestALeaderThatGetsNoCheckpointSignedForAMinuteHandsOver(t *testing.T) {
 	region.StartAll()
 	region.Do(1, order.Pay{To: charter.Address{Region: 2, Account: 1}, Amount: 1}, region.Member(1))
 
-	// An election may take the lead away too, so it must happen in the very call that is due.
-	nodetest.Eventually(t, "a handover", func(ctx context.Context) bool {
-		leader := region.Nodes[region.Any().Leader()]
-		return leader != nil && stillLeadsAfterFailingToCertify(ctx, t, leader, 0) &&
-			stillLeadsAfterFailingToCertify(ctx, t, leader, 10*time.Second) &&
-			!stillLeadsAfterFailingToCertify(ctx, t, leader, time.Minute)
+	// An election may take the lead away too, so the handicap must come in the very call that is due.
+	var leader *node.Node
+	nodetest.Eventually(t, "a handicap", func(ctx context.Context) bool {
+		leader = region.Nodes[region.Any().Leader()]
+		return leader != nil && !givesUpAfterFailingToCertify(ctx, t, leader, 0) &&
+			!givesUpAfterFailingToCertify(ctx, t, leader, 10*time.Second) &&
+			givesUpAfterFailingToCertify(ctx, t, leader, time.Minute)
 	})
+	nodetest.Eventually(t, "a handover", func(context.Context) bool { return !leader.Leads() })
 }
 
-func stillLeadsAfterFailingToCertify(ctx context.Context, t *testing.T, leader *node.Node, later time.Duration) bool {
+func givesUpAfterFailingToCertify(ctx context.Context, t *testing.T, leader *node.Node, later time.Duration) bool {
 	leader.SkewClock(later)
 	defer leader.SkewClock(0)
 	if _, err := leader.Certify(ctx, abroad); err == nil {
 		t.Fatal("nodes with no checkpoint keys signed")
 	}
-	return leader.Leads()
+	return leader.IsUnsigned()
 }

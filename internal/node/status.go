@@ -9,15 +9,19 @@ import (
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/store"
 )
 
 // Status is how one node sees things. It asks no other, so it may be behind.
 type Status struct {
 	Consensus consensus.Status
 	Alarms    []Alarm
-	Disk      Disk
-	Counts    Counts
-	Writers   Writers
+	// Warnings tell of a set-up that works today, and will cost something on a bad day.
+	Warnings []Alarm
+	Disk     Disk
+	Counts   Counts
+	Writers  Writers
+	Holdings store.Holdings
 }
 
 // An Alarm needs an operator. The runbook has a section for each code.
@@ -35,12 +39,25 @@ type Counts struct {
 func (n *Node) Status() Status {
 	status := Status{Consensus: n.runner.Status(), Counts: n.Counts(), Writers: n.writers.read()}
 	status.Disk = n.disk(status.Consensus.LogBytes)
+	status.Holdings, _ = n.Store.Holdings() // A store that has stopped raises an alarm.
 	status.Alarms = n.alarms(status.Disk)
+	status.Warnings = n.warnings()
 	return status
+}
+
+func (n *Node) warnings() (warnings []Alarm) {
+	warn := func(code, text string) { warnings = append(warnings, Alarm{code, text}) }
+	if n.config.MarkDir == "" {
+		warn("no_mark_device", "with no second device for the mark, three nodes cannot restart the region after a blackout, and wait for a fourth")
+	}
+	return warnings
 }
 
 // Consensus is the part of Status that is cheap enough for any caller.
 func (n *Node) Consensus() consensus.Status { return n.runner.Status() }
+
+// Lagging reports whether members would be served sooner by another node.
+func (n *Node) Lagging() bool { return n.runner.Lagging() }
 
 // Counts is another such part.
 func (n *Node) Counts() Counts {
@@ -59,13 +76,14 @@ func (n *Node) alarms(disk Disk) (alarms []Alarm) {
 			raise("replicas_differ", "this node's ledger differs from node %d's", peer)
 		}
 	}
+	n.sealAlarms(raise)
 	agreement := n.runner.Status()
 	for _, foreigner := range agreement.Foreigners {
 		alarms = append(alarms, foreignerAlarm(agreement.Lineage, foreigner))
 	}
 	n.diskAlarms(disk, raise)
 	if aside, _ := filepath.Glob(n.config.path(asidePrefix + "*")); len(aside) > 0 {
-		raise("store_set_aside", "a corrupt store was set aside in %s: check the disk, then delete it", filepath.Base(aside[0]))
+		raise("store_set_aside", "a corrupt store was set aside in %s: check the disk, and delete that once this node has caught up", filepath.Base(aside[0]))
 	}
 	if last := n.counts.meaningless.Load(); last != nil {
 		raise("meaningless_entry", "the log held something that means nothing, and it was passed over: %v", last.Why)

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/schedule"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -14,9 +15,15 @@ type request struct {
 	tickets []ticket // by those places
 	bytes   int
 	work    int
-	release func() // gives back what it holds of the window for heavy requests
+	job     schedule.Job   // of a light request, in the queue
+	window  *schedule.Turn // of a heavy one
 	answers []Answer
 	done    chan struct{}
+}
+
+// sender charges a batch to its first order's payer.
+func (r *request) sender() schedule.Sender {
+	return schedule.Sender{Group: r.tickets[r.places[0]].payer}
 }
 
 // Submit carries out orders, each at most once however often it is sent, and
@@ -24,7 +31,7 @@ type request struct {
 func (n *Node) Submit(ctx context.Context, orders ...*order.Signed) []Answer {
 	answers := make([]Answer, len(orders))
 	tickets := n.issueTickets(ctx, orders, answers)
-	n.catchUpIfSpent(ctx, tickets, answers)
+	n.findSpent(ctx, orders, tickets, answers)
 	n.vet(ctx, orders, tickets, answers)
 	n.turnAwayOverBudget(orders, tickets, answers)
 	n.turnAwayIfFull(ctx, orders, answers)
@@ -32,16 +39,16 @@ func (n *Node) Submit(ctx context.Context, orders ...*order.Signed) []Answer {
 	requests := n.admit(orders, tickets, heavy, answers)
 	for _, request := range requests {
 		if heavy {
-			n.queueHeavy(ctx, request)
+			n.proposeHeavy(ctx, request)
 		} else {
-			n.requests <- request // It has room for all that admission lets in.
+			n.queue.put(request)
 		}
 	}
 	for _, request := range requests {
 		answered := n.await(ctx, request.done)
 		for i, place := range request.places {
 			if answered {
-				answers[place] = request.answers[i]
+				answers[place] = n.recallInTurn(ctx, orders[place], n.finishOrder(ctx, orders[place], request.answers[i]))
 			} else {
 				answers[place].Err = ErrUnknown
 			}
@@ -68,6 +75,7 @@ func (n *Node) await(ctx context.Context, done <-chan struct{}) bool {
 // standing here. The rest get a ticket.
 func (n *Node) issueTickets(ctx context.Context, orders []*order.Signed, answers []Answer) []ticket {
 	tickets := make([]ticket, len(orders))
+	stale := n.isStale() // Asked first, so that it speaks for what is read below.
 	look := func() (allEntitled bool) {
 		allEntitled = true
 		err := n.Store.Read(func(l *ledger.Ledger) {
@@ -77,7 +85,7 @@ func (n *Node) issueTickets(ctx context.Context, orders []*order.Signed, answers
 					allEntitled = false
 					continue
 				}
-				tickets[i] = ticket{payer: payerOf(l, signed), spent: n.hasSpent(l, signed)}
+				tickets[i] = ticket{payer: payerOf(l, signed), unsure: stale || n.nearLimit(l, signed.Account)}
 			}
 		})
 		if err != nil {

@@ -49,7 +49,7 @@ func (m *member) keepRelic() *relic {
 	home := m.photograph(m.disk.log)
 	kept := &relic{
 		owner: m.ownPapers().Owner(), lineage: status.Lineage, run: status.Run, welcomed: status.Welcomed,
-		data: m.copyData(m.disk), mark: home[m.markPath()], home: home.without(logDir),
+		data: m.copyOwnData(), mark: home[m.markPath()], home: home.without(logDir),
 	}
 	m.attic = append(m.attic, kept)
 	return kept

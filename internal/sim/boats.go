@@ -17,8 +17,8 @@ import (
 
 // sail loads a boat with all that is unsettled, and leaves it to its fate.
 func (r *region) sail() {
-	drive := slices.Concat(r.anyMember().load(), slices.Concat(r.relayed...))
-	r.relayed = nil
+	from := r.anyMember()
+	drive := slices.Concat(from.load(), from.loadRelayed())
 	if len(drive) == 0 {
 		return
 	}
@@ -194,9 +194,8 @@ func (m *member) importInTurn(proposals [][]byte, done func()) {
 // screen chooses proposals as Node.Import does.
 func (m *member) screen(b *boot, piece cargo.Piece) (proposals [][]byte) {
 	if destination := piece.Parcel.Stream.Destination; destination != m.region.id {
-		if !m.calm && m.chance(20) {
-			m.note("parcel relayed")
-			m.relayed = append(m.relayed, piece.Frame)
+		if m.onlyWay || !m.calm && m.chance(20) {
+			m.keepForRelay(b, piece)
 		}
 		return nil
 	}
@@ -240,6 +239,7 @@ func (r *region) doChores() {
 			m.propose(node.ProposeStatement(), consensus.Urgent, func(any) {})
 		}
 	}), "looking for chores")
+	m.tendVolumes()
 	statement, err := m.boot.Unsigned()
 	r.must(err, "looking for an unsigned statement")
 	if statement == nil {

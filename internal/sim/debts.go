@@ -24,20 +24,17 @@ type debts struct {
 	payers map[charter.AccountID]bool
 }
 
-func (r *region) newDebts(here *store.View) debts {
-	return debts{r, here, map[charter.AccountID]charter.Amount{}, map[charter.AccountID]bool{}}
-}
-
 // judgeCorrections demands that every account has borne exactly what was paid out
 // abroad in its name, and been given all that was sent to it. Nothing may be in flight.
 func (r *region) judgeCorrections() {
 	r.witness.look(func(here *store.View) {
-		d := r.newDebts(here)
+		d := debts{r, here, map[charter.AccountID]charter.Amount{}, map[charter.AccountID]bool{}}
 		for _, peer := range r.regions {
 			if peer != r {
-				peer.witness.look(d.addPeer)
+				peer.witness.look(d.addAbroad)
 			}
 		}
+		d.mergeForgottenPurses() // First, so that what the treasury kept for a number is not counted as given.
 		bookedByHand, treasuryRanDry := d.subtractHere()
 		var unpaid charter.Amount
 		for _, account := range slices.Sorted(maps.Keys(d.owed)) {
@@ -55,20 +52,16 @@ func (r *region) judgeCorrections() {
 	})
 }
 
-// addPeer adds what one peer's history shows. What was done under a purse's forgotten
-// number is that purse's, if it paid that peer. Otherwise nothing ties the two together.
-func (d debts) addPeer(there *store.View) {
-	shown := d.newDebts(d.here)
-	shown.addAbroad(there)
-	for number, owed := range shown.owed {
-		home, wasPurse := d.purseHomes[number]
+// mergeForgottenPurses counts what was done under a purse's forgotten number as that
+// purse's, if it paid any peer. Otherwise nothing ties the two together.
+func (d debts) mergeForgottenPurses() {
+	for number, home := range d.purseHomes {
 		_, remembered := d.here.Account(number)
-		if wasPurse && !remembered && shown.payers[number] {
-			if purse, reopened := d.here.Visitor(home); reopened {
-				number = purse
-			}
+		purse, reopened := d.here.Visitor(home)
+		if reopened && !remembered && d.payers[number] {
+			d.owed[purse] += d.owed[number]
+			delete(d.owed, number)
 		}
-		d.owed[number] += owed
 	}
 }
 
@@ -138,7 +131,7 @@ func (d debts) subtractHere() (bookedByHand charter.Amount, treasuryRanDry bool)
 		}
 		balances[line.Account] = line.Balance
 		switch {
-		case line.Kind == ledger.Corrected && !strings.HasPrefix(line.Memo, "export "):
+		case line.Kind == ledger.Corrected && !strings.HasPrefix(line.Memo, "export ") && line.Memo != ledger.ReclaimedMemo:
 		case line.Kind == ledger.Corrected && line.Counterparty.Account != charter.Treasury:
 			d.checkStandIn(line, balances[line.Counterparty.Account])
 			d.owed[line.Counterparty.Account] -= line.Amount
@@ -155,7 +148,7 @@ func (d debts) checkStandIn(line ledger.Posting, balance charter.Amount) {
 	if line.Account != charter.Treasury || exists && (line.Amount > 0 || balance > 0) {
 		d.fail("r%d posts %+v for an account that holds %d", d.id, line, balance)
 	}
-	if _, wasPurse := d.purseHomes[line.Counterparty.Account]; wasPurse && !exists && line.Amount < 0 {
+	if _, wasPurse := d.purseHomes[line.Counterparty.Account]; wasPurse && !exists && line.Amount < 0 && line.Memo != ledger.ReclaimedMemo {
 		d.fail("r%d posts %+v for a purse whose number it has forgotten", d.id, line)
 	}
 	d.note("treasury stood in", line)

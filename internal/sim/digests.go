@@ -43,6 +43,7 @@ func (m *member) stray() {
 			m.fail("%v has nothing to compare with %v", peer, m)
 		}
 	}
+	m.exposeBySeal()
 	m.forget(&backup{})
 	m.astray = false
 	if !m.until(60*second, m.allReady) || m.boot.Store.Digest() != m.witness.Store.Digest() {

@@ -17,7 +17,7 @@ import (
 
 func (r *region) keepBackup() {
 	m := r.anyMember()
-	if m.boot == nil {
+	if m.boot == nil || !m.isWhole() {
 		r.after(second/4, r.keepBackup)
 		return
 	}

@@ -1,12 +1,15 @@
 package sim
 
 import (
-	"bytes"
 	"errors"
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/consensus"
 )
+
+// A node that sends more than messageStorm messages between two ticks is in an exchange
+// that feeds on itself, and the run might never end.
+const messageStorm = 10_000
 
 // carryOut does what a node's consensus asks for, as consensus.Runner does in a
 // real process: it sends, writes and applies, each after a delay drawn from the seed.
@@ -15,11 +18,16 @@ func (m *member) carryOut(b *boot) {
 	if !m.survives(err) {
 		return
 	}
+	b.sentSinceTick += len(effects.Messages)
+	if b.sentSinceTick > messageStorm {
+		m.fail("a storm of messages: %v has sent %d since its last tick", m, b.sentSinceTick)
+	}
 	for i := range effects.Messages {
 		m.send(charter.NodeID(effects.Messages[i].To), effects.Messages[i].Append(nil))
 	}
 	if effects.Write != nil {
-		m.later(m.taskTime(), func(b *boot) { m.write(b, effects.Write) })
+		mendsMark := !m.soundMark && b.keepsMark && m.hasCaughtUp()
+		m.later(m.taskTime(), func(b *boot) { m.write(b, effects.Write, mendsMark) })
 	}
 	if effects.Job != nil {
 		m.later(m.taskTime(), func(b *boot) {
@@ -30,9 +38,6 @@ func (m *member) carryOut(b *boot) {
 	}
 	if effects.AlarmMs > 0 {
 		m.later(effects.AlarmMs, func(*boot) {})
-	}
-	for _, transfer := range effects.Transfers {
-		m.later(m.latency(), func(b *boot) { m.transfer(b, transfer) })
 	}
 	for _, answer := range effects.Answers {
 		answer()
@@ -47,34 +52,15 @@ func (m *member) taskTime() int64 {
 	return m.between(0, m.settings.DiskLatency)
 }
 
-func (m *member) write(b *boot, write *consensus.Write) {
+func (m *member) write(b *boot, write *consensus.Write, mendsMark bool) {
+	m.writes++
 	if m.survives(errors.Join(b.log.Write(write), b.log.Tidy())) {
-		m.later(m.between(0, 1), func(b *boot) { b.core.Persisted() })
-	}
-}
-
-// transfer sends a snapshot, which may be cut short, and whose receipt may be lost.
-func (m *member) transfer(b *boot, transfer consensus.Transfer) {
-	offer, snapshot, err := b.applier.Snapshot(transfer)
-	m.must(err, "taking a snapshot")
-	var stream bytes.Buffer
-	_, err = snapshot.WriteTo(&stream)
-	m.must(errors.Join(err, snapshot.Close()), "writing a snapshot")
-	if !m.calm && m.chance(20) {
-		stream.Truncate(m.IntN(stream.Len()))
-	}
-	delay := m.between(1, 300)
-	restored := false
-	if to := m.region.member(charter.NodeID(transfer.To)); m.reaches(to) && m.speaksTo(to) {
-		to.later(delay, func(b *boot) {
-			restored = b.log.CheckOffer(offer) == nil && b.applier.Restore(offer, &stream) == nil
-			if restored {
-				m.note("snapshot", m, to)
-				to.later(m.between(0, 5), func(b *boot) { m.must(b.core.Restored(uint64(m.id), offer), "restoring") })
-			}
+		m.soundMark = m.soundMark || mendsMark
+		m.later(m.between(0, 1), func(b *boot) {
+			m.promised = m.writes
+			b.core.Persisted()
 		})
 	}
-	m.later(delay+m.between(1, 50), func(b *boot) { b.core.Transferred(transfer, restored) })
 }
 
 // send delays, repeats or loses a message.

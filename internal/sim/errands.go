@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/consensus"
@@ -31,6 +32,10 @@ func (r *region) give(account charter.AccountID, body order.Body, secrets ...*ch
 
 func (w *world) newID() (id order.ID) {
 	binary.BigEndian.PutUint64(id[:], w.Uint64())
+	if w.chance(50) { // Dated, by a clock that may be ahead or behind.
+		binary.BigEndian.PutUint64(id[8:], w.Uint64())
+		id = id.Dated(time.UnixMilli(epoch + w.now + w.between(-3*second, 3*second)))
+	}
 	return id
 }
 
@@ -76,7 +81,7 @@ func (e *errand) send() {
 		var entitled error
 		e.must(b.Store.Read(func(l *ledger.Ledger) { entitled = l.Entitled(e.signed) }), "screening")
 		if entitled == nil {
-			m.propose(node.ProposeOrders(e.signed), consensus.Urgent, func(result any) { e.hear(result.([]node.Answer)[0]) })
+			m.propose(node.ProposeOrders(e.signed), consensus.Urgent, func(result any) { e.hear(b.Recall(e.signed, result.([]node.Answer)[0])) })
 		}
 	})
 }
@@ -112,6 +117,9 @@ func passesFence(body order.Body) bool {
 func (e *errand) lastRuling() node.Answer { return e.rulings[len(e.rulings)-1] }
 
 func (e *errand) hear(answer node.Answer) {
+	if answer.Err == node.ErrUnknown {
+		return // The receipt is out of that node's reach.
+	}
 	if !slices.ContainsFunc(e.rulings, func(ruling node.Answer) bool { return sameAnswer(ruling, answer) }) {
 		e.fail("P1, P2: order %v was answered %+v, and the log says %+v", e.signed.ID, answer, e.rulings)
 	}
@@ -145,7 +153,7 @@ func (e *errand) reuse() {
 	signed, err := other.With(e.signed.Signers...) // Past Submit, nothing checks a member's signature.
 	e.must(err, "signing")
 	e.anyMember().propose(node.ProposeOrders(signed), consensus.Urgent, func(result any) {
-		if err := result.([]node.Answer)[0].Err; !errors.Is(err, ledger.ErrIDReused) && !errors.Is(err, ledger.ErrNotEntitled) {
+		if err := e.witness.Recall(signed, result.([]node.Answer)[0]).Err; !errors.Is(err, ledger.ErrIDReused) && !errors.Is(err, ledger.ErrNotEntitled) {
 			e.fail("P2: other content under id %v got %+v", signed.ID, result)
 		}
 		e.note("id reused")

@@ -53,6 +53,12 @@ var faults = map[string]func(*member){
 			each.restart(true)
 		}
 	},
+	"shutdown": (*member).shutDown,
+	"blackout on batteries": func(m *member) {
+		for _, each := range m.serving() {
+			each.shutDown()
+		}
+	},
 	"cut": func(m *member) {
 		side := []*member{m, pick(m.world, m, m.anyMember())}
 		deaf, mute := m.chance(70), m.chance(70)
@@ -60,6 +66,7 @@ var faults = map[string]func(*member){
 	},
 	"empty disk":        func(m *member) { m.forget(&backup{}) },
 	"old disk":          (*member).oldDisk,
+	"last writes lost":  (*member).loseLastWrites,
 	"foreign disk":      (*member).foreignDisk,
 	"stray spares":      (*member).straySpares,
 	"stale mark":        (*member).staleMark,
@@ -75,6 +82,8 @@ var faults = map[string]func(*member){
 	"rotate unheeded":   (*member).rotateUnheeded,
 	"new trustees":      (*member).changeTrustees,
 	"corrupt store":     (*member).rotStore,
+	"rotten file":       (*member).rotFile,
+	"long refill":       (*member).refillSlowly,
 	"ailing disks":      (*member).ail,
 	"failed sync":       (*member).failSync,
 	"corrupt log":       (*member).rotLog,
@@ -103,11 +112,16 @@ func (r *region) divide(side []*member, deaf, mute bool, duration int64) {
 	r.after(duration, func() { clear(cuts) })
 }
 
+// backUp passes over a disk that lacks history. A node that is put back on one, and cannot know
+// it, would have one copy fewer than the others had counted.
 func (m *member) backUp() {
+	if m.boot != nil && !m.isWhole() {
+		return
+	}
 	if kept := m.keepRelic(); kept != nil {
 		m.backups = append(m.backups, kept.data)
 	} else if !m.meddled {
-		m.backups = append(m.backups, m.copyData(m.disk))
+		m.backups = append(m.backups, m.copyOwnData())
 	}
 }
 
@@ -139,8 +153,13 @@ func (m *member) forget(data *backup) {
 	if unaware && m.replacing > 0 {
 		m.note("old disk during a replacement")
 	}
-	m.restart(m.chance(70))
+	if m.chance(25) {
+		m.shutDown()
+	} else {
+		m.restart(m.chance(70))
+	}
 	m.disk, m.forgetful, m.unaware = m.swapData(m.disk, data), true, unaware
+	m.disk.outdated = data.writes > 0 && data.writes < m.promised
 	if data.foreign {
 		m.meddle()
 	}
@@ -159,7 +178,7 @@ func (m *member) ambush() {
 	others := slices.DeleteFunc(m.serving(), func(other *member) bool { return other == leader })
 	m.Shuffle(len(others), reflect.Swapper(others))
 	absent, turncoat := others[:2], pick(m.world, others[2], leader)
-	before := pick(m.world, m.copyData(turncoat.disk), m.copyData(turncoat.disk), &backup{})
+	before := pick(m.world, turncoat.copyOwnData(), turncoat.copyOwnData(), &backup{})
 	m.divide(absent, true, true, 10*second)
 	for range 3 {
 		m.wish()

@@ -20,6 +20,7 @@ func (w *world) judge() {
 			r.judgeExports(view)
 			return nil
 		}), "reading the final books")
+		r.judgeSeals()
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -24,28 +25,32 @@ type member struct {
 	kept homeFiles
 	wallClock
 
-	boot        *boot // nil while it is down
-	pausedUntil int64
-	slowUntil   int64
-	backups     []*backup
+	boot            *boot // nil while it is down
+	pausedUntil     int64
+	slowUntil       int64
+	slowUpkeepUntil int64
+	backups         []*backup
 	// forgetful is set from when it loses data until it is clean again, and
 	// unaware if nothing on its disks can tell it so.
 	forgetful, unaware bool
 	retired            bool
 	// changing is set from when it is hired as a successor, or is given one, until that is over.
 	changing bool
-	// died is set if it was gone for good before its successor was hired.
-	died bool
 	// replacesDead is set until it votes in place of a node that is gone.
 	replacesDead bool
 	// astray is set while its ledger is not what the log would make it.
 	astray bool
 	// meddled is set while its disk or its pin may not be its own.
 	meddled bool
-	// markless is set while it starts where it cannot see its mark.
-	markless bool
+	// hidden are the directories for its mark that it cannot see as it starts.
+	hidden []string
 	// doubtfulMark is set once it has been given an old mark, or has run without its own.
 	doubtfulMark bool
+	// soundMark is set while its mark would prove its disk current: it wrote the mark
+	// itself when it was clean, and nothing has since replaced it, outrun it or wiped it.
+	soundMark bool
+	// writes counts those to its log, on any disk, and promised those that it has acted on.
+	writes, promised int
 	// A spare is a machine of another lineage, and no witness watches it. One that
 	// has taken this node's address is its understudy.
 	spare      bool
@@ -58,9 +63,15 @@ type boot struct {
 	log       *consensus.Disk
 	applier   *consensus.Applier
 	core      *consensus.Core
+	repairer  *node.Repairer
 	directory *node.Directory
+	cores     *cores // in a crowded run
 
+	sentSinceTick  int
 	slowHandOvers  uint64 // that have been noted
+	ledKeyless     bool   // a second ago
+	keepsMark      bool
+	flushedMark    bool   // to a second device
 	welcomedBefore uint64 // Status.Welcomed at its start
 }
 
@@ -71,12 +82,13 @@ func (m *member) diskConfig() consensus.DiskConfig {
 		FS: m.disk.fused(), Dir: logDir, HomeDir: homeDir, Owner: m.ownPapers().Owner(),
 		SegmentBytes: m.settings.SegmentBytes, KeepBytes: m.settings.KeepBytes,
 	}
-	if m.settings.RunDirs && !m.markless {
+	if m.settings.RunDirs && !slices.Contains(m.hidden, runDir) {
 		config.RunDir = runDir
 	}
-	if m.settings.SecondDevices && !m.markless {
+	if m.settings.SecondDevices && !slices.Contains(m.hidden, markDir) {
 		config.MarkDir = markDir
 		config.MarkSlots = 3
+		config.MarkRefreshMs = markRefreshMs
 	}
 	return config
 }
@@ -90,7 +102,12 @@ func (m *member) start() {
 	}
 	b := &boot{Replica: m.openReplica(m.disk.store, m.id, new(*m.keys))}
 	b.directory = m.openDirectory(b.Replica)
+	b.keepsMark = m.markPath() != "" && m.hidden == nil
+	if m.forgetful || !b.keepsMark {
+		m.soundMark = false
+	}
 	m.boot = b
+	m.scrub()
 	var err error
 	b.applier, err = consensus.NewApplier(m.machine(b))
 	m.must(err, "reading the bookmark")
@@ -101,17 +118,22 @@ func (m *member) start() {
 	booted := m.now
 	b.core, err = consensus.NewCore(consensus.CoreConfig{
 		ID: uint64(m.id), Disk: b.log, Applier: b.applier, Tuning: m.settings.Tuning,
-		Rand:   rand.New(rand.NewPCG(m.Uint64(), 0)),
-		Wall:   m.wall,
-		Steady: func() int64 { return m.now - booted },
-		Logger: slog.New(narrator{slog.DiscardHandler, m}),
+		Rand:       rand.New(rand.NewPCG(m.Uint64(), 0)),
+		Wall:       m.wall,
+		Steady:     func() int64 { return m.now - booted },
+		Processor:  m.processor(),
+		Incomplete: b.Incomplete(),
+		Logger:     slog.New(narrator{slog.DiscardHandler, m}),
 	})
 	m.must(err, "starting consensus")
+	m.checkNotTakenForCurrent(b)
 	b.welcomedBefore = b.core.Status().Welcomed
 	if !m.spare {
 		m.keepInTouch(b)
 	}
 	m.tick()
+	b.repairer = node.NewRepairer(b.Replica, repairRegion{m, b})
+	m.later(0, m.repair)
 }
 
 func (m *member) machine(b *boot) consensus.Machine {
@@ -139,7 +161,7 @@ func (r *region) openReplica(fs vfs.FS, id charter.NodeID, keys *charter.NodeKey
 }
 
 func (r *region) storeConfig(fs vfs.FS) store.Config {
-	return store.Config{FS: fs, Dir: storeDir, Charter: r.network.Charter, Region: r.id, Memory: store.Tiny}
+	return store.Config{FS: fs, Dir: storeDir, Charter: r.network.Charter, Region: r.id, Memory: store.Tiny, AwaitMerge: true}
 }
 
 // papers are what a node of the region is given by its operator.
@@ -179,8 +201,14 @@ func (m *member) survives(err error) bool {
 func (m *member) crash(powerCut bool) {
 	dead := m.boot
 	m.boot, m.pausedUntil, m.disk = nil, 0, m.survivors(m.disk, powerCut)
+	if powerCut && m.settings.RunDirs && (dead == nil || !dead.flushedMark) {
+		m.soundMark = false // It was in memory.
+	}
 	if dead == nil {
 		return
+	}
+	if dead.repairer != nil {
+		dead.repairer.Close()
 	}
 	m.must(dead.Store.Close(), "closing a dead store")
 	if dead.log != nil {
@@ -215,6 +243,7 @@ func (m *member) later(delay int64, input func(*boot)) {
 
 func (m *member) tick() {
 	m.later(consensus.TickInterval.Milliseconds()+m.between(-2, 2), func(b *boot) {
+		b.sentSinceTick = 0
 		b.core.Tick()
 		if m.now < m.slowUntil && b.core.Status().SlowHandOvers > b.slowHandOvers {
 			m.note("slow leader handed over", m)
@@ -234,10 +263,14 @@ func (m *member) awake() bool { return m.boot != nil && m.now >= m.pausedUntil }
 // propose gives a proposal to this node. done may never be called.
 func (m *member) propose(data []byte, lane consensus.Lane, done func(result any)) {
 	m.later(0, func(b *boot) {
-		b.core.Propose(b.WithEntropy(data), lane, func(result any, err error) {
-			if consensus.Failure(err) == nil {
-				done(result)
-			}
+		m.inTurn(b, lane, func() {
+			b.core.Propose(b.WithEntropy(data), lane, func(result any, err error) {
+				if wanted := node.WantedBy(result); wanted != nil {
+					m.later(0, func(b *boot) { m.proposeAgain(b, data, wanted, done) })
+				} else if consensus.Failure(err) == nil {
+					done(result)
+				}
+			})
 		})
 	})
 }

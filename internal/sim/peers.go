@@ -58,7 +58,7 @@ func (m *member) keepInTouch(b *boot) {
 	for _, entry := range b.directory.Unheard(status) {
 		m.swapNews(b, m.member(entry.ID))
 	}
-	m.yieldIfKeyless(b)
+	m.reportHandicap(b)
 	m.later(second, m.keepInTouch)
 }
 
@@ -96,19 +96,12 @@ func (m *member) checkDeparted(b *boot, status consensus.Status) {
 	}
 }
 
-func (m *member) yieldIfKeyless(b *boot) {
-	if !m.leads() || b.CanSeal() {
-		return
-	}
-	var able []consensus.NodeID
-	for _, peer := range m.members {
-		if peer.awake() && m.reaches(peer) && m.speaksTo(peer) && peer.boot.CanSeal() {
-			able = append(able, consensus.NodeID(peer.id))
-		}
-	}
-	if b.core.HandOverTo(able) && m.lacksNewestKey() {
+func (m *member) reportHandicap(b *boot) {
+	b.core.SetHandicap(b.Handicap())
+	if b.ledKeyless && !m.leads() && b.core.Status().LeaderHandicap < b.Handicap() && m.lacksNewestKey() {
 		m.note("keyless leader handed over", m)
 	}
+	b.ledKeyless = m.leads() && !b.CanSeal()
 }
 
 // leaderCanSeal reports whether links, which only a leader keeps, would carry cargo.

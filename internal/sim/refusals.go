@@ -25,7 +25,7 @@ type rejection struct {
 func (r *region) sendOnce(signed *order.Signed) {
 	r.anyMember().later(0, func(b *boot) {
 		b.core.Propose(b.WithEntropy(node.ProposeOrders(signed)), consensus.Urgent, func(result any, err error) {
-			answer := node.Answers(1, result, err)[0]
+			answer := b.Recall(signed, node.Answers(1, result, err)[0])
 			if code, rejected := api.CodeOf(answer.Err); rejected {
 				r.rejections = append(r.rejections, rejection{r, signed, code})
 				r.note("lone order "+string(code.Answer()), code)

@@ -8,6 +8,7 @@ import (
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/charter/chartertest"
 	"kestrelsound.coop/islandline/internal/consensus"
+	"kestrelsound.coop/islandline/internal/courier"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -22,8 +23,9 @@ type region struct {
 	witness *witness
 	// rehearsed is set once spares have been run for it.
 	rehearsed bool
-	// relayed is cargo for other regions that a boat left here.
-	relayed   [][]byte
+	// hold has cargo for other regions that a boat left here: all of it, while this is their only way.
+	hold      *courier.Hold
+	onlyWay   bool
 	issues    uint64
 	amended   uint64 // the number of the last amendment to its entry
 	replacing int    // how many of its nodes are being replaced

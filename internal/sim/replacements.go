@@ -37,7 +37,6 @@ func (m *member) hireSuccessor(dead bool) *member {
 	keys := m.network.NodeKeys(m.region.id, id)
 	if dead {
 		m.note("node died for good", m)
-		m.died = true
 		m.retire()
 	}
 	m.amend(keys.Public(id))

@@ -13,12 +13,14 @@ type settings struct {
 	Strays, Forks bool
 	// ChangesShifts has two nodes miss some amendments, and then be needed.
 	ChangesShifts bool
+	// ReplacesDisks has one region lose each of its disks in turn, after the calm.
+	ReplacesDisks bool
 	// TriesClocks has all of one region's clocks go wrong after the calm, and be put right.
 	TriesClocks bool
 
 	Tuning                  consensus.Tuning
 	SegmentBytes, KeepBytes int64
-	// SecondDevices, and RunDirs, say where nodes keep their marks.
+	// SecondDevices, and RunDirs, say where nodes keep their marks. With both, one is a cache.
 	SecondDevices, RunDirs bool
 	SliceRecords           uint64
 
@@ -37,14 +39,14 @@ func (w *world) chooseSettings() settings {
 		Accounts: pick(w, 2, 3, 6),
 		Storm:    pick[int64](w, 5, 10, 20) * second,
 		Tuning: consensus.Tuning{
-			BatchBytes:  pick(w, 1, 600, 0),
-			Pipeline:    pick(w, 1, 1, 4),
-			BulkDelayMs: pick[int64](w, 1, 0, 400),
-			FlushBytes:  pick(w, 500, 4000, 0),
+			BatchBytes: pick(w, 1, 600, 0),
+			Pipeline:   pick(w, 1, 1, 4),
+			BulkWindow: pick(w, 2, 0, 8),
+			FlushBytes: pick(w, 500, 4000, 0),
 		},
 		SegmentBytes:  pick[int64](w, 4<<10, 16<<10),
 		KeepBytes:     pick[int64](w, 1, 1, 1<<20),
-		SecondDevices: w.chance(20),
+		SecondDevices: w.chance(35),
 		RunDirs:       w.chance(60),
 		SliceRecords:  pick[uint64](w, 1, 3, 4096),
 		LossPercent:   pick(w, 0, 0, 2, 15),
@@ -62,5 +64,6 @@ func (w *world) chooseSettings() settings {
 		ChangesShifts: w.chance(15),
 		TriesClocks:   w.chance(30),
 		Strays:        w.chance(15),
+		ReplacesDisks: w.chance(25),
 	}
 }

@@ -63,8 +63,15 @@ type world struct {
 	leapt   int64 // how much longer than that has passed on wall clocks
 	agenda  agenda
 	calm    bool
-	errands []*errand
-	books   crossings
+	crowded bool
+	// upkeepHeld keeps nodes from fetching any history that they may go without.
+	upkeepHeld bool
+	// rotted is set once any volume or id file has been made to rot.
+	rotted bool
+	// volumeBytes is the length at which a leader closes a volume.
+	volumeBytes int64
+	errands     []*errand
+	books       crossings
 	// rejections are of orders that no errand looks after.
 	rejections []rejection
 	// forked is the region that was rolled back, until its streams begin afresh.
@@ -95,7 +102,9 @@ func Run(seed uint64, trace io.Writer) (outcome Outcome) {
 	}()
 	w.settings = w.chooseSettings()
 	w.tell("seed %d: %+v", seed, w.settings)
+	w.planVolumes(seed)
 	w.found()
+	w.planCrowds(seed)
 	w.storm()
 	w.settle()
 	w.resendRefused()
@@ -108,6 +117,12 @@ func Run(seed uint64, trace io.Writer) (outcome Outcome) {
 	w.forge()
 	if w.settings.ChangesShifts {
 		w.anyRegion().changeShifts()
+	}
+	if len(w.regions) >= 3 && w.chance(25) {
+		w.relayThroughChange()
+	}
+	if w.settings.ReplacesDisks {
+		w.anyRegion().replaceAllDisks()
 	}
 	if w.settings.Strays {
 		w.anyRegion().anyMember().stray()

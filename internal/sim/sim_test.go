@@ -10,7 +10,7 @@ import (
 
 // Each of these once broke a promise. A change to the code changes their
 // stories, so the bugs have tests of their own too.
-var sore = []uint64{2, 37, 253, 299, 322, 348, 436, 2054, 2413, 3535, 3572949164000366, 2694631246001167, 2694631246001609, 1275367007000402}
+var sore = []uint64{2, 37, 253, 299, 322, 348, 436, 2054, 2413, 3535, 3572949164000366, 2694631246001167, 2694631246001609, 1275367007000402, 1319568013000026}
 
 func TestEveryPromiseHoldsOnFixedAndFreshSeeds(t *testing.T) {
 	fixed, fresh := 150, 12*runtime.GOMAXPROCS(0)
@@ -43,21 +43,27 @@ func TestEveryPromiseHoldsOnFixedAndFreshSeeds(t *testing.T) {
 	for _, event := range []string{
 		"order pay", "order cancel", "order load_purse", "order standing", "order refund", "order recover", "order refused",
 		"retry answered", "id reused", "read", "export imported", "export returned", "parcel relayed", "boat sunk",
-		"snapshot", "crash in a write", "caught up after losing data", "node replaced", "notice signed", "forgery skipped",
+		"snapshot", "repair interrupted", "crash in a repair", "volume rotted", "id file rotted", "all disks replaced",
+		"voted without a volume", "fetched a volume before voting", "restored without a volume", "crash in a write", "caught up after losing data", "node replaced", "notice signed", "forgery skipped",
 		"order enrol", "order withdraw", "read-only key turned away", "region added", "audited", "region restored",
 		"order decided once the fence was down", "order void once the fence was down",
 		"stream halted", "fork proved by two slices", "fork reconciled", "loss booked",
 		"corrupt store set aside", "log damaged", "digests compared", "stray replica found and healed", "node restored",
 		"rolling restart", "old disk during a replacement", "former trustees turned away", "order pay_many", "order freeze",
-		"order close", "order revoke_key", "order send_home", "order end_standing", "allowance topped up", "import held by a cap",
+		"order limit_key", "daily limit reached", "order close", "order revoke_key", "order send_home", "order end_standing", "allowance topped up", "import held by a cap",
 		"slice of an earlier epoch taken in", "forgery with retired keys skipped", "wreck unloaded", "node died for good",
 		"replacements overlap", "node restarted while being replaced", "keyless leader handed over", "amendment learnt from a stranger",
 		"departed node shut out of an old disk", "shifts changed",
+		"keys rotated with cargo at a relay", "every node replaced with cargo at a relay",
 		"lone order refused", "lone order not_now", "rejection withheld, since a copy may follow", "refused order sent again",
 		"foreign disk refused", "foreign disk set aside", "stray spare shut out", "stale mark", "old disk back with its mark",
-		"lost log's mark kept", "running node told its lineage",
+		"lost log's mark kept", "haunted with sound marks", "running node told its lineage",
+		"old disk under a cached mark", "cached mark proved its disk",
 		"recovered by hand", "disks salvaged", "unconfirmed entries salvaged", "confirmation missing", "payer charged", "payee credited",
 		"corrected a purse", "corrected a grant", "treasury stood in", "correction left unpaid",
+		"volume closed", "volume sealed", "old receipt recalled", "stray replica exposed by a seal",
+		"exhibits brought for an order", "exhibits brought for a slice", "exhibits brought for a release",
+		"stranger shed", "turn given in a crowd",
 		"slow leader handed over", "sync failed", "entries declined for want of room",
 		"two clocks wrong with a node down", "clocks wiped by a blackout", "time jumped", "paid in 1970", "paid 400 days ahead", "dates came back",
 	} {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"maps"
+	"path"
 	"slices"
 	"strings"
 
@@ -25,7 +26,8 @@ func (m *member) rotStore() {
 	place, bit, tables := m.IntN(8), byte(1)<<m.IntN(8), false
 	for name, data := range files {
 		if strings.HasSuffix(name, ".sst") && len(data) > place {
-			data[place], tables = data[place]^bit, true
+			data[place] ^= bit
+			tables = tables || path.Dir(name) == storeDir // The others are parts of a copy, which no start reads.
 		}
 	}
 	if m.chance(30) && tables {
@@ -94,7 +96,7 @@ func (r *region) takeBackup(books *store.Store) []byte {
 // restoreAlone backs up some node now, and later restores this one from that.
 func (m *member) restoreAlone() {
 	from := m.anyMember()
-	if from.boot == nil {
+	if from.boot == nil || len(from.boot.Store.Rotten()) > 0 {
 		return
 	}
 	kept := m.takeBackup(from.boot.Store)

@@ -122,8 +122,9 @@ func (w *witness) apply(entry consensus.Entry) {
 		results = append(results, result[0])
 		w.region.checkCharter()
 		w.look(func(view *store.View) {
-			if answers, isOrder := result[0].([]node.Answer); isOrder {
+			if answers, isOrder := result[0].([]node.Answer); isOrder && node.WantedBy(answers) == nil {
 				_, orders := node.SplitEntropy(proposal)
+				_, orders, _ = node.SplitExhibits(orders)
 				w.followOrder(view, orders, answers[0], fence)
 			}
 			w.followHistory(view)
@@ -139,7 +140,10 @@ func (w *witness) apply(entry consensus.Entry) {
 
 func (w *witness) followOrder(view *store.View, proposal []byte, answer node.Answer, fence ledger.Fence) {
 	if e := w.errands[string(proposal)]; e != nil {
-		e.rule(answer, fence)
+		if _, longAgo := answer.Err.(ledger.AnsweredLongAgo); longAgo {
+			w.region.note("old receipt recalled")
+		}
+		e.rule(w.Recall(e.signed, answer), fence)
 	}
 	if answer.Err != nil || answer.Replayed {
 		return

@@ -139,18 +139,20 @@ func (m *member) staleMark() {
 func (m *member) plantMark(from *relic) {
 	m.crash(true)
 	m.doubtfulMark = true
+	m.soundMark = false
 	files := m.photograph(m.disk.log)
 	files[m.markPath()] = from.mark
 	m.disk.log = m.develop(files)
 }
 
-// runFromShell restarts the node where it cannot see its mark.
+// runFromShell restarts the node where it cannot see its mark, or only half of it.
 func (m *member) runFromShell() {
 	m.crash(false)
-	m.markless = true
-	m.doubtfulMark = true
+	m.hidden = pick(m.world, []string{runDir, markDir}, []string{runDir}, []string{markDir})
+	// A second device that it can see goes on keeping its mark.
+	m.doubtfulMark = m.doubtfulMark || !m.settings.SecondDevices || slices.Contains(m.hidden, markDir)
 	m.start()
-	m.markless = false
+	m.hidden = nil
 }
 
 // hasOutrun reports whether a relic's run is over: the node has been welcomed to
@@ -224,9 +226,11 @@ func (r *region) haunt() {
 		pick(r.world, (*member).straySpares, (*member).foreignDisk, (*member).staleMark)(r.anyMember())
 		r.pass(r.between(0, second))
 	}
-	// With sound marks on second devices, nobody need vouch for a disk.
-	if !r.settings.SecondDevices || slices.ContainsFunc(r.serving(), func(m *member) bool { return m.doubtfulMark }) {
+	// Nodes that have their data and sound marks are promised to need nobody.
+	if slices.ContainsFunc(r.serving(), func(m *member) bool { return !m.lacksData() && !m.soundMark }) {
 		r.callOperator()
+	} else {
+		r.note("haunted with sound marks")
 	}
 	r.trade(route{r, r})
 }

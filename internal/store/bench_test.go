@@ -57,7 +57,14 @@ func newBench(b *testing.B) *bench {
 
 func (r *bench) apply(entries func(*ledger.Ledger)) {
 	start := time.Now()
-	if err := r.store.Apply(Position{Index: r.store.Applied().Index + 1}, entries); err != nil {
+	number, bytes := r.store.OpenVolumeBytes()
+	err := r.store.Apply(Position{Index: r.store.Applied().Index + 1}, func(l *ledger.Ledger) {
+		if bytes >= VolumeBytes {
+			l.CloseVolume(number)
+		}
+		entries(l)
+	})
+	if err != nil {
 		r.Fatal(err)
 	}
 	r.commits = append(r.commits, time.Since(start))
@@ -103,7 +110,7 @@ func (r *bench) written() (bytes int) {
 	for _, level := range r.store.disk.db.Metrics().Levels {
 		bytes += int(level.TableBytesFlushed + level.TableBytesCompacted)
 	}
-	return bytes
+	return bytes + int(r.store.volumeBytes())
 }
 
 func peakMiB() int {
@@ -194,10 +201,12 @@ func (r *bench) pay(payments, run int) {
 				}
 			}
 		})
+		check(0, r.store.Expect(batch))
 		r.apply(func(l *ledger.Ledger) {
 			l.Expect(batch)
 			for _, signed := range batch {
-				if _, _, err := l.Apply(r.now, signed); err != nil {
+				_, _, err := l.Apply(r.now, signed)
+				if _, replay := err.(ledger.AnsweredLongAgo); err != nil && !replay {
 					panic(err)
 				}
 			}
@@ -212,11 +221,6 @@ func BenchmarkAged(b *testing.B) {
 		r.measure("quarter "+strconv.Itoa(quarter+1)+", 256 a commit", *payments/4, func() { r.pay(*payments/4, 256) })
 	}
 	r.restart()
-	r.timed("filling the sieve", 1, func() {
-		for !r.store.books.tables.whole.Load() {
-			time.Sleep(10 * time.Millisecond)
-		}
-	})
 	r.measure("last payments, 2 a commit", 240_000, func() { r.pay(240_000, 2) })
 	r.reads()
 	snapshot := check(r.store.Snapshot())

@@ -10,16 +10,20 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"kestrelsound.coop/islandline/internal/store/volume"
 )
 
 // A disk is a Pebble database that stops at its first error. Left alone,
 // Pebble retries a failed flush for ever and exits on a failed manifest.
 type disk struct {
 	db      *pebble.DB
+	shelf   *volume.Shelf
 	options *pebble.Options
 	log     *slog.Logger
 	trickle trickle
 	damage  atomic.Pointer[Damage]
+	rotten  rotten
 
 	allowCompactions func(bool)
 
@@ -42,6 +46,7 @@ func openDisk(config Config) (*disk, error) {
 	}
 	d := &disk{log: config.Log, stopped: make(chan struct{}), options: config.Memory.options()}
 	d.trickle.least = config.Memory.sizes().trickle
+	d.shelf = volume.NewShelf(config.FS, config.FS.PathJoin(config.Dir, volumesDir), func(bytes int) { d.trickle.wait(bytes, d.stopped) })
 	d.options.Lock, d.options.Logger = lock, d
 	d.options.FS = files{config.FS, d}
 	d.options.EventListener = &pebble.EventListener{
@@ -69,8 +74,9 @@ func (d *disk) open(dir string) (err error) {
 	if err != nil {
 		return err
 	}
-	// Without its manifest Pebble would start afresh, and delete the tables.
-	d.options.ErrorIfNotExists = slices.ContainsFunc(names, isTable)
+	// Without its manifest Pebble would start afresh and delete the tables, and then we the volumes.
+	volumes, _ := d.options.FS.List(d.options.FS.PathJoin(dir, volumesDir))
+	d.options.ErrorIfNotExists = slices.ContainsFunc(names, isTable) || len(volumes) > 0
 	d.allowCompactions = withholdCompactions(d.options)
 	if d.db, err = pebble.Open(dir, d.options); err == nil {
 		d.allowCompactions(true)

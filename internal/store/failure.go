@@ -8,6 +8,7 @@ import (
 	"strings"
 	"syscall"
 
+	"kestrelsound.coop/islandline/internal/store/volume"
 	"kestrelsound.coop/islandline/internal/wire"
 )
 
@@ -27,6 +28,12 @@ var (
 	// ErrClosed is the error of every call after Close.
 	ErrClosed = errors.New("the store is closed")
 )
+
+// A corruption is ErrCorrupt, and keeps what is known of where it lies.
+type corruption struct{ where error }
+
+func (c corruption) Error() string   { return fmt.Sprintf("%v: %v", ErrCorrupt, c.where) }
+func (c corruption) Unwrap() []error { return []error{ErrCorrupt, c.where} }
 
 // A failure is the panic with which the books unwind through the ledger, whose
 // rules have no place for a disk's errors. None leaves this package.
@@ -56,12 +63,14 @@ func corrupt(format string, args ...any) {
 func diagnose(err error) error {
 	var refusal syscall.Errno
 	switch {
+	case errors.Is(err, volume.ErrOutOfReach):
+		return err
 	case errors.As(err, &refusal) && !errors.Is(err, fs.ErrNotExist):
 		return err
 	case strings.Contains(err.Error(), "unknown format major version"):
 		return fmt.Errorf("%w: %v", ErrNewerFormat, err)
 	}
-	return fmt.Errorf("%w: %v", ErrCorrupt, err)
+	return corruption{err}
 }
 
 // explain turns a recovered panic into an error. A broken invariant is never

@@ -16,6 +16,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"kestrelsound.coop/islandline/internal/store/volume"
 )
 
 // live takes a store through all that it does to a disk: commits, flushes,
@@ -210,7 +212,15 @@ func TestDamagedFileIsCalledCorruptOrChangesNoAnswer(t *testing.T) {
 	st, sound := newStory(t, 8, 300, 600), vfs.NewCrashableMem()
 	st.told(t, sound, 600).Close()
 	noticed := 0
-	for _, name := range check(sound.List("data/store")) {
+	var names []string
+	for _, dir := range []string{"", idsDir + "/", volumesDir + "/"} {
+		for _, name := range check(sound.List("data/store/" + dir)) {
+			if name != idsDir && name != volumesDir {
+				names = append(names, dir+name)
+			}
+		}
+	}
+	for _, name := range names {
 		for trial := range 12 {
 			fs := sound.CrashClone(vfs.CrashCloneCfg{})
 			damage(fs, "data/store/"+name, trial, st.Rand)
@@ -219,7 +229,8 @@ func TestDamagedFileIsCalledCorruptOrChangesNoAnswer(t *testing.T) {
 				err = st.readAndFinish(t, s, strings.HasPrefix(name, "MANIFEST"))
 				s.Close()
 			}
-			if errors.Is(err, ErrCorrupt) {
+			removedVolume := trial == 0 && strings.HasSuffix(name, ".vol")
+			if errors.Is(err, ErrCorrupt) || removedVolume && errors.Is(err, volume.ErrOutOfReach) {
 				noticed++
 			} else if err != nil {
 				t.Errorf("%s, trial %d: %v", name, trial, err)

@@ -3,12 +3,15 @@ package store
 import (
 	"bufio"
 	"errors"
+	"fmt"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"kestrelsound.coop/islandline/internal/store/chunked"
 )
 
-// files is the file system as Pebble gets it.
+// files is the file system as Pebble and the id index get it.
 //
 // Once the disk has failed it leaves the files as they are: a manifest write
 // that reported failure may have happened, so the tables that it names must not
@@ -19,18 +22,28 @@ type files struct {
 	disk *disk
 }
 
+// flushCategory is what Pebble calls the tables that it writes from memory.
+const flushCategory = "pebble-memtable-flush"
+
 func (f files) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	if err := f.disk.failure(); err != nil {
-		if isTable(name) {
+		if isTable(name) || isMerge(name) {
 			return nil, err
 		}
 		return vfs.NewMem().Create("nowhere", category)
+	}
+	// The rows that are being flushed may speak of any page so far, so those go first.
+	if category == flushCategory {
+		if err := f.disk.shelf.Save(); err != nil {
+			f.disk.fail(err)
+			return nil, err
+		}
 	}
 	file, err := f.FS.Create(name, category)
 	switch {
 	case err != nil:
 		return nil, err
-	case isTable(name):
+	case isTable(name) || isMerge(name):
 		return buffered(tricklingFile{file, f.disk}), nil
 	case strings.HasPrefix(f.PathBase(name), "MANIFEST"):
 		return vitalFile{file, f.disk}, nil
@@ -53,7 +66,17 @@ func (f files) Remove(name string) error {
 	return f.FS.Remove(name)
 }
 
+// GetDiskUsage names the directory, which the system's own error does not.
+func (f files) GetDiskUsage(dir string) (vfs.DiskUsage, error) {
+	usage, err := f.FS.GetDiskUsage(dir)
+	if err != nil {
+		return usage, fmt.Errorf("measuring the disk of %s: %w", dir, err)
+	}
+	return usage, nil
+}
+
 func isTable(name string) bool { return strings.HasSuffix(name, ".sst") }
+func isMerge(name string) bool { return strings.HasSuffix(name, chunked.Unfinished) }
 
 // A vitalFile is a manifest or a directory. It tells its errors to the disk and not
 // to Pebble, which cannot survive them. Nothing is written after one, and nothing
@@ -127,9 +150,5 @@ func makeDir(fs vfs.FS, dir string) error {
 	if err := fs.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
-	file, err := fs.OpenDir(parent)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
+	return chunked.SyncDir(fs, parent)
 }

@@ -1,20 +1,23 @@
 package store
 
 import (
+	"errors"
 	"slices"
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/ledger"
-	"kestrelsound.coop/islandline/order"
+	"kestrelsound.coop/islandline/internal/store/idindex"
+	"kestrelsound.coop/islandline/internal/store/volume"
 )
 
-// frozenBooks are the books at one commit. The chains and the waiting ids live
-// in memory and move on, so it asks the present about those, and passes over
+// frozenBooks are the books at one commit. The chains and the index of ids
+// move on, so it asks the present about those, and passes over
 // what the tape has gained since.
 type frozenBooks struct {
 	reader
 	store  *Store
-	frozen frozenRows
+	frozen *frozenRows
+	ids    *idindex.Version // the files that the rows name
 
 	knownAccount charter.AccountID
 	knownChain   *chain
@@ -24,12 +27,16 @@ type frozenBooks struct {
 func (s *Store) freeze(look func(*books)) (f *frozenBooks, err error) {
 	stopped := s.Read(func(*ledger.Ledger) {
 		f = &frozenBooks{store: s}
-		if f.frozen.cursor, err = s.disk.db.NewIter(nil); err != nil {
+		if f.frozen, err = freezeRows(s.disk.db); err != nil {
 			return
 		}
 		head := *s.books.head
 		head.tape.open = slices.Clone(head.tape.open)
-		f.reader = reader{rows: f.frozen, head: &head, keysOf: f.keys, chainOf: f.chain}
+		f.reader = reader{
+			rows: f.frozen, head: &head, labels: s.books.labels, pages: s.disk.shelf.Reader(),
+			keysOf: f.keys, chainOf: f.chain, pageOf: f.lookUp,
+		}
+		f.ids = s.books.ids.Pin()
 		if s.users.Add(1); look != nil {
 			look(s.books)
 		}
@@ -41,11 +48,14 @@ func (s *Store) freeze(look func(*books)) (f *frozenBooks, err error) {
 }
 
 func (f *frozenBooks) close() {
-	f.frozen.cursor.Close() // Its error has been met by a query already.
+	f.frozen.close()
+	f.ids.Release()
+	f.pages.Close()
 	f.store.users.Done()
 }
 
-// guard returns why read unwound, and stops the store unless that was Damage.
+// guard returns why read unwound, and stops the store unless that was Damage or
+// a volume out of reach.
 // Other panics are the caller's own.
 func (f *frozenBooks) guard(read func() error) (err error) {
 	defer func() {
@@ -53,9 +63,11 @@ func (f *frozenBooks) guard(read func() error) (err error) {
 		case nil:
 		case failure, ledger.Broken:
 			err = explain(cause)
-			if isDamage(err) {
+			switch {
+			case errors.Is(err, volume.ErrOutOfReach):
+			case isDamage(err):
 				err = f.store.disk.noteDamage(err)
-			} else {
+			default:
 				err = f.store.disk.stop(err)
 			}
 		default:
@@ -87,40 +99,9 @@ func (f *frozenBooks) chain(account charter.AccountID) (c chain) {
 	now := f.present(func(b *books) { c = b.chain(account) })
 	defer now.close()
 	for end := f.head.tape.end(); c.last >= end; {
-		c = chain{count: c.count - 1, mark: mark{last: now.linkAt(c.last, account).previous}}
-		if c.count > 0 && c.last < end {
-			c.balance = now.linkAt(c.last, account).Balance
-		}
+		later := now.linkAt(c.last, account)
+		c = chain{count: c.count - 1, balance: later.Balance - later.Amount, mark: mark{last: later.previous}}
 	}
 	f.knownAccount, f.knownChain = account, &c
 	return c
-}
-
-func (f *frozenBooks) Receipt(account charter.AccountID, id order.ID) (ledger.Receipt, *order.Signed, bool) {
-	return f.ReceiptUpTo(account, id, order.MaxBytes)
-}
-
-func (f *frozenBooks) ReceiptUpTo(account charter.AccountID, id order.ID, bytes int) (r ledger.Receipt, signed *order.Signed, found bool) {
-	f.lookUp(account, id, func(now *frozenBooks, newest place) {
-		r, signed, found = now.findReceipt(newest, f.head.tape.end(), account, id, bytes)
-	})
-	return r, signed, found
-}
-
-func (f *frozenBooks) Decisions(account charter.AccountID, id order.ID, bytes int) (decisions []ledger.Decision) {
-	f.lookUp(account, id, func(now *frozenBooks, newest place) {
-		decisions = now.findDecisions(newest, f.head.tape.end(), account, id, bytes)
-	})
-	return decisions
-}
-
-// lookUp gives read the newest receipt with an id's hash, and the books that hold it.
-func (f *frozenBooks) lookUp(account charter.AccountID, id order.ID, read func(now *frozenBooks, newest place)) {
-	hash, newest := hashID(account, id), place(0)
-	now := f.present(func(b *books) { newest = b.waiting.newest(hash) })
-	defer now.close()
-	if newest == 0 {
-		newest = now.spilled(hash)
-	}
-	read(now, newest)
 }

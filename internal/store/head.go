@@ -8,8 +8,8 @@ import (
 	"kestrelsound.coop/islandline/internal/wire"
 )
 
-// format numbers the layout of all rows. It is the head's first byte.
-const format = 2
+// format numbers the layout and the meaning of all rows. It is the head's first byte.
+const format = 6
 
 // The head is the row that every commit rewrites.
 type head struct {
@@ -17,8 +17,8 @@ type head struct {
 	region   charter.RegionID
 	position Position
 	rows     Digest // of all but the tape's open page
-	cause    place  // the last one written
-	sweep    sweep
+	passing  Digest // the part of that which the next close replaces: the sheets and the open volume
+	cause    place  // the last one written in the open volume
 	tape     tape
 }
 
@@ -26,15 +26,19 @@ func (h *head) digest() Digest {
 	return h.rows + digestOf(numberKey(pageSpace, h.tape.number), h.tape.open)
 }
 
+// passes counts a sheet or a page in the digest.
+func (h *head) passes(term Digest) {
+	h.rows += term
+	h.passing += term
+}
+
 func (h *head) append(to []byte) []byte {
 	to = append(append(to, format), h.network[:]...)
 	to = binary.BigEndian.AppendUint16(to, uint16(h.region))
 	to = wire.AppendBytes(binary.AppendUvarint(to, h.position.Index), h.position.Consensus)
 	to = binary.BigEndian.AppendUint64(to, uint64(h.rows))
-	for _, at := range []place{h.cause, h.sweep.replayFrom, h.sweep.began, h.sweep.due} {
-		to = binary.AppendUvarint(to, uint64(at))
-	}
-	to = binary.AppendUvarint(to, uint64(h.sweep.next))
+	to = binary.BigEndian.AppendUint64(to, uint64(h.passing))
+	to = binary.AppendUvarint(to, uint64(h.cause))
 	return append(binary.AppendUvarint(to, h.tape.number), h.tape.open...)
 }
 
@@ -51,10 +55,8 @@ func parseHead(row []byte) (h head, err error) {
 	h.region = charter.RegionID(r.Uint16())
 	h.position = Position{Index: r.Uvarint(), Consensus: r.Bytes(len(row))}
 	h.rows = Digest(r.Uint64())
-	for _, at := range []*place{&h.cause, &h.sweep.replayFrom, &h.sweep.began, &h.sweep.due} {
-		*at = place(r.Uvarint())
-	}
-	h.sweep.next = int(r.Uvarint())
+	h.passing = Digest(r.Uint64())
+	h.cause = place(r.Uvarint())
 	h.tape = tape{number: r.Uvarint(), open: r.Rest()}
 	if r.Err() != nil {
 		return h, fmt.Errorf("%w: its head: %v", ErrCorrupt, r.Err())

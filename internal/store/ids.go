@@ -1,181 +1,162 @@
 package store
 
 import (
-	"cmp"
-	"crypto/sha256"
-	"encoding/binary"
-	"math/bits"
+	"iter"
 	"runtime"
 	"slices"
 
 	"kestrelsound.coop/islandline/charter"
-	"kestrelsound.coop/islandline/internal/ledger"
-	"kestrelsound.coop/islandline/internal/wire"
+	"kestrelsound.coop/islandline/internal/store/idindex"
 	"kestrelsound.coop/islandline/order"
 )
 
-// An idHash stands for an account's order id in the index, which leads to the
-// newest receipt with that hash. That one points back to its twin, if it has
-// one. The hash is cryptographic so that no payer can make many twins.
-type idHash uint64
+// idsDir holds the files of the id index.
+const idsDir = "ids"
 
-// hashID is a variable so that a test can make twins.
-var hashID = func(account charter.AccountID, id order.ID) idHash {
-	var scoped [20]byte
-	binary.BigEndian.PutUint32(scoped[:], uint32(account))
-	copy(scoped[4:], id[:])
-	sum := sha256.Sum256(scoped[:])
-	return idHash(binary.BigEndian.Uint64(sum[:]))
+func (b *books) openIDs(disk *disk, config Config) {
+	dir := config.FS.PathJoin(config.Dir, idsDir)
+	must(makeDir(config.FS, dir))
+	var err error
+	b.ids, err = idindex.Open(idindex.Config{
+		FS: files{config.FS, disk}, Dir: dir, Rows: idRows{b}, Shape: config.Memory.sizes().ids,
+		Damaged: func(damage idindex.Damage) { disk.noteDamage(corruption{damage}) },
+	})
+	must(err)
 }
 
-func (h idHash) key() []byte    { return numberKey(idSpace, uint64(h)) }
-func (h idHash) bucket() uint64 { return uint64(h) / (1 << 64 / buckets) }
+// idRows lends the index the rows of idSpace.
+type idRows struct{ *books }
 
-// Random keys are the dearest that Pebble can be given. So ids wait in memory,
-// in buckets by hash, and the buckets are spilled in turn as the tape grows:
-// Pebble gets ascending keys, and each flush covers a narrow range. A restart
-// finds the waiting ids on the tape, within the last round.
-const (
-	buckets      = 1024
-	longestRound = 1 << 15 // pages, so 128 MiB: under a million orders
-)
+func idKey(key []byte) []byte { return slices.Concat([]byte{idSpace}, key) }
 
-type waitingIDs [buckets][]waitingID
-
-type waitingID struct {
-	hash idHash
-	at   place
-	twin bool // it has one, so there may be a row to replace
-}
-
-func (w *waitingIDs) add(id waitingID) { w[id.hash.bucket()] = append(w[id.hash.bucket()], id) }
-
-func (w *waitingIDs) newest(hash idHash) place {
-	for _, id := range slices.Backward(w[hash.bucket()]) {
-		if id.hash == hash {
-			return id.at
-		}
-	}
-	return 0
-}
-
-// spillsBefore counts the spills made before a page was opened; spill n is of
-// bucket n mod buckets. Rounds begin one page long and double, so that even a
-// young store has done all that an old one does.
-func spillsBefore(page uint64) uint64 {
-	round := min(bits.Len64(page), bits.Len64(longestRound)) - 1
-	return uint64(round)*buckets + (page-1<<round)*buckets>>round
-}
-
-// spill writes the buckets that are due now that a page is full.
-func (b *books) spill(page uint64) {
-	for n := spillsBefore(page); n < spillsBefore(page+1); n++ {
-		bucket := b.waiting[n%buckets]
-		slices.SortFunc(bucket, func(x, y waitingID) int {
-			return cmp.Or(cmp.Compare(x.hash, y.hash), cmp.Compare(x.at, y.at))
-		})
-		for _, id := range bucket {
-			key := id.hash.key()
-			if id.twin {
-				b.discount(key, b.rows.get(key, nil))
+func (r idRows) Scan(from, to []byte) iter.Seq2[[]byte, []byte] {
+	return func(yield func(key, value []byte) bool) {
+		for key, value := range scan(r.rows, idKey(from), idKey(to)) {
+			if !yield(key[1:], value) {
+				return
 			}
-			b.insert(key, binary.AppendUvarint(b.scratch[:0], uint64(id.at)))
 		}
-		b.waiting[n%buckets] = bucket[:0]
 	}
 }
 
-// oldestWaiting returns a place before which every id has been spilled.
-func (b *books) oldestWaiting() place {
-	return place(max(b.head.tape.number, longestRound+1)-longestRound) * pageBytes
+func (r idRows) Replace(key, old, value []byte) { r.replace(idKey(key), old, value) }
+
+// surelyNew holds for an id that is dated later than any that its account has used.
+// Our own clients' ids nearly always are, and so cost no look-up at all.
+func (b *books) surelyNew(account charter.AccountID, id order.ID) bool {
+	return id.Date() > b.chain(account).newestID
 }
 
-// recoverID takes a receipt from the tape, and keeps its id if that still waits.
-func (b *books) recoverID(at place, s *stub) {
-	if at < b.oldestWaiting() {
-		return
+// noteDate is called for every receipt, when it is written and when it is played.
+func (b *books) noteDate(account charter.AccountID, id order.ID) {
+	if date := id.Date(); date != 0 {
+		chain := b.growTo(account.Slot())
+		chain.newestID = max(chain.newestID, date)
 	}
-	hash, written := hashID(s.account, b.causeAt(s.cause).order), spillsBefore(at.page())
-	if turn := written + (hash.bucket()-written)%buckets; turn >= spillsBefore(b.head.tape.number) {
-		b.index(waitingID{hash, at, s.twin != 0})
-	}
 }
 
-func (b *books) index(id waitingID) {
-	b.waiting.add(id)
-	b.ids.add(uint64(id.hash))
-}
-
-// A lookup is what the index says of one id.
+// A lookup is what the index said of one id. The books keep the last, since the
+// ledger asks several times about each order.
 type lookup struct {
 	account charter.AccountID
 	id      order.ID
-	hash    idHash
-	newest  place
-	fresh   bool
+	n       int
+	key     idindex.Key
+	page    idindex.Page
 }
 
-// lookUp remembers its last answer: the ledger asks for a receipt just before
-// it puts one.
-func (b *books) lookUp(account charter.AccountID, id order.ID) *lookup {
+// lookUp finds the receipt of an account's nth order under an id, counting from 0.
+func (b *books) lookUp(account charter.AccountID, id order.ID, n int) *lookup {
 	last := &b.lastLookup
-	if last.fresh && last.account == account && last.id == id {
+	if last.key != (idindex.Key{}) && last.account == account && last.id == id && last.n == n {
 		return last
 	}
-	*last = lookup{account: account, id: id, hash: hashID(account, id), fresh: true}
-	if b.ids.mayHold(uint64(last.hash)) {
-		if last.newest = b.waiting.newest(last.hash); last.newest == 0 {
-			last.newest = b.spilled(last.hash)
-		}
+	*last = lookup{account: account, id: id, n: n, key: b.ids.Salt().Key(account, id, n)}
+	if !b.surelyNew(account, id) {
+		var err error
+		last.page, err = b.ids.Find(last.key)
+		must(err)
 	}
 	return last
 }
 
-func (r *reader) spilled(hash idHash) place {
-	row := r.rows.get(hash.key(), nil)
-	if row == nil {
-		return 0
+// hotPage is how the books' reader finds receipts.
+func (b *books) hotPage(account charter.AccountID, id order.ID, n int) uint64 {
+	if page := uint64(b.lookUp(account, id, n).page); page != 0 && b.isHot(page) {
+		return page
 	}
-	number := wire.NewReader(row)
-	defer sound(number, "the index of ids")
-	return place(number.Uvarint())
+	return 0
 }
 
-// Expect brings what the orders will touch into the processor's cache. The ids
-// are hashed first, so that little lies between one miss and the next.
-func (b *books) Expect(orders []*order.Signed) {
-	hashes, seen := make([]idHash, len(orders)), uint64(0)
-	for i, signed := range orders {
-		hashes[i] = hashID(signed.Account, signed.ID)
+func (b *books) Used(account charter.AccountID, id order.ID) bool {
+	return b.lookUp(account, id, 0).page != 0
+}
+
+// remember adds the id of a receipt that has just been written.
+func (b *books) remember(account charter.AccountID, id order.ID, at place) {
+	if b.ids.Len() == 0 {
+		b.ids.Begin(idindex.Salt(b.ledger.IDSalt()))
+		b.lastLookup = lookup{}
 	}
-	for i, signed := range orders {
+	free := b.lookUp(account, id, 0)
+	for free.page != 0 { // Officers may share an id.
+		free = b.lookUp(account, id, free.n+1)
+	}
+	free.page = idindex.Page(at.page())
+	if uint64(free.page) != at.page() {
+		panic("the history has outgrown the 16 TiB that the id index can point into")
+	}
+	must(b.ids.Add(free.key, free.page))
+	b.noteDate(account, id)
+}
+
+// Expect reads from the disk, all at once and without the lock, what Apply will need
+// to know of some orders' ids. It changes no answer. Call it as you would Apply.
+func (s *Store) Expect(orders []*order.Signed) error {
+	if err := s.enter(); err != nil {
+		return err
+	}
+	defer s.users.Done()
+	b := s.books
+	b.expected = b.expected[:0]
+	for _, signed := range orders {
+		if !b.surelyNew(signed.Account, signed.ID) {
+			b.expected = append(b.expected, b.ids.Salt().Key(signed.Account, signed.ID, 0))
+		}
+	}
+	if err := b.ids.Expect(b.expected); err != nil {
+		return s.disk.stop(diagnose(err))
+	}
+	return nil
+}
+
+// Expect brings the chains that the orders will touch into the processor's cache.
+func (b *books) Expect(orders []*order.Signed) {
+	var seen uint64
+	for _, signed := range orders {
 		pay, _ := signed.Body.(order.Pay)
-		word, _ := b.ids.spot(uint64(hashes[i]))
-		seen += word.Load() + b.chain(signed.Account).count + b.chain(pay.To.Account).count
+		seen += b.chain(signed.Account).count + b.chain(pay.To.Account).count
 	}
 	runtime.KeepAlive(seen)
 }
 
-func (b *books) Receipt(account charter.AccountID, id order.ID) (ledger.Receipt, *order.Signed, bool) {
-	return b.ReceiptUpTo(account, id, order.MaxBytes)
-}
-
-func (b *books) ReceiptUpTo(account charter.AccountID, id order.ID, bytes int) (ledger.Receipt, *order.Signed, bool) {
-	return b.findReceipt(b.lookUp(account, id).newest, b.head.tape.end(), account, id, bytes)
-}
-
-func (b *books) Decisions(account charter.AccountID, id order.ID, bytes int) []ledger.Decision {
-	return b.findDecisions(b.lookUp(account, id).newest, b.head.tape.end(), account, id, bytes)
-}
-
-func (b *books) PutReceipt(signed *order.Signed, receipt ledger.Receipt) {
-	b.because(receipt.Time, &signed.ID, memoOf(signed))
-	found, at := b.lookUp(signed.Account, signed.ID), b.head.tape.end()
-	b.index(waitingID{found.hash, at, found.newest != 0}) // Before its page can turn.
-	page, long := appendStub(b.head.tape.open, found.newest, at-b.head.cause, signed, receipt, b.keys(signed.Account))
-	if long != nil {
-		b.insert(numberKey(bodySpace, uint64(at)), long)
+// lookUp is how a view finds receipts. The index has moved on since the view was made,
+// but it only grows, and the view's own tape says what is too new.
+func (f *frozenBooks) lookUp(account charter.AccountID, id order.ID, n int) uint64 {
+	var key idindex.Key
+	var page idindex.Page
+	now := f.present(func(b *books) {
+		key = b.ids.Salt().Key(account, id, n)
+		page = b.ids.Recent(key)
+	})
+	defer now.close()
+	if page == 0 {
+		var err error
+		page, err = now.ids.Find(key)
+		must(err)
 	}
-	b.wrote(page)
-	found.fresh = false
+	if uint64(page) > f.head.tape.number {
+		return 0
+	}
+	return uint64(page)
 }

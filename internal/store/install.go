@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"kestrelsound.coop/islandline/internal/store/chunked"
 )
 
 // incomingDir holds a snapshot's tables until all of them have been checked.
@@ -19,6 +22,30 @@ const incomingDir = "incoming"
 // no older, and makes it durable. Readers see the old state until then, and so
 // does a restart after a crash. A bad snapshot changes nothing.
 func (s *Store) Install(from io.Reader) (Position, error) {
+	return s.install(&snapshotReader{from: from})
+}
+
+// Unpack opens a new store of whichever region a snapshot is of, and installs that.
+func Unpack(config Config, from io.Reader) (*Store, SnapshotInfo, error) {
+	var begun bytes.Buffer
+	peek := snapshotReader{from: io.TeeReader(from, &begun)}
+	errSeen := errors.New("the head has been read")
+	if err := peek.each(func(_, _ []byte) error { return errSeen }); err != errSeen {
+		return nil, SnapshotInfo{}, err
+	}
+	config.Region = peek.head.region
+	s, err := Open(config)
+	if err != nil {
+		return nil, SnapshotInfo{}, err
+	}
+	r := &snapshotReader{from: io.MultiReader(&begun, from)}
+	if _, err := s.install(r); err != nil {
+		return nil, SnapshotInfo{}, errors.Join(err, s.Close())
+	}
+	return s, r.info(), nil
+}
+
+func (s *Store) install(from *snapshotReader) (Position, error) {
 	if err := s.enter(); err != nil {
 		return Position{}, err
 	}
@@ -28,37 +55,48 @@ func (s *Store) Install(from io.Reader) (Position, error) {
 	if err := tables.receive(from); err != nil {
 		return Position{}, err
 	}
+	err := s.replaceRows(tables.paths, func() {
+		s.placeIDFiles(tables.dir, tables.files)
+		s.placeVolumes(tables.dir, tables.volumes)
+	})
+	return s.Applied(), err
+}
+
+// replaceRows swaps all the rows for those of some tables, in one edit of Pebble's manifest.
+// Just before, place moves in the files that the new rows name.
+func (s *Store) replaceRows(paths []string, place func()) error {
 	// Pebble would flush by itself, but would wait for ever on a failed disk.
 	if err := s.Flush(); err != nil {
-		return Position{}, err
+		return err
 	}
-	err := s.change(func() {
+	return s.change(func() {
+		place()
 		everything := pebble.KeyRange{Start: headKey, End: []byte{spacesEnd}}
-		_, err := s.disk.db.IngestAndExcise(context.Background(), tables.paths, nil, nil, everything)
+		_, err := s.disk.db.IngestAndExcise(context.Background(), paths, nil, nil, everything)
 		must(errors.Join(err, s.disk.failure()))
 		s.load()
+		s.watchers.jump(s.books)
 	})
-	s.watchers.wakeAll()
-	return s.Applied(), err
 }
 
 // A tableWriter turns ascending rows into Pebble's files.
 type tableWriter struct {
-	store *Store
-	dir   string
-	paths []string
+	store   *Store
+	dir     string
+	paths   []string
+	files   []chunked.File // that the rows name, which are in dir too
+	volumes []chunked.File // and so are these
 
 	table    *sstable.Writer
 	spaceEnd byte
 	room     int64
 }
 
-func (t *tableWriter) receive(from io.Reader) error {
+func (t *tableWriter) receive(r *snapshotReader) error {
 	config := t.store.config
 	if err := config.FS.MkdirAll(t.dir, 0o700); err != nil {
 		return err
 	}
-	r := snapshotReader{from: from}
 	err := r.each(func(key, value []byte) error {
 		if t.paths == nil {
 			if err := r.head.checkOwner(config); err != nil {
@@ -70,7 +108,20 @@ func (t *tableWriter) receive(from io.Reader) error {
 		}
 		return t.add(key, value)
 	})
-	return errors.Join(err, t.finish())
+	if err := errors.Join(err, t.finish()); err != nil {
+		return err
+	}
+	t.files = r.files
+	keep := func(file chunked.File, from io.Reader) error {
+		return receiveFile(config.FS, config.FS.PathJoin(t.dir, file.Name), file, from)
+	}
+	if err := r.eachFile(keep); err != nil {
+		return err
+	}
+	return r.eachVolume(func(file chunked.File, from io.Reader) error {
+		t.volumes = append(t.volumes, file)
+		return keep(file, from)
+	})
 }
 
 func (t *tableWriter) add(key, value []byte) error {
@@ -87,18 +138,24 @@ func (t *tableWriter) add(key, value []byte) error {
 	return t.table.Set(key, value)
 }
 
-func (t *tableWriter) begin() error {
-	// These tables do not trickle: a node that needs them is answering nobody.
-	fs, disk := t.store.config.FS, t.store.disk
-	path := fs.PathJoin(t.dir, fmt.Sprintf("%d.sst", len(t.paths)))
-	file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
+func (t *tableWriter) begin() (err error) {
+	path := t.store.config.FS.PathJoin(t.dir, fmt.Sprintf("%d.sst", len(t.paths)))
+	t.paths = append(t.paths, path)
+	t.table, err = t.store.createTable(path)
+	return err
+}
+
+// createTable begins a table for replaceRows. It does not trickle: a node that needs one is
+// answering nobody.
+func (s *Store) createTable(path string) (*sstable.Writer, error) {
+	file, err := s.config.FS.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
-		return err
+		return nil, err
 	}
+	disk := s.disk
 	file = vfs.NewSyncingFile(buffered(file), vfs.SyncingFileOptions{BytesPerSync: disk.options.BytesPerSync})
 	options := disk.options.MakeWriterOptions(len(disk.options.Levels)-1, disk.db.TableFormat())
-	t.table, t.paths = sstable.NewWriter(objstorageprovider.NewFileWritable(file), options), append(t.paths, path)
-	return nil
+	return sstable.NewWriter(objstorageprovider.NewFileWritable(file), options), nil
 }
 
 // finish syncs and closes the table being written, if there is one.

@@ -55,6 +55,17 @@ func (m meteredRows) get(key, buffer []byte) []byte {
 	return value
 }
 
+type meteredPages struct {
+	pages
+	read *int
+}
+
+func (m meteredPages) Read(first uint64, buffer []byte) ([]byte, error) {
+	read, err := m.pages.Read(first, buffer)
+	*m.read += costPerRow + len(read)
+	return read, err
+}
+
 type meteredBooks struct {
 	*books
 	read *int
@@ -82,6 +93,7 @@ func newVictim(t *testing.T, seen *kindsSeen) *victim {
 	})
 	b := v.store.books
 	b.rows = meteredRows{b.rows, &v.read}
+	b.pages = meteredPages{b.pages, &v.read}
 	b.ledger = check(ledger.Open(meteredBooks{b, &v.read}, v.network.Charter, home, nil))
 	v.apply(0, func(l *ledger.Ledger) { l.AddEntropy(ledger.Entropy{}) })
 
@@ -108,7 +120,7 @@ func (v *victim) apply(size int, entry func(*ledger.Ledger)) {
 		v.read = 0
 		entry(l)
 		l.Flush()
-		cost = v.read + v.store.books.batch.Len()
+		cost = v.read + v.store.books.batch.Len() + v.store.books.unflushed
 	})
 	if err != nil {
 		v.Fatal(err)
@@ -262,7 +274,7 @@ func (v *victim) notice(raw []byte) (err error) {
 func (v *victim) release() (total ledger.Counts) {
 	v.Helper()
 	for v.store.books.ledger.Releasable() {
-		v.apply(1, func(l *ledger.Ledger) { total.Add(l.Release(victimsTime)) })
+		v.apply(1, func(l *ledger.Ledger) { total.Add(check(l.Release(victimsTime))) })
 	}
 	return total
 }

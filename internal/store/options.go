@@ -3,9 +3,12 @@ package store
 import (
 	"math"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+
+	"kestrelsound.coop/islandline/internal/store/idindex"
 )
 
 // Memory chooses the size of the caches. It changes no answer.
@@ -36,17 +39,23 @@ type sizes struct {
 	memtable uint64
 	// cache holds the memtables, and blocks in what they leave.
 	cache int64
-	// sieve is for the ids. The tables get one a quarter the size.
-	sieve int
+	// ids is the shape of a new store's id index. It is part of the state, so the
+	// replicas of a region must all be Tiny, or none.
+	ids idindex.Shape
+	// hashingRest is the pause after each step of hashing the state for a seal. Without
+	// one, Apply does that itself.
+	hashingRest time.Duration
 	// file is the largest of Pebble's tables.
 	file int64
+	// part is how many bytes of rows a peer that copies the store is sent at a time.
+	part int
 }
 
 func (m Memory) sizes() sizes {
 	return [...]sizes{
-		Full:  {flushBytes: 32 << 20, scatter: 16 << 20, backlog: 4, trickle: 24 << 20, memtable: 64 << 20, cache: 256 << 20, sieve: 64 << 20, file: 32 << 20},
-		Small: {flushBytes: 2 << 20, backlog: 2, memtable: 4 << 20, cache: 12 << 20, sieve: 512 << 10, file: 8 << 20},
-		Tiny:  {flushBytes: 64 << 10, backlog: 0, memtable: 4 << 20, cache: 1 << 20, sieve: 2 << 10, file: 64 << 10},
+		Full:  {flushBytes: 32 << 20, scatter: 16 << 20, backlog: 4, trickle: 24 << 20, memtable: 64 << 20, cache: 256 << 20, ids: idindex.Full, hashingRest: 8 * time.Millisecond, file: 32 << 20, part: 4 << 20},
+		Small: {flushBytes: 2 << 20, backlog: 2, memtable: 4 << 20, cache: 12 << 20, ids: idindex.Full, hashingRest: time.Millisecond, file: 8 << 20, part: 1 << 20},
+		Tiny:  {flushBytes: 64 << 10, backlog: 0, memtable: 4 << 20, cache: 1 << 20, ids: idindex.Tiny, file: 64 << 10, part: 8 << 10},
 	}[m]
 }
 

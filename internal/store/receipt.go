@@ -15,20 +15,21 @@ import (
 // what is implied: the network, the region, what the cause says, and those of
 // the signers' keys that are the account's own.
 type stub struct {
-	twin       place // the last receipt before it whose id has the same hash
 	cause      place
 	account    charter.AccountID
 	receipt    ledger.Receipt
 	notAfter   charter.Time
+	relayed    bool
 	generation uint32
 	pay        order.Pay // if bodyBytes is zero
 	bodyBytes  int
 	body       []byte // unless it is long
+	bodyAt     place  // if it is
 	signers    []stubSigner
 }
 
-// A body longer than this has a row of its own. On the tape it would swell a page,
-// and be read with every posting and receipt that lies beside it.
+// A body longer than this is a blob before its receipt, which must fit in a page with
+// the most signatures that an order can have.
 const longBody = 512
 
 type stubSigner struct {
@@ -42,39 +43,58 @@ func memoOf(signed *order.Signed) string {
 	return pay.Memo
 }
 
-// appendStub also returns the order's body, if that is too long to go in.
-func appendStub(to []byte, twin, toCause place, signed *order.Signed, receipt ledger.Receipt, keys []ledger.AccountKey) (page, long []byte) {
-	to = binary.AppendUvarint(append(to, receiptTag), uint64(twin))
-	to = binary.AppendUvarint(to, uint64(toCause))
-	to = binary.AppendUvarint(to, uint64(signed.Account))
-	to = binary.AppendUvarint(append(to, byte(receipt.Refusal)), uint64(receipt.Balance))
-	to = binary.AppendUvarint(to, receipt.Number)
-	to = binary.AppendUvarint(binary.AppendUvarint(to, uint64(signed.NotAfter)), uint64(signed.Generation))
-	if pay, ok := signed.Body.(order.Pay); ok {
-		to = binary.AppendUvarint(appendAddress(append(to, 0), pay.To), uint64(pay.Amount))
-		to = binary.AppendUvarint(to, uint64(pay.DeliverBy))
-	} else if body := order.AppendBody(nil, signed.Body); len(body) <= longBody {
-		to = wire.AppendBytes(to, body)
-	} else {
-		to = binary.AppendUvarint(to, uint64(len(body)))
-		long = body
+// stubOf leaves the signers to append.
+func stubOf(signed *order.Signed, receipt ledger.Receipt, cause place) stub {
+	s := stub{
+		cause: cause, account: signed.Account, receipt: receipt,
+		notAfter: signed.NotAfter, relayed: signed.Relayed, generation: signed.Generation,
 	}
-	to = binary.AppendUvarint(to, uint64(len(signed.Signers)))
-	for i := range signed.Signers {
-		signer := &signed.Signers[i]
+	if pay, ok := signed.Body.(order.Pay); ok {
+		s.pay = pay
+	} else {
+		s.body = order.AppendBody(nil, signed.Body)
+		s.bodyBytes = len(s.body)
+	}
+	return s
+}
+
+func (s *stub) append(to []byte, at place, signers []order.Signer, keys []ledger.AccountKey) []byte {
+	tag := byte(receiptTag)
+	if s.relayed {
+		tag = relayedReceiptTag
+	}
+	to = binary.AppendUvarint(append(to, tag), uint64(at-s.cause))
+	to = binary.AppendUvarint(to, uint64(s.account))
+	to = binary.AppendUvarint(append(to, byte(s.receipt.Refusal)), uint64(s.receipt.Balance))
+	to = binary.AppendUvarint(to, s.receipt.Number)
+	to = binary.AppendUvarint(binary.AppendUvarint(to, uint64(s.notAfter)), uint64(s.generation))
+	to = binary.AppendUvarint(to, uint64(s.bodyBytes))
+	switch {
+	case s.bodyBytes == 0:
+		to = binary.AppendUvarint(appendAddress(to, s.pay.To), uint64(s.pay.Amount))
+		to = binary.AppendUvarint(to, uint64(s.pay.DeliverBy))
+	case s.bodyBytes <= longBody:
+		to = append(to, s.body...)
+	default:
+		to = binary.AppendUvarint(to, uint64(at-s.bodyAt))
+	}
+	to = binary.AppendUvarint(to, uint64(len(signers)))
+	for i := range signers {
+		signer := &signers[i]
 		own := 1 + slices.IndexFunc(keys, func(key ledger.AccountKey) bool { return key.Key == signer.Key })
 		if to = binary.AppendUvarint(to, uint64(own)); own == 0 {
 			to = append(to, signer.Key[:]...)
 		}
 		to = append(to, signer.Signature[:]...)
 	}
-	return to, long
+	return to
 }
 
 func (s *stub) read(r *wire.Reader, at place) {
 	tag := r.Byte()
-	if s.twin = place(r.Uvarint()); tag != receiptTag || s.twin >= at {
-		r.Fail("tag %d and twin %d where a receipt should be", tag, s.twin)
+	s.relayed = tag == relayedReceiptTag
+	if tag != receiptTag && !s.relayed {
+		r.Fail("tag %d where a receipt should be", tag)
 	}
 	s.cause = at - place(r.Uvarint())
 	s.account = charter.AccountID(r.Uvarint())
@@ -85,6 +105,8 @@ func (s *stub) read(r *wire.Reader, at place) {
 		s.pay = order.Pay{To: readAddress(r), Amount: charter.Amount(r.Uvarint()), DeliverBy: charter.Time(r.Uvarint())}
 	} else if s.bodyBytes <= longBody {
 		s.body = append(s.body[:0], r.Take(s.bodyBytes)...)
+	} else {
+		s.bodyAt = at - place(r.Uvarint())
 	}
 	s.signers = s.signers[:0]
 	for range r.Count(r.Len()) {
@@ -97,65 +119,87 @@ func (s *stub) read(r *wire.Reader, at place) {
 	}
 }
 
-// stubsOf yields the stored receipts of an id that lie before end. It follows the
-// chain of receipts whose ids hash alike, from newest back.
-func (r *reader) stubsOf(newest, end place, account charter.AccountID, id order.ID) iter.Seq2[*stub, place] {
-	return func(yield func(*stub, place) bool) {
-		for at := newest; at != 0; {
+// stubsOf yields the stored receipts of an id, oldest first.
+func (r *reader) stubsOf(account charter.AccountID, id order.ID) iter.Seq[*stub] {
+	return func(yield func(*stub) bool) {
+		for _, at := range r.receiptsNear(account, id) {
 			var s stub
 			record := wire.NewReader(r.bytesAt(at))
 			s.read(record, at)
 			sound(record, "a receipt")
-			if at < end && s.account == account && r.causeAt(s.cause).order == id && !yield(&s, at) {
+			if r.causeAt(s.cause).order == id && !yield(&s) {
 				return
 			}
-			at = s.twin
 		}
 	}
 }
 
-// findReceipt returns the newest of those.
-func (r *reader) findReceipt(newest, end place, account charter.AccountID, id order.ID, most int) (ledger.Receipt, *order.Signed, bool) {
-	for s, at := range r.stubsOf(newest, end, account, id) {
-		receipt, signed := r.restoreUpTo(s, at, most)
-		return receipt, signed, true
+// receiptsNear returns where an account's receipts lie, on the pages that hold an id's.
+func (r *reader) receiptsNear(account charter.AccountID, id order.ID) (places []place) {
+	var last uint64
+	for n := 0; n == 0 || account == charter.Treasury; n++ { // Only officers share ids.
+		page := r.pageOf(account, id, n)
+		if page == 0 {
+			break
+		}
+		if page == last || page == r.head.tape.number && len(r.head.tape.open) == 0 {
+			continue
+		}
+		last = page
+		start := place(page * pageBytes)
+		r.playPage(page, r.bytesAt(start), func(found *record) bool {
+			if found.isReceipt && found.stub.account == account {
+				places = append(places, found.at)
+			}
+			return true
+		})
 	}
-	return ledger.Receipt{}, nil, false
+	return places
 }
 
-// findDecisions returns them all, oldest first.
-func (r *reader) findDecisions(newest, end place, account charter.AccountID, id order.ID, most int) (decisions []ledger.Decision) {
-	for s, at := range r.stubsOf(newest, end, account, id) {
+func (r *reader) Receipt(account charter.AccountID, id order.ID) (ledger.Receipt, *order.Signed, bool) {
+	return r.ReceiptUpTo(account, id, order.MaxBytes)
+}
+
+func (r *reader) ReceiptUpTo(account charter.AccountID, id order.ID, most int) (receipt ledger.Receipt, signed *order.Signed, found bool) {
+	for s := range r.stubsOf(account, id) {
+		receipt, signed = r.restoreUpTo(s, most)
+		found = true
+	}
+	return receipt, signed, found
+}
+
+func (r *reader) Decisions(account charter.AccountID, id order.ID, most int) (decisions []ledger.Decision) {
+	for s := range r.stubsOf(account, id) {
 		var decided ledger.Decision
-		decided.Receipt, decided.Order = r.restoreUpTo(s, at, most)
+		decided.Receipt, decided.Order = r.restoreUpTo(s, most)
 		for _, signer := range r.signersOf(s, id) {
 			decided.Signers = append(decided.Signers, signer.Key)
 		}
 		decisions = append(decisions, decided)
 	}
-	slices.Reverse(decisions)
 	return decisions
 }
 
 // restoreUpTo leaves out an order whose body is longer than most.
-func (r *reader) restoreUpTo(s *stub, at place, most int) (ledger.Receipt, *order.Signed) {
+func (r *reader) restoreUpTo(s *stub, most int) (ledger.Receipt, *order.Signed) {
 	if s.bodyBytes > most {
 		s.receipt.Time = r.causeAt(s.cause).time
 		return s.receipt, nil
 	}
-	return r.restore(s, at)
+	return r.restore(s)
 }
 
 // restore puts back what a stub leaves out.
-func (r *reader) restore(s *stub, at place) (ledger.Receipt, *order.Signed) {
+func (r *reader) restore(s *stub) (ledger.Receipt, *order.Signed) {
 	cause := r.causeAt(s.cause)
 	s.receipt.Time, s.pay.Memo = cause.time, cause.memo
 	unsigned := order.Order{
 		Network: r.head.network, Region: r.head.region, Generation: s.generation,
-		Account: s.account, ID: cause.order, NotAfter: s.notAfter, Body: s.pay,
+		Account: s.account, ID: cause.order, NotAfter: s.notAfter, Relayed: s.relayed, Body: s.pay,
 	}
 	if s.bodyBytes > longBody {
-		s.body = r.rows.get(numberKey(bodySpace, uint64(at)), s.body[:0])
+		s.body = r.blobAt(s.bodyAt)
 	}
 	if s.bodyBytes > 0 {
 		var err error

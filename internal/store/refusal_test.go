@@ -15,7 +15,7 @@ import (
 
 // The log is trimmed up to what a restarted store calls durable.
 func TestWhatIsDurableAfterAFailedSyncSurvivesAPowerCut(t *testing.T) {
-	for _, kind := range []string{"MANIFEST", ".sst"} {
+	for _, kind := range []string{"MANIFEST", ".sst", ".open"} {
 		st := newStory(t, 1, 20, 120)
 		disk := vfs.NewCrashableMem()
 		cache := disktest.NewCache(disk)

@@ -16,12 +16,13 @@ import (
 const (
 	headSpace    = 0x00
 	archiveSpace = 'A'
-	bodySpace    = 'B'
+	shelvedSpace = 'B'
 	idSpace      = 'I'
 	markSpace    = 'M'
 	pageSpace    = 'P'
 	sheetSpace   = 'S'
-	spacesEnd    = sheetSpace + 1
+	labelSpace   = 'V'
+	spacesEnd    = labelSpace + 1
 )
 
 var headKey = []byte{headSpace}
@@ -48,10 +49,9 @@ type Digest uint64
 
 func (d Digest) String() string { return fmt.Sprintf("%016x", uint64(d)) }
 
-// digestOf returns a row's term in the digest. The head and the sheets differ
-// between sound replicas, and have none.
+// digestOf returns a row's term in the digest. The head has none.
 func digestOf(key, value []byte) Digest {
-	if key[0] == headSpace || key[0] == sheetSpace {
+	if key[0] == headSpace {
 		return 0
 	}
 	var hash xxhash.Digest
@@ -65,15 +65,16 @@ type rows interface {
 	// get appends key's value, which is never empty, to buffer. It returns
 	// nil if there is no such row.
 	get(key, buffer []byte) []byte
-	newIter(bounds *pebble.IterOptions) (*pebble.Iterator, error)
+	// borrow returns a cursor over from <= key < to, which must be given back.
+	borrow(from, to []byte) *pebble.Iterator
+	giveBack(*pebble.Iterator)
 }
 
 // scan yields the rows with from <= key < to. What it yields lasts one step.
 func scan(in rows, from, to []byte) iter.Seq2[[]byte, []byte] {
 	return func(yield func(key, value []byte) bool) {
-		cursor, err := in.newIter(&pebble.IterOptions{LowerBound: from, UpperBound: to})
-		must(err)
-		defer cursor.Close()
+		cursor := in.borrow(from, to)
+		defer in.giveBack(cursor)
 		for cursor.First(); cursor.Valid(); cursor.Next() {
 			value, err := cursor.ValueAndErr()
 			must(err)
@@ -99,24 +100,57 @@ func (o openRows) get(key, buffer []byte) []byte {
 	return buffer
 }
 
-func (o openRows) newIter(bounds *pebble.IterOptions) (*pebble.Iterator, error) {
-	return o.batch.NewIter(bounds)
+func (o openRows) borrow(from, to []byte) *pebble.Iterator {
+	cursor, err := o.batch.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: to})
+	must(err)
+	return cursor
 }
 
-// frozenRows is the database as it was when the cursor was made. Unlike one of
-// Pebble's snapshots, a cursor takes no lock and outlives an Install.
-type frozenRows struct{ cursor *pebble.Iterator }
+func (o openRows) giveBack(cursor *pebble.Iterator) { cursor.Close() }
 
-func (f frozenRows) get(key, buffer []byte) []byte {
-	if !f.cursor.SeekPrefixGE(key) {
-		must(f.cursor.Error())
+// frozenRows is the database as it was when the first cursor was made. Unlike one of
+// Pebble's snapshots, a cursor takes no lock and outlives an Install.
+//
+// To make one costs more than most queries, so all queries share the first, and it is
+// cloned only for a query within a scan.
+type frozenRows struct {
+	first *pebble.Iterator
+	idle  []*pebble.Iterator
+}
+
+func freezeRows(db *pebble.DB) (*frozenRows, error) {
+	cursor, err := db.NewIter(nil)
+	return &frozenRows{cursor, []*pebble.Iterator{cursor}}, err
+}
+
+func (f *frozenRows) get(key, buffer []byte) []byte {
+	cursor := f.borrow(nil, nil)
+	defer f.giveBack(cursor)
+	if !cursor.SeekPrefixGE(key) {
+		must(cursor.Error())
 		return nil
 	}
-	value, err := f.cursor.ValueAndErr()
+	value, err := cursor.ValueAndErr()
 	must(err)
 	return append(buffer, value...)
 }
 
-func (f frozenRows) newIter(bounds *pebble.IterOptions) (*pebble.Iterator, error) {
-	return f.cursor.Clone(pebble.CloneOptions{IterOptions: bounds})
+func (f *frozenRows) borrow(from, to []byte) *pebble.Iterator {
+	if len(f.idle) == 0 {
+		cursor, err := f.first.Clone(pebble.CloneOptions{IterOptions: &pebble.IterOptions{LowerBound: from, UpperBound: to}})
+		must(err)
+		return cursor
+	}
+	cursor := f.idle[len(f.idle)-1]
+	f.idle = f.idle[:len(f.idle)-1]
+	cursor.SetBounds(from, to)
+	return cursor
+}
+
+func (f *frozenRows) giveBack(cursor *pebble.Iterator) { f.idle = append(f.idle, cursor) }
+
+func (f *frozenRows) close() {
+	for _, cursor := range f.idle {
+		cursor.Close() // Its error has been met by a query already.
+	}
 }

@@ -1,9 +1,11 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"syscall"
 	"time"
@@ -11,9 +13,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
+
+	"kestrelsound.coop/islandline/internal/store/chunked"
+	"kestrelsound.coop/islandline/internal/store/volume"
 )
 
-// Damage is a part of the files that cannot be read.
+// Damage is a part of the rows, or of the open volume, that cannot be read.
 //
 // Only an Apply that needs that part stops the store. A view, a snapshot, a scrub or a
 // compaction fails alone, since all the rest is sound and may be the best copy left.
@@ -29,6 +34,12 @@ func (s *Store) Damage() *Damage { return s.disk.damage.Load() }
 func isDamage(err error) bool { return errors.Is(err, ErrCorrupt) || errors.Is(err, syscall.EIO) }
 
 func (d *disk) noteDamage(err error) error {
+	if file, mendable := d.fileAtFault(err); mendable {
+		if d.rotten.add(file) {
+			d.log.Error("a file has rotted, and will be mended from another node", "cause", err)
+		}
+		return err
+	}
 	if d.damage.CompareAndSwap(nil, &Damage{err, time.Now()}) {
 		d.log.Error("the store is damaged", "cause", err)
 	}
@@ -36,9 +47,9 @@ func (d *disk) noteDamage(err error) error {
 	return err
 }
 
-// Scrub reads every table at so many bytes a second, and checks every block. Old
-// history is otherwise read only when another node depends on it. It goes around
-// Pebble, so that it fills no cache and keeps no old table from being deleted.
+// Scrub reads the hot state at so many bytes a second, and checks every block. Much of it
+// is otherwise read only when another node depends on it. It goes around Pebble, so that it
+// fills no cache and keeps no old table from being deleted.
 func (s *Store) Scrub(ctx context.Context, bytesPerSecond int) error {
 	if err := s.enter(); err != nil {
 		return err
@@ -63,7 +74,53 @@ func (s *Store) Scrub(ctx context.Context, bytesPerSecond int) error {
 			}
 		}
 	}
-	return nil
+	return errors.Join(s.scrubOpenVolume(ctx, pace), s.scrubIDs(ctx, pace))
+}
+
+func (s *Store) scrubOpenVolume(ctx context.Context, pace *rate.Limiter) error {
+	return s.View(func(v *View) error {
+		for range v.books.pagesBetween(volume.Last(v.Volumes()).End, v.books.head.tape.number) {
+			if err := pace.WaitN(ctx, pageBytes); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func (s *Store) scrubIDs(ctx context.Context, pace *rate.Limiter) error {
+	pinned, err := s.pinIDs()
+	if err != nil {
+		return err
+	}
+	defer pinned.Release()
+	for file, held := range pinned.Files {
+		err = cmp.Or(s.scrubFile(file, pacedFile{held, ctx, pace}), err)
+	}
+	return err
+}
+
+// ScrubVolume is Scrub for one closed volume, if that is here.
+func (s *Store) ScrubVolume(ctx context.Context, number uint64, bytesPerSecond int) error {
+	return s.withVolume(number, func(label volume.Label) error {
+		held, err := s.disk.shelf.Open(label)
+		if err != nil {
+			return err
+		}
+		defer held.Close()
+		return s.scrubFile(label.File(), pacedFile{held, ctx, rate.NewLimiter(rate.Limit(bytesPerSecond), scrubBurstBytes)})
+	})
+}
+
+func (s *Store) scrubFile(file chunked.File, held io.ReaderAt) error {
+	err := file.Check(io.NewSectionReader(held, 0, file.Size))
+	if errors.Is(err, syscall.EIO) {
+		err = chunked.Damaged{File: file, How: "has a sector that cannot be read"}
+	}
+	if errors.Is(err, chunked.ErrDamaged) {
+		return s.disk.noteDamage(diagnose(err))
+	}
+	return err
 }
 
 func (s *Store) scrubTable(ctx context.Context, name string, pace *rate.Limiter) error {
@@ -71,19 +128,28 @@ func (s *Store) scrubTable(ctx context.Context, name string, pace *rate.Limiter)
 	if err != nil {
 		return err
 	}
-	readable, err := sstable.NewSimpleReadable(pacedFile{file, ctx, pace})
+	table, err := s.openTable(ctx, pacedFile{file, ctx, pace})
 	if err != nil {
-		return errors.Join(err, file.Close())
-	}
-	table, err := sstable.NewReader(ctx, readable, s.disk.options.MakeReaderOptions())
-	if err != nil {
-		return errors.Join(fmt.Errorf("%s: %w", name, err), readable.Close())
+		return fmt.Errorf("%s: %w", name, err)
 	}
 	defer table.Close()
 	if err := table.ValidateBlockChecksums(); err != nil {
 		return fmt.Errorf("%s: %w", name, err)
 	}
 	return nil
+}
+
+// openTable takes the file over, even if it fails.
+func (s *Store) openTable(ctx context.Context, file vfs.File) (*sstable.Reader, error) {
+	readable, err := sstable.NewSimpleReadable(file)
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	table, err := sstable.NewReader(ctx, readable, s.disk.options.MakeReaderOptions())
+	if err != nil {
+		return nil, errors.Join(err, readable.Close())
+	}
+	return table, nil
 }
 
 const scrubBurstBytes = 256 << 10

@@ -30,6 +30,31 @@ func rot(t *testing.T, s *Store) {
 	t.Fatal("no table holds marks")
 }
 
+func TestRotInAnIDFileIsFoundAndChangesNoAnswer(t *testing.T) {
+	for name, find := range map[string]func(*story, *Store){
+		"scrub":   func(_ *story, s *Store) { s.Scrub(t.Context(), math.MaxInt32) },
+		"look-up": func(st *story, s *Store) { st.mustPlay(t, s, 600) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			st, disk := newStory(t, 1, 20, 600), vfs.NewMem()
+			s := st.told(t, disk, 300)
+			pinned := s.books.ids.Pin()
+			defer pinned.Release()
+			for listed := range pinned.Files {
+				file := check(disk.OpenReadWrite(s.idPath(listed.Name), vfs.WriteCategoryUnspecified))
+				check(file.WriteAt([]byte("rot"), 10))
+				file.Close()
+			}
+			if find(st, s); len(s.Rotten()) == 0 {
+				t.Error("no file is known to be rotten")
+			}
+			st.mustPlay(t, s, 600)
+			st.checkState(t, s)
+			view(t, s, func(v *View) { st.checkBooks(t, v) })
+		})
+	}
+}
+
 func TestRotInOldHistoryIsFoundAndLeavesTheStoreRunning(t *testing.T) {
 	for name, find := range map[string]func(*Store) error{
 		"scrub": func(s *Store) error { return s.Scrub(t.Context(), math.MaxInt32) },

@@ -5,47 +5,33 @@ import (
 	"fmt"
 
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/store/volume"
 	"kestrelsound.coop/islandline/internal/wire"
 )
 
-const (
-	sheetAccounts = 256
-	// sheetRatio is how much tape is written for each byte of sheets. It trades
-	// writing now against playing the tape after a restart.
-	sheetRatio = 24
-)
+// A sheet holds the chains of 256 accounts as they were when the last volume was closed.
+// The sheets and the open volume together give every balance.
+const sheetAccounts = 256
 
-// A sweep saves the chains, one sheet after another and round again, as the
-// tape grows. A sheet may be stale, but never lacks a posting before replayFrom.
-type sweep struct {
-	next       int   // the sheet to save
-	due        place // when to save it
-	began      place // when this round began
-	replayFrom place // when the last whole round began
-}
-
-// saveSheets saves the sheets that are due, stopping at the end of a round.
 func (b *books) saveSheets() {
-	sweep, end := &b.head.sweep, b.head.tape.end()
-	for sweep.due < end {
-		b.scratch = b.appendSheet(b.scratch[:0], sweep.next*sheetAccounts)
-		b.insert(numberKey(sheetSpace, uint64(sweep.next)), b.scratch)
-		sweep.due += place(sheetRatio * len(b.scratch))
-		if sweep.next++; sweep.next*sheetAccounts >= len(b.chains) {
-			sweep.next, sweep.due = 0, max(sweep.due, end)
-			sweep.replayFrom, sweep.began = sweep.began, end
-		}
+	balances := b.ledger.Balances()
+	for first := 0; first < len(balances); first += sheetAccounts {
+		key := numberKey(sheetSpace, uint64(first/sheetAccounts))
+		b.scratch = b.appendSheet(b.scratch[:0], first, balances)
+		b.head.passes(digestOf(key, b.scratch))
+		must(b.batch.Set(key, b.scratch, nil))
 	}
+	b.noteClosed()
 }
 
-func (b *books) appendSheet(to []byte, first int) []byte {
-	balances := b.ledger.Balances()
+func (b *books) appendSheet(to []byte, first int, balances []charter.Amount) []byte {
 	for slot := first; slot < first+sheetAccounts; slot++ {
 		chain := b.chainIn(slot)
 		// A restart knows a balance only from its postings.
 		if slot < len(balances) && balances[slot] != chain.balance {
 			panic(fmt.Sprintf("slot %d holds %d, but its history ends at %d", slot, balances[slot], chain.balance))
 		}
+		to = binary.AppendUvarint(to, uint64(chain.newestID))
 		if to = binary.AppendUvarint(to, chain.count); chain.count > 0 {
 			to = chain.mark.append(binary.AppendUvarint(to, uint64(chain.balance)))
 		}
@@ -53,24 +39,61 @@ func (b *books) appendSheet(to []byte, first int) []byte {
 	return to
 }
 
-func (b *books) loadSheets() {
+// noteClosed is called when the chains hold nothing of the open volume.
+func (b *books) noteClosed() {
+	b.closed = b.closed[:0]
+	for slot := range b.chains {
+		b.closed = append(b.closed, b.chains[slot].count)
+	}
+}
+
+// loadSheets returns their part of the digest.
+func (b *books) loadSheets() (digest Digest) {
 	for key, sheet := range scan(b.rows, []byte{sheetSpace}, []byte{sheetSpace + 1}) {
+		digest += digestOf(key, sheet)
 		first, r := int(binary.BigEndian.Uint64(key[1:]))*sheetAccounts, wire.NewReader(sheet)
 		for slot := first; slot < first+sheetAccounts; slot++ {
-			if count := r.Uvarint(); count > 0 {
-				*b.growTo(slot) = chain{count, charter.Amount(r.Uvarint()), readMark(r)}
+			c := chain{newestID: uint32(r.Uvarint()), count: r.Uvarint()}
+			if c.count > 0 {
+				c.balance = charter.Amount(r.Uvarint())
+				c.mark = readMark(r)
+			}
+			if c != (chain{}) {
+				*b.growTo(slot) = c
 			}
 		}
 		sound(r, "a sheet")
 	}
+	b.noteClosed()
+	return digest
 }
 
-// recoverLink takes a posting from the tape, unless its sheet had it already.
-func (b *books) recoverLink(at place, l *link) {
-	if chain := b.growTo(l.Account.Slot()); at > chain.last {
-		if l.previous != chain.last {
-			corrupt("the chain of account %d is broken at %d", l.Account, at)
+// replay rebuilds the chains from the sheets and the open volume, and hashes that again.
+func (b *books) replay() {
+	digest := b.loadSheets()
+	take := func(found *record) bool {
+		if !found.isReceipt {
+			b.recoverLink(found.at, &found.link)
+		} else {
+			b.noteDate(found.stub.account, b.causeAt(found.stub.cause).order)
 		}
-		chain.extend(at, b.causeAt(l.cause).time, l.Balance)
+		return true
 	}
+	for number, page := range b.pagesBetween(b.firstAllowed, b.head.tape.number) {
+		b.hasher.Write(page)
+		digest += digestOf(numberKey(pageSpace, number), page)
+		b.playPage(number, page[:volume.ContentBytes], take)
+	}
+	b.playPage(b.head.tape.number, b.head.tape.open, take)
+	if digest != b.head.passing {
+		corrupt("the open volume is not the one that the rows were written with")
+	}
+}
+
+func (b *books) recoverLink(at place, l *link) {
+	chain := b.growTo(l.Account.Slot())
+	if l.previous != chain.last {
+		corrupt("the chain of account %d is broken at %d", l.Account, at)
+	}
+	chain.extend(at, b.causeAt(l.cause).time, l.Balance)
 }

@@ -10,10 +10,14 @@ import (
 	"slices"
 
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/store/chunked"
+	"kestrelsound.coop/islandline/internal/store/volume"
 	"kestrelsound.coop/islandline/internal/wire"
 )
 
-// A snapshot is snapshotLabel and then frames, of which the last is empty:
+// A snapshot is snapshotLabel and then frames, of which the last is empty, and then
+// each id file that the rows name, in that order. Last comes a Y and the file of each closed
+// volume, or an N for one that the store lacks. A frame is:
 //
 //	length     4 bytes, big-endian
 //	checksum   4 bytes: CRC-32C of this frame's rows and all before them
@@ -26,12 +30,15 @@ const (
 	frameHeader   = 8
 	frameBytes    = 256 << 10
 	maxFrameBytes = 64 << 20
+
+	volumeFollows = 'Y'
+	volumeLacking = 'N'
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-// A Snapshot is the store at one commit, ready to be sent to a node that is
-// behind or kept as a backup. It must be closed.
+// A Snapshot is the store at one commit, ready to be kept as a backup.
+// It must be closed.
 type Snapshot struct{ books *frozenBooks }
 
 // Snapshot costs nothing until it is written, and never holds up Apply.
@@ -54,24 +61,59 @@ func (s *Snapshot) Close() error {
 
 // WriteTo writes the snapshot. It gives up if the store stops meanwhile.
 func (s *Snapshot) WriteTo(w io.Writer) (int64, error) {
-	frames := frameWriter{to: w, frame: make([]byte, frameHeader)}
+	frames := newFrameWriter(w)
 	err := s.books.guard(func() error {
-		frames.write([]byte(snapshotLabel))
-		for key, value := range scan(s.books.rows, nil, nil) {
-			frames.frame = wire.AppendBytes(wire.AppendBytes(frames.frame, key), value)
-			if len(frames.frame) < frameBytes {
-				continue
-			}
-			if err := errors.Join(frames.send(), s.books.store.Err()); err != nil {
+		if err := s.writeHotState(frames, nil); err != nil {
+			return err
+		}
+		for _, label := range s.books.labels {
+			if err := errors.Join(frames.err, s.books.store.Err()); err != nil {
 				return err
 			}
+			s.writeVolume(label, frames)
 		}
-		if len(frames.frame) > frameHeader {
-			frames.send()
-		}
-		return frames.send()
+		return frames.err
 	})
 	return frames.written, err
+}
+
+// writeHotState writes the rows, and the id files that are not held.
+func (s *Snapshot) writeHotState(frames *frameWriter, held Held) error {
+	frames.write([]byte(snapshotLabel))
+	for key, value := range s.books.hotRows(headKey, []byte{spacesEnd}) {
+		frames.frame = wire.AppendBytes(wire.AppendBytes(frames.frame, key), value)
+		if len(frames.frame) < frameBytes {
+			continue
+		}
+		if err := errors.Join(frames.send(), s.books.store.Err()); err != nil {
+			return err
+		}
+	}
+	if len(frames.frame) > frameHeader {
+		frames.send()
+	}
+	frames.send()
+	for file, bytes := range s.books.ids.Files {
+		if err := errors.Join(frames.err, s.books.store.Err()); err != nil {
+			return err
+		}
+		if !held[file.Hash] {
+			must(file.Check(io.TeeReader(io.NewSectionReader(bytes, 0, file.Size), frames)))
+		}
+	}
+	return frames.err
+}
+
+func (s *Snapshot) writeVolume(label volume.Label, to *frameWriter) {
+	file, err := s.books.store.disk.shelf.Open(label)
+	if errors.Is(err, volume.ErrOutOfReach) {
+		to.write([]byte{volumeLacking})
+		return
+	}
+	must(err)
+	defer file.Close()
+	to.write([]byte{volumeFollows})
+	must(label.File().Check(io.TeeReader(file, to)))
 }
 
 type frameWriter struct {
@@ -82,6 +124,10 @@ type frameWriter struct {
 	err      error
 }
 
+func newFrameWriter(to io.Writer) *frameWriter {
+	return &frameWriter{to: to, frame: make([]byte, frameHeader)}
+}
+
 func (f *frameWriter) send() error {
 	f.checksum = crc32.Update(f.checksum, castagnoli, f.frame[frameHeader:])
 	binary.BigEndian.PutUint32(f.frame, uint32(len(f.frame)-frameHeader))
@@ -89,6 +135,12 @@ func (f *frameWriter) send() error {
 	f.write(f.frame)
 	f.frame = f.frame[:frameHeader]
 	return f.err
+}
+
+// Write keeps its error for later, so that it is not taken for the disk's.
+func (f *frameWriter) Write(data []byte) (int, error) {
+	f.write(data)
+	return len(data), nil
 }
 
 func (f *frameWriter) write(data []byte) {
@@ -106,6 +158,11 @@ type SnapshotInfo struct {
 	Position Position
 	Digest   Digest
 	Bytes    int64
+	// IDFiles and Volumes are those that its rows name.
+	IDFiles []chunked.File
+	Volumes []volume.Label
+	// Lacks has the numbers of the closed volumes that it does not hold.
+	Lacks []uint64
 }
 
 // VerifySnapshot reads a snapshot to its last frame and checks every byte.
@@ -114,7 +171,20 @@ func VerifySnapshot(from io.Reader) (SnapshotInfo, error) {
 	if err := r.each(func(_, _ []byte) error { return nil }); err != nil {
 		return SnapshotInfo{}, err
 	}
-	return SnapshotInfo{r.head.network, r.head.region, r.head.position, r.head.digest(), r.read}, nil
+	if err := r.eachFile(chunked.File.Check); err != nil {
+		return SnapshotInfo{}, err
+	}
+	if err := r.eachVolume(chunked.File.Check); err != nil {
+		return SnapshotInfo{}, err
+	}
+	return r.info(), nil
+}
+
+func (r *snapshotReader) info() SnapshotInfo {
+	return SnapshotInfo{
+		Network: r.head.network, Region: r.head.region, Position: r.head.position, Digest: r.head.digest(),
+		Bytes: r.read, IDFiles: r.files, Volumes: r.labels, Lacks: r.lacks,
+	}
 }
 
 type snapshotReader struct {
@@ -126,6 +196,9 @@ type snapshotReader struct {
 	head    head // known from the first row on
 	lastKey []byte
 	rows    Digest
+	files   []chunked.File // those that the rows so far name
+	labels  []volume.Label
+	lacks   []uint64
 }
 
 // each visits the rows. They are sound only if it returns nil.
@@ -159,6 +232,45 @@ func (r *snapshotReader) each(visit func(key, value []byte) error) error {
 	return nil
 }
 
+// eachFile follows each. It has take read every file, and check it.
+func (r *snapshotReader) eachFile(take func(chunked.File, io.Reader) error) error {
+	for _, file := range r.files {
+		if err := r.nextFile(file, take); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// eachVolume follows eachFile, and does the same for the closed volumes that are there.
+func (r *snapshotReader) eachVolume(take func(chunked.File, io.Reader) error) error {
+	for _, label := range r.labels {
+		err := r.fill(1)
+		switch {
+		case err != nil:
+		case r.frame[0] == volumeFollows:
+			err = r.nextFile(label.File(), take)
+		case r.frame[0] == volumeLacking:
+			r.lacks = append(r.lacks, label.Number)
+		default:
+			err = fmt.Errorf("%w: volume %d is out of place", ErrBadSnapshot, label.Number)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *snapshotReader) nextFile(file chunked.File, take func(chunked.File, io.Reader) error) error {
+	err := take(file, io.LimitReader(r.from, file.Size))
+	if errors.Is(err, chunked.ErrDamaged) {
+		return fmt.Errorf("%w: %v", ErrBadSnapshot, err)
+	}
+	r.read += file.Size
+	return err
+}
+
 func (r *snapshotReader) check(key, value []byte) (err error) {
 	first := r.lastKey == nil
 	if len(value) == 0 || bytes.Compare(key, r.lastKey) <= 0 || key[0] >= spacesEnd || first != bytes.Equal(key, headKey) {
@@ -166,6 +278,16 @@ func (r *snapshotReader) check(key, value []byte) (err error) {
 	}
 	r.lastKey = append(r.lastKey[:0], key...)
 	r.rows += digestOf(key, value)
+	named, err := idFilesNamedBy(key, value)
+	if err != nil {
+		return fmt.Errorf("%w: %v", ErrBadSnapshot, err)
+	}
+	r.files = append(r.files, named...)
+	if key[0] == labelSpace {
+		if r.labels, err = volume.AppendLabel(r.labels, value); err != nil {
+			return fmt.Errorf("%w: %v", ErrBadSnapshot, err)
+		}
+	}
 	if first {
 		if r.head, err = parseHead(slices.Clone(value)); errors.Is(err, ErrCorrupt) {
 			return fmt.Errorf("%w: its head is malformed", ErrBadSnapshot)

@@ -47,7 +47,7 @@ func TestSnapshotWithAnyBitFlippedOrCutShortIsRefused(t *testing.T) {
 func TestSnapshotOfAStoreThatLostARowIsRefused(t *testing.T) {
 	st := newStory(t, 1, 3, 200)
 	s := st.told(t, vfs.NewMem(), 200)
-	s.disk.db.Delete(hashID(st.orders[0].Account, st.orders[0].ID).key(), pebble.NoSync)
+	s.disk.db.Delete(numberKey(archiveSpace, 0), pebble.NoSync)
 	if _, err := VerifySnapshot(bytes.NewReader(snapshotOf(s))); !errors.Is(err, ErrBadSnapshot) {
 		t.Errorf("it verifies with %v", err)
 	}

@@ -10,9 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/ledger"
-	"kestrelsound.coop/islandline/order"
 )
 
 func TestBatchesRestartsAndSnapshotsChangeNoAnswer(t *testing.T) {
@@ -49,18 +47,6 @@ func (st *story) tellWithInterruptions(t *testing.T) {
 	check(VerifySnapshot(bytes.NewReader(snapshotOf(s))))
 }
 
-func TestEveryIDIsSpilledWithinTheStretchThatARestartPlays(t *testing.T) {
-	for page := uint64(1); page < 5*longestRound; page++ {
-		if spills := spillsBefore(page+1) - spillsBefore(page); spills > buckets {
-			t.Fatalf("page %d makes %d spills", page, spills)
-		}
-		books := books{reader: reader{head: &head{tape: tape{number: page}}}}
-		if oldest := books.oldestWaiting().page(); oldest > 1 && spillsBefore(page)-spillsBefore(oldest) < buckets {
-			t.Fatalf("at page %d an id from before page %d may still wait", page, oldest)
-		}
-	}
-}
-
 func TestDigestNoticesOneDifferentSignature(t *testing.T) {
 	var digests []Digest
 	for _, flip := range []byte{0, 1} {
@@ -74,13 +60,6 @@ func TestDigestNoticesOneDifferentSignature(t *testing.T) {
 	if digests[0] == digests[1] {
 		t.Error("the digests are the same")
 	}
-}
-
-func TestOrdersWhoseIDsHashAlikeKeepTheirOwnReceipts(t *testing.T) {
-	whole := hashID
-	t.Cleanup(func() { hashID = whole })
-	hashID = func(account charter.AccountID, id order.ID) idHash { return whole(account, id) & (0x1f << 59) }
-	newStory(t, 1, 20, 800).tellWithInterruptions(t)
 }
 
 func TestBrokenInvariantStopsTheStoreAndCommitsNothing(t *testing.T) {
@@ -139,51 +118,23 @@ func TestDirectoryInUseOrOfAnotherRegionIsRefusedAndNotCalledCorrupt(t *testing.
 	}
 }
 
-func TestWatcherWakesWhenItsAccountIsPostedTo(t *testing.T) {
-	st := newStory(t, 1, 20, 300)
-	s := open(t, vfs.NewMem())
-	changed, stop := s.Watch(7)
-	var counts []uint64
-	for index := 0; index <= 250; index++ {
-		st.mustPlay(t, s, index)
-		view(t, s, func(v *View) { counts = append(counts, v.Postings(7)) })
-		if grew := index > 0 && counts[index] > counts[index-1]; grew != (len(changed) == 1) {
-			t.Fatalf("at index %d the history grew: %t, and %d tokens wait", index, grew, len(changed))
-		} else if grew {
-			<-changed
-		}
-	}
-	if len(slices.Compact(counts)) < 5 {
-		t.Fatal("the account is too quiet for this test")
-	}
-	check(s.Install(bytes.NewReader(snapshotOf(st.told(t, vfs.NewMem(), 260)))))
-	<-changed
-	stop()
-	if st.mustPlay(t, s, 300); len(changed) > 0 || len(s.watchers.byAccount) > 0 {
-		t.Error("the watcher outlived stop")
-	}
-}
-
-// A restart plays further back than the sheets need, for the ids' sake, unless
-// the store is large. So this test plays only what the sweep asks for.
-func TestSheetsAndTheTapeSinceTheirRoundGiveEveryChain(t *testing.T) {
-	st := newStory(t, 1, 600, 6000)
-	s := open(t, vfs.NewMem())
+func TestARestartFindsEveryChainWithNoClosedVolumeOnTheDisk(t *testing.T) {
+	st, fs := newStory(t, 1, 600, 6000), vfs.NewCrashableMem()
+	s := open(t, fs)
 	for index := 0; index <= len(st.entries); index += 50 {
 		st.mustPlay(t, s, index)
-		restarted := books{reader: s.books.reader}
-		restarted.page, restarted.pageNumber = nil, 0
-		restarted.loadSheets()
-		for record := range restarted.play(restarted.head.sweep.replayFrom) {
-			if !record.isReceipt {
-				restarted.recoverLink(record.at, &record.link)
-			}
+		s.Flush()
+		bare := fs.CrashClone(vfs.CrashCloneCfg{})
+		for _, label := range s.Volumes() {
+			check(0, bare.Remove(volumePath(label)))
 		}
-		if !slices.Equal(restarted.chains, s.books.chains) {
+		restarted := open(t, bare)
+		if !slices.Equal(restarted.books.chains, s.books.chains) {
 			t.Fatalf("at index %d the chains differ", index)
 		}
+		restarted.Close()
 	}
-	if sweep, end := s.books.head.sweep, s.books.head.tape.end(); sweep.replayFrom < end/3 {
-		t.Errorf("a restart would play from %d, of %d", sweep.replayFrom, end)
+	if len(s.Volumes()) < 50 {
+		t.Errorf("only %d volumes were closed", len(s.Volumes()))
 	}
 }

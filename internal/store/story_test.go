@@ -27,6 +27,8 @@ type story struct {
 
 func newStory(t testing.TB, seed uint64, accounts, entries int) *story {
 	st := &story{trade: newTrade(seed, accounts), books: &ledgertest.Books{}}
+	st.datedPercent = 50
+	st.past = ledger.View{Reader: st.books}
 	st.entries = st.log(entries)
 	model := check(ledger.Open(st.books, network.Charter, home, nil))
 	st.balances = append(st.balances, slices.Clone(model.Balances()))

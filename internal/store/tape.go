@@ -5,13 +5,12 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/store/volume"
 	"kestrelsound.coop/islandline/internal/wire"
 	"kestrelsound.coop/islandline/order"
 )
 
-// pageBytes is when a page is full. The record that fills it is not split, so
-// pages run over, and the same records make the same pages on every replica.
-const pageBytes = 4096
+const pageBytes = volume.PageBytes
 
 // A place is where a record starts: a page's number times pageBytes, plus an
 // offset. Pages are numbered from 1, so zero is nowhere.
@@ -22,8 +21,9 @@ const tapeStart place = pageBytes
 func (p place) page() uint64 { return uint64(p / pageBytes) }
 func (p place) offset() int  { return int(p % pageBytes) }
 
-// A tape is the end of the history: the page still being filled. It lives in
-// the head until it is full, so that a page's row is written only once.
+// A tape is the end of the history: the page still being filled. It lives in the head
+// until it is full, so that a page goes to its volume only once. No record lies across
+// two pages, so each page can be read alone.
 type tape struct {
 	number uint64
 	open   []byte
@@ -34,10 +34,14 @@ func (t *tape) end() place { return place(t.number*pageBytes) + place(len(t.open
 // Each record begins with a tag. Numbers are varints, and a record names an
 // earlier one by how far back it lies.
 const (
-	causeTag = iota + 1
+	paddingTag = iota // fills the rest of a page
+	causeTag
 	orderCauseTag
 	receiptTag
-	postingTag = 0x80 // plus the posting's kind
+	relayedReceiptTag
+	partTag            // some bytes of a blob, which goes on at the start of the next page
+	lastPartTag        // the rest of them
+	postingTag  = 0x80 // plus the posting's kind
 )
 
 // A cause is what neighbouring records share: both sides of a payment and its

@@ -4,12 +4,14 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
+	"time"
 
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/certificate/certificatetest"
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/charter/chartertest"
 	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -32,6 +34,9 @@ type trade struct {
 	now      charter.Time
 	source   *certificatetest.Source
 	orders   []*order.Signed
+	past     ledger.View // all history, for entries that depend on a closed volume
+
+	datedPercent int // of the ids
 }
 
 func newTrade(seed uint64, accounts int) *trade {
@@ -72,6 +77,9 @@ func (t *trade) fill(bytes []byte) {
 func (t *trade) unsigned(account charter.AccountID, body order.Body) order.Order {
 	o := order.Order{Network: network.Charter.Network, Region: home, Account: account, NotAfter: t.now + 1e6, Body: body}
 	t.fill(o.ID[:])
+	if t.IntN(100) < t.datedPercent { // The payers' clocks disagree.
+		o.ID = o.ID.Dated(time.UnixMilli(int64(t.now)).Add(time.Duration(len(t.orders)/8+t.IntN(5)) * time.Second))
+	}
 	return o
 }
 
@@ -90,7 +98,31 @@ func (t *trade) payment(to charter.RegionID, memo string) *order.Signed {
 func (t *trade) entry(signed *order.Signed) entry {
 	t.orders = append(t.orders, signed)
 	now := t.now
-	return func(l *ledger.Ledger) string { return fmt.Sprint(l.Apply(now, signed)) }
+	return t.exhibiting(func(l *ledger.Ledger) (any, error) {
+		receipt, replayed, err := l.Apply(now, signed)
+		if longAgo, is := err.(ledger.AnsweredLongAgo); is {
+			receipt, err = t.past.Recall(signed, longAgo)
+			replayed = err == nil
+		}
+		return fmt.Sprint(receipt, replayed), err
+	})
+}
+
+// exhibiting gives an entry what it wants of closed volumes.
+func (t *trade) exhibiting(try func(*ledger.Ledger) (any, error)) entry {
+	return func(l *ledger.Ledger) string {
+		var result any
+		err := ledgertest.Exhibiting(l, t.past, func() (err error) {
+			result, err = try(l)
+			return err
+		})
+		return fmt.Sprint(result, err)
+	}
+}
+
+func closeVolume(l *ledger.Ledger) string {
+	l.CloseVolume(l.OpenVolume())
+	return ""
 }
 
 // opening issues money, and opens and funds every account.
@@ -143,9 +175,13 @@ func (t *trade) next() entry {
 		return t.entry(t.sign(payee, keyOf(payee, 0), order.Refund{Posting: t.Uint64N(200), Amount: 3, Memo: memo}))
 	case 5, 6:
 		raw := t.slice(t.source.Size()-min(t.source.Size(), t.Uint64N(9)), 1+t.IntN(100), memo)
-		return func(l *ledger.Ledger) string { return fmt.Sprint(l.ApplySlice(now, raw)) }
+		return t.exhibiting(func(l *ledger.Ledger) (any, error) { return l.ApplySlice(now, raw) })
 	case 7:
 		return func(l *ledger.Ledger) string { return fmt.Sprint(l.MakeStatement(now)) }
+	case 8:
+		if t.IntN(4) == 0 {
+			return closeVolume
+		}
 	}
 	return t.entry(t.payment(home, memo))
 }

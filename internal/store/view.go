@@ -2,12 +2,11 @@ package store
 
 import (
 	"iter"
-	"math"
 	"slices"
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/ledger"
-	"kestrelsound.coop/islandline/internal/wire"
+	"kestrelsound.coop/islandline/internal/store/volume"
 )
 
 // A View is the whole ledger at one commit, and holds up nothing. It answers
@@ -26,8 +25,33 @@ func (s *Store) View(read func(*View) error) error {
 	if err != nil {
 		return err
 	}
-	defer books.close()
-	return books.guard(func() error { return read(&View{ledger.View{Reader: books}, books}) })
+	return books.show(read)
+}
+
+// ViewAccount is View, and cheaper for a read of that account's balance or history.
+func (s *Store) ViewAccount(account charter.AccountID, read func(*View) error) error {
+	return s.viewAccount(account, func(*books) {}, read)
+}
+
+// viewAccount runs look under the lock, at the view's instant.
+func (s *Store) viewAccount(account charter.AccountID, look func(*books), read func(*View) error) error {
+	var end chain
+	books, err := s.freeze(func(b *books) {
+		end = b.chain(account)
+		look(b)
+	})
+	if err != nil {
+		return err
+	}
+	books.knownAccount = account
+	books.knownChain = &end
+	return books.show(read)
+}
+
+// show runs read, and closes the books.
+func (f *frozenBooks) show(read func(*View) error) error {
+	defer f.close()
+	return f.guard(func() error { return read(&View{ledger.View{Reader: f}, f}) })
 }
 
 // Applied returns the position of the view's commit.
@@ -75,27 +99,32 @@ func (v *View) After(account charter.AccountID, seq uint64, limit int) []ledger.
 // from <= time < to, or zeros if there are none. If a clock has jumped, some of
 // the postings between them may have other times.
 func (v *View) Between(account charter.AccountID, from, to charter.Time) (first, last uint64) {
-	var ends []uint64 // of the strides that may hold such a posting
-	end := uint64(0)
-	for _, row := range scan(v.books.rows, markKey(account, 1), markKey(account, math.MaxInt64)) {
-		end += stride
-		if mark := readMark(wire.NewReader(row)); mark.latest >= from && mark.earliest < to {
-			ends = append(ends, end)
-		}
-	}
-	ends = append(ends, end+stride)
 	within := func(p ledger.Posting) bool { return from <= p.Time && p.Time < to }
-	for i := 0; first == 0 && i < len(ends); i++ {
-		postings := v.After(account, ends[i]-stride, stride)
-		if found := slices.IndexFunc(postings, within); found >= 0 {
-			first = postings[found].Seq
+	mayHold := func(b branch) bool { return b.latest >= from && b.earliest < to }
+	search := func(end uint64, newestFirst bool) uint64 {
+		postings := v.After(account, end-stride, stride)
+		if newestFirst {
+			slices.Reverse(postings)
 		}
+		if found := slices.IndexFunc(postings, within); found >= 0 {
+			return postings[found].Seq
+		}
+		return 0
 	}
-	for i := len(ends) - 1; first > 0 && last == 0; i-- {
-		postings := v.Before(account, ends[i]+1, stride)
-		if found := slices.IndexFunc(postings, within); found >= 0 {
-			last = postings[found].Seq
+	searchStrides := func(newestFirst bool) uint64 {
+		for b := range v.books.strides(account, newestFirst, mayHold) {
+			if found := search(b.end, newestFirst); found > 0 {
+				return found
+			}
 		}
+		return 0
+	}
+	unmarked := v.Postings(account)/stride*stride + stride
+	if first = searchStrides(false); first == 0 {
+		first = search(unmarked, false)
+	}
+	if last = search(unmarked, true); last == 0 && first > 0 {
+		last = searchStrides(true)
 	}
 	return first, last
 }
@@ -103,16 +132,31 @@ func (v *View) Between(account charter.AccountID, from, to charter.Time) (first,
 // History yields every posting and receipt, in the order they were written.
 func (v *View) History() iter.Seq[ledger.Event] {
 	return func(yield func(ledger.Event) bool) {
-		counts := map[charter.AccountID]uint64{}
-		for record := range v.books.play(tapeStart) {
+		for _, event := range v.HistoryAfter(0, map[charter.AccountID]uint64{}) {
+			if !yield(event) {
+				return
+			}
+		}
+	}
+}
+
+// HistoryAfter is History from the end of a closed volume, and gives each event's own
+// volume. It numbers postings by adding to counts, which are each account's until then.
+func (v *View) HistoryAfter(closed uint64, counts map[charter.AccountID]uint64) iter.Seq2[uint64, ledger.Event] {
+	return func(yield func(uint64, ledger.Event) bool) {
+		labels := v.books.labels[closed:]
+		for record := range v.books.play(volume.Last(v.books.labels[:closed]).End) {
+			for len(labels) > 0 && record.at.page() >= labels[0].End {
+				labels = labels[1:]
+			}
 			var event ledger.Event
 			if !record.isReceipt {
 				counts[record.link.Account]++
 				event.Posting = v.books.complete(&record.link, counts[record.link.Account])
 			} else {
-				event.Receipt, event.Order = v.books.restore(&record.stub, record.at)
+				event.Receipt, event.Order = v.books.restore(&record.stub)
 			}
-			if !yield(event) {
+			if !yield(uint64(len(v.books.labels)-len(labels)+1), event) {
 				return
 			}
 		}

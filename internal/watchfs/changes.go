@@ -26,7 +26,7 @@ func (f *FS) change(do func() error, paths ...string) error {
 		f.update(path, func(w *watched) { w.busy = true })
 		defer f.watch(path)
 	}
-	return do()
+	return f.blame(do())
 }
 
 func (f *FS) Create(path string, category vfs.DiskWriteCategory) (created vfs.File, err error) {

@@ -23,7 +23,8 @@ import (
 // it, and their directories.
 //
 // Once one is lost it changes nothing more, since the names may now lead to
-// somebody else's files. Its error then wraps syscall.ESTALE.
+// somebody else's files. Its error then wraps syscall.ESTALE, as does that of any
+// call which finds no such file.
 type FS struct {
 	vfs.FS
 

@@ -37,6 +37,8 @@ func startChromium(home, authority string) (context.Context, func(), error) {
 		chromedp.DisableGPU, chromedp.Env("HOME="+home), chromedp.StartTimeout(patience),
 		chromedp.Flag("no-sandbox", os.Geteuid() == 0), chromedp.Flag("no-proxy-server", true),
 		chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true),
+		// Each device is a window, and these would draw its address bar in processes of their own.
+		chromedp.Flag("disable-features", "Translate,WebUIOmniboxPopup,WebUIOmniboxAimPopup,WebUIOmniboxFullPopup,InitialWebUI,WebUIReloadButton"),
 		chromedp.Flag("host-resolver-rules", "MAP *."+localnet.Domain+" 127.0.0.1, MAP * ~NOTFOUND, EXCLUDE localhost"),
 	)...)
 	browser, _ := chromedp.NewContext(allocator)
@@ -122,17 +124,23 @@ func (b tab) await(format string, operands ...any) string {
 			return found
 		}
 		if ctx.Err() != nil {
-			b.Fatalf("never true: %s\n%v\nThe page says:\n%s", script, err, b.text())
+			b.Fatalf("never true: %s\n%v\nThe page says:\n%s\nIt asked for:\n%s", script, err, b.text(), b.read(pageRequests))
 		}
 	}
 }
 
 const pageText = `document.body.innerText.replace(/\s+/g, " ")`
 
-func (b tab) text() string {
+// pageRequests has a line for each call of the API. A status of 0 is another origin's, or no answer.
+const pageRequests = `performance.getEntriesByType("resource").filter(({ initiatorType }) => initiatorType === "fetch").slice(-20)
+	.map((r) => [r.name.split("?")[0], "at", r.startTime | 0, "ms, took", r.duration | 0, "status", r.responseStatus].join(" ")).join("\n")`
+
+func (b tab) text() string { return b.read(pageText) }
+
+func (b tab) read(expression string) string {
 	ctx, cancel := context.WithTimeout(b.ctx, patience)
 	defer cancel()
-	text, _ := chromedp.Run(ctx, chromedp.Evaluate[string](pageText))
+	text, _ := chromedp.Run(ctx, chromedp.Evaluate[string](expression))
 	return text
 }
 
@@ -189,7 +197,7 @@ func (b tab) flakyNetwork() {
 			if (window.network === "silent") return silence(options.signal);
 			const response = await real(url, options);
 			if (["one way", "down"].includes(window.network)) throw new TypeError();
-			if (!url.includes("/feed")) return response;
+			if (!url.includes("/live")) return response;
 			const lossy = new TransformStream({ transform: (piece, out) => void (window.network || out.enqueue(piece)) });
 			return new Response(response.body.pipeThrough(lossy), response);
 		} }`)
@@ -203,7 +211,8 @@ func (b tab) setNetwork(state string) {
 func (b tab) fill(label, value string) {
 	b.Helper()
 	b.await(`const label = [...document.querySelectorAll("label")].find((label) => label.innerText.startsWith(%s));
-		return (label.control.value = %s) === label.control.value`, label, value)
+		const set = (label.control.value = %s) === label.control.value;
+		return label.control.dispatchEvent(new Event("change", { bubbles: true })) && set`, label, value)
 }
 
 // scan returns the link of the QR code on the screen.

@@ -91,9 +91,15 @@ func newWorld() (*world, error) {
 
 func islands(t *testing.T) *world { return must(startWorld())(t) }
 
+// seats bounds the tests that use the browser at once. One thread of Chromium's serves every
+// device, however many cores there are, and a page that waits for it blames its region.
+var seats = make(chan struct{}, 6)
+
 // calm returns the world to a test that breaks nothing. Those run together, last.
 func calm(t *testing.T) *world {
 	t.Parallel()
+	seats <- struct{}{}
+	t.Cleanup(func() { <-seats })
 	return islands(t)
 }
 
@@ -148,8 +154,14 @@ func (w *world) enrol(t *testing.T, region *localnet.Region, name string) member
 // enrolAt leaves a new member looking at a balance of 100.00.
 func (w *world) enrolAt(t *testing.T, region *localnet.Region, origin, name string) member {
 	t.Helper()
+	return w.enrolOn(w.newDevice(t), region, origin, name)
+}
+
+func (w *world) enrolOn(device tab, region *localnet.Region, origin, name string) member {
+	t := device.T
+	t.Helper()
 	second := charter.NewSecret()
-	m := member{tab: w.newDevice(t), origin: origin, secret: second, ledger: region.Client().As(second)}
+	m := member{tab: device, origin: origin, secret: second, ledger: region.Client().As(second)}
 	m.open(origin + w.invite(t, region, name))
 	m.press("Open my account")
 	m.see(name, "0.00 KSD")

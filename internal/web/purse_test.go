@@ -64,6 +64,7 @@ func TestAPurseIsSpentThoughHomeHasNotHeardOfItsIslandsRestore(t *testing.T) {
 			charter.regions[1].generation = 7;
 			return Response.json(charter);
 		} }`)
+	ada.await(`localStorage.removeItem("charter"); return true`)
 	ada.review(cora.address, "15", "yarn")
 	ada.see("Your purse on Holm")
 	ada.press("Pay 15.00")

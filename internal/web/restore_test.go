@@ -63,14 +63,23 @@ func TestAnOpenTillStartsAfreshAfterARestore(t *testing.T) {
 	w.pays(ada, bram, 20_00, "forgotten")
 	till.see("2 payments: 21.00")
 
+	ada.open("about:blank")
 	fence := w.restoreSkerry(t, "backup")
 	till.see("Live", "1 payment: 1.00")
 	w.decree(t, "amend", "skerry", "--restart", "--fence", fence)
 	w.decree(t, "reconcile", "skerry", "--fence", fence)
 
 	// The new sale takes the forgotten one's number.
-	ada.review(bram.address, "4.00", "new")
+	// A phone that was away meanwhile names the new generation in its very first order.
+	ada.open(ada.origin + "/wallet#pay?amount=4&memo=new&to=" + bram.address)
+	ada.see("Check and pay")
+	ada.await(`const send = fetch;
+		return (window.fetch = (url, options) => ((window.first ??= options.body), send(url, options)))`)
 	ada.press("Pay 4.00")
+	ada.see("Paid 4.00")
+	if got := ada.await(`return first.slice(-101, -97).join()`); got != "0,0,0,1" {
+		t.Errorf("the first order ends with %s, and not with generation 1", got)
+	}
 	till.see("Live", "2 payments: 5.00")
 	till.press("Refund")
 	till.see("Was paid")

@@ -57,7 +57,7 @@ func TestASaleIsPaidOnceByADeviceThatHasNotHeardOfThePurse(t *testing.T) {
 	link := strings.Replace(cora.till().charge("15", "Yarn"), cora.origin, ada.origin, 1)
 	for _, device := range []member{ada, tablet} {
 		device.open(link)
-		device.see("Check and pay")
+		device.see("Check and pay", "From Your purse on Holm")
 		device.lacks("Your account on Skerry")
 		device.press("Pay 15.00")
 		device.see("Paid 15.00 KSD")
@@ -69,4 +69,51 @@ func TestASaleIsPaidOnceByADeviceThatHasNotHeardOfThePurse(t *testing.T) {
 	spare.see("Already paid")
 	ada.has(60_00)
 	cora.has(115_00)
+}
+
+// silenceHolm holds each later page's requests to Holm, whatever their deadlines, until it calls holmAnswers.
+func (b tab) silenceHolm() {
+	b.beforeEachPage(`{ const real = fetch;
+		const linked = new Promise((resolve) => (window.holmAnswers = resolve));
+		window.fetch = async (url, options) => (url.includes("holm.") && (await linked), real(url, options)) }`)
+}
+
+// scanWhileHolmIsSilent has Ada, who has a purse on Holm and a second device, scan the code of Cora's till there.
+func scanWhileHolmIsSilent(t *testing.T) (ada, tablet, cora member, link string) {
+	w := calm(t)
+	ada = w.enrol(t, w.skerry, "Ada")
+	cora = w.enrol(t, w.holm, "Cora")
+	tablet = ada.anotherDevice()
+	ada.loadPurse(w.holm, "40")
+	link = strings.Replace(cora.till().charge("15", "Yarn"), cora.origin, ada.origin, 1)
+	ada.silenceHolm()
+	ada.open(link)
+	return ada, tablet, cora, link
+}
+
+func TestHomePaysWhileAPursesIslandIsSilentAndWarnsOfIt(t *testing.T) {
+	ada, tablet, cora, link := scanWhileHolmIsSilent(t)
+	ada.see("From Your account on Skerry", "Your purse on Holm has not said whether another device has paid")
+	ada.press("Pay 15.00")
+	cora.see("115.00 KSD")
+
+	// A device that can reach both islands does not then pay from the purse.
+	tablet.open(link)
+	tablet.see("Already paid", "Your account on Skerry has paid this code")
+	ada.has(45_00)
+}
+
+func TestWhatAPursesIslandSaysLateStillStopsASecondPayment(t *testing.T) {
+	ada, tablet, _, link := scanWhileHolmIsSilent(t)
+	ada.see("From Your account on Skerry")
+	ada.await(`holmAnswers(); return true`)
+	ada.see("From Your purse on Holm")
+	ada.press("Pay 15.00")
+	ada.see("Paid 15.00 KSD")
+
+	tablet.silenceHolm()
+	tablet.open(link + "&from=skerry")
+	tablet.see("has not said whether another device has paid")
+	tablet.await(`holmAnswers(); return true`)
+	tablet.see("Already paid", "Your purse on Holm has paid this code")
 }

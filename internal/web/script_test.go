@@ -1,6 +1,8 @@
 package web_test
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -38,10 +40,53 @@ import (
 // browser sends for itself, which no page can see.
 type wiretap struct {
 	*httptest.Server
-	mu    sync.Mutex
-	heard map[string]int
-	// checkDue is set from a page until its check for a new worker, which Chromium makes when it likes.
-	checkDue atomic.Bool
+	mu      sync.Mutex
+	heard   map[string]int
+	between atomic.Pointer[interceptor]
+}
+
+// An interceptor answers in the node's place, with its help or without.
+type interceptor func(w http.ResponseWriter, r *http.Request, node http.Handler)
+
+func (tap *wiretap) intercept(between interceptor) { tap.between.Store(&between) }
+
+func passOn(w http.ResponseWriter, r *http.Request, node http.Handler) { node.ServeHTTP(w, r) }
+
+// untilAvailable asks again while the node turns a request away, as one does that a busy machine
+// has left behind the others. A page would rightly go to another door, where no tap hears it.
+// The refusal of a node that says it is ready is passed on.
+type untilAvailable struct{ http.RoundTripper }
+
+func (u untilAvailable) RoundTrip(r *http.Request) (*http.Response, error) {
+	body, err := io.ReadAll(cmp.Or[io.Reader](r.Body, http.NoBody))
+	if err != nil {
+		return nil, err
+	}
+	for tick := time.Tick(25 * time.Millisecond); ; <-tick {
+		attempt := r.Clone(r.Context())
+		if r.Body != nil {
+			attempt.Body = io.NopCloser(bytes.NewReader(body))
+		}
+		response, err := u.RoundTripper.RoundTrip(attempt)
+		if err != nil || response.StatusCode != http.StatusServiceUnavailable || u.ready(r) {
+			return response, err
+		}
+		response.Body.Close()
+	}
+}
+
+// ready asks after the node to which a request went.
+func (u untilAvailable) ready(r *http.Request) bool {
+	probe, err := http.NewRequestWithContext(r.Context(), http.MethodGet, "https://"+r.URL.Host+"/readyz", nil)
+	if err != nil {
+		return false
+	}
+	response, err := u.RoundTripper.RoundTrip(probe)
+	if err != nil {
+		return false
+	}
+	response.Body.Close()
+	return response.StatusCode == http.StatusOK
 }
 
 func (w *world) tap(t *testing.T, node *localnet.Node) *wiretap {
@@ -51,18 +96,13 @@ func (w *world) tap(t *testing.T, node *localnet.Node) *wiretap {
 	defer probe.Close()
 
 	proxy := httputil.NewSingleHostReverseProxy(target)
-	proxy.Transport = &http.Transport{TLSClientConfig: &tls.Config{RootCAs: w.RootCAs()}, DisableCompression: true}
+	proxy.Transport = untilAvailable{&http.Transport{TLSClientConfig: &tls.Config{RootCAs: w.RootCAs()}, DisableCompression: true}}
 	proxy.ErrorLog = log.New(io.Discard, "", 0)
 	tap := &wiretap{heard: map[string]int{}}
+	tap.intercept(passOn)
 	tap.Server = httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		switch r.URL.Path {
-		case "/wallet", "/till":
-			tap.checkDue.Store(true)
-		case phone.Worker.Path:
-			tap.checkDue.Store(false)
-		}
 		tap.note(kindOf(r))
-		proxy.ServeHTTP(w, r)
+		(*tap.between.Load())(w, r, proxy)
 	}))
 	tap.Config.ErrorLog = proxy.ErrorLog
 	tap.EnableHTTP2 = probe.ConnectionState().NegotiatedProtocol == "h2"
@@ -81,7 +121,7 @@ func (w *world) tap(t *testing.T, node *localnet.Node) *wiretap {
 	return tap
 }
 
-var particulars = regexp.MustCompile(`\w+-\d+-\w{4}|(after|before)=[1-9]\d*`)
+var particulars = regexp.MustCompile(`\w+-\d+-\w{4}|(after|before)=[1-9]\d*|\b[0-9a-f]{32}\b`)
 
 // kindOf describes a request, apart from whose it is.
 func kindOf(r *http.Request) string {
@@ -114,6 +154,13 @@ func (tap *wiretap) origin(w *world) string {
 	return "https://" + w.Charter.Region(w.skerry.ID).Hostname + ":" + port
 }
 
+// enrolBehind returns a member of Skerry whose wallet is at the tap's origin.
+func (w *world) enrolBehind(t *testing.T, tap *wiretap, name string) member {
+	m := w.enrolAt(t, w.skerry, tap.origin(w), name)
+	m.neverHedge()
+	return m
+}
+
 // mustHear waits for the script to send all that Chromium did.
 func (tap *wiretap) mustHear(t *testing.T, screen string, chromium map[string]int) {
 	t.Helper()
@@ -140,10 +187,6 @@ func (tap *wiretap) mustHear(t *testing.T, screen string, chromium map[string]in
 
 // pocket leaves a device as it is between two sales: no page, no worker and no connection.
 func (b tab) pocket(tap *wiretap) {
-	b.linger(load.Thinking) // Or the last page's check for a new worker would be heard later.
-	for deadline := time.Now().Add(patience / 4); tap.checkDue.Load() && time.Now().Before(deadline); {
-		b.linger(time.Second)
-	}
 	b.open("about:blank")
 	must(chromedp.Call(b.ctx, serviceworker.Enable, cdp.Empty{}))(b.T)
 	must(chromedp.Call(b.ctx, serviceworker.StopAllWorkers, cdp.Empty{}))(b.T)
@@ -165,13 +208,13 @@ func (w *world) scripted(t *testing.T, m member) (*phone.Device, *wiretap) {
 type deaf struct{}
 
 func (deaf) Read(phone.Reading)            {}
-func (deaf) Line(client.Line)              {}
+func (deaf) Line(client.Line, time.Time)   {}
 func (deaf) Dropped(int, time.Time, error) {}
 
 func TestTheDrillsPhoneSendsAllThatChromiumDoesFromScanToHomeScreen(t *testing.T) {
 	w := calm(t)
 	browsers := w.tap(t, w.skerry.Nodes[0])
-	ada := w.enrolAt(t, w.skerry, browsers.origin(w), "Ada")
+	ada := w.enrolBehind(t, browsers, "Ada")
 	bram := w.enrol(t, w.skerry, "Bram")
 	link := strings.Replace(bram.till().charge("5", "Oars"), bram.origin, ada.origin, 1)
 	ada.pocket(browsers)
@@ -189,7 +232,12 @@ func TestTheDrillsPhoneSendsAllThatChromiumDoesFromScanToHomeScreen(t *testing.T
 	home := browsers.take()
 
 	stall := charter.Address{Region: w.skerry.ID, Account: bram.account}
-	check(t, device.Scan(t.Context(), stall))
+	// A scan gives up after a few seconds, which a starved node can outlast. Only the one that works is counted.
+	for began := time.Now(); device.Scan(t.Context(), stall) != nil; device, scripts = w.scripted(t, ada) {
+		if time.Since(began) > patience {
+			t.Fatal("no scan was answered")
+		}
+	}
 	pay := order.Order{Network: w.Charter.Network, Region: w.skerry.ID, Account: ada.account, ID: order.NewID(), Body: order.Pay{To: stall, Amount: 1}}
 	must(device.Pay(t.Context(), must(pay.Sign(ada.secret))(t)))(t)
 	scripts.mustHear(t, "a payment", payment)
@@ -201,8 +249,8 @@ func TestTheDrillsTillSendsAllThatChromiumDoesThroughASale(t *testing.T) {
 	w := calm(t)
 	browsers := w.tap(t, w.skerry.Nodes[0])
 	ada := w.enrol(t, w.skerry, "Ada")
-	bram := w.enrolAt(t, w.skerry, browsers.origin(w), "Bram")
-	for range phone.Newest.Limit { // So that today's lines take a second page.
+	bram := w.enrolBehind(t, browsers, "Bram")
+	for range client.Screenful { // So that today's lines take a second page.
 		w.pays(ada, bram, 1, "")
 	}
 	till := bram.tab

@@ -28,8 +28,8 @@ func TestAMemberEnrolsPaysAndReadsHistory(t *testing.T) {
 	ada.press("Pay 12.40")
 	ada.see("Paid 12.40 KSD")
 	ada.press("Close")
-	ada.see("87.60 KSD", "Paid herring", "−12.40")
-	bram.see("112.40 KSD", "Received herring", ada.address)
+	ada.see("87.60 KSD", "Paid herring", "· Bram", "−12.40")
+	bram.see("112.40 KSD", "Received herring", "· Ada")
 	ada.has(87_60)
 }
 
@@ -111,6 +111,7 @@ func TestASecondDeviceIsAddedAndRemovesTheFirst(t *testing.T) {
 	tablet.see("Ada", "100.00 KSD")
 
 	tablet.press("Devices")
+	tablet.press(ada.checkCode())
 	tablet.press("Remove")
 	tablet.press("Remove it")
 	tablet.see("Device removed")

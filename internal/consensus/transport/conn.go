@@ -92,6 +92,12 @@ func (c *Conn) WriteFrame(frame []byte) error {
 	if len(frame) > MaxFrameBytes {
 		return fmt.Errorf("a frame of %d bytes is too large", len(frame))
 	}
+	if len(frame) > writeStepBytes { // A second write costs less than a copy.
+		if err := c.write(binary.BigEndian.AppendUint32(nil, uint32(len(frame)))); err != nil {
+			return err
+		}
+		return c.write(frame)
+	}
 	framed := binary.BigEndian.AppendUint32(make([]byte, 0, lengthBytes+len(frame)), uint32(len(frame)))
 	return c.write(append(framed, frame...))
 }

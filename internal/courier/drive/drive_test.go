@@ -3,6 +3,7 @@ package drive
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"errors"
 	"io"
 	"io/fs"
@@ -81,7 +82,7 @@ func (p *port) export(to charter.RegionID, count int) {
 	for range count {
 		var memo string
 		for len(memo) < 128 {
-			memo += order.NewID().String()
+			memo += rand.Text()[:16] + rand.Text()[:16]
 		}
 		orders = append(orders, p.Sign(1, order.Pay{To: charter.Address{Region: to, Account: 1}, Amount: 1, Memo: memo}, p.Member(1)))
 	}

@@ -78,7 +78,7 @@ func (d *Drive) Load(ctx context.Context, region charter.RegionID, harbour Harbo
 	}
 }
 
-// fetch is one attempt, given up if the node falls silent.
+// fetch is one attempt, given up if the node gets nowhere.
 func (d *Drive) fetch(ctx context.Context, region charter.RegionID, harbour Harbour, wanted cargo.Wanted, loaded *Loaded, wrote func(cargo.Span)) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -124,7 +124,7 @@ func (d *Drive) findRelayed(relayed []cargo.Span, network *charter.Charter, foun
 		files, _ := d.files(dirFor(stream.Destination), nameFor(stream.Source)+"-"+stream.Kind.String())
 		for _, f := range files {
 			d.read(f, func(piece cargo.Piece) {
-				if parcel := piece.Parcel; parcel != nil && held.Count(parcel.Span) > 0 && parcel.Verify(network) == nil {
+				if parcel := piece.Parcel; parcel != nil && held.Count(parcel.Span) > 0 && !parcel.Outdated(network) && parcel.Verify(network) == nil {
 					found.Add(parcel.Span)
 				}
 			})

@@ -220,6 +220,23 @@ func broken(result Result) []Verdict {
 	return slices.DeleteFunc(result.Verdicts, func(v Verdict) bool { return v.Broken == 0 })
 }
 
+func TestASummedPastMustAddUp(t *testing.T) {
+	for _, histories := range []bool{true, false} {
+		for times, honest := range []bool{0: false, 1: true, 2: false} {
+			b := newBank()
+			for range times {
+				b.decide("", b.content(ann, bob, 7))
+			}
+			b.Orders = nil
+			b.Openings[0].Pasts = []record.Past{1: {Lines: 1, Change: -7}, 2: {Lines: 1, Change: 7}}
+			b.pay("later", bob, cat, 1)
+			if result := Check(&b.finish(histories).Record); result.OK() != honest {
+				t.Errorf("a payment of the past was made %d times, and with histories %t: %+v", times, histories, broken(result))
+			}
+		}
+	}
+}
+
 func TestAnEmptyRecordProvesNothing(t *testing.T) {
 	if Check(new(record.Record)).OK() {
 		t.Error("it passed")

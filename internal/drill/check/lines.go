@@ -48,7 +48,7 @@ func (m *model) checkLines(a *account, h *history) {
 		if h.entries[i].seq > a.opening.Lines {
 			m.match(a, &h.entries[i], unseen)
 			m.checkLineDate(a, h.entries[i])
-		} else {
+		} else if h.entries[i].seq <= a.funded {
 			m.checkOpeningLine(a, h.entries[i].line)
 		}
 	}

@@ -25,7 +25,9 @@ type model struct {
 // An account gathers what the record says about one address.
 type account struct {
 	address record.Account
+	// opening takes in the account's past. Its first lines, up to funded, are the treasury's.
 	opening record.Opening
+	funded  uint64
 
 	calls []*record.Order
 	reads []*record.AccountRead
@@ -92,9 +94,19 @@ func (m *model) open(opening record.Opening) {
 	for i := range accounts {
 		accounts[i].address = record.Account{Region: opening.Region, Account: charter.AccountID(i)}
 		if i != int(charter.Treasury) {
-			accounts[i].opening = opening
+			accounts[i].open(opening)
 			m.accounts = append(m.accounts, &accounts[i])
 		}
+	}
+}
+
+func (a *account) open(opening record.Opening) {
+	a.opening = opening
+	a.funded = opening.Lines
+	if int(a.address.Account) < len(opening.Pasts) {
+		past := opening.Pasts[a.address.Account]
+		a.opening.Lines += past.Lines
+		a.opening.Balance += past.Change
 	}
 }
 

@@ -1,6 +1,8 @@
 package errand
 
 import (
+	"time"
+
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/order"
@@ -22,7 +24,8 @@ func (e *errand) freeze() {
 	e.expect("freezing", answer, applied)
 	e.does("a payment while frozen", owner, pay(shop, 10), refused)
 	e.does("a thaw that does not name the freeze", registrar, order.Freeze{Account: owner.account}, refused)
-	e.does("thawing", registrar, order.Freeze{Account: owner.account, Replaces: freeze}, applied)
+	e.does("a thaw that names only the freeze's id", registrar, order.Freeze{Account: owner.account, Replaces: freeze}, refused)
+	e.does("thawing", registrar, e.thawOf(owner, registrar), applied)
 	e.does("a payment once thawed", owner, pay(shop, 20), applied)
 	e.expect("balances", e.balances(owner, shop), []int{80, 120})
 }
@@ -79,4 +82,18 @@ func (e *errand) raceToEnrol() {
 		opened += len(accounts)
 	}
 	e.expect("accounts opened", opened, 1)
+}
+
+// thawOf asks the region which freeze a thaw must name, until it answers or the errand ends.
+func (e *errand) thawOf(owner, registrar member) order.Body {
+	thaw := order.Freeze{Account: owner.account}
+	for {
+		named, err := registrar.client().Replacing(e.ctx, thaw)
+		if err == nil {
+			return named
+		}
+		if !e.pause(50 * time.Millisecond) {
+			return thaw
+		}
+	}
 }

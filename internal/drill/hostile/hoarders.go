@@ -20,8 +20,10 @@ import (
 // not been read in the node's memory; zero gives the usual window.
 func (g *Gang) browser(host int, window int) *http.Transport {
 	dialer := &net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 1, byte(host>>8), byte(host))}}
+	only := new(http.Protocols) // Given the choice, a node speaks HTTP/1.1.
+	only.SetHTTP2(true)
 	return &http.Transport{
-		DialContext: dialer.DialContext, ForceAttemptHTTP2: true, MaxConnsPerHost: 2,
+		DialContext: dialer.DialContext, Protocols: only, MaxConnsPerHost: 2,
 		TLSClientConfig: &tls.Config{RootCAs: g.network.RootCAs(), ServerName: "localhost"},
 		HTTP2:           &http.HTTP2Config{MaxReceiveBufferPerStream: window},
 	}

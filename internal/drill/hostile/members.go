@@ -149,7 +149,7 @@ func obstructOfficers(ctx context.Context, r *raid) error {
 	var lastCap, lastRecovery order.ID
 	r.every(time.Second, func(ctx context.Context, turn int) {
 		decree := r.draft(charter.Treasury, order.SetCap{Source: r.neighbour.ID, Cap: charter.Amount(1 + turn), Replaces: lastCap})
-		lastCap = decree.ID
+		lastCap = decree.Digest()
 		theft := r.draft(charter.Treasury, order.Freeze{Account: members[0].account})
 		theft.ID = decree.ID
 		theft.NotAfter = 1
@@ -158,7 +158,7 @@ func obstructOfficers(ctx context.Context, r *raid) error {
 
 		members[0].secret = charter.NewSecret()
 		recovery := r.draft(charter.Treasury, order.Recover{Account: members[0].account, Key: members[0].secret.Key(), Replaces: lastRecovery})
-		lastRecovery = recovery.ID
+		lastRecovery = recovery.Digest()
 		r.officiate(ctx, must(recovery.Sign(r.home.Registrars...)))
 	})
 	return nil

@@ -16,17 +16,26 @@ import (
 // Fill makes a spec's payments first to end-1 as fast as the region takes them.
 // They are recorded, and not timed.
 func (c *Crowd) Fill(ctx context.Context, spec Spec, first, end int) {
+	c.inBatches(ctx, spec, first, end, func(_ int, orders []*record.Order, signed []*order.Signed) {
+		c.sendBatch(ctx, orders, signed, record.Call{})
+	})
+}
+
+// inBatches signs those payments, and has many batches sent at once. Each comes with
+// the number of its first.
+func (c *Crowd) inBatches(ctx context.Context, spec Spec, first, end int, send func(int, []*record.Order, []*order.Signed)) {
 	const batchOrders, width = 512, 32
 	inParallel(width, (end-first+batchOrders-1)/batchOrders, func(batch int) {
 		var orders []*record.Order
 		var signed []*order.Signed
-		d := c.newDealer(spec)
-		for n := first + batch*batchOrders; n < end && len(orders) < batchOrders && ctx.Err() == nil; n++ {
+		d, from := c.newDealer(spec), first+batch*batchOrders
+		for n := from; n < end && len(orders) < batchOrders && ctx.Err() == nil; n++ {
 			content := d.payment(n)
-			orders, signed = append(orders, &record.Order{Content: content}), append(signed, c.signed(content, c.sign(content)))
+			orders = append(orders, &record.Order{Content: content})
+			signed = append(signed, c.signed(content, c.sign(content)))
 		}
 		if len(orders) > 0 {
-			c.sendBatch(ctx, orders, signed, record.Call{})
+			send(from, orders, signed)
 		}
 	})
 }

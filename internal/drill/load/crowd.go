@@ -20,6 +20,9 @@ import (
 // A Crowd holds the members' keys, and makes their calls. Once its regions have
 // joined, it is safe for concurrent use.
 type Crowd struct {
+	// ProfileDir, if set, gets the profiles of one process that plays phones, and one that plays tills.
+	ProfileDir string
+
 	charter   *charter.Charter
 	recorder  *record.Recorder
 	regions   map[charter.RegionID]*community
@@ -83,8 +86,13 @@ func (c *Crowd) Members(region charter.RegionID) int { return len(c.regions[regi
 // Popular returns the account that is paid most often, or with a rank above 0,
 // one further down. Ranks are scattered, so that popular accounts share no page.
 func (c *Crowd) Popular(region charter.RegionID, rank int) record.Account {
+	return PopularAmong(c.Members(region), region, rank)
+}
+
+// PopularAmong is Popular for a region of so many members, which need not have joined yet.
+func PopularAmong(members int, region charter.RegionID, rank int) record.Account {
 	const prime = 2654435761
-	return record.Account{Region: region, Account: charter.AccountID(1 + uint64(rank)*prime%uint64(c.Members(region)))}
+	return record.Account{Region: region, Account: charter.AccountID(1 + uint64(rank)*prime%uint64(members))}
 }
 
 // Client returns a client that acts as a member. Its calls are not recorded.

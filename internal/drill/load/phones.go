@@ -3,6 +3,7 @@ package load
 import (
 	"context"
 	"math"
+	"runtime"
 	"slices"
 	"time"
 
@@ -20,6 +21,8 @@ type Phones struct {
 	// Overwhelming means that the region is meant to be given more than it can do, and
 	// so may shed reads.
 	Overwhelming bool
+	// Relayed means that tills send their buyers' orders.
+	Relayed bool
 }
 
 const (
@@ -33,12 +36,15 @@ const (
 	// impatience is the longest that a member who sends an order twice waits between.
 	impatience = 250 * time.Millisecond
 
-	// A worker may open 20,000 files. It is given workerRate phones a second, or
-	// workerIdlers that are done and still connected, which leaves room for a jam.
-	workerRate   = 2000
-	workerIdlers = 12_000
-	// mostIdlers is all that five nodes could hold, with the same limit.
-	mostIdlers = charter.RegionSize * 20_000
+	// Workers are told of their phones in batches, from one to two times notice ahead.
+	notice = 50 * time.Millisecond
+
+	// A worker has one core, of which workerRate phones a second take about a third.
+	workerRate = 300
+	// It may open 20,000 files. It is given workerSockets, which leaves room for a jam.
+	workerSockets = 10_000
+	// mostSockets is all that five nodes could hold with the same limit, and their queues to accept.
+	mostSockets = charter.RegionSize * (20_000 + 4096)
 )
 
 // An errand is what one phone is to do.
@@ -46,6 +52,8 @@ type errand struct {
 	Content record.Content
 	Due     record.Time
 	Habits  habits
+	// Patience bounds a scan, a payment and a home screen, each.
+	Patience time.Duration
 }
 
 // habits are how one member behaves.
@@ -97,37 +105,53 @@ func (d *dealer) habits() (e habits) {
 
 // openPhones starts the run's workers, and the region's tills unless they are open.
 func (r *Run) openPhones() error {
-	j := r.crowd.jobFor(r.spec, r.patience())
+	j := r.crowd.jobFor(r.spec)
 	if !r.spec.Phones.TillsElsewhere {
 		if err := r.crowd.openCounters(r.spec, j); err != nil {
 			return err
 		}
 	}
-	lasting := linger
-	if r.spec.For > 0 {
-		lasting = min(lasting, r.spec.For)
-	}
-	idlers := min(r.spec.Rate*lasting.Seconds(), mostIdlers)
-	count := int(math.Ceil(r.spec.Rate/workerRate + idlers/workerIdlers))
-	hired, err := r.crowd.hire(slices.Repeat([]job{j}, count))
+	hired, err := r.crowd.hire(slices.Repeat([]job{j}, workersFor(r.spec, runtime.GOMAXPROCS(0))))
 	if err == nil {
 		r.workers = hired
 	}
 	return err
 }
 
-// ring hands a payment that is due to the next worker in turn.
+// workersFor returns enough to use the cores, and to hold every connection that nodes leave open.
+func workersFor(spec Spec, cores int) int {
+	lasting := linger
+	if spec.For > 0 {
+		lasting = min(lasting, spec.For)
+	}
+	forSockets := min(spec.Rate*lasting.Seconds(), mostSockets) / workerSockets
+	forTime := min(spec.Rate/workerRate, float64(cores))
+	return int(math.Ceil(max(forSockets, forTime)))
+}
+
+// ring hands a payment that will soon be due to the next worker in turn.
 func (r *Run) ring(m *move) {
-	e := errand{Content: m.content, Due: r.Start.Add(m.at), Habits: m.habits}
-	r.rung++
-	if r.workers == nil || r.workers[r.rung%len(r.workers)].cues.Encode(cue{Phone: &e}) != nil {
+	e := errand{Content: m.content, Due: r.Start.Add(m.at), Habits: m.habits, Patience: r.patience()}
+	if w := r.workerFor(&e); w == nil || w.tell(cue{Phone: &e}) != nil {
 		r.drop(m)
+	}
+}
+
+// flushCues sends the phones that have been rung. A worker that has failed is found out
+// when it is asked for its report.
+func (r *Run) flushCues() {
+	for _, w := range r.workers {
+		_ = w.flush()
+	}
+	for _, w := range r.relays.workers {
+		_ = w.flush()
 	}
 }
 
 // closePhones waits for the phones, and then for the tills to show what they paid.
 func (r *Run) closePhones(ctx context.Context) {
 	defer context.AfterFunc(ctx, r.crowd.workers.dismiss)()
+	r.flushCues()
 	var sales []record.Order
 	for _, report := range r.crowd.askAll(r.workers, cue{Last: true}) {
 		for _, o := range report.Orders {
@@ -136,6 +160,7 @@ func (r *Run) closePhones(ctx context.Context) {
 			}
 		}
 	}
+	sales = append(sales, r.awaitRelays(ctx)...)
 	for _, w := range r.workers {
 		r.crowd.phonesSpent.Add(int64(w.spent))
 	}

@@ -39,7 +39,8 @@ type Run struct {
 	tills     []till
 	queue     chan *move // of payments that wait for a till
 	workers   []*worker  // that play its phones
-	rung      int        // phones so far
+	relays    relays
+	rung      int // phones so far
 }
 
 // Offer signs ahead, starts the clock, and returns.
@@ -111,13 +112,21 @@ func (r *Run) pace(ctx context.Context) {
 	for promise := range r.stretches {
 		moves := <-promise
 		for i := range moves {
-			if !r.waitUntil(r.Start.Add(moves[i].at)) {
+			if !r.waitUntil(r.leaves(&moves[i])) {
 				return
 			}
 			r.dispatch(ctx, &moves[i])
 		}
 	}
 	r.flush(ctx)
+}
+
+// leaves returns when a move is dispatched.
+func (r *Run) leaves(m *move) record.Time {
+	if m.act == pay && r.spec.onPhones() {
+		return r.Start.Add(m.at.Truncate(notice) - notice)
+	}
+	return r.Start.Add(m.at)
 }
 
 // Dropped counts the payments that the drill has given up on for want of room.
@@ -143,6 +152,7 @@ func (r *Run) waitUntil(due record.Time) bool {
 		if left <= 0 {
 			return true
 		}
+		r.flushCues()
 		nap := unix.NsecToTimespec(int64(min(left, 10*time.Millisecond)))
 		_ = unix.Nanosleep(&nap, nil) // A signal only ends the nap early.
 	}

@@ -86,11 +86,11 @@ func (s *shift) regionOf(body []byte) charter.RegionID {
 	return view.Here
 }
 
-func (w *witness) Line(line client.Line) {
+func (w *witness) Line(line client.Line, arrived time.Time) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.lines = append(w.lines, w.lineOf(line))
-	w.arrived = append(w.arrived, record.Now())
+	w.arrived = append(w.arrived, record.TimeOf(arrived))
 }
 
 func (w *witness) Dropped(node int, lastHeard time.Time, why error) {

@@ -9,11 +9,13 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"runtime"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/drill/record"
@@ -32,9 +34,9 @@ type job struct {
 	Nodes   []string
 	Members int
 	Phones  Phones
-	// Patience bounds a scan, a payment and a home screen, each.
-	Patience time.Duration
-	Tills    []record.Account
+	Tills   []record.Account
+	// Profile, if set, begins the names of the files that its profiles go to.
+	Profile string
 }
 
 // A cue either starts a Phone, or asks for a report.
@@ -52,10 +54,25 @@ type cue struct {
 type worker struct {
 	process *exec.Cmd
 	input   io.Closer
+	writing sync.Mutex // Several runs may hand sales to the same tills.
 	cues    *gob.Encoder
+	unsent  *bufio.Writer // under cues
 	reports *gob.Decoder
 	// spent is the processor time that it has reported.
 	spent time.Duration
+}
+
+// tell queues a job or a cue, for flush to send.
+func (w *worker) tell(message any) error {
+	w.writing.Lock()
+	defer w.writing.Unlock()
+	return w.cues.Encode(message)
+}
+
+func (w *worker) flush() error {
+	w.writing.Lock()
+	defer w.writing.Unlock()
+	return w.unsent.Flush()
 }
 
 // workers are all that a crowd has started.
@@ -66,13 +83,17 @@ type workers struct {
 
 // hire starts a worker for each job, and waits until all are ready.
 func (c *Crowd) hire(jobs []job) ([]*worker, error) {
-	// Each may take twice its share, since the collector's work comes in bursts.
-	cores := min(max(2, 2*runtime.GOMAXPROCS(0)/len(jobs)), runtime.GOMAXPROCS(0))
+	if c.ProfileDir != "" {
+		jobs[0].Profile = filepath.Join(c.ProfileDir, "phones")
+		if jobs[0].Tills != nil {
+			jobs[0].Profile = filepath.Join(c.ProfileDir, "tills")
+		}
+	}
 	hired := make([]*worker, len(jobs))
 	var starting errgroup.Group
 	for i, j := range jobs {
 		starting.Go(func() (err error) {
-			hired[i], err = c.startWorker(cores)
+			hired[i], err = c.startWorker()
 			if err != nil {
 				return err
 			}
@@ -83,40 +104,55 @@ func (c *Crowd) hire(jobs []job) ([]*worker, error) {
 	return hired, starting.Wait()
 }
 
-func (c *Crowd) jobFor(spec Spec, patience time.Duration) job {
+func (c *Crowd) jobFor(spec Spec) job {
 	text, err := json.Marshal(c.charter)
 	if err != nil {
 		panic(err) // A charter is read from JSON.
 	}
 	return job{
 		Charter: text, Region: spec.Region, Nodes: c.regions[spec.Region].client.Load().Nodes(),
-		Members: c.Members(spec.Region), Phones: *spec.Phones, Patience: patience,
+		Members: c.Members(spec.Region), Phones: *spec.Phones,
 	}
 }
 
-func (c *Crowd) startWorker(cores int) (*worker, error) {
+// startWorker gives a worker one core. Waking a second thread for each answer would cost a
+// fifth of all that it spends.
+func (c *Crowd) startWorker() (*worker, error) {
 	process := exec.Command("/proc/self/exe")
-	process.Env = append(os.Environ(), workerVariable+"=1", fmt.Sprint("GOMAXPROCS=", cores), "GOGC=200")
+	process.Env = append(os.Environ(), workerVariable+"=1", "GOMAXPROCS=1", "GOGC=200")
 	process.Stderr = os.Stderr
 	input, err1 := process.StdinPipe()
 	output, err2 := process.StdoutPipe()
 	if err := errors.Join(err1, err2); err != nil {
 		return nil, err
 	}
-	if err := process.Start(); err != nil {
+	if err := startWithSlack(process); err != nil {
 		return nil, err
 	}
-	w := &worker{process: process, input: input, cues: gob.NewEncoder(input), reports: gob.NewDecoder(bufio.NewReader(output))}
+	w := &worker{process: process, input: input, unsent: bufio.NewWriter(input), reports: gob.NewDecoder(bufio.NewReader(output))}
+	w.cues = gob.NewEncoder(w.unsent)
 	c.workers.mu.Lock()
 	defer c.workers.mu.Unlock()
 	c.workers.all = append(c.workers.all, w)
 	return w, nil
 }
 
+// startWithSlack lets the kernel end a process's sleeps a little late. Go's monitor thread
+// would otherwise wake every 20 µs, which on a virtual machine is a quarter of a worker's cost.
+// The setting is inherited from the thread that starts it.
+func startWithSlack(process *exec.Cmd) error {
+	const slack = 500 * time.Microsecond
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(slack), 0, 0, 0) // Without it a worker only costs more.
+	defer unix.Prctl(unix.PR_SET_TIMERSLACK, 0, 0, 0, 0)            // Zero restores the default.
+	return process.Start()
+}
+
 // ask sends a job or a cue, and adds the report that answers it to the record.
 func (c *Crowd) ask(w *worker, message any) (*record.Record, error) {
 	report := new(record.Record)
-	if err := errors.Join(w.cues.Encode(message), report.Decode(w.reports), w.reports.Decode(&w.spent)); err != nil {
+	if err := errors.Join(w.tell(message), w.flush(), report.Decode(w.reports), w.reports.Decode(&w.spent)); err != nil {
 		return report, fmt.Errorf("a process that plays phones or tills has failed: %w", err)
 	}
 	c.recorder.Merge(report)
@@ -134,6 +170,17 @@ func (c *Crowd) askAll(asked []*worker, message cue) []*record.Record {
 		}
 	})
 	return reports
+}
+
+// PIDs returns the ids of this process and of its workers.
+func (c *Crowd) PIDs() []int {
+	c.workers.mu.Lock()
+	defer c.workers.mu.Unlock()
+	pids := []int{os.Getpid()}
+	for _, w := range c.workers.all {
+		pids = append(pids, w.process.Process.Pid)
+	}
+	return pids
 }
 
 // PhonesSpent returns the processor time that the phones of finished runs took.

@@ -21,7 +21,7 @@ const sampleEvery = 250 * time.Millisecond
 // A Watch samples the processor time and memory of processes, which may be
 // killed and started again while it runs.
 type Watch struct {
-	pids []func() int
+	pids []func() []int
 	stop chan struct{}
 
 	mu      sync.Mutex
@@ -41,8 +41,8 @@ type Use struct {
 	PeakRSS uint64
 }
 
-// NewWatch starts watching. Each function returns a process's id, or zero.
-func NewWatch(pids ...func() int) *Watch {
+// NewWatch starts watching. Each function returns the ids of processes that are counted as one.
+func NewWatch(pids ...func() []int) *Watch {
 	w := &Watch{pids: pids, stop: make(chan struct{}), seen: map[int]float64{}}
 	go func() {
 		for {
@@ -67,20 +67,27 @@ func (w *Watch) sample() {
 	if len(w.samples) > 0 {
 		copy(now.uses, w.samples[len(w.samples)-1].uses)
 	}
-	for i, pid := range w.pids {
-		process, err := procfs.NewProc(pid())
-		if err != nil {
-			continue
-		}
-		stat, err1 := process.Stat()
-		status, err2 := process.NewStatus()
-		if errors.Join(err1, err2) == nil {
-			now.uses[i].CoreSeconds += stat.CPUTime() - w.seen[process.PID]
-			now.uses[i].PeakRSS = max(now.uses[i].PeakRSS, status.VmHWM)
-			w.seen[process.PID] = stat.CPUTime()
+	for i, pids := range w.pids {
+		for _, pid := range pids() {
+			w.addUse(&now.uses[i], pid)
 		}
 	}
 	w.samples = append(w.samples, now)
+}
+
+// addUse passes over a process that is not running.
+func (w *Watch) addUse(use *Use, pid int) {
+	process, err := procfs.NewProc(pid)
+	if err != nil {
+		return
+	}
+	stat, err1 := process.Stat()
+	status, err2 := process.NewStatus()
+	if errors.Join(err1, err2) == nil {
+		use.CoreSeconds += stat.CPUTime() - w.seen[pid]
+		use.PeakRSS = max(use.PeakRSS, status.VmHWM)
+		w.seen[pid] = stat.CPUTime()
+	}
 }
 
 // Cores returns how many cores each process kept busy between two times.

@@ -13,9 +13,11 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -27,6 +29,7 @@ import (
 // A stage is two pretend nodes, and a log of what a page asked them and was told.
 type stage struct {
 	device *Device
+	onLine func(client.Line)
 	mu     sync.Mutex
 	log    []string
 }
@@ -38,8 +41,20 @@ func (s *stage) note(format string, args ...any) {
 }
 
 func (s *stage) Read(Reading)                           {}
-func (s *stage) Line(line client.Line)                  { s.note("line %d", line.Seq) }
 func (s *stage) Dropped(node int, _ time.Time, _ error) { s.note("dropped by %d", node) }
+
+func (s *stage) Line(line client.Line, _ time.Time) {
+	s.note("line %d", line.Seq)
+	if s.onLine != nil {
+		s.onLine(line)
+	}
+}
+
+func (s *stage) hedgeAfter(wait time.Duration) {
+	s.device.doors.favourite = s.device.doors.front()
+	s.device.doors.since = time.Now()
+	s.device.doors.firstWait = wait
+}
 
 func (s *stage) mustHave(t *testing.T, want ...string) {
 	t.Helper()
@@ -49,6 +64,8 @@ func (s *stage) mustHave(t *testing.T, want ...string) {
 		t.Errorf("got\n%s\nwant\n%s", strings.Join(s.log, "\n"), strings.Join(want, "\n"))
 	}
 }
+
+var passInURL = regexp.MustCompile(`pass=[\w.]+`)
 
 var member = charter.Address{Region: 1, Account: 1}
 
@@ -71,9 +88,7 @@ func newStage(t *testing.T, protocol string, answer func(node int, w http.Respon
 				t.Errorf("a request came by %s, resumed %t", r.Proto, r.TLS.DidResume)
 			}
 			if strings.HasPrefix(r.URL.Path, "/v1/") {
-				s.note("%d %s %s", node, r.Method, strings.Replace(r.URL.RequestURI(), network.FormatAddress(member), "A", 1))
-			}
-			if strings.HasPrefix(r.URL.Path, "/v1/") && r.Method != http.MethodOptions {
+				s.note("%d %s %s", node, r.Method, strings.Replace(passInURL.ReplaceAllString(r.URL.RequestURI(), "pass"), network.FormatAddress(member), "A", 1))
 				answer(node, w, r)
 			}
 		}))
@@ -84,6 +99,8 @@ func newStage(t *testing.T, protocol string, answer func(node int, w http.Respon
 		addresses = append(addresses, server.Listener.Addr().String())
 	}
 	s.device = NewSite(network, 1, addresses).NewDevice(member, charter.NewSecret(), 0, s)
+	s.device.doors.queue = []*door{&s.device.doors.all[0], &s.device.doors.all[1], &s.device.doors.all[2]}
+	s.hedgeAfter(time.Minute) // Or a slow machine would add to the log.
 	return s
 }
 
@@ -93,8 +110,8 @@ func inBothProtocols(t *testing.T, test func(t *testing.T, protocol string)) {
 	}
 }
 
-func sayBusy(w http.ResponseWriter) {
-	problem := client.NewProblem(client.CodeUnavailable, "busy")
+func say(w http.ResponseWriter, code client.Code) {
+	problem := client.NewProblem(code, "not now")
 	w.WriteHeader(problem.Status)
 	_ = json.NewEncoder(w).Encode(problem)
 }
@@ -107,26 +124,79 @@ func anOrder(t *testing.T) *order.Signed {
 	return signed
 }
 
-func TestABusyNodeSendsAPhoneFromDoorToDoorAndItStaysAtTheOneThatAnswers(t *testing.T) {
+func TestAPhoneLeavesANodeThatStaysBusyForAnotherAndStaysThere(t *testing.T) {
 	inBothProtocols(t, func(t *testing.T, protocol string) {
 		s := newStage(t, protocol, func(node int, w http.ResponseWriter, _ *http.Request) {
 			if node == 0 {
-				sayBusy(w)
+				say(w, client.CodeBusy)
 				return
 			}
 			fmt.Fprint(w, "{}")
 		})
-		scanning := s.device.Scan(t.Context(), member)
-		_, paying := s.device.Pay(t.Context(), anOrder(t))
-		if err := errors.Join(scanning, paying); err != nil {
+		if err := s.device.Scan(t.Context(), member); err != nil {
 			t.Fatal(err)
 		}
-		s.mustHave(t, "0 GET /v1/charter", "0 GET /v1/payees/A",
-			"0 OPTIONS /v1/payees/A", "0 GET /v1/payees/A", "1 OPTIONS /v1/payees/A", "1 GET /v1/payees/A", "1 POST /v1/orders")
-		if trips := s.device.RoundTrips(); trips < 7+2*3 {
-			t.Errorf("seven requests on three connections took %d round trips", trips)
+		s.device.doors.firstWait = time.Minute
+		if _, err := s.device.Pay(t.Context(), anOrder(t)); err != nil {
+			t.Fatal(err)
+		}
+		s.mustHave(t, "0 GET /v1/payees/A", "0 GET /v1/payees/A", "0 GET /v1/payees/A", "1 GET /v1/payees/A?pass", "1 POST /v1/orders")
+		if trips := s.device.RoundTrips(); trips < 5+2*2 {
+			t.Errorf("five requests on two connections took %d round trips", trips)
 		}
 	})
+}
+
+func TestOnlyTheFirstUnavailableNodeIsLeftWithNoPause(t *testing.T) {
+	unavailable := client.NewProblem(client.CodeUnavailable, "")
+	var retries backoff
+	if first, second := retries.after(unavailable), retries.after(unavailable); first != 0 || second == 0 {
+		t.Errorf("it paused for %v, and then for %v", first, second)
+	}
+	if new(backoff).after(client.NewProblem(client.CodeBusy, "")) == 0 {
+		t.Error("a busy node got no pause")
+	}
+}
+
+func TestAPhoneIsAnsweredByOneNodeWhileAnotherHangs(t *testing.T) {
+	inBothProtocols(t, func(t *testing.T, protocol string) {
+		s := newStage(t, protocol, func(node int, w http.ResponseWriter, r *http.Request) {
+			if node == 0 {
+				<-r.Context().Done()
+				return
+			}
+			fmt.Fprint(w, "{}")
+		})
+		s.hedgeAfter(0)
+		// Without a hedge, the one attempt would last until its deadline, and the scan would end there.
+		if err := s.device.Scan(t.Context(), member); err != nil {
+			t.Fatal(err)
+		}
+	})
+}
+
+func TestAHedgedOrderIsInDoubtIfOneCopyIsDeclinedAndAnotherUnknown(t *testing.T) {
+	ctx, giveUp := context.WithCancel(t.Context())
+	defer giveUp()
+	declined := make(chan struct{})
+	decline := sync.OnceFunc(func() { close(declined) })
+	var orders atomic.Int32
+	s := newStage(t, "http/1.1", func(_ int, w http.ResponseWriter, _ *http.Request) {
+		switch orders.Add(1) {
+		case 1:
+			<-declined
+			say(w, client.CodeUnknown)
+			return
+		case 4: // There are three doors, so this is of a second attempt.
+			giveUp()
+		}
+		say(w, client.CodeFenced)
+		decline()
+	})
+	s.hedgeAfter(0)
+	if _, err := s.device.Pay(ctx, anOrder(t)); !errors.Is(err, client.ErrUnknown) {
+		t.Errorf("it ended with %v", err)
+	}
 }
 
 func TestAnOrderThatOnceGotNoAnswerIsNeverCalledBusy(t *testing.T) {
@@ -137,8 +207,8 @@ func TestAnOrderThatOnceGotNoAnswerIsNeverCalledBusy(t *testing.T) {
 			if node == 0 {
 				panic(http.ErrAbortHandler)
 			}
-			sayBusy(w)
-			time.AfterFunc(firstBackOff/2, giveUp)
+			say(w, client.CodeUnavailable)
+			time.AfterFunc(firstPause/2, giveUp)
 		})
 		if _, err := s.device.Pay(ctx, anOrder(t)); !errors.Is(err, client.ErrUnknown) {
 			t.Errorf("it ended with %v", err)
@@ -151,18 +221,85 @@ func TestAFeedThatEndsIsTakenUpAfterTheLastLineThatWasInTurn(t *testing.T) {
 		ctx, leave := context.WithCancel(t.Context())
 		defer leave()
 		s := newStage(t, protocol, func(_ int, w http.ResponseWriter, r *http.Request) {
-			switch r.URL.Query().Get("after") {
-			case "":
-				fmt.Fprint(w, `{"seq": 9, "lines": [{"seq": 1}]}`)
-			case "1":
-				fmt.Fprint(w, "data: {\"seq\": 2}\n\ndata: {\"seq\": 4}\n\n")
-			default:
+			if r.URL.Query().Get("after") != "0" {
 				leave()
+				return
+			}
+			fmt.Fprint(w, "event: account\ndata: {\"seq\": 1}\n\ndata: {\"seq\": 1}\n\n:\n\n")
+			fmt.Fprint(w, "data: {\"seq\": 2}\n\ndata: {\"seq\": 4}\n\n")
+		})
+		s.device.Home(ctx, func() {})
+		s.mustHave(t, "0 GET /v1/accounts/A/live?after=0&history=", "line 2", "line 4", "dropped by 0",
+			"0 GET /v1/accounts/A/live?after=2&history=")
+	})
+}
+
+func TestLinesThatAFeedSkipsAreReadAndToldInOrder(t *testing.T) {
+	inBothProtocols(t, func(t *testing.T, protocol string) {
+		ctx, leave := context.WithCancel(t.Context())
+		defer leave()
+		s := newStage(t, protocol, func(_ int, w http.ResponseWriter, r *http.Request) {
+			if strings.HasSuffix(r.URL.Path, "/history") {
+				fmt.Fprint(w, `{"lines": [{"seq": 3}, {"seq": 2}, {"seq": 1}]}`)
+				return
+			}
+			fmt.Fprint(w, "event: account\ndata: {}\n\n:\n\n")
+			fmt.Fprint(w, "event: skip\ndata: {\"last\": 2, \"only_imports\": true}\n\ndata: {\"seq\": 3, \"kind\": \"received\"}\n\n:\n\n")
+			w.(http.Flusher).Flush()
+			<-ctx.Done()
+		})
+		s.onLine = func(line client.Line) {
+			if line.Seq == 3 {
+				leave()
+			}
+		}
+		s.device.Home(ctx, func() {})
+		s.mustHave(t, "0 GET /v1/accounts/A/live?after=0&history=",
+			"0 GET /v1/accounts/A/history?newest_first=true&limit=3&before=4&history=", "line 1", "line 2", "line 3")
+	})
+}
+
+func TestAFeedThatBreaksOffIsTakenUpAtAnotherNode(t *testing.T) {
+	inBothProtocols(t, func(t *testing.T, protocol string) {
+		ctx, leave := context.WithCancel(t.Context())
+		defer leave()
+		s := newStage(t, protocol, func(_ int, w http.ResponseWriter, r *http.Request) {
+			if r.URL.Query().Get("after") != "0" {
+				leave()
+				return
+			}
+			fmt.Fprint(w, "event: account\ndata: {\"seq\": 1}\n\ndata: {\"seq\": 1}\n\n:\n\n")
+			w.(http.Flusher).Flush()
+			panic(http.ErrAbortHandler)
+		})
+		s.device.Home(ctx, func() {})
+		if last := s.log[len(s.log)-1]; !strings.HasPrefix(last, "1 GET /v1/accounts/A/live?after=1") {
+			t.Errorf("it went on with %q", last)
+		}
+	})
+}
+
+func TestAFeedWhoseRushStopsIsLeftThoughItStillBeats(t *testing.T) {
+	inBothProtocols(t, func(t *testing.T, protocol string) {
+		ctx, leave := context.WithTimeout(t.Context(), time.Minute)
+		defer leave()
+		s := newStage(t, protocol, func(node int, w http.ResponseWriter, r *http.Request) {
+			if node == 1 {
+				leave()
+				return
+			}
+			fmt.Fprint(w, "event: account\ndata: {}\n\n:\n\n")
+			for seq := range rush {
+				fmt.Fprintf(w, "data: {\"seq\": %d, \"kind\": \"received\"}\n\n", seq+1)
+			}
+			for sleep(r.Context(), longestLull/8) {
+				fmt.Fprint(w, ":\n\n")
+				w.(http.Flusher).Flush()
 			}
 		})
 		s.device.Home(ctx, func() {})
-		s.mustHave(t, "0 GET /v1/accounts/A", "0 GET /v1/accounts/A/history?newest_first=true&limit=50&before=0&history=",
-			"0 GET /v1/accounts/A/feed?after=1&history=", "line 2", "line 4", "dropped by 0",
-			"0 GET /v1/accounts/A", "0 GET /v1/accounts/A/feed?after=2&history=")
+		if last := s.log[len(s.log)-1]; !strings.HasPrefix(last, "1 GET /v1/accounts/A/live?after=8") || slices.Contains(s.log, "dropped by 0") {
+			t.Errorf("it went on with %q", s.log)
+		}
 	})
 }

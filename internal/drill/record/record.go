@@ -6,6 +6,7 @@
 package record
 
 import (
+	"cmp"
 	"time"
 
 	"kestrelsound.coop/islandline/charter"
@@ -22,6 +23,7 @@ type Record struct {
 	Openings []Opening
 	Issues   []Issue
 	Backlogs []Backlog
+	Drain    Drain
 
 	Orders   []Order
 	Reads    []Read
@@ -57,6 +59,7 @@ func (r *Record) Merge(other *Record) {
 	r.Openings = append(r.Openings, other.Openings...)
 	r.Issues = append(r.Issues, other.Issues...)
 	r.Backlogs = append(r.Backlogs, other.Backlogs...)
+	r.Drain = cmp.Or(r.Drain, other.Drain)
 	r.Orders = append(r.Orders, other.Orders...)
 	r.Reads = append(r.Reads, other.Reads...)
 	r.Accounts = append(r.Accounts, other.Accounts...)
@@ -107,7 +110,19 @@ type Opening struct {
 	Balance charter.Amount
 	// Lines is how long each history was by then.
 	Lines uint64
+	// Pasts is empty, or says by account what followed before the record begins.
+	Pasts []Past
 }
+
+// A Past sums an account's part in payments that were too many to record.
+type Past struct {
+	Lines  uint64
+	Change charter.Amount
+}
+
+// A Drain lasts from when a flood's first byte was offered, until every credit was readable
+// and every outcome certified.
+type Drain struct{ From, Until Time }
 
 // An Issue is supply that the trustees created.
 type Issue struct {

@@ -25,6 +25,7 @@ type Books struct {
 	receipts map[orderName]int
 	history  map[charter.AccountID][]int
 	scans    int
+	closed   int // so many events lie in closed volumes
 }
 
 type row struct{ key, value string }
@@ -91,7 +92,7 @@ func (b *Books) Delete(t ledger.Table, key []byte) {
 }
 
 func (b *Books) Replace(t ledger.Table, key, old, value []byte) {
-	if at, found := b.seek(rowKey(t, key)); !found || b.rows[at].value != string(old) {
+	if at, found := b.seek(rowKey(t, key)); found != (old != nil) || found && b.rows[at].value != string(old) {
 		panic("ledgertest: a row is not what it was known to be")
 	}
 	if value == nil {
@@ -127,6 +128,11 @@ func (b *Books) Decisions(account charter.AccountID, id order.ID, _ int) (decisi
 		}
 	}
 	return decisions
+}
+
+func (b *Books) Used(account charter.AccountID, id order.ID) bool {
+	_, used := b.receipts[orderName{account, id}]
+	return used
 }
 
 func (b *Books) PutReceipt(signed *order.Signed, r ledger.Receipt) {
@@ -166,6 +172,32 @@ func (b *Books) Archive(number uint64, raw []byte) {
 	b.Kept = append(b.Kept, slices.Clone(raw))
 }
 
+// shelf is a table that no ledger names.
+const shelf ledger.Table = 100
+
+// Shelve implements ledger.Books.
+func (b *Books) Shelve(key, value []byte) { b.Put(shelf, key, value) }
+
+// Shelved implements ledger.Books.
+func (b *Books) Shelved(key []byte) []byte { return b.Get(shelf, key) }
+
+// IsArchived implements ledger.Books.
+func (b *Books) IsArchived(number uint64, raw []byte) bool {
+	return number < uint64(len(b.Kept)) && slices.Equal(b.Kept[number], raw)
+}
+
+// RecentPosting implements ledger.Books.
+func (b *Books) RecentPosting(account charter.AccountID, seq uint64) (p ledger.Posting, found, closed bool) {
+	p, found = b.Posting(account, seq)
+	if found && b.history[account][seq-1] < b.closed {
+		return ledger.Posting{}, false, true
+	}
+	return p, found, false
+}
+
+// CloseVolume implements ledger.Books.
+func (b *Books) CloseVolume() { b.closed = len(b.Events) }
+
 // History yields every posting and receipt, in the order they were written.
 func (b *Books) History() iter.Seq[ledger.Event] { return slices.Values(b.Events) }
 
@@ -197,6 +229,7 @@ func (b *Books) Clone() *Books {
 	clone := &Books{
 		Events: slices.Clone(b.Events), Kept: slices.Clone(b.Kept),
 		rows: slices.Clone(b.rows), receipts: maps.Clone(b.receipts), history: maps.Clone(b.history),
+		closed: b.closed,
 	}
 	for account, lines := range clone.history {
 		clone.history[account] = slices.Clip(lines)

@@ -74,10 +74,18 @@ func (r *Region) Take(raw []byte) (ledger.Counts, error) {
 		_, err := r.ApplyNotice(r.network.Now, raw)
 		return ledger.Counts{}, err
 	}
-	counts, err := r.ApplySlice(r.network.Now, raw)
+	counts, err := r.takeSlice(raw)
 	if errors.Is(err, ledger.ErrTooCostly) {
 		return r.takeInBites(must(certificate.Verify(r.Charter(), raw)))
 	}
+	return counts, err
+}
+
+func (r *Region) takeSlice(raw []byte) (counts ledger.Counts, err error) {
+	err = Exhibiting(r.Ledger, r.View, func() error {
+		counts, err = r.ApplySlice(r.network.Now, raw)
+		return err
+	})
 	return counts, err
 }
 
@@ -85,7 +93,7 @@ func (r *Region) takeInBites(slice *certificate.Slice) (total ledger.Counts, err
 	_, bites, err := r.View.Weigh(slice)
 	for i := 0; i < len(bites) && err == nil; i++ {
 		var counts ledger.Counts
-		counts, err = r.ApplySlice(r.network.Now, must(slice.Cut(bites[i])))
+		counts, err = r.takeSlice(must(slice.Cut(bites[i])))
 		total.Add(counts)
 	}
 	return total, err
@@ -98,7 +106,10 @@ func (r *Region) Unload(cargo [][]byte) {
 		r.Take(raw)
 	}
 	for r.Releasable() {
-		r.Release(r.network.Now)
+		Exhibiting(r.Ledger, r.View, func() error {
+			_, err := r.Release(r.network.Now)
+			return err
+		})
 		r.Flush()
 	}
 }

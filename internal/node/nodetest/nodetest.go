@@ -4,8 +4,11 @@ package nodetest
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"net"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -41,7 +44,8 @@ func Network(t testing.TB, regions int) *chartertest.Network {
 // host of its own where the system allows, so no other test can take its port
 // while a node restarts.
 func FreeAddress(t testing.TB) string {
-	random := order.NewID()
+	var random [3]byte
+	rand.Read(random[:])
 	listener, err := net.Listen("tcp", net.IPv4(127, 1+random[0]%250, random[1], 1+random[2]%250).String()+":0")
 	if err != nil {
 		listener, err = net.Listen("tcp", "127.0.0.1:0")
@@ -61,6 +65,7 @@ func Found(t testing.TB, network *chartertest.Network, id charter.RegionID) *Reg
 		r.Configs[member] = node.Config{
 			Charter: network.Charter, Region: id, ID: member, Keys: keys,
 			HomeDir: t.TempDir(), DataDir: t.TempDir(), RunDir: t.TempDir(), Small: true,
+			Patience: time.Second, // On a busy machine the lead would otherwise move under a test.
 		}
 		if err := node.Found(r.Configs[member]); err != nil {
 			t.Fatal(err)
@@ -110,6 +115,22 @@ func (r *Region) StopAll() {
 	for id := range r.Nodes {
 		r.Stop(id)
 	}
+}
+
+// LoseVolumes deletes a running node's closed volumes, and keeps it from fetching them again
+// until the test allows, by a file where it would make a directory.
+func (r *Region) LoseVolumes(id charter.NodeID) (allow func()) {
+	r.t.Helper()
+	obstacle := filepath.Join(r.Configs[id].DataDir, "store", "fetched")
+	err := errors.Join(os.RemoveAll(obstacle), os.WriteFile(obstacle, nil, 0o600))
+	books := r.Nodes[id].Store
+	for _, label := range books.Volumes() {
+		err = errors.Join(err, books.DropVolume(label.Number))
+	}
+	if err != nil {
+		r.t.Fatal(err)
+	}
+	return func() { os.Remove(obstacle) }
 }
 
 // Any returns one of the nodes that run.

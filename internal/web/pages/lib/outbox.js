@@ -5,9 +5,12 @@
 // device just asks what became of it. To call it off, the device sends a cancellation: the same order under the same id,
 // but long expired. Whichever of the two reaches the ledger first takes the id, and the receipt says which did. So it
 // is always the region that says an order failed, and never a clock.
+//
+// A sale at a till is signed once more, as `relayed`, for the till to send. To the ledger that is the same order.
 
 import { attempt, leavesDoubt, outcome } from "/lib/attempt.js";
-import { signOrder } from "/lib/orders.js";
+import { Backoff } from "/lib/backoff.js";
+import { relayed, signOrder } from "/lib/orders.js";
 import { declined } from "/lib/region.js";
 import { sleep } from "/lib/wait.js";
 
@@ -62,17 +65,28 @@ export class Outbox extends EventTarget {
     return [...this.#entries.values()];
   }
 
+  /** The entries as they are on the disk, with those that other tabs have made since this one opened. */
+  saved() {
+    return this.#network.shelf.under(this.#prefix);
+  }
+
   /**
    * Returns once the order is saved. If one with that id already is, that one stands. `about` is for the screens, except
-   * that an order which is `lasting` never expires and is sent from any screen.
+   * that an order which is `lasting` never expires and is sent from any screen, one `atTill` can be relayed, and one
+   * `byCode` is given with no network, and is not sent.
    */
   async give(account, id, body, about) {
-    const notAfter = about.lasting ? 0 : (await account.region.time()) + orderLife;
-    const sign = async () => ({
-      bytes: await signOrder(account, id, body, notAfter),
-      cancellation: await signOrder(account, id, body, longExpired),
-      generation: account.region.generation,
-    });
+    const now = () => (about.byCode ? account.region.clock.guess() : account.region.time());
+    const notAfter = about.lasting ? 0 : (await now()) + orderLife;
+    async function sign() {
+      const region = { ...account.region }; // A new charter must not come between the two signatures.
+      return {
+        bytes: await signOrder({ ...account, region }, id, body, notAfter),
+        cancellation: await signOrder({ ...account, region }, id, body, longExpired),
+        relayed: about.atTill && (await signOrder({ ...account, region }, id, relayed(body), notAfter)),
+        generation: region.generation,
+      };
+    }
     const fresh = {
       id,
       address: account.address,
@@ -85,7 +99,7 @@ export class Outbox extends EventTarget {
     const entry = await this.#network.shelf.update(this.#prefix + id, (saved) =>
       saved && saved.state !== "declined" ? resumed(saved) : fresh,
     );
-    this.#sending.add(id);
+    if (!about.byCode) this.#sending.add(id);
     if (this.get(id)?.state !== "unknown") this.#pursue(entry, sign);
   }
 
@@ -109,6 +123,11 @@ export class Outbox extends EventTarget {
     this.#interrupts.get(id)?.();
   }
 
+  /** Must settle before an order's code is shown. From then on no device knows of all the attempts at it. */
+  markShown(id) {
+    return this.#change(id, (entry) => ({ ...resumed(entry), shown: true }));
+  }
+
   /** Records that the member has been shown how an order ended. */
   markSeen(id) {
     return this.#change(id, (entry) => ({ ...entry, seen: true }));
@@ -119,19 +138,23 @@ export class Outbox extends EventTarget {
     const { id } = entry;
     const { region } = this.#network.locate(entry.address);
     let inDoubt = false; // whether an attempt other than the latest may have been carried out
+    let backoff = new Backoff();
     this.#note(entry);
-    for (let attempts = 0; this.get(id).state === "unknown"; attempts++) {
+    while (this.get(id).state === "unknown") {
       // Once overdue it stays called off, though the region's time may step back.
-      const overdue = entry.notAfter && region.clock.now() > entry.notAfter;
+      // A code that was dated by a clock far ahead is called off too, or it would stay good for all that time.
+      const left = entry.notAfter - region.clock.now();
+      const overdue = entry.notAfter && (left < 0 || (entry.about.byCode && left > 2 * orderLife));
       if (overdue && !this.get(id).calledOff) await this.callOff(id).catch(console.warn);
       const doing = this.doing(id);
-      const reply = await attempt(region, this.#key, this.get(id), doing);
+      const reply = await attempt(region, this.#key, this.get(id), doing, backoff);
       inDoubt ||= doing !== "sending" || leavesDoubt(reply);
       const turnedAway = declined(reply) && !reply.receipt && !inDoubt;
-      if (turnedAway || reply.code === "before_restore") await region.learnGeneration().catch(console.debug);
+      if (turnedAway || reply.code === "before_restore") await region.learnCharter();
       const outdated = turnedAway && region.generation !== this.get(id).generation;
       await this.#record(id, reply, inDoubt, outdated && (await sign?.()));
-      if (this.get(id).state === "unknown" && this.doing(id) === doing) await this.#backOff(id, attempts, reply);
+      if (this.get(id).state === "unknown" && this.doing(id) === doing) await this.#pause(id, backoff.after(reply));
+      if (this.doing(id) !== doing) backoff = new Backoff();
     }
   }
 
@@ -146,10 +169,9 @@ export class Outbox extends EventTarget {
     await this.#change(id, change).catch(() => this.#note(change(resumed(this.get(id)))));
   }
 
-  #backOff(id, attempts, { retryAfter = 0 }) {
+  #pause(id, milliseconds) {
     const interrupted = new Promise((resolve) => this.#interrupts.set(id, resolve));
-    const usual = Math.min(100 * 1.3 ** attempts, 5000);
-    return Promise.race([interrupted, sleep(Math.max(usual, 1000 * retryAfter))]);
+    return Promise.race([interrupted, sleep(milliseconds)]);
   }
 
   async #change(id, change) {

@@ -1,91 +1,154 @@
+import { Backoff } from "/lib/backoff.js";
 import { toHex, utf8 } from "/lib/bytes.js";
 import { Clock } from "/lib/clock.js";
+import { Doors } from "/lib/doors.js";
+import { Hedge } from "/lib/hedge.js";
 import { sign } from "/lib/keys.js";
-import { capital, sentence } from "/lib/words.js";
+import { reasonFor, t } from "/lib/language.js";
+import { declined, Problem } from "/lib/problem.js";
+import { sleep } from "/lib/wait.js";
+import { capital } from "/lib/words.js";
+
+export { declined, Problem };
 
 const patience = 8000; // longer than a node waits for its region
+// Enough for a change of leader. A crowd that went on trying for longer would keep an overloaded region from recovering.
+const retryFor = 4000;
 const passLife = 10 * 60 * 1000;
+const membersReads = /^\/v1\/(accounts|payees)\b/;
 
-/** Whether the region considered a request and said no, for good or for now. */
-export const declined = (problem) => ["refused", "not_now"].includes(problem?.answer);
-
-/** One of the four answers: refused, not_now, busy or unknown. */
-export class Problem extends Error {
-  constructor({ answer, code, detail, receipt, retry_after: retryAfter }) {
-    super(sentence(detail));
-    Object.assign(this, { answer, code, receipt, retryAfter });
-  }
+/** What an answer says of the node that gave it: its id, its charter's version and its pages' edition. */
+export function servedBy(response) {
+  const [node, version, edition] = response.headers.get("Region-Node")?.split(" ") ?? [];
+  return { node: Number(node), version, edition };
 }
+
+// A node that is busy or out of touch may know neither the time nor the charter.
+const inTouch = (response) => response?.status < 429;
 
 /** A region's API, through whichever of its doors works. */
 export class Region {
-  clock = new Clock();
-  #door = 0;
+  clock = new Clock(() => `skew/${this.id}`);
+  /** Settles once the charter that is being fetched, if any, has come or failed to. It never rejects. */
+  learning;
+  /** These are told what each answer is `servedBy`, and of each charter that is fetched. */
+  onAnswer;
+  onCharter;
+  #doors;
   #passes = new Map();
 
-  constructor(networkID, entry, doors) {
-    Object.assign(this, entry, { networkID, doors, title: capital(entry.name) });
+  constructor(networkID) {
+    this.networkID = networkID;
   }
 
-  /** The region's time, for a deadline. It asks only if no earlier answer tells it. */
-  async time() {
+  /** Takes the region's entry in a charter, and its doors: the front one, and then each node's. */
+  describe(entry, doors) {
+    Object.assign(this, { generation: undefined }, entry, { doors, title: capital(entry.name) });
+    const [front, ...others] = doors;
+    this.#doors = new Doors(this.name, front, new Map(this.nodes.map(({ id }, i) => [id, others[i]])));
+  }
+
+  /** Returns once the region has been heard from, and its news taken in. It asks only if no earlier answer will do. */
+  async catchUp() {
     if (!this.clock.reliable) await this.ask("/readyz");
+    await this.learning;
+  }
+
+  /** The region's time, for a deadline. */
+  async time() {
+    await this.catchUp();
     return this.clock.now();
   }
 
   /** Orders name their region's generation, which a restore raises. Other islands may not hear of that for weeks. */
-  async learnGeneration() {
-    const { regions } = await this.ask("/v1/charter");
-    this.generation = regions.find(({ id }) => id === this.id).generation;
+  learnCharter() {
+    const learn = (charter) => {
+      this.generation = charter.regions.find(({ id }) => id === this.id).generation;
+      this.onCharter?.(charter);
+    };
+    this.learning ??= this.ask("/v1/charter")
+      .then(learn)
+      .catch(console.debug)
+      .finally(() => (this.learning = undefined));
+    return this.learning;
   }
 
-  /** Asks for JSON, trying each door until one answers or refuses. Only for what is safe to ask twice. */
+  /** Asks for JSON, again and again for a few seconds, until the region answers or declines. */
   async ask(path, options) {
-    for (let left = this.doors.length; ; left--) {
+    const backoff = new Backoff();
+    const deadline = performance.now() + retryFor;
+    for (;;) {
       try {
-        return await this.attempt(path, options);
+        return await this.attempt(path, { ...options, backoff });
       } catch (problem) {
         if (declined(problem)) throw problem;
-        if (left === 1) throw this.#silence();
+        const pause = backoff.after(problem);
+        if (performance.now() + pause > deadline) throw this.#silence();
+        await sleep(pause);
       }
     }
   }
 
-  /** Asks once. Throws nothing but a Problem. */
+  /** Makes one attempt to get JSON. Throws nothing but a Problem. */
   async attempt(path, options) {
     const response = await this.open(path, { ...options, signal: AbortSignal.timeout(patience) });
     return response.json().catch(() => Promise.reject(this.#silence()));
   }
 
-  /** Returns a successful response, from the door given or else the one in favour. */
-  async open(path, { key, body, signal, door = this.doors[this.#door], renewed }) {
+  /**
+   * Makes one attempt, and returns a successful response. It is hedged, unless it is for one `door`. A caller that tries
+   * again should give the `backoff` by which it does, so that the hedges slow down too.
+   */
+  async open(path, { key, body, signal, door, backoff = new Backoff() }) {
+    const send = (door, signal) => this.#send(door, path, { key, body, signal });
+    const hedge = () => new Hedge(this.#doors, { backoff, signal, isOrder: Boolean(body) }, send).run();
+    const { response, problem, doubt } = await (door ? send(door, signal) : hedge());
+    if (!door && inTouch(response)) this.onAnswer?.(servedBy(response));
+    if (problem) throw Object.assign(problem, { doubt });
+    return response;
+  }
+
+  /** Leaves the door in favour for the next. */
+  moveOn() {
+    this.#doors.demote(this.#doors.inOrder()[0]);
+  }
+
+  async #send(door, path, request, renewed) {
     let response, problem;
     try {
-      const headers = key ? { Authorization: await this.#pass(key) } : {};
-      response = await fetch(door + path, { method: body ? "POST" : "GET", headers, body, signal });
-      // A node that is busy or out of touch may not know the time.
+      response = await this.#fetch(door, path, request);
       const time = response.headers.get("Region-Time");
-      if (time && response.status < 429) this.clock.set(Number(time));
-      if (response.ok) return response;
+      if (time && inTouch(response)) this.clock.set(Number(time));
+      if (response.ok) return { response, node: servedBy(response).node };
       problem = await response.json();
     } catch {
       // Only a node can say what a node did, so all else is unknown.
     }
     if (response?.status === 401 && !renewed) {
       this.#passes.clear();
-      return this.open(path, { key, body, signal, door, renewed: true });
+      return this.#send(door, path, request, true);
     }
-    const sameAtEveryDoor = declined(problem) || problem?.code === "over_budget";
-    if (!sameAtEveryDoor && door === this.doors[this.#door]) this.moveOn();
-    throw problem?.answer ? new Problem(problem) : this.#silence();
+    if (!problem?.answer) return { problem: this.#silence() };
+    return {
+      response,
+      problem: new Problem({ ...problem, detail: reasonFor(problem.code, problem.detail) }),
+      node: servedBy(response).node,
+    };
   }
 
-  moveOn() {
-    this.#door = (this.#door + 1) % this.doors.length;
+  async #fetch(door, path, { key, body, signal }) {
+    const options = { method: body ? "POST" : "GET", body, signal };
+    if (!key) return fetch(door + path, options);
+    const pass = await this.#pass(key);
+    // At another origin a header would cost a round trip, for a CORS preflight. An officer's pass can do more than
+    // read, and is kept out of URLs.
+    if (!door.startsWith(location.origin) && membersReads.test(path))
+      return fetch(`${door}${path}${path.includes("?") ? "&" : "?"}pass=${pass}`, options);
+    return fetch(door + path, { ...options, headers: { Authorization: `Bearer ${pass}` } });
   }
 
   #silence() {
-    return new Problem({ answer: "unknown", code: "unknown", detail: `${this.title} is not answering just now` });
+    return new Problem({ answer: "unknown", code: "unknown", detail: t`${this.title} is not answering just now` });
   }
 
   async #pass(key) {
@@ -95,7 +158,7 @@ export class Region {
     if (!(left > passLife / 2 && left < 2 * passLife)) {
       const until = now + passLife;
       const signature = await sign(key, utf8(`islandline pass v1\n${this.networkID}\n${this.id}\n${until}\n`));
-      this.#passes.set(key.id, { until, text: `Bearer ${key.id}.${until}.${toHex(signature)}` });
+      this.#passes.set(key.id, { until, text: `${key.id}.${until}.${toHex(signature)}` });
     }
     return this.#passes.get(key.id).text;
   }

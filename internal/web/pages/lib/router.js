@@ -1,6 +1,7 @@
 // A screen is "#name?query". The fragment never reaches a node, so it may hold an invitation.
 
 import { h } from "/lib/dom.js";
+import { t } from "/lib/language.js";
 import { heading, note } from "/lib/parts.js";
 
 export function link(screen, query = {}) {
@@ -31,7 +32,7 @@ export function route(app, screens) {
     const { signal } = (leaving = new AbortController());
     const [name, query] = location.hash.slice(1).split(/\?(.*)/);
     const screen = Object.hasOwn(screens, name) ? screens[name] : screens[""];
-    main.replaceChildren(h("p.loading", { role: "status" }, "One moment…"));
+    main.replaceChildren(h("p.loading", { role: "status" }, t`One moment…`));
     const content = await (async () => screen(app, Object.fromEntries(new URLSearchParams(query)), signal))().catch(
       trouble,
     );
@@ -55,11 +56,11 @@ function dropStrayTap(event) {
   lastTap = tap;
 }
 
-function trouble(error) {
+export function trouble(error) {
   return [
-    heading("This did not open"),
+    heading(t`This did not open`),
     note("wait", error.message),
-    h("button.quiet", { onclick: () => location.reload() }, "Try again"),
+    h("button.quiet", { onclick: () => location.reload() }, t`Try again`),
   ];
 }
 

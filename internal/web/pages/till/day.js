@@ -1,18 +1,36 @@
+import { largestPage } from "/lib/account.js";
+import { saleOf } from "/lib/short-code.js";
 import { poll } from "/lib/wait.js";
 
 const sum = (lines) => lines.reduce((total, line) => total + line.amount, 0);
+const mayBeRefund = ({ kind, refunds }) => refunds || kind === "exported" || kind === "returned";
 
-/** Today's trade. All of it comes from the account's own history, which money in flight has not yet entered. */
+/**
+ * Today's trade. All of it comes from the account's own history, which money in flight has not yet entered. A flood can
+ * bring a million lines, so nothing that is drawn looks at a line twice.
+ */
 export class Day extends EventTarget {
-  /** False until every line since midnight is here. */
+  /** False until every line since midnight is here, apart from those that the account `isBehind` with. */
   whole = false;
   #date;
-  #refunded = new Map(); // for each export: the line that it refunds, or 0
+  /** The earliest time that a screen has asked to `reachBack` to. */
+  #since = Infinity;
+  /** For each export: the line that it refunds, or 0. */
+  #refunded = new Map();
+  /** The payments that came in for each sale, and the lines that may be refunds, whether or not a gap precedes them. */
+  #bySale = new Map();
+  #goneOut = [];
+  /** Those of them that some sale's standing has waited for. */
+  #doubts = new Set();
+  /** What has been added up of the account's `lines`: those before `next`, of which today's begin at `first`. */
+  #tally;
 
   constructor(account) {
     super();
     this.account = account;
     const { signal } = new AbortController();
+    account.keepsAll = true;
+    account.addEventListener("lines", ({ detail }) => this.#index(detail));
     account.addEventListener("change", () => this.dispatchEvent(new Event("change")));
     account.addEventListener("reset", () => this.#forget());
     account.watch(signal);
@@ -24,17 +42,13 @@ export class Day extends EventTarget {
     return new Date(this.account.region.clock.now()).setHours(0, 0, 0, 0);
   }
 
-  // The region's time can jump either way, so the day is all that follows the first line that bears its date.
   get lines() {
-    const { midnight, account } = this;
-    const nextMidnight = new Date(midnight).setHours(24);
-    const first = account.lines.findIndex(({ time }) => time >= midnight && time < nextMidnight);
-    return first < 0 ? [] : account.lines.slice(first);
+    return this.account.lines.slice(this.#addUp().first ?? Infinity);
   }
 
   /** Payments received. What a treasury gives is not trade. */
   get sales() {
-    return this.lines.filter((line) => this.#cameIn(line) && line.counterparty.split("-")[1] !== "0");
+    return this.#addUp().sales;
   }
 
   /** The seq of the sale that a line refunds, if it does. A refund that came back undoes itself. */
@@ -43,14 +57,15 @@ export class Day extends EventTarget {
   }
 
   get totals() {
-    const [taken, refunded] = [sum(this.sales), -sum(this.lines.filter((line) => this.refundOf(line)))];
+    const { taken, goneOut } = this.#addUp();
+    const refunded = -sum(goneOut.filter((line) => this.refundOf(line)));
     return { taken, refunded, net: taken - refunded };
   }
 
   /** How much has been given back of each sale, by its seq. */
   get refunds() {
     const given = new Map();
-    for (const line of this.account.lines) {
+    for (const line of this.#goneOut) {
       const seq = this.refundOf(line);
       if (seq) given.set(seq, (given.get(seq) ?? 0) - line.amount);
     }
@@ -62,32 +77,76 @@ export class Day extends EventTarget {
    * being looked up. The memo is the payer's to write, so it counts only together with the amount.
    */
   standingOf({ memo, amount }) {
-    const payments = this.account.lines.filter(
-      (line) => this.#cameIn(line) && line.memo === memo && line.amount === amount,
-    );
+    const payments = (this.#bySale.get(saleOf(memo)) ?? []).filter((line) => line.amount === amount);
     if (!payments.length) return { payments, kept: 0 };
-    if (this.#mayRefund(payments).length) return { payments };
+    payments.sort((a, b) => a.seq - b.seq);
+    const doubts = this.#mayRefund(payments);
+    for (const line of doubts) this.#doubts.add(line);
+    if (doubts.length || this.account.mayLackAfter(payments[0].seq)) return { payments };
     const { refunds } = this;
     return { payments, kept: payments.reduce((kept, line) => kept + line.amount - (refunds.get(line.seq) ?? 0), 0) };
+  }
+
+  /** Has the lines read from a time on, even if that is before midnight. Returns whether they are here. */
+  reachBack(time) {
+    this.#since = Math.min(this.#since, time);
+    return this.whole && !this.#lacksSince(time);
+  }
+
+  #lacksSince(time) {
+    return this.account.hasOlder && this.account.lines[0].time >= time;
+  }
+
+  #index(lines) {
+    for (const line of lines) {
+      if (mayBeRefund(line)) this.#goneOut.push(line);
+      if (!line.memo || !this.#cameIn(line)) continue;
+      const others = this.#bySale.get(saleOf(line.memo));
+      if (others) others.push(line);
+      else this.#bySale.set(saleOf(line.memo), [line]);
+    }
+  }
+
+  // The region's time can jump either way, so the day is all that follows the first line that bears its date.
+  #addUp() {
+    const { midnight } = this;
+    const { lines } = this.account;
+    if (this.#tally?.midnight !== midnight || this.#tally.lines !== lines)
+      this.#tally = { midnight, lines, next: 0, taken: 0, sales: [], goneOut: [] };
+    const tally = this.#tally;
+    const nextMidnight = new Date(midnight).setHours(24);
+    for (; tally.next < lines.length; tally.next++) {
+      const line = lines[tally.next];
+      if (line.time >= midnight && line.time < nextMidnight) tally.first ??= tally.next;
+      if (tally.first === undefined) continue;
+      if (mayBeRefund(line)) tally.goneOut.push(line);
+      if (!this.#cameIn(line) || line.counterparty.includes("-0-")) continue;
+      tally.sales.push(line);
+      tally.taken += line.amount;
+    }
+    return tally;
   }
 
   #forget() {
     this.whole = false;
     this.#date = undefined;
     this.#refunded.clear();
+    this.#bySale.clear();
+    this.#goneOut = [];
+    this.#doubts.clear();
   }
 
   #cameIn({ kind, counterparty }) {
-    return ["received", "imported"].includes(kind) && counterparty !== this.account.address;
+    return (kind === "received" || kind === "imported") && counterparty !== this.account.address;
   }
 
   /** A line does not say whether its export is a refund. These are the ones that have yet to be looked up. */
   #unasked(lines) {
-    return lines.filter((line) => ["exported", "returned"].includes(line.kind) && !this.#refunded.has(line.export));
+    return lines.filter((line) => !line.refunds && !this.#refunded.has(line.export));
   }
 
   #mayRefund(payments) {
-    return this.#unasked(this.account.lines).filter((line) =>
+    return this.#unasked(this.#goneOut).filter((line) =>
       payments.some(({ seq, counterparty }) => seq < line.seq && counterparty === line.counterparty),
     );
   }
@@ -95,9 +154,8 @@ export class Day extends EventTarget {
   async #complete() {
     const { account } = this;
     if (account.contact !== "live") return;
-    while (account.hasOlder && account.lines[0].time >= this.midnight) await account.loadOlder(1000);
-    const imports = account.lines.filter(({ kind }) => kind === "imported");
-    const unasked = new Set([...this.#unasked(this.lines), ...this.#mayRefund(imports)].map((line) => line.export));
+    while (this.#lacksSince(Math.min(this.midnight, this.#since))) await account.loadOlder(largestPage);
+    const unasked = new Set(this.#unasked([...this.#addUp().goneOut, ...this.#doubts]).map((line) => line.export));
     for (const id of unasked) this.#refunded.set(id, (await account.ask(`/exports/${id}`)).refunds ?? 0);
     if (unasked.size || this.#date !== this.midnight) {
       this.whole = true;

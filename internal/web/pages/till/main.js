@@ -2,8 +2,10 @@ import { Account } from "/lib/account.js";
 import { awaitAccount, hold, holder, sampleMembers } from "/lib/device.js";
 import { h } from "/lib/dom.js";
 import { cancelScreen, exportScreen } from "/lib/export.js";
+import { t } from "/lib/language.js";
 import { Outbox } from "/lib/outbox.js";
-import { form } from "/lib/parts.js";
+import { form, languageChoice } from "/lib/parts.js";
+import { Pin } from "/lib/pin.js";
 import { orderScreen } from "/lib/progress.js";
 import { route } from "/lib/router.js";
 import { start } from "/lib/start.js";
@@ -17,12 +19,13 @@ async function setUp({ network }) {
     h(
       "section.sea",
       h("p", network.charter.name),
-      h("h1", `A till on ${network.here.title}`),
-      h("p", "Show a code, and see it turn to paid."),
+      h("h1", t`A till on ${network.here.title}`),
+      h("p", t`Show a code, and see it turn to paid.`),
     ),
     sampleMembers(network),
-    wallet?.address && form(() => hold(network, "till", wallet), h("button", `Take payments into ${wallet.address}`)),
-    h("a.button.quiet", { href: "#join" }, "Link to a wallet on another device"),
+    wallet?.address && form(() => hold(network, "till", wallet), h("button", t`Take payments into ${wallet.address}`)),
+    h("a.button.quiet", { href: "#join" }, t`Link to a wallet on another device`),
+    languageChoice(),
   ];
 }
 
@@ -30,10 +33,10 @@ function join(app, _, signal) {
   return awaitAccount(
     app,
     signal,
-    "Link this till",
+    t`Link this till`,
     h(
       "p",
-      "Point the camera of the phone that has the stall's wallet at this code. A till that may only look can take payments, but cannot refund them.",
+      t`Point the camera of the phone that has the stall's wallet at this code. A till that may only look can take payments, but cannot refund them.`,
     ),
   );
 }
@@ -46,6 +49,7 @@ start(async (network) => {
     network,
     day: new Day(account),
     outbox: await Outbox.open(network, held),
+    pin: await Pin.open(network.shelf, held.key),
     account: () => account,
   };
   return route(till, { "": counter, sale, refund, order: orderScreen, export: exportScreen, cancel: cancelScreen });

@@ -1,27 +1,33 @@
 import { h } from "/lib/dom.js";
+import { latinDigits, t } from "/lib/language.js";
 import * as money from "/lib/money.js";
 import { orderForm } from "/lib/order-form.js";
 import * as orders from "/lib/orders.js";
-import { amountField, copyButton, facts, field, figure, form, heading, note, qr } from "/lib/parts.js";
+import { amountField, facts, field, figure, form, heading, note } from "/lib/parts.js";
 import { link, replace } from "/lib/router.js";
-import { sleep } from "/lib/wait.js";
-import { givenFor, hasPaid, saleDigest, saleID } from "/wallet/sale.js";
+import { readShortCode } from "/lib/short-code.js";
+import { contactList } from "/wallet/contacts.js";
+import { findPayee, otherAccount } from "/wallet/payer.js";
+import { earlierPayment, givenFor, payeeOf, rivalFor, saleDigest, saleID } from "/wallet/sale.js";
 
 /** Asks for a payment's details. `from` names the region whose account should pay. */
 export function pay(wallet, query) {
   async function review({ to, amount, memo }) {
-    money.parse(amount);
+    to = latinDigits(to);
+    const typed = readShortCode(to, money.parse(amount));
+    if (typed)
+      return replace("pay", { to: typed.address, amount, memo: `#${typed.sale}`, sale: typed.sale, from: query.from });
     orders.text(memo);
     const { payee } = await findPayee(wallet, { to, from: query.from });
     replace("pay", { to: payee.address, amount, memo, from: query.from });
   }
   return [
-    heading("Pay"),
+    heading(t`Pay`),
     h(
       "section.card",
       form(
         review,
-        field("To", {
+        field(t`To: an address, or a till's code`, {
           name: "to",
           class: "code",
           value: query.to,
@@ -31,109 +37,98 @@ export function pay(wallet, query) {
           placeholder: `${wallet.home.region.name}-1042-7kq2`,
         }),
         amountField(query.amount),
-        field("Memo (optional)", { name: "memo", value: query.memo, maxlength: 140 }),
-        h("button", "Review"),
+        field(t`Memo (optional)`, { name: "memo", value: query.memo, maxlength: 140 }),
+        h("button", t`Review`),
       ),
     ),
-    h("p.aside", "At a till, point your phone's camera at its code instead."),
+    contactList(wallet),
   ];
 }
 
-/** Where a link to pay lands. Nothing in a link is believed: the payee's name comes from the ledger. */
+/** Checks a payment with the region. Nothing in a link is believed: the payee's name comes from the ledger. */
 export async function confirm(wallet, query, signal) {
   if (!query.to || !query.amount) return pay(wallet, query);
-  const { outbox, home } = wallet;
-  const { memo } = query;
   const amount = money.parse(query.amount);
-  const to = wallet.network.locate(query.to);
-  const sale = query.sale && (await saleDigest(to, amount, memo, query.sale));
-  const given = sale && givenFor(outbox, sale);
+  const to = await wallet.network.find(query.to);
+  const sale = query.sale ? await saleDigest(to, amount, query.memo, query.sale) : undefined;
+  const given = sale && givenFor(wallet.outbox, sale);
   if (given) return replace("order", { id: given.id });
 
-  const { account, payee } = await findPayee(wallet, query);
-  const abroad = to.region !== account.region;
-  const paidByPurse = sale && abroad && (await askPurse(wallet, to.region, sale));
-  if (paidByPurse === "yes")
-    return [heading("Already paid"), note("good", `Your purse on ${to.region.title} has paid this code.`)];
+  // The screen waits for no other island. What one says later is shown when it comes.
+  const screen = h("div.screen");
+  let offered;
+  async function offer({ account, payee }) {
+    offered = account;
+    const other = sale && (await otherAccount(wallet, account, to.region, sale));
+    const warning =
+      other?.isPurse && note("bad", t`${other.name} has not said whether another device has paid this code.`);
+    const content = await checkAndPay(wallet, query, signal, { account, payee, to, amount, sale, warning });
+    screen.replaceChildren(...h("div", content).childNodes);
+    other?.hasPaid.then((paid) => {
+      if (offered !== account) return;
+      if (paid) screen.replaceChildren(heading(t`Already paid`), note("good", t`${other.name} has paid this code.`));
+      if (paid === false && warning) warning.remove();
+    });
+  }
+  function offerInstead(choice) {
+    const agreed = screen.querySelector("form")?.elements.consent.checked;
+    if (choice.account !== offered && !agreed) return offer(choice);
+  }
+  const choice = await findPayee(wallet, query);
+  await offer(choice);
+  choice.later?.then(offerInstead).catch(console.debug);
+  return screen;
+}
 
+async function checkAndPay(wallet, query, signal, { account, payee, to, amount, sale, warning }) {
+  const { outbox, home } = wallet;
+  const { memo } = query;
+  const abroad = to.region !== account.region;
   const body = orders.pay(to, amount, memo);
   const details = [
-    ["To", payee.name],
-    ["Address", payee.address],
-    ["Memo", memo],
-    ["From", `Your ${account === home ? "account" : "purse"} on ${account.region.title}`],
+    [t`To`, payee.name],
+    [t`Your contact`, wallet.people.contacts.of(payee.address)],
+    [t`Address`, payee.address],
+    [t`Memo`, memo],
+    [t`Paid by`, wallet.others.length > 0 && home.summary?.name],
+    [t`From`, wallet.describe(account.region)],
   ];
-  const about = { title: "Payment", done: "Paid", amount, facts: details, sale, retry: ["pay", query] };
+  const atTill = Boolean(sale) && !abroad;
+  const about = { title: t`Payment`, done: t`Paid`, amount, facts: details, sale, atTill, retry: ["pay", query] };
+  const compose = () => [account, body, { ...about, payee: payeeOf(to) }];
   const id = sale ? await saleID(outbox, account, sale) : undefined;
   return [
-    heading("Check and pay", sale ? "#" : link("new-payment", query)),
+    heading(t`Check and pay`, sale ? "#" : link("new-payment", query)),
     h(
       "section.card",
       orderForm(
         wallet,
-        { id, compose: () => [account, body, about], consent: "I mean to pay this", signal },
+        { id, compose, consent: t`I mean to pay this`, rival: rivalFor(wallet, to, sale), signal },
         h("div.centred", figure(amount)),
         facts(...details),
         abroad &&
           note(
             "wait",
-            `This goes to ${to.region.title} by the next link or boat, and is not paid until it arrives. The name cannot be checked from here.`,
+            t`This goes to ${to.region.title} by the next link or boat, and is not paid until it arrives. The name cannot be checked from here.`,
           ),
-        paidByPurse === "unknown" &&
-          note("bad", `Your purse on ${to.region.title} cannot be asked whether another device has paid this code.`),
-        h("button", `Pay ${money.format(amount)}`),
+        payee.name_withheld &&
+          !payee.name &&
+          note("wait", t`You have looked up many names lately, so this one is not shown. Check the address with care.`),
+        warning,
+        earlierPayment(outbox, to, signal),
+        h("button", t`Pay ${money.format(amount)}`),
       ),
     ),
+    atTill && byCodeButton(query, { from: account.address, name: payee.name }),
     account !== home &&
       h(
         "a.button.quiet",
         { href: link("pay", { ...query, from: home.region.name }) },
-        `Pay from ${home.region.title} instead`,
+        t`Pay from ${home.region.title} instead`,
       ),
   ];
 }
 
-/**
- * A purse and its home are in two ledgers, and no rule on ids spans both. So before a sale is paid from afar, the purse
- * on its island is asked whether it has paid: "yes", "no", or "unknown" if it does not soon say.
- */
-async function askPurse(wallet, region, sale) {
-  async function ask() {
-    const sentAhead = () => wallet.purseRegions.includes(region);
-    if (!sentAhead()) await wallet.home.refresh(); // Another device may have loaded one.
-    return sentAhead() && (await hasPaid(await wallet.purse(region), sale)) ? "yes" : "no";
-  }
-  return Promise.race([ask().catch(() => "unknown"), sleep(3000).then(() => "unknown")]);
-}
-
-/** Chooses the account to pay from, by default a purse on the payee's island, and has its region check the address. */
-async function findPayee(wallet, { to, from, sale }) {
-  const region = wallet.network.region(from) ?? wallet.network.locate(to).region;
-  // All of a member's devices must choose the same account for a sale, or its id could not stop a second payment.
-  const purse = (sale || wallet.purseRegions.includes(region)) && (await wallet.discoverPurse(region));
-  const check = async (account) => {
-    const payee = await account.region.ask(`/v1/payees/${to.trim()}`, { key: wallet.key });
-    if (payee.state === "closed") throw new Error("That account is closed.");
-    if (payee.address === account.address)
-      throw new Error("That is your own account, so paying it would move nothing.");
-    return { account, payee };
-  };
-  if (!purse) return check(wallet.home);
-  return check(purse).catch((problem) =>
-    from || problem.answer !== "unknown" ? Promise.reject(problem) : check(wallet.home),
-  );
-}
-
-export function receive({ home }) {
-  const code = qr(`${location.origin}/wallet${link("pay", { to: home.address })}`, "Link that pays this account");
-  return [
-    heading("Receive"),
-    h(
-      "section.card.stack.centred",
-      code,
-      h("p.code.large", home.address),
-      copyButton("Copy the address", home.address),
-    ),
-    h("p.aside", "Anyone on any island can pay this address. It gives away nothing else."),
-  ];
-}
+/** `checked` has the account to pay `from` and the payee's `name`, if the region has given them. */
+export const byCodeButton = (query, checked) =>
+  h("button.quiet", { onclick: () => replace("pay", query, { byCode: checked }) }, t`Let the till scan a code instead`);

@@ -1,13 +1,19 @@
 // A till's code is paid once, because every device derives the same order id from it, and the ledger decides each of an
-// account's ids once. Ids belong to an account, so no stranger can use one up. An id is a digest of all that the order
-// pays, so no other code can borrow it.
+// account's ids once. Ids belong to an account, so no stranger can use one up. An id is a digest of all that makes the
+// till say "Paid", so no other code can borrow it.
 
 import { sha256 } from "/lib/bytes.js";
+import { h, live } from "/lib/dom.js";
+import { t } from "/lib/language.js";
+import * as money from "/lib/money.js";
 import { stands, usedUp } from "/lib/outbox.js";
+import { note } from "/lib/parts.js";
+import { saleOf } from "/lib/short-code.js";
+import { moment } from "/lib/words.js";
 
-/** Names a sale, however its link happens to spell the address and the amount. */
-export const saleDigest = ({ region, number }, amount, memo = "", reference) =>
-  sha256(JSON.stringify(["islandline sale", region.id, number, amount, memo, reference]));
+/** Names a sale, however its link spells the address and the amount, and whether it was scanned or typed. */
+export const saleDigest = ({ region, number }, amount, memo, reference) =>
+  sha256(JSON.stringify(["islandline sale", region.id, number, amount, saleOf(memo), reference]));
 
 // A refusal uses an id up, and the member may come back with more money, so each account has a sequence of ids for a
 // sale. A device moves to the next only on the ledger's receipt for a refusal. So at most one of them is ever paid.
@@ -22,7 +28,34 @@ export async function saleID(outbox, account, sale) {
 }
 
 /** The order by which this device has paid a sale, or may have, from whichever account. */
-export const givenFor = (outbox, sale) => outbox.entries.find((entry) => entry.about.sale === sale && stands(entry));
+export const givenFor = ({ entries }, sale) => entries.find((entry) => entry.about.sale === sale && stands(entry));
+
+/**
+ * Each scan opens a tab, and on another island one may offer home and the next the purse, which share no id. So there a
+ * sale's form has a `rival` to look for on the disk.
+ */
+export function rivalFor({ outbox, home }, to, sale) {
+  if (!sale || to.region === home.region) return undefined;
+  return async () => givenFor({ entries: await outbox.saved() }, sale);
+}
+
+/** A shop can tell a buyer with no network that a code failed, and charge again. The phone knows better than to agree. */
+export function earlierPayment(outbox, to, signal) {
+  const unheard = (entry) => entry.about.payee === payeeOf(to) && stands(entry) && !entry.seen;
+  return live(h("div.stack", { role: "status" }), outbox, signal, () => {
+    const [latest] = outbox.entries.filter(unheard).sort((a, b) => b.made - a.made);
+    if (!latest) return undefined;
+    const amount = money.format(latest.about.amount);
+    const news =
+      latest.state === "done"
+        ? t`Your earlier payment of ${amount} to this address went through.`
+        : t`Your earlier payment of ${amount} to this address may have gone through, whatever the till says.`;
+    return note("wait", h("b", news), " ", t`It was made ${moment(latest.made)}. Do not pay for the same thing twice.`);
+  });
+}
+
+/** Names a payee, however its address is spelt. */
+export const payeeOf = ({ region, number }) => `${region.id}/${number}`;
 
 /** Asks an account's region whether it has paid a sale. Throws if that cannot be learned. */
 export async function hasPaid(account, sale) {

@@ -1,0 +1,153 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/httpd"
+	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/store"
+)
+
+const (
+	// Feeds of both kinds together leave phones a quarter of a node's connections. When the room for
+	// a kind is taken, the account with most gives way, so it takes as many accounts to keep a till out.
+	screenFeeds  = 10240
+	programFeeds = 2048
+	accountFeeds = 128
+	// keyFeeds keeps one device from taking all of its account's.
+	keyFeeds = 32
+	// frozenFeeds lets the holder of a frozen account watch for the thaw.
+	frozenFeeds = 2
+)
+
+func (s *Server) addFeedRoutes() {
+	parameters := []*huma.Param{
+		{Name: "address", In: "path", Required: true, Schema: &huma.Schema{Type: huma.TypeString}},
+		{Name: "after", In: "query", Description: "The last seq already seen", Schema: &huma.Schema{Type: huma.TypeInteger}},
+		{Name: "history", In: "query", Description: "That line's history", Schema: &huma.Schema{Type: huma.TypeString}},
+	}
+	s.handle(route{
+		pattern: "GET /v1/accounts/{address}/feed", name: "feed", summary: "Follow history as it commits: an event for each line",
+		access: member, reads: true, gives: eventsType,
+	}, func(ctx context.Context, w http.ResponseWriter, r *http.Request) error {
+		return s.serveFeed(ctx, w, r, &feed{room: s.programs})
+	}, parameters...)
+	s.handle(route{
+		pattern: "GET /v1/accounts/{address}/live", name: "live", summary: "Keep a screen up to date: the account, its newest lines, and each line as it commits",
+		access: member, reads: true, gives: eventsType,
+	}, func(ctx context.Context, w http.ResponseWriter, r *http.Request) error {
+		return s.serveFeed(ctx, w, r, &feed{room: s.screens, skips: true})
+	}, parameters...)
+}
+
+const eventsType = "text/event-stream"
+
+func (s *Server) serveFeed(ctx context.Context, w http.ResponseWriter, r *http.Request, f *feed) (err error) {
+	defer leaveCore(ctx)
+	query := r.URL.Query()
+	asked := cmp.Or(r.Header.Get("Last-Event-ID"), cmp.Or(query.Get("after"), "0")+"@"+query.Get("history"))
+	if f.sent.UnmarshalText([]byte(asked)) != nil {
+		return refuse(client.CodeMalformed, "after is the seq of a line")
+	}
+	f.account, err = s.localAccount(r.PathValue("address"))
+	if err != nil {
+		return err
+	}
+	who := callerOf(ctx)
+	f.server = s
+	f.who = caller{pass: who.pass, host: who.host, class: who.class}
+	if err := f.open(ctx); err != nil {
+		return err
+	}
+	w.Header().Set("Content-Type", eventsType)
+	w.Header().Set("Cache-Control", "no-store")
+	httpd.Detach(w, r, f.follow)
+	return nil
+}
+
+// open makes the one linearizable read that a feed needs. Unless it fails, the feed must be closed.
+func (f *feed) open(ctx context.Context) error {
+	s := f.server
+	if err := s.awaitCatchUp(ctx); err != nil {
+		return err
+	}
+	defer leaveCore(ctx)
+	var followed ledger.Account
+	begin := s.entitled(ctx, f.account, func(view *store.View, account ledger.Account) error {
+		followed = account
+		return f.begin(view, account)
+	})
+	err := s.inView(ctx, begin, func(read func(*store.View) error) (err error) {
+		f.watch, err = s.node.Store.Watch(f.account, f.who.pass.Key, read)
+		return err
+	})
+	if err == nil {
+		err = f.takeSeat(followed)
+	}
+	if err != nil && f.watch != nil {
+		f.close()
+	}
+	return err
+}
+
+// awaitCatchUp is catchUp with a little patience. A node is seldom behind for long, and to be
+// sent to another would cost the client a handshake.
+func (s *Server) awaitCatchUp(ctx context.Context) error {
+	for {
+		err := s.catchUp(ctx)
+		if err == nil {
+			s.heartbeats.confirm()
+		}
+		if err == nil || ctx.Err() != nil || s.closing.Err() != nil || !s.heartbeats.inTouch() {
+			return err
+		}
+		time.Sleep(feedRest)
+	}
+}
+
+// begin checks the cursor, and makes the first piece.
+func (f *feed) begin(view *store.View, account ledger.Account) error {
+	if view.InDoubt(account) {
+		return errBusy // A thief may hold more such purses than there are feeds.
+	}
+	if err := checkCursor(view, f.sent); err != nil {
+		return err
+	}
+	count := view.Postings(account.ID)
+	if f.sent.Seq > count {
+		return refuse(client.CodeNotFound, "the history has only %d lines", count)
+	}
+	f.sent.History = view.HistoryName()
+	f.opening = newPiece()
+	if f.skips {
+		f.opening.addEvent("account", f.server.summary(view, account))
+		screenful := count - min(count, client.Screenful)
+		if f.sent.Seq == 0 {
+			f.sent.Seq = screenful
+		} else if count-f.sent.Seq > feedPage {
+			f.skipTo(f.opening, screenful, false)
+		}
+	}
+	f.addPage(f.opening, view, feedPage)
+	return nil
+}
+
+func (f *feed) takeSeat(account ledger.Account) error {
+	most := int64(accountFeeds)
+	if account.Stopped() {
+		most = frozenFeeds
+	}
+	if f.watch.Earlier() < keyFeeds {
+		f.seat = f.room.TryEnter(account.ID, most, f.watch.End)
+	}
+	if f.seat == nil {
+		return errBusy
+	}
+	return nil
+}

@@ -1,0 +1,134 @@
+package api
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/store"
+)
+
+const (
+	// beatStep is fine enough that of ten thousand feeds only a few hundred wake together.
+	beatStep = 25 * time.Millisecond
+	// outOfTouch is how long feeds outlast the node's last word from a quorum. It is twice
+	// the longest change of leader, counting the wait for the next check.
+	outOfTouch = 2 * time.Second
+)
+
+// heartbeats wake every feed now and then, a few at a time, so that none needs a timer.
+type heartbeats struct {
+	// currentWithin is the node's own check, which it makes whether or not it has feeds.
+	currentWithin func(time.Duration) bool
+	// confirmed is when a feed last opened, which may be before that check has first passed.
+	confirmed atomic.Pointer[time.Time]
+
+	mu sync.Mutex // guards the wheels
+	// Programs that read /feed are promised a quicker beat than screens need.
+	programs, screens wheel
+}
+
+// A wheel has a slot for each step of one beat.
+type wheel struct {
+	slots []slot
+	last  int // the one that was last woken
+}
+
+type slot map[*store.Watch]struct{}
+
+// A place is where a watch is in a wheel.
+type place struct {
+	slot  slot
+	watch *store.Watch
+}
+
+func newHeartbeats(currentWithin func(time.Duration) bool) *heartbeats {
+	return &heartbeats{
+		currentWithin: currentWithin,
+		programs:      newWheel(client.Heartbeat),
+		screens:       newWheel(client.LiveHeartbeat),
+	}
+}
+
+func newWheel(beat time.Duration) wheel {
+	slots := make([]slot, beat/beatStep)
+	for i := range slots {
+		slots[i] = slot{}
+	}
+	return wheel{slots: slots}
+}
+
+// run wakes all feeds when ctx ends, so that they notice.
+func (h *heartbeats) run(ctx context.Context) {
+	ticker := time.NewTicker(beatStep)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+			h.step()
+		case <-ctx.Done():
+			for range h.screens.slots {
+				h.step()
+			}
+			return
+		}
+	}
+}
+
+func (h *heartbeats) step() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.programs.step()
+	h.screens.step()
+}
+
+func (w *wheel) step() {
+	w.last = (w.last + 1) % len(w.slots)
+	for watch := range w.slots[w.last] {
+		watch.NextRound()
+		watch.Wake()
+	}
+}
+
+// join puts a watch in the slot that will be woken last. If a crowd has just joined that,
+// it takes an emptier one, or tills that came back together would beat together for ever.
+func (h *heartbeats) join(watch *store.Watch, isScreen bool) place {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	w := &h.programs
+	if isScreen {
+		w = &h.screens
+	}
+	chosen := w.slots[w.last]
+	for _, other := range w.slots {
+		if 2*len(other)+1 < len(chosen) {
+			chosen = other
+		}
+	}
+	chosen[watch] = struct{}{}
+	return place{chosen, watch}
+}
+
+func (h *heartbeats) leave(p place) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	delete(p.slot, p.watch)
+}
+
+// confirm notes that a quorum has just found the node up to date.
+func (h *heartbeats) confirm() {
+	if !h.currentWithin(outOfTouch / 2) {
+		h.confirmed.Store(new(time.Now()))
+	}
+}
+
+// inTouch reports whether silence on a feed still means that nothing has happened.
+func (h *heartbeats) inTouch() bool {
+	if h.currentWithin(outOfTouch) {
+		return true
+	}
+	at := h.confirmed.Load()
+	return at != nil && time.Since(*at) < outOfTouch
+}

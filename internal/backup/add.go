@@ -1,0 +1,236 @@
+package backup
+
+import (
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+	"strings"
+
+	"kestrelsound.coop/islandline/internal/store"
+	"kestrelsound.coop/islandline/internal/store/chunked"
+	"kestrelsound.coop/islandline/internal/store/volume"
+)
+
+const (
+	lockName = "lock"
+	// A state and a file have these names until they are whole.
+	partialState = "state.partial"
+	partialFile  = "file.partial"
+)
+
+// A Source returns an increment: a snapshot without the files that are held.
+type Source func(store.Held) (io.ReadCloser, error)
+
+// An Added is a backup that has just been made.
+type Added struct {
+	*Backup
+	// Written counts the bytes that were new, before encryption.
+	Written int64
+}
+
+// Add makes a backup, and the directory if need be. If there is an earlier backup, follows
+// has its say before anything is added. Whatever fails, the earlier ones are as they were.
+func (d Dir) Add(from Source, follows func(next, last store.SnapshotInfo) error) (Added, error) {
+	unlock, err := d.prepare()
+	if err != nil {
+		return Added{}, err
+	}
+	defer unlock.Close()
+	defer d.FS.Remove(d.path(partialState))
+	defer d.FS.Remove(d.path(partialFile))
+	last, err := d.Newest()
+	if errors.Is(err, ErrEmpty) {
+		err = d.checkKey()
+	}
+	if err != nil {
+		return Added{}, err
+	}
+	held, err := d.held()
+	if err != nil {
+		return Added{}, err
+	}
+	stream, err := from(held)
+	if err != nil {
+		return Added{}, err
+	}
+	defer stream.Close()
+	increment := &counter{Reader: stream}
+
+	next := &Backup{dir: d, number: 1}
+	err = d.encrypt(d.path(partialState), func(w io.Writer) (err error) {
+		next.SnapshotInfo, err = store.VerifyRows(io.TeeReader(increment, w))
+		return err
+	})
+	if err == nil && last != nil {
+		next.number = last.number + 1
+		err = follows(next.SnapshotInfo, last.SnapshotInfo)
+	}
+	if err == nil {
+		err = next.takeFiles(increment, held)
+	}
+	if err == nil {
+		err = d.name(partialState, d.path(stateName(next.number)))
+	}
+	if err != nil {
+		return Added{}, err
+	}
+	if last != nil {
+		d.prune(last, next)
+	}
+	return Added{next, increment.bytes}, nil
+}
+
+// prepare takes a directory that is new, empty or one of backups, and locks it.
+func (d Dir) prepare() (io.Closer, error) {
+	parent := d.FS.PathDir(d.Path)
+	if _, err := d.FS.Stat(parent); err != nil {
+		return nil, err // It may be a drive that is not mounted.
+	}
+	if found, err := d.FS.Stat(d.Path); err == nil && !found.IsDir() {
+		return nil, errors.New("it is a file, and backups are kept in a directory")
+	}
+	names, err := d.FS.List(d.Path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	if len(names) > 0 && !slices.Contains(names, volumesDir) || slices.Contains(names, volumesDir) && d.isForeign() {
+		return nil, errors.New("it holds other things than backups")
+	}
+	for _, dir := range []string{volumesDir, idsDir} {
+		if err := d.FS.MkdirAll(d.path(dir), 0o700); err != nil {
+			return nil, err
+		}
+		if err := errors.Join(chunked.SyncDir(d.FS, d.Path), chunked.SyncDir(d.FS, parent)); err != nil {
+			return nil, err
+		}
+	}
+	lock, err := d.FS.Lock(d.path(lockName))
+	if err != nil {
+		return nil, fmt.Errorf("another backup may be under way there: %w", err)
+	}
+	return lock, nil
+}
+
+// isForeign tells a node's store, which has directories of the same names.
+func (d Dir) isForeign() bool {
+	names, _ := d.FS.List(d.path(volumesDir))
+	return slices.ContainsFunc(names, func(name string) bool {
+		return strings.HasSuffix(name, ".vol") || strings.HasSuffix(name, ".open")
+	})
+}
+
+// files returns the hash of each that one of the two directories has, by its path.
+func (d Dir) files(dir string) (map[string]volume.Hash, error) {
+	names, err := d.FS.List(d.path(dir))
+	files := map[string]volume.Hash{}
+	for _, name := range names {
+		digits, ours := strings.CutSuffix(name[strings.LastIndex(name, "-")+1:], ".age")
+		hash, err := hex.DecodeString(digits)
+		if ours && err == nil && len(hash) == len(volume.Hash{}) && name[0] != '.' {
+			files[d.path(dir, name)] = volume.Hash(hash)
+		}
+	}
+	return files, err
+}
+
+func (d Dir) held() (store.Held, error) {
+	held := store.Held{}
+	for _, dir := range []string{idsDir, volumesDir} {
+		files, err := d.files(dir)
+		if err != nil {
+			return nil, err
+		}
+		for _, hash := range files {
+			held[hash] = true
+		}
+		// A run that was killed may have named a file, and not synced the name.
+		if err := chunked.SyncDir(d.FS, d.path(dir)); err != nil {
+			return nil, err
+		}
+	}
+	return held, nil
+}
+
+// checkKey is for a directory whose first backup was interrupted. To go on under another
+// key would make one that neither key could restore.
+func (d Dir) checkKey() error {
+	for _, dir := range []string{idsDir, volumesDir} {
+		files, err := d.files(dir)
+		if err != nil {
+			return err
+		}
+		for path := range files {
+			file := d.decrypt(path)
+			return errors.Join(file.open(), file.Close())
+		}
+	}
+	return nil
+}
+
+// takeFiles reads the rest of an increment.
+func (b *Backup) takeFiles(from io.Reader, held store.Held) error {
+	take := func(file chunked.File, path string) error {
+		if held[file.Hash] {
+			_, err := b.dir.FS.Stat(path) // It may have been renamed.
+			return err
+		}
+		err := b.dir.encrypt(b.dir.path(partialFile), func(w io.Writer) error { return file.Check(io.TeeReader(from, w)) })
+		if err != nil {
+			return err
+		}
+		return b.dir.name(partialFile, path)
+	}
+	for _, file := range b.IDFiles {
+		if err := take(file, b.dir.idFilePath(file)); err != nil {
+			return err
+		}
+	}
+	for _, label := range b.Volumes {
+		if err := take(label.File(), b.dir.volumePath(label)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// name makes a synced file count, durably.
+func (d Dir) name(partial, path string) error {
+	if err := d.FS.Rename(d.path(partial), path); err != nil {
+		return err
+	}
+	return chunked.SyncDir(d.FS, d.FS.PathDir(path))
+}
+
+// prune deletes what only backups before the last two needed. What it fails to is left for the next.
+func (d Dir) prune(last, next *Backup) {
+	numbers, err := d.states()
+	for _, number := range numbers {
+		if number < last.number {
+			err = errors.Join(err, d.FS.Remove(d.path(stateName(number))))
+		}
+	}
+	if err != nil || chunked.SyncDir(d.FS, d.Path) != nil {
+		return // A state that is still there keeps its files.
+	}
+	unwanted, _ := d.files(idsDir)
+	for _, file := range slices.Concat(last.IDFiles, next.IDFiles) {
+		delete(unwanted, d.idFilePath(file))
+	}
+	for path := range unwanted {
+		_ = d.FS.Remove(path)
+	}
+}
+
+type counter struct {
+	io.Reader
+	bytes int64
+}
+
+func (c *counter) Read(into []byte) (int, error) {
+	n, err := c.Reader.Read(into)
+	c.bytes += int64(n)
+	return n, err
+}

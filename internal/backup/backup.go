@@ -1,0 +1,140 @@
+// Package backup keeps a region's backups in a directory, encrypted, and adds to them
+// only what is new.
+//
+// Nearly all of an old ledger is files that never change, so each is stored once:
+//
+//	state-00000007.age       a snapshot's rows and open volume, which name all else by its hash
+//	ids/HASH.age             a file of used ids
+//	volumes/NUMBER-HASH.age  a closed volume of history
+//
+// Each is an ordinary file of https://age-encryption.org, and is synced before it gets its
+// name. A state gets its name last of all. So whatever has a name is whole, a backup that
+// is interrupted harms no earlier one, and the next need not fetch again what had come.
+//
+// The newest two states are kept, with their id files. No volume is ever deleted.
+package backup
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"kestrelsound.coop/islandline/internal/store"
+	"kestrelsound.coop/islandline/internal/store/chunked"
+	"kestrelsound.coop/islandline/internal/store/volume"
+)
+
+const (
+	idsDir     = "ids"
+	volumesDir = "volumes"
+	stateForm  = "state-%08d.age"
+)
+
+func stateName(number int) string { return fmt.Sprintf(stateForm, number) }
+
+func (d Dir) idFilePath(file chunked.File) string {
+	return d.path(idsDir, fmt.Sprintf("%x.age", file.Hash))
+}
+
+func (d Dir) volumePath(label volume.Label) string {
+	return d.path(volumesDir, fmt.Sprintf("%08d-%x.age", label.Number, label.Root))
+}
+
+// ErrEmpty means that no backup has been finished in a directory.
+var ErrEmpty = errors.New("it holds no finished backup")
+
+// A Dir is a directory of one region's backups, all under one key.
+type Dir struct {
+	FS   vfs.FS
+	Path string
+	Key  Key
+}
+
+func (d Dir) path(names ...string) string {
+	return d.FS.PathJoin(append([]string{d.Path}, names...)...)
+}
+
+// states returns their numbers, oldest first.
+func (d Dir) states() (numbers []int, err error) {
+	names, err := d.FS.List(d.Path)
+	for _, name := range names {
+		var number int
+		if _, err := fmt.Sscanf(name, stateForm, &number); err == nil && name == stateName(number) {
+			numbers = append(numbers, number)
+		}
+	}
+	slices.Sort(numbers)
+	return numbers, err
+}
+
+// A Backup is one that was finished. Its state has been checked, and its files are as they are read.
+type Backup struct {
+	store.SnapshotInfo
+	dir    Dir
+	number int
+}
+
+// Newest returns the last backup that was finished, or ErrEmpty. It never falls back on
+// an older one, which would forget payments without anyone having chosen to.
+func (d Dir) Newest() (*Backup, error) {
+	numbers, err := d.states()
+	if err != nil {
+		return nil, err
+	}
+	if len(numbers) == 0 {
+		return nil, fmt.Errorf("%s: %w", d.Path, ErrEmpty)
+	}
+	b := &Backup{dir: d, number: slices.Max(numbers)}
+	rows := b.rows()
+	defer rows.Close()
+	b.SnapshotInfo, err = store.VerifyRows(rows)
+	if rows.failure != nil {
+		return nil, rows.failure
+	}
+	return b, err
+}
+
+func (b *Backup) rows() *decrypter { return b.dir.decrypt(b.dir.path(stateName(b.number))) }
+
+// Whole returns the backup as a snapshot, which the reader must check.
+func (b *Backup) Whole() io.ReadCloser { return b.snapshot(true) }
+
+// WithoutHistory is Whole with no closed volume: all that a region needs to take payments.
+func (b *Backup) WithoutHistory() io.ReadCloser { return b.snapshot(false) }
+
+// Volume returns the file of one of the backup's Volumes, which the reader must check.
+func (b *Backup) Volume(label volume.Label) io.ReadCloser {
+	return b.dir.decrypt(b.dir.volumePath(label))
+}
+
+func (b *Backup) snapshot(history bool) io.ReadCloser {
+	s := new(snapshot)
+	part := func(file io.ReadCloser) io.Reader {
+		s.parts = append(s.parts, file)
+		return file
+	}
+	idFileOf := func(file chunked.File) io.Reader { return part(b.dir.decrypt(b.dir.idFilePath(file))) }
+	volumeOf := func(label volume.Label) io.Reader {
+		if !history {
+			return nil
+		}
+		return part(b.Volume(label))
+	}
+	s.Reader = store.Assemble(b.SnapshotInfo, part(b.rows()), idFileOf, volumeOf)
+	return s
+}
+
+type snapshot struct {
+	io.Reader
+	parts []io.Closer
+}
+
+func (s *snapshot) Close() (err error) {
+	for _, part := range s.parts {
+		err = errors.Join(err, part.Close())
+	}
+	return err
+}

@@ -1,0 +1,54 @@
+package cli
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/client"
+)
+
+func describeCopying(progress client.Progress) string {
+	words := "is copying the ledger"
+	if progress.TotalBytes > 0 {
+		words += fmt.Sprintf(": %s of about %s", size(progress.Bytes), size(progress.TotalBytes))
+	}
+	if progress.Trouble != "" {
+		words += " (" + progress.Trouble + ")"
+	}
+	return words
+}
+
+// describeCopies says how many of the nodes that answered have each closed volume.
+func describeCopies(p *page, volumes uint64, nodes []nodeAnswer) {
+	var runs []string
+	for first := uint64(1); first <= volumes; {
+		copies, last := copiesOf(first, nodes), first
+		for last < volumes && copiesOf(last+1, nodes) == copies {
+			last++
+		}
+		words := fmt.Sprintf("%d of volumes %d to %d", copies, first, last)
+		if first == last {
+			words = fmt.Sprintf("%d of volume %d", copies, first)
+		}
+		if copies <= charter.RegionSize/2 {
+			words = "ONLY " + words
+		}
+		runs = append(runs, words)
+		first = last + 1
+	}
+	if len(runs) > 0 {
+		p.line("  Sound copies of history: %s.", strings.Join(runs, ", "))
+	}
+}
+
+func copiesOf(volume uint64, nodes []nodeAnswer) (copies int) {
+	within := func(run client.Volumes) bool { return run.First <= volume && volume <= run.Last }
+	for _, node := range nodes {
+		if volume <= node.Volumes && !slices.ContainsFunc(node.LackedVolumes, within) {
+			copies++
+		}
+	}
+	return copies
+}

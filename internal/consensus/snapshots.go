@@ -1,0 +1,183 @@
+package consensus
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// A node is stranded when the entries that it needs have left the leader's log. It must
+// then get a snapshot of some other node's Machine. A snapshot is committed state, so
+// it is as good from one node as from another, and no election makes it worse.
+//
+// The leader therefore sends none. It only tells the node that it is stranded, and the
+// Machine's owner fetches one in its own way: see [Runner.Need] and [Runner.Restore].
+
+// A Need is what a stranded node must fetch.
+type Need struct {
+	// Index is the least that the snapshot must have applied, or zero if none is needed.
+	Index uint64
+	// Donors are the nodes in touch that have applied so much, the best to ask first.
+	Donors []NodeID
+}
+
+// ampleDonors are the rest of a region of five.
+const ampleDonors = 4
+
+// strand answers raft's wish to send a snapshot. Told that it has arrived, raft probes the
+// node's log again at the next heartbeat, and either finds its place or comes back here.
+func (c *Core) strand(snapshot *pb.Message) {
+	first, _ := c.storage.FirstIndex()
+	notice := c.envelope(strandedMessage, snapshot.GetTo())
+	notice.dropped = first - 1
+	c.send(notice)
+	c.raft.ReportSnapshot(snapshot.GetTo(), raft.SnapshotFinish)
+}
+
+func (c *Core) stranded() bool { return c.commit < c.needed }
+
+// Need says whether this node needs a snapshot. The leader is the last donor, since
+// every payment passes through it, and a majority hides a follower that is busy.
+func (c *Core) Need() Need {
+	var need Need
+	if c.stranded() {
+		need.Index = c.needed
+	}
+	for _, p := range c.peers {
+		if p != c.self && c.heardWithin(p, presentTicks) && p.applied >= need.Index {
+			need.Donors = append(need.Donors, p.id)
+		}
+	}
+	if c.now <= reportTicks+2 && len(need.Donors) < ampleDonors {
+		need.Donors = nil // The leader is heard first, and the others have yet to report.
+	}
+	slices.SortStableFunc(need.Donors, func(a, b NodeID) int { return cmp.Compare(c.burden(a), c.burden(b)) })
+	return need
+}
+
+func (c *Core) burden(id NodeID) int {
+	switch {
+	case id == c.leader:
+		return 2
+	case c.peer(id).unfit:
+		return 1
+	}
+	return 0
+}
+
+// wantedByPeers returns the index after which other nodes still need the log. For one that
+// is fetching a snapshot, that is all of it. Followers keep it too while they have room,
+// since any of them may lead by the time that the snapshot has arrived.
+func (c *Core) wantedByPeers() uint64 {
+	wanted := uint64(math.MaxUint64)
+	for _, p := range c.peers {
+		switch {
+		case p == c.self || !c.heardWithin(p, absentTicks) || !c.isMember(p.id):
+		case c.leading != nil:
+			wanted = min(wanted, p.acked)
+		case c.self.room == Ample:
+			wanted = min(wanted, p.applied)
+		}
+	}
+	return wanted
+}
+
+// MayRejoin says that whatever history the Machine lacks is safe on other nodes. Until then a
+// node that started Incomplete and Lost takes no entries, and so is not welcomed and counts for nothing.
+func (c *Core) MayRejoin() { c.incomplete = false }
+
+func (c *Core) heldBack() bool { return c.incomplete && c.self.standing == Lost }
+
+// CheckSnapshot refuses the bookmark of a snapshot of another lineage. It may run beside writes.
+func (d *Disk) CheckSnapshot(bookmark []byte) error {
+	at, err := decodeBookmark(bookmark)
+	if err != nil {
+		return err
+	}
+	return Pin{Lineage: d.lineage()}.Check("a snapshot", at.lineage)
+}
+
+// Restored is where a snapshot has left the Machine.
+type Restored struct{ at bookmark }
+
+// Restore has install replace the Machine's state by the snapshot with this bookmark, unless
+// the Machine has all that it holds. Install must be atomic and durable, and leave the old
+// state if it fails. Disk.CheckSnapshot is due before, and Core.Restored after.
+func (a *Applier) Restore(bookmark []byte, install func() error) (Restored, error) {
+	offered, err := decodeBookmark(bookmark)
+	if err != nil || offered.Index <= a.at.Index {
+		return Restored{a.at}, err
+	}
+	if err := install(); err != nil {
+		return Restored{}, err
+	}
+	a.at, err = decodeBookmark(a.machine.Bookmark())
+	if err != nil || a.at.Point != offered.Point {
+		panic(fmt.Sprintf("consensus: a snapshot of %v restored the machine to %v (%v)", offered.Point, a.at.Point, err))
+	}
+	return Restored{a.at}, nil
+}
+
+// Restored shows raft the snapshot as if the leader had sent it.
+//
+// That leader may have been deposed, and may take the acknowledgement for one of entries
+// that it alone holds. It still cannot commit them: they were overwritten only if a
+// quorum without them moved on to a later term, and none of those will answer it.
+func (c *Core) Restored(restored Restored) {
+	c.drain()
+	at, commit := restored.at, c.commit
+	if at.Index <= commit {
+		return
+	}
+	from, term := c.leader, c.term
+	if at.Term > term {
+		from, term = raft.None, at.Term
+	}
+	c.applying.offered = at
+	c.step(&pb.Message{Type: pb.MsgSnap.Enum(), From: &from, To: &c.self.id, Term: &term, Snapshot: at.snapshot()})
+	c.drain()
+	if c.last == at.Index {
+		c.noteStamp(at.stamp, c.config.Steady())
+	}
+	c.logger.Info("a snapshot arrived", "index", at.Index, "was", commit)
+	c.counts.SnapshotsReceived++
+}
+
+// adopt runs when raft replaces its log by a snapshot, which the Machine has.
+func (c *Core) adopt(at bookmark) {
+	c.last = at.Index
+	c.setMembers(at.members)
+	c.resetWelcomes(at.runs)
+	c.advance(at)
+}
+
+// Need is as in Core.
+func (r *Runner) Need() Need {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.core.Need()
+}
+
+// MayRejoin is as in Core.
+func (r *Runner) MayRejoin() { r.step((*Core).MayRejoin) }
+
+// CheckSnapshot is as in Disk.
+func (r *Runner) CheckSnapshot(bookmark []byte) error { return r.disk.CheckSnapshot(bookmark) }
+
+// Restore is as in Applier, and install runs between two calls of Machine.Apply.
+func (r *Runner) Restore(bookmark []byte, install func() error) error {
+	if err := r.CheckSnapshot(bookmark); err != nil {
+		return err
+	}
+	r.machineMu.Lock()
+	restored, err := r.applier.Restore(bookmark, install)
+	r.machineMu.Unlock()
+	if err == nil {
+		r.step(func(c *Core) { c.Restored(restored) })
+	}
+	return err
+}

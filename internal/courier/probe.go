@@ -1,0 +1,137 @@
+package courier
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"syscall"
+	"time"
+
+	"kestrelsound.coop/islandline/charter"
+)
+
+// A window opens and closes without a word: no reset, no route that changes. So a region
+// probes each peer that is out of reach, as often after a month as after a minute, and
+// watches each connection for packets that go unacknowledged.
+
+const (
+	// probeBytes is the mean cost of a probe that gets no answer: two or three SYNs.
+	probeBytes = 170
+	// probeShare of the terminal goes on probes, when every peer is out of reach.
+	probeShare = 0.007
+	// probeTime ends a probe before its third SYN.
+	probeTime = 1900 * time.Millisecond
+	// keepAliveAfter costs a thin terminal little even when forty peers use it.
+	keepAliveAfter = 30 * time.Second
+	// outageAfter is how long retransmissions may go unanswered. TCP would go on for
+	// minutes, at such intervals that a whole window could pass between two of them.
+	outageAfter = 6 * time.Second
+	// firstParcelRecords lets a window's first credits through in about a second on the
+	// thinnest link, where a full parcel can take half of the window.
+	firstParcelRecords = 256
+)
+
+var (
+	errUnreachable = errors.New("out of reach")
+	errOutage      = errors.New("nothing that is sent is acknowledged")
+)
+
+func (c *Courier) probeInterval() time.Duration {
+	peers := len(c.node.Charter().Regions) - 1
+	return max(probeTime, c.config.timeToSend(peers*probeBytes, probeShare))
+}
+
+// A search is the looking for one peer's leader.
+type search struct {
+	misses  int  // probes in a row that nothing answered
+	turn    int  // among its nodes
+	invited bool // it has just called
+}
+
+// next returns the node to call. Silence is far more often a closed window than a dead
+// leader, and a new leader calls us anyway, so the last one gets three probes in four.
+func (s *search) next(p *peer, nodes []charter.Node) charter.Node {
+	at := slices.IndexFunc(nodes, func(node charter.Node) bool { return uint64(node.ID) == p.leader.Load() })
+	if at < 0 || s.misses%4 == 3 && !s.invited {
+		s.turn++
+		at = s.turn % len(nodes)
+	}
+	return nodes[at]
+}
+
+// timeout is longer now and then, for a link whose queue is longer than a probe.
+func (s *search) timeout() time.Duration {
+	if s.invited || s.misses%4 == 0 {
+		return dialTime
+	}
+	return probeTime
+}
+
+// probe connects to a peer's node. If the peer calls meanwhile, it gives way to a fresh attempt.
+func (c *Courier) probe(ctx context.Context, p *peer, node charter.Node, search *search) (net.Conn, error) {
+	dialing, cancel := context.WithTimeout(ctx, search.timeout())
+	defer cancel()
+	if !search.invited {
+		c.running.Go(func() {
+			select {
+			case <-p.calling:
+				signal(p.calling)
+				cancel()
+			case <-dialing.Done():
+			}
+		})
+	}
+	conn, err := c.connect(dialing, node)
+	if err != nil && !errors.Is(err, syscall.ECONNREFUSED) {
+		if dialing.Err() != context.Canceled {
+			search.misses++
+		}
+		return nil, fmt.Errorf("%w: %w", errUnreachable, err)
+	}
+	if search.misses > 0 {
+		p.parcelRecords = firstParcelRecords
+		c.probeAll()
+	}
+	search.misses = 0
+	return conn, err
+}
+
+func (c *Courier) connect(ctx context.Context, node charter.Node) (net.Conn, error) {
+	dialer := net.Dialer{Timeout: dialTime, Control: tuneForSatellite, KeepAliveConfig: net.KeepAliveConfig{
+		Enable: true, Idle: max(keepAliveAfter, c.probeInterval()), Interval: outageAfter / 3, Count: 5,
+	}}
+	return dialer.DialContext(ctx, "tcp", cmp.Or(c.config.Via[node.Link], node.Link))
+}
+
+// probeAll is due when a peer has come within reach, since it may be our own window that has opened.
+func (c *Courier) probeAll() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if time.Since(c.probedAll) < c.probeInterval() {
+		return
+	}
+	c.probedAll = time.Now()
+	for _, p := range c.peers {
+		select {
+		case p.windowOpening <- struct{}{}:
+		default: // It is not waiting.
+		}
+	}
+}
+
+// watchForOutage asks the kernel, which can tell a dead link from a peer that is slow to
+// read or to reply: that one's kernel still acknowledges.
+func watchForOutage(ctx context.Context, conn net.Conn, end context.CancelCauseFunc) {
+	for healthy := time.Now(); rest(ctx, outageAfter/6); {
+		retrying, unheard := silence(conn)
+		if !retrying {
+			healthy = time.Now()
+		}
+		if min(time.Since(healthy), unheard) >= outageAfter {
+			end(errOutage)
+		}
+	}
+}

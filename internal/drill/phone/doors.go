@@ -1,0 +1,135 @@
+package phone
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"kestrelsound.coop/islandline/client"
+)
+
+// A doorQueue is what a page has learned of its region's doors, as in lib/doors.js.
+// It begins with no memory of earlier pages, which is when a wallet hedges soonest.
+type doorQueue struct {
+	// all is the front door, and then each node's.
+	all []door
+
+	mu sync.Mutex // guards the rest
+	// queue has the most promising first.
+	queue []*door
+	// favourite is the door that last answered, and since is when it became so.
+	favourite   *door
+	since       time.Time
+	frontKnown  bool
+	firstWait   time.Duration // at the favourite
+	latestWait  time.Duration
+	busyAnswers int
+}
+
+func newDoorQueue(all []door) *doorQueue {
+	q := &doorQueue{all: all, queue: []*door{&all[0]}}
+	for _, node := range rand.Perm(len(all) - 1) {
+		q.queue = append(q.queue, &all[1+node])
+	}
+	return q
+}
+
+func (q *doorQueue) front() *door { return &q.all[0] }
+
+func (q *doorQueue) inOrder() []*door {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.favourite != nil && time.Since(q.since) > longestStay {
+		q.favourite = nil
+		q.move(q.front(), 0)
+	}
+	return slices.Clone(q.queue)
+}
+
+func (q *doorQueue) isAnonymous(d *door) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return d == q.front() && !q.frontKnown
+}
+
+func (q *doorQueue) usualWait() time.Duration {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return max(q.firstWait, q.latestWait)
+}
+
+func (q *doorQueue) identify(d *door, node int) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if d != q.front() {
+		return
+	}
+	q.frontKnown = true
+	if twin := &q.all[1+node]; twin != q.queue[0] {
+		q.move(twin, len(q.queue)-1)
+	}
+}
+
+func (q *doorQueue) answered(d *door, wait time.Duration) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.move(d, 0)
+	q.latestWait = wait
+	q.busyAnswers = 0
+	if d != q.favourite {
+		q.favourite = d
+		q.since = time.Now()
+		q.firstWait = wait
+	}
+}
+
+func (q *doorQueue) wasBusy(d *door) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.busyAnswers++
+	if q.busyAnswers > busyAnswersBorne {
+		q.busyAnswers = 0
+		q.move(d, len(q.queue)-1)
+	}
+}
+
+func (q *doorQueue) demote(d *door) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.move(d, len(q.queue)-1)
+}
+
+// moveOn leaves the door in favour for the next.
+func (q *doorQueue) moveOn() { q.demote(q.inOrder()[0]) }
+
+func (q *doorQueue) move(d *door, to int) {
+	from := slices.Index(q.queue, d)
+	q.queue = slices.Insert(slices.Delete(q.queue, from, from+1), to, d)
+}
+
+// A backoff is that of lib/backoff.js. Its zero value is at the first pause.
+type backoff struct{ usual time.Duration }
+
+func (b *backoff) pause() time.Duration {
+	usual := max(b.usual, firstPause)
+	return usual/2 + rand.N(usual)
+}
+
+func (b *backoff) grow() {
+	b.usual = min(max(b.usual, firstPause)*5/2, longestPause)
+}
+
+// after returns the pause after a failure, which is no shorter than the node has asked for.
+func (b *backoff) after(err error) time.Duration {
+	pause := b.pause()
+	if b.usual == 0 && client.CodeOf(err) == client.CodeUnavailable {
+		pause = 0
+	}
+	if problem, ok := errors.AsType[*client.Problem](err); ok {
+		pause += time.Duration(problem.RetryAfter) * time.Second
+	}
+	b.grow()
+	return pause
+}

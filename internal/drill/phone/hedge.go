@@ -1,0 +1,161 @@
+package phone
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"slices"
+	"time"
+
+	"kestrelsound.coop/islandline/client"
+)
+
+// A reply is how one copy of a request ended.
+type reply struct {
+	door     *door
+	node     int
+	response *http.Response
+	err      error
+	wait     time.Duration
+}
+
+// fromRegion reports whether any other node would say the same.
+func (r reply) fromRegion() bool {
+	code := client.CodeOf(r.err)
+	return r.err == nil || client.Declined(r.err) || code == client.CodeOverBudget || code == client.CodeDiskFull
+}
+
+// speaksForAll reports whether a reply to an order is true of all its copies.
+func (r reply) speaksForAll() bool {
+	problem, ok := errors.AsType[*client.Problem](r.err)
+	return !ok || problem.Receipt != nil || problem.Code == client.CodeIDConflict
+}
+
+// didNothing reports whether a node has said that it did not carry a request out.
+func didNothing(err error) bool { return client.Declined(err) || errors.Is(err, client.ErrBusy) }
+
+// A doubted error is one copy's, when another may have been carried out.
+type doubted struct{ error }
+
+func (d doubted) Unwrap() error { return d.error }
+
+// A hedge is one attempt at a request, through as many doors as it takes, as in lib/hedge.js.
+type hedge struct {
+	doors   *doorQueue
+	backoff *backoff
+	isOrder bool
+	send    func(context.Context, *door) reply
+
+	untried []*door
+	// inFlight has the oldest first.
+	inFlight []sentCopy
+	replies  chan reply
+	doubt    bool
+}
+
+type sentCopy struct {
+	door   *door
+	hangUp context.CancelFunc
+}
+
+// run returns the region's word, or else the last reply once no copy is in flight.
+// A successful response can be read until ctx ends.
+func (h *hedge) run(ctx context.Context) reply {
+	h.untried = h.doors.inOrder()
+	h.replies = make(chan reply, len(h.untried))
+	mayBeTwin := h.doors.isAnonymous(h.untried[0])
+	h.sendCopy(ctx)
+	timer := time.NewTimer(h.delay())
+	defer timer.Stop()
+	var best reply
+	for len(h.inFlight) > 0 {
+		select {
+		case <-timer.C:
+			if len(h.untried) > 0 && ctx.Err() == nil {
+				timer.Reset(h.hedge(ctx, mayBeTwin))
+				mayBeTwin = false
+			}
+		case r := <-h.replies:
+			if !h.take(r) {
+				continue
+			}
+			if r.fromRegion() || best.door == nil || !best.fromRegion() {
+				best = r
+			}
+			if r.fromRegion() {
+				timer.Stop()
+			}
+			if r.fromRegion() && (!h.isOrder || r.speaksForAll()) {
+				for len(h.inFlight) > 0 {
+					h.hangUp(0)
+				}
+			}
+		}
+	}
+	if best.err != nil && h.doubt {
+		best.err = doubted{best.err}
+	}
+	return best
+}
+
+// hedge sends another copy, and returns how long to leave before the next.
+func (h *hedge) hedge(ctx context.Context, mayBeTwin bool) time.Duration {
+	if len(h.inFlight) == mostInFlight {
+		h.doors.demote(h.inFlight[1].door)
+		h.hangUp(1)
+	}
+	h.sendCopy(ctx)
+	h.backoff.grow()
+	if mayBeTwin {
+		return max(leastWaitForTwin, h.doors.usualWait()*3/2)
+	}
+	return h.delay()
+}
+
+func (h *hedge) delay() time.Duration {
+	return max(leastWait, h.doors.usualWait()*3/2) + h.backoff.pause()
+}
+
+func (h *hedge) sendCopy(ctx context.Context) {
+	at := h.untried[0]
+	h.untried = h.untried[1:]
+	ctx, hangUp := context.WithCancel(ctx)
+	h.inFlight = append(h.inFlight, sentCopy{at, hangUp})
+	go func() {
+		sent := time.Now()
+		r := h.send(ctx, at)
+		r.wait = time.Since(sent)
+		h.replies <- r
+	}()
+}
+
+// take notes what a reply says of its door. It reports false if we had hung up on it.
+func (h *hedge) take(r reply) bool {
+	i := slices.IndexFunc(h.inFlight, func(c sentCopy) bool { return c.door == r.door })
+	if i < 0 {
+		return false
+	}
+	if r.err == nil || didNothing(r.err) || client.CodeOf(r.err) == client.CodeUnknown {
+		h.doors.identify(r.door, r.node)
+	}
+	h.doubt = h.doubt || r.err != nil && !didNothing(r.err)
+	switch {
+	case r.fromRegion():
+		for _, slower := range h.inFlight[:i] {
+			h.doors.demote(slower.door)
+		}
+		h.doors.answered(r.door, r.wait)
+	case client.CodeOf(r.err) == client.CodeBusy:
+		h.doors.wasBusy(r.door)
+	default:
+		h.doors.demote(r.door)
+	}
+	h.inFlight = slices.Delete(h.inFlight, i, i+1)
+	return true
+}
+
+func (h *hedge) hangUp(i int) {
+	h.inFlight[i].hangUp()
+	h.inFlight = slices.Delete(h.inFlight, i, i+1)
+	h.doubt = true
+}

@@ -1,0 +1,190 @@
+package httpd
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"net/http"
+	"runtime"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+func heldBytes() int64 {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.GC() // Pools are emptied at the second.
+	runtime.ReadMemStats(&stats)
+	return int64(stats.HeapAlloc + stats.StackInuse)
+}
+
+// The server keeps an answer until it has read the rest of the request.
+func TestLargeAnswersCountUntilTheirRequestsEnd(t *testing.T) {
+	page := make([]byte, hostUnsent/2)
+	p := serve(t, 0, func(w http.ResponseWriter, _ *http.Request) { w.Write(page) })
+	endless := post(strings.Repeat("x", SmallBody+1))
+	for range 3 {
+		c := p.dial(p.ours)
+		c.send(endless[:len(endless)-1])
+		c.hear()
+	}
+	if p.Usage().Evictions == 0 {
+		t.Error("one host is kept three halves of its share")
+	}
+}
+
+// A field of three bytes is parsed into sixty, and fasthttp's pools would pass that room on.
+func TestTinyFieldsLeaveNoMemoryBehind(t *testing.T) {
+	fields := strings.Repeat("a:\r\n", 1900)
+	const head = "POST /pay HTTP/1.1\r\nHost: r1\r\n"
+	const chunked = "Transfer-Encoding: chunked\r\n\r\n0\r\n"
+	for name, request := range map[string]string{
+		"a head":            head + fields + "\r\n",
+		"a bad head":        head + fields + "Content-Length: x\r\n\r\n",
+		"a trailer":         head + chunked + fields + "\r\n",
+		"an unread trailer": strings.Replace(head, "/pay", "/unread", 1) + chunked + fields + "\r\n",
+	} {
+		t.Run(name, func(t *testing.T) {
+			defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // So what is put in a pool is the next to be taken.
+			p := serve(t, 0, echo)
+			const strangers = 50
+			before := heldBytes()
+			for range strangers {
+				waiting, swelling := p.dial(p.ours), p.dial(p.ours)
+				swelling.send(request)
+				swelling.hear()
+				swelling.Close()
+				waiting.send(strings.TrimSuffix(post("x", "Expect: 100-continue"), "x"))
+				waiting.hear()
+			}
+			if each := (heldBytes() - before) / strangers; each > 120<<10 {
+				t.Errorf("each holds %d bytes", each)
+			}
+		})
+	}
+}
+
+// The kinds of frame in HTTP/2, and a flag.
+const (
+	dataFrame, settingsFrame, pingFrame = 0, 4, 6
+
+	endHeaders = 4
+)
+
+func frame(kind, flags byte, stream int, payload string) string {
+	header := binary.BigEndian.AppendUint32(nil, uint32(len(payload))<<8|uint32(kind))
+	return string(binary.BigEndian.AppendUint32(append(header, flags), uint32(stream))) + payload
+}
+
+// opening returns the frame that opens the nth stream, with a body to follow.
+func opening(n int, method, path string, more ...string) string {
+	var block strings.Builder
+	fields := append([]string{":method", method, ":scheme", "https", ":path", path}, more...)
+	for field := range slices.Chunk(fields, 2) {
+		fmt.Fprintf(&block, "\x00%c%s%c%s", len(field[0]), field[0], len(field[1]), field[1])
+	}
+	return frame(headersFrame, endHeaders, 2*n+1, block.String())
+}
+
+// dialHTTP2 returns a connection that allows the server to send no byte of any body.
+func (p pair) dialHTTP2() phone {
+	p.t.Helper()
+	c := p.dialWith(p.ours, &tls.Config{InsecureSkipVerify: true, NextProtos: []string{"h2"}})
+	const noWindow = "\x00\x04\x00\x00\x00\x00"
+	c.send(preface, frame(settingsFrame, 0, 0, noWindow))
+	return c
+}
+
+// await reads frames until one of a kind has come, and reports whether it did.
+func (c phone) await(kind byte) bool {
+	var header [frameHeaderBytes]byte
+	for {
+		if _, err := io.ReadFull(c.in, header[:]); err != nil {
+			return false
+		}
+		c.in.Discard(int(binary.BigEndian.Uint32(header[:]) >> 8))
+		if header[3] == kind {
+			return true
+		}
+	}
+}
+
+func (c phone) ping() bool {
+	c.send(frame(pingFrame, 0, 0, "12345678"))
+	return c.await(pingFrame)
+}
+
+func TestStreamsThatNeverReachTheHandlerCountAsRequests(t *testing.T) {
+	for name, open := range map[string]func(n int) string{
+		"a forbidden field": func(n int) string { return opening(n, "GET", "/", "te", "x") },
+		"OPTIONS *":         func(n int) string { return opening(n, "OPTIONS", "*") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := serve(t, 0, echo)
+			c := p.dialHTTP2()
+			for n := range 100 {
+				for _, b := range []byte(open(n)) { // A frame may be cut anywhere.
+					c.Write([]byte{b})
+				}
+			}
+			c.ping()
+			if counted := p.Usage().Requests; counted != 100 {
+				t.Errorf("100 streams count as %d", counted)
+			}
+			c.Close()
+			eventually(t, "the room to be given back", func() bool { return p.Usage().Requests == 0 })
+		})
+	}
+}
+
+func TestABodyIsNotKeptWhileItsAnswerWaits(t *testing.T) {
+	p := serve(t, 0, func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/feed" {
+			Detach(w, r, func(_ context.Context, send func([]byte, time.Duration) error) { _ = send([]byte("beat"), Stall) })
+		} else {
+			io.WriteString(w, "no")
+		}
+	})
+	const strangers = 20
+	for _, path := range []string{"/", "/feed"} {
+		before := heldBytes()
+		for range strangers {
+			c := p.dialHTTP2()
+			c.send(opening(0, "GET", path))
+			c.await(headersFrame)
+			c.send(strings.Repeat(frame(dataFrame, 0, 1, strings.Repeat("x", 16<<10)), 60))
+			if !c.ping() {
+				t.Fatal("the connection has ended")
+			}
+		}
+		if each := (heldBytes() - before) / strangers; each > 300<<10 {
+			t.Errorf("at %s each holds %d bytes", path, each)
+		}
+	}
+}
+
+func TestTheKernelKeepsLittleForAClientThatReadsNothing(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux is asked to")
+	}
+	var sent atomic.Int64
+	stuck := make(chan struct{})
+	p := serve(t, 0, func(w http.ResponseWriter, r *http.Request) {
+		Detach(w, r, func(_ context.Context, send func([]byte, time.Duration) error) {
+			defer close(stuck)
+			for piece := make([]byte, 1<<10); send(piece, 200*time.Millisecond) == nil; {
+				sent.Add(1 << 10)
+			}
+		})
+	})
+	p.dial(p.ours).send(get("/"))
+	<-stuck
+	if sent.Load() > 512<<10 { // Some of it is in the client's own buffer.
+		t.Errorf("it took %d bytes", sent.Load())
+	}
+}

@@ -1,0 +1,78 @@
+package httpd
+
+import (
+	"context"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+)
+
+func (s *Server) newHTTP2() *http.Server {
+	protocols := new(http.Protocols)
+	protocols.SetUnencryptedHTTP2(true) // It is given frames, which are above TLS.
+	return &http.Server{
+		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			from := r.Context().Value(connKey{}).(*conn)
+			from.frames.arrive()
+			s.serve(from, &countedWriter{w, from, r.Body}, r)
+		}),
+		ConnContext:    func(_ context.Context, c net.Conn) context.Context { return c.(*frames).conn.ctx },
+		Protocols:      protocols,
+		HTTP2:          &http.HTTP2Config{MaxConcurrentStreams: maxRequests / 2, MaxReadFrameSize: 16 << 10, WriteByteTimeout: Stall},
+		MaxHeaderBytes: maxHeadBytes,
+		ReadTimeout:    Stall, WriteTimeout: Stall, IdleTimeout: Stall,
+		ErrorLog: slog.NewLogLogger(s.config.Log.Handler(), slog.LevelDebug),
+	}
+}
+
+func (c *conn) giveToHTTP2() {
+	c.ignoreShutdown() // net/http says goodbye itself, and must go on reading until then.
+	c.SetDeadline(time.Time{})
+	c.frames = newFrames(c)
+	select {
+	case c.server.toHTTP2.conns <- c.frames:
+	case <-c.server.closing.Done():
+		c.Close()
+	}
+}
+
+// A countedWriter counts what it has been given until the client has taken it. An answer
+// also ends the request's body, of which net/http would otherwise keep a megabyte meanwhile.
+type countedWriter struct {
+	http.ResponseWriter
+	to   *conn
+	body io.Closer
+}
+
+func (w *countedWriter) Write(data []byte) (int, error) {
+	w.body.Close()
+	return w.to.whileUnsent(data, w.ResponseWriter.Write)
+}
+
+func (w *countedWriter) FlushError() error {
+	w.body.Close()
+	return http.NewResponseController(w.ResponseWriter).Flush()
+}
+
+// Unwrap is for http.ResponseController.
+func (w *countedWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+
+// A handOver is the listener by which net/http gets its connections.
+type handOver struct {
+	conns   chan net.Conn
+	closing context.Context
+}
+
+func (l handOver) Accept() (net.Conn, error) {
+	select {
+	case conn := <-l.conns:
+		return conn, nil
+	case <-l.closing.Done():
+		return nil, net.ErrClosed
+	}
+}
+
+func (handOver) Close() error   { return nil }
+func (handOver) Addr() net.Addr { return &net.TCPAddr{} }

@@ -1,0 +1,158 @@
+package httpd
+
+import (
+	"context"
+	"io"
+	"log/slog"
+	"net"
+	"time"
+
+	"github.com/valyala/fasthttp"
+
+	"kestrelsound.coop/islandline/internal/lobby"
+)
+
+const (
+	// A connection that has brought this many requests is a program's, and not a
+	// phone's. It keeps its buffers between them.
+	regular = 8
+	// lastCall is how long a connection is kept after ExpectNoMore.
+	lastCall = 5 * time.Second
+	// parting is how long a client has to read an answer to a request that it is still sending.
+	parting = 500 * time.Millisecond
+)
+
+// A visit is an HTTP/1.1 connection as fasthttp sees it. When it falls idle it seems to
+// end, so that fasthttp gives back all that it holds. The connection is then parked, and
+// its next request begins another visit.
+type visit struct {
+	net.Conn // above TLS
+	conn     *conn
+
+	// first is the byte that woke the connection, until fasthttp has read it.
+	first    [1]byte
+	hasFirst bool
+	requests int
+	idle     bool // between requests
+	finished bool // ExpectNoMore was called during the last request
+	parked   bool
+	// stream is set once an answer has been written past fasthttp, whose own is then dropped.
+	stream *stream
+	// answer counts a large one for as long as fasthttp holds it.
+	answer *lobby.Seat[lobby.Host]
+}
+
+func (s *Server) newHTTP1() *fasthttp.Server {
+	return &fasthttp.Server{
+		Handler:        s.exchange,
+		HeaderReceived: limitFields,
+		ErrorHandler:   refuseUnreadable,
+		ConnState:      func(c net.Conn, state fasthttp.ConnState) { c.(*visit).enter(state) },
+		Logger:         slog.NewLogLogger(s.config.Log.Handler(), slog.LevelDebug),
+		ReadTimeout:    headTime, IdleTimeout: Stall, WriteTimeout: Stall,
+
+		ReadBufferSize:               maxHeadBytes,
+		MaxRequestBodySize:           SmallBody, // The Handler reads the rest, within its own limits.
+		StreamRequestBody:            true,
+		DisablePreParseMultipartForm: true,
+		// It also sends each answer at once, so a stream cannot overtake the one before it.
+		ReduceMemoryUsage:     true,
+		NoDefaultServerHeader: true,
+		NoDefaultContentType:  true,
+		SecureErrorLogMessage: true,
+	}
+}
+
+// serveHTTP1 answers requests until the connection is idle.
+func (c *conn) serveHTTP1() {
+	v := &c.visit
+	v.Conn = c.tls
+	v.conn = c
+	v.idle = false
+	v.parked = false
+	_ = c.server.http1.ServeConn(v) // It has answered whatever it could not read.
+	switch {
+	case v.parked:
+		go c.park()
+	case v.stream != nil && v.stream.detached != nil:
+		go v.stream.follow()
+	default:
+		go c.part()
+	}
+}
+
+// park waits for another request, on a new goroutine, whose stack is still small.
+func (c *conn) park() {
+	v := &c.visit
+	wait := Stall
+	if v.finished {
+		wait = lastCall
+		c.server.connections.Retire(c.seat)
+	}
+	if c.allowRead(wait) {
+		n, _ := c.tls.Read(v.first[:])
+		v.hasFirst = n > 0
+	}
+	if !v.hasFirst {
+		c.Close()
+		return
+	}
+	v.finished = false
+	c.server.workers.run(c.serveHTTP1)
+}
+
+// part closes a connection that has just been answered. To close it with some of the
+// request unread would reset it, and the client might never see the answer.
+func (c *conn) part() {
+	defer c.Close()
+	if c.tls.CloseWrite() == nil && c.allowRead(parting) {
+		io.CopyN(io.Discard, c.Conn, 1<<20)
+	}
+}
+
+// ExpectNoMore says that a request is likely its connection's last. If so the connection
+// is closed soon, and before any other when room is short.
+func ExpectNoMore(ctx context.Context) {
+	if c, ok := ctx.Value(connKey{}).(*conn); ok && c.visit.conn != nil {
+		c.visit.finished = true
+	}
+}
+
+func (v *visit) countAnswer(bytes int) {
+	if c := v.conn; bytes > SmallBody {
+		v.answer = c.server.unsent.Enter(c.host, int64(bytes), c.drop)
+	}
+}
+
+// enter is told when a request begins, when it is over, and when the visit is.
+func (v *visit) enter(state fasthttp.ConnState) {
+	v.idle = state == fasthttp.StateIdle
+	if v.answer != nil {
+		v.conn.server.unsent.Leave(v.answer)
+		v.answer = nil
+	}
+}
+
+func (v *visit) Read(into []byte) (int, error) {
+	switch {
+	case v.hasFirst:
+		v.hasFirst = false
+		return copy(into, v.first[:]), nil
+	case v.conn.server.closing.Err() != nil:
+		return 0, io.EOF
+	case v.idle && v.requests < regular:
+		v.parked = true
+		return 0, io.EOF
+	}
+	return v.Conn.Read(into)
+}
+
+func (v *visit) Write(data []byte) (int, error) {
+	if v.stream != nil {
+		return len(data), nil
+	}
+	return v.Conn.Write(data)
+}
+
+// Close leaves that to serveHTTP1.
+func (v *visit) Close() error { return nil }

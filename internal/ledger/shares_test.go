@@ -1,0 +1,82 @@
+package ledger_test
+
+import (
+	"testing"
+
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/certificate/certificatetest"
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
+	"kestrelsound.coop/islandline/order"
+)
+
+// forgeAllThatFits sends Holm ever smaller copies of an export in Skerry's name, which
+// leave no room for one unit more.
+func forgeAllThatFits(s *story, export certificate.Export) {
+	s.Helper()
+	forger := certificatetest.NewSource(s.Network.Network, 1, 2, exports)
+	export.Amount = charter.MaxAmount
+	forger.Export(export)
+	for export.Amount = charter.MaxAmount/2 + 1; export.Amount > 0; export.Amount /= 2 {
+		forger.Export(export)
+	}
+	s.takes(s.holm, forger.Slice(0, forger.Size()), nil)
+	s.holm.Restart(s.holm.Books)
+	before := s.holm.View.Totals().Balances
+	export.Amount = 1
+	forger.Export(export)
+	s.takes(s.holm, forger.Slice(forger.Size()-1, forger.Size()), nil)
+	if s.holm.View.Totals().Balances != before {
+		s.Fatal("there was room for more")
+	}
+}
+
+func TestACapturedRegionCannotStopImportsFromOthersNorItsOwnAfterTheCure(t *testing.T) {
+	s := tellAmong(t, 3)
+	third, payee := s.Ledgers[2], s.holm.Member("dee", 0)
+	forgeAllThatFits(s, certificate.Export{Payer: s.ben.Account, Payee: s.cai.Account})
+
+	s.accepted(third.Member("eli", 7).Pay(payee, 7))
+	third.Sail(s.holm)
+	s.has(payee, 7)
+
+	thief{story: s}.cure()
+	s.Settle()
+	s.accepted(s.ada.Pay(payee, 10))
+	s.Settle()
+	s.has(payee, 17)
+}
+
+func TestForgedMoneyInPursesCannotStopTheExportsOfTheirHosts(t *testing.T) {
+	s := tellAmong(t, 3)
+	third := s.Ledgers[2]
+	payer, payee, accomplice := s.holm.Member("dee", 7), third.Member("eli", 0), third.Member("fay", 0)
+	forgeAllThatFits(s, certificate.Export{Payer: s.ben.Account, Purpose: certificate.Purse, Keys: []charter.Key{s.ben.Secret.Key()}})
+	purse := s.ben.In(s.holm)
+	for amount := charter.MaxAmount/2 + 1; amount > 0; amount /= 2 {
+		purse.Pay(accomplice, amount)
+		s.holm.Sail(third)
+		third.Sail(s.holm)
+	}
+	if accomplice.Balance() == 0 {
+		t.Fatal("the purse passed nothing on")
+	}
+	s.accepted(payer.Pay(payee, 7))
+	s.holm.Sail(third)
+	s.has(payee, 7)
+}
+
+func TestMoneyThatGoesRoundThreeRegionsUsesUpNoShare(t *testing.T) {
+	const fortune = charter.MaxAmount / 32
+	n := ledgertest.New(3)
+	ring := []ledgertest.Member{n.Ledgers[0].Member("ada", fortune), n.Ledgers[1].Member("ben", 0), n.Ledgers[2].Member("cai", 0)}
+	for hop := range 30 {
+		payee := ring[(hop+1)%3]
+		receipt := ring[hop%3].Order(order.Pay{To: payee.Address(), Amount: fortune})
+		n.Settle()
+		if receipt.Refusal != ledger.Accepted || payee.Balance() != fortune {
+			t.Fatalf("at hop %d the payee has %d", hop, payee.Balance())
+		}
+	}
+}

@@ -1,0 +1,46 @@
+package node
+
+import (
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/order"
+)
+
+// What it takes every replica to apply things, very roughly in microseconds. A turn at a
+// core is timed as it runs, but these are needed before anything has been applied.
+const (
+	// A local payment is applied faster than a region can check its signature, so it
+	// does not pile up in the log. An import costs as much, and so does each stretch
+	// of a long order.
+	paymentWork = 1
+	settleWork  = 8
+	exportWork  = 16 // It writes rows.
+	cancelWork  = 48 // It reads them too, and works out an old root. A refund reads as much.
+	// checkpointWork is for its three signatures.
+	checkpointWork = 512
+
+	shortOrderBytes, bytesPerWork = 512, 32
+
+	// fullLoad is about the most that a payment should find ahead of it in one piece.
+	fullLoad = certificate.MaxRecords * paymentWork
+)
+
+func (n *Node) workOf(signed *order.Signed) int {
+	work := paymentWork
+	switch body := signed.Body.(type) {
+	case order.Pay:
+		if body.To.Region != n.region {
+			work = exportWork
+		}
+	case order.Cancel, order.Refund:
+		work = cancelWork
+	case order.AddKey, order.LimitKey, order.RevokeKey, order.LoadPurse, order.SendHome, order.Standing, order.EndStanding:
+		work = exportWork
+	}
+	return min(max(work, (signed.Size()-shortOrderBytes)/bytesPerWork), requestWork)
+}
+
+// weigh estimates the work of applying a run of a slice's records.
+func weigh(slice *certificate.Slice, run certificate.Interval) uint64 {
+	return paymentWork*run.Len() + settleWork*ledger.Work(slice, run)
+}

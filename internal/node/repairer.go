@@ -1,0 +1,166 @@
+package node
+
+import (
+	"fmt"
+	"time"
+
+	"kestrelsound.coop/islandline/internal/consensus"
+	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/store"
+)
+
+// A Region is what a Repairer needs of its own node's consensus, and of its peers.
+type Region interface {
+	// Need, CheckSnapshot, Restore and MayRejoin are as in consensus.Runner.
+	Need() consensus.Need
+	CheckSnapshot(bookmark []byte) error
+	Restore(bookmark []byte, install func() error) error
+	MayRejoin()
+
+	store.Peers
+	// Stock returns what a peer's Replica.Stock does, or nil if it gives no answer.
+	Stock(peer consensus.NodeID) *Stock
+}
+
+// A Repairer fetches from other nodes what its replica lacks. First comes a copy of the hot
+// state, as fast as it can, if the log no longer reaches the node. The rest is upkeep, and is
+// done slowly beside payments.
+//
+// Like the Replica it has no goroutine, clock or socket, and the simulation runs it as it is.
+type Repairer struct {
+	replica *Replica
+	region  Region
+	upkeep  upkeep
+
+	copy *store.Copy // nil unless one is under way
+	// failures counts the copies that went wrong, so that the next tries another donor.
+	failures int
+	progress *Progress
+}
+
+// Progress is how far a copy of the ledger has got.
+type Progress struct {
+	// Done and Total are in bytes. Total is an estimate.
+	Done, Total uint64
+	// Trouble is why the last step failed, if it did.
+	Trouble error
+}
+
+const (
+	// idlePause follows a step that found nothing to do, and retryPause one that failed.
+	idlePause  = 50 * time.Millisecond
+	retryPause = 500 * time.Millisecond
+)
+
+// NewRepairer returns a Repairer that carries on from whatever the store's disk holds.
+func NewRepairer(replica *Replica, region Region) *Repairer {
+	return &Repairer{replica: replica, region: region}
+}
+
+// Progress is nil unless the node needs a copy of the ledger.
+func (r *Repairer) Progress() *Progress { return r.progress }
+
+// Step does a little of the work, and says when the next step is due. Nothing is lost by an
+// error, and the next step tries another way.
+func (r *Repairer) Step() (pause time.Duration, err error) {
+	need := r.region.Need()
+	if need.Index == 0 {
+		r.dropCopy()
+		r.progress = nil
+		return r.stepUpkeep(need.Donors)
+	}
+	r.upkeep.reset()
+	pause, err = r.stepCopy(need)
+	progress := Progress{Trouble: err}
+	if r.copy != nil {
+		progress.Done, progress.Total = r.copy.Progress()
+	}
+	r.progress = &progress
+	if err != nil {
+		return retryPause, err
+	}
+	return pause, nil
+}
+
+func (r *Repairer) stepCopy(need consensus.Need) (pause time.Duration, err error) {
+	switch {
+	case r.copy == nil && len(need.Donors) == 0:
+		return idlePause, nil
+	case r.copy == nil:
+		err = r.beginCopy(need.Donors)
+	case !r.copy.Done():
+		r.copy.AskInstead(need.Donors)
+		err = r.copy.Step()
+	case r.copy.Position().Index < need.Index:
+		r.dropCopy() // The log has moved on. The next copy fetches only what has changed.
+	default:
+		return 0, r.finishCopy(need.Donors)
+	}
+	if err != nil {
+		r.dropCopy()
+		r.failures++
+	}
+	return 0, err
+}
+
+// beginCopy takes the rows from the best donor, or after a failure from the next.
+func (r *Repairer) beginCopy(donors []consensus.NodeID) (err error) {
+	lender := r.failures % len(donors)
+	donors[0], donors[lender] = donors[lender], donors[0]
+	if r.copy, err = r.replica.Store.BeginCopy(r.region, donors); err != nil {
+		return err
+	}
+	return r.region.CheckSnapshot(r.copy.Position().Consensus)
+}
+
+// finishCopy installs the copy, unless the node would then lack a volume that too few others
+// have. The node cannot vote before that, so this is what keeps history on a majority.
+func (r *Repairer) finishCopy(donors []consensus.NodeID) error {
+	if lacks := r.copy.Lacks(); len(lacks) > 0 {
+		if err := r.includeScarce(lacks, r.survey(donors)); err != nil || !r.copy.Done() {
+			return err
+		}
+	}
+	defer r.dropCopy()
+	return r.region.Restore(r.copy.Position().Consensus, r.install)
+}
+
+func (r *Repairer) includeScarce(volumes []uint64, peers survey) error {
+	for _, volume := range volumes {
+		if !peers.isScarce(volume) {
+			continue
+		}
+		holders := peers.holders(volume)
+		if len(holders) == 0 {
+			return fmt.Errorf("no node in reach has volume %d, and one that is out of reach may", volume)
+		}
+		r.copy.Include(volume, holders)
+	}
+	return nil
+}
+
+func (r *Repairer) install() error {
+	if err := r.copy.Install(); err != nil {
+		return fmt.Errorf("installing a snapshot: %w", err)
+	}
+	replica := r.replica
+	defer replica.changed.raise()
+	defer replica.applied.raise()
+	return replica.Store.Read(func(l *ledger.Ledger) {
+		replica.remember(l.Charter(), l.Fence(), l.HasEntropy())
+		replica.names.Store(new(l.Names()))
+	})
+}
+
+func (r *Repairer) dropCopy() {
+	if r.copy != nil {
+		r.copy.Close()
+		r.copy = nil
+	}
+}
+
+// Close leaves what has come on the disk, for the next Repairer.
+func (r *Repairer) Close() {
+	r.dropCopy()
+	r.upkeep.reset()
+}

@@ -1,0 +1,59 @@
+package node
+
+import (
+	"context"
+	"errors"
+
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/internal/consensus"
+	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/store"
+)
+
+// ProposeSeal returns a proposal that keeps a volume's signed seal. Its result is a Noticed.
+func ProposeSeal(raw []byte) []byte { return append([]byte{kindSeal}, raw...) }
+
+// Unsealed returns the seal that the last closed volume should have, if it has none and
+// this replica knows what it should say.
+func (r *Replica) Unsealed() (seal certificate.VolumeSeal, due bool) {
+	seal, known := r.Store.OwnSeal(r.Charter())
+	if known {
+		r.Store.Read(func(l *ledger.Ledger) { due = l.SealedVolumes() < seal.Number })
+	}
+	return seal, due
+}
+
+// SignSeal signs a seal only if this replica came to the very same by itself.
+func (r *Replica) SignSeal(seal certificate.VolumeSeal) (certificate.Signature, error) {
+	held := r.Charter()
+	if own, known := r.Store.OwnSeal(held); !known || own != seal {
+		return certificate.Signature{}, errNotApplied
+	}
+	return certificate.Sign(held, seal, r.id, r.keys)
+}
+
+// sealVolume is every node's chore, since a leader that has restarted may not know the state.
+// The leader goes first, and the others only if a seal has been due for a while.
+func (n *Node) sealVolume(ctx context.Context) {
+	seal, due := n.Unsealed()
+	if !due {
+		n.sealOverdue = 0
+		return
+	}
+	n.sealOverdue++
+	if !n.Leads() && n.sealOverdue%followersSealEvery != 0 {
+		return
+	}
+	if quorums, err := n.gatherSignatures(ctx, []certificate.Note{seal}); err == nil {
+		_, _ = n.runner.Propose(ctx, ProposeSeal(seal.Seal(quorums[0])), consensus.Urgent) // If that fails, it is soon due again.
+	}
+}
+
+// followersSealEvery counts runs of the chore.
+const followersSealEvery = 10
+
+func (n *Node) sealAlarms(raise func(code, format string, args ...any)) {
+	if err := n.Store.CheckSeal(); errors.Is(err, store.ErrBrokenSeal) {
+		raise("replicas_differ", "this node's ledger is not what three nodes signed: %v", err)
+	}
+}

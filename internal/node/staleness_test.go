@@ -1,0 +1,60 @@
+package node_test
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"testing"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/node"
+	"kestrelsound.coop/islandline/internal/node/nodetest"
+	"kestrelsound.coop/islandline/order"
+)
+
+// firstVerdict offers an order to a node as it is, until it says more than that it is busy.
+func firstVerdict(t *testing.T, n *node.Node, signed *order.Signed) (answer node.Answer, overBudget bool) {
+	t.Helper()
+	nodetest.Eventually(t, "a verdict", func(ctx context.Context) bool {
+		answer = n.Submit(ctx, signed)[0]
+		_, overBudget = errors.AsType[node.OverBudget](answer.Err)
+		return overBudget || !errors.Is(answer.Err, node.ErrBusy)
+	})
+	return answer, overBudget
+}
+
+func TestANodeThatWasAwayLetsNoOrderPastItsBudget(t *testing.T) {
+	region := withBudget(t, smallBudget)
+	wantBalance(t, region.Nodes[3], 1, 1_000_000)
+	region.Stop(3)
+	region.Do(1, longPayroll(2), region.Member(1))
+	next := pay(region, 1, 2, 1)
+	if answer, overBudget := firstVerdict(t, region.Start(3), next); !overBudget {
+		t.Errorf("the node that was away answers %+v", answer)
+	}
+}
+
+func TestNoNodeLetsAnOrderPastABudgetThatAnotherHasJustSeenSpent(t *testing.T) {
+	region := withBudget(t, 6*smallBudget)
+	region.Do(1, longPayroll(2), region.Member(1))
+	for _, n := range region.Nodes {
+		wantBalance(t, n, 1, 999_000)
+		if !warns(n, "over_budget", "of its budget") {
+			t.Fatal("one payroll should use most of the share")
+		}
+	}
+	next := pay(region, 1, 2, 1)
+	leader := region.Nodes[charter.NodeID(region.Any().Status().Consensus.Leader)]
+	if answer := offer(t, leader, region.Sign(1, longPayroll(2), region.Member(1)))[0]; answer.Err != nil {
+		t.Fatalf("the last payroll gets %v", answer.Err)
+	}
+	var offers sync.WaitGroup
+	for id, n := range region.Nodes {
+		offers.Go(func() {
+			if answer := n.Submit(nodetest.Patience(t), next)[0]; !errors.Is(answer.Err, node.ErrBusy) {
+				t.Errorf("node %d answers %+v", id, answer)
+			}
+		})
+	}
+	offers.Wait()
+}

@@ -1,0 +1,109 @@
+package node
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"kestrelsound.coop/islandline/internal/consensus"
+	"kestrelsound.coop/islandline/internal/store"
+	"kestrelsound.coop/islandline/internal/store/volume"
+)
+
+const (
+	// upkeepBytesPerSecond is a third of a slow disk, which is taking payments too.
+	upkeepBytesPerSecond = 32 << 20
+	// restSteps of idlePause pass before a node that had nothing to do looks again.
+	restSteps = 20
+)
+
+// upkeep mends the files that have rotted, and fetches the closed volumes that are missing,
+// one file at a time.
+type upkeep struct {
+	download *store.Download
+	// tried names the files whose turn has come, so that one which cannot be had holds up no other.
+	tried map[string]bool
+	rest  int
+}
+
+func (u *upkeep) reset() {
+	u.endDownload()
+	*u = upkeep{}
+}
+
+func (u *upkeep) endDownload() {
+	if u.download != nil {
+		_ = u.download.Close() // The next one checks what it holds.
+		u.download = nil
+	}
+}
+
+// takeTurn reports whether a file has yet to be tried.
+func (u *upkeep) takeTurn(name string) bool {
+	if u.tried[name] {
+		return false
+	}
+	if u.tried == nil {
+		u.tried = map[string]bool{}
+	}
+	u.tried[name] = true
+	return true
+}
+
+func (r *Repairer) stepUpkeep(donors []consensus.NodeID) (pause time.Duration, err error) {
+	u := &r.upkeep
+	if u.rest > 0 || len(donors) == 0 {
+		u.rest--
+		return idlePause, nil
+	}
+	if u.download == nil {
+		if u.download, err = r.nextDownload(donors); err != nil {
+			return retryPause, err
+		}
+	}
+	if u.download == nil {
+		*u = upkeep{rest: restSteps}
+		return idlePause, nil
+	}
+	bytes, err := u.download.Step()
+	if err != nil {
+		u.endDownload()
+		return retryPause, err
+	}
+	if u.download.Done() {
+		u.endDownload()
+	}
+	return time.Duration(bytes) * time.Second / upkeepBytesPerSecond, nil
+}
+
+// nextDownload mends first. Then come the volumes with the fewest copies, and of those the
+// newest, which members read most.
+func (r *Repairer) nextDownload(donors []consensus.NodeID) (*store.Download, error) {
+	books := r.replica.Store
+	for _, file := range books.Rotten() {
+		if r.upkeep.takeTurn(file.Name) {
+			return books.Mend(file, r.region, donors)
+		}
+	}
+	missing, err := books.MissingVolumes()
+	if err != nil {
+		return nil, err
+	}
+	var peers survey
+	if len(missing) > 0 {
+		peers = r.survey(donors)
+	}
+	// A node that was restored, or put back on an old disk, may lack volumes and need no copy.
+	if !slices.ContainsFunc(missing, func(label volume.Label) bool { return peers.isScarce(label.Number) }) {
+		r.region.MayRejoin()
+	}
+	slices.SortFunc(missing, func(a, b volume.Label) int {
+		return cmp.Or(cmp.Compare(peers.copies(a.Number), peers.copies(b.Number)), cmp.Compare(b.Number, a.Number))
+	})
+	for _, label := range missing {
+		if r.upkeep.takeTurn(label.File().Name) {
+			return books.FetchVolume(label.Number, r.region, peers.holders(label.Number))
+		}
+	}
+	return nil, nil
+}

@@ -1,0 +1,93 @@
+package store
+
+import (
+	"crypto/rand"
+	"errors"
+	"io"
+	"strings"
+
+	"kestrelsound.coop/islandline/internal/store/chunked"
+	"kestrelsound.coop/islandline/internal/store/volume"
+)
+
+// An increment is a snapshot for a reader who has some of its files already: the same
+// rows, and then each of the other id files and closed volumes, with nothing between them.
+
+// Held are the hashes of the files that the reader of an increment has.
+type Held map[volume.Hash]bool
+
+// WriteIncrement gives up if the store stops meanwhile, or lacks a volume that is not held.
+func (s *Snapshot) WriteIncrement(w io.Writer, held Held) error {
+	frames := newFrameWriter(w)
+	return s.books.guard(func() error {
+		if err := s.writeHotState(frames, held); err != nil {
+			return err
+		}
+		for _, label := range s.books.labels {
+			if err := errors.Join(frames.err, s.books.store.Err()); err != nil {
+				return err
+			}
+			if !held[label.Root] {
+				s.copyVolume(label, frames)
+			}
+		}
+		return frames.err
+	})
+}
+
+func (s *Snapshot) copyVolume(label volume.Label, to io.Writer) {
+	file, err := s.books.store.disk.shelf.Open(label)
+	must(err)
+	defer file.Close()
+	must(label.File().Check(io.TeeReader(file, to)))
+}
+
+// VerifyRows reads and checks the rows of a snapshot or an increment, and not a byte more.
+// The Bytes that it reports are those of the whole snapshot, with all of its files.
+func VerifyRows(from io.Reader) (SnapshotInfo, error) {
+	r := snapshotReader{from: from}
+	if err := r.each(func(_, _ []byte) error { return nil }); err != nil {
+		return SnapshotInfo{}, err
+	}
+	info := r.info()
+	for _, file := range info.IDFiles {
+		info.Bytes += file.Size
+	}
+	for _, label := range info.Volumes {
+		info.Bytes += 1 + label.File().Size
+	}
+	return info, nil
+}
+
+// Assemble returns the snapshot that is made of some rows, which VerifyRows has described,
+// and their files. It leaves out each volume for which volumeOf returns nil.
+func Assemble(info SnapshotInfo, rows io.Reader, idFileOf func(chunked.File) io.Reader, volumeOf func(volume.Label) io.Reader) io.Reader {
+	parts := []io.Reader{rows}
+	for _, file := range info.IDFiles {
+		parts = append(parts, idFileOf(file))
+	}
+	for _, label := range info.Volumes {
+		if file := volumeOf(label); file != nil {
+			parts = append(parts, strings.NewReader(string(volumeFollows)), file)
+		} else {
+			parts = append(parts, strings.NewReader(string(volumeLacking)))
+		}
+	}
+	return io.MultiReader(parts...)
+}
+
+// ReceiveVolume is AddVolume for a file that has yet to be read.
+func (s *Store) ReceiveVolume(number uint64, from io.Reader) error {
+	fs, path := s.config.FS, s.path(incomingDir, rand.Text()) // Open removes whatever a crash leaves.
+	defer fs.Remove(path)
+	err := s.withVolume(number, func(label volume.Label) error {
+		if err := fs.MkdirAll(s.path(incomingDir), 0o700); err != nil {
+			return err
+		}
+		return receiveFile(fs, path, label.File(), from)
+	})
+	if err != nil {
+		return err
+	}
+	return s.AddVolume(number, path)
+}

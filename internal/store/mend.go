@@ -1,0 +1,140 @@
+package store
+
+import (
+	"errors"
+	"io"
+	"slices"
+	"sync"
+
+	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/store/chunked"
+	"kestrelsound.coop/islandline/internal/store/idindex"
+	"kestrelsound.coop/islandline/internal/store/volume"
+)
+
+// Closed volumes and id files are the same on every replica, and are nearly all of an old
+// store. Rot in one is mended where it lies, with a chunk from any peer, while the store
+// goes on working. Only rot in the rows or in the open volume is [Damage].
+
+// rotten are the files in which a read or a scrub has met rot, in that order.
+type rotten struct {
+	mu    sync.Mutex
+	files []chunked.File
+}
+
+func (r *rotten) add(file chunked.File) (isNew bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if slices.Contains(r.files, file) {
+		return false
+	}
+	r.files = append(r.files, file)
+	return true
+}
+
+func (r *rotten) remove(file chunked.File) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.files = slices.DeleteFunc(r.files, func(other chunked.File) bool { return other == file })
+}
+
+// fileAtFault returns the immutable file that an error blames, if it blames one.
+func (d *disk) fileAtFault(err error) (file chunked.File, found bool) {
+	if damaged, ok := errors.AsType[chunked.Damaged](err); ok {
+		return damaged.File, true
+	}
+	if damage, ok := errors.AsType[idindex.Damage](err); ok {
+		return damage.File, true
+	}
+	labels := d.shelf.Labels()
+	if damaged, ok := errors.AsType[volume.Damaged](err); ok && damaged.Volume <= uint64(len(labels)) {
+		return labels[damaged.Volume-1].File(), true
+	}
+	return file, false
+}
+
+// Rotten returns the files that wait to be mended.
+func (s *Store) Rotten() []chunked.File {
+	s.disk.rotten.mu.Lock()
+	defer s.disk.rotten.mu.Unlock()
+	return slices.Clone(s.disk.rotten.files)
+}
+
+// Mend begins to mend a rotten file. It returns nil if the store no longer has that file.
+func (s *Store) Mend(file chunked.File, peers Peers, ids []uint64) (*Download, error) {
+	mended := func() error {
+		s.disk.rotten.remove(file)
+		return nil
+	}
+	var held bool
+	err := s.withFile(nil, file, func(io.ReaderAt) error {
+		held = true
+		return nil
+	})
+	if err != nil && !errors.Is(err, volume.ErrOutOfReach) {
+		return nil, err
+	}
+	if !held {
+		return nil, mended()
+	}
+	path := s.path(idsDir, file.Name)
+	if _, isVolume := s.volumeOf(file); isVolume {
+		path = s.path(volumesDir, file.Name)
+	}
+	repair, err := chunked.BeginRepair(s.config.FS, path, file)
+	if err != nil {
+		return nil, err
+	}
+	return &Download{file: file, source: newDonors(peers, ids).sourceOf(file), repair: repair, finish: mended}, nil
+}
+
+func (s *Store) volumeOf(file chunked.File) (volume.Label, bool) {
+	labels := s.Volumes()
+	i := slices.IndexFunc(labels, func(label volume.Label) bool { return label.Root == file.Hash })
+	if i < 0 || labels[i].File() != file {
+		return volume.Label{}, false
+	}
+	return labels[i], true
+}
+
+func (s *Store) pinIDs() (pinned *idindex.Version, err error) {
+	err = s.Read(func(*ledger.Ledger) { pinned = s.books.ids.Pin() })
+	return pinned, err
+}
+
+// Holdings say which closed volumes a store has. Each was checked against its label when
+// it came, and by every scrub since.
+type Holdings struct {
+	// Closed counts the region's closed volumes, as far as the store knows.
+	Closed uint64 `json:"closed,omitempty"`
+	// Missing and Rotten are numbers, in order.
+	Missing []uint64 `json:"missing,omitempty"`
+	Rotten  []uint64 `json:"rotten,omitempty"`
+}
+
+// Holdings returns the store's own.
+func (s *Store) Holdings() (Holdings, error) {
+	h := Holdings{Closed: uint64(len(s.Volumes()))}
+	missing, err := s.MissingVolumes()
+	for _, label := range missing {
+		h.Missing = append(h.Missing, label.Number)
+	}
+	for _, file := range s.Rotten() {
+		if label, isVolume := s.volumeOf(file); isVolume {
+			h.Rotten = append(h.Rotten, label.Number)
+		}
+	}
+	slices.Sort(h.Rotten)
+	return h, err
+}
+
+// Has reports whether there is a file for a volume, sound or not.
+func (h Holdings) Has(number uint64) bool {
+	_, missing := slices.BinarySearch(h.Missing, number)
+	return number <= h.Closed && !missing
+}
+
+// HasSound reports whether there is one with no known rot.
+func (h Holdings) HasSound(number uint64) bool {
+	return h.Has(number) && !slices.Contains(h.Rotten, number)
+}

@@ -1,0 +1,100 @@
+package store
+
+import (
+	"errors"
+	"runtime"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/ledger"
+)
+
+func signSeal(seal certificate.VolumeSeal) entry {
+	var quorum certificate.Quorum
+	for i := range quorum {
+		node := charter.NodeID(i + 1)
+		quorum[i] = check(certificate.Sign(network.Charter, seal, node, network.Regions[home].Nodes[node]))
+	}
+	return func(l *ledger.Ledger) string {
+		check(0, l.ApplySeal(seal.Seal(quorum)))
+		return ""
+	}
+}
+
+func ownSeal(s *Store) certificate.VolumeSeal {
+	for {
+		if seal, known := s.OwnSeal(network.Charter); known {
+			return seal
+		}
+		runtime.Gosched()
+	}
+}
+
+func TestASealIsTheSameWhereverTheCommitsEnd(t *testing.T) {
+	st := newStory(t, 3, 20, 900)
+	var seals []certificate.VolumeSeal
+	for _, step := range []int{1, 7, 900} {
+		s := open(t, vfs.NewMem())
+		for index := 0; index < 900+step; index += step {
+			st.mustPlay(t, s, index)
+		}
+		seals = append(seals, ownSeal(s))
+	}
+	if seals[0] != seals[1] || seals[0] != seals[2] || seals[0].Number < 5 {
+		t.Errorf("the seals are %+v", seals)
+	}
+}
+
+func TestTheStateIsThatOfTheCloseThoughApplyGoesOn(t *testing.T) {
+	st := newStory(t, 3, 3000, 300)
+	var seals []certificate.VolumeSeal
+	for _, more := range []int{0, 50} {
+		config := configOn(vfs.NewMem())
+		config.Memory = Small
+		s := check(Open(config))
+		defer s.Close()
+		st.mustPlay(t, s, 300)
+		run(s, closeVolume)
+		for range more {
+			run(s, st.entry(st.payment(abroad, "")))
+		}
+		seals = append(seals, ownSeal(s))
+	}
+	if seals[0] != seals[1] {
+		t.Errorf("the seals are %+v", seals)
+	}
+}
+
+func TestAStoreThatDiffersFromASealSaysSoAndTakesNoVolume(t *testing.T) {
+	st := newStory(t, 1, 20, 200)
+	for name, stray := range map[string]entry{
+		"nothing": nil,
+		"history": st.entry(st.payment(home, "")),
+		"state": func(l *ledger.Ledger) string {
+			l.MakeStatement(1)
+			return ""
+		},
+	} {
+		fs := vfs.NewMem()
+		sound, s := st.told(t, vfs.NewMem(), 200), st.told(t, fs, 200)
+		export := st.entry(st.payment(abroad, ""))
+		run(sound, export, closeVolume, closeVolume)
+		if run(s, export); stray != nil {
+			run(s, stray)
+		}
+		run(s, closeVolume, closeVolume, signSeal(ownSeal(sound)))
+		writeFile(fs, "fetched", volumeBytes(s, 1))
+		for _, err := range []error{s.CheckSeal(), s.AddVolume(1, "fetched")} {
+			if stray == nil && err != nil || stray != nil && !errors.Is(err, ErrBrokenSeal) {
+				t.Errorf("a store that differs in %s says %v", name, err)
+			}
+		}
+		s.Close()
+		if err := open(t, fs).CheckSeal(); (err != nil) != (name == "history") {
+			t.Errorf("after a restart, a store that differs in %s says %v", name, err)
+		}
+	}
+}

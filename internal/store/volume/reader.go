@@ -1,0 +1,98 @@
+package volume
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// A Reader reads pages for one goroutine. It keeps one file open, whatever the number of volumes.
+type Reader struct {
+	shelf  *Shelf
+	volume uint64
+	file   vfs.File
+}
+
+// Reader returns a new one, which must be closed.
+func (s *Shelf) Reader() *Reader { return &Reader{shelf: s} }
+
+// Read reads and checks the pages from first on. It returns at least one, and no
+// more than fit in a buffer.
+func (r *Reader) Read(first uint64, buffer []byte) (pages []byte, err error) {
+	s := r.shelf
+	s.mu.Lock()
+	labels := s.finished()
+	end := s.saved
+	waiting := first >= end && first-end < uint64(len(s.unsaved))
+	if waiting {
+		copy(buffer, s.unsaved[first-end][:])
+	}
+	s.mu.Unlock()
+	if waiting {
+		return buffer[:PageBytes], nil
+	}
+
+	previous := before(labels, first)
+	volume := previous.Number + 1
+	finished := volume <= uint64(len(labels))
+	if finished {
+		end = labels[previous.Number].End
+	}
+	if first < previous.End || first >= end {
+		return nil, Damaged{volume, first}
+	}
+	if err := r.turnTo(volume, finished); err != nil {
+		return nil, err
+	}
+	count := min(end-first, uint64(len(buffer)/PageBytes))
+	read, err := r.file.ReadAt(buffer[:count*PageBytes], int64(first-previous.End)*PageBytes)
+	if errors.Is(err, syscall.EIO) {
+		return nil, fmt.Errorf("%w: %w", Damaged{volume, first}, err)
+	}
+	if err != nil && err != io.EOF {
+		return nil, err
+	}
+	sound := 0
+	for sound+PageBytes <= read && isSound(buffer[sound:], first+uint64(sound/PageBytes)) {
+		sound += PageBytes
+	}
+	if sound == 0 {
+		return nil, Damaged{volume, first}
+	}
+	return buffer[:sound], nil
+}
+
+func (r *Reader) turnTo(volume uint64, finished bool) (err error) {
+	if r.file != nil && r.volume == volume {
+		return nil
+	}
+	r.Close()
+	var file vfs.File
+	if !finished {
+		file, err = r.shelf.fs.Open(r.shelf.path(openName(volume)))
+	}
+	if finished || errors.Is(err, fs.ErrNotExist) { // It may have been finished just now.
+		file, err = r.shelf.fs.Open(r.shelf.path(closedName(volume)))
+	}
+	switch {
+	case finished && errors.Is(err, fs.ErrNotExist):
+		return OutOfReach{volume}
+	case err != nil:
+		return err
+	}
+	r.volume = volume
+	r.file = file
+	return nil
+}
+
+// Close lets go of the file. The reader may be used again.
+func (r *Reader) Close() {
+	if r.file != nil {
+		r.file.Close() // It was only read.
+		r.file = nil
+	}
+}

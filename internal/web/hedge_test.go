@@ -1,0 +1,177 @@
+package web_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"kestrelsound.coop/islandline/internal/localnet"
+)
+
+// neverHedge has each later page believe that answers usually take a minute, so that a test
+// which counts the requests to one node gets the same count on a slow machine.
+func (b tab) neverHedge() {
+	b.beforeEachPage(`if (isSecureContext) localStorage["doors/skerry"] = JSON.stringify({ waits: Array(5).fill(60000) })`)
+}
+
+// noteRequests gives each later page a list, `sent`, of its requests. `beside` counts those that
+// were still unanswered as one left.
+func (b tab) noteRequests() {
+	b.beforeEachPage(`{ const real = fetch;
+		window.sent = [];
+		window.fetch = (url, options = {}) => {
+			const { port, hostname, pathname } = new URL(url, location);
+			const beside = sent.filter(({ open }) => open).length;
+			const request = { port, hostname, pathname, beside, open: true, preflighted: Boolean(options.headers) };
+			sent.push(request);
+			return real(url, options).finally(() => (request.open = false));
+		} }`)
+}
+
+// favourite returns the node that a member's device will ask first.
+func (w *world) favourite(m member) *localnet.Node {
+	port := m.await(`return new URL(JSON.parse(localStorage["doors/skerry"]).door).port`)
+	has := func(node *localnet.Node) bool { return strings.HasSuffix(node.URL(), ":"+port) }
+	return w.skerry.Nodes[slices.IndexFunc(w.skerry.Nodes, has)]
+}
+
+func (b tab) expect(what, expression string) {
+	b.Helper()
+	if b.await(`return (`+expression+`) ? %s : "no"`, "yes") != "yes" {
+		b.Errorf("it is not so that %s. The page sent %s", what, b.await(`return JSON.stringify(window.sent ?? [])`))
+	}
+}
+
+func TestAScanAndATapAreAnsweredWhileTheirNodesAreStillFrozen(t *testing.T) {
+	w := rough(t)
+	ada := w.enrol(t, w.skerry, "Ada")
+	link := ada.linkToPay(w.enrol(t, w.skerry, "Bram").address)
+	ada.noteRequests()
+	ada.open(ada.origin + "/")
+	ada.await(`localStorage.removeItem("doors/skerry"); return true`)
+
+	check(t, w.skerry.Nodes[0].Pause())
+	ada.open(link)
+	ada.see("Check and pay", "Bram") // A name is given only for a good pass.
+	ada.expect("the front door was asked first", `sent[0].hostname === location.hostname`)
+	ada.expect("another was asked before that gave up", `sent[1].beside === 1`)
+	ada.expect("no hedge needed a preflight", `!sent.slice(1).some(({ preflighted }) => preflighted)`)
+
+	ada.await(`sent = []; return true`)
+	check(t, w.favourite(ada).Pause())
+	ada.press("Pay 5.00")
+	ada.see("Paid 5.00")
+	ada.expect("the order was hedged", `sent[1].pathname === "/v1/orders" && sent[1].beside === 1`)
+
+	good := w.favourite(ada)
+	ada.open(link)
+	ada.see("Check and pay")
+	if first := ada.await(`return sent[0].port`); !strings.HasSuffix(good.URL(), first) {
+		t.Errorf("the next scan began at port %s, and not at %s", first, good.URL())
+	}
+
+	ada.beforeEachPage(`{ const now = Date.now; Date.now = () => now() + 6 * 60e3 }`)
+	ada.open(link)
+	ada.see("Check and pay")
+	ada.expect("after some minutes it tries the front door again", `sent[0].hostname === location.hostname`)
+	ada.has(95_00)
+}
+
+func TestOneCopyTurnedAwayDoesNotSayThatAHedgedOrderFailed(t *testing.T) {
+	w := calm(t)
+	ada, bram := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.skerry, "Bram")
+	ada.open(ada.linkToPay(bram.address))
+	ada.see("Check and pay")
+	// The first copy is carried out. Its connection breaks only after the hedge has been turned away.
+	ada.await(`const real = fetch;
+		const fenced = () => Response.json({ answer: "not_now", code: "fenced", detail: "it is read-only" }, { status: 409 });
+		let breakFirst;
+		return (window.fetch = async (url, options) => {
+			if (!options.body) return real(url, options);
+			if (breakFirst) return setTimeout(breakFirst, 100), fenced();
+			const broken = new Promise((resolve) => (breakFirst = resolve));
+			await Promise.all([real(url, { ...options, signal: null }), broken]);
+			throw new TypeError();
+		})`)
+	ada.press("Pay 5.00")
+	bram.see("105.00 KSD")
+	ada.see("It is read-only")
+	ada.lacks("Nothing was paid", "Not accepted")
+}
+
+// pretendNodes gives the page `scan(answer)`. That asks for a payee as a page that had just opened
+// would, of nodes that answer as it says, and returns each door that was asked.
+func (w *world) pretendNodes(t *testing.T) tab {
+	phone := newDevice(t)
+	phone.open(w.front(w.skerry) + "/")
+	phone.await(`const { Network } = await import("/lib/network.js");
+		await Network.load();
+		window.busy = () => Response.json({ answer: "busy", code: "busy", detail: "busy" }, { status: 503 });
+		window.reset = () => Promise.reject(new TypeError());
+		window.after = (wait, { signal }) => new Promise((resolve, reject) => {
+			setTimeout(() => resolve(Response.json({})), wait);
+			signal.addEventListener("abort", reject);
+		});
+		return (window.scan = async (answer) => {
+			const asked = [];
+			window.fetch = async (url, options) => answer(asked.push(new URL(url).hostname.split(".")[0]), options);
+			await (await Network.load()).here.ask("/v1/payees/skerry-1-aaaa").catch(() => {});
+			return (window.sent = asked);
+		})`)
+	return phone
+}
+
+func TestAPhoneStaysOnItsConnectionThroughABusyAnswerOrTwo(t *testing.T) {
+	phone := calm(t).pretendNodes(t)
+	phone.expect("it moved on at the third", `await scan((n) => (n <= 3 ? busy() : Response.json({}))),
+		/^skerry,skerry,skerry,node\d$/.test(sent)`)
+}
+
+func TestAPhoneLeavesAnUnavailableNodeAtOnce(t *testing.T) {
+	phone := calm(t).pretendNodes(t)
+	phone.await(`window.unavailable = { answer: "busy", code: "unavailable", detail: "slow" };
+		return (window.backoff = new (await import("/lib/backoff.js")).Backoff())`)
+	phone.expect("it moved on at the first", `await scan((n) => (n === 1 ? Response.json(unavailable, { status: 503 }) : Response.json({}))),
+		/^skerry,node\d$/.test(sent)`)
+	phone.expect("only that move has no pause", `backoff.after(unavailable) === 0 && backoff.after(unavailable) > 0`)
+}
+
+func TestPhonesThatLeaveANodeSpreadOverTheOthers(t *testing.T) {
+	phone := calm(t).pretendNodes(t)
+	// Twenty fair draws from five are all alike once in 10^13.
+	phone.await(`window.chosen = new Set();
+		for (let i = 0; i < 20; i++) {
+			localStorage.removeItem("doors/skerry");
+			chosen.add((await scan((n) => (n === 1 ? reset() : Response.json({}))))[1]);
+		}
+		return true`)
+	phone.expect("they chose different nodes", `chosen.size > 1`)
+}
+
+func TestAScanThatIsTurnedAwayEverywhereEndsAfterAFewAttempts(t *testing.T) {
+	phone := calm(t).pretendNodes(t)
+	phone.expect("resets bring at most seven attempts", `(await scan(reset)).length <= 7`)
+	phone.expect("so do busy answers", `(await scan(busy)).length <= 7`)
+}
+
+func TestNoMoreThanThreeCopiesAreInFlightWhenEveryNodeIsSilent(t *testing.T) {
+	phone := calm(t).pretendNodes(t)
+	phone.await(`const signals = [];
+		window.most = 0;
+		return scan((_, options) => {
+			signals.push(options.signal);
+			most = Math.max(most, signals.filter(({ aborted }) => !aborted).length);
+			return after(60000, options);
+		})`)
+	phone.expect("three were, and then the scan ended", `most === 3 && sent.length <= 6`)
+}
+
+func TestAPhoneOnASlowLinkLearnsNotToHedge(t *testing.T) {
+	phone := calm(t).pretendNodes(t)
+	// A handshake and a request, at 300 ms a round trip. The page's timers fire in order, however slow the machine.
+	const slowly = `(await scan((_, options) => after(900, options))).length`
+	phone.expect("it hedges at first", slowly+` > 1`)
+	phone.expect("the next scan asks one node", slowly+` === 1`)
+	phone.await(`return scan(() => Response.json({}))`)
+	phone.expect("one quick answer does not undo that", slowly+` === 1`)
+}

@@ -1,0 +1,115 @@
+package web_test
+
+import (
+	"fmt"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"testing"
+
+	"kestrelsound.coop/islandline/internal/drill/load"
+	"kestrelsound.coop/islandline/internal/web"
+)
+
+// requests lists what has been asked for since the last take, as often as it was.
+func (tap *wiretap) requests() (kinds []string) {
+	heard := tap.take()
+	for _, kind := range slices.Sorted(maps.Keys(heard)) {
+		if !strings.HasPrefix(kind, "a connection") {
+			kinds = append(kinds, slices.Repeat([]string{kind}, heard[kind])...)
+		}
+	}
+	return kinds
+}
+
+// mustPayWithTwoRequests scans a link with the worker stopped, and pays it.
+func (m member) mustPayWithTwoRequests(tap *wiretap, link string) {
+	m.Helper()
+	m.pocket(tap)
+	m.open(link)
+	m.see("Check and pay")
+	m.linger(load.Thinking) // Chromium checks the worker some seconds after a page opens.
+	m.press("Pay 5.00")
+	m.see("Paid 5.00")
+	want := []string{"GET /v1/payees/… with Authorization", "POST /v1/orders"}
+	if got := tap.requests(); !slices.Equal(got, want) {
+		m.Errorf("the node was asked for %q, want %q", got, want)
+	}
+}
+
+func (m member) linkToPay(address string) string {
+	return m.origin + "/wallet#pay?amount=5&to=" + address
+}
+
+const nextEdition = "0123456789abcdef"
+
+// upgrade makes the node behind the tap seem to run a release with another masthead.
+func (tap *wiretap) upgrade() {
+	forward := strings.NewReplacer(web.Edition(), nextEdition, "Islandline</a>", "Islandline Two</a>")
+	tap.intercept(func(w http.ResponseWriter, r *http.Request, node http.Handler) {
+		r.Header.Del("If-None-Match")
+		r.URL.RawQuery = strings.Replace(r.URL.RawQuery, nextEdition, web.Edition(), 1)
+		answer := httptest.NewRecorder()
+		node.ServeHTTP(answer, r)
+		for name, values := range answer.Header() {
+			w.Header().Set(name, forward.Replace(values[0]))
+		}
+		w.Header().Del("Content-Length")
+		w.WriteHeader(answer.Code)
+		forward.WriteString(w, answer.Body.String())
+	})
+}
+
+func TestAScanAsksOnlyForThePayeeAndYetAnUpgradeReachesThePhone(t *testing.T) {
+	w := calm(t)
+	tap := w.tap(t, w.skerry.Nodes[0])
+	ada := w.enrolBehind(t, tap, "Ada")
+	link := ada.linkToPay(w.enrol(t, w.skerry, "Bram").address)
+	ada.mustPayWithTwoRequests(tap, link)
+
+	tap.upgrade()
+	ada.open(link)
+	ada.see("Check and pay")
+	ada.lacks("Islandline Two")
+	ada.await(`return (await caches.keys()).join() === %s`, nextEdition)
+	ada.mustPayWithTwoRequests(tap, link)
+	ada.see("Islandline Two")
+}
+
+func TestOnlyTheWorkerOfTheEditionAskedForMayBeCached(t *testing.T) {
+	for edition, want := range map[string]bool{web.Edition(): true, nextEdition: false, "": false} {
+		control := get("/worker.js?edition=" + edition).Header().Get("Cache-Control")
+		if strings.Contains(control, "max-age") != want {
+			t.Errorf("edition %q is served with %q", edition, control)
+		}
+	}
+}
+
+func TestAnAmendmentReachesAPhoneAtItsNextScan(t *testing.T) {
+	w := rough(t)
+	tap := w.tap(t, w.skerry.Nodes[0])
+	ada := w.enrolBehind(t, tap, "Ada")
+	link := ada.linkToPay(w.enrol(t, w.skerry, "Bram").address)
+	ada.pocket(tap)
+	check(t, w.skerry.Amend("nothing changes but the count"))
+	check(t, w.skerry.Submit(t.Context()))
+
+	ada.open(link)
+	ada.await(`return JSON.parse(localStorage.charter).amendments === Number(%s)`, fmt.Sprint(w.Amended().Number))
+	ada.mustPayWithTwoRequests(tap, link)
+}
+
+func TestAnIslandThatJoinedSinceThePhonesLastVisitCanBePaid(t *testing.T) {
+	w := calm(t)
+	ada, cora := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.holm, "Cora")
+	ada.open(ada.origin + "/") // which asks a node for nothing
+	ada.await(`const kept = JSON.parse(localStorage.charter);
+		kept.regions = kept.regions.filter(({ name }) => name !== "holm");
+		return (localStorage.charter = JSON.stringify({ ...kept, version: "older" }))`)
+	ada.open(ada.linkToPay(cora.address))
+	ada.see("This goes to Holm")
+	ada.open(ada.linkToPay("atlantis-1-aaaa"))
+	ada.see("no island called atlantis")
+}

@@ -1,0 +1,15 @@
+import { sentence } from "/lib/words.js";
+
+/** Whether the region considered a request and said no, for good or for now. */
+export const declined = (problem) => ["refused", "not_now"].includes(problem?.answer);
+
+/** One of the four answers: refused, not_now, busy or unknown. */
+export class Problem extends Error {
+  /** Set if another copy of the request may have been carried out, whatever became of this one. */
+  doubt = false;
+
+  constructor({ answer, code, detail, receipt, retry_after: retryAfter }) {
+    super(sentence(detail));
+    Object.assign(this, { answer, code, receipt, retryAfter });
+  }
+}

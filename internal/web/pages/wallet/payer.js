@@ -1,0 +1,66 @@
+// Which of a member's accounts pays. A purse on the payee's island is preferred, and all of a member's devices must
+// choose alike, or a sale's id could not stop a second payment. Yet the phone may be on either island, with the other
+// out of reach for weeks, so neither account ever waits for the other's island.
+
+import { t } from "/lib/language.js";
+import { declined } from "/lib/problem.js";
+import { sleep } from "/lib/wait.js";
+import { hasPaid } from "/wallet/sale.js";
+
+// When both islands are near, this saves showing home's screen only to replace it.
+const flicker = 200;
+
+/**
+ * Chooses the account to pay from, and has its region check the address: { account, payee }. If that is home only
+ * because the purse's island has not answered yet, `later` is the choice that will be made once it has.
+ */
+export async function findPayee(wallet, { to, from, sale }) {
+  async function check(account) {
+    const payee = await wallet.people.lookUp(account.region, to);
+    if (payee.state === "closed") throw new Error(t`That account is closed.`);
+    if (payee.address === account.address)
+      throw new Error(t`That is your own account, so paying it would move nothing.`);
+    return { account, payee };
+  }
+  const { home, network } = wallet;
+  const region = network.region(from) ?? (await network.find(to)).region;
+  const mayHavePurse = region !== home.region && (sale || wallet.purseRegions.includes(region));
+  if (!mayHavePurse) return check(home);
+  const byPurse = wallet.discoverPurse(region).then((purse) => purse && check(purse));
+  if (from) return (await byPurse) ?? check(home);
+
+  const byHome = check(home);
+  const later = byPurse.then(
+    (choice) => choice ?? byHome,
+    (problem) => (problem.answer === "unknown" ? byHome : Promise.reject(problem)),
+  );
+  const meanwhile = byHome.then(
+    (choice) => sleep(flicker).then(() => ({ ...choice, later })),
+    (problem) => (declined(problem) ? Promise.reject(problem) : later),
+  );
+  return Promise.race([later, meanwhile]);
+}
+
+/**
+ * A purse and its home are in two ledgers, and no rule on ids spans both. So when one is to pay a sale, the other is asked
+ * whether it has. This returns that other, if there may be one, without waiting for its island. Its `hasPaid` comes to
+ * true, false, or undefined if there is no answer.
+ */
+export async function otherAccount(wallet, payer, payeesRegion, sale) {
+  const { home } = wallet;
+  const ask = async (account) => (await account) !== undefined && hasPaid(await account, sale);
+  const describe = (region, account) => ({
+    name: wallet.describe(region),
+    isPurse: region !== home.region,
+    hasPaid: ask(account).catch(console.debug),
+  });
+  if (payer !== home) return describe(home.region, home);
+  if (payeesRegion === home.region) return undefined;
+
+  // Another device may have loaded a purse since this one last heard from home.
+  const loaded = () => wallet.purseRegions.includes(payeesRegion);
+  const ruledOut = () => home.refresh().then(() => !loaded(), console.debug);
+  if (!loaded() && (await ruledOut())) return undefined;
+  const purse = home.daily ? Promise.reject(new Error("No purse answers a limited key.")) : wallet.purse(payeesRegion);
+  return describe(payeesRegion, purse);
+}

@@ -1,0 +1,75 @@
+package order
+
+import (
+	"crypto/rand"
+	"encoding/binary"
+	"encoding/hex"
+	"math"
+	"time"
+
+	"kestrelsound.coop/islandline/charter"
+)
+
+// An ID is chosen by the payer, in any style. Sending an order again under the
+// same id is always safe.
+type ID [16]byte
+
+// NewID returns a UUID of version 7 (RFC 9562): the time, and then 74 random bits.
+// A region knows at a glance that such an id is new, if it is dated later than all
+// that the account has used. Any other id costs it a read of the disk, and nothing else.
+//
+// The payee sees the id. So the time is cut to whole seconds, which says little that
+// the payment's own time does not, and too little to tell devices by their clocks.
+func NewID() ID { return randomID().Dated(time.Now()) }
+
+func randomID() (id ID) {
+	rand.Read(id[:])
+	return id
+}
+
+// Dated returns a random id as NewID would have made it at some time.
+func (id ID) Dated(at time.Time) ID {
+	const version, variant = 0x7000, 0x80
+	random := binary.BigEndian.Uint64(id[:]) & 0x0fff
+	binary.BigEndian.PutUint64(id[:], uint64(at.Unix())*1000<<16|version|random)
+	id[8] = variant | id[8]&0x3f
+	return id
+}
+
+// Date returns the seconds since 1970 of an id that is a UUID of version 7, or else
+// zero. It is only what the payer's clock said: no rule depends on it.
+func (id ID) Date() uint32 {
+	seconds := binary.BigEndian.Uint64(id[:]) >> 16 / 1000
+	if id[6]>>4 != 7 || id[8]>>6 != 2 || seconds > math.MaxUint32 {
+		return 0
+	}
+	return uint32(seconds)
+}
+
+// All of a region's officers share the treasury's ids, and a draft shows its id to many
+// people before it is signed. So an id that begins with draftMark and then a kind is
+// kept for orders of that kind, which no lone officer can give.
+const draftMark = "draft\x00"
+
+// NewDraftID returns a random id that only an order of one kind may use in a treasury.
+func NewDraftID(kind Kind) ID {
+	id := randomID()
+	copy(id[:], draftMark)
+	id[len(draftMark)] = byte(kind)
+	return id
+}
+
+// OpenTo reports whether a treasury's order of some kind may use the id.
+func (id ID) OpenTo(kind Kind) bool {
+	return string(id[:len(draftMark)]) != draftMark || id[len(draftMark)] == byte(kind)
+}
+
+// ParseID reads 32 hexadecimal digits.
+func ParseID(text string) (id ID, err error) {
+	err = id.UnmarshalText([]byte(text))
+	return id, err
+}
+
+func (id ID) String() string                   { return hex.EncodeToString(id[:]) }
+func (id ID) MarshalText() ([]byte, error)     { return hex.AppendEncode(nil, id[:]), nil }
+func (id *ID) UnmarshalText(text []byte) error { return charter.DecodeHex(id[:], text, "an id") }
