@@ -60,6 +60,13 @@ soak:
 mutants:
 	$(GO) test ./internal/mutants -v -count=1 -timeout 2h -parallel $$(( ($$(nproc) + 3) / 4 )) -all
 
+# make check holds real nodes to each promise of check/PROMISES.md, from outside, in about 25 minutes.
+# make check SCENARIOS="storm restore" plays only those.
+.PHONY: check
+check:
+	@.ci/install-tools ip:iproute2 unshare:util-linux
+	GO=$(GO) check/run $(SCENARIOS)
+
 # make bench DRILLS="steady 'flood --hot'" RUNS=1 picks from the main drills.
 # Both targets end with a table; see docs/performance.md.
 .PHONY: bench bench-postgres

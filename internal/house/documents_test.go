@@ -71,9 +71,11 @@ func TestEachPromiseNamesTestsThatExist(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, name := range regexp.MustCompile(`\w+\.(Test\w+|txtar)`).FindAllString(read(t, "../../docs/promises.md"), -1) {
-		if !exists[name] {
-			t.Errorf("docs/promises.md names %s, which is gone", name)
+	for _, list := range []string{"docs/promises.md", "check/PROMISES.md"} {
+		for _, name := range regexp.MustCompile(`\w+\.(Test\w+|txtar)`).FindAllString(read(t, "../../"+list), -1) {
+			if !exists[name] {
+				t.Errorf("%s names %s, which is gone", list, name)
+			}
 		}
 	}
 }

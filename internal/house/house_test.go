@@ -13,7 +13,7 @@ const module = "kestrelsound.coop/islandline/"
 // floors lists the packages from the top down. A package may import only those
 // on lower floors, and its own subpackages.
 var floors = [][]string{
-	{"cmd", "internal/house", "internal/mutants"},
+	{"check", "cmd", "internal/house", "internal/mutants"},
 	{"internal/drill", "internal/sim", "internal/adversary", "internal/cli"},
 	{"internal/localnet"},
 	{"internal/home"},
@@ -90,6 +90,26 @@ func TestConsensusKnowsNothingOfMoney(t *testing.T) {
 	for _, path := range imports(t)["internal/consensus"] {
 		if slices.Contains([]string{"internal/ledger", "certificate", "order"}, strings.TrimPrefix(path, module)) {
 			t.Errorf("consensus imports %s", path)
+		}
+	}
+}
+
+// A check that shared the product's code could share its mistakes.
+func TestTheOutsideCheckImportsOnlyPublicPackages(t *testing.T) {
+	allowed := []string{"check", "client", "cargo", "certificate", "order", "charter"}
+	graph := imports(t)
+	if len(graph["check"]) == 0 {
+		t.Fatal("the outside check is gone")
+	}
+	for pkg, imported := range graph {
+		if room, _ := roomOf(pkg); room != "check" {
+			continue
+		}
+		for _, path := range imported {
+			path, ours := strings.CutPrefix(path, module)
+			if room, _ := roomOf(path); ours && !slices.Contains(allowed, room) {
+				t.Errorf("%s imports %s, which is not public", pkg, path)
+			}
 		}
 	}
 }

@@ -1,0 +1,277 @@
+// Package rig founds a network as the runbook says, runs each node as a process
+// of its own, and gives the means to harm it. It uses only the islandline program.
+package rig
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/check/record"
+)
+
+// A Plan says what network to found.
+type Plan struct {
+	Regions []string
+	// Marks names the regions whose nodes have a mark on a second device.
+	Marks []string
+	// Settings go into every node's config.json.
+	Settings map[string]any
+}
+
+// A Network is some regions, their office and the wires between them.
+type Network struct {
+	Record   *record.Record
+	Dir      string
+	Board    *Board
+	Trustees []*charter.Secret
+
+	program    string
+	plan       Plan
+	charter    atomic.Pointer[charter.Charter]
+	drafts     atomic.Int64
+	amendments []string // their files
+
+	mu       sync.Mutex
+	living   []*Region
+	machines []*Machine
+}
+
+// A Failure ends a scenario that cannot go on. The rig panics with it.
+type Failure struct{ Why string }
+
+// Fail ends the scenario.
+func Fail(format string, args ...any) { panic(Failure{fmt.Sprintf(format, args...)}) }
+
+// Must ends the scenario on an error.
+func Must(err error) {
+	if err != nil {
+		Fail("%v", err)
+	}
+}
+
+// Together runs steps side by side, and passes a Failure on when all have ended.
+func Together(steps ...func()) {
+	var group sync.WaitGroup
+	var failed atomic.Pointer[Failure]
+	for _, step := range steps {
+		group.Go(func() {
+			if failure := Try(step); failure != nil {
+				failed.CompareAndSwap(nil, failure)
+			}
+		})
+	}
+	if group.Wait(); failed.Load() != nil {
+		panic(*failed.Load())
+	}
+}
+
+// Each is Together, for one step on each of some things.
+func Each[T any](things []T, step func(T)) {
+	var steps []func()
+	for _, thing := range things {
+		steps = append(steps, func() { step(thing) })
+	}
+	Together(steps...)
+}
+
+// Try runs a step, and returns its Failure if it had one.
+func Try(step func()) (failed *Failure) {
+	defer func() {
+		switch caught := recover().(type) {
+		case nil:
+		case Failure:
+			failed = &caught
+		default:
+			panic(caught)
+		}
+	}()
+	step()
+	return nil
+}
+
+// New returns a network that has yet to be founded.
+func New(program, dir string, plan Plan, r *record.Record) *Network {
+	return &Network{Record: r, Dir: dir, program: program, plan: plan}
+}
+
+// Found follows "Founding a network" in the runbook, and starts every node.
+func (n *Network) Found() {
+	n.Board = newBoard(n)
+	Must(os.MkdirAll(n.Path("logs"), 0o700))
+	for i, name := range n.plan.Regions {
+		r := &Region{Network: n, Name: name, place: i + 1}
+		Must(os.MkdirAll(r.Roll(), 0o700))
+		r.Registrar = n.newKey(name+"-registrar", r.Roll())
+		r.Treasurer = n.newKey(name+"-treasurer", r.Roll())
+		r.Operator = n.newKey(name+"-operator", r.Roll())
+		for node := range charter.NodeID(charter.RegionSize) {
+			r.machines = append(r.machines, r.Hire(node+1))
+		}
+		n.living = append(n.living, r)
+	}
+	for i := range 3 {
+		n.Trustees = append(n.Trustees, n.newKey(fmt.Sprint("trustee-", i+1), n.Path("roll")))
+	}
+	n.Do("init", "authority", "safe", "--domain", "kestrel.internal")
+	Copy(n.Path("safe/authority.crt"), n.Path("roll"))
+	n.Do("init", "charter", "roll", "--name", "Kestrel Sound", "--currency", "KSD", "--quorum", "2", "-o", "office/charter")
+	n.Sign("office/charter")
+	n.readCharter()
+	for _, r := range n.living {
+		r.ID = n.Charter().RegionNamed(r.Name).ID
+		r.openLedger(r.Name, nil)
+	}
+	Each(n.machines, func(m *Machine) {
+		m.Join()
+		m.Do("init", "found")
+	})
+	Each(n.machines, (*Machine).Start)
+}
+
+// Close kills every node.
+func (n *Network) Close() {
+	Each(n.machines, (*Machine).Kill)
+	if n.Board != nil {
+		n.Board.close()
+	}
+}
+
+// Path returns the path of a file in the network's directory.
+func (n *Network) Path(parts ...string) string { return filepath.Join(n.Dir, filepath.Join(parts...)) }
+
+// NewFile returns a name that no file in the network's directory has.
+func (n *Network) NewFile(stem string) string { return n.Path(fmt.Sprint(stem, "-", n.drafts.Add(1))) }
+
+// Charter returns the office's charter, with all its amendments.
+func (n *Network) Charter() *charter.Charter { return n.charter.Load() }
+
+// Regions returns the living regions, in the order of the plan.
+func (n *Network) Regions() []*Region {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return slices.Clone(n.living)
+}
+
+// Region returns the living region that has an id.
+func (n *Network) Region(id charter.RegionID) *Region {
+	regions := n.Regions()
+	return regions[slices.IndexFunc(regions, func(r *Region) bool { return r.ID == id })]
+}
+
+// A Result is how a command ended.
+type Result struct {
+	Exit   int
+	Output string
+}
+
+func (r Result) String() string {
+	return fmt.Sprintf("exit %d: %.600s", r.Exit, strings.Join(strings.Fields(r.Output), " "))
+}
+
+// Command prepares a command of the program, in the office.
+func (n *Network) Command(ctx context.Context, args ...string) *exec.Cmd {
+	cmd := exec.CommandContext(ctx, n.program, args...)
+	cmd.Dir = n.Dir
+	cmd.Env = []string{"ISLANDLINE_DIR=" + n.Path("office"), "HOME=" + n.Dir, "TMPDIR=" + n.Dir}
+	return cmd
+}
+
+// Run runs a command, and logs what it said.
+func (n *Network) Run(args ...string) Result {
+	ctx, cancel := context.WithTimeout(context.Background(), 4*time.Minute)
+	defer cancel()
+	began := n.Record.Now()
+	cmd := n.Command(ctx, args...)
+	output, _ := cmd.CombinedOutput()
+	result := Result{cmd.ProcessState.ExitCode(), string(output)}
+	if log, err := os.OpenFile(n.Path("logs/commands.log"), os.O_APPEND|os.O_CREATE|os.O_WRONLY, 0o600); err == nil {
+		fmt.Fprintf(log, "%v: islandline %s: exit %d\n%.4000s\n", record.Span{Start: began, End: n.Record.Now()}, strings.Join(args, " "), result.Exit, output)
+		log.Close()
+	}
+	return result
+}
+
+// Do runs a command that must succeed, again while it is told busy or unknown.
+func (n *Network) Do(args ...string) string {
+	for attempt := 1; ; attempt++ {
+		result := n.Run(args...)
+		if result.Exit == 0 {
+			return result.Output
+		}
+		if attempt == 3 || result.Exit != 4 && result.Exit != 5 {
+			Fail("islandline %s: %v", strings.Join(args, " "), result)
+		}
+	}
+}
+
+// Sign has a quorum of the trustees sign a draft.
+func (n *Network) Sign(draft string) {
+	n.Do("sign", "--yes", "--as", "trustee-1", draft)
+	n.Do("sign", "--yes", "--as", "trustee-2", draft)
+}
+
+// Amend drafts an amendment, has it signed, submits it to one region with any that it
+// lacks, and returns its file. Only one goroutine may do so at a time.
+func (n *Network) Amend(at *Region, args ...string) string {
+	draft := n.NewFile("amendment")
+	n.Do(slices.Concat([]string{"amend"}, args, []string{"--reason", "a trial", "-o", draft})...)
+	n.Sign(draft)
+	if n.Run("submit", draft, "--region", at.Name).Exit != 0 {
+		for _, earlier := range n.amendments {
+			n.Do("submit", earlier, "--region", at.Name)
+		}
+		n.Do("submit", draft, "--region", at.Name)
+	}
+	n.amendments = append(n.amendments, draft)
+	n.readCharter()
+	return draft
+}
+
+func (n *Network) readCharter() {
+	text, err := os.ReadFile(n.Path("office/charter"))
+	Must(err)
+	documents := [][]byte{nil}
+	for line := range bytes.Lines(text) {
+		if charter.IsAmendment(line) {
+			documents = append(documents, nil)
+		}
+		documents[len(documents)-1] = append(documents[len(documents)-1], line...)
+	}
+	current, err := charter.Open(documents[0], documents[1:]...)
+	Must(err)
+	n.Record.Charter = documents
+	n.charter.Store(current)
+}
+
+// newKey makes a person's key, and puts its public half in the roll.
+func (n *Network) newKey(name, roll string) *charter.Secret {
+	n.Do("key", "new", name)
+	Copy(n.Path("office/keys", name+".pub"), roll)
+	var file struct{ Secret *charter.Secret }
+	readJSON(n.Path("office/keys", name+".key"), &file)
+	return file.Secret
+}
+
+// Copy copies a file or a directory.
+func Copy(from, to string) {
+	if output, err := exec.Command("cp", "-a", from, to).CombinedOutput(); err != nil {
+		Fail("cp: %v: %s", err, output)
+	}
+}
+
+func readJSON(path string, into any) {
+	text, err := os.ReadFile(path)
+	Must(err)
+	Must(json.Unmarshal(text, into))
+}

@@ -1,0 +1,86 @@
+package scenario
+
+import (
+	"strings"
+	"time"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/check/crowd"
+	"kestrelsound.coop/islandline/check/promise"
+	"kestrelsound.coop/islandline/check/record"
+	"kestrelsound.coop/islandline/check/rig"
+	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/order"
+)
+
+// budget has one account after another write far past its budget while a node is away, and then ask that node.
+func budget(t *trial) {
+	regions := t.Regions()
+	r := regions[0]
+	writers := t.crowd.Visit(r).Open(6, 1e8)
+	t.trade(100)
+	for i, writer := range writers {
+		all := t.shuffled(r)
+		away := all[0]
+		if away == r.Leader() {
+			away = all[1]
+		}
+		var leave, come func()
+		var what string
+		switch i % 3 {
+		case 0:
+			what, leave, come = "never away", func() {}, func() {}
+		case 1:
+			what, leave, come = "just paused", away.Pause, away.Resume
+		case 2:
+			what, leave, come = "just restarted", func() {}, func() {
+				away.Stop()
+				away.Start()
+				serves(time.Minute, []*rig.Machine{away})
+			}
+		}
+		t.harm(r, nodeFault("a writer passes its budget, and asks %d, which was %s", away.Node, what), func() {
+			v := t.crowd.Visit(r)
+			leave()
+			spare := charter.NewSecret()
+			v.Must(v.Sign(writer, order.AddKey{Key: spare.Key()}))
+			paid := t.overspendBudget(v, writer, r.Leader())
+			come()
+			for _, m := range append([]*rig.Machine{away}, all...) {
+				answer := v.Once(v.Sign(writer, v.Payment(writer, v.Town)), m, crowd.Patience)
+				if answer.Answer == record.Applied || answer.Code == client.CodeOverBudget {
+					t.Record.Expect(promise.Budgets, answer.Answer != record.Applied,
+						"a key was told by the leader to wait a minute or more for its budget, and %s then took its payment; node %d was %s", m.Name, away.Node, what)
+				}
+			}
+			retry, revocation := v.Insist(paid), v.Insist(v.Sign(writer, order.RevokeKey{Key: spare.Key()}))
+			t.Record.Expect(promise.Budgets, retry.Answer == record.Applied && revocation.Answer == record.Applied,
+				"over its budget, a key's retry was told %s, and its revocation of another %s", retry.Code, revocation.Code)
+		})
+	}
+	t.finish()
+}
+
+// overspendBudget sends large payrolls until a node says that the longest wait is due. It returns one that was paid.
+func (t *trial) overspendBudget(v *crowd.Visit, writer crowd.Member, through *rig.Machine) (paid *crowd.Sent) {
+	var payroll order.PayMany
+	for range order.MaxList {
+		payroll.Shares = append(payroll.Shares, order.Share{To: crowd.Pick(v.Rand, v.Town.Rich).Address.Account, Amount: 1, Memo: strings.Repeat("m", order.MaxMemoBytes)})
+	}
+	for range 40 {
+		s := v.Sign(writer, payroll)
+		if v.Once(s, through, crowd.Patience).Answer == record.Applied {
+			paid = s
+		}
+		answer := v.Once(v.Sign(writer, v.Payment(writer, v.Town)), through, crowd.Patience)
+		if answer.Code == client.CodeOverBudget && paid != nil {
+			if answer.RetryAfter >= client.MaxRetryAfter {
+				return paid
+			}
+			time.Sleep(time.Duration(answer.RetryAfter) * time.Second) // and a payroll then takes it far beyond
+		}
+	}
+	t.Record.Expect(promise.Budgets, false, "an account wrote forty large payrolls, and was not told over_budget")
+	rig.Fail("no budget runs out")
+	return nil
+}
