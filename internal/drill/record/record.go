@@ -80,26 +80,6 @@ func (r *Record) Merge(other *Record) {
 	r.Surprises = append(r.Surprises, other.Surprises...)
 }
 
-// A Time is nanoseconds since 1970. Within one process it never steps back.
-type Time int64
-
-var origin = time.Now()
-
-// Now reads the drill's clock.
-func Now() Time { return Time(origin.UnixNano()) + Time(time.Since(origin)) }
-
-// TimeOf returns what the drill's clock read at a time that this process took.
-func TimeOf(t time.Time) Time { return Time(origin.UnixNano()) + Time(t.Sub(origin)) }
-
-// Add returns the time d later.
-func (t Time) Add(d time.Duration) Time { return t + Time(d) }
-
-// Sub returns how long after earlier t is.
-func (t Time) Sub(earlier Time) time.Duration { return time.Duration(t - earlier) }
-
-// String writes the time as nodes' logs do, so that evidence can be looked up.
-func (t Time) String() string { return time.Unix(0, int64(t)).UTC().Format("15:04:05.000000") }
-
 // An Account is an address anywhere in the network.
 type Account = charter.Address
 
