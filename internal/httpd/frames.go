@@ -1,7 +1,6 @@
 package httpd
 
 import (
-	"encoding/binary"
 	"net"
 	"sync"
 	"time"
@@ -11,66 +10,103 @@ import (
 
 // From RFC 9113.
 const (
-	preface          = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"
-	frameHeaderBytes = 9
-	headersFrame     = 1
+	preface           = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"
+	frameHeaderBytes  = 9
+	dataFrame         = 0
+	headersFrame      = 1
+	windowUpdateFrame = 8
 )
 
+// receiveWindow is how much of its bodies one connection may send before any is read.
+const receiveWindow = 1 << 20
+
 // frames is an HTTP/2 connection as net/http sees it. It counts each stream as a request
-// from the frame that opens it. The Handler could not: net/http answers a faulty request
-// itself, from a goroutine that waits for as long as the client reads nothing.
+// from the frame that opens it, and each body until net/http has let go of it. The Handler
+// could not: net/http answers a faulty request itself, from a goroutine that waits for as long
+// as the client reads nothing.
 type frames struct {
 	net.Conn // above TLS
 	conn     *conn
 
 	// These belong to whoever reads.
-	payload int    // bytes until the next header
-	header  []byte // so far
-	newest  uint32 // stream
+	in     frameScanner
+	newest uint32 // stream
+	// These belong to whoever writes.
+	out    frameScanner
+	opened bool // by the first update, which only widens the protocol's window to ours
 
 	mu sync.Mutex
 	// awaited has a seat for each stream that has yet to reach the Handler. If that lasts,
-	// overdue drops the connection, and with it the bodies that nothing is going to read.
+	// overdue drops the connection.
 	awaited []*lobby.Seat[lobby.Host]
 	overdue *time.Timer
-	closed  bool
+	// window is what the client may still send. net/http adds to it whatever it has handed to
+	// a Handler or thrown away, so the rest of receiveWindow is what it holds.
+	window int64
+	unread *lobby.Seat[lobby.Host]
+	closed bool
 }
 
 func newFrames(c *conn) *frames {
-	f := &frames{Conn: c.tls, conn: c, payload: len(preface), overdue: time.AfterFunc(headTime, c.drop)}
+	f := &frames{
+		Conn: c.tls, conn: c, in: frameScanner{skip: len(preface)},
+		overdue: time.AfterFunc(headTime, c.drop), window: receiveWindow,
+	}
 	f.overdue.Stop()
 	return f
 }
 
 func (f *frames) Read(into []byte) (int, error) {
 	n, err := f.Conn.Read(into)
-	for rest := into[:n]; len(rest) > 0; {
-		if f.payload > 0 {
-			skipped := min(f.payload, len(rest))
-			f.payload -= skipped
-			rest = rest[skipped:]
-			continue
-		}
-		f.header = append(f.header, rest[0])
-		rest = rest[1:]
-		if len(f.header) == frameHeaderBytes {
-			f.endHeader()
-		}
-	}
+	f.in.scan(into[:n], f.received)
 	return n, err
 }
 
-// endHeader reads three bytes of length, a kind, some flags, and 31 bits that name a stream.
-func (f *frames) endHeader() {
-	f.payload = int(binary.BigEndian.Uint32(f.header) >> 8)
-	stream := binary.BigEndian.Uint32(f.header[5:]) &^ (1 << 31)
-	if f.header[3] == headersFrame && stream > f.newest {
-		f.newest = stream
+func (f *frames) Write(data []byte) (int, error) {
+	f.out.scan(data, f.sent)
+	return f.Conn.Write(data)
+}
+
+func (f *frames) received(frame frameHead) {
+	switch {
+	case frame.kind == headersFrame && frame.stream > f.newest:
+		f.newest = frame.stream
 		f.conn.charge(requestCost)
 		f.await()
+	case frame.kind == dataFrame:
+		f.moveWindow(-int64(frame.length))
 	}
 	f.conn.charge(frameCost)
-	f.header = f.header[:0]
+}
+
+func (f *frames) sent(frame frameHead) {
+	if frame.kind != windowUpdateFrame || frame.stream != 0 {
+		return
+	}
+	if f.opened {
+		f.moveWindow(int64(frame.increment))
+	}
+	f.opened = true
+}
+
+// moveWindow counts what net/http now holds of the connection's bodies.
+func (f *frames) moveWindow(by int64) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.window += by
+	f.releaseUnread()
+	// A frame may claim more than the window, but net/http then keeps none of it.
+	held := receiveWindow - max(f.window, 0)
+	if held > SmallBody && !f.closed {
+		f.unread = f.conn.server.unread.Enter(f.conn.host, held, f.conn.drop)
+	}
+}
+
+func (f *frames) releaseUnread() {
+	if f.unread != nil {
+		f.conn.server.unread.Leave(f.unread)
+		f.unread = nil
+	}
 }
 
 func (f *frames) await() {
@@ -107,6 +143,7 @@ func (f *frames) Close() error {
 	f.mu.Lock()
 	f.closed = true
 	f.keepAwaiting(0)
+	f.releaseUnread()
 	f.mu.Unlock()
 	return f.Conn.Close()
 }

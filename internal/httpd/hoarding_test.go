@@ -71,7 +71,7 @@ func TestTinyFieldsLeaveNoMemoryBehind(t *testing.T) {
 
 // The kinds of frame in HTTP/2, and a flag.
 const (
-	dataFrame, settingsFrame, pingFrame = 0, 4, 6
+	settingsFrame, pingFrame = 4, 6
 
 	endHeaders = 4
 )
@@ -140,6 +140,59 @@ func TestStreamsThatNeverReachTheHandlerCountAsRequests(t *testing.T) {
 			eventually(t, "the room to be given back", func() bool { return p.Usage().Requests == 0 })
 		})
 	}
+}
+
+// net/http takes a megabyte on each connection, whether or not anything will read it.
+func TestBodiesThatNothingIsReadingAreCounted(t *testing.T) {
+	const piece, pieces = 16 << 10, 60
+	const strangers = 2 * hostUnread / (piece * pieces)
+	for name, open := range map[string]string{
+		"net/http answers it": opening(0, "POST", "/", "te", "x"),
+		"its handler is held": opening(0, "POST", "/"),
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := serve(t, 0, func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() })
+			var all []phone
+			for range strangers {
+				c := p.dialHTTP2()
+				c.send(open, strings.Repeat(frame(dataFrame, 0, 1, strings.Repeat("x", piece)), pieces))
+				c.ping()
+				all = append(all, c)
+			}
+			kept := 0
+			for _, c := range all {
+				if c.ping() {
+					kept += piece * pieces
+				}
+				c.Close()
+			}
+			if kept > hostUnread {
+				t.Errorf("one host is kept %d MiB of bodies", kept>>20)
+			}
+			eventually(t, "the room to be given back", func() bool { return p.unread.Held() == 0 })
+		})
+	}
+}
+
+func TestABodyThatHasBeenReadNoLongerCounts(t *testing.T) {
+	p := serve(t, 0, func(w http.ResponseWriter, r *http.Request) {
+		n, _ := io.Copy(io.Discard, r.Body)
+		fmt.Fprint(w, n)
+	})
+	only := new(http.Protocols)
+	only.SetHTTP2(true)
+	transport := &http.Transport{Protocols: only, TLSClientConfig: &tls.Config{InsecureSkipVerify: true}}
+	defer transport.CloseIdleConnections()
+	const size = 2 * hostUnread
+	response, err := (&http.Client{Transport: transport}).Post("https://"+p.ours, "", strings.NewReader(strings.Repeat("x", size)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer response.Body.Close()
+	if read, _ := io.ReadAll(response.Body); string(read) != fmt.Sprint(size) {
+		t.Errorf("of %d bytes the handler read %s", size, read)
+	}
+	eventually(t, "the room to be given back", func() bool { return p.unread.Held() == 0 })
 }
 
 func TestABodyIsNotKeptWhileItsAnswerWaits(t *testing.T) {

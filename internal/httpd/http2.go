@@ -18,9 +18,12 @@ func (s *Server) newHTTP2() *http.Server {
 			from.frames.arrive()
 			s.serve(from, &countedWriter{w, from, r.Body}, r)
 		}),
-		ConnContext:    func(_ context.Context, c net.Conn) context.Context { return c.(*frames).conn.ctx },
-		Protocols:      protocols,
-		HTTP2:          &http.HTTP2Config{MaxConcurrentStreams: maxRequests / 2, MaxReadFrameSize: 16 << 10, WriteByteTimeout: Stall},
+		ConnContext: func(_ context.Context, c net.Conn) context.Context { return c.(*frames).conn.ctx },
+		Protocols:   protocols,
+		HTTP2: &http.HTTP2Config{
+			MaxConcurrentStreams: maxRequests / 2, MaxReadFrameSize: 16 << 10, WriteByteTimeout: Stall,
+			MaxReceiveBufferPerConnection: receiveWindow,
+		},
 		MaxHeaderBytes: maxHeadBytes,
 		ReadTimeout:    Stall, WriteTimeout: Stall, IdleTimeout: Stall,
 		ErrorLog: slog.NewLogLogger(s.config.Log.Handler(), slog.LevelDebug),
