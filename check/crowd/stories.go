@@ -364,7 +364,7 @@ func (v *Visit) freeze() {
 	freeze := v.Sign(v.registrar(), order.Freeze{Account: suspect.Address.Account, Frozen: true})
 	v.atOnce(spend, spend, func(v *Visit) { v.Send(freeze) })
 	spend(v)
-	v.Send(v.Sign(v.registrar(), order.Freeze{Account: suspect.Address.Account, Replaces: freeze.ID}))
+	v.Send(v.Sign(v.registrar(), order.Freeze{Account: suspect.Address.Account, Replaces: freeze.Digest()}))
 }
 
 // purse finds a member's purse in the region that is being visited.

@@ -115,9 +115,9 @@ func (t *trial) holdUnderACap(source, destination *rig.Region) {
 	const limit charter.Amount = 1e9 // far above all other trade
 	here, there := t.crowd.Visit(source), t.crowd.Visit(destination)
 	setCap := func(limit charter.Amount, replaces order.ID) order.ID {
-		id := order.NewID()
-		there.Must(there.SignAs(there.Town.Treasury.Address, id, 0, order.SetCap{Source: source.ID, Cap: limit, Replaces: replaces}, t.Trustees[:2]...))
-		return id
+		set := there.SignAs(there.Town.Treasury.Address, order.NewID(), 0, order.SetCap{Source: source.ID, Cap: limit, Replaces: replaces}, t.Trustees[:2]...)
+		there.Must(set)
+		return set.Digest()
 	}
 	payer := here.Town.Treasury
 	send := func() client.ExportID {
