@@ -77,6 +77,7 @@ func Judge(r *record.Record) (*Findings, error) {
 	j.cells()
 	j.progress()
 	j.flood()
+	j.bills()
 	j.faults()
 	for _, note := range r.Notes {
 		j.demand(note.Promise, note.Kept, "at %.1fs: %s", note.Time.Seconds(), note.What)

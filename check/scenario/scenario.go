@@ -53,6 +53,7 @@ var All = []Scenario{
 	{Name: "fork", plan: rig.Plan{Regions: two}, only: []int{promise.Forks, promise.Status, promise.Corrections}, play: fork},
 	{Name: "two-old-disks", plan: rig.Plan{Regions: one}, only: []int{promise.CatchesUp, promise.NeverLost}, play: twoOldDisks},
 	{Name: "snapshot", plan: rig.Plan{Regions: one}, only: []int{promise.CatchesUp, promise.NeverLost}, play: snapshot},
+	{Name: "clerks", plan: rig.Plan{Regions: one, Marks: one}, only: []int{promise.Outbox, promise.PayrollsAndRefunds}, play: clerks},
 }
 
 // Run plays the scenario in a directory, and returns its record. It tells what it does as it goes.

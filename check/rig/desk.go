@@ -1,0 +1,92 @@
+package rig
+
+import (
+	"context"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"time"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/check/record"
+)
+
+// A Desk is one member's computer, with the charter and a single key.
+type Desk struct {
+	Key charter.Key
+
+	network *Network
+	dir     string
+}
+
+// NewDesk sets up a computer, and makes a key on it.
+func (n *Network) NewDesk() *Desk {
+	d := &Desk{network: n, dir: n.NewFile("desk")}
+	Must(os.Mkdir(d.dir, 0o700))
+	Copy(n.Path("office/charter"), d.dir)
+	n.Do("key", "new", "clerk", "--dir", d.dir)
+	var file struct{ Secret *charter.Secret }
+	readJSON(filepath.Join(d.dir, "keys/clerk.key"), &file)
+	d.Key = file.Secret.Key()
+	return d
+}
+
+// Saved returns the files of the orders that await an answer.
+func (d *Desk) Saved() []string {
+	files, err := filepath.Glob(filepath.Join(d.dir, "orders/*.order"))
+	Must(err)
+	return files
+}
+
+// A Job is a command that has been started at a desk.
+type Job struct {
+	network        *Network
+	cmd            *exec.Cmd
+	cancel         func()
+	began          record.Time
+	args           []string
+	stdout, stderr strings.Builder
+}
+
+// Start starts a command.
+func (d *Desk) Start(args ...string) *Job { return d.start(nil, args) }
+
+// StartUnheard starts a command whose standard output is a full disk.
+func (d *Desk) StartUnheard(args ...string) *Job {
+	full, err := os.OpenFile("/dev/full", os.O_WRONLY, 0)
+	Must(err)
+	defer full.Close()
+	return d.start(full, args)
+}
+
+func (d *Desk) start(stdout *os.File, args []string) *Job {
+	ctx, cancel := context.WithTimeout(context.Background(), 4*time.Minute)
+	job := &Job{network: d.network, cancel: cancel, began: d.network.Record.Now(), args: args}
+	job.cmd = d.network.Command(ctx, args...)
+	job.cmd.Env = append(job.cmd.Env, "ISLANDLINE_DIR="+d.dir)
+	job.cmd.Stdout = &job.stdout
+	job.cmd.Stderr = &job.stderr
+	if stdout != nil {
+		job.cmd.Stdout = stdout
+	}
+	Must(job.cmd.Start())
+	return job
+}
+
+// Signal sends the command a signal, unless it has ended.
+func (j *Job) Signal(signal syscall.Signal) { _ = j.cmd.Process.Signal(signal) }
+
+// Wait returns how the command ended.
+func (j *Job) Wait() record.Command {
+	defer j.cancel()
+	_ = j.cmd.Wait() // The exit status says it all.
+	return record.Command{
+		Span:   record.Span{Start: j.began, End: j.network.Record.Now()},
+		Args:   j.args,
+		Exit:   j.cmd.ProcessState.ExitCode(),
+		Stdout: j.stdout.String(),
+		Stderr: j.stderr.String(),
+	}
+}
