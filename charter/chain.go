@@ -59,6 +59,16 @@ func (c *Charter) At(number uint64) *Charter {
 	return c
 }
 
+// CheckSameBranch returns ErrForked unless the longer of two charters once said what the
+// shorter says. A rival's being longer counts for nothing: former trustees can sign any number.
+func (c *Charter) CheckSameBranch(other *Charter) error {
+	common := min(c.Number, other.Number)
+	if c.At(common).Hash() != other.At(common).Hash() {
+		return fmt.Errorf("%w: the two differ as of amendment %d", ErrForked, common)
+	}
+	return nil
+}
+
 // MadeBy returns the latest amendment, which is not to be changed. A founding charter's is empty.
 func (c *Charter) MadeBy() Amendment { return c.madeBy }
 

@@ -222,7 +222,10 @@ func (c initJoinCommand) Run(s *session) error {
 	} else if err != nil {
 		return err
 	}
-	if err := h.Join(papers, certificate); err != nil {
+	if err := h.Join(papers, certificate); errors.Is(err, charter.ErrForked) {
+		return failf("%s is a rival to this node's charter, so nothing was installed: %v", c.Charter, err).
+			hinting("former trustees can sign one, so tell the present ones. Only if they say that this node's is the wrong branch, move %s aside", h.CharterFile())
+	} else if err != nil {
 		return err
 	}
 	lineage, err := s.joinLineage(h, c.Lineage)

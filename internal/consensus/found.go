@@ -73,6 +73,9 @@ func NextEra(backupBookmark []byte, founding Founding) (index uint64, machineBoo
 	return next.Index, next.encode(), nil
 }
 
+// BeginsEra reports whether an index is one that NextEra returns.
+func BeginsEra(index uint64) bool { return index > 0 && index%eraEntries == 0 }
+
 // FoundAgain writes the log that follows on from NextEra's bookmark.
 func FoundAgain(config DiskConfig, founding Founding, machineBookmark []byte) error {
 	at, err := decodeBookmark(machineBookmark)

@@ -122,22 +122,26 @@ func (h *Home) Save() error {
 
 // Join installs a charter that names this node, and its API certificate. Both
 // may be installed again, to renew the one or bring the other up to date.
+// A charter that is a rival to the one held is refused with charter.ErrForked.
 func (h *Home) Join(papers *Papers, certificate []byte) error {
-	region, err := h.Region(papers.Current)
-	if err != nil {
-		return err
-	}
-	if region.Node(h.Config.Node) == nil {
-		return fmt.Errorf("node %d of %s has been replaced", h.Config.Node, region.Name)
-	}
 	switch held, err := h.Papers(); {
 	case errors.Is(err, fs.ErrNotExist):
 	case err != nil:
 		return err
 	case !held.SameFounding(papers):
 		return errors.New("this node belongs to another network")
-	case held.Current.Number > papers.Current.Number:
+	default:
+		if err := held.extend(papers); err != nil {
+			return err
+		}
 		papers = held
+	}
+	region, err := h.Region(papers.Current)
+	if err != nil {
+		return err
+	}
+	if region.Node(h.Config.Node) == nil {
+		return fmt.Errorf("node %d of %s has been replaced", h.Config.Node, region.Name)
 	}
 	if err := h.checkCertificate(certificate, papers.Current.Authority, region.Hostname); err != nil {
 		return err

@@ -171,3 +171,33 @@ func TestRetiredSigningSecretsAreDeletedButNoneThatMayBeNeeded(t *testing.T) {
 		t.Error("it has lost the secrets in use, or the next ones")
 	}
 }
+
+func TestJoinTakesNoRivalToTheCharterHeld(t *testing.T) {
+	f := newFounding(t)
+	branch := func(reasons ...string) *home.Papers {
+		papers := f.papers()
+		for _, reason := range reasons {
+			amendment := charter.Amendment{Reason: reason}
+			amendment.Trustees = &charter.Trustees{Keys: append([]charter.Key{f.Trustees[0].Key(), f.Trustees[1].Key()}, f.Secret(reason).Key()), Quorum: 2}
+			if err := papers.Amend(f.Sign(papers.Current.Next(amendment).Draft())); err != nil {
+				t.Fatal(err)
+			}
+		}
+		return papers
+	}
+	if err := f.home.Join(branch("true", "met"), f.certificate); err != nil {
+		t.Fatal(err)
+	}
+	for _, rival := range [][]string{{"coup"}, {"coup", "2"}, {"true", "coup"}, {"coup", "2", "3"}} {
+		if err := f.home.Join(branch(rival...), f.certificate); !errors.Is(err, charter.ErrForked) {
+			t.Errorf("the rival %q got %v", rival, err)
+		}
+	}
+	if err := f.home.Join(branch("detour", "met", "newest"), f.certificate); err != nil {
+		t.Fatal(err)
+	}
+	held := must(f.home.Papers()).Current
+	if held.At(1).MadeBy().Reason != "true" || held.MadeBy().Reason != "newest" {
+		t.Errorf("its amendments run from %q to %q", held.At(1).MadeBy().Reason, held.MadeBy().Reason)
+	}
+}

@@ -55,7 +55,8 @@ func (h *Home) KeepDeparted(departed []charter.NodeID) error {
 // Found makes the node one of its region's founders. It works once in a home's
 // life: were a node with an emptied disk to found again, it could help to elect
 // a leader that knows nothing of the payments made since.
-// But a founding that still waits may be begun again without the node it waits for.
+// But a founding that still waits may be begun again without the node it waits for,
+// or with the amendments that the other founders have.
 func (h *Home) Found(absent ...charter.NodeID) error {
 	papers, err := h.Papers()
 	if err != nil {
@@ -74,7 +75,7 @@ func (h *Home) Found(absent ...charter.NodeID) error {
 		return ErrRestoring
 	case isSuccessor(papers.Current, config.Region, config.ID):
 		return ErrSuccessor
-	case pin.Unsettled() && len(absent) > 0:
+	case pin.Unsettled() && (len(absent) > 0 || len(papers.Amendments) > 0):
 		return node.Found(config, absent...)
 	}
 	if first, err := h.EndFounding(); err != nil {

@@ -73,6 +73,15 @@ func (p *Papers) Replace(amendments [][]byte) error {
 	return nil
 }
 
+// extend adds the amendments that come after those held. The earlier ones stay, since
+// branches that have met may still differ in whose keys once served.
+func (p *Papers) extend(other *Papers) error {
+	if err := p.Current.CheckSameBranch(other.Current); err != nil {
+		return err
+	}
+	return p.Amend(other.Amendments[min(len(p.Amendments), len(other.Amendments)):]...)
+}
+
 // SameFounding reports whether both began with the same charter.
 func (p *Papers) SameFounding(other *Papers) bool {
 	return p.Founding.Fingerprint() == other.Founding.Fingerprint()

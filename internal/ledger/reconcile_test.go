@@ -252,3 +252,41 @@ func TestARestartRepeatedForALiftedFenceDoesNotPutItBack(t *testing.T) {
 		t.Error("it is fenced again")
 	}
 }
+
+// A fenced region still signs and sends its streams, and the new generation is the restored region's.
+func TestBooksLeftBehindWriteNothingInTheRestoredRegionsGeneration(t *testing.T) {
+	n := ledgertest.New(2)
+	skerry, holm := n.Ledgers[0], n.Ledgers[1]
+	ada := skerry.Member("ada", 100)
+	cai := holm.Member("cai", 100)
+	skerry.Treasury().Order(order.Standing{Region: holm.ID, Cap: 1000, Low: 10, High: 50})
+	n.Settle()
+
+	old := n.Open(skerry.ID, skerry.Books.Clone())
+	skerry.Restart(skerry.Books.Clone())
+	skerry.PutUpFence()
+	skerry.NumberFence(7)
+	amendment := n.NewGeneration(skerry.ID)
+	for i, region := range []*ledgertest.Region{skerry, holm, old} {
+		region.AddEntropy(ledger.Entropy{9, byte(i)}) // A node brings some with every amendment.
+		region.Unload([][]byte{amendment})
+	}
+	if lifted := skerry.AsTrustees(order.Reconcile{Fence: skerry.Fence().Number}); lifted.Refusal != ledger.Accepted {
+		t.Fatal(lifted.Refusal)
+	}
+	n.Settle()
+
+	if written := old.Size(old.Stream(holm.ID, certificate.Controls)) - certificate.Floor(1); written > 0 {
+		t.Errorf("the lost machines wrote %d control records in the new generation", written)
+	}
+	old.Sail(holm)
+	n.Settle()
+	for _, region := range n.Ledgers {
+		for _, halt := range region.View.Halts() {
+			t.Errorf("region %d has halted the stream %s: %s", region.ID, halt.Stream, halt.Why)
+		}
+	}
+	if there, back := ada.Pay(cai, 1), cai.Pay(ada, 1); there.Refusal != ledger.Accepted || back.Refusal != ledger.Accepted {
+		t.Errorf("payments between the restored region and its peer get %s and %s", there.Refusal.Code(), back.Refusal.Code())
+	}
+}

@@ -2,10 +2,12 @@ package node
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
 	"os"
+	"slices"
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/consensus"
@@ -74,6 +76,9 @@ func RestoreNode(config Config, backup io.Reader) error {
 		if err := checkNotSalvaged(books.Applied().Consensus); err != nil {
 			return err
 		}
+		if _, _, err := config.newerCharter(books); err != nil {
+			return err
+		}
 		if pin.Lineage != 0 {
 			return checkLineage(pin, "the backup", books)
 		}
@@ -108,32 +113,60 @@ func RestoreRegion(config Config, backup io.Reader, absent ...charter.NodeID) (f
 
 // Fence makes restored books the start of a new log. What was spent after the
 // backup could now be spent twice, so they are read-only until the trustees
-// reconcile them. The backup may name nodes that have since been replaced, so the
-// founders come from whichever charter is newer.
+// reconcile them.
 func (c Config) Fence(books *store.Store, share consensus.Lineage, absent ...charter.NodeID) (consensus.Founding, error) {
-	newest, err := c.amended()
-	if err != nil {
-		return consensus.Founding{}, err
-	}
-	err = books.Read(func(l *ledger.Ledger) {
-		if l.Charter().Number > newest.Number {
-			newest = l.Charter()
-		}
-	})
-	if err != nil {
-		return consensus.Founding{}, err
-	}
 	source := fmt.Sprintf("a backup at %x with digest %v", books.Applied().Consensus, books.Digest())
+	founding, err := c.beginEra(books, source, share, absent, (*ledger.Ledger).PutUpFence)
+	founding.Restored = true
+	return founding, err
+}
+
+// beginEra makes books the start of a new log, once they have had the first change and
+// then each amendment that they lack. Were those left to come through the log, former
+// trustees could get there sooner, with a rival or an order.
+func (c Config) beginEra(books *store.Store, source string, share consensus.Lineage, absent []charter.NodeID, first func(*ledger.Ledger)) (consensus.Founding, error) {
+	newest, lacking, err := c.newerCharter(books)
+	if err != nil {
+		return consensus.Founding{}, err
+	}
+	source = fmt.Sprintf("%s, and amendments %x", source, sha256.Sum256(slices.Concat(lacking...)))
 	founding, err := c.founding(source, newest, share, absent)
 	if err != nil {
 		return consensus.Founding{}, err
 	}
-	founding.Restored = true
 	index, bookmark, err := consensus.NextEra(books.Applied().Consensus, founding)
 	if err != nil {
 		return consensus.Founding{}, err
 	}
-	return founding, books.Apply(store.Position{Index: index, Consensus: bookmark}, (*ledger.Ledger).PutUpFence)
+	var refused error
+	err = books.Apply(store.Position{Index: index, Consensus: bookmark}, func(l *ledger.Ledger) {
+		first(l)
+		for _, amendment := range lacking {
+			_, err := l.ApplyNotice(0, amendment)
+			refused = errors.Join(refused, err)
+		}
+	})
+	return founding, errors.Join(refused, err)
+}
+
+// newerCharter returns the node's own charter or that in the books, and the amendments
+// that the books lack. Books on a rival branch are refused.
+func (c Config) newerCharter(books *store.Store) (newer *charter.Charter, lacking [][]byte, err error) {
+	own, err := c.amended()
+	if err != nil {
+		return nil, nil, err
+	}
+	var theirs *charter.Charter
+	if err := books.Read(func(l *ledger.Ledger) { theirs = l.Charter() }); err != nil {
+		return nil, nil, err
+	}
+	if err := own.CheckSameBranch(theirs); err != nil {
+		return nil, nil, fmt.Errorf("the backup's charter is a rival to this node's: %w", err)
+	}
+	if theirs.Number > own.Number {
+		return theirs, nil, nil
+	}
+	return own, c.Amendments[theirs.Number:], nil
 }
 
 func restore(config Config, backup io.Reader, then func(*store.Store) error) error {

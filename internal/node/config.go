@@ -22,7 +22,8 @@ import (
 // Config says which node this is, and where it keeps things.
 type Config struct {
 	// Charter is the founding charter. Amendments need reach only as far as the
-	// one that admits this node; the rest come through the log.
+	// one that admits this node; the rest come through the log. A founder's ledger
+	// begins with all that it has.
 	Charter    *charter.Charter
 	Amendments [][]byte
 	// Departed is what Node.Departed last returned, kept away from DataDir.
@@ -77,19 +78,38 @@ const (
 
 // Found writes a founder's first log. It is the only way for an empty disk to
 // get a vote without catching up, so nothing calls it but an operator's command.
-// The region opens once all its founders but the absent have met.
+// The region opens once all its founders but the absent have met, with the same amendments.
 func Found(config Config, absent ...charter.NodeID) error {
-	founding, err := config.Founding(consensus.NewShare(), absent...)
-	if err != nil {
+	if err := config.checkEmpty(); err != nil {
 		return err
 	}
-	if err := config.checkEmpty(); err != nil {
+	if len(config.Amendments) > 0 {
+		return foundAmended(config, absent)
+	}
+	founding, err := config.Founding(consensus.NewShare(), absent...)
+	if err != nil {
 		return err
 	}
 	return consensus.Found(config.disk(), founding)
 }
 
-// Founding returns this node's part in founding a new region.
+// foundAmended begins the log after the amendments. A node that comes later is then sent a
+// copy of the ledger: its own charter may have reached the same hash by another branch.
+func foundAmended(config Config, absent []charter.NodeID) error {
+	books, err := config.openStore()
+	if err != nil {
+		return err
+	}
+	source := fmt.Sprintf("a new ledger with digest %v", books.Digest())
+	founding, err := config.beginEra(books, source, consensus.NewShare(), absent, func(*ledger.Ledger) {})
+	bookmark := books.Applied().Consensus
+	if err := errors.Join(err, books.Close()); err != nil {
+		return errors.Join(err, os.RemoveAll(config.path(storeDir))) // so that it can be tried again
+	}
+	return consensus.FoundAgain(config.disk(), founding, bookmark)
+}
+
+// Founding returns this node's part in founding a region whose log begins before any amendment.
 func (c Config) Founding(share consensus.Lineage, absent ...charter.NodeID) (consensus.Founding, error) {
 	amended, err := c.amended()
 	if err != nil {
@@ -193,9 +213,9 @@ func (c Config) openStoreUnder(pin consensus.Pin) (*store.Store, error) {
 	return books, nil
 }
 
-// AdmitRegion starts the new ledger of a region that was added to the network
-// from the amendment that added it. Every node stops at that one, however many
-// more it holds, so all begin the log in the same state.
+// AdmitRegion gives the empty ledger of a region that was added to the network the
+// amendments up to the one that added it, so that its node knows the region until
+// it founds it or is sent a copy.
 func (c Config) AdmitRegion(books *store.Store) (err error) {
 	if c.Charter.Region(c.Region) != nil || books.Applied().Index > 0 {
 		return nil

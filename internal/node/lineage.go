@@ -8,7 +8,6 @@ import (
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/internal/consensus/raftlog"
-	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/store"
 )
 
@@ -105,16 +104,11 @@ func (c Config) checkData(pin *consensus.Pin) error {
 	return errors.Join(checkLineage(*pin, "the ledger", books), books.Close())
 }
 
-// recoverShare mends a pin that has forgotten a restore. Until a restored store is next
-// flushed, which may take weeks, it names only its founder's share, and the log beside it speaks for it.
+// recoverShare mends a pin that has forgotten a founding. Until a founder's store is next
+// flushed, which may take weeks, it names only its own share, and the log beside it speaks for it.
 func (c Config) recoverShare(pin *consensus.Pin, books *store.Store) error {
 	log, err := raftlog.Peek(c.fs(), c.path(logDir))
-	if err != nil || log.Lineage == 0 || pin.Founding.Share != 0 {
-		return err
-	}
-	var justRestored bool
-	err = books.Read(func(l *ledger.Ledger) { justRestored = l.Fence().Unnumbered() })
-	if err != nil || !justRestored {
+	if err != nil || log.Lineage == 0 || pin.Founding.Share != 0 || !consensus.BeginsEra(books.Applied().Index) {
 		return err
 	}
 	named, err := consensus.LineageOf(books.Applied().Consensus)
@@ -139,7 +133,7 @@ func foreignerAlarm(own consensus.Lineage, foreigner consensus.Foreigner) Alarm 
 	}
 	switch {
 	case own == 0 && foreigner.Founding:
-		return shutOut("restored_apart", "it was given another backup, or names other founders")
+		return shutOut("restored_apart", "it was given another backup or other amendments, or names other founders")
 	case own == 0:
 		return shutOut("other_lineage", fmt.Sprintf("it is of lineage %v, and this node waits to begin a new one", foreigner.Lineage))
 	case foreigner.Founding:

@@ -58,12 +58,12 @@ func FreeAddress(t testing.TB) string {
 }
 
 // Found founds and starts one of a network's regions, until the test ends.
-func Found(t testing.TB, network *chartertest.Network, id charter.RegionID) *Region {
+func Found(t testing.TB, network *chartertest.Network, id charter.RegionID, amendments ...[]byte) *Region {
 	t.Helper()
 	r := &Region{id, network, map[charter.NodeID]node.Config{}, map[charter.NodeID]*node.Node{}, t}
 	for member, keys := range network.Regions[id].Nodes {
 		r.Configs[member] = node.Config{
-			Charter: network.Charter, Region: id, ID: member, Keys: keys,
+			Charter: network.Charter, Amendments: amendments, Region: id, ID: member, Keys: keys,
 			HomeDir: t.TempDir(), DataDir: t.TempDir(), RunDir: t.TempDir(), Small: true,
 			Patience: time.Second, // On a busy machine the lead would otherwise move under a test.
 		}
