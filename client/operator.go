@@ -33,6 +33,11 @@ type Dismissal struct {
 	Node charter.NodeID `json:"node"`
 }
 
+// An Excusal names a dead node that the other four are to go on without.
+type Excusal struct {
+	Node charter.NodeID `json:"node"`
+}
+
 // A Vouching names the node whose disk is vouched for. Any other node declines it, in
 // case the two have each other's addresses.
 type Vouching struct {
@@ -89,7 +94,18 @@ func (c *Client) Vouch(ctx context.Context) error {
 // since before its successor first ran. A false word can lose payments. It succeeds
 // if any node was waiting for that one.
 func (c *Client) Dismiss(ctx context.Context, node charter.NodeID) error {
-	problems := c.Once().callEach(ctx, postJSON("/v1/node/dismiss", Dismissal{node}))
+	return c.tellAny(ctx, postJSON("/v1/node/dismiss", Dismissal{node}))
+}
+
+// Excuse tells four restarted nodes to go on without the fifth. That loses nothing
+// unless two of their disks are old copies. It succeeds if any node was waiting for that one.
+func (c *Client) Excuse(ctx context.Context, node charter.NodeID) error {
+	return c.tellAny(ctx, postJSON("/v1/node/excuse", Excusal{node}))
+}
+
+// tellAny tells every node that it can, and fails only if none agrees.
+func (c *Client) tellAny(ctx context.Context, r *request) error {
+	problems := c.Once().callEach(ctx, r)
 	if slices.Contains(problems, nil) {
 		return nil
 	}

@@ -34,6 +34,7 @@ func (s *Server) addOperatorRoutes() {
 	serve(s, s.operating("GET /v1/halts", "halts", "Fetch the evidence against each halted stream"), s.listHalts)
 	serve(s, s.operating("GET /v1/confirmations/{peer}", "confirm", "Fetch a signed page of the closed trade with another region"), s.confirm)
 	serve(s, s.tending("POST /v1/node/vouch", "vouch", "Vouch that this node's disk is the one it last wrote"), s.vouch)
+	serve(s, s.tending("POST /v1/node/excuse", "excuse", "Restart the region without a fifth node that is dead"), s.excuse)
 	serve(s, s.tending("POST /v1/node/dismiss", "dismiss", "Stop waiting for a dead node that is being replaced"), s.dismiss)
 	serve(s, s.tending("POST /v1/node/handover", "handOver", "Pass leadership on, if this node has it"), s.handOver)
 	serve(s, s.operating("POST /v1/time", "confirmTime", "Tell the leader that the nodes' clocks are right"), s.confirmTime)
@@ -91,6 +92,14 @@ func (s *Server) vouch(ctx context.Context, in *struct{ Body client.Vouching }) 
 		return done{}, refuse(client.CodeCannot, "%v", err)
 	}
 	s.log.Warn("an operator vouched for this node's disk", "key", bearer(ctx))
+	return done{}, nil
+}
+
+func (s *Server) excuse(ctx context.Context, in *struct{ Body client.Excusal }) (done, error) {
+	if err := s.node.Excuse(in.Body.Node); err != nil {
+		return done{}, refuse(client.CodeCannot, "%v", err)
+	}
+	s.log.Warn("an operator excused a node", "node", in.Body.Node, "key", bearer(ctx))
 	return done{}, nil
 }
 

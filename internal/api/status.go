@@ -47,6 +47,9 @@ func (s *Server) publicStatus(c consensus.Status) client.Status {
 	if c.CanVouch {
 		status.WaitingFor += fmt.Sprintf("; if no spare has stood in for this node, and its disk has not been restored or replaced, run `islandline vouch %d`", status.Node)
 	}
+	if c.CanExcuse != 0 {
+		status.WaitingFor += fmt.Sprintf("; start it, or, if it is dead, run `islandline excuse %d`", c.CanExcuse)
+	}
 	if c.CanDismiss != 0 {
 		status.WaitingFor += fmt.Sprintf("; if node %d has been down since before its successor first started, run `islandline dismiss %[1]d`", c.CanDismiss)
 	}

@@ -101,7 +101,7 @@ func (c restoreBackupCommand) Run(s *session) error {
 			return fmt.Errorf("nothing was restored: %w", err)
 		}
 		return s.report(fields{"restored": config.DataDir, "fenced": false},
-			"Restored, with its own log. Start it: the region goes on once four nodes that have their logs are up.")
+			"Restored, with its own log. Start it: the region goes on once all five nodes are up, and four have their logs.")
 	}
 	if err := node.RestoreNode(config, backup); err != nil {
 		return fmt.Errorf("nothing was restored: %w", err)

@@ -21,7 +21,7 @@ func (c vouchCommand) Run(s *session) error {
 		return usagef("%s has no node %d", by.region.Name, c.Node)
 	}
 	if !c.Yes && !s.confirm("If its disk was restored, copied or rolled back, or a spare has stood in for it, this can lose payments that were acknowledged.\nIs it the very disk that the node last wrote?") {
-		return failf("nothing was vouched for").hinting("starting a fourth node ends the wait without anyone's word")
+		return failf("nothing was vouched for").hinting(`start the other nodes if you can: five need nobody's word, and four only "islandline excuse"`)
 	}
 	if err := by.Pin(position).Vouch(s.patience()); err != nil {
 		return err

@@ -42,7 +42,7 @@ func (c *Core) useSpareTime() {
 
 func (c *Core) standingIfCurrent(p *peer) Standing {
 	if p != c.self && p.acked < c.applying.at.Index {
-		return Lost
+		return unheard
 	}
 	return c.standingIfFollowing(p)
 }

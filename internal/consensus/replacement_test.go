@@ -134,6 +134,13 @@ func (n *member) hasDurably(voters []NodeID) bool {
 }
 
 // dismissIfAsked is an operator who does what a status says, if it is true.
+func (s *storm) excuseIfAsked() {
+	asks := func(n *member) bool { return n.core != nil && n.core.Status().CanExcuse == s.drowned.id }
+	if s.drowned != nil && slices.ContainsFunc(s.nodes[1:], asks) {
+		s.excuse(s.drowned)
+	}
+}
+
 func (s *storm) dismissIfAsked() {
 	asks := func(n *member) bool { return n.core != nil && n.core.Status().CanDismiss == s.drowned.id }
 	if s.drowned != nil && slices.ContainsFunc(s.nodes[1:], asks) {

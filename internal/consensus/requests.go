@@ -116,6 +116,13 @@ func (r *Runner) Dismiss(id NodeID) error {
 	return err
 }
 
+// Excuse is Core.Excuse.
+func (r *Runner) Excuse(id NodeID) error {
+	err := errClosed
+	r.step(func(c *Core) { err = c.Excuse(id) })
+	return err
+}
+
 // ConfirmTime is Core.ConfirmTime, and returns once that is committed. If this node
 // has lost the lead by then, or ctx ends, the error is ErrUnknown.
 func (r *Runner) ConfirmTime(ctx context.Context, date int64) error {
@@ -174,7 +181,10 @@ func (r *Runner) Status() Status {
 	defer r.mu.Unlock()
 	status := r.core.Status()
 	if err := context.Cause(r.ctx); err != nil {
-		status.Ready, status.CanVouch, status.Waiting = false, false, "to be restarted: "+err.Error()
+		status.Ready = false
+		status.CanVouch = false
+		status.CanExcuse = 0
+		status.Waiting = "to be restarted: " + err.Error()
 	}
 	return status
 }

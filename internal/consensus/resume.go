@@ -8,7 +8,7 @@ import (
 )
 
 // A node's promises are all in its log. One that gave its log up with a corrupt Machine is
-// Lost, and promises nothing more until it has caught up. So until then it can take that log
+// Lost, and no quorum rests on its memory until it has caught up. So until then it can take that log
 // back, beside a copy of any node's Machine. Its mark has been overwritten meanwhile, so it
 // starts as a Suspect, and rule 2 covers an operator who picks an older log.
 

@@ -48,7 +48,7 @@ func (c *Core) room() Room {
 func (c *Core) hasQuorumWith(least Room) bool {
 	return c.isQuorum(func(p *peer) Standing {
 		if p.room > least {
-			return Lost
+			return unheard
 		}
 		if c.now <= presentTicks {
 			return Clean // A node that has just started may not have heard from it yet.

@@ -3,8 +3,10 @@ package drill
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"kestrelsound.coop/islandline/internal/localnet"
@@ -84,7 +86,9 @@ func (s *squall) jumpClocks(ctx context.Context) error {
 	return nil
 }
 
-// blackOut takes every node and its memory. Any four must then resume alone.
+// blackOut takes every node and its memory, and brings back four. With marks on second
+// devices they must resume alone. Without, they must wait for the fifth and say so, and
+// then resume with it, or on the operator's word that it is dead.
 func (s *squall) blackOut(ctx context.Context) error {
 	s.fault.Outage = true
 	err := s.stop(s.nodes...)
@@ -92,7 +96,38 @@ func (s *squall) blackOut(ctx context.Context) error {
 		err = errors.Join(err, os.RemoveAll(node.RunDir()))
 	}
 	s.wait(ctx, 0, time.Second)
-	return errors.Join(err, s.revive(ctx, s.brittleFirst()[1:]...), s.mustPay(ctx))
+	nodes := s.brittleFirst()
+	fifth, four := nodes[0], nodes[1:]
+	if s.Stick == 0 {
+		err = errors.Join(err, s.mustWaitFor(ctx, fifth, four))
+		if s.random.IntN(2) == 0 || s.corrupted {
+			err = errors.Join(err, s.region.Client().As(s.region.Operator).Excuse(ctx, fifth.ID))
+		} else {
+			four = nodes
+		}
+	}
+	return errors.Join(err, s.revive(ctx, four...), s.mustPay(ctx))
+}
+
+// mustWaitFor starts the others, and returns once each says that it waits for the absent node.
+func (s *squall) mustWaitFor(ctx context.Context, absent *localnet.Node, others []*localnet.Node) error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	for _, node := range others {
+		if err := node.Start(); err != nil {
+			return err
+		}
+	}
+	asked := fmt.Sprintf("`islandline excuse %d`", absent.ID)
+	for _, node := range others {
+		for !strings.Contains(excuse(node), asked) {
+			if ctx.Err() != nil {
+				return fmt.Errorf("%v does not say that it waits for %v%s", node, absent, excuse(node))
+			}
+			Sleep(ctx, 50*time.Millisecond)
+		}
+	}
+	return nil
 }
 
 // restartThird has two nodes down, and restarts a third on its intact disk.

@@ -48,7 +48,7 @@ func (n *Node) Status() Status {
 func (n *Node) warnings() (warnings []Alarm) {
 	warn := func(code, text string) { warnings = append(warnings, Alarm{code, text}) }
 	if n.config.MarkDir == "" {
-		warn("no_mark_device", "with no second device for the mark, three nodes cannot restart the region after a blackout, and wait for a fourth")
+		warn("no_mark_device", "with no second device for the mark, the region needs all five nodes to restart after a blackout, or an operator")
 	}
 	return warnings
 }
