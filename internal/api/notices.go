@@ -7,6 +7,7 @@ import (
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/audit"
+	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/schedule"
 	"kestrelsound.coop/islandline/internal/store"
 )
@@ -49,7 +50,12 @@ func (s *Server) getAudit(ctx context.Context, _ *struct{}) (report audit.Report
 	callerOf(ctx).class = schedule.Background
 	err = s.work(ctx, func() error {
 		report = audit.Statements(s.node.Charter(), held.Notices)
-		return nil
+		return s.node.Glance(func(view ledger.View) error {
+			if view.Fenced() {
+				report.NoteRestored(s.node.Region())
+			}
+			return nil
+		})
 	})
 	return report, err
 }

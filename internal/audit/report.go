@@ -25,7 +25,7 @@ type Report struct {
 	// a state that the network could have been in at one instant, or else that
 	// later statements cover the trade between them: see [Recheck].
 	Exact bool `json:"exact"`
-	// Settled means that besides, no export is pending anywhere.
+	// Settled means that besides, no export was pending anywhere when the statements were made.
 	Settled bool `json:"settled"`
 
 	Regions  []Region  `json:"regions"`
@@ -36,6 +36,18 @@ type Report struct {
 
 	// Charter is the one given, with the amendments found among the notices.
 	Charter *charter.Charter `json:"-"`
+}
+
+// NoteRestored is for a caller who knows what no notice says yet: that a region has been
+// restored from a backup, so that its statement is of books which no longer exist.
+func (r *Report) NoteRestored(restored charter.RegionID) {
+	for i := range r.Regions {
+		if r.Regions[i].ID == restored && !r.Regions[i].Missing {
+			r.Regions[i].Stale = true
+		}
+	}
+	r.Exact = false
+	r.Settled = false
 }
 
 // A Region is what one region's newest statement says.
@@ -49,7 +61,7 @@ type Region struct {
 	// Stranded is the part of Pending left from before its streams began afresh.
 	Stranded charter.Amount `json:"stranded"`
 	Missing  bool           `json:"missing"`
-	// Stale means that another region knows of something this one did later.
+	// Stale means that another region knows of something this one did later, or that it has been restored since.
 	Stale bool `json:"stale"`
 
 	// Statement is the statement itself, unless it is Missing.

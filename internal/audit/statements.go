@@ -126,7 +126,10 @@ func (a *auditor) sumUp(region charter.Region) Region {
 	if s == nil {
 		return Region{ID: region.ID, Name: region.Name, Missing: true}
 	}
-	summed := Region{ID: region.ID, Name: region.Name, Made: s.Made, Issued: s.Issued, Balances: s.Balances, Stale: a.stale[region.ID], Statement: s}
+	summed := Region{ID: region.ID, Name: region.Name, Made: s.Made, Issued: s.Issued, Balances: s.Balances, Statement: s}
+	// A statement from before a restart may be of books that no longer exist, however well the others agree with it.
+	beforeRestart := s.Number < certificate.Floor(region.Generation)
+	summed.Stale = a.stale[region.ID] || beforeRestart
 	due := s.Issued + s.Carried
 	for _, pair := range s.Pairs {
 		due += charter.Amount(pair.Imported.Sum - pair.Exported.Sum + pair.Refunded.Sum)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -16,7 +17,7 @@ type auditCommand struct {
 	Drive   string `placeholder:"DIR" xor:"from" help:"Read the statements on a drive, and ask no region."`
 	Deep    bool   `xor:"from" help:"Also recompute each region that you operate from its history, and check every signature again."`
 	Backup  string `placeholder:"BACKUP" xor:"from" help:"Do only that, on a backup."`
-	Settled bool   `help:"Fail unless every statement is there and current, and nothing is pending."`
+	Settled bool   `help:"Ask every region, and fail unless all answer and nothing is pending. With --drive, fail unless nothing was when its statements were made."`
 	Wait    bool   `help:"Wait, for as long as --timeout, until the sums are exact, or with --settled until nothing is pending."`
 
 	Key       backupKeyFlag `embed:""`
@@ -31,6 +32,7 @@ func (auditCommand) Help() string {
 type auditResult struct {
 	audit.Report
 	Unreached  []string           `json:"unreached,omitempty"`
+	Unasked    []string           `json:"unasked,omitempty"`
 	Fenced     []string           `json:"fenced,omitempty"`
 	Deep       []audit.DeepReport `json:"deep,omitempty"`
 	Unfinished string             `json:"unfinished,omitempty"`
@@ -63,16 +65,14 @@ func (c auditCommand) Run(s *session) error {
 	case err != nil: // What was found must not be lost: a second run may ask a sound replica.
 		result.Unfinished = err.Error()
 		p.line("The deep audit did not finish: %s", sentence(result.Unfinished))
-	case len(findings) == 0 && result.Exact && len(result.Fenced) > 0:
-		p.line("These statements agree, but %s has been restored from a backup, and has made none since.", result.Fenced[0])
 	case len(findings) == 0:
-		p.line("%s", verdictOn(result.Report))
+		p.line("%s", c.verdictOn(result))
 	}
 	s.report(result, "%s", p.String())
 	switch {
 	case len(findings) > 0, c.Settled && !result.Settled:
 		return errFinding
-	case !result.Exact, len(result.Fenced) > 0, slices.ContainsFunc(result.Deep, unvouched):
+	case !result.Exact, slices.ContainsFunc(result.Deep, unvouched):
 		return exitStatus(exitUnknown)
 	}
 	return nil
@@ -86,14 +86,15 @@ func (c auditCommand) auditSupply(s *session) (result auditResult, err error) {
 	if err != nil {
 		return result, err
 	}
-	result.Report = audit.Statements(s.charter, first)
+	result.Report = result.qualify(audit.Statements(s.charter, first))
 	for !c.decides(result.Report) {
 		later, err := c.gather(s, &result)
 		if err != nil {
 			return result, err
 		}
-		result.Report = audit.Statements(s.charter, slices.Concat(first, later))
-		if rechecked := audit.Recheck(s.charter, first, later); !c.decides(result.Report) && c.decides(rechecked) {
+		result.Report = result.qualify(audit.Statements(s.charter, slices.Concat(first, later)))
+		rechecked := result.qualify(audit.Recheck(s.charter, first, later))
+		if !c.decides(result.Report) && c.decides(rechecked) {
 			result.Report = rechecked
 		}
 		if !c.Wait || c.decides(result.Report) {
@@ -107,6 +108,23 @@ func (c auditCommand) auditSupply(s *session) (result auditResult, err error) {
 	}
 	return result, nil
 }
+
+// qualify takes from a report what statements alone cannot show. A region that did not answer
+// for itself may have sent any amount since its last one, for as long as it has been cut off.
+func (r *auditResult) qualify(report audit.Report) audit.Report {
+	for _, region := range report.Regions {
+		if slices.Contains(r.Fenced, region.Name) {
+			report.NoteRestored(region.ID)
+		}
+	}
+	if len(r.silent()) > 0 {
+		report.Settled = false
+	}
+	return report
+}
+
+// silent names the regions whose statements came only by way of others.
+func (r *auditResult) silent() []string { return slices.Concat(r.Unreached, r.Unasked) }
 
 func (c auditCommand) decides(report audit.Report) bool {
 	return len(report.Findings) > 0 || report.Settled || report.Exact && !c.Settled
@@ -128,7 +146,7 @@ func (c auditCommand) gather(s *session, result *auditResult) (notices [][]byte,
 		}
 		return notices, nil
 	}
-	asked, err := s.watchers(operator)
+	asked, err := c.whomToAsk(s)
 	if err != nil {
 		return nil, err
 	}
@@ -138,12 +156,20 @@ func (c auditCommand) gather(s *session, result *auditResult) (notices [][]byte,
 	for i, region := range asked {
 		asking.Go(func() {
 			held[i], failures[i] = noticesOf(ctx, region.Client, region.key.Secret != nil)
-			fenced[i] = failures[i] == nil && isFenced(ctx, region.Client)
+			if failures[i] == nil {
+				fenced[i], failures[i] = isFenced(ctx, region.Client)
+			}
 		})
 	}
 	asking.Wait()
 	result.Unreached = nil
+	result.Unasked = nil
 	result.Fenced = nil
+	for _, region := range s.charter.Regions {
+		if !slices.ContainsFunc(asked, func(a *actor) bool { return a.region.ID == region.ID }) {
+			result.Unasked = append(result.Unasked, region.Name)
+		}
+	}
 	for i, failure := range failures {
 		if failure != nil {
 			result.Unreached = append(result.Unreached, asked[i].region.Name)
@@ -158,11 +184,31 @@ func (c auditCommand) gather(s *session, result *auditResult) (notices [][]byte,
 	return slices.Concat(held...), nil
 }
 
+// whomToAsk is every region under --settled, whichever --region names: as its operator
+// if we hold that key, and otherwise as a stranger.
+func (c auditCommand) whomToAsk(s *session) ([]*actor, error) {
+	asked, err := s.watchers(operator)
+	if err != nil || !c.Settled {
+		return asked, err
+	}
+	defer func(named string) { s.Region = named }(s.Region)
+	asked = nil
+	for _, region := range s.charter.Regions {
+		s.Region = region.Name
+		one, err := s.watchers(operator)
+		if err != nil {
+			return nil, err
+		}
+		asked = append(asked, one...)
+	}
+	return asked, nil
+}
+
 // isFenced reports whether a region says that it has been restored. Its statements may
 // then agree with all the others', and yet be of books that no longer exist.
-func isFenced(ctx context.Context, region *client.Client) bool {
+func isFenced(ctx context.Context, region *client.Client) (bool, error) {
 	status, err := region.Status(ctx)
-	return err == nil && status.Fenced != ""
+	return err == nil && status.Fenced != "", err
 }
 
 // noticesOf does without a fresh statement if the region will make none, as a
@@ -234,11 +280,18 @@ func (s *session) prefixOf(region charter.RegionID) string {
 	return s.regionName(region) + ": "
 }
 
-func verdictOn(report audit.Report) string {
+func (c auditCommand) verdictOn(result auditResult) string {
+	pending := slices.ContainsFunc(result.Regions, func(region audit.Region) bool { return region.Pending != 0 })
 	switch {
-	case report.Settled:
+	case len(result.Fenced) > 0:
+		return fmt.Sprintf("The audit CANNOT TELL: %s has been restored from a backup, and has made no statement since.", result.Fenced[0])
+	case result.Settled && c.Drive != "":
+		return "The audit balances, and nothing was pending when these statements were made."
+	case result.Settled:
 		return "The audit balances, and everything is settled."
-	case report.Exact:
+	case result.Exact && !pending && len(result.silent()) > 0:
+		return fmt.Sprintf("The audit balances, as of these statements. It has not seen what %s may have sent since.", strings.Join(result.silent(), " or "))
+	case result.Exact:
 		return "The audit balances. Some exports are still pending."
 	}
 	return "The audit CANNOT TELL: the sums are not exact while a statement is missing or stale, or value is stranded. " +
