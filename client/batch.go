@@ -119,6 +119,20 @@ func (b *batch) send(ctx context.Context, c *Client, open []int) int {
 	return r.orders
 }
 
+// unavailableForAll returns the problem of a node that could answer for no order of a batch. It
+// says so at once and with status 200, and would otherwise pass for the quickest of the five.
+func unavailableForAll(body []byte, orders int) *Problem {
+	if len(body) == 0 || body[0] == verdictApplied {
+		return nil
+	}
+	verdicts, err := ParseVerdicts(body, orders)
+	answered := func(v Verdict) bool { return v.Problem == nil || v.Problem.Code != CodeUnavailable }
+	if err != nil || len(verdicts) == 0 || slices.ContainsFunc(verdicts, answered) {
+		return nil
+	}
+	return verdicts[0].Problem
+}
+
 // A Verdict is a node's answer to one order: a Problem, or else a Receipt.
 //
 // The answer to a batch is a verdict for each order, in order. Each begins with

@@ -161,7 +161,11 @@ func (c *call) attempt(ctx context.Context, n *node, chosen choice) reply {
 	start := time.Now()
 	status, body, left, err := n.wires.exchange(c.prepare(ctx, n, c.request, bytes.NewReader(c.request.body)))
 	problem := c.judge(c.request, status, body, left, err)
-	c.ended(ctx, n, chosen, start, problem)
+	ofNode := problem
+	if problem == nil && c.request.isBatch() {
+		ofNode = unavailableForAll(body, c.request.orders)
+	}
+	c.ended(ctx, n, chosen, start, ofNode)
 	return reply{n, body, problem}
 }
 

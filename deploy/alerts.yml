@@ -78,7 +78,7 @@ groups:
         expr: min by (region, peer) (islandline_last_heard_seconds) > 7 * 86400
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.region }} has not heard from {{ $labels.peer }} for a week."
+          summary: "{{ $labels.region }} has not heard from {{ $labels.peer }} for a week, or ever."
       - alert: ExportsStuck
         expr: min by (region, peer) (islandline_oldest_pending_seconds) > 25 * 86400
         labels: {severity: warning}

@@ -3,14 +3,17 @@ package api
 import (
 	"cmp"
 	"context"
+	"math"
 	"net/http"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
 
+	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/httpd"
 	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/lobby"
 	"kestrelsound.coop/islandline/internal/store"
 )
 
@@ -24,7 +27,25 @@ const (
 	keyFeeds = 32
 	// frozenFeeds lets the holder of a frozen account watch for the thaw.
 	frozenFeeds = 2
+	// purseFeeds is enough for one traveller's devices, and keeps her from taking her region's share.
+	purseFeeds = 8
 )
+
+// A feedRoom shares the feeds of one kind among accounts. Another region can open any number of
+// purses for nothing, so those also share a quarter of it, by their home regions.
+type feedRoom struct {
+	accounts *lobby.Lobby[charter.AccountID]
+	homes    *lobby.Lobby[charter.RegionID]
+}
+
+func newFeedRoom(feeds int64) *feedRoom {
+	return &feedRoom{
+		accounts: lobby.New[charter.AccountID](feeds, accountFeeds),
+		homes:    lobby.New[charter.RegionID](feeds/4, feeds/4),
+	}
+}
+
+func (r *feedRoom) evictions() uint64 { return r.accounts.Evictions() + r.homes.Evictions() }
 
 func (s *Server) addFeedRoutes() {
 	parameters := []*huma.Param{
@@ -139,13 +160,21 @@ func (f *feed) begin(view *store.View, account ledger.Account) error {
 }
 
 func (f *feed) takeSeat(account ledger.Account) error {
+	if f.watch.Earlier() >= keyFeeds {
+		return errBusy
+	}
 	most := int64(accountFeeds)
+	if account.Visitor() {
+		most = purseFeeds
+		f.homeSeat = f.room.homes.TryEnter(account.Home.Region, math.MaxInt64, f.watch.End)
+		if f.homeSeat == nil {
+			return errBusy
+		}
+	}
 	if account.Stopped() {
 		most = frozenFeeds
 	}
-	if f.watch.Earlier() < keyFeeds {
-		f.seat = f.room.TryEnter(account.ID, most, f.watch.End)
-	}
+	f.seat = f.room.accounts.TryEnter(account.ID, most, f.watch.End)
 	if f.seat == nil {
 		return errBusy
 	}

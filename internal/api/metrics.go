@@ -1,6 +1,7 @@
 package api
 
 import (
+	"math"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -46,9 +47,9 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	usage := c.http.Usage()
 	own.gauge("connections_open", "Clients that are connected, idle or not.", float64(usage.Connections))
 	own.gauge("requests_open", "Requests whose answers have yet to be made or read.", float64(usage.Requests))
-	own.gauge("feeds_open", "Feeds that tills, wallets and programs are following.", float64(c.screens.Held()+c.programs.Held()))
+	own.gauge("feeds_open", "Feeds that tills, wallets and programs are following.", float64(c.screens.accounts.Held()+c.programs.accounts.Held()))
 	own.counter("evictions_total", "Idle connections, slow requests, unread answers and feeds dropped to make room.",
-		usage.Evictions+c.arriving.Evictions()+c.screens.Evictions()+c.programs.Evictions())
+		usage.Evictions+c.arriving.Evictions()+c.screens.evictions()+c.programs.evictions())
 	if certificate, err := c.config.Certificate(); err == nil && certificate.Leaf != nil {
 		own.gauge("api_certificate_expiry_seconds", "When the API's certificate lapses.", float64(certificate.Leaf.NotAfter.Unix()))
 	}
@@ -90,9 +91,11 @@ func (s series) peer(peer client.PeerStatus, now charter.Time) {
 	if peer.OldestPending != 0 {
 		s.gauge("oldest_pending_seconds", "The age of the oldest pending export.", seconds(now-peer.OldestPending))
 	}
+	silence := math.Inf(1)
 	if peer.LastHeard != 0 {
-		s.gauge("last_heard_seconds", "How long ago the peer was last heard.", seconds(now-peer.LastHeard))
+		silence = seconds(now - peer.LastHeard)
 	}
+	s.gauge("last_heard_seconds", "How long ago the peer was last heard, or +Inf if it never was.", silence)
 	if peer.Cap != nil {
 		s.gauge("inflow_cap_ratio", "Net inflow from the peer, over its cap.", float64(peer.Inflow)/float64(*peer.Cap))
 	}

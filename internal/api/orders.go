@@ -31,7 +31,11 @@ func (s *Server) addOrderRoutes() {
 // fast, and refuses a field that is given twice where a proxy might read the other.
 func (s *Server) parsePayment(body []byte) (*order.Signed, error) {
 	var payment client.Payment
-	if err := json.Unmarshal(body, &payment, json.RejectUnknownMembers(true)); err != nil {
+	err := json.Unmarshal(body, &payment, json.RejectUnknownMembers(true))
+	if errors.Is(err, json.ErrUnknownName) {
+		return nil, refuse(client.CodeTooNew, "the payment has a field that is misspelt, or newer than this node: %.200v", err)
+	}
+	if err != nil {
 		return nil, refuse(client.CodeMalformed, "the payment is unreadable: %.200v", err)
 	}
 	network := s.node.Charter()
@@ -39,6 +43,10 @@ func (s *Server) parsePayment(body []byte) (*order.Signed, error) {
 		return nil, order.ErrWrongNetwork
 	}
 	from, err := network.ParseAddress(payment.From)
+	if errors.Is(err, charter.ErrAddress) && !errors.Is(err, charter.ErrNoRegion) && payment.Network == (charter.NetworkID{}) {
+		// Only the address's check characters say which network is meant, and there it may be paid.
+		return nil, refuse(client.CodeWrongNetwork, "the payment names no network, and its payer is not of this one: %v", err)
+	}
 	if err != nil {
 		return nil, err
 	}

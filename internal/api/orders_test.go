@@ -92,7 +92,7 @@ func TestABadPaymentGetsAClearErrorAndLeavesItsIDFree(t *testing.T) {
 		{"amount", 5.5, client.CodeMalformed},
 		{"amount", charter.MaxAmount + 1, client.CodeMalformed},
 		{"amount", 1e30, client.CodeMalformed},
-		{"ammount", 5, client.CodeMalformed},
+		{"ammount", 5, client.CodeTooNew},
 		{"id", "7f3a", client.CodeMalformed},
 		{"memo", strings.Repeat("x", 141), client.CodeMalformed},
 		{"memo", strings.Repeat("x", 5000), client.CodeTooLarge},

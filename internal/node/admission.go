@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -133,7 +134,11 @@ func (a *admission) leave(signed *order.Signed, t ticket, answer *Answer) {
 		return
 	}
 	a.wasted[who]++
-	if max(held.orders, a.wasted[who]) > who.mostOrders()/2 || held.bytes > payerBytesInFlight/2 {
+	payerCrowded := max(held.orders, a.wasted[who]) > who.mostOrders()/2 || held.bytes > payerBytesInFlight/2
+	// Forgeries in many names can fill the node while each payer's share is nearly empty.
+	// Copies do not count here, since honest clients send many to a node that is crowded.
+	nodeCrowded := a.total.orders > maxOrdersInFlight/2 || a.total.bytes > maxBytesInFlight/2
+	if payerCrowded || nodeCrowded && errors.Is(answer.Err, order.ErrSignature) {
 		a.besieged[who] = siege
 	}
 }

@@ -97,3 +97,22 @@ func TestALimitedKeysOtherOrdersDoNotKeepItsOwnerOut(t *testing.T) {
 	}
 	t.Errorf("the owner still gets %v", err)
 }
+
+// Nothing is wrong with such an order but its time, so each copy would pass a check of its signature.
+func TestCopiesOfAnOrderForAFutureGenerationDoNotKeepItsPayerOut(t *testing.T) {
+	region := village(t)
+	early := pay(region, 1, 2, 1).Order
+	early.Generation = 1
+	seen, err := early.Sign(region.Member(1))
+	if err != nil {
+		t.Fatal(err)
+	}
+	rush := append(slices.Repeat([]*order.Signed{seen}, 1000), pay(region, 1, 2, 1))
+	through := region.Any()
+	for range 20 { // The node may be taken in at first.
+		if err = through.Submit(nodetest.Patience(t), rush...)[1000].Err; err == nil {
+			return
+		}
+	}
+	t.Errorf("after twenty rushes of copies the payer still gets: %v", err)
+}
