@@ -14,6 +14,8 @@ import (
 	"kestrelsound.coop/islandline/order"
 )
 
+const batchesPath = "/v1/batches"
+
 // The bounds of one batch request.
 const (
 	MaxBatch      = 1024
@@ -78,7 +80,7 @@ func (b *batch) pause(open []int, round int) time.Duration {
 
 // send submits as many of the open orders as fit in a request, and returns how many.
 func (b *batch) send(ctx context.Context, c *Client, open []int) int {
-	r := post("/v1/batches", make([]byte, 0, 200*min(len(open), MaxBatch)))
+	r := post(batchesPath, make([]byte, 0, 200*min(len(open), MaxBatch)))
 	for _, i := range open {
 		if r.orders == MaxBatch || len(r.body)+b.orders[i].Size() > MaxBatchBytes {
 			break

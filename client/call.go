@@ -162,7 +162,7 @@ func (c *call) attempt(ctx context.Context, n *node, chosen choice) reply {
 	status, body, left, err := n.wires.exchange(c.prepare(ctx, n, c.request, bytes.NewReader(c.request.body)))
 	problem := c.judge(c.request, status, body, left, err)
 	ofNode := problem
-	if problem == nil && c.request.isBatch() {
+	if problem == nil && c.request.path == batchesPath {
 		ofNode = unavailableForAll(body, c.request.orders)
 	}
 	c.ended(ctx, n, chosen, start, ofNode)
