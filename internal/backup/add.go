@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"slices"
 	"strings"
 
+	"kestrelsound.coop/islandline/internal/durable"
 	"kestrelsound.coop/islandline/internal/store"
 	"kestrelsound.coop/islandline/internal/store/chunked"
 	"kestrelsound.coop/islandline/internal/store/volume"
@@ -41,6 +43,9 @@ func (d Dir) Add(from Source, follows func(next, last store.SnapshotInfo) error)
 	defer unlock.Close()
 	defer d.FS.Remove(d.path(partialState))
 	defer d.FS.Remove(d.path(partialFile))
+	if err := d.settle(); err != nil {
+		return Added{}, err
+	}
 	last, err := d.Newest()
 	if errors.Is(err, ErrEmpty) {
 		err = d.checkKey()
@@ -100,10 +105,7 @@ func (d Dir) prepare() (io.Closer, error) {
 		return nil, errors.New("it holds other things than backups")
 	}
 	for _, dir := range []string{volumesDir, idsDir} {
-		if err := d.FS.MkdirAll(d.path(dir), 0o700); err != nil {
-			return nil, err
-		}
-		if err := errors.Join(chunked.SyncDir(d.FS, d.Path), chunked.SyncDir(d.FS, parent)); err != nil {
+		if err := durable.MakeDir(d.FS, d.path(dir), 0o700); err != nil {
 			return nil, err
 		}
 	}
@@ -112,6 +114,37 @@ func (d Dir) prepare() (io.Closer, error) {
 		return nil, fmt.Errorf("another backup may be under way there: %w", err)
 	}
 	return lock, nil
+}
+
+// settle finishes what an interrupted run left. One that was killed may have named a file and
+// not synced it since. One whose drive was pulled may have left a name with no content.
+func (d Dir) settle() error {
+	numbers, err := d.states()
+	if err != nil {
+		return err
+	}
+	var paths []string
+	for _, dir := range []string{idsDir, volumesDir} {
+		files, err := d.files(dir)
+		if err != nil {
+			return err
+		}
+		paths = slices.AppendSeq(paths, maps.Keys(files))
+	}
+	for _, number := range numbers {
+		paths = append(paths, d.path(stateName(number)))
+	}
+	for _, path := range paths {
+		if d.isEmpty(path) {
+			err = durable.Remove(d.FS, path)
+		} else {
+			err = durable.SyncFile(d.FS, path)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // isForeign tells a node's store, which has directories of the same names.
@@ -145,10 +178,6 @@ func (d Dir) held() (store.Held, error) {
 		}
 		for _, hash := range files {
 			held[hash] = true
-		}
-		// A run that was killed may have named a file, and not synced the name.
-		if err := chunked.SyncDir(d.FS, d.path(dir)); err != nil {
-			return nil, err
 		}
 	}
 	return held, nil
@@ -198,10 +227,7 @@ func (b *Backup) takeFiles(from io.Reader, held store.Held) error {
 
 // name makes a synced file count, durably.
 func (d Dir) name(partial, path string) error {
-	if err := d.FS.Rename(d.path(partial), path); err != nil {
-		return err
-	}
-	return chunked.SyncDir(d.FS, d.FS.PathDir(path))
+	return durable.Rename(d.FS, d.path(partial), path)
 }
 
 // prune deletes what only backups before the last two needed. What it fails to is left for the next.
@@ -209,10 +235,10 @@ func (d Dir) prune(last, next *Backup) {
 	numbers, err := d.states()
 	for _, number := range numbers {
 		if number < last.number {
-			err = errors.Join(err, d.FS.Remove(d.path(stateName(number))))
+			err = errors.Join(err, durable.Remove(d.FS, d.path(stateName(number))))
 		}
 	}
-	if err != nil || chunked.SyncDir(d.FS, d.Path) != nil {
+	if err != nil {
 		return // A state that is still there keeps its files.
 	}
 	unwanted, _ := d.files(idsDir)
@@ -220,7 +246,7 @@ func (d Dir) prune(last, next *Backup) {
 		delete(unwanted, d.idFilePath(file))
 	}
 	for path := range unwanted {
-		_ = d.FS.Remove(path)
+		_ = durable.Remove(d.FS, path)
 	}
 }
 

@@ -8,7 +8,7 @@
 //	volumes/NUMBER-HASH.age  a closed volume of history
 //
 // Each is an ordinary file of https://age-encryption.org, and is synced before it gets its
-// name. A state gets its name last of all. So whatever has a name is whole, a backup that
+// name. A state gets its name last of all. So whatever has a name is whole or empty, a backup that
 // is interrupted harms no earlier one, and the next need not fetch again what had come.
 //
 // The newest two states are kept, with their id files. No volume is ever deleted.
@@ -46,6 +46,9 @@ func (d Dir) volumePath(label volume.Label) string {
 // ErrEmpty means that no backup has been finished in a directory.
 var ErrEmpty = errors.New("it holds no finished backup")
 
+// ErrCutShort means that the newest state has a name and no content.
+var ErrCutShort = errors.New("it is empty, as when a drive is pulled during a backup. Delete it, and the backup before it serves")
+
 // A Dir is a directory of one region's backups, all under one key.
 type Dir struct {
 	FS   vfs.FS
@@ -55,6 +58,11 @@ type Dir struct {
 
 func (d Dir) path(names ...string) string {
 	return d.FS.PathJoin(append([]string{d.Path}, names...)...)
+}
+
+func (d Dir) isEmpty(path string) bool {
+	found, err := d.FS.Stat(path)
+	return err == nil && found.Size() == 0
 }
 
 // states returns their numbers, oldest first.
@@ -88,6 +96,9 @@ func (d Dir) Newest() (*Backup, error) {
 		return nil, fmt.Errorf("%s: %w", d.Path, ErrEmpty)
 	}
 	b := &Backup{dir: d, number: slices.Max(numbers)}
+	if path := d.path(stateName(b.number)); d.isEmpty(path) {
+		return nil, fmt.Errorf("%s: %w", path, ErrCutShort)
+	}
 	rows := b.rows()
 	defer rows.Close()
 	b.SnapshotInfo, err = store.VerifyRows(rows)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -14,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"kestrelsound.coop/islandline/internal/backup"
+	"kestrelsound.coop/islandline/internal/disktest"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
 	"kestrelsound.coop/islandline/internal/store"
@@ -308,4 +310,50 @@ func TestARefusedBackupChangesNothing(t *testing.T) {
 	try("/unmounted/nightly", d.Key, nil, "not exist")
 	defer must(fs.Lock("/nightly/lock")).Close()
 	try("/nightly", d.Key, nil, "under way")
+}
+
+func TestABackupsStickMayBePulledAtAnyStep(t *testing.T) {
+	r, memory := newRegion(t), vfs.NewMem()
+	d := newDir(memory)
+	must(d.Add(r.passDays(1).source, always))
+	must(d.Add(r.passDays(1).source, always))
+	yesterday, today := r.whole(), r.passDays(2).whole()
+	plugIn := func(image disktest.Image) backup.Dir {
+		fs := vfs.NewMem()
+		for path, content := range image {
+			must(0, fs.MkdirAll(fs.PathDir(path), 0o700))
+			write(fs, path, content)
+		}
+		return on(fs, d)
+	}
+	stick := disktest.NewStick(memory, "/")
+	var wrecks []disktest.Image
+	stick.Step = func() {
+		for _, image := range stick.Pull() {
+			if !slices.ContainsFunc(wrecks, func(seen disktest.Image) bool { return maps.Equal(seen, image) }) {
+				wrecks = append(wrecks, image)
+			}
+		}
+	}
+	must(on(stick, d).Add(r.source, always))
+	for _, image := range stick.Pull() {
+		if held, err := restore(plugIn(image)); !bytes.Equal(held, today) {
+			t.Fatalf("a backup that was said to be made did not outlast the pull: %v", err)
+		}
+	}
+	for i, wreck := range wrecks {
+		again := plugIn(wreck)
+		must(again.Add(r.source, always))
+		if !bytes.Equal(must(restore(again)), today) {
+			t.Fatalf("cut %d: the next backup is wrong", i)
+		}
+		held, err := restore(plugIn(wreck))
+		if errors.Is(err, backup.ErrCutShort) {
+			delete(wreck, "/nightly/state-00000003.age")
+			held, err = restore(plugIn(wreck))
+		}
+		if !bytes.Equal(held, yesterday) && !bytes.Equal(held, today) {
+			t.Fatalf("cut %d: no backup is left: %v", i, err)
+		}
+	}
 }

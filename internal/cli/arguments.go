@@ -9,7 +9,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"kestrelsound.coop/islandline/internal/home"
+	"kestrelsound.coop/islandline/internal/durable"
 )
 
 // mayBeEmpty names the arguments that are free text.
@@ -45,11 +45,11 @@ func isEmpty(value reflect.Value) bool {
 
 // saveNew writes a file that an argument names, and replaces nothing that is there.
 func saveNew(path string, content []byte) error {
-	if held, err := os.ReadFile(path); err == nil && bytes.Equal(held, content) {
-		return nil // The command is being run again.
-	}
-	err := home.CreateFile(path, content, 0o600)
+	err := durable.CreateFile(path, content, 0o600)
 	if errors.Is(err, fs.ErrExist) {
+		if held, err := os.ReadFile(path); err == nil && bytes.Equal(held, content) {
+			return nil // The command is being run again.
+		}
 		return usagef("%s exists, and was left as it is", path).hinting("move it away, or give another name")
 	}
 	return err

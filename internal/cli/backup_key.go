@@ -12,7 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"kestrelsound.coop/islandline/internal/backup"
-	"kestrelsound.coop/islandline/internal/home"
+	"kestrelsound.coop/islandline/internal/durable"
 )
 
 type backupKeyFlag struct {
@@ -41,14 +41,16 @@ func (f backupKeyFlag) dir(s *session, path string) (backup.Dir, error) {
 // backup may be interrupted. It makes none where a key was named, or something was kept.
 func (f backupKeyFlag) makeIfFirst(s *session, path string) error {
 	kept, _ := os.ReadDir(path)
-	if f.BackupKey != "" || exists(f.path(s)) || len(kept) > 0 {
+	if f.BackupKey != "" || len(kept) > 0 {
 		return nil
 	}
 	text, err := backup.NewKey()
 	if err != nil {
 		return err
 	}
-	if err := home.CreateFile(f.path(s), text, 0o600); err != nil {
+	if err := durable.CreateFile(f.path(s), text, 0o600); errors.Is(err, fs.ErrExist) {
+		return nil
+	} else if err != nil {
 		return err
 	}
 	fmt.Fprintf(s.stderr, "Made the key %s. NO BACKUP CAN BE RESTORED WITHOUT IT: copy it now to two other buildings, "+

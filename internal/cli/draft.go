@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"kestrelsound.coop/islandline/charter"
-	"kestrelsound.coop/islandline/internal/home"
+	"kestrelsound.coop/islandline/internal/durable"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -49,7 +49,7 @@ func (f draftFlags) writeDocument(s *session, document []byte, meaning string) e
 }
 
 func createDraft(path string, document []byte) error {
-	err := home.CreateFile(path, document, 0o644)
+	err := durable.CreateFile(path, document, 0o644)
 	if errors.Is(err, fs.ErrExist) {
 		return usagef("%s exists, and may hold signatures", path).hinting("name another file")
 	}

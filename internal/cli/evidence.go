@@ -2,9 +2,10 @@ package cli
 
 import (
 	"fmt"
-	"os"
 	"path/filepath"
 	"strings"
+
+	"kestrelsound.coop/islandline/internal/durable"
 )
 
 type evidenceCommand struct {
@@ -25,7 +26,7 @@ func (c evidenceCommand) Run(s *session) error {
 	} else if len(halts) == 0 {
 		return s.report(fields{"halts": 0}, "%s has halted no stream.", by.region.Name)
 	}
-	if err := os.MkdirAll(c.Into, 0o700); err != nil {
+	if err := durable.MakeDir(durable.Local, c.Into, 0o700); err != nil {
 		return err
 	}
 	for i, halt := range halts {
@@ -50,7 +51,7 @@ func (c evidenceCommand) keepRivals(s *session, by *actor) error {
 		return err
 	}
 	for _, rival := range rivals {
-		if err := os.MkdirAll(c.Into, 0o700); err != nil {
+		if err := durable.MakeDir(durable.Local, c.Into, 0o700); err != nil {
 			return err
 		}
 		file := filepath.Join(c.Into, fmt.Sprintf("%s-rival-%d", by.region.Name, rival.Number))

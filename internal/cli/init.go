@@ -16,6 +16,7 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/consensus"
+	"kestrelsound.coop/islandline/internal/durable"
 	"kestrelsound.coop/islandline/internal/home"
 )
 
@@ -173,7 +174,7 @@ func (c initCertificateCommand) Run(s *session) error {
 			return err
 		}
 		file := strings.TrimSuffix(path, ".card") + ".crt"
-		if err := home.WriteFile(file, certificate, 0o644); err != nil {
+		if err := durable.WriteFile(file, certificate, 0o644); err != nil {
 			return err
 		}
 		s.report(fields{"file": file}, "%s is for node %d of %s.", file, card.Node.ID, card.Region)

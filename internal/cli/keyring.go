@@ -9,6 +9,7 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/durable"
 	"kestrelsound.coop/islandline/internal/home"
 )
 
@@ -40,6 +41,7 @@ func (s *session) candidates() (keys []heldKey, err error) {
 	names := []string{s.As}
 	if s.As == "" {
 		names, _ = filepath.Glob(s.path("keys", "*.key"))
+		names = slices.DeleteFunc(names, func(path string) bool { return !durable.Exists(path) })
 	}
 	for _, name := range names {
 		key, err := s.readKey(name)

@@ -15,7 +15,7 @@ import (
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/courier/drive"
-	"kestrelsound.coop/islandline/internal/home"
+	"kestrelsound.coop/islandline/internal/durable"
 )
 
 const (
@@ -121,7 +121,7 @@ func writeLogbook(path string, spans []cargo.Span) {
 	merged := cargo.Spans{}
 	merged.Add(spans...)
 	if text, err := json.Marshal(merged.List()); err == nil {
-		_ = home.WriteFile(path, text, 0o600)
+		_ = durable.WriteFile(path, text, 0o600)
 	}
 }
 

@@ -11,7 +11,7 @@ import (
 	"path/filepath"
 	"syscall"
 
-	"kestrelsound.coop/islandline/internal/home"
+	"kestrelsound.coop/islandline/internal/durable"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -60,7 +60,7 @@ func (s *session) save(signed *order.Signed) (savedOrder, error) {
 	switch {
 	case damaged != nil: // It is new, or else only its name says what was sent.
 		_, err := file.WriteAt(encodeOrder(signed), 0)
-		err = errors.Join(err, file.Sync(), home.SyncDir(s.path("orders")), home.SyncDir(s.path()))
+		err = errors.Join(err, file.Sync(), durable.Sync(durable.Local, file.Name()))
 		if err != nil {
 			saved.leaveAsFound()
 			return savedOrder{}, notSaved(err)
@@ -92,7 +92,7 @@ func notSaved(err error) error {
 // openLocked opens or makes a file, waits for its lock, and reads it. The last holder
 // of the lock may have removed the file meanwhile, and then it is made again.
 func openLocked(path string) (*os.File, []byte, error) {
-	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+	if err := durable.MakeDir(durable.Local, filepath.Dir(path), 0o700); err != nil {
 		return nil, nil, err
 	}
 	for {

@@ -6,7 +6,7 @@ import (
 	"os"
 
 	"kestrelsound.coop/islandline/internal/consensus"
-	"kestrelsound.coop/islandline/internal/home"
+	"kestrelsound.coop/islandline/internal/durable"
 	"kestrelsound.coop/islandline/internal/node"
 )
 
@@ -38,7 +38,7 @@ func (c salvageBackupCommand) Run(s *session) error {
 	}
 	defer os.RemoveAll(scratch)
 	var replayed consensus.Replayed
-	err = home.StreamNewFile(c.File, 0o600, func(file io.Writer) (err error) {
+	err = durable.StreamNewFile(c.File, 0o600, func(file io.Writer) (err error) {
 		replayed, err = node.Salvage(config, scratch, c.extent(), file)
 		return err
 	})

@@ -9,7 +9,7 @@ import (
 	"strings"
 
 	"kestrelsound.coop/islandline/charter"
-	"kestrelsound.coop/islandline/internal/home"
+	"kestrelsound.coop/islandline/internal/durable"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -57,7 +57,7 @@ func (c signCommand) Run(s *session) error {
 	if document, err = draft.sign(key.Secret); err != nil {
 		return err
 	}
-	if err := home.WriteFile(c.File, document, 0o644); err != nil {
+	if err := durable.WriteFile(c.File, document, 0o644); err != nil {
 		return err
 	}
 	return s.report(fields{"file": c.File, "key": key.Secret.Key()}, "Signed %s as %s.", c.File, key.name)
@@ -85,7 +85,7 @@ func (s *session) readDraftCharter(document []byte) (draft, error) {
 		meaning:  describeCharter(founding) + "\n" + describeFingerprint(founding),
 		entitled: founding.Trustees.Keys,
 		sign: func(secret *charter.Secret) ([]byte, error) {
-			if err := os.MkdirAll(s.path(), 0o700); err != nil {
+			if err := durable.MakeDir(durable.Local, s.path(), 0o700); err != nil {
 				return nil, err
 			}
 			if err := s.pin(founding); err != nil {

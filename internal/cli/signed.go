@@ -8,7 +8,7 @@ import (
 	"path/filepath"
 
 	"kestrelsound.coop/islandline/charter"
-	"kestrelsound.coop/islandline/internal/home"
+	"kestrelsound.coop/islandline/internal/durable"
 )
 
 // Two amendments of one charter, each signed by a quorum, fork it. If a quorum is
@@ -23,7 +23,7 @@ func (s *session) signedFile(amendment charter.Amendment, signer charter.Key) st
 func (s *session) checkNoRivalSigned(amendment charter.Amendment, signer charter.Key) error {
 	path := s.signedFile(amendment, signer)
 	document, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, fs.ErrNotExist) || err == nil && len(document) == 0 {
 		return nil
 	} else if err != nil {
 		return err
@@ -42,8 +42,8 @@ func (s *session) checkNoRivalSigned(amendment charter.Amendment, signer charter
 // noteSigned must come before the signature leaves this process.
 func (s *session) noteSigned(amendment charter.Amendment, signer charter.Key) error {
 	path := s.signedFile(amendment, signer)
-	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+	if err := durable.MakeDir(durable.Local, filepath.Dir(path), 0o700); err != nil {
 		return err
 	}
-	return home.WriteFile(path, amendment.Draft(), 0o644)
+	return durable.WriteFile(path, amendment.Draft(), 0o644)
 }

@@ -10,10 +10,13 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"io/fs"
 	"net"
 	"os"
 	"path/filepath"
 	"time"
+
+	"kestrelsound.coop/islandline/internal/durable"
 )
 
 const (
@@ -40,10 +43,14 @@ type Authority struct {
 // CreateAuthority makes an authority in dir for names under domain, and for
 // the other hosts, which only a rehearsal needs.
 func CreateAuthority(dir, cooperative, domain string, hosts ...string) (*Authority, error) {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := durable.MakeDir(durable.Local, dir, 0o700); err != nil {
 		return nil, err
 	}
-	key, err := createCertificateKey(filepath.Join(dir, authorityKeyFile))
+	keyFile := filepath.Join(dir, authorityKeyFile)
+	key, err := createCertificateKey(keyFile)
+	if errors.Is(err, fs.ErrExist) && !durable.Exists(filepath.Join(dir, AuthorityFile)) {
+		key, err = readCertificateKey(keyFile) // An earlier attempt was cut short.
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -65,7 +72,7 @@ func CreateAuthority(dir, cooperative, domain string, hosts ...string) (*Authori
 	if err != nil {
 		return nil, err
 	}
-	if err := WriteFile(filepath.Join(dir, AuthorityFile), certificate, public); err != nil {
+	if err := durable.WriteFile(filepath.Join(dir, AuthorityFile), certificate, public); err != nil {
 		return nil, err
 	}
 	return OpenAuthority(dir)
@@ -173,7 +180,7 @@ func createCertificateKey(path string) (*ecdsa.PrivateKey, error) {
 	if err != nil {
 		return nil, err
 	}
-	return key, CreateFile(path, pem.EncodeToMemory(&pem.Block{Type: "EC PRIVATE KEY", Bytes: encoded}), secret)
+	return key, durable.CreateFile(path, pem.EncodeToMemory(&pem.Block{Type: "EC PRIVATE KEY", Bytes: encoded}), secret)
 }
 
 func readCertificateKey(path string) (*ecdsa.PrivateKey, error) {

@@ -26,6 +26,7 @@ import (
 	"path/filepath"
 
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/durable"
 )
 
 const (
@@ -50,14 +51,15 @@ type Home struct {
 // config is written last, so a home that lacks one was cut short, and Create
 // finishes it with the secrets that it finds.
 func Create(dir string, config Config) (*Home, error) {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := durable.MakeDir(durable.Local, dir, 0o700); err != nil {
 		return nil, err
 	}
 	h := &Home{Dir: dir, Config: config}
-	for _, name := range []string{configFile, charterFile} {
-		if _, err := os.Lstat(h.path(name)); !errors.Is(err, fs.ErrNotExist) {
-			return nil, cmp.Or(err, fmt.Errorf("%s: %w", h.path(name), fs.ErrExist))
-		}
+	if durable.Exists(h.path(configFile)) {
+		return nil, fmt.Errorf("%s: %w", h.path(configFile), fs.ErrExist)
+	}
+	if _, err := os.Lstat(h.CharterFile()); !errors.Is(err, fs.ErrNotExist) {
+		return nil, cmp.Or(err, fmt.Errorf("%s: %w", h.CharterFile(), fs.ErrExist))
 	}
 	if err := h.createKeys(); err != nil {
 		return nil, err
@@ -67,15 +69,7 @@ func Create(dir string, config Config) (*Home, error) {
 
 // createKeys makes whichever secrets the home lacks.
 func (h *Home) createKeys() error {
-	for _, name := range []string{keysFile, apiKeyFile} {
-		// A crash may leave a file's name without its content.
-		if info, err := os.Stat(h.path(name)); err == nil && info.Size() == 0 {
-			if err := os.Remove(h.path(name)); err != nil {
-				return err
-			}
-		}
-	}
-	err := CreateFile(h.path(keysFile), marshal(charter.NewNodeKeys()), secret)
+	err := durable.CreateFile(h.path(keysFile), marshal(charter.NewNodeKeys()), secret)
 	if err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
@@ -114,10 +108,10 @@ func (h *Home) Save() error {
 	if err != nil {
 		return err
 	}
-	if err := WriteFile(h.CardFile(), marshal(card), public); err != nil {
+	if err := durable.WriteFile(h.CardFile(), marshal(card), public); err != nil {
 		return err
 	}
-	return WriteFile(h.path(configFile), marshal(h.Config), public)
+	return durable.WriteFile(h.path(configFile), marshal(h.Config), public)
 }
 
 // Join installs a charter that names this node, and its API certificate. Both
@@ -146,7 +140,7 @@ func (h *Home) Join(papers *Papers, certificate []byte) error {
 	if err := h.checkCertificate(certificate, papers.Current.Authority, region.Hostname); err != nil {
 		return err
 	}
-	if err := WriteFile(h.CertificateFile(), certificate, public); err != nil {
+	if err := durable.WriteFile(h.CertificateFile(), certificate, public); err != nil {
 		return err
 	}
 	return papers.Write(h.CharterFile())

@@ -13,6 +13,7 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/charter/chartertest"
+	"kestrelsound.coop/islandline/internal/durable"
 	"kestrelsound.coop/islandline/internal/home"
 )
 
@@ -130,10 +131,10 @@ func TestSecretsAreNeverReplacedNorReadableByOthers(t *testing.T) {
 
 func TestAFailedWriteLeavesTheOldFileAndNoOther(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "backup")
-	if err := home.WriteFile(path, []byte("old"), 0o600); err != nil {
+	if err := durable.WriteFile(path, []byte("old"), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	err := home.StreamFile(path, 0o600, func(w io.Writer) error {
+	err := durable.StreamFile(path, 0o600, func(w io.Writer) error {
 		io.WriteString(w, "half of the new")
 		return io.ErrUnexpectedEOF
 	})

@@ -1,6 +1,8 @@
 package home
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -8,6 +10,7 @@ import (
 	"strings"
 
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/durable"
 )
 
 // A KeyFile is one person's secret, with the account it is usually used for.
@@ -17,22 +20,31 @@ type KeyFile struct {
 }
 
 // Create writes a new key file, NAME.key, and its public half beside it as
-// NAME.pub. It fails with fs.ErrExist rather than replace either.
+// NAME.pub. It fails with fs.ErrExist rather than replace either, but gives
+// a key that a cut left without its public half that half first.
 func (k KeyFile) Create(path string) error {
-	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+	if err := durable.MakeDir(durable.Local, filepath.Dir(path), 0o700); err != nil {
 		return err
 	}
-	if _, err := os.Lstat(PublicKeyFile(path)); err == nil {
+	if durable.Exists(PublicKeyFile(path)) && !durable.Exists(path) {
 		return &fs.PathError{Op: "create", Path: PublicKeyFile(path), Err: fs.ErrExist}
 	}
-	if err := CreateFile(path, marshal(k), secret); err != nil {
-		return err
+	err := durable.CreateFile(path, marshal(k), secret)
+	if err == nil {
+		return k.writePublic(path)
 	}
-	return WriteFile(PublicKeyFile(path), fmt.Appendln(nil, k.Secret.Key()), public)
+	if found, unread := ReadKeyFile(path); unread == nil && errors.Is(err, fs.ErrExist) {
+		return cmp.Or(found.writePublic(path), err)
+	}
+	return err
+}
+
+func (k KeyFile) writePublic(path string) error {
+	return durable.CreateFile(PublicKeyFile(path), fmt.Appendln(nil, k.Secret.Key()), public)
 }
 
 // Update rewrites a key file after a change to its account.
-func (k KeyFile) Update(path string) error { return WriteFile(path, marshal(k), secret) }
+func (k KeyFile) Update(path string) error { return durable.WriteFile(path, marshal(k), secret) }
 
 // PublicKeyFile returns the path of a key file's public half.
 func PublicKeyFile(path string) string { return strings.TrimSuffix(path, ".key") + ".pub" }

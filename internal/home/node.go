@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/durable"
 	"kestrelsound.coop/islandline/internal/node"
 )
 
@@ -49,7 +50,7 @@ func (h *Home) Node(papers *Papers, log *slog.Logger) (node.Config, error) {
 // KeepDeparted saves what node.Node.Departed returned. It is kept apart from the
 // data, so that an old copy of that cannot let a replaced node back in.
 func (h *Home) KeepDeparted(departed []charter.NodeID) error {
-	return WriteFile(h.path(departedFile), marshal(departed), public)
+	return durable.WriteFile(h.path(departedFile), marshal(departed), public)
 }
 
 // Found makes the node one of its region's founders. It works once in a home's
@@ -102,7 +103,7 @@ func isSuccessor(c *charter.Charter, region charter.RegionID, id charter.NodeID)
 // EndFounding rules out any later Found, and reports whether this was the first
 // call. A node that has ever taken part in its region must never found it.
 func (h *Home) EndFounding() (first bool, err error) {
-	err = CreateFile(h.path(foundedFile), []byte("This node must never found its region again.\n"), public)
+	err = durable.CreateFile(h.path(foundedFile), []byte("This node must never found its region again.\n"), public)
 	if errors.Is(err, fs.ErrExist) {
 		return false, nil
 	}

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/durable"
 )
 
 // Papers are a verified charter with its amendments. Their file is the signed
@@ -89,5 +90,5 @@ func (p *Papers) SameFounding(other *Papers) bool {
 
 // Write replaces a charter file.
 func (p *Papers) Write(path string) error {
-	return WriteFile(path, slices.Concat(p.founding, slices.Concat(p.Amendments...)), public)
+	return durable.WriteFile(path, slices.Concat(p.founding, slices.Concat(p.Amendments...)), public)
 }

@@ -8,6 +8,7 @@ import (
 	"os"
 
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/durable"
 )
 
 // ErrOtherCharter means that a charter does not begin with the pinned one.
@@ -18,8 +19,8 @@ var ErrOtherCharter = errors.New("this is not the founding charter that was pinn
 // counterfeit from taking its place.
 func Pin(path string, fingerprint charter.Hash) error {
 	text, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return WriteFile(path, fmt.Appendln(nil, fingerprint), public)
+	if errors.Is(err, fs.ErrNotExist) || err == nil && len(text) == 0 {
+		return durable.WriteFile(path, fmt.Appendln(nil, fingerprint), public)
 	} else if err != nil {
 		return err
 	}

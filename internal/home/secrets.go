@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/durable"
 )
 
 // Rotate adds fresh checkpoint and cargo secrets, and a TLS secret if asked,
@@ -60,6 +61,7 @@ func (h *Home) editKeys(edit func(*charter.NodeKeys)) (*charter.NodeKeys, error)
 		return nil, err
 	}
 	defer lock.Close()
+	durable.RemovePartials(h.path(keysFile))
 	keys := new(charter.NodeKeys)
 	if err := readJSON(h.path(keysFile), keys); err != nil {
 		return nil, err
@@ -67,7 +69,7 @@ func (h *Home) editKeys(edit func(*charter.NodeKeys)) (*charter.NodeKeys, error)
 	before := marshal(keys)
 	edit(keys)
 	if after := marshal(keys); !slices.Equal(after, before) {
-		return keys, WriteFile(h.path(keysFile), after, secret)
+		return keys, durable.WriteFile(h.path(keysFile), after, secret)
 	}
 	return keys, nil
 }

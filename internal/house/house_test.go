@@ -31,7 +31,7 @@ var floors = [][]string{
 	{"order"},
 	{"charter"},
 	{"internal/httpd"},
-	{"internal/schedule", "internal/wire", "internal/shabatch", "internal/watchfs", "internal/disktest", "internal/lobby", "internal/knownbug"},
+	{"internal/schedule", "internal/wire", "internal/shabatch", "internal/watchfs", "internal/disktest", "internal/lobby", "internal/knownbug", "internal/durable"},
 }
 
 // roomOf returns the entry of floors that holds pkg, and how far down it is.

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/durable"
 	"kestrelsound.coop/islandline/internal/home"
 )
 
@@ -132,7 +133,7 @@ func (l *layout) create() (*Network, error) {
 	}
 	// Written last, so that a layout cut short is never taken for a whole one.
 	text, _ := json.Marshal(l.settings)
-	if err := home.WriteFile(filepath.Join(l.Dir, settingsFile), text, 0o644); err != nil {
+	if err := durable.WriteFile(filepath.Join(l.Dir, settingsFile), text, 0o644); err != nil {
 		return nil, err
 	}
 	n, err := Open(l.Dir)

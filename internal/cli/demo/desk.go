@@ -13,7 +13,7 @@ import (
 	"strings"
 	"time"
 
-	"kestrelsound.coop/islandline/internal/home"
+	"kestrelsound.coop/islandline/internal/durable"
 	"kestrelsound.coop/islandline/internal/localnet"
 )
 
@@ -33,7 +33,7 @@ func (d *Demo) openDesks() error {
 		go server.Serve(listener)
 		d.servers = append(d.servers, server)
 	}
-	return home.WriteFile(filepath.Join(d.Network.Dir, deskFile), []byte(d.Desks[0]), 0o644)
+	return durable.WriteFile(filepath.Join(d.Network.Dir, deskFile), []byte(d.Desks[0]), 0o644)
 }
 
 // A desk is a region's door on localhost, which browsers and curl trust without

@@ -28,8 +28,11 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"kestrelsound.coop/islandline/cargo"
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/durable"
 )
 
 const (
@@ -58,6 +61,7 @@ func (p Progress) report(done, total uint64) {
 type Drive struct {
 	root    string
 	network *charter.Charter
+	disk    vfs.FS
 	create  func(path string) (writableFile, error)
 	open    func(path string) (io.ReadCloser, error)
 }
@@ -75,7 +79,7 @@ func Open(dir string, network *charter.Charter) (*Drive, error) {
 	if err := errors.Join(noLink(filepath.Dir(root)), noLink(root)); err != nil {
 		return nil, err
 	}
-	return &Drive{root: root, network: network, create: createFile, open: openFile}, nil
+	return &Drive{root: root, network: network, disk: durable.Local, create: createFile, open: openFile}, nil
 }
 
 // ErrLink means that a symbolic link stands where one of the drive's directories should.

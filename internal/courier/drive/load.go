@@ -5,13 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"slices"
 	"time"
 
 	"kestrelsound.coop/islandline/cargo"
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/durable"
 )
 
 const (
@@ -102,6 +102,7 @@ func (d *Drive) review(region charter.RegionID, manifest cargo.Manifest, loaded 
 	network, unsettled, found := d.amended(notices), cargo.Spans{}, cargo.Spans{}
 	unsettled.Add(manifest.Unsettled...)
 	files, _ := d.files("", nameFor(region)+"-")
+	files = slices.DeleteFunc(files, func(f file) bool { return !d.isOnDrive(f) })
 	loaded.Cleared += d.clearAway(files, func(parcel *cargo.Parcel) bool {
 		if parcel.Stream.Source == region && unsettled.Count(parcel.Span) == 0 {
 			return false
@@ -123,6 +124,9 @@ func (d *Drive) findRelayed(relayed []cargo.Span, network *charter.Charter, foun
 	for stream := range held {
 		files, _ := d.files(dirFor(stream.Destination), nameFor(stream.Source)+"-"+stream.Kind.String())
 		for _, f := range files {
+			if !d.isOnDrive(f) {
+				continue
+			}
 			d.read(f, func(piece cargo.Piece) {
 				if parcel := piece.Parcel; parcel != nil && held.Count(parcel.Span) > 0 && !parcel.Outdated(network) && parcel.Verify(network) == nil {
 					found.Add(parcel.Span)
@@ -137,9 +141,7 @@ func (d *Drive) clearAway(files []file, needed func(*cargo.Parcel) bool) (cleare
 	for _, f := range files {
 		keep := false
 		skipped, whole := d.read(f, func(piece cargo.Piece) { keep = piece.Parcel != nil && needed(piece.Parcel) || keep })
-		if whole && !keep && skipped.TooNew+skipped.TooOld == 0 && os.Remove(f.path) == nil {
-			// FAT has no journal: an entry that outlived its file would name another's clusters.
-			d.syncDirs(f.path)
+		if whole && !keep && skipped.TooNew+skipped.TooOld == 0 && durable.Remove(d.disk, f.path) == nil {
 			cleared++
 		}
 	}

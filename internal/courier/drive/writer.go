@@ -11,6 +11,7 @@ import (
 
 	"kestrelsound.coop/islandline/cargo"
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/durable"
 )
 
 // fileBytes is where one file ends and the next begins. It bounds what a broken
@@ -36,7 +37,7 @@ func createFile(path string) (writableFile, error) {
 	if err := noLink(filepath.Dir(path)); err != nil {
 		return nil, err
 	}
-	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
+	if err := durable.MakeDir(durable.Local, filepath.Dir(path), 0o755); err != nil {
 		return nil, err
 	}
 	return os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
@@ -87,11 +88,14 @@ func (w *writer) finish() error {
 	}
 	err := errors.Join(w.file.Sync(), w.file.Close())
 	if err == nil {
-		w.syncDirs(w.path)
+		err = durable.Sync(w.disk, w.path)
+	}
+	if err == nil {
 		w.written.add(w.pending, uint64(w.bytes))
 	}
-	if w.bytes == 0 {
-		os.Remove(w.path)
+	// After a failed sync the file still reads back whole, from the kernel's cache.
+	if w.bytes == 0 || err != nil {
+		_ = durable.Remove(w.disk, w.path)
 	}
 	w.file, w.pending, w.bytes = nil, nil, 0
 	return explain(err)
@@ -110,24 +114,22 @@ func (d *Drive) writeNotices(from charter.RegionID, frames []byte) error {
 	}
 	_, err = file.Write(frames)
 	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
-		err = os.Rename(path+".new", path)
+		err = durable.Rename(d.disk, path+".new", path)
 	}
 	if err != nil {
 		os.Remove(path + ".new")
 	}
-	d.syncDirs(path)
 	return explain(err)
 }
 
-// syncDirs makes the way to a file durable, on the systems that can.
-func (d *Drive) syncDirs(path string) {
-	for top := filepath.Dir(filepath.Dir(d.root)); path != top; {
-		path = filepath.Dir(path)
-		if dir, err := os.Open(path); err == nil {
-			dir.Sync()
-			dir.Close()
-		}
+// isOnDrive syncs a file that a load has found, since one that was killed may have only written it.
+// What is read next comes from the drive, and not from a cache that a failed sync has left clean.
+func (d *Drive) isOnDrive(f file) bool {
+	if durable.Sync(d.disk, f.path) != nil {
+		return false
 	}
+	dropCache(f.path)
+	return true
 }
 
 func explain(err error) error {
