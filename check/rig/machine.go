@@ -53,6 +53,11 @@ func (m *Machine) address(port int) string {
 // API returns where members reach the machine.
 func (m *Machine) API() string { return m.address(apiPort) }
 
+// Ports returns every address at which the machine listens.
+func (m *Machine) Ports() []string {
+	return []string{m.API(), m.address(peerPort), m.address(linkPort)}
+}
+
 func (m *Machine) move(host string) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
