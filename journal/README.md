@@ -134,6 +134,7 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | [Two seeds that failed in consensus](last-seeds.md) | Messages without end, and a successor that took the wrong vote |
 | [A sound store that was called corrupt](unmounted.md) | An unmounted disk, an error without a name, and format 3 |
 | [The final check](final-check.md) | The last full run of the storms, the simulation and the planted bugs |
+| [The outside check](outside-check.md) | Each run against the frozen list of promises, with its seeds and what broke |
 
 ## Reviews
 

@@ -1,0 +1,76 @@
+# The outside check
+
+[The check](../check/README.md) holds real nodes to a [frozen list](../check/PROMISES.md) of 64 promises. It is kept by someone who has written
+none of the product. This page has every run, failures included. No failure was played again until it passed.
+
+All ran on six cores of a 32-core virtual machine (AMD EPYC), two to five scenarios at a time, while other builds and tests ran beside them.
+"Load" is that machine's load average.
+
+## c5d6ef8
+
+The check was as it had been at e59a708, and had never met this commit. The load rose from 8 to 482.
+
+| Scenario | Seed | Broke | |
+|---|---|---|---|
+| `storm` | 4289673947 | Abandoned | The check named an order's id where [a digest is now wanted](#changes-to-the-check). Nothing had broken in its 116 s |
+| `storm`, with that mended | 4289673947 | | |
+| `gale` | 1350242267 | | |
+| `disks` | 4015186177 | **41** | [New](#three-nodes-with-marks-did-not-restart) |
+| `replace` | 3345605968 | **40, 42** | [New](#a-dead-leaver-kept-its-vote-and-a-living-one-lost-it) |
+| `wrong-leaver` | 949386762 | | Broke 43 at e59a708 |
+| `restarting-leaver` | 3907728380 | | Broke 43 at e59a708 |
+| `dismiss` | 347137250 | | |
+| `rotate` | 3634292896 | | |
+| `relay` | 2194172404 | | |
+| `restore` | 3491589972 | **34, 47** | Allowances passed their caps, and machines given up for lost acknowledged 1,212 orders |
+| `old-backup` | 1186709490 | **34, 47** | The same, with 1,047 |
+| `budget` | 347881290 | **35** | A node that had just restarted let a key past its budget. One that had been paused no longer did |
+| `market` | 4060530148 | | |
+| `limbo` | 3697887200 | | |
+| `flood` | 103913534 | | p99 210 ms and median 46 ms, at 1,500 payments a second through the 179 s of the flood. Load 210 to 263 |
+| `theft` | 3753794438 | **60** | Retired keys minted where only the amendment had arrived |
+| `fork` | 4208261911 | | |
+| `two-old-disks` | 4156788421 | **13, 14** | Acknowledged payments were lost |
+| `snapshot` | 1542421183 | **13, 14** | Acknowledged payments were lost |
+
+So nine promises broke: 13, 14, 34, 35, 40, 41, 42, 47 and 60. Six were not tried: 18, 36, 38 and 62 to 64. The other 49 held, in
+whole or in the part that is tried. Three of the nine had held in these scenarios at e59a708.
+
+### Three nodes with marks did not restart
+
+All five nodes of a region with marks on second devices lost power, and three were started. Each came up suspect, since "nothing proves that
+its disk is current", and they asked for a fourth node or a `vouch` for the whole minute that they were given. The mark is now [kept in
+memory](mark-device.md), and covers a sudden power cut only with `mark_every_write`. That was done for speed, and the runbook was changed to
+match. Promise 41 says that three nodes with marks restart a region, so the check still sets `mark_dir` alone.
+
+### A dead leaver kept its vote, and a living one lost it
+
+Node 3 was dead and node 2 alive, and both were being replaced. The successor of 2, node 7, caught up first, and took the vote of its own
+leaver. The voters became 1, 3, 4, 5 and 7: four that ran, though five machines did. When 1 and 4 were then killed, nodes 2, 5 and 7 were up
+and in reach of each other, and took no payment for the 13 s until the two came back. The other region did the same in the same run.
+
+It comes of the cure for `wrong-leaver`. Before that, a successor took the vote of whichever leaver seemed dead.
+
+### The scenarios that were added
+
+Their first runs were against c5d6ef8 too.
+
+| Scenario | Seed | Broke | |
+|---|---|---|---|
+| `clerks` | 1830353341 | **32, 38** | `pay` paid twice beside a suspended `resend`, and over a damaged saved order. A payroll left out a row of `#N/A`, and another paid 1.00 for 1,250.00 |
+| `full-disks` | 1212649522 | | |
+| `rot` | 4042079349 | | |
+| `three-rotten-logs`, a draft | 1735961193 | | No node noticed its flipped bit. Now it falls in the newest tenth of the log |
+| `three-rotten-stores`, a draft | 2590361381 | | Only one node gave up its store. Now each file has a flipped bit, and not only the largest |
+| `three-rotten-logs` | 627640596 | **40, 56** | The region had no leader after 90 s, with all five up and two sound |
+| `three-rotten-stores` | 3540919289 | **40, 56** | The same |
+| `slow-copy` | 678720261 | | |
+| `hostile` | 66565993 | | |
+
+## Changes to the check
+
+| Change | Why it is as strict |
+|---|---|
+| A cap and a thaw name the digest of the order that they replace, and not its id | The order's format changed. With the id, `storm` could not lift its cap. Every thaw was refused too, so in the other runs at c5d6ef8 a frozen account stayed frozen |
+| It is part of the main module, and `ISLANDLINE` chooses only the program | It still imports only the public packages, which `internal/house` tests |
+| Seven scenarios were added, from `clerks` to `hostile` above | The older ones are as they were |
