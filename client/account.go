@@ -26,10 +26,8 @@ type Account struct {
 
 // An AccountKey may read an account and, unless it is read-only, spend from it.
 type AccountKey struct {
-	Key      charter.Key     `json:"key"`
-	ReadOnly bool            `json:"read_only,omitempty"`
-	Daily    charter.Amount  `json:"daily,omitempty" doc:"If given, the key may only pay, and no more than this in any 24 hours"`
-	Left     *charter.Amount `json:"left,omitempty" doc:"How much of daily it may pay now"`
+	Key      charter.Key `json:"key"`
+	ReadOnly bool        `json:"read_only,omitempty"`
 }
 
 // A Purse is a region where the account has loaded a travel purse. Only that

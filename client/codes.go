@@ -13,7 +13,6 @@ type Code string
 // The commonest of the refusals that the ledger records.
 const (
 	CodeInsufficientFunds Code = "insufficient_funds"
-	CodeOverDailyLimit    Code = "over_daily_limit"
 	CodeUnknownPayee      Code = "unknown_payee"
 	CodeExpired           Code = "expired"
 	CodeAlreadySettled    Code = "already_settled"

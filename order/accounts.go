@@ -66,59 +66,15 @@ func (Enrol) Kind() Kind                { return KindEnrol }
 func (e Enrol) append(to []byte) []byte { return append(to, e.Key[:]...) }
 func readEnrol(r *wire.Reader) Body     { return Enrol{readKey(r)} }
 
-// AddKey lets another device use the account, or only read it, or only pay so much a day.
-// The key is followed by a byte that says which, and in the last case by the amount.
+// AddKey lets another device use the account, or only read it.
 type AddKey struct {
 	Key      charter.Key
 	ReadOnly bool
-	// Daily, unless zero, makes it a limited key. See [LimitKey].
-	Daily charter.Amount
 }
 
-// The bits of that byte. They exclude each other.
-const (
-	readOnlyKey = 1 << iota
-	limitedKey
-)
-
-func (AddKey) Kind() Kind { return KindAddKey }
-
-func (a AddKey) append(to []byte) []byte {
-	to = append(to, a.Key[:]...)
-	var rights byte
-	if a.ReadOnly {
-		rights = readOnlyKey
-	}
-	if a.Daily == 0 {
-		return append(to, rights)
-	}
-	return appendNumber(append(to, rights|limitedKey), a.Daily)
-}
-
-func readAddKey(r *wire.Reader) Body {
-	add := AddKey{Key: readKey(r)}
-	switch r.Byte() {
-	case 0:
-	case readOnlyKey:
-		add.ReadOnly = true
-	case limitedKey:
-		add.Daily = readAmount(r)
-	default:
-		r.Fail("a key is full, read-only or limited, and only one of those")
-	}
-	return add
-}
-
-// LimitKey lets a key that can spend do nothing but pay, and pay no more than Daily in any
-// 24 hours. The amount can be changed again, but the key never regains its other rights.
-type LimitKey struct {
-	Key   charter.Key
-	Daily charter.Amount
-}
-
-func (LimitKey) Kind() Kind                { return KindLimitKey }
-func (k LimitKey) append(to []byte) []byte { return appendNumber(append(to, k.Key[:]...), k.Daily) }
-func readLimitKey(r *wire.Reader) Body     { return LimitKey{Key: readKey(r), Daily: readAmount(r)} }
+func (AddKey) Kind() Kind                { return KindAddKey }
+func (a AddKey) append(to []byte) []byte { return wire.AppendBool(append(to, a.Key[:]...), a.ReadOnly) }
+func readAddKey(r *wire.Reader) Body     { return AddKey{Key: readKey(r), ReadOnly: r.Bool()} }
 
 // RevokeKey ends a key's rights for good.
 type RevokeKey struct{ Key charter.Key }

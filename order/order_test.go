@@ -23,8 +23,6 @@ var (
 		order.PayMany{Shares: []order.Share{{To: 1, Amount: 2, Memo: "May"}, {To: 3, Amount: 4}}},
 		order.Refund{Posting: 1, Amount: 2, Memo: "stale"},
 		order.AddKey{Key: bob.Key(), ReadOnly: true},
-		order.AddKey{Key: bob.Key(), Daily: 5000},
-		order.LimitKey{Key: bob.Key(), Daily: 5000},
 		order.RevokeKey{Key: bob.Key()},
 		order.LoadPurse{Region: 2, Amount: 3},
 		order.SendHome{Region: 2},
@@ -114,9 +112,6 @@ func TestSenselessOrdersCannotBeSigned(t *testing.T) {
 		order.Pay{Amount: 1, Memo: "\xff"},
 		order.Pay{Amount: 1, DeliverBy: -1},
 		order.PayMany{},
-		order.AddKey{ReadOnly: true, Daily: 1},
-		order.AddKey{Daily: -1},
-		order.LimitKey{},
 		order.Open{Members: make([]order.Member, order.MaxList+1)},
 		order.Standing{Cap: 9, Low: 5, High: 3},
 	} {

@@ -6,8 +6,6 @@ import (
 	"errors"
 	"flag"
 	"os"
-	"reflect"
-	"strings"
 	"testing"
 
 	"kestrelsound.coop/islandline/charter"
@@ -31,17 +29,6 @@ func relayed(t testing.TB, changes ...func(*order.Order)) *order.Signed {
 		t.Fatal(err)
 	}
 	return signed
-}
-
-func TestACodeSurvivesAScannerThatTypesIt(t *testing.T) {
-	signed := relayed(t)
-	scanned, err := order.ParseCode(strings.ToLower(signed.Code()) + "\r\n")
-	if err != nil || scanned.Verify() != nil || !reflect.DeepEqual(scanned.Order, signed.Order) {
-		t.Errorf("%+v, %v", scanned, err)
-	}
-	if !order.IsCode(signed.Code()) || order.IsCode("islandline amendment v1\n") {
-		t.Error("IsCode does not tell a code from another document")
-	}
 }
 
 func TestAPaymentIsOneOrderWhoeverSendsIt(t *testing.T) {
@@ -73,47 +60,11 @@ func TestOnlyAPaymentThatExpiresCanBeRelayed(t *testing.T) {
 	}
 }
 
-func TestAnOrderPaysASaleOnlyIfItMatchesExactly(t *testing.T) {
-	if err := relayed(t).CheckPays(sale); err != nil {
-		t.Error(err)
-	}
-	paying := func(to charter.Address, amount charter.Amount, memo string) func(*order.Order) {
-		return func(o *order.Order) { o.Body = order.Pay{To: to, Amount: amount, Memo: memo} }
-	}
-	for name, change := range map[string]func(*order.Order){
-		"another payee":        paying(charter.Address{Region: 1, Account: 8}, sale.Amount, sale.Memo),
-		"its number elsewhere": paying(charter.Address{Region: 2, Account: 9}, sale.Amount, sale.Memo),
-		"less":                 paying(sale.To, sale.Amount-1, sale.Memo),
-		"another sale":         paying(sale.To, sale.Amount, "herring #0badcaff"),
-		"from afar":            func(o *order.Order) { o.Region = 2 },
-		"by the stall itself":  func(o *order.Order) { o.Account = sale.To.Account },
-	} {
-		if err := relayed(t, change).CheckPays(sale); !errors.Is(err, order.ErrOtherSale) {
-			t.Errorf("%s: %v", name, err)
-		}
-	}
-}
-
-func TestASaleIsKnownByItsReference(t *testing.T) {
-	typed := relayed(t, func(o *order.Order) { o.Body = order.Pay{To: sale.To, Amount: sale.Amount, Memo: "#0badcafe"} })
-	if err := typed.CheckPays(sale); err != nil {
-		t.Errorf("a payment by the short code: %v", err)
-	}
-	next := sale
-	for memo, want := range map[string]error{order.NewSaleMemo("herring"): order.ErrOtherSale, "herring": order.ErrNoReference} {
-		next.Memo = memo
-		if err := relayed(t).CheckPays(next); !errors.Is(err, want) {
-			t.Errorf("%q: %v", memo, err)
-		}
-	}
-}
-
-// A vector is a signed order or a code, and whether any implementation must take it.
+// A vector is a signed order, and whether any implementation must take it.
 type vector struct {
 	Name  string `json:"name"`
 	Valid bool   `json:"valid"`
-	Bytes string `json:"bytes,omitempty"`
-	Code  string `json:"code,omitempty"`
+	Bytes string `json:"bytes"`
 }
 
 func vectors(t *testing.T) (all []vector) {
@@ -130,12 +81,10 @@ func vectors(t *testing.T) (all []vector) {
 	signature := alice.Sign(content)
 	endless := append(append(append(append([]byte{byte(len(content))}, content...), 1), key[:]...), signature[:]...)
 	return append(all,
-		vector{Name: "a relayed payment", Valid: true, Bytes: hex.EncodeToString(genuine.Bytes()), Code: genuine.Code()},
-		vector{Name: "a relayed payment in generation 2", Valid: true, Bytes: hex.EncodeToString(restored.Bytes()), Code: restored.Code()},
+		vector{Name: "a relayed payment", Valid: true, Bytes: hex.EncodeToString(genuine.Bytes())},
+		vector{Name: "a relayed payment in generation 2", Valid: true, Bytes: hex.EncodeToString(restored.Bytes())},
 		vector{Name: "a relayed payment with its mark taken off", Bytes: hex.EncodeToString(unmarked.Bytes())},
 		vector{Name: "a relayed payment with no deadline", Bytes: hex.EncodeToString(endless)},
-		vector{Name: "a code of a payment that is not relayed", Code: sign(t, sale, alice).Code()},
-		vector{Name: "a code that was cut short", Code: genuine.Code()[:200]},
 	)
 }
 
@@ -152,7 +101,7 @@ func TestTheFormatOfOrdersHasNotChanged(t *testing.T) {
 	taken := func(signed *order.Signed, err error) bool { return err == nil && signed.Verify() == nil }
 	for _, v := range vectors(t) {
 		raw, _ := hex.DecodeString(v.Bytes)
-		if v.Bytes != "" && taken(order.Parse(raw)) != v.Valid || v.Code != "" && taken(order.ParseCode(v.Code)) != v.Valid {
+		if taken(order.Parse(raw)) != v.Valid {
 			t.Errorf("%s is misjudged", v.Name)
 		}
 	}

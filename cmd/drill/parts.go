@@ -47,7 +47,6 @@ type offerCommand struct {
 	drill.Share
 	At       int64 `help:"Begin at this Unix time." placeholder:"SECONDS"`
 	Phones   bool  `help:"Pay as the wallet does, from a new phone each time, while tills watch."`
-	Relayed  bool  `help:"As --phones, but a buyer at a till shows a code, and the till sends the order."`
 	Lopsided bool  `help:"Send half of the phones to the node that leads at the start."`
 }
 
@@ -55,7 +54,6 @@ func (c *offerCommand) Run(ctx context.Context) error {
 	options := c.Part.options()
 	options.At = c.At
 	options.Phones = c.Phones
-	options.Relayed = c.Relayed
 	options.Lopsided = c.Lopsided
 	return drill.OfferShare(ctx, options, c.Share)
 }

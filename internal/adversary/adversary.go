@@ -29,7 +29,6 @@ type Role string
 const (
 	Nodes      Role = "nodes" // three checkpoint keys of one region
 	Member     Role = "member"
-	Limited    Role = "limited" // a member's key that may pay only so much a day
 	Treasurer  Role = "treasurer"
 	Registrar  Role = "registrar"
 	Registrars Role = "registrars" // enough to recover an account
@@ -37,7 +36,7 @@ const (
 )
 
 // Roles lists them all.
-var Roles = []Role{Nodes, Member, Limited, Treasurer, Registrar, Registrars, Trustees}
+var Roles = []Role{Nodes, Member, Treasurer, Registrar, Registrars, Trustees}
 
 // A party is an adversary in one role.
 type party interface {

@@ -103,16 +103,13 @@ func (w *world) takeBackFortunes(r *region) {
 	}
 }
 
-// cure revokes a limited key, recovers the member's account, or has the trustees dismiss the officers.
+// cure recovers the member's account, or has the trustees dismiss the officers.
 func (a *insider) cure() {
 	officers := a.Regions[insiders]
 	entry := *a.Charter.Region(insiders)
 	switch a.role {
 	case Member:
 		a.recover(insidersAccount)
-		return
-	case Limited:
-		a.as(insidersAccount, order.RevokeKey{Key: a.stolen[0].Key()})
 		return
 	case Treasurer:
 		officers.Treasurer = a.newSecret()

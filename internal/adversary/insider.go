@@ -27,7 +27,6 @@ type insider struct {
 	secrets []*charter.Secret // those, and his own
 	kinds   []order.Body      // that he favours
 	given   []order.Order     // to build on, and to take ids from
-	debits  []ledger.Posting  // that a limited key has caused
 	// powerless is set once the cure is complete.
 	powerless bool
 }
@@ -38,9 +37,6 @@ func newInsider(w *world, role Role) *insider {
 		Member: {w.keys[insidersAccount]}, Treasurer: {officers.Treasurer},
 		Registrar: officers.Registrars[:1], Registrars: officers.Registrars, Trustees: w.Trustees,
 	}[role]
-	if role == Limited {
-		stolen = []*charter.Secret{w.limitedKey()}
-	}
 	own := []*charter.Secret{w.newSecret(), w.newSecret(), w.newSecret()}
 	kinds := pick(w.dice, bodies, bodies, someOf(w.dice, bodies...))
 	return &insider{world: w, role: role, stolen: stolen, secrets: slices.Concat(stolen, own), kinds: kinds}
@@ -52,9 +48,6 @@ func (a *insider) holds(key charter.Key) bool {
 
 func (a *insider) attack() {
 	victim := a.region(pick(a.dice, insiders, insiders, 2))
-	if a.role == Limited {
-		a.bideTime()
-	}
 	a.study(victim)
 	for range ordersAtOnce {
 		a.order(victim)
@@ -187,9 +180,6 @@ func (a *insider) send(to *region, signed *order.Signed) (accepted bool) {
 		if line := event.Posting; event.Order == nil && line.Amount <= 0 && !a.mayCause(to, line) {
 			fail("the %s touches an account of r%d: %+v", a.role, to.ID, line)
 		}
-		if a.role == Limited && event.Order == nil && event.Posting.Amount < 0 {
-			a.judgeDebit(event.Posting)
-		}
 	}
 	return accepted
 }
@@ -204,8 +194,6 @@ func (a *insider) mayCause(in *region, line ledger.Posting) bool {
 		return owner.Region == robbed && in.ID != robbed
 	case Member:
 		return owner == insidersAccount
-	case Limited:
-		return owner == insidersAccount && in.ID == insiders && line.Amount < 0
 	case Treasurer:
 		return owner == charter.Address{Region: insiders}
 	case Registrar:

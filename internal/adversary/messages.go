@@ -19,7 +19,7 @@ var records = []any{
 
 // bodies has one of each kind of order.
 var bodies = []order.Body{
-	order.Pay{}, order.Cancel{}, order.PayMany{}, order.Refund{}, order.AddKey{}, order.LimitKey{}, order.RevokeKey{},
+	order.Pay{}, order.Cancel{}, order.PayMany{}, order.Refund{}, order.AddKey{}, order.RevokeKey{},
 	order.LoadPurse{}, order.SendHome{}, order.Standing{}, order.EndStanding{},
 	order.Open{}, order.Invite{}, order.Enrol{}, order.Recover{}, order.Freeze{}, order.Close{}, order.Withdraw{},
 	order.SetBudget{}, order.Issue{}, order.SetCap{}, order.Reconcile{},

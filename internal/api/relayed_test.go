@@ -3,7 +3,6 @@ package api_test
 import (
 	"bytes"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -20,8 +19,10 @@ func inAnHour() charter.Time { return charter.TimeOf(time.Now().Add(time.Hour)) 
 // scanned returns a member's payment to Dave's stall, as his till has it.
 func (r *region) scanned(payer charter.AccountID, amount charter.Amount, notAfter charter.Time) *order.Signed {
 	r.t.Helper()
-	code := must(r.as(payer).PaymentCode(payer, order.NewID(), order.Pay{To: r.at(dave), Amount: amount}, notAfter))(r.t)
-	return must(order.ParseCode(code))(r.t)
+	unsigned := r.Sign(payer, order.Pay{To: r.at(dave), Amount: amount}, r.Member(payer)).Order
+	unsigned.NotAfter = notAfter
+	unsigned.Relayed = true
+	return must(unsigned.Sign(r.Member(payer)))(r.t)
 }
 
 // unmarked signs the same order for the payer's own sending.
@@ -146,36 +147,4 @@ func TestWhetherARelayedPaymentMustWaitDoesNotDependOnItsCover(t *testing.T) {
 		}
 	}
 	must(r.client.Submit(r.ctx, r.unmarked(covered, r.Member(alice))))(t)
-}
-
-func TestTheClientRelaysOnlyACodeThatPaysTheSale(t *testing.T) {
-	r := start(t)
-	sale := order.Pay{To: r.at(dave), Amount: 5, Memo: order.NewSaleMemo("")}
-	code := must(r.as(alice).PaymentCode(alice, order.NewID(), sale, inAnHour()))(t)
-	if _, err := r.client.Relay(r.ctx, code, order.Pay{To: sale.To, Amount: 6, Memo: sale.Memo}); !errors.Is(err, order.ErrOtherSale) {
-		t.Errorf("a code for less: %v", err)
-	}
-	if got := r.account(alice).Balance; got != opening {
-		t.Errorf("it was sent all the same: the balance is %d", got)
-	}
-	must(r.client.Relay(r.ctx, code, sale))(t)
-	if got := r.account(dave).Balance; got != opening+5 {
-		t.Errorf("the stall has %d", got)
-	}
-}
-
-// A replay cannot be told from the answer to a till's own retry, so the sale itself must be like no other.
-func TestTheClientDoesNotTakeOneCodeForTwoSales(t *testing.T) {
-	r := start(t)
-	coffee := order.Pay{To: r.at(dave), Amount: 5, Memo: "coffee"}
-	code := must(r.as(alice).PaymentCode(alice, order.NewID(), coffee, inAnHour()))(t)
-	var served charter.Amount
-	for range 2 {
-		if _, err := r.client.Relay(r.ctx, code, coffee); err == nil {
-			served += coffee.Amount
-		}
-	}
-	if paid := r.account(dave).Balance - opening; paid != served {
-		t.Errorf("the stall served %d and was paid %d", served, paid)
-	}
 }

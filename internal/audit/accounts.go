@@ -1,7 +1,6 @@
 package audit
 
 import (
-	"maps"
 	"slices"
 
 	"kestrelsound.coop/islandline/charter"
@@ -19,8 +18,7 @@ type account struct {
 
 	balance        charter.Amount
 	lines          uint64
-	keys, readers  []charter.Key          // those with full rights, and those that may only read
-	limited        map[charter.Key]*limit // those that may only pay
+	keys, readers  []charter.Key // those that may spend, and those that may only read
 	frozen, closed bool
 	budget         uint16
 	debt           debt
@@ -91,14 +89,13 @@ func (d *deep) open(number uint64, member order.Member) {
 }
 
 func (a *account) holds(key charter.Key) bool {
-	return slices.Contains(a.keys, key) || slices.Contains(a.readers, key) || a.limited[key] != nil
+	return slices.Contains(a.keys, key) || slices.Contains(a.readers, key)
 }
 
 func (a *account) drop(key charter.Key) {
 	same := func(held charter.Key) bool { return held == key }
 	a.keys = slices.DeleteFunc(a.keys, same)
 	a.readers = slices.DeleteFunc(a.readers, same)
-	delete(a.limited, key)
 }
 
 func (d *deep) revoke(a *account, key charter.Key) {
@@ -152,21 +149,17 @@ func (d *deep) checkAccounts() {
 
 func (a *account) matchesRow() bool {
 	var keys, readers []charter.Key
-	limited := map[charter.Key]charter.Amount{}
 	for _, held := range a.row.Keys {
 		switch {
 		case held.Revoked:
 		case held.ReadOnly:
 			readers = append(readers, held.Key)
-		case held.Daily != 0:
-			limited[held.Key] = held.Daily
 		default:
 			keys = append(keys, held.Key)
 		}
 	}
 	frozenAtHome := a.purse != nil && a.purse.frozen
 	return sameKeys(keys, a.keys) && sameKeys(readers, a.readers) &&
-		maps.EqualFunc(limited, a.limited, func(daily charter.Amount, l *limit) bool { return daily == l.daily }) &&
 		a.row.Frozen == a.frozen && a.row.Closed == a.closed && a.row.FrozenAtHome == frozenAtHome
 }
 

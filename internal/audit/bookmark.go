@@ -22,7 +22,7 @@ import (
 //	ids     eight bytes of a hash of each order up to there. It is only added to
 const (
 	// bookmarkLabel must change with the state, or with a rule that old history should be held to.
-	bookmarkLabel = "islandline audit bookmark 1\n"
+	bookmarkLabel = "islandline audit bookmark 2\n"
 	stateFile     = "state"
 	idsFile       = "ids"
 )

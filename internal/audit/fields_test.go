@@ -51,10 +51,6 @@ func everything(t *testing.T) (d *disaster, secrets map[charter.Key]*charter.Sec
 	do(d.ada.Order(order.AddKey{Key: phone.Key()}))
 	do(d.skerry.Order(d.ada.Account, order.Pay{To: d.ben.Address(), Amount: 1}, phone))
 	do(d.ada.Order(order.RevokeKey{Key: phone.Key()}))
-	do(d.ben.Order(order.AddKey{Key: phone.Key(), Daily: 5}))
-	do(d.ada.Order(order.AddKey{Key: invitation.Key()}))
-	do(d.ada.Order(order.LimitKey{Key: invitation.Key(), Daily: 5}))
-	do(d.skerry.Order(d.ada.Account, order.Pay{To: d.ben.Address(), Amount: 5}, invitation))
 	do(d.skerry.AsRegistrars(order.Freeze{Account: d.ada.Account, Frozen: true}))
 	do(d.skerry.AsRegistrars(order.Freeze{Account: d.ada.Account}))
 	do(d.ada.In(d.holm).Order(order.SendHome{Region: 2}))
@@ -202,9 +198,6 @@ func TestChangingAnyFieldOfAnyLineReceiptOrOrderIsFound(t *testing.T) {
 				event.Order, err = changed.With()
 				if err != nil && strings.HasSuffix(field, ".Relayed") {
 					return // Only a payment with a deadline can have the mark, so no books can hold this.
-				}
-				if err != nil && strings.HasSuffix(field, ".ReadOnly") {
-					return // Nor can a limited key be read-only.
 				}
 				for _, key := range signed.Keys() {
 					event.Order.Countersign(secrets[key])

@@ -1,7 +1,6 @@
 package audit
 
 import (
-	"maps"
 	"slices"
 
 	"kestrelsound.coop/islandline/charter"
@@ -23,8 +22,6 @@ func (d *deep) administer(r *ruling, signers []charter.Key) {
 	switch body := r.Body.(type) {
 	case order.AddKey:
 		d.addKey(r, body)
-	case order.LimitKey:
-		d.limitKey(r, body)
 	case order.RevokeKey:
 		d.forbid(r, !r.by.holds(body.Key), "the account had no such key")
 		r.by.passBriefings()
@@ -71,12 +68,9 @@ func (d *deep) addKey(r *ruling, add order.AddKey) {
 	d.forbid(r, d.everHeld(r.by, add.Key), "the account had that key, or had revoked it")
 	d.forbid(r, r.by.purse != nil || r.Account == charter.Treasury && !add.ReadOnly, "the account may not choose its own keys")
 	r.by.passBriefings()
-	switch {
-	case add.ReadOnly:
+	if add.ReadOnly {
 		r.by.readers = append(r.by.readers, add.Key)
-	case add.Daily != 0:
-		r.by.limit(add.Key, add.Daily)
-	default:
+	} else {
 		r.by.keys = append(r.by.keys, add.Key)
 	}
 	d.note(r, r.Account, ledger.KeyAdded, add.Key.String())
@@ -144,7 +138,7 @@ func (d *deep) recoverAccount(r *ruling, recovery order.Recover) {
 	d.checkReplaces(r, uint64(recovery.Account), recovery.Replaces)
 	d.noteLast(r, uint64(recovery.Account))
 	a.passBriefings()
-	for _, key := range slices.Concat(a.keys, a.readers, slices.Collect(maps.Keys(a.limited))) {
+	for _, key := range slices.Concat(a.keys, a.readers) {
 		d.revoke(a, key)
 	}
 	a.keys = []charter.Key{recovery.Key}

@@ -45,10 +45,8 @@ func (d *deep) checkOrder(signed *order.Signed, receipt ledger.Receipt) {
 	if r.by == nil {
 		return
 	}
-	d.followDate(receipt.Time)
 	if receipt.Refusal == ledger.Accepted {
 		d.rule(&r, signed.Keys())
-		d.checkLimit(&r, r.by.limitOn(signed))
 	}
 	d.claimLines(&r)
 	balance := r.by.balance
@@ -165,7 +163,7 @@ func (d *deep) mayHaveSigned(signed *order.Signed) bool {
 	case by == nil:
 		return false
 	case signed.Account != charter.Treasury:
-		return kind < order.KindOpen && (slices.ContainsFunc(signers, by.spends) || by.limitOn(signed) != nil)
+		return kind < order.KindOpen && slices.ContainsFunc(signers, by.spends)
 	case home == nil:
 		return false
 	case kind == order.KindEnrol:

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"kestrelsound.coop/islandline/certificate"
-	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/order"
 )
@@ -45,9 +44,8 @@ func (d *deep) codeArchive(c *codec) {
 
 func (d *deep) codeBooks(c *codec) {
 	numbers(c, &d.official, &d.booked, &d.repayingAt)
-	numbers(c, &d.lastOpened, &d.stepsBack)
+	number(c, &d.lastOpened)
 	numbers(c, &d.issued, &d.loss, &d.report.Balances)
-	number(c, &d.date)
 	number(c, &d.restoredInto)
 	list(c, &d.unclaimed, codePosting)
 	list(c, &d.repaying, codePosting)
@@ -92,10 +90,6 @@ func codeAccount(c *codec, a *account) {
 	number(c, &a.budget)
 	c.keys(&a.keys)
 	c.keys(&a.readers)
-	if a.limited == nil {
-		a.limited = map[charter.Key]*limit{}
-	}
-	table(c, a.limited, (*codec).key, pointed(codeLimit))
 	list(c, &a.pursesIn, number)
 	for i := range c.length(len(a.briefings)) {
 		codeBriefing(c, a, i)
@@ -133,15 +127,6 @@ func codeBriefing(c *codec, a *account, i int) {
 	default:
 		c.in.Fail("region %d has been told less than before", b.peer)
 	}
-}
-
-func codeLimit(c *codec, l *limit) {
-	numbers(c, &l.daily, &l.total)
-	number(c, &l.stepsBack)
-	list(c, &l.debits, func(c *codec, d *debit) {
-		number(c, &d.time)
-		number(c, &d.amount)
-	})
 }
 
 func codeTrade(c *codec, pointer **trade) {

@@ -122,20 +122,6 @@ func TestTheDeepAuditFindsWhatTheLedgerMustNeverDo(t *testing.T) {
 			d.ben.Order(order.Refund{Posting: 2, Amount: 6})
 			d.through(d.skerry, blind{d.skerry.Books}, func() { d.ben.Order(order.Refund{Posting: 2, Amount: 6}) })
 		}, audit.ForbiddenOrder},
-		"a day's payments beyond a key's limit": {func(d *disaster) {
-			phone := d.Secret("phone")
-			pay := func() { d.skerry.Order(d.ada.Account, order.Pay{To: d.ben.Address(), Amount: 6}, phone) }
-			d.ada.Order(order.AddKey{Key: phone.Key(), Daily: 10})
-			pay()
-			d.Now += 23 * 3600 * 1000
-			d.through(d.skerry, blind{d.skerry.Books}, pay)
-		}, audit.ForbiddenOrder},
-		"a limited key adding another": {func(d *disaster) {
-			phone := d.Secret("phone")
-			d.ada.Order(order.AddKey{Key: phone.Key(), Daily: 10})
-			d.ada.Order(order.AddKey{Key: d.Secret("thief").Key()})
-			swapOrder(d.skerry, func(*order.Order) {}, phone)
-		}, audit.ForgedOrder},
 		"a revoked key added again": {func(d *disaster) {
 			phone := d.Secret("phone").Key()
 			d.ada.Order(order.AddKey{Key: phone})

@@ -62,7 +62,7 @@ type commands struct {
 	Reconcile   reconcileCommand   `cmd:"" group:"Trustees" help:"Draft an order that books a loss, and reopens a restored region."`
 	Amend       amendCommand       `cmd:"" group:"Trustees" help:"Draft an amendment: a new node, key, officer or region."`
 	Sign        signCommand        `cmd:"" group:"Trustees" help:"Read a draft and add your signature, offline."`
-	Submit      submitCommand      `cmd:"" group:"Trustees" help:"Hand in a signed order, payment's code, amendment, certificate or refusal."`
+	Submit      submitCommand      `cmd:"" group:"Trustees" help:"Hand in a signed order, amendment, certificate or refusal."`
 
 	Init     initCommand     `cmd:"" group:"Operators" help:"Found a network, or prepare a node for one."`
 	Node     nodeCommand     `cmd:"" group:"Operators" help:"Run a node."`

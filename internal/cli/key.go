@@ -2,7 +2,6 @@ package cli
 
 import (
 	"errors"
-	"fmt"
 	"io/fs"
 	"slices"
 	"strings"
@@ -17,7 +16,6 @@ type keyCommand struct {
 	List   listKeysCommand  `cmd:"" help:"List the keys on this machine."`
 	Show   showKeysCommand  `cmd:"" help:"List the keys that may use your account."`
 	Add    addKeyCommand    `cmd:"" help:"Let another device's key use your account."`
-	Limit  limitKeyCommand  `cmd:"" help:"Let a key do nothing but pay, up to so much in any 24 hours."`
 	Revoke revokeKeyCommand `cmd:"" help:"End a key's rights for good."`
 }
 
@@ -88,9 +86,6 @@ func (showKeysCommand) Run(s *session) error {
 		if held.ReadOnly {
 			may = "read"
 		}
-		if held.Left != nil {
-			may = fmt.Sprintf("pay %s a day, and %s now", s.charter.Currency.Format(held.Daily), s.charter.Currency.Format(*held.Left))
-		}
 		if held.Key == member.key.Secret.Key() {
 			remark = "this one"
 		}
@@ -115,8 +110,7 @@ func (c keyChange) resolve(s *session) (*actor, charter.Key, error) {
 
 type addKeyCommand struct {
 	Change   keyChange `embed:""`
-	ReadOnly bool      `xor:"rights" help:"Let it read and not spend, as for a till or a bookkeeper."`
-	Daily    string    `xor:"rights" placeholder:"AMOUNT" help:"Let it do nothing but pay, up to this much in any 24 hours."`
+	ReadOnly bool      `help:"Let it read and not spend, as for a till or a bookkeeper."`
 }
 
 func (c addKeyCommand) Run(s *session) error {
@@ -124,32 +118,8 @@ func (c addKeyCommand) Run(s *session) error {
 	if err != nil {
 		return err
 	}
-	add := order.AddKey{Key: key, ReadOnly: c.ReadOnly}
-	if c.Daily != "" {
-		if add.Daily, err = s.parseAmount(c.Daily); err != nil {
-			return err
-		}
-	}
-	return s.sendAndReport(member, c.Change.Order, add,
+	return s.sendAndReport(member, c.Change.Order, order.AddKey{Key: key, ReadOnly: c.ReadOnly},
 		`Added. On that device, "islandline balance --region %s" finds the account.`, member.region.Name)
-}
-
-type limitKeyCommand struct {
-	Change keyChange `embed:""`
-	Daily  string    `required:"" placeholder:"AMOUNT" help:"The most that it may pay in any 24 hours."`
-}
-
-func (c limitKeyCommand) Run(s *session) error {
-	member, key, err := c.Change.resolve(s)
-	if err != nil {
-		return err
-	}
-	daily, err := s.parseAmount(c.Daily)
-	if err != nil {
-		return err
-	}
-	return s.sendAndReport(member, c.Change.Order, order.LimitKey{Key: key, Daily: daily},
-		"Limited. A travel purse stops taking that key when it hears, by the next link or boat.")
 }
 
 type revokeKeyCommand struct {

@@ -187,7 +187,6 @@ func (box outbox) twinOf(signed *order.Signed) *order.Signed {
 		twin := withoutDeadlines(earlier.Order)
 		twin.ID = signed.ID
 		twin.Generation = signed.Generation
-		twin.Relayed = signed.Relayed
 		if bytes.Equal(twin.Content(), wanted.Content()) {
 			return earlier
 		}

@@ -7,7 +7,6 @@ type payCommand struct {
 	Amount    string     `arg:"" help:"Such as 12.40."`
 	Memo      string     `short:"m" help:"A note that both sides see."`
 	DeliverBy deadline   `placeholder:"TIME" help:"Have another region return the payment if it arrives later, or after a period such as 48h."`
-	Code      bool       `help:"Send nothing, and print the signed payment as a code for the payee to send. It needs no network, and lasts ten minutes."`
 	Order     orderFlags `embed:""`
 }
 
@@ -31,9 +30,6 @@ func (c payCommand) Run(s *session) error {
 		verb = "Sent"
 	} else if pay.DeliverBy != 0 {
 		return usagef("--deliver-by is for a payment to another region").hinting("--not-after bounds when a payment may be made")
-	}
-	if c.Code {
-		return s.showCode(payer, c.Order, pay)
 	}
 	return s.sendAndReport(payer, c.Order, pay, "%s %s to %s.", verb, s.money(pay.Amount), s.charter.FormatAddress(pay.To))
 }

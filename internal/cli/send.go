@@ -41,7 +41,8 @@ func (s *session) send(by *actor, flags orderFlags, body order.Body) (client.Rec
 	}
 	twin := s.readOutbox().twinOf(signed)
 	if twin != nil && flags.ID == nil {
-		return client.Receipt{}, errTwin(twin)
+		return client.Receipt{}, usagef("the same order was sent before and its answer was not seen, so it may have been applied. Nothing new was sent.").
+			hinting(`run "islandline resend", or this command with --id %s, to learn its answer`, twin.ID)
 	}
 	if by.presumed && twin == nil {
 		if err := s.confirmTreasury(by, signed, flags.ID != nil); err != nil {
@@ -49,14 +50,6 @@ func (s *session) send(by *actor, flags orderFlags, body order.Body) (client.Rec
 		}
 	}
 	return s.deliver(by.Client, signed, flags.ID != nil)
-}
-
-func errTwin(twin *order.Signed) error {
-	refusal := usagef("the same order was sent before and its answer was not seen, so it may have been applied. Nothing new was sent.")
-	if twin.Relayed {
-		return refusal.hinting(`it was shown as a code; run "islandline resend" to learn its answer`)
-	}
-	return refusal.hinting(`run "islandline resend", or this command with --id %s, to learn its answer`, twin.ID)
 }
 
 // confirmTreasury asks the region whether a treasurer's key has an account there too, since

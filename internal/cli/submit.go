@@ -11,8 +11,7 @@ import (
 )
 
 type submitCommand struct {
-	File string    `arg:"" help:"A file, or a payment's code itself. Submitting it twice does no harm."`
-	Sale saleFlags `embed:""`
+	File string `arg:"" help:"Submitting it twice does no harm."`
 }
 
 func (c submitCommand) Run(s *session) error {
@@ -21,14 +20,8 @@ func (c submitCommand) Run(s *session) error {
 	}
 	document, err := os.ReadFile(c.File)
 	switch {
-	case err != nil && order.IsCode(c.File):
-		return s.submitCode(c.File, c.Sale)
 	case err != nil:
 		return err
-	case order.IsCode(string(document)):
-		return s.submitCode(string(document), c.Sale)
-	case c.Sale != saleFlags{}:
-		return usagef("--to, --amount and --memo are for a payment's code, and that file is none")
 	case isOrder(document):
 		return s.submitOrder(document)
 	case charter.IsAmendment(document):

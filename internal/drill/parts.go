@@ -75,10 +75,7 @@ func OfferShare(ctx context.Context, options Options, share Share) error {
 	if err != nil {
 		return err
 	}
-	if options.Relayed && share.NoTills {
-		return errors.New("--relayed needs the share's own tills, so it cannot go with --no-tills")
-	}
-	if (options.Phones || options.Relayed) && slices.ContainsFunc(opened.Openings, func(o record.Opening) bool { return o.Lines < screenful }) {
+	if options.Phones && slices.ContainsFunc(opened.Openings, func(o record.Opening) bool { return o.Lines < screenful }) {
 		return errors.New("phones need accounts with names and histories: run populate with --phones")
 	}
 	options.Batch = share.Batch

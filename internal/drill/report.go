@@ -97,7 +97,6 @@ func Judge(r *record.Record, span measure.Span) *Report {
 	)
 	if len(r.Visits) > 0 {
 		figures.set(phoneFigures(r, span, l)...)
-		figures.set(figuresOfEachWay(r, span)...)
 	}
 	if len(l.Regions) > 1 {
 		figures.set(Figure{"regions", len(l.Regions)}, Figure{"worst_region_p99_ms", l.Regions[report.worstFirst()[0]].P99})

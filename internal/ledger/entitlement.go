@@ -26,8 +26,7 @@ func (l *Ledger) Entitled(signed *order.Signed) error {
 
 func (l *Ledger) entitledNow(signed *order.Signed) bool {
 	if signed.Account != charter.Treasury {
-		account := l.accounts.get(signed.Account)
-		return fromMember(signed.Body) && anySigner(signed, func(key charter.Key) bool { return account.mayGive(signed.Body.Kind(), key) })
+		return fromMember(signed.Body) && anySigner(signed, l.accounts.get(signed.Account).spends)
 	}
 	switch {
 	case !signed.ID.OpenTo(signed.Body.Kind()):
@@ -58,7 +57,7 @@ func (l *Ledger) EntitledSigners(signed *order.Signed) []charter.Key {
 func (l *Ledger) hasSay(key charter.Key, signed *order.Signed) bool {
 	switch {
 	case signed.Account != charter.Treasury:
-		return l.accounts.get(signed.Account).mayGive(signed.Body.Kind(), key)
+		return l.accounts.get(signed.Account).spends(key)
 	case fromMember(signed.Body):
 		return slices.Contains(l.home().Treasurers, key)
 	case fromTrustees(signed.Body):

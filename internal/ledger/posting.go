@@ -54,14 +54,13 @@ const (
 	Thawed
 	Closed
 	MovedIn // the holder's own money: a purse's load, a top-up, or a purse come home
-	KeyLimited
 )
 
 var postingKinds = [...]string{
 	Issued: "issued", Paid: "paid", Received: "received", Exported: "exported", Imported: "imported",
 	Returned: "returned", RefundSent: "refund_sent", RefundReceived: "refund_received", Corrected: "corrected",
 	KeyAdded: "key_added", KeyRevoked: "key_revoked", Recovered: "recovered",
-	Frozen: "frozen", Thawed: "thawed", Closed: "closed", MovedIn: "moved_in", KeyLimited: "key_limited",
+	Frozen: "frozen", Thawed: "thawed", Closed: "closed", MovedIn: "moved_in",
 }
 
 // String returns the kind's stable name.

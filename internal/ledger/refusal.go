@@ -40,7 +40,6 @@ const (
 	AlreadyCorrected
 	CorrectionOutdated
 	Superseded
-	OverDailyLimit
 )
 
 var refusals = [...]struct{ code, text string }{
@@ -62,7 +61,7 @@ var refusals = [...]struct{ code, text string }{
 	RefundTooLarge:    {"refund_too_large", "the refunds would exceed the payment"},
 	KeyKnown:          {"key_known", "the account has that key, or once revoked it"},
 	UnknownKey:        {"unknown_key", "the account has no such key"},
-	LastKey:           {"last_key", "that is the last key with full rights; add another first"},
+	LastKey:           {"last_key", "that is the last key that can spend; add another first"},
 	TooManyKeys:       {"too_many_keys", "the account has too many keys"},
 	NotForTreasury:    {"not_for_treasury", "that cannot be done to a treasury"},
 	NotForVisitors:    {"not_for_visitors", "a travel purse is managed from its home account"},
@@ -77,7 +76,6 @@ var refusals = [...]struct{ code, text string }{
 	AlreadyCorrected:   {"already_corrected", "one of those exports has been corrected; work the corrections out again, from a new confirmation"},
 	CorrectionOutdated: {"correction_outdated", "a region has been restarted since it confirmed its books; work the corrections out again"},
 	Superseded:         {"superseded", "it does not replace the last cap, recovery or freeze, so a later order may have been carried out; draft it again if it is still wanted"},
-	OverDailyLimit:     {"over_daily_limit", "that is more than this device may still pay within its daily limit"},
 }
 
 // Refusals lists every refusal.

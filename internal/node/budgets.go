@@ -87,7 +87,7 @@ func (r *Replica) waitOf(l *ledger.Ledger, now charter.Time, signed *order.Signe
 		// A wait uses no id up, so the bearer could ask again and again whether it is covered.
 		return max(accepted, refused)
 	}
-	if refused > accepted && !l.Covers(now, signed) {
+	if refused > accepted && !l.Covers(now, &signed.Order) {
 		return refused
 	}
 	return accepted

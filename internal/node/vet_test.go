@@ -80,24 +80,6 @@ func liftFence(t *testing.T, region *nodetest.Region) {
 	}
 }
 
-// Such an order is rejected in the log, where no budget counts it.
-func TestALimitedKeysOtherOrdersDoNotKeepItsOwnerOut(t *testing.T) {
-	region := village(t)
-	stolen := charter.NewSecret()
-	region.Submit(region.Sign(1, order.AddKey{Key: stolen.Key(), Daily: 5}, region.Member(1)))
-	forbidden := region.Sign(1, order.AddKey{Key: charter.Key{1}}, stolen)
-	rush := append(slices.Repeat([]*order.Signed{forbidden}, 1000), pay(region, 1, 2, 1))
-	through := region.Any()
-	var err error
-	for range 20 { // The node is taken in at first.
-		err = through.Submit(nodetest.Patience(t), rush...)[1000].Err
-		if err == nil {
-			return
-		}
-	}
-	t.Errorf("the owner still gets %v", err)
-}
-
 // Nothing is wrong with such an order but its time, so each copy would pass a check of its signature.
 func TestCopiesOfAnOrderForAFutureGenerationDoNotKeepItsPayerOut(t *testing.T) {
 	region := village(t)

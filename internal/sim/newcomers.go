@@ -49,25 +49,3 @@ func (w wisher) hireBookkeeper() {
 		})
 	}
 }
-
-// lendAPhone adds a limited key, whose payments race each other and a change of its limit.
-// The deep audit judges them.
-func (w wisher) lendAPhone() {
-	phone := w.device(w.account, devices+1)
-	adding := w.give(w.account, order.AddKey{Key: phone.Key(), Daily: 20}, w.secret)
-	adding.then = func() {
-		if !adding.accepted() {
-			return // No node would propose a stranger's payments, and an errand needs an answer.
-		}
-		w.orders(order.LimitKey{Key: phone.Key(), Daily: pick[charter.Amount](w.world, 10, 30)})
-		for range 4 {
-			pay := order.Pay{To: charter.Address{Region: w.anyRegion().id, Account: w.payee()}, Amount: 9}
-			payment := w.give(w.account, pay, phone)
-			payment.then = func() {
-				if payment.answer.Receipt.Refusal == ledger.OverDailyLimit {
-					w.note("daily limit reached")
-				}
-			}
-		}
-	}
-}

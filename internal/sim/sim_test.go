@@ -50,7 +50,7 @@ func TestEveryPromiseHoldsOnFixedAndFreshSeeds(t *testing.T) {
 		"stream halted", "fork proved by two slices", "fork reconciled", "loss booked",
 		"corrupt store set aside", "log damaged", "digests compared", "stray replica found and healed", "node restored",
 		"rolling restart", "old disk during a replacement", "former trustees turned away", "order pay_many", "order freeze",
-		"order limit_key", "daily limit reached", "order close", "order revoke_key", "order send_home", "order end_standing", "allowance topped up", "import held by a cap",
+		"order close", "order revoke_key", "order send_home", "order end_standing", "allowance topped up", "import held by a cap",
 		"slice of an earlier epoch taken in", "forgery with retired keys skipped", "wreck unloaded", "node died for good",
 		"replacements overlap", "node restarted while being replaced", "keyless leader handed over", "amendment learnt from a stranger",
 		"departed node shut out of an old disk", "shifts changed",

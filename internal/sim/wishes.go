@@ -60,7 +60,6 @@ var wishes = map[string]func(wisher){
 		w.orders(pick[order.Body](w.world, order.AddKey{Key: key}, order.RevokeKey{Key: key}))
 	},
 	"bookkeeper": wisher.hireBookkeeper,
-	"limit":      wisher.lendAPhone,
 	"new device": wisher.payFromANewDevice,
 	"invitation": wisher.invite,
 	"registrars": func(w wisher) {

@@ -127,7 +127,6 @@ func useEveryFeature(v *victim) {
 	v.as(mallory, order.SendHome{Region: abroad})
 	v.allow(40*costPerPeer, func() { // Each purse is told.
 		v.as(mallory, order.AddKey{Key: keyOf(mallory, 200)})
-		v.as(mallory, order.LimitKey{Key: keyOf(mallory, 200), Daily: 1})
 		v.as(mallory, order.RevokeKey{Key: keyOf(mallory, 200)})
 		v.asRegistrars(order.Freeze{Account: mallory, Frozen: true})
 		v.asRegistrars(order.SetBudget{Account: mallory, Times: 2})

@@ -27,32 +27,6 @@ func TestATypedCodeTurnsTheTillToPaidAndScanningItTooPaysNoMore(t *testing.T) {
 	ada.has(87_60)
 }
 
-func TestATravellerScansWithTheWalletAndIsPaidIntoThePurse(t *testing.T) {
-	w := calm(t)
-	ada, cora := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.holm, "Cora")
-	ada.loadPurse(w.holm, "40")
-	cora.open(cora.origin + "/till")
-	cora.press("Take payments into")
-	cora.charge("15", "Yarn")
-	ada.pointCameraAt(cora.tab)
-	ada.press("Scan")
-	ada.see("Check and pay", "Cora", "Your purse on Holm")
-	ada.await(`return !camera.active`)
-	ada.press("Pay 15.00")
-	cora.see("Paid 15.00")
-
-	ada.open(ada.origin + "/wallet#purse?region=holm")
-	ada.press("Receive")
-	cora.open(ada.scan())
-	cora.fill("Amount", "6")
-	cora.press("Review")
-	cora.see("A visitor from Skerry")
-	cora.press("Pay 6.00")
-	cora.see("Paid 6.00")
-	ada.open(ada.origin + "/wallet#purse?region=holm")
-	ada.see("31.00 KSD", "· Cora")
-}
-
 func TestAFamilySharesAPhoneAndEachKeepsTheirOwnKeyAndPIN(t *testing.T) {
 	w := calm(t)
 	ada, bram := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.skerry, "Bram")

@@ -15,7 +15,6 @@ func (m *model) decideOrders(a *account) {
 		for n < len(calls) && calls[n].ID == calls[0].ID {
 			n++
 		}
-		m.checkWithholding(calls[:n])
 		if decision := m.decide(calls[:n]); decision != nil {
 			m.checkDecision(decision.order)
 			m.checkDate(a.address.Region, decision.order.Time, decision.sent, decision.done, decision.order)

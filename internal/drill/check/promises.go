@@ -63,7 +63,7 @@ var promises = [promiseCount]struct{ name, text string }{
 	Refusals:     {"refusals", "A refusal's reason was true when it was given"},
 	IDs:          {"ids", "The same id with other content is an error"},
 	Busy:         {"busy", "Busy means that nothing happened"},
-	Access:       {"access", "Only an account's keys can spend or read it; a forgery uses up no id; a till learns no balance"},
+	Access:       {"access", "Only an account's keys can spend or read it; a forgery uses up no id"},
 	Deadlines:    {"deadlines", "Dates are true, and nothing is applied after its last time or imported after its deliver-by date"},
 	Cancels:      {"cancels", "A cancel that arrives first wins, and a late one changes nothing"},
 	History:      {"history", "History is numbered without gaps, with true lines and running balances"},

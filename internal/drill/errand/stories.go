@@ -64,12 +64,6 @@ func (e *errand) loseAPhone() {
 	e.expect("a read by the revoked key is refused", e.isShutOut(phone), true)
 	e.does("a payment by the revoked key", phone, pay(shop, 10), refused)
 	e.expect("balances", e.balances(bookkeeper, shop), []int{90, 110})
-
-	limited := owner.with(charter.NewSecret())
-	e.does("adding a limited key", owner, order.AddKey{Key: limited.secret.Key(), Daily: 25}, applied)
-	e.expect("payments of 10 applied, of four by a key limited to 25", e.race(limited, pay(shop, 10), 4), 2)
-	e.does("the limited key raising its limit", limited, order.LimitKey{Key: limited.secret.Key(), Daily: 100}, refused)
-	e.expect("balances after those", e.balances(bookkeeper, shop), []int{70, 130})
 }
 
 // purse waits for a member's visitor account to open in the other region.

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"kestrelsound.coop/islandline/charter"
-	"kestrelsound.coop/islandline/internal/drill/phone"
 	"kestrelsound.coop/islandline/internal/drill/record"
 	"kestrelsound.coop/islandline/order"
 )
@@ -31,10 +30,6 @@ type counters struct {
 	workers  []*worker
 	// shown holds the sales that they have reported.
 	shown map[order.ID]bool
-	// keepers has each till's worker. It does not change once they are open.
-	keepers map[record.Account]*worker
-	// relayed holds the relayed sales that have ended, and whether each was paid.
-	relayed map[order.ID]bool
 }
 
 func (c *Crowd) tillRanks(region charter.RegionID) (first, count int) {
@@ -63,17 +58,11 @@ func (c *Crowd) openCounters(spec Spec, j job) (err error) {
 		jobs = append(jobs, j)
 	}
 	open.shown = map[order.ID]bool{}
-	open.relayed = map[order.ID]bool{}
 	hired, err := c.hire(jobs)
-	if err != nil {
-		return err
+	if err == nil {
+		open.workers = hired
 	}
-	open.workers = hired
-	open.keepers = map[record.Account]*worker{}
-	for i, till := range open.accounts {
-		open.keepers[till] = hired[i/workerTills]
-	}
-	return nil
+	return err
 }
 
 // awaitSales gathers the tills' reports until they have shown the sales, or ctx ends.
@@ -82,20 +71,12 @@ func (c *Crowd) awaitSales(ctx context.Context, region charter.RegionID, sales [
 	open.mu.Lock()
 	defer open.mu.Unlock()
 	for {
-		open.gather(c)
+		for _, report := range c.askAll(open.workers, cue{}) {
+			open.note(report.Feeds)
+		}
 		sales = slices.DeleteFunc(sales, func(o record.Order) bool { return open.shown[o.ID] })
 		if len(sales) == 0 || !sleep(ctx, 100*time.Millisecond) {
 			return
-		}
-	}
-}
-
-// gather asks the tills' workers for their news. The caller holds mu.
-func (open *counters) gather(c *Crowd) {
-	for _, report := range c.askAll(open.workers, cue{}) {
-		open.note(report.Feeds)
-		for _, v := range report.Visits {
-			open.relayed[v.Order] = v.Receipted != 0
 		}
 	}
 }
@@ -142,7 +123,6 @@ func (c *Crowd) CloseTills(ctx context.Context, region charter.RegionID) error {
 // A counter is one till, in its worker.
 type counter struct {
 	*witness
-	device *phone.Device
 	close  context.CancelFunc
 	closed chan struct{}
 }
@@ -155,12 +135,11 @@ func (s *shift) openTills(ctx context.Context) error {
 	inParallel(tillsOpening, len(s.Tills), func(i int) {
 		ctx, closeTill := context.WithCancel(ctx)
 		till := &counter{witness: &witness{shift: s, account: s.Tills[i]}, close: closeTill, closed: make(chan struct{})}
-		till.device = s.site.NewDevice(till.account, s.secret(till.account), i%len(s.Nodes), till.witness)
 		s.counters[i] = till
 		ready := make(chan struct{})
 		go func() {
 			defer close(till.closed)
-			till.device.Till(ctx, func() { close(ready) })
+			s.site.NewDevice(till.account, s.secret(till.account), i%len(s.Nodes), till.witness).Till(ctx, func() { close(ready) })
 		}()
 		select {
 		case <-ready:
@@ -168,10 +147,6 @@ func (s *shift) openTills(ctx context.Context) error {
 		case <-opening.Done():
 		}
 	})
-	s.tills = map[record.Account]*phone.Device{}
-	for _, till := range s.counters {
-		s.tills[till.account] = till.device
-	}
 	if opening.Err() != nil {
 		return errors.New("a till never came to be live")
 	}

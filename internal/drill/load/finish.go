@@ -39,7 +39,6 @@ func (c *Crowd) Resolve(ctx context.Context, random *rand.Rand) {
 		}
 	}
 	c.SubmitAll(ctx, again)
-	c.lookUpRelayed(ctx)
 }
 
 // ReadBack records how everything ended: each account, each export, and as many

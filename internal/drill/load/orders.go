@@ -77,7 +77,7 @@ func (c *Crowd) sendBatch(ctx context.Context, orders []*record.Order, signed []
 func (c *Crowd) unsigned(content record.Content) order.Order {
 	o := order.Order{
 		Network: c.charter.Network, Region: content.Payer.Region, Account: content.Payer.Account,
-		ID: content.ID, NotAfter: content.NotAfter, Relayed: content.Relayed,
+		ID: content.ID, NotAfter: content.NotAfter,
 	}
 	if content.Kind == record.Cancel {
 		o.Body = order.Cancel{Destination: content.Cancels.Destination, Index: content.Cancels.Index}

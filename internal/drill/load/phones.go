@@ -21,8 +21,6 @@ type Phones struct {
 	// Overwhelming means that the region is meant to be given more than it can do, and
 	// so may shed reads.
 	Overwhelming bool
-	// Relayed means that tills send their buyers' orders.
-	Relayed bool
 }
 
 const (
@@ -132,7 +130,8 @@ func workersFor(spec Spec, cores int) int {
 // ring hands a payment that will soon be due to the next worker in turn.
 func (r *Run) ring(m *move) {
 	e := errand{Content: m.content, Due: r.Start.Add(m.at), Habits: m.habits, Patience: r.patience()}
-	if w := r.workerFor(&e); w == nil || w.tell(cue{Phone: &e}) != nil {
+	r.rung++
+	if r.workers == nil || r.workers[r.rung%len(r.workers)].tell(cue{Phone: &e}) != nil {
 		r.drop(m)
 	}
 }
@@ -141,9 +140,6 @@ func (r *Run) ring(m *move) {
 // when it is asked for its report.
 func (r *Run) flushCues() {
 	for _, w := range r.workers {
-		_ = w.flush()
-	}
-	for _, w := range r.relays.workers {
 		_ = w.flush()
 	}
 }
@@ -160,7 +156,6 @@ func (r *Run) closePhones(ctx context.Context) {
 			}
 		}
 	}
-	sales = append(sales, r.awaitRelays(ctx)...)
 	for _, w := range r.workers {
 		r.crowd.phonesSpent.Add(int64(w.spent))
 	}

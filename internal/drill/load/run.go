@@ -39,8 +39,7 @@ type Run struct {
 	tills     []till
 	queue     chan *move // of payments that wait for a till
 	workers   []*worker  // that play its phones
-	relays    relays
-	rung      int // phones so far
+	rung      int        // phones so far
 }
 
 // Offer signs ahead, starts the clock, and returns.

@@ -38,9 +38,6 @@ func Phones(r *record.Record, span Span) (s Screens) {
 		}
 		switch at := shown[sale{v.Payee, v.Order}]; {
 		case !v.Sale:
-		case v.Receipted != 0 && (at == 0 || v.Receipted < at): // Whether its line came is for the checker.
-			s.LastShown = max(s.LastShown, v.Receipted)
-			tills = append(tills, v.Receipted.Sub(v.Tapped))
 		case at == 0:
 			s.Unshown++
 			tills = append(tills, Never)

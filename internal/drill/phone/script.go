@@ -43,8 +43,6 @@ var (
 	Charter = &Request{Method: "GET", Path: "/v1/charter", Manner: AnyDoor}
 	Payee   = &Request{Method: "GET", Path: "/v1/payees/{payee}", Pass: true, Manner: AnyDoor}
 	Order   = &Request{Method: "POST", Path: "/v1/orders", Manner: UntilDecided}
-	// A phone that has shown its Order as a code leaves that to the till, and asks for the Receipt.
-	Receipt = &Request{Method: "GET", Path: "/v1/accounts/{account}/orders/{order}", Pass: true, Manner: AnyDoor}
 
 	// Live is all that the home screen asks for. It is followed by the Summary only after a
 	// line that is not plain, and by Older lines if it skips some, or a till lacks some of today's.

@@ -72,8 +72,6 @@ type Content struct {
 	Memo         Memo
 	Kind         Kind
 	Flaw         Flaw
-	// Relayed orders are signed for a till to send.
-	Relayed bool
 }
 
 func (c Content) String() string {
@@ -123,8 +121,6 @@ type Reply struct {
 	Answer   Answer
 	Code     Code
 	Replayed bool
-	// Withheld means that the receipt said that it gave no balance.
-	Withheld bool
 }
 
 func (r Reply) String() string {

@@ -20,9 +20,6 @@ type Visit struct {
 	// Sale means that a till waits for the payment, which was not refused.
 	Sale       bool
 	RoundTrips int
-	// Relayed means that the till sent the order. Receipted is when it heard that it was paid.
-	Relayed   bool
-	Receipted Time
 	// WentHome means that the member closed the receipt. Unless the home screen never
 	// came, it took Home.
 	WentHome, SawHome bool
