@@ -98,9 +98,8 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | [What an answer means](answers.md) | "Refused" was not final, and exit status 0 was only the absence of bad news |
 | [The pages](browser.md) | A wallet that pays once, on a cheap phone, far from home |
 | [What the pages may say](evidence.md) | "Paid" and "Live" need evidence, a payment can be called off, and a tap must be meant |
-| [A stolen phone](limits.md) | What a PIN can and cannot do, and a daily limit that survives wrong clocks |
 | [Names, without a directory](names.md) | Showing who paid, while no member can list everyone |
-| [Paying with no network](relayed.md) | A code that the till sends, and every way that it could have learned the balance |
+| [An order that another sends](relayed.md) | Every way that a till could have learned the payer's balance |
 | [Running it](operations.md) | The founding, the outbox, and what following the runbook found |
 
 ## How we know
@@ -133,6 +132,7 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | [Fair shares](fair-shares.md) | Why honest reads went unanswered under attack, and one budget for a region's purses |
 | [Two seeds that failed in consensus](last-seeds.md) | Messages without end, and a successor that took the wrong vote |
 | [A sound store that was called corrupt](unmounted.md) | An unmounted disk, an error without a name, and format 3 |
+| [The work that CI refused](refused-work.md) | What stayed of a large session, what was taken out, and why |
 | [The final check](final-check.md) | The last full run of the storms, the simulation and the planted bugs |
 | [The outside check](outside-check.md) | Each run against the frozen list of promises, with its seeds and what broke |
 
@@ -148,5 +148,5 @@ missed their class. Then the mended system was attacked again, by people who had
 | [A tired operator's review](review-operator.md) | Slips with real processes: a restore founded empty, and lost machines that spent again |
 | [A second reading of the reviews' fixes](second-reading.md) | Drafts that came back, a correction that a thief could redirect, and three rotten stores |
 | [A hostile stranger's review](review-stranger.md) | Work that took no turn at a core, and memory that no limit counted |
-| [A fraud examiner at the till](review-till.md) | One code for two sales, two tabs for one, and half of a feed taken for all of it |
+| [A fraud examiner at the till](review-till.md) | Two tabs for one sale, and half of a feed taken for all of it |
 | [A penetration tester's review](review-pentest.md) | Connections that outlived their keys, and ways to crowd a member out |

@@ -25,7 +25,7 @@ Handshakes run on goroutines whose stacks have grown already. There are no sessi
 
 Of a node under phones, a third is the handshake: two X25519 multiplications 8%, ML-KEM 8%, the ECDSA signature 4%, and the rest key schedules and system calls.
 `crypto/tls` lets us replace none of the key exchange, and we will not keep a TLS of our own. Two Ed25519 checks, of the pass and the order, are a tenth. Opening home
-screens is 7%, and writing to feeds 6%. Nothing else is large. Only [paying by code](relayed.md) avoids the handshake.
+screens is 7%, and writing to feeds 6%. Nothing else is large.
 
 ## Surprises
 

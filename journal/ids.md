@@ -88,7 +88,7 @@ But the rows that come in numbers are the next of some stream, and the ledger kn
 
 ## Against age
 
-`go run ./cmd/age` puts payments with random ids through one node's ledger and store. This run shared a busy machine, and its files
+`cmd/age`, which is in c5d6ef8 and has since been removed, put payments with random ids through one node's ledger and store. This run shared a busy machine, and its files
 lay in memory, so it says nothing of disks. Each column is the 25 million before it.
 
 | Millions held | 25 | 50 | 75 | 100 | 125 | 150 |

@@ -68,7 +68,6 @@ One run each at 8903b72, on the same kind of machine. Every promise was kept. Al
 | `peak --phones --rate 6000 --for 20s` | Not held: p99 919 ms, and 105 unpaid |
 | `flood` | 36.9 s, and 29 ms in the worst window |
 | `peak --rate 50000 --for 20s` | Not held, but the host withheld 5% of the machine's time and the load was starved. It was held at aaa64f2, on the Xeon |
-| `steady --relayed --for 20s` | p99 36 ms for orders that a till sent, and 65 for the others |
 
 ## Wrong guesses
 

@@ -20,4 +20,4 @@ A feed takes names from a list that only grows, which it reads with no lock. Ask
 ## The cost
 
 `drill steady --phones --for 15s`, on a busy machine, before limits and names (58504f8) and after (0131cac), in the order before, after, after, before. A payment took 1.52 and 1.60 ms of
-processor before, and 1.67 and 1.53 after. Its p99 was 46 and 50 ms before, and 63 and 42 after. Those runs cannot tell the two apart. No phone in the drill has a limited key, so what such a key's row costs was not measured.
+processor before, and 1.67 and 1.53 after. Its p99 was 46 and 50 ms before, and 63 and 42 after. Those runs cannot tell the two apart.

@@ -211,8 +211,7 @@ func (b tab) setNetwork(state string) {
 func (b tab) fill(label, value string) {
 	b.Helper()
 	b.await(`const label = [...document.querySelectorAll("label")].find((label) => label.innerText.startsWith(%s));
-		const set = (label.control.value = %s) === label.control.value;
-		return label.control.dispatchEvent(new Event("change", { bubbles: true })) && set`, label, value)
+		return (label.control.value = %s) === label.control.value`, label, value)
 }
 
 // scan returns the link of the QR code on the screen.

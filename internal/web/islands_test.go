@@ -154,14 +154,8 @@ func (w *world) enrol(t *testing.T, region *localnet.Region, name string) member
 // enrolAt leaves a new member looking at a balance of 100.00.
 func (w *world) enrolAt(t *testing.T, region *localnet.Region, origin, name string) member {
 	t.Helper()
-	return w.enrolOn(w.newDevice(t), region, origin, name)
-}
-
-func (w *world) enrolOn(device tab, region *localnet.Region, origin, name string) member {
-	t := device.T
-	t.Helper()
 	second := charter.NewSecret()
-	m := member{tab: device, origin: origin, secret: second, ledger: region.Client().As(second)}
+	m := member{tab: w.newDevice(t), origin: origin, secret: second, ledger: region.Client().As(second)}
 	m.open(origin + w.invite(t, region, name))
 	m.press("Open my account")
 	m.see(name, "0.00 KSD")

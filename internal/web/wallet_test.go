@@ -28,8 +28,8 @@ func TestAMemberEnrolsPaysAndReadsHistory(t *testing.T) {
 	ada.press("Pay 12.40")
 	ada.see("Paid 12.40 KSD")
 	ada.press("Close")
-	ada.see("87.60 KSD", "Paid herring", "· Bram", "−12.40")
-	bram.see("112.40 KSD", "Received herring", "· Ada")
+	ada.see("87.60 KSD", "Paid herring", "−12.40")
+	bram.see("112.40 KSD", "Received herring", ada.address)
 	ada.has(87_60)
 }
 
@@ -111,7 +111,6 @@ func TestASecondDeviceIsAddedAndRemovesTheFirst(t *testing.T) {
 	tablet.see("Ada", "100.00 KSD")
 
 	tablet.press("Devices")
-	tablet.press(ada.checkCode())
 	tablet.press("Remove")
 	tablet.press("Remove it")
 	tablet.see("Device removed")
@@ -163,4 +162,26 @@ func TestAPaymentThatARestoreMayHaveForgottenIsNeitherRefusedNorRepeated(t *test
 	ada.see("Paid 2.00 KSD")
 	ada.await(`return sent.slice(-101, -97).join() === "0,0,0,1"`)
 	ada.has(98_00)
+}
+
+func TestATabLeftOpenOnARemovedKeyDoesNotThrowAwayTheNextOne(t *testing.T) {
+	w := calm(t)
+	ada := w.enrol(t, w.skerry, "Ada")
+	tablet := ada.anotherDevice()
+	tablet.open(ada.origin + "/wallet#remove-device?key=" + ada.await(`const { shelf } = await (await import("/lib/network.js")).Network.load();
+		return (await shelf.get("holder/wallet")).key.id`))
+	tablet.press("Remove it")
+	ada.see("This device has been removed")
+
+	fresh := ada.anotherTab()
+	fresh.open(ada.origin + "/wallet")
+	fresh.press("Set this device up again")
+	fresh.see("I have an invitation")
+	fresh.open(ada.origin + w.invite(t, w.skerry, "Finn"))
+	fresh.press("Open my account")
+	fresh.see("Finn", "History")
+	fresh.open("about:blank")
+
+	ada.press("Set this device up again")
+	ada.see("Finn", "History")
 }

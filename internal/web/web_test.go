@@ -1,16 +1,10 @@
 package web_test
 
 import (
-	"context"
-	"encoding/json"
 	"net/http"
 	"net/http/httptest"
 	"strings"
 	"testing"
-
-	"github.com/chromedp/cdproto/cdp"
-	"github.com/chromedp/cdproto/page"
-	"github.com/chromedp/chromedp"
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/web"
@@ -55,44 +49,9 @@ func TestPlainHTTPOnAVillageAddressIsExplained(t *testing.T) {
 	}
 }
 
-func TestAnOldBrowserWithoutEd25519EnrolsPaysAndKeepsATill(t *testing.T) {
-	w := calm(t)
-	phone := w.newDevice(t)
-	phone.beforeEachPage(`if (isSecureContext) for (const name of ["generateKey", "importKey", "sign"]) {
-			const real = SubtleCrypto.prototype[name];
-			SubtleCrypto.prototype[name] = function (...args) {
-				return args.includes("Ed25519") ? Promise.reject(new DOMException("", "NotSupportedError")) : real.apply(this, args);
-			};
-		}
-		delete AbortSignal.any; delete Array.prototype.toSorted; delete Array.prototype.toReversed`)
-	ada, bram := w.enrolOn(phone, w.skerry, w.front(w.skerry), "Ada"), w.enrol(t, w.skerry, "Bram")
-	ada.review(bram.address, "10", "")
-	ada.press("Pay 10.00")
-	ada.see("Paid 10.00")
-	ada.open(ada.origin + "/till")
-	ada.press("Take payments into")
-	bram.open(ada.charge("4", "Tea"))
-	bram.press("Pay 4.00")
-	ada.see("Paid 4.00")
-	ada.has(94_00)
-
-	phone.beforeEachPage(`delete AbortSignal.timeout`)
-	phone.reload()
-	phone.see("too old", "Chrome 105")
-}
-
-func TestTheWalletAndTheTillCanBeInstalled(t *testing.T) {
-	w := calm(t)
-	phone := newTab(t, w.browser) // Chromium installs nothing from the private windows that other devices are.
-	for _, path := range []string{"/wallet", "/till"} {
-		phone.open(w.front(w.skerry) + path)
-		phone.see("Skerry")
-		ctx, cancel := context.WithTimeout(phone.ctx, patience)
-		defer cancel()
-		manifest := must(chromedp.Call(ctx, page.GetAppManifest, page.GetAppManifestParams{}))(t)
-		obstacles := must(chromedp.Call(ctx, page.GetInstallabilityErrors, cdp.Empty{}))(t).InstallabilityErrors
-		if len(manifest.Errors) > 0 || len(obstacles) > 0 || !strings.HasSuffix(manifest.Manifest.StartURL, path) {
-			t.Errorf("%s: %s", path, must(json.Marshal([]any{manifest, obstacles}))(t))
-		}
-	}
+func TestABrowserWithoutEd25519IsToldSo(t *testing.T) {
+	w, phone := islands(t), newDevice(t)
+	phone.beforeEachPage(`if (isSecureContext) SubtleCrypto.prototype.generateKey = () => Promise.reject(new DOMException("", "NotSupportedError"))`)
+	phone.open(w.front(w.skerry) + "/wallet")
+	phone.see("too old to sign payments", "Chrome 137")
 }

@@ -1,6 +1,5 @@
 // One attempt at an order of the outbox, and what its reply proves. A reply is a receipt or a Problem.
 
-import { t } from "/lib/language.js";
 import { declined } from "/lib/region.js";
 
 /**
@@ -37,5 +36,5 @@ export function outcome(reply, inDoubt) {
   if (receipt?.id) return { state: receipt.refusal ? "refused" : "done", receipt, why };
   if (declined(reply) && !inDoubt) return { state: "declined", why };
   if (reply.code === "before_restore") return { state: "forgotten" };
-  return { why: reply.code === "not_found" ? t`It has not been decided.` : why };
+  return { why: reply.code === "not_found" ? "It has not been decided." : why };
 }

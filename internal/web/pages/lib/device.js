@@ -2,7 +2,6 @@
 
 import { h, show } from "/lib/dom.js";
 import { fingerprint, keyFromSeed, newKey } from "/lib/keys.js";
-import { t } from "/lib/language.js";
 import { copyButton, facts, form, heading, note, qr } from "/lib/parts.js";
 import { link, restart } from "/lib/router.js";
 import { poll } from "/lib/wait.js";
@@ -17,68 +16,46 @@ export async function holder(network, page) {
 
 export function sampleMembers(network) {
   const members = network.demo?.members.filter(({ region }) => region === network.here.name);
-  const button = ({ name }) => h("a.button.quiet", { href: `?as=${name}${location.hash}` }, t`The ${name}`);
+  const button = ({ name }) => h("a.button.quiet", { href: `?as=${name}${location.hash}` }, `The ${name}`);
   return (
-    members && h("section.card.stack", h("h2", t`Try it as a sample member`), h("div.buttons", members.map(button)))
+    members && h("section.card.stack", h("h2", "Try it as a sample member"), h("div.buttons", members.map(button)))
   );
-}
-
-/** The holders of a page that are not in use: those of a family's other accounts. */
-export async function otherHolders({ shelf }, page) {
-  const current = await shelf.get(`holder/${page}`);
-  const spares = await shelf.under(`spare/${page}/`);
-  return spares.filter(({ address }) => address && address !== current?.address);
-}
-
-const spareName = (page, { key, address = "" }) => `spare/${page}/${key.id}/${address}`;
-
-/** Puts another holder in use, or none. The one that it replaces is kept first, since its key exists nowhere else. */
-export async function changeHolder({ shelf }, page, next) {
-  const current = await shelf.get(`holder/${page}`);
-  if (current) await shelf.put(spareName(page, current), current);
-  await shelf.put(`holder/${page}`, next);
 }
 
 /** The key is saved before any node hears of it, so that no account is ever given to a key that was not kept. */
 export async function deviceKey(network, page) {
-  const unfinished = (await network.shelf.under(`spare/${page}/`)).find(({ address }) => !address);
-  const fresh = unfinished ?? { key: await newKey() };
+  const fresh = { key: await newKey() };
   navigator.storage?.persist?.();
   return (await network.shelf.update(`holder/${page}`, (held) => held ?? fresh)).key;
 }
 
 export async function hold(network, page, { key, address }) {
-  await changeHolder(network, page, { key, address });
-  await network.shelf.put(spareName(page, { key }), undefined);
-  restart();
-}
-
-/** Throws one key away. Another tab may have put another in use meanwhile. */
-export async function startAgain({ shelf }, page, key) {
-  for (const spare of await shelf.under(`spare/${page}/${key.id}/`)) await shelf.put(spareName(page, spare), undefined);
-  await shelf.update(`holder/${page}`, (held) => (held?.key.id === key.id ? undefined : held));
+  await network.shelf.put(`holder/${page}`, { key, address });
   restart();
 }
 
 /** For a key that the account has revoked, and so will never take again. */
 export function revoked(network, page, key) {
+  // Another tab may have set the device up again meanwhile, and that key exists nowhere else.
+  const unlessReplaced = (held) => (held?.key.id === key.id ? undefined : held);
+  const startAgain = () => network.shelf.update(`holder/${page}`, unlessReplaced).then(() => restart());
   return [
-    note("bad", t`This device has been removed from the account. The money is still in the account.`),
-    form(() => startAgain(network, page, key), h("button", t`Set this device up again`)),
+    note("bad", "This device has been removed from the account. The money is still in the account."),
+    form(startAgain, h("button", "Set this device up again")),
   ];
 }
 
 /** Shows this device's key, and waits for an account to take it. */
 export async function awaitAccount({ network, page }, signal, title, ...instructions) {
   const key = await deviceKey(network, page);
-  const found = h("div.stack", { "aria-live": "polite" }, h("p.aside", t`Waiting for an account to add this device…`));
+  const found = h("div.stack", { "aria-live": "polite" }, h("p.aside", "Waiting for an account to add this device…"));
   // Anyone may add any key to their own account, so the member must say which one is theirs.
   const offer = ({ name, address }) =>
     h(
       "section.card.stack",
-      h("h2", t`Is this your account?`),
-      facts([t`Name`, name], [t`Address`, address]),
-      form(() => hold(network, page, { key, address }), h("button", t`Yes, use this account`)),
+      h("h2", "Is this your account?"),
+      facts(["Name", name], ["Address", address]),
+      form(() => hold(network, page, { key, address }), h("button", "Yes, use this account")),
     );
   poll(signal, 1000, async () => {
     const { addresses } = await network.here.ask("/v1/accounts", { key });
@@ -87,7 +64,7 @@ export async function awaitAccount({ network, page }, signal, title, ...instruct
     );
     if (accounts.length) show(found, accounts.map(offer));
   });
-  const code = qr(`${location.origin}/wallet${link("add-device", { key: key.id })}`, t`Link that adds this device`);
+  const code = qr(`${location.origin}/wallet${link("add-device", { key: key.id })}`, "Link that adds this device");
   return [
     heading(title),
     instructions,
@@ -95,9 +72,9 @@ export async function awaitAccount({ network, page }, signal, title, ...instruct
     h(
       "section.card.stack.centred",
       code,
-      h("p", t`Check code `, h("b.code", fingerprint(key.id))),
+      h("p", "Check code ", h("b.code", fingerprint(key.id))),
       h("p.code.aside", { id: "key" }, key.id),
-      copyButton(t`Copy this device's key`, key.id),
+      copyButton("Copy this device's key", key.id),
     ),
   ];
 }

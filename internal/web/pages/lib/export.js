@@ -1,7 +1,6 @@
 // The screens that follow an export to its end.
 
 import { h, show } from "/lib/dom.js";
-import { reasonFor, t } from "/lib/language.js";
 import { orderForm } from "/lib/order-form.js";
 import * as orders from "/lib/orders.js";
 import { facts, figure, heading, note, verdict } from "/lib/parts.js";
@@ -14,8 +13,8 @@ export async function exportScreen(app, { address, id }, signal) {
   const account = await app.account(address);
   // A receipt shows that the money has left, without waiting for a second answer. A mere link shows nothing.
   const left = app.outbox.entries.some(({ receipt }) => receipt?.export === id);
-  const asking = h("p", t`Asking where it has got to…`);
-  const status = h("div.stack", { role: "status" }, left ? verdict("wait", t`Sent`, asking) : asking);
+  const asking = h("p", "Asking where it has got to…");
+  const status = h("div.stack", { role: "status" }, left ? verdict("wait", "Sent", asking) : asking);
   const actions = h("div.stack");
   poll(signal, 1000, async () => {
     const sent = await readExport(account, id).catch((problem) => {
@@ -23,38 +22,33 @@ export async function exportScreen(app, { address, id }, signal) {
       throw problem;
     });
     show(status, journey(account, sent), particulars(sent));
-    const mayCancel = sent.state === "pending" && account.manages;
-    show(actions, mayCancel && h("a.button.quiet", { href: link("cancel", { address, id }) }, t`Ask to cancel`));
+    const mayCancel = sent.state === "pending" && account.spends;
+    show(actions, mayCancel && h("a.button.quiet", { href: link("cancel", { address, id }) }, "Ask to cancel"));
     return Boolean(sent.settled);
   });
-  return [
-    heading(t`Between islands`),
-    h("section.card", status),
-    actions,
-    h("a.button.quiet", { href: "#" }, t`Close`),
-  ];
+  return [heading("Between islands"), h("section.card", status), actions, h("a.button.quiet", { href: "#" }, "Close")];
 }
 
 export async function cancelScreen(app, { address, id }, signal) {
   const account = await app.account(address);
   const sent = await readExport(account, id);
   const [, destination, index] = sent.id.split("-").map(Number);
-  const about = { title: t`Request to cancel`, export: sent.id, lasting: true, facts: [[t`Reference`, sent.id]] };
+  const about = { title: "Request to cancel", export: sent.id, lasting: true, facts: [["Reference", sent.id]] };
   const compose = () => [account, orders.cancel(destination, index), about];
   return [
-    heading(t`Ask to cancel`, link("export", { address, id })),
+    heading("Ask to cancel", link("export", { address, id })),
     h(
       "section.card",
       orderForm(
         app,
-        { compose, consent: t`I want this money back`, signal },
+        { compose, consent: "I want this money back", signal },
         h("div.centred", figure(sent.amount)),
         particulars(sent),
         h(
           "p",
-          t`${capital(sent.region)} decides. If the request gets there first the money comes back, and otherwise the payment stands.`,
+          `${capital(sent.region)} decides. If the request gets there first the money comes back, and otherwise the payment stands.`,
         ),
-        h("button", t`Send the request`),
+        h("button", "Send the request"),
       ),
     ),
   ];
@@ -63,32 +57,35 @@ export async function cancelScreen(app, { address, id }, signal) {
 const readExport = (account, id) => account.ask(`/exports/${encodeURIComponent(id)}`);
 
 const particulars = (sent) =>
-  facts([t`To`, sent.payee ?? t`Your purse on ${capital(sent.region)}`], [t`Memo`, sent.memo], [t`Reference`, sent.id]);
+  facts(["To", sent.payee ?? `Your purse on ${capital(sent.region)}`], ["Memo", sent.memo], ["Reference", sent.id]);
 
 function journey(account, sent) {
   const there = capital(sent.region);
-  const why = reasonFor(sent.reason, sent.words.replace(/^returned: /, ""));
   const [tone, title, words] = {
-    pending: ["wait", t`On its way`, t`Waiting to hear from ${there}.`],
+    pending: ["wait", "On its way", `Waiting to hear from ${there}.`],
     held: [
       "wait",
-      t`Held up`,
-      t`It reached ${there}, which has a cap on what it takes from here. Wait until there is room, or ask to cancel.`,
+      "Held up",
+      `It reached ${there}, which has a cap on what it takes from here. Wait until there is room, or ask to cancel.`,
     ],
-    cancelling: ["wait", t`Asked to cancel`, t`It comes back unless it reached ${there} first.`],
-    imported: ["good", t`Arrived`, t`Credited on ${there}.`],
-    refunded: ["plain", t`Returned`, t`${sentence(why)} The money is back in your balance.`],
+    cancelling: ["wait", "Asked to cancel", `It comes back unless it reached ${there} first.`],
+    imported: ["good", "Arrived", `Credited on ${there}.`],
+    refunded: [
+      "plain",
+      "Returned",
+      `${sentence(sent.words.replace("returned: ", ""))} The money is back in your balance.`,
+    ],
   }[sent.held ? "held" : sent.state];
   const step = (state, text, detail) => h(`li.${state}`, h("b", text), h("small", detail));
   return [
     verdict(tone, title, figure(sent.amount)),
     h(
       "ol.journey",
-      step("past", t`Left ${account.region.title}`, moment(sent.time)),
+      step("past", `Left ${account.region.title}`, moment(sent.time)),
       sent.settled
-        ? step("past", words, t`Heard ${moment(sent.settled)}`)
-        : step("now", words, t`It cannot be lost, however long that takes.`),
-      !sent.settled && step("ahead", t`${there} answers`, t`Until then, it does not count as paid.`),
+        ? step("past", words, `Heard ${moment(sent.settled)}`)
+        : step("now", words, "It cannot be lost, however long that takes."),
+      !sent.settled && step("ahead", `${there} answers`, "Until then, it does not count as paid."),
     ),
   ];
 }

@@ -1,7 +1,5 @@
 // Amounts are whole minor units, and pass to and from text without ever being fractions.
 
-import { latinDigits, t } from "/lib/language.js";
-
 let currency;
 
 export const useCurrency = (charters) => (currency = charters);
@@ -22,8 +20,7 @@ export const signed = (amount) => (amount > 0 ? "+" : "") + digits(amount);
 export const format = (amount) => `${digits(amount)}\u00a0${currency.code}`;
 
 /** Some keypads have only a comma for the point. "1,000" could mean two things, and so is refused. */
-export function parse(typed = "") {
-  const text = latinDigits(typed).replace("٫", "."); // the Arabic point
+export function parse(text = "") {
   const [, whole, fraction = ""] = /^(\d*)(?:[.,](\d*))?$/.exec(text.trim()) ?? [];
   const amount = Number(whole + fraction.padEnd(currency.decimals, "0"));
   if (
@@ -32,7 +29,7 @@ export function parse(typed = "") {
     !Number.isSafeInteger(amount) ||
     amount < 1
   ) {
-    throw new Error(t`Write an amount above zero, such as ${plain(1240)}.`);
+    throw new Error(`Write an amount above zero, such as ${plain(1240)}.`);
   }
   return amount;
 }

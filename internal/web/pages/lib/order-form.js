@@ -1,17 +1,16 @@
 import { consentBox } from "/lib/consent.js";
-import { t } from "/lib/language.js";
 import * as orders from "/lib/orders.js";
 import { stands, usedUp } from "/lib/outbox.js";
-import { form, pinField } from "/lib/parts.js";
+import { form } from "/lib/parts.js";
 import { replace, restart } from "/lib/router.js";
 
 /**
  * A form whose order has its id from the moment it is drawn. `compose` makes [account, body, about] of the fields, where
  * about is { title, done, amount, facts }, and may name an export to go on to. `consent` is what the member must tick.
- * `rival` may find an entry that another tab has made for the same purpose, which is then shown instead. It asks for the
- * PIN, if there is one. The last child is the button.
+ * `rival` may find an entry that another tab has made for the same purpose, which is then shown instead.
+ * The last child is the button.
  */
-export function orderForm({ outbox, pin }, { id, compose, consent, rival, signal }, ...children) {
+export function orderForm({ outbox }, { id, compose, consent, rival, signal }, ...children) {
   if (signal.aborted) return undefined; // The history entry is another screen's by now.
   const visit = visitID();
   id ??= visit;
@@ -25,25 +24,18 @@ export function orderForm({ outbox, pin }, { id, compose, consent, rival, signal
   }
   async function give(fields) {
     if (leftBehind()) return;
-    if (!fields.consent) throw new Error(t`Check the details and tick the box first.`);
+    if (!fields.consent) throw new Error("Check the details and tick the box first.");
     const [account, body, about] = compose(fields);
-    await pin.check(fields.pin);
     const other = await rival?.();
     if (signal.aborted) return;
     if (other) return restart("order", { id: other.id });
     await outbox.give(account, id, body, about);
-    if (about.byCode) replace("code", { id });
-    else sendWhileWatched(id);
+    sessionStorage.setItem("sending", id);
+    replace("order", { id }, { given: true });
   }
   if (leftBehind()) return undefined;
   addEventListener("pageshow", leftBehind, { signal });
-  return form(give, ...children.slice(0, -1), pin.isSet && pinField(), consentBox(consent, signal), children.at(-1));
-}
-
-/** Opens an order's screen, which sends it. Call this only on the member's consent. */
-export function sendWhileWatched(id) {
-  sessionStorage.setItem("sending", id);
-  replace("order", { id }, { given: true });
+  return form(give, ...children.slice(0, -1), consentBox(consent, signal), children.at(-1));
 }
 
 // The browser keeps this with the screen's place in the tab's history, and so through a reload.

@@ -2,27 +2,19 @@
 
 import { concat, counted, fromHex, randomHex, u16, u32, u64, u8, utf8 } from "/lib/bytes.js";
 import { sign } from "/lib/keys.js";
-import { t } from "/lib/language.js";
-
-export const label = "islandline order v1\n";
-export const relayedPay = 11;
 
 const never = u64(0);
 
 export function text(string = "") {
-  if (/\p{Cc}/u.test(string)) throw new Error(t`The text has a character that cannot be sent.`);
-  if (utf8(string).length > 140) throw new Error(t`The text is too long. Shorten it a little.`);
+  if (/\p{Cc}/u.test(string)) throw new Error("The text has a character that cannot be sent.");
+  if (utf8(string).length > 140) throw new Error("The text is too long. Shorten it a little.");
   return counted(utf8(string));
 }
 
 export const pay = (to, amount, memo) => concat([1], u16(to.region.id), u32(to.number), u64(amount), never, text(memo));
-/** The same payment, marked for a till to send. No answer to it gives the balance. */
-export const relayed = (payment) => concat([relayedPay], payment.slice(1));
 export const cancel = (destination, index) => concat([2], u16(destination), u64(index));
 export const refund = (seq, amount, memo) => concat([4], u64(seq), u64(amount), text(memo));
 export const addKey = (key, readOnly) => concat([5], fromHex(key), u8(Number(readOnly)));
-export const addLimitedKey = (key, daily) => concat([5], fromHex(key), u8(2), u64(daily));
-export const limitKey = (key, daily) => concat([12], fromHex(key), u64(daily));
 export const revokeKey = (key) => concat([6], fromHex(key));
 export const loadPurse = (region, amount) => concat([7], u16(region.id), u64(amount));
 export const sendHome = (region) => concat([8], u16(region.id));
@@ -40,7 +32,7 @@ export function newID() {
 /** Returns the bytes to post. Officers give their orders from account number 0. A `notAfter` of 0 means no deadline. */
 export async function signOrder({ region, number, key }, id, body, notAfter = 0) {
   const content = concat(
-    utf8(label),
+    utf8("islandline order v1\n"),
     fromHex(region.networkID),
     u16(region.id),
     u32(number),

@@ -5,12 +5,10 @@
 // device just asks what became of it. To call it off, the device sends a cancellation: the same order under the same id,
 // but long expired. Whichever of the two reaches the ledger first takes the id, and the receipt says which did. So it
 // is always the region that says an order failed, and never a clock.
-//
-// A sale at a till is signed once more, as `relayed`, for the till to send. To the ledger that is the same order.
 
 import { attempt, leavesDoubt, outcome } from "/lib/attempt.js";
 import { Backoff } from "/lib/backoff.js";
-import { relayed, signOrder } from "/lib/orders.js";
+import { signOrder } from "/lib/orders.js";
 import { declined } from "/lib/region.js";
 import { sleep } from "/lib/wait.js";
 
@@ -72,18 +70,15 @@ export class Outbox extends EventTarget {
 
   /**
    * Returns once the order is saved. If one with that id already is, that one stands. `about` is for the screens, except
-   * that an order which is `lasting` never expires and is sent from any screen, one `atTill` can be relayed, and one
-   * `byCode` is given with no network, and is not sent.
+   * that an order which is `lasting` never expires and is sent from any screen.
    */
   async give(account, id, body, about) {
-    const now = () => (about.byCode ? account.region.clock.guess() : account.region.time());
-    const notAfter = about.lasting ? 0 : (await now()) + orderLife;
+    const notAfter = about.lasting ? 0 : (await account.region.time()) + orderLife;
     async function sign() {
       const region = { ...account.region }; // A new charter must not come between the two signatures.
       return {
         bytes: await signOrder({ ...account, region }, id, body, notAfter),
         cancellation: await signOrder({ ...account, region }, id, body, longExpired),
-        relayed: about.atTill && (await signOrder({ ...account, region }, id, relayed(body), notAfter)),
         generation: region.generation,
       };
     }
@@ -99,7 +94,7 @@ export class Outbox extends EventTarget {
     const entry = await this.#network.shelf.update(this.#prefix + id, (saved) =>
       saved && saved.state !== "declined" ? resumed(saved) : fresh,
     );
-    if (!about.byCode) this.#sending.add(id);
+    this.#sending.add(id);
     if (this.get(id)?.state !== "unknown") this.#pursue(entry, sign);
   }
 
@@ -123,11 +118,6 @@ export class Outbox extends EventTarget {
     this.#interrupts.get(id)?.();
   }
 
-  /** Must settle before an order's code is shown. From then on no device knows of all the attempts at it. */
-  markShown(id) {
-    return this.#change(id, (entry) => ({ ...resumed(entry), shown: true }));
-  }
-
   /** Records that the member has been shown how an order ended. */
   markSeen(id) {
     return this.#change(id, (entry) => ({ ...entry, seen: true }));
@@ -142,9 +132,7 @@ export class Outbox extends EventTarget {
     this.#note(entry);
     while (this.get(id).state === "unknown") {
       // Once overdue it stays called off, though the region's time may step back.
-      // A code that was dated by a clock far ahead is called off too, or it would stay good for all that time.
-      const left = entry.notAfter - region.clock.now();
-      const overdue = entry.notAfter && (left < 0 || (entry.about.byCode && left > 2 * orderLife));
+      const overdue = entry.notAfter && region.clock.now() > entry.notAfter;
       if (overdue && !this.get(id).calledOff) await this.callOff(id).catch(console.warn);
       const doing = this.doing(id);
       const reply = await attempt(region, this.#key, this.get(id), doing, backoff);

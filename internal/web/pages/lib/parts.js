@@ -2,12 +2,11 @@
 
 import { h, svg } from "/lib/dom.js";
 import { icon } from "/lib/icons.js";
-import { language, languages, setLanguage, t } from "/lib/language.js";
 import * as money from "/lib/money.js";
 import { encode } from "/third_party/uqr.js";
 
 export function heading(title, back = "#") {
-  return h("div.heading", h("a.back", { href: back, "aria-label": t`Back` }, icon("back")), h("h1", title));
+  return h("div.heading", h("a.back", { href: back, "aria-label": "Back" }, icon("back")), h("h1", title));
 }
 
 export function field(label, attributes, hint) {
@@ -16,7 +15,7 @@ export function field(label, attributes, hint) {
 }
 
 export function amountField(value) {
-  return field(t`Amount in ${money.code()}`, {
+  return field(`Amount in ${money.code()}`, {
     name: "amount",
     class: "figure",
     inputmode: "decimal",
@@ -26,18 +25,9 @@ export function amountField(value) {
   });
 }
 
-export const pinField = (label = t`PIN`, name = "pin") =>
-  field(label, { name, type: "password", inputmode: "numeric", maxlength: 12 });
-
 export function choice(label, name, options, chosen) {
   const option = ([value, text]) => h("option", { value, selected: value === chosen }, text);
   return h("label.field", h("span", label), h("select", { name }, options.map(option)));
-}
-
-export function languageChoice() {
-  const chooser = choice(t`Language`, "language", Object.entries(languages), language);
-  chooser.addEventListener("change", ({ target }) => setLanguage(target.value));
-  return chooser;
 }
 
 /** A form that runs one submission at a time, and shows what it throws. */
@@ -89,20 +79,23 @@ export function verdict(tone, title, ...details) {
 }
 
 /** Always dark on white: not every camera reads an inverted code. */
-export function qrImage(text) {
-  const { data, size } = encode(text, { ecc: "M", border: 4 });
+export function qr(link, label) {
+  const { data, size } = encode(link, { ecc: "M", border: 4 });
   const squares = data.flatMap((row, y) => row.map((dark, x) => (dark ? `M${x} ${y}h1v1h-1z` : "")));
-  return svg("svg", { viewBox: `0 0 ${size} ${size}`, "aria-hidden": "true" }, svg("path", { d: squares.join("") }));
+  const code = svg(
+    "svg",
+    { viewBox: `0 0 ${size} ${size}`, "aria-hidden": "true" },
+    svg("path", { d: squares.join("") }),
+  );
+  return h("a.qr", { href: link, target: "_blank", "aria-label": label }, code);
 }
-
-export const qr = (link, label) => h("a.qr", { href: link, target: "_blank", "aria-label": label }, qrImage(link));
 
 export function copyButton(label, text) {
   async function onclick({ currentTarget: button }) {
     const copied = navigator.clipboard.writeText(text);
     button.textContent = await copied.then(
-      () => t`Copied`,
-      () => t`This browser would not copy it`,
+      () => "Copied",
+      () => "This browser would not copy it",
     );
   }
   return h("button.quiet", { type: "button", "aria-live": "polite", onclick }, label);

@@ -1,7 +1,6 @@
 // The screen that follows an order to its end. Nothing here is decided by a clock, or by the lack of an answer.
 
 import { h, live } from "/lib/dom.js";
-import { reasonFor, t } from "/lib/language.js";
 import * as money from "/lib/money.js";
 import { facts, figure, form, heading, note, verdict } from "/lib/parts.js";
 import { link, replace } from "/lib/router.js";
@@ -9,7 +8,7 @@ import { clock, moment, sentence } from "/lib/words.js";
 
 export function orderScreen({ outbox }, { id }, signal) {
   if (!outbox.get(id))
-    throw new Error(t`This device has no record of that order. The account's history does, if it was made.`);
+    throw new Error("This device has no record of that order. The account's history does, if it was made.");
   // Only the form sets these. They outlast a reload, but no link, and no step back, can have an abandoned order sent.
   if (history.state?.given && sessionStorage.getItem("sending") === id) outbox.send(id, signal);
   signal.addEventListener("abort", () => sessionStorage.removeItem("sending"));
@@ -23,26 +22,22 @@ export function orderScreen({ outbox }, { id }, signal) {
   }
   const button = (label, press) => form(press, h("button.quiet", label));
   function choices() {
-    const { state, why, notAfter, relayed, shown } = outbox.get(id);
+    const { state, why, notAfter } = outbox.get(id);
     if (["refused", "declined"].includes(state))
-      return about.retry && button(t`Try again`, () => replace(...about.retry));
-    const stuck = state === "unknown" && (why || shown) && notAfter && outbox.doing(id) !== "cancelling";
-    if (!stuck) return undefined;
-    return [
-      relayed && button(t`Show it to the till as a code`, () => replace("code", { id })),
-      button(t`Call it off`, () => outbox.callOff(id)),
-    ];
+      return about.retry && button("Try again", () => replace(...about.retry));
+    const stuck = state === "unknown" && why && notAfter && outbox.doing(id) !== "cancelling";
+    return stuck && button("Call it off", () => outbox.callOff(id));
   }
   return [
     heading(about.title),
     h("section.card.stack", live(h("div", { role: "status" }), outbox, signal, outcome), facts(...about.facts)),
     live(h("div.stack"), outbox, signal, choices),
-    button(t`Close`, () => replace("")),
+    button("Close", () => replace("")),
   ];
 }
 
 const amountOf = ({ about }) => about.amount && figure(about.amount);
-const nothingHappened = ({ about }) => h("p", about.amount ? t`Nothing was paid.` : t`Nothing changed.`);
+const nothingHappened = ({ about }) => h("p", about.amount ? "Nothing was paid." : "Nothing changed.");
 
 const endings = {
   done: (entry) =>
@@ -51,73 +46,69 @@ const endings = {
       entry.about.done,
       amountOf(entry),
       h("p.aside", moment(entry.receipt.time)),
-      entry.receipt.foreign && h("p", t`Another of your devices had already paid this code. It was not paid again.`),
+      entry.receipt.foreign && h("p", "Another of your devices had already paid this code. It was not paid again."),
     ),
   refused(entry) {
     const { receipt, why } = entry;
-    const inWords = receipt.refusal.replaceAll("_", " ");
-    const reason = why ?? sentence(reasonFor(receipt.refusal, t`The ledger's reason is: ${inWords}`));
-    const ownCancellation = entry.calledOff && receipt.refusal === "expired";
-    if (receipt.foreign && entry.about.sale && !ownCancellation)
+    const reason = why ?? sentence(`the ledger's reason is: ${receipt.refusal.replaceAll("_", " ")}`);
+    if (receipt.foreign && entry.about.sale && !entry.calledOff)
       return verdict(
         "wait",
-        t`Not paid by this device`,
-        h("p", t`Another of your devices tried this code, and was refused. It may have paid it since.`),
-        h("p", h("b", t`Try again before you pay any other way. `), t`The code is never paid twice.`),
+        "Not paid by this device",
+        h("p", "Another of your devices tried this code, and was refused. It may have paid it since."),
+        h("p", h("b", "Try again before you pay any other way. "), "The code is never paid twice."),
       );
     if (receipt.refusal === "expired")
       return verdict(
         "plain",
-        t`Not made`,
-        h("p", t`It was called off, or did not get there in time. It can never go through now.`),
+        "Not made",
+        h("p", "It was called off, or did not get there in time. It can never go through now."),
         nothingHappened(entry),
       );
-    return verdict("bad", t`Refused`, h("p", reason), nothingHappened(entry));
+    return verdict("bad", "Refused", h("p", reason), nothingHappened(entry));
   },
-  declined: (entry) => verdict("bad", t`Not accepted`, h("p", entry.why), nothingHappened(entry)),
+  declined: (entry) => verdict("bad", "Not accepted", h("p", entry.why), nothingHappened(entry)),
   forgotten: (entry) =>
     verdict(
       "plain",
-      t`Cannot be confirmed`,
+      "Cannot be confirmed",
       amountOf(entry),
-      h("p", t`The island's ledger was restored from a backup. This may have gone through before, and cannot now.`),
-      h("p", h("b", t`Ask whether it arrived before you do it again.`)),
+      h("p", "The island's ledger was restored from a backup. This may have gone through before, and cannot now."),
+      h("p", h("b", "Ask whether it arrived before you do it again.")),
     ),
 };
 
 function unconfirmed(entry, doing) {
-  if (!entry.why && doing === "sending") return verdict("wait", t`Sending…`, amountOf(entry));
+  if (!entry.why && doing === "sending") return verdict("wait", "Sending…", amountOf(entry));
   const next = {
     sending: entry.notAfter
-      ? t`While this screen is open it keeps trying, until ${clock(entry.notAfter)}. It can never happen twice.`
-      : t`It is saved on this device, which keeps trying. It can never happen twice.`,
-    asking: entry.shown
-      ? t`A till may have scanned it. This device keeps asking what became of it.`
-      : t`This device has stopped sending it, and keeps asking what became of it.`,
-    cancelling: t`This device is calling it off, and will say whether that was in time.`,
+      ? `While this screen is open it keeps trying, until ${clock(entry.notAfter)}. It can never happen twice.`
+      : "It is saved on this device, which keeps trying. It can never happen twice.",
+    asking: "This device has stopped sending it, and keeps asking what became of it.",
+    cancelling: "This device is calling it off, and will say whether that was in time.",
   }[doing];
   return verdict(
     "wait",
-    t`Not confirmed yet`,
+    "Not confirmed yet",
     amountOf(entry),
-    h("p", entry.why, t` It may already have gone through.`),
-    h("p", h("b", t`Do not do it again. `), next),
+    h("p", entry.why, " It may already have gone through."),
+    h("p", h("b", "Do not do it again. "), next),
   );
 }
 
 /** Reminds the member of orders that have no answer yet, and of answers that came while they were not looking. */
 export function reminders({ outbox }, signal) {
-  const notMade = ["plain", t` was not made.`];
+  const notMade = ["plain", " was not made."];
   const news = {
-    unknown: ["wait", t` is not confirmed yet. Do not do it again.`],
-    forgotten: ["wait", t` cannot be confirmed.`],
-    done: ["plain", t` has been accepted.`],
+    unknown: ["wait", " is not confirmed yet. Do not do it again."],
+    forgotten: ["wait", " cannot be confirmed."],
+    done: ["plain", " has been accepted."],
     refused: notMade,
     declined: notMade,
   };
   function reminder({ id, about, state }) {
     const [tone, words] = news[state];
-    const amount = about.amount && t` of ${money.format(about.amount)}`;
+    const amount = about.amount && ` of ${money.format(about.amount)}`;
     return note(tone, h("a", { href: link("order", { id }) }, about.title, amount), words);
   }
   const unseen = () => outbox.entries.filter(({ seen }) => !seen);

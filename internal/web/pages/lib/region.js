@@ -4,7 +4,6 @@ import { Clock } from "/lib/clock.js";
 import { Doors } from "/lib/doors.js";
 import { Hedge } from "/lib/hedge.js";
 import { sign } from "/lib/keys.js";
-import { reasonFor, t } from "/lib/language.js";
 import { declined, Problem } from "/lib/problem.js";
 import { sleep } from "/lib/wait.js";
 import { capital } from "/lib/words.js";
@@ -28,7 +27,7 @@ const inTouch = (response) => response?.status < 429;
 
 /** A region's API, through whichever of its doors works. */
 export class Region {
-  clock = new Clock(() => `skew/${this.id}`);
+  clock = new Clock();
   /** Settles once the charter that is being fetched, if any, has come or failed to. It never rejects. */
   learning;
   /** These are told what each answer is `servedBy`, and of each charter that is fetched. */
@@ -131,7 +130,7 @@ export class Region {
     if (!problem?.answer) return { problem: this.#silence() };
     return {
       response,
-      problem: new Problem({ ...problem, detail: reasonFor(problem.code, problem.detail) }),
+      problem: new Problem(problem),
       node: servedBy(response).node,
     };
   }
@@ -148,7 +147,7 @@ export class Region {
   }
 
   #silence() {
-    return new Problem({ answer: "unknown", code: "unknown", detail: t`${this.title} is not answering just now` });
+    return new Problem({ answer: "unknown", code: "unknown", detail: `${this.title} is not answering just now` });
   }
 
   async #pass(key) {

@@ -1,7 +1,6 @@
 // A screen is "#name?query". The fragment never reaches a node, so it may hold an invitation.
 
 import { h } from "/lib/dom.js";
-import { t } from "/lib/language.js";
 import { heading, note } from "/lib/parts.js";
 
 export function link(screen, query = {}) {
@@ -32,7 +31,7 @@ export function route(app, screens) {
     const { signal } = (leaving = new AbortController());
     const [name, query] = location.hash.slice(1).split(/\?(.*)/);
     const screen = Object.hasOwn(screens, name) ? screens[name] : screens[""];
-    main.replaceChildren(h("p.loading", { role: "status" }, t`One moment…`));
+    main.replaceChildren(h("p.loading", { role: "status" }, "One moment…"));
     const content = await (async () => screen(app, Object.fromEntries(new URLSearchParams(query)), signal))().catch(
       trouble,
     );
@@ -56,11 +55,11 @@ function dropStrayTap(event) {
   lastTap = tap;
 }
 
-export function trouble(error) {
+function trouble(error) {
   return [
-    heading(t`This did not open`),
+    heading("This did not open"),
     note("wait", error.message),
-    h("button.quiet", { onclick: () => location.reload() }, t`Try again`),
+    h("button.quiet", { onclick: () => location.reload() }, "Try again"),
   ];
 }
 

@@ -1,11 +1,9 @@
-import { locale } from "/lib/language.js";
-
 export const capital = (text) => text.charAt(0).toUpperCase() + text.slice(1);
 export const sentence = (text) => capital(text).replace(/\.?$/, ".");
 export const count = (number) => Math.round(number).toLocaleString("en");
 export const plural = (number, noun) => `${count(number)} ${noun}${number === 1 ? "" : "s"}`;
 
-const formatter = (options) => new Intl.DateTimeFormat(locale, options).format;
+const formatter = (options) => new Intl.DateTimeFormat("en-GB", options).format;
 
 export const clock = formatter({ timeStyle: "short" });
 export const day = formatter({ weekday: "long", day: "numeric", month: "long" });

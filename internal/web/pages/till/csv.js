@@ -16,10 +16,9 @@ export function download(day) {
     line.counterparty,
     day.refundOf(line) || "",
     cell(line.memo),
-    cell(line.name),
   ];
   const rows = [
-    "line,time,kind,amount,balance,counterparty,refunds_line,memo,name",
+    "line,time,kind,amount,balance,counterparty,refunds_line,memo",
     ...day.lines.filter((line) => line.amount).map(row),
   ];
   const file = new Blob(["\ufeff", rows.join("\r\n"), "\r\n"], { type: "text/csv" });

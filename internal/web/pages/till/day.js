@@ -1,5 +1,4 @@
 import { largestPage } from "/lib/account.js";
-import { saleOf } from "/lib/short-code.js";
 import { poll } from "/lib/wait.js";
 
 const sum = (lines) => lines.reduce((total, line) => total + line.amount, 0);
@@ -13,8 +12,6 @@ export class Day extends EventTarget {
   /** False until every line since midnight is here, apart from those that the account `isBehind` with. */
   whole = false;
   #date;
-  /** The earliest time that a screen has asked to `reachBack` to. */
-  #since = Infinity;
   /** For each export: the line that it refunds, or 0. */
   #refunded = new Map();
   /** The payments that came in for each sale, and the lines that may be refunds, whether or not a gap precedes them. */
@@ -77,7 +74,7 @@ export class Day extends EventTarget {
    * being looked up. The memo is the payer's to write, so it counts only together with the amount.
    */
   standingOf({ memo, amount }) {
-    const payments = (this.#bySale.get(saleOf(memo)) ?? []).filter((line) => line.amount === amount);
+    const payments = (this.#bySale.get(memo) ?? []).filter((line) => line.amount === amount);
     if (!payments.length) return { payments, kept: 0 };
     payments.sort((a, b) => a.seq - b.seq);
     const doubts = this.#mayRefund(payments);
@@ -85,12 +82,6 @@ export class Day extends EventTarget {
     if (doubts.length || this.account.mayLackAfter(payments[0].seq)) return { payments };
     const { refunds } = this;
     return { payments, kept: payments.reduce((kept, line) => kept + line.amount - (refunds.get(line.seq) ?? 0), 0) };
-  }
-
-  /** Has the lines read from a time on, even if that is before midnight. Returns whether they are here. */
-  reachBack(time) {
-    this.#since = Math.min(this.#since, time);
-    return this.whole && !this.#lacksSince(time);
   }
 
   #lacksSince(time) {
@@ -101,9 +92,9 @@ export class Day extends EventTarget {
     for (const line of lines) {
       if (mayBeRefund(line)) this.#goneOut.push(line);
       if (!line.memo || !this.#cameIn(line)) continue;
-      const others = this.#bySale.get(saleOf(line.memo));
+      const others = this.#bySale.get(line.memo);
       if (others) others.push(line);
-      else this.#bySale.set(saleOf(line.memo), [line]);
+      else this.#bySale.set(line.memo, [line]);
     }
   }
 
@@ -154,7 +145,7 @@ export class Day extends EventTarget {
   async #complete() {
     const { account } = this;
     if (account.contact !== "live") return;
-    while (this.#lacksSince(Math.min(this.midnight, this.#since))) await account.loadOlder(largestPage);
+    while (this.#lacksSince(this.midnight)) await account.loadOlder(largestPage);
     const unasked = new Set(this.#unasked([...this.#addUp().goneOut, ...this.#doubts]).map((line) => line.export));
     for (const id of unasked) this.#refunded.set(id, (await account.ask(`/exports/${id}`)).refunds ?? 0);
     if (unasked.size || this.#date !== this.midnight) {

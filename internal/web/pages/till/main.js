@@ -2,10 +2,8 @@ import { Account } from "/lib/account.js";
 import { awaitAccount, hold, holder, sampleMembers } from "/lib/device.js";
 import { h } from "/lib/dom.js";
 import { cancelScreen, exportScreen } from "/lib/export.js";
-import { t } from "/lib/language.js";
 import { Outbox } from "/lib/outbox.js";
-import { form, languageChoice } from "/lib/parts.js";
-import { Pin } from "/lib/pin.js";
+import { form } from "/lib/parts.js";
 import { orderScreen } from "/lib/progress.js";
 import { route } from "/lib/router.js";
 import { start } from "/lib/start.js";
@@ -19,13 +17,12 @@ async function setUp({ network }) {
     h(
       "section.sea",
       h("p", network.charter.name),
-      h("h1", t`A till on ${network.here.title}`),
-      h("p", t`Show a code, and see it turn to paid.`),
+      h("h1", `A till on ${network.here.title}`),
+      h("p", "Show a code, and see it turn to paid."),
     ),
     sampleMembers(network),
-    wallet?.address && form(() => hold(network, "till", wallet), h("button", t`Take payments into ${wallet.address}`)),
-    h("a.button.quiet", { href: "#join" }, t`Link to a wallet on another device`),
-    languageChoice(),
+    wallet?.address && form(() => hold(network, "till", wallet), h("button", `Take payments into ${wallet.address}`)),
+    h("a.button.quiet", { href: "#join" }, "Link to a wallet on another device"),
   ];
 }
 
@@ -33,10 +30,10 @@ function join(app, _, signal) {
   return awaitAccount(
     app,
     signal,
-    t`Link this till`,
+    "Link this till",
     h(
       "p",
-      t`Point the camera of the phone that has the stall's wallet at this code. A till that may only look can take payments, but cannot refund them.`,
+      "Point the camera of the phone that has the stall's wallet at this code. A till that may only look can take payments, but cannot refund them.",
     ),
   );
 }
@@ -49,7 +46,6 @@ start(async (network) => {
     network,
     day: new Day(account),
     outbox: await Outbox.open(network, held),
-    pin: await Pin.open(network.shelf, held.key),
     account: () => account,
   };
   return route(till, { "": counter, sale, refund, order: orderScreen, export: exportScreen, cancel: cancelScreen });

@@ -3,35 +3,31 @@
 import { awaitAccount, deviceKey, hold, sampleMembers } from "/lib/device.js";
 import { h } from "/lib/dom.js";
 import { keyFromSeed } from "/lib/keys.js";
-import { t } from "/lib/language.js";
 import * as orders from "/lib/orders.js";
-import { choice, field, form, heading, languageChoice, note } from "/lib/parts.js";
+import { choice, field, form, heading, note } from "/lib/parts.js";
 import { declined } from "/lib/region.js";
 import { link } from "/lib/router.js";
 import { recoverySteps } from "/wallet/devices.js";
-import { otherAccounts, useHolder } from "/wallet/family.js";
 
-export async function welcome({ network }) {
+export function welcome({ network }) {
   return [
     h(
       "section.sea",
       h("p", network.charter.name),
-      h("h1", t`Your wallet on ${network.here.title}`),
-      h("p", t`Its key is made on this device, and never leaves it.`),
+      h("h1", `Your wallet on ${network.here.title}`),
+      h("p", "Its key is made on this device, and never leaves it."),
     ),
     sampleMembers(network),
-    await otherAccounts(network),
-    h("a.button", { href: "#enrol" }, t`I have an invitation`),
-    h("a.button.quiet", { href: "#join" }, t`I have a wallet on another device`),
-    h("a.button.quiet", { href: "#recover" }, t`I have lost my phone or my key`),
-    h("p.aside", t`New here? A registrar at the cooperative's office will invite you.`),
-    languageChoice(),
+    h("a.button", { href: "#enrol" }, "I have an invitation"),
+    h("a.button.quiet", { href: "#join" }, "I have a wallet on another device"),
+    h("a.button.quiet", { href: "#recover" }, "I have lost my phone or my key"),
+    h("p.aside", "New here? A registrar at the cooperative's office will invite you."),
   ];
 }
 
 const refusals = {
-  not_entitled: t`No registrar here made that invitation. Check it, or ask for another.`,
-  invitation_used: t`That invitation has already been used. If it was not you, tell a registrar.`,
+  not_entitled: "No registrar here made that invitation. Check it, or ask for another.",
+  invitation_used: "That invitation has already been used. If it was not you, tell a registrar.",
 };
 
 export function enrol({ network }, { invitation }) {
@@ -39,7 +35,7 @@ export function enrol({ network }, { invitation }) {
     const [, name, seed] = /([a-z0-9]+)\.([0-9a-f]{64})$/.exec(fields.invitation.trim().toLowerCase()) ?? [];
     await network.here.catchUp(); // The island may be new to this device, or have been restored.
     const region = network.region(name);
-    if (!region) throw new Error(t`An invitation is an island's name, a dot, and 64 letters and digits.`);
+    if (!region) throw new Error("An invitation is an island's name, a dot, and 64 letters and digits.");
     if (region !== network.here)
       return location.assign(`${region.doors[0]}/wallet${link("enrol", { invitation: `${name}.${seed}` })}`);
 
@@ -52,40 +48,38 @@ export function enrol({ network }, { invitation }) {
     );
     const receipt = await region.ask("/v1/orders", { body }).catch((problem) => {
       const { code, message } = problem;
-      throw new Error(declined(problem) ? (refusals[code] ?? message) : t`${message} It is safe to try again.`);
+      throw new Error(declined(problem) ? (refusals[code] ?? message) : `${message} It is safe to try again.`);
     });
     await hold(network, "wallet", { key, address: receipt.opened });
   }
   return [
-    heading(t`Open your account`),
+    heading("Open your account"),
     h(
       "section.card",
       form(
         accept,
         field(
-          t`Invitation`,
+          "Invitation",
           { name: "invitation", class: "code", value: invitation, required: true, autocapitalize: "none" },
-          t`It works once.`,
+          "It works once.",
         ),
         note(
           "plain",
-          t`The account's key will be kept in this browser only. Do not use a private window, or clear this site's data.`,
+          "The account's key will be kept in this browser only. Do not use a private window, or clear this site's data.",
         ),
-        h("button", t`Open my account`),
+        h("button", "Open my account"),
       ),
     ),
-    !invitation && h("a.button.quiet", { href: "#scan" }, t`Scan the invitation`),
   ];
 }
 
-export function alreadyEnrolled({ network, home }, query) {
+export function alreadyEnrolled({ home }) {
   return [
-    heading(t`Open your account`),
+    heading("Open your account"),
     note(
       "plain",
-      t`This browser already holds ${home.address}. The invitation has not been used: open it on the new member's own device.`,
+      `This browser already holds ${home.address}. The invitation has not been used: open it on the new member's own device.`,
     ),
-    useHolder(network, undefined, t`They share this device`, "enrol", query),
   ];
 }
 
@@ -93,13 +87,13 @@ export function join(app, _, signal) {
   return awaitAccount(
     app,
     signal,
-    t`Add this device`,
-    h("p", t`Point the camera of the device that has your wallet at this code. Or paste the key there, under Devices.`),
+    "Add this device",
+    h("p", "Point the camera of the device that has your wallet at this code. Or paste the key there, under Devices."),
   );
 }
 
 export function recover(app, _, signal) {
-  return awaitAccount(app, signal, t`Recover your account`, recoverySteps());
+  return awaitAccount(app, signal, "Recover your account", recoverySteps());
 }
 
 /** A link to pay opens at the payee's island, but a key is only found at its own. */
@@ -111,18 +105,18 @@ export function visitor({ network }) {
   network.here.catchUp().catch(console.debug); // Nothing else here would hear of a new charter or new pages.
   const others = network.regions.filter((region) => region !== network.here).map(({ name, title }) => [name, title]);
   return [
-    heading(t`Where is your wallet?`),
-    h("p", t`This browser has no wallet from ${network.here.title}.`),
+    heading("Where is your wallet?"),
+    h("p", `This browser has no wallet from ${network.here.title}.`),
     sampleMembers(network),
     others.length > 0 &&
       h(
         "section.card",
         form(
           goHome,
-          choice(t`I am visiting from`, "region", others, localStorage.getItem("home")),
-          h("button", t`Continue in my wallet`),
+          choice("I am visiting from", "region", others, localStorage.getItem("home")),
+          h("button", "Continue in my wallet"),
         ),
       ),
-    h("a.button.quiet", { href: "#" }, t`Set up a wallet here`),
+    h("a.button.quiet", { href: "#" }, "Set up a wallet here"),
   ];
 }

@@ -1,33 +1,27 @@
 import { h } from "/lib/dom.js";
-import { latinDigits, t } from "/lib/language.js";
 import * as money from "/lib/money.js";
 import { orderForm } from "/lib/order-form.js";
 import * as orders from "/lib/orders.js";
-import { amountField, facts, field, figure, form, heading, note } from "/lib/parts.js";
+import { amountField, copyButton, facts, field, figure, form, heading, note, qr } from "/lib/parts.js";
 import { link, replace } from "/lib/router.js";
-import { readShortCode } from "/lib/short-code.js";
-import { contactList } from "/wallet/contacts.js";
 import { findPayee, otherAccount } from "/wallet/payer.js";
 import { earlierPayment, givenFor, payeeOf, rivalFor, saleDigest, saleID } from "/wallet/sale.js";
 
 /** Asks for a payment's details. `from` names the region whose account should pay. */
 export function pay(wallet, query) {
   async function review({ to, amount, memo }) {
-    to = latinDigits(to);
-    const typed = readShortCode(to, money.parse(amount));
-    if (typed)
-      return replace("pay", { to: typed.address, amount, memo: `#${typed.sale}`, sale: typed.sale, from: query.from });
+    money.parse(amount);
     orders.text(memo);
     const { payee } = await findPayee(wallet, { to, from: query.from });
     replace("pay", { to: payee.address, amount, memo, from: query.from });
   }
   return [
-    heading(t`Pay`),
+    heading("Pay"),
     h(
       "section.card",
       form(
         review,
-        field(t`To: an address, or a till's code`, {
+        field("To", {
           name: "to",
           class: "code",
           value: query.to,
@@ -37,11 +31,11 @@ export function pay(wallet, query) {
           placeholder: `${wallet.home.region.name}-1042-7kq2`,
         }),
         amountField(query.amount),
-        field(t`Memo (optional)`, { name: "memo", value: query.memo, maxlength: 140 }),
-        h("button", t`Review`),
+        field("Memo (optional)", { name: "memo", value: query.memo, maxlength: 140 }),
+        h("button", "Review"),
       ),
     ),
-    contactList(wallet),
+    h("p.aside", "At a till, point your phone's camera at its code instead."),
   ];
 }
 
@@ -61,12 +55,12 @@ export async function confirm(wallet, query, signal) {
     offered = account;
     const other = sale && (await otherAccount(wallet, account, to.region, sale));
     const warning =
-      other?.isPurse && note("bad", t`${other.name} has not said whether another device has paid this code.`);
+      other?.isPurse && note("bad", `${other.name} has not said whether another device has paid this code.`);
     const content = await checkAndPay(wallet, query, signal, { account, payee, to, amount, sale, warning });
     screen.replaceChildren(...h("div", content).childNodes);
     other?.hasPaid.then((paid) => {
       if (offered !== account) return;
-      if (paid) screen.replaceChildren(heading(t`Already paid`), note("good", t`${other.name} has paid this code.`));
+      if (paid) screen.replaceChildren(heading("Already paid"), note("good", `${other.name} has paid this code.`));
       if (paid === false && warning) warning.remove();
     });
   }
@@ -86,49 +80,55 @@ async function checkAndPay(wallet, query, signal, { account, payee, to, amount, 
   const abroad = to.region !== account.region;
   const body = orders.pay(to, amount, memo);
   const details = [
-    [t`To`, payee.name],
-    [t`Your contact`, wallet.people.contacts.of(payee.address)],
-    [t`Address`, payee.address],
-    [t`Memo`, memo],
-    [t`Paid by`, wallet.others.length > 0 && home.summary?.name],
-    [t`From`, wallet.describe(account.region)],
+    ["To", payee.name],
+    ["Address", payee.address],
+    ["Memo", memo],
+    ["From", wallet.describe(account.region)],
   ];
-  const atTill = Boolean(sale) && !abroad;
-  const about = { title: t`Payment`, done: t`Paid`, amount, facts: details, sale, atTill, retry: ["pay", query] };
+  const about = { title: "Payment", done: "Paid", amount, facts: details, sale, retry: ["pay", query] };
   const compose = () => [account, body, { ...about, payee: payeeOf(to) }];
   const id = sale ? await saleID(outbox, account, sale) : undefined;
   return [
-    heading(t`Check and pay`, sale ? "#" : link("new-payment", query)),
+    heading("Check and pay", sale ? "#" : link("new-payment", query)),
     h(
       "section.card",
       orderForm(
         wallet,
-        { id, compose, consent: t`I mean to pay this`, rival: rivalFor(wallet, to, sale), signal },
+        { id, compose, consent: "I mean to pay this", rival: rivalFor(wallet, to, sale), signal },
         h("div.centred", figure(amount)),
         facts(...details),
         abroad &&
           note(
             "wait",
-            t`This goes to ${to.region.title} by the next link or boat, and is not paid until it arrives. The name cannot be checked from here.`,
+            `This goes to ${to.region.title} by the next link or boat, and is not paid until it arrives. The name cannot be checked from here.`,
           ),
         payee.name_withheld &&
           !payee.name &&
-          note("wait", t`You have looked up many names lately, so this one is not shown. Check the address with care.`),
+          note("wait", "You have looked up many names lately, so this one is not shown. Check the address with care."),
         warning,
         earlierPayment(outbox, to, signal),
-        h("button", t`Pay ${money.format(amount)}`),
+        h("button", `Pay ${money.format(amount)}`),
       ),
     ),
-    atTill && byCodeButton(query, { from: account.address, name: payee.name }),
     account !== home &&
       h(
         "a.button.quiet",
         { href: link("pay", { ...query, from: home.region.name }) },
-        t`Pay from ${home.region.title} instead`,
+        `Pay from ${home.region.title} instead`,
       ),
   ];
 }
 
-/** `checked` has the account to pay `from` and the payee's `name`, if the region has given them. */
-export const byCodeButton = (query, checked) =>
-  h("button.quiet", { onclick: () => replace("pay", query, { byCode: checked }) }, t`Let the till scan a code instead`);
+export function receive({ home }) {
+  const code = qr(`${location.origin}/wallet${link("pay", { to: home.address })}`, "Link that pays this account");
+  return [
+    heading("Receive"),
+    h(
+      "section.card.stack.centred",
+      code,
+      h("p.code.large", home.address),
+      copyButton("Copy the address", home.address),
+    ),
+    h("p.aside", "Anyone on any island can pay this address. It gives away nothing else."),
+  ];
+}

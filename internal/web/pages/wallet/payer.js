@@ -2,7 +2,6 @@
 // choose alike, or a sale's id could not stop a second payment. Yet the phone may be on either island, with the other
 // out of reach for weeks, so neither account ever waits for the other's island.
 
-import { t } from "/lib/language.js";
 import { declined } from "/lib/problem.js";
 import { sleep } from "/lib/wait.js";
 import { hasPaid } from "/wallet/sale.js";
@@ -16,10 +15,10 @@ const flicker = 200;
  */
 export async function findPayee(wallet, { to, from, sale }) {
   async function check(account) {
-    const payee = await wallet.people.lookUp(account.region, to);
-    if (payee.state === "closed") throw new Error(t`That account is closed.`);
+    const payee = await account.region.ask(`/v1/payees/${to.trim()}`, { key: wallet.key });
+    if (payee.state === "closed") throw new Error("That account is closed.");
     if (payee.address === account.address)
-      throw new Error(t`That is your own account, so paying it would move nothing.`);
+      throw new Error("That is your own account, so paying it would move nothing.");
     return { account, payee };
   }
   const { home, network } = wallet;
@@ -61,6 +60,5 @@ export async function otherAccount(wallet, payer, payeesRegion, sale) {
   const loaded = () => wallet.purseRegions.includes(payeesRegion);
   const ruledOut = () => home.refresh().then(() => !loaded(), console.debug);
   if (!loaded() && (await ruledOut())) return undefined;
-  const purse = home.daily ? Promise.reject(new Error("No purse answers a limited key.")) : wallet.purse(payeesRegion);
-  return describe(payeesRegion, purse);
+  return describe(payeesRegion, wallet.purse(payeesRegion));
 }

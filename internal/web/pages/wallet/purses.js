@@ -1,13 +1,12 @@
 import { h, live, show } from "/lib/dom.js";
 import { icon } from "/lib/icons.js";
-import { t } from "/lib/language.js";
 import * as money from "/lib/money.js";
 import { orderForm } from "/lib/order-form.js";
 import * as orders from "/lib/orders.js";
 import { amountField, choice, heading, note } from "/lib/parts.js";
 import { link } from "/lib/router.js";
 import { poll } from "/lib/wait.js";
-import { moment } from "/lib/words.js";
+import { capital, moment } from "/lib/words.js";
 
 const lookEvery = 3000;
 
@@ -17,7 +16,7 @@ export function purseList(wallet, signal) {
   const list = h("ul.card.rows");
   return live(h("section.stack"), wallet.home, signal, () => {
     show(list, wallet.purseRegions.map(row));
-    return rows.size > 0 && [h("h2", t`Travel purses`), list];
+    return rows.size > 0 && [h("h2", "Travel purses"), list];
   });
 }
 
@@ -38,7 +37,7 @@ function purseRow(wallet, region, signal) {
   let lapse;
   function drawLastKnown() {
     const known = purse?.balance(wallet.outbox);
-    draw(known ? t`As of ${moment(known.time)}` : t`Out of reach from here`, known);
+    draw(known ? `As of ${moment(known.time)}` : "Out of reach from here", known);
   }
   async function look() {
     wasLoading = loading();
@@ -46,11 +45,11 @@ function purseRow(wallet, region, signal) {
       purse = await wallet.purse(region);
       await purse?.refresh();
       if (purse) draw(readiness(purse.summary), purse.summary);
-      else draw(loading() ? t`Waiting to hear` : t`Nothing there for this device`);
+      else draw(loading() ? "Waiting to hear" : "Nothing there for this device");
       renew();
     } catch (problem) {
       if (problem.code !== "forbidden") return drawLastKnown();
-      draw(t`This device may no longer use it`);
+      draw("This device may no longer use it");
       renew();
     }
   }
@@ -59,7 +58,7 @@ function purseRow(wallet, region, signal) {
     clearTimeout(lapse);
     lapse = setTimeout(drawLastKnown, 2 * lookEvery);
   }
-  draw(t`Looking…`);
+  draw("Looking…");
   renew();
   poll(signal, lookEvery, look);
   wallet.home.addEventListener("change", () => loading() === wasLoading || look(), { signal });
@@ -67,43 +66,38 @@ function purseRow(wallet, region, signal) {
 }
 
 function readiness({ state, fenced, balance }) {
-  if (state !== "open") return state === "frozen" ? t`Frozen` : t`Closed`;
-  if (fenced) return t`Cannot be spent just now`;
-  return balance > 0 ? t`Ready to spend there` : t`Empty`;
+  if (state !== "open") return capital(state);
+  if (fenced) return "Cannot be spent just now";
+  return balance > 0 ? "Ready to spend there" : "Empty";
 }
 
 export function loadPurse(wallet, query, signal) {
   const { network, home } = wallet;
   const others = network.regions.filter((region) => region !== home.region).map(({ name, title }) => [name, title]);
-  if (!home.manages)
-    return [
-      heading(t`Load a travel purse`),
-      note("plain", t`Only a device that can do everything may use a travel purse.`),
-    ];
   if (!others.length)
-    return [heading(t`Load a travel purse`), note("plain", t`The cooperative has no other island yet.`)];
+    return [heading("Load a travel purse"), note("plain", "The cooperative has no other island yet.")];
   function compose(fields) {
     const [region, amount] = [network.region(fields.region), money.parse(fields.amount)];
     return [
       home,
       orders.loadPurse(region, amount),
-      { title: t`Purse for ${region.title}`, amount, purse: region.name, facts: [] },
+      { title: `Purse for ${region.title}`, amount, purse: region.name, facts: [] },
     ];
   }
   return [
-    heading(t`Load a travel purse`),
+    heading("Load a travel purse"),
     h(
       "p",
-      t`Send money ahead of a trip. Once it has arrived you can spend it there from this phone, even while ${home.region.title} is cut off.`,
+      `Send money ahead of a trip. Once it has arrived you can spend it there from this phone, even while ${home.region.title} is cut off.`,
     ),
     h(
       "section.card",
       orderForm(
         wallet,
-        { compose, consent: t`I mean to send this ahead`, signal },
-        choice(t`Island`, "region", others, query.region),
+        { compose, consent: "I mean to send this ahead", signal },
+        choice("Island", "region", others, query.region),
         amountField(),
-        h("button", t`Load the purse`),
+        h("button", "Load the purse"),
       ),
     ),
   ];
@@ -121,17 +115,17 @@ export async function sendHome(wallet, query, signal) {
   const compose = () => [
     account,
     orders.sendHome(region),
-    { title: t`Sending a purse home`, done: t`Asked for`, facts: [[t`Purse`, region.title]] },
+    { title: "Sending a purse home", done: "Asked for", facts: [["Purse", region.title]] },
   ];
   return [
-    heading(t`Send the purse home`),
+    heading("Send the purse home"),
     h(
       "section.card",
       orderForm(
         wallet,
-        { compose, consent: t`I have finished spending there`, signal },
-        h("p", t`All that is left on ${region.title} returns to ${wallet.home.region.title} by the next link or boat.`),
-        h("button", t`Send it home`),
+        { compose, consent: "I have finished spending there", signal },
+        h("p", `All that is left on ${region.title} returns to ${wallet.home.region.title} by the next link or boat.`),
+        h("button", "Send it home"),
       ),
     ),
   ];

@@ -4,16 +4,14 @@
 
 import { sha256 } from "/lib/bytes.js";
 import { h, live } from "/lib/dom.js";
-import { t } from "/lib/language.js";
 import * as money from "/lib/money.js";
 import { stands, usedUp } from "/lib/outbox.js";
 import { note } from "/lib/parts.js";
-import { saleOf } from "/lib/short-code.js";
 import { moment } from "/lib/words.js";
 
-/** Names a sale, however its link spells the address and the amount, and whether it was scanned or typed. */
+/** Names a sale, however its link spells the address and the amount. */
 export const saleDigest = ({ region, number }, amount, memo, reference) =>
-  sha256(JSON.stringify(["islandline sale", region.id, number, amount, saleOf(memo), reference]));
+  sha256(JSON.stringify(["islandline sale", region.id, number, amount, memo ?? "", reference]));
 
 // A refusal uses an id up, and the member may come back with more money, so each account has a sequence of ids for a
 // sale. A device moves to the next only on the ledger's receipt for a refusal. So at most one of them is ever paid.
@@ -39,7 +37,7 @@ export function rivalFor({ outbox, home }, to, sale) {
   return async () => givenFor({ entries: await outbox.saved() }, sale);
 }
 
-/** A shop can tell a buyer with no network that a code failed, and charge again. The phone knows better than to agree. */
+/** A shop can tell a buyer whose answer was lost that a payment failed, and charge again. The phone knows better than to agree. */
 export function earlierPayment(outbox, to, signal) {
   const unheard = (entry) => entry.about.payee === payeeOf(to) && stands(entry) && !entry.seen;
   return live(h("div.stack", { role: "status" }), outbox, signal, () => {
@@ -48,9 +46,9 @@ export function earlierPayment(outbox, to, signal) {
     const amount = money.format(latest.about.amount);
     const news =
       latest.state === "done"
-        ? t`Your earlier payment of ${amount} to this address went through.`
-        : t`Your earlier payment of ${amount} to this address may have gone through, whatever the till says.`;
-    return note("wait", h("b", news), " ", t`It was made ${moment(latest.made)}. Do not pay for the same thing twice.`);
+        ? `Your earlier payment of ${amount} to this address went through.`
+        : `Your earlier payment of ${amount} to this address may have gone through, whatever the till says.`;
+    return note("wait", h("b", news), " ", `It was made ${moment(latest.made)}. Do not pay for the same thing twice.`);
   });
 }
 

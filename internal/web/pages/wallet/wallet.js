@@ -1,10 +1,5 @@
 import { Account } from "/lib/account.js";
-import { otherHolders } from "/lib/device.js";
-import { t } from "/lib/language.js";
 import { Outbox } from "/lib/outbox.js";
-import { Pin } from "/lib/pin.js";
-import { Names } from "/wallet/names.js";
-import { People } from "/wallet/people.js";
 
 /** A member's home account and travel purses. Nothing about a purse needs home to answer. */
 export class Wallet {
@@ -14,10 +9,6 @@ export class Wallet {
     const wallet = Object.assign(new Wallet(), { network, key });
     wallet.home = await wallet.account(address);
     wallet.outbox = await Outbox.open(network, { key, address });
-    wallet.pin = await Pin.open(network.shelf, key);
-    wallet.devices = await Names.open(network.shelf, `devices/${address}`);
-    wallet.people = await People.open(network.shelf, { key, address });
-    wallet.others = await otherHolders(network, "wallet");
     return wallet;
   }
 
@@ -28,27 +19,16 @@ export class Wallet {
 
   /** What the member has in a region, in words. */
   describe(region) {
-    return region === this.home.region ? t`Your account on ${region.title}` : t`Your purse on ${region.title}`;
+    return region === this.home.region ? `Your account on ${region.title}` : `Your purse on ${region.title}`;
   }
 
   /** The purse in a region, or undefined if none has arrived there for this device. Throws if that cannot be learned. */
   async purse(region) {
-    if (this.home.daily) return undefined; // No purse takes a limited key.
-    const name = this.#purseName(region);
+    const name = `purse/${this.home.address}/${region.name}`;
     const address = (await this.network.shelf.get(name)) ?? (await this.#findPurse(region));
     if (!address) return undefined;
     await this.network.shelf.put(name, address);
     return this.account(address);
-  }
-
-  /** The purse in a region, if this device has found it before. It asks no island. */
-  async keptPurse(region) {
-    const address = await this.network.shelf.get(this.#purseName(region));
-    return address && !this.home.daily ? this.account(address) : undefined;
-  }
-
-  #purseName(region) {
-    return `purse/${this.home.address}/${region.name}`;
   }
 
   /** Where purses have been sent, by home's last word and by what this device has sent since. */
