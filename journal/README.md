@@ -29,7 +29,6 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | | |
 |---|---|
 | [Forks](forks.md) | Noticing that a region has told two histories, and the way back |
-| [An audit that carries on](audit-bookmarks.md) | A bookmark at a seal, for an audit that looks ahead |
 | [Restores](restores.md) | Account numbers, ids and keys that a restored region has forgotten |
 | [Backups that add only what is new](backups.md) | An encrypted directory that may be interrupted, and a restore that serves before its history has come |
 | [Recovery by hand](recovery.md) | Corrections that nobody has to add up, salvage, cursors, and orders that arrive out of turn |

@@ -25,16 +25,14 @@ correctness was wanted: every feature is more code that can give a wrong answer.
 | The wallet's PIN, a family on one phone, contacts, devices' names, short codes, history kept for when there is no network, and installing on the home screen | Features |
 | Arabic, and the machinery for languages | A feature, which no native speaker had read |
 | Signing through a library in old browsers | It kept the key as bytes that a script could read |
+| The audit's bookmarks, and `--from-start` | Speed. A second copy of all that the audit knows had to follow every change of its rules, and an audit that trusted it checked less |
 | `cmd/age` | A measuring tool. Its figures stay in [scale.md](../docs/scale.md) |
 
-Their tests and planted bugs went with them, and the tests that they had displaced are back. The orders `add_key` with a limit and `limit_key` are now malformed, and an audit's
-bookmark has a new version.
+Their tests and planted bugs went with them, and the tests that they had displaced are back. The orders `add_key` with a limit and `limit_key` are now malformed.
 
 ## Features that stayed all the same
 
 - **Incremental, encrypted [backups](backups.md).** A restore of an old region serves before its history has come, and that rests on a backup being a directory of volumes.
   The cipher could go alone, but that would change the format of every backup while restores were being mended, and would fix nothing.
-- **The [audit's bookmarks](audit-bookmarks.md).** No fix rests on them. The audit was being corrected in the same hours, and the two changes would have met in most of its files.
-  They are not in the simulation.
 - **[Lulls](lulls.md).** They were part of bringing a flood with phones under the promised 300 ms, and there was no quiet machine on which to show that it holds without them.
 - **The payer's `name` on a line of history,** and `account invitations`. They only read. The pages do not show the name.

@@ -23,7 +23,6 @@ type account struct {
 	budget         uint16
 	debt           debt
 	briefings      []*briefing
-	pursesIn       []charter.RegionID // it has had one there, and so they are told of its changes
 
 	purse *purse // nil unless the row says that it is one
 }

@@ -2,7 +2,6 @@ package audit
 
 import (
 	"context"
-	"maps"
 
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
@@ -13,27 +12,6 @@ type archive struct {
 	verifier certificate.Verifier
 	slice    certificate.Slice
 	number   uint64
-
-	// Slices of exports are nearly all of it, so these let the next audit pass over old ones.
-	exports certificate.Intervals      // those that have been verified
-	loads   map[charter.Address]uint64 // the first with a load from each account
-	drawnOn uint64                     // the history so far has needed none from this one on
-}
-
-// skipArchive keeps what a bookmark knows of the slices that came before its seal.
-func (d *deep) skipArchive() {
-	a := &d.archive
-	var sealed certificate.Intervals
-	for run := range a.exports.All() {
-		if run.First < a.drawnOn {
-			sealed.Add(certificate.Interval{First: run.First, End: min(run.End, a.drawnOn)})
-		}
-	}
-	a.exports = sealed
-	maps.DeleteFunc(a.loads, func(_ charter.Address, first uint64) bool { return first >= a.drawnOn })
-	for home := range a.loads {
-		d.mention(home)
-	}
 }
 
 // openSlice returns a slice that another region signed for this one, or nil.
@@ -65,7 +43,6 @@ func (d *deep) sliceWith(source charter.RegionID, kind certificate.Kind, index u
 	if s == nil || s.Stream() != stream || !s.Records().Contains(index) {
 		return nil
 	}
-	d.archive.drawnOn = max(d.archive.drawnOn, last.archived+1)
 	return s
 }
 
@@ -89,9 +66,6 @@ func (d *deep) controlAt(source charter.RegionID, index uint64) certificate.Cont
 // readArchive verifies every slice again, and gathers what they say of purses.
 func (d *deep) readArchive(ctx context.Context) {
 	for number := uint64(0); number < d.totals.Archived && ctx.Err() == nil; number++ {
-		if d.archive.exports.Contains(number) {
-			continue
-		}
 		d.report.Slices++
 		s := d.openSlice(number)
 		if s == nil {
@@ -102,9 +76,6 @@ func (d *deep) readArchive(ctx context.Context) {
 			d.find(ForgedCargo, "slice %d of the archive is signed with keys that were retired before its generation", number)
 		}
 		d.notePurses(s, number)
-		if s.Stream().Kind == certificate.Exports {
-			once(&d.archive.exports, number)
-		}
 	}
 }
 

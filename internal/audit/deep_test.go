@@ -98,7 +98,7 @@ func TestTheDeepAuditOfABackupFindsWhatALyingNodeLetIn(t *testing.T) {
 		if err := kept.Apply(store.Position{Index: uint64(index + 1)}, c.entries); err != nil {
 			t.Fatal(err)
 		}
-		report, err := audit.Backup(t.Context(), n.Founding, backupOf(t, kept), t.TempDir(), audit.Bookmarks{})
+		report, err := audit.Backup(t.Context(), n.Founding, backupOf(t, kept), t.TempDir())
 		if err != nil || !slices.Equal(codes(report.Findings), c.want) || report.Slices != 2 {
 			t.Fatalf("the report is %+v, error %v; want findings %v", report, err, c.want)
 		}

@@ -47,8 +47,8 @@ func (d *deep) checkUnorderedExport(p *ledger.Posting) {
 		if again := min(payer.purse.stranded, payer.balance); again == -p.Amount {
 			due.Amount = again
 		} else {
-			allowed = allowed && payer.purse.recalled < payer.purse.recalls
-			payer.purse.recalled++
+			allowed = allowed && payer.purse.recalls > 0
+			payer.purse.recalls--
 		}
 		payer.purse.stranded = 0
 	default:

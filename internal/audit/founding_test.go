@@ -29,7 +29,7 @@ func TestABackupThatBringsItsOwnTrusteesIsNeitherVerifiedNorInstalled(t *testing
 			t.Fatal(err)
 		}
 		genuine := inBackup == n.Founding
-		if _, err := audit.Backup(t.Context(), n.Founding, backupOf(t, kept), t.TempDir(), audit.Bookmarks{}); (err == nil) != genuine {
+		if _, err := audit.Backup(t.Context(), n.Founding, backupOf(t, kept), t.TempDir()); (err == nil) != genuine {
 			t.Errorf("verifying a backup, genuine %t: %v", genuine, err)
 		}
 		if _, err := open(n.Founding).Install(backupOf(t, kept)); (err == nil) != genuine {

@@ -2,15 +2,12 @@ package audit
 
 import (
 	"context"
-	"crypto/rand"
 	"crypto/sha256"
-	"encoding/binary"
-	"iter"
+	"hash/maphash"
 	"math"
 	"slices"
 
 	"kestrelsound.coop/islandline/charter"
-	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -19,25 +16,14 @@ var mostHashes = 32 << 20
 
 // ids finds orders that share an account and an id, without the ledger's own index.
 //
-// It keeps eight bytes of a hash of each, under a salt that no forger knows. When it
+// It keeps eight bytes of a hash of each, under a seed that no forger knows. When it
 // is full it gives up the upper half of its range of hashes, which another pass
 // through the history must cover. So 100 million orders take four passes.
 type ids struct {
-	salt        idSalt
+	seed        maphash.Seed
 	first, last uint64 // the range of hashes that this pass keeps
 	hashes      []uint64
 	repeated    map[uint64]bool
-
-	// With a bookmark, earlier visits the hashes from before it, and keep takes those for the next.
-	earlier func(visit func(hash uint64)) error
-	keep    func(hash uint64)
-}
-
-type idSalt [16]byte
-
-func newIDSalt() (salt idSalt) {
-	rand.Read(salt[:])
-	return salt
 }
 
 type orderName struct {
@@ -58,26 +44,11 @@ func nameOf(signed *order.Signed) orderName {
 }
 
 func newIDs() ids {
-	none := func(func(uint64)) error { return nil }
-	return ids{salt: newIDSalt(), last: math.MaxUint64, repeated: map[uint64]bool{}, earlier: none}
-}
-
-func (s *ids) hash(name orderName) uint64 {
-	text := append(make([]byte, 0, 128), s.salt[:]...)
-	text = binary.BigEndian.AppendUint32(text, uint32(name.account))
-	sum := sha256.Sum256(append(append(text, name.id[:]...), name.asks[:]...))
-	return binary.BigEndian.Uint64(sum[:])
+	return ids{seed: maphash.MakeSeed(), last: math.MaxUint64, repeated: map[uint64]bool{}}
 }
 
 func (s *ids) add(name orderName) {
-	hash := s.hash(name)
-	if s.keep != nil {
-		s.keep(hash)
-	}
-	s.addHash(hash)
-}
-
-func (s *ids) addHash(hash uint64) {
+	hash := maphash.Comparable(s.seed, name)
 	if hash < s.first || hash > s.last {
 		return
 	}
@@ -120,23 +91,23 @@ func (s *ids) nextPass() bool {
 
 // checkIDs follows the first pass. Two ids may share a hash by chance, so a last
 // pass compares the suspects themselves.
-func (d *deep) checkIDs(ctx context.Context) error {
-	eachOrder := func(visit func(orderName)) { eachOrderOf(until(ctx, d.history), visit) }
-	for ctx.Err() == nil {
-		if err := d.ids.earlier(d.ids.addHash); err != nil {
-			return err
+func (d *deep) checkIDs(ctx context.Context) {
+	eachOrder := func(visit func(orderName)) {
+		for event := range until(ctx, d.books.History()) {
+			if event.Order != nil {
+				visit(nameOf(event.Order))
+			}
 		}
-		if !d.ids.nextPass() {
-			break
-		}
+	}
+	for d.ids.nextPass() && ctx.Err() == nil {
 		eachOrder(d.ids.add)
 	}
 	if len(d.ids.repeated) == 0 {
-		return nil
+		return
 	}
 	answers := map[orderName]int{}
-	eachOrderOf(until(ctx, d.books.History()), func(name orderName) {
-		if !d.ids.repeated[d.ids.hash(name)] {
+	eachOrder(func(name orderName) {
+		if !d.ids.repeated[maphash.Comparable(d.ids.seed, name)] {
 			return
 		}
 		answers[name]++
@@ -144,13 +115,4 @@ func (d *deep) checkIDs(ctx context.Context) error {
 			d.find(UsedTwice, "the id %s of account %d was used more than once", name.id, name.account)
 		}
 	})
-	return nil
-}
-
-func eachOrderOf(history iter.Seq[ledger.Event], visit func(orderName)) {
-	for event := range history {
-		if event.Order != nil {
-			visit(nameOf(event.Order))
-		}
-	}
 }

@@ -17,8 +17,7 @@ type purse struct {
 	frozen  bool    // at home, by its lines
 	heard   word    // the highest in rank that it must have followed
 	unheard []*word // its visitor changes, in the order of the archive
-	// recalls are in the archive, and recalled counts those that have sent it home.
-	recalls, recalled int
+	recalls int     // in the archive, less those that have sent it home
 	// stranded is what a recall had sent home, and has just come back. It may be sent again.
 	stranded charter.Amount
 }
@@ -30,14 +29,9 @@ type word struct {
 	keys   []charter.Key
 	frozen bool
 
-	place // of a visitor change only
-}
-
-// A place is a record's in the archive: the number of its slice, and its index.
-type place struct{ archived, index uint64 }
-
-func (p place) before(other place) bool {
-	return p.archived < other.archived || p.archived == other.archived && p.index < other.index
+	// These are of a visitor change only.
+	archived uint64
+	index    uint64
 }
 
 // changes are the visitor changes to all purses that may not have been heard yet,
@@ -63,15 +57,16 @@ func (a *account) followsHome() bool {
 func (d *deep) notePurses(s *certificate.Slice, archived uint64) {
 	source := s.Stream().Source
 	mentioned := func(home charter.AccountID) *account {
-		return d.mention(charter.Address{Region: source, Account: home})
+		a := d.purses[charter.Address{Region: source, Account: home}]
+		if a == nil {
+			return &account{purse: new(purse)}
+		}
+		a.opened = true
+		return a
 	}
 	for i := range s.Exports() {
 		if export := &s.Exports()[i]; isLoad(export.Purpose) {
 			mentioned(export.Payer)
-			home := charter.Address{Region: source, Account: export.Payer}
-			if _, earlier := d.archive.loads[home]; !earlier {
-				d.archive.loads[home] = archived
-			}
 		}
 	}
 	t := d.tradeWith(source)
@@ -87,21 +82,11 @@ func (d *deep) notePurses(s *certificate.Slice, archived uint64) {
 		case certificate.SendHome:
 			mentioned(record.Home).purse.recalls++
 		case certificate.VisitorChange:
-			w := &word{mentioned(record.Home), index + 1, record.Keys, record.Frozen, place{archived, index}}
+			w := &word{mentioned(record.Home), index + 1, record.Keys, record.Frozen, archived, index}
 			w.purse.purse.unheard = append(w.purse.purse.unheard, w)
 			d.changes = append(d.changes, w)
 		}
 	}
-}
-
-// mention returns the purse of an account that its home has spoken of, or one that belongs to nobody.
-func (d *deep) mention(home charter.Address) *account {
-	a := d.purses[home]
-	if a == nil {
-		return &account{purse: new(purse)}
-	}
-	a.opened = true
-	return a
 }
 
 // hearBefore hears the changes in the slices before one.
@@ -109,19 +94,11 @@ func (d *deep) hearBefore(archived uint64) {
 	for len(d.changes) > 0 && d.changes[0].archived < archived {
 		d.hearNext()
 	}
-	d.passChanges(place{archived: archived})
-}
-
-func (d *deep) passChanges(next place) {
-	if d.heardUpTo.before(next) {
-		d.heardUpTo = next
-	}
 }
 
 func (d *deep) hearNext() {
 	w := d.changes[0]
 	d.changes = d.changes[1:]
-	d.passChanges(place{w.archived, w.index + 1})
 	w.purse.purse.unheard = w.purse.purse.unheard[1:]
 	if !d.mayHaveHalted(w) {
 		w.hear()

@@ -14,6 +14,7 @@ import (
 // A briefing is what one region has been told of one account.
 type briefing struct {
 	peer      charter.RegionID
+	begun     bool     // the account has had a purse there, and so its changes are told
 	unmatched []toldAt // the history has yet to reach these
 	last      certificate.VisitorChange
 	// matched is the size of the control stream after the last change that the history has
@@ -79,8 +80,8 @@ func (a *account) noteLoad(peer charter.RegionID) {
 }
 
 func (a *account) notePurse(peer charter.RegionID) {
-	if !slices.Contains(a.pursesIn, peer) {
-		a.pursesIn = append(a.pursesIn, peer)
+	if b := a.briefingOf(peer); b != nil {
+		b.begun = true
 	}
 }
 
@@ -90,7 +91,7 @@ func (a *account) passBriefings() {
 		if !a.is(b.believed) {
 			b.outdated = b.matched
 		}
-		for slices.Contains(a.pursesIn, b.peer) && len(b.unmatched) > 0 && a.is(b.unmatched[0].VisitorChange) {
+		for b.begun && len(b.unmatched) > 0 && a.is(b.unmatched[0].VisitorChange) {
 			b.believed = b.unmatched[0].VisitorChange
 			b.matched = b.unmatched[0].index + 1
 			b.unmatched = b.unmatched[1:]

@@ -81,7 +81,6 @@ func (d *disaster) finds(region *ledgertest.Region, want audit.Code) {
 	if found := d.deep(region); !slices.Contains(codes(found), want) {
 		d.Errorf("the findings are %v, want %s", found, want)
 	}
-	d.checkBookmarks(region)
 }
 
 func TestOneSignatureAppliedTwiceIsFoundHoweverManyPassesItTakes(t *testing.T) {

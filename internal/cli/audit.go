@@ -20,8 +20,7 @@ type auditCommand struct {
 	Settled bool   `help:"Ask every region, and fail unless all answer and nothing is pending. With --drive, fail unless nothing was when its statements were made."`
 	Wait    bool   `help:"Wait, for as long as --timeout, until the sums are exact, or with --settled until nothing is pending."`
 
-	Key       backupKeyFlag `embed:""`
-	Bookmarks bookmarkFlag  `embed:""`
+	Key backupKeyFlag `embed:""`
 }
 
 func (auditCommand) Help() string {
@@ -40,14 +39,14 @@ type auditResult struct {
 
 func (c auditCommand) Run(s *session) error {
 	if c.Backup != "" {
-		return s.auditBackup(c.Backup, c.Key, c.Bookmarks)
+		return s.auditBackup(c.Backup, c.Key)
 	}
 	result, err := c.auditSupply(s)
 	if err != nil {
 		return err
 	}
 	if c.Deep {
-		result.Deep, err = s.auditOperated(result.Regions, c.Bookmarks)
+		result.Deep, err = s.auditOperated(result.Regions)
 	}
 	s.charter = result.Charter
 

@@ -12,15 +12,7 @@ import (
 	"kestrelsound.coop/islandline/internal/consensus"
 )
 
-type bookmarkFlag struct {
-	FromStart bool `help:"Audit all of history, and not only what follows the last seal that was audited here."`
-}
-
-func (f bookmarkFlag) in(s *session) audit.Bookmarks {
-	return audit.Bookmarks{Dir: s.path("audited"), FromStart: f.FromStart}
-}
-
-func (s *session) auditBackup(path string, key backupKeyFlag, bookmarks bookmarkFlag) error {
+func (s *session) auditBackup(path string, key backupKeyFlag) error {
 	if err := s.readCharter(); err != nil {
 		return err
 	}
@@ -34,7 +26,7 @@ func (s *session) auditBackup(path string, key backupKeyFlag, bookmarks bookmark
 		return err
 	}
 	defer os.RemoveAll(scratch)
-	report, err := audit.Backup(s.ctx, s.papers.Founding, bufio.NewReaderSize(backup, 1<<20), scratch, bookmarks.in(s))
+	report, err := audit.Backup(s.ctx, s.papers.Founding, bufio.NewReaderSize(backup, 1<<20), scratch)
 	if err != nil {
 		return err
 	}
@@ -63,7 +55,7 @@ func unvouched(deep audit.DeepReport) bool { return deep.Statement == 0 }
 // auditOperated audits a fresh backup of each region that this machine operates.
 // Each is held to the statement that was fetched before it, so that one node cannot
 // hand over old books, or others. If one fails, it returns the reports on those before it.
-func (s *session) auditOperated(stated []audit.Region, bookmarks bookmarkFlag) (reports []audit.DeepReport, err error) {
+func (s *session) auditOperated(stated []audit.Region) (reports []audit.DeepReport, err error) {
 	var signed []*certificate.Statement
 	for _, region := range stated {
 		if !region.Missing {
@@ -75,7 +67,7 @@ func (s *session) auditOperated(stated []audit.Region, bookmarks bookmarkFlag) (
 		err = usagef("a deep audit needs an operator's key").hinting("or ask an operator for a backup, and name it with --backup")
 	}
 	for _, region := range operated {
-		report, err := s.auditRegion(region, signed, bookmarks)
+		report, err := s.auditRegion(region, signed)
 		if err != nil {
 			return reports, err
 		}
@@ -84,7 +76,7 @@ func (s *session) auditOperated(stated []audit.Region, bookmarks bookmarkFlag) (
 	return reports, err
 }
 
-func (s *session) auditRegion(operated *actor, signed []*certificate.Statement, bookmarks bookmarkFlag) (report audit.DeepReport, err error) {
+func (s *session) auditRegion(operated *actor, signed []*certificate.Statement) (report audit.DeepReport, err error) {
 	scratch, err := os.MkdirTemp("", "islandline-audit")
 	if err != nil {
 		return report, err
@@ -105,7 +97,7 @@ func (s *session) auditRegion(operated *actor, signed []*certificate.Statement, 
 		return report, failf("fetching the history of %s: %v", operated.region.Name, err).
 			hinting("if a node stopped, run it again; it needs room for two copies of the ledger, and TMPDIR says where")
 	}
-	return audit.Backup(s.ctx, s.papers.Founding, io.NewSectionReader(backup, 0, length), filepath.Join(scratch, "store"), bookmarks.in(s), signed...)
+	return audit.Backup(s.ctx, s.papers.Founding, io.NewSectionReader(backup, 0, length), filepath.Join(scratch, "store"), signed...)
 }
 
 func (s *session) describeDeep(p *page, deep audit.DeepReport) {
@@ -119,12 +111,6 @@ func (s *session) describeDeep(p *page, deep audit.DeepReport) {
 	p.line("%s: %s, %s and %s checked again; %s is in %s. %s", s.regionName(deep.Region),
 		count(deep.Postings, "posting"), count(deep.Orders, "signed order"), count(deep.Slices, "slice"),
 		s.money(deep.Balances), count(deep.Accounts, "account"), verdict)
-	if deep.After > 0 {
-		p.line("  It carried on from the seal of volume %d, up to which an earlier audit here found nothing.", deep.After)
-	}
-	if deep.Unsaved != "" {
-		p.line("  The next audit cannot carry on from this one: %s", sentence(deep.Unsaved))
-	}
 	for _, unclaimed := range deep.Unclaimed {
 		p.line("  UNCLAIMED: its treasury took in %s for %s, which a restore forgot. Its owner is owed that, unless the treasurer has paid it.",
 			s.money(unclaimed.Amount), s.charter.FormatAddress(charter.Address{Region: deep.Region, Account: unclaimed.Account}))

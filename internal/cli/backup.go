@@ -59,13 +59,12 @@ func (c makeBackupCommand) Run(s *session) error {
 }
 
 type verifyBackupCommand struct {
-	From      string        `arg:"" name:"backup"`
-	Key       backupKeyFlag `embed:""`
-	Bookmarks bookmarkFlag  `embed:""`
+	From string        `arg:"" name:"backup"`
+	Key  backupKeyFlag `embed:""`
 }
 
 func (c verifyBackupCommand) Run(s *session) error {
-	return s.auditBackup(c.From, c.Key, c.Bookmarks)
+	return s.auditBackup(c.From, c.Key)
 }
 
 type restoreBackupCommand struct {

@@ -1,9 +1,6 @@
 package ledger_test
 
 import (
-	"fmt"
-	"os"
-	"path/filepath"
 	"slices"
 	"testing"
 
@@ -11,9 +8,7 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/audit"
-	"kestrelsound.coop/islandline/internal/audit/audittest"
 	"kestrelsound.coop/islandline/internal/ledger"
-	"kestrelsound.coop/islandline/internal/store/volume"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -39,32 +34,6 @@ func TestWhateverHappensEverythingSettlesAndTheSupplyIsWhole(t *testing.T) {
 					t.Fatalf("account %d of region %d waits for a top-up for ever", account, region.ID)
 				}
 			}
-		}
-	})
-}
-
-func TestWhateverHappensTheDeepAuditCarriesOnFromItsBookmark(t *testing.T) {
-	t.Parallel()
-	root := t.TempDir()
-	rapid.Check(t, func(t *rapid.T) {
-		b := newBustle()
-		dir, _ := os.MkdirTemp(root, "")
-		defer os.RemoveAll(dir)
-		marks := map[charter.RegionID][]volume.Label{}
-		for i, seed := range scripts.Draw(t, "script") {
-			if b.step(i, seed); i%20 != 19 {
-				continue
-			}
-			region := b.region()
-			region.Notices() // A statement that is older than the bookmark sends the audit back to look for it.
-			books, mark := audittest.SealAll(region), marks[region.ID]
-			report, err := audit.Resume(t.Context(), b.Founding, books, filepath.Join(dir, fmt.Sprint(region.ID)))
-			labels := books.Volumes()
-			fits := len(mark) <= len(labels) && slices.Equal(mark, labels[:len(mark)])
-			if err != nil || len(report.Findings) > 0 || fits && report.After != uint64(len(mark)) {
-				t.Fatalf("with a bookmark after %d events, the report is %+v, error %v", len(mark), report, err)
-			}
-			marks[region.ID] = labels
 		}
 	})
 }

@@ -84,7 +84,7 @@ func checkSample(t *testing.T, network *localnet.Network) {
 		t.Errorf("the certificate says %+v", export)
 	}
 	backup := bytes.NewReader(must(os.ReadFile(filepath.Join(network.Dir, "backup"))))
-	if report := must(audit.Backup(ctx, network.Charter, backup, t.TempDir(), audit.Bookmarks{})); len(report.Findings) > 0 || report.Balances != 20_000-3000 {
+	if report := must(audit.Backup(ctx, network.Charter, backup, t.TempDir())); len(report.Findings) > 0 || report.Balances != 20_000-3000 {
 		t.Errorf("the backup's audit is %+v", report)
 	}
 }

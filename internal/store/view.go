@@ -132,23 +132,8 @@ func (v *View) Between(account charter.AccountID, from, to charter.Time) (first,
 // History yields every posting and receipt, in the order they were written.
 func (v *View) History() iter.Seq[ledger.Event] {
 	return func(yield func(ledger.Event) bool) {
-		for _, event := range v.HistoryAfter(0, map[charter.AccountID]uint64{}) {
-			if !yield(event) {
-				return
-			}
-		}
-	}
-}
-
-// HistoryAfter is History from the end of a closed volume, and gives each event's own
-// volume. It numbers postings by adding to counts, which are each account's until then.
-func (v *View) HistoryAfter(closed uint64, counts map[charter.AccountID]uint64) iter.Seq2[uint64, ledger.Event] {
-	return func(yield func(uint64, ledger.Event) bool) {
-		labels := v.books.labels[closed:]
-		for record := range v.books.play(volume.Last(v.books.labels[:closed]).End) {
-			for len(labels) > 0 && record.at.page() >= labels[0].End {
-				labels = labels[1:]
-			}
+		counts := map[charter.AccountID]uint64{}
+		for record := range v.books.play(volume.Beginning.End) {
 			var event ledger.Event
 			if !record.isReceipt {
 				counts[record.link.Account]++
@@ -156,7 +141,7 @@ func (v *View) HistoryAfter(closed uint64, counts map[charter.AccountID]uint64) 
 			} else {
 				event.Receipt, event.Order = v.books.restore(&record.stub)
 			}
-			if !yield(uint64(len(v.books.labels)-len(labels)+1), event) {
+			if !yield(event) {
 				return
 			}
 		}
