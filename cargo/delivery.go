@@ -55,6 +55,7 @@ type Delivery struct {
 	Misaddressed uint64 `json:"misaddressed" doc:"Parcels of another network, or that came back to their source"`
 	Unopened     uint64 `json:"unopened" doc:"Parcels sealed to keys that no reachable node holds"`
 	Halted       uint64 `json:"halted" doc:"Pieces of a halted stream, or for a fenced region"`
+	Early        uint64 `json:"early" doc:"Pieces that can be taken once an amendment, or a statement by their source's new keys, has come"`
 	TooNew       uint64 `json:"too_new" doc:"Pieces in a format newer than this version reads"`
 	TooOld       uint64 `json:"too_old" doc:"Pieces in an older format, which this version does not read"`
 
@@ -69,7 +70,7 @@ func (d *Delivery) Counts() []*uint64 {
 		&d.Bytes, &d.Parcels, &d.Notices,
 		&d.Credited, &d.Refused, &d.Controls, &d.Duplicates, &d.Waiting,
 		&d.Damaged, &d.Forged, &d.Misaddressed, &d.Unopened, &d.Halted, &d.TooNew, &d.TooOld,
-		&d.Relayed, &d.OverQuota,
+		&d.Relayed, &d.OverQuota, &d.Early,
 	}
 }
 
@@ -83,5 +84,5 @@ func (d *Delivery) Add(other Delivery) {
 
 // Skipped returns the number of pieces that were neither taken in nor kept.
 func (d Delivery) Skipped() uint64 {
-	return d.Damaged + d.Forged + d.Misaddressed + d.Unopened + d.Halted + d.TooNew + d.TooOld + d.OverQuota
+	return d.Damaged + d.Forged + d.Misaddressed + d.Unopened + d.Halted + d.Early + d.TooNew + d.TooOld + d.OverQuota
 }

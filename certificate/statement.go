@@ -40,6 +40,9 @@ type Pair struct {
 	ExportsMade, ControlsMade   uint64 // the streams' sizes
 	Exported, Arrived, Refunded Tally
 	Stranded                    charter.Amount
+	// The streams' sizes when the keys of this epoch took over, which is as far as
+	// older keys may certify. A statement of epoch zero has none.
+	ExportsAtRotation, ControlsAtRotation uint64
 
 	// From the peer. Of the exports received, some are Waiting under a cap, and
 	// of those not received, some were RefusedEarly by a cancel request. A region
@@ -104,7 +107,7 @@ func (s *Statement) append(b []byte) []byte {
 	b = binary.AppendVarint(binary.AppendVarint(b, int64(s.Carried)), int64(s.Loss))
 	b = appendNumbers(b, uint64(len(s.Pairs)))
 	for i := range s.Pairs {
-		b = s.Pairs[i].append(b)
+		b = s.Pairs[i].append(b, s.Epoch)
 	}
 	return b
 }
@@ -117,7 +120,7 @@ func readStatement(r *wire.Reader) *Statement {
 	s.Carried, s.Loss = charter.Amount(r.Varint()), charter.Amount(r.Varint())
 	peers := r.Count(math.MaxUint16)
 	for i := range peers {
-		pair := readPair(r, MostListed(peers))
+		pair := readPair(r, s.Epoch, MostListed(peers))
 		if r.Err() != nil || pair.Peer == s.Region || i > 0 && pair.Peer <= s.Pairs[i-1].Peer {
 			r.Fail("the peers are not other regions, in order")
 			break
@@ -127,9 +130,12 @@ func readStatement(r *wire.Reader) *Statement {
 	return s
 }
 
-func (p *Pair) append(b []byte) []byte {
+func (p *Pair) append(b []byte, epoch uint32) []byte {
 	b = wire.AppendBool(appendNumbers(b, uint64(p.Peer), uint64(p.Generation)), p.Halted)
 	b = appendNumbers(b, p.ExportsMade, p.ControlsMade, uint64(p.Stranded), p.Waiting, p.RefusedEarly)
+	if epoch > 0 {
+		b = appendNumbers(b, p.ExportsAtRotation, p.ControlsAtRotation)
+	}
 	for _, tally := range []Tally{p.Exported, p.Arrived, p.Refunded, p.Imported, p.Refused} {
 		b = tally.append(b)
 	}
@@ -137,13 +143,17 @@ func (p *Pair) append(b []byte) []byte {
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, p.ExportsMark), p.ControlsMark)
 }
 
-func readPair(r *wire.Reader, mostListed int) Pair {
+func readPair(r *wire.Reader, epoch uint32, mostListed int) Pair {
 	p := Pair{Peer: readRegion(r), Generation: uint32(readAtMost(r, maxSize>>GenerationLevel, "a generation")), Halted: r.Bool()}
 	p.ExportsMade = readIndex(r)
 	p.ControlsMade = readIndex(r)
 	p.Stranded = readAmount(r)
 	p.Waiting = readIndex(r)
 	p.RefusedEarly = readIndex(r)
+	if epoch > 0 {
+		p.ExportsAtRotation = readAtMost(r, p.ExportsMade, "a stream's size at a rotation")
+		p.ControlsAtRotation = readAtMost(r, p.ControlsMade, "a stream's size at a rotation")
+	}
 	for _, tally := range []*Tally{&p.Exported, &p.Arrived, &p.Refunded, &p.Imported, &p.Refused} {
 		*tally = readTally(r)
 	}

@@ -1,12 +1,15 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
+	"time"
 
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -89,8 +92,30 @@ func (s *session) submitAmendment(document []byte) error {
 	if err := s.keepAmendments(document); err != nil {
 		return err
 	}
+	if amendment.Region != nil && amendment.Region.ID != first.ID {
+		s.passOnStatement(amendment.Region.ID, region)
+	}
 	return s.report(fields{"amendment": amendment.Number, "region": first.Name},
 		"%s has applied amendment %d, and its couriers will carry it on. %s now includes it.", first.Name, amendment.Number, s.path("charter"))
+}
+
+// passOnStatement does what a link or a drive would: it brings an amended region's newest statement
+// along with the amendment, since cargo under retired keys waits for it. If that region
+// is out of reach, its couriers bring one later.
+func (s *session) passOnStatement(amended charter.RegionID, to *client.Client) {
+	from, err := s.connect(amended)
+	if err != nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, 3*time.Second)
+	defer cancel()
+	notices, _ := from.Notices(ctx)
+	for _, notice := range notices {
+		note, _ := certificate.ReopenNotice(notice)
+		if statement, ok := note.(*certificate.Statement); ok && statement.Region == amended {
+			_ = to.PostNotice(ctx, notice)
+		}
+	}
 }
 
 func (s *session) submitSlice(document []byte) error {

@@ -144,6 +144,8 @@ func judge(applied cargo.Delivery, err error) (cargo.Delivery, error) {
 		return applied, nil
 	case errors.Is(err, ledger.ErrFork), errors.Is(err, ledger.ErrHalted), errors.Is(err, ledger.ErrFenced):
 		return cargo.Delivery{Halted: 1}, nil
+	case errors.Is(err, ledger.ErrEarly), errors.Is(err, ledger.ErrAwaitsStatement):
+		return cargo.Delivery{Early: 1}, nil
 	case errors.Is(err, node.ErrDiskFull), errors.Is(err, node.ErrTooManyStatements), errors.Is(err, node.ErrPeerOverBudget):
 		return cargo.Delivery{OverQuota: 1}, nil
 	case errors.Is(err, certificate.ErrNewerFormat):

@@ -193,7 +193,7 @@ func (s *session) receipted(span cargo.Span, result cargo.Delivery) {
 		}
 		return
 	}
-	if passing := result.Halted+result.OverQuota+result.TooNew > 0; handedOver && !passing {
+	if passing := result.Halted+result.Early+result.OverQuota+result.TooNew > 0; handedOver && !passing {
 		s.hold.drop(span) // Only its source can seal it afresh.
 	}
 	if !s.setbacks[stream].until.After(now) {

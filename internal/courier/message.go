@@ -41,7 +41,7 @@ var (
 )
 
 // linkProtocol is agreed in the TLS handshake, so a later one is refused there.
-const linkProtocol = "islandline-link/1"
+const linkProtocol = "islandline-link/2"
 
 // maxListed bounds each list in a hello or an answer. All are hints, so one
 // that is cut short only costs some repeated cargo.

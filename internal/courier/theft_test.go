@@ -35,6 +35,30 @@ func TestCargoAtARelayOutlivesARotationOfItsSourcesKeys(t *testing.T) {
 	east.awaitBalance(purse + 10)
 }
 
+func TestARelayKeepsCargoThatWaitsForItsSourcesNewKeys(t *testing.T) {
+	t.Parallel()
+	islands := archipelago(t, 3, 3, Config{RelayAfter: 200 * time.Millisecond})
+	west, middle, east := islands[0], islands[1], islands[2]
+	rotate := nextKeys(west)
+	west.export(east.ID, 10, noMemo)
+	window(true, west, middle)
+	middle.awaitHeld(certificate.Stream{Source: west.ID, Destination: east.ID, Kind: certificate.Exports}, 9)
+	window(false, west, middle)
+	rotate()
+	west.awaitAmendment(1)
+	notices, err := west.leader().readNotices()
+	check(t, err)
+	nodetest.Eventually(t, "the amendment alone", func(ctx context.Context) bool { return east.Any().Notice(ctx, notices[0].Raw) == nil })
+
+	window(true, middle, east)
+	nodetest.Eventually(t, "the parcel to be turned away", func(context.Context) bool { return east.taken().Early > 0 })
+	nodetest.Eventually(t, "the statement", func(ctx context.Context) bool {
+		statement, err := west.leader().node.Statement(ctx)
+		return err == nil && east.Any().Notice(ctx, statement) == nil
+	})
+	east.awaitBalance(purse + 10)
+}
+
 func TestARelayCarriesCargoAgainOnceAThiefsStatementIsVoid(t *testing.T) {
 	t.Parallel()
 	islands := archipelago(t, 3, 3, Config{RelayAfter: 200 * time.Millisecond})

@@ -12,13 +12,17 @@ import (
 // for what was written in their time. Two things say where that time ended, and
 // neither rests on the old keys' own word:
 //
-//   - A statement by later keys gives the size of each stream. Older keys had
-//     stopped signing by then, so they may certify no more than that.
+//   - A statement by the keys in force gives the size that each stream had when
+//     they took over. Older keys may certify no more than that.
 //   - A new generation, which only the trustees can begin, starts each stream
 //     afresh. Keys that had been retired by then may certify none of it.
 //
 // Both are kept as a keyLimit. Limits only ever add to each other, so a thief who
 // signs a generous one gains nothing, and a stingy one ends with its generation.
+//
+// An amendment can outrun that statement. Until it comes, nothing tells a forgery
+// from true cargo, so nothing new is taken under older keys. That loses nothing:
+// a source sends its records until they are acknowledged.
 
 // A keyLimit bounds what the keys of all epochs before one may certify.
 type keyLimit struct {
@@ -38,10 +42,32 @@ func (p *Peer) retired(checkpoint certificate.Checkpoint) bool {
 	})
 }
 
-// limitOlderKeys keeps the first word of each epoch, which is the tightest.
+// hasLimit reports whether it is known where the keys before an epoch stopped.
+func (p *Peer) hasLimit(epoch uint32) bool {
+	return epoch == 0 || slices.ContainsFunc(p.keyLimits, func(limit keyLimit) bool { return limit.epoch >= epoch })
+}
+
+// checkOlderKeys says why what a slice under retired keys would do may not be done, if so.
+// Such keys halt nothing: if the stream has truly forked, the keys in force will show it.
+func (p *Peer) checkOlderKeys(found finding) error {
+	switch {
+	case found.contradiction != nil:
+		return ErrRetiredKeysDisagree
+	case len(found.fresh) > 0 && !p.hasLimit(p.epoch):
+		return ErrAwaitsStatement
+	}
+	return nil
+}
+
+// Outdated reports whether a statement is by keys that the charter has since replaced.
+// It may be a thief's, and the keys in force will say all that was true in it.
+func (n *Notice) Outdated(network *charter.Charter) bool {
+	return n.Epoch < network.Region(n.Region).Epoch
+}
+
+// limitOlderKeys keeps the first word of each epoch.
 func (p *peer) limitOlderKeys(epoch uint32, exports, controls uint64) {
-	known := slices.ContainsFunc(p.keyLimits, func(limit keyLimit) bool { return limit.epoch >= epoch })
-	if epoch > 0 && !known {
+	if !p.hasLimit(epoch) {
 		p.keyLimits = append(p.keyLimits, keyLimit{epoch, [2]uint64{exports, controls}})
 		p.unsaved = true
 	}
@@ -53,6 +79,10 @@ func (l *Ledger) followKeys(was *charter.Region, fenced bool) {
 	is := l.charter.Region(was.ID)
 	if is.ID == l.summary.Region && is.Epoch != was.Epoch {
 		l.summary.Unstated = true // The next statement limits the old keys.
+		for _, p := range l.peers {
+			p.atRotation = p.sizes
+			p.unsaved = true
+		}
 		// A statement that awaits the old keys' signatures can no longer get them. Behind
 		// a fence no new one would replace it, and the nodes would be asked for ever.
 		l.books.Delete(unsignedTable, key(0))

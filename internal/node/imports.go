@@ -139,9 +139,10 @@ func (n *Node) proposeLoad(load []queuedSlice) {
 	}
 }
 
-// mayBeBehind reports whether an amendment or a reconciliation that this node
+// mayBeBehind reports whether a notice or a reconciliation that this node
 // has yet to apply could explain why it skipped some cargo.
 func mayBeBehind(err error) bool {
 	return errors.Is(err, certificate.ErrUnknownSigner) || errors.Is(err, charter.ErrAmendmentEarly) ||
-		errors.Is(err, ledger.ErrEarly) || errors.Is(err, ledger.ErrHalted) || errors.Is(err, ledger.ErrFenced)
+		errors.Is(err, ledger.ErrEarly) || errors.Is(err, ledger.ErrAwaitsStatement) ||
+		errors.Is(err, ledger.ErrHalted) || errors.Is(err, ledger.ErrFenced)
 }

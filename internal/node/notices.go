@@ -91,12 +91,14 @@ func (r *Replica) isNews(raw []byte) (news bool, err error) {
 	if charter.IsAmendment(raw) {
 		return r.isNewAmendment(raw)
 	}
-	notice, err := certificate.OpenNotice(r.Charter(), raw)
+	network := r.Charter()
+	note, err := certificate.OpenNotice(network, raw)
 	if err != nil {
 		return false, skipped(err)
 	}
+	notice := ledger.NoticeOf(note, raw)
 	err = r.Glance(func(view ledger.View) error {
-		news = !view.Holds(ledger.NoticeOf(notice, raw))
+		news = !view.Holds(notice) && !notice.Outdated(network)
 		return nil
 	})
 	return news, err

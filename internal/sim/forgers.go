@@ -7,9 +7,7 @@ import (
 	"kestrelsound.coop/islandline/certificate/certificatetest"
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/consensus"
-	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/node"
-	"kestrelsound.coop/islandline/internal/store"
 )
 
 // forge has a thief try for an export that was never made, with two of a region's
@@ -48,21 +46,9 @@ func (w *world) forge() {
 	}
 	if forged.Epoch > 0 {
 		forged.Epoch = w.Uint32N(forged.Epoch)
-		w.sailUntil("P8: no statement by a region's new keys has come", func() bool { return victim.hasHeardSince(source, forged.Epoch) })
 		try(source.steal(known, forged), "forgery with retired keys skipped")
 	}
 	w.until(10*second, func() bool { return unanswered == 0 })
-}
-
-// hasHeardSince reports whether the region holds a statement that another made after an
-// epoch. Until it does, nothing tells a forgery of that epoch from cargo on a slow boat.
-func (r *region) hasHeardSince(source *region, epoch uint32) (heard bool) {
-	r.witness.look(func(view *store.View) {
-		for notice := range view.NoticesOf(ledger.Statement, source.id) {
-			heard = notice.Epoch > epoch
-		}
-	})
-	return heard
 }
 
 // steal signs with the keys that three nodes had in the checkpoint's epoch.

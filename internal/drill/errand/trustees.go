@@ -3,6 +3,7 @@ package errand
 import (
 	"context"
 	"sync"
+	"time"
 
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
@@ -141,5 +142,20 @@ func (e *errand) handIn(region *localnet.Region, raw []byte) (client.Delivery, e
 	if err != nil {
 		return client.Delivery{}, err
 	}
-	return region.Client().HandIn(e.ctx, raw)
+	delivery, err := region.Client().HandIn(e.ctx, raw)
+	retired := header.Checkpoint.Epoch < e.network.Amended().Region(e.home.ID).Epoch
+	for retired && region == e.away && client.CodeOf(err) == client.CodeBadCargo && e.pause(100*time.Millisecond) {
+		e.carryNotices(region)
+		delivery, err = region.Client().HandIn(e.ctx, raw)
+	}
+	return delivery, err
+}
+
+// carryNotices brings home's statement, for which a certificate under retired keys waits.
+// What cannot be fetched or handed in now is tried again with the certificate.
+func (e *errand) carryNotices(to *localnet.Region) {
+	notices, _ := e.home.Client().Notices(e.ctx)
+	for _, notice := range notices {
+		_ = to.Client().PostNotice(e.ctx, notice)
+	}
 }

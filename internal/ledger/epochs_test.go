@@ -1,0 +1,114 @@
+package ledger_test
+
+import (
+	"testing"
+
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
+	"kestrelsound.coop/islandline/order"
+)
+
+// rotate replaces Skerry's keys, and gives Holm the amendment and nothing else.
+func (f thief) rotate() {
+	f.Helper()
+	rotation := f.Rotate(1)
+	f.takes(f.skerry, rotation, nil)
+	f.takes(f.holm, rotation, nil)
+	f.holm.Restart(f.holm.Books)
+}
+
+func (f thief) mintAt(index uint64) []byte {
+	return f.forgeAt(exports, index, (&certificate.Export{Payer: 1, Payee: f.cai.Account, Amount: 1000}).AppendLeaf(nil))
+}
+
+func TestRetiredKeysMintNothingWhereOnlyTheAmendmentHasCome(t *testing.T) {
+	f := rob(t)
+	f.adaExports(10, 20)
+	arrived, slowBoat := f.skerry.Slice(f.holm, exports, 0, 1), f.skerry.Slice(f.holm, exports, 1, 2)
+	f.takes(f.holm, arrived, nil)
+	for range 2 {
+		f.rotate()
+		f.takes(f.holm, f.mint(1_000_000), ledger.ErrAwaitsStatement)
+		f.takes(f.holm, f.forge(control, certificate.SendHome{Home: f.ada.Account}.AppendLeaf(nil)), ledger.ErrAwaitsStatement)
+		f.takes(f.holm, slowBoat, ledger.ErrAwaitsStatement)
+		f.takes(f.holm, arrived, nil)
+	}
+	f.has(f.cai, 10)
+
+	f.holm.Unload(f.skerry.Notices())
+	f.takes(f.holm, f.mint(1_000_000), ledger.ErrRetiredKeys)
+	f.takes(f.holm, slowBoat, nil)
+	f.has(f.cai, 30)
+}
+
+// After one node is replaced, the thief's three keys serve in two epochs.
+func TestAThiefsStatementDoesNotLetHisOlderKeysOutliveTheNextAmendment(t *testing.T) {
+	f := rob(t)
+	f.rotate()
+	f.takes(f.holm, f.statement(func(s *certificate.Statement) {
+		s.Epoch = 1
+		s.Pairs[0].ExportsMade = certificate.Ceiling(0)
+		s.Pairs[0].ExportsAtRotation = certificate.Ceiling(0)
+	}), nil)
+	f.rotate()
+	f.takes(f.holm, f.mint(1_000_000), ledger.ErrAwaitsStatement)
+}
+
+func TestRetiredKeysForgeNoIndexThatWasWrittenAfterTheirTime(t *testing.T) {
+	f := rob(t)
+	f.adaExports(10)
+	f.rotate()
+	f.skerry.Restart(f.skerry.Books)
+	f.adaExports(20)
+	f.holm.Unload(f.skerry.Notices())
+	f.takes(f.holm, f.mintAt(1), ledger.ErrRetiredKeys)
+}
+
+func TestRetiredKeysHaltNothing(t *testing.T) {
+	f := rob(t)
+	f.adaExports(10, 20)
+	f.Settle()
+	f.rotate()
+	for range 2 {
+		f.takes(f.holm, f.mintAt(1), ledger.ErrRetiredKeysDisagree)
+		f.takes(f.holm, f.statement(func(s *certificate.Statement) { s.Pairs[0].Halted = true }), nil)
+		f.takes(f.holm, f.statement(func(s *certificate.Statement) { s.Pairs[0].ExportsMade = 99 }), nil)
+		f.tradesAsBefore()
+	}
+}
+
+func TestKeysRetiredBeforeARegionWasAddedMintNothingThere(t *testing.T) {
+	f := rob(t)
+	f.rotate()
+	f.Settle()
+	f.takes(f.holm, f.Amend(f.NewRegion(3)), nil)
+	voe := f.Open(3, new(ledgertest.Books))
+	voe.Unload(f.holm.Notices())
+
+	leaves := copiesOf((&certificate.Export{Payer: 1, Payee: voe.Member("dee", 0).Account, Amount: 1000}).AppendLeaf(nil))
+	root, _ := certificate.RootAt(leaves, 1)
+	checkpoint := certificate.Checkpoint{Network: f.Charter.Network, Stream: f.skerry.Stream(3, exports), Head: certificate.Head{Size: 1, Root: root}}
+	signed := certificate.SignedCheckpoint{Checkpoint: checkpoint, Quorum: f.Quorum(1, checkpoint)}
+	forged, _, _ := certificate.CutSlice(leaves, signed, certificate.Interval{End: 1})
+	f.takes(voe, forged, ledger.ErrRetiredKeys)
+}
+
+func TestAStatementThatCameBehindAFenceStillLimitsRetiredKeys(t *testing.T) {
+	f := rob(t)
+	f.Settle()
+	f.restore(f.holm, f.holm.Books)
+	restart := f.NewGeneration(f.holm.ID)
+	f.takes(f.holm, restart, nil)
+	f.takes(f.skerry, restart, nil)
+	index := f.accepted(f.ada.Pay(f.cai, 10))
+	slowBoat := f.skerry.Slice(f.holm, exports, index, index+1)
+
+	f.takes(f.skerry, f.Rotate(1), nil)
+	f.holm.Unload(f.skerry.Notices())
+	f.accepted(f.holm.AsTrustees(order.Reconcile{Fence: f.holm.Fence().Number}))
+
+	f.takes(f.holm, f.mintAt(index+certificate.MaxRecords), ledger.ErrRetiredKeys)
+	f.takes(f.holm, slowBoat, nil)
+	f.has(f.cai, 10)
+}
