@@ -49,6 +49,9 @@ func (d *deep) checkUnorderedExport(p *ledger.Posting) {
 		} else {
 			allowed = allowed && payer.purse.recalls > 0
 			payer.purse.recalls--
+			if left := payer.balance + p.Amount; 0 < left && left <= payer.purse.loaded {
+				due.Amount -= left
+			}
 		}
 		payer.purse.stranded = 0
 	default:

@@ -49,6 +49,7 @@ func (d *deep) checkImport(p *ledger.Posting) {
 	d.hearBefore(archived)
 	if load != nil {
 		load.hear()
+		load.purse.purse.loaded = min(load.purse.purse.loaded+export.Amount, charter.MaxAmount)
 	}
 	t.in(generationOf(p.Index)).imported.Add(p.Index, p.Amount)
 

@@ -20,6 +20,8 @@ type purse struct {
 	recalls int     // in the archive, less those that have sent it home
 	// stranded is what a recall had sent home, and has just come back. It may be sent again.
 	stranded charter.Amount
+	// loaded is what loads have brought. A recall leaves those that were made after it.
+	loaded charter.Amount
 }
 
 // A word is the state of a purse's home account, from a load or a visitor change.
