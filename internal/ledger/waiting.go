@@ -7,16 +7,11 @@ import (
 	"kestrelsound.coop/islandline/charter"
 )
 
-const (
-	// admitStep bounds the exports that one entry of the log decides anew.
-	admitStep = certificate.MaxRecords
-	// maxWaitingRuns bounds the rows that wait under one peer's cap, and so the steps
-	// of a sweep. While the cap is full a whole slice is one run, so honest cargo has room
-	// for millions of exports. One that would begin a further run is refused.
-	maxWaitingRuns = 256 * resumeStep
-)
+// admitStep bounds the exports that one entry of the log decides anew.
+const admitStep = certificate.MaxRecords
 
-// waiting is a run of exports that lie undecided in the archive.
+// waiting is a run of exports that lie undecided in the archive. Like a refusal it costs a row,
+// which the source's budget pays for, so no number of them is a reason to refuse.
 type waiting struct {
 	certificate.Interval
 	least    charter.Amount
@@ -40,11 +35,6 @@ func continues(runs []waiting, index uint64) bool {
 	return len(runs) > 0 && runs[len(runs)-1].End == index
 }
 
-// mayWait reports whether there is room for an export to wait, after some runs not yet saved.
-func (p *Peer) mayWait(runs []waiting, index uint64) bool {
-	return continues(runs, index) || p.waitingRuns+uint64(len(runs)) < maxWaitingRuns
-}
-
 func appendWaiting(runs []waiting, index uint64, amount charter.Amount) []waiting {
 	if !continues(runs, index) {
 		runs = append(runs, waiting{Interval: certificate.Interval{First: index}, least: amount})
@@ -61,7 +51,6 @@ func (l *Ledger) wait(from *peer, runs []waiting, s *certificate.Slice, archived
 		run.bytes = uint64(len(s.Bytes()))
 		l.put(waitingTable, key(uint64(from.Region), run.End), &run)
 		from.Waiting += run.Len()
-		from.waitingRuns++
 		from.leastWaiting = lesser(from.leastWaiting, run.least)
 		if from.sweep.next != 0 {
 			from.sweep.least = lesser(from.sweep.least, run.least)
@@ -139,7 +128,6 @@ func (l *Ledger) takeWaiting(from *peer) (taken []waiting, err error) {
 	}
 	for _, run := range taken {
 		l.books.Delete(waitingTable, key(source, run.End))
-		from.waitingRuns--
 	}
 	return taken, nil
 }
