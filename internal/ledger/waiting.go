@@ -29,6 +29,9 @@ func (w *waiting) code(c *coder) {
 type sweep struct {
 	next  uint64         // runs that end above this are unread
 	least charter.Amount // of those that it has left waiting
+	// all is set by a new cap. Runs that still do not fit are then judged too, since
+	// they may have become late, or have been recalled.
+	all bool
 }
 
 func continues(runs []waiting, index uint64) bool {
@@ -72,7 +75,7 @@ func (v View) waits(source charter.RegionID, index uint64) bool {
 }
 
 func (p *Peer) mayAdmit() bool {
-	return p.leastWaiting != 0 && p.hasRoom(p.leastWaiting) && !p.haltedIn[certificate.Exports]
+	return p.leastWaiting != 0 && (p.sweep.all || p.hasRoom(p.leastWaiting)) && !p.haltedIn[certificate.Exports]
 }
 
 // admitWaiting takes a step of the sweep, and decides what the cap now has room for.
@@ -94,7 +97,7 @@ func (l *Ledger) admitWaiting(from *peer) (counts Counts, err error) {
 	return counts, nil
 }
 
-// takeWaiting removes the next runs of which something fits under the cap.
+// takeWaiting removes the next runs that the sweep is to judge again.
 func (l *Ledger) takeWaiting(from *peer) (taken []waiting, err error) {
 	var read, exports uint64
 	var opened reopening
@@ -109,7 +112,7 @@ func (l *Ledger) takeWaiting(from *peer) (taken []waiting, err error) {
 		}
 		read++
 		swept.next = run.End
-		if !from.hasRoom(run.least) {
+		if !swept.all && !from.hasRoom(run.least) {
 			swept.least = lesser(swept.least, run.least)
 			continue
 		}

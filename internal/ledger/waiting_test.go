@@ -5,6 +5,7 @@ import (
 
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/certificate/certificatetest"
+	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -28,4 +29,27 @@ func TestHoweverManyExportsWaitUnderACapNoneIsRefused(t *testing.T) {
 	if peer := peerOf(s.holm, s.skerry); peer.Waiting != runs || peer.Refused.Count > 0 {
 		t.Errorf("of %d payments over the cap, %d wait and %d were refused", runs, peer.Waiting, peer.Refused.Count)
 	}
+}
+
+func TestANewCapReturnsWhatWaitsAndCanNeverBeCredited(t *testing.T) {
+	s := tell(t)
+	s.accepted(s.holm.AsTrustees(order.SetCap{Source: s.skerry.ID, Cap: 10}))
+	late := s.accepted(s.ada.Order(order.Pay{To: s.cai.Address(), Amount: 50, DeliverBy: s.Now + 1000}))
+	s.Settle()
+	recalled := s.accepted(s.ben.Order(order.LoadPurse{Region: s.holm.ID, Amount: 50}))
+	patient := s.accepted(s.ben.Pay(s.cai, 50))
+	s.Settle()
+	s.accepted(s.ben.Order(order.SendHome{Region: s.holm.ID}))
+	s.Settle()
+
+	s.Now += 2000
+	s.accepted(s.holm.AsTrustees(order.SetCap{Source: s.skerry.ID, Cap: 40}))
+	s.Settle()
+	s.exportIs(late, ledger.Refunded, certificate.TooLate)
+	s.exportIs(recalled, ledger.Refunded, certificate.Recalled)
+	s.has(s.cai, 0)
+
+	s.accepted(s.holm.AsTrustees(order.SetCap{Source: s.skerry.ID, Cap: 50}))
+	s.Settle()
+	s.exportIs(patient, ledger.Delivered, certificate.Imported)
 }
