@@ -208,3 +208,17 @@ func TestAnAllowanceThatOvertakesALoadTopsUpOnceWithinItsCap(t *testing.T) {
 	s.has(s.ada.In(s.holm), 40)
 	s.has(s.ada, 60)
 }
+
+// Control goes first, so the new terms find the old request still outstanding.
+func TestNewTermsFillAPurseThoughAnOldGrantIsRefused(t *testing.T) {
+	s := tell(t)
+	terms := order.Standing{Region: s.holm.ID, Cap: 90, Low: 20, High: 50}
+	s.accepted(s.ada.Order(terms))
+	s.skerry.Sail(s.holm)
+	s.holm.Sail(s.skerry)
+
+	s.accepted(s.ada.Order(order.SendHome{Region: s.holm.ID}))
+	s.accepted(s.ada.Order(terms))
+	s.Settle()
+	s.has(s.ada.In(s.holm), 50)
+}
