@@ -142,6 +142,9 @@ func (d *deep) recoverAccount(r *ruling, recovery order.Recover) {
 		d.revoke(a, key)
 	}
 	a.keys = []charter.Key{recovery.Key}
+	for _, region := range d.inForce.Regions {
+		delete(d.allowances, allowanceKey{recovery.Account, region.ID})
+	}
 	d.note(r, recovery.Account, ledger.Recovered, recovery.Key.String())
 }
 

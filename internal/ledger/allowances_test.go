@@ -222,3 +222,13 @@ func TestNewTermsFillAPurseThoughAnOldGrantIsRefused(t *testing.T) {
 	s.Settle()
 	s.has(s.ada.In(s.holm), 50)
 }
+
+func TestAThiefsAllowanceEndsWithTheRecovery(t *testing.T) {
+	s := tell(t)
+	s.accepted(s.ada.Order(order.Standing{Region: s.holm.ID, Cap: 100, Low: 100, High: 100}))
+	s.skerry.Sail(s.holm) // Its request is on the way.
+	s.accepted(s.skerry.AsRegistrars(order.Recover{Account: s.ada.Account, Key: s.Secret("new phone").Key()}))
+	s.Settle()
+	s.has(s.ada, 100)
+	s.passesTheDeepAudit()
+}
