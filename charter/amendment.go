@@ -141,6 +141,12 @@ func (c *Charter) RestartedBy(amendment Amendment) bool {
 	return next != nil && c.Region(next.ID) != nil && next.Generation > c.Region(next.ID).Generation
 }
 
+// DropsTreasurer reports whether a region's treasurer under an earlier charter is none under this.
+func (c *Charter) DropsTreasurer(earlier *Charter, region RegionID) bool {
+	was := earlier.Region(region)
+	return was != nil && CountAmong(was.Treasurers, c.Region(region).Treasurers) < len(was.Treasurers)
+}
+
 func (c *Charter) setRegion(next Region) error {
 	held := c.Region(next.ID)
 	if held == nil {

@@ -37,6 +37,7 @@ func (d *deep) checkOrder(signed *order.Signed, receipt ledger.Receipt) {
 	d.disown(d.strangers(signed, receipt), nil)
 	if signed.Account == charter.Treasury {
 		d.followOffices()
+		d.official++
 	}
 	r := ruling{Order: &signed.Order, receipt: receipt, by: d.account(signed.Account)}
 	if signed.CheckFor(d.inForce.Network, d.report.Region) != nil || !d.mayHaveSigned(signed) {
@@ -148,9 +149,19 @@ func (d *deep) followOffices() {
 		if d.view.InForceAfter(later.Number) > d.official {
 			break
 		}
+		if later.DropsTreasurer(d.inForce, d.report.Region) {
+			d.revokeReaders()
+		}
 		d.inForce = later
 	}
-	d.official++
+}
+
+func (d *deep) revokeReaders() {
+	if treasury := d.account(charter.Treasury); treasury != nil {
+		for _, key := range slices.Clone(treasury.readers) {
+			d.revoke(treasury, key)
+		}
+	}
 }
 
 // mayHaveSigned asks whether the signers had the right at this point of the history.
