@@ -212,7 +212,28 @@ func (c *Charter) checkShape() error {
 			exclusive = append(exclusive, node.CheckpointKey, node.TLSKey, node.CargoKey)
 		}
 	}
-	return checkDistinct(exclusive)
+	return errors.Join(checkDistinct(exclusive), c.checkOperators())
+}
+
+// checkOperators keeps an operator's key, which is in daily use, from signing any order anywhere.
+func (c *Charter) checkOperators() error {
+	officers := make(map[Key]bool)
+	for _, key := range c.Trustees.Keys {
+		officers[key] = true
+	}
+	for _, region := range c.Regions {
+		for _, key := range slices.Concat(region.Treasurers, region.Registrars) {
+			officers[key] = true
+		}
+	}
+	for _, region := range c.Regions {
+		for _, key := range region.Operators {
+			if officers[key] {
+				return fmt.Errorf("region %s: the operator's key %s could move money: give each role its own key", region.Name, key)
+			}
+		}
+	}
+	return nil
 }
 
 func (r *Region) check() error {
@@ -229,11 +250,6 @@ func (r *Region) check() error {
 	for i, node := range r.Nodes {
 		if node.ID == 0 || node.ID > maxNodeID || r.Node(node.ID) != &r.Nodes[i] {
 			return fmt.Errorf("node id %d is zero, too large or used twice", node.ID)
-		}
-	}
-	for _, key := range r.Operators {
-		if slices.Contains(r.Treasurers, key) || slices.Contains(r.Registrars, key) {
-			return fmt.Errorf("the operator's key %s could move money: give each role its own key", key)
 		}
 	}
 	return errors.Join(checkDistinct(r.Registrars), checkDistinct(r.Treasurers), checkDistinct(r.Operators))
