@@ -16,3 +16,11 @@ func RecordRows(v View) (count int) {
 	}
 	return count
 }
+
+// LimitAdmitted lowers the limit on one registrar's members until the test ends, and returns what it was.
+func LimitAdmitted(t *testing.T, members uint64) (was uint64) {
+	was = maxAdmitted
+	maxAdmitted = members
+	t.Cleanup(func() { maxAdmitted = was })
+	return was
+}

@@ -47,6 +47,9 @@ func (l *Ledger) invite(invite order.Invite, signers []charter.Key) Refusal {
 	if l.view.Get(invitationTable, id[:]) != nil {
 		return AlreadyInvited
 	}
+	if !l.admit(signers, 1) {
+		return Overflow
+	}
 	invited := invitation{Key: invite.Invitation, Name: invite.Name, By: l.serving(signers)}
 	if invite.Days != 0 {
 		invited.Until = l.now + charter.Time(invite.Days)*day

@@ -29,6 +29,25 @@ func (l *Ledger) canOpen(accounts int) bool {
 	return int(l.summary.Accounts)+accounts <= charter.MaxAccounts && l.nextNumber()+uint64(accounts) <= math.MaxUint32
 }
 
+// maxAdmitted is how many members one registrar's key may open accounts for, or invite. No
+// number is ever free again, so one dishonest registrar must not be able to use them all. This
+// is more than the whole cooperative, and a fifth of [charter.MaxAccounts]. It is a variable for a test's sake.
+var maxAdmitted uint64 = 2_000_000
+
+// admit counts members against the first signer who is a registrar and has room for them.
+// It reports false, and changes nothing, if none has.
+func (l *Ledger) admit(signers []charter.Key, members int) bool {
+	for _, registrar := range l.serving(signers) {
+		admitted, _ := l.view.count(admittedTable, registrar[:])
+		admitted += uint64(members)
+		if admitted <= maxAdmitted {
+			l.putCount(admittedTable, registrar[:], admitted)
+			return true
+		}
+	}
+	return false
+}
+
 // seat puts an account in memory, in the next slot.
 func (l *Ledger) seat(account Account) {
 	slot := uint64(l.accounts.len())

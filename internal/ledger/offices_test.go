@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"slices"
 	"testing"
 
 	"kestrelsound.coop/islandline/charter"
@@ -34,4 +35,22 @@ func TestADismissedTreasurerReadsTheTreasuryNoMore(t *testing.T) {
 	s.refused(with(rogue, successor).Order(order.AddKey{Key: his[1], ReadOnly: true}), ledger.KeyKnown)
 	s.accepted(with(rogue, successor).Order(order.AddKey{Key: s.Secret("auditor").Key(), ReadOnly: true}))
 	s.passesTheDeepAudit()
+}
+
+func TestOneRegistrarCannotUseUpARegionsAccounts(t *testing.T) {
+	if limit := ledger.LimitAdmitted(t, 10); limit > charter.MaxAccounts/2 {
+		t.Errorf("one registrar may open %d accounts", limit)
+	}
+	s := tell(t)
+	honest, crook := s.Regions[2].Registrars[0], s.Regions[2].Registrars[1]
+	members := func(count int) order.Body {
+		return order.Open{Members: slices.Repeat([]order.Member{{Key: crook.Key()}}, count)}
+	}
+	s.accepted(s.holm.Order(charter.Treasury, members(9), crook))
+	s.refused(s.holm.Order(charter.Treasury, members(2), crook), ledger.Overflow)
+	s.accepted(s.holm.Order(charter.Treasury, order.Invite{Invitation: s.Secret("tenth").Key()}, crook))
+	s.holm.Restart(s.holm.Books)
+	s.refused(s.holm.Order(charter.Treasury, order.Invite{Invitation: s.Secret("eleventh").Key()}, crook), ledger.Overflow)
+	s.refused(s.holm.Order(charter.Treasury, members(1), crook, s.Secret("a stranger")), ledger.Overflow)
+	s.accepted(s.holm.Order(charter.Treasury, members(1), honest))
 }
