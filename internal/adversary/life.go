@@ -115,7 +115,8 @@ func (w *world) load(from, to *region) boat {
 }
 
 // unload demands that true cargo be taken, however many keys have changed since it was
-// signed. Only a statement by keys that are now void may be turned away.
+// signed. Only a statement by keys that are now void may be turned away. A slice under retired
+// keys may wait, but only until the region holds a statement by those in force.
 func (w *world) unload(b boat) {
 	for _, notice := range b.notices {
 		if b.to.View.Holds(notice) {
@@ -127,13 +128,27 @@ func (w *world) unload(b boat) {
 			fail("r%d turns away a true notice of r%d: %v", b.to.ID, notice.Region, err)
 		}
 	}
-	for _, raw := range b.slices {
+	way := [2]charter.RegionID{b.from.ID, b.to.ID}
+	waiting := w.onTheQuay[way]
+	delete(w.onTheQuay, way)
+	for _, raw := range slices.Concat(waiting, b.slices) {
 		err := w.take(b.to, raw)
+		if errors.Is(err, ledger.ErrAwaitsStatement) && !b.to.hasHeardNewKeysOf(b.from) {
+			w.onTheQuay[way] = append(w.onTheQuay[way], raw)
+			continue
+		}
 		suspect := w.forging && (b.from.ID == robbed || b.to.ID == robbed)
 		if err != nil && !suspect {
 			fail("r%d turns away a true slice from r%d: %v", b.to.ID, b.from.ID, err)
 		}
 	}
+}
+
+func (r *region) hasHeardNewKeysOf(source *region) bool {
+	for statement := range r.View.NoticesOf(ledger.Statement, source.ID) {
+		return statement.Epoch == r.Charter().Region(source.ID).Epoch
+	}
+	return false
 }
 
 // settle sails between all regions until nothing more is written.

@@ -32,7 +32,8 @@ type world struct {
 	keys       map[charter.Address]*charter.Secret // of members, and of accounts taken back from a registrar
 	secrets    int                                 // how many have been made
 	atSea      []boat
-	amendments [][]byte // all that the trustees have signed
+	onTheQuay  map[[2]charter.RegionID][][]byte // slices that wait for a statement, by source and destination
+	amendments [][]byte                         // all that the trustees have signed
 	// forging is set from a theft of checkpoint keys until the cure is complete. Meanwhile
 	// the robbed region's streams may be in any state.
 	forging bool
@@ -48,6 +49,7 @@ func newWorld(seed uint64, coverage *Coverage, log func(string, ...any)) *world 
 	w := &world{
 		Network: ledgertest.New(regionCount), dice: &dice{Rand: rand.New(rand.NewPCG(seed, 0))},
 		coverage: coverage, log: log, keys: map[charter.Address]*charter.Secret{}, crossings: newCrossings(),
+		onTheQuay: map[[2]charter.RegionID][][]byte{},
 	}
 	w.wild = pick(w.dice, 0.03, 0.1, 0.3)
 	w.restarts = w.chance(0.5)

@@ -35,18 +35,23 @@ func TestAVerdictDoesNotDependOnHowEarlyASliceWasVerified(t *testing.T) {
 	underOldKeys, forged := source.Slice(0, 1), source.Slice(2, 3)
 	forged[len(forged)-1]++
 	amendment := rotated(t, network)
+	statement := &certificate.Statement{
+		Network: network.Charter.Network, Region: 2, Epoch: 1, Number: 1,
+		Pairs: []certificate.Pair{{Peer: 1, ExportsMade: 3, ExportsAtRotation: 3}},
+	}
+	limit := statement.Seal(certificatetest.Sign(network, 2, statement))
 	proposal := ProposeSlices(underOldKeys, source.Slice(1, 2), forged)
 
 	early, late := loneReplica(t), loneReplica(t)
 	for r, prepared := range map[*Replica][]any{early: {early.Prepare(proposal)}, late: nil} {
 		results, err := r.Apply(consensus.Run{Index: 3, Entries: []consensus.Entry{
-			{Index: 2, Proposals: [][]byte{ProposeNotice(amendment)}},
+			{Index: 2, Proposals: [][]byte{ProposeNotice(amendment), ProposeNotice(limit)}},
 			{Index: 3, Proposals: [][]byte{proposal}, Prepared: prepared},
 		}})
 		if err != nil {
 			t.Fatal(err)
 		}
-		if got := results[1].([]Imported); got[0].Counts.Credited != 1 || got[1].Counts.Credited != 1 || got[2].Err == nil {
+		if got := results[2].([]Imported); got[0].Counts.Credited != 1 || got[1].Counts.Credited != 1 || got[2].Err == nil {
 			t.Errorf("prepared %v: %+v", prepared != nil, got)
 		}
 	}
