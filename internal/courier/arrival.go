@@ -31,10 +31,14 @@ type arrival struct {
 	ctx               context.Context
 	fail              context.CancelCauseFunc
 	controls, exports sync.WaitGroup
+
+	controlMu sync.Mutex
+	// turnedAway spans, by source, the control records that could not be taken when they came.
+	turnedAway map[charter.RegionID]cargo.Span
 }
 
 func (c *Courier) newArrival(ctx context.Context, way way) *arrival {
-	a := &arrival{Courier: c, way: way}
+	a := &arrival{Courier: c, way: way, turnedAway: make(map[charter.RegionID]cargo.Span)}
 	a.ctx, a.fail = context.WithCancelCause(ctx)
 	return a
 }
@@ -61,6 +65,8 @@ func (a *arrival) take(piece cargo.Piece, done func(cargo.Delivery)) {
 		report(a.takeNotice(piece.Notice))
 	case piece.Parcel.Stream.Destination != a.node.Region():
 		report(a.keepForRelay(piece), nil)
+	case rank(piece) == rankExports && a.lacksControl(piece.Parcel.Stream.Source):
+		report(cargo.Delivery{OverQuota: 1}, nil)
 	default:
 		a.takeParcel(piece, report)
 	}
@@ -114,8 +120,46 @@ func (a *arrival) takeParcel(piece cargo.Piece, report func(cargo.Delivery, erro
 		if err == nil && counts.Waiting == 0 {
 			a.intake.noteApplied(identity)
 		}
+		if rank(piece) == rankControl && mayPassAtAnyMoment(err) {
+			a.noteTurnedAway(piece.Parcel.Span)
+		}
 		report(judge(delivered(counts), err))
 	})
+}
+
+// mayPassAtAnyMoment reports whether what kept one parcel out may let the next one in.
+func mayPassAtAnyMoment(err error) bool {
+	return errors.Is(err, node.ErrDiskFull) || errors.Is(err, node.ErrPeerOverBudget) || errors.Is(err, ledger.ErrFenced)
+}
+
+func (a *arrival) noteTurnedAway(control cargo.Span) {
+	a.controlMu.Lock()
+	defer a.controlMu.Unlock()
+	if earlier, found := a.turnedAway[control.Stream.Source]; found {
+		control.Records.First = min(control.Records.First, earlier.Records.First)
+		control.Records.End = max(control.Records.End, earlier.Records.End)
+	}
+	a.turnedAway[control.Stream.Source] = control
+}
+
+// lacksControl reports whether control records that came ahead of some exports were turned away,
+// and are still missing. Those exports might pass their cancels.
+func (a *arrival) lacksControl(source charter.RegionID) (lacks bool) {
+	a.controlMu.Lock()
+	defer a.controlMu.Unlock()
+	control, lacks := a.turnedAway[source]
+	if !lacks {
+		return false
+	}
+	_ = a.node.Glance(func(view ledger.View) error { // If it cannot be read, they are still lacking.
+		received := view.Received(control.Stream)
+		lacks = !received.Covers(control.Records)
+		return nil
+	})
+	if !lacks {
+		delete(a.turnedAway, source)
+	}
+	return lacks
 }
 
 // finish waits for all that was started, and returns the first failure.

@@ -112,7 +112,7 @@ func (s *session) consign(now time.Time) (busy bool, err error) {
 func (s *session) consignOwn(now time.Time, own map[certificate.Stream]certificate.Interval) (busy bool, err error) {
 	for _, kind := range s.share.kinds() {
 		streams := slices.DeleteFunc(slices.SortedFunc(maps.Keys(own), cargo.CompareStreams), func(stream certificate.Stream) bool {
-			return stream.Kind != kind || s.rests(now, stream)
+			return stream.Kind != kind || s.rests(now, stream) || s.awaitsControl(now, stream, own)
 		})
 		for i := range streams {
 			busy, err := s.consignFrom(streams[(s.turns[kind]+i)%len(streams)], own)
@@ -127,6 +127,14 @@ func (s *session) consignOwn(now time.Time, own map[certificate.Stream]certifica
 
 func (s *session) rests(now time.Time, stream certificate.Stream) bool {
 	return !s.reached(now, s.setbacks[stream].until)
+}
+
+// awaitsControl reports whether exports must wait for their pair's control records, which
+// the peer has skipped. A cancel may be among those.
+func (s *session) awaitsControl(now time.Time, stream certificate.Stream, own map[certificate.Stream]certificate.Interval) bool {
+	control := stream
+	control.Kind = certificate.Controls
+	return !own[control].Empty() && s.rests(now, control)
 }
 
 func (s *session) consignFrom(stream certificate.Stream, own map[certificate.Stream]certificate.Interval) (busy bool, err error) {

@@ -57,8 +57,8 @@ func (s *session) consignHeld(now time.Time, source charter.RegionID, destinatio
 		region := destinations[(f.turn+i)%len(destinations)]
 		for _, kind := range controlFirst {
 			stream := certificate.Stream{Source: source, Destination: region, Kind: kind}
-			if s.rests(now, stream) {
-				continue
+			if s.rests(now, stream) && s.hold.hasMore(stream, s.sent) {
+				break
 			}
 			span, frame := s.hold.Next(stream, s.sent)
 			if frame == nil || s.destinations[region].sample && span.Records.First >= s.hold.oldest(stream)+sampleRecords {

@@ -222,6 +222,13 @@ func (h *Hold) Next(stream certificate.Stream, except cargo.Spans) (span cargo.S
 	}
 }
 
+// hasMore reports whether Next would find a parcel.
+func (h *Hold) hasMore(stream certificate.Stream, except cargo.Spans) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return slices.ContainsFunc(h.parcels[stream], func(p heldParcel) bool { return !except.Covers(p.Span) })
+}
+
 // noteArrived lets go of all that the spans cover, and takes none of it again.
 // Only the destination's own word may be passed here.
 func (h *Hold) noteArrived(spans ...cargo.Span) {

@@ -26,7 +26,7 @@ func TestMessagesAreEncodedAsTheProtocolDocumentShows(t *testing.T) {
 	for want, body := range map[string][]byte{
 		"0102000100ac020a0b0c0d010002":                           sampleHello.encode(),
 		"000407090101010001000200008020010003e0d403a84601020304": sampleAnswer.encode(),
-		"000100c8010200000000000000000000000000":                   encodeReceipt(sampleReceipt),
+		"000100c8010200000000000000000000000000":                 encodeReceipt(sampleReceipt),
 	} {
 		if got := hex.EncodeToString(body); got != want {
 			t.Errorf("got %s, want %s", got, want)
