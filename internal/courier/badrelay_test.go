@@ -12,6 +12,7 @@ import (
 	"kestrelsound.coop/islandline/certificate/certificatetest"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/node/nodetest"
+	"kestrelsound.coop/islandline/internal/store"
 )
 
 func TestCargoForADarkRegionMakesRoomForOneWithinReach(t *testing.T) {
@@ -114,4 +115,62 @@ func TestJunkAtARelayDoesNotHoldUpTheRelaysOwnExports(t *testing.T) {
 	if ahead := away.taken().Unopened; ahead > junk/20 {
 		t.Errorf("%d worthless parcels went first", ahead)
 	}
+}
+
+// The middle meets the west each morning and the east each evening, and forgets all at night.
+func TestABacklogCrossesARelayThatIsSwitchedOffBetweenItsWindows(t *testing.T) {
+	t.Parallel()
+	const backlog = sampleRecords + 1
+	islands := archipelago(t, 3, 3, Config{RelayAfter: 200 * time.Millisecond})
+	west, middle, east := islands[0], islands[1], islands[2]
+	stream := certificate.Stream{Source: west.ID, Destination: east.ID, Kind: certificate.Exports}
+	west.export(east.ID, backlog, noMemo)
+	for _, last := range []uint64{sampleRecords - 1, backlog - 1} {
+		middle.reopenCouriers(func(n Node) Node { return n })
+		window(true, west, middle)
+		middle.awaitHeld(stream, last)
+		window(false, west, middle)
+
+		window(true, middle, east)
+		middle.await("the east's acknowledgement", func(view *store.View) bool {
+			for notice := range view.NoticesOf(ledger.Statement, east.ID) {
+				note, _ := certificate.ReopenNotice(notice.Raw)
+				return note.(*certificate.Statement).Pair(west.ID).ExportsReceived.Covers(certificate.Interval{End: last + 1})
+			}
+			return false
+		})
+		window(false, middle, east)
+		if east.balance() == purse+backlog {
+			return
+		}
+	}
+	t.Errorf("the east has %d of %d exports", east.balance()-purse, backlog)
+}
+
+// The hub passes what it holds to its best peer, which has no room and goes on saying whom it reaches.
+//
+//	west ── hub ─┬─ cramped ─┬─ east
+//	             └── roomy ──┘
+func TestCargoGoesRoundARelayThatHasNoRoom(t *testing.T) {
+	t.Parallel()
+	islands := archipelago(t, 5, 5, Config{RelayAfter: 300 * time.Millisecond})
+	west, hub, cramped, roomy, east := islands[0], islands[1], islands[2], islands[3], islands[4]
+	var full atomic.Bool
+	full.Store(true)
+	cramped.reopenCouriers(func(n Node) Node { return crampedNode{n, &full} })
+	for _, c := range roomy.couriers { // So the cramped one is always better placed.
+		c.mu.Lock()
+		c.routes.lastLink[east.ID] = time.Now().Add(-time.Hour)
+		c.mu.Unlock()
+	}
+	window(true, cramped, east)
+	window(true, hub, cramped)
+	window(true, west, hub)
+	west.export(east.ID, 1, noMemo)
+	nodetest.Eventually(t, "the parcel to be turned away", func(context.Context) bool { return cramped.taken().OverQuota > 0 })
+
+	window(true, hub, roomy)
+	roomy.awaitHeld(certificate.Stream{Source: west.ID, Destination: east.ID, Kind: certificate.Exports}, 0)
+	window(true, roomy, east)
+	east.awaitBalance(purse + 1)
 }

@@ -27,6 +27,8 @@ type detour struct {
 	oldest map[certificate.Stream]waiting
 	// overdue is set while one of those has waited for too long.
 	overdue bool
+	// movedAt is when one of those was last acknowledged.
+	movedAt time.Time
 
 	peer  charter.RegionID // that is being tried, or zero
 	until time.Time        // when it is given up, if the cargo is still overdue
@@ -71,8 +73,9 @@ func (d *detour) follow(now time.Time, firsts map[certificate.Stream]uint64, hop
 		if still, waits := oldest[stream]; waits && still.index <= was.index {
 			oldest[stream] = was
 			d.overdue = d.overdue || late(was)
-		} else if late(was) && d.peer != 0 {
-			d.proven = true
+		} else {
+			d.movedAt = now
+			d.proven = d.proven || late(was) && d.peer != 0
 		}
 	}
 	d.oldest = oldest
@@ -82,6 +85,18 @@ func (d *detour) follow(now time.Time, firsts map[certificate.Stream]uint64, hop
 		d.peer = 0
 		d.proven = false
 	}
+}
+
+// guessRole is the role of a peer that knows no way to a destination. It may have forgotten one, as
+// nodes do that are switched off between windows. So it gets all the cargo once some is
+// acknowledged that cannot have gone directly, and a sample of what is held once that is overdue.
+func (r *routes) guessRole(destination charter.RegionID) role {
+	d := r.detours[destination]
+	if d == nil {
+		return role{sample: true}
+	}
+	delivers := d.movedAt.After(r.previouslyOpened) && d.movedAt.After(r.lastLink[destination].Add(r.hop))
+	return role{sample: !delivers, held: delivers || d.overdue}
 }
 
 // detourTo returns the peer that is to carry a destination's cargo besides its relays, or

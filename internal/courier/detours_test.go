@@ -53,6 +53,30 @@ func TestOverdueCargoTriesEachPeerInTurnAndKeepsTheOneThatDelivers(t *testing.T)
 	expect(1, false, 2, 5)
 }
 
+func TestAPeerThatKnowsNoWayGetsAllTheCargoOnceItHasDeliveredSome(t *testing.T) {
+	const hop, far = 10 * time.Minute, charter.RegionID(9)
+	now := time.Unix(1e9, 0)
+	routes := newRoutes(hop)
+	expect := func(hops int, acknowledged uint64, want role) {
+		t.Helper()
+		for range hops {
+			now = now.Add(hop)
+			routes.heard(now, 2, nil)
+			routes.noteWaiting(now, []cargo.Span{
+				{Stream: certificate.Stream{Source: 7, Destination: far}, Records: certificate.Interval{First: acknowledged, End: 1e6}},
+			})
+		}
+		if got, relays := routes.roleOf(now, 2, far); !relays || got != want {
+			t.Errorf("its role is %+v (%t), want %+v", got, relays, want)
+		}
+	}
+	expect(2, 0, role{sample: true})
+	expect(3, 0, role{sample: true, held: true})
+	routes.lost(now, 2)
+	now = now.Add(24 * time.Hour)
+	expect(2, sampleRecords, role{held: true})
+}
+
 func TestASourcesOwnCargoIsNotKeptWaitingByAnothersLargeParcels(t *testing.T) {
 	var queue fairQueue
 	size := map[charter.RegionID]int{1: 1000, 2: 100_000}

@@ -36,6 +36,8 @@ func TestALeaderThatAloneReachesNoOtherRegionGivesWay(t *testing.T) {
 	if home.leader().node.ID() == walled {
 		t.Fatal("the wall was no obstacle")
 	}
+	home.export(away.ID, 1, noMemo)
+	away.awaitBalance(purse + 1)
 }
 
 // A probeCounter counts the probes that a follower begins for an unlinked leader.

@@ -27,8 +27,11 @@ func (r *routes) roleOf(now time.Time, peer, destination charter.RegionID) (_ ro
 	if len(chosen) == 0 {
 		return role{}, false
 	}
+	if peer == chosen[0] && guess {
+		return r.guessRole(destination), true
+	}
 	if peer == chosen[0] {
-		return role{sample: guess, held: !guess}, true
+		return role{held: true}, true
 	}
 	// The second relay may be the detour, which gives it what is held too.
 	other, proven := r.detourTo(now, destination, chosen[:1])
@@ -36,8 +39,7 @@ func (r *routes) roleOf(now time.Time, peer, destination charter.RegionID) (_ ro
 	if peer != other {
 		return role{}, second
 	}
-	claimsAWay := !r.through[peer][destination].IsZero()
-	return role{sample: !proven && !second, held: claimsAWay}, true
+	return role{sample: !proven && !second, held: true}, true
 }
 
 // reviewRelaying decides which destinations the peer relays for, and returns
