@@ -1,6 +1,7 @@
 # The region's time
 
 > **Since this was written:** caps and recoveries [no longer have dates](review-examiner.md#the-second-round), so `Elapsed` has no part in ranking them.
+> A jump [can be undone only while its alarm stands](bugs/stale-clocks-took-a-region-back-ten-days.md).
 
 ## The problem
 

@@ -8,9 +8,9 @@
 //     monotonic clocks. Nobody can set those.
 //  2. If a majority of the voters' wall clocks agree on a later date, it goes
 //     forward to that. The region may really have been switched off.
-//  3. If they agree on an earlier date, it goes back only to undo such a jump.
-//     Anything before that is known to have passed, so clocks that say 1970 are
-//     ignored, and what had expired stays expired.
+//  3. If they agree on an earlier date, it goes back only to undo such a jump, and
+//     only while that is in doubt. Anything before is taken to have passed, so clocks
+//     that say 1970, or last month, are ignored, and what had expired stays expired.
 //
 // Wall clocks and monotonic clocks drift apart, and readings take time to
 // travel. So a date that is only a little ahead waits for the clocks to catch up.
@@ -35,7 +35,7 @@ type Stamp struct {
 	// It never falls, never outruns true time, and misses the length of a blackout.
 	Elapsed int64
 	// Jumped is how far Date has jumped forward, less what has been undone or
-	// confirmed. It is therefore how far Date may yet go back.
+	// confirmed, since there was last no Doubt. It is how far Date may yet go back.
 	Jumped int64
 	// Doubt is how much longer a jump is worth an alarm. It begins as the size of the
 	// jump, so that a power cut is soon forgotten and a wrong year is not.
@@ -59,6 +59,9 @@ func (s Stamp) After(elapsed int64) Stamp {
 	s.Date += elapsed
 	s.Elapsed += elapsed
 	s.Doubt = max(s.Doubt-elapsed, 0)
+	if s.Doubt == 0 {
+		s.Jumped = 0
+	}
 	return s
 }
 

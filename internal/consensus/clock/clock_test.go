@@ -187,3 +187,25 @@ func TestAStampThatSeemsNotYetMadeRaisesNoDoubt(t *testing.T) {
 		t.Errorf("got %+v", got)
 	}
 }
+
+// Machines that have lost their clocks may start from the date of their last update.
+func TestBlackoutsThatAreNoLongerInDoubtDoNotLetStaleClocksTakeTheDateBack(t *testing.T) {
+	for name, blackouts := range map[string]struct{ count, length int64 }{
+		"a night in each month": {36, day / 3},
+		"one long one":          {1, 20 * day},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := found(t)
+			for range blackouts.count {
+				r.now += blackouts.length
+				r.run(0, all(0)...)
+				r.run(30*day, all(0)...)
+			}
+			r.wantDoubt(false)
+			for _, stale := range []int64{10 * day, day / 4} {
+				r.run(0, all(-stale)...)
+				r.wantWrongBy(0)
+			}
+		})
+	}
+}
