@@ -86,7 +86,13 @@ func (c *Client) Vouch(ctx context.Context) error {
 	if position < 0 || position >= len(listed) {
 		return NewProblem(CodeCannot, "name the one node whose disk is vouched for")
 	}
-	_, err := c.fetch(ctx, postJSON("/v1/node/vouch", Vouching{listed[position].ID}))
+	return c.VouchFor(ctx, listed[position].ID)
+}
+
+// VouchFor is Vouch through a Client that reaches only that node. It serves for one that the
+// charter no longer lists, which votes until its successor has caught up.
+func (c *Client) VouchFor(ctx context.Context, node charter.NodeID) error {
+	_, err := c.fetch(ctx, postJSON("/v1/node/vouch", Vouching{node}))
 	return err
 }
 

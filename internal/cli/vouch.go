@@ -1,9 +1,8 @@
 package cli
 
 import (
-	"slices"
-
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/client"
 )
 
 type vouchCommand struct {
@@ -16,14 +15,20 @@ func (c vouchCommand) Run(s *session) error {
 	if err != nil {
 		return err
 	}
-	position := slices.IndexFunc(by.region.Nodes, func(node charter.Node) bool { return node.ID == c.Node })
-	if position < 0 {
+	// A node that is being replaced still votes.
+	node := s.charter.LastEntry(by.region.ID, c.Node)
+	if node == nil {
 		return usagef("%s has no node %d", by.region.Name, c.Node)
 	}
 	if !c.Yes && !s.confirm("If its disk was restored, copied or rolled back, or a spare has stood in for it, this can lose payments that were acknowledged.\nIs it the very disk that the node last wrote?") {
 		return failf("nothing was vouched for").hinting(`start the other nodes if you can: five need nobody's word, and four only "islandline excuse"`)
 	}
-	if err := by.Pin(position).Vouch(s.patience()); err != nil {
+	alone, err := client.New(client.Config{Charter: s.charter, Region: by.region.ID, Nodes: []string{node.API}})
+	if err != nil {
+		return err
+	}
+	defer alone.Close()
+	if err := alone.As(by.key.Secret).VouchFor(s.patience(), c.Node); err != nil {
 		return err
 	}
 	return s.report(fields{"vouched": c.Node}, "Node %d of %s now trusts its disk.", c.Node, by.region.Name)
