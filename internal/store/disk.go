@@ -45,6 +45,8 @@ func openDisk(config Config) (*disk, error) {
 		return nil, errors.Join(err, lock.Close())
 	}
 	d := &disk{log: config.Log, stopped: make(chan struct{}), options: config.Memory.options()}
+	d.rotten.fs = config.FS
+	d.rotten.dir = config.FS.PathJoin(config.Dir, rottenDir)
 	d.trickle.least = config.Memory.sizes().trickle
 	d.shelf = volume.NewShelf(config.FS, config.FS.PathJoin(config.Dir, volumesDir), func(bytes int) { d.trickle.wait(bytes, d.stopped) })
 	d.options.Lock, d.options.Logger = lock, d

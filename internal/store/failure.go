@@ -65,12 +65,20 @@ func diagnose(err error) error {
 	switch {
 	case errors.Is(err, volume.ErrOutOfReach):
 		return err
+	case isBadSector(err):
+		return corruption{err}
 	case errors.As(err, &refusal) && !errors.Is(err, fs.ErrNotExist):
 		return err
 	case strings.Contains(err.Error(), "unknown format major version"):
 		return fmt.Errorf("%w: %v", ErrNewerFormat, err)
 	}
 	return corruption{err}
+}
+
+// isBadSector reports whether a file that opened could not be read. That is how most rot shows.
+func isBadSector(err error) bool {
+	failed, ok := errors.AsType[*fs.PathError](err)
+	return ok && failed.Op == "read" && errors.Is(failed.Err, syscall.EIO)
 }
 
 // explain turns a recovered panic into an error. A broken invariant is never

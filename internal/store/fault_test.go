@@ -6,12 +6,14 @@ import (
 	"io"
 	"log/slog"
 	"math/rand/v2"
+	"os"
 	"runtime"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -273,4 +275,45 @@ func damage(fs vfs.FS, path string, trial int, random *rand.Rand) {
 	file = check(fs.Create(path, vfs.WriteCategoryUnspecified))
 	check(file.Write(content))
 	file.Close()
+}
+
+// A node that needs a snapshot has mostly applied nothing since it started.
+func TestInstallReturnsIfTheDiskFillsUnderAFreshlyOpenedStore(t *testing.T) {
+	snapshot := snapshotOf(newStory(t, 1, 20, 100).told(t, vfs.NewMem(), 100))
+	var full atomic.Bool
+	s := check(Open(configOn(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if full.Load() && op.Kind == errorfs.OpFileWrite && isTable(op.Path) && !strings.Contains(op.Path, incomingDir) {
+			return syscall.ENOSPC
+		}
+		return nil
+	})))))
+	full.Store(true)
+	ended := make(chan error)
+	go func() {
+		_, err := s.Install(bytes.NewReader(snapshot))
+		s.Close()
+		ended <- err
+	}()
+	select {
+	case err := <-ended:
+		if !errors.Is(err, syscall.ENOSPC) {
+			t.Errorf("Install returned %v", err)
+		}
+	case <-time.After(time.Minute):
+		t.Fatal("Install or Close hangs")
+	}
+}
+
+func TestAStoreThatNeedsAnUnreadableSectorToOpenIsCorrupt(t *testing.T) {
+	disk := vfs.NewMem()
+	newStory(t, 1, 20, 100).told(t, disk, 100).Close()
+	_, err := Open(configOn(errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileReadAt && isTable(op.Path) {
+			return &os.PathError{Op: "read", Path: op.Path, Err: syscall.EIO}
+		}
+		return nil
+	}))))
+	if !errors.Is(err, ErrCorrupt) {
+		t.Errorf("opening it returned %v", err)
+	}
 }

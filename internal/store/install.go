@@ -66,6 +66,7 @@ func (s *Store) install(from *snapshotReader) (Position, error) {
 // Just before, place moves in the files that the new rows name.
 func (s *Store) replaceRows(paths []string, place func()) error {
 	// Pebble would flush by itself, but would wait for ever on a failed disk.
+	s.flushes.wrote(1) // The head that load wrote is in memory, and was not counted.
 	if err := s.Flush(); err != nil {
 		return err
 	}

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/store/chunked"
 	"kestrelsound.coop/islandline/internal/store/idindex"
@@ -16,8 +18,12 @@ import (
 // store. Rot in one is mended where it lies, with a chunk from any peer, while the store
 // goes on working. Only rot in the rows or in the open volume is [Damage].
 
-// rotten are the files in which a read or a scrub has met rot, in that order.
+// rotten are the files in which a read or a scrub has met rot, in that order. Each has
+// an empty file of the same name in dir, so that a restart does not take it for a sound copy.
 type rotten struct {
+	fs  vfs.FS
+	dir string
+
 	mu    sync.Mutex
 	files []chunked.File
 }
@@ -36,6 +42,40 @@ func (r *rotten) remove(file chunked.File) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.files = slices.DeleteFunc(r.files, func(other chunked.File) bool { return other == file })
+	_ = r.fs.Remove(r.fs.PathJoin(r.dir, file.Name)) // A note that stays costs one more check.
+}
+
+// rottenDir holds the notes of rot.
+const rottenDir = "rotten"
+
+// note does its best on a disk that may be failing. Without the note, the next scrub finds the rot again.
+func (r *rotten) note(file chunked.File) {
+	if makeDir(r.fs, r.dir) != nil {
+		return
+	}
+	note, err := r.fs.Create(r.fs.PathJoin(r.dir, file.Name), vfs.WriteCategoryUnspecified)
+	if err == nil {
+		_ = errors.Join(note.Sync(), note.Close(), chunked.SyncDir(r.fs, r.dir))
+	}
+}
+
+// recallRot takes up the notes of earlier runs, as the store opens.
+func (s *Store) recallRot() {
+	rotten := &s.disk.rotten
+	names, _ := rotten.fs.List(rotten.dir) // Most stores have no such directory.
+	recall := func(file chunked.File) {
+		if slices.Contains(names, file.Name) {
+			rotten.add(file)
+		}
+	}
+	for _, label := range s.Volumes() {
+		recall(label.File())
+	}
+	pinned := s.books.ids.Pin()
+	defer pinned.Release()
+	for file := range pinned.Files {
+		recall(file)
+	}
 }
 
 // fileAtFault returns the immutable file that an error blames, if it blames one.

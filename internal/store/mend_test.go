@@ -85,3 +85,23 @@ func TestAStoreThatReplacesACorruptOneFetchesOnlyTheFilesThatRotted(t *testing.T
 		t.Errorf("it fetched %d bytes of files, and the rotten chunk has %d", fetched, rotten.BodyBytes())
 	}
 }
+
+func TestKnownRotIsRememberedAcrossARestartUntilItIsMended(t *testing.T) {
+	st, fs := newStory(t, 1, 20, 600), vfs.NewMem()
+	s, peer := st.told(t, fs, 600), friendsOf(st.told(t, vfs.NewMem(), 600))
+	must(s.Flush())
+	file := s.Volumes()[0].File()
+	rotFiles(fs, s.path(volumesDir), file.Name)
+	scrubAll(t, s)
+	must(s.Close())
+
+	s = open(t, fs)
+	if check(s.Holdings()).HasSound(1) {
+		t.Fatal("after a restart it counts its copy as sound")
+	}
+	must(finish(s.Mend(file, peer, peer.ids())))
+	must(s.Close())
+	if rotten := open(t, fs).Rotten(); len(rotten) > 0 {
+		t.Errorf("%v are still taken for rotten", rotten)
+	}
+}

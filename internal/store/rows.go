@@ -21,6 +21,7 @@ const (
 	markSpace    = 'M'
 	pageSpace    = 'P'
 	sheetSpace   = 'S'
+	usageSpace   = 'U'
 	labelSpace   = 'V'
 	spacesEnd    = labelSpace + 1
 )
@@ -49,9 +50,9 @@ type Digest uint64
 
 func (d Digest) String() string { return fmt.Sprintf("%016x", uint64(d)) }
 
-// digestOf returns a row's term in the digest. The head has none.
+// digestOf returns a row's term in the digest. The head has none, and nor has usage.
 func digestOf(key, value []byte) Digest {
-	if key[0] == headSpace {
+	if key[0] == headSpace || key[0] == usageSpace {
 		return 0
 	}
 	var hash xxhash.Digest

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"slices"
 	"syscall"
 	"time"
 
@@ -36,6 +37,7 @@ func isDamage(err error) bool { return errors.Is(err, ErrCorrupt) || errors.Is(e
 func (d *disk) noteDamage(err error) error {
 	if file, mendable := d.fileAtFault(err); mendable {
 		if d.rotten.add(file) {
+			d.rotten.note(file)
 			d.log.Error("a file has rotted, and will be mended from another node", "cause", err)
 		}
 		return err
@@ -51,6 +53,12 @@ func (d *disk) noteDamage(err error) error {
 // is otherwise read only when another node depends on it. It goes around Pebble, so that it
 // fills no cache and keeps no old table from being deleted.
 func (s *Store) Scrub(ctx context.Context, bytesPerSecond int) error {
+	return s.ScrubFrom(ctx, bytesPerSecond, 0)
+}
+
+// ScrubFrom is Scrub, beginning at the file that start picks. Scrubs that are cut short, and
+// begin at random, still come to every file.
+func (s *Store) ScrubFrom(ctx context.Context, bytesPerSecond int, start uint64) error {
 	if err := s.enter(); err != nil {
 		return err
 	}
@@ -59,22 +67,42 @@ func (s *Store) Scrub(ctx context.Context, bytesPerSecond int) error {
 	if err != nil {
 		return err
 	}
+	pinned, err := s.pinIDs()
+	if err != nil {
+		return err
+	}
+	defer pinned.Release()
+
 	pace := rate.NewLimiter(rate.Limit(bytesPerSecond), scrubBurstBytes)
-	for _, level := range levels {
-		for _, table := range level {
-			err := s.scrubTable(ctx, fmt.Sprintf("%s.sst", table.BackingSSTNum), pace)
-			switch {
-			case ctx.Err() != nil:
-				return ctx.Err()
-			case err == nil || errors.Is(err, fs.ErrNotExist): // A compaction has read it, and deleted it.
-			case isDamage(diagnose(err)):
-				return s.disk.noteDamage(diagnose(err))
-			default:
-				return err
-			}
+	var checks []func() error
+	for _, table := range slices.Concat(levels...) {
+		checks = append(checks, func() error { return s.scrubTable(ctx, fmt.Sprintf("%s.sst", table.BackingSSTNum), pace) })
+	}
+	checks = append(checks, func() error { return s.scrubOpenVolume(ctx, pace) })
+	for file, held := range pinned.Files {
+		checks = append(checks, func() error { return s.scrubFile(file, pacedFile{held, ctx, pace}) })
+	}
+	first := start % uint64(len(checks))
+	for _, check := range slices.Concat(checks[first:], checks[:first]) {
+		err = cmp.Or(err, check())
+		if ctx.Err() != nil {
+			return ctx.Err()
 		}
 	}
-	return errors.Join(s.scrubOpenVolume(ctx, pace), s.scrubIDs(ctx, pace))
+	return err
+}
+
+func (s *Store) scrubTable(ctx context.Context, name string, pace *rate.Limiter) error {
+	err := s.checkTable(ctx, name, pace)
+	switch {
+	case ctx.Err() != nil:
+		return ctx.Err()
+	case err == nil || errors.Is(err, fs.ErrNotExist): // A compaction has read it, and deleted it.
+		return nil
+	case isDamage(diagnose(err)):
+		return s.disk.noteDamage(diagnose(err))
+	}
+	return err
 }
 
 func (s *Store) scrubOpenVolume(ctx context.Context, pace *rate.Limiter) error {
@@ -86,18 +114,6 @@ func (s *Store) scrubOpenVolume(ctx context.Context, pace *rate.Limiter) error {
 		}
 		return nil
 	})
-}
-
-func (s *Store) scrubIDs(ctx context.Context, pace *rate.Limiter) error {
-	pinned, err := s.pinIDs()
-	if err != nil {
-		return err
-	}
-	defer pinned.Release()
-	for file, held := range pinned.Files {
-		err = cmp.Or(s.scrubFile(file, pacedFile{held, ctx, pace}), err)
-	}
-	return err
 }
 
 // ScrubVolume is Scrub for one closed volume, if that is here.
@@ -123,7 +139,7 @@ func (s *Store) scrubFile(file chunked.File, held io.ReaderAt) error {
 	return err
 }
 
-func (s *Store) scrubTable(ctx context.Context, name string, pace *rate.Limiter) error {
+func (s *Store) checkTable(ctx context.Context, name string, pace *rate.Limiter) error {
 	file, err := s.config.FS.Open(s.config.FS.PathJoin(s.config.Dir, name))
 	if err != nil {
 		return err
@@ -154,7 +170,7 @@ func (s *Store) openTable(ctx context.Context, file vfs.File) (*sstable.Reader, 
 
 const scrubBurstBytes = 256 << 10
 
-// A pacedFile waits for its turn before each read.
+// A pacedFile waits for its turn before each read, and reads the device and not the page cache.
 type pacedFile struct {
 	vfs.File
 	ctx  context.Context
@@ -165,6 +181,7 @@ func (f pacedFile) ReadAt(into []byte, offset int64) (int, error) {
 	turn := f.pace.ReserveN(time.Now(), min(len(into), scrubBurstBytes))
 	select {
 	case <-time.After(turn.Delay()):
+		evict(f.File, offset, len(into))
 		return f.File.ReadAt(into, offset)
 	case <-f.ctx.Done():
 		return 0, f.ctx.Err()

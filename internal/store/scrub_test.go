@@ -1,13 +1,18 @@
 package store
 
 import (
+	"context"
 	"errors"
 	"io"
 	"math"
+	"path"
 	"slices"
+	"sync"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"kestrelsound.coop/islandline/internal/ledger"
 )
@@ -98,5 +103,42 @@ func TestRotInOldHistoryIsFoundAndLeavesTheStoreRunning(t *testing.T) {
 				t.Errorf("closing returned %v, and the damage is %v", err, s.Damage())
 			}
 		})
+	}
+}
+
+func TestScrubsThatAreCutShortAfterOneFileStillComeToEveryTable(t *testing.T) {
+	var mu sync.Mutex
+	var cutShort context.CancelFunc
+	firstRead := map[string]bool{}
+	disk := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		mu.Lock()
+		defer mu.Unlock()
+		if cutShort != nil && op.Kind == errorfs.OpFileReadAt {
+			firstRead[path.Base(op.Path)] = true
+			cutShort()
+			cutShort = nil
+		}
+		return nil
+	}))
+	s := newStory(t, 1, 20, 600).told(t, disk, 600)
+	must(s.Flush())
+	must(s.disk.db.Compact(t.Context(), headKey, []byte{spacesEnd}, false))
+	tables := slices.Concat(check(s.disk.db.SSTables())...)
+	for start := range uint64(10 * len(tables)) {
+		ctx, cancel := context.WithCancel(t.Context())
+		mu.Lock()
+		cutShort = cancel
+		mu.Unlock()
+		s.ScrubFrom(ctx, math.MaxInt32, start)
+		cancel()
+	}
+	left := slices.Concat(check(s.disk.db.SSTables())...) // A compaction may have taken some.
+	mu.Lock()
+	defer mu.Unlock()
+	for _, table := range tables {
+		isLeft := slices.ContainsFunc(left, func(other pebble.SSTableInfo) bool { return other.BackingSSTNum == table.BackingSSTNum })
+		if name := table.BackingSSTNum.String() + ".sst"; isLeft && !firstRead[name] {
+			t.Errorf("no scrub came to %s", name)
+		}
 	}
 }
