@@ -7,7 +7,7 @@
 // among its keys that owe. Each officer of the treasury counts as an account.
 //
 // A [Meter] has no clock, goroutine or I/O. It is told what was written, and how
-// much time has elapsed.
+// much time has elapsed. Its owner keeps what [Meter.Save] gives out, to outlast a restart.
 package budget
 
 import (
@@ -66,6 +66,7 @@ type Meter struct {
 
 	mu      sync.Mutex
 	debtors map[holder]*debtor
+	unsaved map[holder]bool
 	tight   bool
 }
 
@@ -84,23 +85,24 @@ func (s Signer) holder() holder {
 
 // NewMeter returns a meter in which nobody owes anything.
 func NewMeter(shareBytes uint64) *Meter {
-	return &Meter{shareBytes: float64(shareBytes), debtors: map[holder]*debtor{}}
+	return &Meter{shareBytes: float64(shareBytes), debtors: map[holder]*debtor{}, unsaved: map[holder]bool{}}
 }
 
 // Advance refills the budgets, given the milliseconds that the region has run.
 func (m *Meter) Advance(elapsed int64) {
 	m.elapsed = elapsed
-	passed := elapsed - m.refilledAt
-	if passed < 1000 {
+	if elapsed-m.refilledAt < 1000 {
 		return
 	}
 	m.refilledAt = elapsed
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for who, d := range m.debtors {
-		d.refill(m.limit(d) * float64(passed) / refillMS)
+		d.refill(m.limit(d) * float64(max(elapsed-d.refilledAt, 0)) / refillMS)
+		d.refilledAt = elapsed
 		if len(d.keys) == 0 {
 			delete(m.debtors, who)
+			m.unsaved[who] = true
 		}
 	}
 }
@@ -115,9 +117,10 @@ func (m *Meter) Charge(signer Signer, share Share, bytes uint64) {
 	defer m.mu.Unlock()
 	d := m.debtors[signer.holder()]
 	if d == nil {
-		d = new(debtor)
+		d = &debtor{refilledAt: m.refilledAt}
 		m.debtors[signer.holder()] = d
 	}
+	m.unsaved[signer.holder()] = true
 	d.times = signer.Times
 	owed := d.add(signer.Key)
 	// A covered payment gets in whatever its key's refusals, and may be refused after
@@ -130,17 +133,22 @@ func (m *Meter) Charge(signer Signer, share Share, bytes uint64) {
 
 // chargeSmall reports whether the bytes fitted in the account's small spending.
 func (m *Meter) chargeSmall(account charter.AccountID, bytes uint64) bool {
+	smallUntil := m.smallUntilOf(account)
+	takes := int64(float64(bytes) * smallFraction * refillMS / m.shareBytes)
+	until := max(*smallUntil, m.elapsed) + takes
+	if until > m.elapsed+refillMS {
+		return false
+	}
+	*smallUntil = until
+	return true
+}
+
+func (m *Meter) smallUntilOf(account charter.AccountID) *int64 {
 	slot := account.Slot()
 	if slot >= len(m.smallUntil) {
 		m.smallUntil = append(m.smallUntil, make([]int64, slot+1-len(m.smallUntil))...)
 	}
-	takes := int64(float64(bytes) * smallFraction * refillMS / m.shareBytes)
-	until := max(m.smallUntil[slot], m.elapsed) + takes
-	if until > m.elapsed+refillMS {
-		return false
-	}
-	m.smallUntil[slot] = until
-	return true
+	return &m.smallUntil[slot]
 }
 
 // NearLimit reports whether any of an account's keys must wait, or might have to
@@ -203,6 +211,7 @@ func (m *Meter) SetTimes(account charter.AccountID, times int) {
 	defer m.mu.Unlock()
 	if d := m.debtors[holder{account: account}]; d != nil {
 		d.times = times
+		m.unsaved[holder{account: account}] = true
 	}
 }
 

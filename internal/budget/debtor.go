@@ -8,8 +8,9 @@ import (
 
 // A debtor is a holder with keys that owe. A revoked key stays until it has been refilled.
 type debtor struct {
-	times int
-	keys  []keyDebt
+	times      int
+	keys       []keyDebt
+	refilledAt int64
 }
 
 type keyDebt struct {
@@ -56,13 +57,25 @@ func (d *debtor) keysOwing(share Share) (keys int) {
 	return keys
 }
 
-// refill divides so many bytes of each share equally among the keys that owe.
+// refill divides so many bytes of each share equally among the keys that owe. What one does not
+// need goes to the rest, so that one long refill comes to the same as many short ones.
 func (d *debtor) refill(bytes float64) {
 	for _, share := range [...]Share{Accepted, Refused} {
-		each := bytes / float64(max(d.keysOwing(share), 1))
-		for i := range d.keys {
-			d.keys[i].owed[share] = max(d.keys[i].owed[share]-each, 0)
+		for left := bytes; left > 0 && d.keysOwing(share) > 0; {
+			left = d.divide(share, left)
 		}
 	}
 	d.keys = slices.DeleteFunc(d.keys, func(debt keyDebt) bool { return debt.owed == shares{} })
+}
+
+// divide gives each key that owes an equal part of the bytes, and returns what was not needed.
+func (d *debtor) divide(share Share, bytes float64) (left float64) {
+	each := bytes / float64(d.keysOwing(share))
+	for i := range d.keys {
+		if owed := &d.keys[i].owed[share]; *owed > 0 {
+			left += max(each-*owed, 0)
+			*owed = max(*owed-each, 0)
+		}
+	}
+	return left
 }

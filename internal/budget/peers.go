@@ -50,6 +50,7 @@ type Peers struct {
 type peerDebt struct {
 	bytes      [len(limits)]int64
 	refilledAt int64
+	unsaved    bool
 }
 
 // Advance gives the region's elapsed time, in milliseconds.
@@ -78,6 +79,7 @@ func (p *Peers) Charge(peer Peer, bytes uint64) {
 	}
 	debt := p.debts[peer]
 	debt.refill(p.elapsed)
+	debt.unsaved = true
 	debt.bytes[ample] += int64(bytes)
 	if p.tight {
 		debt.bytes[tight] += int64(bytes)
