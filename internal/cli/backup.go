@@ -74,7 +74,7 @@ type restoreBackupCommand struct {
 	WholeRegion  bool             `xor:"way" help:"Every node's data is lost. Run this on all five with the same backup; the region comes back fenced."`
 	Without      []charter.NodeID `placeholder:"NODE" help:"With --whole-region: a node that cannot start. Name it to all the others; it joins later."`
 	HistoryLater bool             `help:"With --whole-region: take only the newest state, which is quick. Start the nodes, and then run \"backup refill\"."`
-	WithLog      string           `xor:"way" placeholder:"DIR" help:"Three nodes have set corrupt stores aside: also take back this node's log, from its data/set-aside-* of this outage."`
+	WithLog      bool             `xor:"way" help:"This node has set a corrupt store aside, and no sound node has all that its log holds: replace only the store."`
 }
 
 func (c restoreBackupCommand) Run(s *session) error {
@@ -95,12 +95,12 @@ func (c restoreBackupCommand) Run(s *session) error {
 	if c.WholeRegion {
 		return c.restoreRegion(s, h, config, backup)
 	}
-	if c.WithLog != "" {
-		if err := node.RestoreWithLog(config, backup, c.WithLog); err != nil {
+	if c.WithLog {
+		if err := node.RestoreWithLog(config, backup); err != nil {
 			return fmt.Errorf("nothing was restored: %w", err)
 		}
 		return s.report(fields{"restored": config.DataDir, "fenced": false},
-			"Restored, with its own log. Start it: the region goes on once all five nodes are up, and four have their logs.")
+			"Restored, with its own log. Start it: the region goes on once it can elect a node that has every payment.")
 	}
 	if err := node.RestoreNode(config, backup); err != nil {
 		return fmt.Errorf("nothing was restored: %w", err)

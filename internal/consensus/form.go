@@ -13,7 +13,11 @@ type form struct {
 	// unfit is set on a node that is slow, stands aside, or has trouble with its disk.
 	unfit bool
 	// doubts is set on a follower that has run out of patience with this term's leader.
-	doubts   bool
+	doubts bool
+	// belowFloor is set on a node whose vote may count as Lost: see floor.go.
+	belowFloor bool
+	// stalled is set on a node that takes no entries for now, whatever its room.
+	stalled  bool
 	room     Room
 	handicap Handicap
 }
@@ -23,13 +27,15 @@ func (f form) append(data []byte) []byte {
 	data = binary.AppendUvarint(data, f.usualMicros)
 	data = wire.AppendBool(data, f.unfit)
 	data = wire.AppendBool(data, f.doubts)
+	data = wire.AppendBool(data, f.belowFloor)
+	data = wire.AppendBool(data, f.stalled)
 	return append(data, byte(f.room), byte(f.handicap))
 }
 
 func readForm(r *wire.Reader) form {
 	return form{
 		recentMicros: r.Uvarint(), usualMicros: r.Uvarint(), unfit: r.Bool(), doubts: r.Bool(),
-		room: Room(r.Byte()), handicap: Handicap(r.Byte()),
+		belowFloor: r.Bool(), stalled: r.Bool(), room: Room(r.Byte()), handicap: Handicap(r.Byte()),
 	}
 }
 

@@ -28,7 +28,7 @@ type lag struct {
 }
 
 func (c *Core) behind() bool {
-	if c.stranded() || c.self.standing == Lost {
+	if c.stranded() || c.belowFloor() || c.self.standing == Lost {
 		return true
 	}
 	gap := c.gap()

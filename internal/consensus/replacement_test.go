@@ -331,3 +331,59 @@ func TestASuccessorTakesTheVoteOfTheNodeThatItWasNamedToReplace(t *testing.T) {
 	b.kill()
 	prompt.commit("with two more nodes down")
 }
+
+// overlappingReplacements has node 6 succeed node 5, which drowned a minute ago. Node 4 is to
+// vote until node 7 comes, in some weeks.
+func overlappingReplacements(t *testing.T) (r *region, living, dead, six *member) {
+	r = newRegion(t, 1, withMarkDir)
+	r.settle()
+	living, dead = r.nodes[4], r.nodes[5]
+	dead.cutPower()
+	dead.retired = true
+	six = r.addNode()
+	r.addNode()
+	r.nodes[1].commit("[1,2,3,4,6]")
+	r.nodes[1].commit("[1,2,3,7,6]")
+	r.run(60_000)
+	return r, living, dead, six
+}
+
+func (n *member) awaitVoteOf(dead *member) {
+	n.t.Helper()
+	n.await("the successor to vote among five", func() bool {
+		voters := n.core.Status().Voters
+		return len(voters) == 5 && slices.Contains(voters, n.id)
+	})
+	if voters := n.core.Status().Voters; slices.Contains(voters, dead.id) {
+		n.t.Fatalf("node %d is dead, and the voters are %v", dead.id, voters)
+	}
+}
+
+func TestALeaverThatRestartsKeepsItsVoteAndSavesTheRegionFromTwoLostDisks(t *testing.T) {
+	r, living, dead, six := overlappingReplacements(t)
+	living.kill()
+	six.start()
+	six.awaitVoteOf(dead)
+	living.start()
+	r.run(5000)
+
+	two := r.nodes[2]
+	two.swapDisk(emptyDisk)
+	six.swapDisk(emptyDisk)
+	two.start()
+	six.start()
+	r.await("the region to recover", func() bool { return ready(r.nodes[1], two, r.nodes[3], six) })
+}
+
+func TestALeaverThatIsSlowToBootAfterABlackoutKeepsItsVote(t *testing.T) {
+	r, living, dead, six := overlappingReplacements(t)
+	for _, n := range r.nodes[1:5] {
+		n.cutPower()
+	}
+	for _, n := range []*member{r.nodes[1], r.nodes[2], r.nodes[3], six} {
+		n.start()
+	}
+	r.run(5000)
+	living.start()
+	six.awaitVoteOf(dead)
+}

@@ -92,3 +92,9 @@ func PlaceOf(machineBookmark []byte) (Place, error) {
 	}
 	return Place{at.lineage, at.Term, at.Index, at.stamp.Date, at.Index > 0 && len(at.members.Voters) == 0}, nil
 }
+
+// ElapsedAt returns Entry.Elapsed as of a Machine's bookmark.
+func ElapsedAt(machineBookmark []byte) (int64, error) {
+	at, err := decodeBookmark(machineBookmark)
+	return at.stamp.Elapsed, err
+}

@@ -45,9 +45,10 @@ func (c *Core) room() Room {
 	return Ample
 }
 
+// hasQuorumWith counts only the nodes that can put their room to use.
 func (c *Core) hasQuorumWith(least Room) bool {
 	return c.isQuorum(func(p *peer) Standing {
-		if p.room > least {
+		if p.room > least || p.stalled {
 			return unheard
 		}
 		if c.now <= presentTicks {
@@ -60,5 +61,6 @@ func (c *Core) hasQuorumWith(least Room) bool {
 // tickRoom decides whether this node saves its last room, which one that has just
 // started does until it has heard from the others.
 func (c *Core) tickRoom() {
+	c.self.stalled = c.stranded() || c.heldBack() || c.writingFor(hungTicks)
 	c.savingRoom = c.self.room == Exhausted && (c.now <= presentTicks || c.hasQuorumWith(Full))
 }

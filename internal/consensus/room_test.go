@@ -91,3 +91,21 @@ func TestADamagedLeaderHandsOverOnlyToASoundNode(t *testing.T) {
 		t.Errorf("with all damaged, the lead went round:\n%s", r)
 	}
 }
+
+func TestANodeThatWaitsForASnapshotDoesNotRelieveTwoExhaustedOnes(t *testing.T) {
+	r := newRegion(t, 1, withRunDir, withShortLog)
+	leader, _, returning, c, d := r.settle()
+	returning.kill()
+	r.run(11_000)
+	leader.commitPayments(90)
+	setRoom(Exhausted, c, d)
+	r.run(3000)
+	leader.commit("a revocation")
+
+	returning.extraFetchMs = 3600_000
+	returning.start()
+	r.await("it to fetch a snapshot", func() bool { return returning.fetching })
+	r.run(3000)
+	leader.commit("another revocation")
+	r.awaitRoom(Exhausted, leader)
+}

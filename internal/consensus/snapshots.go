@@ -76,7 +76,10 @@ func (c *Core) wantedByPeers() uint64 {
 	wanted := uint64(math.MaxUint64)
 	for _, p := range c.peers {
 		switch {
-		case p == c.self || !c.heardWithin(p, absentTicks) || !c.isMember(p.id):
+		case p == c.self || !c.isMember(p.id):
+		case p.boot == 0 && c.now <= presentTicks && c.self.room == Ample:
+			return 0 // This node has just started, and the peer has yet to report.
+		case !c.heardWithin(p, absentTicks):
 		case c.leading != nil:
 			wanted = min(wanted, p.acked)
 		case c.self.room == Ample:
@@ -87,10 +90,11 @@ func (c *Core) wantedByPeers() uint64 {
 }
 
 // MayRejoin says that whatever history the Machine lacks is safe on other nodes. Until then a
-// node that started Incomplete and Lost takes no entries, and so is not welcomed and counts for nothing.
+// node that started Incomplete takes no entries, and so is not welcomed, unless it is clean already.
+// A Suspect's disk may have gone back to before it fetched what others count on it to have.
 func (c *Core) MayRejoin() { c.incomplete = false }
 
-func (c *Core) heldBack() bool { return c.incomplete && c.self.standing == Lost }
+func (c *Core) heldBack() bool { return c.incomplete && c.self.standing != Clean }
 
 // CheckSnapshot refuses the bookmark of a snapshot of another lineage. It may run beside writes.
 func (d *Disk) CheckSnapshot(bookmark []byte) error {

@@ -92,3 +92,75 @@ func TestANodeThatHasJustStartedDoesNotTakeTheLeaderForItsOnlyDonor(t *testing.T
 		}
 	}
 }
+
+// longCopyRegion empties a node whose snapshots take eleven minutes, as 30 GB do at 48 MB a second.
+func longCopyRegion(t *testing.T) (r *region, payer, emptied *member) {
+	const keepBytes = 48 << 10
+	r = newRegion(t, 1, withRunDir, func(r *region) {
+		r.disk.SegmentBytes = keepBytes / 16
+		r.disk.KeepBytes = keepBytes
+		r.tuning.FlushBytes = keepBytes / 16
+	})
+	_, payer, _, _, emptied = r.settle()
+	for range 100 {
+		payer.commit(strings.Repeat("x", keepBytes/64))
+	}
+	emptied.swapDisk(emptyDisk)
+	emptied.extraFetchMs = 11 * 60_000
+	emptied.start()
+	r.await("it to fetch a snapshot", func() bool { return emptied.fetching })
+	return r, payer, emptied
+}
+
+func (r *region) wantOneSnapshotToBeEnough(payer, emptied *member) {
+	r.t.Helper()
+	for end := r.now + 13*60_000; !ready(emptied) && r.now < end; {
+		payer.pay(10_000, 500)
+	}
+	if got := emptied.core.counts.SnapshotsReceived; got != 1 || !ready(emptied) {
+		r.t.Errorf("it took %d snapshots:\n%s", got, r)
+	}
+}
+
+func TestALongCopyOutlastsTwoChangesOfLeaderUnderLoad(t *testing.T) {
+	t.Parallel()
+	r, payer, emptied := longCopyRegion(t)
+	term := payer.core.term
+	for _, minutes := range []int64{5, 10} {
+		r.in(minutes*60_000, func() { r.leader().step(func(c *Core) { c.HandOver() }) })
+	}
+	r.wantOneSnapshotToBeEnough(payer, emptied)
+	if payer.core.term < term+2 {
+		t.Error("the lead did not move twice")
+	}
+}
+
+func TestALongCopyOutlastsARestartOfEveryOtherNode(t *testing.T) {
+	t.Parallel()
+	r, payer, emptied := longCopyRegion(t)
+	for _, n := range r.nodes[1:] {
+		if n != emptied {
+			r.in(9*60_000+int64(n.id)*10_300, func() {
+				n.kill()
+				n.start()
+			})
+		}
+	}
+	r.wantOneSnapshotToBeEnough(payer, emptied)
+}
+
+func TestADiskThatMayHaveGoneBackIsNotWelcomedWhileItLacksScarceHistory(t *testing.T) {
+	r := newRegion(t, 1)
+	leader, n, _, _, _ := r.settle()
+	refilling := n.image()
+	leader.commit("meanwhile")
+	n.swapDisk(refilling)
+	n.incomplete = true
+	n.start()
+	r.run(10_000)
+	if status := n.core.Status(); status.Standing == Clean || !strings.Contains(status.Waiting, "history") {
+		t.Fatalf("it says %+v", status)
+	}
+	n.step((*Core).MayRejoin)
+	r.await("it to be ready", func() bool { return ready(n) })
+}

@@ -38,9 +38,18 @@ func (n *Node) BackupIncrement(ctx context.Context, to io.Writer, held store.Hel
 }
 
 // readyToBackUp sees that the backup will be current, whole, and one that a restore takes.
+// A node that knows of damage says busy before it sends a byte, so that another is asked.
 func (n *Node) readyToBackUp(ctx context.Context, held store.Held) error {
 	if err := n.CatchUp(ctx); err != nil {
 		return err
+	}
+	if damage := n.Store.Damage(); damage != nil {
+		return fmt.Errorf("%w: %w", ErrBusy, damage.Err)
+	}
+	for _, file := range n.Store.Rotten() {
+		if !held[file.Hash] {
+			return fmt.Errorf("%w: %s has rotted, and is not mended yet", ErrBusy, file.Name)
+		}
 	}
 	missing, err := n.Store.MissingVolumes()
 	if err != nil {

@@ -12,8 +12,8 @@ import (
 )
 
 // Every replica charges every order as it applies it, by the log's elapsed time, so it
-// is no use to try another node. But the count is not part of the ledger, where it
-// would add a write to each payment, and only the node that is offered an order acts on it.
+// is no use to try another node. The count is kept beside the ledger (usage.go),
+// and only the node that is offered an order acts on it.
 
 // An OverBudget is an ErrBusy for one key, which has written too much lately, or for a
 // purse whose home region's purses together have.

@@ -72,7 +72,7 @@ const (
 	logDir        = "log"
 	storeDir      = "store"
 	condemnedFile = "corrupt"    // the store failed a checksum while running
-	asidePrefix   = "set-aside-" // a corrupt log and store, kept for an operator
+	asidePrefix   = "set-aside-" // a corrupt store, kept for an operator
 	foreignPrefix = "foreign-"   // a log and store that an operator said are not this node's
 )
 
@@ -249,14 +249,23 @@ func (c Config) condemn() {
 	}
 }
 
+// setStoreAside leaves the log, which holds the node's promises, so that it goes on voting.
+func (c Config) setStoreAside() (aside string, err error) {
+	return c.moveAside(asidePrefix, storeDir, condemnedFile)
+}
+
 // setAside empties DataDir without deleting anything. The log goes first: a
 // store without one counts for nothing, so a crash halfway is safe.
 func (c Config) setAside(prefix string) (aside string, err error) {
+	return c.moveAside(prefix, logDir, storeDir, condemnedFile)
+}
+
+func (c Config) moveAside(prefix string, names ...string) (aside string, err error) {
 	aside, err = os.MkdirTemp(c.DataDir, prefix+time.Now().UTC().Format("20060102-"))
 	if err != nil {
 		return "", err
 	}
-	for _, name := range []string{logDir, storeDir, condemnedFile} {
+	for _, name := range names {
 		if err := os.Rename(c.path(name), filepath.Join(aside, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return "", err
 		}

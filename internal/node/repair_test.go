@@ -3,9 +3,11 @@ package node_test
 import (
 	"context"
 	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -201,5 +203,65 @@ func TestACopyIsInstalledWithoutAVolumeOnlyIfThreeOtherMembersHaveIt(t *testing.
 		}
 		repairer.Close()
 		books.Close()
+	}
+}
+
+func bytesUnder(dir string) (total uint64) {
+	_ = filepath.WalkDir(dir, func(_ string, entry fs.DirEntry, err error) error { // Files come and go.
+		if err != nil || entry.IsDir() {
+			return nil
+		}
+		if info, err := entry.Info(); err == nil {
+			total += uint64(info.Size())
+		}
+		return nil
+	})
+	return total
+}
+
+func moveLead(t *testing.T, region *nodetest.Region, witness *node.Node) {
+	before := witness.Consensus().Term
+	nodetest.Eventually(t, "another leader", func(ctx context.Context) bool {
+		now := witness.Consensus()
+		if now.Term > before && now.Leader != 0 {
+			return true
+		}
+		if leader := region.Nodes[charter.NodeID(now.Leader)]; leader != nil {
+			_ = leader.HandOver(ctx) // It is asked again if it fails.
+		}
+		return false
+	})
+}
+
+func TestAnEmptiedNodeNeedsRoomForOneCopyThoughTheLeadMovesTwiceUnderLoad(t *testing.T) {
+	region, _ := agedVillage(t)
+	config := region.Configs[1]
+	region.Stop(1)
+	capacity := bytesUnder(filepath.Join(config.DataDir, "store")) * 3 / 2
+	if err := os.RemoveAll(config.DataDir); err != nil {
+		t.Fatal(err)
+	}
+	var heldUp, moved atomic.Bool
+	config.FloorBytes = 1 << 10
+	config.DiskUsage = func(dir string) (vfs.DiskUsage, error) {
+		if parts, _ := os.ReadDir(filepath.Join(dir, "store", "copy")); len(parts) > 0 && !moved.Load() {
+			heldUp.Store(true)
+			return vfs.DiskUsage{}, nil // This stands for the minutes that a real copy takes.
+		}
+		return vfs.DiskUsage{AvailBytes: capacity - min(capacity, bytesUnder(filepath.Join(dir, "store")))}, nil
+	}
+	region.Configs[1] = config
+	emptied := region.Start(1)
+	nodetest.Eventually(t, "the copy to begin", func(context.Context) bool { return heldUp.Load() })
+	for range 2 {
+		for range 40 {
+			region.Do(2, order.Pay{To: charter.Address{Region: 1, Account: 1}, Amount: 1}, region.Member(2))
+		}
+		moveLead(t, region, emptied)
+	}
+	moved.Store(true)
+	wantBalance(t, emptied, 1, 280)
+	if got := emptied.Consensus().SnapshotsReceived; got != 1 {
+		t.Errorf("it installed %d copies", got)
 	}
 }

@@ -146,6 +146,9 @@ func (r *Repairer) install() error {
 	replica := r.replica
 	defer replica.changed.raise()
 	defer replica.applied.raise()
+	if err := replica.loadUsage(); err != nil {
+		return err
+	}
 	return replica.Store.Read(func(l *ledger.Ledger) {
 		replica.remember(l.Charter(), l.Fence(), l.HasEntropy())
 		replica.names.Store(new(l.Names()))

@@ -43,6 +43,7 @@ type health struct {
 }
 
 // scrub reads the hot state daily, and when a damaged peer asks, until the node stops.
+// Like scrubHistory, it starts anywhere.
 func (n *Node) scrub() {
 	for wait := firstScrub; ; wait = scrubInterval {
 		pace := scrubBytesPerSecond
@@ -54,7 +55,7 @@ func (n *Node) scrub() {
 			return
 		}
 		began := time.Now()
-		if n.Store.Scrub(n.life, pace) == nil {
+		if n.Store.ScrubFrom(n.life, pace, rand.Uint64()) == nil {
 			n.scrubs.sound.Store(&began)
 		}
 	}
@@ -103,7 +104,7 @@ func (n *Node) mendStore(ctx context.Context) {
 func (n *Node) canSpareStore(ctx context.Context, damagedSince time.Time) bool {
 	status := n.runner.Status()
 	disk := n.config.measureDisk()
-	// The rows and the log that are set aside stay on the disk.
+	// The rows that are set aside stay on the disk.
 	if status.Replacing || n.Leads() || disk.Floor > 0 && disk.Free < n.Store.HotBytes()+disk.Floor {
 		return false
 	}

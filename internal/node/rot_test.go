@@ -171,3 +171,43 @@ func TestWithRotOnEveryNodeNoneGivesUpItsStore(t *testing.T) {
 	})
 	region.Do(2, order.Pay{To: charter.Address{Region: 1, Account: 3}, Amount: 1}, region.Member(2))
 }
+
+func TestThreeStoresThatAreCorruptAtARestartAreMendedFromTheOthers(t *testing.T) {
+	region, _ := agedVillage(t)
+	for _, n := range region.Nodes {
+		wantBalance(t, n, 1, 200)
+	}
+	// The sound nodes stop last, when the rest can no longer commit anything without them.
+	for id := range charter.NodeID(5) {
+		region.Stop(id + 1)
+	}
+	for _, id := range []charter.NodeID{1, 2, 3} {
+		tables, _ := filepath.Glob(filepath.Join(region.Configs[id].DataDir, "store", "*.sst"))
+		for _, table := range tables {
+			if err := os.WriteFile(table, []byte("rot"), 0o600); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	region.StartAll()
+	for id, n := range region.Nodes {
+		wantBalance(t, n, 1, 200)
+		if warns(n, "store_set_aside", "") != (id <= 3) {
+			t.Errorf("the alarms of node %d are %v", id, n.Status().Alarms)
+		}
+	}
+}
+
+func TestANodeThatKnowsOfDamageSendsABackupElsewhereBeforeItBegins(t *testing.T) {
+	region, oldRow := agedVillage(t)
+	region.Stop(5) // So the damaged node keeps its store.
+	rot(t, region.Configs[2], oldRow)
+	damaged := region.Nodes[2]
+	nodetest.Eventually(t, "a backup to meet the rot", func(ctx context.Context) bool {
+		return errors.Is(damaged.Backup(ctx, io.Discard), store.ErrCorrupt)
+	})
+	var sent bytes.Buffer
+	if err := damaged.Backup(nodetest.Patience(t), &sent); !errors.Is(err, node.ErrBusy) || sent.Len() > 0 {
+		t.Errorf("the next backup sent %d bytes, and returned %v", sent.Len(), err)
+	}
+}

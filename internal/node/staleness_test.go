@@ -3,6 +3,7 @@ package node_test
 import (
 	"context"
 	"errors"
+	"os"
 	"sync"
 	"testing"
 
@@ -57,4 +58,47 @@ func TestNoNodeLetsAnOrderPastABudgetThatAnotherHasJustSeenSpent(t *testing.T) {
 		})
 	}
 	offers.Wait()
+}
+
+func TestNodesThatRestartStillHoldAKeyToItsBudget(t *testing.T) {
+	region := withBudget(t, smallBudget)
+	region.Do(1, longPayroll(2), region.Member(1))
+	next := pay(region, 1, 2, 1)
+	mustWait(t, region, "the next payment", next)
+	region.Stop(3)
+	region.StartAll()
+	mustWait(t, region, "the payment, after one restart,", next)
+	region.StopAll()
+	region.StartAll()
+	mustWait(t, region, "the payment, after five restarts,", next)
+	for id, n := range region.Nodes {
+		if !warns(n, "over_budget", "of its budget") {
+			t.Errorf("the alarms of node %d are %v", id, n.Status().Alarms)
+		}
+	}
+}
+
+func TestANodeThatTookASnapshotHoldsAKeyToItsBudget(t *testing.T) {
+	region := village(t)
+	region.StopAll()
+	for id, config := range region.Configs {
+		config.BudgetBytes = smallBudget
+		config.LogBytes = 16 << 10
+		region.Configs[id] = config
+	}
+	region.StartAll()
+	region.Do(1, longPayroll(2), region.Member(1))
+	nodetest.Eventually(t, "an emptied node to need a snapshot", func(context.Context) bool {
+		for range 50 {
+			region.Submit(pay(region, 2, 3, 1))
+			region.Submit(pay(region, 3, 2, 1))
+		}
+		region.Stop(3)
+		if err := os.RemoveAll(region.Configs[3].DataDir); err != nil {
+			t.Fatal(err)
+		}
+		region.StartAll()
+		return region.Nodes[3].Consensus().SnapshotsReceived > 0
+	})
+	mustWait(t, region, "the next payment", pay(region, 1, 2, 1))
 }

@@ -48,7 +48,8 @@ func (m *member) setAside() {
 		m.fail("P9: %v opens a damaged store, and says %v", m, err)
 	}
 	m.note("corrupt store set aside", m)
-	m.disk, m.unaware = m.swapData(m.disk, &backup{}), false
+	m.disk.store = m.develop(nil)
+	m.disk.rotten = false
 }
 
 // rotLog flips a bit in the log of a node that is down. In the newest record

@@ -40,6 +40,7 @@ type record struct {
 	sequence   uint64
 	state      State
 	base, last Point
+	floor      Point
 	reset      bool // entries in earlier records are void
 	first      uint64
 	places     []place
@@ -99,10 +100,10 @@ func decodeRecord(contents []byte, offset int, from *segment) (r record, end int
 	return r, end, reader.Close() == nil
 }
 
-func (r *record) numbers() [11]*uint64 {
+func (r *record) numbers() [13]*uint64 {
 	return [...]*uint64{
 		&r.sequence, &r.state.Term, &r.state.Vote, &r.state.Commit, &r.state.Welcomed, &r.state.Lineage,
-		&r.base.Index, &r.base.Term, &r.last.Index, &r.last.Term, &r.first,
+		&r.base.Index, &r.base.Term, &r.last.Index, &r.last.Term, &r.floor.Index, &r.floor.Term, &r.first,
 	}
 }
 

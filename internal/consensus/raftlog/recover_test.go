@@ -82,3 +82,17 @@ func TestWhatIsFoundAfterAKillSurvivesAPowerCut(t *testing.T) {
 		}
 	}
 }
+
+func TestStartsThatWriteNothingLeaveNoSegmentsBehind(t *testing.T) {
+	disk := vfs.NewMem()
+	put(t, disk, written(t))
+	for boot := range uint64(20) {
+		l, err := Open(options(disk, 2+boot))
+		check(t, err)
+		numbers, err := l.list()
+		if last, _ := l.LastIndex(); last != 3 || len(numbers) != 2 {
+			t.Fatalf("at start %d the log ends at %d, and its segments are %v", boot, last, numbers)
+		}
+		check(t, errors.Join(err, l.Close()))
+	}
+}

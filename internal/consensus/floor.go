@@ -1,0 +1,25 @@
+package consensus
+
+import (
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"kestrelsound.coop/islandline/internal/consensus/raftlog"
+)
+
+// Rot can leave a gap between a node's Machine and its log: it takes an entry that was not
+// applied yet, or the Machine itself. Such a node has forgotten no promise, for its log still
+// gives its term, its vote and its last entry. So it keeps its standing, and starts again from
+// its Machine, as a follower that is behind.
+//
+// That last entry is its floor. Until it holds as much again it does not stand for election, and
+// its vote has its standing only for a log that reaches the floor. That is a vote which it could have
+// given with its log whole, so one sound node can mend all the others. To any other candidate it is
+// as a Lost node, since its last entries may never have been committed, and it cannot lead with them.
+
+func (c *Core) belowFloor() bool { return c.storage.Floor() != raftlog.Point{} }
+
+// reachesFloor reports whether a candidate's log is as up to date as this node's once was.
+func (c *Core) reachesFloor(request *pb.Message) bool {
+	end := raftlog.Point{Index: request.GetIndex(), Term: request.GetLogTerm()}
+	return !end.Before(c.storage.Floor())
+}

@@ -1,0 +1,230 @@
+package consensus
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"kestrelsound.coop/islandline/internal/knownbug"
+)
+
+// rotEntry flips a bit of a line in the log of a node that is down.
+func (n *member) rotEntry(line string) {
+	n.t.Helper()
+	disk, found := n.image(), false
+	for _, data := range disk.files {
+		if at := bytes.Index(data, []byte(line)); at >= 0 {
+			data[at] ^= 1
+			found = true
+		}
+	}
+	if !found {
+		n.t.Fatalf("the log of node %d lacks %q", n.id, line)
+	}
+	n.swapDisk(disk)
+}
+
+// loseMachine stops a node, and leaves it only its log.
+func (n *member) loseMachine() {
+	n.kill()
+	n.diary = &diary{}
+}
+
+func (n *member) commitPayments(count int) {
+	n.t.Helper()
+	for i := range count {
+		n.commit(fmt.Sprintf("payment %02d", i))
+	}
+}
+
+// afterRotIn cuts the power, and damages another entry in each of so many logs.
+func afterRotIn(t *testing.T, logs int) *region {
+	r := newRegion(t, 1, withMarkDir)
+	leader, _, _, _, _ := r.settle()
+	leader.commitPayments(30)
+	r.run(500)
+	for _, n := range r.nodes[1:] {
+		n.cutPower()
+	}
+	for i, n := range r.nodes[1 : 1+logs] {
+		n.rotEntry(fmt.Sprintf("payment %02d", 5+5*i))
+	}
+	for _, n := range r.nodes[1:] {
+		n.start()
+	}
+	return r
+}
+
+func (r *region) wantAllToRecover(line string) {
+	r.t.Helper()
+	if !r.within(60_000, func() bool { return ready(r.nodes[1:]...) }) {
+		r.t.Fatalf("with all five up the region is stopped:\n%s", r)
+	}
+	for _, n := range r.nodes[1:] {
+		n.commit(fmt.Sprint("later, through ", n.id))
+		if !n.has(line) {
+			r.t.Errorf("node %d lacks %q", n.id, line)
+		}
+	}
+}
+
+func TestOneSoundLogMendsAllTheOthers(t *testing.T) {
+	for _, rotten := range []int{3, 4} {
+		afterRotIn(t, rotten).wantAllToRecover("payment 29")
+	}
+}
+
+func TestFiveLogsThatRotInDifferentEntriesMendEachOther(t *testing.T) {
+	if knownbug.StillFails(t, "rot-in-all-five-logs-stops-the-region", `with all five up the region is stopped`) {
+		return
+	}
+	afterRotIn(t, 5).wantAllToRecover("payment 29")
+}
+
+func TestARegionOutlivesRotInTheNewestRecordOfThreeLogs(t *testing.T) {
+	if knownbug.StillFails(t, "rot-in-three-newest-records-stops-the-region", `with all five up the region is stopped`) {
+		return
+	}
+	r := newRegion(t, 1, withMarkDir)
+	leader, a, b, c, _ := r.settle()
+	leader.commit("the last payment")
+	r.run(100)
+	for _, n := range r.nodes[1:] {
+		n.cutPower()
+	}
+	for _, n := range []*member{a, b, c} {
+		n.rotEntry("the last payment")
+	}
+	for _, n := range r.nodes[1:] {
+		n.start()
+	}
+	r.wantAllToRecover("the last payment")
+}
+
+func TestOneSoundMachineMendsAllTheOthers(t *testing.T) {
+	r := newRegion(t, 1, withRunDir, withShortLog)
+	leader, a, b, c, _ := r.settle()
+	leader.commitPayments(90)
+	r.run(500)
+	for _, n := range []*member{leader, a, b, c} {
+		n.loseMachine()
+		n.start()
+	}
+	r.wantAllToRecover("payment 89")
+}
+
+func TestANodeThatHasLostEntriesElectsNobodyWhoLacksThem(t *testing.T) {
+	r := newRegion(t, 1, withRunDir, withShortLog)
+	leader, a, rotten, c, d := r.settle()
+	leader.commitPayments(90)
+	r.isolate(c, d)
+	leader.commit("on three disks")
+	leader.kill()
+	a.kill()
+	r.heal()
+	rotten.loseMachine()
+	for range 2 {
+		rotten.start()
+		if r.within(20_000, func() bool { return r.leader().core != nil && r.leader().core.leading != nil }) {
+			t.Fatalf("a leader was elected:\n%s", r)
+		}
+		rotten.kill()
+	}
+	rotten.start()
+	c.kill()
+	a.start()
+	if d.commit("later"); !d.has("on three disks") {
+		t.Error("an acknowledged line is gone")
+	}
+}
+
+func TestANodeThatRestartsHalfMendedStillElectsNobodyWhoLacksItsEntries(t *testing.T) {
+	r := newRegion(t, 1, withRunDir, func(r *region) { r.tuning.BatchBytes = 100 })
+	leader, a, rotten, c, d := r.settle()
+	leader.commitPayments(60)
+	r.run(500)
+	r.isolate(c, d)
+	leader.commit("on three disks")
+	rotten.kill()
+	rotten.rotEntry("payment 05")
+	rotten.start()
+	r.await("some entries to come again", func() bool {
+		last, _ := rotten.store.log.LastIndex()
+		return last > 0
+	})
+	for _, n := range []*member{rotten, leader, a} {
+		n.kill()
+	}
+	r.run(100)
+	r.heal()
+	rotten.start()
+	if r.within(20_000, func() bool { return c.core.leading != nil || d.core.leading != nil }) {
+		t.Fatalf("a leader was elected:\n%s", r)
+	}
+}
+
+func TestALogWhoseMachineIsLostKeepsItsEntriesUntilOthersCome(t *testing.T) {
+	r := newRegion(t, 1, withRunDir, withShortLog)
+	leader, a, b, c, d := r.settle()
+	leader.commitPayments(90)
+	r.isolate(c, d)
+	leader.commit("on three disks")
+	backup := leader.diary.reopened()
+	for _, n := range []*member{leader, a, b} {
+		n.loseMachine()
+	}
+	r.heal()
+	for _, n := range []*member{leader, a, b} {
+		n.start()
+	}
+	r.run(20_000)
+	leader.kill()
+	leader.diary = backup
+	leader.start()
+	r.wantAllToRecover("on three disks")
+}
+
+// openWithBadSector opens a stopped node's disk, on which the start of one segment cannot be read.
+func (n *member) openWithBadSector(segment string) (*Disk, error) {
+	config := n.disk
+	config.FS = errorfs.Wrap(n.fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileReadAt && op.Offset == 0 && strings.HasSuffix(op.Path, segment) {
+			return syscall.EIO
+		}
+		return nil
+	}))
+	return OpenDisk(config, 1, n.diary.reopened().Bookmark())
+}
+
+func TestAnUnreadableSectorInOldLogDoesNotKeepANodeDown(t *testing.T) {
+	r := newRegion(t, 1, withRunDir)
+	leader, n, _, _, _ := r.settle()
+	leader.commitPayments(200)
+	r.run(500)
+	n.diary.Flush()
+	n.kill()
+	disk, err := n.openWithBadSector("0000000002.log")
+	r.check(err)
+	if disk.standing != Clean {
+		t.Errorf("it is %v, because %s", disk.standing, disk.reason)
+	}
+	r.check(disk.Close())
+}
+
+func TestALogThatCannotBeReadAtAllIsLeftAsItIs(t *testing.T) {
+	r := newRegion(t, 1, withRunDir)
+	leader, n, _, _, _ := r.settle()
+	leader.commitPayments(200)
+	n.kill()
+	if _, err := n.openWithBadSector(".log"); !errors.Is(err, syscall.EIO) {
+		t.Fatalf("opening it returned %v", err)
+	}
+	if n.start(); n.core.Status().Standing != Clean {
+		t.Errorf("with its device back, it is %v", n.core.Status().Standing)
+	}
+}

@@ -1,0 +1,51 @@
+package raftlog
+
+// Rot can take entries that the caller has not applied, or the state that it had applied them to.
+// The entries that follow are then of no use to it, but the newest record still says where the
+// log ended. That is its floor: all that a node must remember of its entries in order to vote.
+
+// Before orders the ends of logs as an election does.
+func (p Point) Before(other Point) bool {
+	return p.Term < other.Term || p.Term == other.Term && p.Index < other.Index
+}
+
+// hiddenEntries describe what the disk holds while the log seems empty.
+type hiddenEntries struct {
+	base, last, floor Point
+	commit            uint64
+}
+
+// Hide makes the log seem to be empty after a point, and raises the floor to where it ends.
+// The entries stay on the disk, where the next opening finds them, until a write brings others.
+func (l *Log) Hide(after Point) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	last := l.index.last()
+	l.hidden = &hiddenEntries{base: l.index.base, last: last, floor: l.floor, commit: l.state.Commit}
+	if l.floor.Before(last) {
+		l.floor = last
+	}
+	l.index.restart(after)
+	l.state.Commit = after.Index
+}
+
+// Floor returns where the log ended before entries were hidden. It is zero once the log has
+// come so far again.
+func (l *Log) Floor() Point {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.floor
+}
+
+// keepsHidden reports whether a write leaves hidden entries as they are.
+func (l *Log) keepsHidden(w *Write) bool {
+	return l.hidden != nil && w.Reset == nil && len(w.Entries) == 0
+}
+
+// planBesideHidden records a new state, such as a vote, and the entries as the disk has them.
+func (l *Log) planBesideHidden(w *Write) record {
+	r := record{sequence: l.stamps[0].Sequence + 1, state: w.State, base: l.hidden.base, last: l.hidden.last}
+	r.floor = l.hidden.floor
+	r.state.Commit = max(r.state.Commit, l.hidden.commit)
+	return r
+}
