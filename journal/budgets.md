@@ -1,5 +1,7 @@
 # A budget for what one account writes
 
+> **Since this was written:** the count [outlasts a restart and a snapshot](bugs/a-restarted-node-forgot-budgets.md).
+
 ## The problem
 
 Orders cost no money and are kept for ever. A review showed four faults, all from rationing the wrong thing.

@@ -5,6 +5,9 @@
 The first design had one answer to any trouble with a disk: the node stops, and the other four carry it. A review found
 three ways in which that is wrong. Some trouble gives no error. Some comes to all five at once. And for some, stopping is the harm.
 
+> **Since this was written:** a node that sets its store aside [keeps its log and its vote](bugs/three-rotten-stores-ended-a-region.md), and the scrub
+> [reads the device](bugs/the-scrub-read-the-page-cache.md).
+
 ## Writes that succeed and are gone
 
 **A failed sync.** Linux reports it once, and marks the pages clean. The restarted node read its last record from the cache,

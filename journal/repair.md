@@ -67,8 +67,6 @@ Phones at that rate need more than three nodes, and the bad window is the one in
 ## What is left
 
 - "Verified" means checked when it was written or fetched, and by the daily scrub since. To read three copies before a vote would take as long as fetching one.
-  A node forgets what rot it knew of when it restarts, until its next scrub.
-- A disk that is silently rolled back to the middle of a refill votes without the check.
 - The id index must come whole before a vote. At 17 bytes a payment and 100 MiB/s, that is three minutes for each billion.
 - A node that has been away, and returns while two others are down, must fetch the volumes that it missed before the region can go on.
 - Rot in the rows or the open volume still costs a restart, and a copy of the rows.
