@@ -18,6 +18,9 @@ func (balanceCommand) Run(s *session) error {
 	if account.State != "open" {
 		p.line("The account is %s.", account.State)
 	}
+	if account.Fenced {
+		p.line("%s has been restored from a backup, and takes no payments yet. The balance may lack the latest.", member.region.Name)
+	}
 	if account.Home != "" {
 		p.line("It is a travel purse of %s.", account.Home)
 	}

@@ -134,3 +134,27 @@ func TestAKilledRotationLeavesNoCopyOfARetiredSecret(t *testing.T) {
 		}
 	}
 }
+
+// It gets as far as making an empty log, and then cannot write its pin.
+func TestAFoundingThatWasCutShortCanBeRepeated(t *testing.T) {
+	defer func() { durable.Local = vfs.Default }()
+	f := newFounding(t)
+	obstacle := filepath.Join(f.home.Dir, "lineage.new", "obstacle")
+	if err := errors.Join(f.home.Join(f.papers(), f.certificate), os.MkdirAll(obstacle, 0o700)); err != nil {
+		t.Fatal(err)
+	}
+	stick := disktest.NewStick(vfs.Default, f.home.Dir)
+	durable.Local = stick
+	stick.Step = func() {
+		if _, err := os.Lstat(filepath.Join(f.home.Dir, "founded")); err == nil {
+			t.Fatal("a kill now would leave a founder with no log")
+		}
+	}
+	if err := f.home.Found(); err == nil {
+		t.Fatal("it was not cut short")
+	}
+	stick.Step = nil
+	if err := errors.Join(os.RemoveAll(filepath.Dir(obstacle)), f.home.Found()); err != nil {
+		t.Errorf("founding again: %v", err)
+	}
+}

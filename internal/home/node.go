@@ -79,15 +79,15 @@ func (h *Home) Found(absent ...charter.NodeID) error {
 	case pin.Unsettled() && (len(absent) > 0 || len(papers.Amendments) > 0):
 		return node.Found(config, absent...)
 	}
-	if first, err := h.EndFounding(); err != nil {
-		return err
-	} else if !first || pin.Lineage != 0 {
+	// A pin that is still unsettled, in a home with no such mark, is of a founding that was cut short.
+	if _, err := os.Lstat(h.path(foundedFile)); err == nil || pin.Lineage != 0 && !pin.Unsettled() {
 		return ErrFounded
 	}
 	if err := node.Found(config, absent...); err != nil {
-		return errors.Join(err, os.Remove(h.path(foundedFile)))
+		return err
 	}
-	return nil
+	_, err = h.EndFounding()
+	return err
 }
 
 // isSuccessor reports whether the charter first had the region without the node.

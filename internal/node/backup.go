@@ -77,6 +77,10 @@ func WriteBackup(books *store.Store, to io.Writer) error {
 // counts for nothing until it has caught up with the living region.
 // The backup must be of the node's lineage; a node that has none takes the backup's.
 func RestoreNode(config Config, backup io.Reader) error {
+	return config.fill(func() error { return restoreNode(config, backup) })
+}
+
+func restoreNode(config Config, backup io.Reader) error {
 	pin, err := config.Pin()
 	if err != nil {
 		return err
@@ -103,6 +107,14 @@ func RestoreNode(config Config, backup io.Reader) error {
 // founders and the backup's place. Every founder that is not absent must be given
 // the same backup and amendments, or they will wait for each other.
 func RestoreRegion(config Config, backup io.Reader, absent ...charter.NodeID) (founders []consensus.NodeID, from consensus.Place, err error) {
+	err = config.fill(func() (err error) {
+		founders, from, err = restoreRegion(config, backup, absent)
+		return err
+	})
+	return founders, from, err
+}
+
+func restoreRegion(config Config, backup io.Reader, absent []charter.NodeID) (founders []consensus.NodeID, from consensus.Place, err error) {
 	var founding consensus.Founding
 	var bookmark []byte
 	err = restore(config, backup, func(books *store.Store) (err error) {
@@ -179,9 +191,6 @@ func (c Config) newerCharter(books *store.Store) (newer *charter.Charter, lackin
 }
 
 func restore(config Config, backup io.Reader, then func(*store.Store) error) error {
-	if err := config.checkEmpty(); err != nil {
-		return err
-	}
 	books, err := config.openStore()
 	if err != nil {
 		return err

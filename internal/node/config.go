@@ -80,9 +80,10 @@ const (
 // get a vote without catching up, so nothing calls it but an operator's command.
 // The region opens once all its founders but the absent have met, with the same amendments.
 func Found(config Config, absent ...charter.NodeID) error {
-	if err := config.checkEmpty(); err != nil {
-		return err
-	}
+	return config.fill(func() error { return found(config, absent) })
+}
+
+func found(config Config, absent []charter.NodeID) error {
 	if len(config.Amendments) > 0 {
 		return foundAmended(config, absent)
 	}

@@ -1,0 +1,21 @@
+# A balance did not say that its region had been restored
+
+- Kind: wrong answer
+- State: fixed
+- Test: `cli.killed_restore.txtar`
+
+## How it showed
+
+`balance` in a fenced region printed a figure that might lack the latest payments, and no more.
+
+## What caused it
+
+The text left out a field that the JSON had.
+
+## How it was fixed
+
+It says so.
+
+## What it cost
+
+Nothing.
