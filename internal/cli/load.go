@@ -57,7 +57,7 @@ func (c loadCommand) Run(s *session) error {
 	// What is on this computer's own disk, or on a failing drive, will not sail.
 	unmounted := sameDevice(c.Drive.Path, s.path("charter"))
 	if !unmounted && !errors.Is(err, drive.ErrUnwritable) {
-		writeLogbook(logbook, slices.Concat(before, loaded.Written, loaded.Found))
+		writeLogbook(logbook, slices.Concat(loaded.StillUnsettled(before), loaded.Written, loaded.Found))
 	}
 	switch {
 	case errors.Is(err, drive.ErrFull):
@@ -108,7 +108,7 @@ func askLeaderFirst[Answer any](ctx context.Context, region *client.Client, ask 
 	return ask(region)
 }
 
-// A logbook lists all that this office has ever loaded. It is only a way to
+// A logbook lists what this office has loaded, until that is settled. It is only a way to
 // save space, so one that is lost or cannot be written just means loading more.
 func readLogbook(path string) (spans []cargo.Span) {
 	if text, err := os.ReadFile(path); err != nil || json.Unmarshal(text, &spans) != nil {

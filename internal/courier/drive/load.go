@@ -35,12 +35,21 @@ type Loaded struct {
 	LeftOut uint64 `json:"left_out"`
 	// Cleared counts files removed because their destination has all they held.
 	Cleared uint64 `json:"cleared"`
+	// Unsettled is all that the region had for any drive. It is nil if the region did not say.
+	Unsettled cargo.Spans `json:"-"`
+
+	madeRoom bool
 }
 
 func (l *Loaded) add(spans []cargo.Span, bytes uint64) {
 	written := cargo.Spans{}
 	written.Add(append(l.Written, spans...)...)
 	l.Written, l.Bytes = written.List(), l.Bytes+bytes
+}
+
+// StillUnsettled leaves out the spans that the region has no more need to send.
+func (l *Loaded) StillUnsettled(spans []cargo.Span) []cargo.Span {
+	return slices.DeleteFunc(slices.Clone(spans), func(span cargo.Span) bool { return l.Unsettled != nil && l.Unsettled.Count(span) == 0 })
 }
 
 // Load puts a region's notices and its wanted records on the drive, unsettled or
@@ -58,10 +67,12 @@ func (d *Drive) Load(ctx context.Context, region charter.RegionID, harbour Harbo
 		return loaded, err
 	}
 	d.review(region, manifest, &loaded)
-	except := slices.Concat(wanted.Except, loaded.Found)
+	unsettled := slices.Concat(manifest.Unsettled, manifest.Relayed)
+	loaded.Unsettled = cargo.Spans{}
+	loaded.Unsettled.Add(unsettled...)
+	except := slices.Concat(loaded.StillUnsettled(wanted.Except), loaded.Found)
 	wanted.Except = except
 	var done uint64
-	unsettled := slices.Concat(manifest.Unsettled, manifest.Relayed)
 	total := cargo.Records(wanted.Of(unsettled))
 	everything := cargo.Wanted{To: wanted.To, Except: loaded.Found}
 	loaded.LeftOut = cargo.Records(everything.Of(unsettled)) - total
@@ -194,8 +205,12 @@ func (d *Drive) leaveNotices(region charter.RegionID, notices []cargo.Piece, loa
 			arrived.Add(cargo.Acknowledged(statement)...)
 		}
 	}
-	files, _ := d.files(dirFor(region), "")
-	loaded.Cleared += d.clearAway(files, func(parcel *cargo.Parcel) bool { return !arrived.Covers(parcel.Span) })
+	// Reading them may take so long that the stream is cut, so the next attempt does not read them again.
+	if !loaded.madeRoom {
+		files, _ := d.files(dirFor(region), "")
+		loaded.Cleared += d.clearAway(files, func(parcel *cargo.Parcel) bool { return !arrived.Covers(parcel.Span) })
+		loaded.madeRoom = true
+	}
 	if err := d.writeNotices(region, frames); err != nil {
 		return err
 	}

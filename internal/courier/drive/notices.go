@@ -3,6 +3,7 @@ package drive
 import (
 	"bytes"
 	"cmp"
+	"crypto/sha256"
 	"slices"
 
 	"kestrelsound.coop/islandline/cargo"
@@ -14,6 +15,9 @@ import (
 // notices, each region's copy different, come to some 10 MiB.
 const maxNoticeBytes = 128 << 20
 
+// noticeOverhead is what each costs beyond its bytes, in the list and the set that hold it.
+const noticeOverhead = 128
+
 // Notices returns each amendment and statement on the drive once, in
 // the order in which they apply. They have not been verified.
 func (d *Drive) Notices() (notices [][]byte, skipped cargo.Delivery) {
@@ -22,16 +26,21 @@ func (d *Drive) Notices() (notices [][]byte, skipped cargo.Delivery) {
 		notice []byte
 	}
 	var all []placed
+	seen := map[[sha256.Size]byte]bool{} // Each region's file has every amendment.
 	files, skipped := d.files(noticesDir, "")
 	room := maxNoticeBytes
 	for _, f := range files {
 		passedOver, _ := d.read(f, func(piece cargo.Piece) {
-			if piece.Notice == nil {
+			hash := sha256.Sum256(piece.Notice)
+			if piece.Notice == nil || seen[hash] {
 				return
-			} else if room -= len(piece.Frame) + 64; room < 0 {
+			}
+			room -= len(piece.Frame) + noticeOverhead
+			if room < 0 {
 				skipped.Damaged++
 				return
 			}
+			seen[hash] = true
 			all = append(all, placed{placeOf(piece.Notice), slices.Clone(piece.Notice)})
 		})
 		skipped.Add(passedOver)
@@ -42,7 +51,7 @@ func (d *Drive) Notices() (notices [][]byte, skipped cargo.Delivery) {
 	for _, one := range all {
 		notices = append(notices, one.notice)
 	}
-	return slices.CompactFunc(notices, bytes.Equal), skipped
+	return notices, skipped
 }
 
 // placeOf sorts amendments by number, and then statements.

@@ -1,0 +1,110 @@
+package drive
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"kestrelsound.coop/islandline/cargo"
+	"kestrelsound.coop/islandline/certificate"
+)
+
+// A recordedHarbour answers at once, with what a real one gave. Like an HTTP body, its stream
+// ends with its context, but for what had been buffered: here the notices and one parcel.
+type recordedHarbour struct {
+	Harbour
+	manifest cargo.Manifest
+	stream   []byte
+}
+
+func (h recordedHarbour) Manifest(context.Context) (cargo.Manifest, error) { return h.manifest, nil }
+
+func (h recordedHarbour) LoadCargo(ctx context.Context, wanted cargo.Wanted) (io.ReadCloser, error) {
+	var buffered, rest bytes.Buffer
+	carried, to := cargo.Spans{}, &buffered
+	carried.Add(wanted.Except...)
+	reader := cargo.NewReader(bytes.NewReader(h.stream))
+	for piece, err := reader.Next(); err == nil; piece, err = reader.Next() {
+		if piece.Parcel == nil {
+			to.Write(piece.Frame)
+		} else if !carried.Covers(piece.Parcel.Span) {
+			to.Write(piece.Frame)
+			to = &rest
+		}
+	}
+	return io.NopCloser(io.MultiReader(&buffered, whileWanted{ctx, &rest})), nil
+}
+
+type whileWanted struct {
+	ctx context.Context
+	io.Reader
+}
+
+func (r whileWanted) Read(into []byte) (int, error) {
+	if err := r.ctx.Err(); err != nil {
+		return 0, err
+	}
+	return r.Reader.Read(into)
+}
+
+// A load reads all the cargo addressed to its own region, to see what can be cleared away.
+// The region's stream is cut meanwhile, if that takes minutes.
+func TestALoadFinishesThoughTheInboundCargoTakesMinutesToRead(t *testing.T) {
+	const exports = 3 * backlog // Nine parcels.
+	home, away, _ := voyage(t)
+	away.export(home.ID, 1)
+	home.export(away.ID, exports)
+	manifest, err := home.Manifest(t.Context())
+	check(t, err)
+	var stream bytes.Buffer
+	check(t, home.Load(t.Context(), &stream, cargo.Wanted{}))
+	harbour := recordedHarbour{manifest: manifest, stream: stream.Bytes()}
+
+	for _, reading := range []time.Duration{time.Second, 3 * time.Minute} { // The first is the control.
+		drive := home.newDrive()
+		away.load(drive, cargo.Wanted{})
+		synctest.Test(t, func(t *testing.T) {
+			drive.open = func(path string) (io.ReadCloser, error) {
+				if strings.Contains(path, dirFor(home.ID)) {
+					time.Sleep(reading)
+				}
+				return openFile(path)
+			}
+			loaded, err := drive.Load(t.Context(), home.ID, harbour, cargo.Wanted{}, nil)
+			if onBoard := cargo.Records(loaded.Written); err != nil || onBoard != exports {
+				t.Errorf("with inbound cargo that takes %v to read, %d of %d exports were loaded: %v", reading, onBoard, exports, err)
+			}
+		})
+	}
+}
+
+func TestALoadTellsTheRegionOfNoEarlierCargoThatIsSettled(t *testing.T) {
+	home, away, drive := voyage(t)
+	home.export(away.ID, 3)
+	sailed := home.load(drive, cargo.Wanted{}).Written
+	logbook := slices.Clone(sailed)
+	for boat := range uint64(1000) {
+		logbook = append(logbook, cargo.Span{Stream: certificate.Stream{Source: home.ID, Destination: 3}, Records: certificate.Interval{First: 2 * boat, End: 2*boat + 1}})
+	}
+	harbour := &toldHarbour{Harbour: home}
+	loaded, err := home.newDrive().Load(t.Context(), home.ID, harbour, cargo.Wanted{Except: logbook}, nil)
+	check(t, err)
+	if !slices.Equal(harbour.wanted.Except, sailed) || !slices.Equal(loaded.StillUnsettled(logbook), sailed) {
+		t.Errorf("the region was told of %d spans, and only %v is unsettled", len(harbour.wanted.Except), sailed)
+	}
+}
+
+type toldHarbour struct {
+	Harbour
+	wanted cargo.Wanted
+}
+
+func (h *toldHarbour) LoadCargo(ctx context.Context, wanted cargo.Wanted) (io.ReadCloser, error) {
+	h.wanted = wanted
+	return h.Harbour.LoadCargo(ctx, wanted)
+}
