@@ -87,7 +87,7 @@ func (s *session) auditRegion(operated *actor, signed []*certificate.Statement) 
 		return report, err
 	}
 	defer backup.Close()
-	stream, err := operated.Backup(s.ctx)
+	stream, err := s.download(operated.Backup)
 	if err != nil {
 		return report, err
 	}

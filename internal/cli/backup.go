@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bufio"
+	"context"
 	"fmt"
 	"io"
 	"maps"
@@ -40,7 +41,9 @@ func (c makeBackupCommand) Run(s *session) error {
 	}
 	var unanswered error
 	added, err := dir.Add(func(held store.Held) (increment io.ReadCloser, err error) {
-		increment, unanswered = by.BackupIncrement(s.ctx, slices.Collect(maps.Keys(held)))
+		increment, unanswered = s.download(func(ctx context.Context) (io.ReadCloser, error) {
+			return by.BackupIncrement(ctx, slices.Collect(maps.Keys(held)))
+		})
 		return increment, unanswered
 	}, checkFollows)
 	if unanswered != nil {

@@ -2,6 +2,8 @@ package cli
 
 import (
 	"cmp"
+	"context"
+	"io"
 	"slices"
 
 	"kestrelsound.coop/islandline/client"
@@ -77,5 +79,5 @@ func (s *session) lackedVolumes(by *actor) (map[int]func(number uint64) bool, er
 func (s *session) giveVolume(to *client.Client, from *backup.Backup, label volume.Label) error {
 	file := from.Volume(label)
 	defer file.Close()
-	return to.GiveVolume(s.ctx, label.Number, file)
+	return s.upload(file, func(ctx context.Context, file io.Reader) error { return to.GiveVolume(ctx, label.Number, file) })
 }

@@ -1,0 +1,21 @@
+# A backup waited for ever on a silent node
+
+- Kind: crash or hang
+- State: fixed
+- Test: `cli.TestATransferEndsOnceItsNodeFallsSilentAndNoSooner`
+
+## How it showed
+
+A node froze in the middle of a backup with its connection open, and `backup make` never ended.
+
+## What caused it
+
+Long transfers had no deadline at all.
+
+## How it was fixed
+
+A backup, a deep audit's download and a refill end with an error once nothing has moved for four times `--timeout`.
+
+## What it cost
+
+Nothing.
