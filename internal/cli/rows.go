@@ -17,8 +17,11 @@ type row struct {
 	lastQuoted bool
 }
 
-// readRows reads a CSV file in which # starts a comment, and pads each row to
-// the most columns.
+// comment matches a line of # alone, or of # and then a space. Anything else that begins
+// with # may be a spreadsheet's error, such as #N/A, where somebody's address should be.
+var comment = regexp.MustCompile(`^#([ \t].*)?\r?$`)
+
+// readRows reads a CSV file that may have comments, and pads each row to the most columns.
 func readRows(path string, fewest, most int) (rows []row, err error) {
 	content, err := os.ReadFile(path)
 	if err != nil {
@@ -26,6 +29,12 @@ func readRows(path string, fewest, most int) (rows []row, err error) {
 	}
 	text := strings.TrimPrefix(string(content), "\uFEFF") // Spreadsheets begin with a byte order mark.
 	lines := strings.Split(text, "\n")
+	for i, line := range lines {
+		if strings.HasPrefix(line, "#") && !comment.MatchString(line) {
+			return nil, usagef("%s, line %d: %.20q may be a spreadsheet's error. Mend the row, or if it is a comment, put a space after the #",
+				path, i+1, line)
+		}
+	}
 	reader := csv.NewReader(strings.NewReader(text))
 	reader.Comment = '#'
 	reader.FieldsPerRecord = -1
@@ -51,8 +60,9 @@ func readRows(path string, fewest, most int) (rows []row, err error) {
 	}
 }
 
-// restOfAmount matches what may have followed the comma in 1,250.00 or 12,50.
-var restOfAmount = regexp.MustCompile(`^\d[\d.]*(\s|[A-Za-z]|$)`)
+// restOfAmount matches what may have followed the comma in 1,250.00 or 12,50: any digit, but for
+// a year and its month, since no amount has four digits after a comma and then a hyphen and a digit.
+var restOfAmount = regexp.MustCompile(`^\pZ*(\d{1,3}(\D|$)|\d{4}([^-]|-\D|-?$))`)
 
 // checkAmountIsWhole is for a row of address, amount and note. A comma within the
 // amount would make its rest the note, and leave a smaller amount that looks sound.
