@@ -3,7 +3,6 @@ package api
 import (
 	"cmp"
 	"context"
-	"math"
 	"slices"
 
 	"kestrelsound.coop/islandline/charter"
@@ -58,14 +57,20 @@ func checkCursor(view *store.View, cursor client.Cursor) error {
 		hint("drop the lines that you hold, read them again, and send each seq with its line's history")
 }
 
-// bounds returns the lines asked for, as after < seq <= last. Dates choose only
-// the two ends: were lines left out between them because a clock had jumped,
-// the running balances would not add up.
+// bounds returns the lines asked for, as after < seq <= last. A date cuts the history in one
+// place, after the last line dated before it, since time steps back only to undo a false jump.
+// So each line is in just one of consecutive periods, and the running balances add up.
 func (q *historyQuery) bounds(view *store.View, account charter.AccountID) (after, last uint64) {
+	cut := func(at charter.Time) uint64 {
+		_, lastBefore := view.Between(account, 0, at)
+		return lastBefore
+	}
 	after, last = q.After, min(view.Postings(account), q.Before-1)
-	if q.From != 0 || q.Until != 0 {
-		firstDated, lastDated := view.Between(account, q.From, cmp.Or(q.Until, math.MaxInt64))
-		after, last = max(after, firstDated-1), min(last, lastDated)
+	if q.From != 0 {
+		after = max(after, cut(q.From))
+	}
+	if q.Until != 0 {
+		last = min(last, cut(q.Until))
 	}
 	return min(after, last), last
 }

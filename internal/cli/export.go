@@ -12,7 +12,7 @@ import (
 
 type exportCommand struct {
 	Export      client.ExportID `arg:"" help:"Such as 1-2-0, as pay printed it."`
-	Wait        bool            `help:"Wait, for as long as --timeout, until it has arrived or been returned."`
+	Wait        bool            `help:"Wait, for as long as --timeout, until it has arrived, which exits 0, or been returned, which exits 3."`
 	Certificate string          `placeholder:"FILE" help:"Save its certificate, which anyone may carry to its destination."`
 	Refusal     string          `placeholder:"FILE" help:"Save its destination's signed refusal."`
 }
@@ -48,7 +48,10 @@ func (c exportCommand) Run(s *session) error {
 		}
 		p.line(`Saved %s. "islandline verify" checks it offline, and "islandline submit" hands it in.`, file)
 	}
-	return s.report(export, "%s", &p)
+	if err := s.report(export, "%s", &p); err != nil || !c.Wait || export.State != client.ExportRefunded {
+		return err
+	}
+	return exitStatus(exitRefused)
 }
 
 func payeeOf(export client.Export) string {

@@ -23,8 +23,7 @@ func (c historyCommand) Run(s *session) error {
 	if err != nil {
 		return err
 	}
-	query := client.HistoryQuery{NewestFirst: true, Before: c.Before.Seq, History: c.Before.History, Limit: min(c.Limit, client.MaxPage)}
-	history, err := member.History(s.patience(), member.account, query)
+	history, err := c.newest(s, member)
 	if err != nil {
 		return err
 	}
@@ -56,6 +55,26 @@ func (c historyCommand) Run(s *session) error {
 		}
 	}
 	return nil
+}
+
+// newest returns the lines asked for, newest first, from as many pages as that takes.
+func (c historyCommand) newest(s *session, member *actor) (all client.HistoryPage, err error) {
+	query := client.HistoryQuery{NewestFirst: true, Before: c.Before.Seq, History: c.Before.History}
+	for {
+		query.Limit = min(c.Limit-len(all.Lines), client.MaxPage)
+		found, err := member.History(s.patience(), member.account, query)
+		if err != nil {
+			return all, err
+		}
+		all.Lines = append(all.Lines, found.Lines...)
+		all.More = found.More
+		if !all.More || len(all.Lines) >= c.Limit {
+			return all, nil
+		}
+		oldest := all.Lines[len(all.Lines)-1]
+		query.Before = oldest.Seq
+		query.History = oldest.History
+	}
 }
 
 // The columns have fixed widths, since lines may go on arriving.

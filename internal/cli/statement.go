@@ -27,12 +27,9 @@ func (c statementCommand) Run(s *session) error {
 	if err != nil {
 		return err
 	}
-	query := client.HistoryQuery{From: c.From.first(), Limit: client.MaxPage}
-	if last := c.To.last(); last != 0 {
-		if last < query.From {
-			return usagef("--to is before --from")
-		}
-		query.Until = last + 1
+	query := client.HistoryQuery{From: c.From.first(), Until: c.To.after(), Limit: client.MaxPage}
+	if query.Until != 0 && query.Until <= query.From {
+		return usagef("--to is before --from")
 	}
 	lines := s.allLines(member, query, &err)
 	out := bufio.NewWriter(s.stdout)
@@ -44,15 +41,28 @@ func (c statementCommand) Run(s *session) error {
 	case c.Format == "csv":
 		writeCSV(out, s.charter.Currency, lines)
 	default:
-		writeJournal(out, s.charter.Currency, s.addressOf(member), lines)
+		written := writeJournal(out, s.charter.Currency, s.addressOf(member), lines)
+		if !written && err == nil && query.From != 0 {
+			err = s.writeQuietPeriod(out, member, query.From)
+		}
 	}
 	return cmp.Or(err, out.Flush())
 }
 
-// allLines yields every page of a query, and sets failed if it has to stop early.
+// writeQuietPeriod opens a journal that has no lines with the balance that the last before it left.
+func (s *session) writeQuietPeriod(w io.Writer, member *actor, from charter.Time) error {
+	before, err := member.History(s.patience(), member.account, client.HistoryQuery{Until: from, NewestFirst: true, Limit: 1})
+	if len(before.Lines) > 0 {
+		writeOpening(w, s.charter.Currency, s.addressOf(member), dateOf(from), before.Lines[0].Balance)
+	}
+	return err
+}
+
+// allLines yields every page of a query, each time that it is run, until it has to stop early and set failed.
 func (s *session) allLines(member *actor, query client.HistoryQuery, failed *error) iter.Seq[client.Line] {
 	return func(yield func(client.Line) bool) {
-		for more := true; more; {
+		query := query
+		for more := *failed == nil; more; {
 			var history client.HistoryPage
 			history, *failed = member.History(s.patience(), member.account, query)
 			for _, line := range history.Lines {
@@ -103,27 +113,69 @@ func defuse(memo string) string {
 	return strings.Join(cells, ";")
 }
 
-// writeJournal writes hledger's format, asserting the balance after each line.
-func writeJournal(w io.Writer, currency charter.Currency, address string, lines iter.Seq[client.Line]) {
-	fmt.Fprintf(w, "; Statement of %s\ndecimal-mark .\n", address)
-	var date string
+func dateOf(t charter.Time) string { return t.UTC().Local().Format(time.DateOnly) }
+
+// A dateRun is some lines in a row, up to and with last, that a journal gives one date.
+type dateRun struct {
+	last uint64
+	date string
+}
+
+// journalDates gives each line the earliest date of itself and all that follow. hledger checks balances
+// in order of date, and a region's time steps back only to undo a false jump forward.
+func journalDates(lines iter.Seq[client.Line]) (runs []dateRun) {
 	for line := range lines {
-		first := date == ""
-		// hledger checks balances in order of date, and a region's clock may step back.
-		date = max(date, line.Time.UTC().Local().Format(time.DateOnly))
-		if opening := line.Balance - line.Amount; first && opening != 0 {
-			fmt.Fprintf(w, "\n%s opening balance\n    assets:islandline:%s  = %s\n    equity:opening\n", date, address, currency.Format(opening))
+		date := dateOf(line.Time)
+		for len(runs) > 0 && runs[len(runs)-1].date >= date {
+			runs = runs[:len(runs)-1]
 		}
-		other := "income:" + cmp.Or(line.Counterparty, line.Kind)
-		if line.Amount < 0 {
-			other = "expenses:" + cmp.Or(line.Counterparty, line.Kind)
+		runs = append(runs, dateRun{line.Seq, date})
+	}
+	return runs
+}
+
+func writeOpening(w io.Writer, currency charter.Currency, address, date string, balance charter.Amount) {
+	if balance != 0 {
+		fmt.Fprintf(w, "\n%s opening balance\n    assets:islandline:%s  = %s\n    equity:opening\n", date, address, currency.Format(balance))
+	}
+}
+
+// otherAccount says where a line's money came from or went. What comes back undoes an expense, and is no income.
+func otherAccount(line client.Line) string {
+	party := cmp.Or(line.Counterparty, line.Kind)
+	switch {
+	case line.Kind == client.KindMovedIn:
+		return "equity:transfers:" + party
+	case line.Kind == client.KindReturned, line.Kind == client.KindRefundReceived, line.Amount < 0:
+		return "expenses:" + party
+	}
+	return "income:" + party
+}
+
+// writeJournal writes hledger's format, asserting the balance after each line, and reports whether there was
+// any. It goes through the lines twice, so that it need not hold them.
+func writeJournal(w io.Writer, currency charter.Currency, address string, lines iter.Seq[client.Line]) (written bool) {
+	fmt.Fprintf(w, "; Statement of %s\ndecimal-mark .\n", address)
+	runs := journalDates(lines)
+	for line := range lines {
+		for len(runs) > 0 && line.Seq > runs[0].last {
+			runs = runs[1:]
 		}
+		if len(runs) == 0 {
+			break // It has come since.
+		}
+		date := runs[0].date
+		if !written {
+			writeOpening(w, currency, address, date, line.Balance-line.Amount)
+		}
+		written = true
 		// After a semicolon, a memo could carry tags that hledger obeys.
 		memo := strings.Join(strings.Fields(strings.ReplaceAll(line.Memo, ";", ",")), " ")
 		fmt.Fprintf(w, "\n%s (%d) %s\n", date, line.Seq, strings.TrimSuffix(line.Kind+" | "+memo, " | "))
 		fmt.Fprintf(w, "    assets:islandline:%s  %s = %s\n", address, currency.Format(line.Amount), currency.Format(line.Balance))
 		if line.Amount != 0 {
-			fmt.Fprintf(w, "    %s\n", other)
+			fmt.Fprintf(w, "    %s\n", otherAccount(line))
 		}
 	}
+	return written
 }

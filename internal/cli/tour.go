@@ -28,10 +28,13 @@ var tourSteps = []struct{ story, command, expect string }{
 	{"", "history --as crofter -n 3", "wool"},
 	{"The storm passes, and the link brings holm's signed outcomes.", "demo restore skerry", "link again"},
 	{"", "export --as baker --wait $1", "rrived"},
-	{"", "export --as baker --wait $2", "eturned"},
+	{"", "export --as baker --wait $2", wasReturned},
 	{"", "history --as baker -n 4", "returned"},
 	{"Every region signs a statement. Together they account for every coin.", "audit", ""},
 }
+
+// wasReturned is what "export --wait" says when it does not exit 0.
+const wasReturned = "eturned"
 
 var newExport = regexp.MustCompile(`islandline export (\d+-\d+-\d+)`)
 
@@ -43,9 +46,13 @@ func (s *session) tour(running *demo.Demo) error {
 			fmt.Fprintf(s.stdout, "\n# %s\n", step.story)
 		}
 		fmt.Fprintf(s.stdout, "$ islandline %s\n", fill(step.command))
+		wanted := 0
+		if step.expect == wasReturned {
+			wanted = exitRefused
+		}
 		var said strings.Builder
 		args := append(strings.Fields(fill(step.command)), "--dir", running.Network.Dir, "--timeout", "2m")
-		if status := run(s.ctx, args, io.MultiWriter(s.stdout, &said), s.stderr); status != 0 {
+		if status := run(s.ctx, args, io.MultiWriter(s.stdout, &said), s.stderr); status != wanted {
 			return failf("the tour stopped: that command exited with status %d", status)
 		}
 		if !strings.Contains(said.String(), fill(step.expect)) {

@@ -146,7 +146,7 @@ func (s *session) describeExports(p *page, slice *certificate.Slice) (records []
 		id := client.ExportID{Source: stream.Source, Destination: stream.Destination, Index: slice.Records().First + uint64(i)}
 		payer := s.charter.FormatAddress(charter.Address{Region: stream.Source, Account: export.Payer})
 		payee := s.charter.FormatAddress(charter.Address{Region: stream.Destination, Account: export.Payee})
-		if export.Purpose == certificate.Purse {
+		if export.Purpose == certificate.Purse || export.Purpose == certificate.Grant && export.Payer != charter.Treasury {
 			payee = "its purse in " + s.regionName(stream.Destination)
 		}
 		p.line("Export %s: %s sent %s to %s at %s.", id, payer, s.money(export.Amount), payee, when(export.Made))

@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"bytes"
 	"fmt"
+	"sort"
 	"time"
 
 	"kestrelsound.coop/islandline/charter"
@@ -41,19 +43,47 @@ func (s *session) regionName(id charter.RegionID) string {
 // command again makes the same order.
 type moment struct {
 	start time.Time
+	// end is where the next day begins, or the next second. It is zero for a time with a fraction.
+	end   time.Time
 	isDay bool
 }
 
 func (m *moment) UnmarshalText(text []byte) (err error) {
-	if m.start, err = time.ParseInLocation(time.DateOnly, string(text), time.Local); err == nil {
-		m.isDay = true
+	*m = moment{}
+	if date, err := time.Parse(time.DateOnly, string(text)); err == nil {
+		*m = moment{start: startOfDay(date, time.Local), end: startOfDay(date.AddDate(0, 0, 1), time.Local), isDay: true}
 	} else if m.start, err = time.Parse(time.RFC3339, string(text)); err != nil {
 		return fmt.Errorf("%q is neither a date such as 2031-05-17 nor a time such as 2031-05-17T09:30:00Z", text)
+	} else if !bytes.ContainsAny(text, ".,") {
+		m.end = m.start.Add(time.Second)
 	}
 	if m.start.UnixMilli() <= 0 {
 		return fmt.Errorf("%q is too long ago", text)
 	}
 	return nil
+}
+
+// startOfDay returns when a date, given as its midnight in UTC, begins in a zone. Where summer
+// time begins or ends at midnight, the day has no 00:00 or has two, so the clock is searched.
+func startOfDay(date time.Time, zone *time.Location) time.Time {
+	const daySeconds = 24 * 60 * 60
+	earliest := date.Unix() - daySeconds
+	at := func(seconds int) time.Time { return time.Unix(earliest+int64(seconds), 0).In(zone) }
+	return at(sort.Search(2*daySeconds, func(seconds int) bool {
+		_, offset := at(seconds).Zone()
+		return at(seconds).Unix()+int64(offset) >= date.Unix()
+	}))
+}
+
+// after returns the first millisecond after a period that the moment ends, or zero.
+func (m moment) after() charter.Time {
+	switch {
+	case m.start.IsZero():
+		return 0
+	case m.end.IsZero():
+		return m.first() + 1
+	}
+	return charter.TimeOf(m.end)
 }
 
 // first and last return the moment's first and last millisecond, or zero.
@@ -66,7 +96,7 @@ func (m moment) first() charter.Time {
 
 func (m moment) last() charter.Time {
 	if m.isDay {
-		return charter.TimeOf(m.start.AddDate(0, 0, 1)) - 1
+		return charter.TimeOf(m.end) - 1
 	}
 	return m.first()
 }

@@ -1,0 +1,23 @@
+# The hledger journal misdated lines, and booked a member's own money as income
+
+- Kind: wrong answer
+- State: fixed
+- Test: `cli.periods.txtar`, `cli.books.txtar`
+
+## How it showed
+
+One line dated ahead gave its date to all that followed. A returned payment and a purse come home were income. A quiet period
+showed a balance of 0.
+
+## What caused it
+
+Dates were kept in order by carrying the latest forward, any credit was income, and only a first line wrote the opening balance.
+
+## How it was fixed
+
+A line takes the earliest date of those from it on. What comes back undoes an expense, and a member's own money comes from
+`equity:transfers`. A quiet period opens with the balance before it.
+
+## What it cost
+
+A journal reads the history twice.
