@@ -4,8 +4,10 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"slices"
+	"strings"
 
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -36,24 +38,83 @@ func (c openCommand) Run(s *session) error {
 	if err != nil {
 		return err
 	}
+	if c.File == "" {
+		return c.openOne(s, by, members[0])
+	}
+	var closed []string
 	for batch := range slices.Chunk(members, order.MaxList) {
-		open := order.Open{Members: batch}
-		digest := sha256.Sum256(order.AppendBody(nil, open))
-		receipt, err := s.send(by, orderFlags{ID: new(order.ID(digest[:16]))}, open)
+		opened, err := s.open(by, batch, "")
 		if err != nil {
 			return err
 		}
-		address, err := s.charter.ParseAddress(receipt.Opened)
-		if err != nil {
-			return err
+		for _, account := range opened {
+			if account.closed {
+				closed = append(closed, account.address)
+			} else if err := s.reportOpened(account); err != nil {
+				return err
+			}
 		}
-		for _, member := range batch {
-			opened := s.charter.FormatAddress(address)
-			s.report(fields{"address": opened, "key": member.Key, "name": member.Name}, "%s  %s  %s", opened, member.Key, member.Name)
-			address.Account++
-		}
+		s.forgetReported()
+	}
+	if len(closed) > 0 {
+		return failf("this file was run before, and has since had these closed for good: %s", strings.Join(closed, ", ")).
+			hinting(`"islandline account open KEY" gives such a member a new account`)
 	}
 	return nil
+}
+
+// openOne opens another account if the one that this command opened before has been closed.
+func (c openCommand) openOne(s *session, by *actor, member order.Member) error {
+	for after := ""; ; {
+		opened, err := s.open(by, []order.Member{member}, after)
+		if err != nil {
+			return err
+		}
+		account := opened[0]
+		if !account.closed {
+			if err := s.rememberAccount(c.Key, account.address); err != nil {
+				return err
+			}
+			return s.reportOpened(account)
+		}
+		s.forgetReported()
+		after = account.address
+	}
+}
+
+type openedAccount struct {
+	order.Member
+	address string
+	closed  bool
+}
+
+// open names its order for the members, and for the closed account that it comes after, so that none is opened twice.
+func (s *session) open(by *actor, members []order.Member, after string) (opened []openedAccount, err error) {
+	open := order.Open{Members: members}
+	digest := sha256.Sum256(order.AppendBody([]byte(after), open))
+	receipt, err := s.send(by, orderFlags{ID: new(order.ID(digest[:16]))}, open)
+	if err != nil {
+		return nil, err
+	}
+	address, err := s.charter.ParseAddress(receipt.Opened)
+	if err != nil {
+		return nil, err
+	}
+	for _, member := range members {
+		var payee client.Payee
+		if receipt.Replayed {
+			if payee, err = by.Payee(s.patience(), address.Account); err != nil {
+				return nil, err
+			}
+		}
+		opened = append(opened, openedAccount{member, s.charter.FormatAddress(address), payee.State == "closed"})
+		address.Account++
+	}
+	return opened, nil
+}
+
+func (s *session) reportOpened(account openedAccount) error {
+	return s.report(fields{"address": account.address, "key": account.Key, "name": account.Name}, "%s  %s  %s", account.address, account.Key, account.Name)
 }
 
 func (c openCommand) members(s *session) (members []order.Member, err error) {

@@ -1,19 +1,24 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"io/fs"
 	"slices"
 	"strings"
 
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/home"
+	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/order"
 )
 
 type keyCommand struct {
 	New    newKeyCommand    `cmd:"" help:"Make a key on this machine."`
 	List   listKeysCommand  `cmd:"" help:"List the keys on this machine."`
+	Use    useKeyCommand    `cmd:"" help:"Say which account is yours, once it has been given to a key on this machine."`
 	Show   showKeysCommand  `cmd:"" help:"List the keys that may use your account."`
 	Add    addKeyCommand    `cmd:"" help:"Let another device's key use your account."`
 	Revoke revokeKeyCommand `cmd:"" help:"End a key's rights for good."`
@@ -68,6 +73,34 @@ func (s *session) usesOf(key heldKey) []string {
 	return uses
 }
 
+type useKeyCommand struct {
+	Address string `arg:"" help:"As the registrar or the account's holder told it to you."`
+}
+
+func (c useKeyCommand) Run(s *session) error {
+	if err := s.readCharter(); err != nil {
+		return err
+	}
+	key, err := s.chosenKey("meant", func(key heldKey) bool { return len(s.usesOf(key)) == 0 })
+	if err != nil {
+		return err
+	}
+	s.Account = c.Address
+	member, err := s.namedAccount(key)
+	if err != nil {
+		return err
+	}
+	account, err := member.Account(s.patience(), member.account)
+	if err != nil {
+		return err
+	}
+	key.Account = cmp.Or(account.Home, account.Address) // A purse is found from its home.
+	if err := key.Update(key.path); err != nil {
+		return err
+	}
+	return s.report(fields{"name": key.name, "account": key.Account}, "The key %s now uses %s.", key.name, key.Account)
+}
+
 type showKeysCommand struct{}
 
 func (showKeysCommand) Run(s *session) error {
@@ -118,8 +151,14 @@ func (c addKeyCommand) Run(s *session) error {
 	if err != nil {
 		return err
 	}
-	return s.sendAndReport(member, c.Change.Order, order.AddKey{Key: key, ReadOnly: c.ReadOnly},
-		`Added. On that device, "islandline balance --region %s" finds the account.`, member.region.Name)
+	receipt, err := s.send(member, c.Change.Order, order.AddKey{Key: key, ReadOnly: c.ReadOnly})
+	if err != nil {
+		return err
+	}
+	if err := s.rememberAccount(c.Change.Key, s.addressOf(member)); err != nil {
+		return err
+	}
+	return s.reportApplied(receipt, c.Change.Order, nil, `Added. On that device, run "islandline key use %s".`, s.addressOf(member))
 }
 
 type revokeKeyCommand struct {
@@ -131,6 +170,43 @@ func (c revokeKeyCommand) Run(s *session) error {
 	if err != nil {
 		return err
 	}
-	return s.sendAndReport(member, c.Change.Order, order.RevokeKey{Key: key},
-		"Revoked. A travel purse hears of it by the next link or boat.")
+	revoke := order.RevokeKey{Key: key}
+	if s.addressOf(member) != member.key.Account {
+		account, err := member.Account(s.patience(), member.account)
+		if err != nil {
+			return err
+		}
+		if account.Home != "" {
+			return s.revokeAbroad(member, account.Home, c.Change.Order, revoke)
+		}
+	}
+	return s.sendAndReport(member, c.Change.Order, revoke, revoked)
+}
+
+const revoked = "Revoked. A travel purse hears of it by the next link or boat."
+
+// revokeAbroad revokes a key at a purse, which cannot wait for a boat, and then at its home, which never hears from a purse.
+func (s *session) revokeAbroad(purse *actor, home string, flags orderFlags, revoke order.RevokeKey) error {
+	// The purse may have done so on an earlier try, and may hear from home in any case.
+	abroad := s.sendAndReport(purse, flags, revoke, "The purse in %s no longer takes that key.", purse.region.Name)
+	address, err := s.charter.ParseAddress(home)
+	if err != nil {
+		return err
+	}
+	member, err := s.actor(purse.key, address)
+	if err == nil {
+		err = s.sendAndReport(member, flags, revoke, revoked)
+	}
+	if err != nil {
+		if abroad != nil {
+			s.fail(abroad)
+		}
+		f := failureOf(err)
+		f.Message = fmt.Sprintf("the key may still be able to spend %s, at home: %s", home, f.Message)
+		return f.hinting("revoke it there, without --region, once %s can be reached; or have a registrar there freeze the account", s.regionName(address.Region))
+	}
+	if abroad != nil && failureOf(abroad).Code != client.Code(ledger.UnknownKey.Code()) {
+		return abroad
+	}
+	return nil
 }

@@ -116,7 +116,7 @@ type actor struct {
 	key     heldKey
 	region  *charter.Region
 	account charter.AccountID
-	// presumed means that nobody named the treasury, and the region has yet to say that the key has no other account.
+	// presumed means that only its key's name named the treasury, and the region has yet to say that the key has no other account.
 	presumed bool
 }
 
@@ -164,7 +164,12 @@ func (s *session) member() (*actor, error) {
 }
 
 // presumeTreasury is for a treasurer's key that has no other account, as far as this machine knows.
+// Its holder may have one elsewhere and be thinking of her purse, so she must have called the key a treasurer's.
 func (s *session) presumeTreasury(key heldKey, region *charter.Region) (*actor, error) {
+	if !strings.Contains(filepath.Base(s.As), treasurer.name) {
+		return nil, usagef("the key %s may use the treasury of %s, which is used only when it is named", key.name, region.Name).
+			hinting(`name it with --account treasury, or your own account with --account ADDRESS`)
+	}
 	treasury, err := s.actor(key, charter.Address{Region: region.ID, Account: charter.Treasury})
 	if err != nil {
 		return nil, err
@@ -189,12 +194,12 @@ func (s *session) namedAccount(key heldKey) (*actor, error) {
 	return s.actor(key, address)
 }
 
-// findAccount asks a region which account a key has there. A key that knew of
-// none remembers the answer.
+// findAccount asks a region for a key's travel purse there. Anyone may add any key to their own
+// account, so no other account that lists the key is taken for its holder's until she names it.
 func (s *session) findAccount(key heldKey) (*actor, error) {
 	if s.Region == "" {
 		return nil, usagef("the key %s has no account that this machine knows of", key.name).
-			hinting("if it has been given one, name the region with --region, this once")
+			hinting(`if it has been given one, run "islandline key use ADDRESS"; add --region to see which accounts list it`)
 	}
 	region, err := s.parseRegion(s.Region)
 	if err != nil {
@@ -207,18 +212,47 @@ func (s *session) findAccount(key heldKey) (*actor, error) {
 	addresses, err := found.FindAccounts(s.patience())
 	if err != nil {
 		return nil, err
-	} else if len(addresses) == 0 {
-		return nil, failf("the key %s has no account in %s", key.name, region.Name).
-			hinting("a travel purse opens when its first money arrives, by link or by boat")
-	} else if len(addresses) > 1 {
-		return nil, usagef("the key %s may use %s", key.name, strings.Join(addresses, " and ")).
-			hinting("name one with --account")
 	}
-	address, err := s.charter.ParseAddress(addresses[0])
-	if err == nil && key.Account == "" {
-		key.Account = addresses[0]
-		err = key.Update(key.path)
+	if key.Account != "" {
+		return s.findPurse(found, addresses)
 	}
-	found.account = address.Account
-	return found, err
+	if len(addresses) == 0 {
+		return nil, failf("the key %s has no account in %s", key.name, region.Name)
+	}
+	return nil, usagef("the key %s is listed by %s, but anyone may add any key to their own account", key.name, strings.Join(addresses, " and ")).
+		hinting(`check your address with whoever gave you the account, and run "islandline key use ADDRESS"`)
+}
+
+// findPurse gives an actor the one of some accounts that is a purse of its key's own account.
+func (s *session) findPurse(traveller *actor, addresses []string) (*actor, error) {
+	for _, written := range addresses {
+		address, err := s.charter.ParseAddress(written)
+		if err != nil {
+			return nil, err
+		}
+		account, err := traveller.Account(s.patience(), address.Account)
+		if err != nil {
+			return nil, err
+		}
+		if account.Home == traveller.key.Account {
+			traveller.account = address.Account
+			return traveller, nil
+		}
+	}
+	none := failf("the key %s has no account in %s that is a purse of %s", traveller.key.name, traveller.region.Name, traveller.key.Account)
+	if len(addresses) > 0 {
+		return nil, none.hinting("a travel purse opens when its first money arrives. To use %s, name it with --account", strings.Join(addresses, " or "))
+	}
+	return nil, none.hinting("a travel purse opens when its first money arrives, by link or by boat")
+}
+
+// rememberAccount records the account that a command has just given to a key, if
+// that was named as one of this machine's, and has no other use.
+func (s *session) rememberAccount(name, address string) error {
+	key, err := s.readKey(name)
+	if err != nil || strings.ContainsAny(name, "./") || len(s.usesOf(key)) > 0 {
+		return nil
+	}
+	key.Account = address
+	return key.Update(key.path)
 }

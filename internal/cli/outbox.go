@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/pem"
 	"errors"
 	"fmt"
@@ -9,7 +10,10 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"syscall"
+	"time"
 
 	"kestrelsound.coop/islandline/internal/durable"
 	"kestrelsound.coop/islandline/order"
@@ -42,29 +46,54 @@ type savedOrder struct {
 	earlier bool          // It was there already, so an earlier attempt is in doubt.
 }
 
-// discard removes the order while it is still locked. Should that fail, the order is
-// only sent again, and gets the same answer.
-func (saved savedOrder) discard() {
-	os.Remove(saved.Name())
-	saved.Close()
+// discard removes the order while it is still locked, so that no power cut brings it back.
+func (saved savedOrder) discard() error {
+	defer saved.Close()
+	if err := durable.Remove(durable.Local, saved.Name()); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// filePrefix begins the name of each of an account's saved orders.
+func filePrefix(signed *order.Signed) string {
+	return fmt.Sprintf("%d-%d-", signed.Region, signed.Account)
+}
+
+// saveFresh saves an order under a new id, unless it may repeat one that has no answer yet. The
+// directory is locked meanwhile, so that of two commands that give one order, the second sees the first's.
+func (s *session) saveFresh(signed *order.Signed) (savedOrder, error) {
+	if err := durable.MakeDir(durable.Local, s.path("orders"), 0o700); err != nil {
+		return savedOrder{}, notSaved(err)
+	}
+	dir, err := os.Open(s.path("orders"))
+	if err != nil {
+		return savedOrder{}, notSaved(err)
+	}
+	defer dir.Close()
+	if err := s.awaitLock(dir); err != nil {
+		return savedOrder{}, notSaved(err)
+	}
+	if err := s.readOutbox().checkNoTwin(signed); err != nil {
+		return savedOrder{}, err
+	}
+	return s.save(signed)
 }
 
 func (s *session) save(signed *order.Signed) (savedOrder, error) {
-	name := fmt.Sprintf("%d-%d-%s.order", signed.Region, signed.Account, signed.ID)
-	file, text, err := openLocked(s.path("orders", name))
-	if err != nil {
+	file, text, err := s.openLocked(s.path("orders", filePrefix(signed)+signed.ID.String()+".order"))
+	if errors.Is(err, errLockHeld) {
+		f := unknownf("another command is still sending this order, which may have been applied. This one sent nothing.")
+		f.ID = signed.ID.String()
+		return savedOrder{}, f.hinting(`let it finish, or end it and run "islandline resend"`)
+	} else if err != nil {
 		return savedOrder{}, notSaved(err)
 	}
 	saved := savedOrder{File: file, order: signed, earlier: len(text) > 0}
 	held, damaged := decodeOrder(text)
 	switch {
 	case damaged != nil: // It is new, or else only its name says what was sent.
-		_, err := file.WriteAt(encodeOrder(signed), 0)
-		err = errors.Join(err, file.Sync(), durable.Sync(durable.Local, file.Name()))
-		if err != nil {
-			saved.leaveAsFound()
-			return savedOrder{}, notSaved(err)
-		}
+		_, err = file.WriteAt(encodeOrder(signed), 0)
 	case !held.Same(signed):
 		saved.Close()
 		// The id is not used up yet: the other order may never have arrived.
@@ -72,6 +101,13 @@ func (s *session) save(signed *order.Signed) (savedOrder, error) {
 			hinting(`"islandline resend" learns that order's answer`)
 	case held.Generation != signed.Generation:
 		saved.order = held // Signed afresh, it would pass for one that no restore can have forgotten.
+	}
+	if err == nil {
+		err = durable.Sync(durable.Local, file.Name()) // One that was found may be of a command killed before its sync.
+	}
+	if err != nil {
+		saved.leaveAsFound()
+		return savedOrder{}, notSaved(err)
 	}
 	return saved, nil
 }
@@ -91,7 +127,7 @@ func notSaved(err error) error {
 
 // openLocked opens or makes a file, waits for its lock, and reads it. The last holder
 // of the lock may have removed the file meanwhile, and then it is made again.
-func openLocked(path string) (*os.File, []byte, error) {
+func (s *session) openLocked(path string) (*os.File, []byte, error) {
 	if err := durable.MakeDir(durable.Local, filepath.Dir(path), 0o700); err != nil {
 		return nil, nil, err
 	}
@@ -100,7 +136,10 @@ func openLocked(path string) (*os.File, []byte, error) {
 		if err != nil {
 			return nil, nil, err
 		}
-		text, err := lockAndRead(file, syscall.LOCK_EX)
+		var text []byte
+		if err = s.awaitLock(file); err == nil {
+			text, err = lockAndRead(file, syscall.LOCK_EX)
+		}
 		if err == nil {
 			return file, text, nil
 		}
@@ -108,6 +147,26 @@ func openLocked(path string) (*os.File, []byte, error) {
 		if !errors.Is(err, fs.ErrNotExist) {
 			return nil, nil, err
 		}
+	}
+}
+
+var errLockHeld = errors.New("another command holds the outbox, and may have been suspended")
+
+// lockRetry is how often a held lock is tried again. A call that blocked could not be interrupted.
+const lockRetry = 10 * time.Millisecond
+
+// awaitLock locks a file, within --timeout.
+func (s *session) awaitLock(file *os.File) error {
+	deadline := time.Now().Add(s.Timeout)
+	for {
+		err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
+		if !errors.Is(err, syscall.EWOULDBLOCK) {
+			return err
+		}
+		if s.ctx.Err() != nil || time.Now().After(deadline) {
+			return errLockHeld
+		}
+		time.Sleep(lockRetry)
 	}
 }
 
@@ -133,14 +192,14 @@ func lockAndRead(file *os.File, how int) ([]byte, error) {
 // An outbox is what the directory holds at one moment.
 type outbox struct {
 	abandoned  []*order.Signed // No command is sending these.
-	sending    int
-	unreadable []error
+	sending    []*order.Signed
+	unreadable []*fs.PathError
 }
 
 func (s *session) readOutbox() (box outbox) {
 	entries, err := os.ReadDir(s.path("orders"))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		box.unreadable = append(box.unreadable, err)
+		box.addUnreadable(s.path("orders"), err)
 	}
 	for _, entry := range entries {
 		if filepath.Ext(entry.Name()) == ".order" {
@@ -151,45 +210,75 @@ func (s *session) readOutbox() (box outbox) {
 }
 
 func (box *outbox) add(path string) {
-	signed, err := readAbandoned(path)
+	signed, locked, err := readSaved(path)
 	switch {
 	case errors.Is(err, fs.ErrNotExist): // It has just been answered, or was never written and so never sent.
-	case errors.Is(err, syscall.EWOULDBLOCK):
-		box.sending++
 	case err != nil:
-		box.unreadable = append(box.unreadable, fmt.Errorf("%s: %w", path, err))
+		box.addUnreadable(path, err)
+	case locked:
+		box.sending = append(box.sending, signed)
 	default:
 		box.abandoned = append(box.abandoned, signed)
 	}
 }
 
-func readAbandoned(path string) (*order.Signed, error) {
+func (box *outbox) addUnreadable(path string, err error) {
+	box.unreadable = append(box.unreadable, &fs.PathError{Op: "reading", Path: path, Err: cmp.Or(errors.Unwrap(err), err)})
+}
+
+func readSaved(path string) (signed *order.Signed, locked bool, err error) {
 	file, err := os.Open(path)
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	defer file.Close()
 	text, err := lockAndRead(file, syscall.LOCK_SH|syscall.LOCK_NB)
+	locked = errors.Is(err, syscall.EWOULDBLOCK)
+	if locked {
+		text, err = io.ReadAll(file)
+	}
 	if err != nil {
-		return nil, err
+		return nil, locked, err
 	}
 	if len(text) == 0 {
-		return nil, fs.ErrNotExist
+		return nil, locked, fs.ErrNotExist
 	}
-	return decodeOrder(text)
+	signed, err = decodeOrder(text)
+	return signed, locked, err
 }
 
-// twinOf returns an abandoned order that differs only in its id and deadlines: the
-// mark of someone about to pay twice by running a command again.
-func (box outbox) twinOf(signed *order.Signed) *order.Signed {
-	wanted := withoutDeadlines(signed.Order)
-	for _, earlier := range box.abandoned {
-		twin := withoutDeadlines(earlier.Order)
-		twin.ID = signed.ID
-		twin.Generation = signed.Generation
-		if bytes.Equal(twin.Content(), wanted.Content()) {
-			return earlier
+const unreadableHint = `its file is named for its id: ask "islandline receipt" about that, and then delete the file`
+
+// checkNoTwin fails if an order with no answer differs from this one in nothing that matters: the mark
+// of someone about to pay twice by running a command again. One that cannot be read may be such a twin.
+func (box outbox) checkNoTwin(signed *order.Signed) error {
+	wanted := intention(signed.Order)
+	for _, earlier := range slices.Concat(box.abandoned, box.sending) {
+		if bytes.Equal(intention(earlier.Order), wanted) {
+			return usagef("the same order was sent before and its answer was not seen, so it may have been applied. Nothing new was sent.").
+				hinting(`run "islandline resend", or this command with --id %s, to learn its answer`, earlier.ID)
+		}
+	}
+	for _, unread := range box.unreadable {
+		name := filepath.Base(unread.Path)
+		if filepath.Ext(name) != ".order" || strings.HasPrefix(name, filePrefix(signed)) {
+			return usagef("a saved order cannot be read, so this one may repeat it, and it may have been applied. Nothing new was sent: %v", unread).
+				hinting(unreadableHint)
 		}
 	}
 	return nil
+}
+
+// intention returns what two runs of one command have in common, even if a payroll was sorted between them.
+func intention(o order.Order) []byte {
+	o = withoutDeadlines(o)
+	o.ID = order.ID{}
+	o.Generation = 0
+	if payroll, ok := o.Body.(order.PayMany); ok {
+		payroll.Shares = slices.SortedFunc(slices.Values(payroll.Shares), func(a, b order.Share) int {
+			return cmp.Or(cmp.Compare(a.To, b.To), cmp.Compare(a.Amount, b.Amount), cmp.Compare(a.Memo, b.Memo))
+		})
+		o.Body = payroll
+	}
+	return o.Content()
 }

@@ -1,13 +1,20 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"io/fs"
 	"os"
+	"sync"
 	"syscall"
 	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/disktest"
+	"kestrelsound.coop/islandline/internal/durable"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -47,11 +54,56 @@ func TestTheLockOfARemovedOrderIsNotTakenForASavedOne(t *testing.T) {
 
 func TestAnOrderIsAbandonedOnlyOnceItsCommandHasLetGo(t *testing.T) {
 	s, saved := savedPayment(t)
-	if box := s.readOutbox(); box.sending != 1 || len(box.abandoned) != 0 {
+	if box := s.readOutbox(); len(box.sending) != 1 || len(box.abandoned) != 0 {
 		t.Errorf("while it is being sent: %+v", box)
 	}
 	saved.Close()
-	if box := s.readOutbox(); box.sending != 0 || len(box.abandoned) != 1 {
+	if box := s.readOutbox(); len(box.sending) != 0 || len(box.abandoned) != 1 {
 		t.Errorf("afterwards: %+v", box)
+	}
+}
+
+// She is told that nothing was paid, and pays in cash. Her next "resend" must not pay too.
+func TestNoPowerCutBringsBackAnOrderThatWasNotPaid(t *testing.T) {
+	s, saved := savedPayment(t)
+	stick := disktest.NewStick(vfs.Default, s.Dir)
+	durable.Local = stick
+	defer func() { durable.Local = vfs.Default }()
+	if err := saved.discard(); err != nil {
+		t.Fatal(err)
+	}
+	for _, image := range stick.Pull() {
+		if len(image) > 0 {
+			t.Errorf("a cut leaves %q", image)
+		}
+	}
+}
+
+func TestOfManyCommandsThatGiveOneOrderAtOnceOneSavesIt(t *testing.T) {
+	s := &session{ctx: t.Context(), options: options{Dir: t.TempDir(), Timeout: time.Minute}}
+	var commands sync.WaitGroup
+	for range 16 {
+		signed, _ := order.Order{Region: 1, Account: 1, ID: order.NewID(), Body: order.Pay{Amount: 1}}.Sign(charter.NewSecret())
+		commands.Go(func() {
+			if saved, err := s.saveFresh(signed); err == nil {
+				t.Cleanup(func() { saved.Close() })
+			}
+		})
+	}
+	commands.Wait()
+	if box := s.readOutbox(); len(box.sending) != 1 {
+		t.Errorf("%d are being sent", len(box.sending))
+	}
+}
+
+func TestACommandThatWaitsForAnOrdersLockEndsOnASignal(t *testing.T) {
+	s, first := savedPayment(t)
+	defer first.Close()
+	ctx, signal := context.WithCancel(t.Context())
+	s.ctx = ctx
+	s.Timeout = time.Hour
+	signal()
+	if _, err := s.save(first.order); err == nil || failureOf(err).exit != exitUnknown {
+		t.Errorf("it ended with %v", err)
 	}
 }

@@ -40,11 +40,15 @@ func (s *session) report(value any, format string, args ...any) error {
 	if err := s.print(value, fmt.Sprintf(format, args...)); err != nil {
 		return err
 	}
+	s.forgetReported()
+	return nil
+}
+
+func (s *session) forgetReported() {
 	for _, saved := range s.unreported {
-		saved.discard()
+		_ = saved.discard() // One that stays is only sent again, and gets the same answer.
 	}
 	s.unreported = nil
-	return nil
 }
 
 func (s *session) print(value any, words string) error {

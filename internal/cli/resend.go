@@ -13,16 +13,16 @@ func (resendCommand) Run(s *session) error {
 		return err
 	}
 	box := s.readOutbox()
-	if len(box.abandoned)+len(box.unreadable)+box.sending == 0 {
+	if len(box.abandoned)+len(box.unreadable)+len(box.sending) == 0 {
 		return s.report(fields{}, "Every order has had its answer.")
 	}
 	var failures []error
 	for _, err := range box.unreadable {
 		failures = append(failures, unknownf("a saved order cannot be read, and may have been applied: %v", err).
-			hinting(`its file is named for its id: ask "islandline receipt" about that, and then delete the file`))
+			hinting(unreadableHint))
 	}
-	if box.sending > 0 {
-		failures = append(failures, unknownf("another command is still sending %s", count(box.sending, "order")))
+	if len(box.sending) > 0 {
+		failures = append(failures, unknownf("another command is still sending %s", count(len(box.sending), "order")))
 	}
 	for _, signed := range box.abandoned {
 		if err := s.resend(signed); err != nil {

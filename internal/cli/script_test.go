@@ -27,7 +27,7 @@ import (
 
 func TestMain(m *testing.M) {
 	testscript.Main(m, map[string]func(){
-		"islandline": func() { os.Exit(cli.Main(os.Args[1:], os.Stdout, os.Stderr)) },
+		"islandline": func() { os.Exit(cli.Main(os.Args[1:], doomedOutput(), os.Stderr)) },
 	})
 }
 
@@ -53,7 +53,7 @@ func TestScripts(t *testing.T) {
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){
 			"exits": exits, "capture": capture, "eventually": eventually, "approve": approve, "flip": flip, "each": each, "wipe": wipe, "roll": roll,
 			"rewind": rewind, "address": address, "mount": mount,
-			"clocks": clocks, "ahead": ahead,
+			"clocks": clocks, "ahead": ahead, "interrupt": interrupt,
 			"ports": onStage((*stage).ports), "layout": onStage((*stage).layout),
 			"up": onStage((*stage).up), "down": onStage((*stage).down), "crash": onStage((*stage).crash),
 			"crowd": onStage((*stage).crowd), "disperse": onStage((*stage).disperse),

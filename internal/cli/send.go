@@ -39,10 +39,9 @@ func (s *session) send(by *actor, flags orderFlags, body order.Body) (client.Rec
 	if err != nil {
 		return client.Receipt{}, usagef("%v", err)
 	}
-	twin := s.readOutbox().twinOf(signed)
+	twin := s.readOutbox().checkNoTwin(signed)
 	if twin != nil && flags.ID == nil {
-		return client.Receipt{}, usagef("the same order was sent before and its answer was not seen, so it may have been applied. Nothing new was sent.").
-			hinting(`run "islandline resend", or this command with --id %s, to learn its answer`, twin.ID)
+		return client.Receipt{}, twin
 	}
 	if by.presumed && twin == nil {
 		if err := s.confirmTreasury(by, signed, flags.ID != nil); err != nil {
@@ -77,7 +76,11 @@ func (s *session) confirmTreasury(by *actor, unsent *order.Signed, notFresh bool
 // answer is in doubt, or if it is applied, until the command has reported that.
 // An order that is not fresh may have been sent from elsewhere too.
 func (s *session) deliver(region *client.Client, signed *order.Signed, notFresh bool) (client.Receipt, error) {
-	saved, err := s.save(signed)
+	save := s.saveFresh
+	if notFresh {
+		save = s.save
+	}
+	saved, err := save(signed)
 	if err != nil {
 		return client.Receipt{}, err
 	}
@@ -92,8 +95,9 @@ func (s *session) deliver(region *client.Client, signed *order.Signed, notFresh 
 	inDoubt := !decided && (problem.Answer == client.Unknown || saved.earlier)
 	if inDoubt {
 		saved.Close()
-	} else {
-		saved.discard()
+	} else if err := saved.discard(); err != nil && !decided {
+		return receipt, unknownf(`the order was not applied, but it is still saved, and "islandline resend" would send it: %v`, err).
+			hinting("delete %s before you pay in another way", saved.Name())
 	}
 	// What the last attempt was told says more than that an earlier one is in doubt.
 	return receipt, s.explain(cmp.Or(problem.Latest, problem), signed, inDoubt, notFresh && !decided)
@@ -143,6 +147,10 @@ func (s *session) sendAndReport(by *actor, flags orderFlags, body order.Body, do
 	if err != nil {
 		return err
 	}
+	return s.reportApplied(receipt, flags, body, done, args...)
+}
+
+func (s *session) reportApplied(receipt client.Receipt, flags orderFlags, body order.Body, done string, args ...any) error {
 	var p page
 	p.line(done, args...)
 	if receipt.Export != nil {

@@ -44,7 +44,7 @@ func (s *session) submitOrder(document []byte) error {
 	if err != nil {
 		return err
 	}
-	receipt, err := s.deliver(region, signed, false)
+	receipt, err := s.deliver(region, signed, true) // Anyone who has the file may have submitted it.
 	if needs := s.quorumFor(signed.Body); err != nil && len(signed.Signers) < needs {
 		return failureOf(err).hinting(`it has %s and needs %d; each signer runs "islandline sign"`, count(uint64(len(signed.Signers)), "signature"), needs)
 	} else if err != nil {
