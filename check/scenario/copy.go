@@ -8,8 +8,8 @@ import (
 	"kestrelsound.coop/islandline/check/rig"
 )
 
-// slowCopy empties a node whose link is so thin that its copy of the ledger outlasts both
-// the log and the leader. The link is still several times as fast as the ledger grows.
+// slowCopy empties a node whose link is so thin that its copy of the ledger outlasts
+// the leader. The link is still several times as fast as the ledger grows.
 func slowCopy(t *trial) {
 	r := t.Regions()[0]
 	t.crowd.Visit(r).Open(20000, 1)
