@@ -64,8 +64,44 @@ Their first runs were against c5d6ef8 too.
 | `three-rotten-stores`, a draft | 2590361381 | | Only one node gave up its store. Now each file has a flipped bit, and not only the largest |
 | `three-rotten-logs` | 627640596 | **40, 56** | The region had no leader after 90 s, with all five up and two sound |
 | `three-rotten-stores` | 3540919289 | **40, 56** | The same |
-| `slow-copy` | 678720261 | | |
+| `slow-copy` | 678720261 | | It has never been seen to fail. It passed at e59a708 too (seed 2043377824, and 1159419785 with half the link and a quarter of the log), so it does not show the faults of copying that were known there |
 | `hostile` | 66565993 | | |
+
+## 18dcf8e
+
+This has the first few fixes, among them the quorum of three clean nodes or all five. The load was 164 to 321.
+
+| Scenario | Seed | Broke | |
+|---|---|---|---|
+| `storm` | 761826521 | | |
+| `gale` | 1605593998 | | |
+| `disks` | 3855833389 | **41** | Three nodes with marks, as at c5d6ef8. Now four do not restart either, with marks or without: they ask for the fifth, or for `excuse` |
+| `replace` | 3518142212 | **40, 42** | As at c5d6ef8 |
+| `wrong-leaver` | 714796941 | | |
+| `restarting-leaver` | 312644654 | | |
+| `dismiss` | 2098358970 | | |
+| `rotate` | 2937170801 | | |
+| `relay` | 2628738628 | | |
+| `restore` | 3852714908 | **34, 47** | As at c5d6ef8 |
+| `old-backup` | 3884778722 | **34, 47** | As at c5d6ef8 |
+| `budget` | 3115806950 | **35** | As at c5d6ef8 |
+| `full-disks` | 4138688908 | | |
+| `rot` | 2122318530 | | |
+| `three-rotten-logs` | 3787582529 | **40, 56** | As at c5d6ef8 |
+| `three-rotten-stores` | 2722248828 | **40, 56** | As at c5d6ef8 |
+| `slow-copy` | 489781174 | | |
+| `hostile` | 2681023149 | | |
+| `market` | 2163241975 | | |
+| `limbo` | 3129129305 | | |
+| `flood` | 2895190561 | | p99 247 ms and median 52 ms, of 265359 payments in the 177 s of the flood |
+| `theft` | 3619797022 | **60** | As at c5d6ef8 |
+| `fork` | 3438868592 | | |
+| `two-old-disks` | 1546450487 | | Kept for the first time |
+| `snapshot` | 3494250183 | **13, 14** | As at c5d6ef8 |
+| `clerks` | 260340405 | **32, 38** | As at c5d6ef8 |
+
+So twelve promises broke: 13, 14, 32, 34, 35, 38, 40, 41, 42, 47, 56 and 60. Four were not tried: 18, 36, 62 and 64.
+No scenario gives the word `excuse` yet.
 
 ## Changes to the check
 
