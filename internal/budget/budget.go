@@ -30,9 +30,9 @@ const (
 	tightening = 64
 	// An account that stays within this fraction of a share is not worth a record.
 	smallFraction = 512
-	// An account with less than this fraction of a standard share left is near its limit.
-	// By default that is 128 MiB, and the most that one was seen to write is 38 MB a second.
-	marginFraction = 4
+	// An account with less than marginBytes left is near its limit, whatever the size of
+	// its budget. The most that one was seen to write is 38 MB a second.
+	marginBytes = 128 << 20
 	// most is the part of a budget whose use raises an alarm.
 	most = 0.75
 )
@@ -156,6 +156,9 @@ func (m *Meter) smallUntilOf(account charter.AccountID) *int64 {
 func (m *Meter) NearLimit(account charter.AccountID) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	if m.nearLimit(&debtor{times: 1}) {
+		return true // Even one that owes nothing here may have spent it all since.
+	}
 	if account != charter.Treasury {
 		return m.nearLimit(m.debtors[holder{account: account}])
 	}
@@ -168,7 +171,7 @@ func (m *Meter) NearLimit(account charter.AccountID) bool {
 }
 
 func (m *Meter) nearLimit(d *debtor) bool {
-	return d != nil && m.limit(d)-d.owed() < m.shareBytes/marginFraction
+	return d != nil && m.limit(d)-d.owed() < marginBytes
 }
 
 // Wait returns how long it will be until the signer may draw on a share, or zero.

@@ -105,12 +105,12 @@ func (p *Peers) Wait(peer Peer) time.Duration {
 	return wait
 }
 
-// NearLimit reports whether a peer has used most of its budget, or more.
+// NearLimit reports whether a peer has used most of its budget, or could in a moment.
 func (p *Peers) NearLimit(peer Peer) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	debt := p.debts[peer]
-	return debt != nil && p.used(debt) >= most
+	return p.tight || debt != nil && p.used(debt) >= most
 }
 
 func (l limit) wait(owed int64) time.Duration {

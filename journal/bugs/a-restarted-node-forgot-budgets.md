@@ -2,7 +2,7 @@
 
 - Kind: wrong answer
 - State: fixed
-- Test: `node.TestNodesThatRestartStillHoldAKeyToItsBudget`, `node.TestANodeThatTookASnapshotHoldsAKeyToItsBudget`, `node.TestANodeThatWasAwayLetsNoOrderPastItsBudget`, `budget.TestAMeterThatIsLoadedLaterGivesTheSameWaitAsOneThatRanOn`, `budget.TestAPeersDebtIsLoadedAsItWasSaved`
+- Test: `node.TestNodesThatRestartStillHoldAKeyToItsBudget`, `node.TestANodeThatTookASnapshotHoldsAKeyToItsBudget`, `node.TestANodeThatWasAwayLetsNoOrderPastItsBudget`, `budget.TestAMeterThatIsLoadedLaterGivesTheSameWaitAsOneThatRanOn`, `budget.TestAPeersDebtIsLoadedAsItWasSaved`, `budget.TestABudgetThatASecondCanSpendIsAlwaysNearItsLimit`
 
 ## How it showed
 
@@ -18,4 +18,4 @@ Debts of accounts, of other regions and of their purses are written to the store
 
 ## What it cost
 
-One small row in each commit for each account that owes. An account that has written under a megabyte owes nothing, and a restart still forgets that much.
+While disks are low, or `budget_mib` is under 128, every order waits for a round trip to the leader first. One small row in each commit for each account that owes. An account that has written under a megabyte owes nothing, and a restart still forgets that much.
