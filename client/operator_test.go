@@ -3,6 +3,7 @@ package client_test
 import (
 	"encoding/json"
 	"errors"
+	"io"
 	"net/http"
 	"sync/atomic"
 	"testing"
@@ -27,5 +28,20 @@ func TestADismissalGoesToEveryNodeAndSucceedsIfAnyWasWaiting(t *testing.T) {
 	}
 	if err := s.Dismiss(t.Context(), 4); !errors.Is(err, client.ErrNotNow) {
 		t.Errorf("a dead node's silence hid the others' refusal: %v", err)
+	}
+}
+
+func TestABackupIsAskedOfEachNodeUntilOneCanGiveIt(t *testing.T) {
+	damaged := inTurn(says(client.NotNow, client.CodeBusy))
+	sound := inTurn(func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, "a backup") })
+	for place := range 3 {
+		nodes := []http.HandlerFunc{damaged, damaged, damaged}
+		nodes[place] = sound
+		if err := closed(script(t, nodes...).Backup(t.Context())); err != nil {
+			t.Errorf("with the sound node in place %d: %v", place, err)
+		}
+	}
+	if err := closed(script(t, damaged, damaged).Backup(t.Context())); client.CodeOf(err) != client.CodeBusy {
+		t.Errorf("with no sound node: %v", err)
 	}
 }

@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -117,11 +118,30 @@ func (c *Client) stream(ctx context.Context, r *request, body io.Reader) (io.Rea
 	return c.open(ctx, n, n.wires.single, r, body)
 }
 
-// download streams the answer to a short request, which it sends again if the region's
-// time jumped just as the pass was signed.
+// download streams the answer to a short request. A node that says busy may lack part of the
+// answer, so each of the others is then asked in its turn.
 func (c *Client) download(ctx context.Context, r *request) (io.ReadCloser, error) {
+	unasked := *c
+	var busy error
+	for unasked.allowed != 0 {
+		n, err := unasked.findNode(ctx)
+		if err != nil {
+			return nil, cmp.Or(busy, err)
+		}
+		answer, err := c.downloadFrom(ctx, n, r)
+		if CodeOf(err) != CodeBusy || c.once {
+			return answer, err
+		}
+		busy = err
+		unasked.allowed &^= n.alone()
+	}
+	return nil, busy
+}
+
+// downloadFrom sends the request again if the region's time jumped just as the pass was signed.
+func (c *Client) downloadFrom(ctx context.Context, n *node, r *request) (io.ReadCloser, error) {
 	for failures := 0; ; failures++ {
-		answer, err := c.stream(ctx, r, bytes.NewReader(r.body))
+		answer, err := c.open(ctx, n, n.wires.single, r, bytes.NewReader(r.body))
 		if CodeOf(err) != CodePassExpired || failures == passAttempts || !sleep(ctx, backOff(failures)) {
 			return answer, err
 		}
