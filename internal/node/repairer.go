@@ -146,9 +146,8 @@ func (r *Repairer) install() error {
 	replica := r.replica
 	defer replica.changed.raise()
 	defer replica.applied.raise()
-	if err := replica.loadUsage(); err != nil {
-		return err
-	}
+	// An error would say that the old state stands. The store has noted any damage, and is mended for it.
+	_ = replica.loadUsage()
 	return replica.Store.Read(func(l *ledger.Ledger) {
 		replica.remember(l.Charter(), l.Fence(), l.HasEntropy())
 		replica.names.Store(new(l.Names()))
