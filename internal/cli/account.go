@@ -149,10 +149,11 @@ func (c openCommand) members(s *session) (members []order.Member, err error) {
 }
 
 type recoverCommand struct {
-	Address string       `arg:""`
-	Key     string       `arg:"" help:"The member's new public key."`
-	Last    replacesFlag `embed:""`
-	Draft   draftFlags   `embed:""`
+	Address  string       `arg:""`
+	Key      string       `arg:"" help:"The member's new public key."`
+	Checksum string       `placeholder:"DIGITS" help:"The checksum that is shown with the key. It is needed if the key is given in hexadecimal."`
+	Last     replacesFlag `embed:""`
+	Draft    draftFlags   `embed:""`
 }
 
 func (c recoverCommand) Run(s *session) error {
@@ -167,8 +168,23 @@ func (c recoverCommand) Run(s *session) error {
 	if err != nil {
 		return err
 	}
+	if err := c.checkTyping(key); err != nil {
+		return err
+	}
 	recovery := order.Recover{Account: address.Account, Key: key}
 	return c.Draft.write(s, address.Region, c.Last.fillDraft(s, address.Region, recovery))
+}
+
+// checkTyping keeps an account from being given to a key that nobody holds, at the cost of all its others.
+func (c recoverCommand) checkTyping(key charter.Key) error {
+	switch typed := strings.EqualFold(c.Key, key.String()); {
+	case typed && c.Checksum == "":
+		return usagef("a key in hexadecimal may be mistyped, so it needs --checksum. Nothing was drafted.").
+			hinting(`the member's wallet shows it under the key, and so does "islandline key list" on her machine`)
+	case c.Checksum != "" && !strings.EqualFold(c.Checksum, checksumOf(key)):
+		return usagef("the key does not match the checksum, so one of them is mistyped. Nothing was drafted.")
+	}
+	return nil
 }
 
 type accountChange struct {

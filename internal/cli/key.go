@@ -2,6 +2,8 @@ package cli
 
 import (
 	"cmp"
+	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -39,6 +41,12 @@ func (c newKeyCommand) Run(s *session) error {
 		"%s\nThat is the public key, also in %s. Keep %s to yourself.", key.Secret.Key(), home.PublicKeyFile(path), path)
 }
 
+// checksumOf returns eight digits that depend on all of a key's. The wallet shows the same.
+func checksumOf(key charter.Key) string {
+	sum := sha256.Sum256([]byte(key.String()))
+	return hex.EncodeToString(sum[:4])
+}
+
 type listKeysCommand struct{}
 
 func (listKeysCommand) Run(s *session) error {
@@ -48,11 +56,11 @@ func (listKeysCommand) Run(s *session) error {
 	}
 	listed := []fields{}
 	var p page
-	p.line("name\tuse\tkey")
+	p.line("name\tuse\tkey\tchecksum")
 	for _, key := range keys {
 		uses := s.usesOf(key)
-		listed = append(listed, fields{"name": key.name, "key": key.Secret.Key(), "uses": uses})
-		p.line("%s\t%s\t%s", key.name, strings.Join(uses, ", "), key.Secret.Key())
+		listed = append(listed, fields{"name": key.name, "key": key.Secret.Key(), "checksum": checksumOf(key.Secret.Key()), "uses": uses})
+		p.line("%s\t%s\t%s\t%s", key.name, strings.Join(uses, ", "), key.Secret.Key(), checksumOf(key.Secret.Key()))
 	}
 	return s.report(listed, "%s", &p)
 }

@@ -1,6 +1,8 @@
 package web_test
 
 import (
+	"crypto/sha256"
+	"encoding/hex"
 	"strings"
 	"testing"
 
@@ -125,6 +127,8 @@ func TestRegistrarsGiveALostAccountToANewPhone(t *testing.T) {
 	phone.see("tell a registrar at once")
 	recovery := order.Recover{Account: ada.account}
 	check(t, recovery.Key.UnmarshalText([]byte(phone.await(`return document.querySelector("#key").innerText`))))
+	checksum := sha256.Sum256([]byte(recovery.Key.String())) // as "account recover" works it out
+	phone.see(hex.EncodeToString(checksum[:4]))
 	registrars := w.skerry.Registrars
 	must(w.skerry.Client().As(registrars[0]).Send(t.Context(), charter.Treasury, order.NewID(), recovery, registrars[1]))(t)
 	phone.press("Yes")

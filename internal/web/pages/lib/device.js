@@ -1,5 +1,6 @@
 // A holder is { key, address }: what makes this device a wallet or a till. Each page has its own.
 
+import { sha256 } from "/lib/bytes.js";
 import { h, show } from "/lib/dom.js";
 import { fingerprint, keyFromSeed, newKey } from "/lib/keys.js";
 import { copyButton, facts, form, heading, note, qr } from "/lib/parts.js";
@@ -48,6 +49,7 @@ export function revoked(network, page, key) {
 /** Shows this device's key, and waits for an account to take it. */
 export async function awaitAccount({ network, page }, signal, title, ...instructions) {
   const key = await deviceKey(network, page);
+  const checksum = (await sha256(key.id)).slice(0, 8);
   const found = h("div.stack", { "aria-live": "polite" }, h("p.aside", "Waiting for an account to add this device…"));
   // Anyone may add any key to their own account, so the member must say which one is theirs.
   const offer = ({ name, address }) =>
@@ -74,6 +76,7 @@ export async function awaitAccount({ network, page }, signal, title, ...instruct
       code,
       h("p", "Check code ", h("b.code", fingerprint(key.id))),
       h("p.code.aside", { id: "key" }, key.id),
+      h("p.aside", "Checksum, for a registrar who types it: ", h("span.code", { id: "checksum" }, checksum)),
       copyButton("Copy this device's key", key.id),
     ),
   ];
