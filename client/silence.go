@@ -32,7 +32,7 @@ func (c *Client) watchedStream(ctx context.Context, r *request, body io.Reader, 
 		return nil, err
 	}
 	ctx, end := context.WithCancelCause(ctx)
-	w := &watchdog{limit: limit, end: end}
+	w := &watchdog{limit: limit, life: ctx, end: end}
 	w.timer = time.AfterFunc(w.limit, func() {
 		if ctx.Err() == nil {
 			c.nodes.shun(n)
@@ -66,6 +66,7 @@ type watchdog struct {
 	answer io.ReadCloser
 	limit  time.Duration
 	timer  *time.Timer
+	life   context.Context
 	end    context.CancelCauseFunc
 }
 
@@ -83,6 +84,10 @@ func (w *watchdog) Read(into []byte) (int, error) {
 	n, err := w.answer.Read(into)
 	if n > 0 {
 		w.timer.Reset(w.limit)
+	}
+	// A server that is hung up on may still end its answer in good form.
+	if err == io.EOF && w.life.Err() != nil {
+		err = context.Cause(w.life)
 	}
 	return n, err
 }
