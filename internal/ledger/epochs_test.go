@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/internal/knownbug"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
 	"kestrelsound.coop/islandline/order"
@@ -63,6 +64,18 @@ func TestRetiredKeysForgeNoIndexThatWasWrittenAfterTheirTime(t *testing.T) {
 	f.adaExports(20)
 	f.holm.Unload(f.skerry.Notices())
 	f.takes(f.holm, f.mintAt(1), ledger.ErrRetiredKeys)
+}
+
+func TestRetiredKeysForgeNoIndexOfTheirOwnTime(t *testing.T) {
+	if knownbug.StillFails(t, "retired-keys-forge-what-is-still-at-sea", `holds 1000, want 0`) {
+		return
+	}
+	f := rob(t)
+	f.adaExports(10, 20)
+	f.rotate()
+	f.holm.Unload(f.skerry.Notices())
+	f.holm.Take(f.mintAt(0))
+	f.has(f.cai, 0)
 }
 
 func TestRetiredKeysHaltNothing(t *testing.T) {
