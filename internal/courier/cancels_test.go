@@ -39,12 +39,17 @@ func TestAnExportDoesNotPassItsCancelThatFoundNoRoom(t *testing.T) {
 	home.export(away.ID, 2, noMemo)
 	home.Do(1, order.Cancel{Destination: away.ID, Index: 0}, home.Member(1))
 
-	got, err := away.leader().Unload(nodetest.Patience(t), bytes.NewReader(framesOf(home.load())))
-	if err != nil || got.Credited > 0 {
-		t.Fatalf("a drive gave %+v, %v", got, err)
+	drive := framesOf(home.load())
+	nodetest.Eventually(t, "the drive to be unloaded", func(ctx context.Context) bool {
+		_, err := away.leader().Unload(ctx, bytes.NewReader(drive))
+		return err == nil
+	})
+	if paid := away.balance() - purse; paid > 0 {
+		t.Fatalf("the drive paid %d, though its cancel was turned away", paid)
 	}
+	turnedAway.Store(0)
 	window(true, home, away)
-	nodetest.Eventually(t, "the link to try the cancel twice", func(context.Context) bool { return turnedAway.Load() >= 3 })
+	nodetest.Eventually(t, "the link to try the cancel twice", func(context.Context) bool { return turnedAway.Load() >= 2 })
 	full.Store(false)
 	home.awaitSettled()
 	if paid := away.balance() - purse; paid != 1 {

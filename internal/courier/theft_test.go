@@ -12,6 +12,7 @@ import (
 	"kestrelsound.coop/islandline/certificate/certificatetest"
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/charter/chartertest"
+	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/node/nodetest"
 )
 
@@ -45,10 +46,10 @@ func TestARelayKeepsCargoThatWaitsForItsSourcesNewKeys(t *testing.T) {
 	middle.awaitHeld(certificate.Stream{Source: west.ID, Destination: east.ID, Kind: certificate.Exports}, 9)
 	window(false, west, middle)
 	rotate()
-	west.awaitAmendment(1)
-	notices, err := west.leader().readNotices()
-	check(t, err)
-	nodetest.Eventually(t, "the amendment alone", func(ctx context.Context) bool { return east.Any().Notice(ctx, notices[0].Raw) == nil })
+	nodetest.Eventually(t, "the amendment alone", func(ctx context.Context) bool {
+		notices, _ := west.leader().readNotices()
+		return len(notices) > 0 && notices[0].Kind == ledger.Amendment && east.Any().Notice(ctx, notices[0].Raw) == nil
+	})
 
 	window(true, middle, east)
 	nodetest.Eventually(t, "the parcel to be turned away", func(context.Context) bool { return east.taken().Early > 0 })
@@ -71,7 +72,7 @@ func TestARelayCarriesCargoAgainOnceAThiefsStatementIsVoid(t *testing.T) {
 	}
 
 	nextKeys(east)()
-	check(t, east.Nodes[1].CatchUp(nodetest.Patience(t)))
+	nodetest.Eventually(t, "node 1 to catch up", func(ctx context.Context) bool { return east.Nodes[1].CatchUp(ctx) == nil })
 	entry := *east.Nodes[1].Charter().Region(east.ID)
 	entry.Generation++
 	restart := east.Network.Sign(east.Nodes[1].Charter().Next(charter.Amendment{Region: &entry}).Draft())
