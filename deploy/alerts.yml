@@ -114,13 +114,18 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The ledger of {{ $labels.instance }} differs from another node's."
+      - alert: TwoHistories
+        expr: islandline_alarms{code="two_histories"} > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} and another node have committed different histories. Keep every disk as it is."
       - alert: StoreTrouble
         expr: islandline_alarms{code=~"store_.*"} > 0
         labels: {severity: warning}
         annotations:
           summary: "The store of {{ $labels.instance }} has failed, is damaged, or was set aside."
       - alert: OtherAlarm
-        expr: islandline_alarms{code!~"cap_near|cap_reached|stream_halted|charter_forked|fenced|replicas_differ|over_budget|disk_.*|store_.*"} > 0
+        expr: islandline_alarms{code!~"cap_near|cap_reached|stream_halted|charter_forked|fenced|replicas_differ|two_histories|over_budget|disk_.*|store_.*"} > 0
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} raises {{ $labels.code }}."

@@ -70,7 +70,7 @@ type bookmark struct {
 	runs    []welcome // of each member, the latest
 }
 
-const bookmarkVersion = 2
+const bookmarkVersion = 3
 
 func (b bookmark) sets() [4]*[]uint64 {
 	return [...]*[]uint64{&b.members.Voters, &b.members.VotersOutgoing, &b.members.Learners, &b.members.LearnersNext}
@@ -86,10 +86,7 @@ func (b bookmark) encode() []byte {
 			data = binary.AppendUvarint(data, id)
 		}
 	}
-	data = binary.AppendUvarint(data, uint64(len(b.runs)))
-	for _, w := range b.runs {
-		data = w.append(binary.AppendUvarint(data, w.index))
-	}
+	data = appendRuns(data, b.runs)
 	return b.stamp.Append(data)
 }
 
@@ -109,9 +106,7 @@ func decodeBookmark(data []byte) (bookmark, error) {
 			*set = append(*set, r.Uvarint())
 		}
 	}
-	for range r.Count(maxMembers) {
-		b.runs = append(b.runs, readWelcome(r, r.Uvarint()))
-	}
+	b.runs = readRuns(r)
 	b.stamp = clock.ReadStamp(r)
 	if err := r.Close(); err != nil {
 		return bookmark{}, fmt.Errorf("bookmark: %w", err)

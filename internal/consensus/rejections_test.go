@@ -7,41 +7,35 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 )
 
-// Three disks go back in time, and an operator wrongly vouches for them. A fourth node has
-// committed what they forgot, so it rejects every append, and the network repeats some.
+// A follower rejects every append, each time giving up as little of the log as it can.
 func TestAFollowerThatCanNeverAgreeIsProbedAtThePaceOfTheClock(t *testing.T) {
 	r := newRegion(t, 1, func(r *region) { r.tuning.BatchBytes = 1 })
-	a, b, c, faithful, absent := r.settle()
-	old := map[*member]image{a: a.image(), b: b.image(), c: c.image()}
-	for i := range 3 {
-		faithful.commit(fmt.Sprint("forgotten ", i))
+	leader, a, _, _, stubborn := r.settle()
+	const ticks = 10
+	const limit = 2 * rejectionsPerTick * ticks
+	for i := range 2 * limit {
+		leader.commit(fmt.Sprint(i))
 	}
-	absent.kill()
-	r.isolate(faithful)
-	r.history = nil
-	r.times = nil
-	for _, n := range []*member{a, b, c} {
-		n.swapDisk(old[n])
-	}
-	for _, n := range []*member{a, b, c} {
-		n.start()
-		r.check(n.vouch())
-	}
-	for i := range 5 {
-		a.commit(fmt.Sprint("another history ", i))
-	}
+	r.isolate(stubborn)
+	leader.step(func(c *Core) { c.HandOver() })
+	r.await("another leader", func() bool { return r.leader() != leader && r.leader().core.leading != nil })
 
 	rejections := 0
 	r.tamper = func(from NodeID, m *Message) bool {
-		if from == faithful.id && m.raft.GetType() == pb.MsgAppResp && m.raft.GetReject() {
-			rejections++
+		if m.To != stubborn.id || m.raft.GetType() != pb.MsgApp {
+			return true
 		}
-		return true
+		rejections++
+		rejection := stubborn.core.envelop(&pb.Message{
+			Type: pb.MsgAppResp.Enum(), To: &from, Term: m.raft.Term,
+			Reject: new(true), Index: m.raft.Index, RejectHint: m.raft.Index,
+		})
+		stubborn.later(0, func(c *Core) { c.send(rejection) })
+		return false
 	}
 	r.repeat = 0.15
 	r.heal()
-	const ticks = 40
-	const limit = 2 * rejectionsPerTick * ticks
+	r.await("a rejection", func() bool { return rejections > 0 })
 	if r.within(ticks*TickInterval.Milliseconds(), func() bool { return rejections > limit }) {
 		t.Fatalf("it has been sent over %d appends that it rejects", limit)
 	}

@@ -20,22 +20,28 @@ import (
 // promise alone until three other nodes have committed its welcome. So any later
 // majority includes one of those, and can elect only a leader whose log has that
 // welcome. The leader then knows that an earlier run's mark is stale.
+//
+// An operator's word for a disk is held to the same record. With no mark, a disk cannot
+// say which run it was last in, so it keeps a name of its own for all its boots since it last
+// applied a welcome: its stint. A later welcome of another stint was for another disk.
 
 // A claim is the ground on which a node calls itself clean.
 type claim struct {
 	run      uint64
+	stint    uint64
 	welcomed uint64 // the index of the last welcome of its own that it applied
 	vouched  bool   // by an operator, since that welcome
 }
 
 func (c claim) append(data []byte) []byte {
 	data = binary.BigEndian.AppendUint64(data, c.run)
+	data = binary.BigEndian.AppendUint64(data, c.stint)
 	data = binary.AppendUvarint(data, c.welcomed)
 	return wire.AppendBool(data, c.vouched)
 }
 
 func readClaim(r *wire.Reader) claim {
-	return claim{run: r.Uint64(), welcomed: r.Uvarint(), vouched: r.Bool()}
+	return claim{run: r.Uint64(), stint: r.Uint64(), welcomed: r.Uvarint(), vouched: r.Bool()}
 }
 
 // A welcome is the log's record that a run of a node has begun.
@@ -43,6 +49,7 @@ type welcome struct {
 	index uint64
 	node  NodeID
 	run   uint64
+	stint uint64
 	// proven is set if the run was clean already, and so need not wait for this entry.
 	proven bool
 }
@@ -50,16 +57,40 @@ type welcome struct {
 func (w welcome) append(data []byte) []byte {
 	data = binary.AppendUvarint(data, w.node)
 	data = binary.BigEndian.AppendUint64(data, w.run)
+	data = binary.BigEndian.AppendUint64(data, w.stint)
 	return wire.AppendBool(data, w.proven)
 }
 
 func readWelcome(r *wire.Reader, index uint64) welcome {
-	return welcome{index: index, node: r.Uvarint(), run: r.Uint64(), proven: r.Bool()}
+	return welcome{index: index, node: r.Uvarint(), run: r.Uint64(), stint: r.Uint64(), proven: r.Bool()}
+}
+
+func appendRuns(data []byte, runs []welcome) []byte {
+	data = binary.AppendUvarint(data, uint64(len(runs)))
+	for _, w := range runs {
+		data = w.append(binary.AppendUvarint(data, w.index))
+	}
+	return data
+}
+
+func readRuns(r *wire.Reader) []welcome {
+	count := r.Count(maxMembers)
+	runs := slices.Grow([]welcome(nil), count)
+	for range count {
+		runs = append(runs, readWelcome(r, r.Uvarint()))
+	}
+	return runs
 }
 
 // upholds reports whether a claim stands, if w is its node's latest run.
 func (w welcome) upholds(c claim) bool {
-	return c.vouched || c.welcomed >= w.index || w.proven && c.run == w.run
+	return c.welcomed >= w.index || w.proven && c.run == w.run || c.vouched && c.stint == w.stint
+}
+
+// rulesOut reports whether a claim would fall even if an operator vouched for it.
+func (w welcome) rulesOut(c claim) bool {
+	c.vouched = true
+	return !w.upholds(c)
 }
 
 // latestRun returns the first welcome of a node's last run, given welcomes in log order.
@@ -178,7 +209,7 @@ func (c *Core) welcome() {
 		if p.acked <= p.metAt || applied < p.welcome || c.hasBeenWelcomed(p) {
 			continue
 		}
-		if c.propose(welcomeEntry(p.boot, welcome{node: p.id, run: p.claim.run, proven: p.standing == Clean})) {
+		if c.propose(welcomeEntry(p.boot, welcome{node: p.id, run: p.claim.run, stint: p.claim.stint, proven: p.standing == Clean})) {
 			p.welcome = c.last
 		}
 	}
@@ -192,7 +223,7 @@ func (c *Core) hasBeenWelcomed(p *peer) bool {
 // applyWelcome runs when this boot has applied a welcome of its own.
 func (c *Core) applyWelcome(index uint64) {
 	c.welcomed = true
-	c.becomeClean(claim{run: c.self.claim.run, welcomed: index}, "it has applied its welcome")
+	c.becomeClean(claim{run: c.self.claim.run, stint: c.self.claim.stint, welcomed: index}, "it has applied its welcome")
 }
 
 // runToResume returns the run that the next boot should carry on, or zero if
@@ -202,4 +233,41 @@ func (c *Core) runToResume() uint64 {
 		return 0
 	}
 	return c.self.claim.run
+}
+
+// stintToResume is likewise for the stint, which is kept on the disk.
+func (c *Core) stintToResume() uint64 {
+	if c.welcomed {
+		return 0
+	}
+	return c.self.claim.stint
+}
+
+// objectionTo returns zero, unless this node's log shows that a peer has run on another
+// disk since it last wrote the one that it has. It then returns the term of that welcome, or a later one.
+func (c *Core) objectionTo(p *peer) uint64 {
+	latest := latestRun(c.welcomes, p.id)
+	if p.boot == 0 || !latest.rulesOut(p.claim) {
+		return 0
+	}
+	if term, err := c.storage.Term(latest.index); err == nil {
+		return term
+	}
+	return c.term
+}
+
+// objector returns a node whose log shows that this one has run on another disk, or 0.
+// A welcome that this node's log lacks, though it goes on to a later term, was never committed.
+func (c *Core) objector() NodeID {
+	if latestRun(c.welcomes, c.self.id).rulesOut(c.self.claim) {
+		return c.self.id
+	}
+	last, _ := c.storage.LastIndex()
+	lastTerm, _ := c.storage.Term(last)
+	for _, p := range c.peers {
+		if p.objection != 0 && p.objection >= lastTerm {
+			return p.id
+		}
+	}
+	return 0
 }

@@ -144,3 +144,56 @@ func TestAStaleMarkDoesNotCondemnANewerDisk(t *testing.T) {
 		t.Fatalf("it is %v, because %s", n.core.self.standing, n.core.reason())
 	}
 }
+
+// The first machine comes back after a blackout, to the two nodes that missed a payment.
+func TestNoVouchIsTakenForADiskThatASpareHasStoodInFor(t *testing.T) {
+	for name, early := range map[string]bool{"it has heard the others": false, "it has heard nobody yet": true} {
+		t.Run(name, func(t *testing.T) {
+			r := newRegion(t, 1, withRunDir)
+			leader, a, n, b, c := r.settle()
+			first := n.clone()
+			n.swapDisk(emptyDisk)
+			n.start()
+			n.commit("on the spare")
+			r.run(100)
+			b.kill()
+			c.kill()
+			n.commit("paid")
+
+			leader.kill()
+			a.kill()
+			startEach(b, c)
+			r.check(first.fs.RemoveAll("/run"))
+			n.moveTo(first)
+			if early {
+				r.check(n.vouch())
+			} else if r.run(5000); n.core.Status().CanVouch || n.vouch() == nil {
+				t.Fatalf("a vouch is asked for, or taken:\n%s", r)
+			}
+			r.stalls(n, b, c)
+			a.start()
+			if n.commit("later"); !n.has("paid") {
+				t.Fatal("a committed line was lost")
+			}
+		})
+	}
+}
+
+// Its welcome is in the others' logs, and at every moment its own disk may not know that yet.
+func TestATrueVouchIsTakenHoweverSoonAfterAStartThePowerWent(t *testing.T) {
+	for life := range int64(60) {
+		r := newRegion(t, 2)
+		leader, a, n, _, _ := r.settle()
+		n.kill()
+		n.start()
+		r.await("it to be met", func() bool { return leader.core.peer(n.id).boot == n.core.self.boot })
+		r.run(life)
+		r.cutAllPower()
+		startEach(leader, a, n)
+		r.run(200)
+		for _, each := range []*member{leader, a, n} {
+			r.check(each.vouch())
+		}
+		n.commit("later")
+	}
+}

@@ -116,6 +116,9 @@ func (a *Applier) Restore(bookmark []byte, install func() error) (Restored, erro
 	if err != nil || offered.Index <= a.at.Index {
 		return Restored{a.at}, err
 	}
+	if a.at.history().contradicts(offered.history()) {
+		return Restored{}, errOtherHistory
+	}
 	if err := install(); err != nil {
 		return Restored{}, err
 	}
@@ -156,6 +159,7 @@ func (c *Core) adopt(at bookmark) {
 	c.last = at.Index
 	c.setMembers(at.members)
 	c.resetWelcomes(at.runs)
+	c.noteCommitted(at.Point)
 	c.advance(at)
 }
 

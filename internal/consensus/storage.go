@@ -122,7 +122,7 @@ func (c *Core) startWrite() {
 	c.gauge.writes.start(c.config.Steady())
 	state := raftlog.State{
 		Term: c.term, Vote: c.vote, Commit: c.commit, Lost: c.self.standing == Lost,
-		Welcomed: c.self.claim.welcomed, Lineage: uint64(c.pin.Lineage),
+		Welcomed: c.self.claim.welcomed, Stint: c.stintToResume(), Lineage: uint64(c.pin.Lineage),
 	}
 	c.effects.Write = &Write{clean: c.self.claimed == Clean, run: c.runToResume(), log: raftlog.Write{
 		State: state,

@@ -81,6 +81,9 @@ func (n *Node) alarms(disk Disk) (alarms []Alarm) {
 	for _, foreigner := range agreement.Foreigners {
 		alarms = append(alarms, foreignerAlarm(agreement.Lineage, foreigner))
 	}
+	if others := agreement.OtherHistories; len(others) > 0 {
+		raise("two_histories", "nodes %v have committed a different history from this node's, so payments may have been forgotten: keep every disk as it is", others)
+	}
 	n.diskAlarms(disk, raise)
 	if aside, _ := filepath.Glob(n.config.path(asidePrefix + "*")); len(aside) > 0 {
 		raise("store_set_aside", "a corrupt store was set aside in %s: check the disk, and delete that once this node has caught up", filepath.Base(aside[0]))

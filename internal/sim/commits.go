@@ -46,3 +46,10 @@ func (m *member) hasSynced(proposal []byte) bool {
 }
 
 func (m *member) leads() bool { return m.boot != nil && m.boot.core.Status().Leader == uint64(m.id) }
+
+// checkOneHistory excuses only spares, each of which begins again from its relic, mark and all.
+func (m *member) checkOneHistory(b *boot) {
+	if others := b.core.Status().OtherHistories; len(others) > 0 && !m.spare {
+		m.fail("P1: %v says that nodes %v have committed another history", m, others)
+	}
+}

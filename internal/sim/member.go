@@ -245,6 +245,7 @@ func (m *member) tick() {
 	m.later(consensus.TickInterval.Milliseconds()+m.between(-2, 2), func(b *boot) {
 		b.sentSinceTick = 0
 		b.core.Tick()
+		m.checkOneHistory(b)
 		if m.now < m.slowUntil && b.core.Status().SlowHandOvers > b.slowHandOvers {
 			m.note("slow leader handed over", m)
 			b.slowHandOvers++

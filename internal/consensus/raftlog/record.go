@@ -25,6 +25,8 @@ type State struct {
 	Lost bool
 	// Welcomed is the index of the entry that last admitted the node to its region.
 	Welcomed uint64
+	// Stint names the boots on this disk since then, and is zero if there has been none.
+	Stint uint64
 	// Owner and Lineage say whose log this is, and of which history.
 	Owner   string
 	Lineage uint64
@@ -100,9 +102,9 @@ func decodeRecord(contents []byte, offset int, from *segment) (r record, end int
 	return r, end, reader.Close() == nil
 }
 
-func (r *record) numbers() [13]*uint64 {
+func (r *record) numbers() [14]*uint64 {
 	return [...]*uint64{
-		&r.sequence, &r.state.Term, &r.state.Vote, &r.state.Commit, &r.state.Welcomed, &r.state.Lineage,
+		&r.sequence, &r.state.Term, &r.state.Vote, &r.state.Commit, &r.state.Welcomed, &r.state.Stint, &r.state.Lineage,
 		&r.base.Index, &r.base.Term, &r.last.Index, &r.last.Term, &r.floor.Index, &r.floor.Term, &r.first,
 	}
 }

@@ -1,0 +1,119 @@
+package consensus
+
+import (
+	"errors"
+	"slices"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"kestrelsound.coop/islandline/internal/consensus/raftlog"
+)
+
+// More old disks than rule 2 tolerates, or an operator's false word, can make a region
+// commit a second history in place of the first. Raft assumes that this never happens, and
+// would mix the two, or replace the first by a snapshot of the second. A node that kept the
+// first may be the only record of payments that the others have forgotten.
+//
+// So nodes whose histories differ do not listen to each other, which is rule 8 of doc.go.
+// The side with a quorum goes on. The other has no leader, answers nothing, and keeps its disk.
+
+// A history is what one node can show of all that it knows to be committed.
+type history struct {
+	end raftlog.Point
+	// welcomes has at least each member's latest run, in log order. It may go on past the end.
+	welcomes []welcome
+}
+
+// excludes reports whether an entry cannot be in any log that holds this history.
+// Terms never fall along a log, so that shows even where the log has been trimmed.
+func (h history) excludes(entry raftlog.Point) bool {
+	return entry.Index <= h.end.Index && entry.Term > h.end.Term ||
+		entry.Index >= h.end.Index && entry.Term < h.end.Term
+}
+
+// lacksRunOf reports whether the other history has a run that this one should have, and has not.
+// Disks go back only between runs, so a second history begins with welcomes that the first
+// lacks. They tell the two apart even where terms cannot, having been used twice or long passed.
+func (h history) lacksRunOf(other history) bool {
+	own := h.committedWelcomes()
+	theirs := other.committedWelcomes()
+	return slices.ContainsFunc(theirs, func(w welcome) bool {
+		if w.index > h.end.Index || w != latestRun(theirs, w.node) {
+			return false
+		}
+		// A node that has no run here may have left the region since.
+		latest := latestRun(own, w.node)
+		return latest.index != 0 && latest.index <= w.index && latest.run != w.run
+	})
+}
+
+func (h history) committedWelcomes() []welcome {
+	if end := slices.IndexFunc(h.welcomes, func(w welcome) bool { return w.index > h.end.Index }); end >= 0 {
+		return h.welcomes[:end]
+	}
+	return h.welcomes
+}
+
+// contradicts reports whether it is certain that neither history continues the other.
+func (h history) contradicts(other history) bool {
+	return h.excludes(other.end) || h.lacksRunOf(other) || other.lacksRunOf(h)
+}
+
+func (b bookmark) history() history { return history{b.Point, b.runs} }
+
+var errOtherHistory = errors.New("the snapshot is of another history than this node has committed")
+
+// A schism is the last sign that a peer has another history.
+type schism struct {
+	boot, term uint64 // the peer's
+	heard      int64  // tick
+}
+
+// hearOtherHistory reports whether a message is from a node with another history. Not every
+// message shows that, so one that does is remembered for the rest of its sender's term.
+func (c *Core) hearOtherHistory(from NodeID, m *Message) bool {
+	last, known := c.schisms[from]
+	remembered := known && last.boot == m.boot && last.term == m.term
+	if !remembered && !c.isContradictedBy(m) {
+		return false
+	}
+	if !known || last.boot != m.boot {
+		c.logger.Error("another node has committed a different history: keep every disk as it is",
+			"peer", from, "committed", c.committed.Index, "term", c.committed.Term)
+	}
+	c.schisms[from] = schism{boot: m.boot, term: m.term, heard: c.now}
+	return true
+}
+
+func (c *Core) isContradictedBy(m *Message) bool {
+	own := history{c.committed, c.welcomes}
+	if own.contradicts(history{m.applied, m.runs}) {
+		return true
+	}
+	// A leader has all that was committed before its term, even if it has applied none of it.
+	if m.raft.GetType() != pb.MsgApp || m.raft.GetTerm() < c.term {
+		return false
+	}
+	return own.excludes(raftlog.Point{Index: m.raft.GetIndex(), Term: m.raft.GetLogTerm()}) ||
+		slices.ContainsFunc(m.raft.Entries, func(e *pb.Entry) bool {
+			return own.excludes(raftlog.Point{Index: e.GetIndex(), Term: e.GetTerm()})
+		})
+}
+
+// noteCommitted follows the commit index, and adds its term.
+func (c *Core) noteCommitted(entry raftlog.Point) {
+	if entry.Index > c.committed.Index {
+		c.committed = entry
+	}
+}
+
+// otherHistories returns the running nodes whose histories differ from this one's.
+func (c *Core) otherHistories() (ids []NodeID) {
+	for id, last := range c.schisms {
+		if c.now-last.heard <= presentTicks {
+			ids = append(ids, id)
+		}
+	}
+	slices.Sort(ids)
+	return ids
+}

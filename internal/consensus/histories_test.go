@@ -1,0 +1,131 @@
+package consensus
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"kestrelsound.coop/islandline/internal/consensus/raftlog"
+)
+
+// twoHistories has an operator vouch for three old disks. The region goes on without some
+// entries that it had committed. The survivor has those, and a sound mark, and is stopped.
+func twoHistories(t *testing.T, forgotten, fresh int, options ...func(*region)) (r *region, old []*member, survivor *member) {
+	r = newRegion(t, 1, append(options, withRunDir)...)
+	gone, a, b, c, survivor := r.settle()
+	old = []*member{a, b, c}
+	a.commit("in both histories")
+	r.run(500)
+	images := []image{a.image(), b.image(), c.image()}
+	shared := len(r.history)
+	for i := range forgotten {
+		a.commit(fmt.Sprint("forgotten ", i))
+	}
+	r.run(500)
+	survivor.kill()
+	for _, n := range []*member{gone, a, b, c} {
+		n.cutPower()
+	}
+	gone.retired = true
+	survivor.stray = true
+	r.history = r.history[:shared]
+	r.times = r.times[:shared]
+	for i, n := range old {
+		n.swapDisk(images[i])
+		n.start()
+	}
+	r.run(5000)
+	for _, n := range old {
+		r.check(n.vouch())
+	}
+	for i := range fresh {
+		a.commit(fmt.Sprint("fresh ", i))
+	}
+	return r, old, survivor
+}
+
+func TestANodeWithAnotherHistoryAnswersNothingAndKeepsItsDisk(t *testing.T) {
+	unchanged := func(*region) {}
+	for name, story := range map[string]struct {
+		forgotten, fresh int
+		option           func(*region)
+	}{
+		"it is a little ahead": {40, 2, unchanged},
+		"it is far ahead":      {2 * laggardEntries, 2, unchanged},
+		"it is behind":         {40, 100, unchanged},
+		"it is behind, and the log has been trimmed": {40, 300, withShortLog},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r, old, survivor := twoHistories(t, story.forgotten, story.fresh, story.option)
+			survivor.start()
+			last := survivor.core.last
+			messages := 0
+			r.tamper = func(from NodeID, m *Message) bool {
+				if from == survivor.id || m.To == survivor.id {
+					messages++
+				}
+				return true
+			}
+			const seconds = 10
+			for i := range 10 * seconds {
+				read := survivor.read()
+				payment := old[i%len(old)].offer(fmt.Sprint("later ", i), Urgent)
+				r.run(100)
+				if read.ok() || ready(survivor) {
+					t.Fatalf("it answers from the other books:\n%s", r)
+				}
+				if !payment.ok() {
+					t.Fatalf("payment %d was not acknowledged:\n%s", i, r)
+				}
+			}
+			if messages > 500*seconds {
+				t.Errorf("it sent or was sent %d messages", messages)
+			}
+			if survivor.core.last != last || !survivor.has("forgotten 0") || survivor.has("fresh 0") {
+				t.Errorf("its log or its books have changed:\n%s", r)
+			}
+			status := survivor.core.Status()
+			if len(status.OtherHistories) != len(old) || !strings.Contains(status.Waiting, "keep every disk") || survivor.vouch() == nil {
+				t.Errorf("it takes a vouch, or does not say what is wrong: %+v", status)
+			}
+			for _, n := range old {
+				if others := n.core.Status().OtherHistories; !slices.Equal(others, []NodeID{survivor.id}) {
+					t.Errorf("node %d says that %v have another history", n.id, others)
+				}
+			}
+
+			survivor.swapDisk(emptyDisk)
+			survivor.stray = false
+			survivor.start()
+			survivor.commit("given a new disk")
+			if r.run(3000); len(old[0].core.Status().OtherHistories) > 0 {
+				t.Error("the alarm outlasts its cause")
+			}
+		})
+	}
+}
+
+func TestHistoriesThatUsedOneTermTwiceAreToldApartByTheirRuns(t *testing.T) {
+	shared := welcome{index: 7, node: 1, run: 10}
+	first := history{raftlog.Point{Index: 60, Term: 3}, []welcome{shared}}
+	second := history{raftlog.Point{Index: 90, Term: 3}, []welcome{{index: 50, node: 1, run: 11}}}
+	sequel := history{raftlog.Point{Index: 90, Term: 3}, []welcome{{index: 70, node: 1, run: 11}}}
+	if !first.contradicts(second) || !second.contradicts(first) {
+		t.Error("two histories pass for one")
+	}
+	if first.contradicts(sequel) || sequel.contradicts(first) {
+		t.Error("one history passes for two")
+	}
+}
+
+func TestASnapshotOfAnotherHistoryIsNotInstalled(t *testing.T) {
+	_, old, survivor := twoHistories(t, 40, 100)
+	survivor.start()
+	survivor.isolate(survivor)
+	survivor.run(1000)
+	state := old[0].diary.snapshot()
+	if _, err := survivor.applier.Restore(state.Bookmark, survivor.diary.installer(state)); err == nil || !survivor.has("forgotten 0") {
+		t.Fatalf("it replaced the only record of what was forgotten (%v)", err)
+	}
+}
