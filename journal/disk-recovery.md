@@ -2,7 +2,7 @@
 
 > **Since this was written:** [lineages](lineages.md) deal with foreign disks and stale marks.
 > [Disks that fail, fill or rot](failing-disks.md) deals with failed syncs, full disks and bad blocks.
-> [The mark on a second device](mark-device.md) is no longer written at every commit.
+> A quorum is now [three clean nodes or all five](bugs/two-old-disks-erased-payments.md), and no longer any four.
 > An emptied node now votes [before it has all of history](repair.md).
 
 ## The problem

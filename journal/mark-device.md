@@ -1,5 +1,9 @@
 # The mark on a second device
 
+> **Since this was written:** the cache is gone. Once a quorum became three clean nodes or all five, a mark that proves nothing after a sudden
+> power cut was worth too little. The second device is a small SSD, and is synced at every write: the "Before" of the figures.
+> See [three intact nodes paid nothing after a blackout](bugs/three-nodes-paid-nothing-after-a-blackout.md). The cache is in c5d6ef8.
+
 ## The problem
 
 After a blackout three intact nodes wait for a fourth, unless each can prove that its disk is [not an old copy](disk-recovery.md). The proof was a mark

@@ -19,6 +19,15 @@ func deviceOf(path string) uint64 {
 	}
 }
 
+// isMountPoint reports whether a directory is the top of another file system than its parent's.
+func isMountPoint(dir string) bool {
+	dir, err := filepath.Abs(dir)
+	if err == nil {
+		dir, err = filepath.EvalSymlinks(dir)
+	}
+	return err == nil && !sameDevice(dir, filepath.Dir(dir))
+}
+
 // ownerOf returns a file's user, or root if there is no such file.
 func ownerOf(path string) uint32 {
 	if info, err := os.Stat(path); err == nil {

@@ -74,7 +74,7 @@ func (c initNodeCommand) Run(s *session) error {
 	}
 	at := func(port uint64) string { return net.JoinHostPort(host, strconv.FormatUint(port, 10)) }
 	public := home.Addresses{API: at(port), Peer: at(port + 1), Link: at(port + 2)}
-	config := home.Config{Region: c.Of, Node: c.ID, Public: public, MarkEveryWrite: c.Mark.MarkEveryWrite}
+	config := home.Config{Region: c.Of, Node: c.ID, Public: public}
 	if config.MarkDir, err = c.Mark.choose(c.Where.Home); err != nil {
 		return err
 	}

@@ -25,8 +25,9 @@ import (
 
 // A stage holds what a script has left running, as a service manager would.
 type stage struct {
-	nodes map[string]*exec.Cmd // by home
-	leave func() (paid int64, err error)
+	nodes   map[string]*exec.Cmd // by home
+	runDirs []string
+	leave   func() (paid int64, err error)
 }
 
 type stageKey struct{}
@@ -37,6 +38,9 @@ func newStage(env *testscript.Env) *stage {
 		for _, node := range s.nodes {
 			node.Process.Kill()
 			node.Wait()
+		}
+		for _, dir := range s.runDirs {
+			os.RemoveAll(dir)
 		}
 	})
 	return s
@@ -102,8 +106,23 @@ func homes(ts *testscript.TestScript, patterns []string) (dirs []string) {
 	return dirs
 }
 
+func memoryDir() string {
+	if _, err := os.Stat("/dev/shm"); err != nil {
+		return os.TempDir()
+	}
+	return "/dev/shm"
+}
+
 // up HOME… starts nodes.
 func (s *stage) up(ts *testscript.TestScript, args []string) {
+	runDir := ts.Getenv("XDG_RUNTIME_DIR")
+	if _, err := os.Stat(runDir); runDir != "" && err != nil {
+		// Nodes insist that it be in memory. Removing the link empties it, as a power cut would.
+		memory, err := os.MkdirTemp(memoryDir(), "islandline-run")
+		ts.Check(err)
+		s.runDirs = append(s.runDirs, memory)
+		ts.Check(os.Symlink(memory, runDir))
+	}
 	for _, dir := range homes(ts, args) {
 		log, err := os.OpenFile(filepath.Join(dir, "node.log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
 		ts.Check(err)

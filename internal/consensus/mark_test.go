@@ -2,23 +2,28 @@ package consensus
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"kestrelsound.coop/islandline/internal/consensus/raftlog"
 )
 
 // Every copy that could be made of the disk, write by write, comes back after every kind of stop.
 func TestNoDiskThatLacksAnAcknowledgedWritePassesForCurrent(t *testing.T) {
 	stops := map[string]func(*member){
-		"a crash": (*member).kill, "a power cut": (*member).cutPower, "an orderly stop": (*member).shutDown,
+		"a crash": (*member).kill, "a power cut": (*member).cutPower,
 	}
 	for name, stop := range stops {
 		t.Run(name, func(t *testing.T) {
-			r := newRegion(t, 1, withCachedMark)
+			r := newRegion(t, 1, withMarkDir)
 			leader, n, _, _, _ := r.settle()
-			n.shutDown()
+			n.cutPower()
 			copies := []image{n.image()}
 			n.start()
 			for i := range 30 {
@@ -40,43 +45,105 @@ func TestNoDiskThatLacksAnAcknowledgedWritePassesForCurrent(t *testing.T) {
 	}
 }
 
-func TestASecondDeviceIsWrittenSeldomAndStillExposesAnOldDisk(t *testing.T) {
-	r := newRegion(t, 2, withCachedMark)
-	leader, n, _, _, _ := r.settle()
-	old := n.image()
-	began, before := r.now, n.store.marks.file.next
-	for r.now < began+5*r.disk.MarkRefreshMs {
-		leader.commit("paid")
-	}
-	if writes := n.store.marks.file.next - before; writes > 6 {
-		t.Errorf("in five periods it took %d writes", writes)
-	}
-	n.cutPower()
-	n.swapDisk(old)
-	if n.start(); n.core.self.standing != Lost {
-		t.Errorf("an old disk is %v", n.core.self.standing)
-	}
-}
-
-func TestNodesThatOutlastTheirQuorumComeBackClean(t *testing.T) {
-	r := newRegion(t, 3, withCachedMark)
-	leader, a, b, c, d := r.settle()
+func TestThreeNodesWithSecondDevicesRestartAfterASuddenBlackout(t *testing.T) {
+	r := newRegion(t, 3, withRunDir, withMarkDir)
+	leader, a, b, _, _ := r.settle()
 	leader.commit("paid")
-	b.shutDown()
-	c.cutPower()
-	d.cutPower()
-	r.run(10_000)
-	leader.cutPower()
-	a.cutPower()
-	for _, n := range []*member{leader, a, b} {
-		n.start()
+	r.cutAllPower()
+	startEach(leader, a, b)
+	if b.commit("later"); !b.has("paid") {
+		t.Fatal("a committed line was lost")
 	}
-	a.commit("later")
 }
 
-func TestACachedMarkSurvivesACrashAtEveryStep(t *testing.T) {
+func TestAStartWithoutTheDataDiskLeavesTheMarkAsItWas(t *testing.T) {
+	r := newRegion(t, 3, withMarkDir)
+	leader, a, n, _, _ := r.settle()
+	leader.commit("paid")
+	r.cutAllPower()
+	unmounted := n.image()
+	n.swapDisk(emptyDisk)
+	startEach(leader, a, n)
+	r.stalls(leader, a, n)
+	n.swapDisk(unmounted)
+	n.start()
+	n.commit("later")
+}
+
+// damageMark spoils one of the marks that a stopped node wrote, counting back from the newest.
+func (n *member) damageMark(back uint64) {
+	f := n.store.marks
+	file, err := n.fs.OpenReadWrite("/second/test.mark", vfs.WriteCategoryUnspecified)
+	n.check(err)
+	_, err = file.WriteAt([]byte("torn"), int64((f.next-1-back)%f.slots*slotBytes+20))
+	n.check(errors.Join(err, file.Sync(), file.Close()))
+}
+
+func TestATornMarkProvesOnlyADiskThatHasTheWriteThatItWasFor(t *testing.T) {
+	for name, story := range map[string]struct {
+		torn, forgotten int
+		clean           bool
+	}{
+		"the disk is current":             {1, 0, true},
+		"the disk lacks that write":       {1, 1, false},
+		"two are torn, and it lacks one":  {2, 1, false},
+		"two are torn, and it lacks both": {2, 2, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRegion(t, 3, withMarkDir, func(r *region) { r.disk.MarkSlots = 8 })
+			_, n, _, _, _ := r.settle()
+			r.isolate(n)
+			r.run(100)
+			var images []image
+			for range 3 {
+				n.step(func(c *Core) { c.writer.next.needed = true })
+				r.run(10)
+				images = append(images, n.image())
+			}
+			n.cutPower()
+			for back := range story.torn {
+				n.damageMark(uint64(back))
+			}
+			n.swapDisk(images[len(images)-1-story.forgotten])
+			if n.start(); n.core.self.standing == Clean != story.clean {
+				t.Errorf("it is %v, because %s", n.core.self.standing, n.core.reason())
+			}
+		})
+	}
+}
+
+func TestANodeWhoseMarkDeviceIsDeadStartsAsASuspectAndSaysSo(t *testing.T) {
+	for name, dead := range map[string]errorfs.OpKind{"to reads": errorfs.OpFileReadAt, "to writes": errorfs.OpFileWriteAt} {
+		t.Run(name, func(t *testing.T) {
+			r := newRegion(t, 3, withMarkDir)
+			leader, a, n, b, c := r.settle()
+			n.kill()
+			old := n.image()
+			n.refuses = func(op errorfs.Op) bool { return op.Kind == dead && strings.HasPrefix(op.Path, "/second") }
+			n.start()
+			if status := n.core.Status(); status.Standing != Suspect || status.MarkErr == nil {
+				t.Fatalf("its status is %+v", status)
+			}
+			n.commit("without a mark")
+			r.run(100)
+
+			// The device comes back to life, with a mark that fits an old disk.
+			b.kill()
+			c.kill()
+			n.commit("paid")
+			leader.kill()
+			a.kill()
+			n.refuses = nil
+			n.swapDisk(old)
+			startEach(n, b, c)
+			r.stalls(n, b, c)
+		})
+	}
+}
+
+func TestAMarkSurvivesACrashAtEveryStep(t *testing.T) {
 	for fuse := 2; fuse < 60; fuse++ {
-		r := newRegion(t, 4, withCachedMark, withShortLog)
+		r := newRegion(t, 4, withMarkDir, withShortLog)
 		leader, n, _, _, _ := r.settle()
 		n.keepsPower = true
 		n.kill()
@@ -89,23 +156,6 @@ func TestACachedMarkSurvivesACrashAtEveryStep(t *testing.T) {
 		if n.start(); n.core.self.standing != Clean {
 			t.Fatalf("after a crash at operation %d: %s", fuse, n.store.reason)
 		}
-	}
-}
-
-// With two nodes down nobody else would hear that the node has run on, so the cache must know.
-func TestACacheThatWasLeftBehindProvesNothing(t *testing.T) {
-	r := newRegion(t, 5, withCachedMark)
-	_, _, n, b, c := r.settle()
-	b.kill()
-	c.kill()
-	n.check(n.store.FlushMark())
-	n.kill()
-	old := n.image()
-	n.startWithout(&r.disk.RunDir)
-	n.commit("from a shell")
-	n.swapDisk(old)
-	if n.start(); n.core.self.standing != Lost {
-		t.Fatalf("it is %v, because %s", n.core.self.standing, n.core.reason())
 	}
 }
 
@@ -148,7 +198,7 @@ func TestMarksAreSpreadOverASecondDevice(t *testing.T) {
 
 	_, err = f.file.WriteAt([]byte("rot"), 9*slotBytes)
 	must(err)
-	if _, found := reopen(); found.clean {
+	if _, found := reopen(); found.proves(found.Stamp, raftlog.Stamp{Sequence: 1}) {
 		t.Errorf("with the newest mark damaged, %+v is believed", found)
 	}
 }

@@ -129,8 +129,6 @@ func (c *Core) startWrite() {
 		Reset: w.current.reset, Entries: w.current.entries,
 		Durable: min(c.applying.durable, c.applying.at.Index), Wanted: c.wantedByPeers(),
 	}}
-	c.effects.Write.cacheable = !c.adrift()
-	c.effects.Write.atMs = c.config.Steady()
 }
 
 // Persisted tells the Core that its Write is durable.

@@ -64,7 +64,6 @@ func (d *Drill) attach(plan localnet.Plan) (err error) {
 func (d *Drill) launch(ctx context.Context, plan localnet.Plan) (err error) {
 	plan.Dir = filepath.Join(d.work, "network")
 	plan.StickSync = d.Stick
-	plan.MarkEveryWrite = d.EveryWrite
 	if d.Net, err = localnet.Create(plan); err != nil {
 		return err
 	}

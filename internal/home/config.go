@@ -27,12 +27,9 @@ type Config struct {
 	// restarts. It must never be rolled back with the data, so it belongs in
 	// memory. The default is the directory that systemd or the login provides.
 	RunDir string `json:"run_dir,omitempty"`
-	// MarkDir, on a second device, takes the mark when the node stops in good order, so
-	// that it outlasts the power.
+	// MarkDir is where a second device is mounted. It takes RunDir's place, so that the
+	// mark outlasts the power. Every commit waits for it.
 	MarkDir string `json:"mark_dir,omitempty"`
-	// MarkEveryWrite makes every commit wait for MarkDir, which then covers a power cut
-	// that comes without warning too. It would wear a cheap stick out.
-	MarkEveryWrite bool `json:"mark_every_write,omitempty"`
 
 	// LinkBitsPerSecond caps the region's terminal, each way. Zero is no cap.
 	LinkBitsPerSecond int64 `json:"link_bits_per_second,omitempty"`
@@ -56,7 +53,7 @@ type Config struct {
 	// Small shrinks every cache, so that many nodes fit on one machine.
 	Small bool `json:"small,omitempty"`
 	// Rehearsal lets an operator skew the node's clock, profile it, and keep
-	// MarkDir on the data's device.
+	// its mark anywhere.
 	Rehearsal bool `json:"rehearsal,omitempty"`
 	// ClockSkewMs is how wrong a rehearsing node's clock is when it starts.
 	ClockSkewMs int64 `json:"clock_skew_ms,omitempty"`
@@ -82,8 +79,6 @@ func (h *Home) DataDir() string { return h.path(cmp.Or(h.Config.DataDir, "data")
 func (h *Home) RunDir(network charter.NetworkID) string {
 	name := fmt.Sprintf("%s-%s-%d", network, h.Config.Region, h.Config.Node)
 	switch service, login := os.Getenv("RUNTIME_DIRECTORY"), os.Getenv("XDG_RUNTIME_DIR"); {
-	case h.Config.MarkEveryWrite && h.Config.MarkDir != "":
-		return ""
 	case h.Config.RunDir != "":
 		return h.path(h.Config.RunDir)
 	case service != "":

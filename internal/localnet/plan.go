@@ -35,10 +35,9 @@ type Plan struct {
 	// SlowSyncs passes every sync through that process too, so that they can be delayed.
 	SlowSyncs bool
 	// StickSync, if set, gives each node a second device for its mark, whose syncs take so
-	// much longer. It is a directory of the home. MarkEveryWrite is as in home.Config.
-	StickSync      time.Duration
-	MarkEveryWrite bool
-	Rehearsal      bool
+	// much longer. It is a directory of the home.
+	StickSync time.Duration
+	Rehearsal bool
 	// Spares gives each node a second set of ports, so that it can be replaced.
 	Spares bool
 	// Tune has the last word on each node's config. Nodes are numbered from 1.
@@ -217,7 +216,6 @@ func (l *layout) config(plan RegionPlan, i, port int) home.Config {
 	}
 	if l.StickSync > 0 {
 		config.MarkDir = stickDir
-		config.MarkEveryWrite = l.MarkEveryWrite
 		config.Rehearsal = true
 	}
 	if l.Tune != nil {

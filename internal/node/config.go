@@ -39,6 +39,8 @@ type Config struct {
 	// DataDir current, as in consensus.DiskConfig. Each is optional, and must lie
 	// outside DataDir.
 	RunDir, MarkDir string
+	// MarkErr says why a place that the operator named for the mark is not used. It raises an alarm.
+	MarkErr error
 
 	// Listen is where peers connect. The default is the charter's address.
 	Listen string

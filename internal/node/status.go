@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -83,6 +84,9 @@ func (n *Node) alarms(disk Disk) (alarms []Alarm) {
 	}
 	if others := agreement.OtherHistories; len(others) > 0 {
 		raise("two_histories", "nodes %v have committed a different history from this node's, so payments may have been forgotten: keep every disk as it is", others)
+	}
+	if err := cmp.Or(n.config.MarkErr, agreement.MarkErr); err != nil {
+		raise("mark_unusable", "this node may be unable to prove its disk current when it next starts: %v", err)
 	}
 	n.diskAlarms(disk, raise)
 	if aside, _ := filepath.Glob(n.config.path(asidePrefix + "*")); len(aside) > 0 {

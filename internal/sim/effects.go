@@ -57,7 +57,9 @@ func (m *member) write(b *boot, write *consensus.Write, mendsMark bool) {
 	if m.survives(errors.Join(b.log.Write(write), b.log.Tidy())) {
 		m.soundMark = m.soundMark || mendsMark
 		m.later(m.between(0, 1), func(b *boot) {
-			m.promised = m.writes
+			if b.core.Status().Standing != consensus.Lost { // No quorum rests on a lost node's memory.
+				m.promised = m.writes
+			}
 			b.core.Persisted()
 		})
 	}

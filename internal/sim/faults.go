@@ -53,12 +53,6 @@ var faults = map[string]func(*member){
 			each.restart(true)
 		}
 	},
-	"shutdown": (*member).shutDown,
-	"blackout on batteries": func(m *member) {
-		for _, each := range m.serving() {
-			each.shutDown()
-		}
-	},
 	"cut": func(m *member) {
 		side := []*member{m, pick(m.world, m, m.anyMember())}
 		deaf, mute := m.chance(70), m.chance(70)
@@ -153,11 +147,7 @@ func (m *member) forget(data *backup) {
 	if unaware && m.replacing > 0 {
 		m.note("old disk during a replacement")
 	}
-	if m.chance(25) {
-		m.shutDown()
-	} else {
-		m.restart(m.chance(70))
-	}
+	m.restart(m.chance(70))
 	m.disk, m.forgetful, m.unaware = m.swapData(m.disk, data), true, unaware
 	m.disk.outdated = data.writes > 0 && data.writes < m.promised
 	if data.foreign {

@@ -2,21 +2,7 @@ package sim
 
 import "kestrelsound.coop/islandline/internal/consensus"
 
-const markRefreshMs = second / 4
-
-// shutDown stops the node in good order, and then its power goes.
-func (m *member) shutDown() {
-	if b := m.boot; b != nil {
-		if !m.survives(b.log.FlushMark()) {
-			return
-		}
-		b.flushedMark = m.settings.SecondDevices
-	}
-	m.restart(true)
-}
-
-// loseLastWrites is the hardest case for a mark that is seldom written: the disk goes back
-// only a little, to about when the second device last heard of it. Every start writes that.
+// loseLastWrites is the hardest case for a mark: the disk goes back by only a write or two.
 func (m *member) loseLastWrites() {
 	if m.forgetful || m.meddled {
 		return
@@ -27,7 +13,7 @@ func (m *member) loseLastWrites() {
 	}
 	before := m.copyOwnData()
 	m.wish()
-	m.after(m.between(0, markRefreshMs), func() {
+	m.after(m.between(0, second/4), func() {
 		if !m.calm && !m.retired && !m.meddled {
 			m.forget(before)
 		}
@@ -47,13 +33,27 @@ func (m *member) checkNotTakenForCurrent(b *boot) {
 	standing := b.core.Status().Standing
 	outdated := m.disk.outdated
 	m.disk.outdated = false
-	cached := m.settings.SecondDevices && m.settings.RunDirs
 	switch {
 	case outdated && standing == consensus.Clean && !m.doubtfulMark:
 		m.fail("P10: %v takes for current a disk that lacks a write that it acted on", m)
-	case outdated && cached:
-		m.note("old disk under a cached mark", m, standing)
-	case cached && m.soundMark && standing == consensus.Clean:
-		m.note("cached mark proved its disk", m)
+	case outdated && m.settings.SecondDevices:
+		m.note("old disk beside a second device", m, standing)
+	case m.soundMark && standing == consensus.Clean:
+		m.note("mark proved its disk", m)
 	}
+}
+
+// noteDeadMarkDevice follows a node that has started without its mark, which only a failing disk excuses.
+func (m *member) noteDeadMarkDevice(b *boot) {
+	err := b.core.Status().MarkErr
+	if err == nil {
+		return
+	}
+	if !m.disk.blown && m.disk.cache == nil {
+		m.fail("%v keeps no mark: %v", m, err)
+	}
+	m.note("started with a dead mark device", m)
+	b.keepsMark = false
+	m.soundMark = false
+	m.doubtfulMark = true
 }

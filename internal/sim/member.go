@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"path"
 	"slices"
 	"syscall"
 
@@ -71,7 +72,6 @@ type boot struct {
 	slowHandOvers  uint64 // that have been noted
 	ledKeyless     bool   // a second ago
 	keepsMark      bool
-	flushedMark    bool   // to a second device
 	welcomedBefore uint64 // Status.Welcomed at its start
 }
 
@@ -88,7 +88,6 @@ func (m *member) diskConfig() consensus.DiskConfig {
 	if m.settings.SecondDevices && !slices.Contains(m.hidden, markDir) {
 		config.MarkDir = markDir
 		config.MarkSlots = 3
-		config.MarkRefreshMs = markRefreshMs
 	}
 	return config
 }
@@ -102,7 +101,7 @@ func (m *member) start() {
 	}
 	b := &boot{Replica: m.openReplica(m.disk.store, m.id, new(*m.keys))}
 	b.directory = m.openDirectory(b.Replica)
-	b.keepsMark = m.markPath() != "" && m.hidden == nil
+	b.keepsMark = m.markPath() != "" && !slices.Contains(m.hidden, path.Dir(m.markPath()))
 	if m.forgetful || !b.keepsMark {
 		m.soundMark = false
 	}
@@ -126,6 +125,7 @@ func (m *member) start() {
 		Logger:     slog.New(narrator{slog.DiscardHandler, m}),
 	})
 	m.must(err, "starting consensus")
+	m.noteDeadMarkDevice(b)
 	m.checkNotTakenForCurrent(b)
 	b.welcomedBefore = b.core.Status().Welcomed
 	if !m.spare {
@@ -201,7 +201,7 @@ func (m *member) survives(err error) bool {
 func (m *member) crash(powerCut bool) {
 	dead := m.boot
 	m.boot, m.pausedUntil, m.disk = nil, 0, m.survivors(m.disk, powerCut)
-	if powerCut && m.settings.RunDirs && (dead == nil || !dead.flushedMark) {
+	if powerCut && !m.settings.SecondDevices {
 		m.soundMark = false // It was in memory.
 	}
 	if dead == nil {

@@ -20,7 +20,7 @@ type settings struct {
 
 	Tuning                  consensus.Tuning
 	SegmentBytes, KeepBytes int64
-	// SecondDevices, and RunDirs, say where nodes keep their marks. With both, one is a cache.
+	// SecondDevices, and RunDirs, say where nodes keep their marks. With both, it is the device.
 	SecondDevices, RunDirs bool
 	SliceRecords           uint64
 

@@ -145,7 +145,7 @@ func (m *member) plantMark(from *relic) {
 	m.disk.log = m.develop(files)
 }
 
-// runFromShell restarts the node where it cannot see its mark, or only half of it.
+// runFromShell restarts the node where it cannot see its mark, or only one of the places for it.
 func (m *member) runFromShell() {
 	m.crash(false)
 	m.hidden = pick(m.world, []string{runDir, markDir}, []string{runDir}, []string{markDir})

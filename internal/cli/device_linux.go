@@ -1,0 +1,57 @@
+package cli
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"golang.org/x/sys/unix"
+)
+
+// inMemory reports whether a path is, or once made would be, on a file system that no reboot outlasts.
+func inMemory(path string) bool {
+	var system unix.Statfs_t
+	for path, _ = filepath.Abs(path); unix.Statfs(path, &system) != nil; path = filepath.Dir(path) {
+		if path == filepath.Dir(path) {
+			return false
+		}
+	}
+	kind := uint32(system.Type)
+	return kind == unix.TMPFS_MAGIC || kind == unix.RAMFS_MAGIC
+}
+
+// sameDisk is sameDevice, and also true of two partitions or volumes that share a disk.
+func sameDisk(a, b string) bool {
+	return sameDevice(a, b) || shareADisk(blockDevice(a), blockDevice(b))
+}
+
+// blockDevice returns where the kernel describes the device that holds a path.
+func blockDevice(path string) string {
+	device := deviceOf(path)
+	return fmt.Sprintf("/sys/dev/block/%d:%d", unix.Major(device), unix.Minor(device))
+}
+
+func shareADisk(a, b string) bool {
+	others := disksUnder(b)
+	return slices.ContainsFunc(disksUnder(a), func(disk string) bool { return slices.Contains(others, disk) })
+}
+
+// disksUnder returns the whole disks that a block device is made of, if the kernel tells.
+func disksUnder(device string) (disks []string) {
+	device, err := filepath.EvalSymlinks(device)
+	if err != nil {
+		return nil
+	}
+	if _, err := os.Stat(filepath.Join(device, "partition")); err == nil {
+		device = filepath.Dir(device)
+	}
+	parts, _ := filepath.Glob(filepath.Join(device, "slaves", "*"))
+	if len(parts) == 0 {
+		return []string{device}
+	}
+	for _, part := range parts {
+		disks = append(disks, disksUnder(part)...)
+	}
+	return disks
+}
