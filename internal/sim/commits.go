@@ -13,8 +13,9 @@ import (
 // checkCommit runs when an entry is first applied, and so may be acknowledged.
 // Faults seldom strike at just that instant, so it looks for itself.
 func (r *region) checkCommit(entry consensus.Entry) {
-	const every = 8 // Reading five disks is dear.
-	if entry.Index%every == 0 && r.copiesOf(entry.Proposals[0]) < charter.Majority {
+	// The longest is the least likely to be in a log by chance.
+	longest := slices.MaxFunc(entry.Proposals, func(a, b []byte) int { return len(a) - len(b) })
+	if r.copiesOf(longest) < charter.Majority {
 		r.fail("P1: r%d applies entry %d, which a power cut would now leave on no majority", r.id, entry.Index)
 	}
 	// Of two that believe they lead, one must not answer from what it has.
@@ -25,19 +26,26 @@ func (r *region) checkCommit(entry consensus.Entry) {
 	}
 }
 
-// copiesOf counts the nodes that have synced a proposal, or may have before they
-// lost their data.
+// copiesOf counts the nodes that have synced a proposal, or had before they lost their data.
 func (r *region) copiesOf(proposal []byte) (copies int) {
 	for _, m := range r.members {
-		if copies < charter.Majority && (m.forgetful || m.retired || m.hasSynced(proposal)) {
+		if copies < charter.Majority && (m.syncedLog().holds(proposal) || (m.forgetful || m.retired) && m.hadSynced(proposal)) {
 			copies++
 		}
 	}
 	return copies
 }
 
-func (m *member) hasSynced(proposal []byte) bool {
-	for _, file := range m.photograph(m.disk.log.CrashClone(vfs.CrashCloneCfg{})) {
+func (m *member) syncedLog() image {
+	return m.photograph(m.disk.log.CrashClone(vfs.CrashCloneCfg{}))
+}
+
+func (m *member) hadSynced(proposal []byte) bool {
+	return slices.ContainsFunc(m.pastLogs, func(log image) bool { return log.holds(proposal) })
+}
+
+func (i image) holds(proposal []byte) bool {
+	for _, file := range i {
 		if bytes.Contains(file, proposal) {
 			return true
 		}

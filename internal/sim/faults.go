@@ -120,15 +120,12 @@ func (m *member) backUp() {
 }
 
 // mayForget keeps the faults within what the design tolerates: two of five
-// nodes without their data, of which one does not know it.
-func (m *member) mayForget(unaware bool) bool {
+// nodes without their data, whether or not they know it.
+func (m *member) mayForget() bool {
 	forgetful := 0
 	for _, other := range m.members {
 		if other != m && other.lacksData() {
 			forgetful++
-		}
-		if other != m && other.unaware && unaware {
-			return false
 		}
 	}
 	return forgetful < 2
@@ -140,7 +137,7 @@ func (m *member) lacksData() bool { return m.forgetful || m.replacesDead }
 // forget restarts the node with other data. Old data looks like any other.
 func (m *member) forget(data *backup) {
 	unaware := len(data.log) > 0
-	if !m.mayForget(unaware) {
+	if !m.mayForget() {
 		return
 	}
 	m.note("disk swapped", m, unaware)
@@ -148,6 +145,9 @@ func (m *member) forget(data *backup) {
 		m.note("old disk during a replacement")
 	}
 	m.restart(m.chance(70))
+	if unaware && slices.ContainsFunc(m.members, func(other *member) bool { return other != m && other.unaware }) {
+		m.note("two old disks at once")
+	}
 	m.disk, m.forgetful, m.unaware = m.swapData(m.disk, data), true, unaware
 	m.disk.outdated = data.writes > 0 && data.writes < m.promised
 	if data.foreign {
@@ -162,21 +162,30 @@ func (m *member) oldDisk() {
 }
 
 // ambush is the hardest case for old disks. Entries commit on three nodes, and
-// one of them comes back without those, shut in with the two that missed them.
+// one or two of them come back without those, shut in with the two that missed them.
 func (m *member) ambush() {
 	leader := m.leader()
 	others := slices.DeleteFunc(m.serving(), func(other *member) bool { return other == leader })
 	m.Shuffle(len(others), reflect.Swapper(others))
-	absent, turncoat := others[:2], pick(m.world, others[2], leader)
-	before := pick(m.world, turncoat.copyOwnData(), turncoat.copyOwnData(), &backup{})
+	absent := others[:2]
+	turncoats := pick(m.world, []*member{leader}, others[2:3], others[2:], []*member{leader, others[2]})
+	var before []*backup
+	for _, turncoat := range turncoats {
+		before = append(before, pick(m.world, turncoat.copyOwnData(), turncoat.copyOwnData(), &backup{}))
+	}
 	m.divide(absent, true, true, 10*second)
 	for range 3 {
 		m.wish()
 	}
 	m.after(m.between(200, second), func() {
-		if !m.calm && !turncoat.retired {
-			turncoat.forget(before)
-			m.divide(append(absent[:2:2], turncoat), true, true, m.between(second, 4*second))
+		if m.calm {
+			return
 		}
+		for i, turncoat := range turncoats {
+			if !turncoat.retired {
+				turncoat.forget(before[i])
+			}
+		}
+		m.divide(slices.Concat(absent, turncoats), true, true, m.between(second, 4*second))
 	})
 }

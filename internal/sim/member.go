@@ -50,6 +50,8 @@ type member struct {
 	// soundMark is set while its mark would prove its disk current: it wrote the mark
 	// itself when it was clean, and nothing has since replaced it, outrun it or wiped it.
 	soundMark bool
+	// pastLogs are what it had synced at the end of each boot.
+	pastLogs []image
 	// writes counts those to its log, on any disk, and promised those that it has acted on.
 	writes, promised int
 	// A spare is a machine of another lineage, and no witness watches it. One that
@@ -200,6 +202,9 @@ func (m *member) survives(err error) bool {
 // crash kills the process, and with powerCut, loses what was not synced.
 func (m *member) crash(powerCut bool) {
 	dead := m.boot
+	if dead != nil && !m.spare {
+		m.pastLogs = append(m.pastLogs, m.syncedLog())
+	}
 	m.boot, m.pausedUntil, m.disk = nil, 0, m.survivors(m.disk, powerCut)
 	if powerCut && !m.settings.SecondDevices {
 		m.soundMark = false // It was in memory.

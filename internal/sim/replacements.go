@@ -10,7 +10,7 @@ import (
 // dead already, or else runs on, among the faults, until it has lost its vote.
 // Two may be under way at once, and a successor may be long in coming.
 func (m *member) replace() {
-	if m.replacing == 2 || m.changing || !m.mayForget(false) || m.forgetful {
+	if m.replacing == 2 || m.changing || !m.mayForget() || m.forgetful {
 		return
 	}
 	// A founding that loses a founder must be begun again.

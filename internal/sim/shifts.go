@@ -28,7 +28,9 @@ func (r *region) changeShifts() {
 	for _, m := range absent {
 		m.start()
 		// Without a mark it cannot know that it is sound, so an operator says so.
-		m.later(0, func(b *boot) { _ = b.core.Vouch() })
+		if !m.soundMark {
+			m.later(0, func(b *boot) { m.must(b.core.Vouch(), "vouching for a sound disk") })
+		}
 	}
 	r.await(r.issue(1))
 	r.note("shifts changed")

@@ -18,7 +18,7 @@ import (
 // which rows lie in which table, so only damage to every table, or to the list of
 // them, is sure to be met at the same moment in a replay.
 func (m *member) rotStore() {
-	if m.disk.rotten || !m.mayForget(false) {
+	if m.disk.rotten || !m.mayForget() {
 		return
 	}
 	m.restart(m.chance(50))
@@ -55,7 +55,7 @@ func (m *member) setAside() {
 // rotLog flips a bit in the log of a node that is down. In the newest record
 // that looks like a write cut short, so the node may not know what it has lost.
 func (m *member) rotLog() {
-	if !m.mayForget(true) {
+	if !m.mayForget() {
 		return
 	}
 	m.restart(true)
@@ -102,7 +102,7 @@ func (m *member) restoreAlone() {
 	}
 	kept := m.takeBackup(from.boot.Store)
 	m.after(m.between(0, 2*second), func() {
-		if !m.calm && !m.retired && m.mayForget(false) {
+		if !m.calm && !m.retired && m.mayForget() {
 			m.forget(&backup{})
 			m.seed(kept)
 			m.note("node restored", m)

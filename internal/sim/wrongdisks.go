@@ -35,7 +35,7 @@ func (m *member) foreignDisk() {
 		m.fail("P10: %v is given a disk of %s, lineage %v, and changes it or says %v", m, foreign.owner, foreign.lineage, err)
 	}
 	m.disk = own
-	if len(data.log) > 0 && m.chance(30) && m.mayForget(false) {
+	if len(data.log) > 0 && m.chance(30) && m.mayForget() {
 		m.disk = m.swapData(own, &data)
 		m.forgetful = true
 		m.unaware = false
@@ -201,7 +201,7 @@ func (m *member) comeHome(left *relic) {
 		m.wish()
 	}
 	m.after(m.between(200, second), func() {
-		if m.calm || m.retired || m.meddled || !m.mayForget(true) {
+		if m.calm || m.retired || m.meddled || !m.mayForget() {
 			return
 		}
 		m.note("old disk back with its mark", m)
