@@ -5,6 +5,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"sync"
 	"testing"
 	"time"
 )
@@ -83,4 +84,78 @@ func TestAnOpenTillStartsAfreshAfterARestore(t *testing.T) {
 	till.see("Live", "2 payments: 5.00")
 	till.press("Refund")
 	till.see("Was paid")
+}
+
+// A story is told across a restore of Skerry. It calls backup and then restore, and each returns when that is over.
+type story func(t *testing.T, w *world, backup, restore func())
+
+// A meeting holds every story until something has been done to their world.
+type meeting struct {
+	arrived sync.WaitGroup
+	over    chan struct{}
+}
+
+// The stories share a world and its one restore, since no other test could share a world that forgets.
+func TestThePagesBelieveNothingThatARestoreForgot(t *testing.T) {
+	stories := map[string]story{
+		"a refund pays nobody else": aRefundPaysNobodyElse,
+	}
+	w := must(newWorld())(t)
+	t.Cleanup(func() { w.Close() })
+	backup, restore := &meeting{over: make(chan struct{})}, &meeting{over: make(chan struct{})}
+	endBackup := sync.OnceFunc(func() { close(backup.over) })
+	var told sync.WaitGroup
+	defer told.Wait()
+	defer close(restore.over)
+	defer endBackup()
+	for name, tell := range stories {
+		backup.arrived.Add(1)
+		restore.arrived.Add(1)
+		told.Go(func() {
+			// A story that fails, or is not run, must hold nobody up.
+			atBackup, atRestore := sync.OnceFunc(backup.arrived.Done), sync.OnceFunc(restore.arrived.Done)
+			defer atBackup()
+			defer atRestore()
+			t.Run(name, func(t *testing.T) {
+				tell(t, w, func() { atBackup(); <-backup.over }, func() { atRestore(); <-restore.over })
+			})
+		})
+	}
+
+	backup.arrived.Wait()
+	w.run(t, "backup", "make", "--region", "skerry", "backup")
+	endBackup()
+	restore.arrived.Wait()
+	fence := w.restoreSkerry(t, "backup")
+	w.decree(t, "amend", "skerry", "--restart", "--fence", fence)
+	w.decree(t, "reconcile", "skerry", "--fence", fence)
+}
+
+// A refund names its payment by a line's number, which a restore gives to another payment.
+func aRefundPaysNobodyElse(t *testing.T, w *world, backup, restore func()) {
+	ada, bram, dag := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.skerry, "Bram"), w.enrol(t, w.skerry, "Dag")
+	till := bram.till()
+	backup()
+	w.pays(ada, bram, 20_00, "oars")
+	till.press("Refund")
+	till.see("Was paid", ada.address)
+	ada.open("about:blank")
+	restore()
+
+	dag.review(bram.address, "50", "a sail")
+	dag.press("Pay 50.00")
+	dag.see("Paid 50.00")
+	till.press("Give the refund")
+	till.await(`return document.querySelector(".verdict:not(.wait)")`)
+	dag.has(50_00)
+	till.lacks("Refunded")
+
+	// A form that is opened now is for the payment that it shows.
+	till.press("Close")
+	till.see("1 payment: 50.00")
+	till.press("Refund")
+	till.see("Was paid", dag.address)
+	till.press("Give the refund")
+	till.see("Refunded 50.00")
+	dag.has(100_00)
 }

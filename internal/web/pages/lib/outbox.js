@@ -70,12 +70,13 @@ export class Outbox extends EventTarget {
 
   /**
    * Returns once the order is saved. If one with that id already is, that one stands. `about` is for the screens, except
-   * that an order which is `lasting` never expires and is sent from any screen.
+   * that an order which is `lasting` never expires and is sent from any screen, and that one with a region's `pin` is
+   * signed for that generation alone.
    */
   async give(account, id, body, about) {
     const notAfter = about.lasting ? 0 : (await account.region.time()) + orderLife;
     async function sign() {
-      const region = { ...account.region }; // A new charter must not come between the two signatures.
+      const region = { ...account.region, ...about.pin }; // A new charter must not come between the two signatures.
       return {
         bytes: await signOrder({ ...account, region }, id, body, notAfter),
         cancellation: await signOrder({ ...account, region }, id, body, longExpired),
@@ -95,7 +96,7 @@ export class Outbox extends EventTarget {
       saved && saved.state !== "declined" ? resumed(saved) : fresh,
     );
     this.#sending.add(id);
-    if (this.get(id)?.state !== "unknown") this.#pursue(entry, sign);
+    if (this.get(id)?.state !== "unknown") this.#pursue(entry, about.pin ? undefined : sign);
   }
 
   /** Sends an order until the signal aborts. */

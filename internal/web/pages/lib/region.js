@@ -72,6 +72,19 @@ export class Region {
     return this.learning;
   }
 
+  /**
+   * Returns [what `read` finds, a pin]. A restore gives lines' numbers to others and frees ids, so an order that rests on
+   * such a finding must carry the pin. It is then signed for no later generation than the one that was read.
+   */
+  async pin(read) {
+    for (;;) {
+      const { generation } = this;
+      const found = await read();
+      await this.learning;
+      if (generation === this.generation) return [found, { generation }];
+    }
+  }
+
   /** Asks for JSON, again and again for a few seconds, until the region answers or declines. */
   async ask(path, options) {
     const backoff = new Backoff();

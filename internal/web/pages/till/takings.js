@@ -64,7 +64,9 @@ function saleRow(line, refunded, mayRefund) {
 export async function refund(till, query, signal) {
   const { account } = till.day;
   const next = { seq: Number(query.seq) + 1, history: query.history };
-  const [line] = (await account.ask(`/history?${cursor("before", next)}&newest_first=true&limit=1`)).lines;
+  const read = () => account.ask(`/history?${cursor("before", next)}&newest_first=true&limit=1`);
+  const [page, pin] = await account.region.pin(read);
+  const [line] = page.lines;
   if (line?.seq !== Number(query.seq)) throw new Error("The account has no such payment.");
   const details = [
     ["To", line.counterparty],
@@ -76,7 +78,7 @@ export async function refund(till, query, signal) {
     return [
       account,
       orders.refund(line.seq, amount, line.memo),
-      { title: "Refund", done: "Refunded", amount, facts: details },
+      { title: "Refund", done: "Refunded", amount, facts: details, pin },
     ];
   }
   return [
