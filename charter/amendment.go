@@ -21,6 +21,9 @@ type Amendment struct {
 	// Fence is the number of the fence that a restored region is behind, if this
 	// raises its generation on that account.
 	Fence Time `json:"fence,omitempty"`
+	// Destroyed goes with Fence. It is the trustees' word that the region's former machines
+	// can never start again, so that it need not wait out [Charter.MaxOutage].
+	Destroyed bool `json:"destroyed,omitempty"`
 	// Trustees replaces the trustees. The outgoing ones sign.
 	Trustees *Trustees `json:"trustees,omitempty"`
 	// Mends ends a fork: the trustees have brought every branch to the charter
@@ -107,6 +110,8 @@ func (c *Charter) Preview(amendment Amendment) (*Charter, error) {
 		return nil, fmt.Errorf("%w: amendment %d amends the charter %.16s…, and this one is %.16s…", ErrForked, amendment.Number, amendment.Amends, c.Hash())
 	case amendment.Fence != 0 && !c.RestartedBy(amendment):
 		return nil, errors.New("an amendment that names a fence must raise a region's generation")
+	case amendment.Destroyed && amendment.Fence == 0:
+		return nil, errors.New("an amendment that says a region's former machines are destroyed must name its fence")
 	}
 	amended := *c
 	amended.Number = amendment.Number

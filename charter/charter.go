@@ -12,10 +12,12 @@
 package charter
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"regexp"
 	"slices"
+	"time"
 )
 
 const (
@@ -40,8 +42,10 @@ type Charter struct {
 	Currency Currency  `json:"currency"`
 	Trustees Trustees  `json:"trustees"`
 	// Authority is the PEM certificate that clients check nodes' APIs against.
-	Authority string   `json:"authority,omitempty"`
-	Regions   []Region `json:"regions"`
+	Authority string `json:"authority,omitempty"`
+	// MaxOutageSeconds is [Charter.MaxOutage], or zero for the default.
+	MaxOutageSeconds uint32   `json:"max_outage_seconds,omitempty"`
+	Regions          []Region `json:"regions"`
 	// Number counts the amendments applied.
 	Number uint64 `json:"-"`
 	// Mended is the number of the last amendment that ended a fork.
@@ -95,6 +99,20 @@ type Node struct {
 	Peer          string `json:"peer"`      // host:port for its own region's nodes
 	Link          string `json:"link"`      // host:port for other regions
 	API           string `json:"api"`       // host:port for members
+}
+
+const (
+	// DefaultMaxOutage outlasts an ordinary power cut.
+	DefaultMaxOutage = 24 * time.Hour
+	// LeastMaxOutage is twice as long as an idle region's log may be silent.
+	LeastMaxOutage = 20 * time.Second
+)
+
+// MaxOutage is how long a region may be off and yet go on by itself. After longer it waits
+// for its operator's word, since it may have been restored on other machines. A restored
+// region waits as long before it spends, so machines that stay off until then spend nothing.
+func (c *Charter) MaxOutage() time.Duration {
+	return cmp.Or(time.Duration(c.MaxOutageSeconds)*time.Second, DefaultMaxOutage)
 }
 
 // Region returns the region with that id, or nil.
@@ -194,6 +212,8 @@ func (c *Charter) checkShape() error {
 		return fmt.Errorf("%d trustees cannot form a quorum of %d", len(c.Trustees.Keys), c.Trustees.Quorum)
 	case len(c.Trustees.Keys) > maxTrustees:
 		return fmt.Errorf("a charter has at most %d trustees", maxTrustees)
+	case c.MaxOutage() < LeastMaxOutage:
+		return fmt.Errorf("the longest outage that needs no operator is at least %v", LeastMaxOutage)
 	case len(c.Regions) == 0:
 		return errors.New("the charter has no region")
 	}

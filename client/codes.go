@@ -78,7 +78,7 @@ var meanings = map[Code]meaning{
 	CodeNoRegion:         {NotNow, http.StatusBadRequest},          // An amendment adds the region.
 	CodeUnknownAccount:   {NotNow, http.StatusUnprocessableEntity}, // The account is opened.
 	CodeNotEntitled:      {NotNow, http.StatusForbidden},           // The key is added, or its holder appointed.
-	CodeFenced:           {NotNow, http.StatusConflict},            // The trustees lift the fence.
+	CodeFenced:           {NotNow, http.StatusConflict},            // The trustees lift the fence, or an operator reopens the region.
 	CodeBeforeRestore:    {NotNow, http.StatusConflict},            // A better backup shows that it was applied.
 	CodeFutureGeneration: {NotNow, http.StatusConflict},            // The amendment that restarts the region arrives.
 	CodePassExpired:      {NotNow, http.StatusUnauthorized},        // A clock is put right.

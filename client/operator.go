@@ -145,6 +145,13 @@ func (c *Client) ConfirmTime(ctx context.Context, now charter.Time) error {
 	return err
 }
 
+// Reopen lets a region go on that was off for longer than its charter's MaxOutage, and does
+// nothing to any other. If it has been restored on other machines, both can then spend the same money.
+func (c *Client) Reopen(ctx context.Context) error {
+	_, err := c.fetch(ctx, postJSON("/v1/reopen", struct{}{}))
+	return err
+}
+
 // SetLinks pauses or resumes the region's links to the peers named, or else all.
 func (c *Client) SetLinks(ctx context.Context, paused bool, peers ...charter.RegionID) error {
 	_, err := c.fetch(ctx, postJSON("/v1/links", Links{paused, peers}))

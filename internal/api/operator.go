@@ -38,6 +38,7 @@ func (s *Server) addOperatorRoutes() {
 	serve(s, s.tending("POST /v1/node/dismiss", "dismiss", "Stop waiting for a dead node that is being replaced"), s.dismiss)
 	serve(s, s.tending("POST /v1/node/handover", "handOver", "Pass leadership on, if this node has it"), s.handOver)
 	serve(s, s.operating("POST /v1/time", "confirmTime", "Tell the leader that the nodes' clocks are right"), s.confirmTime)
+	serve(s, s.operating("POST /v1/reopen", "reopen", "Say that a region which was long off has not been restored elsewhere"), s.reopen)
 	serve(s, s.tending("POST /v1/node/clock", "skewClock", "Set a rehearsing node's clock wrong"), s.skewClock)
 
 	s.addBackupRoutes()
@@ -133,6 +134,11 @@ func (s *Server) confirmTime(ctx context.Context, in *struct{ Body client.Confir
 	}
 	s.log.Warn("an operator confirmed the time", "time", in.Body.Time.UTC(), "key", bearer(ctx))
 	return done{}, nil
+}
+
+func (s *Server) reopen(ctx context.Context, _ *struct{}) (done, error) {
+	s.log.Warn("an operator said that the region has not been restored on other machines", "key", bearer(ctx))
+	return done{}, s.node.Reopen(ctx)
 }
 
 func (s *Server) skewClock(_ context.Context, in *struct{ Body client.Clock }) (done, error) {

@@ -57,6 +57,8 @@ func (s *Server) publicStatus(c consensus.Status) client.Status {
 	s.node.Glance(func(view ledger.View) error {
 		if fence := view.Totals().Fence; fence.Up {
 			status.Fenced = "the whole region was restored from a backup, on these machines or on others"
+		} else if fence.Hold.On() {
+			status.Fenced = "it was off for a long time, and waits for its operator's word that it has not been restored on other machines"
 		}
 		return nil
 	})

@@ -9,21 +9,22 @@ import (
 )
 
 type amendCommand struct {
-	From    string       `arg:"" optional:"" name:"directory" help:"A region's directory in the roll, as the region should now be. With --quorum, the roll itself; with --restart, just the region's name."`
-	Reason  string       `required:"" help:"Kept in the charter for ever."`
-	Quorum  int          `xor:"what" help:"Replace the trustees with those in the roll, of whom so many decide."`
-	Restart bool         `xor:"what" help:"Begin the region's streams afresh, after a restore or a fork."`
-	Mend    bool         `xor:"what" help:"End a fork of the charter, once every branch shows the same hash."`
-	Stolen  bool         `xor:"what" name:"stolen-keys" help:"Make the region's old checkpoint keys void, and begin its streams afresh. The roll must have five new ones."`
-	Fence   charter.Time `placeholder:"NUMBER" help:"With --restart after a restore: the fence's number, which status shows."`
-	Draft   draftFlags   `embed:""`
+	From      string       `arg:"" optional:"" name:"directory" help:"A region's directory in the roll, as the region should now be. With --quorum, the roll itself; with --restart, just the region's name."`
+	Reason    string       `required:"" help:"Kept in the charter for ever."`
+	Quorum    int          `xor:"what" help:"Replace the trustees with those in the roll, of whom so many decide."`
+	Restart   bool         `xor:"what" help:"Begin the region's streams afresh, after a restore or a fork."`
+	Mend      bool         `xor:"what" help:"End a fork of the charter, once every branch shows the same hash."`
+	Stolen    bool         `xor:"what" name:"stolen-keys" help:"Make the region's old checkpoint keys void, and begin its streams afresh. The roll must have five new ones."`
+	Fence     charter.Time `placeholder:"NUMBER" help:"With --restart after a restore: the fence's number, which status shows."`
+	Destroyed bool         `help:"With --fence: state that the former machines can never start again, so that the region need not wait to spend."`
+	Draft     draftFlags   `embed:""`
 }
 
 func (c amendCommand) Run(s *session) (err error) {
 	if err := s.readCharter(); err != nil {
 		return err
 	}
-	amendment := s.charter.Next(charter.Amendment{Reason: c.Reason, Fence: c.Fence, Mends: c.Mend})
+	amendment := s.charter.Next(charter.Amendment{Reason: c.Reason, Fence: c.Fence, Destroyed: c.Destroyed, Mends: c.Mend})
 	switch entry := s.entryFor(filepath.Base(c.From)); {
 	case c.Mend:
 	case c.From == "":

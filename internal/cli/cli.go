@@ -76,6 +76,7 @@ type commands struct {
 	Vouch    vouchCommand    `cmd:"" group:"Operators" help:"Tell a waiting node that its disk is current."`
 	Excuse   excuseCommand   `cmd:"" group:"Operators" help:"Restart a region without a fifth node that is dead."`
 	Dismiss  dismissCommand  `cmd:"" group:"Operators" help:"Stop waiting for a dead node that is being replaced."`
+	Reopen   reopenCommand   `cmd:"" group:"Operators" help:"Let a region go on after a long outage, if it has not been restored elsewhere."`
 	Stepdown stepdownCommand `cmd:"" group:"Operators" help:"Have the leader hand over to another node."`
 
 	ConfirmTime confirmTimeCommand `cmd:"" group:"Operators" help:"Tell a region that its nodes' clocks are right."`

@@ -60,6 +60,7 @@ func describeCharter(c *charter.Charter) string {
 	p.line("%q, network %s, with %s.", c.Name, c.Network, count(c.Number, "amendment"))
 	p.line("Its currency is %s, with %d decimals.", c.Currency.Code, c.Currency.Decimals)
 	p.line("Members' devices trust the authority whose authority.crt has the SHA-256 %x.", sha256.Sum256([]byte(c.Authority)))
+	p.line("A region that was off for more than %v waits for its operator, and a restored one waits as long before it spends.", c.MaxOutage())
 	describeTrustees(&p, c.Trustees)
 	for _, region := range c.Regions {
 		describeRegion(&p, &charter.Region{}, &region)
@@ -89,6 +90,9 @@ func describeAmendment(before *charter.Charter, amendment charter.Amendment) str
 		p.line("It is for the restore behind fence %d, and for no other. Any other copy of the region stops taking payments: never sign this for a rehearsal.", amendment.Fence)
 	} else if before.RestartedBy(amendment) {
 		p.line("It names no fence, so it is for a fork or a theft. It cannot help to lift the fence of a restored region.")
+	}
+	if amendment.Destroyed {
+		p.line("It states that the region's former machines are DESTROYED. If three can start, members may spend the same money twice.")
 	}
 	return strings.TrimSuffix(p.String(), "\n")
 }

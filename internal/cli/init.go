@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"net"
 	"os"
 	"path/filepath"
@@ -117,16 +118,22 @@ type initCharterCommand struct {
 	Decimals int        `default:"2"`
 	Quorum   int        `required:"" help:"How many trustees decide."`
 	Draft    draftFlags `embed:""`
+
+	MaxOutage time.Duration `default:"24h" help:"A region that was off for longer waits for its operator, and a restored one waits this long before it spends."`
 }
 
 func (c initCharterCommand) Run(s *session) error {
+	if c.MaxOutage < charter.LeastMaxOutage || c.MaxOutage.Seconds() > math.MaxUint32 {
+		return usagef("--max-outage must be at least %v, and less than 136 years", charter.LeastMaxOutage)
+	}
 	authority, err := os.ReadFile(filepath.Join(c.Roll, home.AuthorityFile))
 	if err != nil {
 		return err
 	}
 	founding := &charter.Charter{
 		Network: charter.NewNetworkID(), Name: c.Name, Authority: string(authority),
-		Currency: charter.Currency{Code: c.Currency, Decimals: c.Decimals},
+		Currency:         charter.Currency{Code: c.Currency, Decimals: c.Decimals},
+		MaxOutageSeconds: uint32(c.MaxOutage.Seconds()),
 	}
 	if founding.Trustees, err = home.RollTrustees(c.Roll, c.Quorum); err != nil {
 		return err

@@ -9,6 +9,7 @@ import (
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/internal/home"
+	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/node"
 )
 
@@ -33,6 +34,21 @@ func describeLineages(groups map[string][]charter.NodeID) string {
 		parts = append(parts, fmt.Sprintf("%s on nodes %v", lineage, groups[lineage]))
 	}
 	return strings.Join(parts, ", and ")
+}
+
+// leftBehind reports whether a node is of another lineage than the one that the charter last
+// gave its region to. A newer restore is too, until its amendment has been signed.
+func leftBehind(c *charter.Charter, region charter.RegionID, node nodeAnswer) bool {
+	var lineage consensus.Lineage
+	if lineage.UnmarshalText([]byte(node.Lineage)) != nil || lineage == 0 {
+		return false
+	}
+	for past := range c.History() {
+		if made := past.MadeBy(); made.Fence != 0 && made.Region.ID == region {
+			return made.Fence != ledger.FenceNumber(uint64(lineage))
+		}
+	}
+	return false
 }
 
 // undisputedLineage returns the lineage of a region's nodes, or zero if they may be
@@ -66,6 +82,9 @@ func (s *session) joinLineage(h *home.Home, named consensus.Lineage) (consensus.
 	nodes, err := s.askRegionOf(h)
 	if err != nil {
 		return 0, err
+	}
+	if slices.ContainsFunc(nodes, func(node nodeAnswer) bool { return leftBehind(s.charter, config.Region, node) }) {
+		return 0, nil
 	}
 	lineage, err := undisputedLineage(nodes)
 	if err != nil || lineage == 0 {

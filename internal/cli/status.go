@@ -33,6 +33,8 @@ type regionStatus struct {
 	Healthy bool         `json:"healthy"`
 	Verdict string       `json:"verdict"`
 	Nodes   []nodeAnswer `json:"nodes"`
+
+	leftBehind bool // some node is not of the lineage that the charter names
 }
 
 func (c statusCommand) Run(s *session) error {
@@ -45,9 +47,9 @@ func (c statusCommand) Run(s *session) error {
 	var asking sync.WaitGroup
 	for i, region := range regions {
 		asking.Go(func() {
-			for statuses[i] = statusOf(s.ctx, region); c.Wait && !statuses[i].Healthy && patience.Err() == nil; {
+			for statuses[i] = statusOf(s.ctx, s.charter, region); c.Wait && !statuses[i].Healthy && patience.Err() == nil; {
 				time.Sleep(100 * time.Millisecond)
-				statuses[i] = statusOf(s.ctx, region)
+				statuses[i] = statusOf(s.ctx, s.charter, region)
 			}
 		})
 	}
@@ -85,7 +87,7 @@ func askNodes(ctx context.Context, region *client.Client) []nodeAnswer {
 	return answers
 }
 
-func statusOf(ctx context.Context, by *actor) regionStatus {
+func statusOf(ctx context.Context, held *charter.Charter, by *actor) regionStatus {
 	status := regionStatus{Region: by.region.Name, Nodes: askNodes(ctx, by.Client)}
 	for i, answer := range status.Nodes {
 		if answer.Error == "" && (answer.Region != by.region.Name || answer.Node != by.region.Nodes[i].ID) {
@@ -94,6 +96,7 @@ func statusOf(ctx context.Context, by *actor) regionStatus {
 			status.Nodes[i] = nodeAnswer{Address: answer.Address, Error: stranger}
 		}
 		status.Nodes[i].Node = by.region.Nodes[i].ID
+		status.leftBehind = status.leftBehind || leftBehind(held, by.region.ID, status.Nodes[i])
 	}
 	return status.judged()
 }
@@ -114,6 +117,8 @@ func (status regionStatus) judged() regionStatus {
 		status.Verdict = "is NOT ANSWERING"
 	case fenced != "":
 		status.Verdict = "is FENCED, and takes no payments: " + fenced
+	case status.leftBehind:
+		status.Verdict = `is of ANOTHER LINEAGE than your charter names. Unless "islandline charter --update" ends this, these machines were given up for lost: switch them off`
 	case slices.ContainsFunc(status.Nodes, func(node nodeAnswer) bool { return node.DiskFull }):
 		status.Verdict = "is FULL, and takes no new orders from members until three disks have room"
 	case ready < charter.RegionSize:

@@ -46,7 +46,7 @@ type Run struct {
 	Bookmark []byte
 }
 
-// An Entry is a group of proposals that were committed together.
+// An Entry is a group of proposals that were committed together. One that ends an outage may have none.
 type Entry struct {
 	Index uint64
 	// Time is the region's date, in Unix milliseconds. It can jump either way.
@@ -54,6 +54,8 @@ type Entry struct {
 	// Elapsed is how many milliseconds the region has been seen to run. It never
 	// falls, and no wall clock moves it, so it is the one to measure a period by.
 	Elapsed int64
+	// Outage is how many milliseconds the region was off just before this entry, or zero.
+	Outage int64
 	// Proposals may be kept, but not changed.
 	Proposals [][]byte
 	// Prepared is nil, or what a Preparer made of each proposal.

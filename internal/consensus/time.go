@@ -39,6 +39,8 @@ type timekeeping struct {
 	// clients hear, since the log of a node that is catching up is in the past.
 	told   agedStamp
 	toldAt int64
+	// startedBy is the latest date at which this process can have started.
+	startedBy int64
 }
 
 // recallStamp finds the newest stamp when the node starts. How long ago that
@@ -55,6 +57,7 @@ func (c *Core) recallStamp() error {
 			break
 		}
 	}
+	c.time.startedBy = c.time.logged.StartedBy(c.config.Wall())
 	return nil
 }
 
@@ -110,7 +113,9 @@ func (c *Core) clockOf(p *peer, steady int64) (reading int64, known bool) {
 
 // nextStamp returns the stamp for an entry made at a reading of the steady clock.
 func (c *Core) nextStamp(steady int64) clock.Stamp {
-	return c.time.logged.Next(steady-c.time.logged.madeBy, c.readings(steady))
+	next := c.time.logged.Next(steady-c.time.logged.madeBy, c.readings(steady))
+	next.Outage = c.time.logged.OutageUntil(next, c.time.startedBy)
+	return next
 }
 
 // proposeStamped appends entries that bear a stamp made at that reading.
@@ -168,6 +173,7 @@ func (c *Core) ConfirmTime(date int64) (index uint64, err error) {
 	if !ok {
 		return 0, fmt.Errorf("no majority of the nodes' clocks is within %v of that time", clock.Tolerance*time.Millisecond)
 	}
+	confirmed.Outage = c.time.logged.OutageUntil(confirmed, c.time.startedBy)
 	if !c.proposeStamped(confirmed, steady, proposalsEntry(Urgent, confirmed, nil, 0)) {
 		return 0, errors.New("this node is handing over the lead")
 	}

@@ -8,7 +8,10 @@ import (
 
 // Releasable reports whether Release has work to do.
 func (l *Ledger) Releasable() bool {
-	return !l.summary.Fence.Up && (slices.ContainsFunc(l.peers, (*peer).releasable) || slices.ContainsFunc(l.peers, (*peer).mayShelve))
+	if l.summary.Fence.Up || l.summary.Fence.Hold.On() {
+		return false
+	}
+	return slices.ContainsFunc(l.peers, (*peer).releasable) || slices.ContainsFunc(l.peers, (*peer).mayShelve)
 }
 
 func (p *peer) releasable() bool { return p.unrestated != 0 || !p.unasked.Empty() || p.mayAdmit() }

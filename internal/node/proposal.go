@@ -22,6 +22,7 @@ const (
 	kindExhibits    = 9  // exhibits behind their length, and then a proposal of orders, slices or a release
 	kindCloseVolume = 10 // the volume's number
 	kindSeal        = 11 // a volume's seal
+	kindReopen      = 12 // the elapsed time at which the hold that is to end began
 )
 
 // Every replica must make the same of every proposal, whatever its version. So a version

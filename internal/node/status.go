@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"sync/atomic"
+	"time"
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/consensus"
@@ -100,7 +101,10 @@ func (n *Node) alarms(disk Disk) (alarms []Alarm) {
 		raise("key_missing", "the charter names a key that this node does not hold: restart it if it has rotated since it started, and otherwise rotate it again")
 	}
 	if fence := n.fence.Load(); fence.Up {
-		raise("fenced", "read-only since it was restored from a backup. If that was on other machines, stop these. Otherwise %s", nextStep(fence))
+		raise("fenced", "read-only since it was restored from a backup. If that was on other machines, stop these. Otherwise %s", nextStep(fence, n.Elapsed()))
+	}
+	if hold := n.fence.Load().Hold; hold.On() {
+		raise("on_hold", "read-only since it was off for %s. If it has been restored on other machines, stop these. Otherwise run `islandline reopen`", roughly(hold.Outage))
 	}
 	err := n.Glance(func(view ledger.View) error {
 		if rivals := view.Rivals(held); len(rivals) > 0 {
@@ -129,12 +133,15 @@ func (n *Node) alarms(disk Disk) (alarms []Alarm) {
 	return alarms
 }
 
-func nextStep(fence *ledger.Fence) string {
+func nextStep(fence *ledger.Fence, elapsed int64) string {
 	switch {
 	case fence.Unnumbered():
 		return "its founders must start"
 	case fence.Generation == 0:
 		return fmt.Sprintf("the trustees must first restart its streams for fence %d", fence.Number)
+	case fence.WaitSeconds(elapsed) > 0:
+		wait := time.Duration(fence.WaitSeconds(elapsed)) * time.Second
+		return fmt.Sprintf("its former machines could still start and spend, so it must run for %v more before the trustees reconcile fence %d", wait, fence.Number)
 	}
 	return fmt.Sprintf("once every revocation, recovery and freeze since the backup is made again, the trustees must reconcile fence %d", fence.Number)
 }

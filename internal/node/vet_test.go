@@ -67,7 +67,7 @@ func liftFence(t *testing.T, region *nodetest.Region) {
 	})
 	entry := *region.Network.Charter.Region(region.ID)
 	entry.Generation++
-	restart := region.Network.Charter.Next(charter.Amendment{Region: &entry, Fence: fence.Number})
+	restart := region.Network.Charter.Next(charter.Amendment{Region: &entry, Fence: fence.Number, Destroyed: true})
 	submitToAll(t, region, region.Network.Sign(restart.Draft()))
 	lift := region.Sign(charter.Treasury, order.Reconcile{Fence: fence.Number}).Order
 	lift.Generation = entry.Generation

@@ -92,6 +92,10 @@ func (e *errand) send() {
 func (e *errand) rule(answer node.Answer, fence ledger.Fence) {
 	decided, void := answer.Err == nil && !answer.Replayed, e.signed.Generation < fence.Generation
 	switch fenced := fence.Up; {
+	case answer.Err == ledger.ErrOnHold && !fence.Hold.On(), decided && fence.Hold.On():
+		e.fail("P7: order %v got %+v, and the hold was %+v", e.signed.ID, answer, fence.Hold)
+	case answer.Err == ledger.ErrOnHold:
+		return // It says nothing of the order.
 	case errors.Is(answer.Err, ledger.ErrFenced) && !fenced, decided && fenced && !passesFence(e.signed.Body):
 		e.fail("P7: order %v got %+v, and the fence was up: %t", e.signed.ID, answer, fenced)
 	case decided && void, answer.Err == ledger.ErrBeforeRestore && !void:
@@ -117,6 +121,9 @@ func passesFence(body order.Body) bool {
 func (e *errand) lastRuling() node.Answer { return e.rulings[len(e.rulings)-1] }
 
 func (e *errand) hear(answer node.Answer) {
+	if answer.Err == ledger.ErrOnHold {
+		return // The member tries again.
+	}
 	if answer.Err == node.ErrUnknown {
 		return // The receipt is out of that node's reach.
 	}

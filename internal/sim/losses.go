@@ -12,7 +12,7 @@ import (
 func (r *region) raiseGeneration(fence charter.Time) {
 	entry := *r.charter.Region(r.id)
 	entry.Generation++
-	r.amendCharter(charter.Amendment{Region: &entry, Fence: fence}, r.network.Trustees)
+	r.amendCharter(charter.Amendment{Region: &entry, Fence: fence, Destroyed: fence != 0}, r.network.Trustees)
 	r.press()
 }
 

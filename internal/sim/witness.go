@@ -101,7 +101,7 @@ func sameAnswer(a, b node.Answer) bool {
 }
 
 func sameEntry(a, b consensus.Entry) bool {
-	return a.Index == b.Index && a.Time == b.Time && a.Elapsed == b.Elapsed && slices.EqualFunc(a.Proposals, b.Proposals, bytes.Equal)
+	return a.Index == b.Index && a.Time == b.Time && a.Elapsed == b.Elapsed && a.Outage == b.Outage && slices.EqualFunc(a.Proposals, b.Proposals, bytes.Equal)
 }
 
 // upTo returns how many of the entries witnessed are at or below an index.
@@ -113,6 +113,13 @@ func (w *witness) digestAt(index uint64) store.Digest { return w.entries[w.upTo(
 
 func (w *witness) apply(entry consensus.Entry) {
 	w.region.judgeTime(entry, w.entries[len(w.entries)-1].Entry)
+	if entry.Outage > 0 {
+		bare := entry
+		bare.Proposals, bare.Prepared = nil, nil
+		_, err := w.Apply(consensus.Run{Entries: []consensus.Entry{bare}, Index: entry.Index})
+		w.region.must(err, "the witness")
+		w.region.after(second/4, w.reopen)
+	}
 	var results []any
 	for _, proposal := range entry.Proposals {
 		fence := w.fence()
@@ -153,6 +160,18 @@ func (w *witness) followOrder(view *store.View, proposal []byte, answer node.Ans
 	w.region.checkTrustees(signed)
 	if answer.Receipt.Refusal == ledger.Accepted {
 		w.rules.followOrder(view, signed)
+	}
+}
+
+// reopen is the operator's word after a long outage, given until the region has taken it.
+func (w *witness) reopen() {
+	r := w.region
+	if r.witness != w {
+		return
+	}
+	if hold := w.fence().Hold; hold.On() {
+		r.anyMember().propose(node.ProposeReopen(hold), consensus.Urgent, func(any) { r.note("region reopened") })
+		r.after(second/4, w.reopen)
 	}
 }
 

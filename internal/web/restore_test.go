@@ -67,7 +67,7 @@ func TestAnOpenTillStartsAfreshAfterARestore(t *testing.T) {
 	ada.open("about:blank")
 	fence := w.restoreSkerry(t, "backup")
 	till.see("Live", "1 payment: 1.00")
-	w.decree(t, "amend", "skerry", "--restart", "--fence", fence)
+	w.decree(t, "amend", "skerry", "--restart", "--fence", fence, "--destroyed")
 	w.decree(t, "reconcile", "skerry", "--fence", fence)
 
 	// The new sale takes the forgotten one's number.

@@ -70,6 +70,10 @@ func (d *Demo) start(ctx context.Context) (err error) {
 		return err
 	}
 	for i, region := range d.Network.Regions {
+		// A demo may have been off for days. It is its own operator, and restores no region.
+		if err := region.Client().As(region.Operator).Reopen(ctx); err != nil {
+			return fmt.Errorf("reopening %s: %w", region.Name, err)
+		}
 		if err := d.settle(ctx, region, tradesOf(i, region.Name)); err != nil {
 			return fmt.Errorf("opening the sample accounts of %s: %w", region.Name, err)
 		}

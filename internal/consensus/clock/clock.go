@@ -16,7 +16,10 @@
 // travel. So a date that is only a little ahead waits for the clocks to catch up.
 package clock
 
-import "slices"
+import (
+	"math"
+	"slices"
+)
 
 const (
 	// Tolerance is how far apart clocks may be and still agree. A quartz clock
@@ -25,6 +28,8 @@ const (
 	// jitter is the most that is put down to a late reading, and not to a jump.
 	// A leader resigns long before its followers' words are that late.
 	jitter = 10 * 1000
+	// quiet is the longest time between two stamps that is no outage. An idle leader makes one every ten seconds.
+	quiet = 15 * 1000
 )
 
 // A Stamp is a region's time at one instant. The zero Stamp comes before the first.
@@ -40,6 +45,8 @@ type Stamp struct {
 	// Doubt is how much longer a jump is worth an alarm. It begins as the size of the
 	// jump, so that a power cut is soon forgotten and a wrong year is not.
 	Doubt int64
+	// Outage is how long the region was off just before this stamp, or zero. See [Stamp.OutageUntil].
+	Outage int64
 	// Set is false until clocks first agree. Until then Date is a guess.
 	Set bool
 }
@@ -62,6 +69,7 @@ func (s Stamp) After(elapsed int64) Stamp {
 	if s.Doubt == 0 {
 		s.Jumped = 0
 	}
+	s.Outage = 0
 	return s
 }
 
@@ -92,6 +100,26 @@ func (s Stamp) Next(elapsed int64, readings Readings) Stamp {
 		next.Doubt = max(next.Doubt-undone, 0)
 	}
 	return next
+}
+
+// OutageUntil returns how long the region was off between s and the next stamp, for a leader
+// whose process started by the date given. A node that ran throughout has measured that. Otherwise
+// only the date can tell, and only up to that start: a later jump is of clocks that were set.
+func (s Stamp) OutageUntil(next Stamp, startedBy int64) int64 {
+	outage := max(next.Elapsed-s.Elapsed, min(next.Date, startedBy)-s.Date)
+	if !s.Set || outage <= quiet {
+		return 0
+	}
+	return outage
+}
+
+// StartedBy returns the latest date at which a process can have started, given what its clock
+// then said and its newest stamp. A clock that was wiped says nothing, so any jump may be the outage.
+func (s Stamp) StartedBy(wall int64) int64 {
+	if wall < s.Date-s.Jumped-Tolerance {
+		return math.MaxInt64
+	}
+	return wall
 }
 
 // Confirm takes a person's word for the date, if a majority of the clocks bear it

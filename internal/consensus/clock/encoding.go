@@ -6,12 +6,12 @@ import (
 	"kestrelsound.coop/islandline/internal/wire"
 )
 
-// MaxStampBytes bounds an encoded Stamp. Most take 14.
-const MaxStampBytes = 4*binary.MaxVarintLen64 + 1
+// MaxStampBytes bounds an encoded Stamp. Most take 15.
+const MaxStampBytes = 5*binary.MaxVarintLen64 + 1
 
-// Append appends the stamp's four numbers as signed varints, and then its flag.
+// Append appends the stamp's five numbers as signed varints, and then its flag.
 func (s Stamp) Append(to []byte) []byte {
-	for _, number := range [...]int64{s.Date, s.Elapsed, s.Jumped, s.Doubt} {
+	for _, number := range [...]int64{s.Date, s.Elapsed, s.Jumped, s.Doubt, s.Outage} {
 		to = binary.AppendVarint(to, number)
 	}
 	return wire.AppendBool(to, s.Set)
@@ -19,5 +19,5 @@ func (s Stamp) Append(to []byte) []byte {
 
 // ReadStamp reads what Append wrote.
 func ReadStamp(r *wire.Reader) Stamp {
-	return Stamp{Date: r.Varint(), Elapsed: r.Varint(), Jumped: r.Varint(), Doubt: r.Varint(), Set: r.Bool()}
+	return Stamp{Date: r.Varint(), Elapsed: r.Varint(), Jumped: r.Varint(), Doubt: r.Varint(), Outage: r.Varint(), Set: r.Bool()}
 }

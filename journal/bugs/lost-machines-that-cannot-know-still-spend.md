@@ -1,0 +1,24 @@
+# Machines given up for lost still spend, if they cannot know that they were long off
+
+- Kind: lost data
+- State: open
+- Test: `node.TestLostMachinesWhoseClocksWereWipedAcknowledgeNoPayment`
+
+## How it showed
+
+Three old machines acknowledge payments after a restore if they never stopped, or start again within the charter's term, or have no three clocks that agree on the true date, or resume from suspension. They stop when the amendment reaches them.
+
+## What caused it
+
+Take two worlds. In one, a cut-off region has had a power cut, and must go on paying. In the other, the same happened, and people elsewhere restored it. The machines hold the same disks and clocks and receive the same messages in both, so any rule answers both alike.
+Time is the only thing that can tell the two apart without a message, and in these cases none is seen to have passed.
+
+## What was tried
+
+[A hold after a long outage](lost-machines-spent-after-a-restore.md) closes the case in which the machines stayed off and kept their clocks.
+Holding every region whose clocks were wiped would close one more. We decided against it: machines with no clock battery lose the date at every power cut, so each would need an operator. Such a region raises `clock_wrong`, and is held as soon as its clocks are set and show a long outage.
+A lease from the peers or the trustees would close all of them, and would stop local payments in a long split, which is what the system is for.
+
+## Known issue
+
+If a region is restored while three of its old machines still run, or start within a day, or start with their clocks wiped, those take payments until they hear of the restore, and the same money can be spent twice. Take their disks out before you restore.
