@@ -26,6 +26,8 @@ type Amendment struct {
 	Destroyed bool `json:"destroyed,omitempty"`
 	// Trustees replaces the trustees. The outgoing ones sign.
 	Trustees *Trustees `json:"trustees,omitempty"`
+	// Authority replaces the certificate that clients check nodes' APIs against.
+	Authority string `json:"authority,omitempty"`
 	// Mends ends a fork: the trustees have brought every branch to the charter
 	// that this amends, so a rival to any earlier amendment no longer matters.
 	Mends bool `json:"mends,omitempty"`
@@ -78,7 +80,9 @@ func (c *Charter) Amend(document []byte) (*Charter, error) {
 	if err := c.At(amendment.Number - 1).Trustees.checkSigned(document); err != nil {
 		return nil, err
 	}
-	return c.Preview(amendment)
+	// Branches that have been mended retired different keys on their way. If those
+	// counted here, one branch could refuse for ever what the other takes.
+	return c.amended(amendment, c.Mended)
 }
 
 // checkNews passes the next amendment, and a rival to an earlier one.
@@ -99,7 +103,11 @@ func (c *Charter) checkNews(amendment Amendment) error {
 }
 
 // Preview returns the charter that an amendment would make if it were signed.
-func (c *Charter) Preview(amendment Amendment) (*Charter, error) {
+// It is for drafters and signers, and lets nothing return that this branch ever retired.
+func (c *Charter) Preview(amendment Amendment) (*Charter, error) { return c.amended(amendment, 0) }
+
+// amended refuses to bring back whatever was retired by the amendment numbered since, or a later one.
+func (c *Charter) amended(amendment Amendment, since uint64) (*Charter, error) {
 	if err := c.checkNews(amendment); err != nil {
 		return nil, err
 	}
@@ -124,6 +132,9 @@ func (c *Charter) Preview(amendment Amendment) (*Charter, error) {
 	if amendment.Trustees != nil {
 		amended.Trustees = *amendment.Trustees
 	}
+	if amendment.Authority != "" {
+		amended.Authority = amendment.Authority
+	}
 	if amendment.Region != nil {
 		if err := amended.setRegion(*amendment.Region); err != nil {
 			return nil, fmt.Errorf("region %s: %w", amendment.Region.Name, err)
@@ -132,7 +143,10 @@ func (c *Charter) Preview(amendment Amendment) (*Charter, error) {
 	if err := amended.checkShape(); err != nil {
 		return nil, err
 	}
-	if err := amended.changeKeys(); err != nil {
+	if err := amended.checkNoReturn(since); err != nil {
+		return nil, err
+	}
+	if err := amended.changeKeys(since); err != nil {
 		return nil, err
 	}
 	amended.fingerprint = c.Fingerprint()
@@ -169,9 +183,6 @@ func (c *Charter) setRegion(next Region) error {
 	for _, node := range next.Nodes {
 		was := held.Node(node.ID)
 		if was == nil {
-			if held.retired(node.ID) {
-				return fmt.Errorf("node id %d belonged to an earlier node", node.ID)
-			}
 			newcomers++
 			was = &Node{}
 		}
@@ -200,6 +211,24 @@ func (c *Charter) setRegion(next Region) error {
 	return nil
 }
 
-func (r *Region) retired(id NodeID) bool {
-	return slices.ContainsFunc(slices.Concat(r.Past...), func(node Node) bool { return node.ID == id })
+// checkNoReturn keeps the last amendment from bringing back a node's id or an authority.
+func (c *Charter) checkNoReturn(since uint64) error {
+	for past := range c.previous.History() {
+		if past.Number+1 < since {
+			break
+		}
+		if c.Authority != c.previous.Authority && c.Authority == past.Authority {
+			return errors.New("that authority was replaced, and never returns")
+		}
+		next := c.madeBy.Region
+		if next == nil || past.Region(next.ID) == nil {
+			continue
+		}
+		for _, node := range next.Nodes {
+			if c.previous.Region(next.ID).Node(node.ID) == nil && past.Region(next.ID).Node(node.ID) != nil {
+				return fmt.Errorf("region %s: node id %d belonged to an earlier node", next.Name, node.ID)
+			}
+		}
+	}
+	return nil
 }

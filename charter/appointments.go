@@ -45,7 +45,7 @@ func (c *Charter) appointments() (all []appointment) {
 // so it never returns: a draft made from an old list would otherwise look like
 // an ordinary rotation. A person who still serves may take up another office,
 // but no office keeps a node's key alive.
-func (c *Charter) changeKeys() error {
+func (c *Charter) changeKeys(since uint64) error {
 	before := c.previous.appointments()
 	after := c.appointments()
 	c.ended = without(before, after)
@@ -58,7 +58,7 @@ func (c *Charter) changeKeys() error {
 			return ended == begun || ended.key == begun.key && (ended.node != 0 || !serving)
 		}
 		for past := range c.History() {
-			if slices.ContainsFunc(past.ended, bars) {
+			if past.Number >= since && slices.ContainsFunc(past.ended, bars) {
 				return fmt.Errorf("the %s key %s was retired by amendment %d, and a retired key never returns", begun.job, begun.key, past.Number)
 			}
 		}

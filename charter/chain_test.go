@@ -71,3 +71,48 @@ func TestAnAmendmentDraftedFromACounterfeitChangesNothingTrue(t *testing.T) {
 		t.Errorf("amending: %v", err)
 	}
 }
+
+func TestWhatOneBranchRetiredBeforeAMendNeverStopsItFollowingTheOther(t *testing.T) {
+	network := chartertest.New("mended", 2)
+	ann := network.Secret("ann").Key()
+	bo := network.Secret("bo").Key()
+	_, here := enact(network, network.Charter, withOperator(network.Charter, 1, ann))
+	_, here = enact(network, here, withOperator(network.Charter, 1, bo))
+	_, there := enact(network, network.Charter, withOperator(network.Charter, 1, bo))
+	_, there = enact(network, there, charter.Amendment{})
+	mend, there := enact(network, there, charter.Amendment{Mends: true})
+	here = must(here.Amend(mend))
+
+	appointment, there := enact(network, there, withOperator(there, 2, ann))
+	if _, err := here.Preview(must(charter.ReadAmendment(appointment))); err == nil {
+		t.Error("a signer who knows that the key was retired is not stopped")
+	}
+	here, err := here.Amend(appointment)
+	if err != nil || here.Hash() != there.Hash() {
+		t.Fatalf("the branches have parted again: %v", err)
+	}
+
+	_, here = enact(network, here, withOperator(here, 2, network.Secret("cai").Key()))
+	if _, err := here.Amend(network.Sign(here.Next(withOperator(here, 2, ann)).Draft())); err == nil {
+		t.Error("a key that was retired since the mend has returned")
+	}
+}
+
+func TestAQuorumIsAMajorityThatCanSignAnOrder(t *testing.T) {
+	network := chartertest.New("board", 1)
+	for _, c := range []struct {
+		quorum, of int
+		allowed    bool
+	}{{1, 1, true}, {1, 2, false}, {2, 4, false}, {3, 4, true}, {16, 31, true}, {16, 32, false}, {17, 17, false}, {21, 40, false}} {
+		board := charter.Trustees{Quorum: c.quorum}
+		for i := range c.of {
+			board.Keys = append(board.Keys, network.Secret("community", i).Key())
+		}
+		founding := *network.Charter
+		founding.Trustees = board
+		_, amending := network.Charter.Amend(network.Sign(network.Charter.Next(charter.Amendment{Trustees: &board}).Draft()))
+		if (founding.Check() == nil) != c.allowed || (amending == nil) != c.allowed {
+			t.Errorf("%d of %d: founding gets %v, and amending %v", c.quorum, c.of, founding.Check(), amending)
+		}
+	}
+}

@@ -25,6 +25,8 @@ const (
 	RegionSize = 5
 	// Majority is the number of a region's nodes that speak for it.
 	Majority = RegionSize/2 + 1
+	// MaxQuorum is the most trustees that may have to sign together. An order has room for so many.
+	MaxQuorum = 16
 )
 
 type (
@@ -210,8 +212,10 @@ func (c *Charter) checkShape() error {
 		return errors.New("a currency has 0 to 8 decimals")
 	case c.Trustees.Quorum < 1 || c.Trustees.Quorum > len(c.Trustees.Keys):
 		return fmt.Errorf("%d trustees cannot form a quorum of %d", len(c.Trustees.Keys), c.Trustees.Quorum)
-	case len(c.Trustees.Keys) > maxTrustees:
-		return fmt.Errorf("a charter has at most %d trustees", maxTrustees)
+	case 2*c.Trustees.Quorum <= len(c.Trustees.Keys):
+		return fmt.Errorf("a quorum of %d is no majority of %d trustees, so two quorums could each sign an amendment and fork the charter", c.Trustees.Quorum, len(c.Trustees.Keys))
+	case c.Trustees.Quorum > MaxQuorum:
+		return fmt.Errorf("a quorum is at most %d, which is as many signatures as an order can bear", MaxQuorum)
 	case c.MaxOutage() < LeastMaxOutage:
 		return fmt.Errorf("the longest outage that needs no operator is at least %v", LeastMaxOutage)
 	case len(c.Regions) == 0:
@@ -276,9 +280,7 @@ func (r *Region) check() error {
 }
 
 const (
-	// maxTrustees is the most signatures that a signed note may bear.
-	maxTrustees = 100
-	maxNodeID   = 1<<32 - 1
+	maxNodeID = 1<<32 - 1
 	// maxGeneration keeps every index of a stream exact in JavaScript.
 	maxGeneration = 1<<16 - 1
 )

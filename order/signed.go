@@ -12,7 +12,7 @@ import (
 
 const (
 	// MaxSigners bounds the signatures on one order.
-	MaxSigners = 16
+	MaxSigners = charter.MaxQuorum
 	// MaxBytes bounds an order's content.
 	MaxBytes = 256 << 10
 )

@@ -94,7 +94,7 @@ func startRegions(t testing.TB, chartered, running int) (regions []*region) {
 // selfSigned makes one certificate for every node, and the charter's authority.
 func selfSigned(t testing.TB, c *charter.Charter) *tls.Certificate {
 	key := must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))(t)
-	template := &x509.Certificate{NotAfter: time.Now().Add(time.Hour), IsCA: true, BasicConstraintsValid: true}
+	template := &x509.Certificate{NotAfter: time.Now().AddDate(0, 0, 91), IsCA: true, BasicConstraintsValid: true}
 	for _, region := range c.Regions {
 		for _, node := range region.Nodes {
 			host, _, _ := net.SplitHostPort(node.API)

@@ -127,15 +127,24 @@ func (s *Server) fullStatus() client.Status {
 	return status
 }
 
-// certificateAlarms tells an operator what members' browsers see. The Go client
+// renewalTime lets a card go to the secretary, and a certificate come back, by boats that are weeks apart.
+const renewalTime = 90 * 24 * time.Hour
+
+// certificateAlarms tells an operator what members' browsers see, or soon will. The Go client
 // allows for a fast clock, and so does not notice at first.
 func (s *Server) certificateAlarms() []client.Alarm {
 	certificate, err := s.config.Certificate()
-	if err != nil || certificate.Leaf == nil || s.node.Now() <= charter.TimeOf(certificate.Leaf.NotAfter) {
+	if err != nil || certificate.Leaf == nil {
 		return nil
 	}
-	lapsed := certificate.Leaf.NotAfter.Format(time.DateOnly)
-	return []client.Alarm{{Code: "certificate_expired", Detail: "by the region's time, this node's API certificate lapsed on " + lapsed}}
+	end := certificate.Leaf.NotAfter
+	switch now := s.node.Now(); {
+	case now > charter.TimeOf(end):
+		return []client.Alarm{{Code: "certificate_expired", Detail: "by the region's time, this node's API certificate lapsed on " + end.Format(time.DateOnly)}}
+	case now > charter.TimeOf(end.Add(-renewalTime)):
+		return []client.Alarm{{Code: "certificate_expiring", Detail: "renew this node's API certificate: members' devices will refuse it after " + end.Format(time.DateOnly)}}
+	}
+	return nil
 }
 
 func (s *Server) nodeStatuses(c consensus.Status) (nodes []client.NodeStatus) {

@@ -127,9 +127,9 @@ func TestAnExportOrInvitationThatHasRunOutStaysSoWhenAllClocksSay1970(t *testing
 	invitation := charter.NewSecret()
 	away.decree(order.Invite{Invitation: invitation.Key(), Name: "Ona", Days: 1}, away.officers.Registrars[0])
 
-	away.setClocks(3*day, "time_jumped", "certificate_expired")
+	away.setClocks(3*day, "time_jumped", "certificate_expiring")
 	must(0, away.operator.ConfirmTime(away.ctx, charter.TimeOf(time.Now().Add(3*day))))(t)
-	away.setClocks(time.Until(time.Unix(0, 0)), "clock_wrong", "certificate_expired")
+	away.setClocks(time.Until(time.Unix(0, 0)), "clock_wrong", "certificate_expiring")
 
 	sail(home, away)
 	sail(away, home)
@@ -138,4 +138,11 @@ func TestAnExportOrInvitationThatHasRunOutStaysSoWhenAllClocksSay1970(t *testing
 	}
 	enrol := order.Enrol{Key: charter.NewSecret().Key()}
 	refused(away.client.Send(away.ctx, charter.Treasury, order.EnrolID(invitation.Key()), enrol, invitation))(t, "invitation_ended")
+}
+
+// These nodes' certificate lasts 91 days.
+func TestStatusRaisesAnAlarmMonthsBeforeACertificateLapses(t *testing.T) {
+	r := start(t)
+	r.awaitAlarms()
+	r.setClocks(2*24*time.Hour, "time_jumped", "certificate_expiring")
 }

@@ -1,6 +1,9 @@
 package cli
 
 import (
+	"errors"
+	"io/fs"
+	"os"
 	"path/filepath"
 	"slices"
 
@@ -11,7 +14,7 @@ import (
 type amendCommand struct {
 	From      string       `arg:"" optional:"" name:"directory" help:"A region's directory in the roll, as the region should now be. With --quorum, the roll itself; with --restart, just the region's name."`
 	Reason    string       `required:"" help:"Kept in the charter for ever."`
-	Quorum    int          `xor:"what" help:"Replace the trustees with those in the roll, of whom so many decide."`
+	Quorum    int          `xor:"what" help:"Replace the trustees with those in the roll, of whom so many decide, and the authority if the roll has another."`
 	Restart   bool         `xor:"what" help:"Begin the region's streams afresh, after a restore or a fork."`
 	Mend      bool         `xor:"what" help:"End a fork of the charter, once every branch shows the same hash."`
 	Stolen    bool         `xor:"what" name:"stolen-keys" help:"Make the region's old checkpoint keys void, and begin its streams afresh. The roll must have five new ones."`
@@ -32,6 +35,9 @@ func (c amendCommand) Run(s *session) (err error) {
 	case c.Quorum != 0:
 		amendment.Trustees = new(charter.Trustees)
 		*amendment.Trustees, err = home.RollTrustees(c.From, c.Quorum)
+		if err == nil {
+			amendment.Authority, err = newAuthority(c.From, s.charter)
+		}
 	case c.Restart:
 		_, err = s.parseRegion(filepath.Base(c.From))
 		entry.Generation++
@@ -67,6 +73,25 @@ func (s *session) runsUnfenced(id charter.RegionID) bool {
 	ready := slices.ContainsFunc(answers, func(node nodeAnswer) bool { return node.Ready })
 	fenced := slices.ContainsFunc(answers, func(node nodeAnswer) bool { return node.Fenced != "" })
 	return ready && !fenced
+}
+
+// newAuthority returns the roll's authority, if it has one that is not the charter's.
+func newAuthority(roll string, held *charter.Charter) (string, error) {
+	authority, err := os.ReadFile(filepath.Join(roll, home.AuthorityFile))
+	switch {
+	case errors.Is(err, fs.ErrNotExist), err == nil && string(authority) == held.Authority:
+		return "", nil
+	case err != nil:
+		return "", err
+	}
+	for _, region := range held.Regions {
+		if hostname, err := home.Hostname(authority, region.Name); err != nil {
+			return "", err
+		} else if hostname != region.Hostname {
+			return "", failf("the roll's authority would certify %s, and not %s", hostname, region.Hostname).hinting("make it with the same --domain as the last")
+		}
+	}
+	return string(authority), nil
 }
 
 // withNewKeys returns a region as the roll has it, if none of its checkpoint keys is left.

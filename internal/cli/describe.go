@@ -78,6 +78,10 @@ func describeAmendment(before *charter.Charter, amendment charter.Amendment) str
 	if amendment.Trustees != nil {
 		describeTrustees(&p, *amendment.Trustees)
 	}
+	if amendment.Authority != "" {
+		p.line("It REPLACES THE AUTHORITY, with that whose authority.crt has the SHA-256 %x. Every node needs a certificate from it, and every phone must install it.",
+			sha256.Sum256([]byte(amendment.Authority)))
+	}
 	if next := amendment.Region; next != nil {
 		held := before.Region(next.ID)
 		if held == nil {

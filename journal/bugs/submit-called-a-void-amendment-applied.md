@@ -1,0 +1,21 @@
+# After a mend, submit called an amendment applied that never was
+
+- Kind: wrong answer
+- State: fixed
+- Test: `cli.branches.txtar`
+
+## How it showed
+
+A treasurer's dismissal lost its number to another amendment, and the fork was mended. `submit` then said that the region had applied the dismissal. The treasurer went on spending.
+
+## What caused it
+
+A mended charter passes over every earlier amendment without complaint, so that couriers may go on carrying either branch. `submit` took that silence for success.
+
+## How it was fixed
+
+`submit` reads the region's amendments back, and fails unless this one is among them.
+
+## What it cost
+
+One more request for each amendment submitted.
