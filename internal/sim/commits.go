@@ -13,9 +13,9 @@ import (
 // checkCommit runs when an entry is first applied, and so may be acknowledged.
 // Faults seldom strike at just that instant, so it looks for itself.
 func (r *region) checkCommit(entry consensus.Entry) {
-	// The longest is the least likely to be in a log by chance.
-	longest := slices.MaxFunc(entry.Proposals, func(a, b []byte) int { return len(a) - len(b) })
-	if r.copiesOf(longest) < charter.Majority {
+	// The longest is the least likely to be in a log by chance. An entry that ends an outage may have none.
+	byLength := func(a, b []byte) int { return len(a) - len(b) }
+	if len(entry.Proposals) > 0 && r.copiesOf(slices.MaxFunc(entry.Proposals, byLength)) < charter.Majority {
 		r.fail("P1: r%d applies entry %d, which a power cut would now leave on no majority", r.id, entry.Index)
 	}
 	// Of two that believe they lead, one must not answer from what it has.

@@ -18,6 +18,8 @@ func (w *world) restartWithClocks(t *testing.T, region *localnet.Region, skew ti
 		check(t, node.Stop())
 	}
 	check(t, w.Start(t.Context()))
+	// Clocks that come back far ahead look like a long outage.
+	check(t, region.Client().As(region.Operator).Reopen(t.Context()))
 }
 
 func TestAnOpenWalletPaysWhateverBecomesOfTheRegionsClocks(t *testing.T) {
