@@ -79,3 +79,37 @@ func TestAnOfficerWhoRepeatsAnothersOrderWithANewDeadlineDoesItOnce(t *testing.T
 		t.Errorf("after a copy that had expired: %+v, %v", receipt, err)
 	}
 }
+
+func TestATreasurersRetryWithAFreshDeadlinePaysOnce(t *testing.T) {
+	const hour = 3_600_000
+	for _, deadline := range []string{"not_after", "deliver_by"} {
+		s := tell(t)
+		first, second := s.Regions[1].Treasurer, s.Secret("second treasurer")
+		region := *s.Charter.Region(1)
+		region.Treasurers = []charter.Key{first.Key(), second.Key()}
+		s.takes(s.skerry, s.Amend(region), nil)
+		s.accepted(s.skerry.AsTrustees(order.Issue{Number: 99, Amount: 1000}))
+		id := order.NewID()
+		for attempt, treasurer := range []*charter.Secret{first, second} {
+			by := s.Now + 48*hour + charter.Time(attempt)*60_000
+			pay := order.Pay{To: s.cai.Address(), Amount: 100, Memo: "invoice 17"}
+			o := s.skerry.Sign(charter.Treasury, pay).Order
+			o.ID = id
+			if deadline == "not_after" {
+				o.NotAfter = by
+			} else {
+				pay.DeliverBy = by
+				o.Body = pay
+			}
+			signed, err := o.Sign(treasurer)
+			if err != nil {
+				t.Fatal(err)
+			}
+			s.skerry.Submit(signed)
+		}
+		s.Settle()
+		if paid := s.cai.Balance(); paid != 100 {
+			t.Errorf("sent again under its id with a new %s, a payment of 100 paid %d", deadline, paid)
+		}
+	}
+}

@@ -45,8 +45,14 @@ func (l *Ledger) recordOfficial(signed *order.Signed, receipt Receipt) {
 	l.put(officialTable, signed.ID[:], &all)
 }
 
+// hashOfBody leaves out a payment's deadline, which whoever retries it works out afresh.
 func hashOfBody(signed *order.Signed) [sha256.Size]byte {
-	return sha256.Sum256(order.AppendBody(nil, signed.Body))
+	body := signed.Body
+	if pay, is := body.(order.Pay); is {
+		pay.DeliverBy = 0
+		body = pay
+	}
+	return sha256.Sum256(order.AppendBody(nil, body))
 }
 
 // answered returns the receipt of the very order, or else the newest.
