@@ -103,10 +103,11 @@ func TestAnOrderThatARestoreForgotIsNeverCarriedOutAgain(t *testing.T) {
 	s.has(s.cai, 21)
 }
 
-func TestARestartWithoutARestoreVoidsNoOrder(t *testing.T) {
+func TestARestartOfBooksThatForgotNothingVoidsNoOrder(t *testing.T) {
 	s := tell(t)
 	signed := s.skerry.Sign(s.ada.Account, order.Pay{To: s.ben.Address(), Amount: 10}, s.ada.Secret)
-	s.takes(s.skerry, s.NewGeneration(1), nil)
+	s.takes(s.skerry, s.NewGeneration(2), nil)
+	s.takes(s.skerry, s.Cure(1), nil)
 	s.skerry.Submit(signed)
 	s.has(s.ben, 110)
 }
