@@ -19,8 +19,13 @@ type LastCap struct {
 	Order order.ID `json:"order" doc:"Its digest, or all zeros if there has been none"`
 }
 
-// Replacing asks the region which order a cap, a recovery or a thaw must replace, and fills
-// that in. Any other order is returned as it is. Only a registrar may ask about an account.
+// A LastReconciliation gives the order that the next to book a loss or change balances must name.
+type LastReconciliation struct {
+	Order order.ID `json:"order" doc:"Its digest, or all zeros if there has been none"`
+}
+
+// Replacing asks the region which order a cap, a recovery, a thaw or a reconciliation must
+// replace, and fills that in. Any other order is returned as it is. Only a registrar may ask about an account.
 //
 // Call it once, and send that same body on every attempt. A body that was filled in
 // afresh would undo whatever had been ordered in between.
@@ -39,6 +44,10 @@ func (c *Client) Replacing(ctx context.Context, body order.Body) (order.Body, er
 func (c *Client) last(ctx context.Context, subject order.Subject) (order.ID, error) {
 	if subject.Kind == order.KindSetCap {
 		last, err := fetchJSON[LastCap](ctx, c, get(fmt.Sprintf("/v1/caps/%d", subject.Number)))
+		return last.Order, err
+	}
+	if subject.Kind == order.KindReconcile {
+		last, err := fetchJSON[LastReconciliation](ctx, c, get("/v1/reconciliation"))
 		return last.Order, err
 	}
 	registry, err := fetchJSON[Registry](ctx, c, get("/v1/registry/"+c.address(charter.AccountID(subject.Number))))

@@ -2,15 +2,15 @@ package order
 
 import "crypto/sha256"
 
-// A Subject is what a cap, a recovery or a thaw is about. Each undoes an earlier order, and
-// may spend weeks on a boat or in a pocket first. So each names the order that it replaces,
-// and is refused unless that is still the subject's last: a compare-and-set.
+// A Subject is what a cap, a recovery, a thaw or a reconciliation is about. Each undoes an earlier
+// order, or must not repeat one, and may spend weeks on a boat or in a pocket first. So each names
+// the order that it replaces, and is refused unless that is still the subject's last: a compare-and-set.
 //
 // It names that order by its [Order.Digest]. A date or a count would not do: a draft can
 // claim a future one, and wait for it to come. Nor would an id, which a later order can take.
 type Subject struct {
 	Kind   Kind
-	Number uint64 // the account, or for a cap, the source region
+	Number uint64 // the account, or for a cap the source region, or for a reconciliation zero
 }
 
 // Digest returns the name by which a later order replaces this one: the first 16 bytes of
@@ -32,11 +32,13 @@ func SubjectOf(body Body) (Subject, bool) {
 		return Subject{KindRecover, uint64(body.Account)}, true
 	case Freeze:
 		return Subject{KindFreeze, uint64(body.Account)}, !body.Frozen
+	case Reconcile:
+		return Subject{Kind: KindReconcile}, body.BooksSums()
 	}
 	return Subject{}, false
 }
 
-// Replacing returns a cap, a recovery or a thaw with the digest of the order that it replaces
+// Replacing returns an order that has a subject with the digest of the order that it replaces
 // filled in, and any other order as it is.
 func Replacing(last ID, body Body) Body {
 	switch body := body.(type) {
@@ -48,6 +50,11 @@ func Replacing(last ID, body Body) Body {
 		return body
 	case Freeze:
 		if !body.Frozen {
+			body.Replaces = last
+		}
+		return body
+	case Reconcile:
+		if body.BooksSums() {
 			body.Replaces = last
 		}
 		return body

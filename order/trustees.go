@@ -46,7 +46,14 @@ type Reconcile struct {
 	// Exports are corrected after those, in the order given.
 	Exports []ExportCorrection
 	Reason  string
+	// Replaces is the digest of the last reconciliation that booked sums, or zero if there has
+	// been none. It counts only if this one books some too. See [Subject].
+	Replaces ID
 }
+
+// BooksSums reports whether it has a loss or a correction that names no export. Nothing
+// but the order itself can show that such a sum has been booked before.
+func (c Reconcile) BooksSums() bool { return c.Loss != 0 || len(c.Corrections) > 0 }
 
 // A Correction gives an account value that a restore lost, or if negative, takes
 // back value that it doubled.
@@ -63,7 +70,7 @@ func (c Reconcile) append(to []byte) []byte {
 		return appendNumber(appendAccount(to, correction.Account), correction.Amount)
 	})
 	to = appendList(to, c.Exports, appendExportCorrection)
-	return wire.AppendBytes(to, c.Reason)
+	return append(wire.AppendBytes(to, c.Reason), c.Replaces[:]...)
 }
 
 func readReconcile(r *wire.Reader) Body {
@@ -75,6 +82,7 @@ func readReconcile(r *wire.Reader) Body {
 		c.Exports = append(c.Exports, readExportCorrection(r))
 	}
 	c.Reason = readText(r)
+	c.Replaces = readID(r)
 	return c
 }
 

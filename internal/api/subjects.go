@@ -14,6 +14,8 @@ func (s *Server) addSubjectRoutes() {
 	serve(s, s.reading("/v1/registry/invitations", "invitations", "List, as a registrar, the invitations and what each has opened"), s.getInvitations)
 	serve(s, route{pattern: "GET /v1/caps/{source}", name: "lastCap", summary: "Find the order that a new cap must replace",
 		reads: true}, s.getLastCap)
+	serve(s, route{pattern: "GET /v1/reconciliation", name: "lastReconciliation", summary: "Find the order that a new reconciliation must follow",
+		reads: true}, s.getLastReconciliation)
 }
 
 func (s *Server) getRegistry(ctx context.Context, in *AddressParam) (out client.Registry, err error) {
@@ -34,6 +36,15 @@ func (s *Server) getLastCap(ctx context.Context, in *struct {
 }) (out client.LastCap, err error) {
 	err = s.read(ctx, func(view *store.View) error {
 		out.Order = view.Last(order.Subject{Kind: order.KindSetCap, Number: uint64(in.Source)})
+		return nil
+	})
+	return out, err
+}
+
+// getLastReconciliation is open for the same reason, and tells no more.
+func (s *Server) getLastReconciliation(ctx context.Context, _ *struct{}) (out client.LastReconciliation, err error) {
+	err = s.read(ctx, func(view *store.View) error {
+		out.Order = view.Last(order.Subject{Kind: order.KindReconcile})
 		return nil
 	})
 	return out, err

@@ -9,7 +9,7 @@ import (
 	"kestrelsound.coop/islandline/order"
 )
 
-// replacesFlag is for a cap, a recovery or a thaw, each of which names the order before it.
+// replacesFlag is for a cap, a recovery, a thaw or a reconciliation, each of which names the order before it.
 type replacesFlag struct {
 	Replaces *order.ID `placeholder:"DIGEST" help:"That of the last such order, or for a thaw, of the last freeze. Default: ask the region."`
 }
@@ -17,6 +17,9 @@ type replacesFlag struct {
 // fillDraft may be far from any network. It then assumes that there has been no such
 // order, which is safe: if there has, the draft is refused.
 func (f replacesFlag) fillDraft(s *session, region charter.RegionID, body order.Body) order.Body {
+	if _, replaces := order.SubjectOf(body); !replaces {
+		return body
+	}
 	if f.Replaces != nil {
 		return order.Replacing(*f.Replaces, body)
 	}

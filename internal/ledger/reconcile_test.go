@@ -291,3 +291,17 @@ func TestBooksLeftBehindWriteNothingInTheRestoredRegionsGeneration(t *testing.T)
 		t.Errorf("payments between the restored region and its peer get %s and %s", there.Refusal.Code(), back.Refusal.Code())
 	}
 }
+
+func TestSumsThatAreDraftedTwiceAreBookedOnce(t *testing.T) {
+	s := tell(t)
+	owed := order.Reconcile{Corrections: []order.Correction{{Account: s.ada.Account, Amount: 23}}, Loss: -23, Reason: "wool"}
+	reworded := owed
+	reworded.Reason = "the wool sale"
+	onABoat := s.reconciliation(s.skerry, reworded)
+	s.accepted(s.skerry.AsTrustees(owed))
+
+	late, _, _ := s.skerry.Submit(onABoat)
+	s.refused(late, ledger.Superseded)
+	s.refused(s.skerry.AsTrustees(owed), ledger.AlreadyCorrected)
+	s.has(s.ada, 123)
+}

@@ -73,9 +73,9 @@ var refusals = [...]struct{ code, text string }{
 	InvitationEnded:   {"invitation_ended", "the invitation has expired or been withdrawn, or its registrar has left; ask a registrar for another"},
 	AlreadyEnrolled:   {"already_enrolled", "that invitation has already opened an account"},
 
-	AlreadyCorrected:   {"already_corrected", "one of those exports has been corrected; work the corrections out again, from a new confirmation"},
+	AlreadyCorrected:   {"already_corrected", "those sums have been booked with that reason, or one of those exports has been corrected; for exports, work the corrections out again from a new confirmation"},
 	CorrectionOutdated: {"correction_outdated", "a region has been restarted since it confirmed its books; work the corrections out again"},
-	Superseded:         {"superseded", "it does not replace the last cap, recovery or freeze, so a later order may have been carried out; draft it again if it is still wanted"},
+	Superseded:         {"superseded", "it does not replace the last cap, recovery, freeze or reconciliation, so a later order may have been carried out; draft it again if it is still wanted"},
 }
 
 // Refusals lists every refusal.

@@ -2,7 +2,7 @@ package ledger
 
 import "kestrelsound.coop/islandline/order"
 
-// A lastOrder is the digest of the latest cap, recovery or freeze of one [order.Subject].
+// A lastOrder is the digest of the latest cap, recovery, freeze or reconciliation of one [order.Subject].
 type lastOrder order.ID
 
 func (id *lastOrder) code(c *coder) { c.fixed(id[:]) }

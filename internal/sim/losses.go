@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 
 	"kestrelsound.coop/islandline/charter"
@@ -32,7 +33,9 @@ func (r *region) bookLoss() {
 		back := charter.Amount(r.between(1, int64(missing)))
 		findings = order.Reconcile{Loss: missing - back, Corrections: []order.Correction{{Account: charter.Treasury, Amount: back}}}
 	}
-	if r.reconcile(findings); findings.Loss != 0 {
+	findings.Reason = fmt.Sprint("found at ", r.now)
+	r.reconcile(findings)
+	if findings.Loss != 0 {
 		r.note("loss booked", findings.Loss)
 	}
 	r.loss += findings.Loss
@@ -65,7 +68,7 @@ func (w *world) supply() (issued, held charter.Amount) {
 }
 
 func (r *region) reconcile(findings order.Reconcile) {
-	e := r.decree(findings)
+	e := r.decree(r.afterTheLast(findings))
 	if answer := r.await(e); !e.accepted() {
 		r.fail("the reconciliation %+v got %+v", findings, answer)
 	}
