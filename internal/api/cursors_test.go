@@ -52,7 +52,9 @@ func TestAnOpenFeedTellsOfARestartAndStartsAfresh(t *testing.T) {
 			r.restartStreams(t)
 		}
 		if len(heard) == 3 {
-			r.give(alice, order.Pay{To: r.at(bob), Amount: 1})
+			pay := r.Sign(alice, order.Pay{To: r.at(bob), Amount: 1}, r.Member(alice)).Order
+			pay.Generation = 1
+			r.Submit(must(pay.Sign(r.Member(alice)))(t))
 		}
 		if line.Seq == 2 {
 			break
