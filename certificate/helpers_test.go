@@ -55,6 +55,7 @@ var everyControl = []certificate.Control{
 	certificate.TopUpDecline{Account: 1, Request: 6},
 	certificate.VisitorChange{Home: 7, Keys: []charter.Key{{3}}, Frozen: true},
 	certificate.SendHome{Home: 7, Before: 4},
+	certificate.AllRestated{},
 }
 
 func exportSource() *certificatetest.Source {

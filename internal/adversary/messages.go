@@ -14,7 +14,7 @@ var records = []any{
 	certificate.Export{Purpose: certificate.Homecoming}, certificate.Export{Purpose: certificate.Grant},
 	certificate.Export{Purpose: certificate.Refund},
 	certificate.CancelRequest{}, certificate.Outcome{}, certificate.Standing{}, certificate.TopUpRequest{},
-	certificate.TopUpDecline{}, certificate.VisitorChange{}, certificate.SendHome{},
+	certificate.TopUpDecline{}, certificate.VisitorChange{}, certificate.SendHome{}, certificate.AllRestated{},
 }
 
 // bodies has one of each kind of order.

@@ -100,5 +100,9 @@ func (l *Ledger) followKeys(was *charter.Region, fenced bool) {
 	onlyRestored := fenced && is.Epoch == was.Epoch
 	if from := l.peer(is.ID); from != nil && !onlyRestored {
 		from.doubtedBelow = from.floor()
+		from.awaitRestatement()
+		if is.Epoch != was.Epoch {
+			from.vouching.robbedBelow = from.floor()
+		}
 	}
 }

@@ -1,0 +1,139 @@
+package audit_test
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"testing"
+
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/internal/knownbug"
+	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
+	"kestrelsound.coop/islandline/order"
+)
+
+// tries has a member pay all that it has, and returns the rejection, if any.
+func tries(payer, payee ledgertest.Member) error {
+	pay := order.Pay{To: payee.Address(), Amount: payer.Balance()}
+	_, _, err := payer.Region.Submit(payer.Region.Sign(payer.Account, pay, payer.Secret))
+	return err
+}
+
+// secondKey gives Ada another device, and a purse on Holm. It returns that device, at the purse.
+func (d *disaster) secondKey() ledgertest.Member {
+	stolen := d.Secret("stolen")
+	d.ada.Order(order.AddKey{Key: stolen.Key()})
+	d.ada.Order(order.LoadPurse{Region: 2, Amount: 1})
+	d.Settle()
+	return ledgertest.Member{Region: d.holm, Account: d.ada.In(d.holm).Account, Secret: stolen}
+}
+
+func TestAKeyRevokedAtHomeCannotSpendAPurseInARegionThatForgotIt(t *testing.T) {
+	for _, fenced := range []bool{true, false} {
+		d := beforeDisaster(t)
+		thief := d.secondKey()
+		backup := d.holm.Books.Clone()
+		d.ada.Order(order.RevokeKey{Key: thief.Secret.Key()})
+		d.ada.Order(order.LoadPurse{Region: 2, Amount: 99})
+		d.Settle()
+		if fenced {
+			d.skerry.Unload(d.restore(d.holm, backup))
+		} else {
+			d.rollBack(d.holm, backup)
+		}
+		d.order(d.holm, order.Reconcile{Exports: d.plan(d.holm).Corrections, Fence: d.holm.Fence().Number}, ledger.Accepted)
+
+		// The end of home's restatement comes first, and then the rest.
+		end := d.skerry.Size(d.skerry.Stream(2, certificate.Controls))
+		for _, cargo := range [][][]byte{nil, {d.skerry.Slice(d.holm, certificate.Controls, end-1, end)}, d.skerry.Load(d.holm, certificate.Controls)} {
+			d.holm.Unload(cargo)
+			d.holm.Restart(d.holm.Books)
+			if err := tries(thief, d.cai); !errors.Is(err, ledger.ErrNotEntitled) {
+				t.Fatalf("with a fence %t, the revoked key is told %v, and has left %d of 100 in the purse", fenced, err, thief.Balance())
+			}
+		}
+		d.ada.In(d.holm).Pay(d.cai, 100)
+		d.Settle()
+		d.ends(0, 100, 200)
+	}
+}
+
+func TestARevocationMadeAtAPurseCanBeMadeAgainBeforeItThaws(t *testing.T) {
+	d := beforeDisaster(t)
+	thief := d.secondKey()
+	d.skerry.Unload(d.restore(d.holm, d.holm.Books))
+	d.ada.In(d.holm).Order(order.RevokeKey{Key: thief.Secret.Key()})
+	d.correct(d.holm)
+	if err := tries(thief, d.cai); !errors.Is(err, ledger.ErrNotEntitled) {
+		t.Errorf("the revoked key is told %v", err)
+	}
+}
+
+func TestAKeyRevokedSinceTheBackupStaysRevoked(t *testing.T) {
+	if knownbug.StillFails(t, "restore-revives-a-key-at-home", `the revoked key has left Ada 0 of 100`) {
+		return
+	}
+	d := beforeDisaster(t)
+	thief := ledgertest.Member{Region: d.skerry, Account: d.ada.Account, Secret: d.Secret("stolen")}
+	d.ada.Order(order.AddKey{Key: thief.Secret.Key()})
+	backup := d.skerry.Books.Clone()
+	d.ada.Order(order.RevokeKey{Key: thief.Secret.Key()})
+	d.Settle()
+
+	d.recover(d.skerry, backup)
+	if _ = tries(thief, d.ben); d.ada.Balance() != 100 {
+		t.Errorf("the revoked key has left Ada %d of 100", d.ada.Balance())
+	}
+}
+
+// forgetEve has Skerry lose, in some way, an account that has put 50 in a purse on Holm. It returns the purse.
+func (d *disaster) forgetEve(lose func(*ledgertest.Books)) ledgertest.Member {
+	d.announce(d.Rotate(1))
+	backup := d.skerry.Books.Clone()
+	eve := d.skerry.Member("eve", 0)
+	d.ada.Pay(eve, 50)
+	eve.Order(order.LoadPurse{Region: 2, Amount: 50})
+	d.Settle()
+	lose(backup)
+	return eve.In(d.holm)
+}
+
+func TestThePurseOfAForgottenAccountStaysSpendable(t *testing.T) {
+	stories := map[string]func(*disaster, *ledgertest.Books){
+		"a rollback": func(d *disaster, backup *ledgertest.Books) {
+			d.rollBack(d.skerry, backup)
+			d.correct(d.skerry)
+		},
+		"a restore, a rotation and a restart": func(d *disaster, backup *ledgertest.Books) {
+			d.recover(d.skerry, backup)
+			d.announce(d.Rotate(1))
+			d.announce(d.NewGeneration(1))
+			d.Settle()
+		},
+		"a restore of each region": func(d *disaster, backup *ledgertest.Books) {
+			d.recover(d.skerry, backup)
+			d.recover(d.holm, d.holm.Books)
+		},
+	}
+	for _, name := range slices.Sorted(maps.Keys(stories)) {
+		d := beforeDisaster(t)
+		purse := d.forgetEve(func(backup *ledgertest.Books) { stories[name](d, backup) })
+		if err := tries(purse, d.cai); err != nil || d.cai.Balance() != 150 {
+			t.Errorf("after %s, Eve cannot spend her purse: %v", name, err)
+		}
+	}
+}
+
+func TestThePurseOfAForgottenAccountOutlivesACureForStolenKeys(t *testing.T) {
+	if knownbug.StillFails(t, "cure-freezes-a-forgotten-accounts-purse", `Eve cannot spend the 50 in her purse`) {
+		return
+	}
+	d := beforeDisaster(t)
+	purse := d.forgetEve(func(backup *ledgertest.Books) { d.recover(d.skerry, backup) })
+	d.announce(d.Cure(1))
+	d.correct(d.skerry)
+	if err := tries(purse, d.cai); err != nil {
+		t.Errorf("Eve cannot spend the %d in her purse: %v", purse.Balance(), err)
+	}
+}

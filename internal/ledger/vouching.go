@@ -1,0 +1,58 @@
+package ledger
+
+import (
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/order"
+)
+
+// A purse's keys are in doubt if the word that gave them was signed by keys that are now
+// void, or if this region has lost part of its history, and with it perhaps a revocation.
+// The purse is then frozen until its home restates it, as every new generation does.
+//
+// A home that has forgotten the account never will. So once it has restated all that it
+// knows, the rest are thawed as they stand, unless a thief may have made them up.
+
+// vouching says which of a peer's purses here are in doubt. Each field is a place in the peer's control stream.
+type vouching struct {
+	wantedBelow   uint64 // a purse whose keys are older than this is in doubt
+	robbedBelow   uint64 // where the last cure for stolen keys began
+	restatedBelow uint64 // just after this generation's [certificate.AllRestated], or zero
+}
+
+func (v *vouching) code(c *coder) { number(c, &v.wantedBelow, &v.robbedBelow, &v.restatedBelow) }
+
+func (p *peer) awaitRestatement() {
+	p.vouching.wantedBelow = p.floor()
+	p.unsaved = true
+}
+
+// thawForgotten waits for any gap to fill, since a purse's restatement may be in it.
+func (p *peer) thawForgotten() {
+	v := &p.vouching
+	if v.restatedBelow != 0 && p.received[certificate.Controls].Prefix() >= v.restatedBelow {
+		v.wantedBelow = v.robbedBelow
+		p.unsaved = true
+	}
+}
+
+func (p *Peer) awaitsWordOf(visitor *Account) bool { return visitor.keysAsOf < p.vouching.wantedBelow }
+
+func (l *Ledger) inDoubt(account *Account) bool {
+	return account.Visitor() && l.peer(account.Home.Region).awaitsWordOf(account)
+}
+
+// mayRevokeInDoubt lets a purse's holder make again a revocation that this region has
+// forgotten, before home's word thaws the purse. Home never knew of one that was made here.
+func (l *Ledger) mayRevokeInDoubt(o *order.Order) bool {
+	visitor := l.accounts.get(o.Account)
+	return o.Body.Kind() == order.KindRevokeKey && !l.peer(visitor.Home.Region).doubts(visitor)
+}
+
+// InDoubt reports whether an account is a purse that waits for its home to vouch for its keys.
+func (v View) InDoubt(account Account) bool {
+	if !account.Visitor() {
+		return false
+	}
+	home, _ := v.Peer(account.Home.Region)
+	return home.awaitsWordOf(&account)
+}
