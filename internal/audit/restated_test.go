@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/knownbug"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
@@ -136,4 +137,40 @@ func TestThePurseOfAForgottenAccountOutlivesACureForStolenKeys(t *testing.T) {
 	if err := tries(purse, d.cai); err != nil {
 		t.Errorf("Eve cannot spend the %d in her purse: %v", purse.Balance(), err)
 	}
+}
+
+func TestAnAllowanceKeepsItsCapWheneverTheCorrectionsCome(t *testing.T) {
+	for _, late := range []bool{true, false} {
+		for _, limit := range []charter.Amount{30, 45} {
+			d := beforeDisaster(t)
+			d.ben.Order(order.Standing{Region: 2, Cap: limit, Low: 10, High: 30})
+			backup := d.skerry.Books.Clone()
+			d.Settle()
+			d.ben.In(d.holm).Pay(d.cai, 30)
+
+			d.holm.Unload(d.restore(d.skerry, backup))
+			if late {
+				d.order(d.skerry, order.Reconcile{Fence: d.skerry.Fence().Number}, ledger.Accepted)
+				d.Settle()
+			}
+			d.correct(d.skerry)
+			d.ben.In(d.holm).Pay(d.cai, 100) // It is refused, and the purse asks again.
+			d.Settle()
+			d.ends(100, 100-limit, 130)
+		}
+	}
+}
+
+func TestARestoreDoesNotBringBackAnAllowanceThatWasReplaced(t *testing.T) {
+	d := beforeDisaster(t)
+	d.ben.Order(order.Standing{Region: 2, Cap: 100, Low: 10, High: 30})
+	d.Settle()
+	backup := d.skerry.Books.Clone()
+	d.ben.Order(order.Standing{Region: 2, Cap: 1, Low: 1, High: 1})
+	d.Settle()
+
+	d.recover(d.skerry, backup)
+	d.ben.In(d.holm).Pay(d.cai, 30)
+	d.Settle()
+	d.ends(100, 70, 130)
 }
