@@ -3,6 +3,7 @@ package certificate
 import (
 	"sort"
 
+	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/wire"
 )
 
@@ -22,6 +23,15 @@ type Outcome struct {
 	Judged Head
 	// Runs are ascending, disjoint, and below Judged.Size.
 	Runs []Run
+	// Purses are those of the payees that are travel purses. A restore may make the
+	// destination forget their numbers, and it must still know whom to credit.
+	Purses []PurseNumber
+}
+
+// A PurseNumber says whose travel purse an account is.
+type PurseNumber struct {
+	Account charter.AccountID
+	Home    charter.Address
 }
 
 // A Run is consecutive exports that had the same verdict.
@@ -89,13 +99,34 @@ func (o Outcome) VerdictOn(index uint64) (Verdict, bool) {
 // AppendLeaf implements [Control]. Each run is placed by its gap from the one
 // before, so overlapping runs cannot be written down.
 func (o Outcome) AppendLeaf(b []byte) []byte {
-	b = appendNumbers(o.Judged.append(append(b, outcomeTag)), uint64(len(o.Runs)))
+	tag := byte(outcomeTag)
+	if len(o.Purses) > 0 {
+		tag = outcomeWithPursesTag
+	}
+	b = appendNumbers(o.Judged.append(append(b, tag)), uint64(len(o.Runs)))
 	var end uint64
 	for _, run := range o.Runs {
 		b = appendNumbers(b, run.First-end, run.Count, uint64(run.Verdict))
 		end = run.First + run.Count
 	}
+	if len(o.Purses) > 0 {
+		b = appendNumbers(b, uint64(len(o.Purses)))
+	}
+	for _, purse := range o.Purses {
+		b = appendAddress(appendNumbers(b, uint64(purse.Account)), purse.Home)
+	}
 	return b
+}
+
+func readOutcomeWithPurses(r *wire.Reader) Outcome {
+	o := readOutcome(r)
+	for range r.Count(MaxJudged) {
+		o.Purses = append(o.Purses, PurseNumber{readAccount(r), readAddress(r)})
+	}
+	if len(o.Purses) == 0 {
+		r.Fail("an empty list of purses")
+	}
+	return o
 }
 
 func readOutcome(r *wire.Reader) Outcome {

@@ -152,6 +152,9 @@ func (d *dice) mutate(message reflect.Value) {
 
 // changeOneField chooses level by level, so that a long list does not crowd out the fields beside it.
 func (d *dice) changeOneField(v reflect.Value) {
+	if v.NumField() == 0 {
+		return
+	}
 	i := d.IntN(v.NumField())
 	field := v.Field(i)
 	if field.Kind() == reflect.Slice && field.Len() > 0 && d.chance(0.7) {

@@ -1,45 +1,73 @@
 package audit
 
 import (
+	"bytes"
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
 )
 
-// Confirmations are the verified pages of some regions' confirmations.
-type Confirmations struct{ pages []signedPage }
+// Confirmations are the verified pages of some regions' confirmations. A region's list all
+// that it has ever traded, so only their places are kept, and each is read again in its turn.
+type Confirmations struct{ pages []filedPage }
 
-type signedPage struct {
-	*certificate.Confirmation
-	proofs [][]byte
+// A filedPage is a page without its entries, and where to find the whole.
+type filedPage struct {
+	certificate.Confirmation
+	file   io.ReaderAt
+	offset int64
 }
 
-// Add verifies a file of pages, and keeps all of them or none.
+// Add is AddFile for a file in memory.
 func (c *Confirmations) Add(known *charter.Charter, file []byte) error {
-	if len(file) == 0 {
-		return errors.New("it is empty")
-	}
-	var pages []signedPage
-	for len(file) > 0 {
-		page, proofs, rest, err := certificate.OpenConfirmation(known, file)
-		if err != nil {
+	return c.AddFile(known, bytes.NewReader(file))
+}
+
+// AddFile verifies a file of pages, and keeps all of them or none. The file must stay open.
+func (c *Confirmations) AddFile(known *charter.Charter, file io.ReaderAt) error {
+	var pages []filedPage
+	for offset := int64(0); ; {
+		read, next, err := readPage(known, file, offset)
+		switch {
+		case err == io.EOF && offset == 0:
+			return errors.New("it is empty")
+		case err == io.EOF:
+			c.pages = append(c.pages, pages...)
+			return nil
+		case err != nil:
 			return err
 		}
-		pages = append(pages, signedPage{page, proofs})
-		file = rest
+		read.Entries = nil
+		pages = append(pages, filedPage{*read.Confirmation, file, offset})
+		offset = next
 	}
-	c.pages = append(c.pages, pages...)
-	return nil
+}
+
+// readPage verifies the page at an offset, and returns the offset of the next. At the file's end it returns io.EOF.
+func readPage(known *charter.Charter, file io.ReaderAt, offset int64) (read *page, next int64, err error) {
+	prefix, err := io.ReadAll(io.NewSectionReader(file, offset, binary.MaxVarintLen64))
+	if err != nil || len(prefix) == 0 {
+		return nil, 0, cmp.Or(err, io.EOF)
+	}
+	length, width := binary.Uvarint(prefix)
+	raw := make([]byte, max(width, 0)+int(min(length, certificate.MaxConfirmationBytes)))
+	filled, err := file.ReadAt(raw, offset)
+	if err != nil && err != io.EOF {
+		return nil, 0, err
+	}
+	confirmation, proofs, _, err := certificate.OpenConfirmation(known, raw[:filled])
+	return &page{Confirmation: confirmation, slices: proofs}, offset + int64(filled), err
 }
 
 // confirmed is all that one region's books say of its closed trade with another.
 type confirmed struct {
-	exports, imports []certificate.Entry
-	proofs           [][]byte
+	exports, imports []filedPage
 	past             past // of the region whose books these are
 }
 
@@ -47,7 +75,7 @@ type confirmed struct {
 func (c *Confirmations) books(known *charter.Charter, from, of charter.RegionID) (books confirmed, missing []Missing) {
 	generation := known.Region(from).Generation + known.Region(of).Generation
 	why := "none was given"
-	var outward, inward []signedPage
+	var outward, inward []filedPage
 	for _, page := range c.pages {
 		switch {
 		case page.Region != from || page.Peer != of:
@@ -68,8 +96,8 @@ func (c *Confirmations) books(known *charter.Charter, from, of charter.RegionID)
 	}
 	books.past = pastOf(known, from, of)
 	var exportsEnd, importsEnd uint64
-	books.exports, _, exportsEnd = join(outward)
-	books.imports, books.proofs, importsEnd = join(inward)
+	books.exports, exportsEnd = join(outward)
+	books.imports, importsEnd = join(inward)
 	if end := min(exportsEnd, importsEnd); end < certificate.Floor(generation) {
 		return books, []Missing{{from, of, fmt.Sprintf("the one given stops short, at export %d", end)}}
 	}
@@ -78,20 +106,58 @@ func (c *Confirmations) books(known *charter.Charter, from, of charter.RegionID)
 
 // join strings pages together from index zero up to the first gap. Where pages
 // overlap, as when a region has confirmed twice, either is true of its time.
-func join(pages []signedPage) (entries []certificate.Entry, proofs [][]byte, end uint64) {
+func join(pages []filedPage) (joined []filedPage, end uint64) {
 	slices.Reverse(pages) // Of two that begin together, the one given later is likelier to be the newer.
-	slices.SortStableFunc(pages, func(a, b signedPage) int { return cmp.Compare(a.Covers.First, b.Covers.First) })
+	slices.SortStableFunc(pages, func(a, b filedPage) int { return cmp.Compare(a.Covers.First, b.Covers.First) })
 	for _, page := range pages {
-		if !page.Covers.Contains(end) {
-			continue
+		if page.Covers.Contains(end) {
+			joined = append(joined, page)
+			end = page.Covers.End
 		}
-		for _, entry := range page.Entries {
-			if entry.Index >= end {
-				entries = append(entries, entry)
-			}
-		}
-		proofs = append(proofs, page.proofs...)
-		end = page.Covers.End
 	}
-	return entries, proofs, end
+	return joined, end
+}
+
+// A cursor goes through the entries of joined pages, with one page in memory.
+type cursor struct {
+	known   *charter.Charter
+	unread  []filedPage
+	page    *page
+	entries []certificate.Entry // the rest of that page's
+	end     uint64              // of the pages read
+	missing []Missing
+}
+
+// peek returns the next entry, or nil after the last or a failure.
+func (c *cursor) peek() *certificate.Entry {
+	for len(c.entries) == 0 && len(c.unread) > 0 && c.missing == nil {
+		c.turnPage()
+	}
+	if len(c.entries) == 0 {
+		return nil
+	}
+	return &c.entries[0]
+}
+
+func (c *cursor) advance() { c.entries = c.entries[1:] }
+
+func (c *cursor) turnPage() {
+	filed := c.unread[0]
+	c.unread = c.unread[1:]
+	read, _, err := readPage(c.known, filed.file, filed.offset)
+	if err == nil && !filed.describes(read.Confirmation) {
+		err = errors.New("it has changed")
+	}
+	if err != nil {
+		c.missing = []Missing{{filed.Region, filed.Peer, fmt.Sprintf("the one given could not be read again: %v", err)}}
+		return
+	}
+	c.page = read
+	c.entries = slices.DeleteFunc(read.Entries, func(entry certificate.Entry) bool { return entry.Index < c.end })
+	c.end = read.Covers.End
+}
+
+func (f *filedPage) describes(c *certificate.Confirmation) bool {
+	sameAuthor := f.Region == c.Region && f.Epoch == c.Epoch
+	return sameAuthor && f.Peer == c.Peer && f.Generation == c.Generation && f.Outward == c.Outward && f.Covers == c.Covers
 }

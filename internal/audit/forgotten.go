@@ -25,19 +25,24 @@ type forgottenNumber struct {
 
 // reclaim works out the lines that give a purse what the treasury took in for its forgotten number.
 func (d *deep) reclaim(r *reconciliation, c order.ExportCorrection) {
-	number := d.forgotten[c.Payer]
-	if c.Remedy != order.ChargePayer || d.account(c.Payer) != nil || number.purse != charter.Treasury {
+	id, shown := c.Payer, c.Remedy == order.ChargePayer
+	if c.Remedy == order.CreditPayee && c.PayeeHome.Region != 0 {
+		id = c.Payee
+		shown = true
+	}
+	number := d.forgotten[id]
+	if !shown || d.account(id) != nil || number.purse != charter.Treasury {
 		return
 	}
 	purse := d.partyTo(c)
-	if purse == c.Payer || purse == charter.Treasury {
+	if purse == id || purse == charter.Treasury {
 		return
 	}
 	if number.held > 0 {
-		d.correctAccount(r, c.Payer, order.ChargePayee, number.held, ledger.ReclaimedMemo)
+		d.correctAccount(r, id, order.ChargePayee, number.held, ledger.ReclaimedMemo)
 		d.correctAccount(r, purse, order.CreditPayee, number.held, ledger.ReclaimedMemo)
 	}
-	d.forgotten[c.Payer] = forgottenNumber{purse: purse}
+	d.forgotten[id] = forgottenNumber{purse: purse}
 }
 
 func (d *deep) listUnclaimed() {

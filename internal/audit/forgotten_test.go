@@ -7,6 +7,7 @@ import (
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/audit"
+	"kestrelsound.coop/islandline/internal/knownbug"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
 	"kestrelsound.coop/islandline/order"
@@ -150,9 +151,59 @@ func TestAForgottenPurseIsCreditedWhatARegionThatItNeverPaidHadSentIt(t *testing
 	}
 }
 
+func TestAForgottenPurseThatNeverPaidAnyoneIsCreditedWhatItWasPaid(t *testing.T) {
+	d, third, _ := purseOnHolm(t, 0)
+	d.correctHolmFor(third)
+	d.correctHolmFor(d.skerry)
+	if purse, treasury := d.ada.In(d.holm).Balance(), d.holm.Treasury().Balance(); purse != 50 || treasury != 500 {
+		t.Errorf("the purse holds %d and the treasury %d, want 50 and 500", purse, treasury)
+	}
+}
+
+func TestAForgottenPursesPaymentPassesOverWhoeverHasItsNumberNow(t *testing.T) {
+	d := beforeDisaster(t)
+	snapshot := d.holm.Books.Clone()
+	d.ada.Order(order.LoadPurse{Region: 2, Amount: 40})
+	d.Settle()
+	number := d.ada.In(d.holm).Account
+	d.ben.Pay(d.ada.In(d.holm), 7)
+	d.Settle()
+	d.holm.Restart(snapshot)
+	stranger := d.holm.Member("stranger", 0)
+	d.rollBack(d.holm, d.holm.Books)
+	d.correct(d.holm)
+
+	if purse := d.ada.In(d.holm).Balance(); stranger.Account != number || purse != 47 || stranger.Balance() != 0 {
+		t.Errorf("the purse holds %d, and the stranger with number %d holds %d", purse, stranger.Account, stranger.Balance())
+	}
+	d.ends(60, 93, 100)
+}
+
+func TestARollbackGivesNoStrangerWhatWasPaidToAForgottenMember(t *testing.T) {
+	if knownbug.StillFails(t, "rollback-gives-out-a-number-again", `the stranger holds 7`) {
+		return
+	}
+	d := beforeDisaster(t)
+	snapshot := d.holm.Books.Clone()
+	d.ben.Pay(d.holm.Member("eve", 0), 7)
+	d.Settle()
+	d.holm.Restart(snapshot)
+	stranger := d.holm.Member("stranger", 0)
+	d.rollBack(d.holm, d.holm.Books)
+	d.correct(d.holm)
+	if stranger.Balance() != 0 {
+		t.Errorf("the stranger holds %d of Eve's", stranger.Balance())
+	}
+}
+
 func TestTheAuditListsWhatTheTreasuryTookInForANumberThatNobodyCanPlace(t *testing.T) {
-	d, third, number := purseOnHolm(t, 0)
-	d.correctHolmFor(d.skerry, third)
+	d := beforeDisaster(t)
+	backup := d.holm.Books.Clone()
+	newcomer := d.holm.Member("newcomer", 0)
+	number := newcomer.Account
+	d.ben.Pay(newcomer, 10)
+	d.Settle()
+	d.recover(d.holm, backup)
 
 	report, _ := audit.Deep(t.Context(), d.Founding, d.holm.Books)
 	if want := []audit.Unclaimed{{Account: number, Amount: 10}}; !slices.Equal(report.Unclaimed, want) || len(report.Findings) > 0 {

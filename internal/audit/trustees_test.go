@@ -75,6 +75,7 @@ func (r recklessTrustees) reconciliation() order.Reconcile {
 			Remedy: order.Remedy(1 + r.IntN(int(order.UndoRefund))), Peer: oneOf[charter.RegionID](r, 2, 2, 2, 3, 3, 3, 3, 1), Generation: 1,
 			Index: r.Uint64N(8), Mark: r.Uint64N(4), Payer: r.account(), Payee: r.account(), Amount: r.amount(),
 			Purpose: uint8(r.IntN(int(certificate.Refund) + 1)), Ref: r.Uint64N(3), PayerHome: r.home(),
+			PayeeHome: r.home(), Spent: oneOf(r, 0, r.amount()),
 		})
 	}
 	return reconcile

@@ -103,6 +103,7 @@ func (l *Ledger) followKeys(was *charter.Region, fenced bool) {
 		from.awaitRestatement()
 		if is.Epoch != was.Epoch {
 			from.vouching.robbedBelow = from.floor()
+			from.vouching.curedAt = l.now
 		}
 	}
 }

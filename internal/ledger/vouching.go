@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -12,14 +13,18 @@ import (
 // A home that has forgotten the account never will. So once it has restated all that it
 // knows, the rest are thawed as they stand, unless a thief may have made them up.
 
-// vouching says which of a peer's purses here are in doubt. Each field is a place in the peer's control stream.
+// vouching says which of a peer's purses here are in doubt. The bounds are places in the peer's streams.
 type vouching struct {
-	wantedBelow   uint64 // a purse whose keys are older than this is in doubt
-	robbedBelow   uint64 // where the last cure for stolen keys began
-	restatedBelow uint64 // just after this generation's [certificate.AllRestated], or zero
+	wantedBelow   uint64       // a purse whose keys are older than this is in doubt
+	robbedBelow   uint64       // where the last cure for stolen keys began
+	curedAt       charter.Time // and when this region heard of it
+	restatedBelow uint64       // just after this generation's [certificate.AllRestated], or zero
 }
 
-func (v *vouching) code(c *coder) { number(c, &v.wantedBelow, &v.robbedBelow, &v.restatedBelow) }
+func (v *vouching) code(c *coder) {
+	number(c, &v.wantedBelow, &v.robbedBelow, &v.restatedBelow)
+	number(c, &v.curedAt)
+}
 
 func (p *peer) awaitRestatement() {
 	p.vouching.wantedBelow = p.floor()

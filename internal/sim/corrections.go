@@ -28,6 +28,9 @@ func (r *region) correct() audit.Plan {
 	if len(plan.Missing) > 0 {
 		r.note("confirmation missing", plan.Missing)
 	}
+	if len(plan.Disputed) > 0 {
+		r.fail("P8: no region lies, and yet r%d disputes %+v", r.id, plan.Disputed)
+	}
 	// No region here is captured, so the trustees take each one's word.
 	for _, reconcile := range audit.Orders(slices.Concat(plan.Corrections, plan.Unproved), "forgotten") {
 		r.reconcile(reconcile)

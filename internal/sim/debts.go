@@ -20,8 +20,8 @@ type debts struct {
 	here *store.View
 	// owed is what each account, even one that is gone, has still to be given. A debt to the region is negative.
 	owed map[charter.AccountID]charter.Amount
-	// payers are the accounts from which a peer has credited something.
-	payers map[charter.AccountID]bool
+	// named are the accounts that an export or an outcome would name as a purse, if they were one.
+	named map[charter.AccountID]bool
 }
 
 // judgeCorrections demands that every account has borne exactly what was paid out
@@ -34,6 +34,7 @@ func (r *region) judgeCorrections() {
 				peer.witness.look(d.addAbroad)
 			}
 		}
+		d.notePursesPaid()
 		d.mergeForgottenPurses() // First, so that what the treasury kept for a number is not counted as given.
 		bookedByHand, treasuryRanDry := d.subtractHere()
 		var unpaid charter.Amount
@@ -52,13 +53,27 @@ func (r *region) judgeCorrections() {
 	})
 }
 
+// notePursesPaid finds the numbers that a credit has tied to a purse's home.
+func (d debts) notePursesPaid() {
+	for event := range d.here.History() {
+		if event.Order == nil {
+			continue
+		}
+		for _, c := range acceptedReconcile(event).Exports {
+			if c.PayeeHome.Region != 0 {
+				d.named[c.Payee] = true
+			}
+		}
+	}
+}
+
 // mergeForgottenPurses counts what was done under a purse's forgotten number as that
-// purse's, if it paid any peer. Otherwise nothing ties the two together.
+// purse's, if it traded with any peer. Otherwise nothing ties the two together.
 func (d debts) mergeForgottenPurses() {
 	for number, home := range d.purseHomes {
 		_, remembered := d.here.Account(number)
 		purse, reopened := d.here.Visitor(home)
-		if reopened && !remembered && d.payers[number] {
+		if reopened && !remembered && d.named[number] {
 			d.owed[purse] += d.owed[number]
 			delete(d.owed, number)
 		}
@@ -82,7 +97,7 @@ func (d debts) addAbroad(there *store.View) {
 				taken.Purpose = certificate.Homecoming
 			}
 			d.owed[d.payer(peer, taken)] -= line.Amount
-			d.payers[taken.Payer] = true
+			d.named[taken.Payer] = true
 		}
 	}
 }
@@ -97,7 +112,7 @@ func (d debts) addCorrectedAbroad(peer charter.RegionID, corrections []order.Exp
 			d.owed[d.payee(peer, export)] += c.Amount
 		case c.Remedy == order.CreditPayee:
 			d.owed[d.payer(peer, export)] -= c.Amount
-			d.payers[c.Payer] = true
+			d.named[c.Payer] = true
 		default:
 			d.owed[d.payer(peer, export)] += c.Amount
 		}

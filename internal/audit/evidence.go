@@ -1,0 +1,86 @@
+package audit
+
+import (
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/charter"
+)
+
+// A peer's confirmation is only its word, and the peer may be captured. So each page comes
+// with what this region itself signed: its exports, and its outcomes on the peer's.
+
+// A page is one of a confirmation, with the slices that came with it.
+type page struct {
+	*certificate.Confirmation
+	slices [][]byte
+	proofs map[certificate.Entry]proof // nil until one is needed
+}
+
+// A proof is the signed word, of the region that a page is about, for one of its entries.
+type proof struct {
+	void      bool            // the keys that signed it are
+	payeeHome charter.Address // zero unless its outcome says that the payee was a purse
+}
+
+// proofOf looks for the proof of an entry, in the state that the page gives it.
+func (p *page) proofOf(known *charter.Charter, entry certificate.Entry) (proof, bool) {
+	if p.proofs == nil {
+		p.readProofs(known)
+	}
+	entry.Purse = 0
+	entry.SpentSince = 0
+	found, proved := p.proofs[entry]
+	return found, proved
+}
+
+func (p *page) readProofs(known *charter.Charter) {
+	p.proofs = map[certificate.Entry]proof{}
+	signed := certificate.Stream{Source: p.Peer, Destination: p.Region, Kind: certificate.Exports}
+	if p.Outward {
+		signed.Kind = certificate.Controls
+	}
+	var verifier certificate.Verifier
+	var own, judged certificate.Slice
+	for _, raw := range p.slices {
+		header, _ := certificate.Peek(raw)
+		if header.Checkpoint.Stream == signed {
+			_ = verifier.Slice(known, raw, &own) // A bad one is left empty.
+		}
+		void := own.Checkpoint().Epoch < known.Region(p.Peer).FirstEpoch
+		switch {
+		case header.Checkpoint.Stream == signed:
+			for i := range own.Exports() {
+				p.proofs[entryAt(&own, i)] = proof{void: void}
+			}
+		case len(own.Controls()) == 1 && certificate.Reopen(raw, &judged) == nil:
+			p.readOutcome(own.Controls()[0], &judged, void)
+		}
+	}
+}
+
+// readOutcome needs no signature on the exports, since the outcome gives their root.
+func (p *page) readOutcome(record certificate.Control, judged *certificate.Slice, void bool) {
+	outcome, is := record.(certificate.Outcome)
+	if !is || outcome.Judged != judged.Checkpoint().Head {
+		return
+	}
+	homes := map[charter.AccountID]charter.Address{}
+	for _, purse := range outcome.Purses {
+		homes[purse.Account] = purse.Home
+	}
+	for i := range judged.Exports() {
+		entry := entryAt(judged, i)
+		verdict, decided := outcome.VerdictOn(entry.Index)
+		if verdict.Refused() {
+			entry.State = certificate.Returned
+		}
+		if decided {
+			p.proofs[entry] = proof{void, homes[entry.Payee]}
+		}
+	}
+}
+
+func entryAt(s *certificate.Slice, i int) certificate.Entry {
+	size := s.Records().First + uint64(i) + 1
+	root, _ := s.RootAt(size)
+	return certificate.EntryOf(certificate.Head{Size: size, Root: root}, &s.Exports()[i])
+}

@@ -1,0 +1,221 @@
+package audit_test
+
+import (
+	"bytes"
+	"runtime"
+	"slices"
+	"testing"
+
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/audit"
+	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
+	"kestrelsound.coop/islandline/order"
+)
+
+// planOnALie has Holm, which is captured, change the list of its exports. It sends the true proofs.
+func (d *disaster) planOnALie(change func(*certificate.Confirmation)) audit.Plan {
+	lie, proofs, _ := d.holm.View.Confirm(d.Charter, ledger.Page{Peer: 1, Outward: true})
+	change(lie)
+	return d.planFrom(d.skerry, d.skerry.Confirm(d.holm), d.holm.Confirm(d.skerry), lie.Seal(d.Quorum(2, lie), proofs))
+}
+
+func TestAPeerCannotTakeBackWhatItPaidOnItsOwnWord(t *testing.T) {
+	d := beforeDisaster(t)
+	d.cai.Pay(d.ben, 50)
+	d.Settle()
+	d.holm.Unload(d.restore(d.skerry, d.skerry.Books))
+	plan := d.planOnALie(func(lie *certificate.Confirmation) { lie.Entries[0].State = certificate.Returned })
+	if len(plan.Corrections) > 0 || len(plan.Unproved) != 1 {
+		t.Errorf("Skerry signed no refusal, and the plan is %+v", plan)
+	}
+}
+
+func TestAPeerCannotHaveAnythingCreditedOnItsOwnWord(t *testing.T) {
+	for name, change := range map[string]func(*certificate.Confirmation){
+		"a larger amount":   func(lie *certificate.Confirmation) { lie.Entries[0].Amount = 1_000_000 },
+		"another payee":     func(lie *certificate.Confirmation) { lie.Entries[0].Payee = charter.Treasury },
+		"another history's": func(lie *certificate.Confirmation) { lie.Entries[0].Mark++ },
+		"one that was refused": func(lie *certificate.Confirmation) {
+			lie.Entries = lie.Entries[1:]
+			lie.Entries[0].State = certificate.Paid
+		},
+	} {
+		d := beforeDisaster(t)
+		backup := d.skerry.Books.Clone()
+		d.cai.Pay(d.ben, 1)
+		d.cai.Order(order.Pay{To: charter.Address{Region: 1, Account: 99}, Amount: 50})
+		d.Settle()
+		d.holm.Unload(d.restore(d.skerry, backup))
+		if plan := d.planOnALie(change); len(plan.Corrections) > 0 || len(plan.Unproved) != 1 {
+			t.Errorf("told of %s, the plan is %+v", name, plan)
+		}
+	}
+}
+
+// Holm asks for a restart as if it had been restored, and lists an export that it never made.
+func TestARegionThatForgotNothingIsNeverCorrected(t *testing.T) {
+	d := beforeDisaster(t)
+	d.skerry.Unload(d.restore(d.holm, d.holm.Books))
+	plan := d.planOnALie(func(lie *certificate.Confirmation) {
+		lie.Entries = append(lie.Entries, certificate.Entry{Index: 7, Mark: 7, Payee: d.ben.Account, Amount: 1_000_000})
+	})
+	if len(plan.Corrections)+len(plan.Unproved) > 0 || len(plan.Disputed) != 1 {
+		t.Errorf("the plan is %+v", plan)
+	}
+}
+
+// The lost history's orders are still good, so a charge now could be paid twice.
+func TestNobodyIsChargedUntilTheRegionThatForkedIsRestarted(t *testing.T) {
+	d := beforeDisaster(t)
+	snapshot := d.skerry.Books.Clone()
+	d.ada.Pay(d.cai, 30)
+	d.Settle()
+	d.skerry.Restart(snapshot)
+	d.announce(d.NewGeneration(d.holm.ID))
+	if plan := d.plan(d.skerry); len(plan.Corrections)+len(plan.Unproved) > 0 || len(plan.Disputed) != 1 {
+		t.Errorf("the plan is %+v", plan)
+	}
+	d.announce(d.NewGeneration(d.skerry.ID))
+	d.correct(d.skerry)
+	d.ends(70, 100, 130)
+}
+
+// Mallory lives on Holm, and has Skerry's keys. He forges a receipt for a payment to Ada, and
+// has both that and an export of a penny say that her account is his purse.
+func TestTheCorrectionsAfterACurePayThePayeeAndNotTheThief(t *testing.T) {
+	d := beforeDisaster(t)
+	mallory := d.holm.Member("mallory", 1)
+	mallory.Order(order.LoadPurse{Region: 1, Amount: 1})
+	d.Settle()
+	paid := d.cai.Pay(d.ada, 100).Number
+	receipt := certificate.Outcome{
+		Judged: d.holm.Checkpoint(d.holm.Stream(1, certificate.Exports), paid+1).Head,
+		Runs:   []certificate.Run{{First: paid, Count: 1}},
+		Purses: []certificate.PurseNumber{{Account: d.ada.Account, Home: mallory.Address()}},
+	}
+	d.forge(d.skerry, d.holm, certificate.Controls, 99, receipt.AppendLeaf(nil))
+	penny := certificate.Export{Payer: d.ada.Account, Payee: mallory.Account, Amount: 1, Home: mallory.Address()}
+	d.forge(d.skerry, d.holm, certificate.Exports, 99, penny.AppendLeaf(nil))
+
+	d.announce(d.Cure(1))
+	d.correct(d.skerry)
+	d.correct(d.holm)
+	d.ends(200, 100, 0)
+	if has := mallory.Balance() + mallory.In(d.skerry).Balance(); has != 1 {
+		t.Errorf("the thief has %d, and had 1", has)
+	}
+}
+
+func TestAMemberIsNotChargedForLoadsForgedInHerName(t *testing.T) {
+	for _, story := range []struct{ ownBefore, spent, ownAfter charter.Amount }{
+		{0, 1000, 60}, {40, 1000, 0}, {40, 300, 60}, {40, 700, 60}, {40, 0, 60},
+	} {
+		d := beforeDisaster(t)
+		if story.ownBefore > 0 {
+			d.ada.Order(order.LoadPurse{Region: 2, Amount: story.ownBefore})
+			d.Settle()
+		}
+		key := d.Secret("thief")
+		load := certificate.Export{Payer: d.ada.Account, Amount: 500, Purpose: certificate.Purse, Keys: []charter.Key{key.Key()}, KeysAsOf: 50}
+		d.forge(d.skerry, d.holm, certificate.Exports, 99, load.AppendLeaf(nil), load.AppendLeaf(nil))
+		purse := d.ada.In(d.holm)
+		if story.spent > 0 {
+			ledgertest.Member{Region: d.holm, Account: purse.Account, Secret: key}.Pay(d.cai, story.spent)
+		}
+
+		d.announce(d.Cure(1))
+		d.Now += 1000
+		if story.ownAfter > 0 {
+			d.ada.Order(order.LoadPurse{Region: 2, Amount: story.ownAfter})
+		}
+		d.Settle()
+		purse.Pay(d.ben, 5) // What she spends after the cure is her own.
+		d.Settle()
+		d.correct(d.holm)
+
+		report := d.ends(100-story.ownBefore-story.ownAfter, 105, 100+story.spent)
+		if want := story.ownBefore + story.ownAfter - 5; purse.Balance() != want || report.Loss != -story.spent {
+			t.Errorf("in %+v the purse holds %d, want %d, and the loss is %d", story, purse.Balance(), want, report.Loss)
+		}
+	}
+}
+
+// A heapWatcher is a file that notes the most memory that was in use whenever it was read.
+type heapWatcher struct {
+	*bytes.Reader
+	most *uint64
+}
+
+func liveHeap() uint64 {
+	runtime.GC()
+	var stats runtime.MemStats
+	runtime.ReadMemStats(&stats)
+	return stats.HeapAlloc
+}
+
+func (w heapWatcher) ReadAt(into []byte, offset int64) (int, error) {
+	if len(into) > certificate.MaxRecords {
+		*w.most = max(*w.most, liveHeap())
+	}
+	return w.Reader.ReadAt(into, offset)
+}
+
+// agreeing returns a region's confirmation of so many pages of settled exports from Holm to Skerry.
+func (d *disaster) agreeing(region, peer charter.RegionID, pages uint64) (file []byte) {
+	for _, outward := range []bool{true, false} {
+		for first := uint64(0); first < certificate.Floor(1); {
+			page := &certificate.Confirmation{
+				Network: d.Charter.Network, Region: region, Peer: peer, Generation: 1, Outward: outward,
+				Covers: certificate.Interval{First: first, End: certificate.Floor(1)},
+			}
+			if outward == (region == 2) && first < pages*certificate.MaxRecords {
+				page.Covers.End = first + certificate.MaxRecords
+				for index := first; index < page.Covers.End; index++ {
+					page.Entries = append(page.Entries, certificate.Entry{Index: index, Mark: index, Amount: 1})
+				}
+			}
+			file = append(file, page.Seal(d.Quorum(region, page), nil)...)
+			first = page.Covers.End
+		}
+	}
+	return file
+}
+
+// One flood is 30 million exports, and nothing is ever deleted.
+func TestCorrectionsNeedNotHoldAllTradeInMemory(t *testing.T) {
+	const pages = 24 // Their entries come to 12 MB, and one page's to a quarter of one.
+	d := beforeDisaster(t)
+	d.NewGeneration(1)
+	files := [][]byte{d.agreeing(1, 2, pages), d.agreeing(2, 1, pages)}
+	before := liveHeap()
+	most := before
+	var held audit.Confirmations
+	for _, file := range files {
+		if err := held.AddFile(d.Charter, heapWatcher{bytes.NewReader(file), &most}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	plan := audit.Corrections(d.Charter, 1, &held)
+	if len(plan.Missing)+len(plan.Corrections)+len(plan.Unproved) > 0 || most-before > 4<<20 {
+		t.Errorf("it took %d KiB to find that %+v", (most-before)>>10, plan)
+	}
+	runtime.KeepAlive(d)
+}
+
+func TestAConfirmationThatChangesWhileItIsReadIsMissing(t *testing.T) {
+	d := beforeDisaster(t)
+	d.cai.Pay(d.ben, 1)
+	d.Settle()
+	d.holm.Unload(d.restore(d.skerry, d.skerry.Books))
+	file := slices.Concat(d.skerry.Confirm(d.holm), d.holm.Confirm(d.skerry))
+	var held audit.Confirmations
+	if err := held.Add(d.Charter, file); err != nil {
+		t.Fatal(err)
+	}
+	clear(file[:len(d.skerry.Confirm(d.holm))])
+	if plan := audit.Corrections(d.Charter, 1, &held); len(plan.Corrections)+len(plan.Unproved) > 0 || len(plan.Missing) == 0 {
+		t.Errorf("the plan is %+v", plan)
+	}
+}
