@@ -100,7 +100,7 @@ func (l *Ledger) followKeys(was *charter.Region, fenced bool) {
 	onlyRestored := fenced && is.Epoch == was.Epoch
 	if from := l.peer(is.ID); from != nil && !onlyRestored {
 		from.doubtedBelow = from.floor()
-		from.awaitRestatement()
+		l.awaitRestatement(from)
 		if is.Epoch != was.Epoch {
 			from.vouching.robbedBelow = from.floor()
 			from.vouching.curedAt = l.now

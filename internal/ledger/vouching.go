@@ -26,8 +26,9 @@ func (v *vouching) code(c *coder) {
 	number(c, &v.curedAt)
 }
 
-func (p *peer) awaitRestatement() {
-	p.vouching.wantedBelow = p.floor()
+// awaitRestatement goes by the charter, since the streams may not have been restarted yet.
+func (l *Ledger) awaitRestatement(p *peer) {
+	p.vouching.wantedBelow = certificate.Floor(l.home().Generation + l.charter.Region(p.Region).Generation)
 	p.unsaved = true
 }
 
