@@ -151,6 +151,18 @@ func TestAForgottenPurseIsCreditedWhatARegionThatItNeverPaidHadSentIt(t *testing
 	}
 }
 
+// A region that was restored too has no outcome to show, and so its credit names no home.
+func TestAPurseIsGivenWhatTheTreasuryTookInBeforeItsNumberWasKnown(t *testing.T) {
+	d, third, _ := purseOnHolm(t, 45)
+	credits := d.planFrom(d.holm, d.holm.Confirm(third), third.Confirm(d.holm)).Corrections
+	credits[0].PayeeHome = charter.Address{}
+	d.order(d.holm, order.Reconcile{Exports: credits}, ledger.Accepted)
+	d.correctHolmFor(d.skerry)
+	if purse, treasury := d.ada.In(d.holm).Balance(), d.holm.Treasury().Balance(); purse != 5 || treasury != 500 {
+		t.Errorf("the purse holds %d and the treasury %d, want 5 and 500", purse, treasury)
+	}
+}
+
 func TestAForgottenPurseThatNeverPaidAnyoneIsCreditedWhatItWasPaid(t *testing.T) {
 	d, third, _ := purseOnHolm(t, 0)
 	d.correctHolmFor(third)
