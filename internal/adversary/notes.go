@@ -72,7 +72,7 @@ func markOf(victim *region, kind certificate.Kind, size uint64) uint64 {
 }
 
 // forgeConfirmation lies to trustees who are working out a victim's corrections. They
-// sign whatever is called proved, and a copy of the victim's books takes it.
+// sign whatever it asks for, proved or not, and a copy of the victim's books takes it.
 func (t *thief) forgeConfirmation(victim *region) {
 	var held audit.Confirmations
 	source := t.region(robbed)
@@ -100,7 +100,8 @@ func (t *thief) forgeConfirmation(victim *region) {
 		t.log("forged %s", brief(*page))
 	}
 	plan := audit.Corrections(victim.Charter(), victim.ID, &held)
-	if len(plan.Corrections) == 0 {
+	asked := slices.Concat(plan.Corrections, plan.Unproved, plan.Disputed)
+	if len(asked) == 0 {
 		return
 	}
 	t.coverage.taken(certificate.Confirmation{})
@@ -111,7 +112,7 @@ func (t *thief) forgeConfirmation(victim *region) {
 		}
 	}
 	copied := t.Open(victim.ID, victim.Books.Clone())
-	for _, reconcile := range audit.Orders(plan.Corrections, "on a thief's word") {
+	for _, reconcile := range audit.Orders(asked, "on a thief's word") {
 		copied.AsTrustees(reconcile)
 	}
 	copied.Restart(copied.Books) // Books that do not add up do not open.
