@@ -1,11 +1,14 @@
 package ledger_test
 
 import (
+	"slices"
 	"testing"
 
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/certificate/certificatetest"
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/audit"
+	"kestrelsound.coop/islandline/internal/knownbug"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
 	"kestrelsound.coop/islandline/order"
@@ -62,6 +65,52 @@ func TestForgedMoneyInPursesCannotStopTheExportsOfTheirHosts(t *testing.T) {
 	if accomplice.Balance() == 0 {
 		t.Fatal("the purse passed nothing on")
 	}
+	s.accepted(payer.Pay(payee, 7))
+	s.holm.Sail(third)
+	s.has(payee, 7)
+}
+
+// launder has Cai, who is the thief's accomplice on Holm, pass on all that a third region will take.
+func launder(s *story, to ledgertest.Member) {
+	for amount := charter.MaxAmount/2 + 1; amount > 0; amount /= 2 {
+		s.cai.Pay(to, amount)
+		s.holm.Sail(to.Region)
+		to.Region.Sail(s.holm)
+	}
+}
+
+func TestTheLargestForgeriesCanBeBookedThoughTheyWerePassedOn(t *testing.T) {
+	s := tellAmong(t, 3)
+	third := s.Ledgers[2]
+	payer, payee := third.Member("eli", 7), s.holm.Member("dee", 0)
+	forgeAllThatFits(s, certificate.Export{Payer: s.ben.Account, Payee: s.cai.Account})
+	forged := s.cai.Balance()
+	launder(s, third.Member("fay", 0))
+
+	thief{story: s}.cure()
+	s.Settle()
+	var held audit.Confirmations
+	if err := held.Add(s.Charter, slices.Concat(s.skerry.Confirm(s.holm), s.holm.Confirm(s.skerry))); err != nil {
+		t.Fatal(err)
+	}
+	s.accepted(s.holm.AsTrustees(order.Reconcile{Exports: audit.Corrections(s.Charter, s.holm.ID, &held).Corrections}))
+	if loss := s.holm.View.Totals().Loss; loss != -forged {
+		t.Errorf("%d was forged and passed on, and the loss is %d", forged, loss)
+	}
+	s.accepted(payer.Pay(payee, 7))
+	s.Settle()
+	s.has(payee, 7)
+}
+
+func TestAnAccompliceWithForgedMoneyCannotStopHisRegionsExports(t *testing.T) {
+	if knownbug.StillFails(t, "accomplice-fills-an-honest-regions-share", `holds 0, want 7`) {
+		return
+	}
+	s := tellAmong(t, 3)
+	third := s.Ledgers[2]
+	payer, payee := s.holm.Member("dee", 7), third.Member("eli", 0)
+	forgeAllThatFits(s, certificate.Export{Payer: s.ben.Account, Payee: s.cai.Account})
+	launder(s, third.Member("fay", 0))
 	s.accepted(payer.Pay(payee, 7))
 	s.holm.Sail(third)
 	s.has(payee, 7)
