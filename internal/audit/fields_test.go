@@ -141,14 +141,14 @@ var unjudged = map[string][]string{
 		"cancel.ID", "send_home.ID", "standing.ID", "end_standing.ID", "open.ID", "invite.ID", "withdraw.ID", "set_cap.ID", "set_budget.ID",
 	},
 	"These only take a right away. Had they been refused, all that followed would still be allowed.": {
-		"end_standing receipt.Refusal", "send_home receipt.Refusal", "withdraw receipt.Refusal",
+		"end_standing receipt.Refusal", "send_home receipt.Refusal",
 	},
 	"The change allows more, or is as good a value, so all that followed is still allowed.": {
 		"standing.Body.Cap", "standing.Body.High", "invite.Body.Days", "issue.Body.Number",
 	},
 	"The field has no effect here: on a local payment, on an invitation never used, or since only the peer reads it.": {
 		"pay.Body.DeliverBy", "invite.Body.Name", "standing.Body.Low",
-		"reconcile.Body.Exports.Mark", "reconcile.Body.Exports.Payee", "reconcile.Body.Exports.Purpose",
+		"reconcile.Body.Exports.Payee", "reconcile.Body.Exports.Purpose",
 	},
 	"These matter only in the correction of a refund or of a purse's payment, and the story has neither.": {
 		"reconcile.Body.Exports.Ref", "reconcile.Body.Exports.PayerHome.Account",

@@ -17,12 +17,6 @@ type Unclaimed struct {
 	Amount  charter.Amount    `json:"amount"`
 }
 
-// A forgottenNumber names no account. It has a purse once an export shows that it was one.
-type forgottenNumber struct {
-	purse charter.AccountID
-	held  charter.Amount
-}
-
 // reclaim works out the lines that give a purse what the treasury took in for its forgotten number.
 func (d *deep) reclaim(r *reconciliation, c order.ExportCorrection) {
 	id, shown := c.Payer, c.Remedy == order.ChargePayer
@@ -31,23 +25,23 @@ func (d *deep) reclaim(r *reconciliation, c order.ExportCorrection) {
 		shown = true
 	}
 	number := d.forgotten[id]
-	if !shown || d.account(id) != nil || number.purse != charter.Treasury {
+	if !shown || d.account(id) != nil || number.Purse != charter.Treasury {
 		return
 	}
 	purse := d.partyTo(c)
 	if purse == id || purse == charter.Treasury {
 		return
 	}
-	if number.held > 0 {
-		d.correctAccount(r, id, order.ChargePayee, number.held, ledger.ReclaimedMemo)
-		d.correctAccount(r, purse, order.CreditPayee, number.held, ledger.ReclaimedMemo)
+	if number.Held > 0 {
+		d.correctAccount(r, id, order.ChargePayee, number.Held, ledger.ReclaimedMemo)
+		d.correctAccount(r, purse, order.CreditPayee, number.Held, ledger.ReclaimedMemo)
 	}
-	d.forgotten[id] = forgottenNumber{purse: purse}
+	d.forgotten[id] = ledger.ForgottenNumber{Purse: purse}
 }
 
 func (d *deep) listUnclaimed() {
 	for _, account := range slices.Sorted(maps.Keys(d.forgotten)) {
-		if held := d.forgotten[account].held; held > 0 {
+		if held := d.forgotten[account].Held; held > 0 {
 			d.report.Unclaimed = append(d.report.Unclaimed, Unclaimed{account, held})
 		}
 	}

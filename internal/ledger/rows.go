@@ -154,6 +154,34 @@ func rows[Row any, P rowOf[Row]](v View, t Table, from, to []byte) iter.Seq[Row]
 	}
 }
 
+// keyedRows yields all of a table's rows, each with so many numbers of its key.
+func keyedRows[Row any, P rowOf[Row]](v View, t Table, parts int) iter.Seq2[[]uint64, Row] {
+	return func(yield func([]uint64, Row) bool) {
+		for encoded, value := range v.Scan(t, nil, nil) {
+			var r Row
+			decode(t, value, P(&r))
+			if !yield(keyParts(t, encoded, parts), r) {
+				return
+			}
+		}
+	}
+}
+
+// keyParts undoes key. It takes no other spelling, or a row could hide behind its twin.
+func keyParts(t Table, encoded []byte, count int) []uint64 {
+	r := wire.NewReader(encoded)
+	parts := make([]uint64, count)
+	for i := range parts {
+		for _, digit := range r.Take(int(r.Byte())) {
+			parts[i] = parts[i]<<8 | uint64(digit)
+		}
+	}
+	if !slices.Equal(key(parts...), encoded) {
+		broken("a key of table %d is unreadable", t)
+	}
+	return parts
+}
+
 // under yields the rows whose keys begin with a prefix.
 func under[Row any, P rowOf[Row]](v View, t Table, prefix []byte) iter.Seq[Row] {
 	return rows[Row, P](v, t, prefix, after(prefix))

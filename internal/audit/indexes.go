@@ -1,0 +1,63 @@
+package audit
+
+import (
+	"maps"
+	"slices"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/ledger"
+)
+
+// checkIndexes holds to the history the rows by which the region will route money and judge
+// keys. Whoever keeps a backup could change one, and wait for a restore.
+func (d *deep) checkIndexes() {
+	held := d.view.Indexes()
+	demand := func(agrees bool, what string) {
+		if !agrees {
+			d.find(ForgedAccount, "the record of %s is not what the history makes it", what)
+		}
+	}
+	demand(maps.EqualFunc(held.Visitors, d.purses, func(id charter.AccountID, a *account) bool { return id == a.row.ID }), "whose purse is which")
+	demand(maps.Equal(held.Forgotten, d.forgotten), "forgotten numbers")
+	demand(maps.Equal(held.Debts, d.debts()), "debts to the treasury")
+	demand(maps.Equal(held.Corrected, d.corrected), "corrected exports")
+	demand(!slices.ContainsFunc(held.Standings, d.exceedsItsTerms), "standing allowances")
+	demand(maps.EqualFunc(held.Invitations, d.invitations, func(withdrawn bool, i *invitation) bool { return withdrawn == i.withdrawn }), "invitations")
+	demand(d.revocationsStand(), "revoked keys")
+	demand(!slices.ContainsFunc(d.accounts, d.lacksAPurse), "where members have purses")
+}
+
+func (d *deep) debts() map[charter.AccountID]charter.Amount {
+	debts := map[charter.AccountID]charter.Amount{}
+	home := d.newest().Region(d.report.Region)
+	for _, a := range d.accounts {
+		if a.debt.amount != 0 && a.debt.generation == home.Generation {
+			debts[a.row.ID] = a.debt.amount
+		}
+	}
+	return debts
+}
+
+// exceedsItsTerms lets an allowance have less left than its lines show, since corrections count against it too.
+func (d *deep) exceedsItsTerms(s ledger.Standing) bool {
+	terms := d.allowances[allowanceKey{s.Account, s.Region}]
+	return !s.Ended && (terms == nil || s.High != terms.high || s.Cap-s.Granted > terms.left)
+}
+
+func (d *deep) revocationsStand() bool {
+	for revoked := range d.revoked {
+		if !d.view.RevokedForEver(revoked.account, revoked.key) {
+			return false
+		}
+	}
+	return true
+}
+
+// lacksAPurse reports whether a revocation would fail to follow an account to one of its purses.
+func (d *deep) lacksAPurse(a account) bool {
+	if a.row.ID == charter.Treasury || len(a.briefings) == 0 {
+		return false
+	}
+	listed := d.view.Purses(a.row.ID)
+	return slices.ContainsFunc(a.briefings, func(b *briefing) bool { return b.begun && !slices.Contains(listed, b.peer) })
+}

@@ -1,0 +1,24 @@
+# A doctored backup verified, and sent a member's loads to its keeper
+
+- Kind: security
+- State: fixed
+- Test: `audit.TestABackupWhoseIndexesWereDoctoredDoesNotVerify`
+
+## How it showed
+
+The keeper of a backup changed one row of the index of purses, so that Ada's purse was his own account. `backup verify` passed it, and after
+a restore her loads were his.
+
+## What caused it
+
+The deep audit compared the accounts' rows with the history, and none of the indexes beside them.
+
+## How it was fixed
+
+It now holds to the history the index of purses, the forgotten numbers, the debts, the list of corrected exports, standing allowances,
+invitations, revoked keys, and the regions in which each member has a purse. Caps are still not checked, and the runbook has them all set
+again after a restore.
+
+## What it cost
+
+The audit reads those rows once more.
