@@ -219,3 +219,11 @@ func TestAConfirmationThatChangesWhileItIsReadIsMissing(t *testing.T) {
 		t.Errorf("the plan is %+v", plan)
 	}
 }
+
+func TestAnUnprovedCreditComesBeforeTheChargesThatItPaysFor(t *testing.T) {
+	charge, credit := order.ExportCorrection{Remedy: order.ChargePayer}, order.ExportCorrection{Remedy: order.CreditPayee}
+	drafted := audit.Orders([]order.ExportCorrection{charge, credit}, "fire")[0].Exports
+	if !slices.Equal(drafted, []order.ExportCorrection{credit, charge}) {
+		t.Errorf("the order has %+v", drafted)
+	}
+}

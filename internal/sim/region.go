@@ -31,7 +31,7 @@ type region struct {
 	replacing int    // how many of its nodes are being replaced
 	// loss is what the trustees have booked here.
 	loss charter.Amount
-	// purseHomes has the home of each purse that has paid abroad, in any of the region's histories.
+	// purseHomes has the home of each purse that has had a line, in any of the region's histories.
 	purseHomes map[charter.AccountID]charter.Address
 	// kept is a backup of the whole region, made during the storm.
 	kept []byte

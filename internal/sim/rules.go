@@ -84,6 +84,7 @@ func (r *rules) followRefund(view *store.View, of payment, amount charter.Amount
 
 func (r *rules) followLine(view *store.View, line ledger.Posting) {
 	r.checkOpen(line)
+	r.notePurse(view, line.Account)
 	if capped := r.caps[line.Counterparty.Region]; capped != nil {
 		capped.posted += line.Amount
 	}
@@ -97,14 +98,17 @@ func (r *rules) followLine(view *store.View, line ledger.Posting) {
 	}
 }
 
-func (r *rules) followExport(view *store.View, id exportID) {
-	export, _ := view.Export(id.destination, id.index)
-	if payer, _ := view.Account(export.Record.Payer); payer.Visitor() {
+func (r *rules) notePurse(view *store.View, id charter.AccountID) {
+	if account, _ := view.Account(id); account.Visitor() {
 		if r.purseHomes == nil {
 			r.purseHomes = map[charter.AccountID]charter.Address{}
 		}
-		r.purseHomes[payer.ID] = payer.Home
+		r.purseHomes[id] = account.Home
 	}
+}
+
+func (r *rules) followExport(view *store.View, id exportID) {
+	export, _ := view.Export(id.destination, id.index)
 	switch export.Record.Purpose {
 	case certificate.Refund:
 		r.undo[id] = func() { r.refunded[payment{export.Record.Payer, export.Refunds}] -= export.Record.Amount }
