@@ -330,7 +330,7 @@ func restartEveryPeer(v *victim) {
 	v.allow(costOfAStep, func() { v.release() })
 	v.query(func(now ledger.View) {
 		asked := now.Size(certificate.Stream{Source: home, Destination: 40, Kind: certificate.Controls}) - certificate.Floor(1)
-		v.want("stranded exports asked about", int(asked), stranded)
+		v.want("stranded exports asked about, and the end of the restatement", int(asked), stranded+1)
 	})
 
 	var reconcile order.Reconcile
@@ -340,5 +340,6 @@ func restartEveryPeer(v *victim) {
 			Payer: charter.AccountID(index + 1), Amount: 1, Purpose: uint8(certificate.Purse),
 		})
 	}
+	v.generation = entry.Generation
 	v.asTrustees(reconcile)
 }

@@ -29,6 +29,7 @@ const (
 // A victim is a real store in a network of 40 regions, which fails its test at any
 // entry that costs too much.
 type victim struct {
+	generation uint32 // that its orders name
 	*testing.T
 	store   *Store
 	network *chartertest.Network
@@ -136,7 +137,7 @@ func (v *victim) apply(size int, entry func(*ledger.Ledger)) {
 
 func (v *victim) unsigned(account charter.AccountID, body order.Body) order.Order {
 	v.orders++
-	o := order.Order{Network: v.network.Charter.Network, Region: home, Account: account, Body: body}
+	o := order.Order{Network: v.network.Charter.Network, Region: home, Generation: v.generation, Account: account, Body: body}
 	binary.BigEndian.PutUint64(o.ID[:], v.orders)
 	return o
 }
