@@ -2,7 +2,7 @@
 
 - Kind: wrong answer
 - State: fixed
-- Test: `cli.whose_account.txtar`
+- Test: `cli.whose_account.txtar`, `cli.revoke_abroad.txtar`
 
 ## How it showed
 
