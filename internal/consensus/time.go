@@ -41,6 +41,12 @@ type timekeeping struct {
 	toldAt int64
 	// startedBy is the latest date at which this process can have started.
 	startedBy int64
+	// outage is the last that an entry of this node's log told of, and outageIndex that entry's.
+	outage      int64
+	outageIndex uint64
+	// owedOutage is one whose entry was replaced by others with no stamp. The time
+	// goes on from that entry's all the same, so the next stamp must tell of it again.
+	owedOutage int64
 }
 
 // recallStamp finds the newest stamp when the node starts. How long ago that
@@ -54,6 +60,7 @@ func (c *Core) recallStamp() error {
 		}
 		if stamp, stamped := stampOf(entries[0]); stamped {
 			c.time.logged.Stamp = stamp
+			c.noteOutage(stamp.Outage, index)
 			break
 		}
 	}
@@ -63,11 +70,29 @@ func (c *Core) recallStamp() error {
 
 // noteStamps takes the newest stamp from entries that have just been appended.
 func (c *Core) noteStamps(entries []*pb.Entry) {
-	for i := len(entries) - 1; i >= 0; i-- {
-		if stamp, stamped := stampOf(entries[i]); stamped {
-			c.noteStamp(stamp, c.config.Steady())
-			return
+	if entries[0].GetIndex() <= c.time.outageIndex {
+		c.time.owedOutage = c.time.outage
+		c.time.outageIndex = 0
+	}
+	var newest clock.Stamp
+	var found bool
+	for _, entry := range entries {
+		if stamp, stamped := stampOf(entry); stamped {
+			c.noteOutage(stamp.Outage, entry.GetIndex())
+			newest, found = stamp, true
 		}
+	}
+	if found {
+		c.noteStamp(newest, c.config.Steady())
+	}
+}
+
+// noteOutage takes what a stamped entry says of an outage, which may be that there was none.
+func (c *Core) noteOutage(outage int64, index uint64) {
+	c.time.owedOutage = 0
+	if outage > 0 {
+		c.time.outage = outage
+		c.time.outageIndex = index
 	}
 }
 
@@ -114,8 +139,12 @@ func (c *Core) clockOf(p *peer, steady int64) (reading int64, known bool) {
 // nextStamp returns the stamp for an entry made at a reading of the steady clock.
 func (c *Core) nextStamp(steady int64) clock.Stamp {
 	next := c.time.logged.Next(steady-c.time.logged.madeBy, c.readings(steady))
-	next.Outage = c.time.logged.OutageUntil(next, c.time.startedBy)
+	next.Outage = c.outageUntil(next)
 	return next
+}
+
+func (c *Core) outageUntil(next clock.Stamp) int64 {
+	return max(c.time.owedOutage, c.time.logged.OutageUntil(next, c.time.startedBy))
 }
 
 // proposeStamped appends entries that bear a stamp made at that reading.
@@ -173,7 +202,7 @@ func (c *Core) ConfirmTime(date int64) (index uint64, err error) {
 	if !ok {
 		return 0, fmt.Errorf("no majority of the nodes' clocks is within %v of that time", clock.Tolerance*time.Millisecond)
 	}
-	confirmed.Outage = c.time.logged.OutageUntil(confirmed, c.time.startedBy)
+	confirmed.Outage = c.outageUntil(confirmed)
 	if !c.proposeStamped(confirmed, steady, proposalsEntry(Urgent, confirmed, nil, 0)) {
 		return 0, errors.New("this node is handing over the lead")
 	}

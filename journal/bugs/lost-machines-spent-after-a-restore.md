@@ -2,7 +2,7 @@
 
 - Kind: lost data
 - State: fixed
-- Test: `node.TestARegionThatWasLongOffSpendsOnlyOnItsOperatorsWord`, `ledger.TestAHeldRegionMovesNoMoneyUntilThatVeryHoldIsEnded`, `ledger.TestARestoredRegionSpendsNothingUntilItsFormerMachinesWouldBeHeld`, `clock.TestAnOutageIsToldFromClocksThatWereSet`, `cli.longoff.txtar`
+- Test: `node.TestARegionThatWasLongOffSpendsOnlyOnItsOperatorsWord`, `ledger.TestAHeldRegionMovesNoMoneyUntilThatVeryHoldIsEnded`, `ledger.TestARestoredRegionSpendsNothingUntilItsFormerMachinesWouldBeHeld`, `clock.TestAnOutageIsToldFromClocksThatWereSet`, `consensus.TestAnOutageIsToldAgainIfItsEntryIsLost`, `cli.longoff.txtar`
 
 ## How it showed
 

@@ -82,7 +82,7 @@ function warnings({ network, home }, account, signal) {
     return [
       contact === "unreachable" &&
         note("wait", `${region.title} cannot be reached from here just now. The money there is safe.`),
-      summary?.fenced && note("bad", `${region.title} was restored from a backup, and takes no payments just now.`),
+      summary?.fenced && note("bad", `${region.title} was restored from a backup or was long switched off, and takes no payments just now.`),
       summary?.state === "frozen" && note("bad", "This account is frozen, and cannot pay. A registrar can say why."),
       summary?.state === "closed" && note("bad", "This account is closed."),
       !account.spends && note("plain", "This device can look, but not pay."),
