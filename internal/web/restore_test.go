@@ -127,7 +127,7 @@ func TestThePagesBelieveNothingThatARestoreForgot(t *testing.T) {
 	endBackup()
 	restore.arrived.Wait()
 	fence := w.restoreSkerry(t, "backup")
-	w.decree(t, "amend", "skerry", "--restart", "--fence", fence)
+	w.decree(t, "amend", "skerry", "--restart", "--fence", fence, "--destroyed")
 	w.decree(t, "reconcile", "skerry", "--fence", fence)
 }
 
