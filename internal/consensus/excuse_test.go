@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"testing"
@@ -245,5 +246,30 @@ func (s *storm) rollBackAllBut(keeper *member) {
 		n.swapDisk(pick(s.region, s.images[n][1:]...))
 		s.damaged[n] = true
 		n.start()
+	}
+}
+
+// With no mark, a last record that has rotted looks like one that the power cut tore.
+func TestRotInTheLastRecordsOfTwoLogsLosesNoPayment(t *testing.T) {
+	for seed := range uint64(10) { // It depends on who stands first.
+		r := newRegion(t, seed)
+		holder, a, b, c, d := r.settle()
+		r.isolate(c, d)
+		holder.commit("this one rots")
+		r.cutAllPower()
+		for _, n := range []*member{a, b} {
+			disk := n.image()
+			for name, data := range disk.files {
+				disk.files[name] = bytes.ReplaceAll(data, []byte("rots"), []byte("rats"))
+			}
+			n.swapDisk(disk)
+		}
+		startEach(a, b, c, d, holder)
+		if a.core.self.standing != Suspect || b.core.self.standing != Suspect {
+			t.Fatalf("the story has gone astray:\n%s", r)
+		}
+		if c.commit("later"); !c.has("this one rots") {
+			t.Fatalf("seed %d: a committed line was lost", seed)
+		}
 	}
 }

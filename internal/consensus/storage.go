@@ -134,6 +134,7 @@ func (c *Core) startWrite() {
 // Persisted tells the Core that its Write is durable.
 func (c *Core) Persisted() {
 	c.writer.busy = false
+	c.noteWritten()
 	c.gauge.writes.stop(c.config.Steady())
 	for _, reply := range c.writer.current.replies {
 		c.release(reply)

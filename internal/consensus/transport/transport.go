@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	version      = 7
+	version      = 8
 	setupTimeout = 2 * time.Second
 	// maxHelloBytes leaves room to see that a hello is of another version.
 	maxHelloBytes = 1 << 10
