@@ -157,7 +157,7 @@ func (w *world) enrolAt(t *testing.T, region *localnet.Region, origin, name stri
 	second := charter.NewSecret()
 	m := member{tab: w.newDevice(t), origin: origin, secret: second, ledger: region.Client().As(second)}
 	m.open(origin + w.invite(t, region, name))
-	m.press("Open my account")
+	m.await(findControl+pressAtOnce, "Open my account")
 	m.see(name, "0.00 KSD")
 	m.address = m.await(`return document.querySelector(".sea .code").innerText`)
 	address := must(w.Charter.ParseAddress(m.address))(t)
@@ -168,6 +168,9 @@ func (w *world) enrolAt(t *testing.T, region *localnet.Region, origin, name stri
 	m.await(`return (await navigator.serviceWorker.getRegistration()).active.state === "activated"`)
 	return m
 }
+
+// pressAtOnce ticks a control's box without waiting for it to wake.
+const pressAtOnce = `control.form.elements.consent.checked = true; control.click(); return true`
 
 // addKeyAtOnce skips the form, whose quiet second every test would otherwise wait for.
 const addKeyAtOnce = `const orders = await import("/lib/orders.js");

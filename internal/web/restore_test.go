@@ -5,9 +5,13 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"sync"
 	"testing"
 	"time"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/order"
 )
 
 // run gives a command as the network's officers and trustees would.
@@ -98,7 +102,8 @@ type meeting struct {
 // The stories share a world and its one restore, since no other test could share a world that forgets.
 func TestThePagesBelieveNothingThatARestoreForgot(t *testing.T) {
 	stories := map[string]story{
-		"a refund pays nobody else": aRefundPaysNobodyElse,
+		"a refund pays nobody else":  aRefundPaysNobodyElse,
+		"a purse keeps its only key": aPurseKeepsItsOnlyKey,
 	}
 	w := must(newWorld())(t)
 	t.Cleanup(func() { w.Close() })
@@ -158,4 +163,44 @@ func aRefundPaysNobodyElse(t *testing.T, w *world, backup, restore func()) {
 	till.press("Give the refund")
 	till.see("Refunded 50.00")
 	dag.has(100_00)
+}
+
+// A purse whose home account was forgotten can be neither sent home nor recovered.
+func aPurseKeepsItsOnlyKey(t *testing.T, w *world, backup, restore func()) {
+	cora := w.enrol(t, w.holm, "Cora")
+	link := cora.till().charge("15", "Yarn")
+	backup()
+	ada := w.enrol(t, w.skerry, "Ada")
+	ada.loadPurse(w.holm, "40")
+	ada.see("Holm Ready to spend there 40.00")
+	restore()
+
+	ada.open(ada.origin + "/wallet")
+	ada.see("Set this device up again")
+	ada.lacks("The money is still in the account")
+	ada.press("Set this device up again")
+	ada.see("I have an invitation")
+	secret := charter.NewSecret()
+	invite := order.Order{
+		Network: w.Charter.Network, Region: w.skerry.ID, Generation: 1, ID: order.NewID(),
+		Body: order.Invite{Invitation: secret.Key(), Name: "Ada"},
+	}
+	must(w.skerry.Client().Submit(t.Context(), must(invite.Sign(w.skerry.Registrars[0]))(t)))(t)
+	ada.open(ada.origin + "/wallet#enrol?invitation=skerry." + string(must(secret.MarshalText())(t)))
+	ada.press("Open my account")
+	ada.see("Ada", "0.00 KSD")
+	opened := ada.await(`return document.querySelector(".sea .code").innerText`)
+
+	ada.press("Devices")
+	ada.press("Go back to " + ada.address)
+	ada.see("Holm Ready to spend there 40.00")
+	ada.open(strings.Replace(link, cora.origin, ada.origin, 1) + "&from=holm")
+	ada.press("Pay 15.00")
+	ada.see("Paid 15.00")
+	cora.has(115_00)
+
+	ada.press("Close")
+	ada.press("Set this device up again")
+	ada.press("Go back to " + opened)
+	ada.see(opened, "History")
 }

@@ -3,11 +3,21 @@
 // heeds nothing until the screen has been in front, and left alone, for long enough to be noticed.
 
 import { h } from "/lib/dom.js";
+import { form } from "/lib/parts.js";
 
 const noticeTime = 1000; // as Firefox gives its own security prompts
 
+/** A form that does nothing until the member has ticked the words of `consent`. The last child is the button. */
+export function consentForm(submit, { consent, signal }, ...children) {
+  function ifTicked(fields) {
+    if (!fields.consent) throw new Error("Check the details and tick the box first.");
+    return submit(fields);
+  }
+  return form(ifTicked, ...children.slice(0, -1), consentBox(consent, signal), children.at(-1));
+}
+
 /** Returns the labelled box, which is named "consent" in its form. It listens until the signal aborts. */
-export function consentBox(label, signal) {
+function consentBox(label, signal) {
   const box = h("input", { type: "checkbox", name: "consent" });
   const ready = () => box.ariaDisabled === "false" && !document.hidden;
   let timer;

@@ -1,6 +1,11 @@
 // A holder is { key, address }: what makes this device a wallet or a till. Each page has its own.
+//
+// No key is ever deleted. One that an account no longer takes may still be the only way to a purse, so a holder that gives
+// way to another joins the `former` ones, and can be taken up again.
 
+import { cursor, largestPage } from "/lib/account.js";
 import { sha256 } from "/lib/bytes.js";
+import { consentForm } from "/lib/consent.js";
 import { h, show } from "/lib/dom.js";
 import { fingerprint, keyFromSeed, newKey } from "/lib/keys.js";
 import { copyButton, facts, form, heading, note, qr } from "/lib/parts.js";
@@ -23,31 +28,89 @@ export function sampleMembers(network) {
   );
 }
 
+/** Returns what to save so that `next` takes the place of the holder that is saved. Either may lack an address, or a key. */
+function succeed({ former = [], ...present } = {}, next) {
+  const isNext = ({ key, address }) => key.id === next.key?.id && (!address || address === next.address);
+  return { ...next, former: [...former, present].filter((held) => held.key && !isNext(held)) };
+}
+
 /** The key is saved before any node hears of it, so that no account is ever given to a key that was not kept. */
 export async function deviceKey(network, page) {
   const fresh = { key: await newKey() };
   navigator.storage?.persist?.();
-  return (await network.shelf.update(`holder/${page}`, (held) => held ?? fresh)).key;
+  // Registrars may be recovering an account to a key that was shown and then put aside.
+  const unused = (held) => held?.former.find(({ address }) => !address);
+  const withKey = (held) => (held?.key ? held : succeed(held, unused(held) ?? fresh));
+  return (await network.shelf.update(`holder/${page}`, withKey)).key;
 }
 
 export async function hold(network, page, { key, address }) {
-  await network.shelf.put(`holder/${page}`, { key, address });
+  await network.shelf.update(`holder/${page}`, (held) => succeed(held, { key, address }));
   restart();
 }
 
-/** For a key that the account has revoked, and so will never take again. */
+/** For a key that may not read its account. The region does not say whether it was revoked, or the account is gone. */
 export function revoked(network, page, key) {
-  // Another tab may have set the device up again meanwhile, and that key exists nowhere else.
-  const unlessReplaced = (held) => (held?.key.id === key.id ? undefined : held);
+  // Another tab may have set the device up again meanwhile.
+  const unlessReplaced = (held) => (held?.key?.id === key.id ? succeed(held, {}) : held);
   const startAgain = () => network.shelf.update(`holder/${page}`, unlessReplaced).then(() => restart());
   return [
-    note("bad", "This device has been removed from the account. The money is still in the account."),
+    note(
+      "bad",
+      "This device has been removed from the account, or the island was restored from a backup that does not know it. " +
+        "A registrar can say which. The device keeps its key, which may still spend a travel purse.",
+    ),
     form(startAgain, h("button", "Set this device up again")),
   ];
 }
 
-/** Shows this device's key, and waits for an account to take it. */
-export async function awaitAccount({ network, page }, signal, title, ...instructions) {
+async function formerHolders(network, page) {
+  const { former = [] } = (await network.shelf.get(`holder/${page}`)) ?? {};
+  return former.filter(({ address }) => address);
+}
+
+/** Offers a way back to each key and account that this device has held. */
+export async function earlierKeys(network, page, signal) {
+  const former = await formerHolders(network, page);
+  const offer = (held) =>
+    consentForm(
+      () => hold(network, page, held),
+      { consent: "I mean to use this key for now", signal },
+      facts(["Address", held.address], ["Check code", fingerprint(held.key.id)]),
+      h("button.quiet", `Go back to ${held.address}`),
+    );
+  return former.length > 0 && h("section.card.stack", h("h2", "Earlier keys on this device"), former.map(offer));
+}
+
+/**
+ * Returns a test of whether an account is the one that a member came to recover. A registrar who is shown the key can add
+ * it to an account of his own under the member's name, but it takes two to write a recovery into an account's history.
+ */
+export function recoveredOnly(network, page) {
+  const verdicts = new Map(); // An account takes a key only once.
+  return async (key, address) => {
+    const former = await formerHolders(network, page);
+    if (former.some((held) => held.address === address)) return true;
+    if (!verdicts.has(address)) verdicts.set(address, await wasRecoveredTo(network.here, key, address));
+    return verdicts.get(address);
+  };
+}
+
+async function wasRecoveredTo(region, key, address) {
+  const gaveKey = ({ kind, memo }) => memo === key.id && ["recovered", "key_added"].includes(kind);
+  let oldest;
+  do {
+    const path = `/v1/accounts/${address}/history?newest_first=true&limit=${largestPage}&${cursor("before", oldest)}`;
+    const { lines } = await region.ask(path, { key });
+    const line = lines.find(gaveKey);
+    if (line) return line.kind === "recovered";
+    oldest = lines.at(-1);
+  } while (oldest?.seq > 1);
+  return false;
+}
+
+/** Shows this device's key, and waits for an account that `fits` to take it. */
+export async function awaitAccount({ network, page, fits = () => true }, signal, title, ...instructions) {
   const key = await deviceKey(network, page);
   const checksum = (await sha256(key.id)).slice(0, 8);
   const found = h("div.stack", { "aria-live": "polite" }, h("p.aside", "Waiting for an account to add this device…"));
@@ -61,9 +124,8 @@ export async function awaitAccount({ network, page }, signal, title, ...instruct
     );
   poll(signal, 1000, async () => {
     const { addresses } = await network.here.ask("/v1/accounts", { key });
-    const accounts = await Promise.all(
-      addresses.map((address) => network.here.ask(`/v1/accounts/${address}`, { key })),
-    );
+    const read = async (address) => (await fits(key, address)) && network.here.ask(`/v1/accounts/${address}`, { key });
+    const accounts = (await Promise.all(addresses.map(read))).filter(Boolean);
     if (accounts.length) show(found, accounts.map(offer));
   });
   const code = qr(`${location.origin}/wallet${link("add-device", { key: key.id })}`, "Link that adds this device");

@@ -1,7 +1,6 @@
-import { consentBox } from "/lib/consent.js";
+import { consentForm } from "/lib/consent.js";
 import * as orders from "/lib/orders.js";
 import { stands, usedUp } from "/lib/outbox.js";
-import { form } from "/lib/parts.js";
 import { replace, restart } from "/lib/router.js";
 
 /**
@@ -24,7 +23,6 @@ export function orderForm({ outbox }, { id, compose, consent, rival, signal }, .
   }
   async function give(fields) {
     if (leftBehind()) return;
-    if (!fields.consent) throw new Error("Check the details and tick the box first.");
     const [account, body, about] = compose(fields);
     const other = await rival?.();
     if (signal.aborted) return;
@@ -35,7 +33,7 @@ export function orderForm({ outbox }, { id, compose, consent, rival, signal }, .
   }
   if (leftBehind()) return undefined;
   addEventListener("pageshow", leftBehind, { signal });
-  return form(give, ...children.slice(0, -1), consentBox(consent, signal), children.at(-1));
+  return consentForm(give, { consent, signal }, ...children);
 }
 
 // The browser keeps this with the screen's place in the tab's history, and so through a reload.

@@ -1,3 +1,4 @@
+import { earlierKeys } from "/lib/device.js";
 import { h } from "/lib/dom.js";
 import { icon } from "/lib/icons.js";
 import { fingerprint, isKey } from "/lib/keys.js";
@@ -6,7 +7,7 @@ import * as orders from "/lib/orders.js";
 import { choice, facts, field, form, heading, note } from "/lib/parts.js";
 import { go, link } from "/lib/router.js";
 
-export async function devices(wallet) {
+export async function devices(wallet, _, signal) {
   await wallet.home.refresh();
   const { keys } = wallet.home.summary;
   function row({ key, read_only }) {
@@ -43,6 +44,7 @@ export async function devices(wallet) {
         h("button.quiet", "Review"),
       ),
     ),
+    await earlierKeys(wallet.network, "wallet", signal),
     h("a", { href: "#lost-key" }, "What to do if a phone or its key is lost"),
   ];
 }

@@ -1,6 +1,7 @@
 // The screens of a device that has no account yet.
 
-import { awaitAccount, deviceKey, hold, sampleMembers } from "/lib/device.js";
+import { consentForm } from "/lib/consent.js";
+import { awaitAccount, deviceKey, earlierKeys, hold, recoveredOnly, sampleMembers } from "/lib/device.js";
 import { h } from "/lib/dom.js";
 import { keyFromSeed } from "/lib/keys.js";
 import * as orders from "/lib/orders.js";
@@ -9,7 +10,7 @@ import { declined } from "/lib/region.js";
 import { link } from "/lib/router.js";
 import { recoverySteps } from "/wallet/devices.js";
 
-export function welcome({ network }) {
+export async function welcome({ network }, _, signal) {
   return [
     h(
       "section.sea",
@@ -22,6 +23,7 @@ export function welcome({ network }) {
     h("a.button.quiet", { href: "#join" }, "I have a wallet on another device"),
     h("a.button.quiet", { href: "#recover" }, "I have lost my phone or my key"),
     h("p.aside", "New here? A registrar at the cooperative's office will invite you."),
+    await earlierKeys(network, "wallet", signal),
   ];
 }
 
@@ -30,7 +32,7 @@ const refusals = {
   invitation_used: "That invitation has already been used. If it was not you, tell a registrar.",
 };
 
-export function enrol({ network }, { invitation }) {
+export function enrol({ network }, { invitation }, signal) {
   async function accept(fields) {
     const [, name, seed] = /([a-z0-9]+)\.([0-9a-f]{64})$/.exec(fields.invitation.trim().toLowerCase()) ?? [];
     await network.here.catchUp(); // The island may be new to this device, or have been restored.
@@ -56,8 +58,9 @@ export function enrol({ network }, { invitation }) {
     heading("Open your account"),
     h(
       "section.card",
-      form(
+      consentForm(
         accept,
+        { consent: "A registrar gave this invitation to me", signal },
         field(
           "Invitation",
           { name: "invitation", class: "code", value: invitation, required: true, autocapitalize: "none" },
@@ -93,7 +96,8 @@ export function join(app, _, signal) {
 }
 
 export function recover(app, _, signal) {
-  return awaitAccount(app, signal, "Recover your account", recoverySteps());
+  const fits = recoveredOnly(app.network, app.page);
+  return awaitAccount({ ...app, fits }, signal, "Recover your account", recoverySteps());
 }
 
 /** A link to pay opens at the payee's island, but a key is only found at its own. */
