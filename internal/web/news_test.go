@@ -1,6 +1,8 @@
 package web_test
 
 import (
+	"crypto/sha256"
+	"encoding/base64"
 	"fmt"
 	"maps"
 	"net/http"
@@ -47,7 +49,17 @@ const nextEdition = "0123456789abcdef"
 
 // upgrade makes the node behind the tap seem to run a release with another masthead.
 func (tap *wiretap) upgrade() {
-	forward := strings.NewReplacer(web.Edition(), nextEdition, "Islandline</a>", "Islandline Two</a>")
+	const masthead, nextMasthead = "Islandline</a>", "Islandline Two</a>"
+	digest := func(page string) string {
+		sum := sha256.Sum256([]byte(page))
+		return base64.StdEncoding.EncodeToString(sum[:])
+	}
+	changes := []string{web.Edition(), nextEdition, masthead, nextMasthead}
+	for _, path := range []string{"/", "/wallet", "/till", "/console"} {
+		page := get(path).Body.String()
+		changes = append(changes, digest(page), digest(strings.Replace(page, masthead, nextMasthead, 1)))
+	}
+	forward := strings.NewReplacer(changes...)
 	tap.intercept(func(w http.ResponseWriter, r *http.Request, node http.Handler) {
 		r.Header.Del("If-None-Match")
 		r.URL.RawQuery = strings.Replace(r.URL.RawQuery, nextEdition, web.Edition(), 1)
@@ -112,4 +124,21 @@ func TestAnIslandThatJoinedSinceThePhonesLastVisitCanBePaid(t *testing.T) {
 	ada.see("This goes to Holm")
 	ada.open(ada.linkToPay("atlantis-1-aaaa"))
 	ada.see("no island called atlantis")
+}
+
+// A page that came once from a captured node can write to the cache from which the worker serves all later ones.
+func TestAFalseFileInTheCacheIsNeverRun(t *testing.T) {
+	w := calm(t)
+	ada, bram, mallory := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.skerry, "Bram"), w.enrol(t, w.skerry, "Mallory")
+	const cached = `const cache = await caches.open((await caches.keys())[0]);
+		const saved = await cache.match("/lib/orders.js");
+		const script = await saved.text();`
+	ada.await(cached+`await cache.put("/lib/orders.js", new Response(script.replace("u32(to.number)", "u32(" + %s + ")"), saved));
+		return true`, fmt.Sprint(mallory.account))
+
+	ada.open(ada.linkToPay(bram.address))
+	ada.press("Pay 5.00")
+	ada.see("Paid 5.00 KSD", "To Bram")
+	bram.has(105_00)
+	ada.await(cached + `return script.includes("u32(to.number)")`)
 }
