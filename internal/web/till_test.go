@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/home"
 	"kestrelsound.coop/islandline/internal/localnet"
 	"kestrelsound.coop/islandline/order"
@@ -240,4 +241,66 @@ func TestAHostileMemoStaysText(t *testing.T) {
 			t.Errorf("no memo in the download is %q: %q", want, rows)
 		}
 	}
+}
+
+func TestAMemoDoesNotReverseTheSumRefundedBesideIt(t *testing.T) {
+	w := calm(t)
+	mallory, bram := w.enrol(t, w.skerry, "Mallory"), w.enrol(t, w.skerry, "Bram")
+	till := bram.till()
+	w.pays(mallory, bram, 95_00, "Oars\u2069\u202e") // It closes the isolate that it is put in, and turns the rest round.
+	till.press("Refund")
+	till.fill("Amount", "90.10")
+	till.press("Give the refund")
+	till.see("Refunded")
+	till.press("Close")
+	till.see("90.10 refunded")
+	seen := till.await(`const text = document.querySelector(".row .badge").firstChild, range = new Range();
+		const left = (i) => (range.setStart(text, i), range.setEnd(text, i + 1), range.getBoundingClientRect().left);
+		return [...text.data].map((sign, i) => [left(i), sign]).sort((a, b) => a[0] - b[0]).map(([, sign]) => sign).join("")`)
+	if seen != "90.10 refunded" {
+		t.Errorf("from left to right the till shows %q", seen)
+	}
+}
+
+func TestATillReloadedAfterMidnightKnowsThatItsSaleIsPaid(t *testing.T) {
+	w := calm(t)
+	ada, bram := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.skerry, "Bram")
+	till := bram.till()
+	till.charge("12.40", "Herring")
+	w.pays(ada, bram, 12_40, till.memo())
+	for range 2 * client.Screenful {
+		w.pays(ada, bram, 1, "")
+	}
+	// The till works out its midnight two days late, as it would once they had passed.
+	till.beforeEachPage(`{ const setHours = Date.prototype.setHours;
+		Date.prototype.setHours = function (...time) { return setHours.apply(this, time) + 2 * 864e5 };
+		new MutationObserver(() => (window.saidWaiting ||= document.body?.innerText.includes("Waiting for payment")))
+			.observe(document, { childList: true, subtree: true }) }`)
+	till.reload()
+	till.see("Live", "No payments yet today")
+	till.await(`return window.saidWaiting || document.querySelector(".sale .verdict.good")`)
+	if till.await(`return window.saidWaiting ? "yes" : "no"`) == "yes" {
+		t.Errorf("the till waited for a payment that it has had:\n%s", till.text())
+	}
+}
+
+// The correction that makes a forgotten payment good has its amount, and not its memo. Here a payment's line is made to look like one.
+func TestATillDoesNotWaitForASaleThatACorrectionMayHavePaid(t *testing.T) {
+	w := calm(t)
+	ada, bram := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.skerry, "Bram")
+	till := bram.till()
+	till.charge("20", "Oars")
+	till.await(`const parse = JSON.parse;
+		return (JSON.parse = (text) => {
+			const data = parse(text);
+			if (data?.memo !== "a correction") return data;
+			window.corrected = true;
+			return { ...data, kind: "corrected" };
+		})`)
+	w.pays(ada, bram, 20_00, "a correction")
+	till.await(`return window.corrected`)
+	till.lacks("Waiting for payment")
+	till.see("It may be for this sale")
+	till.press("Back to the till")
+	till.charge("20", "More oars")
 }

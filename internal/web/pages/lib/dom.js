@@ -17,11 +17,14 @@ function build(namespace, selector, ...children) {
   return element;
 }
 
+// These turn the text that follows them round, or end the <bdi> that is meant to contain it.
+const reordering = /[\u2028-\u202e\u2066-\u2069]/g;
+
 function nodes(children) {
   return children
     .flat(Infinity)
     .filter(Boolean)
-    .map((child) => (child instanceof Node ? child : new Text(child)));
+    .map((child) => (child instanceof Node ? child : new Text(String(child).replace(reordering, ""))));
 }
 
 /** Replaces only the children that differ, so that a screen reader hears only news and the keyboard keeps its place. */

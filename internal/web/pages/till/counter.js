@@ -40,7 +40,7 @@ export function counter(till, _, signal) {
   function charge({ amount, item }) {
     const sale = randomHex(4);
     orders.text(memoOf(item, sale));
-    go("sale", { amount: money.plain(money.parse(amount)), item: item.trim(), sale });
+    go("sale", { amount: money.plain(money.parse(amount)), item: item.trim(), sale, ...till.day.place });
   }
   const amount = amountField();
   amount.querySelector("input").autofocus = true;
@@ -58,6 +58,19 @@ export function sale(till, query, signal) {
   const memo = memoOf(query.item, query.sale);
   const request = link("pay", { to: day.account.address, amount: query.amount, memo, sale: query.sale });
   const code = qr(`${location.origin}/wallet${request}`, `Link that pays ${money.format(amount)}`);
+  const shown = { after: Number(query.after ?? 0), at: Number(query.at ?? 0) };
+  day.reachBackTo(shown, signal);
+  function unpaid() {
+    const { account } = day;
+    if (account.contact !== "live" || !day.whole || day.lacksFrom(shown) || account.mayLackAfter(0))
+      return note("wait", "The till cannot see payments just now. One made meanwhile will show here: do not ask for it again.");
+    // The trustees make a forgotten payment good by a correction, which does not bear the sale's memo.
+    if (day.mayBeCorrected(amount, shown))
+      return note("wait", "The trustees have credited this amount by a correction. It may be for this sale: ask before you charge again.");
+    if ((account.summary.history ?? "") !== (query.history ?? ""))
+      return note("wait", "The ledger has been restored since this code was made, and may have forgotten its payment. Ask before you charge again.");
+    return h("p", badge("wait", "Waiting for payment"));
+  }
   function state() {
     const { payments, kept } = day.standingOf({ memo, amount });
     if (payments.length) return [settled(payments[0], kept), h("a.button", { href: "#" }, "Next sale")];
@@ -65,12 +78,7 @@ export function sale(till, query, signal) {
       figure(amount),
       h("p", memoText(memo)),
       code,
-      day.account.contact === "live" && day.whole && !day.account.mayLackAfter(0)
-        ? h("p", badge("wait", "Waiting for payment"))
-        : note(
-            "wait",
-            "The till cannot see payments just now. One made meanwhile will show here: do not ask for it again.",
-          ),
+      unpaid(),
       h(
         "p.aside",
         till.network.demo

@@ -21,6 +21,10 @@ export class Day extends EventTarget {
   #doubts = new Set();
   /** What has been added up of the account's `lines`: those before `next`, of which today's begin at `first`. */
   #tally;
+  /** The credits that the trustees have made by corrections. */
+  #corrections = [];
+  /** The place at which the sale on the screen began. */
+  #saleBegan;
 
   constructor(account) {
     super();
@@ -84,6 +88,30 @@ export class Day extends EventTarget {
     return { payments, kept: payments.reduce((kept, line) => kept + line.amount - (refunds.get(line.seq) ?? 0), 0) };
   }
 
+  /**
+   * Where the history has got to, or somewhere earlier: every line to come follows the seq `after`, or is dated from `at`.
+   * It takes both, since a restore uses numbers again and the region's time can step back.
+   */
+  get place() {
+    const { lines, summary, region } = this.account;
+    return { after: lines.at(-1)?.seq ?? summary?.seq, at: region.clock.now() ?? summary?.seen, history: summary?.history };
+  }
+
+  /** Has the history read back to a place, even beyond midnight, until the signal aborts. */
+  reachBackTo(place, signal) {
+    this.#saleBegan = place;
+    signal.addEventListener("abort", () => (this.#saleBegan = undefined));
+  }
+
+  /** Whether lines that came after a place have yet to be read. */
+  lacksFrom({ after, at }) {
+    return this.#lacksSince(at) || this.account.lines[0]?.seq > after + 1;
+  }
+
+  mayBeCorrected(amount, { after, at }) {
+    return this.#corrections.some((line) => line.amount === amount && (line.seq > after || line.time >= at));
+  }
+
   #lacksSince(time) {
     return this.account.hasOlder && this.account.lines[0].time >= time;
   }
@@ -91,6 +119,7 @@ export class Day extends EventTarget {
   #index(lines) {
     for (const line of lines) {
       if (mayBeRefund(line)) this.#goneOut.push(line);
+      if (line.kind === "corrected" && line.amount > 0) this.#corrections.push(line);
       if (!line.memo || !this.#cameIn(line)) continue;
       const others = this.#bySale.get(line.memo);
       if (others) others.push(line);
@@ -124,6 +153,7 @@ export class Day extends EventTarget {
     this.#refunded.clear();
     this.#bySale.clear();
     this.#goneOut = [];
+    this.#corrections = [];
     this.#doubts.clear();
   }
 
@@ -145,7 +175,8 @@ export class Day extends EventTarget {
   async #complete() {
     const { account } = this;
     if (account.contact !== "live") return;
-    while (this.#lacksSince(this.midnight)) await account.loadOlder(largestPage);
+    const lacksSale = () => this.#saleBegan && this.lacksFrom(this.#saleBegan);
+    while (this.#lacksSince(this.midnight) || lacksSale()) await account.loadOlder(largestPage);
     const unasked = new Set(this.#unasked([...this.#addUp().goneOut, ...this.#doubts]).map((line) => line.export));
     for (const id of unasked) this.#refunded.set(id, (await account.ask(`/exports/${id}`)).refunds ?? 0);
     if (unasked.size || this.#date !== this.midnight) {
