@@ -112,6 +112,6 @@ func TestAPhoneThatOnlyAsksDoesNotTakeAnotherDevicesRefusalForItsOwn(t *testing.
 	tablet.reload()
 	tablet.see("was not made")
 	tablet.press("Payment of 150.00")
-	tablet.see("Another of your devices tried", "It may have paid it since")
+	tablet.see("Already paid", "Your account on Skerry has paid this code")
 	tablet.lacks("Nothing was paid")
 }

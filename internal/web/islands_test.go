@@ -135,6 +135,7 @@ func (w *world) front(region *localnet.Region) string { return w.origin(region, 
 // the ledger for itself.
 type member struct {
 	tab
+	world           *world
 	origin, address string
 	account         charter.AccountID
 	secret          *charter.Secret
@@ -155,7 +156,7 @@ func (w *world) enrol(t *testing.T, region *localnet.Region, name string) member
 func (w *world) enrolAt(t *testing.T, region *localnet.Region, origin, name string) member {
 	t.Helper()
 	second := charter.NewSecret()
-	m := member{tab: w.newDevice(t), origin: origin, secret: second, ledger: region.Client().As(second)}
+	m := member{tab: w.newDevice(t), world: w, origin: origin, secret: second, ledger: region.Client().As(second)}
 	m.open(origin + w.invite(t, region, name))
 	m.await(findControl+pressAtOnce, "Open my account")
 	m.see(name, "0.00 KSD")
@@ -192,7 +193,7 @@ func (m member) addDevice(link, rights string) {
 func (m member) anotherDevice() member {
 	m.Helper()
 	other := m
-	other.tab = newDevice(m.T)
+	other.tab = m.world.newDevice(m.T)
 	other.open(m.origin + "/wallet#join")
 	m.addDevice(other.scan(), "pay")
 	other.press("Yes")

@@ -152,3 +152,88 @@ func TestBackNeverReturnsToALiveFormForAPaymentMade(t *testing.T) {
 	ada.linger(time.Second)
 	ada.lacks("Pay 10.00")
 }
+
+// A phone that has slept asks the region's time before it saves an order, and the member may give up meanwhile.
+func TestAPaymentIsNotMadeAfterItsFormWasLeft(t *testing.T) {
+	w := calm(t)
+	ada, bram := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.skerry, "Bram")
+	ada.open(ada.linkToPay(bram.address))
+	ada.see("Check and pay")
+	ada.await(`const { Region } = await import("/lib/region.js");
+		const time = Region.prototype.time;
+		Region.prototype.time = function () {
+			return new Promise((resolve) => (window.answer = resolve)).then(() => time.call(this));
+		};
+		return (window.form = document.querySelector("form"))`)
+	ada.press("Pay 5.00")
+	ada.await(`return window.answer`)
+	ada.await(`location.hash = ""; return true`)
+	ada.see("Receive", "Travel")
+	ada.await(`answer(); return form.ariaBusy === "false"`)
+	if saved := ada.await(`const { shelf } = await (await import("/lib/network.js")).Network.load();
+		return String((await shelf.under("order/")).length)`); saved != "0" {
+		t.Errorf("%s orders were given", saved)
+	}
+	ada.has(100_00)
+}
+
+func TestBackFromAnotherPageDoesNotSendAPaymentThatWasLeft(t *testing.T) {
+	w := calm(t)
+	ada, bram := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.skerry, "Bram")
+	ada.payUnheard(bram, "down")
+	ada.await(`document.querySelector("a.brand").click(); return true`)
+	ada.see("Welcome to Skerry")
+	ada.await(`history.back(); return true`)
+	for range 2 { // Nor does a reload after that.
+		ada.see("10.00 KSD")
+		ada.setNetwork("")
+		ada.await(`return /has stopped sending it|calling it off|Not made|Paid 10.00/.test(` + pageText + `)`)
+		ada.has(100_00)
+		ada.reload()
+	}
+}
+
+// The browser decides whether to keep a page for Back, so the test plays its part.
+func TestAPageThatWasKeptForBackDoesNotCarryOnSending(t *testing.T) {
+	w := calm(t)
+	ada, bram := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.skerry, "Bram")
+	ada.payUnheard(bram, "down")
+	ada.await(`for (const name of ["pagehide", "pageshow"]) dispatchEvent(new PageTransitionEvent(name, { persisted: true }));
+		return true`)
+	ada.setNetwork("")
+	ada.await(`return /has stopped sending it|Not made|Paid 10.00/.test(` + pageText + `)`)
+	ada.has(100_00)
+}
+
+func TestTheOrdersOfARevokedKeyAreSettledByTheDevicesNextKey(t *testing.T) {
+	w := calm(t)
+	ada, bram := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.skerry, "Bram")
+	var revoke order.RevokeKey
+	check(t, revoke.Key.UnmarshalText([]byte(ada.await(`const { shelf } = await (await import("/lib/network.js")).Network.load();
+		return (await shelf.get("holder/wallet")).key.id`))))
+	ada.flakyNetwork()
+	ada.review(bram.address, "30", "")
+	ada.see("Check and pay")
+	// Both are called off in one page, which never hears an answer. The first was made, and the second was not.
+	for _, payment := range []struct{ amount, network string }{{"30", "one way"}, {"7", "down"}} {
+		ada.setNetwork(payment.network)
+		ada.press("Pay " + payment.amount)
+		bram.see("130.00 KSD")
+		ada.press("Call it off")
+		ada.see("calling it off")
+		ada.await(`const real = fetch;
+			window.fetch = (url, options) => (url.includes("/payees/") ? Response.json({ address: %s }) : real(url, options));
+			return (location.hash = "pay?amount=7&to=" + %s)`, bram.address, bram.address)
+		ada.see("Check and pay")
+	}
+	ada.open("about:blank")
+
+	must(ada.ledger.Send(t.Context(), ada.account, order.NewID(), revoke))(t)
+	ada.open(ada.origin + "/wallet")
+	ada.press("Set this device up again")
+	ada.press("I have a wallet")
+	must(ada.ledger.Send(t.Context(), ada.account, order.NewID(), order.AddKey{Key: ada.shownKey()}))(t)
+	ada.press("Yes")
+	ada.see("Payment of 30.00 KSD has been accepted", "Payment of 7.00 KSD was not made")
+	ada.has(70_00)
+}

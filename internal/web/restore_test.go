@@ -102,8 +102,11 @@ type meeting struct {
 // The stories share a world and its one restore, since no other test could share a world that forgets.
 func TestThePagesBelieveNothingThatARestoreForgot(t *testing.T) {
 	stories := map[string]story{
-		"a refund pays nobody else":  aRefundPaysNobodyElse,
-		"a purse keeps its only key": aPurseKeepsItsOnlyKey,
+		"a refund pays nobody else":              aRefundPaysNobodyElse,
+		"a purse keeps its only key":             aPurseKeepsItsOnlyKey,
+		"a forgotten sale is not called paid":    aForgottenSaleIsNotCalledPaid,
+		"a forgotten refusal pays nothing twice": aForgottenRefusalPaysNothingTwice,
+		"a forgotten purse is found anew":        aForgottenPurseIsFoundAnew,
 	}
 	w := must(newWorld())(t)
 	t.Cleanup(func() { w.Close() })
@@ -203,4 +206,71 @@ func aPurseKeepsItsOnlyKey(t *testing.T, w *world, backup, restore func()) {
 	ada.press("Set this device up again")
 	ada.press("Go back to " + opened)
 	ada.see(opened, "History")
+}
+
+func aForgottenSaleIsNotCalledPaid(t *testing.T, w *world, backup, restore func()) {
+	ada, bram := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.skerry, "Bram")
+	till := bram.till()
+	kept := till.charge("1", "Tar")
+	ada.open(kept)
+	ada.press("Pay 1.00")
+	till.press("Next sale")
+	backup()
+	link := till.charge("20", "Oars")
+	ada.open(link)
+	ada.press("Pay 20.00")
+	ada.see("Paid 20.00")
+	till.see("Paid 20.00")
+	restore()
+
+	ada.open(kept)
+	ada.see("Paid 1.00")
+	ada.open(link)
+	ada.await(`return document.querySelector(".verdict:not(.wait)")`)
+	ada.lacks("Paid 20.00")
+	ada.see("Undone by a restore")
+	till.see("Live", "1 payment: 1.00", "may have forgotten its payment")
+	till.lacks("Waiting for payment")
+
+	ada.press("Try again")
+	ada.press("Pay 20.00")
+	ada.see("Paid 20.00")
+	till.see("Paid 20.00")
+	ada.has(79_00)
+}
+
+// A restore frees the id that a refusal had used up, and a device that never tried begins with that one.
+func aForgottenRefusalPaysNothingTwice(t *testing.T, w *world, backup, restore func()) {
+	ada, bram := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.skerry, "Bram")
+	tablet := ada.anotherDevice()
+	link := bram.till().charge("40", "Oars")
+	backup()
+	w.pays(ada, bram, 70_00, "")
+	ada.open(link)
+	ada.press("Pay 40.00")
+	ada.see("Refused")
+	restore()
+
+	for _, device := range []member{ada, tablet} {
+		device.open(link)
+		device.press("Pay 40.00")
+		device.see("Paid 40.00")
+	}
+	ada.has(60_00)
+}
+
+// The next load opens a forgotten purse under another number.
+func aForgottenPurseIsFoundAnew(t *testing.T, w *world, backup, restore func()) {
+	bram, cora := w.enrol(t, w.skerry, "Bram"), w.enrol(t, w.holm, "Cora")
+	backup()
+	cora.loadPurse(w.skerry, "40")
+	cora.see("Skerry Ready to spend there 40.00")
+	cora.open("about:blank")
+	restore()
+
+	cora.loadPurse(w.skerry, "30")
+	cora.see("Skerry Ready to spend there 30.00")
+	cora.open(strings.Replace(bram.till().charge("15", "Oars"), bram.origin, cora.origin, 1) + "&from=skerry")
+	cora.press("Pay 15.00")
+	cora.see("Paid 15.00", "Your purse on Skerry")
 }

@@ -22,9 +22,9 @@ func TestASaleIsPaidOnceByTwoDevicesAfterARefusal(t *testing.T) {
 	// The tablet knows of neither attempt, and has the link in another spelling.
 	tablet.open(strings.NewReplacer("150.00", "150", bram.address, strings.ToUpper(bram.address)).Replace(link))
 	tablet.press("Pay 150.00")
-	tablet.see("Another of your devices tried", "It may have paid it since")
-	tablet.lacks("Nothing was paid")
-	tablet.press("Try again")
+	tablet.see("Already paid", "Your account on Skerry has paid this code")
+	tablet.lacks("Nothing was paid", "Try again")
+	tablet.open(link)
 	tablet.press("Pay 150.00")
 	tablet.see("Paid 150.00 KSD", "It was not paid again")
 	ada.has(200_00)

@@ -1,29 +1,27 @@
 // One attempt at an order of the outbox, and what its reply proves. A reply is a receipt or a Problem.
 
+import { longExpired, pay, signOrder } from "/lib/orders.js";
 import { declined } from "/lib/region.js";
 
 /**
  * Sends an entry's order or its cancellation, or only asks, according to what the outbox is `doing`. If the id has been
- * taken it fetches that receipt, which is `foreign` if our order lost to another.
+ * taken it fetches that receipt, which is `foreign` if our order lost to another. The options are a Region's.
  */
-export async function attempt(region, key, { id, address, bytes, cancellation, about }, doing, backoff) {
-  const ask = (path, options) => region.attempt(path, { ...options, backoff }).catch((problem) => problem);
+export async function attempt(account, { id, address, bytes, cancellation, generation }, doing, options) {
+  const { region, key } = account;
+  const ask = (path, request) => region.attempt(path, { ...request, ...options }).catch((problem) => problem);
   const lookUp = () => ask(`/v1/accounts/${address}/orders/${id}`, { key });
   const send = (body) => ask("/v1/orders", { body });
-  // A sale's id is shared with the member's other devices, and one that was refused may have paid under the next. The id
-  // is used up, so it is safe to send our order and see whether the refusal was ours.
-  async function attribute(receipt) {
-    if (!receipt.refusal || !about.sale) return receipt;
-    const reply = await send(bytes);
-    return reply.code === "id_conflict" ? { ...receipt, foreign: true } : reply;
-  }
-  if (doing === "asking") return attribute(await lookUp());
+  if (doing === "asking") return lookUp();
 
-  const reply = await send(doing === "sending" ? bytes : cancellation);
-  if (reply.code !== "id_conflict") return reply;
+  let reply = await send(doing === "sending" ? bytes : cancellation);
+  // The key that signed it may have been revoked since. Any expired order by the device's present key takes the id as well.
+  if (reply.code === "not_entitled" && doing === "cancelling")
+    reply = await send(await signOrder({ ...account, region: { ...region, generation } }, id, pay(account, 1), longExpired));
+  if (!["id_conflict", "not_entitled"].includes(reply.code)) return reply;
   const receipt = await lookUp();
   if (!receipt.id) return reply;
-  return doing === "sending" ? { ...receipt, foreign: true } : attribute(receipt);
+  return doing === "sending" ? { ...receipt, foreign: true } : receipt;
 }
 
 /** Whether, after this reply, something under the order's id may have been carried out unknown to us. */

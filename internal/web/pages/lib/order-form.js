@@ -1,38 +1,34 @@
 import { consentForm } from "/lib/consent.js";
 import * as orders from "/lib/orders.js";
 import { stands, usedUp } from "/lib/outbox.js";
-import { replace, restart } from "/lib/router.js";
+import { replace } from "/lib/router.js";
 
 /**
  * A form whose order has its id from the moment it is drawn. `compose` makes [account, body, about] of the fields, where
- * about is { title, done, amount, facts }, and may name an export to go on to. `consent` is what the member must tick.
- * `rival` may find an entry that another tab has made for the same purpose, which is then shown instead.
- * The last child is the button.
+ * about is { title, done, amount, facts }, and may name an export to go on to. It may add an id to use instead. `consent`
+ * is what the member must tick. The last child is the button.
  */
-export function orderForm({ outbox }, { id, compose, consent, rival, signal }, ...children) {
+export function orderForm({ outbox }, { compose, consent, signal }, ...children) {
   if (signal.aborted) return undefined; // The history entry is another screen's by now.
   const visit = visitID();
-  id ??= visit;
   // Back, Forward or a reload may return here after this form's order was given, or a later form's in its place.
   function leftBehind() {
-    const entry = outbox.get(id);
-    if (stands(entry) || usedUp(entry)) replace("order", { id });
+    const entry = outbox.get(visit);
+    if (stands(entry) || usedUp(entry)) replace("order", { id: visit });
     else if (sessionStorage.getItem("newest form") !== visit) replace("");
     else return false;
     return true;
   }
   async function give(fields) {
     if (leftBehind()) return;
-    const [account, body, about] = compose(fields);
-    const other = await rival?.();
+    const [account, body, about, id = visit] = await compose(fields);
+    const standing = await outbox.give(account, id, body, about, signal);
     if (signal.aborted) return;
-    if (other) return restart("order", { id: other.id });
-    await outbox.give(account, id, body, about);
-    sessionStorage.setItem("sending", id);
-    replace("order", { id }, { given: true });
+    // Another tab's order is only followed, since the member agreed to this one.
+    if (standing === id) sessionStorage.setItem("sending", id);
+    replace("order", { id: standing }, { given: true });
   }
   if (leftBehind()) return undefined;
-  addEventListener("pageshow", leftBehind, { signal });
   return consentForm(give, { consent, signal }, ...children);
 }
 

@@ -5,6 +5,9 @@ import { sign } from "/lib/keys.js";
 
 const never = u64(0);
 
+/** A deadline by which an order uses its id up, and does nothing else. */
+export const longExpired = 1;
+
 export function text(string = "") {
   if (/\p{Cc}/u.test(string)) throw new Error("The text has a character that cannot be sent.");
   if (utf8(string).length > 140) throw new Error("The text is too long. Shorten it a little.");

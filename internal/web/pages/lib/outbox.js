@@ -5,16 +5,17 @@
 // device just asks what became of it. To call it off, the device sends a cancellation: the same order under the same id,
 // but long expired. Whichever of the two reaches the ledger first takes the id, and the receipt says which did. So it
 // is always the region that says an order failed, and never a clock.
+//
+// A saved receipt is only a memory, which a restore can make untrue. A screen `recheck`s one before it repeats it.
 
 import { attempt, leavesDoubt, outcome } from "/lib/attempt.js";
 import { Backoff } from "/lib/backoff.js";
-import { signOrder } from "/lib/orders.js";
+import { longExpired, signOrder } from "/lib/orders.js";
 import { declined } from "/lib/region.js";
 import { sleep } from "/lib/wait.js";
 
 // Long enough to ride out a change of leader on a bad network, and short enough that the buyer is still at the stall.
 const orderLife = 2 * 60 * 1000;
-const longExpired = 1;
 const keepDecided = 90 * 24 * 3600 * 1000;
 
 // Once a second page has taken an order up, neither knows of all the attempts at it.
@@ -32,10 +33,14 @@ export const stands = (entry) => ["unknown", "done", "forgotten"].includes(entry
  *     "done" or "refused"  with the ledger's receipt
  *     "declined"           if its only attempt was turned away, which leaves the id free
  *     "forgotten"          if the region was restored from a backup, and cannot say
+ *     "lost"               if it was done, and the restored region has no such order, which frees the id
  */
 export class Outbox extends EventTarget {
   #entries = new Map();
-  #sending = new Set();
+  /** For each order that is being sent, the AbortController that stops it. */
+  #sending = new Map();
+  #pursued = new Set();
+  #heard = new Set();
   #interrupts = new Map();
   #network;
   #key;
@@ -48,7 +53,7 @@ export class Outbox extends EventTarget {
     outbox.#key = key;
     outbox.#prefix = `order/${address}/`;
     for (const entry of await network.shelf.under(outbox.#prefix)) {
-      if (entry.state === "unknown") outbox.#pursue(await outbox.#change(entry.id, resumed));
+      if (entry.state === "unknown") await outbox.#change(entry.id, resumed);
       else if (entry.made > Date.now() - keepDecided) outbox.#note(entry);
       else await network.shelf.put(outbox.#prefix + entry.id, undefined);
     }
@@ -63,17 +68,17 @@ export class Outbox extends EventTarget {
     return [...this.#entries.values()];
   }
 
-  /** The entries as they are on the disk, with those that other tabs have made since this one opened. */
-  saved() {
-    return this.#network.shelf.under(this.#prefix);
+  /** The entries for a sale as they are on the disk, with those that other tabs have made since this one opened. */
+  async savedFor(sale) {
+    return (await this.#network.shelf.under(this.#prefix)).filter(({ about }) => about.sale === sale);
   }
 
   /**
-   * Returns once the order is saved. If one with that id already is, that one stands. `about` is for the screens, except
-   * that an order which is `lasting` never expires and is sent from any screen, and that one with a region's `pin` is
-   * signed for that generation alone.
+   * Saves an order, unless the signal aborts first, and returns the id to follow. If an order with that id or for that
+   * `sale` stands already, it is that one's. The rest of `about` is for the screens, except that an order which is `lasting`
+   * never expires and is sent from any screen, and that one with a region's `pin` is signed for that generation alone.
    */
-  async give(account, id, body, about) {
+  async give(account, id, body, about, signal) {
     const notAfter = about.lasting ? 0 : (await account.region.time()) + orderLife;
     async function sign() {
       const region = { ...account.region, ...about.pin }; // A new charter must not come between the two signatures.
@@ -92,18 +97,52 @@ export class Outbox extends EventTarget {
       state: "unknown",
       ...(await sign()),
     };
-    const entry = await this.#network.shelf.update(this.#prefix + id, (saved) =>
-      saved && saved.state !== "declined" ? resumed(saved) : fresh,
-    );
-    this.#sending.add(id);
-    if (this.get(id)?.state !== "unknown") this.#pursue(entry, about.pin ? undefined : sign);
+    const rival = about.sale && (await this.savedFor(about.sale)).find((other) => other.id !== id && stands(other));
+    signal.throwIfAborted();
+    if (rival) return this.#change(rival.id, resumed).then(() => rival.id);
+    const entry = await this.#network.shelf.update(this.#prefix + id, (saved) => (stands(saved) ? resumed(saved) : fresh));
+    if (!signal.aborted) this.#startSending(id);
+    this.#takeUp(entry, about.pin ? undefined : sign);
+    return id;
   }
 
-  /** Sends an order until the signal aborts. */
+  #takeUp(entry, sign) {
+    if (!this.#pursued.has(entry.id)) this.#pursue(entry, sign);
+  }
+
+  /** Sends an order until the signal aborts. No copy leaves the device after that. */
   send(id, signal) {
-    this.#sending.add(id);
-    signal.addEventListener("abort", () => this.#sending.delete(id));
+    this.#startSending(id);
+    signal.addEventListener("abort", () => {
+      this.#sending.get(id)?.abort();
+      this.#sending.delete(id);
+    });
     this.#interrupts.get(id)?.();
+  }
+
+  #startSending(id) {
+    if (!this.#sending.has(id)) this.#sending.set(id, new AbortController());
+  }
+
+  /** Whether this page has had an order's ending from the region, and not only from the disk. */
+  hasHeard(id) {
+    return this.#heard.has(id);
+  }
+
+  /** Asks whether the region still has an order that was done. Throws if that cannot be learned. */
+  async recheck(id) {
+    const { address, receipt } = this.get(id);
+    const reply = await attempt(this.#account(address), this.get(id), "asking");
+    if (!reply.id && reply.code !== "not_found") throw reply;
+    this.#heard.add(id);
+    if (reply.id && !reply.refusal) return void this.#note(this.get(id));
+    // What had left for another island may have arrived there all the same.
+    const ending = { state: receipt.export ? "forgotten" : "lost", receipt: undefined, seen: false };
+    await this.#change(id, (saved) => (saved.receipt?.time === receipt.time ? { ...saved, ...ending } : saved));
+  }
+
+  #account(address) {
+    return { ...this.#network.locate(address), key: this.#key };
   }
 
   /** What the device is doing about an undecided order: "sending", "cancelling" or "asking". */
@@ -121,22 +160,26 @@ export class Outbox extends EventTarget {
 
   /** Records that the member has been shown how an order ended. */
   markSeen(id) {
-    return this.#change(id, (entry) => ({ ...entry, seen: true }));
+    return this.#change(id, (entry) => (entry.state === "unknown" ? entry : { ...entry, seen: true }));
   }
 
   /** Follows an order until it is decided. Only the page that gave it can `sign` it again. */
   async #pursue(entry, sign) {
     const { id } = entry;
-    const { region } = this.#network.locate(entry.address);
+    const account = this.#account(entry.address);
+    const { region } = account;
     let inDoubt = false; // whether an attempt other than the latest may have been carried out
     let backoff = new Backoff();
+    this.#pursued.add(id);
     this.#note(entry);
     while (this.get(id).state === "unknown") {
       // Once overdue it stays called off, though the region's time may step back.
       const overdue = entry.notAfter && region.clock.now() > entry.notAfter;
       if (overdue && !this.get(id).calledOff) await this.callOff(id).catch(console.warn);
       const doing = this.doing(id);
-      const reply = await attempt(region, this.#key, this.get(id), doing, backoff);
+      const signal = doing === "sending" && entry.notAfter ? this.#sending.get(id).signal : undefined;
+      const reply = await attempt(account, this.get(id), doing, { backoff, signal });
+      if (reply.id) this.#heard.add(id);
       inDoubt ||= doing !== "sending" || leavesDoubt(reply);
       const turnedAway = declined(reply) && !reply.receipt && !inDoubt;
       if (turnedAway || reply.code === "before_restore") await region.learnCharter();
@@ -145,6 +188,8 @@ export class Outbox extends EventTarget {
       if (this.get(id).state === "unknown" && this.doing(id) === doing) await this.#pause(id, backoff.after(reply));
       if (this.doing(id) !== doing) backoff = new Backoff();
     }
+    this.#pursued.delete(id);
+    this.#sending.delete(id);
   }
 
   /** Saves what a reply says of an order. If it was certainly not carried out, a new signature may take its place. */
@@ -163,13 +208,15 @@ export class Outbox extends EventTarget {
     return Promise.race([interrupted, sleep(milliseconds)]);
   }
 
+  /** What is on the disk may be undecided even if this page's copy is not, since another tab can use a free id again. */
   async #change(id, change) {
-    return this.#note(await this.#network.shelf.update(this.#prefix + id, (saved = this.get(id)) => change(saved)));
+    const entry = await this.#network.shelf.update(this.#prefix + id, (saved = this.get(id)) => change(saved));
+    this.#note(entry);
+    if (entry.state === "unknown") this.#takeUp(entry);
   }
 
   #note(entry) {
     this.#entries.set(entry.id, entry);
     this.dispatchEvent(new Event("change"));
-    return entry;
   }
 }

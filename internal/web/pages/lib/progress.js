@@ -1,43 +1,131 @@
-// The screen that follows an order to its end. Nothing here is decided by a clock, or by the lack of an answer.
+// The screen that follows an order to its end. Nothing here is decided by a clock, by the lack of an answer, or by what
+// the device remembers.
 
 import { h, live } from "/lib/dom.js";
+import { whileVisible } from "/lib/feed.js";
 import * as money from "/lib/money.js";
 import { facts, figure, form, heading, note, verdict } from "/lib/parts.js";
 import { link, replace } from "/lib/router.js";
+import { poll } from "/lib/wait.js";
 import { clock, moment, sentence } from "/lib/words.js";
 
-export function orderScreen({ outbox }, { id }, signal) {
+const askEvery = 2000;
+
+// Only a reload carries on with what the tab was sending. Any other page means that the member went away meanwhile.
+if (performance.getEntriesByType("navigation")[0]?.type !== "reload") sessionStorage.removeItem("sending");
+
+const failed = ({ state }) => ["refused", "declined", "lost"].includes(state);
+
+/** What the ledger says of an order's ending, as long as its screen is in view. */
+class Inquiry extends EventTarget {
+  /** Whether the region has spoken of the order since the screen came into view. */
+  current;
+  /** For a sale that this order did not pay: the name of the account that did, false if none did, or else undefined. */
+  paidBy;
+  #app;
+  #id;
+  #asking = false;
+
+  constructor(app, id, signal) {
+    super();
+    this.#app = app;
+    this.#id = id;
+    this.current = app.outbox.get(id).state === "unknown";
+    whileVisible(signal, (shown) => {
+      shown.addEventListener("abort", () => this.#learn({ current: false, paidBy: undefined }));
+      app.outbox.addEventListener("change", () => this.#ask(), { signal: shown });
+      poll(shown, askEvery, () => this.#ask());
+    });
+  }
+
+  async #ask() {
+    if (this.#asking) return;
+    this.#asking = true;
+    const { outbox } = this.#app;
+    const entry = () => outbox.get(this.#id);
+    try {
+      if (entry().state === "done" && !this.current) await outbox.recheck(this.#id);
+      this.#learn({ current: true });
+      // Another tab or device can pay the sale at any time, so that question is never settled.
+      if (entry().about.sale && failed(entry())) this.#learn({ paidBy: await this.#app.whoPaid(entry()) });
+    } catch (problem) {
+      console.debug(problem);
+      this.#learn({ paidBy: undefined });
+    }
+    this.#asking = false;
+  }
+
+  #learn(news) {
+    Object.assign(this, news);
+    this.dispatchEvent(new Event("change"));
+  }
+}
+
+export const alreadyPaid = (name) => verdict("good", "Already paid", h("p", `${name} has paid this code.`));
+
+export function orderScreen(app, { id }, signal) {
+  const { outbox } = app;
   if (!outbox.get(id))
     throw new Error("This device has no record of that order. The account's history does, if it was made.");
   // Only the form sets these. They outlast a reload, but no link, and no step back, can have an abandoned order sent.
   if (history.state?.given && sessionStorage.getItem("sending") === id) outbox.send(id, signal);
   signal.addEventListener("abort", () => sessionStorage.removeItem("sending"));
   const { about, address } = outbox.get(id);
+  const inquiry = new Inquiry(app, id, signal);
   function outcome() {
     const entry = outbox.get(id);
     if (entry.state === "unknown") return unconfirmed(entry, outbox.doing(id));
+    if (entry.state === "done" && !inquiry.current) return remembered(entry);
     if (!entry.seen) outbox.markSeen(id).catch(console.warn);
+    if (about.sale && failed(entry) && inquiry.paidBy !== false)
+      return inquiry.paidBy ? alreadyPaid(inquiry.paidBy) : notPaidHere(entry);
     const sent = entry.state === "done" && (entry.receipt.export ?? about.export);
     return sent ? replace("export", { address, id: sent }) : endings[entry.state](entry);
   }
   const button = (label, press) => form(press, h("button.quiet", label));
   function choices() {
     const { state, why, notAfter } = outbox.get(id);
-    if (["refused", "declined"].includes(state))
-      return about.retry && button("Try again", () => replace(...about.retry));
+    if (failed({ state }))
+      return about.retry && !inquiry.paidBy && button("Try again", () => replace(...about.retry));
     const stuck = state === "unknown" && why && notAfter && outbox.doing(id) !== "cancelling";
     return stuck && button("Call it off", () => outbox.callOff(id));
   }
+  const sources = [outbox, inquiry];
   return [
     heading(about.title),
-    h("section.card.stack", live(h("div", { role: "status" }), outbox, signal, outcome), facts(...about.facts)),
-    live(h("div.stack"), outbox, signal, choices),
+    h("section.card.stack", live(h("div", { role: "status" }), sources, signal, outcome), facts(...about.facts)),
+    live(h("div.stack"), sources, signal, choices),
     button("Close", () => replace("")),
   ];
 }
 
 const amountOf = ({ about }) => about.amount && figure(about.amount);
 const nothingHappened = ({ about }) => h("p", about.amount ? "Nothing was paid." : "Nothing changed.");
+
+function reasonOf({ state, receipt, why }) {
+  if (state === "lost") return "It went through, but the island's ledger was then restored from a backup that lacks it.";
+  if (receipt?.foreign) return "An earlier try at this was refused, perhaps on another of your devices.";
+  if (receipt?.refusal === "expired") return "It was called off, or did not get there in time. It can never go through now.";
+  return why ?? sentence(`the ledger's reason is: ${receipt.refusal.replaceAll("_", " ")}`);
+}
+
+const remembered = (entry) =>
+  verdict(
+    "wait",
+    "Not confirmed just now",
+    amountOf(entry),
+    h("p", `This device has a receipt from ${moment(entry.receipt.time)}, and is asking the island whether it stands.`),
+    h("p", h("b", "Do not do it again.")),
+  );
+
+const notPaidHere = (entry) =>
+  verdict(
+    "wait",
+    "This try did not pay",
+    h("p", reasonOf(entry)),
+    h("p", "It is not confirmed that no other tab or device of yours has paid this code."),
+    h("p", h("b", "Look at the till before you pay any other way.")),
+  );
 
 const endings = {
   done: (entry) =>
@@ -48,26 +136,19 @@ const endings = {
       h("p.aside", moment(entry.receipt.time)),
       entry.receipt.foreign && h("p", "Another of your devices had already paid this code. It was not paid again."),
     ),
-  refused(entry) {
-    const { receipt, why } = entry;
-    const reason = why ?? sentence(`the ledger's reason is: ${receipt.refusal.replaceAll("_", " ")}`);
-    if (receipt.foreign && entry.about.sale && !entry.calledOff)
-      return verdict(
-        "wait",
-        "Not paid by this device",
-        h("p", "Another of your devices tried this code, and was refused. It may have paid it since."),
-        h("p", h("b", "Try again before you pay any other way. "), "The code is never paid twice."),
-      );
-    if (receipt.refusal === "expired")
-      return verdict(
-        "plain",
-        "Not made",
-        h("p", "It was called off, or did not get there in time. It can never go through now."),
-        nothingHappened(entry),
-      );
-    return verdict("bad", "Refused", h("p", reason), nothingHappened(entry));
-  },
-  declined: (entry) => verdict("bad", "Not accepted", h("p", entry.why), nothingHappened(entry)),
+  refused: (entry) =>
+    entry.receipt.refusal === "expired"
+      ? verdict("plain", "Not made", h("p", reasonOf(entry)), nothingHappened(entry))
+      : verdict("bad", "Refused", h("p", reasonOf(entry)), nothingHappened(entry)),
+  declined: (entry) => verdict("bad", "Not accepted", h("p", reasonOf(entry)), nothingHappened(entry)),
+  lost: (entry) =>
+    verdict(
+      "plain",
+      "Undone by a restore",
+      amountOf(entry),
+      h("p", reasonOf(entry)),
+      h("p", h("b", "Ask whether it was made good before you do it again.")),
+    ),
   forgotten: (entry) =>
     verdict(
       "plain",
@@ -105,12 +186,21 @@ export function reminders({ outbox }, signal) {
     done: ["plain", " has been accepted."],
     refused: notMade,
     declined: notMade,
+    lost: ["wait", " was undone by a restore."],
   };
-  function reminder({ id, about, state }) {
-    const [tone, words] = news[state];
+  const isMemory = ({ id, state }) => state === "done" && !outbox.hasHeard(id);
+  function newsOf(entry) {
+    if (isMemory(entry)) return news.unknown;
+    if (entry.about.sale && failed(entry)) return ["plain", " was not made by that try. Open it to see whether another paid."];
+    return news[entry.state];
+  }
+  function reminder(entry) {
+    const { id, about } = entry;
+    const [tone, words] = newsOf(entry);
     const amount = about.amount && ` of ${money.format(about.amount)}`;
     return note(tone, h("a", { href: link("order", { id }) }, about.title, amount), words);
   }
   const unseen = () => outbox.entries.filter(({ seen }) => !seen);
+  poll(signal, askEvery, () => Promise.all(unseen().filter(isMemory).map(({ id }) => outbox.recheck(id))));
   return live(h("div.stack", { role: "status" }), outbox, signal, () => unseen().map(reminder));
 }

@@ -102,8 +102,11 @@ export class Region {
   }
 
   /** Makes one attempt to get JSON. Throws nothing but a Problem. */
-  async attempt(path, options) {
-    const response = await this.open(path, { ...options, signal: AbortSignal.timeout(patience) });
+  async attempt(path, { signal, ...options }) {
+    const giveUp = new AbortController();
+    setTimeout(() => giveUp.abort(), patience);
+    signal?.addEventListener("abort", () => giveUp.abort(), { signal: giveUp.signal });
+    const response = await this.open(path, { ...options, signal: giveUp.signal });
     return response.json().catch(() => Promise.reject(this.#silence()));
   }
 

@@ -40,6 +40,9 @@ export function route(app, screens) {
     if (event) announce(main);
   }
   addEventListener("hashchange", open);
+  // A page that the browser keeps for Back has been left all the same, and must not carry on where it stopped.
+  addEventListener("pagehide", ({ persisted }) => persisted && leaving.abort());
+  addEventListener("pageshow", (event) => event.persisted && open(event));
   addEventListener("click", dropStrayTap, { capture: true });
   return open();
 }

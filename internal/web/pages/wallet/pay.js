@@ -1,11 +1,13 @@
-import { h } from "/lib/dom.js";
+import { h, show } from "/lib/dom.js";
 import * as money from "/lib/money.js";
 import { orderForm } from "/lib/order-form.js";
 import * as orders from "/lib/orders.js";
 import { amountField, copyButton, facts, field, figure, form, heading, note, qr } from "/lib/parts.js";
+import { alreadyPaid } from "/lib/progress.js";
 import { link, replace } from "/lib/router.js";
+import { poll } from "/lib/wait.js";
 import { findPayee, otherAccount } from "/wallet/payer.js";
-import { earlierPayment, givenFor, payeeOf, rivalFor, saleDigest, saleID } from "/wallet/sale.js";
+import { earlierPayment, givenFor, payeeOf, saleDigest, saleID } from "/wallet/sale.js";
 
 /** Asks for a payment's details. `from` names the region whose account should pay. */
 export function pay(wallet, query) {
@@ -53,16 +55,14 @@ export async function confirm(wallet, query, signal) {
   let offered;
   async function offer({ account, payee }) {
     offered = account;
-    const other = sale && (await otherAccount(wallet, account, to.region, sale));
-    const warning =
-      other?.isPurse && note("bad", `${other.name} has not said whether another device has paid this code.`);
-    const content = await checkAndPay(wallet, query, signal, { account, payee, to, amount, sale, warning });
-    screen.replaceChildren(...h("div", content).childNodes);
-    other?.hasPaid.then((paid) => {
-      if (offered !== account) return;
-      if (paid) screen.replaceChildren(heading("Already paid"), note("good", `${other.name} has paid this code.`));
-      if (paid === false && warning) warning.remove();
-    });
+    let paid = false;
+    function showPaid(name) {
+      paid = true;
+      if (offered === account) screen.replaceChildren(heading("Payment"), h("section.card", alreadyPaid(name)));
+    }
+    const twin = sale && (await watchOtherAccount(wallet, { account, to, sale }, signal, showPaid));
+    const content = checkAndPay(wallet, query, signal, { account, payee, to, amount, sale, twin });
+    if (offered === account && !paid) screen.replaceChildren(...h("div", content).childNodes);
   }
   function offerInstead(choice) {
     const agreed = screen.querySelector("form")?.elements.consent.checked;
@@ -74,7 +74,42 @@ export async function confirm(wallet, query, signal) {
   return screen;
 }
 
-async function checkAndPay(wallet, query, signal, { account, payee, to, amount, sale, warning }) {
+/**
+ * Asks whether the member's other account has paid a sale, and calls `onPaid` with its name if so. The `warning` says when
+ * it is silent. `mustBeUnpaid` asks again, and throws unless the account says no or the member had been warned.
+ */
+async function watchOtherAccount(wallet, { account, to, sale }, signal, onPaid) {
+  const warning = h("div.stack", { role: "status" });
+  const find = () => otherAccount(wallet, account, to.region, sale);
+  function warnOf({ isPurse, name }) {
+    const home = wallet.home.region.title;
+    if (isPurse) show(warning, note("bad", `${name} has not said whether another device has paid this code.`));
+    else show(warning, note("wait", `${home} has not said whether another device has paid this code from home.`));
+  }
+  async function ask(other) {
+    const paid = await other.ask();
+    if (paid) onPaid(other.name);
+    if (paid === false) show(warning);
+    return paid;
+  }
+  function keepAsking(other) {
+    warnOf(other);
+    poll(signal, 2000, async () => (await ask(other)) !== undefined);
+  }
+  async function mustBeUnpaid() {
+    if (warning.hasChildNodes()) return;
+    const other = await find();
+    const paid = other ? await ask(other) : false;
+    if (paid === false) return;
+    if (!paid) keepAsking(other);
+    throw new Error("Nothing has been sent. Read the warning, and press again if you still mean to pay.");
+  }
+  const other = await find();
+  if (other) keepAsking(other);
+  return { warning, mustBeUnpaid };
+}
+
+function checkAndPay(wallet, query, signal, { account, payee, to, amount, sale, twin }) {
   const { outbox, home } = wallet;
   const { memo } = query;
   const abroad = to.region !== account.region;
@@ -85,16 +120,22 @@ async function checkAndPay(wallet, query, signal, { account, payee, to, amount, 
     ["Memo", memo],
     ["From", wallet.describe(account.region)],
   ];
-  const about = { title: "Payment", done: "Paid", amount, facts: details, sale, retry: ["pay", query] };
-  const compose = () => [account, body, { ...about, payee: payeeOf(to) }];
-  const id = sale ? await saleID(outbox, account, sale) : undefined;
+  const about = { title: "Payment", done: "Paid", amount, facts: details, payee: payeeOf(to), retry: ["pay", query] };
+  // The screen may have been open for long, so all that decides whether the sale is paid is looked at afresh.
+  async function compose() {
+    if (!sale) return [account, body, about];
+    const entries = await outbox.savedFor(sale);
+    if (!givenFor({ entries }, sale)) await twin.mustBeUnpaid();
+    const { id, pin } = await saleID(account, sale, entries.length > 0);
+    return [account, body, { ...about, sale, region: to.region.id, pin }, id];
+  }
   return [
     heading("Check and pay", sale ? "#" : link("new-payment", query)),
     h(
       "section.card",
       orderForm(
         wallet,
-        { id, compose, consent: "I mean to pay this", rival: rivalFor(wallet, to, sale), signal },
+        { compose, consent: "I mean to pay this", signal },
         h("div.centred", figure(amount)),
         facts(...details),
         abroad &&
@@ -105,8 +146,8 @@ async function checkAndPay(wallet, query, signal, { account, payee, to, amount, 
         payee.name_withheld &&
           !payee.name &&
           note("wait", "You have looked up many names lately, so this one is not shown. Check the address with care."),
-        warning,
-        earlierPayment(outbox, to, signal),
+        twin?.warning,
+        earlierPayment(wallet, to, signal),
         h("button", `Pay ${money.format(amount)}`),
       ),
     ),

@@ -42,23 +42,38 @@ export async function findPayee(wallet, { to, from, sale }) {
 
 /**
  * A purse and its home are in two ledgers, and no rule on ids spans both. So when one is to pay a sale, the other is asked
- * whether it has. This returns that other, if there may be one, without waiting for its island. Its `hasPaid` comes to
- * true, false, or undefined if there is no answer.
+ * whether it has. This returns that other, if there may be one, without waiting for its island. Its `ask` comes to true,
+ * false, or undefined if there is no answer.
  */
 export async function otherAccount(wallet, payer, payeesRegion, sale) {
   const { home } = wallet;
-  const ask = async (account) => (await account) !== undefined && hasPaid(await account, sale);
-  const describe = (region, account) => ({
+  const loaded = () => wallet.purseRegions.includes(payeesRegion);
+  async function askPurse() {
+    const purse = await wallet.purse(payeesRegion);
+    if (purse) return hasPaid(purse, sale);
+    return loaded() ? undefined : false; // It may be there, and know only the keys of older devices.
+  }
+  const describe = (region, ask) => ({
     name: wallet.describe(region),
     isPurse: region !== home.region,
-    hasPaid: ask(account).catch(console.debug),
+    ask: () => ask().catch(console.debug),
   });
-  if (payer !== home) return describe(home.region, home);
+  if (payer !== home) return describe(home.region, () => hasPaid(home, sale));
   if (payeesRegion === home.region) return undefined;
 
   // Another device may have loaded a purse since this one last heard from home.
-  const loaded = () => wallet.purseRegions.includes(payeesRegion);
   const ruledOut = () => home.refresh().then(() => !loaded(), console.debug);
   if (!loaded() && (await ruledOut())) return undefined;
-  return describe(payeesRegion, wallet.purse(payeesRegion));
+  return describe(payeesRegion, askPurse);
+}
+
+/** Names the account that has paid the sale of an order that failed. It is false if none has, and undefined if that is unknown. */
+export async function whoPaid(wallet, { address, about }) {
+  const payer = await wallet.account(address);
+  if (await hasPaid(payer, about.sale)) return wallet.describe(payer.region);
+  const other = await otherAccount(wallet, payer, wallet.network.region(about.region), about.sale);
+  const paid = other ? await other.ask() : false;
+  if (paid) return other.name;
+  const saved = await wallet.outbox.savedFor(about.sale);
+  return saved.some(({ state }) => state === "unknown") ? undefined : paid;
 }

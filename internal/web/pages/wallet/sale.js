@@ -5,7 +5,7 @@
 import { sha256 } from "/lib/bytes.js";
 import { h, live } from "/lib/dom.js";
 import * as money from "/lib/money.js";
-import { stands, usedUp } from "/lib/outbox.js";
+import { stands } from "/lib/outbox.js";
 import { note } from "/lib/parts.js";
 import { moment } from "/lib/words.js";
 
@@ -17,35 +17,43 @@ export const saleDigest = ({ region, number }, amount, memo, reference) =>
 // sale. A device moves to the next only on the ledger's receipt for a refusal. So at most one of them is ever paid.
 const nthID = async (account, sale, n) => (await sha256(JSON.stringify([sale, account.address, n]))).slice(0, 32);
 
-/** The first of the account's ids for a sale that this device does not know to be refused. */
-export async function saleID(outbox, account, sale) {
+/** Asks the region for the first of an account's ids for a sale that it has not refused: { id, paid }. */
+async function firstUnrefused(account, sale) {
   for (let n = 0; ; n++) {
     const id = await nthID(account, sale, n);
-    if (!usedUp(outbox.get(id))) return id;
+    const receipt = await account.ask(`/orders/${id}`).catch((problem) => {
+      if (problem.code !== "not_found") throw problem;
+    });
+    if (!receipt?.refusal) return { id, paid: Boolean(receipt) };
   }
+}
+
+/** Asks an account's region whether it has paid a sale. Throws if that cannot be learned. */
+export const hasPaid = async (account, sale) => (await firstUnrefused(account, sale)).paid;
+
+/**
+ * Returns { id, pin } for an account's order that pays a sale. The first id is always safe. A later one is safe only while
+ * the ledger holds the refusals before it, so the ledger is asked, and never the device's memory of them.
+ */
+export async function saleID(account, sale, triedBefore) {
+  if (!triedBefore) return { id: await nthID(account, sale, 0) };
+  const [{ id }, pin] = await account.region.pin(() => firstUnrefused(account, sale));
+  return { id, pin };
 }
 
 /** The order by which this device has paid a sale, or may have, from whichever account. */
 export const givenFor = ({ entries }, sale) => entries.find((entry) => entry.about.sale === sale && stands(entry));
 
-/**
- * Each scan opens a tab, and on another island one may offer home and the next the purse, which share no id. So there a
- * sale's form has a `rival` to look for on the disk.
- */
-export function rivalFor({ outbox, home }, to, sale) {
-  if (!sale || to.region === home.region) return undefined;
-  return async () => givenFor({ entries: await outbox.saved() }, sale);
-}
-
 /** A shop can tell a buyer whose answer was lost that a payment failed, and charge again. The phone knows better than to agree. */
-export function earlierPayment(outbox, to, signal) {
+export function earlierPayment({ outbox, network }, to, signal) {
   const unheard = (entry) => entry.about.payee === payeeOf(to) && stands(entry) && !entry.seen;
   return live(h("div.stack", { role: "status" }), outbox, signal, () => {
     const [latest] = outbox.entries.filter(unheard).sort((a, b) => b.made - a.made);
     if (!latest) return undefined;
     const amount = money.format(latest.about.amount);
+    const restoredSince = latest.generation !== network.locate(latest.address).region.generation;
     const news =
-      latest.state === "done"
+      latest.state === "done" && !restoredSince
         ? `Your earlier payment of ${amount} to this address went through.`
         : `Your earlier payment of ${amount} to this address may have gone through, whatever the till says.`;
     return note("wait", h("b", news), " ", `It was made ${moment(latest.made)}. Do not pay for the same thing twice.`);
@@ -54,16 +62,3 @@ export function earlierPayment(outbox, to, signal) {
 
 /** Names a payee, however its address is spelt. */
 export const payeeOf = ({ region, number }) => `${region.id}/${number}`;
-
-/** Asks an account's region whether it has paid a sale. Throws if that cannot be learned. */
-export async function hasPaid(account, sale) {
-  for (let n = 0; ; n++) {
-    try {
-      const receipt = await account.ask(`/orders/${await nthID(account, sale, n)}`);
-      if (!receipt.refusal) return true;
-    } catch (problem) {
-      if (problem.code === "not_found") return false;
-      throw problem;
-    }
-  }
-}

@@ -1,5 +1,10 @@
 import { Account } from "/lib/account.js";
 import { Outbox } from "/lib/outbox.js";
+import { sleep } from "/lib/wait.js";
+import { whoPaid } from "/wallet/payer.js";
+
+// An island that takes longer to say where a purse is may be out of reach, and the last address known will do.
+const findWithin = 1000;
 
 /** A member's home account and travel purses. Nothing about a purse needs home to answer. */
 export class Wallet {
@@ -25,10 +30,15 @@ export class Wallet {
   /** The purse in a region, or undefined if none has arrived there for this device. Throws if that cannot be learned. */
   async purse(region) {
     const name = `purse/${this.home.address}/${region.name}`;
-    const address = (await this.network.shelf.get(name)) ?? (await this.#findPurse(region));
-    if (!address) return undefined;
-    await this.network.shelf.put(name, address);
-    return this.account(address);
+    const known = await this.network.shelf.get(name);
+    // It is asked for every time, because a restore can forget a purse, which then opens under another number.
+    const found = this.#findPurse(region).then((address) => (address === known ? known : this.network.shelf.put(name, address)));
+    const address = await (known ? Promise.race([found.catch(() => known), sleep(findWithin).then(() => known)]) : found);
+    return address && this.account(address);
+  }
+
+  whoPaid(entry) {
+    return whoPaid(this, entry);
   }
 
   /** Where purses have been sent, by home's last word and by what this device has sent since. */

@@ -1,0 +1,25 @@
+# One sale was paid from home and from a purse
+
+- Kind: wrong answer
+- State: fixed
+- Test: `web.TestAFormThatWasOpenDoesNotPayFromAPurseWhatHomeHasPaid`, `web.TestAFormThatWasOpenDoesNotPayFromHomeWhatAPurseHasPaid`, `web.TestAPursePaysOnlyAfterAWarningWhenHomeFallsSilent`, `web.TestTwoTabsDoNotPayOneSaleFromHomeAndFromThePurse`
+
+## How it showed
+
+Two tabs or two devices had a till's code open. One paid it from home and the other from a purse, though both islands could be reached.
+
+## What caused it
+
+The two accounts are in two ledgers and share no id. The other account was asked only as the form was drawn, and a silent home was not mentioned.
+
+## How it was fixed
+
+It is asked again when Pay is pressed. If it is silent the wallet warns, and pays only at a press made with that warning on the screen. The outbox
+also looks on the disk for another tab's order, just before it saves its own. Two devices can still both pay if they press within a round trip of each
+other, or after the warning: only a rule across both ledgers could stop that, and it would stop a purse from paying in a split. The till then shows
+the sale as overpaid.
+
+## What it cost
+
+One or two more reads for a sale on another island. If the other island falls silent while the form is open, a wait of some seconds and a second
+press.
