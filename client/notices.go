@@ -18,6 +18,7 @@ type Delivery struct {
 // Notices are documents that verify alone: amendments and statements.
 type Notices struct {
 	Notices [][]byte `json:"notices" doc:"In the order in which they apply"`
+	Behind  bool     `json:"behind,omitempty" doc:"The region's books have changed since its own statement among these"`
 }
 
 // A CharterView is the charter as a node holds it, for pages to display.
@@ -42,8 +43,13 @@ func (c *Client) PostNotice(ctx context.Context, notice []byte) error {
 // Notices returns every amendment that the region holds, and each
 // region's newest statement.
 func (c *Client) Notices(ctx context.Context) ([][]byte, error) {
-	held, err := fetchJSON[Notices](ctx, c, get("/v1/notices"))
+	held, err := c.HeldNotices(ctx)
 	return held.Notices, err
+}
+
+// HeldNotices is Notices, with whether the region's own statement is still current.
+func (c *Client) HeldNotices(ctx context.Context) (Notices, error) {
+	return fetchJSON[Notices](ctx, c, get("/v1/notices"))
 }
 
 // Charter returns the Config's charter with the region's later amendments

@@ -35,6 +35,7 @@ func (s *Server) listNotices(ctx context.Context, _ *struct{}) (out client.Notic
 		for notice := range view.Notices() {
 			out.Notices = append(out.Notices, notice.Raw)
 		}
+		out.Behind = view.Unstated()
 		return nil
 	})
 	return out, err
@@ -50,6 +51,7 @@ func (s *Server) getAudit(ctx context.Context, _ *struct{}) (report audit.Report
 	callerOf(ctx).class = schedule.Background
 	err = s.work(ctx, func() error {
 		report = audit.Statements(s.node.Charter(), held.Notices)
+		report.Settled = report.Settled && !held.Behind
 		return s.node.Glance(func(view ledger.View) error {
 			if view.Fenced() {
 				report.NoteRestored(s.node.Region())

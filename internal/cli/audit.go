@@ -32,6 +32,7 @@ type auditResult struct {
 	audit.Report
 	Unreached  []string           `json:"unreached,omitempty"`
 	Unasked    []string           `json:"unasked,omitempty"`
+	Behind     []string           `json:"behind,omitempty"`
 	Fenced     []string           `json:"fenced,omitempty"`
 	Deep       []audit.DeepReport `json:"deep,omitempty"`
 	Unfinished string             `json:"unfinished,omitempty"`
@@ -110,6 +111,7 @@ func (c auditCommand) auditSupply(s *session) (result auditResult, err error) {
 
 // qualify takes from a report what statements alone cannot show. A region that did not answer
 // for itself may have sent any amount since its last one, for as long as it has been cut off.
+// So may one that answered with a statement which its books have left behind.
 func (r *auditResult) qualify(report audit.Report) audit.Report {
 	for _, region := range report.Regions {
 		if slices.Contains(r.Fenced, region.Name) {
@@ -122,8 +124,8 @@ func (r *auditResult) qualify(report audit.Report) audit.Report {
 	return report
 }
 
-// silent names the regions whose statements came only by way of others.
-func (r *auditResult) silent() []string { return slices.Concat(r.Unreached, r.Unasked) }
+// silent names the regions that gave no current statement themselves.
+func (r *auditResult) silent() []string { return slices.Concat(r.Unreached, r.Unasked, r.Behind) }
 
 func (c auditCommand) decides(report audit.Report) bool {
 	return len(report.Findings) > 0 || report.Settled || report.Exact && !c.Settled
@@ -149,7 +151,9 @@ func (c auditCommand) gather(s *session, result *auditResult) (notices [][]byte,
 	if err != nil {
 		return nil, err
 	}
-	held, failures, ctx := make([][][]byte, len(asked)), make([]error, len(asked)), s.patience()
+	ctx := s.patience()
+	held := make([]client.Notices, len(asked))
+	failures := make([]error, len(asked))
 	fenced := make([]bool, len(asked))
 	var asking sync.WaitGroup
 	for i, region := range asked {
@@ -163,6 +167,7 @@ func (c auditCommand) gather(s *session, result *auditResult) (notices [][]byte,
 	asking.Wait()
 	result.Unreached = nil
 	result.Unasked = nil
+	result.Behind = nil
 	result.Fenced = nil
 	for _, region := range s.charter.Regions {
 		if !slices.ContainsFunc(asked, func(a *actor) bool { return a.region.ID == region.ID }) {
@@ -172,7 +177,10 @@ func (c auditCommand) gather(s *session, result *auditResult) (notices [][]byte,
 	for i, failure := range failures {
 		if failure != nil {
 			result.Unreached = append(result.Unreached, asked[i].region.Name)
+		} else if held[i].Behind {
+			result.Behind = append(result.Behind, asked[i].region.Name)
 		}
+		notices = append(notices, held[i].Notices...)
 		if fenced[i] {
 			result.Fenced = append(result.Fenced, asked[i].region.Name)
 		}
@@ -180,7 +188,7 @@ func (c auditCommand) gather(s *session, result *auditResult) (notices [][]byte,
 	if len(result.Unreached) == len(asked) {
 		return nil, failures[0]
 	}
-	return slices.Concat(held...), nil
+	return notices, nil
 }
 
 // whomToAsk is every region under --settled, whichever --region names: as its operator
@@ -212,14 +220,15 @@ func isFenced(ctx context.Context, region *client.Client) (bool, error) {
 
 // noticesOf does without a fresh statement if the region will make none, as a
 // fenced one will not. The audit shows the age of the one that it uses.
-func noticesOf(ctx context.Context, region *client.Client, operated bool) ([][]byte, error) {
-	notices, err := region.Notices(ctx)
+func noticesOf(ctx context.Context, region *client.Client, operated bool) (client.Notices, error) {
+	held, err := region.HeldNotices(ctx)
 	if err == nil && operated {
 		if fresh, err := region.Statement(ctx); err == nil && len(fresh) > 0 {
-			notices = append(notices, fresh)
+			held.Notices = append(held.Notices, fresh)
+			held.Behind = false
 		}
 	}
-	return notices, err
+	return held, err
 }
 
 func (s *session) describeSupply(p *page, result auditResult) {
