@@ -47,6 +47,9 @@ func (c openCommand) Run(s *session) error {
 		if err != nil {
 			return err
 		}
+		if err := s.forgetOtherAccounts(opened); err != nil {
+			return err
+		}
 		for _, account := range opened {
 			if account.closed {
 				closed = append(closed, account.address)
@@ -73,6 +76,9 @@ func (c openCommand) openOne(s *session, by *actor, member order.Member) error {
 		account := opened[0]
 		if !account.closed {
 			if err := s.rememberAccount(c.Key, account.address); err != nil {
+				return err
+			}
+			if err := s.forgetOtherAccounts(opened); err != nil {
 				return err
 			}
 			return s.reportOpened(account)

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"path/filepath"
 	"slices"
@@ -164,9 +165,9 @@ func (s *session) member() (*actor, error) {
 }
 
 // presumeTreasury is for a treasurer's key that has no other account, as far as this machine knows.
-// Its holder may have one elsewhere and be thinking of her purse, so she must have called the key a treasurer's.
+// Its holder may have one elsewhere and be thinking of her purse, so she must have named the key for the office alone.
 func (s *session) presumeTreasury(key heldKey, region *charter.Region) (*actor, error) {
-	if !strings.Contains(filepath.Base(s.As), treasurer.name) {
+	if s.As == "" || key.name != treasurer.name && key.name != region.Name+"-"+treasurer.name {
 		return nil, usagef("the key %s may use the treasury of %s, which is used only when it is named", key.name, region.Name).
 			hinting(`name it with --account treasury, or your own account with --account ADDRESS`)
 	}
@@ -255,4 +256,33 @@ func (s *session) rememberAccount(name, address string) error {
 	}
 	key.Account = address
 	return key.Update(key.path)
+}
+
+// forgetOtherAccounts is for accounts that have just been opened. A key of this machine that
+// had been using another now has two, so its name must stand for neither until its holder chooses.
+func (s *session) forgetOtherAccounts(opened []openedAccount) error {
+	addressOf := map[charter.Key]string{}
+	for _, account := range opened {
+		if !account.closed {
+			addressOf[account.Key] = account.address
+		}
+	}
+	paths, _ := filepath.Glob(s.path("keys", "*.key"))
+	for _, path := range paths {
+		key, err := s.readKey(path)
+		if err != nil || key.Account == "" {
+			continue
+		}
+		other := key.Account
+		address := addressOf[key.Secret.Key()]
+		if address == "" || address == other {
+			continue
+		}
+		key.Account = ""
+		if err := key.Update(key.path); err != nil {
+			return err
+		}
+		fmt.Fprintf(s.stderr, "The key %s used %s, and now has %s too. Choose one with \"islandline key use --as %s ADDRESS\".\n", key.name, other, address, key.name)
+	}
+	return nil
 }
