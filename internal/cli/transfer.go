@@ -35,7 +35,16 @@ func (s *session) download(open func(context.Context) (io.ReadCloser, error)) (_
 		defer t.stop()
 		return nil, t.explain(err)
 	}
-	return t, nil
+	t.watchdog.Stop()
+	return incoming{t}, nil
+}
+
+// An incoming transfer is watched only while it is read. The time between is the drive's, however slow.
+type incoming struct{ *transfer }
+
+func (in incoming) Read(into []byte) (int, error) {
+	defer in.watchdog.Stop()
+	return in.transfer.Read(into)
 }
 
 // upload has send carry a stream to a node, and fails once that falls silent.

@@ -42,6 +42,14 @@ func TestATransferEndsOnceItsNodeFallsSilentAndNoSooner(t *testing.T) {
 		if bytes < 100 {
 			t.Errorf("it was given up after %d bytes of 100", bytes)
 		}
+		slowlyWritten, _ := s.download(func(ctx context.Context) (io.ReadCloser, error) { return io.NopCloser(&trickle{ctx, 2}), nil })
+		defer slowlyWritten.Close()
+		for range 2 {
+			time.Sleep(10 * time.Minute)
+			if _, err := slowlyWritten.Read(make([]byte, 1)); err != nil {
+				t.Errorf("a slow drive was taken for a silent node: %v", err)
+			}
+		}
 		_, err = s.download(func(ctx context.Context) (io.ReadCloser, error) {
 			<-ctx.Done()
 			return nil, ctx.Err()

@@ -16,6 +16,9 @@ Long transfers had no deadline at all.
 
 A backup, a deep audit's download and a refill end with an error once nothing has moved for four times `--timeout`.
 
+At first the time that the command spent writing counted as the node's silence, so a slow drive could fail a backup that had all but
+arrived. Only time spent waiting for the node counts now.
+
 ## What it cost
 
 Nothing.
