@@ -7,10 +7,12 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
 
+	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/order"
@@ -41,12 +43,32 @@ func (c statementCommand) Run(s *session) error {
 	case c.Format == "csv":
 		writeCSV(out, s.charter.Currency, lines)
 	default:
-		written := writeJournal(out, s.charter.Currency, s.addressOf(member), lines)
+		var unasked error
+		written := writeJournal(out, s.charter.Currency, s.addressOf(member), lines, s.ownExports(member, &unasked))
+		err = cmp.Or(err, unasked)
 		if !written && err == nil && query.From != 0 {
 			err = s.writeQuietPeriod(out, member, query.From)
 		}
 	}
 	return cmp.Or(err, out.Flush())
+}
+
+// ownExports returns a test for the lines that take the holder's money to or from a purse, or return
+// it. A line does not say, so the region is asked about each that may, until that has to set failed.
+func (s *session) ownExports(member *actor, failed *error) func(client.Line) bool {
+	account, err := member.Account(s.patience(), member.account)
+	*failed = err
+	return func(line client.Line) bool {
+		if *failed != nil || line.Export == nil || line.Export.Source != member.region.ID {
+			return false
+		}
+		if line.Counterparty != account.Home && line.Counterparty != s.regionName(line.Export.Destination) {
+			return false
+		}
+		export, err := member.Export(s.patience(), member.account, *line.Export)
+		*failed = err
+		return slices.Contains([]string{certificate.Purse.String(), certificate.Grant.String(), certificate.Homecoming.String()}, export.Purpose)
+	}
 }
 
 // writeQuietPeriod opens a journal that has no lines with the balance that the last before it left.
@@ -141,10 +163,10 @@ func writeOpening(w io.Writer, currency charter.Currency, address, date string, 
 }
 
 // otherAccount says where a line's money came from or went. What comes back undoes an expense, and is no income.
-func otherAccount(line client.Line) string {
+func otherAccount(line client.Line, isOwn func(client.Line) bool) string {
 	party := cmp.Or(line.Counterparty, line.Kind)
 	switch {
-	case line.Kind == client.KindMovedIn:
+	case line.Kind == client.KindMovedIn, isOwn(line):
 		return "equity:transfers:" + party
 	case line.Kind == client.KindReturned, line.Kind == client.KindRefundReceived, line.Amount < 0:
 		return "expenses:" + party
@@ -154,7 +176,7 @@ func otherAccount(line client.Line) string {
 
 // writeJournal writes hledger's format, asserting the balance after each line, and reports whether there was
 // any. It goes through the lines twice, so that it need not hold them.
-func writeJournal(w io.Writer, currency charter.Currency, address string, lines iter.Seq[client.Line]) (written bool) {
+func writeJournal(w io.Writer, currency charter.Currency, address string, lines iter.Seq[client.Line], isOwn func(client.Line) bool) (written bool) {
 	fmt.Fprintf(w, "; Statement of %s\ndecimal-mark .\n", address)
 	runs := journalDates(lines)
 	for line := range lines {
@@ -174,7 +196,7 @@ func writeJournal(w io.Writer, currency charter.Currency, address string, lines 
 		fmt.Fprintf(w, "\n%s (%d) %s\n", date, line.Seq, strings.TrimSuffix(line.Kind+" | "+memo, " | "))
 		fmt.Fprintf(w, "    assets:islandline:%s  %s = %s\n", address, currency.Format(line.Amount), currency.Format(line.Balance))
 		if line.Amount != 0 {
-			fmt.Fprintf(w, "    %s\n", otherAccount(line))
+			fmt.Fprintf(w, "    %s\n", otherAccount(line, isOwn))
 		}
 	}
 	return written
