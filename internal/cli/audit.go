@@ -292,7 +292,7 @@ func (c auditCommand) verdictOn(result auditResult) string {
 	pending := slices.ContainsFunc(result.Regions, func(region audit.Region) bool { return region.Pending != 0 })
 	switch {
 	case len(result.Fenced) > 0:
-		return fmt.Sprintf("The audit CANNOT TELL: %s has been restored from a backup, and has made no statement since.", result.Fenced[0])
+		return fmt.Sprintf("The audit CANNOT TELL: %s is fenced, after a restore from a backup or after a long outage, so its statement may be of books that no longer exist.", result.Fenced[0])
 	case result.Settled && c.Drive != "":
 		return "The audit balances, and nothing was pending when these statements were made."
 	case result.Settled:

@@ -19,7 +19,7 @@ func (balanceCommand) Run(s *session) error {
 		p.line("The account is %s.", account.State)
 	}
 	if account.Fenced {
-		p.line("%s has been restored from a backup, and takes no payments yet. The balance may lack the latest.", member.region.Name)
+		p.line("%s is fenced, after a restore from a backup or after a long outage, and takes no payments yet. The balance may lack the latest.", member.region.Name)
 	}
 	if account.Home != "" {
 		p.line("It is a travel purse of %s.", account.Home)

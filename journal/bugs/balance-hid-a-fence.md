@@ -16,6 +16,8 @@ The text left out a field that the JSON had.
 
 It says so.
 
+A region on hold after a long outage is fenced too, and `balance` and `audit` said that it had been restored. They now name both causes.
+
 ## What it cost
 
 Nothing.
