@@ -2,6 +2,7 @@ package audit_test
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 
@@ -10,6 +11,7 @@ import (
 	"kestrelsound.coop/islandline/internal/audit"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/store"
+	"kestrelsound.coop/islandline/order"
 )
 
 func TestABackupWhoseHistoryIsNotTheOneSealedIsRefused(t *testing.T) {
@@ -39,6 +41,14 @@ func TestABackupWhoseHistoryIsNotTheOneSealedIsRefused(t *testing.T) {
 		}
 		if !genuine {
 			continue
+		}
+		forged, _ := n.holm.Sign(n.cai.Account, order.Pay{To: n.holm.Treasury().Address(), Amount: 1}).With(order.Signer{Key: n.cai.Secret.Key()})
+		if err := kept.Apply(store.Position{Index: 3}, func(l *ledger.Ledger) { l.Apply(n.Now, forged) }); err != nil {
+			t.Fatal(err)
+		}
+		report, err := audit.Backup(t.Context(), n.Founding, backupOf(t, kept), t.TempDir())
+		if err != nil || !slices.Equal(codes(report.Findings), []audit.Code{audit.ForgedOrder}) {
+			t.Errorf("with a forgery after the seal, the report is %+v, error %v", report, err)
 		}
 		if err := kept.DropVolume(1); err != nil {
 			t.Fatal(err)
