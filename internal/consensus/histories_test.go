@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"kestrelsound.coop/islandline/internal/consensus/raftlog"
+	"kestrelsound.coop/islandline/internal/knownbug"
 )
 
 // twoHistories has an operator vouch for three old disks. The region goes on without some
@@ -127,5 +128,23 @@ func TestASnapshotOfAnotherHistoryIsNotInstalled(t *testing.T) {
 	state := old[0].diary.snapshot()
 	if _, err := survivor.applier.Restore(state.Bookmark, survivor.diary.installer(state)); err == nil || !survivor.has("forgotten 0") {
 		t.Fatalf("it replaced the only record of what was forgotten (%v)", err)
+	}
+}
+
+func TestAnotherHistoryIsNoticedThoughEveryNodeOfItHasRestartedAndTrimmedItsLog(t *testing.T) {
+	if knownbug.StillFails(t, "long-absent-node-loses-the-other-history", `it replaced the only record of what was forgotten`) {
+		return
+	}
+	r, old, survivor := twoHistories(t, 40, 300, withShortLog)
+	for _, n := range old {
+		n.kill()
+		n.start()
+		for i := range 100 {
+			n.commit(fmt.Sprint("after a restart ", n.id, i))
+		}
+	}
+	survivor.start()
+	if r.run(10_000); !survivor.has("forgotten 0") {
+		t.Fatal("it replaced the only record of what was forgotten")
 	}
 }
