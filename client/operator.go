@@ -97,7 +97,7 @@ func (c *Client) VouchFor(ctx context.Context, node charter.NodeID) error {
 }
 
 // Dismiss tells the region's nodes that one which is being replaced has been down
-// since before its successor first ran. A false word can lose payments. It succeeds
+// since before the newest voter first ran. A false word can lose payments. It succeeds
 // if any node was waiting for that one.
 func (c *Client) Dismiss(ctx context.Context, node charter.NodeID) error {
 	return c.tellAny(ctx, postJSON("/v1/node/dismiss", Dismissal{node}))

@@ -51,7 +51,7 @@ func (s *Server) publicStatus(c consensus.Status) client.Status {
 		status.WaitingFor += fmt.Sprintf("; start it, or, if it is dead, run `islandline excuse %d`", c.CanExcuse)
 	}
 	if c.CanDismiss != 0 {
-		status.WaitingFor += fmt.Sprintf("; if node %d has been down since before its successor first started, run `islandline dismiss %[1]d`", c.CanDismiss)
+		status.WaitingFor += fmt.Sprintf("; if node %d has been down since before any new node first started, run `islandline dismiss %[1]d`", c.CanDismiss)
 	}
 	// A store that has stopped raises an alarm of its own.
 	s.node.Glance(func(view ledger.View) error {

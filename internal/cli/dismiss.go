@@ -14,7 +14,7 @@ func (c dismissCommand) Run(s *session) error {
 	if err != nil {
 		return err
 	}
-	if !c.Yes && !s.confirm("If it ran beside its successor, this can lose payments that were acknowledged.\nHas it been down since before its successor first started?") {
+	if !c.Yes && !s.confirm("If it ran beside a new node, this can lose payments that were acknowledged.\nHas it been down since before any new node first started?") {
 		return failf("nothing was dismissed").hinting("starting node %d ends the wait without anyone's word", c.Node)
 	}
 	if err := by.Dismiss(s.patience(), c.Node); err != nil {

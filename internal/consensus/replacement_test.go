@@ -387,3 +387,49 @@ func TestALeaverThatIsSlowToBootAfterABlackoutKeepsItsVote(t *testing.T) {
 	living.start()
 	six.awaitVoteOf(dead)
 }
+
+// Node 7 succeeds node 4, which runs. The successor of node 5, which has drowned, is weeks away.
+func TestTheSuccessorOfALivingNodeTakesTheVoteOfADeadOne(t *testing.T) {
+	for name, offMs := range map[string]int64{"at work": 0, "restarting": 5000} {
+		t.Run(name, func(t *testing.T) {
+			r, living, dead, six := overlappingReplacements(t)
+			seven := r.nodes[7]
+			if offMs > 0 {
+				living.kill()
+			}
+			seven.start()
+			if offMs > 0 {
+				r.run(offMs)
+				living.start()
+			}
+			seven.awaitVoteOf(dead)
+			r.await("the others to hear of it", func() bool { return len(living.core.Status().Voters) == 5 })
+
+			r.nodes[1].kill()
+			r.nodes[2].kill()
+			seven.commit("with two more nodes down")
+
+			six.start()
+			r.await("the late successor to take the vote that is left", func() bool {
+				return slices.Equal(six.core.Status().Voters, []NodeID{1, 2, 3, 6, 7})
+			})
+		})
+	}
+}
+
+// The leader still has a fresh answer from node 5 when node 6 is ready, and none from node 4.
+func TestALeaverThatHasOnlyJustDiedIsNotTakenForALivingOne(t *testing.T) {
+	r := newRegion(t, 1, withMarkDir)
+	leader, a, b, restarting, dying := r.settle()
+	late := r.addNode()
+	prompt := r.addNode()
+	leader.commit(fmt.Sprintf("[%d,%d,%d,%d,%d]", leader.id, a.id, b.id, late.id, dying.id))
+	leader.commit(fmt.Sprintf("[%d,%d,%d,%d,%d]", leader.id, a.id, b.id, late.id, prompt.id))
+	restarting.kill()
+	r.run(5000)
+	prompt.start()
+	r.await("the successor to catch up", func() bool { return len(leader.core.workingAmong([]NodeID{prompt.id})) > 0 })
+	dying.cutPower()
+	dying.retired = true
+	prompt.awaitVoteOf(dying)
+}

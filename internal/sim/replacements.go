@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"reflect"
 	"slices"
 
 	"kestrelsound.coop/islandline/charter"
@@ -32,6 +33,47 @@ func (m *member) replaceRoughly() {
 	})
 }
 
+// replaceLivingAndDead judges the choice of leaver. Two nodes are to be replaced, of which
+// one is dead and the other may be restarting. Whichever successor comes first, it is the
+// dead node's vote that it must take.
+func (r *region) replaceLivingAndDead() {
+	nodes := r.serving()
+	r.Shuffle(len(nodes), reflect.Swapper(nodes))
+	dead, living := nodes[0], nodes[1]
+	first, late := dead.hireSuccessor(true), living.hireSuccessor(false)
+	event := "dead leaver's successor came first"
+	if r.chance(50) {
+		first, late = late, first
+		event = "living leaver's successor came first"
+	}
+	lacksAmendment := func(m *member) bool { return m.boot.Charter().Number < r.amended }
+	if !r.until(120*second, func() bool { return !slices.ContainsFunc(r.awakeMembers(), lacksAmendment) }) {
+		r.fail("P6: four nodes cannot take two amendments: %s", r.describe())
+	}
+	if r.chance(50) {
+		living.crash(false)
+		r.after(r.between(0, 3*second), living.start)
+	}
+	first.start()
+	if !r.until(120*second, first.votesAmongFive) {
+		r.fail("P6: %v waits for another successor: %s", first, r.describe())
+	}
+	if voters := first.boot.core.Status().Voters; slices.Contains(voters, uint64(dead.id)) {
+		r.fail("P6: %v is dead and %v is not, and the voters are %v", dead, living, voters)
+	}
+	r.note(event)
+	late.start()
+	r.settle()
+}
+
+func (m *member) votesAmongFive() bool {
+	if m.boot == nil {
+		return false
+	}
+	voters := m.boot.core.Status().Voters
+	return len(voters) == charter.RegionSize && slices.Contains(voters, uint64(m.id))
+}
+
 func (m *member) hireSuccessor(dead bool) *member {
 	id := charter.NodeID(len(m.members) + 1)
 	keys := m.network.NodeKeys(m.region.id, id)
@@ -55,16 +97,13 @@ func (m *member) hireSuccessor(dead bool) *member {
 }
 
 func (m *member) retireFor(successor *member) {
-	if b := successor.boot; b != nil && !successor.forgetful {
-		voters := b.core.Status().Voters
-		if len(voters) == charter.RegionSize && slices.Contains(voters, uint64(successor.id)) && !slices.Contains(voters, uint64(m.id)) {
-			m.note("node replaced", m, successor)
-			m.retire()
-			m.replacing--
-			successor.replacesDead = false
-			successor.changing = false
-			return
-		}
+	if !successor.forgetful && successor.votesAmongFive() && !slices.Contains(successor.boot.core.Status().Voters, uint64(m.id)) {
+		m.note("node replaced", m, successor)
+		m.retire()
+		m.replacing--
+		successor.replacesDead = false
+		successor.changing = false
+		return
 	}
 	m.after(second/4, func() { m.retireFor(successor) })
 }

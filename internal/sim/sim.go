@@ -117,6 +117,7 @@ func Run(seed uint64, trace io.Writer) (outcome Outcome) {
 	w.forge()
 	if w.settings.ChangesShifts {
 		w.anyRegion().changeShifts()
+		w.anyRegion().replaceLivingAndDead()
 	}
 	if len(w.regions) >= 3 && w.chance(25) {
 		w.relayThroughChange()
