@@ -10,6 +10,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} does not answer Prometheus."
+      # Each answer between two crashes starts NodeDown's five minutes afresh.
+      - alert: NodeRestarting
+        expr: changes(process_start_time_seconds{job="islandline"}[30m]) > 3
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} keeps stopping and starting."
       - alert: NodeWaiting
         expr: islandline_ready == 0
         for: 10m

@@ -73,3 +73,18 @@ tests:
         exp_samples:
           - {labels: '{alertname="DiskNearlyFull"}', value: 1}
           - {labels: '{alertname="DiskFull"}', value: 1}
+
+  - name: a node that crashes every other minute warns, and one that is restarted once does not
+    interval: 1m
+    input_series:
+      - {series: 'up{job="islandline", region="skerry", instance="1"}', values: '1 0 1 0 1 0 1 0 1 0 1'}
+      - {series: 'process_start_time_seconds{job="islandline", region="skerry", instance="1"}', values: '0 stale 110 stale 230 stale 350 stale 470 stale 590'}
+      - {series: 'process_start_time_seconds{job="islandline", region="skerry", instance="2"}', values: '0x4 290x5'}
+      - {series: 'islandline_ready{region="skerry", instance="2"}', values: '1x10'}
+      - {series: 'islandline_ready{region="skerry", instance="3"}', values: '1x10'}
+      - {series: 'islandline_ready{region="skerry", instance="4"}', values: '1x10'}
+      - {series: 'islandline_ready{region="skerry", instance="5"}', values: '1x10'}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples: [{labels: '{alertname="NodeRestarting", instance="1"}', value: 1}]

@@ -5,6 +5,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -56,5 +57,33 @@ func TestTheRunbookExplainsEveryAlertAndAlarm(t *testing.T) {
 		if !strings.Contains(headings, name) {
 			t.Errorf("the runbook has no section on %s", name)
 		}
+	}
+}
+
+// A flag would override the environment, and with it the operator's file.
+func TestTheUnitTakesItsMonitorAddressFromTheFileThatTheRunbookNames(t *testing.T) {
+	if command := matches(t, `(?m)^ExecStart=(.*)`, "deploy/islandline.service")[0]; strings.Contains(command, "--monitor") {
+		t.Errorf("the unit fixes the address: %s", command)
+	}
+	file := matches(t, `(?m)^EnvironmentFile=-(.*)`, "deploy/islandline.service")[0]
+	variable := matches(t, `Monitor +string +.env:"(\w+)"`, "internal/cli/node.go")[0]
+	matches(t, "(`"+variable+"=[^`]+` in `"+file+"`)", "docs/runbook.md")
+}
+
+func TestTheUnitCanWriteEachDiskThatTheRunbookMounts(t *testing.T) {
+	writable := matches(t, `(?m)^ReadWritePaths=-(.*)`, "deploy/islandline.service")
+	mounts := matches(t, `(/mnt/islandline-\w+)`, "docs/runbook.md")
+	mounts = append(mounts, matches(t, "(?m)^\\| `data_dir` .*`(/[^`]+)`", "docs/runbook.md")...)
+	for _, mount := range mounts {
+		if !slices.Contains(writable, mount) {
+			t.Errorf("the unit cannot write %s", mount)
+		}
+	}
+}
+
+func TestTheContainerIsStartedAgainLikeTheUnit(t *testing.T) {
+	unit := matches(t, `(?m)^Restart=(\w+)`, "deploy/islandline.service")[0]
+	if container := matches(t, `podman run .*--restart (\w+)`, "deploy/Containerfile")[0]; container != unit {
+		t.Errorf("the container restarts %s, and the unit %s", container, unit)
 	}
 }
