@@ -37,6 +37,7 @@ That rule was itself [a mend](changed-tests.md#two-replacements-and-the-wrong-le
 leader cannot tell a dead node from a silent one. The charter knows: each amendment replaces one node, and it keeps the nodes of every epoch. So consensus
 now asks who succeeds each leaver, and a successor takes that node's vote. We give up one thing. The successor of a living node no longer takes a dead
 leaver's vote by luck, so that dead node counts against the region until its own successor comes, as an operator would expect.
+That proved [too much to give up](bugs/a-dead-leaver-kept-its-vote.md).
 
 The simulation's operator had been allowed to dismiss a dead leaver when replacements overlapped, to excuse the guess. That is removed.
 

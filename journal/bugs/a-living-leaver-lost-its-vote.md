@@ -18,4 +18,4 @@ A successor [takes the vote of the node that it was named to replace](../last-se
 
 ## What it cost
 
-A dead node counts against the region until its own successor comes.
+A dead node counted against the region until its own successor came. That was [a bug too](a-dead-leaver-kept-its-vote.md), and is fixed.
