@@ -417,7 +417,21 @@ func TestTheSuccessorOfALivingNodeTakesTheVoteOfADeadOne(t *testing.T) {
 	}
 }
 
-// The leader still has a fresh answer from node 5 when node 6 is ready, and none from node 4.
+// Both leavers are at work when the first successor catches up, as far as the leader knows.
+func TestASuccessorTakesTheVoteOfAnotherLeaverThatHasOnlyJustDied(t *testing.T) {
+	r := newRegion(t, 1, withMarkDir)
+	leader, a, b, living, dying := r.settle()
+	late := r.addNode()
+	prompt := r.addNode()
+	leader.commit(fmt.Sprintf("[%d,%d,%d,%d,%d]", leader.id, a.id, b.id, living.id, late.id))
+	leader.commit(fmt.Sprintf("[%d,%d,%d,%d,%d]", leader.id, a.id, b.id, prompt.id, late.id))
+	dying.cutPower()
+	dying.retired = true
+	prompt.start()
+	prompt.awaitVoteOf(dying)
+}
+
+// The leader still has a fresh answer from the successor's own leaver, and none from the other.
 func TestALeaverThatHasOnlyJustDiedIsNotTakenForALivingOne(t *testing.T) {
 	r := newRegion(t, 1, withMarkDir)
 	leader, a, b, restarting, dying := r.settle()
