@@ -2,11 +2,15 @@ package cli
 
 import (
 	"bufio"
+	"bytes"
 	"errors"
 	"fmt"
+	"io"
+	"io/fs"
 	"os"
 	"slices"
 	"strings"
+	"syscall"
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/durable"
@@ -54,6 +58,11 @@ func (c signCommand) Run(s *session) error {
 	if !c.Yes && !s.confirm("Sign it as "+key.name+"?") {
 		return failf("not signed")
 	}
+	lock, err := lockUnchanged(c.File, document)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
 	if document, err = draft.sign(key.Secret); err != nil {
 		return err
 	}
@@ -61,6 +70,23 @@ func (c signCommand) Run(s *session) error {
 		return err
 	}
 	return s.report(fields{"file": c.File, "key": key.Secret.Key()}, "Signed %s as %s.", c.File, key.name)
+}
+
+// lockUnchanged keeps other signers from a file, and fails unless it still holds what was shown.
+func lockUnchanged(path string, shown []byte) (io.Closer, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	text, err := lockAndRead(file, syscall.LOCK_EX|syscall.LOCK_NB)
+	if err == nil && bytes.Equal(text, shown) {
+		return file, nil
+	}
+	file.Close()
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.EWOULDBLOCK) {
+		return nil, err
+	}
+	return nil, failf("%s has changed since it was shown, as when another signs it. Nothing was signed", path).hinting("sign it again")
 }
 
 func (s *session) readDraft(document []byte) (draft, error) {

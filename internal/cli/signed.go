@@ -39,11 +39,16 @@ func (s *session) checkNoRivalSigned(amendment charter.Amendment, signer charter
 		hinting("have that one submitted, and this drafted again after it. Only if it was never submitted, and every copy is destroyed, delete %s", path)
 }
 
-// noteSigned must come before the signature leaves this process.
+// noteSigned must come before the signature leaves this process. It checks
+// again, since a rival may have been signed while the signer was being asked.
 func (s *session) noteSigned(amendment charter.Amendment, signer charter.Key) error {
 	path := s.signedFile(amendment, signer)
 	if err := durable.MakeDir(durable.Local, filepath.Dir(path), 0o700); err != nil {
 		return err
 	}
-	return durable.WriteFile(path, amendment.Draft(), 0o644)
+	err := durable.CreateFile(path, amendment.Draft(), 0o644)
+	if errors.Is(err, fs.ErrExist) && durable.Exists(path) {
+		return s.checkNoRivalSigned(amendment, signer)
+	}
+	return err
 }
