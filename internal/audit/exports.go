@@ -43,17 +43,8 @@ func (d *deep) checkUnorderedExport(p *ledger.Posting) {
 	case payer == nil:
 	case payer.purse != nil:
 		due = payer.homecoming()
-		allowed = to == payer.row.Home.Region
-		if again := min(payer.purse.stranded, payer.balance); again == -p.Amount {
-			due.Amount = again
-		} else {
-			allowed = allowed && payer.purse.recalls > 0
-			payer.purse.recalls--
-			if left := payer.balance + p.Amount; 0 < left && left <= payer.purse.loaded {
-				due.Amount -= left
-			}
-		}
-		payer.purse.stranded = 0
+		due.Amount = -p.Amount
+		allowed = to == payer.row.Home.Region && payer.purse.sendsHome(due.Amount, payer.balance)
 	default:
 		e, _ := d.view.Export(to, p.Index)
 		due = certificate.Export{Amount: -p.Amount, Purpose: certificate.Grant, Ref: e.Record.Ref, Keys: payer.keys}
@@ -105,6 +96,9 @@ func (d *deep) checkReturn(p *ledger.Posting) {
 	recalled := e.Record.Purpose == certificate.Homecoming && e.Order == order.ID{}
 	if a := d.account(p.Account); recalled && a != nil && a.purse != nil && generationOf(e.Outcome) != generationOf(p.Index) {
 		a.purse.stranded = p.Amount
+		if a.frozen {
+			a.purse.heldBack = min(a.purse.heldBack+p.Amount, charter.MaxAmount)
+		}
 	}
 	terms := d.allowances[allowanceKey{p.Account, to}]
 	if e.Record.Purpose == certificate.Grant && terms != nil && p.Index >= terms.firstExport {

@@ -49,7 +49,7 @@ func (d *deep) checkImport(p *ledger.Posting) {
 	d.hearBefore(archived)
 	if load != nil {
 		load.hear()
-		load.purse.purse.loaded = min(load.purse.purse.loaded+export.Amount, charter.MaxAmount)
+		load.purse.purse.noteLoad(p.Index, load.rank, export.Amount)
 	}
 	t.in(generationOf(p.Index)).imported.Add(p.Index, p.Amount)
 

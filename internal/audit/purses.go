@@ -14,14 +14,14 @@ import (
 // from the first line that shows it, and so never blames an order that came before.
 
 type purse struct {
-	frozen  bool    // at home, by its lines
-	heard   word    // the highest in rank that it must have followed
-	unheard []*word // its visitor changes, in the order of the archive
-	recalls int     // in the archive, less those that have sent it home
+	frozen  bool     // at home, by its lines
+	heard   word     // the highest in rank that it must have followed
+	unheard []*word  // its visitor changes, in the order of the archive
+	recalls []recall // in the archive, after the last that has sent it home
 	// stranded is what a recall had sent home, and has just come back. It may be sent again.
 	stranded charter.Amount
-	// loaded is what loads have brought. A recall leaves those that were made after it.
-	loaded charter.Amount
+	// heldBack is all that has come back so while it was frozen here, for the thaw to send.
+	heldBack charter.Amount
 }
 
 // A word is the state of a purse's home account, from a load or a visitor change.
@@ -82,7 +82,7 @@ func (d *deep) notePurses(s *certificate.Slice, archived uint64) {
 		case certificate.Standing:
 			mentioned(record.Account)
 		case certificate.SendHome:
-			mentioned(record.Home).purse.recalls++
+			mentioned(record.Home).purse.noteRecall(index, record)
 		case certificate.VisitorChange:
 			w := &word{mentioned(record.Home), index + 1, record.Keys, record.Frozen, archived, index}
 			w.purse.purse.unheard = append(w.purse.purse.unheard, w)

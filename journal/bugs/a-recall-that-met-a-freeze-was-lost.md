@@ -2,7 +2,7 @@
 
 - Kind: wrong answer
 - State: fixed
-- Test: `ledger.TestARecallThatMetAFreezeIsHonouredAtTheThaw`
+- Test: `ledger.TestARecallThatMetAFreezeIsHonouredAtTheThaw`, `audit.TestAStrandedRecallThatMetAFreezeIsSentAgainAtTheThaw`
 
 ## How it showed
 
@@ -14,8 +14,8 @@ The request was dropped, and only a new generation repeated it.
 
 ## How it was fixed
 
-The purse remembers the request, and the thaw honours it.
+The purse remembers the request, and the thaw honours it. A review found the same fault where a recall's export came back stranded during a freeze, so the purse remembers that amount too.
 
 ## What it cost
 
-One more number in an account's row.
+Two more numbers in an account's row.
