@@ -25,18 +25,34 @@ func (l *Ledger) Release(now charter.Time) (Counts, error) {
 		return Counts{}, nil
 	}
 	l.now = now
-	at := slices.IndexFunc(l.peers, (*peer).releasable)
-	if at < 0 {
+	next := l.nextToRelease()
+	if next == nil {
 		l.shelve(l.peers[slices.IndexFunc(l.peers, (*peer).mayShelve)])
 		return Counts{}, nil
 	}
-	switch next := l.peers[at]; {
+	var counts Counts
+	switch {
 	case next.unrestated != 0:
 		l.restatePurses(next)
 	case !next.unasked.Empty():
 		l.askStranded(next)
 	default:
-		return l.admitWaiting(next)
+		var err error
+		if counts, err = l.admitWaiting(next); err != nil {
+			return Counts{}, err
+		}
 	}
-	return Counts{}, nil
+	l.summary.LastReleased = next.Region
+	return counts, nil
+}
+
+// nextToRelease serves peers by turns, since one of them can make its own work endless.
+func (l *Ledger) nextToRelease() *peer {
+	first, _ := l.seekPeer(l.summary.LastReleased + 1)
+	for i := range l.peers {
+		if p := l.peers[(first+i)%len(l.peers)]; p.releasable() {
+			return p
+		}
+	}
+	return nil
 }

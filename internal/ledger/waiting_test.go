@@ -53,3 +53,39 @@ func TestANewCapReturnsWhatWaitsAndCanNeverBeCredited(t *testing.T) {
 	s.Settle()
 	s.exportIs(patient, ledger.Delivered, certificate.Imported)
 }
+
+// A captured peer can make sweeps of its own runs as long, and as frequent, as it likes.
+func TestOnePeersLongSweepDoesNotHoldUpAnothersWaitingExports(t *testing.T) {
+	const runs = 2000
+	s := tellAmong(t, 3)
+	voe := s.Ledgers[2]
+	s.accepted(s.holm.AsTrustees(order.SetCap{Source: voe.ID, Cap: 10}))
+	s.accepted(s.holm.AsTrustees(order.SetCap{Source: s.skerry.ID, Cap: runs}))
+	dee := voe.Member("dee", 100)
+	s.accepted(dee.Pay(s.cai, 10))
+	held := s.accepted(dee.Pay(s.cai, 5))
+	voe.Sail(s.holm)
+	source := certificatetest.NewSource(s.Network.Network, s.skerry.ID, s.holm.ID, exports)
+	for range runs {
+		source.Export(certificate.Export{Payer: s.ada.Account, Payee: s.cai.Account, Amount: runs + 1})
+		source.Export(certificate.Export{Payer: s.ada.Account, Payee: s.cai.Account, Amount: 1})
+	}
+	s.takes(s.holm, source.Slice(0, 2*runs), nil)
+
+	s.accepted(s.cai.Pay(dee, 5))
+	s.holm.Sail(voe)
+	s.accepted(s.holm.AsTrustees(order.SetCap{Source: s.skerry.ID, Cap: runs}))
+	for _, outcome := range voe.Load(s.holm, control) {
+		s.takes(s.holm, outcome, nil)
+	}
+	for range 2 {
+		if _, err := s.holm.Release(s.Now); err != nil {
+			t.Fatal(err)
+		}
+		s.holm.Flush()
+		s.holm.Restart(s.holm.Books)
+	}
+	if _, decided := s.holm.View.Verdict(voe.ID, held); !decided {
+		t.Error("an export that fits waits for the end of another region's sweep")
+	}
+}
