@@ -120,8 +120,8 @@ func (a *arrival) takeParcel(piece cargo.Piece, report func(cargo.Delivery, erro
 		if err == nil && counts.Waiting == 0 {
 			a.intake.noteApplied(identity)
 		}
-		if rank(piece) == rankControl && mayPassAtAnyMoment(err) {
-			a.noteTurnedAway(piece.Parcel.Span)
+		if rank(piece) == rankControl {
+			a.noteControl(piece.Parcel.Span, err)
 		}
 		report(judge(delivered(counts), err))
 	})
@@ -129,12 +129,20 @@ func (a *arrival) takeParcel(piece cargo.Piece, report func(cargo.Delivery, erro
 
 // mayPassAtAnyMoment reports whether what kept one parcel out may let the next one in.
 func mayPassAtAnyMoment(err error) bool {
-	return errors.Is(err, node.ErrDiskFull) || errors.Is(err, node.ErrPeerOverBudget) || errors.Is(err, ledger.ErrFenced)
+	return errors.Is(err, node.ErrDiskFull) || errors.Is(err, node.ErrPeerOverBudget) ||
+		errors.Is(err, ledger.ErrFenced) || errors.Is(err, ledger.ErrAwaitsStatement)
 }
 
-func (a *arrival) noteTurnedAway(control cargo.Span) {
+// noteControl remembers a parcel of control records if its source's exports must wait for it.
+func (a *arrival) noteControl(control cargo.Span, err error) {
 	a.controlMu.Lock()
 	defer a.controlMu.Unlock()
+	if errors.Is(err, ledger.ErrRetiredKeys) || errors.Is(err, ledger.ErrRetiredKeysDisagree) {
+		delete(a.turnedAway, control.Stream.Source) // What was awaited may be this forgery, which will never be taken.
+	}
+	if !mayPassAtAnyMoment(err) {
+		return
+	}
 	if earlier, found := a.turnedAway[control.Stream.Source]; found {
 		control.Records.First = min(control.Records.First, earlier.Records.First)
 		control.Records.End = max(control.Records.End, earlier.Records.End)

@@ -3,10 +3,15 @@ package courier
 import (
 	"bytes"
 	"context"
+	"fmt"
+	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
+	"kestrelsound.coop/islandline/cargo"
 	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/node"
 	"kestrelsound.coop/islandline/internal/node/nodetest"
@@ -54,5 +59,100 @@ func TestAnExportDoesNotPassItsCancelThatFoundNoRoom(t *testing.T) {
 	home.awaitSettled()
 	if paid := away.balance() - purse; paid != 1 {
 		t.Errorf("of two exports one was cancelled before it left, and the payee was paid %d", paid)
+	}
+}
+
+// A fussyNode skips control records for whatever reason is next.
+type fussyNode struct {
+	Node
+	reasons chan error
+}
+
+func (n fussyNode) Import(ctx context.Context, slice []byte) (ledger.Counts, error) {
+	if header, _ := certificate.Peek(slice); header.Checkpoint.Stream.Kind == certificate.Controls {
+		return ledger.Counts{}, fmt.Errorf("%w: %w", node.ErrBadCargo, <-n.reasons)
+	}
+	return ledger.Counts{Credited: 1}, nil
+}
+
+// cancelAndExports returns a parcel of each stream, with the first export cancelled.
+func (i *island) cancelAndExports(to *island) (control, exports cargo.Piece) {
+	i.export(to.ID, 2, noMemo)
+	i.Do(1, order.Cancel{Destination: to.ID, Index: 0}, i.Member(1))
+	nodetest.Eventually(i.t, "both parcels", func(context.Context) bool {
+		parcels := slices.DeleteFunc(i.load(), func(piece cargo.Piece) bool { return piece.Parcel == nil })
+		if len(parcels) == 2 {
+			control, exports = parcels[0], parcels[1]
+		}
+		return len(parcels) == 2
+	})
+	return control, exports
+}
+
+func TestExportsWaitForControlThatAwaitsAStatementAndNotForAForgery(t *testing.T) {
+	home, away := pair(t)
+	control, exports := home.cancelAndExports(away)
+	reasons := make(chan error, 1)
+	away.reopenCouriers(func(n Node) Node { return fussyNode{n, reasons} })
+	arrival := away.leader().newArrival(nodetest.Patience(t), byLink)
+	for _, step := range []struct {
+		reason   error
+		credited uint64
+	}{
+		{ledger.ErrAwaitsStatement, 0}, {ledger.ErrFenced, 0}, {ledger.ErrRetiredKeys, 1},
+	} {
+		reasons <- step.reason
+		var got cargo.Delivery
+		arrival.take(control, func(cargo.Delivery) {})
+		arrival.take(exports, func(result cargo.Delivery) { got = result })
+		arrival.exports.Wait()
+		if got.Credited != step.credited {
+			t.Errorf("after control was skipped with %q, the exports got %+v", step.reason, got)
+		}
+	}
+	check(t, arrival.finish())
+}
+
+// These sessions have no line, so to send anything would panic.
+func TestACallerSendsNoExportsWhileTheirControlRests(t *testing.T) {
+	t.Parallel()
+	islands := archipelago(t, 3, 3, Config{})
+	west, middle, east := islands[0], islands[1], islands[2]
+	control, exports := west.cancelAndExports(east)
+	now := time.Now()
+	afterASkip := func(caller *Courier) *session {
+		s := &session{Courier: caller, peer: newPeer(east.ID), consignments: newConsignments(now)}
+		s.destinations[east.ID] = &destination{open: true, role: role{held: true}}
+		s.setbacks[control.Parcel.Stream] = setback{until: now.Add(time.Hour)}
+		return s
+	}
+
+	source := afterASkip(west.leader())
+	own := map[certificate.Stream]certificate.Interval{
+		control.Parcel.Stream: control.Parcel.Records, exports.Parcel.Stream: exports.Parcel.Records,
+	}
+	nodetest.Eventually(t, "a checkpoint", func(ctx context.Context) bool {
+		signed, err := source.node.Certify(ctx, exports.Parcel.Stream)
+		if err == nil {
+			source.checkpoints[exports.Parcel.Stream] = signed[0]
+		}
+		return err == nil
+	})
+	if busy, err := source.consignOwn(now, own); busy || err != nil {
+		t.Errorf("the source's exports do not wait: %v", err)
+	}
+	delete(own, control.Parcel.Stream)
+	if source.awaitsControl(now, exports.Parcel.Stream, own) {
+		t.Error("the source's exports wait for control that has settled by another way")
+	}
+
+	relay := afterASkip(middle.leader())
+	for _, piece := range []cargo.Piece{control, exports} {
+		if kept := relay.hold.Keep(relay.node.Charter(), middle.ID, piece); kept.Relayed != 1 {
+			t.Fatalf("the relay did not keep a parcel: %+v", kept)
+		}
+	}
+	if busy, err := relay.consignHeld(now, west.ID, []charter.RegionID{east.ID}); busy || err != nil {
+		t.Errorf("the relay's exports do not wait: %v", err)
 	}
 }
