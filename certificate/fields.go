@@ -9,9 +9,10 @@ import (
 	"kestrelsound.coop/islandline/internal/wire"
 )
 
-// Whatever travels begins with a letter for what it is, and this version.
+// Whatever travels begins with a letter for what it is, and its format's version.
 const (
-	version = 2
+	version          = 2
+	statementVersion = 3
 
 	sliceTag        = 'S'
 	statementTag    = 'T'
@@ -21,12 +22,16 @@ const (
 
 // readTagged returns a reader over what follows the tag and the version.
 func readTagged(raw []byte, tag byte, limit int) (*wire.Reader, error) {
+	current := byte(version)
+	if tag == statementTag {
+		current = statementVersion
+	}
 	switch {
 	case len(raw) < 2 || raw[0] != tag || raw[1] == 0:
-		return nil, fmt.Errorf("%w: it does not begin %c %d", ErrMalformed, tag, version)
-	case raw[1] < version:
+		return nil, fmt.Errorf("%w: it does not begin %c %d", ErrMalformed, tag, current)
+	case raw[1] < current:
 		return nil, ErrOlderFormat
-	case raw[1] > version:
+	case raw[1] > current:
 		return nil, ErrNewerFormat
 	case len(raw) > limit:
 		return nil, fmt.Errorf("%w: %d bytes where the limit is %d", ErrMalformed, len(raw), limit)

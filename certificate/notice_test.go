@@ -1,6 +1,7 @@
 package certificate_test
 
 import (
+	"errors"
 	"reflect"
 	"testing"
 
@@ -54,6 +55,8 @@ func TestAStatementThatNoRegionCouldHaveMadeIsRefusedThoughItIsSigned(t *testing
 		"a pair in the next generation":     func(s *certificate.Statement) { s.Pairs[0].Generation = 1 },
 		"a stream into the next generation": func(s *certificate.Statement) { s.Pairs[0].ExportsMade = certificate.Floor(1) },
 		"receipts into the next generation": func(s *certificate.Statement) { s.Pairs[0].ControlsReceived.Add(span(0, certificate.Floor(1))) },
+		"a rotation beyond its stream":      func(s *certificate.Statement) { s.Pairs[0].Rotations = []certificate.Rotation{{Epoch: 1, Exports: 3}} },
+		"rotations out of order":            func(s *certificate.Statement) { s.Pairs[0].Rotations = []certificate.Rotation{{Epoch: 2}, {Epoch: 1}} },
 		"a peer that does not exist":        func(s *certificate.Statement) { s.Pairs[1].Peer = 999 },
 		"more intervals than may be listed": func(s *certificate.Statement) {
 			for i := range uint64(certificate.MostListed(len(s.Pairs))) + 1 {
@@ -66,6 +69,15 @@ func TestAStatementThatNoRegionCouldHaveMadeIsRefusedThoughItIsSigned(t *testing
 		if _, err := certificate.OpenNotice(network.Charter, sealed(statement)); err == nil {
 			t.Errorf("accepted %s", name)
 		}
+	}
+}
+
+// A statement of version 2 has no place for rotations, and must not be taken for a forgery.
+func TestAStatementOfTheEarlierFormatIsCalledOlder(t *testing.T) {
+	raw := sealed(sampleStatement())
+	raw[1] = 2
+	if _, err := certificate.OpenNotice(network.Charter, raw); !errors.Is(err, certificate.ErrOlderFormat) {
+		t.Errorf("the error is %v", err)
 	}
 }
 

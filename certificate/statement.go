@@ -40,9 +40,9 @@ type Pair struct {
 	ExportsMade, ControlsMade   uint64 // the streams' sizes
 	Exported, Arrived, Refunded Tally
 	Stranded                    charter.Amount
-	// The streams' sizes when the keys of this epoch took over, which is as far as
-	// older keys may certify. A statement of epoch zero has none.
-	ExportsAtRotation, ControlsAtRotation uint64
+	// Rotations ascend by epoch. They are the last change of keys in this generation, and
+	// the earlier ones of whose time the peer may still lack something.
+	Rotations []Rotation
 
 	// From the peer. Of the exports received, some are Waiting under a cap, and
 	// of those not received, some were RefusedEarly by a cancel request. A region
@@ -54,6 +54,17 @@ type Pair struct {
 	// the last interval ends, or zero if nothing has come in this generation.
 	ExportsMark, ControlsMark uint64
 }
+
+// A Rotation gives the sizes of the streams to a peer when the keys of an epoch
+// took over, which is as far as older keys may certify.
+type Rotation struct {
+	Epoch             uint32
+	Exports, Controls uint64
+}
+
+// MostRotations bounds those of one pair. It is enough to replace all five nodes
+// three times while the peer hears nothing.
+const MostRotations = 16
 
 // Mark shortens a root to its first eight bytes, which tell histories apart.
 func Mark(root Hash) uint64 { return binary.BigEndian.Uint64(root[:]) }
@@ -102,12 +113,12 @@ func (s *Statement) UnmarshalBinary(b []byte) error {
 }
 
 func (s *Statement) append(b []byte) []byte {
-	b = s.author().append(append(b, statementTag, version))
+	b = s.author().append(append(b, statementTag, statementVersion))
 	b = appendNumbers(b, s.Number, uint64(s.Made), uint64(s.Issued), uint64(s.Balances))
 	b = binary.AppendVarint(binary.AppendVarint(b, int64(s.Carried)), int64(s.Loss))
 	b = appendNumbers(b, uint64(len(s.Pairs)))
 	for i := range s.Pairs {
-		b = s.Pairs[i].append(b, s.Epoch)
+		b = s.Pairs[i].append(b)
 	}
 	return b
 }
@@ -120,7 +131,7 @@ func readStatement(r *wire.Reader) *Statement {
 	s.Carried, s.Loss = charter.Amount(r.Varint()), charter.Amount(r.Varint())
 	peers := r.Count(math.MaxUint16)
 	for i := range peers {
-		pair := readPair(r, s.Epoch, MostListed(peers))
+		pair := readPair(r, MostListed(peers))
 		if r.Err() != nil || pair.Peer == s.Region || i > 0 && pair.Peer <= s.Pairs[i-1].Peer {
 			r.Fail("the peers are not other regions, in order")
 			break
@@ -130,11 +141,12 @@ func readStatement(r *wire.Reader) *Statement {
 	return s
 }
 
-func (p *Pair) append(b []byte, epoch uint32) []byte {
+func (p *Pair) append(b []byte) []byte {
 	b = wire.AppendBool(appendNumbers(b, uint64(p.Peer), uint64(p.Generation)), p.Halted)
 	b = appendNumbers(b, p.ExportsMade, p.ControlsMade, uint64(p.Stranded), p.Waiting, p.RefusedEarly)
-	if epoch > 0 {
-		b = appendNumbers(b, p.ExportsAtRotation, p.ControlsAtRotation)
+	b = appendNumbers(b, uint64(len(p.Rotations)))
+	for _, rotation := range p.Rotations {
+		b = appendNumbers(b, uint64(rotation.Epoch), rotation.Exports, rotation.Controls)
 	}
 	for _, tally := range []Tally{p.Exported, p.Arrived, p.Refunded, p.Imported, p.Refused} {
 		b = tally.append(b)
@@ -143,17 +155,14 @@ func (p *Pair) append(b []byte, epoch uint32) []byte {
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, p.ExportsMark), p.ControlsMark)
 }
 
-func readPair(r *wire.Reader, epoch uint32, mostListed int) Pair {
+func readPair(r *wire.Reader, mostListed int) Pair {
 	p := Pair{Peer: readRegion(r), Generation: uint32(readAtMost(r, maxSize>>GenerationLevel, "a generation")), Halted: r.Bool()}
 	p.ExportsMade = readIndex(r)
 	p.ControlsMade = readIndex(r)
 	p.Stranded = readAmount(r)
 	p.Waiting = readIndex(r)
 	p.RefusedEarly = readIndex(r)
-	if epoch > 0 {
-		p.ExportsAtRotation = readAtMost(r, p.ExportsMade, "a stream's size at a rotation")
-		p.ControlsAtRotation = readAtMost(r, p.ControlsMade, "a stream's size at a rotation")
-	}
+	p.Rotations = readRotations(r, &p)
 	for _, tally := range []*Tally{&p.Exported, &p.Arrived, &p.Refunded, &p.Imported, &p.Refused} {
 		*tally = readTally(r)
 	}
@@ -166,4 +175,22 @@ func readPair(r *wire.Reader, epoch uint32, mostListed int) Pair {
 		r.Fail("a stream of %d records in generation %d", highest, p.Generation)
 	}
 	return p
+}
+
+func readRotations(r *wire.Reader, of *Pair) (rotations []Rotation) {
+	var last uint32
+	for range r.Count(MostRotations) {
+		rotation := Rotation{
+			Epoch:    uint32(readAtMost(r, math.MaxUint32, "an epoch")),
+			Exports:  readAtMost(r, of.ExportsMade, "a stream's size at a rotation"),
+			Controls: readAtMost(r, of.ControlsMade, "a stream's size at a rotation"),
+		}
+		if rotation.Epoch <= last {
+			r.Fail("the rotations are not in order")
+			break
+		}
+		last = rotation.Epoch
+		rotations = append(rotations, rotation)
+	}
+	return rotations
 }

@@ -13,7 +13,7 @@ import (
 // neither rests on the old keys' own word:
 //
 //   - A statement by the keys in force gives the size that each stream had when
-//     they took over. Older keys may certify no more than that.
+//     they took over, and when earlier keys did. Older keys may certify no more than that.
 //   - A new generation, which only the trustees can begin, starts each stream
 //     afresh. Keys that had been retired by then may certify none of it.
 //
@@ -73,6 +73,21 @@ func (p *peer) limitOlderKeys(epoch uint32, exports, controls uint64) {
 	}
 }
 
+// rotationsToState leaves out a rotation once the peer has all that was written before
+// the next. Keys that were retired by then have nothing left to forge.
+func (p *peer) rotationsToState() (stated []certificate.Rotation) {
+	for _, limit := range p.rotations {
+		if p.acked[certificate.Exports].Prefix() >= limit.sizes[certificate.Exports] &&
+			p.acked[certificate.Controls].Prefix() >= limit.sizes[certificate.Controls] {
+			stated = nil
+		}
+		stated = append(stated, certificate.Rotation{
+			Epoch: limit.epoch, Exports: limit.sizes[certificate.Exports], Controls: limit.sizes[certificate.Controls],
+		})
+	}
+	return stated
+}
+
 // followKeys acts on an amendment to a region's entry. If that has made keys void,
 // they may have been stolen, and so nothing is left standing on their word.
 func (l *Ledger) followKeys(was *charter.Region, fenced bool) {
@@ -80,7 +95,8 @@ func (l *Ledger) followKeys(was *charter.Region, fenced bool) {
 	if is.ID == l.summary.Region && is.Epoch != was.Epoch {
 		l.summary.Unstated = true // The next statement limits the old keys.
 		for _, p := range l.peers {
-			p.atRotation = p.sizes
+			p.rotations = append(p.rotations, keyLimit{is.Epoch, p.sizes})
+			p.rotations = p.rotations[max(0, len(p.rotations)-certificate.MostRotations):]
 			p.unsaved = true
 		}
 		// A statement that awaits the old keys' signatures can no longer get them. Behind

@@ -50,7 +50,7 @@ func TestAThiefsStatementDoesNotLetHisOlderKeysOutliveTheNextAmendment(t *testin
 	f.takes(f.holm, f.statement(func(s *certificate.Statement) {
 		s.Epoch = 1
 		s.Pairs[0].ExportsMade = certificate.Ceiling(0)
-		s.Pairs[0].ExportsAtRotation = certificate.Ceiling(0)
+		s.Pairs[0].Rotations = []certificate.Rotation{{Epoch: 1, Exports: certificate.Ceiling(0)}}
 	}), nil)
 	f.rotate()
 	f.takes(f.holm, f.mint(1_000_000), ledger.ErrAwaitsStatement)
@@ -124,4 +124,52 @@ func TestAStatementThatCameBehindAFenceStillLimitsRetiredKeys(t *testing.T) {
 	f.takes(f.holm, f.mintAt(index+certificate.MaxRecords), ledger.ErrRetiredKeys)
 	f.takes(f.holm, slowBoat, nil)
 	f.has(f.cai, 10)
+}
+
+// Holm hears nothing of the keys in between, whose export is still at sea.
+func TestKeysRetiredTwoRotationsAgoForgeNoIndexOfTheKeysAfterThem(t *testing.T) {
+	f := rob(t)
+	var slowBoats [][]byte
+	for index := range uint64(2) {
+		f.adaExports(10)
+		slowBoats = append(slowBoats, f.skerry.Slice(f.holm, exports, index, index+1))
+		f.rotate()
+	}
+	f.skerry.Restart(f.skerry.Books)
+	f.holm.Unload(f.skerry.Notices())
+	f.takes(f.holm, f.mintAt(1), ledger.ErrRetiredKeys)
+	f.holm.Unload(slowBoats)
+	f.has(f.cai, 20)
+}
+
+func TestAThiefCannotSetTheLimitOfARotationToCome(t *testing.T) {
+	f := rob(t)
+	f.takes(f.holm, f.statement(func(s *certificate.Statement) {
+		s.Pairs[0].ExportsMade = certificate.Ceiling(0)
+		s.Pairs[0].Rotations = []certificate.Rotation{{Epoch: 1, Exports: certificate.Ceiling(0)}}
+	}), nil)
+	f.rotate()
+	f.takes(f.holm, f.mint(1_000_000), ledger.ErrAwaitsStatement)
+}
+
+func TestAStatementOpensAfterAnyNumberOfRotations(t *testing.T) {
+	f := rob(t)
+	for range certificate.MostRotations + 1 {
+		f.adaExports(1)
+		f.rotate()
+	}
+	for _, notice := range f.skerry.Notices() {
+		f.takes(f.holm, notice, nil)
+	}
+	f.tradesAsBefore()
+	if stated := f.skerry.Statement(f.Now).Pairs[0].Rotations; len(stated) != 1 {
+		t.Errorf("the peer has everything, and is still told of %v", stated)
+	}
+}
+
+// Early cargo is kept by relays, and the exports behind it wait.
+func TestCargoUnderRetiredKeysNeverAwaitsAGenerationToCome(t *testing.T) {
+	f := rob(t)
+	f.rotate()
+	f.takes(f.holm, f.forgeAt(control, certificate.Floor(1), certificate.SendHome{}.AppendLeaf(nil)), ledger.ErrRetiredKeys)
 }

@@ -37,7 +37,7 @@ func TestAVerdictDoesNotDependOnHowEarlyASliceWasVerified(t *testing.T) {
 	amendment := rotated(t, network)
 	statement := &certificate.Statement{
 		Network: network.Charter.Network, Region: 2, Epoch: 1, Number: 1,
-		Pairs: []certificate.Pair{{Peer: 1, ExportsMade: 3, ExportsAtRotation: 3}},
+		Pairs: []certificate.Pair{{Peer: 1, ExportsMade: 3, Rotations: []certificate.Rotation{{Epoch: 1, Exports: 3}}}},
 	}
 	limit := statement.Seal(certificatetest.Sign(network, 2, statement))
 	proposal := ProposeSlices(underOldKeys, source.Slice(1, 2), forged)

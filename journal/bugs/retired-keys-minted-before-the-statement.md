@@ -22,4 +22,4 @@ The simulation's forger waits for nothing.
 ## What it cost
 
 True cargo under old keys waits for one statement wherever the amendment travelled alone, and a member who hands in such a certificate meanwhile is told "not now".
-A statement after a rotation has two more numbers for each peer, a receipt has one more count (the link protocol is now 2), and the store's format changed.
+A statement after a rotation lists it for each peer (its format is now 3), a receipt has one more count (the link protocol is now 2), and the store's format changed.
