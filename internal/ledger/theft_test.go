@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"errors"
 	"math"
 	"slices"
 	"testing"
@@ -259,4 +260,22 @@ func TestAStatementByOldKeysCannotDisplaceOneByNew(t *testing.T) {
 			t.Errorf("the statement held is of epoch %d", held.Epoch)
 		}
 	}
+}
+
+// No root vouches for a closed generation's exports, so a confirmation could not show what it decided.
+func TestAnOutcomeDecidesNothingOfAnotherGenerationThanItsRoots(t *testing.T) {
+	f := rob(t)
+	f.accepted(f.ada.Pay(f.cai, 10))
+	f.Settle()
+	stranded := f.accepted(f.cai.Pay(f.ada, 1))
+	f.takes(f.holm, f.NewGeneration(f.holm.ID), nil)
+	index := f.accepted(f.cai.Pay(f.ada, 1))
+	outcome := certificate.Outcome{Judged: f.holm.Checkpoint(f.holm.Stream(f.skerry.ID, exports), index+1).Head}
+	outcome.Add(stranded, certificate.Imported)
+
+	_, err := f.holm.Take(f.forge(control, outcome.AppendLeaf(nil)))
+	if !errors.Is(err, ledger.ErrFork) {
+		t.Errorf("the error is %v", err)
+	}
+	f.holm.Confirm(f.skerry)
 }
