@@ -212,17 +212,17 @@ func waitOneByOne(v *victim) {
 	v.allow(certificate.MaxRecords*128, func() {
 		v.sendExports(abroad, slices.Repeat(pair, most-1)...)
 		v.sendExports(abroad, certificate.Export{Payee: trudy, Amount: 2e6}, pair[1])
-		v.want("exports refused for want of room", v.sendExports(abroad, slices.Repeat(pair, 10)...).Refused, 10)
+		v.want("further exports that wait", v.sendExports(abroad, slices.Repeat(pair, 10)...).Waiting, 10)
 	})
 	v.allow(costOfAStep, func() {
-		v.asTrustees(order.SetCap{Source: abroad, Cap: 2e6}) // Only the last fits.
+		v.asTrustees(order.SetCap{Source: abroad, Cap: 2e6}) // Only one fits.
 		v.want("exports admitted", v.release().Credited, 1)
 		v.asTrustees(order.SetCap{Source: abroad})
 		v.release()
 	})
 	v.query(func(now ledger.View) {
 		peer, _ := now.Peer(abroad)
-		v.want("exports imported", int(peer.Imported.Count), 2*most+10)
+		v.want("exports imported", int(peer.Imported.Count), 2*most+20)
 	})
 }
 
