@@ -13,6 +13,7 @@ type diary struct {
 	mu             sync.Mutex
 	state, flushed diaryState
 	onApply        func(place int, line string, time int64)
+	onOutage       func(outage int64)
 }
 
 type diaryState struct {
@@ -72,6 +73,9 @@ func (d *diary) Apply(run Run) (results []any, err error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for _, entry := range run.Entries {
+		if d.onOutage != nil {
+			d.onOutage(entry.Outage)
+		}
 		for _, proposal := range entry.Proposals {
 			if d.onApply != nil {
 				d.onApply(len(d.state.Lines), string(proposal), entry.Time)

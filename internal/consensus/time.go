@@ -39,8 +39,8 @@ type timekeeping struct {
 	// clients hear, since the log of a node that is catching up is in the past.
 	told   agedStamp
 	toldAt int64
-	// startedBy is the latest date at which this process can have started.
-	startedBy int64
+	// borneOut is whether the clocks have agreed with the logged time since this process started.
+	borneOut bool
 	// outage is the last that an entry of this node's log told of, and outageIndex that entry's.
 	outage      int64
 	outageIndex uint64
@@ -50,21 +50,26 @@ type timekeeping struct {
 }
 
 // recallStamp finds the newest stamp when the node starts. How long ago that
-// was made, only a peer that has kept running can tell.
+// was made, only a peer that has kept running can tell. It looks further back
+// for an outage, as far as entries may yet be replaced.
 func (c *Core) recallStamp() error {
 	c.time = timekeeping{logged: agedStamp{c.applying.at.stamp, c.config.Steady()}, toldAt: never}
-	for index := c.last; index > c.applying.at.Index; index-- {
+	var found bool
+	for index := c.last; index > c.applying.at.Index && (!found || index > c.commit); index-- {
 		entries, err := c.storage.Log.Entries(index, index+1, math.MaxUint64)
 		if err != nil {
 			return fmt.Errorf("reading the time of entry %d: %w", index, err)
 		}
-		if stamp, stamped := stampOf(entries[0]); stamped {
+		stamp, stamped := stampOf(entries[0])
+		if stamped && !found {
 			c.time.logged.Stamp = stamp
+			found = true
+		}
+		if stamp.Outage > 0 {
 			c.noteOutage(stamp.Outage, index)
 			break
 		}
 	}
-	c.time.startedBy = c.time.logged.StartedBy(c.config.Wall())
 	return nil
 }
 
@@ -101,6 +106,10 @@ func (c *Core) noteStamp(stamp clock.Stamp, madeBy int64) {
 		madeBy = min(madeBy, c.time.logged.madeBy)
 	}
 	c.time.logged = agedStamp{stamp, madeBy}
+	if !c.time.borneOut {
+		steady := c.config.Steady()
+		c.time.borneOut = stamp.After(steady - madeBy).BorneOut(c.readings(steady))
+	}
 }
 
 // hearStamp takes a peer's word for how old its newest stamp is. If that is not
@@ -144,7 +153,7 @@ func (c *Core) nextStamp(steady int64) clock.Stamp {
 }
 
 func (c *Core) outageUntil(next clock.Stamp) int64 {
-	return max(c.time.owedOutage, c.time.logged.OutageUntil(next, c.time.startedBy))
+	return max(c.time.owedOutage, c.time.logged.OutageUntil(next, c.time.borneOut))
 }
 
 // proposeStamped appends entries that bear a stamp made at that reading.

@@ -17,8 +17,9 @@ Time is the only thing that can tell the two apart without a message, and in the
 
 [A hold after a long outage](lost-machines-spent-after-a-restore.md) closes the case in which the machines stayed off and kept their clocks.
 Holding every region whose clocks were wiped would close one more. We decided against it: machines with no clock battery lose the date at every power cut, so each would need an operator. Such a region raises `clock_wrong`, and is held as soon as its clocks are set and show a long outage.
+Three clocks that stopped with the power, and go on from there, look like a short cut. That region is not held even when they are set.
 A lease from the peers or the trustees would close all of them, and would stop local payments in a long split, which is what the system is for.
 
 ## Known issue
 
-If a region is restored while three of its old machines still run, or start within a day, or start with their clocks wiped, those take payments until they hear of the restore, and the same money can be spent twice. Take their disks out before you restore.
+If a region is restored while three of its old machines still run, or start within a day, or start with their clocks wiped or stopped, those take payments until they hear of the restore, and the same money can be spent twice. Take their disks out before you restore.

@@ -16,10 +16,7 @@
 // travel. So a date that is only a little ahead waits for the clocks to catch up.
 package clock
 
-import (
-	"math"
-	"slices"
-)
+import "slices"
 
 const (
 	// Tolerance is how far apart clocks may be and still agree. A quartz clock
@@ -30,6 +27,8 @@ const (
 	jitter = 10 * 1000
 	// quiet is the longest time between two stamps that is no outage. An idle leader makes one every ten seconds.
 	quiet = 15 * 1000
+	// uncounted is how much of an outage may go untold. A leader logs the time if it is out by more.
+	uncounted = 1000
 )
 
 // A Stamp is a region's time at one instant. The zero Stamp comes before the first.
@@ -102,24 +101,24 @@ func (s Stamp) Next(elapsed int64, readings Readings) Stamp {
 	return next
 }
 
-// OutageUntil returns how long the region was off between s and the next stamp, for a leader
-// whose process started by the date given. A node that ran throughout has measured that. Otherwise
-// only the date can tell, and only up to that start: a later jump is of clocks that were set.
-func (s Stamp) OutageUntil(next Stamp, startedBy int64) int64 {
-	outage := max(next.Elapsed-s.Elapsed, min(next.Date, startedBy)-s.Date)
+// OutageUntil returns how long the region was off between s and the next stamp. A leader that has
+// seen the date [Stamp.BorneOut] since it started has measured that, and any jump is of clocks
+// that were set. To any other only the date can tell. Its own clock has no say, as it may be wrong.
+func (s Stamp) OutageUntil(next Stamp, borneOut bool) int64 {
+	outage := next.Elapsed - s.Elapsed
+	if !borneOut {
+		outage = max(outage, next.Date-s.Date)
+	}
 	if !s.Set || outage <= quiet {
 		return 0
 	}
 	return outage
 }
 
-// StartedBy returns the latest date at which a process can have started, given what its clock
-// then said and its newest stamp. A clock that was wiped says nothing, so any jump may be the outage.
-func (s Stamp) StartedBy(wall int64) int64 {
-	if wall < s.Date-s.Jumped-Tolerance {
-		return math.MaxInt64
-	}
-	return wall
+// BorneOut reports whether a majority of the clocks agree with the date, so that it leaves out no outage.
+func (s Stamp) BorneOut(readings Readings) bool {
+	agreed, ok := readings.nearest(s.Date)
+	return s.Set && ok && agreed > s.Date-Tolerance && agreed < s.Date+uncounted
 }
 
 // Confirm takes a person's word for the date, if a majority of the clocks bear it
