@@ -54,3 +54,15 @@ func (r *region) addIsland() {
 	amendment := r.Network.Charter.Next(charter.Amendment{Region: new(r.Network.NewRegion(3))})
 	must(0, r.client.PostNotice(r.ctx, r.Network.Sign(amendment.Draft())))(r.t)
 }
+
+func TestAnAmendmentThatAMendMadeVoidIsNotSaidToHaveArrived(t *testing.T) {
+	r := start(t)
+	founding := r.Network.Charter
+	applied := r.Network.Sign(founding.Next(charter.Amendment{Reason: "one branch"}).Draft())
+	void := founding.Next(charter.Amendment{Reason: "the other"}).Draft()
+	mend := r.Network.Sign(must(founding.Amend(applied))(t).Next(charter.Amendment{Mends: true}).Draft())
+	for _, amendment := range [][]byte{applied, mend, applied, mend} {
+		must(0, r.client.PostNotice(r.ctx, amendment))(t)
+	}
+	refused(0, r.client.PostNotice(r.ctx, r.Network.Sign(void)))(t, client.CodeCannot)
+}

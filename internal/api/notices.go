@@ -5,6 +5,7 @@ import (
 	"net/http"
 
 	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/audit"
 	"kestrelsound.coop/islandline/internal/ledger"
@@ -84,7 +85,16 @@ func (s *Server) handIn(limit int64, take func(context.Context, []byte) (client.
 }
 
 func (s *Server) takeNotice(ctx context.Context, raw []byte) (client.Delivery, error) {
-	return client.Delivery{}, s.node.Notice(ctx, raw)
+	if err := s.node.Notice(ctx, raw); err != nil {
+		return client.Delivery{}, err
+	}
+	// A region that has mended a fork passes over every earlier amendment, applied or not.
+	amendment, err := charter.ReadAmendment(raw)
+	if err == nil && s.node.Charter().At(amendment.Number).MadeBy().Hash() != amendment.Hash() {
+		return client.Delivery{}, refuse(client.CodeCannot, "the region has not applied this amendment, and never will: another took the number %d, and that fork has been mended", amendment.Number).
+			hint("if the charter lacks this change, the trustees must draft it again")
+	}
+	return client.Delivery{}, nil
 }
 
 func (s *Server) takeSlice(ctx context.Context, raw []byte) (client.Delivery, error) {

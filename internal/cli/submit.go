@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"slices"
 	"time"
 
 	"kestrelsound.coop/islandline/certificate"
@@ -90,15 +89,6 @@ func (s *session) submitAmendment(document []byte) error {
 	if err := region.PostNotice(s.patience(), document); err != nil {
 		return anotherWillDo(first, err)
 	}
-	// A region that has mended a fork passes over every earlier amendment, applied or not.
-	held, err := region.Notices(s.patience())
-	if err != nil {
-		return anotherWillDo(first, err)
-	}
-	if !holdsAmendment(held, amendment) {
-		return failf("%s has not applied this amendment, and never will: another took the number %d, and that fork has been mended", first.Name, amendment.Number).
-			hinting(`run "islandline charter --update", and if the charter lacks this change, draft it again`)
-	}
 	if err := s.keepAmendments(document); err != nil {
 		return err
 	}
@@ -126,13 +116,6 @@ func (s *session) passOnStatement(amended charter.RegionID, to *client.Client) {
 			_ = to.PostNotice(ctx, notice)
 		}
 	}
-}
-
-func holdsAmendment(notices [][]byte, amendment charter.Amendment) bool {
-	return slices.ContainsFunc(notices, func(notice []byte) bool {
-		held, err := charter.ReadAmendment(notice)
-		return err == nil && held.Hash() == amendment.Hash()
-	})
 }
 
 func (s *session) submitSlice(document []byte) error {

@@ -2,7 +2,7 @@
 
 - Kind: wrong answer
 - State: fixed
-- Test: `cli.branches.txtar`
+- Test: `cli.branches.txtar`, `api.TestAnAmendmentThatAMendMadeVoidIsNotSaidToHaveArrived`
 
 ## How it showed
 
@@ -14,8 +14,8 @@ A mended charter passes over every earlier amendment without complaint, so that 
 
 ## How it was fixed
 
-`submit` reads the region's amendments back, and fails unless this one is among them.
+`POST /v1/notices` answers `cannot` unless the amendment is in the region's charter. At first only `submit` checked, and any other client was still told that all was well.
 
 ## What it cost
 
-One more request for each amendment submitted.
+Nothing.
