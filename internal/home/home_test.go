@@ -202,3 +202,19 @@ func TestJoinTakesNoRivalToTheCharterHeld(t *testing.T) {
 		t.Errorf("its amendments run from %q to %q", held.At(1).MadeBy().Reason, held.MadeBy().Reason)
 	}
 }
+
+// Founders must hold the very same bytes, and the cure is to give them all one file.
+func TestJoinTakesTheFilesSignaturesForAnAmendmentThatItHolds(t *testing.T) {
+	f := newFounding(t)
+	draft := f.Charter.Next(charter.Amendment{Reason: "signed twice"}).Draft()
+	for _, signers := range [][]*charter.Secret{f.Trustees[:2], f.Trustees[1:]} {
+		amendment := must(charter.Sign(draft, signers...))
+		papers := f.papers()
+		if err := errors.Join(papers.Amend(amendment), f.home.Join(papers, f.certificate)); err != nil {
+			t.Fatal(err)
+		}
+		if held := must(f.home.Papers()).Amendments; len(held) != 1 || string(held[0]) != string(amendment) {
+			t.Errorf("it was given\n%s\nand holds\n%s", amendment, held)
+		}
+	}
+}

@@ -75,12 +75,20 @@ func (p *Papers) Replace(amendments [][]byte) error {
 }
 
 // extend adds the amendments that come after those held. The earlier ones stay, since
-// branches that have met may still differ in whose keys once served.
+// branches that have met may still differ in whose keys once served. But where both have the
+// same one it takes the other's signatures, so that founders who are given one file hold the same bytes.
 func (p *Papers) extend(other *Papers) error {
 	if err := p.Current.CheckSameBranch(other.Current); err != nil {
 		return err
 	}
-	return p.Amend(other.Amendments[min(len(p.Amendments), len(other.Amendments)):]...)
+	common := min(p.Current.Number, other.Current.Number)
+	amendments := slices.Concat(p.Amendments, other.Amendments[common:])
+	for i := range common {
+		if p.Current.At(i+1).MadeBy().Hash() == other.Current.At(i+1).MadeBy().Hash() {
+			amendments[i] = other.Amendments[i]
+		}
+	}
+	return p.Replace(amendments)
 }
 
 // SameFounding reports whether both began with the same charter.
