@@ -94,6 +94,8 @@ func (e *errand) rule(answer node.Answer, fence ledger.Fence) {
 	switch fenced := fence.Up; {
 	case answer.Err == ledger.ErrOnHold && !fence.Hold.On(), decided && fence.Hold.On():
 		e.fail("P7: order %v got %+v, and the hold was %+v", e.signed.ID, answer, fence.Hold)
+	case answer.Err == ledger.ErrOnHold && len(e.rulings) > 0 && e.lastRuling().Err == nil:
+		e.fail("P2: order %v was answered %+v, and then held", e.signed.ID, e.lastRuling())
 	case answer.Err == ledger.ErrOnHold:
 		return // It says nothing of the order.
 	case errors.Is(answer.Err, ledger.ErrFenced) && !fenced, decided && fenced && !passesFence(e.signed.Body):
