@@ -76,6 +76,9 @@ func (r *region) fillAttic() {
 	if r.rehearsed || from.boot == nil || from.forgetful || r.witness.lineage == 0 {
 		return
 	}
+	if len(from.boot.Store.Rotten()) > 0 {
+		return // It rightly refuses to make a backup.
+	}
 	r.rehearsed = true
 	elsewhere := &world{
 		entropy: r.entropy,
