@@ -1,8 +1,12 @@
 package raftlog
 
 import (
+	"encoding/binary"
 	"errors"
+	"fmt"
 	"math/rand/v2"
+	"slices"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -94,5 +98,97 @@ func TestStartsThatWriteNothingLeaveNoSegmentsBehind(t *testing.T) {
 			t.Fatalf("at start %d the log ends at %d, and its segments are %v", boot, last, numbers)
 		}
 		check(t, errors.Join(err, l.Close()))
+	}
+}
+
+// A badSectorFS cannot read one sector of one file.
+type badSectorFS struct {
+	vfs.FS
+	path  string
+	start int64
+}
+
+func (fs badSectorFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := fs.FS.Open(path, options...)
+	if err != nil || path != fs.path {
+		return file, err
+	}
+	return badSectorFile{file, fs.start}, nil
+}
+
+type badSectorFile struct {
+	vfs.File
+	start int64
+}
+
+func (f badSectorFile) ReadAt(into []byte, offset int64) (int, error) {
+	if offset < f.start+sectorBytes && offset+int64(len(into)) > f.start {
+		return 0, syscall.EIO
+	}
+	return f.File.ReadAt(into, offset)
+}
+
+func TestOnlyABadSectorThatMayHoldTheNewestWriteKeepsALogShut(t *testing.T) {
+	const active, spare = "/log/0000000002.log", "/log/0000000003.log"
+	for _, test := range []struct {
+		path   string
+		sector int64
+		opens  bool
+	}{
+		{active, 0, false},
+		{active, 1, false},
+		{active, 2, false},
+		{active, 3, true},
+		{spare, 0, false},
+		{spare, 1, true},
+		{spare, 3, true},
+	} {
+		fs := vfs.NewMem()
+		l, err := Open(options(fs, 1))
+		check(t, err)
+		// The first write fills the first segment, and the last lies in three sectors of the second.
+		for i, size := range []int{3000, 10, 9000} {
+			check(t, l.Write(&Write{Entries: []*pb.Entry{entry(uint64(i+1), 1, strings.Repeat("x", size))}}))
+			check(t, l.Tidy())
+		}
+		check(t, l.Close())
+		_, err = fs.Stat(test.path)
+		check(t, err)
+
+		l, err = Open(options(badSectorFS{fs, test.path, test.sector * sectorBytes}, 2))
+		if test.opens && err != nil || !test.opens && !errors.Is(err, syscall.EIO) {
+			t.Fatalf("%+v: opening it returned %v", test, err)
+		}
+		if !test.opens {
+			l, err = Open(options(fs, 3))
+			check(t, err)
+		}
+		if last, _ := l.LastIndex(); last != 3 || l.Damaged() {
+			t.Errorf("%+v: it ends at entry %d (damaged: %v)", test, last, l.Damaged())
+		}
+	}
+}
+
+func TestALogOfAnOlderFormatIsRefusedAndLeftAsItIs(t *testing.T) {
+	const path = "/log/0000000001.log"
+	fs := vfs.NewMem()
+	check(t, MakeDir(fs, "/log"))
+	header := binary.BigEndian.AppendUint64(append([]byte(magic), version-1), 1)
+	file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
+	check(t, err)
+	_, err = file.Write(binary.BigEndian.AppendUint32(header, checksum(header)))
+	check(t, errors.Join(err, file.Close()))
+
+	_, peeking := Peek(fs, "/log")
+	_, opening := Open(options(fs, 1))
+	for _, err := range []error{peeking, opening} {
+		if err == nil || !strings.Contains(err.Error(), fmt.Sprint("is in format ", version-1)) {
+			t.Errorf("the error is %v", err)
+		}
+	}
+	names, err := fs.List("/log")
+	check(t, err)
+	if slices.Sort(names); !slices.Equal(names, []string{"0000000001.log", "lock"}) {
+		t.Errorf("it left %v", names)
 	}
 }
