@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"slices"
+
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"kestrelsound.coop/islandline/internal/consensus/raftlog"
@@ -15,11 +17,21 @@ import (
 // its vote has its standing only for a log that reaches the floor. That is a vote which it could have
 // given with its log whole, so one sound node can mend all the others. To any other candidate it is
 // as a Lost node, since its last entries may never have been committed, and it cannot lead with them.
+// But it ignores one that lacks what it knows to be committed, since it may be the last holder.
 
 func (c *Core) belowFloor() bool { return c.storage.Floor() != raftlog.Point{} }
 
 // reachesFloor reports whether a candidate's log is as up to date as this node's once was.
 func (c *Core) reachesFloor(request *pb.Message) bool {
-	end := raftlog.Point{Index: request.GetIndex(), Term: request.GetLogTerm()}
-	return !end.Before(c.storage.Floor())
+	return !endOfLog(request).Before(c.storage.Floor())
+}
+
+// endOfLog returns the last entry of the candidate that asks for a vote.
+func endOfLog(request *pb.Message) raftlog.Point {
+	return raftlog.Point{Index: request.GetIndex(), Term: request.GetLogTerm()}
+}
+
+// ignoresCandidate reports whether some node stands without an entry that is committed here.
+func (c *Core) ignoresCandidate() bool {
+	return slices.ContainsFunc(c.peers, func(p *peer) bool { return p.shortOfCommit })
 }

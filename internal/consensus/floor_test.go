@@ -228,3 +228,82 @@ func TestALogThatCannotBeReadAtAllIsLeftAsItIs(t *testing.T) {
 		t.Errorf("with its device back, it is %v", n.core.Status().Standing)
 	}
 }
+
+// halfMended returns a stopped node that has voided its rotten log, and has only some of it again.
+func halfMended(t *testing.T) *member {
+	r := newRegion(t, 1, withRunDir, func(r *region) { r.tuning.BatchBytes = 100 })
+	leader, rotten, _, _, _ := r.settle()
+	leader.commitPayments(60)
+	r.run(500)
+	rotten.kill()
+	rotten.rotEntry("payment 05")
+	rotten.start()
+	r.await("some entries to come again", func() bool {
+		last, _ := rotten.store.log.LastIndex()
+		return last > 0
+	})
+	rotten.kill()
+	return rotten
+}
+
+func TestASalvageOfAHalfMendedLogSaysThatItIsIncomplete(t *testing.T) {
+	n := halfMended(t)
+	salvaged := &diary{onApply: func(int, string, int64) {}}
+	replayed, err := Replay(n.diskConfig(), salvaged, true)
+	n.check(err)
+	if !replayed.Incomplete {
+		t.Errorf("it holds %d of 60 payments, and says %+v", len(salvaged.lines()), replayed)
+	}
+}
+
+func TestAHalfMendedLogIsNotTakenToHaveAllThatItPromised(t *testing.T) {
+	n := halfMended(t)
+	if n.diskConfig().CheckResumable(n.diary.Bookmark()) == nil {
+		t.Error("it is taken for whole")
+	}
+}
+
+// outvotedWithRot has three nodes acknowledge a line. Two then go back to before it, and the
+// third loses its Machine. It returns the third, and a backup that its log leads on from.
+func outvotedWithRot(t *testing.T, laterLines int) (rotten *member, backup *diary) {
+	r := newRegion(t, 1, withShortLog)
+	leader, a, rotten, c, d := r.settle()
+	leader.commitPayments(90)
+	r.run(500)
+	r.isolate(c, d)
+	old := map[*member]image{leader: leader.image(), a: a.image()}
+	rotten.diary.Flush()
+	backup = rotten.diary.reopened()
+	leader.commit("on three disks")
+	leader.commitPayments(laterLines)
+	leader.swapDisk(old[leader])
+	a.swapDisk(old[a])
+	rotten.loseMachine()
+	r.run(100)
+	r.heal()
+	for _, n := range r.nodes[1:] {
+		n.start()
+	}
+	if r.within(20_000, func() bool { return r.leader().core.leading != nil }) {
+		t.Fatalf("a leader was elected without the line:\n%s", r)
+	}
+	return rotten, backup
+}
+
+func TestTwoOldDisksDoNotOutvoteALogWhoseMachineIsLost(t *testing.T) {
+	rotten, backup := outvotedWithRot(t, 1)
+	if status := rotten.core.Status(); status.CanVouch || !strings.Contains(status.Waiting, "rotted") {
+		t.Errorf("it says %+v", status)
+	}
+	rotten.kill()
+	rotten.diary = backup
+	rotten.start()
+	rotten.wantAllToRecover("on three disks")
+}
+
+func TestTwoOldDisksDoNotOutvoteTheLastEntryOfALogWhoseMachineIsLost(t *testing.T) {
+	if knownbug.StillFails(t, "two-old-disks-outvote-a-rotten-nodes-last-entries", `a leader was elected without the line`) {
+		return
+	}
+	outvotedWithRot(t, 0)
+}

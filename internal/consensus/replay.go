@@ -40,8 +40,7 @@ func Replay(config DiskConfig, machine Machine, unconfirmed bool) (replayed Repl
 	state := log.State()
 	first, _ := log.FirstIndex()
 	last, _ := log.LastIndex()
-	newest, _ := log.Stamps()
-	replayed.Incomplete = log.Damaged() || applier.at.Index+1 < first || newest.Sequence == 0 || state.Lost
+	replayed.Incomplete = !isWhole(log) || applier.at.Index+1 < first
 	if term, err := log.Term(applier.at.Index); err != nil || term != applier.at.Term {
 		last = 0 // The log does not lead on from the Machine's state.
 	}

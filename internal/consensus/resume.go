@@ -3,6 +3,8 @@ package consensus
 import (
 	"errors"
 	"fmt"
+
+	"kestrelsound.coop/islandline/internal/consensus/raftlog"
 )
 
 // CheckResumable returns an error unless the log has all that its node promised, and leaves
@@ -18,12 +20,17 @@ func (c DiskConfig) CheckResumable(machineBookmark []byte) (err error) {
 	}
 	defer func() { err = errors.Join(err, log.Close()) }()
 	first, _ := log.FirstIndex()
-	newest, _ := log.Stamps()
 	switch {
-	case log.Damaged() || newest.Sequence == 0 || log.State().Lost:
+	case !isWhole(log):
 		return errors.New("that log is damaged or empty, or its node was still catching up")
 	case at.Index+1 < first:
 		return fmt.Errorf("the backup ends at entry %d, and that log begins at %d: it needs a later backup", at.Index, first)
 	}
 	return nil
+}
+
+// isWhole reports whether a log, as far as it can tell, reaches all that its node acknowledged.
+func isWhole(log *raftlog.Log) bool {
+	newest, _ := log.Stamps()
+	return !log.Damaged() && newest.Sequence > 0 && !log.State().Lost && log.Floor() == raftlog.Point{}
 }

@@ -79,7 +79,7 @@ func (c *Core) wantedByPeers() uint64 {
 		case p == c.self || !c.isMember(p.id):
 		case p.boot == 0 && c.now <= presentTicks && c.self.room == Ample:
 			return 0 // This node has just started, and the peer has yet to report.
-		case !c.heardWithin(p, absentTicks):
+		case !c.heardWithin(p, absentTicks) && (!p.stalled || c.now > p.awaitedUntil):
 		case c.leading != nil:
 			wanted = min(wanted, p.acked)
 		case c.self.room == Ample:

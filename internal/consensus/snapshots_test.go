@@ -149,6 +149,19 @@ func TestALongCopyOutlastsARestartOfEveryOtherNode(t *testing.T) {
 	r.wantOneSnapshotToBeEnough(payer, emptied)
 }
 
+func TestALongCopyOutlastsItsNodesConnectionsBreakingForAMoment(t *testing.T) {
+	t.Parallel()
+	r, payer, emptied := longCopyRegion(t)
+	r.in(9*60_000, func() {
+		r.isolate(emptied)
+		for _, n := range r.nodes[1:] {
+			n.step(func(c *Core) { c.Disconnected(emptied.id) })
+		}
+		r.in(3000, r.heal)
+	})
+	r.wantOneSnapshotToBeEnough(payer, emptied)
+}
+
 func TestADiskThatMayHaveGoneBackIsNotWelcomedWhileItLacksScarceHistory(t *testing.T) {
 	r := newRegion(t, 1)
 	leader, n, _, _, _ := r.settle()

@@ -12,7 +12,8 @@ func (p Point) Before(other Point) bool {
 // hiddenEntries describe what the disk holds while the log seems empty.
 type hiddenEntries struct {
 	base, last, floor Point
-	commit            uint64
+	// committed is the last that is known to be. If it is before base, its term is a lower bound.
+	committed Point
 }
 
 // Hide makes the log seem to be empty after a point, and raises the floor to where it ends.
@@ -21,7 +22,11 @@ func (l *Log) Hide(after Point) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	last := l.index.last()
-	l.hidden = &hiddenEntries{base: l.index.base, last: last, floor: l.floor, commit: l.state.Commit}
+	committed := Point{Index: l.state.Commit, Term: after.Term}
+	if l.index.base.Index <= committed.Index && committed.Index <= last.Index {
+		committed = l.index.point(committed.Index)
+	}
+	l.hidden = &hiddenEntries{base: l.index.base, last: last, floor: l.floor, committed: committed}
 	if l.floor.Before(last) {
 		l.floor = last
 	}
@@ -37,6 +42,17 @@ func (l *Log) Floor() Point {
 	return l.floor
 }
 
+// LacksHiddenCommit reports whether a log that ends at a point must lack an entry which is hidden
+// here, and is known to be committed.
+func (l *Log) LacksHiddenCommit(end Point) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.hidden == nil {
+		return false
+	}
+	return end.Index < l.hidden.committed.Index || end.Term < l.hidden.committed.Term
+}
+
 // keepsHidden reports whether a write leaves hidden entries as they are.
 func (l *Log) keepsHidden(w *Write) bool {
 	return l.hidden != nil && w.Reset == nil && len(w.Entries) == 0
@@ -46,6 +62,6 @@ func (l *Log) keepsHidden(w *Write) bool {
 func (l *Log) planBesideHidden(w *Write) record {
 	r := record{sequence: l.stamps[0].Sequence + 1, state: w.State, base: l.hidden.base, last: l.hidden.last}
 	r.floor = l.hidden.floor
-	r.state.Commit = max(r.state.Commit, l.hidden.commit)
+	r.state.Commit = max(r.state.Commit, l.hidden.committed.Index)
 	return r
 }
