@@ -25,6 +25,8 @@ type Plan struct {
 	Regions []string
 	// Marks names the regions whose nodes have a mark on a second device.
 	Marks []string
+	// MaxOutage is the charter's longest outage that needs no operator, or zero for the default.
+	MaxOutage time.Duration
 	// Settings go into every node's config.json.
 	Settings map[string]any
 }
@@ -125,7 +127,11 @@ func (n *Network) Found() {
 	}
 	n.Do("init", "authority", "safe", "--domain", "kestrel.internal")
 	Copy(n.Path("safe/authority.crt"), n.Path("roll"))
-	n.Do("init", "charter", "roll", "--name", "Kestrel Sound", "--currency", "KSD", "--quorum", "2", "-o", "office/charter")
+	draft := []string{"init", "charter", "roll", "--name", "Kestrel Sound", "--currency", "KSD", "--quorum", "2", "-o", "office/charter"}
+	if n.plan.MaxOutage != 0 {
+		draft = append(draft, "--max-outage", n.plan.MaxOutage.String())
+	}
+	n.Do(draft...)
 	n.Sign("office/charter")
 	n.readCharter()
 	for _, r := range n.living {

@@ -18,7 +18,7 @@ func disks(t *trial) {
 	t.inEach(func(t *trial, r *rig.Region) {
 		traps := []func(*rig.Region){
 			t.emptyDiskAmongLaggards, t.oldDiskAmongLaggards, t.oldAndSeededAmongLaggards, t.firstMachineAmongLaggards,
-			t.loseTwoInABlackout, t.restartFour, t.restartThree, t.swapDisks,
+			t.loseTwoInABlackout, t.restartFour, t.restartFourThenFive, t.restartThree, t.swapDisks,
 		}
 		for _, i := range t.Perm(len(traps)) {
 			traps[i](r)
@@ -154,14 +154,53 @@ func serves(limit time.Duration, machines []*rig.Machine) bool {
 	})
 }
 
+// restartFour needs marks, or else an operator's word that the fifth is dead.
 func (t *trial) restartFour(r *rig.Region) {
 	all := t.victims(r)
 	t.harm(r, outage(nodeFault("blackout, and %d stays off", all[0].Node), promise.Blackouts, promise.NeverLost), func() {
 		each(all, powerCut)
 		each(all[1:], start)
+		if !all[0].HasMarkDevice() {
+			t.fourWait(all[1:], all[0])
+			result := t.Run("excuse", fmt.Sprint(all[0].Node), "--yes", "--region", r.Name)
+			t.Record.Expect(promise.Blackouts, result.Exit == 0, "excuse, of a node that is off: %v", result)
+		}
 		t.Record.Expect(promise.Blackouts, serves(time.Minute, all[1:]), "four nodes did not restart %s: %s", r.Name, r.Describe())
 		t.wait(1, 2)
 		all[0].Start()
+	})
+}
+
+// restartFourThenFive has the fifth node come late, which must end the wait with nobody's word.
+func (t *trial) restartFourThenFive(r *rig.Region) {
+	all := t.victims(r)
+	t.harm(r, outage(nodeFault("blackout, and %d is late", all[0].Node), promise.Blackouts, promise.NeverLost), func() {
+		each(all, powerCut)
+		each(all[1:], start)
+		if !all[0].HasMarkDevice() {
+			t.fourWait(all[1:], all[0])
+		}
+		all[0].Start()
+		t.Record.Expect(promise.Blackouts, serves(time.Minute, all), "five nodes did not restart %s: %s", r.Name, r.Describe())
+	})
+}
+
+// fourWait demands that four nodes without marks decide nothing, and that each asks for the fifth and not for a vouch.
+func (t *trial) fourWait(four []*rig.Machine, fifth *rig.Machine) {
+	r := fifth.Region
+	word := fmt.Sprintf("`islandline excuse %d`", fifth.Node)
+	asks := func(m *rig.Machine) bool {
+		status, _ := m.Status()
+		return strings.Contains(status.WaitingFor, word) && !strings.Contains(status.WaitingFor, "islandline vouch")
+	}
+	t.confine(four, func() {
+		for _, m := range four {
+			asked := rig.Within(time.Minute, func() bool { return asks(m) })
+			t.Record.Expect(promise.Blackouts, asked, "%s does not ask for node %d alone: %s", m.Name, fifth.Node, r.Describe())
+		}
+		t.wait(3, 4)
+		waiting := !slices.ContainsFunc(four, (*rig.Machine).Ready)
+		t.Record.Expect(promise.Blackouts, waiting, "four nodes without marks did not wait: %s", r.Describe())
 	})
 }
 

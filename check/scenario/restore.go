@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"time"
 
 	"kestrelsound.coop/islandline/charter"
@@ -15,7 +16,16 @@ import (
 
 // restore follows "Losing a whole region" while everyone trades. One neighbour is cut off until late,
 // boats land before and after the amendment, and at the end the lost machines are switched on again.
-func restore(t *trial) { t.restore(func(*rig.Region) { t.wait(3, 5) }) }
+func restore(t *trial) { t.restore(t.tradeOn, stayOff) }
+
+// earlyReturn is restore, but the lost machines start again within the charter's term, so no clock can warn them.
+func earlyReturn(t *trial) {
+	t.restore(t.tradeOn, func(lost *rig.Region) { each(lost.Machines(), start) })
+}
+
+func (t *trial) tradeOn(*rig.Region) { t.wait(3, 5) }
+
+func stayOff(*rig.Region) {}
 
 // oldBackup is restore, from a backup that is older than a replacement and a rotation.
 func oldBackup(t *trial) {
@@ -27,10 +37,10 @@ func oldBackup(t *trial) {
 		r.Retire(leaver)
 		t.rotateAll(r)
 		t.wait(2, 3)
-	})
+	}, stayOff)
 }
 
-func (t *trial) restore(afterTheBackup func(*rig.Region)) {
+func (t *trial) restore(afterTheBackup, onceGivenUp func(*rig.Region)) {
 	t.trade(200)
 	regions := t.Regions()
 	lost, holm, voe := regions[0], regions[1], regions[2]
@@ -55,6 +65,7 @@ func (t *trial) restore(afterTheBackup func(*rig.Region)) {
 	each(lost.Machines(), powerCut)
 	restored := lost.Spares(origin)
 	t.Record.Ledgers[lost.Ledger].GivenUp = t.Record.Now()
+	onceGivenUp(lost)
 	fenced := t.begin(restored, record.Fault{What: "spares are restored, behind a fence", Outage: true})
 
 	each(restored.Machines(), func(m *rig.Machine) {
@@ -75,6 +86,7 @@ func (t *trial) restore(afterTheBackup func(*rig.Region)) {
 
 	t.correct(restored, restored, holm)
 	t.unload(holm, late)
+	t.waitOutTheTerm(restored)
 	t.say("%s: the fence is lifted", lost.Name)
 	lift := t.NewFile("lift")
 	t.Do("reconcile", lost.Name, "--fence", fence, "--reason", "a trial", "-o", lift)
@@ -134,6 +146,18 @@ func (t *trial) fence(r *rig.Region) string {
 	return number[1]
 }
 
+// waitOutTheTerm waits until a restored region's status asks the trustees to lift its fence.
+func (t *trial) waitOutTheTerm(r *rig.Region) {
+	var status rig.Result
+	over := rig.Within(patience, func() bool {
+		status = t.Run("status", "--region", r.Name)
+		return strings.Contains(status.Output, "must reconcile fence") && !strings.Contains(status.Output, "must run for")
+	})
+	if !t.Record.Expect(promise.Restore, over, "a term of %v had not ended after %v: %v", shortTerm, patience, status) {
+		rig.Fail("the fence cannot be lifted")
+	}
+}
+
 // correct works out and approves the corrections to a region's books, from its own and some neighbours'
 // confirmations of the trade with the one that was restored or robbed.
 func (t *trial) correct(r, afflicted *rig.Region, neighbours ...*rig.Region) {
@@ -179,7 +203,7 @@ func (t *trial) hearOfTheRestore(lost, restored *rig.Region) {
 	heal()
 	fenced := rig.Within(time.Minute, func() bool {
 		status, _ := lost.Leader().Status()
-		return status.Fenced != ""
+		return strings.Contains(status.Fenced, "restored from a backup") // A hold sets it too.
 	})
 	t.Record.Expect(promise.Restore, fenced, "the lost machines were not fenced within a minute of their neighbours' calls")
 	t.wait(1, 2)

@@ -32,6 +32,9 @@ var (
 	shortLog = map[string]any{"log_kib": 512}
 )
 
+// shortTerm lets a restored region spend within a scenario, and not a day later.
+const shortTerm = 20 * time.Second
+
 // All lists the scenarios.
 var All = []Scenario{
 	{Name: "storm", plan: rig.Plan{Regions: three, Marks: one, Settings: shortLog}, play: storm},
@@ -43,8 +46,9 @@ var All = []Scenario{
 	{Name: "dismiss", plan: rig.Plan{Regions: two, Marks: one}, play: dismiss},
 	{Name: "rotate", plan: rig.Plan{Regions: two, Settings: shortLog}, play: rotate},
 	{Name: "relay", plan: rig.Plan{Regions: three, Settings: map[string]any{"relay_after_seconds": 2}}, play: relay},
-	{Name: "restore", plan: rig.Plan{Regions: three}, play: restore},
-	{Name: "old-backup", plan: rig.Plan{Regions: three}, play: oldBackup},
+	{Name: "restore", plan: rig.Plan{Regions: three, MaxOutage: shortTerm}, play: restore},
+	{Name: "old-backup", plan: rig.Plan{Regions: three, MaxOutage: shortTerm}, play: oldBackup},
+	{Name: "early-return", plan: rig.Plan{Regions: three, MaxOutage: shortTerm}, play: earlyReturn},
 	{Name: "budget", plan: rig.Plan{Regions: two, Settings: map[string]any{"budget_mib": 1}}, play: budget},
 	{Name: "full-disks", plan: rig.Plan{Regions: two, Marks: one, Settings: shortLog}, play: fullDisks},
 	{Name: "rot", plan: rig.Plan{Regions: two, Marks: one, Settings: map[string]any{"log_kib": 512, "volume_kib": 512}}, play: rot},
