@@ -122,6 +122,15 @@ func snapshot(t *trial) {
 	}))
 }
 
+// olderSnapshot is snapshot, but the laggards have heard the node go on since it was copied.
+func olderSnapshot(t *trial) {
+	t.takeStockAfter(t.amongLaggards(t.Regions()[0], "an older disk and its mark", 1, func(m *rig.Machine) func() {
+		old := m.Image("data", "run")
+		t.wait(2, 3)
+		return func() { m.PutBack(old) }
+	}))
+}
+
 // takeStockAfter reads a lone region's books after a fault, from whichever nodes then serve.
 func (t *trial) takeStockAfter(fault record.Fault, do func()) {
 	r := t.Regions()[0]

@@ -63,6 +63,7 @@ var All = []Scenario{
 	{Name: "fork", plan: rig.Plan{Regions: two}, only: []int{promise.Forks, promise.Status, promise.Corrections}, play: fork},
 	{Name: "two-old-disks", plan: rig.Plan{Regions: one}, only: []int{promise.CatchesUp, promise.NeverLost}, play: twoOldDisks},
 	{Name: "snapshot", plan: rig.Plan{Regions: one}, only: []int{promise.CatchesUp, promise.NeverLost}, play: snapshot},
+	{Name: "older-snapshot", plan: rig.Plan{Regions: one}, only: []int{promise.CatchesUp, promise.NeverLost}, play: olderSnapshot},
 	{Name: "clerks", plan: rig.Plan{Regions: one, Marks: one}, only: []int{promise.Outbox, promise.PayrollsAndRefunds}, play: clerks},
 }
 
