@@ -49,6 +49,7 @@ var All = []Scenario{
 	{Name: "restore", plan: rig.Plan{Regions: three, MaxOutage: shortTerm}, play: restore},
 	{Name: "old-backup", plan: rig.Plan{Regions: three, MaxOutage: shortTerm}, play: oldBackup},
 	{Name: "early-return", plan: rig.Plan{Regions: three, MaxOutage: shortTerm}, play: earlyReturn},
+	{Name: "long-outage", plan: rig.Plan{Regions: two, Marks: one, MaxOutage: shortTerm}, play: longOutage},
 	{Name: "budget", plan: rig.Plan{Regions: two, Settings: map[string]any{"budget_mib": 1}}, play: budget},
 	{Name: "full-disks", plan: rig.Plan{Regions: two, Marks: one, Settings: shortLog}, play: fullDisks},
 	{Name: "rot", plan: rig.Plan{Regions: two, Marks: one, Settings: map[string]any{"log_kib": 512, "volume_kib": 512}}, play: rot},
