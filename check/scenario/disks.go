@@ -109,12 +109,12 @@ func oldDisk(silent bool) func(*rig.Machine) func() {
 	}
 }
 
-// twoOldDisks goes beyond the documents, which allow for one.
+// twoOldDisks has two of the three nodes that took a payment forget it, with nothing to show that they have.
 func twoOldDisks(t *trial) {
 	t.takeStockAfter(t.amongLaggards(t.Regions()[0], "old disks and no marks", 2, oldDisk(true)))
 }
 
-// snapshot goes beyond the documents too: a disk is put back together with its mark.
+// snapshot goes beyond the documents: a disk is put back together with its mark.
 func snapshot(t *trial) {
 	t.takeStockAfter(t.amongLaggards(t.Regions()[0], "an old disk and its mark", 1, func(m *rig.Machine) func() {
 		old := m.Image("data", "run")
