@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/order"
 )
@@ -226,6 +227,9 @@ func TestTheOrdersOfARevokedKeyAreSettledByTheDevicesNextKey(t *testing.T) {
 			return (location.hash = "pay?amount=7&to=" + %s)`, bram.address, bram.address)
 		ada.see("Check and pay")
 	}
+	ada.await(`return (location.hash = "remove-device?key=" + %s)`, charter.NewSecret().Key()) // This order never expires.
+	ada.press("Remove it")
+	ada.see("Not confirmed yet")
 	ada.open("about:blank")
 
 	must(ada.ledger.Send(t.Context(), ada.account, order.NewID(), revoke))(t)
@@ -234,6 +238,6 @@ func TestTheOrdersOfARevokedKeyAreSettledByTheDevicesNextKey(t *testing.T) {
 	ada.press("I have a wallet")
 	must(ada.ledger.Send(t.Context(), ada.account, order.NewID(), order.AddKey{Key: ada.shownKey()}))(t)
 	ada.press("Yes")
-	ada.see("Payment of 30.00 KSD has been accepted", "Payment of 7.00 KSD was not made")
+	ada.see("Payment of 30.00 KSD has been accepted", "Payment of 7.00 KSD was not made", "Removing a device was not made")
 	ada.has(70_00)
 }

@@ -107,6 +107,7 @@ func TestThePagesBelieveNothingThatARestoreForgot(t *testing.T) {
 		"a forgotten sale is not called paid":    aForgottenSaleIsNotCalledPaid,
 		"a forgotten refusal pays nothing twice": aForgottenRefusalPaysNothingTwice,
 		"a forgotten purse is found anew":        aForgottenPurseIsFoundAnew,
+		"a random day":                           aRandomDay,
 	}
 	w := must(newWorld())(t)
 	t.Cleanup(func() { w.Close() })
@@ -221,8 +222,15 @@ func aForgottenSaleIsNotCalledPaid(t *testing.T, w *world, backup, restore func(
 	ada.press("Pay 20.00")
 	ada.see("Paid 20.00")
 	till.see("Paid 20.00")
+	leftOpen := ada.anotherTab()
+	leftOpen.open(ada.linkToPay(w.Charter.FormatAddress(charter.Address{Region: w.skerry.ID})))
+	leftOpen.press("Pay 5.00")
+	leftOpen.see("Paid 5.00")
+	ada.open("about:blank")
 	restore()
 
+	leftOpen.anHourPasses()
+	leftOpen.see("Undone by a restore")
 	ada.open(kept)
 	ada.see("Paid 1.00")
 	ada.open(link)
@@ -268,6 +276,9 @@ func aForgottenPurseIsFoundAnew(t *testing.T, w *world, backup, restore func()) 
 	cora.open("about:blank")
 	restore()
 
+	// A load that left before Holm had heard of the restore would be stranded.
+	cora.open(cora.origin + "/")
+	cora.await(`return (await (await fetch("/v1/charter")).json()).regions[0].generation`)
 	cora.loadPurse(w.skerry, "30")
 	cora.see("Skerry Ready to spend there 30.00")
 	cora.open(strings.Replace(bram.till().charge("15", "Oars"), bram.origin, cora.origin, 1) + "&from=skerry")

@@ -262,6 +262,12 @@ func TestAMemoDoesNotReverseTheSumRefundedBesideIt(t *testing.T) {
 	}
 }
 
+// daysPass has each later page of a till work out its midnight two days late, as it would once they had passed.
+func (b tab) daysPass() {
+	b.beforeEachPage(`{ const setHours = Date.prototype.setHours;
+		Date.prototype.setHours = function (...time) { return setHours.apply(this, time) + 2 * 864e5 } }`)
+}
+
 func TestATillReloadedAfterMidnightKnowsThatItsSaleIsPaid(t *testing.T) {
 	w := calm(t)
 	ada, bram := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.skerry, "Bram")
@@ -271,11 +277,9 @@ func TestATillReloadedAfterMidnightKnowsThatItsSaleIsPaid(t *testing.T) {
 	for range 2 * client.Screenful {
 		w.pays(ada, bram, 1, "")
 	}
-	// The till works out its midnight two days late, as it would once they had passed.
-	till.beforeEachPage(`{ const setHours = Date.prototype.setHours;
-		Date.prototype.setHours = function (...time) { return setHours.apply(this, time) + 2 * 864e5 };
-		new MutationObserver(() => (window.saidWaiting ||= document.body?.innerText.includes("Waiting for payment")))
-			.observe(document, { childList: true, subtree: true }) }`)
+	till.daysPass()
+	till.beforeEachPage(`new MutationObserver(() => (window.saidWaiting ||= document.body?.innerText.includes("Waiting for payment")))
+		.observe(document, { childList: true, subtree: true })`)
 	till.reload()
 	till.see("Live", "No payments yet today")
 	till.await(`return window.saidWaiting || document.querySelector(".sale .verdict.good")`)

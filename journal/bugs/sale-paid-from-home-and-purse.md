@@ -21,5 +21,6 @@ the sale as overpaid.
 
 ## What it cost
 
-One or two more reads for a sale on another island. If the other island falls silent while the form is open, a wait of some seconds and a second
+One or two more reads for a sale on another island, whose form waits up to half a second for the other account.
+If the other island falls silent while the form is open, a wait of some seconds and a second
 press.

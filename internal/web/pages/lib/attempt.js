@@ -1,6 +1,6 @@
 // One attempt at an order of the outbox, and what its reply proves. A reply is a receipt or a Problem.
 
-import { longExpired, pay, signOrder } from "/lib/orders.js";
+import { longExpired, pay, signerOf, signOrder } from "/lib/orders.js";
 import { declined } from "/lib/region.js";
 
 /**
@@ -16,7 +16,7 @@ export async function attempt(account, { id, address, bytes, cancellation, gener
 
   let reply = await send(doing === "sending" ? bytes : cancellation);
   // The key that signed it may have been revoked since. Any expired order by the device's present key takes the id as well.
-  if (reply.code === "not_entitled" && doing === "cancelling")
+  if (reply.code === "not_entitled" && signerOf(bytes) !== key.id)
     reply = await send(await signOrder({ ...account, region: { ...region, generation } }, id, pay(account, 1), longExpired));
   if (!["id_conflict", "not_entitled"].includes(reply.code)) return reply;
   const receipt = await lookUp();

@@ -1,6 +1,6 @@
 // Orders, as docs/formats.md spells them.
 
-import { concat, counted, fromHex, randomHex, u16, u32, u64, u8, utf8 } from "/lib/bytes.js";
+import { concat, counted, fromHex, randomHex, toHex, u16, u32, u64, u8, utf8 } from "/lib/bytes.js";
 import { sign } from "/lib/keys.js";
 
 const never = u64(0);
@@ -46,3 +46,6 @@ export async function signOrder({ region, number, key }, id, body, notAfter = 0)
   );
   return concat(counted(content), u8(1), fromHex(key.id), await sign(key, content));
 }
+
+/** The id of the key by which `signOrder` made these bytes. */
+export const signerOf = (bytes) => toHex(bytes.slice(-96, -64));

@@ -10,6 +10,8 @@ import { poll } from "/lib/wait.js";
 import { clock, moment, sentence } from "/lib/words.js";
 
 const askEvery = 2000;
+// A receipt stays good unless the region is restored, which takes far longer than this.
+const trustFor = 60 * 1000;
 
 // Only a reload carries on with what the tab was sending. Any other page means that the member went away meanwhile.
 if (performance.getEntriesByType("navigation")[0]?.type !== "reload") sessionStorage.removeItem("sending");
@@ -25,6 +27,7 @@ class Inquiry extends EventTarget {
   #app;
   #id;
   #asking = false;
+  #checked = performance.now();
 
   constructor(app, id, signal) {
     super();
@@ -44,13 +47,15 @@ class Inquiry extends EventTarget {
     const { outbox } = this.#app;
     const entry = () => outbox.get(this.#id);
     try {
-      if (entry().state === "done" && !this.current) await outbox.recheck(this.#id);
+      const isDue = !this.current || performance.now() > this.#checked + trustFor;
+      if (entry().state === "done" && isDue) await outbox.recheck(this.#id);
+      if (entry().state !== "done" || isDue) this.#checked = performance.now();
       this.#learn({ current: true });
       // Another tab or device can pay the sale at any time, so that question is never settled.
       if (entry().about.sale && failed(entry())) this.#learn({ paidBy: await this.#app.whoPaid(entry()) });
     } catch (problem) {
       console.debug(problem);
-      this.#learn({ paidBy: undefined });
+      this.#learn({ current: false, paidBy: undefined });
     }
     this.#asking = false;
   }

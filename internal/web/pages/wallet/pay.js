@@ -5,9 +5,12 @@ import * as orders from "/lib/orders.js";
 import { amountField, copyButton, facts, field, figure, form, heading, note, qr } from "/lib/parts.js";
 import { alreadyPaid } from "/lib/progress.js";
 import { link, replace } from "/lib/router.js";
-import { poll } from "/lib/wait.js";
+import { poll, sleep } from "/lib/wait.js";
 import { findPayee, otherAccount } from "/wallet/payer.js";
 import { earlierPayment, givenFor, payeeOf, saleDigest, saleID } from "/wallet/sale.js";
+
+// When the member's other island is near, this saves showing a form only to take it away.
+const nearby = 500;
 
 /** Asks for a payment's details. `from` names the region whose account should pay. */
 export function pay(wallet, query) {
@@ -94,7 +97,7 @@ async function watchOtherAccount(wallet, { account, to, sale }, signal, onPaid) 
   }
   function keepAsking(other) {
     warnOf(other);
-    poll(signal, 2000, async () => (await ask(other)) !== undefined);
+    return poll(signal, 2000, async () => (await ask(other)) !== undefined);
   }
   async function mustBeUnpaid() {
     if (warning.hasChildNodes()) return;
@@ -105,7 +108,7 @@ async function watchOtherAccount(wallet, { account, to, sale }, signal, onPaid) 
     throw new Error("Nothing has been sent. Read the warning, and press again if you still mean to pay.");
   }
   const other = await find();
-  if (other) keepAsking(other);
+  if (other) await Promise.race([keepAsking(other), sleep(nearby)]);
   return { warning, mustBeUnpaid };
 }
 
