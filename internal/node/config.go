@@ -103,13 +103,18 @@ func foundAmended(config Config, absent []charter.NodeID) error {
 	if err != nil {
 		return err
 	}
-	source := fmt.Sprintf("a new ledger with digest %v", books.Digest())
-	founding, err := config.beginEra(books, source, consensus.NewShare(), absent, func(*ledger.Ledger) {})
+	founding, err := config.BeginAmended(books, consensus.NewShare(), absent...)
 	bookmark := books.Applied().Consensus
 	if err := errors.Join(err, books.Close()); err != nil {
 		return errors.Join(err, os.RemoveAll(config.path(storeDir))) // so that it can be tried again
 	}
 	return consensus.FoundAgain(config.disk(), founding, bookmark)
+}
+
+// BeginAmended gives new books all the node's amendments, and makes them the start of a log.
+func (c Config) BeginAmended(books *store.Store, share consensus.Lineage, absent ...charter.NodeID) (consensus.Founding, error) {
+	source := fmt.Sprintf("a new ledger with digest %v", books.Digest())
+	return c.beginEra(books, source, share, absent, func(*ledger.Ledger) {})
 }
 
 // Founding returns this node's part in founding a region whose log begins before any amendment.

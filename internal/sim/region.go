@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -55,7 +56,11 @@ func (w *world) found() {
 func (w *world) foundRegion(entry charter.Region) *region {
 	r := &region{world: w, id: entry.ID, foundedAt: w.leapt, cuts: map[[2]*member]bool{}}
 	w.regions = append(w.regions, r)
-	r.witness = newWitness(r, vfs.NewMem())
+	books := vfs.NewMem()
+	if len(r.amendments) > 0 {
+		r.beginAmended(books)
+	}
+	r.witness = newWitness(r, books)
 	for _, founder := range entry.Nodes {
 		m := r.hire(founder.ID, w.network.Regions[r.id].Nodes[founder.ID])
 		m.found()
@@ -66,9 +71,23 @@ func (w *world) foundRegion(entry charter.Region) *region {
 }
 
 func (m *member) found() {
+	if len(m.amendments) > 0 {
+		founding, bookmark := m.beginAmended(m.disk.store)
+		m.must(consensus.FoundAgain(m.diskConfig(), founding, bookmark), "founding")
+		return
+	}
 	founding, err := m.ownPapers().Founding(m.share())
 	m.must(err, "founding")
 	m.must(consensus.Found(m.diskConfig(), founding), "founding")
+}
+
+// beginAmended makes an empty store that of a founder whose charter has been amended.
+func (r *region) beginAmended(onto vfs.FS) (consensus.Founding, []byte) {
+	books := r.openReplica(onto, 0, nil).Store
+	founding, err := r.papers().BeginAmended(books, r.share())
+	bookmark := books.Applied().Consensus
+	r.must(errors.Join(err, books.Close()), "founding")
+	return founding, bookmark
 }
 
 // share draws a founder's part in a lineage.
