@@ -161,6 +161,25 @@ func TestAnAllowanceKeepsItsCapWheneverTheCorrectionsCome(t *testing.T) {
 	}
 }
 
+func TestAGrantWhoseRefusalWasForgedStillCountsAgainstTheCap(t *testing.T) {
+	d := beforeDisaster(t)
+	d.ben.Order(order.Standing{Region: 2, Cap: 30, Low: 10, High: 30})
+	d.skerry.Sail(d.holm)
+	d.holm.Sail(d.skerry)
+	d.skerry.Sail(d.holm)
+	refusal := certificate.Outcome{
+		Judged: d.skerry.Checkpoint(d.skerry.Stream(2, certificate.Exports), 1).Head,
+		Runs:   []certificate.Run{{Count: 1, Verdict: certificate.Overflow}},
+	}
+	d.forge(d.holm, d.skerry, certificate.Controls, 99, refusal.AppendLeaf(nil))
+	d.announce(d.Cure(2))
+	d.correct(d.skerry)
+
+	d.ben.In(d.holm).Pay(d.cai, 30)
+	d.Settle()
+	d.ends(100, 70, 130)
+}
+
 func TestARestoreDoesNotBringBackAnAllowanceThatWasReplaced(t *testing.T) {
 	d := beforeDisaster(t)
 	d.ben.Order(order.Standing{Region: 2, Cap: 100, Low: 10, High: 30})

@@ -35,6 +35,7 @@ func (l *Ledger) leftUnder(s *Standing, holder *peer, drawn uint64) charter.Amou
 	return left - max(0, min(forgotten, left))
 }
 
+// correctGrants counts a grant against its allowance too, whether it was forgotten or a forged refusal gave it back.
 func (l *Ledger) correctGrants(c order.ExportCorrection) {
 	if certificate.Purpose(c.Purpose) != certificate.Grant {
 		return
@@ -44,4 +45,10 @@ func (l *Ledger) correctGrants(c order.ExportCorrection) {
 		change = -change
 	}
 	l.addGrants(c.Peer, c.Remedy.Outward(), c.Payer, change)
+
+	standing, found := l.view.standing(c.Payer, c.Peer)
+	if found && c.Remedy.Outward() && c.Index >= standing.firstExport {
+		standing.Granted = min(standing.Granted+c.Amount, standing.Cap)
+		l.saveStanding(&standing)
+	}
 }

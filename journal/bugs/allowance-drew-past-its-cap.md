@@ -2,7 +2,7 @@
 
 - Kind: wrong answer
 - State: fixed
-- Test: `audit.TestAnAllowanceKeepsItsCapWheneverTheCorrectionsCome`, `audit.TestARestoreDoesNotBringBackAnAllowanceThatWasReplaced`
+- Test: `audit.TestAnAllowanceKeepsItsCapWheneverTheCorrectionsCome`, `audit.TestARestoreDoesNotBringBackAnAllowanceThatWasReplaced`, `audit.TestAGrantWhoseRefusalWasForgedStillCountsAgainstTheCap`
 
 ## How it showed
 
@@ -18,6 +18,9 @@ even if the member had since replaced them.
 
 Both regions keep the sum of all that an account has granted, and each request for a top-up carries the purse's. What the payer's region has
 forgotten counts against the cap at once. A purse that has heard of later terms treats restated older ones as ended.
+
+An independent review found the same after a theft. A forged refusal gave a grant back to the allowance, and the correction took back the money
+but left the room. Every correction that charges for a grant now counts it against the cap.
 
 ## What it cost
 
