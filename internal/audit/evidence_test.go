@@ -9,6 +9,7 @@ import (
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/audit"
+	"kestrelsound.coop/islandline/internal/knownbug"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
 	"kestrelsound.coop/islandline/order"
@@ -139,6 +140,86 @@ func TestAMemberIsNotChargedForLoadsForgedInHerName(t *testing.T) {
 		if want := story.ownBefore + story.ownAfter - 5; purse.Balance() != want || report.Loss != -story.spent {
 			t.Errorf("in %+v the purse holds %d, want %d, and the loss is %d", story, purse.Balance(), want, report.Loss)
 		}
+	}
+}
+
+// forgedPayment has the thief pay Cai 80 in the name of one of Skerry's accounts. It is line 2 of her history.
+func (d *disaster) forgedPayment(payer charter.AccountID) {
+	payment := certificate.Export{Payer: payer, Payee: d.cai.Account, Amount: 80}
+	d.forge(d.skerry, d.holm, certificate.Exports, 99, payment.AppendLeaf(nil))
+}
+
+func TestAMemberIsNotChargedForAForgedPaymentThatSheGaveBack(t *testing.T) {
+	for _, story := range []struct {
+		refund        charter.Amount
+		sails, nobody bool
+		arrives       charter.Amount
+	}{
+		{refund: 80, sails: true, arrives: 80},
+		{refund: 30, sails: true, arrives: 30},
+		{refund: 30},
+		{refund: 30, sails: true, nobody: true},
+	} {
+		d := beforeDisaster(t)
+		payer := d.ben.Account
+		if story.nobody {
+			payer = 4242
+		}
+		d.forgedPayment(payer)
+		d.cai.Order(order.Refund{Posting: 2, Amount: story.refund})
+		if story.sails {
+			d.holm.Sail(d.skerry)
+		}
+		d.announce(d.Cure(1))
+		d.correct(d.holm) // Holm has yet to hear what became of the refund.
+		if loss := d.ends(100, 100+story.arrives, 100).Loss; loss != -story.arrives {
+			t.Errorf("in %+v the loss is %d", story, loss)
+		}
+	}
+}
+
+func TestAMemberIsNotChargedForAForgedPaymentThatSheGaveBackAfterTheCure(t *testing.T) {
+	if knownbug.StillFails(t, "forgery-refunded-after-the-cure-is-taken-again", `have \[100 180 20\]`) {
+		return
+	}
+	d := beforeDisaster(t)
+	d.forgedPayment(d.ben.Account)
+	d.announce(d.Cure(1))
+	d.cai.Order(order.Refund{Posting: 2, Amount: 80})
+	d.Settle()
+	d.correct(d.holm)
+	d.ends(100, 180, 100)
+}
+
+// forgedLoads has the thief put 500 in Ada's purse some number of times. It returns the purse under his key.
+func (d *disaster) forgedLoads(count int) ledgertest.Member {
+	key := d.Secret("thief")
+	load := certificate.Export{Payer: d.ada.Account, Amount: 500, Purpose: certificate.Purse, Keys: []charter.Key{key.Key()}, KeysAsOf: 50}
+	d.forge(d.skerry, d.holm, certificate.Exports, 99, slices.Repeat([][]byte{load.AppendLeaf(nil)}, count)...)
+	return ledgertest.Member{Region: d.holm, Account: d.ada.In(d.holm).Account, Secret: key}
+}
+
+func TestNoForgedMoneyIsLeftInAPurse(t *testing.T) {
+	if knownbug.StillFails(t, "forged-money-is-left-in-a-purse", `(?s)came back, the purse keeps 500.*drafted again, the purse keeps 500`) {
+		return
+	}
+	d := beforeDisaster(t)
+	purse := d.forgedLoads(1)
+	purse.Pay(d.ben, 500) // The cure strands it.
+	d.announce(d.Cure(1))
+	d.correct(d.holm)
+	if purse.Balance() != 0 {
+		t.Errorf("once its payment came back, the purse keeps %d", purse.Balance())
+	}
+
+	d = beforeDisaster(t)
+	purse = d.forgedLoads(2)
+	purse.Pay(d.cai, 500)
+	d.announce(d.Cure(1))
+	d.order(d.holm, order.Reconcile{Exports: d.plan(d.holm).Corrections[:1]}, ledger.Accepted)
+	d.correct(d.holm)
+	if purse.Balance() != 0 {
+		t.Errorf("with half of the corrections drafted again, the purse keeps %d", purse.Balance())
 	}
 }
 

@@ -172,6 +172,25 @@ func TestAForgottenPurseThatNeverPaidAnyoneIsCreditedWhatItWasPaid(t *testing.T)
 	}
 }
 
+func TestAForgottenPurseIsCreditedWhatARegionThatWasAlsoRestoredHadPaidIt(t *testing.T) {
+	if knownbug.StillFails(t, "two-restores-leave-a-purses-payment-with-the-treasury", `the purse holds 40 and the treasury 7`) {
+		return
+	}
+	d := beforeDisaster(t)
+	holmsBackup := d.holm.Books.Clone()
+	d.ada.Order(order.LoadPurse{Region: 2, Amount: 40})
+	d.Settle()
+	skerrysBackup := d.skerry.Books.Clone()
+	d.ben.Pay(d.ada.In(d.holm), 7)
+	d.Settle()
+
+	d.recover(d.skerry, skerrysBackup)
+	d.recover(d.holm, holmsBackup)
+	if purse := d.ada.In(d.holm).Balance(); purse != 47 {
+		t.Errorf("the purse holds %d and the treasury %d", purse, d.holm.Treasury().Balance())
+	}
+}
+
 func TestAForgottenPursesPaymentPassesOverWhoeverHasItsNumberNow(t *testing.T) {
 	d := beforeDisaster(t)
 	snapshot := d.holm.Books.Clone()
