@@ -43,8 +43,12 @@ func (s *Server) verdict(signed *order.Signed, answer node.Answer) client.Verdic
 // withholdsBalance reports whether the sender of an order may not be told
 // the balance on its receipt. A relayed order says so itself. A revoked key is owed the
 // answers to its own orders, but it can also sign a copy of one that another key gave later.
+// A registrar's order is the treasury's, which that office may not read.
 func (s *Server) withholdsBalance(signed *order.Signed, answer node.Answer) (bool, error) {
 	if signed.Relayed {
+		return true, nil
+	}
+	if fromRegistrars(signed.Body.Kind()) {
 		return true, nil
 	}
 	if !answer.Replayed {
@@ -65,6 +69,11 @@ func (s *Server) withholdsBalance(signed *order.Signed, answer node.Answer) (boo
 		return nil
 	})
 	return !may, err
+}
+
+// fromRegistrars leaves out an enrolment, whose receipt the ledger gives no balance.
+func fromRegistrars(kind order.Kind) bool {
+	return order.KindOpen <= kind && kind < order.KindIssue && kind != order.KindEnrol
 }
 
 func (s *Server) receipt(signed *order.Signed, r ledger.Receipt) (client.Receipt, error) {
