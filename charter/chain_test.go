@@ -6,6 +6,7 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/charter/chartertest"
+	"kestrelsound.coop/islandline/internal/knownbug"
 )
 
 // enact returns the next amendment, signed, and the charter that it makes.
@@ -114,5 +115,29 @@ func TestAQuorumIsAMajorityThatCanSignAnOrder(t *testing.T) {
 		if (founding.Check() == nil) != c.allowed || (amending == nil) != c.allowed {
 			t.Errorf("%d of %d: founding gets %v, and amending %v", c.quorum, c.of, founding.Check(), amending)
 		}
+	}
+}
+
+func TestBranchesThatAddedDifferentRegionsUnderOneIDCanBeMended(t *testing.T) {
+	if knownbug.StillFails(t, "rival-regions-under-one-id-cannot-be-mended", `a region keeps its name`) {
+		return
+	}
+	network := chartertest.New("rivals", 2)
+	holm := network.NewRegion(3)
+	holm.Name = "holm"
+	voe := chartertest.New("other keys", 2).NewRegion(3)
+	voe.Name = "voe"
+	_, ours := enact(network, network.Charter, charter.Amendment{Region: &holm})
+	_, theirs := enact(network, network.Charter, charter.Amendment{Region: &voe})
+
+	// The trustees give up Voe's claim to the id, and even the count of amendments.
+	theirs, err := theirs.Amend(network.Sign(theirs.Next(charter.Amendment{Region: &holm}).Draft()))
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, ours = enact(network, ours, charter.Amendment{Reason: "changes nothing"})
+	mend, _ := enact(network, ours, charter.Amendment{Mends: true})
+	if _, err := theirs.Amend(mend); err != nil {
+		t.Error(err)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"kestrelsound.coop/islandline/certificate/certificatetest"
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/knownbug"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -96,4 +97,21 @@ func TestAThiefsPurseHoldsNoFeedAfterTheCure(t *testing.T) {
 		t.Fatal("the thief opens a feed")
 	}
 	r.awaitEnd(earlier.Body)
+}
+
+func TestAThiefsKeyReadsNoPurseAfterTheCure(t *testing.T) {
+	if knownbug.StillFails(t, "a-thief-reads-a-purse-after-the-cure", `the thief reads a balance of 7`) {
+		return
+	}
+	r := start(t)
+	const home, purse = 77, dave + 1
+	secret := r.Network.Secret("thief")
+	thief := certificatetest.NewSource(r.Network, 2, 1, certificate.Controls)
+	thief.Control(certificate.VisitorChange{Home: home, Keys: []charter.Key{r.Network.Secret("traveller").Key(), secret.Key()}})
+	must(r.client.HandIn(r.ctx, thief.Slice(0, 1)))(t)
+	r.give(alice, order.Pay{To: r.at(purse), Amount: 7})
+	r.cureNeighbour()
+	if got := r.request("GET /v1/accounts/"+r.address(purse), r.pass(secret), nil); strings.Contains(string(got.body), `"balance":7`) {
+		t.Error("the thief reads a balance of 7")
+	}
 }

@@ -4,6 +4,9 @@
 //
 // That holds on FAT too, which has no journal, with one difference: a cut may leave a new
 // name with no content. So an empty file counts as one that was never written.
+//
+// One case is open. If the process is killed inside Rename, and a FAT drive is pulled before
+// the kernel has written it out, both versions can be lost.
 package durable
 
 import (

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync"
 	"testing"
@@ -15,6 +16,7 @@ import (
 
 	"kestrelsound.coop/islandline/internal/disktest"
 	"kestrelsound.coop/islandline/internal/durable"
+	"kestrelsound.coop/islandline/internal/knownbug"
 )
 
 func check(t *testing.T, err error) {
@@ -147,5 +149,40 @@ func TestOfManyWhoCreateAFileAtMostOneSucceeds(t *testing.T) {
 		if kept := string(content) == fmt.Sprint(i); kept != (err == nil) {
 			t.Errorf("the file is writer %s's, and writer %d was told %v", content, i, err)
 		}
+	}
+}
+
+// killedAt replaces a file, and dies before one step. As in a kill, its files are closed.
+func killedAt(t *testing.T, stick *disktest.Stick, step int, path string) (killed bool) {
+	stick.Step = func() {
+		step--
+		if step == 0 {
+			killed = true
+			runtime.Goexit()
+		}
+	}
+	var writer sync.WaitGroup
+	writer.Go(func() {
+		if err := durable.WriteFile(path, []byte("new"), 0o600); err != nil {
+			t.Error(err)
+		}
+	})
+	writer.Wait()
+	return killed
+}
+
+func TestAReplacedFileIsOldOrNewAfterAKillAndThenAPull(t *testing.T) {
+	if knownbug.StillFails(t, "a-kill-and-then-a-pull-loses-both-versions", `after a kill before step \d+, cut \d leaves "\(ruined\)"`) {
+		return
+	}
+	for step := 1; ; step++ {
+		root := t.TempDir()
+		path := filepath.Join(root, "draft")
+		check(t, os.WriteFile(path, []byte("old"), 0o600))
+		stick := plugIn(t, root)
+		if !killedAt(t, stick, step, path) {
+			return
+		}
+		expect(t, stick, fmt.Sprint("after a kill before step ", step), path, "old", "new")
 	}
 }

@@ -1,0 +1,121 @@
+package ledger_test
+
+import (
+	"testing"
+	"time"
+
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/knownbug"
+	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
+	"kestrelsound.coop/islandline/order"
+)
+
+func TestTwoHistoriesAreNotBothCreditedAcrossAGap(t *testing.T) {
+	if knownbug.StillFails(t, "two-histories-are-credited-across-a-gap", `Cai holds 198 of Ada's 100`) {
+		return
+	}
+	s := tell(t)
+	snapshot := s.skerry.Books.Clone()
+	s.adaExports(100)
+	s.skerry.Sail(s.holm)
+	s.skerry.Restart(snapshot)
+	s.adaExports(1, 1, 98)
+
+	s.holm.Take(s.skerry.Slice(s.holm, exports, 2, 3))
+	if held := s.cai.Balance(); held > 100 {
+		t.Errorf("Cai holds %d of Ada's 100", held)
+	}
+}
+
+// entersAdasPurse adds the thief's key to a purse of 20, and returns the purse as he holds it.
+func (f thief) entersAdasPurse() ledgertest.Member {
+	f.accepted(f.ada.Order(order.LoadPurse{Region: 2, Amount: 20}))
+	f.Settle()
+	f.tellHolm(certificate.VisitorChange{Home: f.ada.Account, Keys: []charter.Key{f.ada.Secret.Key(), f.secret.Key()}})
+	return with(f.ada.In(f.holm), f.secret)
+}
+
+func TestTheCureGivesBackAKeyThatAThiefRevokedAtAPurse(t *testing.T) {
+	if knownbug.StillFails(t, "what-a-thief-did-at-a-purse-outlives-the-cure", `Ada is locked out of her purse`) {
+		return
+	}
+	f := rob(t)
+	purse := f.entersAdasPurse()
+	f.accepted(purse.Order(order.RevokeKey{Key: f.ada.Secret.Key()}))
+	f.cure()
+	f.Settle()
+	if !f.holm.MayRead(purse.Account, f.ada.Secret.Key()) {
+		t.Error("Ada is locked out of her purse")
+	}
+}
+
+func TestCorrectionsGiveBackWhatAThiefSpentOfAPurse(t *testing.T) {
+	if knownbug.StillFails(t, "what-a-thief-did-at-a-purse-outlives-the-cure", `the purse holds 0 of 20, and the accomplice 20`) {
+		return
+	}
+	f := rob(t)
+	purse := f.entersAdasPurse()
+	f.accepted(purse.Pay(f.cai, 20))
+	f.cure()
+	f.Settle()
+	f.book()
+	if purse.Balance() != 20 {
+		t.Errorf("the purse holds %d of 20, and the accomplice %d", purse.Balance(), f.cai.Balance())
+	}
+}
+
+func TestARecallIsHonouredHoweverManyLoadsOvertookIt(t *testing.T) {
+	if knownbug.StillFails(t, "a-recall-behind-many-loads-sends-nothing", `the purse holds 75, and not just the 65 loaded since`) {
+		return
+	}
+	const later = 65
+	s := tell(t)
+	s.accepted(s.ada.Order(order.LoadPurse{Region: s.holm.ID, Amount: 10}))
+	s.Settle()
+	s.accepted(s.ada.Order(order.SendHome{Region: s.holm.ID}))
+	for range later {
+		s.accepted(s.ada.Order(order.LoadPurse{Region: s.holm.ID, Amount: 1}))
+	}
+	s.holm.Unload(s.skerry.Load(s.holm, exports))
+	s.Settle()
+	if held := s.ada.In(s.holm).Balance(); held != later {
+		t.Errorf("the purse holds %d, and not just the %d loaded since", held, later)
+	}
+}
+
+func TestAnOrderThatExpiredInAFalseFutureStaysExpired(t *testing.T) {
+	if knownbug.StillFails(t, "an-expired-order-is-good-again-when-time-goes-back", `the order was paid after its deadline had passed`) {
+		return
+	}
+	const hour = charter.Time(time.Hour / time.Millisecond)
+	s := tell(t)
+	right := s.Now
+	s.Now += 400 * 24 * hour
+	kept := s.skerry.Sign(s.ada.Account, order.Pay{To: s.ben.Address(), Amount: 30}).Order
+	kept.NotAfter = s.Now + hour
+	signed, _ := kept.Sign(s.ada.Secret)
+	s.Now += 2 * hour
+	s.accepted(s.ada.Pay(s.ben, 30)) // She sees the deadline pass, and pays afresh.
+
+	s.Now = right + 2*hour
+	if receipt, _, err := s.skerry.Submit(signed); err == nil && receipt.Refusal == ledger.Accepted {
+		t.Error("the order was paid after its deadline had passed")
+	}
+}
+
+func TestOneRegistrarCannotRaiseTheBudgetOfTheirOwnAccount(t *testing.T) {
+	if knownbug.StillFails(t, "one-registrar-can-raise-their-own-budget", `one registrar raised it a hundredfold`) {
+		return
+	}
+	s := tell(t)
+	registrar := s.Regions[s.skerry.ID].Registrars[0]
+	open := order.Open{Members: []order.Member{{Key: s.Secret("alias").Key(), Name: "alias"}}}
+	own := charter.AccountID(s.accepted(s.skerry.Order(charter.Treasury, open, registrar)))
+
+	raise := s.skerry.Sign(charter.Treasury, order.SetBudget{Account: own, Times: 100}, registrar)
+	if receipt, _, err := s.skerry.Submit(raise); err == nil && receipt.Refusal == ledger.Accepted {
+		t.Error("one registrar raised it a hundredfold")
+	}
+}
