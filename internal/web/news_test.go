@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"kestrelsound.coop/islandline/internal/drill/load"
+	"kestrelsound.coop/islandline/internal/knownbug"
 	"kestrelsound.coop/islandline/internal/web"
 )
 
@@ -141,4 +142,24 @@ func TestAFalseFileInTheCacheIsNeverRun(t *testing.T) {
 	ada.see("Paid 5.00 KSD", "To Bram")
 	bram.has(105_00)
 	ada.await(cached + `return script.includes("u32(to.number)")`)
+}
+
+// Such a page can also change the device's copy of the charter, and leave its version as it was.
+func TestAFalseCopyOfTheCharterDivertsNoPayment(t *testing.T) {
+	if knownbug.StillFails(t, "false-charter-stays-on-the-phone", `the payment for Holm went elsewhere`) {
+		return
+	}
+	w := calm(t)
+	ada, cora := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.holm, "Cora")
+	ada.open(ada.origin + "/")
+	ada.await(`const kept = JSON.parse(localStorage.charter);
+		const [, holm, other] = kept.regions;
+		[holm.id, other.id] = [other.id, holm.id];
+		return (localStorage.charter = JSON.stringify(kept))`)
+	ada.open(ada.linkToPay(cora.address))
+	ada.press("Pay 5.00")
+	ada.see("Left Skerry")
+	if text := ada.text(); !strings.Contains(text, cora.address) {
+		t.Errorf("the payment for Holm went elsewhere:\n%s", text)
+	}
 }
