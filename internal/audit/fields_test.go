@@ -148,16 +148,9 @@ var unjudged = map[string][]string{
 	},
 	"The field has no effect here: on a local payment, on an invitation never used, or since only the peer reads it.": {
 		"pay.Body.DeliverBy", "invite.Body.Name", "standing.Body.Low",
-		"reconcile.Body.Exports.Payee", "reconcile.Body.Exports.Purpose",
-	},
-	"These matter only in the correction of a refund or of a purse's payment, and the story has neither.": {
-		"reconcile.Body.Exports.Ref", "reconcile.Body.Exports.PayerHome.Account",
 	},
 	"Only a credit reads the payee's home, and only the undoing of a forgery reads what was spent.": {
 		"reconcile.Body.Exports.PayeeHome.Account", "reconcile.Body.Exports.PayeeHome.Region", "reconcile.Body.Exports.Spent",
-	},
-	"A cap only delays credits that their source has signed, and counts deliveries, which write no line.": {
-		"set_cap receipt.Refusal", "set_cap.Body.Cap",
 	},
 }
 

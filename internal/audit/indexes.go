@@ -23,6 +23,8 @@ func (d *deep) checkIndexes() {
 	demand(maps.Equal(held.Corrected, d.corrected), "corrected exports")
 	demand(!slices.ContainsFunc(held.Standings, d.exceedsItsTerms), "standing allowances")
 	demand(maps.EqualFunc(held.Invitations, d.invitations, func(withdrawn bool, i *invitation) bool { return withdrawn == i.withdrawn }), "invitations")
+	demand(d.refundsStand(), "refunds")
+	demand(d.capsStand(), "caps")
 	demand(d.revocationsStand(), "revoked keys")
 	demand(!slices.ContainsFunc(d.accounts, d.lacksAPurse), "where members have purses")
 }
@@ -42,6 +44,22 @@ func (d *deep) debts() map[charter.AccountID]charter.Amount {
 func (d *deep) exceedsItsTerms(s ledger.Standing) bool {
 	terms := d.allowances[allowanceKey{s.Account, s.Region}]
 	return !s.Ended && (terms == nil || s.High != terms.high || s.Cap-s.Granted > terms.left)
+}
+
+func (d *deep) refundsStand() bool {
+	for sale, refunded := range d.refunded {
+		if d.view.Refunded(sale.payee, sale.source, sale.number) < min(refunded, charter.MaxAmount) {
+			return false
+		}
+	}
+	return true
+}
+
+func (d *deep) capsStand() bool {
+	return !slices.ContainsFunc(d.newest().Regions, func(source charter.Region) bool {
+		peer, _ := d.view.Peer(source.ID)
+		return peer.Cap != d.caps[source.ID]
+	})
 }
 
 func (d *deep) revocationsStand() bool {

@@ -12,6 +12,9 @@ import (
 	"kestrelsound.coop/islandline/order"
 )
 
+// refundedLine is that of the payment of which Ada gives some back.
+const refundedLine = 5
+
 // routing is all that the test below may find changed, by what it is a record of.
 func routing(books *ledgertest.Books, account charter.AccountID, revoked charter.Key) (records map[string]any) {
 	defer func() { _ = recover() }() // A row that cannot be read is no danger.
@@ -21,7 +24,9 @@ func routing(books *ledgertest.Books, account charter.AccountID, revoked charter
 	for _, standing := range held.Standings {
 		left += standing.Cap - standing.Granted
 	}
+	peer, _ := view.Peer(2)
 	return map[string]any{
+		"caps": peer.Cap, "refunds": min(view.Refunded(account, 1, refundedLine), 1),
 		"purses here": held.Visitors, "forgotten numbers": held.Forgotten, "debts": held.Debts, "corrections": held.Corrected,
 		"invitations": held.Invitations, "allowances": max(left, 20),
 		"revocations": view.RevokedForEver(account, revoked), "purses abroad": len(view.Purses(account)),
@@ -39,6 +44,11 @@ func TestABackupWhoseIndexesWereDoctoredDoesNotVerify(t *testing.T) {
 	d.cai.Order(order.LoadPurse{Region: 1, Amount: 1})
 	d.skerry.AsRegistrars(order.Invite{Invitation: charter.Key{7}, Name: "invited"})
 	d.Settle()
+	d.ben.Pay(d.ada, 1)
+	if d.ada.Order(order.Refund{Posting: refundedLine, Amount: 1}).Refusal != ledger.Accepted {
+		t.Fatal("Ada cannot refund that line")
+	}
+	d.skerry.AsTrustees(order.SetCap{Source: 2, Cap: 1000})
 	backup := d.skerry.Books.Clone()
 	d.cai.Pay(d.skerry.Member("newcomer", 0), 8)
 	d.ada.Pay(d.ben, 20)
@@ -65,7 +75,7 @@ func TestABackupWhoseIndexesWereDoctoredDoesNotVerify(t *testing.T) {
 	for table := ledger.TableBreaks[0] + 1; table < 100; table++ {
 		for key, value := range d.skerry.Books.Scan(table, nil, nil) {
 			try(func(books *ledgertest.Books) { books.Delete(table, key) })
-			for at := range min(len(value), 8) {
+			for at := range min(len(value), 100) {
 				changed := slices.Clone(value)
 				changed[at]++
 				try(func(books *ledgertest.Books) { books.Put(table, key, changed) })

@@ -52,6 +52,7 @@ func (d *deep) administer(r *ruling, signers []charter.Key) {
 		d.forbid(r, body.Source == d.report.Region || d.inForce.Region(body.Source) == nil, "there is no such other region")
 		d.checkReplaces(r, uint64(body.Source), body.Replaces)
 		d.noteLast(r, uint64(body.Source))
+		d.caps[body.Source] = body.Cap
 	case order.Reconcile:
 		d.reconcile(r, body)
 	default:

@@ -85,7 +85,7 @@ func (d *deep) checkTold(peer charter.RegionID, generation uint32, record certif
 // credits. It need not if it is about another history's export, or the trustees have corrected that.
 func (d *deep) answersFromArchive(peer charter.RegionID, judged certificate.Head) bool {
 	index := judged.Size - 1
-	if d.corrected[ledger.CorrectedExport{Peer: peer, Index: index, Mark: certificate.Mark(judged.Root)}] != 0 {
+	if d.corrected[ledger.CorrectedExport{Peer: peer, Index: index, Mark: certificate.Mark(judged.Root)}].Remedy != 0 {
 		return false
 	}
 	s := d.sliceWith(peer, certificate.Exports, index)

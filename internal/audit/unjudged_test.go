@@ -43,13 +43,19 @@ func TestACreditBeyondItsCapIsFound(t *testing.T) {
 	}
 	d := beforeDisaster(t)
 	d.holm.AsTrustees(order.SetCap{Source: d.skerry.ID, Cap: 500})
-	last := &d.holm.Books.Events[len(d.holm.Books.Events)-1]
-	tighter := last.Order.Order
-	tighter.Body = order.SetCap{Source: d.skerry.ID, Cap: 50}
-	last.Order, _ = tighter.Sign(d.Trustees[:2]...)
+	first := len(d.holm.Books.Events) - 1
 	d.ada.Pay(d.cai, 100)
 	d.Settle()
+	d.holm.AsTrustees(order.SetCap{Source: d.skerry.ID, Cap: 50}) // The cap in force must agree with the history.
 
+	var replaces order.ID
+	for _, at := range []int{first, len(d.holm.Books.Events) - 1} {
+		event := &d.holm.Books.Events[at]
+		tighter := event.Order.Order
+		tighter.Body = order.SetCap{Source: d.skerry.ID, Cap: 50, Replaces: replaces}
+		event.Order, _ = tighter.Sign(d.Trustees[:2]...)
+		replaces = tighter.Digest()
+	}
 	if len(d.deep(d.holm)) == 0 {
 		t.Errorf("Holm took %d under a cap of 50, and its books pass", d.cai.Balance()-100)
 	}

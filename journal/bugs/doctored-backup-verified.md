@@ -16,8 +16,8 @@ The deep audit compared the accounts' rows with the history, and none of the ind
 ## How it was fixed
 
 It now holds to the history the index of purses, the forgotten numbers, the debts, the list of corrected exports, standing allowances,
-invitations, revoked keys, and the regions in which each member has a purse. Caps are still not checked, and the runbook has them all set
-again after a restore.
+invitations, revoked keys, and the regions in which each member has a purse. An independent review added caps, the sums refunded of each payment, and
+what each correction says of its export. The sums of grants, the inflow under a cap and which purses are in doubt are still not checked.
 
 ## What it cost
 
