@@ -1,8 +1,11 @@
 package httpd
 
 import (
+	"cmp"
+	"encoding/binary"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"kestrelsound.coop/islandline/internal/lobby"
@@ -15,10 +18,17 @@ const (
 	dataFrame         = 0
 	headersFrame      = 1
 	windowUpdateFrame = 8
+	continuationFrame = 9
 )
 
 // receiveWindow is how much of its bodies one connection may send before any is read.
 const receiveWindow = 1 << 20
+
+// While a write waits, net/http queues its own replies to pings and faulty frames, up to a limit.
+const (
+	replyBytes = 128
+	maxReplies = 10_000
+)
 
 // frames is an HTTP/2 connection as net/http sees it. It counts each stream as a request
 // from the frame that opens it, and each body until net/http has let go of it. The Handler
@@ -29,11 +39,14 @@ type frames struct {
 	conn     *conn
 
 	// These belong to whoever reads.
-	in     frameScanner
-	newest uint32 // stream
+	in      frameScanner
+	heads   *fieldChecker
+	refusal error
 	// These belong to whoever writes.
 	out    frameScanner
 	opened bool // by the first update, which only widens the protocol's window to ours
+
+	writing atomic.Bool
 
 	mu sync.Mutex
 	// awaited has a seat for each stream that has yet to reach the Handler. If that lasts,
@@ -43,13 +56,17 @@ type frames struct {
 	// window is what the client may still send. net/http adds to it whatever it has handed to
 	// a Handler or thrown away, so the rest of receiveWindow is what it holds.
 	window int64
-	unread *lobby.Seat[lobby.Host]
-	closed bool
+	// surplus is what net/http has added to the window twice.
+	surplus int64
+	// replies bounds its queue: it is the frames that came during writes, less those sent since.
+	replies int64
+	unread  *lobby.Seat[lobby.Host]
+	closed  bool
 }
 
 func newFrames(c *conn) *frames {
 	f := &frames{
-		Conn: c.tls, conn: c, in: frameScanner{skip: len(preface)},
+		Conn: c.tls, conn: c, in: frameScanner{skip: len(preface)}, heads: newFieldChecker(),
 		overdue: time.AfterFunc(headTime, c.drop), window: receiveWindow,
 	}
 	f.overdue.Stop()
@@ -59,44 +76,77 @@ func newFrames(c *conn) *frames {
 func (f *frames) Read(into []byte) (int, error) {
 	n, err := f.Conn.Read(into)
 	f.in.scan(into[:n], f.received)
+	if f.refusal != nil {
+		f.conn.drop()
+		return 0, f.refusal
+	}
 	return n, err
 }
 
 func (f *frames) Write(data []byte) (int, error) {
+	f.writing.Store(true)
+	defer f.writing.Store(false)
 	f.out.scan(data, f.sent)
 	return f.Conn.Write(data)
 }
 
-func (f *frames) received(frame frameHead) {
-	switch {
-	case frame.kind == headersFrame && frame.stream > f.newest:
-		f.newest = frame.stream
+// received takes every HEADERS for a new stream. Its number proves nothing, since net/http
+// forgets those of malformed streams, and no route takes a trailer.
+func (f *frames) received(frame scannedFrame) {
+	switch frame.kind {
+	case headersFrame:
 		f.conn.charge(requestCost)
 		f.await()
-	case frame.kind == dataFrame:
+		fallthrough
+	case continuationFrame:
+		f.refusal = cmp.Or(f.refusal, f.heads.check(frame))
+	case dataFrame:
 		f.moveWindow(-int64(frame.length))
+	}
+	if f.writing.Load() {
+		f.moveReplies(1)
 	}
 	f.conn.charge(frameCost)
 }
 
-func (f *frames) sent(frame frameHead) {
+func (f *frames) sent(frame scannedFrame) {
+	f.moveReplies(-1)
 	if frame.kind != windowUpdateFrame || frame.stream != 0 {
 		return
 	}
 	if f.opened {
-		f.moveWindow(int64(frame.increment))
+		f.moveWindow(int64(binary.BigEndian.Uint32(frame.payload) &^ reserved))
 	}
 	f.opened = true
 }
 
-// moveWindow counts what net/http now holds of the connection's bodies.
+// readAfterReset notes bytes that a Handler has read from a stream that has ended. net/http gave
+// their room back then, and does so again now, so the client may send that much more for good.
+func (f *frames) readAfterReset(bytes int) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.surplus += int64(bytes)
+}
+
 func (f *frames) moveWindow(by int64) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.window += by
+	f.count()
+}
+
+func (f *frames) moveReplies(by int64) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.replies = min(max(f.replies+by, 0), maxReplies)
+	f.count()
+}
+
+// count takes a seat for what net/http now holds of the connection's bodies and replies.
+func (f *frames) count() {
 	f.releaseUnread()
 	// A frame may claim more than the window, but net/http then keeps none of it.
-	held := receiveWindow - max(f.window, 0)
+	held := receiveWindow + f.surplus - max(f.window, 0) + f.replies*replyBytes
 	if held > SmallBody && !f.closed {
 		f.unread = f.conn.server.unread.Enter(f.conn.host, held, f.conn.drop)
 	}

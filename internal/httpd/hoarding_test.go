@@ -6,9 +6,11 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"runtime"
 	"slices"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -69,16 +71,22 @@ func TestTinyFieldsLeaveNoMemoryBehind(t *testing.T) {
 	}
 }
 
-// The kinds of frame in HTTP/2, and a flag.
-const (
-	settingsFrame, pingFrame = 4, 6
-
-	endHeaders = 4
-)
+// More kinds of frame in HTTP/2.
+const resetFrame, settingsFrame, pingFrame = 3, 4, 6
 
 func frame(kind, flags byte, stream int, payload string) string {
 	header := binary.BigEndian.AppendUint32(nil, uint32(len(payload))<<8|uint32(kind))
 	return string(binary.BigEndian.AppendUint32(append(header, flags), uint32(stream))) + payload
+}
+
+// literal is text with its length, as RFC 7541 writes that.
+func literal(text string) []byte {
+	const long = 127
+	length := []byte{byte(min(len(text), long))}
+	if len(text) >= long {
+		length = binary.AppendUvarint(length, uint64(len(text)-long))
+	}
+	return append(length, text...)
 }
 
 // opening returns the frame that opens the nth stream, with a body to follow.
@@ -86,7 +94,7 @@ func opening(n int, method, path string, more ...string) string {
 	var block strings.Builder
 	fields := append([]string{":method", method, ":scheme", "https", ":path", path}, more...)
 	for field := range slices.Chunk(fields, 2) {
-		fmt.Fprintf(&block, "\x00%c%s%c%s", len(field[0]), field[0], len(field[1]), field[1])
+		fmt.Fprintf(&block, "\x00%s%s", literal(field[0]), literal(field[1]))
 	}
 	return frame(headersFrame, endHeaders, 2*n+1, block.String())
 }
@@ -239,5 +247,140 @@ func TestTheKernelKeepsLittleForAClientThatReadsNothing(t *testing.T) {
 	<-stuck
 	if sent.Load() > 512<<10 { // Some of it is in the client's own buffer.
 		t.Errorf("it took %d bytes", sent.Load())
+	}
+}
+
+// net/http resets a stream whose head is malformed, and then still accepts lower numbers.
+func TestAMalformedStreamWithAHighNumberHidesNoLaterOnes(t *testing.T) {
+	p := serve(t, 0, func(http.ResponseWriter, *http.Request) {})
+	c := p.dialHTTP2()
+	c.send(opening(1<<29, "GET", "/", "Capital", "x"), opening(0, "GET", "/"))
+	c.await(headersFrame)
+	for n := range 100 {
+		c.send(opening(1+n, "GET", "/", "te", "x"))
+	}
+	if !c.ping() {
+		t.Fatal("the connection has ended")
+	}
+	if counted := p.Usage().Requests; counted < 100 {
+		t.Errorf("100 streams count as %d", counted)
+	}
+}
+
+// net/http makes a map of the names that a request promises for its trailer, before any Handler sees it.
+func TestPromisedTrailersHoldNoMemory(t *testing.T) {
+	var names []string
+	for n := range 2000 {
+		names = append(names, strconv.FormatInt(int64(n), 36))
+	}
+	promises := []string{"trailer", strings.Join(names, ",")}
+	for name, more := range map[string][]string{"net/http answers it": {"te", "x"}, "the handler does": nil} {
+		t.Run(name, func(t *testing.T) {
+			p := serve(t, 0, func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, "no") })
+			const streams = 100
+			before := heldBytes()
+			c := p.dialHTTP2()
+			for n := range streams {
+				c.Write([]byte(opening(n, "GET", "/", slices.Concat(promises, more)...)))
+			}
+			c.Write([]byte(frame(pingFrame, 0, 0, "12345678")))
+			c.await(pingFrame)
+			if each := (heldBytes() - before) / streams; each > 50<<10 {
+				t.Errorf("each holds %d bytes", each)
+			}
+		})
+	}
+}
+
+// net/http gives back the window of a body when its stream is reset, and again if the Handler then reads it.
+func TestABodyReadAfterItsResetBuysNoUncountedRoom(t *testing.T) {
+	const piece, pieces = 16 << 10, 60
+	read := make(chan struct{})
+	p := serve(t, 0, func(_ http.ResponseWriter, r *http.Request) {
+		<-r.Context().Done()
+		if r.URL.Path == "/late" {
+			<-read
+			io.Copy(io.Discard, r.Body)
+			read <- struct{}{}
+		}
+	})
+	c := p.dialHTTP2()
+	body := func(n int) string {
+		return strings.Repeat(frame(dataFrame, 0, 2*n+1, strings.Repeat("x", piece)), pieces)
+	}
+	const cancel = "\x00\x00\x00\x08"
+	c.send(opening(0, "POST", "/late"), body(0), frame(resetFrame, 0, 1, cancel))
+	c.ping()
+	read <- struct{}{}
+	<-read
+	c.ping()
+	c.send(opening(1, "POST", "/"), body(1))
+	if !c.ping() {
+		t.Fatal("the connection has ended")
+	}
+	if counted := p.unread.Held(); counted < piece*pieces {
+		t.Errorf("a body of %d bytes counts as %d", piece*pieces, counted)
+	}
+}
+
+func TestAHeadIsCheckedHoweverItIsFramed(t *testing.T) {
+	many := slices.Repeat([]string{"a", "b"}, maxFields)
+	for name, head := range map[string]struct {
+		fields []string
+		taken  bool
+	}{
+		"as many fields as allowed": {many, true},
+		"one more":                  {slices.Concat(many, []string{"a", "b"}), false},
+		"a trailer":                 {[]string{"trailer", "a"}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := serve(t, 0, func(http.ResponseWriter, *http.Request) {}).dialHTTP2()
+			block := opening(0, "GET", "/", head.fields...)[frameHeaderBytes:]
+			const padding, priority = "\x02", "\x00\x00\x00\x00\x10"
+			for stream := 1; stream <= 3; stream += 2 {
+				first := frame(headersFrame, padded|hasPriority, stream, padding+priority+block[:7]+"\x00\x00")
+				c.Write([]byte(first + frame(continuationFrame, endHeaders, stream, block[7:])))
+				if answered := c.await(headersFrame); answered != head.taken {
+					t.Fatalf("stream %d was answered: %v", stream, answered)
+				}
+			}
+		})
+	}
+}
+
+// net/http queues ten thousand replies of its own for a client that reads nothing.
+func TestRepliesThatWaitForAClientAreCounted(t *testing.T) {
+	for name, provocation := range map[string]string{
+		"pings":  frame(pingFrame, 0, 0, "12345678"),
+		"resets": frame(windowUpdateFrame, 0, 1, "\x00\x00\x00\x00"),
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := serve(t, 0, echo)
+			const strangers, replies = 8, 9000
+			provocations := []byte(strings.Repeat(provocation, replies))
+			before := heldBytes()
+			var all []net.Conn
+			for range strangers {
+				near, far := net.Pipe() // It has no buffer to take any reply.
+				defer near.Close()
+				p.accept(far)
+				c := tls.Client(near, &tls.Config{InsecureSkipVerify: true, NextProtos: []string{"h2"}})
+				io.WriteString(c, preface+frame(settingsFrame, 0, 0, ""))
+				if _, err := near.Read(make([]byte, 1)); err != nil { // The server's first write has begun.
+					t.Fatal(err)
+				}
+				if _, err := c.Write(provocations); err != nil {
+					t.Fatal(err)
+				}
+				all = append(all, near)
+			}
+			if each := (heldBytes() - before - p.unread.Held()) / strangers; each > 200<<10 {
+				t.Errorf("each holds %d bytes that are not counted", each)
+			}
+			for _, c := range all {
+				c.Close()
+			}
+			eventually(t, "the room to be given back", func() bool { return p.unread.Held() == 0 })
+		})
 	}
 }

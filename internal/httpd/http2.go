@@ -16,6 +16,7 @@ func (s *Server) newHTTP2() *http.Server {
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			from := r.Context().Value(connKey{}).(*conn)
 			from.frames.arrive()
+			r.Body = &countedBody{r.Body, from.frames, r.Context()}
 			s.serve(from, &countedWriter{w, from, r.Body}, r)
 		}),
 		ConnContext: func(_ context.Context, c net.Conn) context.Context { return c.(*frames).conn.ctx },
@@ -39,6 +40,21 @@ func (c *conn) giveToHTTP2() {
 	case <-c.server.closing.Done():
 		c.Close()
 	}
+}
+
+// A countedBody tells its connection what is read after its stream has ended.
+type countedBody struct {
+	io.ReadCloser
+	from   *frames
+	stream context.Context
+}
+
+func (b *countedBody) Read(into []byte) (int, error) {
+	n, err := b.ReadCloser.Read(into)
+	if b.stream.Err() != nil {
+		b.from.readAfterReset(n)
+	}
+	return n, err
 }
 
 // A countedWriter counts what it has been given until the client has taken it. An answer

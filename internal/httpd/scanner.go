@@ -2,26 +2,26 @@ package httpd
 
 import "encoding/binary"
 
-// A frameHead is what a frameScanner learns of one frame of HTTP/2.
-type frameHead struct {
-	kind   byte
-	length int
-	stream uint32
-	// increment is the whole payload of a WINDOW_UPDATE.
-	increment uint32
+// A scannedFrame is one frame of HTTP/2.
+type scannedFrame struct {
+	kind, flags byte
+	length      int
+	stream      uint32
+	// payload is empty for DATA, and lasts only until the next frame.
+	payload []byte
 }
 
-// incrementBytes is the length of a well-formed WINDOW_UPDATE.
-const incrementBytes = 4
+// reserved is the top bit of a stream's number, and of a window's increment.
+const reserved = 1 << 31
 
 // A frameScanner finds the frames in one direction of a connection, wherever its bytes are cut.
 type frameScanner struct {
-	skip int    // bytes until the next frame
-	head []byte // so far
+	skip  int    // bytes until the next frame
+	frame []byte // so far
 }
 
-// scan calls found for each frame whose head ends in data.
-func (s *frameScanner) scan(data []byte, found func(frameHead)) {
+// scan calls found for each frame that ends in data, and for DATA as soon as its header does.
+func (s *frameScanner) scan(data []byte, found func(scannedFrame)) {
 	for len(data) > 0 {
 		if s.skip > 0 {
 			skipped := min(s.skip, len(data))
@@ -29,32 +29,44 @@ func (s *frameScanner) scan(data []byte, found func(frameHead)) {
 			data = data[skipped:]
 			continue
 		}
-		s.head = append(s.head, data[0])
-		data = data[1:]
-		if frame, whole := parseHead(s.head); whole {
-			s.skip = frameHeaderBytes + frame.length - len(s.head)
-			s.head = s.head[:0]
-			found(frame)
+		taken := min(s.missing(), len(data))
+		s.frame = append(s.frame, data[:taken]...)
+		data = data[taken:]
+		if s.missing() == 0 {
+			found(s.finish())
 		}
 	}
 }
 
-// parseHead reads three bytes of length, a kind, some flags, and 31 bits that name a stream.
-func parseHead(head []byte) (frame frameHead, whole bool) {
-	const reserved = 1 << 31
-	if len(head) < frameHeaderBytes {
-		return frameHead{}, false
+func (s *frameScanner) missing() int {
+	if len(s.frame) < frameHeaderBytes {
+		return frameHeaderBytes - len(s.frame)
 	}
-	frame = frameHead{
-		kind:   head[3],
-		length: int(binary.BigEndian.Uint32(head) >> 8),
-		stream: binary.BigEndian.Uint32(head[5:]) &^ reserved,
+	frame := parseFrame(s.frame)
+	if frame.kind == dataFrame {
+		return 0
 	}
-	if frame.kind == windowUpdateFrame && frame.length == incrementBytes {
-		if len(head) < frameHeaderBytes+incrementBytes {
-			return frameHead{}, false
-		}
-		frame.increment = binary.BigEndian.Uint32(head[frameHeaderBytes:]) &^ reserved
+	return frame.length - len(frame.payload)
+}
+
+func (s *frameScanner) finish() scannedFrame {
+	const worthKeeping = 1 << 10 // by a connection that may now fall idle
+	frame := parseFrame(s.frame)
+	s.skip = frame.length - len(frame.payload)
+	s.frame = s.frame[:0]
+	if cap(s.frame) > worthKeeping {
+		s.frame = nil
 	}
-	return frame, true
+	return frame
+}
+
+// parseFrame reads three bytes of length, a kind, some flags, and 31 bits that name a stream.
+func parseFrame(frame []byte) scannedFrame {
+	return scannedFrame{
+		length:  int(binary.BigEndian.Uint32(frame) >> 8),
+		kind:    frame[3],
+		flags:   frame[4],
+		stream:  binary.BigEndian.Uint32(frame[5:]) &^ reserved,
+		payload: frame[frameHeaderBytes:],
+	}
 }
