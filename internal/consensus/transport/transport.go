@@ -16,6 +16,8 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"kestrelsound.coop/islandline/internal/lobby"
 )
 
 const (
@@ -23,7 +25,7 @@ const (
 	setupTimeout = 2 * time.Second
 	// maxHelloBytes leaves room to see that a hello is of another version.
 	maxHelloBytes = 1 << 10
-	// maxStrangers bounds the connections that have yet to say who they are.
+	// maxStrangers bounds the connections that have yet to say who they are. The host with most gives way.
 	maxStrangers = 256
 )
 
@@ -93,7 +95,7 @@ func (t *Transport) Close() {
 }
 
 func (t *Transport) accept() {
-	strangers := make(chan struct{}, maxStrangers)
+	strangers := lobby.New[lobby.Host](maxStrangers, maxStrangers)
 	for {
 		raw, err := t.config.Listener.Accept()
 		if errors.Is(err, net.ErrClosed) || err != nil && !t.pause(100*time.Millisecond, nil) {
@@ -101,12 +103,8 @@ func (t *Transport) accept() {
 		} else if err != nil {
 			continue
 		}
-		select {
-		case strangers <- struct{}{}:
-			t.running.Go(func() { t.serve(raw, func() { <-strangers }) })
-		default:
-			raw.Close()
-		}
+		seat := strangers.Enter(lobby.HostOf(raw), 1, func() { raw.Close() })
+		t.running.Go(func() { t.serve(raw, func() { strangers.Leave(seat) }) })
 	}
 }
 
