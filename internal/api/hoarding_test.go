@@ -9,10 +9,13 @@ import (
 	"regexp"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/httpd"
 	"kestrelsound.coop/islandline/internal/node/nodetest"
 	"kestrelsound.coop/islandline/order"
 )
@@ -115,25 +118,39 @@ func TestAHostWithManyConnectionsCannotEvictAnotherHostsBusiest(t *testing.T) {
 	r := start(t)
 	const each = 128 // So many connections, with so many requests each, fill the node.
 	market := r.hoarder(1)
+	var dials atomic.Int64
+	market.transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		dials.Add(1)
+		return new(net.Dialer).DialContext(ctx, network, address)
+	}
+	began := time.Now()
 	first := must(market.get("/healthz", r.Member(alice)))(t)
 	for range 2 * each {
 		must(market.get("/healthz", r.Member(alice)))(t)
 	}
 	var opening sync.WaitGroup
-	for range each {
+	for n := range each {
 		stranger := r.hoarder(1)
 		stranger.transport.DialContext = (&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 99)}}).DialContext
 		request := must(http.NewRequestWithContext(t.Context(), "GET", "https://"+r.client.Nodes()[0]+"/healthz", nil))(t)
 		opening.Go(func() {
 			for range each {
 				stranger.transport.RoundTrip(request) // Some are evicted.
+				if n == 0 {
+					market.get("/healthz", r.Member(alice)) // However long this takes, it is never idle.
+				}
 			}
 		})
 	}
 	opening.Wait()
 	r.stillServes()
-	if _, err := io.ReadAll(first.Body); err != nil {
-		t.Errorf("the market's connection was dropped: %v", err)
+	// An answer that waits too long is reset by itself, which leaves its connection open.
+	if _, err := io.ReadAll(first.Body); err != nil && time.Since(began) < httpd.Stall {
+		t.Errorf("the market's answer was dropped: %v", err)
+	}
+	must(market.get("/healthz", r.Member(alice)))(t)
+	if dials.Load() != 1 {
+		t.Error("the market's connection was dropped")
 	}
 }
 

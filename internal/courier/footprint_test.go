@@ -6,6 +6,8 @@ import (
 	"regexp"
 	"strconv"
 	"testing"
+
+	"kestrelsound.coop/islandline/internal/node/nodetest"
 )
 
 // runbookBytes returns a figure from the runbook's table for sizing a disk.
@@ -23,7 +25,7 @@ func runbookBytes(t *testing.T, row string) int64 {
 
 // storedBytes counts each row and each page of history once, with none of Pebble's garbage.
 func (i *island) storedBytes(t *testing.T) int64 {
-	check(t, i.Nodes[1].CatchUp(t.Context()))
+	nodetest.CatchUp(t, i.Nodes[1])
 	snapshot, err := i.Nodes[1].Store.Snapshot()
 	check(t, err)
 	defer snapshot.Close()

@@ -45,9 +45,7 @@ func longPayroll(last charter.AccountID) order.PayMany {
 // offer gives orders to one node that is up to date, once.
 func offer(t *testing.T, n *node.Node, orders ...*order.Signed) []node.Answer {
 	t.Helper()
-	if err := n.CatchUp(nodetest.Patience(t)); err != nil {
-		t.Fatal(err)
-	}
+	nodetest.CatchUp(t, n)
 	return n.Submit(nodetest.Patience(t), orders...)
 }
 
@@ -84,8 +82,9 @@ func TestAHeavyWriterWaitsAtEveryNodeUntilARegistrarRaisesItsBudget(t *testing.T
 
 	region.Do(charter.Treasury, order.SetBudget{Account: 1, Times: 20}, region.Network.Regions[1].Registrars[0])
 	for _, n := range region.Nodes {
-		if err := n.CatchUp(nodetest.Patience(t)); err != nil || warns(n, "over_budget", address) {
-			t.Errorf("after the raise: %v, %v", err, n.Status().Alarms)
+		nodetest.CatchUp(t, n)
+		if warns(n, "over_budget", address) {
+			t.Errorf("after the raise: %v", n.Status().Alarms)
 		}
 	}
 	mustPass(t, region, "the payment that waited", next)

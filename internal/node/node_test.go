@@ -270,9 +270,7 @@ func carry(t *testing.T, from, to *nodetest.Region, kind certificate.Kind) ledge
 func cut(t *testing.T, from, to *nodetest.Region, kind certificate.Kind) []byte {
 	t.Helper()
 	ctx, source := nodetest.Patience(t), from.Any()
-	if err := source.CatchUp(ctx); err != nil {
-		t.Fatal(err)
-	}
+	nodetest.CatchUp(t, source)
 	checkpoints, err := source.Certify(ctx, certificate.Stream{Source: from.ID, Destination: to.ID, Kind: kind})
 	if err != nil {
 		t.Fatal(err)

@@ -199,6 +199,13 @@ func Patience(t testing.TB) context.Context {
 	return ctx
 }
 
+// CatchUp waits until a node holds all that any had answered. Node.CatchUp gives up within
+// seconds, and at once if the node is far behind, as on a busy machine it may be.
+func CatchUp(t testing.TB, n *node.Node) {
+	t.Helper()
+	Eventually(t, "the node to catch up", func(ctx context.Context) bool { return n.CatchUp(ctx) == nil })
+}
+
 // Eventually waits for a condition, and fails the test if it never holds.
 func Eventually(t testing.TB, what string, holds func(context.Context) bool) {
 	t.Helper()
