@@ -273,3 +273,78 @@ func TestRotInTheLastRecordsOfTwoLogsLosesNoPayment(t *testing.T) {
 		}
 	}
 }
+
+// Two nodes take the word, and are at once cut off. The fifth is mended, and trade goes on without them.
+func TestAnExcuseDoesNotCoverDisksThatGoBackAfterIt(t *testing.T) {
+	r := newRegion(t, 1, withRunDir)
+	mended, a, b, c, d := r.settle()
+	oldA, oldB := a.image(), b.image()
+	mended.kill()
+	c.cutPower()
+	d.cutPower()
+	startEach(c, d)
+	r.run(5000)
+	if r.excuse(mended) != 4 {
+		t.Fatalf("the story has gone astray:\n%s", r)
+	}
+	r.isolate(c, d)
+	mended.start()
+	mended.commit("paid")
+
+	for _, n := range []*member{mended, a, b} {
+		n.cutPower()
+	}
+	a.swapDisk(oldA)
+	b.swapDisk(oldB)
+	r.run(100)
+	r.heal()
+	r.tamper = func(from NodeID, m *Message) bool { return m.raft.GetType() != pb.MsgPreVote || from == c.id }
+	startEach(a, b)
+	r.stalls(a, b, c, d)
+	r.tamper = nil
+	mended.start()
+	if c.commit("later"); !c.has("paid") {
+		t.Fatal("a committed line was lost")
+	}
+}
+
+func asksForAVouch(nodes ...*member) bool {
+	return slices.ContainsFunc(nodes, func(n *member) bool { return n.core != nil && n.core.Status().CanVouch })
+}
+
+func TestNobodyAsksForAVouchOnceTheFifthIsBackOrExcused(t *testing.T) {
+	for name, end := range map[string]func(fifth *member){
+		"it is back":    (*member).start,
+		"it is excused": func(fifth *member) { fifth.excuse(fifth) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRegion(t, 1)
+			fifth, a, b, c, d := r.settle()
+			r.cutAllPower()
+			startEach(a, b, c, d)
+			r.stalls(a, b, c, d)
+			end(fifth)
+			r.await("the four to be ready", func() bool { return ready(a, b, c, d) || asksForAVouch(r.nodes[1:]...) })
+			if !ready(a, b, c, d) {
+				t.Fatalf("a vouch is asked for:\n%s", r)
+			}
+		})
+	}
+}
+
+func TestFourGoOnWithoutTheFifthThoughOneOfTheirLedgersHasRotted(t *testing.T) {
+	r := newRegion(t, 1, withShortLog)
+	dead, rotten, b, c, d := r.settle()
+	dead.commitPayments(90)
+	r.run(500)
+	r.cutAllPower()
+	rotten.loseMachine()
+	startEach(rotten, b, c, d)
+	r.stalls(rotten, b, c, d)
+	if asksForAVouch(b, c, d) || r.excuse(dead) == 0 {
+		t.Fatalf("a vouch is asked for, or the excuse is refused:\n%s", r)
+	}
+	if rotten.commit("later"); !rotten.has("payment 89") {
+		t.Fatal("a committed line was lost")
+	}
+}
