@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	pb "go.etcd.io/raft/v3/raftpb"
 
 	"kestrelsound.coop/islandline/internal/knownbug"
 )
@@ -55,4 +56,46 @@ func TestAResumedSnapshotLosesNoPaymentThoughNobodyHeardItsLaterWrites(t *testin
 		return
 	}
 	resumeSnapshot(t, withMarkDir, func(*member) {})
+}
+
+// An operator mounts a copy by mistake, tries it a few times, and then puts the right disk back.
+func TestWhatANodeWroteWhileItWasLostIsNotHeldAgainstItsRightDisk(t *testing.T) {
+	r := newRegion(t, 1, withMarkDir)
+	leader, a, n, _, _ := r.settle()
+	copied := n.image()
+	leader.commit("paid")
+	r.run(100)
+	r.cutAllPower()
+	right := n.image()
+	n.swapDisk(copied)
+	startEach(leader, a)
+	for range 10 {
+		n.kill()
+		n.start()
+		r.run(200)
+	}
+	if n.core.self.standing != Lost {
+		t.Fatalf("the story has gone astray:\n%s", r)
+	}
+	n.swapDisk(right)
+	n.start()
+	n.commit("later")
+}
+
+func TestAnOldDiskIsNotCalledCleanUntilThatWouldOutlastACrash(t *testing.T) {
+	r := newRegion(t, 1)
+	leader, n, _, _, _ := r.settle()
+	old := n.image()
+	leader.commitPayments(50)
+	r.run(2000)
+	n.swapDisk(old)
+	n.start()
+	r.await("it to be called clean", func() bool { return n.core.Status().Standing == Clean })
+	n.cutPower()
+	r.tamper = func(_ NodeID, m *Message) bool { return m.raft.GetType() != pb.MsgApp }
+	n.start()
+	r.run(2000)
+	if err := n.vouch(); err != nil {
+		t.Fatalf("its disk is current, and a vouch is refused: %v", err)
+	}
 }
