@@ -201,7 +201,8 @@ func (s *session) receipted(span cargo.Span, result cargo.Delivery) {
 		}
 		return
 	}
-	if passing := result.Halted+result.Early+result.OverQuota+result.TooNew > 0; handedOver && !passing {
+	// A newer format is no passing trouble: one key can label such junk, and it would keep the true parcel out.
+	if passing := result.Halted+result.Early+result.OverQuota > 0; handedOver && !passing {
 		s.hold.drop(span) // Only its source can seal it afresh.
 	}
 	if !s.setbacks[stream].until.After(now) {

@@ -1,0 +1,84 @@
+package courier
+
+import (
+	"bytes"
+	"context"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"kestrelsound.coop/islandline/cargo"
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/certificate/certificatetest"
+	"kestrelsound.coop/islandline/charter/chartertest"
+	"kestrelsound.coop/islandline/internal/knownbug"
+	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/node/nodetest"
+)
+
+func TestOneNodesKeyCannotKeepItsRegionsCargoOffARelay(t *testing.T) {
+	if knownbug.StillFails(t, "one-key-keeps-true-cargo-off-a-relay", `the true parcel is not held`) {
+		return
+	}
+	network := chartertest.New("junk", 3)
+	source := certificatetest.NewSource(network, 1, 3, certificate.Exports)
+	source.Export(certificate.Export{Payer: 1, Payee: 2, Amount: 5})
+	frame, err := cargo.Seal(network.Charter, 2, network.Regions[1].Nodes[2], source.Slice(0, 1))
+	check(t, err)
+	genuine, err := cargo.Parse(frame)
+	check(t, err)
+
+	// Node 1 labels the junk. A relay cannot see what is in it.
+	for name, junk := range map[string]certificate.Interval{
+		"fills the quota":    {First: 1, End: 9},
+		"has the same range": {First: 0, End: 1},
+	} {
+		hold, err := OpenHold(vfs.NewMem(), "hold", 8*blockBytes)
+		check(t, err)
+		for index := junk.First; index < junk.End; index++ {
+			hold.Keep(network.Charter, 2, parcelOf(t, network, 1, certificate.Exports, index))
+		}
+		hold.Keep(network.Charter, 2, genuine)
+		held := false
+		for _, parcel := range hold.parcels[source.Stream] {
+			held = held || bytes.Equal(hold.read(parcel), frame)
+		}
+		if !held {
+			t.Errorf("beside junk that %s, the true parcel is not held", name)
+		}
+	}
+}
+
+// A dubiousNode takes one slice for a format to come. That is judged before any signature
+// of the slice, so whoever can label a parcel can make one.
+type dubiousNode struct {
+	Node
+	tooNew []byte
+}
+
+func (n dubiousNode) Import(ctx context.Context, slice []byte) (ledger.Counts, error) {
+	if bytes.Equal(slice, n.tooNew) {
+		return ledger.Counts{}, certificate.ErrNewerFormat
+	}
+	return n.Node.Import(ctx, slice)
+}
+
+func TestAParcelOfAFormatToComeDoesNotKeepTrueCargoOffARelay(t *testing.T) {
+	t.Parallel()
+	islands := archipelago(t, 3, 3, Config{RelayAfter: 200 * time.Millisecond})
+	west, middle, east := islands[0], islands[1], islands[2]
+	junk := parcelOf(t, west.Network, west.ID, certificate.Exports, 0)
+	slice, err := junk.Parcel.Open(east.Configs[1].Keys.CargoSecrets())
+	check(t, err)
+	east.reopenCouriers(func(n Node) Node { return dubiousNode{n, slice} })
+	for _, relay := range middle.couriers {
+		relay.hold.store(junk)
+	}
+	window(true, middle, east)
+	nodetest.Eventually(t, "the junk to be turned away", func(context.Context) bool { return east.taken().TooNew > 0 })
+
+	west.export(east.ID, 1, noMemo)
+	window(true, west, middle)
+	east.awaitBalance(purse + 1)
+}
