@@ -32,3 +32,14 @@ and `vouchleaver.txtar`. The fix for a stream that was given up on now has a tes
 | The planted bugs that replace `recovery-old-log-put-back` | Both are caught, and guard what can now go wrong |
 | The ports of the long copies | As strict, and they demand a single copy. A donor that is slowed by lending is not played, since the leader is now asked last |
 | The port of two full disks beside a laggard | As strict in consensus, but no longer played on whole nodes |
+
+## A second reading, of this review's own fixes
+
+Another reader, who wrote none of them, attacked these by reading, and proved no fault.
+
+- **`LacksHiddenCommit`** never turns away a candidate that has every committed entry, since both of its bounds err low. What it knows outlasts a restart, but not the
+  first entries that a leader sends. From then on the node has only its floor.
+- **`isWhole`** is right for a log whose entries are only hidden, which is whole, and for one that has begun to be rewritten, whose floor is on the disk.
+- **`awaitedUntil`** keeps the log for at most ten seconds of silence, and only for a stalled peer, so a dead one cannot fill a disk.
+- **`noteUnreadable`** opens the log only if the place of the next record can be read and holds none. It would take a second fault, silent and at that very place, to hide a record.
+  A torn last record beside a bad sector in unused room still keeps the node down, which is the safe side.

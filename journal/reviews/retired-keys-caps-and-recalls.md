@@ -34,3 +34,18 @@ A recall that more than 64 loads have overtaken sends nothing, and its owner mus
 
 The operator's key, `rotation.txtar`, `resealed.txtar` and the caller's rule for resting control were each seen to fail without their fixes.
 The first test of account numbers failed only because its books dropped the new counter. With that row kept, the registrar stops at two million and it passes.
+
+## A second reading, of this review's own fixes
+
+Another reader, who wrote none of them, attacked these by reading, and proved no fault.
+
+- **`rotationsToState`** is sound. A rotation is left out only once the peer has signed for every index before the next, and a new generation clears the list.
+- **`frozenReturn`** sends nothing twice. One suspicion was not tried: if a cure repeats an honoured recall during a freeze, and the way is halted at the thaw,
+  `lastRecall` stays set and the next repeat is ignored. The money would stay in the purse until its owner asks again.
+- **The audit of recalls** gave no false alarm in any order of loads, recalls and freezes that was worked through. It is not quite exact: after a stranded recall has met a freeze,
+  it passes one homecoming of any amount up to what was stranded. That money can go only to its owner.
+- **`noteControl`** forgets all that a source's exports wait for when one forgery is refused, a true cancel included. That takes three retired keys, and gives only
+  what any courier has: the choice of whether a cancel beats its export.
+- **The store's cost of waiting exports** is as strict. No bound of cost changed, it still builds 65,536 runs, and it demands ten more imports than before.
+
+The parcel of a format to come is [now dropped](../bugs/a-parcel-of-a-format-to-come-jammed-a-relay.md).
