@@ -11,16 +11,19 @@ import (
 	"log"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"testing"
 	"time"
 
+	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/charter/chartertest"
 	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/knownbug"
 )
 
 const day = 24 * time.Hour
 
-// certify returns an authority and a certificate that it signed for 825 days.
+// certify returns an authority and a certificate that it signed for node 1, for 825 days.
 func certify(t *testing.T, hostname string, from time.Time) (authority string, signed tls.Certificate) {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	if err != nil {
@@ -28,7 +31,7 @@ func certify(t *testing.T, hostname string, from time.Time) (authority string, s
 	}
 	root := &x509.Certificate{NotBefore: from, NotAfter: from.AddDate(50, 0, 0), IsCA: true, BasicConstraintsValid: true}
 	root.Subject.CommonName = "authority"
-	leaf := &x509.Certificate{NotBefore: from, NotAfter: from.Add(825 * day), DNSNames: []string{hostname}}
+	leaf := &x509.Certificate{NotBefore: from, NotAfter: from.Add(825 * day), DNSNames: []string{hostname, "node1." + hostname}}
 	sign := func(template *x509.Certificate) []byte {
 		encoded, err := x509.CreateCertificate(rand.Reader, template, root, key.Public(), key)
 		if err != nil {
@@ -63,20 +66,48 @@ func TestAWrongClockHereStopsNoHandshakeAndExcusesNoImpostor(t *testing.T) {
 		}
 		network.Authority = authority
 		network.Regions[0].Hostname = "skerry.test"
-
-		node := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, "{}") }))
-		node.TLS = &tls.Config{Certificates: []tls.Certificate{certificate}}
-		node.Config.ErrorLog = log.New(io.Discard, "", 0)
-		node.EnableHTTP2 = true
-		node.StartTLS()
-		region, err := client.New(client.Config{Charter: network, Region: 1, Nodes: []string{node.URL}})
-		if err != nil {
-			t.Fatal(err)
-		}
-		if err := region.As(payer).Once().Vouch(t.Context()); (err == nil) != c.trusted {
+		if err := callNode(t, network, certificate); (err == nil) != c.trusted {
 			t.Errorf("%s: %v", name, err)
 		}
-		region.Close()
-		node.Close()
+	}
+}
+
+// callNode has a client of region 1 call whoever holds a certificate.
+func callNode(t *testing.T, network *charter.Charter, certificate tls.Certificate) error {
+	node := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, "{}") }))
+	node.TLS = &tls.Config{Certificates: []tls.Certificate{certificate}}
+	node.Config.ErrorLog = log.New(io.Discard, "", 0)
+	node.EnableHTTP2 = true
+	node.StartTLS()
+	defer node.Close()
+	region, err := client.New(client.Config{Charter: network, Region: 1, Nodes: []string{node.URL}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer region.Close()
+	return region.As(payer).Once().Vouch(t.Context())
+}
+
+func TestAReplacedNodesCertificateIsNotTrusted(t *testing.T) {
+	for name, age := range map[string]time.Duration{"in date": day, "lapsed a year ago": (825 + 365) * day} {
+		t.Run(name, func(t *testing.T) {
+			if knownbug.StillFails(t, "a-stolen-api-key-outlives-its-node", `the client trusts the stolen machine`) {
+				return
+			}
+			network := chartertest.New("trust", 1)
+			authority, stolen := certify(t, "skerry.test", time.Now().Add(-age))
+			network.Charter.Authority = authority
+			network.Charter.Regions[0].Hostname = "skerry.test"
+			entry := *network.Charter.Region(1)
+			entry.Nodes = append(slices.Clone(entry.Nodes[1:]), network.NodeKeys("successor", 0).Public(6))
+			entry.Generation++
+			cured, err := network.Charter.Preview(network.Charter.Next(charter.Amendment{Region: &entry}))
+			if err != nil {
+				t.Fatal(err)
+			}
+			if callNode(t, cured, stolen) == nil {
+				t.Error("the client trusts the stolen machine, though its charter has replaced it")
+			}
+		})
 	}
 }

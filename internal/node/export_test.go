@@ -44,3 +44,11 @@ func (n *Node) Recognises(key charter.Key) bool {
 func (n *Node) ProposeAnything(ctx context.Context, proposal []byte) (any, error) {
 	return n.runner.Propose(ctx, proposal, consensus.Urgent)
 }
+
+func (n *Node) MendStore(ctx context.Context) { n.mendStore(ctx) }
+
+// HasScrubbedSince reports whether the node has found its store sound, or damaged. If not, it begins to look.
+func (n *Node) HasScrubbedSince(since time.Time) bool {
+	h := n.health(time.Since(since))
+	return h.Scrubbed || h.Damaged
+}
