@@ -31,3 +31,15 @@ func TestWhatTheFirstVersionWroteIsRefusedAsOlder(t *testing.T) {
 		t.Errorf("%d frames and %+v", len(frames), skipped)
 	}
 }
+
+// Requests for top-ups and statements have gained fields since, so these could pass for damage or for forgeries.
+func TestWhatTheSecondVersionWroteIsRefusedAsOlder(t *testing.T) {
+	controls := must(os.ReadFile("testdata/v2/controls"))
+	if _, err := certificate.Verify(islands.Charter, controls); !errors.Is(err, certificate.ErrOlderFormat) {
+		t.Errorf("control records: %v", err)
+	}
+	statement := must(os.ReadFile("testdata/v2/statement"))
+	if _, err := certificate.OpenNotice(islands.Charter, statement); !errors.Is(err, certificate.ErrOlderFormat) {
+		t.Errorf("statement: %v", err)
+	}
+}

@@ -11,7 +11,7 @@ import (
 
 // Whatever travels begins with a letter for what it is, and its format's version.
 const (
-	version          = 2
+	version          = 3
 	statementVersion = 3
 
 	sliceTag        = 'S'
