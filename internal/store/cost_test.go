@@ -33,6 +33,8 @@ var attacks = map[string]func(*victim){
 	"exports wait one by one":         waitOneByOne,
 	"cancels hop between slices":      cancelBetweenSlices,
 	"outcomes on a long pending list": settleALongList,
+	"outcomes that name purses":       namePurses,
+	"restatements that end and end":   endRestatements,
 	"statements with many gaps":       stateManyGaps,
 	"a restart with every peer":       restartEveryPeer,
 }
@@ -56,7 +58,8 @@ func TestNoEntryCostsMuchMoreThanItsSizeWhateverCameBefore(t *testing.T) {
 			t.Errorf("no attack gives an order of kind %s", name)
 		}
 		_, err := certificate.ParseControl([]byte{byte(tag)})
-		if !strings.Contains(err.Error(), "no control record") && !seen.controls[tag] {
+		unknown := err != nil && strings.Contains(err.Error(), "no control record")
+		if !unknown && !seen.controls[tag] {
 			t.Errorf("no attack sends a control record with the tag %d", tag)
 		}
 	}
@@ -243,6 +246,43 @@ func cancelBetweenSlices(v *victim) {
 		v.asTrustees(order.SetCap{Source: abroad})
 		v.release()
 	})
+}
+
+// namePurses has each export pay another purse, in both directions.
+func namePurses(v *victim) {
+	const exports = 8 * certificate.MaxJudged
+	v.export(abroad, exports)
+	var outcomes, changes []certificate.Control
+	var purses []certificate.PurseNumber
+	for account := range charter.AccountID(certificate.MaxJudged) {
+		purses = append(purses, certificate.PurseNumber{Account: account + 1, Home: charter.Address{Region: home, Account: account + 1}})
+		changes = append(changes, certificate.VisitorChange{Home: account + 1})
+	}
+	for first := uint64(0); first < exports; first += certificate.MaxJudged {
+		runs := []certificate.Run{{First: first, Count: certificate.MaxJudged}}
+		outcomes = append(outcomes, certificate.Outcome{Judged: v.head(abroad, exports), Runs: runs, Purses: purses})
+	}
+	v.allow(costOfAStep, func() {
+		v.sendControls(abroad, outcomes...)
+		v.sendControls(abroad, changes...)
+	})
+	var payments []certificate.Export
+	v.query(func(now ledger.View) {
+		pending, _ := now.PendingTotal(mallory)
+		v.want("pending exports", int(pending), 0)
+		for _, purse := range purses {
+			id, _ := now.Visitor(charter.Address{Region: abroad, Account: purse.Account})
+			payments = append(payments, certificate.Export{Payee: id, Amount: 1})
+		}
+	})
+	v.allow(costOfAStep, func() {
+		v.want("payments credited", v.sendExports(abroad, slices.Repeat(payments, 8)...).Credited, exports)
+	})
+}
+
+func endRestatements(v *victim) {
+	ends := slices.Repeat([]certificate.Control{certificate.AllRestated{}}, certificate.MaxRecords)
+	v.allow(costOfAStep, func() { v.sendControls(abroad, ends...) })
 }
 
 func settleALongList(v *victim) {
