@@ -447,3 +447,39 @@ func TestALeaverThatHasOnlyJustDiedIsNotTakenForALivingOne(t *testing.T) {
 	dying.retired = true
 	prompt.awaitVoteOf(dying)
 }
+
+// The successor is ready for a moment, and then away for a minute. The living leaver is restarting when it returns.
+func TestALeaderWaitsAfreshForLeaversWhenASuccessorComesBack(t *testing.T) {
+	r, living, dead, _ := overlappingReplacements(t)
+	if r.leader() == living {
+		living.step(func(c *Core) { c.HandOver() })
+		r.run(2000)
+	}
+	leader, seven := r.leader(), r.nodes[7]
+	seven.start()
+	r.await("the leader to begin choosing", func() bool { return leader.core.leading.choosingSince != 0 })
+	seven.kill()
+	r.run(60_000)
+	living.kill()
+	seven.start()
+	r.run(5000)
+	living.start()
+	seven.awaitVoteOf(dead)
+}
+
+func TestTheFirstOfThreeSuccessorsTakesTheDeadLeaversVote(t *testing.T) {
+	for _, order := range [][]int{{6, 7, 8}, {6, 8, 7}, {7, 6, 8}, {7, 8, 6}, {8, 6, 7}, {8, 7, 6}} {
+		t.Run(fmt.Sprint(order), func(t *testing.T) {
+			r, _, dead, _ := overlappingReplacements(t)
+			r.addNode()
+			r.nodes[1].commit("[1,2,8,7,6]")
+			for _, id := range order {
+				r.nodes[id].start()
+				r.nodes[id].awaitVoteOf(dead)
+			}
+			r.await("the wanted voters", func() bool {
+				return slices.Equal(r.nodes[1].core.Status().Voters, []NodeID{1, 2, 6, 7, 8})
+			})
+		})
+	}
+}

@@ -99,3 +99,25 @@ func TestAnOldDiskIsNotCalledCleanUntilThatWouldOutlastACrash(t *testing.T) {
 		t.Fatalf("its disk is current, and a vouch is refused: %v", err)
 	}
 }
+
+// With two nodes down, the run without a mark is welcomed by only two others, on a true vouch.
+func TestADiskThatComesBackWithItsMarkLosesNoPaymentMadeOnAVouch(t *testing.T) {
+	if knownbug.StillFails(t, "a-stale-mark-outlives-a-vouch", `read 0 lines after 1 were applied|where another applied`) {
+		return
+	}
+	r := newRegion(t, 1, withMarkDir)
+	leader, a, n, b, c := r.settle()
+	for _, stopped := range []*member{b, c, n} {
+		stopped.kill()
+	}
+	old := n.image()
+	n.startWithout(&r.disk.MarkDir)
+	r.check(n.vouch())
+	n.commit("paid")
+
+	leader.kill()
+	a.kill()
+	n.swapDisk(old)
+	startEach(n, b, c)
+	r.stalls(n, b, c)
+}

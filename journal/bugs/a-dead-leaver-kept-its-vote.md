@@ -2,7 +2,7 @@
 
 - Kind: crash or hang
 - State: fixed
-- Test: `consensus.TestTheSuccessorOfALivingNodeTakesTheVoteOfADeadOne`, `consensus.TestALeaverThatHasOnlyJustDiedIsNotTakenForALivingOne`, `consensus.TestASuccessorTakesTheVoteOfAnotherLeaverThatHasOnlyJustDied`, `sim.TestEveryPromiseHoldsOnFixedAndFreshSeeds`
+- Test: `consensus.TestTheSuccessorOfALivingNodeTakesTheVoteOfADeadOne`, `consensus.TestALeaverThatHasOnlyJustDiedIsNotTakenForALivingOne`, `consensus.TestASuccessorTakesTheVoteOfAnotherLeaverThatHasOnlyJustDied`, `consensus.TestALeaderWaitsAfreshForLeaversWhenASuccessorComesBack`, `consensus.TestTheFirstOfThreeSuccessorsTakesTheDeadLeaversVote`, `sim.TestEveryPromiseHoldsOnFixedAndFreshSeeds`
 
 ## How it showed
 
@@ -22,6 +22,8 @@ either has just died, and up to ten if both are silent, in case one is restartin
 
 The simulation now replaces a dead node and a living one together, lets either successor come first, and fails if the dead one keeps its vote.
 That caught our first cure, which waited only if a leaver was silent already, and so missed one that had died a second before.
+
+An independent review found that the wait ran on while a successor was away, so that none was left when it returned. It now begins again.
 
 ## What it cost
 

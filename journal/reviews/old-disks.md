@@ -1,0 +1,32 @@
+# Review: old disks, marks, two histories and leavers
+
+By an independent auditor of disks, who wrote none of these fixes.
+
+## What was attacked, and held
+- The quorum of three clean nodes or all five, with a lost node as the fifth, as voter and as leader, and beside a rotten one. By reading, and by the storms on fresh seeds.
+- A storm in which an absent node is excused whenever the others ask, beside one old or empty disk: 700 seeds lost nothing.
+- The comparison of histories. No storm and no simulated seed raised it falsely. By reading it can shut out a deposed leader for the rest of its term,
+  if a snapshot ends at an entry that a later leader committed over that one's. That was not seen, and would cost only a passing alarm.
+- Three overlapping replacements, in every order of arrival. That is now a test.
+- A disk copied before its welcome can be vouched for. So can one copied later in the same run, and no log contradicts either.
+
+## What was found
+- [An excuse outlived its occasion](../bugs/an-excuse-outlived-its-occasion.md). Fixed.
+- [A current disk was taken for an old one](../bugs/a-current-disk-was-taken-for-an-old-one.md), in two ways. Fixed.
+- [Status asked for a vouch too soon](../bugs/status-asked-for-a-vouch-too-soon.md), and refused an excuse beside a rotten ledger. Fixed.
+- [The wait for a restarting leaver](../bugs/a-dead-leaver-kept-its-vote.md) could be used up beforehand. Fixed.
+- [The simulation backed up a rotten node](../bugs/simulation-backed-up-a-rotten-node.md). Fixed.
+- [A stale mark outlives a vouch](../bugs/a-stale-mark-outlives-a-vouch.md). Open.
+- With a tenth of all messages lost, five restarted nodes took 14 terms and a minute to elect a leader, in storm seed 1000497. An election among them needs
+  every reply, and none is asked for twice. That is the recorded cost of the quorum, and was left as it is.
+
+## The tests that the fixes changed
+- The ports of "any four" are as strict. `...DoNotAddUpOverTime`, `...MayHaveBootedDuringAnElection...` and `...StalledByANewBoot...` were each seen to fail
+  with the rule that they guard taken out. So were the test of rejections and that of the ring of marks.
+- The random storms are stricter: two disks may be old. The test of time now vouches for four nodes, which bears on nothing that it checks.
+- The drill's blackout demands that four say whom they wait for, and go on with the fifth or an excuse. It does not itself try a payment while they wait;
+  `excuse.txtar` and the tests of consensus do.
+- `spares` and `doubt` are stricter. `newhome` follows a reworded warning. `blackout` lost only what the cached mark could not do, and now expects a node
+  to start without an unmounted device, which it must leave empty.
+- The tests of the cached mark, and the simulation's two orderly stops, went with the cache. An orderly stop now writes nothing that a power cut does not.
+- The simulation is right not to count a lost node's writes as promises: no quorum rests on what such a node remembers.
