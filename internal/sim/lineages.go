@@ -85,6 +85,7 @@ func (m *member) rejoin() {
 	pin, _ := config.ReadPin()
 	if pin.Lineage != m.witness.lineage {
 		pin = consensus.Pin{Lineage: m.witness.lineage}
+		pin.Founding.Share = m.storedShare // Rejoin reads it from the store.
 	}
 	m.must(config.WritePin(pin), "pinning")
 	// Rot can hide whose a log is, and then only the store beside it tells.

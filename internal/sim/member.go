@@ -50,6 +50,8 @@ type member struct {
 	// soundMark is set while its mark would prove its disk current: it wrote the mark
 	// itself when it was clean, and nothing has since replaced it, outrun it or wiped it.
 	soundMark bool
+	// storedShare is what its first store names in place of a lineage, if it was founded with one.
+	storedShare consensus.Lineage
 	// pastLogs are what it had synced at the end of each boot.
 	pastLogs []image
 	// writes counts those to its log, on any disk, and promised those that it has acted on.

@@ -73,6 +73,7 @@ func (w *world) foundRegion(entry charter.Region) *region {
 func (m *member) found() {
 	if len(m.amendments) > 0 {
 		founding, bookmark := m.beginAmended(m.disk.store)
+		m.storedShare = founding.Share
 		m.must(consensus.FoundAgain(m.diskConfig(), founding, bookmark), "founding")
 		return
 	}

@@ -16,6 +16,9 @@ By an independent auditor of disks, who wrote none of these fixes.
 - [Status asked for a vouch too soon](../bugs/status-asked-for-a-vouch-too-soon.md), and refused an excuse beside a rotten ledger. Fixed.
 - [The wait for a restarting leaver](../bugs/a-dead-leaver-kept-its-vote.md) could be used up beforehand. Fixed.
 - [The simulation backed up a rotten node](../bugs/simulation-backed-up-a-rotten-node.md). Fixed.
+- Simulated seed 3771174003000169: a founder's pin rotted, and the simulation's `rejoin` did not restore its share as the real one does. Fixed there.
+- Storm seed 1000057: the storm took a disk for mended because its mark proved it, though a run on another disk had been welcomed since. It then lost two more,
+  which makes three. The storms now wait for a welcome.
 - [A stale mark outlives a vouch](../bugs/a-stale-mark-outlives-a-vouch.md). Open.
 - With a tenth of all messages lost, five restarted nodes took 14 terms and a minute to elect a leader, in storm seed 1000497. An election among them needs
   every reply, and none is asked for twice. That is the recorded cost of the quorum, and was left as it is.
