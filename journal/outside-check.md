@@ -3,7 +3,7 @@
 [The check](../check/README.md) holds real nodes to a [frozen list](../check/PROMISES.md) of 64 promises. It is kept by someone who has written
 none of the product. This page has every run, failures included. No failure was played again until it passed.
 
-All ran on six cores of a 32-core virtual machine (AMD EPYC), two to five scenarios at a time, while other builds and tests ran beside them.
+All ran on six or twelve cores of a 32-core virtual machine (AMD EPYC), two to five scenarios at a time, while other builds and tests ran beside them.
 "Load" is that machine's load average.
 
 ## c5d6ef8
@@ -101,7 +101,100 @@ This has the first few fixes, among them the quorum of three clean nodes or all 
 | `clerks` | 260340405 | **32, 38** | As at c5d6ef8 |
 
 So twelve promises broke: 13, 14, 32, 34, 35, 38, 40, 41, 42, 47, 56 and 60. Four were not tried: 18, 36, 62 and 64.
-No scenario gives the word `excuse` yet.
+No scenario gave the word `excuse` yet.
+
+## 1fb2ee0
+
+This has most of the fixes. The check was [ported to them](#changes-to-the-check), and gained `early-return`, `long-outage` and `older-snapshot`.
+It had twelve cores, and the load was about 120 to 175.
+
+| Scenario | Seed | Broke | |
+|---|---|---|---|
+| `storm` | 2861653632 | | |
+| `gale` | 1633488787 | | |
+| `disks` | 1438855864 | | |
+| `replace` | 3635122783 | | |
+| `wrong-leaver` | 3724898256 | | |
+| `restarting-leaver` | 1493468327 | | |
+| `dismiss` | 4040224933 | | |
+| `rotate` | 3766053675 | | |
+| `relay` | 2392630199 | **33** | [Two purses kept their later loads](#a-recalled-purse-kept-its-later-loads) |
+| `restore` | 1005469771 | | |
+| `old-backup` | 1984862891 | | |
+| `early-return` | 878065538 | **47** | [An open bug](bugs/lost-machines-that-cannot-know-still-spend.md): machines given up for lost acknowledged 869 orders |
+| `long-outage` | 2051995059 | | |
+| `budget` | 4188142183 | | |
+| `full-disks` | 3721303668 | | |
+| `rot` | 685318019 | | |
+| `three-rotten-logs` | 2963416672 | | |
+| `three-rotten-stores` | 2398620433 | | |
+| `slow-copy` | 4053893770 | | |
+| `hostile` | 1907705912 | | |
+| `market` | 1272014298 | | |
+| `limbo` | 1673697827 | **33** | One purse did the same |
+| `flood` | 1245080466 | | p99 196 ms and median 52 ms, at 3,000 payments a second through the 203 s of the flood. Load 154 to 174 |
+| `theft` | 3555196407 | | |
+| `fork` | 1268955284 | | |
+| `two-old-disks` | 2258557505 | | |
+| `snapshot` | 1280290523 | **13, 14** | [An open bug](bugs/resumed-snapshot-among-nodes-that-heard-nothing.md): some 3,900 acknowledged orders were lost. Every node then logged that the histories differ |
+| `older-snapshot` | 4083256881 | | |
+| `clerks` | 678447712 | | |
+
+So four promises broke: 13, 14, 33 and 47. Four were not tried: 18, 36, 62 and 64. Of the other 56, 40 were kept in whole, and 16 in the part that is tried.
+
+### A recalled purse kept its later loads
+
+In each of the three cases the owner asked from home for her purse, and then loaded it again. The load arrived first, and the request left exactly
+that load: 58, 81 and 171. That is what [a fix](bugs/a-late-recall-took-a-later-load.md) set out to do, and the judge still demanded an empty purse.
+The judge was changed, and the cost is beside promise 33. Judged again, both records keep it.
+
+## ea04dd1
+
+A full run with fresh seeds and the changed judge, on twelve cores. The load was 70 to 192.
+
+| Scenario | Seed | Broke | |
+|---|---|---|---|
+| `storm` | 1734199647 | | |
+| `gale` | 271969806 | | |
+| `disks` | 861355170 | | |
+| `replace` | 3985513982 | | |
+| `wrong-leaver` | 3558371153 | **43** | [New](#a-successor-that-had-caught-up-was-never-given-its-vote) |
+| `restarting-leaver` | 99749930 | **43** | The same |
+| `dismiss` | 1543663921 | | |
+| `rotate` | 1249901177 | | |
+| `relay` | 274694187 | | |
+| `restore` | 3339015079 | | |
+| `old-backup` | 677245407 | | |
+| `early-return` | 1451802286 | **47** | [An open bug](bugs/lost-machines-that-cannot-know-still-spend.md): machines given up for lost acknowledged 565 orders |
+| `long-outage` | 3294170003 | | |
+| `budget` | 3431501300 | | |
+| `full-disks` | 53428411 | | |
+| `rot` | 329187892 | | |
+| `three-rotten-logs` | 1513569906 | | |
+| `three-rotten-stores` | 3922877028 | | |
+| `slow-copy` | 1412835504 | | |
+| `hostile` | 3037838393 | | |
+| `market` | 565352114 | | |
+| `limbo` | 2123775555 | | |
+| `flood` | 2594391328 | | p99 132 ms and median 31 ms, at 3,000 payments a second through the 120 s of the flood. Load 152 to 189 |
+| `theft` | 1192273405 | | |
+| `fork` | 564178563 | | |
+| `two-old-disks` | 4084416756 | | |
+| `snapshot` | 297877496 | **13, 14** | [An open bug](bugs/resumed-snapshot-among-nodes-that-heard-nothing.md): some 4,200 acknowledged orders were lost. Every node then logged that the histories differ |
+| `older-snapshot` | 1850564551 | | |
+| `clerks` | 3643324804 | | |
+
+So four promises broke: 13, 14, 43 and 47. The same four were not tried. Of the other 56, 40 were kept in whole, and 16 in the part that is tried.
+"Kept" speaks only of these scenarios. Other bugs that are open in [bugs/](bugs) break promises that they keep, such as 26, 56 and 60.
+
+### A successor that had caught up was never given its vote
+
+Two nodes were being replaced: one dead, and one off for a moment. The dead one's successor caught up and said that it was ready. The living leaver
+came back, the leader handed over to it, and within two seconds the lead moved again. Two disks were lost between four and five seconds after the successor was ready, and
+it had no vote yet. Three machines were clean and level, but only two voted. The region was still down a minute later, with no word offered and `dismiss` declined.
+
+It comes of [the cure for `replace`](bugs/a-dead-leaver-kept-its-vote.md). A leader waits two and a half seconds before it chooses whose vote a successor
+takes. Each new leader begins that wait afresh, and none of these led for so long.
 
 ## Changes to the check
 
@@ -110,3 +203,8 @@ No scenario gives the word `excuse` yet.
 | A cap and a thaw name the digest of the order that they replace, and not its id | The order's format changed. With the id, `storm` could not lift its cap. Every thaw was refused too, so in the other runs at c5d6ef8 a frozen account stayed frozen |
 | It is part of the main module, and `ISLANDLINE` chooses only the program | It still imports only the public packages, which `internal/house` tests |
 | Seven scenarios were added, from `clerks` to `hostile` above | The older ones are as they were |
+| In `disks`, four nodes without marks no longer have to restart unaided | Promise 41 pays this cost for 13 and 14. The four must each ask for the fifth and not for a `vouch`, and must give no receipt meanwhile. They must then go on after `excuse`, and in a second blackout when the fifth starts. Four or three with marks still get no help |
+| `restore` and `old-backup` found their network with a term of 20 s, and wait it out before they lift the fence | The trustees never state that the machines are destroyed, and the verdicts are the same. But the lost machines are now off for longer than the term, so they are held and trade with nobody. `early-return` therefore starts them within it, and keeps the old fault |
+| The lost machines' status must say "restored from a backup", and not merely that they are fenced | A hold sets that field too, and would have passed for having heard |
+| A purse that is recalled from home must keep exactly the loads that were made after the request, and not nothing | Where the clients' clocks cannot order a load and a request, either order passes, and after a restore so does an empty purse. An order at the purse must still empty it. Two bugs were planted, and `relay` with seed 2392630199 caught both: a recall that takes the later loads, which the old rule passed, and one that leaves a cent |
+| `long-outage` and `older-snapshot` were added | They try the hold and `reopen`, and the part of `snapshot` that was fixed. Neither has been seen to fail |
