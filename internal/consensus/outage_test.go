@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -127,5 +128,48 @@ func TestAnOutageIsToldByANodeThatRestartedBeforeItsEntryWasLost(t *testing.T) {
 	first.core.noteStamps([]*pb.Entry{{Index: &told}})
 	if got := first.core.nextStamp(r.now).Outage; got < week {
 		t.Errorf("the next stamp tells of an outage of %d", got)
+	}
+}
+
+// A leader sends what it alone had from before the outage, and dies before it sends any more.
+func TestALateStampFromBeforeAnOutageDoesNotHideIt(t *testing.T) {
+	r := newRegion(t, 5, withMarkDir)
+	old, heir, _, _, _ := r.settle()
+	elect := func(n *member, deliver func(*Message) bool) {
+		r.tamper = func(from NodeID, m *Message) bool {
+			return (from == n.id || m.raft.GetType() != pb.MsgPreVote) && deliver(m)
+		}
+		r.await("an election", func() bool { return r.leader() == n && n.core.leading != nil })
+	}
+	noEntries := func(m *Message) bool { return len(m.raft.GetEntries()) == 0 }
+	elect(old, noEntries)
+	last := old.core.last
+	r.await("a stamp that nobody else has", func() bool { return old.core.last > last })
+	r.run(50)
+	late := old.core.time.logged.Stamp
+	r.switchOff()
+
+	r.blackOut(0)
+	elect(heir, noEntries)
+	r.await("the outage's entry", func() bool { return heir.core.time.outageIndex > 0 })
+	r.cut[[2]NodeID{heir.id, old.id}] = true
+	elect(old, func(m *Message) bool { return noEntries(m) && (m.To == old.id || m.raft.GetType() != pb.MsgHeartbeat) })
+	clear(r.cut)
+	elect(old, func(m *Message) bool {
+		if noEntries(m) {
+			return true
+		}
+		m.raft.Entries = slices.DeleteFunc(slices.Clone(m.raft.Entries), func(entry *pb.Entry) bool {
+			stamp, _ := stampOf(entry)
+			return stamp.Date > late.Date
+		})
+		return m.To == heir.id
+	})
+	r.await("the late stamp", func() bool { return heir.core.time.logged.Stamp == late })
+	old.cutPower()
+	elect(heir, func(*Message) bool { return true })
+	heir.commit("paid")
+	if r.longestOutage < week {
+		t.Errorf("the log tells of an outage of %d ms", r.longestOutage)
 	}
 }

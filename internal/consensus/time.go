@@ -39,7 +39,8 @@ type timekeeping struct {
 	// clients hear, since the log of a node that is catching up is in the past.
 	told   agedStamp
 	toldAt int64
-	// borneOut is whether the clocks have agreed with the logged time since this process started.
+	// borneOut is whether the clocks have agreed with the logged time since this process started,
+	// and since a stamp last came so late that it set that time back.
 	borneOut bool
 	// outage is the last that an entry of this node's log told of, and outageIndex that entry's.
 	outage      int64
@@ -105,10 +106,12 @@ func (c *Core) noteStamp(stamp clock.Stamp, madeBy int64) {
 	if stamp == c.time.logged.Stamp {
 		madeBy = min(madeBy, c.time.logged.madeBy)
 	}
+	steady := c.config.Steady()
+	was := c.time.logged.After(steady - c.time.logged.madeBy)
+	now := stamp.After(steady - madeBy)
 	c.time.logged = agedStamp{stamp, madeBy}
-	if !c.time.borneOut {
-		steady := c.config.Steady()
-		c.time.borneOut = stamp.After(steady - madeBy).BorneOut(c.readings(steady))
+	if !c.time.borneOut || now.Lags(was) {
+		c.time.borneOut = now.BorneOut(c.readings(steady))
 	}
 }
 

@@ -32,3 +32,10 @@ It covered the hold after a long outage, the restored region's wait, founders' a
 | The API's test certificate lasts 91 days, and two alarms became `certificate_expiring` | Sound. The jump of 400 days still demands `certificate_expired` |
 | `demo.txtar`, `branches.txtar` | Stricter |
 | The planted bug `retired-key-returns` | The same bug |
+
+## A second reading, of this review's own fixes
+
+- **Found, and fixed:** [a late stamp hid a long outage](../bugs/a-late-stamp-hid-a-long-outage.md), because a node that had once been borne out stayed so.
+- The search for an outage at a restart, and `Papers.extend`, were read and no fault was seen. The latter verifies the whole run again, and changes nothing if that fails.
+- `clock.TestAnOutageIsToldFromClocksThatWereSet` is stricter: it keeps each case, still demands exact figures, and has one more.
+- `consensus.TestAnOutageIsToldAgainIfItsEntryIsLost` is as strict. Its node is borne out, so only the memory of the lost entry can tell of the outage.

@@ -121,6 +121,9 @@ func (s Stamp) BorneOut(readings Readings) bool {
 	return s.Set && ok && agreed > s.Date-Tolerance && agreed < s.Date+uncounted
 }
 
+// Lags reports whether s is so far behind another stamp that an outage could lie between them.
+func (s Stamp) Lags(other Stamp) bool { return other.Date-s.Date > quiet }
+
 // Confirm takes a person's word for the date, if a majority of the clocks bear it
 // out. The date then goes to theirs, even backwards, and no earlier jump can be undone.
 func (s Stamp) Confirm(date int64, readings Readings) (confirmed Stamp, ok bool) {
