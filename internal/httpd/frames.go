@@ -30,6 +30,15 @@ const (
 	maxReplies = 10_000
 )
 
+// The maps and queues of net/http never shrink. They keep so much for each stream
+// and each reply of the most that a connection has ever had at once.
+const (
+	streamRoomBytes = 256
+	replyRoomBytes  = 64
+	// ordinaryRoomBytes of that are left to the limit on connections.
+	ordinaryRoomBytes = 32 << 10
+)
+
 // frames is an HTTP/2 connection as net/http sees it. It counts each stream as a request
 // from the frame that opens it, and each body until net/http has let go of it. The Handler
 // could not: net/http answers a faulty request itself, from a goroutine that waits for as long
@@ -60,8 +69,13 @@ type frames struct {
 	surplus int64
 	// replies bounds its queue: it is the frames that came during writes, less those sent since.
 	replies int64
-	unread  *lobby.Seat[lobby.Host]
-	closed  bool
+	// served is the streams that have reached the Handler, and have yet to end.
+	served int64
+	// mostStreams and mostReplies are what its maps and queues have grown to.
+	mostStreams, mostReplies int64
+
+	unread *lobby.Seat[lobby.Host]
+	closed bool
 }
 
 func newFrames(c *conn) *frames {
@@ -139,14 +153,16 @@ func (f *frames) moveReplies(by int64) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.replies = min(max(f.replies+by, 0), maxReplies)
+	f.mostReplies = max(f.mostReplies, f.replies)
 	f.count()
 }
 
-// count takes a seat for what net/http now holds of the connection's bodies and replies.
+// count takes a seat for what net/http now holds of the connection's bodies, replies and queues.
 func (f *frames) count() {
 	f.releaseUnread()
 	// A frame may claim more than the window, but net/http then keeps none of it.
 	held := receiveWindow + f.surplus - max(f.window, 0) + f.replies*replyBytes
+	held += max(f.mostStreams*streamRoomBytes+f.mostReplies*replyRoomBytes-ordinaryRoomBytes, 0)
 	if held > SmallBody && !f.closed {
 		f.unread = f.conn.server.unread.Enter(f.conn.host, held, f.conn.drop)
 	}
@@ -169,6 +185,10 @@ func (f *frames) await() {
 		f.overdue.Reset(headTime)
 	}
 	f.awaited = append(f.awaited, f.conn.server.requests.Enter(f.conn.host, 1, f.conn.drop))
+	if streams := f.served + int64(len(f.awaited)); streams > f.mostStreams {
+		f.mostStreams = streams
+		f.count()
+	}
 }
 
 // arrive notes that a stream has reached the Handler, where it is counted like any request.
@@ -176,6 +196,14 @@ func (f *frames) arrive() {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.keepAwaiting(max(len(f.awaited)-1, 0))
+	f.served++
+}
+
+// depart notes that such a stream has ended.
+func (f *frames) depart() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.served--
 }
 
 func (f *frames) keepAwaiting(streams int) {

@@ -1,6 +1,8 @@
 package httpd
 
 import (
+	"bufio"
+	"bytes"
 	"context"
 	"crypto/tls"
 	"encoding/binary"
@@ -382,5 +384,102 @@ func TestRepliesThatWaitForAClientAreCounted(t *testing.T) {
 			}
 			eventually(t, "the room to be given back", func() bool { return p.unread.Held() == 0 })
 		})
+	}
+}
+
+// dialPipe returns a connection of HTTP/2 that has no buffer to take any frame.
+func (p pair) dialPipe() phone {
+	near, far := net.Pipe()
+	p.t.Cleanup(func() { near.Close() })
+	p.accept(far)
+	secured := tls.Client(near, &tls.Config{InsecureSkipVerify: true, NextProtos: []string{"h2"}})
+	c := phone{secured, bufio.NewReader(secured)}
+	c.send(preface + frame(settingsFrame, 0, 0, ""))
+	return c
+}
+
+// net/http ends a stream after its Handler has returned, from a goroutine that waits for the client.
+func TestAStreamCountsUntilItsLastFrameIsTaken(t *testing.T) {
+	const streams = 200
+	finish := make(chan struct{})
+	p := serve(t, 0, func(w http.ResponseWriter, _ *http.Request) {
+		http.NewResponseController(w).Flush()
+		<-finish
+	})
+	c := p.dialPipe()
+	for n := range streams {
+		c.send(opening(n, "GET", "/"))
+		c.await(headersFrame)
+	}
+	c.send(frame(pingFrame, 0, 0, "12345678"))
+	if _, err := c.NetConn().Read(make([]byte, 1)); err != nil { // The reply has begun, and all else waits behind it.
+		t.Fatal(err)
+	}
+	close(finish)
+	eventually(t, "the handlers to return", func() bool { return !isRunning("httpd.(*Server).serve") })
+	if counted := p.Usage().Requests; counted != streams {
+		t.Errorf("%d streams count as %d", streams, counted)
+	}
+	c.NetConn().Close()
+	eventually(t, "the room to be given back", func() bool { return p.Usage().Requests == 0 })
+}
+
+// isRunning reports whether any goroutine is in a function.
+func isRunning(function string) bool {
+	stacks := make([]byte, 8<<20)
+	return bytes.Contains(stacks[:runtime.Stack(stacks, true)], []byte(function))
+}
+
+// net/http keeps the maps and queues that it has grown for as long as their connection lasts.
+func TestWhatABurstLeavesBehindIsCounted(t *testing.T) {
+	const strangers, streams = 4, 4000
+	var arrived atomic.Int64
+	p := serve(t, 0, func(_ http.ResponseWriter, r *http.Request) {
+		arrived.Add(1)
+		<-r.Context().Done()
+	})
+	var opens, resets strings.Builder
+	for n := range streams {
+		opens.WriteString(opening(n, "GET", "/"))
+		resets.WriteString(frame(resetFrame, 0, 2*n+1, "\x00\x00\x00\x08"))
+	}
+	goroutines := runtime.NumGoroutine()
+	var all []phone
+	for range strangers {
+		c := p.dialHTTP2()
+		c.send(opens.String())
+		eventually(t, "the streams to open", func() bool { return arrived.CompareAndSwap(streams, 0) })
+		c.send(resets.String())
+		eventually(t, "the streams to end", func() bool { return runtime.NumGoroutine() < goroutines+100 })
+		all = append(all, c)
+	}
+	p.wantCounted(all)
+}
+
+func TestWhatAQueueOfRepliesLeavesBehindIsCounted(t *testing.T) {
+	const strangers, replies = 4, 9000
+	p := serve(t, 0, echo)
+	var all []phone
+	for range strangers {
+		c := p.dialPipe()
+		c.send(strings.Repeat(frame(pingFrame, 0, 0, "12345678"), replies))
+		for range replies {
+			c.await(pingFrame)
+		}
+		all = append(all, c)
+	}
+	p.wantCounted(all)
+}
+
+// wantCounted closes idle connections, and demands that nearly all that this frees had been counted.
+func (p pair) wantCounted(all []phone) {
+	p.t.Helper()
+	uncounted := heldBytes() - p.unread.Held()
+	for _, c := range all {
+		c.NetConn().Close()
+	}
+	eventually(p.t, "the room to be given back", func() bool { return p.Usage().Connections+p.unread.Held() == 0 })
+	if each := (uncounted - heldBytes()) / int64(len(all)); each > 200<<10 {
+		p.t.Errorf("each held %d bytes that were not counted", each)
 	}
 }

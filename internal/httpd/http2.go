@@ -13,12 +13,7 @@ func (s *Server) newHTTP2() *http.Server {
 	protocols := new(http.Protocols)
 	protocols.SetUnencryptedHTTP2(true) // It is given frames, which are above TLS.
 	return &http.Server{
-		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			from := r.Context().Value(connKey{}).(*conn)
-			from.frames.arrive()
-			r.Body = &countedBody{r.Body, from.frames, r.Context()}
-			s.serve(from, &countedWriter{w, from, r.Body}, r)
-		}),
+		Handler:     http.HandlerFunc(s.serveStream),
 		ConnContext: func(_ context.Context, c net.Conn) context.Context { return c.(*frames).conn.ctx },
 		Protocols:   protocols,
 		HTTP2: &http.HTTP2Config{
@@ -29,6 +24,31 @@ func (s *Server) newHTTP2() *http.Server {
 		ReadTimeout:    Stall, WriteTimeout: Stall, IdleTimeout: Stall,
 		ErrorLog: slog.NewLogLogger(s.config.Log.Handler(), slog.LevelDebug),
 	}
+}
+
+// serveStream counts a request until its stream has ended. That is after the
+// Handler has returned, when the client has taken the last frame.
+func (s *Server) serveStream(w http.ResponseWriter, r *http.Request) {
+	from := r.Context().Value(connKey{}).(*conn)
+	from.frames.arrive()
+	seat := s.admit(from)
+	defer afterStream(w, func() {
+		s.requests.Leave(seat)
+		from.frames.depart()
+	})
+	r.Body = &countedBody{r.Body, from.frames, r.Context()}
+	counted := &countedWriter{w, from, r.Body}
+	s.config.Handler.ServeHTTP(counted, r)
+	counted.FlushError() // That lets go of the body, which would otherwise wait with the answer.
+}
+
+// afterStream calls ended once net/http has closed the stream. The request's context ends too soon to tell.
+func afterStream(w http.ResponseWriter, ended func()) {
+	closed := w.(interface{ CloseNotify() <-chan bool }).CloseNotify()
+	go func() {
+		<-closed
+		ended()
+	}()
 }
 
 func (c *conn) giveToHTTP2() {

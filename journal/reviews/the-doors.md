@@ -30,3 +30,16 @@ This review changed two more, for failures on a very busy machine:
 - `api.TestAHostWithManyConnectionsCannotEvictAnotherHostsBusiest` took the reset of an answer that had waited its full minute for an eviction.
   A pause of 61 s gave the same error. It now counts the market's connections, and demands the answer too if the minute has not passed.
 - Helpers in `node` and `courier` took one `busy` from `CatchUp` for a failure, though that is its answer on a node that is behind. They now wait.
+
+## A second reading, of this review's own changes
+
+- **There was a fifth way, and a sixth.** [Both are fixed](../bugs/http2-held-memory-after-its-handlers.md). A deadline that is set after a reset keeps nothing.
+- An idle connection of HTTP/2 that has had the largest head and frame keeps about 90 KB, client's side included. Only the limit on connections bounds that.
+- **Honest clients held.** Go's client made 90,000 requests in 40 s on one connection, 1,500 at once, with feeds and bodies of 8 MiB. Half were cancelled. It never lost the connection, and no other failed.
+- The scanner kept its place in 200,000 random runs of frames, cut at random, and neither it nor the check of fields panicked.
+- The peer port was only read. Five nodes on one host come nowhere near its 256 places, and a peer gives up its place once it is known.
+
+| Test | Verdict |
+|---|---|
+| The market's connection | As strict about eviction: a second dial fails it, however long it took. Only an answer that has waited its minute is excused |
+| `nodetest.CatchUp` | Sound. Its callers test budgets, sizes and cargo, keep every assertion, and fail if the node never catches up |
