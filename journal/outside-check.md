@@ -208,3 +208,15 @@ takes. Each new leader begins that wait afresh, and none of these led for so lon
 | The lost machines' status must say "restored from a backup", and not merely that they are fenced | A hold sets that field too, and would have passed for having heard |
 | A purse that is recalled from home must keep exactly the loads that were made after the request, and not nothing | Where the clients' clocks cannot order a load and a request, either order passes, and after a restore so does an empty purse. An order at the purse must still empty it. Two bugs were planted, and `relay` with seed 2392630199 caught both: a recall that takes the later loads, which the old rule passed, and one that leaves a cent |
 | `long-outage` and `older-snapshot` were added | They try the hold and `reopen`, and the part of `snapshot` that was fixed. Neither has been seen to fail |
+
+### An independent review of these changes
+
+It read the changes from bc8d564 to 8dcf0a5, and played none of them.
+
+| Change | Verdict |
+|---|---|
+| The new scenarios, and the digests | They take nothing away. `slow-copy`, `long-outage` and `older-snapshot` have never failed, so they are weak evidence. The short outage in `long-outage` is a restart at once, which does not try the term's edge |
+| `excuse`, in place of "any four" | **Softer.** Four nodes without marks had to restart unaided, and now need a person. The first sentence of promise 41 is given up and not kept, so its "kept" is of the new title only. The new rule is held tightly, and regions with marks are asked as much as before |
+| The term of 20 s | As strict for 47, but only with `early-return`, which fails as `restore` used to. **Softer in one case:** no scenario now has lost machines trade after a restore from a backup that is older than a replacement and a rotation. `old-backup` did, and broke 34 |
+| "Restored from a backup" in the status | Stricter |
+| A recalled purse | A different promise, and stricter where it demands that later loads stay. **Softer in one case:** any earlier request may explain a balance, even one that was answered long before. So a second recall passes if it leaves every load since the first, and sends only what else the purse held. As before, a recall that sends nothing is not seen |
