@@ -177,3 +177,22 @@ func TestADiskThatMayHaveGoneBackIsNotWelcomedWhileItLacksScarceHistory(t *testi
 	n.step((*Core).MayRejoin)
 	r.await("it to be ready", func() bool { return ready(n) })
 }
+
+// straddleASnapshot sets up what chance seldom does: a job that begins before a snapshot's end, and goes past it.
+func straddleASnapshot(t *testing.T) {
+	r := newRegion(t, 1)
+	leader, slow, _, _, _ := r.settle()
+	slow.extraApplyMs = 1000
+	leader.commit("keeps its Machine busy")
+	r.run(100)
+	leader.commit("in the snapshot")
+	state := leader.diary.snapshot()
+	leader.commit("after the snapshot")
+	r.await("a job with both", func() bool { return slow.core.applying.running > 1 })
+	_, err := slow.applier.Restore(state.Bookmark, slow.diary.installer(state))
+	r.check(err)
+	r.await("the job to end", func() bool { return slow.has("after the snapshot") })
+	if lines := slow.diary.lines(); len(lines) != 3 {
+		t.Fatalf("its lines are %q", lines)
+	}
+}
