@@ -34,7 +34,7 @@ func startChromium(home, authority string) (context.Context, func(), error) {
 		}
 	}
 	allocator, stop := chromedp.NewExecAllocator(context.Background(), append(chromedp.DefaultExecAllocatorOptions[:],
-		chromedp.DisableGPU, chromedp.Env("HOME="+home), chromedp.StartTimeout(patience),
+		chromedp.DisableGPU, chromedp.Env("HOME="+home, "TZ="+zoneOfNoon()), chromedp.StartTimeout(patience),
 		chromedp.Flag("no-sandbox", os.Geteuid() == 0), chromedp.Flag("no-proxy-server", true),
 		chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true),
 		// Each device is a window, and these would draw its address bar in processes of their own.
@@ -44,6 +44,10 @@ func startChromium(home, authority string) (context.Context, func(), error) {
 	browser, _ := chromedp.NewContext(allocator)
 	return browser, stop, chromedp.Do(browser)
 }
+
+// zoneOfNoon names the time zone in which it is now about noon, since a till's day
+// ends at midnight and no test expects that. In these names, plus is west.
+func zoneOfNoon() string { return fmt.Sprintf("Etc/GMT%+d", time.Now().UTC().Hour()-12) }
 
 // A tab is used as a person would use it: by the words on the screen. An
 // uncaught exception or a breach of the security policy fails its test.
