@@ -144,6 +144,21 @@ func TestAFalseFileInTheCacheIsNeverRun(t *testing.T) {
 	ada.await(cached + `return script.includes("u32(to.number)")`)
 }
 
+func TestFalseHeadersInTheCacheAreNeverServed(t *testing.T) {
+	w := calm(t)
+	ada := w.enrol(t, w.skerry, "Ada")
+	const headers = `return JSON.stringify(["Content-Type", "Content-Security-Policy", "Cross-Origin-Opener-Policy"]
+		.map(Headers.prototype.get, (await fetch("/wallet")).headers))`
+	want := ada.await(headers)
+	ada.await(`const cache = await caches.open((await caches.keys())[0]);
+		const page = await (await cache.match("/wallet")).text();
+		await cache.put("/wallet", new Response(page, { headers: { "Content-Security-Policy": "frame-ancestors *" } }));
+		return true`)
+	if got := ada.await(headers); got != want || !strings.Contains(got, "frame-ancestors 'none'") {
+		t.Errorf("the wallet is served with %s, and was with %s", got, want)
+	}
+}
+
 // Such a page can also change the device's copy of the charter, and leave its version as it was.
 func TestAFalseCopyOfTheCharterDivertsNoPayment(t *testing.T) {
 	if knownbug.StillFails(t, "false-charter-stays-on-the-phone", `the payment for Holm went elsewhere`) {

@@ -15,7 +15,7 @@ The worker served whatever its cache held, and any page of the origin can write 
 
 ## How it was fixed
 
-The worker has each file's digest. It checks a file as it fetches it and whenever it serves it, keeps only the headers that a node sends, and fetches
+The worker has each file's digest. It checks a file as it fetches it and whenever it serves it, takes [no header](false-headers-stayed-in-the-cache.md) from the cache, and fetches
 a false one again past the browser's own cache. A false page can also alter the rest of the site's data, so the threat model says to clear that.
 
 ## What it cost
