@@ -306,5 +306,9 @@ func TestATillDoesNotWaitForASaleThatACorrectionMayHavePaid(t *testing.T) {
 	till.lacks("Waiting for payment")
 	till.see("It may be for this sale")
 	till.press("Back to the till")
+	// A till's idea of the region's time lags by as long as its last answer took to come.
+	till.await(`const { Clock } = await import("/lib/clock.js");
+		const now = Clock.prototype.now;
+		return (Clock.prototype.now = function () { return now.call(this) - 60e3 })`)
 	till.charge("20", "More oars")
 }

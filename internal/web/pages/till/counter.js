@@ -58,7 +58,7 @@ export function sale(till, query, signal) {
   const memo = memoOf(query.item, query.sale);
   const request = link("pay", { to: day.account.address, amount: query.amount, memo, sale: query.sale });
   const code = qr(`${location.origin}/wallet${request}`, `Link that pays ${money.format(amount)}`);
-  const shown = { after: Number(query.after ?? 0), at: Number(query.at ?? 0) };
+  const shown = { after: Number(query.after ?? 0), at: Number(query.at ?? 0), history: query.history ?? "" };
   day.reachBackTo(shown, signal);
   function unpaid() {
     const { account } = day;
@@ -67,7 +67,7 @@ export function sale(till, query, signal) {
     // The trustees make a forgotten payment good by a correction, which does not bear the sale's memo.
     if (day.mayBeCorrected(amount, shown))
       return note("wait", "The trustees have credited this amount by a correction. It may be for this sale: ask before you charge again.");
-    if ((account.summary.history ?? "") !== (query.history ?? ""))
+    if ((account.summary.history ?? "") !== shown.history)
       return note("wait", "The ledger has been restored since this code was made, and may have forgotten its payment. Ask before you charge again.");
     return h("p", badge("wait", "Waiting for payment"));
   }

@@ -108,8 +108,11 @@ export class Day extends EventTarget {
     return this.#lacksSince(at) || this.account.lines[0]?.seq > after + 1;
   }
 
-  mayBeCorrected(amount, { after, at }) {
-    return this.#corrections.some((line) => line.amount === amount && (line.seq > after || line.time >= at));
+  /** The time of a place may lag, so it counts only where a restore has made the numbers useless. */
+  mayBeCorrected(amount, { after, at, history }) {
+    const isRestored = (this.account.summary.history ?? "") !== history;
+    const follows = (line) => line.seq > after || (isRestored && line.time >= at);
+    return this.#corrections.some((line) => line.amount === amount && follows(line));
   }
 
   #lacksSince(time) {
