@@ -195,6 +195,7 @@ func (m member) anotherDevice() member {
 	other := m
 	other.tab = m.world.newDevice(m.T)
 	other.open(m.origin + "/wallet#join")
+	other.fill("Your account's address", m.address)
 	m.addDevice(other.scan(), "pay")
 	other.press("Yes")
 	other.see("History")

@@ -2,6 +2,7 @@ package web_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/chromedp/chromedp"
@@ -36,16 +37,30 @@ func TestOneRegistrarCannotPassHisOwnAccountOffAsARecoveredOne(t *testing.T) {
 	phone.lacks(his)
 }
 
+func TestWhoeverSeesANewDevicesKeyCannotPassHisAccountOffAsItsOwners(t *testing.T) {
+	w := calm(t)
+	ada, namesake, tablet := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.skerry, "Ada"), newDevice(t)
+	tablet.open(ada.origin + "/wallet#join")
+	for _, m := range []member{namesake, ada} {
+		must(m.ledger.Send(t.Context(), m.account, order.NewID(), order.AddKey{Key: tablet.shownKey()}))(t)
+	}
+	tablet.fill("Your account's address", " "+strings.ToUpper(ada.address))
+	tablet.see("Is this your account?", ada.address)
+	tablet.lacks(namesake.address)
+}
+
 func TestATabLeftOpenOnAnOfferDoesNotThrowAwayTheNextKey(t *testing.T) {
 	w := calm(t)
 	ada, older := w.enrol(t, w.skerry, "Ada"), newDevice(t)
 	older.open(ada.origin + "/wallet#join")
+	older.fill("Your account's address", ada.address)
 	key := older.shownKey()
 	must(ada.ledger.Send(t.Context(), ada.account, order.NewID(), order.AddKey{Key: key}))(t)
 	older.see("Is this your account?")
 
 	newer := older.anotherTab()
 	newer.open(ada.origin + "/wallet#join")
+	newer.fill("Your account's address", ada.address)
 	newer.press("Yes")
 	newer.see("History")
 	must(ada.ledger.Send(t.Context(), ada.account, order.NewID(), order.RevokeKey{Key: key}))(t)

@@ -107,6 +107,7 @@ func TestASecondDeviceIsAddedAndRemovesTheFirst(t *testing.T) {
 	ada, tablet := w.enrol(t, w.skerry, "Ada"), newDevice(t)
 	tablet.open(ada.origin + "/wallet")
 	tablet.press("I have a wallet on another device")
+	tablet.fill("Your account's address", ada.address)
 	ada.addDevice(tablet.scan(), "pay")
 	tablet.see("Is this your account?", ada.address)
 	tablet.press("Yes")

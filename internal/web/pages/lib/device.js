@@ -8,7 +8,7 @@ import { sha256 } from "/lib/bytes.js";
 import { consentForm } from "/lib/consent.js";
 import { h, show } from "/lib/dom.js";
 import { fingerprint, keyFromSeed, newKey } from "/lib/keys.js";
-import { copyButton, facts, form, heading, note, qr } from "/lib/parts.js";
+import { copyButton, facts, field, form, heading, note, qr } from "/lib/parts.js";
 import { link, restart } from "/lib/router.js";
 import { poll } from "/lib/wait.js";
 
@@ -69,6 +69,8 @@ async function formerHolders(network, page) {
   return former.filter(({ address }) => address);
 }
 
+const hasHeld = async (network, page, address) => (await formerHolders(network, page)).some((held) => held.address === address);
+
 /** Offers a way back to each key and account that this device has held. */
 export async function earlierKeys(network, page, signal) {
   const former = await formerHolders(network, page);
@@ -89,8 +91,7 @@ export async function earlierKeys(network, page, signal) {
 export function recoveredOnly(network, page) {
   const verdicts = new Map(); // An account takes a key only once.
   return async (key, address) => {
-    const former = await formerHolders(network, page);
-    if (former.some((held) => held.address === address)) return true;
+    if (await hasHeld(network, page, address)) return true;
     if (!verdicts.has(address)) verdicts.set(address, await wasRecoveredTo(network.here, key, address));
     return verdicts.get(address);
   };
@@ -109,12 +110,27 @@ async function wasRecoveredTo(region, key, address) {
   return false;
 }
 
+/**
+ * Like awaitAccount, for a member who has the account on another device. Whoever sees the key can add it to an account of his
+ * own, and names prove nothing, so the member gives the address.
+ */
+export function awaitOwnAccount({ network, page }, signal, title, instructions) {
+  const question = field(
+    "Your account's address",
+    { class: "code", autocapitalize: "none", spellcheck: "false", placeholder: `${network.here.name}-1042-7kq2` },
+    "Copy it from the other device's own screen, and not from anyone who tells it to you.",
+  );
+  // The check characters are left out, since some of them look alike.
+  const stem = (address) => address.trim().toLowerCase().replace(/-\w{4}$/, "-");
+  const fits = async (_, address) => stem(question.control.value) === stem(address) || hasHeld(network, page, address);
+  return awaitAccount({ network, page, fits }, signal, title, instructions, h("section.card", question));
+}
+
 /** Shows this device's key, and waits for an account that `fits` to take it. */
-export async function awaitAccount({ network, page, fits = () => true }, signal, title, ...instructions) {
+export async function awaitAccount({ network, page, fits }, signal, title, ...instructions) {
   const key = await deviceKey(network, page);
   const checksum = (await sha256(key.id)).slice(0, 8);
-  const found = h("div.stack", { "aria-live": "polite" }, h("p.aside", "Waiting for an account to add this device…"));
-  // Anyone may add any key to their own account, so the member must say which one is theirs.
+  const found = h("div.stack", { "aria-live": "polite" }, h("p.aside", "Waiting for your account to add this device…"));
   const offer = ({ name, address }) =>
     h(
       "section.card.stack",

@@ -1,5 +1,5 @@
 import { Account } from "/lib/account.js";
-import { awaitAccount, hold, holder, sampleMembers } from "/lib/device.js";
+import { awaitOwnAccount, hold, holder, sampleMembers } from "/lib/device.js";
 import { h } from "/lib/dom.js";
 import { cancelScreen, exportScreen } from "/lib/export.js";
 import { Outbox } from "/lib/outbox.js";
@@ -27,13 +27,13 @@ async function setUp({ network }) {
 }
 
 function join(app, _, signal) {
-  return awaitAccount(
+  return awaitOwnAccount(
     app,
     signal,
     "Link this till",
     h(
       "p",
-      "Point the camera of the phone that has the stall's wallet at this code. A till that may only look can take payments, but cannot refund them.",
+      "Type the stall's address, and point the camera of the phone that has the stall's wallet at this code. A till that may only look can take payments, but cannot refund them.",
     ),
   );
 }

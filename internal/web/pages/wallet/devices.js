@@ -51,7 +51,11 @@ export async function devices(wallet, _, signal) {
 
 export function addDevice(wallet, { key }, signal) {
   if (!isKey(key)) throw new Error("That link has no device's key in it.");
-  const about = { title: "New device", done: "Device added", facts: [["Check code", fingerprint(key)]] };
+  const details = [
+    ["Check code", fingerprint(key)],
+    ["Your address", wallet.home.address],
+  ];
+  const about = { title: "New device", done: "Device added", facts: details };
   const compose = ({ rights }) => [wallet.home, orders.addKey(key, rights !== "pay"), about];
   return [
     heading("Add a device", "#devices"),

@@ -1,7 +1,7 @@
 // The screens of a device that has no account yet.
 
 import { consentForm } from "/lib/consent.js";
-import { awaitAccount, deviceKey, earlierKeys, hold, recoveredOnly, sampleMembers } from "/lib/device.js";
+import { awaitAccount, awaitOwnAccount, deviceKey, earlierKeys, hold, recoveredOnly, sampleMembers } from "/lib/device.js";
 import { h } from "/lib/dom.js";
 import { keyFromSeed } from "/lib/keys.js";
 import * as orders from "/lib/orders.js";
@@ -87,11 +87,14 @@ export function alreadyEnrolled({ home }) {
 }
 
 export function join(app, _, signal) {
-  return awaitAccount(
+  return awaitOwnAccount(
     app,
     signal,
     "Add this device",
-    h("p", "Point the camera of the device that has your wallet at this code. Or paste the key there, under Devices."),
+    h(
+      "p",
+      "Type your address, and point the camera of the device that has your wallet at this code. Or paste the key there, under Devices.",
+    ),
   );
 }
 
