@@ -87,6 +87,19 @@ func TestAShopThatChargesAgainForAnUnconfirmedPaymentMeetsAWarning(t *testing.T)
 	ada.see("Check and pay", "Your earlier payment of 5.00 KSD to this address went through")
 }
 
+// It may yet come back.
+func TestAnEarlierPaymentToAnotherIslandIsNotSaidToHaveGoneThrough(t *testing.T) {
+	w := calm(t)
+	ada, cora := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.holm, "Cora")
+	ada.payUnheard(cora, "one way")
+	cora.see("110.00 KSD")
+	ada.open(ada.origin + "/wallet")
+	ada.see("has been accepted")
+	ada.open(ada.linkToPay(cora.address))
+	ada.see("Your earlier payment of 10.00 KSD")
+	ada.lacks("went through")
+}
+
 func TestAPhoneThatOnlyAsksDoesNotTakeAnotherDevicesRefusalForItsOwn(t *testing.T) {
 	w := calm(t)
 	ada, bram := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.skerry, "Bram")

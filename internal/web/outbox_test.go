@@ -123,7 +123,7 @@ func TestAPaymentThatIsNotAcceptedNowCanBeTriedAgain(t *testing.T) {
 	ada.see("Check and pay")
 	ada.await(`const real = fetch;
 		const fenced = async () => Response.json({ answer: "not_now", code: "fenced", detail: "it is read-only" }, { status: 409 });
-		return (window.fetch = () => ((window.fetch = real), fenced()))`)
+		return (window.fetch = (url, options) => (options.body ? ((window.fetch = real), fenced()) : real(url, options)))`)
 	ada.press("Pay 10.00")
 	ada.see("Not accepted", "It is read-only")
 

@@ -1,8 +1,11 @@
 package web_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
+
+	"kestrelsound.coop/islandline/internal/knownbug"
 )
 
 func TestNoTabDeniesASaleThatAnotherHasPaid(t *testing.T) {
@@ -99,4 +102,69 @@ func TestAPursePaysOnlyAfterAWarningWhenHomeFallsSilent(t *testing.T) {
 	tablet.see("Skerry has not said whether another device has paid")
 	tablet.press("Pay 15.00")
 	tablet.see("Paid 15.00")
+}
+
+func TestAPaymentThatIsOnItsWayOrCameBackHasNotPaidASale(t *testing.T) {
+	w := rough(t)
+	ada, cora := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.holm, "Cora")
+	tablet := ada.anotherDevice()
+	ada.loadPurse(w.holm, "40")
+	link := strings.Replace(cora.till().charge("15", "Yarn"), cora.origin, ada.origin, 1)
+	w.cutOff(w.skerry)
+	ada.open(link + "&from=skerry")
+	ada.press("Pay 15.00")
+	ada.press("Ask to cancel")
+	ada.press("Send the request")
+	ada.see("Asked to cancel")
+
+	tablet.open(link + "&from=holm")
+	tablet.await(`return document.querySelector(".verdict")`)
+	tablet.lacks("Already paid", "Pay 15.00")
+	tablet.see("Already sent")
+	w.HealLinks()
+	ada.see("Returned 15.00")
+	tablet.press("Pay 15.00")
+	tablet.see("Paid 15.00", "Your purse on Holm")
+	cora.has(115_00)
+}
+
+// A tab that is duplicated takes its form's id with it.
+func TestNoTabDeniesAPaymentThatItsDuplicateHasMade(t *testing.T) {
+	w := calm(t)
+	ada, bram := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.skerry, "Bram")
+	ada.open(ada.linkToPay(bram.address))
+	ada.see("Check and pay")
+	duplicate := ada.anotherTab()
+	duplicate.beforeEachPage(fmt.Sprintf(`history.replaceState({ order: %[1]q }, "");
+		if (location.host) sessionStorage.setItem("newest form", %[1]q)`, ada.await(`return history.state.order`)))
+	duplicate.open(ada.linkToPay(bram.address))
+	duplicate.see("Check and pay")
+
+	ada.await(`const real = fetch;
+		const fenced = async () => Response.json({ answer: "not_now", code: "fenced", detail: "it is read-only" }, { status: 409 });
+		return (window.fetch = (url, options) => (options.body ? fenced() : real(url, options)))`)
+	ada.press("Pay 5.00")
+	ada.see("Not accepted", "Nothing was paid")
+	duplicate.press("Pay 5.00")
+	duplicate.see("Paid 5.00")
+	ada.see("Paid 5.00")
+	ada.has(95_00)
+}
+
+func TestTwoDevicesThatPressTogetherPayASaleOnce(t *testing.T) {
+	if knownbug.StillFails(t, "home-and-purse-pay-in-the-same-moment", `a balance of 13000, want 11500`) {
+		return
+	}
+	ada, tablet, cora := scanOnTwoDevices(t)
+	// Each order is held up on its way until both devices have asked the other account.
+	for _, device := range []member{ada, tablet} {
+		device.await(`const real = fetch, released = new Promise((resolve) => (window.release = resolve));
+			return (window.fetch = async (url, options) => (options.body && (await ((window.held = true), released)), real(url, options)))`)
+		device.press("Pay 15.00")
+		device.await(`return window.held`)
+	}
+	for _, device := range []member{ada, tablet} {
+		device.await(`release(); return document.querySelector(".verdict:not(.wait)")`)
+	}
+	cora.has(115_00)
 }

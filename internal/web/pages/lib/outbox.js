@@ -129,6 +129,13 @@ export class Outbox extends EventTarget {
     return this.#heard.has(id);
   }
 
+  /** Takes up what another tab has done with an id that this page's order left free. */
+  async reread(id) {
+    const saved = await this.#network.shelf.get(this.#prefix + id);
+    if (!saved || saved.made === this.get(id).made) return;
+    await this.#change(id, (entry) => (entry.state === "unknown" ? resumed(entry) : entry));
+  }
+
   /** Asks whether the region still has an order that was done. Throws if that cannot be learned. */
   async recheck(id) {
     const { address, receipt } = this.get(id);

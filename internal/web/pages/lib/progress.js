@@ -22,7 +22,7 @@ const failed = ({ state }) => ["refused", "declined", "lost"].includes(state);
 class Inquiry extends EventTarget {
   /** Whether the region has spoken of the order since the screen came into view. */
   current;
-  /** For a sale that this order did not pay: the name of the account that did, false if none did, or else undefined. */
+  /** For a sale that this order did not pay: { name, paid } of the account that did, false if none did, or else undefined. */
   paidBy;
   #app;
   #id;
@@ -47,6 +47,7 @@ class Inquiry extends EventTarget {
     const { outbox } = this.#app;
     const entry = () => outbox.get(this.#id);
     try {
+      if (failed(entry())) await outbox.reread(this.#id);
       const isDue = !this.current || performance.now() > this.#checked + trustFor;
       if (entry().state === "done" && isDue) await outbox.recheck(this.#id);
       if (entry().state !== "done" || isDue) this.#checked = performance.now();
@@ -66,7 +67,15 @@ class Inquiry extends EventTarget {
   }
 }
 
-export const alreadyPaid = (name) => verdict("good", "Already paid", h("p", `${name} has paid this code.`));
+export function alreadyPaid({ name, paid }) {
+  if (paid === "paid") return verdict("good", "Already paid", h("p", `${name} has paid this code.`));
+  return verdict(
+    "wait",
+    "Already sent",
+    h("p", `${name} has sent the money for this code. It does not count as paid until it arrives.`),
+    h("p", h("b", "Do not pay it again.")),
+  );
+}
 
 export function orderScreen(app, { id }, signal) {
   const { outbox } = app;

@@ -59,11 +59,14 @@ export async function confirm(wallet, query, signal) {
   async function offer({ account, payee }) {
     offered = account;
     let paid = false;
-    function showPaid(name) {
-      paid = true;
-      if (offered === account) screen.replaceChildren(heading("Payment"), h("section.card", alreadyPaid(name)));
+    function showAnswer(other) {
+      const cameBack = paid && !other.paid;
+      paid ||= Boolean(other.paid);
+      if (offered !== account || signal.aborted) return;
+      if (cameBack) replace("pay", query);
+      else if (paid) show(screen, heading("Payment"), h("section.card", alreadyPaid(other)));
     }
-    const twin = sale && (await watchOtherAccount(wallet, { account, to, sale }, signal, showPaid));
+    const twin = sale && (await watchOtherAccount(wallet, { account, to, sale }, signal, showAnswer));
     const content = checkAndPay(wallet, query, signal, { account, payee, to, amount, sale, twin });
     if (offered === account && !paid) screen.replaceChildren(...h("div", content).childNodes);
   }
@@ -78,10 +81,10 @@ export async function confirm(wallet, query, signal) {
 }
 
 /**
- * Asks whether the member's other account has paid a sale, and calls `onPaid` with its name if so. The `warning` says when
+ * Asks whether the member's other account has paid a sale, and calls `onAnswer` with { name, paid }. The `warning` says when
  * it is silent. `mustBeUnpaid` asks again, and throws unless the account says no or the member had been warned.
  */
-async function watchOtherAccount(wallet, { account, to, sale }, signal, onPaid) {
+async function watchOtherAccount(wallet, { account, to, sale }, signal, onAnswer) {
   const warning = h("div.stack", { role: "status" });
   const find = () => otherAccount(wallet, account, to.region, sale);
   function warnOf({ isPurse, name }) {
@@ -91,20 +94,20 @@ async function watchOtherAccount(wallet, { account, to, sale }, signal, onPaid) 
   }
   async function ask(other) {
     const paid = await other.ask();
-    if (paid) onPaid(other.name);
+    if (paid !== undefined) onAnswer({ name: other.name, paid });
     if (paid === false) show(warning);
     return paid;
   }
   function keepAsking(other) {
     warnOf(other);
-    return poll(signal, 2000, async () => (await ask(other)) !== undefined);
+    return poll(signal, 2000, async () => ["paid", false].includes(await ask(other)));
   }
   async function mustBeUnpaid() {
     if (warning.hasChildNodes()) return;
     const other = await find();
     const paid = other ? await ask(other) : false;
     if (paid === false) return;
-    if (!paid) keepAsking(other);
+    if (paid !== "paid") keepAsking(other);
     throw new Error("Nothing has been sent. Read the warning, and press again if you still mean to pay.");
   }
   const other = await find();

@@ -42,8 +42,8 @@ export async function findPayee(wallet, { to, from, sale }) {
 
 /**
  * A purse and its home are in two ledgers, and no rule on ids spans both. So when one is to pay a sale, the other is asked
- * whether it has. This returns that other, if there may be one, without waiting for its island. Its `ask` comes to true,
- * false, or undefined if there is no answer.
+ * whether it has. This returns that other, if there may be one, without waiting for its island. Its `ask` comes to what
+ * `hasPaid` does, or undefined if there is no answer.
  */
 export async function otherAccount(wallet, payer, payeesRegion, sale) {
   const { home } = wallet;
@@ -67,13 +67,17 @@ export async function otherAccount(wallet, payer, payeesRegion, sale) {
   return describe(payeesRegion, askPurse);
 }
 
-/** Names the account that has paid the sale of an order that failed. It is false if none has, and undefined if that is unknown. */
+/**
+ * Returns { name, paid } for the account that has paid the sale of an order that failed, or sent the money for it. It is false
+ * if none has, and undefined if that is unknown.
+ */
 export async function whoPaid(wallet, { address, about }) {
   const payer = await wallet.account(address);
-  if (await hasPaid(payer, about.sale)) return wallet.describe(payer.region);
+  const paidHere = await hasPaid(payer, about.sale);
+  if (paidHere) return { name: wallet.describe(payer.region), paid: paidHere };
   const other = await otherAccount(wallet, payer, wallet.network.region(about.region), about.sale);
   const paid = other ? await other.ask() : false;
-  if (paid) return other.name;
+  if (paid) return { name: other.name, paid };
   const saved = await wallet.outbox.savedFor(about.sale);
   return saved.some(({ state }) => state === "unknown") ? undefined : paid;
 }

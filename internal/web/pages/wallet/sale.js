@@ -17,19 +17,28 @@ export const saleDigest = ({ region, number }, amount, memo, reference) =>
 // sale. A device moves to the next only on the ledger's receipt for a refusal. So at most one of them is ever paid.
 const nthID = async (account, sale, n) => (await sha256(JSON.stringify([sale, account.address, n]))).slice(0, 32);
 
-/** Asks the region for the first of an account's ids for a sale that it has not refused: { id, paid }. */
+/** Asks the region for the first of an account's ids for a sale that it has not refused: { id, receipt }. */
 async function firstUnrefused(account, sale) {
   for (let n = 0; ; n++) {
     const id = await nthID(account, sale, n);
     const receipt = await account.ask(`/orders/${id}`).catch((problem) => {
       if (problem.code !== "not_found") throw problem;
     });
-    if (!receipt?.refusal) return { id, paid: Boolean(receipt) };
+    if (!receipt?.refusal) return { id, receipt };
   }
 }
 
-/** Asks an account's region whether it has paid a sale. Throws if that cannot be learned. */
-export const hasPaid = async (account, sale) => (await firstUnrefused(account, sale)).paid;
+/**
+ * Asks an account's region whether it has paid a sale: "paid", "sent" while the money is between islands, or false if it has
+ * not or the money came back. Throws if that cannot be learned.
+ */
+export async function hasPaid(account, sale) {
+  const { receipt } = await firstUnrefused(account, sale);
+  if (!receipt) return false;
+  if (!receipt.export) return "paid";
+  const sent = await account.ask(`/exports/${receipt.export}`).catch(console.debug);
+  return { imported: "paid", refunded: false }[sent?.state] ?? "sent";
+}
 
 /**
  * Returns { id, pin } for an account's order that pays a sale. The first id is always safe. A later one is safe only while
@@ -53,7 +62,7 @@ export function earlierPayment({ outbox, network }, to, signal) {
     const amount = money.format(latest.about.amount);
     const restoredSince = latest.generation !== network.locate(latest.address).region.generation;
     const news =
-      latest.state === "done" && !restoredSince
+      latest.state === "done" && !latest.receipt.export && !restoredSince
         ? `Your earlier payment of ${amount} to this address went through.`
         : `Your earlier payment of ${amount} to this address may have gone through, whatever the till says.`;
     return note("wait", h("b", news), " ", `It was made ${moment(latest.made)}. Do not pay for the same thing twice.`);
