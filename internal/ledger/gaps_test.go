@@ -66,25 +66,6 @@ func TestCorrectionsGiveBackWhatAThiefSpentOfAPurse(t *testing.T) {
 	}
 }
 
-func TestARecallIsHonouredHoweverManyLoadsOvertookIt(t *testing.T) {
-	if knownbug.StillFails(t, "a-recall-behind-many-loads-sends-nothing", `the purse holds 75, and not just the 65 loaded since`) {
-		return
-	}
-	const later = 65
-	s := tell(t)
-	s.accepted(s.ada.Order(order.LoadPurse{Region: s.holm.ID, Amount: 10}))
-	s.Settle()
-	s.accepted(s.ada.Order(order.SendHome{Region: s.holm.ID}))
-	for range later {
-		s.accepted(s.ada.Order(order.LoadPurse{Region: s.holm.ID, Amount: 1}))
-	}
-	s.holm.Unload(s.skerry.Load(s.holm, exports))
-	s.Settle()
-	if held := s.ada.In(s.holm).Balance(); held != later {
-		t.Errorf("the purse holds %d, and not just the %d loaded since", held, later)
-	}
-}
-
 func TestAnOrderThatExpiredInAFalseFutureStaysExpired(t *testing.T) {
 	if knownbug.StillFails(t, "an-expired-order-is-good-again-when-time-goes-back", `the order was paid after its deadline had passed`) {
 		return

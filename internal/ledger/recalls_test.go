@@ -3,6 +3,7 @@ package ledger_test
 import (
 	"testing"
 
+	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/audit"
 	"kestrelsound.coop/islandline/order"
 )
@@ -55,4 +56,50 @@ func TestARecallThatMetAFreezeIsHonouredAtTheThaw(t *testing.T) {
 	s.has(purse, 60)
 	s.has(s.ada, 40)
 	s.passesTheDeepAudit()
+}
+
+func TestARecallIsHonouredHoweverManyLoadsOvertookIt(t *testing.T) {
+	const later = 65
+	s := tell(t)
+	s.accepted(s.ada.Order(order.LoadPurse{Region: s.holm.ID, Amount: 10}))
+	s.Settle()
+	s.accepted(s.ada.Order(order.SendHome{Region: s.holm.ID}))
+	for range later {
+		s.accepted(s.ada.Order(order.LoadPurse{Region: s.holm.ID, Amount: 1}))
+	}
+	s.holm.Unload(s.skerry.Load(s.holm, exports))
+	s.Settle()
+	if held := s.ada.In(s.holm).Balance(); held != later {
+		t.Errorf("the purse holds %d, and not just the %d loaded since", held, later)
+	}
+	s.passesTheDeepAudit()
+}
+
+func TestARecallLeavesJustTheLaterLoadsWhereverItFallsAmongThem(t *testing.T) {
+	const loads = 11
+	for earlier := 1; earlier <= loads; earlier++ {
+		s := tell(t)
+		// The new key is a control record for every load to overtake, even those before the recall.
+		s.accepted(s.ada.Order(order.LoadPurse{Region: s.holm.ID, Amount: 1}))
+		s.accepted(s.ada.Order(order.AddKey{Key: s.ben.Secret.Key()}))
+		var later charter.Amount
+		for i := 1; i <= loads; i++ {
+			s.accepted(s.ada.Order(order.LoadPurse{Region: s.holm.ID, Amount: charter.Amount(i)}))
+			if i == earlier {
+				s.accepted(s.ada.Order(order.SendHome{Region: s.holm.ID}))
+			}
+			if i > earlier {
+				later += charter.Amount(i)
+			}
+		}
+		for step := range uint64(loads + 1) {
+			index := step * 5 % (loads + 1) // Each once, out of order.
+			s.takes(s.holm, s.skerry.Slice(s.holm, exports, index, index+1), nil)
+		}
+		s.holm.Restart(s.holm.Books)
+		s.Settle()
+		s.has(s.ada.In(s.holm), later)
+		s.has(s.ada, 100-later)
+		s.passesTheDeepAudit()
+	}
 }

@@ -18,4 +18,4 @@ A load that arrives ahead of a control record written before it is remembered, a
 
 ## What it cost
 
-A small row for each load that overtakes control. A recall that more than 64 later loads have overtaken sends nothing.
+A few small rows for each load that overtakes control.

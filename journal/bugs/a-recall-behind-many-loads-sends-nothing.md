@@ -1,8 +1,8 @@
-# A recall that more than 64 loads have overtaken sends nothing
+# A recall that more than 64 loads had overtaken sent nothing
 
 - Kind: wrong answer
-- State: open
-- Test: `ledger.TestARecallIsHonouredHoweverManyLoadsOvertookIt`
+- State: fixed
+- Test: `ledger.TestARecallIsHonouredHoweverManyLoadsOvertookIt`, `ledger.TestARecallLeavesJustTheLaterLoadsWhereverItFallsAmongThem`
 
 ## How it showed
 
@@ -10,13 +10,15 @@ Ada asked for her purse of 10 home, and then loaded it 65 times. The loads arriv
 
 ## What caused it
 
-A recall leaves the later loads in the purse, and so must add them up. It reads at most 64, so that no peer can make one record cost without bound.
+A recall leaves the later loads in the purse, and so must add them up. It read at most 64, so that no peer could make one record cost without bound.
+One running total would not do, since loads come in any order and each recall begins at another.
 
-## What was tried
+## How it was fixed
 
-Nothing yet. A running total would not do, since loads come in any order and each recall begins at another. The sum could be made in steps, over several entries.
+Each purse keeps those loads in a Fenwick tree of partial sums. A recall reads at most 64 rows of it, however many loads there were, and still takes
+effect in one entry. The deep audit is unchanged: it always asked for the exact sum.
 
-## Known issue
+## What it cost
 
-A request to send a purse home does nothing if more than 64 later loads of that purse arrive before it. The money stays spendable in the purse, and
-asking again brings it home.
+A load that overtakes control updates one row for each bit that is set in its index plus one, where it wrote a single row. That is about ten after a
+million exports, and never more than 64. The rows have new keys.
