@@ -3,8 +3,10 @@ package disktest
 import (
 	"io"
 	"maps"
+	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -103,6 +105,11 @@ func (s *Stick) Rename(from, to string) error {
 	delete(s.synced, from)
 	delete(s.entries, from)
 	return nil
+}
+
+// Link fails, since FAT has no hard links.
+func (s *Stick) Link(from, to string) error {
+	return &os.LinkError{Op: "link", Old: from, New: to, Err: syscall.EPERM}
 }
 
 func (s *Stick) Remove(path string) error {

@@ -6,7 +6,8 @@
 // name with no content. So an empty file counts as one that was never written.
 //
 // One case is open. If the process is killed inside Rename, and a FAT drive is pulled before
-// the kernel has written it out, both versions can be lost.
+// the kernel has written it out, the name can lead to freed clusters. WriteFile and StreamFile
+// then leave the new content in a recovery copy beside it, which a person must put in its place.
 package durable
 
 import (

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 
@@ -172,7 +173,7 @@ func killedAt(t *testing.T, stick *disktest.Stick, step int, path string) (kille
 }
 
 func TestAReplacedFileIsOldOrNewAfterAKillAndThenAPull(t *testing.T) {
-	if knownbug.StillFails(t, "a-kill-and-then-a-pull-loses-both-versions", `after a kill before step \d+, cut \d leaves "\(ruined\)"`) {
+	if knownbug.StillFails(t, "a-file-must-be-put-back-by-hand-after-a-kill-and-a-pull", `after a kill before step \d+, cut \d leaves "\(ruined\)"`) {
 		return
 	}
 	for step := 1; ; step++ {
@@ -184,5 +185,48 @@ func TestAReplacedFileIsOldOrNewAfterAKillAndThenAPull(t *testing.T) {
 			return
 		}
 		expect(t, stick, fmt.Sprint("after a kill before step ", step), path, "old", "new")
+	}
+}
+
+// expectAVersion fails unless each image has a whole version of a file, under its name or
+// in a recovery copy, and no recovery copy that could mislead.
+func expectAVersion(t *testing.T, stick *disktest.Stick, when, path string) {
+	t.Helper()
+	for i, image := range stick.Pull() {
+		kept := image[path] == "old" || image[path] == "new"
+		for name, content := range image {
+			if !strings.HasPrefix(name, path+".recovery-copy-") || content == "" {
+				continue
+			}
+			kept = true
+			if content != "new" {
+				t.Errorf("%s, cut %d leaves a recovery copy that holds %q", when, i, content)
+			}
+		}
+		if !kept {
+			t.Errorf("%s, cut %d leaves neither version: %q", when, i, image)
+		}
+	}
+}
+
+func TestAKillAndThenAPullNeverLoseBothVersions(t *testing.T) {
+	for step := 1; ; step++ {
+		root := t.TempDir()
+		path := filepath.Join(root, "draft")
+		check(t, os.WriteFile(path, []byte("old"), 0o600))
+		stick := plugIn(t, root)
+		if !killedAt(t, stick, step, path) {
+			return
+		}
+		when := fmt.Sprint("after a kill before step ", step)
+		expectAVersion(t, stick, when, path)
+
+		stick.Step = func() { expectAVersion(t, stick, "in the next write "+when, path) }
+		check(t, durable.WriteFile(path, []byte("new"), 0o600))
+		for i, image := range stick.Pull() {
+			if len(image) != 1 || image[path] != "new" {
+				t.Errorf("%s and another write, cut %d leaves %q", when, i, image)
+			}
+		}
 	}
 }

@@ -36,7 +36,7 @@ func whole(content []byte) func(io.Writer) error {
 // StreamFile is WriteFile for content that write produces as it goes. If write
 // fails, the file is left as it was.
 func StreamFile(path string, mode fs.FileMode, write func(io.Writer) error) error {
-	return stage(path, mode, write, func(partial string) error { return Rename(Local, partial, path) })
+	return stage(path, mode, write, func(partial string) error { return replace(partial, path, mode) })
 }
 
 // StreamNewFile is StreamFile for a file that must not exist. It fails with fs.ErrExist if
@@ -112,20 +112,32 @@ func partialPrefix(path string) string { return "." + filepath.Base(path) + ".pa
 // RemovePartials deletes what writers of a file left when they were killed, which may hold
 // secrets that the file no longer does. Every write does so first.
 func RemovePartials(path string) {
+	removeAbandoned(beside(path, partialPrefix(path)))
+}
+
+// beside lists the files in path's directory whose names have a prefix.
+func beside(path, prefix string) (found []string) {
 	dir := filepath.Dir(path)
 	entries, _ := os.ReadDir(dir)
 	for _, entry := range entries {
-		if !entry.Type().IsRegular() || !strings.HasPrefix(entry.Name(), partialPrefix(path)) {
-			continue
+		if entry.Type().IsRegular() && strings.HasPrefix(entry.Name(), prefix) {
+			found = append(found, filepath.Join(dir, entry.Name()))
 		}
-		partial, err := os.Open(filepath.Join(dir, entry.Name()))
+	}
+	return found
+}
+
+// removeAbandoned deletes those of some files that no writer has locked.
+func removeAbandoned(paths []string) {
+	for _, path := range paths {
+		file, err := os.Open(path)
 		if err != nil {
 			continue
 		}
-		if !isBusy(partial) {
-			_ = Remove(Local, partial.Name()) // The next write tries again.
+		if !isBusy(file) {
+			_ = Remove(Local, path) // The next write tries again.
 		}
-		partial.Close()
+		file.Close()
 	}
 }
 

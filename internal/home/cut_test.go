@@ -135,6 +135,24 @@ func TestAKilledRotationLeavesNoCopyOfARetiredSecret(t *testing.T) {
 	}
 }
 
+func TestARecoveryCopyOfTheKeysFileGoesWhenTheKeysAreNextEdited(t *testing.T) {
+	h, err := home.Create(t.TempDir(), home.Config{Region: "skerry", Node: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	recovery := filepath.Join(h.Dir, "keys.json.recovery-copy-1")
+	if err := os.WriteFile(recovery, []byte("a retired secret"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	named := charter.Node{ID: 1, CheckpointKey: h.Keys.Checkpoint[0].Key()}
+	if err := h.DeleteRetiredSecrets(&charter.Charter{Regions: []charter.Region{{Name: "skerry", Nodes: []charter.Node{named}}}}); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := os.Stat(recovery); !errors.Is(err, fs.ErrNotExist) {
+		t.Errorf("the recovery copy is still there: %v", err)
+	}
+}
+
 // It gets as far as making an empty log, and then cannot write its pin.
 func TestAFoundingThatWasCutShortCanBeRepeated(t *testing.T) {
 	defer func() { durable.Local = vfs.Default }()

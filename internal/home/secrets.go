@@ -68,7 +68,7 @@ func (h *Home) editKeys(edit func(*charter.NodeKeys)) (*charter.NodeKeys, error)
 	}
 	before := marshal(keys)
 	edit(keys)
-	if after := marshal(keys); !slices.Equal(after, before) {
+	if after := marshal(keys); !slices.Equal(after, before) || durable.HasRecoveryCopy(h.path(keysFile)) {
 		return keys, durable.WriteFile(h.path(keysFile), after, secret)
 	}
 	return keys, nil

@@ -1,8 +1,8 @@
-# A kill and then a pulled stick lose both versions of a file
+# A kill and then a pulled stick lost both versions of a file
 
 - Kind: lost data
-- State: open
-- Test: `durable.TestAReplacedFileIsOldOrNewAfterAKillAndThenAPull`
+- State: fixed
+- Test: `durable.TestAKillAndThenAPullNeverLoseBothVersions`, `home.TestARecoveryCopyOfTheKeysFileGoesWhenTheKeysAreNextEdited`
 
 ## How it showed
 
@@ -12,13 +12,15 @@ before it has synced the file under that name. The stick is then pulled, and the
 ## What caused it
 
 Until that sync the directory entry describes the old file, which is held open so that its clusters are not freed. A kill closes it.
+The new content has no entry at all by then.
 
-## What was tried
+## How it was fixed
 
-Nothing yet. FAT has no hard links, so only a second name could keep the old file through a kill. There would then be a moment with no file under
-the first, and every reader would have to know of the second.
+Where there are no hard links, a whole copy of the new content is made durable as `NAME.recovery-copy-N` before the rename. It is removed only
+once the file is durable, by that write or a later one. The name itself can still be left damaged: see
+`a-file-must-be-put-back-by-hand-after-a-kill-and-a-pull`.
 
-## Known issue
+## What it cost
 
-If a command is killed while it replaces a file on a FAT stick, and the stick is then pulled without being ejected, both the old file and the new
-can be lost. Eject a stick before pulling it.
+On FAT a replaced file is written twice, needs room for both copies, and takes about twice the syncs. A kill can leave the recovery copy in sight until the
+file is next written. Elsewhere it costs one hard link, made and removed.
