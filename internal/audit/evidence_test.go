@@ -308,3 +308,14 @@ func TestAnUnprovedCreditComesBeforeTheChargesThatItPaysFor(t *testing.T) {
 		t.Errorf("the order has %+v", drafted)
 	}
 }
+
+func TestAMemberIsNotChargedTwiceForAForgeryWhoseRefundWasForgotten(t *testing.T) {
+	d := beforeDisaster(t)
+	d.forgedPayment(d.ben.Account)
+	backup := d.holm.Books.Clone()
+	d.cai.Order(order.Refund{Posting: 2, Amount: 80})
+	d.holm.Sail(d.skerry)
+	d.announce(d.Cure(1))
+	d.recover(d.holm, backup)
+	d.ends(100, 180, 100)
+}

@@ -2,7 +2,7 @@
 
 - Kind: wrong answer
 - State: fixed
-- Test: `audit.TestAMemberIsNotChargedForAForgedPaymentThatSheGaveBack`
+- Test: `audit.TestAMemberIsNotChargedForAForgedPaymentThatSheGaveBack`, `audit.TestAMemberIsNotChargedTwiceForAForgeryWhoseRefundWasForgotten`
 
 ## How it showed
 
@@ -16,6 +16,9 @@ Only a purse's spending was spared. Any other payee was charged the whole forger
 ## How it was fixed
 
 The two confirmations list the payee's refunds, and whether each arrived. Those that did count as spent, and are booked as held twice.
+
+The first fix missed a refund that a restore of the payee's region had forgotten. She was charged for that refund, and for the forgery too. It is now
+taken from the books of the region that credited it.
 
 ## What it cost
 

@@ -38,3 +38,12 @@ on a stick that is then pulled before the kernel writes, can still lose both ver
 | The ports of a killed key, a killed restore and a load behind inbound cargo | As strict. The kills above repeat the first two on the real program |
 
 `backup make` had no test of its own limit on silence, and now has `silent_backup.txtar`.
+
+## A second reading, of the recovery copy
+
+The case that had no cure now [leaves a recovery copy](../bugs/a-kill-and-then-a-pull-loses-both-versions.md). It was attacked by reading, and no fault was proved.
+
+- No listing of saved orders, keys, cards or cargo matches a copy, since each goes by how a name ends.
+- A copy of a node's secrets goes when retired ones are next deleted. A copy of a member's key file holds the same secret as that file, and stays if a person deletes only the file.
+- Two kills can leave two copies, and their numbers do not say which is newer.
+- The model of a stick now refuses hard links, as FAT does. That is stricter, and the test of the name itself is unchanged but for the bug that it cites.

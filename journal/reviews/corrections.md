@@ -40,3 +40,9 @@ one mark in some 2³² tries. The undoing of a forgery rests on the cured region
 
 The test of costs also demands an attack for each control record. That check ran only once all attacks passed, and then panicked at the first record
 with no fields. It now accepts one, and the two new records have attacks.
+
+## A second reading, of this review's own fixes
+
+- **Refunded forgeries.** One fault, now fixed: a refund that a restore had forgotten was [not spared](../bugs/a-forged-payment-that-was-given-back-was-taken-again.md), so its payer was charged twice.
+- **The allowance's cap, the deep audit's new checks and its bound on lines** held, by reading. The ledger and the audit sum refunds under the same keys, so no false alarm was found.
+- **The changed tests** are as strict or stricter. The credit beyond its cap still takes 100 under a cap of 50, and the doctored backup now has 100 bytes of each row changed.

@@ -35,3 +35,11 @@ These were attacked by reading, and no test was added.
 | `enrolAt` | Sound. It skips the box's quiet second, which `TestATapOnOneSpotEnrolsNobody` goes through |
 | `anotherDevice` | As strict. It uses the member's own world |
 | `TestATillSaysPaidOnlyOnTheRegionsAnswer`, removed | A till no longer sends a buyer's order. That it says "Paid" only for a line of its history is guarded by `TestASaleSurvivesTheLeaderKilledMidPayment` and `TestNeitherMoneyInFlightNorTooLittleIsShownAsPaid` |
+
+## A second reading, of this review's own fixes
+
+Another reader attacked the five fixes by reading, and proved no fault. The tests that they changed are as strict: each types the address that a device now
+asks for, refuses the order and not whichever request comes first, or adds a clock that lags.
+
+A new device ignores the check characters of the address that is typed. A slip in the number could therefore offer a stranger's account, though only if that very
+account had added the device's key.

@@ -49,3 +49,11 @@ Another reader, who wrote none of them, attacked these by reading, and proved no
 - **The store's cost of waiting exports** is as strict. No bound of cost changed, it still builds 65,536 runs, and it demands ten more imports than before.
 
 The parcel of a format to come is [now dropped](../bugs/a-parcel-of-a-format-to-come-jammed-a-relay.md).
+
+## A third reading
+
+By reading, and no fault was proved.
+
+- **The Fenwick tree of early loads** is exact. Every load has a row at its own position, so a skipped row hides none. A load is added only as it is credited, and so once.
+  Its test lost its mark as a known bug, gained the deep audit, and is stricter.
+- **A dropped parcel** loses no cargo. The relay notes no receipt for it, and the source keeps every record until its destination has signed for it.
