@@ -33,3 +33,17 @@ By an independent auditor of disks, who wrote none of these fixes.
   to start without an unmounted device, which it must leave empty.
 - The tests of the cached mark, and the simulation's two orderly stops, went with the cache. An orderly stop now writes nothing that a power cut does not.
 - The simulation is right not to count a lost node's writes as promises: no quorum rests on what such a node remembers.
+
+## A second reading, of this review's own changes
+Nothing was found. The end of an excuse, a lost node's writes, what status suggests and [the late stamp](../bugs/a-late-stamp-hid-a-long-outage.md)
+were attacked by reading, and the storms passed 400 fresh seeds. The mutant `late-stamp-hides-outage` is caught by its test.
+
+A founder that is cut off as it settles keeps its excuse, and knows no boot by which to see a restart. But the first commit needs all the other three,
+so with two old disks the third still refuses it a vote.
+
+| Change | Verdict |
+|---|---|
+| A storm waits for a disk's welcome | Right: until then the disk is an old one, whatever its mark says. Disks are damaged a little less often, but the storms alone still catch `ack-before-sync`, `old-tail-committed`, `old-disk-acknowledges` and `old-disk-confirms-read` |
+| The staged job in `RandomFaults` | It only adds. It catches `entries-applied-again`, so that catch no longer says anything of the random seeds |
+| Seed 15149922200818260565 | The simulation's fault. It passes over only a node that itself reports rot, as its other backup does |
+| Seed 3771174003000169 | The simulation's fault. The real `rejoin` restores the share, and `rejoin.txtar` fails if it does not. The simulated one is more generous, since it does not ask that the log name the lineage. The seed and 48 fresh ones pass when it does ask |

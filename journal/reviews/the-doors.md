@@ -43,3 +43,9 @@ This review changed two more, for failures on a very busy machine:
 |---|---|
 | The market's connection | As strict about eviction: a second dial fails it, however long it took. Only an answer that has waited its minute is excused |
 | `nodetest.CatchUp` | Sound. Its callers test budgets, sizes and cargo, keep every assertion, and fail if the node never catches up |
+
+## A third reading, of `serveStream` and the peaks
+
+Nothing was found, by reading or with the race detector. Go's server closes every stream when its connection ends or its handler panics, so the goroutines that wait
+for that end too. An eviction closes only the socket and takes no lock of `frames`, so it cannot deadlock with the counting. A stream is counted a moment
+longer than it lasts, which can only overstate a peak.
