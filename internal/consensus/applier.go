@@ -23,6 +23,8 @@ type Job struct {
 	end     bookmark     // but for its stamp
 	stamp   *clock.Stamp // the newest among the entries, if any has one
 	flush   bool
+	// relabel, if set, is the whole job: the lineage that the Machine's bookmark is to name.
+	relabel Lineage
 }
 
 // Applied is what came of a Job.
@@ -43,6 +45,9 @@ func NewApplier(machine Machine) (*Applier, error) {
 
 // Apply does a job. After an error the node must stop.
 func (a *Applier) Apply(job *Job) (Applied, error) {
+	if job.relabel != 0 {
+		return Applied{}, a.relabel(job.relabel)
+	}
 	applied := Applied{skipped: a.at.Index}
 	if job.end.Index > a.at.Index {
 		job.end.stamp = *cmp.Or(job.stamp, &a.at.stamp)
@@ -68,6 +73,17 @@ func (a *Applier) Apply(job *Job) (Applied, error) {
 	applied.durable, applied.members = a.machine.Durable(), a.machine.Members()
 	applied.successors = a.successors(applied.members)
 	return applied, nil
+}
+
+// relabel need not be durable: a node that restarts does it again.
+func (a *Applier) relabel(lineage Lineage) error {
+	at := a.at
+	at.lineage = lineage
+	if _, err := a.machine.Apply(Run{Index: at.Index, Bookmark: at.encode()}); err != nil {
+		return fmt.Errorf("recording the lineage in the machine: %w", err)
+	}
+	a.at = at
+	return nil
 }
 
 // successors asks who is to replace each voter that is not wanted. It is nearly always nil.

@@ -40,7 +40,8 @@ type Machine interface {
 // A Run is a stretch of the committed log.
 type Run struct {
 	Entries []Entry
-	// Index is where the run ends, which may be past its last entry.
+	// Index is where the run ends, which may be past its last entry. A run
+	// without entries may end where the Machine is, and change only the bookmark.
 	Index uint64
 	// Bookmark is a short note that is opaque to the Machine.
 	Bookmark []byte

@@ -25,7 +25,7 @@ func (s *storage) InitialState() (*pb.HardState, *pb.ConfState, error) {
 	return &pb.HardState{Term: &state.Term, Vote: &state.Vote, Commit: &state.Commit}, s.applied.members, nil
 }
 
-// Snapshot only describes one: see snapshots.go. A founder's first state names only its share.
+// Snapshot only describes one: see snapshots.go. A founder's first state is none until it is relabelled.
 func (s *storage) Snapshot() (*pb.Snapshot, error) {
 	if s.applied.Index == 0 || s.applied.lineage != s.pin.Lineage {
 		return nil, raft.ErrSnapshotTemporarilyUnavailable
