@@ -88,7 +88,8 @@ func (e *errand) send() {
 
 // rule takes the answer to one attempt, and the fence as it was just before.
 // The first answer stands for ever, unless it is "fenced", which leaves the id free.
-// An order from before a restore is then void, and any other is decided.
+// An order from before a restore is then void, and any other is decided. A purse's
+// doubt leaves the id free too, and its client is told "not now".
 func (e *errand) rule(answer node.Answer, fence ledger.Fence) {
 	decided, void := answer.Err == nil && !answer.Replayed, e.signed.Generation < fence.Generation
 	switch fenced := fence.Up; {
@@ -105,6 +106,8 @@ func (e *errand) rule(answer node.Answer, fence ledger.Fence) {
 	case decided && e.signed.Generation > e.witness.Charter().Region(e.id).Generation:
 		e.fail("P2: order %v is decided before its generation %d has begun", e.signed.ID, e.signed.Generation)
 	case len(e.rulings) == 0, e.lastRuling().Err == ledger.ErrFutureGeneration:
+	case e.lastRuling().Err == ledger.ErrInDoubt:
+	case errors.Is(e.lastRuling().Err, ledger.ErrFenced) && answer.Err == ledger.ErrInDoubt:
 	case errors.Is(e.lastRuling().Err, ledger.ErrFenced) && answer.Err == ledger.ErrBeforeRestore:
 		e.note("order void once the fence was down")
 	case errors.Is(e.lastRuling().Err, ledger.ErrFenced) && !fenced && decided:

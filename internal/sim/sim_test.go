@@ -10,7 +10,7 @@ import (
 
 // Each of these once broke a promise. A change to the code changes their
 // stories, so the bugs have tests of their own too.
-var sore = []uint64{2, 37, 253, 299, 322, 348, 436, 2054, 2413, 3535, 3572949164000366, 2694631246001167, 2694631246001609, 1275367007000402, 1319568013000026}
+var sore = []uint64{2, 37, 253, 299, 322, 348, 436, 2054, 2413, 3535, 3572949164000366, 2694631246001167, 2694631246001609, 1275367007000402, 1319568013000026, 4230067213133205303, 3981485690000068}
 
 func TestEveryPromiseHoldsOnFixedAndFreshSeeds(t *testing.T) {
 	fixed, fresh := 150, 12*runtime.GOMAXPROCS(0)
