@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -25,7 +26,8 @@ func read(t *testing.T, path string) string {
 
 func TestEachLinkLeadsToAFile(t *testing.T) {
 	pages, _ := filepath.Glob("../../*/*.md")
-	for _, page := range append(pages, "../../README.md") {
+	bugs, _ := filepath.Glob("../../journal/bugs/*.md")
+	for _, page := range slices.Concat(pages, bugs, []string{"../../README.md"}) {
 		for _, match := range link.FindAllStringSubmatch(read(t, page), -1) {
 			if _, err := os.Stat(filepath.Join(filepath.Dir(page), match[2])); err != nil {
 				t.Errorf("%s links to %s, which is gone", page, match[2])
@@ -55,24 +57,50 @@ func TestTheJournalIndexesEveryEntry(t *testing.T) {
 	}
 }
 
-func TestEachPromiseNamesTestsThatExist(t *testing.T) {
-	exists, declared := map[string]bool{}, regexp.MustCompile(`(?m)^func (Test\w+)`)
+// testName is how documents name a test or a script: by its package, and then itself.
+var testName = regexp.MustCompile(`\w+\.(Test\w+|txtar)`)
+
+// eachFile visits the repository's files.
+func eachFile(t *testing.T, visit func(path string)) {
 	err := filepath.WalkDir("../..", func(path string, entry fs.DirEntry, err error) error {
-		exists[filepath.Base(path)] = true
-		if err != nil || !strings.HasSuffix(path, "_test.go") {
-			return err
-		}
-		source, err := os.ReadFile(path)
-		for _, match := range declared.FindAllStringSubmatch(string(source), -1) {
-			exists[filepath.Base(filepath.Dir(path))+"."+match[1]] = true
+		if err == nil && !entry.IsDir() {
+			visit(path)
 		}
 		return err
 	})
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, list := range []string{"docs/promises.md", "check/PROMISES.md"} {
-		for _, name := range regexp.MustCompile(`\w+\.(Test\w+|txtar)`).FindAllString(read(t, "../../"+list), -1) {
+}
+
+// testSources returns the text of every file of tests, by its path.
+func testSources(t *testing.T) map[string]string {
+	sources := map[string]string{}
+	eachFile(t, func(path string) {
+		if strings.HasSuffix(path, "_test.go") {
+			sources[path] = read(t, path)
+		}
+	})
+	return sources
+}
+
+// declaredTests returns every name that testName may rightly match.
+func declaredTests(t *testing.T) map[string]bool {
+	exists := map[string]bool{}
+	eachFile(t, func(path string) { exists[filepath.Base(path)] = true })
+	declared := regexp.MustCompile(`(?m)^func (Test\w+)`)
+	for path, source := range testSources(t) {
+		for _, match := range declared.FindAllStringSubmatch(source, -1) {
+			exists[filepath.Base(filepath.Dir(path))+"."+match[1]] = true
+		}
+	}
+	return exists
+}
+
+func TestEachPromiseNamesTestsThatExist(t *testing.T) {
+	exists := declaredTests(t)
+	for _, list := range []string{"docs/promises.md", "check/PROMISES.md", "README.md"} {
+		for _, name := range testName.FindAllString(read(t, "../../"+list), -1) {
 			if !exists[name] {
 				t.Errorf("%s names %s, which is gone", list, name)
 			}
