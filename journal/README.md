@@ -124,6 +124,7 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 
 | | |
 |---|---|
+| [The bugs of the correctness round](bugs/README.md) | A file for each, by kind and state |
 | [Bugs that the tests found](bugs.md) | One line each, with the test that keeps it fixed |
 | [What broke on separate machines](scale.md) | The faults that loopback had hidden |
 | [Exports that did not settle](unsettled.md) | One stalled drill, with no logs, and the four faults behind and beside it |
@@ -149,3 +150,14 @@ missed their class. Then the mended system was attacked again, by people who had
 | [A hostile stranger's review](review-stranger.md) | Work that took no turn at a core, and memory that no limit counted |
 | [A fraud examiner at the till](review-till.md) | Two tabs for one sale, and half of a feed taken for all of it |
 | [A penetration tester's review](review-pentest.md) | Connections that outlived their keys, and ways to crowd a member out |
+
+The fixes of the correctness round were each given to a reader who had not written them.
+
+- [Review: the command line, its files and the audit](reviews/command-line-and-files.md)
+- [A review of corrections, restores and cures](reviews/corrections.md)
+- [Review: old disks, marks, two histories and leavers](reviews/old-disks.md)
+- [An independent review of the wallet and the till](reviews/pages.md)
+- [An independent review of rot, copies and repair](reviews/repair.md)
+- [Restores, long outages and the charter: an independent review](reviews/restores-and-charters.md)
+- [Review: retired keys, caps, recalls, offices and relays](reviews/retired-keys-caps-and-recalls.md)
+- [Review: what a stranger or a member can do at a node's ports](reviews/the-doors.md)

@@ -1,6 +1,6 @@
 # A load that a forgotten purse had spent goes back to its payer
 
-- Kind: wrong answer
+- Kind: lost data
 - State: open
 - Test: `audit.TestALoadThatAForgottenPurseSpentIsNotGivenBackToo`
 

@@ -1,6 +1,6 @@
 # A forged payment that is given back after the cure is taken again
 
-- Kind: wrong answer
+- Kind: lost data
 - State: open
 - Test: `audit.TestAMemberIsNotChargedForAForgedPaymentThatSheGaveBackAfterTheCure`
 

@@ -1,6 +1,6 @@
 # Two histories of one stream are both credited across a gap
 
-- Kind: wrong answer
+- Kind: lost data
 - State: open
 - Test: `ledger.TestTwoHistoriesAreNotBothCreditedAcrossAGap`
 

@@ -1,0 +1,264 @@
+# Bugs
+
+One file for each bug of the correctness round: how it showed, what caused it, how it was fixed, what that cost, and which test shows it.
+An open bug's test is [expected to fail](../../internal/knownbug/knownbug.go), and it is one of the README's [known issues](../../README.md#known-issues).
+A bug that is partly fixed has a file for each part. Earlier bugs have [a line each](../bugs.md).
+
+| Kind | Fixed | Open |
+|---|---|---|
+| Money or keys lost, doubled or taken | 22 | 9 |
+| Wrong answers | 59 | 10 |
+| Crashes, hangs, and what stays stuck | 48 | 6 |
+| Security | 29 | 15 |
+| Under load | 4 | 0 |
+| Checks that excused too much | 6 | 0 |
+
+## Money or keys lost, doubled or taken
+
+**Open**
+
+- [Machines given up for lost still spend, if they cannot know that they were long off](lost-machines-that-cannot-know-still-spend.md)
+- [A machine put back with its mark loses payments, if its peers heard nothing since](resumed-snapshot-among-nodes-that-heard-nothing.md)
+- [A restore brings back a key that was revoked since the backup](restore-revives-a-key-at-home.md)
+- [A long absent node gives up the only record of a forgotten history](long-absent-node-loses-the-other-history.md)
+- [Two old disks outvote the last entries of a node whose store has rotted](two-old-disks-outvote-a-rotten-nodes-last-entries.md)
+- [The purse of a forgotten account cannot be recalled or recovered](a-forgotten-accounts-purse-cannot-be-recovered.md)
+- [A mark that was left behind proves an old disk, if its node went on by a vouch](a-stale-mark-outlives-a-vouch.md)
+- [A cure for stolen keys freezes the purse of a forgotten account](cure-freezes-a-forgotten-accounts-purse.md)
+- [What a thief did at a purse outlives the cure](what-a-thief-did-at-a-purse-outlives-the-cure.md)
+
+**Fixed**
+
+- [A kill and then a pulled stick lost both versions of a file](a-kill-and-then-a-pull-loses-both-versions.md)
+- [A late stamp hid a long outage, and lost machines spent](a-late-stamp-hid-a-long-outage.md)
+- [A disk that was rolled back to the middle of a refill rejoined without counting copies of history](a-rolled-back-refill-skipped-the-count-of-copies.md)
+- [An old excuse let two old disks erase a payment](an-excuse-outlived-its-occasion.md)
+- [A mistaken vouch overruled the logs, and erased a payment](false-vouch-overruled-the-logs.md)
+- [The purse of a forgotten account was frozen for good](forgotten-accounts-purse-frozen.md)
+- [Known rot was forgotten at a restart](known-rot-was-forgotten-at-a-restart.md)
+- [Machines given up for lost spent what the restored region had spent](lost-machines-spent-after-a-restore.md)
+- [A mark on the data's own disk proved an old image current](mark-on-the-datas-own-disk.md)
+- [A second device was offered a namesake's account](new-device-took-a-namesakes-account.md)
+- [An older tab destroyed the device's new key](older-tab-destroyed-a-key.md)
+- [One slow clock hid a long outage, and lost machines spent](one-slow-clock-hid-a-long-outage.md)
+- [A pulled stick lost both the old file and the new](pulled-stick-lost-both-versions.md)
+- [One registrar passed his own account off as a recovered one](registrar-faked-a-recovery.md)
+- [After a restore, a key that its home had revoked could spend a purse](restore-revived-a-key-at-a-purse.md)
+- [A machine put back with its mark was believed, though its peers knew better](resumed-snapshot-was-believed.md)
+- [Rot in a log's last record could erase a payment](rot-in-the-last-record-erased-a-payment.md)
+- [Secrets were reported as made, and were not on the disk](secrets-reported-but-not-on-disk.md)
+- [The scrub read the page cache, and found rot late](the-scrub-read-the-page-cache.md)
+- [Two old disks erased acknowledged payments](two-old-disks-erased-payments.md)
+- [Two old disks outvoted a sound log whose store had rotted](two-old-disks-outvoted-a-sound-log.md)
+- [The wallet destroyed the only key to a purse](wallet-destroyed-a-purses-only-key.md)
+
+## Wrong answers
+
+**Open**
+
+- [A debt to the treasury after a restore is never collected](a-debt-to-the-treasury-is-never-collected.md)
+- [A load that a forgotten purse had spent goes back to its payer](a-spent-load-goes-back-to-its-payer.md)
+- [An expired order is good again when the region's time goes back](an-expired-order-is-good-again-when-time-goes-back.md)
+- [The corrections can leave forged money in a purse](forged-money-is-left-in-a-purse.md)
+- [A forged payment that is given back after the cure is taken again](forgery-refunded-after-the-cure-is-taken-again.md)
+- [Two devices that press together pay one sale from home and from a purse](home-and-purse-pay-in-the-same-moment.md)
+- [A region that is rolled back with no fence gives out an account number again](rollback-gives-out-a-number-again.md)
+- [The deep audit passes a backup with local payments left out](the-deep-audit-passes-a-backup-with-payments-left-out.md)
+- [Two histories of one stream are both credited across a gap](two-histories-are-credited-across-a-gap.md)
+- [After two regions' restores, a payment to a forgotten purse goes to the treasury](two-restores-leave-a-purses-payment-with-the-treasury.md)
+
+**Fixed**
+
+- [A forged payment that its payee had given back was taken from her again](a-forged-payment-that-was-given-back-was-taken-again.md)
+- [Under a full cap, honest payments were refused after two days](a-full-cap-refused-honest-trade.md)
+- [A recall that came late took a later load](a-late-recall-took-a-later-load.md)
+- [A long reconciliation made sound books fail the deep audit](a-long-reconciliation-failed-the-deep-audit.md)
+- [A recall that more than 64 loads had overtaken sent nothing](a-recall-behind-many-loads-sends-nothing.md)
+- [A recall that met a freeze was lost](a-recall-that-met-a-freeze-was-lost.md)
+- [A restarted node let a key past its budget](a-restarted-node-forgot-budgets.md)
+- [A salvage of a half-mended log passed for whole](a-salvage-of-a-half-mended-log-passed-for-whole.md)
+- [A thaw behind a fence sent a purse home twice](a-thaw-behind-a-fence-sent-a-purse-home-twice.md)
+- [With two terminals, a trustee signed two rival amendments, or wiped out a signature](a-trustee-signed-two-rival-amendments.md)
+- [A payment was sent after the buyer had abandoned it](abandoned-payment-was-sent.md)
+- [No alert fired for a peer that was never heard](alert-missed-a-peer-never-heard.md)
+- [After a restore, an allowance drew past its cap](allowance-drew-past-its-cap.md)
+- [An export passed its own cancel after the peer had skipped both](an-export-passed-its-skipped-cancel.md)
+- [An audit without an operator's key said that everything was settled, from an old statement](audit-said-settled-from-an-old-statement.md)
+- [The audit said that everything was settled during a split](audit-said-settled-in-a-split.md)
+- [The audit and the console vouched for books that a restore had lost](audit-vouched-for-lost-books.md)
+- [A balance did not say that its region had been restored](balance-hid-a-fence.md)
+- [A closed account was reported as opened](closed-account-reported-as-opened.md)
+- [The command line picked the wrong account](command-line-guessed-the-account.md)
+- [Consecutive statements lost an hour, or shared lines](consecutive-statements-lost-or-shared-lines.md)
+- [The corrections after a cure paid a shop's money to the thief](corrections-paid-the-thief.md)
+- [Waiting for an export succeeded though the money came back](export-wait-exited-0-on-a-refund.md)
+- [A member's own money was taken for a load forged in her name](forged-load-took-a-members-money.md)
+- [After a restore, a payment to a forgotten purse went to the treasury](forgotten-purse-paid-to-the-treasury.md)
+- [History gave fewer lines than it was asked for](history-gave-fewer-lines-than-asked.md)
+- [The hledger journal misdated lines, and booked a member's own money as income](journal-misdated-and-misbooked.md)
+- [A payment in JSON was called refused, and then paid](json-refusal-was-not-final.md)
+- [A key was called revoked that could still spend at home](key-revoked-at-a-purse-only.md)
+- [A new node joined machines that were given up for lost, and status called them healthy](lost-machines-passed-for-the-region.md)
+- [A memo reversed the amount beside it](memo-reversed-an-amount.md)
+- [Nothing noticed that a region had two histories](nothing-noticed-two-histories.md)
+- [Certificates in the last layout were not refused as older](older-certificates-were-not-refused-as-older.md)
+- [An order was paid again after the cure for a fork](order-paid-again-after-a-fork.md)
+- [A repeated payment was made twice while the first was being sent](pay-paid-twice-beside-resend.md)
+- [A payroll paid the wrong sum, and succeeded](payroll-paid-the-wrong-sum.md)
+- [A captured peer's bare word was drafted as proved](peers-word-drafted-as-proved.md)
+- [A reconciliation that was drafted again was booked twice](reconciliation-booked-twice.md)
+- [A recovery took a mistyped key](recovery-took-a-mistyped-key.md)
+- [A refund went to a stranger after a restore](refund-went-to-a-stranger.md)
+- [A repeated load called cargo intact that was not on the drive](repeated-load-called-lost-cargo-intact.md)
+- [A wallet said "Already paid" of money that was on its way, or had come back](returned-payment-was-called-paid.md)
+- [One sale was paid from home and from a purse](sale-paid-from-home-and-purse.md)
+- [A sound drive was called damaged, and lost its newest notices](sound-drive-dropped-its-notices.md)
+- [After many blackouts, stale clocks took a region back ten days](stale-clocks-took-a-region-back-ten-days.md)
+- [Status asked for a vouch where none was needed](status-asked-for-a-vouch-too-soon.md)
+- [After a mend, submit called an amendment applied that never was](submit-called-a-void-amendment-applied.md)
+- [Submitting an applied order said that nothing had changed](submit-said-nothing-changed.md)
+- [A successor in an added region kept other books, and paid from an empty treasury](successor-in-added-region-kept-other-books.md)
+- [A tab said "Nothing was paid" of a sale that another had paid](tab-denied-a-paid-sale.md)
+- [A tab said "Nothing was paid" of a payment that its duplicate had made](tab-denied-its-duplicates-payment.md)
+- [The runbook said that a backup held no secret](the-runbook-said-a-backup-held-no-secret.md)
+- [The runbook undersized disks for trade between regions](the-runbook-undersized-disks-for-trade.md)
+- [A till took an earlier correction for its sale's](till-took-an-earlier-correction-for-its-sales.md)
+- [A till said "Waiting for payment" of a paid sale](till-waited-for-a-paid-sale.md)
+- [A top-up's certificate was read as a payment to the treasury](top-up-verified-as-paid-to-the-treasury.md)
+- [A treasury's payment abroad was paid twice](treasury-paid-abroad-twice.md)
+- [An order that was not paid came back after a power cut](unpaid-order-came-back.md)
+- [The wallet believed receipts that a restore had forgotten](wallet-believed-forgotten-receipts.md)
+
+## Crashes, hangs, and what stays stuck
+
+**Open**
+
+- [A bad block is not mended until a whole sound store can replace it](a-bad-block-waits-for-a-whole-sound-store.md)
+- [After a kill and then a pulled stick, a file must be put back by hand](a-file-must-be-put-back-by-hand-after-a-kill-and-a-pull.md)
+- [A fork in which both branches added a region under one id cannot be mended](rival-regions-under-one-id-cannot-be-mended.md)
+- [Rot in all five logs stops a region, though each entry has sound copies](rot-in-all-five-logs-stops-the-region.md)
+- [Rot in the newest record of three logs stops a region](rot-in-three-newest-records-stops-the-region.md)
+- [Two disks lost before a dead node's successor votes stop the region](two-disks-lost-before-a-successor-votes.md)
+
+**Fixed**
+
+- [A backlog never crossed a relay that was switched off between its windows](a-backlog-never-crossed-a-forgetful-relay.md)
+- [A disk that was briefly full refused every later snapshot](a-briefly-full-disk-refused-every-snapshot.md)
+- [A broken connection wasted a long copy](a-broken-connection-wasted-a-long-copy.md)
+- [A current disk was taken for an old one, and its region stayed stopped](a-current-disk-was-taken-for-an-old-one.md)
+- [A dead leaver kept its vote, and a living one lost it](a-dead-leaver-kept-its-vote.md)
+- [One failed write while a snapshot was installed hung the node](a-failed-install-hung-the-node.md)
+- [A forged outcome made every confirmation panic](a-forged-outcome-made-every-confirmation-panic.md)
+- [An island with only a boat reached only its ports of call](a-harbour-kept-a-boats-cargo-for-others.md)
+- [A leader that alone could not call out kept the lead](a-leader-that-could-not-call-out-kept-the-lead.md)
+- [A living leaver lost its vote before a dead one](a-living-leaver-lost-its-vote.md)
+- [A relay that lied swallowed others' cargo](a-lying-relay-swallowed-cargo.md)
+- [A new cap did not return a held export that was late or recalled](a-new-cap-kept-what-could-never-be-credited.md)
+- [A relay never offered a skipped parcel again](a-relay-never-offered-a-skipped-parcel-again.md)
+- [A relay with no room still drew the cargo](a-relay-with-no-room-drew-the-cargo.md)
+- [A returning node stopped a region that had two full disks](a-returning-node-stopped-a-region-with-full-disks.md)
+- [A successor waited too long for its vote](a-successor-waited-too-long-for-its-vote.md)
+- [An emptied node never returned, since each change of leader wasted its copy](an-emptied-node-never-returned.md)
+- [An unreadable sector kept a node down](an-unreadable-sector-kept-a-node-down.md)
+- [The certificate authority could not be replaced, and nothing warned that certificates would lapse](authority-could-not-be-replaced.md)
+- [A backup waited for ever on a silent node](backup-waited-for-a-silent-node.md)
+- [Batches stuck to a node that was catching up](batches-stuck-to-a-lagging-node.md)
+- [Cargo for a dark region used up a relay's quota](cargo-for-a-dark-region-used-up-a-relay.md)
+- [A drafted correction stopped every node](correction-stopped-every-node.md)
+- [`corrections` held all of a region's trade in memory](corrections-held-all-trade-in-memory.md)
+- [A dead second device kept its node down](dead-mark-device-kept-a-node-down.md)
+- [Each failed start left a log segment behind](failed-starts-left-log-segments.md)
+- [Founders that held one amendment under different signatures never met](founders-with-other-signatures-never-met.md)
+- [A killed founding or restore could not be repeated](killed-founding-or-restore-could-not-be-repeated.md)
+- [A key whose making was killed could not be made again](killed-key-could-not-be-made-again.md)
+- [Loads kept failing behind inbound cargo, and --new failed for good](loads-failed-behind-inbound-cargo.md)
+- [Lost machines that heard of a restore halted the living region's trade](lost-machines-halted-the-living-region.md)
+- [An empty start wiped the mark, and a power cut could tear it](marks-failed-when-needed.md)
+- [After a mend, one branch refused every later amendment](mended-branch-refused-later-amendments.md)
+- [New terms left a purse empty when an old grant was refused](new-terms-left-a-purse-empty.md)
+- [An order stayed "not confirmed" for ever once the device had a new key](old-keys-order-never-confirmed.md)
+- [One bad block on one node stopped every backup](one-bad-block-stopped-every-backup.md)
+- [A charter could have a quorum that signs no order, or one that forks](quorum-that-could-not-work.md)
+- [Cargo in a chain of relays never arrived once its destination had replaced all five nodes](relays-kept-cargo-that-nobody-could-open.md)
+- [A region could not be restored without four of its five homes](restore-needed-four-old-homes.md)
+- [A retry waited for ever behind a suspended command](retry-waited-for-a-suspended-command.md)
+- [The log was trimmed past a copy in progress](the-log-was-trimmed-past-a-copy.md)
+- [The scrub began again at each start](the-scrub-began-again-at-each-start.md)
+- [The shipped unit and container could not do what the runbook said](the-shipped-unit-could-not-follow-the-runbook.md)
+- [Three intact nodes paid nothing after a blackout](three-nodes-paid-nothing-after-a-blackout.md)
+- [One bad bit in each of three logs ended a region](three-rotten-logs-ended-a-region.md)
+- [A rotten block in three stores stopped a region at a plain restart](three-rotten-stores-ended-a-region.md)
+- [`vouch` refused a node that was being replaced](vouch-refused-a-node-that-was-being-replaced.md)
+- [After a restore a wallet could never use its purse there again](wallet-lost-its-purse-after-a-restore.md)
+
+## Security
+
+**Open**
+
+- [Retired keys can forge an export of their own time that has yet to arrive](retired-keys-forge-what-is-still-at-sea.md)
+- [A captured region brings every other region's disks low in a week](a-captured-region-brings-disks-low.md)
+- [A few accounts fill a region's disks](a-few-accounts-fill-a-disk.md)
+- [A forger joins an honest sender's line](a-forger-joins-an-honest-senders-line.md)
+- [A restore forgets the caps and issues made since its backup](a-restore-forgets-newer-caps.md)
+- [A revoked key writes to the log for nothing](a-revoked-key-writes-to-the-log-for-nothing.md)
+- [A stolen API key outlives the replacement of its node](a-stolen-api-key-outlives-its-node.md)
+- [A thief reads a purse after the cure](a-thief-reads-a-purse-after-the-cure.md)
+- [An accomplice with forged money can get his region's exports refused](accomplice-fills-an-honest-regions-share.md)
+- [A false copy of the charter stays on a phone, and diverts payments](false-charter-stays-on-the-phone.md)
+- [One checkpoint key keeps its region's true cargo off a relay](one-key-keeps-true-cargo-off-a-relay.md)
+- [One registrar can raise the budget of their own account](one-registrar-can-raise-their-own-budget.md)
+- [One traveller spends the budget that all his region's purses share](one-traveller-spends-the-shared-budget.md)
+- [Whoever sends an order learns the payer's balance](sender-learns-the-payers-balance.md)
+- [Statements give any stranger the amount of a lone payment](statements-give-away-a-lone-amount.md)
+
+**Fixed**
+
+- [A chosen id made an old cap, recovery or thaw good again](a-chosen-id-revived-an-old-draft.md)
+- [A dismissed treasurer still read the treasury](a-dismissed-treasurer-still-read-the-treasury.md)
+- [A member's purses multiplied his budget](a-members-purses-multiplied-his-budget.md)
+- [A parcel of a format to come jammed a relay](a-parcel-of-a-format-to-come-jammed-a-relay.md)
+- [A registrar saw the treasury's balance](a-registrar-saw-the-treasurys-balance.md)
+- [A thief's standing allowance outlived the recovery](a-thiefs-allowance-outlived-the-recovery.md)
+- [An operator's key could hold an office](an-operators-key-could-hold-an-office.md)
+- [A doctored backup verified, and sent a member's loads to its keeper](doctored-backup-verified.md)
+- [False headers stayed in the wallet's cache](false-headers-stayed-in-the-cache.md)
+- [One false page stayed in the wallet's cache, and diverted payments](false-page-stayed-in-the-cache.md)
+- [Copies of an early order, and forgeries in many names, kept payers out](forgeries-and-copies-kept-payers-out.md)
+- [Former trustees took a restored region, and minted](former-trustees-took-a-restored-region.md)
+- [A stranger still held gigabytes by HTTP/2, in four ways](http2-found-four-more-ways-to-hold-memory.md)
+- [HTTP/2 held uncounted memory after its handlers had returned](http2-held-memory-after-its-handlers.md)
+- [Idle sockets on the peer port kept nodes from reconnecting](idle-sockets-kept-peers-out.md)
+- [A killed rotation kept retired secrets for ever](killed-rotation-kept-retired-secrets.md)
+- [Any key listed every member's name, by counting](names-were-listed-by-counting.md)
+- [One forged export made a region refuse every import](one-forgery-shut-out-every-region.md)
+- [One peer's sweeps held up the waiting exports of every later peer](one-peers-sweeps-held-up-every-later-peer.md)
+- [One registrar could use up a region's accounts for good](one-registrar-used-up-every-account.md)
+- [Another site turned one tap into an enrolment](one-tap-enrolled-a-stranger.md)
+- [Another region's empty purses took every feed](purses-took-every-feed.md)
+- [Retired keys could halt a stream for ever after](retired-keys-could-halt-a-stream.md)
+- [Retired keys could make a parcel that was early for ever](retired-keys-made-a-parcel-that-was-early-for-ever.md)
+- [Retired keys minted at a region that was added later, or was fenced](retired-keys-minted-at-a-new-or-fenced-region.md)
+- [Retired keys minted where only the amendment had arrived](retired-keys-minted-before-the-statement.md)
+- [A stranger held a gigabyte of a node with requests that nobody counted](stranger-held-uncounted-streams.md)
+- [Two rotations in one split lengthened the oldest keys' time](two-rotations-lengthened-the-oldest-keys-time.md)
+- [Bodies that nothing read were not counted](unread-bodies-were-not-counted.md)
+
+## Under load
+
+**Fixed**
+
+- [A leader whose network alone was slow was never replaced](a-distant-leader-was-never-replaced.md)
+- [One hung node added ten seconds to every scan](a-hung-node-held-up-every-scan.md)
+- [One late check ended every feed on a node](one-late-check-ended-every-feed.md)
+- [The filter of ids filled with age, and was rebuilt at every start](the-id-filter-filled-with-age.md)
+
+## Checks that excused too much
+
+**Fixed**
+
+- [The drill's phones kept another time than its checker](drill-workers-kept-other-time.md)
+- [No alert saw a node that kept crashing](no-alert-saw-a-crash-loop.md)
+- [The simulation's operator vouched too freely](simulated-operator-vouched-too-freely.md)
+- [The simulation blamed a node for refusing to back up a rotten file](simulation-backed-up-a-rotten-node.md)
+- [The simulation counted an entry's copies seldom, and loosely](simulation-counted-copies-loosely.md)
+- [The deep audit passed a recall of almost any amount](the-deep-audit-passed-a-recall-of-any-amount.md)
