@@ -115,7 +115,7 @@ func unpackSample(t *testing.T, sample string) *localnet.Network {
 func makeSample(t *testing.T, binary, sample string) {
 	ctx, dir := t.Context(), t.TempDir()
 	network := must(localnet.Create(localnet.Plan{
-		Dir: dir, Regions: localnet.Regions(2), Proxied: true, BasePort: 11000,
+		Dir: dir, Regions: localnet.Regions(2), Proxied: true,
 		Tune: func(_ string, _ int, config *home.Config) { config.Small = true },
 	}))
 	defer network.Close()
