@@ -407,3 +407,17 @@ while the node itself says that it is not ready, and the dismissed operator does
 **A till's day is 300 lines at most (0273014).** This changed the drill's load after a flood on an aged region had broken the promise about reads. The drill was wrong to date
 three months of payments today. On a young region a till opens with about twenty lines, and nothing changes. On an aged one the load is **lighter** than the run that failed, and
 nothing replaces that run. So its failure stands: thousands of tills that reread long days at once, beside a flood, [cost phones their payments](scale.md#phones-on-slow-machines).
+
+## The correctness round
+
+The verdicts on its changed tests are in the [reviews](README.md#reviews). Two more were read by someone who had not changed them:
+
+- **The simulation lets an order that a purse's doubt turned away be answered otherwise later** (seeds 3981485690000068 and 3034877621000652). That answer is "not now" and
+  uses up no id, so the old rule demanded what nothing promises. An order that was decided must still get the same answer for ever. As strict.
+- **`client/trust_test.go`** calls its node through a function, and its certificate has one more name. The cases and assertions are the same.
+
+These failed once each, at a load average of about 160 on 32 cores, and were left as they are:
+
+- `whose_account.txtar` wanted "not now" and got "unknown". An attempt had gone unanswered, so the command was right. Some twenty lines of the scripts assume that none does.
+- Under the race detector, with four packages and a whole other run of the tests at once, nine tests of `courier` ran out of patience, some before their nodes had elected a leader.
+  `node.TestInACrowdWithForgersEachOrderGetsItsOwnAnswer` was told "busy". None saw a wrong answer.
