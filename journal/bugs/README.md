@@ -6,12 +6,12 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 | Kind | Fixed | Open |
 |---|---|---|
-| Money or keys lost, doubled or taken | 22 | 9 |
-| Wrong answers | 59 | 10 |
-| Crashes, hangs, and what stays stuck | 48 | 6 |
+| Money or keys lost, doubled or taken | 22 | 12 |
+| Wrong answers | 59 | 7 |
+| Crashes, hangs, and what stays stuck | 49 | 6 |
 | Security | 29 | 15 |
 | Under load | 4 | 0 |
-| Checks that excused too much | 6 | 0 |
+| Checks that excused too much | 7 | 0 |
 
 ## Money or keys lost, doubled or taken
 
@@ -23,8 +23,11 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A long absent node gives up the only record of a forgotten history](long-absent-node-loses-the-other-history.md)
 - [Two old disks outvote the last entries of a node whose store has rotted](two-old-disks-outvote-a-rotten-nodes-last-entries.md)
 - [The purse of a forgotten account cannot be recalled or recovered](a-forgotten-accounts-purse-cannot-be-recovered.md)
+- [A load that a forgotten purse had spent goes back to its payer](a-spent-load-goes-back-to-its-payer.md)
 - [A mark that was left behind proves an old disk, if its node went on by a vouch](a-stale-mark-outlives-a-vouch.md)
 - [A cure for stolen keys freezes the purse of a forgotten account](cure-freezes-a-forgotten-accounts-purse.md)
+- [A forged payment that is given back after the cure is taken again](forgery-refunded-after-the-cure-is-taken-again.md)
+- [Two histories of one stream are both credited across a gap](two-histories-are-credited-across-a-gap.md)
 - [What a thief did at a purse outlives the cure](what-a-thief-did-at-a-purse-outlives-the-cure.md)
 
 **Fixed**
@@ -57,14 +60,11 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 **Open**
 
 - [A debt to the treasury after a restore is never collected](a-debt-to-the-treasury-is-never-collected.md)
-- [A load that a forgotten purse had spent goes back to its payer](a-spent-load-goes-back-to-its-payer.md)
 - [An expired order is good again when the region's time goes back](an-expired-order-is-good-again-when-time-goes-back.md)
 - [The corrections can leave forged money in a purse](forged-money-is-left-in-a-purse.md)
-- [A forged payment that is given back after the cure is taken again](forgery-refunded-after-the-cure-is-taken-again.md)
 - [Two devices that press together pay one sale from home and from a purse](home-and-purse-pay-in-the-same-moment.md)
 - [A region that is rolled back with no fence gives out an account number again](rollback-gives-out-a-number-again.md)
 - [The deep audit passes a backup with local payments left out](the-deep-audit-passes-a-backup-with-payments-left-out.md)
-- [Two histories of one stream are both credited across a gap](two-histories-are-credited-across-a-gap.md)
 - [After two regions' restores, a payment to a forgotten purse goes to the treasury](two-restores-leave-a-purses-payment-with-the-treasury.md)
 
 **Fixed**
@@ -188,6 +188,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Three intact nodes paid nothing after a blackout](three-nodes-paid-nothing-after-a-blackout.md)
 - [One bad bit in each of three logs ended a region](three-rotten-logs-ended-a-region.md)
 - [A rotten block in three stores stopped a region at a plain restart](three-rotten-stores-ended-a-region.md)
+- [Two damaged disks stopped a region that had just been restored](two-damaged-disks-stopped-a-region-just-restored.md)
 - [`vouch` refused a node that was being replaced](vouch-refused-a-node-that-was-being-replaced.md)
 - [After a restore a wallet could never use its purse there again](wallet-lost-its-purse-after-a-restore.md)
 
@@ -262,3 +263,4 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [The simulation blamed a node for refusing to back up a rotten file](simulation-backed-up-a-rotten-node.md)
 - [The simulation counted an entry's copies seldom, and loosely](simulation-counted-copies-loosely.md)
 - [The deep audit passed a recall of almost any amount](the-deep-audit-passed-a-recall-of-any-amount.md)
+- [The simulation took a purse's doubt for a final answer](the-simulation-took-a-purses-doubt-for-final.md)
