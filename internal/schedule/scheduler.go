@@ -46,6 +46,8 @@ const (
 	// Waiting no longer helps then, so its jobs have only a fraction of their patience.
 	standingQueue    = time.Second
 	overloadFraction = 20
+	// meanTurns is about how many turns a class's usual length is the mean of.
+	meanTurns = 8
 )
 
 // A Sender is whoever a job is charged to. Time is shared among groups, and then among
@@ -177,7 +179,9 @@ func (c *class) hasWaitedTooLong(job *Job, now time.Duration) bool {
 func (s *Scheduler) Done(job *Job, now time.Duration) {
 	c := &s.classes[job.Class]
 	took := min(now-job.began, longestCharge)
-	c.usual += (took - c.usual) / 8
+	// Until there are enough turns for a running mean it is a plain one. Starting
+	// from zero, it would undercharge a fresh node's first dozen turns.
+	c.usual += (took - c.usual) / time.Duration(min(c.totals.Done+1, meanTurns))
 	c.used += (job.cost(took) - job.charged) << job.Class
 	job.flow.end(job.charged, job.cost(took))
 	s.hold(job, -1)

@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -177,4 +178,62 @@ func TestEveryJobLeavesOnceAndNothingIsLeftBehind(t *testing.T) {
 			}
 		}
 	})
+}
+
+// Two cores, turns of equal length, and three hosts that ask for three times what the node can do.
+func TestAFreshNodeIsAsFairToAPayerAsOneThatHasTimedManyTurns(t *testing.T) {
+	const hosts, turn = 3, 10 * time.Millisecond
+	const mostOvertakings = 2 * 2 * (hosts + 1) // twice what the shares of the class and the payer allow
+	worst := 0
+	for seed := range uint64(5000) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		s, now := ForCores(2), time.Duration(0)
+		var running []*Job
+		waiting, overtaken := 0, 0
+		pay := func(count int) {
+			for range count {
+				s.Add(&Job{Class: Payment, Owner: "member"}, now)
+				waiting++
+			}
+		}
+		step := func() {
+			for job, _ := s.Next(now); job != nil; job, _ = s.Next(now) {
+				running = append(running, job)
+				if job.Owner != nil {
+					waiting--
+					overtaken = 0
+				} else if waiting > 0 {
+					overtaken++
+				}
+				worst = max(worst, overtaken)
+			}
+		}
+		besiege := func() {
+			for _, class := range []Class{Payment, Sale, Handshake, Handshake, Read, Batch} {
+				s.Add(&Job{Class: class, Sender: Sender{Group: random.IntN(hosts), Member: random.IntN(100)}}, now)
+			}
+		}
+		quietRounds := random.IntN(4)
+		for round := range 40 {
+			if round < quietRounds {
+				pay(1)
+			} else if round == quietRounds {
+				pay(6)
+			}
+			step()
+			if round >= quietRounds {
+				besiege()
+			}
+			now += turn
+			ended := running
+			running = nil
+			for _, job := range ended {
+				s.Done(job, now)
+				step()
+			}
+		}
+	}
+	if worst > mostOvertakings {
+		t.Errorf("strangers had %d turns while a payment waited", worst)
+	}
 }

@@ -10,7 +10,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Wrong answers | 59 | 7 |
 | Crashes, hangs, and what stays stuck | 49 | 6 |
 | Security | 29 | 15 |
-| Under load | 4 | 0 |
+| Under load | 5 | 0 |
 | Checks that excused too much | 7 | 0 |
 
 ## Money or keys lost, doubled or taken
@@ -249,6 +249,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 **Fixed**
 
 - [A leader whose network alone was slow was never replaced](a-distant-leader-was-never-replaced.md)
+- [A node that had just started let strangers overtake a payer](a-fresh-node-was-unfair-to-a-payer.md)
 - [One hung node added ten seconds to every scan](a-hung-node-held-up-every-scan.md)
 - [One late check ended every feed on a node](one-late-check-ended-every-feed.md)
 - [The filter of ids filled with age, and was rebuilt at every start](the-id-filter-filled-with-age.md)
