@@ -209,7 +209,7 @@ func (m *member) screen(b *boot, piece cargo.Piece) (proposals [][]byte) {
 		pick(m.world, m.region, m.region, m.anyOther()).anyMember().propose(node.ProposeSlices(slice, slice), consensus.Bulk, func(any) {})
 	}
 	parts, _, err := b.Screen(slice)
-	if errors.Is(err, ledger.ErrRetiredKeys) && !m.books.abandoned {
+	if errors.Is(err, ledger.ErrRetiredKeys) && !m.books.stricken[m.region.id] && !m.books.stricken[piece.Parcel.Stream.Source] {
 		m.fail("%v skips a slice that was certified before its keys were retired", m)
 	}
 	if header, _ := certificate.Peek(slice); len(parts) > 0 && header.Checkpoint.Epoch < b.Charter().Region(piece.Parcel.Stream.Source).Epoch {

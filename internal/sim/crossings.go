@@ -10,9 +10,29 @@ import (
 type crossings struct {
 	exports          map[exportID]*crossing
 	issued, inFlight charter.Amount
-	// abandoned is set from when a region forgets its past until the loss is booked.
-	// Money is then lost or doubled, and it is for the audit to say how much.
-	abandoned bool
+	// stricken are the regions that have forgotten their past, until the loss is booked. Their money
+	// is lost or doubled, and it is for the audit to say how much. Trade among the others is still followed.
+	stricken map[charter.RegionID]bool
+}
+
+func newCrossings() crossings {
+	return crossings{exports: map[exportID]*crossing{}, stricken: map[charter.RegionID]bool{}}
+}
+
+func (c *crossings) anyStricken() bool { return len(c.stricken) > 0 }
+
+// strike stops following a region's trade, as it is about to forget some.
+func (c *crossings) strike(id charter.RegionID) {
+	c.stricken[id] = true
+	for key, export := range c.exports {
+		if key.source != id && key.destination != id {
+			continue
+		}
+		delete(c.exports, key)
+		if !export.imported && !export.returned {
+			c.inFlight -= export.amount
+		}
+	}
 }
 
 type exportID struct {
@@ -29,10 +49,10 @@ type crossing struct {
 func (r *region) cross(line ledger.Posting) {
 	books, other := &r.books, line.Counterparty.Region
 	switch {
-	case books.abandoned:
 	case line.Kind == ledger.Issued:
 		books.issued += line.Amount
 	case line.Amount == 0 || other == r.id:
+	case books.stricken[r.id] || books.stricken[other]:
 	case line.Kind == ledger.Exported:
 		id := exportID{r.id, other, line.Index}
 		if books.exports[id] != nil {
@@ -68,7 +88,7 @@ func (w *world) checkConservation() {
 			held += account.balance
 		}
 	}
-	if held != w.books.issued-w.lost() && !w.books.abandoned {
+	if held != w.books.issued-w.lost() && !w.books.anyStricken() {
 		w.fail("P8: balances and money in flight come to %d, and %d was issued, of which %d is lost", held, w.books.issued, w.lost())
 	}
 }

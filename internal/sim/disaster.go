@@ -26,7 +26,8 @@ func (r *region) keepBackup() {
 
 // loseAndRestore follows the runbook for a region that has lost all five disks.
 func (r *region) loseAndRestore() {
-	r.errands, r.books = nil, crossings{abandoned: true}
+	r.forgetErrands()
+	r.books.strike(r.id)
 	r.restore()
 	r.loss = 0 // The backup is older than any reconciliation.
 	pay := order.Pay{To: charter.Address{Region: r.anyOther().id}, Amount: 1}

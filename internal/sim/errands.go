@@ -189,6 +189,11 @@ func (m *member) read() {
 	})
 }
 
+// forgetErrands leaves those of other regions to be judged.
+func (r *region) forgetErrands() {
+	r.errands = slices.DeleteFunc(r.errands, func(e *errand) bool { return e.region == r })
+}
+
 func (w *world) allAnswered() bool {
 	return !slices.ContainsFunc(w.errands, func(e *errand) bool { return e.answer == nil })
 }

@@ -15,7 +15,9 @@ func (r *region) fork() {
 	peer, revert := r.anyOther(), r.freezeFrame()
 	forgotten := pick(r.world, route{r, peer}, route{peer, r})
 	r.trade(forgotten)
-	r.errands, r.books, r.forked = nil, crossings{abandoned: true}, r
+	r.forgetErrands()
+	r.books.strike(r.id)
+	r.forked = r
 	revert()
 	if forgotten.from == r && r.chance(70) {
 		r.reuseAnIndex(peer)

@@ -39,7 +39,8 @@ func (r *region) bookLoss() {
 		r.note("loss booked", findings.Loss)
 	}
 	r.loss += findings.Loss
-	r.books = crossings{exports: map[exportID]*crossing{}, issued: issued}
+	r.books.issued = issued
+	clear(r.books.stricken)
 	r.checkConservation()
 
 	peer := r.anyOther()

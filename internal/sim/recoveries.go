@@ -164,7 +164,7 @@ func (rec *recovery) lose(r *region) {
 		}
 		return e.region == r
 	})
-	rec.books = crossings{abandoned: true}
+	rec.books.strike(r.id)
 	r.restore()
 	r.witness.look(func(view *store.View) { r.loss = view.Totals().Loss })
 }

@@ -86,7 +86,7 @@ type world struct {
 
 // Run plays the seed's story. If trace is not nil, it tells the story there.
 func Run(seed uint64, trace io.Writer) (outcome Outcome) {
-	w := &world{Rand: rand.New(rand.NewPCG(seed, 0)), trace: trace, books: crossings{exports: map[exportID]*crossing{}}}
+	w := &world{Rand: rand.New(rand.NewPCG(seed, 0)), trace: trace, books: newCrossings()}
 	w.entropy = rand.NewChaCha8(sha256.Sum256(fmt.Append(nil, seed)))
 	w.outcome.Seen = map[string]int{}
 	defer func() {
