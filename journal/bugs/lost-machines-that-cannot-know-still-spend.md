@@ -6,7 +6,7 @@
 
 ## How it showed
 
-Three old machines acknowledge payments after a restore if they never stopped, or start again within the charter's term, or have no three clocks that agree on the true date, or resume from suspension. They stop when the amendment reaches them.
+Three old machines acknowledge payments after a restore if they never stopped, or start again within the charter's term, or have no three clocks that agree on the true date, or are virtual machines that were frozen with their clocks. They stop when the amendment reaches them.
 
 ## What caused it
 
@@ -15,10 +15,15 @@ Time is the only thing that can tell the two apart without a message, and in the
 
 ## What was tried
 
-[A hold after a long outage](lost-machines-spent-after-a-restore.md) closes the case in which the machines stayed off and kept their clocks.
+[A hold after a long outage](lost-machines-spent-after-a-restore.md) closes the case in which the machines stayed off and kept their clocks, and [counting sleep](suspended-machines-spent-after-a-restore.md) the case in which they were suspended.
 Holding every region whose clocks were wiped would close one more. We decided against it: machines with no clock battery lose the date at every power cut, so each would need an operator. Such a region raises `clock_wrong`, and is held as soon as its clocks are set and show a long outage.
 Three clocks that stopped with the power, and go on from there, look like a short cut. That region is not held even when they are set.
 A lease from the peers or the trustees would close all of them, and would stop local payments in a long split, which is what the system is for.
+
+## Why no fix is possible
+
+A region must go on paying through a split of weeks, and through a power cut within it, with no word from outside. The machines in these cases have seen nothing but that.
+A rule that stopped them would stop every cut-off region too. So the only cure is on the other side: not to let the restored region spend until somebody has seen the old machines' disks taken out, which is what the runbook asks.
 
 ## Known issue
 
