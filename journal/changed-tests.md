@@ -421,3 +421,21 @@ These failed once each, at a load average of about 160 on 32 cores, and were lef
 - `whose_account.txtar` wanted "not now" and got "unknown". An attempt had gone unanswered, so the command was right. Some twenty lines of the scripts assume that none does.
 - Under the race detector, with four packages and a whole other run of the tests at once, nine tests of `courier` ran out of patience, some before their nodes had elected a leader.
   `node.TestInACrowdWithForgersEachOrderGetsItsOwnAnswer` was told "busy". None saw a wrong answer.
+
+Twenty tests from before the round no longer exist under their names. Those not dealt with above were matched to their successors by name and subject, and not assertion by assertion:
+
+| Gone | Now guarded by |
+|---|---|
+| `TestANodeSpeaksHTTP2`, `TestAnHTTP1ConnectionBringsEitherPaymentsOrTheRest` | `client.TestAClientBeginsOnHTTP2AndMovesToHTTP1OnceItIsBusy`. There is no longer a lane for payments alone |
+| `TestARequestIsAnsweredAlikeWhateverItsConnectionBroughtBefore` | `httpd.TestARequestMeansWhatItDoesToNetHTTPWhateverCameBefore` |
+| `TestHeadsThatAllDifferAreNotAllKept` | It went with the cache of heads. `httpd.TestTinyFieldsLeaveNoMemoryBehind` bounds what heads leave |
+| `TestAFullQueueDropsTheLastRequestOfWhoeverHasMost`, `TestOneKeyCannotFillAGateAndItsQueueIsBounded` | `api.TestAMembersReadIsAnsweredThoughOthersHaveFilledTheQueue`, `schedule.TestABurstWaitsButOverloadIsShedQuickly` |
+| `TestABusyNodeSendsAPhoneFromDoorToDoorAndItStaysAtTheOneThatAnswers` | `phone.TestAPhoneLeavesANodeThatStaysBusyForAnotherAndStaysThere` |
+| `TestARestartWithoutARestoreVoidsNoOrder` | `ledger.TestARestartOfBooksThatForgotNothingVoidsNoOrder` |
+| `TestAnEmptiedNodeRejoinsFromAStreamedSnapshot` | `consensus.TestAnEmptiedNodeRejoinsFromASnapshot` |
+| `TestDataInTheFirstFormatIsRefusedAndLeftUntouched` | `node.TestDataInAnOlderFormatIsRefusedAndLeftUntouched` |
+| `TestEveryIDIsSpilledWithinTheStretchThatARestartPlays` | `idindex.TestPowerCutBeforeAnyWriteLosesNoCommittedKey` |
+| `TestOrdersWhoseIDsHashAlikeKeepTheirOwnReceipts` | An id's hash now has 96 bits and a secret salt, so two are taken never to be alike. `idindex.TestKeysThatCrowdOneBlockAreAllFoundInFewReads` has those that are nearly so |
+| `TestSheetsAndTheTapeSinceTheirRoundGiveEveryChain` | `store.TestARestartFindsEveryChainWithNoClosedVolumeOnTheDisk` |
+| `TestWatcherWakesWhenItsAccountIsPostedTo` | `store.TestAWatchIsGivenJustWhatTheHistoryGainsAfterItsView` |
+| `TestTheBulkWindowFollowsWhatEntriesCost` | `consensus.TestBulkLeavesTheMostPressedFollowerItsHeadroomWhateverAnEntryCosts` |

@@ -8,10 +8,10 @@ runs every fuzzer in turn. `go test` replays the corpora kept in each package's 
 |---|---|---|
 | A member | Orders, alone and in batches | `order.FuzzAnOrderHasOneEncoding`, `api.FuzzOnlyASignedRequestMovesMoney` |
 | | Payments as JSON; certificates and notices handed in | `api.FuzzOnlyASignedRequestMovesMoney` |
-| | Where a payment ends, on a connection that brings only payments | `api.FuzzAPaymentIsCutWhereNetHTTPWouldCutIt` |
+| | Where a request ends | `httpd.FuzzRequestsAreCutWhereNetHTTPWouldCutThem` |
 | | Paths and queries; passes; addresses | `api.FuzzNoReadFails`, `client.FuzzOnlyTheSignedPassOpens`, `charter.FuzzDocuments` |
 | An operator | Cargo, and requests for it | `api.FuzzNoCargoOrRequestForItFails` |
-| A node of the region | Frames; messages and entries; offers of snapshots | `transport.FuzzFramesAreAPrefixOfTheStream`, `consensus.FuzzAMessageDecodesToWhatEncodesIt`, `consensus.FuzzAnOfferDecodesToWhatEncodesIt` |
+| A node of the region | Frames; messages and entries | `transport.FuzzFramesAreAPrefixOfTheStream`, `consensus.FuzzAMessageDecodesToWhatEncodesIt` |
 | | Proposals, through a real ledger and store | `node.FuzzNoProposalBreaksTheLedgerOrIssuesSupply` |
 | | Appeals for signatures, and checkpoints | `node.FuzzAnAppealGetsOnlyWhatIsTrueSigned` |
 | | Snapshots, and so backups | `store.FuzzSnapshot` |

@@ -6,12 +6,12 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 | Kind | Fixed | Open |
 |---|---|---|
-| Money or keys lost, doubled or taken | 22 | 12 |
+| Money or keys lost, doubled or taken | 23 | 12 |
 | Wrong answers | 59 | 7 |
 | Crashes, hangs, and what stays stuck | 49 | 6 |
 | Security | 29 | 15 |
 | Under load | 5 | 0 |
-| Checks that excused too much | 7 | 0 |
+| Checks that excused too much | 8 | 0 |
 
 ## Money or keys lost, doubled or taken
 
@@ -50,6 +50,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A machine put back with its mark was believed, though its peers knew better](resumed-snapshot-was-believed.md)
 - [Rot in a log's last record could erase a payment](rot-in-the-last-record-erased-a-payment.md)
 - [Secrets were reported as made, and were not on the disk](secrets-reported-but-not-on-disk.md)
+- [Machines that had been suspended spent what the restored region had spent](suspended-machines-spent-after-a-restore.md)
 - [The scrub read the page cache, and found rot late](the-scrub-read-the-page-cache.md)
 - [Two old disks erased acknowledged payments](two-old-disks-erased-payments.md)
 - [Two old disks outvoted a sound log whose store had rotted](two-old-disks-outvoted-a-sound-log.md)
@@ -263,5 +264,6 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [The simulation's operator vouched too freely](simulated-operator-vouched-too-freely.md)
 - [The simulation blamed a node for refusing to back up a rotten file](simulation-backed-up-a-rotten-node.md)
 - [The simulation counted an entry's copies seldom, and loosely](simulation-counted-copies-loosely.md)
+- [After one region's restore the simulation stopped judging the others](simulation-stopped-judging-after-a-restore.md)
 - [The deep audit passed a recall of almost any amount](the-deep-audit-passed-a-recall-of-any-amount.md)
 - [The simulation took a purse's doubt for a final answer](the-simulation-took-a-purses-doubt-for-final.md)
