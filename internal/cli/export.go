@@ -3,6 +3,8 @@ package cli
 import (
 	"cmp"
 	"context"
+	"encoding/json"
+	"fmt"
 	"time"
 
 	"kestrelsound.coop/islandline/charter"
@@ -77,24 +79,62 @@ func (pendingCommand) Run(s *session) error {
 	if err != nil {
 		return err
 	}
-	exports := []client.Export{}
-	var p page
-	p.line("export\tsent\tamount\tto\t")
-	for after, more := (*client.ExportID)(nil), true; more; {
-		found, err := payer.PendingExports(s.patience(), payer.account, after)
+	return s.reportPending(func(after *client.ExportID) (client.ExportPage, error) {
+		return payer.PendingExports(s.patience(), payer.account, after)
+	})
+}
+
+// reportPending prints each page as it comes, since a firm may have millions on their way.
+// With --json the pages make one array, which a failure leaves unclosed.
+func (s *session) reportPending(next func(after *client.ExportID) (client.ExportPage, error)) error {
+	var after *client.ExportID
+	for more := true; more; {
+		found, err := next(after)
+		if err != nil {
+			if s.JSON && after != nil {
+				fmt.Fprintln(s.stdout)
+			}
+			return err
+		}
+		if len(found.Exports) == 0 {
+			break
+		}
+		if err := s.printPending(found.Exports, after == nil); err != nil {
+			return err
+		}
+		after = &found.Exports[len(found.Exports)-1].ID
+		more = found.More
+	}
+	if after == nil {
+		return s.report([]client.Export{}, "Nothing is on its way.")
+	}
+	if s.JSON {
+		_, err := fmt.Fprintln(s.stdout, "]")
+		return err
+	}
+	return nil
+}
+
+func (s *session) printPending(exports []client.Export, first bool) error {
+	if s.JSON {
+		array, err := json.Marshal(exports)
 		if err != nil {
 			return err
 		}
-		for _, export := range found.Exports {
-			p.line("%s\t%s\t%s\t%s\t%s", export.ID, when(export.Time), s.money(export.Amount), payeeOf(export), export.Words)
-			after = &export.ID
+		if !first {
+			array[0] = ','
 		}
-		exports, more = append(exports, found.Exports...), found.More
+		_, err = s.stdout.Write(array[:len(array)-1])
+		return err
 	}
-	if len(exports) == 0 {
-		return s.report(exports, "Nothing is on its way.")
+	var p page
+	if first {
+		p.line("export\tsent\tamount\tto\t")
 	}
-	return s.report(exports, "%s", &p)
+	for _, export := range exports {
+		p.line("%s\t%s\t%s\t%s\t%s", export.ID, when(export.Time), s.money(export.Amount), payeeOf(export), export.Words)
+	}
+	return s.print(nil, p.String())
 }
 
 type cancelCommand struct {

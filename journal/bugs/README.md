@@ -4,14 +4,14 @@ One file for each bug of the correctness round: how it showed, what caused it, h
 An open bug's test is [expected to fail](../../internal/knownbug/knownbug.go), and it is one of the README's [known issues](../../README.md#known-issues).
 A bug that is partly fixed has a file for each part. Earlier bugs have [a line each](../bugs.md).
 
-| Kind | Fixed | Open |
-|---|---|---|
-| Money or keys lost, doubled or taken | 23 | 12 |
-| Wrong answers | 59 | 7 |
-| Crashes, hangs, and what stays stuck | 49 | 6 |
-| Security | 29 | 15 |
-| Under load | 5 | 0 |
-| Checks that excused too much | 8 | 0 |
+| Kind | Fixed | Open | Of those, with no possible fix |
+|---|---|---|---|
+| Money or keys lost, doubled or taken | 23 | 12 | 1 |
+| Wrong answers | 59 | 7 | 0 |
+| Crashes, hangs, and what stays stuck | 50 | 6 | 0 |
+| Security | 29 | 15 | 0 |
+| Under load | 5 | 0 | 0 |
+| Checks that excused too much | 8 | 0 | 0 |
 
 ## Money or keys lost, doubled or taken
 
@@ -179,6 +179,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [New terms left a purse empty when an old grant was refused](new-terms-left-a-purse-empty.md)
 - [An order stayed "not confirmed" for ever once the device had a new key](old-keys-order-never-confirmed.md)
 - [One bad block on one node stopped every backup](one-bad-block-stopped-every-backup.md)
+- [`pending` held all of a firm's exports in memory](pending-held-every-export-in-memory.md)
 - [A charter could have a quorum that signs no order, or one that forks](quorum-that-could-not-work.md)
 - [Cargo in a chain of relays never arrived once its destination had replaced all five nodes](relays-kept-cargo-that-nobody-could-open.md)
 - [A region could not be restored without four of its five homes](restore-needed-four-old-homes.md)
