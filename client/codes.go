@@ -40,6 +40,7 @@ const (
 	CodeFutureGeneration Code = "future_generation"
 	CodePassExpired      Code = "pass_expired"
 	CodeForbidden        Code = "forbidden"
+	CodeInDoubt          Code = "in_doubt"
 	CodeNotFound         Code = "not_found"
 	CodeStaleCursor      Code = "stale_cursor"
 	CodeBadCargo         Code = "bad_cargo"
@@ -83,6 +84,7 @@ var meanings = map[Code]meaning{
 	CodeFutureGeneration: {NotNow, http.StatusConflict},            // The amendment that restarts the region arrives.
 	CodePassExpired:      {NotNow, http.StatusUnauthorized},        // A clock is put right.
 	CodeForbidden:        {NotNow, http.StatusForbidden},           // The key is added.
+	CodeInDoubt:          {NotNow, http.StatusConflict},            // The purse's home restates its keys.
 	CodeNotFound:         {NotNow, http.StatusNotFound},            // The order is decided, or the account opened.
 	CodeStaleCursor:      {NotNow, http.StatusGone},                // Another backup is restored, from before the restart.
 	CodeBadCargo:         {NotNow, http.StatusUnprocessableEntity}, // The amendment that names its signers arrives.

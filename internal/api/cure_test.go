@@ -10,7 +10,6 @@ import (
 	"kestrelsound.coop/islandline/certificate/certificatetest"
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
-	"kestrelsound.coop/islandline/internal/knownbug"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -100,9 +99,6 @@ func TestAThiefsPurseHoldsNoFeedAfterTheCure(t *testing.T) {
 }
 
 func TestAThiefsKeyReadsNoPurseAfterTheCure(t *testing.T) {
-	if knownbug.StillFails(t, "a-thief-reads-a-purse-after-the-cure", `the thief reads a balance of 7`) {
-		return
-	}
 	r := start(t)
 	const home, purse = 77, dave + 1
 	secret := r.Network.Secret("thief")
@@ -113,5 +109,11 @@ func TestAThiefsKeyReadsNoPurseAfterTheCure(t *testing.T) {
 	r.cureNeighbour()
 	if got := r.request("GET /v1/accounts/"+r.address(purse), r.pass(secret), nil); strings.Contains(string(got.body), `"balance":7`) {
 		t.Error("the thief reads a balance of 7")
+	}
+	for _, part := range []string{"", "/history", "/exports", "/orders/" + order.ID{}.String()} {
+		got := r.request("GET /v1/accounts/"+r.address(purse)+part, r.pass(secret), nil)
+		if !strings.Contains(string(got.body), string(client.CodeInDoubt)) {
+			t.Errorf("at %q the thief is told %s", part, got.body)
+		}
 	}
 }

@@ -58,7 +58,8 @@ func (s *Server) withholdsBalance(signed *order.Signed, answer node.Answer) (boo
 	signers := signed.Keys()
 	err := s.node.Store.View(func(view *store.View) error {
 		account, _ := view.Account(signed.Account)
-		may = slices.ContainsFunc(signers, func(key charter.Key) bool { return s.mayRead(view.View, account, key) })
+		listed := slices.ContainsFunc(signers, func(key charter.Key) bool { return s.mayRead(view.View, account, key) })
+		may = listed && !view.MayBeAThiefs(account)
 		if may {
 			return nil
 		}

@@ -62,3 +62,12 @@ func (v View) InDoubt(account Account) bool {
 	home, _ := v.Peer(account.Home.Region)
 	return home.awaitsWordOf(&account)
 }
+
+// MayBeAThiefs reports whether an account is in doubt because keys that are now void gave it its own.
+func (v View) MayBeAThiefs(account Account) bool {
+	if !v.InDoubt(account) {
+		return false
+	}
+	home, _ := v.Peer(account.Home.Region)
+	return home.doubts(&account)
+}

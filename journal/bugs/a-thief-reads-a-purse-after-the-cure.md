@@ -1,7 +1,7 @@
 # A thief reads a purse after the cure
 
 - Kind: security
-- State: open
+- State: fixed
 - Test: `api.TestAThiefsKeyReadsNoPurseAfterTheCure`
 
 ## How it showed
@@ -12,11 +12,11 @@ A thief gave a purse his key with stolen checkpoint keys. After the cure he coul
 
 A read asks only whether the purse lists the key. Until home restates the purse, nothing tells his key from its owner's.
 
-## What was tried
+## How it was fixed
 
-Feeds of such a purse are refused already. To refuse every read would shut the owner out too, for as long as a split lasts, and her wallet could no
-longer show why she cannot pay. That needs an answer of its own in the API and the pages, and has not been tried.
+Every read of such a purse is answered `in_doubt`, and a replayed receipt gives its balance only to a key that signed the original. The wallet says that
+the purse is frozen until word comes from home.
 
-## Known issue
+## What it cost
 
-After the cure for stolen keys, the thief can still read the balance and history of any purse that he gave a key, until cargo from that purse's home arrives.
+A new code in the API. The owner cannot read her purse either, nor learn from it whether it has paid a sale, until cargo from her home arrives.

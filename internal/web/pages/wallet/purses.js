@@ -10,6 +10,11 @@ import { capital, moment } from "/lib/words.js";
 
 const lookEvery = 3000;
 
+const unreadable = {
+  forbidden: "This device may no longer use it",
+  in_doubt: "Frozen until word comes from home",
+};
+
 export function purseList(wallet, signal) {
   const rows = new Map();
   const row = (region) => rows.get(region) ?? rows.set(region, purseRow(wallet, region, signal)).get(region);
@@ -48,8 +53,8 @@ function purseRow(wallet, region, signal) {
       else draw(loading() ? "Waiting to hear" : "Nothing there for this device");
       renew();
     } catch (problem) {
-      if (problem.code !== "forbidden") return drawLastKnown();
-      draw("This device may no longer use it");
+      if (!(problem.code in unreadable)) return drawLastKnown();
+      draw(unreadable[problem.code]);
       renew();
     }
   }
