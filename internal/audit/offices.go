@@ -134,7 +134,6 @@ func (d *deep) inCare(r *ruling, id charter.AccountID) *account {
 
 func (d *deep) recoverAccount(r *ruling, recovery order.Recover) {
 	a := d.inCare(r, recovery.Account)
-	d.forbid(r, a.purse != nil, "a purse's keys are its home's")
 	d.forbid(r, d.everHeld(a, recovery.Key), "the account had that key, or had revoked it")
 	d.checkReplaces(r, uint64(recovery.Account), recovery.Replaces)
 	d.noteLast(r, uint64(recovery.Account))
@@ -143,6 +142,10 @@ func (d *deep) recoverAccount(r *ruling, recovery order.Recover) {
 		d.revoke(a, key)
 	}
 	a.keys = []charter.Key{recovery.Key}
+	if a.purse != nil {
+		d.adoptPurse(r, a, recovery.Key)
+		return
+	}
 	for _, region := range d.inForce.Regions {
 		delete(d.allowances, allowanceKey{recovery.Account, region.ID})
 	}

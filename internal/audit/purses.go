@@ -79,6 +79,10 @@ func (d *deep) notePurses(s *certificate.Slice, archived uint64) {
 		}
 		t.lastControl[generationOf(index)] = archived
 		switch record := record.(type) {
+		case certificate.AllRestated:
+			if end, said := t.restated[generationOf(index)]; !said || index < end {
+				t.restated[generationOf(index)] = index
+			}
 		case certificate.Standing:
 			mentioned(record.Account)
 		case certificate.SendHome:
@@ -176,4 +180,20 @@ func (d *deep) homeSaid(a *account, says func(*word) bool, load *word) bool {
 		}
 	}
 	return false
+}
+
+// adoptPurse demands of a purse's recovery that home had restated all its purses in the
+// generation that the line names, and had not been heard to speak of this one since that began.
+func (d *deep) adoptPurse(r *ruling, a *account, key charter.Key) {
+	var generation uint32
+	if len(d.unclaimed) > 0 {
+		generation = generationOf(d.unclaimed[0].Index)
+	}
+	rank := certificate.Floor(generation)
+	end, restated := d.tradeWith(a.row.Home.Region).restated[generation]
+	spokenOf := a.purse.heard.rank > rank || slices.ContainsFunc(a.purse.unheard, func(w *word) bool { return rank < w.rank && w.index < end })
+	d.forbid(r, !restated || spokenOf, "the purse's keys were its home's to give")
+	a.purse.heard = word{purse: a, rank: rank, keys: []charter.Key{key}}
+	a.purse.frozen = false
+	r.post(ledger.Posting{Account: a.row.ID, Kind: ledger.Recovered, Counterparty: d.here(r.Account), Index: rank, Memo: key.String()})
 }

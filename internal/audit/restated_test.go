@@ -127,16 +127,65 @@ func TestThePurseOfAForgottenAccountStaysSpendable(t *testing.T) {
 }
 
 func TestThePurseOfAForgottenAccountOutlivesACureForStolenKeys(t *testing.T) {
-	if knownbug.StillFails(t, "cure-freezes-a-forgotten-accounts-purse", `Eve cannot spend the 50 in her purse`) {
-		return
-	}
 	d := beforeDisaster(t)
 	purse := d.forgetEve(func(backup *ledgertest.Books) { d.recover(d.skerry, backup) })
 	d.announce(d.Cure(1))
 	d.correct(d.skerry)
-	if err := tries(purse, d.cai); err != nil {
+	if err := tries(purse, d.cai); !errors.Is(err, ledger.ErrInDoubt) {
+		t.Fatalf("a key that nobody has vouched for is told %v", err)
+	}
+	d.recoverPurse(&purse, "mistaken", ledger.Accepted)
+	d.recoverPurse(&purse, "new phone", ledger.Accepted)
+	d.holm.Restart(d.holm.Books)
+	if err := tries(purse, d.cai); err != nil || d.cai.Balance() != 150 {
 		t.Errorf("Eve cannot spend the %d in her purse: %v", purse.Balance(), err)
 	}
+	if found := d.deep(d.holm); len(found) > 0 {
+		t.Errorf("the deep audit finds %v", found)
+	}
+}
+
+// recoverPurse has Holm's registrars give a purse to a new key.
+func (d *disaster) recoverPurse(purse *ledgertest.Member, name string, want ledger.Refusal) {
+	d.Helper()
+	purse.Secret = d.Secret(name)
+	if got := d.holm.AsRegistrars(order.Recover{Account: purse.Account, Key: purse.Secret.Key()}).Refusal; got != want {
+		d.Errorf("the recovery for %q got %s, want %s", name, got.Code(), want.Code())
+	}
+}
+
+func TestRegistrarsAbroadCannotTakeAPurseThatItsHomeMayKnow(t *testing.T) {
+	d := beforeDisaster(t)
+	purse := d.secondKey()
+	d.recoverPurse(&purse, "before any restart", ledger.NotForVisitors)
+	d.announce(d.Cure(1))
+	d.recoverPurse(&purse, "before the restatement", ledger.NotForVisitors)
+	end := d.skerry.Size(d.skerry.Stream(2, certificate.Controls))
+	d.holm.Unload([][]byte{d.skerry.Slice(d.holm, certificate.Controls, end-1, end)})
+	d.recoverPurse(&purse, "with only its end", ledger.NotForVisitors)
+	d.Settle()
+	d.recoverPurse(&purse, "after it", ledger.NotForVisitors)
+}
+
+func TestAHomeThatLearnsOfItsPurseAgainTakesItBackFromARecovery(t *testing.T) {
+	d := beforeDisaster(t)
+	backup := d.skerry.Books.Clone()
+	d.ada.Order(order.LoadPurse{Region: 2, Amount: 40})
+	d.Settle()
+	d.holm.Unload(d.restore(d.skerry, backup))
+	d.order(d.skerry, order.Reconcile{Fence: d.skerry.Fence().Number}, ledger.Accepted)
+	d.Settle()
+	stranger := d.ada.In(d.holm)
+	d.recoverPurse(&stranger, "stranger", ledger.Accepted)
+
+	d.correct(d.skerry)
+	if err := tries(stranger, d.cai); !errors.Is(err, ledger.ErrNotEntitled) {
+		t.Errorf("the stranger is told %v", err)
+	}
+	d.recoverPurse(&stranger, "stranger again", ledger.NotForVisitors)
+	d.ada.Order(order.SendHome{Region: 2})
+	d.Settle()
+	d.ends(100, 100, 100)
 }
 
 func TestAnAllowanceKeepsItsCapWheneverTheCorrectionsCome(t *testing.T) {

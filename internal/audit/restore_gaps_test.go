@@ -30,9 +30,6 @@ func TestALoadThatAForgottenPurseSpentIsNotGivenBackToo(t *testing.T) {
 }
 
 func TestThePurseOfAForgottenAccountCanBeRecovered(t *testing.T) {
-	if knownbug.StillFails(t, "a-forgotten-accounts-purse-cannot-be-recovered", `the lost phone still holds the purse`) {
-		return
-	}
 	d := beforeDisaster(t)
 	purse := d.forgetEve(func(backup *ledgertest.Books) { d.recover(d.skerry, backup) })
 	held, _ := d.holm.Account(purse.Account)

@@ -19,13 +19,17 @@ type trade struct {
 	arrivals    [2]arrival            // the last looked up, by kind
 	controls    certificate.Intervals // those met so far in the archive
 	lastControl map[uint32]uint64     // the last control slice of each generation, by its number in the archive
+	restated    map[uint32]uint64     // where each generation first says that all its purses have been restated
 }
 
 // tallies are those that a statement gives.
 type tallies struct{ imported, exported, refunded certificate.Tally }
 
 func newTrade() *trade {
-	return &trade{tallies: map[uint32]*tallies{}, controlsMade: map[uint32]uint64{}, lastControl: map[uint32]uint64{}}
+	return &trade{
+		tallies: map[uint32]*tallies{}, controlsMade: map[uint32]uint64{},
+		lastControl: map[uint32]uint64{}, restated: map[uint32]uint64{},
+	}
 }
 
 func (d *deep) tradeWith(region charter.RegionID) *trade {

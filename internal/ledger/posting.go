@@ -20,7 +20,8 @@ type Posting struct {
 	// a local payment. It is zero if the cause came from another region.
 	Order order.ID
 	// Index is the export's, if the counterparty is in another region. For a
-	// local RefundSent it is the Seq of the payment refunded.
+	// local RefundSent it is the Seq of the payment refunded, and for a purse's
+	// Recovered, where the generation began in which its home left it out.
 	Index uint64
 	Memo  string
 }

@@ -12,6 +12,7 @@ import (
 //
 // A home that has forgotten the account never will. So once it has restated all that it
 // knows, the rest are thawed as they stand, unless a thief may have made them up.
+// Either way they are orphans, which the registrars here may recover as they do any account.
 
 // vouching says which of a peer's purses here are in doubt. The bounds are places in the peer's streams.
 type vouching struct {
@@ -32,13 +33,36 @@ func (l *Ledger) awaitRestatement(p *peer) {
 	p.unsaved = true
 }
 
-// thawForgotten waits for any gap to fill, since a purse's restatement may be in it.
+// hasRestatedAll waits for any gap to fill, since a purse's restatement may be in it.
+func (p *peer) hasRestatedAll() bool {
+	end := p.vouching.restatedBelow
+	return end != 0 && p.received[certificate.Controls].Prefix() >= end
+}
+
 func (p *peer) thawForgotten() {
-	v := &p.vouching
-	if v.restatedBelow != 0 && p.received[certificate.Controls].Prefix() >= v.restatedBelow {
-		v.wantedBelow = v.robbedBelow
+	if p.hasRestatedAll() {
+		p.vouching.wantedBelow = p.vouching.robbedBelow
 		p.unsaved = true
 	}
+}
+
+// orphaned reports whether a purse's home has shown that it does not know the purse.
+func (l *Ledger) orphaned(visitor *Account) bool {
+	home := l.peer(visitor.Home.Region)
+	return home.hasRestatedAll() && (visitor.adopted || visitor.keysAsOf < home.floor())
+}
+
+// adoptPurse ends the recovery of an orphan. That outranks all that home said in closed
+// generations, and nothing that it may yet say. The line gives the rank, for the audit.
+func (l *Ledger) adoptPurse(visitor *Account, o *order.Order, key charter.Key) {
+	visitor.keysAsOf = l.peer(visitor.Home.Region).floor()
+	visitor.adopted = true
+	visitor.FrozenAtHome = false
+	l.saveAccount(visitor)
+	l.post(Posting{
+		Account: visitor.ID, Kind: Recovered, Counterparty: l.address(o.Account), Order: o.ID,
+		Index: visitor.keysAsOf, Memo: key.String(),
+	})
 }
 
 func (p *Peer) awaitsWordOf(visitor *Account) bool { return visitor.keysAsOf < p.vouching.wantedBelow }

@@ -6,10 +6,10 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 | Kind | Fixed | Open | Of those, with no possible fix |
 |---|---|---|---|
-| Money or keys lost, doubled or taken | 23 | 12 | 1 |
+| Money or keys lost, doubled or taken | 25 | 10 | 1 |
 | Wrong answers | 59 | 7 | 0 |
 | Crashes, hangs, and what stays stuck | 50 | 6 | 0 |
-| Security | 29 | 15 | 0 |
+| Security | 30 | 14 | 0 |
 | Under load | 5 | 0 | 0 |
 | Checks that excused too much | 8 | 0 | 0 |
 
@@ -22,20 +22,20 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A restore brings back a key that was revoked since the backup](restore-revives-a-key-at-home.md)
 - [A long absent node gives up the only record of a forgotten history](long-absent-node-loses-the-other-history.md)
 - [Two old disks outvote the last entries of a node whose store has rotted](two-old-disks-outvote-a-rotten-nodes-last-entries.md)
-- [The purse of a forgotten account cannot be recalled or recovered](a-forgotten-accounts-purse-cannot-be-recovered.md)
 - [A load that a forgotten purse had spent goes back to its payer](a-spent-load-goes-back-to-its-payer.md)
 - [A mark that was left behind proves an old disk, if its node went on by a vouch](a-stale-mark-outlives-a-vouch.md)
-- [A cure for stolen keys freezes the purse of a forgotten account](cure-freezes-a-forgotten-accounts-purse.md)
 - [A forged payment that is given back after the cure is taken again](forgery-refunded-after-the-cure-is-taken-again.md)
 - [Two histories of one stream are both credited across a gap](two-histories-are-credited-across-a-gap.md)
 - [What a thief did at a purse outlives the cure](what-a-thief-did-at-a-purse-outlives-the-cure.md)
 
 **Fixed**
 
+- [The purse of a forgotten account cannot be recalled or recovered](a-forgotten-accounts-purse-cannot-be-recovered.md)
 - [A kill and then a pulled stick lost both versions of a file](a-kill-and-then-a-pull-loses-both-versions.md)
 - [A late stamp hid a long outage, and lost machines spent](a-late-stamp-hid-a-long-outage.md)
 - [A disk that was rolled back to the middle of a refill rejoined without counting copies of history](a-rolled-back-refill-skipped-the-count-of-copies.md)
 - [An old excuse let two old disks erase a payment](an-excuse-outlived-its-occasion.md)
+- [A cure for stolen keys freezes the purse of a forgotten account](cure-freezes-a-forgotten-accounts-purse.md)
 - [A mistaken vouch overruled the logs, and erased a payment](false-vouch-overruled-the-logs.md)
 - [The purse of a forgotten account was frozen for good](forgotten-accounts-purse-frozen.md)
 - [Known rot was forgotten at a restart](known-rot-was-forgotten-at-a-restart.md)
@@ -205,7 +205,6 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A restore forgets the caps and issues made since its backup](a-restore-forgets-newer-caps.md)
 - [A revoked key writes to the log for nothing](a-revoked-key-writes-to-the-log-for-nothing.md)
 - [A stolen API key outlives the replacement of its node](a-stolen-api-key-outlives-its-node.md)
-- [A thief reads a purse after the cure](a-thief-reads-a-purse-after-the-cure.md)
 - [An accomplice with forged money can get his region's exports refused](accomplice-fills-an-honest-regions-share.md)
 - [A false copy of the charter stays on a phone, and diverts payments](false-charter-stays-on-the-phone.md)
 - [One checkpoint key keeps its region's true cargo off a relay](one-key-keeps-true-cargo-off-a-relay.md)
@@ -221,6 +220,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A member's purses multiplied his budget](a-members-purses-multiplied-his-budget.md)
 - [A parcel of a format to come jammed a relay](a-parcel-of-a-format-to-come-jammed-a-relay.md)
 - [A registrar saw the treasury's balance](a-registrar-saw-the-treasurys-balance.md)
+- [A thief reads a purse after the cure](a-thief-reads-a-purse-after-the-cure.md)
 - [A thief's standing allowance outlived the recovery](a-thiefs-allowance-outlived-the-recovery.md)
 - [An operator's key could hold an office](an-operators-key-could-hold-an-office.md)
 - [A doctored backup verified, and sent a member's loads to its keeper](doctored-backup-verified.md)

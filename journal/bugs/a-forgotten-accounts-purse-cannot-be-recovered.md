@@ -1,8 +1,8 @@
 # The purse of a forgotten account cannot be recalled or recovered
 
 - Kind: lost data
-- State: open
-- Test: `audit.TestThePurseOfAForgottenAccountCanBeRecovered`
+- State: fixed
+- Test: `audit.TestThePurseOfAForgottenAccountCanBeRecovered`, `audit.TestRegistrarsAbroadCannotTakeAPurseThatItsHomeMayKnow`, `audit.TestAHomeThatLearnsOfItsPurseAgainTakesItBackFromARecovery`
 
 ## How it showed
 
@@ -13,12 +13,11 @@ region's registrars could give the purse a new key, or take the old one away.
 
 Only a purse's home account can change its keys from afar or recall it, and that account no longer exists.
 
-## What was tried
+## How it was fixed
 
-Nothing yet. The trustees could be given an order that ties the purse to the member's new address. It would change a signed format, and
-the audit would have to follow it.
+Once home has restated all its purses and left this one out, two registrars of the region that holds it can recover it, with the order that
+recovers any account. Any later word of home's outranks that.
 
-## Known issue
+## What it cost
 
-If a restore has forgotten an account, its purses abroad can be spent only with the keys that they already have. If those are lost, have the
-purse frozen where it is, and the trustees move its money to the member's new account with `reconcile --corrections`.
+Two registrars who conspire can take such a purse, as they can any account in their region. An account's row has one more flag.

@@ -1,7 +1,7 @@
 # A cure for stolen keys freezes the purse of a forgotten account
 
 - Kind: lost data
-- State: open
+- State: fixed
 - Test: `audit.TestThePurseOfAForgottenAccountOutlivesACureForStolenKeys`
 
 ## How it showed
@@ -12,12 +12,11 @@ Eve's home forgot her account in a restore, and later had its keys stolen. After
 
 After a theft only home's new word can tell a member's keys from a thief's, and home no longer knows hers.
 
-## What was tried
+## How it was fixed
 
-Such purses are now thawed after any other restart. To thaw them after a theft would hand the thief every purse that he had made up or given
-a key. Sending their money to the home treasury, to be claimed there, has not been tried.
+The registrars of the region that holds the purse can recover it, which ends its doubt. It cannot thaw by itself: a purse that the thief made up
+looks the same in both regions' books.
 
-## Known issue
+## What it cost
 
-If a region has forgotten an account in a restore and is later cured of stolen keys, that account's purses abroad stay frozen. The trustees
-must move the money to the member's new account with `reconcile --corrections`.
+The member must go to the registrars there, and again after any further cure.
