@@ -11,8 +11,9 @@ import (
 
 // Whatever travels begins with a letter for what it is, and its format's version.
 const (
-	version          = 3
-	statementVersion = 3
+	version             = 3
+	statementVersion    = 3
+	confirmationVersion = 4
 
 	sliceTag        = 'S'
 	statementTag    = 'T'
@@ -23,8 +24,11 @@ const (
 // readTagged returns a reader over what follows the tag and the version.
 func readTagged(raw []byte, tag byte, limit int) (*wire.Reader, error) {
 	current := byte(version)
-	if tag == statementTag {
+	switch tag {
+	case statementTag:
 		current = statementVersion
+	case confirmationTag:
+		current = confirmationVersion
 	}
 	switch {
 	case len(raw) < 2 || raw[0] != tag || raw[1] == 0:

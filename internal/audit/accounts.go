@@ -21,7 +21,7 @@ type account struct {
 	keys, readers  []charter.Key // those that may spend, and those that may only read
 	frozen, closed bool
 	budget         uint16
-	debt           debt
+	debt           charter.Amount // to the treasury
 	briefings      []*briefing
 
 	purse *purse // nil unless the row says that it is one
@@ -129,6 +129,9 @@ func (d *deep) checkAccounts() {
 		a := &d.accounts[slot]
 		if held := d.books.Balance(a.row.ID); held != a.balance {
 			d.find(Unbalanced, "account %d holds %d, and its history comes to %d", a.row.ID, held, a.balance)
+		}
+		if a.debt > 0 && a.balance > 0 {
+			d.find(Unbalanced, "account %d holds %d, and has not repaid the %d that it owes the treasury", a.row.ID, a.balance, a.debt)
 		}
 		d.checkBriefings(a)
 		switch {

@@ -90,3 +90,46 @@ func TestACorrectionThatCreditsAnImportAgainIsFound(t *testing.T) {
 	d.order(d.holm, order.Reconcile{Exports: []order.ExportCorrection{again}}, ledger.Accepted)
 	d.finds(d.holm, audit.DecidedTwice)
 }
+
+// owesSeventy has Ada give Ben all that she has, before Skerry corrects for the 70 that she had paid Cai.
+func owesSeventy(t *testing.T) *disaster {
+	d := beforeDisaster(t)
+	d.skerry.AsTrustees(order.Issue{Number: 99, Amount: 500})
+	backup := d.skerry.Books.Clone()
+	d.ada.Pay(d.cai, 70)
+	d.Settle()
+	d.holm.Unload(d.restore(d.skerry, backup))
+	d.order(d.skerry, order.Reconcile{Fence: d.skerry.Fence().Number}, ledger.Accepted)
+	d.ada.Pay(d.ben, 100)
+	d.correct(d.skerry)
+	return d
+}
+
+func TestADebtIsRepaidOnceOutOfEveryKindOfIncome(t *testing.T) {
+	d := owesSeventy(t)
+	d.ben.Order(order.PayMany{Shares: []order.Share{{To: d.ada.Account, Amount: 10}, {To: d.ada.Account, Amount: 10}}})
+	d.skerry.Restart(d.skerry.Books)
+	d.cai.Pay(d.ada, 20)
+	d.Settle()
+	byHand := []order.Correction{{Account: d.ben.Account, Amount: -20}, {Account: d.ada.Account, Amount: 20}}
+	d.order(d.skerry, order.Reconcile{Corrections: byHand}, ledger.Accepted)
+	d.ends(0, 160, 150)
+
+	d.ben.Pay(d.ada, 15)
+	d.skerry.Restart(d.skerry.Books)
+	d.ben.Pay(d.ada, 15)
+	d.ends(20, 130, 150)
+	if held := d.skerry.Treasury().Balance(); held != 500 {
+		t.Errorf("the treasury holds %d", held)
+	}
+}
+
+func TestATreasurerWritesOffADebtByPayingIt(t *testing.T) {
+	d := owesSeventy(t)
+	d.skerry.Treasury().Pay(d.ada, 70)
+	d.ben.Pay(d.ada, 10)
+	d.ends(10, 190, 170)
+	if held := d.skerry.Treasury().Balance(); held != 430 {
+		t.Errorf("the treasury holds %d", held)
+	}
+}

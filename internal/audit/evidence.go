@@ -26,6 +26,7 @@ func (p *page) proofOf(known *charter.Charter, entry certificate.Entry) (proof, 
 	if p.proofs == nil {
 		p.readProofs(known)
 	}
+	entry.PayeeHome = charter.Address{}
 	entry.Purse = 0
 	entry.SpentSince = 0
 	found, proved := p.proofs[entry]

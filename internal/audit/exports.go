@@ -87,8 +87,6 @@ func (d *deep) checkReturn(p *ledger.Posting) {
 	}
 	if generationOf(e.Outcome) == generationOf(p.Index) { // A statement does not tally stranded exports.
 		t.in(generationOf(p.Index)).refunded.Add(p.Index, p.Amount)
-	} else {
-		d.allowRepayment(p)
 	}
 	if e.Record.Purpose == certificate.Refund {
 		d.refunded[payment{p.Account, to, e.Record.Ref}] -= p.Amount

@@ -149,8 +149,8 @@ var unjudged = map[string][]string{
 	"The field has no effect here: on a local payment, on an invitation never used, or since only the peer reads it.": {
 		"pay.Body.DeliverBy", "invite.Body.Name", "standing.Body.Low",
 	},
-	"Only a credit reads the payee's home, and only the undoing of a forgery reads what was spent.": {
-		"reconcile.Body.Exports.PayeeHome.Account", "reconcile.Body.Exports.PayeeHome.Region", "reconcile.Body.Exports.Spent",
+	"Only the undoing of a forgery reads what was spent.": {
+		"reconcile.Body.Exports.Spent",
 	},
 }
 

@@ -173,9 +173,6 @@ func TestAForgottenPurseThatNeverPaidAnyoneIsCreditedWhatItWasPaid(t *testing.T)
 }
 
 func TestAForgottenPurseIsCreditedWhatARegionThatWasAlsoRestoredHadPaidIt(t *testing.T) {
-	if knownbug.StillFails(t, "two-restores-leave-a-purses-payment-with-the-treasury", `the purse holds 40 and the treasury 7`) {
-		return
-	}
 	d := beforeDisaster(t)
 	holmsBackup := d.holm.Books.Clone()
 	d.ada.Order(order.LoadPurse{Region: 2, Amount: 40})

@@ -29,17 +29,6 @@ func (d *deep) checkIndexes() {
 	demand(!slices.ContainsFunc(d.accounts, d.lacksAPurse), "where members have purses")
 }
 
-func (d *deep) debts() map[charter.AccountID]charter.Amount {
-	debts := map[charter.AccountID]charter.Amount{}
-	home := d.newest().Region(d.report.Region)
-	for _, a := range d.accounts {
-		if a.debt.amount != 0 && a.debt.generation == home.Generation {
-			debts[a.row.ID] = a.debt.amount
-		}
-	}
-	return debts
-}
-
 // exceedsItsTerms lets an allowance have less left than its lines show, since corrections count against it too.
 func (d *deep) exceedsItsTerms(s ledger.Standing) bool {
 	terms := d.allowances[allowanceKey{s.Account, s.Region}]

@@ -9,8 +9,8 @@ import (
 )
 
 // mostLines is as many as one order can write: a reconciliation with both lists full. A correction
-// that shows a purse's number moves what was held for it, and each of its two credits may repay a debt.
-const mostLines = order.MaxList + 7*order.MaxExportCorrections
+// has up to two, and two more if it shows a purse's number, to move what was held for it.
+const mostLines = order.MaxList + 4*order.MaxExportCorrections
 
 // takeLine sets a line aside until it is known whether an order caused it. A credit
 // from abroad, which is nearly every line of a flood, need not wait.

@@ -44,9 +44,6 @@ func TestThePurseOfAForgottenAccountCanBeRecovered(t *testing.T) {
 }
 
 func TestAPayerWhoSpentAheadOfACorrectionRepaysTheTreasury(t *testing.T) {
-	if knownbug.StillFails(t, "a-debt-to-the-treasury-is-never-collected", `Ada has 100 and the treasury 430, want 30 and 500`) {
-		return
-	}
 	d := beforeDisaster(t)
 	d.skerry.AsTrustees(order.Issue{Number: 99, Amount: 500})
 	backup := d.skerry.Books.Clone()
@@ -64,9 +61,6 @@ func TestAPayerWhoSpentAheadOfACorrectionRepaysTheTreasury(t *testing.T) {
 }
 
 func TestADebtToTheTreasuryOutlivesARestart(t *testing.T) {
-	if knownbug.StillFails(t, "a-debt-to-the-treasury-is-never-collected", `Ada has 100 and the treasury 420, want 20 and 500`) {
-		return
-	}
 	d := &disaster{T: t, Network: ledgertest.New(3)}
 	skerry, holm, third := d.Ledgers[0], d.Ledgers[1], d.Ledgers[2]
 	ada, cai, dee := skerry.Member("ada", 0), holm.Member("cai", 0), third.Member("dee", 100)

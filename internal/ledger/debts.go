@@ -1,55 +1,50 @@
 package ledger
 
-import (
-	"kestrelsound.coop/islandline/charter"
-	"kestrelsound.coop/islandline/order"
-)
+import "kestrelsound.coop/islandline/charter"
 
 // After a restore, a member may be charged for an export before getting back the money
-// that paid for it: another region's confirmation comes later, or a stranded export has
-// yet to be refunded. The treasury stands in meanwhile. So what it stood in for is a debt,
-// and is repaid out of such money, or the member would have that twice.
+// that paid for it, or after spending that money a second time. The treasury stands in
+// meanwhile. What it stood in for is a debt, and is repaid out of whatever the account is
+// given next. So between entries, an account that owes anything holds nothing.
 //
-// A debt lapses with the region's generation, since by the next restore the treasurer
-// may have collected it in other ways.
+// A debt never lapses. A treasurer who forgives one, or has collected it in cash, pays the
+// account that much, and the money comes straight back.
 
 // RepaymentMemo is on both lines of a repayment.
 const RepaymentMemo = "repaid to the treasury, which had stood in for a correction"
 
-func (l *Ledger) debtKey(account charter.AccountID) []byte {
-	return key(uint64(account), uint64(l.home().Generation))
+func (l *Ledger) loadDebts() {
+	for key, debt := range keyedRows[count](l.view, debtTable, 1) {
+		l.debts[narrow[charter.AccountID](key[0])] = charter.Amount(debt)
+	}
 }
 
 func (l *Ledger) addDebt(account charter.AccountID, amount charter.Amount) {
-	debt, _ := l.view.count(debtTable, l.debtKey(account))
-	l.putCount(debtTable, l.debtKey(account), uint64(min(charter.Amount(debt)+amount, charter.MaxAmount)))
+	debt := min(l.debts[account]+amount, charter.MaxAmount)
+	if debt == 0 {
+		delete(l.debts, account)
+		l.books.Delete(debtTable, key(uint64(account)))
+		return
+	}
+	l.debts[account] = debt
+	l.putCount(debtTable, key(uint64(account)), uint64(debt))
 }
 
-// repay takes an account's debt, if it has one, out of an amount that it has just been given.
-func (l *Ledger) repay(account charter.AccountID, given charter.Amount, cause order.ID) {
-	debt, _ := l.view.count(debtTable, l.debtKey(account))
-	amount := min(charter.Amount(debt), given)
+// collectDebts must follow whatever credits an account. Its lines are no part of
+// an order, and so come after that order's receipt.
+func (l *Ledger) collectDebts() {
+	for _, account := range l.paidDebtors {
+		l.repay(account)
+	}
+	l.paidDebtors = l.paidDebtors[:0]
+}
+
+func (l *Ledger) repay(account charter.AccountID) {
+	amount := min(l.debts[account], l.balances[account.Slot()])
 	if amount == 0 {
 		return
 	}
 	l.addDebt(account, -amount)
-	l.post(Posting{
-		Account: account, Kind: Corrected, Amount: -amount,
-		Counterparty: l.address(charter.Treasury), Order: cause, Memo: RepaymentMemo,
-	})
-	l.post(Posting{
-		Account: charter.Treasury, Kind: Corrected, Amount: amount,
-		Counterparty: l.address(account), Order: cause, Memo: RepaymentMemo,
-	})
-}
-
-// trackDebt follows a correction of which an account has left some part unpaid, or none.
-func (l *Ledger) trackDebt(party charter.AccountID, remedy order.Remedy, amount, unpaid charter.Amount, cause order.ID) {
-	switch {
-	case party == charter.Treasury || !l.Exists(party):
-	case remedy == order.CreditPayee:
-		l.repay(party, amount, cause)
-	case unpaid < 0:
-		l.addDebt(party, -unpaid)
-	}
+	l.post(Posting{Account: account, Kind: Corrected, Amount: -amount, Counterparty: l.address(charter.Treasury), Memo: RepaymentMemo})
+	l.post(Posting{Account: charter.Treasury, Kind: Corrected, Amount: amount, Counterparty: l.address(account), Memo: RepaymentMemo})
 }

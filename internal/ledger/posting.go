@@ -87,6 +87,9 @@ func (l *Ledger) enter(p *Posting) {
 	}
 	*balance = p.Balance
 	l.books.Post(p)
+	if len(l.debts) > 0 && p.Amount > 0 && l.debts[p.Account] > 0 {
+		l.paidDebtors = append(l.paidDebtors, p.Account)
+	}
 }
 
 // note writes an event into an account's history.

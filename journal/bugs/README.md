@@ -7,7 +7,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Kind | Fixed | Open | Of those, with no possible fix |
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 25 | 10 | 1 |
-| Wrong answers | 59 | 7 | 0 |
+| Wrong answers | 61 | 5 | 0 |
 | Crashes, hangs, and what stays stuck | 50 | 6 | 0 |
 | Security | 30 | 14 | 0 |
 | Under load | 5 | 0 | 0 |
@@ -60,16 +60,15 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Open**
 
-- [A debt to the treasury after a restore is never collected](a-debt-to-the-treasury-is-never-collected.md)
 - [An expired order is good again when the region's time goes back](an-expired-order-is-good-again-when-time-goes-back.md)
 - [The corrections can leave forged money in a purse](forged-money-is-left-in-a-purse.md)
 - [Two devices that press together pay one sale from home and from a purse](home-and-purse-pay-in-the-same-moment.md)
 - [A region that is rolled back with no fence gives out an account number again](rollback-gives-out-a-number-again.md)
 - [The deep audit passes a backup with local payments left out](the-deep-audit-passes-a-backup-with-payments-left-out.md)
-- [After two regions' restores, a payment to a forgotten purse goes to the treasury](two-restores-leave-a-purses-payment-with-the-treasury.md)
 
 **Fixed**
 
+- [A debt to the treasury after a restore was never collected](a-debt-to-the-treasury-is-never-collected.md)
 - [A forged payment that its payee had given back was taken from her again](a-forged-payment-that-was-given-back-was-taken-again.md)
 - [Under a full cap, honest payments were refused after two days](a-full-cap-refused-honest-trade.md)
 - [A recall that came late took a later load](a-late-recall-took-a-later-load.md)
@@ -127,6 +126,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A till said "Waiting for payment" of a paid sale](till-waited-for-a-paid-sale.md)
 - [A top-up's certificate was read as a payment to the treasury](top-up-verified-as-paid-to-the-treasury.md)
 - [A treasury's payment abroad was paid twice](treasury-paid-abroad-twice.md)
+- [After two regions' restores, a payment to a forgotten purse went to the treasury](two-restores-leave-a-purses-payment-with-the-treasury.md)
 - [An order that was not paid came back after a power cut](unpaid-order-came-back.md)
 - [The wallet believed receipts that a restore had forgotten](wallet-believed-forgotten-receipts.md)
 

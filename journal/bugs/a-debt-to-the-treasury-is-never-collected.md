@@ -1,8 +1,8 @@
-# A debt to the treasury after a restore is never collected
+# A debt to the treasury after a restore was never collected
 
 - Kind: wrong answer
-- State: open
-- Test: `audit.TestAPayerWhoSpentAheadOfACorrectionRepaysTheTreasury`, `audit.TestADebtToTheTreasuryOutlivesARestart`
+- State: fixed
+- Test: `audit.TestAPayerWhoSpentAheadOfACorrectionRepaysTheTreasury`, `audit.TestADebtToTheTreasuryOutlivesARestart`, `audit.TestADebtIsRepaidOnceOutOfEveryKindOfIncome`, `audit.TestATreasurerWritesOffADebtByPayingIt`
 
 ## How it showed
 
@@ -13,14 +13,14 @@ In a second story the region was restarted between two regions' corrections. The
 
 ## What caused it
 
-A debt is repaid only out of later corrections and the refunds of stranded exports. It is kept by generation, and so lapses with the next.
+A debt was repaid only out of later corrections and the refunds of stranded exports. It lapsed with the generation, in case a treasurer had
+collected it by hand.
 
-## What was tried
+## How it was fixed
 
-Nothing yet. The lapse is deliberate: a treasurer may have collected the debt by hand, and it must not be taken twice. To keep debts, or take
-them out of any income, first needs an order that writes one off.
+A debt never lapses, and is repaid out of whatever the account is given. No order is needed to write one off: the treasurer pays the account
+what it owes, and the money comes straight back. The deep audit follows each debt, and finds an account that owes and yet holds money.
 
-## Known issue
+## What it cost
 
-Once a restored region is reopened, members can spend money that a later correction would have taken back, and the treasury then pays in their
-place. Its history names each such account. The treasurer must collect whatever later corrections and refunds do not repay, and after another restart they repay nothing.
+The store's format. A debtor can spend nothing until the debt is repaid, even one whose own income was a local payment that the restore forgot.

@@ -1,7 +1,7 @@
-# After two regions' restores, a payment to a forgotten purse goes to the treasury
+# After two regions' restores, a payment to a forgotten purse went to the treasury
 
 - Kind: wrong answer
-- State: open
+- State: fixed
 - Test: `audit.TestAForgottenPurseIsCreditedWhatARegionThatWasAlsoRestoredHadPaidIt`
 
 ## How it showed
@@ -11,13 +11,13 @@ purse, and its treasury got the 7.
 
 ## What caused it
 
-Only Holm's outcome said whose purse that number was, and Skerry had lost it. The purse had paid nobody abroad, which would have shown it too.
+Only Holm's outcome said whose purse that number was, and Skerry had lost it.
 
-## What was tried
+## How it was fixed
 
-Nothing. Holm's confirmation could give the payee's home, for Skerry's correction to keep and to give back. That changes both formats.
+Holm's confirmation says whose purse each payee is. Skerry keeps that with its correction, and gives it back in its own confirmation. It is
+Skerry's word alone, as the export then is, so the trustees must still choose `--unproved`. Where Holm's own outcome survives, that counts instead.
 
-## Known issue
+## What it cost
 
-If the regions of a payer and of a new travel purse are both restored to before a payment, the treasury may get it. The deep audit lists it as
-unclaimed, and the treasurer must pay it to the purse's holder.
+The formats of confirmations and of the store. A page of credits reads each payee's account.
