@@ -11,7 +11,7 @@ import (
 // Rot can leave a gap between a node's Machine and its log: it takes an entry that was not
 // applied yet, or the Machine itself. Such a node has forgotten no promise, for its log still
 // gives its term, its vote and its last entry. So it keeps its standing, and starts again from
-// its Machine, as a follower that is behind.
+// its Machine, as a follower that is behind. If rot takes the newest records, its mark gives the same.
 //
 // That last entry is its floor. Until it holds as much again it does not stand for election, and
 // its vote has its standing only for a log that reaches the floor. That is a vote which it could have

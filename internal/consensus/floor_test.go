@@ -87,9 +87,6 @@ func TestFiveLogsThatRotInDifferentEntriesMendEachOther(t *testing.T) {
 }
 
 func TestARegionOutlivesRotInTheNewestRecordOfThreeLogs(t *testing.T) {
-	if knownbug.StillFails(t, "rot-in-three-newest-records-stops-the-region", `with all five up the region is stopped`) {
-		return
-	}
 	r := newRegion(t, 1, withMarkDir)
 	leader, a, b, c, _ := r.settle()
 	leader.commit("the last payment")

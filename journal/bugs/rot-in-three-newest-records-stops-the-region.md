@@ -1,8 +1,8 @@
-# Rot in the newest record of three logs stops a region
+# Rot in the newest record of three logs stopped a region
 
 - Kind: crash or hang
-- State: open
-- Test: `consensus.TestARegionOutlivesRotInTheNewestRecordOfThreeLogs`
+- State: fixed
+- Test: `consensus.TestARegionOutlivesRotInTheNewestRecordOfThreeLogs`, `consensus.TestAMarkStandsInForTheLastWritesWhereverTheyRot`, `consensus.TestANodeWhoseLastWriteRottedElectsNobodyWhoLacksIt`, `consensus.TestANodeRemembersAVoteWhoseRecordRotted`, `consensus.TestAMarkStandsInForNothingIfALaterOneIsDamaged`
 
 ## How it showed
 
@@ -10,12 +10,17 @@ Three nodes found their logs one write short of their marks, and started as lost
 
 ## What caused it
 
-Only a log's newest record says what its node last promised. The mark shows that it is missing, and not what it held.
+Only a log's newest record said what its node last promised. The mark showed that it was missing, and not what it held.
 
-## What was tried
+## How it was fixed
 
-[Rot in any earlier record](three-rotten-logs-ended-a-region.md) no longer costs a vote. Keeping the term, the vote and the last entry in the mark as well was not tried.
+The mark now holds the term, the vote and the last entry too. If the log ends in a bad record, and the mark is of that write or of one soon after it in the
+same segment, the node takes its term and vote from the mark. The last entry becomes its [floor](three-rotten-logs-ended-a-region.md), so its vote counts only
+for a log that has all that its own had.
 
-## Known issue
+A log that is short of its mark with no bad record to show is still an old disk, and is lost. So is one whose newest mark is damaged too. A write that has
+vanished without trace cannot be told from an old disk, and counts as one.
 
-If the very last write is damaged on three of a region's nodes at once, the region stops, and must be restored from a salvaged sound disk.
+## What it cost
+
+A mark is 40 bytes longer, in the same page. One in the old format proves nothing, so its node starts once as a suspect.

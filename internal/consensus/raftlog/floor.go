@@ -42,6 +42,26 @@ func (l *Log) Floor() Point {
 	return l.floor
 }
 
+// Reach returns the log's last entry, or its floor if it has one.
+func (l *Log) Reach() Point {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if last := l.index.last(); l.floor.Before(last) {
+		return last
+	}
+	return l.floor
+}
+
+// RaiseFloor is for a log that reached a point in records which have rotted. The next write records it.
+func (l *Log) RaiseFloor(to Point) {
+	if !l.Reach().Before(to) {
+		return
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.floor = to
+}
+
 // LacksHiddenCommit reports whether a log that ends at a point must lack an entry which is hidden
 // here, and is known to be committed.
 func (l *Log) LacksHiddenCommit(end Point) bool {
