@@ -20,6 +20,9 @@ func (s *Server) addStatusRoutes() {
 	serve(s, route{pattern: "GET /readyz", name: "readiness", summary: "Ask whether the node can answer for its region"},
 		func(context.Context, *struct{}) (client.Readiness, error) {
 			err := s.inTouch()
+			if err == nil && s.node.IsLearner() {
+				err = errUnavailable
+			}
 			return client.Readiness{Time: s.node.Now()}, err
 		})
 	serve(s, route{pattern: "GET /v1/status", name: "status", summary: "See how this node and its region stand", access: optional},

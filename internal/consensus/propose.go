@@ -94,7 +94,10 @@ func (c *Core) Propose(data []byte, lane Lane, done func(result any, err error))
 // canAsk reports whether requests may go to a leader.
 func (c *Core) canAsk() bool { return c.leader != 0 && c.self.standing == Clean }
 
-func (c *Core) ready() bool { return c.canAsk() && !c.behind() && !c.savingRoom }
+func (c *Core) caughtUp() bool { return c.canAsk() && !c.behind() && !c.savingRoom }
+
+// ready leaves out a successor with no vote yet: a region that loses two disks cannot count on it.
+func (c *Core) ready() bool { return c.caughtUp() && !c.isLearner() }
 
 func (c *Core) sendProposals() {
 	if !c.canAsk() {

@@ -175,6 +175,13 @@ func (r *Runner) SetDiskHealth(health DiskHealth) {
 // WaitReady returns once Status would say Ready.
 func (r *Runner) WaitReady(ctx context.Context) error { return r.await(ctx, (*Core).ready) }
 
+// IsLearner reports whether the node is a successor that has no vote yet.
+func (r *Runner) IsLearner() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.core.isLearner()
+}
+
 // Status describes the node.
 func (r *Runner) Status() Status {
 	r.mu.Lock()

@@ -2,16 +2,15 @@ package consensus
 
 import (
 	"fmt"
+	"strings"
 	"testing"
-
-	"kestrelsound.coop/islandline/internal/knownbug"
 )
 
 // A succession is a region that is replacing two nodes, of which one is dead and the other is
 // off for a moment. The dead one's successor has just caught up, and the other's is weeks away.
 type succession struct {
 	*region
-	living, successor *member
+	living, dead, successor *member
 	// staying are the three nodes that are not being replaced.
 	staying []*member
 }
@@ -29,8 +28,8 @@ func newSuccession(t *testing.T, deadMs int64) succession {
 	living.kill()
 	r.run(3000)
 	successor.start()
-	r.await("the successor to catch up", func() bool { return ready(successor) })
-	return succession{r, living, successor, []*member{leader, a, b}}
+	r.await("the successor to catch up", func() bool { return successor.core.caughtUp() })
+	return succession{r, living, dead, successor, []*member{leader, a, b}}
 }
 
 func (s succession) loseTwoDisks() {
@@ -83,13 +82,39 @@ func TestALeaverIsNotTakenForDeadBecauseOfAnOutage(t *testing.T) {
 	seven.awaitVoteOf(dead)
 }
 
+func (s succession) awaitReadySuccessor() {
+	s.t.Helper()
+	s.await("the successor to say that it is ready", func() bool { return s.successor.core.Status().Ready })
+}
+
 func TestARegionSurvivesLosingTwoDisksWhileBothLeaversHaveJustGoneSilent(t *testing.T) {
-	if knownbug.StillFails(t, "two-disks-lost-before-a-successor-votes", `with three sound machines up the region is stopped`) {
-		return
-	}
 	s := newSuccession(t, 0)
+	s.awaitReadySuccessor()
 	s.run(1500)
 	s.loseTwoDisks()
 	s.living.start()
 	s.wantRecovery()
+}
+
+func TestARegionSurvivesLosingAnyTwoDisksTheMomentThatASuccessorIsReady(t *testing.T) {
+	for spared := range 3 {
+		s := newSuccession(t, 0)
+		s.awaitReadySuccessor()
+		s.staying[0], s.staying[spared] = s.staying[spared], s.staying[0]
+		s.loseTwoDisks()
+		s.living.start()
+		s.run(10_000)
+		if s.successor.core.Status().CanDismiss == s.dead.id {
+			s.dismiss(s.dead)
+		}
+		s.wantRecovery()
+	}
+}
+
+func TestASuccessorWithNoVoteSaysSoAndStillTakesProposals(t *testing.T) {
+	s := newSuccession(t, 0)
+	s.successor.commit("paid")
+	if status := s.successor.core.Status(); status.Ready || !strings.Contains(status.Waiting, "vote") {
+		t.Errorf("it says %+v", status)
+	}
 }

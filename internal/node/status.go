@@ -58,6 +58,9 @@ func (n *Node) warnings() (warnings []Alarm) {
 // Consensus is the part of Status that is cheap enough for any caller.
 func (n *Node) Consensus() consensus.Status { return n.runner.Status() }
 
+// IsLearner reports whether the node is a successor that has no vote yet.
+func (n *Node) IsLearner() bool { return n.runner.IsLearner() }
+
 // Lagging reports whether members would be served sooner by another node.
 func (n *Node) Lagging() bool { return n.runner.Lagging() }
 

@@ -1,30 +1,29 @@
-# Two disks lost before a dead node's successor votes stop the region
+# A successor said that it was ready before it had a vote, and two lost disks then stopped the region
 
 - Kind: crash or hang
-- State: open
-- Test: `consensus.TestARegionSurvivesLosingTwoDisksWhileBothLeaversHaveJustGoneSilent`
+- State: fixed
+- Test: `consensus.TestARegionSurvivesLosingTwoDisksWhileBothLeaversHaveJustGoneSilent`, `consensus.TestARegionSurvivesLosingAnyTwoDisksTheMomentThatASuccessorIsReady`, `consensus.TestASuccessorWithNoVoteSaysSoAndStillTakesProposals`
 
 ## How it showed
 
-It is what is left of [a successor's long wait for its vote](a-successor-waited-too-long-for-its-vote.md). Two nodes are being replaced. One has just died and the
-other is restarting, when the dead one's successor catches up. Two more disks are lost a second later. The restarting node returns, and three machines hold
-everything, but they elect nobody, and `dismiss` is declined. Nothing that was acknowledged is lost. The way out is `salvage` and a restore.
+It is what was left of [a successor's long wait for its vote](a-successor-waited-too-long-for-its-vote.md). Two nodes were being replaced. One had just died and the
+other was restarting, when the dead one's successor said that it was ready. Two more disks were lost a second later. The restarting node returned, but the
+three machines elected nobody, and `dismiss` was declined. Nothing that was acknowledged was lost.
 
 ## What caused it
 
-Until the successor votes, the dead node and the two lost disks are three of the five voters. A successor says that it is ready as soon as it can answer
-members, and its vote comes later. With one replacement that is a few round trips. When replacements overlap it is two thirds of a second, afresh under each
-leader. If the other leaver is silent and the successor's own is not at work either, it lasts until one of them is, or its own has been unheard for ten
-seconds. Those seconds count from the end of any outage. One that is heard but does not keep up is given ten seconds by each leader.
+Until the successor votes, the dead node and the two lost disks are three of the five voters. The successor said that it was ready as soon as it could answer
+members, and its vote came up to ten seconds later.
 
-## What was tried
+## How it was fixed
 
-The wait was cut to the cases in which the choice is in doubt. With no wait at all, a successor takes the vote of a leaver that is only restarting, and
-[a dead one keeps its own](a-dead-leaver-kept-its-vote.md) for weeks, which is the same danger for far longer.
+A node with no vote is not ready, in `status` and at `/readyz`, and says what it waits for. It still answers members. From the moment that it is ready the region
+survives any two lost disks, unaided or by a true `dismiss`.
 
-A cure would let an operator's word count a learner in a dead voter's place. That is a new rule for elections, and it was not attempted.
+Before that moment the dead node has not been replaced, and two lost disks make three of five. That needs `salvage` and a restore, as it does before the
+successor has started. Counting a learner in the dead node's place on an operator's word would cover those seconds too, but it would be a second rule for
+elections, in which the node with the best log may be unable to stand.
 
-## Known issue
+## What it cost
 
-If a node that is being replaced is dead, and two more disks are lost before its successor has a vote, the region stops until it is salvaged and restored.
-When two nodes are replaced at once, that vote can come some ten seconds after the new node says that it is ready.
+A successor is ready a few round trips later, or up to ten seconds later when replacements overlap and both leavers are silent.
