@@ -3,11 +3,11 @@ package cli
 import (
 	"errors"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
 
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/durable"
 	"kestrelsound.coop/islandline/internal/home"
 )
 
@@ -77,7 +77,7 @@ func (s *session) runsUnfenced(id charter.RegionID) bool {
 
 // newAuthority returns the roll's authority, if it has one that is not the charter's.
 func newAuthority(roll string, held *charter.Charter) (string, error) {
-	authority, err := os.ReadFile(filepath.Join(roll, home.AuthorityFile))
+	authority, err := durable.ReadFile(filepath.Join(roll, home.AuthorityFile))
 	switch {
 	case errors.Is(err, fs.ErrNotExist), err == nil && string(authority) == held.Authority:
 		return "", nil

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"io/fs"
-	"os"
 	"reflect"
 
 	"github.com/alecthomas/kong"
@@ -47,7 +46,7 @@ func isEmpty(value reflect.Value) bool {
 func saveNew(path string, content []byte) error {
 	err := durable.CreateFile(path, content, 0o600)
 	if errors.Is(err, fs.ErrExist) {
-		if held, err := os.ReadFile(path); err == nil && bytes.Equal(held, content) {
+		if held, err := durable.ReadFile(path); err == nil && bytes.Equal(held, content) {
 			return nil // The command is being run again.
 		}
 		return usagef("%s exists, and was left as it is", path).hinting("move it away, or give another name")

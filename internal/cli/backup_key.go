@@ -23,7 +23,7 @@ func (f backupKeyFlag) path(s *session) string { return cmp.Or(f.BackupKey, s.pa
 
 // dir returns a directory of backups, with its key.
 func (f backupKeyFlag) dir(s *session, path string) (backup.Dir, error) {
-	text, err := os.ReadFile(f.path(s))
+	text, err := durable.ReadFile(f.path(s))
 	if errors.Is(err, fs.ErrNotExist) {
 		return backup.Dir{}, usagef("%s is encrypted, and there is no key at %s", path, f.path(s)).
 			hinting("name the key that it was made under with --backup-key")

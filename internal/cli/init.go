@@ -126,7 +126,7 @@ func (c initCharterCommand) Run(s *session) error {
 	if c.MaxOutage < charter.LeastMaxOutage || c.MaxOutage.Seconds() > math.MaxUint32 {
 		return usagef("--max-outage must be at least %v, and less than 136 years", charter.LeastMaxOutage)
 	}
-	authority, err := os.ReadFile(filepath.Join(c.Roll, home.AuthorityFile))
+	authority, err := durable.ReadFile(filepath.Join(c.Roll, home.AuthorityFile))
 	if err != nil {
 		return err
 	}
@@ -224,7 +224,7 @@ func (c initJoinCommand) Run(s *session) error {
 	if c.Fingerprint != (charter.Hash{}) && c.Fingerprint != fingerprint {
 		return failf("the fingerprint of %s is %s, so it is a counterfeit or another network's", c.Charter, fingerprint)
 	}
-	certificate, err := os.ReadFile(cmp.Or(c.Certificate, h.CertificateFile()))
+	certificate, err := durable.ReadFile(cmp.Or(c.Certificate, h.CertificateFile()))
 	if c.Certificate == "" && errors.Is(err, os.ErrNotExist) {
 		return usagef("this node has no certificate yet").hinting(`name the one that "islandline init certificate" made for it, after the charter`)
 	} else if err != nil {

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"io"
 	"maps"
-	"os"
 	"slices"
 	"time"
 
@@ -111,7 +110,7 @@ func askLeaderFirst[Answer any](ctx context.Context, region *client.Client, ask 
 // A logbook lists what this office has loaded, until that is settled. It is only a way to
 // save space, so one that is lost or cannot be written just means loading more.
 func readLogbook(path string) (spans []cargo.Span) {
-	if text, err := os.ReadFile(path); err != nil || json.Unmarshal(text, &spans) != nil {
+	if text, err := durable.ReadFile(path); err != nil || json.Unmarshal(text, &spans) != nil {
 		return nil
 	}
 	return spans

@@ -32,7 +32,7 @@ type draft struct {
 }
 
 func (c signCommand) Run(s *session) error {
-	document, err := os.ReadFile(c.File)
+	document, err := durable.ReadFile(c.File)
 	if err != nil {
 		return err
 	}
@@ -74,12 +74,13 @@ func (c signCommand) Run(s *session) error {
 
 // lockUnchanged keeps other signers from a file, and fails unless it still holds what was shown.
 func lockUnchanged(path string, shown []byte) (io.Closer, error) {
-	file, err := os.Open(path)
+	located := durable.Locate(path)
+	file, err := os.Open(located)
 	if err != nil {
 		return nil, err
 	}
 	text, err := lockAndRead(file, syscall.LOCK_EX|syscall.LOCK_NB)
-	if err == nil && bytes.Equal(text, shown) {
+	if err == nil && bytes.Equal(text, shown) && durable.Locate(path) == located {
 		return file, nil
 	}
 	file.Close()

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 
 	"kestrelsound.coop/islandline/charter"
@@ -22,7 +21,7 @@ func (s *session) signedFile(amendment charter.Amendment, signer charter.Key) st
 // checkNoRivalSigned fails if the signer has signed another amendment of the same charter.
 func (s *session) checkNoRivalSigned(amendment charter.Amendment, signer charter.Key) error {
 	path := s.signedFile(amendment, signer)
-	document, err := os.ReadFile(path)
+	document, err := durable.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) || err == nil && len(document) == 0 {
 		return nil
 	} else if err != nil {

@@ -4,12 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"time"
 
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/durable"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -21,7 +21,7 @@ func (c submitCommand) Run(s *session) error {
 	if err := s.readCharter(); err != nil {
 		return err
 	}
-	document, err := os.ReadFile(c.File)
+	document, err := durable.ReadFile(c.File)
 	switch {
 	case err != nil:
 		return err

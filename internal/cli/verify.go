@@ -3,11 +3,11 @@ package cli
 import (
 	"errors"
 	"fmt"
-	"os"
 
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/durable"
 )
 
 const genuine = "Genuine: three nodes of %s signed it."
@@ -23,7 +23,7 @@ func (c verifyCommand) Run(s *session) error {
 	var documents [][]byte
 	var void error // Slices under void keys are still compared, as evidence of the theft.
 	for _, file := range c.Files {
-		document, err := os.ReadFile(file)
+		document, err := durable.ReadFile(file)
 		if err != nil {
 			return err
 		}

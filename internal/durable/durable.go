@@ -5,9 +5,9 @@
 // That holds on FAT too, which has no journal, with one difference: a cut may leave a new
 // name with no content. So an empty file counts as one that was never written.
 //
-// One case is open. If the process is killed inside Rename, and a FAT drive is pulled before
+// If the process is killed inside Rename, and a FAT drive is pulled before
 // the kernel has written it out, the name can lead to freed clusters. WriteFile and StreamFile
-// then leave the new content in a recovery copy beside it, which a person must put in its place.
+// then leave the new content in a recovery copy beside it, so read their files with ReadFile.
 package durable
 
 import (

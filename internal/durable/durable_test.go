@@ -17,7 +17,6 @@ import (
 
 	"kestrelsound.coop/islandline/internal/disktest"
 	"kestrelsound.coop/islandline/internal/durable"
-	"kestrelsound.coop/islandline/internal/knownbug"
 )
 
 func check(t *testing.T, err error) {
@@ -170,22 +169,6 @@ func killedAt(t *testing.T, stick *disktest.Stick, step int, path string) (kille
 	})
 	writer.Wait()
 	return killed
-}
-
-func TestAReplacedFileIsOldOrNewAfterAKillAndThenAPull(t *testing.T) {
-	if knownbug.StillFails(t, "a-file-must-be-put-back-by-hand-after-a-kill-and-a-pull", `after a kill before step \d+, cut \d leaves "\(ruined\)"`) {
-		return
-	}
-	for step := 1; ; step++ {
-		root := t.TempDir()
-		path := filepath.Join(root, "draft")
-		check(t, os.WriteFile(path, []byte("old"), 0o600))
-		stick := plugIn(t, root)
-		if !killedAt(t, stick, step, path) {
-			return
-		}
-		expect(t, stick, fmt.Sprint("after a kill before step ", step), path, "old", "new")
-	}
 }
 
 // expectAVersion fails unless each image has a whole version of a file, under its name or

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 
@@ -45,6 +46,10 @@ func StreamNewFile(path string, mode fs.FileMode, write func(io.Writer) error) e
 	if Exists(path) {
 		return taken(path)
 	}
+	if left := recoveryPaths(path); slices.ContainsFunc(left, Exists) {
+		// A cut could leave the new file empty, and the deleted one would then be read in its place.
+		return fmt.Errorf("%s is gone, but its recovery copy %s is not: give that its name, or delete it too", path, left[0])
+	}
 	return stage(path, mode, write, func(partial string) error {
 		claim, err := claimName(path, mode)
 		if err != nil {
@@ -56,9 +61,10 @@ func StreamNewFile(path string, mode fs.FileMode, write func(io.Writer) error) e
 }
 
 // Exists reports whether anything has a name, other than the empty file that a cut may leave.
+// One that has a recovery copy does exist.
 func Exists(path string) bool {
 	found, err := os.Lstat(path)
-	return err == nil && (found.Size() > 0 || !found.Mode().IsRegular())
+	return err == nil && (found.Size() > 0 || !found.Mode().IsRegular() || Locate(path) != path)
 }
 
 func taken(path string) error {

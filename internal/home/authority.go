@@ -12,7 +12,6 @@ import (
 	"fmt"
 	"io/fs"
 	"net"
-	"os"
 	"path/filepath"
 	"time"
 
@@ -80,7 +79,7 @@ func CreateAuthority(dir, cooperative, domain string, hosts ...string) (*Authori
 
 // OpenAuthority reads an authority and its secret.
 func OpenAuthority(dir string) (*Authority, error) {
-	pair, err := tls.LoadX509KeyPair(filepath.Join(dir, AuthorityFile), filepath.Join(dir, authorityKeyFile))
+	pair, err := tls.LoadX509KeyPair(durable.Locate(filepath.Join(dir, AuthorityFile)), filepath.Join(dir, authorityKeyFile))
 	if err != nil {
 		return nil, err
 	}
@@ -125,7 +124,7 @@ func (a *Authority) Certify(card Card, hosts ...string) ([]byte, error) {
 
 // checkCertificate makes sure that clients will accept this node with it.
 func (h *Home) checkCertificate(certificate []byte, authority, hostname string) error {
-	key, err := os.ReadFile(h.path(apiKeyFile))
+	key, err := durable.ReadFile(h.path(apiKeyFile))
 	if err != nil {
 		return err
 	}
@@ -184,7 +183,7 @@ func createCertificateKey(path string) (*ecdsa.PrivateKey, error) {
 }
 
 func readCertificateKey(path string) (*ecdsa.PrivateKey, error) {
-	text, err := os.ReadFile(path)
+	text, err := durable.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}

@@ -5,7 +5,8 @@ import (
 	"encoding/json"
 	"fmt"
 	"io/fs"
-	"os"
+
+	"kestrelsound.coop/islandline/internal/durable"
 )
 
 const (
@@ -23,7 +24,7 @@ func marshal(content any) []byte {
 
 // readJSON refuses unknown fields, so that a misspelt setting is not ignored.
 func readJSON(path string, content any) error {
-	text, err := os.ReadFile(path)
+	text, err := durable.ReadFile(path)
 	if err != nil {
 		return err
 	}

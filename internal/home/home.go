@@ -170,7 +170,7 @@ func (h *Home) Papers() (*Papers, error) { return ReadPapers(h.CharterFile()) }
 
 // Certificate returns the installed API certificate with its secret.
 func (h *Home) Certificate() (tls.Certificate, error) {
-	return tls.LoadX509KeyPair(h.CertificateFile(), h.path(apiKeyFile))
+	return tls.LoadX509KeyPair(durable.Locate(h.CertificateFile()), h.path(apiKeyFile))
 }
 
 func (h *Home) CharterFile() string     { return h.path(charterFile) }

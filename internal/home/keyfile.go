@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"strings"
 
@@ -59,7 +58,7 @@ func ReadKeyFile(path string) (key KeyFile, err error) {
 
 // ReadPublicKey reads a key file's public half.
 func ReadPublicKey(path string) (key charter.Key, err error) {
-	text, err := os.ReadFile(path)
+	text, err := durable.ReadFile(path)
 	if err != nil {
 		return key, err
 	}

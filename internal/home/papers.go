@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 
 	"kestrelsound.coop/islandline/charter"
@@ -21,7 +20,7 @@ type Papers struct {
 
 // ReadPapers reads and verifies a charter file.
 func ReadPapers(path string) (*Papers, error) {
-	text, err := os.ReadFile(path)
+	text, err := durable.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/durable"
@@ -18,7 +17,7 @@ var ErrOtherCharter = errors.New("this is not the founding charter that was pinn
 // another's. A charter vouches only for itself, so this is what keeps a
 // counterfeit from taking its place.
 func Pin(path string, fingerprint charter.Hash) error {
-	text, err := os.ReadFile(path)
+	text, err := durable.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) || err == nil && len(text) == 0 {
 		return durable.WriteFile(path, fmt.Appendln(nil, fingerprint), public)
 	} else if err != nil {

@@ -25,6 +25,7 @@ import (
 	"time"
 
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/durable"
 	"kestrelsound.coop/islandline/internal/home"
 )
 
@@ -93,7 +94,7 @@ func Open(dir string) (*Network, error) {
 		return nil, err
 	}
 	n := &Network{Dir: dir}
-	text, err := os.ReadFile(filepath.Join(dir, settingsFile))
+	text, err := durable.ReadFile(filepath.Join(dir, settingsFile))
 	if err != nil {
 		return nil, err
 	}

@@ -8,7 +8,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 25 | 10 | 1 |
 | Wrong answers | 61 | 5 | 0 |
-| Crashes, hangs, and what stays stuck | 50 | 6 | 0 |
+| Crashes, hangs, and what stays stuck | 53 | 3 | 0 |
 | Security | 30 | 14 | 0 |
 | Under load | 5 | 0 | 0 |
 | Checks that excused too much | 8 | 0 | 0 |
@@ -135,11 +135,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 **Open**
 
 - [A bad block is not mended until a whole sound store can replace it](a-bad-block-waits-for-a-whole-sound-store.md)
-- [After a kill and then a pulled stick, a file must be put back by hand](a-file-must-be-put-back-by-hand-after-a-kill-and-a-pull.md)
 - [A fork in which both branches added a region under one id cannot be mended](rival-regions-under-one-id-cannot-be-mended.md)
 - [Rot in all five logs stops a region, though each entry has sound copies](rot-in-all-five-logs-stops-the-region.md)
-- [Rot in the newest record of three logs stops a region](rot-in-three-newest-records-stops-the-region.md)
-- [Two disks lost before a dead node's successor votes stop the region](two-disks-lost-before-a-successor-votes.md)
 
 **Fixed**
 
@@ -149,6 +146,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A current disk was taken for an old one, and its region stayed stopped](a-current-disk-was-taken-for-an-old-one.md)
 - [A dead leaver kept its vote, and a living one lost it](a-dead-leaver-kept-its-vote.md)
 - [One failed write while a snapshot was installed hung the node](a-failed-install-hung-the-node.md)
+- [After a kill and then a pulled stick, a file had to be put back by hand](a-file-must-be-put-back-by-hand-after-a-kill-and-a-pull.md)
 - [A forged outcome made every confirmation panic](a-forged-outcome-made-every-confirmation-panic.md)
 - [An island with only a boat reached only its ports of call](a-harbour-kept-a-boats-cargo-for-others.md)
 - [A leader that alone could not call out kept the lead](a-leader-that-could-not-call-out-kept-the-lead.md)
@@ -184,6 +182,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Cargo in a chain of relays never arrived once its destination had replaced all five nodes](relays-kept-cargo-that-nobody-could-open.md)
 - [A region could not be restored without four of its five homes](restore-needed-four-old-homes.md)
 - [A retry waited for ever behind a suspended command](retry-waited-for-a-suspended-command.md)
+- [Rot in the newest record of three logs stopped a region](rot-in-three-newest-records-stops-the-region.md)
 - [The log was trimmed past a copy in progress](the-log-was-trimmed-past-a-copy.md)
 - [The scrub began again at each start](the-scrub-began-again-at-each-start.md)
 - [The shipped unit and container could not do what the runbook said](the-shipped-unit-could-not-follow-the-runbook.md)
@@ -191,6 +190,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [One bad bit in each of three logs ended a region](three-rotten-logs-ended-a-region.md)
 - [A rotten block in three stores stopped a region at a plain restart](three-rotten-stores-ended-a-region.md)
 - [Two damaged disks stopped a region that had just been restored](two-damaged-disks-stopped-a-region-just-restored.md)
+- [A successor said that it was ready before it had a vote, and two lost disks then stopped the region](two-disks-lost-before-a-successor-votes.md)
 - [`vouch` refused a node that was being replaced](vouch-refused-a-node-that-was-being-replaced.md)
 - [After a restore a wallet could never use its purse there again](wallet-lost-its-purse-after-a-restore.md)
 

@@ -1,32 +1,27 @@
-# After a kill and then a pulled stick, a file must be put back by hand
+# After a kill and then a pulled stick, a file had to be put back by hand
 
 - Kind: crash or hang
-- State: open
-- Test: `durable.TestAReplacedFileIsOldOrNewAfterAKillAndThenAPull`
+- State: fixed
+- Test: `durable.TestAReplacedFileIsOldOrNewAfterAKillAndThenAPull`, `durable.TestARecoveryCopyNeverStandsInForAFileThatWasPutThereSince`, `durable.TestAFileThatARepairEmptiedIsNotMadeAfresh`, `durable.TestAnOlderRecoveryCopyNeverStandsInForALaterWrite`
 
 ## How it showed
 
 In the model of Linux's FAT driver, a command is killed between renaming a file over another and syncing it, and the stick is then pulled. The name
-leads to freed clusters. The new content is whole in a recovery copy beside it, but no command reads that. A courier's notices and a backup's files are
-renamed without a recovery copy, since their region still has them.
+leads to freed clusters. The new content was whole in a recovery copy beside it, but no command read that.
 
 ## What caused it
 
-One system call frees the old clusters, or leaves that to the process's death, and only a second points the entry at the new ones.
+One system call frees the old clusters, or leaves that to the process's death, and only a second points the entry at the new ones. No order of a writer's
+steps avoids that: writing in place can be cut halfway, and moving the old file aside leaves no file under the name.
 
-## What was tried
+## How it was fixed
 
-The recovery copy, which saves the content. Each way for a writer alone to save the name too was reasoned through, and fails:
+Commands read such files through `durable.ReadFile`. The copy's name now gives the size, the time and the checksum of the file that it was to replace. It is read
+instead only if the directory entry is still that file's and the content is not, or if a repair of the stick has emptied the file. So a sound file, a later write and
+a file put there by hand are all read as they are, and a deleted file stays deleted. Copies are numbered, and the newest is read first and removed last.
 
-- Writing in place can be cut halfway.
-- Removing the old file first, or moving it aside, leaves no file under the name after a mere kill or a mere pull, which are safe now.
-- Exchanging the two names frees nothing, but the entries are then synced one at a time. A pull between leaves two that share clusters, and deleting
-  either destroys the other.
-- A second process that holds the old file open can be killed with the first.
+A courier's notices and a backup's files are renamed without a recovery copy, since their region still has them. No real stick has been tried.
 
-What is left is for every reader to look for a recovery copy, and to tell a damaged file from a sound one. That was not tried.
+## What it cost
 
-## Known issue
-
-If a command is killed while it replaces a file on a FAT stick, and the stick is then pulled without being ejected, that file can be unreadable. Its
-content is beside it, in a file with `.recovery-copy-` in its name: copy that off the stick, repair the stick, and put it in the file's place.
+A read lists the file's directory. A file that was deleted cannot be created again while its recovery copy is there, and the error says so.

@@ -17,8 +17,8 @@ The new content has no entry at all by then.
 ## How it was fixed
 
 Where there are no hard links, a whole copy of the new content is made durable as `NAME.recovery-copy-N` before the rename. It is removed only
-once the file is durable, by that write or a later one. The name itself can still be left damaged: see
-`a-file-must-be-put-back-by-hand-after-a-kill-and-a-pull`.
+once the file is durable, by that write or a later one. If the name itself is left damaged,
+[readers take the copy](a-file-must-be-put-back-by-hand-after-a-kill-and-a-pull.md).
 
 ## What it cost
 

@@ -8,12 +8,12 @@ import (
 	"io"
 	"net/http"
 	"net/url"
-	"os"
 	"path/filepath"
 	"strings"
 	"time"
 
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/durable"
 	"kestrelsound.coop/islandline/internal/localnet"
 )
 
@@ -110,7 +110,7 @@ func writeJSON(w http.ResponseWriter, value any) {
 
 // Control works a control of the demo that is running in dir.
 func Control(ctx context.Context, dir, control string, regions ...string) (reply Reply, err error) {
-	desk, err := os.ReadFile(filepath.Join(dir, deskFile))
+	desk, err := durable.ReadFile(filepath.Join(dir, deskFile))
 	if err != nil {
 		return reply, fmt.Errorf("no demo is running in %s", dir)
 	}
