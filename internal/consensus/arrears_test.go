@@ -49,6 +49,7 @@ func (n *member) busyFor(ms int) {
 func withSmallBatches(r *region) { r.tuning.BatchBytes = 4 << 10 }
 
 func TestABusyLeaderRationsArrears(t *testing.T) {
+	t.Parallel()
 	t.Run("in small batches", func(t *testing.T) {
 		expectRationing(t, newRegion(t, 2, withRunDir, withSmallBatches))
 	})
@@ -90,6 +91,7 @@ func expectRationing(t *testing.T, r *region) {
 }
 
 func TestQuickRoundsLeaveRoomForMoreArrears(t *testing.T) {
+	t.Parallel()
 	r := newRegion(t, 7, withRunDir, func(r *region) { r.tuning.BatchBytes, r.diskMs = 64<<10, 1 })
 	leader, away, _, _, _ := r.settle()
 	away.kill()
@@ -162,6 +164,7 @@ func TestBulkThatWaitsForAFollowerDoesNotKeepItsArrearsFromIt(t *testing.T) {
 }
 
 func TestALeaderThatMustHandOverToAFollowerSendsItsArrears(t *testing.T) {
+	t.Parallel()
 	r := newRegion(t, 6, withRunDir, withSmallBatches)
 	leader, away, b, c, d := r.settle()
 	for _, other := range []*member{b, c, d} {

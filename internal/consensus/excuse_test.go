@@ -36,6 +36,7 @@ func (r *region) excuse(silent *member) (agreed int) {
 }
 
 func TestFourThatGoOnWithoutTheFifthSurviveOneOldDisk(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(20) {
 		r := newRegion(t, seed, withRunDir)
 		dead, holder, forgetful, c, d := r.settle()

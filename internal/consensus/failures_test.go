@@ -86,6 +86,7 @@ func (n *member) stall(stopMs, runMs int64) {
 }
 
 func TestABusyRegionSoonReplacesALeaderThatDoesNotAnswer(t *testing.T) {
+	t.Parallel()
 	for name, fail := range map[string]func(*member){
 		"frozen": freeze,
 		"mute":   cutOneWay(true),
@@ -177,6 +178,7 @@ var plainSlowDowns = map[string]func(*member){
 }
 
 func TestAPlainlySlowLeaderIsReplacedWithinHalfASecond(t *testing.T) {
+	t.Parallel()
 	for name, slowDown := range plainSlowDowns {
 		t.Run(name, func(t *testing.T) {
 			var times []int64

@@ -24,6 +24,7 @@ func (r *region) settleOnLast() (leader, next, other *member) {
 }
 
 func TestASlowLeaderHandsOverToAQuickNode(t *testing.T) {
+	t.Parallel()
 	for name, story := range map[string]struct {
 		slowDown func(*member)
 		pauseMs  int64
@@ -51,6 +52,7 @@ func TestASlowLeaderHandsOverToAQuickNode(t *testing.T) {
 }
 
 func TestALeaderThatIsNotClearlyAndLastinglySlowerThanMostKeepsTheLead(t *testing.T) {
+	t.Parallel()
 	for name, story := range map[string]func(leader, a, b *member){
 		"it takes a third longer": func(leader, a, _ *member) {
 			leader.extraApplyMs = 1
@@ -89,6 +91,7 @@ func TestALeaderThatIsNotClearlyAndLastinglySlowerThanMostKeepsTheLead(t *testin
 }
 
 func TestWhereLeadingMakesAnyNodeSlowTheLeadMovesTwiceInTenMinutes(t *testing.T) {
+	t.Parallel()
 	r := newRegion(t, 22)
 	leader, a, _, _, _ := r.settle()
 	for _, n := range r.nodes[1:] {
@@ -107,6 +110,7 @@ func TestWhereLeadingMakesAnyNodeSlowTheLeadMovesTwiceInTenMinutes(t *testing.T)
 }
 
 func TestASlowNodeIsPassedOverAtNoCostUntilItIsQuickAgain(t *testing.T) {
+	t.Parallel()
 	for name, leave := range map[string]func(*member){
 		"the leader dies":       (*member).kill,
 		"the leader hands over": func(n *member) { n.step(func(c *Core) { c.HandOver() }) },

@@ -47,6 +47,7 @@ func twoHistories(t *testing.T, forgotten, fresh int, options ...func(*region)) 
 }
 
 func TestANodeWithAnotherHistoryAnswersNothingAndKeepsItsDisk(t *testing.T) {
+	t.Parallel()
 	unchanged := func(*region) {}
 	for name, story := range map[string]struct {
 		forgotten, fresh int

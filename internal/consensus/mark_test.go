@@ -142,6 +142,7 @@ func TestANodeWhoseMarkDeviceIsDeadStartsAsASuspectAndSaysSo(t *testing.T) {
 }
 
 func TestAMarkSurvivesACrashAtEveryStep(t *testing.T) {
+	t.Parallel()
 	for fuse := 2; fuse < 60; fuse++ {
 		r := newRegion(t, 4, withMarkDir, withShortLog)
 		leader, n, _, _, _ := r.settle()

@@ -85,6 +85,7 @@ func TestAnOutageLastsUntilAMajorityIsBack(t *testing.T) {
 }
 
 func TestARegionThatKeepsRunningTellsOfNoOutage(t *testing.T) {
+	t.Parallel()
 	for name, skew := range map[string]int64{"wiped": -50 * yearMs, "fast": yearMs} {
 		t.Run(name, func(t *testing.T) {
 			r := newRegion(t, 5, withMarkDir, withShortLog)

@@ -34,6 +34,7 @@ func quick(r *region) {
 }
 
 func TestBulkLeavesTheMostPressedFollowerItsHeadroomWhateverAnEntryCosts(t *testing.T) {
+	t.Parallel()
 	for _, costMs := range []float64{1.5, 3, 8} {
 		r := newRegion(t, 18, quick)
 		leader, a, b, _, _ := r.settle()
@@ -66,6 +67,7 @@ func TestANodeWithNothingToSpareCannotStallBulk(t *testing.T) {
 }
 
 func TestBulkIsNotPacedForANodeThatServesNoMembers(t *testing.T) {
+	t.Parallel()
 	for name, spoil := range map[string]func(*member){
 		"nobody pays through it": func(n *member) { n.withProcessor(0, 20) },
 		"it has died": func(n *member) {
