@@ -26,10 +26,13 @@ const (
 	// refillMS is how long an empty share takes to fill. By default that is 99 kB a
 	// second, so both shares together take a fortnight over 256 GB.
 	refillMS = 90 * 60 * 1000
-	// tightening divides every budget near a full disk. A key may still write 8 MiB at once.
+	// tightening divides every budget when room is short. A key may still write 8 MiB at once.
 	tightening = 64
 	// An account that stays within this fraction of a share is not worth a record.
 	smallFraction = 512
+	// An account is light while it has used less than this fraction of its small spending,
+	// which by default is 64 KiB, or about a hundred payments.
+	lightFraction = 16
 	// An account with less than marginBytes left is near its limit, whatever the size of
 	// its budget. The most that one was seen to write is 38 MB a second.
 	marginBytes = 128 << 20
@@ -67,7 +70,12 @@ type Meter struct {
 	mu      sync.Mutex
 	debtors map[holder]*debtor
 	unsaved map[holder]bool
-	tight   bool
+	room    Room
+	// heavy is what all accounts together have written beyond their small spending.
+	heavy        decayingSum
+	heavyUnsaved bool
+	// now is elapsed as of the last refill, for those who hold mu.
+	now int64
 }
 
 // A holder has a budget of its own: an account, or one officer of the treasury.
@@ -97,6 +105,7 @@ func (m *Meter) Advance(elapsed int64) {
 	m.refilledAt = elapsed
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	m.now = elapsed
 	for who, d := range m.debtors {
 		d.refill(m.limit(d) * float64(max(elapsed-d.refilledAt, 0)) / refillMS)
 		d.refilledAt = elapsed
@@ -121,6 +130,8 @@ func (m *Meter) Charge(signer Signer, share Share, bytes uint64) {
 		m.debtors[signer.holder()] = d
 	}
 	m.unsaved[signer.holder()] = true
+	m.heavy.add(m.now, bytes)
+	m.heavyUnsaved = true
 	d.times = signer.Times
 	owed := d.add(signer.Key)
 	// A covered payment gets in whatever its key's refusals, and may be refused after
@@ -151,12 +162,22 @@ func (m *Meter) smallUntilOf(account charter.AccountID) *int64 {
 	return &m.smallUntil[slot]
 }
 
+// IsLight reports whether an account has written no more lately than a shopper does.
+// It must not be called during a Charge.
+func (m *Meter) IsLight(account charter.AccountID) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	slot := account.Slot()
+	return slot >= len(m.smallUntil) || m.smallUntil[slot]-m.now < refillMS/lightFraction
+}
+
 // NearLimit reports whether any of an account's keys must wait, or might have to
 // after a few seconds of writing as fast as a region can.
 func (m *Meter) NearLimit(account charter.AccountID) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.nearLimit(&debtor{times: 1}) {
+	aboutToTighten := m.room.pressure(m.heavy.valueAt(m.now)+marginBytes) > 1
+	if aboutToTighten || m.nearLimit(&debtor{times: 1}) {
 		return true // Even one that owes nothing here may have spent it all since.
 	}
 	if account != charter.Treasury {
@@ -202,10 +223,20 @@ func (m *Meter) wait(signer Signer, debt func(*debtor) (owed float64, refillDivi
 
 // limit is what one of a debtor's shares holds.
 func (m *Meter) limit(d *debtor) float64 {
-	if m.tight {
-		return m.shareBytes * float64(d.times) / tightening
+	return m.shareBytes * float64(d.times) / m.divisor()
+}
+
+// divisor shrinks all budgets alike, so that the heaviest writers are the first to wait. If
+// they are so many that the room goes on falling, it grows until a share is like small spending.
+func (m *Meter) divisor() float64 {
+	pressure := m.room.pressure(m.heavy.valueAt(m.now))
+	switch {
+	case pressure > 1:
+		return min(tightening*pressure*pressure, smallFraction)
+	case m.room.Low:
+		return tightening
 	}
-	return m.shareBytes * float64(d.times)
+	return 1
 }
 
 // SetTimes notes that a registrar has changed an account's budget.
@@ -218,12 +249,11 @@ func (m *Meter) SetTimes(account charter.AccountID, times int) {
 	}
 }
 
-// SetTight shrinks every budget, or restores it, so that the heaviest writers are
-// the first to wait when disks are nearly full.
-func (m *Meter) SetTight(tight bool) {
+// SetRoom gives the latest news of the disks.
+func (m *Meter) SetRoom(room Room) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.tight = tight
+	m.room = room
 }
 
 // A Spender is an account or an officer that has used most of a share, or more.

@@ -104,7 +104,7 @@ func TestAnAccountIsNearItsLimitWellBeforeItMustWait(t *testing.T) {
 
 func TestABudgetThatASecondCanSpendIsAlwaysNearItsLimit(t *testing.T) {
 	tight := NewMeter(DefaultShareBytes)
-	tight.SetTight(true)
+	tight.SetRoom(Room{Low: true})
 	for name, m := range map[string]*Meter{"small": NewMeter(1 << 20), "tight": tight} {
 		if !m.NearLimit(owner.Account) {
 			t.Errorf("a node that was paused for a moment would judge a %s budget by what it has applied", name)

@@ -43,13 +43,14 @@ func (p Peer) isVoid(network *charter.Charter) bool {
 type Peers struct {
 	mu      sync.Mutex
 	elapsed int64
-	tight   bool
+	room    Room
 	debts   map[Peer]*peerDebt
 }
 
 type peerDebt struct {
 	bytes      [len(limits)]int64
 	refilledAt int64
+	lately     decayingSum
 	unsaved    bool
 }
 
@@ -60,11 +61,11 @@ func (p *Peers) Advance(elapsed int64) {
 	p.elapsed = elapsed
 }
 
-// SetTight says whether the disks are nearly full.
-func (p *Peers) SetTight(tight bool) {
+// SetRoom gives the latest news of the disks.
+func (p *Peers) SetRoom(room Room) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.tight = tight
+	p.room = room
 }
 
 // Charge counts what a peer has written.
@@ -81,9 +82,15 @@ func (p *Peers) Charge(peer Peer, bytes uint64) {
 	debt.refill(p.elapsed)
 	debt.unsaved = true
 	debt.bytes[ample] += int64(bytes)
-	if p.tight {
+	if p.isTight(debt) {
 		debt.bytes[tight] += int64(bytes)
 	}
+	debt.lately.add(p.elapsed, bytes)
+}
+
+// isTight holds for all peers when the disks are low, and before that for one that has taken half of the room.
+func (p *Peers) isTight(debt *peerDebt) bool {
+	return p.room.Low || p.room.pressure(debt.lately.valueAt(p.elapsed)) > 1
 }
 
 // MustWait reports whether a peer has used up its budget.
@@ -99,7 +106,7 @@ func (p *Peers) Wait(peer Peer) time.Duration {
 	}
 	debt.refill(p.elapsed)
 	wait := limits[ample].wait(debt.bytes[ample])
-	if p.tight {
+	if p.isTight(debt) {
 		wait = max(wait, limits[tight].wait(debt.bytes[tight]))
 	}
 	return wait
@@ -110,7 +117,11 @@ func (p *Peers) NearLimit(peer Peer) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	debt := p.debts[peer]
-	return p.tight || debt != nil && p.used(debt) >= most
+	if debt == nil {
+		debt = &peerDebt{}
+	}
+	aboutToTighten := p.room.pressure(debt.lately.valueAt(p.elapsed)+marginBytes) > 1
+	return p.room.Low || aboutToTighten || p.used(debt) >= most
 }
 
 func (l limit) wait(owed int64) time.Duration {
@@ -136,7 +147,7 @@ func (p *Peers) Spenders(network *charter.Charter) (regions []charter.RegionID) 
 func (p *Peers) used(debt *peerDebt) float64 {
 	debt.refill(p.elapsed)
 	used := float64(debt.bytes[ample]) / float64(limits[ample].atOnce)
-	if p.tight {
+	if p.isTight(debt) {
 		used = max(used, float64(debt.bytes[tight])/float64(limits[tight].atOnce))
 	}
 	return used

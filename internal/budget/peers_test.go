@@ -6,7 +6,7 @@ func TestOnePeerCannotFillADiskInAWeekOrHoldUpAnother(t *testing.T) {
 	const week, minute, slice = 7 * 24 * 3600_000, 60_000, 1 << 20
 	for tight, most := range map[bool]uint64{false: 200e9, true: 1 << 30} {
 		var peers Peers
-		peers.SetTight(tight)
+		peers.SetRoom(Room{Low: tight})
 		thief := Peer{Region: 2}
 		var written uint64
 		for elapsed := int64(0); elapsed < week && written <= most; elapsed += minute {

@@ -17,7 +17,8 @@ import (
 const maxSavedKeys = 1 << 20
 
 // Save gives out a record for each holder whose debts were charged since the last call, and a
-// nil one for each that owes nothing any more. It must be called as Charge is.
+// nil one for each that owes nothing any more. What all have written together has the empty key.
+// It must be called as Charge is.
 func (m *Meter) Save(put func(key, record []byte)) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -30,6 +31,10 @@ func (m *Meter) Save(put func(key, record []byte)) {
 		}
 	}
 	clear(m.unsaved)
+	if m.heavyUnsaved {
+		put(nil, m.heavy.append(nil))
+		m.heavyUnsaved = false
+	}
 }
 
 func (d *debtor) append(to []byte) []byte {
@@ -51,10 +56,14 @@ func (m *Meter) Reset() {
 	clear(m.debtors)
 	clear(m.unsaved)
 	m.refilledAt = 0
+	m.heavy = decayingSum{}
 }
 
 // Load takes back a record that Save gave out. Advance is due after the last.
 func (m *Meter) Load(key, record []byte) error {
+	if len(key) == 0 {
+		return m.loadHeavy(record)
+	}
 	name, r := wire.NewReader(key), wire.NewReader(record)
 	who := holder{account: charter.AccountID(name.Uint32())}
 	name.Fill(who.officer[:])
@@ -76,6 +85,18 @@ func (m *Meter) Load(key, record []byte) error {
 	return nil
 }
 
+func (m *Meter) loadHeavy(record []byte) error {
+	r := wire.NewReader(record)
+	heavy := readDecayingSum(r)
+	if err := r.Close(); err != nil {
+		return err
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.heavy = heavy
+	return nil
+}
+
 // Save gives out a record for each peer that was charged since the last call.
 func (p *Peers) Save(put func(key, record []byte)) {
 	p.mu.Lock()
@@ -90,7 +111,7 @@ func (p *Peers) Save(put func(key, record []byte)) {
 		for _, bytes := range debt.bytes {
 			record = binary.AppendVarint(record, bytes)
 		}
-		put(binary.BigEndian.AppendUint32(key, peer.Epoch), record)
+		put(binary.BigEndian.AppendUint32(key, peer.Epoch), debt.lately.append(record))
 	}
 }
 
@@ -108,6 +129,9 @@ func (p *Peers) Load(key, record []byte) error {
 	debt := &peerDebt{refilledAt: r.Varint()}
 	for i := range debt.bytes {
 		debt.bytes[i] = r.Varint()
+	}
+	if r.Len() > 0 { // The record of an older version ends here.
+		debt.lately = readDecayingSum(r)
 	}
 	if err := errors.Join(name.Close(), r.Close()); err != nil {
 		return err

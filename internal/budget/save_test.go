@@ -46,7 +46,9 @@ func TestAMeterThatIsLoadedLaterGivesTheSameWaitAsOneThatRanOn(t *testing.T) {
 		t.Errorf("the wait is %v, and should be %v", got, want)
 	}
 	loaded.Advance(10 * hour)
-	if loaded.Save(saved.put); len(saved) > 0 {
+	loaded.Save(saved.put)
+	delete(saved, "") // the sum of all, which is always kept
+	if len(saved) > 0 {
 		t.Error("a debt that has been refilled is still kept")
 	}
 }
@@ -62,5 +64,30 @@ func TestAPeersDebtIsLoadedAsItWasSaved(t *testing.T) {
 	loaded.Advance(65_000)
 	if want, got := ranOn.Wait(peer), loaded.Wait(peer); want == 0 || got != want {
 		t.Errorf("the wait is %v, and should be %v", got, want)
+	}
+}
+
+func TestWhatWasWrittenLatelyStillTightensBudgetsAfterALoad(t *testing.T) {
+	room := budget.Room{SpareBytes: 200 << 20}
+	writer, peer := budget.Signer{Account: 1, Key: charter.Key{1}, Times: 1}, budget.Peer{Region: 2}
+
+	meter, loadedMeter, saved := budget.NewMeter(budget.DefaultShareBytes), budget.NewMeter(budget.DefaultShareBytes), records{}
+	meter.Charge(writer, budget.Accepted, 300<<20)
+	meter.Save(saved.put)
+	saved.loadInto(t, loadedMeter.Load)
+	loadedMeter.SetRoom(room)
+	if loadedMeter.Wait(writer, budget.Accepted) == 0 {
+		t.Error("an account that wrote more than is left need not wait")
+	}
+
+	var peers, loadedPeers budget.Peers
+	clear(saved)
+	peers.Charge(peer, 300<<20)
+	peers.Save(saved.put)
+	saved.loadInto(t, loadedPeers.Load)
+	loadedPeers.SetRoom(room)
+	loadedPeers.Charge(peer, 20<<20)
+	if !loadedPeers.MustWait(peer) {
+		t.Error("a peer that wrote more than is left need not wait")
 	}
 }

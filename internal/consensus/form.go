@@ -17,9 +17,10 @@ type form struct {
 	// belowFloor is set on a node whose vote may count as Lost: see floor.go.
 	belowFloor bool
 	// stalled is set on a node that takes no entries for now, whatever its room.
-	stalled  bool
-	room     Room
-	handicap Handicap
+	stalled    bool
+	room       Room
+	handicap   Handicap
+	spareBytes uint64
 }
 
 func (f form) append(data []byte) []byte {
@@ -29,13 +30,14 @@ func (f form) append(data []byte) []byte {
 	data = wire.AppendBool(data, f.doubts)
 	data = wire.AppendBool(data, f.belowFloor)
 	data = wire.AppendBool(data, f.stalled)
+	data = binary.AppendUvarint(data, f.spareBytes)
 	return append(data, byte(f.room), byte(f.handicap))
 }
 
 func readForm(r *wire.Reader) form {
 	return form{
 		recentMicros: r.Uvarint(), usualMicros: r.Uvarint(), unfit: r.Bool(), doubts: r.Bool(),
-		belowFloor: r.Bool(), stalled: r.Bool(), room: Room(r.Byte()), handicap: Handicap(r.Byte()),
+		belowFloor: r.Bool(), stalled: r.Bool(), spareBytes: r.Uvarint(), room: Room(r.Byte()), handicap: Handicap(r.Byte()),
 	}
 }
 

@@ -21,6 +21,8 @@ const (
 // DiskHealth is what a node knows of its own disk.
 type DiskHealth struct {
 	Room Room
+	// SpareBytes may be written before it is Full. Zero means that it is not known.
+	SpareBytes uint64
 	// Damaged means that the Machine works, but some of it cannot be read.
 	Damaged bool
 }
@@ -28,6 +30,7 @@ type DiskHealth struct {
 // SetDiskHealth takes the latest news of this node's disk.
 func (c *Core) SetDiskHealth(health DiskHealth) {
 	c.damaged = health.Damaged
+	c.self.spareBytes = health.SpareBytes // The next report is soon enough.
 	if health.Room != c.self.room {
 		c.self.room = health.Room
 		c.report()
@@ -45,10 +48,25 @@ func (c *Core) room() Room {
 	return Ample
 }
 
-// hasQuorumWith counts only the nodes that can put their room to use.
+// spareBytes returns the most that each disk of a quorum has, or zero if that is not known.
+func (c *Core) spareBytes() (most uint64) {
+	for _, candidate := range c.peers {
+		bytes := candidate.spareBytes
+		if bytes > most && c.hasQuorumOfDisks(func(p *peer) bool { return p.spareBytes == 0 || p.spareBytes >= bytes }) {
+			most = bytes
+		}
+	}
+	return most
+}
+
 func (c *Core) hasQuorumWith(least Room) bool {
+	return c.hasQuorumOfDisks(func(p *peer) bool { return p.room <= least })
+}
+
+// hasQuorumOfDisks counts only the nodes that can put their room to use.
+func (c *Core) hasQuorumOfDisks(roomy func(*peer) bool) bool {
 	return c.isQuorum(func(p *peer) Standing {
-		if p.room > least || p.stalled {
+		if !roomy(p) || p.stalled {
 			return unheard
 		}
 		if c.now <= presentTicks {

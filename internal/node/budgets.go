@@ -53,8 +53,8 @@ func (r *Replica) applyOrder(l *ledger.Ledger, now charter.Time, signed *order.S
 	if l.Sent() != sentBefore {
 		cost *= weightAbroad(l, signed.Account)
 	}
-	r.budgets.Charge(signerOf(l, signed, key), share, cost)
 	r.chargePool(l, signed, share, l.Written()-before)
+	r.budgets.Charge(signerOf(l, signed, key), share, cost)
 	return answer
 }
 
@@ -117,13 +117,14 @@ func (n *Node) turnAwayOverBudget(orders []*order.Signed, tickets []ticket, answ
 }
 
 // checkBudget returns an OverBudget if the order must wait. If it goes on only because
-// it protects an account, its effect is returned.
+// it protects an account, or by a reserve, its effect is returned.
 func (n *Node) checkBudget(signed *order.Signed) (effect string, err error) {
 	now := n.Now()
 	var wait time.Duration
-	var goesHome bool
+	var goesHome, reserved bool
 	err = n.Store.Read(func(l *ledger.Ledger) {
 		_, wait = n.readiestSigner(l, now, signed)
+		reserved = wait == 0 && n.reserveTakes(l, signed)
 		wait = max(wait, n.poolWait(l, signed.Account))
 		goesHome = l.SendsPurseHome(now, &signed.Order)
 	})
@@ -132,6 +133,9 @@ func (n *Node) checkBudget(signed *order.Signed) (effect string, err error) {
 	}
 	if wait == 0 {
 		return "", nil
+	}
+	if reserved {
+		return fmt.Sprintf("%d draws on the reserve", signed.Account), nil
 	}
 	err = n.Glance(func(view ledger.View) error {
 		if goesHome || view.Protects(now, &signed.Order) {

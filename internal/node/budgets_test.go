@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"strings"
@@ -224,4 +225,28 @@ func TestNearAFullDiskTheHeaviestWriterWaitsFirst(t *testing.T) {
 	mustPass(t, region, "a shopper", pay(region, 3, 2, 1))
 	disks.leave(100*floor, consensus.Ample, 1, 2, 3)
 	mustPass(t, region, "with room again, the employer", pay(region, 1, 2, 1))
+}
+
+func TestWritersWhoHaveTakenHalfTheRoomWaitBeforeTheDisksAreLow(t *testing.T) {
+	const smallFloor = 64 << 10
+	region := withBudget(t, 20*smallBudget)
+	disks := pretendDisksWithFloor(t, region, smallFloor)
+	region.Do(1, longPayroll(2), region.Member(1))
+	leave := func(spare uint64, ids ...charter.NodeID) {
+		for _, id := range ids {
+			disks.free[id].Store(smallFloor + spare)
+		}
+	}
+	await := func(what string, alarmed bool) {
+		for _, n := range region.Nodes {
+			nodetest.Eventually(t, what, func(context.Context) bool { return warns(n, "over_budget", "budget for writing") == alarmed })
+		}
+	}
+	leave(100<<10, 1, 2, 3)
+	await("budgets to shrink", true)
+	mustWait(t, region, "the employer", pay(region, 1, 2, 1))
+	mustPass(t, region, "a shopper", pay(region, 3, 2, 1))
+	leave(1<<30, 3)
+	await("budgets to follow the three disks that have room", false)
+	mustPass(t, region, "the employer", pay(region, 1, 2, 1))
 }

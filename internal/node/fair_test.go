@@ -85,8 +85,8 @@ func TestAStatementOverItsAuthorsLimitIsNotEvenVerified(t *testing.T) {
 
 func TestWhatPassesASpentPoolIsChargedToItsHomesCargo(t *testing.T) {
 	r := loneReplica(t)
-	r.purseBudgets.SetTight(true)
-	r.peerBudgets.SetTight(true)
+	r.purseBudgets.SetRoom(budget.Room{Low: true})
+	r.peerBudgets.SetRoom(budget.Room{Low: true})
 	network := ledgertest.New(2)
 	traveller := network.Ledgers[1].Member("cai", 10)
 	traveller.Order(order.LoadPurse{Region: 1, Amount: 10})

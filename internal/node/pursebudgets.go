@@ -10,7 +10,8 @@ import (
 )
 
 // A region can open 100,000 purses here for nothing, and each is an account with a
-// budget. So all of one region's purses draw on a shared budget as well.
+// budget. So all of one region's purses draw on a shared budget as well. One or two of them
+// can spend it, so there is a reserve beside it for the payments of those who write little.
 
 // poolOf returns the shared budget that an account draws on, if it is a purse. The cure
 // for stolen keys begins a new one. A purse whose budget a registrar has raised is
@@ -23,6 +24,17 @@ func poolOf(l *ledger.Ledger, account charter.AccountID) (pool budget.Peer, pool
 	return budget.Peer{Region: home, Epoch: l.Charter().Region(home).FirstEpoch}, true
 }
 
+// reserveTakes reports whether an order may go on though its purse's pool is spent. Only one
+// at a time may, or a purse could send thousands while it still counted as light.
+func (r *Replica) reserveTakes(l *ledger.Ledger, signed *order.Signed) bool {
+	pool, pooled := poolOf(l, signed.Account)
+	return pooled && r.isShopping(signed) && r.purseBudgets.MustWait(pool) && !r.purseReserves.MustWait(pool)
+}
+
+func (r *Replica) isShopping(signed *order.Signed) bool {
+	return signed.Body.Kind() == order.KindPay && r.budgets.IsLight(signed.Account)
+}
+
 func (r *Replica) poolWait(l *ledger.Ledger, account charter.AccountID) time.Duration {
 	pool, pooled := poolOf(l, account)
 	if !pooled {
@@ -31,13 +43,17 @@ func (r *Replica) poolWait(l *ledger.Ledger, account charter.AccountID) time.Dur
 	return r.purseBudgets.Wait(pool)
 }
 
-// chargePool counts what a purse's order wrote. Once the pool is spent, only orders that
-// protect a purse get in. Home can give cause for those without end, with a load to send
+// chargePool counts what a purse's order wrote, before the purse itself is charged. Once the pool is spent,
+// only what the reserve takes, and orders that protect a purse, get in.
+// Home can give cause for those without end, with a load to send
 // back or a key to revoke, so they are charged to its cargo, under any keys that it may use.
 func (r *Replica) chargePool(l *ledger.Ledger, signed *order.Signed, share budget.Share, bytes uint64) {
 	pool, pooled := poolOf(l, signed.Account)
 	if !pooled {
 		return
+	}
+	if r.isShopping(signed) && r.purseBudgets.MustWait(pool) {
+		r.purseReserves.Charge(pool, bytes)
 	}
 	kind := signed.Body.Kind()
 	causedByHome := kind == order.KindSendHome || kind == order.KindRevokeKey || kind == order.KindEndStanding

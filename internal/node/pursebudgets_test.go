@@ -46,7 +46,8 @@ func TestOneRegionsPursesShareABudgetThatHoldsUpNobodyElse(t *testing.T) {
 	here.Populate(3, 1_000_000)
 	secret, lost := here.Network.Secret("traveller"), here.Network.Secret("lost")
 	captured := certificatetest.NewSource(here.Network, 2, 1, certificate.Exports)
-	purses := openPurses(t, here, captured, 2, 200, secret.Key(), lost.Key())
+	purses := openPurses(t, here, captured, 2, 201, secret.Key(), lost.Key())
+	purses, shopper := purses[:200], purses[200]
 	other := openPurses(t, here, certificatetest.NewSource(here.Network, 3, 1, certificate.Exports), 3, 1, secret.Key())[0]
 	here.Do(purses[0], order.Pay{To: charter.Address{Region: 3, Account: 1}, Amount: 1}, secret)
 	pretendDisks(t, here).leave(floor, consensus.Low, 1, 2, 3)
@@ -61,7 +62,12 @@ func TestOneRegionsPursesShareABudgetThatHoldsUpNobodyElse(t *testing.T) {
 		offer(t, here.Nodes[5], payrolls...)
 	}
 	small := order.Pay{To: charter.Address{Region: 1, Account: 2}, Amount: 1}
-	mustWait(t, here, "one more purse's payment", here.Sign(purses[199], small, secret))
+	mustWait(t, here, "a heavy purse's payment", here.Sign(purses[2], small, secret))
+	mustWait(t, here, "one more purse's payroll", here.Sign(shopper, longPayroll(2), secret))
+	both := offer(t, here.Any(), here.Sign(shopper, small, secret), here.Sign(shopper, small, secret))
+	if both[0].Err != nil || both[1].Err != node.ErrBusy {
+		t.Errorf("two payments at once, from a purse that has written nothing, get %+v", both)
+	}
 	if !warns(here.Nodes[5], "over_budget", "purses of members of r2") {
 		t.Errorf("the alarms are %v", here.Nodes[5].Status().Alarms)
 	}

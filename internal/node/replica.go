@@ -30,16 +30,17 @@ type Replica struct {
 	elapsed    atomic.Int64
 	names      atomic.Pointer[ledger.Names]
 
-	verifier     certificate.Verifier
-	counts       counters
-	budgets      *budget.Meter
-	peerBudgets  budget.Peers
-	purseBudgets budget.Peers // by the purses' home
-	writers      writerTally
-	digests      digests
-	offers       offers
-	applied      signal // after every run
-	changed      signal // after a run that concerns couriers
+	verifier      certificate.Verifier
+	counts        counters
+	budgets       *budget.Meter
+	peerBudgets   budget.Peers
+	purseBudgets  budget.Peers // by the purses' home
+	purseReserves budget.Peers // likewise
+	writers       writerTally
+	digests       digests
+	offers        offers
+	applied       signal // after every run
+	changed       signal // after a run that concerns couriers
 }
 
 // NewReplica returns the replica that one node keeps in a store.

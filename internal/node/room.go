@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/budget"
 	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/order"
 )
@@ -45,6 +46,14 @@ func (d Disk) room() consensus.Room {
 	return consensus.Ample
 }
 
+// spareBytes is the room above the floor. It is zero only if the disk could not be measured.
+func (d Disk) spareBytes() uint64 {
+	if d.Floor == 0 {
+		return 0
+	}
+	return max(d.Free, d.Floor+1) - d.Floor
+}
+
 // measureDisk leaves Used out. A disk that cannot be measured has no floor.
 func (c Config) measureDisk() Disk {
 	measure := c.DiskUsage
@@ -75,16 +84,17 @@ func (n *Node) HasSpareRoom() bool { return n.ownRoom() == consensus.Ample }
 
 // checkRoom measures the disk, tells the region, and learns how the region stands.
 func (n *Node) checkRoom(context.Context) {
-	own := n.config.measureDisk().room()
+	disk := n.config.measureDisk()
+	own := disk.room()
 	n.rooms.own.Store(uint32(own))
 	// A compaction needs room before it gives any back, and a full region writes too little to need one.
 	n.Store.AllowCompactions(own < consensus.Exhausted)
-	n.runner.SetDiskHealth(consensus.DiskHealth{Room: own, Damaged: n.Store.Damage() != nil})
+	n.runner.SetDiskHealth(consensus.DiskHealth{Room: own, SpareBytes: disk.spareBytes(), Damaged: n.Store.Damage() != nil})
 
 	status := n.runner.Status()
-	n.budgets.SetTight(status.Room >= consensus.Low)
-	n.peerBudgets.SetTight(status.Room >= consensus.Low)
-	n.purseBudgets.SetTight(status.Room >= consensus.Low)
+	for _, m := range n.meters() {
+		m.SetRoom(budget.Room{Low: status.Room >= consensus.Low, SpareBytes: status.SpareBytes})
+	}
 	before := consensus.Room(n.rooms.region.Swap(uint32(status.Room)))
 	if (before >= consensus.Full) != (status.Room >= consensus.Full) {
 		n.log.Warn("the region's disks have crossed the floor", "takes_new_orders", status.Room < consensus.Full)

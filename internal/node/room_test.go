@@ -30,11 +30,15 @@ type disks struct {
 }
 
 func pretendDisks(t *testing.T, region *nodetest.Region) *disks {
+	return pretendDisksWithFloor(t, region, floor)
+}
+
+func pretendDisksWithFloor(t *testing.T, region *nodetest.Region, floorBytes uint64) *disks {
 	d := &disks{T: t, region: region}
 	region.StopAll()
 	for id, config := range region.Configs {
 		d.free[id].Store(100 * floor)
-		config.FloorBytes = floor
+		config.FloorBytes = floorBytes
 		config.DiskUsage = func(string) (vfs.DiskUsage, error) { return vfs.DiskUsage{AvailBytes: d.free[id].Load()}, nil }
 		region.Configs[id] = config
 	}

@@ -7,38 +7,69 @@ import (
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/budget"
 	"kestrelsound.coop/islandline/internal/knownbug"
+	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
 	"kestrelsound.coop/islandline/order"
 )
 
-func TestOneTravellerCannotMakeTheOthersOfHisRegionWait(t *testing.T) {
-	if knownbug.StillFails(t, "one-traveller-spends-the-shared-budget", `a purse that has written nothing must wait`) {
-		return
-	}
+// lowOnRoom returns a replica whose disks are low, and two purses of one region.
+func lowOnRoom(t *testing.T) (r *Replica, l *ledger.Ledger, purses []charter.AccountID) {
 	network := ledgertest.New(2)
-	var purses []charter.AccountID
 	for _, name := range []string{"cai", "dee"} {
 		traveller := network.Ledgers[1].Member(name, 10)
 		traveller.Order(order.LoadPurse{Region: 1, Amount: 10})
 		network.Settle()
 		purses = append(purses, traveller.In(network.Ledgers[0]).Account)
 	}
-	l := network.Ledgers[0].Ledger
-	r := loneReplica(t)
-	r.budgets.SetTight(true)
-	r.purseBudgets.SetTight(true)
+	r = loneReplica(t)
+	for _, m := range r.meters() {
+		m.SetRoom(budget.Room{Low: true})
+	}
+	return r, network.Ledgers[0].Ledger, purses
+}
 
-	const payrollBytes = 150 << 10
-	payroll := &order.Signed{Order: order.Order{Account: purses[0], Body: order.PayMany{}}}
-	greedy := signerOf(l, payroll, charter.Key{1})
-	for _, share := range []budget.Share{budget.Accepted, budget.Refused} {
-		for r.budgets.Wait(greedy, share) == 0 && r.poolWait(l, purses[0]) == 0 {
-			r.budgets.Charge(greedy, share, payrollBytes)
-			r.chargePool(l, payroll, share, payrollBytes)
+func (r *Replica) poolLetsIn(l *ledger.Ledger, signed *order.Signed) bool {
+	return r.poolWait(l, signed.Account) == 0 || r.reserveTakes(l, signed)
+}
+
+func TestOneTravellerCannotMakeTheOthersOfHisRegionWait(t *testing.T) {
+	r, l, purses := lowOnRoom(t)
+	payment := &order.Signed{Order: order.Order{Account: purses[1], Body: order.Pay{}}}
+	for second := int64(0); second < 2*24*3600; second += 60 {
+		for _, m := range r.meters() {
+			m.Advance(1000 * second)
+		}
+		for _, greed := range []struct {
+			body  order.Body
+			bytes uint64
+		}{{order.PayMany{}, 150 << 10}, {order.Pay{}, 1 << 10}} {
+			signed := &order.Signed{Order: order.Order{Account: purses[0], Body: greed.body}}
+			greedy := signerOf(l, signed, charter.Key{1})
+			for _, share := range []budget.Share{budget.Accepted, budget.Refused} {
+				for r.budgets.Wait(greedy, share) == 0 && r.poolLetsIn(l, signed) {
+					r.chargePool(l, signed, share, greed.bytes)
+					r.budgets.Charge(greedy, share, greed.bytes)
+				}
+			}
+		}
+		if !r.poolLetsIn(l, payment) {
+			t.Fatalf("after %d s, a purse that has written nothing must wait", second)
 		}
 	}
-	if wait := r.poolWait(l, purses[1]); wait > 0 {
-		t.Errorf("a purse that has written nothing must wait %v", wait)
+	if r.poolWait(l, purses[0]) == 0 {
+		t.Error("the shared budget was never spent")
+	}
+}
+
+// A captured region has any number of purses that have written nothing.
+func TestTheReserveForLightPursesRunsOutToo(t *testing.T) {
+	r, l, purses := lowOnRoom(t)
+	payment := &order.Signed{Order: order.Order{Account: purses[0], Body: order.Pay{}}}
+	for written := 0; r.poolLetsIn(l, payment); written += 1 << 10 {
+		r.chargePool(l, payment, budget.Accepted, 1<<10)
+		if written > 32<<20 {
+			t.Fatal("they have written more than the pool and the reserve hold")
+		}
 	}
 }
 

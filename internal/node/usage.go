@@ -3,6 +3,7 @@ package node
 import (
 	"fmt"
 
+	"kestrelsound.coop/islandline/internal/budget"
 	"kestrelsound.coop/islandline/internal/consensus"
 )
 
@@ -12,13 +13,16 @@ import (
 // A meter is a count of budgets that can be saved.
 type meter interface {
 	Advance(elapsed int64)
+	SetRoom(budget.Room)
 	Save(put func(key, record []byte))
 	Reset()
 	Load(key, record []byte) error
 }
 
 // meters are in the order that gives each the first byte of its keys.
-func (r *Replica) meters() [3]meter { return [...]meter{r.budgets, &r.peerBudgets, &r.purseBudgets} }
+func (r *Replica) meters() [4]meter {
+	return [...]meter{r.budgets, &r.peerBudgets, &r.purseBudgets, &r.purseReserves}
+}
 
 // saveUsage ends a commit.
 func (r *Replica) saveUsage(run consensus.Run) {

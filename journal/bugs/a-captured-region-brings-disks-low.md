@@ -1,8 +1,8 @@
 # A captured region brings every other region's disks low in a week
 
 - Kind: security
-- State: open
-- Test: `budget.TestOneRegionsCargoAndPursesCannotBringADiskLowInAWeek`
+- State: fixed
+- Test: `budget.TestOneRegionsCargoAndPursesCannotBringADiskLowInTwoMonths`, `budget.TestWhatWasWrittenLatelyStillTightensBudgetsAfterALoad`
 
 ## How it showed
 
@@ -12,10 +12,11 @@ One region's cargo and its purses together wrote 253 GB in under a week. This wa
 
 The two budgets are fixed, at some 160 GB a week each, whatever the size of the disk. They shrink only once it is low.
 
-## What was tried
+## How it was fixed
 
-Nothing. The likely fix is to scale both to the free room.
+Each of the two budgets now remembers what it has let through in about the last 30 days. While that is more than the disks have left above the floor, that region alone gets the small budget that all get
+when disks are low. Other regions' cargo goes on.
 
-## Known issue
+## What it cost
 
-A captured region can nearly fill another's disks within a week, while an alarm names it. Local payments go on there, but payments from all other regions wait until room is made.
+An honest backlog that needs more than half of the free room slows to a kilobyte a second once it has taken that half, until room is made. Nothing of it is lost.

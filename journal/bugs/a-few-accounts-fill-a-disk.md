@@ -1,8 +1,8 @@
 # A few accounts fill a region's disks
 
 - Kind: security
-- State: open
-- Test: `budget.TestTenAccountsCannotFillADiskInAWeek`
+- State: fixed
+- Test: `budget.TestHeavyWritersTogetherCannotBringADiskLow`, `budget.TestHonestLoadIsNotHeldUpOnASmallDisk`, `node.TestWritersWhoHaveTakenHalfTheRoomWaitBeforeTheDisksAreLow`
 
 ## How it showed
 
@@ -12,10 +12,13 @@ Ten accounts that wrote all that their budgets allowed brought a disk of 256 GB 
 
 Each account has a budget of its own, and nothing bounds their sum. Budgets shrink only for the last gigabyte.
 
-## What was tried
+## How it was fixed
 
-Nothing. The likely fix is one budget for all heavy writers together, which follows the free room.
+Every replica sums what all accounts write beyond a shopper's megabyte, and forgets it over about 30 days. Nodes tell each other their free room. While that sum is more than a majority of the disks
+have left above the floor, all budgets are a sixty-fourth of their size, and they shrink further, to a 512th, if the room goes on falling. Ten accounts now leave a disk of 256 GB with room to spare after
+two months, and 200 do after a week. Thousands of accounts that each write like a busy shopper are still [not told from members](a-crowd-of-accounts-fills-a-disk.md).
 
-## Known issue
+## What it cost
 
-Payments cost nothing, so ten members together can stop their region's imports in two days, and all its payments in six, by filling its disks. An alarm names them, and a registrar must freeze them in time.
+Nodes' messages carry one more number, so their protocol's version is raised. Once heavy writers have taken half of the free room, an honest firm waits with them until room is made or registrars raise its budget,
+and every order costs a node a round trip to its leader, as it does when disks are low.

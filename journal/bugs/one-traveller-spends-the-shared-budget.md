@@ -1,8 +1,8 @@
 # One traveller spends the budget that all his region's purses share
 
 - Kind: security
-- State: open
-- Test: `node.TestOneTravellerCannotMakeTheOthersOfHisRegionWait`
+- State: fixed
+- Test: `node.TestOneTravellerCannotMakeTheOthersOfHisRegionWait`, `node.TestTheReserveForLightPursesRunsOutToo`, `node.TestOneRegionsPursesShareABudgetThatHoldsUpNobodyElse`
 
 ## How it showed
 
@@ -12,10 +12,12 @@ While disks were low, one purse wrote all that it might, and then a purse from t
 
 All of one region's purses draw on one budget, and the first to come use it up.
 
-## What was tried
+## How it was fixed
 
-Nothing. A floor for every purse would not do, since a region can open 100,000 for nothing. One for purses that hold money might.
+Beside the shared budget there is a reserve of the same size. Once the first is spent, the reserve takes single payments, one at a time, from purses that have written less than 64 KiB lately.
+One purse can draw under 200 bytes a second from it. To empty it takes over a thousand purses, or six for days while that region's budgets are small. What the reserve lets in counts against
+the shared budget too, so a captured region gains one budget's worth, once.
 
-## Known issue
+## What it cost
 
-Two travellers, or one while disks are nearly full, can keep the other travellers from their island from paying in a region. A registrar there can freeze them, or exempt an honest traveller.
+While the shared budget is spent, a traveller's other orders still wait, and a second payment that is sent before the first is answered is told "busy".

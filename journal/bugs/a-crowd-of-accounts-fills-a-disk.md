@@ -1,0 +1,22 @@
+# A crowd of accounts fills a region's disks
+
+- Kind: security
+- State: open
+- Test: `budget.TestFiveThousandAccountsCannotFillADiskInAWeek`
+
+## How it showed
+
+Five thousand accounts that each wrote a megabyte in ninety minutes filled a disk of 256 GB within a week. This was played on the budgets alone, with a fake clock. One registrar can open that many.
+
+## What caused it
+
+Each account may write that much without a record being kept, and is never made to wait for it.
+
+## What was tried
+
+[Budgets that follow the free room](a-few-accounts-fill-a-disk.md) stop hundreds of accounts, by making the heaviest wait first. They stop at the allowance that every member has. A smaller one
+would only ask for more accounts, which cost a registrar nothing: a region's own 45,000 members, paying 4,000 times a second, write faster than these do.
+
+## Known issue
+
+Payments cost nothing, so whoever holds thousands of accounts, as a dishonest registrar can, can fill a region's disks within a week. An alarm says that the disks are filling, but no budget stops it.
