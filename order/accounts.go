@@ -83,8 +83,16 @@ func (RevokeKey) Kind() Kind                { return KindRevokeKey }
 func (k RevokeKey) append(to []byte) []byte { return append(to, k.Key[:]...) }
 func readRevokeKey(r *wire.Reader) Body     { return RevokeKey{readKey(r)} }
 
-// RecoveryQuorum is how many registrars must agree to replace a member's keys.
+// RecoveryQuorum is how many registrars must agree to replace a member's keys, or to raise a budget.
 const RecoveryQuorum = 2
+
+// NeedsSeveralRegistrars reports whether an order takes [RecoveryQuorum] of them.
+func NeedsSeveralRegistrars(body Body) bool {
+	if set, ok := body.(SetBudget); ok {
+		return set.Times > 1
+	}
+	return body.Kind() == KindRecover
+}
 
 // Recover replaces all of an account's keys with one. Two registrars sign.
 type Recover struct {
@@ -134,7 +142,7 @@ func readClose(r *wire.Reader) Body     { return Close{readAccount(r)} }
 const MaxBudget = 1000
 
 // SetBudget gives an account so many times the standard budget for what it writes
-// and sends abroad. It cannot go below the standard. A registrar signs.
+// and sends abroad. It cannot go below the standard. Two registrars sign, or one to put it back.
 type SetBudget struct {
 	Account charter.AccountID
 	Times   uint16

@@ -14,8 +14,8 @@ func TestNoReceiptShowsARegistrarTheTreasurysBalance(t *testing.T) {
 	r.give(alice, order.Pay{To: r.at(charter.Treasury), Amount: 7})
 	for _, body := range []order.Body{
 		order.Open{Members: []order.Member{{Key: r.Network.Secret("eve").Key(), Name: "Eve"}}},
-		order.SetBudget{Account: bob, Times: 2},
-		order.SetBudget{Account: 99, Times: 2}, // It is refused.
+		order.SetBudget{Account: bob, Times: 1},
+		order.SetBudget{Account: 99, Times: 1}, // It is refused.
 	} {
 		o := order.Order{Network: r.Network.Charter.Network, Region: 1, ID: order.NewID(), Body: body}
 		signed := must(o.Sign(r.officers.Registrars[0]))(t)

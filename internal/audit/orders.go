@@ -181,7 +181,7 @@ func (d *deep) mayHaveSigned(signed *order.Signed) bool {
 		return d.invitationOf(signed.ID, signers) != nil
 	case kind >= order.KindIssue:
 		return d.inForce.Trustees.Approve(signers)
-	case kind == order.KindRecover:
+	case order.NeedsSeveralRegistrars(signed.Body):
 		return charter.CountAmong(home.Registrars, signers) >= order.RecoveryQuorum
 	case kind >= order.KindOpen:
 		return charter.CountAmong(home.Registrars, signers) > 0

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"crypto/sha256"
-	"fmt"
 	"slices"
 	"strings"
 
@@ -20,7 +19,7 @@ type accountCommand struct {
 	Freeze      freezeCommand      `cmd:"" help:"Stop an account from spending."`
 	Thaw        thawCommand        `cmd:"" help:"Let it spend again."`
 	Close       closeCommand       `cmd:"" help:"Stop an account from being paid, for good."`
-	Budget      budgetCommand      `cmd:"" help:"Let an account write and send abroad more than the standard."`
+	Budget      budgetCommand      `cmd:"" help:"Draft a larger budget for an account, for two registrars to sign, or put it back."`
 }
 
 type openCommand struct {
@@ -262,13 +261,33 @@ func (c closeCommand) Run(s *session) error {
 
 type budgetCommand struct {
 	Address string     `arg:""`
-	Times   uint16     `arg:"" help:"How many standard budgets, up to 1000. 1 puts it back."`
+	Times   uint16     `arg:"" help:"How many standard budgets, up to 1000. 1 puts it back, at once."`
+	Out     string     `short:"o" placeholder:"FILE" help:"Where to write the draft of a larger budget."`
 	Order   orderFlags `embed:""`
 }
 
 func (c budgetCommand) Run(s *session) error {
-	state := fmt.Sprintf("allowed %d times the standard budget", c.Times)
-	return accountChange{c.Address, c.Order}.send(s, state, func(a charter.AccountID) order.Body {
+	if c.Times > 1 {
+		return c.draft(s)
+	}
+	if c.Out != "" {
+		return usagef("only a budget above the standard is drafted. Nothing was changed.")
+	}
+	return accountChange{c.Address, c.Order}.send(s, "back on the standard budget", func(a charter.AccountID) order.Body {
 		return order.SetBudget{Account: a, Times: c.Times}
 	})
+}
+
+func (c budgetCommand) draft(s *session) error {
+	if c.Out == "" || c.Order.ID != nil {
+		return usagef("a larger budget takes two registrars, so it needs --out, and no --id. Nothing was changed.")
+	}
+	if err := s.readCharter(); err != nil {
+		return err
+	}
+	address, err := s.parseAddress(c.Address)
+	if err != nil {
+		return err
+	}
+	return draftFlags{c.Out}.write(s, address.Region, order.SetBudget{Account: address.Account, Times: c.Times})
 }

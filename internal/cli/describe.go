@@ -24,6 +24,8 @@ func (s *session) describe(o order.Order) string {
 		return fmt.Sprintf("%s pays %s to %s.", local(o.Account), s.money(body.Amount), s.charter.FormatAddress(body.To))
 	case order.Recover:
 		return fmt.Sprintf("Replace every key of %s with %s.", local(body.Account), body.Key) + describeReplaces(body.Replaces)
+	case order.SetBudget:
+		return fmt.Sprintf("Allow %s %d times the standard budget.", local(body.Account), body.Times)
 	case order.Issue:
 		return fmt.Sprintf("Issue number %d of %s: create %s in its treasury.", body.Number, region, s.money(body.Amount))
 	case order.Reconcile:

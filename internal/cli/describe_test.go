@@ -31,9 +31,10 @@ func TestNoSignedFieldOfAnAmendmentCanChangeUnseen(t *testing.T) {
 func TestNoSignedFieldOfADraftOrderCanChangeUnseen(t *testing.T) {
 	s := &session{charter: chartertest.New("shown", 3).Charter}
 	bodies := map[order.Kind]order.Body{
-		order.KindRecover: order.Recover{Account: 7},
-		order.KindIssue:   order.Issue{Number: 1, Amount: 5},
-		order.KindSetCap:  order.SetCap{Source: 2, Cap: 5},
+		order.KindRecover:   order.Recover{Account: 7},
+		order.KindIssue:     order.Issue{Number: 1, Amount: 5},
+		order.KindSetBudget: order.SetBudget{Account: 7, Times: 2},
+		order.KindSetCap:    order.SetCap{Source: 2, Cap: 5},
 		order.KindReconcile: order.Reconcile{
 			Corrections: []order.Correction{{Account: 7, Amount: 5}},
 			Exports:     []order.ExportCorrection{{Remedy: order.ChargePayer, Peer: 2, Amount: 5}},

@@ -181,7 +181,7 @@ func (s *session) readDraftOrder(document []byte) (draft, error) {
 }
 
 func takesSeveralSigners(kind order.Kind) bool {
-	return kind >= order.KindIssue || kind == order.KindRecover
+	return kind >= order.KindIssue || kind == order.KindRecover || kind == order.KindSetBudget
 }
 
 func (s *session) confirm(question string) bool {

@@ -57,10 +57,10 @@ func (s *session) submitOrder(document []byte) error {
 }
 
 func (s *session) quorumFor(body order.Body) int {
-	switch kind := body.Kind(); {
-	case kind >= order.KindIssue:
+	switch {
+	case body.Kind() >= order.KindIssue:
 		return s.charter.Trustees.Quorum
-	case kind == order.KindRecover:
+	case order.NeedsSeveralRegistrars(body):
 		return order.RecoveryQuorum
 	}
 	return 1

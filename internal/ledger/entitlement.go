@@ -35,7 +35,7 @@ func (l *Ledger) entitledNow(signed *order.Signed) bool {
 		return signersAmong(signed, l.home().Treasurers) > 0
 	case fromTrustees(signed.Body):
 		return signersAmong(signed, l.charter.Trustees.Keys) >= l.charter.Trustees.Quorum
-	case signed.Body.Kind() == order.KindRecover:
+	case order.NeedsSeveralRegistrars(signed.Body):
 		return signersAmong(signed, l.home().Registrars) >= order.RecoveryQuorum
 	case signed.Body.Kind() == order.KindEnrol:
 		return anySigner(signed, func(key charter.Key) bool {

@@ -87,9 +87,6 @@ func TestAnOrderThatExpiredInAFalseFutureStaysExpired(t *testing.T) {
 }
 
 func TestOneRegistrarCannotRaiseTheBudgetOfTheirOwnAccount(t *testing.T) {
-	if knownbug.StillFails(t, "one-registrar-can-raise-their-own-budget", `one registrar raised it a hundredfold`) {
-		return
-	}
 	s := tell(t)
 	registrar := s.Regions[s.skerry.ID].Registrars[0]
 	open := order.Open{Members: []order.Member{{Key: s.Secret("alias").Key(), Name: "alias"}}}
@@ -99,4 +96,6 @@ func TestOneRegistrarCannotRaiseTheBudgetOfTheirOwnAccount(t *testing.T) {
 	if receipt, _, err := s.skerry.Submit(raise); err == nil && receipt.Refusal == ledger.Accepted {
 		t.Error("one registrar raised it a hundredfold")
 	}
+	s.accepted(s.skerry.AsRegistrars(raise.Body))
+	s.accepted(s.skerry.Order(charter.Treasury, order.SetBudget{Account: own, Times: 1}, registrar))
 }

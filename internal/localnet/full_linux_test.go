@@ -106,7 +106,9 @@ func TestRealDisksThatFillCostTimeAndNothingElse(t *testing.T) {
 
 	// One member pays until the region will take no more.
 	raise := order.SetBudget{Account: 1, Times: order.MaxBudget} // Or it would have to wait before that.
-	_, err = region.Client().As(region.Registrars[0]).Send(ctx, charter.Treasury, order.NewID(), raise)
+	signed, err := order.Order{Network: network.Charter.Network, Region: region.ID, ID: order.NewID(), Body: raise}.Sign(region.Registrars...)
+	check(t, err)
+	_, err = region.Client().Submit(ctx, signed)
 	check(t, err)
 	payer := region.Client().As(member)
 	var paid []order.ID

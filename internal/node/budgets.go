@@ -18,7 +18,7 @@ import (
 // An OverBudget is an ErrBusy for one key, which has written too much lately, or for a
 // purse whose home region's purses together have.
 type OverBudget struct {
-	// Wait is how long the key must wait, unless a registrar raises the budget.
+	// Wait is how long the key must wait, unless registrars raise the budget.
 	Wait time.Duration
 }
 

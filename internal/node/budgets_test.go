@@ -81,7 +81,7 @@ func TestAHeavyWriterWaitsAtEveryNodeUntilARegistrarRaisesItsBudget(t *testing.T
 		t.Errorf("the alarms are %v", region.Any().Status().Alarms)
 	}
 
-	region.Do(charter.Treasury, order.SetBudget{Account: 1, Times: 20}, region.Network.Regions[1].Registrars[0])
+	region.Do(charter.Treasury, order.SetBudget{Account: 1, Times: 20}, region.Network.Regions[1].Registrars...)
 	for _, n := range region.Nodes {
 		nodetest.CatchUp(t, n)
 		if warns(n, "over_budget", address) {

@@ -14,7 +14,7 @@ import (
 // can spend it, so there is a reserve beside it for the payments of those who write little.
 
 // poolOf returns the shared budget that an account draws on, if it is a purse. The cure
-// for stolen keys begins a new one. A purse whose budget a registrar has raised is
+// for stolen keys begins a new one. A purse whose budget registrars have raised is
 // vouched for, and draws on none.
 func poolOf(l *ledger.Ledger, account charter.AccountID) (pool budget.Peer, pooled bool) {
 	home := l.HomeOf(account)

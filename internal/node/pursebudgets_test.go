@@ -73,7 +73,7 @@ func TestOneRegionsPursesShareABudgetThatHoldsUpNobodyElse(t *testing.T) {
 	}
 	mustPass(t, here, "a member's payment", pay(here, 1, 2, 1))
 	mustPass(t, here, "the payment of another region's traveller", here.Sign(other, small, secret))
-	here.Do(charter.Treasury, order.SetBudget{Account: purses[1], Times: 2}, here.Network.Regions[1].Registrars[0])
+	here.Do(charter.Treasury, order.SetBudget{Account: purses[1], Times: 2}, here.Network.Regions[1].Registrars...)
 	mustPass(t, here, "the payment of one whom a registrar knows", here.Sign(purses[1], small, secret))
 	for _, body := range []order.Body{order.RevokeKey{Key: lost.Key()}, order.Cancel{Destination: 3}, order.SendHome{Region: 1}} {
 		mustPass(t, here, body.Kind().String(), here.Sign(purses[0], body, secret))

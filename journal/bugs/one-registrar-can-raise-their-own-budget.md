@@ -1,8 +1,8 @@
 # One registrar can raise the budget of their own account
 
 - Kind: security
-- State: open
-- Test: `ledger.TestOneRegistrarCannotRaiseTheBudgetOfTheirOwnAccount`
+- State: fixed
+- Test: `ledger.TestOneRegistrarCannotRaiseTheBudgetOfTheirOwnAccount`, `cli.accounts.txtar`
 
 ## How it showed
 
@@ -12,12 +12,10 @@ A registrar opened an account under a key of their own, and alone let it write a
 
 A budget is set by one registrar's signature, whether it is raised or lowered.
 
-## What was tried
+## How it was fixed
 
-Nothing yet. A raise could need two registrars, as a recovery does. The command, the audit and the drills all give it with one, and would
-change together. One registrar could still open many accounts, each with the ordinary budget.
+A budget above the standard takes two registrars, as a recovery does, in the ledger and in the audit. One can put it back. One registrar can still [open many accounts](a-crowd-of-accounts-fills-a-disk.md).
 
-## Known issue
+## What it cost
 
-One dishonest registrar can open accounts, raise their budgets and fill the region's disks with payments. Another registrar can freeze those
-accounts, and the trustees can dismiss the first.
+`account budget` now writes a draft, which two registrars sign. A history that holds a raise by one registrar no longer passes the audit.
