@@ -26,6 +26,8 @@ const (
 	// Each of its keys has room besides for revocations, so that a thief who fills
 	// that share cannot keep out the order that stops him.
 	revocationsInFlight = 16
+	// No payment is longer than paymentBytes. A longer order that is wasted counts as several.
+	paymentBytes = 512
 )
 
 // A payer has a share of the room: an account, or one of the several officers
@@ -64,8 +66,10 @@ func (p payer) mostOrders() int {
 // A ticket is what admission needs to know of an order.
 type ticket struct {
 	payer payer
-	// unsure is set if the node must catch up before it can judge the signers' budgets.
+	// unsure is set if the node must catch up before it can judge the signers' rights and budgets.
 	unsure bool
+	// lapsed is the order's rejection unless it is a retry, if its signers had no right after the node caught up.
+	lapsed error
 	// spent is set if a signer has used up a share, so that the order may be over budget.
 	spent bool
 	// effect is set if the order is over budget, and excused because it would take
@@ -133,7 +137,7 @@ func (a *admission) leave(signed *order.Signed, t ticket, answer *Answer) {
 	if !anyoneCouldSend(answer) {
 		return
 	}
-	a.wasted[who]++
+	a.wasted[who] += 1 + signed.Size()/paymentBytes
 	payerCrowded := max(held.orders, a.wasted[who]) > who.mostOrders()/2 || held.bytes > payerBytesInFlight/2
 	// Forgeries in many names can fill the node while each payer's share is nearly empty.
 	// Copies do not count here, since honest clients send many to a node that is crowded.

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"slices"
+	"strings"
 	"testing"
 
 	"kestrelsound.coop/islandline/charter"
@@ -31,5 +33,18 @@ func TestForgeriesSpreadOverManyPayersDoNotKeepTheNodesRoom(t *testing.T) {
 	}
 	if len(inFlight) > maxOrdersInFlight/2 {
 		t.Errorf("forgeries still hold %d of %d places", len(inFlight), maxOrdersInFlight)
+	}
+}
+
+func TestOneLongOrderThatAnyoneCouldSendBeginsASiege(t *testing.T) {
+	share := order.Share{To: 2, Amount: 1, Memo: strings.Repeat("w", order.MaxMemoBytes)}
+	payroll := inTreasury(1, order.PayMany{Shares: slices.Repeat([]order.Share{share}, 1000)}, fuzzed.Regions[1].Treasurer)
+	for signed, want := range map[*order.Signed]bool{payroll: true, treasuryPays(1, 1)[0]: false} {
+		a := newAdmission()
+		a.enter(signed, ticket{}, false)
+		a.leave(signed, ticket{}, &Answer{Replayed: true})
+		if a.mustVet(ticket{}) != want {
+			t.Errorf("after a copy of %d bytes, the payer is besieged: %t", signed.Size(), !want)
+		}
 	}
 }

@@ -5,30 +5,35 @@ import (
 	"testing"
 
 	"kestrelsound.coop/islandline/charter"
-	"kestrelsound.coop/islandline/internal/knownbug"
 	"kestrelsound.coop/islandline/internal/ledger"
-	"kestrelsound.coop/islandline/internal/node/nodetest"
 	"kestrelsound.coop/islandline/order"
 )
 
-func TestARevokedKeyCannotWriteToTheLogWithoutEnd(t *testing.T) {
-	if knownbug.StillFails(t, "a-revoked-key-writes-to-the-log-for-nothing", `the log has carried ten payrolls`) {
-		return
-	}
-	region := foundWithBudget(t, 2, smallBudget)
+func TestARevokedKeyCannotWriteToTheLogAndStillGetsItsReceipts(t *testing.T) {
+	region := village(t)
 	stolen := charter.NewSecret()
 	region.Do(1, order.AddKey{Key: stolen.Key()}, region.Member(1))
+	early := region.Sign(1, order.Pay{To: charter.Address{Region: 1, Account: 2}, Amount: 1}, stolen)
+	paid := region.Submit(early)
 	region.Do(1, order.RevokeKey{Key: stolen.Key()}, region.Member(1))
-	rejected := 0
-	for range 200 {
-		wantBalance(t, region.Any(), 1, 1_000_000) // So the node is ready.
-		answer := region.Any().Submit(nodetest.Patience(t), region.Sign(1, longPayroll(2), stolen))[0]
-		// Only the log says this of a key that was once good.
-		if errors.Is(answer.Err, ledger.ErrNotEntitled) {
-			rejected++
+
+	payroll := region.Sign(1, longPayroll(2), stolen)
+	sameID := payroll.Order
+	sameID.ID = early.ID
+	underUsedID, _ := sameID.Sign(stolen)
+	for id, n := range region.Nodes {
+		wantBalance(t, n, 1, 999)
+		before := n.Consensus().LogBytes
+		answers := offer(t, n, payroll, underUsedID, early)
+		if !errors.Is(answers[0].Err, ledger.ErrNotEntitled) || !errors.Is(answers[1].Err, ledger.ErrNotEntitled) {
+			t.Errorf("node %d answers new orders with %+v", id, answers[:2])
 		}
-		if rejected == 10 {
-			t.Fatal("the log has carried ten payrolls under a revoked key, each larger than the account's whole budget")
+		if !answers[2].Replayed || answers[2].Receipt != paid.Receipt {
+			t.Errorf("node %d answers a retry with %+v", id, answers[2])
+		}
+		wantBalance(t, n, 1, 999)
+		if grown := int(n.Consensus().LogBytes - before); grown >= payroll.Size() {
+			t.Fatalf("the log has grown by %d bytes", grown)
 		}
 	}
 }

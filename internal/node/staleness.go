@@ -42,7 +42,7 @@ func (r *Replica) nearLimit(l *ledger.Ledger, account charter.AccountID) bool {
 }
 
 // findSpent catches up if any ticket is unsure, and marks those whose signers have used up a
-// share. So no order passes for want of news. Nor is one held for want of news: of its
+// share, or lost their rights. So no order passes for want of news. Nor is one held for want of news: of its
 // own receipt, of a raise, or of the export that it cancels.
 func (n *Node) findSpent(ctx context.Context, orders []*order.Signed, tickets []ticket, answers []Answer) {
 	if !slices.ContainsFunc(tickets, func(t ticket) bool { return t.unsure }) {
@@ -50,7 +50,10 @@ func (n *Node) findSpent(ctx context.Context, orders []*order.Signed, tickets []
 	}
 	mark := func(l *ledger.Ledger) {
 		for i, signed := range orders {
-			tickets[i].spent = tickets[i].unsure && n.hasSpent(l, signed)
+			if tickets[i].unsure {
+				tickets[i].lapsed = l.Lapsed(signed)
+				tickets[i].spent = n.hasSpent(l, signed)
+			}
 		}
 	}
 	err := n.CatchUp(ctx)

@@ -85,7 +85,8 @@ func (n *Node) issueTickets(ctx context.Context, orders []*order.Signed, answers
 					allEntitled = false
 					continue
 				}
-				tickets[i] = ticket{payer: payerOf(l, signed), unsure: stale || n.nearLimit(l, signed.Account)}
+				unsure := stale || n.nearLimit(l, signed.Account) || l.Lapsed(signed) != nil
+				tickets[i] = ticket{payer: payerOf(l, signed), unsure: unsure}
 			}
 		})
 		if err != nil {

@@ -1,8 +1,8 @@
 # A revoked key writes to the log for nothing
 
 - Kind: security
-- State: open
-- Test: `node.TestARevokedKeyCannotWriteToTheLogWithoutEnd`
+- State: fixed
+- Test: `node.TestARevokedKeyCannotWriteToTheLogAndStillGetsItsReceipts`, `node.TestOneLongOrderThatAnyoneCouldSendBeginsASiege`
 
 ## How it showed
 
@@ -12,10 +12,11 @@ A revoked key sent long payrolls one after another. The log carried and rejected
 
 A key that was once good must reach the log, since its order may be a retry. A rejection is charged to nobody, as anyone could have sent it. The siege of a payer begins only at 256 such orders in a second, or a megabyte at once.
 
-## What was tried
+## How it was fixed
 
-Nothing beyond the siege. Rejections could be charged to the revoked key itself, which would hold up no living one.
+Such an order no longer goes to the log. The node catches up, checks the signature, and looks for the receipt: a retry gets it, and anything else is rejected. The same holds for a former officer, and for a purse
+that is in doubt. Other wasted orders, such as copies, now count towards a siege by their size, so one long payroll begins it.
 
-## Known issue
+## What it cost
 
-A thief whose key has been revoked can still make a region work on orders that it then rejects. He can spend nothing and nothing is kept, but he can slow others.
+An employer whose long payroll is sent twice has its orders checked singly, for ten seconds, at the node that took the copy.
