@@ -9,6 +9,7 @@ import (
 	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/audit"
 	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/node"
 	"kestrelsound.coop/islandline/internal/schedule"
 	"kestrelsound.coop/islandline/internal/store"
 )
@@ -98,7 +99,7 @@ func (s *Server) takeNotice(ctx context.Context, raw []byte) (client.Delivery, e
 }
 
 func (s *Server) takeSlice(ctx context.Context, raw []byte) (client.Delivery, error) {
-	counts, err := s.node.Import(ctx, raw)
+	counts, err := s.node.Import(node.WithCaller(ctx, callerOf(ctx).host), raw)
 	if err == nil && counts.Duplicates > 0 && s.isClosed(raw) {
 		return client.Delivery{}, refuse(client.CodeCannot, "the trustees have closed that stream, so nothing more of it is taken in").
 			hint("only the accounts' histories show whether it was paid; a true export that was not goes back to its payer")

@@ -155,7 +155,7 @@ func (s *Server) submit(ctx context.Context, orders ...*order.Signed) []node.Ans
 	if s.node.Lagging() { // The log would refuse them, after they had waited for this node's store.
 		answers = slices.Repeat([]node.Answer{{Err: node.ErrBusy}}, len(orders))
 	} else {
-		answers = s.node.Submit(ctx, orders...)
+		answers = s.node.Submit(node.WithCaller(ctx, callerOf(ctx).host), orders...)
 	}
 	s.meter.count(answers, time.Since(start))
 	if slices.ContainsFunc(answers, isNews) {

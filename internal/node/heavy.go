@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"slices"
 
 	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/internal/schedule"
@@ -37,17 +38,22 @@ func (r *request) lane(status func() consensus.Status) consensus.Lane {
 	return consensus.Urgent
 }
 
-// proposeHeavy waits its turn for room in the window, which is given back with the request's
-// answers, and then for a core. If time is up first, or the node stops, the request is answered busy.
+// proposeHeavy waits its turn at a core, and then for room in the window, which is given back with
+// the request's answers. If time is up first, or the node stops, the request is answered busy.
 func (n *Node) proposeHeavy(ctx context.Context, r *request) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(n.life, cancel)()
-	var err error
-	r.window, err = n.window.Acquire(ctx, schedule.Job{Class: schedule.Batch, Sender: r.sender(), Size: r.work})
+	requests := []*request{r}
+	verdicts, err := n.verify(ctx, schedule.Job{Class: schedule.Batch, Sender: claimant(ctx, r.payerOf(0))}, requests)
+	if genuine := slices.Index(verdicts, nil); genuine >= 0 {
+		// A copy of another's order is genuine too, so callers take turns within a payer's.
+		sender := schedule.Sender{Group: r.payerOf(genuine), Member: ctx.Value(callerKey{})}
+		r.window, err = n.window.Acquire(ctx, schedule.Job{Class: schedule.Batch, Sender: sender, Size: r.work})
+	}
 	if err != nil {
 		n.turnAway(r)
 		return
 	}
-	n.verifyAndPropose(ctx, schedule.Job{Class: schedule.Batch, Sender: r.sender()}, []*request{r})
+	n.proposeGenuine(requests, verdicts)
 }

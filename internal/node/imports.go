@@ -56,10 +56,9 @@ func (n *Node) importOnce(ctx context.Context, raw []byte) (ledger.Counts, error
 	return total, err
 }
 
-// screenInTurn charges a slice to the region that it says it is from.
 func (n *Node) screenInTurn(ctx context.Context, raw []byte) (parts []Part, duplicates int, err error) {
 	header, _ := certificate.Peek(raw) // Screen says what is wrong with it.
-	turn, err := n.Cores.Acquire(ctx, importJob(header.Checkpoint.Stream.Source, 1))
+	turn, err := n.Cores.Acquire(ctx, schedule.Job{Class: schedule.Import, Sender: claimant(ctx, header.Checkpoint.Stream.Source)})
 	if err != nil {
 		return nil, 0, ErrBusy
 	}

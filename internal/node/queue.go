@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"math"
 	"sync"
 	"time"
@@ -26,9 +27,14 @@ func newOrderQueue() *orderQueue {
 	return &orderQueue{filled: make(chan struct{}, 1), began: time.Now(), scheduler: schedule.New(math.MaxInt)}
 }
 
-// put never waits: admission has bounded what can be here.
-func (q *orderQueue) put(r *request) {
-	r.job = schedule.Job{Class: schedule.Payment, Sender: r.sender(), Size: r.work, Patience: orderPatience, Owner: r}
+// put never waits: admission has bounded what can be here. A lone order stands in its payer's
+// line, so that phones behind one router do not share one. Forgeries there soon begin a siege.
+func (q *orderQueue) put(ctx context.Context, r *request) {
+	sender := schedule.Sender{Group: r.payerOf(0)}
+	if len(r.orders) > 1 {
+		sender = claimant(ctx, r.payerOf(0))
+	}
+	r.job = schedule.Job{Class: schedule.Payment, Sender: sender, Size: r.work, Patience: orderPatience, Owner: r}
 	q.mu.Lock()
 	q.scheduler.Add(&r.job, time.Since(q.began))
 	q.mu.Unlock()

@@ -21,10 +21,7 @@ type request struct {
 	done    chan struct{}
 }
 
-// sender charges a batch to its first order's payer.
-func (r *request) sender() schedule.Sender {
-	return schedule.Sender{Group: r.tickets[r.places[0]].payer}
-}
+func (r *request) payerOf(i int) payer { return r.tickets[r.places[i]].payer }
 
 // Submit carries out orders, each at most once however often it is sent, and
 // returns when their outcomes are on a majority of the region's disks.
@@ -41,7 +38,7 @@ func (n *Node) Submit(ctx context.Context, orders ...*order.Signed) []Answer {
 		if heavy {
 			n.proposeHeavy(ctx, request)
 		} else {
-			n.queue.put(request)
+			n.queue.put(ctx, request)
 		}
 	}
 	for _, request := range requests {

@@ -6,9 +6,9 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/budget"
-	"kestrelsound.coop/islandline/internal/knownbug"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
+	"kestrelsound.coop/islandline/internal/schedule"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -74,24 +74,31 @@ func TestTheReserveForLightPursesRunsOutToo(t *testing.T) {
 }
 
 func TestBatchesThatBeginWithAForgeryDoNotStandInItsVictimsLine(t *testing.T) {
-	if knownbug.StillFails(t, "a-forger-joins-an-honest-senders-line", `the victim has \d of the first 20 turns`) {
-		return
-	}
-	victim, forger := ticket{payer: payer{account: 1}}, ticket{payer: payer{account: 2}}
 	forgery, err := inTreasury(9, order.Pay{Amount: 1}).With(order.Signer{Key: fuzzed.Regions[1].Treasurer.Key()})
 	if err != nil {
 		t.Fatal(err)
 	}
+	wantTurnsBesideDecoys(t, forgery, "one router", "one router")
+}
+
+func TestBatchesThatBeginWithACopyDoNotStandInItsVictimsLine(t *testing.T) {
+	wantTurnsBesideDecoys(t, treasuryPays(1, 1)[0], "here", "there")
+}
+
+// wantTurnsBesideDecoys has a rival queue batches that begin with an order in the victim's name.
+func wantTurnsBesideDecoys(t *testing.T, decoy *order.Signed, victimsHost, rivalsHost string) {
+	victim, rival := ticket{payer: payer{account: 1}}, ticket{payer: payer{account: 2}}
+	hosts := map[ticket]string{victim: victimsHost, rival: rivalsHost}
 	replica := loneReplica(t)
 	synctest.Test(t, func(t *testing.T) {
 		n := stalledNode(t, replica)
-		for _, sender := range []ticket{forger, victim} {
+		for _, sender := range []ticket{rival, victim} {
 			for range 50 {
 				batch := &request{orders: treasuryPays(2, 1), places: []int{0, 1}, tickets: []ticket{victim, sender}, work: requestWork, done: make(chan struct{})}
-				if sender == forger {
-					batch.orders[0] = forgery
+				if sender == rival {
+					batch.orders[0] = decoy
 				}
-				go n.proposeHeavy(t.Context(), batch)
+				go n.proposeHeavy(WithCaller(t.Context(), hosts[sender]), batch)
 			}
 			synctest.Wait()
 		}
@@ -107,5 +114,29 @@ func TestBatchesThatBeginWithAForgeryDoNotStandInItsVictimsLine(t *testing.T) {
 		if turns < 8 {
 			t.Errorf("the victim has %d of the first 20 turns", turns)
 		}
+	})
+}
+
+func TestSlicesThatOnlyNameARegionDoNotStandInItsLine(t *testing.T) {
+	replica := loneReplica(t)
+	synctest.Test(t, func(t *testing.T) {
+		n := stalledNode(t, replica)
+		n.Cores = schedule.NewTurns(1)
+		held, _ := n.Cores.Acquire(t.Context(), schedule.Job{})
+		for range 50 {
+			go n.screenInTurn(WithCaller(t.Context(), "a stranger"), nil)
+		}
+		synctest.Wait()
+		go func() {
+			// Like the junk, this job names no region.
+			turn, _ := n.Cores.Acquire(t.Context(), importJob(0, 1))
+			defer turn.Release()
+			if ahead := n.Cores.Totals(schedule.Import).Done; ahead > 2 {
+				t.Errorf("a courier's slice waited for %d of a stranger's", ahead)
+			}
+		}()
+		synctest.Wait()
+		held.Release()
+		synctest.Wait()
 	})
 }

@@ -1,8 +1,8 @@
 # A forger joins an honest sender's line
 
 - Kind: security
-- State: open
-- Test: `node.TestBatchesThatBeginWithAForgeryDoNotStandInItsVictimsLine`
+- State: fixed
+- Test: `node.TestBatchesThatBeginWithAForgeryDoNotStandInItsVictimsLine`, `node.TestBatchesThatBeginWithACopyDoNotStandInItsVictimsLine`, `node.TestSlicesThatOnlyNameARegionDoNotStandInItsLine`
 
 ## How it showed
 
@@ -12,10 +12,11 @@ A member began each of his batches with a forgery in another's name. The victim'
 
 A batch takes its turn as its first order's payer, before any signature is checked. One forgery to a batch is too few to begin a siege. By reading, a slice is likewise screened in the turn of the region that it names.
 
-## What was tried
+## How it was fixed
 
-Nothing. The likely fix is to queue by caller until the signatures are checked.
+Batches, slices and a besieged payer's orders wait for their signatures to be checked in their caller's line, by address. Only then does a large batch wait for the log, as the payer of its first genuine order.
+A copy of another's order is genuine too, so callers take turns within a payer's line.
 
-## Known issue
+## What it cost
 
-A forger can make another member's batches of payments, or another region's cargo, wait behind his own or be told "busy". Single payments have a line of their own, and nothing is lost.
+A large batch that then finds no room in time has had its signatures checked for nothing. Callers behind one router share its turns for those checks.
