@@ -55,6 +55,8 @@ type Signer struct {
 	Key     charter.Key
 	// Times is how many standard budgets the account has: one or more.
 	Times int
+	// Pooled is set if a budget in [Peers] bounds it too. It then shrinks nobody else's.
+	Pooled bool
 }
 
 // A Meter keeps every account's budget. Advance and Charge must be called by one
@@ -130,8 +132,10 @@ func (m *Meter) Charge(signer Signer, share Share, bytes uint64) {
 		m.debtors[signer.holder()] = d
 	}
 	m.unsaved[signer.holder()] = true
-	m.heavy.add(m.now, bytes)
-	m.heavyUnsaved = true
+	if !signer.Pooled {
+		m.heavy.add(m.now, bytes)
+		m.heavyUnsaved = true
+	}
 	d.times = signer.Times
 	owed := d.add(signer.Key)
 	// A covered payment gets in whatever its key's refusals, and may be refused after

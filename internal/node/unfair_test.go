@@ -140,3 +140,17 @@ func TestSlicesThatOnlyNameARegionDoNotStandInItsLine(t *testing.T) {
 		synctest.Wait()
 	})
 }
+
+// What purses send abroad is charged many times over, so it would cost little room to do this.
+func TestPursesCannotShrinkTheBudgetsOfMembers(t *testing.T) {
+	r, l, purses := lowOnRoom(t)
+	r.budgets.SetRoom(budget.Room{SpareBytes: 1 << 30})
+	signerFor := func(account charter.AccountID) budget.Signer {
+		return signerOf(l, &order.Signed{Order: order.Order{Account: account}}, charter.Key{1})
+	}
+	r.budgets.Charge(signerFor(charter.Treasury), budget.Accepted, 100<<20)
+	r.budgets.Charge(signerFor(purses[0]), budget.Accepted, 2<<30)
+	if wait := r.budgets.Wait(signerFor(charter.Treasury), budget.Accepted); wait > 0 {
+		t.Errorf("the treasurer must wait %v", wait)
+	}
+}

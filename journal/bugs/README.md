@@ -9,7 +9,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Money or keys lost, doubled or taken | 25 | 10 | 1 |
 | Wrong answers | 61 | 5 | 0 |
 | Crashes, hangs, and what stays stuck | 53 | 3 | 0 |
-| Security | 30 | 14 | 0 |
+| Security | 36 | 9 | 0 |
 | Under load | 5 | 0 | 0 |
 | Checks that excused too much | 8 | 0 | 0 |
 
@@ -199,27 +199,26 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 **Open**
 
 - [Retired keys can forge an export of their own time that has yet to arrive](retired-keys-forge-what-is-still-at-sea.md)
-- [A captured region brings every other region's disks low in a week](a-captured-region-brings-disks-low.md)
-- [A few accounts fill a region's disks](a-few-accounts-fill-a-disk.md)
-- [A forger joins an honest sender's line](a-forger-joins-an-honest-senders-line.md)
+- [A crowd of accounts fills a region's disks](a-crowd-of-accounts-fills-a-disk.md)
 - [A restore forgets the caps and issues made since its backup](a-restore-forgets-newer-caps.md)
-- [A revoked key writes to the log for nothing](a-revoked-key-writes-to-the-log-for-nothing.md)
 - [A stolen API key outlives the replacement of its node](a-stolen-api-key-outlives-its-node.md)
 - [An accomplice with forged money can get his region's exports refused](accomplice-fills-an-honest-regions-share.md)
 - [A false copy of the charter stays on a phone, and diverts payments](false-charter-stays-on-the-phone.md)
 - [One checkpoint key keeps its region's true cargo off a relay](one-key-keeps-true-cargo-off-a-relay.md)
-- [One registrar can raise the budget of their own account](one-registrar-can-raise-their-own-budget.md)
-- [One traveller spends the budget that all his region's purses share](one-traveller-spends-the-shared-budget.md)
 - [Whoever sends an order learns the payer's balance](sender-learns-the-payers-balance.md)
 - [Statements give any stranger the amount of a lone payment](statements-give-away-a-lone-amount.md)
 
 **Fixed**
 
+- [A captured region brings every other region's disks low in a week](a-captured-region-brings-disks-low.md)
 - [A chosen id made an old cap, recovery or thaw good again](a-chosen-id-revived-an-old-draft.md)
 - [A dismissed treasurer still read the treasury](a-dismissed-treasurer-still-read-the-treasury.md)
+- [A few accounts fill a region's disks](a-few-accounts-fill-a-disk.md)
+- [A forger joins an honest sender's line](a-forger-joins-an-honest-senders-line.md)
 - [A member's purses multiplied his budget](a-members-purses-multiplied-his-budget.md)
 - [A parcel of a format to come jammed a relay](a-parcel-of-a-format-to-come-jammed-a-relay.md)
 - [A registrar saw the treasury's balance](a-registrar-saw-the-treasurys-balance.md)
+- [A revoked key writes to the log for nothing](a-revoked-key-writes-to-the-log-for-nothing.md)
 - [A thief reads a purse after the cure](a-thief-reads-a-purse-after-the-cure.md)
 - [A thief's standing allowance outlived the recovery](a-thiefs-allowance-outlived-the-recovery.md)
 - [An operator's key could hold an office](an-operators-key-could-hold-an-office.md)
@@ -235,8 +234,10 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Any key listed every member's name, by counting](names-were-listed-by-counting.md)
 - [One forged export made a region refuse every import](one-forgery-shut-out-every-region.md)
 - [One peer's sweeps held up the waiting exports of every later peer](one-peers-sweeps-held-up-every-later-peer.md)
+- [One registrar can raise the budget of their own account](one-registrar-can-raise-their-own-budget.md)
 - [One registrar could use up a region's accounts for good](one-registrar-used-up-every-account.md)
 - [Another site turned one tap into an enrolment](one-tap-enrolled-a-stranger.md)
+- [One traveller spends the budget that all his region's purses share](one-traveller-spends-the-shared-budget.md)
 - [Another region's empty purses took every feed](purses-took-every-feed.md)
 - [Retired keys could halt a stream for ever after](retired-keys-could-halt-a-stream.md)
 - [Retired keys could make a parcel that was early for ever](retired-keys-made-a-parcel-that-was-early-for-ever.md)
