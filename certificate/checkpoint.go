@@ -17,12 +17,20 @@ type Checkpoint struct {
 	Stream  Stream
 	Epoch   uint32 // of the source's keys
 	Head
+	Outages Outages
 }
+
+// outagesFollow is added to the kind of a checkpoint that lists any.
+const outagesFollow = 2
 
 // Text implements [Note].
 func (c Checkpoint) Text() []byte {
 	root := base64.StdEncoding.EncodeToString(c.Root[:])
-	return fmt.Appendf(nil, "islandline/%s/%s\n%d\n%s\nepoch %d\n", c.Network, c.Stream, c.Size, root, c.Epoch)
+	text := fmt.Appendf(nil, "islandline/%s/%s\n%d\n%s\nepoch %d\n", c.Network, c.Stream, c.Size, root, c.Epoch)
+	if c.Outages != "" {
+		text = fmt.Appendf(text, "outages %s\n", base64.StdEncoding.EncodeToString([]byte(c.Outages)))
+	}
+	return text
 }
 
 func (c Checkpoint) author() author { return author{c.Network, c.Stream.Source, c.Epoch} }
@@ -38,12 +46,22 @@ func (c *Checkpoint) UnmarshalBinary(b []byte) error {
 }
 
 func (c Checkpoint) append(b []byte) []byte {
-	return c.Head.append(appendNumbers(c.author().append(b), uint64(c.Stream.Destination), uint64(c.Stream.Kind)))
+	kind := uint64(c.Stream.Kind)
+	if c.Outages != "" {
+		kind |= outagesFollow
+	}
+	b = appendNumbers(c.author().append(b), uint64(c.Stream.Destination), kind)
+	return append(c.Head.append(b), c.Outages...)
 }
 
 func readCheckpoint(r *wire.Reader) Checkpoint {
 	by := readAuthor(r)
-	c := Checkpoint{by.network, Stream{by.region, readRegion(r), readKind(r)}, by.epoch, readHead(r)}
+	destination := readRegion(r)
+	kind := readAtMost(r, outagesFollow|uint64(Controls), "a stream kind")
+	c := Checkpoint{Network: by.network, Stream: Stream{by.region, destination, Kind(kind &^ outagesFollow)}, Epoch: by.epoch, Head: readHead(r)}
+	if kind&outagesFollow != 0 {
+		c.Outages = LastOutages(readOutages(r, c.Size))
+	}
 	if c.Stream.Source == c.Stream.Destination {
 		r.Fail("a stream from a region to itself")
 	}

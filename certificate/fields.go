@@ -12,7 +12,7 @@ import (
 // Whatever travels begins with a letter for what it is, and its format's version.
 const (
 	version             = 3
-	statementVersion    = 3
+	statementVersion    = 4
 	confirmationVersion = 4
 
 	sliceTag        = 'S'
@@ -66,8 +66,6 @@ func readEpoch(r *wire.Reader) uint32 { return uint32(readAtMost(r, math.MaxUint
 func readRegion(r *wire.Reader) charter.RegionID {
 	return charter.RegionID(readAtMost(r, math.MaxUint16, "a region"))
 }
-
-func readKind(r *wire.Reader) Kind { return Kind(readAtMost(r, uint64(Controls), "a stream kind")) }
 
 func readAccount(r *wire.Reader) charter.AccountID {
 	return charter.AccountID(readAtMost(r, math.MaxUint32, "an account"))

@@ -19,7 +19,7 @@ type Fork struct {
 var ErrNoFork = errors.New("certificate: the slices agree wherever they can be compared")
 
 // Verify checks the evidence with nothing but the charter. It returns the
-// stream, and a size at which the two slices prove different roots. Evidence stays
+// stream, and a size at which the two slices prove different histories. Evidence stays
 // good when its keys are made void.
 func (f Fork) Verify(c *charter.Charter) (Stream, uint64, error) {
 	var verifier Verifier
@@ -34,7 +34,7 @@ func (f Fork) Verify(c *charter.Charter) (Stream, uint64, error) {
 }
 
 // ForksFrom returns a size at which two slices of one stream prove different
-// roots, if there is one. A root commits to all before it, so the last size
+// roots or outages, if there is one. A root commits to all before it, so the last size
 // that both can reach speaks for their whole overlap.
 func (s *Slice) ForksFrom(other *Slice) (size uint64, forked bool) {
 	if s.Stream() != other.Stream() {
@@ -44,6 +44,9 @@ func (s *Slice) ForksFrom(other *Slice) (size uint64, forked bool) {
 		if root, proved := s.RootAt(size); proved && other.Contradicts(Head{size, root}) {
 			return size, true
 		}
+	}
+	if s.Checkpoint().ForksFrom(other.Checkpoint().Checkpoint) {
+		return min(s.Checkpoint().Size, other.Checkpoint().Size), true
 	}
 	return 0, false
 }

@@ -22,6 +22,7 @@ func sampleStatement() *certificate.Statement {
 	pair.Exported = tallyOf(map[uint64]charter.Amount{0: 10, 1: 20})
 	pair.Refunded = tallyOf(map[uint64]charter.Amount{1: 20})
 	pair.Imported = tallyOf(map[uint64]charter.Amount{0: 5, 2: 6})
+	pair.Vouched[certificate.Controls] = certificate.Vouched{First: 5, Roots: []certificate.ShortRoot{{1}, {2}}}
 	pair.ExportsReceived.Add(span(0, 1))
 	pair.ExportsReceived.Add(span(2, 3))
 	return &certificate.Statement{

@@ -43,6 +43,8 @@ type Pair struct {
 	// Rotations ascend by epoch. They are the last change of keys in this generation, and
 	// the earlier ones of whose time the peer may still lack something.
 	Rotations []Rotation
+	// Vouched says, by kind, what was written before the last of those that the peer may lack.
+	Vouched [2]Vouched
 
 	// From the peer. Of the exports received, some are Waiting under a cap, and
 	// of those not received, some were RefusedEarly by a cancel request. A region
@@ -148,6 +150,9 @@ func (p *Pair) append(b []byte) []byte {
 	for _, rotation := range p.Rotations {
 		b = appendNumbers(b, uint64(rotation.Epoch), rotation.Exports, rotation.Controls)
 	}
+	for _, vouched := range p.Vouched {
+		b = vouched.append(b)
+	}
 	for _, tally := range []Tally{p.Exported, p.Arrived, p.Refunded, p.Imported, p.Refused} {
 		b = tally.append(b)
 	}
@@ -163,6 +168,8 @@ func readPair(r *wire.Reader, mostListed int) Pair {
 	p.Waiting = readIndex(r)
 	p.RefusedEarly = readIndex(r)
 	p.Rotations = readRotations(r, &p)
+	p.Vouched[Exports] = readVouched(r, p.ExportsMade)
+	p.Vouched[Controls] = readVouched(r, p.ControlsMade)
 	for _, tally := range []*Tally{&p.Exported, &p.Arrived, &p.Refunded, &p.Imported, &p.Refused} {
 		*tally = readTally(r)
 	}

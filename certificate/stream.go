@@ -13,6 +13,7 @@
 //	SIZE
 //	BASE64 ROOT
 //	epoch EPOCH
+//	outages BASE64 OUTAGES, if there have been any
 //
 // A [Slice] is a run of records with one proof and one signed checkpoint:
 //

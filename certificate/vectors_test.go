@@ -63,6 +63,7 @@ func vectors() []vector {
 		sliceVector("every kind of export", exports, 0, exports.Size()),
 		sliceVector("every kind of control record", controlSource(), 0, uint64(len(everyControl))),
 		sliceVector("two blocks from the middle of a stream", payments(1000), 333, 400),
+		{Name: "a certificate that lists an outage", Valid: true, Bytes: hex.EncodeToString(sliceWithOutages(certificate.Outage{Index: 2, Downtime: 60_000}))},
 		noticeVector("a statement", sampleStatement()),
 		invalid("one node signed twice", source.SliceUnder(twice, 0, 1)),
 		invalid("a size that was not signed", source.SliceUnder(resized, 0, 1)),

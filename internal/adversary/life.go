@@ -137,6 +137,9 @@ func (w *world) unload(b boat) {
 			w.onTheQuay[way] = append(w.onTheQuay[way], raw)
 			continue
 		}
+		if errors.Is(err, ledger.ErrNotVouched) && b.to.holdsAFullStatementOf(b.from) {
+			continue // Its source sends it again under the new keys.
+		}
 		suspect := w.forging && (b.from.ID == robbed || b.to.ID == robbed)
 		if err != nil && !suspect {
 			fail("r%d turns away a true slice from r%d: %v", b.to.ID, b.from.ID, err)
@@ -168,4 +171,17 @@ func (w *world) settle() {
 		}
 	}
 	fail("the regions never fall quiet")
+}
+
+// holdsAFullStatementOf reports whether a source had no room to vouch for one more record of each stream.
+func (r *region) holdsAFullStatementOf(source *region) bool {
+	var room int
+	for held := range r.View.NoticesOf(ledger.Statement, source.ID) {
+		for _, pair := range must(certificate.ReopenNotice(held.Raw)).(*certificate.Statement).Pairs {
+			for _, vouched := range pair.Vouched {
+				room += len(vouched.Roots) + 1
+			}
+		}
+	}
+	return room > certificate.MostVouched
 }

@@ -130,14 +130,14 @@ func (a *arrival) takeParcel(piece cargo.Piece, report func(cargo.Delivery, erro
 // mayPassAtAnyMoment reports whether what kept one parcel out may let the next one in.
 func mayPassAtAnyMoment(err error) bool {
 	return errors.Is(err, node.ErrDiskFull) || errors.Is(err, node.ErrPeerOverBudget) ||
-		errors.Is(err, ledger.ErrFenced) || errors.Is(err, ledger.ErrAwaitsStatement)
+		errors.Is(err, ledger.ErrFenced) || errors.Is(err, ledger.ErrAwaitsStatement) || errors.Is(err, ledger.ErrAwaitsGap)
 }
 
 // noteControl remembers a parcel of control records if its source's exports must wait for it.
 func (a *arrival) noteControl(control cargo.Span, err error) {
 	a.controlMu.Lock()
 	defer a.controlMu.Unlock()
-	if errors.Is(err, ledger.ErrRetiredKeys) || errors.Is(err, ledger.ErrRetiredKeysDisagree) {
+	if errors.Is(err, ledger.ErrRetiredKeys) || errors.Is(err, ledger.ErrRetiredKeysDisagree) || errors.Is(err, ledger.ErrNotVouched) {
 		delete(a.turnedAway, control.Stream.Source) // What was awaited may be this forgery, which will never be taken.
 	}
 	if !mayPassAtAnyMoment(err) {
@@ -196,7 +196,7 @@ func judge(applied cargo.Delivery, err error) (cargo.Delivery, error) {
 		return applied, nil
 	case errors.Is(err, ledger.ErrFork), errors.Is(err, ledger.ErrHalted), errors.Is(err, ledger.ErrFenced):
 		return cargo.Delivery{Halted: 1}, nil
-	case errors.Is(err, ledger.ErrEarly), errors.Is(err, ledger.ErrAwaitsStatement):
+	case errors.Is(err, ledger.ErrEarly), errors.Is(err, ledger.ErrAwaitsStatement), errors.Is(err, ledger.ErrAwaitsGap):
 		return cargo.Delivery{Early: 1}, nil
 	case errors.Is(err, node.ErrDiskFull), errors.Is(err, node.ErrTooManyStatements), errors.Is(err, node.ErrPeerOverBudget):
 		return cargo.Delivery{OverQuota: 1}, nil

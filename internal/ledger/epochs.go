@@ -22,7 +22,8 @@ import (
 //
 // An amendment can outrun that statement. Until it comes, nothing tells a forgery
 // from true cargo, so nothing new is taken under older keys. That loses nothing:
-// a source sends its records until they are acknowledged.
+// a source sends its records until they are acknowledged. Once it has come, only records
+// that it vouches for are taken: see [View.checkVouched].
 
 // A keyLimit bounds what the keys of all epochs before one may certify.
 type keyLimit struct {
@@ -49,14 +50,16 @@ func (p *Peer) hasLimit(epoch uint32) bool {
 
 // checkOlderKeys says why what a slice under retired keys would do may not be done, if so.
 // Such keys halt nothing: if the stream has truly forked, the keys in force will show it.
-func (p *Peer) checkOlderKeys(found finding) error {
+func (v View) checkOlderKeys(from *Peer, s *certificate.Slice, found finding) error {
 	switch {
 	case found.contradiction != nil:
 		return ErrRetiredKeysDisagree
-	case len(found.fresh) > 0 && !p.hasLimit(p.epoch):
+	case len(found.fresh) == 0:
+		return nil
+	case !from.hasLimit(from.epoch):
 		return ErrAwaitsStatement
 	}
-	return nil
+	return v.checkVouched(s, found.fresh)
 }
 
 // Outdated reports whether a statement is by keys that the charter has since replaced.

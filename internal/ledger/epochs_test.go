@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"kestrelsound.coop/islandline/certificate"
-	"kestrelsound.coop/islandline/internal/knownbug"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
 	"kestrelsound.coop/islandline/order"
@@ -67,15 +66,58 @@ func TestRetiredKeysForgeNoIndexThatWasWrittenAfterTheirTime(t *testing.T) {
 }
 
 func TestRetiredKeysForgeNoIndexOfTheirOwnTime(t *testing.T) {
-	if knownbug.StillFails(t, "retired-keys-forge-what-is-still-at-sea", `holds 1000, want 0`) {
-		return
-	}
 	f := rob(t)
 	f.adaExports(10, 20)
 	f.rotate()
 	f.holm.Unload(f.skerry.Notices())
 	f.holm.Take(f.mintAt(0))
 	f.has(f.cai, 0)
+}
+
+func TestRetiredKeysForgeNoControlRecordOfTheirOwnTime(t *testing.T) {
+	f := rob(t)
+	f.adaExports(10)
+	f.accepted(f.cancel(f.ada, 0))
+	slowBoat := f.skerry.Slice(f.holm, control, 0, 1)
+	f.rotate()
+	f.holm.Unload(f.skerry.Notices())
+	f.takes(f.holm, f.forgeAt(control, 0, certificate.SendHome{Home: f.ada.Account}.AppendLeaf(nil)), ledger.ErrRetiredKeysDisagree)
+	f.takes(f.holm, slowBoat, nil)
+}
+
+func TestRetiredKeysPlantNoFalseCheckpointOverTrueRecords(t *testing.T) {
+	f := rob(t)
+	f.adaExports(10)
+	snapshot := f.skerry.Books.Clone()
+	f.skerry.NoteOutage(60_000)
+	f.adaExports(1)
+	planted := f.skerry.Slice(f.holm, exports, 0, 1)
+	f.skerry.Restart(snapshot)
+	f.adaExports(20)
+	f.rotate()
+	f.holm.Unload(f.skerry.Notices())
+	f.takes(f.holm, planted, nil)
+	f.tradesAsBefore()
+}
+
+func TestABacklogTooLongToVouchForLetsNoForgeryInAndStillSettles(t *testing.T) {
+	const last = certificate.MostVouched
+	f := rob(t)
+	rich := f.skerry.Member("rich", last+1)
+	for range last + 1 {
+		rich.Pay(f.cai, 1)
+	}
+	slowBoat := f.skerry.Load(f.holm, exports)
+	f.rotate()
+	f.holm.Unload(f.skerry.Notices())
+	f.takes(f.holm, f.mintAt(last), ledger.ErrNotVouched)
+	f.holm.Unload(slowBoat)
+	f.has(f.cai, last)
+
+	f.holm.Sail(f.skerry)
+	f.holm.Unload(f.skerry.Notices())
+	f.holm.Unload(slowBoat)
+	f.has(f.cai, last+1)
 }
 
 func TestRetiredKeysHaltNothing(t *testing.T) {

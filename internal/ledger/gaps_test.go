@@ -12,8 +12,8 @@ import (
 	"kestrelsound.coop/islandline/order"
 )
 
-func TestTwoHistoriesAreNotBothCreditedAcrossAGap(t *testing.T) {
-	if knownbug.StillFails(t, "two-histories-are-credited-across-a-gap", `Cai holds 198 of Ada's 100`) {
+func TestARollbackThatShowsNoOutageIsNotCreditedAcrossAGap(t *testing.T) {
+	if knownbug.StillFails(t, "a-rollback-with-no-outage-is-credited-across-a-gap", `Cai holds 198 of Ada's 100`) {
 		return
 	}
 	s := tell(t)

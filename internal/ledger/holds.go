@@ -32,6 +32,7 @@ func (errOnHold) Is(target error) bool { return target == ErrFenced }
 // NoteOutage takes how many milliseconds the region was off before the next entry.
 // The time between a backup and its restore is no outage of the restored region's.
 func (l *Ledger) NoteOutage(outage int64) {
+	l.summary.Downtime += uint64(outage)
 	if outage > l.charter.MaxOutage().Milliseconds() && !l.summary.Fence.Unnumbered() {
 		l.summary.Fence.Hold = Hold{Outage: outage, Since: l.elapsed}
 	}

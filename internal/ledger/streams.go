@@ -76,6 +76,7 @@ func (l *Ledger) extend(to *peer, kind certificate.Kind, leaf []byte) (index uin
 	if to.sizes[kind]+1 >= certificate.Floor(to.Generation+1) {
 		broken("the stream to region %d has outgrown its generation", to.Region)
 	}
+	l.markOutage(to, kind)
 	index = to.frontiers[kind].Append(l.salter(to, kind), leaf, func(subtree certificate.Subtree, hash certificate.Hash) {
 		l.books.Replace(subtreeTable, l.view.stream(to.Region, kind).subtreeKey(subtree), nil, hash[:])
 	})

@@ -21,6 +21,7 @@ func (r *Replica) Checkpoint(stream certificate.Stream) (checkpoint certificate.
 	err = r.Glance(func(view ledger.View) error {
 		checkpoint.Size = view.Size(stream)
 		checkpoint.Root, _ = view.Root(stream, checkpoint.Size)
+		checkpoint.Outages = view.Outages(stream, checkpoint.Size)
 		return nil
 	})
 	return checkpoint, err
@@ -35,6 +36,9 @@ func (r *Replica) SignCheckpoint(checkpoint certificate.Checkpoint) (certificate
 			return errNotApplied
 		}
 		if root, ok := view.Root(checkpoint.Stream, checkpoint.Size); !ok || root != checkpoint.Root {
+			return errNotApplied
+		}
+		if view.Outages(checkpoint.Stream, checkpoint.Size) != checkpoint.Outages {
 			return errNotApplied
 		}
 		return nil

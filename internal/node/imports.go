@@ -142,6 +142,6 @@ func (n *Node) proposeLoad(load []queuedSlice) {
 // has yet to apply could explain why it skipped some cargo.
 func mayBeBehind(err error) bool {
 	return errors.Is(err, certificate.ErrUnknownSigner) || errors.Is(err, charter.ErrAmendmentEarly) ||
-		errors.Is(err, ledger.ErrEarly) || errors.Is(err, ledger.ErrAwaitsStatement) ||
+		errors.Is(err, ledger.ErrEarly) || errors.Is(err, ledger.ErrAwaitsStatement) || errors.Is(err, ledger.ErrAwaitsGap) ||
 		errors.Is(err, ledger.ErrHalted) || errors.Is(err, ledger.ErrFenced)
 }

@@ -1,8 +1,8 @@
 # Retired keys can forge an export of their own time that has yet to arrive
 
 - Kind: security
-- State: open
-- Test: `ledger.TestRetiredKeysForgeNoIndexOfTheirOwnTime`
+- State: fixed
+- Test: `ledger.TestRetiredKeysForgeNoIndexOfTheirOwnTime`, `ledger.TestRetiredKeysForgeNoControlRecordOfTheirOwnTime`, `ledger.TestRetiredKeysPlantNoFalseCheckpointOverTrueRecords`, `ledger.TestABacklogTooLongToVouchForLetsNoForgeryInAndStillSettles`
 
 ## How it showed
 
@@ -12,11 +12,12 @@ After a routine rotation, whoever has three of the old keys can sign another exp
 
 A true certificate under old keys must settle however late, with nothing beside it. Its root is of a size that no statement speaks of, so the destination has only the old keys' word for it.
 
-## What was tried
+## How it was fixed
 
-Retired keys are now held to the indexes of their own time, and halt nothing once those have arrived. Pinning the root at the rotation was thought through and not built: it exposes only a forgery of exactly that size,
-and the thief chooses the size. To demand a proof from the new keys would refuse every certificate that a member or a boat already carries.
+The destination already waited for a statement by the new keys. That statement now gives the root after each record that was written before the
+rotation and is not acknowledged. A slice under old keys is taken only if it leads to one of those roots, and nothing is kept of its checkpoint.
 
-## Known issue
+## What it cost
 
-Until the payments made before a routine change of keys have all arrived, someone who has stolen three of the old keys can forge one in their place. If keys may have been stolen, use the cure for stolen keys, which voids them at once.
+The formats of the statement and the store rose. Until its peers have what was at sea, a region's statements are 12 bytes longer for each such record, up to 96 KiB.
+That is 8,192 records among all its streams. Old cargo beyond those is skipped until the earlier records are acknowledged, or comes again under the new keys.

@@ -22,7 +22,7 @@ func (r *Region) Checkpoint(stream certificate.Stream, size uint64) certificate.
 	}
 	checkpoint := certificate.Checkpoint{
 		Network: r.Charter().Network, Stream: stream, Epoch: r.Charter().Region(r.ID).Epoch,
-		Head: certificate.Head{Size: size, Root: root},
+		Head: certificate.Head{Size: size, Root: root}, Outages: r.View.Outages(stream, size),
 	}
 	return certificate.SignedCheckpoint{Checkpoint: checkpoint, Quorum: r.network.Quorum(r.ID, checkpoint)}
 }

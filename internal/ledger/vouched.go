@@ -1,0 +1,91 @@
+package ledger
+
+import (
+	"bytes"
+	"sort"
+
+	"kestrelsound.coop/islandline/certificate"
+)
+
+// Whoever steals retired keys can sign any records at the indexes of their time. So the
+// keys in force repeat, in each statement, the roots of those that a peer may still lack.
+
+// unconfirmed returns the records that were written before the last change of keys,
+// from the first that the peer has not acknowledged.
+func (p *peer) unconfirmed(kind certificate.Kind) certificate.Interval {
+	if len(p.rotations) == 0 {
+		return certificate.Interval{}
+	}
+	end := p.rotations[len(p.rotations)-1].sizes[kind]
+	return certificate.Interval{First: min(p.acked[kind].Prefix(), end), End: end}
+}
+
+// vouchedShare returns the most roots that each stream may have, if all are to fit in a statement.
+func (l *Ledger) vouchedShare() uint64 {
+	overflows := func(share int) bool {
+		var total uint64
+		for _, p := range l.peers {
+			for _, kind := range kinds {
+				total += min(p.unconfirmed(kind).Len(), uint64(share))
+			}
+		}
+		return total > certificate.MostVouched
+	}
+	return uint64(sort.Search(certificate.MostVouched+1, overflows) - 1)
+}
+
+// vouch speaks for the oldest records, so the rest have their turn as those are acknowledged.
+func (l *Ledger) vouch(to *peer, kind certificate.Kind, most uint64) (vouched certificate.Vouched) {
+	records := to.unconfirmed(kind)
+	records.End = min(records.End, records.First+most)
+	if records.Empty() {
+		return vouched
+	}
+	vouched.First = records.First
+	stream := l.view.stream(to.Region, kind)
+	frontier := stream.frontier(records.First)
+	salter := stream.salter(records.First)
+	_ = stream.Leaves(records.First, records.End, func(leaf []byte) bool {
+		frontier.Append(salter, leaf, func(certificate.Subtree, certificate.Hash) {})
+		vouched.Roots = append(vouched.Roots, certificate.Shorten(frontier.Head().Root))
+		return true
+	})
+	return vouched
+}
+
+type vouchedRow certificate.Vouched
+
+func (v *vouchedRow) code(c *coder) {
+	number(c, &v.First)
+	list(c, &v.Roots, func(root *certificate.ShortRoot) { c.fixed(root[:]) })
+}
+
+// keepVouched replaces whatever an earlier statement said, since its keys may be retired too.
+func (l *Ledger) keepVouched(from *peer, pair *certificate.Pair) {
+	for _, kind := range kinds {
+		row := (*vouchedRow)(&pair.Vouched[kind])
+		held := l.view.Get(vouchedTable, streamKey(from.Region, kind))
+		switch {
+		case len(row.Roots) == 0 && held != nil:
+			l.books.Delete(vouchedTable, streamKey(from.Region, kind))
+		case len(row.Roots) > 0 && !bytes.Equal(held, encoded(row)):
+			l.put(vouchedTable, streamKey(from.Region, kind), row)
+		}
+	}
+}
+
+// checkVouched holds a slice under retired keys to the word of the keys in force. The root
+// after its last new record speaks for all before that.
+func (v View) checkVouched(s *certificate.Slice, fresh []certificate.Interval) error {
+	var row vouchedRow
+	v.get(vouchedTable, streamKey(s.Stream().Source, s.Stream().Kind), &row)
+	size := fresh[len(fresh)-1].End
+	vouched, found := certificate.Vouched(row).Root(size)
+	if !found {
+		return ErrNotVouched
+	}
+	if root, _ := s.RootAt(size); certificate.Shorten(root) != vouched {
+		return ErrRetiredKeysDisagree
+	}
+	return nil
+}
