@@ -27,7 +27,7 @@ func sampleStatement() *certificate.Statement {
 	pair.ExportsReceived.Add(span(2, 3))
 	return &certificate.Statement{
 		Network: network.Charter.Network, Region: 1, Number: 4, Made: 1_800_000_000_000,
-		Issued: 1000, Balances: 1001, Carried: -2, Loss: 2, Pairs: []certificate.Pair{pair, {Peer: 3}},
+		Issued: 1000, Balances: 1001, Carried: -2, Loss: 2, History: certificate.Hash{9}, Pairs: []certificate.Pair{pair, {Peer: 3}},
 	}
 }
 

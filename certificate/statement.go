@@ -2,6 +2,7 @@ package certificate
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"encoding/binary"
 	"math"
 	"slices"
@@ -25,7 +26,18 @@ type Statement struct {
 	// by the trustees' corrections. Loss is what they have booked as gone for
 	// good, or if negative, as held twice.
 	Carried, Loss charter.Amount
-	Pairs         []Pair // ascending by peer
+	// History stands for every order that the region has answered: see [NextHistory].
+	History Hash
+	Pairs   []Pair // ascending by peer
+}
+
+// NextHistory adds an order, as it was signed, to a history that begins as zeros. Its signatures
+// keep anyone from confirming a guess at it. The balance is left out, since its signers
+// could find it by trying, and not all of them may know it.
+func NextHistory(history Hash, answered charter.Time, refusal uint8, signed []byte) Hash {
+	var stack [320]byte
+	b := binary.BigEndian.AppendUint64(append(stack[:0], history[:]...), uint64(answered))
+	return sha256.Sum256(append(append(b, refusal), signed...))
 }
 
 // A Pair is what a statement says about one other region. Its tallies are of
@@ -118,6 +130,7 @@ func (s *Statement) append(b []byte) []byte {
 	b = s.author().append(append(b, statementTag, statementVersion))
 	b = appendNumbers(b, s.Number, uint64(s.Made), uint64(s.Issued), uint64(s.Balances))
 	b = binary.AppendVarint(binary.AppendVarint(b, int64(s.Carried)), int64(s.Loss))
+	b = append(b, s.History[:]...)
 	b = appendNumbers(b, uint64(len(s.Pairs)))
 	for i := range s.Pairs {
 		b = s.Pairs[i].append(b)
@@ -131,6 +144,7 @@ func readStatement(r *wire.Reader) *Statement {
 	s.Number, s.Made = r.Uvarint(), charter.Time(r.Uvarint())
 	s.Issued, s.Balances = readAmount(r), readAmount(r)
 	s.Carried, s.Loss = charter.Amount(r.Varint()), charter.Amount(r.Varint())
+	s.History = readHash(r)
 	peers := r.Count(math.MaxUint16)
 	for i := range peers {
 		pair := readPair(r, MostListed(peers))

@@ -30,7 +30,7 @@ func (s *Server) tending(pattern, name, summary string) route {
 
 func (s *Server) addOperatorRoutes() {
 	serve(s, s.operating("POST /v1/statements", "statement", "Make the region's signed statement, as of now"),
-		func(ctx context.Context, _ *struct{}) ([]byte, error) { return s.node.Statement(ctx) })
+		func(ctx context.Context, _ *struct{}) ([]byte, error) { return s.node.FullStatement(ctx) })
 	serve(s, s.operating("GET /v1/halts", "halts", "Fetch the evidence against each halted stream"), s.listHalts)
 	serve(s, s.operating("GET /v1/confirmations/{peer}", "confirm", "Fetch a signed page of the closed trade with another region"), s.confirm)
 	serve(s, s.tending("POST /v1/node/vouch", "vouch", "Vouch that this node's disk is the one it last wrote"), s.vouch)

@@ -23,6 +23,7 @@ func (d *deep) exported(to charter.RegionID, index uint64, due certificate.Expor
 		due.KeysAsOf = e.Record.KeysAsOf
 		d.checkKeysAsOf(to, index, due)
 	}
+	t.cap.makeRoom(&e)
 	if !found || e.Order != id || e.Made != at || string(e.Record.AppendLeaf(nil)) != string(due.AppendLeaf(nil)) {
 		d.find(UnorderedEntry, "export %d to region %d is not the one that account %d was debited for", index, to, due.Payer)
 	}

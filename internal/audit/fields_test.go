@@ -164,10 +164,11 @@ func TestChangingAnyFieldOfAnyLineReceiptOrOrderIsFound(t *testing.T) {
 			t.Fatalf("the true books have findings: %v", found)
 		}
 		judge := func(field string) {
-			found := codes(d.deep(region))
+			// The statement's hash of the history would find any change, and so hide a rule that is missing.
+			found := slices.DeleteFunc(codes(d.deep(region)), func(code audit.Code) bool { return code == audit.NotAsStated })
 			// A forger would keep the sums right, so only a line's own sums may be left to them.
 			if strings.Contains(field, " line.") && !strings.HasSuffix(field, ".Balance") && !strings.HasSuffix(field, ".Seq") {
-				found = slices.DeleteFunc(found, func(code audit.Code) bool { return code == audit.Unbalanced || code == audit.NotAsStated })
+				found = slices.DeleteFunc(found, func(code audit.Code) bool { return code == audit.Unbalanced })
 			}
 			if len(found) == 0 {
 				missed[field] = true

@@ -52,6 +52,7 @@ func (d *deep) checkImport(p *ledger.Posting) {
 		load.purse.purse.noteLoad(p.Index, load.rank, export.Amount)
 	}
 	t.in(generationOf(p.Index)).imported.Add(p.Index, p.Amount)
+	d.countInflow(p)
 
 	payee := d.account(p.Account)
 	switch {

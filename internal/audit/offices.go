@@ -53,6 +53,7 @@ func (d *deep) administer(r *ruling, signers []charter.Key) {
 		d.checkReplaces(r, uint64(body.Source), body.Replaces)
 		d.noteLast(r, uint64(body.Source))
 		d.caps[body.Source] = body.Cap
+		d.beginCap(body, r.receipt.Time)
 	case order.Reconcile:
 		d.reconcile(r, body)
 	default:

@@ -35,6 +35,7 @@ func (d *deep) forbid(r *ruling, broke bool, why string) {
 func (d *deep) checkOrder(signed *order.Signed, receipt ledger.Receipt) {
 	d.ids.add(nameOf(signed))
 	d.disown(d.strangers(signed, receipt), nil)
+	d.noteHistory(signed, receipt)
 	if signed.Account == charter.Treasury {
 		d.followOffices()
 		d.official++
@@ -48,7 +49,10 @@ func (d *deep) checkOrder(signed *order.Signed, receipt ledger.Receipt) {
 	}
 	if receipt.Refusal == ledger.Accepted {
 		d.rule(&r, signed.Keys())
+	} else {
+		d.checkRefusal(&r)
 	}
+	d.reportExcess()
 	d.claimLines(&r)
 	balance := r.by.balance
 	if signed.Body.Kind() == order.KindEnrol {

@@ -90,23 +90,25 @@ type Code string
 
 // The kinds of finding.
 const (
-	Unbalanced     Code = "unbalanced"      // a region's own figures disagree
-	DecidedTwice   Code = "decided_twice"   // an export was credited twice, or credited and refused
-	NeverExported  Code = "never_exported"  // a credit matches no export
-	NeverRefused   Code = "never_refused"   // a refund matches no refusal
-	NeverImported  Code = "never_imported"  // an export was closed as delivered, and was not
-	Unsettled      Code = "unsettled"       // an outcome arrived and was not acted on
-	Halted         Code = "halted"          // a stream has forked
-	TwoStatements  Code = "two_statements"  // a region signed two under one number
-	CharterForked  Code = "charter_forked"  // the trustees signed two amendments of one number
-	UnbookedLoss   Code = "unbooked_loss"   // a restore lost or doubled value
-	ForgedOrder    Code = "forged_order"    // an order lacks its signer's signature
-	ForgedCargo    Code = "forged_cargo"    // an archived slice does not verify
-	UnorderedEntry Code = "unordered_entry" // money moved otherwise than an order said
-	UsedTwice      Code = "used_twice"      // an id, an issue number, an invitation or a correction was
-	ForbiddenOrder Code = "forbidden_order" // an order was carried out that had to be refused
-	ForgedAccount  Code = "forged_account"  // an account, or a key or state of one, that nobody signed for
-	NotAsStated    Code = "not_as_stated"   // the history is not that of the region's signed statement
+	Unbalanced        Code = "unbalanced"         // a region's own figures disagree
+	DecidedTwice      Code = "decided_twice"      // an export was credited twice, or credited and refused
+	NeverExported     Code = "never_exported"     // a credit matches no export
+	NeverRefused      Code = "never_refused"      // a refund matches no refusal
+	NeverImported     Code = "never_imported"     // an export was closed as delivered, and was not
+	Unsettled         Code = "unsettled"          // an outcome arrived and was not acted on
+	Halted            Code = "halted"             // a stream has forked
+	TwoStatements     Code = "two_statements"     // a region signed two under one number
+	CharterForked     Code = "charter_forked"     // the trustees signed two amendments of one number
+	UnbookedLoss      Code = "unbooked_loss"      // a restore lost or doubled value
+	ForgedOrder       Code = "forged_order"       // an order lacks its signer's signature
+	ForgedCargo       Code = "forged_cargo"       // an archived slice does not verify
+	UnorderedEntry    Code = "unordered_entry"    // money moved otherwise than an order said
+	UsedTwice         Code = "used_twice"         // an id, an issue number, an invitation or a correction was
+	ForbiddenOrder    Code = "forbidden_order"    // an order was carried out that had to be refused
+	UndeservedRefusal Code = "undeserved_refusal" // an order was refused for a reason that did not hold
+	BeyondCap         Code = "beyond_cap"         // more was credited from a region than its cap allowed
+	ForgedAccount     Code = "forged_account"     // an account, or a key or state of one, that nobody signed for
+	NotAsStated       Code = "not_as_stated"      // the history is not that of the region's signed statement
 )
 
 // maxFindings keeps a wrecked ledger's report readable.

@@ -5,11 +5,12 @@ import (
 
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/order"
 )
 
 // A backup is one node's word, and a statement is that of three. A history that is
 // cut short or made up would prove nothing about the region, so it must pass through
-// a point where its supply, its balances and its trade are those of the statement.
+// a point where its orders, its supply, its balances and its trade are those of the statement.
 
 // awaitStatements picks the statements that the history must reach. One from before
 // the region's latest restart may be of a history that the region has rightly lost.
@@ -33,6 +34,11 @@ func (d *deep) awaitStatements(signed []*certificate.Statement) {
 	d.passStatements()
 }
 
+func (d *deep) noteHistory(signed *order.Signed, receipt ledger.Receipt) {
+	d.history = certificate.NextHistory(d.history, receipt.Time, uint8(receipt.Refusal), signed.Bytes())
+	d.report.Unstated++
+}
+
 // passStatements is called wherever the history could have been at rest.
 func (d *deep) passStatements() {
 	d.awaited = slices.DeleteFunc(d.awaited, func(s *certificate.Statement) bool {
@@ -40,12 +46,13 @@ func (d *deep) passStatements() {
 			return false
 		}
 		d.report.Statement = max(d.report.Statement, s.Number)
+		d.report.Unstated = 0
 		return true
 	})
 }
 
 func (d *deep) standsAs(s *certificate.Statement) bool {
-	if s.Balances != d.report.Balances || s.Issued != d.issued || s.Loss != d.loss {
+	if s.History != d.history || s.Balances != d.report.Balances || s.Issued != d.issued || s.Loss != d.loss {
 		return false
 	}
 	for i := range s.Pairs {

@@ -10,6 +10,7 @@ import (
 type trade struct {
 	tallies    map[uint32]*tallies // by generation
 	nextExport uint64
+	cap        inflowCap
 
 	credited, returned certificate.Intervals // of their exports, and of ours
 	cancelled          certificate.Intervals // our exports that their payers asked to have back

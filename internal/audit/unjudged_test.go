@@ -3,14 +3,11 @@ package audit_test
 import (
 	"testing"
 
-	"kestrelsound.coop/islandline/internal/knownbug"
+	"kestrelsound.coop/islandline/internal/audit"
 	"kestrelsound.coop/islandline/order"
 )
 
 func TestABackupThatLeavesOutALocalPaymentIsFound(t *testing.T) {
-	if knownbug.StillFails(t, "the-deep-audit-passes-a-backup-with-payments-left-out", `books that give Ben 100 of his 130 pass`) {
-		return
-	}
 	d := beforeDisaster(t)
 	liar := d.Open(d.skerry.ID, d.skerry.Books.Clone())
 	d.ada.Pay(d.ben, 30)
@@ -24,9 +21,6 @@ func TestABackupThatLeavesOutALocalPaymentIsFound(t *testing.T) {
 }
 
 func TestARefusalThatWasNotDeservedIsFound(t *testing.T) {
-	if knownbug.StillFails(t, "the-deep-audit-passes-a-backup-with-payments-left-out", `a payment of 1 out of 100 was refused as insufficient_funds, and the books pass`) {
-		return
-	}
 	d := beforeDisaster(t)
 	refusal := d.ada.Pay(d.ben, 1000).Refusal
 	last := &d.skerry.Books.Events[len(d.skerry.Books.Events)-1]
@@ -38,9 +32,6 @@ func TestARefusalThatWasNotDeservedIsFound(t *testing.T) {
 }
 
 func TestACreditBeyondItsCapIsFound(t *testing.T) {
-	if knownbug.StillFails(t, "the-deep-audit-passes-a-backup-with-payments-left-out", `Holm took 100 under a cap of 50, and its books pass`) {
-		return
-	}
 	d := beforeDisaster(t)
 	d.holm.AsTrustees(order.SetCap{Source: d.skerry.ID, Cap: 500})
 	first := len(d.holm.Books.Events) - 1
@@ -58,5 +49,37 @@ func TestACreditBeyondItsCapIsFound(t *testing.T) {
 	}
 	if len(d.deep(d.holm)) == 0 {
 		t.Errorf("Holm took %d under a cap of 50, and its books pass", d.cai.Balance()-100)
+	}
+}
+
+func TestCapsThatWereKeptPass(t *testing.T) {
+	d := beforeDisaster(t)
+	d.cai.Pay(d.ben, 40) // It is pending when the cap is set, and makes room under it.
+	d.Now++
+	d.holm.AsTrustees(order.SetCap{Source: d.skerry.ID, Cap: 10})
+	d.ada.Pay(d.cai, 45)
+	d.ada.Pay(d.cai, 50)
+	d.Settle()
+	d.Now++
+	d.holm.AsTrustees(order.SetCap{Source: d.skerry.ID, Cap: 50}) // It admits the second.
+	if findings := d.deep(d.holm); len(findings) > 0 || d.cai.Balance() != 155 {
+		t.Errorf("Cai holds %d, and the audit finds %v", d.cai.Balance(), findings)
+	}
+}
+
+func TestTheDeepAuditCountsWhatItCouldNotJudge(t *testing.T) {
+	d := beforeDisaster(t)
+	d.skerry.Notices()
+	d.ada.Pay(d.ben, 1000)
+	d.ada.Order(order.Cancel{Destination: d.holm.ID, Index: 99})
+	report, _ := audit.Deep(t.Context(), d.Founding, d.skerry.Books)
+	if report.Unstated != 2 || report.Unjudged != 1 || len(report.Findings) > 0 {
+		t.Errorf("the audit says %+v", report)
+	}
+
+	d.skerry.StateHistory()
+	d.skerry.Notices()
+	if report, _ = audit.Deep(t.Context(), d.Founding, d.skerry.Books); report.Unstated != 0 {
+		t.Errorf("after a statement the audit says %+v", report)
 	}
 }

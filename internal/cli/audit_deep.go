@@ -111,6 +111,12 @@ func (s *session) describeDeep(p *page, deep audit.DeepReport) {
 	p.line("%s: %s, %s and %s checked again; %s is in %s. %s", s.regionName(deep.Region),
 		count(deep.Postings, "posting"), count(deep.Orders, "signed order"), count(deep.Slices, "slice"),
 		s.money(deep.Balances), count(deep.Accounts, "account"), verdict)
+	if deep.Unstated > 0 && !unvouched(deep) {
+		p.line("  NOT VOUCHED FOR: the %s after the newest statement. One node could have left others out among them.", count(deep.Unstated, "order"))
+	}
+	if deep.Unjudged > 0 {
+		p.line("  NOT JUDGED: refusals or caps that the history can neither bear out nor deny: %d.", deep.Unjudged)
+	}
 	for _, unclaimed := range deep.Unclaimed {
 		p.line("  UNCLAIMED: its treasury took in %s for %s, which a restore forgot. Its owner is owed that, unless the treasurer has paid it.",
 			s.money(unclaimed.Amount), s.charter.FormatAddress(charter.Address{Region: deep.Region, Account: unclaimed.Account}))

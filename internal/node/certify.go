@@ -55,17 +55,27 @@ func (n *Node) certify(ctx context.Context, streams []certificate.Stream) ([]cer
 }
 
 // Statement returns the region's signed statement as of now. It makes a new one
-// only if something has changed.
-func (n *Node) Statement(ctx context.Context) (statement []byte, err error) {
+// only if something has changed that other regions need to know.
+func (n *Node) Statement(ctx context.Context) ([]byte, error) {
+	return n.statement(ctx, (*ledger.Ledger).StatementDue, ProposeStatement())
+}
+
+// FullStatement is Statement for an auditor: it covers every order answered so far, local ones too.
+func (n *Node) FullStatement(ctx context.Context) ([]byte, error) {
+	isDue := func(l *ledger.Ledger) bool { return l.StatementDue() || l.HistoryUnstated() }
+	return n.statement(ctx, isDue, ProposeFullStatement())
+}
+
+func (n *Node) statement(ctx context.Context, isDue func(*ledger.Ledger) bool, proposal []byte) (statement []byte, err error) {
 	if err := n.CatchUp(ctx); err != nil {
 		return nil, err
 	}
 	var due bool
-	if err := n.Store.Read(func(l *ledger.Ledger) { due = l.StatementDue() }); err != nil {
+	if err := n.Store.Read(func(l *ledger.Ledger) { due = isDue(l) }); err != nil {
 		return nil, err
 	}
 	if due {
-		if _, err := n.runner.Propose(ctx, ProposeStatement(), consensus.Urgent); err != nil {
+		if _, err := n.runner.Propose(ctx, proposal, consensus.Urgent); err != nil {
 			return nil, busyOrUnknown(err)
 		}
 	}

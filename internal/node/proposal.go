@@ -60,6 +60,9 @@ func ProposeNotice(raw []byte) []byte { return append([]byte{kindNotice}, raw...
 // ProposeStatement returns a proposal that leaves a statement to be signed.
 func ProposeStatement() []byte { return []byte{kindStatement} }
 
+// ProposeFullStatement is ProposeStatement, even if there have been only local orders since the last.
+func ProposeFullStatement() []byte { return []byte{kindStatement, 1} }
+
 // ProposeRelease returns a proposal whose result is like that of one slice.
 func ProposeRelease() []byte { return []byte{kindRelease} }
 

@@ -1,8 +1,8 @@
 # The deep audit passes a backup with local payments left out
 
 - Kind: wrong answer
-- State: open
-- Test: `audit.TestABackupThatLeavesOutALocalPaymentIsFound`, `audit.TestARefusalThatWasNotDeservedIsFound`, `audit.TestACreditBeyondItsCapIsFound`
+- State: fixed
+- Test: `audit.TestABackupThatLeavesOutALocalPaymentIsFound`, `audit.TestARefusalThatWasNotDeservedIsFound`, `audit.TestACreditBeyondItsCapIsFound`, `audit.TestTheDeepAuditCountsWhatItCouldNotJudge`
 
 ## How it showed
 
@@ -15,11 +15,12 @@ the dates of officers' orders on the region's word.
 A statement gives only totals, which a local payment does not change. The audit checks what accepted orders did, and does not decide each order
 again. The history does not say when cargo or an amendment arrived.
 
-## What was tried
+## How it was fixed
 
-Nothing yet. Each statement could carry a digest of the history, which changes its format.
+A statement carries a running hash of every order answered, with its time and its refusal, and the backup must pass through that. So three nodes vouch for each
+answer up to the statement, dates and the spending of purses among them. `audit --deep` has one made first. The audit also decides the common refusals again, and counts
+credits against caps. Its report says how many orders came after the statement, and how many refusals it could not judge.
 
-## Known issue
+## What it cost
 
-The deep audit of one node's backup does not notice local payments that were left out whole, refusals that were not deserved, or a cap that was
-not kept. If a node is suspect, audit another node's backup too.
+One more hash for each order applied, and 32 bytes in a statement. The formats of the statement and the store rose.

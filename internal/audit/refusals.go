@@ -1,0 +1,77 @@
+package audit
+
+import (
+	"slices"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/order"
+)
+
+// checkRefusal holds the reason that an order was given to the history before it.
+func (d *deep) checkRefusal(r *ruling) {
+	deserved, known := d.deserves(r)
+	switch {
+	case !known:
+		d.report.Unjudged++
+	case !deserved:
+		d.find(UndeservedRefusal, "order %s of account %d (%s) was refused as %s, which was not so", r.ID, r.Account, r.Body.Kind(), r.receipt.Refusal.Code())
+	}
+}
+
+// deserves knows the reasons that stop a member's money. It does not know those that turn on when
+// cargo or an amendment came, which the history does not say, nor the rest of the officers'.
+func (d *deep) deserves(r *ruling) (deserved, known bool) {
+	switch r.receipt.Refusal {
+	case ledger.Expired:
+		return r.NotAfter != 0 && r.receipt.Time > r.NotAfter, true
+	case ledger.InsufficientFunds:
+		cost, spends := costOf(r.Body)
+		return cost > r.by.balance, spends
+	case ledger.AccountFrozen:
+		return r.by.frozen, r.by.frozen || r.by.purse == nil
+	case ledger.UnknownPayee:
+		payees := d.payees(r.Body)
+		unknown := slices.Contains(payees, nil)
+		return unknown, unknown || !slices.ContainsFunc(payees, func(a *account) bool { return a.purse != nil }) // Cargo opens a purse.
+	case ledger.PayeeClosed:
+		return slices.ContainsFunc(d.payees(r.Body), func(a *account) bool { return a != nil && a.closed }), true
+	case ledger.AlreadyIssued:
+		issue, issues := r.Body.(order.Issue)
+		return issues && (issue.Number == 0 || d.issues[issue.Number]), true
+	}
+	return false, false
+}
+
+// costOf returns what an order would take from its account, if the order itself says so.
+func costOf(body order.Body) (cost charter.Amount, spends bool) {
+	switch body := body.(type) {
+	case order.Pay:
+		return body.Amount, true
+	case order.Refund:
+		return body.Amount, true
+	case order.LoadPurse:
+		return body.Amount, true
+	case order.PayMany:
+		for _, share := range body.Shares {
+			cost += share.Amount
+		}
+		return cost, true
+	}
+	return 0, false
+}
+
+// payees returns the accounts here that an order would pay, with nil for one that has not been opened.
+func (d *deep) payees(body order.Body) (payees []*account) {
+	switch body := body.(type) {
+	case order.Pay:
+		if body.To.Region == d.report.Region {
+			payees = append(payees, d.account(body.To.Account))
+		}
+	case order.PayMany:
+		for _, share := range body.Shares {
+			payees = append(payees, d.account(share.To))
+		}
+	}
+	return payees
+}
