@@ -40,6 +40,14 @@ func LastOutages(all []Outage) Outages {
 	return Outages(b)
 }
 
+// Downtime returns how long the source had been off in all when it wrote the last record.
+func (o Outages) Downtime() uint64 {
+	if listed := o.list(); len(listed) > 0 {
+		return listed[len(listed)-1].Downtime
+	}
+	return 0
+}
+
 func (o Outages) list() []Outage {
 	if o == "" {
 		return nil

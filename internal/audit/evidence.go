@@ -19,6 +19,7 @@ type page struct {
 type proof struct {
 	void      bool            // the keys that signed it are
 	payeeHome charter.Address // zero unless its outcome says that the payee was a purse
+	downtime  uint64          // of the history that signed it
 }
 
 // proofOf looks for the proof of an entry, in the state that the page gives it.
@@ -46,20 +47,20 @@ func (p *page) readProofs(known *charter.Charter) {
 		if header.Checkpoint.Stream == signed {
 			_ = verifier.Slice(known, raw, &own) // A bad one is left empty.
 		}
-		void := own.Checkpoint().Epoch < known.Region(p.Peer).FirstEpoch
+		signer := proof{void: own.Checkpoint().Epoch < known.Region(p.Peer).FirstEpoch, downtime: own.Checkpoint().Outages.Downtime()}
 		switch {
 		case header.Checkpoint.Stream == signed:
 			for i := range own.Exports() {
-				p.proofs[entryAt(&own, i)] = proof{void: void}
+				p.proofs[entryAt(&own, i)] = signer
 			}
 		case len(own.Controls()) == 1 && certificate.Reopen(raw, &judged) == nil:
-			p.readOutcome(own.Controls()[0], &judged, void)
+			p.readOutcome(own.Controls()[0], &judged, signer)
 		}
 	}
 }
 
 // readOutcome needs no signature on the exports, since the outcome gives their root.
-func (p *page) readOutcome(record certificate.Control, judged *certificate.Slice, void bool) {
+func (p *page) readOutcome(record certificate.Control, judged *certificate.Slice, signer proof) {
 	outcome, is := record.(certificate.Outcome)
 	if !is || outcome.Judged != judged.Checkpoint().Head {
 		return
@@ -75,7 +76,8 @@ func (p *page) readOutcome(record certificate.Control, judged *certificate.Slice
 			entry.State = certificate.Returned
 		}
 		if decided {
-			p.proofs[entry] = proof{void, homes[entry.Payee]}
+			signer.payeeHome = homes[entry.Payee]
+			p.proofs[entry] = signer
 		}
 	}
 }

@@ -39,6 +39,22 @@ func (d *deep) reclaim(r *reconciliation, c order.ExportCorrection) {
 	d.forgotten[id] = ledger.ForgottenNumber{Purse: purse}
 }
 
+// passStranger has the treasury stand in where a number has been given out again. No line
+// tells of an outage, so when the account was opened is taken on its row's word.
+func (d *deep) passStranger(party charter.AccountID, c order.ExportCorrection) charter.AccountID {
+	a := d.account(party)
+	if a == nil || !ledger.MayNameStranger(c, party) || a.row.Downtime < c.OpenedBefore {
+		return party
+	}
+	change := -c.Due()
+	if c.Remedy == order.CreditPayee {
+		change = c.Due()
+	}
+	held := d.forgotten[party].Held + change
+	d.forgotten[party] = ledger.ForgottenNumber{Held: max(-charter.MaxAmount, min(held, charter.MaxAmount))}
+	return charter.Treasury
+}
+
 func (d *deep) listUnclaimed() {
 	for _, account := range slices.Sorted(maps.Keys(d.forgotten)) {
 		if held := d.forgotten[account].Held; held > 0 {

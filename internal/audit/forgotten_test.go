@@ -207,18 +207,59 @@ func TestAForgottenPursesPaymentPassesOverWhoeverHasItsNumberNow(t *testing.T) {
 	d.ends(60, 93, 100)
 }
 
+// startsAfter has Holm come up from some books that were last written so many minutes ago.
+func (d *disaster) startsAfter(minutes int64, books *ledgertest.Books) {
+	d.holm.Restart(books)
+	d.holm.NoteOutage(minutes * 60_000)
+	d.holm.Flush()
+}
+
 func TestARollbackGivesNoStrangerWhatWasPaidToAForgottenMember(t *testing.T) {
+	d := beforeDisaster(t)
+	d.startsAfter(1, d.holm.Books)
+	remembered := d.holm.Member("dee", 0)
+	snapshot := d.holm.Books.Clone()
+	d.startsAfter(2, d.holm.Books)
+	d.ben.Pay(d.holm.Member("eve", 0), 7)
+	d.ben.Pay(remembered, 3)
+	d.Settle()
+	d.startsAfter(5, snapshot)
+	stranger := d.holm.Member("stranger", 0)
+	d.rollBack(d.holm, d.holm.Books)
+	d.correct(d.holm)
+	if stranger.Balance() != 0 || remembered.Balance() != 3 {
+		t.Errorf("the stranger holds %d of Eve's, and Dee %d of her 3", stranger.Balance(), remembered.Balance())
+	}
+	report, _ := audit.Deep(t.Context(), d.Founding, d.holm.Books)
+	if want := []audit.Unclaimed{{Account: stranger.Account, Amount: 7}}; !slices.Equal(report.Unclaimed, want) || len(report.Findings) > 0 {
+		t.Errorf("the audit says %+v, want %+v listed", report, want)
+	}
+}
+
+func TestARollbackChargesNoStrangerForWhatAForgottenMemberSent(t *testing.T) {
+	d := beforeDisaster(t)
+	snapshot := d.holm.Books.Clone()
+	d.holm.Member("eve", 7).Pay(d.ben, 7)
+	d.Settle()
+	d.startsAfter(5, snapshot)
+	stranger := d.holm.Member("stranger", 10)
+	d.rollBack(d.holm, d.holm.Books)
+	d.correct(d.holm)
+	if found := d.deep(d.holm); stranger.Balance() != 10 || len(found) > 0 {
+		t.Errorf("the stranger holds %d of his 10, and the audit finds %v", stranger.Balance(), found)
+	}
+}
+
+func TestAPaymentToAForgottenMembersAddressReachesNoStranger(t *testing.T) {
 	if knownbug.StillFails(t, "rollback-gives-out-a-number-again", `the stranger holds 7`) {
 		return
 	}
 	d := beforeDisaster(t)
 	snapshot := d.holm.Books.Clone()
 	d.ben.Pay(d.holm.Member("eve", 0), 7)
-	d.Settle()
-	d.holm.Restart(snapshot)
+	d.startsAfter(5, snapshot)
 	stranger := d.holm.Member("stranger", 0)
-	d.rollBack(d.holm, d.holm.Books)
-	d.correct(d.holm)
+	d.Settle()
 	if stranger.Balance() != 0 {
 		t.Errorf("the stranger holds %d of Eve's", stranger.Balance())
 	}

@@ -22,9 +22,10 @@ type directory struct {
 type directoryEntry struct {
 	// whole is one more than the account's index in directory.whole. If it is zero, the
 	// other fields are all that there is to know.
-	whole uint32
-	id    charter.AccountID
-	keys  [1]AccountKey
+	whole    uint32
+	id       charter.AccountID
+	keys     [1]AccountKey
+	downtime uint64
 }
 
 // Names are those of the accounts that had been opened at some instant. A name never
@@ -62,7 +63,7 @@ func (d *directory) len() int { return len(d.entries) }
 func (d *directory) add(account Account) {
 	d.text.WriteString(account.Name)
 	d.names = Names{d.text.String(), append(d.names.ends, uint32(d.text.Len()))}
-	entry := directoryEntry{id: account.ID}
+	entry := directoryEntry{id: account.ID, downtime: account.Downtime}
 	if account.plain() {
 		entry.keys[0] = account.Keys[0]
 	} else {
@@ -81,7 +82,7 @@ func (d *directory) unpack(id charter.AccountID, room *Account) *Account {
 	if entry.whole != 0 {
 		return d.whole[entry.whole-1]
 	}
-	*room = Account{ID: entry.id, Name: d.names.Of(id), Keys: entry.keys[:]}
+	*room = Account{ID: entry.id, Name: d.names.Of(id), Keys: entry.keys[:], Downtime: entry.downtime}
 	return room
 }
 
