@@ -16,16 +16,22 @@ import (
 // sharesPerPeer leaves room for three such cures of every peer, less what is issued here.
 const sharesPerPeer = 4
 
+// The last quarter of a share is kept for small payments, since an honest peer's member may be
+// passing on forged money. Each takes at most this part of what is left, so the room for a day's wage
+// outlasts tens of millions of the largest. That is weeks of one account's budget, with its alarm raised.
+const smallPart = 1 << 24
+
 // fitsShare reports whether a peer's share has room for an export.
 //
 // A third region's purses may fill only half of it. Their money may be forged, and the
 // peer that they are visiting must not be shut out for carrying it.
 func (l *Ledger) fitsShare(from *peer, export *certificate.Export) bool {
-	parts := charter.Amount(sharesPerPeer * len(l.peers))
+	share := charter.MaxAmount / charter.Amount(sharesPerPeer*len(l.peers))
+	brought := l.broughtBy(from)
 	if home := export.Home.Region; home != 0 && home != l.summary.Region {
-		parts *= 2
+		return brought+export.Amount <= share/2
 	}
-	return l.broughtBy(from)+export.Amount <= charter.MaxAmount/parts
+	return brought+export.Amount <= share-share/4 || export.Amount <= (share-brought)/smallPart
 }
 
 // broughtBy returns how much of the holdings may have come from a peer. Trade that goes
