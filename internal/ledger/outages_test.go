@@ -93,3 +93,14 @@ func TestCargoBeyondTooManyOutagesWaitsForItsGap(t *testing.T) {
 	s.Settle()
 	s.has(s.cai, last+1)
 }
+
+// Early cargo is kept by relays, and the exports behind it wait.
+func TestAForgeryUnderRetiredKeysNeverAwaitsAGap(t *testing.T) {
+	const last = certificate.MostOutages + 1
+	f := rob(t)
+	certificates := f.certificatesBetweenOutages(last + 1)
+	f.takes(f.holm, certificates[last], nil)
+	f.rotate()
+	f.holm.Unload(f.skerry.Notices())
+	f.takes(f.holm, f.mintAt(1), ledger.ErrRetiredKeysDisagree)
+}

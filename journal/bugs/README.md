@@ -6,10 +6,10 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 | Kind | Fixed | Open | Of those, with no possible fix |
 |---|---|---|---|
-| Money or keys lost, doubled or taken | 25 | 10 | 1 |
-| Wrong answers | 61 | 5 | 0 |
+| Money or keys lost, doubled or taken | 26 | 10 | 1 |
+| Wrong answers | 63 | 4 | 0 |
 | Crashes, hangs, and what stays stuck | 53 | 3 | 0 |
-| Security | 36 | 9 | 0 |
+| Security | 38 | 8 | 0 |
 | Under load | 5 | 0 | 0 |
 | Checks that excused too much | 8 | 0 | 0 |
 
@@ -22,10 +22,10 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A restore brings back a key that was revoked since the backup](restore-revives-a-key-at-home.md)
 - [A long absent node gives up the only record of a forgotten history](long-absent-node-loses-the-other-history.md)
 - [Two old disks outvote the last entries of a node whose store has rotted](two-old-disks-outvote-a-rotten-nodes-last-entries.md)
+- [A rollback that shows no outage is credited across a gap](a-rollback-with-no-outage-is-credited-across-a-gap.md)
 - [A load that a forgotten purse had spent goes back to its payer](a-spent-load-goes-back-to-its-payer.md)
 - [A mark that was left behind proves an old disk, if its node went on by a vouch](a-stale-mark-outlives-a-vouch.md)
 - [A forged payment that is given back after the cure is taken again](forgery-refunded-after-the-cure-is-taken-again.md)
-- [Two histories of one stream are both credited across a gap](two-histories-are-credited-across-a-gap.md)
 - [What a thief did at a purse outlives the cure](what-a-thief-did-at-a-purse-outlives-the-cure.md)
 
 **Fixed**
@@ -52,6 +52,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Secrets were reported as made, and were not on the disk](secrets-reported-but-not-on-disk.md)
 - [Machines that had been suspended spent what the restored region had spent](suspended-machines-spent-after-a-restore.md)
 - [The scrub read the page cache, and found rot late](the-scrub-read-the-page-cache.md)
+- [Two histories of one stream are both credited across a gap](two-histories-are-credited-across-a-gap.md)
 - [Two old disks erased acknowledged payments](two-old-disks-erased-payments.md)
 - [Two old disks outvoted a sound log whose store had rotted](two-old-disks-outvoted-a-sound-log.md)
 - [The wallet destroyed the only key to a purse](wallet-destroyed-a-purses-only-key.md)
@@ -64,10 +65,10 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [The corrections can leave forged money in a purse](forged-money-is-left-in-a-purse.md)
 - [Two devices that press together pay one sale from home and from a purse](home-and-purse-pay-in-the-same-moment.md)
 - [A region that is rolled back with no fence gives out an account number again](rollback-gives-out-a-number-again.md)
-- [The deep audit passes a backup with local payments left out](the-deep-audit-passes-a-backup-with-payments-left-out.md)
 
 **Fixed**
 
+- [After a rollback, a correction paid or charged a stranger](a-correction-paid-a-stranger-after-a-rollback.md)
 - [A debt to the treasury after a restore was never collected](a-debt-to-the-treasury-is-never-collected.md)
 - [A forged payment that its payee had given back was taken from her again](a-forged-payment-that-was-given-back-was-taken-again.md)
 - [Under a full cap, honest payments were refused after two days](a-full-cap-refused-honest-trade.md)
@@ -120,6 +121,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A successor in an added region kept other books, and paid from an empty treasury](successor-in-added-region-kept-other-books.md)
 - [A tab said "Nothing was paid" of a sale that another had paid](tab-denied-a-paid-sale.md)
 - [A tab said "Nothing was paid" of a payment that its duplicate had made](tab-denied-its-duplicates-payment.md)
+- [The deep audit passes a backup with local payments left out](the-deep-audit-passes-a-backup-with-payments-left-out.md)
 - [The runbook said that a backup held no secret](the-runbook-said-a-backup-held-no-secret.md)
 - [The runbook undersized disks for trade between regions](the-runbook-undersized-disks-for-trade.md)
 - [A till took an earlier correction for its sale's](till-took-an-earlier-correction-for-its-sales.md)
@@ -198,11 +200,10 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Open**
 
-- [Retired keys can forge an export of their own time that has yet to arrive](retired-keys-forge-what-is-still-at-sea.md)
 - [A crowd of accounts fills a region's disks](a-crowd-of-accounts-fills-a-disk.md)
 - [A restore forgets the caps and issues made since its backup](a-restore-forgets-newer-caps.md)
 - [A stolen API key outlives the replacement of its node](a-stolen-api-key-outlives-its-node.md)
-- [An accomplice with forged money can get his region's exports refused](accomplice-fills-an-honest-regions-share.md)
+- [An accomplice with forged money can get his region's large exports refused](accomplice-fills-an-honest-regions-share.md)
 - [A false copy of the charter stays on a phone, and diverts payments](false-charter-stays-on-the-phone.md)
 - [One checkpoint key keeps its region's true cargo off a relay](one-key-keeps-true-cargo-off-a-relay.md)
 - [Whoever sends an order learns the payer's balance](sender-learns-the-payers-balance.md)
@@ -210,6 +211,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Fixed**
 
+- [Retired keys can forge an export of their own time that has yet to arrive](retired-keys-forge-what-is-still-at-sea.md)
 - [A captured region brings every other region's disks low in a week](a-captured-region-brings-disks-low.md)
 - [A chosen id made an old cap, recovery or thaw good again](a-chosen-id-revived-an-old-draft.md)
 - [A dismissed treasurer still read the treasury](a-dismissed-treasurer-still-read-the-treasury.md)
@@ -221,6 +223,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A revoked key writes to the log for nothing](a-revoked-key-writes-to-the-log-for-nothing.md)
 - [A thief reads a purse after the cure](a-thief-reads-a-purse-after-the-cure.md)
 - [A thief's standing allowance outlived the recovery](a-thiefs-allowance-outlived-the-recovery.md)
+- [With a few payments, an accomplice stopped all his region's exports](an-accomplice-stopped-his-regions-small-payments.md)
 - [An operator's key could hold an office](an-operators-key-could-hold-an-office.md)
 - [A doctored backup verified, and sent a member's loads to its keeper](doctored-backup-verified.md)
 - [False headers stayed in the wallet's cache](false-headers-stayed-in-the-cache.md)
