@@ -100,8 +100,8 @@ func (d *Drill) hearAlarms(ctx context.Context, node *localnet.Node) {
 	})
 }
 
-// awaitMending waits while a node keeps a damaged store. It must stop by itself, to
-// fetch another, once the region can spare it. If it never does, its alarm stands.
+// awaitMending waits while a node keeps a damaged store. It must patch that, or stop by itself
+// to fetch another. If it never does, its alarm stands.
 func (d *Drill) awaitMending(ctx context.Context, node *localnet.Node) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()

@@ -67,6 +67,8 @@ type Config struct {
 	Log   *slog.Logger
 
 	files *watchfs.FS // of a running node
+	// neverPatches lets tests reach what follows a patch that fails.
+	neverPatches bool
 }
 
 // What DataDir holds.

@@ -45,10 +45,8 @@ func (n *Node) ProposeAnything(ctx context.Context, proposal []byte) (any, error
 	return n.runner.Propose(ctx, proposal, consensus.Urgent)
 }
 
-func (n *Node) MendStore(ctx context.Context) { n.mendStore(ctx) }
-
-// HasScrubbedSince reports whether the node has found its store sound, or damaged. If not, it begins to look.
-func (n *Node) HasScrubbedSince(since time.Time) bool {
-	h := n.health(time.Since(since))
-	return h.Scrubbed || h.Damaged
+// WithoutPatches leaves a damaged node only the way of giving up its whole store.
+func (c Config) WithoutPatches() Config {
+	c.neverPatches = true
+	return c
 }

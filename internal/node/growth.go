@@ -120,6 +120,6 @@ func (n *Node) diskAlarms(disk Disk, raise func(code, format string, args ...any
 		raise("store_damaged", "%s has rotted, and is mended as soon as a node in reach has a sound copy of the bad part", rotten[0].Name)
 	}
 	if damage := n.Store.Damage(); damage != nil {
-		raise("store_damaged", "the store is kept until it is safe to fetch another: %v", damage.Err)
+		raise("store_damaged", "the store is mended as soon as the nodes in reach can read the bad part, and kept until it is safe to fetch another: %v", damage.Err)
 	}
 }

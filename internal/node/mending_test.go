@@ -3,15 +3,15 @@ package node_test
 import (
 	"context"
 	"crypto/sha256"
-	"slices"
+	"errors"
+	"io"
 	"testing"
-	"time"
 
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/certificate/certificatetest"
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/consensus"
-	"kestrelsound.coop/islandline/internal/knownbug"
+	"kestrelsound.coop/islandline/internal/node"
 	"kestrelsound.coop/islandline/internal/node/nodetest"
 )
 
@@ -46,13 +46,10 @@ func TestABadBlockIsMendedWheneverAnotherNodeHasItSound(t *testing.T) {
 		"there is no room left": {rotten: []charter.NodeID{1}, cramped: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			if knownbug.StillFails(t, "a-bad-block-waits-for-a-whole-sound-store", `no damaged node is being mended`) {
-				return
-			}
 			region := village(t)
 			rows := distantRows(t, region)
 			disks := pretendDisks(t, region)
-			disks.leave(floor, consensus.Low, 1, 2, 3, 4, 5) // So none gives up its store before all is ready.
+			disks.leave(floor/8, consensus.Exhausted, 1, 2, 3, 4, 5) // So none is mended before all is ready.
 			for _, id := range c.rotten {
 				books := region.Nodes[id].Store
 				for books.Damage() == nil { // The table may be one that a compaction has just replaced.
@@ -60,34 +57,23 @@ func TestABadBlockIsMendedWheneverAnotherNodeHasItSound(t *testing.T) {
 					_ = books.Scrub(t.Context(), 1<<30) // The store notes what it finds.
 				}
 			}
-			found := time.Now()
 			if c.down {
 				region.Stop(5)
 			}
-			if !c.cramped {
-				for id := range region.Nodes {
-					disks.free[id].Store(100 * floor)
+			for id := range region.Nodes {
+				disks.free[id].Store(100 * floor)
+				if c.cramped {
+					disks.free[id].Store(floor)
 				}
 			}
-			for _, n := range region.Nodes {
-				nodetest.Eventually(t, "a scrub", func(context.Context) bool { return n.HasScrubbedSince(found) })
-			}
-
-			for _, id := range slices.Repeat(c.rotten, 20) {
+			for _, id := range c.rotten {
 				n := region.Nodes[id]
-				if n.Leads() && len(c.rotten) == 1 {
-					moveLead(t, region, region.Nodes[2])
+				nodetest.Eventually(t, "a damaged node to be mended", func(context.Context) bool { return n.Store.Damage() == nil })
+				if err := errors.Join(n.Err(), n.Store.Scrub(t.Context(), 1<<30), node.WriteBackup(n.Store, io.Discard)); err != nil {
+					t.Errorf("node %d: %v", id, err)
 				}
-				n.MendStore(nodetest.Patience(t))
-				if n.Err() != nil {
-					awaitStop(t, region, n) // Its next start fetches a store.
-					return
-				}
-				if n.Store.Damage() == nil {
-					return
-				}
+				wantBalance(t, n, 1, 1150)
 			}
-			t.Error("no damaged node is being mended, though each block has a sound copy within reach")
 		})
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"sync/atomic"
 
@@ -52,6 +53,14 @@ func (d Disk) spareBytes() uint64 {
 		return 0
 	}
 	return max(d.Free, d.Floor+1) - d.Floor
+}
+
+// scratchBytes is what may be written for a moment, before the disk is exhausted.
+func (d Disk) scratchBytes() uint64 {
+	if d.Floor == 0 {
+		return math.MaxUint64
+	}
+	return d.Free - min(d.Free, d.Floor/4)
 }
 
 // measureDisk leaves Used out. A disk that cannot be measured has no floor.

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"sync/atomic"
@@ -14,9 +15,10 @@ import (
 // Scrubs look for rot. The Repairer mends what they find in a closed volume or an id file.
 //
 // A store with a bad block in the rest, its rows or its open volume, still works, and its node
-// still votes. So a node gives those up only when the region can spare it: all the others are
-// ready, and one's hot state has been read without fault since the damage was found. Its
-// closed volumes and id files then pass to the next store.
+// still votes. It patches that block from its peers as it runs. Should that fail, it gives up the
+// store, but only when the region can spare it: all the others are ready, and one's hot state
+// has been read without fault since the damage was found. Its closed volumes and id files
+// then pass to the next store.
 
 const (
 	// The first scrub keeps out of the way of a restart.
@@ -26,12 +28,17 @@ const (
 	scrubBytesPerSecond = 8 << 20
 	// hurriedBytesPerSecond is for a scrub that a damaged peer is waiting for. It is half of a slow disk.
 	hurriedBytesPerSecond = 48 << 20
+	// After patchFailures in a row, at least patchRest apart, the cause is no mere election or restart.
+	patchFailures = 3
+	patchRest     = 500 * time.Millisecond
 )
 
 type scrubs struct {
 	wanted chan struct{}
 	// sound is when the last scrub that found nothing began.
 	sound atomic.Pointer[time.Time]
+	// unpatched is the last damage that patches have failed to mend.
+	unpatched atomic.Pointer[store.Damage]
 }
 
 // A health is a node's word on its store.
@@ -90,11 +97,50 @@ func (n *Node) health(within time.Duration) health {
 	return h
 }
 
-// mendStore stops a node whose damaged store can be spared. Its next start sets
-// the store aside, and fetches another.
+// patch mends any damage where it lies, until the node stops. Each try reads the hot state
+// through, so it rests for longer than it works.
+func (n *Node) patch() {
+	failures := 0
+	for rest := patchRest; n.sleep(rest); {
+		damage := n.Store.Damage()
+		if damage == nil || !n.runner.Status().Ready {
+			rest = patchRest
+			continue
+		}
+		began := time.Now()
+		err := n.patchStore()
+		rest = patchRest + 4*time.Since(began)
+		if err == nil {
+			failures = 0
+			n.log.Warn("the store's damage has been mended")
+			continue
+		}
+		failures++
+		if failures == patchFailures {
+			n.scrubs.unpatched.Store(damage)
+			n.log.Warn("the store's damage cannot be mended yet", "error", err)
+		}
+	}
+}
+
+func (n *Node) patchStore() error {
+	if n.config.neverPatches {
+		return errors.ErrUnsupported
+	}
+	var peers []consensus.NodeID
+	for _, peer := range n.runner.Status().Peers {
+		if peer.Heard {
+			peers = append(peers, peer.ID)
+		}
+	}
+	return n.Store.Patch(n.life, liveRegion{n.runner, n}, peers, hurriedBytesPerSecond, n.config.measureDisk().scratchBytes())
+}
+
+// mendStore stops a node whose damaged store cannot be patched, and can be spared.
+// Its next start sets the store aside, and fetches another.
 func (n *Node) mendStore(ctx context.Context) {
 	damage := n.Store.Damage()
-	if damage == nil || !n.canSpareStore(ctx, damage.Found) {
+	if damage == nil || damage != n.scrubs.unpatched.Load() || !n.canSpareStore(ctx, damage.Found) {
 		return
 	}
 	n.runner.Fail(fmt.Errorf("%w, and a restart will now fetch it from another node (%v)", store.ErrCorrupt, damage.Err))

@@ -20,14 +20,14 @@ import (
 	"kestrelsound.coop/islandline/order"
 )
 
-// agedVillage has history that has left the nodes' logs and caches.
+// agedVillage has history that has left the nodes' logs and caches. Its nodes patch no damage.
 func agedVillage(t *testing.T) (region *nodetest.Region, oldRow []byte) {
 	region = village(t)
 	region.StopAll()
 	for id, config := range region.Configs {
 		config.LogBytes = 16 << 10
 		config.VolumeBytes = 1
-		region.Configs[id] = config
+		region.Configs[id] = config.WithoutPatches()
 	}
 	region.StartAll()
 	// A slice's hash is kept in a row that no restart reads.

@@ -19,6 +19,7 @@ import (
 //	offer   →  bytes head
 //	rows    head:32 from to held:32  →  (key value)* next length:4 same:1
 //	piece   file number  →  the piece, or nothing if the donor has no sound copy of it
+//	sound   from to  →  index all:1 (key value)*, from its present rows, for a patch
 //
 // An offer freezes the donor's rows for that peer, and later requests name them by the SHA-256
 // of their head. A part is the rows from one key on, as many as fit and none at or after "to".
@@ -28,6 +29,7 @@ const (
 	askOffer = iota + 1
 	askRows
 	askPiece
+	askSound
 )
 
 type hash = [sha256.Size]byte
@@ -59,6 +61,12 @@ func (s *Store) Lend(to []byte, peer uint64, request []byte, pace Pace) ([]byte,
 			return nil, err
 		}
 		return s.lendPiece(to, s.loans.of(peer), asked, pace)
+	case askSound:
+		asked := readSoundRequest(r)
+		if err := r.Close(); err != nil {
+			return nil, err
+		}
+		return s.lendSound(to, asked, pace)
 	default:
 		return nil, fmt.Errorf("%w: no request is of kind %d", wire.ErrMalformed, kind)
 	}

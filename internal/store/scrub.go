@@ -28,7 +28,7 @@ type Damage struct {
 	Found time.Time
 }
 
-// Damage returns the first that was found since the store was opened, or nil.
+// Damage returns the first that was found since the store was opened or patched, or nil.
 func (s *Store) Damage() *Damage { return s.disk.damage.Load() }
 
 // isDamage includes a sector that the device itself cannot read.

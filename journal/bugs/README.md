@@ -8,7 +8,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 26 | 10 | 1 |
 | Wrong answers | 63 | 4 | 0 |
-| Crashes, hangs, and what stays stuck | 53 | 3 | 0 |
+| Crashes, hangs, and what stays stuck | 54 | 3 | 0 |
 | Security | 38 | 8 | 0 |
 | Under load | 5 | 0 | 0 |
 | Checks that excused too much | 8 | 0 | 0 |
@@ -136,13 +136,14 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Open**
 
-- [A bad block is not mended until a whole sound store can replace it](a-bad-block-waits-for-a-whole-sound-store.md)
 - [A fork in which both branches added a region under one id cannot be mended](rival-regions-under-one-id-cannot-be-mended.md)
 - [Rot in all five logs stops a region, though each entry has sound copies](rot-in-all-five-logs-stops-the-region.md)
+- [Five stores that each need a bad block to start do not mend each other](stores-that-cannot-start-do-not-mend-each-other.md)
 
 **Fixed**
 
 - [A backlog never crossed a relay that was switched off between its windows](a-backlog-never-crossed-a-forgetful-relay.md)
+- [A bad block was not mended until a whole sound store could replace it](a-bad-block-waits-for-a-whole-sound-store.md)
 - [A disk that was briefly full refused every later snapshot](a-briefly-full-disk-refused-every-snapshot.md)
 - [A broken connection wasted a long copy](a-broken-connection-wasted-a-long-copy.md)
 - [A current disk was taken for an old one, and its region stayed stopped](a-current-disk-was-taken-for-an-old-one.md)

@@ -1,8 +1,8 @@
-# A bad block is not mended until a whole sound store can replace it
+# A bad block was not mended until a whole sound store could replace it
 
 - Kind: crash or hang
-- State: open
-- Test: `node.TestABadBlockIsMendedWheneverAnotherNodeHasItSound`
+- State: fixed
+- Test: `node.TestABadBlockIsMendedWheneverAnotherNodeHasItSound`, `store.TestRotAnywhereInTheTablesIsPatchedFromAPeer`, `store.TestTwoStoresWithRotInNeighbouringBlocksMendEachOther`, `store.TestAPatchKeepsWhatIsWrittenToAHoleMeanwhile`, `store.TestAPatchThatCannotBeProvedChangesNothing`, `store.TestAPowerCutAtAnyStepOfAPatchLeavesAWholeCommit`, `store.TestABadPageOfTheOpenVolumeIsPatchedOnlyWithItsOwnBytes`
 
 ## How it showed
 
@@ -10,12 +10,17 @@ With a bad block in all five stores, none was mended, though each block had soun
 
 ## What caused it
 
-The only repair of rows is to set the whole store aside and fetch another. That is rightly put off until the region can spare the node, and needs a donor with no damage at all.
+The only repair of rows was to set the whole store aside and fetch another. That is rightly put off until the region can spare the node, and needs a donor with no damage at all.
 
-## What was tried
+## How it was fixed
 
-Nothing. The likely fix is to fetch only the damaged range of keys from a peer, and check it against the digest.
+A running node now patches its store. It asks any peers, damaged or not, for just the keys that it cannot read, and notes its own writes to them until it has come
+as far as those peers had. The result must add up to its digest. Only then does it rewrite the keys of the bad table, and swap them in by one edit of
+the manifest. A bad page of the open volume is fetched and proved in the same way. The old way remains for when three patches in a row have failed.
 
-## Known issue
+A store that [needs the bad block to go on](stores-that-cannot-start-do-not-mend-each-other.md) is still replaced whole.
 
-Damage to a node's books is repaired only while the other four nodes are up, one of them is undamaged, and the disk has room for a second copy. If all five are damaged, no emptied node can be refilled either.
+## What it cost
+
+A patch reads the rows twice, at 48 MiB/s. The node applies nothing and answers no read while it rewrites a table's keys, which needs room for those alone.
+Peers have one more kind of request.

@@ -2,6 +2,7 @@ package volume
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 
@@ -27,6 +28,23 @@ func (s *Shelf) Save() error {
 		}
 	}
 	return s.failed
+}
+
+// Rewrite puts a sound copy of a saved page of the open volume in place of a bad one.
+func (s *Shelf) Rewrite(number uint64, page *Page) error {
+	s.saving.Lock()
+	defer s.saving.Unlock()
+	s.mu.Lock()
+	previous := Last(s.finished())
+	saved := s.saved
+	s.mu.Unlock()
+	if number < previous.End || number >= saved {
+		return fmt.Errorf("page %d is no longer in the open volume", number)
+	}
+	if s.failed != nil {
+		return s.failed
+	}
+	return s.write(previous.Number+1, int64(number-previous.End)*PageBytes, []*Page{page}, nil)
 }
 
 // saveVolume writes what there is of the oldest unfinished volume.

@@ -1,0 +1,24 @@
+# Five stores that each need a bad block to start do not mend each other
+
+- Kind: crash or hang
+- State: open
+- Test: `store.TestStoresThatEachNeedAnotherBadBlockToStartMendEachOther`
+
+## How it showed
+
+Each store has rot in another of the blocks that a restart reads. None opens, so none can lend, though each block has sound copies. An entry that
+needs a bad block stops a store in the same way. One store that still runs is enough for the region, once it has no damage.
+
+## What caused it
+
+A store that cannot read what it needs is set aside whole, and lends nothing from then on.
+
+## What was tried
+
+[The patch](a-bad-block-waits-for-a-whole-sound-store.md) mends such a block if a scrub or a read finds it first. It cannot mend a store that has stopped. Stores
+stop at different entries, and a patch makes a peer's rows its own by applying the entries between, which is just what a stopped store cannot do.
+
+## Known issue
+
+If the books of all five nodes are damaged at once in parts that they need in order to start, or to apply a payment, the region stops. Restoring last night's
+backup with `--with-log` loses nothing if the logs reach back to it.
