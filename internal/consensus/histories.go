@@ -61,12 +61,36 @@ func (h history) contradicts(other history) bool {
 
 func (b bookmark) history() history { return history{b.Point, b.runs} }
 
-var errOtherHistory = errors.New("the snapshot is of another history than this node has committed")
+// rulesOut reports whether the trail shows that this history never came to an index by way of a milestone.
+func (b bookmark) rulesOut(index uint64, last milestone) bool {
+	return 0 < index && index <= b.Index && b.trail.reaches(index) && b.trail.lastAt(index) != last
+}
+
+var (
+	errOtherHistory = errors.New("the snapshot is of another history than this node has committed")
+	errTooOld       = errors.New("this node's ledger is so old that nothing shows the others to have all that it holds: " +
+		"stop the node, move its data directory aside and keep it, and start the node empty")
+)
+
+// checkSequel returns an error if a later state is not known to hold all that this one does.
+func (b bookmark) checkSequel(later bookmark) error {
+	switch {
+	case b.Index == 0:
+		return nil
+	case b.history().contradicts(later.history()) || later.rulesOut(b.Index, b.trail.last()):
+		return errOtherHistory
+	case !later.trail.reaches(b.Index):
+		return errTooOld
+	}
+	return nil
+}
 
 // A schism is the last sign that a peer has another history.
 type schism struct {
 	boot, term uint64 // the peer's
 	heard      int64  // tick
+	// disowned is that boot, if this node's trail rules it out. It is behind, and must be told.
+	disowned uint64
 }
 
 // hearOtherHistory reports whether a message is from a node with another history. Not every
@@ -74,20 +98,25 @@ type schism struct {
 func (c *Core) hearOtherHistory(from NodeID, m *Message) bool {
 	last, known := c.schisms[from]
 	remembered := known && last.boot == m.boot && last.term == m.term
-	if !remembered && !c.isContradictedBy(m) {
+	ruledOut := c.applying.at.rulesOut(m.applied.Index, m.milestone)
+	if !remembered && !ruledOut && !c.isContradictedBy(m) {
 		return false
 	}
 	if !known || last.boot != m.boot {
 		c.logger.Error("another node has committed a different history: keep every disk as it is",
 			"peer", from, "committed", c.committed.Index, "term", c.committed.Term)
 	}
-	c.schisms[from] = schism{boot: m.boot, term: m.term, heard: c.now}
+	latest := schism{boot: m.boot, term: m.term, heard: c.now}
+	if ruledOut {
+		latest.disowned = m.boot
+	}
+	c.schisms[from] = latest
 	return true
 }
 
 func (c *Core) isContradictedBy(m *Message) bool {
 	own := history{c.committed, c.welcomes}
-	if own.contradicts(history{m.applied, m.runs}) {
+	if m.disowned == c.self.boot && m.disowned != 0 || own.contradicts(history{m.applied, m.runs}) {
 		return true
 	}
 	// A leader has all that was committed before its term, even if it has applied none of it.

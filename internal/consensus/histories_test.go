@@ -1,13 +1,15 @@
 package consensus
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	"kestrelsound.coop/islandline/internal/consensus/raftlog"
-	"kestrelsound.coop/islandline/internal/knownbug"
 )
 
 // twoHistories has an operator vouch for three old disks. The region goes on without some
@@ -133,9 +135,6 @@ func TestASnapshotOfAnotherHistoryIsNotInstalled(t *testing.T) {
 }
 
 func TestAnotherHistoryIsNoticedThoughEveryNodeOfItHasRestartedAndTrimmedItsLog(t *testing.T) {
-	if knownbug.StillFails(t, "long-absent-node-loses-the-other-history", `it replaced the only record of what was forgotten`) {
-		return
-	}
 	r, old, survivor := twoHistories(t, 40, 300, withShortLog)
 	for _, n := range old {
 		n.kill()
@@ -147,5 +146,59 @@ func TestAnotherHistoryIsNoticedThoughEveryNodeOfItHasRestartedAndTrimmedItsLog(
 	survivor.start()
 	if r.run(10_000); !survivor.has("forgotten 0") {
 		t.Fatal("it replaced the only record of what was forgotten")
+	}
+	if status := survivor.core.Status(); len(status.OtherHistories) != len(old) || status.Ready {
+		t.Errorf("it does not say what is wrong: %+v", status)
+	}
+	state := old[0].diary.snapshot()
+	if _, err := survivor.applier.Restore(state.Bookmark, survivor.diary.installer(state)); !errors.Is(err, errOtherHistory) {
+		t.Errorf("offered their snapshot, it says %v", err)
+	}
+}
+
+// followedBy returns the bookmark after some more entries of one term.
+func (b bookmark) followedBy(term uint64, entries ...string) bookmark {
+	for _, data := range entries {
+		b.Point = raftlog.Point{Index: b.Index + 1, Term: term}
+		b.trail = b.trail.after(&pb.Entry{Index: new(b.Index), Term: &term, Data: []byte(data)})
+	}
+	return b
+}
+
+func TestASnapshotMustContinueTheHistoryThatItReplaces(t *testing.T) {
+	shared := bookmark{}.followedBy(1, "", "a", "b")
+	own := shared.followedBy(2, "", "c", "d")
+	for name, story := range map[string]struct {
+		fork bookmark
+		want error
+	}{
+		"a sequel":                  {own, nil},
+		"a longer term":             {own.followedBy(2, "e"), nil},
+		"a term that ended sooner":  {shared.followedBy(2, "", "c"), errOtherHistory},
+		"a term that began later":   {shared.followedBy(1, "x").followedBy(2, "", "d"), errOtherHistory},
+		"a term that was led twice": {shared.followedBy(2, "", "x", "d"), errOtherHistory},
+	} {
+		later := story.fork.followedBy(3, "", "y", "z")
+		if err := own.checkSequel(later); !errors.Is(err, story.want) {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func TestALedgerOlderThanTheTrailIsKeptForAnOperator(t *testing.T) {
+	own := bookmark{}.followedBy(1, "", "a", "b")
+	later := own
+	for term := range uint64(255) {
+		later = later.followedBy(2+term, "", "c", "d")
+	}
+	if err := own.checkSequel(later); err != nil {
+		t.Errorf("255 terms later: %v", err)
+	}
+	later = later.followedBy(300, "", "e")
+	if err := own.checkSequel(later); !errors.Is(err, errTooOld) || len(later.trail.milestones) != maxMilestones {
+		t.Errorf("256 terms later there are %d milestones, and the verdict is %v", len(later.trail.milestones), err)
+	}
+	if err := (bookmark{}).checkSequel(later); err != nil {
+		t.Errorf("an empty node: %v", err)
 	}
 }

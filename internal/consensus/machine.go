@@ -71,9 +71,10 @@ type bookmark struct {
 	stamp   clock.Stamp // the newest up to that point
 	lineage Lineage
 	runs    []welcome // of each member, the latest
+	trail   trail
 }
 
-const bookmarkVersion = 3
+const bookmarkVersion = 4
 
 func (b bookmark) sets() [4]*[]uint64 {
 	return [...]*[]uint64{&b.members.Voters, &b.members.VotersOutgoing, &b.members.Learners, &b.members.LearnersNext}
@@ -90,6 +91,7 @@ func (b bookmark) encode() []byte {
 		}
 	}
 	data = appendRuns(data, b.runs)
+	data = b.trail.append(data)
 	return b.stamp.Append(data)
 }
 
@@ -110,6 +112,7 @@ func decodeBookmark(data []byte) (bookmark, error) {
 		}
 	}
 	b.runs = readRuns(r)
+	b.trail = readTrail(r)
 	b.stamp = clock.ReadStamp(r)
 	if err := r.Close(); err != nil {
 		return bookmark{}, fmt.Errorf("bookmark: %w", err)

@@ -55,6 +55,9 @@ func (c *Core) Need() Need {
 	if c.now <= reportTicks+2 && len(need.Donors) < ampleDonors {
 		need.Donors = nil // The leader is heard first, and the others have yet to report.
 	}
+	if c.stranded() && c.applying.at.Index < c.commit {
+		need.Donors = nil // A snapshot is checked against the Machine, which must first hold all that is committed here.
+	}
 	slices.SortStableFunc(need.Donors, func(a, b NodeID) int { return cmp.Compare(c.burden(a), c.burden(b)) })
 	return need
 }
@@ -116,8 +119,8 @@ func (a *Applier) Restore(bookmark []byte, install func() error) (Restored, erro
 	if err != nil || offered.Index <= a.at.Index {
 		return Restored{a.at}, err
 	}
-	if a.at.history().contradicts(offered.history()) {
-		return Restored{}, errOtherHistory
+	if err := a.at.checkSequel(offered); err != nil {
+		return Restored{}, err
 	}
 	if err := install(); err != nil {
 		return Restored{}, err
@@ -160,6 +163,7 @@ func (c *Core) adopt(at bookmark) {
 	c.setMembers(at.members)
 	c.resetWelcomes(at.runs)
 	c.noteCommitted(at.Point)
+	c.trail = at.trail
 	c.advance(at)
 }
 
@@ -173,8 +177,19 @@ func (r *Runner) Need() Need {
 // MayRejoin is as in Core.
 func (r *Runner) MayRejoin() { r.step((*Core).MayRejoin) }
 
-// CheckSnapshot is as in Disk.
-func (r *Runner) CheckSnapshot(bookmark []byte) error { return r.disk.CheckSnapshot(bookmark) }
+// CheckSnapshot is as in Disk. It also refuses what Restore would, to spare fetching it.
+func (r *Runner) CheckSnapshot(bookmark []byte) error {
+	if err := r.disk.CheckSnapshot(bookmark); err != nil {
+		return err
+	}
+	offered, err := decodeBookmark(bookmark)
+	if err != nil {
+		return err
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.core.applying.at.checkSequel(offered)
+}
 
 // Restore is as in Applier, and install runs between two calls of Machine.Apply.
 func (r *Runner) Restore(bookmark []byte, install func() error) error {

@@ -1,24 +1,25 @@
-# A long absent node gives up the only record of a forgotten history
+# A long absent node gave up the only record of a forgotten history
 
 - Kind: lost data
-- State: open
-- Test: `consensus.TestAnotherHistoryIsNoticedThoughEveryNodeOfItHasRestartedAndTrimmedItsLog`
+- State: fixed
+- Test: `consensus.TestAnotherHistoryIsNoticedThoughEveryNodeOfItHasRestartedAndTrimmedItsLog`, `consensus.TestASnapshotMustContinueTheHistoryThatItReplaces`, `consensus.TestALedgerOlderThanTheTrailIsKeptForAnOperator`
 
 ## How it showed
 
-By reading the cure for [two histories](nothing-noticed-two-histories.md). A region forgets some payments, as by a false `vouch`, while the one node that has them
-is off. The others go on past that node's last entry, trim their logs, and are each restarted. The node comes back, sees nothing amiss, and replaces its ledger by a copy of theirs.
+By reading the cure for [two histories](nothing-noticed-two-histories.md). A region forgot some payments, as by a false `vouch`, while the one node that had them
+was off. The others went on past that node's last entry, trimmed their logs, and were each restarted. The node came back, saw nothing amiss, and replaced its ledger by a copy of theirs.
 
 ## What caused it
 
-A second history shows by its terms or by its members' latest runs. Once all of those are later than the node's last entry, it looks like a sequel of the first.
+A second history showed by its terms or by its members' latest runs. Once all of those were later than the node's last entry, it looked like a sequel of the first.
 
-## What was tried
+## How it was fixed
 
-Comparing runs as well as terms closed the case in which some node has not restarted. The rest was not tried. It needs a record that outlasts the log, such as the
-first index of every term, which a donor would show before its snapshot is installed.
+Every ledger keeps a *trail*: for each term, the index of its first entry and of its first with data, under a running checksum. Every message names its sender's last such milestone.
+The node that is ahead looks it up, and tells the other if it was never there, so both raise `two_histories`. A snapshot is held to the same test before it is fetched, and again before it is installed.
+The trail keeps 256 terms. A ledger that is older than that is never replaced by a copy.
 
-## Known issue
+## What it cost
 
-If a region has forgotten payments, through a false word from an operator or old disks under three nodes, a node that still has them usually raises an alarm when it returns.
-If it was away for long, and the others have all restarted meanwhile, it may instead copy their ledger over its own: so after any `vouch` or `excuse`, copy an absent node's disk before starting it.
+The bookmark's format and the protocol between nodes changed. A message has up to 20 bytes more. The bookmark, which is saved with each batch, grows by about 12 bytes a term, to about 3 KiB.
+A node that has missed more than 256 elections and needs a copy waits for an operator to move its data aside.
