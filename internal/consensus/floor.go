@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"slices"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -14,10 +15,20 @@ import (
 // its Machine, as a follower that is behind. If rot takes the newest records, its mark gives the same.
 //
 // That last entry is its floor. Until it holds as much again it does not stand for election, and
-// its vote has its standing only for a log that reaches the floor. That is a vote which it could have
-// given with its log whole, so one sound node can mend all the others. To any other candidate it is
-// as a Lost node, since its last entries may never have been committed, and it cannot lead with them.
-// But it ignores one that lacks what it knows to be committed, since it may be the last holder.
+// it votes only for a log that reaches the floor. That is a vote which it could have given with its
+// log whole, so one sound node can mend all the others.
+//
+// No other log may reach the floor, and yet its last entries may have been acknowledged. So a
+// node that has long had no leader crosses the gap without one. It applies the committed entries
+// that it has before the gap, fetches a snapshot from any peer that has got further, and then has its whole log.
+
+// mending is a node's way across the gaps in its log.
+type mending struct {
+	wanted  uint64    // the least index of a snapshot that would help, or zero
+	fetched *bookmark // of one that the Machine has, and raft has not been shown
+	// replayTo ends the entries from before a gap. No others are taken until they are applied.
+	replayTo uint64
+}
 
 func (c *Core) belowFloor() bool { return c.storage.Floor() != raftlog.Point{} }
 
@@ -31,7 +42,55 @@ func endOfLog(request *pb.Message) raftlog.Point {
 	return raftlog.Point{Index: request.GetIndex(), Term: request.GetLogTerm()}
 }
 
-// ignoresCandidate reports whether some node stands without an entry that is committed here.
+func (c *Core) replaying() bool { return c.applying.at.Index < c.mending.replayTo }
+
+func (c *Core) tickMending() {
+	m := &c.mending
+	if m.fetched != nil && !c.mayCrossTo(*m.fetched) {
+		c.showSnapshot(*m.fetched)
+		m.fetched = nil
+	}
+	at := *cmp.Or(m.fetched, &c.applying.at)
+	if !c.mayCrossTo(at) || m.fetched == nil && c.now-c.detector.heard <= presentTicks {
+		m.wanted = 0
+		return
+	}
+	if c.writer.busy || c.writer.next.needed || len(c.applying.queue) > 0 {
+		return // Raft is started again, so none of its work may be under way.
+	}
+	m.wanted = c.storage.NextEntries(at.Index)
+	if m.fetched != nil || m.wanted == at.Index {
+		c.uncover(at)
+	}
+}
+
+func (c *Core) mayCrossTo(at bookmark) bool {
+	return c.leader == 0 && c.storage.LeadsToHidden(at.Point)
+}
+
+// uncover starts raft again, with as much of the log as follows from the Machine's state.
+func (c *Core) uncover(at bookmark) {
+	c.advance(at)
+	c.storage.Uncover(at.Point)
+	if err := c.startRaft(); err != nil {
+		c.storage.err = err
+		return
+	}
+	c.mending = mending{replayTo: c.commit}
+	c.logger.Info("more of the rotten log is of use", "applied", at.Index, "last", c.last)
+}
+
+// rottenPeer returns a node in touch that is below its floor, or 0.
+func (c *Core) rottenPeer() NodeID {
+	for _, p := range c.peers {
+		if p != c.self && p.belowFloor && c.heardWithin(p, presentTicks) {
+			return p.id
+		}
+	}
+	return 0
+}
+
+// ignoresCandidate reports whether some node stands with a log that does not reach the floor.
 func (c *Core) ignoresCandidate() bool {
-	return slices.ContainsFunc(c.peers, func(p *peer) bool { return p.shortOfCommit })
+	return slices.ContainsFunc(c.peers, func(p *peer) bool { return p.shortOfFloor })
 }

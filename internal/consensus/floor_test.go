@@ -13,6 +13,9 @@ import (
 	"kestrelsound.coop/islandline/internal/knownbug"
 )
 
+// endlessFetchMs keeps a node from mending itself by a snapshot.
+const endlessFetchMs = 1 << 30
+
 // rotEntry flips a bit of a line in the log of a node that is down.
 func (n *member) rotEntry(line string) {
 	n.t.Helper()
@@ -80,9 +83,6 @@ func TestOneSoundLogMendsAllTheOthers(t *testing.T) {
 }
 
 func TestFiveLogsThatRotInDifferentEntriesMendEachOther(t *testing.T) {
-	if knownbug.StillFails(t, "rot-in-all-five-logs-stops-the-region", `with all five up the region is stopped`) {
-		return
-	}
 	afterRotIn(t, 5).wantAllToRecover("payment 29")
 }
 
@@ -125,6 +125,7 @@ func TestANodeThatHasLostEntriesElectsNobodyWhoLacksThem(t *testing.T) {
 	a.kill()
 	r.heal()
 	rotten.loseMachine()
+	rotten.extraFetchMs = endlessFetchMs
 	for range 2 {
 		rotten.start()
 		if r.within(20_000, func() bool { return r.leader().core != nil && r.leader().core.leading != nil }) {
@@ -132,6 +133,7 @@ func TestANodeThatHasLostEntriesElectsNobodyWhoLacksThem(t *testing.T) {
 		}
 		rotten.kill()
 	}
+	rotten.extraFetchMs = 0
 	rotten.start()
 	c.kill()
 	a.start()
@@ -276,6 +278,7 @@ func outvotedWithRot(t *testing.T, laterLines int) (rotten *member, backup *diar
 	leader.swapDisk(old[leader])
 	a.swapDisk(old[a])
 	rotten.loseMachine()
+	rotten.extraFetchMs = endlessFetchMs
 	r.run(100)
 	r.heal()
 	for _, n := range r.nodes[1:] {
@@ -299,8 +302,109 @@ func TestTwoOldDisksDoNotOutvoteALogWhoseMachineIsLost(t *testing.T) {
 }
 
 func TestTwoOldDisksDoNotOutvoteTheLastEntryOfALogWhoseMachineIsLost(t *testing.T) {
-	if knownbug.StillFails(t, "two-old-disks-outvote-a-rotten-nodes-last-entries", `a leader was elected without the line`) {
-		return
+	rotten, _ := outvotedWithRot(t, 0)
+	rotten.kill()
+	rotten.extraFetchMs = 0
+	rotten.start()
+	rotten.wantAllToRecover("on three disks")
+}
+
+// aheadInABlackout cuts the power of a region with no marks, when one entry is in the leader's log alone.
+func aheadInABlackout(t *testing.T, options ...func(*region)) (r *region, ahead *member) {
+	r = newRegion(t, 1, options...)
+	ahead, _, _, _, _ = r.settle()
+	ahead.commitPayments(90)
+	r.isolate(ahead)
+	ahead.offer("on one disk", Urgent)
+	r.run(20)
+	r.cutAllPower()
+	r.heal()
+	return r, ahead
+}
+
+func TestABlackoutThatRotsTheLedgerOfTheLongestLogNeedsNobody(t *testing.T) {
+	r, ahead := aheadInABlackout(t, withShortLog)
+	ahead.loseMachine()
+	startEach(r.nodes[1:]...)
+	r.wantAllToRecover("payment 89")
+}
+
+func TestALongestLogThatCannotBeMendedAsksToBeExcused(t *testing.T) {
+	r, ahead := aheadInABlackout(t)
+	ahead.rotEntry("payment 89")
+	startEach(r.nodes[1:]...)
+	r.stalls(r.nodes[1:]...)
+	if status := ahead.core.Status(); !strings.Contains(status.Waiting, fmt.Sprint("excuse node ", ahead.id)) {
+		t.Errorf("it says %+v", status)
 	}
-	outvotedWithRot(t, 0)
+	for _, n := range r.nodes[1:] {
+		if n.core.Status().CanVouch {
+			t.Errorf("node %d asks for a vouch, where an excuse would do", n.id)
+		}
+	}
+	ahead.kill()
+	r.run(3000)
+	for _, n := range r.nodes[1:] {
+		n.step(func(c *Core) { r.check(c.Excuse(ahead.id)) })
+	}
+	r.await("a leader", func() bool { return r.leader().core != nil && ready(r.leader()) })
+	ahead.start()
+	r.wantAllToRecover("payment 89")
+}
+
+func TestOneSoundCopyOfEachEntryIsEnough(t *testing.T) {
+	for _, lines := range [][2]string{{"payment 10", "payment 11"}, {"payment 11", "payment 10"}} {
+		r := newRegion(t, 1, withMarkDir)
+		leader, a, b, c, d := r.settle()
+		leader.commitPayments(30)
+		r.run(500)
+		r.cutAllPower()
+		for _, n := range []*member{leader, a, b, c} {
+			n.rotEntry(lines[0])
+		}
+		d.rotEntry(lines[1])
+		startEach(r.nodes[1:]...)
+		r.wantAllToRecover("payment 29")
+	}
+}
+
+func TestAnEntryBeforeAGapIsNotAppliedIfTheMissingRecordReplacedIt(t *testing.T) {
+	r := newRegion(t, 1, withMarkDir)
+	deposed, a, _, _, _ := r.settle()
+	deposed.commitPayments(5)
+	r.isolate(deposed)
+	deposed.offer("never committed", Urgent)
+	a.commit("in its place")
+	r.heal()
+	deposed.commitPayments(5)
+	r.run(500)
+	deposed.cutPower()
+	deposed.rotEntry("in its place")
+	r.isolate(deposed)
+	deposed.start()
+	if r.run(5000); deposed.has("never committed") || !deposed.has("payment 03") {
+		t.Errorf("by itself it has applied %q", deposed.diary.lines())
+	}
+}
+
+func TestLogsWithSeveralGapsEachMendEachOtherThroughPowerCuts(t *testing.T) {
+	for seed := range uint64(8) {
+		r := newRegion(t, seed, withMarkDir)
+		leader, _, _, _, _ := r.settle()
+		leader.commitPayments(60)
+		r.run(500)
+		r.cutAllPower()
+		for i, n := range r.nodes[1:] {
+			n.rotEntry(fmt.Sprintf("payment %02d", 5+5*i))
+			n.rotEntry(fmt.Sprintf("payment %02d", 55-5*i))
+		}
+		startEach(r.nodes[1:]...)
+		for range seed {
+			r.run(r.about(1500))
+			n := r.nodes[1+r.rand.IntN(5)]
+			n.cutPower()
+			n.start()
+		}
+		r.wantAllToRecover("payment 59")
+	}
 }

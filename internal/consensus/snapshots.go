@@ -44,22 +44,31 @@ func (c *Core) stranded() bool { return c.commit < c.needed }
 // every payment passes through it, and a majority hides a follower that is busy.
 func (c *Core) Need() Need {
 	var need Need
-	if c.stranded() {
+	switch {
+	case c.mending.fetched != nil:
+	case c.mending.wanted != 0 && len(c.donors(c.mending.wanted)) > 0:
+		need.Index = c.mending.wanted
+	case c.stranded():
 		need.Index = c.needed
 	}
-	for _, p := range c.peers {
-		if p != c.self && c.heardWithin(p, presentTicks) && p.applied >= need.Index {
-			need.Donors = append(need.Donors, p.id)
-		}
-	}
+	need.Donors = c.donors(need.Index)
 	if c.now <= reportTicks+2 && len(need.Donors) < ampleDonors {
 		need.Donors = nil // The leader is heard first, and the others have yet to report.
 	}
-	if c.stranded() && c.applying.at.Index < c.commit {
+	if need.Index != 0 && c.applying.at.Index < c.commit {
 		need.Donors = nil // A snapshot is checked against the Machine, which must first hold all that is committed here.
 	}
 	slices.SortStableFunc(need.Donors, func(a, b NodeID) int { return cmp.Compare(c.burden(a), c.burden(b)) })
 	return need
+}
+
+func (c *Core) donors(index uint64) (ids []NodeID) {
+	for _, p := range c.peers {
+		if p != c.self && c.heardWithin(p, presentTicks) && p.applied >= index {
+			ids = append(ids, p.id)
+		}
+	}
+	return ids
 }
 
 func (c *Core) burden(id NodeID) int {
@@ -132,14 +141,23 @@ func (a *Applier) Restore(bookmark []byte, install func() error) (Restored, erro
 	return Restored{a.at}, nil
 }
 
-// Restored shows raft the snapshot as if the leader had sent it.
+// Restored tells the Core that the Machine has a snapshot.
+func (c *Core) Restored(restored Restored) {
+	c.drain()
+	if at := restored.at; at.Index > c.commit && c.mayCrossTo(at) {
+		c.mending.fetched = &at // Raft would discard the hidden entries: see floor.go.
+		return
+	}
+	c.showSnapshot(restored.at)
+}
+
+// showSnapshot shows raft a snapshot as if the leader had sent it.
 //
 // That leader may have been deposed, and may take the acknowledgement for one of entries
 // that it alone holds. It still cannot commit them: they were overwritten only if a
 // quorum without them moved on to a later term, and none of those will answer it.
-func (c *Core) Restored(restored Restored) {
-	c.drain()
-	at, commit := restored.at, c.commit
+func (c *Core) showSnapshot(at bookmark) {
+	commit := c.commit
 	if at.Index <= commit {
 		return
 	}

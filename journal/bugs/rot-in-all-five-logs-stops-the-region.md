@@ -1,8 +1,8 @@
-# Rot in all five logs stops a region, though each entry has sound copies
+# Rot in all five logs stopped a region, though each entry had sound copies
 
 - Kind: crash or hang
-- State: open
-- Test: `consensus.TestFiveLogsThatRotInDifferentEntriesMendEachOther`
+- State: fixed
+- Test: `consensus.TestFiveLogsThatRotInDifferentEntriesMendEachOther`, `consensus.TestOneSoundCopyOfEachEntryIsEnough`, `consensus.TestLogsWithSeveralGapsEachMendEachOtherThroughPowerCuts`, `consensus.TestAnEntryBeforeAGapIsNotAppliedIfTheMissingRecordReplacedIt`
 
 ## How it showed
 
@@ -10,12 +10,13 @@ After a power cut each of the five logs had a bad record, in another entry that 
 
 ## What caused it
 
-Only a leader hands out entries, and a node with a gap in its log may not lead.
+Only a leader handed out entries, a node with a gap in its log may not lead, and each gave up all that lay before its gap.
 
-## What was tried
+## How it was fixed
 
-[One sound log is now enough](three-rotten-logs-ended-a-region.md). Fetching single entries from a peer with no leader was not tried.
+A node that has had no leader for two seconds applies the entries before its gap, as far as its log shows them to be committed. That takes its ledger past the gaps of others, which
+[copy it with no leader](two-old-disks-outvote-a-rotten-nodes-last-entries.md) and so get past their own. The first whose log is whole again can be elected.
 
-## Known issue
+## What it cost
 
-If the recent log of every one of a region's five nodes is damaged at once, the region stops, and must be restored from a salvaged disk or a backup.
+Nothing. Some node's log must show that the entry in another's gap was committed, which it does from its next write on.

@@ -1,8 +1,8 @@
-# Two old disks outvote the last entries of a node whose store has rotted
+# Two old disks outvoted the last entries of a node whose store had rotted
 
 - Kind: lost data
-- State: open
-- Test: `consensus.TestTwoOldDisksDoNotOutvoteTheLastEntryOfALogWhoseMachineIsLost`
+- State: fixed
+- Test: `consensus.TestTwoOldDisksDoNotOutvoteTheLastEntryOfALogWhoseMachineIsLost`, `consensus.TestABlackoutThatRotsTheLedgerOfTheLongestLogNeedsNobody`, `consensus.TestALongestLogThatCannotBeMendedAsksToBeExcused`
 
 ## How it showed
 
@@ -10,12 +10,13 @@ Three nodes with no marks acknowledged a payment, and wrote nothing after it. Tw
 
 ## What caused it
 
-A log learns that an entry is committed only with its next write. The rotten node cannot tell its last entries from ones that never were, and cannot lead with them, so it lets the other four go on.
+A log learns that an entry is committed only with its next write. The rotten node could not tell its last entries from ones that never were, and could not lead with them, so it let the other four go on.
 
-## What was tried
+## How it was fixed
 
-[Entries that it knows to be committed](two-old-disks-outvoted-a-sound-log.md) are now safe. To refuse its vote for the rest would stop a region with no marks after one blackout and one rotten store. The cure is for it to fetch a store with no leader, and then stand with its whole log. That was not tried.
+It now ignores every candidate whose log is shorter than its own was. After two seconds with no leader it copies the ledger of any peer that reaches its log, has that log whole again, and stands like any other.
 
-## Known issue
+## What it cost
 
-In a region that keeps no marks, the last moment's payments can be lost if two nodes are put back on old disks just when a third finds its ledger corrupt.
+In a region with no marks, a blackout that rots the ledger of the node with the longest log stops payments until that node has its copy. If it is the last record but one of that log that rots,
+no peer may have applied enough. The region then waits, and the node's status asks an operator to stop it and excuse it. Three nodes with marks wait for neither.

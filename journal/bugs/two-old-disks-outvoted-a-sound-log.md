@@ -14,7 +14,7 @@ To a candidate short of its floor, a rotten node counted as a lost one, and that
 
 ## How it was fixed
 
-It ignores a candidate that lacks an entry which its log knows to be committed, and its status says so. `backup restore --with-log` then brings the region back. [Its very last entries](two-old-disks-outvote-a-rotten-nodes-last-entries.md) are not covered.
+It ignores a candidate that lacks an entry which its log knows to be committed, and its status says so. `backup restore --with-log` then brings the region back. [Its very last entries](two-old-disks-outvote-a-rotten-nodes-last-entries.md) have since been covered too.
 
 ## What it cost
 

@@ -9,11 +9,17 @@ func (p Point) Before(other Point) bool {
 	return p.Term < other.Term || p.Term == other.Term && p.Index < other.Index
 }
 
-// hiddenEntries describe what the disk holds while the log seems empty.
+// hiddenEntries are the end of the log, while it seems to end sooner.
 type hiddenEntries struct {
-	base, last, floor Point
-	// committed is the last that is known to be. If it is before base, its term is a lower bound.
-	committed Point
+	index  index
+	commit uint64
+	floor  Point
+}
+
+// holds reports whether an entry is among them, or is the one that they follow.
+func (h *hiddenEntries) holds(entry Point) bool {
+	within := h.index.base.Index <= entry.Index && entry.Index <= h.index.last().Index
+	return within && h.index.point(entry.Index) == entry
 }
 
 // Hide makes the log seem to be empty after a point, and raises the floor to where it ends.
@@ -22,11 +28,7 @@ func (l *Log) Hide(after Point) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	last := l.index.last()
-	committed := Point{Index: l.state.Commit, Term: after.Term}
-	if l.index.base.Index <= committed.Index && committed.Index <= last.Index {
-		committed = l.index.point(committed.Index)
-	}
-	l.hidden = &hiddenEntries{base: l.index.base, last: last, floor: l.floor, committed: committed}
+	l.hidden = &hiddenEntries{index: l.index, commit: l.state.Commit, floor: l.floor}
 	if l.floor.Before(last) {
 		l.floor = last
 	}
@@ -62,17 +64,6 @@ func (l *Log) RaiseFloor(to Point) {
 	l.floor = to
 }
 
-// LacksHiddenCommit reports whether a log that ends at a point must lack an entry which is hidden
-// here, and is known to be committed.
-func (l *Log) LacksHiddenCommit(end Point) bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.hidden == nil {
-		return false
-	}
-	return end.Index < l.hidden.committed.Index || end.Term < l.hidden.committed.Term
-}
-
 // keepsHidden reports whether a write leaves hidden entries as they are.
 func (l *Log) keepsHidden(w *Write) bool {
 	return l.hidden != nil && w.Reset == nil && len(w.Entries) == 0
@@ -80,8 +71,8 @@ func (l *Log) keepsHidden(w *Write) bool {
 
 // planBesideHidden records a new state, such as a vote, and the entries as the disk has them.
 func (l *Log) planBesideHidden(w *Write) record {
-	r := record{sequence: l.stamps[0].Sequence + 1, state: w.State, base: l.hidden.base, last: l.hidden.last}
+	r := record{sequence: l.stamps[0].Sequence + 1, state: w.State, base: l.hidden.index.base, last: l.hidden.index.last()}
 	r.floor = l.hidden.floor
-	r.state.Commit = max(r.state.Commit, l.hidden.committed.Index)
+	r.state.Commit = max(r.state.Commit, l.hidden.commit)
 	return r
 }

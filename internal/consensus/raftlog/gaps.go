@@ -1,0 +1,70 @@
+package raftlog
+
+// A log with gaps is of use again as soon as the caller's state has crossed them. It gets
+// some of the way by the stretches of committed entries that lie before each gap, and the rest
+// by a snapshot from a node whose gaps are elsewhere.
+
+// committedBeforeGap returns how far the entries yet read are committed, given the records on either side of a gap.
+// A missing record may have replaced any that was not committed by then. But that takes a
+// snapshot, which moves the base, or a leader of a later term than the entry's.
+func (l *Log) committedBeforeGap(last, next record) uint64 {
+	if next.base == last.base && next.state.Term == l.index.last().Term {
+		return next.state.Commit
+	}
+	return l.state.Commit
+}
+
+// keepStretch keeps the entries that opening has read since the last gap, as far as they are committed.
+func (l *Log) keepStretch(commit uint64) {
+	stretch := index{base: l.index.base, cacheLimit: l.index.cacheLimit}
+	if end := min(commit, l.index.last().Index); end > stretch.base.Index {
+		stretch.places = l.index.places[:end-stretch.base.Index]
+		l.stretches = append(l.stretches, stretch)
+	}
+}
+
+// LeadsToHidden reports whether there are hidden entries that may follow from a committed one.
+func (l *Log) LeadsToHidden(committed Point) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.hidden == nil {
+		return false
+	}
+	base := l.hidden.index.base
+	return committed.Index < base.Index && committed.Term <= base.Term || l.hidden.holds(committed)
+}
+
+// Uncover is for a point that LeadsToHidden, while no write is under way. If the hidden entries
+// adjoin it, the log is whole again. If not, the log seems to hold the committed entries that do, if any.
+// The caller must apply those before it writes others.
+func (l *Log) Uncover(after Point) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if hidden := l.hidden; hidden.holds(after) {
+		l.index = hidden.index
+		l.floor = hidden.floor
+		l.state.Commit = max(hidden.commit, after.Index)
+		l.hidden = nil
+		return
+	}
+	l.index.restart(after)
+	for _, stretch := range l.stretches {
+		if stretch.base.Index <= after.Index && after.Index < stretch.last().Index {
+			l.index.places = stretch.places[after.Index-stretch.base.Index:]
+		}
+	}
+	l.state.Commit = l.index.last().Index
+}
+
+// NextEntries returns the least index, from one on, at which Uncover would show more entries.
+func (l *Log) NextEntries(from uint64) uint64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	next := l.hidden.index.base.Index
+	for _, stretch := range l.stretches {
+		if from < stretch.last().Index {
+			next = min(next, stretch.base.Index)
+		}
+	}
+	return max(from, next)
+}
