@@ -42,6 +42,8 @@ type Excusal struct {
 // case the two have each other's addresses.
 type Vouching struct {
 	Node charter.NodeID `json:"node"`
+	// MarkErased is needed by a node that has started without the mark that it kept before.
+	MarkErased bool `json:"mark_erased,omitempty"`
 }
 
 // Statement returns the region's signed statement as of now. This call, and
@@ -92,7 +94,12 @@ func (c *Client) Vouch(ctx context.Context) error {
 // VouchFor is Vouch through a Client that reaches only that node. It serves for one that the
 // charter no longer lists, which votes until its successor has caught up.
 func (c *Client) VouchFor(ctx context.Context, node charter.NodeID) error {
-	_, err := c.fetch(ctx, postJSON("/v1/node/vouch", Vouching{node}))
+	return c.VouchWith(ctx, Vouching{Node: node})
+}
+
+// VouchWith is VouchFor with all that the operator has to say.
+func (c *Client) VouchWith(ctx context.Context, word Vouching) error {
+	_, err := c.fetch(ctx, postJSON("/v1/node/vouch", word))
 	return err
 }
 

@@ -89,10 +89,13 @@ func (s *Server) vouch(ctx context.Context, in *struct{ Body client.Vouching }) 
 		return done{}, refuse(client.CodeCannot, "this is node %d, and it was reached at the address of node %d", s.node.ID(), in.Body.Node).
 			hint("nothing was vouched for; check the nodes' addresses, and any router between")
 	}
+	if in.Body.MarkErased {
+		s.node.MarkErased()
+	}
 	if err := s.node.Vouch(); err != nil {
 		return done{}, refuse(client.CodeCannot, "%v", err)
 	}
-	s.log.Warn("an operator vouched for this node's disk", "key", bearer(ctx))
+	s.log.Warn("an operator vouched for this node's disk", "key", bearer(ctx), "mark_erased", in.Body.MarkErased)
 	return done{}, nil
 }
 

@@ -47,7 +47,10 @@ func (s *Server) publicStatus(c consensus.Status) client.Status {
 		status.Lineage = c.Lineage.String()
 	}
 	status.DiskFull = c.Room >= consensus.Full
-	if c.CanVouch {
+	if c.CanVouch && c.MarkLeft {
+		status.WaitingFor += fmt.Sprintf("; it has started without its mark, so start it with that, or else erase the mark and, "+
+			"if no spare has stood in for this node and its disk has not been restored or replaced, run `islandline vouch %d --mark-erased`", status.Node)
+	} else if c.CanVouch {
 		status.WaitingFor += fmt.Sprintf("; if no spare has stood in for this node, and its disk has not been restored or replaced, run `islandline vouch %d`", status.Node)
 	}
 	if c.CanExcuse != 0 {

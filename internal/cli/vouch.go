@@ -6,8 +6,9 @@ import (
 )
 
 type vouchCommand struct {
-	Node charter.NodeID `arg:"" help:"The node's number."`
-	Yes  bool           `short:"y" help:"Do not ask."`
+	Node       charter.NodeID `arg:"" help:"The node's number."`
+	MarkErased bool           `help:"Say too that the mark which the node has started without is erased, or its device destroyed."`
+	Yes        bool           `short:"y" help:"Do not ask."`
 }
 
 func (c vouchCommand) Run(s *session) error {
@@ -28,7 +29,7 @@ func (c vouchCommand) Run(s *session) error {
 		return err
 	}
 	defer alone.Close()
-	if err := alone.As(by.key.Secret).VouchFor(s.patience(), c.Node); err != nil {
+	if err := alone.As(by.key.Secret).VouchWith(s.patience(), client.Vouching{Node: c.Node, MarkErased: c.MarkErased}); err != nil {
 		return err
 	}
 	return s.report(fields{"vouched": c.Node}, "Node %d of %s now trusts its disk.", c.Node, by.region.Name)

@@ -223,6 +223,7 @@ func (c *Core) hasBeenWelcomed(p *peer) bool {
 // applyWelcome runs when this boot has applied a welcome of its own.
 func (c *Core) applyWelcome(index uint64) {
 	c.welcomed = true
+	c.markLeft = false
 	c.becomeClean(claim{run: c.self.claim.run, stint: c.self.claim.stint, welcomed: index}, "it has applied its welcome")
 }
 

@@ -1,6 +1,9 @@
 package consensus
 
 import (
+	"errors"
+	"reflect"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -100,24 +103,145 @@ func TestAnOldDiskIsNotCalledCleanUntilThatWouldOutlastACrash(t *testing.T) {
 	}
 }
 
-// With two nodes down, the run without a mark is welcomed by only two others, on a true vouch.
+// With two nodes down, the run without a mark would be welcomed by only two others.
 func TestADiskThatComesBackWithItsMarkLosesNoPaymentMadeOnAVouch(t *testing.T) {
-	if knownbug.StillFails(t, "a-stale-mark-outlives-a-vouch", `read 0 lines after 1 were applied|where another applied`) {
-		return
+	for name, story := range map[string]struct {
+		marks func(*region)
+		start func(n *member)
+	}{
+		"its device is missing": {withMarkDir, func(n *member) { n.startWithout(&n.disk.MarkDir) }},
+		"its device is not mounted": {withMarkDir, func(n *member) {
+			n.disk.MarkDir = "/empty"
+			n.start()
+			n.disk.MarkDir = "/second"
+		}},
+		"it is run from a shell": {withRunDir, func(n *member) { n.startWithout(&n.disk.RunDir) }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRegion(t, 1, story.marks)
+			leader, a, n, b, c := r.settle()
+			for _, stopped := range []*member{b, c, n} {
+				stopped.kill()
+			}
+			old := n.image()
+			for range 2 {
+				n.kill()
+				story.start(n)
+				r.run(5000)
+				if err := n.vouch(); !errors.Is(err, ErrMarkLeft) || !n.core.Status().MarkLeft {
+					t.Fatalf("a vouch is answered %v, while the mark is at large", err)
+				}
+			}
+			r.stalls(leader, a, n)
+
+			r.check(errors.Join(n.fs.RemoveAll("/second"), n.fs.RemoveAll("/run")))
+			n.step((*Core).MarkErased)
+			r.check(n.vouch())
+			n.commit("paid")
+
+			leader.kill()
+			a.kill()
+			n.swapDisk(old)
+			startEach(n, b, c)
+			r.stalls(n, b, c)
+		})
 	}
+}
+
+func TestAMarkThatThreeOthersKnowToBeStaleNeedNotBeErased(t *testing.T) {
 	r := newRegion(t, 1, withMarkDir)
-	leader, a, n, b, c := r.settle()
-	for _, stopped := range []*member{b, c, n} {
-		stopped.kill()
-	}
-	old := n.image()
+	_, _, n, _, _ := r.settle()
+	n.kill()
+	n.startWithout(&r.disk.MarkDir)
+	n.commit("welcomed")
+	r.run(100)
+	r.cutAllPower()
 	n.startWithout(&r.disk.MarkDir)
 	r.check(n.vouch())
-	n.commit("paid")
+}
 
-	leader.kill()
-	a.kill()
-	n.swapDisk(old)
+// This is the proof in journal/bugs/resumed-snapshot-among-nodes-that-heard-nothing.md.
+func TestAMachineThatIsPutBackLeavesTheSameBytesAsAPowerCutThatMustNeedNobody(t *testing.T) {
+	for _, putBack := range []bool{false, true} {
+		r := newRegion(t, 1, withMarkDir)
+		leader, a, n, b, c := r.settle()
+		three := []*member{n, b, c}
+		r.isolate(b, c)
+		afterPowerCut := bytesThatLast(three)
+		if putBack {
+			snapshot := machine{fs: n.fs.CrashClone(vfs.CrashCloneCfg{}), diary: n.diary.reopened()}
+			leader.commit("paid")
+			r.run(5000)
+			n.kill()
+			n.fs = snapshot.fs
+			n.diary = snapshot.diary
+		}
+		r.cutAllPower()
+		if !reflect.DeepEqual(afterPowerCut, bytesThatLast(three)) {
+			t.Error("the three could tell that it was no mere power cut")
+		}
+		if !putBack {
+			r.heal()
+			r.isolate(leader, a)
+			startEach(three...)
+			n.commit("with nobody's word")
+		}
+	}
+}
+
+// bytesThatLast returns all that a power cut would leave on some machines.
+func bytesThatLast(nodes []*member) (kept []any) {
+	for _, n := range nodes {
+		files := n.fs.CrashClone(vfs.CrashCloneCfg{})
+		for _, dir := range []string{n.disk.Dir, n.disk.HomeDir, n.disk.MarkDir} {
+			names, err := files.List(dir)
+			n.check(err)
+			for _, name := range slices.Sorted(slices.Values(names)) {
+				data, err := readFile(files, files.PathJoin(dir, name))
+				n.check(err)
+				kept = append(kept, name, data)
+			}
+		}
+		kept = append(kept, n.diary.reopened().state)
+	}
+	return kept
+}
+
+// setGeneration does what a hypervisor does as it starts a machine.
+func (n *member) setGeneration(id string) {
+	file, err := n.fs.Create(n.disk.GenerationFile, vfs.WriteCategoryUnspecified)
+	n.check(err)
+	_, err = file.Write([]byte(id))
+	n.check(errors.Join(err, file.Close()))
+}
+
+func TestAMarkProvesNothingInAnotherGenerationOfItsMachine(t *testing.T) {
+	r := newRegion(t, 1, withMarkDir)
+	r.settle()
+	r.disk.GenerationFile = "/generation"
+	for _, n := range r.nodes[1:] {
+		n.kill()
+		n.setGeneration("first")
+		n.start()
+		n.commit("with a generation")
+	}
+	leader, a, n, b, c := r.settle()
+	snapshot := machine{fs: n.fs.CrashClone(vfs.CrashCloneCfg{}), diary: n.diary.reopened()}
+	r.isolate(b, c)
+	leader.commit("paid")
+	r.cutAllPower()
+	r.heal()
+	n.fs = snapshot.fs
+	n.diary = snapshot.diary
+	n.setGeneration("second")
+	for _, other := range []*member{leader, a, b, c} {
+		other.setGeneration("first")
+	}
 	startEach(n, b, c)
 	r.stalls(n, b, c)
+
+	a.start()
+	if n.commit("later"); !n.has("paid") {
+		t.Error("an acknowledged line is gone")
+	}
 }

@@ -123,6 +123,7 @@ func (c *Core) startWrite() {
 	state := raftlog.State{
 		Term: c.term, Vote: c.vote, Commit: c.commit, Lost: c.self.standing == Lost,
 		Welcomed: c.self.claim.welcomed, Stint: c.stintToResume(), Lineage: uint64(c.pin.Lineage),
+		MarkPlace: c.config.Disk.markPlace(c.markLeft),
 	}
 	c.effects.Write = &Write{clean: c.self.claimed == Clean, run: c.runToResume(), log: raftlog.Write{
 		State: state,

@@ -30,6 +30,8 @@ type Config struct {
 	// MarkDir is where a second device is mounted. It takes RunDir's place, so that the
 	// mark outlasts the power. Every commit waits for it.
 	MarkDir string `json:"mark_dir,omitempty"`
+	// GenerationFile holds a virtual machine's generation id. A mark proves nothing once that has changed.
+	GenerationFile string `json:"generation_file,omitempty"`
 
 	// LinkBitsPerSecond caps the region's terminal, each way. Zero is no cap.
 	LinkBitsPerSecond int64 `json:"link_bits_per_second,omitempty"`
@@ -98,3 +100,10 @@ func (h *Home) markDir() string {
 
 // CourierDir holds cargo kept for other regions, all of which can be sent again.
 func (h *Home) CourierDir() string { return h.path("courier") }
+
+func (h *Home) generationFile() string {
+	if h.Config.GenerationFile == "" {
+		return ""
+	}
+	return h.path(h.Config.GenerationFile)
+}

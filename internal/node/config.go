@@ -39,6 +39,8 @@ type Config struct {
 	// DataDir current, as in consensus.DiskConfig. Each is optional, and must lie
 	// outside DataDir.
 	RunDir, MarkDir string
+	// GenerationFile is as in consensus.DiskConfig.
+	GenerationFile string
 	// MarkErr says why a place that the operator named for the mark is not used. It raises an alarm.
 	MarkErr error
 
@@ -169,12 +171,13 @@ func (c Config) logger() *slog.Logger {
 
 func (c Config) disk() consensus.DiskConfig {
 	return consensus.DiskConfig{
-		FS:      c.fs(),
-		Dir:     c.path(logDir),
-		Owner:   c.Owner(),
-		HomeDir: c.HomeDir,
-		RunDir:  c.RunDir,
-		MarkDir: c.MarkDir,
+		FS:             c.fs(),
+		Dir:            c.path(logDir),
+		Owner:          c.Owner(),
+		HomeDir:        c.HomeDir,
+		RunDir:         c.RunDir,
+		MarkDir:        c.MarkDir,
+		GenerationFile: c.GenerationFile,
 
 		KeepBytes:    c.LogBytes,
 		SegmentBytes: min(c.LogBytes/4, raftlog.DefaultSegmentBytes),

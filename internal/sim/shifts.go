@@ -29,7 +29,10 @@ func (r *region) changeShifts() {
 		m.start()
 		// Without a mark it cannot know that it is sound, so an operator says so.
 		if !m.soundMark {
-			m.later(0, func(b *boot) { m.must(b.core.Vouch(), "vouching for a sound disk") })
+			m.later(0, func(b *boot) {
+				b.core.MarkErased() // No mark comes back once it is calm.
+				m.must(b.core.Vouch(), "vouching for a sound disk")
+			})
 		}
 	}
 	r.await(r.issue(1))

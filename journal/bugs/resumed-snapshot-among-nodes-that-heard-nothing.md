@@ -19,12 +19,27 @@ sound marks, and must go on paying.
 - Peers now [remember the node's later writes](resumed-snapshot-was-believed.md). That exposes a copy from before the cut, unless both peers have restarted since.
 - The peers' account of elapsed time was worked through, and not built. They know how long the node was silent, and it was silent just as long if it was
   switched off. A limit on that time would stop three marked nodes after every longer power cut, and would still miss a shorter absence.
-- The virtual machine's generation id was not built. Linux does not let a program read it, and only signals a change to a machine that is resumed with
-  its memory. A machine that boots from copied disks is told nothing.
+- The virtual machine's generation id [is now bound into the mark](a-machine-booted-from-a-snapshot-was-believed.md), where a hypervisor shows one in a file. Linux's own driver shows none.
+  It only sends an event to a machine that is resumed with its memory, when the node is already running again. The kernel's `boot_id` changes at every power cut too, and the firmware's `product_uuid` at neither.
 
 When the nodes that have the payment return, they raise `two_histories` and keep their disks, if they had learnt that it was committed.
+
+## Why no fix is possible
+
+Take two histories that are the same until nodes B and C are cut off and node N's machine is copied. In the first, the power fails at that moment. In the second, N and the other two acknowledge
+a payment, the power fails, and N's devices are put back to the copy. In both, N, B and C start at the same later time, and the other two stay off.
+
+What three nodes do depends only on their devices, their clocks, and what they are told. N's devices are the same in both, since the copy is of all of them. B's and C's are the same, since nothing reached them.
+The clocks are the same. `consensus.TestAMachineThatIsPutBackLeavesTheSameBytesAsAPowerCutThatMustNeedNobody` compares every byte. No change to what is written or sent alters this: the copy
+includes whatever N wrote before it, and undoes whatever N wrote after.
+
+So the three act alike in both, and if they pay in the first they lose the payment in the second. There are only three ways out.
+
+- They never pay without a fourth node or an operator. A region that keeps no marks does just that, and does not have this bug unless a machine is resumed with its memory. With marks it would break the promise that a power cut needs nobody.
+- The payment waits for a fourth node. Then no region could pay with two nodes down.
+- Something that the copy leaves out tells N. That is a mark on a device that is not put back, or a generation id, and both are used where they exist. This bug is the case in which neither does.
 
 ## Known issue
 
 If a node's machine is put back to a snapshot together with its second device, and then reaches only two nodes that were cut off or have restarted since
-the snapshot, payments made meanwhile can be lost. Never resume a snapshot of a node.
+the snapshot, payments made meanwhile can be lost, unless the hypervisor tells the node. Never resume a snapshot of a node.

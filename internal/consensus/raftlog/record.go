@@ -27,6 +27,8 @@ type State struct {
 	Welcomed uint64
 	// Stint names the boots on this disk since then, and is zero if there has been none.
 	Stint uint64
+	// MarkPlace says where the node keeps its mark, in the caller's own terms.
+	MarkPlace uint64
 	// Owner and Lineage say whose log this is, and of which history.
 	Owner   string
 	Lineage uint64
@@ -102,9 +104,9 @@ func decodeRecord(contents []byte, offset int, from *segment) (r record, end int
 	return r, end, reader.Close() == nil
 }
 
-func (r *record) numbers() [14]*uint64 {
+func (r *record) numbers() [15]*uint64 {
 	return [...]*uint64{
-		&r.sequence, &r.state.Term, &r.state.Vote, &r.state.Commit, &r.state.Welcomed, &r.state.Stint, &r.state.Lineage,
+		&r.sequence, &r.state.Term, &r.state.Vote, &r.state.Commit, &r.state.Welcomed, &r.state.Stint, &r.state.MarkPlace, &r.state.Lineage,
 		&r.base.Index, &r.base.Term, &r.last.Index, &r.last.Term, &r.floor.Index, &r.floor.Term, &r.first,
 	}
 }
