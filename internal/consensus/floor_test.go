@@ -9,8 +9,6 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
-
-	"kestrelsound.coop/islandline/internal/knownbug"
 )
 
 // endlessFetchMs keeps a node from mending itself by a snapshot.
