@@ -6,9 +6,9 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 | Kind | Fixed | Open | Of those, with no possible fix |
 |---|---|---|---|
-| Money or keys lost, doubled or taken | 26 | 10 | 1 |
+| Money or keys lost, doubled or taken | 30 | 7 | 2 |
 | Wrong answers | 63 | 4 | 0 |
-| Crashes, hangs, and what stays stuck | 54 | 3 | 0 |
+| Crashes, hangs, and what stays stuck | 55 | 2 | 0 |
 | Security | 38 | 8 | 0 |
 | Under load | 5 | 0 | 0 |
 | Checks that excused too much | 8 | 0 | 0 |
@@ -20,20 +20,21 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Machines given up for lost still spend, if they cannot know that they were long off](lost-machines-that-cannot-know-still-spend.md)
 - [A machine put back with its mark loses payments, if its peers heard nothing since](resumed-snapshot-among-nodes-that-heard-nothing.md)
 - [A restore brings back a key that was revoked since the backup](restore-revives-a-key-at-home.md)
-- [A long absent node gives up the only record of a forgotten history](long-absent-node-loses-the-other-history.md)
-- [Two old disks outvote the last entries of a node whose store has rotted](two-old-disks-outvote-a-rotten-nodes-last-entries.md)
 - [A rollback that shows no outage is credited across a gap](a-rollback-with-no-outage-is-credited-across-a-gap.md)
 - [A load that a forgotten purse had spent goes back to its payer](a-spent-load-goes-back-to-its-payer.md)
-- [A mark that was left behind proves an old disk, if its node went on by a vouch](a-stale-mark-outlives-a-vouch.md)
 - [A forged payment that is given back after the cure is taken again](forgery-refunded-after-the-cure-is-taken-again.md)
 - [What a thief did at a purse outlives the cure](what-a-thief-did-at-a-purse-outlives-the-cure.md)
 
 **Fixed**
 
+- [A long absent node gave up the only record of a forgotten history](long-absent-node-loses-the-other-history.md)
+- [Two old disks outvoted the last entries of a node whose store had rotted](two-old-disks-outvote-a-rotten-nodes-last-entries.md)
 - [The purse of a forgotten account cannot be recalled or recovered](a-forgotten-accounts-purse-cannot-be-recovered.md)
 - [A kill and then a pulled stick lost both versions of a file](a-kill-and-then-a-pull-loses-both-versions.md)
 - [A late stamp hid a long outage, and lost machines spent](a-late-stamp-hid-a-long-outage.md)
+- [A machine that booted from a snapshot was believed, though its hypervisor said so](a-machine-booted-from-a-snapshot-was-believed.md)
 - [A disk that was rolled back to the middle of a refill rejoined without counting copies of history](a-rolled-back-refill-skipped-the-count-of-copies.md)
+- [A mark that was left behind proved an old disk, after its node went on by a vouch](a-stale-mark-outlives-a-vouch.md)
 - [An old excuse let two old disks erase a payment](an-excuse-outlived-its-occasion.md)
 - [A cure for stolen keys freezes the purse of a forgotten account](cure-freezes-a-forgotten-accounts-purse.md)
 - [A mistaken vouch overruled the logs, and erased a payment](false-vouch-overruled-the-logs.md)
@@ -137,7 +138,6 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 **Open**
 
 - [A fork in which both branches added a region under one id cannot be mended](rival-regions-under-one-id-cannot-be-mended.md)
-- [Rot in all five logs stops a region, though each entry has sound copies](rot-in-all-five-logs-stops-the-region.md)
 - [Five stores that each need a bad block to start do not mend each other](stores-that-cannot-start-do-not-mend-each-other.md)
 
 **Fixed**
@@ -185,6 +185,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Cargo in a chain of relays never arrived once its destination had replaced all five nodes](relays-kept-cargo-that-nobody-could-open.md)
 - [A region could not be restored without four of its five homes](restore-needed-four-old-homes.md)
 - [A retry waited for ever behind a suspended command](retry-waited-for-a-suspended-command.md)
+- [Rot in all five logs stopped a region, though each entry had sound copies](rot-in-all-five-logs-stops-the-region.md)
 - [Rot in the newest record of three logs stopped a region](rot-in-three-newest-records-stops-the-region.md)
 - [The log was trimmed past a copy in progress](the-log-was-trimmed-past-a-copy.md)
 - [The scrub began again at each start](the-scrub-began-again-at-each-start.md)
