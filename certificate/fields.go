@@ -83,8 +83,10 @@ func appendKeys(b []byte, keys []charter.Key) []byte {
 	return b
 }
 
-func readKeys(r *wire.Reader) (keys []charter.Key) {
-	for range r.Count(MaxKeys) {
+func readKeys(r *wire.Reader) []charter.Key { return readKeysUpTo(r, MaxKeys) }
+
+func readKeysUpTo(r *wire.Reader, most int) (keys []charter.Key) {
+	for range r.Count(most) {
 		keys = append(keys, charter.Key(readHash(r)))
 	}
 	return keys

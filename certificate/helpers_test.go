@@ -56,6 +56,7 @@ var everyControl = []certificate.Control{
 	certificate.VisitorChange{Home: 7, Keys: []charter.Key{{3}}, Frozen: true},
 	certificate.SendHome{Home: 7, Before: 4},
 	certificate.AllRestated{},
+	certificate.KeyHistory{Home: 7, Keys: []charter.Key{{3}, {4}}},
 	certificate.Outcome{
 		Judged: certificate.Head{Size: 101, Root: certificate.Hash{7}},
 		Runs:   []certificate.Run{{First: 100, Count: 1}},

@@ -44,6 +44,7 @@ func (c *Confirmations) AddFile(known *charter.Charter, file io.ReaderAt) error 
 			return err
 		}
 		read.Entries = nil
+		read.Thefts = nil
 		pages = append(pages, filedPage{*read.Confirmation, file, offset})
 		offset = next
 	}
@@ -126,6 +127,7 @@ type cursor struct {
 	entries []certificate.Entry // the rest of that page's
 	end     uint64              // of the pages read
 	missing []Missing
+	thefts  thefts // on those pages
 }
 
 // peek returns the next entry, or nil after the last or a failure.
@@ -154,6 +156,7 @@ func (c *cursor) turnPage() {
 	}
 	c.page = read
 	c.entries = slices.DeleteFunc(read.Entries, func(entry certificate.Entry) bool { return entry.Index < c.end })
+	c.thefts.add(read.Confirmation, c.end)
 	c.end = read.Covers.End
 }
 

@@ -30,6 +30,8 @@ func (p *page) proofOf(known *charter.Charter, entry certificate.Entry) (proof, 
 	entry.PayeeHome = charter.Address{}
 	entry.Purse = 0
 	entry.SpentSince = 0
+	entry.Refunded = 0
+	entry.ByThief = 0
 	found, proved := p.proofs[entry]
 	return found, proved
 }

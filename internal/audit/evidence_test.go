@@ -9,7 +9,6 @@ import (
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/audit"
-	"kestrelsound.coop/islandline/internal/knownbug"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
 	"kestrelsound.coop/islandline/order"
@@ -179,9 +178,6 @@ func TestAMemberIsNotChargedForAForgedPaymentThatSheGaveBack(t *testing.T) {
 }
 
 func TestAMemberIsNotChargedForAForgedPaymentThatSheGaveBackAfterTheCure(t *testing.T) {
-	if knownbug.StillFails(t, "forgery-refunded-after-the-cure-is-taken-again", `have \[100 180 20\]`) {
-		return
-	}
 	d := beforeDisaster(t)
 	d.forgedPayment(d.ben.Account)
 	d.announce(d.Cure(1))
@@ -200,15 +196,16 @@ func (d *disaster) forgedLoads(count int) ledgertest.Member {
 }
 
 func TestNoForgedMoneyIsLeftInAPurse(t *testing.T) {
-	if knownbug.StillFails(t, "forged-money-is-left-in-a-purse", `(?s)came back, the purse keeps 500.*drafted again, the purse keeps 500`) {
-		return
-	}
 	d := beforeDisaster(t)
 	purse := d.forgedLoads(1)
 	purse.Pay(d.ben, 500) // The cure strands it.
 	d.announce(d.Cure(1))
+	if len(d.plan(d.holm).Provisional) == 0 {
+		t.Error("the trustees are not told to look again")
+	}
 	d.correct(d.holm)
-	if purse.Balance() != 0 {
+	d.correct(d.holm)
+	if purse.Balance() != 0 || len(d.plan(d.holm).Provisional) > 0 {
 		t.Errorf("once its payment came back, the purse keeps %d", purse.Balance())
 	}
 

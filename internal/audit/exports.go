@@ -91,6 +91,7 @@ func (d *deep) checkReturn(p *ledger.Posting) {
 	}
 	if e.Record.Purpose == certificate.Refund {
 		d.refunded[payment{p.Account, to, e.Record.Ref}] -= p.Amount
+		d.expectRetaking(p, e.Record.Ref)
 	}
 	recalled := e.Record.Purpose == certificate.Homecoming && e.Order == order.ID{}
 	if a := d.account(p.Account); recalled && a != nil && a.purse != nil && generationOf(e.Outcome) != generationOf(p.Index) {

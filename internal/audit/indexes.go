@@ -21,6 +21,8 @@ func (d *deep) checkIndexes() {
 	demand(maps.Equal(held.Forgotten, d.forgotten), "forgotten numbers")
 	demand(maps.Equal(held.Debts, d.debts()), "debts to the treasury")
 	demand(maps.Equal(held.Corrected, d.corrected), "corrected exports")
+	demand(maps.Equal(held.Forgeries, d.forgeries) && maps.Equal(held.Amends, d.amends), "what was booked for thefts")
+	demand(d.keyHistoriesStand(held.KeyHistories), "the keys that purses' homes have known")
 	demand(!slices.ContainsFunc(held.Standings, d.exceedsItsTerms), "standing allowances")
 	demand(maps.EqualFunc(held.Invitations, d.invitations, func(withdrawn bool, i *invitation) bool { return withdrawn == i.withdrawn }), "invitations")
 	demand(d.refundsStand(), "refunds")

@@ -36,7 +36,9 @@ func (d *deep) disown(lines int, next *word) {
 		case ledger.Returned:
 			d.checkReturn(p)
 		case ledger.Corrected:
-			d.checkRepayment(p)
+			if !d.isRetaking(p) {
+				d.checkRepayment(p)
+			}
 		case ledger.Exported:
 			d.checkUnorderedExport(p)
 		case ledger.KeyAdded, ledger.KeyRevoked, ledger.Frozen, ledger.Thawed:

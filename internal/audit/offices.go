@@ -25,7 +25,11 @@ func (d *deep) administer(r *ruling, signers []charter.Key) {
 	case order.RevokeKey:
 		d.forbid(r, !r.by.holds(body.Key), "the account had no such key")
 		r.by.passBriefings()
-		d.revoke(r.by, body.Key)
+		if d.mayBeDisowned(r.by, signers) {
+			r.by.drop(body.Key)
+		} else {
+			d.revoke(r.by, body.Key)
+		}
 		d.note(r, r.Account, ledger.KeyRevoked, body.Key.String())
 	case order.Open:
 		r.number = r.receipt.Number

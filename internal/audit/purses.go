@@ -18,6 +18,8 @@ type purse struct {
 	heard   word     // the highest in rank that it must have followed
 	unheard []*word  // its visitor changes, in the order of the archive
 	recalls []recall // in the archive, after the last that has sent it home
+	// histories are home's lists of the account's keys, in the whole archive.
+	histories []ledger.KeyHistory
 	// stranded is what a recall had sent home, and has just come back. It may be sent again.
 	stranded charter.Amount
 	// heldBack is all that has come back so while it was frozen here, for the thaw to send.
@@ -82,6 +84,10 @@ func (d *deep) notePurses(s *certificate.Slice, archived uint64) {
 		case certificate.AllRestated:
 			if end, said := t.restated[generationOf(index)]; !said || index < end {
 				t.restated[generationOf(index)] = index
+			}
+		case certificate.KeyHistory:
+			if a := d.purses[charter.Address{Region: source, Account: record.Home}]; a != nil {
+				a.purse.histories = append(a.purse.histories, ledger.KeyHistory{Index: index, Keys: record.Keys})
 			}
 		case certificate.Standing:
 			mentioned(record.Account)

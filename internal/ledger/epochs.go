@@ -106,6 +106,9 @@ func (l *Ledger) followKeys(was *charter.Region, fenced bool) {
 		// a fence no new one would replace it, and the nodes would be asked for ever.
 		l.books.Delete(unsignedTable, key(0))
 	}
+	if from := l.peer(is.ID); from != nil && is.Generation > was.Generation && (fenced || is.Epoch == was.Epoch) {
+		from.vouching.forgotBelow = from.floor()
+	}
 	if is.FirstEpoch == was.FirstEpoch {
 		return
 	}

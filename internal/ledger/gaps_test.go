@@ -38,9 +38,6 @@ func (f thief) entersAdasPurse() ledgertest.Member {
 }
 
 func TestTheCureGivesBackAKeyThatAThiefRevokedAtAPurse(t *testing.T) {
-	if knownbug.StillFails(t, "what-a-thief-did-at-a-purse-outlives-the-cure", `Ada is locked out of her purse`) {
-		return
-	}
 	f := rob(t)
 	purse := f.entersAdasPurse()
 	f.accepted(purse.Order(order.RevokeKey{Key: f.ada.Secret.Key()}))
@@ -52,9 +49,6 @@ func TestTheCureGivesBackAKeyThatAThiefRevokedAtAPurse(t *testing.T) {
 }
 
 func TestCorrectionsGiveBackWhatAThiefSpentOfAPurse(t *testing.T) {
-	if knownbug.StillFails(t, "what-a-thief-did-at-a-purse-outlives-the-cure", `the purse holds 0 of 20, and the accomplice 20`) {
-		return
-	}
 	f := rob(t)
 	purse := f.entersAdasPurse()
 	f.accepted(purse.Pay(f.cai, 20))

@@ -5,25 +5,20 @@ import (
 
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/order"
 )
 
 // A thief who has a region's keys can put forged money in a member's purse, give the purse
 // a key of his own, and spend it. To take that forgery back from the purse would take the
-// member's own money. So a confirmation says how much left the purse after each credit.
+// member's own money. So a confirmation says how much he may have spent after each credit, and
+// in all. Until home has given the account's [KeyHistory], any order may have been his.
 
 // confirmationLines bounds the lines of purses' histories read for one page, but for the last purse's.
 const confirmationLines = 1 << 16
 
-// A crossing names the line by which an export left an account, or came to one.
-type crossing struct {
-	outward bool
-	peer    charter.RegionID
-	index   uint64
-}
-
 // noteSpending fills in the entries that paid the purses of a peer that has been cured of stolen keys.
 func (v View) noteSpending(c *certificate.Confirmation, peer *Peer) {
-	purses := map[charter.AccountID]map[crossing]charter.Amount{}
+	purses := map[charter.AccountID]*spending{}
 	lines := 0
 	for i := range c.Entries {
 		entry := &c.Entries[i]
@@ -40,12 +35,17 @@ func (v View) noteSpending(c *certificate.Confirmation, peer *Peer) {
 				c.Entries = c.Entries[:i]
 				return
 			}
-			var read int
-			purses[purse], read = v.spentSince(purse, peer.vouching.curedAt)
-			lines += read
+			purses[purse] = v.spendingOf(purse, peer)
+			lines += purses[purse].read
 		}
 		entry.Purse = purse
-		entry.SpentSince = purses[purse][crossing{c.Outward, c.Peer, entry.Index}]
+		entry.SpentSince = purses[purse].since[Crossing{purse, c.Peer, c.Outward, entry.Index}]
+		if c.Outward {
+			entry.ByThief = purses[purse].sentByThief(c.Peer, entry.Index)
+		} else {
+			entry.Refunded = min(v.refunded(importKey(purse, c.Peer, entry.Index)), entry.Amount)
+			entry.ByThief = purses[purse].refunds[entry.Index]
+		}
 	}
 }
 
@@ -64,34 +64,181 @@ func (v View) pursePaidBy(entry *certificate.Entry, c *certificate.Confirmation)
 	return id, account.Home.Region == c.Peer
 }
 
-// spentSince returns, for each credit from another region, what left an account after it and
-// by some time. It also counts the lines up to that time, which later ones cannot change.
-func (v View) spentSince(account charter.AccountID, until charter.Time) (since map[crossing]charter.Amount, read int) {
-	var lines []Posting
-	returned := map[crossing]bool{}
+// listThefts goes through the peer's purses whose homes have the numbers that an inward page covers.
+func (v View) listThefts(c *certificate.Confirmation, peer *Peer) {
+	if c.Outward || peer.vouching.robbedBelow == 0 {
+		return
+	}
+	heard := v.Received(certificate.Stream{Source: c.Peer, Destination: c.Region, Kind: certificate.Controls})
+	c.Provisional = !peer.vouching.allRestated(heard)
+	lines := 0
+	from, to := key(uint64(c.Peer), c.Covers.First), key(uint64(c.Peer), c.Covers.End)
+	for id := range rows[count](v, visitorTable, from, to) {
+		purse, _ := v.Account(charter.AccountID(id))
+		if lines >= confirmationLines {
+			c.Covers.End = uint64(purse.Home.Account)
+			c.Entries = slices.DeleteFunc(c.Entries, func(entry certificate.Entry) bool { return entry.Index >= c.Covers.End })
+			return
+		}
+		lines++
+		if !v.mayHaveBeenRobbed(&purse, peer) {
+			continue
+		}
+		s := v.spendingOf(purse.ID, peer)
+		lines += s.read
+		c.Provisional = c.Provisional || s.pending
+		if theft := s.theft(&purse, v.amends(purse.ID)); theft.Spent > 0 || theft.Booked > 0 {
+			c.Thefts = append(c.Thefts, theft)
+		}
+	}
+}
+
+// mayHaveBeenRobbed spares reading the history of a purse that has had only its owner's keys.
+func (v View) mayHaveBeenRobbed(purse *Account, home *Peer) bool {
+	history, known := v.keyHistory(home, purse.ID)
+	foreign := func(held AccountKey) bool { return !history.has(held.Key) }
+	if known && (len(purse.Keys) == maxKeysInRow || slices.ContainsFunc(purse.Keys, foreign)) {
+		return true
+	}
+	_, corrected := first(under[Forgery](v, forgeryTable, key(uint64(purse.ID))))
+	return corrected
+}
+
+// spending is what a thief may have taken out of one purse by the cure.
+type spending struct {
+	view    View
+	history *KeyHistory // nil until home has given it
+	read    int         // the lines up to the cure, which later ones cannot change
+
+	// since is what he spent after each credit from another region, and total is all of it. Both
+	// leave out what corrections have already spared, and his refunds to the purse's home.
+	since map[Crossing]charter.Amount
+	total charter.Amount
+	// refunds are those, by the index of their payment. Corrections spare them as they do anyone's.
+	refunds map[uint64]charter.Amount
+	// overspared is what corrections have spared, and he proves not to have spent.
+	overspared charter.Amount
+
+	pending  bool // some of it is between regions, and may come back
+	doubtful bool // see [certificate.Theft]
+}
+
+func (v View) spendingOf(purse charter.AccountID, home *Peer) *spending {
+	lines, returned := v.linesUntil(purse, home.vouching.curedAt)
+	s := &spending{
+		view: v, read: len(lines), doubtful: home.vouching.forgotBelow > 0,
+		since: map[Crossing]charter.Amount{}, refunds: map[uint64]charter.Amount{},
+	}
+	if history, known := v.keyHistory(home, purse); known {
+		s.history = &history
+	}
+	paidLater := false
+	var credits []credit
+	for _, line := range slices.Backward(lines) {
+		switch {
+		case line.Kind == Corrected, line.Kind == Exported && returned[crossingOf(&line)]:
+		case line.Amount < 0:
+			counted := s.addDebit(&line, home.Region)
+			s.doubtful = s.doubtful || counted && paidLater
+		case line.Amount > 0:
+			credits = append(credits, s.addCredit(&line))
+			paidLater = paidLater || line.Kind != MovedIn && line.Kind != Returned
+		}
+	}
+	// What the correction of one credit has spared cannot be spared again for a later one.
+	unspared := charter.MaxAmount
+	for _, c := range slices.Backward(credits) {
+		unspared = min(unspared, c.unspared)
+		s.since[c.at] = unspared
+	}
+	return s
+}
+
+type credit struct {
+	at       Crossing
+	unspared charter.Amount // of what was spent after it
+}
+
+// linesUntil also returns which of the account's exports have come back, at any time.
+func (v View) linesUntil(account charter.AccountID, until charter.Time) (lines []Posting, returned map[Crossing]bool) {
+	returned = map[Crossing]bool{}
 	for seq := uint64(1); ; seq++ {
 		line, found := v.Posting(account, seq)
 		if !found {
-			break
+			return lines, returned
 		}
 		if line.Time <= until {
 			lines = append(lines, line)
 		}
 		if line.Kind == Returned {
-			returned[crossing{true, line.Counterparty.Region, line.Index}] = true
+			returned[crossingOf(&line)] = true
 		}
 	}
-	since = map[crossing]charter.Amount{}
-	var spent charter.Amount
-	for _, line := range slices.Backward(lines) {
-		export := crossing{line.Kind == Exported || line.Kind == Returned, line.Counterparty.Region, line.Index}
-		switch {
-		case line.Kind == Corrected, line.Kind == Exported && returned[export]:
-		case line.Amount < 0:
-			spent = min(spent-line.Amount, charter.MaxAmount)
-		case line.Amount > 0:
-			since[export] = spent
-		}
+}
+
+func crossingOf(line *Posting) Crossing {
+	return Crossing{line.Account, line.Counterparty.Region, line.Kind == Exported || line.Kind == Returned, line.Index}
+}
+
+func (s *spending) addDebit(line *Posting, home charter.RegionID) (counted bool) {
+	var export Export
+	if line.Kind == Exported {
+		export, _ = s.view.Export(line.Counterparty.Region, line.Index)
 	}
-	return since, len(lines)
+	// What was sent home is still the member's, whoever sent it.
+	if s.history != nil && (export.Record.Purpose == certificate.Homecoming || !s.signedByThief(line.Account, line.Order)) {
+		return false
+	}
+	s.pending = s.pending || line.Kind == Exported && export.State.Open()
+	if export.Record.Purpose != certificate.Refund || export.Destination != home {
+		s.total = addUpToMax(s.total, -line.Amount)
+	} else if s.history != nil {
+		s.refunds[export.Record.Ref] = addUpToMax(s.refunds[export.Record.Ref], -line.Amount)
+	}
+	return true
+}
+
+// signedByThief goes by the keys that the purse has had, since anyone can add a signature by another.
+func (s *spending) signedByThief(purse charter.AccountID, id order.ID) bool {
+	_, signed, found := s.view.Receipt(purse, id)
+	return found && anySigner(signed, func(key charter.Key) bool { return !s.history.has(key) && s.view.everHad(purse, key) })
+}
+
+// sentByThief returns the amount of an export that came back, if he may have made it. If he forged its refusal too, he has spent that.
+func (s *spending) sentByThief(destination charter.RegionID, index uint64) charter.Amount {
+	e, _ := s.view.Export(destination, index)
+	if e.Record.Purpose == certificate.Homecoming || s.history != nil && !s.signedByThief(e.Record.Payer, e.Order) {
+		return 0
+	}
+	return e.Record.Amount
+}
+
+func (s *spending) addCredit(line *Posting) credit {
+	at := crossingOf(line)
+	forged, corrected := s.view.forgery(at)
+	if corrected && at.Outward {
+		s.total = addUpToMax(s.total, s.sentByThief(at.Peer, at.Index))
+	}
+	spent := min(forged.Spent, s.total)
+	s.total -= spent
+	s.overspared = addUpToMax(s.overspared, forged.Spent-spent)
+	if corrected && !at.Outward {
+		delete(s.refunds, at.Index)
+	}
+	return credit{at, s.total}
+}
+
+func (s *spending) theft(purse *Account, amends Amends) certificate.Theft {
+	theft := certificate.Theft{Home: purse.Home.Account, Purse: purse.ID, Amends: amends.Count, Doubtful: s.doubtful}
+	if s.history == nil {
+		theft.Booked = max(s.overspared-amends.Charged, 0)
+		return theft
+	}
+	theft.KeysKnown = true
+	theft.Spent = addUpToMax(s.total, amends.Charged)
+	for _, refunded := range s.refunds {
+		theft.Spent = addUpToMax(theft.Spent, refunded)
+	}
+	theft.Booked = addUpToMax(s.overspared, amends.Repaid)
+	return theft
 }

@@ -19,11 +19,12 @@ type vouching struct {
 	wantedBelow   uint64       // a purse whose keys are older than this is in doubt
 	robbedBelow   uint64       // where the last cure for stolen keys began
 	curedAt       charter.Time // and when this region heard of it
+	forgotBelow   uint64       // where the last generation began that left some of the peer's history behind
 	restatedBelow uint64       // just after this generation's [certificate.AllRestated], or zero
 }
 
 func (v *vouching) code(c *coder) {
-	number(c, &v.wantedBelow, &v.robbedBelow, &v.restatedBelow)
+	number(c, &v.wantedBelow, &v.robbedBelow, &v.forgotBelow, &v.restatedBelow)
 	number(c, &v.curedAt)
 }
 
@@ -33,11 +34,12 @@ func (l *Ledger) awaitRestatement(p *peer) {
 	p.unsaved = true
 }
 
-// hasRestatedAll waits for any gap to fill, since a purse's restatement may be in it.
-func (p *peer) hasRestatedAll() bool {
-	end := p.vouching.restatedBelow
-	return end != 0 && p.received[certificate.Controls].Prefix() >= end
+// allRestated waits for any gap to fill, since a purse's restatement may be in it.
+func (v *vouching) allRestated(heard certificate.Intervals) bool {
+	return v.restatedBelow != 0 && heard.Prefix() >= v.restatedBelow
 }
+
+func (p *peer) hasRestatedAll() bool { return p.vouching.allRestated(p.received[certificate.Controls]) }
 
 func (p *peer) thawForgotten() {
 	if p.hasRestatedAll() {

@@ -35,6 +35,7 @@ var attacks = map[string]func(*victim){
 	"outcomes on a long pending list": settleALongList,
 	"outcomes that name purses":       namePurses,
 	"restatements that end and end":   endRestatements,
+	"long histories of keys":          tellKeyHistories,
 	"statements with many gaps":       stateManyGaps,
 	"a restart with every peer":       restartEveryPeer,
 }
@@ -278,6 +279,12 @@ func namePurses(v *victim) {
 	v.allow(costOfAStep, func() {
 		v.want("payments credited", v.sendExports(abroad, slices.Repeat(payments, 8)...).Credited, exports)
 	})
+}
+
+func tellKeyHistories(v *victim) {
+	history := certificate.KeyHistory{Home: 1, Keys: make([]charter.Key, certificate.MaxKeysEver)}
+	v.sendControls(abroad, certificate.VisitorChange{Home: 1})
+	v.allow(costOfAStep, func() { v.sendControls(abroad, slices.Repeat([]certificate.Control{history}, 512)...) })
 }
 
 func endRestatements(v *victim) {

@@ -15,11 +15,9 @@ Only a purse's spending was spared. Any other payee was charged the whole forger
 
 ## How it was fixed
 
-The two confirmations list the payee's refunds, and whether each arrived. Those that did count as spent, and are booked as held twice.
-
-The first fix missed a refund that a restore of the payee's region had forgotten. She was charged for that refund, and for the forgery too. It is now
-taken from the books of the region that credited it.
+At first the draft counted the refunds that the two confirmations list. That missed one that a restore had forgotten, and then any made after the cure.
+Now the ledger spares them itself, as it makes the correction, and books them as held twice.
 
 ## What it cost
 
-Where there are forgeries, `corrections` reads the trade in the other direction once more. What was refunded stays with whoever got it.
+What was refunded stays with whoever got it.

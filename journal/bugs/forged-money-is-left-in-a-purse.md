@@ -1,8 +1,8 @@
 # The corrections can leave forged money in a purse
 
 - Kind: wrong answer
-- State: open
-- Test: `audit.TestNoForgedMoneyIsLeftInAPurse`
+- State: fixed
+- Test: `audit.TestNoForgedMoneyIsLeftInAPurse`, `audit.TestAPurseEndsWithItsOwnMoneyAndNoOther`
 
 ## How it showed
 
@@ -14,12 +14,11 @@ made. The purse kept the 500. Likewise when only some of a purse's corrections w
 What left a purse before the cure is not taken back from it. A payment that is still pending counts as having left. And a forgery that has been
 booked is no longer listed, so the spending that it accounted for is counted again for the next.
 
-## What was tried
+## How it was fixed
 
-Nothing was built. To count no pending payment would take the member's own money whenever one was delivered. To wait for them all would let a
-thief put the corrections off. As it is no member loses, and the sum is booked as held twice.
+The books remember what each correction spared, and a confirmation counts that only once. It also compares the total with what the thief proves to have
+spent, and `corrections` drafts a charge for any excess. It says NOT FINAL, and does not exit 0, while a payment that it counted is pending.
 
-## Known issue
+## What it cost
 
-After a cure for stolen keys a travel purse may keep forged money, which the cooperative books as its loss. Confirm once the purse's payments have
-settled, and approve all the drafts of one run.
+Confirmations have new fields. The trustees may need a second round, and until then the purse can spend what came back, unless it is frozen.

@@ -1,8 +1,8 @@
 # A forged payment that is given back after the cure is taken again
 
 - Kind: lost data
-- State: open
-- Test: `audit.TestAMemberIsNotChargedForAForgedPaymentThatSheGaveBackAfterTheCure`
+- State: fixed
+- Test: `audit.TestAMemberIsNotChargedForAForgedPaymentThatSheGaveBackAfterTheCure`, `audit.TestAForgedPaymentThatIsRefundedAfterTheCureLeavesItsPayeeAsSheWas`, `audit.TestAForgeryRefundedInPartBeforeARestoreAndInPartAfterIsNotTakenAgain`
 
 ## How it showed
 
@@ -12,12 +12,11 @@ Cai refunded a forged payment of 80 between the cure and the corrections. The co
 
 Confirmations list only closed generations, so the draft cannot see that refund.
 
-## What was tried
+## How it was fixed
 
-Refunds from before the cure are spared. Nothing was built for later ones. The ledger knows their sum and could spare it, but it would then
-have to take the forged money back, and change the booked loss, whenever such a refund was returned. The deep audit would have to follow that.
+The draft no longer counts refunds. The ledger does, as it makes the correction, so a refund made after the draft is spared too. If a spared refund
+comes back it is taken at once, and the booked loss shrinks. If a restore forgot a refund, its charge is spared as far as the payment was taken back.
 
-## Known issue
+## What it cost
 
-A member who refunds a forged payment after the cure for stolen keys is charged for it all the same. Freeze the listed accounts at once, and
-make good any such refund with `reconcile --corrections`.
+A row for each corrected forgery. A draft shows the most that will be taken, and no longer the exact sum.

@@ -1,8 +1,8 @@
 # What a thief did at a purse outlives the cure
 
 - Kind: lost data
-- State: open
-- Test: `ledger.TestTheCureGivesBackAKeyThatAThiefRevokedAtAPurse`, `ledger.TestCorrectionsGiveBackWhatAThiefSpentOfAPurse`
+- State: fixed
+- Test: `ledger.TestTheCureGivesBackAKeyThatAThiefRevokedAtAPurse`, `ledger.TestCorrectionsGiveBackWhatAThiefSpentOfAPurse`, `audit.TestAPurseEndsWithItsOwnMoneyAndNoOther`, `audit.TestNoCureBringsBackAKeyThatItsOwnerRevokedAtAPurse`
 
 ## How it showed
 
@@ -13,12 +13,13 @@ after the cure. In another he paid the purse to an accomplice, and `corrections`
 
 The cure undoes what the stolen keys signed. These were ordinary orders, by a key that the purse then held. Confirmations cover only what crossed between regions.
 
-## What was tried
+## How it was fixed
 
-Nothing yet. A revocation would have to remember the key that made it, and be undone if home's new word never knew that key. But a member's
-own key that was since revoked looks the same, and to undo its revocations could revive a stolen phone.
+After a cure, home lists every key that each account with a purse has ever had. A key that is not among them was the thief's. Its revocations are undone
+when the list arrives, and `corrections` drafts the repayment of what it spent. That is left to the trustees' judgement if the purse was paid after he began,
+since he could have sent one sum round many times, or if home has ever lost part of its books.
 
-## Known issue
+## What it cost
 
-A thief with three of a region's checkpoint keys can spend its members' purses abroad, and lock their owners out. After the cure the trustees
-must find that in each purse's history and repay it with `reconcile --corrections`, and the owner must add a new device at home.
+A new control record, and two new remedies. The cooperative bears what the thief spent. An account that has had 48 keys gets no list, since its row
+may have let one go, and nor does one that its home has forgotten. For those purses the trustees must still read the history.

@@ -1,0 +1,278 @@
+package audit_test
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/knownbug"
+	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
+	"kestrelsound.coop/islandline/order"
+)
+
+func TestAForgedPaymentThatIsRefundedAfterTheCureLeavesItsPayeeAsSheWas(t *testing.T) {
+	for _, story := range []struct {
+		refund       charter.Amount
+		lateReceipt  bool // Holm is corrected before it hears what became of the refund
+		nobody       bool // so the refund is refused
+		benIsGivenIt charter.Amount
+	}{
+		{refund: 30, benIsGivenIt: 30},
+		{refund: 30, lateReceipt: true, benIsGivenIt: 30},
+		{refund: 30, nobody: true},
+		{refund: 80, nobody: true, lateReceipt: true},
+	} {
+		d := beforeDisaster(t)
+		payer := d.ben.Account
+		if story.nobody {
+			payer = 4242
+		}
+		d.forgedPayment(payer)
+		d.announce(d.Cure(1))
+		drafted := d.plan(d.holm).Corrections
+		d.cai.Order(order.Refund{Posting: 2, Amount: story.refund})
+		if !story.lateReceipt {
+			d.Settle()
+		}
+		d.order(d.holm, order.Reconcile{Exports: drafted}, ledger.Accepted)
+		d.holm.Restart(d.holm.Books)
+		d.Settle()
+		if loss := d.ends(100, 100+story.benIsGivenIt, 100).Loss; loss != -story.benIsGivenIt {
+			t.Errorf("in %+v the loss is %d", story, loss)
+		}
+	}
+}
+
+func TestAForgeryRefundedInPartBeforeARestoreAndInPartAfterIsNotTakenAgain(t *testing.T) {
+	d := beforeDisaster(t)
+	d.forgedPayment(d.ben.Account)
+	backup := d.holm.Books.Clone()
+	d.cai.Order(order.Refund{Posting: 2, Amount: 50})
+	d.holm.Sail(d.skerry)
+	d.announce(d.Cure(1))
+	d.announce(d.restore(d.holm, backup)[0])
+	d.order(d.holm, order.Reconcile{Fence: d.holm.Fence().Number}, ledger.Accepted)
+	d.cai.Order(order.Refund{Posting: 2, Amount: 30})
+	d.correct(d.holm)
+	d.ends(100, 180, 100)
+}
+
+// thiefAtAdasPurse has Ada put 60 in a purse, which a thief then gives his own key too.
+func (d *disaster) thiefAtAdasPurse() (hers, his ledgertest.Member) {
+	d.ada.Order(order.LoadPurse{Region: 2, Amount: 60})
+	d.Settle()
+	hers = d.ada.In(d.holm)
+	his = ledgertest.Member{Region: d.holm, Account: hers.Account, Secret: d.Secret("thief")}
+	change := certificate.VisitorChange{Home: d.ada.Account, Keys: []charter.Key{hers.Secret.Key(), his.Secret.Key()}}
+	d.forge(d.skerry, d.holm, certificate.Controls, 99, change.AppendLeaf(nil))
+	return hers, his
+}
+
+// Whatever the thief, the boats and the trustees do, and in whatever order, Ada bears just what she spent herself.
+func TestAPurseEndsWithItsOwnMoneyAndNoOther(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(40) {
+		dice := rand.New(rand.NewPCG(seed, 0))
+		d := beforeDisaster(t)
+		hers, his := d.thiefAtAdasPurse()
+		forged := certificate.Export{Payer: d.ben.Account, Payee: hers.Account, Amount: 25}
+		d.forge(d.skerry, d.holm, certificate.Exports, 99, slices.Repeat([][]byte{forged.AppendLeaf(nil)}, 1+dice.IntN(3))...)
+		imported := slices.IndexFunc(d.holm.Books.Postings(hers.Account), func(p ledger.Posting) bool { return p.Kind == ledger.Imported })
+		want := charter.Amount(60)
+		for range 6 {
+			amount := 1 + charter.Amount(dice.IntN(10))
+			spender := oneOfThese(dice, hers, his, his)
+			switch dice.IntN(4) {
+			case 0:
+				if spender.Pay(d.cai, amount).Refusal == ledger.Accepted && spender == hers {
+					want -= amount
+				}
+			case 1:
+				his.Pay(d.ben, 3*amount)
+			case 2:
+				spender.Order(order.Refund{Posting: uint64(imported + 1), Amount: amount})
+			default:
+				d.skerry.Unload(d.holm.Load(d.skerry, certificate.Exports))
+			}
+		}
+		d.announce(d.Cure(1))
+		d.Now += 1000
+		for range 3 {
+			drafted := d.plan(d.holm).Corrections
+			if dice.IntN(2) == 0 {
+				d.Settle()
+			}
+			d.order(d.holm, order.Reconcile{Exports: drafted[:dice.IntN(len(drafted)+1)]}, ledger.Accepted)
+		}
+		d.Settle()
+		d.correct(d.holm)
+		if hers.Balance() != want {
+			t.Errorf("with seed %d the purse holds %d, want %d", seed, hers.Balance(), want)
+		}
+		d.ends(40, d.ben.Balance(), d.cai.Balance())
+	}
+}
+
+func oneOfThese[T any](dice *rand.Rand, choices ...T) T { return choices[dice.IntN(len(choices))] }
+
+func TestAPurseIsNotRepaidWhatItsOwnerSpentWithAKeySinceRevoked(t *testing.T) {
+	d := beforeDisaster(t)
+	old := d.secondKey()
+	d.Now += 1000
+	old.Pay(d.cai, 1)
+	d.ada.Order(order.RevokeKey{Key: old.Secret.Key()})
+	d.announce(d.Cure(1))
+	d.Settle()
+	if plan := d.plan(d.holm); len(plan.Corrections)+len(plan.Unproved)+len(plan.Provisional) > 0 {
+		t.Errorf("the plan is %+v", plan)
+	}
+}
+
+func TestMoneyThatAThiefSentRoundAndRoundIsNotRepaidUnasked(t *testing.T) {
+	d := beforeDisaster(t)
+	hers, his := d.thiefAtAdasPurse()
+	for range 3 {
+		his.Pay(d.cai, 60)
+		d.cai.Pay(hers, 60)
+	}
+	d.announce(d.Cure(1))
+	d.Settle()
+	if plan := d.plan(d.holm); len(plan.Corrections) > 0 || len(plan.Unproved) != 1 {
+		t.Errorf("the plan is %+v", plan)
+	}
+}
+
+func TestAPurseBearsAPaymentWhoseRefusalWasForgedOnlyIfItsOwnerMadeIt(t *testing.T) {
+	for _, story := range []struct{ byThief, restated bool }{{true, true}, {true, false}, {false, true}, {false, false}} {
+		d := beforeDisaster(t)
+		hers, his := d.thiefAtAdasPurse()
+		payer, want := hers, charter.Amount(40)
+		if story.byThief {
+			payer, want = his, 60
+		}
+		payer.Pay(d.ben, 20)
+		d.skerry.Unload(d.holm.Load(d.skerry, certificate.Exports))
+		refusal := certificate.Outcome{
+			Judged: d.holm.Checkpoint(d.holm.Stream(1, certificate.Exports), 1).Head,
+			Runs:   []certificate.Run{{Count: 1, Verdict: certificate.Overflow}},
+		}
+		d.forge(d.skerry, d.holm, certificate.Controls, 200, refusal.AppendLeaf(nil))
+		d.announce(d.Cure(1))
+		if !story.restated {
+			d.correct(d.holm)
+		}
+		d.Settle()
+		d.correct(d.holm)
+		if d.ends(40, 120, 100); hers.Balance() != want {
+			t.Errorf("in %+v the purse holds %d, want %d", story, hers.Balance(), want)
+		}
+	}
+}
+
+func TestATheftIsRepaidOnceThoughItsHomeIsCuredAgain(t *testing.T) {
+	d := beforeDisaster(t)
+	hers, his := d.thiefAtAdasPurse()
+	his.Pay(d.cai, 20)
+	for range 2 {
+		d.announce(d.Cure(1))
+		d.correct(d.holm)
+		d.correct(d.holm)
+	}
+	if loss := d.ends(40, 100, 120).Loss; hers.Balance() != 60 || loss != -20 {
+		t.Errorf("the purse holds %d of 60, and the loss is %d", hers.Balance(), loss)
+	}
+}
+
+func TestAThiefsRevocationIsUndoneWhicheverRecordComesFirst(t *testing.T) {
+	for _, backwards := range []bool{true, false} {
+		d := beforeDisaster(t)
+		hers, his := d.thiefAtAdasPurse()
+		his.Order(order.RevokeKey{Key: hers.Secret.Key()})
+		d.announce(d.Cure(1))
+		for at := d.skerry.Size(d.skerry.Stream(2, certificate.Controls)); backwards && at > certificate.Floor(1); at-- {
+			d.holm.Unload([][]byte{d.skerry.Slice(d.holm, certificate.Controls, at-1, at)})
+		}
+		d.Settle()
+		if err := tries(hers, d.cai); err != nil {
+			t.Errorf("backwards %t, Ada is told %v", backwards, err)
+		}
+		d.ends(40, 100, 160)
+	}
+}
+
+func TestAThiefsRevocationIsUndoneThoughHomeWasRestoredToo(t *testing.T) {
+	if knownbug.StillFails(t, "a-thiefs-revocation-stands-if-home-was-restored-too", `Ada is locked out of her purse`) {
+		return
+	}
+	d := beforeDisaster(t)
+	hers, his := d.thiefAtAdasPurse()
+	his.Order(order.RevokeKey{Key: hers.Secret.Key()})
+	d.recover(d.skerry, d.skerry.Books)
+	d.announce(d.Cure(1))
+	d.Settle()
+	if err := tries(hers, d.cai); err != nil {
+		t.Errorf("Ada is locked out of her purse: %v", err)
+	}
+}
+
+// In each story the key that made the revocation is gone from home's word, as a thief's would be.
+func TestNoCureBringsBackAKeyThatItsOwnerRevokedAtAPurse(t *testing.T) {
+	for name, lose := range map[string]func(d *disaster, backup *ledgertest.Books, revoker charter.Key){
+		"revoked": func(d *disaster, _ *ledgertest.Books, revoker charter.Key) {
+			d.ada.Order(order.RevokeKey{Key: revoker})
+		},
+		"forgotten": func(d *disaster, backup *ledgertest.Books, _ charter.Key) { d.recover(d.skerry, backup) },
+		"disowned by a thief": func(d *disaster, _ *ledgertest.Books, _ charter.Key) {
+			history := certificate.KeyHistory{Home: d.ada.Account, Keys: []charter.Key{d.ada.Secret.Key()}}
+			d.forge(d.skerry, d.holm, certificate.Controls, 99, history.AppendLeaf(nil))
+		},
+	} {
+		d := beforeDisaster(t)
+		backup := d.skerry.Books.Clone()
+		revoker := d.secondKey()
+		stolen := d.ada.In(d.holm)
+		revoker.Order(order.RevokeKey{Key: stolen.Secret.Key()})
+		lose(d, backup, revoker.Secret.Key())
+		d.announce(d.Cure(1))
+		d.Settle()
+		if err := tries(stolen, d.cai); !errors.Is(err, ledger.ErrNotEntitled) {
+			t.Errorf("with its revoker %s, the stolen phone is told %v", name, err)
+		}
+	}
+}
+
+func TestNoAmendsThatTheTrusteesSignBreakTheBooks(t *testing.T) {
+	carriedOut := map[order.Remedy]int{}
+	for seed := range uint64(4) {
+		d := beforeDisaster(t)
+		hers, _ := d.thiefAtAdasPurse()
+		d.announce(d.Cure(1))
+		trustees := recklessTrustees{rand.New(rand.NewPCG(seed, 0))}
+		for range 150 {
+			amends := order.ExportCorrection{
+				Remedy: oneOf(trustees, order.RepayPurse, order.ChargePurse), Peer: 1, Generation: 1, Amount: trustees.amount(),
+				Index: d.holm.View.Indexes().Amends[hers.Account].Count, Payee: oneOf(trustees, hers.Account, trustees.account()),
+			}
+			reconcile := trustees.reconciliation()
+			reconcile.Exports = slices.Repeat([]order.ExportCorrection{amends}, oneOf(trustees, 1, 1, 2))
+			if d.holm.AsTrustees(reconcile).Refusal == ledger.Accepted {
+				carriedOut[amends.Remedy]++
+			}
+			if loss := d.holm.View.Totals().Loss; max(loss, -loss) > charter.MaxAmount {
+				t.Fatalf("with seed %d the loss has come to %d", seed, loss)
+			}
+		}
+		d.Settle()
+		d.plan(d.holm)
+		if found := d.deep(d.holm); len(found) > 0 {
+			t.Fatalf("with seed %d the deep audit finds %v", seed, found)
+		}
+	}
+	if len(carriedOut) != 2 {
+		t.Errorf("only these were carried out: %v", carriedOut)
+	}
+}

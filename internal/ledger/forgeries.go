@@ -1,0 +1,88 @@
+package ledger
+
+import (
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/order"
+)
+
+// A payee may give back a forged payment at any time before the trustees take it back, and
+// that refund may yet be refused, or be forgotten in a restore. Whatever the order of these,
+// the payee must end with none of the forged money, and with all of its own.
+
+// ForgedRefundMemo is on the line that takes back a refund of forged money, once it has been refused.
+const ForgedRefundMemo = "this refund came back, and the payment that it gave back was forged"
+
+// A Crossing names the line by which an export left an account, or came to one.
+type Crossing struct {
+	Account charter.AccountID
+	Peer    charter.RegionID
+	Outward bool
+	Index   uint64
+}
+
+func (c Crossing) key() []byte {
+	return append(key(uint64(c.Account)), correctionKey(c.Peer, c.Outward, c.Index)...)
+}
+
+// A Forgery is what has become of a forged credit or refund that the trustees have corrected.
+type Forgery struct {
+	Amount charter.Amount
+	// Spent is what was not taken back from a purse, because a thief may have spent it there.
+	Spent charter.Amount
+	// Taken is what has been taken back.
+	Taken charter.Amount
+}
+
+func (f *Forgery) code(c *coder) { number(c, &f.Amount, &f.Spent, &f.Taken) }
+
+func (v View) forgery(at Crossing) (f Forgery, found bool) {
+	found = v.get(forgeryTable, at.key(), &f)
+	return f, found
+}
+
+// chargeOrCredit moves the money of one correction, sparing what its party has already given back.
+func (l *Ledger) chargeOrCredit(party charter.AccountID, id order.ID, c order.ExportCorrection) {
+	due := c.Due()
+	spent := c.Amount - due
+	switch {
+	case c.Remedy == order.UndoCredit:
+		left := max(c.Amount-l.view.refunded(importKey(party, c.Peer, c.Index)), 0)
+		spent = min(spent, left)
+		due = left - spent
+	case c.Remedy.Outward() && certificate.Purpose(c.Purpose) == certificate.Refund:
+		due -= l.spareRefund(Crossing{party, c.Peer, false, c.Ref}, due)
+	}
+	if c.Remedy.UndoesForgery() && l.Exists(party) {
+		at := Crossing{party, c.Peer, c.Remedy.Outward(), c.Index}
+		l.put(forgeryTable, at.key(), &Forgery{c.Amount, spent, min(due, l.balances[party.Slot()])})
+	}
+	l.correctAccount(party, c.Remedy, due, id, c.Memo(l.summary.Region))
+	l.summary.Loss -= c.Amount - due
+}
+
+// spareRefund returns how much of a refund need not be charged, since the payment has been taken back as forged.
+func (l *Ledger) spareRefund(payment Crossing, refund charter.Amount) charter.Amount {
+	forged, _ := l.view.forgery(payment)
+	spared := min(refund, forged.Taken)
+	if spared > 0 {
+		forged.Taken -= spared
+		l.put(forgeryTable, payment.key(), &forged)
+	}
+	return spared
+}
+
+// retakeRefund takes a refund that has just come back, if the correction of its payment had spared it.
+func (l *Ledger) retakeRefund(e *Export) {
+	payment := Crossing{e.Record.Payer, e.Destination, false, e.Record.Ref}
+	forged, _ := l.view.forgery(payment)
+	amount := min(e.Record.Amount, forged.Amount-forged.Spent-forged.Taken, charter.MaxAmount-l.summary.Loss)
+	if amount <= 0 {
+		return
+	}
+	forged.Taken += amount
+	l.put(forgeryTable, payment.key(), &forged)
+	l.correctBalance(Posting{Account: payment.Account, Amount: -amount, Counterparty: l.address(charter.Treasury), Memo: ForgedRefundMemo})
+	l.summary.Loss += amount
+	l.summary.Unstated = true
+}
