@@ -118,7 +118,7 @@ func (m *Meter) Advance(elapsed int64) {
 	}
 }
 
-// Charge counts bytes that have been written. No debt is forgiven, so orders that
+// Charge counts bytes that have been written. A debt has no bound, so orders that
 // were already on their way when a share ran out only lengthen the wait.
 func (m *Meter) Charge(signer Signer, share Share, bytes uint64) {
 	if m.chargeSmall(signer.Account, bytes) {
@@ -250,6 +250,17 @@ func (m *Meter) SetTimes(account charter.AccountID, times int) {
 	if d := m.debtors[holder{account: account}]; d != nil {
 		d.times = times
 		m.unsaved[holder{account: account}] = true
+	}
+}
+
+// Forgive drops all that an account's keys owe, once a recovery has revoked them. Their debts
+// would keep its owner from adding a device. The new key has whole shares either way.
+func (m *Meter) Forgive(account charter.AccountID) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if who := (holder{account: account}); m.debtors[who] != nil {
+		delete(m.debtors, who)
+		m.unsaved[who] = true
 	}
 }
 

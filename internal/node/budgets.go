@@ -49,6 +49,9 @@ func (r *Replica) applyOrder(l *ledger.Ledger, now charter.Time, signed *order.S
 	if set, ok := signed.Body.(order.SetBudget); ok && share == budget.Accepted {
 		r.budgets.SetTimes(set.Account, int(set.Times))
 	}
+	if recovery, ok := signed.Body.(order.Recover); ok && share == budget.Accepted {
+		r.budgets.Forgive(recovery.Account)
+	}
 	cost := l.Written() - before
 	if l.Sent() != sentBefore {
 		cost *= weightAbroad(l, signed.Account)

@@ -138,6 +138,15 @@ func TestAThiefWhoSpendsTheBudgetDoesNotHoldTheOwnerUp(t *testing.T) {
 	mustPass(t, region, "the owner's payment", pay(region, 1, 2, 1))
 }
 
+func TestAThiefsDebtDoesNotKeepTheOwnerFromAddingADeviceAfterARecovery(t *testing.T) {
+	region := withBudget(t, smallBudget)
+	region.Submit(region.Sign(1, longPayroll(99), region.Member(1)))
+	region.Submit(region.Sign(1, longPayroll(2), region.Member(1)))
+	phone := region.Network.Secret("new phone")
+	region.Do(charter.Treasury, order.Recover{Account: 1, Key: phone.Key()}, region.Network.Regions[1].Registrars...)
+	mustPass(t, region, "the owner's second device", region.Sign(1, order.AddKey{Key: charter.NewSecret().Key()}, phone))
+}
+
 func TestWhatProtectsAnAccountPassesOverBudgetButOnlyIfItTakesEffect(t *testing.T) {
 	region := withBudget(t, smallBudget)
 	member, lost := region.Member(1), region.Network.Secret("lost")

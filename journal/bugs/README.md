@@ -6,10 +6,10 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 | Kind | Fixed | Open | Of those, with no possible fix |
 |---|---|---|---|
-| Money or keys lost, doubled or taken | 30 | 7 | 2 |
-| Wrong answers | 63 | 4 | 0 |
-| Crashes, hangs, and what stays stuck | 55 | 2 | 0 |
-| Security | 38 | 8 | 0 |
+| Money or keys lost, doubled or taken | 32 | 5 | 2 |
+| Wrong answers | 64 | 3 | 0 |
+| Crashes, hangs, and what stays stuck | 56 | 2 | 0 |
+| Security | 38 | 9 | 1 |
 | Under load | 5 | 0 | 0 |
 | Checks that excused too much | 8 | 0 | 0 |
 
@@ -22,8 +22,6 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A restore brings back a key that was revoked since the backup](restore-revives-a-key-at-home.md)
 - [A rollback that shows no outage is credited across a gap](a-rollback-with-no-outage-is-credited-across-a-gap.md)
 - [A load that a forgotten purse had spent goes back to its payer](a-spent-load-goes-back-to-its-payer.md)
-- [A forged payment that is given back after the cure is taken again](forgery-refunded-after-the-cure-is-taken-again.md)
-- [What a thief did at a purse outlives the cure](what-a-thief-did-at-a-purse-outlives-the-cure.md)
 
 **Fixed**
 
@@ -38,6 +36,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [An old excuse let two old disks erase a payment](an-excuse-outlived-its-occasion.md)
 - [A cure for stolen keys freezes the purse of a forgotten account](cure-freezes-a-forgotten-accounts-purse.md)
 - [A mistaken vouch overruled the logs, and erased a payment](false-vouch-overruled-the-logs.md)
+- [A forged payment that is given back after the cure is taken again](forgery-refunded-after-the-cure-is-taken-again.md)
 - [The purse of a forgotten account was frozen for good](forgotten-accounts-purse-frozen.md)
 - [Known rot was forgotten at a restart](known-rot-was-forgotten-at-a-restart.md)
 - [Machines given up for lost spent what the restored region had spent](lost-machines-spent-after-a-restore.md)
@@ -57,13 +56,13 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Two old disks erased acknowledged payments](two-old-disks-erased-payments.md)
 - [Two old disks outvoted a sound log whose store had rotted](two-old-disks-outvoted-a-sound-log.md)
 - [The wallet destroyed the only key to a purse](wallet-destroyed-a-purses-only-key.md)
+- [What a thief did at a purse outlives the cure](what-a-thief-did-at-a-purse-outlives-the-cure.md)
 
 ## Wrong answers
 
 **Open**
 
 - [An expired order is good again when the region's time goes back](an-expired-order-is-good-again-when-time-goes-back.md)
-- [The corrections can leave forged money in a purse](forged-money-is-left-in-a-purse.md)
 - [Two devices that press together pay one sale from home and from a purse](home-and-purse-pay-in-the-same-moment.md)
 - [A region that is rolled back with no fence gives out an account number again](rollback-gives-out-a-number-again.md)
 
@@ -95,6 +94,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [The corrections after a cure paid a shop's money to the thief](corrections-paid-the-thief.md)
 - [Waiting for an export succeeded though the money came back](export-wait-exited-0-on-a-refund.md)
 - [A member's own money was taken for a load forged in her name](forged-load-took-a-members-money.md)
+- [The corrections can leave forged money in a purse](forged-money-is-left-in-a-purse.md)
 - [After a restore, a payment to a forgotten purse went to the treasury](forgotten-purse-paid-to-the-treasury.md)
 - [History gave fewer lines than it was asked for](history-gave-fewer-lines-than-asked.md)
 - [The hledger journal misdated lines, and booked a member's own money as income](journal-misdated-and-misbooked.md)
@@ -160,6 +160,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A relay with no room still drew the cargo](a-relay-with-no-room-drew-the-cargo.md)
 - [A returning node stopped a region that had two full disks](a-returning-node-stopped-a-region-with-full-disks.md)
 - [A successor waited too long for its vote](a-successor-waited-too-long-for-its-vote.md)
+- [A thief's debt on the budget outlived a recovery](a-thiefs-debt-outlived-a-recovery.md)
 - [An emptied node never returned, since each change of leader wasted its copy](an-emptied-node-never-returned.md)
 - [An unreadable sector kept a node down](an-unreadable-sector-kept-a-node-down.md)
 - [The certificate authority could not be replaced, and nothing warned that certificates would lapse](authority-could-not-be-replaced.md)
@@ -205,6 +206,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A crowd of accounts fills a region's disks](a-crowd-of-accounts-fills-a-disk.md)
 - [A restore forgets the caps and issues made since its backup](a-restore-forgets-newer-caps.md)
 - [A stolen API key outlives the replacement of its node](a-stolen-api-key-outlives-its-node.md)
+- [A thief's revocation at a purse stands if its home was restored too](a-thiefs-revocation-stands-if-home-was-restored-too.md)
 - [An accomplice with forged money can get his region's large exports refused](accomplice-fills-an-honest-regions-share.md)
 - [A false copy of the charter stays on a phone, and diverts payments](false-charter-stays-on-the-phone.md)
 - [One checkpoint key keeps its region's true cargo off a relay](one-key-keeps-true-cargo-off-a-relay.md)
