@@ -147,6 +147,7 @@ func TestACallerSendsNoExportsWhileTheirControlRests(t *testing.T) {
 	}
 
 	relay := afterASkip(middle.leader())
+	relay.forwardingOf(heldSpan{control.Parcel.Span, sealerOf(control.Parcel)}).setback.until = now.Add(time.Hour)
 	for _, piece := range []cargo.Piece{control, exports} {
 		if kept := relay.hold.Keep(relay.node.Charter(), middle.ID, piece); kept.Relayed != 1 {
 			t.Fatalf("the relay did not keep a parcel: %+v", kept)

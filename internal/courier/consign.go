@@ -23,7 +23,8 @@ type consignments struct {
 	setbacks      map[certificate.Stream]setback
 	turns         [len(controlFirst)]int     // by kind
 	flows         map[charter.RegionID]*flow // by source
-	sentBytes     int                        // of parcels
+	forwarded     map[lot]*forwarding
+	sentBytes     int // of parcels
 	share         linkShare
 	sources       fairQueue
 }
@@ -42,6 +43,16 @@ type setback struct {
 	rest  time.Duration
 }
 
+// lengthen begins another rest, unless one is under way.
+func (b *setback) lengthen(now time.Time) bool {
+	if b.until.After(now) {
+		return false
+	}
+	b.rest = min(max(2*b.rest, time.Second), 10*time.Minute)
+	b.until = now.Add(b.rest)
+	return true
+}
+
 func newConsignments(now time.Time) consignments {
 	return consignments{
 		destinations: make(map[charter.RegionID]*destination), began: now,
@@ -49,6 +60,7 @@ func newConsignments(now time.Time) consignments {
 		checkpoints: make(map[certificate.Stream]certificate.SignedCheckpoint),
 		setbacks:    make(map[certificate.Stream]setback),
 		flows:       make(map[charter.RegionID]*flow),
+		forwarded:   make(map[lot]*forwarding),
 		share:       linkShare{passed: make(map[certificate.Stream]uint64)},
 	}
 }
@@ -152,18 +164,22 @@ func (s *session) consignFrom(stream certificate.Stream, own map[certificate.Str
 		return hurried, err
 	}
 	s.share.note(parcel)
-	return true, s.sendParcel(parcel)
+	s.sent.Add(parcel.Span)
+	return true, s.sendParcel(parcel, s.sent[parcel.Stream], func(result cargo.Delivery) { s.receipted(parcel.Span, result) })
 }
 
-func (s *session) sendParcel(parcel sealed) error {
-	s.sent.Add(parcel.Span)
-	if s.sent[parcel.Stream].Len() > maxScattered {
+// sendParcel is given what has been sent of the parcel's stream, which must stay small.
+func (s *session) sendParcel(parcel sealed, sent *certificate.Intervals, then func(cargo.Delivery)) error {
+	if sent.Len() > maxScattered {
 		return errors.New("the call has too much to remember, and starts afresh")
 	}
 	s.sentBytes += len(parcel.frame)
 	s.peer.forget(parcel.Span)
 	s.peer.unreceipted = append(s.peer.unreceipted, parcel)
-	return s.sendFrame(parcel.frame, func(result cargo.Delivery) { s.receipted(parcel.Span, result) })
+	return s.sendFrame(parcel.frame, func(result cargo.Delivery) {
+		s.peer.forget(parcel.Span)
+		then(result)
+	})
 }
 
 // nextParcel returns no frame if the stream has nothing ready.
@@ -184,35 +200,28 @@ func (s *session) nextParcel(stream certificate.Stream, lacking certificate.Inte
 	return parcel, err
 }
 
-// receipted acts on what the peer did with a parcel. Its word stops this
-// session from repeating itself, and settles nothing.
+// receipted acts on what the peer did with a parcel of this region's. Its word stops
+// this session from repeating itself, and settles nothing.
 func (s *session) receipted(span cargo.Span, result cargo.Delivery) {
-	s.peer.forget(span)
-	stream, now := span.Stream, time.Now()
-	if stream.Source != s.node.Region() {
-		s.flows[stream.Source].receipted(result)
-	}
-	handedOver := stream.Source != s.node.Region() && stream.Destination == s.peer.region
 	if result.Skipped() == 0 {
 		s.cleared.Add(span)
 		s.sent.Add(span)
-		if handedOver {
-			s.hold.noteReceipt(span)
-		}
 		return
 	}
-	// A newer format is no passing trouble: one key can label such junk, and it would keep the true parcel out.
-	if passing := result.Halted+result.Early+result.OverQuota > 0; handedOver && !passing {
-		s.hold.drop(span) // Only its source can seal it afresh.
+	stream := span.Stream
+	setback := s.setbacks[stream]
+	if !setback.lengthen(time.Now()) {
+		return
 	}
-	if !s.setbacks[stream].until.After(now) {
-		rest := min(max(2*s.setbacks[stream].rest, time.Second), 10*time.Minute)
-		s.setbacks[stream] = setback{now.Add(rest), rest}
-		s.config.Log.Warn("a peer skipped cargo", "peer", s.peer.region, "stream", stream, "receipt", result, "retry_in", rest)
-		delete(s.checkpoints, stream)
-		if delete(s.sent, stream); s.cleared[stream] != nil {
-			cleared := s.cleared[stream].Clone()
-			s.sent[stream] = &cleared
-		}
+	s.setbacks[stream] = setback
+	s.warnOfSkip(stream, result, setback)
+	delete(s.checkpoints, stream)
+	delete(s.sent, stream)
+	if s.cleared[stream] != nil {
+		s.sent[stream] = new(s.cleared[stream].Clone())
 	}
+}
+
+func (s *session) warnOfSkip(stream certificate.Stream, result cargo.Delivery, setback setback) {
+	s.config.Log.Warn("a peer skipped cargo", "peer", s.peer.region, "stream", stream, "receipt", result, "retry_in", setback.rest)
 }

@@ -29,6 +29,45 @@ func (f *flow) receipted(result cargo.Delivery) {
 	}
 }
 
+// A lot is what one key has sealed of a stream. Each is forwarded by itself, so that
+// junk neither passes for another key's cargo nor makes it rest.
+type lot struct {
+	stream certificate.Stream
+	sealer sealer
+}
+
+// A forwarding is how far a call has got with a lot. Its fields are as in consignments.
+type forwarding struct {
+	cleared, sent certificate.Intervals
+	setback       setback
+}
+
+func (s *session) forwardingOf(span heldSpan) *forwarding {
+	of := lot{span.Stream, span.sealer}
+	if s.forwarded[of] == nil {
+		s.forwarded[of] = new(forwarding)
+	}
+	return s.forwarded[of]
+}
+
+// noteHeld takes the peer's word on what it holds for some destinations, in place of all before.
+// It returns what this node sealed itself, under its present key.
+func (s *session) noteHeld(asked []charter.RegionID, held []heldSpan) (own []cargo.Span) {
+	maps.DeleteFunc(s.forwarded, func(of lot, _ *forwarding) bool { return slices.Contains(asked, of.stream.Destination) })
+	self := sealer{s.home().Epoch, s.node.ID()}
+	for _, span := range held {
+		switch {
+		case !slices.Contains(asked, span.Stream.Destination) || span.Records.Empty():
+		case span.Stream.Source != s.node.Region():
+			s.forwardingOf(span).cleared.Add(span.Records)
+			s.forwardingOf(span).sent.Add(span.Records)
+		case span.sealer == self:
+			own = append(own, span.Span)
+		}
+	}
+	return own
+}
+
 // heldFor returns, by source, the destinations of the held cargo that the peer is to take.
 func (s *session) heldFor() map[charter.RegionID][]charter.RegionID {
 	held := make(map[charter.RegionID][]charter.RegionID)
@@ -43,8 +82,7 @@ func (s *session) heldFor() map[charter.RegionID][]charter.RegionID {
 	return held
 }
 
-// consignHeld serves a source's destinations by turns. A relay cannot read which
-// exports have been cancelled, so they wait for all the control of their pair.
+// consignHeld serves a source's destinations by turns.
 func (s *session) consignHeld(now time.Time, source charter.RegionID, destinations []charter.RegionID) (busy bool, err error) {
 	if s.flows[source] == nil {
 		s.flows[source] = &flow{window: firstHeldWindow}
@@ -54,20 +92,65 @@ func (s *session) consignHeld(now time.Time, source charter.RegionID, destinatio
 		return false, nil
 	}
 	for i := range destinations {
-		region := destinations[(f.turn+i)%len(destinations)]
-		for _, kind := range controlFirst {
-			stream := certificate.Stream{Source: source, Destination: region, Kind: kind}
-			if s.rests(now, stream) && s.hold.hasMore(stream, s.sent) {
-				break
-			}
-			span, frame := s.hold.Next(stream, s.sent)
-			if frame == nil || s.destinations[region].sample && span.Records.First >= s.hold.oldest(stream)+sampleRecords {
-				continue
-			}
-			f.turn += i + 1
-			f.inFlight++
-			return true, s.sendParcel(sealed{span, frame})
+		span, frame := s.nextHeld(now, source, destinations[(f.turn+i)%len(destinations)])
+		if frame == nil {
+			continue
 		}
+		f.turn += i + 1
+		f.inFlight++
+		sent := &s.forwardingOf(span).sent
+		sent.Add(span.Records)
+		return true, s.sendParcel(sealed{span.Span, frame}, sent, func(result cargo.Delivery) { s.heldReceipted(span, result) })
 	}
 	return false, nil
+}
+
+// nextHeld returns no frame if a pair has nothing ready. A relay cannot read which exports have
+// been cancelled, so they go after all the control of their pair, and wait for their own key's.
+func (s *session) nextHeld(now time.Time, source, destination charter.RegionID) (span heldSpan, frame []byte) {
+	unsent := func(held heldSpan) bool {
+		return !s.sent.Covers(held.Span) && !s.forwardingOf(held).sent.Covers(held.Records)
+	}
+	resting := map[sealer]bool{}
+	for _, kind := range controlFirst {
+		stream := certificate.Stream{Source: source, Destination: destination, Kind: kind}
+		oldest := s.hold.oldest(stream)
+		for by := range oldest {
+			rests := !s.reached(now, s.forwardingOf(heldSpan{cargo.Span{Stream: stream}, by}).setback.until)
+			if rests && s.hold.has(stream, func(held heldSpan) bool { return held.sealer == by && unsent(held) }) {
+				resting[by] = true
+			}
+		}
+		span, frame = s.hold.next(stream, func(held heldSpan) bool {
+			beyondSample := s.destinations[destination].sample && held.Records.First >= oldest[held.sealer]+sampleRecords
+			return !resting[held.sealer] && !beyondSample && unsent(held)
+		})
+		if frame != nil {
+			break
+		}
+	}
+	return span, frame
+}
+
+// heldReceipted acts on what the peer did with another region's parcel.
+func (s *session) heldReceipted(span heldSpan, result cargo.Delivery) {
+	s.flows[span.Stream.Source].receipted(result)
+	f := s.forwardingOf(span)
+	handedOver := span.Stream.Destination == s.peer.region
+	if result.Skipped() == 0 {
+		f.cleared.Add(span.Records)
+		f.sent.Add(span.Records)
+		if handedOver {
+			s.hold.noteReceipt(span.Span)
+		}
+		return
+	}
+	// A newer format is no passing trouble: one key can label such junk.
+	if passing := result.Halted+result.Early+result.OverQuota > 0; handedOver && !passing {
+		s.hold.drop(span) // Only its source can seal it afresh.
+	}
+	if f.setback.lengthen(time.Now()) {
+		s.warnOfSkip(span.Stream, result, f.setback)
+		f.sent = f.cleared.Clone()
+	}
 }

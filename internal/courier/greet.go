@@ -173,5 +173,5 @@ func (s *session) heed(reply answer, offered []ledger.Notice, asks []charter.Reg
 	s.mu.Lock()
 	s.routes.heard(time.Now(), s.peer.region, slices.DeleteFunc(reply.reach, func(r reach) bool { return network.Region(r.region) == nil }))
 	s.mu.Unlock()
-	return s.open(asks, reply.have)
+	return s.open(asks, append(reply.have, s.noteHeld(asks, reply.held)...))
 }

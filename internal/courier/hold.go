@@ -19,8 +19,8 @@ import (
 const (
 	// blockBytes is the least that a file costs on disk.
 	blockBytes = 4 << 10
-	// heldName is a parcel's source, destination, kind, first index, end and charter.
-	heldName = "%d-%d-%d-%d-%d-%d.cargo"
+	// heldName is a parcel's source, destination, kind, first index, end, charter, epoch and signer.
+	heldName = "%d-%d-%d-%d-%d-%d-%d-%d.cargo"
 	// maxScattered bounds the intervals that are remembered of one relayed stream,
 	// whose source may number its parcels as it likes. It is a megabyte of them.
 	maxScattered = 1 << 16
@@ -36,16 +36,39 @@ type Hold struct {
 
 	mu      sync.Mutex
 	parcels map[certificate.Stream][]heldParcel
-	// charged is by source, and then by destination.
-	charged map[charter.RegionID]map[charter.RegionID]int64
-	held    cargo.Spans
+	// charged is by source.
+	charged map[charter.RegionID]map[queue]int64
+	held    map[sealer]cargo.Spans
 	arrived cargo.Spans // what destinations are known to have
 	// receipted is what they have said by receipts since their last statements.
 	receipted cargo.Spans
 }
 
-type heldParcel struct {
+// A sealer is the key of its source that signed a parcel's label. One stolen key can
+// label junk, and a relay cannot see inside. So no sealer's parcel stands in for another's.
+type sealer struct {
+	epoch uint32
+	node  charter.NodeID
+}
+
+func sealerOf(parcel *cargo.Parcel) sealer { return sealer{parcel.Epoch, parcel.Signer} }
+
+// A heldSpan is records that one key has sealed.
+type heldSpan struct {
 	cargo.Span
+	sealer sealer
+}
+
+// A queue is what one key of a source has sealed for one destination.
+type queue struct {
+	sealer      sealer
+	destination charter.RegionID
+}
+
+func (s heldSpan) queue() queue { return queue{s.sealer, s.Stream.Destination} }
+
+type heldParcel struct {
+	heldSpan
 	charter uint64 // as on its label
 	bytes   int64
 }
@@ -57,14 +80,14 @@ func OpenHold(files vfs.FS, dir string, quota int64) (*Hold, error) {
 	}
 	names, err := files.List(dir)
 	h := &Hold{
-		files: files, dir: dir, quota: quota, held: cargo.Spans{}, arrived: cargo.Spans{}, receipted: cargo.Spans{},
-		parcels: make(map[certificate.Stream][]heldParcel), charged: make(map[charter.RegionID]map[charter.RegionID]int64),
+		files: files, dir: dir, quota: quota, held: make(map[sealer]cargo.Spans), arrived: cargo.Spans{}, receipted: cargo.Spans{},
+		parcels: make(map[certificate.Stream][]heldParcel), charged: make(map[charter.RegionID]map[queue]int64),
 	}
 	var found []heldParcel
 	for _, name := range names {
 		var p heldParcel
 		_, nameErr := fmt.Sscanf(name, heldName,
-			&p.Stream.Source, &p.Stream.Destination, &p.Stream.Kind, &p.Records.First, &p.Records.End, &p.charter)
+			&p.Stream.Source, &p.Stream.Destination, &p.Stream.Kind, &p.Records.First, &p.Records.End, &p.charter, &p.sealer.epoch, &p.sealer.node)
 		if info, err := files.Stat(files.PathJoin(dir, name)); nameErr == nil && err == nil {
 			p.bytes = inBlocks(info.Size())
 			found = append(found, p)
@@ -81,20 +104,28 @@ func inBlocks(bytes int64) int64 { return max(1, (bytes+blockBytes-1)/blockBytes
 
 func (h *Hold) path(p heldParcel) string {
 	return h.files.PathJoin(h.dir, fmt.Sprintf(heldName,
-		p.Stream.Source, p.Stream.Destination, p.Stream.Kind, p.Records.First, p.Records.End, p.charter))
+		p.Stream.Source, p.Stream.Destination, p.Stream.Kind, p.Records.First, p.Records.End, p.charter, p.sealer.epoch, p.sealer.node))
 }
 
 func (h *Hold) enter(parcel heldParcel) {
 	h.parcels[parcel.Stream] = append(h.parcels[parcel.Stream], parcel)
-	h.charge(parcel.Stream, parcel.bytes)
-	h.held.Add(parcel.Span)
+	h.charge(parcel.heldSpan, parcel.bytes)
+	if h.held[parcel.sealer] == nil {
+		h.held[parcel.sealer] = cargo.Spans{}
+	}
+	h.held[parcel.sealer].Add(parcel.Span)
 }
 
-func (h *Hold) charge(stream certificate.Stream, bytes int64) {
-	if h.charged[stream.Source] == nil {
-		h.charged[stream.Source] = make(map[charter.RegionID]int64)
+func (h *Hold) charge(span heldSpan, bytes int64) {
+	queues := h.charged[span.Stream.Source]
+	if queues == nil {
+		queues = make(map[queue]int64)
+		h.charged[span.Stream.Source] = queues
 	}
-	h.charged[stream.Source][stream.Destination] += bytes
+	queues[span.queue()] += bytes
+	if queues[span.queue()] == 0 {
+		delete(queues, span.queue())
+	}
 }
 
 // Keep takes a parcel for another region than home. It must be of its stream's present
@@ -128,13 +159,13 @@ func floorOf(network *charter.Charter, stream certificate.Stream) uint64 {
 	return certificate.Floor(source.Generation + destination.Generation)
 }
 
-// store writes a verified parcel unless its records are here or have arrived,
+// store writes a verified parcel unless its records are here under the same key, or have arrived,
 // and reports false if there is no room.
 func (h *Hold) store(piece cargo.Piece) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	parcel := heldParcel{piece.Parcel.Span, piece.Parcel.Charter, inBlocks(int64(len(piece.Frame)))}
-	if h.held.Covers(parcel.Span) || h.arrived.Covers(parcel.Span) {
+	parcel := heldParcel{heldSpan{piece.Parcel.Span, sealerOf(piece.Parcel)}, piece.Parcel.Charter, inBlocks(int64(len(piece.Frame)))}
+	if h.held[parcel.sealer].Covers(parcel.Span) || h.arrived.Covers(parcel.Span) {
 		return true
 	}
 	if !h.makeRoom(parcel) {
@@ -148,9 +179,7 @@ func (h *Hold) store(piece cargo.Piece) bool {
 	return true
 }
 
-// makeRoom keeps a source within its quota, of which exports leave some for control. It
-// drops from the longest queue, so that cargo for a region that nobody reaches may use all
-// that is spare, and never what another destination needs.
+// makeRoom keeps a source within its quota, of which exports leave some for control.
 func (h *Hold) makeRoom(parcel heldParcel) bool {
 	quota := h.quota
 	if parcel.Stream.Kind == certificate.Exports {
@@ -158,26 +187,53 @@ func (h *Hold) makeRoom(parcel heldParcel) bool {
 	}
 	queues := h.charged[parcel.Stream.Source]
 	for sum(queues)+parcel.bytes > quota {
-		longest := parcel.Stream
-		for _, destination := range slices.Sorted(maps.Keys(queues)) {
-			if queues[destination] > queues[longest.Destination] {
-				longest.Destination = destination
-			}
-		}
-		if queues[longest.Destination] <= queues[parcel.Stream.Destination]+parcel.bytes {
+		loser, found := queueToShorten(queues, parcel)
+		if !found {
 			return false
 		}
-		// Exports go first, so that none is left without its cancel.
-		if longest.Kind = certificate.Exports; h.parcels[longest] == nil {
-			longest.Kind = certificate.Controls
-		}
-		newest := h.parcels[longest][len(h.parcels[longest])-1]
-		h.evict(longest, func(held heldParcel) bool { return held == newest })
+		h.dropNewest(parcel.Stream.Source, loser)
 	}
 	return true
 }
 
-func sum(queues map[charter.RegionID]int64) (total int64) {
+// queueToShorten picks the key that holds most, and then its longest queue. So junk, or cargo
+// for a region that nobody reaches, may use all that is spare, and never what another needs.
+func queueToShorten(queues map[queue]int64, newcomer heldParcel) (longest queue, found bool) {
+	own := newcomer.queue()
+	bySealer := map[sealer]int64{}
+	for q, bytes := range queues {
+		bySealer[q.sealer] += bytes
+	}
+	sorted := slices.SortedFunc(maps.Keys(queues), func(a, b queue) int {
+		return cmp.Or(cmp.Compare(bySealer[b.sealer], bySealer[a.sealer]), cmp.Compare(queues[b], queues[a]),
+			cmp.Compare(a.destination, b.destination), a.sealer.compare(b.sealer))
+	})
+	for _, q := range sorted {
+		if bySealer[q.sealer] > bySealer[own.sealer]+newcomer.bytes || q.sealer == own.sealer && queues[q] > queues[own]+newcomer.bytes {
+			return q, true
+		}
+	}
+	return queue{}, false
+}
+
+func (s sealer) compare(other sealer) int {
+	return cmp.Or(cmp.Compare(s.epoch, other.epoch), cmp.Compare(s.node, other.node))
+}
+
+// dropNewest takes exports first, so that none is left without its cancel.
+func (h *Hold) dropNewest(source charter.RegionID, from queue) {
+	for _, kind := range slices.Backward(controlFirst[:]) {
+		stream := certificate.Stream{Source: source, Destination: from.destination, Kind: kind}
+		for _, newest := range slices.Backward(h.parcels[stream]) {
+			if newest.sealer == from.sealer {
+				h.evict(stream, func(held heldParcel) bool { return held == newest })
+				return
+			}
+		}
+	}
+}
+
+func sum(queues map[queue]int64) (total int64) {
 	for _, bytes := range queues {
 		total += bytes
 	}
@@ -206,27 +262,33 @@ func (h *Hold) read(parcel heldParcel) []byte {
 
 // Next returns the oldest parcel of a stream that is not covered by except.
 func (h *Hold) Next(stream certificate.Stream, except cargo.Spans) (span cargo.Span, frame []byte) {
+	found, frame := h.next(stream, func(held heldSpan) bool { return !except.Covers(held.Span) })
+	return found.Span, frame
+}
+
+// next returns the oldest parcel of a stream that is wanted, or no frame.
+func (h *Hold) next(stream certificate.Stream, wanted func(heldSpan) bool) (span heldSpan, frame []byte) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for {
-		at := slices.IndexFunc(h.parcels[stream], func(p heldParcel) bool { return !except.Covers(p.Span) })
+		at := slices.IndexFunc(h.parcels[stream], func(p heldParcel) bool { return wanted(p.heldSpan) })
 		if at < 0 {
-			return cargo.Span{}, nil
+			return heldSpan{}, nil
 		}
 		parcel := h.parcels[stream][at]
 		frame = h.read(parcel)
 		if piece, err := cargo.Parse(frame); err == nil && piece.Parcel != nil && piece.Parcel.Span == parcel.Span {
-			return parcel.Span, frame
+			return parcel.heldSpan, frame
 		}
 		h.evict(stream, func(held heldParcel) bool { return held == parcel })
 	}
 }
 
-// hasMore reports whether Next would find a parcel.
-func (h *Hold) hasMore(stream certificate.Stream, except cargo.Spans) bool {
+// has reports whether next would find a parcel.
+func (h *Hold) has(stream certificate.Stream, wanted func(heldSpan) bool) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return slices.ContainsFunc(h.parcels[stream], func(p heldParcel) bool { return !except.Covers(p.Span) })
+	return slices.ContainsFunc(h.parcels[stream], func(p heldParcel) bool { return wanted(p.heldSpan) })
 }
 
 // noteArrived lets go of all that the spans cover, and takes none of it again.
@@ -290,18 +352,20 @@ func (h *Hold) DropUseless(network *charter.Charter) {
 }
 
 // drop lets go of one parcel, and would take its records again.
-func (h *Hold) drop(span cargo.Span) {
+func (h *Hold) drop(span heldSpan) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.evict(span.Stream, func(held heldParcel) bool { return held.Span == span })
+	h.evict(span.Stream, func(held heldParcel) bool { return held.heldSpan == span })
 }
 
 func (h *Hold) evict(stream certificate.Stream, unwanted func(heldParcel) bool) {
 	parcels := h.parcels[stream]
 	delete(h.parcels, stream)
-	delete(h.held, stream)
+	for _, spans := range h.held {
+		delete(spans, stream)
+	}
 	for _, parcel := range parcels {
-		h.charge(stream, -parcel.bytes)
+		h.charge(parcel.heldSpan, -parcel.bytes)
 		if unwanted(parcel) {
 			h.files.Remove(h.path(parcel))
 		} else {
@@ -323,51 +387,75 @@ func (h *Hold) sourcesFor(destination charter.RegionID) (sources []charter.Regio
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for source, queues := range h.charged {
-		if queues[destination] > 0 {
-			sources = append(sources, source)
+		for q := range queues {
+			if q.destination == destination {
+				sources = append(sources, source)
+				break
+			}
 		}
 	}
 	return sources
 }
 
-// oldest returns the first index that is held of a stream.
-func (h *Hold) oldest(stream certificate.Stream) uint64 {
+// oldest returns the first index of a stream that is held under each key.
+func (h *Hold) oldest(stream certificate.Stream) map[sealer]uint64 {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if held := h.held[stream]; held != nil {
-		for records := range held.All() {
-			return records.First
+	firsts := map[sealer]uint64{}
+	for by, spans := range h.held {
+		if spans[stream] == nil {
+			continue
+		}
+		for records := range spans[stream].All() {
+			firsts[by] = records.First
+			break
 		}
 	}
-	return 0
+	return firsts
 }
 
 // Spans returns all that is held, control first.
 func (h *Hold) Spans() []cargo.Span {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	spans := h.held.List()
+	all := cargo.Spans{}
+	for _, spans := range h.held {
+		all.Add(spans.List()...)
+	}
+	spans := all.List()
 	slices.SortStableFunc(spans, func(a, b cargo.Span) int {
 		return slices.Index(controlFirst[:], a.Stream.Kind) - slices.Index(controlFirst[:], b.Stream.Kind)
 	})
 	return spans
 }
 
-// needless returns what a caller need not bring here for these destinations:
-// all that is held, and what has arrived of the caller's own.
-func (h *Hold) needless(caller charter.RegionID, destinations []charter.RegionID) []cargo.Span {
+// heldFor returns what is held for these destinations.
+func (h *Hold) heldFor(destinations []charter.RegionID) (held []heldSpan) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	spans := h.held.List()
+	for _, by := range slices.SortedFunc(maps.Keys(h.held), sealer.compare) {
+		for _, span := range h.held[by].List() {
+			if slices.Contains(destinations, span.Stream.Destination) {
+				held = append(held, heldSpan{span, by})
+			}
+		}
+	}
+	return held
+}
+
+// arrivedFrom returns what these destinations are known to have of a source's.
+func (h *Hold) arrivedFrom(source charter.RegionID, destinations []charter.RegionID) (spans []cargo.Span) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
 	for _, destination := range destinations {
 		for _, kind := range controlFirst {
-			stream := certificate.Stream{Source: caller, Destination: destination, Kind: kind}
+			stream := certificate.Stream{Source: source, Destination: destination, Kind: kind}
 			if arrived := h.arrived[stream]; arrived != nil {
 				spans = append(spans, cargo.Spans{stream: arrived}.List()...)
 			}
 		}
 	}
-	return slices.DeleteFunc(spans, func(span cargo.Span) bool { return !slices.Contains(destinations, span.Stream.Destination) })
+	return spans
 }
 
 func (h *Hold) bytes() (total int64) {

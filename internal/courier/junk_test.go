@@ -11,20 +11,27 @@ import (
 	"kestrelsound.coop/islandline/cargo"
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/certificate/certificatetest"
+	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/charter/chartertest"
 	"kestrelsound.coop/islandline/internal/knownbug"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/node/nodetest"
 )
 
-func TestOneNodesKeyCannotKeepItsRegionsCargoOffARelay(t *testing.T) {
-	if knownbug.StillFails(t, "one-key-keeps-true-cargo-off-a-relay", `the true parcel is not held`) {
+func TestOneNodesKeyCannotKeepItsRegionsCargoOffARelay(t *testing.T) { wantHeldBesideJunk(t, 2) }
+
+func TestJunkUnderTheSendersOwnKeyDoesNotKeepItsCargoOffARelay(t *testing.T) {
+	if knownbug.StillFails(t, "the-leaders-stolen-key-keeps-cargo-off-a-relay", `the true parcel is not held`) {
 		return
 	}
+	wantHeldBesideJunk(t, 1)
+}
+
+func wantHeldBesideJunk(t *testing.T, sender charter.NodeID) {
 	network := chartertest.New("junk", 3)
 	source := certificatetest.NewSource(network, 1, 3, certificate.Exports)
 	source.Export(certificate.Export{Payer: 1, Payee: 2, Amount: 5})
-	frame, err := cargo.Seal(network.Charter, 2, network.Regions[1].Nodes[2], source.Slice(0, 1))
+	frame, err := cargo.Seal(network.Charter, sender, network.Regions[1].Nodes[sender], source.Slice(0, 1))
 	check(t, err)
 	genuine, err := cargo.Parse(frame)
 	check(t, err)
@@ -48,6 +55,39 @@ func TestOneNodesKeyCannotKeepItsRegionsCargoOffARelay(t *testing.T) {
 			t.Errorf("beside junk that %s, the true parcel is not held", name)
 		}
 	}
+}
+
+// Each relay holds junk for the very records that are to come, and more than it could pass on between rests.
+func TestTrueCargoPassesTwoRelaysThatAreFullOfJunk(t *testing.T) {
+	t.Parallel()
+	const junk = 64
+	islands := archipelago(t, 4, 4, Config{RelayAfter: 200 * time.Millisecond, RelayQuota: junk * blockBytes})
+	west, east, network := islands[0], islands[3], islands[0].Network
+	// The thief has the key of a node that is down, and so does not lead.
+	const stolen = 5
+	west.stop(stolen)
+	for _, kind := range controlFirst {
+		source := certificatetest.NewSource(network, west.ID, east.ID, kind)
+		for index := range uint64(junk / 2) {
+			if kind == certificate.Exports {
+				source.Export(certificate.Export{Payer: 1, Payee: 1, Amount: 1000})
+			} else {
+				source.Control(certificate.TopUpDecline{})
+			}
+			unsigned := certificate.SignedCheckpoint{Checkpoint: certificate.Checkpoint{Stream: source.Stream, Head: source.Head()}}
+			frame, err := cargo.Seal(network.Charter, stolen, network.Regions[west.ID].Nodes[stolen], source.SliceUnder(unsigned, index, index+1))
+			check(t, err)
+			piece, err := cargo.Parse(frame)
+			check(t, err)
+			islands[1].leader().keepForRelay(piece)
+			islands[2].leader().keepForRelay(piece)
+		}
+	}
+	west.export(east.ID, 10, noMemo)
+	for i := range 3 {
+		window(true, islands[i], islands[i+1])
+	}
+	east.awaitBalance(purse + 10)
 }
 
 // A dubiousNode takes one slice for a format to come. That is judged before any signature

@@ -63,21 +63,22 @@ func (c *Courier) Load(ctx context.Context, to io.Writer, wanted cargo.Wanted) e
 	return c.loadRelayed(to, wanted, manifest.Relayed)
 }
 
-// loadRelayed writes each held parcel that adds a wanted record. A relay cannot
+// loadRelayed writes each held parcel that has a wanted record. A relay cannot
 // open one, so it goes whole.
 func (c *Courier) loadRelayed(to io.Writer, wanted cargo.Wanted, relayed []cargo.Span) error {
-	carried := cargo.Spans{}
-	carried.Add(wanted.Except...)
+	except := cargo.Spans{}
+	except.Add(wanted.Except...)
+	written := map[heldSpan]bool{}
 	for _, lacking := range wanted.Of(relayed) {
 		for {
-			span, frame := c.hold.Next(lacking.Stream, carried)
+			span, frame := c.hold.next(lacking.Stream, func(held heldSpan) bool { return !written[held] && !except.Covers(held.Span) })
 			if frame == nil {
 				break
 			}
 			if _, err := to.Write(frame); err != nil {
 				return err
 			}
-			carried.Add(span)
+			written[span] = true
 		}
 	}
 	return nil

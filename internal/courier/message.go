@@ -41,7 +41,7 @@ var (
 )
 
 // linkProtocol is agreed in the TLS handshake, so a later one is refused there.
-const linkProtocol = "islandline-link/2"
+const linkProtocol = "islandline-link/3"
 
 // maxListed bounds each list in a hello or an answer. All are hints, so one
 // that is cut short only costs some repeated cargo.
@@ -87,7 +87,8 @@ type answer struct {
 	charter   uint64 // amendments applied
 	branch    uint64 // see branchOf
 	interests []interest
-	have      []cargo.Span
+	have      []cargo.Span // at their destination
+	held      []heldSpan   // on their way there
 	reach     []reach
 	begun     beginning
 }
@@ -147,10 +148,10 @@ func (a answer) encode() []byte {
 	body = binary.AppendUvarint(body, a.charter)
 	body = binary.AppendUvarint(body, a.branch)
 	body = appendList(body, a.interests, func(to []byte, i interest) []byte { return append(to, byte(i)) })
-	body = appendList(body, a.have, func(to []byte, span cargo.Span) []byte {
-		to = appendRegion(appendRegion(to, span.Stream.Source), span.Stream.Destination)
-		to = binary.AppendUvarint(append(to, byte(span.Stream.Kind)), span.Records.First)
-		return binary.AppendUvarint(to, span.Records.Len())
+	body = appendList(body, a.have, appendSpan)
+	body = appendList(body, a.held, func(to []byte, span heldSpan) []byte {
+		to = binary.AppendUvarint(appendSpan(to, span.Span), uint64(span.sealer.epoch))
+		return binary.AppendUvarint(to, uint64(span.sealer.node))
 	})
 	body = appendList(body, a.reach, func(to []byte, r reach) []byte {
 		return binary.AppendUvarint(appendRegion(to, r.region), uint64(r.age.Milliseconds()))
@@ -165,17 +166,28 @@ func parseAnswer(body []byte) (a answer, err error) {
 	a.charter = r.Uvarint()
 	a.branch = r.Uvarint()
 	a.interests = readList(r, func() interest { return readChoice(r, haveIt, askAgain) })
-	a.have = readList(r, func() cargo.Span {
-		stream := certificate.Stream{Source: readRegion(r), Destination: readRegion(r)}
-		stream.Kind = readChoice(r, certificate.Exports, certificate.Controls)
-		first, count := readAtMost(r, math.MaxInt64), readAtMost(r, math.MaxInt64)
-		return cargo.Span{Stream: stream, Records: certificate.Interval{First: first, End: first + count}}
+	a.have = readList(r, func() cargo.Span { return readSpan(r) })
+	a.held = readList(r, func() heldSpan {
+		return heldSpan{readSpan(r), sealer{uint32(readAtMost(r, math.MaxUint32)), charter.NodeID(r.Uvarint())}}
 	})
 	a.reach = readList(r, func() reach {
 		return reach{readRegion(r), time.Duration(readAtMost(r, math.MaxInt64/uint64(time.Millisecond))) * time.Millisecond}
 	})
 	a.begun = beginning{r.Uvarint(), r.Uint32()}
 	return a, r.Close()
+}
+
+func appendSpan(to []byte, span cargo.Span) []byte {
+	to = appendRegion(appendRegion(to, span.Stream.Source), span.Stream.Destination)
+	to = binary.AppendUvarint(append(to, byte(span.Stream.Kind)), span.Records.First)
+	return binary.AppendUvarint(to, span.Records.Len())
+}
+
+func readSpan(r *wire.Reader) cargo.Span {
+	stream := certificate.Stream{Source: readRegion(r), Destination: readRegion(r)}
+	stream.Kind = readChoice(r, certificate.Exports, certificate.Controls)
+	first, count := readAtMost(r, math.MaxInt64), readAtMost(r, math.MaxInt64)
+	return cargo.Span{Stream: stream, Records: certificate.Interval{First: first, End: first + count}}
 }
 
 func encodeReceipt(result cargo.Delivery) (body []byte) {

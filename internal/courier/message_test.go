@@ -17,6 +17,7 @@ var (
 	sampleAnswer = answer{
 		welcome, 4, 7, 9, []interest{sendIt},
 		[]cargo.Span{{Stream: certificate.Stream{Source: 1, Destination: 2}, Records: certificate.Interval{End: 4096}}},
+		[]heldSpan{{cargo.Span{Stream: certificate.Stream{Source: 1, Destination: 3}, Records: certificate.Interval{End: 5}}, sealer{2, 4}}},
 		[]reach{{3, time.Minute}}, beginning{9000, 0x01020304},
 	}
 	sampleReceipt = cargo.Delivery{Parcels: 1, Credited: 200, Refused: 2}
@@ -24,9 +25,9 @@ var (
 
 func TestMessagesAreEncodedAsTheProtocolDocumentShows(t *testing.T) {
 	for want, body := range map[string][]byte{
-		"0102000100ac020a0b0c0d010002":                           sampleHello.encode(),
-		"000407090101010001000200008020010003e0d403a84601020304": sampleAnswer.encode(),
-		"000100c8010200000000000000000000000000":                 encodeReceipt(sampleReceipt),
+		"0102000100ac020a0b0c0d010002": sampleHello.encode(),
+		"00040709010101000100020000802001000100030000050204010003e0d403a84601020304": sampleAnswer.encode(),
+		"000100c8010200000000000000000000000000":                                     encodeReceipt(sampleReceipt),
 	} {
 		if got := hex.EncodeToString(body); got != want {
 			t.Errorf("got %s, want %s", got, want)

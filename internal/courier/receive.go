@@ -125,7 +125,8 @@ func (c *Courier) answerHello(caller *peer, body []byte) ([]byte, error) {
 			relayed = append(relayed, region.ID)
 		}
 	}
-	reply.have = append(reply.have, c.hold.needless(from, relayed)...)
+	reply.have = append(reply.have, c.hold.arrivedFrom(from, relayed)...)
+	reply.held = c.hold.heldFor(relayed)
 	return reply.encode(), err
 }
 

@@ -24,10 +24,9 @@ import (
 func (i *island) awaitHeld(stream certificate.Stream, index uint64) {
 	i.t.Helper()
 	nodetest.Eventually(i.t, "the relay to hold "+stream.String(), func(context.Context) bool {
-		hold := i.leader().hold
-		hold.mu.Lock()
-		defer hold.mu.Unlock()
-		return hold.held.Covers(cargo.Span{Stream: stream, Records: certificate.Interval{First: index, End: index + 1}})
+		held := cargo.Spans{}
+		held.Add(i.leader().hold.Spans()...)
+		return held.Covers(cargo.Span{Stream: stream, Records: certificate.Interval{First: index, End: index + 1}})
 	})
 }
 
@@ -88,7 +87,10 @@ func TestWhatARelayLosesIsSentAgainOnTheSameLink(t *testing.T) {
 	window(true, west, middle)
 	only := cargo.Span{Stream: certificate.Stream{Source: west.ID, Destination: 3}, Records: certificate.Interval{End: 1}}
 	middle.awaitHeld(only.Stream, 0)
-	middle.leader().hold.drop(only)
+	hold := middle.leader().hold
+	for _, held := range hold.heldFor([]charter.RegionID{3}) {
+		hold.drop(held)
+	}
 	middle.awaitHeld(only.Stream, 0)
 }
 
@@ -103,7 +105,7 @@ func TestARelayLetsGoAtTheDestinationsReceiptWithoutAStatement(t *testing.T) {
 
 	call := &session{Courier: middle.leader(), peer: &peer{region: 3}, consignments: newConsignments(time.Now())}
 	call.flows[west.ID] = new(flow)
-	call.receipted(only, cargo.Delivery{})
+	call.heldReceipted(heldSpan{Span: only}, cargo.Delivery{})
 	if held := call.hold.Spans(); len(held) > 0 {
 		t.Errorf("it still holds %v", held)
 	}
@@ -185,7 +187,7 @@ func TestAHoldOutlastsARestartDropsWhatIsSpoiledAndLetsGoOnAStatement(t *testing
 		hold.store(piece)
 		spans = append(spans, piece.Parcel.Span)
 	}
-	check(t, os.Truncate(hold.path(heldParcel{Span: spans[2]}), 100))
+	check(t, os.Truncate(hold.path(hold.parcels[spans[2].Stream][2]), 100))
 
 	hold, err = OpenHold(vfs.Default, dir, 1<<20)
 	check(t, err)

@@ -47,7 +47,7 @@ func (c *Courier) passHold(leader charter.Node) error {
 	defer line.hangUp()
 	for _, stream := range c.hold.streams() {
 		for c.node.Leader() == leader.ID {
-			span, frame := c.hold.Next(stream, nil)
+			span, frame := c.hold.next(stream, func(heldSpan) bool { return true })
 			if frame == nil {
 				break
 			}

@@ -1,8 +1,8 @@
 # One checkpoint key keeps its region's true cargo off a relay
 
 - Kind: security
-- State: open
-- Test: `courier.TestOneNodesKeyCannotKeepItsRegionsCargoOffARelay`
+- State: fixed
+- Test: `courier.TestOneNodesKeyCannotKeepItsRegionsCargoOffARelay`, `courier.TestTrueCargoPassesTwoRelaysThatAreFullOfJunk`
 
 ## How it showed
 
@@ -12,11 +12,12 @@ Junk that one node's key had labelled filled its region's quota at a relay, and 
 
 A label needs one signature, by a key that may even be retired, and a relay cannot see inside. It keeps the first parcel for each range, and has one quota for each source.
 
-## What was tried
+## How it was fixed
 
-A relay now drops [all junk that the destination has seen](a-parcel-of-a-format-to-come-jammed-a-relay.md), but the thief can send more, and a relay that is further off is not told. Nothing else was tried.
-The likely fix is a quota and a parcel for each signer, or three signatures on a label.
+A relay keeps, lists and forwards each key's parcels by themselves. At the quota, the key that holds most gives way. Its answer says which key sealed what it holds, so a source leaves out only what its own node sealed,
+and another relay only what it holds under the same key. Junk that is skipped makes only its own key's parcels rest. [The leader's own present key](the-leaders-stolen-key-keeps-cargo-off-a-relay.md) is left.
 
-## Known issue
+## What it cost
 
-One stolen key of a region, even a retired one, can keep that region's payments from passing through other regions until the trustees void it. They are delayed and not lost, and a direct link still carries them.
+The link's protocol is now `islandline-link/3`, and parcels that an older version held are not read, so their sources send them again. After a source changes leader, a relay is sent what it holds once more,
+and the copies share the quota until the destination has them.

@@ -80,7 +80,7 @@ func (d *Drive) Load(ctx context.Context, region charter.RegionID, harbour Harbo
 	for attempt := 1; ; attempt++ {
 		err := d.fetch(ctx, region, harbour, wanted, &loaded, func(span cargo.Span) {
 			done += span.Records.Len()
-			progress.report(done, total)
+			progress.report(min(done, total), total) // Several keys may have sealed the same records.
 		})
 		if !errors.Is(err, errCutOff) || ctx.Err() != nil || attempt == loadAttempts {
 			return loaded, err

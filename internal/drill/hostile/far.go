@@ -87,7 +87,7 @@ func (r *raid) serve(f *farRegion, respond responder) {
 	for i, listener := range f.listeners {
 		key := f.Nodes[i].Keys.TLS[0]
 		config := charter.MutualTLS(func() *charter.Secret { return key }, func(charter.Key) error { return nil })
-		config.NextProtos = []string{"islandline-link/2"}
+		config.NextProtos = []string{"islandline-link/3"}
 		r.workers = append(r.workers, func(_, going context.Context) {
 			var calls sync.WaitGroup
 			defer calls.Wait()
