@@ -17,8 +17,9 @@ type Delivery struct {
 
 // Notices are documents that verify alone: amendments and statements.
 type Notices struct {
-	Notices [][]byte `json:"notices" doc:"In the order in which they apply"`
-	Behind  bool     `json:"behind,omitempty" doc:"The region's books have changed since its own statement among these"`
+	Notices  [][]byte `json:"notices" doc:"In the order in which they apply"`
+	Behind   bool     `json:"behind,omitempty" doc:"The region's books have changed since its own statement among these"`
+	Withheld bool     `json:"withheld,omitempty" doc:"Statements are left out, since the caller showed no pass of an officer or a trustee"`
 }
 
 // A CharterView is the charter as a node holds it, for pages to display.
@@ -40,8 +41,8 @@ func (c *Client) PostNotice(ctx context.Context, notice []byte) error {
 	return err
 }
 
-// Notices returns every amendment that the region holds, and each
-// region's newest statement.
+// Notices returns every amendment that the region holds, and to a trustee or
+// any region's officer each region's newest statement.
 func (c *Client) Notices(ctx context.Context) ([][]byte, error) {
 	held, err := c.HeldNotices(ctx)
 	return held.Notices, err

@@ -21,8 +21,8 @@ const maxNotice = 1 << 20
 func (s *Server) addNoticeRoutes() {
 	s.handle(route{pattern: "GET /v1/charter", name: "charter", summary: "Read the charter as amended",
 		gives: client.CharterView{}}, s.getCharter)
-	serve(s, route{pattern: "GET /v1/notices", name: "notices", summary: "List amendments and the newest statements",
-		reads: true}, s.listNotices)
+	serve(s, route{pattern: "GET /v1/notices", name: "notices", summary: "List amendments, and for an officer the newest statements",
+		access: optional, reads: true}, s.listNotices)
 	serve(s, route{pattern: "GET /v1/audit", name: "audit", summary: "Account for the supply, from the statements that the region holds",
 		access: overseer, gate: s.operations}, s.getAudit)
 	s.handle(route{pattern: "POST /v1/notices", name: "postNotice", summary: "Hand in an amendment or a statement",
@@ -31,11 +31,15 @@ func (s *Server) addNoticeRoutes() {
 		takes: binaryType, gives: client.Delivery{}}, s.handIn(certificate.MaxSliceBytes, s.takeSlice))
 }
 
+// listNotices keeps statements from the public, since their totals give away a lone payment.
 func (s *Server) listNotices(ctx context.Context, _ *struct{}) (out client.Notices, err error) {
 	out.Notices = [][]byte{}
 	err = s.read(ctx, func(view *store.View) error {
+		out.Withheld = !s.node.Charter().InOffice(bearer(ctx))
 		for notice := range view.Notices() {
-			out.Notices = append(out.Notices, notice.Raw)
+			if notice.Kind == ledger.Amendment || !out.Withheld {
+				out.Notices = append(out.Notices, notice.Raw)
+			}
 		}
 		out.Behind = view.Unstated()
 		return nil
@@ -43,7 +47,7 @@ func (s *Server) listNotices(ctx context.Context, _ *struct{}) (out client.Notic
 	return out, err
 }
 
-// getAudit is for a page, which cannot check statements itself. Whoever does not
+// getAudit is for a page, which cannot check statements itself. An officer who does not
 // trust this node fetches the notices and audits them.
 func (s *Server) getAudit(ctx context.Context, _ *struct{}) (report audit.Report, err error) {
 	held, err := s.listNotices(ctx, nil)

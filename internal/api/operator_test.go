@@ -55,7 +55,7 @@ func TestAnOperatorTakesABackupAndAStatement(t *testing.T) {
 		t.Errorf("%+v", verified)
 	}
 	note := must(certificate.OpenNotice(r.Network.Charter, must(r.operator.Statement(r.ctx))(t)))(t)
-	if statement := note.(*certificate.Statement); statement.Issued != 4*opening || len(must(r.client.Notices(r.ctx))(t)) != 1 {
+	if statement := note.(*certificate.Statement); statement.Issued != 4*opening || len(must(r.operator.Notices(r.ctx))(t)) != 1 {
 		t.Errorf("%+v", statement)
 	}
 	if report := r.request("GET /v1/audit", r.pass(r.officers.Treasurer), nil).body; !strings.Contains(string(report), `"issued":4000,"balances":4000`) {

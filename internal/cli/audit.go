@@ -151,6 +151,7 @@ func (c auditCommand) gather(s *session, result *auditResult) (notices [][]byte,
 	if err != nil {
 		return nil, err
 	}
+	officer := s.anyOfficer()
 	ctx := s.patience()
 	held := make([]client.Notices, len(asked))
 	failures := make([]error, len(asked))
@@ -158,7 +159,7 @@ func (c auditCommand) gather(s *session, result *auditResult) (notices [][]byte,
 	var asking sync.WaitGroup
 	for i, region := range asked {
 		asking.Go(func() {
-			held[i], failures[i] = noticesOf(ctx, region.Client, region.key.Secret != nil)
+			held[i], failures[i] = noticesOf(ctx, region, officer)
 			if failures[i] == nil {
 				fenced[i], failures[i] = isFenced(ctx, region.Client)
 			}
@@ -192,7 +193,7 @@ func (c auditCommand) gather(s *session, result *auditResult) (notices [][]byte,
 }
 
 // whomToAsk is every region under --settled, whichever --region names: as its operator
-// if we hold that key, and otherwise as a stranger.
+// if we hold that key, and otherwise as any officer.
 func (c auditCommand) whomToAsk(s *session) ([]*actor, error) {
 	asked, err := s.watchers(operator)
 	if err != nil || !c.Settled {
@@ -211,6 +212,17 @@ func (c auditCommand) whomToAsk(s *session) ([]*actor, error) {
 	return asked, nil
 }
 
+// anyOfficer returns a held key to which regions show their statements, or nil.
+func (s *session) anyOfficer() *charter.Secret {
+	keys, _ := s.candidates() // A region that then withholds them is reported.
+	for _, key := range keys {
+		if key.Secret != nil && s.charter.InOffice(key.Secret.Key()) {
+			return key.Secret
+		}
+	}
+	return nil
+}
+
 // isFenced reports whether a region says that it has been restored. Its statements may
 // then agree with all the others', and yet be of books that no longer exist.
 func isFenced(ctx context.Context, region *client.Client) (bool, error) {
@@ -220,8 +232,17 @@ func isFenced(ctx context.Context, region *client.Client) (bool, error) {
 
 // noticesOf does without a fresh statement if the region will make none, as a
 // fenced one will not. The audit shows the age of the one that it uses.
-func noticesOf(ctx context.Context, region *client.Client, operated bool) (client.Notices, error) {
-	held, err := region.HeldNotices(ctx)
+func noticesOf(ctx context.Context, region *actor, officer *charter.Secret) (client.Notices, error) {
+	operated := region.key.Secret != nil
+	reader := region.Client
+	if !operated && officer != nil {
+		reader = reader.As(officer)
+	}
+	held, err := reader.HeldNotices(ctx)
+	if held.Withheld {
+		return held, usagef("%s shows its statements only to officers and trustees", region.region.Name).
+			hinting("audit with the key of one, or with --drive")
+	}
 	if err == nil && operated {
 		if fresh, err := region.Statement(ctx); err == nil && len(fresh) > 0 {
 			held.Notices = append(held.Notices, fresh)

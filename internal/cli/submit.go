@@ -101,15 +101,16 @@ func (s *session) submitAmendment(document []byte) error {
 
 // passOnStatement does what a link or a drive would: it brings an amended region's newest statement
 // along with the amendment, since cargo under retired keys waits for it. If that region
-// is out of reach, its couriers bring one later.
+// is out of reach, or we hold no officer's key, its couriers bring one later.
 func (s *session) passOnStatement(amended charter.RegionID, to *client.Client) {
+	officer := s.anyOfficer()
 	from, err := s.connect(amended)
-	if err != nil {
+	if err != nil || officer == nil {
 		return
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, 3*time.Second)
 	defer cancel()
-	notices, _ := from.Notices(ctx)
+	notices, _ := from.As(officer).Notices(ctx)
 	for _, notice := range notices {
 		note, _ := certificate.ReopenNotice(notice)
 		if statement, ok := note.(*certificate.Statement); ok && statement.Region == amended {

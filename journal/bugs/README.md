@@ -8,8 +8,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 32 | 5 | 2 |
 | Wrong answers | 64 | 3 | 0 |
-| Crashes, hangs, and what stays stuck | 56 | 2 | 0 |
-| Security | 38 | 9 | 1 |
+| Crashes, hangs, and what stays stuck | 57 | 2 | 0 |
+| Security | 40 | 9 | 1 |
 | Under load | 5 | 0 | 0 |
 | Checks that excused too much | 8 | 0 | 0 |
 
@@ -151,6 +151,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [One failed write while a snapshot was installed hung the node](a-failed-install-hung-the-node.md)
 - [After a kill and then a pulled stick, a file had to be put back by hand](a-file-must-be-put-back-by-hand-after-a-kill-and-a-pull.md)
 - [A forged outcome made every confirmation panic](a-forged-outcome-made-every-confirmation-panic.md)
+- [A founder whose ledger hung at its first write did not know it](a-founders-first-write-was-not-watched.md)
 - [An island with only a boat reached only its ports of call](a-harbour-kept-a-boats-cargo-for-others.md)
 - [A leader that alone could not call out kept the lead](a-leader-that-could-not-call-out-kept-the-lead.md)
 - [A living leaver lost its vote before a dead one](a-living-leaver-lost-its-vote.md)
@@ -204,14 +205,14 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 **Open**
 
 - [A crowd of accounts fills a region's disks](a-crowd-of-accounts-fills-a-disk.md)
+- [A drive gives its bearer the amount of a lone payment](a-drive-gives-away-a-lone-amount.md)
 - [A restore forgets the caps and issues made since its backup](a-restore-forgets-newer-caps.md)
 - [A stolen API key outlives the replacement of its node](a-stolen-api-key-outlives-its-node.md)
 - [A thief's revocation at a purse stands if its home was restored too](a-thiefs-revocation-stands-if-home-was-restored-too.md)
 - [An accomplice with forged money can get his region's large exports refused](accomplice-fills-an-honest-regions-share.md)
 - [A false copy of the charter stays on a phone, and diverts payments](false-charter-stays-on-the-phone.md)
-- [One checkpoint key keeps its region's true cargo off a relay](one-key-keeps-true-cargo-off-a-relay.md)
 - [Whoever sends an order learns the payer's balance](sender-learns-the-payers-balance.md)
-- [Statements give any stranger the amount of a lone payment](statements-give-away-a-lone-amount.md)
+- [The leader's stolen key keeps its region's true cargo off a relay](the-leaders-stolen-key-keeps-cargo-off-a-relay.md)
 
 **Fixed**
 
@@ -240,6 +241,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A killed rotation kept retired secrets for ever](killed-rotation-kept-retired-secrets.md)
 - [Any key listed every member's name, by counting](names-were-listed-by-counting.md)
 - [One forged export made a region refuse every import](one-forgery-shut-out-every-region.md)
+- [One checkpoint key keeps its region's true cargo off a relay](one-key-keeps-true-cargo-off-a-relay.md)
 - [One peer's sweeps held up the waiting exports of every later peer](one-peers-sweeps-held-up-every-later-peer.md)
 - [One registrar can raise the budget of their own account](one-registrar-can-raise-their-own-budget.md)
 - [One registrar could use up a region's accounts for good](one-registrar-used-up-every-account.md)
@@ -250,6 +252,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Retired keys could make a parcel that was early for ever](retired-keys-made-a-parcel-that-was-early-for-ever.md)
 - [Retired keys minted at a region that was added later, or was fenced](retired-keys-minted-at-a-new-or-fenced-region.md)
 - [Retired keys minted where only the amendment had arrived](retired-keys-minted-before-the-statement.md)
+- [Statements give any stranger the amount of a lone payment](statements-give-away-a-lone-amount.md)
 - [A stranger held a gigabyte of a node with requests that nobody counted](stranger-held-uncounted-streams.md)
 - [Two rotations in one split lengthened the oldest keys' time](two-rotations-lengthened-the-oldest-keys-time.md)
 - [Bodies that nothing read were not counted](unread-bodies-were-not-counted.md)

@@ -1,7 +1,7 @@
 # Statements give any stranger the amount of a lone payment
 
 - Kind: security
-- State: open
+- State: fixed
 - Test: `api.TestAStrangerCannotLearnTheAmountOfALonePaymentToAnotherRegion`
 
 ## How it showed
@@ -12,10 +12,11 @@ A caller with no key fetched a region's notices, and read the exact amount of it
 
 Statements carry each pair's totals in the clear, and every node gives them to anyone. Their digests have no salt, and parcels' labels and sizes [tell more](../../docs/threat-model.md#what-others-can-learn-of-a-payment).
 
-## What was tried
+## How it was fixed
 
-Nothing. Closing the route would not be enough, since every drive and relay carries statements. They would have to be sealed to regions and officers, and parcels padded.
+A node gives statements only to the pass of a trustee, or of an operator, a treasurer or a registrar of any region. Anyone else gets the amendments, and is told that the rest is withheld.
+[Drives and relays](a-drive-gives-away-a-lone-amount.md) still carry them in the clear.
 
-## Known issue
+## What it cost
 
-When few payments pass between two regions, anyone can learn their amounts and roughly when they were made, though not who paid whom.
+`islandline audit` needs an officer's or a trustee's key, or a drive. So does whoever would carry a statement by hand, for a certificate under retired keys.

@@ -118,7 +118,7 @@ func (r *remittance) carryStatement() bool {
 	header, _ := certificate.Peek(r.certificate)
 	var found []byte
 	signed := r.await("the new keys sign a statement", func() bool {
-		notices, _ := r.home.Client().Notices(r.ctx)
+		notices, _ := r.home.Client().As(r.home.Operator).Notices(r.ctx)
 		for _, notice := range notices {
 			opened, _ := certificate.OpenNotice(r.network.Amended(), notice)
 			if s, ok := opened.(*certificate.Statement); ok && s.Region == r.home.ID && s.Epoch > header.Checkpoint.Epoch {
@@ -154,7 +154,7 @@ func (e *errand) handIn(region *localnet.Region, raw []byte) (client.Delivery, e
 // carryNotices brings home's statement, for which a certificate under retired keys waits.
 // What cannot be fetched or handed in now is tried again with the certificate.
 func (e *errand) carryNotices(to *localnet.Region) {
-	notices, _ := e.home.Client().Notices(e.ctx)
+	notices, _ := e.home.Client().As(e.home.Operator).Notices(e.ctx)
 	for _, notice := range notices {
 		_ = to.Client().PostNotice(e.ctx, notice)
 	}

@@ -1,0 +1,22 @@
+# A drive gives its bearer the amount of a lone payment
+
+- Kind: security
+- State: open
+- Test: `api.TestWhoeverCarriesAStatementCannotReadALoneAmountInIt`
+
+## How it showed
+
+A statement, as every drive and relay carries it, was opened without any key. It gave the exact amount of the region's one payment to another.
+
+## What caused it
+
+Statements carry each pair's totals in the clear. Their digests have no salt, and parcels' labels and sizes [tell more](../../docs/threat-model.md#what-others-can-learn-of-a-payment).
+
+## What was tried
+
+Nodes [no longer give statements to the public](statements-give-away-a-lone-amount.md), which does nothing for a drive. Sealing them was not tried: a drive is inspected and audited
+by its statements, with no key, and a region that is added later must read those made before it.
+
+## Known issue
+
+When few payments pass between two regions, a boat's crew or any region's officers can learn their amounts and roughly when they were made, though not who paid whom.
