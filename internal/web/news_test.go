@@ -12,7 +12,6 @@ import (
 	"testing"
 
 	"kestrelsound.coop/islandline/internal/drill/load"
-	"kestrelsound.coop/islandline/internal/knownbug"
 	"kestrelsound.coop/islandline/internal/web"
 )
 
@@ -161,9 +160,6 @@ func TestFalseHeadersInTheCacheAreNeverServed(t *testing.T) {
 
 // Such a page can also change the device's copy of the charter, and leave its version as it was.
 func TestAFalseCopyOfTheCharterDivertsNoPayment(t *testing.T) {
-	if knownbug.StillFails(t, "false-charter-stays-on-the-phone", `the payment for Holm went elsewhere`) {
-		return
-	}
 	w := calm(t)
 	ada, cora := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.holm, "Cora")
 	ada.open(ada.origin + "/")
@@ -177,4 +173,24 @@ func TestAFalseCopyOfTheCharterDivertsNoPayment(t *testing.T) {
 	if text := ada.text(); !strings.Contains(text, cora.address) {
 		t.Errorf("the payment for Holm went elsewhere:\n%s", text)
 	}
+}
+
+// The false page can also give its copy the version that fits it, and home may be out of reach for weeks.
+func TestAPurseSignsNothingByAFalseCopyOfTheCharter(t *testing.T) {
+	w := calm(t)
+	ada, cora := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.holm, "Cora")
+	ada.loadPurse(w.holm, "40")
+	ada.open(ada.origin + "/")
+	ada.await(`const { versionOf } = await import("/lib/charter.js");
+		const kept = JSON.parse(localStorage.charter);
+		kept.currency.decimals = 3;
+		kept.version = await versionOf(JSON.stringify(kept), kept.here);
+		return (localStorage.charter = JSON.stringify(kept))`)
+	ada.beforeEachPage(`{ const real = fetch;
+		window.fetch = (url, options) => (url.includes("holm.") ? real(url, options) : Promise.reject(new TypeError())) }`)
+	ada.open(ada.origin + "/wallet#pay?from=holm&amount=2&to=" + cora.address)
+	ada.press("Pay 2.00")
+	ada.await(`return /Nothing has been sent|Paid 2/.test(` + pageText + `)`)
+	cora.has(100_00)
+	ada.see("does not agree with Holm's")
 }

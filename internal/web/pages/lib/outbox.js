@@ -80,6 +80,7 @@ export class Outbox extends EventTarget {
    */
   async give(account, id, body, about, signal) {
     const notAfter = about.lasting ? 0 : (await account.region.time()) + orderLife;
+    if (!about.lasting) await this.#network.mustAgreeWith(account.region);
     async function sign() {
       const region = { ...account.region, ...about.pin }; // A new charter must not come between the two signatures.
       return {

@@ -28,6 +28,8 @@ const inTouch = (response) => response?.status < 429;
 /** A region's API, through whichever of its doors works. */
 export class Region {
   clock = new Clock();
+  /** The version of the charter that its latest answer named. */
+  version;
   /** Settles once the charter that is being fetched, if any, has come or failed to. It never rejects. */
   learning;
   /** These are told what each answer is `servedBy`, and of each charter that is fetched. */
@@ -42,7 +44,9 @@ export class Region {
 
   /** Takes the region's entry in a charter, and its doors: the front one, and then each node's. */
   describe(entry, doors) {
-    Object.assign(this, { generation: undefined }, entry, { doors, title: capital(entry.name) });
+    // A false entry could have a field of any name.
+    const { id, name, nodes, generation, operators, treasurers, registrars } = entry;
+    Object.assign(this, { id, name, nodes, generation, operators, treasurers, registrars, doors, title: capital(name) });
     const [front, ...others] = doors;
     this.#doors = new Doors(this.name, front, new Map(this.nodes.map(({ id }, i) => [id, others[i]])));
   }
@@ -59,13 +63,18 @@ export class Region {
     return this.clock.now();
   }
 
-  /** Orders name their region's generation, which a restore raises. Other islands may not hear of that for weeks. */
+  /**
+   * Returns the region's own charter, if it answers. Orders name their region's generation, which a restore raises. Other
+   * islands may not hear of that for weeks.
+   */
   learnCharter() {
-    const learn = (charter) => {
-      this.generation = charter.regions.find(({ id }) => id === this.id).generation;
-      this.onCharter?.(charter);
+    const learn = (text) => {
+      const charter = JSON.parse(text);
+      this.generation = charter.regions.find(({ id }) => id === this.id)?.generation;
+      this.onCharter?.(charter, text);
+      return charter;
     };
-    this.learning ??= this.ask("/v1/charter")
+    this.learning ??= this.ask("/v1/charter", { as: "text" })
       .then(learn)
       .catch(console.debug)
       .finally(() => (this.learning = undefined));
@@ -101,13 +110,13 @@ export class Region {
     }
   }
 
-  /** Makes one attempt to get JSON. Throws nothing but a Problem. */
-  async attempt(path, { signal, ...options }) {
+  /** Makes one attempt to get JSON, which it may leave `as` text. Throws nothing but a Problem. */
+  async attempt(path, { signal, as = "json", ...options }) {
     const giveUp = new AbortController();
     setTimeout(() => giveUp.abort(), patience);
     signal?.addEventListener("abort", () => giveUp.abort(), { signal: giveUp.signal });
     const response = await this.open(path, { ...options, signal: giveUp.signal });
-    return response.json().catch(() => Promise.reject(this.#silence()));
+    return response[as]().catch(() => Promise.reject(this.#silence()));
   }
 
   /**
@@ -133,7 +142,10 @@ export class Region {
     try {
       response = await this.#fetch(door, path, request);
       const time = response.headers.get("Region-Time");
-      if (time && inTouch(response)) this.clock.set(Number(time));
+      if (time && inTouch(response)) {
+        this.clock.set(Number(time));
+        this.version = servedBy(response).version;
+      }
       if (response.ok) return { response, node: servedBy(response).node };
       problem = await response.json();
     } catch {
@@ -152,7 +164,8 @@ export class Region {
   }
 
   async #fetch(door, path, { key, body, signal }) {
-    const options = { method: body ? "POST" : "GET", body, signal };
+    // The browser's cache may hold what a captured node once said.
+    const options = { method: body ? "POST" : "GET", body, signal, cache: "no-store" };
     if (!key) return fetch(door + path, options);
     const pass = await this.#pass(key);
     // At another origin a header would cost a round trip, for a CORS preflight. An officer's pass can do more than
