@@ -151,20 +151,71 @@ func TestNoTabDeniesAPaymentThatItsDuplicateHasMade(t *testing.T) {
 	ada.has(95_00)
 }
 
+// pressAndHold presses Pay, and holds each order to one island on its way, until the page calls release.
+func (m member) pressAndHold(island string) {
+	m.Helper()
+	m.await(`const real = fetch, released = new Promise((resolve) => (window.release = resolve));
+		const isHeld = (url, options) => options.body && url.includes("holm.") === (%s === "holm");
+		return (window.fetch = async (url, options) => (isHeld(url, options) && (await ((window.held = true), released)), real(url, options)))`, island)
+	m.press("Pay 15.00")
+	m.await(`return window.held`)
+}
+
+func (m member) release() {
+	m.Helper()
+	m.await(`release(); return document.querySelector(".verdict:not(.wait)")`)
+}
+
 func TestTwoDevicesThatPressTogetherPayASaleOnce(t *testing.T) {
-	if knownbug.StillFails(t, "home-and-purse-pay-in-the-same-moment", `a balance of 13000, want 11500`) {
+	ada, tablet, cora := scanOnTwoDevices(t)
+	// Each payment is held up on its way until both devices have asked the other account.
+	ada.pressAndHold("skerry")
+	tablet.pressAndHold("holm")
+	ada.release()
+	tablet.release()
+	cora.has(115_00)
+
+	tablet.see("Paid 15.00")
+	ada.see("Already paid")
+}
+
+func TestASecondTryFromHomeOvertakesAPursesOrderAndPaysTheSaleOnce(t *testing.T) {
+	ada, tablet, cora := scanOnTwoDevices(t)
+	tablet.pressAndHold("holm")
+	ada.press("Pay 15.00")
+	ada.press("Try again")
+	ada.press("Pay 15.00")
+	ada.see("Arrived")
+	tablet.release()
+	cora.has(115_00)
+	tablet.see("Already paid")
+}
+
+func TestAPursePaysAfterAWarningWhenHomeAnswersAndTakesNoOrders(t *testing.T) {
+	_, tablet, cora := scanOnTwoDevices(t)
+	tablet.await(`const real = fetch;
+		const fenced = async () => Response.json({ answer: "not_now", code: "fenced", detail: "it is read-only" }, { status: 409 });
+		return (window.fetch = (url, options) => (options.body && !url.includes("holm.") ? fenced() : real(url, options)))`)
+	tablet.press("Pay 15.00")
+	tablet.await(`return /Nothing has been sent|Paid 15.00/.test(` + pageText + `)`)
+	cora.has(100_00)
+	tablet.press("Pay 15.00")
+	tablet.see("Paid 15.00")
+}
+
+func TestASaleThatAPursePaysPastTheWarningIsPaidOnce(t *testing.T) {
+	if knownbug.StillFails(t, "home-and-purse-both-pay-in-a-split", `a balance of 13000, want 11500`) {
 		return
 	}
 	ada, tablet, cora := scanOnTwoDevices(t)
-	// Each order is held up on its way until both devices have asked the other account.
-	for _, device := range []member{ada, tablet} {
-		device.await(`const real = fetch, released = new Promise((resolve) => (window.release = resolve));
-			return (window.fetch = async (url, options) => (options.body && (await ((window.held = true), released)), real(url, options)))`)
-		device.press("Pay 15.00")
-		device.await(`return window.held`)
-	}
-	for _, device := range []member{ada, tablet} {
-		device.await(`release(); return document.querySelector(".verdict:not(.wait)")`)
-	}
+	ada.press("Pay 15.00")
+	ada.see("Arrived")
+	tablet.await(`const real = fetch;
+		const away = async () => Response.json({ answer: "not_now", code: "fenced", detail: "it is away" }, { status: 409 });
+		return (window.fetch = (url, options) => (url.includes("holm.") ? real(url, options) : away()))`)
+	tablet.press("Pay 15.00")
+	tablet.see("Nothing has been sent")
+	tablet.press("Pay 15.00")
+	tablet.await(`return document.querySelector(".verdict:not(.wait)")`)
 	cora.has(115_00)
 }

@@ -83,6 +83,10 @@ export async function confirm(wallet, query, signal) {
 /**
  * Asks whether the member's other account has paid a sale, and calls `onAnswer` with { name, paid }. The `warning` says when
  * it is silent. `mustBeUnpaid` asks again, and throws unless the account says no or the member had been warned.
+ *
+ * Two devices may press together. So each chooses its own id, and only then forestalls the other account: whichever chose
+ * first, the other uses that id up, or finds it paid. Home's first id forestalls nothing, since a purse can never overlook it.
+ * So of two first tries exactly one is paid.
  */
 async function watchOtherAccount(wallet, { account, to, sale }, signal, onAnswer) {
   const warning = h("div.stack", { role: "status" });
@@ -92,21 +96,25 @@ async function watchOtherAccount(wallet, { account, to, sale }, signal, onAnswer
     if (isPurse) show(warning, note("bad", `${name} has not said whether another device has paid this code.`));
     else show(warning, note("wait", `${home} has not said whether another device has paid this code from home.`));
   }
-  async function ask(other) {
-    const paid = await other.ask();
+  // An island that is read-only can say no and yet not be forestalled. Its warning must stay, or nothing could be paid.
+  let forestallFailed = false;
+  function hear(other, paid) {
     if (paid !== undefined) onAnswer({ name: other.name, paid });
-    if (paid === false) show(warning);
+    if (paid === false && !forestallFailed) show(warning);
     return paid;
   }
   function keepAsking(other) {
     warnOf(other);
-    return poll(signal, 2000, async () => ["paid", false].includes(await ask(other)));
+    return poll(signal, 2000, async () => ["paid", false].includes(hear(other, await other.ask())));
   }
-  async function mustBeUnpaid() {
+  async function mustBeUnpaid(underFirstID) {
     if (warning.hasChildNodes()) return;
     const other = await find();
-    const paid = other ? await ask(other) : false;
+    if (!other) return;
+    const mustForestall = !(other.isPurse && underFirstID);
+    const paid = hear(other, await (mustForestall ? other.forestall() : other.ask()));
     if (paid === false) return;
+    forestallFailed = mustForestall && paid === undefined;
     if (paid !== "paid") keepAsking(other);
     throw new Error("Nothing has been sent. Read the warning, and press again if you still mean to pay.");
   }
@@ -131,8 +139,8 @@ function checkAndPay(wallet, query, signal, { account, payee, to, amount, sale, 
   async function compose() {
     if (!sale) return [account, body, about];
     const entries = await outbox.savedFor(sale);
-    if (!givenFor({ entries }, sale)) await twin.mustBeUnpaid();
-    const { id, pin } = await saleID(account, sale, entries.length > 0);
+    const { id, isFirst, pin } = await saleID(account, sale, entries.length > 0);
+    if (!givenFor({ entries }, sale)) await twin.mustBeUnpaid(isFirst);
     return [account, body, { ...about, sale, region: to.region.id, pin }, id];
   }
   return [

@@ -4,7 +4,7 @@
 
 import { declined } from "/lib/problem.js";
 import { sleep } from "/lib/wait.js";
-import { hasPaid } from "/wallet/sale.js";
+import { forestall, hasPaid } from "/wallet/sale.js";
 
 // When both islands are near, this saves showing home's screen only to replace it.
 const flicker = 200;
@@ -43,28 +43,32 @@ export async function findPayee(wallet, { to, from, sale }) {
 /**
  * A purse and its home are in two ledgers, and no rule on ids spans both. So when one is to pay a sale, the other is asked
  * whether it has. This returns that other, if there may be one, without waiting for its island. Its `ask` comes to what
- * `hasPaid` does, or undefined if there is no answer.
+ * `hasPaid` does, or undefined if there is no answer. Its `forestall` first makes sure that no order on its way can change that.
  */
 export async function otherAccount(wallet, payer, payeesRegion, sale) {
   const { home } = wallet;
   const loaded = () => wallet.purseRegions.includes(payeesRegion);
-  async function askPurse() {
-    const purse = await wallet.purse(payeesRegion);
-    if (purse) return hasPaid(purse, sale);
-    return loaded() ? undefined : false; // It may be there, and know only the keys of older devices.
+  function describe(region, find) {
+    async function ask(prepare) {
+      const account = await find();
+      if (!account) return loaded() ? undefined : false; // A purse may be there, and know only the keys of older devices.
+      await prepare?.(wallet.network, account, sale);
+      return hasPaid(account, sale);
+    }
+    return {
+      name: wallet.describe(region),
+      isPurse: region !== home.region,
+      ask: () => ask().catch(console.debug),
+      forestall: () => ask(forestall).catch(console.debug),
+    };
   }
-  const describe = (region, ask) => ({
-    name: wallet.describe(region),
-    isPurse: region !== home.region,
-    ask: () => ask().catch(console.debug),
-  });
-  if (payer !== home) return describe(home.region, () => hasPaid(home, sale));
+  if (payer !== home) return describe(home.region, () => home);
   if (payeesRegion === home.region) return undefined;
 
   // Another device may have loaded a purse since this one last heard from home.
   const ruledOut = () => home.refresh().then(() => !loaded(), console.debug);
   if (!loaded() && (await ruledOut())) return undefined;
-  return describe(payeesRegion, askPurse);
+  return describe(payeesRegion, () => wallet.purse(payeesRegion));
 }
 
 /**

@@ -5,6 +5,7 @@
 import { sha256 } from "/lib/bytes.js";
 import { h, live } from "/lib/dom.js";
 import * as money from "/lib/money.js";
+import { longExpired, pay, signOrder } from "/lib/orders.js";
 import { stands } from "/lib/outbox.js";
 import { note } from "/lib/parts.js";
 import { moment } from "/lib/words.js";
@@ -17,14 +18,14 @@ export const saleDigest = ({ region, number }, amount, memo, reference) =>
 // sale. A device moves to the next only on the ledger's receipt for a refusal. So at most one of them is ever paid.
 const nthID = async (account, sale, n) => (await sha256(JSON.stringify([sale, account.address, n]))).slice(0, 32);
 
-/** Asks the region for the first of an account's ids for a sale that it has not refused: { id, receipt }. */
+/** Asks the region for the first of an account's ids for a sale that it has not refused: { id, receipt, isFirst }. */
 async function firstUnrefused(account, sale) {
   for (let n = 0; ; n++) {
     const id = await nthID(account, sale, n);
     const receipt = await account.ask(`/orders/${id}`).catch((problem) => {
       if (problem.code !== "not_found") throw problem;
     });
-    if (!receipt?.refusal) return { id, receipt };
+    if (!receipt?.refusal) return { id, receipt, isFirst: n === 0 };
   }
 }
 
@@ -41,13 +42,27 @@ export async function hasPaid(account, sale) {
 }
 
 /**
- * Returns { id, pin } for an account's order that pays a sale. The first id is always safe. A later one is safe only while
+ * Uses up the id under which an account would pay a sale, unless a payment takes it first. No order that was signed for the
+ * account before this can pay the sale afterwards, and a new one has the next id. Throws if that is not certain.
+ */
+export async function forestall(network, account, sale) {
+  const { id, receipt } = await firstUnrefused(account, sale);
+  if (receipt) return;
+  await network.mustAgreeWith(account.region);
+  const body = await signOrder(account, id, pay(account, 1), longExpired);
+  await account.region.ask("/v1/orders", { body }).catch((problem) => {
+    if (!problem.receipt && problem.code !== "id_conflict") throw problem;
+  });
+}
+
+/**
+ * Returns { id, isFirst, pin } for an account's order that pays a sale. The first id is always safe. A later one is safe only while
  * the ledger holds the refusals before it, so the ledger is asked, and never the device's memory of them.
  */
 export async function saleID(account, sale, triedBefore) {
-  if (!triedBefore) return { id: await nthID(account, sale, 0) };
-  const [{ id }, pin] = await account.region.pin(() => firstUnrefused(account, sale));
-  return { id, pin };
+  if (!triedBefore) return { id: await nthID(account, sale, 0), isFirst: true };
+  const [{ id, isFirst }, pin] = await account.region.pin(() => firstUnrefused(account, sale));
+  return { id, isFirst, pin };
 }
 
 /** The order by which this device has paid a sale, or may have, from whichever account. */
