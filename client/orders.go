@@ -18,11 +18,12 @@ type Payment struct {
 	ID         order.ID          `json:"id" doc:"Chosen by the payer. Sending the same payment under it again is always safe"`
 	Memo       string            `json:"memo,omitempty" doc:"At most 140 bytes"`
 	NotAfter   charter.Time      `json:"not_after,omitempty" doc:"The last time at which it may be applied"`
+	Era        order.Era         `json:"era,omitempty" doc:"From the Region-Era header. With it, the payment also expires if the region's time goes back. It needs not_after"`
 	Relayed    bool              `json:"relayed,omitempty" doc:"It was signed for another to send, and no answer to it gives the balance. It needs not_after"`
 	DeliverBy  charter.Time      `json:"deliver_by,omitempty" doc:"Another region refuses it if it arrives later"`
 	Generation uint32            `json:"generation,omitempty" doc:"That of the payer's region, from /v1/charter"`
 	Key        charter.Key       `json:"key"`
-	Signature  charter.Signature `json:"signature" doc:"Ed25519, of: the line 'islandline order v1' with its newline; the network (16 bytes); the payer's region id (2) and account number (4); id (16); not_after (8); the byte 1, or 11 if relayed; the payee's region id (2) and account number (4); amount (8); deliver_by (8); the memo's length as a varint; the memo; unless it is 0, generation (4). Numbers are big-endian, an absent time is 0, and /v1/charter has the ids"`
+	Signature  charter.Signature `json:"signature" doc:"Ed25519, of: the line 'islandline order v1' with its newline; the network (16 bytes); the payer's region id (2) and account number (4); id (16); era (2); not_after (6); the byte 1, or 11 if relayed; the payee's region id (2) and account number (4); amount (8); deliver_by (8); the memo's length as a varint; the memo; unless it is 0, generation (4). Numbers are big-endian, an absent time or era is 0, and /v1/charter has the ids"`
 }
 
 // A Receipt is the ledger's one decision on an order. It is durable, and the
@@ -86,7 +87,7 @@ func (c *Client) orderRequest(signed *order.Signed) *request {
 	}
 	payment := Payment{
 		From: c.address(signed.Account), To: c.charter.FormatAddress(pay.To), Amount: pay.Amount,
-		ID: signed.ID, Memo: pay.Memo, NotAfter: signed.NotAfter, Relayed: signed.Relayed, DeliverBy: pay.DeliverBy,
+		ID: signed.ID, Memo: pay.Memo, NotAfter: signed.NotAfter, Era: signed.Era, Relayed: signed.Relayed, DeliverBy: pay.DeliverBy,
 		Network: signed.Network, Generation: signed.Generation, Key: signed.Signers[0].Key, Signature: signed.Signers[0].Signature,
 	}
 	return postJSON(paymentsPath, &payment)

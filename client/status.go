@@ -6,11 +6,13 @@ import (
 	"time"
 
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/order"
 )
 
 // Readiness is the answer of a node that can reach its region.
 type Readiness struct {
 	Time charter.Time `json:"time" doc:"The region's time"`
+	Era  order.Era    `json:"era" doc:"Rises whenever that time goes back"`
 }
 
 // A Status is one node's view, which it gives without asking the others.

@@ -8,11 +8,15 @@ import (
 	"time"
 
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/order"
 )
 
 // TimeHeader is on every answer of the API. It gives the region's present time,
 // in milliseconds since 1970.
 const TimeHeader = "Region-Time"
+
+// EraHeader is on every answer too, and gives the [order.Era] of that time.
+const EraHeader = "Region-Era"
 
 // NodeHeader is on every answer too. Its three words are the node's id, the Version of
 // its CharterView, and the edition of its pages. So whoever keeps a copy of the charter
@@ -28,6 +32,13 @@ func (c *Client) Deadline(ctx context.Context, after time.Duration) (charter.Tim
 		return 0, err
 	}
 	return ready.Time + charter.Time(after.Milliseconds()), nil
+}
+
+// Era returns the era for an order to name with its NotAfter, so that it stays expired though
+// the region's time be put back. Ask for it after the Deadline.
+func (c *Client) Era(ctx context.Context) (order.Era, error) {
+	ready, err := fetchJSON[Readiness](ctx, c, get("/readyz"))
+	return ready.Era, err
 }
 
 // A regionClock follows the time that the region last told, by this machine's

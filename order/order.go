@@ -7,7 +7,8 @@
 //	region      2 bytes, big-endian, as are all fixed-width integers
 //	account     4 bytes
 //	id         16 bytes
-//	not after   8 bytes: milliseconds since 1970, or zero
+//	era         2 bytes, or zero
+//	not after   6 bytes: milliseconds since 1970, or zero
 //	kind        1 byte; a relayed payment has 11 in place of 1
 //	body       as its type describes
 //	generation  4 bytes, left out if zero
@@ -17,8 +18,8 @@
 // signature of the content. Every order has exactly one encoding.
 //
 // The id belongs to the account. Two signed orders are the same order if their
-// content is the same, whoever signed, in whatever generation, and whether relayed
-// or not. So any of a member's devices may retry, and so may a till. In the treasury
+// content is the same, whoever signed, in whatever generation or era, and whether
+// relayed or not. So any of a member's devices may retry, and so may a till. In the treasury
 // each officer has ids of their own.
 package order
 
@@ -59,6 +60,8 @@ type Order struct {
 	ID      ID
 	// NotAfter, unless zero, is the last time at which the order may be applied.
 	NotAfter charter.Time
+	// Era is the one that the region told with the time from which NotAfter was reckoned.
+	Era Era
 	// Relayed marks a payment that the payer hands to another to send. No answer to
 	// these bytes gives the balance. It must have a NotAfter.
 	Relayed bool
@@ -77,7 +80,7 @@ func (o *Order) appendContent(to []byte) []byte {
 	to = append(to, o.Network[:]...)
 	to = appendAddress(to, charter.Address{Region: o.Region, Account: o.Account})
 	to = append(to, o.ID[:]...)
-	to = binary.BigEndian.AppendUint64(to, uint64(o.NotAfter))
+	to = binary.BigEndian.AppendUint64(to, uint64(o.Era)<<eraShift|uint64(o.NotAfter))
 	if o.Relayed && o.Body.Kind() == KindPay {
 		to = o.Body.append(append(to, relayedPay))
 	} else {
@@ -102,7 +105,9 @@ func ParseContent(content []byte) (Order, error) {
 	r.Fill(o.Network[:])
 	o.Region, o.Account = charter.RegionID(r.Uint16()), readAccount(r)
 	r.Fill(o.ID[:])
-	o.NotAfter = readTime(r)
+	deadline := r.Uint64()
+	o.Era = Era(deadline >> eraShift)
+	o.NotAfter = charter.Time(deadline % (1 << eraShift))
 	hasKind := r.Len() > 0
 	o.Relayed = hasKind && content[kindAt] == relayedPay
 	if o.Relayed {
@@ -122,7 +127,7 @@ func ParseContent(content []byte) (Order, error) {
 	if err := r.Close(); err != nil {
 		return o, err
 	}
-	return o, o.checkRelayed()
+	return o, o.checkDeadline()
 }
 
 // CheckFor returns an error unless the order is meant for this region.

@@ -9,7 +9,7 @@ const (
 	// relayedPay stands in a relayed order's content where KindPay would.
 	relayedPay = byte(KindEndStanding) + 1
 	// kindAt is where that byte lies.
-	kindAt = len(label) + 16 + 2 + 4 + 16 + 8
+	kindAt = eraAt + 8
 )
 
 // checkRelayed demands a deadline, since the payer cannot take the order back.

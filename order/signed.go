@@ -51,7 +51,7 @@ func (o Order) With(signers ...Signer) (*Signed, error) {
 	if o.Body == nil {
 		return nil, fmt.Errorf("%w: the order has no body", ErrMalformed)
 	}
-	if err := o.checkRelayed(); err != nil {
+	if err := o.checkDeadline(); err != nil {
 		return nil, err
 	}
 	signed, err := parseUnsigned(o.Content())
@@ -90,7 +90,8 @@ func (s *Signed) Same(other *Signed) bool {
 	ours := s.substance()
 	theirs := other.substance()
 	return s.Body.Kind() == other.Body.Kind() && // The byte itself also says who relays.
-		bytes.Equal(ours[:kindAt], theirs[:kindAt]) &&
+		s.NotAfter == other.NotAfter &&
+		bytes.Equal(ours[:eraAt], theirs[:eraAt]) &&
 		bytes.Equal(ours[kindAt+1:], theirs[kindAt+1:])
 }
 
@@ -98,6 +99,7 @@ func (s *Signed) Same(other *Signed) bool {
 func (s *Signed) Fingerprint() [sha256.Size]byte {
 	substance := slices.Clone(s.substance())
 	substance[kindAt] = byte(s.Body.Kind())
+	clear(substance[eraAt : eraAt+2])
 	return sha256.Sum256(substance)
 }
 

@@ -56,7 +56,7 @@ func (s *Server) parsePayment(body []byte) (*order.Signed, error) {
 	}
 	return order.Order{
 		Network: network.Network, Region: from.Region, Generation: payment.Generation,
-		Account: from.Account, ID: payment.ID, NotAfter: payment.NotAfter, Relayed: payment.Relayed,
+		Account: from.Account, ID: payment.ID, NotAfter: payment.NotAfter, Era: payment.Era, Relayed: payment.Relayed,
 		Body: order.Pay{To: to, Amount: payment.Amount, DeliverBy: payment.DeliverBy, Memo: payment.Memo},
 	}.With(order.Signer{Key: payment.Key, Signature: payment.Signature})
 }

@@ -39,7 +39,7 @@ func TestEveryAnswerTellsTheRegionsTime(t *testing.T) {
 			t.Errorf("%s was answered with the time %q", name, header.Get(client.TimeHeader))
 		}
 	}
-	if exposed := answers["a page's call"].Get("Access-Control-Expose-Headers"); exposed != "Region-Time, Region-Node" {
+	if exposed := answers["a page's call"].Get("Access-Control-Expose-Headers"); exposed != "Region-Time, Region-Era, Region-Node" {
 		t.Errorf("a page of another origin may read only %q", exposed)
 	}
 }
@@ -100,6 +100,35 @@ func TestARegionPaysThroughAJumpOfAllItsClocksAndThenItsDatesComeBack(t *testing
 			refused(r.payBy(lapsed))(t, "expired")
 			refused(r.client.Submit(r.ctx, late))(t, "expired")
 		})
+	}
+}
+
+// Nothing is paid while the time is wrong, so the ledger itself sees none of it.
+func TestAnOrderThatExpiredUnsentStaysSoWhenTheRegionsTimeComesBack(t *testing.T) {
+	r := start(t)
+	anHoursOrder := func() *order.Signed {
+		payment := r.Sign(alice, order.Pay{To: r.at(bob), Amount: 1}, r.Member(alice)).Order
+		payment.NotAfter = must(r.client.Deadline(r.ctx, time.Hour))(t)
+		payment.Era = must(r.client.Era(r.ctx))(t)
+		return must(payment.Sign(r.Member(alice)))(t)
+	}
+	paid := anHoursOrder()
+	must(r.client.Submit(r.ctx, paid))(t)
+	before := anHoursOrder()
+	r.setClocks(2*time.Hour, "time_jumped")
+	during := anHoursOrder()
+	r.setClocks(0)
+
+	refused(r.client.Submit(r.ctx, before))(t, "expired")
+	refused(r.client.Submit(r.ctx, during))(t, "expired")
+	after := anHoursOrder()
+	must(r.client.Submit(r.ctx, after))(t)
+	again := paid.Order
+	again.Era = after.Era
+	for _, signed := range []*order.Signed{paid, must(again.Sign(r.Member(alice)))(t)} {
+		if !must(r.client.Submit(r.ctx, signed))(t).Replayed {
+			t.Errorf("an order that was paid is paid again as one of era %d", signed.Era)
+		}
 	}
 }
 

@@ -66,6 +66,7 @@ func (s *session) draftingTime(region charter.RegionID) charter.Time {
 // withoutDeadlines returns what an order would be with none.
 func withoutDeadlines(o order.Order) order.Order {
 	o.NotAfter = 0
+	o.Era = 0
 	if pay, isPayment := o.Body.(order.Pay); isPayment {
 		pay.DeliverBy = 0
 		o.Body = pay

@@ -35,6 +35,11 @@ func (s *session) send(by *actor, flags orderFlags, body order.Body) (client.Rec
 	}
 	unsigned := flags.order(s, by, body)
 	unsigned.NotAfter = notAfter
+	if notAfter != 0 {
+		if unsigned.Era, err = by.Era(s.patience()); err != nil {
+			return client.Receipt{}, err
+		}
+	}
 	signed, err := unsigned.Sign(by.key.Secret)
 	if err != nil {
 		return client.Receipt{}, usagef("%v", err)

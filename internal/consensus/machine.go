@@ -57,6 +57,8 @@ type Entry struct {
 	Elapsed int64
 	// Outage is how many milliseconds the region was off just before this entry, or zero.
 	Outage int64
+	// SetBacks is how many times the region's date has gone back.
+	SetBacks uint64
 	// Proposals may be kept, but not changed.
 	Proposals [][]byte
 	// Prepared is nil, or what a Preparer made of each proposal.

@@ -61,20 +61,30 @@ func TestCorrectionsGiveBackWhatAThiefSpentOfAPurse(t *testing.T) {
 }
 
 func TestAnOrderThatExpiredInAFalseFutureStaysExpired(t *testing.T) {
-	if knownbug.StillFails(t, "an-expired-order-is-good-again-when-time-goes-back", `the order was paid after its deadline had passed`) {
+	expireInAFalseFuture(t, order.EraAfter(0))
+}
+
+func TestAnOrderWithNoEraThatExpiredInAFalseFutureStaysExpired(t *testing.T) {
+	if knownbug.StillFails(t, "an-order-with-no-era-revives-when-time-goes-back", `the order was paid after its deadline had passed`) {
 		return
 	}
+	expireInAFalseFuture(t, 0)
+}
+
+func expireInAFalseFuture(t *testing.T, named order.Era) {
 	const hour = charter.Time(time.Hour / time.Millisecond)
 	s := tell(t)
 	right := s.Now
 	s.Now += 400 * 24 * hour
 	kept := s.skerry.Sign(s.ada.Account, order.Pay{To: s.ben.Address(), Amount: 30}).Order
 	kept.NotAfter = s.Now + hour
+	kept.Era = named
 	signed, _ := kept.Sign(s.ada.Secret)
 	s.Now += 2 * hour
 	s.accepted(s.ada.Pay(s.ben, 30)) // She sees the deadline pass, and pays afresh.
 
 	s.Now = right + 2*hour
+	s.skerry.SetEra(order.EraAfter(1))
 	if receipt, _, err := s.skerry.Submit(signed); err == nil && receipt.Refusal == ledger.Accepted {
 		t.Error("the order was paid after its deadline had passed")
 	}

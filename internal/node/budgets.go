@@ -124,6 +124,9 @@ func (n *Node) turnAwayOverBudget(orders []*order.Signed, tickets []ticket, answ
 // it protects an account, or by a reserve, its effect is returned.
 func (n *Node) checkBudget(signed *order.Signed) (effect string, err error) {
 	now := n.Now()
+	if signed.Era.EndedBefore(n.Era()) {
+		now = signed.NotAfter + 1 // It will be refused, so it is neither covered nor a protection.
+	}
 	var wait time.Duration
 	var goesHome, reserved bool
 	err = n.Store.Read(func(l *ledger.Ledger) {

@@ -8,10 +8,14 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/consensus"
+	"kestrelsound.coop/islandline/order"
 )
 
 // Now returns the region's time, which is what deadlines and passes are judged by.
 func (n *Node) Now() charter.Time { return charter.Time(n.runner.Now()) }
+
+// Era returns the era of the region's time. Ask for it after the time that it goes with.
+func (n *Node) Era() order.Era { return order.EraAfter(n.runner.SetBacks()) }
 
 // Elapsed returns how long the region had been seen to run, at the last entry applied here.
 func (n *Node) Elapsed() int64 { return n.elapsed.Load() }

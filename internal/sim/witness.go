@@ -101,7 +101,8 @@ func sameAnswer(a, b node.Answer) bool {
 }
 
 func sameEntry(a, b consensus.Entry) bool {
-	return a.Index == b.Index && a.Time == b.Time && a.Elapsed == b.Elapsed && a.Outage == b.Outage && slices.EqualFunc(a.Proposals, b.Proposals, bytes.Equal)
+	return a.Index == b.Index && a.Time == b.Time && a.Elapsed == b.Elapsed && a.Outage == b.Outage && a.SetBacks == b.SetBacks &&
+		slices.EqualFunc(a.Proposals, b.Proposals, bytes.Equal)
 }
 
 // upTo returns how many of the entries witnessed are at or below an index.
@@ -123,7 +124,7 @@ func (w *witness) apply(entry consensus.Entry) {
 	var results []any
 	for _, proposal := range entry.Proposals {
 		fence := w.fence()
-		alone := consensus.Entry{Index: entry.Index, Time: entry.Time, Elapsed: entry.Elapsed, Proposals: [][]byte{proposal}}
+		alone := consensus.Entry{Index: entry.Index, Time: entry.Time, Elapsed: entry.Elapsed, SetBacks: entry.SetBacks, Proposals: [][]byte{proposal}}
 		result, err := w.Apply(consensus.Run{Entries: []consensus.Entry{alone}, Index: entry.Index})
 		w.region.must(err, "the witness")
 		results = append(results, result[0])

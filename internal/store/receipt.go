@@ -19,6 +19,7 @@ type stub struct {
 	account    charter.AccountID
 	receipt    ledger.Receipt
 	notAfter   charter.Time
+	era        order.Era
 	relayed    bool
 	generation uint32
 	pay        order.Pay // if bodyBytes is zero
@@ -31,6 +32,9 @@ type stub struct {
 // A body longer than this is a blob before its receipt, which must fit in a page with
 // the most signatures that an order can have.
 const longBody = 512
+
+// deadlineBits hold any deadline. Its era lies above them, and costs nothing in an order that names none.
+const deadlineBits = 48
 
 type stubSigner struct {
 	order.Signer
@@ -47,7 +51,7 @@ func memoOf(signed *order.Signed) string {
 func stubOf(signed *order.Signed, receipt ledger.Receipt, cause place) stub {
 	s := stub{
 		cause: cause, account: signed.Account, receipt: receipt,
-		notAfter: signed.NotAfter, relayed: signed.Relayed, generation: signed.Generation,
+		notAfter: signed.NotAfter, era: signed.Era, relayed: signed.Relayed, generation: signed.Generation,
 	}
 	if pay, ok := signed.Body.(order.Pay); ok {
 		s.pay = pay
@@ -67,7 +71,8 @@ func (s *stub) append(to []byte, at place, signers []order.Signer, keys []ledger
 	to = binary.AppendUvarint(to, uint64(s.account))
 	to = binary.AppendUvarint(append(to, byte(s.receipt.Refusal)), uint64(s.receipt.Balance))
 	to = binary.AppendUvarint(to, s.receipt.Number)
-	to = binary.AppendUvarint(binary.AppendUvarint(to, uint64(s.notAfter)), uint64(s.generation))
+	to = binary.AppendUvarint(to, uint64(s.era)<<deadlineBits|uint64(s.notAfter))
+	to = binary.AppendUvarint(to, uint64(s.generation))
 	to = binary.AppendUvarint(to, uint64(s.bodyBytes))
 	switch {
 	case s.bodyBytes == 0:
@@ -99,7 +104,10 @@ func (s *stub) read(r *wire.Reader, at place) {
 	s.cause = at - place(r.Uvarint())
 	s.account = charter.AccountID(r.Uvarint())
 	s.receipt = ledger.Receipt{Refusal: ledger.Refusal(r.Byte()), Balance: charter.Amount(r.Uvarint()), Number: r.Uvarint()}
-	s.notAfter, s.generation = charter.Time(r.Uvarint()), uint32(r.Uvarint())
+	deadline := r.Uvarint()
+	s.era = order.Era(deadline >> deadlineBits)
+	s.notAfter = charter.Time(deadline % (1 << deadlineBits))
+	s.generation = uint32(r.Uvarint())
 	s.bodyBytes = int(min(r.Uvarint(), order.MaxBytes))
 	if s.bodyBytes == 0 {
 		s.pay = order.Pay{To: readAddress(r), Amount: charter.Amount(r.Uvarint()), DeliverBy: charter.Time(r.Uvarint())}
@@ -196,7 +204,7 @@ func (r *reader) restore(s *stub) (ledger.Receipt, *order.Signed) {
 	s.receipt.Time, s.pay.Memo = cause.time, cause.memo
 	unsigned := order.Order{
 		Network: r.head.network, Region: r.head.region, Generation: s.generation,
-		Account: s.account, ID: cause.order, NotAfter: s.notAfter, Relayed: s.relayed, Body: s.pay,
+		Account: s.account, ID: cause.order, NotAfter: s.notAfter, Era: s.era, Relayed: s.relayed, Body: s.pay,
 	}
 	if s.bodyBytes > longBody {
 		s.body = r.blobAt(s.bodyAt)

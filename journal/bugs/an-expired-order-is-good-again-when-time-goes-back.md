@@ -1,8 +1,8 @@
-# An expired order is good again when the region's time goes back
+# An expired order was good again when the region's time went back
 
 - Kind: wrong answer
-- State: open
-- Test: `ledger.TestAnOrderThatExpiredInAFalseFutureStaysExpired`
+- State: fixed
+- Test: `ledger.TestAnOrderThatExpiredInAFalseFutureStaysExpired`, `api.TestAnOrderThatExpiredUnsentStaysSoWhenTheRegionsTimeComesBack`
 
 ## How it showed
 
@@ -11,15 +11,16 @@ afresh. Once the time had come back, the first order was paid too.
 
 ## What caused it
 
-An order has a deadline and no start, and is judged by the region's time alone. `confirm-time` with an earlier time has the same effect.
+An order was judged by the region's time alone, and the same time can come twice. `confirm-time` with an earlier time had the same effect.
 
-## What was tried
+## How it was fixed
 
-A pass that ends more than a day ahead is refused, so one from a false future is good only on its last day (`internal/api/passes_test.go`).
-An order may rightly have a distant deadline. To refuse deadlines in the span that was abandoned would refuse honest orders after a short jump.
-A signed start would change the order's format, and has not been tried.
+The region's stamps count the times that its date has gone back. An order names that [era](../../docs/api.md#eras) beside its deadline, and has expired in any later one.
+The wallet and the command line name it. It comes from the region, so a phone's own clock plays no part.
 
-## Known issue
+A signed start would not have done: 400 days later the order's hour would have come round again.
 
-If a region's time was wrongly ahead and is put back, an order that expired unsent in the meantime can be paid after all. An order that the region
-had refused as late stays refused, so send a doubtful one again and get that answer before paying afresh.
+## What it cost
+
+The top two bytes of an order's deadline, which were always zero, and a header on every answer. When the time goes back, orders with deadlines that are on their way
+are refused, even if they had time left. The command line must reach the region before it signs an order with a deadline. [An order that names no era](an-order-with-no-era-revives-when-time-goes-back.md) is judged as before.

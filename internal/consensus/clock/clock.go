@@ -46,6 +46,9 @@ type Stamp struct {
 	Doubt int64
 	// Outage is how long the region was off just before this stamp, or zero. See [Stamp.OutageUntil].
 	Outage int64
+	// SetBacks counts the times that Date has gone back. With it, a date that comes round
+	// again can be told from its first passing.
+	SetBacks uint64
 	// Set is false until clocks first agree. Until then Date is a guess.
 	Set bool
 }
@@ -98,7 +101,16 @@ func (s Stamp) Next(elapsed int64, readings Readings) Stamp {
 		next.Jumped -= undone
 		next.Doubt = max(next.Doubt-undone, 0)
 	}
+	next.SetBacks = s.setBacksAt(next.Date)
 	return next
+}
+
+// setBacksAt returns the count for the stamp after s. Clocks that are right differ a little too.
+func (s Stamp) setBacksAt(date int64) uint64 {
+	if date < s.Date-uncounted {
+		return s.SetBacks + 1
+	}
+	return s.SetBacks
 }
 
 // OutageUntil returns how long the region was off between s and the next stamp. A leader that has
@@ -131,7 +143,7 @@ func (s Stamp) Confirm(date int64, readings Readings) (confirmed Stamp, ok bool)
 	if !ok || !Agree(agreed, date) {
 		return s, false
 	}
-	return Stamp{Date: agreed, Elapsed: s.Elapsed, Set: true}, true
+	return Stamp{Date: agreed, Elapsed: s.Elapsed, SetBacks: s.setBacksAt(agreed), Set: true}, true
 }
 
 // Agree reports whether two times are within Tolerance of each other.

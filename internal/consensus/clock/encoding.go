@@ -14,10 +14,18 @@ func (s Stamp) Append(to []byte) []byte {
 	for _, number := range [...]int64{s.Date, s.Elapsed, s.Jumped, s.Doubt, s.Outage} {
 		to = binary.AppendVarint(to, number)
 	}
-	return wire.AppendBool(to, s.Set)
+	packed := s.SetBacks << 1
+	if s.Set {
+		packed |= 1
+	}
+	return binary.AppendUvarint(to, packed)
 }
 
 // ReadStamp reads what Append wrote.
 func ReadStamp(r *wire.Reader) Stamp {
-	return Stamp{Date: r.Varint(), Elapsed: r.Varint(), Jumped: r.Varint(), Doubt: r.Varint(), Outage: r.Varint(), Set: r.Bool()}
+	s := Stamp{Date: r.Varint(), Elapsed: r.Varint(), Jumped: r.Varint(), Doubt: r.Varint(), Outage: r.Varint()}
+	packed := r.Uvarint()
+	s.SetBacks = packed >> 1
+	s.Set = packed&1 == 1
+	return s
 }

@@ -5,13 +5,18 @@
 export class Clock {
   #heard;
 
-  set(time) {
-    this.#heard = { time, elapsed: performance.now(), date: Date.now() };
+  set(time, era) {
+    this.#heard = { time, era, elapsed: performance.now(), date: Date.now() };
   }
 
   /** Undefined until the region has answered. */
   now() {
     return this.#heard && Math.round(this.#heard.time + performance.now() - this.#heard.elapsed);
+  }
+
+  /** It rises whenever the region's time goes back, and an order that names an earlier one has expired. */
+  get era() {
+    return this.#heard?.era;
   }
 
   /** Some devices count no elapsed time while they sleep. Their date then runs ahead of it, and gives that away. */

@@ -33,14 +33,15 @@ export function newID() {
 }
 
 /** Returns the bytes to post. Officers give their orders from account number 0. A `notAfter` of 0 means no deadline. */
-export async function signOrder({ region, number, key }, id, body, notAfter = 0) {
+export async function signOrder({ region, number, key }, id, body, notAfter = 0, era = 0) {
   const content = concat(
     utf8("islandline order v1\n"),
     fromHex(region.networkID),
     u16(region.id),
     u32(number),
     fromHex(id),
-    u64(notAfter),
+    u16(era),
+    u64(notAfter).slice(2),
     body,
     region.generation ? u32(region.generation) : [],
   );

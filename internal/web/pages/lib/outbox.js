@@ -80,11 +80,12 @@ export class Outbox extends EventTarget {
    */
   async give(account, id, body, about, signal) {
     const notAfter = about.lasting ? 0 : (await account.region.time()) + orderLife;
+    const era = about.lasting ? 0 : account.region.clock.era;
     if (!about.lasting) await this.#network.mustAgreeWith(account.region);
     async function sign() {
       const region = { ...account.region, ...about.pin }; // A new charter must not come between the two signatures.
       return {
-        bytes: await signOrder({ ...account, region }, id, body, notAfter),
+        bytes: await signOrder({ ...account, region }, id, body, notAfter, era),
         cancellation: await signOrder({ ...account, region }, id, body, longExpired),
         generation: region.generation,
       };

@@ -143,7 +143,7 @@ export class Region {
       response = await this.#fetch(door, path, request);
       const time = response.headers.get("Region-Time");
       if (time && inTouch(response)) {
-        this.clock.set(Number(time));
+        this.clock.set(Number(time), Number(response.headers.get("Region-Era")));
         this.version = servedBy(response).version;
       }
       if (response.ok) return { response, node: servedBy(response).node };

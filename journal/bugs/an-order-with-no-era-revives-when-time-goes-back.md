@@ -1,0 +1,24 @@
+# An expired order that names no era is good again when the time goes back
+
+- Kind: wrong answer
+- State: open
+- Test: `ledger.TestAnOrderWithNoEraThatExpiredInAFalseFutureStaysExpired`
+
+## How it showed
+
+As for [any order](an-expired-order-is-good-again-when-time-goes-back.md), before there were eras.
+
+## What caused it
+
+An order need not name an era. A draft names none, since it may be made far from any network, and another program may leave it out.
+
+## What was tried
+
+Such an order was taken to be of the first era. Then none with a deadline can ever be paid once the time has gone back, and
+`api.TestARegionPaysThroughAJumpOfAllItsClocksAndThenItsDatesComeBack` fails. The ledger cannot tell the two apart: an order signed in the false future has the same bytes
+as one that is signed afterwards with the same deadline.
+
+## Known issue
+
+If a region's time was wrongly ahead and is put back, a signed draft that expired unsent can be carried out after all. So can an order from another program that leaves out the era. Submit a doubtful one
+while it is still late, since that refusal stands for ever.
