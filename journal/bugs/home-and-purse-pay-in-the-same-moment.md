@@ -1,23 +1,23 @@
-# Two devices that press together pay one sale from home and from a purse
+# Two devices that pressed together paid one sale from home and from a purse
 
 - Kind: wrong answer
-- State: open
-- Test: `web.TestTwoDevicesThatPressTogetherPayASaleOnce`
+- State: fixed
+- Test: `web.TestTwoDevicesThatPressTogetherPayASaleOnce`, `web.TestASecondTryFromHomeOvertakesAPursesOrderAndPaysTheSaleOnce`, `web.TestAPursePaysAfterAWarningWhenHomeAnswersAndTakesNoOrders`
 
 ## How it showed
 
-One device was about to pay a code from home, and another from the purse. Each asked the other account and was told no, and then both orders arrived. A member who goes past the warning that
-the other account is silent can bring about the same.
+One device was about to pay a code from home, and another from the purse. Each asked the other account and was told no, and then both orders arrived.
 
 ## What caused it
 
-The two accounts are in two ledgers, and neither knows the other's ids.
+The two accounts are in two ledgers, and neither knows the other's ids. A "no" said nothing of an order that was on its way.
 
-## What was tried
+## How it was fixed
 
-[The other account is asked again when Pay is pressed](sale-paid-from-home-and-purse.md). That leaves the time that an order takes to arrive, at most two minutes. To close it, a device would first have to use up the sale's
-id in the other ledger. That cannot be done in a split, which is when a purse is needed, and has not been built for the case in which both answer.
+A device chooses its own account's id for the sale. Then it uses up the other account's present id with an expired order, or finds that a payment has taken it. Only then does it pay.
+Of two devices, one chose first, and the other used up that id or a later one. So both cannot be paid. A refusal only moves an account on to its next id, so the sale can always
+be paid. Home's first id uses nothing up, and so of two first tries exactly one is paid. [A split](home-and-purse-both-pay-in-a-split.md) is another matter.
 
-## Known issue
+## What it cost
 
-A member with two devices can pay one code twice, once from home and once from a travel purse, by pressing Pay on both at once or by going past a warning. The till shows the sale as overpaid, and the trader refunds one payment.
+A purse's payment of a code first writes a refusal at home, and waits for two more answers from there. If home takes no orders, the member is warned and presses again.

@@ -15,9 +15,8 @@ The two accounts are in two ledgers and share no id. The other account was asked
 ## How it was fixed
 
 It is asked again when Pay is pressed. If it is silent the wallet warns, and pays only at a press made with that warning on the screen. The outbox
-also looks on the disk for another tab's order, just before it saves its own. [Two devices can still both pay](home-and-purse-pay-in-the-same-moment.md) if they press within a round trip of each
-other, or after the warning: only a rule across both ledgers could stop that, and it would stop a purse from paying in a split. The till then shows
-the sale as overpaid.
+also looks on the disk for another tab's order, just before it saves its own. That left [two devices that press together](home-and-purse-pay-in-the-same-moment.md), and
+[one that goes past the warning](home-and-purse-both-pay-in-a-split.md).
 
 ## What it cost
 
