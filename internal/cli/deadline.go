@@ -63,6 +63,18 @@ func (s *session) draftingTime(region charter.RegionID) charter.Time {
 	return s.draftedAt
 }
 
+// eraOf returns the era for an order with a deadline to name. If the region is slow to say, it is
+// the first. That is nearly always right, and otherwise the order is refused as expired.
+func (s *session) eraOf(by *actor) order.Era {
+	ctx, cancel := context.WithTimeout(s.ctx, draftPatience)
+	defer cancel()
+	era, err := by.Era(ctx)
+	if err != nil {
+		return order.EraAfter(0)
+	}
+	return era
+}
+
 // withoutDeadlines returns what an order would be with none.
 func withoutDeadlines(o order.Order) order.Order {
 	o.NotAfter = 0

@@ -43,7 +43,7 @@ func (s *session) describe(o order.Order) string {
 func (s *session) describeDraft(o order.Order) string {
 	giver := s.charter.FormatAddress(charter.Address{Region: o.Region, Account: o.Account})
 	text := fmt.Sprintf("%s\nIt is order %s of %s, in generation %d, on network %s.\nIt is void after %s.",
-		s.describe(o), o.ID, giver, o.Generation, o.Network, o.NotAfter.UTC().Format(time.RFC3339Nano))
+		s.describe(o), o.ID, giver, o.Generation, o.Network, describeDeadline(o))
 	if o.Relayed {
 		text += "\nIt is for another to send, who is not told the balance."
 	}
@@ -158,4 +158,12 @@ func describeKeptKeys(p *page, held, next *charter.Region) {
 	} else if len(held.Nodes) > 0 {
 		p.line("  All its checkpoint keys are new, and the old ones become void.")
 	}
+}
+
+func describeDeadline(o order.Order) string {
+	deadline := o.NotAfter.UTC().Format(time.RFC3339Nano)
+	if o.Era != 0 {
+		return fmt.Sprintf("%s, or the end of era %d", deadline, o.Era)
+	}
+	return deadline
 }

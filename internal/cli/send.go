@@ -36,9 +36,7 @@ func (s *session) send(by *actor, flags orderFlags, body order.Body) (client.Rec
 	unsigned := flags.order(s, by, body)
 	unsigned.NotAfter = notAfter
 	if notAfter != 0 {
-		if unsigned.Era, err = by.Era(s.patience()); err != nil {
-			return client.Receipt{}, err
-		}
+		unsigned.Era = s.eraOf(by)
 	}
 	signed, err := unsigned.Sign(by.key.Secret)
 	if err != nil {

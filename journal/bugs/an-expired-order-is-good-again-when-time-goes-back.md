@@ -23,4 +23,4 @@ A signed start would not have done: 400 days later the order's hour would have c
 ## What it cost
 
 The top two bytes of an order's deadline, which were always zero, and a header on every answer. When the time goes back, orders with deadlines that are on their way
-are refused, even if they had time left. The command line must reach the region before it signs an order with a deadline. [An order that names no era](an-order-with-no-era-revives-when-time-goes-back.md) is judged as before.
+are refused, even if they had time left. The command line asks the region before it signs an order with a deadline. [An order that names no era](an-order-with-no-era-revives-when-time-goes-back.md) is judged as before.
