@@ -37,7 +37,7 @@ type Receipt struct {
 	Opened   string         `json:"opened,omitempty" doc:"The first of the accounts opened, whose numbers are consecutive"`
 	Replayed bool           `json:"replayed,omitempty" doc:"The order had been decided before"`
 
-	BalanceWithheld bool `json:"balance_withheld,omitempty" doc:"The sender may not know the balance, so 0 is given. The account's own pass can read the whole receipt"`
+	BalanceWithheld bool `json:"balance_withheld,omitempty" doc:"The sender showed no pass that may know the balance, so 0 is given. The account's own pass can read the whole receipt"`
 }
 
 // Send signs an order for an account with the key given to As, and any
@@ -57,7 +57,8 @@ func (c *Client) Send(ctx context.Context, account charter.AccountID, id order.I
 }
 
 // Submit sends a signed order until it is decided or ctx ends. If the ledger
-// recorded a refusal, the receipt is returned as well as the error.
+// recorded a refusal, the receipt is returned as well as the error. It has the
+// balance only if the key given to As is the one that signed.
 func (c *Client) Submit(ctx context.Context, signed *order.Signed) (Receipt, error) {
 	r := c.orderRequest(signed)
 	r.orders = 1

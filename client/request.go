@@ -23,7 +23,7 @@ type request struct {
 	contentType  []string
 	body         []byte
 	changes      bool // an unanswered attempt may have had an effect
-	orders       int  // orders carry their own signatures, and need no pass
+	orders       int  // how many it carries
 }
 
 func (r *request) weight() int { return max(r.orders, 1) }
@@ -55,7 +55,7 @@ func (c *Client) prepare(ctx context.Context, n *node, r *request, body io.Reade
 	if r.contentType != nil {
 		prepared.Header["Content-Type"] = r.contentType
 	}
-	if c.signer != nil && r.orders == 0 {
+	if c.signer != nil {
 		prepared.Header.Set("Authorization", c.authorization())
 	}
 	return prepared

@@ -79,6 +79,4 @@ the cores at most. Nothing here stops a flood of well-formed requests from using
 
 ## Known limits
 
-- A receipt carries the balance, so a till that relays a member's order learns it. Hiding it would take a second
-  signature on the hottest route, or a second request for every "the balance is…".
 - A backup shows an operator every history, as the disk does. The deep audit reads a backup, so a narrower dump was dropped.

@@ -21,6 +21,15 @@ type Sent struct {
 	*order.Signed
 	mu    sync.Mutex
 	entry *record.Order
+	payer *charter.Secret // nil for a forgery
+}
+
+// reader returns the key whose pass earns the balance on the order's receipt.
+func (s *Sent) reader(m *rig.Machine) *charter.Secret {
+	if s.Body.Kind() == order.KindIssue {
+		return m.Region.Treasurer
+	}
+	return s.payer
 }
 
 // Sign signs an order under a new id.
@@ -34,7 +43,11 @@ func (v *Visit) SignAs(account charter.Address, id order.ID, notAfter charter.Ti
 	if err != nil {
 		panic(fmt.Sprintf("the crowd made a malformed order, %+v: %v", body, err))
 	}
-	return v.enter(signed, record.Sound)
+	s := v.enter(signed, record.Sound)
+	if len(secrets) > 0 {
+		s.payer = secrets[0]
+	}
+	return s
 }
 
 func (v *Visit) draft(account charter.Address, id order.ID, notAfter charter.Time, body order.Body) order.Order {
@@ -80,7 +93,7 @@ func (v *Visit) AnyMachine() *rig.Machine { return Pick(v.Rand, v.Region.Machine
 
 // Once makes one attempt at one machine, by any route that can carry the order.
 func (v *Visit) Once(s *Sent, m *rig.Machine, patience time.Duration) record.Attempt {
-	request := rig.Request{Path: "/v1/orders", Body: s.entry.Signed, HTTP1: v.IntN(2) == 0}
+	request := rig.Request{Path: "/v1/orders", Body: s.entry.Signed, As: s.reader(m), HTTP1: v.IntN(2) == 0}
 	if pay, ok := s.Body.(order.Pay); ok && v.IntN(3) > 0 {
 		c := v.network.Charter()
 		request.Path, request.JSON = "/v1/payments", true
@@ -101,6 +114,13 @@ func (v *Visit) Once(s *Sent, m *rig.Machine, patience time.Duration) record.Att
 // Batch makes one attempt at several orders, and returns the answer to each.
 func (v *Visit) Batch(orders []*Sent, m *rig.Machine, patience time.Duration) (answers []record.Attempt) {
 	var body []byte
+	shown := map[*charter.Secret]bool{nil: true}
+	for _, s := range orders {
+		if reader := s.reader(m); !shown[reader] {
+			shown[reader] = true
+			body = fmt.Appendf(body, "Bearer %s\n", m.Region.Pass(reader))
+		}
+	}
 	for _, s := range orders {
 		body = s.Append(body)
 	}

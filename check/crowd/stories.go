@@ -112,7 +112,7 @@ func (v *Visit) payWithTheGoClient() {
 	ctx, cancel := context.WithTimeout(context.Background(), Pick(v.Rand, []time.Duration{20 * time.Millisecond, time.Second, Patience}))
 	defer cancel()
 	call := record.Call{Span: record.Span{Start: v.record.Now()}, Ledger: v.Region.Ledger}
-	receipt, err := v.goClient().Submit(ctx, s.Signed)
+	receipt, err := v.goClient().As(payer.Secret).Submit(ctx, s.Signed)
 	call.End = v.record.Now()
 	problem, _ := errors.AsType[*client.Problem](err)
 	if !living() { // Spares may have answered.

@@ -88,7 +88,7 @@ func (m *Machine) Open(ctx context.Context, request Request) (*http.Response, er
 		r.Header.Set("Content-Type", "application/octet-stream")
 	}
 	if request.As != nil {
-		r.Header.Set("Authorization", "Bearer "+m.Region.pass(request.As))
+		r.Header.Set("Authorization", "Bearer "+m.Region.Pass(request.As))
 	}
 	return m.client(request.HTTP1).Do(r)
 }
@@ -125,7 +125,8 @@ type passKey struct {
 	region charter.RegionID
 }
 
-func (r *Region) pass(secret *charter.Secret) string {
+// Pass returns a key's pass for the region.
+func (r *Region) Pass(secret *charter.Secret) string {
 	key := passKey{secret, r.ID}
 	pass, ok := passes.Load(key)
 	if !ok {

@@ -75,7 +75,7 @@ func TestAnOrderOverBudgetIsToldHowLongToWaitOnEveryRoute(t *testing.T) {
 	}
 
 	r.decree(order.SetBudget{Account: alice, Times: 10}, r.officers.Registrars...)
-	if receipt := must(r.client.Submit(r.ctx, late))(t); receipt.Replayed || receipt.Balance != opening-1 {
+	if receipt := must(r.as(alice).Submit(r.ctx, late))(t); receipt.Replayed || receipt.Balance != opening-1 {
 		t.Errorf("after the raise: %+v", receipt)
 	}
 }

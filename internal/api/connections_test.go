@@ -11,6 +11,7 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/api"
@@ -160,7 +161,7 @@ func TestANodeSpeaksHTTP2ToAClientThatOffersNothingElse(t *testing.T) {
 	only.SetHTTP2(true)
 	h2 := &http.Client{Transport: &http.Transport{TLSClientConfig: trust, Protocols: only}}
 	defer h2.CloseIdleConnections()
-	response := must(h2.Post("https://"+r.client.Nodes()[0]+"/v1/payments", "application/json", strings.NewReader(r.paymentText())))(t)
+	response := must(h2.Post("https://"+r.client.Nodes()[0]+"/v1/payments?pass="+r.passOf(r.Member(alice), time.Hour).String(), "application/json", strings.NewReader(r.paymentText())))(t)
 	defer response.Body.Close()
 	var receipt client.Receipt
 	if json.NewDecoder(response.Body).Decode(&receipt); response.ProtoMajor != 2 || receipt.Balance != opening-1 {

@@ -126,7 +126,7 @@ func TestTheDocumentsShellExamplesPayAndRead(t *testing.T) {
 	r.give(bob, order.Pay{To: r.at(alice), Amount: 247})
 	shell := exec.CommandContext(r.ctx, "sh", "-c", script)
 	shell.Dir, shell.Env = dir, []string{"PATH=" + os.Getenv("PATH")}
-	if out, err := shell.CombinedOutput(); err != nil || strings.Count(string(out), `"balance":7`) != 2 {
+	if out, err := shell.CombinedOutput(); err != nil || !regexp.MustCompile(`"balance_withheld":true}\n.*"balance":7,`).Match(out) {
 		t.Errorf("%v: %s", err, out)
 	}
 }

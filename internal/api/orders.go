@@ -69,7 +69,7 @@ func (s *Server) submitOne(limit int64, parse func([]byte) (*order.Signed, error
 		}
 		ctx, release := s.holding(ctx, body)
 		defer release()
-		receipt, err := s.decide(ctx, body, parse)
+		receipt, err := s.decide(ctx, s.senderOf(r), body, parse)
 		if err != nil {
 			return err
 		}
@@ -81,7 +81,7 @@ func (s *Server) submitOne(limit int64, parse func([]byte) (*order.Signed, error
 }
 
 // decide has the one order in a body carried out.
-func (s *Server) decide(ctx context.Context, body []byte, parse func([]byte) (*order.Signed, error)) (*client.Receipt, error) {
+func (s *Server) decide(ctx context.Context, from *sender, body []byte, parse func([]byte) (*order.Signed, error)) (*client.Receipt, error) {
 	signed, err := parse(body)
 	if errors.Is(err, charter.ErrAddress) {
 		// The payee's region may be newer than this node's charter.
@@ -92,7 +92,7 @@ func (s *Server) decide(ctx context.Context, body []byte, parse func([]byte) (*o
 	if err != nil {
 		return nil, err
 	}
-	verdict := s.verdict(signed, s.submit(ctx, signed)[0])
+	verdict := s.verdict(from, signed, s.submit(ctx, signed)[0])
 	if verdict.Problem != nil {
 		return nil, (*problem)(verdict.Problem)
 	}
@@ -108,9 +108,10 @@ func (s *Server) submitBatch(ctx context.Context, w http.ResponseWriter, r *http
 	defer release()
 	var orders []*order.Signed
 	var unreadable []*problem // for each place in the batch
+	from := s.senderOf(r)
 	callerOf(ctx).class = schedule.Batch
 	err = s.work(ctx, func() (err error) {
-		orders, unreadable, err = s.parseBatch(body)
+		orders, unreadable, err = s.parseBatch(from.takePasses(body))
 		return err
 	})
 	if err != nil {
@@ -121,7 +122,7 @@ func (s *Server) submitBatch(ctx context.Context, w http.ResponseWriter, r *http
 	for _, why := range unreadable {
 		verdict := client.Verdict{Problem: (*client.Problem)(why)}
 		if why == nil {
-			verdict, orders, answers = s.verdict(orders[0], answers[0]), orders[1:], answers[1:]
+			verdict, orders, answers = s.verdict(from, orders[0], answers[0]), orders[1:], answers[1:]
 		}
 		out = verdict.Append(out)
 	}

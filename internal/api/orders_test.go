@@ -19,7 +19,7 @@ func TestAPaymentIsAppliedOnceAndSeenThroughEveryNode(t *testing.T) {
 	r := start(t)
 	payment := r.Sign(alice, order.Pay{To: r.at(bob), Amount: 240, Memo: "<herring> & \"ale\" ø"}, r.Member(alice))
 	for node := range charter.RegionSize {
-		receipt := must(r.client.Pin(node).Submit(r.ctx, payment))(t)
+		receipt := must(r.as(alice).Pin(node).Submit(r.ctx, payment))(t)
 		if receipt.ID != payment.ID || receipt.Balance != 760 || node > 0 && !receipt.Replayed || receipt.Export != nil {
 			t.Errorf("through node %d: %+v", node, receipt)
 		}
@@ -57,12 +57,12 @@ func TestARefusalIsRememberedWithItsReceipt(t *testing.T) {
 	r := start(t)
 	overdraft := r.Sign(alice, order.Pay{To: r.at(bob), Amount: 1500}, r.Member(alice))
 	refused(r.as(alice).Order(r.ctx, alice, overdraft.ID))(t, client.CodeNotFound)
-	first, err := r.client.Submit(r.ctx, overdraft)
+	first, err := r.as(alice).Submit(r.ctx, overdraft)
 	if err == nil || !strings.Contains(err.Error(), "the balance is 10.00 KSD and the payment is 15.00 KSD") {
 		t.Error(err)
 	}
 	r.give(bob, order.Pay{To: r.at(alice), Amount: opening})
-	refused(r.client.Submit(r.ctx, overdraft))(t, client.CodeInsufficientFunds)
+	refused(r.as(alice).Submit(r.ctx, overdraft))(t, client.CodeInsufficientFunds)
 	first.Replayed = false
 	if found := must(r.as(alice).Order(r.ctx, alice, overdraft.ID))(t); found != first || found.Refusal != client.CodeInsufficientFunds {
 		t.Errorf("found %+v, first given %+v", found, first)
@@ -113,7 +113,7 @@ func TestABadPaymentGetsAClearErrorAndLeavesItsIDFree(t *testing.T) {
 	if got := r.request("POST /v1/payments", "", twice); got.problem.Code != client.CodeMalformed {
 		t.Errorf("two amounts: %s", got.body)
 	}
-	if receipt := must(r.client.Submit(r.ctx, genuine))(t); receipt.Balance != opening-5 {
+	if receipt := must(r.as(alice).Submit(r.ctx, genuine))(t); receipt.Balance != opening-5 {
 		t.Errorf("afterwards: %+v", receipt)
 	}
 }
@@ -129,7 +129,7 @@ func TestEachOrderOfABatchStandsAlone(t *testing.T) {
 		r.Sign(bob, order.Pay{To: r.at(alice), Amount: 9999}, r.Member(bob)),
 		r.Sign(charter.Treasury, order.Open{Members: []order.Member{{Key: r.Member(5).Key()}}}, r.officers.Registrars[0]),
 	}
-	results := r.client.SubmitBatch(r.ctx, orders)
+	results := r.as(bob).SubmitBatch(r.ctx, orders)
 	for i, want := range []client.Code{"", client.CodeBadSignature, client.CodeInsufficientFunds, ""} {
 		if client.CodeOf(results[i].Err) != want {
 			t.Fatalf("order %d: %+v", i, results[i])
@@ -170,7 +170,7 @@ func TestWithoutAMajorityNothingIsRefusedOrRead(t *testing.T) {
 		t.Errorf("status: %+v", status)
 	}
 	r.restart(3)
-	if receipt := must(r.client.Submit(r.ctx, payment))(t); receipt.Balance != opening-1 {
+	if receipt := must(r.as(alice).Submit(r.ctx, payment))(t); receipt.Balance != opening-1 {
 		t.Errorf("afterwards: %+v", receipt)
 	}
 }

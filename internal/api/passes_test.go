@@ -94,14 +94,14 @@ func TestARevokedKeyLearnsOnlyTheBalancesOfItsOwnOrders(t *testing.T) {
 	own := r.Sign(alice, order.Pay{To: r.at(bob), Amount: 1}, old)
 	must(r.client.Submit(r.ctx, own))(t)
 	r.give(alice, order.RevokeKey{Key: old.Key()})
-	if replayed := must(r.client.Submit(r.ctx, own))(t); replayed.Balance != opening-1 {
+	if replayed := must(r.client.As(old).Submit(r.ctx, own))(t); replayed.Balance != opening-1 {
 		t.Errorf("its own order is answered %+v", replayed)
 	}
 	r.give(carol, order.Pay{To: r.at(alice), Amount: 778})
 	for _, amount := range []charter.Amount{5000, 1} {
 		later := r.Sign(alice, order.Pay{To: r.at(bob), Amount: amount}, r.Member(alice))
 		r.client.Submit(r.ctx, later)
-		got := r.request("POST /v1/orders", "", must(later.Order.Sign(old))(t).Bytes())
+		got := r.request("POST /v1/orders?pass="+r.passOf(old, time.Hour).String(), "", must(later.Order.Sign(old))(t).Bytes())
 		if !bytes.Contains(got.body, []byte(`"balance":0`)) || bytes.Contains(got.body, []byte("17.77")) {
 			t.Errorf("its copy of a later order is answered %s", got.body)
 		}

@@ -11,11 +11,11 @@ import (
 	"kestrelsound.coop/islandline/order"
 )
 
-func (s *Server) verdict(signed *order.Signed, answer node.Answer) client.Verdict {
+func (s *Server) verdict(from *sender, signed *order.Signed, answer node.Answer) client.Verdict {
 	if answer.Err != nil {
 		return client.Verdict{Problem: (*client.Problem)(s.problemOf(answer.Err))}
 	}
-	withheld, err := s.withholdsBalance(signed, answer)
+	withheld, err := s.withholdsBalance(from, signed, answer)
 	if err != nil {
 		return client.Verdict{Problem: (*client.Problem)(errUnknown)}
 	}
@@ -40,32 +40,36 @@ func (s *Server) verdict(signed *order.Signed, answer node.Answer) client.Verdic
 	return client.Verdict{Problem: (*client.Problem)(refusal)}
 }
 
-// withholdsBalance reports whether the sender of an order may not be told
-// the balance on its receipt. A relayed order says so itself. A revoked key is owed the
-// answers to its own orders, but it can also sign a copy of one that another key gave later.
-// A registrar's order is the treasury's, which that office may not read.
-func (s *Server) withholdsBalance(signed *order.Signed, answer node.Answer) (bool, error) {
-	if signed.Relayed {
+// withholdsBalance reports whether the sender of an order may not be told the balance on
+// its receipt. Anyone can hold the order, and add a signature to it, so it takes a pass.
+//
+// A relayed order's is never told. A registrar's order is the treasury's, which that office
+// may not read. A revoked key is owed the answers to its own orders, but it can also sign
+// a copy of one that another key gave later.
+func (s *Server) withholdsBalance(from *sender, signed *order.Signed, answer node.Answer) (bool, error) {
+	if signed.Relayed || fromRegistrars(signed.Body.Kind()) {
 		return true, nil
 	}
-	if fromRegistrars(signed.Body.Kind()) {
-		return true, nil
-	}
-	if !answer.Replayed {
+	signers := signed.Keys()
+	isSoleSigner := len(signers) == 1 && from.holds(signers[0])
+	if isSoleSigner && !answer.Replayed {
 		return false, nil
 	}
+	readers := slices.Clone(signers)
+	if signed.Account == charter.Treasury {
+		readers = append(readers, s.region().Treasurers...)
+	}
+	readers = slices.DeleteFunc(readers, func(key charter.Key) bool { return !from.holds(key) })
+	if len(readers) == 0 {
+		return true, nil
+	}
 	var may bool
-	signers := signed.Keys()
 	err := s.node.Store.View(func(view *store.View) error {
 		account, _ := view.Account(signed.Account)
-		listed := slices.ContainsFunc(signers, func(key charter.Key) bool { return s.mayRead(view.View, account, key) })
-		may = listed && !view.MayBeAThiefs(account)
-		if may {
-			return nil
-		}
-		// Whoever relayed the order could have added a signature to it.
-		if original, known := view.DecisionOf(signed); known && !original.Order.Relayed {
-			may = slices.ContainsFunc(original.Signers, func(key charter.Key) bool { return slices.Contains(signers, key) })
+		may = slices.ContainsFunc(readers, func(key charter.Key) bool { return s.mayRead(view.View, account, key) })
+		if !may && isSoleSigner {
+			original, known := view.DecisionOf(signed)
+			may = known && slices.Equal(original.Signers, signers)
 		}
 		return nil
 	})

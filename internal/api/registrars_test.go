@@ -20,7 +20,7 @@ func TestNoReceiptShowsARegistrarTheTreasurysBalance(t *testing.T) {
 		o := order.Order{Network: r.Network.Charter.Network, Region: 1, ID: order.NewID(), Body: body}
 		signed := must(o.Sign(r.officers.Registrars[0]))(t)
 		for _, answer := range []string{"the first answer", "its replay"} {
-			receipt, err := r.client.Submit(r.ctx, signed)
+			receipt, err := r.client.As(r.officers.Registrars[0]).Submit(r.ctx, signed)
 			if refusal, is := errors.AsType[*client.Problem](err); is && refusal.Receipt != nil {
 				receipt = *refusal.Receipt
 			} else if err != nil {
@@ -32,7 +32,7 @@ func TestNoReceiptShowsARegistrarTheTreasurysBalance(t *testing.T) {
 		}
 	}
 
-	paid := r.decree(order.Pay{To: r.at(alice), Amount: 1}, r.officers.Treasurer)
+	paid := must(r.client.As(r.officers.Treasurer).Send(r.ctx, charter.Treasury, order.NewID(), order.Pay{To: r.at(alice), Amount: 1}))(t)
 	if paid.Balance == 0 || paid.BalanceWithheld {
 		t.Errorf("the treasurer's receipt is %+v", paid)
 	}

@@ -11,6 +11,7 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/store"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -44,7 +45,7 @@ func (r *region) tillHears(route string, signed *order.Signed) string {
 			NotAfter: signed.NotAfter, Relayed: true, Key: signed.Signers[0].Key, Signature: signed.Signers[0].Signature,
 		}))(r.t)
 	}
-	got := r.request(route, r.pass(r.Member(dave)), body)
+	got := r.request(route, r.pass(r.Member(signed.Account)), body) // Even the payer's own pass earns nothing.
 	var verdict client.Verdict
 	switch {
 	case route == "POST /v1/batches":
@@ -107,10 +108,10 @@ func TestASaleThatBothThePhoneAndTheTillSendIsPaidOnceAndOnlyThePhoneSeesTheBala
 			must(r.client.Submit(r.ctx, tills))(t)
 		}
 		want := opening - 5*charter.Amount(i+1)
-		if got := must(r.client.Submit(r.ctx, phones))(t); got.Balance != want || got.BalanceWithheld || tillFirst && !got.Replayed {
+		if got := must(r.as(alice).Submit(r.ctx, phones))(t); got.Balance != want || got.BalanceWithheld || tillFirst && !got.Replayed {
 			t.Errorf("the phone was told %+v", got)
 		}
-		if got := must(r.client.Submit(r.ctx, tills))(t); got.Balance != 0 || !got.BalanceWithheld || !got.Replayed {
+		if got := must(r.as(alice).Submit(r.ctx, tills))(t); got.Balance != 0 || !got.BalanceWithheld || !got.Replayed {
 			t.Errorf("the till was told %+v", got)
 		}
 		if got := r.account(alice).Balance; got != want {
@@ -127,9 +128,14 @@ func TestATillThatHoldsARevokedKeyGainsNothingByCountersigning(t *testing.T) {
 	scanned := r.scanned(alice, 5, inAnHour())
 	scanned.Countersign(revoked)
 	must(r.client.Submit(r.ctx, scanned))(t)
-	if got := must(r.client.Submit(r.ctx, r.unmarked(scanned, revoked)))(t); got.Balance != 0 {
+	if got := must(r.client.As(revoked).Submit(r.ctx, r.unmarked(scanned, revoked)))(t); got.Balance != 0 {
 		t.Errorf("a copy without the mark was told %+v", got)
 	}
+	must(r.as(alice).Pin(0).Account(r.ctx, alice))(t)
+	must(0, r.Nodes[1].Store.View(func(view *store.View) error {
+		kept, _ := view.DecisionOf(scanned)
+		return kept.Order.Verify()
+	}))(t)
 }
 
 func TestWhetherARelayedPaymentMustWaitDoesNotDependOnItsCover(t *testing.T) {

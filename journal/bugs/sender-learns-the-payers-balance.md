@@ -1,19 +1,19 @@
-# Whoever sends an order learns the payer's balance
+# Whoever sent an order learnt the payer's balance
 
 - Kind: security
-- State: open
-- Test: `api.TestWhoeverSendsAnUnmarkedOrderWithNoPassIsNotToldThePayersBalance`
+- State: fixed
+- Test: `api.TestWhoeverSendsAnUnmarkedOrderWithNoPassIsNotToldThePayersBalance`, `api.TestOnlyAGoodPassOfThePayersEarnsTheBalanceAndABadOneStopsNoOrder`
 
 ## How it showed
 A caller who held a member's signed order, and no pass of hers, was told her balance on the receipt, on its replay and on a refusal.
 
 ## What caused it
-A receipt has the balance, and the routes that take orders ask for no pass.
+A receipt has the balance, and the routes that take orders asked for no pass.
 
-## What was tried
-A payer may [mark a payment as relayed](../relayed.md), and its receipt then has no balance. That does nothing for any other order.
-The whole fix is to give the balance only with a pass. It has not been tried: the Go client, the wallet, the drills and the outside check all read balances from
-receipts without one, and must change together.
+## How it was fixed
+The balance is given only with a pass of the payer's. A bad pass, or none, stops no order. The wallet, the command line and the Go client send theirs, and
+a batch may begin with those of its payers.
 
-## Known issue
-Anyone who gets hold of a member's signed order, and sends it, is told her balance at that payment, unless she marked it as one to be relayed.
+## What it cost
+A second signature to check, if the node has not seen that pass before. A program that shows no pass reads a balance of 0, with `balance_withheld`, and so do `resend` and `submit`.
+The drills' gateways and tills have no pass, so their receipts are held to the history by time and amount, and a refusal by whether the balance could have been too small.

@@ -116,6 +116,10 @@ var lies = []lie{
 		b.Accounts[len(b.Accounts)-1].Via = 3
 	}},
 	{name: "a payment within the balance is refused", breaks: Refusals, after: func(b *bank) { b.order("overdraft").Amount = 100 }},
+	{name: "a gateway's payment within the balance is refused", breaks: Refusals, after: func(b *bank) {
+		refused := b.order("overdraft")
+		refused.Amount, refused.Balance, refused.Withheld = 100, 0, true
+	}},
 	{name: "a refusal names a balance that never was", breaks: Refusals, after: func(b *bank) { b.order("overdraft").Balance = 99 }},
 	{name: "an order expires early", breaks: Refusals, after: func(b *bank) { b.order("expired").NotAfter = b.order("expired").Time }},
 	{name: "a sound order is turned away", breaks: Refusals, after: func(b *bank) {

@@ -168,7 +168,9 @@ func (p posting) line(seen *record.Line) record.Line {
 	}
 	switch {
 	case p.amount < 0:
-		want.Balance = o.Balance
+		if !o.Withheld {
+			want.Balance = o.Balance
+		}
 		want.Time = o.Time
 	case p.kind == record.PaymentLine:
 		want.Counterparty = o.Payer

@@ -74,6 +74,9 @@ func (m *model) checkForm(call *record.Order) {
 			want.Export = record.ExportID{}
 		}
 	}
+	if want.Withheld {
+		want.Balance = 0
+	}
 	if call.Reply != want {
 		m.fail(History, "%v has fields that mean nothing: %#v", call, call.Reply)
 	}
@@ -94,6 +97,10 @@ func earliestSending(calls []*record.Order, decided *record.Order) record.Time {
 
 func sameReceipt(a, b record.Reply) bool {
 	a.Replayed, b.Replayed = false, false
+	if a.Withheld || b.Withheld {
+		a.Balance, b.Balance = 0, 0
+		a.Withheld, b.Withheld = true, true
+	}
 	return a == b
 }
 

@@ -1,6 +1,9 @@
 package check
 
-import "kestrelsound.coop/islandline/internal/drill/record"
+import (
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/drill/record"
+)
 
 // checkDecision judges what a receipt shows by itself. Whether the balance on it
 // was true is for checkReceipts, and a refused cancel is for checkCancel.
@@ -44,6 +47,12 @@ func (m *model) checkReceipts(a *account, h *history) (sights []sight) {
 			m.count(P7, 1)
 			broken = Refusals
 		}
+		if o.Withheld {
+			if o.Code == record.InsufficientFunds && m.leastBalance(a, h, call) >= o.Amount {
+				m.fail(Refusals, "%v, but the balance covered it all the while", o)
+			}
+			continue
+		}
 		if !h.whole {
 			least, most := m.balanceBounds(a, h, call)
 			if o.Kind == record.Pay && o.Answer == record.Applied {
@@ -72,6 +81,20 @@ func (m *model) checkReceipts(a *account, h *history) (sights []sight) {
 		}
 	}
 	return sights
+}
+
+// leastBalance returns the least that an account can have held during a call.
+func (m *model) leastBalance(a *account, h *history, call record.Call) charter.Amount {
+	if !h.whole {
+		least, _ := m.balanceBounds(a, h, call)
+		return least
+	}
+	least := charter.MaxAmount
+	first, last := m.possibleLines(h, call)
+	for seq := max(first, a.opening.Lines); seq <= last; seq++ {
+		least = min(least, h.entries[seq].balance)
+	}
+	return least
 }
 
 // checkKnocks demands that accounts were shown to their owners and nobody else.

@@ -30,6 +30,7 @@ type Crowd struct {
 	workers   workers
 	// phonesSpent is a time.Duration.
 	phonesSpent atomic.Int64
+	payers      [1 << 14]atomic.Pointer[payerView]
 }
 
 // A community is one region's members, numbered from 1, and its treasurer.

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/drill/record"
 	"kestrelsound.coop/islandline/order"
 )
@@ -25,11 +26,31 @@ func (c *Crowd) send(ctx context.Context, o record.Order, signature charter.Sign
 	if o.Kind == record.Lookup {
 		o.Reply = c.replyOf(through(c.Client(o.Payer), o.Via).Order(ctx, o.Payer.Account, o.ID))
 	} else {
-		o.Reply = c.replyOf(through(c.regions[o.Payer.Region].client.Load(), o.Via).Submit(ctx, c.signed(o.Content, signature)))
+		o.Reply = c.replyOf(through(c.payer(o.Payer), o.Via).Submit(ctx, c.signed(o.Content, signature)))
 	}
 	o.Done = record.Now()
 	c.recorder.AddOrder(o)
 	return o
+}
+
+// A payerView is a client that keeps one member's pass.
+type payerView struct {
+	of      *client.Client
+	account record.Account
+	view    *client.Client
+}
+
+// payer returns a client whose pass earns an account's balance on its receipts. A
+// recent payer's is used again, as a phone's would be, so the node need not check it anew.
+func (c *Crowd) payer(a record.Account) *client.Client {
+	region := c.regions[a.Region].client.Load()
+	slot := &c.payers[(uint(a.Account)+uint(a.Region)*2053)%uint(len(c.payers))]
+	kept := slot.Load()
+	if kept == nil || kept.of != region || kept.account != a {
+		kept = &payerView{region, a, region.As(c.secret(a))}
+		slot.Store(kept)
+	}
+	return kept.view
 }
 
 // begin starts a call. One that had no schedule was due at once.

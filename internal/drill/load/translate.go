@@ -33,6 +33,7 @@ var (
 
 func (c *Crowd) replyOf(receipt client.Receipt, err error) record.Reply {
 	reply := record.Reply{Time: receipt.Time, Balance: receipt.Balance, Export: exportID(receipt.Export), Replayed: receipt.Replayed}
+	reply.Withheld = receipt.BalanceWithheld
 	switch {
 	case receipt.Refusal != "":
 		reply.Answer = record.Refused

@@ -121,6 +121,8 @@ type Reply struct {
 	Answer   Answer
 	Code     Code
 	Replayed bool
+	// Withheld means that the receipt gave no balance, as it does not to a till or a gateway.
+	Withheld bool
 }
 
 func (r Reply) String() string {

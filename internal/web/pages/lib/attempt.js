@@ -11,7 +11,8 @@ export async function attempt(account, { id, address, bytes, cancellation, gener
   const { region, key } = account;
   const ask = (path, request) => region.attempt(path, { ...request, ...options }).catch((problem) => problem);
   const lookUp = () => ask(`/v1/accounts/${address}/orders/${id}`, { key });
-  const send = (body) => ask("/v1/orders", { body });
+  // The pass is only for the receipt's balance. It may travel in the URL, where an officer's must not.
+  const send = (body) => ask("/v1/orders", { body, key: account.number ? key : undefined });
   if (doing === "asking") return lookUp();
 
   let reply = await send(doing === "sending" ? bytes : cancellation);

@@ -14,7 +14,7 @@ const patience = 8000; // longer than a node waits for its region
 // Enough for a change of leader. A crowd that went on trying for longer would keep an overloaded region from recovering.
 const retryFor = 4000;
 const passLife = 10 * 60 * 1000;
-const membersReads = /^\/v1\/(accounts|payees)\b/;
+const membersRoutes = /^\/v1\/(accounts|payees|orders)\b/;
 
 /** What an answer says of the node that gave it: its id, its charter's version and its pages' edition. */
 export function servedBy(response) {
@@ -170,7 +170,7 @@ export class Region {
     const pass = await this.#pass(key);
     // At another origin a header would cost a round trip, for a CORS preflight. An officer's pass can do more than
     // read, and is kept out of URLs.
-    if (!door.startsWith(location.origin) && membersReads.test(path))
+    if (!door.startsWith(location.origin) && membersRoutes.test(path))
       return fetch(`${door}${path}${path.includes("?") ? "&" : "?"}pass=${pass}`, options);
     return fetch(door + path, { ...options, headers: { Authorization: `Bearer ${pass}` } });
   }
