@@ -63,10 +63,6 @@ func New(config Config) (*Client, error) {
 	if region == nil {
 		return nil, fmt.Errorf("the charter has no region %d", config.Region)
 	}
-	trust, err := trustOf(config.Charter, region)
-	if err != nil {
-		return nil, err
-	}
 	addresses := config.Nodes
 	if len(addresses) == 0 {
 		for _, node := range region.Nodes {
@@ -80,6 +76,10 @@ func New(config Config) (*Client, error) {
 	nodes := &roster{}
 	for i, address := range addresses {
 		address = strings.TrimSuffix(strings.TrimPrefix(address, "https://"), "/")
+		trust, err := trustOf(config.Charter, region, shutOut(config, address))
+		if err != nil {
+			return nil, err
+		}
 		nodes.all = append(nodes.all, &node{position: i, window: maxWindow, wires: newWires(address, trust, clock)})
 	}
 	return &Client{

@@ -1,9 +1,12 @@
 package client
 
 import (
+	"cmp"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
+	"fmt"
+	"slices"
 	"time"
 
 	"kestrelsound.coop/islandline/charter"
@@ -16,7 +19,7 @@ const fastClockGrace = 2 * 365 * 24 * time.Hour
 
 // trustOf returns how to check a region's nodes. Unless the charter names both an
 // authority and a hostname, that is the usual way, by this machine's clock.
-func trustOf(c *charter.Charter, region *charter.Region) (*tls.Config, error) {
+func trustOf(c *charter.Charter, region *charter.Region, replaced []charter.NodeID) (*tls.Config, error) {
 	trust := &tls.Config{ServerName: region.Hostname, MinVersion: tls.VersionTLS13}
 	if c.Authority == "" {
 		return trust, nil
@@ -31,9 +34,33 @@ func trustOf(c *charter.Charter, region *charter.Region) (*tls.Config, error) {
 	}
 	trust.InsecureSkipVerify = true // VerifyConnection makes the same checks, at another time.
 	trust.VerifyConnection = func(state tls.ConnectionState) error {
-		return verifyChain(state.PeerCertificates, roots, region.Hostname, time.Now())
+		chain := state.PeerCertificates
+		for _, id := range replaced {
+			if slices.Contains(chain[0].DNSNames, fmt.Sprintf("node%d.%s", id, region.Hostname)) {
+				return &tls.CertificateVerificationError{UnverifiedCertificates: chain, Err: fmt.Errorf("node %d has been replaced", id)}
+			}
+		}
+		return verifyChain(chain, roots, region.Hostname, time.Now())
 	}
 	return trust, nil
+}
+
+// shutOut returns the replaced nodes whose certificates are no good at an address. That is all
+// of them, but for one whose own address the caller has named: it votes until it has left.
+func shutOut(config Config, address string) (replaced []charter.NodeID) {
+	present := config.Charter.Region(config.Region)
+	for _, nodes := range present.Past {
+		for _, node := range nodes {
+			if present.Node(node.ID) != nil || slices.Contains(replaced, node.ID) {
+				continue
+			}
+			last := cmp.Or(config.Charter.LastEntry(config.Region, node.ID), &node)
+			if len(config.Nodes) == 0 || last.API != address {
+				replaced = append(replaced, node.ID)
+			}
+		}
+	}
+	return replaced
 }
 
 // verifyChain checks a node's certificates, allowing for a wrong clock here.

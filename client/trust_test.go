@@ -91,13 +91,13 @@ func callNode(t *testing.T, network *charter.Charter, certificate tls.Certificat
 func TestAReplacedNodesCertificateIsNotTrusted(t *testing.T) {
 	for name, age := range map[string]time.Duration{"in date": day, "lapsed a year ago": (825 + 365) * day} {
 		t.Run(name, func(t *testing.T) {
-			if knownbug.StillFails(t, "a-stolen-api-key-outlives-its-node", `the client trusts the stolen machine`) {
-				return
-			}
 			network := chartertest.New("trust", 1)
 			authority, stolen := certify(t, "skerry.test", time.Now().Add(-age))
 			network.Charter.Authority = authority
 			network.Charter.Regions[0].Hostname = "skerry.test"
+			if err := callNode(t, network.Charter, stolen); err != nil {
+				t.Fatal("before the theft:", err)
+			}
 			entry := *network.Charter.Region(1)
 			entry.Nodes = append(slices.Clone(entry.Nodes[1:]), network.NodeKeys("successor", 0).Public(6))
 			entry.Generation++
@@ -109,5 +109,22 @@ func TestAReplacedNodesCertificateIsNotTrusted(t *testing.T) {
 				t.Error("the client trusts the stolen machine, though its charter has replaced it")
 			}
 		})
+	}
+}
+
+// A browser knows the authority, and nothing of the charter.
+func TestABrowserDoesNotTrustANodesCertificateAMonthAfterItsTheft(t *testing.T) {
+	if knownbug.StillFails(t, "phones-trust-a-stolen-nodes-certificate", `a browser trusts the stolen machine`) {
+		return
+	}
+	authority, stolen := certify(t, "skerry.test", time.Now().Add(-30*day))
+	roots := x509.NewCertPool()
+	roots.AppendCertsFromPEM([]byte(authority))
+	leaf, err := x509.ParseCertificate(stolen.Certificate[0])
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, err := leaf.Verify(x509.VerifyOptions{Roots: roots, DNSName: "skerry.test"}); err == nil {
+		t.Error("a browser trusts the stolen machine")
 	}
 }

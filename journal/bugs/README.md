@@ -7,9 +7,9 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Kind | Fixed | Open | Of those, with no possible fix |
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 32 | 5 | 2 |
-| Wrong answers | 64 | 3 | 0 |
+| Wrong answers | 66 | 3 | 0 |
 | Crashes, hangs, and what stays stuck | 57 | 2 | 0 |
-| Security | 40 | 9 | 1 |
+| Security | 43 | 7 | 1 |
 | Under load | 5 | 0 | 0 |
 | Checks that excused too much | 8 | 0 | 0 |
 
@@ -62,8 +62,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Open**
 
-- [An expired order is good again when the region's time goes back](an-expired-order-is-good-again-when-time-goes-back.md)
-- [Two devices that press together pay one sale from home and from a purse](home-and-purse-pay-in-the-same-moment.md)
+- [An expired order that names no era is good again when the time goes back](an-order-with-no-era-revives-when-time-goes-back.md)
+- [In a split, a member who goes past the warning can pay one sale from home and from a purse](home-and-purse-both-pay-in-a-split.md)
 - [A region that is rolled back with no fence gives out an account number again](rollback-gives-out-a-number-again.md)
 
 **Fixed**
@@ -83,6 +83,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A payment was sent after the buyer had abandoned it](abandoned-payment-was-sent.md)
 - [No alert fired for a peer that was never heard](alert-missed-a-peer-never-heard.md)
 - [After a restore, an allowance drew past its cap](allowance-drew-past-its-cap.md)
+- [An expired order was good again when the region's time went back](an-expired-order-is-good-again-when-time-goes-back.md)
 - [An export passed its own cancel after the peer had skipped both](an-export-passed-its-skipped-cancel.md)
 - [An audit without an operator's key said that everything was settled, from an old statement](audit-said-settled-from-an-old-statement.md)
 - [The audit said that everything was settled during a split](audit-said-settled-in-a-split.md)
@@ -97,6 +98,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [The corrections can leave forged money in a purse](forged-money-is-left-in-a-purse.md)
 - [After a restore, a payment to a forgotten purse went to the treasury](forgotten-purse-paid-to-the-treasury.md)
 - [History gave fewer lines than it was asked for](history-gave-fewer-lines-than-asked.md)
+- [Two devices that pressed together paid one sale from home and from a purse](home-and-purse-pay-in-the-same-moment.md)
 - [The hledger journal misdated lines, and booked a member's own money as income](journal-misdated-and-misbooked.md)
 - [A payment in JSON was called refused, and then paid](json-refusal-was-not-final.md)
 - [A key was called revoked that could still spend at home](key-revoked-at-a-purse-only.md)
@@ -207,11 +209,9 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A crowd of accounts fills a region's disks](a-crowd-of-accounts-fills-a-disk.md)
 - [A drive gives its bearer the amount of a lone payment](a-drive-gives-away-a-lone-amount.md)
 - [A restore forgets the caps and issues made since its backup](a-restore-forgets-newer-caps.md)
-- [A stolen API key outlives the replacement of its node](a-stolen-api-key-outlives-its-node.md)
 - [A thief's revocation at a purse stands if its home was restored too](a-thiefs-revocation-stands-if-home-was-restored-too.md)
 - [An accomplice with forged money can get his region's large exports refused](accomplice-fills-an-honest-regions-share.md)
-- [A false copy of the charter stays on a phone, and diverts payments](false-charter-stays-on-the-phone.md)
-- [Whoever sends an order learns the payer's balance](sender-learns-the-payers-balance.md)
+- [Phones trust a stolen node's certificate after the node is replaced](phones-trust-a-stolen-nodes-certificate.md)
 - [The leader's stolen key keeps its region's true cargo off a relay](the-leaders-stolen-key-keeps-cargo-off-a-relay.md)
 
 **Fixed**
@@ -226,11 +226,13 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A parcel of a format to come jammed a relay](a-parcel-of-a-format-to-come-jammed-a-relay.md)
 - [A registrar saw the treasury's balance](a-registrar-saw-the-treasurys-balance.md)
 - [A revoked key writes to the log for nothing](a-revoked-key-writes-to-the-log-for-nothing.md)
+- [The Go client trusted a stolen API key after its node was replaced](a-stolen-api-key-outlives-its-node.md)
 - [A thief reads a purse after the cure](a-thief-reads-a-purse-after-the-cure.md)
 - [A thief's standing allowance outlived the recovery](a-thiefs-allowance-outlived-the-recovery.md)
 - [With a few payments, an accomplice stopped all his region's exports](an-accomplice-stopped-his-regions-small-payments.md)
 - [An operator's key could hold an office](an-operators-key-could-hold-an-office.md)
 - [A doctored backup verified, and sent a member's loads to its keeper](doctored-backup-verified.md)
+- [A false copy of the charter stayed on a phone, and diverted payments](false-charter-stays-on-the-phone.md)
 - [False headers stayed in the wallet's cache](false-headers-stayed-in-the-cache.md)
 - [One false page stayed in the wallet's cache, and diverted payments](false-page-stayed-in-the-cache.md)
 - [Copies of an early order, and forgeries in many names, kept payers out](forgeries-and-copies-kept-payers-out.md)
@@ -252,6 +254,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Retired keys could make a parcel that was early for ever](retired-keys-made-a-parcel-that-was-early-for-ever.md)
 - [Retired keys minted at a region that was added later, or was fenced](retired-keys-minted-at-a-new-or-fenced-region.md)
 - [Retired keys minted where only the amendment had arrived](retired-keys-minted-before-the-statement.md)
+- [Whoever sent an order learnt the payer's balance](sender-learns-the-payers-balance.md)
 - [Statements give any stranger the amount of a lone payment](statements-give-away-a-lone-amount.md)
 - [A stranger held a gigabyte of a node with requests that nobody counted](stranger-held-uncounted-streams.md)
 - [Two rotations in one split lengthened the oldest keys' time](two-rotations-lengthened-the-oldest-keys-time.md)

@@ -1,7 +1,7 @@
-# A stolen API key outlives the replacement of its node
+# The Go client trusted a stolen API key after its node was replaced
 
 - Kind: security
-- State: open
+- State: fixed
 - Test: `client.TestAReplacedNodesCertificateIsNotTrusted`
 
 ## How it showed
@@ -10,13 +10,13 @@ A client whose charter had replaced a node still trusted that node's certificate
 
 ## What caused it
 
-Nothing revokes one certificate. The Go client also allows two years' grace, since it cannot tell a lapsed certificate from a clock that is fast.
+Nothing revoked one certificate. The Go client also allows two years' grace, since it cannot tell a lapsed certificate from a clock that is fast.
 
-## What was tried
+## How it was fixed
 
-The trustees can now [replace the whole authority](authority-could-not-be-replaced.md), which ends every old certificate for a client that has the amendment. Revoking one was not tried.
-The likely fix is to name API keys in the charter for the Go client, and to give browsers short-lived certificates.
+A certificate names its node, and a node's id never returns. So the Go client and the command line refuse the certificate of any node that their charter has replaced. The exception
+is a call to that node's own address by name, as `vouch` makes to one that is still leaving. [Phones still trust it](phones-trust-a-stolen-nodes-certificate.md).
 
-## Known issue
+## What it cost
 
-Whoever steals a node's machine can pose as its region to phones for up to 825 days, and to the command line for two years more, even after the node is replaced. Only a new certificate authority, installed on every phone, ends that sooner.
+Nothing.
