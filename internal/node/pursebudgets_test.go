@@ -50,6 +50,7 @@ func TestOneRegionsPursesShareABudgetThatHoldsUpNobodyElse(t *testing.T) {
 	purses, shopper := purses[:200], purses[200]
 	other := openPurses(t, here, certificatetest.NewSource(here.Network, 3, 1, certificate.Exports), 3, 1, secret.Key())[0]
 	here.Do(purses[0], order.Pay{To: charter.Address{Region: 3, Account: 1}, Amount: 1}, secret)
+	here.Do(purses[2], longPayroll(2), secret) // It is heavy, whatever becomes of those below.
 	pretendDisks(t, here).leave(floor, consensus.Low, 1, 2, 3)
 
 	// Each purse writes a small part of its own budget. Those that are admitted together
