@@ -220,15 +220,14 @@ func (j *judge) purses() {
 			granted, grants := map[charter.RegionID]charter.Amount{}, map[client.ExportID]bool{}
 			var refunds charter.Amount // since the last top-up
 			var toppedUp charter.Amount
-			for i, l := range a.lines {
+			if a.isPurse {
+				j.homecomings(a)
+			}
+			for _, l := range a.lines {
 				switch {
 				case l.Kind == client.KindRefundReceived:
 					refunds += l.Amount
-				case a.isPurse && l.Kind == client.KindExported && l.other == a.home:
-					// What a new generation has stranded is sent again by itself, and alone.
-					again := i > 0 && a.lines[i-1].Kind == client.KindReturned && a.lines[i-1].Amount == -l.Amount && j.wasRestored()
-					j.demand(promise.Purses, again || slices.Contains(j.mayKeep(l), l.Balance),
-						"purse %s went home at line %d and kept %d, where it might keep %v", j.name(a.Address), l.Seq, l.Balance, j.mayKeep(l))
+				case a.isPurse && l.Kind == client.KindExported && l.other == a.home: // It is no grant.
 				case a.isPurse && l.Kind == client.KindMovedIn:
 					// Such a purse gets nothing else but refunds, so a second answer to one request would overfill it.
 					if t, ok := terms[[2]charter.Address{a.home, {Region: b.Region}}]; ok && !j.wasRestored() {

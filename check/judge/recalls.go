@@ -5,33 +5,101 @@ import (
 	"slices"
 
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/check/promise"
 	"kestrelsound.coop/islandline/check/record"
 	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/order"
 )
 
-// mayKeep returns the balances with which a line may leave a purse that it sends home. An order
-// at the purse leaves nothing. A request from home leaves just the loads that were made after it.
-func (j *judge) mayKeep(homecoming *line) (balances []charter.Amount) {
-	if homecoming.Order != (order.ID{}) {
-		return []charter.Amount{0}
+// homecomings holds what a purse sent home to what was asked for. An order at the purse leaves nothing.
+// A request from home leaves just the loads that were made after it, and explains only one line.
+func (j *judge) homecomings(purse *account) {
+	requests := j.recalls(purse)
+	explained := pairing{fits: map[*line][]int{}, taken: map[int]*line{}}
+	for i, l := range purse.lines {
+		if l.Kind != client.KindExported || l.other != purse.home {
+			continue
+		}
+		// What a new generation has stranded is sent again by itself, and alone.
+		again := i > 0 && purse.lines[i-1].Kind == client.KindReturned && purse.lines[i-1].Amount == -l.Amount && j.wasRestored()
+		explained.fits[l] = j.requestsThatFit(l, requests)
+		var right bool
+		switch {
+		case l.Order != (order.ID{}):
+			right = l.Balance == 0
+		case j.wasRestored(): // A new generation asks again, with no order, and repeats older requests.
+			right = l.Balance == 0 || len(explained.fits[l]) > 0
+		default:
+			right = explained.add(l, map[int]bool{})
+		}
+		j.demand(promise.Purses, right || again, "purse %s went home at line %d and kept %d, which no request of its own explains", j.name(purse.Address), l.Seq, l.Balance)
 	}
-	if j.wasRestored() {
-		balances = append(balances, 0) // A new generation asks again, with no order.
+	if !j.Settled || j.wasRestored() {
+		return
 	}
+	for _, request := range requests {
+		if request.End != record.Never {
+			j.demand(promise.Purses, j.wasHonoured(request, purse), "purse %s was asked for in %v, and never came down to its later loads", j.name(purse.Address), request)
+		}
+	}
+}
+
+// requestsThatFit returns the positions of those that would have left a purse as one of its lines does.
+func (j *judge) requestsThatFit(homecoming *line, requests []record.Span) (fit []int) {
 	loads := j.loadsBefore(homecoming)
-	for _, recall := range j.recalls(homecoming.account) {
-		if recall.Start > homecoming.event.before {
+	for position, request := range requests {
+		if request.Start > homecoming.event.before {
 			continue
 		}
 		for i := range len(loads) + 1 {
-			if fallsBetween(recall, loads[:i], loads[i:]) {
-				balances = append(balances, total(loads[i:]))
+			if total(loads[i:]) == homecoming.Balance && fallsBetween(request, loads[:i], loads[i:]) {
+				fit = append(fit, position)
 			}
 		}
 	}
-	slices.Sort(balances)
-	return slices.Compact(balances)
+	return fit
+}
+
+// A pairing gives each line a request of its own, among those that fit it.
+type pairing struct {
+	fits  map[*line][]int
+	taken map[int]*line
+}
+
+// add finds a line a request, if need be by moving earlier lines to others. It is a step of bipartite matching.
+func (p pairing) add(l *line, visited map[int]bool) bool {
+	for _, request := range p.fits[l] {
+		if visited[request] {
+			continue
+		}
+		visited[request] = true
+		if p.taken[request] == nil || p.add(p.taken[request], visited) {
+			p.taken[request] = l
+			return true
+		}
+	}
+	return false
+}
+
+// wasHonoured reports whether, at some time after a request, a purse held no more than
+// the loads that may be later than it, and from then on took no load that is surely earlier.
+func (j *judge) wasHonoured(request record.Span, purse *account) (honoured bool) {
+	var balance, later charter.Amount
+	for _, l := range purse.lines {
+		if balance <= later && l.event.before >= request.Start {
+			honoured = true
+		}
+		balance = l.Balance
+		if l.Kind != client.KindMovedIn || l.Export == nil {
+			continue
+		}
+		if j.whenExported(purse.home, *l.Export).End < request.Start {
+			honoured = false
+		} else {
+			later += l.Amount
+		}
+	}
+	return honoured || balance <= later
 }
 
 // A load is money that reached a purse, with the bounds on when it left home.
