@@ -64,7 +64,7 @@ mutants:
 # make check SCENARIOS="storm restore" plays only those.
 .PHONY: check
 check:
-	@.ci/install-tools ip:iproute2 unshare:util-linux
+	@.ci/install-tools ip:iproute2 unshare:util-linux mkfs.ext4:e2fsprogs chromium:chromium
 	GO=$(GO) check/run $(SCENARIOS)
 
 # make bench DRILLS="steady 'flood --hot'" RUNS=1 picks from the main drills.

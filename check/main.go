@@ -7,10 +7,13 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"runtime"
 	"runtime/debug"
 	"slices"
 	"strings"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"kestrelsound.coop/islandline/check/judge"
 	"kestrelsound.coop/islandline/check/promise"
@@ -24,6 +27,7 @@ var (
 	seed    = flag.Uint64("seed", 0, "decides the faults and the traffic, but not their timing; the default is a fresh one for each scenario")
 	keep    = flag.String("keep", "promise-runs", "where to keep the record and the logs of a run that breaks a promise, or is abandoned")
 	keepAll = flag.Bool("keep-all", false, "keep those of every run")
+	atOnce  = flag.Int("at-once", runtime.NumCPU()/4, "how many of the light scenarios to play side by side")
 	rejudge = flag.Bool("judge", false, "play nothing, and judge the kept runs whose directories are given")
 )
 
@@ -52,9 +56,7 @@ func main() {
 			runs = append(runs, judged(r))
 		}
 	} else {
-		for _, s := range chosen(flag.Args()) {
-			runs = append(runs, play(s))
-		}
+		runs = playAll(chosen(flag.Args()))
 	}
 	os.Exit(report(runs))
 }
@@ -80,6 +82,28 @@ func chosen(names []string) (scenarios []scenario.Scenario) {
 	return scenarios
 }
 
+// playAll plays the light scenarios a few at a time, and then the heavy ones each alone.
+func playAll(scenarios []scenario.Scenario) []run {
+	runs := make([]run, len(scenarios))
+	var light errgroup.Group
+	light.SetLimit(max(1, *atOnce))
+	for i, s := range scenarios {
+		if !s.Heavy {
+			light.Go(func() error {
+				runs[i] = play(s)
+				return nil
+			})
+		}
+	}
+	check(light.Wait())
+	for i, s := range scenarios {
+		if s.Heavy {
+			runs[i] = play(s)
+		}
+	}
+	return runs
+}
+
 func play(s scenario.Scenario) run {
 	chosenSeed := *seed
 	if chosenSeed == 0 {
@@ -94,7 +118,7 @@ func play(s scenario.Scenario) run {
 		debug.SetTraceback("all")
 		panic(name + " has hung")
 	}).Stop()
-	r := s.Run(*program, dir, chosenSeed, func(line string) { fmt.Println(line) })
+	r := s.Run(*program, dir, chosenSeed, func(line string) { fmt.Printf("%-18s %s\n", s.Name, line) })
 	result := judged(r)
 	if *keepAll || result.abandoned != "" || len(result.broken()) > 0 {
 		check(os.MkdirAll(*keep, 0o755))
@@ -162,6 +186,9 @@ func report(runs []run) (status int) {
 			verdict, detail = "kept", fmt.Sprintf("%d cases in %s", tried, strings.Join(scenarios, ", "))
 			if rest := promise.Untried[number]; rest != "" {
 				verdict, detail = "part kept", detail+"; not tried: "+rest
+			}
+			if cost := promise.GivenUp[number]; cost != "" {
+				verdict, detail = "COST", "given up: "+cost+". The rest held: "+detail
 			}
 		}
 		fmt.Println(strings.TrimRight(fmt.Sprintf("%2d  %-9s  %-52s%s", number, verdict, promise.Titles[number], detail), " "))

@@ -93,6 +93,12 @@ func (m *Machine) Open(ctx context.Context, request Request) (*http.Response, er
 	return m.client(request.HTTP1).Do(r)
 }
 
+// HangUp closes the idle connections to the node, so that the next request needs a handshake.
+func (m *Machine) HangUp() {
+	m.client(false).CloseIdleConnections()
+	m.client(true).CloseIdleConnections()
+}
+
 func (m *Machine) client(http1 bool) *http.Client {
 	m.mu.Lock()
 	defer m.mu.Unlock()

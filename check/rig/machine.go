@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"net/http"
@@ -24,7 +25,8 @@ type Machine struct {
 	Node   charter.NodeID
 	Name   string
 
-	number int // among all the network's machines
+	number int            // among all the network's machines
+	disks  []volatileDisk // in the order of mounting
 
 	mu      sync.Mutex
 	host    string
@@ -47,7 +49,7 @@ func (m *Machine) Path(parts ...string) string {
 func (m *Machine) address(port int) string {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return fmt.Sprintf("%s:%d", m.host, port)
+	return fmt.Sprintf("%s:%d", m.host, m.Region.Network.firstPort+port)
 }
 
 // API returns where members reach the machine.
@@ -76,7 +78,10 @@ func (m *Machine) Configure(settings map[string]any) {
 	maps.Copy(config, settings)
 	text, err := json.MarshalIndent(config, "", "  ")
 	Must(err)
-	Must(os.WriteFile(m.Path("config.json"), text, 0o600))
+	file, err := os.Create(m.Path("config.json"))
+	Must(err)
+	_, err = file.Write(text)
+	Must(errors.Join(err, file.Sync(), file.Close())) // The home may be on a volatileDisk.
 }
 
 // Card returns the path of the machine's card in the roll.
@@ -163,6 +168,16 @@ func (m *Machine) Running() bool {
 	default:
 		return true
 	}
+}
+
+// PeakMemory returns the most bytes that the node's process has had resident, or 0 if it has ended.
+func (m *Machine) PeakMemory() (peak int64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", m.run.process.Pid))
+	_, field, _ := strings.Cut(string(status), "VmHWM:")
+	_, _ = fmt.Sscan(field, &peak) // It is in KiB.
+	return peak << 10
 }
 
 func (m *Machine) signal(signal syscall.Signal, mayEnd bool) (ended <-chan struct{}) {

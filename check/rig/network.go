@@ -40,6 +40,7 @@ type Network struct {
 
 	program    string
 	plan       Plan
+	firstPort  int
 	charter    atomic.Pointer[charter.Charter]
 	drafts     atomic.Int64
 	amendments []string // their files
@@ -104,7 +105,7 @@ func Try(step func()) (failed *Failure) {
 
 // New returns a network that has yet to be founded.
 func New(program, dir string, plan Plan, r *record.Record) *Network {
-	return &Network{Record: r, Dir: dir, program: program, plan: plan}
+	return &Network{Record: r, Dir: dir, program: program, plan: plan, firstPort: nextPorts()}
 }
 
 // Found follows "Founding a network" in the runbook, and starts every node.
@@ -148,6 +149,7 @@ func (n *Network) Found() {
 // Close kills every node.
 func (n *Network) Close() {
 	Each(n.machines, (*Machine).Kill)
+	Each(n.machines, (*Machine).releaseDisks)
 	if n.Board != nil {
 		n.Board.close()
 	}
@@ -270,11 +272,7 @@ func (n *Network) newKey(name, roll string) *charter.Secret {
 }
 
 // Copy copies a file or a directory.
-func Copy(from, to string) {
-	if output, err := exec.Command("cp", "-a", from, to).CombinedOutput(); err != nil {
-		Fail("cp: %v: %s", err, output)
-	}
-}
+func Copy(from, to string) { system("cp", "-a", from, to) }
 
 func readJSON(path string, into any) {
 	text, err := os.ReadFile(path)

@@ -36,6 +36,14 @@ func slowCopy(t *trial) {
 		})
 		t.say("%s: %d has its copy: %v", r.Name, m.Node, copied)
 		t.Record.Expect(promise.Heals, copied, "%v after it was emptied behind a thin link, %s had no copy: %s", 2*patience, m.Name, r.Describe())
+		// A copy that the log has moved past is of no use: the node would copy for ever.
+		follows := rig.Within(patience, func() bool {
+			region, answered := r.Leader().Status()
+			time.Sleep(3 * time.Second)
+			status, _ := m.Status()
+			return answered && status.Applied >= region.Applied
+		})
+		t.Record.Expect(promise.Heals, follows, "%v after its copy came, %s was still over three seconds behind: %s", patience, m.Name, r.Describe())
 	})
 	t.finish()
 }

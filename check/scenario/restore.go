@@ -19,25 +19,28 @@ import (
 func restore(t *trial) { t.restore(t.tradeOn, stayOff) }
 
 // earlyReturn is restore, but the lost machines start again within the charter's term, so no clock can warn them.
-func earlyReturn(t *trial) {
-	t.restore(t.tradeOn, func(lost *rig.Region) { each(lost.Machines(), start) })
-}
+func earlyReturn(t *trial) { t.restore(t.tradeOn, startAtOnce) }
+
+// oldBackup is restore, from a backup that is older than a replacement and a rotation.
+func oldBackup(t *trial) { t.restore(t.replaceAndRotate, stayOff) }
+
+// oldBackupEarlyReturn is both: the lost machines trade, under keys that the backup has never heard of.
+func oldBackupEarlyReturn(t *trial) { t.restore(t.replaceAndRotate, startAtOnce) }
 
 func (t *trial) tradeOn(*rig.Region) { t.wait(3, 5) }
 
 func stayOff(*rig.Region) {}
 
-// oldBackup is restore, from a backup that is older than a replacement and a rotation.
-func oldBackup(t *trial) {
-	t.restore(func(r *rig.Region) {
-		leaver := t.shuffled(r)[0]
-		t.harm(r, record.Fault{What: fmt.Sprintf("replace %d", leaver.Node), Tries: []int{promise.Replacements}}, func() {
-			t.appoint(r, leaver, t.lineage(r)).Start()
-		})
-		r.Retire(leaver)
-		t.rotateAll(r)
-		t.wait(2, 3)
-	}, stayOff)
+func startAtOnce(lost *rig.Region) { each(lost.Machines(), start) }
+
+func (t *trial) replaceAndRotate(r *rig.Region) {
+	leaver := t.shuffled(r)[0]
+	t.harm(r, record.Fault{What: fmt.Sprintf("replace %d", leaver.Node), Tries: []int{promise.Replacements}}, func() {
+		t.appoint(r, leaver, t.lineage(r)).Start()
+	})
+	r.Retire(leaver)
+	t.rotateAll(r)
+	t.wait(2, 3)
 }
 
 func (t *trial) restore(afterTheBackup, onceGivenUp func(*rig.Region)) {

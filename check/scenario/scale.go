@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"kestrelsound.coop/islandline/check/crowd"
 	"kestrelsound.coop/islandline/check/promise"
@@ -116,4 +117,28 @@ func limbo(t *trial) {
 		strike(source), strike(destination),
 	)
 	t.finish(promise.Limbo)
+}
+
+// steady has a region of 45,000 accounts take 4,000 payments a second, however slowly they are answered.
+// A region that carries fewer falls behind, and is still at work well after the last was sent.
+func steady(t *trial) {
+	const rate, span, grace = 4000, 20 * time.Second, 2 * time.Second
+	r := t.Regions()[0]
+	t.crowd.Visit(r).Open(45_000, 1)
+	before := len(t.Record.Orders)
+	stop := t.payEvenly(r, rate)
+	time.Sleep(span)
+	ended := time.Now()
+	stop()
+	behind := time.Since(ended)
+	var paid int
+	for _, o := range t.Record.Orders[before:] {
+		if o.Attempts[len(o.Attempts)-1].Answer == record.Applied {
+			paid++
+		}
+	}
+	t.say("%d were paid, the last %v after the end", paid, behind.Round(time.Millisecond))
+	t.Record.Expect(promise.Scale, behind < grace && float64(paid) > 0.99*rate*span.Seconds(),
+		"offered %d payments a second for %v, the region took %d, and the last %v after the end", rate, span, paid, behind)
+	t.finish()
 }

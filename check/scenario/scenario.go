@@ -18,7 +18,9 @@ import (
 // A Scenario is a network, and what happens to it.
 type Scenario struct {
 	Name string
-	plan rig.Plan
+	// Heavy says that it needs all the cores, and so must be played alone.
+	Heavy bool
+	plan  rig.Plan
 	// only is for faults that most promises do not claim to survive. See record.Record.Only.
 	only []int
 	play func(*trial)
@@ -30,6 +32,10 @@ var (
 	three = []string{"skerry", "holm", "voe"}
 	// shortLog makes a node that has been away need a snapshot.
 	shortLog = map[string]any{"log_kib": 512}
+	// smallFiles also has volumes of history closed, and new ones begun, within a scenario.
+	smallFiles = map[string]any{"log_kib": 512, "volume_kib": 512}
+	// fullSize gives a node the caches that it has in service.
+	fullSize = map[string]any{"small": false}
 )
 
 // shortTerm lets a restored region spend within a scenario, and not a day later.
@@ -49,22 +55,29 @@ var All = []Scenario{
 	{Name: "restore", plan: rig.Plan{Regions: three, MaxOutage: shortTerm}, play: restore},
 	{Name: "old-backup", plan: rig.Plan{Regions: three, MaxOutage: shortTerm}, play: oldBackup},
 	{Name: "early-return", plan: rig.Plan{Regions: three, MaxOutage: shortTerm}, play: earlyReturn},
+	{Name: "old-backup-early-return", plan: rig.Plan{Regions: three, MaxOutage: shortTerm}, play: oldBackupEarlyReturn},
 	{Name: "long-outage", plan: rig.Plan{Regions: two, Marks: one, MaxOutage: shortTerm}, play: longOutage},
 	{Name: "budget", plan: rig.Plan{Regions: two, Settings: map[string]any{"budget_mib": 1}}, play: budget},
+	{Name: "power-cuts", plan: rig.Plan{Regions: two, Marks: one, Settings: smallFiles}, play: powerCuts},
 	{Name: "full-disks", plan: rig.Plan{Regions: two, Marks: one, Settings: shortLog}, play: fullDisks},
-	{Name: "rot", plan: rig.Plan{Regions: two, Marks: one, Settings: map[string]any{"log_kib": 512, "volume_kib": 512}}, play: rot},
+	{Name: "rot", plan: rig.Plan{Regions: two, Marks: one, Settings: smallFiles}, play: rot},
 	{Name: "three-rotten-logs", plan: rig.Plan{Regions: one, Marks: one}, play: threeRottenLogs},
 	{Name: "three-rotten-stores", plan: rig.Plan{Regions: one, Marks: one}, play: threeRottenStores},
 	{Name: "slow-copy", plan: rig.Plan{Regions: one, Marks: one, Settings: shortLog}, play: slowCopy},
 	{Name: "hostile", plan: rig.Plan{Regions: two, Marks: one}, play: hostile},
-	{Name: "market", plan: rig.Plan{Regions: one}, play: market},
-	{Name: "limbo", plan: rig.Plan{Regions: two, Settings: map[string]any{"small": false}}, play: limbo},
-	{Name: "flood", plan: rig.Plan{Regions: two, Settings: map[string]any{"small": false}}, only: []int{promise.Flood}, play: flood},
+	{Name: "siege", Heavy: true, plan: rig.Plan{Regions: one, Settings: fullSize}, play: siege},
+	{Name: "false-courier", plan: rig.Plan{Regions: three, Settings: map[string]any{"relay_after_seconds": 2}}, play: falseCourier},
+	{Name: "steady", Heavy: true, plan: rig.Plan{Regions: one, Settings: fullSize}, play: steady},
+	{Name: "market", Heavy: true, plan: rig.Plan{Regions: one}, play: market},
+	{Name: "limbo", Heavy: true, plan: rig.Plan{Regions: two, Settings: fullSize}, play: limbo},
+	{Name: "flood", Heavy: true, plan: rig.Plan{Regions: two, Settings: fullSize}, only: []int{promise.Flood}, play: flood},
 	{Name: "theft", plan: rig.Plan{Regions: two}, only: []int{promise.RetiredKeys, promise.Cure}, play: theft},
 	{Name: "fork", plan: rig.Plan{Regions: two}, only: []int{promise.Forks, promise.Status, promise.Corrections}, play: fork},
 	{Name: "two-old-disks", plan: rig.Plan{Regions: one}, only: []int{promise.CatchesUp, promise.NeverLost}, play: twoOldDisks},
 	{Name: "snapshot", plan: rig.Plan{Regions: one}, only: []int{promise.CatchesUp, promise.NeverLost}, play: snapshot},
 	{Name: "older-snapshot", plan: rig.Plan{Regions: one}, only: []int{promise.CatchesUp, promise.NeverLost}, play: olderSnapshot},
+	{Name: "greed", Heavy: true, plan: rig.Plan{Regions: two, Settings: fullSize}, only: []int{promise.NoStarving}, play: greed},
+	{Name: "lure", plan: rig.Plan{Regions: one}, only: []int{promise.Pages}, play: lure},
 	{Name: "clerks", plan: rig.Plan{Regions: one, Marks: one}, only: []int{promise.Outbox, promise.PayrollsAndRefunds}, play: clerks},
 }
 
