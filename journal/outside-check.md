@@ -3,7 +3,7 @@
 [The check](../check/README.md) holds real nodes to a [frozen list](../check/PROMISES.md) of 64 promises. It is kept by someone who has written
 none of the product. This page has every run, failures included. No failure was played again until it passed.
 
-All ran on six or twelve cores of a 32-core virtual machine (AMD EPYC), two to five scenarios at a time, while other builds and tests ran beside them.
+All ran on four to twelve cores of a 32-core virtual machine (AMD EPYC), up to five scenarios at a time, while other builds and tests ran beside them.
 "Load" is that machine's load average.
 
 ## c5d6ef8
@@ -196,6 +196,63 @@ it had no vote yet. Three machines were clean and level, but only two voted. The
 It comes of [the cure for `replace`](bugs/a-dead-leaver-kept-its-vote.md). A leader waits two and a half seconds before it chooses whose vote a successor
 takes. Each new leader begins that wait afresh, and none of these led for so long.
 
+## 0dbd236
+
+A full run of the check as it was at that commit, with fresh seeds, on eight cores. It took 28 minutes. The load was 3 to 546.
+
+| Scenario | Seed | Broke | |
+|---|---|---|---|
+| `storm` | 2876562048 | | |
+| `gale` | 3052412348 | | |
+| `disks` | 3558493299 | | |
+| `replace` | 2519127435 | | |
+| `wrong-leaver` | 642694295 | | |
+| `restarting-leaver` | 3631010558 | | |
+| `dismiss` | 1833789320 | | |
+| `rotate` | 1725256319 | | |
+| `relay` | 3144350011 | | |
+| `restore` | 1116846614 | | |
+| `old-backup` | 825594370 | | |
+| `early-return` | 3179948092 | **47** | [An open bug](bugs/lost-machines-that-cannot-know-still-spend.md): machines given up for lost acknowledged 502 orders |
+| `long-outage` | 3304613428 | | |
+| `budget` | 4019473853 | | |
+| `full-disks` | 3170380868 | | |
+| `rot` | 2605345538 | | |
+| `three-rotten-logs` | 2622342097 | | |
+| `three-rotten-stores` | 4197357159 | | |
+| `slow-copy` | 1973613726 | | |
+| `hostile` | 2372955780 | | |
+| `market` | 340802270 | | |
+| `limbo` | 4208706260 | | |
+| `flood` | 3782257588 | | p99 149 ms and median 15 ms, at 2,000 payments a second through the 56 s of the flood |
+| `theft` | 1821399807 | | |
+| `fork` | 853219535 | | |
+| `two-old-disks` | 69445602 | | |
+| `snapshot` | 2244785656 | **13, 14** | [An open bug](bugs/resumed-snapshot-among-nodes-that-heard-nothing.md): some 3,700 acknowledged orders were lost |
+| `older-snapshot` | 950760304 | | |
+| `clerks` | 3595244481 | | |
+
+So three promises broke: 13, 14 and 47. The same four were not tried. Of the other 57, 41 were reported kept in whole, and 16 in the part that is tried.
+Those counts still include 8, 33, 40 and 41, which are now reported as costs.
+
+### The first runs of seven more scenarios
+
+These were against 0dbd236 too, on four to eight cores that other work shared.
+
+| Scenario | Seed | Broke | |
+|---|---|---|---|
+| `old-backup-early-return` | 480379413 | **47** | The same open bug, with 533 orders. Promise 34 held |
+| `power-cuts` | 3230822402 | | 33 faults |
+| `siege`, with no more than 3,000 connections | 1018791977 | | The node held 1,354 MiB at most, and a payment waited 2.8 s at most |
+| `false-courier` | 1364098653 | **62** | A stranger and a courier each read the amount of a lone payment in a statement, which was a known bug |
+| `greed`, a draft | 3630688303 | **36** | A payment, a batch and a read together took 17 s. The draft signed the greedy member's orders on every core, so it starved its own honest member as well |
+| `greed` | 3630688303 | | It now signs on two cores, and times each errand apart. The longest wait was 2 s |
+| `lure`, a draft | 2530879395 | Abandoned | The member's one tap did not tick the box. She now taps until it is ticked |
+| `lure` | 2744812253, 61580328 | | The first was a draft that missed a planted bug, since it did not follow the controls when they moved |
+| `steady` | 4141478904 | No verdict | It was ended by hand after two minutes, on cores that were busy with other work |
+| `relay`, with the stricter judge of 33 | 2883387083 | | |
+| `slow-copy`, which now also demands that the node follows the log | 1348802063 | | |
+
 ## Changes to the check
 
 | Change | Why it is as strict |
@@ -220,3 +277,38 @@ It read the changes from bc8d564 to 8dcf0a5, and played none of them.
 | The term of 20 s | As strict for 47, but only with `early-return`, which fails as `restore` used to. **Softer in one case:** no scenario now has lost machines trade after a restore from a backup that is older than a replacement and a rotation. `old-backup` did, and broke 34 |
 | "Restored from a backup" in the status | Stricter |
 | A recalled purse | A different promise, and stricter where it demands that later loads stay. **Softer in one case:** any earlier request may explain a balance, even one that was answered long before. So a second recall passes if it leaves every load since the first, and sends only what else the purse held. As before, a recall that sends nothing is not seen |
+
+### Changes since that review
+
+Nobody else has read these yet.
+
+| Change | Why it is as strict |
+|---|---|
+| `old-backup-early-return` was added | Lost machines again trade after a restore from a backup that is older than a replacement and a rotation. `old-backup` is as it was |
+| A request for a purse explains only one line of its history | Stricter. Once all has settled, each acknowledged request must also have brought its purse down to the later loads, so one that sends nothing is seen. After a restore, where requests are repeated, the rule is the old one |
+| Promises 8, 33, 40 and 41 are reported as `COST`, and 41 has its first title again | A fix contradicted their words, so they are never "kept". They are broken by the same things as before. A cost alone does not make the exit status 1 |
+| `slow-copy` also demands that the node then follows the log | It only adds a demand |
+| `power-cuts`, `siege`, `false-courier`, `steady`, `greed` and `lure` were added | Every promise is now tried, at least in part |
+| Light scenarios are played side by side, each on ports of its own | Their steps, limits and judges are the same. The six that need all the cores are played alone |
+
+### Planted bugs
+
+Each was planted in 0dbd236. A name is that of a patch in `internal/mutants/testdata`.
+
+| Scenario | Seed | Bug | Broke |
+|---|---|---|---|
+| `power-cuts` | 753037270 | `ack-before-sync` | 1, 40 |
+| `long-outage` | 2274533968 | `outage-unnoticed` | 47 |
+| `older-snapshot` | 417040518 | `resumed-snapshot-believed` | 13, 14 |
+| `false-courier` | 524313632 | `salt-is-nothing` | 62, by the guess as well as the amount |
+| `lure` | 4134403273 | `consent-at-once` | 64 |
+| `greed` | 1516117185 | `fair-batches-first-come` | 36 |
+| `rotate` | 873078689 | A purse heeds only the first request for it | 33, by the new rule |
+| `hostile` | 2322158364 | `forged-order-paid` | 2, 25, 29. No bug that stops a node was planted |
+| `fork` | 1140460006 | `fork-unnoticed` | 48, 57 |
+| `gale` | 657251658 | `follower-reads-stale` | 6, and sixteen more |
+| `dismiss` | 1601060594 | `dismiss` does nothing | 40, 43 |
+| `siege` | 4148827089 | `faulty-streams-uncounted` and `unread-answers-kept` | **Not shown.** It broke 63 only as it does without them. The node held 1,743 MiB |
+| `slow-copy` | 1821103542 | No log is kept for a node that is behind | **Missed**, with and without its new demand |
+| `rot` | 3198116946 | `rot-is-never-mended` | **Missed.** Nothing outside can tell that two nodes keep rotten files |
+| `full-disks` | 1373235179 | `full-disks-take-orders` | **Missed.** It lets a node with a full disk end and be restarted |
