@@ -9,7 +9,7 @@
 // is mended, and everything must settle and add up. Then a forger has a try.
 // Some runs go on to worse: one replica goes astray, a whole region is rolled
 // back unawares, or one is lost and restored from a backup. Some end in a
-// run of such losses, which the trustees correct.
+// run of such losses, which the trustees correct, and some with old disks under all nodes but one.
 package sim
 
 import (
@@ -136,6 +136,8 @@ func Run(seed uint64, trace io.Writer) (outcome Outcome) {
 	}
 	if w.chance(recoveryChance) {
 		w.recoverByHand()
+	} else if !w.settings.Strays && !w.settings.Forks && w.regions[0].kept == nil && w.chance(30) {
+		w.anyRegion().rollBackMany()
 	}
 	return w.outcome
 }

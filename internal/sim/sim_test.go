@@ -58,7 +58,7 @@ func TestEveryPromiseHoldsOnFixedAndFreshSeeds(t *testing.T) {
 		"lone order refused", "lone order not_now", "rejection withheld, since a copy may follow", "refused order sent again",
 		"foreign disk refused", "foreign disk set aside", "stray spare shut out", "stale mark", "old disk back with its mark",
 		"lost log's mark kept", "haunted with sound marks", "running node told its lineage",
-		"old disk beside a second device", "mark proved its disk", "dead node excused", "two old disks at once", "disk vouched for",
+		"old disk beside a second device", "mark proved its disk", "dead node excused", "two old disks at once", "three old disks at once", "four old disks at once", "disk vouched for",
 		"recovered by hand", "disks salvaged", "unconfirmed entries salvaged", "confirmation missing", "payer charged", "payee credited",
 		"corrected a purse", "corrected a grant", "treasury stood in", "correction left unpaid",
 		"volume closed", "volume sealed", "old receipt recalled", "stray replica exposed by a seal",
