@@ -162,13 +162,24 @@ func (m *member) hasOutrun(r *relic) bool {
 		return false
 	}
 	status := m.boot.core.Status()
-	unaware := 0
-	for _, other := range m.serving() {
-		if other.boot == nil || other.forgetful || other.boot.Store.Applied().Index < status.Welcomed {
+	return status.Run != r.run && status.Welcomed > max(r.welcomed, m.boot.welcomedBefore) && m.unawareOf(status.Welcomed) <= 1
+}
+
+// unawareOf counts the nodes that may not know of an entry.
+func (r *region) unawareOf(index uint64) (unaware int) {
+	for _, m := range r.serving() {
+		if m.boot == nil || m.forgetful || m.boot.Store.Applied().Index < index {
 			unaware++
 		}
 	}
-	return status.Run != r.run && status.Welcomed > max(r.welcomed, m.boot.welcomedBefore) && unaware <= 1
+	return unaware
+}
+
+// lacksWitnesses reports whether another's old mark has left a majority that never heard of this
+// node's welcome. Were its own to come back too, those three could not tell that from a power cut.
+func (m *member) lacksWitnesses(welcomed uint64) bool {
+	wentBack := func(other *member) bool { return other != m && other.forgetful && other.doubtfulMark }
+	return slices.ContainsFunc(m.serving(), wentBack) && m.unawareOf(welcomed) > 1
 }
 
 // homecoming is an ambush by a machine that the node has left. It comes back with a
@@ -193,6 +204,7 @@ func (m *member) homecoming() {
 }
 
 func (m *member) comeHome(left *relic) {
+	welcomed := m.boot.core.Status().Welcomed
 	others := slices.DeleteFunc(m.serving(), func(other *member) bool { return other == m || other.leads() })
 	m.Shuffle(len(others), reflect.Swapper(others))
 	absent := others[:min(2, len(others))]
@@ -201,7 +213,7 @@ func (m *member) comeHome(left *relic) {
 		m.wish()
 	}
 	m.after(m.between(200, second), func() {
-		if m.calm || m.retired || m.meddled || !m.mayForget() {
+		if m.calm || m.retired || m.meddled || !m.mayForget() || m.lacksWitnesses(welcomed) {
 			return
 		}
 		m.note("old disk back with its mark", m)

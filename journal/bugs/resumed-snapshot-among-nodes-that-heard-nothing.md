@@ -9,6 +9,8 @@
 Two nodes are cut off just after a third's machine is copied, disk and mark together. The third helps to acknowledge a payment, is put back to the copy,
 and meets only those two. The three elect a leader, and the payment is erased.
 
+The simulation found a second form. Two nodes are put back with their marks, and meet a third that has heard nothing since.
+
 ## What caused it
 
 The three hold the very bytes that they would hold if the third had lost power at the moment of the copy. In that history they are a majority with
