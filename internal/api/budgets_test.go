@@ -10,7 +10,9 @@ import (
 	"testing"
 	"time"
 
+	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/node/nodetest"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -77,5 +79,31 @@ func TestAnOrderOverBudgetIsToldHowLongToWaitOnEveryRoute(t *testing.T) {
 	r.decree(order.SetBudget{Account: alice, Times: 10}, r.officers.Registrars...)
 	if receipt := must(r.as(alice).Submit(r.ctx, late))(t); receipt.Replayed || receipt.Balance != opening-1 {
 		t.Errorf("after the raise: %+v", receipt)
+	}
+}
+
+// Such an order would write a refusal, and could be signed again without end.
+func TestARevocationOfAnEraThatHasEndedDoesNotPassTheBudget(t *testing.T) {
+	r := startFrugal(t)
+	spare := charter.NewSecret().Key()
+	r.give(alice, order.AddKey{Key: spare})
+	r.setClocks(2*time.Hour, "time_jumped")
+	r.setClocks(0)
+	share := order.Share{To: alice, Amount: 1, Memo: strings.Repeat("m", order.MaxMemoBytes)}
+	first := r.client.Pin(0)
+	must(first.Submit(r.ctx, r.Sign(alice, order.PayMany{Shares: slices.Repeat([]order.Share{share}, 1000)}, r.Member(alice))))(t)
+
+	revocation := r.Sign(alice, order.RevokeKey{Key: spare}, r.Member(alice)).Order
+	revocation.NotAfter = must(first.Deadline(r.ctx, time.Hour))(t)
+	revocation.Era = order.EraAfter(0)
+	signed := must(revocation.Sign(r.Member(alice)))(t)
+	var code client.Code
+	nodetest.Eventually(t, "a definite answer", func(ctx context.Context) bool {
+		_, err := first.Once().Submit(ctx, signed)
+		code = client.CodeOf(err)
+		return code == client.CodeOverBudget || code == client.CodeExpired || err == nil
+	})
+	if code != client.CodeOverBudget {
+		t.Errorf("it was answered %q", code)
 	}
 }
