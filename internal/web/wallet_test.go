@@ -148,7 +148,7 @@ func TestAPaymentThatARestoreMayHaveForgottenIsNeitherRefusedNorRepeated(t *test
 				charter.regions[0].generation = 1;
 				return Response.json(charter);
 			}
-			if (!url.endsWith("/v1/orders")) return real(url, options);
+			if (!url.includes("/v1/orders")) return real(url, options);
 			if (answers.length) return Response.json(answers.shift(), { status: 409 });
 			window.sent ??= options.body;
 			return real(url, options);
