@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/ledger"
 )
@@ -41,4 +42,25 @@ func (d *deep) debts() map[charter.AccountID]charter.Amount {
 		}
 	}
 	return debts
+}
+
+type controlRecord struct {
+	source charter.RegionID
+	index  uint64
+}
+
+// reload reports whether a load may be sent again: so much must have come back stranded,
+// and the purse's region must have said that so much is owed.
+func (d *deep) reload(purse ledger.Reload, load certificate.Export) bool {
+	debt, told := d.controlAt(purse.Region, load.Ref).(certificate.PurseDebt)
+	word := controlRecord{purse.Region, load.Ref}
+	if !told || debt.Home != purse.Account || load.Amount > min(d.stranded[purse], debt.Owed-d.reloaded[word]) {
+		return false
+	}
+	d.reloaded[word] += load.Amount
+	d.stranded[purse] -= load.Amount
+	if d.stranded[purse] == 0 {
+		delete(d.stranded, purse)
+	}
+	return true
 }

@@ -11,9 +11,6 @@ import (
 )
 
 func TestALoadThatAForgottenPurseSpentIsNotGivenBackToo(t *testing.T) {
-	if knownbug.StillFails(t, "a-spent-load-goes-back-to-its-payer", `Ada has 100 after spending 30, and Holm's treasury 470 of 500`) {
-		return
-	}
 	d := beforeDisaster(t)
 	d.holm.AsTrustees(order.Issue{Number: 99, Amount: 500})
 	backup := d.holm.Books.Clone()

@@ -36,6 +36,7 @@ var attacks = map[string]func(*victim){
 	"outcomes that name purses":       namePurses,
 	"restatements that end and end":   endRestatements,
 	"long histories of keys":          tellKeyHistories,
+	"debts of a purse without end":    claimDebts,
 	"statements with many gaps":       stateManyGaps,
 	"a restart with every peer":       restartEveryPeer,
 }
@@ -290,6 +291,11 @@ func tellKeyHistories(v *victim) {
 func endRestatements(v *victim) {
 	ends := slices.Repeat([]certificate.Control{certificate.AllRestated{}}, certificate.MaxRecords)
 	v.allow(costOfAStep, func() { v.sendControls(abroad, ends...) })
+}
+
+func claimDebts(v *victim) {
+	claims := slices.Repeat([]certificate.Control{certificate.PurseDebt{Home: 1, Owed: 1}}, certificate.MaxRecords)
+	v.allow(costOfAStep, func() { v.sendControls(abroad, claims...) })
 }
 
 func settleALongList(v *victim) {

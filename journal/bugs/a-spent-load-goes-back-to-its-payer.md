@@ -1,8 +1,8 @@
-# A load that a forgotten purse had spent goes back to its payer
+# A load that a forgotten purse had spent went back to its payer
 
 - Kind: lost data
-- State: open
-- Test: `audit.TestALoadThatAForgottenPurseSpentIsNotGivenBackToo`
+- State: fixed
+- Test: `audit.TestALoadThatAForgottenPurseSpentIsNotGivenBackToo`, `audit.TestJustWhatAPurseOwesIsSentAgainWhateverHoldsItUp`, `audit.TestARegionThatClaimsADebtIsSentNoMoreThanCameBackFromIt`
 
 ## How it showed
 
@@ -11,14 +11,14 @@ the load arrived. Ada got all 40 back, Ben kept his 30, and Holm's treasury paid
 
 ## What caused it
 
-Nobody remembers that the load was credited, so it is refunded as stranded. The payment is charged to the purse, which is empty. The debt
-is the purse's, and the refund lands in another region.
+Nobody remembered that the load was credited, so it was refunded as stranded. The payment was charged to the purse, which was empty. The debt
+was the purse's, and the refund landed in another region.
 
-## What was tried
+## How it was fixed
 
-Nothing yet. The debt could be charged to the purse's home account, but that needs a new kind of correction or of control record.
+A region tells a purse's home what the purse owes. Home sends that much again as an ordinary load, which repays the treasury as any income does.
+It sends no more than came back stranded from that region, so a captured region can reach only money that the member had already sent it.
 
-## Known issue
+## What it cost
 
-After a region is restored from a backup, a visitor may get back a load that they had already spent, at the cost of that region's treasury.
-The treasury's history names the purse, and the treasurer must ask its holder for the money.
+A new control record, and a new table. A member may see a load that they did not order again; its memo says why.
