@@ -64,6 +64,8 @@ type Pair struct {
 	ExportsReceived, ControlsReceived Intervals
 	Imported, Refused                 Tally
 	Waiting, RefusedEarly             uint64
+	// Cap is the trustees' bound on inflow from the peer, or zero. A restored region learns it back from here.
+	Cap charter.Amount
 	// A mark says which history was received: it is that of the stream's root where
 	// the last interval ends, or zero if nothing has come in this generation.
 	ExportsMark, ControlsMark uint64
@@ -159,7 +161,7 @@ func readStatement(r *wire.Reader) *Statement {
 
 func (p *Pair) append(b []byte) []byte {
 	b = wire.AppendBool(appendNumbers(b, uint64(p.Peer), uint64(p.Generation)), p.Halted)
-	b = appendNumbers(b, p.ExportsMade, p.ControlsMade, uint64(p.Stranded), p.Waiting, p.RefusedEarly)
+	b = appendNumbers(b, p.ExportsMade, p.ControlsMade, uint64(p.Stranded), p.Waiting, p.RefusedEarly, uint64(p.Cap))
 	b = appendNumbers(b, uint64(len(p.Rotations)))
 	for _, rotation := range p.Rotations {
 		b = appendNumbers(b, uint64(rotation.Epoch), rotation.Exports, rotation.Controls)
@@ -181,6 +183,7 @@ func readPair(r *wire.Reader, mostListed int) Pair {
 	p.Stranded = readAmount(r)
 	p.Waiting = readIndex(r)
 	p.RefusedEarly = readIndex(r)
+	p.Cap = readAmount(r)
 	p.Rotations = readRotations(r, &p)
 	p.Vouched[Exports] = readVouched(r, p.ExportsMade)
 	p.Vouched[Controls] = readVouched(r, p.ControlsMade)

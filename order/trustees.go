@@ -45,7 +45,9 @@ type Reconcile struct {
 	Corrections []Correction
 	// Exports are corrected after those, in the order given.
 	Exports []ExportCorrection
-	Reason  string
+	// Stops are made last.
+	Stops  []Stop
+	Reason string
 	// Replaces is the digest of the last reconciliation that booked sums, or zero if there has
 	// been none. It counts only if this one books some too. See [Subject].
 	Replaces ID
@@ -70,6 +72,7 @@ func (c Reconcile) append(to []byte) []byte {
 		return appendNumber(appendAccount(to, correction.Account), correction.Amount)
 	})
 	to = appendList(to, c.Exports, appendExportCorrection)
+	to = appendList(to, c.Stops, appendStop)
 	return append(wire.AppendBytes(to, c.Reason), c.Replaces[:]...)
 }
 
@@ -80,6 +83,9 @@ func readReconcile(r *wire.Reader) Body {
 	}
 	for range r.Count(MaxExportCorrections) {
 		c.Exports = append(c.Exports, readExportCorrection(r))
+	}
+	for range r.Count(MaxStops) {
+		c.Stops = append(c.Stops, readStop(r))
 	}
 	c.Reason = readText(r)
 	c.Replaces = readID(r)

@@ -30,7 +30,7 @@ func (s *Server) getRegistry(ctx context.Context, in *AddressParam) (out client.
 	return out, err
 }
 
-// getLastCap is open because anyone may draft a cap. It does not tell the amount.
+// getLastCap is open because anyone may draft a cap.
 func (s *Server) getLastCap(ctx context.Context, in *struct {
 	Source charter.RegionID `path:"source"`
 }) (out client.LastCap, err error) {
@@ -41,7 +41,7 @@ func (s *Server) getLastCap(ctx context.Context, in *struct {
 	return out, err
 }
 
-// getLastReconciliation is open for the same reason, and tells no more.
+// getLastReconciliation is open for the same reason, and tells no amount.
 func (s *Server) getLastReconciliation(ctx context.Context, _ *struct{}) (out client.LastReconciliation, err error) {
 	err = s.read(ctx, func(view *store.View) error {
 		out.Order = view.Last(order.Subject{Kind: order.KindReconcile})

@@ -31,12 +31,14 @@ func everything(t *testing.T) (d *disaster, secrets map[charter.Key]*charter.Sec
 	last := func(m ledgertest.Member) uint64 { return uint64(len(m.Region.Books.Postings(m.Account))) }
 	phone, invitation := d.Secret("phone"), d.Secret("invitation")
 
+	robbed := d.skerry.Member("robbed", 0)
 	backup := d.skerry.Books.Clone()
 	do(d.ada.Pay(d.cai, 3))
 	d.holm.Unload(d.restore(d.skerry, backup))
 	do(d.skerry.AsTrustees(order.Reconcile{
 		Fence: d.skerry.Fence().Number, Loss: -2, Reason: "fire",
 		Corrections: []order.Correction{{Account: d.ben.Account, Amount: 2}}, Exports: d.plan(d.skerry).Corrections,
+		Stops: []order.Stop{{Peer: 2, Account: robbed.Account, Keys: []charter.Key{robbed.Secret.Key()}}},
 	}))
 
 	do(d.ada.Order(order.Pay{To: d.ben.Address(), Amount: 9, Memo: "fish"}))
@@ -149,6 +151,8 @@ var unjudged = map[string][]string{
 	"The field has no effect here: on a local payment, on an invitation never used, or since only the peer reads it.": {
 		"pay.Body.DeliverBy", "invite.Body.Name", "standing.Body.Low",
 	},
+	"It only keeps the account out of the region's next confirmation to that peer.": {"reconcile.Body.Stops.Peer"},
+	"A stop of an account's only key freezes it either way.":                        {"reconcile.Body.Stops.Frozen"},
 	"Only the undoing of a forgery reads what was spent.": {
 		"reconcile.Body.Exports.Spent",
 	},

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/ledger"
 )
@@ -50,8 +51,26 @@ func (d *deep) refundsStand() bool {
 func (d *deep) capsStand() bool {
 	return !slices.ContainsFunc(d.newest().Regions, func(source charter.Region) bool {
 		peer, _ := d.view.Peer(source.ID)
-		return peer.Cap != d.caps[source.ID]
+		return peer.Cap != d.caps[source.ID] && !d.capWasRecalled(peer)
 	})
+}
+
+// capWasRecalled reports whether a cap is tighter than the history's, and is in a statement that the region signed.
+func (d *deep) capWasRecalled(peer ledger.Peer) bool {
+	if ordered := d.caps[peer.Region]; peer.Cap == 0 || ordered != 0 && ordered < peer.Cap {
+		return false
+	}
+	for lost := range d.view.LostStatements() {
+		for _, known := range d.charters { // Its keys may have been made void since.
+			note, _ := certificate.OpenNotice(known, lost.Raw)
+			if s, signed := note.(*certificate.Statement); signed && s.Region == d.report.Region {
+				if pair := s.Pair(peer.Region); pair != nil && pair.Cap == peer.Cap {
+					return true
+				}
+			}
+		}
+	}
+	return false
 }
 
 func (d *deep) revocationsStand() bool {

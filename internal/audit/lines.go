@@ -8,9 +8,9 @@ import (
 	"kestrelsound.coop/islandline/order"
 )
 
-// mostLines is as many as one order can write: a reconciliation with both lists full. A correction
+// mostLines is as many as one order can write: a reconciliation with every list full. A correction
 // has up to two, and two more if it shows a purse's number, to move what was held for it.
-const mostLines = order.MaxList + 4*order.MaxExportCorrections
+const mostLines = order.MaxList + 4*order.MaxExportCorrections + order.MaxStops*order.MaxStoppedKeys
 
 // takeLine sets a line aside until it is known whether an order caused it. A credit
 // from abroad, which is nearly every line of a flood, need not wait.

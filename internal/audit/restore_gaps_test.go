@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/knownbug"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
@@ -83,9 +84,6 @@ func TestADebtToTheTreasuryOutlivesARestart(t *testing.T) {
 }
 
 func TestACapSetSinceTheBackupStillHolds(t *testing.T) {
-	if knownbug.StillFails(t, "a-restore-forgets-newer-caps", `Holm took 100 under a cap of 50`) {
-		return
-	}
 	d := beforeDisaster(t)
 	backup := d.holm.Books.Clone()
 	d.holm.AsTrustees(order.SetCap{Source: d.skerry.ID, Cap: 50})
@@ -97,5 +95,80 @@ func TestACapSetSinceTheBackupStillHolds(t *testing.T) {
 	d.Settle()
 	if taken := d.cai.Balance() - 100; taken > 50 {
 		t.Errorf("Holm took %d under a cap of 50", taken)
+	}
+}
+
+func TestARestoredRegionTakesBackOnlyATighterCapThatItHasNotSetAgain(t *testing.T) {
+	const notSet = -1
+	for _, caps := range []struct{ backedUp, lost, setAgain, want charter.Amount }{
+		{0, 50, notSet, 50}, {80, 50, notSet, 50}, {50, 80, notSet, 50}, {50, 0, notSet, 50}, {0, 50, 90, 90}, {0, 50, 0, 0},
+	} {
+		d := beforeDisaster(t)
+		d.holm.AsTrustees(order.SetCap{Source: d.skerry.ID, Cap: caps.backedUp})
+		d.Settle()
+		backup := d.holm.Books.Clone()
+		d.holm.AsTrustees(order.SetCap{Source: d.skerry.ID, Cap: caps.lost})
+		d.Settle()
+
+		d.announce(d.restore(d.holm, backup)[0])
+		if caps.setAgain != notSet {
+			d.holm.AsTrustees(order.SetCap{Source: d.skerry.ID, Cap: caps.setAgain})
+			d.announce(d.NewGeneration(d.skerry.ID))
+		}
+		d.skerry.Sail(d.holm)
+		d.holm.Restart(d.holm.Books)
+		d.correct(d.holm)
+		if from, _ := d.holm.View.Peer(d.skerry.ID); from.Cap != caps.want {
+			t.Errorf("with the caps %+v, Holm has one of %d", caps, from.Cap)
+		}
+		d.ends(100, 100, 100)
+	}
+}
+
+func TestACapThatNoOtherRegionHeardOfStillHolds(t *testing.T) {
+	if knownbug.StillFails(t, "a-restore-forgets-a-cap-that-nobody-heard-of", `Holm took 100 under a cap of 50`) {
+		return
+	}
+	d := beforeDisaster(t)
+	backup := d.holm.Books.Clone()
+	d.holm.AsTrustees(order.SetCap{Source: d.skerry.ID, Cap: 50})
+
+	d.recover(d.holm, backup)
+	d.ada.Pay(d.cai, 100)
+	d.Settle()
+	if taken := d.cai.Balance() - 100; taken > 50 {
+		t.Errorf("Holm took %d under a cap of 50", taken)
+	}
+}
+
+func TestACapThatWasLiftedAfterARollbackStaysLifted(t *testing.T) {
+	d := beforeDisaster(t)
+	snapshot := d.holm.Books.Clone()
+	d.holm.AsTrustees(order.SetCap{Source: d.skerry.ID, Cap: 50})
+	d.Settle()
+	d.holm.Restart(snapshot)
+	d.holm.AsTrustees(order.SetCap{Source: d.skerry.ID})
+	d.announce(d.NewGeneration(d.holm.ID))
+
+	d.ada.Pay(d.cai, 100)
+	d.Settle()
+	d.ends(0, 100, 200)
+}
+
+func TestACapThatIsTakenBackMakesNoNewRoom(t *testing.T) {
+	d := beforeDisaster(t)
+	d.holm.AsTrustees(order.SetCap{Source: d.skerry.ID, Cap: 80})
+	d.ada.Pay(d.cai, 70)
+	d.Settle()
+	backup := d.holm.Books.Clone()
+	d.holm.AsTrustees(order.SetCap{Source: d.skerry.ID, Cap: 50})
+	d.Settle()
+
+	d.recover(d.holm, backup)
+	d.ben.Pay(d.cai, 11)
+	d.ben.Pay(d.cai, 10)
+	d.Settle()
+	if found := d.deep(d.holm); d.cai.Balance() != 180 || len(found) > 0 {
+		t.Errorf("Cai has %d, want 180, and the audit finds %v", d.cai.Balance(), found)
 	}
 }

@@ -30,6 +30,10 @@ func (l *Ledger) superseded(body order.Body, replaces order.ID) bool {
 
 func (l *Ledger) noteLast(o *order.Order) {
 	subject, _ := order.SubjectOf(o.Body)
+	l.noteLastOf(subject, o)
+}
+
+func (l *Ledger) noteLastOf(subject order.Subject, o *order.Order) {
 	last := lastOrder(o.Digest())
 	l.put(lastOrderTable, key(uint64(subject.Kind), subject.Number), &last)
 }

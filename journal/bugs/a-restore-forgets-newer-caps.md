@@ -1,8 +1,8 @@
-# A restore forgets the caps and issues made since its backup
+# A restore forgot the caps set since its backup, though other regions had heard from it since
 
 - Kind: security
-- State: open
-- Test: `audit.TestACapSetSinceTheBackupStillHolds`
+- State: fixed
+- Test: `audit.TestACapSetSinceTheBackupStillHolds`, `audit.TestARestoredRegionTakesBackOnlyATighterCapThatItHasNotSetAgain`, `audit.TestACapThatWasLiftedAfterARollbackStaysLifted`, `audit.TestACapThatIsTakenBackMakesNoNewRoom`
 
 ## How it showed
 
@@ -10,14 +10,14 @@ The trustees capped what Holm takes from Skerry at 50. Holm was restored from an
 
 ## What caused it
 
-Caps and issues are orders in the region's own books, and were only on the disks that were lost. Nothing asks for them before the fence is lifted.
+Caps are orders in the region's own books, and were only on the disks that were lost.
 
-## What was tried
+## How it was fixed
 
-Both can now be given again behind the fence, and the runbook says to. Nothing enforces it. The order that lifts the fence could be refused
-until a cap has been stated for every peer, if only as none. That has not been tried.
+A statement gives the region's caps, and every link and drive already offers a region its own newest statement. A restored region takes back
+each cap in it that is tighter than its own, unless the trustees have set that one since. It keeps the statement, for the deep audit. Any one
+honest region can bring it, so a captured one gains nothing by holding it back. [What is left](a-restore-forgets-a-cap-that-nobody-heard-of.md).
 
-## Known issue
+## What it cost
 
-A region that is restored from a backup forgets the caps and issues made since. The trustees must approve them again before they lift the
-fence, and nothing stops them if they forget.
+The formats of statements and of the store. Caps are no longer private: whoever reads a statement sees them.

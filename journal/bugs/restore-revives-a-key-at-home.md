@@ -1,4 +1,4 @@
-# A restore brings back a key that was revoked since the backup
+# A restore brings back a key whose revocation no other region has confirmed
 
 - Kind: lost data
 - State: open
@@ -6,22 +6,32 @@
 
 ## How it showed
 
-Ada revoked a stolen phone, and her region was then restored from an older backup. Once the fence was lifted, the phone spent her money.
+Ada, who has no purse abroad, revoked a stolen phone, and her region was then restored from an older backup. Once the fence was lifted, the phone spent her money.
 
 ## What caused it
 
-The revocation was only on the disks that were lost. The same holds for a freeze or a recovery, and for a revocation made at a purse.
+The revocation was only on the disks that were lost. The same holds for a freeze or a recovery, and for a revocation made at a purse whose own region is restored.
 
 ## What was tried
 
-Purses are now protected by their homes' records. For an account at home there may be no record left anywhere, and the restored books are
-then exactly those of a region where no key was revoked. The only safe rule would be to freeze every account until a registrar has seen its
-holder, since a recovery can replace even a sole key. That was not done.
+Whatever another region was told is now [brought home](restore-revived-a-key-that-a-purse-knew-was-revoked.md), if its confirmation comes before
+the fence is lifted. A disk that survives can be salvaged. Members and registrars can make any revocation, freeze or recovery again behind the fence.
 
-One record can survive: a region where the member has a purse was told of the revocation, and keeps it. Carrying that home in its
-confirmation has not been tried.
+The wallet that gave a revocation keeps it for 90 days, and does not give it again by itself. That was not built. It would help only a member whose wallet
+is opened while the fence is up, and so would narrow this bug without ending it.
+
+## Why no fix is possible
+
+A region must take a revocation while it is cut off, since that is when a stolen phone must be stopped too. So it may answer one that is only
+on its own disks, and then lose those. Take two histories that differ only in whether Ada revoked the phone after the backup. The backup and
+every other region are the same in both. In one the phone's payment must be refused, and in the other it is Ada's own, and must be paid. No rule
+can tell them apart.
+
+Ada's own device may remember, but it may be off, lost, or on another island, and a registrar's recovery leaves it no record. To wait for it is to
+stop every account until its holder is seen, because a recovery can replace even a sole key. The trustees can do that, by keeping the fence up. To
+force it would stop a whole island's local payments until its registrars had met everyone. The same holds for waiting for every region's confirmation in a split.
 
 ## Known issue
 
-After a whole region is restored from a backup, keys that were revoked since that backup work again in its own accounts. Members and
-registrars must make those revocations, freezes and recoveries again before the fence is lifted.
+After a whole region is restored from a backup, keys that were revoked since that backup work again, unless the member has a purse in a region
+whose confirmation has been booked. Members and registrars must make those revocations, freezes and recoveries again before the fence is lifted.

@@ -1,0 +1,89 @@
+package audit
+
+import (
+	"slices"
+
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/order"
+)
+
+// stopsBetween finds the revocations and freezes that a peer remembers, and a region's own books do not.
+// The peer's word counts only for a member who has a purse there: by those books, or by a
+// correction that the region's own signature bears out.
+func stopsBetween(peer charter.RegionID, ours, theirs confirmed, found []difference) (stops []order.Stop) {
+	own := map[charter.AccountID]certificate.PurseKeys{}
+	for _, purse := range pursesIn(ours.exports) {
+		own[purse.Home] = purse
+	}
+	forgottenPurses := map[charter.AccountID]bool{}
+	for _, d := range found {
+		if d.remedy == order.ChargePayer && d.cause == forgotten && d.proved && isLoad(d.Purpose) {
+			forgottenPurses[d.Payer] = true
+		}
+	}
+	for _, told := range pursesIn(theirs.imports) {
+		stop := order.Stop{Peer: peer, Account: told.Home, Keys: told.Keys, Frozen: told.Frozen}
+		now, listed := own[told.Home]
+		if listed {
+			stop.Keys = slices.DeleteFunc(slices.Clone(told.Keys), func(key charter.Key) bool { return !slices.Contains(now.Keys, key) })
+			stop.Frozen = told.Frozen && !now.Frozen
+		}
+		if (listed || forgottenPurses[told.Home]) && (stop.Frozen || len(stop.Keys) > 0) {
+			stops = append(stops, stop)
+		}
+	}
+	return stops
+}
+
+// pursesIn takes each account from the first of some joined pages to cover it.
+func pursesIn(pages []filedPage) (purses []certificate.PurseKeys) {
+	var end uint64
+	for _, page := range pages {
+		for _, purse := range page.Purses {
+			if uint64(purse.Home) >= end {
+				purses = append(purses, purse)
+			}
+		}
+		end = page.Covers.End
+	}
+	return purses
+}
+
+// WithStops adds stops to the first of some reconciliations, so that no stolen key outlasts
+// a credit, and to as many new ones before it as they need.
+func WithStops(orders []order.Reconcile, stops []order.Stop, reason string) (all []order.Reconcile) {
+	for part := range slices.Chunk(stops, order.MaxStops) {
+		all = append(all, order.Reconcile{Stops: part, Reason: reason})
+	}
+	if len(all) == 0 || len(orders) == 0 {
+		return append(all, orders...)
+	}
+	all[len(all)-1].Exports = orders[0].Exports
+	return append(all, orders[1:]...)
+}
+
+// stop works out the lines of one stop.
+func (d *deep) stop(r *ruling, stop order.Stop) {
+	a := d.account(stop.Account)
+	if a == nil || a.purse != nil || stop.Account == charter.Treasury {
+		return
+	}
+	a.passBriefings()
+	leavesNone := among(a.keys, stop.Keys)
+	for _, key := range slices.Clone(a.keys) {
+		if !leavesNone && slices.Contains(stop.Keys, key) {
+			d.revoke(a, key)
+			d.note(r, stop.Account, ledger.KeyRevoked, key.String())
+		}
+	}
+	if !stop.Frozen && !leavesNone {
+		return
+	}
+	d.last[order.Subject{Kind: order.KindFreeze, Number: uint64(stop.Account)}] = r.Digest()
+	if !a.frozen {
+		d.note(r, stop.Account, ledger.Frozen, ledger.StopMemo)
+	}
+	a.frozen = true
+}

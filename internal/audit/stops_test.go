@@ -1,0 +1,118 @@
+package audit_test
+
+import (
+	"fmt"
+	"testing"
+
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
+	"kestrelsound.coop/islandline/order"
+)
+
+func TestAKeyThatAPursesRegionKnowsWasStoppedCannotSpendAtARestoredHome(t *testing.T) {
+	revoke := func(by, thief ledgertest.Member) { by.Order(order.RevokeKey{Key: thief.Secret.Key()}) }
+	stories := map[string]func(d *disaster, thief ledgertest.Member){
+		"revoked at home":      func(d *disaster, thief ledgertest.Member) { revoke(d.ada, thief) },
+		"revoked at the purse": func(d *disaster, thief ledgertest.Member) { revoke(d.ada.In(d.holm), thief) },
+		"frozen": func(d *disaster, _ ledgertest.Member) {
+			d.skerry.AsRegistrars(order.Freeze{Account: d.ada.Account, Frozen: true})
+		},
+		"recovered": func(d *disaster, _ ledgertest.Member) {
+			d.skerry.AsRegistrars(order.Recover{Account: d.ada.Account, Key: d.Secret("new phone").Key()})
+		},
+	}
+	for name, stop := range stories {
+		for _, purseForgotten := range []bool{true, false} {
+			t.Run(fmt.Sprint(name, ", purse forgotten ", purseForgotten), func(t *testing.T) {
+				d := beforeDisaster(t)
+				thief := ledgertest.Member{Region: d.skerry, Account: d.ada.Account, Secret: d.Secret("stolen")}
+				d.ada.Order(order.AddKey{Key: thief.Secret.Key()})
+				backup := d.skerry.Books.Clone()
+				d.ada.Order(order.LoadPurse{Region: 2, Amount: 1})
+				d.Settle()
+				if !purseForgotten {
+					backup = d.skerry.Books.Clone()
+				}
+				stop(d, thief)
+				d.Settle()
+
+				d.recover(d.skerry, backup)
+				_ = tries(thief, d.ben)
+				d.ends(99, 100, 100)
+			})
+		}
+	}
+}
+
+func TestAnAccountThatWasStoppedAndThawedIsNotFrozenAgainOnTheSameWord(t *testing.T) {
+	d := beforeDisaster(t)
+	d.secondKey()
+	backup := d.skerry.Books.Clone()
+	d.skerry.AsRegistrars(order.Freeze{Account: d.ada.Account, Frozen: true})
+	d.Settle()
+	d.holm.Unload(d.restore(d.skerry, backup))
+	holms := d.holm.Confirm(d.skerry)
+	earlyThaw := d.skerry.Sign(0, order.Freeze{Account: d.ada.Account}, d.Regions[1].Registrars...)
+	d.correct(d.skerry)
+
+	if receipt, _, _ := d.skerry.Submit(earlyThaw); receipt.Refusal != ledger.Superseded {
+		t.Errorf("a thaw from before the stop got %s", receipt.Refusal.Code())
+	}
+	d.skerry.AsRegistrars(order.Freeze{Account: d.ada.Account})
+	if stops := d.planFrom(d.skerry, d.skerry.Confirm(d.holm), holms).Stops; len(stops) > 0 {
+		t.Errorf("the plan has %+v", stops)
+	}
+	d.ada.Pay(d.ben, 9)
+	d.Settle()
+	d.ends(90, 109, 100)
+}
+
+func TestACapturedPeerCanOnlySendItsOwnVisitorsToARegistrar(t *testing.T) {
+	d := beforeDisaster(t)
+	d.ada.Order(order.LoadPurse{Region: 2, Amount: 1})
+	d.Settle()
+	d.holm.Unload(d.restore(d.skerry, d.skerry.Books))
+	lie, proofs, _ := d.holm.View.Confirm(d.Charter, ledger.Page{Peer: 1})
+	for _, member := range []ledgertest.Member{d.skerry.Treasury(), d.ada, d.ben} {
+		keys := certificate.PurseKeys{Home: member.Account}
+		keys.Keys = append(keys.Keys, member.Secret.Key(), d.Secret("captor").Key())
+		lie.Purses = append(lie.Purses, keys)
+	}
+	plan := d.planFrom(d.skerry, d.skerry.Confirm(d.holm), d.holm.Confirm(d.skerry), lie.Seal(d.Quorum(2, lie), proofs))
+	if len(plan.Stops) != 1 {
+		t.Fatalf("only Ada has a purse there, and the plan has %+v", plan.Stops)
+	}
+	d.order(d.skerry, order.Reconcile{Stops: plan.Stops, Fence: d.skerry.Fence().Number}, ledger.Accepted)
+
+	d.skerry.AsRegistrars(order.Freeze{Account: d.ada.Account})
+	d.ada.Pay(d.ben, 9)
+	d.Settle()
+	d.ends(90, 109, 100)
+}
+
+func TestRevocationsAreFoundOnEveryPageOfALongConfirmation(t *testing.T) {
+	d := beforeDisaster(t)
+	var last ledgertest.Member
+	for range certificate.MaxRecords/512 + 1 {
+		members := make([]order.Member, 512)
+		for i := range members {
+			members[i] = order.Member{Key: d.ada.Secret.Key(), Name: "traveller"}
+		}
+		first := d.skerry.AsRegistrars(order.Open{Members: members}).Number
+		for i := range members {
+			last = ledgertest.Member{Region: d.skerry, Account: charter.AccountID(first) + charter.AccountID(i), Secret: d.ada.Secret}
+			last.Order(order.Standing{Region: 2, Cap: 1, Low: 1, High: 1})
+		}
+	}
+	d.ada.Pay(d.cai, 1)
+	backup := d.skerry.Books.Clone()
+	d.skerry.AsRegistrars(order.Freeze{Account: last.Account, Frozen: true})
+	d.skerry.Sail(d.holm)
+
+	d.holm.Unload(d.restore(d.skerry, backup))
+	if plan := d.plan(d.skerry); len(plan.Stops) != 1 || plan.Stops[0].Account != last.Account || len(plan.Missing)+len(plan.Corrections) > 0 {
+		t.Errorf("account %d was frozen, and the plan is %+v", last.Account, plan)
+	}
+}

@@ -1,0 +1,106 @@
+package ledger
+
+import (
+	"slices"
+
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/order"
+)
+
+// A restore forgets the revocations and freezes since its backup. A region where the member
+// has a purse was told of them, so its confirmation lists them, and home's lists what may spend
+// now. The trustees then order a stop for each account where the two differ.
+
+// StopMemo is on the line of a freeze that a stop makes.
+const StopMemo = "a restore forgot a freeze or a change of keys; see a registrar"
+
+// stop cannot fail. It passes over a number that is no member's account.
+func (l *Ledger) stop(o *order.Order, stop order.Stop) {
+	account, refusal := l.inCare(stop.Account)
+	if refusal != Accepted || account.Visitor() {
+		return
+	}
+	l.putCount(stopTable, key(uint64(account.ID), uint64(stop.Peer)), uint64(l.summary.Fence.Generation))
+
+	spending := account.spendingKeys()
+	revoked := slices.DeleteFunc(slices.Clone(spending), func(key charter.Key) bool { return !slices.Contains(stop.Keys, key) })
+	freezes := stop.Frozen
+	if len(revoked) == len(spending) {
+		revoked = nil
+		freezes = true
+	}
+	for _, key := range revoked {
+		l.takeKey(account, key, forEver)
+		l.note(account.ID, KeyRevoked, o, key.String())
+	}
+	if freezes {
+		l.noteLastOf(order.Subject{Kind: order.KindFreeze, Number: uint64(account.ID)}, o)
+	}
+	if freezes && !account.Frozen {
+		account.Frozen = true
+		l.note(account.ID, Frozen, o, StopMemo)
+	}
+	l.saveAccount(account)
+	l.tellPurses(account)
+}
+
+// listPurses comes last, since it may shorten a page that is otherwise whole.
+func (v View) listPurses(c *certificate.Confirmation, with *Peer) {
+	if c.Outward {
+		v.listSpendingKeys(c)
+	} else {
+		v.listRevokedKeys(c, with)
+	}
+	c.Entries = slices.DeleteFunc(c.Entries, func(entry certificate.Entry) bool { return entry.Index >= c.Covers.End })
+	c.Thefts = slices.DeleteFunc(c.Thefts, func(theft certificate.Theft) bool { return uint64(theft.Home) >= c.Covers.End })
+}
+
+// listSpendingKeys leaves out the accounts that have been stopped on this peer's word since
+// history was last lost. Otherwise one that a registrar had thawed would be frozen again.
+func (v View) listSpendingKeys(c *certificate.Confirmation) {
+	lost := v.summary().Fence.Generation
+	if lost == 0 {
+		return
+	}
+	var read int
+	var last charter.AccountID
+	for abroad := range rows[purse](v, purseTable, key(c.Covers.First), key(c.Covers.End)) {
+		if read >= confirmationStep && abroad.account != last {
+			c.Covers.End = uint64(abroad.account)
+			return
+		}
+		read++
+		last = abroad.account
+		if abroad.region != c.Peer {
+			continue
+		}
+		if stopped, _ := v.count(stopTable, key(uint64(abroad.account), uint64(c.Peer))); stopped != uint64(lost) {
+			account, _ := v.Account(abroad.account)
+			c.Purses = append(c.Purses, certificate.PurseKeys{Home: account.ID, Keys: account.spendingKeys(), Frozen: account.Frozen})
+		}
+	}
+}
+
+// listRevokedKeys leaves out what rests on void keys, and a freeze that home has told of in this generation.
+func (v View) listRevokedKeys(c *certificate.Confirmation, home *Peer) {
+	read := 0
+	for id := range rows[count](v, visitorTable, key(uint64(c.Peer), c.Covers.First), key(uint64(c.Peer), c.Covers.End)) {
+		visitor, _ := v.Account(charter.AccountID(id))
+		if read == confirmationStep {
+			c.Covers.End = uint64(visitor.Home.Account)
+			return
+		}
+		read++
+		var revoked []charter.Key
+		for _, held := range slices.Backward(visitor.Keys) {
+			if record, _ := v.keyRecord(visitor.ID, held.Key); record.revokedAt > home.doubtedBelow && len(revoked) < certificate.MaxKeys {
+				revoked = append(revoked, held.Key)
+			}
+		}
+		frozen := visitor.FrozenAtHome && visitor.keysAsOf < home.floor() && !home.doubts(&visitor)
+		if frozen || len(revoked) > 0 {
+			c.Purses = append(c.Purses, certificate.PurseKeys{Home: visitor.Home.Account, Keys: revoked, Frozen: frozen})
+		}
+	}
+}
