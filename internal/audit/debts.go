@@ -64,3 +64,16 @@ func (d *deep) reload(purse ledger.Reload, load certificate.Export) bool {
 	}
 	return true
 }
+
+// mayBeSpent reports whether a stranded load was of a history that its destination had lost
+// by the time that it answered, or was sent again in the place of such a load.
+func (d *deep) mayBeSpent(load *ledger.Export) bool {
+	for _, known := range d.charters {
+		own := known.Region(d.report.Region)
+		peer := known.Region(load.Destination)
+		if own != nil && peer != nil && own.Generation+peer.Generation == generationOf(load.Outcome) {
+			return load.Index < pastOf(known, peer.ID, own.ID).forgotBelow || load.Record.Memo == ledger.ReloadMemo
+		}
+	}
+	return false
+}

@@ -93,7 +93,7 @@ func (d *deep) checkReturn(p *ledger.Posting) {
 	}
 	if generationOf(e.Outcome) == generationOf(p.Index) { // A statement does not tally stranded exports.
 		t.in(generationOf(p.Index)).refunded.Add(p.Index, p.Amount)
-	} else if verdict == certificate.Stranded && isLoad(e.Record.Purpose) && p.Account != charter.Treasury {
+	} else if verdict == certificate.Stranded && isLoad(e.Record.Purpose) && p.Account != charter.Treasury && d.mayBeSpent(&e) {
 		purse := ledger.Reload{Account: p.Account, Region: to}
 		d.stranded[purse] = min(d.stranded[purse]+p.Amount, charter.MaxAmount)
 	}

@@ -78,3 +78,16 @@ func TestARegionThatClaimsADebtIsSentNoMoreThanCameBackFromIt(t *testing.T) {
 		t.Errorf("Ada has %d and Ben %d, want 60 and 130", d.ada.Balance(), d.ben.Balance())
 	}
 }
+
+func TestALoadIsNotSentAgainToARegionThatHasLostNoHistory(t *testing.T) {
+	d := beforeDisaster(t)
+	d.ada.Order(order.LoadPurse{Region: 2, Amount: 40})
+	d.announce(d.Cure(2))
+	d.Settle()
+	lie := order.ExportCorrection{Remedy: order.ChargePayer, Peer: 1, Generation: 1, Payer: 77, PayerHome: d.ada.Address(), Amount: 40}
+	d.order(d.holm, order.Reconcile{Exports: []order.ExportCorrection{lie}}, ledger.Accepted)
+	d.Settle()
+	if found := d.deep(d.skerry); d.ada.Balance() != 100 || len(found) > 0 {
+		t.Errorf("Ada has %d, and the audit finds %v", d.ada.Balance(), found)
+	}
+}

@@ -172,3 +172,24 @@ func TestACapThatIsTakenBackMakesNoNewRoom(t *testing.T) {
 		t.Errorf("Cai has %d, want 180, and the audit finds %v", d.cai.Balance(), found)
 	}
 }
+
+func TestACapThatComesBackBeforeTheRestartHoldsUnlessItsKeysWereStolen(t *testing.T) {
+	for stolen, want := range map[bool]charter.Amount{false: 50, true: 0} {
+		d := beforeDisaster(t)
+		backup := d.holm.Books.Clone()
+		d.holm.AsTrustees(order.SetCap{Source: d.skerry.ID, Cap: 50})
+		d.Settle()
+		d.holm.Restart(backup)
+		d.holm.PutUpFence()
+		d.holm.NumberFence(1)
+		d.skerry.Sail(d.holm)
+		if stolen {
+			d.announce(d.Cure(d.holm.ID))
+		} else {
+			d.announce(d.NewGeneration(d.holm.ID))
+		}
+		if from, _ := d.holm.View.Peer(d.skerry.ID); from.Cap != want {
+			t.Errorf("with stolen keys %t, Holm has a cap of %d", stolen, from.Cap)
+		}
+	}
+}

@@ -11,8 +11,8 @@ import (
 // to its payer as stranded, and the corrections leave the purse in debt. So the purse's
 // region says what is owed, and home sends that much of the load again.
 //
-// The region is only taken at its word up to what came back stranded from it. It could as
-// well have kept those loads, and whatever is not owed lands in the member's own purse.
+// The region is only taken at its word up to what came back stranded from a history that it lost. It
+// could as well have kept those loads, and whatever is not owed lands in the member's own purse.
 
 // ReloadMemo is on a load that is sent again.
 const ReloadMemo = "sent again, since the purse had spent a load that a restore forgot"
@@ -73,8 +73,10 @@ func (l *Ledger) hearDebt(from *peer, at uint64, debt certificate.PurseDebt) {
 	l.sendAgain(&r)
 }
 
-func (l *Ledger) noteStrandedLoad(load *Export) {
-	if load.Record.Payer == charter.Treasury {
+// noteStrandedLoad counts only a load that the peer may have forgotten, or one sent again in its place.
+func (l *Ledger) noteStrandedLoad(to *peer, load *Export) {
+	mayBeSpent := load.Index < to.vouching.forgotBelow || load.Record.Memo == ReloadMemo
+	if !mayBeSpent || load.Record.Payer == charter.Treasury {
 		return
 	}
 	r := l.view.reload(load.Record.Payer, load.Destination)

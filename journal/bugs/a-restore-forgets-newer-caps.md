@@ -2,7 +2,7 @@
 
 - Kind: security
 - State: fixed
-- Test: `audit.TestACapSetSinceTheBackupStillHolds`, `audit.TestARestoredRegionTakesBackOnlyATighterCapThatItHasNotSetAgain`, `audit.TestACapThatWasLiftedAfterARollbackStaysLifted`, `audit.TestACapThatIsTakenBackMakesNoNewRoom`
+- Test: `audit.TestACapSetSinceTheBackupStillHolds`, `audit.TestARestoredRegionTakesBackOnlyATighterCapThatItHasNotSetAgain`, `audit.TestACapThatWasLiftedAfterARollbackStaysLifted`, `audit.TestACapThatIsTakenBackMakesNoNewRoom`, `audit.TestACapThatComesBackBeforeTheRestartHoldsUnlessItsKeysWereStolen`
 
 ## How it showed
 
@@ -15,7 +15,7 @@ Caps are orders in the region's own books, and were only on the disks that were 
 ## How it was fixed
 
 A statement gives the region's caps, and every link and drive already offers a region its own newest statement. A restored region takes back
-each cap in it that is tighter than its own, unless the trustees have set that one since. It keeps the statement, for the deep audit. Any one
+each cap in it that is tighter than its own, unless the trustees have set that one since. It heeds no keys that the restore's amendment makes void. It keeps the statement, for the deep audit. Any one
 honest region can bring it, so a captured one gains nothing by holding it back. [What is left](a-restore-forgets-a-cap-that-nobody-heard-of.md).
 
 ## What it cost

@@ -17,8 +17,9 @@ was the purse's, and the refund landed in another region.
 ## How it was fixed
 
 A region tells a purse's home what the purse owes. Home sends that much again as an ordinary load, which repays the treasury as any income does.
-It sends no more than came back stranded from that region, so a captured region can reach only money that the member had already sent it.
+It sends no more than came back stranded from a history which that region lost, so a captured region can reach only money that the member had already sent it.
 
 ## What it cost
 
-A new control record, and a new table. A member may see a load that they did not order again; its memo says why.
+A new control record, and a new table. A member may see a load that they did not order again; its memo says why. A thief with that
+region's keys can have those loads sent again too, so the adversary's judge now allows that much, by its own count.
