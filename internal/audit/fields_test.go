@@ -197,8 +197,8 @@ func TestChangingAnyFieldOfAnyLineReceiptOrOrderIsFound(t *testing.T) {
 			changeEach(reflect.ValueOf(&changed).Elem(), name, func(field string) {
 				var err error
 				event.Order, err = changed.With()
-				if err != nil && strings.HasSuffix(field, ".Relayed") {
-					return // Only a payment with a deadline can have the mark, so no books can hold this.
+				if err != nil && (strings.HasSuffix(field, ".Relayed") || strings.HasSuffix(field, ".Era")) {
+					return // Only an order with a deadline can have either, so no books can hold this.
 				}
 				for _, key := range signed.Keys() {
 					event.Order.Countersign(secrets[key])

@@ -6,10 +6,10 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 | Kind | Fixed | Open | Of those, with no possible fix |
 |---|---|---|---|
-| Money or keys lost, doubled or taken | 32 | 5 | 2 |
+| Money or keys lost, doubled or taken | 34 | 4 | 3 |
 | Wrong answers | 66 | 3 | 0 |
 | Crashes, hangs, and what stays stuck | 57 | 2 | 0 |
-| Security | 43 | 7 | 1 |
+| Security | 44 | 7 | 1 |
 | Under load | 5 | 0 | 0 |
 | Checks that excused too much | 8 | 0 | 0 |
 
@@ -19,9 +19,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 - [Machines given up for lost still spend, if they cannot know that they were long off](lost-machines-that-cannot-know-still-spend.md)
 - [A machine put back with its mark loses payments, if its peers heard nothing since](resumed-snapshot-among-nodes-that-heard-nothing.md)
-- [A restore brings back a key that was revoked since the backup](restore-revives-a-key-at-home.md)
+- [A restore brings back a key whose revocation no other region has confirmed](restore-revives-a-key-at-home.md)
 - [A rollback that shows no outage is credited across a gap](a-rollback-with-no-outage-is-credited-across-a-gap.md)
-- [A load that a forgotten purse had spent goes back to its payer](a-spent-load-goes-back-to-its-payer.md)
 
 **Fixed**
 
@@ -32,6 +31,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A late stamp hid a long outage, and lost machines spent](a-late-stamp-hid-a-long-outage.md)
 - [A machine that booted from a snapshot was believed, though its hypervisor said so](a-machine-booted-from-a-snapshot-was-believed.md)
 - [A disk that was rolled back to the middle of a refill rejoined without counting copies of history](a-rolled-back-refill-skipped-the-count-of-copies.md)
+- [A load that a forgotten purse had spent went back to its payer](a-spent-load-goes-back-to-its-payer.md)
 - [A mark that was left behind proved an old disk, after its node went on by a vouch](a-stale-mark-outlives-a-vouch.md)
 - [An old excuse let two old disks erase a payment](an-excuse-outlived-its-occasion.md)
 - [A cure for stolen keys freezes the purse of a forgotten account](cure-freezes-a-forgotten-accounts-purse.md)
@@ -47,6 +47,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A pulled stick lost both the old file and the new](pulled-stick-lost-both-versions.md)
 - [One registrar passed his own account off as a recovered one](registrar-faked-a-recovery.md)
 - [After a restore, a key that its home had revoked could spend a purse](restore-revived-a-key-at-a-purse.md)
+- [A restore brought back a key, though a purse's region knew that it was revoked](restore-revived-a-key-that-a-purse-knew-was-revoked.md)
 - [A machine put back with its mark was believed, though its peers knew better](resumed-snapshot-was-believed.md)
 - [Rot in a log's last record could erase a payment](rot-in-the-last-record-erased-a-payment.md)
 - [Secrets were reported as made, and were not on the disk](secrets-reported-but-not-on-disk.md)
@@ -208,7 +209,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 - [A crowd of accounts fills a region's disks](a-crowd-of-accounts-fills-a-disk.md)
 - [A drive gives its bearer the amount of a lone payment](a-drive-gives-away-a-lone-amount.md)
-- [A restore forgets the caps and issues made since its backup](a-restore-forgets-newer-caps.md)
+- [A restore forgets a cap, if no statement brings it back before the region reopens](a-restore-forgets-a-cap-that-nobody-heard-of.md)
 - [A thief's revocation at a purse stands if its home was restored too](a-thiefs-revocation-stands-if-home-was-restored-too.md)
 - [An accomplice with forged money can get his region's large exports refused](accomplice-fills-an-honest-regions-share.md)
 - [Phones trust a stolen node's certificate after the node is replaced](phones-trust-a-stolen-nodes-certificate.md)
@@ -225,6 +226,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A member's purses multiplied his budget](a-members-purses-multiplied-his-budget.md)
 - [A parcel of a format to come jammed a relay](a-parcel-of-a-format-to-come-jammed-a-relay.md)
 - [A registrar saw the treasury's balance](a-registrar-saw-the-treasurys-balance.md)
+- [A restore forgot the caps set since its backup, though other regions had heard from it since](a-restore-forgets-newer-caps.md)
 - [A revoked key writes to the log for nothing](a-revoked-key-writes-to-the-log-for-nothing.md)
 - [The Go client trusted a stolen API key after its node was replaced](a-stolen-api-key-outlives-its-node.md)
 - [A thief reads a purse after the cure](a-thief-reads-a-purse-after-the-cure.md)
