@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -100,7 +101,11 @@ func (p *patch) fill(ctx context.Context, f *frozenBooks, rows map[string][]byte
 		return next, nil
 	}
 	// Between two blocks lie keys of no row, which only a node with both sound can read past.
-	// Should this skip a row, the digest will show it.
+	// Should this skip a row, the digest will show it, unless it is one of usage.
+	if from[0] == usageSpace {
+		return nil, err
+	}
+	p.skipped = cmp.Or(p.skipped, err)
 	for _, later := range blockStarts(from) {
 		if bytes.Compare(later, to) >= 0 {
 			return to, nil

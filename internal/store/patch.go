@@ -37,6 +37,8 @@ type patch struct {
 	spans []pebble.KeyRange // in order and apart
 	holes []hole            // likewise, and each within a span
 	pages map[uint64][]byte // to go in place of bad ones
+	// skipped is why keys were first passed over, in the hope that they have no rows.
+	skipped error
 	// since is the entry after which writes are noted, and until the latest at which a peer lent rows.
 	since, until uint64
 	// written is guarded by the store's lock. A nil value is a deletion.
@@ -235,7 +237,7 @@ func (p *patch) checkDigest(ctx context.Context) error {
 			}
 		}
 		if digest != f.head.rows {
-			return errors.New("the rows that can be read, here and on the nodes in reach, do not add up to the digest")
+			return errors.Join(errors.New("the rows that can be read, here and on the nodes in reach, do not add up to the digest"), p.skipped)
 		}
 		return nil
 	})
@@ -274,8 +276,8 @@ func (p *patch) replace(span pebble.KeyRange) error {
 	if err := s.Err(); err != nil {
 		return err
 	}
-	tables := tableWriter{store: s, dir: s.path(incomingDir)}
-	defer s.config.FS.RemoveAll(tables.dir) // Open removes whatever this leaves.
+	tables := tableWriter{store: s, dir: s.path(incomingDir, "patch")} // A volume may be arriving beside it.
+	defer s.config.FS.RemoveAll(tables.dir)                            // Open removes whatever this leaves.
 	if err := errors.Join(p.write(span, &tables), tables.finish()); err != nil {
 		return err
 	}

@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -16,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"kestrelsound.coop/islandline/internal/knownbug"
+	"kestrelsound.coop/islandline/internal/ledger"
 )
 
 func flipBit(s *Store, path string, offset int64) {
@@ -87,8 +90,12 @@ func holdingRows(t *testing.T, fs vfs.FS) (*Store, pebble.SSTableInfo) {
 	must(s.Close())
 	s = open(t, fs)
 	s.AllowCompactions(false)
+	return s, tableOf(s, shelvedSpace)
+}
+
+func tableOf(s *Store, space byte) pebble.SSTableInfo {
 	tables := tablesOf(s)
-	return s, tables[slices.IndexFunc(tables, func(table pebble.SSTableInfo) bool { return table.Smallest.UserKey[0] == shelvedSpace })]
+	return tables[slices.IndexFunc(tables, func(table pebble.SSTableInfo) bool { return table.Smallest.UserKey[0] == space })]
 }
 
 func wantWhole(t *testing.T, s *Store, digest Digest) {
@@ -180,6 +187,68 @@ func TestAPatchThatCannotBeProvedChangesNothing(t *testing.T) {
 			must(patchFrom(t, s, friendsOf()))
 			wantWhole(t, s, other.Digest())
 		})
+	}
+}
+
+// No digest covers usage, so nothing else would miss its rows.
+func TestAPatchLeavesOutNoRowOfUsage(t *testing.T) {
+	var stores []*Store
+	for range 2 {
+		s := open(t, vfs.NewMem())
+		run(s, func(*ledger.Ledger) string {
+			for i := range 1400 {
+				s.PutUsage(heldKey(i), heldValue)
+			}
+			return ""
+		})
+		must(s.Close())
+		stores = append(stores, open(t, s.config.FS))
+	}
+	s := stores[0]
+	s.AllowCompactions(false)
+	rotTable(s, tableOf(s, usageSpace), 0.3)
+	if patchFrom(t, s, friendsOf()) == nil {
+		t.Error("it was patched with no peer in reach")
+	}
+	must(patchFrom(t, s, friendsOf(stores[1])))
+	rows := 0
+	must(s.ReadUsage(func(_, _ []byte) error {
+		rows++
+		return nil
+	}))
+	if rows != 1400 {
+		t.Errorf("%d rows of 1400 are left", rows)
+	}
+}
+
+// A readerFunc lets a test act in the middle of a stream.
+type readerFunc func([]byte) (int, error)
+
+func (f readerFunc) Read(into []byte) (int, error) { return f(into) }
+
+func TestAPatchSparesAVolumeThatIsArriving(t *testing.T) {
+	st := newStory(t, 1, 20, 600)
+	s, peer := st.told(t, vfs.NewMem(), 600), friendsOf(st.told(t, vfs.NewMem(), 600))
+	must(s.Close())
+	s = open(t, s.config.FS)
+	s.AllowCompactions(false)
+	rotTable(s, tableOf(s, archiveSpace), 0.01)
+	patching := readerFunc(func([]byte) (int, error) {
+		must(patchFrom(t, s, peer))
+		return 0, io.EOF
+	})
+	if err := s.ReceiveVolume(1, io.MultiReader(patching, bytes.NewReader(volumeBytes(s, 1)))); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAPatchNamesTheKeysThatNoNodeCanRead(t *testing.T) {
+	s, table := holdingRows(t, vfs.NewMem())
+	other, theirs := holdingRows(t, vfs.NewMem())
+	rotTable(s, table, 0.3)
+	rotTable(other, theirs, 0.3)
+	if err := patchFrom(t, s, friendsOf(other)); !strings.Contains(fmt.Sprint(err), "can read the rows from key 42") {
+		t.Errorf("it returned %v", err)
 	}
 }
 

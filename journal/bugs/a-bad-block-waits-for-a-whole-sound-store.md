@@ -2,7 +2,7 @@
 
 - Kind: crash or hang
 - State: fixed
-- Test: `node.TestABadBlockIsMendedWheneverAnotherNodeHasItSound`, `store.TestRotAnywhereInTheTablesIsPatchedFromAPeer`, `store.TestTwoStoresWithRotInNeighbouringBlocksMendEachOther`, `store.TestAPatchKeepsWhatIsWrittenToAHoleMeanwhile`, `store.TestAPatchThatCannotBeProvedChangesNothing`, `store.TestAPowerCutAtAnyStepOfAPatchLeavesAWholeCommit`, `store.TestABadPageOfTheOpenVolumeIsPatchedOnlyWithItsOwnBytes`
+- Test: `node.TestABadBlockIsMendedWheneverAnotherNodeHasItSound`, `store.TestRotAnywhereInTheTablesIsPatchedFromAPeer`, `store.TestTwoStoresWithRotInNeighbouringBlocksMendEachOther`, `store.TestAPatchKeepsWhatIsWrittenToAHoleMeanwhile`, `store.TestAPatchThatCannotBeProvedChangesNothing`, `store.TestAPatchNamesTheKeysThatNoNodeCanRead`, `store.TestAPowerCutAtAnyStepOfAPatchLeavesAWholeCommit`, `store.TestABadPageOfTheOpenVolumeIsPatchedOnlyWithItsOwnBytes`
 
 ## How it showed
 
@@ -17,6 +17,9 @@ The only repair of rows was to set the whole store aside and fetch another. That
 A running node now patches its store. It asks any peers, damaged or not, for just the keys that it cannot read, and notes its own writes to them until it has come
 as far as those peers had. The result must add up to its digest. Only then does it rewrite the keys of the bad table, and swap them in by one edit of
 the manifest. A bad page of the open volume is fetched and proved in the same way. The old way remains for when three patches in a row have failed.
+
+A bad block hides the whole range of keys that it spans, in every table, since it may hold a later write of any. If some rows are so hidden on every node in
+reach, the patch fails, and names the key at which they begin.
 
 A store that [needs the bad block to go on](stores-that-cannot-start-do-not-mend-each-other.md) is still replaced whole.
 
