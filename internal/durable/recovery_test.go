@@ -131,3 +131,15 @@ func TestAnOlderRecoveryCopyNeverStandsInForALaterWrite(t *testing.T) {
 		t.Error("a recovery copy is left")
 	}
 }
+
+// In a directory like /tmp, others can put a file beside one that they cannot change.
+func TestAnotherUsersRecoveryCopyNeverStandsInForAFile(t *testing.T) {
+	path := oldDraft(t)
+	planted := path + ".recovery-copy-1-999-0-0-1"
+	writeAt(t, planted, "forged", longAgo)
+	wantRead(t, "with a copy of its owner's", path, "forged")
+	if err := os.Chown(planted, os.Getuid()+1, -1); err != nil {
+		t.Skip("only root can give a file away:", err)
+	}
+	wantRead(t, "with a stranger's copy", path, "old")
+}
