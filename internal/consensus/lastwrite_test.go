@@ -3,6 +3,8 @@ package consensus
 import (
 	"bytes"
 	"encoding/binary"
+	"fmt"
+	"slices"
 	"testing"
 )
 
@@ -48,6 +50,26 @@ func TestAMarkStandsInForTheLastWritesWhereverTheyRot(t *testing.T) {
 			r.wantAllToRecover("payment 04")
 		})
 	}
+}
+
+func TestFiveLogsThatRotInDifferentEntriesMendEachOtherThoughTheirLastWritesRotToo(t *testing.T) {
+	r := newRegion(t, 1, withMarkDir)
+	leader, _, _, _, _ := r.settle()
+	leader.commitPayments(30)
+	r.run(500)
+	for _, n := range r.nodes[1:] {
+		n.cutPower()
+	}
+	for i, n := range r.nodes[1:] {
+		n.rotEntry(fmt.Sprintf("payment %02d", 5+5*i))
+		if i > 0 {
+			n.rotLastWrites(1, 20)
+		}
+	}
+	for _, n := range r.nodes[1:] {
+		n.start()
+	}
+	r.wantAllToRecover("payment 29")
 }
 
 func TestANodeWhoseLastWriteRottedElectsNobodyWhoLacksIt(t *testing.T) {
@@ -103,5 +125,38 @@ func TestAMarkStandsInForNothingIfALaterOneIsDamaged(t *testing.T) {
 	n.rotLastWrites(2, 20)
 	if n.start(); n.core.self.standing == Clean {
 		t.Errorf("it is clean, because %s", n.core.reason())
+	}
+}
+
+// Two nodes are cut off while the rest go on. Some of the rest then lose their last writes, and join them.
+func TestAgreementSurvivesRotInTheLastWritesOfAnyNumberOfNodes(t *testing.T) {
+	for seed := range eachSeed {
+		if seed%5 != 0 { // Most stories fail if the floor is lost, so a few will do.
+			continue
+		}
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			s := &storm{region: newRegion(t, seed, randomSettings, withMarkDir)}
+			s.settle()
+			for range 3 {
+				nodes := slices.Clone(s.nodes[1:])
+				s.rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+				s.isolate(nodes[:2]...)
+				s.trade(s.about(pick[int64](s.region, 50, 1000)))
+				together := nodes[:3+s.rand.IntN(3)]
+				for _, n := range together[2:] {
+					n.cutPower()
+					n.rotLastWrites(1+s.rand.IntN(8), 20)
+					n.fuse = pick(s.region, 0, 0, 2+s.rand.IntN(40))
+					n.start()
+				}
+				s.heal()
+				s.isolate(together...)
+				s.trade(s.about(2000))
+				s.heal()
+				s.blackOut()
+				s.trade(s.about(1000))
+			}
+		})
 	}
 }

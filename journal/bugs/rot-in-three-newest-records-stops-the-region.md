@@ -2,7 +2,7 @@
 
 - Kind: crash or hang
 - State: fixed
-- Test: `consensus.TestARegionOutlivesRotInTheNewestRecordOfThreeLogs`, `consensus.TestAMarkStandsInForTheLastWritesWhereverTheyRot`, `consensus.TestANodeWhoseLastWriteRottedElectsNobodyWhoLacksIt`, `consensus.TestANodeRemembersAVoteWhoseRecordRotted`, `consensus.TestAMarkStandsInForNothingIfALaterOneIsDamaged`
+- Test: `consensus.TestARegionOutlivesRotInTheNewestRecordOfThreeLogs`, `consensus.TestAMarkStandsInForTheLastWritesWhereverTheyRot`, `consensus.TestANodeWhoseLastWriteRottedElectsNobodyWhoLacksIt`, `consensus.TestANodeRemembersAVoteWhoseRecordRotted`, `consensus.TestAMarkStandsInForNothingIfALaterOneIsDamaged`, `consensus.TestAgreementSurvivesRotInTheLastWritesOfAnyNumberOfNodes`
 
 ## How it showed
 
