@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"kestrelsound.coop/islandline/internal/knownbug"
 )
 
 // A succession is a region that is replacing two nodes, of which one is dead and the other is
@@ -88,6 +90,19 @@ func (s succession) awaitReadySuccessor() {
 }
 
 func TestARegionSurvivesLosingTwoDisksWhileBothLeaversHaveJustGoneSilent(t *testing.T) {
+	if knownbug.StillFails(t, "two-disks-lost-before-a-successor-votes", `with three sound machines up the region is stopped`) {
+		return
+	}
+	s := newSuccession(t, 0)
+	s.run(1500)
+	s.loseTwoDisks()
+	s.living.start()
+	s.run(10_000)
+	s.dismiss(s.dead)
+	s.wantRecovery()
+}
+
+func TestARegionSurvivesLosingTwoDisksUnaidedSoonAfterASuccessorIsReady(t *testing.T) {
 	s := newSuccession(t, 0)
 	s.awaitReadySuccessor()
 	s.run(1500)

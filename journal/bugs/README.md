@@ -6,10 +6,10 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 | Kind | Fixed | Open | Of those, with no possible fix |
 |---|---|---|---|
-| Money or keys lost, doubled or taken | 34 | 4 | 3 |
+| Money or keys lost, doubled or taken | 35 | 4 | 3 |
 | Wrong answers | 66 | 3 | 0 |
-| Crashes, hangs, and what stays stuck | 57 | 2 | 0 |
-| Security | 44 | 7 | 1 |
+| Crashes, hangs, and what stays stuck | 59 | 3 | 0 |
+| Security | 45 | 7 | 1 |
 | Under load | 5 | 0 | 0 |
 | Checks that excused too much | 8 | 0 | 0 |
 
@@ -30,6 +30,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A kill and then a pulled stick lost both versions of a file](a-kill-and-then-a-pull-loses-both-versions.md)
 - [A late stamp hid a long outage, and lost machines spent](a-late-stamp-hid-a-long-outage.md)
 - [A machine that booted from a snapshot was believed, though its hypervisor said so](a-machine-booted-from-a-snapshot-was-believed.md)
+- [A patch dropped the counts of budgets, and called the store mended](a-patch-dropped-the-counts-of-budgets.md)
 - [A disk that was rolled back to the middle of a refill rejoined without counting copies of history](a-rolled-back-refill-skipped-the-count-of-copies.md)
 - [A load that a forgotten purse had spent went back to its payer](a-spent-load-goes-back-to-its-payer.md)
 - [A mark that was left behind proved an old disk, after its node went on by a vouch](a-stale-mark-outlives-a-vouch.md)
@@ -142,6 +143,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 - [A fork in which both branches added a region under one id cannot be mended](rival-regions-under-one-id-cannot-be-mended.md)
 - [Five stores that each need a bad block to start do not mend each other](stores-that-cannot-start-do-not-mend-each-other.md)
+- [Two disks lost before a dead node's successor votes stop the region](two-disks-lost-before-a-successor-votes.md)
 
 **Fixed**
 
@@ -160,10 +162,12 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A living leaver lost its vote before a dead one](a-living-leaver-lost-its-vote.md)
 - [A relay that lied swallowed others' cargo](a-lying-relay-swallowed-cargo.md)
 - [A new cap did not return a held export that was late or recalled](a-new-cap-kept-what-could-never-be-credited.md)
+- [A patch deleted a volume that was arriving](a-patch-deleted-a-volume-that-was-arriving.md)
 - [A relay never offered a skipped parcel again](a-relay-never-offered-a-skipped-parcel-again.md)
 - [A relay with no room still drew the cargo](a-relay-with-no-room-drew-the-cargo.md)
 - [A returning node stopped a region that had two full disks](a-returning-node-stopped-a-region-with-full-disks.md)
 - [A successor waited too long for its vote](a-successor-waited-too-long-for-its-vote.md)
+- [A successor said that it was ready before it had a vote, and two lost disks then stopped the region](a-successor-was-ready-before-it-voted.md)
 - [A thief's debt on the budget outlived a recovery](a-thiefs-debt-outlived-a-recovery.md)
 - [An emptied node never returned, since each change of leader wasted its copy](an-emptied-node-never-returned.md)
 - [An unreadable sector kept a node down](an-unreadable-sector-kept-a-node-down.md)
@@ -182,6 +186,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Lost machines that heard of a restore halted the living region's trade](lost-machines-halted-the-living-region.md)
 - [An empty start wiped the mark, and a power cut could tear it](marks-failed-when-needed.md)
 - [After a mend, one branch refused every later amendment](mended-branch-refused-later-amendments.md)
+- [Mending a log's last write hid the sound entries before a gap](mending-the-last-write-hid-sound-entries.md)
 - [New terms left a purse empty when an old grant was refused](new-terms-left-a-purse-empty.md)
 - [An order stayed "not confirmed" for ever once the device had a new key](old-keys-order-never-confirmed.md)
 - [One bad block on one node stopped every backup](one-bad-block-stopped-every-backup.md)
@@ -199,7 +204,6 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [One bad bit in each of three logs ended a region](three-rotten-logs-ended-a-region.md)
 - [A rotten block in three stores stopped a region at a plain restart](three-rotten-stores-ended-a-region.md)
 - [Two damaged disks stopped a region that had just been restored](two-damaged-disks-stopped-a-region-just-restored.md)
-- [A successor said that it was ready before it had a vote, and two lost disks then stopped the region](two-disks-lost-before-a-successor-votes.md)
 - [`vouch` refused a node that was being replaced](vouch-refused-a-node-that-was-being-replaced.md)
 - [After a restore a wallet could never use its purse there again](wallet-lost-its-purse-after-a-restore.md)
 
@@ -229,6 +233,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A restore forgot the caps set since its backup, though other regions had heard from it since](a-restore-forgets-newer-caps.md)
 - [A revoked key writes to the log for nothing](a-revoked-key-writes-to-the-log-for-nothing.md)
 - [The Go client trusted a stolen API key after its node was replaced](a-stolen-api-key-outlives-its-node.md)
+- [A stranger's recovery copy was read in place of a sound file](a-strangers-recovery-copy-was-read-for-a-file.md)
 - [A thief reads a purse after the cure](a-thief-reads-a-purse-after-the-cure.md)
 - [A thief's standing allowance outlived the recovery](a-thiefs-allowance-outlived-the-recovery.md)
 - [With a few payments, an accomplice stopped all his region's exports](an-accomplice-stopped-his-regions-small-payments.md)

@@ -21,7 +21,7 @@ A leader now waits only for what could change its choice, and judges silence by 
 second to see who still answers. After that it goes on waiting only if another leaver has stopped answering, and the successor's own is at work or may soon
 be. A node may soon be if it was heard in the last ten seconds, or if the region itself has been whole for less than that.
 
-So a successor votes promptly if the other leaver is at work, or its own has long been dead. Until then it [does not say that it is ready](two-disks-lost-before-a-successor-votes.md).
+So a successor votes promptly if the other leaver is at work, or its own has long been dead. [A shorter window remains](two-disks-lost-before-a-successor-votes.md).
 
 ## What it cost
 

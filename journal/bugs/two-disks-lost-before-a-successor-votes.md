@@ -1,29 +1,33 @@
-# A successor said that it was ready before it had a vote, and two lost disks then stopped the region
+# Two disks lost before a dead node's successor votes stop the region
 
 - Kind: crash or hang
-- State: fixed
-- Test: `consensus.TestARegionSurvivesLosingTwoDisksWhileBothLeaversHaveJustGoneSilent`, `consensus.TestARegionSurvivesLosingAnyTwoDisksTheMomentThatASuccessorIsReady`, `consensus.TestASuccessorWithNoVoteSaysSoAndStillTakesProposals`
+- State: open
+- Test: `consensus.TestARegionSurvivesLosingTwoDisksWhileBothLeaversHaveJustGoneSilent`
 
 ## How it showed
 
-It is what was left of [a successor's long wait for its vote](a-successor-waited-too-long-for-its-vote.md). Two nodes were being replaced. One had just died and the
-other was restarting, when the dead one's successor said that it was ready. Two more disks were lost a second later. The restarting node returned, but the
-three machines elected nobody, and `dismiss` was declined. Nothing that was acknowledged was lost.
+It is what is left of [a successor's long wait for its vote](a-successor-waited-too-long-for-its-vote.md). Two nodes are being replaced. One has just died and the
+other is restarting, when the dead one's successor catches up. Two more disks are lost a second later. The restarting node returns, and three machines hold
+everything, but they elect nobody, and `dismiss` is declined. Nothing that was acknowledged is lost. The way out is `salvage` and a restore.
 
 ## What caused it
 
-Until the successor votes, the dead node and the two lost disks are three of the five voters. The successor said that it was ready as soon as it could answer
-members, and its vote came up to ten seconds later.
+Until the successor votes, the dead node and the two lost disks are three of the five voters. With one replacement the vote comes a few round trips after the
+successor has caught up. When replacements overlap and both leavers are silent, it comes up to ten seconds after.
 
-## How it was fixed
+## What was tried
 
-A node with no vote is not ready, in `status` and at `/readyz`, and says what it waits for. It still answers members. From the moment that it is ready the region
-survives any two lost disks, unaided or by a true `dismiss`.
+The wait was cut to the cases in which the choice is in doubt. With no wait at all, a successor takes the vote of a leaver that is only restarting, and
+[a dead one keeps its own](a-dead-leaver-kept-its-vote.md) for weeks, which is the same danger for far longer.
 
-Before that moment the dead node has not been replaced, and two lost disks make three of five. That needs `salvage` and a restore, as it does before the
-successor has started. Counting a learner in the dead node's place on an operator's word would cover those seconds too, but it would be a second rule for
-elections, in which the node with the best log may be unable to stand.
+A successor [no longer says that it is ready](a-successor-was-ready-before-it-voted.md) until it votes. That shows the window, and does not shorten it.
 
-## What it cost
+`dismiss` was then let take any node that is being replaced, while there is a learner. The test passed. But with the other four voters split two and two, both
+pairs took the same true word, and a term had two leaders. Today the incoming voters' own quorum prevents that, and a learner is in no quorum.
 
-A successor is ready a few round trips later, or up to ten seconds later when replacements overlap and both leavers are silent.
+A cure must make the learner's own answer stand for the dead voter's. That is a new rule for elections, and has not been built. None can cover the time before
+the successor has caught up, when a payment may be on the dead node and the two lost disks alone.
+
+## Known issue
+
+If a node that is being replaced is dead, and two more disks are lost before its successor says that it is ready, the region stops until it is salvaged and restored.
