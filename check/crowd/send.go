@@ -21,7 +21,7 @@ type Sent struct {
 	*order.Signed
 	mu    sync.Mutex
 	entry *record.Order
-	payer *charter.Secret // nil for a forgery
+	payer *charter.Secret // nil if no pass is shown
 }
 
 // reader returns the key whose pass earns the balance on the order's receipt.
@@ -80,7 +80,8 @@ func (c *Crowd) note(s *Sent, attempt record.Attempt, verdict client.Verdict) re
 	s.entry.Attempts = append(s.entry.Attempts, attempt)
 	first := len(s.entry.Attempts) == 1
 	s.mu.Unlock()
-	if first && attempt.Decided() {
+	// The decided are sent again in batches, where another order may bring their payer's pass.
+	if first && attempt.Decided() && !s.entry.NoPass {
 		c.mu.Lock()
 		c.decided = append(c.decided, s)
 		c.mu.Unlock()

@@ -23,6 +23,7 @@ var stories = []struct {
 }{
 	{230, (*Visit).payAndLook},
 	{40, (*Visit).payWithTheGoClient},
+	{25, (*Visit).payWithoutAPass},
 	{3, (*Visit).enrolTwice},
 	{100, (*Visit).overspend},
 	{150, (*Visit).look},
@@ -99,6 +100,14 @@ func (v *Visit) payAndLook() {
 	case 2:
 		v.lookUp(payer, s.ID)
 	}
+}
+
+func (v *Visit) payWithoutAPass() {
+	payer := v.rich()
+	s := v.Sign(payer, v.Payment(payer, v.Town))
+	s.payer = nil
+	s.entry.NoPass = true
+	v.Send(s)
 }
 
 // payWithTheGoClient records a whole call, with whatever attempts the client makes, as one attempt at node 0.

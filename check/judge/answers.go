@@ -88,7 +88,11 @@ func (j *judge) applied(s *sent, a record.Attempt, lines []*line, also []int) {
 		return
 	}
 	sameExport := own.Export == nil || a.Receipt.Export != nil && *a.Receipt.Export == *own.Export
-	if a.Receipt.ID != s.ID || a.Receipt.Balance != own.Balance || a.Receipt.Time != own.Time || !sameExport {
+	if s.NoPass {
+		j.demand(promise.Access, a.Receipt.Balance == 0, "%s was sent with no pass, and its receipt gave the balance (%s)", j.describe(s), j.where(a.Call))
+	}
+	sameBalance := s.NoPass || a.Receipt.Balance == own.Balance
+	if a.Receipt.ID != s.ID || !sameBalance || a.Receipt.Time != own.Time || !sameExport {
 		// It was acknowledged at another place in the history than the one where it ended up.
 		j.wrong(a.Call, append(also, promise.Durable, promise.Once), "%s got the receipt %+v, and its line is %+v", j.describe(s), *a.Receipt, own.Line)
 	}
