@@ -253,6 +253,71 @@ These were against 0dbd236 too, on four to eight cores that other work shared.
 | `relay`, with the stricter judge of 33 | 2883387083 | | |
 | `slow-copy`, which now also demands that the node follows the log | 1348802063 | | |
 
+## 3b57fa2 and 474f078
+
+The first full run of all 36 scenarios, with fresh seeds, on eight cores and three light ones at a time. It took 17 minutes.
+`market`, `limbo` and `flood` had 474f078, and the others 3b57fa2.
+
+| Scenario | Seed | Broke | |
+|---|---|---|---|
+| `gale` | 2531247492 | | |
+| `disks` | 3517512709 | | |
+| `wrong-leaver` | 3436041581 | | |
+| `storm` | 1270536243 | | |
+| `replace` | 3577261818 | | |
+| `restarting-leaver` | 699098857 | | |
+| `dismiss` | 3452697562 | | |
+| `rotate` | 2241060717 | | |
+| `relay` | 1953580287 | | |
+| `restore` | 332617237 | | |
+| `old-backup` | 3719262610 | | |
+| `long-outage` | 2721299001 | | |
+| `early-return` | 2412870623 | **47** | As at 0dbd236 |
+| `budget` | 1548968891 | | |
+| `old-backup-early-return` | 569528812 | **47** | The same |
+| `power-cuts` | 1684251413 | | |
+| `rot` | 34084056 | | |
+| `three-rotten-logs` | 4234101728 | | |
+| `three-rotten-stores` | 1307980444 | | |
+| `full-disks` | 3359083984 | | |
+| `false-courier` | 3341657754 | **62** | The lone amount, as at 0dbd236 |
+| `hostile` | 4106617664 | | |
+| `slow-copy` | 2594191150 | | |
+| `fork` | 302022205 | | |
+| `theft` | 1468347703 | | |
+| `two-old-disks` | 1498834979 | | |
+| `older-snapshot` | 4171429013 | | |
+| `lure` | 2530472265 | | |
+| `snapshot` | 4049368898 | **13, 14** | As at 0dbd236 |
+| `clerks` | 2029615747 | | |
+| `siege` | 1542585619 | **63** | [New](#a-besieged-node-took-no-payment) |
+| `greed` | 4206817535 | | The longest wait was 0.5 s |
+| `steady` | 2705802791 | | 79,994 were paid in 20 s, the last 4 ms after the end |
+| `market` | 4004350994 | | |
+| `limbo` | 3729865941 | | |
+| `flood` | 2160564028 | | p99 37 ms and median 12 ms, at 2,000 payments a second through the 43 s of the flood |
+
+So five promises broke: 13, 14, 47, 62 and 63. Four are costs: 8, 33, 40 and 41. Of the other 55, 39 were kept in whole, and 16 in the part that is tried.
+
+### A besieged node took no payment
+
+Strangers at 64 addresses opened 15,000 connections to one node, with all nine attacks. For 13 s it applied four of its members' payments, and said
+`unavailable` or nothing to the rest. The other four nodes answered at once throughout, so the region went on, and the node recovered when the strangers
+left. No answer was wrong. Each attack alone, on 3,000 connections, kept a member waiting for 1.8 s at most.
+
+The node held 1,595 MiB at most, which is within its limit. But it began at 150 MiB, and a node in service holds far more. The two together are untried.
+
+### Orders sent with no pass
+
+This story was added afterwards, and played against 474f078.
+
+| Scenario | Seed | Broke | |
+|---|---|---|---|
+| `rotate` and `restore`, with a draft | 45063573, 630582683 | **2, 25** | The check was wrong. It sent such orders again in batches, beside others that brought their payer's pass |
+| `rotate` | 45063573 | | They are now left out of those batches |
+| `restore` | 1843167537 | | |
+| `power-cuts` | 2465768913 | | |
+
 ## Changes to the check
 
 | Change | Why it is as strict |
@@ -280,7 +345,7 @@ It read the changes from bc8d564 to 8dcf0a5, and played none of them.
 
 ### Changes since that review
 
-Nobody else has read these yet.
+Nobody but the keeper has read these yet.
 
 | Change | Why it is as strict |
 |---|---|
@@ -289,11 +354,12 @@ Nobody else has read these yet.
 | Promises 8, 33, 40 and 41 are reported as `COST`, and 41 has its first title again | A fix contradicted their words, so they are never "kept". They are broken by the same things as before. A cost alone does not make the exit status 1 |
 | `slow-copy` also demands that the node then follows the log | It only adds a demand |
 | `power-cuts`, `siege`, `false-courier`, `steady`, `greed` and `lure` were added | Every promise is now tried, at least in part |
+| Orders are sent with their payer's pass (66df4b0), since a receipt now gives the balance only to that | It came with the fix, and the keeper has read it. No judge changed, so every balance is compared as before. But no sound order went without a pass any more, so a story was added in which one does, and must be told no balance |
 | Light scenarios are played side by side, each on ports of its own | Their steps, limits and judges are the same. The six that need all the cores are played alone |
 
 ### Planted bugs
 
-Each was planted in 0dbd236. A name is that of a patch in `internal/mutants/testdata`.
+Each was planted in 0dbd236, or where it says so in 474f078. A name is that of a patch in `internal/mutants/testdata`.
 
 | Scenario | Seed | Bug | Broke |
 |---|---|---|---|
@@ -308,7 +374,12 @@ Each was planted in 0dbd236. A name is that of a patch in `internal/mutants/test
 | `fork` | 1140460006 | `fork-unnoticed` | 48, 57 |
 | `gale` | 657251658 | `follower-reads-stale` | 6, and sixteen more |
 | `dismiss` | 1601060594 | `dismiss` does nothing | 40, 43 |
+| `market` | 1854311223 | `order-paid-twice`, in 474f078 | 2, 16 and others |
+| `wrong-leaver` | 2824620070 | None: 0dbd236 gave the balance to any sender | 25 |
+| `siege` | 2930961684 | No limit on requests, unread bodies or unsent answers, in 474f078 | 63: one attack alone kept a member waiting for 15 s. The node held 1,820 MiB, so **the bound on memory has never been seen to fail** |
 | `siege` | 4148827089 | `faulty-streams-uncounted` and `unread-answers-kept` | **Not shown.** It broke 63 only as it does without them. The node held 1,743 MiB |
 | `slow-copy` | 1821103542 | No log is kept for a node that is behind | **Missed**, with and without its new demand |
 | `rot` | 3198116946 | `rot-is-never-mended` | **Missed.** Nothing outside can tell that two nodes keep rotten files |
 | `full-disks` | 1373235179 | `full-disks-take-orders` | **Missed.** It lets a node with a full disk end and be restarted |
+
+`limbo` with `late-cancel-wins` (seed 557156565) made no progress, and was ended by hand with no verdict. No bug was planted for `storm` or `steady`.
