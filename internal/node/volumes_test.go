@@ -139,3 +139,21 @@ func TestANodeSignsOnlyTheSealThatItCameTo(t *testing.T) {
 		t.Error("it signs another state")
 	}
 }
+
+// Busy would say that nothing happened, and the log is not asked about a revoked key.
+func TestARetryUnderARevokedKeyIsUnknownToANodeWithoutItsReceipt(t *testing.T) {
+	region := withTinyVolumes(village(t))
+	lost := charter.NewSecret()
+	region.Do(1, order.AddKey{Key: lost.Key()}, region.Member(1))
+	payment := region.Sign(1, order.Pay{To: charter.Address{Region: 1, Account: 2}, Amount: 300}, lost)
+	region.Submit(payment)
+	region.Do(1, order.RevokeKey{Key: lost.Key()}, region.Member(1))
+	awaitSeal(t, region)
+	region.LoseVolumes(1)
+	if answer := insist(t, region.Nodes[1], payment); answer.Err != node.ErrUnknown {
+		t.Errorf("without the receipt, a retry got %+v", answer)
+	}
+	if answer := insist(t, region.Nodes[2], payment); !answer.Replayed || answer.Receipt.Balance != 700 {
+		t.Errorf("with the receipt in a closed volume, a retry got %+v", answer)
+	}
+}

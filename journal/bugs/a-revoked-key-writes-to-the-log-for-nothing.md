@@ -2,7 +2,7 @@
 
 - Kind: security
 - State: fixed
-- Test: `node.TestARevokedKeyCannotWriteToTheLogAndStillGetsItsReceipts`, `node.TestOneLongOrderThatAnyoneCouldSendBeginsASiege`
+- Test: `node.TestARevokedKeyCannotWriteToTheLogAndStillGetsItsReceipts`, `node.TestARetryUnderARevokedKeyIsUnknownToANodeWithoutItsReceipt`, `node.TestOneLongOrderThatAnyoneCouldSendBeginsASiege`
 
 ## How it showed
 
@@ -16,6 +16,9 @@ A key that was once good must reach the log, since its order may be a retry. A r
 
 Such an order no longer goes to the log. The node catches up, checks the signature, and looks for the receipt: a retry gets it, and anything else is rejected. The same holds for a former officer, and for a purse
 that is in doubt. Other wasted orders, such as copies, now count towards a siege by their size, so one long payroll begins it.
+
+At first a node that lacked the volume with the receipt answered `busy`, for a payment that had been made. A review found that. It now says `unknown`, as it does by way of the log,
+and so it does for a payer who is besieged or over budget.
 
 ## What it cost
 
