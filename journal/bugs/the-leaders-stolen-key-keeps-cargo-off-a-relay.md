@@ -6,7 +6,7 @@
 
 ## How it showed
 
-Junk under the same key as the true parcel, for the same records or up to the quota, kept it off a relay. By reading, junk under any of a region's keys still counts as cargo that is on a drive already.
+Junk under the same key as the true parcel, for the same records or up to the quota, kept it off a relay. By reading, a relay still takes junk on a drive, under any of the region's keys, for the cargo that it holds. [The source no longer does](junk-from-a-relay-kept-cargo-off-a-drive.md).
 
 ## What caused it
 
@@ -19,4 +19,4 @@ That would take three signatures on every label, and so a round of signing for e
 
 ## Known issue
 
-The stolen key of a region's leading node can keep its payments from passing through other regions, until another node leads or the key is rotated, and any stolen key can keep them off a drive that holds its junk. They are delayed and not lost, and a direct link still carries them.
+The stolen key of a region's leading node can keep its payments from passing through other regions, until another node leads or the key is rotated, and any stolen key can keep a relay from adding them to a drive that holds its junk. They are delayed and not lost, and a direct link or a drive loaded at home still carries them.

@@ -6,6 +6,7 @@
 //	islandline/NETWORK/notices/from-001.cargo
 //	islandline/NETWORK/to-002/from-001-control-5KQ2XW7A.cargo
 //	islandline/NETWORK/to-002/from-001-exports-J3MZ6RT4.cargo
+//	islandline/NETWORK/to-002/from-003-exports-via-7HD2LQXC.cargo
 //
 // Files are small, have plain names and need no links or permissions, so FAT32
 // and exFAT will do. There is no index to fall out of step: every file is a run

@@ -108,21 +108,24 @@ func (d *Drive) fetch(ctx context.Context, region charter.RegionID, harbour Harb
 
 // review reads what the region put on this drive before. A parcel sealed under
 // an older charter is loaded afresh, since its keys may all have been replaced.
+// So is one that a relay left, which may be junk that a stolen key has labelled.
 func (d *Drive) review(region charter.RegionID, manifest cargo.Manifest, loaded *Loaded) {
 	notices, _ := d.Notices()
 	network, unsettled, found := d.amended(notices), cargo.Spans{}, cargo.Spans{}
 	unsettled.Add(manifest.Unsettled...)
 	files, _ := d.files("", nameFor(region)+"-")
 	files = slices.DeleteFunc(files, func(f file) bool { return !d.isOnDrive(f) })
-	loaded.Cleared += d.clearAway(files, func(parcel *cargo.Parcel) bool {
-		if parcel.Stream.Source == region && unsettled.Count(parcel.Span) == 0 {
-			return false
-		}
-		if parcel.Stream.Source == region && parcel.Charter == manifest.Charter && parcel.Verify(network) == nil {
-			found.Add(parcel.Span)
-		}
-		return true
-	})
+	for _, f := range files {
+		loaded.Cleared += d.clearAway([]file{f}, func(parcel *cargo.Parcel) bool {
+			if parcel.Stream.Source == region && unsettled.Count(parcel.Span) == 0 {
+				return false
+			}
+			if parcel.Stream.Source == region && !f.isRelayed() && parcel.Charter == manifest.Charter && parcel.Verify(network) == nil {
+				found.Add(parcel.Span)
+			}
+			return true
+		})
+	}
 	d.findRelayed(manifest.Relayed, network, found)
 	loaded.Found = found.List()
 }
@@ -172,7 +175,7 @@ func (d *Drive) copy(region charter.RegionID, stream *cargo.Reader, loaded *Load
 	if err := d.leaveNotices(region, notices, loaded); err != nil {
 		return err
 	}
-	files := writer{Drive: d, written: loaded}
+	files := writer{Drive: d, region: region, written: loaded}
 	for ; err == nil; piece, err = stream.Next() {
 		if piece.Parcel == nil {
 			continue

@@ -12,6 +12,7 @@ import (
 
 	"kestrelsound.coop/islandline/cargo"
 	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/certificate/certificatetest"
 )
 
 // A recordedHarbour answers at once, with what a real one gave. Like an HTTP body, its stream
@@ -107,4 +108,25 @@ type toldHarbour struct {
 func (h *toldHarbour) LoadCargo(ctx context.Context, wanted cargo.Wanted) (io.ReadCloser, error) {
 	h.wanted = wanted
 	return h.Harbour.LoadCargo(ctx, wanted)
+}
+
+// One stolen key can label junk, and a relay puts it on a drive like any other parcel.
+func TestJunkThatARelayLeftOnADriveDoesNotKeepTrueCargoOffIt(t *testing.T) {
+	home, away, drive := voyage(t)
+	home.export(away.ID, 1)
+	source := certificatetest.NewSource(home.Network, home.ID, away.ID, certificate.Exports)
+	source.Export(certificate.Export{Payer: 1, Payee: 1, Amount: 1000})
+	unsigned := certificate.SignedCheckpoint{Checkpoint: certificate.Checkpoint{Stream: source.Stream, Head: source.Head()}}
+	junk, err := cargo.Seal(home.Network.Charter, 5, home.Configs[5].Keys, source.SliceUnder(unsigned, 0, 1))
+	check(t, err)
+	_, err = drive.Load(t.Context(), 3, recordedHarbour{stream: junk}, cargo.Wanted{}, nil)
+	check(t, err)
+
+	home.load(drive, cargo.Wanted{})
+	if delivery := away.unload(drive); delivery.Credited != 1 || delivery.Forged != 1 {
+		t.Errorf("the drive delivered %+v", delivery)
+	}
+	if again := home.load(drive, cargo.Wanted{}); len(again.Written) > 0 {
+		t.Errorf("a second load wrote %v again", again.Written)
+	}
 }

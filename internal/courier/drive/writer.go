@@ -7,9 +7,11 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 
 	"kestrelsound.coop/islandline/cargo"
+	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/durable"
 )
@@ -17,6 +19,13 @@ import (
 // fileBytes is where one file ends and the next begins. It bounds what a broken
 // directory entry loses, and what a part-settled file keeps from being cleared.
 const fileBytes = 8 << 20
+
+// relayedMark is in the name of a file that another region than its source wrote.
+const relayedMark = "-via-"
+
+func (f file) isRelayed() bool {
+	return strings.Contains(strings.ToLower(filepath.Base(f.path)), relayedMark)
+}
 
 var (
 	// ErrFull means that the drive had no room for the rest. What it holds is sound.
@@ -47,6 +56,7 @@ func createFile(path string) (writableFile, error) {
 // written only once its file has been synced.
 type writer struct {
 	*Drive
+	region  charter.RegionID // that is loading
 	written *Loaded
 
 	file    writableFile
@@ -63,8 +73,7 @@ func (w *writer) add(piece cargo.Piece) error {
 		}
 	}
 	if w.file == nil {
-		name := fmt.Sprintf("%s-%s-%s%s", nameFor(span.Stream.Source), span.Stream.Kind, rand.Text()[:8], suffix)
-		w.path = filepath.Join(w.root, dirFor(span.Stream.Destination), name)
+		w.path = filepath.Join(w.root, dirFor(span.Stream.Destination), w.newName(span.Stream))
 		file, err := w.create(w.path)
 		if err != nil {
 			return explain(err)
@@ -79,6 +88,14 @@ func (w *writer) add(piece cargo.Piece) error {
 	}
 	w.pending, w.bytes = append(w.pending, span), w.bytes+int64(len(piece.Frame))
 	return nil
+}
+
+func (w *writer) newName(stream certificate.Stream) string {
+	separator := "-"
+	if stream.Source != w.region {
+		separator = relayedMark
+	}
+	return nameFor(stream.Source) + "-" + stream.Kind.String() + separator + rand.Text()[:8] + suffix
 }
 
 // finish makes the open file durable, if there is one.
