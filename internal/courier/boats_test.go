@@ -86,7 +86,7 @@ func TestAHoldForgetsAParcelOnceNoNodeIsLeftToOpenIt(t *testing.T) {
 		check(t, err)
 	}
 	hold.DropUseless(amended)
-	if again := hold.Keep(amended, 2, piece); again.Unopened != 1 || len(hold.heldFor([]charter.RegionID{3})) > 0 {
+	if again := hold.Keep(amended, 2, piece); again.Unopened != 1 || len(hold.heldFor(1, []charter.RegionID{3})) > 0 {
 		t.Errorf("its source is told that it is held (%+v)", again)
 	}
 }

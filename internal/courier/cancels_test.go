@@ -157,3 +157,66 @@ func TestACallerSendsNoExportsWhileTheirControlRests(t *testing.T) {
 		t.Errorf("the relay's exports do not wait: %v", err)
 	}
 }
+
+// A relay's exports wait only for their own key's control, so it is the destination that holds these back.
+func TestARelayedExportDoesNotPassACancelThatAnotherNodeSealed(t *testing.T) {
+	t.Parallel()
+	islands := archipelago(t, 3, 3, Config{RelayAfter: 200 * time.Millisecond})
+	west, middle, east := islands[0], islands[1], islands[2]
+	var full atomic.Bool
+	var turnedAway atomic.Int64
+	full.Store(true)
+	east.reopenCouriers(func(n Node) Node { return crowdedNode{n, &full, &turnedAway} })
+
+	control, exports := west.cancelAndExports(east)
+	slice, err := control.Parcel.Open(east.Configs[1].Keys.CargoSecrets())
+	check(t, err)
+	successor := exports.Parcel.Signer%5 + 1
+	frame, err := cargo.Seal(west.Network.Charter, successor, west.Configs[successor].Keys, slice)
+	check(t, err)
+	control, err = cargo.Parse(frame)
+	check(t, err)
+	relay := middle.leader()
+	relay.hold.store(control)
+	relay.hold.store(exports)
+
+	window(true, middle, east)
+	nodetest.Eventually(t, "the relay to try the cancel twice", func(context.Context) bool { return turnedAway.Load() >= 2 })
+	full.Store(false)
+	nodetest.Eventually(t, "the exports to be decided", func(context.Context) bool { return east.balance() > purse })
+	if paid := east.balance() - purse; paid != 1 {
+		t.Errorf("of two exports one was cancelled, and the payee was paid %d", paid)
+	}
+}
+
+// A choosyNode has room to relay only the first parcel that it is handed.
+type choosyNode struct {
+	Node
+	handed *atomic.Int64
+}
+
+func (n choosyNode) HasSpareRoom() bool { return n.handed.Add(1) == 1 }
+
+// The new leader forwards whatever it has, as soon as it has it.
+func TestARelayHandsItsNewLeaderACancelBeforeItsExport(t *testing.T) {
+	t.Parallel()
+	islands := archipelago(t, 3, 3, Config{})
+	west, middle, east := islands[0], islands[1], islands[2]
+	control, exports := west.cancelAndExports(east)
+	var handed atomic.Int64
+	middle.reopenCouriers(func(n Node) Node { return choosyNode{n, &handed} })
+
+	// Wherever the lead moves, one of these two has parcels to hand on.
+	leader := middle.leader().node.ID()
+	followers := []charter.NodeID{leader%5 + 1, (leader+1)%5 + 1}
+	for _, id := range followers {
+		middle.couriers[id].hold.store(control)
+		middle.couriers[id].hold.store(exports)
+	}
+	nodetest.Eventually(t, "parcels to be handed on", func(context.Context) bool { return handed.Load() >= 2 })
+	for id, relay := range middle.couriers {
+		if held := relay.hold.Spans(); !slices.Contains(followers, id) && slices.Contains(held, exports.Parcel.Span) {
+			t.Errorf("the leader was first handed %v", held)
+		}
+	}
+}

@@ -374,11 +374,18 @@ func (h *Hold) evict(stream certificate.Stream, unwanted func(heldParcel) bool) 
 	}
 }
 
-// streams returns the streams of which something is held.
+// streams returns the streams of which something is held, control first.
 func (h *Hold) streams() []certificate.Stream {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return slices.SortedFunc(maps.Keys(h.parcels), cargo.CompareStreams)
+	return slices.SortedFunc(maps.Keys(h.parcels), func(a, b certificate.Stream) int {
+		return cmp.Or(compareKinds(a, b), cargo.CompareStreams(a, b))
+	})
+}
+
+// compareKinds puts control before exports.
+func compareKinds(a, b certificate.Stream) int {
+	return slices.Index(controlFirst[:], a.Kind) - slices.Index(controlFirst[:], b.Kind)
 }
 
 // sourcesFor returns the regions whose cargo for a destination is held, in no order. It is
@@ -423,23 +430,35 @@ func (h *Hold) Spans() []cargo.Span {
 		all.Add(spans.List()...)
 	}
 	spans := all.List()
-	slices.SortStableFunc(spans, func(a, b cargo.Span) int {
-		return slices.Index(controlFirst[:], a.Stream.Kind) - slices.Index(controlFirst[:], b.Stream.Kind)
-	})
+	slices.SortStableFunc(spans, func(a, b cargo.Span) int { return compareKinds(a.Stream, b.Stream) })
 	return spans
 }
 
-// heldFor returns what is held for these destinations.
-func (h *Hold) heldFor(destinations []charter.RegionID) (held []heldSpan) {
+// heldFor returns what is held for these destinations. An answer may have no room for it all, and
+// what it leaves out is sent again. So every lot's first span comes before any lot's second, and
+// among equals the caller's own cargo comes first.
+func (h *Hold) heldFor(caller charter.RegionID, destinations []charter.RegionID) (held []heldSpan) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	var own, others []heldSpan
+	rank := map[heldSpan]int{}
+	listed := map[lot]int{}
 	for _, by := range slices.SortedFunc(maps.Keys(h.held), sealer.compare) {
 		for _, span := range h.held[by].List() {
-			if slices.Contains(destinations, span.Stream.Destination) {
-				held = append(held, heldSpan{span, by})
+			if !slices.Contains(destinations, span.Stream.Destination) {
+				continue
+			}
+			rank[heldSpan{span, by}] = listed[lot{span.Stream, by}]
+			listed[lot{span.Stream, by}]++
+			if span.Stream.Source == caller {
+				own = append(own, heldSpan{span, by})
+			} else {
+				others = append(others, heldSpan{span, by})
 			}
 		}
 	}
+	held = slices.Concat(own, others)
+	slices.SortStableFunc(held, func(a, b heldSpan) int { return cmp.Compare(rank[a], rank[b]) })
 	return held
 }
 

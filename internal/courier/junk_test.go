@@ -3,6 +3,7 @@ package courier
 import (
 	"bytes"
 	"context"
+	"slices"
 	"testing"
 	"time"
 
@@ -121,4 +122,38 @@ func TestAParcelOfAFormatToComeDoesNotKeepTrueCargoOffARelay(t *testing.T) {
 	west.export(east.ID, 1, noMemo)
 	window(true, west, middle)
 	east.awaitBalance(purse + 1)
+}
+
+// What an answer leaves out is sent again at every review, and on a slow link nothing behind it ever leaves.
+func TestAnAnswerThatIsCutShortStillTellsACallerWhatIsHeldOfItsCargo(t *testing.T) {
+	const caller, destination = 1, 3
+	hold, err := OpenHold(vfs.NewMem(), "hold", 1<<30)
+	check(t, err)
+	enter := func(source charter.RegionID, by sealer, index uint64) heldSpan {
+		stream := certificate.Stream{Source: source, Destination: destination, Kind: certificate.Exports}
+		span := heldSpan{cargo.Span{Stream: stream, Records: certificate.Interval{First: index, End: index + 1}}, by}
+		hold.enter(heldParcel{heldSpan: span})
+		return span
+	}
+	wantListed := func(beside string, spans ...heldSpan) {
+		reply, err := parseAnswer(answer{held: hold.heldFor(caller, []charter.RegionID{destination})}.encode())
+		check(t, err)
+		for _, span := range spans {
+			if !slices.Contains(reply.held, span) {
+				t.Errorf("beside %s, the answer leaves out %v", beside, span)
+			}
+		}
+	}
+	own := enter(caller, sealer{node: 5}, 0)
+	forwarded := enter(9, sealer{node: 5}, 0)
+
+	for index := range uint64(maxListed) {
+		enter(caller, sealer{node: 1}, 2*index)
+	}
+	wantListed("a stolen key's scattered junk", own, forwarded)
+
+	for source := range charter.RegionID(maxListed) {
+		enter(10+source, sealer{node: 2}, 0)
+	}
+	wantListed("many other streams", own)
 }

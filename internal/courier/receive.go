@@ -126,7 +126,7 @@ func (c *Courier) answerHello(caller *peer, body []byte) ([]byte, error) {
 		}
 	}
 	reply.have = append(reply.have, c.hold.arrivedFrom(from, relayed)...)
-	reply.held = c.hold.heldFor(relayed)
+	reply.held = c.hold.heldFor(from, relayed)
 	return reply.encode(), err
 }
 

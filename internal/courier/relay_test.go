@@ -88,7 +88,7 @@ func TestWhatARelayLosesIsSentAgainOnTheSameLink(t *testing.T) {
 	only := cargo.Span{Stream: certificate.Stream{Source: west.ID, Destination: 3}, Records: certificate.Interval{End: 1}}
 	middle.awaitHeld(only.Stream, 0)
 	hold := middle.leader().hold
-	for _, held := range hold.heldFor([]charter.RegionID{3}) {
+	for _, held := range hold.heldFor(west.ID, []charter.RegionID{3}) {
 		hold.drop(held)
 	}
 	middle.awaitHeld(only.Stream, 0)
