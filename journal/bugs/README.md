@@ -7,9 +7,9 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Kind | Fixed | Open | Of those, with no possible fix |
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 35 | 4 | 3 |
-| Wrong answers | 66 | 3 | 0 |
+| Wrong answers | 67 | 3 | 0 |
 | Crashes, hangs, and what stays stuck | 59 | 3 | 0 |
-| Security | 45 | 7 | 1 |
+| Security | 46 | 7 | 1 |
 | Under load | 5 | 0 | 0 |
 | Checks that excused too much | 8 | 0 | 0 |
 
@@ -86,6 +86,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [No alert fired for a peer that was never heard](alert-missed-a-peer-never-heard.md)
 - [After a restore, an allowance drew past its cap](allowance-drew-past-its-cap.md)
 - [An expired order was good again when the region's time went back](an-expired-order-is-good-again-when-time-goes-back.md)
+- [An export could pass its cancel when a relay changed leader](an-export-passed-its-cancel-at-a-relays-new-leader.md)
 - [An export passed its own cancel after the peer had skipped both](an-export-passed-its-skipped-cancel.md)
 - [An audit without an operator's key said that everything was settled, from an old statement](audit-said-settled-from-an-old-statement.md)
 - [The audit said that everything was settled during a split](audit-said-settled-in-a-split.md)
@@ -247,6 +248,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A stranger still held gigabytes by HTTP/2, in four ways](http2-found-four-more-ways-to-hold-memory.md)
 - [HTTP/2 held uncounted memory after its handlers had returned](http2-held-memory-after-its-handlers.md)
 - [Idle sockets on the peer port kept nodes from reconnecting](idle-sockets-kept-peers-out.md)
+- [Junk that a relay left on a drive kept the true cargo off it](junk-from-a-relay-kept-cargo-off-a-drive.md)
 - [A killed rotation kept retired secrets for ever](killed-rotation-kept-retired-secrets.md)
 - [Any key listed every member's name, by counting](names-were-listed-by-counting.md)
 - [One forged export made a region refuse every import](one-forgery-shut-out-every-region.md)

@@ -17,6 +17,9 @@ Statements carry each pair's totals in the clear. Their digests have no salt, an
 Nodes [no longer give statements to the public](statements-give-away-a-lone-amount.md), which does nothing for a drive. Sealing them was not tried: a drive is inspected and audited
 by its statements, with no key, and a region that is added later must read those made before it.
 
+A review built loads that leave statements off the drive. Cargo under retired keys was then not taken in at a region that only boats reach (`courier.TestAStatementFromBeforeARotationIsOldAndNotForged`),
+and a drive kept cargo that had arrived (`drive.TestOneDriveServesARoundOfCallsAndEndsUpClear`). It was not kept.
+
 ## Known issue
 
 When few payments pass between two regions, a boat's crew or any region's officers can learn their amounts and roughly when they were made, though not who paid whom.
