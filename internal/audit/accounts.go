@@ -109,7 +109,6 @@ func (d *deep) everHeld(a *account, key charter.Key) bool {
 // book moves a line's money, whether or not the line had a reason.
 func (d *deep) book(p *ledger.Posting) {
 	d.booked++
-	d.followClock(p.Time)
 	a := d.account(p.Account)
 	if a == nil {
 		d.find(Unbalanced, "the history has a line for account %d, which had not been opened", p.Account)

@@ -11,8 +11,7 @@ import (
 // has no line, so an export that was delivered in the end counts from when it was made.
 type inflowCap struct {
 	limit, inflow charter.Amount // There is no limit if it is zero.
-	set           charter.Time
-	// oldestOpen is the first export that may still have been pending then.
+	// oldestOpen is the first export that was still pending when the cap was set.
 	oldestOpen uint64
 }
 
@@ -32,7 +31,6 @@ type excess struct {
 
 func (d *deep) countInflow(credit *ledger.Posting) {
 	source := credit.Counterparty.Region
-	d.followClock(credit.Time)
 	if d.excess.source != source || d.excess.at != credit.Time {
 		d.reportExcess()
 	}
@@ -63,9 +61,8 @@ func (d *deep) beginCap(set order.SetCap, at charter.Time) {
 		d.excess = excess{}
 	}
 	d.reportExcess()
-	d.followClock(at)
 	t := d.tradeWith(set.Source)
-	t.cap = inflowCap{limit: set.Cap, inflow: admitted, set: at, oldestOpen: t.cap.oldestOpen}
+	t.cap = inflowCap{limit: set.Cap, inflow: admitted, oldestOpen: t.cap.oldestOpen}
 	d.makeRoomForPending(set.Source, t)
 	if set.Cap != 0 && admitted > 0 && t.cap.inflow > set.Cap {
 		d.excess = excess{set.Source, admitted, at}
@@ -75,30 +72,21 @@ func (d *deep) beginCap(set order.SetCap, at charter.Time) {
 // makeRoomForPending counts the exports that were made before a cap, and delivered under it.
 func (d *deep) makeRoomForPending(to charter.RegionID, t *trade) {
 	oldest := t.nextExport
+	archivedBefore := d.view.ArchivedBeforeCap(d.official - 1)
+	outcomes := certificate.Stream{Source: to, Destination: d.report.Region, Kind: certificate.Controls}
+	settledUnderIt := func(e *ledger.Export) bool {
+		_, archived := d.view.Arrival(outcomes, e.Outcome)
+		return archived >= archivedBefore
+	}
 	for index := t.cap.oldestOpen; index < t.nextExport; index++ {
 		e, found := d.view.Export(to, index)
 		switch {
 		case !found:
 			index = certificate.Ceiling(index) // Its generation ended here.
-		case e.State.Open() || e.Settled >= t.cap.set:
+		case e.State.Open() || settledUnderIt(&e):
 			oldest = min(oldest, index)
 			t.cap.makeRoom(&e)
 		}
 	}
 	t.cap.oldestOpen = oldest
-}
-
-// followClock stops judging a cap that was set in a false future. Dates no longer say which
-// exports were pending then, until the trustees set it again.
-func (d *deep) followClock(now charter.Time) {
-	if now < d.now {
-		for _, t := range d.trade {
-			t.cap.oldestOpen = 0
-			if now < t.cap.set && t.cap.limit != 0 {
-				t.cap.limit = 0
-				d.report.Unjudged++
-			}
-		}
-	}
-	d.now = now
 }

@@ -24,7 +24,8 @@ func (d *deep) checkRefusal(r *ruling) {
 func (d *deep) deserves(r *ruling) (deserved, known bool) {
 	switch r.receipt.Refusal {
 	case ledger.Expired:
-		return r.NotAfter != 0 && r.receipt.Time > r.NotAfter, true
+		passed := r.NotAfter != 0 && r.receipt.Time > r.NotAfter
+		return passed, passed || r.Era == 0 // No line says when an era ended.
 	case ledger.InsufficientFunds:
 		cost, spends := costOf(r.Body)
 		return cost > r.by.balance, spends

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"kestrelsound.coop/islandline/internal/audit"
+	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -82,4 +83,47 @@ func TestTheDeepAuditCountsWhatItCouldNotJudge(t *testing.T) {
 	if report, _ = audit.Deep(t.Context(), d.Founding, d.skerry.Books); report.Unstated != 0 {
 		t.Errorf("after a statement the audit says %+v", report)
 	}
+}
+
+func TestAnOrderThatExpiredWithItsEraIsNoFinding(t *testing.T) {
+	d := beforeDisaster(t)
+	kept := d.skerry.Sign(d.ada.Account, order.Pay{To: d.ben.Address(), Amount: 30}).Order
+	kept.NotAfter = d.Now + 60_000
+	kept.Era = order.EraAfter(0)
+	signed, _ := kept.Sign(d.ada.Secret)
+	d.skerry.SetEra(order.EraAfter(1))
+	if receipt, _, _ := d.skerry.Submit(signed); receipt.Refusal != ledger.Expired {
+		t.Fatalf("the answer is %s", receipt.Refusal.Code())
+	}
+	if findings := d.deep(d.skerry); len(findings) > 0 {
+		t.Errorf("the audit finds %v", findings)
+	}
+}
+
+// A delivery has no line, so nothing in the history shows that the date went back.
+func TestACapThatWasSetInAFalseFutureAndKeptPasses(t *testing.T) {
+	const hour = 3_600_000
+	d := beforeDisaster(t)
+	d.cai.Pay(d.ben, 40)
+	d.Now += hour
+	d.holm.AsTrustees(order.SetCap{Source: d.skerry.ID, Cap: 10})
+	d.Now -= hour
+	d.Settle()
+	d.Now += 2 * hour
+	d.ada.Pay(d.cai, 45)
+	d.Settle()
+	if findings := d.deep(d.holm); len(findings) > 0 || d.cai.Balance() != 105 {
+		t.Errorf("Cai holds %d, and the audit finds %v", d.cai.Balance(), findings)
+	}
+}
+
+func TestWhatWasDeliveredBeforeACapMakesNoRoomUnderIt(t *testing.T) {
+	d := beforeDisaster(t)
+	d.cai.Pay(d.ben, 90)
+	d.Settle()
+	d.holm.AsTrustees(order.SetCap{Source: d.skerry.ID, Cap: 500})
+	swapOrder(d.holm, func(o *order.Order) { o.Body = order.SetCap{Source: d.skerry.ID, Cap: 50} }, d.Trustees[:2]...)
+	d.ada.Pay(d.cai, 51)
+	d.Settle()
+	d.finds(d.holm, audit.BeyondCap)
 }

@@ -115,7 +115,7 @@ func (s *session) describeDeep(p *page, deep audit.DeepReport) {
 		p.line("  NOT VOUCHED FOR: the %s after the newest statement. One node could have left others out among them.", count(deep.Unstated, "order"))
 	}
 	if deep.Unjudged > 0 {
-		p.line("  NOT JUDGED: refusals or caps that the history can neither bear out nor deny: %d.", deep.Unjudged)
+		p.line("  NOT JUDGED: refusals that the history can neither bear out nor deny: %d.", deep.Unjudged)
 	}
 	for _, unclaimed := range deep.Unclaimed {
 		p.line("  UNCLAIMED: its treasury took in %s for %s, which a restore forgot. Its owner is owed that, unless the treasurer has paid it.",
