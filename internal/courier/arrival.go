@@ -32,6 +32,9 @@ type arrival struct {
 	fail              context.CancelCauseFunc
 	controls, exports sync.WaitGroup
 
+	// newest is closed when the parcel that was started last, of each stream, is done. Only take uses it.
+	newest map[certificate.Stream]chan struct{}
+
 	controlMu sync.Mutex
 	// turnedAway spans, by source, the control records that could not be taken when they came.
 	turnedAway map[charter.RegionID]cargo.Span
@@ -39,6 +42,7 @@ type arrival struct {
 
 func (c *Courier) newArrival(ctx context.Context, way way) *arrival {
 	a := &arrival{Courier: c, way: way, turnedAway: make(map[charter.RegionID]cargo.Span)}
+	a.newest = make(map[certificate.Stream]chan struct{})
 	a.ctx, a.fail = context.WithCancelCause(ctx)
 	return a
 }
@@ -114,9 +118,17 @@ func (a *arrival) takeParcel(piece cargo.Piece, report func(cargo.Delivery, erro
 	if rank(piece) == rankControl {
 		inFlight = &a.controls
 	}
+	previous := a.newest[piece.Parcel.Stream]
+	done := make(chan struct{})
+	a.newest[piece.Parcel.Stream] = done
 	inFlight.Go(func() {
 		defer release()
+		defer close(done)
 		counts, err := a.node.Import(a.ctx, slice)
+		if errors.Is(err, ledger.ErrAwaitsGap) && previous != nil {
+			<-previous // The gap may be only that parcel, still in flight.
+			counts, err = a.node.Import(a.ctx, slice)
+		}
 		if err == nil && counts.Waiting == 0 {
 			a.intake.noteApplied(identity)
 		}
@@ -137,10 +149,11 @@ func mayPassAtAnyMoment(err error) bool {
 func (a *arrival) noteControl(control cargo.Span, err error) {
 	a.controlMu.Lock()
 	defer a.controlMu.Unlock()
-	if errors.Is(err, ledger.ErrRetiredKeys) || errors.Is(err, ledger.ErrRetiredKeysDisagree) || errors.Is(err, ledger.ErrNotVouched) {
+	if errors.Is(err, ledger.ErrRetiredKeys) || errors.Is(err, ledger.ErrRetiredKeysDisagree) {
 		delete(a.turnedAway, control.Stream.Source) // What was awaited may be this forgery, which will never be taken.
 	}
-	if !mayPassAtAnyMoment(err) {
+	// Records that are not vouched for do exist, and come again under the new keys.
+	if !mayPassAtAnyMoment(err) && !errors.Is(err, ledger.ErrNotVouched) {
 		return
 	}
 	if earlier, found := a.turnedAway[control.Stream.Source]; found {

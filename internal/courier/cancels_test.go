@@ -99,7 +99,7 @@ func TestExportsWaitForControlThatAwaitsAStatementAndNotForAForgery(t *testing.T
 		reason   error
 		credited uint64
 	}{
-		{ledger.ErrAwaitsStatement, 0}, {ledger.ErrFenced, 0}, {ledger.ErrRetiredKeys, 1},
+		{ledger.ErrNotVouched, 0}, {ledger.ErrAwaitsStatement, 0}, {ledger.ErrFenced, 0}, {ledger.ErrRetiredKeys, 1},
 	} {
 		reasons <- step.reason
 		var got cargo.Delivery
