@@ -35,7 +35,8 @@ func (v View) Outages(stream certificate.Stream, size uint64) certificate.Outage
 }
 
 // longest is the largest checkpoint that has brought anything of a stream. All the others
-// agreed with it, so a new one need be compared with no other.
+// agreed with it, so a new one need be compared with no other. The largest that came under
+// retired keys is kept apart, since a thief can put true records under a false list.
 type longest struct {
 	certificate.Checkpoint
 	archived uint64
@@ -46,14 +47,24 @@ func (k *longest) code(c *coder) {
 	c.text((*string)(&k.Outages))
 }
 
-func (v View) longest(from *Peer, kind certificate.Kind) (held longest, found bool) {
-	v.get(longestTable, streamKey(from.Region, kind), &held)
+// The keys under which a longest checkpoint came.
+const (
+	keysInForce uint64 = iota
+	keysRetired
+)
+
+func (v View) longest(from *Peer, kind certificate.Kind, keys uint64) (held longest, found bool) {
+	v.get(longestTable, streamKey(from.Region, kind, keys), &held)
 	return held, held.Size > from.floor()
 }
 
 func (l *Ledger) keepIfLongest(from *peer, checkpoint certificate.Checkpoint, archived uint64) {
-	if held, _ := l.view.longest(&from.Peer, checkpoint.Stream.Kind); checkpoint.Size > held.Size {
-		l.put(longestTable, streamKey(from.Region, checkpoint.Stream.Kind), &longest{checkpoint, archived})
+	keys := keysInForce
+	if checkpoint.Epoch < from.epoch {
+		keys = keysRetired
+	}
+	if held, _ := l.view.longest(&from.Peer, checkpoint.Stream.Kind, keys); checkpoint.Size > held.Size {
+		l.put(longestTable, streamKey(from.Region, checkpoint.Stream.Kind, keys), &longest{checkpoint, archived})
 	}
 }
 
@@ -61,13 +72,16 @@ func (l *Ledger) keepIfLongest(from *peer, checkpoint certificate.Checkpoint, ar
 // compared, the slice must wait until it meets what is held, so that the roots can be.
 func (v View) compareOutages(from *Peer, s *certificate.Slice, fresh []certificate.Interval) (*claim, error) {
 	checkpoint := s.Checkpoint().Checkpoint
-	held, found := v.longest(from, checkpoint.Stream.Kind)
-	switch {
-	case !found:
-		return nil, nil
-	case checkpoint.ForksFrom(held.Checkpoint):
+	held, found := v.longest(from, checkpoint.Stream.Kind, keysInForce)
+	if found && checkpoint.ForksFrom(held.Checkpoint) {
 		return &claim{certificate.Head{Size: min(held.Size, checkpoint.Size)}, held.archived}, nil
-	case !checkpoint.Comparable(held.Checkpoint) && v.standsApart(from, s, fresh):
+	}
+	doubtful := found && !checkpoint.Comparable(held.Checkpoint)
+	// Retired keys halt nothing, but their list speaks until the keys in force have reached as far.
+	if old, found := v.longest(from, checkpoint.Stream.Kind, keysRetired); found && old.Size > held.Size {
+		doubtful = doubtful || !checkpoint.Comparable(old.Checkpoint) || checkpoint.ForksFrom(old.Checkpoint)
+	}
+	if doubtful && v.standsApart(from, s, fresh) {
 		return nil, ErrAwaitsGap
 	}
 	return nil, nil

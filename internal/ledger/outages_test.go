@@ -104,3 +104,32 @@ func TestAForgeryUnderRetiredKeysNeverAwaitsAGap(t *testing.T) {
 	f.holm.Unload(f.skerry.Notices())
 	f.takes(f.holm, f.mintAt(1), ledger.ErrRetiredKeysDisagree)
 }
+
+func TestTwoHistoriesAreNotBothCreditedWhenTheFirstCameUnderRetiredKeys(t *testing.T) {
+	s := tell(t)
+	snapshot := s.skerry.Books.Clone()
+	s.adaExports(100)
+	slowBoat := s.skerry.Slice(s.holm, exports, 0, 1)
+	rotation := s.Rotate(1)
+	s.takes(s.skerry, rotation, nil)
+	s.holm.Unload(s.skerry.Notices())
+	s.takes(s.holm, slowBoat, nil)
+
+	s.startsAfter(5, snapshot)
+	s.takes(s.skerry, rotation, nil)
+	s.adaExports(1, 1, 98)
+	s.takes(s.holm, s.skerry.Slice(s.holm, exports, 2, 3), ledger.ErrAwaitsGap)
+	s.takes(s.holm, s.skerry.Slice(s.holm, exports, 1, 3), ledger.ErrFork)
+	s.has(s.cai, 100)
+}
+
+func TestACertificateSettlesAloneBeyondOneUnderRetiredKeys(t *testing.T) {
+	f := rob(t)
+	slowBoat := f.certificatesBetweenOutages(2)[0]
+	f.rotate()
+	f.holm.Unload(f.skerry.Notices())
+	f.takes(f.holm, slowBoat, nil)
+	f.startsAfter(1, f.skerry.Books)
+	f.adaExports(1)
+	f.takes(f.holm, f.skerry.Slice(f.holm, exports, 2, 3), nil)
+}

@@ -18,7 +18,7 @@ import (
 const large = 1 << 25
 
 // forgeAllThatFits sends Holm ever smaller copies of an export in Skerry's name, which
-// leave no room for one unit more.
+// leave no room for one more large payment.
 func forgeAllThatFits(s *story, export certificate.Export) {
 	s.Helper()
 	forger := certificatetest.NewSource(s.Network.Network, 1, 2, exports)
@@ -36,6 +36,18 @@ func forgeAllThatFits(s *story, export certificate.Export) {
 	if s.holm.View.Totals().Balances != before {
 		s.Fatal("there was room for more")
 	}
+}
+
+func TestAShareHasNoRoomForOneUnitMoreThanItsSmallPayments(t *testing.T) {
+	const share = charter.MaxAmount / 8
+	s := tellAmong(t, 3)
+	forger := certificatetest.NewSource(s.Network.Network, 1, 2, exports)
+	small := share / 4 >> 24
+	for _, amount := range []charter.Amount{share - share/4 + 1, share - share/4, small + 1, small} {
+		forger.Export(certificate.Export{Payer: s.ben.Account, Payee: s.cai.Account, Amount: amount})
+	}
+	s.takes(s.holm, forger.Slice(0, forger.Size()), nil)
+	s.has(s.cai, share-share/4+small)
 }
 
 func TestACapturedRegionCannotStopImportsFromOthersNorItsOwnAfterTheCure(t *testing.T) {

@@ -11,7 +11,7 @@ Ada sent Cai all her 100. Her region went back to an earlier state, clocks and a
 ## What caused it
 
 Across a gap, two histories are told apart by the outages that their checkpoints list. A region whose clocks go back with it sees none. Nor does one that
-runs again within 15 seconds of when its copy was made. And past 16 outages, a slice that joins an earlier one is taken, though it cannot be compared with a later one.
+runs again within 15 seconds of when its copy was made. And past 16 outages, or beside cargo under retired keys, a slice that joins an earlier one is taken, though it cannot be compared with a later one.
 
 ## What was tried
 
