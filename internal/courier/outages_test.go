@@ -25,7 +25,10 @@ type tardyNode struct {
 func (n tardyNode) Import(ctx context.Context, slice []byte) (ledger.Counts, error) {
 	header, _ := certificate.Peek(slice)
 	if header.Records.First == n.first {
-		<-n.answered
+		select {
+		case <-n.answered:
+		case <-ctx.Done():
+		}
 	} else if header.Records.First > n.first {
 		defer n.answer()
 	}

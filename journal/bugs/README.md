@@ -6,9 +6,9 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 | Kind | Fixed | Open | Of those, with no possible fix |
 |---|---|---|---|
-| Money or keys lost, doubled or taken | 35 | 4 | 3 |
-| Wrong answers | 67 | 3 | 0 |
-| Crashes, hangs, and what stays stuck | 59 | 3 | 0 |
+| Money or keys lost, doubled or taken | 36 | 4 | 3 |
+| Wrong answers | 69 | 3 | 0 |
+| Crashes, hangs, and what stays stuck | 60 | 3 | 0 |
 | Security | 46 | 7 | 1 |
 | Under load | 5 | 0 | 0 |
 | Checks that excused too much | 8 | 0 | 0 |
@@ -55,6 +55,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Machines that had been suspended spent what the restored region had spent](suspended-machines-spent-after-a-restore.md)
 - [The scrub read the page cache, and found rot late](the-scrub-read-the-page-cache.md)
 - [Two histories of one stream are both credited across a gap](two-histories-are-credited-across-a-gap.md)
+- [Two histories were both credited when the first came under retired keys](two-histories-were-credited-across-a-change-of-keys.md)
 - [Two old disks erased acknowledged payments](two-old-disks-erased-payments.md)
 - [Two old disks outvoted a sound log whose store had rotted](two-old-disks-outvoted-a-sound-log.md)
 - [The wallet destroyed the only key to a purse](wallet-destroyed-a-purses-only-key.md)
@@ -86,6 +87,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [No alert fired for a peer that was never heard](alert-missed-a-peer-never-heard.md)
 - [After a restore, an allowance drew past its cap](allowance-drew-past-its-cap.md)
 - [An expired order was good again when the region's time went back](an-expired-order-is-good-again-when-time-goes-back.md)
+- [After a change of keys, an export passed its cancel](an-export-passed-a-cancel-that-was-not-vouched-for.md)
 - [An export could pass its cancel when a relay changed leader](an-export-passed-its-cancel-at-a-relays-new-leader.md)
 - [An export passed its own cancel after the peer had skipped both](an-export-passed-its-skipped-cancel.md)
 - [An audit without an operator's key said that everything was settled, from an old statement](audit-said-settled-from-an-old-statement.md)
@@ -127,6 +129,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A successor in an added region kept other books, and paid from an empty treasury](successor-in-added-region-kept-other-books.md)
 - [A tab said "Nothing was paid" of a sale that another had paid](tab-denied-a-paid-sale.md)
 - [A tab said "Nothing was paid" of a payment that its duplicate had made](tab-denied-its-duplicates-payment.md)
+- [The deep audit failed sound books after the time went back](the-deep-audit-failed-sound-books-after-the-time-went-back.md)
 - [The deep audit passes a backup with local payments left out](the-deep-audit-passes-a-backup-with-payments-left-out.md)
 - [The runbook said that a backup held no secret](the-runbook-said-a-backup-held-no-secret.md)
 - [The runbook undersized disks for trade between regions](the-runbook-undersized-disks-for-trade.md)
@@ -154,6 +157,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A broken connection wasted a long copy](a-broken-connection-wasted-a-long-copy.md)
 - [A current disk was taken for an old one, and its region stayed stopped](a-current-disk-was-taken-for-an-old-one.md)
 - [A dead leaver kept its vote, and a living one lost it](a-dead-leaver-kept-its-vote.md)
+- [After many power cuts, most of a sound drive was skipped](a-drive-was-half-skipped-after-many-power-cuts.md)
 - [One failed write while a snapshot was installed hung the node](a-failed-install-hung-the-node.md)
 - [After a kill and then a pulled stick, a file had to be put back by hand](a-file-must-be-put-back-by-hand-after-a-kill-and-a-pull.md)
 - [A forged outcome made every confirmation panic](a-forged-outcome-made-every-confirmation-panic.md)
