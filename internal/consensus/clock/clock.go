@@ -138,11 +138,13 @@ func (s Stamp) Lags(other Stamp) bool { return other.Date-s.Date > quiet }
 
 // Confirm takes a person's word for the date, if a majority of the clocks bear it
 // out. The date then goes to theirs, even backwards, and no earlier jump can be undone.
+// It moves no further than they ask, since a step back expires orders.
 func (s Stamp) Confirm(date int64, readings Readings) (confirmed Stamp, ok bool) {
 	agreed, ok := readings.nearest(date)
 	if !ok || !Agree(agreed, date) {
 		return s, false
 	}
+	agreed, _ = readings.nearest(s.Date)
 	return Stamp{Date: agreed, Elapsed: s.Elapsed, SetBacks: s.setBacksAt(agreed), Set: true}, true
 }
 

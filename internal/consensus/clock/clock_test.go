@@ -173,8 +173,18 @@ func TestAConfirmedJumpCannotBeUndone(t *testing.T) {
 	r.wantWrongBy(0)
 }
 
+// An operator types the time to the minute, and with nodes down no one clock is the middle one.
+func TestConfirmingADateThatTheClocksBearOutDoesNotSetItBack(t *testing.T) {
+	r := found(t)
+	before := r.stamp
+	confirmed, ok := before.Confirm(r.now-minute, r.readings(-minute/2, 0, minute/2))
+	if !ok || confirmed.Date != before.Date || confirmed.SetBacks != 0 {
+		t.Errorf("%+v became %+v, %t", before, confirmed, ok)
+	}
+}
+
 func TestAStampIsReadAsItWasWritten(t *testing.T) {
-	stamp := clock.Stamp{Date: -1, Elapsed: today, Jumped: ahead, Doubt: day, Set: true}
+	stamp := clock.Stamp{Date: -1, Elapsed: today, Jumped: ahead, Doubt: day, SetBacks: 300, Set: true}
 	r := wire.NewReader(stamp.Append(nil))
 	if read := clock.ReadStamp(r); read != stamp || r.Close() != nil {
 		t.Errorf("read %+v, %v", read, r.Err())
