@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"context"
 	"fmt"
 	"strings"
 	"testing"
@@ -8,6 +9,8 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/node/nodetest"
+	"kestrelsound.coop/islandline/internal/schedule"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -68,5 +71,24 @@ func TestOnlyAGoodPassOfThePayersEarnsTheBalanceAndABadOneStopsNoOrder(t *testin
 				t.Errorf("%s was told %+v of its own copy", name, got)
 			}
 		}
+	}
+}
+
+// Anyone can sign passes with any number of keys.
+func TestTheManyPassesOfABatchWaitForTurnsAtACore(t *testing.T) {
+	r := start(t)
+	var batch []byte
+	for range client.MaxBatch - 1 {
+		batch = fmt.Appendf(batch, "Bearer %s\n", r.passOf(charter.NewSecret(), time.Hour))
+	}
+	batch = fmt.Appendf(batch, "Bearer %s\n", r.passOf(r.Member(alice), time.Hour))
+	batch = r.payment(alice, 1).Append(batch)
+	before := r.Nodes[1].Cores.Totals(schedule.Batch)
+	nodetest.Eventually(t, "the batch to be decided", func(context.Context) bool {
+		verdicts, err := client.ParseVerdicts(r.request("POST /v1/batches", "", batch).body, 1)
+		return err == nil && verdicts[0].Receipt.Balance == opening-1
+	})
+	if turns := r.Nodes[1].Cores.Totals(schedule.Batch).Done - before.Done; turns < 16 {
+		t.Errorf("%d passes took %d turns", client.MaxBatch, turns)
 	}
 }

@@ -112,8 +112,15 @@ func (s *Server) submitBatch(ctx context.Context, w http.ResponseWriter, r *http
 	callerOf(ctx).class = schedule.Batch
 	err = s.work(ctx, func() (err error) {
 		orders, unreadable, err = s.parseBatch(from.takePasses(body))
+		from.openSome()
 		return err
 	})
+	for err == nil && len(from.unopened) > 0 {
+		err = s.work(ctx, func() error {
+			from.openSome()
+			return nil
+		})
+	}
 	if err != nil {
 		return err
 	}

@@ -12,8 +12,8 @@ import (
 // A sender is whoever posts orders, with the passes that it shows. No order needs one,
 // so a bad one is ignored. Only the balance on a receipt depends on them.
 //
-// A pass is opened only for an order that has a receipt. That takes no turn at a core:
-// the order has had one for as much work, and a decided order must not be shed.
+// A lone order's pass is opened only if it has a receipt. That takes no turn at a core: the order
+// has had one for as much work, and a decided order must not be shed. A batch's are opened beforehand, in turns.
 type sender struct {
 	server   *Server
 	unopened map[charter.Key]string
@@ -60,6 +60,21 @@ func (from *sender) show(text string) {
 		from.proven = map[charter.Key]bool{}
 	}
 	from.unopened[key] = text
+}
+
+// passesPerTurn take about two milliseconds, for which a payment may have to wait.
+const passesPerTurn = 32
+
+// openSome opens as many of the passes as one turn at a core allows.
+func (from *sender) openSome() {
+	opened := 0
+	for key := range from.unopened {
+		if opened == passesPerTurn {
+			return
+		}
+		from.holds(key)
+		opened++
+	}
 }
 
 // holds reports whether the sender has shown a good pass of a key.
