@@ -16,4 +16,4 @@ a batch may begin with those of its payers.
 
 ## What it cost
 A second signature to check, if the node has not seen that pass before. A program that shows no pass reads a balance of 0, with `balance_withheld`, and so do `resend` and `submit`.
-The drills' gateways and tills have no pass, so their receipts are held to the history by time and amount, and a refusal by whether the balance could have been too small.
+The drills' gateways and tills have no pass, so the checker takes the balance from a later answer, and has the payer read each refusal for want of funds. It also demands that a pass earns the balance, and that nothing else does.

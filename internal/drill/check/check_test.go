@@ -35,6 +35,13 @@ func (b *bank) page(a record.Account) *record.Page {
 	return &b.Pages[slices.IndexFunc(b.Pages, func(p record.Page) bool { return p.Account == a })]
 }
 
+// relay makes a call one that a gateway made.
+func relay(o *record.Order) {
+	o.Passless = true
+	o.Withheld = true
+	o.Balance = 0
+}
+
 var lies = []lie{
 	{name: "an acknowledged payment is rolled back", breaks: P1, before: func(b *bank) { b.dropLast(cat, bob) }},
 	{name: "a decided order is not found", breaks: P1, after: func(b *bank) {
@@ -118,7 +125,28 @@ var lies = []lie{
 	{name: "a payment within the balance is refused", breaks: Refusals, after: func(b *bank) { b.order("overdraft").Amount = 100 }},
 	{name: "a gateway's payment within the balance is refused", breaks: Refusals, after: func(b *bank) {
 		refused := b.order("overdraft")
-		refused.Amount, refused.Balance, refused.Withheld = 100, 0, true
+		refused.Amount = 100
+		relay(refused)
+	}},
+	{name: "a gateway's refusal is looked up, and names a balance that never was", breaks: Refusals, after: func(b *bank) {
+		found := b.order("overdraft").Reply
+		found.Balance = 99
+		b.answer("", record.Content{Kind: record.Lookup, Payer: cat, ID: b.order("overdraft").ID}, found)
+		relay(b.order("overdraft"))
+	}},
+	{name: "a gateway's payment is given two balances afterwards", breaks: P2, after: func(b *bank) {
+		relay(b.order("first"))
+		b.order("lookup").Balance++
+	}},
+	{name: "a gateway's payment is given a balance that its line does not have", breaks: History, inLines: true, after: func(b *bank) {
+		relay(b.order("first"))
+		b.order("retry").Balance++
+		b.order("lookup").Balance++
+	}},
+	{name: "a gateway is told the balance", breaks: Access, after: func(b *bank) { b.order("second").Passless = true }},
+	{name: "the payer is not told the balance", breaks: Access, after: func(b *bank) {
+		relay(b.order("second"))
+		b.order("second").Passless = false
 	}},
 	{name: "a refusal names a balance that never was", breaks: Refusals, after: func(b *bank) { b.order("overdraft").Balance = 99 }},
 	{name: "an order expires early", breaks: Refusals, after: func(b *bank) { b.order("expired").NotAfter = b.order("expired").Time }},

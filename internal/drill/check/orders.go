@@ -36,10 +36,11 @@ func (m *model) decide(calls []*record.Order) *step {
 	}
 	var decision *step
 	if first != nil {
-		decision = newStep(first, earliestSending(calls, first), first.Done)
+		decision = newStep(withBalance(first, calls), earliestSending(calls, first), first.Done)
 	}
 	for _, call := range calls {
 		m.checkForm(call)
+		m.checkWithholding(call)
 		switch {
 		case call.Flaw != record.Sound:
 			m.checkFlawed(call)
@@ -52,10 +53,42 @@ func (m *model) decide(calls []*record.Order) *step {
 		case call.Content != first.Content:
 			m.checkConflict(call, decision)
 		case call != first:
-			m.checkRetry(call, first)
+			m.checkRetry(call, decision.order)
 		}
 	}
 	return decision
+}
+
+// withBalance returns the first answer to an order. If that had no balance, it is given the one that
+// a later answer had, which is then held to the history and to all the other answers.
+func withBalance(first *record.Order, calls []*record.Order) *record.Order {
+	if !first.Withheld {
+		return first
+	}
+	for _, call := range calls {
+		if !call.Withheld && sameReceipt(call.Reply, first.Reply) {
+			whole := *first
+			whole.Balance = call.Balance
+			whole.Withheld = false
+			return &whole
+		}
+	}
+	return first
+}
+
+// checkWithholding demands that a receipt gives the balance to the payer's pass and to nobody
+// else. A jump of the clocks can put a pass out of date, which stops a read but not an order.
+func (m *model) checkWithholding(call *record.Order) {
+	if !call.Answer.Decided() || call.Withheld == call.Passless {
+		return
+	}
+	jumped := func(fault record.Fault) bool { return fault.ClockError != 0 }
+	switch {
+	case call.Passless:
+		m.fail(Access, "a sender with no pass was told the balance: %v", call)
+	case call.Kind == record.Lookup || !slices.ContainsFunc(m.Faults, jumped):
+		m.fail(Access, "the payer was not told the balance: %v", call)
+	}
 }
 
 // checkForm demands that a reply holds nothing that its kind of answer cannot have.

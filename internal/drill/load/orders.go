@@ -23,6 +23,7 @@ func (c *Crowd) Submit(ctx context.Context, o record.Order) record.Order {
 
 func (c *Crowd) send(ctx context.Context, o record.Order, signature charter.Signature) record.Order {
 	o.Call = begin(o.Due, o.Via)
+	o.Passless = false
 	if o.Kind == record.Lookup {
 		o.Reply = c.replyOf(through(c.Client(o.Payer), o.Via).Order(ctx, o.Payer.Account, o.ID))
 	} else {
@@ -91,6 +92,7 @@ func (c *Crowd) sendBatch(ctx context.Context, orders []*record.Order, signed []
 	call.Done = record.Now()
 	for i, o := range orders {
 		o.Call, o.Reply = call, c.replyOf(results[i].Receipt, results[i].Err)
+		o.Passless = true
 		c.recorder.AddOrder(*o)
 	}
 }

@@ -27,7 +27,30 @@ func (c *Crowd) RepeatRefusals(ctx context.Context, random *rand.Rand) int {
 		c.repeat(ctx, batches[i], inTurn(i))
 		c.repeat(ctx, batches[i], inTurn(i+1))
 	})
+	c.lookUpRefusals(ctx)
 	return len(refused)
+}
+
+// lookUpRefusals has payers read the receipts of the refusals for want of funds that no answer has
+// given a balance for, so that the checker can hold that balance to the history.
+func (c *Crowd) lookUpRefusals(ctx context.Context) {
+	orders := c.recorder.Record().Orders
+	told := map[record.Content]bool{}
+	for i := range orders {
+		if o := &orders[i]; o.Code == record.InsufficientFunds {
+			lookup := record.Content{Kind: record.Lookup, Payer: o.Payer, ID: o.ID}
+			told[lookup] = told[lookup] || !o.Withheld
+		}
+	}
+	var lookups []record.Content
+	for lookup, hasBalance := range told {
+		if !hasBalance && len(lookups) < maxRefusals {
+			lookups = append(lookups, lookup)
+		}
+	}
+	inParallel(readersEach*len(c.regions), len(lookups), func(i int) {
+		c.Submit(ctx, record.Order{Content: lookups[i]})
+	})
 }
 
 // refused returns each order that was ever refused, or as many as may be repeated.

@@ -65,6 +65,7 @@ func (t *till) serve(ctx context.Context) {
 			t.drop(m)
 			continue
 		}
+		o.Passless = true
 		o.Reply = t.crowd.replyOf(t.pay(m))
 		o.Done = record.Now()
 		definite := o.Answer != record.Busy && o.Answer != record.Unknown
