@@ -8,14 +8,13 @@ import (
 	"time"
 
 	"kestrelsound.coop/islandline/charter"
-	"kestrelsound.coop/islandline/order"
 )
 
 // TimeHeader is on every answer of the API. It gives the region's present time,
 // in milliseconds since 1970.
 const TimeHeader = "Region-Time"
 
-// EraHeader is on every answer too, and gives the [order.Era] of that time.
+// EraHeader is on every answer too, and gives the era of that time.
 const EraHeader = "Region-Era"
 
 // NodeHeader is on every answer too. Its three words are the node's id, the Version of
@@ -27,18 +26,17 @@ const NodeHeader = "Region-Node"
 // NotAfter or a payment's DeliverBy. It asks a node that is ready. Never take a
 // deadline from this machine's clock: either that or the region's time may be wrong.
 func (c *Client) Deadline(ctx context.Context, after time.Duration) (charter.Time, error) {
-	ready, err := fetchJSON[Readiness](ctx, c, get("/readyz"))
+	ready, err := c.Time(ctx)
 	if err != nil {
 		return 0, err
 	}
 	return ready.Time + charter.Time(after.Milliseconds()), nil
 }
 
-// Era returns the era for an order to name with its NotAfter, so that it stays expired though
-// the region's time be put back. Ask for it after the Deadline.
-func (c *Client) Era(ctx context.Context) (order.Era, error) {
-	ready, err := fetchJSON[Readiness](ctx, c, get("/readyz"))
-	return ready.Era, err
+// Time returns the region's time with its era. An order that names the era beside a NotAfter
+// that was reckoned from that time stays expired, though the region's time be put back.
+func (c *Client) Time(ctx context.Context) (Readiness, error) {
+	return fetchJSON[Readiness](ctx, c, get("/readyz"))
 }
 
 // A regionClock follows the time that the region last told, by this machine's

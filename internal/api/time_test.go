@@ -108,8 +108,9 @@ func TestAnOrderThatExpiredUnsentStaysSoWhenTheRegionsTimeComesBack(t *testing.T
 	r := start(t)
 	anHoursOrder := func() *order.Signed {
 		payment := r.Sign(alice, order.Pay{To: r.at(bob), Amount: 1}, r.Member(alice)).Order
-		payment.NotAfter = must(r.client.Deadline(r.ctx, time.Hour))(t)
-		payment.Era = must(r.client.Era(r.ctx))(t)
+		now := must(r.client.Time(r.ctx))(t)
+		payment.NotAfter = now.Time + charter.Time(time.Hour.Milliseconds())
+		payment.Era = now.Era
 		return must(payment.Sign(r.Member(alice)))(t)
 	}
 	paid := anHoursOrder()

@@ -1,11 +1,13 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
 
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -33,46 +35,61 @@ func (d deadline) resolve(s *session, by *actor, flags orderFlags) (charter.Time
 	if d.period == 0 {
 		return d.last(), nil
 	}
-	if flags.ID != nil {
-		return 0, usagef("a deadline of %v from now makes another order each time, so it cannot go with --id. Nothing was sent.", d.period).
-			hinting(`give a date or a time instead; "islandline resend" repeats an order that got no answer`)
+	if err := d.checkWith(flags); err != nil {
+		return 0, err
 	}
 	return by.Deadline(s.patience(), d.period)
+}
+
+func (d deadline) checkWith(flags orderFlags) error {
+	if d.period != 0 && flags.ID != nil {
+		return usagef("a deadline of %v from now makes another order each time, so it cannot go with --id. Nothing was sent.", d.period).
+			hinting(`give a date or a time instead; "islandline resend" repeats an order that got no answer`)
+	}
+	return nil
+}
+
+// withDeadline signs an order again with the flags' deadline, if they give one. That waits for
+// the region, since an order that guessed the era wrongly would be refused for good.
+func (s *session) withDeadline(by *actor, flags orderFlags, unsent *order.Signed, inDoubt bool) (*order.Signed, error) {
+	if flags.NotAfter.period == 0 && flags.NotAfter.last() == 0 {
+		return unsent, nil
+	}
+	now, err := by.Time(s.patience())
+	if err != nil {
+		return nil, s.explainUnsent(err, unsent, inDoubt, flags.ID != nil)
+	}
+	dated := unsent.Order
+	dated.Era = now.Era
+	dated.NotAfter = cmp.Or(flags.NotAfter.last(), now.Time+charter.Time(flags.NotAfter.period.Milliseconds()))
+	signed, err := dated.Sign(by.key.Secret)
+	if err != nil {
+		return nil, usagef("%v", err)
+	}
+	return signed, nil
 }
 
 // draftPatience is how long a draft waits for each answer from its region.
 const draftPatience = 2 * time.Second
 
 // draftingTime returns the time by which to date this command's drafts. That is the
-// region's if it answers promptly. A draft may also be made far from any network.
-func (s *session) draftingTime(region charter.RegionID) charter.Time {
-	if s.draftedAt != 0 {
+// region's if it answers promptly. A draft may also be made far from any network, and then has no era.
+func (s *session) draftingTime(region charter.RegionID) client.Readiness {
+	if s.draftedAt.Time != 0 {
 		return s.draftedAt
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, draftPatience)
 	defer cancel()
 	connected, err := s.connect(region)
 	if err == nil {
-		s.draftedAt, err = connected.Deadline(ctx, 0)
+		s.draftedAt, err = connected.Time(ctx)
 	}
 	if err != nil {
-		s.draftedAt = charter.TimeOf(time.Now())
+		s.draftedAt = client.Readiness{Time: charter.TimeOf(time.Now())}
 		fmt.Fprintf(s.stderr, "islandline: %s did not tell its time, so the draft goes by this machine's clock, which says %s.\n",
-			s.regionName(region), when(s.draftedAt))
+			s.regionName(region), when(s.draftedAt.Time))
 	}
 	return s.draftedAt
-}
-
-// eraOf returns the era for an order with a deadline to name. If the region is slow to say, it is
-// the first. That is nearly always right, and otherwise the order is refused as expired.
-func (s *session) eraOf(by *actor) order.Era {
-	ctx, cancel := context.WithTimeout(s.ctx, draftPatience)
-	defer cancel()
-	era, err := by.Era(ctx)
-	if err != nil {
-		return order.EraAfter(0)
-	}
-	return era
 }
 
 // withoutDeadlines returns what an order would be with none.

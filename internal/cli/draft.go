@@ -32,7 +32,9 @@ func (f draftFlags) write(s *session, region charter.RegionID, body order.Body) 
 func (s *session) draftOrder(region charter.RegionID, body order.Body) (*order.Signed, error) {
 	draft := order.Order{Network: s.charter.Network, Region: region, Account: charter.Treasury, ID: order.NewDraftID(body.Kind()), Body: body}
 	draft.Generation = s.charter.Region(region).Generation
-	draft.NotAfter = s.draftingTime(region) + charter.Time(draftLife.Milliseconds())
+	now := s.draftingTime(region)
+	draft.NotAfter = now.Time + charter.Time(draftLife.Milliseconds())
+	draft.Era = now.Era
 	unsigned, err := draft.With()
 	if err != nil {
 		return nil, usagef("%v", err)

@@ -29,22 +29,19 @@ func (f orderFlags) order(s *session, by *actor, body order.Body) order.Order {
 
 // send signs an order, saves it, and sends it until it has an answer.
 func (s *session) send(by *actor, flags orderFlags, body order.Body) (client.Receipt, error) {
-	notAfter, err := flags.NotAfter.resolve(s, by, flags)
-	if err != nil {
+	if err := flags.NotAfter.checkWith(flags); err != nil {
 		return client.Receipt{}, err
 	}
-	unsigned := flags.order(s, by, body)
-	unsigned.NotAfter = notAfter
-	if notAfter != 0 {
-		unsigned.Era = s.eraOf(by)
-	}
-	signed, err := unsigned.Sign(by.key.Secret)
+	signed, err := flags.order(s, by, body).Sign(by.key.Secret)
 	if err != nil {
 		return client.Receipt{}, usagef("%v", err)
 	}
 	twin := s.readOutbox().checkNoTwin(signed)
 	if twin != nil && flags.ID == nil {
 		return client.Receipt{}, twin
+	}
+	if signed, err = s.withDeadline(by, flags, signed, twin != nil); err != nil {
+		return client.Receipt{}, err
 	}
 	if by.presumed && twin == nil {
 		if err := s.confirmTreasury(by, signed, flags.ID != nil); err != nil {
@@ -58,13 +55,8 @@ func (s *session) send(by *actor, flags orderFlags, body order.Body) (client.Rec
 // another device can give it one without this machine's knowledge.
 func (s *session) confirmTreasury(by *actor, unsent *order.Signed, notFresh bool) error {
 	addresses, err := by.FindAccounts(s.patience())
-	if problem, ok := errors.AsType[*client.Problem](err); ok {
-		if problem.Answer == client.Unknown {
-			problem.Answer = client.Busy // Only a question went unanswered.
-		}
-		return s.explain(problem, unsent, false, notFresh)
-	} else if err != nil {
-		return err
+	if err != nil {
+		return s.explainUnsent(err, unsent, false, notFresh)
 	}
 	for _, address := range addresses {
 		if address != s.addressOf(by) {
@@ -73,6 +65,19 @@ func (s *session) confirmTreasury(by *actor, unsent *order.Signed, notFresh bool
 	}
 	by.presumed = false
 	return nil
+}
+
+// explainUnsent reports the failure of a question that had to come before an order.
+// The order is in doubt all the same if an earlier run had no answer.
+func (s *session) explainUnsent(err error, unsent *order.Signed, inDoubt, notFresh bool) error {
+	problem, ok := errors.AsType[*client.Problem](err)
+	if !ok {
+		return err
+	}
+	if problem.Answer == client.Unknown {
+		problem.Answer = client.Busy // Only a question went unanswered.
+	}
+	return s.explain(problem, unsent, inDoubt, notFresh)
 }
 
 // deliver sends a signed order, which stays in the outbox for as long as its

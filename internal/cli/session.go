@@ -33,7 +33,7 @@ type session struct {
 	charter *charter.Charter
 	cleanUp []func()
 	// draftedAt is set by draftingTime.
-	draftedAt charter.Time
+	draftedAt client.Readiness
 	// unreported are the orders that were applied, and that report has yet to tell of.
 	unreported []savedOrder
 }

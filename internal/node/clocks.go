@@ -14,7 +14,8 @@ import (
 // Now returns the region's time, which is what deadlines and passes are judged by.
 func (n *Node) Now() charter.Time { return charter.Time(n.runner.Now()) }
 
-// Era returns the era of the region's time. Ask for it after the time that it goes with.
+// Era returns the era of the region's time. Ask for it before the time that it goes with:
+// a deadline that was reckoned in a false future must not be given the era that follows.
 func (n *Node) Era() order.Era { return order.EraAfter(n.runner.SetBacks()) }
 
 // Elapsed returns how long the region had been seen to run, at the last entry applied here.

@@ -10,7 +10,7 @@ As for [any order](an-expired-order-is-good-again-when-time-goes-back.md), befor
 
 ## What caused it
 
-An order need not name an era. A draft names none, since it may be made far from any network, and another program may leave it out.
+An order need not name an era. A draft that is made far from any network names none, and another program may leave it out.
 
 ## What was tried
 
@@ -18,7 +18,10 @@ Such an order was taken to be of the first era. Then none with a deadline can ev
 `api.TestARegionPaysThroughAJumpOfAllItsClocksAndThenItsDatesComeBack` fails. The ledger cannot tell the two apart: an order signed in the false future has the same bytes
 as one that is signed afterwards with the same deadline.
 
+A draft now names the era if its region answers. Left to try: the region remembers the latest date that it has taken back, and turns away an order with no era whose deadline is
+before that, without using its id. Its signer then names the era. Every program that sets deadlines would have to be ready for that.
+
 ## Known issue
 
-If a region's time was wrongly ahead and is put back, a signed draft that expired unsent can be carried out after all. So can an order from another program that leaves out the era. Submit a doubtful one
+If a region's time was wrongly ahead and is put back, a signed draft that was made out of its reach, and expired unsent, can be carried out after all. So can an order from another program that leaves out the era. Submit a doubtful one
 while it is still late, since that refusal stands for ever.
