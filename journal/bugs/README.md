@@ -7,10 +7,10 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Kind | Fixed | Open | Of those, with no possible fix |
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 36 | 4 | 3 |
-| Wrong answers | 69 | 3 | 0 |
+| Wrong answers | 71 | 3 | 0 |
 | Crashes, hangs, and what stays stuck | 60 | 3 | 0 |
 | Security | 46 | 7 | 1 |
-| Under load | 5 | 0 | 0 |
+| Under load | 6 | 0 | 0 |
 | Checks that excused too much | 8 | 0 | 0 |
 
 ## Money or keys lost, doubled or taken
@@ -75,6 +75,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A debt to the treasury after a restore was never collected](a-debt-to-the-treasury-is-never-collected.md)
 - [A forged payment that its payee had given back was taken from her again](a-forged-payment-that-was-given-back-was-taken-again.md)
 - [Under a full cap, honest payments were refused after two days](a-full-cap-refused-honest-trade.md)
+- [The command line guessed the era, and an honest order was refused for good](a-guessed-era-had-an-honest-order-refused.md)
 - [A recall that came late took a later load](a-late-recall-took-a-later-load.md)
 - [A long reconciliation made sound books fail the deep audit](a-long-reconciliation-failed-the-deep-audit.md)
 - [A recall that more than 64 loads had overtaken sent nothing](a-recall-behind-many-loads-sends-nothing.md)
@@ -96,6 +97,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A balance did not say that its region had been restored](balance-hid-a-fence.md)
 - [A closed account was reported as opened](closed-account-reported-as-opened.md)
 - [The command line picked the wrong account](command-line-guessed-the-account.md)
+- [Confirming the right time set it back, and expired orders](confirming-the-time-set-it-back.md)
 - [Consecutive statements lost an hour, or shared lines](consecutive-statements-lost-or-shared-lines.md)
 - [The corrections after a cure paid a shop's money to the thief](corrections-paid-the-thief.md)
 - [Waiting for an export succeeded though the money came back](export-wait-exited-0-on-a-refund.md)
@@ -277,6 +279,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Fixed**
 
+- [The passes of a batch were checked with no turn at a core](a-batchs-passes-took-no-turn.md)
 - [A leader whose network alone was slow was never replaced](a-distant-leader-was-never-replaced.md)
 - [A node that had just started let strangers overtake a payer](a-fresh-node-was-unfair-to-a-payer.md)
 - [One hung node added ten seconds to every scan](a-hung-node-held-up-every-scan.md)

@@ -41,7 +41,7 @@ type Order struct {
 	Retry bool
 	// Passless marks a call that showed no pass of the payer's, as a till's or a gateway's does not.
 	Passless bool
-	Pace  Pace
+	Pace     Pace
 	// For a phone's payment, Due is the scan and Sent the tap. Thought is the time between
 	// that the member took, which is no latency, and Lag is what the drill's lateness added.
 	Thought, Lag time.Duration
