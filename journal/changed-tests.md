@@ -439,3 +439,8 @@ Twenty tests from before the round no longer exist under their names. Those not 
 | `TestSheetsAndTheTapeSinceTheirRoundGiveEveryChain` | `store.TestARestartFindsEveryChainWithNoClosedVolumeOnTheDisk` |
 | `TestWatcherWakesWhenItsAccountIsPostedTo` | `store.TestAWatchIsGivenJustWhatTheHistoryGainsAfterItsView` |
 | `TestTheBulkWindowFollowsWhatEntriesCost` | `consensus.TestBulkLeavesTheMostPressedFollowerItsHeadroomWhateverAnEntryCosts` |
+
+### The second session
+
+- **`theft.txtar`** failed in a full run: it asked for corrections before cargo under the new keys had come, and `corrections` rightly said "not final", which it had just learnt to say.
+  The script now waits for that cargo, as the runbook does. Every later line is the same.
