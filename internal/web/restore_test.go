@@ -107,6 +107,8 @@ func TestThePagesBelieveNothingThatARestoreForgot(t *testing.T) {
 		"a forgotten sale is not called paid":    aForgottenSaleIsNotCalledPaid,
 		"a forgotten refusal pays nothing twice": aForgottenRefusalPaysNothingTwice,
 		"a forgotten purse is found anew":        aForgottenPurseIsFoundAnew,
+		"a removed device is removed again":      aRemovedDeviceIsRemovedAgain,
+		"a new key repeats no removal":           aNewKeyRepeatsNoRemoval,
 		"a random day":                           aRandomDay,
 	}
 	w := must(newWorld())(t)
@@ -284,4 +286,63 @@ func aForgottenPurseIsFoundAnew(t *testing.T, w *world, backup, restore func()) 
 	cora.open(strings.Replace(bram.till().charge("15", "Oars"), bram.origin, cora.origin, 1) + "&from=skerry")
 	cora.press("Pay 15.00")
 	cora.see("Paid 15.00", "Your purse on Skerry")
+}
+
+// ownKey returns the key that a device's wallet signs with.
+func (m member) ownKey() (key charter.Key) {
+	m.Helper()
+	id := m.await(`const { Network } = await import("/lib/network.js");
+		return (await (await Network.load()).shelf.get("holder/wallet")).key.id`)
+	check(m.T, key.UnmarshalText([]byte(id)))
+	return key
+}
+
+func (m member) remove(key charter.Key) {
+	m.Helper()
+	m.open(m.origin + "/wallet#remove-device?key=" + key.String())
+	m.press("Remove it")
+	m.see("Device removed")
+}
+
+func aRemovedDeviceIsRemovedAgain(t *testing.T, w *world, backup, restore func()) {
+	ada := w.enrol(t, w.skerry, "Ada")
+	stolen := ada.anotherDevice()
+	backup()
+	ada.remove(stolen.ownKey())
+	ada.open("about:blank")
+	stolen.open("about:blank")
+	restore()
+
+	stolen.open(ada.origin + "/wallet")
+	stolen.see("History")
+	stolen.lacks("This device has been removed")
+	ada.open(ada.origin + "/wallet")
+	ada.see("Removing a device that a restore brought back has been accepted")
+	stolen.see("This device has been removed")
+}
+
+// A thief removes the owner's phone from her tablet. She gets the tablet back, and gives it a new key.
+func aNewKeyRepeatsNoRemoval(t *testing.T, w *world, backup, restore func()) {
+	ada := w.enrol(t, w.skerry, "Ada")
+	tablet, spare := ada.anotherDevice(), ada.anotherDevice()
+	phoneKey, tabletKey, spareKey := ada.ownKey(), tablet.ownKey(), spare.ownKey()
+	spare.open("about:blank")
+	ada.open("about:blank")
+	backup()
+	tablet.remove(phoneKey)
+	tablet.open("about:blank")
+	restore()
+
+	ada.remove(tabletKey)
+	tablet.open(ada.origin + "/wallet")
+	tablet.press("Set this device up again")
+	tablet.see("I have an invitation")
+	tablet.open(ada.origin + "/wallet#join")
+	tablet.fill("Your account's address", ada.address)
+	ada.addDevice(tablet.scan(), "pay")
+	tablet.press("Yes")
+	tablet.see("History")
+	tablet.remove(spareKey) // By now it has had its chance to remove the phone.
+	ada.open(ada.origin + "/wallet#devices")
+	ada.see("This device · Can pay")
 }

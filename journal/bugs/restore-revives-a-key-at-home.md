@@ -17,8 +17,8 @@ The revocation was only on the disks that were lost. The same holds for a freeze
 Whatever another region was told is now [brought home](restore-revived-a-key-that-a-purse-knew-was-revoked.md), if its confirmation comes before
 the fence is lifted. A disk that survives can be salvaged. Members and registrars can make any revocation, freeze or recovery again behind the fence.
 
-The wallet that gave a revocation keeps it for 90 days, and does not give it again by itself. That was not built. It would help only a member whose wallet
-is opened while the fence is up, and so would narrow this bug without ending it.
+The wallet that gave a revocation [gives it again by itself](wallet-let-a-removed-device-return-after-a-restore.md). That helps only if the wallet
+is opened before the thief spends.
 
 ## Why no fix is possible
 
@@ -34,4 +34,4 @@ force it would stop a whole island's local payments until its registrars had met
 ## Known issue
 
 After a whole region is restored from a backup, keys that were revoked since that backup work again, unless the member has a purse in a region
-whose confirmation has been booked. Members and registrars must make those revocations, freezes and recoveries again before the fence is lifted.
+whose confirmation has been booked, or until the wallet that revoked them is opened. Members and registrars must make those revocations, freezes and recoveries again before the fence is lifted.

@@ -54,7 +54,7 @@ export class Outbox extends EventTarget {
     outbox.#prefix = `order/${address}/`;
     for (const entry of await network.shelf.under(outbox.#prefix)) {
       if (entry.state === "unknown") await outbox.#change(entry.id, resumed);
-      else if (entry.made > Date.now() - keepDecided) outbox.#note(entry);
+      else if (entry.about.removes || entry.made > Date.now() - keepDecided) outbox.#note(entry);
       else await network.shelf.put(outbox.#prefix + entry.id, undefined);
     }
     return outbox;
@@ -77,6 +77,7 @@ export class Outbox extends EventTarget {
    * Saves an order, unless the signal aborts first, and returns the id to follow. If an order with that id or for that
    * `sale` stands already, it is that one's. The rest of `about` is for the screens, except that an order which is `lasting`
    * never expires and is sent from any screen, and that one with a region's `pin` is signed for that generation alone.
+   * One that `removes` a key is kept for good.
    */
   async give(account, id, body, about, signal) {
     const notAfter = about.lasting ? 0 : (await account.region.time()) + orderLife;

@@ -85,6 +85,7 @@ export function removeDevice(wallet, { key }, signal) {
     title: "Removing a device",
     done: "Device removed",
     lasting: true,
+    removes: key,
     facts: [["Check code", fingerprint(key)]],
   };
   return [

@@ -8,6 +8,7 @@ import { alreadyEnrolled, enrol, join, recover, visitor, welcome } from "/wallet
 import { home, purse } from "/wallet/home.js";
 import { confirm, pay, receive } from "/wallet/pay.js";
 import { loadPurse, sendHome } from "/wallet/purses.js";
+import { keepRemoved } from "/wallet/removals.js";
 import { Wallet } from "/wallet/wallet.js";
 
 start(async (network) => {
@@ -18,7 +19,9 @@ start(async (network) => {
       { "": welcome, enrol, join, recover, pay: visitor, "add-device": visitor },
     );
   }
-  return route(await Wallet.open(network, held), {
+  const wallet = await Wallet.open(network, held);
+  keepRemoved(wallet);
+  return route(wallet, {
     "": home,
     purse,
     "new-payment": pay,

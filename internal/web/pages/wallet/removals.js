@@ -1,0 +1,44 @@
+// A restore brings back every key that was removed since the backup. A removed key never returns in any other way, and
+// removing one takes no money, so the device that was told to remove it does so again without asking.
+
+import { sha256 } from "/lib/bytes.js";
+import { revokeKey, signerOf } from "/lib/orders.js";
+import { poll } from "/lib/wait.js";
+
+const lookEvery = 2000;
+
+/** For as long as the page is open. It asks the region nothing unless that has been restored or restarted. */
+export function keepRemoved(wallet) {
+  const { home } = wallet;
+  const { signal } = new AbortController();
+  let checked; // the generation in which this page has done what was due
+  poll(signal, lookEvery, async () => {
+    // The fence lets a removal through once the generation has risen, which only an answer can tell this device.
+    if (home.summary?.fenced && removals(wallet).length) await home.refresh();
+    const { generation } = home.region;
+    if (generation === checked) return;
+    await removeAgain(wallet, generation, signal);
+    if (!removals(wallet).some(({ state }) => state === "unknown")) checked = generation;
+  });
+}
+
+// What an earlier key of this device ordered may have been a thief's doing, and gets no signature from the present one.
+function removals({ outbox, key }) {
+  const isOwn = ({ about, bytes }) => about.removes && signerOf(bytes) === key.id;
+  return outbox.entries.filter((entry) => isOwn(entry) && !["refused", "declined"].includes(entry.state));
+}
+
+async function removeAgain(wallet, generation = 0, signal) {
+  const { home, outbox } = wallet;
+  const isCurrent = (entry) => entry.state === "unknown" || (entry.generation ?? 0) >= generation;
+  const due = new Map(removals(wallet).map(({ about }) => [about.removes, about]));
+  for (const { about } of removals(wallet).filter(isCurrent)) due.delete(about.removes);
+  if (!due.size) return;
+  await home.refresh();
+  for (const { key } of home.summary.keys.filter(({ key }) => due.has(key))) {
+    // Every tab derives the same id, so they give one order between them.
+    const id = (await sha256(`remove again ${wallet.key.id} ${key} ${generation}`)).slice(0, 32);
+    const about = { ...due.get(key), title: "Removing a device that a restore brought back" };
+    await outbox.give(home, id, revokeKey(key), about, signal);
+  }
+}
