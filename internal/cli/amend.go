@@ -53,6 +53,9 @@ func (c amendCommand) Run(s *session) (err error) {
 	if err != nil {
 		return err
 	}
+	if err := checkJoinerID(s.charter, amendment.Region); err != nil {
+		return err
+	}
 	if _, err := s.charter.Preview(amendment); err != nil {
 		return failf("that amendment would be refused: %v", err)
 	}
@@ -112,13 +115,26 @@ func withNewKeys(dir string, was charter.Region, network *charter.Charter) (char
 	return is, nil
 }
 
-// entryFor returns the region with that name, or a blank one with the next id.
-func (s *session) entryFor(name string) (entry charter.Region) {
-	for _, region := range s.charter.Regions {
-		if region.Name == name {
-			return region
-		}
-		entry.ID = max(entry.ID, region.ID+1)
+// entryFor returns the region with that name, or a blank one with the id that the name gives it.
+func (s *session) entryFor(name string) charter.Region {
+	if region := s.charter.RegionNamed(name); region != nil {
+		return *region
 	}
-	return entry
+	return charter.Region{ID: s.charter.JoinerID(name)}
+}
+
+// checkJoinerID fails if an amendment adds a region under another id than its name's, or under one that is taken.
+func checkJoinerID(held *charter.Charter, joiner *charter.Region) error {
+	if joiner == nil || held.RegionNamed(joiner.Name) != nil {
+		return nil
+	}
+	id := held.JoinerID(joiner.Name)
+	if joiner.ID != id {
+		return failf("it adds %s as region %d and not %d, so a fork of the charter might never be mended", joiner.Name, joiner.ID, id).
+			hinting(`draft it again with "islandline amend"`)
+	}
+	if holder := held.Region(id); holder != nil {
+		return failf("a region's id follows from its name, and %s would have that of %s", joiner.Name, holder.Name).hinting("give it another name")
+	}
+	return nil
 }

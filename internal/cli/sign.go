@@ -135,6 +135,9 @@ func (s *session) readDraftAmendment(document []byte) (draft, error) {
 	} else if err != nil {
 		return draft{}, err
 	}
+	if err := checkJoinerID(s.charter, amendment.Region); err != nil {
+		return draft{}, err
+	}
 	return draft{
 		meaning:  describeAmendment(s.charter, amendment),
 		entitled: s.charter.Trustees.Keys,

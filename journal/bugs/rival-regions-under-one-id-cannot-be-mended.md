@@ -14,9 +14,13 @@ A region keeps its id and its name for ever, since both are in addresses and str
 
 ## What was tried
 
-Nothing yet. An amendment could retire or renumber a region, but every peer's streams and totals under that id would have to be settled first.
+A quorum is a majority, and `sign` refuses a rival to what the trustee has signed on that machine. [An id now follows from the name](two-branches-gave-the-next-id-to-different-regions.md).
+What remains takes a trustee who signs both, and then either two names with one id, which is one pair in 65,280, or a quorum that does not use `sign`.
+
+Letting an amendment give the id to the other region was rejected. A payment names its payee by id and number, so money on its way to Voe would be credited to strangers on Holm.
+Voe's signed history names the id too, so it could not go on under another.
 
 ## Known issue
 
-If the trustees sign two rival amendments that add different regions under one id, the network stays divided for good. Add a region only from a
-charter that is known to be up to date.
+If the trustees sign two rival amendments that each add a region, there is one chance in 65,280 that both get one id, and the network then stays divided for good.
+Add a region only from a charter that is known to be up to date.
