@@ -6,9 +6,9 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 | Kind | Fixed | Open | Of those, with no possible fix |
 |---|---|---|---|
-| Money or keys lost, doubled or taken | 36 | 4 | 3 |
+| Money or keys lost, doubled or taken | 37 | 4 | 3 |
 | Wrong answers | 71 | 3 | 0 |
-| Crashes, hangs, and what stays stuck | 60 | 3 | 0 |
+| Crashes, hangs, and what stays stuck | 61 | 3 | 0 |
 | Security | 46 | 7 | 1 |
 | Under load | 6 | 0 | 0 |
 | Checks that excused too much | 8 | 0 | 0 |
@@ -59,6 +59,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Two old disks erased acknowledged payments](two-old-disks-erased-payments.md)
 - [Two old disks outvoted a sound log whose store had rotted](two-old-disks-outvoted-a-sound-log.md)
 - [The wallet destroyed the only key to a purse](wallet-destroyed-a-purses-only-key.md)
+- [A wallet that had removed a device let it return after a restore](wallet-let-a-removed-device-return-after-a-restore.md)
 - [What a thief did at a purse outlives the cure](what-a-thief-did-at-a-purse-outlives-the-cure.md)
 
 ## Wrong answers
@@ -210,6 +211,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Three intact nodes paid nothing after a blackout](three-nodes-paid-nothing-after-a-blackout.md)
 - [One bad bit in each of three logs ended a region](three-rotten-logs-ended-a-region.md)
 - [A rotten block in three stores stopped a region at a plain restart](three-rotten-stores-ended-a-region.md)
+- [Two branches of a charter gave the next id to different regions](two-branches-gave-the-next-id-to-different-regions.md)
 - [Two damaged disks stopped a region that had just been restored](two-damaged-disks-stopped-a-region-just-restored.md)
 - [`vouch` refused a node that was being replaced](vouch-refused-a-node-that-was-being-replaced.md)
 - [After a restore a wallet could never use its purse there again](wallet-lost-its-purse-after-a-restore.md)
