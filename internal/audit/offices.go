@@ -27,6 +27,7 @@ func (d *deep) administer(r *ruling, signers []charter.Key) {
 		r.by.passBriefings()
 		if d.mayBeDisowned(r.by, signers) {
 			r.by.drop(body.Key)
+			r.by.purse.disowned = append(r.by.purse.disowned, body.Key)
 		} else {
 			d.revoke(r.by, body.Key)
 		}

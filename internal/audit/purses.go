@@ -20,6 +20,8 @@ type purse struct {
 	recalls []recall // in the archive, after the last that has sent it home
 	// histories are home's lists of the account's keys, in the whole archive.
 	histories []ledger.KeyHistory
+	// disowned are the keys whose revocation here one of those may undo, and a later one make again.
+	disowned []charter.Key
 	// stranded is what a recall had sent home, and has just come back. It may be sent again.
 	stranded charter.Amount
 	// heldBack is all that has come back so while it was frozen here, for the thaw to send.
@@ -152,7 +154,8 @@ func (d *deep) checkNewsFromHome(p *ledger.Posting, load *word) {
 	default:
 		says = func(w *word) bool { return w.frozen == (p.Kind == ledger.Frozen) && w.frozen != a.purse.frozen }
 	}
-	if !sameLine(p, due) || !d.homeSaid(a, says, load) {
+	revokedAgain := p.Kind == ledger.KeyRevoked && a.holds(key) && slices.Contains(a.purse.disowned, key)
+	if !sameLine(p, due) || !revokedAgain && !d.homeSaid(a, says, load) {
 		d.unexplained(p)
 		return
 	}

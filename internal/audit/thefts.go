@@ -2,6 +2,7 @@ package audit
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"kestrelsound.coop/islandline/certificate"
@@ -28,12 +29,13 @@ func (t *thefts) add(page *certificate.Confirmation, from uint64) {
 // amend completes a region's differences, so that each purse loses nothing by what a thief spent, and gains nothing.
 func (t *thefts) amend(found []difference, home charter.RegionID) []difference {
 	spared := spareSpending(found)
+	began := t.began()
 	for _, theft := range t.list {
 		owed := theft.Spent - theft.Booked
 		if theft.KeysKnown {
 			owed -= spared[theft.Purse]
 		}
-		d := difference{remedy: order.RepayPurse, cause: forged, proved: !theft.Doubtful}
+		d := difference{remedy: order.RepayPurse, cause: forged, proved: !theft.Doubtful && theft.Funded <= began}
 		if owed < 0 {
 			d.remedy = order.ChargePurse
 			d.proved = true
@@ -47,6 +49,39 @@ func (t *thefts) amend(found []difference, home charter.RegionID) []difference {
 		}
 	}
 	return found
+}
+
+// began returns when he first spent of any of these purses. No more than they then held is repaid unasked.
+func (t *thefts) began() charter.Time {
+	first := charter.Time(math.MaxInt64)
+	for _, theft := range t.list {
+		if theft.Began != 0 {
+			first = min(first, theft.Began)
+		}
+	}
+	return first
+}
+
+// doubtRobbedPurses leaves to the trustees each forgotten payment by a purse whose home has since been cured of
+// stolen keys. The thief may have made it, of forged money, and the books that could have shown that are lost.
+func doubtRobbedPurses(known *charter.Charter, source, destination charter.RegionID, outward []difference) {
+	robbedBelow := map[charter.RegionID]uint64{} // by home, as indexes of these exports
+	for c := range known.History() {
+		before := c.At(max(c.Number, 1) - 1)
+		if before.Region(source) == nil || before.Region(destination) == nil {
+			continue
+		}
+		for _, was := range before.Regions {
+			if is := c.Region(was.ID); is.Generation != was.Generation && is.Epoch != was.Epoch {
+				robbedBelow[was.ID] = certificate.Floor(before.Region(source).Generation + before.Region(destination).Generation + 1)
+			}
+		}
+	}
+	for i, d := range outward {
+		if d.remedy == order.ChargePayer && d.Purpose != certificate.Homecoming && d.Index < robbedBelow[d.Home.Region] {
+			outward[i].proved = false
+		}
+	}
 }
 
 // spareSpending counts what a thief may have spent of each purse as forged money first. A payment can have

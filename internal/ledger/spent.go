@@ -14,7 +14,8 @@ import (
 // in all. Until home has given the account's [KeyHistory], any order may have been his.
 
 // confirmationLines bounds the lines of purses' histories read for one page, but for the last purse's.
-const confirmationLines = 1 << 16
+// It is a variable for a test's sake.
+var confirmationLines = 1 << 16
 
 // noteSpending fills in the entries that paid the purses of a peer that has been cured of stolen keys.
 func (v View) noteSpending(c *certificate.Confirmation, peer *Peer) {
@@ -37,6 +38,7 @@ func (v View) noteSpending(c *certificate.Confirmation, peer *Peer) {
 			}
 			purses[purse] = v.spendingOf(purse, peer)
 			lines += purses[purse].read
+			c.Provisional = c.Provisional || purses[purse].pending
 		}
 		entry.Purse = purse
 		entry.SpentSince = purses[purse].since[Crossing{purse, c.Peer, c.Outward, entry.Index}]
@@ -70,7 +72,7 @@ func (v View) listThefts(c *certificate.Confirmation, peer *Peer) {
 		return
 	}
 	heard := v.Received(certificate.Stream{Source: c.Peer, Destination: c.Region, Kind: certificate.Controls})
-	c.Provisional = !peer.vouching.allRestated(heard)
+	c.Provisional = c.Provisional || !peer.vouching.allRestated(heard)
 	lines := 0
 	from, to := key(uint64(c.Peer), c.Covers.First), key(uint64(c.Peer), c.Covers.End)
 	for id := range rows[count](v, visitorTable, from, to) {
@@ -86,7 +88,10 @@ func (v View) listThefts(c *certificate.Confirmation, peer *Peer) {
 		}
 		s := v.spendingOf(purse.ID, peer)
 		lines += s.read
-		c.Provisional = c.Provisional || s.pending
+		if s.pending {
+			c.Provisional = true
+			continue // A repayment could be spent as well as what comes back, and a charge would find the purse empty.
+		}
 		if theft := s.theft(&purse, v.amends(purse.ID)); theft.Spent > 0 || theft.Booked > 0 {
 			c.Thefts = append(c.Thefts, theft)
 		}
@@ -101,12 +106,13 @@ func (v View) mayHaveBeenRobbed(purse *Account, home *Peer) bool {
 		return true
 	}
 	_, corrected := first(under[Forgery](v, forgeryTable, key(uint64(purse.ID))))
-	return corrected
+	return corrected || v.amends(purse.ID).Count > 0
 }
 
 // spending is what a thief may have taken out of one purse by the cure.
 type spending struct {
 	view    View
+	home    charter.Address
 	history *KeyHistory // nil until home has given it
 	read    int         // the lines up to the cure, which later ones cannot change
 
@@ -119,18 +125,25 @@ type spending struct {
 	// overspared is what corrections have spared, and he proves not to have spent.
 	overspared charter.Amount
 
-	pending  bool // some of it is between regions, and may come back
-	doubtful bool // see [certificate.Theft]
+	// pending is set while something that left before the cure may yet come back. Whoever
+	// sent it, it counts as his until then, since a correction cannot take it meanwhile.
+	pending bool
+
+	// See [certificate.Theft] for these.
+	doubtful      bool
+	began, funded charter.Time
 }
 
 func (v View) spendingOf(purse charter.AccountID, home *Peer) *spending {
-	lines, returned := v.linesUntil(purse, home.vouching.curedAt)
+	lines, returned, paidByOthers := v.linesUntil(purse, home)
+	account, _ := v.Account(purse)
 	s := &spending{
-		view: v, read: len(lines), doubtful: home.vouching.forgotBelow > 0,
+		view: v, home: account.Home, read: len(lines), doubtful: home.vouching.forgotBelow > 0 || paidByOthers,
 		since: map[Crossing]charter.Amount{}, refunds: map[uint64]charter.Amount{},
 	}
 	if history, known := v.keyHistory(home, purse); known {
 		s.history = &history
+		s.doubtful = s.doubtful || history.mayLackKeys()
 	}
 	paidLater := false
 	var credits []credit
@@ -138,11 +151,16 @@ func (v View) spendingOf(purse charter.AccountID, home *Peer) *spending {
 		switch {
 		case line.Kind == Corrected, line.Kind == Exported && returned[crossingOf(&line)]:
 		case line.Amount < 0:
-			counted := s.addDebit(&line, home.Region)
-			s.doubtful = s.doubtful || counted && paidLater
+			if s.addDebit(&line) {
+				s.began = line.Time
+				s.doubtful = s.doubtful || paidLater
+			}
 		case line.Amount > 0:
 			credits = append(credits, s.addCredit(&line))
-			paidLater = paidLater || line.Kind != MovedIn && line.Kind != Returned
+			paidLater = paidLater || line.Kind == Imported
+			if s.began != 0 && line.Kind != Returned {
+				s.funded = max(s.funded, line.Time)
+			}
 		}
 	}
 	// What the correction of one credit has spared cannot be spared again for a later one.
@@ -159,19 +177,23 @@ type credit struct {
 	unspared charter.Amount // of what was spent after it
 }
 
-// linesUntil also returns which of the account's exports have come back, at any time.
-func (v View) linesUntil(account charter.AccountID, until charter.Time) (lines []Posting, returned map[Crossing]bool) {
+// linesUntil returns a purse's lines up to its home's cure. From all of them, it tells which of its
+// exports have come back, and whether it has had a refund, or money from anywhere but its home region.
+func (v View) linesUntil(purse charter.AccountID, home *Peer) (lines []Posting, returned map[Crossing]bool, paidByOthers bool) {
 	returned = map[Crossing]bool{}
 	for seq := uint64(1); ; seq++ {
-		line, found := v.Posting(account, seq)
+		line, found := v.Posting(purse, seq)
 		if !found {
-			return lines, returned
+			return lines, returned, paidByOthers
 		}
-		if line.Time <= until {
+		if line.Time <= home.vouching.curedAt {
 			lines = append(lines, line)
 		}
-		if line.Kind == Returned {
+		switch line.Kind {
+		case Returned:
 			returned[crossingOf(&line)] = true
+		case Received, Imported, RefundReceived:
+			paidByOthers = paidByOthers || line.Kind == RefundReceived || line.Counterparty.Region != home.Region
 		}
 	}
 }
@@ -180,17 +202,20 @@ func crossingOf(line *Posting) Crossing {
 	return Crossing{line.Account, line.Counterparty.Region, line.Kind == Exported || line.Kind == Returned, line.Index}
 }
 
-func (s *spending) addDebit(line *Posting, home charter.RegionID) (counted bool) {
+func (s *spending) addDebit(line *Posting) (counted bool) {
 	var export Export
 	if line.Kind == Exported {
 		export, _ = s.view.Export(line.Counterparty.Region, line.Index)
 	}
-	// What was sent home is still the member's, whoever sent it.
-	if s.history != nil && (export.Record.Purpose == certificate.Homecoming || !s.signedByThief(line.Account, line.Order)) {
+	pending := line.Kind == Exported && export.State.Open()
+	s.pending = s.pending || pending
+	refund := export.Record.Purpose == certificate.Refund && export.Destination == s.home.Region
+	// What was paid to the purse's own account is still the member's, whoever paid it.
+	kept := line.Counterparty == s.home && !refund
+	if s.history != nil && (refund || !pending) && (kept || !s.signedByThief(line.Account, line.Order)) {
 		return false
 	}
-	s.pending = s.pending || line.Kind == Exported && export.State.Open()
-	if export.Record.Purpose != certificate.Refund || export.Destination != home {
+	if !refund {
 		s.total = addUpToMax(s.total, -line.Amount)
 	} else if s.history != nil {
 		s.refunds[export.Record.Ref] = addUpToMax(s.refunds[export.Record.Ref], -line.Amount)
@@ -207,7 +232,8 @@ func (s *spending) signedByThief(purse charter.AccountID, id order.ID) bool {
 // sentByThief returns the amount of an export that came back, if he may have made it. If he forged its refusal too, he has spent that.
 func (s *spending) sentByThief(destination charter.RegionID, index uint64) charter.Amount {
 	e, _ := s.view.Export(destination, index)
-	if e.Record.Purpose == certificate.Homecoming || s.history != nil && !s.signedByThief(e.Record.Payer, e.Order) {
+	kept := destination == s.home.Region && e.Record.Payee == s.home.Account && e.Record.Purpose != certificate.Refund
+	if kept || s.history != nil && !s.signedByThief(e.Record.Payer, e.Order) {
 		return 0
 	}
 	return e.Record.Amount
@@ -235,6 +261,8 @@ func (s *spending) theft(purse *Account, amends Amends) certificate.Theft {
 		return theft
 	}
 	theft.KeysKnown = true
+	theft.Began = s.began
+	theft.Funded = s.funded
 	theft.Spent = addUpToMax(s.total, amends.Charged)
 	for _, refunded := range s.refunds {
 		theft.Spent = addUpToMax(theft.Spent, refunded)

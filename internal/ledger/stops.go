@@ -82,7 +82,7 @@ func (v View) listSpendingKeys(c *certificate.Confirmation) {
 	}
 }
 
-// listRevokedKeys leaves out what rests on void keys, and a freeze that home has told of in this generation.
+// listRevokedKeys leaves out what rests or may rest on void keys, and a freeze that home has told of in this generation.
 func (v View) listRevokedKeys(c *certificate.Confirmation, home *Peer) {
 	read := 0
 	for id := range rows[count](v, visitorTable, key(uint64(c.Peer), c.Covers.First), key(uint64(c.Peer), c.Covers.End)) {
@@ -94,7 +94,8 @@ func (v View) listRevokedKeys(c *certificate.Confirmation, home *Peer) {
 		read++
 		var revoked []charter.Key
 		for _, held := range slices.Backward(visitor.Keys) {
-			if record, _ := v.keyRecord(visitor.ID, held.Key); record.revokedAt > home.doubtedBelow && len(revoked) < certificate.MaxKeys {
+			record, _ := v.keyRecord(visitor.ID, held.Key)
+			if home.bars(record) && !home.canJudge(record.atPurse) && len(revoked) < certificate.MaxKeys {
 				revoked = append(revoked, held.Key)
 			}
 		}

@@ -12,14 +12,14 @@ import (
 // with that looks like any order. So after the cure, home lists every key that each account has ever
 // had, and whatever a key that is not among them did at the purse was the thief's doing.
 
-// tellKeyHistory says nothing if the account's row may have let a key go, since that would pass for a thief's.
+// tellKeyHistory lists the keys that only read too, if the account's row is full. The length then shows that it may have let one go.
 func (l *Ledger) tellKeyHistory(account *Account, in *peer) {
-	if l.home().FirstEpoch == 0 || len(account.Keys) == maxKeysInRow {
+	if l.home().FirstEpoch == 0 {
 		return
 	}
 	history := certificate.KeyHistory{Home: account.ID}
 	for _, held := range account.Keys {
-		if !held.ReadOnly {
+		if !held.ReadOnly || len(account.Keys) == maxKeysInRow {
 			history.Keys = append(history.Keys, held.Key)
 		}
 	}
@@ -30,11 +30,22 @@ func (l *Ledger) tellKeyHistory(account *Account, in *peer) {
 type KeyHistory struct {
 	Index uint64 // in home's control stream
 	Keys  []charter.Key
+	// undone are the revocations that this history or an earlier one disowned. That may have been a thief's too.
+	undone []undoneRevocation
+}
+
+type undoneRevocation struct {
+	key charter.Key
+	purseRevocation
 }
 
 func (h *KeyHistory) code(c *coder) {
 	number(c, &h.Index)
 	list(c, &h.Keys, func(k *charter.Key) { c.fixed(k[:]) })
+	list(c, &h.undone, func(u *undoneRevocation) {
+		c.fixed(u.key[:])
+		u.purseRevocation.code(c)
+	})
 }
 
 // keyHistory finds none that a thief may have signed.
@@ -45,33 +56,70 @@ func (v View) keyHistory(home *Peer, purse charter.AccountID) (h KeyHistory, fou
 
 func (h *KeyHistory) has(key charter.Key) bool { return slices.Contains(h.Keys, key) }
 
+func (h *KeyHistory) mayLackKeys() bool { return len(h.Keys) == maxKeysInRow }
+
 // takeKeyHistory undoes the revocations that a thief made at a purse.
 func (l *Ledger) takeKeyHistory(from *peer, at uint64, told certificate.KeyHistory) {
 	id, found := l.view.Visitor(charter.Address{Region: from.Region, Account: told.Home})
 	if !found || id == charter.Treasury || from.vouching.robbedBelow == 0 {
 		return
 	}
-	if _, known := l.view.keyHistory(&from.Peer, id); known {
+	earlier, known := l.view.keyHistory(&from.Peer, id)
+	if known {
 		return
 	}
-	history := KeyHistory{at, told.Keys}
-	l.put(keyHistoryTable, key(uint64(id)), &history)
+	history := KeyHistory{Index: at, Keys: told.Keys}
+	for _, undone := range earlier.undone {
+		if undone.signedBy(&history) {
+			l.revokeAgain(l.accounts.edit(id), undone)
+		} else {
+			history.undone = append(history.undone, undone)
+		}
+	}
 	for _, held := range history.Keys {
 		if record, _ := l.view.keyRecord(id, held); from.blames(record.atPurse, &history) {
 			l.undoRevocation(l.accounts.edit(id), held, record.atPurse)
+			history.undone = append(history.undone, undoneRevocation{held, record.atPurse})
 		}
 	}
+	history.undone = history.undone[max(0, len(history.undone)-maxKeysInRow):]
+	l.put(keyHistoryTable, key(uint64(id)), &history)
+}
+
+// revokeAgain leaves alone a key that has been revoked for ever since, as by a recovery.
+func (l *Ledger) revokeAgain(visitor *Account, undone undoneRevocation) {
+	if record, _ := l.view.keyRecord(visitor.ID, undone.key); record.revokedAt == forEver && len(record.atPurse.by) == 0 {
+		return
+	}
+	if visitor.spends(undone.key) {
+		l.takeKey(visitor, undone.key, forEver)
+		l.saveAccount(visitor)
+		l.post(Posting{Account: visitor.ID, Kind: KeyRevoked, Counterparty: visitor.Home, Memo: undone.key.String()})
+	}
+	undone.listedAt = 0
+	l.put(keyTable, keyRecordKey(visitor.ID, undone.key), &keyRecord{visitor.ID, true, forEver, undone.purseRevocation})
 }
 
 // A purseRevocation is one that was ordered at a purse, where the signer may prove to have been a thief.
 type purseRevocation struct {
-	by       []charter.Key
+	by       []keyPrefix
 	keysAsOf uint64 // the rank of the word that had given those their right
 	listedAt uint64 // and of the last that has listed the revoked key since, or zero
 }
 
+// A keyPrefix keeps small a row that each word of home's may rewrite. A key
+// that matched another's would only make a revocation stand.
+type keyPrefix [8]byte
+
+func prefixOf(key charter.Key) keyPrefix { return keyPrefix(key[:]) }
+
+// signedBy reports whether any key of a history made the revocation.
+func (r *purseRevocation) signedBy(history *KeyHistory) bool {
+	return slices.ContainsFunc(history.Keys, func(key charter.Key) bool { return slices.Contains(r.by, prefixOf(key)) })
+}
+
 func (r *purseRevocation) code(c *coder) {
-	list(c, &r.by, func(k *charter.Key) { c.fixed(k[:]) })
+	list(c, &r.by, func(k *keyPrefix) { c.fixed(k[:]) })
 	if len(r.by) > 0 {
 		number(c, &r.keysAsOf, &r.listedAt)
 	}
@@ -80,21 +128,28 @@ func (r *purseRevocation) code(c *coder) {
 // blames reports whether a revocation was surely a thief's. A key that home does not know may also be
 // one that it has forgotten, and to undo what that did could bring a stolen phone back.
 func (p *Peer) blames(r purseRevocation, history *KeyHistory) bool {
-	remembered := p.vouching.forgotBelow <= r.keysAsOf && r.keysAsOf < p.vouching.robbedBelow
-	return len(r.by) > 0 && remembered && !slices.ContainsFunc(r.by, history.has)
+	return p.canJudge(r) && !history.mayLackKeys() && !r.signedBy(history)
+}
+
+// canJudge reports whether a revocation may be a thief's, and home has forgotten nothing since.
+func (p *Peer) canJudge(r purseRevocation) bool {
+	return len(r.by) > 0 && p.vouching.forgotBelow <= r.keysAsOf && r.keysAsOf < p.vouching.robbedBelow
 }
 
 func (l *Ledger) noteRevokers(visitor *Account, revoked charter.Key, by []charter.Key) {
 	record, _ := l.view.keyRecord(visitor.ID, revoked)
-	record.atPurse = purseRevocation{by: by, keysAsOf: visitor.keysAsOf}
+	record.atPurse = purseRevocation{keysAsOf: visitor.keysAsOf}
+	for _, signer := range by {
+		record.atPurse.by = append(record.atPurse.by, prefixOf(signer))
+	}
 	l.put(keyTable, keyRecordKey(visitor.ID, revoked), &record)
 }
 
 // noteListed lets a key come back though the word that lists it overtakes the history that clears it.
-func (l *Ledger) noteListed(visitor *Account, barred charter.Key, rank uint64) {
-	if record, _ := l.view.keyRecord(visitor.ID, barred); len(record.atPurse.by) > 0 {
+func (l *Ledger) noteListed(barred charter.Key, record keyRecord, rank uint64) {
+	if len(record.atPurse.by) > 0 {
 		record.atPurse.listedAt = rank
-		l.put(keyTable, keyRecordKey(visitor.ID, barred), &record)
+		l.put(keyTable, keyRecordKey(record.account, barred), &record)
 	}
 }
 

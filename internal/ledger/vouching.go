@@ -12,7 +12,7 @@ import (
 //
 // A home that has forgotten the account never will. So once it has restated all that it
 // knows, the rest are thawed as they stand, unless a thief may have made them up.
-// Either way they are orphans, which the registrars here may recover as they do any account.
+// If home may have forgotten them they are orphans, which the registrars here may recover as they do any account.
 
 // vouching says which of a peer's purses here are in doubt. The bounds are places in the peer's streams.
 type vouching struct {
@@ -48,10 +48,11 @@ func (p *peer) thawForgotten() {
 	}
 }
 
-// orphaned reports whether a purse's home has shown that it does not know the purse.
+// orphaned reports whether a purse's home has shown that it does not know the purse, and may have
+// forgotten it. If home has never lost any of its books, a thief made the purse up.
 func (l *Ledger) orphaned(visitor *Account) bool {
 	home := l.peer(visitor.Home.Region)
-	return home.hasRestatedAll() && (visitor.adopted || visitor.keysAsOf < home.floor())
+	return home.vouching.forgotBelow > 0 && home.hasRestatedAll() && (visitor.adopted || visitor.keysAsOf < home.floor())
 }
 
 // adoptPurse ends the recovery of an orphan. That outranks all that home said in closed

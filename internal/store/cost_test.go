@@ -36,6 +36,7 @@ var attacks = map[string]func(*victim){
 	"outcomes that name purses":       namePurses,
 	"restatements that end and end":   endRestatements,
 	"long histories of keys":          tellKeyHistories,
+	"words that list barred keys":     listBarredKeys,
 	"debts of a purse without end":    claimDebts,
 	"statements with many gaps":       stateManyGaps,
 	"a restart with every peer":       restartEveryPeer,
@@ -286,6 +287,22 @@ func tellKeyHistories(v *victim) {
 	history := certificate.KeyHistory{Home: 1, Keys: make([]charter.Key, certificate.MaxKeysEver)}
 	v.sendControls(abroad, certificate.VisitorChange{Home: 1})
 	v.allow(costOfAStep, func() { v.sendControls(abroad, slices.Repeat([]certificate.Control{history}, 512)...) })
+}
+
+// listBarredKeys revokes keys at a purse with all the signatures that an order can have, and then has home list them again and again.
+func listBarredKeys(v *victim) {
+	const purse = trudy + 1
+	var revokers, barred []charter.Key
+	for device := range byte(min(order.MaxSigners, certificate.MaxKeys-1)) {
+		revokers = append(revokers, keyOf(7, device))
+	}
+	for device := range byte(certificate.MaxKeys) {
+		barred = append(barred, keyOf(8, device))
+		v.sendControls(abroad, certificate.VisitorChange{Home: 1, Keys: append(slices.Clone(revokers), barred[device])})
+		v.submit(v.signed(purse, order.RevokeKey{Key: barred[device]}, revokers...))
+	}
+	words := slices.Repeat([]certificate.Control{certificate.VisitorChange{Home: 1, Keys: barred}}, 512)
+	v.allow(costOfAStep, func() { v.sendControls(abroad, words...) })
 }
 
 func endRestatements(v *victim) {

@@ -6,11 +6,11 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 | Kind | Fixed | Open | Of those, with no possible fix |
 |---|---|---|---|
-| Money or keys lost, doubled or taken | 37 | 4 | 3 |
-| Wrong answers | 71 | 3 | 0 |
+| Money or keys lost, doubled or taken | 38 | 5 | 4 |
+| Wrong answers | 73 | 3 | 0 |
 | Crashes, hangs, and what stays stuck | 61 | 3 | 0 |
-| Security | 46 | 7 | 1 |
-| Under load | 6 | 0 | 0 |
+| Security | 49 | 7 | 1 |
+| Under load | 7 | 0 | 0 |
 | Checks that excused too much | 8 | 0 | 0 |
 
 ## Money or keys lost, doubled or taken
@@ -21,6 +21,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A machine put back with its mark loses payments, if its peers heard nothing since](resumed-snapshot-among-nodes-that-heard-nothing.md)
 - [A restore brings back a key whose revocation no other region has confirmed](restore-revives-a-key-at-home.md)
 - [A rollback that shows no outage is credited across a gap](a-rollback-with-no-outage-is-credited-across-a-gap.md)
+- [A theft from a purse is not repaid if a restore lost its evidence](a-theft-is-not-repaid-if-a-restore-lost-its-evidence.md)
 
 **Fixed**
 
@@ -34,6 +35,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A disk that was rolled back to the middle of a refill rejoined without counting copies of history](a-rolled-back-refill-skipped-the-count-of-copies.md)
 - [A load that a forgotten purse had spent went back to its payer](a-spent-load-goes-back-to-its-payer.md)
 - [A mark that was left behind proved an old disk, after its node went on by a vouch](a-stale-mark-outlives-a-vouch.md)
+- [A thief's payment that a restore forgot was charged to the purse's owner](a-thiefs-forgotten-payment-was-charged-to-the-member.md)
 - [An old excuse let two old disks erase a payment](an-excuse-outlived-its-occasion.md)
 - [A cure for stolen keys freezes the purse of a forgotten account](cure-freezes-a-forgotten-accounts-purse.md)
 - [A mistaken vouch overruled the logs, and erased a payment](false-vouch-overruled-the-logs.md)
@@ -84,6 +86,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A restarted node let a key past its budget](a-restarted-node-forgot-budgets.md)
 - [A salvage of a half-mended log passed for whole](a-salvage-of-a-half-mended-log-passed-for-whole.md)
 - [A thaw behind a fence sent a purse home twice](a-thaw-behind-a-fence-sent-a-purse-home-twice.md)
+- [A theft from a purse was not listed](a-theft-from-a-purse-was-not-listed.md)
 - [With two terminals, a trustee signed two rival amendments, or wiped out a signature](a-trustee-signed-two-rival-amendments.md)
 - [A payment was sent after the buyer had abandoned it](abandoned-payment-was-sent.md)
 - [No alert fired for a peer that was never heard](alert-missed-a-peer-never-heard.md)
@@ -114,6 +117,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A memo reversed the amount beside it](memo-reversed-an-amount.md)
 - [Nothing noticed that a region had two histories](nothing-noticed-two-histories.md)
 - [Certificates in the last layout were not refused as older](older-certificates-were-not-refused-as-older.md)
+- [One theft from a purse was repaid many times](one-theft-was-repaid-many-times.md)
 - [An order was paid again after the cure for a fork](order-paid-again-after-a-fork.md)
 - [A repeated payment was made twice while the first was being sent](pay-paid-twice-beside-resend.md)
 - [A payroll paid the wrong sum, and succeeded](payroll-paid-the-wrong-sum.md)
@@ -234,6 +238,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A captured region brings every other region's disks low in a week](a-captured-region-brings-disks-low.md)
 - [A chosen id made an old cap, recovery or thaw good again](a-chosen-id-revived-an-old-draft.md)
 - [A dismissed treasurer still read the treasury](a-dismissed-treasurer-still-read-the-treasury.md)
+- [What a false key history did outlived the next cure](a-false-key-history-outlived-the-next-cure.md)
 - [A few accounts fill a region's disks](a-few-accounts-fill-a-disk.md)
 - [A forger joins an honest sender's line](a-forger-joins-an-honest-senders-line.md)
 - [A member's purses multiplied his budget](a-members-purses-multiplied-his-budget.md)
@@ -245,6 +250,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A stranger's recovery copy was read in place of a sound file](a-strangers-recovery-copy-was-read-for-a-file.md)
 - [A thief reads a purse after the cure](a-thief-reads-a-purse-after-the-cure.md)
 - [A thief's standing allowance outlived the recovery](a-thiefs-allowance-outlived-the-recovery.md)
+- [A thief's revocation at a purse froze the account at home](a-thiefs-revocation-froze-the-home-account.md)
 - [With a few payments, an accomplice stopped all his region's exports](an-accomplice-stopped-his-regions-small-payments.md)
 - [An operator's key could hold an office](an-operators-key-could-hold-an-office.md)
 - [A doctored backup verified, and sent a member's loads to its keeper](doctored-backup-verified.md)
@@ -267,6 +273,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Another site turned one tap into an enrolment](one-tap-enrolled-a-stranger.md)
 - [One traveller spends the budget that all his region's purses share](one-traveller-spends-the-shared-budget.md)
 - [Another region's empty purses took every feed](purses-took-every-feed.md)
+- [Registrars could recover a purse that a thief had made up](registrars-recovered-a-purse-that-a-thief-made-up.md)
 - [Retired keys could halt a stream for ever after](retired-keys-could-halt-a-stream.md)
 - [Retired keys could make a parcel that was early for ever](retired-keys-made-a-parcel-that-was-early-for-ever.md)
 - [Retired keys minted at a region that was added later, or was fenced](retired-keys-minted-at-a-new-or-fenced-region.md)
@@ -287,6 +294,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [One hung node added ten seconds to every scan](a-hung-node-held-up-every-scan.md)
 - [One late check ended every feed on a node](one-late-check-ended-every-feed.md)
 - [The filter of ids filled with age, and was rebuilt at every start](the-id-filter-filled-with-age.md)
+- [Records that list revoked keys cost too much to apply](words-that-list-revoked-keys-cost-too-much.md)
 
 ## Checks that excused too much
 

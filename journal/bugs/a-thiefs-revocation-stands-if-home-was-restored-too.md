@@ -25,4 +25,4 @@ must not in the first.
 ## Known issue
 
 If a region is both robbed of its keys and restored from a backup, a member whom the thief locked out of a purse stays so. She loses nothing: she adds a new
-device at home, or sends the purse home from there.
+device at home, or sends the purse home from there. The corrections may revoke that key at home too, or freeze her account until a registrar recovers it.

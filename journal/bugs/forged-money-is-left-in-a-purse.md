@@ -2,7 +2,7 @@
 
 - Kind: wrong answer
 - State: fixed
-- Test: `audit.TestNoForgedMoneyIsLeftInAPurse`, `audit.TestAPurseEndsWithItsOwnMoneyAndNoOther`
+- Test: `audit.TestNoForgedMoneyIsLeftInAPurse`, `audit.TestAPurseEndsWithItsOwnMoneyAndNoOther`, `audit.TestForgedMoneyThatWasAtSeaIsTakenWhenItComesBack`
 
 ## How it showed
 
@@ -18,6 +18,9 @@ booked is no longer listed, so the spending that it accounted for is counted aga
 
 The books remember what each correction spared, and a confirmation counts that only once. It also compares the total with what the thief proves to have
 spent, and `corrections` drafts a charge for any excess. It says NOT FINAL, and does not exit 0, while a payment that it counted is pending.
+
+A review found that this held only for the thief's own payments. If the purse had been sent home, or its owner had paid, the correction found it empty, said
+nothing more, and all 560 came back. Now whatever is pending counts as spent until it has settled, whoever sent it, and no charge is drafted meanwhile.
 
 ## What it cost
 

@@ -21,5 +21,4 @@ since he could have sent one sum round many times, or if home has ever lost part
 
 ## What it cost
 
-A new control record, and two new remedies. The cooperative bears what the thief spent. An account that has had 48 keys gets no list, since its row
-may have let one go, and nor does one that its home has forgotten. For those purses the trustees must still read the history.
+A new control record, and two new remedies. The cooperative bears what the thief spent.
