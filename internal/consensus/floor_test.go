@@ -17,17 +17,21 @@ const endlessFetchMs = 1 << 30
 // rotEntry flips a bit of a line in the log of a node that is down.
 func (n *member) rotEntry(line string) {
 	n.t.Helper()
-	disk, found := n.image(), false
+	if !n.rotIfHeld(line) {
+		n.t.Fatalf("the log of node %d lacks %q", n.id, line)
+	}
+}
+
+func (n *member) rotIfHeld(line string) (held bool) {
+	disk := n.image()
 	for _, data := range disk.files {
 		if at := bytes.Index(data, []byte(line)); at >= 0 {
 			data[at] ^= 1
-			found = true
+			held = true
 		}
 	}
-	if !found {
-		n.t.Fatalf("the log of node %d lacks %q", n.id, line)
-	}
 	n.swapDisk(disk)
+	return held
 }
 
 // loseMachine stops a node, and leaves it only its log.
