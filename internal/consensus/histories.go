@@ -66,23 +66,28 @@ func (b bookmark) rulesOut(index uint64, last milestone) bool {
 	return 0 < index && index <= b.Index && b.trail.reaches(index) && b.trail.lastAt(index) != last
 }
 
-var (
-	errOtherHistory = errors.New("the snapshot is of another history than this node has committed")
-	errTooOld       = errors.New("this node's ledger is so old that nothing shows the others to have all that it holds: " +
-		"stop the node, move its data directory aside and keep it, and start the node empty")
-)
+var errOtherHistory = errors.New("the snapshot is of another history than this node has committed")
 
-// checkSequel returns an error if a later state is not known to hold all that this one does.
+// checkSequel returns an error if a later state is known not to hold all that this one does.
 func (b bookmark) checkSequel(later bookmark) error {
-	switch {
-	case b.Index == 0:
-		return nil
-	case b.history().contradicts(later.history()) || later.rulesOut(b.Index, b.trail.last()):
+	if b.Index > 0 && (b.history().contradicts(later.history()) || later.rulesOut(b.Index, b.trail.last())) {
 		return errOtherHistory
-	case !later.trail.reaches(b.Index):
-		return errTooOld
 	}
 	return nil
+}
+
+// CanCompare reports whether a snapshot's trail goes back as far as a Machine's bookmark. If not,
+// Restore may take another history for a sequel, so the Machine's state must first be kept elsewhere.
+func CanCompare(machineBookmark, snapshotBookmark []byte) (bool, error) {
+	held, err := decodeBookmark(machineBookmark)
+	if err != nil {
+		return false, err
+	}
+	offered, err := decodeBookmark(snapshotBookmark)
+	if err != nil {
+		return false, err
+	}
+	return held.Index == 0 || offered.trail.reaches(held.Index), nil
 }
 
 // A schism is the last sign that a peer has another history.

@@ -185,20 +185,20 @@ func TestASnapshotMustContinueTheHistoryThatItReplaces(t *testing.T) {
 	}
 }
 
-func TestALedgerOlderThanTheTrailIsKeptForAnOperator(t *testing.T) {
-	own := bookmark{}.followedBy(1, "", "a", "b")
+func TestALedgerOlderThanTheTrailIsNotTakenToBeContinued(t *testing.T) {
+	own := bookmark{members: &pb.ConfState{}}.followedBy(1, "", "a", "b")
 	later := own
 	for term := range uint64(255) {
 		later = later.followedBy(2+term, "", "c", "d")
 	}
-	if err := own.checkSequel(later); err != nil {
-		t.Errorf("255 terms later: %v", err)
+	if can, err := CanCompare(own.encode(), later.encode()); !can || err != nil || own.checkSequel(later) != nil {
+		t.Errorf("255 terms later: %v, %v", can, err)
 	}
 	later = later.followedBy(300, "", "e")
-	if err := own.checkSequel(later); !errors.Is(err, errTooOld) || len(later.trail.milestones) != maxMilestones {
-		t.Errorf("256 terms later there are %d milestones, and the verdict is %v", len(later.trail.milestones), err)
+	if can, err := CanCompare(own.encode(), later.encode()); can || err != nil || len(later.trail.milestones) != maxMilestones {
+		t.Errorf("256 terms later there are %d milestones, and the verdict is %v, %v", len(later.trail.milestones), can, err)
 	}
-	if err := (bookmark{}).checkSequel(later); err != nil {
-		t.Errorf("an empty node: %v", err)
+	if can, err := CanCompare(nil, later.encode()); !can || err != nil {
+		t.Errorf("an empty node: %v, %v", can, err)
 	}
 }

@@ -77,9 +77,10 @@ type Config struct {
 const (
 	logDir        = "log"
 	storeDir      = "store"
-	condemnedFile = "corrupt"    // the store failed a checksum while running
-	asidePrefix   = "set-aside-" // a corrupt store, kept for an operator
-	foreignPrefix = "foreign-"   // a log and store that an operator said are not this node's
+	condemnedFile = "corrupt"      // the store failed a checksum while running
+	asidePrefix   = "set-aside-"   // a corrupt store, kept for an operator
+	keptPrefix    = "kept-ledger-" // a snapshot of a ledger that was too old to compare with the region's
+	foreignPrefix = "foreign-"     // a log and store that an operator said are not this node's
 )
 
 // Found writes a founder's first log. It is the only way for an empty disk to

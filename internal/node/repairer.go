@@ -16,6 +16,8 @@ type Region interface {
 	CheckSnapshot(bookmark []byte) error
 	Restore(bookmark []byte, install func() error) error
 	MayRejoin()
+	// KeepLedger durably saves the replica's ledger for an operator, but for some of its closed volumes.
+	KeepLedger(without store.Held) error
 
 	store.Peers
 	// Stock returns what a peer's Replica.Stock does, or nil if it gives no answer.
@@ -122,7 +124,15 @@ func (r *Repairer) finishCopy(donors []consensus.NodeID) error {
 		}
 	}
 	defer r.dropCopy()
-	return r.region.Restore(r.copy.Position().Consensus, r.install)
+	offered := r.copy.Position().Consensus
+	compared, err := consensus.CanCompare(r.replica.Bookmark(), offered)
+	if err == nil && !compared {
+		err = r.region.KeepLedger(r.copy.Volumes())
+	}
+	if err != nil {
+		return err
+	}
+	return r.region.Restore(offered, r.install)
 }
 
 func (r *Repairer) includeScarce(volumes []uint64, peers survey) error {

@@ -96,6 +96,10 @@ func (n *Node) alarms(disk Disk) (alarms []Alarm) {
 	if aside, _ := filepath.Glob(n.config.path(asidePrefix + "*")); len(aside) > 0 {
 		raise("store_set_aside", "a corrupt store was set aside in %s: check the disk, and delete that once this node has caught up", filepath.Base(aside[0]))
 	}
+	if kept := n.config.keptLedgers(); len(kept) > 0 {
+		raise("store_set_aside", "this node was away too long to tell whether the others have all that its ledger had, and has kept that in %s: "+
+			"delete it, unless an operator has vouched for a disk or excused a node meanwhile", filepath.Base(kept[0]))
+	}
 	if last := n.counts.meaningless.Load(); last != nil {
 		raise("meaningless_entry", "the log held something that means nothing, and it was passed over: %v", last.Why)
 	}

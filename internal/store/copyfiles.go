@@ -55,7 +55,16 @@ func (c *Copy) Lacks() (numbers []uint64) {
 	return numbers
 }
 
-// Include adds one of those to the copy, which is then no longer Done.
+// Volumes returns the closed volumes that the copy names. It must be Done.
+func (c *Copy) Volumes() Held {
+	named := Held{}
+	for _, label := range c.labels {
+		named[label.Root] = true
+	}
+	return named
+}
+
+// Include adds a volume that it Lacks to the copy, which is then no longer Done.
 func (c *Copy) Include(number uint64, holders []uint64) {
 	file := c.labels[number-1].File()
 	c.volumes = append(c.volumes, file)

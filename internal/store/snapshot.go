@@ -60,7 +60,10 @@ func (s *Snapshot) Close() error {
 }
 
 // WriteTo writes the snapshot. It gives up if the store stops meanwhile.
-func (s *Snapshot) WriteTo(w io.Writer) (int64, error) {
+func (s *Snapshot) WriteTo(w io.Writer) (int64, error) { return s.WriteWithout(w, nil) }
+
+// WriteWithout is WriteTo, as if the store lacked the volumes that are held elsewhere.
+func (s *Snapshot) WriteWithout(w io.Writer, volumes Held) (int64, error) {
 	frames := newFrameWriter(w)
 	err := s.books.guard(func() error {
 		if err := s.writeHotState(frames, nil); err != nil {
@@ -70,7 +73,11 @@ func (s *Snapshot) WriteTo(w io.Writer) (int64, error) {
 			if err := errors.Join(frames.err, s.books.store.Err()); err != nil {
 				return err
 			}
-			s.writeVolume(label, frames)
+			if volumes[label.Root] {
+				frames.write([]byte{volumeLacking})
+			} else {
+				s.writeVolume(label, frames)
+			}
 		}
 		return frames.err
 	})

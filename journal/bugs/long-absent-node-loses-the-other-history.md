@@ -2,7 +2,7 @@
 
 - Kind: lost data
 - State: fixed
-- Test: `consensus.TestAnotherHistoryIsNoticedThoughEveryNodeOfItHasRestartedAndTrimmedItsLog`, `consensus.TestASnapshotMustContinueTheHistoryThatItReplaces`, `consensus.TestALedgerOlderThanTheTrailIsKeptForAnOperator`
+- Test: `consensus.TestAnotherHistoryIsNoticedThoughEveryNodeOfItHasRestartedAndTrimmedItsLog`, `consensus.TestASnapshotMustContinueTheHistoryThatItReplaces`, `consensus.TestALedgerOlderThanTheTrailIsNotTakenToBeContinued`
 
 ## How it showed
 
@@ -17,9 +17,8 @@ A second history showed by its terms or by its members' latest runs. Once all of
 
 Every ledger keeps a *trail*: for each term, the index of its first entry and of its first with data, under a running checksum. Every message names its sender's last such milestone.
 The node that is ahead looks it up, and tells the other if it was never there, so both raise `two_histories`. A snapshot is held to the same test before it is fetched, and again before it is installed.
-The trail keeps 256 terms. A ledger that is older than that is never replaced by a copy.
+The trail keeps 256 terms. A ledger that is older than that is [saved before a copy replaces it](a-node-that-missed-256-elections-never-came-back.md).
 
 ## What it cost
 
 The bookmark's format and the protocol between nodes changed. A message has up to 20 bytes more. The bookmark, which is saved with each batch, grows by about 12 bytes a term, to about 3 KiB.
-A node that has missed more than 256 elections and needs a copy waits for an operator to move its data aside.

@@ -1,0 +1,88 @@
+package node_test
+
+import (
+	"bufio"
+	"context"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"kestrelsound.coop/islandline/internal/consensus"
+	"kestrelsound.coop/islandline/internal/node"
+	"kestrelsound.coop/islandline/internal/node/nodetest"
+	"kestrelsound.coop/islandline/internal/store"
+)
+
+// forgetThePresent holds elections until no running node's ledger or log goes back to where they are now.
+func forgetThePresent(t *testing.T, region *nodetest.Region) {
+	witness := region.Any()
+	nodetest.CatchUp(t, witness)
+	present := witness.Bookmark()
+	remembers := func(n *node.Node) bool {
+		can, err := consensus.CanCompare(present, n.Bookmark())
+		if err != nil {
+			t.Fatal(err)
+		}
+		return can
+	}
+	for remembers(witness) {
+		if leader := region.Nodes[witness.Leader()]; leader != nil {
+			_ = leader.HandOver(nodetest.Patience(t)) // It is asked again if it fails.
+		}
+		region.Submit(pay(region, 2, 1, 1))
+	}
+	for id, n := range region.Nodes {
+		nodetest.Eventually(t, "the log to be trimmed", func(context.Context) bool {
+			region.Submit(pay(region, 1, 2, 1))
+			return !remembers(n) && n.Consensus().LogBytes < 3*region.Configs[id].LogBytes
+		})
+	}
+}
+
+func TestANodeThatMissedHundredsOfElectionsComesBackByItselfAndKeepsItsOldLedger(t *testing.T) {
+	c := newChronicle(t)
+	c.wantWhole()
+	left := c.Nodes[5].Store.Applied().Index
+	c.Stop(5)
+	c.Submit(pay(c.Region, 1, 2, 1))
+	forgetThePresent(t, c.Region)
+
+	back := c.Start(5)
+	nodetest.Eventually(t, "the node to come back", func(context.Context) bool { return back.Consensus().Ready })
+	kept, _ := filepath.Glob(filepath.Join(c.Configs[5].DataDir, "kept-ledger-*"))
+	if len(kept) != 1 || !warns(back, "store_set_aside", filepath.Base(kept[0])) {
+		t.Fatalf("it has kept %v, and says %v", kept, back.Status().Alarms)
+	}
+	file, err := os.Open(kept[0])
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer file.Close()
+	old, err := store.VerifySnapshot(bufio.NewReader(file))
+	if err != nil || old.Position.Index < left || old.Position.Index > left+256 {
+		t.Errorf("it left at entry %d, and what it kept is at %d (%v)", left, old.Position.Index, err)
+	}
+	if len(old.Volumes) == 0 || len(old.Lacks) != len(old.Volumes) {
+		t.Errorf("the region has all %d of its volumes, and it left out only %v", len(old.Volumes), old.Lacks)
+	}
+}
+
+func TestAnOldLedgerThatHasRottedIsSetAsideSinceItCannotBeSaved(t *testing.T) {
+	region, oldRow := agedVillage(t)
+	region.Stop(5)
+	rot(t, region.Configs[5], oldRow)
+	region.Submit(pay(region, 2, 1, 1))
+	forgetThePresent(t, region)
+
+	back := region.Start(5)
+	nodetest.Eventually(t, "the node to come back", func(context.Context) bool {
+		if back.Err() != nil {
+			awaitStop(t, region, back)
+			back = region.Start(5)
+		}
+		return back.Consensus().Ready
+	})
+	if !warns(back, "store_set_aside", "corrupt") {
+		t.Errorf("its alarms are %v", back.Status().Alarms)
+	}
+}
