@@ -1,6 +1,11 @@
 package consensus
 
-import "errors"
+import (
+	"errors"
+	"hash/crc32"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
 
 // A node that starts away from its mark leaves behind one that still proves a copy of its disk.
 // Once three others have welcomed the new run, every majority knows that mark to be stale: see runs.go.
@@ -13,7 +18,15 @@ const (
 	markInMemory
 	markOnDevice
 	markLeftBehind
+	// markPlaces times the machine's number is added to markInMemory, since each machine has its own memory.
+	markPlaces
 )
+
+// machineNumber is the same on all machines that have no id, or were cloned with one.
+func machineNumber(files vfs.FS) uint64 {
+	id, _ := readFile(files, "/etc/machine-id")
+	return uint64(crc32.ChecksumIEEE(id))
+}
 
 // ErrMarkLeft refuses to vouch for a disk whose earlier mark may still exist.
 var ErrMarkLeft = errors.New("this node has started without the mark that it kept before, and that mark would still pass an old copy of its disk: " +
@@ -26,11 +39,11 @@ func (f *markFile) place() uint64 {
 	case f.synced:
 		return markOnDevice
 	}
-	return markInMemory
+	return markInMemory + markPlaces*f.machine
 }
 
-// hasLeftItsMark is due before this boot's first write. A mark in memory that is gone has died with
-// the power, but a device that lacks one may not be the same device.
+// hasLeftItsMark is due before this boot's first write. A mark that is gone from this machine's memory has
+// died with the power, but a device that lacks one may not be the same device.
 func (d *Disk) hasLeftItsMark(found mark) bool {
 	was := d.log.State().MarkPlace
 	newest, previous := d.log.Stamps()

@@ -245,3 +245,81 @@ func TestAMarkProvesNothingInAnotherGenerationOfItsMachine(t *testing.T) {
 		t.Error("an acknowledged line is gone")
 	}
 }
+
+func (n *member) setMachineID(id string) {
+	n.check(n.fs.MkdirAll("/etc", 0o755))
+	file, err := n.fs.Create("/etc/machine-id", vfs.WriteCategoryUnspecified)
+	n.check(err)
+	_, err = file.Write([]byte(id))
+	n.check(errors.Join(err, file.Close()))
+}
+
+// The machine that the disk has left may still be running, with the mark in its memory.
+func TestAMarkInTheMemoryOfAnotherMachineIsLeftBehind(t *testing.T) {
+	for id, want := range map[string]error{"its own": nil, "a spare": ErrMarkLeft} {
+		r := newRegion(t, 1, withRunDir)
+		_, _, n, b, c := r.settle()
+		n.kill()
+		n.setMachineID("its own")
+		n.start()
+		n.commit("on its own machine")
+		for _, stopped := range []*member{b, c, n} {
+			stopped.kill()
+		}
+		n.cutPower()
+		n.setMachineID(id)
+		n.start()
+		r.run(5000)
+		if err := n.vouch(); !errors.Is(err, want) {
+			t.Errorf("on %s machine, a vouch is answered %v", id, err)
+		}
+	}
+}
+
+// twoPutBack has two nodes each end a run, and then come back as they were in it, with their marks.
+// They meet a third that missed a payment, and that was cut off after so many of those runs had ended.
+func twoPutBack(t *testing.T, runsSeenToEnd int) {
+	r := newRegion(t, 1, withMarkDir)
+	leader, a, first, second, third := r.settle()
+	copies := []machine{first.clone(), second.clone()}
+	if runsSeenToEnd == 0 {
+		r.isolate(third)
+	}
+	startEach(first, second)
+	if runsSeenToEnd == 1 {
+		second.kill()
+		first.commit("welcomed")
+		r.run(500)
+		r.isolate(third)
+		second.start()
+	}
+	first.commit("paid")
+	second.commit("paid too")
+	r.run(500)
+
+	first.kill()
+	second.kill()
+	r.heal()
+	r.isolate(leader, a)
+	first.moveTo(copies[0])
+	second.moveTo(copies[1])
+	r.run(20_000)
+	if ready(third) && !third.has("paid") {
+		t.Fatalf("node %d is ready, and the acknowledged payment is gone", third.id)
+	}
+	r.heal()
+	if third.commit("later"); !third.has("paid") {
+		t.Fatal("a committed line was lost")
+	}
+}
+
+func TestTwoMachinesThatArePutBackLoseNothingIfTheThirdSawOneOfTheirRunsEnd(t *testing.T) {
+	twoPutBack(t, 1)
+}
+
+func TestTwoMachinesThatArePutBackLoseNothingThoughTheThirdHeardNothing(t *testing.T) {
+	if knownbug.StillFails(t, "resumed-snapshot-among-nodes-that-heard-nothing", `the acknowledged payment is gone`) {
+		return
+	}
+	twoPutBack(t, 0)
+}

@@ -2,7 +2,7 @@
 
 - Kind: lost data
 - State: fixed
-- Test: `consensus.TestADiskThatComesBackWithItsMarkLosesNoPaymentMadeOnAVouch`, `consensus.TestAMarkThatThreeOthersKnowToBeStaleNeedNotBeErased`
+- Test: `consensus.TestADiskThatComesBackWithItsMarkLosesNoPaymentMadeOnAVouch`, `consensus.TestAMarkThatThreeOthersKnowToBeStaleNeedNotBeErased`, `consensus.TestAMarkInTheMemoryOfAnotherMachineIsLeftBehind`
 
 ## How it showed
 
@@ -18,6 +18,9 @@ go on when only two had.
 
 The log records where the node keeps its mark. A node that starts away from it, whatever its settings now say, takes no vouch until three others have logged its run, or the operator
 says that the mark is erased. That outlasts restarts. The loss now takes a false word, as any other loss by a vouch does.
+
+A second review moved the disk to a spare machine, while the first stayed on with the mark in its memory. That looked like a power cut, and the vouch was taken. The log now records
+whose memory it was, by `/etc/machine-id`. Machines that have no such id, or were cloned with one, cannot be told apart, so the runbook has the old one rebooted.
 
 ## What it cost
 

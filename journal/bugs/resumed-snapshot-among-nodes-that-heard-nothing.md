@@ -2,7 +2,7 @@
 
 - Kind: lost data
 - State: open
-- Test: `consensus.TestAResumedSnapshotLosesNoPaymentThoughNobodyHeardItsLaterWrites`
+- Test: `consensus.TestAResumedSnapshotLosesNoPaymentThoughNobodyHeardItsLaterWrites`, `consensus.TestTwoMachinesThatArePutBackLoseNothingThoughTheThirdHeardNothing`
 
 ## How it showed
 
@@ -10,6 +10,7 @@ Two nodes are cut off just after a third's machine is copied, disk and mark toge
 and meets only those two. The three elect a leader, and the payment is erased.
 
 The simulation found a second form. Two nodes are put back with their marks, and meet a third that has heard nothing since.
+If the third saw either start again, nothing is lost: `consensus.TestTwoMachinesThatArePutBackLoseNothingIfTheThirdSawOneOfTheirRunsEnd`.
 
 ## What caused it
 
@@ -25,6 +26,7 @@ sound marks, and must go on paying.
   It only sends an event to a machine that is resumed with its memory, when the node is already running again. The kernel's `boot_id` changes at every power cut too, and the firmware's `product_uuid` at neither.
 
 When the nodes that have the payment return, they raise `two_histories` and keep their disks, if they had learnt that it was committed.
+That rests on a new term or a new run, so it misses a leader that is resumed with its memory and goes on in its term.
 
 ## Why no fix is possible
 
