@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"kestrelsound.coop/islandline/internal/knownbug"
 )
 
 // endlessFetchMs keeps a node from mending itself by a snapshot.
@@ -409,4 +411,22 @@ func TestLogsWithSeveralGapsEachMendEachOtherThroughPowerCuts(t *testing.T) {
 		}
 		r.wantAllToRecover("payment 59")
 	}
+}
+
+func TestFiveLogsThatRotInTheirLastTwoWritesMendEachOther(t *testing.T) {
+	if knownbug.StillFails(t, "rot-at-the-end-of-all-five-logs-stops-the-region", `with all five up the region is stopped`) {
+		return
+	}
+	r := newRegion(t, 1, withMarkDir)
+	leader, a, b, c, d := r.settle()
+	leader.commitPayments(30)
+	r.run(20)
+	r.cutAllPower()
+	for _, n := range []*member{leader, a, b} {
+		n.rotEntry("payment 28")
+	}
+	c.rotEntry("payment 29")
+	d.rotEntry("payment 29")
+	startEach(r.nodes[1:]...)
+	r.wantAllToRecover("payment 29")
 }

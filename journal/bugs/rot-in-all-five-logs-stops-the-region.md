@@ -2,7 +2,7 @@
 
 - Kind: crash or hang
 - State: fixed
-- Test: `consensus.TestFiveLogsThatRotInDifferentEntriesMendEachOther`, `consensus.TestOneSoundCopyOfEachEntryIsEnough`, `consensus.TestLogsWithSeveralGapsEachMendEachOtherThroughPowerCuts`, `consensus.TestAnEntryBeforeAGapIsNotAppliedIfTheMissingRecordReplacedIt`
+- Test: `consensus.TestFiveLogsThatRotInDifferentEntriesMendEachOther`, `consensus.TestOneSoundCopyOfEachEntryIsEnough`, `consensus.TestLogsWithSeveralGapsEachMendEachOtherThroughPowerCuts`, `consensus.TestAnEntryBeforeAGapIsNotAppliedIfTheMissingRecordReplacedIt`, `consensus.TestAgreementSurvivesGapsInAnyNumberOfLogs`
 
 ## How it showed
 
@@ -19,4 +19,4 @@ A node that has had no leader for two seconds applies the entries before its gap
 
 ## What it cost
 
-Nothing. Some node's log must show that the entry in another's gap was committed, which it does from its next write on.
+Nothing. Some node's log must show that the entry in another's gap was committed, which it does from its next write on. [Rot in the very last writes](rot-at-the-end-of-all-five-logs-stops-the-region.md) is still open.

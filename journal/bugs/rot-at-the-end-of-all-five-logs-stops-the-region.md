@@ -1,0 +1,23 @@
+# Rot in the last writes of all five logs stops a region
+
+- Kind: crash or hang
+- State: open
+- Test: `consensus.TestFiveLogsThatRotInTheirLastTwoWritesMendEachOther`
+
+## How it showed
+
+In a review of [the fix for five rotten logs](rot-in-all-five-logs-stops-the-region.md). After a power cut, three logs had lost the last entry but one, and the other two the last.
+Each entry had sound copies, but nobody was elected.
+
+## What caused it
+
+With no leader, nodes pass on only what they know to be committed. The logs that hold the last entry but one had recorded that only in the write which they lost.
+
+## What was tried
+
+The mark was given the commit index, so that it stood in for that too. The two nodes then applied the entry, and the region still stalled: a log with a gap can be joined only
+after the first entry beyond it, and no log knew that one to be committed. The change was not kept. A cure must have nodes exchange uncommitted entries with no leader.
+
+## Known issue
+
+If the power fails and all five nodes then find the very last writes to their logs damaged, the region can stay stopped. Keep all five disks, and follow the runbook for losing a whole region.
