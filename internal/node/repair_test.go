@@ -131,7 +131,9 @@ func (h *hearsay) Need() consensus.Need {
 
 func (h *hearsay) MayRejoin() {}
 
-func (h *hearsay) KeepLedger(store.Held) error { return errors.New("an empty ledger is not worth keeping") }
+func (h *hearsay) KeepLedger(store.Held) error {
+	return errors.New("an empty ledger is not worth keeping")
+}
 
 func (h *hearsay) CheckSnapshot([]byte) error { return nil }
 

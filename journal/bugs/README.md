@@ -8,7 +8,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 38 | 5 | 4 |
 | Wrong answers | 73 | 3 | 0 |
-| Crashes, hangs, and what stays stuck | 61 | 3 | 0 |
+| Crashes, hangs, and what stays stuck | 62 | 4 | 0 |
 | Security | 49 | 7 | 1 |
 | Under load | 7 | 0 | 0 |
 | Checks that excused too much | 8 | 0 | 0 |
@@ -153,6 +153,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 **Open**
 
 - [A fork in which both branches added a region under one id cannot be mended](rival-regions-under-one-id-cannot-be-mended.md)
+- [Rot in the last writes of all five logs stops a region](rot-at-the-end-of-all-five-logs-stops-the-region.md)
 - [Five stores that each need a bad block to start do not mend each other](stores-that-cannot-start-do-not-mend-each-other.md)
 - [Two disks lost before a dead node's successor votes stop the region](two-disks-lost-before-a-successor-votes.md)
 
@@ -174,6 +175,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A living leaver lost its vote before a dead one](a-living-leaver-lost-its-vote.md)
 - [A relay that lied swallowed others' cargo](a-lying-relay-swallowed-cargo.md)
 - [A new cap did not return a held export that was late or recalled](a-new-cap-kept-what-could-never-be-credited.md)
+- [A sound node that had missed 256 elections never came back](a-node-that-missed-256-elections-never-came-back.md)
 - [A patch deleted a volume that was arriving](a-patch-deleted-a-volume-that-was-arriving.md)
 - [A relay never offered a skipped parcel again](a-relay-never-offered-a-skipped-parcel-again.md)
 - [A relay with no room still drew the cargo](a-relay-with-no-room-drew-the-cargo.md)
