@@ -444,3 +444,4 @@ Twenty tests from before the round no longer exist under their names. Those not 
 
 - **`theft.txtar`** failed in a full run: it asked for corrections before cargo under the new keys had come, and `corrections` rightly said "not final", which it had just learnt to say.
   The script now waits for that cargo, as the runbook does. Every later line is the same.
+- **`TestAPhoneLeavesANodeThatStaysBusyForAnotherAndStaysThere`** lists a phone's requests exactly. Its order now bears a pass, as the wallet's does.
