@@ -57,7 +57,6 @@ var everyControl = []certificate.Control{
 	certificate.SendHome{Home: 7, Before: 4},
 	certificate.AllRestated{},
 	certificate.KeyHistory{Home: 7, Keys: []charter.Key{{3}, {4}}},
-	certificate.PurseDebt{Home: 7, Owed: 30, Received: 4},
 	certificate.Outcome{
 		Judged: certificate.Head{Size: 101, Root: certificate.Hash{7}},
 		Runs:   []certificate.Run{{First: 100, Count: 1}},

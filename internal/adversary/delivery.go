@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"kestrelsound.coop/islandline/certificate"
-	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/ledger"
 )
 
@@ -67,31 +66,13 @@ func (t *thief) writtenInHisTime(raw []byte) bool {
 	return err == nil && header.Checkpoint.Size <= t.region(robbed).Size(header.Checkpoint.Stream)
 }
 
-// judgeLine allows him the robbed region's purses, what a standing allowance grants, and stranded loads sent again.
+// judgeLine allows him the robbed region's purses, and what a standing allowance grants.
 func (t *thief) judgeLine(in *region, line ledger.Posting) {
 	account, _ := in.Account(line.Account)
 	granted := slices.ContainsFunc(in.View.Standings(line.Account), func(s ledger.Standing) bool {
 		return s.Region == robbed && !s.Ended && s.Granted <= s.Cap && line.Kind == ledger.Exported
 	})
-	if line.Amount <= 0 && account.Home.Region != robbed && !granted && !reloads(in, line) {
+	if line.Amount <= 0 && account.Home.Region != robbed && !granted {
 		fail("a forgery touches an account of r%d: %+v", in.ID, line)
 	}
-}
-
-// reloads reports whether a line sends a load to its own purse again, and all such lines
-// of that account's come to no more than the robbed region has answered as stranded.
-func reloads(in *region, line ledger.Posting) bool {
-	var left charter.Amount
-	for _, past := range in.Books.Postings(line.Account) {
-		load, _ := in.View.Export(robbed, past.Index)
-		isLoad := load.Record.Purpose == certificate.Purse || load.Record.Purpose == certificate.Grant
-		switch {
-		case past.Counterparty.Region != robbed || !isLoad:
-		case past.Kind == ledger.Returned && load.Reason == certificate.Stranded, past.Kind == ledger.Exported && past.Memo == ledger.ReloadMemo:
-			left += past.Amount
-		}
-	}
-	sent, _ := in.View.Export(robbed, line.Index)
-	toOwnPurse := line.Kind == ledger.Exported && line.Counterparty.Region == robbed && sent.Record.Purpose == certificate.Purse
-	return toOwnPurse && line.Memo == ledger.ReloadMemo && left >= 0
 }

@@ -16,7 +16,6 @@ var records = []any{
 	certificate.CancelRequest{}, certificate.Outcome{}, certificate.Standing{}, certificate.TopUpRequest{},
 	certificate.TopUpDecline{}, certificate.VisitorChange{}, certificate.SendHome{}, certificate.AllRestated{},
 	certificate.KeyHistory{},
-	certificate.PurseDebt{},
 }
 
 // bodies has one of each kind of order.

@@ -100,7 +100,7 @@ func (t *thief) forgeConfirmation(victim *region) {
 		t.log("forged %s", brief(*page))
 	}
 	plan := audit.Corrections(victim.Charter(), victim.ID, &held)
-	asked := slices.Concat(plan.Corrections, plan.Unproved, plan.Disputed)
+	asked := slices.Concat(plan.Corrections, plan.Unproved, plan.SpentLoads, plan.Disputed)
 	if len(asked) == 0 {
 		return
 	}

@@ -1,7 +1,6 @@
 package audit
 
 import (
-	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/ledger"
 )
@@ -42,38 +41,4 @@ func (d *deep) debts() map[charter.AccountID]charter.Amount {
 		}
 	}
 	return debts
-}
-
-type controlRecord struct {
-	source charter.RegionID
-	index  uint64
-}
-
-// reload reports whether a load may be sent again: so much must have come back stranded,
-// and the purse's region must have said that so much is owed.
-func (d *deep) reload(purse ledger.Reload, load certificate.Export) bool {
-	debt, told := d.controlAt(purse.Region, load.Ref).(certificate.PurseDebt)
-	word := controlRecord{purse.Region, load.Ref}
-	if !told || debt.Home != purse.Account || load.Amount > min(d.stranded[purse], debt.Owed-d.reloaded[word]) {
-		return false
-	}
-	d.reloaded[word] += load.Amount
-	d.stranded[purse] -= load.Amount
-	if d.stranded[purse] == 0 {
-		delete(d.stranded, purse)
-	}
-	return true
-}
-
-// mayBeSpent reports whether a stranded load was of a history that its destination had lost
-// by the time that it answered, or was sent again in the place of such a load.
-func (d *deep) mayBeSpent(load *ledger.Export) bool {
-	for _, known := range d.charters {
-		own := known.Region(d.report.Region)
-		peer := known.Region(load.Destination)
-		if own != nil && peer != nil && own.Generation+peer.Generation == generationOf(load.Outcome) {
-			return load.Index < pastOf(known, peer.ID, own.ID).forgotBelow || load.Record.Memo == ledger.ReloadMemo
-		}
-	}
-	return false
 }

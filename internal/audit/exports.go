@@ -33,8 +33,8 @@ func (d *deep) exported(to charter.RegionID, index uint64, due certificate.Expor
 	}
 }
 
-// checkUnorderedExport knows three that need no order of their own: a purse that its home has
-// recalled, a stranded load that a purse in debt needs again, and a grant under an allowance.
+// checkUnorderedExport knows two that need no order of their own: a purse that
+// its home has recalled, and a grant under an allowance.
 func (d *deep) checkUnorderedExport(p *ledger.Posting) {
 	to := p.Counterparty.Region
 	payer := d.account(p.Account)
@@ -46,10 +46,6 @@ func (d *deep) checkUnorderedExport(p *ledger.Posting) {
 		due = payer.homecoming()
 		due.Amount = -p.Amount
 		allowed = to == payer.row.Home.Region && payer.purse.sendsHome(due.Amount, payer.balance)
-	case p.Memo == ledger.ReloadMemo:
-		e, _ := d.view.Export(to, p.Index)
-		due = certificate.Export{Amount: -p.Amount, Purpose: certificate.Purse, Ref: e.Record.Ref, Keys: payer.keys, Memo: p.Memo}
-		allowed = !payer.closed && d.reload(ledger.Reload{Account: p.Account, Region: to}, due)
 	default:
 		e, _ := d.view.Export(to, p.Index)
 		due = certificate.Export{Amount: -p.Amount, Purpose: certificate.Grant, Ref: e.Record.Ref, Keys: payer.keys}
@@ -87,15 +83,11 @@ func (d *deep) checkReturn(p *ledger.Posting) {
 		return
 	}
 	outcome, _ := d.controlAt(to, e.Outcome).(certificate.Outcome)
-	verdict, decided := outcome.VerdictOn(p.Index)
-	if !decided || !verdict.Refused() {
+	if verdict, decided := outcome.VerdictOn(p.Index); !decided || !verdict.Refused() {
 		d.find(NeverRefused, "%s returns export %d without that region's signed refusal", describe(p), p.Index)
 	}
 	if generationOf(e.Outcome) == generationOf(p.Index) { // A statement does not tally stranded exports.
 		t.in(generationOf(p.Index)).refunded.Add(p.Index, p.Amount)
-	} else if verdict == certificate.Stranded && isLoad(e.Record.Purpose) && p.Account != charter.Treasury && d.mayBeSpent(&e) {
-		purse := ledger.Reload{Account: p.Account, Region: to}
-		d.stranded[purse] = min(d.stranded[purse]+p.Amount, charter.MaxAmount)
 	}
 	if e.Record.Purpose == certificate.Refund {
 		d.refunded[payment{p.Account, to, e.Record.Ref}] -= p.Amount

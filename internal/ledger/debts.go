@@ -17,16 +17,6 @@ func (l *Ledger) loadDebts() {
 	for key, debt := range keyedRows[count](l.view, debtTable, 1) {
 		l.debts[narrow[charter.AccountID](key[0])] = charter.Amount(debt)
 	}
-	for r := range rows[reload](l.view, reloadTable, nil, nil) {
-		if r.due() > 0 {
-			l.reloading[r.account] = true
-		}
-	}
-}
-
-// owes reports whether some of an account's income may have to go elsewhere.
-func (l *Ledger) owes(account charter.AccountID) bool {
-	return len(l.debts)+len(l.reloading) > 0 && (l.debts[account] > 0 || l.reloading[account])
 }
 
 func (l *Ledger) addDebt(account charter.AccountID, amount charter.Amount) {
@@ -34,11 +24,10 @@ func (l *Ledger) addDebt(account charter.AccountID, amount charter.Amount) {
 	if debt == 0 {
 		delete(l.debts, account)
 		l.books.Delete(debtTable, key(uint64(account)))
-	} else {
-		l.debts[account] = debt
-		l.putCount(debtTable, key(uint64(account)), uint64(debt))
+		return
 	}
-	l.tellDebt(l.accounts.get(account))
+	l.debts[account] = debt
+	l.putCount(debtTable, key(uint64(account)), uint64(debt))
 }
 
 // collectDebts must follow whatever credits an account. Its lines are no part of
@@ -46,9 +35,6 @@ func (l *Ledger) addDebt(account charter.AccountID, amount charter.Amount) {
 func (l *Ledger) collectDebts() {
 	for _, account := range l.paidDebtors {
 		l.repay(account)
-		if l.reloading[account] {
-			l.sendAllAgain(account)
-		}
 	}
 	l.paidDebtors = l.paidDebtors[:0]
 }

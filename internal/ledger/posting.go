@@ -87,7 +87,7 @@ func (l *Ledger) enter(p *Posting) {
 	}
 	*balance = p.Balance
 	l.books.Post(p)
-	if p.Amount > 0 && l.owes(p.Account) {
+	if len(l.debts) > 0 && p.Amount > 0 && l.debts[p.Account] > 0 {
 		l.paidDebtors = append(l.paidDebtors, p.Account)
 	}
 }

@@ -50,7 +50,7 @@ func (v View) listPurses(c *certificate.Confirmation, with *Peer) {
 	if c.Outward {
 		v.listSpendingKeys(c)
 	} else {
-		v.listRevokedKeys(c, with)
+		v.listVisitors(c, with)
 	}
 	c.Entries = slices.DeleteFunc(c.Entries, func(entry certificate.Entry) bool { return entry.Index >= c.Covers.End })
 	c.Thefts = slices.DeleteFunc(c.Thefts, func(theft certificate.Theft) bool { return uint64(theft.Home) >= c.Covers.End })
@@ -82,8 +82,8 @@ func (v View) listSpendingKeys(c *certificate.Confirmation) {
 	}
 }
 
-// listRevokedKeys leaves out what rests or may rest on void keys, and a freeze that home has told of in this generation.
-func (v View) listRevokedKeys(c *certificate.Confirmation, home *Peer) {
+// listVisitors gives their debts and revoked keys. It leaves out what rests or may rest on void keys, and a freeze that home has told of in this generation.
+func (v View) listVisitors(c *certificate.Confirmation, home *Peer) {
 	read := 0
 	for id := range rows[count](v, visitorTable, key(uint64(c.Peer), c.Covers.First), key(uint64(c.Peer), c.Covers.End)) {
 		visitor, _ := v.Account(charter.AccountID(id))
@@ -100,8 +100,9 @@ func (v View) listRevokedKeys(c *certificate.Confirmation, home *Peer) {
 			}
 		}
 		frozen := visitor.FrozenAtHome && visitor.keysAsOf < home.floor() && !home.doubts(&visitor)
-		if frozen || len(revoked) > 0 {
-			c.Purses = append(c.Purses, certificate.PurseKeys{Home: visitor.Home.Account, Keys: revoked, Frozen: frozen})
+		debt, _ := v.count(debtTable, key(uint64(visitor.ID)))
+		if frozen || len(revoked) > 0 || debt > 0 {
+			c.Purses = append(c.Purses, certificate.PurseKeys{Home: visitor.Home.Account, Keys: revoked, Frozen: frozen, Owes: charter.Amount(debt)})
 		}
 	}
 }

@@ -13,18 +13,55 @@ import (
 
 var remedies = [...]string{order.ChargePayer: "payer charged", order.CreditPayee: "payee credited", order.ChargePayee: "payee charged"}
 
-// correct does what "islandline corrections" does, with whatever the regions can
-// confirm just now, and has the trustees order it.
-func (r *region) correct() audit.Plan {
+// chargeSpentLoads has the trustees take what the region's members' purses owe, and credit it to them.
+func (r *region) chargeSpentLoads() {
+	if !slices.ContainsFunc(r.regions, r.hasPurseInDebt) {
+		return
+	}
 	r.awaitAll()
-	var held audit.Confirmations
-	for _, peer := range r.regions {
-		if peer != r {
-			r.confirm(peer, &held)
-			peer.confirm(r, &held)
+	loads := audit.Corrections(r.charter, r.id, r.confirmations(r.regions...)).SpentLoads
+	for _, reconcile := range audit.Orders(loads, "spent") {
+		r.reconcile(reconcile)
+		r.note("spent loads charged", reconcile.Exports)
+	}
+	r.witness.look(func(view *store.View) { r.loss = view.Totals().Loss })
+	for _, holder := range r.regions {
+		if slices.ContainsFunc(loads, func(c order.ExportCorrection) bool { return c.Peer == holder.id }) {
+			holder.correct()
 		}
 	}
-	plan := audit.Corrections(r.charter, r.id, &held)
+}
+
+func (r *region) hasPurseInDebt(in *region) (found bool) {
+	in.witness.look(func(view *store.View) {
+		for id := range view.Indexes().Debts {
+			debtor, _ := view.Account(id)
+			found = found || debtor.Home.Region == r.id
+		}
+	})
+	return found
+}
+
+// confirmations gathers whatever can be confirmed just now, at both ends of some regions' trade.
+func (w *world) confirmations(of ...*region) *audit.Confirmations {
+	var held audit.Confirmations
+	for _, r := range of {
+		for _, peer := range w.regions {
+			if peer != r {
+				r.confirm(peer, &held)
+			}
+			if !slices.Contains(of, peer) {
+				peer.confirm(r, &held)
+			}
+		}
+	}
+	return &held
+}
+
+// correct does what "islandline corrections" does, and has the trustees order it.
+func (r *region) correct() audit.Plan {
+	r.awaitAll()
+	plan := audit.Corrections(r.charter, r.id, r.confirmations(r))
 	if len(plan.Missing) > 0 {
 		r.note("confirmation missing", plan.Missing)
 	}

@@ -108,7 +108,7 @@ func (d debts) addCorrectedAbroad(peer charter.RegionID, corrections []order.Exp
 		export := certificate.Export{Payer: c.Payer, Payee: c.Payee, Purpose: certificate.Purpose(c.Purpose)}
 		switch {
 		case c.Peer != d.id:
-		case c.Remedy == order.ChargePayer:
+		case c.Remedy.Outward():
 			d.owed[d.payee(peer, export)] += c.Amount
 		case c.Remedy == order.CreditPayee:
 			d.owed[d.payer(peer, export)] -= c.Amount

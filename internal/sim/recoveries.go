@@ -59,7 +59,10 @@ func (w *world) recoverByHand() {
 	}
 	w.settle()
 	for _, r := range w.regions {
-		if plan := r.correct(); len(plan.Corrections)+len(plan.Unproved)+len(plan.Others) > 0 {
+		r.chargeSpentLoads()
+	}
+	for _, r := range w.regions {
+		if plan := r.correct(); len(plan.Corrections)+len(plan.SpentLoads)+len(plan.Unproved)+len(plan.Others) > 0 {
 			w.fail("r%d has made its corrections, and is given more: %+v", r.id, plan)
 		}
 		r.judgeCorrections()

@@ -37,7 +37,6 @@ var attacks = map[string]func(*victim){
 	"restatements that end and end":   endRestatements,
 	"long histories of keys":          tellKeyHistories,
 	"words that list barred keys":     listBarredKeys,
-	"debts of a purse without end":    claimDebts,
 	"statements with many gaps":       stateManyGaps,
 	"a restart with every peer":       restartEveryPeer,
 }
@@ -308,11 +307,6 @@ func listBarredKeys(v *victim) {
 func endRestatements(v *victim) {
 	ends := slices.Repeat([]certificate.Control{certificate.AllRestated{}}, certificate.MaxRecords)
 	v.allow(costOfAStep, func() { v.sendControls(abroad, ends...) })
-}
-
-func claimDebts(v *victim) {
-	claims := slices.Repeat([]certificate.Control{certificate.PurseDebt{Home: 1, Owed: 1}}, certificate.MaxRecords)
-	v.allow(costOfAStep, func() { v.sendControls(abroad, claims...) })
 }
 
 func settleALongList(v *victim) {

@@ -2,7 +2,7 @@
 
 - Kind: lost data
 - State: fixed
-- Test: `audit.TestALoadThatAForgottenPurseSpentIsNotGivenBackToo`, `audit.TestJustWhatAPurseOwesIsSentAgainWhateverHoldsItUp`, `audit.TestARegionThatClaimsADebtIsSentNoMoreThanCameBackFromIt`
+- Test: `audit.TestALoadThatAForgottenPurseSpentIsNotGivenBackToo`, `audit.TestJustWhatAPurseOwesIsTakenFromItsLoadOnce`, `audit.TestTrusteesWhoBelieveInADebtAreAskedForNoMoreThanCameBack`, `audit.TestNoLoadIsChargedForARegionThatHasLostNoHistory`, `cli.TestAPursesDebtIsChargedAtHomeOnlyWhenThatIsAskedFor`
 
 ## How it showed
 
@@ -16,10 +16,10 @@ was the purse's, and the refund landed in another region.
 
 ## How it was fixed
 
-A region tells a purse's home what the purse owes. Home sends that much again as an ordinary load, which repays the treasury as any income does.
-It sends no more than came back stranded from a history which that region lost, so a captured region can reach only money that the member had already sent it.
+A confirmation says what each purse owes. `corrections --spent-loads` drafts a charge of the home account for that much, out of the loads that came
+back from the history that was lost, and the next correction at the purse's region credits it. Both are the trustees' orders, and each is booked once.
+An earlier fix, which needed no trustees, [was worse than the bug](a-peers-word-took-money-from-a-home-account.md).
 
 ## What it cost
 
-A new control record, and a new table. A member may see a load that they did not order again; its memo says why. A thief with that
-region's keys can have those loads sent again too, so the adversary's judge now allows that much, by its own count.
+A field in confirmations, a new remedy, and one more step in the runbook. It waits until every region has confirmed its trade with the restored one.
