@@ -20,6 +20,7 @@ type account struct {
 	lines          uint64
 	keys, readers  []charter.Key // those that may spend, and those that may only read
 	frozen, closed bool
+	mustRecover    bool
 	budget         uint16
 	debt           charter.Amount // to the treasury
 	briefings      []*briefing
@@ -162,7 +163,7 @@ func (a *account) matchesRow() bool {
 	}
 	frozenAtHome := a.purse != nil && a.purse.frozen
 	return sameKeys(keys, a.keys) && sameKeys(readers, a.readers) &&
-		a.row.Frozen == a.frozen && a.row.Closed == a.closed && a.row.FrozenAtHome == frozenAtHome
+		a.row.Frozen == a.frozen && a.row.MustRecover == a.mustRecover && a.row.Closed == a.closed && a.row.FrozenAtHome == frozenAtHome
 }
 
 func sameKeys(a, b []charter.Key) bool { return among(a, b) && among(b, a) }

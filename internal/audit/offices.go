@@ -148,6 +148,7 @@ func (d *deep) recoverAccount(r *ruling, recovery order.Recover) {
 		d.revoke(a, key)
 	}
 	a.keys = []charter.Key{recovery.Key}
+	a.mustRecover = false
 	if a.purse != nil {
 		d.adoptPurse(r, a, recovery.Key)
 		return
@@ -164,6 +165,7 @@ func (d *deep) freeze(r *ruling, freeze order.Freeze) {
 		d.noteLast(r, uint64(freeze.Account))
 	} else {
 		d.checkReplaces(r, uint64(freeze.Account), freeze.Replaces)
+		d.forbid(r, a.mustRecover, "a stop had left the account only revoked keys")
 	}
 	a.passBriefings()
 	switch {

@@ -78,6 +78,7 @@ func (d *deep) stop(r *ruling, stop order.Stop) {
 			d.note(r, stop.Account, ledger.KeyRevoked, key.String())
 		}
 	}
+	a.mustRecover = a.mustRecover || leavesNone
 	if !stop.Frozen && !leavesNone {
 		return
 	}

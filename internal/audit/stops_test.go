@@ -86,10 +86,31 @@ func TestACapturedPeerCanOnlySendItsOwnVisitorsToARegistrar(t *testing.T) {
 	}
 	d.order(d.skerry, order.Reconcile{Stops: plan.Stops, Fence: d.skerry.Fence().Number}, ledger.Accepted)
 
+	d.ada.Secret = d.Secret("new phone")
+	d.skerry.AsRegistrars(order.Recover{Account: d.ada.Account, Key: d.ada.Secret.Key()})
 	d.skerry.AsRegistrars(order.Freeze{Account: d.ada.Account})
 	d.ada.Pay(d.ben, 9)
 	d.Settle()
 	d.ends(90, 109, 100)
+}
+
+func TestAThawDoesNotReviveTheKeyThatAForgottenRecoveryReplaced(t *testing.T) {
+	d := beforeDisaster(t)
+	d.ada.Order(order.LoadPurse{Region: 2, Amount: 1})
+	d.Settle()
+	thief := d.ada
+	backup := d.skerry.Books.Clone()
+	d.skerry.AsRegistrars(order.Recover{Account: d.ada.Account, Key: d.Secret("new phone").Key()})
+	d.Settle()
+	d.recover(d.skerry, backup)
+	d.skerry.Restart(d.skerry.Books)
+
+	if got := d.skerry.AsRegistrars(order.Freeze{Account: d.ada.Account}).Refusal; got != ledger.RecoverFirst {
+		t.Errorf("the thaw got %s", got.Code())
+	}
+	_ = tries(thief, d.ben)
+	d.Settle()
+	d.ends(99, 100, 100)
 }
 
 func TestRevocationsAreFoundOnEveryPageOfALongConfirmation(t *testing.T) {

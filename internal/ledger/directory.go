@@ -52,7 +52,7 @@ func (n *Names) Of(id charter.AccountID) string {
 
 // plain reports whether a directoryEntry can say all of an account.
 func (a *Account) plain() bool {
-	return len(a.Keys) == 1 && !a.Frozen && !a.Closed && a.Budget == 0 &&
+	return len(a.Keys) == 1 && !a.Frozen && !a.MustRecover && !a.Closed && a.Budget == 0 &&
 		a.Home == charter.Address{} && !a.FrozenAtHome && !a.adopted &&
 		a.keysAsOf == 0 && a.recalledBefore == 0 && a.lastRecall == 0 && !a.awaitsThaw()
 }

@@ -29,6 +29,7 @@ func (l *Ledger) stop(o *order.Order, stop order.Stop) {
 	if len(revoked) == len(spending) {
 		revoked = nil
 		freezes = true
+		account.MustRecover = true
 	}
 	for _, key := range revoked {
 		l.takeKey(account, key, forEver)
