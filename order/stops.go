@@ -14,7 +14,7 @@ const (
 
 // A Stop makes again the revocations and the freeze that a restore forgot of one account, as the
 // region that holds its purse remembers them. It gives no right, and never takes an account's last
-// key that can spend: the account is frozen instead, until its holder has seen a registrar.
+// key that can spend: the account is frozen instead, until registrars have recovered it.
 type Stop struct {
 	Peer    charter.RegionID
 	Account charter.AccountID
