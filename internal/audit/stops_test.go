@@ -6,6 +6,7 @@ import (
 
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/knownbug"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
 	"kestrelsound.coop/islandline/order"
@@ -135,5 +136,24 @@ func TestRevocationsAreFoundOnEveryPageOfALongConfirmation(t *testing.T) {
 	d.holm.Unload(d.restore(d.skerry, backup))
 	if plan := d.plan(d.skerry); len(plan.Stops) != 1 || plan.Stops[0].Account != last.Account || len(plan.Missing)+len(plan.Corrections) > 0 {
 		t.Errorf("account %d was frozen, and the plan is %+v", last.Account, plan)
+	}
+}
+
+func TestAKeyThatAForgottenFirstLoadLeftOutStaysRevoked(t *testing.T) {
+	if knownbug.StillFails(t, "restore-revives-a-key-that-a-new-purse-never-had", `the revoked key has spent 99`) {
+		return
+	}
+	d := beforeDisaster(t)
+	thief := ledgertest.Member{Region: d.skerry, Account: d.ada.Account, Secret: d.Secret("stolen")}
+	d.ada.Order(order.AddKey{Key: thief.Secret.Key()})
+	backup := d.skerry.Books.Clone()
+	d.ada.Order(order.RevokeKey{Key: thief.Secret.Key()})
+	d.ada.Order(order.LoadPurse{Region: 2, Amount: 1})
+	d.Settle()
+
+	d.recover(d.skerry, backup)
+	_ = tries(thief, d.ben)
+	if d.ada.Balance() != 99 {
+		t.Errorf("the revoked key has spent %d", 99-d.ada.Balance())
 	}
 }

@@ -33,5 +33,5 @@ force it would stop a whole island's local payments until its registrars had met
 
 ## Known issue
 
-After a whole region is restored from a backup, keys that were revoked since that backup work again, unless the member has a purse in a region
-whose confirmation has been booked, or until the wallet that revoked them is opened. Members and registrars must make those revocations, freezes and recoveries again before the fence is lifted.
+After a whole region is restored from a backup, keys that were revoked since that backup work again, unless the member then had a purse in a region
+whose confirmation is booked in time, or until the wallet that revoked them is opened. Members and registrars must make those revocations, freezes and recoveries again before the fence is lifted.
