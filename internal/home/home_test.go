@@ -37,7 +37,7 @@ func newFounding(t *testing.T) founding {
 	f.home = must(home.Create(t.TempDir(), home.Config{Region: "r1", Node: 1, RunDir: t.TempDir()}))
 	f.authority = must(home.CreateAuthority(t.TempDir(), "Test", "coop.internal"))
 	card := must(f.home.Card())
-	f.certificate = must(f.authority.Certify(card))
+	f.certificate = must(f.authority.Certify(card, f.Charter.Regions[0].Nodes))
 	f.Charter.Authority = string(f.authority.PEM)
 	f.Charter.Regions[0].Hostname, f.Charter.Regions[0].Nodes[0] = "r1.coop.internal", card.Node
 	return f
@@ -104,7 +104,7 @@ func TestTheAuthorityCanCertifyNothingOutsideItsDomain(t *testing.T) {
 	roots := x509.NewCertPool()
 	roots.AppendCertsFromPEM(f.authority.PEM)
 	for host, accepted := range map[string]bool{"till.coop.internal": true, "bank.example.com": false, "192.0.2.1": false, "2001:db8::1": false} {
-		block, _ := pem.Decode(must(f.authority.Certify(must(f.home.Card()), host)))
+		block, _ := pem.Decode(must(f.authority.Certify(must(f.home.Card()), f.Charter.Regions[0].Nodes, host)))
 		_, err := must(x509.ParseCertificate(block.Bytes)).Verify(x509.VerifyOptions{Roots: roots, DNSName: host})
 		if (err == nil) != accepted {
 			t.Errorf("%s: %v", host, err)

@@ -1,22 +1,25 @@
-# Phones trust a stolen node's certificate after the node is replaced
+# Phones trusted a stolen node's certificate for years after the node was replaced
 
 - Kind: security
-- State: open
-- Test: `client.TestABrowserDoesNotTrustANodesCertificateAMonthAfterItsTheft`
+- State: fixed
+- Test: `home.TestABrowserDoesNotTrustANodesCertificateAMonthAfterItsTheft`, `home.TestRenewalsOutlastEveryPeerThatTheyWereSealedTo`, `cli.renewals.txtar`
 
 ## How it showed
 
-A certificate is good for 825 days, and a browser asks only whether the authority signed it.
+A certificate was good for 825 days, and a browser asks only whether the authority signed it.
 
 ## What caused it
 
 A browser knows nothing of the charter, and a page cannot see the certificate that it was served under.
 
-## What was tried
+## How it was fixed
 
-The trustees can [replace the whole authority](authority-could-not-be-replaced.md), and [the Go client goes by the charter](a-stolen-api-key-outlives-its-node.md). Neither reaches a phone by itself.
-Short-lived certificates were not built. They would need the authority's key, or one that can do as much for the region, to be on every island through a split of weeks, where it can be stolen too.
+A certificate now has at most 28 days left. The authority signs 26 months of weekly renewals in advance, and the node holds them only under seal to its peers' cargo keys.
+Any one peer opens the one that is due by the region's time, and only for a node that is still in the charter. It also seals them to newcomers.
+So a split of any length needs no authority, and no island holds a key that can certify. [What is left](phones-trust-two-stolen-machines.md) is open.
 
-## Known issue
+## What it cost
 
-Whoever steals a node's machine can pose as its region to phones for up to 825 days, even after the node is replaced. Only a new certificate authority, installed on every phone, ends that sooner.
+A certificate's file has a new format, of about 400 KB, and is made with the other nodes' cards beside it. Nodes ask each other one new thing.
+Phones refuse a node that has heard from no peer for three weeks, or whose region's time is that far behind. A phone whose own clock is three weeks fast may refuse any node.
+A certificate that was made when the roll had only nodes that never run again is not renewed: `init join` warns of that, and `status` does 20 days before it lapses.
