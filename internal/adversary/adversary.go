@@ -35,7 +35,10 @@ const (
 	Trustees   Role = "trustees"
 )
 
-// Roles lists them all.
+// NodesAndFire is [Nodes], whose chief victim is also restored from a backup in the midst of the attack.
+const NodesAndFire Role = "nodes+fire"
+
+// Roles lists all but that.
 var Roles = []Role{Nodes, Member, Treasurer, Registrar, Registrars, Trustees}
 
 // A party is an adversary in one role.
@@ -73,6 +76,9 @@ func Run(role Role, seed uint64, coverage *Coverage, log func(format string, arg
 		}
 		adversary := w.rob(role)
 		w.besiege(adversary, attackSteps)
+		if role == NodesAndFire {
+			w.burn(w.region(1), adversary)
+		}
 		if role == Trustees {
 			break
 		}
@@ -97,7 +103,7 @@ func Run(role Role, seed uint64, coverage *Coverage, log func(format string, arg
 
 func (w *world) rob(role Role) party {
 	w.log("the keys of the %s are stolen", role)
-	if role == Nodes {
+	if role == Nodes || role == NodesAndFire {
 		return newThief(w)
 	}
 	return newInsider(w, role)

@@ -58,6 +58,15 @@ func TestEveryPromiseHoldsAgainstValidKeys(t *testing.T) {
 	}
 }
 
+func TestEveryPromiseHoldsThoughAVictimIsRestoredInMidAttack(t *testing.T) {
+	for seed := uint64(1); seed <= 4; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			mustHold(t, NodesAndFire, seed, new(Coverage))
+		})
+	}
+}
+
 func TestASeedAlwaysTellsTheSameStory(t *testing.T) {
 	tell := func(role Role) string {
 		var story strings.Builder
@@ -82,7 +91,7 @@ func TestSoak(t *testing.T) {
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for time.Now().Before(end) {
-				role := Nodes
+				role := []Role{Nodes, Nodes, NodesAndFire}[rand.IntN(3)]
 				if rand.IntN(3) == 0 {
 					role = Roles[rand.IntN(len(Roles))]
 				}

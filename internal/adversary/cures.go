@@ -81,14 +81,14 @@ func (t *thief) confirmations() *audit.Confirmations {
 }
 
 // reopen lifts a fence. The backup may have forgotten changes of keys, so every member is given a new one.
-func (t *thief) reopen(restored *region) {
-	t.asTrustees(restored, order.Reconcile{Fence: restored.Fence().Number})
-	for _, member := range t.members {
+func (w *world) reopen(restored *region) {
+	w.asTrustees(restored, order.Reconcile{Fence: restored.Fence().Number})
+	for _, member := range w.members {
 		if member.Region == restored.ID {
-			t.recover(member)
+			w.recover(member)
 		}
 	}
-	t.settle()
+	w.settle()
 }
 
 // takeBackFortunes is for what a thief minted where there was no cap, and passed on. It

@@ -45,11 +45,19 @@ func (w *world) judgeHistories() {
 	}
 }
 
+// isForgotten reports whether a restore has left a purse's home knowing nothing of it. The corrections
+// teach it of any that it had put money in, so the purse must have had none of that.
+func (w *world) isForgotten(in *region, purse ledger.Account) bool {
+	known := slices.Contains(w.region(purse.Home.Region).View.Purses(purse.Home.Account), in.ID)
+	loaded := slices.ContainsFunc(in.Books.Postings(purse.ID), func(line ledger.Posting) bool { return line.Kind == ledger.MovedIn })
+	return w.burnt == purse.Home.Region && !known && !loaded
+}
+
 // judgePurses demands that each purse be as its home says, with no new word from its owner.
 func (w *world) judgePurses() {
 	for _, in := range w.regions {
 		for _, purse := range slices.Collect(in.View.Accounts()) {
-			if purse.Visitor() {
+			if purse.Visitor() && !w.isForgotten(in, purse) {
 				w.judgeKeys(in, purse)
 			}
 			for _, held := range in.View.Allowances(purse.ID) {
@@ -111,6 +119,7 @@ func (w *world) judgeAllowance(in *region, held ledger.Allowance) {
 		}
 	}
 	switch {
+	case held.From.Region == w.burnt && given.Region == 0: // Its home has forgotten it, and declines each request.
 	case held.Ended && !given.Ended && !w.emptiedAt[purseName{held.From, in.ID}] && !w.restored:
 		fail("r%d holds the allowance of %+v as ended, which nobody ordered", in.ID, held.From)
 	case !held.Ended && (given.Ended || given.Low != held.Low || given.High != held.High):

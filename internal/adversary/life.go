@@ -140,6 +140,9 @@ func (w *world) unload(b boat) {
 		if errors.Is(err, ledger.ErrNotVouched) && b.to.holdsAFullStatementOf(b.from) {
 			continue // Its source sends it again under the new keys.
 		}
+		if errors.Is(err, ledger.ErrFenced) && b.to.Fence().Up {
+			continue // Its source sends it until it is acknowledged.
+		}
 		suspect := w.forging && (b.from.ID == robbed || b.to.ID == robbed)
 		if err != nil && !suspect {
 			fail("r%d turns away a true slice from r%d: %v", b.to.ID, b.from.ID, err)

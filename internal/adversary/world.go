@@ -42,6 +42,8 @@ type world struct {
 	restarts bool
 	// rotatesMeanwhile lets the robbed region change keys during the theft, which cuts it short.
 	rotatesMeanwhile bool
+	// burnt is the victim that has been restored in mid-attack, if any.
+	burnt charter.RegionID
 	crossings
 }
 

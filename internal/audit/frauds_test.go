@@ -352,3 +352,18 @@ func TestATheftIsRepaidThoughARestoreHasLostItsEvidence(t *testing.T) {
 		t.Errorf("with her purse's region restored, Ada has %d of 60", purse.Balance())
 	}
 }
+
+func TestTheAuditDoesNotBlameAnOwnerForAForgedLoadThatHerPurseIgnored(t *testing.T) {
+	d := beforeDisaster(t)
+	d.ada.Order(order.LoadPurse{Region: 2, Amount: 60})
+	d.skerry.Sail(d.holm)
+	d.ada.Order(order.AddKey{Key: d.Secret("reader").Key(), ReadOnly: true}) // Home's word of this changes nothing.
+	d.skerry.Sail(d.holm)
+	stale := certificate.Export{Payer: d.ada.Account, Amount: 5, Purpose: certificate.Purse, Keys: []charter.Key{d.Secret("thief").Key()}}
+	d.forge(d.skerry, d.holm, certificate.Exports, 99, stale.AppendLeaf(nil))
+	d.ada.In(d.holm).Pay(d.cai, 20)
+	d.announce(d.Cure(1))
+	d.Settle()
+	d.correct(d.holm)
+	d.ends(40, 100, 120)
+}

@@ -48,7 +48,7 @@ func (d *deep) checkImport(p *ledger.Posting) {
 	d.disown(len(d.unclaimed), load)
 	d.hearBefore(archived)
 	if load != nil {
-		load.hear()
+		load.hearLoad()
 		load.purse.purse.noteLoad(p.Index, load.rank, export.Amount)
 	}
 	t.in(generationOf(p.Index)).imported.Add(p.Index, p.Amount)

@@ -18,6 +18,8 @@ type purse struct {
 	heard   word     // the highest in rank that it must have followed
 	unheard []*word  // its visitor changes, in the order of the archive
 	recalls []recall // in the archive, after the last that has sent it home
+	// perhapsHeard is the highest rank of a change that the ledger followed, unless a halt came first.
+	perhapsHeard uint64
 	// histories are home's lists of the account's keys, in the whole archive.
 	histories []ledger.KeyHistory
 	// disowned are the keys whose revocation here one of those may undo, and a later one make again.
@@ -114,7 +116,16 @@ func (d *deep) hearNext() {
 	w := d.changes[0]
 	d.changes = d.changes[1:]
 	w.purse.purse.unheard = w.purse.purse.unheard[1:]
-	if !d.mayHaveHalted(w) {
+	if d.mayHaveHalted(w) {
+		w.purse.purse.perhapsHeard = max(w.purse.purse.perhapsHeard, w.rank)
+	} else {
+		w.hear()
+	}
+}
+
+// hearLoad passes over a load that such a change may have outranked, if the purse's keys show that it did.
+func (w *word) hearLoad() {
+	if w.rank >= w.purse.purse.perhapsHeard || among(w.purse.keys, w.keys) {
 		w.hear()
 	}
 }

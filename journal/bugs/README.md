@@ -7,7 +7,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Kind | Fixed | Open | Of those, with no possible fix |
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 40 | 6 | 4 |
-| Wrong answers | 73 | 3 | 0 |
+| Wrong answers | 74 | 3 | 0 |
 | Crashes, hangs, and what stays stuck | 62 | 4 | 0 |
 | Security | 50 | 7 | 1 |
 | Under load | 7 | 0 | 0 |
@@ -139,6 +139,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A successor in an added region kept other books, and paid from an empty treasury](successor-in-added-region-kept-other-books.md)
 - [A tab said "Nothing was paid" of a sale that another had paid](tab-denied-a-paid-sale.md)
 - [A tab said "Nothing was paid" of a payment that its duplicate had made](tab-denied-its-duplicates-payment.md)
+- [The deep audit called an owner's order forged, because of a load that her purse had ignored](the-audit-blamed-an-owner-for-an-ignored-load.md)
 - [The deep audit failed sound books after the time went back](the-deep-audit-failed-sound-books-after-the-time-went-back.md)
 - [The deep audit passes a backup with local payments left out](the-deep-audit-passes-a-backup-with-payments-left-out.md)
 - [The runbook said that a backup held no secret](the-runbook-said-a-backup-held-no-secret.md)

@@ -13,6 +13,7 @@ Each has a test that failed first, and a file in `journal/bugs/`.
 - A false key history revived a lost phone for good.
 - A thief's revocation at a purse was drafted as a stop at home.
 - Some thefts were not listed, and some records cost three times their limit.
+- The deep audit blamed an owner for a forged load that her purse had ignored.
 
 One is open: a theft is not repaid if a restore lost its evidence.
 
@@ -21,6 +22,9 @@ One is open: a theft is not repaid if a restore lost its evidence.
 In 1,500 random stories of forged loads and payments, spending by both keys, refunds, boats, partial drafts and second cures, the owner never ended with less than her own, and
 the audits balanced. In five she had herself spent forged money that the purse then lacked, and kept it, as any payee does. Thefts that fill many pages are each put right once.
 A region that is restored to the midst of a theft undoes it again. No way was found for registrars to take a purse that its home has restated, or to make the ledger panic.
+
+The adversary now has a story in which a victim is restored in mid-attack. Some 400 seeds of it found the audit's mistake above, and no lost money. In one, a small
+statement read the 120 kB of vouched roots that it replaced, which is over the adversary's limit for an entry. That read is bounded, and was left as it is.
 
 An owner who revokes a key that the thief has already revoked at her purse is refused, and the cure then gives that key back. She must revoke it at home, as `key revoke` does.
 A thief who sends a purse home still ends its allowance. That loses no money.
