@@ -42,6 +42,7 @@ var everyExport = []certificate.Export{
 	{Payer: 3, Payee: 4, Amount: 1, Made: 1_800_000_004_000, Purpose: certificate.Homecoming},
 	{Payer: 3, Payee: 4, Amount: 2, Made: 1_800_000_005_000, Purpose: certificate.Grant, Ref: 6},
 	{Payer: 4, Payee: 3, Amount: 3, Made: 1_800_000_009_000, Purpose: certificate.Refund, Ref: 77, Memo: "sorry"},
+	{Payer: 9, Payee: 3, Amount: 15, Made: 1_800_000_009_000, Sale: 1<<64 - 1, Home: charter.Address{Region: 3, Account: 12}},
 }
 
 var everyControl = []certificate.Control{

@@ -63,6 +63,8 @@ const (
 	Stranded
 	// NoKey means that the purse it was to load had revoked every key that could spend it.
 	NoKey
+	// AlreadyPaid means that the same member had paid its sale from another account.
+	AlreadyPaid
 )
 
 // Refused reports whether the verdict entitles the payer to a refund.
@@ -70,10 +72,10 @@ func (v Verdict) Refused() bool { return v != Imported }
 
 // String returns the verdict's stable code.
 func (v Verdict) String() string {
-	if v > NoKey {
+	if v > AlreadyPaid {
 		return "unknown"
 	}
-	return [...]string{"imported", "cancelled", "unknown_payee", "closed_payee", "too_late", "overflow", "recalled", "stranded", "no_key"}[v]
+	return [...]string{"imported", "cancelled", "unknown_payee", "closed_payee", "too_late", "overflow", "recalled", "stranded", "no_key", "already_paid"}[v]
 }
 
 // Add records the verdict on an index above all those added before.
@@ -136,7 +138,7 @@ func readOutcome(r *wire.Reader) Outcome {
 	}
 	var end, judged uint64
 	for i := range o.Runs {
-		run := Run{end + readIndex(r), readIndex(r), Verdict(readAtMost(r, uint64(NoKey), "a verdict"))}
+		run := Run{end + readIndex(r), readIndex(r), Verdict(readAtMost(r, uint64(AlreadyPaid), "a verdict"))}
 		o.Runs[i], end = run, run.First+run.Count
 		if run.Count == 0 || end > o.Judged.Size {
 			r.Fail("a run that is empty, or beyond the stream judged")

@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-
-	"kestrelsound.coop/islandline/internal/knownbug"
 )
 
 func TestNoTabDeniesASaleThatAnotherHasPaid(t *testing.T) {
@@ -204,9 +202,6 @@ func TestAPursePaysAfterAWarningWhenHomeAnswersAndTakesNoOrders(t *testing.T) {
 }
 
 func TestASaleThatAPursePaysPastTheWarningIsPaidOnce(t *testing.T) {
-	if knownbug.StillFails(t, "home-and-purse-both-pay-in-a-split", `a balance of 13000, want 11500`) {
-		return
-	}
 	ada, tablet, cora := scanOnTwoDevices(t)
 	ada.press("Pay 15.00")
 	ada.see("Arrived")
@@ -218,4 +213,5 @@ func TestASaleThatAPursePaysPastTheWarningIsPaidOnce(t *testing.T) {
 	tablet.press("Pay 15.00")
 	tablet.await(`return document.querySelector(".verdict:not(.wait)")`)
 	cora.has(115_00)
+	tablet.see("Already paid")
 }

@@ -7,7 +7,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Kind | Fixed | Open | Of those, with no possible fix |
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 40 | 6 | 4 |
-| Wrong answers | 74 | 3 | 0 |
+| Wrong answers | 75 | 2 | 0 |
 | Crashes, hangs, and what stays stuck | 62 | 4 | 0 |
 | Security | 50 | 7 | 1 |
 | Under load | 7 | 0 | 0 |
@@ -72,7 +72,6 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 **Open**
 
 - [An expired order that names no era is good again when the time goes back](an-order-with-no-era-revives-when-time-goes-back.md)
-- [In a split, a member who goes past the warning can pay one sale from home and from a purse](home-and-purse-both-pay-in-a-split.md)
 - [A region that is rolled back with no fence gives out an account number again](rollback-gives-out-a-number-again.md)
 
 **Fixed**
@@ -112,6 +111,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [The corrections can leave forged money in a purse](forged-money-is-left-in-a-purse.md)
 - [After a restore, a payment to a forgotten purse went to the treasury](forgotten-purse-paid-to-the-treasury.md)
 - [History gave fewer lines than it was asked for](history-gave-fewer-lines-than-asked.md)
+- [In a split, a member who went past the warning paid one sale from home and from a purse](home-and-purse-both-pay-in-a-split.md)
 - [Two devices that pressed together paid one sale from home and from a purse](home-and-purse-pay-in-the-same-moment.md)
 - [The hledger journal misdated lines, and booked a member's own money as income](journal-misdated-and-misbooked.md)
 - [A payment in JSON was called refused, and then paid](json-refusal-was-not-final.md)

@@ -1,8 +1,8 @@
-# In a split, a member who goes past the warning can pay one sale from home and from a purse
+# In a split, a member who went past the warning paid one sale from home and from a purse
 
 - Kind: wrong answer
-- State: open
-- Test: `web.TestASaleThatAPursePaysPastTheWarningIsPaidOnce`
+- State: fixed
+- Test: `web.TestASaleThatAPursePaysPastTheWarningIsPaidOnce`, `ledger.TestHomesPaymentComesBackIfAPursePaidTheSaleDuringASplit`, `ledger.TestAPurseCannotPayASaleThatHomesPaymentHasReached`, `ledger.TestOnlyTheSameMembersFullPaymentKeepsASaleFromBeingPaid`, `ledger.TestAPaymentThatWaitsUnderACapHasNotPaidASale`
 
 ## How it showed
 
@@ -10,16 +10,14 @@ One device paid a code from home. Another could not reach home, was warned of th
 
 ## What caused it
 
-The two accounts are in two ledgers, and neither knows the other's ids.
+The two accounts are in two ledgers, and neither knows the other's ids. [Using up the other's id](home-and-purse-pay-in-the-same-moment.md) works only while both answer.
 
-## What was tried
+## How it was fixed
 
-[Each account uses up the other's id first](home-and-purse-pay-in-the-same-moment.md), which closes it whenever both answer. With no way past the warning it would be closed altogether, but then no purse could pay a till
-in a split, which `web.TestAPursePaysOnlyAfterAWarningWhenHomeFallsSilent` demands.
+Both payments end in the payee's ledger. A sale's ids now begin with the sale's name, and an export carries it. That ledger notes each sale that a visitor's purse or an import has paid,
+by the member's home address, the payee and the amount. It refuses a purse's second payment, and sends back home's.
 
-No rule of the wallet's can do better. While home's payment is still on its way, the purse's island and its device see just what they would if home had not paid, and then the purse must pay.
-What is left is for the payee's ledger, where both payments end, to send the second back. Exports would have to carry the sale's id. That has not been built.
+## What it cost
 
-## Known issue
-
-While home and a travel purse's island cannot both be reached, a member with two devices can pay one code from each, by going past a warning. The till shows the sale as overpaid, and the trader refunds one payment.
+A field in an export, a verdict, a refusal and a table. Each sale that a visitor pays leaves a row of the hot state for good, and its import takes more work than a plain one.
+The audit does not check those rows, and the corrections after a restore do not make them again. Money that home sent second is gone until cargo has been both ways.

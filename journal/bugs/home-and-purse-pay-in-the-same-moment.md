@@ -16,7 +16,7 @@ The two accounts are in two ledgers, and neither knows the other's ids. A "no" s
 
 A device chooses its own account's id for the sale. Then it uses up the other account's present id with an expired order, or finds that a payment has taken it. Only then does it pay.
 Of two devices, one chose first, and the other used up that id or a later one. So both cannot be paid. A refusal only moves an account on to its next id, so the sale can always
-be paid. Home's first id uses nothing up, and so of two first tries exactly one is paid. [A split](home-and-purse-both-pay-in-a-split.md) is another matter.
+be paid. Home's first id uses nothing up, and so of two first tries exactly one is paid. [A split](home-and-purse-both-pay-in-a-split.md) is left to the payee's ledger.
 
 ## What it cost
 

@@ -41,9 +41,10 @@ export async function findPayee(wallet, { to, from, sale }) {
 }
 
 /**
- * A purse and its home are in two ledgers, and no rule on ids spans both. So when one is to pay a sale, the other is asked
- * whether it has. This returns that other, if there may be one, without waiting for its island. Its `ask` comes to what
- * `hasPaid` does, or undefined if there is no answer. Its `forestall` first makes sure that no order on its way can change that.
+ * A purse and its home are in two ledgers, and a second payment from home would be gone until a boat brought it back.
+ * So when one is to pay a sale, the other is asked whether it has. This returns that other, if there may be one, without
+ * waiting for its island. Its `ask` comes to what `hasPaid` does, or undefined if there is no answer. Its `forestall` first
+ * makes sure that no order on its way can change that.
  */
 export async function otherAccount(wallet, payer, payeesRegion, sale) {
   const { home } = wallet;
@@ -75,7 +76,9 @@ export async function otherAccount(wallet, payer, payeesRegion, sale) {
  * Returns { name, paid } for the account that has paid the sale of an order that failed, or sent the money for it. It is false
  * if none has, and undefined if that is unknown.
  */
-export async function whoPaid(wallet, { address, about }) {
+export async function whoPaid(wallet, { address, about, receipt }) {
+  // The payee's own ledger has said so, and the other account's island may be away for weeks.
+  if (receipt?.refusal === "already_paid") return { name: "Another of your accounts", paid: "paid" };
   const payer = await wallet.account(address);
   const paidHere = await hasPaid(payer, about.sale);
   if (paidHere) return { name: wallet.describe(payer.region), paid: paidHere };

@@ -2,7 +2,7 @@
 // account's ids once. Ids belong to an account, so no stranger can use one up. An id is a digest of all that makes the
 // till say "Paid", so no other code can borrow it.
 
-import { sha256 } from "/lib/bytes.js";
+import { sha256, toHex, utf8 } from "/lib/bytes.js";
 import { h, live } from "/lib/dom.js";
 import * as money from "/lib/money.js";
 import { longExpired, pay, signOrder } from "/lib/orders.js";
@@ -16,7 +16,11 @@ export const saleDigest = ({ region, number }, amount, memo, reference) =>
 
 // A refusal uses an id up, and the member may come back with more money, so each account has a sequence of ids for a
 // sale. A device moves to the next only on the ledger's receipt for a refusal. So at most one of them is ever paid.
-const nthID = async (account, sale, n) => (await sha256(JSON.stringify([sale, account.address, n]))).slice(0, 32);
+// All of them begin alike, by which the payee's ledger knows a second payment of the sale from the member's other account.
+async function nthID(account, sale, n) {
+  const own = await sha256(JSON.stringify([sale, account.address, n]));
+  return toHex(utf8("sale")) + sale.slice(0, 16) + own.slice(0, 8);
+}
 
 /** Asks the region for the first of an account's ids for a sale that it has not refused: { id, receipt, isFirst }. */
 async function firstUnrefused(account, sale) {

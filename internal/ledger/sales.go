@@ -1,0 +1,54 @@
+package ledger
+
+import (
+	"cmp"
+
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/order"
+)
+
+// A member can pay one sale from home and from a purse, and in a split neither account hears of
+// the other. Both payments end in the payee's ledger, so that keeps the first and refuses the second.
+
+// A sale is one member's payment of a till's code. It includes the payee and the
+// amount, so that nobody can keep a payment out except by making it.
+type sale struct {
+	home   charter.Address
+	payee  charter.AccountID
+	amount charter.Amount
+	name   uint64 // zero if the payment is for no sale
+}
+
+func (s sale) key() []byte {
+	return key(uint64(s.home.Region), uint64(s.home.Account), uint64(s.payee), uint64(s.amount), s.name)
+}
+
+// saleOfPurse returns the sale that a local payment is for. A member who
+// is at home pays from that account alone, and there its ids are enough.
+func (l *Ledger) saleOfPurse(o *order.Order, pay order.Pay) sale {
+	name := o.ID.Sale()
+	if name == 0 {
+		return sale{}
+	}
+	payer := l.accounts.get(o.Account)
+	if !payer.Visitor() {
+		return sale{}
+	}
+	return sale{payer.Home, pay.To.Account, pay.Amount, name}
+}
+
+func saleOfExport(source charter.RegionID, export *certificate.Export) sale {
+	home := cmp.Or(export.Home, charter.Address{Region: source, Account: export.Payer})
+	return sale{home, export.Payee, export.Amount, export.Sale}
+}
+
+func (l *Ledger) isPaid(s sale) bool {
+	return s.name != 0 && l.view.Get(saleTable, s.key()) != nil
+}
+
+func (l *Ledger) markPaid(s sale) {
+	if s.name != 0 {
+		l.putCount(saleTable, s.key(), 1)
+	}
+}
