@@ -20,6 +20,8 @@ import (
 type signCommand struct {
 	File string `arg:"" help:"A draft order, amendment or charter. The signature is added to it."`
 	Yes  bool   `short:"y" help:"Do not ask."`
+
+	CapsChecked bool `help:"Lift a fence though a cap that was signed here before the restore has not been signed again."`
 }
 
 // A draft is a document as its signer needs to know it.
@@ -28,7 +30,9 @@ type draft struct {
 	entitled []charter.Key
 	// check, if set, may rule a signer out before they are asked.
 	check func(charter.Key) error
-	sign  func(*charter.Secret) ([]byte, error)
+	// checkCaps, if set, may find that a cap would be forgotten.
+	checkCaps func() error
+	sign      func(*charter.Secret) ([]byte, error)
 }
 
 func (c signCommand) Run(s *session) error {
@@ -51,6 +55,11 @@ func (c signCommand) Run(s *session) error {
 	}
 	if draft.check != nil {
 		if err := draft.check(key.Secret.Key()); err != nil {
+			return err
+		}
+	}
+	if draft.checkCaps != nil && !c.CapsChecked {
+		if err := draft.checkCaps(); err != nil {
 			return err
 		}
 	}
@@ -174,9 +183,13 @@ func (s *session) readDraftOrder(document []byte) (draft, error) {
 		entitled = s.charter.Trustees.Keys
 	}
 	return draft{
-		meaning:  s.describeDraft(signed.Order),
-		entitled: entitled,
+		meaning:   s.describeDraft(signed.Order),
+		entitled:  entitled,
+		checkCaps: func() error { return s.checkCapsSignedAgain(signed.Order) },
 		sign: func(secret *charter.Secret) ([]byte, error) {
+			if err := s.noteCap(signed); err != nil {
+				return nil, err
+			}
 			signed.Countersign(secret)
 			return encodeOrder(signed), nil
 		},

@@ -9,7 +9,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Money or keys lost, doubled or taken | 40 | 6 | 4 |
 | Wrong answers | 75 | 2 | 0 |
 | Crashes, hangs, and what stays stuck | 62 | 4 | 0 |
-| Security | 50 | 7 | 1 |
+| Security | 51 | 7 | 1 |
 | Under load | 7 | 0 | 0 |
 | Checks that excused too much | 8 | 0 | 0 |
 
@@ -288,6 +288,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Whoever sent an order learnt the payer's balance](sender-learns-the-payers-balance.md)
 - [Statements give any stranger the amount of a lone payment](statements-give-away-a-lone-amount.md)
 - [A stranger held a gigabyte of a node with requests that nobody counted](stranger-held-uncounted-streams.md)
+- [Trustees lifted a fence without the cap that they themselves had signed](trustees-lifted-a-fence-without-the-cap-they-had-signed.md)
 - [Two rotations in one split lengthened the oldest keys' time](two-rotations-lengthened-the-oldest-keys-time.md)
 - [Bodies that nothing read were not counted](unread-bodies-were-not-counted.md)
 
