@@ -18,8 +18,7 @@ func (r *region) chargeSpentLoads() {
 	if !slices.ContainsFunc(r.regions, r.hasPurseInDebt) {
 		return
 	}
-	r.awaitAll()
-	loads := audit.Corrections(r.charter, r.id, r.confirmations(r.regions...)).SpentLoads
+	loads := r.plan().SpentLoads
 	for _, reconcile := range audit.Orders(loads, "spent") {
 		r.reconcile(reconcile)
 		r.note("spent loads charged", reconcile.Exports)
@@ -58,10 +57,18 @@ func (w *world) confirmations(of ...*region) *audit.Confirmations {
 	return &held
 }
 
-// correct does what "islandline corrections" does, and has the trustees order it.
-func (r *region) correct() audit.Plan {
+// plan does what "islandline corrections" does. A purse's debt is judged on all of its region's trade.
+func (r *region) plan() audit.Plan {
 	r.awaitAll()
-	plan := audit.Corrections(r.charter, r.id, r.confirmations(r))
+	if slices.ContainsFunc(r.regions, r.hasPurseInDebt) {
+		return audit.Corrections(r.charter, r.id, r.confirmations(r.regions...))
+	}
+	return audit.Corrections(r.charter, r.id, r.confirmations(r))
+}
+
+// correct has the trustees order the plan, but for spent loads.
+func (r *region) correct() audit.Plan {
+	plan := r.plan()
 	if len(plan.Missing) > 0 {
 		r.note("confirmation missing", plan.Missing)
 	}
