@@ -32,9 +32,10 @@ type conn struct {
 	exempt    atomic.Bool
 	urgencies atomic.Int64 // claimed
 
-	greeting greeting
-	visit    visit   // if it speaks HTTP/1.1
-	frames   *frames // if it speaks HTTP/2
+	footprint footprint
+	greeting  greeting
+	visit     visit   // if it speaks HTTP/1.1
+	frames    *frames // if it speaks HTTP/2
 }
 
 type connKey struct{}
@@ -45,6 +46,7 @@ func (s *Server) newConn(socket net.Conn) *conn {
 	c.ctx, c.cancel = context.WithCancel(context.WithValue(context.Background(), connKey{}, c))
 	c.seat = s.connections.Enter(c.host, 1, c.drop)
 	c.ignoreShutdown = context.AfterFunc(s.closing, func() { socket.SetReadDeadline(longAgo) })
+	c.hold(visitBytes)
 	s.open.Add(1)
 	return c
 }
@@ -57,6 +59,14 @@ func HostOf(ctx context.Context) (host lobby.Host) {
 		host = c.host
 	}
 	return host
+}
+
+// touch makes the connection the last of its host's to be evicted.
+func (c *conn) touch() {
+	c.server.connections.Touch(c.seat)
+	c.footprint.mu.Lock()
+	defer c.footprint.mu.Unlock()
+	c.weigh()
 }
 
 // drop fails all that waits on the connection, and whoever is serving it then calls
@@ -72,6 +82,7 @@ func (c *conn) Close() error {
 	if c.closed.CompareAndSwap(false, true) {
 		c.drop()
 		c.ignoreShutdown()
+		c.hold(0)
 		c.server.connections.Leave(c.seat)
 		c.server.open.Done()
 	}

@@ -35,7 +35,7 @@ const (
 const (
 	streamRoomBytes = 256
 	replyRoomBytes  = 64
-	// ordinaryRoomBytes of that are left to the limit on connections.
+	// ordinaryRoomBytes of that are part of http2Bytes.
 	ordinaryRoomBytes = 32 << 10
 )
 
@@ -58,9 +58,9 @@ type frames struct {
 	writing atomic.Bool
 
 	mu sync.Mutex
-	// awaited has a seat for each stream that has yet to reach the Handler. If that lasts,
-	// overdue drops the connection.
-	awaited []*lobby.Seat[lobby.Host]
+	// awaited is the streams that have yet to reach the Handler. If that lasts, or if
+	// there is no stream for long, overdue drops the connection.
+	awaited int64
 	overdue *time.Timer
 	// window is what the client may still send. net/http adds to it whatever it has handed to
 	// a Handler or thrown away, so the rest of receiveWindow is what it holds.
@@ -79,16 +79,15 @@ type frames struct {
 }
 
 func newFrames(c *conn) *frames {
-	f := &frames{
+	c.hold(http2Bytes)
+	return &frames{
 		Conn: c.tls, conn: c, in: frameScanner{skip: len(preface)}, heads: newFieldChecker(),
-		overdue: time.AfterFunc(headTime, c.drop), window: receiveWindow,
+		overdue: time.AfterFunc(c.server.idleTime, c.drop), window: receiveWindow,
 	}
-	f.overdue.Stop()
-	return f
 }
 
 func (f *frames) Read(into []byte) (int, error) {
-	n, err := f.Conn.Read(into)
+	n, err := f.conn.readData(f.Conn, into)
 	f.in.scan(into[:n], f.received)
 	if f.refusal != nil {
 		f.conn.drop()
@@ -175,52 +174,56 @@ func (f *frames) releaseUnread() {
 	}
 }
 
+// await notes that a stream has opened.
 func (f *frames) await() {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.closed {
-		return
-	}
-	if len(f.awaited) == 0 {
-		f.overdue.Reset(headTime)
-	}
-	f.awaited = append(f.awaited, f.conn.server.requests.Enter(f.conn.host, 1, f.conn.drop))
-	if streams := f.served + int64(len(f.awaited)); streams > f.mostStreams {
+	f.moveStreams(+1, 0)
+	if streams := f.served + f.awaited; streams > f.mostStreams {
 		f.mostStreams = streams
 		f.count()
 	}
 }
 
-// arrive notes that a stream has reached the Handler, where it is counted like any request.
+// arrive notes that a stream has reached the Handler.
 func (f *frames) arrive() {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.keepAwaiting(max(len(f.awaited)-1, 0))
-	f.served++
+	f.moveStreams(-min(f.awaited, 1), +1)
 }
 
 // depart notes that such a stream has ended.
 func (f *frames) depart() {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.served--
+	f.moveStreams(0, -1)
 }
 
-func (f *frames) keepAwaiting(streams int) {
-	for _, seat := range f.awaited[streams:] {
-		f.conn.server.requests.Leave(seat)
+// moveStreams changes the counts, and sets the time that the connection has left.
+func (f *frames) moveStreams(awaited, served int64) {
+	if f.closed {
+		return
 	}
-	clear(f.awaited[streams:])
-	f.awaited = f.awaited[:streams]
-	if streams == 0 {
+	wasAwaiting := f.awaited > 0
+	f.awaited += awaited
+	f.served += served
+	f.conn.server.requests.Add(awaited + served)
+	f.conn.hold(http2Bytes + (f.awaited+f.served)*streamBytes)
+	switch {
+	case f.awaited+f.served == 0:
+		f.overdue.Reset(f.conn.server.idleTime)
+	case f.awaited == 0:
 		f.overdue.Stop()
+	case !wasAwaiting:
+		f.overdue.Reset(headTime)
 	}
 }
 
 func (f *frames) Close() error {
 	f.mu.Lock()
+	f.moveStreams(-f.awaited, -f.served)
 	f.closed = true
-	f.keepAwaiting(0)
+	f.overdue.Stop()
 	f.releaseUnread()
 	f.mu.Unlock()
 	return f.Conn.Close()

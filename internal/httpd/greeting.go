@@ -49,6 +49,7 @@ func (c *conn) greet() {
 		c.Close()
 		return
 	}
+	c.footprint.withheld = 0
 	if c.tls.ConnectionState().NegotiatedProtocol == "h2" {
 		c.giveToHTTP2()
 		return
@@ -68,7 +69,7 @@ func (c *conn) handshake() error {
 func (c *conn) Read(into []byte) (int, error) {
 	g := &c.greeting
 	g.leaveCore()
-	n, err := c.Conn.Read(into)
+	n, err := c.readSocket(into)
 	if g.over || err != nil {
 		c.charge(n)
 		return n, err

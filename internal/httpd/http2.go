@@ -9,6 +9,9 @@ import (
 	"time"
 )
 
+// maxStreams is for one connection, and fits within maxBusy.
+const maxStreams = 8192
+
 func (s *Server) newHTTP2() *http.Server {
 	protocols := new(http.Protocols)
 	protocols.SetUnencryptedHTTP2(true) // It is given frames, which are above TLS.
@@ -17,12 +20,14 @@ func (s *Server) newHTTP2() *http.Server {
 		ConnContext: func(_ context.Context, c net.Conn) context.Context { return c.(*frames).conn.ctx },
 		Protocols:   protocols,
 		HTTP2: &http.HTTP2Config{
-			MaxConcurrentStreams: maxRequests / 2, MaxReadFrameSize: 16 << 10, WriteByteTimeout: Stall,
+			MaxConcurrentStreams: maxStreams, MaxReadFrameSize: 16 << 10, WriteByteTimeout: Stall,
 			MaxReceiveBufferPerConnection: receiveWindow,
 		},
 		MaxHeaderBytes: maxHeadBytes,
-		ReadTimeout:    Stall, WriteTimeout: Stall, IdleTimeout: Stall,
-		ErrorLog: slog.NewLogLogger(s.config.Log.Handler(), slog.LevelDebug),
+		ReadTimeout:    Stall, WriteTimeout: Stall,
+		// Its own timer would keep a connection in memory after it has closed, so frames has one.
+		IdleTimeout: -1,
+		ErrorLog:    slog.NewLogLogger(s.config.Log.Handler(), slog.LevelDebug),
 	}
 }
 
@@ -31,11 +36,8 @@ func (s *Server) newHTTP2() *http.Server {
 func (s *Server) serveStream(w http.ResponseWriter, r *http.Request) {
 	from := r.Context().Value(connKey{}).(*conn)
 	from.frames.arrive()
-	seat := s.admit(from)
-	defer afterStream(w, func() {
-		s.requests.Leave(seat)
-		from.frames.depart()
-	})
+	from.touch()
+	defer afterStream(w, from.frames.depart)
 	r.Body = &countedBody{r.Body, from.frames, r.Context()}
 	counted := &countedWriter{w, from, r.Body}
 	s.config.Handler.ServeHTTP(counted, r)

@@ -25,7 +25,7 @@ func Detach(w http.ResponseWriter, r *http.Request, follow Follower) {
 	c := r.Context().Value(connKey{}).(*conn)
 	controller := http.NewResponseController(w)
 	follow(r.Context(), func(data []byte, patience time.Duration) error {
-		c.server.connections.Touch(c.seat)
+		c.touch()
 		controller.SetWriteDeadline(time.Now().Add(patience))
 		if _, err := w.Write(data); err != nil {
 			return err
@@ -106,7 +106,7 @@ func (s *stream) write(piece []byte) error {
 		s.head = nil
 	}
 	c := s.conn
-	c.server.connections.Touch(c.seat)
+	c.touch()
 	_, err := c.whileUnsent(piece, c.tls.Write)
 	return err
 }

@@ -70,7 +70,9 @@ func (c *conn) serveHTTP1() {
 	v.conn = c
 	v.idle = false
 	v.parked = false
+	c.hold(visitBytes)
 	_ = c.server.http1.ServeConn(v) // It has answered whatever it could not read.
+	c.hold(0)
 	switch {
 	case v.parked:
 		go c.park()
@@ -90,7 +92,7 @@ func (c *conn) park() {
 		c.server.connections.Retire(c.seat)
 	}
 	if c.allowRead(wait) {
-		n, _ := c.tls.Read(v.first[:])
+		n, _ := c.readData(c.tls, v.first[:])
 		v.hasFirst = n > 0
 	}
 	if !v.hasFirst {
@@ -144,7 +146,7 @@ func (v *visit) Read(into []byte) (int, error) {
 		v.parked = true
 		return 0, io.EOF
 	}
-	return v.Conn.Read(into)
+	return v.conn.readData(v.Conn, into)
 }
 
 func (v *visit) Write(data []byte) (int, error) {

@@ -79,15 +79,33 @@ func (l *Lobby[Caller]) TryEnter(caller Caller, most int64, evict func()) *Seat[
 	return l.seat(caller, 1, evict)
 }
 
+// Resize touches a seat and changes its weight, unless it has left or is pinned. The
+// new weight counts in choosing whom to evict, so the seat itself may be the one to go.
+func (l *Lobby[Caller]) Resize(s *Seat[Caller], weight int64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if s.place == nil {
+		return
+	}
+	held := s.holding
+	held.weight += weight - s.weight
+	l.free -= weight - s.weight
+	s.weight = weight
+	l.touch(s)
+	for held.weight > l.share {
+		l.evictFrom(held)
+	}
+	for l.free < 0 && len(l.holdings) > 0 {
+		l.evictFrom(l.ranking[0])
+	}
+}
+
 // Touch makes a seat the last of its caller's to be evicted.
 func (l *Lobby[Caller]) Touch(s *Seat[Caller]) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if s.place != nil {
-		l.moves++
-		s.moved = l.moves
-		s.holding.seats.MoveToBack(s.place)
-		heap.Fix(&l.ranking, s.holding.rank)
+		l.touch(s)
 	}
 }
 
@@ -178,6 +196,13 @@ func (l *Lobby[Caller]) seat(caller Caller, weight int64, evict func()) *Seat[Ca
 		heap.Fix(&l.ranking, held.rank)
 	}
 	return s
+}
+
+func (l *Lobby[Caller]) touch(s *Seat[Caller]) {
+	l.moves++
+	s.moved = l.moves
+	s.holding.seats.MoveToBack(s.place)
+	heap.Fix(&l.ranking, s.holding.rank)
 }
 
 func (l *Lobby[Caller]) evictFrom(held *holding[Caller]) {

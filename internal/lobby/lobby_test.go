@@ -99,3 +99,17 @@ func TestTheCallerAtTheTopAlwaysHoldsMost(t *testing.T) {
 		}
 	}
 }
+
+func TestASeatThatGrowsCountsAgainstItsOwnCaller(t *testing.T) {
+	r := &room{Lobby: New[byte](8, 8)}
+	shrinking := r.enter("a1", 4)
+	growing := r.enter("b1", 1)
+	r.enter("b2", 1)
+	r.Resize(shrinking, 3)
+	r.expect(t, 3)
+	r.Resize(growing, 5)
+	r.expect(t, 0, "b2")
+	r.Resize(growing, 6)
+	r.Resize(growing, 1)
+	r.expect(t, 5, "b2", "b1")
+}

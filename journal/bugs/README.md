@@ -9,8 +9,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Money or keys lost, doubled or taken | 40 | 6 | 4 |
 | Wrong answers | 75 | 2 | 0 |
 | Crashes, hangs, and what stays stuck | 62 | 4 | 0 |
-| Security | 51 | 7 | 1 |
-| Under load | 7 | 0 | 0 |
+| Security | 53 | 7 | 1 |
+| Under load | 8 | 0 | 0 |
 | Checks that excused too much | 8 | 0 | 0 |
 
 ## Money or keys lost, doubled or taken
@@ -288,6 +288,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Whoever sent an order learnt the payer's balance](sender-learns-the-payers-balance.md)
 - [Statements give any stranger the amount of a lone payment](statements-give-away-a-lone-amount.md)
 - [A stranger held a gigabyte of a node with requests that nobody counted](stranger-held-uncounted-streams.md)
+- [The limits on what strangers hold added up to more than a node has](the-limits-on-strangers-did-not-add-up.md)
+- [TLS gathered a quarter of a megabyte for a stranger after the handshake](tls-gathered-a-long-message-after-the-handshake.md)
 - [Trustees lifted a fence without the cap that they themselves had signed](trustees-lifted-a-fence-without-the-cap-they-had-signed.md)
 - [Two rotations in one split lengthened the oldest keys' time](two-rotations-lengthened-the-oldest-keys-time.md)
 - [Bodies that nothing read were not counted](unread-bodies-were-not-counted.md)
@@ -300,6 +302,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A leader whose network alone was slow was never replaced](a-distant-leader-was-never-replaced.md)
 - [A node that had just started let strangers overtake a payer](a-fresh-node-was-unfair-to-a-payer.md)
 - [One hung node added ten seconds to every scan](a-hung-node-held-up-every-scan.md)
+- [Closed connections stayed in memory, and a besieged node took no payment](closed-connections-stayed-in-memory.md)
 - [One late check ended every feed on a node](one-late-check-ended-every-feed.md)
 - [The filter of ids filled with age, and was rebuilt at every start](the-id-filter-filled-with-age.md)
 - [Records that list revoked keys cost too much to apply](words-that-list-revoked-keys-cost-too-much.md)
