@@ -50,7 +50,9 @@ func TestNoSignedFieldOfADraftOrderCanChangeUnseen(t *testing.T) {
 		}
 		t.Run(kind.String(), func(t *testing.T) {
 			draft := order.Order{Network: s.charter.Network, Region: 1, NotAfter: 1_800_000_000_000, Body: bodies[kind]}
-			checkEveryFieldIsShown(t, &draft, draft.Content, func() string { return s.describeDraft(draft) })
+			// The digest changes with every field, and tells a signer nothing of any.
+			words := func() string { return strings.ReplaceAll(s.describeDraft(draft), draft.Digest().String(), "") }
+			checkEveryFieldIsShown(t, &draft, draft.Content, words)
 		})
 	}
 }
