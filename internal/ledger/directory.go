@@ -54,7 +54,7 @@ func (n *Names) Of(id charter.AccountID) string {
 func (a *Account) plain() bool {
 	return len(a.Keys) == 1 && !a.Frozen && !a.MustRecover && !a.Closed && a.Budget == 0 &&
 		a.Home == charter.Address{} && !a.FrozenAtHome && !a.adopted &&
-		a.keysAsOf == 0 && a.recalledBefore == 0 && a.lastRecall == 0 && !a.awaitsThaw()
+		a.keysAsOf == 0 && a.robbedLines == 0 && a.recalledBefore == 0 && a.lastRecall == 0 && !a.awaitsThaw()
 }
 
 func (d *directory) len() int { return len(d.entries) }

@@ -125,7 +125,6 @@ func (l *Ledger) followKeys(was *charter.Region, fenced bool) {
 		l.awaitRestatement(from)
 		if is.Epoch != was.Epoch {
 			from.vouching.robbedBelow = from.floor()
-			from.vouching.curedAt = l.now
 		}
 	}
 }

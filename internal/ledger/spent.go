@@ -114,7 +114,7 @@ type spending struct {
 	view    View
 	home    charter.Address
 	history *KeyHistory // nil until home has given it
-	read    int         // the lines up to the cure, which later ones cannot change
+	read    int         // the lines that may be his
 
 	// since is what he spent after each credit from another region, and total is all of it. Both
 	// leave out what corrections have already spared, and his refunds to the purse's home.
@@ -135,8 +135,8 @@ type spending struct {
 }
 
 func (v View) spendingOf(purse charter.AccountID, home *Peer) *spending {
-	lines, returned, paidByOthers := v.linesUntil(purse, home)
 	account, _ := v.Account(purse)
+	lines, returned, paidByOthers := v.linesUntil(&account, home)
 	s := &spending{
 		view: v, home: account.Home, read: len(lines), doubtful: home.vouching.forgotBelow > 0 || paidByOthers,
 		since: map[Crossing]charter.Amount{}, refunds: map[uint64]charter.Amount{},
@@ -177,16 +177,27 @@ type credit struct {
 	unspared charter.Amount // of what was spent after it
 }
 
-// linesUntil returns a purse's lines up to its home's cure. From all of them, it tells which of its
-// exports have come back, and whether it has had a refund, or money from anywhere but its home region.
-func (v View) linesUntil(purse charter.AccountID, home *Peer) (lines []Posting, returned map[Crossing]bool, paidByOthers bool) {
+// awaitsCure reports whether a purse has followed no word since its home's last cure. It takes no order meanwhile.
+func (p *Peer) awaitsCure(purse *Account) bool { return purse.keysAsOf < p.vouching.robbedBelow }
+
+// markCure comes before a purse follows a new word. It gives the cure a place
+// among the purse's lines, which dates cannot, since they may go back.
+func (l *Ledger) markCure(home *peer, purse *Account) {
+	if home.awaitsCure(purse) {
+		purse.robbedLines = l.books.Posted(purse.ID)
+	}
+}
+
+// linesUntil returns a purse's lines up to the first word after its home's cure. From all of them, it tells
+// which of its exports have come back, and whether it has had a refund, or money from anywhere but its home region.
+func (v View) linesUntil(purse *Account, home *Peer) (lines []Posting, returned map[Crossing]bool, paidByOthers bool) {
 	returned = map[Crossing]bool{}
 	for seq := uint64(1); ; seq++ {
-		line, found := v.Posting(purse, seq)
+		line, found := v.Posting(purse.ID, seq)
 		if !found {
 			return lines, returned, paidByOthers
 		}
-		if line.Time <= home.vouching.curedAt {
+		if home.awaitsCure(purse) || seq <= purse.robbedLines {
 			lines = append(lines, line)
 		}
 		switch line.Kind {

@@ -16,16 +16,14 @@ import (
 
 // vouching says which of a peer's purses here are in doubt. The bounds are places in the peer's streams.
 type vouching struct {
-	wantedBelow   uint64       // a purse whose keys are older than this is in doubt
-	robbedBelow   uint64       // where the last cure for stolen keys began
-	curedAt       charter.Time // and when this region heard of it
-	forgotBelow   uint64       // where the last generation began that left some of the peer's history behind
-	restatedBelow uint64       // just after this generation's [certificate.AllRestated], or zero
+	wantedBelow   uint64 // a purse whose keys are older than this is in doubt
+	robbedBelow   uint64 // where the last cure for stolen keys began
+	forgotBelow   uint64 // where the last generation began that left some of the peer's history behind
+	restatedBelow uint64 // just after this generation's [certificate.AllRestated], or zero
 }
 
 func (v *vouching) code(c *coder) {
 	number(c, &v.wantedBelow, &v.robbedBelow, &v.forgotBelow, &v.restatedBelow)
-	number(c, &v.curedAt)
 }
 
 // awaitRestatement goes by the charter, since the streams may not have been restarted yet.
@@ -58,7 +56,9 @@ func (l *Ledger) orphaned(visitor *Account) bool {
 // adoptPurse ends the recovery of an orphan. That outranks all that home said in closed
 // generations, and nothing that it may yet say. The line gives the rank, for the audit.
 func (l *Ledger) adoptPurse(visitor *Account, o *order.Order, key charter.Key) {
-	visitor.keysAsOf = l.peer(visitor.Home.Region).floor()
+	home := l.peer(visitor.Home.Region)
+	l.markCure(home, visitor)
+	visitor.keysAsOf = home.floor()
 	visitor.adopted = true
 	visitor.FrozenAtHome = false
 	l.saveAccount(visitor)

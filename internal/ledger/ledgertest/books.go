@@ -162,6 +162,9 @@ func (b *Books) Post(p *ledger.Posting) {
 
 func (b *Books) Archived(number uint64) []byte { return b.Kept[number] }
 
+// Posted implements ledger.Books.
+func (b *Books) Posted(account charter.AccountID) uint64 { return uint64(len(b.history[account])) }
+
 // ExpectPostings implements ledger.Books.
 func (b *Books) ExpectPostings([]charter.AccountID) {}
 
