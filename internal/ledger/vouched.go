@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"slices"
 	"sort"
 
 	"kestrelsound.coop/islandline/certificate"
@@ -53,34 +54,58 @@ func (l *Ledger) vouch(to *peer, kind certificate.Kind, most uint64) (vouched ce
 	return vouched
 }
 
-type vouchedRow certificate.Vouched
+// rootsPerRow keeps a lone certificate from reading all that a statement vouched for.
+const rootsPerRow = 256
+
+// A vouchedRow is one of a stream's Rows, which are numbered from 0.
+type vouchedRow struct {
+	certificate.Vouched
+	Rows uint64
+}
 
 func (v *vouchedRow) code(c *coder) {
 	number(c, &v.First)
+	number(c, &v.Rows)
 	list(c, &v.Roots, func(root *certificate.ShortRoot) { c.fixed(root[:]) })
 }
 
 // keepVouched replaces whatever an earlier statement said, since its keys may be retired too.
 func (l *Ledger) keepVouched(from *peer, pair *certificate.Pair) {
 	for _, kind := range kinds {
-		row := (*vouchedRow)(&pair.Vouched[kind])
-		held := l.view.Get(vouchedTable, streamKey(from.Region, kind))
-		switch {
-		case len(row.Roots) == 0 && held != nil:
-			l.books.Delete(vouchedTable, streamKey(from.Region, kind))
-		case len(row.Roots) > 0 && !bytes.Equal(held, encoded(row)):
-			l.put(vouchedTable, streamKey(from.Region, kind), row)
+		var before vouchedRow
+		l.view.get(vouchedTable, streamKey(from.Region, kind, 0), &before)
+		vouched := pair.Vouched[kind]
+		pieces := slices.Collect(slices.Chunk(vouched.Roots, rootsPerRow))
+		for i, roots := range pieces {
+			row := vouchedRow{certificate.Vouched{First: vouched.First + uint64(i)*rootsPerRow, Roots: roots}, uint64(len(pieces))}
+			rowKey := streamKey(from.Region, kind, uint64(i))
+			if !bytes.Equal(l.view.Get(vouchedTable, rowKey), encoded(&row)) {
+				l.put(vouchedTable, rowKey, &row)
+			}
+		}
+		for i := uint64(len(pieces)); i < before.Rows; i++ {
+			l.books.Delete(vouchedTable, streamKey(from.Region, kind, i))
 		}
 	}
+}
+
+// vouchedRoot returns what the source's last statement said of a stream at that size.
+func (v View) vouchedRoot(stream certificate.Stream, size uint64) (_ certificate.ShortRoot, found bool) {
+	var row vouchedRow
+	v.get(vouchedTable, streamKey(stream.Source, stream.Kind, 0), &row)
+	if size > row.First+rootsPerRow {
+		piece := (size - 1 - row.First) / rootsPerRow
+		row = vouchedRow{}
+		v.get(vouchedTable, streamKey(stream.Source, stream.Kind, piece), &row)
+	}
+	return row.Root(size)
 }
 
 // checkVouched holds a slice under retired keys to the word of the keys in force. The root
 // after its last new record speaks for all before that.
 func (v View) checkVouched(s *certificate.Slice, fresh []certificate.Interval) error {
-	var row vouchedRow
-	v.get(vouchedTable, streamKey(s.Stream().Source, s.Stream().Kind), &row)
 	size := fresh[len(fresh)-1].End
-	vouched, found := certificate.Vouched(row).Root(size)
+	vouched, found := v.vouchedRoot(s.Stream(), size)
 	if !found {
 		return ErrNotVouched
 	}

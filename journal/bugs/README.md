@@ -9,7 +9,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Money or keys lost, doubled or taken | 41 | 6 | 4 |
 | Wrong answers | 75 | 2 | 0 |
 | Crashes, hangs, and what stays stuck | 62 | 4 | 0 |
-| Security | 55 | 7 | 1 |
+| Security | 56 | 7 | 1 |
 | Under load | 8 | 0 | 0 |
 | Checks that excused too much | 8 | 0 | 0 |
 
@@ -289,6 +289,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Retired keys minted at a region that was added later, or was fenced](retired-keys-minted-at-a-new-or-fenced-region.md)
 - [Retired keys minted where only the amendment had arrived](retired-keys-minted-before-the-statement.md)
 - [Whoever sent an order learnt the payer's balance](sender-learns-the-payers-balance.md)
+- [A small entry read every root that a statement had vouched for](small-entries-read-every-vouched-root.md)
 - [Statements give any stranger the amount of a lone payment](statements-give-away-a-lone-amount.md)
 - [A stranger held a gigabyte of a node with requests that nobody counted](stranger-held-uncounted-streams.md)
 - [The limits on what strangers hold added up to more than a node has](the-limits-on-strangers-did-not-add-up.md)

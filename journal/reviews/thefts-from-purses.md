@@ -24,7 +24,7 @@ the audits balanced. In five she had herself spent forged money that the purse t
 A region that is restored to the midst of a theft undoes it again. No way was found for registrars to take a purse that its home has restated, or to make the ledger panic.
 
 The adversary now has a story in which a victim is restored in mid-attack. Some 400 seeds of it found the audit's mistake above, and no lost money. In one, a small
-statement read the 120 kB of vouched roots that it replaced, which is over the adversary's limit for an entry. That read is bounded, and was left as it is.
+statement read the 120 kB of vouched roots that it replaced, which is over the adversary's limit for an entry. [That has since been fixed](../bugs/small-entries-read-every-vouched-root.md).
 
 An owner who revokes a key that the thief has already revoked at her purse is refused, and the cure then gives that key back. She must revoke it at home, as `key revoke` does.
 A thief who sends a purse home still ends its allowance. That loses no money.
