@@ -157,3 +157,54 @@ func TestAKeyThatAForgottenFirstLoadLeftOutStaysRevoked(t *testing.T) {
 		t.Errorf("the revoked key has spent %d", 99-d.ada.Balance())
 	}
 }
+
+func TestAThiefCannotBuryHisRevocationUnderKeysThatHeAddsAndRevokes(t *testing.T) {
+	for _, decoys := range []int{certificate.MaxKeys, certificate.MaxKeysEver} {
+		d := beforeDisaster(t)
+		thief := d.secondKey()
+		thief.Region, thief.Account = d.skerry, d.ada.Account
+		backup := d.skerry.Books.Clone()
+		for i := range decoys {
+			decoy := d.Secret(fmt.Sprint("decoy ", i)).Key()
+			thief.Order(order.AddKey{Key: decoy})
+			thief.Order(order.RevokeKey{Key: decoy})
+		}
+		d.ada.Order(order.RevokeKey{Key: thief.Secret.Key()})
+		d.Settle()
+
+		d.recover(d.skerry, backup)
+		_ = tries(thief, d.ben)
+		d.ends(99, 100, 100)
+	}
+}
+
+func TestAFrozenMemberCannotHideTheFreezeByARevocationBehindTheFence(t *testing.T) {
+	d := beforeDisaster(t)
+	spare := d.secondKey()
+	backup := d.skerry.Books.Clone()
+	d.skerry.AsRegistrars(order.Freeze{Account: d.ada.Account, Frozen: true})
+	d.Settle()
+
+	d.holm.Unload(d.restore(d.skerry, backup))
+	d.ada.Order(order.RevokeKey{Key: spare.Secret.Key()})
+	d.skerry.Sail(d.holm)
+	_ = tries(d.ada.In(d.holm), d.cai)
+	d.correct(d.skerry)
+	_ = tries(d.ada, d.ben)
+	d.ends(99, 100, 100)
+}
+
+func TestARevocationThatAPurseLearntFromARestatementIsRemembered(t *testing.T) {
+	d := beforeDisaster(t)
+	atPurse := d.secondKey()
+	atHome := ledgertest.Member{Region: d.skerry, Account: d.ada.Account, Secret: atPurse.Secret}
+	backup := d.skerry.Books.Clone()
+	d.ada.Order(order.RevokeKey{Key: atHome.Secret.Key()})
+	d.announce(d.Cure(2))
+	d.Settle()
+
+	d.recover(d.skerry, backup)
+	_ = tries(atHome, d.ben)
+	_ = tries(atPurse, d.cai)
+	d.ends(99, 100, 100)
+}

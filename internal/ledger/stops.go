@@ -96,14 +96,22 @@ func (v View) listVisitors(c *certificate.Confirmation, home *Peer) {
 		var revoked []charter.Key
 		for _, held := range slices.Backward(visitor.Keys) {
 			record, _ := v.keyRecord(visitor.ID, held.Key)
-			if home.bars(record) && !home.canJudge(record.atPurse) && len(revoked) < certificate.MaxKeys {
+			if home.bars(record) && !home.canJudge(record.atPurse) {
 				revoked = append(revoked, held.Key)
 			}
 		}
-		frozen := visitor.FrozenAtHome && visitor.keysAsOf < home.floor() && !home.doubts(&visitor)
+		// A thief can add and revoke keys until his own is left out, so a list that is not whole asks for a freeze.
+		incomplete := len(revoked) > certificate.MaxKeys || len(visitor.Keys) == maxKeysInRow
+		revoked = revoked[:min(len(revoked), certificate.MaxKeys)]
+		frozen := incomplete || home.mayHaveForgottenFreeze(&visitor)
 		debt, _ := v.count(debtTable, key(uint64(visitor.ID)))
 		if frozen || len(revoked) > 0 || debt > 0 {
 			c.Purses = append(c.Purses, certificate.PurseKeys{Home: visitor.Home.Account, Keys: revoked, Frozen: frozen, Owes: charter.Amount(debt)})
 		}
 	}
+}
+
+// mayHaveForgottenFreeze reports whether a purse is frozen by the word of a closed generation alone.
+func (p *Peer) mayHaveForgottenFreeze(visitor *Account) bool {
+	return visitor.FrozenAtHome && (visitor.keysAsOf < p.floor() || visitor.freezeKept) && !p.doubts(visitor)
 }

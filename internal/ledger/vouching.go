@@ -61,6 +61,7 @@ func (l *Ledger) adoptPurse(visitor *Account, o *order.Order, key charter.Key) {
 	visitor.keysAsOf = home.floor()
 	visitor.adopted = true
 	visitor.FrozenAtHome = false
+	visitor.freezeKept = false
 	l.saveAccount(visitor)
 	l.post(Posting{
 		Account: visitor.ID, Kind: Recovered, Counterparty: l.address(o.Account), Order: o.ID,
