@@ -94,6 +94,28 @@ func TestARefusalConfirmsNoGuessAtAnotherControlRecord(t *testing.T) {
 	}
 }
 
+func TestARefusalNamesNoPurseThatOthersPaid(t *testing.T) {
+	s := tell(t)
+	s.accepted(s.ben.Order(order.LoadPurse{Region: s.holm.ID, Amount: 1}))
+	s.Settle()
+	nobody := ledgertest.Member{Region: s.holm, Account: 99}
+	before := s.accepted(s.ada.Pay(nobody, 1))
+	s.accepted(s.skerry.Member("dee", 5).Pay(s.ben.In(s.holm), 5))
+	after := s.accepted(s.ada.Pay(nobody, 1))
+	s.Settle()
+
+	for _, index := range []uint64{before, after} {
+		raw, _ := s.skerry.View.RefusalProof(s.holm.ID, index)
+		refusal, err := certificate.Verify(s.Charter, raw)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if named := refusal.Controls()[0].(certificate.Outcome).Purses; len(named) > 0 {
+			t.Errorf("Ada's refusal tells her that these were paid: %+v", named)
+		}
+	}
+}
+
 // secrets has a member make and cancel two exports, and returns the secrets of the two streams.
 func (s *story) secrets(payer ledgertest.Member, to *ledgertest.Region) (secrets []certificate.Salt) {
 	for range 2 {
