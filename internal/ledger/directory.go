@@ -53,7 +53,7 @@ func (n *Names) Of(id charter.AccountID) string {
 // plain reports whether a directoryEntry can say all of an account.
 func (a *Account) plain() bool {
 	return len(a.Keys) == 1 && !a.Frozen && !a.MustRecover && !a.Closed && a.Budget == 0 &&
-		a.Home == charter.Address{} && !a.FrozenAtHome && !a.adopted &&
+		a.Home == charter.Address{} && !a.FrozenAtHome && !a.adopted && !a.freezeKept &&
 		a.keysAsOf == 0 && a.robbedLines == 0 && a.recalledBefore == 0 && a.lastRecall == 0 && !a.awaitsThaw()
 }
 

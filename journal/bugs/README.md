@@ -6,10 +6,10 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 | Kind | Fixed | Open | Of those, with no possible fix |
 |---|---|---|---|
-| Money or keys lost, doubled or taken | 41 | 6 | 4 |
+| Money or keys lost, doubled or taken | 44 | 6 | 4 |
 | Wrong answers | 75 | 2 | 0 |
 | Crashes, hangs, and what stays stuck | 62 | 4 | 0 |
-| Security | 56 | 7 | 1 |
+| Security | 57 | 7 | 1 |
 | Under load | 8 | 0 | 0 |
 | Checks that excused too much | 8 | 0 | 0 |
 
@@ -30,15 +30,18 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Two old disks outvoted the last entries of a node whose store had rotted](two-old-disks-outvote-a-rotten-nodes-last-entries.md)
 - [A clock that went back moved a purse's spending across the cure](a-clock-moved-spending-across-the-cure.md)
 - [The purse of a forgotten account cannot be recalled or recovered](a-forgotten-accounts-purse-cannot-be-recovered.md)
+- [A frozen member hid the freeze, by a revocation behind the fence](a-frozen-member-hid-the-freeze-from-a-restore.md)
 - [A kill and then a pulled stick lost both versions of a file](a-kill-and-then-a-pull-loses-both-versions.md)
 - [A late stamp hid a long outage, and lost machines spent](a-late-stamp-hid-a-long-outage.md)
 - [A machine that booted from a snapshot was believed, though its hypervisor said so](a-machine-booted-from-a-snapshot-was-believed.md)
 - [A patch dropped the counts of budgets, and called the store mended](a-patch-dropped-the-counts-of-budgets.md)
 - [Another region's word took money from a member's home account](a-peers-word-took-money-from-a-home-account.md)
+- [A revocation that a purse learnt from a restatement was not remembered](a-restated-revocation-was-not-remembered.md)
 - [A disk that was rolled back to the middle of a refill rejoined without counting copies of history](a-rolled-back-refill-skipped-the-count-of-copies.md)
 - [A load that a forgotten purse had spent went back to its payer](a-spent-load-goes-back-to-its-payer.md)
 - [A mark that was left behind proved an old disk, after its node went on by a vouch](a-stale-mark-outlives-a-vouch.md)
 - [A thaw gave an account back to the key that a forgotten recovery had replaced](a-thaw-revived-a-key-that-a-stop-had-spared.md)
+- [A thief buried his revocation under others, and a restore brought his key back](a-thief-buried-his-revocation.md)
 - [A thief's payment that a restore forgot was charged to the purse's owner](a-thiefs-forgotten-payment-was-charged-to-the-member.md)
 - [An old excuse let two old disks erase a payment](an-excuse-outlived-its-occasion.md)
 - [A cure for stolen keys freezes the purse of a forgotten account](cure-freezes-a-forgotten-accounts-purse.md)
@@ -251,6 +254,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A forger joins an honest sender's line](a-forger-joins-an-honest-senders-line.md)
 - [A member's purses multiplied his budget](a-members-purses-multiplied-his-budget.md)
 - [A parcel of a format to come jammed a relay](a-parcel-of-a-format-to-come-jammed-a-relay.md)
+- [A refusal named the purses that other people had paid](a-refusal-named-other-peoples-purses.md)
 - [A registrar saw the treasury's balance](a-registrar-saw-the-treasurys-balance.md)
 - [A restore forgot the caps set since its backup, though other regions had heard from it since](a-restore-forgets-newer-caps.md)
 - [A revoked key writes to the log for nothing](a-revoked-key-writes-to-the-log-for-nothing.md)
