@@ -18,6 +18,7 @@ import (
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/charter/chartertest"
 	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/knownbug"
 )
 
 const day = 24 * time.Hour
@@ -108,5 +109,22 @@ func TestAReplacedNodesCertificateIsNotTrusted(t *testing.T) {
 				t.Error("the client trusts the stolen machine, though its charter has replaced it")
 			}
 		})
+	}
+}
+
+// A browser knows the authority, and nothing of the charter.
+func TestABrowserDoesNotTrustANodesCertificateAMonthAfterItsTheft(t *testing.T) {
+	if knownbug.StillFails(t, "phones-trust-a-stolen-nodes-certificate", `a browser trusts the stolen machine`) {
+		return
+	}
+	authority, stolen := certify(t, "skerry.test", time.Now().Add(-30*day))
+	roots := x509.NewCertPool()
+	roots.AppendCertsFromPEM([]byte(authority))
+	leaf, err := x509.ParseCertificate(stolen.Certificate[0])
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, err := leaf.Verify(x509.VerifyOptions{Roots: roots, DNSName: "skerry.test"}); err == nil {
+		t.Error("a browser trusts the stolen machine")
 	}
 }

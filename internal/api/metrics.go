@@ -1,7 +1,6 @@
 package api
 
 import (
-	"cmp"
 	"math"
 	"time"
 
@@ -52,7 +51,7 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	own.counter("evictions_total", "Idle connections, slow requests, unread answers and feeds dropped to make room.",
 		usage.Evictions+c.arriving.Evictions()+c.screens.evictions()+c.programs.evictions())
 	if certificate, err := c.config.Certificate(); err == nil && certificate.Leaf != nil {
-		own.gauge("api_certificate_expiry_seconds", "When the last renewal of the API's certificate lapses.", float64(cmp.Or(c.config.RenewedUntil, certificate.Leaf.NotAfter).Unix()))
+		own.gauge("api_certificate_expiry_seconds", "When the API's certificate lapses.", float64(certificate.Leaf.NotAfter.Unix()))
 	}
 
 	for class := range schedule.Classes {

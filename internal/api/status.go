@@ -1,7 +1,6 @@
 package api
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -137,9 +136,6 @@ func (s *Server) fullStatus() client.Status {
 // renewalTime lets a card go to the secretary, and a certificate come back, by boats that are weeks apart.
 const renewalTime = 90 * 24 * time.Hour
 
-// overdueTime is what a certificate has left a day after a peer should have renewed it.
-const overdueTime = 20 * 24 * time.Hour
-
 // certificateAlarms tells an operator what members' browsers see, or soon will. The Go client
 // allows for a fast clock, and so does not notice at first.
 func (s *Server) certificateAlarms() []client.Alarm {
@@ -148,14 +144,11 @@ func (s *Server) certificateAlarms() []client.Alarm {
 		return nil
 	}
 	end := certificate.Leaf.NotAfter
-	last := cmp.Or(s.config.RenewedUntil, end)
 	switch now := s.node.Now(); {
 	case now > charter.TimeOf(end):
 		return []client.Alarm{{Code: "certificate_expired", Detail: "by the region's time, this node's API certificate lapsed on " + end.Format(time.DateOnly)}}
-	case now > charter.TimeOf(end.Add(-overdueTime)) && end.Before(last):
-		return []client.Alarm{{Code: "certificate_expiring", Detail: "no peer has renewed this node's API certificate: members' devices will refuse it after " + end.Format(time.DateOnly)}}
-	case now > charter.TimeOf(last.Add(-renewalTime)):
-		return []client.Alarm{{Code: "certificate_expiring", Detail: "renew this node's API certificate: members' devices will refuse it after " + last.Format(time.DateOnly)}}
+	case now > charter.TimeOf(end.Add(-renewalTime)):
+		return []client.Alarm{{Code: "certificate_expiring", Detail: "renew this node's API certificate: members' devices will refuse it after " + end.Format(time.DateOnly)}}
 	}
 	return nil
 }

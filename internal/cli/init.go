@@ -176,11 +176,7 @@ func (c initCertificateCommand) Run(s *session) error {
 		if err := checkFiledUnderItsRegion(path, card); err != nil {
 			return err
 		}
-		region, err := home.RollNodes(filepath.Dir(path), card.Region)
-		if err != nil {
-			return err
-		}
-		certificate, err := authority.Certify(card, region)
+		certificate, err := authority.Certify(card)
 		if err != nil {
 			return err
 		}
@@ -239,10 +235,6 @@ func (c initJoinCommand) Run(s *session) error {
 			hinting("former trustees can sign one, so tell the present ones. Only if they say that this node's is the wrong branch, move %s aside", h.CharterFile())
 	} else if err != nil {
 		return err
-	}
-	if installed, err := h.Certificate(); err == nil && !installed.CanBeRenewed(papers.Current.RegionNamed(h.Config.Region)) {
-		fmt.Fprintf(s.stderr, "warning: no node in this charter can renew the certificate, so members' devices will refuse this node after %s.\n"+
-			"hint: have it made again, now that the roll has the other nodes' cards\n", installed.Current().Leaf.NotAfter.Format(time.DateOnly))
 	}
 	lineage, err := s.joinLineage(h, c.Lineage)
 	if err != nil {

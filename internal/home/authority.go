@@ -4,7 +4,6 @@ import (
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
-	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
@@ -14,12 +13,9 @@ import (
 	"io/fs"
 	"net"
 	"path/filepath"
-	"slices"
 	"time"
 
-	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/durable"
-	"kestrelsound.coop/islandline/internal/node"
 )
 
 const (
@@ -109,8 +105,8 @@ func Hostname(authority []byte, region string) (string, error) {
 
 // Certify returns a node's API certificate for its region's hostname, for a
 // name beneath that by which a page can ask for this very node, and for any
-// other hosts. Its renewals follow, sealed to each of the region's other nodes.
-func (a *Authority) Certify(card Card, region []charter.Node, hosts ...string) ([]byte, error) {
+// other hosts.
+func (a *Authority) Certify(card Card, hosts ...string) ([]byte, error) {
 	key, err := x509.ParsePKIXPublicKey(card.APIKey)
 	if err != nil {
 		return nil, fmt.Errorf("the card's API key: %w", err)
@@ -123,44 +119,25 @@ func (a *Authority) Certify(card Card, region []charter.Node, hosts ...string) (
 	template := lasting(certificateLife, hostname)
 	template.KeyUsage = x509.KeyUsageDigitalSignature
 	template.DNSNames, template.IPAddresses = splitHosts(append([]string{hostname, own}, hosts...))
-	series, err := a.signSeries(*template, key)
-	if err != nil {
-		return nil, err
-	}
-	r := renewals{Until: template.NotAfter.Truncate(time.Second), Sealed: map[charter.NodeID][]byte{}}
-	for _, certificate := range series {
-		r.Digests = append(r.Digests, sha256.Sum256(certificate))
-	}
-	for _, peer := range region {
-		if peer.ID == card.Node.ID || peer.CargoKey == card.Node.CargoKey {
-			continue
-		}
-		if r.Sealed[peer.ID], err = node.SealRenewals(slices.Concat(series...), card.Node.ID, peer); err != nil {
-			return nil, err
-		}
-	}
-	if len(r.Sealed) == 0 {
-		return nil, fmt.Errorf("only the other nodes of %s can renew node %d's certificate, and none has a card here", card.Region, card.Node.ID)
-	}
-	return encodeCertificate(series[0], r), nil
+	return sign(template, a.pair.Leaf, key, a.pair.PrivateKey)
 }
 
-// signSeries returns certificates that lapse a week apart, of which the last is the
-// template. All begin together, so that none is too new for a phone whose clock is slow.
-func (a *Authority) signSeries(template x509.Certificate, key any) (series [][]byte, err error) {
-	last := template.NotAfter
-	template.NotAfter = template.NotBefore.Add(backdating + node.CertificateLead)
-	for {
-		certificate, err := x509.CreateCertificate(rand.Reader, &template, a.pair.Leaf, key, a.pair.PrivateKey)
-		if err != nil {
-			return nil, err
-		}
-		series = append(series, certificate)
-		if template.NotAfter.Equal(last) {
-			return series, nil
-		}
-		template.NotAfter = template.NotAfter.Add(min(renewEvery, last.Sub(template.NotAfter)))
+// checkCertificate makes sure that clients will accept this node with it.
+func (h *Home) checkCertificate(certificate []byte, authority, hostname string) error {
+	key, err := durable.ReadFile(h.path(apiKeyFile))
+	if err != nil {
+		return err
 	}
+	pair, err := tls.X509KeyPair(certificate, key)
+	if err != nil {
+		return fmt.Errorf("the certificate is not this node's: %w", err)
+	}
+	roots := x509.NewCertPool()
+	roots.AppendCertsFromPEM([]byte(authority))
+	if _, err := pair.Leaf.Verify(x509.VerifyOptions{Roots: roots, DNSName: hostname}); err != nil {
+		return fmt.Errorf("clients would reject the certificate: %w", err)
+	}
+	return nil
 }
 
 func lasting(life time.Duration, name string) *x509.Certificate {

@@ -8,8 +8,7 @@
 //	api.key       the secret of its API certificate
 //	node.card     all that is public about it, for the charter's drafters
 //	charter       the founding charter, followed by its amendments
-//	api.crt       its API certificate, from the cooperative's authority, and its sealed renewals
-//	api.renewed   the same, as last renewed
+//	api.crt       its API certificate, from the cooperative's authority
 //	departed      the nodes that it has seen leave the region, and never hears again
 //	founded       present once this node has founded or joined its region
 //	lineage       which history of its region it belongs to
@@ -19,6 +18,7 @@ package home
 
 import (
 	"cmp"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -36,7 +36,6 @@ const (
 	cardFile        = "node.card"
 	charterFile     = "charter"
 	certificateFile = "api.crt"
-	renewedFile     = "api.renewed"
 	departedFile    = "departed"
 	foundedFile     = "founded"
 )
@@ -168,6 +167,11 @@ func (h *Home) Region(c *charter.Charter) (*charter.Region, error) {
 
 // Papers returns the installed charter.
 func (h *Home) Papers() (*Papers, error) { return ReadPapers(h.CharterFile()) }
+
+// Certificate returns the installed API certificate with its secret.
+func (h *Home) Certificate() (tls.Certificate, error) {
+	return tls.LoadX509KeyPair(durable.Locate(h.CertificateFile()), h.path(apiKeyFile))
+}
 
 func (h *Home) CharterFile() string     { return h.path(charterFile) }
 func (h *Home) CardFile() string        { return h.path(cardFile) }

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/charter/chartertest"
@@ -37,7 +38,7 @@ func newFounding(t *testing.T) founding {
 	f.home = must(home.Create(t.TempDir(), home.Config{Region: "r1", Node: 1, RunDir: t.TempDir()}))
 	f.authority = must(home.CreateAuthority(t.TempDir(), "Test", "coop.internal"))
 	card := must(f.home.Card())
-	f.certificate = must(f.authority.Certify(card, f.Charter.Regions[0].Nodes))
+	f.certificate = must(f.authority.Certify(card))
 	f.Charter.Authority = string(f.authority.PEM)
 	f.Charter.Regions[0].Hostname, f.Charter.Regions[0].Nodes[0] = "r1.coop.internal", card.Node
 	return f
@@ -104,11 +105,24 @@ func TestTheAuthorityCanCertifyNothingOutsideItsDomain(t *testing.T) {
 	roots := x509.NewCertPool()
 	roots.AppendCertsFromPEM(f.authority.PEM)
 	for host, accepted := range map[string]bool{"till.coop.internal": true, "bank.example.com": false, "192.0.2.1": false, "2001:db8::1": false} {
-		block, _ := pem.Decode(must(f.authority.Certify(must(f.home.Card()), f.Charter.Regions[0].Nodes, host)))
+		block, _ := pem.Decode(must(f.authority.Certify(must(f.home.Card()), host)))
 		_, err := must(x509.ParseCertificate(block.Bytes)).Verify(x509.VerifyOptions{Roots: roots, DNSName: host})
 		if (err == nil) != accepted {
 			t.Errorf("%s: %v", host, err)
 		}
+	}
+}
+
+// After a long blackout that wipes its clocks, a region cannot know that a renewal is due.
+func TestPhonesTrustANodeForTwoYearsWithNoHelpFromPeersOrClocks(t *testing.T) {
+	f := newFounding(t)
+	if err := f.home.Join(f.papers(), f.certificate); err != nil {
+		t.Fatal(err)
+	}
+	phone := x509.VerifyOptions{Roots: x509.NewCertPool(), DNSName: "r1.coop.internal", CurrentTime: time.Now().AddDate(2, 0, 0)}
+	phone.Roots.AppendCertsFromPEM(f.authority.PEM)
+	if _, err := must(f.home.Certificate()).Leaf.Verify(phone); err != nil {
+		t.Error(err)
 	}
 }
 

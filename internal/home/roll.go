@@ -31,30 +31,22 @@ func RollRegion(dir string, region charter.Region, authority []byte) (_ charter.
 	if region.Hostname, err = Hostname(authority, region.Name); err != nil {
 		return region, err
 	}
-	if region.Nodes, err = RollNodes(dir, region.Name); err != nil {
-		return region, err
+	cards, _ := filepath.Glob(filepath.Join(dir, "*.card"))
+	for _, path := range cards {
+		card, err := ReadCard(path)
+		if err != nil {
+			return region, err
+		} else if card.Region != region.Name {
+			return region, fmt.Errorf("%s is the card of a node of %s", path, card.Region)
+		}
+		region.Nodes = append(region.Nodes, card.Node)
 	}
+	slices.SortFunc(region.Nodes, func(a, b charter.Node) int { return cmp.Compare(a.ID, b.ID) })
 	var errs [3]error
 	region.Registrars, errs[0] = rollKeys(dir, "registrar")
 	region.Treasurers, errs[1] = rollKeys(dir, "treasurer")
 	region.Operators, errs[2] = rollKeys(dir, "operator")
 	return region, errors.Join(errs[:]...)
-}
-
-// RollNodes returns the nodes whose cards are in a region's directory.
-func RollNodes(dir, region string) (nodes []charter.Node, err error) {
-	cards, _ := filepath.Glob(filepath.Join(dir, "*.card"))
-	for _, path := range cards {
-		card, err := ReadCard(path)
-		if err != nil {
-			return nil, err
-		} else if card.Region != region {
-			return nil, fmt.Errorf("%s is the card of a node of %s", path, card.Region)
-		}
-		nodes = append(nodes, card.Node)
-	}
-	slices.SortFunc(nodes, func(a, b charter.Node) int { return cmp.Compare(a.ID, b.ID) })
-	return nodes, nil
 }
 
 func rollKeys(dir, role string) (keys []charter.Key, err error) {

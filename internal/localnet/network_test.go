@@ -75,7 +75,7 @@ func TestAHomeLaidOutForAnotherMachineWorksWhereverItIsCopied(t *testing.T) {
 	check(t, err)
 	certificate, err := h.Certificate()
 	check(t, err)
-	check(t, certificate.Current().Leaf.VerifyHostname("192.0.2.3"))
+	check(t, certificate.Leaf.VerifyHostname("192.0.2.3"))
 	if entries, _ := os.ReadDir(config.DataDir); len(entries) == 0 || config.Listen != ":7407" {
 		t.Errorf("it listens on %q, with %d entries in %s", config.Listen, len(entries), config.DataDir)
 	}

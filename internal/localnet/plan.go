@@ -262,7 +262,7 @@ func join(h *home.Home, papers *home.Papers, authority *home.Authority) error {
 		return err
 	}
 	host, _, _ := net.SplitHostPort(h.Config.Public.API)
-	certificate, err := authority.Certify(card, papers.Current.RegionNamed(card.Region).Nodes, "localhost", host)
+	certificate, err := authority.Certify(card, "localhost", host)
 	if err != nil {
 		return err
 	}

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"kestrelsound.coop/islandline/certificate"
-	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/internal/ledger"
 )
@@ -23,8 +22,6 @@ type appeal struct {
 	Stock bool `json:"stock,omitempty"`
 	// HealthWithin asks how the other node's store is, by a scrub no older than this.
 	HealthWithin time.Duration `json:"health_within,omitempty"`
-	// Renew asks for the asker's next API certificate, and goes alone.
-	Renew *renewalRequest `json:"renew,omitempty"`
 }
 
 // A signable is a checkpoint, a page of a confirmation, a seal, or else the text of a notice.
@@ -41,7 +38,6 @@ type reply struct {
 	Health     health                  `json:"health,omitzero"`
 	Digests    []Digest                `json:"digests,omitempty"`
 	Stock      *Stock                  `json:"stock,omitempty"`
-	Renewal    Renewal                 `json:"renewal,omitzero"`
 }
 
 func (n *Node) appealFor(notes []certificate.Note) appeal {
@@ -83,14 +79,8 @@ func (n *Node) serveCall(ctx context.Context, from consensus.NodeID, request, to
 	if err := json.Unmarshal(request, &asked); err != nil {
 		return nil, err
 	}
-	var replied reply
-	if asked.Renew != nil {
-		replied.Renewal = n.renew(charter.NodeID(from), *asked.Renew)
-	} else {
-		replied = n.reply(ctx, asked)
-	}
-	response, err := json.Marshal(replied)
-	return append(to, response...), err
+	replied, err := json.Marshal(n.reply(ctx, asked))
+	return append(to, replied...), err
 }
 
 func (n *Node) reply(ctx context.Context, asked appeal) (replied reply) {

@@ -9,7 +9,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Money or keys lost, doubled or taken | 44 | 6 | 4 |
 | Wrong answers | 75 | 2 | 0 |
 | Crashes, hangs, and what stays stuck | 62 | 4 | 0 |
-| Security | 57 | 7 | 1 |
+| Security | 56 | 7 | 1 |
 | Under load | 8 | 0 | 0 |
 | Checks that excused too much | 8 | 0 | 0 |
 
@@ -239,7 +239,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A restore forgets a cap, if no statement brings it back before the region reopens](a-restore-forgets-a-cap-that-nobody-heard-of.md)
 - [A thief's revocation at a purse stands if its home was restored too](a-thiefs-revocation-stands-if-home-was-restored-too.md)
 - [An accomplice with forged money can get his region's large exports refused](accomplice-fills-an-honest-regions-share.md)
-- [Phones trust one stolen machine for four weeks, and two for as long as their renewals last](phones-trust-two-stolen-machines.md)
+- [Phones trust a stolen node's certificate after the node is replaced](phones-trust-a-stolen-nodes-certificate.md)
 - [The leader's stolen key keeps its region's true cargo off a relay](the-leaders-stolen-key-keeps-cargo-off-a-relay.md)
 
 **Fixed**
@@ -285,7 +285,6 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [One registrar could use up a region's accounts for good](one-registrar-used-up-every-account.md)
 - [Another site turned one tap into an enrolment](one-tap-enrolled-a-stranger.md)
 - [One traveller spends the budget that all his region's purses share](one-traveller-spends-the-shared-budget.md)
-- [Phones trusted a stolen node's certificate for years after the node was replaced](phones-trust-a-stolen-nodes-certificate.md)
 - [Another region's empty purses took every feed](purses-took-every-feed.md)
 - [Registrars could recover a purse that a thief had made up](registrars-recovered-a-purse-that-a-thief-made-up.md)
 - [Retired keys could halt a stream for ever after](retired-keys-could-halt-a-stream.md)

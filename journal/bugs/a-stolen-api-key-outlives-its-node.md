@@ -15,7 +15,7 @@ Nothing revoked one certificate. The Go client also allows two years' grace, sin
 ## How it was fixed
 
 A certificate names its node, and a node's id never returns. So the Go client and the command line refuse the certificate of any node that their charter has replaced. The exception
-is a call to that node's own address by name, as `vouch` makes to one that is still leaving. [Phones trust it for four weeks](phones-trust-a-stolen-nodes-certificate.md).
+is a call to that node's own address by name, as `vouch` makes to one that is still leaving. [Phones still trust it](phones-trust-a-stolen-nodes-certificate.md).
 
 ## What it cost
 

@@ -1,25 +1,35 @@
-# Phones trusted a stolen node's certificate for years after the node was replaced
+# Phones trust a stolen node's certificate after the node is replaced
 
 - Kind: security
-- State: fixed
-- Test: `home.TestABrowserDoesNotTrustANodesCertificateAMonthAfterItsTheft`, `home.TestRenewalsOutlastEveryPeerThatTheyWereSealedTo`, `cli.renewals.txtar`
+- State: open
+- Test: `client.TestABrowserDoesNotTrustANodesCertificateAMonthAfterItsTheft`
 
 ## How it showed
 
-A certificate was good for 825 days, and a browser asks only whether the authority signed it.
+A certificate is good for 825 days, and a browser asks only whether the authority signed it.
 
 ## What caused it
 
 A browser knows nothing of the charter, and a page cannot see the certificate that it was served under.
 
-## How it was fixed
+## What was tried
 
-A certificate now has at most 28 days left. The authority signs 26 months of weekly renewals in advance, and the node holds them only under seal to its peers' cargo keys.
-Any one peer opens the one that is due by the region's time, and only for a node that is still in the charter. It also seals them to newcomers.
-So a split of any length needs no authority, and no island holds a key that can certify. [What is left](phones-trust-two-stolen-machines.md) is open.
+The trustees can [replace the whole authority](authority-could-not-be-replaced.md), and [the Go client goes by the charter](a-stolen-api-key-outlives-its-node.md). Neither reaches a phone by itself.
 
-## What it cost
+Certificates of four weeks were built, and then undone. The authority signed 26 months of weekly renewals in advance, and a node held them only under seal to its peers.
+A peer opened the one that was due by the region's time, and only for a node still in the charter. That ended one stolen machine's use in 28 days, but honest faults then shut phones out:
 
-A certificate's file has a new format, of about 400 KB, and is made with the other nodes' cards beside it. Nodes ask each other one new thing.
-Phones refuse a node that has heard from no peer for three weeks, or whose region's time is that far behind. A phone whose own clock is three weeks fast may refuse any node.
-A certificate that was made when the roll had only nodes that never run again is not renewed: `init join` warns of that, and `status` does 20 days before it lapses.
+- A blackout that wipes the clocks goes uncounted. In a test the region came back and took orders, and none of a node's four peers would renew it for a phone whose clock was 29 days on.
+  So after a month without power, or shorter blackouts that add up to three weeks, nobody could pay by phone until an operator set three clocks.
+- When five nodes were replaced in the order of `nohomes.txtar`, the first had its renewals sealed only to dead machines, and was never renewed.
+- A phone whose own clock was three weeks fast could refuse every node.
+
+The first cannot be mended within that design: a peer that does not know the date must either withhold the renewal, or give it early, to a thief too.
+Nor did it stop a thief of two machines, who had one open the other's renewals. Power cuts are commoner than thefts, and people must go on paying, so the old bug is the lesser.
+`home.TestPhonesTrustANodeForTwoYearsWithNoHelpFromPeersOrClocks` holds any further attempt to that.
+
+The wallet's service worker cannot stand in. A browser fetches a new worker from whoever has a good certificate, and the old one has no say.
+
+## Known issue
+
+Whoever steals a node's machine can pose as its region to phones for up to 825 days, even after the node is replaced. Only a new certificate authority, installed on every phone, ends that sooner.
