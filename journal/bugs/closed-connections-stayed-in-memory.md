@@ -22,6 +22,11 @@ and no limit counted it. To evict one freed nothing. The rest of the heap was [c
 
 `net/http` has no idle timer. The timer that drops a connection whose streams are overdue also drops one that has had none for a minute, and is stopped for good when it closes.
 
+With both fixes the same seed kept promise 63: the slowest payment took 4.9 s, and the peak was 1,165 MiB.
+
+A node that must also apply a flood can still be kept waiting. In one trial, with five nodes and the check on eight cores, three sieges were laid to one node during `flood`.
+Its slowest payments took 6.6, 3.8 and 14.2 s, while the collector had 1% of the processor. The cause of that was not found.
+
 ## What it cost
 
 An idle connection of HTTP/2 is closed without a GOAWAY frame. The Go client closes its own sooner.

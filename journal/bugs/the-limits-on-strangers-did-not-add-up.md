@@ -27,7 +27,8 @@ A parked phone counts for nothing there, and so is not evicted for it. Unread an
 
 That is live memory, and Go's limit is 1,331 MiB. A node's peak is no base to add it to: most of a peak is garbage, which Go collects sooner as it nears its limit.
 With this and [the fix for closed connections](closed-connections-stayed-in-memory.md), the live heap in `siege` was at most 215 MiB, where it had been 1,218.
-Nobody has laid that siege to a node with an old ledger.
+The check's `flood` alone keeps 85 MiB live. With three sieges laid to one node during that flood, it had 377 MiB live and a peak of 1,415.
+Nobody has laid siege to a node with an old ledger, whose store holds more outside Go's limit.
 
 ## What it cost
 
