@@ -17,6 +17,15 @@ import (
 // It is a variable for a test's sake.
 var confirmationLines = 1 << 16
 
+// MaxPurseLines is the longest history of a purse that a confirmation reads. A thief can
+// write without end, and a page that takes three nodes too long to read is never signed.
+const MaxPurseLines = 1 << 16
+
+func (v View) isTooLong(purse charter.AccountID) bool {
+	_, found := v.Posting(purse, MaxPurseLines+1)
+	return found
+}
+
 // noteSpending fills in the entries that paid the purses of a peer that has been cured of stolen keys.
 func (v View) noteSpending(c *certificate.Confirmation, peer *Peer) {
 	purses := map[charter.AccountID]*spending{}
@@ -42,6 +51,9 @@ func (v View) noteSpending(c *certificate.Confirmation, peer *Peer) {
 		}
 		entry.Purse = purse
 		entry.SpentSince = purses[purse].since[Crossing{purse, c.Peer, c.Outward, entry.Index}]
+		if purses[purse].unread {
+			entry.SpentSince = charter.MaxAmount // Nothing is taken that may be the member's own.
+		}
 		if c.Outward {
 			entry.ByThief = purses[purse].sentByThief(c.Peer, entry.Index)
 		} else {
@@ -83,11 +95,17 @@ func (v View) listThefts(c *certificate.Confirmation, peer *Peer) {
 			return
 		}
 		lines++
-		if !v.mayHaveBeenRobbed(&purse, peer) {
+		if !v.mayHaveBeenRobbed(&purse, peer) && !v.isTooLong(purse.ID) {
 			continue
 		}
 		s := v.spendingOf(purse.ID, peer)
 		lines += s.read
+		if s.unread {
+			c.Thefts = append(c.Thefts, certificate.Theft{Home: purse.Home.Account, Purse: purse.ID, Unread: true})
+		}
+		if v.isTooLong(purse.ID) {
+			continue // What has been booked for it stands.
+		}
 		if s.pending {
 			c.Provisional = true
 			continue // A repayment could be spent as well as what comes back, and a charge would find the purse empty.
@@ -101,12 +119,17 @@ func (v View) listThefts(c *certificate.Confirmation, peer *Peer) {
 // mayHaveBeenRobbed spares reading the history of a purse that has had only its owner's keys.
 func (v View) mayHaveBeenRobbed(purse *Account, home *Peer) bool {
 	history, known := v.keyHistory(home, purse.ID)
-	foreign := func(held AccountKey) bool { return !history.has(held.Key) }
-	if known && (len(purse.Keys) == maxKeysInRow || slices.ContainsFunc(purse.Keys, foreign)) {
+	if known && !history.explains(purse) {
 		return true
 	}
 	_, corrected := first(under[Forgery](v, forgeryTable, key(uint64(purse.ID))))
 	return corrected || v.amends(purse.ID).Count > 0
+}
+
+// explains reports whether a purse has surely had no other keys.
+func (h *KeyHistory) explains(purse *Account) bool {
+	foreign := func(held AccountKey) bool { return !h.has(held.Key) }
+	return len(purse.Keys) < maxKeysInRow && !slices.ContainsFunc(purse.Keys, foreign)
 }
 
 // spending is what a thief may have taken out of one purse by the cure.
@@ -114,7 +137,11 @@ type spending struct {
 	view    View
 	home    charter.Address
 	history *KeyHistory // nil until home has given it
-	read    int         // the lines that may be his
+	read    int         // the lines that were gone through
+	// unread is set if he may have had a key, and the history is too long to say what he did with it.
+	unread bool
+	// signed has each order that was looked up, since a payroll has a thousand lines.
+	signed map[order.ID]bool
 
 	// since is what he spent after each credit from another region, and total is all of it. Both
 	// leave out what corrections have already spared, and his refunds to the purse's home.
@@ -136,15 +163,20 @@ type spending struct {
 
 func (v View) spendingOf(purse charter.AccountID, home *Peer) *spending {
 	account, _ := v.Account(purse)
-	lines, returned, paidByOthers := v.linesUntil(&account, home)
 	s := &spending{
-		view: v, home: account.Home, read: len(lines), doubtful: home.vouching.forgotBelow > 0 || paidByOthers,
+		view: v, home: account.Home, doubtful: home.vouching.forgotBelow > 0, signed: map[order.ID]bool{},
 		since: map[Crossing]charter.Amount{}, refunds: map[uint64]charter.Amount{},
 	}
 	if history, known := v.keyHistory(home, purse); known {
 		s.history = &history
 		s.doubtful = s.doubtful || history.mayLackKeys()
 	}
+	if v.isTooLong(purse) {
+		s.unread = s.history == nil || !s.history.explains(&account)
+		return s
+	}
+	lines, returned, paidByOthers := s.linesUntil(&account, home)
+	s.doubtful = s.doubtful || paidByOthers
 	paidLater := false
 	var credits []credit
 	for _, line := range slices.Backward(lines) {
@@ -190,13 +222,14 @@ func (l *Ledger) markCure(home *peer, purse *Account) {
 
 // linesUntil returns a purse's lines up to the first word after its home's cure. From all of them, it tells
 // which of its exports have come back, and whether it has had a refund, or money from anywhere but its home region.
-func (v View) linesUntil(purse *Account, home *Peer) (lines []Posting, returned map[Crossing]bool, paidByOthers bool) {
+func (s *spending) linesUntil(purse *Account, home *Peer) (lines []Posting, returned map[Crossing]bool, paidByOthers bool) {
 	returned = map[Crossing]bool{}
 	for seq := uint64(1); ; seq++ {
-		line, found := v.Posting(purse.ID, seq)
+		line, found := s.view.Posting(purse.ID, seq)
 		if !found {
 			return lines, returned, paidByOthers
 		}
+		s.read++
 		if home.awaitsCure(purse) || seq <= purse.robbedLines {
 			lines = append(lines, line)
 		}
@@ -236,8 +269,11 @@ func (s *spending) addDebit(line *Posting) (counted bool) {
 
 // signedByThief goes by the keys that the purse has had, since anyone can add a signature by another.
 func (s *spending) signedByThief(purse charter.AccountID, id order.ID) bool {
-	_, signed, found := s.view.Receipt(purse, id)
-	return found && anySigner(signed, func(key charter.Key) bool { return !s.history.has(key) && s.view.everHad(purse, key) })
+	if _, known := s.signed[id]; !known {
+		_, signed, found := s.view.Receipt(purse, id)
+		s.signed[id] = found && anySigner(signed, func(key charter.Key) bool { return !s.history.has(key) && s.view.everHad(purse, key) })
+	}
+	return s.signed[id]
 }
 
 // sentByThief returns the amount of an export that came back, if he may have made it. If he forged its refusal too, he has spent that.

@@ -6,9 +6,9 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 | Kind | Fixed | Open | Of those, with no possible fix |
 |---|---|---|---|
-| Money or keys lost, doubled or taken | 44 | 6 | 4 |
+| Money or keys lost, doubled or taken | 44 | 7 | 4 |
 | Wrong answers | 75 | 2 | 0 |
-| Crashes, hangs, and what stays stuck | 62 | 4 | 0 |
+| Crashes, hangs, and what stays stuck | 63 | 4 | 0 |
 | Security | 56 | 7 | 1 |
 | Under load | 8 | 0 | 0 |
 | Checks that excused too much | 8 | 0 | 0 |
@@ -21,6 +21,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A machine put back with its mark loses payments, if its peers heard nothing since](resumed-snapshot-among-nodes-that-heard-nothing.md)
 - [A restore brings back a key whose revocation no other region has confirmed](restore-revives-a-key-at-home.md)
 - [A rollback that shows no outage is credited across a gap](a-rollback-with-no-outage-is-credited-across-a-gap.md)
+- [A theft from a very long purse is not worked out](a-theft-from-a-very-long-purse-is-not-worked-out.md)
 - [A theft from a purse is not repaid if a restore lost its evidence](a-theft-is-not-repaid-if-a-restore-lost-its-evidence.md)
 - [A restore brings back a key that was revoked before the member's first load of a purse](restore-revives-a-key-that-a-new-purse-never-had.md)
 
@@ -181,6 +182,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [An island with only a boat reached only its ports of call](a-harbour-kept-a-boats-cargo-for-others.md)
 - [A leader that alone could not call out kept the lead](a-leader-that-could-not-call-out-kept-the-lead.md)
 - [A living leaver lost its vote before a dead one](a-living-leaver-lost-its-vote.md)
+- [A long purse could keep a confirmation from being made](a-long-purse-kept-a-confirmation-from-being-made.md)
 - [A relay that lied swallowed others' cargo](a-lying-relay-swallowed-cargo.md)
 - [A new cap did not return a held export that was late or recalled](a-new-cap-kept-what-could-never-be-credited.md)
 - [A sound node that had missed 256 elections never came back](a-node-that-missed-256-elections-never-came-back.md)
