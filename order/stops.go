@@ -20,12 +20,27 @@ type Stop struct {
 	Account charter.AccountID
 	Keys    []charter.Key
 	Frozen  bool
+	// MustRecover freezes the account until registrars have recovered it, since Keys may lack a stolen one.
+	MustRecover bool
 }
+
+// The last field of a stop.
+const (
+	noFreeze = iota
+	freezeUntilThawed
+	freezeUntilRecovered
+)
 
 func appendStop(to []byte, s Stop) []byte {
 	to = appendAccount(appendRegion(to, s.Peer), s.Account)
 	to = appendList(to, s.Keys, func(to []byte, key charter.Key) []byte { return append(to, key[:]...) })
-	return wire.AppendBool(to, s.Frozen)
+	switch {
+	case s.MustRecover:
+		return append(to, freezeUntilRecovered)
+	case s.Frozen:
+		return append(to, freezeUntilThawed)
+	}
+	return append(to, noFreeze)
 }
 
 func readStop(r *wire.Reader) Stop {
@@ -33,6 +48,11 @@ func readStop(r *wire.Reader) Stop {
 	for range r.Count(MaxStoppedKeys) {
 		s.Keys = append(s.Keys, readKey(r))
 	}
-	s.Frozen = r.Bool()
+	freeze := r.Byte()
+	if freeze > freezeUntilRecovered {
+		r.Fail("a stop has no freeze of kind %d", freeze)
+	}
+	s.Frozen = freeze == freezeUntilThawed
+	s.MustRecover = freeze == freezeUntilRecovered
 	return s
 }

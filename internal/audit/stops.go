@@ -24,13 +24,13 @@ func stopsBetween(peer charter.RegionID, ours, theirs confirmed, found []differe
 		}
 	}
 	for _, told := range pursesIn(theirs.imports) {
-		stop := order.Stop{Peer: peer, Account: told.Home, Keys: told.Keys, Frozen: told.Frozen}
+		stop := order.Stop{Peer: peer, Account: told.Home, Keys: told.Keys, Frozen: told.Frozen, MustRecover: told.Incomplete}
 		now, listed := own[told.Home]
 		if listed {
 			stop.Keys = slices.DeleteFunc(slices.Clone(told.Keys), func(key charter.Key) bool { return !slices.Contains(now.Keys, key) })
 			stop.Frozen = told.Frozen && !now.Frozen
 		}
-		if (listed || forgottenPurses[told.Home]) && (stop.Frozen || len(stop.Keys) > 0) {
+		if (listed || forgottenPurses[told.Home]) && (stop.Frozen || stop.MustRecover || len(stop.Keys) > 0) {
 			stops = append(stops, stop)
 		}
 	}
@@ -78,8 +78,9 @@ func (d *deep) stop(r *ruling, stop order.Stop) {
 			d.note(r, stop.Account, ledger.KeyRevoked, key.String())
 		}
 	}
-	a.mustRecover = a.mustRecover || leavesNone
-	if !stop.Frozen && !leavesNone {
+	mustRecover := leavesNone || stop.MustRecover
+	a.mustRecover = a.mustRecover || mustRecover
+	if !stop.Frozen && !mustRecover {
 		return
 	}
 	d.last[order.Subject{Kind: order.KindFreeze, Number: uint64(stop.Account)}] = r.Digest()

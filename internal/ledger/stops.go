@@ -25,12 +25,13 @@ func (l *Ledger) stop(o *order.Order, stop order.Stop) {
 
 	spending := account.spendingKeys()
 	revoked := slices.DeleteFunc(slices.Clone(spending), func(key charter.Key) bool { return !slices.Contains(stop.Keys, key) })
-	freezes := stop.Frozen
-	if len(revoked) == len(spending) {
+	leavesNone := len(revoked) == len(spending)
+	if leavesNone {
 		revoked = nil
-		freezes = true
-		account.MustRecover = true
 	}
+	mustRecover := leavesNone || stop.MustRecover
+	account.MustRecover = account.MustRecover || mustRecover
+	freezes := stop.Frozen || mustRecover
 	for _, key := range revoked {
 		l.takeKey(account, key, forEver)
 		l.note(account.ID, KeyRevoked, o, key.String())
@@ -100,13 +101,15 @@ func (v View) listVisitors(c *certificate.Confirmation, home *Peer) {
 				revoked = append(revoked, held.Key)
 			}
 		}
-		// A thief can add and revoke keys until his own is left out, so a list that is not whole asks for a freeze.
+		// A thief can add and revoke keys until his own is left out, so a list that is not whole says so.
 		incomplete := len(revoked) > certificate.MaxKeys || len(visitor.Keys) == maxKeysInRow
 		revoked = revoked[:min(len(revoked), certificate.MaxKeys)]
-		frozen := incomplete || home.mayHaveForgottenFreeze(&visitor)
+		frozen := home.mayHaveForgottenFreeze(&visitor)
 		debt, _ := v.count(debtTable, key(uint64(visitor.ID)))
-		if frozen || len(revoked) > 0 || debt > 0 {
-			c.Purses = append(c.Purses, certificate.PurseKeys{Home: visitor.Home.Account, Keys: revoked, Frozen: frozen, Owes: charter.Amount(debt)})
+		if frozen || incomplete || len(revoked) > 0 || debt > 0 {
+			c.Purses = append(c.Purses, certificate.PurseKeys{
+				Home: visitor.Home.Account, Keys: revoked, Frozen: frozen, Owes: charter.Amount(debt), Incomplete: incomplete,
+			})
 		}
 	}
 }

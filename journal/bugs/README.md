@@ -6,7 +6,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 | Kind | Fixed | Open | Of those, with no possible fix |
 |---|---|---|---|
-| Money or keys lost, doubled or taken | 44 | 7 | 4 |
+| Money or keys lost, doubled or taken | 45 | 7 | 4 |
 | Wrong answers | 75 | 2 | 0 |
 | Crashes, hangs, and what stays stuck | 63 | 4 | 0 |
 | Security | 56 | 7 | 1 |
@@ -41,6 +41,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A disk that was rolled back to the middle of a refill rejoined without counting copies of history](a-rolled-back-refill-skipped-the-count-of-copies.md)
 - [A load that a forgotten purse had spent went back to its payer](a-spent-load-goes-back-to-its-payer.md)
 - [A mark that was left behind proved an old disk, after its node went on by a vouch](a-stale-mark-outlives-a-vouch.md)
+- [A thaw gave an account back to the thief who had buried his revocation](a-thaw-revived-a-buried-revocation.md)
 - [A thaw gave an account back to the key that a forgotten recovery had replaced](a-thaw-revived-a-key-that-a-stop-had-spared.md)
 - [A thief buried his revocation under others, and a restore brought his key back](a-thief-buried-his-revocation.md)
 - [A thief's payment that a restore forgot was charged to the purse's owner](a-thiefs-forgotten-payment-was-charged-to-the-member.md)

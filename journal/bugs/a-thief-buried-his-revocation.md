@@ -14,7 +14,7 @@ A confirmation lists at most 16 revoked keys of a purse, and left out the older 
 
 ## How it was fixed
 
-A purse whose list may not be whole is listed as frozen, so the stop freezes the account until a registrar has recovered it.
+A purse whose list may not be whole is listed as such, and the stop freezes the account until registrars have recovered it.
 
 ## What it cost
 

@@ -1,0 +1,96 @@
+package audit_test
+
+import (
+	"fmt"
+	"testing"
+
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/order"
+)
+
+func TestAThawDoesNotReviveAKeyWhoseRevocationWasBuried(t *testing.T) {
+	for _, frozenAlready := range []bool{false, true} {
+		d := beforeDisaster(t)
+		thief := d.secondKey()
+		thief.Region, thief.Account = d.skerry, d.ada.Account
+		backup := d.skerry.Books.Clone()
+		for i := range certificate.MaxKeys {
+			decoy := d.Secret(fmt.Sprint("decoy ", i)).Key()
+			thief.Order(order.AddKey{Key: decoy})
+			thief.Order(order.RevokeKey{Key: decoy})
+		}
+		d.ada.Order(order.RevokeKey{Key: thief.Secret.Key()})
+		d.Settle()
+		d.holm.Unload(d.restore(d.skerry, backup))
+		if frozenAlready {
+			d.skerry.AsRegistrars(order.Freeze{Account: d.ada.Account, Frozen: true})
+		}
+		d.correct(d.skerry)
+
+		if got := d.skerry.AsRegistrars(order.Freeze{Account: d.ada.Account}).Refusal; got != ledger.RecoverFirst {
+			t.Errorf("the thaw got %s", got.Code())
+		}
+		_ = tries(thief, d.ben)
+		d.ends(99, 100, 100)
+
+		d.ada.Secret = d.Secret("new phone")
+		d.skerry.AsRegistrars(order.Recover{Account: d.ada.Account, Key: d.ada.Secret.Key()})
+		d.skerry.AsRegistrars(order.Freeze{Account: d.ada.Account})
+		d.Settle()
+		d.ada.Pay(d.ben, 9)
+		d.ada.In(d.holm).Pay(d.cai, 1)
+		d.ends(90, 109, 101)
+	}
+}
+
+// Each letter of a story is a freeze, a thaw, or the revocation of a spare key.
+func TestAPurseEndsAsItsAccountDoesWhateverWasDoneBehindTheFence(t *testing.T) {
+	for _, inBackup := range []string{"", "f"} {
+		for _, lost := range []string{"", "f", "t"} {
+			for _, fenced := range []string{"", "r", "f", "t", "rt", "rf", "ft", "rft"} {
+				for _, heard := range []bool{false, true} {
+					t.Run(fmt.Sprint(inBackup, ",", lost, ",", fenced, ",", heard), func(t *testing.T) {
+						followsThroughAFence(beforeDisaster(t), inBackup, lost, fenced, heard)
+					})
+				}
+			}
+		}
+	}
+}
+
+func followsThroughAFence(d *disaster, inBackup, lost, fenced string, heard bool) {
+	spare := d.secondKey()
+	act := func(story string) {
+		for _, step := range story {
+			if step == 'r' {
+				d.ada.Order(order.RevokeKey{Key: spare.Secret.Key()})
+			} else {
+				d.skerry.AsRegistrars(order.Freeze{Account: d.ada.Account, Frozen: step == 'f'})
+			}
+		}
+	}
+	act(inBackup)
+	backup := d.skerry.Books.Clone()
+	act(lost)
+	d.Settle()
+	d.holm.Unload(d.restore(d.skerry, backup))
+	act(fenced)
+	if heard {
+		d.skerry.Sail(d.holm)
+	}
+	d.correct(d.skerry)
+
+	account, _ := d.skerry.Account(d.ada.Account)
+	purse, _ := d.holm.Account(spare.Account)
+	if purse.FrozenAtHome != account.Frozen {
+		d.Errorf("the account is frozen: %t, and the purse: %t", account.Frozen, purse.FrozenAtHome)
+	}
+	if lost == "f" && (fenced == "" || fenced == "r") && !account.Frozen {
+		d.Error("the freeze is forgotten, and no registrar thawed it")
+	}
+	act("t")
+	d.Settle()
+	d.ada.In(d.holm).Pay(d.cai, 1)
+	d.ends(99, 100, 101)
+}
