@@ -53,9 +53,15 @@ func (s *session) checkCapsSignedAgain(lift order.Order) error {
 		if err != nil {
 			return fmt.Errorf("%s: %w", path, err)
 		}
-		if set, _ := last.Body.(order.SetCap); set.Cap != 0 && last.Generation < lift.Generation {
-			caps = append(caps, fmt.Sprintf("%s from %s", s.money(set.Cap), source.Name))
+		if last.Generation >= lift.Generation {
+			continue
 		}
+		// An order to lift a cap counts too: it may never have been carried out.
+		amount := "no cap"
+		if set, _ := last.Body.(order.SetCap); set.Cap != 0 {
+			amount = s.money(set.Cap)
+		}
+		caps = append(caps, fmt.Sprintf("%s from %s", amount, source.Name))
 	}
 	if len(caps) == 0 {
 		return nil

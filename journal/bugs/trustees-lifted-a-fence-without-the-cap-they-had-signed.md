@@ -2,7 +2,7 @@
 
 - Kind: security
 - State: fixed
-- Test: `cli.disaster.txtar`
+- Test: `cli.disaster.txtar`, `cli.TestSigningToLiftACapDoesNotExcuseItsLossInARestore`
 
 ## How it showed
 
@@ -16,6 +16,8 @@ A cap that no other region had heard of was recorded nowhere but on the lost dis
 
 `sign` keeps the last cap that it signed for each pair of regions, and refuses to lift a fence until each has been signed again. A quorum is a majority,
 so some trustee who lifts the fence signed the lost cap. [What is left](a-restore-forgets-a-cap-that-nobody-heard-of.md).
+
+An independent review found that signing an order to lift a cap silenced this, though that order might never be carried out. It now counts as any other cap does.
 
 ## What it cost
 
