@@ -18,7 +18,7 @@ Whatever another region was told is now [brought home](restore-revived-a-key-tha
 the fence is lifted. A disk that survives can be salvaged. Members and registrars can make any revocation, freeze or recovery again behind the fence.
 
 The wallet that gave a revocation [gives it again by itself](wallet-let-a-removed-device-return-after-a-restore.md). That helps only if the wallet
-is opened before the thief spends.
+is opened before the thief spends, and its own key is in the backup.
 
 ## Why no fix is possible
 
@@ -34,4 +34,4 @@ force it would stop a whole island's local payments until its registrars had met
 ## Known issue
 
 After a whole region is restored from a backup, keys that were revoked since that backup work again, unless the member then had a purse in a region
-whose confirmation is booked in time, or until the wallet that revoked them is opened. Members and registrars must make those revocations, freezes and recoveries again before the fence is lifted.
+whose confirmation is booked in time, or until the wallet that revoked them, if the backup knows that wallet, is opened. Members and registrars must make those revocations, freezes and recoveries again before the fence is lifted.

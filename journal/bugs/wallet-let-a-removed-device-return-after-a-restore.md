@@ -2,7 +2,7 @@
 
 - Kind: lost data
 - State: fixed
-- Test: `web.TestThePagesBelieveNothingThatARestoreForgot`
+- Test: `web.TestThePagesBelieveNothingThatARestoreForgot`, `web.TestARemovalIsGivenAgainThoughItsLossIsLearntDuringAnothersCheck`
 
 ## How it showed
 
@@ -17,6 +17,8 @@ A saved order was never given afresh, which is right for a payment. But a remova
 The wallet keeps its removals for good. When its region's generation has risen it reads the account, and removes again any such key that is alive, which the fence lets through.
 It repeats only what its present key signed, so a device that is given a new key after a theft does not repeat the thief's orders.
 The command line keeps no order once it has printed the answer. [The rest is open](restore-revives-a-key-at-home.md).
+
+An independent review found that a removal which was undecided at the restore was skipped until the next visit, if its loss was learnt while an older removal was being checked. The wallet now looks once more.
 
 ## What it cost
 

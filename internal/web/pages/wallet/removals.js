@@ -12,13 +12,16 @@ export function keepRemoved(wallet) {
   const { home } = wallet;
   const { signal } = new AbortController();
   let checked; // the generation in which this page has done what was due
+  const allDecided = () => removals(wallet).every(({ state }) => state !== "unknown");
   poll(signal, lookEvery, async () => {
     // The fence lets a removal through once the generation has risen, which only an answer can tell this device.
     if (home.summary?.fenced && removals(wallet).length) await home.refresh();
     const { generation } = home.region;
     if (generation === checked) return;
+    // An undecided removal is passed over, and may turn out to be forgotten while the others are seen to.
+    const wereDecided = allDecided();
     await removeAgain(wallet, generation, signal);
-    if (!removals(wallet).some(({ state }) => state === "unknown")) checked = generation;
+    if (wereDecided && allDecided()) checked = generation;
   });
 }
 
