@@ -2,7 +2,7 @@
 
 - Kind: security
 - State: fixed
-- Test: `drive.TestJunkThatARelayLeftOnADriveDoesNotKeepTrueCargoOffIt`
+- Test: `drive.TestJunkThatARelayLeftOnADriveDoesNotKeepTrueCargoOffIt`, `drive.TestJunkThatARelayLeftOnADriveDoesNotKeepARelaysTrueCargoOffIt`
 
 ## How it showed
 
@@ -16,6 +16,9 @@ A load left out every record for which the drive had a parcel with a good label,
 
 A relay's files have `via` in their names, and a source counts only the files that it wrote itself. Whoever can rename a file can as well delete it.
 
+A second review found that the junk still kept a relay's true parcel off the drive, and a boat may never call at the source. A relay now passes over only
+what the source itself wrote, and frames that are on the drive byte for byte.
+
 ## What it cost
 
-A source loads its records once more on a drive that has them from a relay.
+A source loads its records once more on a drive that has them from a relay. A relay reads its held parcels from its node at every load, and may add a second parcel of the same records.

@@ -2,6 +2,7 @@ package drive
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -39,6 +40,10 @@ type Loaded struct {
 	Unsettled cargo.Spans `json:"-"`
 
 	madeRoom bool
+	// A parcel that a relay left may be junk that a stolen key has labelled. So only the records that
+	// their own source left are not asked for again. Of the rest, the very same frames are left out.
+	fromSource    cargo.Spans
+	relayedFrames map[[sha256.Size]byte]bool
 }
 
 func (l *Loaded) add(spans []cargo.Span, bytes uint64) {
@@ -57,7 +62,7 @@ func (l *Loaded) StillUnsettled(spans []cargo.Span) []cargo.Span {
 // an error, the result says what was safely written. Cargo in an older format is never
 // removed or replaced: if some is in the way, the error is [cargo.ErrOlderFormat].
 func (d *Drive) Load(ctx context.Context, region charter.RegionID, harbour Harbour, wanted cargo.Wanted, progress Progress) (Loaded, error) {
-	var loaded Loaded
+	loaded := Loaded{fromSource: cargo.Spans{}, relayedFrames: map[[sha256.Size]byte]bool{}}
 	// The region's file of notices is the only one that a load replaces unread.
 	if replaced, _ := d.files(noticesDir, nameFor(region)); d.anyOlder(replaced) {
 		return loaded, cargo.ErrOlderFormat
@@ -70,13 +75,15 @@ func (d *Drive) Load(ctx context.Context, region charter.RegionID, harbour Harbo
 	unsettled := slices.Concat(manifest.Unsettled, manifest.Relayed)
 	loaded.Unsettled = cargo.Spans{}
 	loaded.Unsettled.Add(unsettled...)
-	except := slices.Concat(loaded.StillUnsettled(wanted.Except), loaded.Found)
-	wanted.Except = except
+	elsewhere := loaded.StillUnsettled(wanted.Except)
+	wanted.Except = slices.Concat(elsewhere, loaded.Found)
 	var done uint64
 	total := cargo.Records(wanted.Of(unsettled))
 	everything := cargo.Wanted{To: wanted.To, Except: loaded.Found}
 	loaded.LeftOut = cargo.Records(everything.Of(unsettled)) - total
 	progress.report(0, total)
+	except := slices.Concat(elsewhere, loaded.fromSource.List())
+	wanted.Except = except
 	for attempt := 1; ; attempt++ {
 		err := d.fetch(ctx, region, harbour, wanted, &loaded, func(span cargo.Span) {
 			done += span.Records.Len()
@@ -122,17 +129,18 @@ func (d *Drive) review(region charter.RegionID, manifest cargo.Manifest, loaded 
 			}
 			if parcel.Stream.Source == region && !f.isRelayed() && parcel.Charter == manifest.Charter && parcel.Verify(network) == nil {
 				found.Add(parcel.Span)
+				loaded.fromSource.Add(parcel.Span)
 			}
 			return true
 		})
 	}
-	d.findRelayed(manifest.Relayed, network, found)
+	d.findRelayed(manifest.Relayed, network, found, loaded)
 	loaded.Found = found.List()
 }
 
 // findRelayed looks for parcels that the region holds for others. Whether they
 // are still needed is for their source and their destination to say.
-func (d *Drive) findRelayed(relayed []cargo.Span, network *charter.Charter, found cargo.Spans) {
+func (d *Drive) findRelayed(relayed []cargo.Span, network *charter.Charter, found cargo.Spans, loaded *Loaded) {
 	held := cargo.Spans{}
 	held.Add(relayed...)
 	for stream := range held {
@@ -142,8 +150,15 @@ func (d *Drive) findRelayed(relayed []cargo.Span, network *charter.Charter, foun
 				continue
 			}
 			d.read(f, func(piece cargo.Piece) {
-				if parcel := piece.Parcel; parcel != nil && held.Count(parcel.Span) > 0 && !parcel.Outdated(network) && parcel.Verify(network) == nil {
-					found.Add(parcel.Span)
+				parcel := piece.Parcel
+				if parcel == nil || held.Count(parcel.Span) == 0 || parcel.Outdated(network) || parcel.Verify(network) != nil {
+					return
+				}
+				found.Add(parcel.Span)
+				if f.isRelayed() {
+					loaded.relayedFrames[sha256.Sum256(piece.Frame)] = true
+				} else {
+					loaded.fromSource.Add(parcel.Span)
 				}
 			})
 		}
@@ -180,8 +195,10 @@ func (d *Drive) copy(region charter.RegionID, stream *cargo.Reader, loaded *Load
 		if piece.Parcel == nil {
 			continue
 		}
-		if err := files.add(piece); err != nil {
-			return err
+		if !loaded.relayedFrames[sha256.Sum256(piece.Frame)] {
+			if err := files.add(piece); err != nil {
+				return err
+			}
 		}
 		wrote(piece.Parcel.Span)
 	}

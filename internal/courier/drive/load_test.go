@@ -13,6 +13,7 @@ import (
 	"kestrelsound.coop/islandline/cargo"
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/certificate/certificatetest"
+	"kestrelsound.coop/islandline/charter"
 )
 
 // A recordedHarbour answers at once, with what a real one gave. Like an HTTP body, its stream
@@ -110,16 +111,21 @@ func (h *toldHarbour) LoadCargo(ctx context.Context, wanted cargo.Wanted) (io.Re
 	return h.Harbour.LoadCargo(ctx, wanted)
 }
 
-// One stolen key can label junk, and a relay puts it on a drive like any other parcel.
-func TestJunkThatARelayLeftOnADriveDoesNotKeepTrueCargoOffIt(t *testing.T) {
-	home, away, drive := voyage(t)
-	home.export(away.ID, 1)
-	source := certificatetest.NewSource(home.Network, home.ID, away.ID, certificate.Exports)
+// junkFor returns a parcel that one of the region's keys has labelled as its first export.
+func (home *port) junkFor(t *testing.T, destination charter.RegionID) []byte {
+	source := certificatetest.NewSource(home.Network, home.ID, destination, certificate.Exports)
 	source.Export(certificate.Export{Payer: 1, Payee: 1, Amount: 1000})
 	unsigned := certificate.SignedCheckpoint{Checkpoint: certificate.Checkpoint{Stream: source.Stream, Head: source.Head()}}
 	junk, err := cargo.Seal(home.Network.Charter, 5, home.Configs[5].Keys, source.SliceUnder(unsigned, 0, 1))
 	check(t, err)
-	_, err = drive.Load(t.Context(), 3, recordedHarbour{stream: junk}, cargo.Wanted{}, nil)
+	return junk
+}
+
+// One stolen key can label junk, and a relay puts it on a drive like any other parcel.
+func TestJunkThatARelayLeftOnADriveDoesNotKeepTrueCargoOffIt(t *testing.T) {
+	home, away, drive := voyage(t)
+	home.export(away.ID, 1)
+	_, err := drive.Load(t.Context(), 3, recordedHarbour{stream: home.junkFor(t, away.ID)}, cargo.Wanted{}, nil)
 	check(t, err)
 
 	home.load(drive, cargo.Wanted{})
@@ -128,5 +134,27 @@ func TestJunkThatARelayLeftOnADriveDoesNotKeepTrueCargoOffIt(t *testing.T) {
 	}
 	if again := home.load(drive, cargo.Wanted{}); len(again.Written) > 0 {
 		t.Errorf("a second load wrote %v again", again.Written)
+	}
+}
+
+// The boat may never call at the source.
+func TestJunkThatARelayLeftOnADriveDoesNotKeepARelaysTrueCargoOffIt(t *testing.T) {
+	home, away, drive := voyage(t)
+	home.export(away.ID, 1)
+	manifest, err := home.Manifest(t.Context())
+	check(t, err)
+	var sound bytes.Buffer
+	check(t, home.Load(t.Context(), &sound, cargo.Wanted{}))
+	relay := recordedHarbour{manifest: cargo.Manifest{Relayed: manifest.Unsettled}}
+	var last Loaded
+	for _, relay.stream = range [][]byte{home.junkFor(t, away.ID), sound.Bytes(), sound.Bytes()} {
+		last, err = drive.Load(t.Context(), 3, relay, cargo.Wanted{}, nil)
+		check(t, err)
+	}
+	if delivery := away.unload(drive); delivery.Credited != 1 || delivery.Forged != 1 {
+		t.Errorf("the drive delivered %+v", delivery)
+	}
+	if len(last.Written) > 0 || cargo.Records(last.Found) != 1 {
+		t.Errorf("a load with nothing new wrote %v, and found %v", last.Written, last.Found)
 	}
 }
