@@ -22,10 +22,12 @@ const (
 	markPlaces
 )
 
-// machineNumber is the same on all machines that have no id, or were cloned with one.
+// machineNumber includes the name, since a container often has no id, and a clone has its original's.
+// To take one machine for two costs only the operator's word that the mark is erased.
 func machineNumber(files vfs.FS) uint64 {
 	id, _ := readFile(files, "/etc/machine-id")
-	return uint64(crc32.ChecksumIEEE(id))
+	name, _ := readFile(files, "/etc/hostname")
+	return uint64(crc32.ChecksumIEEE(append(id, name...)))
 }
 
 // ErrMarkLeft refuses to vouch for a disk whose earlier mark may still exist.

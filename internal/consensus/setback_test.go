@@ -246,9 +246,9 @@ func TestAMarkProvesNothingInAnotherGenerationOfItsMachine(t *testing.T) {
 	}
 }
 
-func (n *member) setMachineID(id string) {
+func (n *member) setIdentity(path, id string) {
 	n.check(n.fs.MkdirAll("/etc", 0o755))
-	file, err := n.fs.Create("/etc/machine-id", vfs.WriteCategoryUnspecified)
+	file, err := n.fs.Create(path, vfs.WriteCategoryUnspecified)
 	n.check(err)
 	_, err = file.Write([]byte(id))
 	n.check(errors.Join(err, file.Close()))
@@ -256,18 +256,23 @@ func (n *member) setMachineID(id string) {
 
 // The machine that the disk has left may still be running, with the mark in its memory.
 func TestAMarkInTheMemoryOfAnotherMachineIsLeftBehind(t *testing.T) {
+	t.Run("by its id", func(t *testing.T) { moveToASpare(t, "/etc/machine-id") })
+	t.Run("by its name, if it has no id", func(t *testing.T) { moveToASpare(t, "/etc/hostname") })
+}
+
+func moveToASpare(t *testing.T, identity string) {
 	for id, want := range map[string]error{"its own": nil, "a spare": ErrMarkLeft} {
 		r := newRegion(t, 1, withRunDir)
 		_, _, n, b, c := r.settle()
 		n.kill()
-		n.setMachineID("its own")
+		n.setIdentity(identity, "its own")
 		n.start()
 		n.commit("on its own machine")
 		for _, stopped := range []*member{b, c, n} {
 			stopped.kill()
 		}
 		n.cutPower()
-		n.setMachineID(id)
+		n.setIdentity(identity, id)
 		n.start()
 		r.run(5000)
 		if err := n.vouch(); !errors.Is(err, want) {

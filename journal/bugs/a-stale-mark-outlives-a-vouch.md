@@ -20,7 +20,8 @@ The log records where the node keeps its mark. A node that starts away from it, 
 says that the mark is erased. That outlasts restarts. The loss now takes a false word, as any other loss by a vouch does.
 
 A second review moved the disk to a spare machine, while the first stayed on with the mark in its memory. That looked like a power cut, and the vouch was taken. The log now records
-whose memory it was, by `/etc/machine-id`. Machines that have no such id, or were cloned with one, cannot be told apart, so the runbook has the old one rebooted.
+whose memory it was, by `/etc/machine-id`. A third found that a container with no id was not told apart, so `/etc/hostname` counts too, and the shipped container is given its host's id.
+Machines that share both cannot be told apart, so the runbook has the old one rebooted.
 
 ## What it cost
 
