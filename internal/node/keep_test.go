@@ -2,11 +2,20 @@ package node_test
 
 import (
 	"bufio"
+	"bytes"
 	"context"
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/internal/node"
 	"kestrelsound.coop/islandline/internal/node/nodetest"
@@ -47,7 +56,15 @@ func TestANodeThatMissedHundredsOfElectionsComesBackByItselfAndKeepsItsOldLedger
 	c.Submit(pay(c.Region, 1, 2, 1))
 	forgetThePresent(t, c.Region)
 
-	back := c.Start(5)
+	back, makeRoom := startWithNoRoomToKeep(c.Region, 5)
+	nodetest.Eventually(t, "the node to say why it waits", func(context.Context) bool {
+		if back.Consensus().SnapshotsReceived > 0 {
+			t.Fatal("it gave up a ledger that it had no room to save")
+		}
+		progress := back.Copying()
+		return progress != nil && strings.Contains(fmt.Sprint(progress.Trouble), "old ledger before it is replaced: the disk has too little room")
+	})
+	makeRoom()
 	nodetest.Eventually(t, "the node to come back", func(context.Context) bool { return back.Consensus().Ready })
 	kept, _ := filepath.Glob(filepath.Join(c.Configs[5].DataDir, "kept-ledger-*"))
 	if len(kept) != 1 || !warns(back, "store_set_aside", filepath.Base(kept[0])) {
@@ -64,6 +81,62 @@ func TestANodeThatMissedHundredsOfElectionsComesBackByItselfAndKeepsItsOldLedger
 	}
 	if len(old.Volumes) == 0 || len(old.Lacks) != len(old.Volumes) {
 		t.Errorf("the region has all %d of its volumes, and it left out only %v", len(old.Volumes), old.Lacks)
+	}
+	c.wantToReadOnSpares(kept[0])
+}
+
+// startWithNoRoomToKeep leaves room for the copy of the region's ledger, and none beside it.
+func startWithNoRoomToKeep(region *nodetest.Region, id charter.NodeID) (started *node.Node, makeRoom func()) {
+	var roomy atomic.Bool
+	config := region.Configs[id]
+	config.FloorBytes = 1 << 10
+	config.DiskUsage = func(dir string) (vfs.DiskUsage, error) {
+		if begun, _ := filepath.Glob(filepath.Join(dir, ".kept-ledger-*")); len(begun) > 0 && !roomy.Load() {
+			return vfs.DiskUsage{AvailBytes: 2 * config.FloorBytes}, nil
+		}
+		return vfs.DiskUsage{AvailBytes: 1 << 40}, nil
+	}
+	region.Configs[id] = config
+	return region.Start(id), func() { roomy.Store(true) }
+}
+
+// wantToReadOnSpares follows the runbook: it restores a kept ledger, and refills that with the region's volumes.
+func (c *chronicle) wantToReadOnSpares(path string) {
+	kept, err := os.ReadFile(path)
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	var nightly bytes.Buffer
+	nodetest.Eventually(c.t, "a backup from a node that is whole", func(ctx context.Context) bool {
+		nightly.Reset()
+		return c.Any().Backup(ctx, &nightly) == nil
+	})
+	living, _, err := store.Unpack(store.Config{Dir: c.t.TempDir(), Charter: c.Configs[1].Charter}, &nightly)
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	defer living.Close()
+	c.StopAll()
+	for _, config := range c.Configs {
+		restoreAsFounder(c.t, config, kept)
+	}
+	c.StartAll()
+	spare := c.Nodes[1]
+	missing, err := spare.Store.MissingVolumes()
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	for _, label := range missing {
+		file, err := living.OpenVolume(label.Number)
+		if err != nil {
+			c.t.Fatal(err)
+		}
+		if err := errors.Join(spare.Store.ReceiveVolume(label.Number, file), file.Close()); err != nil {
+			c.t.Fatal(err)
+		}
+	}
+	if !slices.Equal(c.read(spare), c.lines) {
+		c.t.Error("the kept ledger tells another history than the node had")
 	}
 }
 
