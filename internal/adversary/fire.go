@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"kestrelsound.coop/islandline/internal/audit"
+	"kestrelsound.coop/islandline/internal/ledger"
 )
 
 // burn lets an attack go on while a victim is backed up, restored, corrected and reopened.
@@ -11,6 +12,7 @@ func (w *world) burn(victim *region, adversary party) {
 	w.tellAllAmendments()
 	backup := victim.Books.Clone()
 	w.besiege(adversary, curedSteps)
+	w.backup = ledger.View{Reader: backup.Clone()}
 	w.restore(victim, backup)
 	w.burnt = victim.ID
 	victim.limit = 0 // The history by which its inflow was counted is lost.

@@ -50,7 +50,7 @@ func (w *world) judgeHistories() {
 func (w *world) isForgotten(in *region, purse ledger.Account) bool {
 	known := slices.Contains(w.region(purse.Home.Region).View.Purses(purse.Home.Account), in.ID)
 	loaded := slices.ContainsFunc(in.Books.Postings(purse.ID), func(line ledger.Posting) bool { return line.Kind == ledger.MovedIn })
-	return w.burnt == purse.Home.Region && !known && !loaded
+	return w.burnt == purse.Home.Region && !known && !loaded && !slices.Contains(w.backup.Purses(purse.Home.Account), in.ID)
 }
 
 // judgePurses demands that each purse be as its home says, with no new word from its owner.
@@ -111,6 +111,10 @@ func (w *world) hasFunded(home *region, account charter.AccountID, in charter.Re
 	return slices.ContainsFunc(home.View.Standings(account), func(s ledger.Standing) bool { return s.Region == in })
 }
 
+func (w *world) backupHasStanding(account charter.AccountID, in charter.RegionID) bool {
+	return slices.ContainsFunc(w.backup.Standings(account), func(s ledger.Standing) bool { return s.Region == in })
+}
+
 func (w *world) judgeAllowance(in *region, held ledger.Allowance) {
 	given := ledger.Standing{Ended: true}
 	for _, standing := range w.region(held.From.Region).View.Standings(held.From.Account) {
@@ -119,7 +123,7 @@ func (w *world) judgeAllowance(in *region, held ledger.Allowance) {
 		}
 	}
 	switch {
-	case held.From.Region == w.burnt && given.Region == 0: // Its home has forgotten it, and declines each request.
+	case held.From.Region == w.burnt && given.Region == 0 && !w.backupHasStanding(held.From.Account, in.ID): // Its home has forgotten it, and declines each request.
 	case held.Ended && !given.Ended && !w.emptiedAt[purseName{held.From, in.ID}] && !w.restored:
 		fail("r%d holds the allowance of %+v as ended, which nobody ordered", in.ID, held.From)
 	case !held.Ended && (given.Ended || given.Low != held.Low || given.High != held.High):

@@ -44,6 +44,8 @@ type world struct {
 	rotatesMeanwhile bool
 	// burnt is the victim that has been restored in mid-attack, if any.
 	burnt charter.RegionID
+	// backup is what it was restored to, and so cannot have forgotten.
+	backup ledger.View
 	crossings
 }
 
