@@ -40,12 +40,25 @@ func LastOutages(all []Outage) Outages {
 	return Outages(b)
 }
 
-// Downtime returns how long the source had been off in all when it wrote the last record.
-func (o Outages) Downtime() uint64 {
-	if listed := o.list(); len(listed) > 0 {
-		return listed[len(listed)-1].Downtime
+// DowntimeAt returns how long the source had been off in all when it wrote a record. If the
+// list does not reach back so far, it returns the least that the list has, which is no less.
+func (o Outages) DowntimeAt(index uint64) (downtime uint64) {
+	listed := o.list()
+	for i, outage := range listed {
+		if outage.Index <= index || i == 0 && len(listed) == MostOutages {
+			downtime = outage.Downtime
+		}
 	}
-	return 0
+	return downtime
+}
+
+// Below returns what a smaller checkpoint of the same history lists. A full list may lack some of that.
+func (o Outages) Below(size uint64) (_ Outages, known bool) {
+	listed := o.list()
+	if len(listed) == MostOutages {
+		return "", false
+	}
+	return LastOutages(slices.DeleteFunc(listed, func(outage Outage) bool { return outage.Index >= size })), true
 }
 
 func (o Outages) list() []Outage {

@@ -1,6 +1,10 @@
 package certificate
 
-import "kestrelsound.coop/islandline/internal/wire"
+import (
+	"crypto/sha256"
+
+	"kestrelsound.coop/islandline/internal/wire"
+)
 
 // Vouched is the word of a region's keys in force for some records that older keys may have
 // certified. A slice under those proves only the roots within it, so each record needs its own.
@@ -9,12 +13,16 @@ type Vouched struct {
 	Roots []ShortRoot // of the stream just after each record
 }
 
-// A ShortRoot is the start of a root. It is long enough that no thief finds records
+// A ShortRoot stands for a root and the outages below it. It is long enough that no thief finds records
 // which match any one of [MostVouched].
 type ShortRoot [12]byte
 
-// Shorten returns the start of a root.
-func Shorten(root Hash) ShortRoot { return ShortRoot(root[:]) }
+// Shorten takes the outages that a checkpoint of that root would list. Corrections
+// go by those, so a true record must not be taken under a false list.
+func Shorten(root Hash, outages Outages) ShortRoot {
+	sum := sha256.Sum256(append(root[:], outages...))
+	return ShortRoot(sum[:])
+}
 
 // MostVouched bounds the roots that a region puts in one statement, at 96 KiB.
 const MostVouched = 1 << 13
@@ -47,7 +55,7 @@ func readVouched(r *wire.Reader, size uint64) (v Vouched) {
 	return v
 }
 
-// Root returns the start of the root at a size, if that is vouched for.
+// Root returns what stands for the root at a size, if that is vouched for.
 func (v Vouched) Root(size uint64) (ShortRoot, bool) {
 	if size <= v.First || size > v.First+uint64(len(v.Roots)) {
 		return ShortRoot{}, false

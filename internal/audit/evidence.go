@@ -19,7 +19,7 @@ type page struct {
 type proof struct {
 	void      bool            // the keys that signed it are
 	payeeHome charter.Address // zero unless its outcome says that the payee was a purse
-	downtime  uint64          // of the history that signed it
+	downtime  uint64          // of the history that wrote it, at that time
 }
 
 // proofOf looks for the proof of an entry, in the state that the page gives it.
@@ -49,13 +49,16 @@ func (p *page) readProofs(known *charter.Charter) {
 		if header.Checkpoint.Stream == signed {
 			_ = verifier.Slice(known, raw, &own) // A bad one is left empty.
 		}
-		signer := proof{void: own.Checkpoint().Epoch < known.Region(p.Peer).FirstEpoch, downtime: own.Checkpoint().Outages.Downtime()}
+		signer := proof{void: own.Checkpoint().Epoch < known.Region(p.Peer).FirstEpoch}
 		switch {
 		case header.Checkpoint.Stream == signed:
 			for i := range own.Exports() {
-				p.proofs[entryAt(&own, i)] = signer
+				entry := entryAt(&own, i)
+				signer.downtime = own.Checkpoint().Outages.DowntimeAt(entry.Index)
+				p.proofs[entry] = signer
 			}
 		case len(own.Controls()) == 1 && certificate.Reopen(raw, &judged) == nil:
+			signer.downtime = own.Checkpoint().Outages.DowntimeAt(own.Records().First)
 			p.readOutcome(own.Controls()[0], &judged, signer)
 		}
 	}

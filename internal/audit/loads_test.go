@@ -60,6 +60,41 @@ func TestJustWhatAPurseOwesIsTakenFromItsLoadOnce(t *testing.T) {
 			d.chargeSpentLoads()
 			d.ben.Pay(d.ada, 95)
 		},
+		"she is frozen for a while": func(d *disaster, _ func()) {
+			d.skerry.AsRegistrars(order.Freeze{Account: d.ada.Account, Frozen: true})
+			d.correct(d.holm)
+			d.chargeSpentLoads()
+			d.skerry.AsRegistrars(order.Freeze{Account: d.ada.Account})
+		},
+		"home restarts while she owes": func(d *disaster, _ func()) {
+			d.ada.Pay(d.ben, 95)
+			d.correct(d.holm)
+			d.chargeSpentLoads()
+			d.skerry.Restart(d.skerry.Books)
+			d.ben.Pay(d.ada, 10)
+			d.ben.Pay(d.ada, 85)
+		},
+		"home is cured between the two ends": func(d *disaster, _ func()) {
+			d.correct(d.holm)
+			d.order(d.skerry, order.Reconcile{Exports: d.plan(d.skerry).SpentLoads}, ledger.Accepted)
+			d.announce(d.Cure(1))
+			d.chargeSpentLoads()
+		},
+		"the purse's region then forgets its credit": func(d *disaster, _ func()) {
+			d.correct(d.holm)
+			backup := d.holm.Books.Clone()
+			d.chargeSpentLoads()
+			d.recover(d.holm, backup)
+			d.chargeSpentLoads()
+		},
+		"home then forgets the charge, and is cured too": func(d *disaster, _ func()) {
+			d.correct(d.holm)
+			backup := d.skerry.Books.Clone()
+			d.chargeSpentLoads()
+			d.announce(d.Cure(1))
+			d.recover(d.skerry, backup)
+			d.chargeSpentLoads()
+		},
 		"a restart comes between the two ends": func(d *disaster, _ func()) {
 			d.correct(d.holm)
 			d.order(d.skerry, order.Reconcile{Exports: d.plan(d.skerry).SpentLoads}, ledger.Accepted)
@@ -123,6 +158,9 @@ func TestNoLoadIsChargedForARegionThatHasLostNoHistory(t *testing.T) {
 	d.claimDebt(0, d.ada.Address(), 40)
 	if loads := d.plan(d.skerry).SpentLoads; len(loads) > 0 || d.ada.Balance() != 100 {
 		t.Errorf("Ada has %d, and the plan has %+v", d.ada.Balance(), loads)
+	}
+	if found := d.deep(d.skerry); len(found) > 0 {
+		t.Errorf("the audit finds %v", found)
 	}
 }
 

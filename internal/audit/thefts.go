@@ -36,6 +36,9 @@ func (t *thefts) amend(found []difference, home charter.RegionID) []difference {
 			owed -= spared[theft.Purse]
 		}
 		d := difference{remedy: order.RepayPurse, cause: forged, proved: !theft.Doubtful && theft.Funded <= began}
+		if t.provisional { // He may have begun at a purse that is not listed yet.
+			d.proved = false
+		}
 		if owed < 0 {
 			d.remedy = order.ChargePurse
 			d.proved = true

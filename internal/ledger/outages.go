@@ -24,19 +24,22 @@ func (l *Ledger) markOutage(to *peer, kind certificate.Kind) {
 // Outages returns those that a checkpoint of one of this region's streams lists at a size.
 func (v View) Outages(stream certificate.Stream, size uint64) certificate.Outages {
 	to, _ := v.Peer(stream.Destination)
+	return certificate.LastOutages(v.outagesBelow(&to, stream.Kind, size))
+}
+
+func (v View) outagesBelow(to *Peer, kind certificate.Kind, size uint64) (all []certificate.Outage) {
 	if size <= to.floor() {
-		return ""
+		return nil
 	}
-	var all []certificate.Outage
-	for row := range rows[outage](v, outageTable, streamKey(to.Region, stream.Kind, to.floor()), streamKey(to.Region, stream.Kind, size)) {
+	for row := range rows[outage](v, outageTable, streamKey(to.Region, kind, to.floor()), streamKey(to.Region, kind, size)) {
 		all = append(all, certificate.Outage(row))
 	}
-	return certificate.LastOutages(all)
+	return all
 }
 
 // longest is the largest checkpoint that has brought anything of a stream. All the others
 // agreed with it, so a new one need be compared with no other. The largest that came under
-// retired keys is kept apart, since a thief can put true records under a false list.
+// retired keys is kept apart, since a thief can make up what lies beyond its true records.
 type longest struct {
 	certificate.Checkpoint
 	archived uint64

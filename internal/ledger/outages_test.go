@@ -133,3 +133,22 @@ func TestACertificateSettlesAloneBeyondOneUnderRetiredKeys(t *testing.T) {
 	f.adaExports(1)
 	f.takes(f.holm, f.skerry.Slice(f.holm, exports, 2, 3), nil)
 }
+
+func TestCargoUnderRetiredKeysIsTakenUnderAFullListOfOutagesOnlyIfThatIsTrue(t *testing.T) {
+	const made = certificate.MostOutages + 3
+	f := rob(t)
+	f.certificatesBetweenOutages(made)
+	slowBoat := f.skerry.Slice(f.holm, exports, 0, 1)
+	checkpoint := f.skerry.Checkpoint(f.skerry.Stream(2, exports), made).Checkpoint
+	var shorter []certificate.Outage
+	for index := range uint64(certificate.MostOutages) {
+		shorter = append(shorter, certificate.Outage{Index: index + 1})
+	}
+	checkpoint.Outages = certificate.LastOutages(shorter)
+	forged := f.skerry.Cut(certificate.SignedCheckpoint{Checkpoint: checkpoint, Quorum: f.Quorum(1, checkpoint)}, certificate.Interval{End: 1})
+	f.rotate()
+	f.holm.Unload(f.skerry.Notices())
+	f.takes(f.holm, forged[0], ledger.ErrRetiredKeysDisagree)
+	f.takes(f.holm, slowBoat, nil)
+	f.has(f.cai, 1)
+}

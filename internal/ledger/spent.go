@@ -85,6 +85,7 @@ func (v View) listThefts(c *certificate.Confirmation, peer *Peer) {
 	}
 	heard := v.Received(certificate.Stream{Source: c.Peer, Destination: c.Region, Kind: certificate.Controls})
 	c.Provisional = c.Provisional || !peer.vouching.allRestated(heard)
+	setBack := v.summary().SetBack
 	lines := 0
 	from, to := key(uint64(c.Peer), c.Covers.First), key(uint64(c.Peer), c.Covers.End)
 	for id := range rows[count](v, visitorTable, from, to) {
@@ -110,6 +111,7 @@ func (v View) listThefts(c *certificate.Confirmation, peer *Peer) {
 			c.Provisional = true
 			continue // A repayment could be spent as well as what comes back, and a charge would find the purse empty.
 		}
+		s.doubtful = s.doubtful || setBack
 		if theft := s.theft(&purse, v.amends(purse.ID)); theft.Spent > 0 || theft.Booked > 0 {
 			c.Thefts = append(c.Thefts, theft)
 		}

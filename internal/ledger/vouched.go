@@ -46,9 +46,11 @@ func (l *Ledger) vouch(to *peer, kind certificate.Kind, most uint64) (vouched ce
 	stream := l.view.stream(to.Region, kind)
 	frontier := stream.frontier(records.First)
 	salter := stream.salter(records.First)
+	outages := l.view.outagesBelow(&to.Peer, kind, records.End)
 	_ = stream.Leaves(records.First, records.End, func(leaf []byte) bool {
 		frontier.Append(salter, leaf, func(certificate.Subtree, certificate.Hash) {})
-		vouched.Roots = append(vouched.Roots, certificate.Shorten(frontier.Head().Root))
+		below := sort.Search(len(outages), func(i int) bool { return outages[i].Index >= frontier.Size() })
+		vouched.Roots = append(vouched.Roots, certificate.Shorten(frontier.Head().Root, certificate.LastOutages(outages[:below])))
 		return true
 	})
 	return vouched
@@ -102,14 +104,22 @@ func (v View) vouchedRoot(stream certificate.Stream, size uint64) (_ certificate
 }
 
 // checkVouched holds a slice under retired keys to the word of the keys in force. The root
-// after its last new record speaks for all before that.
+// after its last new record speaks for all before that, and for their outages. If the slice
+// does not tell those, its whole checkpoint must be vouched for.
 func (v View) checkVouched(s *certificate.Slice, fresh []certificate.Interval) error {
 	size := fresh[len(fresh)-1].End
+	root, _ := s.RootAt(size)
+	outages, known := s.Checkpoint().Outages.Below(size)
+	if !known {
+		size = s.Checkpoint().Size
+		root = s.Checkpoint().Root
+		outages = s.Checkpoint().Outages
+	}
 	vouched, found := v.vouchedRoot(s.Stream(), size)
 	if !found {
 		return ErrNotVouched
 	}
-	if root, _ := s.RootAt(size); certificate.Shorten(root) != vouched {
+	if certificate.Shorten(root, outages) != vouched {
 		return ErrRetiredKeysDisagree
 	}
 	return nil

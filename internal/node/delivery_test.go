@@ -39,7 +39,7 @@ func TestAVerdictDoesNotDependOnHowEarlyASliceWasVerified(t *testing.T) {
 		Network: network.Charter.Network, Region: 2, Epoch: 1, Number: 1,
 		Pairs: []certificate.Pair{{Peer: 1, ExportsMade: 3, Rotations: []certificate.Rotation{{Epoch: 1, Exports: 3}}}},
 	}
-	statement.Pairs[0].Vouched[certificate.Exports].Roots = []certificate.ShortRoot{certificate.Shorten(source.HeadAt(1).Root)}
+	statement.Pairs[0].Vouched[certificate.Exports].Roots = []certificate.ShortRoot{certificate.Shorten(source.HeadAt(1).Root, "")}
 	limit := statement.Seal(certificatetest.Sign(network, 2, statement))
 	proposal := ProposeSlices(underOldKeys, source.Slice(1, 2), forged)
 

@@ -6,8 +6,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 | Kind | Fixed | Open | Of those, with no possible fix |
 |---|---|---|---|
-| Money or keys lost, doubled or taken | 45 | 7 | 4 |
-| Wrong answers | 75 | 2 | 0 |
+| Money or keys lost, doubled or taken | 46 | 8 | 5 |
+| Wrong answers | 76 | 2 | 0 |
 | Crashes, hangs, and what stays stuck | 63 | 4 | 0 |
 | Security | 56 | 7 | 1 |
 | Under load | 8 | 0 | 0 |
@@ -20,6 +20,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Machines given up for lost still spend, if they cannot know that they were long off](lost-machines-that-cannot-know-still-spend.md)
 - [A machine put back with its mark loses payments, if its peers heard nothing since](resumed-snapshot-among-nodes-that-heard-nothing.md)
 - [A restore brings back a key whose revocation no other region has confirmed](restore-revives-a-key-at-home.md)
+- [A member who works with a thief doubles her purse](a-member-who-works-with-a-thief-doubles-her-purse.md)
 - [A rollback that shows no outage is credited across a gap](a-rollback-with-no-outage-is-credited-across-a-gap.md)
 - [A theft from a very long purse is not worked out](a-theft-from-a-very-long-purse-is-not-worked-out.md)
 - [A theft from a purse is not repaid if a restore lost its evidence](a-theft-is-not-repaid-if-a-restore-lost-its-evidence.md)
@@ -61,6 +62,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [After a restore, a key that its home had revoked could spend a purse](restore-revived-a-key-at-a-purse.md)
 - [A restore brought back a key, though a purse's region knew that it was revoked](restore-revived-a-key-that-a-purse-knew-was-revoked.md)
 - [A machine put back with its mark was believed, though its peers knew better](resumed-snapshot-was-believed.md)
+- [A thief with retired keys could choose whom a correction charged](retired-keys-chose-whom-a-correction-charged.md)
 - [Rot in a log's last record could erase a payment](rot-in-the-last-record-erased-a-payment.md)
 - [Secrets were reported as made, and were not on the disk](secrets-reported-but-not-on-disk.md)
 - [Machines that had been suspended spent what the restored region had spent](suspended-machines-spent-after-a-restore.md)
@@ -127,6 +129,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Nothing noticed that a region had two histories](nothing-noticed-two-histories.md)
 - [Certificates in the last layout were not refused as older](older-certificates-were-not-refused-as-older.md)
 - [One theft from a purse was repaid many times](one-theft-was-repaid-many-times.md)
+- [One theft was repaid twice, if the time had gone back or a payment was at sea](one-theft-was-repaid-twice-by-its-dates.md)
 - [An order was paid again after the cure for a fork](order-paid-again-after-a-fork.md)
 - [A repeated payment was made twice while the first was being sent](pay-paid-twice-beside-resend.md)
 - [A payroll paid the wrong sum, and succeeded](payroll-paid-the-wrong-sum.md)

@@ -21,4 +21,4 @@ drafted while a payment is pending.
 
 ## What it cost
 
-Two more fields in a confirmation. More repayments need the trustees' judgement, and some wait for a boat. A member who works with the thief still doubles her own purse, once in each region.
+Two more fields in a confirmation. More repayments need the trustees' judgement, and some wait for a boat. A member who works with the thief [still doubles her own purse](a-member-who-works-with-a-thief-doubles-her-purse.md), once in each region.

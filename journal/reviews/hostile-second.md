@@ -36,4 +36,4 @@ By reading alone, no way was found:
 
 ## Not settled
 
-Whether a repayment is doubtful still rests on two dates, `Began` and `Funded`, so a time that goes back might hide that a sum went round. No test was made of that.
+Whether a repayment is doubtful still rests on two dates, `Began` and `Funded`, so a time that goes back might hide that a sum went round. [It did](../bugs/one-theft-was-repaid-twice-by-its-dates.md).

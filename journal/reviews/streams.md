@@ -16,7 +16,7 @@ The fixes were read as an honest network in bad weather would meet them, and the
 - Nothing waits for good, since a source sends its oldest unacknowledged records under its present keys. But a certificate carried by hand does not settle alone beyond 16 outages, or beyond the vouched records.
 - Vouching reads no shelved record, and a thief's roots are replaced by the statement that first limits his keys.
 - A correction passes by no account that both histories had. A thief with retired keys could put a true export under too short a list of outages, and after a restore
-  the treasury would then stand in for its payer. That was not tried. To distrust such lists would instead charge strangers.
+  the treasury would then stand in for its payer. That has [since been shown and fixed](../bugs/retired-keys-chose-whom-a-correction-charged.md).
 - The three bugs left open are described truly, and each has had a real attempt. None is proved to have no fix.
 
 ## Changed tests

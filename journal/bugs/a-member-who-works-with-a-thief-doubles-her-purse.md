@@ -1,0 +1,30 @@
+# A member who works with a thief doubles her purse
+
+- Kind: lost data
+- State: open
+- Test: `audit.TestAMemberWhoWorksWithAThiefGainsNothing`
+
+## How it showed
+
+A thief with Skerry's keys gave Ada's purse a key of his own, and paid its 60 to her friend Cai. After the cure the cooperative repaid the purse, so the two had 260 of their 200.
+Each region judges only the purses that it holds, so they can load the same 60 into a purse elsewhere and do it again there. No cap bounds it, since no forged money crosses.
+
+## What caused it
+
+What a thief's key spent of a purse is repaid at the cooperative's expense, and is not followed to its payee.
+
+## What was tried
+
+Two changes were built and run. Leaving every repayment to the trustees changed nothing, since they see just what they see for an honest victim, and this test still failed.
+Repaying nothing made it pass, and left honest members robbed: `audit.TestAPurseEndsWithItsOwnMoneyAndNoOther` and many others failed.
+
+## Why no fix is possible
+
+Let Ada be innocent, and Cai a shopkeeper who gave the thief goods for the 60. Every order, record and line is then the same as here. So any rule that takes the 60 from either
+of them here takes it from an innocent member there. Only evidence from outside the books can tell. This does not cover the repeat in further regions, which a comparison of all
+regions' thefts might leave to the trustees. That was not built, since a pair with 60 for each region would gain as much.
+
+## Known issue
+
+If a region's keys are stolen, a member who works with the thief can have her own purse spent and then repaid, once in each region. The cooperative bears that, up to what the purses held. Before approving
+a large repayment, look at whom the purse paid.
