@@ -445,3 +445,5 @@ Twenty tests from before the round no longer exist under their names. Those not 
 - **`theft.txtar`** failed in a full run: it asked for corrections before cargo under the new keys had come, and `corrections` rightly said "not final", which it had just learnt to say.
   The script now waits for that cargo, as the runbook does. Every later line is the same.
 - **`TestAPhoneLeavesANodeThatStaysBusyForAnotherAndStaysThere`** lists a phone's requests exactly. Its order now bears a pass, as the wallet's does.
+- **`api.TestAHostWithManyConnectionsCannotEvictAnotherHostsBusiest`** saw no eviction once, under the race detector at a load average of 130. Its requests only just filled a node, and
+  only if none timed out, which is the likely cause. The test is unchanged. Since 32d3db4 a node is full at about 10,000 of its 16,384.
