@@ -1,6 +1,9 @@
 package order
 
 import (
+	"encoding/binary"
+	"slices"
+
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/wire"
 )
@@ -22,6 +25,25 @@ type Stop struct {
 	Frozen  bool
 	// MustRecover freezes the account until registrars have recovered it, since Keys may lack a stolen one.
 	MustRecover bool
+
+	// GivenBefore, unless zero, says that Keys are those which a forgotten load listed. They are then
+	// spared, and the stop revokes every other key that was given before that generation of the region.
+	GivenBefore uint32
+	// OpenedBefore is as in an [ExportCorrection].
+	OpenedBefore uint64
+}
+
+// Revokes reports whether the stop takes a key that an order of some generation gave.
+func (s Stop) Revokes(key charter.Key, givenIn uint32) bool {
+	if s.GivenBefore == 0 {
+		return slices.Contains(s.Keys, key)
+	}
+	return givenIn < s.GivenBefore && !slices.Contains(s.Keys, key)
+}
+
+// PassesBy reports whether an account that was opened after so much downtime only has the number that the stop names.
+func (s Stop) PassesBy(downtime uint64) bool {
+	return s.OpenedBefore != 0 && downtime >= s.OpenedBefore
 }
 
 // The last field of a stop.
@@ -34,6 +56,7 @@ const (
 func appendStop(to []byte, s Stop) []byte {
 	to = appendAccount(appendRegion(to, s.Peer), s.Account)
 	to = appendList(to, s.Keys, func(to []byte, key charter.Key) []byte { return append(to, key[:]...) })
+	to = appendNumber(binary.BigEndian.AppendUint32(to, s.GivenBefore), s.OpenedBefore)
 	switch {
 	case s.MustRecover:
 		return append(to, freezeUntilRecovered)
@@ -48,6 +71,8 @@ func readStop(r *wire.Reader) Stop {
 	for range r.Count(MaxStoppedKeys) {
 		s.Keys = append(s.Keys, readKey(r))
 	}
+	s.GivenBefore = r.Uint32()
+	s.OpenedBefore = r.Uint64()
 	freeze := r.Byte()
 	if freeze > freezeUntilRecovered {
 		r.Fail("a stop has no freeze of kind %d", freeze)

@@ -147,6 +147,7 @@ var unjudged = map[string][]string{
 	},
 	"The change allows more, or is as good a value, so all that followed is still allowed.": {
 		"standing.Body.Cap", "standing.Body.High", "invite.Body.Days", "issue.Body.Number", "reconcile.Body.Exports.OpenedBefore",
+		"reconcile.Body.Stops.OpenedBefore",
 	},
 	"The field has no effect here: on a local payment, on an invitation never used, or since only the peer reads it.": {
 		"pay.Body.DeliverBy", "invite.Body.Name", "standing.Body.Low",

@@ -265,6 +265,29 @@ func TestAPaymentToAForgottenMembersAddressReachesNoStranger(t *testing.T) {
 	}
 }
 
+// Skerry has lost Holm's outcome, and with it the only word of how long that history had been off.
+func TestAnUnprovedCorrectionPaysNoStranger(t *testing.T) {
+	if knownbug.StillFails(t, "rollback-gives-out-a-number-again", `the stranger holds 7`) {
+		return
+	}
+	d := beforeDisaster(t)
+	backup := d.skerry.Books.Clone()
+	snapshot := d.holm.Books.Clone()
+	d.ben.Pay(d.holm.Member("eve", 0), 7)
+	d.Settle()
+	d.recover(d.skerry, backup)
+	d.startsAfter(5, snapshot)
+	stranger := d.holm.Member("stranger", 0)
+	for amendment := range d.skerry.View.NoticesOf(ledger.Amendment, 0) {
+		d.holm.Take(amendment.Raw)
+	}
+	d.rollBack(d.holm, d.holm.Books)
+	d.correct(d.holm)
+	if stranger.Balance() != 0 {
+		t.Errorf("the stranger holds %d of Eve's", stranger.Balance())
+	}
+}
+
 func TestTheAuditListsWhatTheTreasuryTookInForANumberThatNobodyCanPlace(t *testing.T) {
 	d := beforeDisaster(t)
 	backup := d.holm.Books.Clone()

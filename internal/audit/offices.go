@@ -79,6 +79,7 @@ func (d *deep) addKey(r *ruling, add order.AddKey) {
 		r.by.readers = append(r.by.readers, add.Key)
 	} else {
 		r.by.keys = append(r.by.keys, add.Key)
+		d.givenIn[heldKey{r.by.row.ID, add.Key}] = r.Generation
 	}
 	d.note(r, r.Account, ledger.KeyAdded, add.Key.String())
 }
@@ -148,6 +149,7 @@ func (d *deep) recoverAccount(r *ruling, recovery order.Recover) {
 		d.revoke(a, key)
 	}
 	a.keys = []charter.Key{recovery.Key}
+	d.givenIn[heldKey{a.row.ID, recovery.Key}] = r.Generation
 	a.mustRecover = false
 	if a.purse != nil {
 		d.adoptPurse(r, a, recovery.Key)

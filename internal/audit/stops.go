@@ -19,7 +19,7 @@ func stopsBetween(peer charter.RegionID, ours, theirs confirmed, found []differe
 	}
 	forgottenPurses := map[charter.AccountID]bool{}
 	for _, d := range found {
-		if d.remedy == order.ChargePayer && d.cause == forgotten && d.proved && isLoad(d.Purpose) {
+		if d.isForgottenLoad() {
 			forgottenPurses[d.Payer] = true
 		}
 	}
@@ -35,6 +35,43 @@ func stopsBetween(peer charter.RegionID, ours, theirs confirmed, found []differe
 		}
 	}
 	return stops
+}
+
+// stopsByLoads spares only the keys that the region itself listed, in the last forgotten load of each
+// account and generation. The books had any older key before that load, and no key is given twice, so it was revoked.
+func stopsByLoads(known *charter.Charter, region, peer charter.RegionID, found []difference) (stops []order.Stop) {
+	type load struct {
+		payer      charter.AccountID
+		generation uint32
+	}
+	seen := map[load]bool{}
+	for _, d := range slices.Backward(found) {
+		this := load{d.Payer, certificate.GenerationOf(d.Index)}
+		if !d.isForgottenLoad() || len(d.keys) == 0 || d.Payer == charter.Treasury || seen[this] {
+			continue
+		}
+		seen[this] = true
+		stops = append(stops, order.Stop{
+			Peer: peer, Account: d.Payer, Keys: d.keys,
+			GivenBefore: ownGeneration(known, region, peer, this.generation) + 1, OpenedBefore: d.openedBefore,
+		})
+	}
+	return stops
+}
+
+func (d difference) isForgottenLoad() bool {
+	return d.remedy == order.ChargePayer && d.cause == forgotten && d.proved && isLoad(d.Purpose)
+}
+
+// ownGeneration returns a region's part of a generation of its streams with a peer.
+func ownGeneration(known *charter.Charter, region, peer charter.RegionID, ofPair uint32) (own uint32) {
+	for c := range known.History() {
+		ours, theirs := c.Region(region), c.Region(peer)
+		if ours != nil && theirs != nil && ours.Generation+theirs.Generation <= ofPair {
+			own = max(own, ours.Generation)
+		}
+	}
+	return own
 }
 
 // pursesIn takes each account from the first of some joined pages to cover it.
@@ -67,13 +104,16 @@ func WithStops(orders []order.Reconcile, stops []order.Stop, reason string) (all
 // stop works out the lines of one stop.
 func (d *deep) stop(r *ruling, stop order.Stop) {
 	a := d.account(stop.Account)
-	if a == nil || a.purse != nil || stop.Account == charter.Treasury {
+	if a == nil || a.purse != nil || stop.Account == charter.Treasury || stop.PassesBy(a.row.Downtime) {
 		return
 	}
 	a.passBriefings()
-	leavesNone := among(a.keys, stop.Keys)
-	for _, key := range slices.Clone(a.keys) {
-		if !leavesNone && slices.Contains(stop.Keys, key) {
+	taken := slices.DeleteFunc(slices.Clone(a.keys), func(key charter.Key) bool {
+		return !stop.Revokes(key, d.givenIn[heldKey{stop.Account, key}])
+	})
+	leavesNone := len(taken) == len(a.keys)
+	for _, key := range taken {
+		if !leavesNone {
 			d.revoke(a, key)
 			d.note(r, stop.Account, ledger.KeyRevoked, key.String())
 		}

@@ -140,9 +140,6 @@ func TestRevocationsAreFoundOnEveryPageOfALongConfirmation(t *testing.T) {
 }
 
 func TestAKeyThatAForgottenFirstLoadLeftOutStaysRevoked(t *testing.T) {
-	if knownbug.StillFails(t, "restore-revives-a-key-that-a-new-purse-never-had", `the revoked key has spent 99`) {
-		return
-	}
 	d := beforeDisaster(t)
 	thief := ledgertest.Member{Region: d.skerry, Account: d.ada.Account, Secret: d.Secret("stolen")}
 	d.ada.Order(order.AddKey{Key: thief.Secret.Key()})
@@ -155,6 +152,71 @@ func TestAKeyThatAForgottenFirstLoadLeftOutStaysRevoked(t *testing.T) {
 	_ = tries(thief, d.ben)
 	if d.ada.Balance() != 99 {
 		t.Errorf("the revoked key has spent %d", 99-d.ada.Balance())
+	}
+	d.Settle()
+	d.ends(99, 100, 100)
+}
+
+func TestAForgottenLoadStopsNoKeyThatWasGivenAfterTheRestore(t *testing.T) {
+	for _, recovered := range []bool{true, false} {
+		d := beforeDisaster(t)
+		d.recover(d.holm, d.holm.Books) // So the pair's generation is not Skerry's.
+		backup := d.skerry.Books.Clone()
+		d.ada.Order(order.LoadPurse{Region: 2, Amount: 1})
+		d.Settle()
+
+		d.holm.Unload(d.restore(d.skerry, backup))
+		d.order(d.skerry, order.Reconcile{Fence: d.skerry.Fence().Number}, ledger.Accepted)
+		phone := d.Secret("new phone")
+		if recovered {
+			d.skerry.AsRegistrars(order.Recover{Account: d.ada.Account, Key: phone.Key()})
+		} else {
+			d.ada.Order(order.AddKey{Key: phone.Key()})
+		}
+		plan := d.plan(d.skerry)
+		d.order(d.skerry, order.Reconcile{Exports: plan.Corrections, Stops: plan.Stops}, ledger.Accepted)
+		d.ada.Secret = phone
+		_ = tries(d.ada, d.ben)
+		d.Settle()
+		d.ends(0, 199, 100)
+	}
+}
+
+func TestAForgottenLoadStopsNoStrangerWhoHasItsPayersNumber(t *testing.T) {
+	d := beforeDisaster(t)
+	snapshot := d.holm.Books.Clone()
+	d.holm.Member("eve", 7).Order(order.LoadPurse{Region: 1, Amount: 7})
+	d.Settle()
+	d.startsAfter(5, snapshot)
+	stranger := d.holm.Member("stranger", 10)
+	d.rollBack(d.holm, d.holm.Books)
+	d.correct(d.holm)
+	if got := stranger.Pay(d.cai, 10).Refusal; got != ledger.Accepted || len(d.deep(d.holm)) > 0 {
+		t.Errorf("the stranger's payment got %s, and the audit finds %v", got.Code(), d.deep(d.holm))
+	}
+}
+
+func TestARevocationThatOvertookTheFirstLoadIsRemembered(t *testing.T) {
+	if knownbug.StillFails(t, "restore-revives-a-key-whose-revocation-overtook-a-load", `the revoked key has spent`) {
+		return
+	}
+	for _, loadArrives := range []bool{true, false} {
+		d := beforeDisaster(t)
+		thief := ledgertest.Member{Region: d.skerry, Account: d.ada.Account, Secret: d.Secret("stolen")}
+		d.ada.Order(order.AddKey{Key: thief.Secret.Key()})
+		d.ada.Order(order.LoadPurse{Region: 2, Amount: 1})
+		backup := d.skerry.Books.Clone()
+		d.ada.Order(order.RevokeKey{Key: thief.Secret.Key()})
+		d.holm.Unload(d.skerry.Load(d.holm, certificate.Controls))
+		if loadArrives {
+			d.Settle()
+		}
+
+		d.recover(d.skerry, backup)
+		_ = tries(thief, d.ben)
+		if spent := d.ben.Balance() - 100; spent != 0 {
+			t.Errorf("the revoked key has spent %d", spent)
+		}
 	}
 }
 

@@ -10,7 +10,8 @@ import (
 
 // A restore forgets the revocations and freezes since its backup. A region where the member
 // has a purse was told of them, so its confirmation lists them, and home's lists what may spend
-// now. The trustees then order a stop for each account where the two differ.
+// now. The trustees then order a stop for each account where the two differ. A purse that was opened
+// since never had the older keys, so a forgotten load also stops those that it left out.
 
 // StopMemo is on the line of a freeze that a stop makes.
 const StopMemo = "a restore forgot a freeze or a change of keys; see a registrar"
@@ -18,13 +19,18 @@ const StopMemo = "a restore forgot a freeze or a change of keys; see a registrar
 // stop cannot fail. It passes over a number that is no member's account.
 func (l *Ledger) stop(o *order.Order, stop order.Stop) {
 	account, refusal := l.inCare(stop.Account)
-	if refusal != Accepted || account.Visitor() {
+	if refusal != Accepted || account.Visitor() || stop.PassesBy(account.Downtime) {
 		return
 	}
-	l.putCount(stopTable, key(uint64(account.ID), uint64(stop.Peer)), uint64(l.summary.Fence.Generation))
+	if stop.GivenBefore == 0 {
+		l.putCount(stopTable, key(uint64(account.ID), uint64(stop.Peer)), uint64(l.summary.Fence.Generation))
+	}
 
 	spending := account.spendingKeys()
-	revoked := slices.DeleteFunc(slices.Clone(spending), func(key charter.Key) bool { return !slices.Contains(stop.Keys, key) })
+	revoked := slices.DeleteFunc(slices.Clone(spending), func(key charter.Key) bool {
+		record, _ := l.view.keyRecord(account.ID, key)
+		return !stop.Revokes(key, record.givenIn)
+	})
 	leavesNone := len(revoked) == len(spending)
 	if leavesNone {
 		revoked = nil

@@ -97,7 +97,7 @@ func (l *Ledger) revokeAgain(visitor *Account, undone undoneRevocation) {
 		l.post(Posting{Account: visitor.ID, Kind: KeyRevoked, Counterparty: visitor.Home, Memo: undone.key.String()})
 	}
 	undone.listedAt = 0
-	l.put(keyTable, keyRecordKey(visitor.ID, undone.key), &keyRecord{visitor.ID, true, forEver, undone.purseRevocation})
+	l.put(keyTable, keyRecordKey(visitor.ID, undone.key), &keyRecord{account: visitor.ID, revoked: true, revokedAt: forEver, atPurse: undone.purseRevocation})
 }
 
 // A purseRevocation is one that was ordered at a purse, where the signer may prove to have been a thief.

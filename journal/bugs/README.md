@@ -6,7 +6,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 | Kind | Fixed | Open | Of those, with no possible fix |
 |---|---|---|---|
-| Money or keys lost, doubled or taken | 46 | 8 | 5 |
+| Money or keys lost, doubled or taken | 47 | 8 | 6 |
 | Wrong answers | 76 | 2 | 0 |
 | Crashes, hangs, and what stays stuck | 63 | 4 | 0 |
 | Security | 56 | 7 | 1 |
@@ -24,7 +24,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A rollback that shows no outage is credited across a gap](a-rollback-with-no-outage-is-credited-across-a-gap.md)
 - [A theft from a very long purse is not worked out](a-theft-from-a-very-long-purse-is-not-worked-out.md)
 - [A theft from a purse is not repaid if a restore lost its evidence](a-theft-is-not-repaid-if-a-restore-lost-its-evidence.md)
-- [A restore brings back a key that was revoked before the member's first load of a purse](restore-revives-a-key-that-a-new-purse-never-had.md)
+- [A restore brings back a key whose revocation overtook the member's first load](restore-revives-a-key-whose-revocation-overtook-a-load.md)
 
 **Fixed**
 
@@ -61,6 +61,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [One registrar passed his own account off as a recovered one](registrar-faked-a-recovery.md)
 - [After a restore, a key that its home had revoked could spend a purse](restore-revived-a-key-at-a-purse.md)
 - [A restore brought back a key, though a purse's region knew that it was revoked](restore-revived-a-key-that-a-purse-knew-was-revoked.md)
+- [A restore brought back a key that was revoked before the member's first load of a purse](restore-revives-a-key-that-a-new-purse-never-had.md)
 - [A machine put back with its mark was believed, though its peers knew better](resumed-snapshot-was-believed.md)
 - [A thief with retired keys could choose whom a correction charged](retired-keys-chose-whom-a-correction-charged.md)
 - [Rot in a log's last record could erase a payment](rot-in-the-last-record-erased-a-payment.md)

@@ -18,8 +18,22 @@ runs again within 15 seconds of when its copy was made. And past 16 outages, or 
 Listing outages was built, and [closed the case of disks put back by hand](two-histories-are-credited-across-a-gap.md). This test still fails with it.
 Listing every election instead would also catch a restart with the clocks set back, but the list would fill in an hour of faults, and true certificates would then wait.
 
-A machine whose memory and clocks both go back cannot know where its second history began. Its certificate would have to tell, for each earlier size, whether
-a root of that size is its own, and that takes some bits for every record in the gap. So a certificate of bounded size cannot both settle alone and exclude this.
+Then every slice with a gap before it was made to wait, whatever its outages. That passes this test, and failed 38 others of the ledger's, such as
+`TestCertificatesSettleAloneAndInAnyOrderThroughPowerCuts` and `TestAFreezeFollowsTheMemberInAnyOrder`. With every region honest, one lost drive would hold up all
+later payments and freezes, and a traveller's certificate would be of no use in a split. It was taken out.
+
+## Why no fix is possible
+
+The source cannot help. A machine whose memory and clocks both go back is in a state that it was truly in, and must do again what it would have done then.
+
+Nor can a destination, if a certificate is to settle alone. Suppose that one could: it takes a certificate whenever the records that it holds are of the same history, and never
+otherwise. The source does not know how many it holds, so one certificate must serve for every number. Now give somebody that certificate, the source's state before
+the gap, and its random draws. He runs the source with each payment that could have come first, hands the result to a fresh destination, and offers the
+certificate. It is taken for the true payment alone. He goes on to the second, and so reads the whole gap out of the certificate, however long the gap is. A certificate
+of bounded size cannot hold that. So it must either grow with the gap or wait for it, and in both cases it no longer settles alone.
+
+Even that would not keep the money from being credited twice. Let Ada's second 100 go to a third region, cut off from Holm. Each destination then sees a
+whole stream with no gap, the same in every byte as in a history with no rollback, where it must credit it.
 
 ## Known issue
 

@@ -1,8 +1,8 @@
-# A restore brings back a key that was revoked before the member's first load of a purse
+# A restore brought back a key that was revoked before the member's first load of a purse
 
 - Kind: lost data
-- State: open
-- Test: `audit.TestAKeyThatAForgottenFirstLoadLeftOutStaysRevoked`
+- State: fixed
+- Test: `audit.TestAKeyThatAForgottenFirstLoadLeftOutStaysRevoked`, `audit.TestAForgottenLoadStopsNoKeyThatWasGivenAfterTheRestore`, `audit.TestAForgottenLoadStopsNoStrangerWhoHasItsPayersNumber`
 
 ## How it showed
 
@@ -12,14 +12,13 @@ After the backup, Ada revoked a stolen phone, and then loaded her first purse on
 
 A stop names the keys that a purse has seen revoked, and this purse never had that key. Yet a record survives: the load, signed by her own region, lists the keys that could spend, and leaves it out.
 
-## What was tried
+## How it was fixed
 
-Home was made to tell a new purse of the old keys, frozen, and then of the true ones. That passes this test. But it is lost when the load overtakes it, and it
-gives revoked keys a place at the purse, which the deep audit rightly finds as forged. It was taken out.
+Each forgotten load that the region's own signature proves now brings a stop, which names the keys to spare. It revokes any other that the account had before the
+loss. The books keep the generation of the order that gave each key, so one given since is spared too. A load that the backup remembers proves nothing, and
+[that case is open](restore-revives-a-key-whose-revocation-overtook-a-load.md).
 
-Two ways are left to try. A control record could name the revoked keys and give them nothing. Or a stop could name the keys to keep, if the books knew which keys were added since the restore.
+## What it cost
 
-## Known issue
-
-After a whole region is restored, a key that was revoked since the backup works again if the member opened their purse abroad only after revoking it.
-They must revoke it again before the fence is lifted.
+A stop has two more fields, and a key's record one. The trustees sign a stop for every member with a forgotten load, though most change nothing. After a rollback
+with no fence, a key that such a member added before the trustees' restart is revoked too; if it was the only one, the account is frozen until registrars recover it.

@@ -7,7 +7,7 @@ It attacked debts to the treasury, spent loads, stops and recalled caps, as a fr
 - **The fix of a spent load was worse than its bug.** The bug cost a treasury money, and recorded who owed it. The fix let [another region's word](../bugs/a-peers-word-took-money-from-a-home-account.md)
   take a member's money at home, at any later time. With every region honest it took 30 from a member who owed nothing once a third region had confirmed. It is replaced by a correction of the trustees'.
 - [A thaw revived a stolen key](../bugs/a-thaw-revived-a-key-that-a-stop-had-spared.md). Fixed.
-- [A key that a new purse never had is revived](../bugs/restore-revives-a-key-that-a-new-purse-never-had.md), though a record survives. Open. The proof that no fix is
+- [A key that a new purse never had is revived](../bugs/restore-revives-a-key-that-a-new-purse-never-had.md), though a record survives. Fixed, but for [one case](../bugs/restore-revives-a-key-whose-revocation-overtook-a-load.md). The proof that no fix is
   possible holds only where no record survives, and the known issue promised too much.
 
 ## What held, by reading
