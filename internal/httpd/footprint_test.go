@@ -21,6 +21,8 @@ import (
 	"time"
 	"weak"
 
+	"golang.org/x/crypto/chacha20poly1305"
+
 	"kestrelsound.coop/islandline/internal/lobby"
 )
 
@@ -159,14 +161,11 @@ func TestALongHandshakeMessageAfterTheHandshakeEndsTheConnection(t *testing.T) {
 	p := serve(t, 0, echo)
 	var secrets strings.Builder
 	c := p.dialWith(p.ours, &tls.Config{InsecureSkipVerify: true, KeyLogWriter: &secrets})
-	if c.ConnectionState().CipherSuite != tls.TLS_AES_128_GCM_SHA256 {
-		t.Skip("this processor prefers another cipher")
-	}
 	secret, _ := hex.DecodeString(regexp.MustCompile(`CLIENT_TRAFFIC_SECRET_0 \w+ (\w+)`).FindStringSubmatch(secrets.String())[1])
 	c.ask("/") // Now only a minute's silence would end it.
 	const certificateOf256KiB = "\x0b\x04\x00\x00"
 	for n := range 15 {
-		c.NetConn().Write(handshakeRecord(secret, 1+n, certificateOf256KiB+strings.Repeat("x", 16000)))
+		c.NetConn().Write(handshakeRecord(c.ConnectionState().CipherSuite, secret, 1+n, certificateOf256KiB+strings.Repeat("x", 16000)))
 	}
 	_, err := c.Read(make([]byte, 1))
 	if err != nil && strings.Contains(err.Error(), "remote error") {
@@ -178,7 +177,7 @@ func TestALongHandshakeMessageAfterTheHandshakeEndsTheConnection(t *testing.T) {
 }
 
 // handshakeRecord seals the nth record under a secret, as RFC 8446 does.
-func handshakeRecord(secret []byte, n int, content string) []byte {
+func handshakeRecord(suite uint16, secret []byte, n int, content string) []byte {
 	derive := func(label string, size byte) []byte {
 		info := append([]byte{0, size, byte(len(label))}, label+"\x00"...)
 		key, _ := hkdf.Expand(sha256.New, secret, string(info), int(size))
@@ -186,6 +185,9 @@ func handshakeRecord(secret []byte, n int, content string) []byte {
 	}
 	block, _ := aes.NewCipher(derive("tls13 key", 16))
 	sealer, _ := cipher.NewGCM(block)
+	if suite == tls.TLS_CHACHA20_POLY1305_SHA256 { // A processor without AES prefers it.
+		sealer, _ = chacha20poly1305.New(derive("tls13 key", chacha20poly1305.KeySize))
+	}
 	nonce := derive("tls13 iv", 12)
 	nonce[11] ^= byte(n)
 	const handshake = "\x16"
