@@ -69,6 +69,9 @@ func secretOf(secrets []*Secret, key Key) *Secret {
 	return nil
 }
 
+// maxCertificateBytes is several times a node's. A connection keeps the other end's, parsed into up to seventy times its size.
+const maxCertificateBytes = 1 << 10
+
 // MutualTLS returns a configuration for either end of a connection between
 // nodes. Trust rests on keys alone, so no clock can make it lapse. Each
 // handshake asks own for the secret to show, and accept about the other end.
@@ -88,6 +91,9 @@ func MutualTLS(own func() *Secret, accept func(Key) error) *tls.Config {
 			key, err := PeerKey(state)
 			if err != nil {
 				return err
+			}
+			if chain := state.PeerCertificates; len(chain) > 1 || len(chain[0].Raw) > maxCertificateBytes {
+				return errors.New("the peer showed more than a key")
 			}
 			return accept(key)
 		},

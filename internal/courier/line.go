@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/lobby"
 )
 
 const (
@@ -23,6 +24,7 @@ const (
 type line struct {
 	*tls.Conn
 	meter *meteredConn
+	data  io.Reader // is how Conn is read
 	// first is what awaitWord has read and Read has yet to give.
 	first []byte
 	// region and node hold that key in this node's charter. They are nil for a
@@ -55,7 +57,9 @@ func (c *Courier) shakeHands(ctx context.Context, meter *meteredConn, side func(
 	config.NextProtos = []string{linkProtocol}
 	// writeMessage chooses the size of records.
 	config.DynamicRecordSizingDisabled = true
-	l.Conn = side(meter, config)
+	ration := lobby.NewRation(meter)
+	l.Conn = side(ration, config)
+	l.data = ration.Renewing(l.Conn)
 	limit := time.AfterFunc(meter.patience, l.hangUp)
 	defer limit.Stop()
 	err := l.Handshake()
@@ -74,13 +78,13 @@ func (l *line) awaitWord() bool {
 	limit := time.AfterFunc(leastPatience, l.hangUp)
 	defer limit.Stop()
 	l.first = make([]byte, 1)
-	_, err := io.ReadFull(l.Conn, l.first)
+	_, err := io.ReadFull(l.data, l.first)
 	return err == nil
 }
 
 func (l *line) Read(into []byte) (int, error) {
 	if len(l.first) == 0 {
-		return l.Conn.Read(into)
+		return l.data.Read(into)
 	}
 	n := copy(into, l.first)
 	l.first = l.first[n:]

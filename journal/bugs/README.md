@@ -9,7 +9,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Money or keys lost, doubled or taken | 47 | 8 | 6 |
 | Wrong answers | 76 | 2 | 0 |
 | Crashes, hangs, and what stays stuck | 63 | 4 | 0 |
-| Security | 56 | 7 | 1 |
+| Security | 57 | 7 | 1 |
 | Under load | 8 | 0 | 0 |
 | Checks that excused too much | 8 | 0 | 0 |
 
@@ -267,6 +267,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A revoked key writes to the log for nothing](a-revoked-key-writes-to-the-log-for-nothing.md)
 - [The Go client trusted a stolen API key after its node was replaced](a-stolen-api-key-outlives-its-node.md)
 - [A stranger's recovery copy was read in place of a sound file](a-strangers-recovery-copy-was-read-for-a-file.md)
+- [A stranger's swollen certificates could take gigabytes at the peer and link ports](a-swollen-certificate-took-gigabytes-at-the-peer-and-link-ports.md)
 - [A thief barred a member from a purse that she had yet to load](a-thief-barred-a-member-from-a-purse-to-come.md)
 - [A thief reads a purse after the cure](a-thief-reads-a-purse-after-the-cure.md)
 - [A thief's standing allowance outlived the recovery](a-thiefs-allowance-outlived-the-recovery.md)

@@ -34,3 +34,5 @@ Nobody has laid siege to a node with an old ledger, whose store holds more outsi
 
 A node holds about 10,000 requests at once over HTTP/2, or 6,800 over HTTP/1.1, where it held 16,384. A program's pooled connections count among those even while idle.
 It keeps half as many unread answers and bodies.
+A client with one feed over HTTP/2 counts for 128 KiB, which is more than two handshakes. So about 6,800 sockets from 3,400 hosts displace it, where it took 16,384,
+and 2,048 such clients leave room for only 1,365 handshakes. It connects again, and misses no line.
