@@ -12,6 +12,10 @@ import (
 const (
 	// visitBytes is for a handshake, or for HTTP/1.1 until the connection is parked.
 	visitBytes = 48 << 10
+	// A hello is kept until the handshake ends, parsed into up to helloSwelling times its size.
+	// visitBytes includes that for ordinaryHelloBytes, which is more than a browser sends.
+	ordinaryHelloBytes = 3 << 10
+	helloSwelling      = 10
 	// http2Bytes is for as long as the connection lasts, and streamBytes for each of its streams.
 	http2Bytes  = 96 << 10
 	streamBytes = 32 << 10

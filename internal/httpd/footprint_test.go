@@ -16,6 +16,7 @@ import (
 	"os"
 	"regexp"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -45,6 +46,14 @@ func (p pair) dialLightly(protocol string) phone {
 	return phone{conn, bufio.NewReader(conn)}
 }
 
+// A deaf socket gives up as soon as it is answered, and stays open.
+type deaf struct{ net.Conn }
+
+func (d deaf) Read(into []byte) (int, error) {
+	d.Conn.Read(into[:1])
+	return 0, io.ErrClosedPipe
+}
+
 func TestWhatAConnectionHoldsIsCounted(t *testing.T) {
 	large := strings.Repeat("x", 3500)
 	for name, hoard := range map[string]func(pair){
@@ -57,6 +66,10 @@ func TestWhatAConnectionHoldsIsCounted(t *testing.T) {
 			c := p.dialLightly("http/1.1")
 			c.send(strings.TrimSuffix(post("x", "Expect: 100-continue", "A: "+large, "B: "+large), "x"))
 			c.hear()
+		},
+		"a hello with thousands of protocols": func(p pair) {
+			offered := append(slices.Repeat([]string{"a"}, 7000), "http/1.1")
+			tls.Client(deaf{p.dialLightly("").NetConn()}, &tls.Config{InsecureSkipVerify: true, NextProtos: offered}).Handshake()
 		},
 		"HTTP/2 with no stream": func(p pair) {
 			c := p.dialLightly("h2")

@@ -78,6 +78,9 @@ func (c *conn) Read(into []byte) (int, error) {
 	if g.bytes > maxGreetingBytes {
 		return 0, errLongGreeting
 	}
+	if excess := g.bytes - ordinaryHelloBytes; excess > 0 {
+		c.hold(visitBytes + int64(excess)*helloSwelling)
+	}
 	job := schedule.Job{Class: schedule.Handshake, Sender: schedule.Sender{Group: c.host}, Patience: greetingPatience}
 	g.turn, err = c.server.config.Cores.Acquire(c.ctx, job)
 	if err != nil {

@@ -18,6 +18,8 @@ up to 30, and TLS keeps for good whatever buffer its largest record needed. With
 A limit in bytes took the place of the limit on requests. Each connection counts for its protocol, its streams and its TLS buffers, and together they have 320 MiB.
 A parked phone counts for nothing there, and so is not evicted for it. Unread answers and unread bodies have 64 MiB each, and no longer 128.
 
+An independent review found that a hello naming 7,300 protocols held 209 KiB, and counted for 115. A long hello now counts for what it is parsed into.
+
 | The most that clients can hold | MiB |
 |---|---|
 | 16,384 idle connections, at 13 to 24 KiB | 208 to 384 |

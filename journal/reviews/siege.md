@@ -6,6 +6,8 @@ An independent review of the limit in bytes, of the idle timer of HTTP/2, and of
 
 [Swollen certificates at the peer and link ports](../bugs/a-swollen-certificate-took-gigabytes-at-the-peer-and-link-ports.md), now fixed.
 
+A long hello held nearly twice what it counted for, now fixed and added to `httpd.TestWhatAConnectionHoldsIsCounted`.
+
 Feeds over HTTP/2, which the Go client uses, are displaced sooner than before. That follows from the weights, was not run at full size, and is
 recorded as [a cost](../bugs/the-limits-on-strangers-did-not-add-up.md). To move them to HTTP/1.1 would put a handshake within the client's 750 ms of patience for silence.
 
