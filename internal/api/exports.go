@@ -132,7 +132,7 @@ var reasons = map[certificate.Verdict]string{
 	certificate.Overflow:     "there was no room for it there",
 	certificate.Recalled:     "the purse had been sent home",
 	certificate.NoKey:        "every key of the purse has been revoked: add a new device, and load it again",
-	certificate.AlreadyPaid:  "that code had already been paid from a travel purse",
+	certificate.AlreadyPaid:  "you had already paid that code",
 	certificate.Stranded:     "the trustees closed its stream before it arrived",
 }
 

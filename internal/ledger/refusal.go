@@ -79,7 +79,7 @@ var refusals = [...]struct{ code, text string }{
 	CorrectionOutdated: {"correction_outdated", "a region has been restarted since it confirmed its books; work the corrections out again"},
 	Superseded:         {"superseded", "it does not replace the last cap, recovery, freeze or reconciliation, so a later order may have been carried out; draft it again if it is still wanted"},
 	RecoverFirst:       {"recover_first", "the account's keys were revoked before a restore, and may be a thief's; recover it, and then thaw it"},
-	AlreadyPaid:        {"already_paid", "another of the same member's accounts has already paid that code"},
+	AlreadyPaid:        {"already_paid", "the same member has already paid that code"},
 }
 
 // Refusals lists every refusal.

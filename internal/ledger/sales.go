@@ -43,12 +43,19 @@ func saleOfExport(source charter.RegionID, export *certificate.Export) sale {
 	return sale{home, export.Payee, export.Amount, export.Sale}
 }
 
+// isPaid reports whether the payee still has some of a sale's payment. A refund or a correction
+// may have taken it all, and then to turn the other payment away would leave the goods unpaid for.
 func (l *Ledger) isPaid(s sale) bool {
-	return s.name != 0 && l.view.Get(saleTable, s.key()) != nil
+	if s.name == 0 {
+		return false
+	}
+	payment := l.view.Get(saleTable, s.key())
+	return payment != nil && l.view.refunded(payment) < s.amount
 }
 
-func (l *Ledger) markPaid(s sale) {
-	if s.name != 0 {
-		l.putCount(saleTable, s.key(), 1)
-	}
+// markPaid takes the key under which the payment's refunds are summed.
+func (l *Ledger) markPaid(s sale, payment []byte) {
+	row := s.key()
+	l.wrote(rowBytes + len(row) + len(payment))
+	l.books.Put(saleTable, row, payment)
 }

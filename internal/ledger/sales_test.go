@@ -98,3 +98,35 @@ func TestAPaymentThatWaitsUnderACapHasNotPaidASale(t *testing.T) {
 	s.has(s.cai, 15)
 	s.has(s.ada, 60)
 }
+
+// lastLine returns the number of the newest line in a member's history.
+func lastLine(member ledgertest.Member) uint64 {
+	return uint64(len(member.Region.Books.Postings(member.Account)))
+}
+
+// Ada shows Cai that home's payment is on its way too, and he gives the purse's back.
+func TestASaleThatTheShopHasGivenBackIsPaidByTheOtherPayment(t *testing.T) {
+	for refund, want := range map[charter.Amount]charter.Amount{15: 15, 14: 1} {
+		s, purse := atTheTill(t)
+		s.accepted(s.paySale(s.ada, 1, 0, 15))
+		s.accepted(s.paySale(purse, 1, 1, 15))
+		s.accepted(s.cai.Order(order.Refund{Posting: lastLine(s.cai), Amount: refund}))
+		s.Settle()
+		s.has(s.cai, want)
+		s.refused(s.paySale(purse, 1, 2, 15), ledger.AlreadyPaid)
+		s.passesTheDeepAudit()
+	}
+}
+
+func TestASaleIsPaidAgainOnceItsRefundHasComeBack(t *testing.T) {
+	s, purse := atTheTill(t)
+	s.accepted(s.paySale(s.ada, 1, 0, 15))
+	s.Settle()
+	index := s.accepted(s.cai.Order(order.Refund{Posting: lastLine(s.cai), Amount: 15}))
+	s.accepted(s.cai.Order(order.Cancel{Destination: s.skerry.ID, Index: index}))
+	s.skerry.Unload(s.holm.Load(s.skerry, control))
+	s.Settle()
+	s.refused(s.paySale(purse, 1, 1, 15), ledger.AlreadyPaid)
+	s.has(s.cai, 15)
+	s.passesTheDeepAudit()
+}

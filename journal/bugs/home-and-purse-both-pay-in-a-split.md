@@ -20,4 +20,4 @@ by the member's home address, the payee and the amount. It refuses a purse's sec
 ## What it cost
 
 A field in an export, a verdict, a refusal and a table. Each sale that a visitor pays leaves a row of the hot state for good, and its import takes more work than a plain one.
-The audit does not check those rows, and the corrections after a restore do not make them again. Money that home sent second is gone until cargo has been both ways.
+Money that home sent second is gone until cargo has been both ways.
