@@ -215,3 +215,20 @@ func TestASaleThatAPursePaysPastTheWarningIsPaidOnce(t *testing.T) {
 	cora.has(115_00)
 	tablet.see("Already paid")
 }
+
+// The payee's ledger does not note what its own members pay, so it could not send the second payment back.
+func TestALinkCannotMakeAPurseElsewherePayASale(t *testing.T) {
+	w := calm(t)
+	ada, bram := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.skerry, "Bram")
+	tablet := ada.anotherDevice()
+	ada.loadPurse(w.holm, "40")
+	link := bram.till().charge("15", "Oars")
+	ada.open(link + "&from=holm")
+	ada.see("From Your account on Skerry")
+	ada.press("Pay 15.00")
+	ada.see("Paid 15.00")
+	tablet.open(link)
+	tablet.press("Pay 15.00")
+	tablet.await(`return /Already paid|Paid 15.00/.test(` + pageText + `)`)
+	bram.has(115_00)
+}

@@ -22,11 +22,13 @@ export async function findPayee(wallet, { to, from, sale }) {
     return { account, payee };
   }
   const { home, network } = wallet;
-  const region = network.region(from) ?? (await network.find(to)).region;
+  const named = network.region(from);
+  // The shop writes a sale's link. Nobody would think to ask a purse on any other island whether it had paid.
+  const region = named && (!sale || named === home.region) ? named : (await network.find(to)).region;
   const mayHavePurse = region !== home.region && (sale || wallet.purseRegions.includes(region));
   if (!mayHavePurse) return check(home);
   const byPurse = wallet.discoverPurse(region).then((purse) => purse && check(purse));
-  if (from) return (await byPurse) ?? check(home);
+  if (region === named) return (await byPurse) ?? check(home);
 
   const byHome = check(home);
   const later = byPurse.then(
