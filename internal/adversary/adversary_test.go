@@ -68,6 +68,17 @@ func TestEveryPromiseHoldsThoughAVictimIsRestoredInMidAttack(t *testing.T) {
 	}
 }
 
+func TestEveryPromiseHoldsThoughSalesArePaidTwice(t *testing.T) {
+	for _, role := range []Role{Nodes, Member} {
+		for seed := uint64(firstWithTills); seed < firstWithTills+4; seed += 2 {
+			t.Run(fmt.Sprint(role, "/", seed), func(t *testing.T) {
+				t.Parallel()
+				mustHold(t, role, seed, new(Coverage))
+			})
+		}
+	}
+}
+
 func TestASeedAlwaysTellsTheSameStory(t *testing.T) {
 	tell := func(role Role) string {
 		var story strings.Builder

@@ -148,6 +148,7 @@ func (a *insider) fillOrder(to *region, o *order.Order, signers []*charter.Secre
 	if o.Body.Kind() == order.KindEnrol && len(signers) > 0 {
 		o.ID = order.EnrolID(signers[0].Key())
 	}
+	a.takeToATill(o)
 	if a.chance(a.wild) {
 		a.mutate(at(o))
 	}

@@ -1,6 +1,7 @@
 package adversary
 
 import (
+	"encoding/binary"
 	"errors"
 	"slices"
 
@@ -48,10 +49,27 @@ func (w *world) trade(here, there *region) {
 	body := w.errand(here, there, account)
 	o := here.Sign(account, order.Close{}).Order
 	o.Body = body
+	w.takeToATill(&o)
 	if signed, err := o.Sign(w.keyOf(owner)); err == nil {
 		receipt, _, err := w.submit(here, signed)
 		w.log("honest, at r%d from account %d: %s: %v %v", here.ID, account, brief(body), receipt.Refusal.Code(), err)
 	}
+}
+
+// firstWithTills is above the seeds that catch the planted bugs, which must tell the stories that they always did.
+const firstWithTills = 1000
+
+// takeToATill makes most payments those of one sale, which differs only by its payer and the till's region.
+func (w *world) takeToATill(o *order.Order) {
+	pay, pays := o.Body.(order.Pay)
+	if !w.tills || !pays || w.chance(0.2) {
+		return
+	}
+	pay.To.Account = 1
+	pay.Amount = 1
+	o.Body = pay
+	o.ID = order.ID{'s', 'a', 'l', 'e', 11: 1}
+	binary.BigEndian.PutUint32(o.ID[12:], w.Uint32())
 }
 
 // errand returns an order that an account might well give.

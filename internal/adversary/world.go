@@ -46,6 +46,8 @@ type world struct {
 	burnt charter.RegionID
 	// backup is what it was restored to, and so cannot have forgotten.
 	backup ledger.View
+	// tills makes many payments those of a few sales.
+	tills bool
 	crossings
 }
 
@@ -55,6 +57,7 @@ func newWorld(seed uint64, coverage *Coverage, log func(string, ...any)) *world 
 		coverage: coverage, log: log, keys: map[charter.Address]*charter.Secret{}, crossings: newCrossings(),
 		onTheQuay: map[[2]charter.RegionID][][]byte{},
 	}
+	w.tills = seed >= firstWithTills && seed%2 == 0
 	w.wild = pick(w.dice, 0.03, 0.1, 0.3)
 	w.restarts = w.chance(0.5)
 	w.rotatesMeanwhile = w.chance(0.4)

@@ -53,6 +53,7 @@ func (d *deep) checkImport(p *ledger.Posting) {
 	}
 	t.in(generationOf(p.Index)).imported.Add(p.Index, p.Amount)
 	d.countInflow(p)
+	d.importSale(source, p.Index, export)
 
 	payee := d.account(p.Account)
 	switch {

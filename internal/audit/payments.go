@@ -14,6 +14,7 @@ func (d *deep) maySpend(r *ruling) {
 
 func (d *deep) pay(r *ruling, pay order.Pay) {
 	if pay.To.Region == d.report.Region {
+		d.paySale(r)
 		d.payMany(r, order.PayMany{Shares: []order.Share{{To: pay.To.Account, Amount: pay.Amount, Memo: pay.Memo}}})
 		return
 	}

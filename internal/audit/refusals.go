@@ -37,6 +37,9 @@ func (d *deep) deserves(r *ruling) (deserved, known bool) {
 		return unknown, unknown || !slices.ContainsFunc(payees, func(a *account) bool { return a.purse != nil }) // Cargo opens a purse.
 	case ledger.PayeeClosed:
 		return slices.ContainsFunc(d.payees(r.Body), func(a *account) bool { return a != nil && a.closed }), true
+	case ledger.AlreadyPaid:
+		s, found := d.saleOf(r)
+		return found && d.isPaid(s), true
 	case ledger.AlreadyIssued:
 		issue, issues := r.Body.(order.Issue)
 		return issues && (issue.Number == 0 || d.issues[issue.Number]), true

@@ -98,6 +98,7 @@ func (r *region) judgeExports(view *store.View) {
 		if crossing.imported != (export.State == ledger.Delivered) || crossing.returned != (export.State == ledger.Refunded) {
 			r.fail("P4: export %+v is said to be %s, and was %+v", id, export.State, *crossing)
 		}
+		r.judgeSale(view, export)
 		if _, proved := view.RefusalProof(id.destination, id.index); proved != crossing.returned {
 			r.fail("P4: export %+v was %+v, yet a refusal is held: %t", id, *crossing, proved)
 		}

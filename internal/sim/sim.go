@@ -101,6 +101,7 @@ func Run(seed uint64, trace io.Writer) (outcome Outcome) {
 		outcome = w.outcome
 	}()
 	w.settings = w.chooseSettings()
+	w.planTills(seed)
 	w.tell("seed %d: %+v", seed, w.settings)
 	w.planVolumes(seed)
 	w.found()

@@ -18,6 +18,9 @@ func TestEveryPromiseHoldsOnFixedAndFreshSeeds(t *testing.T) {
 	for seed := range uint64(fixed) {
 		seeds = append(seeds, 1000+seed)
 	}
+	for seed := range uint64(8) {
+		seeds = append(seeds, firstWithTills+8*seed)
+	}
 	for range fresh {
 		seeds = append(seeds, rand.Uint64())
 	}
@@ -63,7 +66,7 @@ func TestEveryPromiseHoldsOnFixedAndFreshSeeds(t *testing.T) {
 		"corrected a purse", "corrected a grant", "treasury stood in", "correction left unpaid",
 		"volume closed", "volume sealed", "old receipt recalled", "stray replica exposed by a seal",
 		"exhibits brought for an order", "exhibits brought for a slice", "exhibits brought for a release",
-		"stranger shed", "turn given in a crowd",
+		"sale sent back", "stranger shed", "turn given in a crowd",
 		"slow leader handed over", "sync failed", "entries declined for want of room",
 		"two clocks wrong with a node down", "clocks wiped by a blackout", "time jumped", "paid in 1970", "paid 400 days ahead", "dates came back",
 	} {

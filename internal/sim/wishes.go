@@ -87,7 +87,7 @@ func (r *region) wish() {
 		if account.Visitor() && !slices.ContainsFunc(account.Keys, func(held ledger.AccountKey) bool { return !held.ReadOnly }) {
 			return // Its keys are still on a boat.
 		}
-		wishes[pick(r.world, r.settings.Wishes...)](wisher{r, account.ID, r.secretOf(account), view})
+		wishNamed(pick(r.world, r.settings.Wishes...))(wisher{r, account.ID, r.secretOf(account), view})
 	})
 }
 

@@ -1,0 +1,113 @@
+package audit_test
+
+import (
+	"bytes"
+	"testing"
+
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/internal/audit"
+	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
+	"kestrelsound.coop/islandline/order"
+)
+
+// atCaisTill gives Ada a purse of 40 on Holm.
+func atCaisTill(t *testing.T) (d *disaster, purse ledgertest.Member) {
+	d = beforeDisaster(t)
+	d.ada.Order(order.LoadPurse{Region: d.holm.ID, Amount: 40})
+	d.Settle()
+	return d, d.ada.In(d.holm)
+}
+
+// paySale pays Cai 15 for one and the same sale.
+func (d *disaster) paySale(payer ledgertest.Member, try byte) ledger.Refusal {
+	d.Helper()
+	payment := payer.Region.Sign(payer.Account, order.Pay{To: d.cai.Address(), Amount: 15}).Order
+	payment.ID = order.ID{'s', 'a', 'l', 'e', 1, 15: try}
+	signed, _ := payment.Sign(payer.Secret)
+	receipt, _, err := payer.Region.Submit(signed)
+	if err != nil {
+		d.Fatal(err)
+	}
+	return receipt.Refusal
+}
+
+func TestASaleWhosePaymentACorrectionTookBackCanBePaid(t *testing.T) {
+	d, purse := atCaisTill(t)
+	snapshot := d.holm.Books.Clone()
+	d.paySale(d.ada, 0)
+	boat := d.skerry.Load(d.holm, certificate.Exports)
+	d.paySale(purse, 1) // So this history sends home's back.
+	d.Settle()
+
+	d.holm.Restart(snapshot)
+	d.Now += 1000
+	d.holm.Unload(boat)
+	d.announce(d.NewGeneration(d.holm.ID))
+	d.correct(d.holm)
+	d.ends(60, 100, 100)
+
+	if refusal := d.paySale(purse, 1); refusal != ledger.Accepted {
+		t.Errorf("Cai has had nothing, and the purse is told %s", refusal.Code())
+	}
+	d.Settle()
+	d.ends(60, 100, 115)
+}
+
+func TestASaleThatHomeForgotAndPaysAgainIsPaidOnce(t *testing.T) {
+	d, _ := atCaisTill(t)
+	backup := d.skerry.Books.Clone()
+	d.paySale(d.ada, 0)
+	d.Settle()
+	d.recover(d.skerry, backup)
+	d.paySale(d.ada, 0)
+	d.Settle()
+	d.ends(45, 100, 115)
+}
+
+func TestASaleThatACorrectionPaidIsNotPaidAgainByAPurse(t *testing.T) {
+	d, purse := atCaisTill(t)
+	backup := d.holm.Books.Clone()
+	d.paySale(d.ada, 0)
+	d.Settle()
+	d.recover(d.holm, backup)
+	d.paySale(purse, 1)
+	if got := d.cai.Balance(); got != 115 {
+		t.Errorf("the sale was paid twice: Cai has %d", got)
+	}
+}
+
+// unsold are books in which the sale that paySale names is never found.
+type unsold struct{ *ledgertest.Books }
+
+func (u unsold) Get(t ledger.Table, key []byte) []byte {
+	if bytes.HasSuffix(key, []byte{1, 7: 0}) {
+		return nil
+	}
+	return u.Books.Get(t, key)
+}
+
+func TestTheDeepAuditFindsASaleThatWasPaidTwice(t *testing.T) {
+	for name, second := range map[string]func(*disaster, ledgertest.Member){
+		"by the purse": func(d *disaster, purse ledgertest.Member) { d.paySale(purse, 2) },
+		"from home":    func(d *disaster, _ ledgertest.Member) { d.paySale(d.ada, 0) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			d, purse := atCaisTill(t)
+			d.paySale(purse, 1)
+			d.through(d.holm, unsold{d.holm.Books}, func() {
+				second(d, purse)
+				d.holm.Unload(d.skerry.Load(d.holm, certificate.Exports))
+			})
+			d.finds(d.holm, audit.ForbiddenOrder)
+		})
+	}
+}
+
+func TestTheDeepAuditFindsASaleThatWasWronglyCalledPaid(t *testing.T) {
+	d, purse := atCaisTill(t)
+	d.paySale(purse, 1)
+	d.paySale(purse, 2)
+	swapOrder(d.holm, func(o *order.Order) { o.ID[4]++ }, purse.Secret)
+	d.finds(d.holm, audit.UndeservedRefusal)
+}
