@@ -6,6 +6,7 @@ import (
 
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/internal/audit"
+	"kestrelsound.coop/islandline/internal/knownbug"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
 	"kestrelsound.coop/islandline/order"
@@ -72,6 +73,25 @@ func TestASaleThatACorrectionPaidIsNotPaidAgainByAPurse(t *testing.T) {
 	d.Settle()
 	d.recover(d.holm, backup)
 	d.paySale(purse, 1)
+	d.Settle()
+	d.ends(45, 100, 115)
+}
+
+func TestASaleThatAPursePaidBeforeTheCorrectionIsNotPaidAgainByIt(t *testing.T) {
+	if knownbug.StillFails(t, "a-correction-pays-a-sale-that-a-purse-has-paid", `the sale was paid twice`) {
+		return
+	}
+	d, purse := atCaisTill(t)
+	backup := d.holm.Books.Clone()
+	d.paySale(d.ada, 0)
+	d.Settle()
+	d.skerry.Unload(d.restore(d.holm, backup))
+	d.order(d.holm, order.Reconcile{Fence: d.holm.Fence().Number}, ledger.Accepted)
+	d.Settle()
+	d.paySale(purse, 1)
+	for _, reconcile := range audit.Orders(d.plan(d.holm).Corrections, "fire") {
+		d.order(d.holm, reconcile, ledger.Accepted)
+	}
 	if got := d.cai.Balance(); got != 115 {
 		t.Errorf("the sale was paid twice: Cai has %d", got)
 	}

@@ -59,3 +59,9 @@ func (l *Ledger) markPaid(s sale, payment []byte) {
 	l.wrote(rowBytes + len(row) + len(payment))
 	l.books.Put(saleTable, row, payment)
 }
+
+// rememberSale notes a payment that a restore had forgotten, and that a correction has made again.
+func (l *Ledger) rememberSale(c order.ExportCorrection) {
+	s := saleOfExport(c.Peer, &certificate.Export{Payer: c.Payer, Payee: c.Payee, Amount: c.Amount, Home: c.PayerHome, Sale: c.Sale})
+	l.markPaid(s, importKey(c.Payee, c.Peer, c.Index))
+}
