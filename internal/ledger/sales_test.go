@@ -118,7 +118,7 @@ func TestASaleThatTheShopHasGivenBackIsPaidByTheOtherPayment(t *testing.T) {
 	}
 }
 
-func TestASaleIsPaidAgainOnceItsRefundHasComeBack(t *testing.T) {
+func TestASaleStaysPaidIfItsRefundComesBack(t *testing.T) {
 	s, purse := atTheTill(t)
 	s.accepted(s.paySale(s.ada, 1, 0, 15))
 	s.Settle()

@@ -7,11 +7,11 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Kind | Fixed | Open | Of those, with no possible fix |
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 47 | 8 | 6 |
-| Wrong answers | 76 | 2 | 0 |
+| Wrong answers | 79 | 3 | 0 |
 | Crashes, hangs, and what stays stuck | 63 | 4 | 0 |
 | Security | 57 | 7 | 1 |
 | Under load | 8 | 0 | 0 |
-| Checks that excused too much | 8 | 0 | 0 |
+| Checks that excused too much | 9 | 0 | 0 |
 
 ## Money or keys lost, doubled or taken
 
@@ -80,6 +80,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Open**
 
+- [A correction pays a sale that a purse has paid since the restore](a-correction-pays-a-sale-that-a-purse-has-paid.md)
 - [An expired order that names no era is good again when the time goes back](an-order-with-no-era-revives-when-time-goes-back.md)
 - [A region that is rolled back with no fence gives out an account number again](rollback-gives-out-a-number-again.md)
 
@@ -91,9 +92,12 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Under a full cap, honest payments were refused after two days](a-full-cap-refused-honest-trade.md)
 - [The command line guessed the era, and an honest order was refused for good](a-guessed-era-had-an-honest-order-refused.md)
 - [A recall that came late took a later load](a-late-recall-took-a-later-load.md)
+- [A shop's link had a purse on another island pay a sale, and home paid it again](a-link-had-a-purse-elsewhere-pay-a-sale.md)
 - [A long reconciliation made sound books fail the deep audit](a-long-reconciliation-failed-the-deep-audit.md)
+- [A purse paid a sale that a correction had already paid](a-purse-paid-a-sale-that-a-correction-had-paid.md)
 - [A recall that more than 64 loads had overtaken sent nothing](a-recall-behind-many-loads-sends-nothing.md)
 - [A recall that met a freeze was lost](a-recall-that-met-a-freeze-was-lost.md)
+- [A sale that had been given back still turned its other payment away](a-refunded-sale-turned-its-other-payment-away.md)
 - [A restarted node let a key past its budget](a-restarted-node-forgot-budgets.md)
 - [A salvage of a half-mended log passed for whole](a-salvage-of-a-half-mended-log-passed-for-whole.md)
 - [A thaw behind a fence sent a purse home twice](a-thaw-behind-a-fence-sent-a-purse-home-twice.md)
@@ -328,6 +332,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 - [The drill's phones kept another time than its checker](drill-workers-kept-other-time.md)
 - [No alert saw a node that kept crashing](no-alert-saw-a-crash-loop.md)
+- [Neither the audit, the simulation nor the adversary knew of sales](nothing-checked-that-a-sale-is-paid-once.md)
 - [The simulation's operator vouched too freely](simulated-operator-vouched-too-freely.md)
 - [The simulation blamed a node for refusing to back up a rotten file](simulation-backed-up-a-rotten-node.md)
 - [The simulation counted an entry's copies seldom, and loosely](simulation-counted-copies-loosely.md)

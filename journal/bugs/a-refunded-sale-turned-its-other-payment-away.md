@@ -2,7 +2,7 @@
 
 - Kind: wrong answer
 - State: fixed
-- Test: `ledger.TestASaleThatTheShopHasGivenBackIsPaidByTheOtherPayment`, `ledger.TestASaleIsPaidAgainOnceItsRefundHasComeBack`, `audit.TestASaleWhosePaymentACorrectionTookBackCanBePaid`
+- Test: `ledger.TestASaleThatTheShopHasGivenBackIsPaidByTheOtherPayment`, `ledger.TestASaleStaysPaidIfItsRefundComesBack`, `audit.TestASaleWhosePaymentACorrectionTookBackCanBePaid`
 
 ## How it showed
 

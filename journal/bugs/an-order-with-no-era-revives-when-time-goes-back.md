@@ -18,8 +18,13 @@ Such an order was taken to be of the first era. Then none with a deadline can ev
 `api.TestARegionPaysThroughAJumpOfAllItsClocksAndThenItsDatesComeBack` fails. The ledger cannot tell the two apart: an order signed in the false future has the same bytes
 as one that is signed afterwards with the same deadline.
 
-A draft now names the era if its region answers. Left to try: the region remembers the latest date that it has taken back, and turns away an order with no era whose deadline is
-before that, without using its id. Its signer then names the era. Every program that sets deadlines would have to be ready for that.
+A draft now names the era if its region answers.
+
+Then each stamp was made to carry the latest date that had been taken back. The ledger turned away an order with no era whose deadline was before that, without using its id. That passes this bug's test.
+But after a false future of 400 days it turns away every honest order that has a deadline and no era, for 400 days. The same test of the API fails, and so did 8 of 24 simulations.
+
+That cost could be borne, so a fix is possible. It was not kept, because the simulation's and the drills' clients name no era and their judges allow no such answer. Those must change first.
+An order that is turned away writes nothing, so the budgets must also keep it from the log.
 
 ## Known issue
 

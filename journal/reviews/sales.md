@@ -7,10 +7,11 @@
 - [A correction](../bugs/a-purse-paid-a-sale-that-a-correction-had-paid.md) left its sale unpaid. Fixed, unless [the purse pays first](../bugs/a-correction-pays-a-sale-that-a-purse-has-paid.md).
 - [No check knew of sales](../bugs/nothing-checked-that-a-sale-is-paid-once.md). Fixed.
 - A returned payment was said to have been paid "from a travel purse", though after a restore it may have been home's own. The words no longer say whose.
+- [An order with no era](../bugs/an-order-with-no-era-revives-when-time-goes-back.md) had its next attempt, and is still open.
 
 ## Held
 
-- No export was both credited and refunded, or neither, and no replica differed, in 250 simulations and 60 of the adversary's stories with sales.
+- No export was both credited and refunded, or neither, and no replica differed, in over 200 simulations and 60 of the adversary's stories with sales.
 - A home that is restored, and pays a forgotten sale again, gets that payment back.
 
 These were judged by reading, with no new test.
