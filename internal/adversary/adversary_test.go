@@ -59,8 +59,8 @@ func TestEveryPromiseHoldsAgainstValidKeys(t *testing.T) {
 }
 
 func TestEveryPromiseHoldsThoughAVictimIsRestoredInMidAttack(t *testing.T) {
-	const leavesAPurseInDebt = 15698065920747825074
-	for _, seed := range []uint64{1, 2, 3, 4, leavesAPurseInDebt} {
+	const onceLeftAPurseInDebt = 15698065920747825074
+	for _, seed := range []uint64{1, 2, 3, 4, onceLeftAPurseInDebt} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			mustHold(t, NodesAndFire, seed, new(Coverage))

@@ -64,8 +64,8 @@ func (w *world) trips() (trips []trip) {
 				w.recover(member) // The thief may have revoked the member's key there.
 			}
 			w.as(charter.Address{Region: member.Region}, order.PayMany{Shares: []order.Share{{To: member.Account, Amount: 100}}})
-			if away.ID == w.burnt && !w.forgive(away, t.purse()) {
-				continue
+			if away.ID == w.burnt {
+				w.forgive(away, t.purse())
 			}
 			trips = append(trips, t)
 		}
@@ -74,16 +74,12 @@ func (w *world) trips() (trips []trip) {
 }
 
 // forgive ends a purse's debt, or its next load would go to repay that. A restore leaves one if it forgets
-// forged money that the purse had sent home. It reports false if that was more than the treasury has.
-func (w *world) forgive(in *region, purse charter.AccountID) bool {
-	debt := in.View.Indexes().Debts[purse]
-	if debt > in.Balance(charter.Treasury) {
-		return false
-	}
-	if debt > 0 {
+// forged money that the purse had sent home. That may be more than the treasury has, so it is issued first.
+func (w *world) forgive(in *region, purse charter.AccountID) {
+	if debt := in.View.Indexes().Debts[purse]; debt > 0 {
+		w.asTrustees(in, order.Issue{Number: in.View.Totals().NextIssue, Amount: debt})
 		w.as(charter.Address{Region: in.ID}, order.PayMany{Shares: []order.Share{{To: purse, Amount: debt}}})
 	}
-	return true
 }
 
 func (w *world) useOffices(r *region) {
