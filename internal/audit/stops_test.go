@@ -270,3 +270,58 @@ func TestARevocationThatAPurseLearntFromARestatementIsRemembered(t *testing.T) {
 	_ = tries(atPurse, d.cai)
 	d.ends(99, 100, 100)
 }
+
+func TestACorrectionTellsAPurseOfNoKeyThatTheSameOrderStops(t *testing.T) {
+	d := beforeDisaster(t)
+	stolen := d.Secret("stolen")
+	d.ada.Order(order.AddKey{Key: stolen.Key()})
+	backup := d.skerry.Books.Clone()
+	d.ada.Order(order.RevokeKey{Key: stolen.Key()})
+	d.ada.Order(order.LoadPurse{Region: 2, Amount: 50})
+	d.Settle()
+	thief := ledgertest.Member{Region: d.holm, Account: d.ada.In(d.holm).Account, Secret: stolen}
+
+	d.holm.Unload(d.restore(d.skerry, backup))
+	plan := d.plan(d.skerry)
+	d.order(d.skerry, order.Reconcile{Exports: plan.Corrections, Stops: plan.Stops, Fence: d.skerry.Fence().Number}, ledger.Accepted)
+	d.holm.Unload(d.skerry.Notices())
+	controls := d.skerry.Stream(2, certificate.Controls)
+	for index := certificate.Floor(1); index < d.skerry.Size(controls); index++ {
+		d.holm.Unload([][]byte{d.skerry.Slice(d.holm, certificate.Controls, index, index+1)})
+		if tries(thief, d.cai) == nil && thief.Balance() != 50 {
+			t.Fatalf("the revoked key has emptied the purse after record %d", index-certificate.Floor(1))
+		}
+	}
+	if got := d.ada.In(d.holm).Pay(d.cai, 1).Refusal; got != ledger.Accepted {
+		t.Errorf("Ada's own payment from her purse got %s", got.Code())
+	}
+	d.Settle()
+	d.ends(50, 100, 101)
+}
+
+// With no fence, the books cannot tell a key that was given after the rollback from one that the lost history revoked.
+func TestAMemberWhoseNewKeyIsStoppedAfterARollbackLosesNoMoney(t *testing.T) {
+	d := beforeDisaster(t)
+	snapshot := d.skerry.Books.Clone()
+	d.ada.Order(order.LoadPurse{Region: 2, Amount: 1})
+	d.Settle()
+	d.skerry.Restart(snapshot)
+	thief := d.ada
+	d.ada.Secret = d.Secret("new phone")
+	d.skerry.AsRegistrars(order.Recover{Account: d.ada.Account, Key: d.ada.Secret.Key()})
+	d.rollBack(d.skerry, d.skerry.Books)
+	d.correct(d.skerry)
+	if account, _ := d.skerry.Account(d.ada.Account); !account.MustRecover {
+		t.Errorf("Ada is not sent to a registrar: %+v", account)
+	}
+
+	d.ada.Secret = d.Secret("third phone")
+	d.skerry.AsRegistrars(order.Recover{Account: d.ada.Account, Key: d.ada.Secret.Key()})
+	d.skerry.AsRegistrars(order.Freeze{Account: d.ada.Account})
+	d.Settle()
+	_ = tries(thief, d.ben)
+	_ = tries(thief.In(d.holm), d.cai)
+	d.ada.Pay(d.ben, 9)
+	d.Settle()
+	d.ends(90, 109, 100)
+}

@@ -2,7 +2,7 @@
 
 - Kind: lost data
 - State: fixed
-- Test: `audit.TestAKeyThatAForgottenFirstLoadLeftOutStaysRevoked`, `audit.TestAForgottenLoadStopsNoKeyThatWasGivenAfterTheRestore`, `audit.TestAForgottenLoadStopsNoStrangerWhoHasItsPayersNumber`
+- Test: `audit.TestAKeyThatAForgottenFirstLoadLeftOutStaysRevoked`, `audit.TestAForgottenLoadStopsNoKeyThatWasGivenAfterTheRestore`, `audit.TestAForgottenLoadStopsNoStrangerWhoHasItsPayersNumber`, `audit.TestACorrectionTellsAPurseOfNoKeyThatTheSameOrderStops`, `audit.TestAMemberWhoseNewKeyIsStoppedAfterARollbackLosesNoMoney`
 
 ## How it showed
 
@@ -17,6 +17,9 @@ A stop names the keys that a purse has seen revoked, and this purse never had th
 Each forgotten load that the region's own signature proves now brings a stop, which names the keys to spare. It revokes any other that the account had before the
 loss. The books keep the generation of the order that gave each key, so one given since is spared too. A load that the backup remembers proves nothing, and
 [that case is open](restore-revives-a-key-whose-revocation-overtook-a-load.md).
+
+An independent review found that the correction of the load still told the purse the old keys, one record before the stop withdrew them. With the cargo cut there,
+the phone emptied the purse. An order's stops now come before its corrections of exports.
 
 ## What it cost
 
