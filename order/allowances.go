@@ -31,7 +31,8 @@ func readSendHome(r *wire.Reader) Body     { return SendHome{readRegion(r)} }
 
 // Standing lets another region ask to top up the account's purse there, or for
 // a treasury, that region's treasury: up to High whenever it is below Low,
-// until Cap has been granted in all.
+// until Cap has been granted in all. A request gives the balance away, so a treasury
+// asks only of a region to which it has given an allowance too, however small.
 type Standing struct {
 	Region         charter.RegionID
 	Cap, Low, High charter.Amount

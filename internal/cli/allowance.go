@@ -80,8 +80,12 @@ func (c setStandingCommand) Run(s *session) error {
 	if err := errors.Join(badCap, badLow, badHigh); err != nil {
 		return err
 	}
+	var condition string
+	if member.account == charter.Treasury {
+		condition = " It asks only while its treasurer gives this region an allowance too. Each treasury can then learn the other's balance."
+	}
 	return s.sendAndReport(member, c.Where.Order, order.Standing{Region: there, Cap: limit, Low: low, High: high},
-		"%s may ask for top-ups of %s in all.", c.Where.There, s.money(limit))
+		"%s may ask for top-ups of %s in all.%s", c.Where.There, s.money(limit), condition)
 }
 
 type endStandingCommand struct {

@@ -160,10 +160,33 @@ func TestATreasuryTopsUpAnotherTreasury(t *testing.T) {
 	s.skerry.AsTrustees(order.Issue{Number: 9, Amount: 500})
 	s.accepted(s.skerry.Treasury().Order(order.Standing{Region: s.holm.ID, Cap: 1000, Low: 100, High: 300}))
 	s.Settle()
+	s.accepted(s.holm.Treasury().Order(order.Standing{Region: s.skerry.ID, Cap: 1, Low: 1, High: 1}))
+	s.Settle()
 	s.accepted(s.holm.Treasury().Pay(s.cai, 300))
 	s.Settle()
 	s.has(s.holm.Treasury(), 200)
 	s.has(s.skerry.Treasury(), 0)
+}
+
+// A request is for the high mark less the balance, and even its absence says that the balance is above the low mark.
+func TestATreasuryTellsItsBalanceToNoRegionThatItsTreasurerHasNotChosen(t *testing.T) {
+	for _, chosenOnce := range []bool{false, true} {
+		s := tell(t)
+		s.skerry.AsTrustees(order.Issue{Number: 9, Amount: 500})
+		s.holm.AsTrustees(order.Issue{Number: 10, Amount: 123})
+		if chosenOnce {
+			s.accepted(s.holm.Treasury().Order(order.Standing{Region: s.skerry.ID, Cap: 1, Low: 1, High: 1}))
+			s.accepted(s.holm.Treasury().Order(order.EndStanding{Region: s.skerry.ID}))
+		}
+		s.accepted(s.skerry.Treasury().Order(order.Standing{Region: s.holm.ID, Cap: 200, Low: 200, High: 200}))
+		s.Settle()
+		s.accepted(s.holm.Treasury().Pay(s.cai, 1))
+		for record := range s.holm.View.Told(s.skerry.ID, 0) {
+			if request, is := record.(certificate.TopUpRequest); is {
+				t.Errorf("Skerry is told that Holm's treasury holds %d", 200-request.Amount)
+			}
+		}
+	}
 }
 
 func TestACapturedHolderGetsNoMoreThanTheTermsAllow(t *testing.T) {
