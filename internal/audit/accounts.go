@@ -52,6 +52,7 @@ func (d *deep) readAccounts() {
 			d.find(ForgedAccount, "account %d cannot be the purse of account %d of region %d", a.row.ID, home.Account, home.Region)
 		default:
 			a.purse = new(purse)
+			a.purse.cure.rank, a.purse.cure.lines = d.view.CureOf(&a.row)
 			d.purses[home] = a
 		}
 	}

@@ -152,8 +152,7 @@ var unjudged = map[string][]string{
 	"The field has no effect here: on a local payment, on an invitation never used, or since only the peer reads it.": {
 		"pay.Body.DeliverBy", "invite.Body.Name", "standing.Body.Low",
 	},
-	"It only keeps the account out of the region's next confirmation to that peer.": {"reconcile.Body.Stops.Peer"},
-	"A stop of an account's only key freezes it either way.":                        {"reconcile.Body.Stops.Frozen", "reconcile.Body.Stops.MustRecover"},
+	"A stop of an account's only key freezes it either way.": {"reconcile.Body.Stops.Frozen", "reconcile.Body.Stops.MustRecover"},
 	"Only the undoing of a forgery reads what was spent.": {
 		"reconcile.Body.Exports.Spent",
 	},

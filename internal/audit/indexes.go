@@ -26,6 +26,8 @@ func (d *deep) checkIndexes() {
 	demand(d.keyHistoriesStand(held.KeyHistories), "the keys that purses' homes have known")
 	demand(!slices.ContainsFunc(held.Standings, d.exceedsItsTerms), "standing allowances")
 	demand(maps.EqualFunc(held.Invitations, d.invitations, func(withdrawn bool, i *invitation) bool { return withdrawn == i.withdrawn }), "invitations")
+	demand(maps.EqualFunc(held.Stops, d.stops, func(lost uint64, named uint32) bool { return lost <= uint64(named) }), "stops")
+	demand(!slices.ContainsFunc(d.accounts, misplacesCure), "what purses spent before a cure")
 	demand(d.refundsStand(), "refunds")
 	demand(d.capsStand(), "caps")
 	demand(d.revocationsStand(), "revoked keys")

@@ -1,6 +1,7 @@
 package audit_test
 
 import (
+	"bytes"
 	"reflect"
 	"slices"
 	"testing"
@@ -84,5 +85,111 @@ func TestABackupWhoseIndexesWereDoctoredDoesNotVerify(t *testing.T) {
 	}
 	if len(tried) != len(truth) {
 		t.Errorf("only these were doctored: %v", tried)
+	}
+}
+
+// verifiesWith reports whether the deep audit passes books with one row put in.
+func (d *disaster) verifiesWith(region *ledgertest.Region, table ledger.Table, key, value []byte) bool {
+	books := region.Books.Clone()
+	books.Put(table, key, value)
+	report, _ := audit.Deep(d.Context(), d.Founding, books)
+	return len(report.Findings) == 0
+}
+
+// changedRows visits the rows of one set of books that another lacks, or has otherwise.
+func changedRows(was, is *ledgertest.Books, each func(table ledger.Table, key, value []byte)) {
+	for table := ledger.TableBreaks[0] + 1; table < 100; table++ {
+		for key, value := range is.Scan(table, nil, nil) {
+			if !slices.Equal(was.Get(table, key), value) {
+				each(table, key, value)
+			}
+		}
+	}
+}
+
+// The keeper rehearses the restore, and copies into the backup the row which says that the stop has been made.
+func TestABackupThatWouldExcuseAnAccountFromItsStopDoesNotVerify(t *testing.T) {
+	for _, stoppedBefore := range []bool{false, true} {
+		d := beforeDisaster(t)
+		d.secondKey()
+		stop := order.Reconcile{Stops: []order.Stop{{Peer: 2, Account: d.ada.Account}}}
+		if stoppedBefore {
+			d.recover(d.skerry, d.skerry.Books)
+			d.order(d.skerry, stop, ledger.Accepted)
+		}
+		d.ends(99, 100, 100)
+		backup := d.skerry.Books.Clone()
+		d.recover(d.skerry, backup)
+		restored := d.skerry.Books.Clone()
+		d.order(d.skerry, stop, ledger.Accepted)
+		rehearsal := d.skerry.Books.Clone()
+		d.skerry.Restart(backup)
+
+		tried := 0
+		changedRows(restored, rehearsal, func(table ledger.Table, key, value []byte) {
+			doctored := restored.Clone()
+			doctored.Put(table, key, value)
+			page, _, _ := ledger.View{Reader: doctored}.Confirm(d.Charter, ledger.Page{Peer: 2, Outward: true})
+			if len(page.Purses) > 0 {
+				return
+			}
+			tried++
+			if d.verifiesWith(d.skerry, table, key, value) {
+				t.Error("the backup verifies, and a restore from it would make no stop of Ada's account")
+			}
+		})
+		if tried != 1 {
+			t.Errorf("%d rows keep an account out of a confirmation", tried)
+		}
+	}
+}
+
+// The place of the cure among a purse's lines decides whose spending is repaid as a thief's.
+func TestABackupThatMovesTheCureAmongAPursesLinesDoesNotVerify(t *testing.T) {
+	d := beforeDisaster(t)
+	hers, his := d.thiefAtAdasPurse()
+	his.Pay(d.cai, 7)
+	d.announce(d.Cure(1))
+	d.Settle()
+	hers.Secret = d.Secret("new phone")
+	d.ada.Order(order.AddKey{Key: hers.Secret.Key()})
+	d.Settle()
+	hers.Pay(d.cai, 20)
+	if found := d.deep(d.holm); len(found) > 0 {
+		t.Fatalf("the true books have findings: %v", found)
+	}
+
+	stolen := func(books *ledgertest.Books) (spent charter.Amount) {
+		defer func() { _ = recover() }() // A row that cannot be read is no danger.
+		spent = 7
+		page, _, _ := ledger.View{Reader: books}.Confirm(d.Charter, ledger.Page{Peer: 1})
+		if len(page.Thefts) == 0 {
+			return 0
+		}
+		return page.Thefts[0].Spent
+	}
+	purse, _ := d.holm.Account(hers.Account)
+	tried := map[charter.Amount]bool{}
+	changedRows(ledgertest.New(2).Ledgers[1].Books, d.holm.Books, func(table ledger.Table, key, value []byte) {
+		if !bytes.Contains(value, purse.Keys[1].Key[:]) {
+			return
+		}
+		for at := range min(len(value), 24) {
+			for _, lines := range []byte{1, 100} {
+				changed := slices.Clone(value)
+				changed[at] = lines
+				books := d.holm.Books.Clone()
+				books.Put(table, key, changed)
+				if spent := stolen(books); spent != 7 {
+					tried[spent] = true
+					if d.verifiesWith(d.holm, table, key, changed) {
+						t.Errorf("a backup verifies by which the thief spent %d, and not 7", spent)
+					}
+				}
+			}
+		}
+	})
+	if !tried[0] || !tried[27] {
+		t.Errorf("the theft was only doctored to %v", tried)
 	}
 }

@@ -54,6 +54,7 @@ func (d *deep) checkOrder(signed *order.Signed, receipt ledger.Receipt) {
 	}
 	d.reportExcess()
 	d.claimLines(&r)
+	r.by.placeCure(signed, len(r.lines))
 	balance := r.by.balance
 	if signed.Body.Kind() == order.KindEnrol {
 		balance = 0 // A newcomer is not shown the treasury's.

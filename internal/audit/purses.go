@@ -24,6 +24,7 @@ type purse struct {
 	histories []ledger.KeyHistory
 	// disowned are the keys whose revocation here one of those may undo, and a later one make again.
 	disowned []charter.Key
+	cure     cure
 	// stranded is what a recall had sent home, and has just come back. It may be sent again.
 	stranded charter.Amount
 	// heldBack is all that has come back so while it was frozen here, for the thaw to send.
@@ -74,7 +75,8 @@ func (d *deep) notePurses(s *certificate.Slice, archived uint64) {
 	}
 	for i := range s.Exports() {
 		if export := &s.Exports()[i]; isLoad(export.Purpose) {
-			mentioned(export.Payer)
+			rank := min(export.KeysAsOf, certificate.Ceiling(s.Records().First))
+			mentioned(export.Payer).purse.cure.noteWord(rank, export.Keys)
 		}
 	}
 	t := d.tradeWith(source)
@@ -100,6 +102,7 @@ func (d *deep) notePurses(s *certificate.Slice, archived uint64) {
 		case certificate.VisitorChange:
 			w := &word{mentioned(record.Home), index + 1, record.Keys, record.Frozen, archived, index}
 			w.purse.purse.unheard = append(w.purse.purse.unheard, w)
+			w.purse.purse.cure.noteWord(w.rank, w.keys)
 			d.changes = append(d.changes, w)
 		}
 	}
