@@ -6,6 +6,7 @@ import (
 
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -93,4 +94,40 @@ func followsThroughAFence(d *disaster, inBackup, lost, fenced string, heard bool
 	d.Settle()
 	d.ada.In(d.holm).Pay(d.cai, 1)
 	d.ends(99, 100, 101)
+}
+
+func TestARevocationOutlastsARestartOfItsHomeAndThenARestoreFromAnOlderBackup(t *testing.T) {
+	restarts := map[string]func(d *disaster){
+		"a cure": func(d *disaster) { d.announce(d.Cure(1)) },
+		"a restore": func(d *disaster) {
+			d.holm.Unload(d.restore(d.skerry, d.skerry.Books))
+			d.order(d.skerry, order.Reconcile{Fence: d.skerry.Fence().Number}, ledger.Accepted)
+		},
+	}
+	for name, restart := range restarts {
+		for _, heard := range []bool{true, false} {
+			for _, backwards := range []bool{false, true} {
+				t.Run(fmt.Sprint(name, ", heard ", heard, ", backwards ", backwards), func(t *testing.T) {
+					d := beforeDisaster(t)
+					atPurse := d.secondKey()
+					atHome := ledgertest.Member{Region: d.skerry, Account: d.ada.Account, Secret: atPurse.Secret}
+					backup := d.skerry.Books.Clone()
+					d.ada.Order(order.RevokeKey{Key: atHome.Secret.Key()})
+					if heard {
+						d.Settle()
+					}
+					restart(d)
+					for at := d.skerry.Size(d.skerry.Stream(2, certificate.Controls)); backwards && at > certificate.Floor(1); at-- {
+						d.holm.Unload([][]byte{d.skerry.Slice(d.holm, certificate.Controls, at-1, at)})
+					}
+					d.Settle()
+
+					d.recover(d.skerry, backup)
+					_ = tries(atHome, d.ben)
+					_ = tries(atPurse, d.cai)
+					d.ends(99, 100, 100)
+				})
+			}
+		}
+	}
 }

@@ -24,6 +24,8 @@ second until its list was written. It read code, and a finding counted only once
 
 ## Seen, and not tested
 
+Both have since been [shown and fixed](stops-and-fences.md).
+
 - A standing allowance from one treasury to another asks for its high mark less the balance. So a treasurer or a captor of one region can work out
   the balance of another's treasury. The threat model neither grants nor denies that.
 - An account that is frozen because its list of revoked keys was too long can be thawed by one registrar, with the stolen key still in it. The command tells the trustees to have it recovered first.
