@@ -107,7 +107,9 @@ func (d *deep) stop(r *ruling, stop order.Stop) {
 	if a == nil || a.purse != nil || stop.Account == charter.Treasury || stop.PassesBy(a.row.Downtime) {
 		return
 	}
-	d.stops[ledger.StoppedAccount{Account: stop.Account, Peer: stop.Peer}] = r.Generation
+	if stop.GivenBefore == 0 {
+		d.stops[ledger.StoppedAccount{Account: stop.Account, Peer: stop.Peer}] = r.Generation
+	}
 	a.passBriefings()
 	taken := slices.DeleteFunc(slices.Clone(a.keys), func(key charter.Key) bool {
 		return !stop.Revokes(key, d.givenIn[heldKey{stop.Account, key}])

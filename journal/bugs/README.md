@@ -6,10 +6,10 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 | Kind | Fixed | Open | Of those, with no possible fix |
 |---|---|---|---|
-| Money or keys lost, doubled or taken | 47 | 8 | 6 |
+| Money or keys lost, doubled or taken | 48 | 8 | 6 |
 | Wrong answers | 79 | 3 | 0 |
 | Crashes, hangs, and what stays stuck | 63 | 4 | 0 |
-| Security | 57 | 7 | 1 |
+| Security | 59 | 7 | 1 |
 | Under load | 8 | 0 | 0 |
 | Checks that excused too much | 9 | 0 | 0 |
 
@@ -31,6 +31,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A long absent node gave up the only record of a forgotten history](long-absent-node-loses-the-other-history.md)
 - [Two old disks outvoted the last entries of a node whose store had rotted](two-old-disks-outvote-a-rotten-nodes-last-entries.md)
 - [A clock that went back moved a purse's spending across the cure](a-clock-moved-spending-across-the-cure.md)
+- [A cure made a purse forget a revocation, and a restore brought the key back](a-cure-made-a-purse-forget-a-revocation.md)
 - [The purse of a forgotten account cannot be recalled or recovered](a-forgotten-accounts-purse-cannot-be-recovered.md)
 - [A frozen member hid the freeze, by a revocation behind the fence](a-frozen-member-hid-the-freeze-from-a-restore.md)
 - [A kill and then a pulled stick lost both versions of a file](a-kill-and-then-a-pull-loses-both-versions.md)
@@ -256,6 +257,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 **Fixed**
 
 - [Retired keys can forge an export of their own time that has yet to arrive](retired-keys-forge-what-is-still-at-sea.md)
+- [A backup verified with a false stop in it, or with a cure in the wrong place](a-backup-with-a-false-stop-or-cure-verified.md)
 - [A captured region brings every other region's disks low in a week](a-captured-region-brings-disks-low.md)
 - [A chosen id made an old cap, recovery or thaw good again](a-chosen-id-revived-an-old-draft.md)
 - [A dismissed treasurer still read the treasury](a-dismissed-treasurer-still-read-the-treasury.md)
@@ -276,6 +278,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A thief reads a purse after the cure](a-thief-reads-a-purse-after-the-cure.md)
 - [A thief's standing allowance outlived the recovery](a-thiefs-allowance-outlived-the-recovery.md)
 - [A thief's revocation at a purse froze the account at home](a-thiefs-revocation-froze-the-home-account.md)
+- [A treasurer could read another region's treasury](a-treasurer-read-another-regions-treasury.md)
 - [With a few payments, an accomplice stopped all his region's exports](an-accomplice-stopped-his-regions-small-payments.md)
 - [An operator's key could hold an office](an-operators-key-could-hold-an-office.md)
 - [A doctored backup verified, and sent a member's loads to its keeper](doctored-backup-verified.md)
