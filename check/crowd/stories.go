@@ -104,7 +104,11 @@ func (v *Visit) payAndLook() {
 
 func (v *Visit) payWithoutAPass() {
 	payer := v.rich()
-	s := v.Sign(payer, v.Payment(payer, v.Town))
+	pay := v.Payment(payer, v.Town)
+	if v.IntN(4) == 0 {
+		pay.Amount = charter.MaxAmount // A refusal has a receipt too.
+	}
+	s := v.Sign(payer, pay)
 	s.payer = nil
 	s.entry.NoPass = true
 	v.Send(s)

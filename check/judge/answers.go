@@ -45,6 +45,9 @@ func (j *judge) answers(b *books) {
 				also = of(promise.Batches)
 				j.tried(promise.Batches)
 			}
+			if s.NoPass && a.Receipt != nil {
+				j.demand(promise.Access, a.Receipt.Balance == 0, "%s was sent with no pass, and its receipt gave the balance (%s)", j.describe(s), j.where(a.Call))
+			}
 			switch {
 			case a.Answer == record.Applied:
 				j.applied(s, a, lines, also)
@@ -88,9 +91,6 @@ func (j *judge) applied(s *sent, a record.Attempt, lines []*line, also []int) {
 		return
 	}
 	sameExport := own.Export == nil || a.Receipt.Export != nil && *a.Receipt.Export == *own.Export
-	if s.NoPass {
-		j.demand(promise.Access, a.Receipt.Balance == 0, "%s was sent with no pass, and its receipt gave the balance (%s)", j.describe(s), j.where(a.Call))
-	}
 	sameBalance := s.NoPass || a.Receipt.Balance == own.Balance
 	if a.Receipt.ID != s.ID || !sameBalance || a.Receipt.Time != own.Time || !sameExport {
 		// It was acknowledged at another place in the history than the one where it ended up.
@@ -190,7 +190,9 @@ func (j *judge) refusals(b *books) {
 		switch a.Code {
 		case client.CodeInsufficientFunds:
 			j.tried(promise.NoOverdraft)
-			justified = a.Receipt != nil && a.Receipt.Balance < cost(s) && payer.mayHaveHeld(a.Receipt.Balance, asked)
+			justified = a.Receipt != nil && payer.mayHaveHeld(asked, func(balance charter.Amount) bool {
+				return balance < cost(s) && (s.NoPass || balance == a.Receipt.Balance)
+			})
 			also = of(promise.OneOrder)
 		case client.CodeExpired:
 			j.tried(promise.Deadlines)
@@ -212,11 +214,11 @@ func (j *judge) refusals(b *books) {
 	}
 }
 
-// mayHaveHeld reports whether the account can have had a balance at some time in a span.
-func (a *account) mayHaveHeld(balance charter.Amount, span record.Span) bool {
+// mayHaveHeld reports whether the account can have had a balance that fits at some time in a span.
+func (a *account) mayHaveHeld(span record.Span, fits func(charter.Amount) bool) bool {
 	seq := sort.Search(len(a.lines), func(i int) bool { return a.lines[i].event.before >= span.Start })
 	for ; seq <= len(a.lines) && (seq == 0 || a.lines[seq-1].event.after <= span.End); seq++ {
-		if a.balanceAt(seq) == balance {
+		if fits(a.balanceAt(seq)) {
 			return true
 		}
 	}

@@ -55,6 +55,14 @@ func (t *trial) slow(r *rig.Region, by time.Duration) (heal func()) {
 	return t.Board.Make(rig.Cut{Delay: by, Stops: func(f rig.Flow) bool { return f.From.Region == r && f.To.Region == r }})
 }
 
+// awaitCaughtUp waits until a successor answers a member. It says that it is ready only later, when it has
+// a vote, and a fault that waited for that would miss the steps between.
+func (t *trial) awaitCaughtUp(successor *rig.Machine) {
+	v := t.crowd.Visit(successor.Region)
+	caughtUp := rig.Within(time.Minute, func() bool { return v.ReadSummary(v.Town.Treasury, successor) != nil })
+	t.Record.Expect(promise.Replacements, caughtUp, "%s had not caught up in a minute: %s", successor.Name, successor.Region.Describe())
+}
+
 // replace overlaps two replacements in each region, again and again, with a different mishap each time.
 func replace(t *trial) {
 	t.trade(160)
@@ -81,7 +89,8 @@ func (t *trial) replaceOneLate(r *rig.Region) {
 		living.Start()
 		t.Shuffle(2, func(a, b int) { successors[a], successors[b] = successors[b], successors[a] })
 		successors[0].Start()
-		serves(time.Minute, []*rig.Machine{living, successors[0]})
+		serves(time.Minute, []*rig.Machine{living})
+		t.awaitCaughtUp(successors[0])
 		t.wait(5, 6)
 		each(all[2:4], kill)
 		three := []*rig.Machine{living, successors[0], all[4]}
@@ -133,7 +142,7 @@ func (t *trial) replaceTheDeadAndLoseTwo(r *rig.Region) {
 		r.Retire(dead)
 		first, second := t.appoint(r, dead, lineage), t.appoint(r, living, lineage)
 		first.Start()
-		serves(time.Minute, []*rig.Machine{first})
+		t.awaitCaughtUp(first)
 		t.wait(3, 4)
 		heal := t.slow(r, 40*time.Millisecond)
 		second.Start()
@@ -180,7 +189,7 @@ func wrongLeaver(t *trial) {
 		t.wait(3, 4)
 		r.Retire(dead)
 		t.wait(1, 2)
-	})
+	}, t.returnThenLose)
 }
 
 // restartingLeaver has one leaver long dead, and the other restarting, when a successor catches up.
@@ -189,12 +198,33 @@ func restartingLeaver(t *trial) {
 		r.Retire(dead)
 		t.wait(15, 16)
 		living.Stop()
-	})
+	}, t.returnThenLose)
 }
 
-// loseTwoAfterALeaverWasOff replaces two nodes, and both go off. The dead one's successor catches up, the
-// other comes back, and two disks are lost. Three sound machines are left.
-func (t *trial) loseTwoAfterALeaverWasOff(goOff func(r *rig.Region, dead, living *rig.Machine)) {
+// silentLeavers has one leaver just dead, and the other restarting, so that nobody can tell which is which.
+// The disks are lost before it is back.
+func silentLeavers(t *trial) {
+	t.loseTwoAfterALeaverWasOff(func(r *rig.Region, dead, living *rig.Machine) {
+		r.Retire(dead)
+		living.Stop()
+		t.wait(1, 2)
+	}, t.loseThenReturn)
+}
+
+func (t *trial) returnThenLose(living *rig.Machine, lost []*rig.Machine) {
+	living.StartDoomed()
+	t.wait(3, 4)
+	t.loseDisks(lost, nil)
+}
+
+func (t *trial) loseThenReturn(living *rig.Machine, lost []*rig.Machine) {
+	t.loseDisks(lost, nil)
+	living.StartDoomed()
+}
+
+// loseTwoAfterALeaverWasOff replaces two nodes, and both go off. The dead one's successor catches up. In the
+// sequel the other comes back, and two disks are lost. Three sound machines are left.
+func (t *trial) loseTwoAfterALeaverWasOff(goOff func(r *rig.Region, dead, living *rig.Machine), sequel func(living *rig.Machine, lost []*rig.Machine)) {
 	t.trade(160)
 	r := t.Regions()[0]
 	leader, lineage := r.Leader(), t.lineage(r)
@@ -209,11 +239,10 @@ func (t *trial) loseTwoAfterALeaverWasOff(goOff func(r *rig.Region, dead, living
 	first, second := t.appoint(r, dead, lineage), t.appoint(r, living, lineage)
 	goOff(r, dead, living)
 	first.Start()
-	serves(time.Minute, []*rig.Machine{first})
+	t.awaitCaughtUp(first)
 	t.wait(1, 2)
-	living.StartDoomed()
-	t.wait(3, 4)
-	t.loseDisks(lost, nil)
+	t.say("%s: %d has caught up. It says that it is ready: %v", r.Name, first.Node, first.Ready())
+	sequel(living, lost)
 	second.Start()
 	t.operate(r, []*rig.Machine{dead}, r.Healthy)
 	healed := r.Healthy()

@@ -67,9 +67,13 @@ func (t *trial) seekALoneAmount(r *rig.Region, amount charter.Amount) {
 	if made := leader.Ask(crowd.Patience, rig.Request{Path: "/v1/statements", Body: []byte{}, As: r.Operator}); made.Problem != nil {
 		rig.Fail("%s makes no statement: %v", r.Name, made.Problem)
 	}
-	var told client.Notices
-	leader.Ask(crowd.Patience, rig.Request{Path: "/v1/notices"}).Into(&told)
-	t.Record.Expect(promise.Privacy, !slices.ContainsFunc(told.Notices, shows), "a stranger read the amount of a lone payment, %d, in %s's notices", amount, r.Name)
+	for who, key := range map[string]*charter.Secret{"a stranger": nil, "a member": t.crowd.Towns[r.ID].Rich[0].Secret} {
+		var told client.Notices
+		if reply := leader.Ask(crowd.Patience, rig.Request{Path: "/v1/notices", As: key}); !reply.Into(&told) {
+			rig.Fail("%s tells %s no notices, so they cannot be searched: %v", r.Name, who, reply.Problem)
+		}
+		t.Record.Expect(promise.Privacy, !slices.ContainsFunc(told.Notices, shows), "%s read the amount of a lone payment, %d, in %s's notices", who, amount, r.Name)
+	}
 	t.Record.Expect(promise.Privacy, !shows(contents(t.load(r))), "a courier read the amount of a lone payment, %d, on %s's drive", amount, r.Name)
 }
 
@@ -154,6 +158,7 @@ func cargoSecrets(regions ...*rig.Region) (secrets []*ecdh.PrivateKey) {
 func (t *trial) askAsAStranger(r *rig.Region) {
 	for _, request := range []rig.Request{
 		{Path: "/v1/cargo/manifest"}, {Path: "/v1/cargo/load", Body: []byte("{}"), JSON: true}, {Path: "/v1/backup"}, {Path: "/v1/halts"},
+		{Path: "/v1/statements", Body: []byte{}}, {Path: "/v1/audit"},
 	} {
 		for _, request.As = range []*charter.Secret{nil, t.crowd.Towns[r.ID].Rich[0].Secret} {
 			reply := r.Leader().Ask(crowd.Patience, request)

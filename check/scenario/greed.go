@@ -3,6 +3,8 @@ package scenario
 import (
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -53,21 +55,33 @@ func greed(t *trial) {
 	} {
 		t.harm(r, record.Fault{What: g.what}, func() {
 			stop := hammer(g.at, g.next)
-			var mu sync.Mutex
-			slowest := map[string]time.Duration{}
 			each(r.Machines(), func(m *rig.Machine) {
-				rig.Each([]string{"payment", "batch", "read"}, func(name string) {
-					v := t.crowd.Visit(r)
-					took := slowestOf(5*time.Second, func() bool { return errands[name](v, honest, m) })
-					t.Record.Expect(promise.NoStarving, took < longestWait, "while %s, another member's %s at %s took %v or failed", g.what, name, m.Name, took)
-					mu.Lock()
-					defer mu.Unlock()
-					slowest[name] = max(slowest[name], took.Round(time.Millisecond))
-				})
+				slowest, inAll := t.timeErrands(honest, m)
+				t.say("at %s another member waited at most %v", m.Name, slowest)
+				t.Record.Expect(promise.NoStarving, inAll < longestWait, "while %s, another member's errands at %s failed or took %v", g.what, m.Name, slowest)
 			})
-			t.say("it was answered %v, and another member waited at most %v", stop(), slowest)
+			answers, waiting := stop()
+			t.say("it was answered %v, and kept %.0f requests waiting", answers, waiting)
+			if waiting < demandsAtANode*charter.RegionSize/2 {
+				rig.Fail("while %s, most of its requests waited to be signed, so the nodes were not pressed", g.what)
+			}
 		})
 	}
+}
+
+// timeErrands repeats them side by side at one node. It returns the longest that each took, and the sum of those.
+func (t *trial) timeErrands(member crowd.Member, m *rig.Machine) (slowest map[string]time.Duration, inAll time.Duration) {
+	var mu sync.Mutex
+	slowest = map[string]time.Duration{}
+	rig.Each(slices.Collect(maps.Keys(errands)), func(name string) {
+		v := t.crowd.Visit(m.Region)
+		took := slowestOf(5*time.Second, func() bool { return errands[name](v, member, m) })
+		mu.Lock()
+		defer mu.Unlock()
+		slowest[name] = took.Round(time.Millisecond)
+		inAll += took
+	})
+	return slowest, inAll
 }
 
 // errands are what a member must get done at any one node. Each reports whether it was, within the longest wait.
@@ -132,12 +146,16 @@ func (d demand) ask(m *rig.Machine) client.Answer {
 	return problem.Answer
 }
 
-// hammer keeps 64 demands waiting at each of a region's nodes. Stopping it returns how many had each answer.
-func hammer(r *rig.Region, next func() demand) (stop func() map[client.Answer]int) {
+const demandsAtANode = 64
+
+// hammer keeps demands waiting at each of a region's nodes. Stopping it returns how
+// many had each answer, and how many were with the nodes at once, on average.
+func hammer(r *rig.Region, next func() demand) (stop func() (map[client.Answer]int, float64)) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var hammering, signed sync.WaitGroup
 	var mu sync.Mutex
 	answers := map[client.Answer]int{}
+	var asking time.Duration
 	// With every core signing, it would be the check that starved the other member.
 	signing := make(chan struct{}, 2)
 	sign := func() demand {
@@ -145,17 +163,19 @@ func hammer(r *rig.Region, next func() demand) (stop func() map[client.Answer]in
 		defer func() { <-signing }()
 		return next()
 	}
-	signed.Add(64 * charter.RegionSize)
+	signed.Add(demandsAtANode * charter.RegionSize)
 	for _, m := range r.Machines() {
-		for range 64 {
+		for range demandsAtANode {
 			hammering.Go(func() {
 				d := next()
 				signed.Done()
 				signed.Wait()
 				for ctx.Err() == nil {
+					asked := time.Now()
 					answer := d.ask(m)
 					mu.Lock()
 					answers[answer]++
+					asking += time.Since(asked)
 					mu.Unlock()
 					if answer == record.Applied {
 						d = sign()
@@ -165,9 +185,11 @@ func hammer(r *rig.Region, next func() demand) (stop func() map[client.Answer]in
 		}
 	}
 	signed.Wait()
-	return func() map[client.Answer]int {
+	began := time.Now()
+	return func() (map[client.Answer]int, float64) {
 		cancel()
+		span := time.Since(began)
 		hammering.Wait()
-		return answers
+		return answers, min(asking.Seconds()/span.Seconds(), demandsAtANode*charter.RegionSize)
 	}
 }

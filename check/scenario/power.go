@@ -20,7 +20,7 @@ func powerCuts(t *trial) {
 	t.trade(200)
 	until := t.Record.Now() + 45*time.Second
 	t.inEach(func(t *trial, r *rig.Region) {
-		for round := 0; t.Record.Now() < until; round++ {
+		for round := 0; round < kindsOfCut || t.Record.Now() < until; round++ {
 			t.cutPowerOnce(r, round)
 			t.wait(0.5, 2)
 		}
@@ -28,12 +28,14 @@ func powerCuts(t *trial) {
 	t.finish()
 }
 
+const kindsOfCut = 4
+
 func (t *trial) cutPowerOnce(r *rig.Region, round int) {
 	all := t.victims(r)
 	blackout := func(format string, args ...any) record.Fault {
 		return outage(nodeFault(format, args...), promise.Durable, promise.NeverLost)
 	}
-	switch round % 4 {
+	switch round % kindsOfCut {
 	case 0:
 		t.harm(r, blackout("cut the power of all five"), func() {
 			cutPower(all)

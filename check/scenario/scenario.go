@@ -49,6 +49,7 @@ var All = []Scenario{
 	{Name: "replace", plan: rig.Plan{Regions: two, Marks: one, Settings: shortLog}, play: replace},
 	{Name: "wrong-leaver", plan: rig.Plan{Regions: one, Marks: one}, play: wrongLeaver},
 	{Name: "restarting-leaver", plan: rig.Plan{Regions: one, Marks: one}, play: restartingLeaver},
+	{Name: "silent-leavers", plan: rig.Plan{Regions: one, Marks: one}, play: silentLeavers},
 	{Name: "dismiss", plan: rig.Plan{Regions: two, Marks: one}, play: dismiss},
 	{Name: "rotate", plan: rig.Plan{Regions: two, Settings: shortLog}, play: rotate},
 	{Name: "relay", plan: rig.Plan{Regions: three, Settings: map[string]any{"relay_after_seconds": 2}}, play: relay},
