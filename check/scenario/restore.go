@@ -71,12 +71,7 @@ func (t *trial) restore(afterTheBackup, onceGivenUp func(*rig.Region)) {
 	onceGivenUp(lost)
 	fenced := t.begin(restored, record.Fault{What: "spares are restored, behind a fence", Outage: true})
 
-	each(restored.Machines(), func(m *rig.Machine) {
-		m.Do("init", "join", "office/charter")
-		m.Do("backup", "restore", "--whole-region", backup)
-	})
-	each(restored.Machines(), start)
-	t.heals(restored, "its restore", promise.Restore)
+	t.startFrom(backup, restored)
 	t.wait(1, 3)
 	t.unload(holm, early)
 	fence := t.fence(restored)
@@ -89,11 +84,11 @@ func (t *trial) restore(afterTheBackup, onceGivenUp func(*rig.Region)) {
 
 	t.correct(restored, restored, holm)
 	t.unload(holm, late)
-	t.waitOutTheTerm(restored)
+	if !t.waitOutTheTerm(restored) {
+		rig.Fail("the fence cannot be lifted")
+	}
 	t.say("%s: the fence is lifted", lost.Name)
-	lift := t.NewFile("lift")
-	t.Do("reconcile", lost.Name, "--fence", fence, "--reason", "a trial", "-o", lift)
-	t.Sign(lift)
+	lift := t.signLift(restored, fence)
 	origin.Lifted = t.Record.Now()
 	t.Do("submit", lift)
 	fenced.End = t.Record.Now()
@@ -126,6 +121,23 @@ func (t *trial) restore(afterTheBackup, onceGivenUp func(*rig.Region)) {
 	t.finish(promise.Corrections)
 }
 
+func (t *trial) startFrom(backup string, spares *rig.Region) {
+	each(spares.Machines(), func(m *rig.Machine) {
+		m.Do("init", "join", "office/charter")
+		m.Do("backup", "restore", "--whole-region", backup)
+	})
+	each(spares.Machines(), start)
+	t.heals(spares, "its restore", promise.Restore)
+}
+
+// signLift returns the file of the trustees' order to lift a fence.
+func (t *trial) signLift(r *rig.Region, fence string) (file string) {
+	file = t.NewFile("lift")
+	t.Do("reconcile", r.Name, "--fence", fence, "--reason", "a trial", "-o", file)
+	t.Sign(file)
+	return file
+}
+
 // salvage kills a region, and makes a backup from the disk of the node that led it.
 // That must hold all that was acknowledged while it led.
 func (t *trial) salvage(r *rig.Region) (holdsUntil record.Time, backup string) {
@@ -149,16 +161,14 @@ func (t *trial) fence(r *rig.Region) string {
 	return number[1]
 }
 
-// waitOutTheTerm waits until a restored region's status asks the trustees to lift its fence.
-func (t *trial) waitOutTheTerm(r *rig.Region) {
+// waitOutTheTerm waits until a restored region's status asks the trustees to lift its fence, and reports whether it did.
+func (t *trial) waitOutTheTerm(r *rig.Region) bool {
 	var status rig.Result
 	over := rig.Within(patience, func() bool {
 		status = t.Run("status", "--region", r.Name)
 		return strings.Contains(status.Output, "must reconcile fence") && !strings.Contains(status.Output, "must run for")
 	})
-	if !t.Record.Expect(promise.Restore, over, "a term of %v had not ended after %v: %v", shortTerm, patience, status) {
-		rig.Fail("the fence cannot be lifted")
-	}
+	return t.Record.Expect(promise.Restore, over, "a term of %v had not ended after %v: %v", shortTerm, patience, status)
 }
 
 // correct works out and approves the corrections to a region's books, from its own and some neighbours'

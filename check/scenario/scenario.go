@@ -73,6 +73,7 @@ var All = []Scenario{
 	{Name: "limbo", Heavy: true, plan: rig.Plan{Regions: two, Settings: fullSize}, play: limbo},
 	{Name: "flood", Heavy: true, plan: rig.Plan{Regions: two, Settings: fullSize}, only: []int{promise.Flood}, play: flood},
 	{Name: "theft", plan: rig.Plan{Regions: two}, only: []int{promise.RetiredKeys, promise.Cure}, play: theft},
+	{Name: "revoked-keys", plan: rig.Plan{Regions: two, MaxOutage: shortTerm}, only: []int{promise.Revocation, promise.Restore}, play: revokedKeys},
 	{Name: "fork", plan: rig.Plan{Regions: two}, only: []int{promise.Forks, promise.Status, promise.Corrections}, play: fork},
 	{Name: "two-old-disks", plan: rig.Plan{Regions: one}, only: []int{promise.CatchesUp, promise.NeverLost}, play: twoOldDisks},
 	{Name: "snapshot", plan: rig.Plan{Regions: one}, only: []int{promise.CatchesUp, promise.NeverLost}, play: snapshot},
