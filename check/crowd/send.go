@@ -26,7 +26,7 @@ type Sent struct {
 
 // reader returns the key whose pass earns the balance on the order's receipt.
 func (s *Sent) reader(m *rig.Machine) *charter.Secret {
-	if s.Body.Kind() == order.KindIssue {
+	if kind := s.Body.Kind(); kind == order.KindIssue || kind == order.KindSetCap { // No trustee may read the treasury.
 		return m.Region.Treasurer
 	}
 	return s.payer
