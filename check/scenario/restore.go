@@ -179,6 +179,17 @@ func (t *trial) correct(r, afflicted *rig.Region, neighbours ...*rig.Region) {
 	if r != afflicted {
 		promised = promise.Cure
 	}
+	var result rig.Result
+	rig.Within(patience, func() bool {
+		result = t.correctOnce(promised, r, afflicted, neighbours)
+		return !strings.Contains(result.Output, "NOT FINAL") // The runbook then has it repeated.
+	})
+	complete := len(neighbours) == len(t.Regions())-1
+	t.Record.Expect(promised, (result.Exit == 0) == complete, "corrections from %d neighbours: %v", len(neighbours), result)
+}
+
+// correctOnce takes fresh confirmations, and approves whatever is drafted from them.
+func (t *trial) correctOnce(promised int, r, afflicted *rig.Region, neighbours []*rig.Region) rig.Result {
 	args := []string{"corrections", r.Name}
 	for _, witness := range append(neighbours, r) {
 		file := t.NewFile("confirmation")
@@ -197,14 +208,13 @@ func (t *trial) correct(r, afflicted *rig.Region, neighbours ...*rig.Region) {
 	}
 	draft := t.NewFile("corrections")
 	result := t.Run(append(args, "-o", draft)...)
-	complete := len(neighbours) == len(t.Regions())-1
-	t.Record.Expect(promised, (result.Exit == 0) == complete, "corrections from %d neighbours: %v", len(neighbours), result)
 	first, _ := filepath.Glob(draft)
 	rest, _ := filepath.Glob(draft + ".*")
 	for _, file := range append(first, rest...) {
 		t.Sign(file)
 		t.Do("submit", file)
 	}
+	return result
 }
 
 // hearOfTheRestore lets the neighbours' calls reach the lost machines, which must then put up a fence.
