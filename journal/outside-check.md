@@ -318,6 +318,90 @@ This story was added afterwards, and played against 474f078.
 | `restore` | 1843167537 | | |
 | `power-cuts` | 2465768913 | | |
 
+## One seed of `storm`, twice
+
+| Product | Seed | Load | Broke | |
+|---|---|---|---|---|
+| Near 474f078 | 3514503175 | 480 | **40** | A region took no payment for 14 to 16 s, twice. A developer ran this, and deleted the record, so the cause is not known |
+| 474f078 | 3514503175 | 81 to 135, with eight cores to itself | **2** | No stall. The check was wrong about 2, as below |
+
+The load is the likely cause of those stalls, but one run without them does not show it: a seed does not replay timing.
+
+In the second run a cap was sent with a trustee's pass, and was rightly told no balance. It was sent again in a batch that bore the treasurer's pass, and was
+rightly told it. The judge saw two receipts that differed. A cap now always goes with the treasurer's pass, and the judge is as it was.
+
+## 967af2e0
+
+A full run of the check as it was at that commit, with fresh seeds, on eight cores and three light scenarios at a time. It took 17 minutes. The load was 33 to 146.
+The runs in the next table shared those cores, up to the end of `siege`.
+
+| Scenario | Seed | Broke | |
+|---|---|---|---|
+| `gale` | 1933931366 | | |
+| `disks` | 2304354366 | | |
+| `storm` | 535465035 | | |
+| `wrong-leaver` | 485337206 | | |
+| `replace` | 548784385 | | |
+| `restarting-leaver` | 1807288810 | | |
+| `dismiss` | 1281750011 | | |
+| `rotate` | 2248410763 | | |
+| `relay` | 1117447014 | | |
+| `restore` | 252739172 | | |
+| `old-backup` | 3100504651 | | |
+| `early-return` | 3640590293 | **47** | As at 0dbd236 |
+| `long-outage` | 725998047 | | |
+| `budget` | 1154207324 | | |
+| `old-backup-early-return` | 1644639116 | **47** | The same |
+| `power-cuts` | 3225186901 | | |
+| `rot` | 2805696946 | | |
+| `three-rotten-logs` | 3050999175 | | |
+| `three-rotten-stores` | 1889108112 | | |
+| `full-disks` | 3486752171 | | |
+| `false-courier` | 2191874423 | **62** | [An open bug](bugs/a-drive-gives-away-a-lone-amount.md): the lone amount is on a drive. A stranger no longer reads it |
+| `hostile` | 2134195941 | | |
+| `slow-copy` | 872535513 | | |
+| `fork` | 2448197252 | | |
+| `theft` | 553926633 | | |
+| `two-old-disks` | 338711970 | | |
+| `older-snapshot` | 1453619908 | | |
+| `lure` | 2550273408 | | |
+| `snapshot` | 3927796418 | **13, 14** | As at 0dbd236 |
+| `clerks` | 1079530340 | | |
+| `siege` | 1727863228 | | The node held 1,285 MiB at most, and a payment waited 5.2 s at most |
+| `steady` | 2649543146 | | 80,002 were paid in 20 s, the last 6 ms after the end |
+| `market` | 3703653872 | | |
+| `limbo` | 3136267454 | | |
+| `flood` | 3191371380 | | p99 41 ms and median 13 ms, at 2,000 payments a second through the 48 s of the flood |
+| `greed` | 980431333 | | The longest wait was 0.7 s |
+
+So four promises broke: 13, 14, 47 and 62. Four are costs. Of the other 56, 39 were reported kept in whole, and 17 in the part that is tried.
+That was too kind to 26, 43 and 46, which two new scenarios broke in the same product.
+
+### The first runs of the changed check
+
+Those down to the second `revoked-keys` were against 967af2e0, and the rest against commits of the next twenty minutes.
+
+| Scenario | Seed | Broke | |
+|---|---|---|---|
+| `silent-leavers` | 558157979 | **43** | [An open bug](bugs/two-disks-lost-before-a-successor-votes.md): three sound machines elected nobody for a minute |
+| `false-courier` | 4225882394 | **62** | The drive, as above |
+| `restarting-leaver` | 2849479085 | | |
+| `wrong-leaver` | 1048020364 | | |
+| `replace` | 2514226112 | | |
+| `revoked-keys`, a draft | 1481218557 | Abandoned | [New](#an-idle-regions-status-never-ended-its-term). The draft did not judge 46, and gave up there |
+| `revoked-keys` | 1481218557 | **26, 46** | The same, and [an open bug](bugs/restore-revives-a-key-at-home.md): the revoked key of the member with no purse paid. The other's did not |
+| `revoked-keys` | 821625338 | **26, 46** | The same |
+| `greed` | 956451782 | | The greedy kept 288 to 320 of their 320 requests with the nodes |
+| `storm` | 244652405 | | |
+| `fork` | 3424311138 | | |
+| `theft` | 2299591408 | | Its first corrections were final, so the repeat has not been played |
+
+### An idle region's status never ended its term
+
+A region was restored under a term of 20 s, and nobody gave it an order. For 90 s its `status` said that "it must run for 20s more". It counts by the
+last entry of the log, and an idle region writes none. The trustees' order did lift the fence, so no money was at risk, but an operator who heeded
+`status` would have waited for ever. In `restore` the members' orders hide this.
+
 ## Changes to the check
 
 | Change | Why it is as strict |
@@ -345,7 +429,7 @@ It read the changes from bc8d564 to 8dcf0a5, and played none of them.
 
 ### Changes since that review
 
-Nobody but the keeper has read these yet.
+The next keeper has [read these](#a-second-review).
 
 | Change | Why it is as strict |
 |---|---|
@@ -356,6 +440,27 @@ Nobody but the keeper has read these yet.
 | `power-cuts`, `siege`, `false-courier`, `steady`, `greed` and `lure` were added | Every promise is now tried, at least in part |
 | Orders are sent with their payer's pass (66df4b0), since a receipt now gives the balance only to that | It came with the fix, and the keeper has read it. No judge changed, so every balance is compared as before. But no sound order went without a pass any more, so a story was added in which one does, and must be told no balance |
 | Light scenarios are played side by side, each on ports of its own | Their steps, limits and judges are the same. The six that need all the cores are played alone |
+
+### A second review
+
+A keeper who wrote none of fba744a, 828aedd and 5ec5c33 read them, and mended what was soft. Nobody else has read the mends yet.
+
+| What was read | Verdict, and what was done |
+|---|---|
+| One line for each request for a purse; `COST`; side by side; `slow-copy`; `old-backup-early-return`; `steady` | As strict as before, or stricter |
+| `greed` | **Softer than its draft**, which allowed 12 s for all three errands and not for each. Now the slowest of each, added up, must be under 12 s. Signing stays on two cores, but the run is abandoned unless the greedy keep half of their requests with the nodes |
+| The scenarios of replacement | **Softened by the product.** They began their faults when a successor was ready, which now means that it votes. They now begin when it first answers a member, as they used to, and it must do so within a minute. None had ever lost disks while both leavers had just gone silent, so `silent-leavers` was added |
+| Orders with no pass | Only acknowledgements were searched for a balance. Now a quarter are overdrafts, and refusals are searched too. Such a refusal must be true of some balance that the account may have had |
+| `false-courier` | It passed if the notices could not be read at all. Now they must be, by a stranger and by a member, and neither may have a statement or the audit |
+| `power-cuts` | On a slow machine its 45 s could end before all four kinds of cut. Now each is played |
+| `siege`, `lure` | Left as they are, and weak in one way each. `siege` does not count the connections that it got. `lure` starts afresh after a slow tap, so a very slow machine tries little |
+
+| Other changes | Why it is as strict |
+|---|---|
+| `revoked-keys` was added | No scenario had tried a revoked key after a restore, so 26 was reported kept beside an open bug |
+| `corrections` is repeated, for up to 90 s, while it says NOT FINAL | The runbook now asks for that. The last round must exit as the only one had to, and the sums and the audit are judged as before |
+| A cap is sent with the treasurer's pass | Its receipt now has a balance, which every retry must repeat |
+| 41, 44 and 48 name a part that is untried | They are `vouch --mark-erased`, over 8,192 records at sea, and `--spent-loads` |
 
 ### Planted bugs
 
