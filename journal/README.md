@@ -154,6 +154,7 @@ missed their class. Then the mended system was attacked again, by people who had
 The fixes of the correctness round were each given to a reader who had not written them.
 
 - [Review: the command line, its files and the audit](reviews/command-line-and-files.md)
+- [Review: a treasury's consent, known keys, and the audit of stops](reviews/consent-and-known-keys.md)
 - [A review of corrections, restores and cures](reviews/corrections.md)
 - [Review: old disks, marks, two histories and leavers](reviews/old-disks.md)
 - [An independent review of the wallet and the till](reviews/pages.md)

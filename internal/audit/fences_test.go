@@ -96,13 +96,17 @@ func followsThroughAFence(d *disaster, inBackup, lost, fenced string, heard bool
 	d.ends(99, 100, 101)
 }
 
+// restoreAndRestate leaves what Skerry then says of its purses written, and undelivered.
+func (d *disaster) restoreAndRestate(backup *ledgertest.Books) {
+	d.holm.Unload(d.restore(d.skerry, backup))
+	d.order(d.skerry, order.Reconcile{Fence: d.skerry.Fence().Number}, ledger.Accepted)
+	d.skerry.Unload(nil)
+}
+
 func TestARevocationOutlastsARestartOfItsHomeAndThenARestoreFromAnOlderBackup(t *testing.T) {
 	restarts := map[string]func(d *disaster){
-		"a cure": func(d *disaster) { d.announce(d.Cure(1)) },
-		"a restore": func(d *disaster) {
-			d.holm.Unload(d.restore(d.skerry, d.skerry.Books))
-			d.order(d.skerry, order.Reconcile{Fence: d.skerry.Fence().Number}, ledger.Accepted)
-		},
+		"a cure":    func(d *disaster) { d.announce(d.Cure(1)) },
+		"a restore": func(d *disaster) { d.restoreAndRestate(d.skerry.Books) },
 	}
 	for name, restart := range restarts {
 		for _, heard := range []bool{true, false} {
@@ -128,6 +132,45 @@ func TestARevocationOutlastsARestartOfItsHomeAndThenARestoreFromAnOlderBackup(t 
 					d.ends(99, 100, 100)
 				})
 			}
+		}
+	}
+}
+
+// Home lists the key after one restore, and forgets it in the next. That is no revocation, whichever of the first records arrived.
+func TestAKeyThatASecondRestoreForgotSpendsThePurseOnceItIsAddedAgain(t *testing.T) {
+	const restated = 3 // the key history, the visitor change, and the word that these are all
+	for arrived := range 1 << restated {
+		for _, backwards := range []bool{false, true} {
+			t.Run(fmt.Sprintf("arrived %03b, backwards %t", arrived, backwards), func(t *testing.T) {
+				d := beforeDisaster(t)
+				d.ada.Order(order.LoadPurse{Region: 2, Amount: 1})
+				d.Settle()
+				older := d.skerry.Books.Clone()
+				spare := d.secondKey()
+				deliver := func(generation uint32, which int) {
+					for i := range uint64(restated) {
+						if backwards {
+							i = restated - 1 - i
+						}
+						if at := certificate.Floor(generation) + i; which>>i&1 == 1 {
+							d.holm.Unload([][]byte{d.skerry.Slice(d.holm, certificate.Controls, at, at+1)})
+						}
+					}
+				}
+
+				d.restoreAndRestate(d.skerry.Books)
+				deliver(1, arrived)
+				d.restoreAndRestate(older)
+				deliver(2, 1<<restated-1)
+				d.order(d.skerry, order.Reconcile{Exports: d.plan(d.skerry).Corrections}, ledger.Accepted)
+
+				d.ada.Order(order.AddKey{Key: spare.Secret.Key()})
+				d.Settle()
+				if err := tries(spare, d.cai); err != nil {
+					t.Errorf("the key that Ada added again gets %v", err)
+				}
+				d.ends(98, 100, 102)
+			})
 		}
 	}
 }

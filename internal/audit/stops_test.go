@@ -325,3 +325,24 @@ func TestAMemberWhoseNewKeyIsStoppedAfterARollbackLosesNoMoney(t *testing.T) {
 	d.Settle()
 	d.ends(90, 109, 100)
 }
+
+// The first restore takes too old a backup, and the second takes the right one.
+func TestALoadFromAHistoryThatHadForgottenAKeyDoesNotRevokeIt(t *testing.T) {
+	if knownbug.StillFails(t, "a-second-restore-revokes-a-key-that-the-first-forgot", `the key that Ada never revoked cannot spend`) {
+		return
+	}
+	d := beforeDisaster(t)
+	older := d.skerry.Books.Clone()
+	tablet := ledgertest.Member{Region: d.skerry, Account: d.ada.Account, Secret: d.Secret("tablet")}
+	d.ada.Order(order.AddKey{Key: tablet.Secret.Key()})
+	newer := d.skerry.Books.Clone()
+	d.recover(d.skerry, older)
+	d.ada.Order(order.LoadPurse{Region: 2, Amount: 1})
+	d.Settle()
+
+	d.recover(d.skerry, newer)
+	if err := tries(tablet, d.ben); err != nil {
+		t.Fatalf("the key that Ada never revoked cannot spend: %v", err)
+	}
+	d.ends(0, 199, 100)
+}

@@ -168,6 +168,17 @@ func TestATreasuryTopsUpAnotherTreasury(t *testing.T) {
 	s.has(s.skerry.Treasury(), 0)
 }
 
+func TestATreasuryThatHasAlreadyAgreedAsksAsSoonAsTheTermsArrive(t *testing.T) {
+	s := tell(t)
+	s.skerry.AsTrustees(order.Issue{Number: 9, Amount: 500})
+	s.accepted(s.holm.Treasury().Order(order.Standing{Region: s.skerry.ID, Cap: 1, Low: 1, High: 1}))
+	s.Settle()
+	s.accepted(s.skerry.Treasury().Order(order.Standing{Region: s.holm.ID, Cap: 1000, Low: 100, High: 300}))
+	s.Settle()
+	s.has(s.holm.Treasury(), 300)
+	s.has(s.skerry.Treasury(), 200)
+}
+
 // A request is for the high mark less the balance, and even its absence says that the balance is above the low mark.
 func TestATreasuryTellsItsBalanceToNoRegionThatItsTreasurerHasNotChosen(t *testing.T) {
 	for _, chosenOnce := range []bool{false, true} {

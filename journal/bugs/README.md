@@ -7,7 +7,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Kind | Fixed | Open | Of those, with no possible fix |
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 48 | 8 | 6 |
-| Wrong answers | 79 | 3 | 0 |
+| Wrong answers | 79 | 4 | 0 |
 | Crashes, hangs, and what stays stuck | 63 | 4 | 0 |
 | Security | 59 | 7 | 1 |
 | Under load | 8 | 0 | 0 |
@@ -82,6 +82,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 **Open**
 
 - [A correction pays a sale that a purse has paid since the restore](a-correction-pays-a-sale-that-a-purse-has-paid.md)
+- [A second restore, from a newer backup, revokes a key that the first had forgotten](a-second-restore-revokes-a-key-that-the-first-forgot.md)
 - [An expired order that names no era is good again when the time goes back](an-order-with-no-era-revives-when-time-goes-back.md)
 - [A region that is rolled back with no fence gives out an account number again](rollback-gives-out-a-number-again.md)
 
