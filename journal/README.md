@@ -153,12 +153,26 @@ missed their class. Then the mended system was attacked again, by people who had
 
 The fixes of the correctness round were each given to a reader who had not written them.
 
+- [Review: budgets, revoked keys, relays and statements](reviews/budgets-relays-and-statements.md)
+- [Short certificates, repeated removals, joiners' ids and signed caps](reviews/certificates-and-caps.md)
 - [Review: the command line, its files and the audit](reviews/command-line-and-files.md)
 - [Review: a treasury's consent, known keys, and the audit of stops](reviews/consent-and-known-keys.md)
 - [A review of corrections, restores and cures](reviews/corrections.md)
+- [A hostile review of the threat model, the first of two](reviews/hostile-first.md)
+- [The second hostile review](reviews/hostile-second.md)
+- [Review: kept ledgers, machines' ids, relays' files and the runbook](reviews/kept-ledgers-and-the-runbook.md)
 - [Review: old disks, marks, two histories and leavers](reviews/old-disks.md)
 - [An independent review of the wallet and the till](reviews/pages.md)
+- [An independent review of patches, the richer mark and recovery copies](reviews/patches-marks-and-recovery-copies.md)
 - [An independent review of rot, copies and repair](reviews/repair.md)
 - [Restores, long outages and the charter: an independent review](reviews/restores-and-charters.md)
+- [An independent review of the fixes to restores](reviews/restores.md)
 - [Review: retired keys, caps, recalls, offices and relays](reviews/retired-keys-caps-and-recalls.md)
+- [Review: a sale is taken once, by the payee's ledger](reviews/sales.md)
+- [Review: what connections hold](reviews/siege.md)
+- [Review of outages, vouched roots, the deep audit's new checks, and shares](reviews/streams.md)
 - [Review: what a stranger or a member can do at a node's ports](reviews/the-doors.md)
+- [Review: thefts from purses, and their remedies](reviews/thefts-from-purses.md)
+- [Trails, gaps in logs, and marks that are left behind](reviews/trails-gaps-and-left-marks.md)
+- [Review: eras, passes on orders, the wallet's sales and the Go client's trust](reviews/wallet.md)
+- [Review: where the reviewers' own fixes meet](reviews/where-the-remedies-meet.md)

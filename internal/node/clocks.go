@@ -18,8 +18,8 @@ func (n *Node) Now() charter.Time { return charter.Time(n.runner.Now()) }
 // a deadline that was reckoned in a false future must not be given the era that follows.
 func (n *Node) Era() order.Era { return order.EraAfter(n.runner.SetBacks()) }
 
-// Elapsed returns how long the region had been seen to run, at the last entry applied here.
-func (n *Node) Elapsed() int64 { return n.elapsed.Load() }
+// Elapsed returns how long the region has been seen to run. It goes on in an idle region, which applies nothing.
+func (n *Node) Elapsed() int64 { return n.runner.Status().Time.Elapsed }
 
 // Clock reads this machine's own clock, which may be wrong.
 func (n *Node) Clock() charter.Time {

@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"strings"
 	"testing"
 	"time"
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/knownbug"
 	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/node"
 	"kestrelsound.coop/islandline/internal/node/nodetest"
 )
 
@@ -77,4 +79,21 @@ func TestLostMachinesWhoseClocksWereWipedAcknowledgeNoPayment(t *testing.T) {
 	if answer := region.Submit(pay(region, 1, 2, 1000)); answer.Err == nil {
 		t.Error("the lost machines acknowledged a payment")
 	}
+}
+
+func TestTheWaitOfARestoredRegionCountsDownThoughNobodySendsAnOrder(t *testing.T) {
+	region := village(t)
+	loseAndRestore(t, region)
+	n := region.Any()
+	restartBehindFence(t, region, false)
+
+	waits := map[node.Alarm]bool{}
+	nodetest.Eventually(t, "a shorter wait", func(context.Context) bool {
+		for _, alarm := range n.Status().Alarms {
+			if strings.Contains(alarm.Text, "must run for") {
+				waits[alarm] = true
+			}
+		}
+		return len(waits) >= 3
+	})
 }

@@ -27,7 +27,6 @@ type Replica struct {
 	charter    atomic.Pointer[charter.Charter]
 	fence      atomic.Pointer[ledger.Fence]
 	hasEntropy atomic.Bool
-	elapsed    atomic.Int64
 	names      atomic.Pointer[ledger.Names]
 
 	verifier      certificate.Verifier

@@ -59,16 +59,20 @@ func TestCopiesOfAnOrderFromBeforeARestoreDoNotKeepItsPayerOut(t *testing.T) {
 	t.Errorf("the payer still gets %v", err)
 }
 
-func liftFence(t *testing.T, region *nodetest.Region) {
-	var fence ledger.Fence
+func restartBehindFence(t *testing.T, region *nodetest.Region, destroyed bool) (fence ledger.Fence, entry charter.Region) {
 	nodetest.Eventually(t, "the fence's number", func(context.Context) bool {
 		err := region.Any().Store.Read(func(l *ledger.Ledger) { fence = l.Fence() })
 		return err == nil && fence.Number != 0
 	})
-	entry := *region.Network.Charter.Region(region.ID)
+	entry = *region.Network.Charter.Region(region.ID)
 	entry.Generation++
-	restart := region.Network.Charter.Next(charter.Amendment{Region: &entry, Fence: fence.Number, Destroyed: true})
+	restart := region.Network.Charter.Next(charter.Amendment{Region: &entry, Fence: fence.Number, Destroyed: destroyed})
 	submitToAll(t, region, region.Network.Sign(restart.Draft()))
+	return fence, entry
+}
+
+func liftFence(t *testing.T, region *nodetest.Region) {
+	fence, entry := restartBehindFence(t, region, true)
 	lift := region.Sign(charter.Treasury, order.Reconcile{Fence: fence.Number}).Order
 	lift.Generation = entry.Generation
 	signed, err := lift.Sign(region.Network.Trustees...)
