@@ -170,6 +170,8 @@ The fixes of the correctness round were each given to a reader who had not writt
 - [Review: retired keys, caps, recalls, offices and relays](reviews/retired-keys-caps-and-recalls.md)
 - [Review: a sale is taken once, by the payee's ledger](reviews/sales.md)
 - [Review: what connections hold](reviews/siege.md)
+- [A review of stops and fences](reviews/stops-and-fences.md)
+- [Review: stops by forgotten loads, and vouched outages](reviews/stops-by-loads-and-vouched-outages.md)
 - [Review of outages, vouched roots, the deep audit's new checks, and shares](reviews/streams.md)
 - [Review: what a stranger or a member can do at a node's ports](reviews/the-doors.md)
 - [Review: thefts from purses, and their remedies](reviews/thefts-from-purses.md)

@@ -7,7 +7,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Kind | Fixed | Open | Of those, with no possible fix |
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 48 | 8 | 6 |
-| Wrong answers | 79 | 4 | 0 |
+| Wrong answers | 80 | 4 | 0 |
 | Crashes, hangs, and what stays stuck | 63 | 4 | 0 |
 | Security | 59 | 7 | 1 |
 | Under load | 8 | 0 | 0 |
@@ -150,6 +150,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A sound drive was called damaged, and lost its newest notices](sound-drive-dropped-its-notices.md)
 - [After many blackouts, stale clocks took a region back ten days](stale-clocks-took-a-region-back-ten-days.md)
 - [Status asked for a vouch where none was needed](status-asked-for-a-vouch-too-soon.md)
+- [`status` never counted down the wait of an idle restored region](status-never-counted-down-a-restored-regions-wait.md)
 - [After a mend, submit called an amendment applied that never was](submit-called-a-void-amendment-applied.md)
 - [Submitting an applied order said that nothing had changed](submit-said-nothing-changed.md)
 - [A successor in an added region kept other books, and paid from an empty treasury](successor-in-added-region-kept-other-books.md)
