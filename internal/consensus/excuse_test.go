@@ -187,6 +187,7 @@ func TestWhatTheFifthSaidBeforeAnEntryWasMadeDoesNotCountForIt(t *testing.T) {
 
 // Replay one with -run AnyNumberOfOldDisks -first SEED -seeds 1.
 func TestAnyNumberOfOldDisksLoseNothingThatOneNodeKeeps(t *testing.T) {
+	t.Parallel()
 	for seed := range eachSeed {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

@@ -251,6 +251,7 @@ func (n *member) overloadWhileLeading() {
 }
 
 func TestHardTimesNeverCauseARunOfElections(t *testing.T) {
+	t.Parallel()
 	for _, times := range hardTimes {
 		t.Run(times.name, func(t *testing.T) {
 			t.Parallel()

@@ -10,6 +10,7 @@ import (
 
 // Replay one with -run AnyStepOfAReplacement -first SEED -seeds 1.
 func TestARegionSurvivesLosingTwoDisksAtAnyStepOfAReplacement(t *testing.T) {
+	t.Parallel()
 	for seed := range eachSeed {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

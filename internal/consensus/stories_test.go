@@ -11,6 +11,7 @@ import (
 
 // The times here are the fake clock's: they count ticks and round trips.
 func TestProposalsResumeSoonAfterTheLeaderFails(t *testing.T) {
+	t.Parallel()
 	oneWay := func(outwards bool) func(*member) {
 		return func(leader *member) {
 			for _, n := range leader.nodes[1:] {
