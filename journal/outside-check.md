@@ -371,7 +371,7 @@ The runs in the next table shared those cores, up to the end of `siege`.
 | `steady` | 2649543146 | | 80,002 were paid in 20 s, the last 6 ms after the end |
 | `market` | 3703653872 | | |
 | `limbo` | 3136267454 | | |
-| `flood` | 3191371380 | | p99 41 ms and median 13 ms, at 2,000 payments a second through the 48 s of the flood |
+| `flood` | 3191371380 | | p99 41 ms and median 13 ms, at 2,000 payments a second through the 45 s of the flood |
 | `greed` | 980431333 | | The longest wait was 0.7 s |
 
 So four promises broke: 13, 14, 47 and 62. Four are costs. Of the other 56, 39 were reported kept in whole, and 17 in the part that is tried.
