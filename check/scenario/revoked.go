@@ -45,6 +45,7 @@ func revokedKeys(t *trial) {
 	restored := lost.Spares(origin)
 	t.Record.Ledgers[lost.Ledger].GivenUp = t.Record.Now()
 	t.startFrom(backup, restored)
+	t.wait(1, 3) // The fence is given its number just after the nodes are ready.
 	fence := t.fence(restored)
 	t.Amend(restored, lost.Name, "--restart", "--fence", fence)
 	t.correct(restored, restored, abroad)
