@@ -402,6 +402,72 @@ A region was restored under a term of 20 s, and nobody gave it an order. For 90 
 last entry of the log, and an idle region writes none. The trustees' order did lift the fence, so no money was at risk, but an operator who heeded
 `status` would have waited for ever. In `restore` the members' orders hide this.
 
+## 8ba907cd
+
+A full run of all 38 scenarios, with fresh seeds, on all 32 cores and five light ones at a time. It took 13 minutes. The load was 3 to 100.
+
+| Scenario | Seed | Broke | |
+|---|---|---|---|
+| `wrong-leaver` | 1223333218 | | |
+| `restarting-leaver` | 3551719982 | | |
+| `replace` | 1035511323 | | |
+| `gale` | 750821247 | | |
+| `disks` | 2843803743 | | |
+| `rotate` | 2589578833 | | |
+| `storm` | 170988477 | | |
+| `silent-leavers` | 3923948697 | **43** | As at 967af2e0 |
+| `relay` | 2721272053 | | |
+| `dismiss` | 4172837499 | | |
+| `restore` | 379692945 | | |
+| `long-outage` | 864341581 | | |
+| `old-backup` | 2440553996 | | |
+| `early-return` | 3013659264 | **47** | As at 0dbd236 |
+| `budget` | 355971982 | | |
+| `three-rotten-logs` | 2869751476 | | |
+| `old-backup-early-return` | 571577301 | **47** | The same |
+| `three-rotten-stores` | 3542468073 | | |
+| `rot` | 3481549155 | | |
+| `power-cuts` | 654594568 | | |
+| `full-disks` | 3459677885 | | |
+| `false-courier` | 1625307797 | **62** | The drive, as at 967af2e0 |
+| `revoked-keys` | 862802159 | **46** | Abandoned, as below, before it had tried 26 |
+| `slow-copy` | 924187761 | | |
+| `hostile` | 662565663 | | |
+| `fork` | 1903492925 | | |
+| `theft` | 1491793743 | | |
+| `two-old-disks` | 1873172929 | | |
+| `older-snapshot` | 2550445325 | | |
+| `lure` | 532145463 | | |
+| `snapshot` | 3151707839 | **13, 14** | As at 0dbd236 |
+| `clerks` | 1522436615 | | |
+| `siege` | 4190319366 | | The node held 1,245 MiB at most, and a payment waited 5.2 s at most |
+| `steady` | 1928194054 | | 80,002 were paid in 20 s, the last 6 ms after the end |
+| `market` | 2935820713 | | |
+| `limbo` | 623034953 | | |
+| `flood` | 2135270814 | | p99 47 ms and median 11 ms, at 4,000 payments a second through the 34 s of the flood |
+| `greed` | 2139934983 | | |
+
+So six promises broke: 13, 14, 43, 46, 47 and 62. Four are costs. Of the other 54, 35 were reported kept in whole, and 19 in the part that is tried.
+Among the 35 is 26, which is broken whenever `revoked-keys` is played to its end.
+
+That scenario asked for the fence's number within a third of a second of the nodes' start, and `status` said that "its founders must start", though all five were ready.
+The leader numbers the fence a moment after that. The words are wrong for that moment, but the check was too quick: it now waits one to three seconds, as `restore` always has.
+
+### After the idle region's status was fixed
+
+The first was against 2e9cbc77, and the others against 0e77aca5. Both have [the fix](bugs/status-never-counted-down-a-restored-regions-wait.md), and 46 held. No full run has had it.
+
+| Scenario | Seed | Broke | |
+|---|---|---|---|
+| `revoked-keys` | 862802159 | **26** | The member with no purse, as at 967af2e0 |
+| `budget` | 743892528 | | |
+| `revoked-keys` | 460551093 | **26** | The same |
+| `long-outage` | 1534682076 | | |
+| `restore` | 3067854121 | | |
+| `old-backup` | 2201630779 | | |
+
+So six promises stand broken, each by a bug that is open: 13, 14, 26, 43, 47 and 62.
+
 ## Changes to the check
 
 | Change | Why it is as strict |
@@ -458,6 +524,7 @@ A keeper who wrote none of fba744a, 828aedd and 5ec5c33 read them, and mended wh
 | Other changes | Why it is as strict |
 |---|---|
 | `revoked-keys` was added | No scenario had tried a revoked key after a restore, so 26 was reported kept beside an open bug |
+| `revoked-keys` waits one to three seconds before it asks for the fence's number | It is the wait that `restore` has. The first version was abandoned once without it |
 | `corrections` is repeated, for up to 90 s, while it says NOT FINAL | The runbook now asks for that. The last round must exit as the only one had to, and the sums and the audit are judged as before |
 | A cap is sent with the treasurer's pass | Its receipt now has a balance, which every retry must repeat |
 | 41, 44 and 48 name a part that is untried | They are `vouch --mark-erased`, over 8,192 records at sea, and `--spent-loads` |
@@ -481,6 +548,7 @@ Each was planted in 0dbd236, or where it says so in 474f078. A name is that of a
 | `dismiss` | 1601060594 | `dismiss` does nothing | 40, 43 |
 | `market` | 1854311223 | `order-paid-twice`, in 474f078 | 2, 16 and others |
 | `wrong-leaver` | 2824620070 | None: 0dbd236 gave the balance to any sender | 25 |
+| `wrong-leaver` | 3947446727 | A refusal gives the balance to any sender, in 8ba907cd | 25 |
 | `siege` | 2930961684 | No limit on requests, unread bodies or unsent answers, in 474f078 | 63: one attack alone kept a member waiting for 15 s. The node held 1,820 MiB, so **the bound on memory has never been seen to fail** |
 | `siege` | 4148827089 | `faulty-streams-uncounted` and `unread-answers-kept` | **Not shown.** It broke 63 only as it does without them. The node held 1,743 MiB |
 | `slow-copy` | 1821103542 | No log is kept for a node that is behind | **Missed**, with and without its new demand |
