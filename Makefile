@@ -25,7 +25,9 @@ build:
 
 test: tools lint
 	$(TEST) $(PLAIN)
-	$(TEST) -race $(RACE)
+	@# The consensus tests run in simulated time and fill every core, which starves real nodes beside them.
+	$(TEST) -race $(filter %/consensus,$(RACE))
+	$(TEST) -race $(filter-out %/consensus,$(RACE))
 	@# The detector turns on Pebble's own checks, which make the fault tests 20 times slower.
 	$(TEST) -race -run 'Beside|Watch|Instant' ./internal/store
 

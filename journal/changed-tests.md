@@ -447,3 +447,6 @@ Twenty tests from before the round no longer exist under their names. Those not 
 - **`TestAPhoneLeavesANodeThatStaysBusyForAnotherAndStaysThere`** lists a phone's requests exactly. Its order now bears a pass, as the wallet's does.
 - **`api.TestAHostWithManyConnectionsCannotEvictAnotherHostsBusiest`** saw no eviction once, under the race detector at a load average of 130. Its requests only just filled a node, and
   only if none timed out, which is the likely cause. The test is unchanged. Since 32d3db4 a node is full at about 10,000 of its 16,384.
+- **`courier.TestBadCargoIsCountedAndTheGoodBehindItIsTaken`** failed in a full run of 96967a5, after 37 s: its unload was answered "unknown". No answer was wrong. It ran beside the
+  tests of `consensus`, which had just been made to run side by side and so filled every core. That it was starved is inferred, and was not reproduced. The test is unchanged, and
+  `make test` now runs `consensus` alone.
