@@ -13,7 +13,7 @@ import (
 const (
 	version             = 3
 	statementVersion    = 4
-	confirmationVersion = 4
+	confirmationVersion = 5
 
 	sliceTag        = 'S'
 	statementTag    = 'T'

@@ -13,3 +13,9 @@ import (
 func (c *Client) Confirmation(ctx context.Context, peer charter.RegionID, outward bool, first uint64) ([]byte, error) {
 	return c.fetch(ctx, get(fmt.Sprintf("/v1/confirmations/%d?outward=%t&first=%d", peer, outward, first)))
 }
+
+// Stretch returns a page of a confirmation that sums a purse's long history, from some line on. The
+// purse is that of an account of the peer's, which another page has listed as unread.
+func (c *Client) Stretch(ctx context.Context, peer charter.RegionID, home charter.AccountID, line uint64) ([]byte, error) {
+	return c.fetch(ctx, get(fmt.Sprintf("/v1/confirmations/%d?first=%d&line=%d", peer, home, line)))
+}

@@ -450,3 +450,7 @@ Twenty tests from before the round no longer exist under their names. Those not 
 - **`courier.TestBadCargoIsCountedAndTheGoodBehindItIsTaken`** failed in a full run of 96967a5, after 37 s: its unload was answered "unknown". No answer was wrong. It ran beside the
   tests of `consensus`, which had just been made to run side by side and so filled every core. That it was starved is inferred, and was not reproduced. The test is unchanged, and
   `make test` now runs `consensus` alone.
+- **`audit.TestAThiefCannotMakeAPageOfAConfirmationAsLongToReadAsHeLikes`** demanded that a long purse be named as not worked out. It is now worked out, so the test demands that
+  only of a confirmation that lacks a stretch. It also bounds what a stretch reads.
+- **`audit.TestAConfirmationDoesNotReadAPayrollAgainForEachOfItsLines`** pays another member. A purse's payments to itself are no longer looked up, so it could not have failed.
+- **`audit.TestAPurseEndsWithItsOwnMoneyAndNoOther`** shares its story with a test of long purses. The story and the seeds are the same.

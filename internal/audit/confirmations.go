@@ -22,6 +22,8 @@ type filedPage struct {
 	certificate.Confirmation
 	file   io.ReaderAt
 	offset int64
+	// stretches are those that followed it, by home account. Any others may be of another time.
+	stretches map[charter.AccountID][]*certificate.Confirmation
 }
 
 // Add is AddFile for a file in memory.
@@ -43,11 +45,28 @@ func (c *Confirmations) AddFile(known *charter.Charter, file io.ReaderAt) error 
 		case err != nil:
 			return err
 		}
-		read.Entries = nil
-		read.Thefts = nil
-		pages = append(pages, filedPage{*read.Confirmation, file, offset})
+		switch {
+		case read.Line == 0:
+			read.Entries = nil
+			read.Thefts = nil
+			pages = append(pages, filedPage{Confirmation: *read.Confirmation, file: file, offset: offset})
+		case len(pages) == 0 || !pages[len(pages)-1].addStretch(read.Confirmation):
+			return errors.New("it sums a purse that the page before does not cover")
+		}
 		offset = next
 	}
+}
+
+func (f *filedPage) addStretch(c *certificate.Confirmation) (belongs bool) {
+	if !f.sameTrade(c) || !f.Covers.Contains(c.Covers.First) {
+		return false
+	}
+	if f.stretches == nil {
+		f.stretches = map[charter.AccountID][]*certificate.Confirmation{}
+	}
+	home := c.Thefts[0].Home
+	f.stretches[home] = append(f.stretches[home], c)
+	return true
 }
 
 // readPage verifies the page at an offset, and returns the offset of the next. At the file's end it returns io.EOF.
@@ -156,11 +175,15 @@ func (c *cursor) turnPage() {
 	}
 	c.page = read
 	c.entries = slices.DeleteFunc(read.Entries, func(entry certificate.Entry) bool { return entry.Index < c.end })
-	c.thefts.add(read.Confirmation, c.end)
+	c.thefts.add(read.Confirmation, c.end, filed.stretches)
 	c.end = read.Covers.End
 }
 
 func (f *filedPage) describes(c *certificate.Confirmation) bool {
+	return f.sameTrade(c) && f.Covers == c.Covers && c.Line == 0
+}
+
+func (f *filedPage) sameTrade(c *certificate.Confirmation) bool {
 	sameAuthor := f.Region == c.Region && f.Epoch == c.Epoch
-	return sameAuthor && f.Peer == c.Peer && f.Generation == c.Generation && f.Outward == c.Outward && f.Covers == c.Covers
+	return sameAuthor && f.Peer == c.Peer && f.Generation == c.Generation && f.Outward == c.Outward
 }

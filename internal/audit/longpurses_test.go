@@ -6,24 +6,30 @@ import (
 
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
-	"kestrelsound.coop/islandline/internal/knownbug"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
 	"kestrelsound.coop/islandline/order"
 )
 
 // lengthen writes at least so many lines, by payments from an account to itself. It must hold 50.
-func lengthen(by ledgertest.Member, lines int) {
+func lengthen(by ledgertest.Member, lines uint64) {
 	payroll := order.PayMany{Shares: slices.Repeat([]order.Share{{To: by.Account, Amount: 1}}, 50)}
 	for range lines/100 + 1 {
 		by.Order(payroll)
 	}
 }
 
+// limitPurseLines shortens stretches until the test ends. The test must not be parallel.
+func limitPurseLines(t *testing.T, lines uint64) {
+	was := ledger.MaxPurseLines
+	ledger.MaxPurseLines = lines
+	t.Cleanup(func() { ledger.MaxPurseLines = was })
+}
+
 // A readCounter counts the lines and the orders that are read.
 type readCounter struct {
 	ledger.Reader
-	lines, orders int
+	lines, orders uint64
 }
 
 func (c *readCounter) Posting(account charter.AccountID, seq uint64) (ledger.Posting, bool) {
@@ -54,15 +60,45 @@ func TestAThiefCannotMakeAPageOfAConfirmationAsLongToReadAsHeLikes(t *testing.T)
 	if read := d.readsForFirstPage().lines; read > ledger.MaxPurseLines {
 		t.Errorf("one page read %d lines", read)
 	}
-	if plan := d.plan(d.holm); !slices.Equal(plan.Unread, []charter.AccountID{hers.Account}) {
-		t.Errorf("the trustees are not told of the purse: %+v", plan)
+	counter := &readCounter{Reader: d.holm.Books}
+	stretch, _, err := ledger.View{Reader: counter}.Confirm(d.Charter, ledger.Page{Peer: 1, First: uint64(d.ada.Account), Line: 1})
+	if err != nil {
+		t.Fatal(err)
 	}
+	if counter.lines > ledger.MaxPurseLines+2 { // It also looks for its first line, and for the next stretch's.
+		t.Errorf("one stretch read %d lines", counter.lines)
+	}
+
+	whole := d.holm.Confirm(d.skerry)
+	if plan := d.planFrom(d.holm, d.skerry.Confirm(d.holm), whole); len(plan.Unread)+len(plan.Corrections)+len(plan.Unproved) > 0 {
+		t.Errorf("he only paid the purse to itself, and the plan is %+v", plan)
+	}
+	for _, line := range []uint64{1, stretch.NextLine} {
+		plan := d.planFrom(d.holm, d.skerry.Confirm(d.holm), whole, d.withoutStretch(whole, line))
+		if len(plan.Missing) > 0 || !slices.Equal(plan.Unread, []charter.AccountID{hers.Account}) {
+			t.Errorf("with no stretch from line %d, the trustees are not told of the purse: %+v", line, plan)
+		}
+	}
+}
+
+func (d *disaster) withoutStretch(file []byte, line uint64) (kept []byte) {
+	for len(file) > 0 {
+		page, _, rest, err := certificate.OpenConfirmation(d.Charter, file)
+		if err != nil {
+			d.Fatal(err)
+		}
+		if page.Line != line {
+			kept = append(kept, file[:len(file)-len(rest)]...)
+		}
+		file = rest
+	}
+	return kept
 }
 
 func TestAConfirmationDoesNotReadAPayrollAgainForEachOfItsLines(t *testing.T) {
 	d := beforeDisaster(t)
 	_, his := d.thiefAtAdasPurse()
-	lengthen(his, 1)
+	his.Order(order.PayMany{Shares: slices.Repeat([]order.Share{{To: d.cai.Account, Amount: 1}}, 50)})
 	d.announce(d.Cure(1))
 	d.Settle()
 	if read := d.readsForFirstPage().orders; read > 2 {
@@ -97,15 +133,46 @@ func (d *disaster) forgedPaymentTo(payee ledgertest.Member) {
 }
 
 func TestATheftFromAVeryLongPurseIsRepaid(t *testing.T) {
-	if knownbug.StillFails(t, "a-theft-from-a-very-long-purse-is-not-worked-out", `the purse holds 0 of Ada's 60`) {
-		return
-	}
 	d := beforeDisaster(t)
 	hers, his := d.thiefAtAdasPurse()
 	lengthen(hers, ledger.MaxPurseLines)
 	his.Pay(d.cai, 60)
 	d.announce(d.Cure(1))
 	d.Settle()
+	d.correct(d.holm)
+	if hers.Balance() != 60 {
+		t.Errorf("the purse holds %d of Ada's 60", hers.Balance())
+	}
+}
+
+func TestALongPurseEndsWithItsOwnMoneyWhereverItsStretchesEnd(t *testing.T) {
+	for _, lines := range []uint64{1, 3} {
+		limitPurseLines(t, lines)
+		for seed := range uint64(8) {
+			robPurseAtRandom(t, seed, func(d *disaster) {
+				d.order(d.holm, order.Reconcile{Exports: d.plan(d.holm).Corrections}, ledger.Accepted)
+				d.correct(d.holm)
+			})
+		}
+	}
+}
+
+func TestAThiefsRefundOfForgedMoneyIsNotRepaidToALongPurse(t *testing.T) {
+	limitPurseLines(t, 2)
+	d := beforeDisaster(t)
+	hers, his := d.thiefAtAdasPurse()
+	d.forgedPaymentTo(hers)
+	his.Order(order.Refund{Posting: d.holm.Books.Posted(hers.Account), Amount: 80})
+	his.Pay(d.cai, 7)
+	d.skerry.Unload(d.holm.Load(d.skerry, certificate.Exports))
+	d.announce(d.Cure(1))
+	d.Settle()
+
+	plan := d.plan(d.holm)
+	if len(plan.Unread) != 1 || len(plan.Unproved) > 0 {
+		t.Fatalf("the purse is not left for the next round: %+v", plan)
+	}
+	d.order(d.holm, order.Reconcile{Exports: plan.Corrections}, ledger.Accepted)
 	d.correct(d.holm)
 	if hers.Balance() != 60 {
 		t.Errorf("the purse holds %d of Ada's 60", hers.Balance())

@@ -14,29 +14,67 @@ import (
 type thefts struct {
 	list        []certificate.Theft
 	provisional bool
+	unread      []charter.AccountID // long purses that are left for the next confirmation
 }
 
 // add takes those of a page from some home account on.
-func (t *thefts) add(page *certificate.Confirmation, from uint64) {
+func (t *thefts) add(page *certificate.Confirmation, from uint64, stretches map[charter.AccountID][]*certificate.Confirmation) {
 	t.provisional = t.provisional || page.Provisional
 	for _, theft := range page.Thefts {
-		if uint64(theft.Home) >= from {
+		switch {
+		case uint64(theft.Home) < from:
+		case theft.Unread:
+			t.addLong(theft, stretches[theft.Home])
+		default:
 			t.list = append(t.list, theft)
 		}
+	}
+}
+
+// addLong adds up a long purse's stretches, if all are there and nothing was amended or learnt of its keys between them.
+func (t *thefts) addLong(theft certificate.Theft, stretches []*certificate.Confirmation) {
+	next := uint64(1)
+	for _, stretch := range stretches {
+		part := stretch.Thefts[0]
+		if stretch.Line != next || part.Amends != theft.Amends || part.KeysKnown != theft.KeysKnown {
+			break
+		}
+		if stretch.Provisional { // One of its payments may yet come back.
+			t.provisional = true
+			return
+		}
+		theft.Spent = min(theft.Spent+part.Spent, charter.MaxAmount)
+		theft.Booked = min(theft.Booked+part.Booked, charter.MaxAmount)
+		theft.Began = cmp.Or(theft.Began, part.Began)
+		next = stretch.NextLine
+	}
+	if next == 0 {
+		t.list = append(t.list, theft)
+	} else {
+		t.unread = append(t.unread, theft.Purse)
 	}
 }
 
 // amend completes a region's differences, so that each purse loses nothing by what a thief spent, and gains nothing.
 func (t *thefts) amend(found []difference, home charter.RegionID) []difference {
 	spared := spareSpending(found)
+	refunded := refundedForgeries(found)
 	began := t.began()
+	allListed := !t.provisional && len(t.unread) == 0
 	for _, theft := range t.list {
+		if theft.Unread && refunded[theft.Purse] { // Only once that is corrected do its stretches leave out his refunds of it.
+			t.unread = append(t.unread, theft.Purse)
+			continue
+		}
 		owed := theft.Spent - theft.Booked
-		if theft.KeysKnown {
+		if theft.KeysKnown || theft.Unread {
 			owed -= spared[theft.Purse]
 		}
+		if !theft.KeysKnown { // The spending may all be the owner's.
+			owed = min(owed, 0)
+		}
 		d := difference{remedy: order.RepayPurse, cause: forged, proved: !theft.Doubtful && theft.Funded <= began}
-		if t.provisional { // He may have begun at a purse that is not listed yet.
+		if !allListed { // He may have begun at a purse that is not listed yet.
 			d.proved = false
 		}
 		if owed < 0 {
@@ -52,6 +90,17 @@ func (t *thefts) amend(found []difference, home charter.RegionID) []difference {
 		}
 	}
 	return found
+}
+
+// refundedForgeries returns the purses that have given back some of a forged payment.
+func refundedForgeries(found []difference) map[charter.AccountID]bool {
+	purses := map[charter.AccountID]bool{}
+	for _, d := range found {
+		if d.remedy == order.UndoCredit && d.Refunded > 0 {
+			purses[d.Purse] = true
+		}
+	}
+	return purses
 }
 
 // began returns when he first spent of any of these purses. No more than they then held is repaid unasked.

@@ -23,9 +23,13 @@ import (
 	"kestrelsound.coop/islandline/internal/cli"
 	"kestrelsound.coop/islandline/internal/consensus/raftlog"
 	"kestrelsound.coop/islandline/internal/home"
+	"kestrelsound.coop/islandline/internal/ledger"
 )
 
 func TestMain(m *testing.M) {
+	if os.Getenv("SHORT_STRETCHES") != "" {
+		ledger.MaxPurseLines = 2
+	}
 	testscript.Main(m, map[string]func(){
 		"islandline": func() { os.Exit(cli.Main(os.Args[1:], doomedOutput(), os.Stderr)) },
 	})

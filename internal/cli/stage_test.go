@@ -127,7 +127,7 @@ func (s *stage) up(ts *testscript.TestScript, args []string) {
 		log, err := os.OpenFile(filepath.Join(dir, "node.log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
 		ts.Check(err)
 		node := exec.Command("islandline", "node", "--home", dir)
-		node.Stderr, node.Env = log, []string{"XDG_RUNTIME_DIR=" + ts.Getenv("XDG_RUNTIME_DIR")}
+		node.Stderr, node.Env = log, []string{"XDG_RUNTIME_DIR=" + ts.Getenv("XDG_RUNTIME_DIR"), "SHORT_STRETCHES=" + ts.Getenv("SHORT_STRETCHES")}
 		ts.Check(errors.Join(node.Start(), log.Close()))
 		s.nodes[dir] = node
 	}

@@ -17,15 +17,6 @@ import (
 // It is a variable for a test's sake.
 var confirmationLines = 1 << 16
 
-// MaxPurseLines is the longest history of a purse that a confirmation reads. A thief can
-// write without end, and a page that takes three nodes too long to read is never signed.
-const MaxPurseLines = 1 << 16
-
-func (v View) isTooLong(purse charter.AccountID) bool {
-	_, found := v.Posting(purse, MaxPurseLines+1)
-	return found
-}
-
 // noteSpending fills in the entries that paid the purses of a peer that has been cured of stolen keys.
 func (v View) noteSpending(c *certificate.Confirmation, peer *Peer) {
 	purses := map[charter.AccountID]*spending{}
@@ -52,7 +43,7 @@ func (v View) noteSpending(c *certificate.Confirmation, peer *Peer) {
 		entry.Purse = purse
 		entry.SpentSince = purses[purse].since[Crossing{purse, c.Peer, c.Outward, entry.Index}]
 		if purses[purse].unread {
-			entry.SpentSince = charter.MaxAmount // Nothing is taken that may be the member's own.
+			entry.SpentSince = charter.MaxAmount // What he did not spend is charged to the purse itself.
 		}
 		if c.Outward {
 			entry.ByThief = purses[purse].sentByThief(c.Peer, entry.Index)
@@ -96,16 +87,14 @@ func (v View) listThefts(c *certificate.Confirmation, peer *Peer) {
 			return
 		}
 		lines++
-		if !v.mayHaveBeenRobbed(&purse, peer) && !v.isTooLong(purse.ID) {
+		if !v.mayHaveBeenRobbed(&purse, peer) {
 			continue
 		}
 		s := v.spendingOf(purse.ID, peer)
 		lines += s.read
-		if s.unread {
-			c.Thefts = append(c.Thefts, certificate.Theft{Home: purse.Home.Account, Purse: purse.ID, Unread: true})
-		}
 		if v.isTooLong(purse.ID) {
-			continue // What has been booked for it stands.
+			c.Thefts = append(c.Thefts, v.unreadTheft(&purse, s.history != nil))
+			continue
 		}
 		if s.pending {
 			c.Provisional = true
@@ -121,7 +110,7 @@ func (v View) listThefts(c *certificate.Confirmation, peer *Peer) {
 // mayHaveBeenRobbed spares reading the history of a purse that has had only its owner's keys.
 func (v View) mayHaveBeenRobbed(purse *Account, home *Peer) bool {
 	history, known := v.keyHistory(home, purse.ID)
-	if known && !history.explains(purse) {
+	if known && !history.explains(purse) || !known && v.isTooLong(purse.ID) {
 		return true
 	}
 	_, corrected := first(under[Forgery](v, forgeryTable, key(uint64(purse.ID))))
@@ -163,27 +152,39 @@ type spending struct {
 	began, funded charter.Time
 }
 
-func (v View) spendingOf(purse charter.AccountID, home *Peer) *spending {
-	account, _ := v.Account(purse)
+func (v View) spendingOf(id charter.AccountID, home *Peer) *spending {
+	purse, _ := v.Account(id)
+	s := v.newSpending(&purse, home)
+	if v.isTooLong(id) {
+		s.unread = s.history == nil || !s.history.explains(&purse)
+	} else {
+		s.addLines(&purse, home, 1)
+	}
+	return s
+}
+
+func (v View) newSpending(purse *Account, home *Peer) *spending {
 	s := &spending{
-		view: v, home: account.Home, doubtful: home.vouching.forgotBelow > 0, signed: map[order.ID]bool{},
+		view: v, home: purse.Home, doubtful: home.vouching.forgotBelow > 0, signed: map[order.ID]bool{},
 		since: map[Crossing]charter.Amount{}, refunds: map[uint64]charter.Amount{},
 	}
-	if history, known := v.keyHistory(home, purse); known {
+	if history, known := v.keyHistory(home, purse.ID); known {
 		s.history = &history
 		s.doubtful = s.doubtful || history.mayLackKeys()
 	}
-	if v.isTooLong(purse) {
-		s.unread = s.history == nil || !s.history.explains(&account)
-		return s
-	}
-	lines, returned, paidByOthers := s.linesUntil(&account, home)
+	return s
+}
+
+// addLines goes through at most [MaxPurseLines], from some line on.
+func (s *spending) addLines(purse *Account, home *Peer, first uint64) {
+	lines, paidByOthers := s.linesUntil(purse, home, first)
+	itself := charter.Address{Region: s.view.summary().Region, Account: purse.ID}
 	s.doubtful = s.doubtful || paidByOthers
 	paidLater := false
 	var credits []credit
 	for _, line := range slices.Backward(lines) {
 		switch {
-		case line.Kind == Corrected, line.Kind == Exported && returned[crossingOf(&line)]:
+		case line.Kind == Corrected, line.Counterparty == itself:
 		case line.Amount < 0:
 			if s.addDebit(&line) {
 				s.began = line.Time
@@ -203,7 +204,6 @@ func (v View) spendingOf(purse charter.AccountID, home *Peer) *spending {
 		unspared = min(unspared, c.unspared)
 		s.since[c.at] = unspared
 	}
-	return s
 }
 
 type credit struct {
@@ -222,26 +222,29 @@ func (l *Ledger) markCure(home *peer, purse *Account) {
 	}
 }
 
-// linesUntil returns a purse's lines up to the first word after its home's cure. From all of them, it tells
-// which of its exports have come back, and whether it has had a refund, or money from anywhere but its home region.
-func (s *spending) linesUntil(purse *Account, home *Peer) (lines []Posting, returned map[Crossing]bool, paidByOthers bool) {
-	returned = map[Crossing]bool{}
-	for seq := uint64(1); ; seq++ {
+// precedesCure reports whether a line came before the purse's first word after its home's cure.
+func (p *Peer) precedesCure(purse *Account, seq uint64) bool {
+	return p.awaitsCure(purse) || seq <= purse.robbedLines
+}
+
+// linesUntil returns those lines of a stretch that precede the cure. From all of them, it tells
+// whether the purse has had a refund, or money from anywhere but its home region.
+func (s *spending) linesUntil(purse *Account, home *Peer, first uint64) (lines []Posting, paidByOthers bool) {
+	for seq := first; seq < first+MaxPurseLines; seq++ {
 		line, found := s.view.Posting(purse.ID, seq)
 		if !found {
-			return lines, returned, paidByOthers
+			break
 		}
 		s.read++
-		if home.awaitsCure(purse) || seq <= purse.robbedLines {
+		if home.precedesCure(purse, seq) {
 			lines = append(lines, line)
 		}
 		switch line.Kind {
-		case Returned:
-			returned[crossingOf(&line)] = true
 		case Received, Imported, RefundReceived:
 			paidByOthers = paidByOthers || line.Kind == RefundReceived || line.Counterparty.Region != home.Region
 		}
 	}
+	return lines, paidByOthers
 }
 
 func crossingOf(line *Posting) Crossing {
@@ -253,6 +256,9 @@ func (s *spending) addDebit(line *Posting) (counted bool) {
 	if line.Kind == Exported {
 		export, _ = s.view.Export(line.Counterparty.Region, line.Index)
 	}
+	if line.Kind == Exported && export.State == Refunded {
+		return false
+	}
 	pending := line.Kind == Exported && export.State.Open()
 	s.pending = s.pending || pending
 	refund := export.Record.Purpose == certificate.Refund && export.Destination == s.home.Region
@@ -263,10 +269,16 @@ func (s *spending) addDebit(line *Posting) (counted bool) {
 	}
 	if !refund {
 		s.total = addUpToMax(s.total, -line.Amount)
-	} else if s.history != nil {
+	} else if s.history != nil && !s.isCorrected(line.Account, export.Record.Ref) {
 		s.refunds[export.Record.Ref] = addUpToMax(s.refunds[export.Record.Ref], -line.Amount)
 	}
 	return true
+}
+
+// isCorrected reports whether a payment from the purse's home region has been corrected as forged.
+func (s *spending) isCorrected(purse charter.AccountID, payment uint64) bool {
+	_, corrected := s.view.forgery(Crossing{purse, s.home.Region, false, payment})
+	return corrected
 }
 
 // signedByThief goes by the keys that the purse has had, since anyone can add a signature by another.
@@ -297,9 +309,6 @@ func (s *spending) addCredit(line *Posting) credit {
 	spent := min(forged.Spent, s.total)
 	s.total -= spent
 	s.overspared = addUpToMax(s.overspared, forged.Spent-spent)
-	if corrected && !at.Outward {
-		delete(s.refunds, at.Index)
-	}
 	return credit{at, s.total}
 }
 
@@ -312,10 +321,15 @@ func (s *spending) theft(purse *Account, amends Amends) certificate.Theft {
 	theft.KeysKnown = true
 	theft.Began = s.began
 	theft.Funded = s.funded
-	theft.Spent = addUpToMax(s.total, amends.Charged)
-	for _, refunded := range s.refunds {
-		theft.Spent = addUpToMax(theft.Spent, refunded)
-	}
+	theft.Spent = addUpToMax(s.withRefunds(), amends.Charged)
 	theft.Booked = addUpToMax(s.overspared, amends.Repaid)
 	return theft
+}
+
+func (s *spending) withRefunds() charter.Amount {
+	total := s.total
+	for _, refunded := range s.refunds {
+		total = addUpToMax(total, refunded)
+	}
+	return total
 }

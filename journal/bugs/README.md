@@ -6,7 +6,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 | Kind | Fixed | Open | Of those, with no possible fix |
 |---|---|---|---|
-| Money or keys lost, doubled or taken | 48 | 8 | 6 |
+| Money or keys lost, doubled or taken | 49 | 7 | 6 |
 | Wrong answers | 80 | 4 | 0 |
 | Crashes, hangs, and what stays stuck | 63 | 4 | 0 |
 | Security | 59 | 7 | 1 |
@@ -22,7 +22,6 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A restore brings back a key whose revocation no other region has confirmed](restore-revives-a-key-at-home.md)
 - [A member who works with a thief doubles her purse](a-member-who-works-with-a-thief-doubles-her-purse.md)
 - [A rollback that shows no outage is credited across a gap](a-rollback-with-no-outage-is-credited-across-a-gap.md)
-- [A theft from a very long purse is not worked out](a-theft-from-a-very-long-purse-is-not-worked-out.md)
 - [A theft from a purse is not repaid if a restore lost its evidence](a-theft-is-not-repaid-if-a-restore-lost-its-evidence.md)
 - [A restore brings back a key whose revocation overtook the member's first load](restore-revives-a-key-whose-revocation-overtook-a-load.md)
 
@@ -45,6 +44,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A mark that was left behind proved an old disk, after its node went on by a vouch](a-stale-mark-outlives-a-vouch.md)
 - [A thaw gave an account back to the thief who had buried his revocation](a-thaw-revived-a-buried-revocation.md)
 - [A thaw gave an account back to the key that a forgotten recovery had replaced](a-thaw-revived-a-key-that-a-stop-had-spared.md)
+- [A theft from a very long purse was not worked out](a-theft-from-a-very-long-purse-is-not-worked-out.md)
 - [A thief buried his revocation under others, and a restore brought his key back](a-thief-buried-his-revocation.md)
 - [A thief's payment that a restore forgot was charged to the purse's owner](a-thiefs-forgotten-payment-was-charged-to-the-member.md)
 - [An old excuse let two old disks erase a payment](an-excuse-outlived-its-occasion.md)

@@ -15,8 +15,8 @@ The bound on a page's lines was checked only between purses, and counted only li
 
 ## How it was fixed
 
-A purse of more than 65,536 lines is not read. If it has had only its owner's keys, forgeries are taken back from it as from any account. Otherwise nothing is
-taken, and `corrections` names it: [that part is open](a-theft-from-a-very-long-purse-is-not-worked-out.md). Every line that is read counts towards the page, and each order is read once.
+A purse of more than 65,536 lines is not read for that page. If it has had only its owner's keys, forgeries are taken back from it as from any account. Otherwise it is
+[summed on pages of its own](a-theft-from-a-very-long-purse-is-not-worked-out.md). Every line that is read counts towards the page, and each order is read once.
 
 ## What it cost
 

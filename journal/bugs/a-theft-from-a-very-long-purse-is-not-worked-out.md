@@ -1,8 +1,8 @@
-# A theft from a very long purse is not worked out
+# A theft from a very long purse was not worked out
 
 - Kind: lost data
-- State: open
-- Test: `audit.TestATheftFromAVeryLongPurseIsRepaid`
+- State: fixed
+- Test: `audit.TestATheftFromAVeryLongPurseIsRepaid`, `audit.TestALongPurseEndsWithItsOwnMoneyWhereverItsStretchesEnd`, `audit.TestAThiefsRefundOfForgedMoneyIsNotRepaidToALongPurse`, `cli.longpurse.txtar`
 
 ## How it showed
 
@@ -13,12 +13,13 @@ Nor would it have taken forged money back from that purse. A thief can make any 
 
 What he spent is found by reading the purse's history while three nodes sign one page, and that reading must be bounded.
 
-## What was tried
+## How it was fixed
 
-Reading it all gives the right sum, and was how it first worked. But [a thief could then hold up every correction](a-long-purse-kept-a-confirmation-from-being-made.md)
-between the two regions, which is worse. An exact answer needs the ledger to go through the history in steps and keep the sums, or pages that end within a purse. Neither was built.
+What he spent, less what corrections have spared, is a sum over lines. A long history is now summed in stretches of 65,536 lines, each on a signed page of its own, and
+`corrections` adds them up. The purse's forged credits are all spared, and one correction of the purse itself gives or takes the difference.
+No page reads more than before, so [a thief still cannot keep one from being signed](a-long-purse-kept-a-confirmation-from-being-made.md). What a purse pays to itself no longer counts as spent.
 
-## Known issue
+## What it cost
 
-If a region's keys are stolen, a theft from a travel purse with more than 65,536 lines of history is not repaid by the drafted corrections, and forged money is
-left in it. The command names each such purse, and the trustees must work it out from its history and correct it by hand.
+Two fields in confirmations, and a parameter of their route. `confirm` takes a page more for every 65,536 lines that such a purse had by the cure; `--skip-long-purses` leaves those for later.
+The repayment of a long purse always needs `--unproved`. If the purse has refunded a forged payment, or has a payment at sea, it takes a second round, and any forged money stays in it until then.
