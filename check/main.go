@@ -35,7 +35,13 @@ var (
 type run struct {
 	name      string
 	abandoned string
+	only      []int // See record.Record.Only.
 	findings  *judge.Findings
+}
+
+// leavesOpen reports whether the run was abandoned, and might have broken a promise had it gone on.
+func (r run) leavesOpen(number int) bool {
+	return r.abandoned != "" && (len(r.only) == 0 || slices.Contains(r.only, number))
 }
 
 func main() {
@@ -136,7 +142,7 @@ func judged(r *record.Record) run {
 	if err != nil {
 		check(fmt.Errorf("%w (%s)", err, r.Abandoned))
 	}
-	result := run{fmt.Sprintf("%s seed %d", r.Scenario, r.Seed), r.Abandoned, findings}
+	result := run{fmt.Sprintf("%s seed %d", r.Scenario, r.Seed), r.Abandoned, r.Only, findings}
 	answers := map[string]int{}
 	for _, o := range r.Orders {
 		for _, a := range o.Attempts {
@@ -162,11 +168,14 @@ func report(runs []run) (status int) {
 	fmt.Println()
 	for number := 1; number <= promise.Last; number++ {
 		var tried int
-		var scenarios, evidence []string
+		var scenarios, evidence, unfinished []string
 		for _, r := range runs {
 			finding := r.findings[number]
 			if name, _, _ := strings.Cut(r.name, " "); finding.Tried > 0 && !slices.Contains(scenarios, name) {
 				scenarios = append(scenarios, name)
+			}
+			if r.leavesOpen(number) {
+				unfinished = append(unfinished, r.name)
 			}
 			if finding.Measured != "" {
 				scenarios = append(scenarios, "with "+finding.Measured)
@@ -182,6 +191,8 @@ func report(runs []run) (status int) {
 		switch {
 		case len(evidence) > 0:
 			verdict, detail, status = "BROKEN", "\n      "+strings.Join(evidence, "\n      "), 1
+		case len(unfinished) > 0:
+			verdict, detail = "UNSURE", fmt.Sprintf("%d cases held, but these were abandoned: %s", tried, strings.Join(unfinished, ", "))
 		case tried > 0:
 			verdict, detail = "kept", fmt.Sprintf("%d cases in %s", tried, strings.Join(scenarios, ", "))
 			if rest := promise.Untried[number]; rest != "" {
