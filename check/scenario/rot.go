@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"kestrelsound.coop/islandline/check/promise"
 	"kestrelsound.coop/islandline/check/rig"
 )
 
@@ -22,7 +23,8 @@ func rot(t *trial) {
 	r := t.Regions()[0]
 	t.trade(200)
 	t.wait(8, 10)
-	victims := t.victims(r)[:2]
+	all := t.victims(r)
+	victims, spared := all[:2], all[2]
 	supervisors := map[*rig.Machine]func(){}
 	for _, m := range victims {
 		supervisors[m] = m.Supervise()
@@ -44,7 +46,46 @@ func rot(t *trial) {
 			})
 		}
 	}
-	t.finish()
+	m := victims[0]
+	var sound map[string][]byte
+	t.harm(r, badDisk("flip many bits in the closed volumes of %d, which is off", m.Node), func() {
+		supervisors[m]()
+		m.Kill()
+		sound = t.riddleVolumes(m, spared)
+		supervisors[m] = m.Supervise()
+	})
+	t.finish() // This reads all history from every node, so the node meets its rot.
+	for path, content := range sound {
+		mended := rig.Within(patience/3, func() bool {
+			now, _ := os.ReadFile(path)
+			return bytes.Equal(now, content)
+		})
+		t.Record.Expect(promise.BadDisks, mended, "%s has not mended %s, so the region has a copy of its history less", m.Name, filepath.Base(path))
+	}
+}
+
+// riddleVolumes rots a stopped node's closed volumes so thickly that any read must meet it.
+// It returns what each should hold, by a sound node's copy.
+func (t *trial) riddleVolumes(m, sound *rig.Machine) (want map[string][]byte) {
+	want = map[string][]byte{}
+	paths, err := filepath.Glob(m.Path("data/store/volumes/*.vol"))
+	rig.Must(err)
+	for _, path := range paths {
+		content, err := os.ReadFile(sound.Path("data/store/volumes", filepath.Base(path)))
+		if os.IsNotExist(err) { // It has yet to close that one.
+			continue
+		}
+		rig.Must(err)
+		want[path] = bytes.Clone(content)
+		for at := len(content) / 4; at < len(content)/2; at += 1 << 10 {
+			content[at] ^= 1 << t.IntN(8)
+		}
+		rig.Must(os.WriteFile(path, content, 0o600))
+	}
+	if len(want) == 0 {
+		rig.Fail("%s has no closed volume that could rot", m.Name)
+	}
+	return want
 }
 
 // threeRottenLogs rots the newest entries, which a node is the most likely to need.
