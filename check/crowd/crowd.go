@@ -38,6 +38,7 @@ type Town struct {
 	Treasury                    Member
 
 	all       []Member
+	loners    []Member // travellers whom only a scenario moves
 	allowance sync.Map // the wards that have been given theirs
 	clients   sync.Map // by charter
 	freezing  sync.Mutex
@@ -61,16 +62,28 @@ type Crowd struct {
 func New(network *rig.Network, seed uint64) *Crowd {
 	c := &Crowd{network: network, record: network.Record, seed: seed, Towns: map[charter.RegionID]*Town{}, ended: make(chan struct{})}
 	for _, r := range network.Regions() {
-		t := &Town{Treasury: Member{charter.Address{Region: r.ID}, r.Treasurer}}
-		c.Towns[r.ID] = t
-		v := c.Visit(r)
-		v.Must(v.SignAs(t.Treasury.Address, order.NewID(), 0, order.Issue{Number: 1, Amount: Supply}, network.Trustees[:2]...))
-		t.Rich, t.Poor = v.Open(120, richStart), v.Open(12, poorStart)
-		t.Travellers, t.Wards, t.Suspects = v.Open(8, richStart), v.Open(8, richStart), v.Open(4, richStart)
-		t.Closed = v.Open(1, 0)[0]
-		v.Must(v.Sign(v.registrar(), order.Close{Account: t.Closed.Address.Account}))
+		c.Populate(r)
 	}
 	return c
+}
+
+// Populate issues one region's supply, and opens and funds its accounts. Nobody may trade meanwhile.
+func (c *Crowd) Populate(r *rig.Region) {
+	t := &Town{Treasury: Member{charter.Address{Region: r.ID}, r.Treasurer}}
+	c.Towns[r.ID] = t
+	v := c.Visit(r)
+	v.Must(v.SignAs(t.Treasury.Address, order.NewID(), 0, order.Issue{Number: 1, Amount: Supply}, c.network.Trustees[:2]...))
+	t.Rich, t.Poor = v.Open(120, richStart), v.Open(12, poorStart)
+	t.Travellers, t.Wards, t.Suspects = v.Open(8, richStart), v.Open(8, richStart), v.Open(4, richStart)
+	t.Closed = v.Open(1, 0)[0]
+	v.Must(v.Sign(v.registrar(), order.Close{Account: t.Closed.Address.Account}))
+}
+
+// OpenTraveller opens an account that the crowd leaves alone, and whose purses are read with the books.
+func (v *Visit) OpenTraveller(funds charter.Amount) Member {
+	member := v.Open(1, funds)[0]
+	v.Town.loners = append(v.Town.loners, member)
+	return member
 }
 
 // A Visit is one errand to one region's machines, with random choices of its own.

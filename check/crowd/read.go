@@ -157,7 +157,7 @@ func (c *Crowd) ReadBooks(r *rig.Region, machines []*rig.Machine) {
 	v := c.Visit(r)
 	members := append(slices.Clone(v.Town.all), v.Town.Treasury)
 	for id, t := range c.Towns {
-		for _, owner := range slices.Concat(t.Travellers, t.Wards) {
+		for _, owner := range slices.Concat(t.Travellers, t.Wards, t.loners) {
 			if id != r.ID {
 				rig.Within(time.Minute, func() bool {
 					purse, found, answered := v.purse(owner, machines[0])

@@ -73,6 +73,7 @@ func (j *judge) open(id record.LedgerID) *books {
 			l.other, _ = j.charter.ParseAddress(l.Counterparty)
 			a.lines = append(a.lines, l)
 			key, ordered := l.orderKey()
+			ordered = ordered && j.reconciliations[l.Order] == nil // See reconciled.
 			if ordered && len(b.made[key]) > 0 {
 				l.event = b.made[key][0].event
 			} else {

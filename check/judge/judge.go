@@ -35,6 +35,8 @@ type judge struct {
 	books  []*books // by ledger
 	orders []*sent
 	byID   map[orderKey][]*sent
+
+	reconciliations map[order.ID]*order.Signed
 }
 
 // A sent is a recorded order, parsed.
@@ -62,6 +64,7 @@ func Judge(r *record.Record) (*Findings, error) {
 	for _, b := range j.books {
 		if b != nil {
 			j.histories(b)
+			j.reconciled(b)
 			j.answers(b)
 			j.reads(b)
 			j.oneOrder(b)
@@ -108,6 +111,14 @@ func (j *judge) parse() (err error) {
 		s := &sent{o, signed}
 		j.orders = append(j.orders, s)
 		j.byID[s.key()] = append(j.byID[s.key()], s)
+	}
+	j.reconciliations = map[order.ID]*order.Signed{}
+	for _, text := range j.Reconciliations {
+		signed, err := order.Parse(text)
+		if err != nil {
+			return err
+		}
+		j.reconciliations[signed.ID] = signed
 	}
 	j.books = make([]*books, len(j.Ledgers))
 	for id, ledger := range j.Ledgers {

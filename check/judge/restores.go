@@ -22,7 +22,8 @@ func (j *judge) beforeRestore(id client.ExportID) bool {
 }
 
 // corrections demands that, with the trustees' corrections, each region has lost
-// what the other has gained by an export: all of it or none, and once.
+// what the other has gained by an export: all of it or none, and once. Of a load
+// that came back, "all" is the part that the trustees found to have been spent.
 func (j *judge) corrections(e *export) {
 	if !j.Settled {
 		return
@@ -37,6 +38,9 @@ func (j *judge) corrections(e *export) {
 		amount = max(known[0].Amount, -known[0].Amount)
 	}
 	gained := net[e.id.Destination]
+	if spent := j.spentOfLoad(e); spent != 0 {
+		amount = min(amount, spent)
+	}
 	if len(e.corrected) > 0 {
 		j.tried(promise.Corrections)
 	}

@@ -96,6 +96,12 @@ func (m *Machine) Join(args ...string) {
 	m.Do(append([]string{"init", "join", "office/charter", strings.TrimSuffix(m.Card(), "card") + "crt"}, args...)...)
 }
 
+// Found makes the machine one of its region's founders.
+func (m *Machine) Found() {
+	m.Join()
+	m.Do("init", "found")
+}
+
 // Keys returns the node's secrets, as a thief would find them.
 func (m *Machine) Keys() *charter.NodeKeys {
 	keys := new(charter.NodeKeys)

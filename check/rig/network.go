@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"encoding/pem"
 	"fmt"
 	"os"
 	"os/exec"
@@ -18,11 +19,16 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/check/record"
+	"kestrelsound.coop/islandline/order"
 )
 
 // A Plan says what network to found.
 type Plan struct {
 	Regions []string
+	// Joiner, unless it is empty, names a region that may be added later.
+	Joiner string
+	// TwoRegistrars gives each region a second, so that budgets can be raised.
+	TwoRegistrars bool
 	// Marks names the regions whose nodes have a mark on a second device.
 	Marks []string
 	// MaxOutage is the charter's longest outage that needs no operator, or zero for the default.
@@ -113,15 +119,7 @@ func (n *Network) Found() {
 	n.Board = newBoard(n)
 	Must(os.MkdirAll(n.Path("logs"), 0o700))
 	for i, name := range n.plan.Regions {
-		r := &Region{Network: n, Name: name, place: i + 1}
-		Must(os.MkdirAll(r.Roll(), 0o700))
-		r.Registrar = n.newKey(name+"-registrar", r.Roll())
-		r.Treasurer = n.newKey(name+"-treasurer", r.Roll())
-		r.Operator = n.newKey(name+"-operator", r.Roll())
-		for node := range charter.NodeID(charter.RegionSize) {
-			r.machines = append(r.machines, r.Hire(node+1))
-		}
-		n.living = append(n.living, r)
+		n.living = append(n.living, n.enrol(name, i+1))
 	}
 	for i := range 3 {
 		n.Trustees = append(n.Trustees, n.newKey(fmt.Sprint("trustee-", i+1), n.Path("roll")))
@@ -133,17 +131,49 @@ func (n *Network) Found() {
 		draft = append(draft, "--max-outage", n.plan.MaxOutage.String())
 	}
 	n.Do(draft...)
-	n.Sign("office/charter")
-	n.readCharter()
+	n.Sign(n.Path("office/charter"))
+	n.ReadCharter()
 	for _, r := range n.living {
-		r.ID = n.Charter().RegionNamed(r.Name).ID
-		r.openLedger(r.Name, nil)
+		r.takeID()
 	}
-	Each(n.machines, func(m *Machine) {
-		m.Join()
-		m.Do("init", "found")
-	})
+	Each(n.machines, (*Machine).Found)
 	Each(n.machines, (*Machine).Start)
+}
+
+// enrol makes a region's officers and machines, and fills its directory in the roll.
+func (n *Network) enrol(name string, place int) *Region {
+	r := &Region{Network: n, Name: name, place: place}
+	Must(os.MkdirAll(r.Roll(), 0o700))
+	r.Registrar = n.newKey(name+"-registrar", r.Roll())
+	if n.plan.TwoRegistrars {
+		n.newKey(name+"-registrar-2", r.Roll())
+	}
+	r.Treasurer = n.newKey(name+"-treasurer", r.Roll())
+	r.Operator = n.newKey(name+"-operator", r.Roll())
+	for node := range charter.NodeID(charter.RegionSize) {
+		r.machines = append(r.machines, r.Hire(node+1))
+	}
+	return r
+}
+
+// AddJoiner has the trustees add the plan's joiner, by an amendment that they submit to one region.
+// Its machines have yet to be founded, and it is not among [Network.Regions] until it is admitted.
+func (n *Network) AddJoiner(at *Region) (joiner *Region) {
+	joiner = n.enrol(n.plan.Joiner, len(n.plan.Regions)+1)
+	n.Board.Answer(joiner)
+	n.Amend(at, joiner.Roll())
+	joiner.takeID()
+	return joiner
+}
+
+// Admit makes the joiner one of the living regions.
+func (n *Network) Admit(joiner *Region) {
+	n.mu.Lock()
+	n.living = append(n.living, joiner)
+	n.mu.Unlock()
+	n.Board.mu.Lock()
+	defer n.Board.mu.Unlock()
+	delete(n.Board.answering, joiner.place)
 }
 
 // Close kills every node.
@@ -227,6 +257,21 @@ func (n *Network) Do(args ...string) string {
 func (n *Network) Sign(draft string) {
 	n.Do("sign", "--yes", "--as", "trustee-1", draft)
 	n.Do("sign", "--yes", "--as", "trustee-2", draft)
+	if signed := readOrder(draft); signed != nil && signed.Body.Kind() == order.KindReconcile {
+		record.Add(n.Record, &n.Record.Reconciliations, signed.Bytes())
+	}
+}
+
+// readOrder returns nil if a draft is of something else, such as an amendment.
+func readOrder(draft string) *order.Signed {
+	text, err := os.ReadFile(draft)
+	Must(err)
+	block, _ := pem.Decode(text)
+	if block == nil {
+		return nil
+	}
+	signed, _ := order.Parse(block.Bytes)
+	return signed
 }
 
 // Amend drafts an amendment, has it signed, submits it to one region with any that it
@@ -242,11 +287,12 @@ func (n *Network) Amend(at *Region, args ...string) string {
 		n.Do("submit", draft, "--region", at.Name)
 	}
 	n.amendments = append(n.amendments, draft)
-	n.readCharter()
+	n.ReadCharter()
 	return draft
 }
 
-func (n *Network) readCharter() {
+// ReadCharter takes up the office's charter, after a command has changed it.
+func (n *Network) ReadCharter() {
 	text, err := os.ReadFile(n.Path("office/charter"))
 	Must(err)
 	documents := [][]byte{nil}

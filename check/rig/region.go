@@ -38,6 +38,12 @@ func (r *Region) openLedger(name string, restore *record.Restore) {
 	record.Add(rec, &rec.Ledgers, &record.Ledger{Name: name, Region: r.ID, Restore: restore})
 }
 
+// takeID notes the id that the charter has given a new region, and opens its ledger.
+func (r *Region) takeID() {
+	r.ID = r.Network.Charter().RegionNamed(r.Name).ID
+	r.openLedger(r.Name, nil)
+}
+
 // Roll returns the region's directory in the roll.
 func (r *Region) Roll() string { return r.Network.Path("roll", r.Name) }
 

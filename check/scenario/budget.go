@@ -61,12 +61,16 @@ func budget(t *trial) {
 	t.finish()
 }
 
-// overspendBudget sends large payrolls until a node says that the longest wait is due. It returns one that was paid.
-func (t *trial) overspendBudget(v *crowd.Visit, writer crowd.Member, through *rig.Machine) (paid *crowd.Sent) {
-	var payroll order.PayMany
+func largePayroll(v *crowd.Visit) (payroll order.PayMany) {
 	for range order.MaxList {
 		payroll.Shares = append(payroll.Shares, order.Share{To: crowd.Pick(v.Rand, v.Town.Rich).Address.Account, Amount: 1, Memo: strings.Repeat("m", order.MaxMemoBytes)})
 	}
+	return payroll
+}
+
+// overspendBudget sends large payrolls until a node says that the longest wait is due. It returns one that was paid.
+func (t *trial) overspendBudget(v *crowd.Visit, writer crowd.Member, through *rig.Machine) (paid *crowd.Sent) {
+	payroll := largePayroll(v)
 	for range 40 {
 		s := v.Sign(writer, payroll)
 		if v.Once(s, through, crowd.Patience).Answer == record.Applied {
@@ -83,4 +87,52 @@ func (t *trial) overspendBudget(v *crowd.Visit, writer crowd.Member, through *ri
 	t.Record.Expect(promise.Budgets, false, "an account wrote forty large payrolls, and was not told over_budget")
 	rig.Fail("no budget runs out")
 	return nil
+}
+
+// raisedBudget has an account that is over its budget given a larger one, and then put back. Every
+// node must follow, whatever befalls it, and neither one registrar nor an old file may raise it.
+func raisedBudget(t *trial) {
+	r := t.Regions()[0]
+	v := t.crowd.Visit(r)
+	writer := v.Open(1, 1e8)[0]
+	address := t.Charter().FormatAddress(writer.Address)
+	t.trade(100)
+	everyNode := func(pays bool, when string) {
+		for _, m := range r.Machines() {
+			answer := v.Once(v.Sign(writer, v.Payment(writer, v.Town)), m, crowd.Patience)
+			if answer.Answer == record.Applied || answer.Code == client.CodeOverBudget {
+				t.Record.Expect(promise.Budgets, pays == (answer.Answer == record.Applied), "%s, %s told a heavy writer %s %s", when, m.Name, answer.Answer, answer.Code)
+			}
+		}
+	}
+	first, second := r.Name+"-registrar", r.Name+"-registrar-2"
+	t.overspendBudget(v, writer, r.Leader())
+	raise := t.NewFile("raise")
+	t.Do("account", "budget", address, "100", "-o", raise, "--as", first)
+	for range 2 {
+		t.Run("sign", "--yes", "--as", first, raise)
+		result := t.Run("submit", raise)
+		t.Record.Expect(promise.Officers, result.Exit != 0, "a raise that one registrar had signed: %v", result)
+	}
+	everyNode(false, "after one registrar's raise")
+
+	t.Do("sign", "--yes", "--as", second, raise)
+	t.Do("submit", raise)
+	everyNode(true, "after two registrars' raise")
+	t.emptySome(r)
+	t.killAll(r)
+	everyNode(true, "after a raise and a restart")
+
+	for range 20 { // Over two standard budgets.
+		answer := v.Insist(v.Sign(writer, largePayroll(v)))
+		if !t.Record.Expect(promise.Budgets, answer.Answer == record.Applied, "well within a raised budget, a payroll was told %s", answer.Code) {
+			break
+		}
+	}
+	t.Do("account", "budget", address, "1", "--as", first)
+	t.Run("submit", raise)
+	everyNode(false, "after its budget was put back, and the old raise submitted again")
+	t.emptySome(r)
+	everyNode(false, "after its budget was put back, and disks were emptied")
+	t.finish()
 }

@@ -44,9 +44,12 @@ func (t *trial) replaceAndRotate(r *rig.Region) {
 }
 
 func (t *trial) restore(afterTheBackup, onceGivenUp func(*rig.Region)) {
-	t.trade(200)
 	regions := t.Regions()
-	lost, holm, voe := regions[0], regions[1], regions[2]
+	t.restoreAmong(regions[0], regions[1], regions[2], afterTheBackup, onceGivenUp)
+}
+
+func (t *trial) restoreAmong(lost, holm, voe *rig.Region, afterTheBackup, onceGivenUp func(*rig.Region)) {
+	t.trade(200)
 	t.wait(3, 5)
 
 	origin := &record.Restore{From: lost.Ledger, Backup: t.Record.Now(), Lifted: record.Never}
@@ -189,8 +192,8 @@ func (t *trial) correct(r, afflicted *rig.Region, neighbours ...*rig.Region) {
 }
 
 // correctOnce takes fresh confirmations, and approves whatever is drafted from them.
-func (t *trial) correctOnce(promised int, r, afflicted *rig.Region, neighbours []*rig.Region) rig.Result {
-	args := []string{"corrections", r.Name}
+func (t *trial) correctOnce(promised int, r, afflicted *rig.Region, neighbours []*rig.Region, flags ...string) rig.Result {
+	args := append([]string{"corrections", r.Name}, flags...)
 	for _, witness := range append(neighbours, r) {
 		file := t.NewFile("confirmation")
 		var result rig.Result

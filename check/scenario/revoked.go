@@ -25,7 +25,7 @@ func revokedKeys(t *trial) {
 		v.Must(v.Sign(owner, order.AddKey{Key: stolen[owner].Key()}))
 	}
 	v.Must(v.Sign(traveller, order.LoadPurse{Region: abroad.ID, Amount: 100}))
-	purse := t.awaitPurse(abroad, crowd.Member{Address: traveller.Address, Secret: stolen[traveller]})
+	purse := t.purseOf(abroad, crowd.Member{Address: traveller.Address, Secret: stolen[traveller]})
 
 	origin := &record.Restore{From: lost.Ledger, Backup: t.Record.Now(), Lifted: record.Never}
 	backup := t.NewFile("backup")
@@ -33,12 +33,7 @@ func revokedKeys(t *trial) {
 	for owner, key := range stolen {
 		v.Must(v.Sign(owner, order.RevokeKey{Key: key.Key()}))
 	}
-	if !rig.Within(time.Minute, func() bool {
-		reply := abroad.Leader().Ask(crowd.Patience, rig.Request{Path: "/v1/accounts/" + purse, As: stolen[traveller]})
-		return reply.Problem != nil && client.Declined(reply.Problem)
-	}) {
-		rig.Fail("%s never heard of the revocation", abroad.Name)
-	}
+	t.awaitRevocation(abroad, purse)
 
 	t.begin(lost, record.Fault{What: "all five machines are lost, and spares are restored", Outage: true})
 	each(lost.Machines(), powerCut)

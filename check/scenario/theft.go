@@ -44,8 +44,13 @@ func (l loot) certify(source, destination charter.RegionID, head certificate.Hea
 
 // mint hands in a certificate of an export that was never made, at an index beyond all true ones.
 func (t *trial) mint(l loot, source, destination *rig.Region, index uint64) (imported uint64) {
+	payee := t.crowd.Towns[destination.ID].Rich[5].Address.Account
+	return t.forge(l, source, destination, index, certificate.Export{Payer: 1, Payee: payee, Amount: 1000, Made: charter.TimeOf(time.Now()), Memo: "minted"})
+}
+
+// forge is mint, for any export.
+func (t *trial) forge(l loot, source, destination *rig.Region, index uint64, export certificate.Export) (imported uint64) {
 	v := t.crowd.Visit(destination)
-	export := certificate.Export{Payer: 1, Payee: v.Town.Rich[5].Address.Account, Amount: 1000, Made: charter.TimeOf(time.Now()), Memo: "minted"}
 	stream := certificate.NewMemory(certificate.Secret{1})
 	for stream.Size() <= index {
 		stream.Append(export.AppendLeaf(nil))
