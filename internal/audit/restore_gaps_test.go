@@ -169,8 +169,14 @@ func TestACapThatIsTakenBackMakesNoNewRoom(t *testing.T) {
 	d.ben.Pay(d.cai, 11)
 	d.ben.Pay(d.cai, 10)
 	d.Settle()
-	if found := d.deep(d.holm); d.cai.Balance() != 180 || len(found) > 0 {
-		t.Errorf("Cai has %d, want 180, and the audit finds %v", d.cai.Balance(), found)
+	if found := d.deep(d.holm); d.cai.Balance() != 170 || len(found) > 0 {
+		t.Errorf("Cai has %d, want 170, and the audit finds %v", d.cai.Balance(), found)
+	}
+
+	d.cai.Pay(d.ada, 10)
+	d.Settle()
+	if found := d.deep(d.holm); d.cai.Balance() != 170 || len(found) > 0 {
+		t.Errorf("after paying 10 Cai has %d, want 170 again, and the audit finds %v", d.cai.Balance(), found)
 	}
 }
 

@@ -1,0 +1,63 @@
+package audit_test
+
+import (
+	"testing"
+
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
+	"kestrelsound.coop/islandline/order"
+)
+
+func TestACapThatALostHistoryFilledIsNotFilledAgain(t *testing.T) {
+	restored := func(d *disaster, backup *ledgertest.Books) { d.recover(d.holm, backup) }
+	for name, story := range map[string]struct {
+		capIsBackedUp bool
+		lose          func(*disaster, *ledgertest.Books)
+	}{
+		"restored":                  {true, restored},
+		"taken back by a statement": {false, restored},
+		"rolled back": {true, func(d *disaster, snapshot *ledgertest.Books) {
+			d.rollBack(d.holm, snapshot)
+			d.correct(d.holm)
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := beforeDisaster(t)
+			backup := d.holm.Books.Clone()
+			d.holm.AsTrustees(order.SetCap{Source: d.skerry.ID, Cap: 50})
+			if story.capIsBackedUp {
+				backup = d.holm.Books.Clone()
+			}
+			d.ada.Pay(d.cai, 50)
+			d.Settle()
+
+			story.lose(d, backup)
+			d.ben.Pay(d.cai, 50)
+			d.Settle()
+			if taken := d.cai.Balance() - 100; taken != 50 {
+				t.Errorf("Holm took %d under a cap of 50", taken)
+			}
+
+			d.holm.AsTrustees(order.SetCap{Source: d.skerry.ID, Cap: 50})
+			d.Settle()
+			d.ends(50, 50, 200)
+		})
+	}
+}
+
+func TestADeliveryThatIsHeardOfAgainMakesNoRoomAgain(t *testing.T) {
+	d := beforeDisaster(t)
+	d.holm.AsTrustees(order.SetCap{Source: d.skerry.ID, Cap: 50})
+	d.cai.Pay(d.ada, 30)
+	backup := d.holm.Books.Clone()
+	d.skerry.Unload(d.holm.Load(d.skerry, certificate.Exports))
+	d.ada.Pay(d.cai, 80)
+	d.Settle()
+
+	d.recover(d.holm, backup)
+	d.ben.Pay(d.cai, 30)
+	d.Settle()
+	if taken := d.cai.Balance() - 100; taken != 50 {
+		t.Errorf("Holm took a net %d under a cap of 50", taken)
+	}
+}
