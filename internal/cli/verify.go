@@ -119,6 +119,8 @@ func (s *session) verifyAmendment(document []byte) error {
 		verdict += fmt.Sprintf(" But %v.", err)
 	} else if _, err := before.Amend(document); err != nil {
 		return err
+	} else if amendment.Number < s.charter.Mended && s.charter.At(amendment.Number).MadeBy().Hash() != amendment.Hash() {
+		verdict += fmt.Sprintf(" But a different amendment %d is in force here, and that fork has been mended.", amendment.Number)
 	}
 	return s.report(amendment, "%s\n%s", describeAmendment(before, amendment), verdict)
 }
