@@ -198,6 +198,11 @@ func (c *Charter) setRegion(next Region) error {
 	if newcomers > 1 || newTLSKeys > 1 {
 		return errors.New("one amendment may replace one node, or change one node's TLS key")
 	}
+	// Ledgers take a restart with any new key for a cure, after which a payment that its source
+	// does not know is a forgery. With some keys kept it would be that, and yet cure nothing.
+	if next.Generation != held.Generation && newSigners > 0 && newSigners < RegionSize {
+		return errors.New("an amendment that raises its generation must change all its checkpoint keys, or none")
+	}
 	next.Epoch, next.Past = held.Epoch, held.Past
 	if newSigners > 0 {
 		next.Epoch++
@@ -217,7 +222,7 @@ func (c *Charter) checkNoReturn(since uint64) error {
 		if past.Number+1 < since {
 			break
 		}
-		if c.Authority != c.previous.Authority && c.Authority == past.Authority {
+		if c.Authority != c.previous.Authority && c.revivesAuthorityOf(past) {
 			return errors.New("that authority was replaced, and never returns")
 		}
 		next := c.madeBy.Region

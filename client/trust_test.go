@@ -100,6 +100,9 @@ func TestAReplacedNodesCertificateIsNotTrusted(t *testing.T) {
 			}
 			entry := *network.Charter.Region(1)
 			entry.Nodes = append(slices.Clone(entry.Nodes[1:]), network.NodeKeys("successor", 0).Public(6))
+			for i := range entry.Nodes {
+				entry.Nodes[i].CheckpointKey = network.Secret("new", i).Key()
+			}
 			entry.Generation++
 			cured, err := network.Charter.Preview(network.Charter.Next(charter.Amendment{Region: &entry}))
 			if err != nil {

@@ -456,3 +456,5 @@ Twenty tests from before the round no longer exist under their names. Those not 
 - **`audit.TestAPurseEndsWithItsOwnMoneyAndNoOther`** shares its story with a test of long purses. The story and the seeds are the same.
 - **`audit.TestACapThatIsTakenBackMakesNoNewRoom`** demanded that a restored region admit exactly the 10 that its backup had room for. A lost history may have used that room,
   so it now demands that nothing is admitted, and then that exactly 10 is once 10 has gone the other way. The story before that, and the deep audit, are the same.
+- **`client.TestAReplacedNodesCertificateIsNotTrusted`** and **`courier.TestAVoidKeyLabelsNothingAndARelayDropsWhatItLabelled`** made a cure with one new checkpoint key, which the charter
+  now refuses. Their cures change all five. No assertion changed.

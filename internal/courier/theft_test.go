@@ -107,7 +107,9 @@ func TestAVoidKeyLabelsNothingAndARelayDropsWhatItLabelled(t *testing.T) {
 
 	entry := *network.Charter.Region(1)
 	entry.Nodes = append([]charter.Node{}, entry.Nodes...)
-	entry.Node(1).CheckpointKey = network.Secret("new").Key()
+	for i := range entry.Nodes {
+		entry.Nodes[i].CheckpointKey = network.Secret("new", i).Key()
+	}
 	entry.Generation++
 	cured, err := network.Charter.Preview(network.Charter.Next(charter.Amendment{Region: &entry}))
 	check(t, err)
