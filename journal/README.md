@@ -153,6 +153,7 @@ missed their class. Then the mended system was attacked again, by people who had
 
 The fixes of the correctness round were each given to a reader who had not written them.
 
+- [Review: amendments, caps, sales and connections](reviews/amendments-caps-sales.md)
 - [Review: budgets, revoked keys, relays and statements](reviews/budgets-relays-and-statements.md)
 - [Short certificates, repeated removals, joiners' ids and signed caps](reviews/certificates-and-caps.md)
 - [Review: the command line, its files and the audit](reviews/command-line-and-files.md)

@@ -6,10 +6,10 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 | Kind | Fixed | Open | Of those, with no possible fix |
 |---|---|---|---|
-| Money or keys lost, doubled or taken | 49 | 7 | 6 |
-| Wrong answers | 80 | 4 | 0 |
+| Money or keys lost, doubled or taken | 50 | 7 | 6 |
+| Wrong answers | 81 | 4 | 0 |
 | Crashes, hangs, and what stays stuck | 63 | 4 | 0 |
-| Security | 59 | 7 | 1 |
+| Security | 61 | 7 | 1 |
 | Under load | 8 | 0 | 0 |
 | Checks that excused too much | 9 | 0 | 0 |
 
@@ -57,6 +57,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A mark on the data's own disk proved an old image current](mark-on-the-datas-own-disk.md)
 - [A second device was offered a namesake's account](new-device-took-a-namesakes-account.md)
 - [An older tab destroyed the device's new key](older-tab-destroyed-a-key.md)
+- [One new key in a restart had true payments taken back as forgeries](one-new-key-made-true-payments-forgeries.md)
 - [One slow clock hid a long outage, and lost machines spent](one-slow-clock-hid-a-long-outage.md)
 - [A pulled stick lost both the old file and the new](pulled-stick-lost-both-versions.md)
 - [One registrar passed his own account off as a recovered one](registrar-faked-a-recovery.md)
@@ -167,6 +168,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A treasury's payment abroad was paid twice](treasury-paid-abroad-twice.md)
 - [After two regions' restores, a payment to a forgotten purse went to the treasury](two-restores-leave-a-purses-payment-with-the-treasury.md)
 - [An order that was not paid came back after a power cut](unpaid-order-came-back.md)
+- [After a mend, `verify` showed a rival amendment like a true one](verify-passed-a-rival-after-a-mend.md)
 - [The wallet believed receipts that a restore had forgotten](wallet-believed-forgotten-receipts.md)
 
 ## Crashes, hangs, and what stays stuck
@@ -260,6 +262,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 - [Retired keys can forge an export of their own time that has yet to arrive](retired-keys-forge-what-is-still-at-sea.md)
 - [A backup verified with a false stop in it, or with a cure in the wrong place](a-backup-with-a-false-stop-or-cure-verified.md)
+- [A cap was filled a second time after a restore](a-cap-was-filled-again-after-a-restore.md)
 - [A captured region brings every other region's disks low in a week](a-captured-region-brings-disks-low.md)
 - [A chosen id made an old cap, recovery or thaw good again](a-chosen-id-revived-an-old-draft.md)
 - [A dismissed treasurer still read the treasury](a-dismissed-treasurer-still-read-the-treasury.md)
@@ -271,6 +274,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A parcel of a format to come jammed a relay](a-parcel-of-a-format-to-come-jammed-a-relay.md)
 - [A refusal named the purses that other people had paid](a-refusal-named-other-peoples-purses.md)
 - [A registrar saw the treasury's balance](a-registrar-saw-the-treasurys-balance.md)
+- [A replaced authority came back, if it was written differently](a-replaced-authority-returned.md)
 - [A restore forgot the caps set since its backup, though other regions had heard from it since](a-restore-forgets-newer-caps.md)
 - [A revoked key writes to the log for nothing](a-revoked-key-writes-to-the-log-for-nothing.md)
 - [The Go client trusted a stolen API key after its node was replaced](a-stolen-api-key-outlives-its-node.md)
