@@ -27,12 +27,16 @@ func (s *session) auditBackup(path string, key backupKeyFlag) error {
 	}
 	defer os.RemoveAll(scratch)
 	report, err := audit.Backup(s.ctx, s.papers.Founding, bufio.NewReaderSize(backup, 1<<20), scratch)
-	if err != nil {
+	if err != nil && len(report.Snapshot.Lacks) == 0 {
 		return err
 	}
 	info, err := describeSnapshot(report.Snapshot)
 	if err != nil {
 		return err
+	}
+	if len(info.Lacks) > 0 {
+		return failf("%s", info.describe(path, s.regionName(info.Region))).
+			hinting("what it holds is undamaged, but its balances cannot be recomputed without those volumes")
 	}
 	var p page
 	p.line("%s", info.describe(path, s.regionName(info.Region)))

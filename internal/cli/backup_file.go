@@ -70,6 +70,10 @@ func (b backupInfo) describe(path, region string) string {
 	if b.place.Replayed {
 		text += " It was salvaged, so it can restore only a whole region."
 	}
+	if len(b.Lacks) > 0 {
+		text += fmt.Sprintf("\nIt lacks %s of old history: %v. It can be restored even so, and \"backup refill\" then brings what a nightly backup has.",
+			count(len(b.Lacks), "volume"), b.Lacks)
+	}
 	return text
 }
 
@@ -77,5 +81,6 @@ func (b backupInfo) fields(path, region string) fields {
 	return fields{
 		"file": path, "region": region, "index": b.place.Index, "bytes": b.Bytes,
 		"term": b.place.Term, "lineage": b.place.Lineage, "time": b.place.Time, "salvaged": b.place.Replayed,
+		"lacks": len(b.Lacks),
 	}
 }

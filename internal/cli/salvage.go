@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -8,6 +9,7 @@ import (
 	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/internal/durable"
 	"kestrelsound.coop/islandline/internal/node"
+	"kestrelsound.coop/islandline/internal/store"
 )
 
 type salvageBackupCommand struct {
@@ -45,6 +47,9 @@ func (c salvageBackupCommand) Run(s *session) error {
 	if node.Foreign(err) {
 		return failf("no backup was made: %v", err).
 			hinting(`if the disk is this node's own, stop the region and run "islandline init rejoin LINEAGE" with the disk's lineage`)
+	} else if errors.Is(err, store.ErrCorrupt) || errors.Is(err, node.ErrNoLedger) {
+		return failf("no backup was made: %v", err).
+			hinting(`a log may still hold the newest payments: on a copy of this disk, run "islandline backup restore BACKUP --with-log" with the nightly backup, and salvage that`)
 	} else if err != nil {
 		return fmt.Errorf("no backup was made: %w", err)
 	}

@@ -5,6 +5,8 @@ import (
 	"fmt"
 
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"kestrelsound.coop/islandline/internal/consensus/raftlog"
 )
 
 // replayBytes is how much of the log is read and applied at a time.
@@ -22,7 +24,7 @@ type Replayed struct {
 }
 
 // Replay applies a stopped node's log to its Machine, with or without the
-// unconfirmed entries. Opening a log writes to it, so give this a copy of both.
+// unconfirmed entries, and as far as any gap. Opening a log writes to it, so give this a copy of both.
 //
 // The Machine is left with a bookmark that names no members. It may hold what the
 // region never committed, so it can begin a new lineage, and must never join the old.
@@ -37,27 +39,39 @@ func Replay(config DiskConfig, machine Machine, unconfirmed bool) (replayed Repl
 	}
 	defer func() { err = errors.Join(err, log.Close()) }()
 
+	if first, _ := log.FirstIndex(); applier.at.Index+1 < first {
+		log.Hide(applier.at.Point) // See floor.go.
+	}
+	replayed.Unconfirmed, err = replayEntries(log, applier, unconfirmed)
+	for err == nil && log.LeadsToHidden(applier.at.Point) && log.NextEntries(applier.at.Index) == applier.at.Index {
+		log.Uncover(applier.at.Point)
+		replayed.Unconfirmed, err = replayEntries(log, applier, unconfirmed)
+	}
+	replayed.Incomplete = !isWhole(log)
+	return replayed, err
+}
+
+// replayEntries applies those that follow from the Machine's state, and counts the unconfirmed.
+func replayEntries(log *raftlog.Log, applier *Applier, unconfirmed bool) (count int, err error) {
 	state := log.State()
-	first, _ := log.FirstIndex()
 	last, _ := log.LastIndex()
-	replayed.Incomplete = !isWhole(log) || applier.at.Index+1 < first
 	if term, err := log.Term(applier.at.Index); err != nil || term != applier.at.Term {
-		last = 0 // The log does not lead on from the Machine's state.
+		return 0, nil
 	}
 	for next := applier.at.Index + 1; next <= last; {
 		entries, err := log.Entries(next, last+1, replayBytes)
 		if err != nil {
-			return replayed, err
+			return count, err
 		}
 		next += uint64(len(entries))
 		job := &Job{}
 		for _, raw := range entries {
 			e, err := decodeEntry(raw)
 			if err != nil {
-				return replayed, err
+				return count, err
 			}
 			if e.Index > state.Commit && len(e.Proposals) > 0 {
-				replayed.Unconfirmed++
+				count++
 			}
 			if e.Index <= state.Commit || unconfirmed {
 				e.members = &pb.ConfState{}
@@ -66,10 +80,10 @@ func Replay(config DiskConfig, machine Machine, unconfirmed bool) (replayed Repl
 			}
 		}
 		if _, err := applier.Apply(job); err != nil {
-			return replayed, err
+			return count, err
 		}
 	}
-	return replayed, nil
+	return count, nil
 }
 
 // A Place says where in which log a Machine, a snapshot or a backup stands.

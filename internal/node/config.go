@@ -79,6 +79,7 @@ const (
 	storeDir      = "store"
 	condemnedFile = "corrupt"      // the store failed a checksum while running
 	asidePrefix   = "set-aside-"   // a corrupt store, kept for an operator
+	stagingDir    = "restoring"    // a store from a backup, until it is known to fit the log
 	keptPrefix    = "kept-ledger-" // a snapshot of a ledger that was too old to compare with the region's
 	foreignPrefix = "foreign-"     // a log and store that an operator said are not this node's
 )

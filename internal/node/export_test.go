@@ -5,8 +5,12 @@ import (
 	"os"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/consensus"
+	"kestrelsound.coop/islandline/internal/store"
+	"kestrelsound.coop/islandline/internal/watchfs"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -49,4 +53,15 @@ func (n *Node) ProposeAnything(ctx context.Context, proposal []byte) (any, error
 func (c Config) WithoutPatches() Config {
 	c.neverPatches = true
 	return c
+}
+
+// On has a stopped node's files read through another file system.
+func (c Config) On(disk vfs.FS) Config {
+	c.files = watchfs.New()
+	c.files.FS = disk
+	return c
+}
+
+func (n *Node) KeepLedger(without store.Held) error {
+	return liveRegion{n.runner, n}.KeepLedger(without)
 }

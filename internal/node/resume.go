@@ -19,8 +19,8 @@ func RestoreWithLog(config Config, backup io.Reader) error {
 	}
 	defer unlock()
 	staged := config
-	staged.DataDir, err = os.MkdirTemp(config.DataDir, "restoring-")
-	if err != nil {
+	staged.DataDir = config.path(stagingDir)
+	if err := os.RemoveAll(staged.DataDir); err != nil { // An earlier try may have been cut short.
 		return err
 	}
 	defer os.RemoveAll(staged.DataDir)
@@ -44,7 +44,8 @@ func (c Config) stage(backup io.Reader, log string) error {
 	if err := RestoreNode(c, backup); err != nil {
 		return err
 	}
-	if err := os.CopyFS(c.path(logDir), os.DirFS(log)); err != nil {
+	files := rescue{disk: c.fs()}
+	if err := files.copy(log, c.path(logDir)); err != nil {
 		return err
 	}
 	books, err := c.openStore() // It refuses another node's log, or another lineage's.

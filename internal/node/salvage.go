@@ -1,12 +1,16 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 
 	"kestrelsound.coop/islandline/internal/consensus"
+	"kestrelsound.coop/islandline/internal/store"
+	"kestrelsound.coop/islandline/internal/store/volume"
 )
 
 // An Extent says how much of its log a salvage adds to a store.
@@ -21,13 +25,17 @@ const (
 	StoreOnly
 )
 
+// ErrNoLedger means that a disk has no store from which its log leads on.
+var ErrNoLedger = errors.New("holds no ledger, or only a log whose beginning is lost")
+
 // Salvage writes a backup from a stopped node's store and log, for a region with too
 // few nodes left to answer. The disk may be the last there is, so it works on a copy,
 // in an empty scratch directory.
 //
 // The store is flushed only now and then, so the newest payments are in the log alone.
+// A closed volume that has rotted is left out, so that old history costs none of those.
 func Salvage(config Config, scratch string, extent Extent, to io.Writer) (consensus.Replayed, error) {
-	copied, err := config.copyData(scratch)
+	copied, logUnreadable, err := config.copyData(scratch)
 	if err != nil {
 		return consensus.Replayed{}, err
 	}
@@ -50,35 +58,53 @@ func Salvage(config Config, scratch string, extent Extent, to io.Writer) (consen
 	var replayed consensus.Replayed
 	if extent != StoreOnly {
 		replayed, err = consensus.Replay(copied.disk(), replica, extent == WholeLog)
+		replayed.Incomplete = replayed.Incomplete || logUnreadable
 	}
 	if err != nil {
 		return replayed, err
 	}
 	if books.Applied().Index == 0 {
-		return replayed, fmt.Errorf("%s holds no ledger, or only a log whose beginning is lost", config.DataDir)
+		return replayed, fmt.Errorf("%s %w", config.DataDir, ErrNoLedger)
+	}
+	if err := dropRottenVolumes(books); err != nil {
+		return replayed, err
 	}
 	return replayed, WriteBackup(books, to)
 }
 
+func dropRottenVolumes(books *store.Store) error {
+	for _, label := range books.Volumes() {
+		err := books.ScrubVolume(context.Background(), label.Number, math.MaxInt32)
+		if errors.Is(err, store.ErrCorrupt) {
+			err = books.DropVolume(label.Number)
+		}
+		if err != nil && !errors.Is(err, volume.ErrOutOfReach) {
+			return err
+		}
+	}
+	return nil
+}
+
 // copyData returns the configuration of a copy of the node's data. It fails while the node runs.
-func (c Config) copyData(into string) (copied Config, err error) {
+// A sector of the log that was unreadable may have held its newest writes, and the copy cannot tell.
+func (c Config) copyData(into string) (copied Config, logUnreadable bool, err error) {
 	if c.checkEmpty() == nil {
-		return copied, fmt.Errorf("%s holds no ledger", c.DataDir)
+		return copied, false, fmt.Errorf("%s holds no ledger", c.DataDir)
 	}
 	pin, err := c.Pin()
 	if err != nil {
-		return copied, err
+		return copied, false, err
 	}
 	if err := c.disk().CheckLog(pin); err != nil {
-		return copied, err
+		return copied, false, err
 	}
 	if _, err := os.Stat(c.path(condemnedFile)); err == nil {
-		return copied, fmt.Errorf("the store in %s is corrupt, as the node's last run found", c.DataDir)
+		return copied, false, fmt.Errorf("in %s %w, as the node's last run found", c.DataDir, store.ErrCorrupt)
 	}
 	if _, err := os.Stat(c.path(logDir)); err == nil {
 		lock, err := c.disk().Lock()
 		if err != nil {
-			return copied, fmt.Errorf("the node must be stopped: %w", err)
+			return copied, false, fmt.Errorf("the node must be stopped: %w", err)
 		}
 		defer lock.Close()
 	}
@@ -88,11 +114,15 @@ func (c Config) copyData(into string) (copied Config, err error) {
 		if _, err := os.Stat(c.path(name)); errors.Is(err, os.ErrNotExist) {
 			continue
 		}
-		if err := os.CopyFS(copied.path(name), os.DirFS(c.path(name))); err != nil {
-			return copied, fmt.Errorf("copying the ledger: %w", err)
+		files := rescue{disk: c.fs()}
+		if err := files.copy(c.path(name), copied.path(name)); err != nil {
+			return copied, false, fmt.Errorf("copying the ledger: %w", err)
+		}
+		if name == logDir {
+			logUnreadable = files.badSectors > 0
 		}
 	}
-	return copied, nil
+	return copied, logUnreadable, nil
 }
 
 // checkNotSalvaged keeps what a region may never have committed out of the living region.
