@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"path/filepath"
 	"syscall"
 
@@ -28,10 +29,13 @@ func (r liveRegion) KeepLedger(without store.Held) error {
 	}
 	defer snapshot.Close()
 	path := n.config.path(fmt.Sprint(keptPrefix, snapshot.Applied().Index, keptSuffix))
-	err = durable.StreamFile(path, 0o600, func(file io.Writer) error {
+	err = durable.StreamNewFile(path, 0o600, func(file io.Writer) error {
 		_, err := snapshot.WriteWithout(&rationedWriter{life: n.life, to: file, room: n.config.measureDisk().scratchBytes()}, without)
 		return err
 	})
+	if errors.Is(err, fs.ErrExist) {
+		return nil // An install that was cut short may since have deleted volumes which that file has.
+	}
 	if errors.Is(err, store.ErrCorrupt) || errors.Is(err, syscall.EIO) {
 		// The next start sets the whole store aside, which keeps it too.
 		n.runner.Fail(fmt.Errorf("%w, and a restart will now fetch it from another node (%v)", store.ErrCorrupt, err))

@@ -159,3 +159,28 @@ func TestAnOldLedgerThatHasRottedIsSetAsideSinceItCannotBeSaved(t *testing.T) {
 		t.Errorf("its alarms are %v", back.Status().Alarms)
 	}
 }
+
+// An install that is cut short may have deleted the volumes that only the kept ledger has.
+func TestAKeptLedgerIsNotReplacedByAPoorerOne(t *testing.T) {
+	c := newChronicle(t)
+	c.wantWhole()
+	for id := range charter.NodeID(4) {
+		c.Stop(id + 2)
+	}
+	c.Stop(1)
+	alone := c.Start(1)
+	nodetest.Eventually(t, "the node to apply what it has", func(context.Context) bool {
+		return alone.Consensus().Applied == alone.Consensus().Commit
+	})
+	if err := errors.Join(alone.KeepLedger(nil), alone.Store.DropVolume(1), alone.KeepLedger(nil)); err != nil {
+		t.Fatal(err)
+	}
+	paths, _ := filepath.Glob(filepath.Join(c.Configs[1].DataDir, "kept-ledger-*"))
+	kept, err := os.ReadFile(paths[0])
+	if err != nil {
+		t.Fatal(err)
+	}
+	if info, err := store.VerifySnapshot(bytes.NewReader(kept)); err != nil || len(info.Lacks) > 0 {
+		t.Errorf("it lacks volumes %v (%v)", info.Lacks, err)
+	}
+}

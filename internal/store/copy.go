@@ -192,7 +192,7 @@ func (c *Copy) checkRows() (err error) {
 }
 
 // Install makes the copy the store's state, as Store.Install does. The closed volumes that the
-// store has stay. The copy must be Done, and newer than the store.
+// two share stay. The copy must be Done, and newer than the store.
 func (c *Copy) Install() error {
 	s := c.store
 	head, err := s.writePart(wire.AppendBytes(wire.AppendBytes(nil, headKey), c.head.append(nil)))
@@ -203,7 +203,11 @@ func (c *Copy) Install() error {
 	for _, p := range slices.Concat([]part{head}, c.taken) {
 		paths = append(paths, p.path)
 	}
+	unshared := s.Volumes()[c.sharedVolumes():]
 	return s.replaceRows(paths, func() {
+		for _, label := range unshared { // A file has only its number for a name, and would pass for the copy's.
+			must(s.disk.shelf.Drop(label))
+		}
 		s.placeIDFiles(s.path(copyDir, idsDir), c.idFiles)
 		s.placeVolumes(s.path(fetchedDir), c.volumes)
 	})

@@ -285,3 +285,21 @@ func FuzzLend(f *testing.F) {
 		}
 	})
 }
+
+func TestACopyOfAnotherHistoryLeavesNoneOfTheOldVolumes(t *testing.T) {
+	former, st := newStory(t, 2, 20, 900), newStory(t, 1, 20, 1500)
+	donor, s := friendsOf(st.told(t, vfs.NewMem(), 1400)), former.told(t, vfs.NewMem(), 900)
+	if len(s.Volumes()) == 0 {
+		t.Fatal("the former history has no closed volume")
+	}
+	c := check(copyFor(s, donor, math.MaxInt))
+	all := len(donor.stores[0].Volumes())
+	if lacks := c.Lacks(); len(lacks) != all {
+		t.Errorf("of %d volumes it would lack only %v", all, lacks)
+	}
+	must(c.Install())
+	if missing := check(s.Holdings()).Missing; len(missing) != all {
+		t.Errorf("of %d volumes it lacks only %v", all, missing)
+	}
+	st.checkAll(t, s, donor)
+}

@@ -47,12 +47,22 @@ func (c *Copy) wantIDFiles() error {
 // Lacks returns the numbers of the closed volumes that are new to the store, and that it would
 // lack were the copy installed now. The copy must be Done.
 func (c *Copy) Lacks() (numbers []uint64) {
-	for _, label := range c.labels[min(len(c.store.Volumes()), len(c.labels)):] {
+	for _, label := range c.labels[c.sharedVolumes():] {
 		if !slices.Contains(c.volumes, label.File()) {
 			numbers = append(numbers, label.Number)
 		}
 	}
 	return numbers
+}
+
+// sharedVolumes counts the store's closed volumes that the copy names too. That is all of
+// them, unless the store is of another history.
+func (c *Copy) sharedVolumes() (count int) {
+	own := c.store.Volumes()
+	for count < min(len(own), len(c.labels)) && own[count] == c.labels[count] {
+		count++
+	}
+	return count
 }
 
 // Volumes returns the closed volumes that the copy names. It must be Done.
