@@ -59,6 +59,16 @@ func (h history) contradicts(other history) bool {
 	return h.excludes(other.end) || h.lacksRunOf(other) || other.lacksRunOf(h)
 }
 
+// logExcludes reports whether a log has committed entries that rule out another's committed entry.
+func logExcludes(log *raftlog.Log, entry raftlog.Point) bool {
+	if entry.Index == 0 {
+		return false
+	}
+	index := min(entry.Index, log.State().Commit)
+	term, err := log.Term(index)
+	return err == nil && history{end: raftlog.Point{Index: index, Term: term}}.excludes(entry)
+}
+
 func (b bookmark) history() history { return history{b.Point, b.runs} }
 
 // rulesOut reports whether the trail shows that this history never came to an index by way of a milestone.
@@ -103,7 +113,7 @@ type schism struct {
 func (c *Core) hearOtherHistory(from NodeID, m *Message) bool {
 	last, known := c.schisms[from]
 	remembered := known && last.boot == m.boot && last.term == m.term
-	ruledOut := c.applying.at.rulesOut(m.applied.Index, m.milestone)
+	ruledOut := c.applying.at.rulesOut(m.applied.Index, m.milestone) || logExcludes(c.storage.Log, m.hidden)
 	if !remembered && !ruledOut && !c.isContradictedBy(m) {
 		return false
 	}

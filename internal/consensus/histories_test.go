@@ -10,6 +10,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"kestrelsound.coop/islandline/internal/consensus/raftlog"
+	"kestrelsound.coop/islandline/internal/knownbug"
 )
 
 // twoHistories has an operator vouch for three old disks. The region goes on without some
@@ -201,4 +202,36 @@ func TestALedgerOlderThanTheTrailIsNotTakenToBeContinued(t *testing.T) {
 	if can, err := CanCompare(nil, later.encode()); !can || err != nil {
 		t.Errorf("an empty node: %v, %v", can, err)
 	}
+}
+
+// lastRecordOfAnotherHistory starts a survivor that has lost its Machine, or else an early entry that it must apply again.
+func lastRecordOfAnotherHistory(t *testing.T, losesMachine bool, fresh int, options ...func(*region)) {
+	r, old, survivor := twoHistories(t, 140, fresh, options...)
+	if losesMachine {
+		survivor.diary = &diary{}
+	} else {
+		survivor.rotEntry("in both histories")
+	}
+	survivor.start()
+	r.run(10_000)
+	if survivor.has("fresh 0") || !survivor.core.belowFloor() || survivor.core.storage.HiddenCommit().Index < 140 {
+		t.Fatalf("it has given up the only record of what was forgotten:\n%s", r)
+	}
+	if len(survivor.core.Status().OtherHistories) != len(old) || len(old[0].core.Status().OtherHistories) != 1 {
+		t.Errorf("no alarm is raised:\n%s", r)
+	}
+}
+
+func TestARottenNodeWithAnotherHistoryKeepsItsLog(t *testing.T) {
+	t.Parallel()
+	t.Run("it has lost its machine, and is ahead", func(t *testing.T) { lastRecordOfAnotherHistory(t, true, 2, withShortLog) })
+	t.Run("it has a gap, and is ahead", func(t *testing.T) { lastRecordOfAnotherHistory(t, false, 2) })
+	t.Run("it has a gap, and is behind", func(t *testing.T) { lastRecordOfAnotherHistory(t, false, 200) })
+}
+
+func TestARottenNodeWithAnotherHistoryKeepsItsLogThoughTheOthersHaveTrimmedTheirs(t *testing.T) {
+	if knownbug.StillFails(t, "a-rotten-node-gives-up-a-history-that-the-others-cannot-check", `given up the only record`) {
+		return
+	}
+	lastRecordOfAnotherHistory(t, true, 400, withShortLog)
 }

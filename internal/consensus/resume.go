@@ -8,7 +8,7 @@ import (
 )
 
 // CheckResumable returns an error unless the log has all that its node promised, and leaves
-// no gap after a Machine. Opening a log writes to it, so give this a copy.
+// no gap after a Machine, nor contradicts it. Opening a log writes to it, so give this a copy.
 func (c DiskConfig) CheckResumable(machineBookmark []byte) (err error) {
 	at, err := decodeBookmark(machineBookmark)
 	if err != nil {
@@ -26,7 +26,31 @@ func (c DiskConfig) CheckResumable(machineBookmark []byte) (err error) {
 	case at.Index+1 < first:
 		return fmt.Errorf("the backup ends at entry %d, and that log begins at %d: it needs a later backup", at.Index, first)
 	}
-	return nil
+	return checkOneHistory(log, at)
+}
+
+var errOtherBackup = errors.New("that log has committed another history than the backup's, and may be its only record: keep the disk as it is")
+
+// checkOneHistory compares a log with a bookmark's trail, at the last entry that both have committed.
+func checkOneHistory(log *raftlog.Log, at bookmark) error {
+	first, _ := log.FirstIndex()
+	end := min(at.Index, log.State().Commit)
+	if end < first || !at.trail.reaches(end) {
+		return nil
+	}
+	last := at.trail.lastAt(end)
+	termBegan, _ := log.Term(max(last.index, first-1))
+	if term, _ := log.Term(end); term != termBegan || logExcludes(log, at.Point) {
+		return errOtherBackup
+	}
+	if last.index < first || !at.trail.reaches(last.index-1) {
+		return nil
+	}
+	entries, err := log.Entries(last.index, last.index+1, 0)
+	if err == nil && at.trail.lastAt(last.index-1).next(entries[0]) != last {
+		return errOtherBackup
+	}
+	return err
 }
 
 // isWhole reports whether a log, as far as it can tell, reaches all that its node acknowledged.

@@ -37,14 +37,17 @@ func (t trail) after(entry *pb.Entry) trail {
 	if entry.GetTerm() == t.term && (blank || !t.blank) {
 		return t
 	}
+	kept := t.milestones[max(0, len(t.milestones)+1-maxMilestones):]
+	milestones := append(slices.Clip(kept), t.last().next(entry))
+	return trail{milestones: milestones, term: entry.GetTerm(), blank: blank}
+}
+
+// next returns the milestone that an entry leaves after this one.
+func (m milestone) next(entry *pb.Entry) milestone {
 	place := binary.BigEndian.AppendUint64(nil, entry.GetIndex())
 	place = binary.BigEndian.AppendUint64(place, entry.GetTerm())
-	checksum := crc32.Update(t.last().checksum, crc32.IEEETable, place)
-	checksum = crc32.Update(checksum, crc32.IEEETable, entry.Data)
-
-	kept := t.milestones[max(0, len(t.milestones)+1-maxMilestones):]
-	milestones := append(slices.Clip(kept), milestone{entry.GetIndex(), checksum})
-	return trail{milestones: milestones, term: entry.GetTerm(), blank: blank}
+	checksum := crc32.Update(m.checksum, crc32.IEEETable, place)
+	return milestone{entry.GetIndex(), crc32.Update(checksum, crc32.IEEETable, entry.Data)}
 }
 
 func (t trail) last() milestone {

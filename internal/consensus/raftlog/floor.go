@@ -44,6 +44,17 @@ func (l *Log) Floor() Point {
 	return l.floor
 }
 
+// HiddenCommit returns the last hidden entry that is known to be committed, or zero.
+func (l *Log) HiddenCommit() Point {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	h := l.hidden
+	if h == nil || h.commit < h.index.base.Index || h.commit > h.index.last().Index {
+		return Point{}
+	}
+	return h.index.point(h.commit)
+}
+
 // Reach returns the log's last entry, or its floor if it has one.
 func (l *Log) Reach() Point {
 	l.mu.Lock()

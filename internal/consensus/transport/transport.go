@@ -21,7 +21,7 @@ import (
 )
 
 const (
-	version      = 9
+	version      = 10
 	setupTimeout = 2 * time.Second
 	// maxHelloBytes leaves room to see that a hello is of another version.
 	maxHelloBytes = 1 << 10
