@@ -458,3 +458,4 @@ Twenty tests from before the round no longer exist under their names. Those not 
   so it now demands that nothing is admitted, and then that exactly 10 is once 10 has gone the other way. The story before that, and the deep audit, are the same.
 - **`client.TestAReplacedNodesCertificateIsNotTrusted`** and **`courier.TestAVoidKeyLabelsNothingAndARelayDropsWhatItLabelled`** made a cure with one new checkpoint key, which the charter
   now refuses. Their cures change all five. No assertion changed.
+- **`audit.TestASaleThatAPursePaidBeforeTheCorrectionIsNotPaidAgainByIt`** now passes, and also checks the purse, a third payment and the audits.

@@ -5,6 +5,7 @@ import (
 
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -54,4 +55,37 @@ func (d *deep) importSale(source charter.RegionID, index uint64, export certific
 		d.find(ForbiddenOrder, "export %d from region %d was credited, though the member had paid its sale", index, source)
 	}
 	d.sales[s] = payment{s.payee, source, index}
+}
+
+// correctSale works out the lines that follow a correction's credit, if the member's purse has paid its sale.
+func (d *deep) correctSale(r *reconciliation, c order.ExportCorrection) {
+	home := cmp.Or(c.PayerHome, charter.Address{Region: c.Peer, Account: c.Payer})
+	s := sale{home, c.Payee, c.Amount, c.Sale}
+	credit := payment{c.Payee, c.Peer, c.Index}
+	switch {
+	case d.refunded[credit] >= c.Amount:
+	case d.isPaid(s) && d.sales[s].source == d.report.Region:
+		d.correctAccount(r, c.Payee, order.ChargePayee, c.Amount, ledger.PaidTwiceMemo)
+		d.correctAccount(r, d.purses[home].row.ID, order.CreditPayee, c.Amount, ledger.PaidTwiceMemo)
+		d.refunded[credit] += c.Amount
+	default:
+		d.sales[s] = credit
+	}
+}
+
+// dropRefundedSales lets a forgotten payment pay no sale if its payee gave it all back, and forgot
+// that too. The credit is booked first, so the region could not tell.
+func dropRefundedSales(own []difference, peer charter.RegionID) {
+	refunded := map[payment]charter.Amount{}
+	for _, d := range own {
+		if d.remedy == order.ChargePayer && d.Purpose == certificate.Refund {
+			of := payment{d.Payer, peer, d.Ref}
+			refunded[of] = min(refunded[of]+d.Amount, charter.MaxAmount)
+		}
+	}
+	for i, d := range own {
+		if d.remedy == order.CreditPayee && refunded[payment{d.Payee, peer, d.Index}] >= d.Amount {
+			own[i].Sale = 0
+		}
+	}
 }

@@ -5,8 +5,8 @@ import (
 	"testing"
 
 	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/audit"
-	"kestrelsound.coop/islandline/internal/knownbug"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
 	"kestrelsound.coop/islandline/order"
@@ -78,9 +78,6 @@ func TestASaleThatACorrectionPaidIsNotPaidAgainByAPurse(t *testing.T) {
 }
 
 func TestASaleThatAPursePaidBeforeTheCorrectionIsNotPaidAgainByIt(t *testing.T) {
-	if knownbug.StillFails(t, "a-correction-pays-a-sale-that-a-purse-has-paid", `the sale was paid twice`) {
-		return
-	}
 	d, purse := atCaisTill(t)
 	backup := d.holm.Books.Clone()
 	d.paySale(d.ada, 0)
@@ -94,6 +91,68 @@ func TestASaleThatAPursePaidBeforeTheCorrectionIsNotPaidAgainByIt(t *testing.T) 
 	}
 	if got := d.cai.Balance(); got != 115 {
 		t.Errorf("the sale was paid twice: Cai has %d", got)
+	}
+	if got := purse.Balance(); got != 40 {
+		t.Errorf("home has paid, and the purse holds %d of its 40", got)
+	}
+	if refusal := d.paySale(purse, 2); refusal != ledger.AlreadyPaid {
+		t.Errorf("a third payment is told %s", refusal.Code())
+	}
+	d.correct(d.holm)
+	d.ends(45, 100, 115)
+}
+
+func TestWhatATraderRefundedOfASaleThatWasPaidTwiceGoesBackOnce(t *testing.T) {
+	for _, story := range []struct {
+		name                    string
+		toHome, toPurse, traded charter.Amount
+	}{
+		{"some of home's", 5, 0, 10},
+		{"all of home's", 15, 0, 15},
+		{"some of the purse's", 0, 5, 10},
+		{"all of the purse's", 0, 15, 15},
+	} {
+		t.Run(story.name, func(t *testing.T) {
+			d, purse := atCaisTill(t)
+			refund := func(amount charter.Amount) {
+				if amount > 0 {
+					d.cai.Order(order.Refund{Posting: d.holm.Books.Posted(d.cai.Account), Amount: amount})
+				}
+				d.Settle()
+			}
+			backup := d.holm.Books.Clone()
+			d.paySale(d.ada, 0)
+			d.Settle()
+			refund(story.toHome)
+			d.skerry.Unload(d.restore(d.holm, backup))
+			d.order(d.holm, order.Reconcile{Fence: d.holm.Fence().Number}, ledger.Accepted)
+			d.Settle()
+			d.paySale(purse, 1)
+			refund(story.toPurse)
+			d.correct(d.holm)
+			d.ends(45+story.toHome, 100, 100+story.traded)
+			if paid := 100 - d.ada.Balance() - purse.Balance(); paid != story.traded {
+				t.Errorf("Ada has paid %d, want %d", paid, story.traded)
+			}
+		})
+	}
+}
+
+func TestASaleThatWentBackToAPurseIsPaidOnceAfterASecondRestore(t *testing.T) {
+	d, purse := atCaisTill(t)
+	backup := d.holm.Books.Clone()
+	d.paySale(d.ada, 0)
+	d.Settle()
+	d.skerry.Unload(d.restore(d.holm, backup))
+	d.order(d.holm, order.Reconcile{Fence: d.holm.Fence().Number}, ledger.Accepted)
+	d.Settle()
+	d.paySale(purse, 1)
+	backup = d.holm.Books.Clone()
+	d.correct(d.holm)
+	d.recover(d.holm, backup)
+	d.ends(45, 100, 115)
+	if got := purse.Balance(); got != 40 {
+		t.Errorf("the purse holds %d of its 40", got)
 	}
 }
 

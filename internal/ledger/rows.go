@@ -182,6 +182,13 @@ func keyParts(t Table, encoded []byte, count int) []uint64 {
 	return parts
 }
 
+func countParts(encoded []byte) (parts int) {
+	for at := 0; at < len(encoded); at += 1 + int(encoded[at]) {
+		parts++
+	}
+	return parts
+}
+
 // under yields the rows whose keys begin with a prefix.
 func under[Row any, P rowOf[Row]](v View, t Table, prefix []byte) iter.Seq[Row] {
 	return rows[Row, P](v, t, prefix, after(prefix))

@@ -60,8 +60,22 @@ func (l *Ledger) markPaid(s sale, payment []byte) {
 	l.books.Put(saleTable, row, payment)
 }
 
-// rememberSale notes a payment that a restore had forgotten, and that a correction has made again.
-func (l *Ledger) rememberSale(c order.ExportCorrection) {
+// PaidTwiceMemo is on the two lines by which a correction's credit goes on to the buyer's purse.
+const PaidTwiceMemo = "home and the purse both paid one sale, so one payment goes back to the purse"
+
+// correctSale follows the credit of a payment that a restore had forgotten. Home has been told for good
+// that it arrived, so if the member's purse has paid the sale meanwhile, the money goes back to that.
+func (l *Ledger) correctSale(id order.ID, c order.ExportCorrection) {
 	s := saleOfExport(c.Peer, &certificate.Export{Payer: c.Payer, Payee: c.Payee, Amount: c.Amount, Home: c.PayerHome, Sale: c.Sale})
-	l.markPaid(s, importKey(c.Payee, c.Peer, c.Index))
+	payment := importKey(c.Payee, c.Peer, c.Index)
+	switch {
+	case l.view.refunded(payment) >= c.Amount:
+	case l.isPaid(s) && isLocalPayment(l.view.Get(saleTable, s.key())):
+		purse, _ := l.view.Visitor(s.home)
+		l.correctAccount(c.Payee, order.ChargePayee, c.Amount, id, PaidTwiceMemo)
+		l.correctAccount(purse, order.CreditPayee, c.Amount, id, PaidTwiceMemo)
+		l.addRefunded(payment, c.Amount)
+	default:
+		l.markPaid(s, payment)
+	}
 }

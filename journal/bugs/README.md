@@ -7,7 +7,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Kind | Fixed | Open | Of those, with no possible fix |
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 54 | 8 | 6 |
-| Wrong answers | 82 | 4 | 0 |
+| Wrong answers | 83 | 3 | 0 |
 | Crashes, hangs, and what stays stuck | 63 | 4 | 0 |
 | Security | 61 | 7 | 1 |
 | Under load | 9 | 0 | 0 |
@@ -87,7 +87,6 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Open**
 
-- [A correction pays a sale that a purse has paid since the restore](a-correction-pays-a-sale-that-a-purse-has-paid.md)
 - [A second restore, from a newer backup, revokes a key that the first had forgotten](a-second-restore-revokes-a-key-that-the-first-forgot.md)
 - [An expired order that names no era is good again when the time goes back](an-order-with-no-era-revives-when-time-goes-back.md)
 - [A region that is rolled back with no fence gives out an account number again](rollback-gives-out-a-number-again.md)
@@ -96,6 +95,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 - [A copy kept the volumes of another history](a-copy-kept-the-volumes-of-another-history.md)
 - [After a rollback, a correction paid or charged a stranger](a-correction-paid-a-stranger-after-a-rollback.md)
+- [A correction paid a sale that a purse had paid since the restore](a-correction-pays-a-sale-that-a-purse-has-paid.md)
 - [A debt to the treasury after a restore was never collected](a-debt-to-the-treasury-is-never-collected.md)
 - [A forged payment that its payee had given back was taken from her again](a-forged-payment-that-was-given-back-was-taken-again.md)
 - [Under a full cap, honest payments were refused after two days](a-full-cap-refused-honest-trade.md)

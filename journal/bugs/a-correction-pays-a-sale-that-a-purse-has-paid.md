@@ -1,8 +1,8 @@
-# A correction pays a sale that a purse has paid since the restore
+# A correction paid a sale that a purse had paid since the restore
 
 - Kind: wrong answer
-- State: open
-- Test: `audit.TestASaleThatAPursePaidBeforeTheCorrectionIsNotPaidAgainByIt`
+- State: fixed
+- Test: `audit.TestASaleThatAPursePaidBeforeTheCorrectionIsNotPaidAgainByIt`, `audit.TestWhatATraderRefundedOfASaleThatWasPaidTwiceGoesBackOnce`, `audit.TestASaleThatWentBackToAPurseIsPaidOnceAfterASecondRestore`
 
 ## How it showed
 
@@ -12,11 +12,13 @@ In an independent review. The trader's region was restored and forgot home's pay
 
 Home has been told for good that its payment arrived, so that cannot be sent back. The purse is frozen after a restore, but only until its home has vouched for its keys.
 
-## What was tried
+## How it was fixed
 
-[A correction now names its sale](a-purse-paid-a-sale-that-a-correction-had-paid.md), which stops a purse that pays later. It does not help here, and the test still fails.
-Left to try: such a correction credits the purse in place of the trader. The plan that the trustees sign would have to say so, and later confirmations too.
+The correction credits the trader as before, so confirmations stay true. If the buyer's purse has paid that sale, and has not had it all back, the same entry then moves the sum from the trader to the purse.
+The plan that the trustees sign says so. If the trader had refunded all of home's payment before the restore, the purse's is the only one, and he keeps it.
 
-## Known issue
+Freezing the purse until the corrections are in was not built: a region cannot tell when they are, and visitors would have gone weeks without paying.
 
-If a restored region is reopened before its corrections are made, a visitor who goes past the wallet's warning can pay a code from a purse that home had paid before the restore. The trader then has both, one as a correction, and should refund the purse's.
+## What it cost
+
+Two more lines in such a correction. The member has the money back in her purse, and not at home.

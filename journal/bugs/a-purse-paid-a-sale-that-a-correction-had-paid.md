@@ -14,7 +14,7 @@ A correction did not say which sale it was for.
 
 ## How it was fixed
 
-Confirmations and corrections carry the export's sale, and a credit to the payee notes it as an import does. [The other order of events](a-correction-pays-a-sale-that-a-purse-has-paid.md) is open.
+Confirmations and corrections carry the export's sale, and a credit to the payee notes it as an import does. [The other order of events](a-correction-pays-a-sale-that-a-purse-has-paid.md) needed more.
 
 ## What it cost
 
