@@ -94,6 +94,10 @@ func TestSteadyKeepsEveryPromiseOnCappedDisks(t *testing.T) {
 	rehearse(t, "steady", options, "disk_bytes_per_payment")
 }
 
+func TestSteadyKeepsEveryPromiseThoughAllItsNodesFreeze(t *testing.T) {
+	rehearse(t, "steady", Options{Scale: 0.02, For: 2 * time.Second, Freeze: 5, Stall: time.Second}, "recovery_s")
+}
+
 func TestSteadyKeepsEveryPromiseWithTheRunbooksSticks(t *testing.T) {
 	rehearse(t, "steady", Options{Scale: 0.02, For: 2 * time.Second, Stick: 10 * time.Millisecond})
 }

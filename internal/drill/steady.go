@@ -18,14 +18,25 @@ func steady(ctx context.Context, d *Drill) error {
 	}
 	spec := d.chosen(region)
 	spec.For = d.Lasting(time.Minute)
+	if d.Phones && d.Freeze > 0 {
+		spec.Phones.Stall = d.Stall
+	}
 	pay := func() error {
 		relent, err := d.starve(ctx, region)
 		if err != nil {
 			return err
 		}
 		d.Sayf("offering %.0f payments a second for %v", spec.Rate, spec.For)
-		d.Offer(ctx, spec).Wait()
-		return relent()
+		load := d.Offer(ctx, spec)
+		if d.Freeze == 0 {
+			load.Wait()
+			return relent()
+		}
+		Sleep(ctx, spec.For/4)
+		thawed, err := d.freeze(ctx, region)
+		load.Wait()
+		d.Figure("recovery_s", recovery(d.Record.Record().Orders, thawed))
+		return errors.Join(err, relent())
 	}
 	if d.Network != "" {
 		return pay()

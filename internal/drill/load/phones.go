@@ -21,6 +21,8 @@ type Phones struct {
 	// Overwhelming means that the region is meant to be given more than it can do, and
 	// so may shed reads.
 	Overwhelming bool
+	// Stall is how long the region will leave its phones unanswered.
+	Stall time.Duration
 }
 
 const (
@@ -122,7 +124,8 @@ func workersFor(spec Spec, cores int) int {
 	if spec.For > 0 {
 		lasting = min(lasting, spec.For)
 	}
-	forSockets := min(spec.Rate*lasting.Seconds(), mostSockets) / workerSockets
+	dialling := spec.Rate * min(spec.Phones.Stall, lasting).Seconds() * charter.RegionSize // A phone tries every node.
+	forSockets := (min(spec.Rate*lasting.Seconds(), mostSockets) + dialling) / workerSockets
 	forTime := min(spec.Rate/workerRate, float64(cores))
 	return int(math.Ceil(max(forSockets, forTime)))
 }
