@@ -128,14 +128,14 @@ func converse(conn net.Conn, respond responder) {
 	}
 }
 
-// welcome answers a hello: it wants none of the notices offered, reaches no other region,
-// and has begun no frame. Have is its list of what it has received, already encoded.
+// welcome answers a hello: it wants none of the notices offered, holds nothing for others, reaches
+// no other region, and has begun no frame. Have is its list of what it has received, already encoded.
 func welcome(hello, have []byte) []byte {
 	offers, _ := binary.Uvarint(hello)
 	answer := binary.AppendUvarint([]byte{0, 0, 0, 0}, offers)
 	answer = append(answer, make([]byte, min(offers, 4096))...)
 	answer = append(answer, have...)
-	return append(answer, 0, 0, 0, 0, 0, 0)
+	return append(answer, 0, 0, 0, 0, 0, 0, 0)
 }
 
 func receipt(delivery cargo.Delivery) (body []byte) {

@@ -51,7 +51,8 @@ func crowdTheLink(ctx context.Context, r *raid) error {
 }
 
 // timeExports makes an export each second, and times it until the neighbour has it.
-// One that is still on its way when the attack ends counts as having arrived then.
+// One that is still on its way when the attack ends counts as having arrived then,
+// but the attack does not end before the first has.
 func (r *raid) timeExports(ctx context.Context) error {
 	members, err := r.enlist(ctx, 1, 1e6)
 	if err != nil {
@@ -82,6 +83,7 @@ func (r *raid) timeExports(ctx context.Context) error {
 		defer mu.Unlock()
 		return arrived.Contains(index)
 	}
+	r.proof = "honest_exports"
 	export := order.Pay{To: charter.Address{Region: r.neighbour.ID, Account: 1}, Amount: 1}
 	r.workers = append(r.workers, func(ctx, going context.Context) {
 		for pause(going, time.Second) {
@@ -95,7 +97,9 @@ func (r *raid) timeExports(ctx context.Context) error {
 			since := time.Now()
 			for !hasArrived(made.Export.Index) && pause(going, 10*time.Millisecond) {
 			}
-			r.add("honest_exports", 1)
+			if hasArrived(made.Export.Index) {
+				r.add("honest_exports", 1)
+			}
 			r.noteWait("longest_export_wait_ms", since)
 		}
 	})

@@ -37,6 +37,8 @@ type raid struct {
 	workers []func(ctx, going context.Context)
 	// conclude, if set, judges what the members' books do not cover.
 	conclude func(context.Context)
+	// proof, if set, names a figure that must also rise before the attack counts as tried.
+	proof string
 
 	mu     sync.Mutex
 	counts Counts
@@ -116,7 +118,7 @@ func (r *raid) noteWait(figure string, since time.Time) {
 func (r *raid) answered() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.counts["sent"] > 0
+	return r.counts["sent"] > 0 && (r.proof == "" || r.counts[r.proof] > 0)
 }
 
 func (r *raid) fail(format string, args ...any) {
