@@ -459,3 +459,8 @@ Twenty tests from before the round no longer exist under their names. Those not 
 - **`client.TestAReplacedNodesCertificateIsNotTrusted`** and **`courier.TestAVoidKeyLabelsNothingAndARelayDropsWhatItLabelled`** made a cure with one new checkpoint key, which the charter
   now refuses. Their cures change all five. No assertion changed.
 - **`audit.TestASaleThatAPursePaidBeforeTheCorrectionIsNotPaidAgainByIt`** now passes, and also checks the purse, a third payment and the audits.
+
+### The third session: load
+
+- **`ledger.TestOnePeersLongSweepDoesNotHoldUpAnothersWaitingExports`** left 2,000 runs waiting. An entry may now pass over 4,096, so it leaves 20,000, lest the sweep end within its two entries.
+- **`drill.TestFloodKeepsEveryPromiseUnderEveryAttack`** is unchanged, but its drill [now demands](bugs/the-drills-far-regions-were-never-understood.md) that an honest export reach the neighbour.

@@ -10,6 +10,10 @@ import (
 // admitStep bounds the exports that one entry of the log decides anew.
 const admitStep = certificate.MaxRecords
 
+// sweepStep bounds the runs that one entry reads. To pass one over is cheap, and
+// on a busy day each entry waits its turn behind a flood.
+const sweepStep = 16 * resumeStep
+
 // waiting is a run of exports that lie undecided in the archive. Like a refusal it costs a row,
 // which the source's budget pays for, so no number of them is a reason to refuse.
 type waiting struct {
@@ -106,7 +110,7 @@ func (l *Ledger) takeWaiting(from *peer) (taken []waiting, err error) {
 	l.needed = nil
 	source := uint64(from.Region)
 	for run := range rows[waiting](l.view, waitingTable, key(source, max(from.floor(), from.sweep.next)+1), after(key(source))) {
-		if read == resumeStep || exports >= admitStep || opened.work >= workPerBite {
+		if read == sweepStep || len(taken) == resumeStep || exports >= admitStep || opened.work >= workPerBite {
 			finished = false
 			break
 		}

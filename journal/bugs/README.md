@@ -10,8 +10,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Wrong answers | 83 | 3 | 0 |
 | Crashes, hangs, and what stays stuck | 63 | 4 | 0 |
 | Security | 61 | 7 | 1 |
-| Under load | 9 | 0 | 0 |
-| Checks that excused too much | 9 | 0 | 0 |
+| Under load | 10 | 0 | 0 |
+| Checks that excused too much | 10 | 0 | 0 |
 
 ## Money or keys lost, doubled or taken
 
@@ -336,6 +336,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A leader whose network alone was slow was never replaced](a-distant-leader-was-never-replaced.md)
 - [A node that had just started let strangers overtake a payer](a-fresh-node-was-unfair-to-a-payer.md)
 - [One hung node added ten seconds to every scan](a-hung-node-held-up-every-scan.md)
+- [An export that had room under a cap waited for minutes in a flood](an-export-that-fitted-waited-minutes-under-a-cap.md)
 - [An interrupted restore left a second ledger on the disk](an-interrupted-restore-left-a-ledger-on-the-disk.md)
 - [Closed connections stayed in memory, and a besieged node took no payment](closed-connections-stayed-in-memory.md)
 - [One late check ended every feed on a node](one-late-check-ended-every-feed.md)
@@ -354,4 +355,5 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [The simulation counted an entry's copies seldom, and loosely](simulation-counted-copies-loosely.md)
 - [After one region's restore the simulation stopped judging the others](simulation-stopped-judging-after-a-restore.md)
 - [The deep audit passed a recall of almost any amount](the-deep-audit-passed-a-recall-of-any-amount.md)
+- [Two attacks of the hostile flood tried nothing](the-drills-far-regions-were-never-understood.md)
 - [The simulation took a purse's doubt for a final answer](the-simulation-took-a-purses-doubt-for-final.md)
