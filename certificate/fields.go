@@ -92,6 +92,37 @@ func readKeysUpTo(r *wire.Reader, most int) (keys []charter.Key) {
 	return keys
 }
 
+func appendKeyHashes(b []byte, hashes []charter.KeyHash) []byte {
+	b = appendNumbers(b, uint64(len(hashes)))
+	for _, hash := range hashes {
+		b = binary.BigEndian.AppendUint64(b, uint64(hash))
+	}
+	return b
+}
+
+func readKeyHashes(r *wire.Reader, most int) (hashes []charter.KeyHash) {
+	for range r.Count(most) {
+		hashes = append(hashes, charter.KeyHash(r.Uint64()))
+	}
+	return hashes
+}
+
+// appendRevoked leaves an empty list out.
+func appendRevoked(b []byte, revoked []charter.KeyHash) []byte {
+	if len(revoked) == 0 {
+		return b
+	}
+	return appendKeyHashes(b, revoked)
+}
+
+func readRevoked(r *wire.Reader) []charter.KeyHash {
+	revoked := readKeyHashes(r, MaxKeysEver)
+	if len(revoked) == 0 {
+		r.Fail("an empty list of revoked keys")
+	}
+	return revoked
+}
+
 func appendAddress(b []byte, address charter.Address) []byte {
 	return appendNumbers(b, uint64(address.Region), uint64(address.Account))
 }

@@ -43,6 +43,7 @@ var everyExport = []certificate.Export{
 	{Payer: 3, Payee: 4, Amount: 2, Made: 1_800_000_005_000, Purpose: certificate.Grant, Ref: 6},
 	{Payer: 4, Payee: 3, Amount: 3, Made: 1_800_000_009_000, Purpose: certificate.Refund, Ref: 77, Memo: "sorry"},
 	{Payer: 9, Payee: 3, Amount: 15, Made: 1_800_000_009_000, Sale: 1<<64 - 1, Home: charter.Address{Region: 3, Account: 12}},
+	{Payer: 7, Amount: 8, Made: 1_800_000_009_000, Purpose: certificate.Purse, KeysAsOf: 3, Keys: []charter.Key{{1}}, Revoked: []charter.KeyHash{charter.Key{2}.Hash()}},
 }
 
 var everyControl = []certificate.Control{
@@ -55,6 +56,7 @@ var everyControl = []certificate.Control{
 	certificate.TopUpRequest{Account: 1, Amount: 460},
 	certificate.TopUpDecline{Account: 1, Request: 6},
 	certificate.VisitorChange{Home: 7, Keys: []charter.Key{{3}}, Frozen: true},
+	certificate.VisitorChange{Home: 7, Keys: []charter.Key{{3}}, Revoked: []charter.KeyHash{4, 1<<64 - 1}},
 	certificate.SendHome{Home: 7, Before: 4},
 	certificate.AllRestated{},
 	certificate.KeyHistory{Home: 7, Keys: []charter.Key{{3}, {4}}},

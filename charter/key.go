@@ -33,6 +33,16 @@ func (k Key) String() string                   { return hex.EncodeToString(k[:])
 func (k Key) MarshalText() ([]byte, error)     { return hex.AppendEncode(nil, k[:]), nil }
 func (k *Key) UnmarshalText(text []byte) error { return DecodeHex(k[:], text, "a key") }
 
+// A KeyHash names a revoked key in a quarter of the space. To have another of an account's keys
+// taken for revoked, one must be able to change its keys anyway, and then make some 2⁶⁰ tries.
+type KeyHash uint64
+
+// Hash returns the first eight bytes of the key's SHA-256.
+func (k Key) Hash() KeyHash {
+	sum := sha256.Sum256(k[:])
+	return KeyHash(binary.BigEndian.Uint64(sum[:]))
+}
+
 // A Signature is an Ed25519 signature, written in hexadecimal.
 type Signature [64]byte
 

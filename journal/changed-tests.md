@@ -464,3 +464,7 @@ Twenty tests from before the round no longer exist under their names. Those not 
 
 - **`ledger.TestOnePeersLongSweepDoesNotHoldUpAnothersWaitingExports`** left 2,000 runs waiting. An entry may now pass over 4,096, so it leaves 20,000, lest the sweep end within its two entries.
 - **`drill.TestFloodKeepsEveryPromiseUnderEveryAttack`** is unchanged, but its drill [now demands](bugs/the-drills-far-regions-were-never-understood.md) that an honest export reach the neighbour.
+- **`audit.TestAMemberWhoseNewKeyIsStoppedAfterARollbackLosesNoMoney`** demanded that a good key be stopped, which no longer happens. It is now
+  `TestARollbackStopsNoKeyThatWasGivenBeforeTheTrusteesRestart`: the same story and balances, without the second recovery.
+- **`audit.TestAKeyThatASecondRestoreForgotSpendsThePurseOnceItIsAddedAgain`** tries every subset of a restatement's records. There are now two, since a mere restore sends no key history.
+- The kept vectors of `certificate` have two more records, and that of a stop in `order` has its new fields. The stops in `audit.TestChangingAnyFieldOfAnyLineReceiptOrOrderIsFound` and `cli.TestNoSignedFieldOfADraftOrderCanChangeUnseen` have the new list too. The first excuses it, as it does the two flags, since its stop takes an only key.

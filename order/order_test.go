@@ -39,7 +39,7 @@ var (
 		order.Issue{Number: 1, Amount: 2},
 		order.SetCap{Source: 2, Cap: 3},
 		order.Reconcile{Fence: 5, Loss: -7, Corrections: []order.Correction{{Account: 2, Amount: -3}}, Reason: "flood"},
-		order.Reconcile{Stops: []order.Stop{{Peer: 2, Account: 7, Keys: []charter.Key{{1}}, Frozen: true}}},
+		order.Reconcile{Stops: []order.Stop{{Peer: 2, Account: 7, Keys: []charter.Key{{1}}, Hashes: []charter.KeyHash{2}, Frozen: true}}},
 	}
 )
 

@@ -1,7 +1,6 @@
 package order
 
 import (
-	"encoding/binary"
 	"slices"
 
 	"kestrelsound.coop/islandline/charter"
@@ -10,9 +9,11 @@ import (
 
 const (
 	// MaxStops fit in one order beside [MaxExportCorrections].
-	MaxStops = 128
+	MaxStops = 96
 	// MaxStoppedKeys is as many as can spend one account.
 	MaxStoppedKeys = 16
+	// MaxStoppedHashes is as many as a confirmation gives for one purse.
+	MaxStoppedHashes = 31
 )
 
 // A Stop makes again the revocations and the freeze that a restore forgot of one account, as the
@@ -22,23 +23,18 @@ type Stop struct {
 	Peer    charter.RegionID
 	Account charter.AccountID
 	Keys    []charter.Key
-	Frozen  bool
+	// Hashes name more keys to revoke, which that region knows only so.
+	Hashes []charter.KeyHash
+	Frozen bool
 	// MustRecover freezes the account until registrars have recovered it, since Keys may lack a stolen one.
 	MustRecover bool
-
-	// GivenBefore, unless zero, says that Keys are those which a forgotten load listed. They are then
-	// spared, and the stop revokes every other key that was given before that generation of the region.
-	GivenBefore uint32
 	// OpenedBefore is as in an [ExportCorrection].
 	OpenedBefore uint64
 }
 
-// Revokes reports whether the stop takes a key that an order of some generation gave.
-func (s Stop) Revokes(key charter.Key, givenIn uint32) bool {
-	if s.GivenBefore == 0 {
-		return slices.Contains(s.Keys, key)
-	}
-	return givenIn < s.GivenBefore && !slices.Contains(s.Keys, key)
+// Revokes reports whether the stop names a key.
+func (s Stop) Revokes(key charter.Key) bool {
+	return slices.Contains(s.Keys, key) || slices.Contains(s.Hashes, key.Hash())
 }
 
 // PassesBy reports whether an account that was opened after so much downtime only has the number that the stop names.
@@ -56,7 +52,8 @@ const (
 func appendStop(to []byte, s Stop) []byte {
 	to = appendAccount(appendRegion(to, s.Peer), s.Account)
 	to = appendList(to, s.Keys, func(to []byte, key charter.Key) []byte { return append(to, key[:]...) })
-	to = appendNumber(binary.BigEndian.AppendUint32(to, s.GivenBefore), s.OpenedBefore)
+	to = appendList(to, s.Hashes, func(to []byte, hash charter.KeyHash) []byte { return appendNumber(to, uint64(hash)) })
+	to = appendNumber(to, s.OpenedBefore)
 	switch {
 	case s.MustRecover:
 		return append(to, freezeUntilRecovered)
@@ -71,7 +68,9 @@ func readStop(r *wire.Reader) Stop {
 	for range r.Count(MaxStoppedKeys) {
 		s.Keys = append(s.Keys, readKey(r))
 	}
-	s.GivenBefore = r.Uint32()
+	for range r.Count(MaxStoppedHashes) {
+		s.Hashes = append(s.Hashes, charter.KeyHash(r.Uint64()))
+	}
 	s.OpenedBefore = r.Uint64()
 	freeze := r.Byte()
 	if freeze > freezeUntilRecovered {

@@ -57,9 +57,8 @@ func callsFor(reconcile order.Reconcile, l *line) bool {
 }
 
 func mayRevoke(stop order.Stop, key string) bool {
-	listed := slices.ContainsFunc(stop.Keys, func(k charter.Key) bool { return k.String() == key })
-	spares := stop.GivenBefore != 0
-	return listed != spares
+	var revoked charter.Key
+	return revoked.UnmarshalText([]byte(key)) == nil && stop.Revokes(revoked)
 }
 
 // spentOfLoad returns what the trustees charged for a load that came back, or zero.

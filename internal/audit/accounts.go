@@ -18,7 +18,8 @@ type account struct {
 
 	balance        charter.Amount
 	lines          uint64
-	keys, readers  []charter.Key // those that may spend, and those that may only read
+	keys, readers  []charter.Key                  // those that may spend, and those that may only read
+	revoked        map[charter.KeyHash]revokedKey // by an order, and so for good
 	frozen, closed bool
 	mustRecover    bool
 	budget         uint16
@@ -28,9 +29,9 @@ type account struct {
 	purse *purse // nil unless the row says that it is one
 }
 
-type heldKey struct {
-	account charter.AccountID
-	key     charter.Key
+type revokedKey struct {
+	key        charter.Key
+	couldSpend bool
 }
 
 // A payment is one that an account has received, and may refund.
@@ -99,13 +100,17 @@ func (a *account) drop(key charter.Key) {
 	a.readers = slices.DeleteFunc(a.readers, same)
 }
 
-func (d *deep) revoke(a *account, key charter.Key) {
+func (a *account) revoke(key charter.Key) {
+	if a.revoked == nil {
+		a.revoked = map[charter.KeyHash]revokedKey{}
+	}
+	a.revoked[key.Hash()] = revokedKey{key, slices.Contains(a.keys, key)}
 	a.drop(key)
-	d.revoked[heldKey{a.row.ID, key}] = true
 }
 
-func (d *deep) everHeld(a *account, key charter.Key) bool {
-	return a.holds(key) || d.revoked[heldKey{a.row.ID, key}]
+func (a *account) everHeld(key charter.Key) bool {
+	was, revoked := a.revoked[key.Hash()]
+	return revoked && was.key == key || a.holds(key)
 }
 
 // book moves a line's money, whether or not the line had a reason.

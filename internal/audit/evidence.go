@@ -1,8 +1,6 @@
 package audit
 
 import (
-	"slices"
-
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
 )
@@ -22,7 +20,6 @@ type proof struct {
 	void      bool            // the keys that signed it are
 	payeeHome charter.Address // zero unless its outcome says that the payee was a purse
 	downtime  uint64          // of the history that wrote it, at that time
-	keys      []charter.Key   // those that could spend, if it is a load
 }
 
 // proofOf looks for the proof of an entry, in the state that the page gives it.
@@ -58,7 +55,6 @@ func (p *page) readProofs(known *charter.Charter) {
 			for i := range own.Exports() {
 				entry := entryAt(&own, i)
 				signer.downtime = own.Checkpoint().Outages.DowntimeAt(entry.Index)
-				signer.keys = slices.Clone(own.Exports()[i].Keys)
 				p.proofs[entry] = signer
 			}
 		case len(own.Controls()) == 1 && certificate.Reopen(raw, &judged) == nil:

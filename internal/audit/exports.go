@@ -22,6 +22,10 @@ func (d *deep) exported(to charter.RegionID, index uint64, due certificate.Expor
 	if isLoad(due.Purpose) {
 		due.KeysAsOf = e.Record.KeysAsOf
 		d.checkKeysAsOf(to, index, due)
+		due.Revoked = e.Record.Revoked
+		if payer := d.account(due.Payer); payer != nil && !payer.hasRevoked(due.Revoked) {
+			d.find(UnorderedEntry, "export %d to region %d misstates which keys account %d had revoked", index, to, due.Payer)
+		}
 	}
 	t.cap.makeRoom(&e)
 	if !found || e.Order != id || e.Made != at || string(e.Record.AppendLeaf(nil)) != string(due.AppendLeaf(nil)) {

@@ -138,7 +138,7 @@ func TestARevocationOutlastsARestartOfItsHomeAndThenARestoreFromAnOlderBackup(t 
 
 // Home lists the key after one restore, and forgets it in the next. That is no revocation, whichever of the first records arrived.
 func TestAKeyThatASecondRestoreForgotSpendsThePurseOnceItIsAddedAgain(t *testing.T) {
-	const restated = 3 // the key history, the visitor change, and the word that these are all
+	const restated = 2 // the visitor change, and the word that these are all
 	for arrived := range 1 << restated {
 		for _, backwards := range []bool{false, true} {
 			t.Run(fmt.Sprintf("arrived %03b, backwards %t", arrived, backwards), func(t *testing.T) {

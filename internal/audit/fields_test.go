@@ -38,7 +38,7 @@ func everything(t *testing.T) (d *disaster, secrets map[charter.Key]*charter.Sec
 	do(d.skerry.AsTrustees(order.Reconcile{
 		Fence: d.skerry.Fence().Number, Loss: -2, Reason: "fire",
 		Corrections: []order.Correction{{Account: d.ben.Account, Amount: 2}}, Exports: d.plan(d.skerry).Corrections,
-		Stops: []order.Stop{{Peer: 2, Account: robbed.Account, Keys: []charter.Key{robbed.Secret.Key()}}},
+		Stops: []order.Stop{{Peer: 2, Account: robbed.Account, Keys: []charter.Key{robbed.Secret.Key()}, Hashes: []charter.KeyHash{7}}},
 	}))
 
 	do(d.ada.Order(order.Pay{To: d.ben.Address(), Amount: 9, Memo: "fish"}))
@@ -152,7 +152,9 @@ var unjudged = map[string][]string{
 	"The field has no effect here: on a local payment, on an invitation never used, or since only the peer reads it.": {
 		"pay.Body.DeliverBy", "invite.Body.Name", "standing.Body.Low",
 	},
-	"A stop of an account's only key freezes it either way.": {"reconcile.Body.Stops.Frozen", "reconcile.Body.Stops.MustRecover"},
+	"A stop of an account's only key freezes it either way.": {
+		"reconcile.Body.Stops.Frozen", "reconcile.Body.Stops.MustRecover", "reconcile.Body.Stops.Hashes",
+	},
 	"Only the undoing of a forgery reads what was spent.": {
 		"reconcile.Body.Exports.Spent",
 	},

@@ -30,7 +30,7 @@ func (d *deep) checkIndexes() {
 	demand(!slices.ContainsFunc(d.accounts, misplacesCure), "what purses spent before a cure")
 	demand(d.refundsStand(), "refunds")
 	demand(d.capsStand(), "caps")
-	demand(d.revocationsStand(), "revoked keys")
+	demand(!slices.ContainsFunc(d.accounts, d.forgetsARevocation), "revoked keys")
 	demand(!slices.ContainsFunc(d.accounts, d.lacksAPurse), "where members have purses")
 }
 
@@ -74,13 +74,13 @@ func (d *deep) capWasRecalled(peer ledger.Peer) bool {
 	return false
 }
 
-func (d *deep) revocationsStand() bool {
-	for revoked := range d.revoked {
-		if !d.view.RevokedForEver(revoked.account, revoked.key) {
-			return false
+func (d *deep) forgetsARevocation(a account) bool {
+	for _, was := range a.revoked {
+		if !d.view.RevokedForEver(a.row.ID, was.key) {
+			return true
 		}
 	}
-	return true
+	return false
 }
 
 // lacksAPurse reports whether a revocation would fail to follow an account to one of its purses.

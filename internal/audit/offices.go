@@ -29,7 +29,7 @@ func (d *deep) administer(r *ruling, signers []charter.Key) {
 			r.by.drop(body.Key)
 			r.by.purse.disowned = append(r.by.purse.disowned, body.Key)
 		} else {
-			d.revoke(r.by, body.Key)
+			r.by.revoke(body.Key)
 		}
 		d.note(r, r.Account, ledger.KeyRevoked, body.Key.String())
 	case order.Open:
@@ -72,14 +72,13 @@ func (d *deep) note(r *ruling, account charter.AccountID, event ledger.PostingKi
 
 func (d *deep) addKey(r *ruling, add order.AddKey) {
 	d.maySpend(r)
-	d.forbid(r, d.everHeld(r.by, add.Key), "the account had that key, or had revoked it")
+	d.forbid(r, r.by.everHeld(add.Key), "the account had that key, or had revoked it")
 	d.forbid(r, r.by.purse != nil || r.Account == charter.Treasury && !add.ReadOnly, "the account may not choose its own keys")
 	r.by.passBriefings()
 	if add.ReadOnly {
 		r.by.readers = append(r.by.readers, add.Key)
 	} else {
 		r.by.keys = append(r.by.keys, add.Key)
-		d.givenIn[heldKey{r.by.row.ID, add.Key}] = r.Generation
 	}
 	d.note(r, r.Account, ledger.KeyAdded, add.Key.String())
 }
@@ -141,15 +140,14 @@ func (d *deep) inCare(r *ruling, id charter.AccountID) *account {
 
 func (d *deep) recoverAccount(r *ruling, recovery order.Recover) {
 	a := d.inCare(r, recovery.Account)
-	d.forbid(r, d.everHeld(a, recovery.Key), "the account had that key, or had revoked it")
+	d.forbid(r, a.everHeld(recovery.Key), "the account had that key, or had revoked it")
 	d.checkReplaces(r, uint64(recovery.Account), recovery.Replaces)
 	d.noteLast(r, uint64(recovery.Account))
 	a.passBriefings()
 	for _, key := range slices.Concat(a.keys, a.readers) {
-		d.revoke(a, key)
+		a.revoke(key)
 	}
 	a.keys = []charter.Key{recovery.Key}
-	d.givenIn[heldKey{a.row.ID, recovery.Key}] = r.Generation
 	a.mustRecover = false
 	if a.purse != nil {
 		d.adoptPurse(r, a, recovery.Key)

@@ -164,7 +164,7 @@ func (d *deep) followOffices() {
 func (d *deep) revokeReaders() {
 	if treasury := d.account(charter.Treasury); treasury != nil {
 		for _, key := range slices.Clone(treasury.readers) {
-			d.revoke(treasury, key)
+			treasury.revoke(key)
 		}
 	}
 }

@@ -162,7 +162,7 @@ func (d *deep) checkNewsFromHome(p *ledger.Posting, load *word) {
 	var says func(*word) bool
 	switch p.Kind {
 	case ledger.KeyAdded:
-		says = func(w *word) bool { return slices.Contains(w.keys, key) && !d.everHeld(a, key) }
+		says = func(w *word) bool { return slices.Contains(w.keys, key) && !a.everHeld(key) }
 	case ledger.KeyRevoked:
 		says = func(w *word) bool { return !slices.Contains(w.keys, key) && a.holds(key) }
 	default:

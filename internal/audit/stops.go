@@ -17,61 +17,31 @@ func stopsBetween(peer charter.RegionID, ours, theirs confirmed, found []differe
 	for _, purse := range pursesIn(ours.exports) {
 		own[purse.Home] = purse
 	}
-	forgottenPurses := map[charter.AccountID]bool{}
+	openedBefore := map[charter.AccountID]uint64{} // of those whose loads were forgotten
 	for _, d := range found {
 		if d.isForgottenLoad() {
-			forgottenPurses[d.Payer] = true
+			openedBefore[d.Payer] = max(openedBefore[d.Payer], d.openedBefore)
 		}
 	}
 	for _, told := range pursesIn(theirs.imports) {
-		stop := order.Stop{Peer: peer, Account: told.Home, Keys: told.Keys, Frozen: told.Frozen, MustRecover: told.Incomplete}
+		stop := order.Stop{Peer: peer, Account: told.Home, Keys: told.Keys, Hashes: told.Hashes, Frozen: told.Frozen, MustRecover: told.Incomplete}
 		now, listed := own[told.Home]
 		if listed {
-			stop.Keys = slices.DeleteFunc(slices.Clone(told.Keys), func(key charter.Key) bool { return !slices.Contains(now.Keys, key) })
+			stop.Keys = slices.DeleteFunc(slices.Clone(now.Keys), func(key charter.Key) bool { return !stop.Revokes(key) })
+			stop.Hashes = nil
 			stop.Frozen = told.Frozen && !now.Frozen
+		} else {
+			stop.OpenedBefore = openedBefore[told.Home]
 		}
-		if (listed || forgottenPurses[told.Home]) && (stop.Frozen || stop.MustRecover || len(stop.Keys) > 0) {
+		if (listed || stop.OpenedBefore != 0) && (stop.Frozen || stop.MustRecover || len(stop.Keys)+len(stop.Hashes) > 0) {
 			stops = append(stops, stop)
 		}
 	}
 	return stops
 }
 
-// stopsByLoads spares only the keys that the region itself listed, in the last forgotten load of each
-// account and generation. The books had any older key before that load, and no key is given twice, so it was revoked.
-func stopsByLoads(known *charter.Charter, region, peer charter.RegionID, found []difference) (stops []order.Stop) {
-	type load struct {
-		payer      charter.AccountID
-		generation uint32
-	}
-	seen := map[load]bool{}
-	for _, d := range slices.Backward(found) {
-		this := load{d.Payer, certificate.GenerationOf(d.Index)}
-		if !d.isForgottenLoad() || len(d.keys) == 0 || d.Payer == charter.Treasury || seen[this] {
-			continue
-		}
-		seen[this] = true
-		stops = append(stops, order.Stop{
-			Peer: peer, Account: d.Payer, Keys: d.keys,
-			GivenBefore: ownGeneration(known, region, peer, this.generation) + 1, OpenedBefore: d.openedBefore,
-		})
-	}
-	return stops
-}
-
 func (d difference) isForgottenLoad() bool {
 	return d.remedy == order.ChargePayer && d.cause == forgotten && d.proved && isLoad(d.Purpose)
-}
-
-// ownGeneration returns a region's part of a generation of its streams with a peer.
-func ownGeneration(known *charter.Charter, region, peer charter.RegionID, ofPair uint32) (own uint32) {
-	for c := range known.History() {
-		ours, theirs := c.Region(region), c.Region(peer)
-		if ours != nil && theirs != nil && ours.Generation+theirs.Generation <= ofPair {
-			own = max(own, ours.Generation)
-		}
-	}
-	return own
 }
 
 // pursesIn takes each account from the first of some joined pages to cover it.
@@ -107,17 +77,13 @@ func (d *deep) stop(r *ruling, stop order.Stop) {
 	if a == nil || a.purse != nil || stop.Account == charter.Treasury || stop.PassesBy(a.row.Downtime) {
 		return
 	}
-	if stop.GivenBefore == 0 {
-		d.stops[ledger.StoppedAccount{Account: stop.Account, Peer: stop.Peer}] = r.Generation
-	}
+	d.stops[ledger.StoppedAccount{Account: stop.Account, Peer: stop.Peer}] = r.Generation
 	a.passBriefings()
-	taken := slices.DeleteFunc(slices.Clone(a.keys), func(key charter.Key) bool {
-		return !stop.Revokes(key, d.givenIn[heldKey{stop.Account, key}])
-	})
+	taken := slices.DeleteFunc(slices.Clone(a.keys), func(key charter.Key) bool { return !stop.Revokes(key) })
 	leavesNone := len(taken) == len(a.keys)
 	for _, key := range taken {
 		if !leavesNone {
-			d.revoke(a, key)
+			a.revoke(key)
 			d.note(r, stop.Account, ledger.KeyRevoked, key.String())
 		}
 	}

@@ -6,7 +6,6 @@ import (
 
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
-	"kestrelsound.coop/islandline/internal/knownbug"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
 	"kestrelsound.coop/islandline/order"
@@ -197,9 +196,6 @@ func TestAForgottenLoadStopsNoStrangerWhoHasItsPayersNumber(t *testing.T) {
 }
 
 func TestARevocationThatOvertookTheFirstLoadIsRemembered(t *testing.T) {
-	if knownbug.StillFails(t, "restore-revives-a-key-whose-revocation-overtook-a-load", `the revoked key has spent`) {
-		return
-	}
 	for _, loadArrives := range []bool{true, false} {
 		d := beforeDisaster(t)
 		thief := ledgertest.Member{Region: d.skerry, Account: d.ada.Account, Secret: d.Secret("stolen")}
@@ -299,8 +295,7 @@ func TestACorrectionTellsAPurseOfNoKeyThatTheSameOrderStops(t *testing.T) {
 	d.ends(50, 100, 101)
 }
 
-// With no fence, the books cannot tell a key that was given after the rollback from one that the lost history revoked.
-func TestAMemberWhoseNewKeyIsStoppedAfterARollbackLosesNoMoney(t *testing.T) {
+func TestARollbackStopsNoKeyThatWasGivenBeforeTheTrusteesRestart(t *testing.T) {
 	d := beforeDisaster(t)
 	snapshot := d.skerry.Books.Clone()
 	d.ada.Order(order.LoadPurse{Region: 2, Amount: 1})
@@ -311,14 +306,7 @@ func TestAMemberWhoseNewKeyIsStoppedAfterARollbackLosesNoMoney(t *testing.T) {
 	d.skerry.AsRegistrars(order.Recover{Account: d.ada.Account, Key: d.ada.Secret.Key()})
 	d.rollBack(d.skerry, d.skerry.Books)
 	d.correct(d.skerry)
-	if account, _ := d.skerry.Account(d.ada.Account); !account.MustRecover {
-		t.Errorf("Ada is not sent to a registrar: %+v", account)
-	}
 
-	d.ada.Secret = d.Secret("third phone")
-	d.skerry.AsRegistrars(order.Recover{Account: d.ada.Account, Key: d.ada.Secret.Key()})
-	d.skerry.AsRegistrars(order.Freeze{Account: d.ada.Account})
-	d.Settle()
 	_ = tries(thief, d.ben)
 	_ = tries(thief.In(d.holm), d.cai)
 	d.ada.Pay(d.ben, 9)
@@ -328,9 +316,6 @@ func TestAMemberWhoseNewKeyIsStoppedAfterARollbackLosesNoMoney(t *testing.T) {
 
 // The first restore takes too old a backup, and the second takes the right one.
 func TestALoadFromAHistoryThatHadForgottenAKeyDoesNotRevokeIt(t *testing.T) {
-	if knownbug.StillFails(t, "a-second-restore-revokes-a-key-that-the-first-forgot", `the key that Ada never revoked cannot spend`) {
-		return
-	}
 	d := beforeDisaster(t)
 	older := d.skerry.Books.Clone()
 	tablet := ledgertest.Member{Region: d.skerry, Account: d.ada.Account, Secret: d.Secret("tablet")}
@@ -345,4 +330,119 @@ func TestALoadFromAHistoryThatHadForgottenAKeyDoesNotRevokeIt(t *testing.T) {
 		t.Fatalf("the key that Ada never revoked cannot spend: %v", err)
 	}
 	d.ends(0, 199, 100)
+}
+
+func TestAKeyThatOnlyAHistoryBetweenTwoRestoresRevokedStaysRevoked(t *testing.T) {
+	d := beforeDisaster(t)
+	older := d.skerry.Books.Clone()
+	tablet := ledgertest.Member{Region: d.skerry, Account: d.ada.Account, Secret: d.Secret("tablet")}
+	d.ada.Order(order.AddKey{Key: tablet.Secret.Key()})
+	newer := d.skerry.Books.Clone()
+	d.recover(d.skerry, older)
+	d.ada.Order(order.AddKey{Key: tablet.Secret.Key()})
+	d.ada.Order(order.RevokeKey{Key: tablet.Secret.Key()})
+	d.ada.Order(order.LoadPurse{Region: 2, Amount: 1})
+	d.Settle()
+
+	d.recover(d.skerry, newer)
+	_ = tries(tablet, d.ben)
+	d.ends(99, 100, 100)
+}
+
+func TestARevocationThatOvertookAFirstAllowanceIsRemembered(t *testing.T) {
+	d := beforeDisaster(t)
+	thief := ledgertest.Member{Region: d.skerry, Account: d.ada.Account, Secret: d.Secret("stolen")}
+	d.ada.Order(order.AddKey{Key: thief.Secret.Key()})
+	d.ada.Order(order.Standing{Region: 2, Cap: 1, Low: 1, High: 1})
+	backup := d.skerry.Books.Clone()
+	d.ada.Order(order.RevokeKey{Key: thief.Secret.Key()})
+	last := d.skerry.Size(d.skerry.Stream(2, certificate.Controls))
+	d.holm.Unload([][]byte{d.skerry.Slice(d.holm, certificate.Controls, last-1, last)})
+
+	d.recover(d.skerry, backup)
+	_ = tries(thief, d.ben)
+	d.ends(99, 100, 100)
+}
+
+// The thief gives an order behind the fence, so that home tells the purse of his key before any stop is booked.
+func TestARestoredHomeCannotGiveAPurseAKeyThatItHadNamedAsRevoked(t *testing.T) {
+	d := beforeDisaster(t)
+	thief := ledgertest.Member{Region: d.skerry, Account: d.ada.Account, Secret: d.Secret("stolen")}
+	spare := d.Secret("spare").Key()
+	d.ada.Order(order.AddKey{Key: thief.Secret.Key()})
+	d.ada.Order(order.AddKey{Key: spare})
+	d.ada.Order(order.LoadPurse{Region: 2, Amount: 50})
+	backup := d.skerry.Books.Clone()
+	d.ada.Order(order.RevokeKey{Key: thief.Secret.Key()})
+	d.holm.Unload(d.skerry.Load(d.holm, certificate.Controls))
+	d.Settle()
+
+	d.holm.Unload(d.restore(d.skerry, backup))
+	thief.Order(order.RevokeKey{Key: spare})
+	d.skerry.Sail(d.holm)
+	_ = tries(ledgertest.Member{Region: d.holm, Account: d.ada.In(d.holm).Account, Secret: thief.Secret}, d.cai)
+	d.correct(d.skerry)
+	_ = tries(thief, d.ben)
+	d.ends(50, 100, 100)
+}
+
+// His key is not among the first, so the row lets it go once he has filled that with readers, by another key of his.
+func TestAThiefCannotPushHisRevocationOutOfTheRowBeforeAFirstLoad(t *testing.T) {
+	d := beforeDisaster(t)
+	readers := 0
+	churn := func(count int) {
+		for range count {
+			readers++
+			reader := d.Secret(fmt.Sprint("reader ", readers)).Key()
+			d.ada.Order(order.AddKey{Key: reader, ReadOnly: true})
+			d.ada.Order(order.RevokeKey{Key: reader})
+		}
+	}
+	churn(certificate.MaxKeys)
+	thief := ledgertest.Member{Region: d.skerry, Account: d.ada.Account, Secret: d.Secret("stolen")}
+	d.ada.Order(order.AddKey{Key: thief.Secret.Key()})
+	backup := d.skerry.Books.Clone()
+	d.ada.Order(order.RevokeKey{Key: thief.Secret.Key()})
+	churn(certificate.MaxKeysEver)
+	d.ada.Order(order.LoadPurse{Region: 2, Amount: 1})
+	d.Settle()
+	d.ends(99, 100, 100)
+
+	d.recover(d.skerry, backup)
+	_ = tries(thief, d.ben)
+	d.ends(99, 100, 100)
+}
+
+func TestAForgottenPursesFreezeStopsNoStrangerWhoHasItsOwnersNumber(t *testing.T) {
+	d := beforeDisaster(t)
+	snapshot := d.holm.Books.Clone()
+	eve := d.holm.Member("eve", 7)
+	eve.Order(order.LoadPurse{Region: 1, Amount: 7})
+	d.holm.AsRegistrars(order.Freeze{Account: eve.Account, Frozen: true})
+	d.Settle()
+	d.startsAfter(5, snapshot)
+	stranger := d.holm.Member("stranger", 10)
+	d.rollBack(d.holm, d.holm.Books)
+	d.correct(d.holm)
+	if got := stranger.Pay(d.cai, 10).Refusal; got != ledger.Accepted || len(d.deep(d.holm)) > 0 {
+		t.Errorf("the stranger's payment got %s, and the audit finds %v", got.Code(), d.deep(d.holm))
+	}
+}
+
+func TestACureForgetsWhichKeysAThiefNamedAsRevoked(t *testing.T) {
+	d := beforeDisaster(t)
+	d.ada.Order(order.LoadPurse{Region: 2, Amount: 1})
+	d.Settle()
+	truth := d.skerry.Books.Clone()
+	d.skerry.AsRegistrars(order.Recover{Account: d.ada.Account, Key: d.Secret("thief").Key()})
+	d.skerry.Sail(d.holm)
+	d.skerry.Restart(truth)
+	d.announce(d.Cure(1))
+	d.Settle()
+
+	d.recover(d.skerry, d.skerry.Books)
+	d.ada.In(d.holm).Pay(d.cai, 1)
+	d.ada.Pay(d.ben, 9)
+	d.Settle()
+	d.ends(90, 109, 101)
 }

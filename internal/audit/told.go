@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"maps"
 	"slices"
 
 	"kestrelsound.coop/islandline/certificate"
@@ -38,7 +39,26 @@ func (a *account) briefingOf(peer charter.RegionID) *briefing {
 }
 
 func (a *account) is(told certificate.VisitorChange) bool {
-	return sameKeys(told.Keys, a.keys) && told.Frozen == a.frozen
+	return sameKeys(told.Keys, a.keys) && told.Frozen == a.frozen && a.hasRevoked(told.Revoked)
+}
+
+// hasRevoked reports whether some keys are all revoked, and lack none that could spend. Once the
+// account has had more than a word can name, a list will do that is too long to pass for whole.
+func (a *account) hasRevoked(named []charter.KeyHash) bool {
+	for _, hash := range named {
+		if _, revoked := a.revoked[hash]; !revoked {
+			return false
+		}
+	}
+	if len(named) > certificate.MaxRevoked && len(a.keys)+len(a.readers)+len(a.revoked) >= certificate.MaxKeysEver {
+		return true
+	}
+	for hash, was := range a.revoked {
+		if was.couldSpend && !slices.Contains(named, hash) {
+			return false
+		}
+	}
+	return true
 }
 
 // readBriefings comes before the history.
@@ -74,7 +94,8 @@ func (d *deep) brief(peer charter.RegionID, change toldAt) {
 // noteLoad matters if the region is told nothing more, and so goes on believing the load.
 func (a *account) noteLoad(peer charter.RegionID) {
 	if a.briefingOf(peer) == nil {
-		a.briefings = append(a.briefings, &briefing{peer: peer, last: certificate.VisitorChange{Keys: slices.Clone(a.keys)}})
+		load := certificate.VisitorChange{Keys: slices.Clone(a.keys), Revoked: slices.Collect(maps.Keys(a.revoked))}
+		a.briefings = append(a.briefings, &briefing{peer: peer, last: load})
 	}
 	a.notePurse(peer)
 }

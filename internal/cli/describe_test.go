@@ -38,7 +38,7 @@ func TestNoSignedFieldOfADraftOrderCanChangeUnseen(t *testing.T) {
 		order.KindReconcile: order.Reconcile{
 			Corrections: []order.Correction{{Account: 7, Amount: 5}},
 			Exports:     []order.ExportCorrection{{Remedy: order.ChargePayer, Peer: 2, Amount: 5}},
-			Stops:       []order.Stop{{Peer: 2, Account: 7, Keys: []charter.Key{{1}}}},
+			Stops:       []order.Stop{{Peer: 2, Account: 7, Keys: []charter.Key{{1}}, Hashes: []charter.KeyHash{2}}},
 		},
 	}
 	for number := range 256 {

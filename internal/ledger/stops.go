@@ -10,8 +10,7 @@ import (
 
 // A restore forgets the revocations and freezes since its backup. A region where the member
 // has a purse was told of them, so its confirmation lists them, and home's lists what may spend
-// now. The trustees then order a stop for each account where the two differ. A purse that was opened
-// since never had the older keys, so a forgotten load also stops those that it left out.
+// now. The trustees then order a stop for each account where the two differ.
 
 // StopMemo is on the line of a freeze that a stop makes.
 const StopMemo = "a restore forgot a freeze or a change of keys; see a registrar"
@@ -22,15 +21,10 @@ func (l *Ledger) stop(o *order.Order, stop order.Stop) {
 	if refusal != Accepted || account.Visitor() || stop.PassesBy(account.Downtime) {
 		return
 	}
-	if stop.GivenBefore == 0 {
-		l.putCount(stopTable, key(uint64(account.ID), uint64(stop.Peer)), uint64(l.summary.Fence.Generation))
-	}
+	l.putCount(stopTable, key(uint64(account.ID), uint64(stop.Peer)), uint64(l.summary.Fence.Generation))
 
 	spending := account.spendingKeys()
-	revoked := slices.DeleteFunc(slices.Clone(spending), func(key charter.Key) bool {
-		record, _ := l.view.keyRecord(account.ID, key)
-		return !stop.Revokes(key, record.givenIn)
-	})
+	revoked := slices.DeleteFunc(slices.Clone(spending), func(key charter.Key) bool { return !stop.Revokes(key) })
 	leavesNone := len(revoked) == len(spending)
 	if leavesNone {
 		revoked = nil
@@ -110,11 +104,13 @@ func (v View) listVisitors(c *certificate.Confirmation, home *Peer) {
 		// A thief can add and revoke keys until his own is left out, so a list that is not whole says so.
 		incomplete := len(revoked) > certificate.MaxKeys || len(visitor.Keys) == maxKeysInRow
 		revoked = revoked[:min(len(revoked), certificate.MaxKeys)]
+		named, whole := v.revokedAtHome(home, visitor.ID, revoked)
+		incomplete = incomplete || !whole
 		frozen := home.mayHaveForgottenFreeze(&visitor)
 		debt, _ := v.count(debtTable, key(uint64(visitor.ID)))
-		if frozen || incomplete || len(revoked) > 0 || debt > 0 {
+		if frozen || incomplete || len(revoked)+len(named) > 0 || debt > 0 {
 			c.Purses = append(c.Purses, certificate.PurseKeys{
-				Home: visitor.Home.Account, Keys: revoked, Frozen: frozen, Owes: charter.Amount(debt), Incomplete: incomplete,
+				Home: visitor.Home.Account, Keys: revoked, Hashes: named, Frozen: frozen, Owes: charter.Amount(debt), Incomplete: incomplete,
 			})
 		}
 	}

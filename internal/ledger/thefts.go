@@ -14,7 +14,7 @@ import (
 
 // tellKeyHistory lists the keys that only read too, if the account's row is full. The length then shows that it may have let one go.
 func (l *Ledger) tellKeyHistory(account *Account, in *peer) {
-	if l.home().FirstEpoch == 0 && l.summary.Fence.Generation == 0 {
+	if l.home().FirstEpoch == 0 {
 		return
 	}
 	history := certificate.KeyHistory{Home: account.ID}

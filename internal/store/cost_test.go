@@ -36,6 +36,7 @@ var attacks = map[string]func(*victim){
 	"outcomes that name purses":       namePurses,
 	"restatements that end and end":   endRestatements,
 	"long histories of keys":          tellKeyHistories,
+	"words that name revoked keys":    nameRevokedKeys,
 	"words that list barred keys":     listBarredKeys,
 	"statements with many gaps":       stateManyGaps,
 	"a restart with every peer":       restartEveryPeer,
@@ -286,6 +287,21 @@ func tellKeyHistories(v *victim) {
 	history := certificate.KeyHistory{Home: 1, Keys: make([]charter.Key, certificate.MaxKeysEver)}
 	v.sendControls(abroad, certificate.VisitorChange{Home: 1})
 	v.allow(costOfAStep, func() { v.sendControls(abroad, slices.Repeat([]certificate.Control{history}, 512)...) })
+}
+
+// nameRevokedKeys has words name as many new ones as they can, and then one each.
+func nameRevokedKeys(v *victim) {
+	for _, count := range []byte{certificate.MaxKeysEver, 1} {
+		words := make([]certificate.Control, 128)
+		for i := range words {
+			word := certificate.VisitorChange{Home: 1}
+			for device := range count {
+				word.Revoked = append(word.Revoked, keyOf(charter.AccountID(i), count+device).Hash())
+			}
+			words[i] = word
+		}
+		v.allow(costOfAStep, func() { v.sendControls(abroad, words...) })
+	}
 }
 
 // listBarredKeys revokes keys at a purse with all the signatures that an order can have, and then has home list them again and again.

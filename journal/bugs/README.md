@@ -6,8 +6,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 | Kind | Fixed | Open | Of those, with no possible fix |
 |---|---|---|---|
-| Money or keys lost, doubled or taken | 54 | 8 | 6 |
-| Wrong answers | 83 | 3 | 0 |
+| Money or keys lost, doubled or taken | 55 | 7 | 6 |
+| Wrong answers | 85 | 2 | 0 |
 | Crashes, hangs, and what stays stuck | 63 | 4 | 0 |
 | Security | 61 | 7 | 1 |
 | Under load | 10 | 0 | 0 |
@@ -24,7 +24,6 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A rollback that shows no outage is credited across a gap](a-rollback-with-no-outage-is-credited-across-a-gap.md)
 - [A rotten node gives up a history that the others cannot check](a-rotten-node-gives-up-a-history-that-the-others-cannot-check.md)
 - [A theft from a purse is not repaid if a restore lost its evidence](a-theft-is-not-repaid-if-a-restore-lost-its-evidence.md)
-- [A restore brings back a key whose revocation overtook the member's first load](restore-revives-a-key-whose-revocation-overtook-a-load.md)
 
 **Fixed**
 
@@ -68,6 +67,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [After a restore, a key that its home had revoked could spend a purse](restore-revived-a-key-at-a-purse.md)
 - [A restore brought back a key, though a purse's region knew that it was revoked](restore-revived-a-key-that-a-purse-knew-was-revoked.md)
 - [A restore brought back a key that was revoked before the member's first load of a purse](restore-revives-a-key-that-a-new-purse-never-had.md)
+- [A restore brought back a key whose revocation overtook the member's first load](restore-revives-a-key-whose-revocation-overtook-a-load.md)
 - [A machine put back with its mark was believed, though its peers knew better](resumed-snapshot-was-believed.md)
 - [A thief with retired keys could choose whom a correction charged](retired-keys-chose-whom-a-correction-charged.md)
 - [Rot in old history stopped a salvage](rot-in-old-history-stopped-a-salvage.md)
@@ -87,7 +87,6 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Open**
 
-- [A second restore, from a newer backup, revokes a key that the first had forgotten](a-second-restore-revokes-a-key-that-the-first-forgot.md)
 - [An expired order that names no era is good again when the time goes back](an-order-with-no-era-revives-when-time-goes-back.md)
 - [A region that is rolled back with no fence gives out an account number again](rollback-gives-out-a-number-again.md)
 
@@ -109,6 +108,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A sale that had been given back still turned its other payment away](a-refunded-sale-turned-its-other-payment-away.md)
 - [A restarted node let a key past its budget](a-restarted-node-forgot-budgets.md)
 - [A salvage of a half-mended log passed for whole](a-salvage-of-a-half-mended-log-passed-for-whole.md)
+- [A second restore, from a newer backup, revoked a key that the first had forgotten](a-second-restore-revokes-a-key-that-the-first-forgot.md)
+- [A stop froze a stranger who had been given a forgotten member's number](a-stop-froze-a-stranger-who-had-the-number.md)
 - [A thaw behind a fence sent a purse home twice](a-thaw-behind-a-fence-sent-a-purse-home-twice.md)
 - [A theft from a purse was not listed](a-theft-from-a-purse-was-not-listed.md)
 - [With two terminals, a trustee signed two rival amendments, or wiped out a signature](a-trustee-signed-two-rival-amendments.md)

@@ -15,8 +15,8 @@ A cure voids the revocations that rest on the old keys, and a key that is missin
 
 ## How it was fixed
 
-After a cure, and now after a restore too, home lists every key that an account has had before it restates the purse. A key that is in that list, and is missing from a later word, is revoked for good.
+When home restates the purse, it [names the keys that it has revoked](restore-revives-a-key-whose-revocation-overtook-a-load.md), under its new keys.
 
 ## What it cost
 
-One more control record for each purse that a region restates, once it has lost history. A table, whose row for a purse lasts from the list until the next word, and one more read for each load and visitor change.
+Longer visitor changes, and a row at the purse for each key that they name.

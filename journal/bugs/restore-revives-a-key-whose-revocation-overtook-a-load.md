@@ -1,8 +1,8 @@
-# A restore brings back a key whose revocation overtook the member's first load
+# A restore brought back a key whose revocation overtook the member's first load
 
 - Kind: lost data
-- State: open
-- Test: `audit.TestARevocationThatOvertookTheFirstLoadIsRemembered`
+- State: fixed
+- Test: `audit.TestARevocationThatOvertookTheFirstLoadIsRemembered`, `audit.TestARevocationThatOvertookAFirstAllowanceIsRemembered`, `audit.TestARestoredHomeCannotGiveAPurseAKeyThatItHadNamedAsRevoked`, `audit.TestAThiefCannotPushHisRevocationOutOfTheRowBeforeAFirstLoad`, `audit.TestACureForgetsWhichKeysAThiefNamedAsRevoked`
 
 ## How it showed
 
@@ -11,16 +11,17 @@ was restored, every correction was booked, and the phone spent her money.
 
 ## What caused it
 
-The later word opened the purse, so it never had that key and cannot list it as revoked. The backup remembers the load, so [no stop rests on that](restore-revives-a-key-that-a-new-purse-never-had.md).
+Home told a purse only which keys could spend, and the purse worked out the revocations by comparing one word with the last. The later word opened
+this purse, so there was nothing to compare it with.
 
-## What was tried
+## How it was fixed
 
-Home was made to tell a new purse its keys in a control record too, which comes before any revocation in that stream. That passes this test. But with that record in a
-gap the phone again spent all 100, and a load that was refused would open a purse. It was taken out.
+Every load and visitor change also names the keys that the account has revoked, each by a short hash. The purse keeps those names, never takes on such a key, and lists them in
+its confirmation. So any one word is enough, whatever is lost or late. A cure voids the names, and home then says them again.
 
-One way is left to try. A confirmation could list each purse's live keys, with the place of the word that gave them. If home has forgotten that word, a stop could spare only those.
+Two ways of guessing from what a record left out were removed: the stops that forgotten loads brought, and the comparison of a key history with the next word.
 
-## Known issue
+## What it cost
 
-After a whole region is restored, a key that was revoked since the backup can work again if the member's first load of a purse was still on its way when they revoked it.
-They must revoke it again before the fence is lifted.
+A load and a visitor change grow by eight bytes for each revoked key, up to 47, and the purse keeps a row for each. The formats of confirmations, of stops and of the store changed, and an order holds 96 stops, not 128.
+A member with a purse who has ever revoked more than 31 keys needs a recovery after any restore of her region. Before, only those revoked since the purse was opened counted.
