@@ -116,7 +116,11 @@ func TestSmallAnswersThatAreNeverReadCountAsRequests(t *testing.T) {
 
 func TestAHostWithManyConnectionsCannotEvictAnotherHostsBusiest(t *testing.T) {
 	r := start(t)
-	const each = 128 // So many connections, with so many requests each, fill the node.
+	// An unread answer is reset after a minute, and a starved machine could not fill the usual room so soon.
+	r.stops[1]()
+	r.busyBytes = 6 << 20
+	r.serve(1)
+	const each = 16 // So many connections, with so many requests each, overfill that by half.
 	market := r.hoarder(1)
 	var dials atomic.Int64
 	market.transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {

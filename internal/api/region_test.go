@@ -47,6 +47,8 @@ type region struct {
 	http        *http.Client
 	certificate *tls.Certificate
 	stops       map[charter.NodeID]func()
+	// busyBytes is for the servers that are started from now on.
+	busyBytes int64
 }
 
 func start(t testing.TB) *region { return startRegions(t, 2, 1)[0] }
@@ -110,10 +112,10 @@ func selfSigned(t testing.TB, c *charter.Charter) *tls.Certificate {
 func (r *region) serve(id charter.NodeID) {
 	carrier := must(courier.Open(r.Nodes[id], courier.Config{Dir: r.t.TempDir()}))(r.t)
 	server := api.New(api.Config{
-		Node: r.Nodes[id], Courier: carrier, Rehearsal: id != 5, Connections: connections,
+		Node: r.Nodes[id], Courier: carrier, Rehearsal: id != 5, Connections: connections, BusyBytes: r.busyBytes,
 		Certificate: func() (*tls.Certificate, error) { return r.certificate, nil },
 	})
-	go server.Serve(must(net.Listen("tcp", r.Network.Charter.Region(r.ID).Node(id).API))(r.t))
+	go server.Serve(must(net.Listen("tcp", r.Nodes[id].Charter().Region(r.ID).Node(id).API))(r.t))
 	r.stops[id] = func() {
 		abruptly, cancel := context.WithCancel(context.Background())
 		cancel()

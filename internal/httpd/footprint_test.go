@@ -130,6 +130,19 @@ func TestBusyConnectionsShareTheirRoomAndEvictNoIdlePhone(t *testing.T) {
 	}
 }
 
+func TestBusyConnectionsHave320MiBByDefault(t *testing.T) {
+	p := serve(t, 0, echo)
+	p.busy.Enter(lobby.Host{}, 319<<20, func() {})
+	p.dialHTTP2().ping()
+	if p.Usage().Evictions > 0 {
+		t.Fatal("they have less")
+	}
+	p.busy.Enter(lobby.Host{}, 1<<20, func() {})
+	if p.Usage().Evictions == 0 {
+		t.Error("they have more")
+	}
+}
+
 // net/http starts its idle timer when a connection's last stream ends, even if that is because it has closed.
 func TestAConnectionThatClosesWithAStreamOpenIsFreed(t *testing.T) {
 	const strangers = 40
