@@ -2,7 +2,7 @@
 
 - Kind: crash or hang
 - State: fixed
-- Test: `consensus.TestARegionSurvivesLosingTwoDisksUnaidedSoonAfterASuccessorIsReady`, `consensus.TestARegionSurvivesLosingAnyTwoDisksTheMomentThatASuccessorIsReady`, `consensus.TestASuccessorWithNoVoteSaysSoAndStillTakesProposals`
+- Test: `consensus.TestARegionSurvivesLosingTwoDisksUnaidedSoonAfterASuccessorIsReady`, `consensus.TestARegionSurvivesLosingAnyTwoDisksTheMomentThatASuccessorIsReady`, `consensus.TestASuccessorWithNoVoteSaysSoAndStillTakesProposals`, `api.TestASuccessorIsNotReadyUntilItVotes`
 
 ## How it showed
 
