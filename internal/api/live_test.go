@@ -156,7 +156,7 @@ func TestAFeedOutlastsAChangeOfLeaderButNotItsNodesQuorum(t *testing.T) {
 	for node := range charter.RegionSize {
 		screens = append(screens, r.live(node, bob, r.Member(bob), 0))
 	}
-	leader := must(r.operator.Status(r.ctx))(t).Leader
+	leader := r.Leader()
 	r.crash(leader)
 	r.give(alice, order.Pay{To: r.at(bob), Amount: 1})
 	var left []charter.NodeID

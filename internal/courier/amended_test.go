@@ -41,6 +41,7 @@ func TestAStatementFromBeforeARotationIsOldAndNotForged(t *testing.T) {
 	home.export(away.ID, 3, noMemo)
 	late := home.load()
 	nextKeys(home)()
+	away.reopenCouriers(patient)
 	for _, piece := range home.load() {
 		if piece.Parcel == nil {
 			mustTakeAll(t, away.couriers[1], piece.Frame, 0)
@@ -73,7 +74,7 @@ func TestANodeThatIsBehindCatchesUpBeforeItCallsAParcelForged(t *testing.T) {
 	home.export(away.ID, 3, noMemo)
 	nextKeys(home)()
 	pieces := home.load()
-	away.reopenCouriers(func(n Node) Node { return &laggard{Node: n, founding: away.Network.Charter} })
+	away.reopenCouriers(func(n Node) Node { return &laggard{Node: patient(n), founding: away.Network.Charter} })
 	mustTakeAll(t, away.couriers[1], framesOf(pieces[:len(pieces)-1]), 0)
 	mustTakeAll(t, away.couriers[2], framesOf(pieces[len(pieces)-1:]), 3)
 }
@@ -97,5 +98,6 @@ func TestALoadNeedsNoAmendmentThatItDoesNotCarry(t *testing.T) {
 		loaded.Reset()
 		return home.couriers[1].Load(ctx, loaded, cargo.Wanted{}) == nil
 	})
+	away.reopenCouriers(patient)
 	mustTakeAll(t, away.couriers[1], loaded.Bytes(), 3)
 }

@@ -93,7 +93,7 @@ func TestExportsWaitForControlThatAwaitsAStatementAndNotForAForgery(t *testing.T
 	home, away := pair(t)
 	control, exports := home.cancelAndExports(away)
 	reasons := make(chan error, 1)
-	away.reopenCouriers(func(n Node) Node { return fussyNode{n, reasons} })
+	away.reopenCouriers(func(n Node) Node { return fussyNode{patient(n), reasons} })
 	arrival := away.leader().newArrival(nodetest.Patience(t), byLink)
 	for _, step := range []struct {
 		reason   error

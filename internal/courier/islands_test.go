@@ -14,6 +14,7 @@ import (
 	"kestrelsound.coop/islandline/cargo"
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/node"
 	"kestrelsound.coop/islandline/internal/node/nodetest"
 	"kestrelsound.coop/islandline/internal/store"
 	"kestrelsound.coop/islandline/order"
@@ -80,6 +81,9 @@ func (i *island) reopenCouriers(wrap func(Node) Node) {
 		i.couriers[id] = reopened
 	}
 }
+
+// patient is for tests that unload once, and count exactly what came of it.
+func patient(n Node) Node { return nodetest.Patient(n.(*node.Node)) }
 
 func (i *island) stop(node charter.NodeID) {
 	i.couriers[node].Close()

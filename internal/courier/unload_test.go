@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	"errors"
 	"io"
 	"slices"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"kestrelsound.coop/islandline/certificate/certificatetest"
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/charter/chartertest"
+	"kestrelsound.coop/islandline/internal/node"
 	"kestrelsound.coop/islandline/internal/node/nodetest"
 	"kestrelsound.coop/islandline/order"
 )
@@ -51,6 +53,7 @@ func TestACancelWinsWhereverItIsInTheDelivery(t *testing.T) {
 	home.Do(1, order.Cancel{Destination: away.ID, Index: 1}, home.Member(1))
 	pieces := home.load()
 	slices.Reverse(pieces)
+	away.reopenCouriers(patient)
 	if _, err := away.couriers[2].Unload(nodetest.Patience(t), bytes.NewReader(framesOf(pieces))); err != nil {
 		t.Fatal(err)
 	}
@@ -84,7 +87,33 @@ func TestBadCargoIsCountedAndTheGoodBehindItIsTaken(t *testing.T) {
 		good[:len(good)/2],
 		good,
 	)
+	home.reopenCouriers(patient)
 	unload(t, home.couriers[1], frames, cargo.Delivery{Parcels: 1, Credited: 1, Damaged: 2, Forged: 3, Misaddressed: 1, Relayed: 1})
+	home.awaitBalance(purse + 5)
+}
+
+// A node with no leader gives up on an import within a second or two.
+func TestAnUnloadThatFindsNoLeaderSaysSoAndCreditsOnceWhenSentAgain(t *testing.T) {
+	t.Parallel()
+	home := archipelago(t, 1, 2, Config{})[0]
+	source := certificatetest.NewSource(home.Network, 2, 1, certificate.Exports)
+	source.Export(certificate.Export{Payer: 1, Payee: 1, Amount: 5})
+	frame, err := cargo.Seal(home.Network.Charter, 1, home.Network.Regions[2].Nodes[1], source.Slice(0, 1))
+	check(t, err)
+	for id := charter.NodeID(3); id <= 5; id++ {
+		home.stop(id)
+	}
+	nodetest.Eventually(t, "the leader to be missed", func(context.Context) bool {
+		return home.Nodes[1].Leader() == 0 && home.Nodes[2].Leader() == 0
+	})
+	got, err := home.couriers[1].Unload(nodetest.Patience(t), bytes.NewReader(frame))
+	if !errors.Is(err, node.ErrUnknown) || got.Parcels+got.Skipped() > 0 {
+		t.Fatalf("with no leader, unloading gave %+v, %v", got, err)
+	}
+
+	home.reopenCouriers(patient)
+	home.Start(3)
+	unload(t, home.couriers[1], frame, cargo.Delivery{Parcels: 1, Credited: 1})
 	home.awaitBalance(purse + 5)
 }
 
@@ -108,6 +137,7 @@ func TestANodeThatCameAfterTheSealingHasASiblingOpenTheParcel(t *testing.T) {
 	away.config.Listen = entry.Nodes[4].Link
 	away.openCourier(6)
 	away.StartAll()
+	away.reopenCouriers(patient)
 
 	unload(t, away.couriers[6], frames, cargo.Delivery{Notices: 1, Parcels: 1, Credited: 3})
 }

@@ -18,7 +18,7 @@ import (
 
 func backUp(t *testing.T, region *nodetest.Region) []byte {
 	var made bytes.Buffer
-	if err := region.Any().Backup(nodetest.Patience(t), &made); err != nil {
+	if err := nodetest.Patient(region.Any()).Backup(nodetest.Patience(t), &made); err != nil {
 		t.Fatal(err)
 	}
 	return made.Bytes()

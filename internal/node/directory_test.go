@@ -62,7 +62,7 @@ func TestThreeNodesPayThoughTwoMissedWhatBecameOfTheThird(t *testing.T) {
 
 func TestALeaderThatLacksItsNewKeyHandsOverToOneThatCanSeal(t *testing.T) {
 	region := village(t)
-	leader := region.Any().Leader()
+	leader := region.Leader()
 	keys := *region.Configs[leader].Keys
 	keys.Checkpoint = []*charter.Secret{region.Network.Secret("on disk, and not yet in memory")}
 	submitToAll(t, region, rotation(region, leader, &keys))

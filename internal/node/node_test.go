@@ -78,7 +78,7 @@ func TestAForgedOrderMovesNothingAndLeavesItsIDUnused(t *testing.T) {
 		}
 	}
 	wantBalance(t, region.Any(), 1, 1000)
-	answers := region.Any().Submit(nodetest.Patience(t), forged, genuine, forged)
+	answers := nodetest.Patient(region.Any()).Submit(nodetest.Patience(t), forged, genuine, forged)
 	if answers[0].Err == nil || answers[1].Err != nil || answers[1].Replayed || answers[2].Err == nil {
 		t.Errorf("in one batch: %+v", answers)
 	}
@@ -94,7 +94,7 @@ func TestInACrowdWithForgersEachOrderGetsItsOwnAnswer(t *testing.T) {
 			want = order.ErrSignature
 		}
 		senders.Go(func() {
-			if answer := region.Nodes[1].Submit(nodetest.Patience(t), signed)[0]; answer.Err != want {
+			if answer := nodetest.Patient(region.Nodes[1]).Submit(nodetest.Patience(t), signed)[0]; answer.Err != want {
 				t.Errorf("order %d got %v, want %v", i, answer.Err, want)
 			}
 		})
@@ -120,7 +120,7 @@ func TestAPayerWhoIsRefusedOverAndOverIsSlowedButCanStillPay(t *testing.T) {
 	if busy < 1000 {
 		t.Errorf("only %d of 2,000 overdrafts were turned away", busy)
 	}
-	for _, answer := range through.Submit(nodetest.Patience(t), pay(region, 1, 2, 1), pay(region, 2, 1, 5_000_000)) {
+	for _, answer := range nodetest.Patient(through).Submit(nodetest.Patience(t), pay(region, 1, 2, 1), pay(region, 2, 1, 5_000_000)) {
 		if answer.Err != nil {
 			t.Errorf("a covered payment, or another member's order, got %v", answer.Err)
 		}
@@ -153,7 +153,7 @@ func TestANodeWithAnEmptyOrCorruptDiskCatchesUp(t *testing.T) {
 			}
 			region.StartAll()
 			wantBalance(t, region.Nodes[3], 2, 1300)
-			if answer := region.Nodes[3].Submit(nodetest.Patience(t), payment)[0]; !answer.Replayed {
+			if answer := nodetest.Patient(region.Nodes[3]).Submit(nodetest.Patience(t), payment)[0]; !answer.Replayed {
 				t.Errorf("the retry got %+v", answer)
 			}
 		})
@@ -171,7 +171,7 @@ func TestADiskThatHoldsALedgerCannotBeFoundedAgain(t *testing.T) {
 // Its successor's charter no longer names it, so the two cannot speak.
 func TestARunningLeaderIsReplaced(t *testing.T) {
 	region := village(t)
-	leader := charter.NodeID(region.Any().Status().Consensus.Leader)
+	leader := region.Leader()
 	amendment := hireSuccessor(t, region, leader)
 	nodetest.Eventually(t, "the amendment", func(ctx context.Context) bool { return region.Any().Notice(ctx, amendment) == nil })
 	successor := region.Start(6)
@@ -259,7 +259,7 @@ func TestANodeThatMissedTheChangeOfItsOwnTLSKeyRejoins(t *testing.T) {
 // carry takes all of one stream to its destination.
 func carry(t *testing.T, from, to *nodetest.Region, kind certificate.Kind) ledger.Counts {
 	t.Helper()
-	counts, err := to.Any().Import(nodetest.Patience(t), cut(t, from, to, kind))
+	counts, err := nodetest.Patient(to.Any()).Import(nodetest.Patience(t), cut(t, from, to, kind))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -271,7 +271,7 @@ func cut(t *testing.T, from, to *nodetest.Region, kind certificate.Kind) []byte 
 	t.Helper()
 	ctx, source := nodetest.Patience(t), from.Any()
 	nodetest.CatchUp(t, source)
-	checkpoints, err := source.Certify(ctx, certificate.Stream{Source: from.ID, Destination: to.ID, Kind: kind})
+	checkpoints, err := nodetest.Patient(source).Certify(ctx, certificate.Stream{Source: from.ID, Destination: to.ID, Kind: kind})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -301,8 +301,8 @@ func TestMoneyCrossesOnceAndARefusalComesBack(t *testing.T) {
 	wantBalance(t, away.Any(), 1, 1100)
 	wantBalance(t, home.Any(), 1, 900)
 
-	statement, err := home.Any().Statement(nodetest.Patience(t))
-	if err = errors.Join(err, away.Any().Notice(nodetest.Patience(t), statement)); err != nil {
+	statement, err := nodetest.Patient(home.Any()).Statement(nodetest.Patience(t))
+	if err = errors.Join(err, nodetest.Patient(away.Any()).Notice(nodetest.Patience(t), statement)); err != nil {
 		t.Errorf("the statement: %v", err)
 	}
 	if _, err := away.Any().Import(nodetest.Patience(t), statement); !errors.Is(err, node.ErrBadCargo) {

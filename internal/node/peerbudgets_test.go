@@ -23,7 +23,7 @@ func TestAPeersControlRecordsCannotTakeTheRoomThatPaymentsNeed(t *testing.T) {
 			thief.Control(junk)
 		}
 		slice := thief.Slice(first, thief.Size())
-		_, err := home.Nodes[5].Import(nodetest.Patience(t), slice)
+		_, err := nodetest.Patient(home.Nodes[5]).Import(nodetest.Patience(t), slice)
 		if errors.Is(err, node.ErrPeerOverBudget) {
 			if !warns(home.Nodes[5], "over_budget", "cargo from r2") {
 				t.Errorf("the alarms are %v", home.Nodes[5].Status().Alarms)

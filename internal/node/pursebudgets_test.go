@@ -24,7 +24,7 @@ func openPurses(t *testing.T, here *nodetest.Region, source *certificatetest.Sou
 		source.Export(certificate.Export{Payer: member + 1, Amount: 10_000, Purpose: certificate.Purse, Keys: keys})
 	}
 	n := here.Any()
-	if _, err := n.Import(nodetest.Patience(t), source.Slice(first, source.Size())); err != nil {
+	if _, err := nodetest.Patient(n).Import(nodetest.Patience(t), source.Slice(first, source.Size())); err != nil {
 		t.Fatal(err)
 	}
 	err := n.Glance(func(view ledger.View) error {

@@ -44,7 +44,7 @@ func newChronicle(t *testing.T) *chronicle {
 		for range 10 {
 			payments = append(payments, pay(c.Region, 1, 2, 1), pay(c.Region, 2, 1, 1))
 		}
-		c.Any().Submit(nodetest.Patience(t), payments...)
+		c.DoAll(payments...)
 	}
 	c.Submit(pay(c.Region, 3, 2, 1))
 	c.lines = c.read(c.Any())

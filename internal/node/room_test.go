@@ -84,7 +84,7 @@ func TestAFullRegionTurnsAwayOnlyMembersNewOrdersAndResumesByItself(t *testing.T
 	disks.leave(floor-1, consensus.Full)
 	waiting := pay(region, 1, 2, 5)
 	for _, through := range region.Nodes {
-		answers := through.Submit(nodetest.Patience(t), waiting, paid)
+		answers := nodetest.Patient(through).Submit(nodetest.Patience(t), waiting, paid)
 		if answers[0].Err != node.ErrDiskFull || !answers[1].Replayed || answers[1].Receipt.Balance != 700 {
 			t.Errorf("node %d answers a new order and a retry with %+v", through.ID(), answers)
 		}

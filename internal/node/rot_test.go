@@ -41,7 +41,7 @@ func agedVillage(t *testing.T) (region *nodetest.Region, oldRow []byte) {
 		for range 20 {
 			payments = append(payments, pay(region, 1, 2, 1))
 		}
-		region.Any().Submit(nodetest.Patience(t), payments...)
+		region.DoAll(payments...)
 	}
 	for _, n := range region.Nodes {
 		wantBalance(t, n, 1, 200)
@@ -62,6 +62,11 @@ func agedVillage(t *testing.T) (region *nodetest.Region, oldRow []byte) {
 
 // rot flips a bit in a running node's rows.
 func rot(t *testing.T, config node.Config, row []byte) {
+	// A compaction may move the row between the listing of the tables and their reading.
+	nodetest.Eventually(t, "a table that holds the old row", func(context.Context) bool { return rotIfFound(t, config, row) })
+}
+
+func rotIfFound(t *testing.T, config node.Config, row []byte) bool {
 	tables, _ := filepath.Glob(filepath.Join(config.DataDir, "store", "*.sst"))
 	for _, path := range tables {
 		content, _ := os.ReadFile(path)
@@ -70,22 +75,25 @@ func rot(t *testing.T, config node.Config, row []byte) {
 			continue
 		}
 		file, err := os.OpenFile(path, os.O_WRONLY, 0)
+		if errors.Is(err, os.ErrNotExist) {
+			return false
+		}
 		if err == nil {
 			_, err = file.WriteAt([]byte{content[at] ^ 1}, int64(at))
 		}
 		if err := errors.Join(err, file.Close()); err != nil {
 			t.Fatal(err)
 		}
-		return
+		return true
 	}
-	t.Fatal("no table holds the old row")
+	return false
 }
 
 // Whichever of the three leads meets its rot in making a snapshot. Had each then
 // given up its store, two would be left, and no region.
 func TestRotOnThreeNodesIsMendedOneAtATimeBesideAnEmptiedOne(t *testing.T) {
 	region, oldRow := agedVillage(t)
-	leader := region.Any().Leader()
+	leader := region.Leader()
 	ids := slices.DeleteFunc([]charter.NodeID{1, 2, 3, 4, 5}, func(id charter.NodeID) bool { return id == leader })
 	rotten, emptied := []charter.NodeID{leader, ids[0], ids[1]}, ids[2]
 	region.Stop(emptied)
@@ -151,10 +159,10 @@ func TestWithRotOnEveryNodeNoneGivesUpItsStore(t *testing.T) {
 		rot(t, config, oldRow)
 	}
 	first := region.Nodes[1]
-	if region.Any().Leader() == 1 {
+	if region.Leader() == 1 {
 		first = region.Nodes[2]
 	}
-	if err := first.Backup(nodetest.Patience(t), io.Discard); !errors.Is(err, store.ErrCorrupt) {
+	if err := nodetest.Patient(first).Backup(nodetest.Patience(t), io.Discard); !errors.Is(err, store.ErrCorrupt) {
 		t.Fatalf("the backup returned %v", err)
 	}
 	// The others have not noticed theirs, until they are asked.

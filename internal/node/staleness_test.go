@@ -7,7 +7,6 @@ import (
 	"sync"
 	"testing"
 
-	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/node"
 	"kestrelsound.coop/islandline/internal/node/nodetest"
 	"kestrelsound.coop/islandline/order"
@@ -45,7 +44,7 @@ func TestNoNodeLetsAnOrderPastABudgetThatAnotherHasJustSeenSpent(t *testing.T) {
 		}
 	}
 	next := pay(region, 1, 2, 1)
-	leader := region.Nodes[charter.NodeID(region.Any().Status().Consensus.Leader)]
+	leader := region.Nodes[region.Leader()]
 	if answer := offer(t, leader, region.Sign(1, longPayroll(2), region.Member(1)))[0]; answer.Err != nil {
 		t.Fatalf("the last payroll gets %v", answer.Err)
 	}

@@ -86,8 +86,9 @@ func TestCargoThatWaitsInAClosedVolumeIsCancelledAndReleased(t *testing.T) {
 	away.Populate(1, 1000)
 	setCap := func(limit charter.Amount) {
 		var body order.Body
-		away.Any().CatchUp(nodetest.Patience(t))
-		away.Any().Glance(func(view ledger.View) error {
+		n := away.Any()
+		nodetest.CatchUp(t, n)
+		n.Glance(func(view ledger.View) error {
 			body = view.Replacing(order.SetCap{Source: 1, Cap: limit})
 			return nil
 		})

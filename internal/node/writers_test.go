@@ -3,6 +3,7 @@ package node_test
 import (
 	"testing"
 
+	"kestrelsound.coop/islandline/internal/node/nodetest"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -13,12 +14,12 @@ func TestAnOperatorSeesWhoseOrdersFillTheDisk(t *testing.T) {
 		orders = append(orders, pay(region, 2, 2, 1), pay(region, 2, 2, 1), pay(region, 2, 2, 1), pay(region, 1, 3, 1))
 	}
 	n := region.Any()
-	n.Submit(t.Context(), orders...)
+	nodetest.Patient(n).Submit(nodetest.Patience(t), orders...)
 	writers := n.Status().Writers
 	if len(writers.Heaviest) == 0 || writers.Heaviest[0].Account != 2 || writers.Heaviest[0].Bytes < writers.Bytes/2 {
 		t.Errorf("three orders in four were account 2's, and the status says %+v", writers)
 	}
-	if n.Submit(t.Context(), orders...); n.Status().Writers.Bytes != writers.Bytes {
+	if nodetest.Patient(n).Submit(nodetest.Patience(t), orders...); n.Status().Writers.Bytes != writers.Bytes {
 		t.Error("retries were counted, though they leave nothing on disk")
 	}
 }

@@ -48,7 +48,7 @@ func voyage(t *testing.T) (home, away *port, drive *Drive) {
 	open := func(id charter.RegionID) *port {
 		region := nodetest.Found(t, network, id)
 		region.Populate(1, 1_000_000)
-		opened, err := courier.Open(region.Nodes[1], courier.Config{Dir: t.TempDir(), Listen: nodetest.FreeAddress(t)})
+		opened, err := courier.Open(nodetest.Patient(region.Nodes[1]), courier.Config{Dir: t.TempDir(), Listen: nodetest.FreeAddress(t)})
 		check(t, err)
 		t.Cleanup(func() { opened.Close() })
 		return &port{Region: region, Courier: opened, t: t}

@@ -141,6 +141,16 @@ func (r *Region) Any() *node.Node {
 	return nil
 }
 
+// Leader waits until a node knows of a leader, and returns its id.
+func (r *Region) Leader() (leader charter.NodeID) {
+	r.t.Helper()
+	Eventually(r.t, "a leader", func(context.Context) bool {
+		leader = r.Any().Leader()
+		return leader != 0
+	})
+	return leader
+}
+
 // Sign signs an order under a fresh id.
 func (r *Region) Sign(account charter.AccountID, body order.Body, secrets ...*charter.Secret) *order.Signed {
 	r.t.Helper()
@@ -170,6 +180,19 @@ func (r *Region) Do(account charter.AccountID, body order.Body, secrets ...*char
 		r.t.Fatalf("%s: %+v", body.Kind(), answer)
 	}
 	return answer
+}
+
+// DoAll submits orders in one batch, and sends again any that had no definite answer. All must be carried out.
+func (r *Region) DoAll(orders ...*order.Signed) {
+	r.t.Helper()
+	for at, answer := range r.Any().Submit(Patience(r.t), orders...) {
+		if answer.Err != nil {
+			answer = r.Submit(orders[at])
+		}
+		if answer.Err != nil || answer.Receipt.Refusal != 0 {
+			r.t.Fatalf("%s: %+v", orders[at].Body.Kind(), answer)
+		}
+	}
 }
 
 // Member returns the secret of an account that Populate opened.
