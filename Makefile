@@ -4,8 +4,13 @@ GO ?= go
 
 # Packages whose goroutines share memory. The rest are pure, or spend their
 # time in child processes, and the race detector would only slow them down.
+ALL = $(shell $(GO) list ./...)
 RACE = $(shell $(GO) list ./... | grep -E '/(client|api|courier|node|consensus|localnet)(/|$$)')
-PLAIN = $(filter-out $(RACE),$(shell $(GO) list ./...))
+PLAIN = $(filter-out $(RACE),$(ALL))
+
+# Packages start in the order given. $(call ordered,packages,first,last) moves the named ones to either end.
+named = $(foreach name,$2,$(filter %/$(name),$1))
+ordered = $(call named,$1,$2) $(filter-out $(call named,$1,$2 $3),$1) $(call named,$1,$3)
 
 # Programs that tests compare against, as command:debian-package.
 TOOLS = hledger:hledger promtool:prometheus gcc:gcc chromium:chromium certutil:libnss3-tools mcopy:mtools
@@ -24,10 +29,14 @@ build:
 	$(GO) build -trimpath -o bin/ ./cmd/...
 
 test: tools lint
-	$(TEST) $(PLAIN)
+	@# The limit on packages at once would hold for compiling too, so that is done first, on every core.
+	@$(GO) list -export -deps -test $(PLAIN) >/dev/null
+	@$(GO) list -export -deps -test -race $(RACE) ./internal/store >/dev/null
+	@# The longest go first. Those that fill every core go last, so as not to starve real nodes.
+	$(TEST) $(call ordered,$(PLAIN),web drill cli httpd mutants,sim store ledger adversary audit)
 	@# The consensus tests run in simulated time and fill every core, which starves real nodes beside them.
 	$(TEST) -race $(filter %/consensus,$(RACE))
-	$(TEST) -race $(filter-out %/consensus,$(RACE))
+	$(TEST) -race $(call ordered,$(filter-out %/consensus,$(RACE)),api courier localnet node)
 	@# The detector turns on Pebble's own checks, which make the fault tests 20 times slower.
 	$(TEST) -race -run 'Beside|Watch|Instant' ./internal/store
 

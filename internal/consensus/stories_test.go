@@ -30,6 +30,7 @@ func TestProposalsResumeSoonAfterTheLeaderFails(t *testing.T) {
 		"handing over": {func(n *member) { n.step(func(c *Core) { c.HandOver() }) }, 30},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			var gaps []int64
 			for seed := range uint64(200) {
 				r := newRegion(t, seed)
