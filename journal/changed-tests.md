@@ -450,6 +450,42 @@ Twenty tests from before the round no longer exist under their names. Those not 
 - **`courier.TestBadCargoIsCountedAndTheGoodBehindItIsTaken`** failed in a full run of 96967a5, after 37 s: its unload was answered "unknown". No answer was wrong. It ran beside the
   tests of `consensus`, which had just been made to run side by side and so filled every core. That it was starved is inferred, and was not reproduced. The test is unchanged, and
   `make test` now runs `consensus` alone.
+
+### The second session's last changes, checked
+
+By someone who wrote none of them, from their differences. Commits that only added tests, or only took off a mark of expected failure, are left out.
+
+| Change | Was the test wrong? | As strict? |
+|---|---|---|
+| `make test` runs `consensus` alone (a61b33c8) | Yes, but this did not mend it. It took away the load under which a test had failed, and left [the cause](bugs/tests-took-an-election-for-a-fault.md) | Yes. The two lists are the old one, with the same flags |
+| Seven more tests of `consensus` run side by side (0e77aca5) | Nothing had failed | Yes. They have the same seeds and a fake clock, and share only what they read. Those with real runners still run alone, and first |
+| The phone's order bears `?pass` (a67352d7) | Forced: the wallet's does | Yes. The list is still exact, and now fails if the pass is left off |
+| The adversary's judge excuses a purse or an allowance that a restored home has forgotten (9321afb7, 807db13f) | It came with a new role | Yes. No older role has a burnt region. The second commit narrows the excuse to what the backup lacked |
+| The adversary forgives a purse's debt, with money issued for it (807db13f, e2a8b516) | Yes. The next load rightly repays the debt | Yes, and no trip is skipped now. **But the seed that is kept for it no longer leaves a debt**, nor do the other four, so only a soak runs that code |
+| The simulated operator uses every region's confirmations once a purse is in debt (0e126aa2) | Yes. A debt is judged on all of its region's trade | Nearly. No verdict of the judge's changed, but a plan from only some confirmations is no longer simulated beside a debt |
+| The adversary no longer allows a load to be sent again, and the store's attack by debts is gone (7cebb877) | Forced: that record was removed | Stricter. The tests that went, `audit/reloads_test.go` among them, were not read |
+| The audit's test of fields passes over `Stops.MustRecover` (d59bb721), and no longer over `Stops.Peer` (563c4ef4) | The first is a new field, with no effect on an account of one key | Yes, and the second is stricter. No test doctors the new field where it has an effect |
+| The longest reconciliation is made of credits that each write three lines (ef5cec65) | Forced: the longest had changed | Yes. It still has the most corrections that an order can, and demands no findings |
+| A ledger older than the trail cannot be compared, where it was an error (d872ebde); its node first finds no room to save it (c747eb7e) | Forced: the node now comes back by itself | Yes. The bound is still tried at 255 and 256 terms, and the node's test only gained demands |
+| The tests of short certificates and their renewal are gone (de74197f) | They went with the feature | Yes. The client's test of trust came back, and one of two years was added |
+| A signer's words are compared without the digest (4f94723b) | Yes. The digest changes with every field, so it could not fail | Stricter |
+| A long handshake message is sealed under either cipher (3edcff3a) | It used to skip | Stricter |
+| `TestASaleIsPaidAgainOnceItsRefundHasComeBack` is renamed (8d556aea) | Its name said the opposite of its demand | The same |
+| Helpers were split out, or given a parameter (2d010cf8, ecb8e301, cea6240f, 18c4475d, 7bc3c278, 4b6e4df8) | | The same cases and demands, and some more |
+| The outside check waits a second or three before it asks for a fence's number (e80804ba) | Yes. The number comes just after the nodes are ready | Yes, though a wait for the number itself would be surer. The earlier changes to `check/` have [their own review](outside-check.md) |
+
+### Tests that failed on a starved machine
+
+Nobody else has checked these yet.
+
+- **Calls that an election may put off** go through `nodetest.Patient`, in `courier`, `drive` and `node`: see [the bug](bugs/tests-took-an-election-for-a-fault.md). No assertion changed.
+  What it gives up is a needless "busy" that comes only after a second, and does not come again.
+- **Tests that name the leader wait for one, and two that pay in batches read the answers**: see [the bug](bugs/tests-assumed-a-leader-and-ignored-answers.md).
+- **`api.TestAHostWithManyConnectionsCannotEvictAnotherHostsBusiest`** fills a smaller room: see [the bug](bugs/a-test-had-one-minute-to-fill-a-node.md).
+- **`consensus.TestProposalsResumeSoonAfterTheLeaderFails`** tells its five stories side by side, on the same seeds. `make test` runs the same packages with the same flags, longest first.
+
+### The third session
+
 - **`audit.TestAThiefCannotMakeAPageOfAConfirmationAsLongToReadAsHeLikes`** demanded that a long purse be named as not worked out. It is now worked out, so the test demands that
   only of a confirmation that lacks a stretch. It also bounds what a stretch reads.
 - **`audit.TestAConfirmationDoesNotReadAPayrollAgainForEachOfItsLines`** pays another member. A purse's payments to itself are no longer looked up, so it could not have failed.

@@ -11,7 +11,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Crashes, hangs, and what stays stuck | 63 | 4 | 0 |
 | Security | 61 | 7 | 1 |
 | Under load | 10 | 0 | 0 |
-| Checks that excused too much | 10 | 0 | 0 |
+| Checks that excused too much | 13 | 0 | 0 |
 
 ## Money or keys lost, doubled or taken
 
@@ -348,6 +348,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Fixed**
 
+- [A test had one minute in which to fill a node](a-test-had-one-minute-to-fill-a-node.md)
 - [The drill's phones kept another time than its checker](drill-workers-kept-other-time.md)
 - [No alert saw a node that kept crashing](no-alert-saw-a-crash-loop.md)
 - [Neither the audit, the simulation nor the adversary knew of sales](nothing-checked-that-a-sale-is-paid-once.md)
@@ -355,6 +356,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [The simulation blamed a node for refusing to back up a rotten file](simulation-backed-up-a-rotten-node.md)
 - [The simulation counted an entry's copies seldom, and loosely](simulation-counted-copies-loosely.md)
 - [After one region's restore the simulation stopped judging the others](simulation-stopped-judging-after-a-restore.md)
+- [Tests assumed that a leader was known, and that a batch had been paid](tests-assumed-a-leader-and-ignored-answers.md)
+- [Tests took an election for a fault of the node's](tests-took-an-election-for-a-fault.md)
 - [The deep audit passed a recall of almost any amount](the-deep-audit-passed-a-recall-of-any-amount.md)
 - [Two attacks of the hostile flood tried nothing](the-drills-far-regions-were-never-understood.md)
 - [The simulation took a purse's doubt for a final answer](the-simulation-took-a-purses-doubt-for-final.md)
