@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/knownbug"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
@@ -72,6 +73,43 @@ func TestAMemberWhoWorksWithAThiefGainsNothing(t *testing.T) {
 	d.correct(d.holm)
 	if held := d.ada.Balance() + hers.Balance() + d.cai.Balance(); held != 200 {
 		t.Errorf("Ada and her friend Cai have %d of their 200", held)
+	}
+}
+
+// No books can tell this from a member who works with the thief, and sends one sum through both purses.
+func TestAMemberWhoIsRobbedInTwoRegionsIsRepaidInBoth(t *testing.T) {
+	d := &disaster{T: t, Network: ledgertest.New(3)}
+	d.skerry, d.holm = d.Ledgers[0], d.Ledgers[1]
+	third := d.Ledgers[2]
+	d.ada, d.cai = d.skerry.Member("ada", 60), d.holm.Member("cai", 0)
+	dee := third.Member("dee", 0)
+	thief := d.Secret("thief")
+	rob := func(shop ledgertest.Member) {
+		d.ada.Order(order.LoadPurse{Region: shop.Region.ID, Amount: 60})
+		shop.Region.Unload(d.skerry.Load(shop.Region, certificate.Exports))
+		change := certificate.VisitorChange{Home: d.ada.Account, Keys: []charter.Key{thief.Key()}}
+		d.forge(d.skerry, shop.Region, certificate.Controls, 99, change.AppendLeaf(nil))
+		his := ledgertest.Member{Region: shop.Region, Account: d.ada.In(shop.Region).Account, Secret: thief}
+		if got := his.Pay(shop, 60).Refusal; got != ledger.Accepted {
+			t.Fatalf("the theft got %s", got.Code())
+		}
+	}
+	rob(d.cai)
+	d.cai.Pay(d.ada, 60) // For her wool.
+	d.skerry.Unload(d.holm.Load(d.skerry, certificate.Exports))
+	rob(dee)
+	cure := [][]byte{d.Cure(1)}
+	for _, region := range d.Ledgers {
+		region.Unload(cure)
+	}
+	d.Settle()
+
+	for _, region := range d.Ledgers[1:] {
+		plan := d.planFrom(region, d.skerry.Confirm(region), region.Confirm(d.skerry))
+		d.order(region, order.Reconcile{Exports: plan.Corrections}, ledger.Accepted)
+		if got := d.ada.In(region).Balance(); got != 60 {
+			t.Errorf("her purse in region %d holds %d of its 60", region.ID, got)
+		}
 	}
 }
 

@@ -21,8 +21,12 @@ Repaying nothing made it pass, and left honest members robbed: `audit.TestAPurse
 ## Why no fix is possible
 
 Let Ada be innocent, and Cai a shopkeeper who gave the thief goods for the 60. Every order, record and line is then the same as here. So any rule that takes the 60 from either
-of them here takes it from an innocent member there. Only evidence from outside the books can tell. This does not cover the repeat in further regions, which a comparison of all
-regions' thefts might leave to the trustees. That was not built, since a pair with 60 for each region would gain as much.
+of them here takes it from an innocent member there. Only evidence from outside the books can tell.
+
+The same holds when she repeats it in other regions. Cai pays the 60 to Ada at home, she loads it into a purse in a third region, and the thief spends that too. Now let Cai
+owe her 60 for wool, and both payees be shopkeepers. She has then been robbed of 120, and again every record in every region is the same
+(`audit.TestAMemberWhoIsRobbedInTwoRegionsIsRepaidInBoth`). That goes for any number of rounds, by any path: read each of the thief's payments as a theft, and every other as honest trade.
+So no rule can repay less, even one that sees all regions' books at once. It could only leave the repayments to the trustees, which was tried, and they would see no more.
 
 ## Known issue
 
