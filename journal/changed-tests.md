@@ -504,3 +504,4 @@ Nobody else has checked these yet.
   `TestARollbackStopsNoKeyThatWasGivenBeforeTheTrusteesRestart`: the same story and balances, without the second recovery.
 - **`audit.TestAKeyThatASecondRestoreForgotSpendsThePurseOnceItIsAddedAgain`** tries every subset of a restatement's records. There are now two, since a mere restore sends no key history.
 - The kept vectors of `certificate` have two more records, and that of a stop in `order` has its new fields. The stops in `audit.TestChangingAnyFieldOfAnyLineReceiptOrOrderIsFound` and `cli.TestNoSignedFieldOfADraftOrderCanChangeUnseen` have the new list too. The first excuses it, as it does the two flags, since its stop takes an only key.
+- **Two stories in `web/crossing_test.go`** each look for one more sentence: on the page of a returned payment, and on the form that loads a purse.

@@ -30,7 +30,7 @@ func TestAPaymentToAnotherIslandWaitsThenArrivesOrReturns(t *testing.T) {
 
 	w.HealLinks()
 	ada.see("Arrived 30.00 KSD")
-	regretted.see("Returned 5.00 KSD", "cancelled in time")
+	regretted.see("Returned 5.00 KSD", "cancelled in time", "came back to your account") // It may have repaid a debt.
 	ada.press("Close")
 	ada.see("70.00 KSD", "Sent arrived wool", "Sent returned a mistake")
 	cora.has(130_00)
@@ -84,6 +84,7 @@ func TestAPurseIsSpentAtAForeignTillWhileHomeIsDown(t *testing.T) {
 	ada.press("Travel")
 	ada.fill("Island", "holm")
 	ada.fill("Amount", "40")
+	ada.see("What the purse then holds") // A load may repay a debt.
 	ada.press("Load the purse")
 	ada.see("Arrived")
 	for _, node := range w.skerry.Nodes {

@@ -7,7 +7,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Kind | Fixed | Open | Of those, with no possible fix |
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 55 | 7 | 6 |
-| Wrong answers | 85 | 2 | 0 |
+| Wrong answers | 86 | 2 | 0 |
 | Crashes, hangs, and what stays stuck | 63 | 4 | 0 |
 | Security | 61 | 7 | 1 |
 | Under load | 10 | 0 | 0 |
@@ -169,6 +169,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [The deep audit passes a backup with local payments left out](the-deep-audit-passes-a-backup-with-payments-left-out.md)
 - [The runbook said that a backup held no secret](the-runbook-said-a-backup-held-no-secret.md)
 - [The runbook undersized disks for trade between regions](the-runbook-undersized-disks-for-trade.md)
+- [The wallet promised a debtor money that went to the treasury](the-wallet-promised-a-debtor-money-that-went-to-the-treasury.md)
 - [A till took an earlier correction for its sale's](till-took-an-earlier-correction-for-its-sales.md)
 - [A till said "Waiting for payment" of a paid sale](till-waited-for-a-paid-sale.md)
 - [A top-up's certificate was read as a payment to the treasury](top-up-verified-as-paid-to-the-treasury.md)

@@ -73,7 +73,7 @@ function journey(account, sent) {
     refunded: [
       "plain",
       "Returned",
-      `${sentence(sent.words.replace("returned: ", ""))} The money is back in your balance.`,
+      `${sentence(sent.words.replace("returned: ", ""))} The money came back to your account.`,
     ],
   }[sent.held ? "held" : sent.state];
   const step = (state, text, detail) => h(`li.${state}`, h("b", text), h("small", detail));

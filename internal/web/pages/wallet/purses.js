@@ -93,7 +93,7 @@ export function loadPurse(wallet, query, signal) {
     heading("Load a travel purse"),
     h(
       "p",
-      `Send money ahead of a trip. Once it has arrived you can spend it there from this phone, even while ${home.region.title} is cut off.`,
+      `Send money ahead of a trip. What the purse then holds, you can spend there from this phone, even while ${home.region.title} is cut off.`,
     ),
     h(
       "section.card",
