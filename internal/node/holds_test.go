@@ -97,3 +97,27 @@ func TestTheWaitOfARestoredRegionCountsDownThoughNobodySendsAnOrder(t *testing.T
 		return len(waits) >= 3
 	})
 }
+
+func TestARestoredRegionWhoseFoundersHaveMetDoesNotAskForThem(t *testing.T) {
+	region := village(t)
+	backup := backUp(t, region)
+	region.StopAll()
+	for _, config := range region.Configs {
+		restoreAsFounder(t, config, backup)
+	}
+	const asks = "its founders must"
+	if first := region.Start(1); !warns(first, "fenced", asks) {
+		t.Errorf("alone, a founder says %v", first.Status().Alarms)
+	}
+	for id := charter.NodeID(2); id <= charter.RegionSize; id++ {
+		region.Start(id)
+	}
+	nodetest.Eventually(t, "the fence to be numbered", func(context.Context) bool {
+		for id, n := range region.Nodes {
+			if n.Consensus().Lineage != 0 && warns(n, "fenced", asks) {
+				t.Fatalf("node %d has met the others, and says %v", id, n.Status().Alarms)
+			}
+		}
+		return warns(region.Nodes[1], "fenced", "restart its streams")
+	})
+}

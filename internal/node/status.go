@@ -108,7 +108,7 @@ func (n *Node) alarms(disk Disk) (alarms []Alarm) {
 		raise("key_missing", "the charter names a key that this node does not hold: restart it if it has rotated since it started, and otherwise rotate it again")
 	}
 	if fence := n.fence.Load(); fence.Up {
-		raise("fenced", "read-only since it was restored from a backup. If that was on other machines, stop these. Otherwise %s", nextStep(fence, n.Elapsed()))
+		raise("fenced", "read-only since it was restored from a backup. If that was on other machines, stop these. Otherwise %s", nextStep(fence, agreement.Lineage, n.Elapsed()))
 	}
 	if hold := n.fence.Load().Hold; hold.On() {
 		raise("on_hold", "read-only since it was off for %s. If it has been restored on other machines, stop these. Otherwise run `islandline reopen`", roughly(hold.Outage))
@@ -140,10 +140,12 @@ func (n *Node) alarms(disk Disk) (alarms []Alarm) {
 	return alarms
 }
 
-func nextStep(fence *ledger.Fence, elapsed int64) string {
+func nextStep(fence *ledger.Fence, lineage consensus.Lineage, elapsed int64) string {
 	switch {
+	case fence.Unnumbered() && lineage == 0:
+		return "its founders must all be running, and meet"
 	case fence.Unnumbered():
-		return "its founders must start"
+		return "its founders have met, and their leader has yet to number the fence"
 	case fence.Generation == 0:
 		return fmt.Sprintf("the trustees must first restart its streams for fence %d", fence.Number)
 	case fence.WaitSeconds(elapsed) > 0:
