@@ -47,16 +47,17 @@ func (c loadCommand) Run(s *session) error {
 	}
 	logbook := s.path("loaded-" + office.region.Name + ".json")
 	before := readLogbook(logbook)
+	var leftOut drive.Logbook
 	if c.New {
-		wanted.Except = before
+		leftOut = before
 	}
 	progress, finish := s.progressBar("Loading")
-	loaded, err := opened.Load(s.ctx, office.region.ID, leaderFirst{office.Client}, wanted, progress)
+	loaded, err := opened.LoadNew(s.ctx, office.region.ID, leaderFirst{office.Client}, wanted, leftOut, progress)
 	finish()
 	// What is on this computer's own disk, or on a failing drive, will not sail.
 	unmounted := sameDevice(c.Drive.Path, s.path("charter"))
 	if !unmounted && !errors.Is(err, drive.ErrUnwritable) {
-		writeLogbook(logbook, slices.Concat(loaded.StillUnsettled(before), loaded.Written, loaded.Found))
+		writeLogbook(logbook, loaded.Logbook(before))
 	}
 	switch {
 	case errors.Is(err, drive.ErrFull):
@@ -107,19 +108,16 @@ func askLeaderFirst[Answer any](ctx context.Context, region *client.Client, ask 
 	return ask(region)
 }
 
-// A logbook lists what this office has loaded, until that is settled. It is only a way to
-// save space, so one that is lost or cannot be written just means loading more.
-func readLogbook(path string) (spans []cargo.Span) {
-	if text, err := durable.ReadFile(path); err != nil || json.Unmarshal(text, &spans) != nil {
-		return nil
+// A logbook is only a way to save space, so one that is lost or cannot be written just means loading more.
+func readLogbook(path string) (logbook drive.Logbook) {
+	if text, err := durable.ReadFile(path); err != nil || json.Unmarshal(text, &logbook) != nil {
+		return drive.Logbook{}
 	}
-	return spans
+	return logbook
 }
 
-func writeLogbook(path string, spans []cargo.Span) {
-	merged := cargo.Spans{}
-	merged.Add(spans...)
-	if text, err := json.Marshal(merged.List()); err == nil {
+func writeLogbook(path string, logbook drive.Logbook) {
+	if text, err := json.Marshal(logbook); err == nil {
 		_ = durable.WriteFile(path, text, 0o600)
 	}
 }

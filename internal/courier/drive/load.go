@@ -2,7 +2,6 @@ package drive
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -42,19 +41,37 @@ type Loaded struct {
 	madeRoom bool
 	// A parcel that a relay left may be junk that a stolen key has labelled. So only the records that
 	// their own source left are not asked for again. Of the rest, the very same frames are left out.
-	fromSource    cargo.Spans
-	relayedFrames map[[sha256.Size]byte]bool
+	fromSource cargo.Spans
+	relayed    map[ParcelName]bool
+	// relayedEarlier went on other drives, and passedOver has the labels of those that this load met.
+	relayedEarlier map[ParcelName]bool
+	passedOver     cargo.Spans
 }
 
-func (l *Loaded) add(spans []cargo.Span, bytes uint64) {
+// add notes the parcels of a file that a region has safely written.
+func (l *Loaded) add(region charter.RegionID, parcels []ParcelName, bytes uint64) {
 	written := cargo.Spans{}
-	written.Add(append(l.Written, spans...)...)
-	l.Written, l.Bytes = written.List(), l.Bytes+bytes
+	written.Add(l.Written...)
+	for _, parcel := range parcels {
+		written.Add(parcel.Span)
+		if parcel.Span.Stream.Source == region {
+			l.fromSource.Add(parcel.Span)
+		} else {
+			l.relayed[parcel] = true
+		}
+	}
+	l.Written = written.List()
+	l.Bytes += bytes
+}
+
+// isSettled reports whether the region has said that it has no more need to send a span.
+func (l *Loaded) isSettled(span cargo.Span) bool {
+	return l.Unsettled != nil && l.Unsettled.Count(span) == 0
 }
 
 // StillUnsettled leaves out the spans that the region has no more need to send.
 func (l *Loaded) StillUnsettled(spans []cargo.Span) []cargo.Span {
-	return slices.DeleteFunc(slices.Clone(spans), func(span cargo.Span) bool { return l.Unsettled != nil && l.Unsettled.Count(span) == 0 })
+	return slices.DeleteFunc(slices.Clone(spans), l.isSettled)
 }
 
 // Load puts a region's notices and its wanted records on the drive, unsettled or
@@ -62,7 +79,18 @@ func (l *Loaded) StillUnsettled(spans []cargo.Span) []cargo.Span {
 // an error, the result says what was safely written. Cargo in an older format is never
 // removed or replaced: if some is in the way, the error is [cargo.ErrOlderFormat].
 func (d *Drive) Load(ctx context.Context, region charter.RegionID, harbour Harbour, wanted cargo.Wanted, progress Progress) (Loaded, error) {
-	loaded := Loaded{fromSource: cargo.Spans{}, relayedFrames: map[[sha256.Size]byte]bool{}}
+	return d.LoadNew(ctx, region, harbour, wanted, Logbook{}, progress)
+}
+
+// LoadNew is Load, but it also leaves out what went on earlier drives.
+func (d *Drive) LoadNew(ctx context.Context, region charter.RegionID, harbour Harbour, wanted cargo.Wanted, earlier Logbook, progress Progress) (Loaded, error) {
+	loaded := Loaded{
+		fromSource: cargo.Spans{}, passedOver: cargo.Spans{},
+		relayed: map[ParcelName]bool{}, relayedEarlier: map[ParcelName]bool{},
+	}
+	for _, parcel := range earlier.Relayed {
+		loaded.relayedEarlier[parcel] = true
+	}
 	// The region's file of notices is the only one that a load replaces unread.
 	if replaced, _ := d.files(noticesDir, nameFor(region)); d.anyOlder(replaced) {
 		return loaded, cargo.ErrOlderFormat
@@ -75,7 +103,7 @@ func (d *Drive) Load(ctx context.Context, region charter.RegionID, harbour Harbo
 	unsettled := slices.Concat(manifest.Unsettled, manifest.Relayed)
 	loaded.Unsettled = cargo.Spans{}
 	loaded.Unsettled.Add(unsettled...)
-	elsewhere := loaded.StillUnsettled(wanted.Except)
+	elsewhere := loaded.StillUnsettled(slices.Concat(wanted.Except, earlier.FromSource))
 	wanted.Except = slices.Concat(elsewhere, loaded.Found)
 	var done uint64
 	total := cargo.Records(wanted.Of(unsettled))
@@ -90,6 +118,8 @@ func (d *Drive) Load(ctx context.Context, region charter.RegionID, harbour Harbo
 			progress.report(min(done, total), total) // Several keys may have sealed the same records.
 		})
 		if !errors.Is(err, errCutOff) || ctx.Err() != nil || attempt == loadAttempts {
+			absent := cargo.Wanted{Except: slices.Concat(elsewhere, loaded.Found, loaded.Written)}
+			loaded.LeftOut += cargo.Records(absent.Of(loaded.passedOver.List()))
 			return loaded, err
 		}
 		wanted.Except = slices.Concat(except, loaded.Written)
@@ -156,7 +186,7 @@ func (d *Drive) findRelayed(relayed []cargo.Span, network *charter.Charter, foun
 				}
 				found.Add(parcel.Span)
 				if f.isRelayed() {
-					loaded.relayedFrames[sha256.Sum256(piece.Frame)] = true
+					loaded.relayed[nameParcel(piece)] = true
 				} else {
 					loaded.fromSource.Add(parcel.Span)
 				}
@@ -195,8 +225,10 @@ func (d *Drive) copy(region charter.RegionID, stream *cargo.Reader, loaded *Load
 		if piece.Parcel == nil {
 			continue
 		}
-		if !loaded.relayedFrames[sha256.Sum256(piece.Frame)] {
-			if err := files.add(piece); err != nil {
+		if parcel := nameParcel(piece); loaded.relayedEarlier[parcel] {
+			loaded.passedOver.Add(parcel.Span)
+		} else if !loaded.relayed[parcel] {
+			if err := files.add(piece, parcel); err != nil {
 				return err
 			}
 		}

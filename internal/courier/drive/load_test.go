@@ -158,3 +158,45 @@ func TestJunkThatARelayLeftOnADriveDoesNotKeepARelaysTrueCargoOffIt(t *testing.T
 		t.Errorf("a load with nothing new wrote %v, and found %v", last.Written, last.Found)
 	}
 }
+
+func TestJunkOnAnEarlierDriveDoesNotKeepARelaysTrueCargoOffTheNext(t *testing.T) {
+	home, away, _ := voyage(t)
+	home.export(away.ID, 1)
+	manifest, err := home.Manifest(t.Context())
+	check(t, err)
+	var sound bytes.Buffer
+	check(t, home.Load(t.Context(), &sound, cargo.Wanted{}))
+	relay := recordedHarbour{manifest: cargo.Manifest{Relayed: manifest.Unsettled}}
+	var logbook Logbook
+	loadNew := func(stream []byte) (*Drive, Loaded) {
+		drive, err := Open(t.TempDir(), home.Network.Charter)
+		check(t, err)
+		relay.stream = stream
+		loaded, err := drive.LoadNew(t.Context(), 3, exceptingHarbour{relay}, cargo.Wanted{}, logbook, nil)
+		check(t, err)
+		logbook = loaded.Logbook(logbook)
+		return drive, loaded
+	}
+	loadNew(home.junkFor(t, away.ID))
+	second, _ := loadNew(sound.Bytes())
+	if delivery := away.unload(second); delivery.Credited != 1 {
+		t.Errorf("the second drive delivered %+v", delivery)
+	}
+	if _, third := loadNew(sound.Bytes()); len(third.Written) > 0 || third.LeftOut != 1 {
+		t.Errorf("a load with nothing new wrote %v, and left out %d", third.Written, third.LeftOut)
+	}
+	relay.manifest = cargo.Manifest{}
+	if loadNew(nil); len(logbook.Relayed) > 0 {
+		t.Errorf("with all settled, the logbook has %v", logbook)
+	}
+}
+
+// An exceptingHarbour has one record, and so sends nothing if any is excepted.
+type exceptingHarbour struct{ recordedHarbour }
+
+func (h exceptingHarbour) LoadCargo(ctx context.Context, wanted cargo.Wanted) (io.ReadCloser, error) {
+	if len(wanted.Except) > 0 {
+		h.stream = nil
+	}
+	return h.recordedHarbour.LoadCargo(ctx, wanted)
+}

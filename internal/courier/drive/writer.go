@@ -61,13 +61,13 @@ type writer struct {
 
 	file    writableFile
 	path    string
-	pending []cargo.Span
+	pending []ParcelName
 	bytes   int64
 }
 
-func (w *writer) add(piece cargo.Piece) error {
+func (w *writer) add(piece cargo.Piece, parcel ParcelName) error {
 	span := piece.Parcel.Span
-	if w.file != nil && (span.Stream != w.pending[0].Stream || w.bytes >= fileBytes) {
+	if w.file != nil && (span.Stream != w.pending[0].Span.Stream || w.bytes >= fileBytes) {
 		if err := w.finish(); err != nil {
 			return err
 		}
@@ -86,7 +86,7 @@ func (w *writer) add(piece cargo.Piece) error {
 		_ = w.finish()
 		return explain(err)
 	}
-	w.pending, w.bytes = append(w.pending, span), w.bytes+int64(len(piece.Frame))
+	w.pending, w.bytes = append(w.pending, parcel), w.bytes+int64(len(piece.Frame))
 	return nil
 }
 
@@ -108,7 +108,7 @@ func (w *writer) finish() error {
 		err = durable.Sync(w.disk, w.path)
 	}
 	if err == nil {
-		w.written.add(w.pending, uint64(w.bytes))
+		w.written.add(w.region, w.pending, uint64(w.bytes))
 	}
 	// After a failed sync the file still reads back whole, from the kernel's cache.
 	if w.bytes == 0 || err != nil {

@@ -1,0 +1,41 @@
+package drive
+
+import (
+	"crypto/sha256"
+	"slices"
+
+	"kestrelsound.coop/islandline/cargo"
+)
+
+// A Logbook lists what an office has put on drives, until that is settled.
+type Logbook struct {
+	// FromSource has the records that their own source put there.
+	FromSource []cargo.Span `json:"from_source"`
+	// Relayed has the other parcels. One may be junk that a stolen key has labelled,
+	// so it stands only for its very bytes, and not for its records.
+	Relayed []ParcelName `json:"relayed"`
+}
+
+// A ParcelName names a parcel by its label, and by the hash of its frame.
+type ParcelName struct {
+	Span cargo.Span        `json:"span"`
+	Hash [sha256.Size]byte `json:"hash"`
+}
+
+func nameParcel(piece cargo.Piece) ParcelName {
+	return ParcelName{piece.Parcel.Span, sha256.Sum256(piece.Frame)}
+}
+
+// Logbook returns what is still unsettled of an earlier logbook, and all that this load wrote or found.
+func (l *Loaded) Logbook(earlier Logbook) Logbook {
+	fromSource := cargo.Spans{}
+	fromSource.Add(l.StillUnsettled(earlier.FromSource)...)
+	fromSource.Add(l.fromSource.List()...)
+	relayed := slices.DeleteFunc(slices.Clone(earlier.Relayed), func(parcel ParcelName) bool {
+		return l.relayed[parcel] || l.isSettled(parcel.Span)
+	})
+	for parcel := range l.relayed {
+		relayed = append(relayed, parcel)
+	}
+	return Logbook{fromSource.List(), relayed}
+}
