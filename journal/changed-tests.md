@@ -505,3 +505,4 @@ Nobody else has checked these yet.
 - **`audit.TestAKeyThatASecondRestoreForgotSpendsThePurseOnceItIsAddedAgain`** tries every subset of a restatement's records. There are now two, since a mere restore sends no key history.
 - The kept vectors of `certificate` have two more records, and that of a stop in `order` has its new fields. The stops in `audit.TestChangingAnyFieldOfAnyLineReceiptOrOrderIsFound` and `cli.TestNoSignedFieldOfADraftOrderCanChangeUnseen` have the new list too. The first excuses it, as it does the two flags, since its stop takes an only key.
 - **Two stories in `web/crossing_test.go`** each look for one more sentence: on the page of a returned payment, and on the form that loads a purse.
+- **`node.TestANodeThatMissedHundredsOfElectionsComesBackByItselfAndKeepsItsOldLedger`** has gained a subtest, which shares its hundreds of elections. Nothing else in it changed.

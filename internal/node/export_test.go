@@ -65,3 +65,5 @@ func (c Config) On(disk vfs.FS) Config {
 func (n *Node) KeepLedger(without store.Held) error {
 	return liveRegion{n.runner, n}.KeepLedger(without)
 }
+
+var ErrNoRoomToKeep = errNoRoomToKeep

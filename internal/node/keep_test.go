@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -53,8 +54,10 @@ func TestANodeThatMissedHundredsOfElectionsComesBackByItselfAndKeepsItsOldLedger
 	c.wantWhole()
 	left := c.Nodes[5].Store.Applied().Index
 	c.Stop(5)
+	cramped := c.repairerWithNoRoomToKeep()
 	c.Submit(pay(c.Region, 1, 2, 1))
 	forgetThePresent(t, c.Region)
+	t.Run("a node with no room for that tries less and less often", func(t *testing.T) { wantToBackOff(t, cramped) })
 
 	back, makeRoom := startWithNoRoomToKeep(c.Region, 5)
 	nodetest.Eventually(t, "the node to say why it waits", func(context.Context) bool {
@@ -83,6 +86,42 @@ func TestANodeThatMissedHundredsOfElectionsComesBackByItselfAndKeepsItsOldLedger
 		t.Errorf("the region has all %d of its volumes, and it left out only %v", len(old.Volumes), old.Lacks)
 	}
 	c.wantToReadOnSpares(kept[0])
+}
+
+type crampedRegion struct{ *hearsay }
+
+func (crampedRegion) KeepLedger(store.Held) error { return node.ErrNoRoomToKeep }
+
+// repairerWithNoRoomToKeep returns that of a replica which has just copied the region's ledger, and still wants another copy.
+func (c *chronicle) repairerWithNoRoomToKeep() *node.Repairer {
+	config := c.Configs[5]
+	books, err := store.Open(store.Config{FS: vfs.NewMem(), Dir: "store", Charter: config.Charter, Region: c.ID, Memory: store.Small})
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	c.t.Cleanup(func() { books.Close() })
+	replica, _ := node.NewReplica(books, 5, config.Keys)
+	region := crampedRegion{&hearsay{chronicle: c}}
+	repairer := node.NewRepairer(replica, region)
+	nodetest.Eventually(c.t, "a copy of the ledger", func(context.Context) bool {
+		_, _ = repairer.Step() // The next tries another way.
+		return region.installed
+	})
+	return repairer
+}
+
+func wantToBackOff(t *testing.T, repairer *node.Repairer) {
+	defer repairer.Close()
+	var pauses []time.Duration
+	nodetest.Eventually(t, "three attempts to keep the ledger", func(context.Context) bool {
+		if pause, err := repairer.Step(); errors.Is(err, node.ErrNoRoomToKeep) {
+			pauses = append(pauses, pause)
+		}
+		return len(pauses) == 3
+	})
+	if pauses[0] >= pauses[1] || pauses[1] >= pauses[2] {
+		t.Errorf("it would pause for %v", pauses)
+	}
 }
 
 // startWithNoRoomToKeep leaves room for the copy of the region's ledger, and none beside it.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -37,7 +38,9 @@ type Repairer struct {
 	copy *store.Copy // nil unless one is under way
 	// failures counts the copies that went wrong, so that the next tries another donor.
 	failures int
-	progress *Progress
+	// roomPause is the last pause that was made for want of room to keep the old ledger.
+	roomPause time.Duration
+	progress  *Progress
 }
 
 // Progress is how far a copy of the ledger has got.
@@ -52,6 +55,9 @@ const (
 	// idlePause follows a step that found nothing to do, and retryPause one that failed.
 	idlePause  = 50 * time.Millisecond
 	retryPause = 500 * time.Millisecond
+	// An attempt to keep a ledger that does not fit first fills the disk, and only an operator
+	// can make room. So the pause after one doubles, up to maxRoomPause.
+	maxRoomPause = time.Minute
 )
 
 // NewRepairer returns a Repairer that carries on from whatever the store's disk holds.
@@ -69,6 +75,7 @@ func (r *Repairer) Step() (pause time.Duration, err error) {
 	if need.Index == 0 {
 		r.dropCopy()
 		r.progress = nil
+		r.roomPause = 0
 		return r.stepUpkeep(need.Donors)
 	}
 	r.upkeep.reset()
@@ -78,6 +85,10 @@ func (r *Repairer) Step() (pause time.Duration, err error) {
 		progress.Done, progress.Total = r.copy.Progress()
 	}
 	r.progress = &progress
+	if errors.Is(err, errNoRoomToKeep) {
+		r.roomPause = min(max(2*r.roomPause, retryPause), maxRoomPause)
+		return r.roomPause, err
+	}
 	if err != nil {
 		return retryPause, err
 	}

@@ -7,10 +7,10 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Kind | Fixed | Open | Of those, with no possible fix |
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 55 | 7 | 6 |
-| Wrong answers | 86 | 2 | 0 |
+| Wrong answers | 88 | 2 | 0 |
 | Crashes, hangs, and what stays stuck | 63 | 4 | 0 |
 | Security | 61 | 7 | 1 |
-| Under load | 10 | 0 | 0 |
+| Under load | 11 | 0 | 0 |
 | Checks that excused too much | 13 | 0 | 0 |
 
 ## Money or keys lost, doubled or taken
@@ -138,6 +138,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Two devices that pressed together paid one sale from home and from a purse](home-and-purse-pay-in-the-same-moment.md)
 - [The hledger journal misdated lines, and booked a member's own money as income](journal-misdated-and-misbooked.md)
 - [A payment in JSON was called refused, and then paid](json-refusal-was-not-final.md)
+- [Junk on an earlier drive kept a true parcel off the next](junk-on-an-earlier-drive-kept-a-parcel-off-the-next.md)
 - [A key was called revoked that could still spend at home](key-revoked-at-a-purse-only.md)
 - [A new node joined machines that were given up for lost, and status called them healthy](lost-machines-passed-for-the-region.md)
 - [A memo reversed the amount beside it](memo-reversed-an-amount.md)
@@ -158,6 +159,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A sound drive was called damaged, and lost its newest notices](sound-drive-dropped-its-notices.md)
 - [After many blackouts, stale clocks took a region back ten days](stale-clocks-took-a-region-back-ten-days.md)
 - [Status asked for a vouch where none was needed](status-asked-for-a-vouch-too-soon.md)
+- [After a restore, `status` asked for founders who had started](status-asked-for-founders-who-had-started.md)
 - [`status` never counted down the wait of an idle restored region](status-never-counted-down-a-restored-regions-wait.md)
 - [After a mend, submit called an amendment applied that never was](submit-called-a-void-amendment-applied.md)
 - [Submitting an applied order said that nothing had changed](submit-said-nothing-changed.md)
@@ -338,6 +340,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A leader whose network alone was slow was never replaced](a-distant-leader-was-never-replaced.md)
 - [A node that had just started let strangers overtake a payer](a-fresh-node-was-unfair-to-a-payer.md)
 - [One hung node added ten seconds to every scan](a-hung-node-held-up-every-scan.md)
+- [A node with no room to keep its old ledger filled its disk twice a second](a-node-with-no-room-to-keep-its-ledger-never-rested.md)
 - [An export that had room under a cap waited for minutes in a flood](an-export-that-fitted-waited-minutes-under-a-cap.md)
 - [An interrupted restore left a second ledger on the disk](an-interrupted-restore-left-a-ledger-on-the-disk.md)
 - [Closed connections stayed in memory, and a besieged node took no payment](closed-connections-stayed-in-memory.md)

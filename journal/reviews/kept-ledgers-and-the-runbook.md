@@ -19,9 +19,9 @@ An independent review of fixes that earlier reviews had made, as a tired operato
 
 ## Left as it is
 
-- A node with no room for its kept ledger writes until the room is gone, deletes that, and tries again with a fresh copy after half a second. It loses nothing, but it is not idle.
+- A node with no room for its kept ledger writes until the room is gone, deletes that, and tries again with a fresh copy after half a second. It loses nothing, but it is not idle. ([Since fixed](../bugs/a-node-with-no-room-to-keep-its-ledger-never-rested.md).)
 - A kept ledger has only what its node had applied, where a salvage has the log's last entries too.
-- `courier load --new` goes by records alone, so it leaves out a true parcel after the same office has loaded junk in its place. A plain load takes it.
+- `courier load --new` goes by records alone, so it leaves out a true parcel after the same office has loaded junk in its place. A plain load takes it. ([Since fixed](../bugs/junk-on-an-earlier-drive-kept-a-parcel-off-the-next.md).)
 
 ## The test that was replaced
 
