@@ -8,21 +8,49 @@ import (
 	"strings"
 )
 
-// An AccountID numbers an account within its region. It is the region's
-// generation when the account was opened, times MaxAccounts, plus its slot.
+// An AccountID numbers an account within its region. It is given in one of two ways.
 //
-// A region restored from a backup fills slots that it has forgotten filling, but
-// in a new generation. So no address is ever given to two members.
+// In order, it is the region's generation times MaxAccounts, plus the account's
+// slot: how many accounts the books held before it. From FirstDrawn up, it was
+// drawn at random from the generation's [DrawnRange].
+//
+// No two generations share a number. So a region that is restored from a backup
+// never gives out an address that it has forgotten giving.
 type AccountID uint32
 
-// MaxAccounts is the most that a region can open, travel purses included.
-const MaxAccounts = 10_000_000
+const (
+	// MaxAccounts is the most that a region can open, travel purses included.
+	MaxAccounts = 10_000_000
+	// FirstDrawn is the lowest number that is not given in order.
+	FirstDrawn = 1_000_000_000
+	// NumberedGenerations is how many of a region's generations can open accounts.
+	NumberedGenerations = FirstDrawn / MaxAccounts
+)
 
-// Slot returns how many accounts the region's books held before this one.
-func (a AccountID) Slot() int { return int(a % MaxAccounts) }
+// DrawnRange returns the numbers that a generation draws from: first, and those after it
+// up to but not including end. Few regions will see many generations, so the early ones get
+// the most: 659 million for the first, 63 million for the eleventh, and a million for the last.
+func DrawnRange(generation uint32) (first, end uint64) {
+	start := func(g uint64) uint64 { return FirstDrawn + (1<<32-FirstDrawn)*g/(g+4) }
+	return start(uint64(generation)), start(uint64(generation) + 1)
+}
+
+// Slot returns the slot that a number was given in order for. Only a region's books
+// know that of a drawn number.
+func (a AccountID) Slot() (slot int, inOrder bool) { return int(a % MaxAccounts), a < FirstDrawn }
 
 // Generation returns that of the region when it opened the account.
-func (a AccountID) Generation() int { return int(a / MaxAccounts) }
+func (a AccountID) Generation() int {
+	if a < FirstDrawn {
+		return int(a / MaxAccounts)
+	}
+	for generation := range NumberedGenerations {
+		if _, end := DrawnRange(uint32(generation)); uint64(a) < end {
+			return generation
+		}
+	}
+	return NumberedGenerations
+}
 
 // Treasury is the account that receives a region's issued supply.
 const Treasury AccountID = 0

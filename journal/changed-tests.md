@@ -506,3 +506,10 @@ Nobody else has checked these yet.
 - The kept vectors of `certificate` have two more records, and that of a stop in `order` has its new fields. The stops in `audit.TestChangingAnyFieldOfAnyLineReceiptOrOrderIsFound` and `cli.TestNoSignedFieldOfADraftOrderCanChangeUnseen` have the new list too. The first excuses it, as it does the two flags, since its stop takes an only key.
 - **Two stories in `web/crossing_test.go`** each look for one more sentence: on the page of a returned payment, and on the form that loads a purse.
 - **`node.TestANodeThatMissedHundredsOfElectionsComesBackByItselfAndKeepsItsOldLedger`** has gained a subtest, which shares its hundreds of elections. Nothing else in it changed.
+
+## Account numbers are drawn
+
+- `audit.TestARollbackGivesNoStrangerWhatWasPaidToAForgottenMember` and `audit.TestARollbackChargesNoStrangerForWhatAForgottenMemberSent` needed the stranger to get the forgotten
+  number, which no longer happens by itself. They now force the same draw, and fail if it is not the same. Their assertions are unchanged.
+- `ledger.TestOfTheNumbersThatShareASlotOnlyOneNamesAnAccount` asks the ledger for the slot.
+- `oldbackup.txtar` expects a number of the second generation's drawn range, where it expected 10000002.

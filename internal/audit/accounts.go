@@ -43,6 +43,10 @@ type payment struct {
 
 func (d *deep) readAccounts() {
 	for row := range d.view.Accounts() {
+		if slot, found := d.view.Slot(row.ID); !found || slot != len(d.accounts) {
+			d.find(ForgedAccount, "the number of account %d does not lead to its row", row.ID)
+		}
+		d.slots.Add(row.ID)
 		d.accounts = append(d.accounts, account{row: row, opened: row.ID == charter.Treasury})
 	}
 	for slot := range d.accounts {
@@ -61,10 +65,11 @@ func (d *deep) readAccounts() {
 
 // row returns the account that has a row under a number, or nil.
 func (d *deep) row(id charter.AccountID) *account {
-	if id.Slot() >= len(d.accounts) || d.accounts[id.Slot()].row.ID != id {
+	slot, found := d.slots.Of(id)
+	if !found {
 		return nil
 	}
-	return &d.accounts[id.Slot()]
+	return &d.accounts[slot]
 }
 
 // account returns one that has been opened, or nil.
@@ -78,14 +83,15 @@ func (d *deep) account(id charter.AccountID) *account {
 // open gives a member the account that a receipt names, if that is a new one.
 func (d *deep) open(number uint64, member order.Member) {
 	a := d.row(charter.AccountID(number))
+	slot, _ := d.slots.Of(charter.AccountID(number))
 	switch {
-	case a == nil || uint64(a.row.ID) != number || a.row.ID.Slot() <= d.lastOpened:
+	case a == nil || uint64(a.row.ID) != number || slot <= d.lastOpened:
 		d.find(ForgedAccount, "%q was given account %d, which was not a new one", member.Name, number)
 		return
 	case a.purse != nil || a.row.Name != member.Name:
 		d.find(ForgedAccount, "account %d was opened for %q, and its row says otherwise", number, member.Name)
 	}
-	d.lastOpened = a.row.ID.Slot()
+	d.lastOpened = slot
 	a.opened = true
 	a.keys = []charter.Key{member.Key}
 }

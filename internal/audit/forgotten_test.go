@@ -7,7 +7,6 @@ import (
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/audit"
-	"kestrelsound.coop/islandline/internal/knownbug"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
 	"kestrelsound.coop/islandline/order"
@@ -214,17 +213,29 @@ func (d *disaster) startsAfter(minutes int64, books *ledgertest.Books) {
 	d.holm.Flush()
 }
 
+// drawsTheNumberOf opens an account on Holm that has the number of a forgotten one. Only the same
+// key at the same instant can be sure to draw it.
+func (d *disaster) drawsTheNumberOf(forgotten ledgertest.Member) ledgertest.Member {
+	d.Helper()
+	opened := d.holm.AsRegistrars(order.Open{Members: []order.Member{{Key: forgotten.Secret.Key(), Name: "stranger"}}})
+	if opened.Number != uint64(forgotten.Account) {
+		d.Fatalf("the stranger drew %d, and not %d", opened.Number, forgotten.Account)
+	}
+	return forgotten
+}
+
 func TestARollbackGivesNoStrangerWhatWasPaidToAForgottenMember(t *testing.T) {
 	d := beforeDisaster(t)
 	d.startsAfter(1, d.holm.Books)
 	remembered := d.holm.Member("dee", 0)
 	snapshot := d.holm.Books.Clone()
 	d.startsAfter(2, d.holm.Books)
-	d.ben.Pay(d.holm.Member("eve", 0), 7)
+	eve := d.holm.Member("eve", 0)
+	d.ben.Pay(eve, 7)
 	d.ben.Pay(remembered, 3)
 	d.Settle()
 	d.startsAfter(5, snapshot)
-	stranger := d.holm.Member("stranger", 0)
+	stranger := d.drawsTheNumberOf(eve)
 	d.rollBack(d.holm, d.holm.Books)
 	d.correct(d.holm)
 	if stranger.Balance() != 0 || remembered.Balance() != 3 {
@@ -238,11 +249,14 @@ func TestARollbackGivesNoStrangerWhatWasPaidToAForgottenMember(t *testing.T) {
 
 func TestARollbackChargesNoStrangerForWhatAForgottenMemberSent(t *testing.T) {
 	d := beforeDisaster(t)
+	d.startsAfter(1, d.holm.Books)
 	snapshot := d.holm.Books.Clone()
-	d.holm.Member("eve", 7).Pay(d.ben, 7)
+	eve := d.holm.Member("eve", 7)
+	eve.Pay(d.ben, 7)
 	d.Settle()
 	d.startsAfter(5, snapshot)
-	stranger := d.holm.Member("stranger", 10)
+	stranger := d.drawsTheNumberOf(eve)
+	d.cai.Pay(stranger, 10)
 	d.rollBack(d.holm, d.holm.Books)
 	d.correct(d.holm)
 	if found := d.deep(d.holm); stranger.Balance() != 10 || len(found) > 0 {
@@ -251,9 +265,6 @@ func TestARollbackChargesNoStrangerForWhatAForgottenMemberSent(t *testing.T) {
 }
 
 func TestAPaymentToAForgottenMembersAddressReachesNoStranger(t *testing.T) {
-	if knownbug.StillFails(t, "rollback-gives-out-a-number-again", `the stranger holds 7`) {
-		return
-	}
 	d := beforeDisaster(t)
 	snapshot := d.holm.Books.Clone()
 	d.ben.Pay(d.holm.Member("eve", 0), 7)
@@ -267,9 +278,6 @@ func TestAPaymentToAForgottenMembersAddressReachesNoStranger(t *testing.T) {
 
 // Skerry has lost Holm's outcome, and with it the only word of how long that history had been off.
 func TestAnUnprovedCorrectionPaysNoStranger(t *testing.T) {
-	if knownbug.StillFails(t, "rollback-gives-out-a-number-again", `the stranger holds 7`) {
-		return
-	}
 	d := beforeDisaster(t)
 	backup := d.skerry.Books.Clone()
 	snapshot := d.holm.Books.Clone()

@@ -193,3 +193,27 @@ func TestABackupThatMovesTheCureAmongAPursesLinesDoesNotVerify(t *testing.T) {
 		t.Errorf("the theft was only doctored to %v", tried)
 	}
 }
+
+// A store finds an account's balance by the row that gives its drawn number a slot.
+func TestABackupThatGivesADrawnNumberAnothersSlotDoesNotVerify(t *testing.T) {
+	d := beforeDisaster(t)
+	d.startsAfter(1, d.holm.Books)
+	drawn := d.holm.Member("drawn", 0).Account
+	tried := 0
+	for table := ledger.TableBreaks[1]; table < 100; table++ {
+		for key := range d.holm.Books.Scan(table, nil, nil) {
+			books := d.holm.Books.Clone()
+			books.Put(table, key, []byte{byte(d.cai.Account)})
+			if slot, _ := (ledger.View{Reader: books}).Slot(drawn); slot == d.holm.Slot(drawn) {
+				continue
+			}
+			tried++
+			if report, _ := audit.Deep(t.Context(), d.Founding, books); len(report.Findings) == 0 {
+				t.Error("a backup verifies in which the new account has Cai's slot")
+			}
+		}
+	}
+	if tried != 1 {
+		t.Errorf("%d rows give the number a slot", tried)
+	}
+}

@@ -68,6 +68,8 @@ type Meter struct {
 	// smallUntil is, by account slot, when its small spending will have been
 	// refilled. For nearly every payment this one number is all that is touched.
 	smallUntil []int64
+	// drawnUntil is the same, for accounts whose numbers do not show their slots.
+	drawnUntil map[charter.AccountID]int64
 
 	mu      sync.Mutex
 	debtors map[holder]*debtor
@@ -95,7 +97,7 @@ func (s Signer) holder() holder {
 
 // NewMeter returns a meter in which nobody owes anything.
 func NewMeter(shareBytes uint64) *Meter {
-	return &Meter{shareBytes: float64(shareBytes), debtors: map[holder]*debtor{}, unsaved: map[holder]bool{}}
+	return &Meter{shareBytes: float64(shareBytes), drawnUntil: map[charter.AccountID]int64{}, debtors: map[holder]*debtor{}, unsaved: map[holder]bool{}}
 }
 
 // Advance refills the budgets, given the milliseconds that the region has run.
@@ -148,22 +150,32 @@ func (m *Meter) Charge(signer Signer, share Share, bytes uint64) {
 
 // chargeSmall reports whether the bytes fitted in the account's small spending.
 func (m *Meter) chargeSmall(account charter.AccountID, bytes uint64) bool {
-	smallUntil := m.smallUntilOf(account)
 	takes := int64(float64(bytes) * smallFraction * refillMS / m.shareBytes)
-	until := max(*smallUntil, m.elapsed) + takes
+	until := max(m.smallUntilOf(account), m.elapsed) + takes
 	if until > m.elapsed+refillMS {
 		return false
 	}
-	*smallUntil = until
+	m.setSmallUntil(account, until)
 	return true
 }
 
-func (m *Meter) smallUntilOf(account charter.AccountID) *int64 {
-	slot := account.Slot()
+func (m *Meter) smallUntilOf(account charter.AccountID) int64 {
+	if slot, inOrder := account.Slot(); inOrder && slot < len(m.smallUntil) {
+		return m.smallUntil[slot]
+	}
+	return m.drawnUntil[account]
+}
+
+func (m *Meter) setSmallUntil(account charter.AccountID, until int64) {
+	slot, inOrder := account.Slot()
+	if !inOrder {
+		m.drawnUntil[account] = until
+		return
+	}
 	if slot >= len(m.smallUntil) {
 		m.smallUntil = append(m.smallUntil, make([]int64, slot+1-len(m.smallUntil))...)
 	}
-	return &m.smallUntil[slot]
+	m.smallUntil[slot] = until
 }
 
 // IsLight reports whether an account has written no more lately than a shopper does.
@@ -171,8 +183,7 @@ func (m *Meter) smallUntilOf(account charter.AccountID) *int64 {
 func (m *Meter) IsLight(account charter.AccountID) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	slot := account.Slot()
-	return slot >= len(m.smallUntil) || m.smallUntil[slot]-m.now < refillMS/lightFraction
+	return m.smallUntilOf(account)-m.now < refillMS/lightFraction
 }
 
 // NearLimit reports whether any of an account's keys must wait, or might have to

@@ -25,7 +25,7 @@ func (m *Meter) Save(put func(key, record []byte)) {
 	for who := range m.unsaved {
 		key := append(binary.BigEndian.AppendUint32(nil, uint32(who.account)), who.officer[:]...)
 		if d := m.debtors[who]; d != nil {
-			put(key, d.append(binary.AppendVarint(nil, *m.smallUntilOf(who.account))))
+			put(key, d.append(binary.AppendVarint(nil, m.smallUntilOf(who.account))))
 		} else {
 			put(key, nil)
 		}
@@ -81,7 +81,7 @@ func (m *Meter) Load(key, record []byte) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.debtors[who] = d
-	*m.smallUntilOf(who.account) = smallUntil
+	m.setSmallUntil(who.account, smallUntil)
 	return nil
 }
 

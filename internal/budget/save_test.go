@@ -91,3 +91,15 @@ func TestWhatWasWrittenLatelyStillTightensBudgetsAfterALoad(t *testing.T) {
 		t.Error("a peer that wrote more than is left need not wait")
 	}
 }
+
+func TestAccountsWithDrawnNumbersEachHaveTheirOwnSmallSpending(t *testing.T) {
+	const shareBytes = 1 << 20
+	const busy = charter.FirstDrawn + 1
+	meter := budget.NewMeter(shareBytes)
+	meter.Charge(budget.Signer{Account: busy, Times: 1}, budget.Accepted, shareBytes/1000)
+	for _, account := range []charter.AccountID{busy, 1, busy + charter.MaxAccounts} {
+		if light := meter.IsLight(account); light != (account != busy) {
+			t.Errorf("that account %d is light is %t", account, light)
+		}
+	}
+}

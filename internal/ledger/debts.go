@@ -40,7 +40,7 @@ func (l *Ledger) collectDebts() {
 }
 
 func (l *Ledger) repay(account charter.AccountID) {
-	amount := min(l.debts[account], l.balances[account.Slot()])
+	amount := min(l.debts[account], l.balances[l.Slot(account)])
 	if amount == 0 {
 		return
 	}

@@ -23,7 +23,6 @@ type directoryEntry struct {
 	// whole is one more than the account's index in directory.whole. If it is zero, the
 	// other fields are all that there is to know.
 	whole    uint32
-	id       charter.AccountID
 	keys     [1]AccountKey
 	downtime uint64
 }
@@ -31,8 +30,9 @@ type directoryEntry struct {
 // Names are those of the accounts that had been opened at some instant. A name never
 // changes, so they can be kept, and read with no lock while the ledger goes on.
 type Names struct {
-	text string
-	ends []uint32 // by slot
+	text  string
+	ends  []uint32 // by slot
+	slots Slots
 }
 
 // Names returns them as they are now.
@@ -40,14 +40,18 @@ func (l *Ledger) Names() Names { return l.accounts.names }
 
 // Of returns an account's name, or nothing if it was opened later.
 func (n *Names) Of(id charter.AccountID) string {
-	switch slot := id.Slot(); {
-	case slot >= len(n.ends):
+	slot, found := n.slots.Of(id)
+	if !found {
 		return ""
-	case slot == 0:
-		return n.text[:n.ends[0]]
-	default:
-		return n.text[n.ends[slot-1]:n.ends[slot]]
 	}
+	return n.in(slot)
+}
+
+func (n *Names) in(slot int) string {
+	if slot == 0 {
+		return n.text[:n.ends[0]]
+	}
+	return n.text[n.ends[slot-1]:n.ends[slot]]
 }
 
 // plain reports whether a directoryEntry can say all of an account.
@@ -59,11 +63,25 @@ func (a *Account) plain() bool {
 
 func (d *directory) len() int { return len(d.entries) }
 
+// slot returns that of an account that exists.
+func (d *directory) slot(id charter.AccountID) int {
+	if slot, inOrder := id.Slot(); inOrder {
+		return slot
+	}
+	slot, found := d.names.slots.Of(id)
+	if !found {
+		broken("there is no account %d", id)
+	}
+	return slot
+}
+
 // add puts an account in the next slot.
 func (d *directory) add(account Account) {
 	d.text.WriteString(account.Name)
-	d.names = Names{d.text.String(), append(d.names.ends, uint32(d.text.Len()))}
-	entry := directoryEntry{id: account.ID, downtime: account.Downtime}
+	d.names.text = d.text.String()
+	d.names.ends = append(d.names.ends, uint32(d.text.Len()))
+	d.names.slots.Add(account.ID)
+	entry := directoryEntry{downtime: account.Downtime}
 	if account.plain() {
 		entry.keys[0] = account.Keys[0]
 	} else {
@@ -78,17 +96,18 @@ func (d *directory) add(account Account) {
 func (d *directory) get(id charter.AccountID) *Account { return d.unpack(id, new(Account)) }
 
 func (d *directory) unpack(id charter.AccountID, room *Account) *Account {
-	entry := &d.entries[id.Slot()]
+	slot := d.slot(id)
+	entry := &d.entries[slot]
 	if entry.whole != 0 {
 		return d.whole[entry.whole-1]
 	}
-	*room = Account{ID: entry.id, Name: d.names.Of(id), Keys: entry.keys[:], Downtime: entry.downtime}
+	*room = Account{ID: id, Name: d.names.in(slot), Keys: entry.keys[:], Downtime: entry.downtime}
 	return room
 }
 
 // edit returns an account that exists, to be changed and then saved. Only an entry point may call it.
 func (d *directory) edit(id charter.AccountID) *Account {
-	entry := &d.entries[id.Slot()]
+	entry := &d.entries[d.slot(id)]
 	if entry.whole == 0 {
 		account := d.get(id)
 		account.Keys = slices.Clone(account.Keys)

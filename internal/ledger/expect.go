@@ -18,10 +18,10 @@ func (l *Ledger) Expect(orders []*order.Signed) {
 	var seen charter.Amount
 	for _, signed := range orders {
 		if l.Exists(signed.Account) {
-			seen += l.balances[signed.Account.Slot()] + charter.Amount(l.accounts.entries[signed.Account.Slot()].whole)
+			seen += l.balances[l.Slot(signed.Account)] + charter.Amount(l.accounts.entries[l.Slot(signed.Account)].whole)
 		}
 		if pay, ok := signed.Body.(order.Pay); ok && l.Exists(pay.To.Account) {
-			seen += l.balances[pay.To.Account.Slot()]
+			seen += l.balances[l.Slot(pay.To.Account)]
 		}
 	}
 	runtime.KeepAlive(seen)

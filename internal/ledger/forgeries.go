@@ -55,7 +55,7 @@ func (l *Ledger) chargeOrCredit(party charter.AccountID, id order.ID, c order.Ex
 	}
 	if c.Remedy.UndoesForgery() && l.Exists(party) {
 		at := Crossing{party, c.Peer, c.Remedy.Outward(), c.Index}
-		l.put(forgeryTable, at.key(), &Forgery{c.Amount, spent, min(due, l.balances[party.Slot()])})
+		l.put(forgeryTable, at.key(), &Forgery{c.Amount, spent, min(due, l.balances[l.Slot(party)])})
 	}
 	l.correctAccount(party, c.Remedy, due, id, c.Memo(l.summary.Region))
 	l.summary.Loss -= c.Amount - due

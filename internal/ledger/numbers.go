@@ -1,32 +1,78 @@
 package ledger
 
 import (
-	"math"
+	"encoding/binary"
 
-	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
 )
 
-// Memory is by slot, and has no gaps. Of all the numbers that share a slot, only
-// one names an account. The others may have been given out in a history that a
-// restore forgot, so they name nobody for ever: payments to them are refused, and
-// no account here can reach the purses that they left abroad.
+// A number must never name two members, even in two histories of one region. A restore
+// begins a new generation, which has numbers of its own. But a region that is rolled back
+// by hand cannot tell that from a power cut, and may notice nothing at all. So numbers are
+// drawn at random, and two histories share one only by chance.
+//
+// A number that was given in a forgotten history names nobody: payments to it are
+// refused, and no account here can reach the purses that it left abroad.
 
 // Exists reports whether a number names an account.
 func (l *Ledger) Exists(account charter.AccountID) bool {
-	generation := account.Generation()
-	return generation < len(l.slots) && l.slots[generation].Contains(uint64(account.Slot()))
+	_, found := l.accounts.names.slots.Of(account)
+	return found
 }
 
-func (l *Ledger) nextNumber() uint64 {
-	if l.summary.Accounts == 0 {
-		return uint64(charter.Treasury) // The charter may not yet name the region.
+// Slot returns how many accounts the books held before one that exists.
+func (l *Ledger) Slot(account charter.AccountID) int { return l.accounts.slot(account) }
+
+// Slot returns where the books would hold an account. If its number was given in order,
+// that slot may be empty, or another account's.
+func (v View) Slot(account charter.AccountID) (slot int, found bool) {
+	if slot, inOrder := account.Slot(); inOrder {
+		return slot, true
 	}
-	return uint64(l.home().Generation)*charter.MaxAccounts + uint64(l.summary.Accounts)
+	drawn, found := v.count(drawnTable, key(uint64(account)))
+	return int(drawn), found
+}
+
+// foundingPeriod is how long a new region that has never been off, nor restarted by the
+// trustees, gives numbers in order, so that those it is founded with are short.
+const foundingPeriod = day
+
+// maxDraws bounds the search for free numbers. With a million accounts scattered over
+// the first generation's range, the longest list finds no room once in a million times.
+const maxDraws = 64
+
+// freeNumbers returns the first of so many consecutive numbers for new accounts.
+// Holders says who they are for, which is what two histories differ in.
+func (l *Ledger) freeNumbers(count int, holders []byte) charter.AccountID {
+	generation := l.home().Generation
+	inOrder := charter.AccountID(generation*charter.MaxAccounts + l.summary.Accounts)
+	if generation == 0 && l.summary.Downtime == 0 && l.elapsed < foundingPeriod {
+		return inOrder
+	}
+	first, end := charter.DrawnRange(generation)
+	// The pool is secret, so nobody can choose a key that draws a forgotten member's number.
+	draw := l.derive(append(appendKey([]byte("number"), uint64(l.now)), holders...))
+	for range maxDraws {
+		drawn := charter.AccountID(first + binary.BigEndian.Uint64(draw[:])%(end-first-uint64(count)))
+		if l.allFree(drawn, count) {
+			return drawn
+		}
+		draw = l.derive(draw[:])
+	}
+	return inOrder // These are always free, so a crowded range turns nobody away.
+}
+
+func (l *Ledger) allFree(first charter.AccountID, count int) bool {
+	for i := range charter.AccountID(count) {
+		if l.Exists(first + i) {
+			return false
+		}
+	}
+	return true
 }
 
 func (l *Ledger) canOpen(accounts int) bool {
-	return int(l.summary.Accounts)+accounts <= charter.MaxAccounts && l.nextNumber()+uint64(accounts) <= math.MaxUint32
+	return int(l.summary.Accounts)+accounts <= charter.MaxAccounts && l.home().Generation < charter.NumberedGenerations
 }
 
 // maxAdmitted is how many members one registrar's key may open accounts for, or invite. No
@@ -50,11 +96,6 @@ func (l *Ledger) admit(signers []charter.Key, members int) bool {
 
 // seat puts an account in memory, in the next slot.
 func (l *Ledger) seat(account Account) {
-	slot := uint64(l.accounts.len())
-	for len(l.slots) <= account.ID.Generation() {
-		l.slots = append(l.slots, certificate.Interval{First: slot, End: slot})
-	}
-	l.slots[account.ID.Generation()].End++
 	l.accounts.add(account)
 	l.closed = append(l.closed, account.Closed)
 	for _, held := range account.Keys {

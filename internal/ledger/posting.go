@@ -80,7 +80,7 @@ func (l *Ledger) post(p Posting) {
 
 // enter is the only way that a balance changes. It fills in the time and the balance.
 func (l *Ledger) enter(p *Posting) {
-	balance := &l.balances[p.Account.Slot()]
+	balance := &l.balances[l.Slot(p.Account)]
 	p.Time, p.Balance = l.now, *balance+p.Amount
 	if p.Balance < 0 || p.Balance > charter.MaxAmount {
 		broken("account %d would hold %d", p.Account, p.Balance)

@@ -2,6 +2,7 @@ package localnet
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -145,8 +146,13 @@ func (r *Region) PopulateWith(ctx context.Context, keys []charter.Key, balance c
 	}
 	funding, ctx := errgroup.WithContext(ctx)
 	funding.SetLimit(2)
+	var next charter.AccountID
 	for batch := range slices.Chunk(members, order.MaxList) {
 		opened, err := r.open(ctx, batch)
+		if err == nil && first != 0 && opened != next {
+			err = errors.New("their numbers do not run on, as they do only on a region's first day and until its first outage")
+		}
+		next = opened + charter.AccountID(len(batch))
 		if err != nil {
 			funding.Go(func() error { return fmt.Errorf("opening accounts in %s: %w", r.Name, err) })
 			break

@@ -48,9 +48,9 @@ func (b *books) surelyNew(account charter.AccountID, id order.ID) bool {
 }
 
 // noteDate is called for every receipt, when it is written and when it is played.
-func (b *books) noteDate(account charter.AccountID, id order.ID) {
+func (b *books) noteDate(slot int, id order.ID) {
 	if date := id.Date(); date != 0 {
-		chain := b.growTo(account.Slot())
+		chain := b.growTo(slot)
 		chain.newestID = max(chain.newestID, date)
 	}
 }
@@ -107,7 +107,7 @@ func (b *books) remember(account charter.AccountID, id order.ID, at place) {
 		panic("the history has outgrown the 16 TiB that the id index can point into")
 	}
 	must(b.ids.Add(free.key, free.page))
-	b.noteDate(account, id)
+	b.noteDate(b.ledger.Slot(account), id)
 }
 
 // Expect reads from the disk, all at once and without the lock, what Apply will need

@@ -93,7 +93,7 @@ type cachedMarks struct {
 }
 
 func (b *books) cachedMarks(account charter.AccountID) *cachedMarks {
-	at := account.Slot() % marksCached
+	at := int(account % marksCached)
 	if missing := at + 1 - len(b.marks); missing > 0 {
 		b.marks = append(b.marks, make([]cachedMarks, missing)...)
 	}

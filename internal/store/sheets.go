@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/store/volume"
 	"kestrelsound.coop/islandline/internal/wire"
 )
@@ -71,11 +72,12 @@ func (b *books) loadSheets() (digest Digest) {
 // replay rebuilds the chains from the sheets and the open volume, and hashes that again.
 func (b *books) replay() {
 	digest := b.loadSheets()
+	slotOf := b.slotsInRows()
 	take := func(found *record) bool {
 		if !found.isReceipt {
-			b.recoverLink(found.at, &found.link)
+			b.recoverLink(slotOf(found.link.Account), found.at, &found.link)
 		} else {
-			b.noteDate(found.stub.account, b.causeAt(found.stub.cause).order)
+			b.noteDate(slotOf(found.stub.account), b.causeAt(found.stub.cause).order)
 		}
 		return true
 	}
@@ -90,8 +92,28 @@ func (b *books) replay() {
 	}
 }
 
-func (b *books) recoverLink(at place, l *link) {
-	chain := b.growTo(l.Account.Slot())
+// slotsInRows finds accounts' slots before the ledger is open. It reads each row once.
+func (b *books) slotsInRows() func(charter.AccountID) int {
+	drawn := map[charter.AccountID]int{}
+	return func(account charter.AccountID) int {
+		if slot, inOrder := account.Slot(); inOrder {
+			return slot
+		}
+		slot, found := drawn[account]
+		if found {
+			return slot
+		}
+		slot, found = ledger.View{Reader: b}.Slot(account)
+		if !found || slot >= charter.MaxAccounts {
+			corrupt("the open volume speaks of account %d, which the rows lack", account)
+		}
+		drawn[account] = slot
+		return slot
+	}
+}
+
+func (b *books) recoverLink(slot int, at place, l *link) {
+	chain := b.growTo(slot)
 	if l.previous != chain.last {
 		corrupt("the chain of account %d is broken at %d", l.Account, at)
 	}

@@ -54,8 +54,10 @@ func (b *books) isHot(page uint64) bool { return page >= b.firstAllowed }
 // RecentPosting finds all that it reads in the open volume: a mark and a cause are
 // never in an earlier one than their posting.
 func (b *books) RecentPosting(account charter.AccountID, seq uint64) (p ledger.Posting, found, closed bool) {
-	if slot := account.Slot(); b.ledger.Exists(account) && slot < len(b.closed) && 0 < seq && seq <= b.closed[slot] {
-		return p, false, true
+	if b.ledger.Exists(account) {
+		if slot := b.ledger.Slot(account); slot < len(b.closed) && 0 < seq && seq <= b.closed[slot] {
+			return p, false, true
+		}
 	}
 	p, found = b.Posting(account, seq)
 	return p, found, false

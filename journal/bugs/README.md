@@ -7,7 +7,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Kind | Fixed | Open | Of those, with no possible fix |
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 55 | 7 | 6 |
-| Wrong answers | 88 | 2 | 0 |
+| Wrong answers | 89 | 2 | 0 |
 | Crashes, hangs, and what stays stuck | 63 | 4 | 0 |
 | Security | 61 | 7 | 1 |
 | Under load | 11 | 0 | 0 |
@@ -87,8 +87,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Open**
 
+- [On a region's first day, a rollback that shows no outage gives out an account number again](a-first-day-rollback-gives-out-a-number-again.md)
 - [An expired order that names no era is good again when the time goes back](an-order-with-no-era-revives-when-time-goes-back.md)
-- [A region that is rolled back with no fence gives out an account number again](rollback-gives-out-a-number-again.md)
 
 **Fixed**
 
@@ -155,6 +155,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A refund went to a stranger after a restore](refund-went-to-a-stranger.md)
 - [A repeated load called cargo intact that was not on the drive](repeated-load-called-lost-cargo-intact.md)
 - [A wallet said "Already paid" of money that was on its way, or had come back](returned-payment-was-called-paid.md)
+- [A region that was rolled back with no fence gave out an account number again](rollback-gives-out-a-number-again.md)
 - [One sale was paid from home and from a purse](sale-paid-from-home-and-purse.md)
 - [A sound drive was called damaged, and lost its newest notices](sound-drive-dropped-its-notices.md)
 - [After many blackouts, stale clocks took a region back ten days](stale-clocks-took-a-region-back-ten-days.md)

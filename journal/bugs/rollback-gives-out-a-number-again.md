@@ -1,8 +1,8 @@
-# A region that is rolled back with no fence gives out an account number again
+# A region that was rolled back with no fence gave out an account number again
 
 - Kind: wrong answer
-- State: open
-- Test: `audit.TestAPaymentToAForgottenMembersAddressReachesNoStranger`, `audit.TestAnUnprovedCorrectionPaysNoStranger`
+- State: fixed
+- Test: `audit.TestAPaymentToAForgottenMembersAddressReachesNoStranger`, `audit.TestAnUnprovedCorrectionPaysNoStranger`, `ledger.TestARollbackThatShowsNoOutageGivesOutNoNumberAgain`, `ledger.TestARegionOpensAccountsAfterAnyNumberOfPowerCuts`
 
 ## How it showed
 
@@ -11,24 +11,21 @@ number of one that it had forgotten, and was credited with a payment that had be
 
 ## What caused it
 
-Numbers are given out in order, and move to a new range only with a new generation. To a region that went back, that looks like any power cut.
+Numbers were given out in order, and moved to a new range only with a new generation. To a region that went back, that looks like any power cut.
 
-## What was tried
+## How it was fixed
 
-Accounts now keep how long the region had been off when they were opened, and [corrections pass a stranger by](a-correction-paid-a-stranger-after-a-rollback.md).
-That needs the forgotten history's own signature, and a rollback that showed as an outage. This test still fails with it: a payment that arrives afterwards has only
-the number. So has a correction that is unproved, as when the payer's region has lost the signature in a restore of its own.
+Each opening draws its number at random, by a keyed hash of the time and of whom it is for. Nothing is used up but the number itself, and no outage need be seen. Each
+generation draws from a range of its own, so after a restore or a restart by the trustees no number comes again, for certain. Numbers are still given in order on a region's first day, until its first outage,
+and [that leaves a gap](a-first-day-rollback-gives-out-a-number-again.md).
 
-A new range of numbers after each outage was built in two ways, and each passes the first test.
+A chance remains. A forgotten address goes to a stranger with probability m / N, where m accounts are opened between the rollback and the trustees' restart. N is 659 million in a region's first
+generation, 439 million in its second, 63 million in its eleventh and 1.2 million in its hundredth. With 100 accounts forgotten and 1,000 opened, the chance that any is shared is one in 6,600 in the first generation.
+A proved correction [passes even that stranger by](a-correction-paid-a-stranger-after-a-rollback.md). If a range is so crowded that 64 draws find no room, the numbers are given in order.
 
-- By the count of outages. If the forgotten history also had a power cut, both choose the same range, and the stranger again held Eve's 7.
-- By the minutes that the region has been off in all, which two such histories do not share. That passed the case above too.
+Two earlier attempts spent a whole range of ten million on each outage, and so refused every new account after the 430th power cut.
 
-But an address has room for 429 ranges. With either, the 430th power cut of a minute left the region refusing every new account with `overflow`, for ever. By minutes, one
-outage of a night would do that. Both were taken out. What is left is a longer address, with a random part drawn at each opening. That changes every format that
-names an account, and was not built.
+## What it cost
 
-## Known issue
-
-If all of a region's disks are put back to an older state without `backup restore`, a new member can be given the address of one that was
-forgotten, and then gets what is later paid to that address, or what an unproved correction brings for it. After a fork, check each account that was opened since.
+Later addresses have ten digits, and take up to 32 bits in a slice's columns. Such an account has one more row, and is found in memory by a binary search. Accounts' rows are filed by slot, so the store's format changed.
+`AccountID.Slot` also says whether the number shows its slot. A region can open accounts in 100 generations, where it had 429. A drill must open its crowd on a network's first day, before any outage.

@@ -221,8 +221,9 @@ func (b *Books) Balance(account charter.AccountID) charter.Amount {
 // Balances recovers the balances from history, as a store does.
 func (b *Books) Balances() (balances []charter.Amount) {
 	for account := range b.history {
-		balances = append(balances, make([]charter.Amount, max(0, account.Slot()+1-len(balances)))...)
-		balances[account.Slot()] = b.Balance(account)
+		slot, _ := ledger.View{Reader: b}.Slot(account)
+		balances = append(balances, make([]charter.Amount, max(0, slot+1-len(balances)))...)
+		balances[slot] = b.Balance(account)
 	}
 	return balances
 }
