@@ -38,6 +38,7 @@ const (
 	CodeFenced           Code = "fenced"
 	CodeBeforeRestore    Code = "before_restore"
 	CodeFutureGeneration Code = "future_generation"
+	CodeEraNeeded        Code = "era_needed"
 	CodePassExpired      Code = "pass_expired"
 	CodeForbidden        Code = "forbidden"
 	CodeInDoubt          Code = "in_doubt"
@@ -81,6 +82,7 @@ var meanings = map[Code]meaning{
 	CodeNotEntitled:      {NotNow, http.StatusForbidden},           // The key is added, or its holder appointed.
 	CodeFenced:           {NotNow, http.StatusConflict},            // The trustees lift the fence, or an operator reopens the region.
 	CodeBeforeRestore:    {NotNow, http.StatusConflict},            // A better backup shows that it was applied.
+	CodeEraNeeded:        {NotNow, http.StatusConflict},            // It is signed again with the era, and is the same order.
 	CodeFutureGeneration: {NotNow, http.StatusConflict},            // The amendment that restarts the region arrives.
 	CodePassExpired:      {NotNow, http.StatusUnauthorized},        // A clock is put right.
 	CodeForbidden:        {NotNow, http.StatusForbidden},           // The key is added.

@@ -22,9 +22,9 @@ const EraHeader = "Region-Era"
 // or the pages learns that they have changed without asking.
 const NodeHeader = "Region-Node"
 
-// Deadline returns what the region's time will be after so long, for an order's
-// NotAfter or a payment's DeliverBy. It asks a node that is ready. Never take a
-// deadline from this machine's clock: either that or the region's time may be wrong.
+// Deadline returns what the region's time will be after so long, for a payment's DeliverBy.
+// It asks a node that is ready. Never take a deadline from this machine's clock: either that
+// or the region's time may be wrong. An order's NotAfter needs an era too, so it comes from [Client.Time].
 func (c *Client) Deadline(ctx context.Context, after time.Duration) (charter.Time, error) {
 	ready, err := c.Time(ctx)
 	if err != nil {
@@ -35,6 +35,7 @@ func (c *Client) Deadline(ctx context.Context, after time.Duration) (charter.Tim
 
 // Time returns the region's time with its era. An order that names the era beside a NotAfter
 // that was reckoned from that time stays expired, though the region's time be put back.
+// One that names none may be turned away with [CodeEraNeeded] once that has happened.
 func (c *Client) Time(ctx context.Context) (Readiness, error) {
 	return fetchJSON[Readiness](ctx, c, get("/readyz"))
 }

@@ -513,3 +513,10 @@ Nobody else has checked these yet.
   number, which no longer happens by itself. They now force the same draw, and fail if it is not the same. Their assertions are unchanged.
 - `ledger.TestOfTheNumbersThatShareASlotOnlyOneNamesAnAccount` asks the ledger for the slot.
 - `oldbackup.txtar` expects a number of the second generation's drawn range, where it expected 10000002.
+### Orders that name no era
+
+- **`api.TestARegionPaysThroughAJumpOfAllItsClocksAndThenItsDatesComeBack`** names the era in its orders, as the shipped clients do. It demands the same answers.
+- **The simulation** names the era in three quarters of its deadlines, and in all those of the trial of clocks. It draws no more from the seed. An errand's answer may change after
+  `era_needed`. The witness now judges every `expired` and every `era_needed`, and fails an order that revives.
+- **The drills** name the era with each deadline. The checker lets an order expire early only if that region's clocks had been set wrong, and the region then told of a later era.
+  `TestChangingAnyFieldOfAnyAnswerBreaksAPromise` passes over that new field, which has a test of its own.

@@ -71,6 +71,7 @@ var rejections = []struct {
 	{ledger.ErrNotEntitled, client.CodeNotEntitled},
 	{ledger.ErrFenced, client.CodeFenced},
 	{ledger.ErrBeforeRestore, client.CodeBeforeRestore},
+	{ledger.ErrEraNeeded, client.CodeEraNeeded},
 	{ledger.ErrFutureGeneration, client.CodeFutureGeneration},
 }
 

@@ -68,6 +68,7 @@ func (r *region) awaitAlarms(want ...string) {
 func (r *region) payBy(notAfter charter.Time) (*order.Signed, error) {
 	payment := r.payment(alice, 1).Order
 	payment.NotAfter = notAfter
+	payment.Era = must(r.client.Time(r.ctx))(r.t).Era
 	signed := must(payment.Sign(r.Member(alice)))(r.t)
 	_, err := r.client.Submit(r.ctx, signed)
 	return signed, err
@@ -131,6 +132,43 @@ func TestAnOrderThatExpiredUnsentStaysSoWhenTheRegionsTimeComesBack(t *testing.T
 			t.Errorf("an order that was paid is paid again as one of era %d", signed.Era)
 		}
 	}
+}
+
+func TestAnOrderWithNoEraWhoseDeadlineComesRoundAgainIsKeptFromTheLogUntilItNamesOne(t *testing.T) {
+	r := start(t)
+	first := r.client.Pin(0)
+	signedFor := func(era order.Era, payment order.Order) *order.Signed {
+		payment.Era = era
+		return must(payment.Sign(r.Member(alice)))(t)
+	}
+	anHoursOrder := func() *order.Signed {
+		payment := r.payment(alice, 1).Order
+		payment.NotAfter = must(first.Deadline(r.ctx, time.Hour))(t)
+		return signedFor(0, payment)
+	}
+	paid, unsent := anHoursOrder(), anHoursOrder()
+	must(r.client.Submit(r.ctx, paid))(t)
+	r.setClocks(2*time.Hour, "time_jumped")
+	r.setClocks(0)
+
+	const copies = 50
+	before := r.Nodes[1].Store.Applied().Index
+	for range copies {
+		nodetest.Eventually(t, "a definite answer", func(ctx context.Context) bool {
+			_, err := first.Once().Submit(ctx, unsent)
+			if err == nil || client.Declined(err) && client.CodeOf(err) != client.CodeEraNeeded {
+				t.Fatalf("an order that had expired got %v", err)
+			}
+			return client.Declined(err)
+		})
+	}
+	if entries := r.Nodes[1].Store.Applied().Index - before; entries >= copies {
+		t.Errorf("%d copies took %d entries of the log", copies, entries)
+	}
+	if !must(r.client.Submit(r.ctx, paid))(t).Replayed {
+		t.Error("an order that was paid has lost its receipt")
+	}
+	must(r.client.Submit(r.ctx, signedFor(must(first.Time(r.ctx))(t).Era, unsent.Order)))(t)
 }
 
 func TestTwoFastClocksExpireNoOrderWhileAThirdNodeIsDown(t *testing.T) {

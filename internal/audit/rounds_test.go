@@ -33,7 +33,7 @@ func TestOneStolenSumIsNotRepaidTwiceThoughTheTimeWentBack(t *testing.T) {
 	adas, bens := d.thiefAtTwoPurses()
 	d.sendRound(adas, bens, func() {
 		d.Now -= 500_000
-		d.holm.SetEra(order.EraAfter(1))
+		d.holm.SetEra(order.EraAfter(1), 0)
 	})
 	d.holm.Restart(d.holm.Books)
 	if repaid := d.repaidUnasked(); repaid > 59 {

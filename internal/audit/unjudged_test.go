@@ -91,7 +91,7 @@ func TestAnOrderThatExpiredWithItsEraIsNoFinding(t *testing.T) {
 	kept.NotAfter = d.Now + 60_000
 	kept.Era = order.EraAfter(0)
 	signed, _ := kept.Sign(d.ada.Secret)
-	d.skerry.SetEra(order.EraAfter(1))
+	d.skerry.SetEra(order.EraAfter(1), 0)
 	if receipt, _, _ := d.skerry.Submit(signed); receipt.Refusal != ledger.Expired {
 		t.Fatalf("the answer is %s", receipt.Refusal.Code())
 	}

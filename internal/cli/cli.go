@@ -15,6 +15,8 @@ import (
 	"time"
 
 	"github.com/alecthomas/kong"
+
+	"kestrelsound.coop/islandline/order"
 )
 
 const description = `A payment ledger for regions that are often cut off from each other.
@@ -29,6 +31,7 @@ type options struct {
 	As      string        `env:"ISLANDLINE_AS" placeholder:"KEY" help:"The key to act with, by name or path, if more than one would do."`
 	Region  string        `env:"ISLANDLINE_REGION" placeholder:"NAME" help:"The region to act in: an officer's, or that of your travel purse."`
 	Account string        `env:"ISLANDLINE_ACCOUNT" placeholder:"ADDRESS" help:"The account to use, or \"treasury\", if the key may use more than one."`
+	Era     order.Era     `placeholder:"N" help:"The region's era, for a draft that is made out of its reach."`
 	JSON    bool          `help:"Print JSON."`
 	Timeout time.Duration `default:"30s" help:"How long to keep trying for an answer."`
 }

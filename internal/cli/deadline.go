@@ -73,7 +73,7 @@ func (s *session) withDeadline(by *actor, flags orderFlags, unsent *order.Signed
 const draftPatience = 2 * time.Second
 
 // draftingTime returns the time by which to date this command's drafts. That is the
-// region's if it answers promptly. A draft may also be made far from any network, and then has no era.
+// region's if it answers promptly. A draft may also be made far from any network, and then has only the era of --era.
 func (s *session) draftingTime(region charter.RegionID) client.Readiness {
 	if s.draftedAt.Time != 0 {
 		return s.draftedAt
@@ -85,9 +85,12 @@ func (s *session) draftingTime(region charter.RegionID) client.Readiness {
 		s.draftedAt, err = connected.Time(ctx)
 	}
 	if err != nil {
-		s.draftedAt = client.Readiness{Time: charter.TimeOf(time.Now())}
+		s.draftedAt = client.Readiness{Time: charter.TimeOf(time.Now()), Era: s.Era}
 		fmt.Fprintf(s.stderr, "islandline: %s did not tell its time, so the draft goes by this machine's clock, which says %s.\n",
 			s.regionName(region), when(s.draftedAt.Time))
+	}
+	if s.draftedAt.Era == 0 {
+		fmt.Fprintf(s.stderr, "hint: if the time of %s has ever been put back, ask for its era before anyone signs, and draft with --era\n", s.regionName(region))
 	}
 	return s.draftedAt
 }

@@ -139,6 +139,9 @@ func (s *session) explain(problem *client.Problem, signed *order.Signed, inDoubt
 		f.Message = fmt.Sprintf("no answer from %s: %s %s", region, detail, maybe)
 		f.Answer, f.exit = client.Unknown, exitUnknown
 		f.hinting(`run "islandline resend", or the same command with --id %s; it is never applied twice`, f.ID)
+	case problem.Code == client.CodeEraNeeded:
+		f.Message = fmt.Sprintf("%s not accepted: %s %s", noun, detail, nothing)
+		f.hinting("make the draft again within reach of %s, or anywhere with --era, and have it signed again", region)
 	case problem.Answer == client.NotNow:
 		f.Message = fmt.Sprintf("%s not accepted now: %s %s", noun, detail, nothing)
 	case problem.Answer == client.Busy:

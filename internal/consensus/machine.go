@@ -59,6 +59,8 @@ type Entry struct {
 	Outage int64
 	// SetBacks is how many times the region's date has gone back.
 	SetBacks uint64
+	// TakenBack is the latest date from which it has gone back, or zero.
+	TakenBack int64
 	// Proposals may be kept, but not changed.
 	Proposals [][]byte
 	// Prepared is nil, or what a Preparer made of each proposal.
@@ -76,7 +78,7 @@ type bookmark struct {
 	trail   trail
 }
 
-const bookmarkVersion = 4
+const bookmarkVersion = 5
 
 func (b bookmark) sets() [4]*[]uint64 {
 	return [...]*[]uint64{&b.members.Voters, &b.members.VotersOutgoing, &b.members.Learners, &b.members.LearnersNext}

@@ -65,10 +65,41 @@ func TestAnOrderThatExpiredInAFalseFutureStaysExpired(t *testing.T) {
 }
 
 func TestAnOrderWithNoEraThatExpiredInAFalseFutureStaysExpired(t *testing.T) {
-	if knownbug.StillFails(t, "an-order-with-no-era-revives-when-time-goes-back", `the order was paid after its deadline had passed`) {
-		return
-	}
 	expireInAFalseFuture(t, 0)
+}
+
+func TestAnOrderThatNamesAnEraYetToComeIsTakenToNameNone(t *testing.T) {
+	expireInAFalseFuture(t, order.EraAfter(2))
+}
+
+func TestOnlyADeadlineThatHasComeRoundAgainNeedsAnEra(t *testing.T) {
+	s := tell(t)
+	payBy := func(notAfter charter.Time, era order.Era, id order.ID) *order.Signed {
+		payment := s.skerry.Sign(s.ada.Account, order.Pay{To: s.ben.Address(), Amount: 1}).Order
+		payment.ID = id
+		payment.NotAfter = notAfter
+		payment.Era = era
+		signed, _ := payment.Sign(s.ada.Secret)
+		return signed
+	}
+	want := func(signed *order.Signed, refusal ledger.Refusal) {
+		t.Helper()
+		if receipt, _, err := s.skerry.Submit(signed); err != nil || receipt.Refusal != refusal {
+			t.Errorf("an order of era %d, good until %d, got %+v, %v", signed.Era, signed.NotAfter, receipt, err)
+		}
+	}
+	takenBack := s.Now + 1_000_000
+	paid := payBy(takenBack-1, 0, order.NewID())
+	want(paid, ledger.Accepted)
+	s.skerry.SetEra(order.EraAfter(1), takenBack)
+
+	want(paid, ledger.Accepted)
+	want(payBy(0, 0, order.NewID()), ledger.Accepted)
+	want(payBy(takenBack, 0, order.NewID()), ledger.Accepted)
+	want(payBy(1, 0, order.NewID()), ledger.Expired) // That is how a wallet calls an order off.
+	id := order.NewID()
+	s.rejected(s.skerry, payBy(takenBack-1, 0, id), ledger.ErrEraNeeded)
+	want(payBy(takenBack-1, order.EraAfter(1), id), ledger.Accepted)
 }
 
 func expireInAFalseFuture(t *testing.T, named order.Era) {
@@ -83,8 +114,8 @@ func expireInAFalseFuture(t *testing.T, named order.Era) {
 	s.Now += 2 * hour
 	s.accepted(s.ada.Pay(s.ben, 30)) // She sees the deadline pass, and pays afresh.
 
+	s.skerry.SetEra(order.EraAfter(1), s.Now)
 	s.Now = right + 2*hour
-	s.skerry.SetEra(order.EraAfter(1))
 	if receipt, _, err := s.skerry.Submit(signed); err == nil && receipt.Refusal == ledger.Accepted {
 		t.Error("the order was paid after its deadline had passed")
 	}

@@ -70,6 +70,8 @@ type ticket struct {
 	unsure bool
 	// lapsed is the order's rejection unless it is a retry, if its signers had no right after the node caught up.
 	lapsed error
+	// needsEra is its rejection if nothing else is wrong with it, and its deadline has come round again.
+	needsEra error
 	// spent is set if a signer has used up a share, so that the order may be over budget.
 	spent bool
 	// effect is set if the order is over budget, and excused because it would take

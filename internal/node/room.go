@@ -121,7 +121,7 @@ func (n *Node) turnAwayIfFull(ctx context.Context, orders []*order.Signed, answe
 		if answers[i].Err != nil || answers[i].Replayed || !canWaitForRoom(signed) {
 			continue
 		}
-		answers[i] = n.vetInTurn(ctx, signed, nil)
+		answers[i] = n.vetInTurn(ctx, signed, ticket{})
 		if answers[i].Err == nil && !answers[i].Replayed {
 			answers[i].Err = cmp.Or(behind, ErrDiskFull)
 			n.counts.busy.Add(1)

@@ -69,6 +69,7 @@ func (r *region) wantDeadline(notAfter int64, want ledger.Refusal) {
 	treasurer := r.network.Regions[r.id].Treasurer
 	unsigned := r.sign(r.newID(), charter.Treasury, order.Pay{To: charter.Address{Region: r.id}, Amount: 1}, treasurer).Order
 	unsigned.NotAfter = charter.Time(notAfter)
+	unsigned.Era = r.toldEra()
 	signed, err := unsigned.Sign(treasurer)
 	r.must(err, "signing")
 	receipt := r.answerTo(r.giveSigned(signed))

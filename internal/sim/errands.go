@@ -44,6 +44,9 @@ func (r *region) sign(id order.ID, account charter.AccountID, body order.Body, s
 	unsigned.Generation = r.charter.Region(r.id).Generation
 	if !r.calm && r.chance(10) {
 		unsigned.NotAfter = charter.Time(epoch + r.now + r.leapt + r.between(0, second))
+		if id[7]%4 != 0 { // The rest are other programs'.
+			unsigned.Era = r.toldEra()
+		}
 	}
 	signed, err := unsigned.Sign(secrets...)
 	r.must(err, "signing")
@@ -106,6 +109,8 @@ func (e *errand) rule(answer node.Answer, fence ledger.Fence) {
 	case decided && e.signed.Generation > e.witness.Charter().Region(e.id).Generation:
 		e.fail("P2: order %v is decided before its generation %d has begun", e.signed.ID, e.signed.Generation)
 	case len(e.rulings) == 0, e.lastRuling().Err == ledger.ErrFutureGeneration:
+	case errors.Is(e.lastRuling().Err, ledger.ErrEraNeeded): // judgeDeadline sees that it is never applied.
+	case errors.Is(e.lastRuling().Err, ledger.ErrFenced) && errors.Is(answer.Err, ledger.ErrEraNeeded):
 	case e.lastRuling().Err == ledger.ErrInDoubt:
 	case errors.Is(e.lastRuling().Err, ledger.ErrFenced) && answer.Err == ledger.ErrInDoubt:
 	case errors.Is(e.lastRuling().Err, ledger.ErrFenced) && answer.Err == ledger.ErrBeforeRestore:

@@ -101,8 +101,8 @@ func sameAnswer(a, b node.Answer) bool {
 }
 
 func sameEntry(a, b consensus.Entry) bool {
-	return a.Index == b.Index && a.Time == b.Time && a.Elapsed == b.Elapsed && a.Outage == b.Outage && a.SetBacks == b.SetBacks &&
-		slices.EqualFunc(a.Proposals, b.Proposals, bytes.Equal)
+	return a.Index == b.Index && a.Time == b.Time && a.Elapsed == b.Elapsed && a.Outage == b.Outage &&
+		a.SetBacks == b.SetBacks && a.TakenBack == b.TakenBack && slices.EqualFunc(a.Proposals, b.Proposals, bytes.Equal)
 }
 
 // upTo returns how many of the entries witnessed are at or below an index.
@@ -124,7 +124,10 @@ func (w *witness) apply(entry consensus.Entry) {
 	var results []any
 	for _, proposal := range entry.Proposals {
 		fence := w.fence()
-		alone := consensus.Entry{Index: entry.Index, Time: entry.Time, Elapsed: entry.Elapsed, SetBacks: entry.SetBacks, Proposals: [][]byte{proposal}}
+		alone := consensus.Entry{
+			Index: entry.Index, Time: entry.Time, Elapsed: entry.Elapsed, SetBacks: entry.SetBacks, TakenBack: entry.TakenBack,
+			Proposals: [][]byte{proposal},
+		}
 		result, err := w.Apply(consensus.Run{Entries: []consensus.Entry{alone}, Index: entry.Index})
 		w.region.must(err, "the witness")
 		results = append(results, result[0])
@@ -133,6 +136,7 @@ func (w *witness) apply(entry consensus.Entry) {
 			if answers, isOrder := result[0].([]node.Answer); isOrder && node.WantedBy(answers) == nil {
 				_, orders := node.SplitEntropy(proposal)
 				_, orders, _ = node.SplitExhibits(orders)
+				w.judgeDeadline(entry, orders, answers[0])
 				w.followOrder(view, orders, answers[0], fence)
 			}
 			w.followHistory(view)

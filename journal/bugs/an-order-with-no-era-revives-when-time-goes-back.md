@@ -1,8 +1,8 @@
-# An expired order that names no era is good again when the time goes back
+# An expired order that named no era was good again when the time went back
 
 - Kind: wrong answer
-- State: open
-- Test: `ledger.TestAnOrderWithNoEraThatExpiredInAFalseFutureStaysExpired`
+- State: fixed
+- Test: `ledger.TestAnOrderWithNoEraThatExpiredInAFalseFutureStaysExpired`, `ledger.TestOnlyADeadlineThatHasComeRoundAgainNeedsAnEra`, `api.TestAnOrderWithNoEraWhoseDeadlineComesRoundAgainIsKeptFromTheLogUntilItNamesOne`, `cli.clocks.txtar`
 
 ## How it showed
 
@@ -10,23 +10,20 @@ As for [any order](an-expired-order-is-good-again-when-time-goes-back.md), befor
 
 ## What caused it
 
-An order need not name an era. A draft that is made far from any network names none, and another program may leave it out.
+An order need not name an era. A draft that is made far from any network named none, and another program may leave it out. Such an order
+that was signed in a false future has the same bytes as one that is signed afterwards with the same deadline.
 
-## What was tried
+## How it was fixed
 
-Such an order was taken to be of the first era. Then none with a deadline can ever be paid once the time has gone back, and
-`api.TestARegionPaysThroughAJumpOfAllItsClocksAndThenItsDatesComeBack` fails. The ledger cannot tell the two apart: an order signed in the false future has the same bytes
-as one that is signed afterwards with the same deadline.
+Each stamp carries the latest date that has been taken back. An order whose deadline is before that and has not passed is turned away as `era_needed`
+if it names no era, or one yet to come. Its id stays free, and the answer gives the era to sign it with. Nodes keep such orders from the log.
+A draft that is made out of reach takes its era from `--era`.
 
-A draft now names the era if its region answers.
+The simulation's and the drills' clients now name eras, as the shipped ones do. A quarter of the simulation's deadlines still name none, and its witness
+fails any that revives.
 
-Then each stamp was made to carry the latest date that had been taken back. The ledger turned away an order with no era whose deadline was before that, without using its id. That passes this bug's test.
-But after a false future of 400 days it turns away every honest order that has a deadline and no era, for 400 days. The same test of the API fails, and so did 8 of 24 simulations.
+## What it cost
 
-That cost could be borne, so a fix is possible. It was not kept, because the simulation's and the drills' clients name no era and their judges allow no such answer. Those must change first.
-An order that is turned away writes nothing, so the budgets must also keep it from the log.
-
-## Known issue
-
-If a region's time was wrongly ahead and is put back, a signed draft that was made out of its reach, and expired unsent, can be carried out after all. So can an order from another program that leaves out the era. Submit a doubtful one
-while it is still late, since that refusal stands for ever.
+After a false future of 400 days, a new order with a deadline and no era is turned away for up to 400 days, and must be signed again.
+The wallet, the till and the command line name the era, but whoever drafts out of reach must be told it.
+The formats of the log and the bookmark changed, and so did the protocol between nodes.

@@ -49,6 +49,8 @@ type Stamp struct {
 	// SetBacks counts the times that Date has gone back. With it, a date that comes round
 	// again can be told from its first passing.
 	SetBacks uint64
+	// TakenBack is the latest date from which Date has gone back, or zero.
+	TakenBack int64
 	// Set is false until clocks first agree. Until then Date is a guess.
 	Set bool
 }
@@ -101,16 +103,20 @@ func (s Stamp) Next(elapsed int64, readings Readings) Stamp {
 		next.Jumped -= undone
 		next.Doubt = max(next.Doubt-undone, 0)
 	}
-	next.SetBacks = s.setBacksAt(next.Date)
-	return next
+	return s.countSetBack(next)
 }
 
-// setBacksAt returns the count for the stamp after s. Clocks that are right differ a little too.
-func (s Stamp) setBacksAt(date int64) uint64 {
-	if date < s.Date-uncounted {
-		return s.SetBacks + 1
+// countSetBack returns the stamp after s, having noted whether its date went back.
+// Clocks that are right differ a little too.
+func (s Stamp) countSetBack(next Stamp) Stamp {
+	next.SetBacks = s.SetBacks
+	next.TakenBack = s.TakenBack
+	if next.Date < s.Date-uncounted {
+		reached := s.After(next.Elapsed - s.Elapsed).Date // Nodes went on telling the time between the two.
+		next.SetBacks++
+		next.TakenBack = max(s.TakenBack, reached)
 	}
-	return s.SetBacks
+	return next
 }
 
 // OutageUntil returns how long the region was off between s and the next stamp. A leader that has
@@ -145,7 +151,7 @@ func (s Stamp) Confirm(date int64, readings Readings) (confirmed Stamp, ok bool)
 		return s, false
 	}
 	agreed, _ = readings.nearest(s.Date)
-	return Stamp{Date: agreed, Elapsed: s.Elapsed, SetBacks: s.setBacksAt(agreed), Set: true}, true
+	return s.countSetBack(Stamp{Date: agreed, Elapsed: s.Elapsed, Set: true}), true
 }
 
 // Agree reports whether two times are within Tolerance of each other.

@@ -183,8 +183,30 @@ func TestConfirmingADateThatTheClocksBearOutDoesNotSetItBack(t *testing.T) {
 	}
 }
 
+func TestAStampKeepsTheLatestDateThatWasEverTakenBack(t *testing.T) {
+	clocksAt := func(date int64) clock.Readings { return clock.Readings{Clocks: []int64{date, date, date}, Majority: 3} }
+	stamp := clock.Stamp{Date: today, Set: true}
+	wantTakenBack := func(want int64) {
+		t.Helper()
+		if stamp.TakenBack != want {
+			t.Errorf("%+v should have taken back %d", stamp, want)
+		}
+	}
+	stamp = stamp.Next(0, clocksAt(today+2*day))
+	wantTakenBack(0)
+	stamp = stamp.Next(minute, clocksAt(today+minute))
+	wantTakenBack(today + 2*day + minute)
+
+	stamp = stamp.Next(0, clocksAt(today+day))
+	stamp = stamp.Next(0, clocksAt(today+minute))
+	stamp, _ = stamp.Confirm(today+3*day, clocksAt(today+3*day))
+	wantTakenBack(today + 2*day + minute)
+	stamp, _ = stamp.Confirm(today, clocksAt(today))
+	wantTakenBack(today + 3*day)
+}
+
 func TestAStampIsReadAsItWasWritten(t *testing.T) {
-	stamp := clock.Stamp{Date: -1, Elapsed: today, Jumped: ahead, Doubt: day, SetBacks: 300, Set: true}
+	stamp := clock.Stamp{Date: -1, Elapsed: today, Jumped: ahead, Doubt: day, SetBacks: 300, TakenBack: ahead, Set: true}
 	r := wire.NewReader(stamp.Append(nil))
 	if read := clock.ReadStamp(r); read != stamp || r.Close() != nil {
 		t.Errorf("read %+v, %v", read, r.Err())

@@ -7,9 +7,10 @@ import (
 )
 
 // MaxStampBytes bounds an encoded Stamp. Most take 15.
-const MaxStampBytes = 5*binary.MaxVarintLen64 + 1
+const MaxStampBytes = 7 * binary.MaxVarintLen64
 
-// Append appends the stamp's five numbers as signed varints, and then its flag.
+// Append appends five of the stamp's numbers as signed varints, then SetBacks with the flag,
+// and last TakenBack, which is left out until the date has gone back.
 func (s Stamp) Append(to []byte) []byte {
 	for _, number := range [...]int64{s.Date, s.Elapsed, s.Jumped, s.Doubt, s.Outage} {
 		to = binary.AppendVarint(to, number)
@@ -18,7 +19,11 @@ func (s Stamp) Append(to []byte) []byte {
 	if s.Set {
 		packed |= 1
 	}
-	return binary.AppendUvarint(to, packed)
+	to = binary.AppendUvarint(to, packed)
+	if s.SetBacks == 0 {
+		return to
+	}
+	return binary.AppendVarint(to, s.TakenBack)
 }
 
 // ReadStamp reads what Append wrote.
@@ -27,5 +32,8 @@ func ReadStamp(r *wire.Reader) Stamp {
 	packed := r.Uvarint()
 	s.SetBacks = packed >> 1
 	s.Set = packed&1 == 1
+	if s.SetBacks != 0 {
+		s.TakenBack = r.Varint()
+	}
 	return s
 }

@@ -108,3 +108,20 @@ func TestWrongClocksExcuseOnlyLaterDatesAndOnlyByTheirError(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOrderExpiresEarlyOnlyIfClocksWereWrongAndItsEraHasEnded(t *testing.T) {
+	for _, jumped := range []bool{true, false} {
+		for _, ended := range []bool{true, false} {
+			b := story().finish(true)
+			if jumped {
+				b.Faults = append(b.Faults, record.Fault{Region: ann.Region, ClockError: time.Hour})
+			}
+			early := b.order("expired")
+			early.NotAfter = early.Time
+			early.EraEnded = ended
+			if result := Check(&b.Record); result.OK() != (jumped && ended) {
+				t.Errorf("clocks jumped: %t; the era ended: %t; %+v", jumped, ended, broken(result))
+			}
+		}
+	}
+}

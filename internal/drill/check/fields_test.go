@@ -12,7 +12,7 @@ import (
 )
 
 // asked matches the fields that say what the drill asked, and not what it was told.
-var asked = regexp.MustCompile(`^(Call|Content|Timed|Thought|Lag|Left|Owed|Till|Before|Retry|Passless|Pace|Final|After|NewestFirst|Limit|Arrived|Owner|Topic|At|What)$`)
+var asked = regexp.MustCompile(`^(Call|Content|Timed|Thought|Lag|Left|Owed|Till|Before|Retry|Passless|EraEnded|Pace|Final|After|NewestFirst|Limit|Arrived|Owner|Topic|At|What)$`)
 
 // unknowable matches the changes that leave a record which an honest network could give.
 var unknowable = regexp.MustCompile(strings.Join([]string{

@@ -28,7 +28,7 @@ func (m *model) checkDecision(o *record.Order) {
 	justified := map[record.Code]bool{
 		record.InsufficientFunds: o.Kind == record.Pay && o.Balance < o.Amount,
 		record.UnknownPayee:      nobody,
-		record.Expired:           late,
+		record.Expired:           late || o.EraEnded && m.clockError(o.Payer.Region, o.Done) > 0,
 		record.AlreadySettled:    o.Kind == record.Cancel,
 	}
 	if !justified[o.Code] {

@@ -56,6 +56,11 @@ func (p prank) soon(within time.Duration) charter.Time {
 }
 
 func (p prank) raceOwnDeadline() {
+	now, err := p.crowd.Client(p.payment.Payer).Time(p.ctx)
+	if err != nil {
+		return
+	}
+	p.payment.Era = now.Era
 	p.payment.NotAfter = p.soon(10*time.Millisecond) - 5
 	p.submit(p.payment)
 }

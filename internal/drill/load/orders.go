@@ -3,6 +3,7 @@ package load
 import (
 	"context"
 	"slices"
+	"time"
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
@@ -30,8 +31,29 @@ func (c *Crowd) send(ctx context.Context, o record.Order, signature charter.Sign
 		o.Reply = c.replyOf(through(c.payer(o.Payer), o.Via).Submit(ctx, c.signed(o.Content, signature)))
 	}
 	o.Done = record.Now()
+	o.EraEnded = c.eraEnded(ctx, &o)
 	c.recorder.AddOrder(o)
 	return o
+}
+
+// eraPatience is how long a region has to tell of a new era. It outlasts a fault.
+const eraPatience = time.Minute
+
+// eraEnded asks whether an order that expired before its deadline did so with its era.
+func (c *Crowd) eraEnded(ctx context.Context, o *record.Order) bool {
+	if o.Code != record.Expired || o.Era == 0 || o.Time > o.NotAfter {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), eraPatience)
+	defer cancel()
+	for {
+		if now, err := c.Client(o.Payer).Time(ctx); err == nil && o.Era.EndedBefore(now.Era) {
+			return true
+		}
+		if !sleep(ctx, 100*time.Millisecond) {
+			return false
+		}
+	}
 }
 
 // A payerView is a client that keeps one member's pass.
@@ -93,6 +115,7 @@ func (c *Crowd) sendBatch(ctx context.Context, orders []*record.Order, signed []
 	for i, o := range orders {
 		o.Call, o.Reply = call, c.replyOf(results[i].Receipt, results[i].Err)
 		o.Passless = true
+		o.EraEnded = c.eraEnded(ctx, o)
 		c.recorder.AddOrder(*o)
 	}
 }
@@ -100,7 +123,7 @@ func (c *Crowd) sendBatch(ctx context.Context, orders []*record.Order, signed []
 func (c *Crowd) unsigned(content record.Content) order.Order {
 	o := order.Order{
 		Network: c.charter.Network, Region: content.Payer.Region, Account: content.Payer.Account,
-		ID: content.ID, NotAfter: content.NotAfter,
+		ID: content.ID, NotAfter: content.NotAfter, Era: content.Era,
 	}
 	if content.Kind == record.Cancel {
 		o.Body = order.Cancel{Destination: content.Cancels.Destination, Index: content.Cancels.Index}

@@ -41,6 +41,8 @@ type Order struct {
 	Retry bool
 	// Passless marks a call that showed no pass of the payer's, as a till's or a gateway's does not.
 	Passless bool
+	// EraEnded marks an order that expired before its deadline, after which the region told of a later era.
+	EraEnded bool
 	Pace     Pace
 	// For a phone's payment, Due is the scan and Sent the tap. Thought is the time between
 	// that the member took, which is no latency, and Lag is what the drill's lateness added.
@@ -72,6 +74,7 @@ type Content struct {
 	DeliverBy    charter.Time
 	Cancels      ExportID
 	Memo         Memo
+	Era          order.Era
 	Kind         Kind
 	Flaw         Flaw
 }
