@@ -5,11 +5,16 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/order"
 )
 
 var (
@@ -66,6 +71,29 @@ func TestEveryPromiseHoldsThoughAVictimIsRestoredInMidAttack(t *testing.T) {
 			mustHold(t, NodesAndFire, seed, new(Coverage))
 		})
 	}
+}
+
+// Few seeds leave such a debt, and any change to the story moves them.
+func TestEveryFeatureWorksForAPurseThatARestoreLeftInDebt(t *testing.T) {
+	w := newWorld(1, new(Coverage), quiet)
+	w.useEveryFeature() // Now there are purses.
+	victim := w.region(1)
+	w.restore(victim, victim.Books.Clone())
+	w.burnt = victim.ID
+	w.announce(w.NewGeneration(victim.ID))
+	w.tellAllAmendments()
+
+	visitor := w.members[slices.IndexFunc(w.members, func(member charter.Address) bool { return member.Region == 2 })]
+	purse, _ := victim.View.Visitor(visitor)
+	w.asTrustees(victim, order.Reconcile{Reason: "fire", Exports: []order.ExportCorrection{{
+		Remedy: order.ChargePayer, Peer: visitor.Region, Generation: 1, Index: 1000,
+		Payer: purse, PayerHome: visitor, Payee: visitor.Account, Amount: victim.Balance(purse) + 500, Purpose: uint8(certificate.Homecoming),
+	}}})
+	w.reopen(victim)
+	if victim.View.Indexes().Debts[purse] == 0 {
+		t.Fatal("the purse owes nothing")
+	}
+	w.useEveryFeature()
 }
 
 func TestEveryPromiseHoldsThoughSalesArePaidTwice(t *testing.T) {
