@@ -149,6 +149,7 @@ func (m *member) forget(data *backup) {
 		m.note("two old disks at once")
 	}
 	m.disk, m.forgetful, m.unaware = m.swapData(m.disk, data), true, unaware
+	m.undoneEnd = nil
 	m.disk.outdated = data.writes > 0 && data.writes < m.promised
 	if data.foreign {
 		m.meddle()

@@ -47,6 +47,8 @@ type member struct {
 	hidden []string
 	// doubtfulMark is set once it has been given an old mark, or has run without its own.
 	doubtfulMark bool
+	// undoneEnd ended the run that its disk and mark were put back to, if the last change of its disk was a homecoming.
+	undoneEnd *runEnd
 	// soundMark is set while its mark would prove its disk current: it wrote the mark
 	// itself when it was clean, and nothing has since replaced it, outrun it or wiped it.
 	soundMark bool

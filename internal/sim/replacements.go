@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"reflect"
 	"slices"
 
@@ -75,7 +76,8 @@ func (m *member) votesAmongFive() bool {
 }
 
 func (m *member) hireSuccessor(dead bool) *member {
-	id := charter.NodeID(len(m.members) + 1)
+	newest := slices.MaxFunc(m.members, func(a, b *member) int { return cmp.Compare(a.id, b.id) })
+	id := newest.id + 1
 	keys := m.network.NodeKeys(m.region.id, id)
 	if dead {
 		m.note("node died for good", m)

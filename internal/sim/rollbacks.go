@@ -25,11 +25,7 @@ func (r *region) rollBackMany() {
 		r.await(r.issue(1))
 	}
 	for i, m := range turncoats {
-		m.crash(true)
-		m.disk = m.swapData(m.disk, old[i])
-		m.disk.log = m.develop(m.photograph(m.disk.log).without(markDir))
-		m.forgetful = true
-		m.unaware = true
+		m.putBack(old[i])
 	}
 	if r.chance(50) {
 		keeper.crash(r.chance(50))

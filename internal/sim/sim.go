@@ -9,7 +9,8 @@
 // is mended, and everything must settle and add up. Then a forger has a try.
 // Some runs go on to worse: one replica goes astray, a whole region is rolled
 // back unawares, or one is lost and restored from a backup. Some end in a
-// run of such losses, which the trustees correct, and some with old disks under all nodes but one.
+// run of such losses, which the trustees correct, some with old disks under all nodes but one,
+// and some with an ordeal, which a region need not come through so long as it loses nothing.
 package sim
 
 import (
@@ -139,6 +140,8 @@ func Run(seed uint64, trace io.Writer) (outcome Outcome) {
 		w.recoverByHand()
 	} else if !w.settings.Strays && !w.settings.Forks && w.regions[0].kept == nil && w.chance(30) {
 		w.anyRegion().rollBackMany()
+	} else if w.chance(ordealPercent) {
+		w.anyRegion().ordeal()
 	}
 	return w.outcome
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"encoding/binary"
 	"errors"
 	"reflect"
 	"slices"
@@ -175,11 +176,51 @@ func (r *region) unawareOf(index uint64) (unaware int) {
 	return unaware
 }
 
-// lacksWitnesses reports whether another's old mark has left a majority that never heard of this
-// node's welcome. Were its own to come back too, those three could not tell that from a power cut.
-func (m *member) lacksWitnesses(welcomed uint64) bool {
-	wentBack := func(other *member) bool { return other != m && other.forgetful && other.doubtfulMark }
-	return slices.ContainsFunc(m.serving(), wentBack) && m.unawareOf(welcomed) > 1
+// A runEnd is the welcome that ended one of a node's runs.
+type runEnd struct {
+	index, nextRun uint64
+	// witnesses are the nodes that were seen to have applied it.
+	witnesses []*member
+}
+
+func (m *member) endOfLastRun() *runEnd {
+	status := m.boot.core.Status()
+	end := &runEnd{index: status.Welcomed, nextRun: status.Run}
+	end.witnesses = slices.DeleteFunc(m.serving(), func(other *member) bool { return !end.isKnownTo(other) })
+	return end
+}
+
+// isKnownTo holds for a node that is down, if its disk has the welcome. Nobody knows of a nil runEnd.
+func (e *runEnd) isKnownTo(m *member) bool {
+	switch {
+	case e == nil:
+		return false
+	case m.boot != nil && m.boot.Store.Applied().Index >= e.index:
+		return true
+	}
+	return !m.forgetful && slices.Contains(e.witnesses, m) || e.isIn(m.syncedLog())
+}
+
+func (e *runEnd) isIn(log image) bool {
+	return e != nil && log.holds(binary.BigEndian.AppendUint64(nil, e.nextRun))
+}
+
+// lacksWitnesses reports whether this node's old disk and mark would make a majority with another's, and with a
+// third node, of which none has heard that either's run ended. Those three could not tell that from a power cut.
+func (m *member) lacksWitnesses(left *relic, end *runEnd) bool {
+	for _, other := range m.serving() {
+		wentBack := other != m && other.unaware && other.doubtfulMark
+		if !wentBack || end.isKnownTo(other) || other.undoneEnd.isIn(left.data.log) {
+			continue
+		}
+		heardNothing := func(third *member) bool {
+			return third != m && third != other && !end.isKnownTo(third) && !other.undoneEnd.isKnownTo(third)
+		}
+		if slices.ContainsFunc(m.serving(), heardNothing) {
+			return true
+		}
+	}
+	return false
 }
 
 // homecoming is an ambush by a machine that the node has left. It comes back with a
@@ -204,7 +245,7 @@ func (m *member) homecoming() {
 }
 
 func (m *member) comeHome(left *relic) {
-	welcomed := m.boot.core.Status().Welcomed
+	end := m.endOfLastRun()
 	others := slices.DeleteFunc(m.serving(), func(other *member) bool { return other == m || other.leads() })
 	m.Shuffle(len(others), reflect.Swapper(others))
 	absent := others[:min(2, len(others))]
@@ -213,11 +254,12 @@ func (m *member) comeHome(left *relic) {
 		m.wish()
 	}
 	m.after(m.between(200, second), func() {
-		if m.calm || m.retired || m.meddled || !m.mayForget() || m.lacksWitnesses(welcomed) {
+		if m.calm || m.retired || m.meddled || !m.mayForget() || m.lacksWitnesses(left, end) {
 			return
 		}
 		m.note("old disk back with its mark", m)
 		m.forget(left.data)
+		m.undoneEnd = end
 		m.plantMark(left)
 		m.start()
 		m.divide(append(slices.Clone(absent), m), true, true, m.between(second, 4*second))
