@@ -520,3 +520,11 @@ Nobody else has checked these yet.
   `era_needed`. The witness now judges every `expired` and every `era_needed`, and fails an order that revives.
 - **The drills** name the era with each deadline. The checker lets an order expire early only if that region's clocks had been set wrong, and the region then told of a later era.
   `TestChangingAnyFieldOfAnyAnswerBreaksAPromise` passes over that new field, which has a test of its own.
+
+### The simulation's weak spots
+
+- **Ordeals** come after all else in a run, so no seed's story changes before them.
+- **`homecoming`** is called off only if the two machines that go back, and some third node, have all heard of the end of neither run. A third that is only down,
+  or that saw the other's run end, no longer calls it off, and nor does another node whose disk is empty.
+- **Trade among other regions while one is restored** has a planted bug, `restore-misleads-other-trade`. Seed 1007 caught it at the line that was wrongly credited, before the loss was booked.
+- **The adversary's `forgive`** is reached by `TestEveryFeatureWorksForAPurseThatARestoreLeftInDebt`, which makes the debt itself and does not depend on a seed.
