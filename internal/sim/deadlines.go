@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/node"
@@ -18,6 +19,23 @@ func (r *region) toldEra() order.Era {
 		}
 	}
 	return order.EraAfter(r.witness.entries[len(r.witness.entries)-1].SetBacks)
+}
+
+// sendAnExpiredOrderLate lets an order with no era expire in a false future, and sends it once the clocks are right.
+func (r *region) sendAnExpiredOrderLate() {
+	r.setClocks(1000 * day)
+	r.pass(2 * second)
+	treasurer := r.network.Regions[r.id].Treasurer
+	unsigned := r.sign(r.newID(), charter.Treasury, order.Pay{To: charter.Address{Region: r.id}, Amount: 1}, treasurer).Order
+	unsigned.NotAfter = charter.Time(r.toldTime())
+	signed, err := unsigned.Sign(treasurer)
+	r.must(err, "signing")
+	r.pass(2 * second)
+	r.await(r.issue(1)) // The witness sees the deadline pass.
+
+	r.setClocks(0)
+	r.pass(2 * second)
+	r.await(r.giveSigned(signed))
 }
 
 // judgeDeadline holds an order's answer to the dates of the entries before it.

@@ -142,6 +142,8 @@ func Run(seed uint64, trace io.Writer) (outcome Outcome) {
 		w.anyRegion().rollBackMany()
 	} else if w.chance(ordealPercent) {
 		w.anyRegion().ordeal()
+	} else if w.chance(50) {
+		w.anyRegion().sendAnExpiredOrderLate()
 	}
 	return w.outcome
 }

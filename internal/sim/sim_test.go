@@ -69,7 +69,7 @@ func TestEveryPromiseHoldsOnFixedAndFreshSeeds(t *testing.T) {
 		"sale sent back", "stranger shed", "turn given in a crowd",
 		"slow leader handed over", "sync failed", "entries declined for want of room",
 		"dead leaver and two disks lost", "pin damaged during a founding", "old disk vouched for",
-		"two clocks wrong with a node down", "clocks wiped by a blackout", "time jumped", "paid in 1970", "paid 400 days ahead", "dates came back",
+		"two clocks wrong with a node down", "clocks wiped by a blackout", "time jumped", "paid in 1970", "paid 400 days ahead", "dates came back", "era needed",
 	} {
 		if seen[event] == 0 {
 			t.Errorf("no run saw %q", event)

@@ -7,11 +7,11 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Kind | Fixed | Open | Of those, with no possible fix |
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 55 | 7 | 6 |
-| Wrong answers | 89 | 2 | 0 |
+| Wrong answers | 90 | 1 | 0 |
 | Crashes, hangs, and what stays stuck | 63 | 4 | 0 |
 | Security | 61 | 7 | 1 |
 | Under load | 11 | 0 | 0 |
-| Checks that excused too much | 13 | 0 | 0 |
+| Checks that excused too much | 14 | 0 | 0 |
 
 ## Money or keys lost, doubled or taken
 
@@ -88,7 +88,6 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 **Open**
 
 - [On a region's first day, a rollback that shows no outage gives out an account number again](a-first-day-rollback-gives-out-a-number-again.md)
-- [An expired order that names no era is good again when the time goes back](an-order-with-no-era-revives-when-time-goes-back.md)
 
 **Fixed**
 
@@ -120,6 +119,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [After a change of keys, an export passed its cancel](an-export-passed-a-cancel-that-was-not-vouched-for.md)
 - [An export could pass its cancel when a relay changed leader](an-export-passed-its-cancel-at-a-relays-new-leader.md)
 - [An export passed its own cancel after the peer had skipped both](an-export-passed-its-skipped-cancel.md)
+- [An expired order that named no era was good again when the time went back](an-order-with-no-era-revives-when-time-goes-back.md)
 - [An audit without an operator's key said that everything was settled, from an old statement](audit-said-settled-from-an-old-statement.md)
 - [The audit said that everything was settled during a split](audit-said-settled-in-a-split.md)
 - [The audit and the console vouched for books that a restore had lost](audit-vouched-for-lost-books.md)
@@ -365,4 +365,5 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Tests took an election for a fault of the node's](tests-took-an-election-for-a-fault.md)
 - [The deep audit passed a recall of almost any amount](the-deep-audit-passed-a-recall-of-any-amount.md)
 - [Two attacks of the hostile flood tried nothing](the-drills-far-regions-were-never-understood.md)
+- [The simulation spared its regions three faults](the-simulation-spared-regions-three-faults.md)
 - [The simulation took a purse's doubt for a final answer](the-simulation-took-a-purses-doubt-for-final.md)
