@@ -482,7 +482,8 @@ Nobody else has checked these yet.
   What it gives up is a needless "busy" that comes only after a second, and does not come again.
 - **Tests that name the leader wait for one, and two that pay in batches read the answers**: see [the bug](bugs/tests-assumed-a-leader-and-ignored-answers.md).
 - **`api.TestAHostWithManyConnectionsCannotEvictAnotherHostsBusiest`** fills a smaller room: see [the bug](bugs/a-test-had-one-minute-to-fill-a-node.md).
-- **`consensus.TestProposalsResumeSoonAfterTheLeaderFails`** tells its five stories side by side, on the same seeds. `make test` runs the same packages with the same flags, longest first.
+- **`consensus.TestProposalsResumeSoonAfterTheLeaderFails`** tells its five stories side by side, on the same seeds, and the 41 longest tests there that ran alone on the fake clock now run with the rest.
+  `make test` runs the same packages with the same flags, longest first.
 
 ### The third session
 

@@ -11,6 +11,7 @@ import (
 )
 
 func TestReadsDoNotMultiplyWhatAReturningNodeIsSent(t *testing.T) {
+	t.Parallel()
 	const missed = 200
 	r := newRegion(t, 1, withRunDir)
 	leader, away, _, _, _ := r.settle()
@@ -103,6 +104,7 @@ func TestQuickRoundsLeaveRoomForMoreArrears(t *testing.T) {
 }
 
 func TestArrearsAreNotRationedWhenNothingElseIsMoving(t *testing.T) {
+	t.Parallel()
 	for _, needed := range []bool{false, true} {
 		r := newRegion(t, 3, withRunDir, withSmallBatches)
 		leader, away, _, c, d := r.settle()
@@ -137,6 +139,7 @@ func TestAFollowerInArrearsSaysBusyAtOnce(t *testing.T) {
 }
 
 func TestBulkThatWaitsForAFollowerDoesNotKeepItsArrearsFromIt(t *testing.T) {
+	t.Parallel()
 	r := newRegion(t, 5, withRunDir, withSmallBatches)
 	leader, away, _, c, d := r.settle()
 	r.sever(away, leader)
@@ -181,6 +184,7 @@ func TestALeaderThatMustHandOverToAFollowerSendsItsArrears(t *testing.T) {
 }
 
 func TestAFollowerThatTheQuorumNeedsGetsItsArrearsInWholeBatches(t *testing.T) {
+	t.Parallel()
 	r := newRegion(t, 7, withRunDir, withSmallBatches)
 	leader, away, _, c, d := r.settle()
 	away.kill()
@@ -202,6 +206,7 @@ func TestAFollowerThatTheQuorumNeedsGetsItsArrearsInWholeBatches(t *testing.T) {
 }
 
 func TestANewLeaderDoesNotRationTheFollowerThatItNeeds(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(6) {
 		r := newRegion(t, seed, withRunDir, withSmallBatches)
 		leader, a, _, away, dead := r.settle()

@@ -65,6 +65,7 @@ func TestFourThatGoOnWithoutTheFifthSurviveOneOldDisk(t *testing.T) {
 }
 
 func TestTwoOldDisksWaitForTheLastHolder(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(5) {
 		r := newRegion(t, seed, withRunDir)
 		holder, a, b, c, d := r.settle()
@@ -84,6 +85,7 @@ func TestTwoOldDisksWaitForTheLastHolder(t *testing.T) {
 }
 
 func TestTwoOldDisksDoNotOutvoteTheLastHolder(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(20) { // It depends on who stands first.
 		r := newRegion(t, seed, withRunDir)
 		holder, a, b, c, d := r.settle()
@@ -128,6 +130,7 @@ func TestARegionRestartsBeforeItsEmptiedFifthHasCaughtUp(t *testing.T) {
 
 // The last holder knows that its disk is damaged, but the payment is before the damage.
 func TestALostNodeThatIsTheLastHolderIsNotOutvoted(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(20) {
 		r := newRegion(t, seed, withMarkDir)
 		holder, a, b, c, d := r.settle()
@@ -253,6 +256,7 @@ func (s *storm) rollBackAllBut(keeper *member) {
 
 // With no mark, a last record that has rotted looks like one that the power cut tore.
 func TestRotInTheLastRecordsOfTwoLogsLosesNoPayment(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(10) { // It depends on who stands first.
 		r := newRegion(t, seed)
 		holder, a, b, c, d := r.settle()

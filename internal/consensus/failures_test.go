@@ -112,6 +112,7 @@ func TestABusyRegionSoonReplacesALeaderThatDoesNotAnswer(t *testing.T) {
 }
 
 func TestOnePaymentInAnIdleRegionFindsThatTheLeaderIsFrozen(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(40) {
 		r := newRegion(t, seed)
 		leader, _, n, _, _ := r.settle()
@@ -140,6 +141,7 @@ func TestAnIdleRegionSendsNoProbes(t *testing.T) {
 }
 
 func TestAMinorityThatDoubtsTheLeaderGoesOnFollowingIt(t *testing.T) {
+	t.Parallel()
 	r := newRegion(t, 2)
 	leader, a, b, _, _ := r.settle()
 	r.run(warmUpMs)
@@ -159,6 +161,7 @@ func TestAMinorityThatDoubtsTheLeaderGoesOnFollowingIt(t *testing.T) {
 }
 
 func TestNodesThatStallTogetherBlameNobody(t *testing.T) {
+	t.Parallel()
 	r := newRegion(t, 3)
 	r.settle()
 	r.run(warmUpMs)
@@ -201,6 +204,7 @@ func TestAPlainlySlowLeaderIsReplacedWithinHalfASecond(t *testing.T) {
 }
 
 func TestAPlainlySlowFollowerSendsPaymentsElsewhereUntilItIsQuickAgain(t *testing.T) {
+	t.Parallel()
 	r := newRegion(t, 4)
 	_, slow, _, _, _ := r.settle()
 	r.run(warmUpMs)

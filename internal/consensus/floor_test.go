@@ -295,6 +295,7 @@ func outvotedWithRot(t *testing.T, laterLines int) (rotten *member, backup *diar
 }
 
 func TestTwoOldDisksDoNotOutvoteALogWhoseMachineIsLost(t *testing.T) {
+	t.Parallel()
 	rotten, backup := outvotedWithRot(t, 1)
 	if status := rotten.core.Status(); status.CanVouch || !strings.Contains(status.Waiting, "rotted") {
 		t.Errorf("it says %+v", status)
@@ -392,6 +393,7 @@ func TestAnEntryBeforeAGapIsNotAppliedIfTheMissingRecordReplacedIt(t *testing.T)
 }
 
 func TestLogsWithSeveralGapsEachMendEachOtherThroughPowerCuts(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(8) {
 		r := newRegion(t, seed, withMarkDir)
 		leader, _, _, _, _ := r.settle()

@@ -136,6 +136,7 @@ func TestASnapshotOfAnotherHistoryIsNotInstalled(t *testing.T) {
 }
 
 func TestAnotherHistoryIsNoticedThoughEveryNodeOfItHasRestartedAndTrimmedItsLog(t *testing.T) {
+	t.Parallel()
 	r, old, survivor := twoHistories(t, 40, 300, withShortLog)
 	for _, n := range old {
 		n.kill()

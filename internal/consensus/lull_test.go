@@ -3,6 +3,7 @@ package consensus
 import "testing"
 
 func TestBulkStopsWhileAFollowerCollectsAndTheOthersAreTold(t *testing.T) {
+	t.Parallel()
 	r := newRegion(t, 21, quick)
 	leader, a, b, _, _ := r.settle()
 	collecting, told := false, map[*member]bool{}

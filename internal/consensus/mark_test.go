@@ -175,6 +175,7 @@ func TestADeviceFullOfJunkIsUsableAfterOneStart(t *testing.T) {
 }
 
 func TestMarksAreSpreadOverASecondDevice(t *testing.T) {
+	t.Parallel()
 	config := DiskConfig{FS: vfs.NewMem(), Owner: "a node", MarkDir: "/second"}
 	reopen := func() (*markFile, mark) {
 		f, found, err := openMarkFile(config)

@@ -56,6 +56,7 @@ func (r *region) wantOutage(want int64) {
 }
 
 func TestOneWrongClockHidesNoOutage(t *testing.T) {
+	t.Parallel()
 	for name, skew := range map[string]int64{"stopped": 0, "slow": week - 3*hourMs, "wiped": -50 * yearMs, "fast": yearMs} {
 		t.Run(name, func(t *testing.T) {
 			for id := 1; id <= 5; id++ { // One of them will lead.
@@ -71,6 +72,7 @@ func TestOneWrongClockHidesNoOutage(t *testing.T) {
 }
 
 func TestAnOutageLastsUntilAMajorityIsBack(t *testing.T) {
+	t.Parallel()
 	r := newRegion(t, 5, withMarkDir)
 	r.settle()
 	r.switchOff()

@@ -9,6 +9,7 @@ import (
 
 // A follower rejects every append, each time giving up as little of the log as it can.
 func TestAFollowerThatCanNeverAgreeIsProbedAtThePaceOfTheClock(t *testing.T) {
+	t.Parallel()
 	r := newRegion(t, 1, func(r *region) { r.tuning.BatchBytes = 1 })
 	leader, a, _, _, stubborn := r.settle()
 	const ticks = 10

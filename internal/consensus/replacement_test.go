@@ -377,6 +377,7 @@ func TestALeaverThatRestartsKeepsItsVoteAndSavesTheRegionFromTwoLostDisks(t *tes
 }
 
 func TestALeaverThatIsSlowToBootAfterABlackoutKeepsItsVote(t *testing.T) {
+	t.Parallel()
 	r, living, dead, six := overlappingReplacements(t)
 	for _, n := range r.nodes[1:5] {
 		n.cutPower()
@@ -391,6 +392,7 @@ func TestALeaverThatIsSlowToBootAfterABlackoutKeepsItsVote(t *testing.T) {
 
 // Node 7 succeeds node 4, which runs. The successor of node 5, which has drowned, is weeks away.
 func TestTheSuccessorOfALivingNodeTakesTheVoteOfADeadOne(t *testing.T) {
+	t.Parallel()
 	for name, offMs := range map[string]int64{"at work": 0, "restarting": 5000} {
 		t.Run(name, func(t *testing.T) {
 			r, living, dead, six := overlappingReplacements(t)
@@ -451,6 +453,7 @@ func TestALeaverThatHasOnlyJustDiedIsNotTakenForALivingOne(t *testing.T) {
 
 // The successor is ready for a moment, and then away for a minute. The living leaver is restarting when it returns.
 func TestALeaderWaitsAfreshForLeaversWhenASuccessorComesBack(t *testing.T) {
+	t.Parallel()
 	r, living, dead, _ := overlappingReplacements(t)
 	if r.leader() == living {
 		living.step(func(c *Core) { c.HandOver() })
@@ -469,6 +472,7 @@ func TestALeaderWaitsAfreshForLeaversWhenASuccessorComesBack(t *testing.T) {
 }
 
 func TestTheFirstOfThreeSuccessorsTakesTheDeadLeaversVote(t *testing.T) {
+	t.Parallel()
 	for _, order := range [][]int{{6, 7, 8}, {6, 8, 7}, {7, 6, 8}, {7, 8, 6}, {8, 6, 7}, {8, 7, 6}} {
 		t.Run(fmt.Sprint(order), func(t *testing.T) {
 			r, _, dead, _ := overlappingReplacements(t)

@@ -39,6 +39,7 @@ func (n *member) startWithout(dir *string) {
 // Each story runs the node somewhere else. Its first machine then comes back, with
 // a disk and a mark that agree, to the two nodes that missed a payment.
 func TestAMarkProvesNothingOnceItsNodeHasRunWithoutIt(t *testing.T) {
+	t.Parallel()
 	stories := map[string]func(n *member){
 		"a spare stands in": func(n *member) {
 			n.swapDisk(emptyDisk)
@@ -115,6 +116,7 @@ func TestANodeWithASecondDeviceDoesNotRunOnWithoutIt(t *testing.T) {
 }
 
 func TestWithTwoDownAThirdMayRestartAgainAndAgain(t *testing.T) {
+	t.Parallel()
 	r := newRegion(t, 4, withRunDir)
 	_, _, n, b, c := r.settle()
 	b.kill()
@@ -181,6 +183,7 @@ func TestNoVouchIsTakenForADiskThatASpareHasStoodInFor(t *testing.T) {
 
 // Its welcome is in the others' logs, and at every moment its own disk may not know that yet.
 func TestATrueVouchIsTakenHoweverSoonAfterAStartThePowerWent(t *testing.T) {
+	t.Parallel()
 	for life := range int64(60) {
 		r := newRegion(t, 2)
 		leader, a, n, _, _ := r.settle()

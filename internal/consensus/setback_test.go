@@ -105,6 +105,7 @@ func TestAnOldDiskIsNotCalledCleanUntilThatWouldOutlastACrash(t *testing.T) {
 
 // With two nodes down, the run without a mark would be welcomed by only two others.
 func TestADiskThatComesBackWithItsMarkLosesNoPaymentMadeOnAVouch(t *testing.T) {
+	t.Parallel()
 	for name, story := range map[string]struct {
 		marks func(*region)
 		start func(n *member)

@@ -22,6 +22,7 @@ func strandedRegion(t *testing.T, fetchMs int64) (r *region, emptied *member) {
 }
 
 func TestOneSnapshotIsEnoughThoughTheLogMovesOnAndTheLeaderChanges(t *testing.T) {
+	t.Parallel()
 	r, emptied := strandedRegion(t, 4000)
 	r.run(1100)
 	for i := range 150 {
@@ -36,6 +37,7 @@ func TestOneSnapshotIsEnoughThoughTheLogMovesOnAndTheLeaderChanges(t *testing.T)
 }
 
 func TestTheLeaderIsTheLastNodeAskedForASnapshot(t *testing.T) {
+	t.Parallel()
 	r, emptied := strandedRegion(t, 10_000)
 	for range 5 {
 		r.leader().step(func(c *Core) { c.HandOver() })

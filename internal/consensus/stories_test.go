@@ -233,6 +233,7 @@ func TestANodeThatMissedAReplacementStillOffersToBeVouchedFor(t *testing.T) {
 }
 
 func TestANodeThatIsFarBehindSaysBusyAtOnce(t *testing.T) {
+	t.Parallel()
 	r := newRegion(t, 11, withRunDir)
 	leader, n, _, _, _ := r.settle()
 	n.kill()
@@ -267,6 +268,7 @@ func TestALeaderThatCannotReadItsLogStopsWithoutSendingIt(t *testing.T) {
 
 // Its log is as good as any, so it can win; but it has seconds of applying to do.
 func TestANodeThatIsFarBehindDoesNotKeepTheLead(t *testing.T) {
+	t.Parallel()
 	r := newRegion(t, 13, withRunDir)
 	leader, n, a, _, _ := r.settle()
 	r.tuning.BatchBytes = 20

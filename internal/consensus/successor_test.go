@@ -70,6 +70,7 @@ func TestASuccessorDoesNotWaitForALeaverThatHasLongBeenDead(t *testing.T) {
 
 // The outage ends as the successor catches up, and its own leaver is the last to be reached again.
 func TestALeaverIsNotTakenForDeadBecauseOfAnOutage(t *testing.T) {
+	t.Parallel()
 	r, living, dead, _ := overlappingReplacements(t)
 	for _, n := range r.nodes[1:5] {
 		r.isolate(n)
@@ -112,6 +113,7 @@ func TestARegionSurvivesLosingTwoDisksUnaidedSoonAfterASuccessorIsReady(t *testi
 }
 
 func TestARegionSurvivesLosingAnyTwoDisksTheMomentThatASuccessorIsReady(t *testing.T) {
+	t.Parallel()
 	for spared := range 3 {
 		s := newSuccession(t, 0)
 		s.awaitReadySuccessor()
