@@ -40,7 +40,10 @@ func (d *deep) checkImport(p *ledger.Posting) {
 		due.Account = charter.Treasury
 		if a := d.purses[due.Counterparty]; a != nil {
 			due.Account = a.row.ID
-			load = &word{purse: a, rank: min(export.KeysAsOf, certificate.Ceiling(p.Index)), keys: slices.Clone(export.Keys)}
+			load = &word{
+				purse: a, rank: min(export.KeysAsOf, certificate.Ceiling(p.Index)),
+				keys: slices.Clone(export.Keys), revoked: slices.Clone(export.Revoked),
+			}
 		} else if export.Payer != charter.Treasury {
 			d.find(NeverExported, "%s is a load, and there is no purse for it", describe(p))
 		}

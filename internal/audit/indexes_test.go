@@ -217,3 +217,69 @@ func TestABackupThatGivesADrawnNumberAnothersSlotDoesNotVerify(t *testing.T) {
 		t.Errorf("%d rows give the number a slot", tried)
 	}
 }
+
+// The keeper would have a restore of Skerry revive Ada's stolen key, or revoke her good one.
+func TestABackupThatMisstatesWhichKeysAPursesHomeRevokedDoesNotVerify(t *testing.T) {
+	d := beforeDisaster(t)
+	stolen := d.Secret("stolen").Key()
+	d.ada.Order(order.AddKey{Key: stolen})
+	d.ada.Order(order.RevokeKey{Key: stolen})
+	d.ada.Order(order.LoadPurse{Region: 2, Amount: 1})
+	d.Settle()
+	d.ends(99, 100, 100)
+
+	d.doctorEachRow(d.holm, func(view ledger.View) any { return view.Indexes().NamedKeys })
+}
+
+// These decide which revocations stand, and whose spending is repaid as a thief's.
+func TestABackupThatMisstatesWhenAPeerWasRestoredOrRobbedDoesNotVerify(t *testing.T) {
+	d := beforeDisaster(t)
+	d.announce(d.Cure(1))
+	d.recover(d.skerry, d.skerry.Books)
+	d.ends(100, 100, 100)
+
+	for bound := range 3 {
+		d.doctorEachRow(d.holm, func(view ledger.View) any {
+			peer, _ := view.Peer(d.skerry.ID)
+			forgot, robbed, doubted := peer.Past()
+			return [...]uint64{forgot, robbed, doubted}[bound]
+		})
+	}
+}
+
+// doctorEachRow drops each row, copies it under the next key, and changes each byte. The
+// audit must find every change to what read returns.
+func (d *disaster) doctorEachRow(region *ledgertest.Region, read func(ledger.View) any) {
+	d.Helper()
+	truth := read(region.View)
+	changes := func(books *ledgertest.Books) bool {
+		defer func() { _ = recover() }() // A row that cannot be read is no danger.
+		return !reflect.DeepEqual(read(ledger.View{Reader: books}), truth)
+	}
+	tried := 0
+	try := func(doctor func(*ledgertest.Books)) {
+		books := region.Books.Clone()
+		doctor(books)
+		if !changes(books) {
+			return
+		}
+		tried++
+		if report, _ := audit.Deep(d.Context(), d.Founding, books); len(report.Findings) == 0 {
+			d.Errorf("a backup verifies that has %v, and not %v", read(ledger.View{Reader: books}), truth)
+		}
+	}
+	changedRows(ledgertest.New(2).Ledgers[1].Books, region.Books, func(table ledger.Table, key, value []byte) {
+		next := slices.Clone(key)
+		next[len(next)-1]++
+		try(func(books *ledgertest.Books) { books.Delete(table, key) })
+		try(func(books *ledgertest.Books) { books.Put(table, next, value) })
+		for at := range min(len(value), 200) {
+			changed := slices.Clone(value)
+			changed[at] ^= 1
+			try(func(books *ledgertest.Books) { books.Put(table, key, changed) })
+		}
+	})
+	if tried < 2 {
+		d.Errorf("only %d changes were tried", tried)
+	}
+}

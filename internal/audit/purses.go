@@ -24,7 +24,9 @@ type purse struct {
 	histories []ledger.KeyHistory
 	// disowned are the keys whose revocation here one of those may undo, and a later one make again.
 	disowned []charter.Key
-	cure     cure
+	// named are the keys that any word in the archive names as revoked, each with the highest rank that does.
+	named map[charter.KeyHash]uint64
+	cure  cure
 	// stranded is what a recall had sent home, and has just come back. It may be sent again.
 	stranded charter.Amount
 	// heldBack is all that has come back so while it was frozen here, for the thaw to send.
@@ -33,10 +35,11 @@ type purse struct {
 
 // A word is the state of a purse's home account, from a load or a visitor change.
 type word struct {
-	purse  *account
-	rank   uint64
-	keys   []charter.Key
-	frozen bool
+	purse   *account
+	rank    uint64
+	keys    []charter.Key
+	revoked []charter.KeyHash
+	frozen  bool
 
 	// These are of a visitor change only.
 	archived uint64
@@ -76,7 +79,9 @@ func (d *deep) notePurses(s *certificate.Slice, archived uint64) {
 	for i := range s.Exports() {
 		if export := &s.Exports()[i]; isLoad(export.Purpose) {
 			rank := min(export.KeysAsOf, certificate.Ceiling(s.Records().First))
-			mentioned(export.Payer).purse.cure.noteWord(rank, export.Keys)
+			loaded := mentioned(export.Payer).purse
+			loaded.cure.noteWord(rank, export.Keys)
+			loaded.noteNamed(max(rank, certificate.Floor(generationOf(s.Records().First))), export.Revoked)
 		}
 	}
 	t := d.tradeWith(source)
@@ -100,11 +105,21 @@ func (d *deep) notePurses(s *certificate.Slice, archived uint64) {
 		case certificate.SendHome:
 			mentioned(record.Home).purse.noteRecall(index, record)
 		case certificate.VisitorChange:
-			w := &word{mentioned(record.Home), index + 1, record.Keys, record.Frozen, archived, index}
+			w := &word{mentioned(record.Home), index + 1, record.Keys, record.Revoked, record.Frozen, archived, index}
 			w.purse.purse.unheard = append(w.purse.purse.unheard, w)
 			w.purse.purse.cure.noteWord(w.rank, w.keys)
+			w.purse.purse.noteNamed(w.rank, w.revoked)
 			d.changes = append(d.changes, w)
 		}
+	}
+}
+
+func (p *purse) noteNamed(rank uint64, revoked []charter.KeyHash) {
+	for _, hash := range revoked {
+		if p.named == nil {
+			p.named = map[charter.KeyHash]uint64{}
+		}
+		p.named[hash] = max(p.named[hash], rank)
 	}
 }
 
