@@ -9,9 +9,9 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Money or keys lost, doubled or taken | 55 | 7 | 6 |
 | Wrong answers | 90 | 1 | 0 |
 | Crashes, hangs, and what stays stuck | 63 | 4 | 0 |
-| Security | 61 | 7 | 1 |
+| Security | 61 | 7 | 2 |
 | Under load | 11 | 0 | 0 |
-| Checks that excused too much | 14 | 0 | 0 |
+| Checks that excused too much | 15 | 0 | 0 |
 
 ## Money or keys lost, doubled or taken
 
@@ -353,6 +353,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Fixed**
 
+- [A doctored backup could change which of a peer's words on keys count](a-doctored-backup-could-change-whose-word-on-keys-counts.md)
 - [A test had one minute in which to fill a node](a-test-had-one-minute-to-fill-a-node.md)
 - [The drill's phones kept another time than its checker](drill-workers-kept-other-time.md)
 - [No alert saw a node that kept crashing](no-alert-saw-a-crash-loop.md)

@@ -20,8 +20,20 @@ fails if none comes back before the fence is lifted, since the region's next sta
 Trustees' machines now [remember the caps that they signed](trustees-lifted-a-fence-without-the-cap-they-had-signed.md), and lift no fence until those are signed again.
 That fails if the board or the machine has changed since, if the new cap is signed and never submitted, or if orders are signed by other means, as in this test.
 
-The fence could be kept up until the trustees had stated a cap for every peer. That was not built: with no record, the region could not tell
-whether they had stated the lost one.
+A cap that the backup does know counts as full until it is set again. That does nothing for a peer that had none.
+
+## Why no fix is possible
+
+A region must take a cap while it is cut off, and act on it at once, since the next boat may bring a captured region's cargo. So it may answer one that is
+only on its own disks, and then lose those. Take two histories that differ only in whether the trustees capped Skerry after the backup. The backup and every other
+region are the same in both. So are the orders that reopen Holm, if those who sign them have no record of the cap. In one history Ada's 100 must wait. In the other it is an honest
+payment, and must be credited. No rule can tell them apart.
+
+Holm could take nothing from a peer until its trustees had stated a cap, or that there is none. That only moves the question: trustees with no record
+say "none" in both histories, and Holm takes the 100. To refuse that answer is to let no restored region trade without a cap again, and any cap above 50 fails too.
+Nor does it help to put caps in the charter, since an amendment that has not left the island is lost with the same disks and machines.
+
+So only a record outside the lost disks can help. There are two, a statement that has left and a signer's machine, and both are used.
 
 ## Known issue
 
