@@ -69,6 +69,26 @@ func logExcludes(log *raftlog.Log, entry raftlog.Point) bool {
 	return err == nil && history{end: raftlog.Point{Index: index, Term: term}}.excludes(entry)
 }
 
+var errOtherLog = errors.New("this node's log has committed another history, and may be its only record: keep the disk as it is")
+
+// checkOneHistory compares a log with a bookmark's trail, at the last entry that both have committed.
+func checkOneHistory(log *raftlog.Log, at bookmark) error {
+	end := min(at.Index, log.State().Commit)
+	if term, err := log.Term(end); err == nil && at.trail.deniesTerm(end, term) {
+		return errOtherLog
+	}
+	first, _ := log.FirstIndex()
+	last := at.trail.lastAt(end)
+	if last.index < first || !at.trail.reaches(last.index-1) {
+		return nil
+	}
+	entries, err := log.Entries(last.index, last.index+1, 0)
+	if err == nil && at.trail.lastAt(last.index-1).next(entries[0]) != last {
+		return errOtherLog
+	}
+	return err
+}
+
 func (b bookmark) history() history { return history{b.Point, b.runs} }
 
 // rulesOut reports whether the trail shows that this history never came to an index by way of a milestone.

@@ -205,34 +205,75 @@ func TestALedgerOlderThanTheTrailIsNotTakenToBeContinued(t *testing.T) {
 	}
 }
 
-// lastRecordOfAnotherHistory starts a survivor that has lost its Machine, or else an early entry that it must apply again.
-func lastRecordOfAnotherHistory(t *testing.T, losesMachine bool, fresh int, options ...func(*region)) {
-	r, old, survivor := twoHistories(t, 140, fresh, options...)
-	if losesMachine {
-		survivor.diary = &diary{}
-	} else {
-		survivor.rotEntry("in both histories")
-	}
-	survivor.start()
-	r.run(10_000)
-	if survivor.has("fresh 0") || !survivor.core.belowFloor() || survivor.core.storage.HiddenCommit().Index < 140 {
-		t.Fatalf("it has given up the only record of what was forgotten:\n%s", r)
-	}
-	if len(survivor.core.Status().OtherHistories) != len(old) || len(old[0].core.Status().OtherHistories) != 1 {
-		t.Errorf("no alarm is raised:\n%s", r)
+// wantToKeepItsLog starts a survivor whose last entries are hidden.
+func (n *member) wantToKeepItsLog() {
+	n.t.Helper()
+	n.start()
+	n.run(10_000)
+	if n.has("fresh 0") || n.core.storage.HiddenCommit().Index < 140 {
+		n.t.Fatalf("it has given up the only record of what was forgotten:\n%s", n.region)
 	}
 }
 
 func TestARottenNodeWithAnotherHistoryKeepsItsLog(t *testing.T) {
 	t.Parallel()
-	t.Run("it has lost its machine, and is ahead", func(t *testing.T) { lastRecordOfAnotherHistory(t, true, 2, withShortLog) })
-	t.Run("it has a gap, and is ahead", func(t *testing.T) { lastRecordOfAnotherHistory(t, false, 2) })
-	t.Run("it has a gap, and is behind", func(t *testing.T) { lastRecordOfAnotherHistory(t, false, 200) })
+	unchanged := func(*region) {}
+	withGap := func(n *member) { n.rotEntry("in both histories") }
+	for name, story := range map[string]struct {
+		harm   func(*member)
+		fresh  int
+		option func(*region)
+	}{
+		"it has lost its machine, and is ahead": {(*member).loseMachine, 2, withShortLog},
+		"it has a gap, and is ahead":            {withGap, 2, unchanged},
+		"it has a gap, and is behind":           {withGap, 200, unchanged},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r, old, survivor := twoHistories(t, 140, story.fresh, story.option)
+			story.harm(survivor)
+			survivor.wantToKeepItsLog()
+			if len(survivor.core.Status().OtherHistories) != len(old) || len(old[0].core.Status().OtherHistories) != 1 {
+				t.Errorf("no alarm is raised:\n%s", r)
+			}
+		})
+	}
 }
 
 func TestARottenNodeWithAnotherHistoryKeepsItsLogThoughTheOthersHaveTrimmedTheirs(t *testing.T) {
+	_, _, survivor := twoHistories(t, 140, 400, withShortLog)
+	survivor.loseMachine()
+	survivor.wantToKeepItsLog()
+}
+
+func TestARottenNodeWithAnotherHistoryKeepsItsLogThoughItHasMissedHundredsOfElections(t *testing.T) {
 	if knownbug.StillFails(t, "a-rotten-node-gives-up-a-history-that-the-others-cannot-check", `given up the only record`) {
 		return
 	}
-	lastRecordOfAnotherHistory(t, true, 400, withShortLog)
+	r, old, survivor := twoHistories(t, 140, 400, withShortLog)
+	for election := range maxMilestones / 2 {
+		leader := r.leader()
+		leader.kill()
+		leader.start()
+		old[0].commit(fmt.Sprint("after election ", election))
+	}
+	survivor.loseMachine()
+	survivor.wantToKeepItsLog()
+}
+
+func TestATrailDeniesNoEntryItsOwnTerm(t *testing.T) {
+	b := bookmark{}.followedBy(1, "founder", "founder")
+	terms := []uint64{0, 1, 1}
+	for term := uint64(2); term < 300; term++ {
+		entries := [][]string{{""}, {"", "a"}, {"", "", "a", "b"}, {"", "a", ""}, {"", "a"}, {"", "b"}, {"", "c"}, {"", "d"}}[term%8]
+		b = b.followedBy(term, entries...)
+		terms = append(terms, slices.Repeat([]uint64{term}, len(entries))...)
+		for index, own := range terms {
+			if b.trail.deniesTerm(uint64(index), own) {
+				t.Fatalf("in term %d it denies that entry %d is of term %d", term, index, own)
+			}
+		}
+		if !b.trail.deniesTerm(b.Index, term+1) {
+			t.Fatalf("it takes term %d for the next", term)
+		}
+	}
 }

@@ -29,30 +29,6 @@ func (c DiskConfig) CheckResumable(machineBookmark []byte) (err error) {
 	return checkOneHistory(log, at)
 }
 
-var errOtherBackup = errors.New("that log has committed another history than the backup's, and may be its only record: keep the disk as it is")
-
-// checkOneHistory compares a log with a bookmark's trail, at the last entry that both have committed.
-func checkOneHistory(log *raftlog.Log, at bookmark) error {
-	first, _ := log.FirstIndex()
-	end := min(at.Index, log.State().Commit)
-	if end < first || !at.trail.reaches(end) {
-		return nil
-	}
-	last := at.trail.lastAt(end)
-	termBegan, _ := log.Term(max(last.index, first-1))
-	if term, _ := log.Term(end); term != termBegan || logExcludes(log, at.Point) {
-		return errOtherBackup
-	}
-	if last.index < first || !at.trail.reaches(last.index-1) {
-		return nil
-	}
-	entries, err := log.Entries(last.index, last.index+1, 0)
-	if err == nil && at.trail.lastAt(last.index-1).next(entries[0]) != last {
-		return errOtherBackup
-	}
-	return err
-}
-
 // isWhole reports whether a log, as far as it can tell, reaches all that its node acknowledged.
 func isWhole(log *raftlog.Log) bool {
 	newest, _ := log.Stamps()

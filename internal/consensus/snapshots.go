@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -108,13 +109,21 @@ func (c *Core) MayRejoin() { c.incomplete = false }
 
 func (c *Core) heldBack() bool { return c.incomplete && c.self.standing != Clean }
 
-// CheckSnapshot refuses the bookmark of a snapshot of another lineage. It may run beside writes.
+// CheckSnapshot refuses the bookmark of a snapshot of another lineage, or of another history than
+// the log has committed beyond a gap. It may run beside writes.
 func (d *Disk) CheckSnapshot(bookmark []byte) error {
 	at, err := decodeBookmark(bookmark)
 	if err != nil {
 		return err
 	}
-	return Pin{Lineage: d.lineage()}.Check("a snapshot", at.lineage)
+	if err := (Pin{Lineage: d.lineage()}).Check("a snapshot", at.lineage); err != nil {
+		return err
+	}
+	// Further rot in the hidden entries must not keep the node from being mended.
+	if hidden := d.log.Hidden(); hidden != nil && errors.Is(checkOneHistory(hidden, at), errOtherLog) {
+		return errOtherLog
+	}
+	return nil
 }
 
 // Restored is where a snapshot has left the Machine.

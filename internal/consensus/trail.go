@@ -72,6 +72,25 @@ func (t trail) lastAt(index uint64) milestone {
 	return milestone{}
 }
 
+// deniesTerm reports whether the trail shows that an entry is not of some term. Every term but the
+// founders' begins with a blank entry, which left one of the last two milestones before any other.
+func (t trail) deniesTerm(index, term uint64) bool {
+	if term <= 1 || t.lastAt(index) == (milestone{}) {
+		return false
+	}
+	for range 2 {
+		m := t.lastAt(index)
+		if m.index == 0 {
+			break
+		}
+		index = m.index - 1
+		if !t.reaches(index) || t.lastAt(index).next(&pb.Entry{Index: &m.index, Term: &term}) == m {
+			return false
+		}
+	}
+	return true
+}
+
 func (t trail) append(data []byte) []byte {
 	data = wire.AppendBool(binary.AppendUvarint(data, t.term), t.blank)
 	data = binary.AppendUvarint(data, uint64(len(t.milestones)))

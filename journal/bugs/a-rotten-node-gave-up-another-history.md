@@ -2,7 +2,7 @@
 
 - Kind: lost data
 - State: fixed
-- Test: `consensus.TestARottenNodeWithAnotherHistoryKeepsItsLog`
+- Test: `consensus.TestARottenNodeWithAnotherHistoryKeepsItsLog`, `consensus.TestARottenNodeWithAnotherHistoryKeepsItsLogThoughTheOthersHaveTrimmedTheirs`
 
 ## How it showed
 
@@ -15,7 +15,8 @@ Nodes compared only what they had applied, and such a node has applied nothing t
 ## How it was fixed
 
 Its messages name the last entry that it has committed beyond the gap, and each peer holds that against its own log. It heeds no peer that has yet to hear it.
-That fails [where the peers' logs cannot tell](a-rotten-node-gives-up-a-history-that-the-others-cannot-check.md).
+If their logs no longer reach so far, it holds its own against the trail of their copy, refuses that, and waits with the reason in its status.
+Both fail [in two cases](a-rotten-node-gives-up-a-history-that-the-others-cannot-check.md).
 
 ## What it cost
 

@@ -2,23 +2,23 @@
 
 - Kind: lost data
 - State: open
-- Test: `consensus.TestARottenNodeWithAnotherHistoryKeepsItsLogThoughTheOthersHaveTrimmedTheirs`
+- Test: `consensus.TestARottenNodeWithAnotherHistoryKeepsItsLogThoughItHasMissedHundredsOfElections`
 
 ## How it showed
 
-After a false `vouch`, one node held the only record of some payments, and had lost its store. It came back after the others had trimmed their logs past its own. It took their copy, and its log was emptied with no alarm.
+After a false `vouch`, one node held the only record of some payments, and had lost its store. It came back after 256 elections, when the others had trimmed their logs past its own. It took their copy, and its log was emptied with no alarm.
 
 ## What caused it
 
-Such a node cannot work out its trail, for want of the state before its gap. It can name only an entry and its term, and the others no longer know that entry's term. By reading, the same
-holds if both histories have one term at that entry.
+Nothing that the others have goes back far enough to compare, and the node has no ledger that it could [keep](a-node-that-missed-256-elections-never-came-back.md).
+By reading, its log is also lost if the leader still has the entries to send it, and both histories have one term at its last committed entry.
 
 ## What was tried
 
-[Peers now hold that entry against their logs](a-rotten-node-gave-up-another-history.md), which was built for this test too, and mends the cases in which they still have it. The rest needs
-the node to hold its hidden entries against the trail of the copy, as `backup restore --with-log` does, and then to raise the alarm by itself. That was not built.
+[Two comparisons were built](a-rotten-node-gave-up-another-history.md), against the peers' logs and against the trail of their copy. This test passes neither. To refuse every copy
+that cannot be compared would keep an innocent node out for ever. Saving the log, as an old ledger is saved, was not built.
 
 ## Known issue
 
-If a region has forgotten payments because old disks were vouched for, and the one node that remembers them also has a damaged disk and is long away, that node can lose its record of them with no alarm.
+If a region has forgotten payments because old disks were vouched for, and the one node that remembers them also has a damaged disk that node can in rare cases lose its record of them with no alarm.
 After any `vouch`, copy the disk of a node that was away before starting it.

@@ -1,5 +1,7 @@
 package raftlog
 
+import "slices"
+
 // Rot can take entries that the caller has not applied, or the state that it had applied them to.
 // The entries that follow are then of no use to it, but the newest record still says where the
 // log ended. That is its floor: all that a node must remember of its entries in order to vote.
@@ -53,6 +55,17 @@ func (l *Log) HiddenCommit() Point {
 		return Point{}
 	}
 	return h.index.point(h.commit)
+}
+
+// Hidden returns the log as it would be with its hidden entries, only to be read, or nil if it has none.
+func (l *Log) Hidden() *Log {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.hidden == nil {
+		return nil
+	}
+	whole := index{base: l.hidden.index.base, places: slices.Clone(l.hidden.index.places)}
+	return &Log{options: l.options, index: whole, state: State{Commit: min(l.hidden.commit, whole.last().Index)}}
 }
 
 // Reach returns the log's last entry, or its floor if it has one.
