@@ -529,3 +529,9 @@ Nobody else has checked these yet.
   or that saw the other's run end, no longer calls it off, and nor does another node whose disk is empty.
 - **Trade among other regions while one is restored** has a planted bug, `restore-misleads-other-trade`. Seed 1007 caught it at the line that was wrongly credited, before the loss was booked.
 - **The adversary's `forgive`** is reached by `TestEveryFeatureWorksForAPurseThatARestoreLeftInDebt`, which makes the debt itself and does not depend on a seed.
+
+### A time that crept ahead in the storm
+
+The storm failed once with `clock_wrong` on all five nodes of a region, whose time was left 5 minutes and 3 seconds ahead, with no `time_jumped`. By the rule in `consensus/clock` that
+takes two or more steps of under five minutes, which are taken for power cuts and are not undone. The runbook's cure is `confirm-time`, and the storm's operator did not give it.
+It now does, only if `clock_wrong` stands, `time_jumped` does not, and the region's time is ahead. Every alarm must then have ended, as before.
