@@ -61,3 +61,35 @@ func TestADeliveryThatIsHeardOfAgainMakesNoRoomAgain(t *testing.T) {
 		t.Errorf("Holm took a net %d under a cap of 50", taken)
 	}
 }
+
+func TestAfterARestoreACapIsJustFullWhateverWasPending(t *testing.T) {
+	d := beforeDisaster(t)
+	d.holm.AsTrustees(order.SetCap{Source: d.skerry.ID, Cap: 50})
+	d.cai.Pay(d.ada, 80) // It never sails, so it comes back.
+	d.recover(d.holm, d.holm.Books.Clone())
+	if peer, _ := d.holm.View.Peer(d.skerry.ID); peer.Inflow != 50 {
+		t.Errorf("the inflow is given as %d under a cap of 50", peer.Inflow)
+	}
+
+	d.ben.Pay(d.cai, 11)
+	d.ben.Pay(d.cai, 10)
+	d.cai.Pay(d.ada, 10)
+	d.Settle()
+	if taken := d.cai.Balance() - 90; taken != 10 {
+		t.Errorf("Holm took %d once 10 had gone the other way", taken)
+	}
+}
+
+func TestUnderANewCapAnExportFromBeforeTheRestoreMakesRoom(t *testing.T) {
+	d := beforeDisaster(t)
+	d.holm.AsTrustees(order.SetCap{Source: d.skerry.ID, Cap: 50})
+	d.cai.Pay(d.ada, 30)
+	d.skerry.Unload(d.holm.Load(d.skerry, certificate.Exports))
+	d.skerry.Unload(d.restore(d.holm, d.holm.Books))
+	d.holm.AsTrustees(order.SetCap{Source: d.skerry.ID, Cap: 50})
+	d.correct(d.holm)
+
+	d.ben.Pay(d.cai, 80)
+	d.Settle()
+	d.ends(130, 20, 150)
+}

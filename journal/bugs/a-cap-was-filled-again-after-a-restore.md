@@ -2,7 +2,7 @@
 
 - Kind: security
 - State: fixed
-- Test: `audit.TestACapThatALostHistoryFilledIsNotFilledAgain`, `audit.TestADeliveryThatIsHeardOfAgainMakesNoRoomAgain`
+- Test: `audit.TestACapThatALostHistoryFilledIsNotFilledAgain`, `audit.TestADeliveryThatIsHeardOfAgainMakesNoRoomAgain`, `audit.TestAfterARestoreACapIsJustFullWhateverWasPending`, `audit.TestUnderANewCapAnExportFromBeforeTheRestoreMakesRoom`
 
 ## How it showed
 
@@ -16,6 +16,9 @@ The count of inflow went back with the books, and corrections do not add to it. 
 ## How it was fixed
 
 The amendment that leaves a lost history behind counts each cap as full, and so does a cap that is taken back. Exports that were pending then make no room. A region that is rolled back has no such guard until that amendment.
+
+At first the count was put above the cap by all that was pending. `status` then showed 130 under a cap of 50, and when those exports came back, new trade made no room.
+Now the count is put at the cap, and until the next cap a stranded export's delivery is not counted. That adds a flag to each peer's row.
 
 ## What it cost
 
