@@ -10,15 +10,15 @@ import (
 )
 
 // due works out what a correction gives or takes, given what its party has refunded or had taken before.
-func (d *deep) due(r *reconciliation, party charter.AccountID, c order.ExportCorrection) charter.Amount {
+func (d *deep) due(r *reconciliation, party charter.AccountID, c order.ExportCorrection, number uint64) charter.Amount {
 	due := c.Due()
 	spent := c.Amount - due
 	if c.Remedy == order.UndoCredit {
-		kept := max(c.Amount-d.refunded[payment{party, c.Peer, c.Index}], 0)
+		kept := max(c.Amount-d.refunded[payment{party, c.Peer, number}], 0)
 		spent = min(spent, kept)
 		due = kept - spent
 	}
-	refunded := ledger.Crossing{Account: party, Peer: c.Peer, Index: c.Ref}
+	refunded := ledger.Crossing{Account: party, Peer: c.Peer, Index: number}
 	if forged, is := d.forgeries[refunded]; is && c.Remedy.Outward() && certificate.Purpose(c.Purpose) == certificate.Refund {
 		spared := min(due, forged.Taken)
 		due -= spared
@@ -26,7 +26,10 @@ func (d *deep) due(r *reconciliation, party charter.AccountID, c order.ExportCor
 		d.forgeries[refunded] = forged
 	}
 	if a := d.account(party); a != nil && c.Remedy.UndoesForgery() {
-		at := ledger.Crossing{Account: party, Peer: c.Peer, Outward: c.Remedy.Outward(), Index: c.Index}
+		at := ledger.Crossing{Account: party, Peer: c.Peer, Outward: c.Remedy.Outward(), Index: number}
+		if at.Outward {
+			at.Index = c.Index
+		}
 		d.forgeries[at] = ledger.Forgery{Amount: c.Amount, Spent: spent, Taken: min(due, a.balance+r.changed[party])}
 	}
 	return due

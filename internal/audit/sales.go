@@ -58,10 +58,10 @@ func (d *deep) importSale(source charter.RegionID, index uint64, export certific
 }
 
 // correctSale works out the lines that follow a correction's credit, if the member's purse has paid its sale.
-func (d *deep) correctSale(r *reconciliation, c order.ExportCorrection) {
+func (d *deep) correctSale(r *reconciliation, c order.ExportCorrection, number uint64) {
 	home := cmp.Or(c.PayerHome, charter.Address{Region: c.Peer, Account: c.Payer})
 	s := sale{home, c.Payee, c.Amount, c.Sale}
-	credit := payment{c.Payee, c.Peer, c.Index}
+	credit := payment{c.Payee, c.Peer, number}
 	switch {
 	case d.refunded[credit] >= c.Amount:
 	case d.isPaid(s) && d.sales[s].source == d.report.Region:

@@ -42,19 +42,22 @@ func (v View) forgery(at Crossing) (f Forgery, found bool) {
 }
 
 // chargeOrCredit moves the money of one correction, sparing what its party has already given back.
-func (l *Ledger) chargeOrCredit(party charter.AccountID, id order.ID, c order.ExportCorrection) {
+func (l *Ledger) chargeOrCredit(party charter.AccountID, id order.ID, c order.ExportCorrection, payment uint64) {
 	due := c.Due()
 	spent := c.Amount - due
 	switch {
 	case c.Remedy == order.UndoCredit:
-		left := max(c.Amount-l.view.refunded(importKey(party, c.Peer, c.Index)), 0)
+		left := max(c.Amount-l.view.refunded(importKey(party, c.Peer, payment)), 0)
 		spent = min(spent, left)
 		due = left - spent
 	case c.Remedy.Outward() && certificate.Purpose(c.Purpose) == certificate.Refund:
-		due -= l.spareRefund(Crossing{party, c.Peer, false, c.Ref}, due)
+		due -= l.spareRefund(Crossing{party, c.Peer, false, payment}, due)
 	}
 	if c.Remedy.UndoesForgery() && l.Exists(party) {
-		at := Crossing{party, c.Peer, c.Remedy.Outward(), c.Index}
+		at := Crossing{party, c.Peer, c.Remedy.Outward(), payment}
+		if at.Outward {
+			at.Index = c.Index
+		}
 		l.put(forgeryTable, at.key(), &Forgery{c.Amount, spent, min(due, l.balances[l.Slot(party)])})
 	}
 	l.correctAccount(party, c.Remedy, due, id, c.Memo(l.summary.Region))

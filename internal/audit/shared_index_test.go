@@ -1,0 +1,54 @@
+package audit_test
+
+import (
+	"testing"
+
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/order"
+)
+
+// forgeOverASale has Holm forget Ada's payment of a sale, and what Cai refunded of it.
+// A thief with Skerry's keys then pays Cai as much, under the same index.
+func forgeOverASale(t *testing.T, refunded charter.Amount) *disaster {
+	d := beforeDisaster(t)
+	snapshot := d.holm.Books.Clone()
+	d.paySale(d.ada, 0)
+	d.Settle()
+	if refunded > 0 {
+		d.refundLastLine(refunded)
+		d.Settle()
+	}
+	d.holm.Restart(snapshot)
+	d.Now += 1000
+	forged := certificate.Export{Payer: d.ben.Account, Payee: d.cai.Account, Amount: 15}
+	d.forge(d.skerry, d.holm, certificate.Exports, 0, forged.AppendLeaf(nil))
+	d.announce(d.NewGeneration(d.holm.ID))
+	d.announce(d.Cure(d.skerry.ID))
+	return d
+}
+
+func (d *disaster) refundLastLine(amount charter.Amount) {
+	d.Helper()
+	if got := d.cai.Order(order.Refund{Posting: d.holm.Books.Posted(d.cai.Account), Amount: amount}).Refusal; got != ledger.Accepted {
+		d.Fatalf("the refund got %s", got.Code())
+	}
+}
+
+func TestASaleStaysPaidWhenAForgeryWithItsIndexIsTakenBack(t *testing.T) {
+	d := forgeOverASale(t, 0)
+	d.correct(d.holm)
+	d.ada.Order(order.LoadPurse{Region: d.holm.ID, Amount: 40})
+	d.Settle()
+	if refusal := d.paySale(d.ada.In(d.holm), 1); refusal != ledger.AlreadyPaid {
+		t.Errorf("a second payment is told %s", refusal.Code())
+	}
+	d.ends(45, 100, 115)
+}
+
+func TestAForgottenRefundIsChargedThoughAForgeryHadItsPaymentsIndex(t *testing.T) {
+	d := forgeOverASale(t, 5)
+	d.correct(d.holm)
+	d.ends(90, 100, 110)
+}
