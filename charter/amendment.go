@@ -120,6 +120,8 @@ func (c *Charter) amended(amendment Amendment, since uint64) (*Charter, error) {
 		return nil, errors.New("an amendment that names a fence must raise a region's generation")
 	case amendment.Destroyed && amendment.Fence == 0:
 		return nil, errors.New("an amendment that says a region's former machines are destroyed must name its fence")
+	case amendment.Authority != "" && len(authorityKeys(amendment.Authority)) == 0:
+		return nil, errors.New("the new authority is not a PEM certificate, so no client could reach any node")
 	}
 	amended := *c
 	amended.Number = amendment.Number

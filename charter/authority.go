@@ -18,6 +18,9 @@ func (c *Charter) revivesAuthorityOf(past *Charter) bool {
 // authorityKeys passes over what is no certificate, as clients do.
 func authorityKeys(authority string) (keys []string) {
 	for block, rest := pem.Decode([]byte(authority)); block != nil; block, rest = pem.Decode(rest) {
+		if block.Type != "CERTIFICATE" || len(block.Headers) > 0 {
+			continue
+		}
 		if certificate, err := x509.ParseCertificate(block.Bytes); err == nil {
 			keys = append(keys, string(certificate.RawSubjectPublicKeyInfo))
 		}

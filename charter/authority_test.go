@@ -39,3 +39,37 @@ func TestARetiredAuthorityNeverReturnsHoweverItIsWritten(t *testing.T) {
 		}
 	}
 }
+
+func hiddenFromClients(authority string) []string {
+	return []string{
+		strings.ReplaceAll(authority, "CERTIFICATE", "NOTE"),
+		strings.Replace(authority, "-\n", "-\nNote: a header\n\n", 1),
+	}
+}
+
+func TestARetiredAuthorityIsNotKeptAliveInABlockThatClientsPassOver(t *testing.T) {
+	network := chartertest.New("authority", 1)
+	stolen := authorityOf(network.Secret("stolen"), 1)
+	present := authorityOf(network.Secret("present"), 1)
+	_, held := enact(network, network.Charter, charter.Amendment{Authority: stolen})
+	for _, hidden := range hiddenFromClients(stolen) {
+		_, replaced := enact(network, held, charter.Amendment{Authority: present + hidden})
+		if _, err := replaced.Amend(network.Sign(replaced.Next(charter.Amendment{Authority: present + stolen}).Draft())); err == nil {
+			t.Errorf("it returns from\n%s", hidden)
+		}
+	}
+}
+
+func TestAnAuthorityThatNoClientCouldUseIsRefused(t *testing.T) {
+	network := chartertest.New("authority", 1)
+	held := network.Charter
+	sound := authorityOf(network.Secret("next"), 1)
+	for _, authority := range append(hiddenFromClients(sound), "PEM", sound[:len(sound)/2]) {
+		amendment := held.Next(charter.Amendment{Authority: authority})
+		_, signing := held.Preview(amendment)
+		_, applying := held.Amend(network.Sign(amendment.Draft()))
+		if signing == nil || applying == nil {
+			t.Errorf("a signer gets %v, and a region %v, for\n%s", signing, applying, authority)
+		}
+	}
+}

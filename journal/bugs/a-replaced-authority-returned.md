@@ -2,7 +2,7 @@
 
 - Kind: security
 - State: fixed
-- Test: `charter.TestARetiredAuthorityNeverReturnsHoweverItIsWritten`
+- Test: `charter.TestARetiredAuthorityNeverReturnsHoweverItIsWritten`, `charter.TestARetiredAuthorityIsNotKeptAliveInABlockThatClientsPassOver`
 
 ## How it showed
 
@@ -15,6 +15,7 @@ The rule that an authority never returns compared whole files.
 ## How it was fixed
 
 It also compares the keys of all the certificates in them. A key that is still trusted may stay, so a replacement can overlap and a certificate can be renewed.
+Only the blocks that clients read count, or a key could be kept in another kind until it was wanted.
 
 ## What it cost
 
