@@ -71,6 +71,22 @@ func (c *Charter) CheckSameBranch(other *Charter) error {
 	return nil
 }
 
+// CheckSameRoute is CheckSameBranch for one who would take on the other's past too. A hash leaves out whose
+// keys once served, so former trustees can reach it by amendments of their own. Only a mend excuses that.
+func (c *Charter) CheckSameRoute(other *Charter) error {
+	if err := c.CheckSameBranch(other); err != nil {
+		return err
+	}
+	common := min(c.Number, other.Number)
+	mended := max(c.Mended, other.Mended)
+	for ours, theirs := c.At(common), other.At(common); ours.Number >= max(mended, 1); ours, theirs = ours.previous, theirs.previous {
+		if ours.madeBy.Hash() != theirs.madeBy.Hash() {
+			return fmt.Errorf("%w: the two have a different amendment %d, and no mend since", ErrForked, ours.Number)
+		}
+	}
+	return nil
+}
+
 // firstJoinerID leaves the ids below it to the founding regions, which are numbered from 1.
 const firstJoinerID = 256
 

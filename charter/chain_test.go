@@ -141,3 +141,31 @@ func TestBranchesThatAddedDifferentRegionsUnderOneIDCanBeMended(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestAnotherRouteCannotExcuseItselfByAMend(t *testing.T) {
+	network := chartertest.New("routes", 1)
+	_, ours := enact(network, network.Charter, charter.Amendment{Reason: "first"})
+	_, ours = enact(network, ours, charter.Amendment{Reason: "second"})
+	_, theirs := enact(network, network.Charter, charter.Amendment{Reason: "rival"})
+	_, theirs = enact(network, theirs, charter.Amendment{Mends: true})
+	if err := ours.CheckSameRoute(theirs); !errors.Is(err, charter.ErrForked) {
+		t.Errorf("with a mend of its own: %v", err)
+	}
+	_, theirs = enact(network, theirs, charter.Amendment{Mends: true})
+	if err := ours.CheckSameRoute(theirs); err != nil {
+		t.Errorf("with a mend by the trustees in office: %v", err)
+	}
+}
+
+func TestAMendExcusesOnlyTheRoutesThatItsSignersKnew(t *testing.T) {
+	if knownbug.StillFails(t, "a-mend-excuses-any-earlier-route", `a route that was made up later passes`) {
+		return
+	}
+	network := chartertest.New("routes", 1)
+	_, ours := enact(network, network.Charter, charter.Amendment{Reason: "ours"})
+	mend, ours := enact(network, ours, charter.Amendment{Mends: true})
+	_, invented := enact(network, network.Charter, charter.Amendment{Reason: "made up later"})
+	if invented, err := invented.Amend(mend); err == nil && ours.CheckSameRoute(invented) == nil {
+		t.Error("a route that was made up later passes")
+	}
+}

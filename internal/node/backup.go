@@ -181,7 +181,7 @@ func (c Config) newerCharter(books *store.Store) (newer *charter.Charter, lackin
 	if err := books.Read(func(l *ledger.Ledger) { theirs = l.Charter() }); err != nil {
 		return nil, nil, err
 	}
-	if err := own.CheckSameBranch(theirs); err != nil {
+	if err := own.CheckSameRoute(theirs); err != nil {
 		return nil, nil, fmt.Errorf("the backup's charter is a rival to this node's: %w", err)
 	}
 	if theirs.Number > own.Number {

@@ -95,6 +95,41 @@ func TestABackupWithARivalCharterIsNotRestored(t *testing.T) {
 	}
 }
 
+// byAnotherRoute returns a backup whose charter says what the home's does, having had another registrar on its way.
+func byAnotherRoute(t *testing.T) (backup []byte, config node.Config, genuine *branch) {
+	region := village(t)
+	entry := *region.Network.Charter.Region(1)
+	infiltrated := entry
+	infiltrated.Registrars = append(slices.Clone(entry.Registrars), region.Network.Secret("the thief").Key())
+	rival := newBranch(region.Network)
+	submitToAll(t, region, rival.enact(t, charter.Amendment{Region: &infiltrated}))
+	submitToAll(t, region, rival.enact(t, charter.Amendment{Region: &entry}))
+	backup = backUp(t, region)
+	region.StopAll()
+
+	genuine = newBranch(region.Network)
+	genuine.enact(t, charter.Amendment{Reason: "first"})
+	genuine.enact(t, charter.Amendment{Reason: "second"})
+	return backup, region.Configs[1], genuine
+}
+
+func TestABackupWhoseCharterCameByAnotherRouteIsRestoredOnlyAfterAMend(t *testing.T) {
+	backup, config, genuine := byAnotherRoute(t)
+	restore := func() error {
+		config.DataDir = t.TempDir()
+		config.Amendments = genuine.amendments
+		_, _, err := node.RestoreRegion(config, bytes.NewReader(backup))
+		return err
+	}
+	if err := restore(); !errors.Is(err, charter.ErrForked) {
+		t.Errorf("before a mend it got %v", err)
+	}
+	genuine.enact(t, charter.Amendment{Mends: true})
+	if err := restore(); err != nil {
+		t.Errorf("after a mend it got %v", err)
+	}
+}
+
 func TestTrusteesReplacedBeforeARegionWasFoundedCanDoNothingThere(t *testing.T) {
 	network := nodetest.Network(t, 1)
 	genuine := newBranch(network)
