@@ -155,6 +155,7 @@ The fixes of the correctness round were each given to a reader who had not writt
 
 - [Review: amendments, caps, sales and connections](reviews/amendments-caps-sales.md)
 - [Review: budgets, revoked keys, relays and statements](reviews/budgets-relays-and-statements.md)
+- [Review: caps after a restore, cures, and three doubts](reviews/caps-and-cures.md)
 - [Short certificates, repeated removals, joiners' ids and signed caps](reviews/certificates-and-caps.md)
 - [Review: the command line, its files and the audit](reviews/command-line-and-files.md)
 - [Review: a treasury's consent, known keys, and the audit of stops](reviews/consent-and-known-keys.md)

@@ -7,9 +7,9 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Kind | Fixed | Open | Of those, with no possible fix |
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 55 | 7 | 6 |
-| Wrong answers | 90 | 1 | 0 |
-| Crashes, hangs, and what stays stuck | 63 | 4 | 0 |
-| Security | 61 | 7 | 2 |
+| Wrong answers | 91 | 1 | 0 |
+| Crashes, hangs, and what stays stuck | 64 | 4 | 0 |
+| Security | 62 | 8 | 2 |
 | Under load | 11 | 0 | 0 |
 | Checks that excused too much | 15 | 0 | 0 |
 
@@ -177,6 +177,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A till said "Waiting for payment" of a paid sale](till-waited-for-a-paid-sale.md)
 - [A top-up's certificate was read as a payment to the treasury](top-up-verified-as-paid-to-the-treasury.md)
 - [A treasury's payment abroad was paid twice](treasury-paid-abroad-twice.md)
+- [Two payments with one index shared their refunds](two-payments-with-one-index-shared-their-refunds.md)
 - [After two regions' restores, a payment to a forgotten purse went to the treasury](two-restores-leave-a-purses-payment-with-the-treasury.md)
 - [An order that was not paid came back after a power cut](unpaid-order-came-back.md)
 - [After a mend, `verify` showed a rival amendment like a true one](verify-passed-a-rival-after-a-mend.md)
@@ -218,6 +219,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A successor waited too long for its vote](a-successor-waited-too-long-for-its-vote.md)
 - [A successor said that it was ready before it had a vote, and two lost disks then stopped the region](a-successor-was-ready-before-it-voted.md)
 - [A thief's debt on the budget outlived a recovery](a-thiefs-debt-outlived-a-recovery.md)
+- [An authority that was no certificate could be signed](an-authority-that-was-no-certificate-was-signed.md)
 - [An emptied node never returned, since each change of leader wasted its copy](an-emptied-node-never-returned.md)
 - [An unreadable sector kept a node down](an-unreadable-sector-kept-a-node-down.md)
 - [The certificate authority could not be replaced, and nothing warned that certificates would lapse](authority-could-not-be-replaced.md)
@@ -263,6 +265,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 - [A crowd of accounts fills a region's disks](a-crowd-of-accounts-fills-a-disk.md)
 - [A drive gives its bearer the amount of a lone payment](a-drive-gives-away-a-lone-amount.md)
+- [After a mend, a backup may bring any earlier past of the charter](a-mend-excuses-any-earlier-route.md)
 - [A restore forgets a cap, if no statement brings it back before the region reopens](a-restore-forgets-a-cap-that-nobody-heard-of.md)
 - [A thief's revocation at a purse stands if its home was restored too](a-thiefs-revocation-stands-if-home-was-restored-too.md)
 - [An accomplice with forged money can get his region's large exports refused](accomplice-fills-an-honest-regions-share.md)
@@ -272,6 +275,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 **Fixed**
 
 - [Retired keys can forge an export of their own time that has yet to arrive](retired-keys-forge-what-is-still-at-sea.md)
+- [A backup brought another past of the charter](a-backup-brought-another-past-of-the-charter.md)
 - [A backup verified with a false stop in it, or with a cure in the wrong place](a-backup-with-a-false-stop-or-cure-verified.md)
 - [A cap was filled a second time after a restore](a-cap-was-filled-again-after-a-restore.md)
 - [A captured region brings every other region's disks low in a week](a-captured-region-brings-disks-low.md)

@@ -24,6 +24,8 @@ An independent review, as a fraud examiner, of what the [threat model](../../doc
 
 ## Doubts, for which no test was written
 
+A [later review](caps-and-cures.md) proved all three.
+
 - A charter's hash leaves out the keys of past epochs and the last mend. So former trustees could write another route to the same hash, and a backup that held it would not be called a rival. They would have to supply that backup too.
 - Refunds are summed by an import's index without its mark. If corrections took back one history's payment and credited another's, with one index and one payee, the second's sale would count as unpaid.
 - `sign` does not check that a new authority is a certificate. One that is not would keep the command line from every node.
