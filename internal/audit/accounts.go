@@ -174,7 +174,8 @@ func (a *account) matchesRow() bool {
 		}
 	}
 	frozenAtHome := a.purse != nil && a.purse.frozen
-	return sameKeys(keys, a.keys) && sameKeys(readers, a.readers) &&
+	loaded := a.purse != nil && a.purse.loaded
+	return sameKeys(keys, a.keys) && sameKeys(readers, a.readers) && a.row.Loaded == loaded &&
 		a.row.Frozen == a.frozen && a.row.MustRecover == a.mustRecover && a.row.Closed == a.closed && a.row.FrozenAtHome == frozenAtHome
 }
 

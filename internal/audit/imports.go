@@ -52,6 +52,7 @@ func (d *deep) checkImport(p *ledger.Posting) {
 	d.hearBefore(archived)
 	if load != nil {
 		load.hearLoad()
+		load.purse.purse.loaded = true
 		load.purse.purse.noteLoad(p.Index, load.rank, export.Amount)
 	}
 	t.in(generationOf(p.Index)).imported.Add(p.Index, p.Amount)

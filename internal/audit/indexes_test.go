@@ -130,7 +130,7 @@ func TestABackupThatWouldExcuseAnAccountFromItsStopDoesNotVerify(t *testing.T) {
 			doctored := restored.Clone()
 			doctored.Put(table, key, value)
 			page, _, _ := ledger.View{Reader: doctored}.Confirm(d.Charter, ledger.Page{Peer: 2, Outward: true})
-			if len(page.Purses) > 0 {
+			if !page.Purses[0].Stopped {
 				return
 			}
 			tried++

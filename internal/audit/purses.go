@@ -14,7 +14,8 @@ import (
 // from the first line that shows it, and so never blames an order that came before.
 
 type purse struct {
-	frozen  bool     // at home, by its lines
+	frozen  bool // at home, by its lines
+	loaded  bool
 	heard   word     // the highest in rank that it must have followed
 	unheard []*word  // its visitor changes, in the order of the archive
 	recalls []recall // in the archive, after the last that has sent it home

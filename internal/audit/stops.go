@@ -11,13 +11,13 @@ import (
 
 // stopsBetween finds the revocations and freezes that a peer remembers, and a region's own books do not.
 // The peer's word counts only for a member who has a purse there: by those books, or by a
-// correction that the region's own signature bears out.
-func stopsBetween(peer charter.RegionID, ours, theirs confirmed, found []difference) (stops []order.Stop) {
+// forgotten load or visitor change that the region's own signature bears out.
+func stopsBetween(known *charter.Charter, peer charter.RegionID, ours, theirs confirmed, found []difference) (stops []order.Stop, missing []Missing) {
 	own := map[charter.AccountID]certificate.PurseKeys{}
 	for _, purse := range pursesIn(ours.exports) {
 		own[purse.Home] = purse
 	}
-	openedBefore := map[charter.AccountID]uint64{} // of those whose loads were forgotten
+	openedBefore, missing := forgottenWords(known, ours.past, theirs.imports)
 	for _, d := range found {
 		if d.isForgottenLoad() {
 			openedBefore[d.Payer] = max(openedBefore[d.Payer], d.openedBefore)
@@ -26,6 +26,9 @@ func stopsBetween(peer charter.RegionID, ours, theirs confirmed, found []differe
 	for _, told := range pursesIn(theirs.imports) {
 		stop := order.Stop{Peer: peer, Account: told.Home, Keys: told.Keys, Hashes: told.Hashes, Frozen: told.Frozen, MustRecover: told.Incomplete}
 		now, listed := own[told.Home]
+		if now.Stopped {
+			continue
+		}
 		if listed {
 			stop.Keys = slices.DeleteFunc(slices.Clone(now.Keys), func(key charter.Key) bool { return !stop.Revokes(key) })
 			stop.Hashes = nil
@@ -37,7 +40,35 @@ func stopsBetween(peer charter.RegionID, ours, theirs confirmed, found []differe
 			stops = append(stops, stop)
 		}
 	}
-	return stops
+	return stops, missing
+}
+
+// forgottenWords finds the accounts of which a region's lost histories signed a visitor change, each with its bound for [order.Stop.PassesBy].
+func forgottenWords(known *charter.Charter, ours past, theirs []filedPage) (openedBefore map[charter.AccountID]uint64, missing []Missing) {
+	openedBefore = map[charter.AccountID]uint64{}
+	pages := cursor{known: known, unread: slices.DeleteFunc(slices.Clone(theirs), func(p filedPage) bool { return len(p.Purses) == 0 })}
+	var verifier certificate.Verifier
+	var own certificate.Slice
+	for len(pages.unread) > 0 {
+		pages.turnPage()
+		if pages.missing != nil {
+			break
+		}
+		signed := certificate.Stream{Source: pages.page.Peer, Destination: pages.page.Region, Kind: certificate.Controls}
+		for _, raw := range pages.page.slices {
+			header, _ := certificate.Peek(raw)
+			if header.Checkpoint.Stream != signed || verifier.Slice(known, raw, &own) != nil || len(own.Controls()) != 1 {
+				continue
+			}
+			change, is := own.Controls()[0].(certificate.VisitorChange)
+			at := own.Records().First
+			void := own.Checkpoint().Epoch < known.Region(signed.Source).FirstEpoch
+			if is && !void && ours.cause(certificate.Entry{Index: at}) == forgotten {
+				openedBefore[change.Home] = max(openedBefore[change.Home], own.Checkpoint().Outages.DowntimeAt(at)+1)
+			}
+		}
+	}
+	return openedBefore, pages.missing
 }
 
 func (d difference) isForgottenLoad() bool {
@@ -73,11 +104,11 @@ func WithStops(orders []order.Reconcile, stops []order.Stop, reason string) (all
 
 // stop works out the lines of one stop.
 func (d *deep) stop(r *ruling, stop order.Stop) {
+	d.stops[ledger.StoppedAccount{Account: stop.Account, Peer: stop.Peer}] = r.Generation
 	a := d.account(stop.Account)
 	if a == nil || a.purse != nil || stop.Account == charter.Treasury || stop.PassesBy(a.row.Downtime) {
 		return
 	}
-	d.stops[ledger.StoppedAccount{Account: stop.Account, Peer: stop.Peer}] = r.Generation
 	a.passBriefings()
 	taken := slices.DeleteFunc(slices.Clone(a.keys), func(key charter.Key) bool { return !stop.Revokes(key) })
 	leavesNone := len(taken) == len(a.keys)

@@ -446,3 +446,46 @@ func TestACureForgetsWhichKeysAThiefNamedAsRevoked(t *testing.T) {
 	d.Settle()
 	d.ends(90, 109, 101)
 }
+
+// No load was ever credited, so only the visitor change shows that the account has a purse.
+func TestARevocationIsRememberedThoughItsHomeHasForgottenAPurseThatWasNeverLoaded(t *testing.T) {
+	firsts := map[string]order.Body{
+		"a load at sea": order.LoadPurse{Region: 2, Amount: 1},
+		"an allowance":  order.Standing{Region: 2, Cap: 1, Low: 1, High: 1},
+	}
+	for name, first := range firsts {
+		t.Run(name, func(t *testing.T) {
+			d := beforeDisaster(t)
+			thief := ledgertest.Member{Region: d.skerry, Account: d.ada.Account, Secret: d.Secret("stolen")}
+			d.ada.Order(order.AddKey{Key: thief.Secret.Key()})
+			backup := d.skerry.Books.Clone()
+			newcomer := d.skerry.Member("newcomer", 1)
+			newcomer.Order(first)
+			d.skerry.AsRegistrars(order.Freeze{Account: newcomer.Account, Frozen: true})
+			d.ada.Order(first)
+			d.ada.Order(order.RevokeKey{Key: thief.Secret.Key()})
+			d.holm.Unload(d.skerry.Load(d.holm, certificate.Controls))
+
+			d.recover(d.skerry, backup)
+			_ = tries(thief, d.ben)
+			d.ada.Pay(d.ben, 9)
+			d.Settle()
+			d.ends(91, 109, 100)
+		})
+	}
+}
+
+func TestTheProofOfOnePurseStopsNoOtherAccount(t *testing.T) {
+	d := beforeDisaster(t)
+	backup := d.skerry.Books.Clone()
+	d.ada.Order(order.LoadPurse{Region: 2, Amount: 1})
+	d.skerry.AsRegistrars(order.Freeze{Account: d.ada.Account, Frozen: true})
+	d.holm.Unload(d.skerry.Load(d.holm, certificate.Controls))
+	d.holm.Unload(d.restore(d.skerry, backup))
+	lie, proofs, _ := d.holm.View.Confirm(d.Charter, ledger.Page{Peer: 1})
+	lie.Purses = append(lie.Purses, certificate.PurseKeys{Home: d.ben.Account, Frozen: true})
+	plan := d.planFrom(d.skerry, d.skerry.Confirm(d.holm), d.holm.Confirm(d.skerry), lie.Seal(d.Quorum(2, lie), proofs))
+	if len(plan.Stops) != 1 || plan.Stops[0].Account != d.ada.Account {
+		t.Errorf("only Ada has a purse there, and the plan has %+v", plan.Stops)
+	}
+}

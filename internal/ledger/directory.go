@@ -56,7 +56,7 @@ func (n *Names) in(slot int) string {
 
 // plain reports whether a directoryEntry can say all of an account.
 func (a *Account) plain() bool {
-	return len(a.Keys) == 1 && !a.Frozen && !a.MustRecover && !a.Closed && a.Budget == 0 &&
+	return len(a.Keys) == 1 && !a.Frozen && !a.MustRecover && !a.Loaded && !a.Closed && a.Budget == 0 &&
 		a.Home == charter.Address{} && !a.FrozenAtHome && !a.adopted && !a.freezeKept &&
 		a.keysAsOf == 0 && a.robbedLines == 0 && a.recalledBefore == 0 && a.lastRecall == 0 && !a.awaitsThaw()
 }

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"slices"
 
 	"kestrelsound.coop/islandline/certificate"
@@ -15,13 +16,13 @@ import (
 // StopMemo is on the line of a freeze that a stop makes.
 const StopMemo = "a restore forgot a freeze or a change of keys; see a registrar"
 
-// stop cannot fail. It passes over a number that is no member's account.
+// stop cannot fail. It passes over a number that is no member's account, but records that too, or it would be drafted for ever.
 func (l *Ledger) stop(o *order.Order, stop order.Stop) {
+	l.putCount(stopTable, key(uint64(stop.Account), uint64(stop.Peer)), uint64(l.summary.Fence.Generation))
 	account, refusal := l.inCare(stop.Account)
 	if refusal != Accepted || account.Visitor() || stop.PassesBy(account.Downtime) {
 		return
 	}
-	l.putCount(stopTable, key(uint64(account.ID), uint64(stop.Peer)), uint64(l.summary.Fence.Generation))
 
 	spending := account.spendingKeys()
 	revoked := slices.DeleteFunc(slices.Clone(spending), func(key charter.Key) bool { return !stop.Revokes(key) })
@@ -48,14 +49,17 @@ func (l *Ledger) stop(o *order.Order, stop order.Stop) {
 }
 
 // listPurses comes last, since it may shorten a page that is otherwise whole.
-func (v View) listPurses(c *certificate.Confirmation, with *Peer) {
+func (v View) listPurses(c *certificate.Confirmation, with *Peer) (proofs [][]byte) {
 	if c.Outward {
 		v.listSpendingKeys(c)
+		v.listStopped(c)
 	} else {
-		v.listVisitors(c, with)
+		proofs = v.listVisitors(c, with)
 	}
+	c.Purses = slices.DeleteFunc(c.Purses, func(purse certificate.PurseKeys) bool { return uint64(purse.Home) >= c.Covers.End })
 	c.Entries = slices.DeleteFunc(c.Entries, func(entry certificate.Entry) bool { return entry.Index >= c.Covers.End })
 	c.Thefts = slices.DeleteFunc(c.Thefts, func(theft certificate.Theft) bool { return uint64(theft.Home) >= c.Covers.End })
+	return proofs
 }
 
 // listSpendingKeys leaves out the accounts that have been stopped on this peer's word since
@@ -84,14 +88,41 @@ func (v View) listSpendingKeys(c *certificate.Confirmation) {
 	}
 }
 
+// listStopped adds the accounts that listSpendingKeys left out, and those of which these books know no purse.
+func (v View) listStopped(c *certificate.Confirmation) {
+	lost := v.summary().Fence.Generation
+	var read int
+	var last uint64
+	for row, value := range v.Scan(stopTable, key(c.Covers.First), key(c.Covers.End)) {
+		parts := keyParts(stopTable, row, 2)
+		if read >= confirmationStep && parts[0] != last {
+			c.Covers.End = parts[0]
+			break
+		}
+		read++
+		last = parts[0]
+		var stopped count
+		decode(stopTable, value, &stopped)
+		if lost != 0 && uint64(stopped) == uint64(lost) && parts[1] == uint64(c.Peer) {
+			c.Purses = append(c.Purses, certificate.PurseKeys{Home: narrow[charter.AccountID](parts[0]), Stopped: true})
+		}
+	}
+	slices.SortFunc(c.Purses, func(a, b certificate.PurseKeys) int { return cmp.Compare(a.Home, b.Home) })
+	if len(c.Purses) > confirmationStep {
+		c.Covers.End = min(c.Covers.End, uint64(c.Purses[confirmationStep].Home))
+	}
+}
+
 // listVisitors gives their debts and revoked keys. It leaves out what rests or may rest on void keys, and a freeze that home has told of in this generation.
-func (v View) listVisitors(c *certificate.Confirmation, home *Peer) {
+func (v View) listVisitors(c *certificate.Confirmation, home *Peer) (proofs [][]byte) {
+	kept := v.archive()
+	var opened reopening
 	read := 0
 	for id := range rows[count](v, visitorTable, key(uint64(c.Peer), c.Covers.First), key(uint64(c.Peer), c.Covers.End)) {
 		visitor, _ := v.Account(charter.AccountID(id))
-		if read == confirmationStep {
+		if read == confirmationStep || opened.work >= confirmationBites*workPerBite {
 			c.Covers.End = uint64(visitor.Home.Account)
-			return
+			break
 		}
 		read++
 		var revoked []charter.Key
@@ -112,8 +143,29 @@ func (v View) listVisitors(c *certificate.Confirmation, home *Peer) {
 			c.Purses = append(c.Purses, certificate.PurseKeys{
 				Home: visitor.Home.Account, Keys: revoked, Hashes: named, Frozen: frozen, Owes: charter.Amount(debt), Incomplete: incomplete,
 			})
+			proofs = v.appendLastWord(proofs, home, &visitor, kept, &opened)
 		}
 	}
+	return proofs
+}
+
+// appendLastWord shows a home that may have forgotten a purse that it did speak of it. A credited load shows that already.
+func (v View) appendLastWord(proofs [][]byte, home *Peer, visitor *Account, kept *archive, opened *reopening) [][]byte {
+	if visitor.Loaded || visitor.keysAsOf == 0 || visitor.keysAsOf >= home.vouching.forgotBelow {
+		return proofs
+	}
+	word := certificate.Interval{First: visitor.keysAsOf - 1, End: visitor.keysAsOf}
+	held, found := v.pieceWith(home.Region, certificate.Controls, word.First)
+	if !found {
+		return proofs // The registrars here have adopted it.
+	}
+	opened.add(held.archived, held.bytes)
+	proof, err := kept.open(held.archived).Cut(word)
+	if err != nil {
+		broken("%v", err)
+	}
+	opened.work += uint64(len(proof)) / bytesPerWork
+	return append(proofs, proof)
 }
 
 // mayHaveForgottenFreeze reports whether a purse is frozen by the word of a closed generation alone.

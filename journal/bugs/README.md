@@ -6,7 +6,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 | Kind | Fixed | Open | Of those, with no possible fix |
 |---|---|---|---|
-| Money or keys lost, doubled or taken | 55 | 7 | 6 |
+| Money or keys lost, doubled or taken | 56 | 7 | 6 |
 | Wrong answers | 91 | 1 | 0 |
 | Crashes, hangs, and what stays stuck | 64 | 4 | 0 |
 | Security | 62 | 8 | 2 |
@@ -66,6 +66,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [One registrar passed his own account off as a recovered one](registrar-faked-a-recovery.md)
 - [After a restore, a key that its home had revoked could spend a purse](restore-revived-a-key-at-a-purse.md)
 - [A restore brought back a key, though a purse's region knew that it was revoked](restore-revived-a-key-that-a-purse-knew-was-revoked.md)
+- [A restore brought back a key, though a purse that was never loaded knew that it was revoked](restore-revived-a-key-whose-purse-was-never-loaded.md)
 - [A restore brought back a key that was revoked before the member's first load of a purse](restore-revives-a-key-that-a-new-purse-never-had.md)
 - [A restore brought back a key whose revocation overtook the member's first load](restore-revives-a-key-whose-revocation-overtook-a-load.md)
 - [A machine put back with its mark was believed, though its peers knew better](resumed-snapshot-was-believed.md)
