@@ -17,13 +17,14 @@ func stopsBetween(known *charter.Charter, peer charter.RegionID, ours, theirs co
 	for _, purse := range pursesIn(ours.exports) {
 		own[purse.Home] = purse
 	}
-	openedBefore, missing := forgottenWords(known, ours.past, theirs.imports)
+	words, missing := readLostWords(known, ours.past, theirs.imports)
+	openedBefore := words.openedBefore
 	for _, d := range found {
 		if d.isForgottenLoad() {
 			openedBefore[d.Payer] = max(openedBefore[d.Payer], d.openedBefore)
 		}
 	}
-	for _, told := range pursesIn(theirs.imports) {
+	for _, told := range words.addTo(pursesIn(theirs.imports)) {
 		stop := order.Stop{Peer: peer, Account: told.Home, Keys: told.Keys, Hashes: told.Hashes, Frozen: told.Frozen, MustRecover: told.Incomplete}
 		now, listed := own[told.Home]
 		if now.Stopped {
@@ -41,34 +42,6 @@ func stopsBetween(known *charter.Charter, peer charter.RegionID, ours, theirs co
 		}
 	}
 	return stops, missing
-}
-
-// forgottenWords finds the accounts of which a region's lost histories signed a visitor change, each with its bound for [order.Stop.PassesBy].
-func forgottenWords(known *charter.Charter, ours past, theirs []filedPage) (openedBefore map[charter.AccountID]uint64, missing []Missing) {
-	openedBefore = map[charter.AccountID]uint64{}
-	pages := cursor{known: known, unread: slices.DeleteFunc(slices.Clone(theirs), func(p filedPage) bool { return len(p.Purses) == 0 })}
-	var verifier certificate.Verifier
-	var own certificate.Slice
-	for len(pages.unread) > 0 {
-		pages.turnPage()
-		if pages.missing != nil {
-			break
-		}
-		signed := certificate.Stream{Source: pages.page.Peer, Destination: pages.page.Region, Kind: certificate.Controls}
-		for _, raw := range pages.page.slices {
-			header, _ := certificate.Peek(raw)
-			if header.Checkpoint.Stream != signed || verifier.Slice(known, raw, &own) != nil || len(own.Controls()) != 1 {
-				continue
-			}
-			change, is := own.Controls()[0].(certificate.VisitorChange)
-			at := own.Records().First
-			void := own.Checkpoint().Epoch < known.Region(signed.Source).FirstEpoch
-			if is && !void && ours.cause(certificate.Entry{Index: at}) == forgotten {
-				openedBefore[change.Home] = max(openedBefore[change.Home], own.Checkpoint().Outages.DowntimeAt(at)+1)
-			}
-		}
-	}
-	return openedBefore, pages.missing
 }
 
 func (d difference) isForgottenLoad() bool {

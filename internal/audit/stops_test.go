@@ -489,3 +489,20 @@ func TestTheProofOfOnePurseStopsNoOtherAccount(t *testing.T) {
 		t.Errorf("only Ada has a purse there, and the plan has %+v", plan.Stops)
 	}
 }
+
+func TestAKeyThatALoadNamedStaysRevokedThoughACapHeldTheLoad(t *testing.T) {
+	d := beforeDisaster(t)
+	d.holm.AsTrustees(order.SetCap{Source: d.skerry.ID, Cap: 1})
+	thief := ledgertest.Member{Region: d.skerry, Account: d.ada.Account, Secret: d.Secret("stolen")}
+	d.ada.Order(order.AddKey{Key: thief.Secret.Key()})
+	backup := d.skerry.Books.Clone()
+	d.ada.Order(order.RevokeKey{Key: thief.Secret.Key()})
+	d.ada.Order(order.LoadPurse{Region: 2, Amount: 50})
+	d.Settle()
+
+	d.recover(d.skerry, backup)
+	_ = tries(thief, d.ben)
+	d.ada.Pay(d.ben, 9)
+	d.Settle()
+	d.ends(91, 109, 100)
+}
