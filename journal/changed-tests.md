@@ -536,3 +536,4 @@ The storm failed once with `clock_wrong` on all five nodes of a region, whose ti
 takes two or more steps of under five minutes, which are taken for power cuts and are not undone. The runbook's cure is `confirm-time`, and the storm's operator did not give it.
 It now does, only if `clock_wrong` stands, `time_jumped` does not, and the region's time is ahead. Every alarm must then have ended, as before.
 - **`audit.TestABackupThatWouldExcuseAnAccountFromItsStopDoesNotVerify`** looked for the row that keeps an account out of a confirmation. That row now has it listed as stopped, so it looks for that.
+- **`audit.TestAForgottenLoadStopsNoStrangerWhoHasItsPayersNumber`** and **`TestAForgottenPursesFreezeStopsNoStrangerWhoHasItsOwnersNumber`** could not fail once numbers were drawn at random. Their strangers now draw the forgotten number. No assertion changed.

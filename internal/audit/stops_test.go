@@ -183,11 +183,14 @@ func TestAForgottenLoadStopsNoKeyThatWasGivenAfterTheRestore(t *testing.T) {
 
 func TestAForgottenLoadStopsNoStrangerWhoHasItsPayersNumber(t *testing.T) {
 	d := beforeDisaster(t)
+	d.startsAfter(1, d.holm.Books)
 	snapshot := d.holm.Books.Clone()
-	d.holm.Member("eve", 7).Order(order.LoadPurse{Region: 1, Amount: 7})
+	eve := d.holm.Member("eve", 7)
+	eve.Order(order.LoadPurse{Region: 1, Amount: 7})
 	d.Settle()
 	d.startsAfter(5, snapshot)
-	stranger := d.holm.Member("stranger", 10)
+	stranger := d.drawsTheNumberOf(eve)
+	d.cai.Pay(stranger, 10)
 	d.rollBack(d.holm, d.holm.Books)
 	d.correct(d.holm)
 	if got := stranger.Pay(d.cai, 10).Refusal; got != ledger.Accepted || len(d.deep(d.holm)) > 0 {
@@ -415,13 +418,15 @@ func TestAThiefCannotPushHisRevocationOutOfTheRowBeforeAFirstLoad(t *testing.T) 
 
 func TestAForgottenPursesFreezeStopsNoStrangerWhoHasItsOwnersNumber(t *testing.T) {
 	d := beforeDisaster(t)
+	d.startsAfter(1, d.holm.Books)
 	snapshot := d.holm.Books.Clone()
 	eve := d.holm.Member("eve", 7)
 	eve.Order(order.LoadPurse{Region: 1, Amount: 7})
 	d.holm.AsRegistrars(order.Freeze{Account: eve.Account, Frozen: true})
 	d.Settle()
 	d.startsAfter(5, snapshot)
-	stranger := d.holm.Member("stranger", 10)
+	stranger := d.drawsTheNumberOf(eve)
+	d.cai.Pay(stranger, 10)
 	d.rollBack(d.holm, d.holm.Books)
 	d.correct(d.holm)
 	if got := stranger.Pay(d.cai, 10).Refusal; got != ledger.Accepted || len(d.deep(d.holm)) > 0 {
