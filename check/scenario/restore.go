@@ -183,10 +183,14 @@ func (t *trial) correct(r, afflicted *rig.Region, neighbours ...*rig.Region) {
 		promised = promise.Cure
 	}
 	var result rig.Result
+	var final bool
 	rig.Within(patience, func() bool {
 		result = t.correctOnce(promised, r, afflicted, neighbours)
-		return !strings.Contains(result.Output, "NOT FINAL") // The runbook then has it repeated.
+		final = !strings.Contains(result.Output, "NOT FINAL")
+		t.Record.Expect(promised, final || result.Exit != 0, "corrections that are not final: %v", result)
+		return final || promised != promise.Cure // After a theft, the runbook has it repeated.
 	})
+	t.Record.Expect(promised, final, "the corrections are not final: %v", result)
 	complete := len(neighbours) == len(t.Regions())-1
 	t.Record.Expect(promised, (result.Exit == 0) == complete, "corrections from %d neighbours: %v", len(neighbours), result)
 }
