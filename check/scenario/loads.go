@@ -60,8 +60,14 @@ func spentLoad(t *trial) {
 	away = t.crowd.Visit(restored)
 	theft := away.Once(away.Sign(stolen, order.Pay{To: neighbour.Address, Amount: 1}), restored.Leader(), crowd.Patience)
 	t.Record.Expect(promise.Revocation, theft.Answer != record.Applied, "after a restore, a key paid whose revocation a purse had heard of")
-	t.chargeSpentLoads(home, restored)
-	t.chargeSpentLoads(home, restored) // which must charge nothing more
+	t.chargeSpentLoads(home, restored) // The load may not be back yet.
+	t.settle(promise.Corrections)
+	t.trade(120)
+	for range 2 { // The second must charge nothing more.
+		charged, credited := t.chargeSpentLoads(home, restored)
+		t.Record.Expect(promise.Corrections, charged.Exit == 0, "corrections --spent-loads: %v", charged)
+		t.Record.Expect(promise.Corrections, credited.Exit == 0, "the corrections that credit the purses: %v", credited)
+	}
 	t.finish(promise.Corrections)
 
 	t.holds(home, visitor, funds-spent)
@@ -142,14 +148,12 @@ func (t *trial) liftOnlyWithTheCap(r, source *rig.Region, fence string, limit ch
 	t.Record.Expect(promise.Caps, capped, "a cap that was set behind the fence is not in force once it is lifted: %+v", status.Peers)
 }
 
-// chargeSpentLoads takes the last step of "Losing a whole region", once cargo has gone both ways.
-func (t *trial) chargeSpentLoads(home, restored *rig.Region) {
-	t.wait(4, 5)
+// chargeSpentLoads takes the last step of "Losing a whole region".
+func (t *trial) chargeSpentLoads(home, restored *rig.Region) (charged, credited rig.Result) {
 	t.correctOnce(promise.Corrections, restored, restored, []*rig.Region{home})
-	result := t.correctOnce(promise.Corrections, home, restored, []*rig.Region{restored}, "--spent-loads")
-	t.Record.Expect(promise.Corrections, result.Exit == 0, "corrections --spent-loads: %v", result)
-	result = t.correctOnce(promise.Corrections, restored, restored, []*rig.Region{home}, "--unproved")
-	t.Record.Expect(promise.Corrections, result.Exit == 0, "the corrections that credit the purses: %v", result)
+	charged = t.correctOnce(promise.Corrections, home, restored, []*rig.Region{restored}, "--spent-loads")
+	credited = t.correctOnce(promise.Corrections, restored, restored, []*rig.Region{home}, "--unproved")
+	return charged, credited
 }
 
 // holds demands a balance, once all the corrections are in.
