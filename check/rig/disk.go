@@ -74,3 +74,6 @@ func (d SmallDisk) Fill(leave int64) {
 
 // Clear undoes Fill.
 func (d SmallDisk) Clear() { Must(os.RemoveAll(d.dir + "/clutter")) }
+
+// Grow makes the disk eight times as large.
+func (d SmallDisk) Grow() { Must(syscall.Mount("disk", d.dir, "tmpfs", syscall.MS_REMOUNT, "size=1g")) }

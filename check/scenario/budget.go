@@ -136,3 +136,38 @@ func raisedBudget(t *trial) {
 	everyNode(false, "after its budget was put back, and disks were emptied")
 	t.finish()
 }
+
+// regionBudget has a neighbour send a region with small disks more cargo than they have room for. Its budget
+// must stop it while members still pay, and what was skipped must be credited once when room is made.
+func regionBudget(t *trial) {
+	r, source := t.Regions()[0], t.Regions()[1]
+	var disks []rig.SmallDisk
+	for _, m := range r.Machines() {
+		m.Stop()
+		disk := m.MoveToSmallDisk()
+		defer disk.Unmount()
+		m.Start()
+		t.heals(r, "a move to a small disk")
+		disks = append(disks, disk)
+	}
+	t.trade(60)
+	// So much would fill the disks.
+	const most, step = 450_000, 10_000
+	sent := 0
+	for ; sent < most && !raises(r.Leader(), "over_budget"); sent += step {
+		t.backlog(source, r, step)
+	}
+	t.backlog(source, r, 4*step) // The alarm comes with a quarter of the budget left.
+	t.wait(5, 6)
+	status, _ := r.Leader().Status()
+	theirs, _ := source.Leader().Status()
+	t.say("%s: was sent %d exports, of which %d wait. It has %d MiB free", r.Name, sent+4*step, theirs.Peers[0].Pending, status.DiskFreeBytes>>20)
+	held := raises(r.Leader(), "over_budget") && theirs.Peers[0].Pending >= step/2
+	t.Record.Expect(promise.NoStarving, held && !status.DiskFull, "no budget held back a neighbour's cargo: %d wait, and the alarms are %+v", theirs.Peers[0].Pending, status.Alarms)
+	t.demandAPayment(r, "its neighbour's budget ran out")
+	t.killSome(r)
+	for _, disk := range disks {
+		disk.Grow()
+	}
+	t.finish(promise.NoStarving)
+}

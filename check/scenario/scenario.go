@@ -34,6 +34,8 @@ var (
 	shortLog = map[string]any{"log_kib": 512}
 	// smallFiles also has volumes of history closed, and new ones begun, within a scenario.
 	smallFiles = map[string]any{"log_kib": 512, "volume_kib": 512}
+	// smallFloor leaves a small disk room for a whole budget before it counts as low.
+	smallFloor = map[string]any{"log_kib": 512, "disk_floor_mib": 8}
 	// fullSize gives a node the caches that it has in service.
 	fullSize = map[string]any{"small": false}
 )
@@ -77,6 +79,7 @@ var All = []Scenario{
 	{Name: "steady", Heavy: true, plan: rig.Plan{Regions: one, Settings: fullSize}, play: steady},
 	{Name: "market", Heavy: true, plan: rig.Plan{Regions: one}, play: market},
 	{Name: "limbo", Heavy: true, plan: rig.Plan{Regions: two, Settings: fullSize}, play: limbo},
+	{Name: "region-budget", Heavy: true, plan: rig.Plan{Regions: two, Settings: smallFloor}, play: regionBudget},
 	{Name: "flood", Heavy: true, plan: rig.Plan{Regions: two, Settings: fullSize}, only: []int{promise.Flood}, play: flood},
 	{Name: "theft", plan: rig.Plan{Regions: two}, only: []int{promise.RetiredKeys, promise.Cure}, play: theft},
 	{Name: "stolen-purse", plan: rig.Plan{Regions: two}, only: []int{promise.Cure, promise.Revocation}, play: stolenPurse},
