@@ -468,6 +468,111 @@ The first was against 2e9cbc77, and the others against 0e77aca5. Both have [the 
 
 So six promises stand broken, each by a bug that is open: 13, 14, 26, 43, 47 and 62.
 
+## 5c6d4d60
+
+A full run of all 45 scenarios, seven of them new, with fresh seeds, on sixteen cores and four light ones at a time. It took 15 minutes, and none was abandoned.
+The load was 10 to 150. The product had one fix more than a61b33c8, so this run says nothing of later ones.
+
+| Scenario | Seed | Broke | |
+|---|---|---|---|
+| `replace` | 1583226089 | | |
+| `wrong-leaver` | 3060840636 | | |
+| `gale` | 478337291 | | |
+| `disks` | 3202472617 | | |
+| `restarting-leaver` | 3844263181 | | |
+| `dismiss` | 1147204802 | | |
+| `storm` | 3738189941 | | |
+| `rotate` | 1093366299 | | |
+| `silent-leavers` | 2025065157 | **43** | As at 967af2e0 |
+| `relay` | 1503574198 | | |
+| `restore` | 2892042365 | | |
+| `old-backup` | 485227118 | | |
+| `early-return` | 149125331 | **47** | As at 0dbd236, with 901 orders |
+| `charter-fork` | 2122238335 | | |
+| `old-backup-early-return` | 331584473 | **47** | The same, with 788 |
+| `spent-load` | 3575335213 | **48** | [New](#corrections-said-that-all-was-done-before-a-load-was-back) |
+| `raised-budget` | 225718851 | | |
+| `joining` | 3532676927 | | |
+| `lost-mark` | 134036325 | | |
+| `budget` | 698773908 | | |
+| `swallowing-relay` | 1834289032 | | |
+| `long-outage` | 4256151964 | | |
+| `three-rotten-logs` | 3138210155 | | |
+| `three-rotten-stores` | 3505845232 | | |
+| `power-cuts` | 3709641083 | | |
+| `rot` | 1695756113 | | |
+| `full-disks` | 587831697 | | |
+| `false-courier` | 761050896 | **62** | The drive, as at 967af2e0 |
+| `stolen-purse` | 3735392187 | | |
+| `slow-copy` | 1822186090 | | |
+| `hostile` | 2640298013 | | |
+| `theft` | 3671430137 | | |
+| `fork` | 3335833944 | | |
+| `revoked-keys` | 4114716139 | **26** | The member with no purse, as at 967af2e0 |
+| `two-old-disks` | 502973624 | | |
+| `older-snapshot` | 960582960 | | |
+| `lure` | 1520320738 | | |
+| `snapshot` | 1702760569 | **13, 14** | As at 0dbd236 |
+| `clerks` | 3688280212 | | |
+| `siege` | 3810072090 | | The node held 1,230 MiB at most, and a payment waited 0.9 s at most |
+| `steady` | 932286239 | | 79,993 were paid in 20 s, the last 3 ms after the end |
+| `market` | 1282184177 | | |
+| `limbo` | 1908035636 | | |
+| `flood` | 2207711938 | | p99 50 ms and median 10 ms, at 4,000 payments a second through the 31 s of the flood |
+| `greed` | 2277639415 | | |
+
+So seven promises broke: 13, 14, 26, 43, 47, 48 and 62. Four are costs. Of the other 53, 35 were kept in whole, and 18 in the part that is tried.
+
+### Corrections said that all was done before a load was back
+
+A visitor had spent 30.00 of a load that the restored region forgot. The trustees took the runbook's last step five and ten seconds after they lifted the fence.
+Each `corrections` exited 0, and said that there was nothing to correct. The load came back after fourteen seconds, so she kept all of it, the treasury
+bore the 30.00, and the audit was exact.
+
+The runbook says to wait until cargo has gone both ways, and the scenario had not. But a trustee could do the same. A region sends ever less often to one that is
+fenced, in the end every ten minutes, and lifting the fence does not wake it. No command said that it was too early. Taking the step again later mends it.
+
+### The drafts of the new scenarios
+
+These were against a61b33c8 or 5c6d4d60, on eight or sixteen cores that other work shared, with a load of up to 150.
+
+| Scenario | Seed | Broke | |
+|---|---|---|---|
+| `lost-mark`, `joining`, `spent-load`, `charter-fork` | 544157692, 299160441, 1316365298, 351640945 | No verdict | They were played side by side, and ended by hand when no region could keep a leader |
+| `spent-load`, a draft | 1030777932 | **10, 48** | The judge did not know that a load may be charged in part. Judged again, the record keeps both |
+| `spent-load` | 1336788273 | | With the change that followed the full run |
+| `stolen-purse`, a draft | 1280554899 | **61** | The forged load had taken the owner's key off the purse, so she was told `forbidden` and not `in_doubt`. It now lists both keys |
+| `stolen-purse` | 2183652955 | | |
+| `raised-budget`, a draft | 1609347581 | **35** | Abandoned. It waited for one more payroll to be paid by an account that was still over its budget |
+| `raised-budget` | 3322900797 | | |
+| `charter-fork` | 1532917133 | | |
+| `swallowing-relay` | 594901248 | | |
+| `joining` | 2406135757 | | |
+| `lost-mark` | 1201819054 | | |
+| `rot` | 1560303362 | | |
+| `full-disks` | 1351611664 | **40** | The region that had no fault took no payment for 17 s, as one leader after another stepped down. Its eight cores had a load of over 120. That is the likely cause, and is not proved |
+| `slow-copy`, a draft | 3734083773 | **40** | Its ledger of 53 MB took over the three minutes that are allowed on that link. The ledger is now about a quarter of that |
+| `slow-copy` | 1676933465 | | |
+| `region-budget`, a draft | 861370370 | **36** | The disks were so small that imports waited for room before the budget ran out |
+| `region-budget`, drafts | 2634787928, 1406519795 | **36** | They stopped sending before the budget was spent, and demanded that cargo wait all the same |
+
+## 3983a371
+
+Some scenarios, after forty more commits, with the check as it [then became](#a-third-review). They had sixteen cores that other work shared.
+
+| Scenario | Seed | Broke | |
+|---|---|---|---|
+| `spent-load` | 3686849118 | | |
+| `revoked-keys` | 4030315201 | **26** | As at 967af2e0 |
+| `stolen-purse` | 2518100635 | | |
+| `theft` | 2027095094 | | |
+| `fork` | 3185831230 | | |
+| `joining` | 777441237 | | |
+| `old-backup` | 3195347896 | | |
+| `rot` | 3866865129 | | |
+| `slow-copy` | 3194763331 | | |
+| `region-budget` | 3100572665 | | Of 360,000 exports 22,074 waited, with 22 MiB free |
+
 ## Changes to the check
 
 | Change | Why it is as strict |
@@ -529,6 +634,26 @@ A keeper who wrote none of fba744a, 828aedd and 5ec5c33 read them, and mended wh
 | A cap is sent with the treasurer's pass | Its receipt now has a balance, which every retry must repeat |
 | 41, 44 and 48 name a part that is untried | They are `vouch --mark-erased`, over 8,192 records at sea, and `--spent-loads` |
 
+### A third review
+
+A keeper who wrote none of 9b68bb9, f9535d7, 03af3c8, d05fb6a, e80804b and 36a45e1 read what they changed in the check. Nobody else has read the mends yet.
+
+| What was read | Verdict, and what was done |
+|---|---|
+| The second review's mends; the treasurer's pass; `revoked-keys` | As strict as before, or stricter |
+| The verdicts | **Too kind.** An abandoned scenario left its promises to be called kept on the word of the others, as 26 was at 8ba907cd. They are now `UNSURE` |
+| `corrections`, repeated | **Softer.** It was repeated after a restore too, where NOT FINAL used to fail, and no round but the last had its exit status read. Now only a theft's is repeated, and each round that is not final must fail |
+| The wait before a fence's number is asked for | It lets 26 be tried, but passed over the wrong words of `status`. Those have been mended since |
+| A stop names keys by their hashes too | As strict. It uses the public format's own test of whether a stop names a key |
+
+| Other changes | Why it is as strict |
+|---|---|
+| Eight scenarios were added: `spent-load`, `joining`, `charter-fork`, `lost-mark`, `swallowing-relay`, `raised-budget`, `region-budget` and `stolen-purse` | 41 and 48 no longer name a part that is untried |
+| A line that bears a reconciliation's id must be one that the trustees' signed order calls for, and no balance is corrected under any other id | Corrections' ids were not judged at all. A key that a reconciliation revokes is now held to that order, where the judge would have looked for a member's |
+| A load that came back may be charged in part | Only if the trustees signed such a charge for that load, and then both regions must move by exactly that sum. No older scenario signs one |
+| After it broke 48, `spent-load` takes the last step at once, and twice more when nothing is pending | It now waits as the runbook says. The balances that it demands are the same. **It no longer shows that the early round says nothing is wrong** |
+| `rot`, `full-disks` and `slow-copy` demand more | A closed volume must be mended. Below the floor a payment must wait, and a revocation pass. One copy of the ledger must do, though the log moves on. `slow-copy` kills the leader once that has happened, and not after a fixed time |
+
 ### Planted bugs
 
 Each was planted in 0dbd236, or where it says so in 474f078. A name is that of a patch in `internal/mutants/testdata`.
@@ -556,3 +681,21 @@ Each was planted in 0dbd236, or where it says so in 474f078. A name is that of a
 | `full-disks` | 1373235179 | `full-disks-take-orders` | **Missed.** It lets a node with a full disk end and be restarted |
 
 `limbo` with `late-cancel-wins` (seed 557156565) made no progress, and was ended by hand with no verdict. No bug was planted for `storm` or `steady`.
+
+These were planted in 5c6d4d60, several in one checkout, and the last in 3983a371. Each catch was told by its evidence.
+
+| Scenario | Seed | Bug | Broke |
+|---|---|---|---|
+| `lost-mark` | 1683599919 | `vouch-leaves-a-mark-at-large` | 1, 13, 14, 41 and others |
+| `spent-load` | 2991331205 | `sums-booked-by-each-draft`, and `sign` forgets its caps | 48, 52, 53 |
+| `spent-load` | 3801139512 | `spent-load-stays-at-home` | 48 |
+| `stolen-purse` | 766078820 | A purse in doubt can be read | 61 |
+| `raised-budget` | 2122865053 | One registrar raises a budget | 35, 59 |
+| `charter-fork` | 4087974333 | `rival-amendment-unnoticed` | 54, 57. It was then abandoned, so proofs were held to a stale charter, and 4 and 20 were blamed too |
+| `rot` | 2894885223 | `rot-is-never-mended` | 40: the node could not give its history |
+| `full-disks` | 1022331076 | `full-disks-take-orders` | 56 |
+| `swallowing-relay` | 327114148 | A relay takes what is over its quota for delivered | **Missed.** Everything settled, so the scenario has never been seen to fail |
+| `slow-copy` | 2924787742 | `only-the-leader-keeps-the-log` | **Missed** |
+| `slow-copy` | 3194763331 | No log is kept for a node that is behind | 40. The same seed passes without it |
+
+No bug was planted for `joining` or `region-budget`.
