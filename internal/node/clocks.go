@@ -8,6 +8,7 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/consensus"
+	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -17,6 +18,14 @@ func (n *Node) Now() charter.Time { return charter.Time(n.runner.Now()) }
 // Era returns the era of the region's time. Ask for it before the time that it goes with:
 // a deadline that was reckoned in a false future must not be given the era that follows.
 func (n *Node) Era() order.Era { return order.EraAfter(n.runner.SetBacks()) }
+
+// checkEra is the ledger's CheckEra at the present time, which is read only for an order with a deadline.
+func (n *Node) checkEra(l *ledger.Ledger, signed *order.Signed) error {
+	if signed.NotAfter == 0 {
+		return nil
+	}
+	return l.CheckEra(n.Now(), &signed.Order)
+}
 
 // Elapsed returns how long the region has been seen to run. It goes on in an idle region, which applies nothing.
 func (n *Node) Elapsed() int64 { return n.runner.Status().Time.Elapsed }

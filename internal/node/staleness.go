@@ -52,7 +52,7 @@ func (n *Node) findSpent(ctx context.Context, orders []*order.Signed, tickets []
 		for i, signed := range orders {
 			if tickets[i].unsure {
 				tickets[i].lapsed = l.Lapsed(signed)
-				tickets[i].needsEra = l.CheckEra(n.Now(), &signed.Order)
+				tickets[i].needsEra = n.checkEra(l, signed)
 				tickets[i].spent = n.hasSpent(l, signed)
 			}
 		}

@@ -73,7 +73,6 @@ func (n *Node) await(ctx context.Context, done <-chan struct{}) bool {
 func (n *Node) issueTickets(ctx context.Context, orders []*order.Signed, answers []Answer) []ticket {
 	tickets := make([]ticket, len(orders))
 	stale := n.isStale() // Asked first, so that it speaks for what is read below.
-	now := n.Now()
 	look := func() (allEntitled bool) {
 		allEntitled = true
 		err := n.Store.Read(func(l *ledger.Ledger) {
@@ -83,7 +82,7 @@ func (n *Node) issueTickets(ctx context.Context, orders []*order.Signed, answers
 					allEntitled = false
 					continue
 				}
-				unsure := stale || n.nearLimit(l, signed.Account) || l.Lapsed(signed) != nil || l.CheckEra(now, &signed.Order) != nil
+				unsure := stale || n.nearLimit(l, signed.Account) || l.Lapsed(signed) != nil || n.checkEra(l, signed) != nil
 				tickets[i] = ticket{payer: payerOf(l, signed), unsure: unsure}
 			}
 		})
