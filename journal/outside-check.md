@@ -573,6 +573,41 @@ Some scenarios, after forty more commits, with the check as it [then became](#a-
 | `slow-copy` | 3194763331 | | |
 | `region-budget` | 3100572665 | | Of 360,000 exports 22,074 waited, with 22 MiB free |
 
+## c4ebdb95
+
+Nineteen scenarios, with fresh seeds, on sixteen cores that were nearly idle.
+
+| Scenario | Seed | Broke | |
+|---|---|---|---|
+| `restore` | 3783655593 | | |
+| `relay` | 1679982384 | | |
+| `disks` | 2587903598 | | |
+| `charter-fork` | 2341500879 | | |
+| `rotate` | 463862442 | | |
+| `storm` | 988443455 | | |
+| `raised-budget` | 4271573736 | | |
+| `budget` | 1736011489 | | |
+| `lost-mark` | 1812657764 | | |
+| `long-outage` | 1194955061 | | |
+| `full-disks` | 2501146473 | | |
+| `three-rotten-stores` | 2993216135 | | |
+| `false-courier` | 887495379 | **62** | The drive, as at 967af2e0 |
+| `swallowing-relay` | 2788763184 | | |
+| `two-old-disks` | 3435384224 | | |
+| `clerks` | 2195563505 | | |
+| `hostile` | 772337271 | | |
+| `older-snapshot` | 819050241 | | |
+| `three-rotten-logs` | 134353500 | **40, 56** | [New](#three-rotten-logs-and-no-leader), and abandoned |
+
+### Three rotten logs, and no leader
+
+Two nodes were sound and three had rot in their logs. For 90 s nobody was elected, and the three never copied a sound ledger. Nothing was seen to be lost.
+
+It was played again to find the cause. The same seed stalled twice in two plays here, and once in two at 5c6d4d60, so the later fixes did not bring it. Four more
+plays of it were ended after two minutes with no verdict. Twelve fresh seeds passed: 478573112, 3049195065, 33709558, 651474215, 3457181280, 3906805851, 1490928921, 276517835, 3218663925, 366125685, 3115923515, 1150470865.
+
+In each stall that was examined, the newest file of each rotten log held only its header, and a bit had flipped there as well as in the file before. That is the likely cause, and is not proved.
+
 ## Changes to the check
 
 | Change | Why it is as strict |
