@@ -178,3 +178,34 @@ func TestAThiefsRefundOfForgedMoneyIsNotRepaidToALongPurse(t *testing.T) {
 		t.Errorf("the purse holds %d of Ada's 60", hers.Balance())
 	}
 }
+
+// longOrShort tells a story of a purse that is read whole, and of one that is read in stretches.
+func longOrShort(t *testing.T, story func(*disaster)) {
+	for name, lines := range map[string]uint64{"short": ledger.MaxPurseLines, "long": 1} {
+		t.Run(name, func(t *testing.T) {
+			limitPurseLines(t, lines)
+			story(beforeDisaster(t))
+		})
+	}
+}
+
+func TestAForgeryThatAPurseRefundsWhileTheTrusteesSignIsNotTakenAgain(t *testing.T) {
+	longOrShort(t, func(d *disaster) {
+		hers, _ := d.thiefAtAdasPurse()
+		d.forgedPaymentTo(hers)
+		forged := d.holm.Books.Posted(hers.Account)
+		d.announce(d.Cure(1))
+		d.Settle()
+		drafted := d.plan(d.holm).Corrections
+		hers.Order(order.Refund{Posting: forged, Amount: 80})
+		d.order(d.holm, order.Reconcile{Exports: drafted}, ledger.Accepted)
+		if hers.Balance() != 60 {
+			d.Errorf("after the drafted corrections the purse holds %d of Ada's 60", hers.Balance())
+		}
+		d.Settle()
+		d.correct(d.holm)
+		if d.ends(40, 180, 100); hers.Balance() != 60 {
+			d.Errorf("after a second round the purse holds %d of Ada's 60", hers.Balance())
+		}
+	})
+}

@@ -57,8 +57,9 @@ func (t *thefts) addLong(theft certificate.Theft, stretches []*certificate.Confi
 
 // amend completes a region's differences, so that each purse loses nothing by what a thief spent, and gains nothing.
 func (t *thefts) amend(found []difference, home charter.RegionID) []difference {
-	spared := spareSpending(found)
 	refunded := refundedForgeries(found)
+	t.limitSparing(found, refunded)
+	spared := spareSpending(found)
 	began := t.began()
 	allListed := !t.provisional && len(t.unread) == 0
 	for _, theft := range t.list {
@@ -90,6 +91,22 @@ func (t *thefts) amend(found []difference, home charter.RegionID) []difference {
 		}
 	}
 	return found
+}
+
+// limitSparing spares a long purse no more of its forgeries than its stretches show as spent. The rest is taken
+// back by name, since a charge to the purse itself would not allow for a refund made while the trustees sign.
+func (t *thefts) limitSparing(found []difference, refunded map[charter.AccountID]bool) {
+	spent := map[charter.AccountID]charter.Amount{}
+	for _, theft := range t.list {
+		if theft.Unread && !refunded[theft.Purse] {
+			spent[theft.Purse] = max(theft.Spent-theft.Booked, 0)
+		}
+	}
+	for i, d := range found {
+		if most, summed := spent[d.Purse]; summed {
+			found[i].SpentSince = min(d.SpentSince, most)
+		}
+	}
 }
 
 // refundedForgeries returns the purses that have given back some of a forged payment.

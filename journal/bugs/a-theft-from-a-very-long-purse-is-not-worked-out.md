@@ -16,7 +16,7 @@ What he spent is found by reading the purse's history while three nodes sign one
 ## How it was fixed
 
 What he spent, less what corrections have spared, is a sum over lines. A long history is now summed in stretches of 65,536 lines, each on a signed page of its own, and
-`corrections` adds them up. The purse's forged credits are all spared, and one correction of the purse itself gives or takes the difference.
+`corrections` adds them up. The purse's forged credits are spared up to that sum, and one correction of the purse itself gives or takes any difference.
 No page reads more than before, so [a thief still cannot keep one from being signed](a-long-purse-kept-a-confirmation-from-being-made.md). What a purse pays to itself no longer counts as spent.
 
 ## What it cost
