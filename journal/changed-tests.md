@@ -537,3 +537,5 @@ takes two or more steps of under five minutes, which are taken for power cuts an
 It now does, only if `clock_wrong` stands, `time_jumped` does not, and the region's time is ahead. Every alarm must then have ended, as before.
 - **`audit.TestABackupThatWouldExcuseAnAccountFromItsStopDoesNotVerify`** looked for the row that keeps an account out of a confirmation. That row now has it listed as stopped, so it looks for that.
 - **`audit.TestAForgottenLoadStopsNoStrangerWhoHasItsPayersNumber`** and **`TestAForgottenPursesFreezeStopsNoStrangerWhoHasItsOwnersNumber`** could not fail once numbers were drawn at random. Their strangers now draw the forgotten number. No assertion changed.
+- **`cli.TestMain`** shortens a purse's stretches to two lines if `SHORT_STRETCHES` is set, and the stage passes that to its nodes. Only `longpurse.txtar` sets it, and only the tests' binary reads it.
+- **`audit.TestWhatATraderRefundedOfASaleThatWasPaidTwiceGoesBackOnce`** has two more stories, in which both payments were partly refunded. The others are the same.

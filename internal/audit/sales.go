@@ -65,17 +65,18 @@ func (d *deep) correctSale(r *reconciliation, c order.ExportCorrection, number u
 	switch {
 	case d.refunded[credit] >= c.Amount:
 	case d.isPaid(s) && d.sales[s].source == d.report.Region:
-		d.correctAccount(r, c.Payee, order.ChargePayee, c.Amount, ledger.PaidTwiceMemo)
-		d.correctAccount(r, d.purses[home].row.ID, order.CreditPayee, c.Amount, ledger.PaidTwiceMemo)
+		moved := c.Amount - min(max(c.Spent, d.refunded[credit]), d.refunded[d.sales[s]])
+		d.correctAccount(r, c.Payee, order.ChargePayee, moved, ledger.PaidTwiceMemo)
+		d.correctAccount(r, d.purses[home].row.ID, order.CreditPayee, moved, ledger.PaidTwiceMemo)
 		d.refunded[credit] += c.Amount
 	default:
 		d.sales[s] = credit
 	}
 }
 
-// dropRefundedSales lets a forgotten payment pay no sale if its payee gave it all back, and forgot
-// that too. The credit is booked first, so the region could not tell.
-func dropRefundedSales(own []difference, peer charter.RegionID) {
+// noteRefundedSales says how much of a forgotten payment for a sale its payee gave back, and forgot that too.
+// If it was all, it pays no sale. The credit is booked first, so the region could not tell.
+func noteRefundedSales(own []difference, peer charter.RegionID) {
 	refunded := map[payment]charter.Amount{}
 	for _, d := range own {
 		if d.remedy == order.ChargePayer && d.Purpose == certificate.Refund {
@@ -84,8 +85,24 @@ func dropRefundedSales(own []difference, peer charter.RegionID) {
 		}
 	}
 	for i, d := range own {
-		if d.remedy == order.CreditPayee && refunded[payment{d.Payee, peer, d.Index}] >= d.Amount {
+		if d.remedy != order.CreditPayee || d.Sale == 0 {
+			continue
+		}
+		if sum := refunded[payment{d.Payee, peer, d.Index}]; sum >= d.Amount {
 			own[i].Sale = 0
+		} else {
+			own[i].spent = sum
 		}
 	}
+}
+
+// buyers returns the members whose forgotten payments for sales are about to be credited.
+func buyers(found []difference, peer charter.RegionID) map[charter.Address]bool {
+	homes := map[charter.Address]bool{}
+	for _, d := range found {
+		if d.remedy == order.CreditPayee && d.Sale != 0 && d.proved && d.cause != neither {
+			homes[cmp.Or(d.Home, charter.Address{Region: peer, Account: d.Payer})] = true
+		}
+	}
+	return homes
 }

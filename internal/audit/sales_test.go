@@ -7,6 +7,7 @@ import (
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/audit"
+	"kestrelsound.coop/islandline/internal/knownbug"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
 	"kestrelsound.coop/islandline/order"
@@ -111,6 +112,8 @@ func TestWhatATraderRefundedOfASaleThatWasPaidTwiceGoesBackOnce(t *testing.T) {
 		{"all of home's", 15, 0, 15},
 		{"some of the purse's", 0, 5, 10},
 		{"all of the purse's", 0, 15, 15},
+		{"the same of each", 10, 10, 5},
+		{"more of home's than of the purse's", 12, 5, 3},
 	} {
 		t.Run(story.name, func(t *testing.T) {
 			d, purse := atCaisTill(t)
@@ -153,6 +156,66 @@ func TestASaleThatWentBackToAPurseIsPaidOnceAfterASecondRestore(t *testing.T) {
 	d.ends(45, 100, 115)
 	if got := purse.Balance(); got != 40 {
 		t.Errorf("the purse holds %d of its 40", got)
+	}
+}
+
+func TestAThiefsPaymentOfASaleThatWentBackToThePurseIsNotRepaidToo(t *testing.T) {
+	for _, curedFirst := range []bool{true, false} {
+		longOrShort(t, func(d *disaster) {
+			hers, his := d.thiefAtAdasPurse()
+			snapshot := d.holm.Books.Clone()
+			d.paySale(d.ada, 0)
+			d.Settle()
+			d.holm.Restart(snapshot)
+			d.Now += 1000
+			d.paySale(his, 1)
+			payroll := d.holm.Sign(his.Account, order.PayMany{Shares: []order.Share{{To: d.cai.Account, Amount: 15}}}).Order
+			payroll.ID = order.ID{'s', 'a', 'l', 'e', 1, 15: 2} // It pays no sale, and nothing of it goes back.
+			signed, _ := payroll.Sign(his.Secret)
+			d.holm.Submit(signed)
+			d.announce(d.NewGeneration(d.holm.ID))
+			if !curedFirst {
+				d.correct(d.holm)
+			}
+			d.announce(d.Cure(1))
+			d.Settle()
+			plan := d.plan(d.holm)
+			d.order(d.holm, order.Reconcile{Exports: append(plan.Corrections, plan.Unproved...)}, ledger.Accepted)
+			if len(plan.Provisional) > 0 {
+				d.correct(d.holm)
+			}
+			d.Settle()
+			if loss := d.ends(25, 100, 130).Loss; hers.Balance() != 60 || loss != -15 {
+				d.Errorf("where the cure came first is %t, the purse holds %d of 60, and the loss is %d", curedFirst, hers.Balance(), loss)
+			}
+		})
+	}
+}
+
+func TestASaleThatTwoOtherRegionsPaidAcrossARestoreIsPaidOnce(t *testing.T) {
+	if knownbug.StillFails(t, "two-other-regions-pay-one-sale-across-a-restore", `the sale was paid twice`) {
+		return
+	}
+	d := &disaster{T: t, Network: ledgertest.New(3)}
+	d.skerry, d.holm = d.Ledgers[0], d.Ledgers[1]
+	third := d.Ledgers[2]
+	d.ada, d.cai = d.skerry.Member("ada", 100), d.holm.Member("cai", 100)
+	d.ada.Order(order.LoadPurse{Region: third.ID, Amount: 40})
+	d.Settle()
+	backup := d.holm.Books.Clone()
+	d.paySale(d.ada, 0)
+	d.Settle()
+	restart := d.restore(d.holm, backup)
+	d.skerry.Unload(restart)
+	third.Unload(restart)
+	d.order(d.holm, order.Reconcile{Fence: d.holm.Fence().Number}, ledger.Accepted)
+	d.Settle()
+	d.paySale(d.ada.In(third), 1)
+	d.Settle()
+	d.correctHolmFor(d.skerry, third)
+	d.Settle()
+	if got := d.cai.Balance(); got != 115 {
+		t.Errorf("the sale was paid twice: Cai has %d", got)
 	}
 }
 

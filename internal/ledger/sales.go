@@ -71,11 +71,42 @@ func (l *Ledger) correctSale(id order.ID, c order.ExportCorrection, number uint6
 	switch {
 	case l.view.refunded(payment) >= c.Amount:
 	case l.isPaid(s) && isLocalPayment(l.view.Get(saleTable, s.key())):
-		purse, _ := l.view.Visitor(s.home)
-		l.correctAccount(c.Payee, order.ChargePayee, c.Amount, id, PaidTwiceMemo)
-		l.correctAccount(purse, order.CreditPayee, c.Amount, id, PaidTwiceMemo)
+		// What the payee has refunded of both payments has gone back already.
+		refundedTwice := min(max(c.Spent, l.view.refunded(payment)), l.view.refunded(l.view.Get(saleTable, s.key())))
+		l.giveBack(id, s, c.Amount-refundedTwice)
 		l.addRefunded(payment, c.Amount)
 	default:
 		l.markPaid(s, payment)
 	}
+}
+
+// giveBack moves some of a sale to the purse that paid it. A thief may have made that payment, and then it is not repaid too.
+func (l *Ledger) giveBack(id order.ID, s sale, amount charter.Amount) {
+	purse, _ := l.view.Visitor(s.home)
+	l.correctAccount(s.payee, order.ChargePayee, amount, id, PaidTwiceMemo)
+	l.correctAccount(purse, order.CreditPayee, amount, id, PaidTwiceMemo)
+	row := givenBackKey(l.view.Get(saleTable, s.key()))
+	earlier, _ := l.view.count(saleTable, row)
+	l.putCount(saleTable, row, uint64(addUpToMax(charter.Amount(earlier), amount)))
+}
+
+// givenBackKey is no sale's, since no region has the number zero.
+func givenBackKey(payment []byte) []byte { return append(key(0), payment...) }
+
+// givenBack returns what corrections have moved back to a purse, of the payment on one of its lines.
+func (v View) givenBack(home charter.Address, paid *Posting) charter.Amount {
+	s := sale{home, paid.Counterparty.Account, -paid.Amount, paid.Order.Sale()}
+	if paid.Kind != Paid || s.name == 0 {
+		return 0
+	}
+	payment := v.Get(saleTable, s.key())
+	sum, found := v.count(saleTable, givenBackKey(payment))
+	if !found {
+		return 0
+	}
+	// A payroll, or a payment that was wholly refunded, can have the same sale in its id.
+	if received, _ := v.Posting(s.payee, keyParts(saleTable, payment, 2)[1]); received.Order != paid.Order {
+		return 0
+	}
+	return charter.Amount(sum)
 }

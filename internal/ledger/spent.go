@@ -268,7 +268,7 @@ func (s *spending) addDebit(line *Posting) (counted bool) {
 		return false
 	}
 	if !refund {
-		s.total = addUpToMax(s.total, -line.Amount)
+		s.total = addUpToMax(s.total, max(-line.Amount-s.view.givenBack(s.home, line), 0))
 	} else if s.history != nil && !s.isCorrected(line.Account, export.Record.Ref) {
 		s.refunds[export.Record.Ref] = addUpToMax(s.refunds[export.Record.Ref], -line.Amount)
 	}

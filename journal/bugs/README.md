@@ -6,8 +6,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 | Kind | Fixed | Open | Of those, with no possible fix |
 |---|---|---|---|
-| Money or keys lost, doubled or taken | 56 | 7 | 6 |
-| Wrong answers | 91 | 1 | 0 |
+| Money or keys lost, doubled or taken | 59 | 7 | 6 |
+| Wrong answers | 91 | 2 | 0 |
 | Crashes, hangs, and what stays stuck | 64 | 4 | 0 |
 | Security | 62 | 8 | 2 |
 | Under load | 11 | 0 | 0 |
@@ -30,11 +30,13 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A long absent node gave up the only record of a forgotten history](long-absent-node-loses-the-other-history.md)
 - [Two old disks outvoted the last entries of a node whose store had rotted](two-old-disks-outvote-a-rotten-nodes-last-entries.md)
 - [A clock that went back moved a purse's spending across the cure](a-clock-moved-spending-across-the-cure.md)
+- [A correction took back more of a sale than the trader had kept](a-correction-took-back-more-of-a-sale-than-the-trader-kept.md)
 - [A cure made a purse forget a revocation, and a restore brought the key back](a-cure-made-a-purse-forget-a-revocation.md)
 - [The purse of a forgotten account cannot be recalled or recovered](a-forgotten-accounts-purse-cannot-be-recovered.md)
 - [A frozen member hid the freeze, by a revocation behind the fence](a-frozen-member-hid-the-freeze-from-a-restore.md)
 - [A kill and then a pulled stick lost both versions of a file](a-kill-and-then-a-pull-loses-both-versions.md)
 - [A late stamp hid a long outage, and lost machines spent](a-late-stamp-hid-a-long-outage.md)
+- [A long purse was charged a forgery that it had just refunded](a-long-purse-was-charged-a-forgery-that-it-had-refunded.md)
 - [A machine that booted from a snapshot was believed, though its hypervisor said so](a-machine-booted-from-a-snapshot-was-believed.md)
 - [A patch dropped the counts of budgets, and called the store mended](a-patch-dropped-the-counts-of-budgets.md)
 - [Another region's word took money from a member's home account](a-peers-word-took-money-from-a-home-account.md)
@@ -42,6 +44,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A restore with the log discarded another history](a-restore-with-the-log-discarded-another-history.md)
 - [A disk that was rolled back to the middle of a refill rejoined without counting copies of history](a-rolled-back-refill-skipped-the-count-of-copies.md)
 - [A rotten node gave up another history, and raised no alarm](a-rotten-node-gave-up-another-history.md)
+- [A thief's payment went back to a purse, and was repaid too](a-sale-went-back-to-a-purse-and-was-repaid-too.md)
 - [A salvage dropped a whole log for one bad record](a-salvage-dropped-a-whole-log-for-one-bad-record.md)
 - [A load that a forgotten purse had spent went back to its payer](a-spent-load-goes-back-to-its-payer.md)
 - [A mark that was left behind proved an old disk, after its node went on by a vouch](a-stale-mark-outlives-a-vouch.md)
@@ -89,6 +92,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 **Open**
 
 - [On a region's first day, a rollback that shows no outage gives out an account number again](a-first-day-rollback-gives-out-a-number-again.md)
+- [Two other regions pay one sale across a restore](two-other-regions-pay-one-sale-across-a-restore.md)
 
 **Fixed**
 
