@@ -532,9 +532,9 @@ Nobody else has checked these yet.
 
 ### A time that crept ahead in the storm
 
-The storm failed once with `clock_wrong` on all five nodes of a region, whose time was left 5 minutes and 3 seconds ahead, with no `time_jumped`. By the rule in `consensus/clock` that
-takes two or more steps of under five minutes, which are taken for power cuts and are not undone. The runbook's cure is `confirm-time`, and the storm's operator did not give it.
-It now does, only if `clock_wrong` stands, `time_jumped` does not, and the region's time is ahead. Every alarm must then have ended, as before.
+The storm failed once with a region's time left five minutes ahead, and its operator was made to run `confirm-time`. [A review](reviews/eras-and-clocks.md) found
+[the product at fault](bugs/the-time-stayed-ahead-of-clocks-that-were-set-in-steps.md), and took that help out: the storm is as it was.
+The clock's tests and the simulation's trial of clocks now ask `Stamp.Alarming` whether the alarm stands, as the node does. Two planted bugs of the clock follow a renamed variable.
 - **`audit.TestABackupThatWouldExcuseAnAccountFromItsStopDoesNotVerify`** looked for the row that keeps an account out of a confirmation. That row now has it listed as stopped, so it looks for that.
 - **`audit.TestAForgottenLoadStopsNoStrangerWhoHasItsPayersNumber`** and **`TestAForgottenPursesFreezeStopsNoStrangerWhoHasItsOwnersNumber`** could not fail once numbers were drawn at random. Their strangers now draw the forgotten number. No assertion changed.
 - **`cli.TestMain`** shortens a purse's stretches to two lines if `SHORT_STRETCHES` is set, and the stage passes that to its nodes. Only `longpurse.txtar` sets it, and only the tests' binary reads it.

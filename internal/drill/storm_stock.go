@@ -8,7 +8,6 @@ import (
 	"strings"
 	"time"
 
-	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/drill/errand"
 	"kestrelsound.coop/islandline/internal/drill/record"
@@ -93,37 +92,12 @@ func (d *Drill) interrupted(ctx context.Context, dying time.Duration, exit int, 
 func (d *Drill) hearAlarms(ctx context.Context, node *localnet.Node) {
 	d.awaitMending(ctx, node)
 	d.supervise(ctx)
-	d.confirmTimeIfItCrept(ctx, node)
 	status, err := node.Client().As(node.Region.Operator).Status(ctx)
 	alarms := slices.DeleteFunc(status.Alarms, func(alarm client.Alarm) bool { return alarm.Code == "store_set_aside" })
 	d.Record.AddErrand(record.Errand{
 		Topic: record.Alarms, At: record.Now(), Account: record.Account{Region: node.Region.ID},
 		What: fmt.Sprint("the alarms of ", node), Saw: fmt.Sprint(alarms, err), Want: "[] <nil>",
 	})
-}
-
-// confirmTimeIfItCrept follows the runbook for a region whose time went ahead in steps of under five minutes.
-// It takes those for power cuts, and never undoes them. A jump that raised an alarm gets no such help.
-func (d *Drill) confirmTimeIfItCrept(ctx context.Context, node *localnet.Node) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	operator := node.Client().As(node.Region.Operator)
-	isAhead := func() bool {
-		told, err := operator.Time(ctx)
-		return err == nil && told.Time > charter.TimeOf(time.Now().Add(time.Minute))
-	}
-	status, err := operator.Status(ctx)
-	raised := func(code string) bool {
-		return slices.ContainsFunc(status.Alarms, func(alarm client.Alarm) bool { return alarm.Code == code })
-	}
-	if err != nil || !raised("clock_wrong") || raised("time_jumped") {
-		return
-	}
-	for isAhead() {
-		d.Sayf("the time of %v has crept ahead, so its operator confirms the right one", node)
-		_ = node.Region.Client().As(node.Region.Operator).ConfirmTime(ctx, charter.TimeOf(time.Now())) // If it fails, the alarm stands.
-		Sleep(ctx, time.Second)
-	}
 }
 
 // awaitMending waits while a node keeps a damaged store. It must patch that, or stop by itself

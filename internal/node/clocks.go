@@ -55,7 +55,7 @@ func raiseClockAlarms(status consensus.Status, raise func(code, format string, a
 		return
 	}
 	now := charter.Time(status.Time.Date).UTC().Format(time.RFC3339)
-	if status.Time.Doubt > 0 {
+	if status.Time.Alarming() {
 		raise("time_jumped", "the region's time has jumped %s forward, and is %s: if that is wrong, set the nodes' clocks, "+
 			"and if it is right, run `islandline confirm-time`", roughly(status.Time.Jumped), now)
 	}

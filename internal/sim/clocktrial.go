@@ -22,7 +22,7 @@ func (r *region) tryClocks() {
 	r.setClocks(skew)
 	r.pass(2 * second)
 	r.upset()
-	if status := r.leader().boot.core.Status(); status.Time.Doubt == 0 && len(status.WrongClocks) == 0 {
+	if status := r.leader().boot.core.Status(); !status.Time.Alarming() && len(status.WrongClocks) == 0 {
 		r.fail("every clock in r%d is wrong by %d ms, and nothing raises an alarm", r.id, skew)
 	}
 	r.wantDeadline(r.toldTime()+minute, ledger.Accepted)

@@ -12,6 +12,9 @@
 //     only while that is in doubt. Anything before is taken to have passed, so clocks
 //     that say 1970, or last month, are ignored, and what had expired stays expired.
 //
+// Clocks are set one at a time, so the date may go either way in steps. Steps that
+// come close together count as one jump, and a part of a jump can be undone.
+//
 // Wall clocks and monotonic clocks drift apart, and readings take time to
 // travel. So a date that is only a little ahead waits for the clocks to catch up.
 package clock
@@ -39,10 +42,11 @@ type Stamp struct {
 	// It never falls, never outruns true time, and misses the length of a blackout.
 	Elapsed int64
 	// Jumped is how far Date has jumped forward, less what has been undone or
-	// confirmed, since there was last no Doubt. It is how far Date may yet go back.
+	// confirmed. It is how far Date may yet go back. It is forgotten when Doubt runs
+	// out, and one that is too small for Doubt wears off as time elapses.
 	Jumped int64
-	// Doubt is how much longer a jump is worth an alarm. It begins as the size of the
-	// jump, so that a power cut is soon forgotten and a wrong year is not.
+	// Doubt is how much longer a jump of over Tolerance is remembered. It begins as the size
+	// of the jump, so that a power cut is soon forgotten and a wrong year is not.
 	Doubt int64
 	// Outage is how long the region was off just before this stamp, or zero. See [Stamp.OutageUntil].
 	Outage int64
@@ -69,10 +73,13 @@ func (s Stamp) After(elapsed int64) Stamp {
 	elapsed = max(elapsed, 0)
 	s.Date += elapsed
 	s.Elapsed += elapsed
-	s.Doubt = max(s.Doubt-elapsed, 0)
-	if s.Doubt == 0 {
+	switch {
+	case s.Doubt == 0:
+		s.Jumped = max(s.Jumped-elapsed, 0)
+	case s.Doubt <= elapsed:
 		s.Jumped = 0
 	}
+	s.Doubt = max(s.Doubt-elapsed, 0)
 	s.Outage = 0
 	return s
 }
@@ -92,16 +99,18 @@ func (s Stamp) Next(elapsed int64, readings Readings) Stamp {
 	case gap > jitter:
 		next.Date = agreed
 		next.Jumped += gap
-		if gap > Tolerance {
+		if next.Doubt > 0 {
 			next.Doubt += gap
+		} else if next.Alarming() {
+			next.Doubt = next.Jumped
 		}
-	case gap >= -jitter:
+	case gap >= -jitter, gap >= -Tolerance && next.Doubt == 0:
 		next.Date = max(agreed, s.Date)
-	case gap >= -(s.Jumped + Tolerance):
-		undone := min(-gap, s.Jumped)
+	case gap >= -(next.Jumped + Tolerance):
+		undone := min(-gap, next.Jumped)
 		next.Date = max(agreed, s.Date-undone)
 		next.Jumped -= undone
-		next.Doubt = max(next.Doubt-undone, 0)
+		next.Doubt = min(next.Doubt, next.Jumped)
 	}
 	return s.countSetBack(next)
 }
@@ -138,6 +147,9 @@ func (s Stamp) BorneOut(readings Readings) bool {
 	agreed, ok := readings.nearest(s.Date)
 	return s.Set && ok && agreed > s.Date-Tolerance && agreed < s.Date+uncounted
 }
+
+// Alarming reports whether the date has jumped so far that an operator should look at the clocks.
+func (s Stamp) Alarming() bool { return s.Jumped > Tolerance }
 
 // Lags reports whether s is so far behind another stamp that an outage could lie between them.
 func (s Stamp) Lags(other Stamp) bool { return other.Date-s.Date > quiet }

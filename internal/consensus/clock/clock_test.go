@@ -1,6 +1,7 @@
 package clock_test
 
 import (
+	"math/rand/v2"
 	"testing"
 
 	"kestrelsound.coop/islandline/internal/consensus/clock"
@@ -55,7 +56,7 @@ func (r *region) wantWrongBy(want int64) {
 
 func (r *region) wantDoubt(want bool) {
 	r.Helper()
-	if got := r.stamp.Doubt > 0; got != want {
+	if got := r.stamp.Alarming(); got != want {
 		r.Fatalf("in doubt: %t: %+v", got, r.stamp)
 	}
 }
@@ -239,5 +240,83 @@ func TestBlackoutsThatAreNoLongerInDoubtDoNotLetStaleClocksTakeTheDateBack(t *te
 				r.wantWrongBy(0)
 			}
 		})
+	}
+}
+
+// An operator sets one clock at a time, and the date follows the middle one.
+func TestTheDateComesBackFromClocksThatWentAheadAndBackInSteps(t *testing.T) {
+	for name, story := range map[string]struct {
+		apart int64
+		steps []int64
+	}{
+		"two small steps":                     {second, []int64{3 * minute, 6 * minute}},
+		"two that only just add up":           {2 * second, []int64{4 * minute, 5*minute + second}},
+		"small steps and then a jump":         {second, []int64{3 * minute, 6 * minute, 15 * minute}},
+		"a jump, small steps, and half back":  {second, []int64{6 * minute, 10 * minute, 14 * minute, 8 * minute}},
+		"half back when the alarm is old":     {10 * minute, []int64{25 * minute, 8 * minute}},
+		"a jump, and all but a little undone": {second, []int64{20 * minute, 4 * minute}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := found(t)
+			for _, wrongBy := range story.steps {
+				r.run(story.apart, all(wrongBy)...)
+				r.run(0, all(wrongBy)...) // Payments are stamped between the steps.
+				r.wantWrongBy(wrongBy)
+			}
+			r.run(second, all(0)...)
+			r.run(5*second, all(0)...)
+			r.wantWrongBy(0)
+			r.wantDoubt(false)
+		})
+	}
+}
+
+func TestTheDateComesBackHoweverFiveClocksAreBrieflySetWrong(t *testing.T) {
+	for seed := range uint64(20_000) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		r := found(t)
+		r.now += random.Int64N(minute) // A power cut.
+		wrongBy := all(0)
+		r.run(0, wrongBy...)
+		for _, most := range []int64{20 * minute, 0} {
+			for _, node := range random.Perm(len(wrongBy)) {
+				wrongBy[node] = random.Int64N(2*most+1) - most
+				r.run(random.Int64N(5*second), wrongBy...)
+			}
+		}
+		r.run(second, wrongBy...)
+		if !clock.Agree(r.stamp.Date, r.now) || r.stamp.Alarming() {
+			t.Fatalf("seed %d: the clocks are right, and say %d: %+v", seed, r.now, r.stamp)
+		}
+		r.run(clock.Tolerance, wrongBy...)
+		r.wantWrongBy(0)
+	}
+}
+
+func TestSmallStepsRaiseTheAlarmOnlyIfTheyComeTogether(t *testing.T) {
+	r := found(t)
+	for range 10 {
+		r.now += 4 * minute
+		r.run(0, all(0)...)
+		r.wantDoubt(false)
+		r.run(4*minute, all(0)...)
+	}
+	r.run(0, all(-6*minute)...)
+	r.wantWrongBy(0)
+
+	r.run(second, all(3*minute)...)
+	r.run(second, all(6*minute)...)
+	r.wantDoubt(true)
+}
+
+// Going back would begin an era, and so expire every order that is on its way.
+func TestOneSmallStepIsWaitedOut(t *testing.T) {
+	r := found(t)
+	r.run(second, all(4*minute)...)
+	r.run(second, all(0)...)
+	r.run(4*minute, all(0)...)
+	r.wantWrongBy(0)
+	if r.stamp.SetBacks != 0 {
+		t.Errorf("the date went back: %+v", r.stamp)
 	}
 }
