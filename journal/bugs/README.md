@@ -8,7 +8,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 59 | 7 | 6 |
 | Wrong answers | 91 | 2 | 0 |
-| Crashes, hangs, and what stays stuck | 64 | 4 | 0 |
+| Crashes, hangs, and what stays stuck | 65 | 4 | 0 |
 | Security | 62 | 8 | 2 |
 | Under load | 11 | 0 | 0 |
 | Checks that excused too much | 15 | 0 | 0 |
@@ -256,6 +256,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [The log was trimmed past a copy in progress](the-log-was-trimmed-past-a-copy.md)
 - [The scrub began again at each start](the-scrub-began-again-at-each-start.md)
 - [The shipped unit and container could not do what the runbook said](the-shipped-unit-could-not-follow-the-runbook.md)
+- [The time stayed ahead for good after clocks were set one at a time](the-time-stayed-ahead-of-clocks-that-were-set-in-steps.md)
 - [Three intact nodes paid nothing after a blackout](three-nodes-paid-nothing-after-a-blackout.md)
 - [One bad bit in each of three logs ended a region](three-rotten-logs-ended-a-region.md)
 - [A rotten block in three stores stopped a region at a plain restart](three-rotten-stores-ended-a-region.md)

@@ -10,6 +10,7 @@ An independent review, as an operator with bad clocks and a member with an old s
 - **The node's tests crashed**, every time. The check of eras read the time for every order, and the tests of heavy batches have a node with no clock. It is now read only for an order with a deadline.
 - **The API's guide said that an order which names an era yet to come never revives.** It is good in that era, if the era comes: it has the same bytes as one that is signed then.
   Its test names the era after the next. The shipped clients name only an era that a node told them, or that `--era` gave. The guide now says what happens.
+- **`make mutants` could not pass.** The bugs that the simulation catches were hunted on seeds of up to four digits. Only seeds of five have tills, so the run with no bug failed for want of a sale. The hunt now includes those.
 
 ## What held
 
