@@ -165,6 +165,7 @@ The fixes of the correctness round were each given to a reader who had not writt
 - [A hostile review of the threat model, the first of two](reviews/hostile-first.md)
 - [The second hostile review](reviews/hostile-second.md)
 - [Review: kept ledgers, machines' ids, relays' files and the runbook](reviews/kept-ledgers-and-the-runbook.md)
+- [Review: long purses, and sales that were paid twice](reviews/long-purses-and-sales.md)
 - [Review: old disks, marks, two histories and leavers](reviews/old-disks.md)
 - [An independent review of the wallet and the till](reviews/pages.md)
 - [An independent review of patches, the richer mark and recovery copies](reviews/patches-marks-and-recovery-copies.md)

@@ -156,3 +156,54 @@ func TestRetiredKeysCannotMakeAStrangerPassForAPayer(t *testing.T) {
 		}
 	}
 }
+
+func (d *disaster) cureEverywhere(region charter.RegionID) {
+	cure := [][]byte{d.Cure(region)}
+	for _, hearer := range d.Ledgers {
+		hearer.Unload(cure)
+	}
+	d.Settle()
+}
+
+func TestWhatAThiefPaidToAnotherPurseOfTheSameMemberIsNotRepaid(t *testing.T) {
+	d := &disaster{T: t, Network: ledgertest.New(3)}
+	d.skerry, d.holm = d.Ledgers[0], d.Ledgers[1]
+	third := d.Ledgers[2]
+	d.ada = d.skerry.Member("ada", 100)
+	d.ada.Order(order.LoadPurse{Region: third.ID, Amount: 1})
+	_, his := d.thiefAtAdasPurse()
+	his.Pay(d.ada.In(third), 60)
+	d.Settle()
+	d.cureEverywhere(d.skerry.ID)
+	d.correct(d.holm)
+	if held := d.ada.Balance() + d.ada.In(d.holm).Balance() + d.ada.In(third).Balance(); held != 100 {
+		t.Errorf("Ada has %d of her 100", held)
+	}
+}
+
+func TestAThiefCannotHideATheftBySayingThatHePaidTheMembersOtherPurse(t *testing.T) {
+	for _, payee := range []charter.RegionID{1, 3} { // He has the keys of that region too.
+		d := &disaster{T: t, Network: ledgertest.New(3)}
+		d.skerry, d.holm = d.Ledgers[0], d.Ledgers[1]
+		d.ada = d.skerry.Member("ada", 100)
+		there := d.Ledgers[payee-1]
+		friend := there.Member("friend", 0)
+		hers, his := d.thiefAtAdasPurse()
+		his.Pay(friend, 60)
+		there.Unload(d.holm.Load(there, certificate.Exports))
+		lie := certificate.Outcome{
+			Judged: d.holm.Checkpoint(d.holm.Stream(payee, certificate.Exports), 1).Head,
+			Runs:   []certificate.Run{{Count: 1, Verdict: certificate.Imported}},
+			Purses: []certificate.PurseNumber{{Account: friend.Account, Home: d.ada.Address()}},
+		}
+		d.forge(there, d.holm, certificate.Controls, 200, lie.AppendLeaf(nil))
+		d.cureEverywhere(d.skerry.ID)
+		if there != d.skerry {
+			d.cureEverywhere(payee)
+		}
+		d.correctHolmFor(d.skerry)
+		if hers.Balance() != 60 {
+			t.Errorf("with the friend in region %d, the purse holds %d of its 60", payee, hers.Balance())
+		}
+	}
+}

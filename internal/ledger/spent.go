@@ -262,8 +262,8 @@ func (s *spending) addDebit(line *Posting) (counted bool) {
 	pending := line.Kind == Exported && export.State.Open()
 	s.pending = s.pending || pending
 	refund := export.Record.Purpose == certificate.Refund && export.Destination == s.home.Region
-	// What was paid to the purse's own account is still the member's, whoever paid it.
-	kept := line.Counterparty == s.home && !refund
+	// What was paid to the purse's own account, or to another of its purses, is still the member's, whoever paid it.
+	kept := line.Counterparty == s.home && !refund || s.view.paidOwnPurse(&export)
 	if s.history != nil && (refund || !pending) && (kept || !s.signedByThief(line.Account, line.Order)) {
 		return false
 	}
@@ -273,6 +273,30 @@ func (s *spending) addDebit(line *Posting) (counted bool) {
 		s.refunds[export.Record.Ref] = addUpToMax(s.refunds[export.Record.Ref], -line.Amount)
 	}
 	return true
+}
+
+// noteOwnPurse remembers a settled export that went from one of a member's purses to another.
+func (l *Ledger) noteOwnPurse(e *Export, payees []certificate.PurseNumber) {
+	if len(payees) == 0 || e.State != Delivered {
+		return
+	}
+	own := certificate.PurseNumber{Account: e.Record.Payee, Home: l.accounts.get(e.Record.Payer).Home}
+	if own.Home.Region != 0 && slices.Contains(payees, own) {
+		l.putCount(ownPurseTable, key(uint64(e.Destination), e.Index), 1)
+	}
+}
+
+// paidOwnPurse believes no outcome that a thief may have signed.
+func (v View) paidOwnPurse(e *Export) bool {
+	if e.State != Delivered {
+		return false
+	}
+	_, noted := v.count(ownPurseTable, key(uint64(e.Destination), e.Index))
+	if !noted {
+		return false
+	}
+	destination, _ := v.Peer(e.Destination)
+	return e.Outcome >= destination.vouching.robbedBelow
 }
 
 // isCorrected reports whether a payment from the purse's home region has been corrected as forged.

@@ -6,7 +6,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 | Kind | Fixed | Open | Of those, with no possible fix |
 |---|---|---|---|
-| Money or keys lost, doubled or taken | 59 | 7 | 6 |
+| Money or keys lost, doubled or taken | 60 | 7 | 6 |
 | Wrong answers | 91 | 2 | 0 |
 | Crashes, hangs, and what stays stuck | 65 | 4 | 0 |
 | Security | 62 | 8 | 2 |
@@ -51,6 +51,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A thaw gave an account back to the thief who had buried his revocation](a-thaw-revived-a-buried-revocation.md)
 - [A thaw gave an account back to the key that a forgotten recovery had replaced](a-thaw-revived-a-key-that-a-stop-had-spared.md)
 - [A theft from a very long purse was not worked out](a-theft-from-a-very-long-purse-is-not-worked-out.md)
+- [What a thief paid into a member's other purse was repaid](a-theft-into-her-other-purse-was-repaid.md)
 - [A thief buried his revocation under others, and a restore brought his key back](a-thief-buried-his-revocation.md)
 - [A thief's payment that a restore forgot was charged to the purse's owner](a-thiefs-forgotten-payment-was-charged-to-the-member.md)
 - [An old excuse let two old disks erase a payment](an-excuse-outlived-its-occasion.md)

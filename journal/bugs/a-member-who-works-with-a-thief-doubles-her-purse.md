@@ -28,6 +28,8 @@ owe her 60 for wool, and both payees be shopkeepers. She has then been robbed of
 (`audit.TestAMemberWhoIsRobbedInTwoRegionsIsRepaidInBoth`). That goes for any number of rounds, by any path: read each of the thief's payments as a theft, and every other as honest trade.
 So no rule can repay less, even one that sees all regions' books at once. It could only leave the repayments to the trustees, which was tried, and they would see no more.
 
+The argument needs a payee who could be a stranger. Where the books show that the payee is [the member herself](a-theft-into-her-other-purse-was-repaid.md), nothing is repaid.
+
 ## Known issue
 
 If a region's keys are stolen, a member who works with the thief can have her own purse spent and then repaid, once in each region. The cooperative bears that, up to what the purses held. Before approving
