@@ -539,3 +539,8 @@ The clock's tests and the simulation's trial of clocks now ask `Stamp.Alarming` 
 - **`audit.TestAForgottenLoadStopsNoStrangerWhoHasItsPayersNumber`** and **`TestAForgottenPursesFreezeStopsNoStrangerWhoHasItsOwnersNumber`** could not fail once numbers were drawn at random. Their strangers now draw the forgotten number. No assertion changed.
 - **`cli.TestMain`** shortens a purse's stretches to two lines if `SHORT_STRETCHES` is set, and the stage passes that to its nodes. Only `longpurse.txtar` sets it, and only the tests' binary reads it.
 - **`audit.TestWhatATraderRefundedOfASaleThatWasPaidTwiceGoesBackOnce`** has two more stories, in which both payments were partly refunded. The others are the same.
+
+### A flipped bit in a segment's header
+
+- **`raftlog.TestEveryFlippedBitIsNoticed`** wanted a log with a flipped bit in its header to be called damaged. It now wants every entry to be there, and no damage.
+  `TestAHeaderWithTwoBadBytesIsNotGuessedAt` makes the old demand of a header that is past mending.

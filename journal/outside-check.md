@@ -606,7 +606,7 @@ Two nodes were sound and three had rot in their logs. For 90 s nobody was electe
 It was played again to find the cause. The same seed stalled twice in two plays here, and once in two at 5c6d4d60, so the later fixes did not bring it. Four more
 plays of it were ended after two minutes with no verdict. Twelve fresh seeds passed: 478573112, 3049195065, 33709558, 651474215, 3457181280, 3906805851, 1490928921, 276517835, 3218663925, 366125685, 3115923515, 1150470865.
 
-In each stall that was examined, the newest file of each rotten log held only its header, and a bit had flipped there as well as in the file before. That is the likely cause, and is not proved.
+In each stall that was examined, the newest file of each rotten log held only its header, and a bit had flipped there as well as in the file before. That was the cause, and it is [fixed](bugs/rot-in-three-log-headers-stopped-the-region.md).
 
 ## Changes to the check
 

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -105,6 +107,95 @@ func TestARegionOutlivesRotInTheNewestRecordOfThreeLogs(t *testing.T) {
 		n.start()
 	}
 	r.wantAllToRecover("the last payment")
+}
+
+// rotHeaders flips a bit in the header of each segment of a node that is down.
+func (n *member) rotHeaders(offset int) {
+	disk := n.image()
+	for name, data := range disk.files {
+		if strings.HasSuffix(name, ".log") {
+			data[offset] ^= 1
+		}
+	}
+	n.swapDisk(disk)
+}
+
+// hasSpare reports whether a node's newest segment holds nothing but its header.
+func (n *member) hasSpare() bool {
+	files := n.image().files
+	delete(files, "lock")
+	newest := files[slices.Max(slices.Collect(maps.Keys(files)))]
+	return len(bytes.TrimRight(newest, "\x00")) <= 20
+}
+
+func TestARegionOutlivesRotInTheSegmentHeadersOfThreeLogs(t *testing.T) {
+	const inSalt, inChecksum = 10, 19
+	for name, options := range map[string][]func(*region){"marks": {withMarkDir}, "no marks": nil} {
+		for _, spare := range []bool{true, false} {
+			t.Run(fmt.Sprintf("%s, spare %t", name, spare), func(t *testing.T) {
+				r := newRegion(t, 1, options...)
+				leader, a, b, _, _ := r.settle()
+				leader.commitPayments(30)
+				for i := 0; leader.hasSpare() != spare || a.hasSpare() != spare || b.hasSpare() != spare; i++ {
+					if i == 200 {
+						t.Fatal("the logs were never in that state together")
+					}
+					leader.commit(fmt.Sprint("filler ", i))
+				}
+				r.run(20)
+				r.cutAllPower()
+				leader.rotHeaders(inSalt)
+				for _, n := range []*member{a, b} {
+					n.rotHeaders(inChecksum)
+					n.rotEntry("payment 20")
+				}
+				startEach(r.nodes[1:]...)
+				r.wantAllToRecover("payment 29")
+			})
+		}
+	}
+}
+
+func TestANodeWhoseNewestHeaderIsPastMendingElectsNobodyWhoLacksItsEntries(t *testing.T) {
+	r := newRegion(t, 1)
+	leader, a, rotten, c, d := r.settle()
+	r.isolate(c, d)
+	leader.commit("on three disks")
+	for _, n := range []*member{leader, a, rotten} {
+		n.kill()
+	}
+	rotten.rotHeaders(10)
+	rotten.rotHeaders(11)
+	r.heal()
+	rotten.start()
+	if r.within(20_000, func() bool { return c.core.leading != nil || d.core.leading != nil }) {
+		t.Fatalf("a leader was elected:\n%s", r)
+	}
+	if status := rotten.core.Status(); !strings.Contains(status.Waiting, "its log is corrupt") {
+		t.Errorf("it says %+v", status)
+	}
+	startEach(leader, a)
+	r.wantAllToRecover("on three disks")
+}
+
+func TestThreeLogsThatArePastMendingAreNamedToTheOperator(t *testing.T) {
+	r := newRegion(t, 1, withMarkDir)
+	leader, a, b, sound, other := r.settle()
+	r.isolate(sound, other)
+	leader.commit("on three disks")
+	r.cutAllPower()
+	r.heal()
+	for _, n := range []*member{leader, a, b} {
+		n.rotHeaders(10)
+		n.rotHeaders(11)
+	}
+	startEach(r.nodes[1:]...)
+	r.stalls(r.nodes[1:]...)
+	lost := slices.Sorted(slices.Values([]NodeID{leader.id, a.id, b.id}))
+	waiting := sound.core.Status().Waiting
+	if !strings.Contains(waiting, fmt.Sprint(lost)) || !strings.Contains(waiting, "Losing a whole region") {
+		t.Errorf("it is waiting %s", waiting)
+	}
 }
 
 func TestOneSoundMachineMendsAllTheOthers(t *testing.T) {

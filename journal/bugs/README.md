@@ -8,7 +8,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 60 | 7 | 6 |
 | Wrong answers | 91 | 2 | 0 |
-| Crashes, hangs, and what stays stuck | 65 | 4 | 0 |
+| Crashes, hangs, and what stays stuck | 66 | 4 | 0 |
 | Security | 62 | 8 | 2 |
 | Under load | 11 | 0 | 0 |
 | Checks that excused too much | 15 | 0 | 0 |
@@ -253,6 +253,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A region could not be restored without four of its five homes](restore-needed-four-old-homes.md)
 - [A retry waited for ever behind a suspended command](retry-waited-for-a-suspended-command.md)
 - [Rot in all five logs stopped a region, though each entry had sound copies](rot-in-all-five-logs-stops-the-region.md)
+- [One flipped bit in the header of three logs stopped the region](rot-in-three-log-headers-stopped-the-region.md)
 - [Rot in the newest record of three logs stopped a region](rot-in-three-newest-records-stops-the-region.md)
 - [The log was trimmed past a copy in progress](the-log-was-trimmed-past-a-copy.md)
 - [The scrub began again at each start](the-scrub-began-again-at-each-start.md)

@@ -160,7 +160,7 @@ func TestEveryFlippedBitIsNoticed(t *testing.T) {
 		last, _ := l.LastIndex()
 		noticed := first > 1 && last == 3
 		if bit/8 < segmentHeaderBytes {
-			noticed = l.Damaged()
+			noticed = first == 1 && last == 3 && !l.Damaged() // It is put right.
 		} else if bit/8 >= lastRecord {
 			noticed = first == 1 && last == 2 // It looks torn.
 		}
