@@ -35,6 +35,7 @@ func (k *Key) UnmarshalText(text []byte) error { return DecodeHex(k[:], text, "a
 
 // A KeyHash names a revoked key in a quarter of the space. To have another of an account's keys
 // taken for revoked, one must be able to change its keys anyway, and then make some 2⁶⁰ tries.
+// Two keys of one's own with one hash take only 2³², so no account may list both.
 type KeyHash uint64
 
 // Hash returns the first eight bytes of the key's SHA-256.

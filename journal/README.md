@@ -167,6 +167,7 @@ The fixes of the correctness round were each given to a reader who had not writt
 - [Review: kept ledgers, machines' ids, relays' files and the runbook](reviews/kept-ledgers-and-the-runbook.md)
 - [Review: long purses, and sales that were paid twice](reviews/long-purses-and-sales.md)
 - [Review: old disks, marks, two histories and leavers](reviews/old-disks.md)
+- [Review: named revocations, through restores, rotations and cures](reviews/named-revocations.md)
 - [An independent review of the wallet and the till](reviews/pages.md)
 - [An independent review of patches, the richer mark and recovery copies](reviews/patches-marks-and-recovery-copies.md)
 - [An independent review of rot, copies and repair](reviews/repair.md)

@@ -544,3 +544,5 @@ The clock's tests and the simulation's trial of clocks now ask `Stamp.Alarming` 
 
 - **`raftlog.TestEveryFlippedBitIsNoticed`** wanted a log with a flipped bit in its header to be called damaged. It now wants every entry to be there, and no damage.
   `TestAHeaderWithTwoBadBytesIsNotGuessedAt` makes the old demand of a header that is past mending.
+- **`audit.TestAForgottenLoadStopsNoStrangerWhoHasItsPayersNumber`** still could not fail, since its load named no key and so led to no stop. The load now names the stranger's key.
+  **`TestAKeyThatASecondRestoreForgotSpendsThePurseOnceItIsAddedAgain`** now checks how many records a restatement has. No assertion was taken out of either.

@@ -141,7 +141,7 @@ func TestAKeyThatASecondRestoreForgotSpendsThePurseOnceItIsAddedAgain(t *testing
 	const restated = 2 // the visitor change, and the word that these are all
 	for arrived := range 1 << restated {
 		for _, backwards := range []bool{false, true} {
-			t.Run(fmt.Sprintf("arrived %03b, backwards %t", arrived, backwards), func(t *testing.T) {
+			t.Run(fmt.Sprintf("arrived %02b, backwards %t", arrived, backwards), func(t *testing.T) {
 				d := beforeDisaster(t)
 				d.ada.Order(order.LoadPurse{Region: 2, Amount: 1})
 				d.Settle()
@@ -159,6 +159,9 @@ func TestAKeyThatASecondRestoreForgotSpendsThePurseOnceItIsAddedAgain(t *testing
 				}
 
 				d.restoreAndRestate(d.skerry.Books)
+				if made := d.skerry.Size(d.skerry.Stream(2, certificate.Controls)) - certificate.Floor(1); made != restated {
+					t.Fatalf("the restatement has %d records", made)
+				}
 				deliver(1, arrived)
 				d.restoreAndRestate(older)
 				deliver(2, 1<<restated-1)

@@ -12,14 +12,31 @@ import (
 
 // lostWords are what histories that a region may have lost signed about its members' purses in one peer.
 type lostWords struct {
-	openedBefore map[charter.AccountID]uint64 // as in an [order.Stop]
+	purses map[charter.AccountID]lostPurse
 	// revoked are the keys that loads named. The peer opens no purse for a load that it refuses or holds, and so lists none of them.
 	revoked map[charter.AccountID][]charter.KeyHash
+	// doubted are those that loads named under keys which are now void.
+	doubted map[charter.AccountID][]charter.KeyHash
+}
+
+type lostPurse struct {
+	openedBefore uint64 // as in an [order.Stop]
+	proved       bool   // by keys that are in force
+}
+
+// notePurse takes no time from void keys once others have given one.
+func (w lostWords) notePurse(account charter.AccountID, openedBefore uint64, proved bool) {
+	switch was := w.purses[account]; {
+	case proved == was.proved:
+		w.purses[account] = lostPurse{max(was.openedBefore, openedBefore), proved}
+	case proved:
+		w.purses[account] = lostPurse{openedBefore, proved}
+	}
 }
 
 // readLostWords goes through the slices that come with a peer's inward pages.
 func readLostWords(known *charter.Charter, ours past, theirs []filedPage) (lostWords, []Missing) {
-	words := lostWords{map[charter.AccountID]uint64{}, map[charter.AccountID][]charter.KeyHash{}}
+	words := lostWords{map[charter.AccountID]lostPurse{}, map[charter.AccountID][]charter.KeyHash{}, map[charter.AccountID][]charter.KeyHash{}}
 	pages := cursor{known: known, unread: theirs}
 	var verifier certificate.Verifier
 	var own certificate.Slice
@@ -34,9 +51,14 @@ func readLostWords(known *charter.Charter, ours past, theirs []filedPage) (lostW
 			}
 			stream := own.Stream()
 			addressed := stream.Source == pages.page.Peer && stream.Destination == pages.page.Region
-			lost := ours.cause(certificate.Entry{Index: own.Records().First}) == forgotten
-			if addressed && lost && own.Checkpoint().Epoch >= known.Region(stream.Source).FirstEpoch {
-				words.add(&own)
+			first := own.Records().First
+			if !addressed || first >= ours.forgotBelow {
+				continue
+			}
+			void := first < ours.robbedBelow || own.Checkpoint().Epoch < known.Region(stream.Source).FirstEpoch
+			// If keys were made void by an earlier amendment than the loss, their true words have been said again.
+			if first >= ours.doubtedBelow || !void || ours.doubtedBelow == ours.forgotBelow {
+				words.add(&own, void)
 			}
 		}
 	}
@@ -52,10 +74,14 @@ func namesRevoked(e certificate.Export) bool {
 	return isLoad(e.Purpose) && e.Payer != charter.Treasury && len(e.Revoked) > 0
 }
 
-func (w lostWords) add(s *certificate.Slice) {
+func (w lostWords) add(s *certificate.Slice, void bool) {
+	named := w.revoked
+	if void {
+		named = w.doubted
+	}
 	note := func(account charter.AccountID, position int) {
 		downtime := s.Checkpoint().Outages.DowntimeAt(s.Records().First + uint64(position))
-		w.openedBefore[account] = max(w.openedBefore[account], downtime+1)
+		w.notePurse(account, downtime+1, !void)
 	}
 	for i, record := range s.Controls() {
 		if change, is := record.(certificate.VisitorChange); is {
@@ -65,7 +91,7 @@ func (w lostWords) add(s *certificate.Slice) {
 	for i, export := range s.Exports() {
 		if namesRevoked(export) {
 			note(export.Payer, i)
-			w.revoked[export.Payer] = union(w.revoked[export.Payer], export.Revoked)
+			named[export.Payer] = union(named[export.Payer], export.Revoked)
 		}
 	}
 }
@@ -76,15 +102,21 @@ func (w lostWords) addTo(purses []certificate.PurseKeys) []certificate.PurseKeys
 	for _, purse := range purses {
 		all[purse.Home] = purse
 	}
-	for account, revoked := range w.revoked {
-		purse := all[account]
+	for account := range w.purses {
+		purse := withNames(all[account], w.revoked[account])
 		purse.Home = account
-		named := union(purse.Hashes, revoked)
-		purse.Hashes = named[:min(len(named), order.MaxStoppedHashes)]
-		purse.Incomplete = purse.Incomplete || len(named) > len(purse.Hashes)
+		purse.Doubted = union(purse.Doubted, w.doubted[account])
 		all[account] = purse
 	}
 	return slices.SortedFunc(maps.Values(all), func(a, b certificate.PurseKeys) int { return cmp.Compare(a.Home, b.Home) })
+}
+
+// withNames adds revoked keys to a purse, as far as a stop can hold them.
+func withNames(purse certificate.PurseKeys, revoked []charter.KeyHash) certificate.PurseKeys {
+	named := union(purse.Hashes, revoked)
+	purse.Hashes = named[:min(len(named), order.MaxStoppedHashes)]
+	purse.Incomplete = purse.Incomplete || len(named) > len(purse.Hashes)
+	return purse
 }
 
 func union(a, b []charter.KeyHash) []charter.KeyHash {

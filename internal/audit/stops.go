@@ -11,41 +11,63 @@ import (
 
 // stopsBetween finds the revocations and freezes that a peer remembers, and a region's own books do not.
 // The peer's word counts only for a member who has a purse there: by those books, or by a
-// forgotten load or visitor change that the region's own signature bears out.
-func stopsBetween(known *charter.Charter, peer charter.RegionID, ours, theirs confirmed, found []difference) (stops []order.Stop, missing []Missing) {
+// forgotten load or visitor change that the region's own signature bears out. A stop is unproved
+// if that signature is void or lacking, or if only void keys told of what it would do.
+func stopsBetween(known *charter.Charter, peer charter.RegionID, ours, theirs confirmed, found []difference) (stops, unproved []order.Stop, missing []Missing) {
 	own := map[charter.AccountID]certificate.PurseKeys{}
 	for _, purse := range pursesIn(ours.exports) {
 		own[purse.Home] = purse
 	}
 	words, missing := readLostWords(known, ours.past, theirs.imports)
-	openedBefore := words.openedBefore
 	for _, d := range found {
 		if d.isForgottenLoad() {
-			openedBefore[d.Payer] = max(openedBefore[d.Payer], d.openedBefore)
+			words.notePurse(d.Payer, d.openedBefore, d.proved)
 		}
 	}
 	for _, told := range words.addTo(pursesIn(theirs.imports)) {
-		stop := order.Stop{Peer: peer, Account: told.Home, Keys: told.Keys, Hashes: told.Hashes, Frozen: told.Frozen, MustRecover: told.Incomplete}
 		now, listed := own[told.Home]
-		if now.Stopped {
+		lost, spokenOf := words.purses[told.Home]
+		if now.Stopped || !listed && !spokenOf {
 			continue
 		}
+		sure := stopOf(peer, told)
+		// An account is stopped only once, so even a stop that is proved takes what is doubted too.
+		all := stopOf(peer, withNames(told, told.Doubted))
+		all.Frozen = all.Frozen || told.DoubtedFreeze
 		if listed {
-			stop.Keys = slices.DeleteFunc(slices.Clone(now.Keys), func(key charter.Key) bool { return !stop.Revokes(key) })
-			stop.Hashes = nil
-			stop.Frozen = told.Frozen && !now.Frozen
+			sure = narrowed(sure, now)
+			all = narrowed(all, now)
 		} else {
-			stop.OpenedBefore = openedBefore[told.Home]
+			all.OpenedBefore = lost.openedBefore
 		}
-		if (listed || stop.OpenedBefore != 0) && (stop.Frozen || stop.MustRecover || len(stop.Keys)+len(stop.Hashes) > 0) {
-			stops = append(stops, stop)
+		switch {
+		case stopsAnything(sure) && (listed || lost.proved):
+			stops = append(stops, all)
+		case stopsAnything(all):
+			unproved = append(unproved, all)
 		}
 	}
-	return stops, missing
+	return stops, unproved, missing
+}
+
+func stopOf(peer charter.RegionID, told certificate.PurseKeys) order.Stop {
+	return order.Stop{Peer: peer, Account: told.Home, Keys: told.Keys, Hashes: told.Hashes, Frozen: told.Frozen, MustRecover: told.Incomplete}
+}
+
+// narrowed leaves out of a stop what its account has had done already.
+func narrowed(stop order.Stop, now certificate.PurseKeys) order.Stop {
+	stop.Keys = slices.DeleteFunc(slices.Clone(now.Keys), func(key charter.Key) bool { return !stop.Revokes(key) })
+	stop.Hashes = nil
+	stop.Frozen = stop.Frozen && !now.Frozen
+	return stop
+}
+
+func stopsAnything(stop order.Stop) bool {
+	return stop.Frozen || stop.MustRecover || len(stop.Keys)+len(stop.Hashes) > 0
 }
 
 func (d difference) isForgottenLoad() bool {
-	return d.remedy == order.ChargePayer && d.cause == forgotten && d.proved && isLoad(d.Purpose)
+	return d.remedy == order.ChargePayer && (d.cause == forgotten || d.cause == either) && isLoad(d.Purpose)
 }
 
 // pursesIn takes each account from the first of some joined pages to cover it.

@@ -186,7 +186,10 @@ func TestAForgottenLoadStopsNoStrangerWhoHasItsPayersNumber(t *testing.T) {
 	d.startsAfter(1, d.holm.Books)
 	snapshot := d.holm.Books.Clone()
 	eve := d.holm.Member("eve", 7)
-	eve.Order(order.LoadPurse{Region: 1, Amount: 7})
+	newPhone := ledgertest.Member{Region: d.holm, Account: eve.Account, Secret: d.Secret("new phone")}
+	eve.Order(order.AddKey{Key: newPhone.Secret.Key()})
+	newPhone.Order(order.RevokeKey{Key: eve.Secret.Key()}) // The stranger will have it.
+	newPhone.Order(order.LoadPurse{Region: 1, Amount: 7})
 	d.Settle()
 	d.startsAfter(5, snapshot)
 	stranger := d.drawsTheNumberOf(eve)

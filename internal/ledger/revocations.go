@@ -22,6 +22,13 @@ func (a *Account) revokedKeys() (revoked []charter.KeyHash) {
 	return revoked
 }
 
+// hasTwinOf reports whether another key in the row has a key's hash. Anyone can make two that
+// do. A purse would count them as one, and so take a full row's list for a whole one.
+func (a *Account) hasTwinOf(key charter.Key) bool {
+	hash := key.Hash()
+	return slices.ContainsFunc(a.Keys, func(held AccountKey) bool { return held.Key != key && held.Key.Hash() == hash })
+}
+
 // revokedAtHomePrefix changes with each cure, which voids all that home's old keys have named.
 func revokedAtHomePrefix(home *Peer, purse charter.AccountID) []byte {
 	return key(uint64(purse), home.doubtedBelow)
@@ -60,4 +67,41 @@ func (v View) revokedAtHome(home *Peer, purse charter.AccountID, listed []charte
 		}
 	}
 	return others, true
+}
+
+// noteLoss keeps, for the confirmation, what the first word after home's loss of history is about to replace.
+func (p *Peer) noteLoss(visitor *Account, w word) {
+	thawsUnknowing := visitor.FrozenAtHome && visitor.keysAsOf < p.vouching.forgotBelow && !p.doubts(visitor)
+	visitor.freezeLost = !w.frozen && (visitor.freezeLost || thawsUnknowing)
+	if p.lostWhileInDoubt(visitor) {
+		visitor.doubtedAtLoss = p.vouching.forgotBelow
+		visitor.doubtedFreeze = visitor.FrozenAtHome
+	}
+}
+
+// lostWhileInDoubt reports whether a purse has only the word of void keys, and home has lost history since they became so.
+func (p *Peer) lostWhileInDoubt(visitor *Account) bool {
+	return p.doubts(visitor) && p.vouching.forgotBelow >= p.doubtedBelow
+}
+
+// doubtedAtHome returns what void keys said was revoked or frozen, if home lost history before
+// it could say so again. It stops at one key more than [certificate.MaxRevoked].
+func (v View) doubtedAtHome(home *Peer, visitor *Account) (doubted []charter.KeyHash, frozen bool) {
+	switch {
+	case home.lostWhileInDoubt(visitor):
+		frozen = visitor.FrozenAtHome
+	case visitor.doubtedAtLoss != 0 && visitor.doubtedAtLoss == home.vouching.forgotBelow:
+		frozen = visitor.doubtedFreeze
+	default:
+		return nil, false
+	}
+	for row := range v.Scan(revokedAtHomeTable, key(uint64(visitor.ID)), revokedAtHomePrefix(home, visitor.ID)) {
+		if named := charter.KeyHash(keyParts(revokedAtHomeTable, row, 3)[2]); !slices.Contains(doubted, named) {
+			doubted = append(doubted, named)
+		}
+		if len(doubted) > certificate.MaxRevoked {
+			break
+		}
+	}
+	return doubted, frozen
 }

@@ -113,7 +113,8 @@ func (v View) listStopped(c *certificate.Confirmation) {
 	}
 }
 
-// listVisitors gives their debts and revoked keys. It leaves out what rests or may rest on void keys, and a freeze that home has told of in this generation.
+// listVisitors gives their debts and revoked keys. It leaves out a freeze that home has told of in this
+// generation. What may rest on void keys is left out too, or given as doubted.
 func (v View) listVisitors(c *certificate.Confirmation, home *Peer) (proofs [][]byte) {
 	kept := v.archive()
 	var opened reopening
@@ -137,11 +138,13 @@ func (v View) listVisitors(c *certificate.Confirmation, home *Peer) (proofs [][]
 		revoked = revoked[:min(len(revoked), certificate.MaxKeys)]
 		named, whole := v.revokedAtHome(home, visitor.ID, revoked)
 		incomplete = incomplete || !whole
-		frozen := home.mayHaveForgottenFreeze(&visitor)
+		doubted, doubtedFreeze := v.doubtedAtHome(home, &visitor)
+		frozen := home.mayHaveForgottenFreeze(&visitor) || visitor.freezeLost
 		debt, _ := v.count(debtTable, key(uint64(visitor.ID)))
-		if frozen || incomplete || len(revoked)+len(named) > 0 || debt > 0 {
+		if frozen || doubtedFreeze || incomplete || len(revoked)+len(named)+len(doubted) > 0 || debt > 0 {
 			c.Purses = append(c.Purses, certificate.PurseKeys{
 				Home: visitor.Home.Account, Keys: revoked, Hashes: named, Frozen: frozen, Owes: charter.Amount(debt), Incomplete: incomplete,
+				Doubted: doubted, DoubtedFreeze: doubtedFreeze,
 			})
 			proofs = v.appendLastWord(proofs, home, &visitor, kept, &opened)
 		}
@@ -149,9 +152,10 @@ func (v View) listVisitors(c *certificate.Confirmation, home *Peer) (proofs [][]
 	return proofs
 }
 
-// appendLastWord shows a home that may have forgotten a purse that it did speak of it. A credited load shows that already.
+// appendLastWord shows a home that may have forgotten a purse that it did speak of it. A credited load
+// shows that already, unless a thief may have made it.
 func (v View) appendLastWord(proofs [][]byte, home *Peer, visitor *Account, kept *archive, opened *reopening) [][]byte {
-	if visitor.Loaded || visitor.keysAsOf == 0 || visitor.keysAsOf >= home.vouching.forgotBelow {
+	if visitor.Loaded && home.doubtedBelow == 0 || visitor.keysAsOf == 0 || visitor.keysAsOf >= home.vouching.forgotBelow {
 		return proofs
 	}
 	word := certificate.Interval{First: visitor.keysAsOf - 1, End: visitor.keysAsOf}

@@ -6,12 +6,12 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 | Kind | Fixed | Open | Of those, with no possible fix |
 |---|---|---|---|
-| Money or keys lost, doubled or taken | 60 | 7 | 6 |
+| Money or keys lost, doubled or taken | 64 | 7 | 6 |
 | Wrong answers | 91 | 2 | 0 |
 | Crashes, hangs, and what stays stuck | 66 | 4 | 0 |
 | Security | 62 | 8 | 2 |
 | Under load | 11 | 0 | 0 |
-| Checks that excused too much | 15 | 0 | 0 |
+| Checks that excused too much | 15 | 1 | 0 |
 
 ## Money or keys lost, doubled or taken
 
@@ -32,16 +32,19 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A clock that went back moved a purse's spending across the cure](a-clock-moved-spending-across-the-cure.md)
 - [A correction took back more of a sale than the trader had kept](a-correction-took-back-more-of-a-sale-than-the-trader-kept.md)
 - [A cure made a purse forget a revocation, and a restore brought the key back](a-cure-made-a-purse-forget-a-revocation.md)
+- [A forged load hid a purse that its home later forgot](a-forged-load-hid-a-forgotten-purse.md)
 - [The purse of a forgotten account cannot be recalled or recovered](a-forgotten-accounts-purse-cannot-be-recovered.md)
 - [A frozen member hid the freeze, by a revocation behind the fence](a-frozen-member-hid-the-freeze-from-a-restore.md)
 - [A kill and then a pulled stick lost both versions of a file](a-kill-and-then-a-pull-loses-both-versions.md)
 - [A late stamp hid a long outage, and lost machines spent](a-late-stamp-hid-a-long-outage.md)
 - [A long purse was charged a forgery that it had just refunded](a-long-purse-was-charged-a-forgery-that-it-had-refunded.md)
+- [A stolen phone came back, if the loss of history also made its region's keys void](a-loss-that-voided-keys-revived-a-stolen-phone.md)
 - [A machine that booted from a snapshot was believed, though its hypervisor said so](a-machine-booted-from-a-snapshot-was-believed.md)
 - [A patch dropped the counts of budgets, and called the store mended](a-patch-dropped-the-counts-of-budgets.md)
 - [Another region's word took money from a member's home account](a-peers-word-took-money-from-a-home-account.md)
 - [A revocation that a purse learnt from a restatement was not remembered](a-restated-revocation-was-not-remembered.md)
 - [A restore with the log discarded another history](a-restore-with-the-log-discarded-another-history.md)
+- [A freeze was lost, if the home that forgot it spoke before the confirmation was made](a-rolled-back-home-thawed-the-purse-that-knew-of-a-freeze.md)
 - [A disk that was rolled back to the middle of a refill rejoined without counting copies of history](a-rolled-back-refill-skipped-the-count-of-copies.md)
 - [A rotten node gave up another history, and raised no alarm](a-rotten-node-gave-up-another-history.md)
 - [A thief's payment went back to a purse, and was repaid too](a-sale-went-back-to-a-purse-and-was-repaid-too.md)
@@ -82,6 +85,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [The scrub read the page cache, and found rot late](the-scrub-read-the-page-cache.md)
 - [Two histories of one stream are both credited across a gap](two-histories-are-credited-across-a-gap.md)
 - [Two histories were both credited when the first came under retired keys](two-histories-were-credited-across-a-change-of-keys.md)
+- [A thief buried his revocation under two keys with one hash](two-keys-with-one-hash-buried-a-revocation.md)
 - [Two old disks erased acknowledged payments](two-old-disks-erased-payments.md)
 - [Two old disks outvoted a sound log whose store had rotted](two-old-disks-outvoted-a-sound-log.md)
 - [The wallet destroyed the only key to a purse](wallet-destroyed-a-purses-only-key.md)
@@ -362,6 +366,10 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Records that list revoked keys cost too much to apply](words-that-list-revoked-keys-cost-too-much.md)
 
 ## Checks that excused too much
+
+**Open**
+
+- [A doctored backup can drop a revocation that only a purse remembers](a-doctored-backup-can-drop-what-only-a-purse-remembers.md)
 
 **Fixed**
 
