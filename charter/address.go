@@ -101,7 +101,8 @@ func (c *Charter) ParseAddress(text string) (Address, error) {
 	name, rest, _ := strings.Cut(written, "-")
 	number, check, complete := strings.Cut(rest, "-")
 	account, err := strconv.ParseUint(number, 10, 32)
-	if !complete || err != nil {
+	tooLarge := errors.Is(err, strconv.ErrRange) // One digit too many does that to most numbers.
+	if !complete || err != nil && !tooLarge {
 		return Address{}, fmt.Errorf("%w: %.60q does not look like region-number-check", ErrAddress, text)
 	}
 	region := c.RegionNamed(name)
@@ -109,7 +110,7 @@ func (c *Charter) ParseAddress(text string) (Address, error) {
 		return Address{}, fmt.Errorf("%w %.60q", ErrNoRegion, name)
 	}
 	right := c.checkCharacters([]byte(written[:len(name)+1+len(number)]))
-	if lookalikes.Replace(check) != string(right[:]) {
+	if tooLarge || lookalikes.Replace(check) != string(right[:]) {
 		return Address{}, fmt.Errorf("%w: %.60q has a typo, or belongs to another network", ErrAddress, text)
 	}
 	return Address{region.ID, AccountID(account)}, nil

@@ -120,6 +120,14 @@ func TestAmendmentsApplyOnceInOrderAndOnlyWhenSigned(t *testing.T) {
 	}
 }
 
+func TestADigitTooManyInALongAddressIsCalledATypo(t *testing.T) {
+	network := chartertest.New("addresses", 3).Charter
+	text := network.FormatAddress(charter.Address{Region: 2, Account: 1_501_677_979})
+	if _, err := network.ParseAddress(strings.Replace(text, "-", "-1", 1)); !errors.Is(err, charter.ErrAddress) || !strings.Contains(err.Error(), "has a typo") {
+		t.Errorf("it is told %v", err)
+	}
+}
+
 func TestAnyOneTypoInAnAddressIsCaught(t *testing.T) {
 	network := chartertest.New("addresses", 3).Charter
 	address := charter.Address{Region: 2, Account: 104_729}
