@@ -546,3 +546,8 @@ The clock's tests and the simulation's trial of clocks now ask `Stamp.Alarming` 
   `TestAHeaderWithTwoBadBytesIsNotGuessedAt` makes the old demand of a header that is past mending.
 - **`audit.TestAForgottenLoadStopsNoStrangerWhoHasItsPayersNumber`** still could not fail, since its load named no key and so led to no stop. The load now names the stranger's key.
   **`TestAKeyThatASecondRestoreForgotSpendsThePurseOnceItIsAddedAgain`** now checks how many records a restatement has. No assertion was taken out of either.
+### The third session: an ordeal's operator
+
+- **The simulation** failed in a full run of c4ebdb9, with seed 1777924660303065112: "P1: r1/5 applies an entry other than the one committed". In the new ordeal of a dead leaver, the entry was on the dead node
+  and on two disks that were then put back. The ordeal's operator withholds `excuse` in that case, as the runbook says. But the operator of the calm before it had been called five seconds earlier, and gave the word.
+  So the fault was the simulation's. That operator now excuses nobody during an ordeal. The ordeal's own still does, every half second, whenever the runbook allows it.

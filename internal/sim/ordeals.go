@@ -17,6 +17,7 @@ const ordealPercent = 50
 
 func (r *region) ordeal() {
 	r.awaitAll()
+	r.inOrdeal = true
 	pick(r.world, ordeals...)(r)
 }
 

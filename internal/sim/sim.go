@@ -65,6 +65,8 @@ type world struct {
 	agenda  agenda
 	calm    bool
 	crowded bool
+	// inOrdeal is set for a run's last act, which has an operator of its own.
+	inOrdeal bool
 	// upkeepHeld keeps nodes from fetching any history that they may go without.
 	upkeepHeld bool
 	// rotted is set once any volume or id file has been made to rot.

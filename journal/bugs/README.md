@@ -7,7 +7,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Kind | Fixed | Open | Of those, with no possible fix |
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 64 | 7 | 6 |
-| Wrong answers | 91 | 2 | 0 |
+| Wrong answers | 92 | 2 | 0 |
 | Crashes, hangs, and what stays stuck | 66 | 4 | 0 |
 | Security | 62 | 8 | 2 |
 | Under load | 11 | 0 | 0 |
@@ -129,6 +129,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [After a change of keys, an export passed its cancel](an-export-passed-a-cancel-that-was-not-vouched-for.md)
 - [An export could pass its cancel when a relay changed leader](an-export-passed-its-cancel-at-a-relays-new-leader.md)
 - [An export passed its own cancel after the peer had skipped both](an-export-passed-its-skipped-cancel.md)
+- [An address with one digit too many was said to have the wrong form](an-extra-digit-was-not-called-a-typo.md)
 - [An expired order that named no era was good again when the time went back](an-order-with-no-era-revives-when-time-goes-back.md)
 - [An audit without an operator's key said that everything was settled, from an old statement](audit-said-settled-from-an-old-statement.md)
 - [The audit said that everything was settled during a split](audit-said-settled-in-a-split.md)
