@@ -175,6 +175,7 @@ The fixes of the correctness round were each given to a reader who had not writt
 - [An independent review of the fixes to restores](reviews/restores.md)
 - [Review: retired keys, caps, recalls, offices and relays](reviews/retired-keys-caps-and-recalls.md)
 - [Review: a sale is taken once, by the payee's ledger](reviews/sales.md)
+- [Review: salvage, and commits beyond a gap](reviews/salvage-and-hidden-commits.md)
 - [Review: what connections hold](reviews/siege.md)
 - [A review of stops and fences](reviews/stops-and-fences.md)
 - [Review: stops by forgotten loads, and vouched outages](reviews/stops-by-loads-and-vouched-outages.md)

@@ -551,3 +551,11 @@ The clock's tests and the simulation's trial of clocks now ask `Stamp.Alarming` 
 - **The simulation** failed in a full run of c4ebdb9, with seed 1777924660303065112: "P1: r1/5 applies an entry other than the one committed". In the new ordeal of a dead leaver, the entry was on the dead node
   and on two disks that were then put back. The ordeal's operator withholds `excuse` in that case, as the runbook says. But the operator of the calm before it had been called five seconds earlier, and gave the word.
   So the fault was the simulation's. That operator now excuses nobody during an ordeal. The ordeal's own still does, every half second, whenever the runbook allows it.
+
+### Salvage and kept logs
+
+- **`salvage.txtar`** gained steps on node 2's disk, which no later step relies on. **`nightly.txtar`** stops node 1 in good order and salvages it before the fire, and crashes the other four. All five are then wiped,
+  so how one stopped cannot matter. An independent review found both as strict as before.
+- **`consensus.TestARottenNodeWithAnotherHistoryKeepsItsLogThoughItHasMissedHundredsOfElections`** was expected to fail, and demanded that the node refuse the copy, which would keep innocent nodes out for ever.
+  The node now rejoins. The log that it kept must be unchanged after 400 more payments and two power cuts, and must give the last forgotten payment.
+- **`rot.txtar`** counted alarms by their code, which a kept log now shares. It counts those that tell of a corrupt store.

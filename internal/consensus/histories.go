@@ -1,7 +1,9 @@
 package consensus
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -87,6 +89,20 @@ func checkOneHistory(log *raftlog.Log, at bookmark) error {
 		return errOtherLog
 	}
 	return err
+}
+
+// keepLog is for a log that does not adjoin its Machine. What the peers send will replace it, and
+// neither their logs nor their trails can always show that they have all that it has committed.
+func (d *Disk) keepLog(at bookmark) error {
+	state := d.log.State()
+	if d.config.KeptPrefix == "" || state.Commit <= at.Index {
+		return nil
+	}
+	return d.log.Keep(cmp.Or(d.config.KeptFS, d.config.FS), d.config.keptPath(state))
+}
+
+func (c DiskConfig) keptPath(state raftlog.State) string {
+	return fmt.Sprint(c.KeptPrefix, state.Commit)
 }
 
 func (b bookmark) history() history { return history{b.Point, b.runs} }

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -10,7 +11,6 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"kestrelsound.coop/islandline/internal/consensus/raftlog"
-	"kestrelsound.coop/islandline/internal/knownbug"
 )
 
 // twoHistories has an operator vouch for three old disks. The region goes on without some
@@ -246,9 +246,7 @@ func TestARottenNodeWithAnotherHistoryKeepsItsLogThoughTheOthersHaveTrimmedTheir
 }
 
 func TestARottenNodeWithAnotherHistoryKeepsItsLogThoughItHasMissedHundredsOfElections(t *testing.T) {
-	if knownbug.StillFails(t, "a-rotten-node-gives-up-a-history-that-the-others-cannot-check", `given up the only record`) {
-		return
-	}
+	t.Parallel()
 	r, old, survivor := twoHistories(t, 140, 400, withShortLog)
 	for election := range maxMilestones / 2 {
 		leader := r.leader()
@@ -256,8 +254,50 @@ func TestARottenNodeWithAnotherHistoryKeepsItsLogThoughItHasMissedHundredsOfElec
 		leader.start()
 		old[0].commit(fmt.Sprint("after election ", election))
 	}
-	survivor.loseMachine()
-	survivor.wantToKeepItsLog()
+	survivor.wantToKeepItsLogAside((*member).loseMachine)
+}
+
+// A node that is lost empties its log at once, before it has heard any peer.
+func TestALostNodeWithAnotherHistoryAndNoMachineKeepsItsLog(t *testing.T) {
+	_, _, survivor := twoHistories(t, 140, 2, withShortLog)
+	survivor.wantToKeepItsLogAside(func(n *member) {
+		n.loseMachine()
+		disk := n.image()
+		disk.files["0000099999.log"] = []byte("a segment whose header has rotted")
+		n.swapDisk(disk)
+	})
+}
+
+// wantToKeepItsLogAside harms a survivor, and lets it rejoin and write over all of its log, before and after
+// a power cut. The log that it has kept must then give all that its own would have given.
+func (n *member) wantToKeepItsLogAside(harm func(*member)) {
+	n.t.Helper()
+	before := n.image()
+	harm(n)
+	n.stray = false
+	for range 2 {
+		n.start()
+		n.commitPayments(200)
+		n.cutPower()
+	}
+	names, err := n.fs.List("/data")
+	n.check(err)
+	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, "kept-") })
+	if len(names) != 1 {
+		n.t.Fatalf("it has given up the only record of what was forgotten, and has kept %v", names)
+	}
+	n.disk.Dir = "/data/" + names[0]
+	for name, data := range n.image().files {
+		if original, held := before.files[name]; held && !bytes.Equal(data, original) {
+			n.t.Errorf("%s has changed since it was kept", name)
+		}
+	}
+	salvaged := before.diary
+	salvaged.onApply = func(int, string, int64) {}
+	_, err = Replay(n.diskConfig(), salvaged, true)
+	if err != nil || !slices.Contains(salvaged.lines(), "forgotten 139") {
+		n.t.Errorf("the kept log does not give the last forgotten payment (%v)", err)
+	}
 }
 
 func TestATrailDeniesNoEntryItsOwnTerm(t *testing.T) {

@@ -29,6 +29,16 @@ func (c DiskConfig) CheckResumable(machineBookmark []byte) (err error) {
 	return checkOneHistory(log, at)
 }
 
+// KeepLog is for a node that is locked, and is about to be given another Machine. The next start may
+// discard its log, and CheckResumable cannot always tell whether that Machine has all that the log has committed.
+func (c DiskConfig) KeepLog() error {
+	state, err := raftlog.Peek(c.files(), c.Dir)
+	if err != nil {
+		return err
+	}
+	return raftlog.Keep(c.files(), c.Dir, c.keptPath(state))
+}
+
 // isWhole reports whether a log, as far as it can tell, reaches all that its node acknowledged.
 func isWhole(log *raftlog.Log) bool {
 	newest, _ := log.Stamps()

@@ -81,6 +81,7 @@ const (
 	asidePrefix   = "set-aside-"   // a corrupt store, kept for an operator
 	stagingDir    = "restoring"    // a store from a backup, until it is known to fit the log
 	keptPrefix    = "kept-ledger-" // a snapshot of a ledger that was too old to compare with the region's
+	keptLogPrefix = "kept-log-"    // a log whose committed entries the node could not apply
 	foreignPrefix = "foreign-"     // a log and store that an operator said are not this node's
 )
 
@@ -175,6 +176,8 @@ func (c Config) disk() consensus.DiskConfig {
 	return consensus.DiskConfig{
 		FS:             c.fs(),
 		Dir:            c.path(logDir),
+		KeptPrefix:     c.path(keptLogPrefix),
+		KeptFS:         vfs.Default,
 		Owner:          c.Owner(),
 		HomeDir:        c.HomeDir,
 		RunDir:         c.RunDir,

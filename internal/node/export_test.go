@@ -67,3 +67,5 @@ func (n *Node) KeepLedger(without store.Held) error {
 }
 
 var ErrNoRoomToKeep = errNoRoomToKeep
+
+func (n *Node) CheckFiles() error { return n.config.files.Check() }

@@ -223,3 +223,58 @@ func TestAKeptLedgerIsNotReplacedByAPoorerOne(t *testing.T) {
 		t.Errorf("it lacks volumes %v (%v)", info.Lacks, err)
 	}
 }
+
+func TestANodeThatLostItsStoreKeepsItsLogForASalvage(t *testing.T) {
+	c := newChronicle(t)
+	c.wantWhole()
+	nightly := backUp(t, c.Region)
+	last := pay(c.Region, 3, 2, 1)
+	c.Submit(last)
+	c.read(c.Nodes[5])
+	c.Stop(5)
+	config := c.Configs[5]
+	if err := os.RemoveAll(filepath.Join(config.DataDir, "store")); err != nil {
+		t.Fatal(err)
+	}
+	back := c.Start(5)
+	nodetest.Eventually(t, "the node to come back", func(context.Context) bool { return back.Consensus().Ready })
+	kept, _ := filepath.Glob(filepath.Join(config.DataDir, "kept-log-*"))
+	if len(kept) != 1 || !warns(back, "store_set_aside", filepath.Base(kept[0])) {
+		t.Fatalf("it has kept %v, and says %v", kept, back.Status().Alarms)
+	}
+
+	config.DataDir = t.TempDir()
+	if err := errors.Join(node.RestoreNode(config, bytes.NewReader(nightly)), os.Rename(kept[0], filepath.Join(config.DataDir, "log"))); err != nil {
+		t.Fatal(err)
+	}
+	c.read(back)
+	if warns(back, "store_set_aside", "") || back.CheckFiles() != nil {
+		t.Errorf("once that is taken away, it says %v, %v", back.CheckFiles(), back.Status().Alarms)
+	}
+	c.StopAll()
+	var salvaged bytes.Buffer
+	if _, err := node.Salvage(config, t.TempDir(), node.WholeLog, &salvaged); err != nil {
+		t.Fatal(err)
+	}
+	for _, config := range c.Configs {
+		restoreAsFounder(t, config, salvaged.Bytes())
+	}
+	c.StartAll()
+	if answer := c.Submit(last); !answer.Replayed {
+		t.Errorf("the last payment, sent again, got %+v", answer)
+	}
+}
+
+func TestARestoreWithTheLogKeepsTheLogThatTheNextStartDiscards(t *testing.T) {
+	region := village(t)
+	nodetest.CatchUp(t, region.Nodes[5])
+	region.Stop(5)
+	region.Submit(pay(region, 1, 2, 1))
+	config := region.Configs[5]
+	if err := node.RestoreWithLog(config, bytes.NewReader(backUp(t, region))); err != nil {
+		t.Fatal(err)
+	}
+	if back := region.Start(5); !warns(back, "store_set_aside", "kept-log-") {
+		t.Errorf("its alarms are %v", back.Status().Alarms)
+	}
+}

@@ -11,7 +11,7 @@ import (
 
 // RestoreWithLog gives a stopped node a new store from a backup, and leaves it its log. It is for
 // a region whose last entries are only in the logs of nodes that have set corrupt stores aside.
-// The store that the node held meanwhile is set aside in its turn.
+// The store that the node held meanwhile is set aside in its turn, and the log is kept as it was.
 func RestoreWithLog(config Config, backup io.Reader) error {
 	unlock, err := config.lockStopped()
 	if err != nil {
@@ -25,6 +25,9 @@ func RestoreWithLog(config Config, backup io.Reader) error {
 	}
 	defer os.RemoveAll(staged.DataDir)
 	if err := staged.stage(backup, config.path(logDir)); err != nil {
+		return err
+	}
+	if err := config.disk().KeepLog(); err != nil {
 		return err
 	}
 	if _, err := config.setStoreAside(); err != nil {

@@ -100,6 +100,10 @@ func (n *Node) alarms(disk Disk) (alarms []Alarm) {
 		raise("store_set_aside", "this node was away too long to tell whether the others have all that its ledger had, and has kept that in %s: "+
 			"delete it, unless an operator has vouched for a disk or excused a node meanwhile", filepath.Base(kept[0]))
 	}
+	if kept, _ := filepath.Glob(n.config.path(keptLogPrefix + "*")); len(kept) > 0 {
+		raise("store_set_aside", "this node has kept its old log in %s, in case its new ledger lacks some of that: "+
+			"delete it once the node has caught up, unless a disk was vouched for or a node excused while it was away", filepath.Base(kept[0]))
+	}
 	if last := n.counts.meaningless.Load(); last != nil {
 		raise("meaningless_entry", "the log held something that means nothing, and it was passed over: %v", last.Why)
 	}

@@ -16,7 +16,7 @@ Nodes compared only what they had applied, and such a node has applied nothing t
 
 Its messages name the last entry that it has committed beyond the gap, and each peer holds that against its own log. It heeds no peer that has yet to hear it.
 If their logs no longer reach so far, it holds its own against the trail of their copy, refuses that, and waits with the reason in its status.
-Both fail [in two cases](a-rotten-node-gives-up-a-history-that-the-others-cannot-check.md).
+Where both fail, [the log is kept](a-rotten-node-gave-up-a-log-that-nobody-could-check.md).
 
 ## What it cost
 

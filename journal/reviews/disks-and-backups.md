@@ -8,7 +8,7 @@ An independent review, as a tired operator with failing hardware. It asked what 
 - [Rot in old history stopped a salvage,](../bugs/rot-in-old-history-stopped-a-salvage.md) and `backup verify` turned the operator away from a file that restores. Fixed.
 - [A copy kept the volumes of another history.](../bugs/a-copy-kept-the-volumes-of-another-history.md) Fixed.
 - [A restore with the log discarded another history.](../bugs/a-restore-with-the-log-discarded-another-history.md) Fixed.
-- [A rotten node gave up another history.](../bugs/a-rotten-node-gave-up-another-history.md) Fixed, but for [when nothing is left to compare](../bugs/a-rotten-node-gives-up-a-history-that-the-others-cannot-check.md).
+- [A rotten node gave up another history.](../bugs/a-rotten-node-gave-up-another-history.md) Fixed, but for [when nothing is left to compare](../bugs/a-rotten-node-gave-up-a-log-that-nobody-could-check.md), which was fixed later.
 - [An interrupted restore left a second ledger on the disk.](../bugs/an-interrupted-restore-left-a-ledger-on-the-disk.md) Fixed.
 
 ## What held, by reading alone
