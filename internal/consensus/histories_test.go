@@ -317,3 +317,30 @@ func TestATrailDeniesNoEntryItsOwnTerm(t *testing.T) {
 		}
 	}
 }
+
+func TestARottenNodeMakesUpNothingAboutPeersThatHaveYetToHearIt(t *testing.T) {
+	r := newRegion(t, 1, withRunDir)
+	leader, n, _, _, _ := r.settle()
+	n.diary.Flush() // So it will know its peers for members.
+	leader.commitPayments(10)
+	r.run(500)
+	n.kill()
+	n.rotEntry("payment 05")
+	for _, other := range r.nodes[1:] {
+		r.cut[[2]NodeID{n.id, other.id}] = true
+	}
+	n.start()
+	if n.core.storage.HiddenCommit().Index == 0 {
+		t.Fatal("it has no hidden entries")
+	}
+	n.afterStep = func() {
+		for _, p := range n.core.Status().Peers {
+			if p.Heard && (p.Standing != Clean || p.Applied == 0) {
+				t.Fatalf("of a sound node it says %+v", p)
+			}
+		}
+	}
+	r.run(3000)
+	r.heal()
+	n.commit("mended")
+}

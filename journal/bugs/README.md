@@ -6,8 +6,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 | Kind | Fixed | Open | Of those, with no possible fix |
 |---|---|---|---|
-| Money or keys lost, doubled or taken | 64 | 7 | 6 |
-| Wrong answers | 92 | 2 | 0 |
+| Money or keys lost, doubled or taken | 65 | 6 | 6 |
+| Wrong answers | 93 | 2 | 0 |
 | Crashes, hangs, and what stays stuck | 66 | 4 | 0 |
 | Security | 62 | 8 | 2 |
 | Under load | 11 | 0 | 0 |
@@ -22,7 +22,6 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A restore brings back a key whose revocation no other region has confirmed](restore-revives-a-key-at-home.md)
 - [A member who works with a thief doubles her purse](a-member-who-works-with-a-thief-doubles-her-purse.md)
 - [A rollback that shows no outage is credited across a gap](a-rollback-with-no-outage-is-credited-across-a-gap.md)
-- [A rotten node gives up a history that the others cannot check](a-rotten-node-gives-up-a-history-that-the-others-cannot-check.md)
 - [A theft from a purse is not repaid if a restore lost its evidence](a-theft-is-not-repaid-if-a-restore-lost-its-evidence.md)
 
 **Fixed**
@@ -46,6 +45,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A restore with the log discarded another history](a-restore-with-the-log-discarded-another-history.md)
 - [A freeze was lost, if the home that forgot it spoke before the confirmation was made](a-rolled-back-home-thawed-the-purse-that-knew-of-a-freeze.md)
 - [A disk that was rolled back to the middle of a refill rejoined without counting copies of history](a-rolled-back-refill-skipped-the-count-of-copies.md)
+- [A rotten node gave up a log that nobody could check](a-rotten-node-gave-up-a-log-that-nobody-could-check.md)
 - [A rotten node gave up another history, and raised no alarm](a-rotten-node-gave-up-another-history.md)
 - [A thief's payment went back to a purse, and was repaid too](a-sale-went-back-to-a-purse-and-was-repaid-too.md)
 - [A salvage dropped a whole log for one bad record](a-salvage-dropped-a-whole-log-for-one-bad-record.md)
@@ -116,6 +116,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A recall that met a freeze was lost](a-recall-that-met-a-freeze-was-lost.md)
 - [A sale that had been given back still turned its other payment away](a-refunded-sale-turned-its-other-payment-away.md)
 - [A restarted node let a key past its budget](a-restarted-node-forgot-budgets.md)
+- [A rotten node called sound peers lost, and their clocks wrong](a-rotten-node-called-sound-peers-lost.md)
 - [A salvage of a half-mended log passed for whole](a-salvage-of-a-half-mended-log-passed-for-whole.md)
 - [A second restore, from a newer backup, revoked a key that the first had forgotten](a-second-restore-revokes-a-key-that-the-first-forgot.md)
 - [A stop froze a stranger who had been given a forgotten member's number](a-stop-froze-a-stranger-who-had-the-number.md)

@@ -5,6 +5,7 @@ An independent review of [the fixes for failing disks](disks-and-backups.md), as
 ## Found
 
 - [A rotten node gave up a log that nobody could check.](../bugs/a-rotten-node-gave-up-a-log-that-nobody-could-check.md) It was open, and had a shorter way to it than was known. Fixed.
+- [A rotten node called sound peers lost, and their clocks wrong.](../bugs/a-rotten-node-called-sound-peers-lost.md) The new rule on hidden entries had caused it. Fixed.
 - A region that is restored without a volume which no disk has can never run `backup make` again. It still pays, comes through a restart of all five, and mends an emptied node. A salvage of one stopped node
   still gives a backup, and the runbook now says so.
 
