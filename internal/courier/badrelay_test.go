@@ -59,6 +59,25 @@ func TestARelayOffersASkippedParcelAgainOnTheSameLink(t *testing.T) {
 	east.awaitBalance(purse + 1)
 }
 
+// An openlyFenced node also tells its courier of the fence.
+type openlyFenced struct{ fenced }
+
+func (n openlyFenced) Fenced() bool { return n.up.Load() }
+
+func TestLiftingAFenceEndsTheRestOfThePeersCargo(t *testing.T) {
+	t.Parallel()
+	islands := archipelago(t, 2, 2, Config{firstRest: time.Hour})
+	home, away := islands[0], islands[1]
+	var fence atomic.Bool
+	fence.Store(true)
+	away.reopenCouriers(func(n Node) Node { return openlyFenced{fenced{n, &fence}} })
+	window(true, home, away)
+	home.export(away.ID, 1, noMemo)
+	nodetest.Eventually(t, "it to be skipped", func(context.Context) bool { return away.taken().Halted > 0 })
+	fence.Store(false)
+	away.awaitBalance(purse + 1)
+}
+
 // The way from west to east is by near and far. A fifth region always has a fresher one to offer.
 func TestARelayThatSwallowsCargoIsGoneRound(t *testing.T) {
 	t.Parallel()

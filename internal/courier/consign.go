@@ -44,11 +44,11 @@ type setback struct {
 }
 
 // lengthen begins another rest, unless one is under way.
-func (b *setback) lengthen(now time.Time) bool {
+func (b *setback) lengthen(now time.Time, first time.Duration) bool {
 	if b.until.After(now) {
 		return false
 	}
-	b.rest = min(max(2*b.rest, time.Second), 10*time.Minute)
+	b.rest = min(max(2*b.rest, first), 10*time.Minute)
 	b.until = now.Add(b.rest)
 	return true
 }
@@ -210,7 +210,7 @@ func (s *session) receipted(span cargo.Span, result cargo.Delivery) {
 	}
 	stream := span.Stream
 	setback := s.setbacks[stream]
-	if !setback.lengthen(time.Now()) {
+	if !setback.lengthen(time.Now(), s.config.firstRest) {
 		return
 	}
 	s.setbacks[stream] = setback

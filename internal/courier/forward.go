@@ -149,7 +149,7 @@ func (s *session) heldReceipted(span heldSpan, result cargo.Delivery) {
 	if passing := result.Halted+result.Early+result.OverQuota > 0; handedOver && !passing {
 		s.hold.drop(span) // Only its source can seal it afresh.
 	}
-	if f.setback.lengthen(time.Now()) {
+	if f.setback.lengthen(time.Now(), s.config.firstRest) {
 		s.warnOfSkip(span.Stream, result, f.setback)
 		f.sent = f.cleared.Clone()
 	}

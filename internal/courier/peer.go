@@ -52,10 +52,12 @@ type peer struct {
 // A link is a span of time in which this node may talk to a peer: it leads, no
 // operator has paused it, and the charter stands. An amendment starts a new
 // one, so that every key is checked again and the amendment is sent first.
+// So does a fence that goes up or down: a peer rests what was skipped only until its call ends.
 type link struct {
 	ctx     context.Context
 	end     context.CancelFunc
 	charter uint64
+	fenced  bool
 }
 
 func newPeer(region charter.RegionID) *peer {
@@ -93,6 +95,7 @@ func (c *Courier) superviseLinks() {
 // holds c.mu.
 func (c *Courier) arrangeLinks() {
 	network, pauses, leads := c.node.Charter(), c.node.Pauses(), c.leads() && c.ctx.Err() == nil
+	fenced := c.node.Fenced()
 	for i := range network.Regions {
 		id := network.Regions[i].ID
 		if id == c.node.Region() {
@@ -102,13 +105,13 @@ func (c *Courier) arrangeLinks() {
 			c.peers[id] = newPeer(id)
 		}
 		p, wanted := c.peers[id], leads && !pauses.Covers(id)
-		if p.link != nil && (!wanted || p.link.charter != network.Number) {
+		if p.link != nil && (!wanted || p.link.charter != network.Number || p.link.fenced != fenced) {
 			p.link.end()
 			p.link = nil
 		}
 		if p.link == nil && wanted {
 			ctx, end := context.WithCancel(c.ctx)
-			p.link = &link{ctx, end, network.Number}
+			p.link = &link{ctx, end, network.Number, fenced}
 			c.running.Go(func() { c.keepLink(ctx, p) })
 		}
 	}

@@ -63,3 +63,12 @@ func preparePause(payload []byte) (step, error) {
 	}
 	return func(l *ledger.Ledger) any { return l.SetPaused(afterChanges, paused, peers) }, nil
 }
+
+// Fenced reports whether the region skips all cargo for now, behind a fence or on hold.
+func (r *Replica) Fenced() (fenced bool) {
+	_ = r.Store.Read(func(l *ledger.Ledger) { // A node that cannot read has paused its links.
+		fence := l.Fence()
+		fenced = fence.Up || fence.Hold.On()
+	})
+	return fenced
+}
