@@ -6,6 +6,7 @@ import (
 
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -16,18 +17,27 @@ import (
 // A markedExport is one history's export at an index.
 type markedExport struct{ index, mark uint64 }
 
+// strandedLoads are those of one home that a restored holder of purses has not credited.
+type strandedLoads struct {
+	spent  []difference // what their purses owe, of those that came back
+	payers map[charter.AccountID]bool
+	// awaited is set if a purse owes more than that, and a load of its own is still on its way back.
+	awaited bool
+}
+
 // spentLoads finds how much of home's loads that came back is owed by their purses.
-func spentLoads(known *charter.Charter, home, holder confirmed) (found []difference, missing []Missing) {
+func spentLoads(known *charter.Charter, home, holder confirmed) (found strandedLoads, missing []Missing) {
 	owed := map[charter.AccountID]charter.Amount{}
 	for _, purse := range pursesIn(holder.imports) {
 		if purse.Owes > 0 && purse.Home != charter.Treasury {
 			owed[purse.Home] = purse.Owes
 		}
 	}
-	if len(owed) == 0 {
-		return nil, nil
+	if holder.past.forgotBelow == 0 {
+		return found, nil
 	}
-	var returned []certificate.Entry
+	found.payers = map[charter.AccountID]bool{}
+	var returned, returning []certificate.Entry
 	charged := map[markedExport]charter.Amount{}
 	both := pair(known, home, holder)
 	for sent, credited := range both.all {
@@ -35,7 +45,14 @@ func spentLoads(known *charter.Charter, home, holder confirmed) (found []differe
 		if load == nil {
 			load = credited
 		}
-		if _, owes := owed[load.Payer]; !owes || !isLoad(load.Purpose) {
+		if !isLoad(load.Purpose) {
+			continue
+		}
+		stranded := credited == nil && sent.State != certificate.Paid && load.Index < holder.past.forgotBelow
+		if stranded {
+			found.payers[load.Payer] = true
+		}
+		if _, owes := owed[load.Payer]; !owes {
 			continue
 		}
 		charged[markedExport{load.Index, load.Mark}] = load.Amount
@@ -43,8 +60,10 @@ func spentLoads(known *charter.Charter, home, holder confirmed) (found []differe
 		case credited != nil:
 		case sent.State == certificate.Paid: // The purse has yet to be credited with this.
 			owed[load.Payer] = max(owed[load.Payer]-load.Amount, 0)
-		case sent.State == certificate.Returned && load.Index < holder.past.forgotBelow:
+		case stranded && sent.State == certificate.Returned:
 			returned = append(returned, *load)
+		case stranded:
+			returning = append(returning, *load)
 		}
 	}
 	for _, load := range slices.Backward(returned) {
@@ -52,9 +71,10 @@ func spentLoads(known *charter.Charter, home, holder confirmed) (found []differe
 		part.Amount = min(part.Amount, owed[load.Payer])
 		if part.Amount > 0 {
 			owed[load.Payer] -= part.Amount
-			found = append(found, difference{Entry: part, remedy: order.ChargeLoad, cause: forgotten})
+			found.spent = append(found.spent, difference{Entry: part, remedy: order.ChargeLoad, cause: forgotten})
 		}
 	}
+	found.awaited = slices.ContainsFunc(returning, func(load certificate.Entry) bool { return owed[load.Payer] > 0 })
 	return found, both.missing()
 }
 
@@ -89,4 +109,45 @@ func (p *Plan) awaitFinalDebts(known *charter.Charter, held *Confirmations) {
 			p.Others = append(p.Others, holder)
 		}
 	}
+}
+
+// loadsWith are the stranded loads of the purses that a peer holds, and of the peer's purses here.
+type loadsWith struct {
+	peer        charter.RegionID
+	there, here strandedLoads
+}
+
+// noteUnsettled names each peer with which a stranded load may yet have to meet a purse's debt.
+func (p *Plan) noteUnsettled(known *charter.Charter, region charter.RegionID, held *Confirmations) {
+	for _, loads := range p.loads {
+		unsettled := loads.there.awaited || loads.here.awaited || len(loads.here.spent) > 0 || p.chargesPurseOf(loads.peer, loads.here.payers)
+		if !unsettled && len(loads.there.payers) > 0 {
+			theirs := compareBooks(known, loads.peer, held)
+			unsettled = len(theirs.Missing) > 0 || theirs.chargesPurseOf(region, loads.there.payers)
+		}
+		if unsettled {
+			p.Unsettled = append(p.Unsettled, loads.peer)
+		}
+	}
+}
+
+// chargesPurseOf reports whether the plan could leave the purse of one of a home's accounts in debt.
+func (p *Plan) chargesPurseOf(home charter.RegionID, accounts map[charter.AccountID]bool) bool {
+	for _, c := range slices.Concat(p.Corrections, p.Unproved) {
+		if c.Remedy != order.ChargePayer && c.Remedy != order.ChargePayee {
+			continue
+		}
+		var owner charter.Address
+		if c.Remedy == order.ChargePayee {
+			owner = c.PayeeHome
+		}
+		ledger.PartyTo(c, func(of charter.Address) charter.AccountID {
+			owner = of
+			return charter.Treasury
+		})
+		if owner.Region == home && accounts[owner.Account] {
+			return true
+		}
+	}
+	return false
 }

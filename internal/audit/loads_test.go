@@ -189,3 +189,20 @@ func TestNoLoadIsChargedForADebtThatAThirdRegionsConfirmationWillRepay(t *testin
 		t.Errorf("before Holm has booked it, Ada has %d and the plan is %+v", ada.Balance(), plan)
 	}
 }
+
+func TestHomesPlanIsUnsettledWhileAThirdRegionMayShowThatALoadWasSpent(t *testing.T) {
+	d := &disaster{T: t, Network: ledgertest.New(3)}
+	d.skerry, d.holm = d.Ledgers[0], d.Ledgers[1]
+	third := d.Ledgers[2]
+	d.skerry.Member("ada", 100).Order(order.LoadPurse{Region: 2, Amount: 40})
+	d.announce(d.restore(d.holm, d.holm.Books)[0])
+	if plan := d.plan(d.skerry); !slices.Equal(plan.Unsettled, []charter.RegionID{2}) {
+		t.Errorf("without the third region's word, the plan is %+v", plan)
+	}
+	all := [][]byte{d.skerry.Confirm(d.holm), d.holm.Confirm(d.skerry), third.Confirm(d.holm), d.holm.Confirm(third)}
+	for _, region := range []*ledgertest.Region{d.skerry, d.holm} {
+		if plan := d.planFrom(region, all...); len(plan.Unsettled) > 0 {
+			t.Errorf("though nothing of the load was spent, the plan is %+v", plan)
+		}
+	}
+}
