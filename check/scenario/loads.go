@@ -53,6 +53,7 @@ func spentLoad(t *trial) {
 	t.Do("submit", t.Amend(restored, lost.Name, "--restart", "--fence", fence), "--region", home.Name)
 	heal()
 	t.correct(restored, restored, home)
+	t.demandNotFinal(home, restored) // The load cannot go home through the fence.
 	t.bookByHand(restored, islander, neighbour, local)
 	t.liftOnlyWithTheCap(restored, home, fence, limit, origin)
 	fenced.End = t.Record.Now()
@@ -60,7 +61,12 @@ func spentLoad(t *trial) {
 	away = t.crowd.Visit(restored)
 	theft := away.Once(away.Sign(stolen, order.Pay{To: neighbour.Address, Amount: 1}), restored.Leader(), crowd.Patience)
 	t.Record.Expect(promise.Revocation, theft.Answer != record.Applied, "after a restore, a key paid whose revocation a purse had heard of")
-	t.chargeSpentLoads(home, restored) // The load may not be back yet.
+	early, earlyCredit := t.chargeSpentLoads(home, restored) // The load may not be back yet.
+	if early.Exit == 0 || earlyCredit.Exit == 0 {
+		t.settle(promise.Corrections)
+		got := t.summaryOf(home, visitor).Balance
+		t.Record.Expect(promise.Corrections, got == funds-spent, "corrections claimed to be final, and left the visitor %d and not %d: %v, and %v", got, funds-spent, early, earlyCredit)
+	}
 	t.settle(promise.Corrections)
 	t.trade(120)
 	for range 2 { // The second must charge nothing more.
@@ -155,6 +161,18 @@ func (t *trial) chargeSpentLoads(home, restored *rig.Region) (charged, credited 
 	credited = t.correctOnce(promise.Corrections, restored, restored, []*rig.Region{home}, "--unproved")
 	return charged, credited
 }
+
+// demandNotFinal takes the last step while a spent load is stranded. Each command must say that it is too early.
+func (t *trial) demandNotFinal(home, restored *rig.Region) {
+	charged, credited := t.chargeSpentLoads(home, restored)
+	for _, result := range []rig.Result{charged, credited} {
+		warned := result.Exit == 1 && strings.Contains(result.Output, awaitsLoads) && !strings.Contains(result.Output, "nothing to correct")
+		t.Record.Expect(promise.Corrections, warned, "corrections, while a spent load is stranded: %v", result)
+	}
+}
+
+// awaitsLoads is what corrections say until the last step of "Losing a whole region" has been taken.
+const awaitsLoads = "NOT FINAL: a purse may have spent a load"
 
 // holds demands a balance, once all the corrections are in.
 func (t *trial) holds(r *rig.Region, member crowd.Member, want charter.Amount) {

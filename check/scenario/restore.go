@@ -186,13 +186,15 @@ func (t *trial) correct(r, afflicted *rig.Region, neighbours ...*rig.Region) {
 	var final bool
 	rig.Within(patience, func() bool {
 		result = t.correctOnce(promised, r, afflicted, neighbours)
-		final = !strings.Contains(result.Output, "NOT FINAL")
-		t.Record.Expect(promised, final || result.Exit != 0, "corrections that are not final: %v", result)
+		// Spent loads are left to a later step, which must wait for the fence.
+		final = strings.Count(result.Output, "NOT FINAL") == strings.Count(result.Output, awaitsLoads)
+		t.Record.Expect(promised, !strings.Contains(result.Output, "NOT FINAL") || result.Exit != 0, "corrections that are not final: %v", result)
 		return final || promised != promise.Cure // After a theft, the runbook has it repeated.
 	})
 	t.Record.Expect(promised, final, "the corrections are not final: %v", result)
 	complete := len(neighbours) == len(t.Regions())-1
-	t.Record.Expect(promised, (result.Exit == 0) == complete, "corrections from %d neighbours: %v", len(neighbours), result)
+	done := complete && !strings.Contains(result.Output, awaitsLoads)
+	t.Record.Expect(promised, (result.Exit == 0) == done, "corrections from %d neighbours: %v", len(neighbours), result)
 }
 
 // correctOnce takes fresh confirmations, and approves whatever is drafted from them.
