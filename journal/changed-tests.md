@@ -559,3 +559,22 @@ The clock's tests and the simulation's trial of clocks now ask `Stamp.Alarming` 
 - **`consensus.TestARottenNodeWithAnotherHistoryKeepsItsLogThoughItHasMissedHundredsOfElections`** was expected to fail, and demanded that the node refuse the copy, which would keep innocent nodes out for ever.
   The node now rejoins. The log that it kept must be unchanged after 400 more payments and two power cuts, and must give the last forgotten payment.
 - **`rot.txtar`** counted alarms by their code, which a kept log now shares. It counts those that tell of a corrupt store.
+### The outside check's new scenarios, read by someone who did not write them
+
+Their drafts were not kept, so those are judged by what [the check's journal](outside-check.md#the-drafts-of-the-new-scenarios) says of them.
+
+| Change | Verdict |
+|---|---|
+| `spent-load` repeats the last step once nothing is pending | **Softer**, and mended below. It passed a `corrections` that said too early that all was done |
+| The judge lets a returned load be charged in part | Sound. Both regions must move by the signed sum, which cannot exceed the load, and other exports are judged as before. That sum is the product's own draft, so only the one visitor's is checked against what was spent |
+| `slow-copy` kills the leader once the log has moved on | Stricter: the node must be seen copying at the kill, and one copy must do. A run in which it is not is abandoned, and not kept |
+| `slow-copy` has a smaller ledger than its draft | No softer than the scenario that it replaced. But 53 MB takes about 130 s on that link, of the 180 s allowed, so **size alone does not explain the draft's failure**. The machine's load may |
+| `region-budget` has larger disks, and sends until the alarm | Sound. The drafts demanded a spent budget without having spent it. It has never been seen to catch a planted bug |
+| `raised-budget` no longer waits for a payroll from an account that is over its budget | Sound, since refusing that is the promise. It is weak in one way: a node that gives neither a receipt nor `over_budget` is passed over |
+| `stolen-purse` leaves the owner's key on the forged load | Sound for `in_doubt`, which is told only to a key of the purse. A thief who takes her key off is now not tried by the check |
+
+These came with the fix for [early corrections](bugs/corrections-said-all-was-done-before-a-spent-load-was-back.md), and nobody else has read them yet.
+
+- **`spent-load`** takes the last step behind the fence too, where both commands must say NOT FINAL and exit 1. If either exits 0 just after the fence is lifted, the visitor must have been charged.
+  Without the fix, seed 3575335213 breaks 48 by both demands.
+- **Step 4 of every restore in the check** may now say NOT FINAL for a spent load, and must then exit 1. Any other NOT FINAL after a restore still fails.

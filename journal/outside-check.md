@@ -686,7 +686,7 @@ A keeper who wrote none of 9b68bb9, f9535d7, 03af3c8, d05fb6a, e80804b and 36a45
 | Eight scenarios were added: `spent-load`, `joining`, `charter-fork`, `lost-mark`, `swallowing-relay`, `raised-budget`, `region-budget` and `stolen-purse` | 41 and 48 no longer name a part that is untried |
 | A line that bears a reconciliation's id must be one that the trustees' signed order calls for, and no balance is corrected under any other id | Corrections' ids were not judged at all. A key that a reconciliation revokes is now held to that order, where the judge would have looked for a member's |
 | A load that came back may be charged in part | Only if the trustees signed such a charge for that load, and then both regions must move by exactly that sum. No older scenario signs one |
-| After it broke 48, `spent-load` takes the last step at once, and twice more when nothing is pending | It now waits as the runbook says. The balances that it demands are the same. **It no longer shows that the early round says nothing is wrong** |
+| After it broke 48, `spent-load` takes the last step at once, and twice more when nothing is pending | It now waits as the runbook says. The balances that it demands are the same. It then no longer showed that the early round says nothing is wrong, and [now does again](changed-tests.md) |
 | `rot`, `full-disks` and `slow-copy` demand more | A closed volume must be mended. Below the floor a payment must wait, and a revocation pass. One copy of the ledger must do, though the log moves on. `slow-copy` kills the leader once that has happened, and not after a fixed time |
 
 ### Planted bugs

@@ -7,8 +7,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Kind | Fixed | Open | Of those, with no possible fix |
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 65 | 6 | 6 |
-| Wrong answers | 93 | 2 | 0 |
-| Crashes, hangs, and what stays stuck | 66 | 4 | 0 |
+| Wrong answers | 94 | 2 | 0 |
+| Crashes, hangs, and what stays stuck | 67 | 4 | 0 |
 | Security | 62 | 8 | 2 |
 | Under load | 11 | 0 | 0 |
 | Checks that excused too much | 15 | 1 | 0 |
@@ -141,6 +141,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Confirming the right time set it back, and expired orders](confirming-the-time-set-it-back.md)
 - [Consecutive statements lost an hour, or shared lines](consecutive-statements-lost-or-shared-lines.md)
 - [The corrections after a cure paid a shop's money to the thief](corrections-paid-the-thief.md)
+- [Corrections said that all was done before a spent load was back](corrections-said-all-was-done-before-a-spent-load-was-back.md)
 - [Waiting for an export succeeded though the money came back](export-wait-exited-0-on-a-refund.md)
 - [A member's own money was taken for a load forged in her name](forged-load-took-a-members-money.md)
 - [The corrections can leave forged money in a purse](forged-money-is-left-in-a-purse.md)
@@ -238,6 +239,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A backup waited for ever on a silent node](backup-waited-for-a-silent-node.md)
 - [Batches stuck to a node that was catching up](batches-stuck-to-a-lagging-node.md)
 - [Cargo for a dark region used up a relay's quota](cargo-for-a-dark-region-used-up-a-relay.md)
+- [Cargo went on resting after a fence was lifted](cargo-went-on-resting-after-a-fence-was-lifted.md)
 - [A drafted correction stopped every node](correction-stopped-every-node.md)
 - [`corrections` held all of a region's trade in memory](corrections-held-all-trade-in-memory.md)
 - [A dead second device kept its node down](dead-mark-device-kept-a-node-down.md)
