@@ -31,6 +31,9 @@ type Amendment struct {
 	// Mends ends a fork: the trustees have brought every branch to the charter
 	// that this amends, so a rival to any earlier amendment no longer matters.
 	Mends bool `json:"mends,omitempty"`
+	// Rivals goes with Mends. It has the hashes of the amendments by which the branches
+	// differ. A restore takes on no other past of the charter: see [Charter.CheckSameRoute].
+	Rivals []Hash `json:"rivals,omitempty"`
 }
 
 var (
@@ -120,6 +123,8 @@ func (c *Charter) amended(amendment Amendment, since uint64) (*Charter, error) {
 		return nil, errors.New("an amendment that names a fence must raise a region's generation")
 	case amendment.Destroyed && amendment.Fence == 0:
 		return nil, errors.New("an amendment that says a region's former machines are destroyed must name its fence")
+	case len(amendment.Rivals) > 0 && !amendment.Mends:
+		return nil, errors.New("only an amendment that mends a fork may name rivals")
 	case amendment.Authority != "" && len(authorityKeys(amendment.Authority)) == 0:
 		return nil, errors.New("the new authority is not a PEM certificate, so no client could reach any node")
 	}

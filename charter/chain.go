@@ -72,19 +72,39 @@ func (c *Charter) CheckSameBranch(other *Charter) error {
 }
 
 // CheckSameRoute is CheckSameBranch for one who would take on the other's past too. A hash leaves out whose
-// keys once served, so former trustees can reach it by amendments of their own. Only a mend excuses that.
+// keys once served, so former trustees can reach it by amendments of their own. Only a mend that names those excuses them.
 func (c *Charter) CheckSameRoute(other *Charter) error {
 	if err := c.CheckSameBranch(other); err != nil {
 		return err
 	}
-	common := min(c.Number, other.Number)
-	mended := max(c.Mended, other.Mended)
-	for ours, theirs := c.At(common), other.At(common); ours.Number >= max(mended, 1); ours, theirs = ours.previous, theirs.previous {
-		if ours.madeBy.Hash() != theirs.madeBy.Hash() {
-			return fmt.Errorf("%w: the two have a different amendment %d, and no mend since", ErrForked, ours.Number)
+	var known, unknown []Hash
+	for ours := range c.History() {
+		known = append(known, ours.madeBy.Hash())
+		known = append(known, ours.madeBy.Rivals...)
+	}
+	for theirs := range other.History() {
+		made := theirs.madeBy.Hash()
+		if theirs.Number > c.Number || slices.Contains(known, made) {
+			known = append(known, theirs.madeBy.Rivals...)
+		} else {
+			unknown = append(unknown, made)
 		}
 	}
+	if len(unknown) > 0 {
+		return fmt.Errorf("%w: it came by the amendments %v, which no mend names", ErrForked, unknown)
+	}
 	return nil
+}
+
+// RivalsWith returns what a mend must name of two branches: each one's amendment, wherever they differ.
+func (c *Charter) RivalsWith(other *Charter) (rivals []Hash) {
+	for ours := range c.At(other.Number).History() {
+		theirs := other.At(ours.Number)
+		if ours.madeBy.Hash() != theirs.madeBy.Hash() {
+			rivals = append(rivals, ours.madeBy.Hash(), theirs.madeBy.Hash())
+		}
+	}
+	return rivals
 }
 
 // firstJoinerID leaves the ids below it to the founding regions, which are numbered from 1.

@@ -147,25 +147,43 @@ func TestAnotherRouteCannotExcuseItselfByAMend(t *testing.T) {
 	_, ours := enact(network, network.Charter, charter.Amendment{Reason: "first"})
 	_, ours = enact(network, ours, charter.Amendment{Reason: "second"})
 	_, theirs := enact(network, network.Charter, charter.Amendment{Reason: "rival"})
-	_, theirs = enact(network, theirs, charter.Amendment{Mends: true})
+	_, theirs = enact(network, theirs, charter.Amendment{Mends: true, Rivals: theirs.RivalsWith(ours)})
 	if err := ours.CheckSameRoute(theirs); !errors.Is(err, charter.ErrForked) {
 		t.Errorf("with a mend of its own: %v", err)
 	}
-	_, theirs = enact(network, theirs, charter.Amendment{Mends: true})
+	_, theirs = enact(network, theirs, charter.Amendment{Mends: true, Rivals: theirs.RivalsWith(ours)})
 	if err := ours.CheckSameRoute(theirs); err != nil {
 		t.Errorf("with a mend by the trustees in office: %v", err)
 	}
 }
 
 func TestAMendExcusesOnlyTheRoutesThatItsSignersKnew(t *testing.T) {
-	if knownbug.StillFails(t, "a-mend-excuses-any-earlier-route", `a route that was made up later passes`) {
-		return
-	}
 	network := chartertest.New("routes", 1)
 	_, ours := enact(network, network.Charter, charter.Amendment{Reason: "ours"})
-	mend, ours := enact(network, ours, charter.Amendment{Mends: true})
+	_, theirs := enact(network, network.Charter, charter.Amendment{Reason: "theirs"})
 	_, invented := enact(network, network.Charter, charter.Amendment{Reason: "made up later"})
-	if invented, err := invented.Amend(mend); err == nil && ours.CheckSameRoute(invented) == nil {
-		t.Error("a route that was made up later passes")
+	mend, mended := enact(network, ours, charter.Amendment{Mends: true, Rivals: ours.RivalsWith(theirs)})
+
+	for _, home := range []*charter.Charter{mended, must(theirs.Amend(mend))} {
+		for _, backup := range []*charter.Charter{ours, theirs, mended, must(theirs.Amend(mend))} {
+			if err := home.CheckSameRoute(backup); err != nil {
+				t.Errorf("a route that the mend names: %v", err)
+			}
+		}
+		for _, backup := range []*charter.Charter{invented, must(invented.Amend(mend))} {
+			if home.CheckSameRoute(backup) == nil {
+				t.Error("a route that was made up later passes")
+			}
+		}
+	}
+	if ours.CheckSameRoute(must(invented.Amend(mend))) == nil {
+		t.Error("a route that was made up later passes at a home that lacks the mend")
+	}
+}
+
+func TestOnlyAMendNamesRivals(t *testing.T) {
+	held := chartertest.New("routes", 1).Charter
+	if _, err := held.Preview(held.Next(charter.Amendment{Rivals: []charter.Hash{{1}}})); err == nil {
+		t.Error("another amendment may")
 	}
 }

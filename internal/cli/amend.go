@@ -12,15 +12,17 @@ import (
 )
 
 type amendCommand struct {
-	From      string       `arg:"" optional:"" name:"directory" help:"A region's directory in the roll, as the region should now be. With --quorum, the roll itself; with --restart, just the region's name."`
-	Reason    string       `required:"" help:"Kept in the charter for ever."`
-	Quorum    int          `xor:"what" help:"Replace the trustees with those in the roll, of whom so many decide, and the authority if the roll has another."`
-	Restart   bool         `xor:"what" help:"Begin the region's streams afresh, after a restore or a fork."`
-	Mend      bool         `xor:"what" help:"End a fork of the charter, once every branch shows the same hash."`
-	Stolen    bool         `xor:"what" name:"stolen-keys" help:"Make the region's old checkpoint keys void, and begin its streams afresh. The roll must have five new ones."`
-	Fence     charter.Time `placeholder:"NUMBER" help:"With --restart after a restore: the fence's number, which status shows."`
-	Destroyed bool         `help:"With --fence: state that the former machines can never start again, so that the region need not wait to spend."`
-	Draft     draftFlags   `embed:""`
+	From      string         `arg:"" optional:"" name:"directory" help:"A region's directory in the roll, as the region should now be. With --quorum, the roll itself; with --restart, just the region's name."`
+	Reason    string         `required:"" help:"Kept in the charter for ever."`
+	Quorum    int            `xor:"what" help:"Replace the trustees with those in the roll, of whom so many decide, and the authority if the roll has another."`
+	Restart   bool           `xor:"what" help:"Begin the region's streams afresh, after a restore or a fork."`
+	Mend      bool           `xor:"what" help:"End a fork of the charter, once every branch shows the same hash."`
+	Branch    []string       `placeholder:"FILE" help:"With --mend: the charter file of another branch, so that its regions' backups can be restored under any."`
+	Rival     []charter.Hash `placeholder:"HASH" help:"With --mend: an amendment of a branch whose charter file is lost. A refused restore lists them."`
+	Stolen    bool           `xor:"what" name:"stolen-keys" help:"Make the region's old checkpoint keys void, and begin its streams afresh. The roll must have five new ones."`
+	Fence     charter.Time   `placeholder:"NUMBER" help:"With --restart after a restore: the fence's number, which status shows."`
+	Destroyed bool           `help:"With --fence: state that the former machines can never start again, so that the region need not wait to spend."`
+	Draft     draftFlags     `embed:""`
 }
 
 func (c amendCommand) Run(s *session) (err error) {
@@ -28,6 +30,10 @@ func (c amendCommand) Run(s *session) (err error) {
 		return err
 	}
 	amendment := s.charter.Next(charter.Amendment{Reason: c.Reason, Fence: c.Fence, Destroyed: c.Destroyed, Mends: c.Mend})
+	amendment.Rivals, err = c.rivals(s.charter)
+	if err != nil {
+		return err
+	}
 	switch entry := s.entryFor(filepath.Base(c.From)); {
 	case c.Mend:
 	case c.From == "":
@@ -64,6 +70,23 @@ func (c amendCommand) Run(s *session) (err error) {
 			hinting("check the region's name. Leave out --fence unless it has just been restored")
 	}
 	return c.Draft.writeDocument(s, amendment.Draft(), describeAmendment(s.charter, amendment))
+}
+
+// rivals returns the amendments that a mend is to name.
+func (c amendCommand) rivals(held *charter.Charter) ([]charter.Hash, error) {
+	rivals := slices.Clone(c.Rival)
+	for _, path := range c.Branch {
+		branch, err := home.ReadPapers(path)
+		if err != nil {
+			return nil, err
+		}
+		if branch.Current.Hash() != held.Hash() {
+			return nil, failf("%s has the hash %.16s…, and your charter has %.16s…", path, branch.Current.Hash(), held.Hash()).
+				hinting("give each branch the amendments that it lacks, and bring both files up to date")
+		}
+		rivals = append(rivals, held.RivalsWith(branch.Current)...)
+	}
+	return rivals, nil
 }
 
 // runsUnfenced is false for a region that does not answer, since a draft may be made far from any network.

@@ -77,6 +77,9 @@ func describeAmendment(before *charter.Charter, amendment charter.Amendment) str
 	if amendment.Mends {
 		p.line("It says that every branch of the charter has been brought to that hash, and ends the alarm about earlier forks.")
 	}
+	for _, rival := range amendment.Rivals {
+		p.line("It vouches for the amendment %s, of one of those branches. A backup that holds it may be restored.", rival)
+	}
 	if amendment.Trustees != nil {
 		describeTrustees(&p, *amendment.Trustees)
 	}

@@ -96,12 +96,12 @@ func TestABackupWithARivalCharterIsNotRestored(t *testing.T) {
 }
 
 // byAnotherRoute returns a backup whose charter says what the home's does, having had another registrar on its way.
-func byAnotherRoute(t *testing.T) (backup []byte, config node.Config, genuine *branch) {
+func byAnotherRoute(t *testing.T) (backup []byte, config node.Config, genuine, rival *branch) {
 	region := village(t)
 	entry := *region.Network.Charter.Region(1)
 	infiltrated := entry
 	infiltrated.Registrars = append(slices.Clone(entry.Registrars), region.Network.Secret("the thief").Key())
-	rival := newBranch(region.Network)
+	rival = newBranch(region.Network)
 	submitToAll(t, region, rival.enact(t, charter.Amendment{Region: &infiltrated}))
 	submitToAll(t, region, rival.enact(t, charter.Amendment{Region: &entry}))
 	backup = backUp(t, region)
@@ -110,11 +110,11 @@ func byAnotherRoute(t *testing.T) (backup []byte, config node.Config, genuine *b
 	genuine = newBranch(region.Network)
 	genuine.enact(t, charter.Amendment{Reason: "first"})
 	genuine.enact(t, charter.Amendment{Reason: "second"})
-	return backup, region.Configs[1], genuine
+	return backup, region.Configs[1], genuine, rival
 }
 
 func TestABackupWhoseCharterCameByAnotherRouteIsRestoredOnlyAfterAMend(t *testing.T) {
-	backup, config, genuine := byAnotherRoute(t)
+	backup, config, genuine, rival := byAnotherRoute(t)
 	restore := func() error {
 		config.DataDir = t.TempDir()
 		config.Amendments = genuine.amendments
@@ -125,8 +125,12 @@ func TestABackupWhoseCharterCameByAnotherRouteIsRestoredOnlyAfterAMend(t *testin
 		t.Errorf("before a mend it got %v", err)
 	}
 	genuine.enact(t, charter.Amendment{Mends: true})
+	if err := restore(); !errors.Is(err, charter.ErrForked) {
+		t.Errorf("after a mend of other branches it got %v", err)
+	}
+	genuine.enact(t, charter.Amendment{Mends: true, Rivals: genuine.held.RivalsWith(rival.held)})
 	if err := restore(); err != nil {
-		t.Errorf("after a mend it got %v", err)
+		t.Errorf("after a mend that names it, it got %v", err)
 	}
 }
 

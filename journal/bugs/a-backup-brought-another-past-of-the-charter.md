@@ -14,7 +14,7 @@ A restore compared only hashes. Those leave out the route, so that a fork can be
 
 ## How it was fixed
 
-A restore also compares the amendments, back to the last mend that the trustees in office signed. [Before that mend it cannot](a-mend-excuses-any-earlier-route.md).
+A restore also compares the amendments, and takes one that differs only if [a mend names it](a-mend-excuses-any-earlier-route.md).
 
 ## What it cost
 

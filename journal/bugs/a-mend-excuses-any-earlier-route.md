@@ -1,23 +1,24 @@
-# After a mend, a backup may bring any earlier past of the charter
+# After a mend, a backup could bring any earlier past of the charter
 
 - Kind: security
-- State: open
-- Test: `charter.TestAMendExcusesOnlyTheRoutesThatItsSignersKnew`
+- State: fixed
+- Test: `charter.TestAMendExcusesOnlyTheRoutesThatItsSignersKnew`, `node.TestABackupWhoseCharterCameByAnotherRouteIsRestoredOnlyAfterAMend`, `cli.branches.txtar`
 
 ## How it showed
 
-In an independent review. Once a fork has been mended, former trustees can make up another route to the charter that the mend amends, and a restore takes a backup that holds it.
-The keys in office are the true ones, but the deep audit then judges old orders by the made-up past.
+In an independent review. Once a fork had been mended, former trustees could make up another route to the charter that the mend amends, and a restore took a backup that held it.
+The keys in office were the true ones, but the deep audit then judged old orders by the made-up past.
 
 ## What caused it
 
-A mend names the hash at which the branches met, and not the branches.
+A mend named the hash at which the branches met, and not the branches.
 
-## What was tried
+## How it was fixed
 
-A restore was made to refuse every route but the home's. That passes this test, and fails `node.TestABackupWhoseCharterCameByAnotherRouteIsRestoredOnlyAfterAMend`:
-an honest region whose homes were given the other branch could not be restored, and its own branch may survive only in the backup. A mend that names each of its branches has not been tried.
+A mend now names the amendments by which its branches differ. A restore takes only amendments that the home has, that follow its last, or that a mend among those names.
+To refuse every route but the home's would have been simpler, but an honest region's own branch may survive only in its backup.
 
-## Known issue
+## What it cost
 
-If the charter has ever forked and been mended, a quorum of former trustees who can also replace a backup can make a restored region believe that other officers served before the mend. Restore only from a backup whose keeping you trust.
+An amendment has a new, optional field, `rivals`, with room for about 400 amendments on each of two branches. `amend --mend` needs `--branch`.
+If that was left out, a backup from one branch is restored in a home on another only after a second mend, for which the refusal lists the hashes.

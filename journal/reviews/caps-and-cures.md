@@ -7,7 +7,7 @@ An independent review, as a treasurer on a bad day, of the fixes from [an earlie
 - **A full cap was overfull.** Its inflow was put above the cap by all that was pending. `status` then showed a breach, and if those exports came back, new trade made no room. [Fixed](../bugs/a-cap-was-filled-again-after-a-restore.md).
 - **A replaced authority could still return**, if it had been kept in a block that clients pass over. [Fixed](../bugs/a-replaced-authority-returned.md).
 - The three doubts were all bugs. [Refunds by index](../bugs/two-payments-with-one-index-shared-their-refunds.md) and [an authority that is no certificate](../bugs/an-authority-that-was-no-certificate-was-signed.md) are fixed.
-  [Another route to the charter's hash](../bugs/a-backup-brought-another-past-of-the-charter.md) is refused, [except before a mend](../bugs/a-mend-excuses-any-earlier-route.md).
+  [Another route to the charter's hash](../bugs/a-backup-brought-another-past-of-the-charter.md) is refused, [since a later review even before a mend](../bugs/a-mend-excuses-any-earlier-route.md).
 
 ## Held, by reading alone
 
