@@ -57,12 +57,19 @@ func start(t testing.TB) *region { return startRegions(t, 2, 1)[0] }
 // nodes that starve drop feeds and idle connections which a test is counting on.
 var seats = make(chan struct{}, 4)
 
+func takeSeat(t *testing.T) {
+	t.Parallel() // Most of a test is the wait for an election.
+	seats <- struct{}{}
+	t.Cleanup(func() { <-seats })
+}
+
+// A seated test has its parent's seat, and runs in its turn.
+type seated struct{ *testing.T }
+
 // startRegions runs the first few of a charter's regions.
 func startRegions(t testing.TB, chartered, running int) (regions []*region) {
 	if test, ok := t.(*testing.T); ok {
-		test.Parallel() // Most of a test is the wait for an election.
-		seats <- struct{}{}
-		t.Cleanup(func() { <-seats })
+		takeSeat(test)
 	}
 	network := nodetest.Network(t, chartered)
 	certificate := selfSigned(t, network.Charter)

@@ -31,9 +31,25 @@ func (r *region) nameSuccessors() (amendments [][]byte) {
 	return amendments
 }
 
-// With both leavers newly silent, the leader takes some seconds to choose whose vote the successor gets.
+// A starved machine may put its question only once the successor votes. That proves nothing, so the story is then told again.
 func TestASuccessorIsNotReadyUntilItVotes(t *testing.T) {
-	r := start(t)
+	takeSeat(t)
+	patience := nodetest.Patience(t)
+	inTime := false
+	for !inTime {
+		if patience.Err() != nil {
+			t.Fatal("no successor was ever asked before it had a vote")
+		}
+		if !t.Run("", func(t *testing.T) { inTime = askASuccessor(t) }) {
+			return
+		}
+	}
+}
+
+// askASuccessor reports whether it asked one that had no vote. With both leavers
+// newly silent, the leader takes some seconds to choose whose vote it gets.
+func askASuccessor(t *testing.T) (inTime bool) {
+	r := start(seated{t})
 	config := r.Configs[5]
 	config.ID = 6
 	config.Keys = r.Network.NodeKeys("successor", config.ID)
@@ -56,7 +72,9 @@ func TestASuccessorIsNotReadyUntilItVotes(t *testing.T) {
 		_, err := asked.Account(ctx, alice)
 		return err == nil
 	})
-	if err := asked.Ready(r.ctx); successor.IsLearner() && !errors.Is(err, client.ErrBusy) {
+	err := asked.Ready(r.ctx)
+	inTime = successor.IsLearner()
+	if inTime && !errors.Is(err, client.ErrBusy) {
 		t.Errorf("with no vote, it answers %v", err)
 	}
 	r.Start(4) // The choice is now plain.
@@ -64,4 +82,5 @@ func TestASuccessorIsNotReadyUntilItVotes(t *testing.T) {
 	if successor.IsLearner() {
 		t.Error("it is ready, and has no vote")
 	}
+	return inTime
 }

@@ -8,6 +8,7 @@ import (
 
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/audit"
 	"kestrelsound.coop/islandline/internal/knownbug"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
@@ -241,4 +242,39 @@ func TestARestoreDoesNotBringBackAnAllowanceThatWasReplaced(t *testing.T) {
 	d.ben.In(d.holm).Pay(d.cai, 30)
 	d.Settle()
 	d.ends(100, 70, 130)
+}
+
+func TestChangingWhetherAStopDemandsRecoveryIsFound(t *testing.T) {
+	for _, demands := range []bool{false, true} {
+		d := beforeDisaster(t)
+		d.secondKey()
+		d.recover(d.skerry, d.skerry.Books)
+		stop := order.Stop{Peer: 2, Account: d.ada.Account, Frozen: true, MustRecover: demands} // Its lines are the same either way.
+		d.order(d.skerry, order.Reconcile{Stops: []order.Stop{stop}}, ledger.Accepted)
+		d.ends(99, 100, 100)
+		last := 0
+		for i, event := range d.skerry.Books.Events {
+			if event.Order != nil {
+				last = i
+			}
+		}
+
+		stop.MustRecover = !demands
+		changed := d.skerry.Books.Events[last].Order.Order
+		body := changed.Body.(order.Reconcile)
+		body.Stops = []order.Stop{stop}
+		changed.Body = body
+		doctored, err := changed.With()
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, trustee := range d.Trustees {
+			doctored.Countersign(trustee)
+		}
+		d.skerry.Books.Events[last].Order = doctored
+		// The statement's hash of the history would find any change.
+		if !slices.ContainsFunc(codes(d.deep(d.skerry)), func(code audit.Code) bool { return code != audit.NotAsStated }) {
+			t.Errorf("a stop whose demand was %v has been changed unseen", demands)
+		}
+	}
 }
