@@ -1,10 +1,12 @@
 package audit_test
 
 import (
+	"slices"
 	"testing"
 
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/knownbug"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/order"
 )
@@ -49,6 +51,77 @@ func TestASaleStaysPaidWhenAForgeryWithItsIndexIsTakenBack(t *testing.T) {
 
 func TestAForgottenRefundIsChargedThoughAForgeryHadItsPaymentsIndex(t *testing.T) {
 	d := forgeOverASale(t, 5)
+	d.correct(d.holm)
+	d.ends(90, 100, 110)
+}
+
+// forgetTheRefundOfAForgery has Holm forget Ada's payment of 15, and take a forged one with
+// its index. Cai gives back 5 of that, which Holm forgets too, and then all is corrected.
+func (d *disaster) forgetTheRefundOfAForgery(inTheNameOf charter.AccountID) {
+	snapshot := d.holm.Books.Clone()
+	d.ada.Pay(d.cai, 15)
+	d.Settle()
+	d.holm.Restart(snapshot)
+	d.Now += 1000
+	forged := certificate.Export{Payer: inTheNameOf, Payee: d.cai.Account, Amount: 15, Memo: "forged"}
+	d.forge(d.skerry, d.holm, certificate.Exports, 0, forged.AppendLeaf(nil))
+	d.announce(d.NewGeneration(d.holm.ID))
+	d.announce(d.Cure(d.skerry.ID))
+
+	snapshot = d.holm.Books.Clone()
+	d.refundLastLine(5)
+	d.Settle()
+	d.rollBack(d.holm, snapshot)
+	d.correct(d.holm)
+}
+
+func TestAForgottenRefundOfAForgeryIsNotCountedAgainstAnothersPaymentWithItsIndex(t *testing.T) {
+	d := beforeDisaster(t)
+	d.forgetTheRefundOfAForgery(d.ben.Account)
+	d.ends(85, 105, 115)
+}
+
+func TestAForgottenRefundOfAForgeryIsNotCountedAgainstItsPayersTruePayment(t *testing.T) {
+	if knownbug.StillFails(t, "a-forgotten-refund-of-a-forgery-can-cost-its-payee", `have \[90 100 110\]`) {
+		return
+	}
+	d := beforeDisaster(t)
+	d.forgetTheRefundOfAForgery(d.ada.Account)
+	d.ends(90, 100, 115)
+}
+
+func TestARefundIsNotChargedIfTheForgeryThatItGaveBackIsForgottenToo(t *testing.T) {
+	if knownbug.StillFails(t, "a-forgotten-refund-of-a-forgery-can-cost-its-payee", `have \[100 105 95\]`) {
+		return
+	}
+	d := beforeDisaster(t)
+	snapshot := d.holm.Books.Clone()
+	forged := certificate.Export{Payer: d.ben.Account, Payee: d.cai.Account, Amount: 15}
+	d.forge(d.skerry, d.holm, certificate.Exports, 0, forged.AppendLeaf(nil))
+	cure := d.Cure(d.skerry.ID)
+	d.announce(cure)
+	d.refundLastLine(5)
+	d.Settle()
+
+	d.holm.Restart(snapshot)
+	d.Now += 1000
+	d.announce(cure)
+	d.announce(d.NewGeneration(d.holm.ID))
+	d.correct(d.holm)
+	d.ends(100, 105, 100)
+}
+
+func TestAForgottenRefundIsChargedThoughItsPaymentIsCreditedOnlyLater(t *testing.T) {
+	d := beforeDisaster(t)
+	snapshot := d.holm.Books.Clone()
+	d.ada.Pay(d.cai, 15)
+	d.Settle()
+	d.refundLastLine(5)
+	d.Settle()
+	d.rollBack(d.holm, snapshot)
+
+	isCredit := func(c order.ExportCorrection) bool { return c.Remedy == order.CreditPayee }
+	d.order(d.holm, order.Reconcile{Exports: slices.DeleteFunc(d.plan(d.holm).Corrections, isCredit)}, ledger.Accepted)
 	d.correct(d.holm)
 	d.ends(90, 100, 110)
 }

@@ -2,7 +2,7 @@
 
 - Kind: wrong answer
 - State: fixed
-- Test: `audit.TestASaleStaysPaidWhenAForgeryWithItsIndexIsTakenBack`, `audit.TestAForgottenRefundIsChargedThoughAForgeryHadItsPaymentsIndex`
+- Test: `audit.TestASaleStaysPaidWhenAForgeryWithItsIndexIsTakenBack`, `audit.TestAForgottenRefundIsChargedThoughAForgeryHadItsPaymentsIndex`, `audit.TestAForgottenRefundOfAForgeryIsNotCountedAgainstAnothersPaymentWithItsIndex`
 
 ## How it showed
 
@@ -15,7 +15,10 @@ What is refunded or taken back of a payment was summed under its index, and two 
 
 ## How it was fixed
 
-A payment that a correction credits is summed apart, if the books have imported another under its index. A forgotten refund names no mark, and is counted against the forgotten payment. The deep audit does the same.
+A payment that a correction credits is summed apart, if the books have imported another under its index. A forgotten refund names no mark, and is counted against the forgotten payment if it went to that one's payer. The deep audit does the same.
+
+At first it was counted so whoever it went to. A second review showed that a trader who gave back the forgery, in a history that was then lost too, paid for that twice.
+[She still does](a-forgotten-refund-of-a-forgery-can-cost-its-payee.md) if the thief named the true payer.
 
 ## What it cost
 
