@@ -174,6 +174,7 @@ The fixes of the correctness round were each given to a reader who had not writt
 - [Restores, long outages and the charter: an independent review](reviews/restores-and-charters.md)
 - [An independent review of the fixes to restores](reviews/restores.md)
 - [Review: retired keys, caps, recalls, offices and relays](reviews/retired-keys-caps-and-recalls.md)
+- [Review: routes of the charter, refunds by index, and tests that were made patient](reviews/routes-and-refunds.md)
 - [Review: a sale is taken once, by the payee's ledger](reviews/sales.md)
 - [Review: salvage, and commits beyond a gap](reviews/salvage-and-hidden-commits.md)
 - [Review: what connections hold](reviews/siege.md)

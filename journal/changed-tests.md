@@ -476,14 +476,33 @@ By someone who wrote none of them, from their differences. Commits that only add
 
 ### Tests that failed on a starved machine
 
-Nobody else has checked these yet.
-
 - **Calls that an election may put off** go through `nodetest.Patient`, in `courier`, `drive` and `node`: see [the bug](bugs/tests-took-an-election-for-a-fault.md). No assertion changed.
   What it gives up is a needless "busy" that comes only after a second, and does not come again.
 - **Tests that name the leader wait for one, and two that pay in batches read the answers**: see [the bug](bugs/tests-assumed-a-leader-and-ignored-answers.md).
 - **`api.TestAHostWithManyConnectionsCannotEvictAnotherHostsBusiest`** fills a smaller room: see [the bug](bugs/a-test-had-one-minute-to-fill-a-node.md).
 - **`consensus.TestProposalsResumeSoonAfterTheLeaderFails`** tells its five stories side by side, on the same seeds, and the 41 longest tests there that ran alone on the fake clock now run with the rest.
   `make test` runs the same packages with the same flags, longest first.
+
+### The tests that failed on a starved machine, checked
+
+By someone who wrote none of them.
+
+| Change | As strict? |
+|---|---|
+| `nodetest.Patient` and its uses | Nearly. It repeats only "busy" and "unknown", never a limit's refusal, and returns the last error. The tests of when a node gives up do not use it. It would hide one needless "busy" after a second's wait, or while a node wrongly thinks itself unready |
+| `Leader()`, `DoAll`, and `CatchUp` in the test of volumes | Yes. The last two are stricter, since answers were ignored |
+| `rot` looks again for its row | Yes. It still fails if no table holds it, and the tests still demand that the damage be found |
+| The test of evictions, with `BusyBytes` | Yes. It still demands that something was evicted, the market's connection is still the busiest, and another test pins the default |
+| The tests of `consensus` that run side by side | Yes. Only `t.Parallel` was added. They have the same seeds and a fake clock |
+| The order of `make test` | Yes. With a stand-in for `go test`, it named each package once, besides the store's run under the race detector. It failed when a package in any of the three lists did |
+
+The same review changed these, which nobody else has checked:
+
+- **`api.TestASuccessorIsNotReadyUntilItVotes`** could pass on a slow machine without having asked in time. It now tells its story again until it has, and fails if it never does. It fails without its fix.
+- **`audit.TestChangingWhetherAStopDemandsRecoveryIsFound`** is new, and doctors `Stops.MustRecover` where it has an effect. A plan from only some confirmations beside a debt is still not simulated, but
+  `audit.TestNoLoadIsChargedForADebtThatAThirdRegionsConfirmationWillRepay` pins it.
+- **`charter.TestAnotherRouteCannotExcuseItselfByAMend`, `node.TestABackupWhoseCharterCameByAnotherRouteIsRestoredOnlyAfterAMend` and `branches.txtar`** name the branches in their mends. The second also demands that a mend which does not is no excuse.
+- **`charter.TestAMendExcusesOnlyTheRoutesThatItsSignersKnew`** has lost its mark. It now has a true fork, whose branches must pass.
 
 ### The third session
 

@@ -7,9 +7,9 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Kind | Fixed | Open | Of those, with no possible fix |
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 65 | 6 | 6 |
-| Wrong answers | 94 | 2 | 0 |
+| Wrong answers | 94 | 3 | 0 |
 | Crashes, hangs, and what stays stuck | 67 | 4 | 0 |
-| Security | 62 | 8 | 2 |
+| Security | 63 | 7 | 2 |
 | Under load | 11 | 0 | 0 |
 | Checks that excused too much | 15 | 1 | 0 |
 
@@ -97,6 +97,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 **Open**
 
 - [On a region's first day, a rollback that shows no outage gives out an account number again](a-first-day-rollback-gives-out-a-number-again.md)
+- [A forgotten refund of a forged payment can be charged to its payee's own money](a-forgotten-refund-of-a-forgery-can-cost-its-payee.md)
 - [Two other regions pay one sale across a restore](two-other-regions-pay-one-sale-across-a-restore.md)
 
 **Fixed**
@@ -281,7 +282,6 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 - [A crowd of accounts fills a region's disks](a-crowd-of-accounts-fills-a-disk.md)
 - [A drive gives its bearer the amount of a lone payment](a-drive-gives-away-a-lone-amount.md)
-- [After a mend, a backup may bring any earlier past of the charter](a-mend-excuses-any-earlier-route.md)
 - [A restore forgets a cap, if no statement brings it back before the region reopens](a-restore-forgets-a-cap-that-nobody-heard-of.md)
 - [A thief's revocation at a purse stands if its home was restored too](a-thiefs-revocation-stands-if-home-was-restored-too.md)
 - [An accomplice with forged money can get his region's large exports refused](accomplice-fills-an-honest-regions-share.md)
@@ -302,6 +302,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A few accounts fill a region's disks](a-few-accounts-fill-a-disk.md)
 - [A forger joins an honest sender's line](a-forger-joins-an-honest-senders-line.md)
 - [A member's purses multiplied his budget](a-members-purses-multiplied-his-budget.md)
+- [After a mend, a backup could bring any earlier past of the charter](a-mend-excuses-any-earlier-route.md)
 - [A parcel of a format to come jammed a relay](a-parcel-of-a-format-to-come-jammed-a-relay.md)
 - [A refusal named the purses that other people had paid](a-refusal-named-other-peoples-purses.md)
 - [A registrar saw the treasury's balance](a-registrar-saw-the-treasurys-balance.md)
