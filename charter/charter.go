@@ -46,8 +46,12 @@ type Charter struct {
 	// Authority is the PEM certificate that clients check nodes' APIs against.
 	Authority string `json:"authority,omitempty"`
 	// MaxOutageSeconds is [Charter.MaxOutage], or zero for the default.
-	MaxOutageSeconds uint32   `json:"max_outage_seconds,omitempty"`
-	Regions          []Region `json:"regions"`
+	MaxOutageSeconds uint32 `json:"max_outage_seconds,omitempty"`
+	// NumberedInOrder has each region, in its first generation, number accounts from 1 until it has so
+	// many, and only then draw numbers at random. It is for rehearsals, which like to know their addresses
+	// beforehand. A real network leaves it zero, since a rollback would give those numbers out again.
+	NumberedInOrder uint32   `json:"numbered_in_order,omitempty"`
+	Regions         []Region `json:"regions"`
 	// Number counts the amendments applied.
 	Number uint64 `json:"-"`
 	// Mended is the number of the last amendment that ended a fork.

@@ -53,7 +53,7 @@ type world struct {
 
 func newWorld(seed uint64, coverage *Coverage, log func(string, ...any)) *world {
 	w := &world{
-		Network: ledgertest.New(regionCount), dice: &dice{Rand: rand.New(rand.NewPCG(seed, 0))},
+		Network: ledgertest.NewDrawing(regionCount, membersEach), dice: &dice{Rand: rand.New(rand.NewPCG(seed, 0))},
 		coverage: coverage, log: log, keys: map[charter.Address]*charter.Secret{}, crossings: newCrossings(),
 		onTheQuay: map[[2]charter.RegionID][][]byte{},
 	}

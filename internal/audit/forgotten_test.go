@@ -225,7 +225,7 @@ func (d *disaster) drawsTheNumberOf(forgotten ledgertest.Member) ledgertest.Memb
 }
 
 func TestARollbackGivesNoStrangerWhatWasPaidToAForgottenMember(t *testing.T) {
-	d := beforeDisaster(t)
+	d := drawingBeforeDisaster(t)
 	d.startsAfter(1, d.holm.Books)
 	remembered := d.holm.Member("dee", 0)
 	snapshot := d.holm.Books.Clone()
@@ -248,7 +248,7 @@ func TestARollbackGivesNoStrangerWhatWasPaidToAForgottenMember(t *testing.T) {
 }
 
 func TestARollbackChargesNoStrangerForWhatAForgottenMemberSent(t *testing.T) {
-	d := beforeDisaster(t)
+	d := drawingBeforeDisaster(t)
 	d.startsAfter(1, d.holm.Books)
 	snapshot := d.holm.Books.Clone()
 	eve := d.holm.Member("eve", 7)
@@ -265,7 +265,7 @@ func TestARollbackChargesNoStrangerForWhatAForgottenMemberSent(t *testing.T) {
 }
 
 func TestAPaymentToAForgottenMembersAddressReachesNoStranger(t *testing.T) {
-	d := beforeDisaster(t)
+	d := drawingBeforeDisaster(t)
 	snapshot := d.holm.Books.Clone()
 	d.ben.Pay(d.holm.Member("eve", 0), 7)
 	d.startsAfter(5, snapshot)
@@ -278,7 +278,7 @@ func TestAPaymentToAForgottenMembersAddressReachesNoStranger(t *testing.T) {
 
 // Skerry has lost Holm's outcome, and with it the only word of how long that history had been off.
 func TestAnUnprovedCorrectionPaysNoStranger(t *testing.T) {
-	d := beforeDisaster(t)
+	d := drawingBeforeDisaster(t)
 	backup := d.skerry.Books.Clone()
 	snapshot := d.holm.Books.Clone()
 	d.ben.Pay(d.holm.Member("eve", 0), 7)

@@ -196,8 +196,7 @@ func TestABackupThatMovesTheCureAmongAPursesLinesDoesNotVerify(t *testing.T) {
 
 // A store finds an account's balance by the row that gives its drawn number a slot.
 func TestABackupThatGivesADrawnNumberAnothersSlotDoesNotVerify(t *testing.T) {
-	d := beforeDisaster(t)
-	d.startsAfter(1, d.holm.Books)
+	d := beforeDisasterIn(t, ledgertest.NewDrawing(2, 1))
 	drawn := d.holm.Member("drawn", 0).Account
 	tried := 0
 	for table := ledger.TableBreaks[1]; table < 100; table++ {

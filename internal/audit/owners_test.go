@@ -23,7 +23,7 @@ type village struct {
 }
 
 func newVillage(t *testing.T, seed uint64) *village {
-	v := &village{disaster: &disaster{T: t, Network: ledgertest.New(3)}, Rand: rand.New(rand.NewPCG(seed, 0))}
+	v := &village{disaster: &disaster{T: t, Network: ledgertest.NewDrawing(3, 0)}, Rand: rand.New(rand.NewPCG(seed, 0))}
 	for _, region := range v.Ledgers {
 		region.AsTrustees(order.Issue{Number: 1, Amount: 1000})
 		for i := range 2 {

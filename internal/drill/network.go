@@ -133,7 +133,7 @@ func (d *Drill) Populate(ctx context.Context, region *localnet.Region, count int
 		past = localnet.Past{Name: func(i int) string { return record.NameOf(charter.AccountID(1 + i)) }, Lines: screenful}
 	}
 	if first, err := region.PopulateWith(funding, d.Crowd.Keys(region.ID), balance, past); err != nil || first != 1 {
-		return cmp.Or(err, fmt.Errorf("%s already had accounts, or has been off, or is over a day old, and a drill needs a fresh network", region.Name))
+		return cmp.Or(err, fmt.Errorf("%s already had accounts, or draws their numbers, and a drill needs a fresh rehearsal network", region.Name))
 	}
 	opening := record.Opening{Region: region.ID, Count: count, Balance: balance}
 	if d.past != nil {

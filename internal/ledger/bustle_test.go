@@ -34,7 +34,7 @@ type parcel struct {
 const bustleSupply = 3 * 3 * 100
 
 func newBustle() *bustle {
-	b := &bustle{Network: ledgertest.New(3)}
+	b := &bustle{Network: ledgertest.NewDrawing(3, 1)}
 	for _, region := range b.Ledgers {
 		region.Member("ada", 100)
 		region.Member("ben", 100)
@@ -49,7 +49,16 @@ func (b *bustle) amount() charter.Amount     { return 1 + charter.Amount(b.IntN(
 
 // account may be one that does not exist.
 func (b *bustle) account(in *ledgertest.Region) charter.AccountID {
-	return charter.AccountID(b.IntN(len(in.Balances()) + 1))
+	numbers := numbersIn(in)
+	numbers = append(numbers, numbers[len(numbers)-1]+1)
+	return numbers[b.IntN(len(numbers))]
+}
+
+func numbersIn(region *ledgertest.Region) (numbers []charter.AccountID) {
+	for account := range region.View.Accounts() {
+		numbers = append(numbers, account.ID)
+	}
+	return numbers
 }
 
 func (b *bustle) device() *charter.Secret {

@@ -9,7 +9,6 @@ import (
 	"pgregory.net/rapid"
 
 	"kestrelsound.coop/islandline/certificate"
-	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
 	"kestrelsound.coop/islandline/order"
@@ -102,7 +101,7 @@ func TestClosingVolumesChangesNoLineOfHistory(t *testing.T) {
 			}
 		}
 		for i, region := range whole.Ledgers {
-			for account := range charter.AccountID(len(region.Balances())) {
+			for _, account := range numbersIn(region) {
 				if !slices.Equal(region.Books.Postings(account), cut.Ledgers[i].Books.Postings(account)) {
 					t.Fatalf("the history of account %d in region %d differs", account, region.ID)
 				}

@@ -28,8 +28,13 @@ type story struct {
 
 func tell(t *testing.T) *story { return tellAmong(t, 2) }
 
-func tellAmong(t *testing.T, regions int) *story {
-	s := &story{T: t, Network: ledgertest.New(regions)}
+func tellAmong(t *testing.T, regions int) *story { return tellOf(t, ledgertest.New(regions)) }
+
+// tellDrawing is tell for regions that draw every number, as real ones do.
+func tellDrawing(t *testing.T) *story { return tellOf(t, ledgertest.NewDrawing(2, 0)) }
+
+func tellOf(t *testing.T, network *ledgertest.Network) *story {
+	s := &story{T: t, Network: network}
 	s.skerry, s.holm = s.Ledgers[0], s.Ledgers[1]
 	s.ada, s.ben, s.cai = s.skerry.Member("ada", 100), s.skerry.Member("ben", 100), s.holm.Member("cai", 0)
 	return s

@@ -33,10 +33,6 @@ func (v View) Slot(account charter.AccountID) (slot int, found bool) {
 	return int(drawn), found
 }
 
-// foundingPeriod is how long a new region that has never been off, nor restarted by the
-// trustees, gives numbers in order, so that those it is founded with are short.
-const foundingPeriod = day
-
 // maxDraws bounds the search for free numbers. With a million accounts scattered over
 // the first generation's range, the longest list finds no room once in a million times.
 const maxDraws = 64
@@ -46,7 +42,7 @@ const maxDraws = 64
 func (l *Ledger) freeNumbers(count int, holders []byte) charter.AccountID {
 	generation := l.home().Generation
 	inOrder := charter.AccountID(generation*charter.MaxAccounts + l.summary.Accounts)
-	if generation == 0 && l.summary.Downtime == 0 && l.elapsed < foundingPeriod {
+	if generation == 0 && l.summary.Accounts <= l.charter.NumberedInOrder {
 		return inOrder
 	}
 	first, end := charter.DrawnRange(generation)

@@ -9,7 +9,6 @@ import (
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/audit"
-	"kestrelsound.coop/islandline/internal/knownbug"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
 	"kestrelsound.coop/islandline/order"
@@ -87,9 +86,9 @@ func (s *story) forksWithNoOutage(ran time.Duration) {
 }
 
 func TestARollbackThatShowsNoOutageGivesOutNoNumberAgain(t *testing.T) {
-	tell(t).forksWithNoOutage(24 * time.Hour)
+	tellDrawing(t).forksWithNoOutage(24 * time.Hour)
 
-	onceOff := tell(t)
+	onceOff := tellDrawing(t)
 	onceOff.skerry.NoteOutage(60_000)
 	onceOff.skerry.Flush()
 	onceOff.forksWithNoOutage(time.Minute)
@@ -103,14 +102,21 @@ func TestARollbackThatShowsNoOutageGivesOutNoNumberAgain(t *testing.T) {
 }
 
 func TestARollbackWithinARegionsFirstDayGivesOutNoNumberAgain(t *testing.T) {
-	if knownbug.StillFails(t, "a-first-day-rollback-gives-out-a-number-again", `a stranger has the number`) {
-		return
+	tellDrawing(t).forksWithNoOutage(time.Hour)
+}
+
+func TestARehearsalNumbersSoManyAccountsInOrderThoughItHasBeenOff(t *testing.T) {
+	s := tellOf(t, ledgertest.NewDrawing(2, 3))
+	s.skerry.NoteOutage(60_000)
+	s.skerry.SetElapsed((48 * time.Hour).Milliseconds())
+	third, fourth := s.skerry.Member("third", 0).Account, s.skerry.Member("fourth", 0).Account
+	if third != 3 || fourth < charter.FirstDrawn {
+		t.Errorf("the third account is %d, and the fourth %d", third, fourth)
 	}
-	tell(t).forksWithNoOutage(time.Hour)
 }
 
 func TestARegionOpensAccountsAfterAnyNumberOfPowerCuts(t *testing.T) {
-	s := tell(t)
+	s := tellDrawing(t)
 	var members []ledgertest.Member
 	for cut := range 1000 {
 		s.skerry.NoteOutage(8 * time.Hour.Milliseconds())
@@ -128,8 +134,7 @@ func TestARegionOpensAccountsAfterAnyNumberOfPowerCuts(t *testing.T) {
 
 // The same keys at the same instant draw the same numbers, which the second time are taken.
 func TestNumbersThatAreTakenAreDrawnAgainAndNobodyIsTurnedAway(t *testing.T) {
-	s := tell(t)
-	s.skerry.NoteOutage(60_000)
+	s := tellDrawing(t)
 	twins := order.Open{Members: []order.Member{{Key: s.Secret("one").Key()}, {Key: s.Secret("two").Key()}}}
 	given := map[uint64]bool{}
 	var first uint64

@@ -6,7 +6,6 @@ import (
 
 	"pgregory.net/rapid"
 
-	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/audit"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/order"
@@ -29,7 +28,7 @@ func TestWhateverHappensEverythingSettlesAndTheSupplyIsWhole(t *testing.T) {
 			if deep, _ := audit.Deep(t.Context(), b.Founding, region.Books); len(deep.Findings) > 0 {
 				t.Fatalf("the deep audit finds %v", deep.Findings)
 			}
-			for account := range charter.AccountID(len(region.Balances())) {
+			for _, account := range numbersIn(region) {
 				if slices.ContainsFunc(region.View.Allowances(account), func(a ledger.Allowance) bool { return a.Asked != 0 }) {
 					t.Fatalf("account %d of region %d waits for a top-up for ever", account, region.ID)
 				}

@@ -107,6 +107,8 @@ func (l *layout) create() (*Network, error) {
 		Network:  charter.NewNetworkID(),
 		Name:     cmp.Or(l.Name, "Kestrel Sound Cooperative"),
 		Currency: charter.Currency{Code: "KSD", Decimals: 2},
+
+		NumberedInOrder: charter.MaxAccounts,
 	}
 	hosts := []string{"localhost", "127.0.0.1"}
 	for _, region := range l.Regions {

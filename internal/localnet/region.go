@@ -150,7 +150,7 @@ func (r *Region) PopulateWith(ctx context.Context, keys []charter.Key, balance c
 	for batch := range slices.Chunk(members, order.MaxList) {
 		opened, err := r.open(ctx, batch)
 		if err == nil && first != 0 && opened != next {
-			err = errors.New("their numbers do not run on, as they do only on a region's first day and until its first outage")
+			err = errors.New("their numbers do not run on, as they do only in a rehearsal's first generation")
 		}
 		next = opened + charter.AccountID(len(batch))
 		if err != nil {

@@ -43,6 +43,7 @@ type region struct {
 // found starts the regions, and waits until their members have money.
 func (w *world) found() {
 	w.network = chartertest.New("simulation", w.settings.Regions)
+	w.network.Charter.NumberedInOrder = uint32(w.settings.Accounts) // Purses and newcomers draw their numbers.
 	w.charter, w.secrets, w.calm = w.network.Charter, map[charter.Key]*charter.Secret{}, true
 	w.editions = []edition{{w.charter, w.network.Trustees}}
 	for _, entry := range w.charter.Regions {

@@ -25,7 +25,8 @@ var wishes = map[string]func(wisher){
 		w.orders(order.Pay{To: charter.Address{Region: w.id, Account: w.payee()}, Amount: w.amount()})
 	},
 	"export": func(w wisher) {
-		pay := order.Pay{To: charter.Address{Region: w.anyOther().id, Account: w.payee()}, Amount: w.amount()}
+		there := w.anyOther()
+		pay := order.Pay{To: charter.Address{Region: there.id, Account: there.payee()}, Amount: w.amount()}
 		if w.chance(25) {
 			pay.DeliverBy, pay.Memo = charter.Time(epoch+w.now+w.leapt+pick[int64](w.world, 2*second, 30*day)), "perishable"
 		}
@@ -113,8 +114,13 @@ func (w wisher) refund() {
 	}
 }
 
-// payee sometimes names an account that does not exist.
-func (w wisher) payee() charter.AccountID { return charter.AccountID(w.IntN(w.settings.Accounts + 2)) }
+// payee sometimes names an account that does not exist, and sometimes one whose number was drawn.
+func (r *region) payee() charter.AccountID {
+	if all := r.witness.accounts; len(all) > r.settings.Accounts+1 && r.chance(20) {
+		return pick(r.world, all[r.settings.Accounts+1:]...).id
+	}
+	return charter.AccountID(r.IntN(r.settings.Accounts + 2))
+}
 
 func (w wisher) amount() charter.Amount {
 	return charter.Amount(w.between(1, pick[int64](w.world, 20, 20, 100, 2*opening)))

@@ -11,22 +11,32 @@ import (
 	"kestrelsound.coop/islandline/order"
 )
 
+// openDrawing opens a store whose region draws the numbers of all but three accounts.
+func openDrawing(t *testing.T, fs vfs.FS) *Store {
+	drawing := *network.Charter
+	drawing.NumberedInOrder = 3
+	config := configOn(fs)
+	config.Charter = &drawing
+	s := check(Open(config))
+	t.Cleanup(func() { s.Close() })
+	return s
+}
+
 func TestAnAccountWithADrawnNumberIsWatchedAndOutlastsARestart(t *testing.T) {
 	fs := vfs.NewCrashableMem()
-	m := market{newTrade(1, 3), open(t, fs)}
+	m := market{newTrade(1, 3), openDrawing(t, fs)}
 	m.datedPercent = 100
 	m.run(m.opening(1e6)...)
 	key := keyOf(99, 0)
 	opening := m.sign(charter.Treasury, network.Regions[home].Registrars[0].Key(), order.Open{Members: []order.Member{{Key: key}}})
 	var drawn charter.AccountID
 	m.run(func(l *ledger.Ledger) string {
-		l.NoteOutage(60_000)
 		receipt, _, _ := l.Apply(m.now, opening)
 		drawn = charter.AccountID(receipt.Number)
 		return ""
 	})
 	if drawn < charter.FirstDrawn {
-		t.Fatalf("after an outage the number is %d", drawn)
+		t.Fatalf("the number is %d", drawn)
 	}
 	w := check(m.Watch(drawn, key, func(*View) error { return nil }))
 	defer w.Close()
@@ -39,7 +49,7 @@ func TestAnAccountWithADrawnNumberIsWatchedAndOutlastsARestart(t *testing.T) {
 	}
 
 	m.Flush()
-	restarted := open(t, fs.CrashClone(vfs.CrashCloneCfg{}))
+	restarted := openDrawing(t, fs.CrashClone(vfs.CrashCloneCfg{}))
 	if !slices.Equal(restarted.books.chains, m.books.chains) || restarted.books.ledger.Balance(drawn) != 7 {
 		t.Errorf("after a restart its chain is %+v, want %+v", restarted.books.chain(drawn), m.books.chain(drawn))
 	}

@@ -20,7 +20,14 @@ const (
 	abroad charter.RegionID = 2
 )
 
-var network = chartertest.New("store", 2)
+var network = rehearsal("store", 2)
+
+// rehearsal returns a network whose accounts are numbered from 1.
+func rehearsal(seed string, regions int) *chartertest.Network {
+	network := chartertest.New(seed, regions)
+	network.Charter.NumberedInOrder = charter.MaxAccounts
+	return network
+}
 
 // An entry does something to a ledger, and says what came of it.
 type entry func(*ledger.Ledger) string

@@ -1,8 +1,8 @@
-# On a region's first day, a rollback that shows no outage gives out an account number again
+# On a region's first day, a rollback that showed no outage gave out an account number again
 
 - Kind: wrong answer
-- State: open
-- Test: `ledger.TestARollbackWithinARegionsFirstDayGivesOutNoNumberAgain`
+- State: fixed
+- Test: `ledger.TestARollbackWithinARegionsFirstDayGivesOutNoNumberAgain`, `ledger.TestARehearsalNumbersSoManyAccountsInOrderThoughItHasBeenOff`, `cli.runbook.txtar`
 
 ## How it showed
 
@@ -10,16 +10,15 @@ An hour after its founding, a region's machines went back to an earlier state, c
 
 ## What caused it
 
-[Numbers are drawn at random](rollback-gives-out-a-number-again.md), except while a region is under a day old, has never been off and is in its first generation. Both
-histories must be so when they open their accounts.
+[Numbers were drawn at random](rollback-gives-out-a-number-again.md), except while a region was under a day old, had never been off and was in its first generation. That was for the
+drills and many tests, which address a crowd as accounts 1 to N. It also meant that a stall before they had opened their accounts could fail them.
 
-## What was tried
+## How it was fixed
 
-Drawing from the very first account was built, by setting `foundingPeriod` to zero, and passes this test. But the drills and their checker address a region's crowd as accounts 1 to N, and
-so do the simulation and many tests: `TestSteadyKeepsEveryPromiseAndItsRecordChecksAlone` could not even open its accounts. It would do no harm to a real network beyond longer
-addresses. It was taken out because it would leave the project without the checks that guard everything else, until they are all rewritten.
+The choice is made at founding, and no clock or outage bears on it. A charter may say `numbered_in_order`, and the networks that tests, drills, the simulation and the demo
+lay out do. `init charter` cannot, so a network that is founded as the runbook says draws every number, and so does that of the outside check. Whoever signs a charter that
+has the field is told that it is for a rehearsal.
 
-## Known issue
+## What it cost
 
-If a region's machines are put back to an earlier state together with their clocks on its very first day, a new member can be given the address of one that was
-forgotten, and get what is paid to it. Stopping all five nodes for a minute, once, before anyone is enrolled rules that out.
+The charter has one more field, which real ones leave out. Every member's address has ten digits, the first day's too.

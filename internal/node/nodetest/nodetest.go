@@ -31,6 +31,7 @@ type Region struct {
 // Network returns a test network whose nodes have free loopback addresses.
 func Network(t testing.TB, regions int) *chartertest.Network {
 	network := chartertest.New(t.Name(), regions)
+	network.Charter.NumberedInOrder = charter.MaxAccounts
 	for _, region := range network.Charter.Regions {
 		for i := range region.Nodes {
 			entry := &region.Nodes[i]
