@@ -161,6 +161,7 @@ The fixes of the correctness round were each given to a reader who had not writt
 - [Review: a treasury's consent, known keys, and the audit of stops](reviews/consent-and-known-keys.md)
 - [A review of corrections, restores and cures](reviews/corrections.md)
 - [Review: failing disks, repair and backups](reviews/disks-and-backups.md)
+- [Review: account numbers that are drawn](reviews/drawn-numbers.md)
 - [Review: orders that name no era, and clocks that are set in steps](reviews/eras-and-clocks.md)
 - [A hostile review of the threat model, the first of two](reviews/hostile-first.md)
 - [The second hostile review](reviews/hostile-second.md)

@@ -597,3 +597,12 @@ These came with the fix for [early corrections](bugs/corrections-said-all-was-do
 - **`spent-load`** takes the last step behind the fence too, where both commands must say NOT FINAL and exit 1. If either exits 0 just after the fence is lifted, the visitor must have been charged.
   Without the fix, seed 3575335213 breaks 48 by both demands.
 - **Step 4 of every restore in the check** may now say NOT FINAL for a spent load, and must then exit 1. Any other NOT FINAL after a restore still fails.
+## Numbers in order are a choice at founding
+
+Nobody else has checked these yet.
+
+- `ledgertest.New`, `nodetest.Network`, `localnet.Create` and the store's tests ask for numbers in order. The tests of drawn numbers and of rollbacks ask for a network that draws, where they
+  relied on an outage or a day. `ledger.TestARollbackWithinARegionsFirstDayGivesOutNoNumberAgain` lost its mark. No assertion changed.
+- **The ledger's random stories** (`newBustle`) and the audit's `village` run on drawn numbers. They pick and compare accounts by their rows, where they counted from zero and so passed over any with a drawn number.
+- **The simulation and the adversary** number only their first members in order, so purses and newcomers are drawn. The simulation also pays those by address, which changes every seed's story.
+- `runbook.txtar` demands that the first account's number is drawn.

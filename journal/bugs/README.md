@@ -7,7 +7,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Kind | Fixed | Open | Of those, with no possible fix |
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 65 | 6 | 6 |
-| Wrong answers | 94 | 3 | 0 |
+| Wrong answers | 95 | 2 | 0 |
 | Crashes, hangs, and what stays stuck | 67 | 4 | 0 |
 | Security | 63 | 7 | 2 |
 | Under load | 11 | 0 | 0 |
@@ -96,7 +96,6 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Open**
 
-- [On a region's first day, a rollback that shows no outage gives out an account number again](a-first-day-rollback-gives-out-a-number-again.md)
 - [A forgotten refund of a forged payment can be charged to its payee's own money](a-forgotten-refund-of-a-forgery-can-cost-its-payee.md)
 - [Two other regions pay one sale across a restore](two-other-regions-pay-one-sale-across-a-restore.md)
 
@@ -106,6 +105,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [After a rollback, a correction paid or charged a stranger](a-correction-paid-a-stranger-after-a-rollback.md)
 - [A correction paid a sale that a purse had paid since the restore](a-correction-pays-a-sale-that-a-purse-has-paid.md)
 - [A debt to the treasury after a restore was never collected](a-debt-to-the-treasury-is-never-collected.md)
+- [On a region's first day, a rollback that showed no outage gave out an account number again](a-first-day-rollback-gives-out-a-number-again.md)
 - [A forged payment that its payee had given back was taken from her again](a-forged-payment-that-was-given-back-was-taken-again.md)
 - [Under a full cap, honest payments were refused after two days](a-full-cap-refused-honest-trade.md)
 - [The command line guessed the era, and an honest order was refused for good](a-guessed-era-had-an-honest-order-refused.md)
