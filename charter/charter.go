@@ -50,6 +50,8 @@ type Charter struct {
 	// NumberedInOrder has each region, in its first generation, number accounts from 1 until it has so
 	// many, and only then draw numbers at random. It is for rehearsals, which like to know their addresses
 	// beforehand. A real network leaves it zero, since a rollback would give those numbers out again.
+	// It gains short addresses and nothing measured. See
+	// journal/bugs/a-first-day-rollback-gives-out-a-number-again.md.
 	NumberedInOrder uint32   `json:"numbered_in_order,omitempty"`
 	Regions         []Region `json:"regions"`
 	// Number counts the amendments applied.

@@ -14,7 +14,10 @@ import (
 )
 
 type auditCommand struct {
-	Drive   string `placeholder:"DIR" xor:"from" help:"Read the statements on a drive, and ask no region."`
+	Drive string `placeholder:"DIR" xor:"from" help:"Read the statements on a drive, and ask no region."`
+	// Deep finds books that add up and are wrong. It is off since it needs an operator's key, and room for two copies
+	// of the ledger; checking 1.5 million lines took 1.5 s. The gain was not measured. Use it after an alarm or a
+	// restore. See journal/deep-audit.md.
 	Deep    bool   `xor:"from" help:"Also recompute each region that you operate from its history, and check every signature again."`
 	Backup  string `placeholder:"BACKUP" xor:"from" help:"Do only that, on a backup."`
 	Settled bool   `help:"Ask every region, and fail unless all answer and nothing is pending. With --drive, fail unless nothing was when its statements were made."`

@@ -71,13 +71,19 @@ func (c verifyBackupCommand) Run(s *session) error {
 }
 
 type restoreBackupCommand struct {
-	From         string           `arg:"" name:"backup"`
-	Key          backupKeyFlag    `embed:""`
-	Where        homeFlag         `embed:""`
-	WholeRegion  bool             `xor:"way" help:"Every node's data is lost. Run this on all five with the same backup; the region comes back fenced."`
-	Without      []charter.NodeID `placeholder:"NODE" help:"With --whole-region: a node that cannot start. Name it to all the others; it joins later."`
-	HistoryLater bool             `help:"With --whole-region: take only the newest state, which is quick. Start the nodes, and then run \"backup refill\"."`
-	WithLog      bool             `xor:"way" help:"This node has set a corrupt store aside, and no sound node has all that its log holds: replace only the store."`
+	From        string           `arg:"" name:"backup"`
+	Key         backupKeyFlag    `embed:""`
+	Where       homeFlag         `embed:""`
+	WholeRegion bool             `xor:"way" help:"Every node's data is lost. Run this on all five with the same backup; the region comes back fenced."`
+	Without     []charter.NodeID `placeholder:"NODE" help:"With --whole-region: a node that cannot start. Name it to all the others; it joins later."`
+	// HistoryLater gets a region serving sooner: a restore read 50 MiB in 1.5 s, against 250 MiB in 2.2 s, and nothing
+	// larger was tried. It is off since old history cannot be read until it is refilled. Use it when history is long.
+	// See journal/backups.md.
+	HistoryLater bool `help:"With --whole-region: take only the newest state, which is quick. Start the nodes, and then run \"backup refill\"."`
+	// WithLog keeps the payments that only this node's log holds; there is no gain to measure. It is off since a node
+	// ordinarily fetches a store from its peers. Use it when none can give one. See
+	// journal/bugs/two-old-disks-outvoted-a-sound-log.md.
+	WithLog bool `xor:"way" help:"This node has set a corrupt store aside, and no sound node has all that its log holds: replace only the store."`
 }
 
 func (c restoreBackupCommand) Run(s *session) error {

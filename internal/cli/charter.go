@@ -12,7 +12,9 @@ import (
 type charterCommand struct {
 	Update bool   `xor:"source" help:"First fetch the amendments that a region holds: --region, or that of your keys."`
 	From   string `xor:"source" placeholder:"FILE" help:"First take the amendments in someone else's charter file."`
-	Switch bool   `help:"If the charter has forked, leave your branch for theirs."`
+	// Switch lets a signer follow the other branch of a fork; there is no gain to measure. It is off since a rival
+	// chain must never replace one's own unasked. Use it only while mending a fork. See journal/root-of-trust.md.
+	Switch bool `help:"If the charter has forked, leave your branch for theirs."`
 }
 
 func (c charterCommand) Run(s *session) error {

@@ -77,6 +77,9 @@ func (c issueCommand) Run(s *session) error {
 	return c.Draft.write(s, region.ID, order.Issue{Number: c.Number, Amount: amount})
 }
 
+// A cap bounds what a captured region can mint here; there is no figure for it but the cap itself. No region has
+// one by default, since only the trustees know what honest trade needs, and exports beyond it wait. Set one on
+// every pair. See journal/last-hindrances.md.
 type capCommand struct {
 	In     string       `arg:"" name:"region" help:"The region to protect."`
 	Source string       `arg:"" help:"The region whose inflow is bounded."`

@@ -25,7 +25,10 @@ const (
 type loadCommand struct {
 	Drive driveArgument `embed:""`
 	To    []string      `placeholder:"REGION" help:"Load only for these regions. Default: all."`
-	New   bool          `help:"Leave out what this office has put on any drive before. Default: all that is unsettled, in case a boat was lost."`
+	// New makes a load smaller, by what has sailed before; the gain was not measured. It is off since cargo on a lost
+	// boat would then not go again. Use it when a backlog needs several drives. See
+	// journal/bugs/junk-on-an-earlier-drive-kept-a-parcel-off-the-next.md.
+	New bool `help:"Leave out what this office has put on any drive before. Default: all that is unsettled, in case a boat was lost."`
 }
 
 func (c loadCommand) Run(s *session) error {

@@ -13,10 +13,16 @@ import (
 )
 
 type salvageBackupCommand struct {
-	File          string   `arg:"" help:"A new file. Keep the nightly backup: it may be the better one."`
-	Where         homeFlag `embed:""`
-	CommittedOnly bool     `xor:"extent" help:"Leave out the log's last entries, which it does not know to be committed. Acknowledged payments may be among them."`
-	StoreOnly     bool     `xor:"extent" help:"Leave out the whole log. This is the file for \"backup restore --with-log\", and not for --whole-region."`
+	File  string   `arg:"" help:"A new file. Keep the nightly backup: it may be the better one."`
+	Where homeFlag `embed:""`
+	// CommittedOnly leaves out entries that the region may have overwritten; how often it has was not measured. It is
+	// off since it can lose acknowledged payments: 841 of 975 simulated disks held entries that they did not know to
+	// be committed. Use it only if those entries are known to be void. See journal/recovery.md.
+	CommittedOnly bool `xor:"extent" help:"Leave out the log's last entries, which it does not know to be committed. Acknowledged payments may be among them."`
+	// StoreOnly makes a store that another node can replay its own log onto; there is no gain to measure. It is off
+	// since it lacks whatever only the log held. Use it only for "restore --with-log". See
+	// journal/recovery.md.
+	StoreOnly bool `xor:"extent" help:"Leave out the whole log. This is the file for \"backup restore --with-log\", and not for --whole-region."`
 }
 
 func (c salvageBackupCommand) extent() node.Extent {

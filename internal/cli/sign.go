@@ -21,6 +21,9 @@ type signCommand struct {
 	File string `arg:"" help:"A draft order, amendment or charter. The signature is added to it."`
 	Yes  bool   `short:"y" help:"Do not ask."`
 
+	// CapsChecked saves signing caps again; there is no gain to measure. It is off since a restore may have forgotten
+	// a cap. Use it once each is seen to be in force. See
+	// journal/bugs/trustees-lifted-a-fence-without-the-cap-they-had-signed.md.
 	CapsChecked bool `help:"Lift a fence though a cap that was signed here before the restore has not been signed again."`
 }
 

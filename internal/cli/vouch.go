@@ -6,9 +6,12 @@ import (
 )
 
 type vouchCommand struct {
-	Node       charter.NodeID `arg:"" help:"The node's number."`
-	MarkErased bool           `help:"Say too that the mark which the node has started without is erased, or its device destroyed."`
-	Yes        bool           `short:"y" help:"Do not ask."`
+	Node charter.NodeID `arg:"" help:"The node's number."`
+	// MarkErased lets a node that has lost its second device be vouched for; there is no gain to measure. It is off
+	// since a mark that turns up again could prove an old disk current. Use it only when it is true. See
+	// journal/bugs/a-stale-mark-outlives-a-vouch.md.
+	MarkErased bool `help:"Say too that the mark which the node has started without is erased, or its device destroyed."`
+	Yes        bool `short:"y" help:"Do not ask."`
 }
 
 func (c vouchCommand) Run(s *session) error {

@@ -29,11 +29,21 @@ type Config struct {
 	RunDir string `json:"run_dir,omitempty"`
 	// MarkDir is where a second device is mounted. It takes RunDir's place, so that the
 	// mark outlasts the power. Every commit waits for it.
+	// With it any three nodes go on after a blackout; without it they wait for all five. It is off only because no
+	// device can be guessed, so set it on every real node, as the runbook does. It added 1 to 1.5 ms to the median
+	// payment. See journal/bugs/three-nodes-paid-nothing-after-a-blackout.md.
 	MarkDir string `json:"mark_dir,omitempty"`
 	// GenerationFile holds a virtual machine's generation id. A mark proves nothing once that has changed.
+	// It keeps a machine that was put back to a snapshot from being believed. That gain was not measured, and was
+	// tested only with a file in the hypervisor's place. It is off since some hypervisors draw a new id at every
+	// start, and a power cut would then need all five nodes. Set it where the id changes only with a snapshot. See
+	// journal/bugs/a-machine-booted-from-a-snapshot-was-believed.md.
 	GenerationFile string `json:"generation_file,omitempty"`
 
 	// LinkBitsPerSecond caps the region's terminal, each way. Zero is no cap.
+	// Capped at its real rate, a clean link of 2 Mbit/s was 90 to 92% full, against 82 to 83% with no cap. It is off
+	// since only the operator knows that rate. Set it on all five wherever the link is a satellite's. See
+	// journal/couriers.md.
 	LinkBitsPerSecond int64 `json:"link_bits_per_second,omitempty"`
 	// RelayQuotaMiB bounds the cargo kept for each other region. Zero is the
 	// default, and -1 relays nothing.
@@ -53,11 +63,17 @@ type Config struct {
 	// BudgetMiB is what one key may write at once. Zero is the default.
 	BudgetMiB uint64 `json:"budget_mib,omitempty"`
 	// Small shrinks every cache, so that many nodes fit on one machine.
+	// The store's cache is then 12 MiB and not 256. What that saves in all, and costs in speed, was not measured. It
+	// is off since a real node has its machine to itself: set it for a demo or a test. No journal entry weighs it; the store is described in journal/storage.md.
 	Small bool `json:"small,omitempty"`
-	// Rehearsal lets an operator skew the node's clock, profile it, and keep
-	// its mark anywhere.
+	// Rehearsal lets an operator skew the node's clock, and keep its mark anywhere, so that a drill can play those
+	// faults on one machine. There is no gain to measure. It is off since a mark on the data's own disk proves
+	// nothing, and payments could then be lost. Set it only for drills and the demo, and never on a node that holds
+	// money. See journal/bugs/mark-on-the-datas-own-disk.md.
 	Rehearsal bool `json:"rehearsal,omitempty"`
 	// ClockSkewMs is how wrong a rehearsing node's clock is when it starts.
+	// Like Rehearsal, which it needs, it is only for drills of wrong clocks, and has no gain to measure. See
+	// journal/time.md.
 	ClockSkewMs int64 `json:"clock_skew_ms,omitempty"`
 }
 
