@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -198,4 +199,14 @@ func TestAnOfficerWhoHasChangedOfficeStillGetsAnOldAnswer(t *testing.T) {
 		t.Errorf("a payment that was made is answered %v", err)
 	}
 	s.mayNotSpend(s.skerry.Treasury())
+}
+
+func TestLaterAccountsThatListAKeyDoNotHideItsOwn(t *testing.T) {
+	s := tellDrawing(t)
+	for i := range 40 {
+		s.accepted(s.skerry.Member(fmt.Sprint("accomplice ", i), 0).Order(order.AddKey{Key: s.ada.Secret.Key()}))
+	}
+	if found := s.skerry.View.AccountsOf(s.ada.Secret.Key(), 1); len(found) != 1 || found[0] != s.ada.Account {
+		t.Errorf("a lookup gives %v, and not %d", found, s.ada.Account)
+	}
 }

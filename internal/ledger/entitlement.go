@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"slices"
 
 	"kestrelsound.coop/islandline/charter"
@@ -70,7 +71,10 @@ func (l *Ledger) hasSay(key charter.Key, signed *order.Signed) bool {
 
 func (l *Ledger) entitledOnce(signed *order.Signed) bool {
 	if signed.Account != charter.Treasury {
-		return fromMember(signed.Body) && anySigner(signed, l.accounts.get(signed.Account).onceSpent)
+		return fromMember(signed.Body) && anySigner(signed, l.accounts.get(signed.Account).mayHaveSpent)
+	}
+	if fromTrustees(signed.Body) && signersAmong(signed, l.charter.Trustees.Keys) >= l.leastQuorum {
+		return true
 	}
 	for office, serving := range l.offices() {
 		if anySigner(signed, func(key charter.Key) bool { return l.officers[office][key] && !slices.Contains(serving, key) }) {
@@ -78,6 +82,12 @@ func (l *Ledger) entitledOnce(signed *order.Signed) bool {
 		}
 	}
 	return false
+}
+
+// EverHeld reports whether a member's order has a signer whose key the account once had.
+// [Ledger.Entitled] cannot tell, once the account's row has let some keys go.
+func (v View) EverHeld(signed *order.Signed) bool {
+	return anySigner(signed, func(key charter.Key) bool { return v.everHad(signed.Account, key) })
 }
 
 func fromMember(body order.Body) bool   { return body.Kind() < order.KindOpen }
@@ -143,6 +153,7 @@ func (l *Ledger) offices() (serving [3][]charter.Key) {
 
 func (l *Ledger) adopt(amended *charter.Charter) {
 	l.charter = amended
+	l.leastQuorum = min(cmp.Or(l.leastQuorum, amended.Trustees.Quorum), amended.Trustees.Quorum)
 	for office, serving := range l.offices() {
 		for _, key := range serving {
 			l.officers[office][key] = true

@@ -113,3 +113,16 @@ func TestATreasurersRetryWithAFreshDeadlinePaysOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestTheTrusteesRetryGetsItsReceiptAfterTheirQuorumWasRaised(t *testing.T) {
+	s := tell(t)
+	issue := s.skerry.Sign(charter.Treasury, order.Issue{Number: 7, Amount: 1000}, s.Trustees[:2]...)
+	first, _, _ := s.skerry.Submit(issue)
+	s.accepted(first)
+	s.skerry.Unload([][]byte{s.SetQuorum(3)})
+	s.skerry.Restart(s.skerry.Books)
+	if again, replayed, err := s.skerry.Submit(issue); again != first || !replayed {
+		t.Errorf("the retry gets %+v, %v", again, err)
+	}
+	s.rejected(s.skerry, s.skerry.Sign(charter.Treasury, order.Issue{Number: 8, Amount: 1}, s.Trustees[:2]...), ledger.ErrNotEntitled)
+}

@@ -305,3 +305,19 @@ func TestSumsThatAreDraftedTwiceAreBookedOnce(t *testing.T) {
 	s.refused(s.skerry.AsTrustees(owed), ledger.AlreadyCorrected)
 	s.has(s.ada, 123)
 }
+
+func TestSumsAreBookedOnceHoweverTheirRowsAreArranged(t *testing.T) {
+	s := tell(t)
+	ada, ben := s.ada.Account, s.ben.Account
+	book := func(rows ...order.Correction) ledger.Receipt {
+		return s.skerry.AsTrustees(order.Reconcile{Corrections: rows, Reason: "wool"})
+	}
+	row := func(account charter.AccountID, amount charter.Amount) order.Correction {
+		return order.Correction{Account: account, Amount: amount}
+	}
+	s.accepted(book(row(ada, -23), row(ben, 23)))
+	s.refused(book(row(ben, 23), row(ada, -23)), ledger.AlreadyCorrected)
+	s.refused(book(row(ben, 20), row(ada, -23), row(ben, 3)), ledger.AlreadyCorrected)
+	s.has(s.ada, 77)
+	s.accepted(book(row(ada, 23), row(ben, -23)))
+}

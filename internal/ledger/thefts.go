@@ -97,7 +97,7 @@ func (l *Ledger) revokeAgain(visitor *Account, undone undoneRevocation) {
 		l.post(Posting{Account: visitor.ID, Kind: KeyRevoked, Counterparty: visitor.Home, Memo: undone.key.String()})
 	}
 	undone.listedAt = 0
-	l.put(keyTable, keyRecordKey(visitor.ID, undone.key), &keyRecord{account: visitor.ID, revoked: true, revokedAt: forEver, atPurse: undone.purseRevocation})
+	l.putKeyRecord(undone.key, keyRecord{account: visitor.ID, revoked: true, revokedAt: forEver, atPurse: undone.purseRevocation})
 }
 
 // A purseRevocation is one that was ordered at a purse, where the signer may prove to have been a thief.
@@ -142,20 +142,20 @@ func (l *Ledger) noteRevokers(visitor *Account, revoked charter.Key, by []charte
 	for _, signer := range by {
 		record.atPurse.by = append(record.atPurse.by, prefixOf(signer))
 	}
-	l.put(keyTable, keyRecordKey(visitor.ID, revoked), &record)
+	l.putKeyRecord(revoked, record)
 }
 
 // noteListed lets a key come back though the word that lists it overtakes the history that clears it.
 func (l *Ledger) noteListed(barred charter.Key, record keyRecord, rank uint64) {
 	if len(record.atPurse.by) > 0 {
 		record.atPurse.listedAt = rank
-		l.put(keyTable, keyRecordKey(record.account, barred), &record)
+		l.putKeyRecord(barred, record)
 	}
 }
 
 // undoRevocation leaves it to home's word whether the key may spend.
 func (l *Ledger) undoRevocation(visitor *Account, revoked charter.Key, r purseRevocation) {
-	l.put(keyTable, keyRecordKey(visitor.ID, revoked), &keyRecord{account: visitor.ID, revoked: true})
+	l.putKeyRecord(revoked, keyRecord{account: visitor.ID, revoked: true})
 	if r.listedAt != visitor.keysAsOf || l.peer(visitor.Home.Region).doubts(visitor) {
 		return
 	}

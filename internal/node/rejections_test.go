@@ -37,3 +37,30 @@ func TestARevokedKeyCannotWriteToTheLogAndStillGetsItsReceipts(t *testing.T) {
 		}
 	}
 }
+
+func TestEveryKeyThatAnAccountEverHadGetsItsReceiptsAndNoOtherDoes(t *testing.T) {
+	region := village(t)
+	var payments []*order.Signed
+	for range 55 {
+		phone := charter.NewSecret()
+		region.Do(1, order.AddKey{Key: phone.Key()}, region.Member(1))
+		payment := region.Sign(1, order.Pay{To: charter.Address{Region: 1, Account: 2}, Amount: 1}, phone)
+		region.DoAll(payment)
+		region.Do(1, order.RevokeKey{Key: phone.Key()}, region.Member(1))
+		payments = append(payments, payment)
+	}
+	for i, payment := range payments {
+		if answer := region.Submit(payment); !answer.Replayed {
+			t.Errorf("the retry from phone %d gets %+v", i, answer)
+		}
+	}
+	stranger := charter.NewSecret()
+	guess, _ := payments[0].Order.Sign(stranger)
+	theft := region.Sign(1, order.Pay{To: charter.Address{Region: 1, Account: 2}, Amount: 1}, stranger)
+	for _, signed := range []*order.Signed{guess, theft} {
+		if answer := region.Submit(signed); !errors.Is(answer.Err, ledger.ErrNotEntitled) {
+			t.Errorf("a stranger gets %+v", answer)
+		}
+	}
+	wantBalance(t, region.Any(), 1, 1000-55)
+}
