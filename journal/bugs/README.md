@@ -7,9 +7,9 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Kind | Fixed | Open | Of those, with no possible fix |
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 65 | 6 | 6 |
-| Wrong answers | 95 | 2 | 0 |
+| Wrong answers | 97 | 2 | 0 |
 | Crashes, hangs, and what stays stuck | 67 | 4 | 0 |
-| Security | 63 | 7 | 2 |
+| Security | 64 | 7 | 2 |
 | Under load | 11 | 0 | 0 |
 | Checks that excused too much | 15 | 1 | 0 |
 
@@ -196,6 +196,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [An order that was not paid came back after a power cut](unpaid-order-came-back.md)
 - [After a mend, `verify` showed a rival amendment like a true one](verify-passed-a-rival-after-a-mend.md)
 - [The wallet believed receipts that a restore had forgotten](wallet-believed-forgotten-receipts.md)
+- [A late retry of an order that was carried out was told `not_entitled`](a-late-retry-was-told-not-entitled.md)
+- [The same sums were booked twice if their rows came in another order](the-same-sums-in-another-order-were-booked-twice.md)
 
 ## Crashes, hangs, and what stays stuck
 
@@ -353,6 +355,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Trustees lifted a fence without the cap that they themselves had signed](trustees-lifted-a-fence-without-the-cap-they-had-signed.md)
 - [Two rotations in one split lengthened the oldest keys' time](two-rotations-lengthened-the-oldest-keys-time.md)
 - [Bodies that nothing read were not counted](unread-bodies-were-not-counted.md)
+- [Accounts that listed a member's key later hid her own](later-accounts-hid-a-members-own.md)
 
 ## Under load
 
