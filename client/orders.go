@@ -42,6 +42,9 @@ type Receipt struct {
 
 // Send signs an order for an account with the key given to As, and any
 // cosigners, and submits it. Officers and trustees name the treasury.
+//
+// It signs for the generation in the client's charter. To retry with a newer charter, keep the
+// signed order and Submit that: signed afresh, it would pass for one that no restore has forgotten.
 func (c *Client) Send(ctx context.Context, account charter.AccountID, id order.ID, body order.Body, cosigners ...*charter.Secret) (Receipt, error) {
 	if c.signer != nil {
 		cosigners = append([]*charter.Secret{c.signer.secret}, cosigners...)

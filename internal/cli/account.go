@@ -97,7 +97,7 @@ type openedAccount struct {
 func (s *session) open(by *actor, members []order.Member, after string) (opened []openedAccount, err error) {
 	open := order.Open{Members: members}
 	digest := sha256.Sum256(order.AppendBody([]byte(after), open))
-	receipt, err := s.send(by, orderFlags{ID: new(order.ID(digest[:16]))}, open)
+	receipt, err := s.send(by, derivedID(by, order.ID(digest[:16])), open)
 	if err != nil {
 		return nil, err
 	}

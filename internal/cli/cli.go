@@ -116,7 +116,9 @@ func run(ctx context.Context, args []string, stdout, stderr io.Writer) int {
 	s.options = root.Options
 	defer s.close()
 	err = command.Run(s)
-	return s.fail(s.conclude(err, out.err()))
+	exit := s.fail(s.conclude(err, out.err()))
+	s.forgetRefused()
+	return exit
 }
 
 // conclude returns how a command has ended, given its own error and that of its output.

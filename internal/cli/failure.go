@@ -94,7 +94,9 @@ func (s *session) fail(err error) int {
 	if s.JSON {
 		s.print(f, "")
 	}
-	fmt.Fprintln(s.stderr, "islandline:", harmless(f.Message))
+	if _, err := fmt.Fprintln(s.stderr, "islandline:", harmless(f.Message)); err != nil {
+		s.untold = true
+	}
 	if f.Hint != "" {
 		fmt.Fprintln(s.stderr, "hint:", harmless(f.Hint))
 	}

@@ -51,6 +51,16 @@ func (s *session) forgetReported() {
 	s.unreported = nil
 }
 
+func (s *session) forgetRefused() {
+	if s.untold {
+		return
+	}
+	for _, saved := range s.refused {
+		_ = saved.discard() // One that stays is only refused again.
+	}
+	s.refused = nil
+}
+
 func (s *session) print(value any, words string) error {
 	if s.JSON {
 		return json.NewEncoder(s.stdout).Encode(value)

@@ -12,25 +12,35 @@ import (
 
 // orderFlags belong to every command that sends an order.
 type orderFlags struct {
-	ID       *order.ID `placeholder:"HEX" help:"The order's id, to send it again. It is never applied twice."`
-	NotAfter deadline  `placeholder:"TIME" help:"Refuse the order if it has not been applied by then, or within a period such as 10m."`
+	ID *order.ID `placeholder:"HEX" help:"The order's id, to send it again. It is never applied twice."`
+	// Generation is not the charter's by default, since then a retry would pass for an order that no restore can have forgotten.
+	Generation *uint32  `placeholder:"N" help:"With --id, in a region that has been restored: its generation when that id was first used."`
+	NotAfter   deadline `placeholder:"TIME" help:"Refuse the order if it has not been applied by then, or within a period such as 10m."`
 }
 
 func (f orderFlags) order(s *session, by *actor, body order.Body) order.Order {
-	id := order.NewID()
+	id, generation := order.NewID(), by.region.Generation
 	if f.ID != nil {
-		id = *f.ID
+		id, generation = *f.ID, 0
 	}
-	return order.Order{
-		Network: s.charter.Network, Region: by.region.ID, Generation: by.region.Generation, Account: by.account,
-		ID: id, Body: body,
+	if f.Generation != nil {
+		generation = *f.Generation
 	}
+	return order.Order{Network: s.charter.Network, Region: by.region.ID, Generation: generation, Account: by.account, ID: id, Body: body}
+}
+
+// derivedID is for an order that is named for what it does, and should be done again if a restore forgot it.
+func derivedID(by *actor, id order.ID) orderFlags {
+	return orderFlags{ID: &id, Generation: &by.region.Generation}
 }
 
 // send signs an order, saves it, and sends it until it has an answer.
 func (s *session) send(by *actor, flags orderFlags, body order.Body) (client.Receipt, error) {
 	if err := flags.NotAfter.checkWith(flags); err != nil {
 		return client.Receipt{}, err
+	}
+	if flags.Generation != nil && flags.ID == nil {
+		return client.Receipt{}, usagef("--generation goes only with --id. Nothing was sent.")
 	}
 	signed, err := flags.order(s, by, body).Sign(by.key.Secret)
 	if err != nil {
@@ -48,7 +58,21 @@ func (s *session) send(by *actor, flags orderFlags, body order.Body) (client.Rec
 			return client.Receipt{}, err
 		}
 	}
-	return s.deliver(by.Client, signed, flags.ID != nil)
+	receipt, err := s.deliver(by.Client, signed, flags.ID != nil)
+	if err != nil && flags.ID != nil && (flags.Generation == nil || *flags.Generation < by.region.Generation) {
+		err = doubtIfForgotten(failureOf(err), by)
+	}
+	return receipt, err
+}
+
+// doubtIfForgotten is for an id that may be older than the region's last loss of history.
+func doubtIfForgotten(f *failure, by *actor) *failure {
+	if f.Code != client.CodeBeforeRestore || f.exit == exitUnknown {
+		return f
+	}
+	f.Message = fmt.Sprintf("%s has lost some of its history, and knows no order under this id. This attempt changed nothing, but an earlier one may have been made.", by.region.Name)
+	f.Answer, f.exit = client.Unknown, exitUnknown
+	return f.hinting("if the id was first used before that loss, ask the payee whether it came; if not, add --generation %d", by.region.Generation)
 }
 
 // confirmTreasury asks the region whether a treasurer's key has an account there too, since
@@ -81,7 +105,7 @@ func (s *session) explainUnsent(err error, unsent *order.Signed, inDoubt, notFre
 }
 
 // deliver sends a signed order, which stays in the outbox for as long as its
-// answer is in doubt, or if it is applied, until the command has reported that.
+// answer is in doubt, or if it is decided, until the command has reported that.
 // An order that is not fresh may have been sent from elsewhere too.
 func (s *session) deliver(region *client.Client, signed *order.Signed, notFresh bool) (client.Receipt, error) {
 	save := s.saveFresh
@@ -101,9 +125,11 @@ func (s *session) deliver(region *client.Client, signed *order.Signed, notFresh 
 	// Other refusals are of these bytes alone, and an earlier attempt may have had other signatures.
 	decided := problem.Receipt != nil || problem.Code == client.CodeIDConflict || problem.Code == client.CodeInvitationUsed
 	inDoubt := !decided && (problem.Answer == client.Unknown || saved.earlier)
-	if inDoubt {
+	if decided {
+		s.refused = append(s.refused, saved)
+	} else if inDoubt {
 		saved.Close()
-	} else if err := saved.discard(); err != nil && !decided {
+	} else if err := saved.discard(); err != nil {
 		return receipt, unknownf(`the order was not applied, but it is still saved, and "islandline resend" would send it: %v`, err).
 			hinting("delete %s before you pay in another way", saved.Name())
 	}

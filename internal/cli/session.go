@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"text/tabwriter"
@@ -36,10 +37,13 @@ type session struct {
 	draftedAt client.Readiness
 	// unreported are the orders that were applied, and that report has yet to tell of.
 	unreported []savedOrder
+	// refused are the orders whose refusal is printed only as the command ends, and untold is set if that failed.
+	refused []savedOrder
+	untold  bool
 }
 
 func (s *session) close() {
-	for _, saved := range s.unreported {
+	for _, saved := range slices.Concat(s.unreported, s.refused) {
 		saved.Close()
 	}
 	for _, clean := range s.cleanUp {
