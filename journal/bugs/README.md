@@ -6,8 +6,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 | Kind | Fixed | Open | Of those, with no possible fix |
 |---|---|---|---|
-| Money or keys lost, doubled or taken | 65 | 6 | 6 |
-| Wrong answers | 97 | 2 | 0 |
+| Money or keys lost, doubled or taken | 66 | 6 | 6 |
+| Wrong answers | 98 | 2 | 0 |
 | Crashes, hangs, and what stays stuck | 67 | 4 | 0 |
 | Security | 64 | 7 | 2 |
 | Under load | 11 | 0 | 0 |
@@ -91,6 +91,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [The wallet destroyed the only key to a purse](wallet-destroyed-a-purses-only-key.md)
 - [A wallet that had removed a device let it return after a restore](wallet-let-a-removed-device-return-after-a-restore.md)
 - [What a thief did at a purse outlives the cure](what-a-thief-did-at-a-purse-outlives-the-cure.md)
+- [`pay --id` paid a second time after a restore](a-retry-by-id-paid-again-after-a-restore.md)
 
 ## Wrong answers
 
@@ -198,6 +199,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [The wallet believed receipts that a restore had forgotten](wallet-believed-forgotten-receipts.md)
 - [A late retry of an order that was carried out was told `not_entitled`](a-late-retry-was-told-not-entitled.md)
 - [The same sums were booked twice if their rows came in another order](the-same-sums-in-another-order-were-booked-twice.md)
+- [`resend` forgot a refusal before it had printed it](a-refusal-was-forgotten-before-it-was-printed.md)
 
 ## Crashes, hangs, and what stays stuck
 
