@@ -115,7 +115,7 @@ func run(ctx context.Context, args []string, stdout, stderr io.Writer) int {
 	}
 	s.options = root.Options
 	defer s.close()
-	err = command.Run(s)
+	err = s.withEarlierDoubt(command, command.Run(s))
 	exit := s.fail(s.conclude(err, out.err()))
 	s.forgetRefused()
 	return exit

@@ -22,6 +22,16 @@ func (s *session) describe(o order.Order) string {
 	switch body := o.Body.(type) {
 	case order.Pay:
 		return fmt.Sprintf("%s pays %s to %s.", local(o.Account), s.money(body.Amount), s.charter.FormatAddress(body.To))
+	case order.PayMany:
+		var total charter.Amount
+		for _, share := range body.Shares {
+			total += share.Amount
+		}
+		return fmt.Sprintf("%s pays a payroll of %s, in %s.", local(o.Account), s.money(total), count(len(body.Shares), "row"))
+	case order.Refund:
+		return fmt.Sprintf("%s refunds %s of line %d.", local(o.Account), s.money(body.Amount), body.Posting)
+	case order.LoadPurse:
+		return fmt.Sprintf("%s loads its purse in %s with %s.", local(o.Account), s.regionName(body.Region), s.money(body.Amount))
 	case order.Recover:
 		return fmt.Sprintf("Replace every key of %s with %s.", local(body.Account), body.Key) + describeReplaces(body.Replaces)
 	case order.SetBudget:

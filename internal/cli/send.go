@@ -4,7 +4,10 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
+
+	"github.com/alecthomas/kong"
 
 	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/order"
@@ -89,6 +92,27 @@ func (s *session) confirmTreasury(by *actor, unsent *order.Signed, notFresh bool
 	}
 	by.presumed = false
 	return nil
+}
+
+// withEarlierDoubt keeps a command that failed before it came to its order from denying an earlier attempt.
+func (s *session) withEarlierDoubt(command *kong.Context, err error) error {
+	flags := command.Flags()
+	at := slices.IndexFunc(flags, func(flag *kong.Flag) bool { return flag.Name == "id" })
+	if _, reported := errors.AsType[exitStatus](err); err == nil || reported || at < 0 {
+		return err
+	}
+	f, box := failureOf(err), s.readOutbox()
+	if f.ID != "" || f.exit == exitUsage || len(box.abandoned) == 0 {
+		return err
+	}
+	id, _ := command.FlagValue(flags[at]).(*order.ID)
+	if id == nil || !slices.ContainsFunc(box.abandoned, func(saved *order.Signed) bool { return saved.ID == *id }) {
+		f.Message = sentence(f.Message) + ` An earlier order has had no answer: run "islandline resend".`
+		return f
+	}
+	f.Message = sentence(f.Message) + " An earlier attempt got no answer, so the order may have been applied."
+	f.Answer, f.exit, f.ID = client.Unknown, exitUnknown, id.String()
+	return f.hinting(`run "islandline resend"; it is never applied twice`)
 }
 
 // explainUnsent reports the failure of a question that had to come before an order.
