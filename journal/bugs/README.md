@@ -7,7 +7,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Kind | Fixed | Open | Of those, with no possible fix |
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 66 | 6 | 6 |
-| Wrong answers | 98 | 2 | 0 |
+| Wrong answers | 100 | 2 | 0 |
 | Crashes, hangs, and what stays stuck | 67 | 4 | 0 |
 | Security | 64 | 7 | 2 |
 | Under load | 11 | 0 | 0 |
@@ -200,6 +200,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A late retry of an order that was carried out was told `not_entitled`](a-late-retry-was-told-not-entitled.md)
 - [The same sums were booked twice if their rows came in another order](the-same-sums-in-another-order-were-booked-twice.md)
 - [`resend` forgot a refusal before it had printed it](a-refusal-was-forgotten-before-it-was-printed.md)
+- [A retry said that nothing had happened, of an order that was applied](a-retry-said-busy-of-an-order-that-was-applied.md)
+- [`resend` showed a payroll of 1,500.00 as 150000](a-saved-payroll-was-shown-in-minor-units.md)
 
 ## Crashes, hangs, and what stays stuck
 
