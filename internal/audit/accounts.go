@@ -39,6 +39,7 @@ type payment struct {
 	payee  charter.AccountID
 	source charter.RegionID
 	number uint64 // the export's index, or for a local payment, its line's
+	mark   uint64 // the export's
 }
 
 func (d *deep) readAccounts() {

@@ -94,8 +94,9 @@ func (d *deep) checkReturn(p *ledger.Posting) {
 		t.in(generationOf(p.Index)).refunded.Add(p.Index, p.Amount)
 	}
 	if e.Record.Purpose == certificate.Refund {
-		d.refunded[payment{p.Account, to, e.Record.Ref}] -= p.Amount
-		d.expectRetaking(p, e.Record.Ref)
+		of := payment{p.Account, to, e.Record.Ref, e.Record.RefMark}
+		d.refunded[of] -= p.Amount
+		d.expectRetaking(p, of)
 	}
 	recalled := e.Record.Purpose == certificate.Homecoming && e.Order == order.ID{}
 	if a := d.account(p.Account); recalled && a != nil && a.purse != nil && generationOf(e.Outcome) != generationOf(p.Index) {

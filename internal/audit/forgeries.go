@@ -10,34 +10,35 @@ import (
 )
 
 // due works out what a correction gives or takes, given what its party has refunded or had taken before.
-func (d *deep) due(r *reconciliation, party charter.AccountID, c order.ExportCorrection, number uint64) charter.Amount {
+func (d *deep) due(r *reconciliation, party charter.AccountID, c order.ExportCorrection) charter.Amount {
 	due := c.Due()
 	spent := c.Amount - due
 	if c.Remedy == order.UndoCredit {
-		kept := max(c.Amount-d.refunded[payment{party, c.Peer, number}], 0)
+		kept := max(c.Amount-d.refunded[payment{party, c.Peer, c.Index, c.Mark}], 0)
 		spent = min(spent, kept)
 		due = kept - spent
 	}
-	refunded := ledger.Crossing{Account: party, Peer: c.Peer, Index: number}
-	if forged, is := d.forgeries[refunded]; is && c.Remedy.Outward() && certificate.Purpose(c.Purpose) == certificate.Refund {
+	refunded := ledger.MarkedCrossing{Crossing: ledger.Crossing{Account: party, Peer: c.Peer, Index: c.Ref}, Mark: c.RefMark}
+	switch forged, takenBack := d.forgeries[refunded]; {
+	case !c.Remedy.Outward() || certificate.Purpose(c.Purpose) != certificate.Refund:
+	case takenBack:
 		spared := min(due, forged.Taken)
 		due -= spared
 		forged.Taken -= spared
 		d.forgeries[refunded] = forged
+	case c.Remedy == order.ChargePayer:
+		due -= min(due, c.Spent)
 	}
 	if a := d.account(party); a != nil && c.Remedy.UndoesForgery() {
-		at := ledger.Crossing{Account: party, Peer: c.Peer, Outward: c.Remedy.Outward(), Index: number}
-		if at.Outward {
-			at.Index = c.Index
-		}
-		d.forgeries[at] = ledger.Forgery{Amount: c.Amount, Spent: spent, Taken: min(due, a.balance+r.changed[party])}
+		at := ledger.Crossing{Account: party, Peer: c.Peer, Outward: c.Remedy.Outward(), Index: c.Index}
+		d.forgeries[ledger.MarkedCrossing{Crossing: at, Mark: c.Mark}] = ledger.Forgery{Amount: c.Amount, Spent: spent, Taken: min(due, a.balance+r.changed[party])}
 	}
 	return due
 }
 
 // expectRetaking calls for a line to follow the return of a refund, if the payment has been corrected as forged.
-func (d *deep) expectRetaking(returned *ledger.Posting, payment uint64) {
-	at := ledger.Crossing{Account: returned.Account, Peer: returned.Counterparty.Region, Index: payment}
+func (d *deep) expectRetaking(returned *ledger.Posting, of payment) {
+	at := ledger.MarkedCrossing{Crossing: ledger.Crossing{Account: of.payee, Peer: of.source, Index: of.number}, Mark: of.mark}
 	forged := d.forgeries[at]
 	amount := min(returned.Amount, forged.Amount-forged.Spent-forged.Taken, charter.MaxAmount-d.loss)
 	if amount <= 0 {

@@ -21,9 +21,13 @@ func (d *deep) checkImport(p *ledger.Posting) {
 		d.find(NeverExported, "%s credits export %d, which that region never signed", describe(p), p.Index)
 		return
 	}
-	// These two outlast the slice, which the lines before this one may close.
+	// These outlast the slice, which the lines before this one may close.
 	export := s.Exports()[p.Index-s.Records().First]
 	archived := d.archive.number
+	var mark uint64 // It takes some hashing, and only a sale needs it.
+	if export.Sale != 0 {
+		mark = s.MarkOf(p.Index)
+	}
 
 	due := ledger.Posting{
 		Account: export.Payee, Time: p.Time, Kind: ledger.Imported, Amount: export.Amount,
@@ -57,7 +61,7 @@ func (d *deep) checkImport(p *ledger.Posting) {
 	}
 	t.in(generationOf(p.Index)).imported.Add(p.Index, p.Amount)
 	d.countInflow(p)
-	d.importSale(source, p.Index, export)
+	d.importSale(source, p.Index, mark, export)
 
 	payee := d.account(p.Account)
 	switch {

@@ -86,7 +86,7 @@ func (d *deep) exceedsItsTerms(s ledger.Standing) bool {
 
 func (d *deep) refundsStand() bool {
 	for sale, refunded := range d.refunded {
-		if d.view.Refunded(sale.payee, sale.source, sale.number) < min(refunded, charter.MaxAmount) {
+		if d.view.Refunded(sale.payee, sale.source, sale.number, sale.mark) < min(refunded, charter.MaxAmount) {
 			return false
 		}
 	}

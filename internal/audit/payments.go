@@ -38,16 +38,18 @@ func (d *deep) refund(r *ruling, refund order.Refund) {
 	received := original.Kind == ledger.Received || original.Kind == ledger.Imported
 	d.forbid(r, !found || !received || refund.Posting > r.by.lines, "it names no payment that the account had received")
 	payer := original.Counterparty
-	sale := payment{r.Account, payer.Region, original.Index}
+	sale := payment{payee: r.Account, source: payer.Region, number: original.Index}
 	if payer.Region == d.report.Region {
 		sale.number = refund.Posting
+	} else if s := d.sliceWith(payer.Region, certificate.Exports, original.Index); s != nil {
+		sale.mark = s.MarkOf(original.Index)
 	}
 	d.refunded[sale] += refund.Amount
 	d.forbid(r, d.refunded[sale] > original.Amount, "the refunds then exceeded the payment")
 
 	if payer.Region != d.report.Region {
 		d.export(r, payer.Region, certificate.Export{
-			Payee: payer.Account, Amount: refund.Amount, Purpose: certificate.Refund, Ref: original.Index, Memo: refund.Memo,
+			Payee: payer.Account, Amount: refund.Amount, Purpose: certificate.Refund, Ref: original.Index, RefMark: sale.mark, Memo: refund.Memo,
 		})
 		return
 	}

@@ -42,10 +42,10 @@ func (d *deep) paySale(r *ruling) {
 	if payee == r.by {
 		line++
 	}
-	d.sales[s] = payment{s.payee, d.report.Region, line}
+	d.sales[s] = payment{payee: s.payee, source: d.report.Region, number: line}
 }
 
-func (d *deep) importSale(source charter.RegionID, index uint64, export certificate.Export) {
+func (d *deep) importSale(source charter.RegionID, index, mark uint64, export certificate.Export) {
 	if export.Sale == 0 {
 		return
 	}
@@ -54,14 +54,14 @@ func (d *deep) importSale(source charter.RegionID, index uint64, export certific
 	if d.isPaid(s) {
 		d.find(ForbiddenOrder, "export %d from region %d was credited, though the member had paid its sale", index, source)
 	}
-	d.sales[s] = payment{s.payee, source, index}
+	d.sales[s] = payment{s.payee, source, index, mark}
 }
 
 // correctSale works out the lines that follow a correction's credit, if the member's purse has paid its sale.
-func (d *deep) correctSale(r *reconciliation, c order.ExportCorrection, number uint64) {
+func (d *deep) correctSale(r *reconciliation, c order.ExportCorrection) {
 	home := cmp.Or(c.PayerHome, charter.Address{Region: c.Peer, Account: c.Payer})
 	s := sale{home, c.Payee, c.Amount, c.Sale}
-	credit := payment{c.Payee, c.Peer, number}
+	credit := payment{c.Payee, c.Peer, c.Index, c.Mark}
 	switch {
 	case d.refunded[credit] >= c.Amount:
 	case d.isPaid(s) && d.sales[s].source == d.report.Region:
@@ -80,7 +80,7 @@ func noteRefundedSales(own []difference, peer charter.RegionID) {
 	refunded := map[payment]charter.Amount{}
 	for _, d := range own {
 		if d.remedy == order.ChargePayer && d.Purpose == certificate.Refund {
-			of := payment{d.Payer, peer, d.Ref}
+			of := payment{d.Payer, peer, d.Ref, d.RefMark}
 			refunded[of] = min(refunded[of]+d.Amount, charter.MaxAmount)
 		}
 	}
@@ -88,7 +88,7 @@ func noteRefundedSales(own []difference, peer charter.RegionID) {
 		if d.remedy != order.CreditPayee || d.Sale == 0 {
 			continue
 		}
-		if sum := refunded[payment{d.Payee, peer, d.Index}]; sum >= d.Amount {
+		if sum := refunded[payment{d.Payee, peer, d.Index, d.Mark}]; sum >= d.Amount {
 			own[i].Sale = 0
 		} else {
 			own[i].spent = sum

@@ -6,7 +6,6 @@ import (
 
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
-	"kestrelsound.coop/islandline/internal/knownbug"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/order"
 )
@@ -82,18 +81,12 @@ func TestAForgottenRefundOfAForgeryIsNotCountedAgainstAnothersPaymentWithItsInde
 }
 
 func TestAForgottenRefundOfAForgeryIsNotCountedAgainstItsPayersTruePayment(t *testing.T) {
-	if knownbug.StillFails(t, "a-forgotten-refund-of-a-forgery-can-cost-its-payee", `have \[90 100 110\]`) {
-		return
-	}
 	d := beforeDisaster(t)
 	d.forgetTheRefundOfAForgery(d.ada.Account)
 	d.ends(90, 100, 115)
 }
 
 func TestARefundIsNotChargedIfTheForgeryThatItGaveBackIsForgottenToo(t *testing.T) {
-	if knownbug.StillFails(t, "a-forgotten-refund-of-a-forgery-can-cost-its-payee", `have \[100 105 95\]`) {
-		return
-	}
 	d := beforeDisaster(t)
 	snapshot := d.holm.Books.Clone()
 	forged := certificate.Export{Payer: d.ben.Account, Payee: d.cai.Account, Amount: 15}

@@ -25,6 +25,14 @@ func (c Crossing) key() []byte {
 	return append(key(uint64(c.Account)), correctionKey(c.Peer, c.Outward, c.Index)...)
 }
 
+// A MarkedCrossing tells an export from another history's with the same index.
+type MarkedCrossing struct {
+	Crossing
+	Mark uint64
+}
+
+func (c MarkedCrossing) key() []byte { return appendKey(c.Crossing.key(), c.Mark) }
+
 // A Forgery is what has become of a forged credit or refund that the trustees have corrected.
 type Forgery struct {
 	Amount charter.Amount
@@ -36,38 +44,49 @@ type Forgery struct {
 
 func (f *Forgery) code(c *coder) { number(c, &f.Amount, &f.Spent, &f.Taken) }
 
-func (v View) forgery(at Crossing) (f Forgery, found bool) {
+func (v View) forgery(at MarkedCrossing) (f Forgery, found bool) {
 	found = v.get(forgeryTable, at.key(), &f)
 	return f, found
 }
 
+// sparedAsSpent sums what was left with a purse of the forgeries at one line's index. A line has no mark.
+func (v View) sparedAsSpent(at Crossing) (spent charter.Amount, corrected bool) {
+	for forged := range under[Forgery](v, forgeryTable, at.key()) {
+		spent = addUpToMax(spent, forged.Spent)
+		corrected = true
+	}
+	return spent, corrected
+}
+
 // chargeOrCredit moves the money of one correction, sparing what its party has already given back.
-func (l *Ledger) chargeOrCredit(party charter.AccountID, id order.ID, c order.ExportCorrection, payment uint64) {
+func (l *Ledger) chargeOrCredit(party charter.AccountID, id order.ID, c order.ExportCorrection) {
 	due := c.Due()
 	spent := c.Amount - due
 	switch {
 	case c.Remedy == order.UndoCredit:
-		left := max(c.Amount-l.view.refunded(importKey(party, c.Peer, payment)), 0)
+		left := max(c.Amount-l.view.refunded(importKey(party, c.Peer, c.Index, c.Mark)), 0)
 		spent = min(spent, left)
 		due = left - spent
 	case c.Remedy.Outward() && certificate.Purpose(c.Purpose) == certificate.Refund:
-		due -= l.spareRefund(Crossing{party, c.Peer, false, payment}, due)
+		due -= l.spareRefund(party, c)
 	}
 	if c.Remedy.UndoesForgery() && l.Exists(party) {
-		at := Crossing{party, c.Peer, c.Remedy.Outward(), payment}
-		if at.Outward {
-			at.Index = c.Index
-		}
+		at := MarkedCrossing{Crossing{party, c.Peer, c.Remedy.Outward(), c.Index}, c.Mark}
 		l.put(forgeryTable, at.key(), &Forgery{c.Amount, spent, min(due, l.balances[l.Slot(party)])})
 	}
 	l.correctAccount(party, c.Remedy, due, id, c.Memo(l.summary.Region))
 	l.summary.Loss -= c.Amount - due
 }
 
-// spareRefund returns how much of a refund need not be charged, since the payment has been taken back as forged.
-func (l *Ledger) spareRefund(payment Crossing, refund charter.Amount) charter.Amount {
-	forged, _ := l.view.forgery(payment)
-	spared := min(refund, forged.Taken)
+// spareRefund returns how much of a refund need not be charged, since the payment was forged,
+// and has been taken back or forgotten. Only the correction can say that it was forgotten.
+func (l *Ledger) spareRefund(party charter.AccountID, c order.ExportCorrection) charter.Amount {
+	payment := MarkedCrossing{Crossing{party, c.Peer, false, c.Ref}, c.RefMark}
+	forged, takenBack := l.view.forgery(payment)
+	if !takenBack && c.Remedy == order.ChargePayer {
+		return min(c.Due(), c.Spent)
+	}
+	spared := min(c.Due(), forged.Taken)
 	if spared > 0 {
 		forged.Taken -= spared
 		l.put(forgeryTable, payment.key(), &forged)
@@ -77,7 +96,7 @@ func (l *Ledger) spareRefund(payment Crossing, refund charter.Amount) charter.Am
 
 // retakeRefund takes a refund that has just come back, if the correction of its payment had spared it.
 func (l *Ledger) retakeRefund(e *Export) {
-	payment := Crossing{e.Record.Payer, e.Destination, false, e.Record.Ref}
+	payment := MarkedCrossing{Crossing{e.Record.Payer, e.Destination, false, e.Record.Ref}, e.Record.RefMark}
 	forged, _ := l.view.forgery(payment)
 	amount := min(e.Record.Amount, forged.Amount-forged.Spent-forged.Taken, charter.MaxAmount-l.summary.Loss)
 	if amount <= 0 {

@@ -65,9 +65,9 @@ const PaidTwiceMemo = "home and the purse both paid one sale, so one payment goe
 
 // correctSale follows the credit of a payment that a restore had forgotten. Home has been told for good
 // that it arrived, so if the member's purse has paid the sale meanwhile, the money goes back to that.
-func (l *Ledger) correctSale(id order.ID, c order.ExportCorrection, number uint64) {
+func (l *Ledger) correctSale(id order.ID, c order.ExportCorrection) {
 	s := saleOfExport(c.Peer, &certificate.Export{Payer: c.Payer, Payee: c.Payee, Amount: c.Amount, Home: c.PayerHome, Sale: c.Sale})
-	payment := importKey(c.Payee, c.Peer, number)
+	payment := importKey(c.Payee, c.Peer, c.Index, c.Mark)
 	switch {
 	case l.view.refunded(payment) >= c.Amount:
 	case l.isPaid(s) && isLocalPayment(l.view.Get(saleTable, s.key())):

@@ -48,7 +48,7 @@ func (v View) noteSpending(c *certificate.Confirmation, peer *Peer) {
 		if c.Outward {
 			entry.ByThief = purses[purse].sentByThief(c.Peer, entry.Index)
 		} else {
-			entry.Refunded = min(v.refunded(importKey(purse, c.Peer, entry.Index)), entry.Amount)
+			entry.Refunded = min(v.refunded(importKey(purse, c.Peer, entry.Index, entry.Mark)), entry.Amount)
 			entry.ByThief = purses[purse].refunds[entry.Index]
 		}
 	}
@@ -269,7 +269,7 @@ func (s *spending) addDebit(line *Posting) (counted bool) {
 	}
 	if !refund {
 		s.total = addUpToMax(s.total, max(-line.Amount-s.view.givenBack(s.home, line), 0))
-	} else if s.history != nil && !s.isCorrected(line.Account, export.Record.Ref) {
+	} else if s.history != nil && !s.isCorrected(line.Account, &export.Record) {
 		s.refunds[export.Record.Ref] = addUpToMax(s.refunds[export.Record.Ref], -line.Amount)
 	}
 	return true
@@ -299,9 +299,9 @@ func (v View) paidOwnPurse(e *Export) bool {
 	return e.Outcome >= destination.vouching.robbedBelow
 }
 
-// isCorrected reports whether a payment from the purse's home region has been corrected as forged.
-func (s *spending) isCorrected(purse charter.AccountID, payment uint64) bool {
-	_, corrected := s.view.forgery(Crossing{purse, s.home.Region, false, payment})
+// isCorrected reports whether the payment that a refund to the purse's home region gave back has been corrected as forged.
+func (s *spending) isCorrected(purse charter.AccountID, refund *certificate.Export) bool {
+	_, corrected := s.view.forgery(MarkedCrossing{Crossing{purse, s.home.Region, false, refund.Ref}, refund.RefMark})
 	return corrected
 }
 
@@ -326,13 +326,13 @@ func (s *spending) sentByThief(destination charter.RegionID, index uint64) chart
 
 func (s *spending) addCredit(line *Posting) credit {
 	at := crossingOf(line)
-	forged, corrected := s.view.forgery(at)
+	spared, corrected := s.view.sparedAsSpent(at)
 	if corrected && at.Outward {
 		s.total = addUpToMax(s.total, s.sentByThief(at.Peer, at.Index))
 	}
-	spent := min(forged.Spent, s.total)
+	spent := min(spared, s.total)
 	s.total -= spent
-	s.overspared = addUpToMax(s.overspared, forged.Spent-spent)
+	s.overspared = addUpToMax(s.overspared, spared-spent)
 	return credit{at, s.total}
 }
 

@@ -13,7 +13,7 @@ import (
 	"kestrelsound.coop/islandline/order"
 )
 
-// An entry that depends on a closed volume changes nothing, and says what it wanted.
+// An entry that depends on a closed volume, or on an import's mark, changes nothing, and says what it wanted.
 // The node that proposed it then reads that, and proposes it again with those exhibits.
 
 // WantedBy returns what a proposal of one order, slice or release wanted, or nil.
