@@ -11,9 +11,9 @@ import (
 
 // Whatever travels begins with a letter for what it is, and its format's version.
 const (
-	version             = 3
+	version             = 4
 	statementVersion    = 4
-	confirmationVersion = 5
+	confirmationVersion = 6
 
 	sliceTag        = 'S'
 	statementTag    = 'T'

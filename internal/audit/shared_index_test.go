@@ -118,3 +118,39 @@ func TestAForgottenRefundIsChargedThoughItsPaymentIsCreditedOnlyLater(t *testing
 	d.correct(d.holm)
 	d.ends(90, 100, 110)
 }
+
+// correctInTwoOrders books the corrections with one remedy after all the others.
+func (d *disaster) correctInTwoOrders(last order.Remedy) {
+	d.Helper()
+	isLast := func(c order.ExportCorrection) bool { return c.Remedy == last }
+	d.order(d.holm, order.Reconcile{Exports: slices.DeleteFunc(d.plan(d.holm).Corrections, isLast)}, ledger.Accepted)
+	d.correct(d.holm)
+}
+
+func TestAForgottenRefundOfARobbedRegionsTruePaymentIsCharged(t *testing.T) {
+	d := beforeDisaster(t)
+	snapshot := d.holm.Books.Clone()
+	d.ada.Pay(d.cai, 15)
+	d.Settle()
+	d.refundLastLine(5)
+	d.Settle()
+	d.rollBack(d.holm, snapshot)
+	d.announce(d.Cure(d.skerry.ID))
+
+	d.correctInTwoOrders(order.CreditPayee)
+	d.ends(90, 100, 110)
+}
+
+func TestAForgottenRefundCountsAgainstAForgeryThatIsTakenBackOnlyLater(t *testing.T) {
+	d := beforeDisaster(t)
+	forged := certificate.Export{Payer: d.ben.Account, Payee: d.cai.Account, Amount: 15}
+	d.forge(d.skerry, d.holm, certificate.Exports, 0, forged.AppendLeaf(nil))
+	d.announce(d.Cure(d.skerry.ID))
+	snapshot := d.holm.Books.Clone()
+	d.refundLastLine(5)
+	d.Settle()
+	d.rollBack(d.holm, snapshot)
+
+	d.correctInTwoOrders(order.UndoCredit)
+	d.ends(100, 105, 100)
+}

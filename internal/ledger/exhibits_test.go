@@ -116,3 +116,26 @@ func TestClosingVolumesChangesNoLineOfHistory(t *testing.T) {
 		}
 	})
 }
+
+func TestARefundNamesTheMarkOfThePaymentThatItGivesBack(t *testing.T) {
+	s := tell(t)
+	s.ada.Pay(s.cai, 30)
+	s.ada.Pay(s.cai, 30)
+	s.Settle()
+	last := s.holm.Books.Posted(s.cai.Account)
+	s.refused(s.cai.Order(order.Refund{Posting: last - 1, Amount: 20}), ledger.Accepted)
+	closeVolume(s.holm)
+	s.refused(s.cai.Order(order.Refund{Posting: last, Amount: 20}), ledger.Accepted)
+	s.refused(s.cai.Order(order.Refund{Posting: last - 1, Amount: 11}), ledger.RefundTooLarge)
+
+	s.skerry.Unload([][]byte{s.NewGeneration(s.holm.ID)})
+	sent, _, err := s.skerry.View.Confirm(s.Charter, ledger.Page{Peer: s.holm.ID, Outward: true})
+	if err != nil || len(sent.Entries) != 2 {
+		t.Fatalf("the payments are confirmed as %+v (%v)", sent, err)
+	}
+	for _, payment := range sent.Entries {
+		if refund, _ := s.holm.View.Export(s.skerry.ID, payment.Index); refund.Record.RefMark != payment.Mark {
+			t.Errorf("payment %d has the mark %x, and its refund names %x", payment.Index, payment.Mark, refund.Record.RefMark)
+		}
+	}
+}

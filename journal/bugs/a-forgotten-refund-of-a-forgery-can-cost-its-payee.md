@@ -1,29 +1,35 @@
 # A forgotten refund of a forged payment can be charged to its payee's own money
 
 - Kind: wrong answer
-- State: open
-- Test: `audit.TestARefundIsNotChargedIfTheForgeryThatItGaveBackIsForgottenToo`, `audit.TestAForgottenRefundOfAForgeryIsNotCountedAgainstItsPayersTruePayment`
+- State: fixed
+- Test: `audit.TestARefundIsNotChargedIfTheForgeryThatItGaveBackIsForgottenToo`, `audit.TestAForgottenRefundOfAForgeryIsNotCountedAgainstItsPayersTruePayment`, `audit.TestAForgottenRefundOfARobbedRegionsTruePaymentIsCharged`, `audit.TestAForgottenRefundCountsAgainstAForgeryThatIsTakenBackOnlyLater`, `ledger.TestARefundNamesTheMarkOfThePaymentThatItGivesBack`
 
 ## How it showed
 
-In an independent review. A thief with Skerry's keys paid Cai 15, and she gave back 5. Holm then forgot the refund, and the corrections charged her for it. She ended 5 short in two cases:
+An independent review found it. A thief with Skerry's keys paid Cai 15, and she gave back 5. Holm then forgot the refund, and the corrections charged her for it. She ended 5 short in two cases:
 
 1. Holm had forgotten the forgery too, so she never had the money that she gave back.
 2. An earlier rollback had forgotten a true payment to her, with the forgery's index and in the same payer's name. The refund was counted against that one.
 
 ## What caused it
 
-A refund names its payment by index alone. A correction spares it only if the books hold that payment, and have taken it back as forged.
+A refund named its payment by index alone. A correction spared it only if the books held that payment, and had taken it back as forged.
 
-## What was tried
+## How it was fixed
 
-For the first, the ledger was made to spare a refund whose payment it had neither imported nor credited. That gives Cai her due, and fails
-`audit.TestAForgottenRefundIsChargedThoughItsPaymentIsCreditedOnlyLater`: if the trustees book a true payment after its refund, the payee keeps the refund and the cooperative bears it.
+A refund names its payment's mark as well as its index, in the export, the confirmation and the correction. What is refunded or taken back of a payment is summed under both.
+That replaces the guess, by payer, at which history a refund belonged to.
 
-For the second, the refund was counted against the imported payment. That gives Cai her due, and fails `audit.TestAForgottenRefundIsChargedThoughAForgeryHadItsPaymentsIndex`, which takes one rollback and not two.
+The books cannot tell a forgotten forgery from a true payment that has yet to be credited, but the two confirmations can. If the payer's region was robbed and neither lists the payment,
+the correction says so, and the refund is booked as held twice.
 
-Still to try: keep what was spared, and take it from a later credit; and have a refund name its payment's mark.
+Two simpler fixes failed. To spare every refund whose payment the books lack fails `audit.TestAForgottenRefundIsChargedThoughItsPaymentIsCreditedOnlyLater`.
+To count it against the imported payment fails `audit.TestAForgottenRefundIsChargedThoughAForgeryHadItsPaymentsIndex`. Both tests are as they were.
 
-## Known issue
+## What it cost
 
-If a member gives back a payment that a thief forged, and her region then loses its recent history, the corrections can charge her for that refund out of her own money. The treasurer must repay her by hand.
+Formats: a refund's export is eight bytes longer. Slices and seals, confirmations, the store, the log and the nodes' transport each have a new version, and older ones are refused.
+
+Speed and availability, neither of them measured: the refund of a payment from another region takes two entries of the log, as one from a closed volume did. The second goes in the bulk lane,
+so in a flood it is slower than a payment, and may be told "busy" or "unknown" and have to be sent again. A batch's refunds take their second entries one at a time.
+The import of a sale works out one root, and so does a few dozen more hashes at most. Corrections read a robbed peer's pages once more, if a refund to it was forgotten.

@@ -18,7 +18,7 @@ What is refunded or taken back of a payment was summed under its index, and two 
 A payment that a correction credits is summed apart, if the books have imported another under its index. A forgotten refund names no mark, and is counted against the forgotten payment if it went to that one's payer. The deep audit does the same.
 
 At first it was counted so whoever it went to. A second review showed that a trader who gave back the forgery, in a history that was then lost too, paid for that twice.
-[She still does](a-forgotten-refund-of-a-forgery-can-cost-its-payee.md) if the thief named the true payer.
+She still did if the thief named the true payer. [Now a refund names its payment's mark](a-forgotten-refund-of-a-forgery-can-cost-its-payee.md), and every payment is summed under its index and mark.
 
 ## What it cost
 
