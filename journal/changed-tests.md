@@ -496,13 +496,27 @@ By someone who wrote none of them.
 | The tests of `consensus` that run side by side | Yes. Only `t.Parallel` was added. They have the same seeds and a fake clock |
 | The order of `make test` | Yes. With a stand-in for `go test`, it named each package once, besides the store's run under the race detector. It failed when a package in any of the three lists did |
 
-The same review changed these, which nobody else has checked:
+The same review changed these, which someone else has since checked:
 
 - **`api.TestASuccessorIsNotReadyUntilItVotes`** could pass on a slow machine without having asked in time. It now tells its story again until it has, and fails if it never does. It fails without its fix.
 - **`audit.TestChangingWhetherAStopDemandsRecoveryIsFound`** is new, and doctors `Stops.MustRecover` where it has an effect. A plan from only some confirmations beside a debt is still not simulated, but
   `audit.TestNoLoadIsChargedForADebtThatAThirdRegionsConfirmationWillRepay` pins it.
 - **`charter.TestAnotherRouteCannotExcuseItselfByAMend`, `node.TestABackupWhoseCharterCameByAnotherRouteIsRestoredOnlyAfterAMend` and `branches.txtar`** name the branches in their mends. The second also demands that a mend which does not is no excuse.
 - **`charter.TestAMendExcusesOnlyTheRoutesThatItsSignersKnew`** has lost its mark. It now has a true fork, whose branches must pass.
+
+| Change | As strict? |
+|---|---|
+| Mends name their branches (1a8d07ff) | Stricter. Every refusal that was demanded still is, now of a rival who names the branches too. A bare mend used to excuse a route and now must not, which was the bug. The charter's tests fail if any mend excuses, or if the other route's own does. `branches.txtar` keeps all its steps |
+| The successor is asked in time (38567e04) | Stricter. The assertions are the same. A story that fails is never told again, only one that proved nothing. It fails if `ready` ignores that a node has no vote |
+| A stop's demand is doctored (38567e04) | It replaced nothing. It fails both ways if the audit does not compare `MustRecover` |
+| Refunds of forgeries (73a023be) | It only added four tests. The two that were expected to fail named the exact wrong balances, and now pass with the same stories and balances |
+
+### A refund names its payment's mark
+
+Nobody else has checked these yet. No assertion changed.
+
+- The kept vectors have the new versions, a refund with a mark, and a correction of one. `api`'s test of secrets writes the slice's new version, and `audit`'s test of indexes gives a local payment the mark zero.
+- The planted bug `two-payments-share-their-refunds` was in code that is gone. It now leaves the mark out of a payment's key, and the test of the sale that stays paid catches it.
 
 ### The third session
 
