@@ -515,7 +515,7 @@ The same review changed these, which someone else has since checked:
 
 Nobody else has checked these yet. No assertion changed.
 
-- The kept vectors have the new versions, a refund with a mark, and a correction of one. `api`'s test of secrets writes the slice's new version, and `audit`'s test of indexes gives a local payment the mark zero.
+- The kept vectors have the new versions, a refund with a mark, and a correction of one. The tests of secrets in `api` and `ledger` write the slice's new version, and `audit`'s test of indexes gives a local payment the mark zero.
 - The planted bug `two-payments-share-their-refunds` was in code that is gone. It now leaves the mark out of a payment's key, and the test of the sale that stays paid catches it.
 
 ### The third session
