@@ -7,7 +7,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Kind | Fixed | Open | Of those, with no possible fix |
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 66 | 6 | 6 |
-| Wrong answers | 100 | 2 | 0 |
+| Wrong answers | 101 | 1 | 0 |
 | Crashes, hangs, and what stays stuck | 67 | 4 | 0 |
 | Security | 64 | 7 | 2 |
 | Under load | 11 | 0 | 0 |
@@ -97,11 +97,11 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Open**
 
-- [A forgotten refund of a forged payment can be charged to its payee's own money](a-forgotten-refund-of-a-forgery-can-cost-its-payee.md)
 - [Two other regions pay one sale across a restore](two-other-regions-pay-one-sale-across-a-restore.md)
 
 **Fixed**
 
+- [A forgotten refund of a forged payment can be charged to its payee's own money](a-forgotten-refund-of-a-forgery-can-cost-its-payee.md)
 - [A copy kept the volumes of another history](a-copy-kept-the-volumes-of-another-history.md)
 - [After a rollback, a correction paid or charged a stranger](a-correction-paid-a-stranger-after-a-rollback.md)
 - [A correction paid a sale that a purse had paid since the restore](a-correction-pays-a-sale-that-a-purse-has-paid.md)
