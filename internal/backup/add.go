@@ -29,7 +29,7 @@ type Source func(store.Held) (io.ReadCloser, error)
 // An Added is a backup that has just been made.
 type Added struct {
 	*Backup
-	// Written counts the bytes that were new, before encryption.
+	// Written counts the bytes of the rows and files that were new, before encryption.
 	Written int64
 }
 
@@ -75,6 +75,12 @@ func (d Dir) Add(from Source, follows func(next, last store.SnapshotInfo) error)
 	}
 	if err == nil {
 		err = next.takeFiles(increment, held)
+	}
+	if err == nil && last != nil {
+		err = next.checkOutdates(last)
+	}
+	if err == nil {
+		err = next.noteLacks()
 	}
 	if err == nil {
 		err = d.name(partialState, d.path(stateName(next.number)))
@@ -200,7 +206,7 @@ func (d Dir) checkKey() error {
 }
 
 // takeFiles reads the rest of an increment.
-func (b *Backup) takeFiles(from io.Reader, held store.Held) error {
+func (b *Backup) takeFiles(from *counter, held store.Held) error {
 	take := func(file chunked.File, path string) error {
 		if held[file.Hash] {
 			_, err := b.dir.FS.Stat(path) // It may have been renamed.
@@ -218,11 +224,59 @@ func (b *Backup) takeFiles(from io.Reader, held store.Held) error {
 		}
 	}
 	for _, label := range b.Volumes {
+		if !held[label.Root] {
+			follows, err := store.VolumeFollows(from.Reader)
+			if err != nil {
+				return err
+			}
+			if !follows {
+				b.goWithout(label)
+				continue
+			}
+		}
 		if err := take(label.File(), b.dir.volumePath(label)); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// checkOutdates returns an error unless the last backup may in time be pruned for this one.
+// A state holds the volume that was open, and so may have all that is left of it.
+func (b *Backup) checkOutdates(last *Backup) error {
+	open := uint64(len(last.Volumes)) + 1
+	if slices.Contains(b.Lacks, open) {
+		return fmt.Errorf("no node in reach has volume %d, and this backup may have all that is left of it: keep it", open)
+	}
+	return nil
+}
+
+// noteLacks leaves a note for each volume that the backup lacks, and for no other.
+// A volume that is absent with no note is damage, and a restore stops at it.
+func (b *Backup) noteLacks() (err error) {
+	for _, label := range b.Volumes {
+		note := b.dir.lackPath(label)
+		lacks, noted := slices.Contains(b.Lacks, label.Number), b.dir.exists(note)
+		switch {
+		case lacks && noted:
+			err = durable.Sync(b.dir.FS, note) // A run that was killed may have left it.
+		case lacks:
+			err = b.dir.writeNote(note)
+		case noted:
+			err = durable.Remove(b.dir.FS, note)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (d Dir) writeNote(path string) error {
+	if err := d.encrypt(d.path(partialFile), func(io.Writer) error { return nil }); err != nil {
+		return err
+	}
+	return d.name(partialFile, path)
 }
 
 // name makes a synced file count, durably.

@@ -6,6 +6,7 @@
 //	state-00000007.age       a snapshot's rows and open volume, which name all else by its hash
 //	ids/HASH.age             a file of used ids
 //	volumes/NUMBER-HASH.age  a closed volume of history
+//	volumes/NUMBER-HASH.lost an empty note that no node had that one, until a later backup brings it
 //
 // Each is an ordinary file of https://age-encryption.org, and is synced before it gets its
 // name. A state gets its name last of all. So whatever has a name is whole or empty, a backup that
@@ -19,6 +20,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -43,6 +45,10 @@ func (d Dir) volumePath(label volume.Label) string {
 	return d.path(volumesDir, fmt.Sprintf("%08d-%x.age", label.Number, label.Root))
 }
 
+func (d Dir) lackPath(label volume.Label) string {
+	return strings.TrimSuffix(d.volumePath(label), ".age") + ".lost"
+}
+
 // ErrEmpty means that no backup has been finished in a directory.
 var ErrEmpty = errors.New("it holds no finished backup")
 
@@ -59,6 +65,14 @@ type Dir struct {
 func (d Dir) path(names ...string) string {
 	return d.FS.PathJoin(append([]string{d.Path}, names...)...)
 }
+
+func (d Dir) exists(path string) bool {
+	_, err := d.FS.Stat(path)
+	return err == nil
+}
+
+// holds passes over a name with no content, which a drive that was pulled may have.
+func (d Dir) holds(path string) bool { return d.exists(path) && !d.isEmpty(path) }
 
 func (d Dir) isEmpty(path string) bool {
 	found, err := d.FS.Stat(path)
@@ -105,12 +119,22 @@ func (d Dir) Newest() (*Backup, error) {
 	if rows.failure != nil {
 		return nil, rows.failure
 	}
+	for _, label := range b.Volumes {
+		if d.exists(d.lackPath(label)) && !d.holds(d.volumePath(label)) {
+			b.goWithout(label)
+		}
+	}
 	return b, err
+}
+
+func (b *Backup) goWithout(label volume.Label) {
+	b.Lacks = append(b.Lacks, label.Number)
+	b.Bytes -= label.File().Size
 }
 
 func (b *Backup) rows() *decrypter { return b.dir.decrypt(b.dir.path(stateName(b.number))) }
 
-// Whole returns the backup as a snapshot, which the reader must check.
+// Whole returns the backup as a snapshot, which the reader must check. That names any volumes that it Lacks.
 func (b *Backup) Whole() io.ReadCloser { return b.snapshot(true) }
 
 // WithoutHistory is Whole with no closed volume: all that a region needs to take payments.
@@ -129,7 +153,7 @@ func (b *Backup) snapshot(history bool) io.ReadCloser {
 	}
 	idFileOf := func(file chunked.File) io.Reader { return part(b.dir.decrypt(b.dir.idFilePath(file))) }
 	volumeOf := func(label volume.Label) io.Reader {
-		if !history {
+		if !history || slices.Contains(b.Lacks, label.Number) {
 			return nil
 		}
 		return part(b.Volume(label))

@@ -71,7 +71,7 @@ func (r *region) increment(held store.Held) []byte {
 	snapshot := must(r.Snapshot())
 	defer snapshot.Close()
 	var stream bytes.Buffer
-	must(0, snapshot.WriteIncrement(&stream, held))
+	must(0, snapshot.WriteIncrement(&stream, held, nil))
 	return stream.Bytes()
 }
 

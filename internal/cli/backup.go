@@ -56,6 +56,10 @@ func (c makeBackupCommand) Run(s *session) error {
 	if err != nil {
 		return err
 	}
+	if len(made.Lacks) > 0 {
+		return failf("%s", made.describe(c.Into, by.region.Name)).
+			hinting(`the backup was made, but no node in reach has those volumes: keep every older backup and disk, and run "backup refill" from one that has them`)
+	}
 	result := made.fields(c.Into, by.region.Name)
 	result["written"] = added.Written
 	return s.report(result, "%s\nOf that, %s was written now.", made.describe(c.Into, by.region.Name), size(uint64(added.Written)))

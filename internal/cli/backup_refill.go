@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"io"
 	"slices"
 
@@ -77,6 +78,9 @@ func (s *session) lackedVolumes(by *actor) (map[int]func(number uint64) bool, er
 }
 
 func (s *session) giveVolume(to *client.Client, from *backup.Backup, label volume.Label) error {
+	if slices.Contains(from.Lacks, label.Number) {
+		return fmt.Errorf("this backup lacks volume %d too", label.Number)
+	}
 	file := from.Volume(label)
 	defer file.Close()
 	return s.upload(file, func(ctx context.Context, file io.Reader) error { return to.GiveVolume(ctx, label.Number, file) })

@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"slices"
+	"sync"
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/consensus"
@@ -25,19 +27,61 @@ func (n *Node) Backup(ctx context.Context, to io.Writer) error {
 	return WriteBackup(n.Store, to)
 }
 
-// BackupIncrement is Backup without the files that its reader holds.
+// BackupIncrement is Backup without the files that its reader holds. It also goes without the
+// volumes that no node in reach has, and says so: one that is lost for good must not end all backups.
 func (n *Node) BackupIncrement(ctx context.Context, to io.Writer, held store.Held) error {
-	if err := n.readyToBackUp(ctx, held); err != nil {
+	lost, err := n.lostVolumes(held)
+	if err != nil {
+		return err
+	}
+	unneeded := maps.Clone(lost)
+	maps.Copy(unneeded, held)
+	if err := n.readyToBackUp(ctx, unneeded); err != nil {
 		return err
 	}
 	snapshot, err := n.Store.Snapshot()
 	if err != nil {
 		return err
 	}
-	return errors.Join(snapshot.WriteIncrement(to, held), snapshot.Close())
+	return errors.Join(snapshot.WriteIncrement(to, held, lost), snapshot.Close())
 }
 
-// readyToBackUp sees that the backup will be current, whole, and one that a restore takes.
+// lostVolumes returns those that are not held, and of which a majority, this node included, has no sound copy.
+// It leaves out any that a peer does have, since that peer can make a better backup.
+func (n *Node) lostVolumes(held store.Held) (store.Held, error) {
+	labels := n.Store.Volumes()
+	own, err := n.Store.Holdings()
+	if err != nil {
+		return nil, err
+	}
+	stocks := sync.OnceValue(n.peersStocks)
+	lost := store.Held{}
+	for _, label := range labels {
+		if held[label.Root] || own.HasSound(label.Number) {
+			continue
+		}
+		elsewhere := slices.ContainsFunc(stocks(), func(stock *Stock) bool { return stock.HasSound(label.Number) })
+		if !elsewhere && len(stocks()) >= charter.RegionSize/2 {
+			lost[label.Root] = true
+		}
+	}
+	return lost, nil
+}
+
+// peersStocks returns those of the peers that answer.
+func (n *Node) peersStocks() (stocks []*Stock) {
+	for _, peer := range n.runner.Status().Peers {
+		if !peer.Heard {
+			continue
+		}
+		if stock := (liveRegion{n.runner, n}).Stock(peer.ID); stock != nil {
+			stocks = append(stocks, stock)
+		}
+	}
+	return stocks
+}
+
+// readyToBackUp sees that the backup will be current, one that a restore takes, and whole but for the files held.
 // A node that knows of damage says busy before it sends a byte, so that another is asked.
 func (n *Node) readyToBackUp(ctx context.Context, held store.Held) error {
 	if err := n.CatchUp(ctx); err != nil {

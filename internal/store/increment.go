@@ -3,6 +3,7 @@ package store
 import (
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"io"
 	"strings"
 
@@ -11,13 +12,15 @@ import (
 )
 
 // An increment is a snapshot for a reader who has some of its files already: the same
-// rows, and then each of the other id files and closed volumes, with nothing between them.
+// rows, and then each of the other id files and closed volumes, with nothing between them
+// but the sign that says whether a volume follows.
 
 // Held are the hashes of the files that the reader of an increment has.
 type Held map[volume.Hash]bool
 
-// WriteIncrement gives up if the store stops meanwhile, or lacks a volume that is not held.
-func (s *Snapshot) WriteIncrement(w io.Writer, held Held) error {
+// WriteIncrement says that it lacks the lost volumes, and any that the store does.
+// It gives up if the store stops meanwhile.
+func (s *Snapshot) WriteIncrement(w io.Writer, held, lost Held) error {
 	frames := newFrameWriter(w)
 	return s.books.guard(func() error {
 		if err := s.writeHotState(frames, held); err != nil {
@@ -27,19 +30,28 @@ func (s *Snapshot) WriteIncrement(w io.Writer, held Held) error {
 			if err := errors.Join(frames.err, s.books.store.Err()); err != nil {
 				return err
 			}
-			if !held[label.Root] {
-				s.copyVolume(label, frames)
+			switch {
+			case held[label.Root]:
+			case lost[label.Root]:
+				frames.write([]byte{volumeLacking})
+			default:
+				s.writeVolume(label, frames)
 			}
 		}
 		return frames.err
 	})
 }
 
-func (s *Snapshot) copyVolume(label volume.Label, to io.Writer) {
-	file, err := s.books.store.disk.shelf.Open(label)
-	must(err)
-	defer file.Close()
-	must(label.File().Check(io.TeeReader(file, to)))
+// VolumeFollows reads what an increment has before each closed volume, or in its place.
+func VolumeFollows(from io.Reader) (bool, error) {
+	var sign [1]byte
+	if _, err := io.ReadFull(from, sign[:]); err != nil {
+		return false, fmt.Errorf("%w: it ends before a volume: %w", ErrBadSnapshot, err)
+	}
+	if sign[0] != volumeFollows && sign[0] != volumeLacking {
+		return false, fmt.Errorf("%w: a volume is out of place, as when the node runs an older program", ErrBadSnapshot)
+	}
+	return sign[0] == volumeFollows, nil
 }
 
 // VerifyRows reads and checks the rows of a snapshot or an increment, and not a byte more.

@@ -1,0 +1,89 @@
+package node_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"kestrelsound.coop/islandline/internal/backup"
+	"kestrelsound.coop/islandline/internal/node"
+	"kestrelsound.coop/islandline/internal/node/nodetest"
+	"kestrelsound.coop/islandline/internal/store"
+)
+
+// nightly makes a backup in a new directory, and returns it as a restore would read it.
+func nightly(t *testing.T, from *node.Node) (snapshot []byte, lacks []uint64) {
+	t.Helper()
+	secret, _ := backup.NewKey()
+	key, _ := backup.ParseKey(secret)
+	added, err := backup.Dir{FS: vfs.NewMem(), Path: "/nightly", Key: key}.Add(func(held store.Held) (io.ReadCloser, error) {
+		var increment bytes.Buffer
+		nodetest.Eventually(t, "a backup", func(ctx context.Context) bool {
+			increment.Reset()
+			return from.BackupIncrement(ctx, &increment, held) == nil
+		})
+		return io.NopCloser(&increment), nil
+	}, nil)
+	if err == nil {
+		snapshot, err = io.ReadAll(added.Whole())
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return snapshot, added.Lacks
+}
+
+func TestARegionThatHasLostVolumesForGoodIsStillBackedUp(t *testing.T) {
+	c := newChronicle(t)
+	c.wantWhole()
+	c.StopAll()
+	for _, config := range c.Configs {
+		volumes := filepath.Join(config.DataDir, "store", "volumes")
+		file, err := os.OpenFile(filepath.Join(volumes, "00000003.vol"), os.O_WRONLY, 0)
+		if err == nil {
+			_, err = file.WriteAt([]byte("rot"), 100)
+		}
+		if err := errors.Join(err, file.Close(), os.Remove(filepath.Join(volumes, "00000002.vol"))); err != nil {
+			t.Fatal(err)
+		}
+	}
+	c.StartAll()
+	for _, n := range c.Nodes {
+		if err := n.Store.ScrubVolume(t.Context(), 3, 1<<30); !errors.Is(err, store.ErrCorrupt) {
+			t.Fatalf("a scrub returned %v", err)
+		}
+	}
+
+	// First one volume is missing and one rotten everywhere. Then the region has been restored without them.
+	for range 2 {
+		snapshot, lacks := nightly(t, c.Any())
+		if !slices.Equal(lacks, []uint64{2, 3}) {
+			t.Fatalf("the backup lacks volumes %v", lacks)
+		}
+		c.StopAll()
+		for _, config := range c.Configs {
+			restoreAsFounder(t, config, snapshot)
+		}
+		c.StartAll()
+		wantBalance(t, c.Any(), 3, 999)
+	}
+}
+
+func TestANodeThatLacksAVolumeWhichItsPeersHaveSendsABackupToThem(t *testing.T) {
+	region := withTinyVolumes(village(t))
+	region.Submit(pay(region, 1, 2, 300))
+	awaitSeal(t, region)
+	bare := region.Nodes[1]
+	region.LoseVolumes(1)
+	var sent bytes.Buffer
+	if err := bare.BackupIncrement(nodetest.Patience(t), &sent, nil); !errors.Is(err, node.ErrBusy) || sent.Len() > 0 {
+		t.Errorf("it sent %d bytes, and returned %v", sent.Len(), err)
+	}
+}
