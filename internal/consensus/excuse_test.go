@@ -195,7 +195,7 @@ func TestAnyNumberOfOldDisksLoseNothingThatOneNodeKeeps(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			s := newStorm(t, seed)
-			s.await("all to be ready", func() bool { return ready(s.nodes[1:]...) })
+			s.found()
 			for range 6 {
 				s.backUp()
 				s.isolate(s.any(), s.any())

@@ -137,6 +137,7 @@ func TestAgreementSurvivesRotInTheLastWritesOfAnyNumberOfNodes(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			s := &storm{region: newRegion(t, seed, randomSettings, withMarkDir)}
+			s.found()
 			s.settle()
 			for range 3 {
 				nodes := slices.Clone(s.nodes[1:])

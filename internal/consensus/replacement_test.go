@@ -15,7 +15,7 @@ func TestARegionSurvivesLosingTwoDisksAtAnyStepOfAReplacement(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			s := newStorm(t, seed)
-			s.await("all to be ready", func() bool { return ready(s.nodes[1:]...) })
+			s.found()
 			for range pick(s.region, 1, 1, 2) {
 				s.wreckReplacement()
 				s.clearUp()
