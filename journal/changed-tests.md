@@ -620,3 +620,23 @@ Nobody else has checked these yet.
 - **The ledger's random stories** (`newBustle`) and the audit's `village` run on drawn numbers. They pick and compare accounts by their rows, where they counted from zero and so passed over any with a drawn number.
 - **The simulation and the adversary** number only their first members in order, so purses and newcomers are drawn. The simulation also pays those by address, which changes every seed's story.
 - `runbook.txtar` demands that the first account's number is drawn.
+
+### Kept logs and hundreds of elections, read by someone who did not write them
+
+| Change | Verdict |
+|---|---|
+| `rot.txtar` counts "corrupt store was set aside" | **Stricter.** Only the alarm for a set-aside store has those words, once for each node. The code that it counted is now raised for a kept log too, so fewer nodes could have made up the count. `node`'s tests still pin the code |
+| `consensus.TestARottenNodeWithAnotherHistoryKeepsItsLogThoughItHasMissedHundredsOfElections` | **As strict about loss.** The story is the same, and it is no longer expected to fail. It used to look at an index in memory, and now replays the kept log to its last forgotten payment. It no longer demands that the node stay out, which is the fix's own choice. It compares only the files that were kept, but a missing one would fail the replay |
+| `node.TestANodeThatMissedHundredsOfElectionsComesBackByItselfAndKeepsItsOldLedger` | **As strict.** Every assertion stands. The subtest's replica is in memory, and touches nothing of node 5's. `newChronicle` now demands that each of its payments be made, where it ignored their answers |
+
+### Lost volumes, founders' luck, and entries with no leader
+
+Nobody else has checked these yet.
+
+- **`nightly.txtar`** gained a backup while no node has the old volumes: `make`, `verify` and `refill` must each fail, and say what is lacking. Its last backup, which must be whole, now adds to that directory. No line was taken out.
+- **Five random tests in `consensus`** demanded a founding within a minute while a tenth of all messages were lost, and seed 201386 took 63 s. The test was wrong. Founders need all five votes at once, so about
+  three elections in five fail on such a network, each by itself, and no limit can hold for every seed. Of 9,918 lossy seeds from 200,000 on, all were founded, nine took over a minute, and the worst 85 s.
+  `storm.found` now ends the heavy loss after that minute, and demands a founding within another. No story that passed has changed. `TestFoundersElectALeaderThoughMessagesAreLost` makes the old demand of the usual seeds.
+- **`consensus.TestALongestLogThatCannotBeMendedAsksToBeExcused`** had a log that [can now be mended](bugs/three-rotten-logs-stopped-a-region-whose-sound-ones-were-behind.md). The rot is now in an entry that no other log has, and the assertions
+  are the same. Its old story is `TestABlackoutThatRotsTheLongestLogBeforeItsOwnEntriesNeedsNobody`, which demands recovery with no operator.
+- **`consensus.TestFiveLogsThatRotInTheirLastTwoWritesMendEachOther`** lost its mark, and is otherwise the same. What is left of its bug has a new test.

@@ -11,8 +11,6 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
-
-	"kestrelsound.coop/islandline/internal/knownbug"
 )
 
 // endlessFetchMs keeps a node from mending itself by a snapshot.
@@ -425,9 +423,22 @@ func TestABlackoutThatRotsTheLedgerOfTheLongestLogNeedsNobody(t *testing.T) {
 	r.wantAllToRecover("payment 89")
 }
 
-func TestALongestLogThatCannotBeMendedAsksToBeExcused(t *testing.T) {
+func TestABlackoutThatRotsTheLongestLogBeforeItsOwnEntriesNeedsNobody(t *testing.T) {
 	r, ahead := aheadInABlackout(t)
 	ahead.rotEntry("payment 89")
+	startEach(r.nodes[1:]...)
+	r.wantAllToRecover("payment 89")
+}
+
+func TestALongestLogThatCannotBeMendedAsksToBeExcused(t *testing.T) {
+	r := newRegion(t, 1, withDeepPipeline)
+	ahead, _, _, _, _ := r.settle()
+	ahead.commitPayments(90)
+	r.isolate(ahead)
+	ahead.writeUncommitted("on one disk", "after that")
+	r.cutAllPower()
+	r.heal()
+	ahead.rotEntry("on one disk")
 	startEach(r.nodes[1:]...)
 	r.stalls(r.nodes[1:]...)
 	if status := ahead.core.Status(); !strings.Contains(status.Waiting, fmt.Sprint("excuse node ", ahead.id)) {
@@ -507,9 +518,6 @@ func TestLogsWithSeveralGapsEachMendEachOtherThroughPowerCuts(t *testing.T) {
 }
 
 func TestFiveLogsThatRotInTheirLastTwoWritesMendEachOther(t *testing.T) {
-	if knownbug.StillFails(t, "rot-at-the-end-of-all-five-logs-stops-the-region", `with all five up the region is stopped`) {
-		return
-	}
 	r := newRegion(t, 1, withMarkDir)
 	leader, a, b, c, d := r.settle()
 	leader.commitPayments(30)

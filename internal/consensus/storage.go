@@ -91,11 +91,12 @@ func (c *Core) queueWrite(m *pb.Message) {
 		w.needed, w.entries = true, append(w.entries, m.Entries...)
 	}
 	for _, reply := range m.Responses {
-		if reply.GetType() == pb.MsgAppResp && !reply.GetReject() && reply.GetTerm() == c.term {
+		toLeader := reply.GetTerm() == c.term && reply.GetTo() != raft.None
+		if reply.GetType() == pb.MsgAppResp && !reply.GetReject() && toLeader {
 			c.election.matched = max(c.election.matched, reply.GetIndex())
 		}
 		switch {
-		case reply.GetTo() == raft.None: // It answers learnCommit.
+		case reply.GetTo() == raft.None: // It answers learnCommit or takeSequel.
 		case reply.GetType() == pb.MsgAppResp && c.writer.silent:
 		case reply.GetType() == pb.MsgPreVoteResp: // It promises nothing.
 			c.release(c.envelop(reply))

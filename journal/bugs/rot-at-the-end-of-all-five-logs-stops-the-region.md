@@ -2,7 +2,7 @@
 
 - Kind: crash or hang
 - State: open
-- Test: `consensus.TestFiveLogsThatRotInTheirLastTwoWritesMendEachOther`
+- Test: `consensus.TestFiveLogsWithGapsAmongTheirUncommittedEntriesMendEachOther`, `consensus.TestNodesThatFollowedADeposedLeaderTakeTheLastEntriesOfThreeRottenLogs`
 
 ## How it showed
 
@@ -18,6 +18,9 @@ With no leader, nodes pass on only what they know to be committed. The logs that
 The mark was given the commit index, so that it stood in for that too. The two nodes then applied the entry, and the region still stalled: a log with a gap can be joined only
 after the first entry beyond it, and no log knew that one to be committed. The change was not kept. A cure must have nodes exchange uncommitted entries with no leader.
 
+[They now do](three-rotten-logs-stopped-a-region-whose-sound-ones-were-behind.md), which mends the case above. What is left is that no log can take them: each has a gap with entries beyond it, which a write
+would void, or else it ends in entries that a later leader replaced, or just where a term ends and the rotten logs cannot show that theirs follow on.
+
 ## Known issue
 
-If the power fails and all five nodes then find the very last writes to their logs damaged, the region can stay stopped. Keep all five disks, and follow the runbook for losing a whole region.
+If the power fails and all five nodes then find the very last writes to their logs damaged, the region can stay stopped. So it can with three, if the other two were cut off across a change of leader. Keep all five disks, and follow the runbook for losing a whole region.

@@ -1,5 +1,11 @@
 package raftlog
 
+import (
+	"slices"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
 // A log with gaps is of use again as soon as the caller's state has crossed them. It gets
 // some of the way by the stretches of committed entries that lie before each gap, and the rest
 // by a snapshot from a node whose gaps are elsewhere.
@@ -67,4 +73,37 @@ func (l *Log) NextEntries(from uint64) uint64 {
 		}
 	}
 	return max(from, next)
+}
+
+// keepFragment keeps all the entries that opening has read since the last gap, committed or not.
+func (l *Log) keepFragment() {
+	if len(l.index.places) > 0 {
+		l.fragments = append(l.fragments, index{base: l.index.base, places: l.index.places})
+	}
+}
+
+// Sequel returns entries that followed a point in some leader's log, if any can be read on either
+// side of a gap. They may not be committed, and a record in a gap may have replaced them.
+func (l *Log) Sequel(after Point, maxBytes uint64) []*pb.Entry {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, part := range slices.Backward(slices.Concat(l.fragments, []index{l.index})) {
+		if !part.continues(after) {
+			continue
+		}
+		reader := &Log{options: l.options, index: part}
+		if entries, err := reader.Entries(after.Index+1, part.last().Index+1, maxBytes); err == nil {
+			return entries
+		}
+	}
+	return nil
+}
+
+// continues reports whether the entry after a point is here, and is known to follow that very one.
+// Two neighbours of one term do, since one leader made both.
+func (x *index) continues(after Point) bool {
+	if after.Index < x.base.Index || after.Index >= x.last().Index {
+		return false
+	}
+	return x.point(after.Index) == after || x.place(after.Index+1).term == after.Term
 }

@@ -1,0 +1,65 @@
+package consensus
+
+import (
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"kestrelsound.coop/islandline/internal/consensus/raftlog"
+)
+
+// The newest entries may be in rotten logs alone, with no record that they were committed. No
+// snapshot holds them, and those logs' nodes neither stand nor vote for a log that lacks them.
+// So a node that has long had no leader asks the rotten ones what follows the end of its own log.
+//
+// It only ever adds to its log, and that stays a part of what one leader's was, which is all that
+// an election assumes of it. It acknowledges nothing, so nothing is committed in this way.
+
+// askForSequel asks every few ticks, since each answer brings one batch at most.
+func (c *Core) askForSequel() {
+	if c.now%heartbeatTicks != 0 || c.now-c.detector.heard <= presentTicks || c.rottenPeer() == 0 {
+		return
+	}
+	end, extendable := c.extendableEnd()
+	for _, p := range c.peers {
+		if extendable && p != c.self && p.belowFloor && c.heardWithin(p, presentTicks) {
+			question := c.envelope(endMessage, p.id)
+			question.end = end
+			c.send(question)
+		}
+	}
+}
+
+// extendableEnd returns the last entry, if the log may take others with no leader. One with hidden
+// entries may not: the write would void them, and they may be the only copies.
+func (c *Core) extendableEnd() (end raftlog.Point, extendable bool) {
+	c.drain()
+	if c.leader != 0 || c.savingRoom || c.heldBack() || c.replaying() || c.mending.fetched != nil || c.storage.Hidden() != nil {
+		return end, false
+	}
+	if c.writer.busy || c.writer.next.needed {
+		return end, false // Raft's log may not be the disk's.
+	}
+	term, err := c.storage.Term(c.last)
+	return raftlog.Point{Index: c.last, Term: term}, err == nil && term != 0
+}
+
+func (c *Core) offerSequel(to NodeID, end raftlog.Point) {
+	if c.leader != 0 || c.self.standing == Lost {
+		return
+	}
+	answer := c.envelope(sequelMessage, to)
+	answer.end = end
+	answer.entries = c.storage.Sequel(end, uint64(c.tuning.BatchBytes))
+	if len(answer.entries) > 0 {
+		c.send(answer)
+	}
+}
+
+// takeSequel shows raft the entries as an append from nobody, as learnCommit does.
+func (c *Core) takeSequel(m *Message) {
+	if end, extendable := c.extendableEnd(); !extendable || end != m.end || len(m.entries) == 0 {
+		return
+	}
+	term := max(c.term, m.entries[len(m.entries)-1].GetTerm())
+	c.step(&pb.Message{Type: pb.MsgApp.Enum(), Term: &term, Index: &m.end.Index, LogTerm: &m.end.Term, Entries: m.entries})
+	c.drain()
+}
