@@ -8,7 +8,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 66 | 6 | 6 |
 | Wrong answers | 101 | 1 | 0 |
-| Crashes, hangs, and what stays stuck | 67 | 4 | 0 |
+| Crashes, hangs, and what stays stuck | 69 | 4 | 0 |
 | Security | 64 | 7 | 2 |
 | Under load | 11 | 0 | 0 |
 | Checks that excused too much | 15 | 1 | 0 |
@@ -281,6 +281,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Two damaged disks stopped a region that had just been restored](two-damaged-disks-stopped-a-region-just-restored.md)
 - [`vouch` refused a node that was being replaced](vouch-refused-a-node-that-was-being-replaced.md)
 - [After a restore a wallet could never use its purse there again](wallet-lost-its-purse-after-a-restore.md)
+- [A region that had lost a volume could never be backed up again](a-lost-volume-ended-all-backups.md)
+- [Three rotten logs stopped a region whose sound ones were a write behind](three-rotten-logs-stopped-a-region-whose-sound-ones-were-behind.md)
 
 ## Security
 
