@@ -56,6 +56,8 @@ func (d *deep) checkImport(p *ledger.Posting) {
 	d.hearBefore(archived)
 	if load != nil {
 		load.hearLoad()
+		load.purse.purse.noteNamed(p.Index, load.revoked, true)
+		load.purse.purse.sayings = append(load.purse.purse.sayings, saying{rank: load.rank, generation: generationOf(p.Index)})
 		load.purse.purse.loaded = true
 		load.purse.purse.noteLoad(p.Index, load.rank, export.Amount)
 	}

@@ -24,7 +24,9 @@ func (d *deep) checkIndexes() {
 	demand(maps.Equal(held.Corrected, d.corrected), "corrected exports")
 	demand(maps.Equal(held.Forgeries, d.forgeries) && maps.Equal(held.Amends, d.amends), "what was booked for thefts")
 	demand(d.keyHistoriesStand(held.KeyHistories), "the keys that purses' homes have known")
-	demand(d.namedKeysStand(held.NamedKeys), "the keys that purses' homes have revoked")
+	homes := d.homelands()
+	demand(d.namedKeysStand(held.NamedKeys, homes), "the keys that purses' homes have revoked")
+	demand(d.memoriesStand(homes), "what purses remember for their homes")
 	demand(d.pastsStand(), "which regions were restored or robbed")
 	demand(!slices.ContainsFunc(held.Standings, d.exceedsItsTerms), "standing allowances")
 	demand(maps.EqualFunc(held.Invitations, d.invitations, func(withdrawn bool, i *invitation) bool { return withdrawn == i.withdrawn }), "invitations")
@@ -34,32 +36,6 @@ func (d *deep) checkIndexes() {
 	demand(d.capsStand(), "caps")
 	demand(!slices.ContainsFunc(d.accounts, d.forgetsARevocation), "revoked keys")
 	demand(!slices.ContainsFunc(d.accounts, d.lacksAPurse), "where members have purses")
-}
-
-// namedKeysStand reports whether home named each that the books hold, and they hold all that its last word named.
-func (d *deep) namedKeysStand(held map[ledger.NamedKey]bool) bool {
-	for named := range held {
-		a := d.row(named.Purse)
-		if a == nil || a.purse == nil {
-			return false
-		}
-		if rank, said := a.purse.named[named.Key]; !said || rank < named.Since {
-			return false
-		}
-	}
-	since := map[charter.RegionID]uint64{}
-	for _, region := range d.newest().Regions {
-		since[region.ID] = pastOf(d.newest(), region.ID, d.report.Region).doubtedBelow
-	}
-	for home, a := range d.purses {
-		last := a.purse.heard
-		for _, hash := range last.revoked {
-			if last.rank >= since[home.Region] && !held[ledger.NamedKey{Purse: a.row.ID, Since: since[home.Region], Key: hash}] {
-				return false
-			}
-		}
-	}
-	return true
 }
 
 // pastsStand holds to the charter the bounds by which the books judge a peer's word on keys.

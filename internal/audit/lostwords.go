@@ -45,6 +45,7 @@ func readLostWords(known *charter.Charter, ours past, theirs []filedPage) (lostW
 		if pages.missing != nil {
 			break
 		}
+		lostByCure := lastBy(restartsOf(known, pages.page.Peer, pages.page.Region).losses, ours.doubtedBelow)
 		for _, raw := range pages.page.slices {
 			if certificate.Reopen(raw, &own) != nil || !speaksOfKeys(&own) || verifier.Slice(known, raw, &own) != nil {
 				continue
@@ -56,8 +57,8 @@ func readLostWords(known *charter.Charter, ours past, theirs []filedPage) (lostW
 				continue
 			}
 			void := first < ours.robbedBelow || own.Checkpoint().Epoch < known.Region(stream.Source).FirstEpoch
-			// If keys were made void by an earlier amendment than the loss, their true words have been said again.
-			if first >= ours.doubtedBelow || !void || ours.doubtedBelow == ours.forgotBelow {
+			// If keys were made void before any loss, their true words have been said again.
+			if first >= ours.doubtedBelow || !void || first < lostByCure {
 				words.add(&own, void)
 			}
 		}

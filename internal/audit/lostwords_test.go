@@ -8,7 +8,6 @@ import (
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/audit"
-	"kestrelsound.coop/islandline/internal/knownbug"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
 	"kestrelsound.coop/islandline/order"
@@ -369,18 +368,27 @@ func TestAStopThatWasNotCarriedOutAsSignedIsFound(t *testing.T) {
 }
 
 func TestABackupThatDropsWhatOnlyAPurseRemembersDoesNotVerify(t *testing.T) {
-	if knownbug.StillFails(t, "a-doctored-backup-can-drop-what-only-a-purse-remembers", `a backup verifies that has`) {
-		return
-	}
-	d := beforeDisaster(t)
-	thief := d.stolenPhone()
-	snapshot := d.skerry.Books.Clone()
-	d.ada.Order(order.RevokeKey{Key: thief.Secret.Key()})
-	d.ada.Order(order.LoadPurse{Region: 2, Amount: 1})
-	d.Settle()
-	d.rollBack(d.skerry, snapshot)
-	d.ada.Order(order.LoadPurse{Region: 2, Amount: 1})
-	d.Settle()
+	load := order.LoadPurse{Region: 2, Amount: 1}
+	for _, namedByALoad := range []bool{true, false} {
+		d := beforeDisaster(t)
+		thief := d.stolenPhone()
+		if !namedByALoad {
+			d.ada.Order(load)
+			d.Settle()
+		}
+		snapshot := d.skerry.Books.Clone()
+		d.ada.Order(order.RevokeKey{Key: thief.Secret.Key()})
+		if namedByALoad {
+			d.ada.Order(load)
+		}
+		d.Settle()
+		d.rollBack(d.skerry, snapshot)
+		d.ada.Order(load)
+		d.Settle()
+		if found := d.deep(d.holm); len(found) > 0 {
+			t.Fatalf("in the true books the audit finds %v", found)
+		}
 
-	d.doctorEachRow(d.holm, func(view ledger.View) any { return view.Indexes().NamedKeys })
+		d.doctorEachRow(d.holm, func(view ledger.View) any { return view.Indexes().NamedKeys })
+	}
 }

@@ -25,9 +25,12 @@ type purse struct {
 	histories []ledger.KeyHistory
 	// disowned are the keys whose revocation here one of those may undo, and a later one make again.
 	disowned []charter.Key
-	// named are the keys that any word in the archive names as revoked, each with the highest rank that does.
-	named map[charter.KeyHash]uint64
-	cure  cure
+	// named are the keys that any word in the archive names as revoked. Each is false if only loads that were not credited do.
+	named map[naming]bool
+	// sayings are all that may have given it a rank, and freezes counts the lines by which home froze it.
+	sayings []saying
+	freezes int
+	cure    cure
 	// stranded is what a recall had sent home, and has just come back. It may be sent again.
 	stranded charter.Amount
 	// heldBack is all that has come back so while it was frozen here, for the thaw to send.
@@ -82,10 +85,11 @@ func (d *deep) notePurses(s *certificate.Slice, archived uint64) {
 			rank := min(export.KeysAsOf, certificate.Ceiling(s.Records().First))
 			loaded := mentioned(export.Payer).purse
 			loaded.cure.noteWord(rank, export.Keys)
-			loaded.noteNamed(max(rank, certificate.Floor(generationOf(s.Records().First))), export.Revoked)
+			loaded.noteNamed(s.Records().First, export.Revoked, false)
 		}
 	}
 	t := d.tradeWith(source)
+	mayHalt := slices.IndexFunc(s.Controls(), mayHaltItsStream)
 	for i, record := range s.Controls() {
 		index := s.Records().First + uint64(i)
 		if !once(&t.controls, index) {
@@ -109,18 +113,13 @@ func (d *deep) notePurses(s *certificate.Slice, archived uint64) {
 			w := &word{mentioned(record.Home), index + 1, record.Keys, record.Revoked, record.Frozen, archived, index}
 			w.purse.purse.unheard = append(w.purse.purse.unheard, w)
 			w.purse.purse.cure.noteWord(w.rank, w.keys)
-			w.purse.purse.noteNamed(w.rank, w.revoked)
+			w.purse.purse.noteNamed(index, w.revoked, true)
+			w.purse.purse.sayings = append(w.purse.purse.sayings, saying{
+				rank: w.rank, generation: generationOf(index), frozen: w.frozen, fenced: record.Fenced,
+				afterRisk: 0 <= mayHalt && mayHalt < i, change: w,
+			})
 			d.changes = append(d.changes, w)
 		}
-	}
-}
-
-func (p *purse) noteNamed(rank uint64, revoked []charter.KeyHash) {
-	for _, hash := range revoked {
-		if p.named == nil {
-			p.named = map[charter.KeyHash]uint64{}
-		}
-		p.named[hash] = max(p.named[hash], rank)
 	}
 }
 
@@ -196,6 +195,9 @@ func (d *deep) checkNewsFromHome(p *ledger.Posting, load *word) {
 		a.drop(key)
 	default:
 		a.purse.frozen = p.Kind == ledger.Frozen
+		if a.purse.frozen {
+			a.purse.freezes++
+		}
 	}
 }
 
@@ -234,5 +236,6 @@ func (d *deep) adoptPurse(r *ruling, a *account, key charter.Key) {
 	d.forbid(r, !restated || spokenOf, "the purse's keys were its home's to give")
 	a.purse.heard = word{purse: a, rank: rank, keys: []charter.Key{key}}
 	a.purse.frozen = false
+	a.purse.sayings = append(a.purse.sayings, saying{rank: rank, generation: generation, adoption: true})
 	r.post(ledger.Posting{Account: a.row.ID, Kind: ledger.Recovered, Counterparty: d.here(r.Account), Index: rank, Memo: key.String()})
 }

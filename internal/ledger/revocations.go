@@ -40,7 +40,22 @@ func revokedAtHomeKey(home *Peer, purse charter.AccountID, named charter.KeyHash
 
 func (l *Ledger) noteRevokedAtHome(home *Peer, purse charter.AccountID, named charter.KeyHash) {
 	if !l.view.isRevokedAtHome(home, purse, named) {
-		l.putCount(revokedAtHomeTable, revokedAtHomeKey(home, purse, named), 1)
+		l.putCount(revokedAtHomeTable, revokedAtHomeKey(home, purse, named), uint64(home.Generation))
+	}
+}
+
+// noteAllRevoked keeps the names in a slice that halts its stream. No more of it is obeyed, but a fork
+// is just when home may have forgotten them, and the audit could not tell later where the halt had come.
+func (l *Ledger) noteAllRevoked(from *peer, s *certificate.Slice, fresh []certificate.Interval) {
+	for _, run := range fresh {
+		for at := run.First; at < run.End; at++ {
+			change, _ := s.Controls()[at-s.Records().First].(certificate.VisitorChange)
+			for _, named := range change.Revoked {
+				if visitor := l.visitor(from, change.Home); visitor != nil && visitor.Visitor() {
+					l.noteRevokedAtHome(&from.Peer, visitor.ID, named)
+				}
+			}
+		}
 	}
 }
 
@@ -70,32 +85,57 @@ func (v View) revokedAtHome(home *Peer, purse charter.AccountID, listed []charte
 }
 
 // noteLoss keeps, for the confirmation, what the first word after home's loss of history is about to replace.
-func (p *Peer) noteLoss(visitor *Account, w word) {
-	thawsUnknowing := visitor.FrozenAtHome && visitor.keysAsOf < p.vouching.forgotBelow && !p.doubts(visitor)
-	visitor.freezeLost = !w.frozen && (visitor.freezeLost || thawsUnknowing)
-	if p.lostWhileInDoubt(visitor) {
-		visitor.doubtedAtLoss = p.vouching.forgotBelow
-		visitor.doubtedFreeze = visitor.FrozenAtHome
-	}
-}
-
-// lostWhileInDoubt reports whether a purse has only the word of void keys, and home has lost history since they became so.
-func (p *Peer) lostWhileInDoubt(visitor *Account) bool {
-	return p.doubts(visitor) && p.vouching.forgotBelow >= p.doubtedBelow
-}
-
-// doubtedAtHome returns what void keys said was revoked or frozen, if home lost history before
-// it could say so again. It stops at one key more than [certificate.MaxRevoked].
-func (v View) doubtedAtHome(home *Peer, visitor *Account) (doubted []charter.KeyHash, frozen bool) {
+func (p *Peer) noteLoss(visitor *Account) {
 	switch {
-	case home.lostWhileInDoubt(visitor):
-		frozen = visitor.FrozenAtHome
-	case visitor.doubtedAtLoss != 0 && visitor.doubtedAtLoss == home.vouching.forgotBelow:
-		frozen = visitor.doubtedFreeze
-	default:
-		return nil, false
+	case p.doubts(visitor):
+		visitor.doubtedAtLoss = p.vouching.forgotBelow
+		visitor.doubtedFreeze = visitor.doubtedFreeze || p.frozenBeforeLoss(visitor)
+	case visitor.FrozenAtHome && visitor.keysAsOf < p.vouching.forgotBelow:
+		visitor.freezeLost = true
 	}
-	for row := range v.Scan(revokedAtHomeTable, key(uint64(visitor.ID)), revokedAtHomePrefix(home, visitor.ID)) {
+}
+
+func (p *Peer) frozenBeforeLoss(visitor *Account) bool {
+	return visitor.FrozenAtHome && (visitor.keysAsOf < p.vouching.forgotBelow || visitor.freezeKept)
+}
+
+// noteFreezeKnown is for any word that tells of a freeze, even one that a thaw has
+// overtaken. Home knew of the freeze then, so only its registrars can have thawed the account since.
+func (l *Ledger) noteFreezeKnown(visitor *Account) {
+	if visitor.freezeLost || visitor.doubtedFreeze {
+		visitor.freezeLost = false
+		visitor.doubtedFreeze = false
+		l.saveAccount(visitor)
+	}
+}
+
+func (p *Peer) listsFreeze(visitor *Account) bool {
+	return p.mayHaveForgottenFreeze(visitor) || visitor.freezeLost
+}
+
+func (p *Peer) listsDoubtedFreeze(visitor *Account) bool {
+	return visitor.doubtedFreeze || p.doubts(visitor) && p.frozenBeforeLoss(visitor)
+}
+
+// doubtedAtHome returns what void keys said was revoked before a loss of history, if
+// no keys in force had said it again by then. It stops at one key more than [certificate.MaxRevoked].
+func (v View) doubtedAtHome(home *Peer, visitor *Account) (doubted []charter.KeyHash) {
+	lostBelow := visitor.doubtedAtLoss
+	if home.doubts(visitor) {
+		lostBelow = home.vouching.forgotBelow
+	}
+	if lostBelow == 0 {
+		return nil
+	}
+	passedOver := 0
+	for row, value := range v.Scan(revokedAtHomeTable, key(uint64(visitor.ID)), revokedAtHomePrefix(home, visitor.ID)) {
+		var generation count
+		decode(revokedAtHomeTable, value, &generation)
+		// A thief may have named any number since. To give the rest as doubted bounds the work, and hides none.
+		if certificate.Floor(narrow[uint32](uint64(generation))) >= lostBelow && passedOver < certificate.MaxKeysEver {
+			passedOver++
+			continue
+		}
 		if named := charter.KeyHash(keyParts(revokedAtHomeTable, row, 3)[2]); !slices.Contains(doubted, named) {
 			doubted = append(doubted, named)
 		}
@@ -103,5 +143,5 @@ func (v View) doubtedAtHome(home *Peer, visitor *Account) (doubted []charter.Key
 			break
 		}
 	}
-	return doubted, frozen
+	return doubted
 }

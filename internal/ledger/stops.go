@@ -138,8 +138,8 @@ func (v View) listVisitors(c *certificate.Confirmation, home *Peer) (proofs [][]
 		revoked = revoked[:min(len(revoked), certificate.MaxKeys)]
 		named, whole := v.revokedAtHome(home, visitor.ID, revoked)
 		incomplete = incomplete || !whole
-		doubted, doubtedFreeze := v.doubtedAtHome(home, &visitor)
-		frozen := home.mayHaveForgottenFreeze(&visitor) || visitor.freezeLost
+		doubted := v.doubtedAtHome(home, &visitor)
+		frozen, doubtedFreeze := home.listsFreeze(&visitor), home.listsDoubtedFreeze(&visitor)
 		debt, _ := v.count(debtTable, key(uint64(visitor.ID)))
 		if frozen || doubtedFreeze || incomplete || len(revoked)+len(named)+len(doubted) > 0 || debt > 0 {
 			c.Purses = append(c.Purses, certificate.PurseKeys{
