@@ -1,23 +1,26 @@
-# A doctored backup can drop a revocation that only a purse remembers
+# A doctored backup could drop a revocation or a freeze that only a purse remembers
 
 - Kind: weak check
-- State: open
-- Test: `audit.TestABackupThatDropsWhatOnlyAPurseRemembersDoesNotVerify`
+- State: fixed
+- Test: `audit.TestABackupThatDropsWhatOnlyAPurseRemembersDoesNotVerify`, `audit.TestABackupThatDropsAFreezeThatOnlyAPurseRemembersDoesNotVerify`, `audit.TestABackupWhoseConfirmationWouldLackAForgottenRevocationDoesNotVerify`, `audit.TestTheAuditPassesWhateverATruePurseRemembers`
 
 ## How it showed
 
-Skerry was rolled back, forgot a revocation, and spoke of the purse again. The row in which Holm kept that key's name was taken out of its backup, and the deep audit passed it.
+An independent review found it. Skerry was rolled back, forgot a revocation, and spoke of the purse again. The row in which Holm kept that key's name was taken out of its backup, and the deep audit passed it.
 
 ## What caused it
 
-The audit demands only the names in home's last word. Nor does it check the flags by which a purse remembers a freeze that home has lost.
+The audit demanded only the names in home's last word. Nor did it check the flags by which a purse remembers a freeze that home has lost.
 
-## What was tried
+## How it was fixed
 
-The last word's names are [demanded](a-doctored-backup-could-change-whose-word-on-keys-counts.md), which fails in this test. To demand every word's was not built. The ledger passes over a word
-for which there is no room to open a purse, and the audit does not work out which those were, so a captured region could make true books fail.
+The audit demands every name in every visitor change and credited load. It demands a freeze that was home's last word before a loss of history, and the mark by which
+void keys' names are listed as doubted. The archive does not show the order in which the ledger took loads and changes, so it demands only what holds for every order.
+It passed the true books of 2,800 random stories of freezes, revocations, late boats, restores, rollbacks and cures.
 
-## Known issue
+## What it cost
 
-Between one region's loss of history and its corrections, the deep audit would not notice if another region's backup were doctored to drop a revocation or a freeze
-that only a purse there remembers. It matters only if that backup is restored before its region has confirmed.
+The audit keeps some 32 bytes for each load and visitor change. Where it cannot be sure that the ledger followed a word, it demands nothing, so that no peer can make true books fail:
+
+- once a peer has 100,000 purses, or the region can open no account, for a purse's words from generations before its first credited load;
+- for a freeze that came behind a record which could have halted its stream, unless the purse has a line for each time that it was frozen.

@@ -10,7 +10,10 @@ six ways to have a purse, six things that may befall either region meanwhile, an
 - **Short hashes can be made to collide.** That locks nobody out, since it takes some 2⁶⁰ tries to match another's key. But a thief's own pair buried his revocation. [Fixed](../bugs/two-keys-with-one-hash-buried-a-revocation.md).
 - **A forged load hid a purse.** [Fixed](../bugs/a-forged-load-hid-a-forgotten-purse.md).
 - The planted bug `forgotten-load-stops-no-key` survived, since the corrections now read a load's names for themselves. It is planted in the load now, and caught.
-- The deep audit passes a backup that drops a name which home has forgotten. [Open](../bugs/a-doctored-backup-can-drop-what-only-a-purse-remembers.md).
+- The deep audit passes a backup that drops a name which home has forgotten. [Fixed](../bugs/a-doctored-backup-can-drop-what-only-a-purse-remembers.md).
+
+Someone else then attacked those fixes. [A second restart](../bugs/a-second-restart-revived-a-stolen-phone.md) or [a halt](../bugs/a-revocation-behind-a-halt-was-dropped.md) still lost a revocation,
+and [a true thaw was undone](../bugs/a-thawed-account-was-frozen-again-by-a-stop.md). All three are fixed.
 
 ## Held, and now tested
 
