@@ -613,7 +613,7 @@ These came with the fix for [early corrections](bugs/corrections-said-all-was-do
 - **Step 4 of every restore in the check** may now say NOT FINAL for a spent load, and must then exit 1. Any other NOT FINAL after a restore still fails.
 ## Numbers in order are a choice at founding
 
-Nobody else has checked these yet.
+These are [checked below](#the-third-sessions-other-changes-checked).
 
 - `ledgertest.New`, `nodetest.Network`, `localnet.Create` and the store's tests ask for numbers in order. The tests of drawn numbers and of rollbacks ask for a network that draws, where they
   relied on an outage or a day. `ledger.TestARollbackWithinARegionsFirstDayGivesOutNoNumberAgain` lost its mark. No assertion changed.
@@ -640,3 +640,32 @@ Nobody else has checked these yet.
 - **`consensus.TestALongestLogThatCannotBeMendedAsksToBeExcused`** had a log that [can now be mended](bugs/three-rotten-logs-stopped-a-region-whose-sound-ones-were-behind.md). The rot is now in an entry that no other log has, and the assertions
   are the same. Its old story is `TestABlackoutThatRotsTheLongestLogBeforeItsOwnEntriesNeedsNobody`, which demands recovery with no operator.
 - **`consensus.TestFiveLogsThatRotInTheirLastTwoWritesMendEachOther`** lost its mark, and is otherwise the same. What is left of its bug has a new test.
+## The third session's other changes, checked
+
+By someone who wrote none of them, from their differences. Commits that only added tests, or only took off a mark of expected failure, are left out.
+
+| Change | Was the test wrong? | As strict? |
+|---|---|---|
+| The calm's operator excuses nobody during an ordeal (2c122371) | Yes. The seed was replayed at c4ebdb9. The word was given 250 ms and 4 s after two old disks went in, and the runbook and the threat model both exclude that | Yes. The ordeal's operator gives it in every other case. **But it was incomplete**: see below |
+| The forgotten load names the stranger's key, and a restatement's records are counted (7563bee0) | The first could not fail | Stricter. Each only adds to its story |
+| A header with one flipped bit is put right (89a7a062) | Forced: that is the fix | Yes. It demands all three entries, which a wrong salt would lose. Every pair of bad bytes must still be called damage |
+| Numbers in order are asked for (9aeb8612) | Forced | Yes. The tests of drawn numbers fail if a number is not drawn, or not the same. The random stories now reach accounts that they passed over, and nothing counts accounts from zero any more. The drills and most tests of nodes see only numbers in order |
+| Strangers draw the forgotten number (11aea22c, 69e5f19b), and `oldbackup.txtar` expects a range | Forced | Yes. The range is the second generation's alone |
+| Long purses in stretches (e30ddc0a) | Forced | Stricter. The bound on a page is kept, and a stretch has one too |
+| A cap that is taken back counts as full (ad2175cd) | Yes. It demanded room that a lost history may have used | Yes. Both balances are exact |
+| Two cures change all five keys (267f4427) | Forced | The same assertions |
+| Sales that were paid twice (380cbecb, 8d45466e) | | Stricter: more stories and more balances |
+| The sweep has 20,000 runs (e2621953) | Forced: the sweep is longer | Yes. It is still longer than the entries that it is given |
+| The flood's honest export must arrive (92fb17a3) | Yes. It counted one that never did | Stricter |
+| Orders name their era (b8accd48) | Forced | **Nearly; mended.** An errand's answer could change to anything after `era_needed`, and the witness objected only if it had itself seen the deadline pass. It now fails any order with no era that is decided before a deadline which was taken back |
+| The clock's tests ask `Stamp.Alarming` (14de3513) | Forced: small steps now count without an alarm | Yes. It is what the node asks |
+| The stories of a rotten node with another history were gathered in a table (ae963680) | No | **No; mended.** They stopped demanding that the node knows its log to be short. All three do again. The story in which the others have trimmed their logs was expected to fail, and no longer asks for the alarm |
+| A sound donor's snapshot must not be called another history (bc1f067d) | | Stricter |
+| Ordeals, and the narrower exception to `homecoming` (8f5ee31b) | | Stricter. Fewer ambushes are called off |
+| The row that would excuse an account from its stop (3983a371) | Forced | Yes. It looks for the same row by its new effect |
+
+**What is left on the agenda when an ordeal begins.** The calm calls for three words. `vouch` is given only for sound disks, so it is true during an ordeal too, and is left alone.
+The excuse of a rotten node was not held back, though it stops a node that the ordeal may be watching, and gives the same word. It now is. No seed was seen to fail by it: 401 fresh seeds passed
+with an ordeal forced on each, and both words called for every second of it. The storm's other timers do nothing once it is calm, or only start nodes and deliver cargo.
+
+These two mendings of the simulation and that of `consensus` have not been read by anyone else. Nor has `audit.TestABackupThatDropsWhatOnlyAPurseRemembersDoesNotVerify`, which lost its mark and gained a second story.

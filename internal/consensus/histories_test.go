@@ -232,6 +232,9 @@ func TestARottenNodeWithAnotherHistoryKeepsItsLog(t *testing.T) {
 			r, old, survivor := twoHistories(t, 140, story.fresh, story.option)
 			story.harm(survivor)
 			survivor.wantToKeepItsLog()
+			if !survivor.core.belowFloor() {
+				t.Errorf("it takes its log for whole:\n%s", r)
+			}
 			if len(survivor.core.Status().OtherHistories) != len(old) || len(old[0].core.Status().OtherHistories) != 1 {
 				t.Errorf("no alarm is raised:\n%s", r)
 			}

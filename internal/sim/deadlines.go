@@ -56,7 +56,7 @@ func (w *witness) judgeDeadline(entry consensus.Entry, proposal []byte, answer n
 	case answer.Err != nil || answer.Replayed:
 	case late != (answer.Receipt.Refusal == ledger.Expired):
 		r.fail("order %v of era %d, good until %d, got %+v in era %d", signed.ID, signed.Era, notAfter, answer, era)
-	case !late && !named && notAfter != 0 && slices.ContainsFunc(w.entries, passedAt):
+	case !late && !named && notAfter != 0 && (notAfter < entry.TakenBack || slices.ContainsFunc(w.entries, passedAt)):
 		r.fail("order %v names no era, and got %+v though its deadline had once passed", signed.ID, answer)
 	}
 }
