@@ -9,9 +9,12 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Money or keys lost, doubled or taken | 66 | 6 | 6 |
 | Wrong answers | 101 | 1 | 0 |
 | Crashes, hangs, and what stays stuck | 69 | 4 | 0 |
+| Money or keys lost, doubled or taken | 68 | 6 | 6 |
+| Wrong answers | 102 | 1 | 0 |
+| Crashes, hangs, and what stays stuck | 67 | 4 | 0 |
 | Security | 64 | 7 | 2 |
 | Under load | 11 | 0 | 0 |
-| Checks that excused too much | 15 | 1 | 0 |
+| Checks that excused too much | 16 | 0 | 0 |
 
 ## Money or keys lost, doubled or taken
 
@@ -92,6 +95,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A wallet that had removed a device let it return after a restore](wallet-let-a-removed-device-return-after-a-restore.md)
 - [What a thief did at a purse outlives the cure](what-a-thief-did-at-a-purse-outlives-the-cure.md)
 - [`pay --id` paid a second time after a restore](a-retry-by-id-paid-again-after-a-restore.md)
+- [A revocation was dropped, if an earlier record of its slice halted the stream](a-revocation-behind-a-halt-was-dropped.md)
+- [A stolen phone came back, if its region was restarted twice before the corrections](a-second-restart-revived-a-stolen-phone.md)
 
 ## Wrong answers
 
@@ -202,6 +207,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [`resend` forgot a refusal before it had printed it](a-refusal-was-forgotten-before-it-was-printed.md)
 - [A retry said that nothing had happened, of an order that was applied](a-retry-said-busy-of-an-order-that-was-applied.md)
 - [`resend` showed a payroll of 1,500.00 as 150000](a-saved-payroll-was-shown-in-minor-units.md)
+- [An account that registrars had thawed was frozen again by a stop](a-thawed-account-was-frozen-again-by-a-stop.md)
 
 ## Crashes, hangs, and what stays stuck
 
@@ -381,12 +387,9 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 ## Checks that excused too much
 
-**Open**
-
-- [A doctored backup can drop a revocation that only a purse remembers](a-doctored-backup-can-drop-what-only-a-purse-remembers.md)
-
 **Fixed**
 
+- [A doctored backup could drop a revocation or a freeze that only a purse remembers](a-doctored-backup-can-drop-what-only-a-purse-remembers.md)
 - [A doctored backup could change which of a peer's words on keys count](a-doctored-backup-could-change-whose-word-on-keys-counts.md)
 - [A test had one minute in which to fill a node](a-test-had-one-minute-to-fill-a-node.md)
 - [The drill's phones kept another time than its checker](drill-workers-kept-other-time.md)
