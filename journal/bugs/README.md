@@ -6,12 +6,9 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 | Kind | Fixed | Open | Of those, with no possible fix |
 |---|---|---|---|
-| Money or keys lost, doubled or taken | 66 | 6 | 6 |
-| Wrong answers | 101 | 1 | 0 |
-| Crashes, hangs, and what stays stuck | 69 | 4 | 0 |
 | Money or keys lost, doubled or taken | 68 | 6 | 6 |
 | Wrong answers | 102 | 1 | 0 |
-| Crashes, hangs, and what stays stuck | 67 | 4 | 0 |
+| Crashes, hangs, and what stays stuck | 69 | 4 | 0 |
 | Security | 64 | 7 | 2 |
 | Under load | 11 | 0 | 0 |
 | Checks that excused too much | 16 | 0 | 0 |
