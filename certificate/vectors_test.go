@@ -1,6 +1,7 @@
 package certificate_test
 
 import (
+	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
@@ -102,5 +103,20 @@ func TestTheKeptVectorsAreJudgedByTheKeptCharterAlone(t *testing.T) {
 		if (err == nil) != v.Valid {
 			t.Errorf("%s: %v", v.Name, err)
 		}
+	}
+}
+
+// An older program takes a record that it cannot read for a forgery, unless the slice's version warns it.
+// So -update does not rewrite these. A digest may be changed in place only for a new example of an old record.
+func TestRecordsChangeOnlyWithTheVersionOfSlices(t *testing.T) {
+	digests := map[byte]string{3: "77ae2f0fc48eea1e", 4: "e8bd72d7aec1b85b"}
+	var leaves []string
+	for _, v := range vectors() {
+		leaves = append(leaves, v.Leaves...)
+	}
+	digest := sha256.Sum256([]byte(strings.Join(leaves, " ")))
+	version := payments(1).Slice(0, 1)[1]
+	if got := hex.EncodeToString(digest[:8]); got != digests[version] {
+		t.Errorf("the records' digest is %s, and version %d had %q: raise the version", got, version, digests[version])
 	}
 }
