@@ -7,7 +7,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Kind | Fixed | Open | Of those, with no possible fix |
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 68 | 6 | 6 |
-| Wrong answers | 102 | 1 | 0 |
+| Wrong answers | 103 | 1 | 0 |
 | Crashes, hangs, and what stays stuck | 69 | 4 | 0 |
 | Security | 64 | 7 | 2 |
 | Under load | 11 | 0 | 0 |
@@ -205,6 +205,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A retry said that nothing had happened, of an order that was applied](a-retry-said-busy-of-an-order-that-was-applied.md)
 - [`resend` showed a payroll of 1,500.00 as 150000](a-saved-payroll-was-shown-in-minor-units.md)
 - [An account that registrars had thawed was frozen again by a stop](a-thawed-account-was-frozen-again-by-a-stop.md)
+- [An older region took new cargo for a forgery](an-older-region-took-new-cargo-for-a-forgery.md)
 
 ## Crashes, hangs, and what stays stuck
 
