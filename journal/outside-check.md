@@ -608,6 +608,108 @@ plays of it were ended after two minutes with no verdict. Twelve fresh seeds pas
 
 In each stall that was examined, the newest file of each rotten log held only its header, and a bit had flipped there as well as in the file before. That was the cause, and it is [fixed](bugs/rot-in-three-log-headers-stopped-the-region.md).
 
+## a40b8910
+
+A full run of all 46 scenarios, with fresh seeds, on eight cores and two light ones at a time. It took 31 minutes, and none was abandoned.
+The load was 18 to 1,173, but other work was meant to keep off those eight. It says nothing of later commits.
+
+| Scenario | Seed | Broke | |
+|---|---|---|---|
+| `gale` | 3954350171 | | |
+| `storm` | 634802960 | | |
+| `replace` | 2182819965 | | |
+| `disks` | 3528996678 | | |
+| `wrong-leaver` | 826973485 | | |
+| `restarting-leaver` | 2037945502 | | |
+| `dismiss` | 212019171 | | |
+| `silent-leavers` | 1409607189 | **43** | As at 967af2e0 |
+| `rotate` | 2146311209 | | |
+| `relay` | 3183873976 | | |
+| `restore` | 1436909555 | | |
+| `early-return` | 596415744 | **47** | As at 0dbd236, with 454 orders |
+| `old-backup` | 3801240262 | | |
+| `spent-load` | 776068320 | | |
+| `old-backup-early-return` | 2049552591 | **40, 47** | 47 is the same, with 1,128. For 40, [a node was killed](#a-node-was-killed-by-nobody-known) |
+| `joining` | 3845815773 | | |
+| `charter-fork` | 3804566504 | | |
+| `lost-mark` | 532233744 | | |
+| `swallowing-relay` | 1729184299 | | |
+| `raised-budget` | 3515681467 | | |
+| `budget` | 2501605598 | | |
+| `long-outage` | 2268143827 | | |
+| `power-cuts` | 1851471251 | | |
+| `full-disks` | 1594461983 | | |
+| `three-rotten-logs` | 722702219 | | |
+| `rot` | 1604984796 | | |
+| `three-rotten-stores` | 2568936156 | | |
+| `hostile` | 2086724762 | | |
+| `false-courier` | 3480484780 | **62** | The drive, as at 967af2e0 |
+| `slow-copy` | 994483999 | | |
+| `stolen-purse` | 894352252 | | |
+| `revoked-keys` | 3657971079 | **26** | The member with no purse, as at 967af2e0 |
+| `theft` | 3198651877 | | |
+| `fork` | 1346209934 | | |
+| `two-old-disks` | 1089751111 | | |
+| `older-snapshot` | 524305027 | | |
+| `snapshot` | 3962456164 | **13, 14** | As at 0dbd236 |
+| `lure` | 3649876110 | | |
+| `clerks` | 121523407 | | |
+| `siege` | 354306712 | | The node held 1,115 MiB at most, and a payment waited 6.8 s at most |
+| `steady` | 1356600180 | | 79,993 were paid in 20 s, the last 4 ms after the end |
+| `market` | 530385504 | | |
+| `limbo` | 964031040 | | |
+| `region-budget` | 1699871384 | | Of 350,000 exports 26,299 waited, with 21 MiB free |
+| `flood` | 2047452603 | | p99 110 ms and median 32 ms, at 2,000 payments a second through the 126 s of the flood |
+| `greed` | 3429957680 | | |
+
+So seven promises broke: 13, 14, 26, 40, 43, 47 and 62. All but 40 broke by bugs that are open. Three are costs, as 40 otherwise is.
+Of the other 54, 36 were kept in whole, and 18 in the part that is tried.
+
+### A node was killed by nobody known
+
+One node ended by SIGKILL while the scenario was harming none. Its log shows nothing amiss. The kernel had killed nothing for want of memory, a node has no code that
+sends that signal, and the rig notes its own kills first. So it probably came from other work on the machine, but the sender was not found. The seed was not played again.
+
+### Five seeds that had stalled
+
+On older commits, at a load of 115 to 150, these had broken 40 by stalls of 12 to 28 s, or 53. Each was played once, after the full run and on its cores, at a load of 69 to 161.
+None stalled, and every audit passed. A seed does not replay timing, and these cores were not shared, so the cause is still not established.
+
+| Scenario | Seed | Broke | |
+|---|---|---|---|
+| `full-disks` | 1351611664 | | |
+| `restore` | 2785204981 | | |
+| `old-backup` | 3906333901 | | |
+| `joining` | 174725676 | | |
+| `early-return` | 3469829916 | **47** | As at 0dbd236, with 987 orders |
+
+### Trials of what the check leaves untried
+
+These were drafts on the check's rig and judge, against the same program, on twelve cores that other work shared. They are not part of the check.
+
+| Trial | Seeds | Broke | |
+|---|---|---|---|
+| Reads, writes, syncs and renames fail on one to five nodes, and the power may then be cut | 3093624674 | **40, 56** | [New](#failed-reads-condemned-five-sound-stores), and abandoned |
+| The same, with reads failing on four at most | 380103466, 887342879 | | The second ran out of time, and has no verdict |
+| Reads fail on all five, for up to four seconds | 2466073089 | **56** | The same bug |
+| The same, but only three nodes stopped | 2373436085, 1176554819 | | |
+| The same on four nodes; and on five that are traced, with no error | 4116375622, 2357503519; 2371160301 | | |
+| 24 visitors load and spend purses across a restore. Each must end with just her own money | 531044197, 2237598940, 1337312720, 3083748837, 531136374 | | |
+| The same, and they go on during the last step of the corrections | 45075331, 4293979788, 2015232174, 3001086135 | | |
+| Three to five clocks agree on a wrong time, while nodes fail | 87931264 | **1, 2, 39** | The Go client's pass expired in the jump, so receipts withheld the balance, which is the cost of 2. Judged again with that allowed, the record keeps all three |
+| The same, with that allowed | 244556378, 3750987566 | | |
+| Recoveries by two, and dismissed officers and trustees, while nodes fail | 3581296777 | **59** | The trial was wrong: it forbade a dismissed operator the short status, which anyone may read |
+| The same, asking for the metrics | 2604554911 | | |
+| A node is given the disk, the log or the store of another network, region or node | 2900125276 | **45** | Each disk and log was refused untouched. Of lone stores, another region's was refused, but its files changed. A fellow node's was taken, and so was another network's that held nothing yet. No answer was wrong |
+| After a rollback no number is given again, and the audit must fail until the corrections | 1899533145 | | |
+| 20,000 exports are at sea across two rotations, and settle by drives | 1176569148 | | |
+| `restore`, `old-backup`, `joining`, `fork`, `theft` and `stolen-purse`, with the demands that [the fourth review](#a-fourth-review) asks for | 1673240287, 2151056887, 2555478346, 75451128, 2643835543, 2896803188 | | |
+
+### Failed reads condemned five sound stores
+
+For a few seconds every read of a file failed on all five nodes, and no byte was harmed. Each node stopped, and at its next start set its store aside without reading it again.
+Nobody was elected in 90 s, and `backup salvage` found no ledger. With one store moved back by hand, the region healed in two seconds and had lost nothing.
+
 ## Changes to the check
 
 | Change | Why it is as strict |
@@ -688,6 +790,17 @@ A keeper who wrote none of 9b68bb9, f9535d7, 03af3c8, d05fb6a, e80804b and 36a45
 | A load that came back may be charged in part | Only if the trustees signed such a charge for that load, and then both regions must move by exactly that sum. No older scenario signs one |
 | After it broke 48, `spent-load` takes the last step at once, and twice more when nothing is pending | It now waits as the runbook says. The balances that it demands are the same. It then no longer showed that the early round says nothing is wrong, and [now does again](changed-tests.md) |
 | `rot`, `full-disks` and `slow-copy` demand more | A closed volume must be mended. Below the floor a payment must wait, and a revocation pass. One copy of the ledger must do, though the log moves on. `slow-copy` kills the leader once that has happened, and not after a fixed time |
+
+### A fourth review
+
+Someone who wrote none of them read the changes from a61b33c8 to a40b8910. Nothing was mended.
+
+| What was read | Verdict |
+|---|---|
+| `UNSURE`; the new scenarios; the new demands of `rot`, `full-disks` and `slow-copy`; the judge of reconciliations; stops by hash | As strict as before, or stricter. A load that is charged in part is held only to the sum that the trustees signed |
+| `spent-load`, after 5e52d5be and a7311948 | Stricter. The early round must say NOT FINAL, and the last must exit 0 |
+| `corrections` may say NOT FINAL for a spent load (a7311948) | **Softer.** That is excused in every restore, in `fork` and after a theft, and only `spent-load` ever demands that it ends. The exit status 1 then also hides whatever is left out, disputed or missing. A planted bug that says NOT FINAL for ever among three regions passed `restore` with seed 1673240287. It broke 48 once the scenario took the runbook's last step, and demanded that every region then has nothing to correct |
+| Account numbers are drawn (11aea22c, 9aeb8612) | The check did not change, and is as strict. It founds its networks as the runbook says, so it now meets drawn numbers. The forged export in `theft` names payer 1, who no longer exists. No scenario demands that a rollback gives no number out again |
 
 ### Planted bugs
 
