@@ -669,3 +669,6 @@ The excuse of a rotten node was not held back, though it stops a node that the o
 with an ordeal forced on each, and both words called for every second of it. The storm's other timers do nothing once it is calm, or only start nodes and deliver cargo.
 
 These two mendings of the simulation and that of `consensus` have not been read by anyone else. Nor has `audit.TestABackupThatDropsWhatOnlyAPurseRemembersDoesNotVerify`, which lost its mark and gained a second story.
+
+**The outside check's demands on `corrections`.** Its keeper found that a7311948 had excused "NOT FINAL" in every restore, fork and theft, so that a planted "never final" passed `restore`.
+Those scenarios now take the runbook's last step, and demand that every region has nothing left to correct. A second reader found that this only adds demands.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 
@@ -121,7 +122,31 @@ func (t *trial) restoreAmong(lost, holm, voe *rig.Region, afterTheBackup, onceGi
 	t.takeInAStray(restored, lost)
 	t.correct(restored, restored, holm, voe)
 	t.wait(3, 4)
+	t.correctToTheEnd(restored)
 	t.finish(promise.Corrections)
+}
+
+// correctToTheEnd takes the last step of "Losing a whole region" once all has settled.
+// Every region must then be told that it has nothing to correct.
+func (t *trial) correctToTheEnd(restored *rig.Region) {
+	t.settle(promise.Corrections)
+	in := func(r *rig.Region, flags ...string) rig.Result {
+		others := slices.DeleteFunc(t.Regions(), func(other *rig.Region) bool { return other == r })
+		return t.correctOnce(promise.Corrections, r, restored, others, flags...)
+	}
+	if first := in(restored); strings.Contains(first.Output, "run this for it too") {
+		t.say("%s: loads were spent", restored.Name)
+		for _, r := range t.Regions() {
+			if r != restored {
+				in(r, "--spent-loads")
+			}
+		}
+		in(restored, "--unproved")
+	}
+	for _, r := range t.Regions() {
+		result := in(r)
+		t.Record.Expect(promise.Corrections, result.Exit == 0 && strings.Contains(result.Output, "nothing to correct"), "corrections of %s, after the last step: %v", r.Name, result)
+	}
 }
 
 func (t *trial) startFrom(backup string, spares *rig.Region) {
@@ -152,6 +177,8 @@ func (t *trial) salvage(r *rig.Region) (holdsUntil record.Time, backup string) {
 	leader.Do("backup", "salvage", backup)
 	return holdsUntil, backup
 }
+
+var unfinished = regexp.MustCompile(`LEFT OUT|DISPUTED|MISSING|NOT WORKED OUT`)
 
 var fenceNumber = regexp.MustCompile(`for fence (\d+)`)
 
@@ -193,6 +220,12 @@ func (t *trial) correct(r, afflicted *rig.Region, neighbours ...*rig.Region) {
 	})
 	t.Record.Expect(promised, final, "the corrections are not final: %v", result)
 	complete := len(neighbours) == len(t.Regions())-1
+	if promised == promise.Cure {
+		t.Record.Expect(promised, !strings.Contains(result.Output, awaitsLoads), "corrections wait for a load, and no region has forgotten any: %v", result)
+	}
+	if complete { // Waiting for a load must hide no other reason to fail.
+		t.Record.Expect(promised, !unfinished.MatchString(result.Output), "corrections from every neighbour: %v", result)
+	}
 	done := complete && !strings.Contains(result.Output, awaitsLoads)
 	t.Record.Expect(promised, (result.Exit == 0) == done, "corrections from %d neighbours: %v", len(neighbours), result)
 }

@@ -141,6 +141,7 @@ func fork(t *trial) {
 	neighbour := t.Regions()[1]
 	t.Amend(r, r.Name, "--restart")
 	t.correct(r, r, neighbour)
+	t.correctToTheEnd(r)
 	t.isWholeAgain(promise.Corrections)
 }
 
