@@ -55,7 +55,7 @@ type Delivery struct {
 	Misaddressed uint64 `json:"misaddressed" doc:"Parcels of another network, or that came back to their source"`
 	Unopened     uint64 `json:"unopened" doc:"Parcels sealed to keys that no reachable node holds"`
 	Halted       uint64 `json:"halted" doc:"Pieces of a halted stream, or for a fenced region"`
-	Early        uint64 `json:"early" doc:"Pieces that can be taken once an amendment, or a statement by their source's new keys, has come"`
+	Early        uint64 `json:"early" doc:"Pieces that can be taken once an amendment, a statement by their source's new keys, or the cargo before them has come"`
 	TooNew       uint64 `json:"too_new" doc:"Pieces in a format newer than this version reads"`
 	TooOld       uint64 `json:"too_old" doc:"Pieces in an older format, which this version does not read"`
 
@@ -80,6 +80,12 @@ func (d *Delivery) Add(other Delivery) {
 	for i, count := range other.Counts() {
 		*mine[i] += *count
 	}
+}
+
+// Postponed returns the number of skipped pieces that may be taken if they come again.
+// Those in a newer format are not among them: one stolen key can label such junk.
+func (d Delivery) Postponed() uint64 {
+	return d.Halted + d.Early + d.OverQuota
 }
 
 // Skipped returns the number of pieces that were neither taken in nor kept.

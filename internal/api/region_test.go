@@ -47,8 +47,10 @@ type region struct {
 	http        *http.Client
 	certificate *tls.Certificate
 	stops       map[charter.NodeID]func()
-	// busyBytes is for the servers that are started from now on.
+	couriers    map[charter.NodeID]*courier.Courier
+	// busyBytes and between are for the servers that are started from now on.
 	busyBytes int64
+	between   func(courier.Node) courier.Node
 }
 
 func start(t testing.TB) *region { return startRegions(t, 2, 1)[0] }
@@ -81,6 +83,7 @@ func startRegions(t testing.TB, chartered, running int) (regions []*region) {
 		r := &region{
 			Region: nodetest.Found(t, network, id+1), officers: network.Regions[id+1],
 			t: t, ctx: nodetest.Patience(t), http: plain, certificate: certificate, stops: map[charter.NodeID]func(){},
+			couriers: map[charter.NodeID]*courier.Courier{}, between: func(n courier.Node) courier.Node { return n },
 		}
 		r.Populate(dave, opening)
 		nodetest.Eventually(t, "the links to pause", func(ctx context.Context) bool { return r.Any().SetPaused(ctx, true) == nil })
@@ -117,7 +120,8 @@ func selfSigned(t testing.TB, c *charter.Charter) *tls.Certificate {
 }
 
 func (r *region) serve(id charter.NodeID) {
-	carrier := must(courier.Open(r.Nodes[id], courier.Config{Dir: r.t.TempDir()}))(r.t)
+	carrier := must(courier.Open(r.between(r.Nodes[id]), courier.Config{Dir: r.t.TempDir()}))(r.t)
+	r.couriers[id] = carrier
 	server := api.New(api.Config{
 		Node: r.Nodes[id], Courier: carrier, Rehearsal: id != 5, Connections: connections, BusyBytes: r.busyBytes,
 		Certificate: func() (*tls.Certificate, error) { return r.certificate, nil },

@@ -56,11 +56,11 @@ func describeDelivery(d cargo.Delivery) string {
 		why    string
 	}{
 		{d.Damaged, "damaged; if this keeps happening, replace the drive"},
-		{d.Forged, "not signed by anyone in this region's charter, or under retired keys that the new ones have not vouched for; an amendment may be missing"},
+		{d.Forged, "not signed by anyone in this region's charter; an amendment may be missing"},
 		{d.Misaddressed, "of another network, or this region's own"},
 		{d.Unopened, "sealed to keys that no running node holds"},
 		{d.Halted, `of a halted stream, or this region is fenced; see "islandline status"`},
-		{d.Early, "waiting for an amendment, for a statement by its source's new keys, or for the cargo before it; unload again after the next cargo from there"},
+		{d.Early, "waiting for an amendment, for a statement by its source's new keys, or for the cargo before it, which may hold its cancel; unload again after the next cargo from there"},
 		{d.OverQuota, "more than this region's disks have room for; make room, and unload again"},
 		{d.TooNew, "written by a newer version of islandline; upgrade, and unload again"},
 		{d.TooOld, "in an older format, which this version does not read; left on the drive"},

@@ -34,6 +34,8 @@ type arrival struct {
 
 	// newest is closed when the parcel that was started last, of each stream, is done. Only take uses it.
 	newest map[certificate.Stream]chan struct{}
+	// unkept has the control for other regions that found no room. Only take uses it.
+	unkept map[lot]bool
 
 	controlMu sync.Mutex
 	// turnedAway spans, by source, the control records that could not be taken when they came.
@@ -43,6 +45,7 @@ type arrival struct {
 func (c *Courier) newArrival(ctx context.Context, way way) *arrival {
 	a := &arrival{Courier: c, way: way, turnedAway: make(map[charter.RegionID]cargo.Span)}
 	a.newest = make(map[certificate.Stream]chan struct{})
+	a.unkept = make(map[lot]bool)
 	a.ctx, a.fail = context.WithCancelCause(ctx)
 	return a
 }
@@ -68,7 +71,7 @@ func (a *arrival) take(piece cargo.Piece, done func(cargo.Delivery)) {
 	case piece.Parcel == nil:
 		report(a.takeNotice(piece.Notice))
 	case piece.Parcel.Stream.Destination != a.node.Region():
-		report(a.keepForRelay(piece), nil)
+		report(a.keepBehindControl(piece), nil)
 	case rank(piece) == rankExports && a.lacksControl(piece.Parcel.Stream.Source):
 		report(cargo.Delivery{OverQuota: 1}, nil)
 	default:
@@ -209,7 +212,7 @@ func judge(applied cargo.Delivery, err error) (cargo.Delivery, error) {
 		return applied, nil
 	case errors.Is(err, ledger.ErrFork), errors.Is(err, ledger.ErrHalted), errors.Is(err, ledger.ErrFenced):
 		return cargo.Delivery{Halted: 1}, nil
-	case errors.Is(err, ledger.ErrEarly), errors.Is(err, ledger.ErrAwaitsStatement), errors.Is(err, ledger.ErrAwaitsGap):
+	case errors.Is(err, ledger.ErrEarly), errors.Is(err, ledger.ErrAwaitsStatement), errors.Is(err, ledger.ErrAwaitsGap), errors.Is(err, ledger.ErrNotVouched):
 		return cargo.Delivery{Early: 1}, nil
 	case errors.Is(err, node.ErrDiskFull), errors.Is(err, node.ErrTooManyStatements), errors.Is(err, node.ErrPeerOverBudget):
 		return cargo.Delivery{OverQuota: 1}, nil

@@ -220,3 +220,40 @@ func TestARelayHandsItsNewLeaderACancelBeforeItsExport(t *testing.T) {
 		}
 	}
 }
+
+// A misledNode believes whatever it is told about who leads.
+type misledNode struct {
+	Node
+	leader func(self charter.NodeID) charter.NodeID
+}
+
+func (n misledNode) Leader() charter.NodeID { return n.leader(n.ID()) }
+
+// The lead moves from node 2 to node 3 just when node 1 has handed over the cancel.
+func TestARelayHandsACancelToEachLeaderThatItHandsItsExport(t *testing.T) {
+	t.Parallel()
+	islands := archipelago(t, 3, 3, Config{})
+	west, middle, east := islands[0], islands[1], islands[2]
+	control, exports := west.cancelAndExports(east)
+	var first atomic.Pointer[Hold]
+	leader := func(self charter.NodeID) charter.NodeID {
+		switch {
+		case self != 1 || first.Load() == nil:
+			return 0
+		case first.Load().bytes() == 0:
+			return 2
+		default:
+			return 3
+		}
+	}
+	middle.reopenCouriers(func(n Node) Node { return misledNode{n, leader} })
+	follower, second := middle.couriers[1].hold, middle.couriers[3].hold
+	follower.store(control)
+	follower.store(exports)
+	first.Store(middle.couriers[2].hold)
+
+	nodetest.Eventually(t, "all to be handed on", func(context.Context) bool { return follower.bytes() == 0 })
+	if held := second.Spans(); len(held) != 2 {
+		t.Errorf("the second leader was handed %v", held)
+	}
+}

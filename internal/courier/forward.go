@@ -107,29 +107,39 @@ func (s *session) consignHeld(now time.Time, source charter.RegionID, destinatio
 
 // nextHeld returns no frame if a pair has nothing ready. A relay cannot read which exports have
 // been cancelled, so they go after all the control of their pair, and wait for their own key's.
-func (s *session) nextHeld(now time.Time, source, destination charter.RegionID) (span heldSpan, frame []byte) {
+func (s *session) nextHeld(now time.Time, source, destination charter.RegionID) (heldSpan, []byte) {
+	exports := certificate.Stream{Source: source, Destination: destination, Kind: certificate.Exports}
+	resting := map[sealer]bool{}
+	if span, frame := s.nextReady(now, controlOf(exports), resting); frame != nil {
+		return span, frame
+	}
+	span, frame := s.nextReady(now, exports, resting)
+	if frame == nil {
+		return heldSpan{}, nil
+	}
+	// The export and its cancel may both have come since control was looked for.
+	if control, frame := s.nextReady(now, controlOf(exports), map[sealer]bool{}); frame != nil {
+		return control, frame
+	}
+	return span, frame
+}
+
+// nextReady adds the keys whose lots of a stream are resting to those given, and passes over them all.
+func (s *session) nextReady(now time.Time, stream certificate.Stream, resting map[sealer]bool) (heldSpan, []byte) {
 	unsent := func(held heldSpan) bool {
 		return !s.sent.Covers(held.Span) && !s.forwardingOf(held).sent.Covers(held.Records)
 	}
-	resting := map[sealer]bool{}
-	for _, kind := range controlFirst {
-		stream := certificate.Stream{Source: source, Destination: destination, Kind: kind}
-		oldest := s.hold.oldest(stream)
-		for by := range oldest {
-			rests := !s.reached(now, s.forwardingOf(heldSpan{cargo.Span{Stream: stream}, by}).setback.until)
-			if rests && s.hold.has(stream, func(held heldSpan) bool { return held.sealer == by && unsent(held) }) {
-				resting[by] = true
-			}
-		}
-		span, frame = s.hold.next(stream, func(held heldSpan) bool {
-			beyondSample := s.destinations[destination].sample && held.Records.First >= oldest[held.sealer]+sampleRecords
-			return !resting[held.sealer] && !beyondSample && unsent(held)
-		})
-		if frame != nil {
-			break
+	oldest := s.hold.oldest(stream)
+	for by := range oldest {
+		rests := !s.reached(now, s.forwardingOf(heldSpan{cargo.Span{Stream: stream}, by}).setback.until)
+		if rests && s.hold.has(stream, func(held heldSpan) bool { return held.sealer == by && unsent(held) }) {
+			resting[by] = true
 		}
 	}
-	return span, frame
+	return s.hold.next(stream, func(held heldSpan) bool {
+		beyondSample := s.destinations[stream.Destination].sample && held.Records.First >= oldest[held.sealer]+sampleRecords
+		return !resting[held.sealer] && !beyondSample && unsent(held)
+	})
 }
 
 // heldReceipted acts on what the peer did with another region's parcel.
@@ -145,8 +155,7 @@ func (s *session) heldReceipted(span heldSpan, result cargo.Delivery) {
 		}
 		return
 	}
-	// A newer format is no passing trouble: one key can label such junk.
-	if passing := result.Halted+result.Early+result.OverQuota > 0; handedOver && !passing {
+	if handedOver && result.Postponed() == 0 {
 		s.hold.drop(span) // Only its source can seal it afresh.
 	}
 	if f.setback.lengthen(time.Now(), s.config.firstRest) {

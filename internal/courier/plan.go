@@ -18,6 +18,12 @@ import (
 // A cancel behind its export would always lose. On a link, other exports may overtake.
 var controlFirst = [...]certificate.Kind{certificate.Controls, certificate.Exports}
 
+// controlOf returns the stream that holds the cancels of a stream of exports.
+func controlOf(exports certificate.Stream) certificate.Stream {
+	exports.Kind = certificate.Controls
+	return exports
+}
+
 // Unsettled returns every record of home's that its destination has not
 // certified receiving, control first.
 func Unsettled(view ledger.View, network *charter.Charter, home charter.RegionID) (spans []cargo.Span) {

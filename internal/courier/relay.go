@@ -75,11 +75,31 @@ func (s *session) reviewRelaying(now time.Time) (regions []charter.RegionID) {
 	return regions
 }
 
-// keepForRelay puts a parcel for another region in the hold.
-func (c *Courier) keepForRelay(piece cargo.Piece) cargo.Delivery {
-	if !c.node.HasSpareRoom() {
+// anyKey stands in a lot for every key of its source. No node has the number zero.
+var anyKey sealer
+
+// keepBehindControl puts a parcel for another region in the hold, unless it is exports whose control has
+// just been turned away. A full quota may be one key's junk, so that stops only the same key's exports.
+func (a *arrival) keepBehindControl(piece cargo.Piece) cargo.Delivery {
+	control, by := controlOf(piece.Parcel.Stream), sealerOf(piece.Parcel)
+	if rank(piece) == rankExports && (a.unkept[lot{control, by}] || a.unkept[lot{control, anyKey}]) {
 		return cargo.Delivery{OverQuota: 1}
 	}
+	result := cargo.Delivery{OverQuota: 1}
+	if a.node.HasSpareRoom() {
+		result = a.keepForRelay(piece)
+	} else {
+		by = anyKey
+	}
+	// A link's call may last for days, and its caller rests the exports by itself.
+	if rank(piece) == rankControl && result.OverQuota > 0 && a.way != byLink {
+		a.unkept[lot{control, by}] = true
+	}
+	return result
+}
+
+// keepForRelay puts a parcel for another region in the hold.
+func (c *Courier) keepForRelay(piece cargo.Piece) cargo.Delivery {
 	result := c.hold.Keep(c.node.Charter(), c.node.Region(), piece)
 	if result.Relayed > 0 {
 		c.wake(piece.Parcel.Stream.Destination)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"kestrelsound.coop/islandline/cargo"
+	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
 )
 
@@ -45,19 +46,51 @@ func (c *Courier) passHold(leader charter.Node) error {
 		return err
 	}
 	defer line.hangUp()
+	handed := map[heldSpan]bool{}
 	for _, stream := range c.hold.streams() {
 		for c.node.Leader() == leader.ID {
-			span, frame := c.hold.next(stream, func(heldSpan) bool { return true })
+			span, frame := c.nextToHand(stream, handed)
 			if frame == nil {
 				break
 			}
 			if _, err := line.hand(kindFrame, frame); err != nil {
 				return err
 			}
-			c.hold.drop(span)
+			if span.Stream.Kind == certificate.Exports {
+				c.hold.drop(span)
+			} else {
+				handed[span] = true
+			}
 		}
 	}
+	for control := range handed {
+		c.dropHandedControl(control)
+	}
 	return nil
+}
+
+// nextToHand looks for control last, since an export and its cancel may come at any moment.
+func (c *Courier) nextToHand(stream certificate.Stream, handed map[heldSpan]bool) (heldSpan, []byte) {
+	unhanded := func(held heldSpan) bool { return !handed[held] }
+	span, frame := c.hold.next(stream, unhanded)
+	if frame != nil && stream.Kind == certificate.Exports && c.hold.has(controlOf(stream), unhanded) {
+		return c.hold.next(controlOf(stream), unhanded)
+	}
+	return span, frame
+}
+
+// dropHandedControl keeps control for as long as exports of its pair are here, or may be
+// about to come in an unload. Those may go to another leader, who must be given it too.
+func (c *Courier) dropHandedControl(control heldSpan) {
+	if !c.intake.unloads.TryAcquire(maxUnloads) {
+		return
+	}
+	defer c.intake.unloads.Release(maxUnloads)
+	exports := control.Stream
+	exports.Kind = certificate.Exports
+	if !c.hold.has(exports, func(heldSpan) bool { return true }) {
+		c.hold.drop(control)
+	}
 }
 
 func (c *Courier) dialSibling(ctx context.Context, node charter.Node) (*line, error) {

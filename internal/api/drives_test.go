@@ -1,0 +1,262 @@
+package api_test
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"kestrelsound.coop/islandline/cargo"
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/certificate/certificatetest"
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/charter/chartertest"
+	"kestrelsound.coop/islandline/internal/courier"
+	"kestrelsound.coop/islandline/internal/courier/drive"
+	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/node"
+	"kestrelsound.coop/islandline/internal/node/nodetest"
+	"kestrelsound.coop/islandline/order"
+)
+
+// These tests unload a drive as the command does: in many requests, which the client spreads over five nodes.
+
+type stick struct {
+	*drive.Drive
+	dir string
+}
+
+func (r *region) newStick() stick {
+	dir := r.t.TempDir()
+	return stick{must(drive.Open(dir, r.Network.Charter))(r.t), dir}
+}
+
+func (r *region) load(s stick) {
+	nodetest.Eventually(r.t, "a load", func(ctx context.Context) bool {
+		_, err := s.Load(ctx, r.ID, r.operator, cargo.Wanted{}, nil)
+		return err == nil
+	})
+}
+
+func (r *region) unload(s stick) cargo.Delivery { return r.unloadThrough(r.operator, s) }
+
+func (r *region) unloadThrough(harbour drive.Harbour, s stick) (delivery cargo.Delivery) {
+	nodetest.Eventually(r.t, "an unload", func(ctx context.Context) bool {
+		var err error
+		delivery, err = s.Unload(ctx, r.ID, harbour, nil)
+		return err == nil
+	})
+	return delivery
+}
+
+// controlFile returns the path of the only one.
+func (s stick) controlFile(t *testing.T) string {
+	return must(filepath.Glob(filepath.Join(s.dir, "islandline", "*", "to-*", "*control*")))(t)[0]
+}
+
+func (s stick) damageControl(t *testing.T) {
+	content := must(os.ReadFile(s.controlFile(t)))(t)
+	content[len(content)/2] ^= 1
+	if err := os.WriteFile(s.controlFile(t), content, 0o644); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// loadACancel returns a drive with an export of 300 to bob, its cancel, and an export of 1.
+func (r *region) loadACancel(to charter.RegionID) stick {
+	payee := charter.Address{Region: to, Account: bob}
+	r.give(alice, order.Pay{To: payee, Amount: 300})
+	r.give(alice, order.Pay{To: payee, Amount: 1})
+	r.give(alice, order.Cancel{Destination: to, Index: 0})
+	s := r.newStick()
+	r.load(s)
+	return s
+}
+
+func (r *region) expectPaid(want charter.Amount, when string) {
+	r.t.Helper()
+	if paid := r.account(bob).Balance - opening; paid != want {
+		r.t.Fatalf("%s, the payee has been paid %d, want %d", when, paid, want)
+	}
+}
+
+// interpose serves anew, with something between each courier and its node.
+func (r *region) interpose(between func(courier.Node) courier.Node) {
+	r.between = between
+	for id := range r.Nodes {
+		r.stops[id]()
+		r.serve(id)
+	}
+}
+
+// A fussyNode skips control records while there is a reason to.
+type fussyNode struct {
+	courier.Node
+	reason *atomic.Pointer[error]
+}
+
+func (n fussyNode) Import(ctx context.Context, slice []byte) (ledger.Counts, error) {
+	header, _ := certificate.Peek(slice)
+	if reason := n.reason.Load(); reason != nil && header.Checkpoint.Stream.Kind == certificate.Controls {
+		return ledger.Counts{}, fmt.Errorf("%w: %w", node.ErrBadCargo, *reason)
+	}
+	return n.Node.Import(ctx, slice)
+}
+
+func TestADrivesExportsWaitForItsControlThatWasSkipped(t *testing.T) {
+	home, away := startTwo(t)
+	var reason atomic.Pointer[error]
+	away.interpose(func(n courier.Node) courier.Node { return fussyNode{n, &reason} })
+	s := home.loadACancel(away.ID)
+	for _, why := range []error{
+		ledger.ErrNotVouched, ledger.ErrAwaitsStatement, ledger.ErrAwaitsGap, ledger.ErrFenced,
+		node.ErrDiskFull, node.ErrPeerOverBudget, certificate.ErrUnknownSigner,
+	} {
+		reason.Store(&why)
+		delivery := away.unload(s)
+		away.expectPaid(0, fmt.Sprintf("with control skipped for %q", why))
+		if delivery.Skipped() != 2 {
+			t.Errorf("two parcels were left, and the unload says %+v", delivery)
+		}
+	}
+
+	// A relay's file is not judged by the source's statement, so only the node's answer holds these back.
+	relayed := filepath.Join(filepath.Dir(s.controlFile(t)), "from-001-control-via-A.cargo")
+	if err := os.Rename(s.controlFile(t), relayed); err != nil {
+		t.Fatal(err)
+	}
+	reason.Store(&ledger.ErrNotVouched)
+	away.unload(s)
+	away.expectPaid(0, "with a relay's control not vouched for")
+
+	reason.Store(nil)
+	away.unload(s)
+	away.expectPaid(1, "once control is taken")
+}
+
+func TestADrivesExportsWaitForItsDamagedControlUntilItIsLoadedAgain(t *testing.T) {
+	home, away := startTwo(t)
+	s := home.loadACancel(away.ID)
+	s.damageControl(t)
+	away.unload(s)
+	away.expectPaid(0, "with the cancel damaged")
+
+	// A load leaves a damaged file in place if anything else in it is still needed.
+	path := s.controlFile(t)
+	damaged := must(os.ReadFile(path))(t)
+	home.load(s)
+	if err := os.WriteFile(path, damaged, 0o644); err != nil {
+		t.Fatal(err)
+	}
+	away.unload(s)
+	away.expectPaid(1, "with the cancel loaded again")
+}
+
+func TestJunkAmongADrivesControlHoldsNoExportBack(t *testing.T) {
+	home, away := startTwo(t)
+	s := home.loadACancel(away.ID)
+	impostors := chartertest.New("impostors", 2)
+	impostors.Charter.Network = home.Network.Charter.Network
+	source := certificatetest.NewSource(impostors, home.ID, away.ID, certificate.Controls)
+	for range 3 {
+		source.Control(certificate.Outcome{Judged: certificate.Head{Size: 1}, Runs: []certificate.Run{{Count: 1}}})
+	}
+	// One stolen key seals what three never signed.
+	junk := must(cargo.Seal(home.Network.Charter, 1, home.Configs[1].Keys, source.Slice(0, 3)))(t)
+	honest := s.controlFile(t)
+	for path, content := range map[string][]byte{
+		honest: slices.Concat(junk, must(os.ReadFile(honest))(t), []byte("noise")),
+		filepath.Join(filepath.Dir(honest), "from-001-control-via-A.cargo"): junk,
+	} {
+		if err := os.WriteFile(path, content, 0o644); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if delivery := away.unload(s); delivery.Forged != 2 || delivery.Skipped() != 3 {
+		t.Errorf("%+v", delivery)
+	}
+	away.expectPaid(1, "with junk beside the cancel")
+}
+
+// A loneNode knows of no leader, so its hold stays as the unload left it.
+// It has no room for the next parcel after full is set.
+type loneNode struct {
+	courier.Node
+	full *atomic.Bool
+}
+
+func (loneNode) Leader() charter.NodeID { return 0 }
+
+func (n loneNode) HasSpareRoom() bool { return !n.full.Swap(false) }
+
+// A crampedHarbour has room for everything but control.
+type crampedHarbour struct {
+	drive.Harbour
+	full *atomic.Bool
+	turn chan struct{}
+}
+
+func (h crampedHarbour) UnloadCargo(ctx context.Context, frames []byte) (cargo.Delivery, error) {
+	h.turn <- struct{}{}
+	defer func() { <-h.turn }()
+	first, _ := cargo.NewReader(bytes.NewReader(frames)).Next()
+	h.full.Store(first.Parcel != nil && first.Parcel.Stream.Kind == certificate.Controls)
+	return h.Harbour.UnloadCargo(ctx, frames)
+}
+
+// startRelay returns a relay, and a drive with a cancel and its export for a third region.
+func startRelay(t *testing.T) (relay *region, s stick, full *atomic.Bool) {
+	regions := startRegions(t, 3, 2)
+	full = new(atomic.Bool)
+	regions[1].interpose(func(n courier.Node) courier.Node { return loneNode{n, full} })
+	return regions[1], regions[0].loadACancel(3), full
+}
+
+// holding returns the nodes that hold some of one kind of stream for other regions.
+func (r *region) holding(kind certificate.Kind) (nodes []charter.NodeID) {
+	for id, carrier := range r.couriers {
+		nodetest.Eventually(r.t, "a manifest", func(ctx context.Context) bool {
+			manifest, err := carrier.Manifest(ctx)
+			if slices.ContainsFunc(manifest.Relayed, func(span cargo.Span) bool { return span.Stream.Kind == kind }) {
+				nodes = append(nodes, id)
+			}
+			return err == nil
+		})
+	}
+	return nodes
+}
+
+// Any node may lead next, and forward what it holds at once.
+func TestEachNodeOfARelayThatIsGivenAnExportIsGivenItsCancel(t *testing.T) {
+	relay, s, _ := startRelay(t)
+	if delivery := relay.unload(s); delivery.Relayed != 2 {
+		t.Errorf("%+v", delivery)
+	}
+	exports, controls := relay.holding(certificate.Exports), relay.holding(certificate.Controls)
+	if len(exports) == 0 || slices.ContainsFunc(exports, func(id charter.NodeID) bool { return !slices.Contains(controls, id) }) {
+		t.Errorf("nodes %v hold the export, and %v its cancel", exports, controls)
+	}
+}
+
+func TestARelayIsGivenNoExportWhoseCancelFoundNoRoom(t *testing.T) {
+	relay, s, full := startRelay(t)
+	// A request that is tried again finds room, and then both are kept.
+	relay.unloadThrough(crampedHarbour{relay.operator, full, make(chan struct{}, 1)}, s)
+	exports, controls := relay.holding(certificate.Exports), relay.holding(certificate.Controls)
+	if len(exports) > len(controls) {
+		t.Errorf("nodes %v hold the export, and %v its cancel", exports, controls)
+	}
+}
+
+func TestARelayIsGivenNoExportWhoseCancelIsDamaged(t *testing.T) {
+	relay, s, _ := startRelay(t)
+	s.damageControl(t)
+	relay.unload(s)
+	if exports := relay.holding(certificate.Exports); len(exports) > 0 {
+		t.Errorf("nodes %v hold the export", exports)
+	}
+}
