@@ -7,7 +7,7 @@
 ## How it showed
 
 A relay's node that no longer led held an export and its cancel, and handed the new leader the export first. A leader forwards what it has at once, so the
-payee could be paid though the cancel had travelled with the payment. No money was lost or doubled. A drive that is unloaded at a follower takes the same way.
+payee could be paid though the cancel had travelled with the payment. No money was lost or doubled. A drive that is unloaded at a follower had [a fault of its own](a-drive-unloaded-at-a-relay-parted-an-export-from-its-cancel.md).
 
 ## What caused it
 

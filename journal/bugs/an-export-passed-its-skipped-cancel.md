@@ -14,7 +14,7 @@ Each stream rested by itself after a skip. And the destination went on to the ex
 
 ## How it was fixed
 
-Exports rest while their pair's control does, at the source and at a relay. A destination turns a source's exports away until it has the control that it turned away earlier in the same call or drive.
+Exports rest while their pair's control does, at the source and at a relay. A destination turns a source's exports away until it has the control that it turned away earlier in the same call or request. [A drive is many requests](a-drives-export-passed-its-skipped-cancel.md).
 A review found that this left out control that awaits a statement by new keys, and that a forged parcel which had met a fence shut exports out for the rest of the call. Both are mended.
 
 ## What it cost
