@@ -7,7 +7,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Kind | Fixed | Open | Of those, with no possible fix |
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 68 | 6 | 6 |
-| Wrong answers | 103 | 1 | 0 |
+| Wrong answers | 105 | 1 | 0 |
 | Crashes, hangs, and what stays stuck | 69 | 4 | 0 |
 | Security | 64 | 7 | 2 |
 | Under load | 11 | 0 | 0 |
@@ -206,6 +206,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [`resend` showed a payroll of 1,500.00 as 150000](a-saved-payroll-was-shown-in-minor-units.md)
 - [An account that registrars had thawed was frozen again by a stop](a-thawed-account-was-frozen-again-by-a-stop.md)
 - [An older region took new cargo for a forgery](an-older-region-took-new-cargo-for-a-forgery.md)
+- [A drive that was unloaded at a relay parted an export from its cancel](a-drive-unloaded-at-a-relay-parted-an-export-from-its-cancel.md)
+- [A drive's export passed its cancel, which had just been skipped](a-drives-export-passed-its-skipped-cancel.md)
 
 ## Crashes, hangs, and what stays stuck
 
