@@ -672,3 +672,12 @@ These two mendings of the simulation and that of `consensus` have not been read 
 
 **The outside check's demands on `corrections`.** Its keeper found that a7311948 had excused "NOT FINAL" in every restore, fork and theft, so that a planted "never final" passed `restore`.
 Those scenarios now take the runbook's last step, and demand that every region has nothing left to correct. A second reader found that this only adds demands.
+## Sales that two regions paid
+
+Nobody else has checked these yet.
+
+- `audit.TestASaleThatTwoOtherRegionsPaidAcrossARestoreIsPaidOnce` lost its mark. It keeps its story, and also demands Ada's total and both audits.
+- `audit.TestAThiefCannotHideATheftBySayingThatHePaidTheMembersOtherPurse` demands the same 60. Where the payee's region was robbed too, the trustees now
+  [book that as unproved](bugs/a-cure-of-the-other-purses-region-repaid-what-she-had.md).
+- `audit.TestChangingAnyFieldOfAnyLineReceiptOrOrderIsFound` excuses the new field `OtherStands`, which nothing in its story reads. That field also moves the adversary's stories that have a reconciliation.
+- **The simulation** lets a correction's refund of a sale leave a frozen account, and be refused as paid already if its payee has a refund or correction of that amount.

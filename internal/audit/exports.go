@@ -28,6 +28,10 @@ func (d *deep) exported(to charter.RegionID, index uint64, due certificate.Expor
 		}
 	}
 	t.cap.makeRoom(&e)
+	if e.State == ledger.Delivered && due.Home.Region != 0 && due.Home.Region != to {
+		own := certificate.PurseNumber{Account: due.Payee, Home: due.Home}
+		d.purseExports = append(d.purseExports, purseExport{ledger.ExportID{Destination: to, Index: index}, e.Outcome, own})
+	}
 	if !found || e.Order != id || e.Made != at || string(e.Record.AppendLeaf(nil)) != string(due.AppendLeaf(nil)) {
 		d.find(UnorderedEntry, "export %d to region %d is not the one that account %d was debited for", index, to, due.Payer)
 	}
@@ -87,13 +91,18 @@ func (d *deep) checkReturn(p *ledger.Posting) {
 		return
 	}
 	outcome, _ := d.controlAt(to, e.Outcome).(certificate.Outcome)
-	if verdict, decided := outcome.VerdictOn(p.Index); !decided || !verdict.Refused() {
+	verdict, decided := outcome.VerdictOn(p.Index)
+	if !decided || !verdict.Refused() {
 		d.find(NeverRefused, "%s returns export %d without that region's signed refusal", describe(p), p.Index)
 	}
 	if generationOf(e.Outcome) == generationOf(p.Index) { // A statement does not tally stranded exports.
 		t.in(generationOf(p.Index)).refunded.Add(p.Index, p.Amount)
 	}
-	if e.Record.Purpose == certificate.Refund {
+	switch {
+	case e.Record.Purpose != certificate.Refund:
+	case e.Record.Sale != 0 && (verdict == certificate.Stranded || verdict == certificate.Cancelled):
+		d.resending = resending{to, e.Record, d.booked + 1}
+	default:
 		of := payment{p.Account, to, e.Record.Ref, e.Record.RefMark}
 		d.refunded[of] -= p.Amount
 		d.expectRetaking(p, of)

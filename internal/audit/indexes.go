@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -33,6 +34,8 @@ func (d *deep) checkIndexes() {
 	demand(maps.EqualFunc(held.Stops, d.stops, func(lost uint64, named uint32) bool { return lost <= uint64(named) }), "stops")
 	demand(!slices.ContainsFunc(d.accounts, misplacesCure), "what purses spent before a cure")
 	demand(d.refundsStand(), "refunds")
+	demand(d.salesStand(), "sales")
+	demand(d.ownPursesStand(), "payments between one member's purses")
 	demand(d.capsStand(), "caps")
 	demand(!slices.ContainsFunc(d.accounts, d.forgetsARevocation), "revoked keys")
 	demand(!slices.ContainsFunc(d.accounts, d.lacksAPurse), "where members have purses")
@@ -67,6 +70,31 @@ func (d *deep) refundsStand() bool {
 		}
 	}
 	return true
+}
+
+// A purseExport is one that a purse made, and that was delivered in a region other than its home.
+type purseExport struct {
+	ledger.ExportID
+	outcome uint64
+	own     certificate.PurseNumber // as the outcome would name the payee, were it the same member's purse
+}
+
+// ownPursesStand reports whether the books note just those exports whose signed outcomes name the payer's own purse.
+func (d *deep) ownPursesStand() bool {
+	slices.SortFunc(d.purseExports, func(a, b purseExport) int { // So that each slice is opened about once.
+		return cmp.Or(cmp.Compare(a.Destination, b.Destination), cmp.Compare(a.outcome, b.outcome))
+	})
+	named := map[ledger.ExportID]bool{}
+	for _, e := range d.purseExports {
+		outcome, _ := d.controlAt(e.Destination, e.outcome).(certificate.Outcome)
+		if _, decided := outcome.VerdictOn(e.Index); !decided {
+			return false
+		}
+		if slices.Contains(outcome.Purses, e.own) {
+			named[e.ExportID] = true
+		}
+	}
+	return maps.Equal(d.view.OwnPursePayments(), named)
 }
 
 func (d *deep) capsStand() bool {

@@ -282,3 +282,39 @@ func (d *disaster) doctorEachRow(region *ledgertest.Region, read func(ledger.Vie
 		d.Errorf("only %d changes were tried", tried)
 	}
 }
+
+// These decide whether a sale is paid again, and whether a thief's payment of it is repaid.
+func TestABackupThatMisstatesWhichSalesArePaidDoesNotVerify(t *testing.T) {
+	d, purse := atCaisTill(t)
+	backup := d.holm.Books.Clone()
+	d.paySale(d.ada, 0)
+	d.Settle()
+	d.skerry.Unload(d.restore(d.holm, backup))
+	d.order(d.holm, order.Reconcile{Fence: d.holm.Fence().Number}, ledger.Accepted)
+	d.Settle()
+	d.paySale(purse, 1)
+	d.correct(d.holm)
+	d.ends(45, 100, 115)
+
+	d.doctorEachRow(d.holm, func(view ledger.View) any {
+		paid, givenBack := view.Sales()
+		return []any{paid, givenBack}
+	})
+}
+
+// The keeper would have a theft go unrepaid, or be repaid though the member has the money.
+func TestABackupThatMisstatesWhatAPursePaidToItsMembersOtherPurseDoesNotVerify(t *testing.T) {
+	d := onThreeIslands(t)
+	d.ada.Order(order.LoadPurse{Region: d.holm.ID, Amount: 10})
+	d.Settle()
+	stranger := d.third.Member("stranger", 0)
+	for _, payee := range []ledgertest.Member{stranger, d.ada.In(d.third), stranger} {
+		d.ada.In(d.holm).Pay(payee, 1)
+	}
+	d.Settle()
+	if found := d.deep(d.holm); len(found) > 0 {
+		t.Fatalf("the true books have findings: %v", found)
+	}
+
+	d.doctorEachRow(d.holm, func(view ledger.View) any { return view.OwnPursePayments() })
+}

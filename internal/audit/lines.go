@@ -40,7 +40,9 @@ func (d *deep) disown(lines int, next *word) {
 				d.checkRepayment(p)
 			}
 		case ledger.Exported:
-			d.checkUnorderedExport(p)
+			if !d.isResending(p) {
+				d.checkUnorderedExport(p)
+			}
 		case ledger.KeyAdded, ledger.KeyRevoked, ledger.Frozen, ledger.Thawed:
 			d.checkNewsFromHome(p, next)
 		default:

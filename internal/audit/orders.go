@@ -94,7 +94,8 @@ func (d *deep) mayHaveCaused(signed *order.Signed, p *ledger.Posting) bool {
 	if p.Kind == ledger.Corrected && signed.Body.Kind() != order.KindReconcile {
 		return false // A repayment may have no id either.
 	}
-	return p.Order == signed.ID && (p.Kind == ledger.Issued || p.Counterparty.Region == d.report.Region)
+	refundsSale := p.Kind == ledger.Exported && p.Memo == ledger.SaleRefundMemo && signed.Body.Kind() == order.KindReconcile
+	return p.Order == signed.ID && (refundsSale || p.Kind == ledger.Issued || p.Counterparty.Region == d.report.Region)
 }
 
 func (d *deep) claimLines(r *ruling) {

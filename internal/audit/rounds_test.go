@@ -202,8 +202,44 @@ func TestAThiefCannotHideATheftBySayingThatHePaidTheMembersOtherPurse(t *testing
 			d.cureEverywhere(payee)
 		}
 		d.correctHolmFor(d.skerry)
+		if there != d.skerry { // Holm cannot tell that outcome from a true one, so the trustees are asked.
+			d.order(d.holm, order.Reconcile{Exports: d.plan(d.holm).Unproved}, ledger.Accepted)
+		}
 		if hers.Balance() != 60 {
 			t.Errorf("with the friend in region %d, the purse holds %d of its 60", payee, hers.Balance())
 		}
+	}
+}
+
+func TestWhatAThiefMayHavePaidToTheMembersOtherPurseIsNotRepaidUnasked(t *testing.T) {
+	d := onThreeIslands(t)
+	hers, his := d.thiefAtAdasPurse()
+	his.Pay(d.ada.In(d.third), 60)
+	d.Settle()
+	d.cureEverywhere(d.skerry.ID)
+	d.cureEverywhere(d.third.ID)
+	plan := d.planFor(d.holm)
+	d.book(d.holm, plan.Corrections)
+	if hers.Balance() != 0 || len(plan.Unproved) != 1 {
+		t.Errorf("her other purse has the 60, this one %d, and the trustees are asked about %+v", hers.Balance(), plan.Unproved)
+	}
+}
+
+func TestWhatAThiefPaidToTheOtherPurseIsNotRepaidThoughACorrectionCreditedIt(t *testing.T) {
+	d := onThreeIslands(t)
+	hers, his := d.thiefAtAdasPurse()
+	third := d.third.Books.Clone()
+	his.Pay(d.ada.In(d.third), 60)
+	holm := d.holm.Books.Clone()
+	d.Settle()
+	d.tellAll(d.restore(d.third, third))
+	d.correctAll(d.third)
+	d.reopen(d.third)
+	d.tellAll(d.restore(d.holm, holm))
+	d.reopen(d.holm)
+	d.cureEverywhere(d.skerry.ID)
+	d.correctAll(d.holm)
+	if held := d.ada.Balance() + hers.Balance() + d.ada.In(d.third).Balance(); held != 100 {
+		t.Errorf("Ada has %d of her 100", held)
 	}
 }

@@ -2,6 +2,8 @@ package audit
 
 import (
 	"cmp"
+	"maps"
+	"slices"
 
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
@@ -22,6 +24,12 @@ func (d *deep) saleOf(r *ruling) (s sale, found bool) {
 	pay, pays := r.Body.(order.Pay)
 	s = sale{r.by.row.Home, pay.To.Account, pay.Amount, r.ID.Sale()}
 	return s, pays && pay.To.Region == d.report.Region && r.by.purse != nil && s.name != 0
+}
+
+// saleCredited returns the sale whose forgotten payment a correction credits, if it does.
+func saleCredited(c order.ExportCorrection) (s sale, credits bool) {
+	home := cmp.Or(c.PayerHome, charter.Address{Region: c.Peer, Account: c.Payer})
+	return sale{home, c.Payee, c.Amount, c.Sale}, c.Remedy == order.CreditPayee && c.Sale != 0
 }
 
 // isPaid reports whether the payee has kept any of a payment for the sale.
@@ -57,52 +65,143 @@ func (d *deep) importSale(source charter.RegionID, index, mark uint64, export ce
 	d.sales[s] = payment{s.payee, source, index, mark}
 }
 
-// correctSale works out the lines that follow a correction's credit, if the member's purse has paid its sale.
+// correctSale works out the lines that follow a correction's credit, if the member has paid its sale again.
 func (d *deep) correctSale(r *reconciliation, c order.ExportCorrection) {
-	home := cmp.Or(c.PayerHome, charter.Address{Region: c.Peer, Account: c.Payer})
-	s := sale{home, c.Payee, c.Amount, c.Sale}
+	s, _ := saleCredited(c)
 	credit := payment{c.Payee, c.Peer, c.Index, c.Mark}
+	refunded := max(c.Spent, d.refunded[credit])
 	switch {
-	case d.refunded[credit] >= c.Amount:
+	case refunded >= c.Amount:
 	case d.isPaid(s) && d.sales[s].source == d.report.Region:
-		moved := c.Amount - min(max(c.Spent, d.refunded[credit]), d.refunded[d.sales[s]])
+		moved := c.Amount - min(refunded, d.refunded[d.sales[s]])
 		d.correctAccount(r, c.Payee, order.ChargePayee, moved, ledger.PaidTwiceMemo)
-		d.correctAccount(r, d.purses[home].row.ID, order.CreditPayee, moved, ledger.PaidTwiceMemo)
+		d.correctAccount(r, d.purses[s.home].row.ID, order.CreditPayee, moved, ledger.PaidTwiceMemo)
 		d.refunded[credit] += c.Amount
+		paid := d.sales[s].asFiled()
+		d.givenBack[paid] = min(d.givenBack[paid]+moved, charter.MaxAmount)
+	case d.isPaid(s) && (c.OtherStands || !d.mayBeTakenBack(d.sales[s])):
+		refund := certificate.Export{
+			Payer: c.Payee, Payee: c.Payer, Amount: c.Amount - refunded, Purpose: certificate.Refund, Ref: c.Index, RefMark: c.Mark,
+			Memo: ledger.SaleRefundMemo, Sale: max(c.Mark, 1),
+		}
+		if payee := d.account(c.Payee); payee != nil {
+			refund.Home = payee.row.Home
+		}
+		index := max(d.tradeWith(c.Peer).nextExport, certificate.Floor(c.Generation))
+		r.lines = append(r.lines, d.exported(c.Peer, index, refund, r.ID, r.receipt.Time))
+		r.changed[c.Payee] -= refund.Amount
+		d.refunded[credit] += refund.Amount
 	default:
 		d.sales[s] = credit
 	}
 }
 
-// noteRefundedSales says how much of a forgotten payment for a sale its payee gave back, and forgot that too.
-// If it was all, it pays no sale. The credit is booked first, so the region could not tell.
-func noteRefundedSales(own []difference, peer charter.RegionID) {
-	refunded := map[payment]charter.Amount{}
+// mayBeTakenBack reports whether a payment was imported in a generation that is now closed.
+func (d *deep) mayBeTakenBack(p payment) bool {
+	own := d.inForce.Region(d.report.Region)
+	source := d.inForce.Region(p.source)
+	closed := own != nil && source != nil && p.number < certificate.Floor(own.Generation+source.Generation)
+	return closed && d.corrected[ledger.CorrectedExport{Peer: p.source, Index: p.number, Mark: p.mark}].Remedy != order.CreditPayee
+}
+
+// A resending is a correction's refund that has come back unjudged, and must leave again by the very next line.
+type resending struct {
+	to     charter.RegionID
+	refund certificate.Export
+	at     uint64 // when that many lines have been booked, or zero
+}
+
+func (d *deep) isResending(p *ledger.Posting) bool {
+	due := d.resending
+	return due.at != 0 && due.at == d.booked && sameLine(p, d.exported(due.to, p.Index, due.refund, order.ID{}, p.Time))
+}
+
+// noteRefundedSales says how much of a forgotten payment for a sale its payee gave back. If it was all, it pays
+// no sale. The region cannot tell, since some of those refunds may be charged before the credit and some after.
+func noteRefundedSales(known *charter.Charter, ours, theirs confirmed, own []difference) []Missing {
+	paysSale := func(d difference) bool { return d.remedy == order.CreditPayee && d.Sale != 0 }
+	var payments []certificate.Entry
 	for _, d := range own {
-		if d.remedy == order.ChargePayer && d.Purpose == certificate.Refund {
-			of := payment{d.Payer, peer, d.Ref, d.RefMark}
-			refunded[of] = min(refunded[of]+d.Amount, charter.MaxAmount)
+		if paysSale(d) {
+			payments = append(payments, d.Entry)
 		}
 	}
+	refunded, missing := refundsOf(payments, known, ours, theirs)
 	for i, d := range own {
-		if d.remedy != order.CreditPayee || d.Sale == 0 {
-			continue
-		}
-		if sum := refunded[payment{d.Payee, peer, d.Index, d.Mark}]; sum >= d.Amount {
+		switch sum := refunded[markedExport{d.Index, d.Mark}]; {
+		case !paysSale(d):
+		case sum >= d.Amount:
 			own[i].Sale = 0
-		} else {
+		default:
 			own[i].spent = sum
 		}
 	}
+	return missing
 }
 
-// buyers returns the members whose forgotten payments for sales are about to be credited.
-func buyers(found []difference, peer charter.RegionID) map[charter.Address]bool {
+// refundsOf sums what a peer has credited as refunds of some of its payments, whether or not the region remembers them.
+func refundsOf(payments []certificate.Entry, known *charter.Charter, ours, theirs confirmed) (map[markedExport]charter.Amount, []Missing) {
+	if len(payments) == 0 {
+		return nil, nil
+	}
+	sums := map[markedExport]charter.Amount{}
+	for _, payment := range payments {
+		sums[markedExport{payment.Index, payment.Mark}] = 0
+	}
+	both := pair(known, ours, theirs)
+	for sent, credited := range both.all {
+		if credited == nil || credited.Purpose != certificate.Refund {
+			continue
+		}
+		if d, differ := compare(sent, credited, ours.past, theirs.past); differ && d.remedy != order.ChargePayer {
+			continue // It was forged, or has come back.
+		}
+		of := markedExport{credited.Ref, credited.RefMark}
+		if sum, wanted := sums[of]; wanted {
+			sums[of] = min(sum+credited.Amount, charter.MaxAmount)
+		}
+	}
+	return sums, both.missing()
+}
+
+// awaitSales leaves a robbed purse for the next round if any peer's credit may return a sale that the thief
+// paid from it. An unproved credit may never be booked, so that holds nothing up, but the plan is not final.
+func (p *Plan) awaitSales(robbed map[charter.Address]bool) {
+	proved := buyers(p.Corrections)
+	waits := func(c order.ExportCorrection) bool { return c.Remedy.AmendsPurse() && proved[c.PayeeHome] }
+	for home := range buyers(slices.Concat(p.Corrections, p.Unproved)) {
+		if robbed[home] && !slices.Contains(p.Provisional, home.Region) {
+			p.Provisional = append(p.Provisional, home.Region)
+		}
+	}
+	slices.Sort(p.Provisional)
+	p.Corrections = slices.DeleteFunc(p.Corrections, waits)
+	p.Unproved = slices.DeleteFunc(p.Unproved, waits)
+	p.Forgeries = slices.DeleteFunc(p.Forgeries, func(f Forgery) bool { return waits(f.Correction) })
+}
+
+// buyers returns the members whose forgotten payments for sales some corrections credit.
+func buyers(corrections []order.ExportCorrection) map[charter.Address]bool {
 	homes := map[charter.Address]bool{}
-	for _, d := range found {
-		if d.remedy == order.CreditPayee && d.Sale != 0 && d.proved && d.cause != neither {
-			homes[cmp.Or(d.Home, charter.Address{Region: peer, Account: d.Payer})] = true
+	for _, c := range corrections {
+		if s, credits := saleCredited(c); credits {
+			homes[s.home] = true
 		}
 	}
 	return homes
+}
+
+// salesStand holds to the history which sales the books take for paid, and what they have moved back.
+func (d *deep) salesStand() bool {
+	paid, givenBack := d.view.Sales()
+	for s, p := range d.sales {
+		if paid[ledger.Sale{Home: s.home, Payee: s.payee, Amount: s.amount, Name: s.name}] != p.asFiled() {
+			return false
+		}
+	}
+	return len(paid) == len(d.sales) && maps.Equal(givenBack, d.givenBack)
+}
+
+func (p payment) asFiled() ledger.Payment {
+	return ledger.Payment{Payee: p.payee, Source: p.source, Number: p.number, Mark: p.mark}
 }

@@ -7,7 +7,6 @@ import (
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/audit"
-	"kestrelsound.coop/islandline/internal/knownbug"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
 	"kestrelsound.coop/islandline/order"
@@ -189,33 +188,6 @@ func TestAThiefsPaymentOfASaleThatWentBackToThePurseIsNotRepaidToo(t *testing.T)
 				d.Errorf("where the cure came first is %t, the purse holds %d of 60, and the loss is %d", curedFirst, hers.Balance(), loss)
 			}
 		})
-	}
-}
-
-func TestASaleThatTwoOtherRegionsPaidAcrossARestoreIsPaidOnce(t *testing.T) {
-	if knownbug.StillFails(t, "two-other-regions-pay-one-sale-across-a-restore", `the sale was paid twice`) {
-		return
-	}
-	d := &disaster{T: t, Network: ledgertest.New(3)}
-	d.skerry, d.holm = d.Ledgers[0], d.Ledgers[1]
-	third := d.Ledgers[2]
-	d.ada, d.cai = d.skerry.Member("ada", 100), d.holm.Member("cai", 100)
-	d.ada.Order(order.LoadPurse{Region: third.ID, Amount: 40})
-	d.Settle()
-	backup := d.holm.Books.Clone()
-	d.paySale(d.ada, 0)
-	d.Settle()
-	restart := d.restore(d.holm, backup)
-	d.skerry.Unload(restart)
-	third.Unload(restart)
-	d.order(d.holm, order.Reconcile{Fence: d.holm.Fence().Number}, ledger.Accepted)
-	d.Settle()
-	d.paySale(d.ada.In(third), 1)
-	d.Settle()
-	d.correctHolmFor(d.skerry, third)
-	d.Settle()
-	if got := d.cai.Balance(); got != 115 {
-		t.Errorf("the sale was paid twice: Cai has %d", got)
 	}
 }
 

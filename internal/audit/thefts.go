@@ -61,15 +61,10 @@ func (t *thefts) amend(found []difference, home charter.RegionID) []difference {
 	t.limitSparing(found, refunded)
 	spared := spareSpending(found)
 	began := t.began()
-	buying := buyers(found, home)
 	allListed := !t.provisional && len(t.unread) == 0
 	for _, theft := range t.list {
 		if theft.Unread && refunded[theft.Purse] { // Only once that is corrected do its stretches leave out his refunds of it.
 			t.unread = append(t.unread, theft.Purse)
-			continue
-		}
-		if buying[charter.Address{Region: home, Account: theft.Home}] { // His payment for that sale may be about to come back.
-			t.provisional = true
 			continue
 		}
 		owed := theft.Spent - theft.Booked

@@ -267,6 +267,8 @@ func (s *spending) addDebit(line *Posting) (counted bool) {
 	if s.history != nil && (refund || !pending) && (kept || !s.signedByThief(line.Account, line.Order)) {
 		return false
 	}
+	// The member may have the money, by an outcome that cannot be believed.
+	s.doubtful = s.doubtful || s.view.saidToPayOwnPurse(&export)
 	if !refund {
 		s.total = addUpToMax(s.total, max(-line.Amount-s.view.givenBack(s.home, line), 0))
 	} else if s.history != nil && !s.isCorrected(line.Account, &export.Record) {
@@ -281,22 +283,22 @@ func (l *Ledger) noteOwnPurse(e *Export, payees []certificate.PurseNumber) {
 		return
 	}
 	own := certificate.PurseNumber{Account: e.Record.Payee, Home: l.accounts.get(e.Record.Payer).Home}
-	if own.Home.Region != 0 && slices.Contains(payees, own) {
+	if own.Home.Region != 0 && own.Home.Region != e.Destination && slices.Contains(payees, own) {
 		l.putCount(ownPurseTable, key(uint64(e.Destination), e.Index), 1)
 	}
 }
 
 // paidOwnPurse believes no outcome that a thief may have signed.
 func (v View) paidOwnPurse(e *Export) bool {
-	if e.State != Delivered {
-		return false
-	}
-	_, noted := v.count(ownPurseTable, key(uint64(e.Destination), e.Index))
-	if !noted {
+	if !v.saidToPayOwnPurse(e) {
 		return false
 	}
 	destination, _ := v.Peer(e.Destination)
 	return e.Outcome >= destination.vouching.robbedBelow
+}
+
+func (v View) saidToPayOwnPurse(e *Export) bool {
+	return e.State == Delivered && v.Get(ownPurseTable, key(uint64(e.Destination), e.Index)) != nil
 }
 
 // isCorrected reports whether the payment that a refund to the purse's home region gave back has been corrected as forged.

@@ -16,7 +16,7 @@ Only a payment to her account at home counted as still hers.
 ## How it was fixed
 
 An outcome says whose purse each payee is. The source now notes an export that reached the payer's own purse, and does not count it as stolen.
-It does not believe an outcome from before a cure of that region, so there the sum is still repaid.
+It does not believe an outcome from before a cure of that region, so there the sum is repaid if [the trustees choose](a-cure-of-the-other-purses-region-repaid-what-she-had.md).
 
 ## What it cost
 

@@ -9,9 +9,18 @@ An independent review, as an auditor who suspects that corrections create or tak
 - [A trader gave back more than he had kept](../bugs/a-correction-took-back-more-of-a-sale-than-the-trader-kept.md), if he had refunded some of both payments.
 - [What a thief paid into the member's other purse was repaid](../bugs/a-theft-into-her-other-purse-was-repaid.md).
 
-## Found, and open
+## Found, and fixed later
 
 - [Two other regions can pay one sale across a restore](../bugs/two-other-regions-pay-one-sale-across-a-restore.md), though not by the wallet.
+
+## Found by attacking those fixes, and fixed
+
+- [A sale that another peer's credit returned was repaid too](../bugs/a-sale-that-another-peers-credit-returned-was-repaid-too.md).
+- [Refunds that were charged in two rounds were not added up](../bugs/refunds-of-a-sale-in-two-rounds-were-not-added-up.md).
+- What went to her other purse was still repaid after [a cure of that region](../bugs/a-cure-of-the-other-purses-region-repaid-what-she-had.md), or [a correction there](../bugs/an-answer-about-a-corrected-credit-named-no-purse.md).
+- [A doctored backup could misstate the new rows](../bugs/a-doctored-backup-could-misstate-sales-and-own-purses.md).
+
+The fix for long purses was attacked by reading alone, and nothing was found.
 
 ## Held, in trials that were not kept
 

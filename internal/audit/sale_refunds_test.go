@@ -1,0 +1,321 @@
+package audit_test
+
+import (
+	"slices"
+	"testing"
+
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/audit"
+	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
+	"kestrelsound.coop/islandline/order"
+)
+
+// threeIslands is a disaster in which Ada has 40 of her 100 in a purse on a third island.
+type threeIslands struct {
+	*disaster
+	third *ledgertest.Region
+}
+
+func onThreeIslands(t *testing.T) threeIslands {
+	d := threeIslands{disaster: &disaster{T: t, Network: ledgertest.New(3)}}
+	d.skerry, d.holm, d.third = d.Ledgers[0], d.Ledgers[1], d.Ledgers[2]
+	d.ada, d.cai = d.skerry.Member("ada", 100), d.holm.Member("cai", 100)
+	d.ada.Order(order.LoadPurse{Region: d.third.ID, Amount: 40})
+	d.Settle()
+	return d
+}
+
+func (d threeIslands) tellAll(amendment [][]byte) {
+	for _, region := range d.Ledgers {
+		region.Unload(amendment)
+	}
+}
+
+func (d threeIslands) reopen(region *ledgertest.Region) {
+	d.order(region, order.Reconcile{Fence: region.Fence().Number}, ledger.Accepted)
+	d.Settle()
+}
+
+func (d threeIslands) planFor(region *ledgertest.Region) audit.Plan {
+	var files [][]byte
+	for _, peer := range d.Ledgers {
+		if peer != region {
+			files = append(files, region.Confirm(peer), peer.Confirm(region))
+		}
+	}
+	return d.planFrom(region, files...)
+}
+
+func (d threeIslands) book(region *ledgertest.Region, corrections []order.ExportCorrection) {
+	for _, reconcile := range audit.Orders(corrections, "fire") {
+		d.order(region, reconcile, ledger.Accepted)
+	}
+}
+
+func (d threeIslands) correctAll(region *ledgertest.Region) {
+	d.book(region, d.planFor(region).Corrections)
+}
+
+// paidTwice has Holm forget home's payment and what Cai refunded of it, and then take the purse's.
+func paidTwice(t *testing.T, refunded charter.Amount) threeIslands {
+	d := onThreeIslands(t)
+	backup := d.holm.Books.Clone()
+	d.paySale(d.ada, 0)
+	d.Settle()
+	if refunded > 0 {
+		d.cai.Order(order.Refund{Posting: d.holm.Books.Posted(d.cai.Account), Amount: refunded})
+		d.Settle()
+	}
+	d.tellAll(d.restore(d.holm, backup))
+	d.reopen(d.holm)
+	d.paySale(d.ada.In(d.third), 1)
+	d.Settle()
+	return d
+}
+
+func (d threeIslands) endsPaidOnce() {
+	d.Helper()
+	d.Settle()
+	if ada, cai := d.ada.Balance()+d.ada.In(d.third).Balance(), d.cai.Balance(); ada != 85 || cai != 115 {
+		d.Errorf("the sale was not paid once: Ada has %d, and Cai %d", ada, cai)
+	}
+	report := audit.Statements(d.Charter, slices.Concat(d.skerry.Notices(), d.holm.Notices(), d.third.Notices()))
+	if !report.Settled || report.Difference != 0 || report.Loss != 0 || len(report.Findings) > 0 {
+		d.Errorf("the audit says %+v", report)
+	}
+	for _, region := range d.Ledgers {
+		if found := d.deep(region); len(found) > 0 {
+			d.Errorf("the deep audit of region %d finds %+v", region.ID, found)
+		}
+	}
+}
+
+func TestASaleThatTwoOtherRegionsPaidAcrossARestoreIsPaidOnce(t *testing.T) {
+	for _, refunded := range []charter.Amount{0, 5, 15} {
+		d := paidTwice(t, refunded)
+		d.correctAll(d.holm)
+		d.endsPaidOnce()
+		d.paySale(d.ada, 2)
+		d.endsPaidOnce()
+	}
+}
+
+func TestACorrectionsRefundOfASaleArrivesOnceWhateverBefallsIt(t *testing.T) {
+	strand := func(d threeIslands) { d.tellAll([][]byte{d.NewGeneration(d.skerry.ID)}) }
+	lose := func(d threeIslands, region *ledgertest.Region, backup *ledgertest.Books) {
+		d.Settle()
+		d.tellAll(d.restore(region, backup))
+		d.reopen(region)
+		d.correctAll(region)
+	}
+	for name, story := range map[string]func(threeIslands){
+		"it is stranded": func(d threeIslands) {
+			d.correctAll(d.holm)
+			strand(d)
+		},
+		"the trader cancels it": func(d threeIslands) {
+			d.correctAll(d.holm)
+			for _, e := range slices.Collect(d.holm.View.Pending(d.cai.Account)) {
+				d.cai.Order(order.Cancel{Destination: e.Destination, Index: e.Index})
+			}
+			d.skerry.Unload(d.holm.Load(d.skerry, certificate.Controls))
+		},
+		"the correction is forgotten": func(d threeIslands) {
+			backup := d.holm.Books.Clone()
+			d.correctAll(d.holm)
+			lose(d, d.holm, backup)
+		},
+		"it is sent again, and that is forgotten": func(d threeIslands) {
+			d.correctAll(d.holm)
+			backup := d.holm.Books.Clone()
+			strand(d)
+			lose(d, d.holm, backup)
+		},
+		"home forgets it": func(d threeIslands) {
+			backup := d.skerry.Books.Clone()
+			d.correctAll(d.holm)
+			lose(d, d.skerry, backup)
+		},
+		"home forgets it, and takes it again from another history": func(d threeIslands) {
+			home := d.skerry.Books.Clone()
+			d.correctAll(d.holm)
+			backup := d.holm.Books.Clone()
+			strand(d)
+			d.Settle()
+			d.tellAll(d.restore(d.skerry, home))
+			d.tellAll(d.restore(d.holm, backup))
+			d.reopen(d.skerry)
+			d.reopen(d.holm)
+			d.correctAll(d.skerry)
+			d.correctAll(d.holm)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := paidTwice(t, 0)
+			story(d)
+			d.endsPaidOnce()
+		})
+	}
+}
+
+// rollsBack leaves Holm with the same books, and the same confirmation from Skerry, whether or not the
+// history that it forgot had turned the purse's payment away.
+func rollsBack(t *testing.T, turnedAway bool) threeIslands {
+	d := onThreeIslands(t)
+	snapshot := d.holm.Books.Clone()
+	d.paySale(d.ada, 0)
+	d.Settle()
+	d.paySale(d.ada.In(d.third), 1)
+	boat := d.third.Load(d.holm, certificate.Exports)
+	if turnedAway {
+		d.Settle()
+	}
+	d.holm.Restart(snapshot)
+	d.Now += 1000
+	d.holm.Unload(boat)
+	d.tellAll([][]byte{d.NewGeneration(d.holm.ID)})
+	return d
+}
+
+// correctAsTheyConfirm corrects Holm before the third island has confirmed, with and without its own word on that trade, and then after.
+func (d threeIslands) correctAsTheyConfirm() {
+	for _, own := range [][]byte{nil, d.holm.Confirm(d.third)} {
+		d.book(d.holm, d.planFrom(d.holm, d.holm.Confirm(d.skerry), d.skerry.Confirm(d.holm), own).Corrections)
+	}
+	d.correctAll(d.holm)
+}
+
+func TestACorrectionRefundsNoSaleWhoseOtherPaymentIsAboutToBeTakenBack(t *testing.T) {
+	d := rollsBack(t, true)
+	d.correctAsTheyConfirm()
+	d.endsPaidOnce()
+	d.paySale(d.ada, 2)
+	d.endsPaidOnce()
+}
+
+func TestASaleThatAnotherRegionPaidAgainBeforeTheNewGenerationIsPaidOnce(t *testing.T) {
+	d := rollsBack(t, false)
+	d.correctAsTheyConfirm()
+	d.endsPaidOnce()
+}
+
+func TestASalesCreditWaitsOnlyForARegionThatHasPaidItToo(t *testing.T) {
+	d := onThreeIslands(t)
+	backup := d.holm.Books.Clone()
+	d.paySale(d.ada, 0)
+	d.Settle()
+	d.tellAll(d.restore(d.holm, backup))
+	plan := d.planFrom(d.holm, d.holm.Confirm(d.skerry), d.holm.Confirm(d.third), d.skerry.Confirm(d.holm))
+	if len(plan.Corrections) != 1 || len(plan.Withheld) > 0 {
+		t.Errorf("the third island has paid nothing, and the plan is %+v", plan)
+	}
+}
+
+func TestACorrectionRefundsNoSaleWhoseOtherPaymentWasForged(t *testing.T) {
+	d := onThreeIslands(t)
+	snapshot := d.holm.Books.Clone()
+	d.paySale(d.ada, 0)
+	d.Settle()
+	d.holm.Restart(snapshot)
+	d.Now += 1000
+	d.forgeSale()
+	d.tellAll([][]byte{d.NewGeneration(d.holm.ID)})
+	d.cureEverywhere(d.third.ID)
+	d.correctAsTheyConfirm()
+	d.endsPaidOnce()
+}
+
+// forgeSale has a thief with the third island's keys say that Ada's purse there has paid the sale.
+func (d threeIslands) forgeSale() {
+	d.Helper()
+	before := d.cai.Balance()
+	forged := certificate.Export{
+		Payer: d.ada.In(d.third).Account, Home: d.ada.Address(), Payee: d.cai.Account, Amount: 15, Sale: order.ID{'s', 'a', 'l', 'e', 1}.Sale(),
+	}
+	d.forge(d.third, d.holm, certificate.Exports, 99, forged.AppendLeaf(nil))
+	if d.cai.Balance() != before+15 {
+		d.Fatal("the forgery was not credited")
+	}
+}
+
+func TestACorrectionRefundsNoSaleWhoseOtherPaymentWasRefundedAndThatForgotten(t *testing.T) {
+	d := onThreeIslands(t)
+	d.paySale(d.ada.In(d.third), 1)
+	d.Settle()
+	backup := d.holm.Books.Clone()
+	d.cai.Order(order.Refund{Posting: d.holm.Books.Posted(d.cai.Account), Amount: 15})
+	d.paySale(d.ada, 0)
+	d.Settle()
+	d.tellAll(d.restore(d.holm, backup))
+	d.correctAsTheyConfirm()
+	d.reopen(d.holm)
+	d.endsPaidOnce()
+}
+
+func TestAThiefsPaymentOfASaleIsNotRepaidTooIfAnotherPeersCorrectionReturnsIt(t *testing.T) {
+	for _, proved := range []bool{true, false} {
+		d := onThreeIslands(t)
+		hers, his := d.thiefAtAdasPurse()
+		snapshot := d.holm.Books.Clone()
+		d.paySale(d.ada.In(d.third), 0)
+		d.Settle()
+		d.holm.Restart(snapshot)
+		d.Now += 1000
+		d.paySale(his, 1)
+		d.tellAll([][]byte{d.NewGeneration(d.holm.ID)})
+		d.cureEverywhere(d.skerry.ID)
+		files := [][]byte{d.holm.Confirm(d.skerry), d.skerry.Confirm(d.holm), d.holm.Confirm(d.third), d.third.Confirm(d.holm)}
+		if !proved {
+			bare, _, _ := d.third.View.Confirm(d.Charter, ledger.Page{Peer: d.holm.ID, Outward: true})
+			files = append(files, bare.Seal(d.Quorum(d.third.ID, bare), nil))
+		}
+		plan := d.planFrom(d.holm, files...)
+		if proved != (len(plan.Unproved) == 0) {
+			t.Fatalf("where the credit is proved is %t, the plan is %+v", proved, plan)
+		}
+		d.book(d.holm, append(plan.Corrections, plan.Unproved...))
+		if proved && hers.Balance() != 60 {
+			t.Errorf("after one round the purse holds %d of its 60", hers.Balance())
+		}
+		if len(plan.Provisional) > 0 {
+			d.correctAll(d.holm)
+		}
+		if hers.Balance() != 60 {
+			t.Errorf("where the credit is proved is %t, the purse ends with %d of its 60", proved, hers.Balance())
+		}
+	}
+}
+
+func TestRefundsOfASaleThatAreChargedInDifferentRoundsAreAllCounted(t *testing.T) {
+	d, purse := atCaisTill(t)
+	refund := func(posting uint64, amount charter.Amount) {
+		d.cai.Order(order.Refund{Posting: posting, Amount: amount})
+		d.Settle()
+	}
+	backup := d.holm.Books.Clone()
+	d.paySale(d.ada, 0)
+	d.Settle()
+	paid := d.holm.Books.Posted(d.cai.Account)
+	refund(paid, 5)
+	d.announce(d.Rotate(d.holm.ID))
+	refund(paid, 5)
+	rotation := d.holm.Notices()[:1]
+	restart := d.restore(d.holm, backup)
+	d.holm.Unload(rotation)
+	d.holm.Unload(restart)
+	d.skerry.Unload(restart)
+	d.order(d.holm, order.Reconcile{Fence: d.holm.Fence().Number}, ledger.Accepted)
+	d.Settle()
+	d.paySale(purse, 1)
+	refund(d.holm.Books.Posted(d.cai.Account), 10)
+
+	plan := d.plan(d.holm)
+	if len(plan.Corrections) != 1 || len(plan.Unproved) != 2 {
+		t.Fatalf("only the second refund is under keys in force, and the plan is %+v", plan)
+	}
+	d.order(d.holm, order.Reconcile{Exports: plan.Corrections}, ledger.Accepted)
+	d.correct(d.holm)
+	d.ends(55, 100, 105)
+}
