@@ -681,3 +681,5 @@ Nobody else has checked these yet.
   [book that as unproved](bugs/a-cure-of-the-other-purses-region-repaid-what-she-had.md).
 - `audit.TestChangingAnyFieldOfAnyLineReceiptOrOrderIsFound` excuses the new field `OtherStands`, which nothing in its story reads. That field also moves the adversary's stories that have a reconciliation.
 - **The simulation** lets a correction's refund of a sale leave a frozen account, and be refused as paid already if its payee has a refund or correction of that amount.
+- **The adversary's trustees** lift, after a cure, the caps that the robbed region took back from a statement in its own name, as the runbook now says. The moved story `nodes+fire/15698065920747825074` failed without that:
+  a once-restored region took a cap of 13 from a forged statement, and a payment waited under it. It cannot tell that from a true one, so it keeps the cap, which is the safe side. Every export must still settle, and no seed changed.
