@@ -6,12 +6,12 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 | Kind | Fixed | Open | Of those, with no possible fix |
 |---|---|---|---|
-| Money or keys lost, doubled or taken | 68 | 6 | 6 |
-| Wrong answers | 105 | 1 | 0 |
+| Money or keys lost, doubled or taken | 72 | 6 | 6 |
+| Wrong answers | 107 | 0 | 0 |
 | Crashes, hangs, and what stays stuck | 69 | 4 | 0 |
 | Security | 64 | 7 | 2 |
 | Under load | 11 | 0 | 0 |
-| Checks that excused too much | 16 | 0 | 0 |
+| Checks that excused too much | 17 | 0 | 0 |
 
 ## Money or keys lost, doubled or taken
 
@@ -94,15 +94,16 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [`pay --id` paid a second time after a restore](a-retry-by-id-paid-again-after-a-restore.md)
 - [A revocation was dropped, if an earlier record of its slice halted the stream](a-revocation-behind-a-halt-was-dropped.md)
 - [A stolen phone came back, if its region was restarted twice before the corrections](a-second-restart-revived-a-stolen-phone.md)
+- [A cure of the other purse's region had a member repaid what she still had](a-cure-of-the-other-purses-region-repaid-what-she-had.md)
+- [A sale that another peer's credit returned to a robbed purse was repaid too](a-sale-that-another-peers-credit-returned-was-repaid-too.md)
+- [An answer about a corrected credit named no purse](an-answer-about-a-corrected-credit-named-no-purse.md)
+- [Refunds of a sale that were charged in two rounds were not added up](refunds-of-a-sale-in-two-rounds-were-not-added-up.md)
 
 ## Wrong answers
 
-**Open**
-
-- [Two other regions pay one sale across a restore](two-other-regions-pay-one-sale-across-a-restore.md)
-
 **Fixed**
 
+- [Two other regions paid one sale across a restore](two-other-regions-pay-one-sale-across-a-restore.md)
 - [A forgotten refund of a forged payment can be charged to its payee's own money](a-forgotten-refund-of-a-forgery-can-cost-its-payee.md)
 - [A copy kept the volumes of another history](a-copy-kept-the-volumes-of-another-history.md)
 - [After a rollback, a correction paid or charged a stranger](a-correction-paid-a-stranger-after-a-rollback.md)
@@ -208,6 +209,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [An older region took new cargo for a forgery](an-older-region-took-new-cargo-for-a-forgery.md)
 - [A drive that was unloaded at a relay parted an export from its cancel](a-drive-unloaded-at-a-relay-parted-an-export-from-its-cancel.md)
 - [A drive's export passed its cancel, which had just been skipped](a-drives-export-passed-its-skipped-cancel.md)
+- [A sale was paid again from abroad before a rollback was mended](a-sale-is-paid-again-from-abroad-before-a-rollback-is-mended.md)
 
 ## Crashes, hangs, and what stays stuck
 
@@ -405,3 +407,4 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Two attacks of the hostile flood tried nothing](the-drills-far-regions-were-never-understood.md)
 - [The simulation spared its regions three faults](the-simulation-spared-regions-three-faults.md)
 - [The simulation took a purse's doubt for a final answer](the-simulation-took-a-purses-doubt-for-final.md)
+- [A doctored backup could misstate paid sales, and payments between a member's purses](a-doctored-backup-could-misstate-sales-and-own-purses.md)
