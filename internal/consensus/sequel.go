@@ -10,8 +10,10 @@ import (
 // snapshot holds them, and those logs' nodes neither stand nor vote for a log that lacks them.
 // So a node that has long had no leader asks the rotten ones what follows the end of its own log.
 //
-// It only ever adds to its log, and that stays a part of what one leader's was, which is all that
-// an election assumes of it. It acknowledges nothing, so nothing is committed in this way.
+// It acknowledges nothing, so nothing is committed in this way. An election assumes two things of
+// its log. One is that it is a part of what one leader's was, and it stays so, since the node only adds to it.
+// The other is that the node knows all but the last change of membership in it to be committed. Only a
+// leader's append brings that knowledge with the change, so a sequel ends before any.
 
 // askForSequel asks every few ticks, since each answer brings one batch at most.
 func (c *Core) askForSequel() {
@@ -56,10 +58,20 @@ func (c *Core) offerSequel(to NodeID, end raftlog.Point) {
 
 // takeSequel shows raft the entries as an append from nobody, as learnCommit does.
 func (c *Core) takeSequel(m *Message) {
-	if end, extendable := c.extendableEnd(); !extendable || end != m.end || len(m.entries) == 0 {
+	entries := beforeAnyChange(m.entries)
+	if end, extendable := c.extendableEnd(); !extendable || end != m.end || len(entries) == 0 {
 		return
 	}
-	term := max(c.term, m.entries[len(m.entries)-1].GetTerm())
-	c.step(&pb.Message{Type: pb.MsgApp.Enum(), Term: &term, Index: &m.end.Index, LogTerm: &m.end.Term, Entries: m.entries})
+	term := max(c.term, entries[len(entries)-1].GetTerm())
+	c.step(&pb.Message{Type: pb.MsgApp.Enum(), Term: &term, Index: &m.end.Index, LogTerm: &m.end.Term, Entries: entries})
 	c.drain()
+}
+
+func beforeAnyChange(entries []*pb.Entry) []*pb.Entry {
+	for i, entry := range entries {
+		if entry.GetType() != pb.EntryNormal {
+			return entries[:i]
+		}
+	}
+	return entries
 }

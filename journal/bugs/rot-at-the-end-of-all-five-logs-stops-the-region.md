@@ -2,7 +2,7 @@
 
 - Kind: crash or hang
 - State: open
-- Test: `consensus.TestFiveLogsWithGapsAmongTheirUncommittedEntriesMendEachOther`, `consensus.TestNodesThatFollowedADeposedLeaderTakeTheLastEntriesOfThreeRottenLogs`
+- Test: `consensus.TestFiveLogsWithGapsAmongTheirUncommittedEntriesMendEachOther`, `consensus.TestNodesThatFollowedADeposedLeaderTakeTheLastEntriesOfThreeRottenLogs`, `consensus.TestANodeThatIsBehindThreeRottenLogsTakesTheStepOfAReplacementInThem`
 
 ## How it showed
 
@@ -20,7 +20,8 @@ after the first entry beyond it, and no log knew that one to be committed. The c
 
 [They now do](three-rotten-logs-stopped-a-region-whose-sound-ones-were-behind.md), which mends the case above. What is left is that no log can take them: each has a gap with entries beyond it, which a write
 would void, or else it ends in entries that a later leader replaced, or just where a term ends and the rotten logs cannot show that theirs follow on.
+Nor does any log take a change of membership in that way, which [lost payments](a-sequel-elected-a-leader-under-a-replaced-membership.md).
 
 ## Known issue
 
-If the power fails and all five nodes then find the very last writes to their logs damaged, the region can stay stopped. So it can with three, if the other two were cut off across a change of leader. Keep all five disks, and follow the runbook for losing a whole region.
+If the power fails and all five nodes then find the very last writes to their logs damaged, the region can stay stopped. So it can with three, if the other two were cut off across a change of leader or the replacement of a node. Keep all five disks, and follow the runbook for losing a whole region.

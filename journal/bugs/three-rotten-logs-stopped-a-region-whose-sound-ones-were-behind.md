@@ -17,7 +17,8 @@ Their nodes could not stand, and rightly refused the sound nodes, which lacked t
 ## How it was fixed
 
 A node that has had no leader for two seconds asks the rotten ones what follows the end of its log. They send whatever they can read, on either side of a gap, if it is known to continue that very entry. The node only appends,
-and acknowledges nothing. Its log remains a part of one leader's, so elections are as safe as before, and it can win one once it reaches the others' floors.
+and acknowledges nothing. Its log remains a part of one leader's, and it can win an election once it reaches the others' floors.
+As first made, it took changes of membership too, which [lost payments](a-sequel-elected-a-leader-under-a-replaced-membership.md).
 
 Those seven seeds now recover. In the other two, 2298 and 3431, two entries had rotted in all three logs that held them. They may have been acknowledged, so the region must stop.
 
