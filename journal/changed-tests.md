@@ -631,7 +631,7 @@ These are [checked below](#the-third-sessions-other-changes-checked).
 
 ### Lost volumes, founders' luck, and entries with no leader
 
-Nobody else has checked these yet.
+An independent tester [has read these](#read-by-an-independent-tester).
 
 - **`nightly.txtar`** gained a backup while no node has the old volumes: `make`, `verify` and `refill` must each fail, and say what is lacking. Its last backup, which must be whole, now adds to that directory. No line was taken out.
 - **Five random tests in `consensus`** demanded a founding within a minute while a tenth of all messages were lost, and seed 201386 took 63 s. The test was wrong. Founders need all five votes at once, so about
@@ -668,7 +668,7 @@ By someone who wrote none of them, from their differences. Commits that only add
 The excuse of a rotten node was not held back, though it stops a node that the ordeal may be watching, and gives the same word. It now is. No seed was seen to fail by it: 401 fresh seeds passed
 with an ordeal forced on each, and both words called for every second of it. The storm's other timers do nothing once it is calm, or only start nodes and deliver cargo.
 
-These two mendings of the simulation and that of `consensus` have not been read by anyone else. Nor has `audit.TestABackupThatDropsWhatOnlyAPurseRemembersDoesNotVerify`, which lost its mark and gained a second story.
+These two mendings of the simulation and that of `consensus` [have since been read](#read-by-an-independent-tester). Nobody else has read `audit.TestABackupThatDropsWhatOnlyAPurseRemembersDoesNotVerify`, which lost its mark and gained a second story.
 
 **The outside check's demands on `corrections`.** Its keeper found that a7311948 had excused "NOT FINAL" in every restore, fork and theft, so that a planted "never final" passed `restore`.
 Those scenarios now take the runbook's last step, and demand that every region has nothing left to correct. A second reader found that this only adds demands.
@@ -683,3 +683,11 @@ Nobody else has checked these yet.
 - **The simulation** lets a correction's refund of a sale leave a frozen account, and be refused as paid already if its payee has a refund or correction of that amount.
 - **The adversary's trustees** lift, after a cure, the caps that the robbed region took back from a statement in its own name, as the runbook now says. The moved story `nodes+fire/15698065920747825074` failed without that:
   a once-restored region took a cap of 13 from a forged statement, and a payment waited under it. It cannot tell that from a true one, so it keeps the cap, which is the safe side. Every export must still settle, and no seed changed.
+
+## Read by an independent tester
+
+A tester who wrote none of them read these changes, and found each as strict or stricter:
+
+- `nightly.txtar`, `storm.found`, `consensus.TestALongestLogThatCannotBeMendedAsksToBeExcused` and `consensus.TestFiveLogsThatRotInTheirLastTwoWritesMendEachOther`.
+- The simulation's witness of deadlines, and both of its `inOrdeal` guards.
+- The demand of `belowFloor` in the stories of a rotten node with another history.
