@@ -32,6 +32,9 @@ func (s *session) describe(o order.Order) string {
 		return fmt.Sprintf("%s refunds %s of line %d.", local(o.Account), s.money(body.Amount), body.Posting)
 	case order.LoadPurse:
 		return fmt.Sprintf("%s loads its purse in %s with %s.", local(o.Account), s.regionName(body.Region), s.money(body.Amount))
+	case order.Standing:
+		return fmt.Sprintf("%s tops its purse in %s up to %s when it falls below %s, by at most %s in all.",
+			local(o.Account), s.regionName(body.Region), s.money(body.High), s.money(body.Low), s.money(body.Cap))
 	case order.Recover:
 		return fmt.Sprintf("Replace every key of %s with %s.", local(body.Account), body.Key) + describeReplaces(body.Replaces)
 	case order.SetBudget:

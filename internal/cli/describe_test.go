@@ -147,6 +147,7 @@ func TestASavedOrderIsDescribedInMoneyAndNotInMinorUnits(t *testing.T) {
 		order.PayMany{Shares: []order.Share{{To: 2, Amount: 100_000}, {To: 3, Amount: 50_000}}},
 		order.Refund{Posting: 4, Amount: 150_000},
 		order.LoadPurse{Region: 2, Amount: 150_000},
+		order.Standing{Region: 2, Cap: 150_000, Low: 1, High: 2},
 	} {
 		if text := s.describe(order.Order{Region: 1, Account: 1, Body: body}); !strings.Contains(text, s.money(150_000)) {
 			t.Errorf("an order for %s is shown as %q", s.money(150_000), text)

@@ -203,6 +203,9 @@ func (s *session) revokeAbroad(purse *actor, home string, flags orderFlags, revo
 	}
 	member, err := s.actor(purse.key, address)
 	if err == nil {
+		if flags.ID != nil {
+			flags.Generation = &member.region.Generation // That given was the purse's region's, and to revoke twice does no harm.
+		}
 		err = s.sendAndReport(member, flags, revoke, revoked)
 	}
 	if err != nil {

@@ -21,7 +21,11 @@ func (c receiptCommand) Run(s *session) error {
 	receipt, err := member.Order(s.patience(), member.account, c.ID)
 	switch {
 	case client.CodeOf(err) == client.CodeNotFound:
-		return unknownf("no order has been decided under that id, but one that was sent may yet be").
+		forgotten := ""
+		if member.region.Generation > 0 {
+			forgotten = ". One that was sent before a restore may also have been made and forgotten"
+		}
+		return unknownf("no order has been decided under that id, but one that was sent may yet be%s", forgotten).
 			hinting(`only sending it again settles it: run "islandline resend", or the same command with --id %s`, c.ID)
 	case err != nil:
 		return err

@@ -19,6 +19,8 @@ type orderFlags struct {
 	// Generation is not the charter's by default, since then a retry would pass for an order that no restore can have forgotten.
 	Generation *uint32  `placeholder:"N" help:"With --id, in a region that has been restored: its generation when that id was first used."`
 	NotAfter   deadline `placeholder:"TIME" help:"Refuse the order if it has not been applied by then, or within a period such as 10m."`
+
+	derived bool
 }
 
 func (f orderFlags) order(s *session, by *actor, body order.Body) order.Order {
@@ -34,7 +36,7 @@ func (f orderFlags) order(s *session, by *actor, body order.Body) order.Order {
 
 // derivedID is for an order that is named for what it does, and should be done again if a restore forgot it.
 func derivedID(by *actor, id order.ID) orderFlags {
-	return orderFlags{ID: &id, Generation: &by.region.Generation}
+	return orderFlags{ID: &id, Generation: &by.region.Generation, derived: true}
 }
 
 // send signs an order, saves it, and sends it until it has an answer.
@@ -62,19 +64,22 @@ func (s *session) send(by *actor, flags orderFlags, body order.Body) (client.Rec
 		}
 	}
 	receipt, err := s.deliver(by.Client, signed, flags.ID != nil)
-	if err != nil && flags.ID != nil && (flags.Generation == nil || *flags.Generation < by.region.Generation) {
-		err = doubtIfForgotten(failureOf(err), by)
+	if err != nil && flags.ID != nil && !flags.derived {
+		err = doubtIfForgotten(failureOf(err), by, signed.Generation)
 	}
 	return receipt, err
 }
 
 // doubtIfForgotten is for an id that may be older than the region's last loss of history.
-func doubtIfForgotten(f *failure, by *actor) *failure {
+func doubtIfForgotten(f *failure, by *actor, tried uint32) *failure {
 	if f.Code != client.CodeBeforeRestore || f.exit == exitUnknown {
 		return f
 	}
 	f.Message = fmt.Sprintf("%s has lost some of its history, and knows no order under this id. This attempt changed nothing, but an earlier one may have been made.", by.region.Name)
 	f.Answer, f.exit = client.Unknown, exitUnknown
+	if tried >= by.region.Generation {
+		return f.hinting(`your charter is older than that: run "islandline charter --update --region %s", and then this command again`, by.region.Name)
+	}
 	return f.hinting("if the id was first used before that loss, ask the payee whether it came; if not, add --generation %d", by.region.Generation)
 }
 
@@ -102,12 +107,14 @@ func (s *session) withEarlierDoubt(command *kong.Context, err error) error {
 		return err
 	}
 	f, box := failureOf(err), s.readOutbox()
-	if f.ID != "" || f.exit == exitUsage || len(box.abandoned) == 0 {
+	if f.ID != "" || f.exit == exitUsage {
 		return err
 	}
 	id, _ := command.FlagValue(flags[at]).(*order.ID)
-	if id == nil || !slices.ContainsFunc(box.abandoned, func(saved *order.Signed) bool { return saved.ID == *id }) {
-		f.Message = sentence(f.Message) + ` An earlier order has had no answer: run "islandline resend".`
+	if id == nil || !slices.ContainsFunc(slices.Concat(box.abandoned, box.sending), func(saved *order.Signed) bool { return saved.ID == *id }) {
+		if len(box.abandoned) > 0 {
+			f.Message = sentence(f.Message) + ` An earlier order has had no answer: run "islandline resend".`
+		}
 		return f
 	}
 	f.Message = sentence(f.Message) + " An earlier attempt got no answer, so the order may have been applied."

@@ -18,6 +18,8 @@ The command signed for the present generation, unless the first attempt was stil
 An order with `--id` is signed for generation 0, unless it is in the outbox or `--generation` is given. A region that has lost history gives its receipt if it has one, and otherwise
 turns it away. The command then exits 5, and says to ask the payee.
 
+A second tester found that a stale charter gave a useless hint, that `receipt` did not speak of restores, and that a purse's revocation took its generation home. Those are mended too.
+
 The ledger cannot do this for every client, since a certificate does not carry its order's id. A program must keep the signed order, or its generation, as the Go client's `Send` now says.
 
 ## What it cost

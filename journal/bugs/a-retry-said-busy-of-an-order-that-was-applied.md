@@ -15,7 +15,7 @@ Those commands read something before they come to their order, and gave that rea
 
 ## How it was fixed
 
-It is decided in one place, for every command that takes `--id`: while the outbox holds that id, any such failure exits 5. Without `--id`, the failure says that an earlier order has had no answer.
+It is decided in one place, for every command that takes `--id`: while the outbox holds that id, any such failure exits 5. A second tester found that it must count an order that another command is still sending, too. Without `--id`, the failure says that an earlier order has had no answer.
 
 ## What it cost
 

@@ -14,7 +14,7 @@ Of members' orders, only a plain payment had words of its own.
 
 ## How it was fixed
 
-A payroll, a refund and a load have too, with their sums in money.
+A payroll, a refund, a load and a standing allowance have too, with their sums in money.
 
 ## What it cost
 
