@@ -132,6 +132,23 @@ func TestAWatchIsGivenNothingOfTheCommitThatRevokesItsKey(t *testing.T) {
 	}
 }
 
+func TestAWatchEndsWhenItsRegionStopsOrStartsTakingPayments(t *testing.T) {
+	m := newMarket(t)
+	for _, step := range []struct {
+		name string
+		do   func(*ledger.Ledger)
+	}{
+		{"a hold", func(l *ledger.Ledger) { l.NoteOutage(l.Charter().MaxOutage().Milliseconds() + 1) }},
+		{"its end", func(l *ledger.Ledger) { l.Reopen(l.Fence().Hold.Since) }},
+	} {
+		w := watch(t, m.Store, stall, 0)
+		check(0, m.Apply(Position{Index: m.Applied().Index + 1}, step.do))
+		if _, woken := take(w); !w.Ended() || !woken {
+			t.Errorf("after %s a watch is ended %t, woken %t", step.name, w.Ended(), woken)
+		}
+	}
+}
+
 func TestWatchesThatNobodyReadsHoldBoundedBytesAndCostOthersNoSale(t *testing.T) {
 	m := newMarket(t)
 	var stalled []*Watch

@@ -72,7 +72,11 @@ func TestAnOpenTillStartsAfreshAfterARestore(t *testing.T) {
 	fence := w.restoreSkerry(t, "backup")
 	till.see("Live", "1 payment: 1.00")
 	w.decree(t, "amend", "skerry", "--restart", "--fence", fence, "--destroyed")
+	// A lift adds no line, and a wallet that is open must learn of it all the same.
+	bram.reload()
+	bram.see("History", "kept", "takes no payments just now")
 	w.decree(t, "reconcile", "skerry", "--fence", fence)
+	bram.await(`return !document.body.innerText.includes("takes no payments")`)
 
 	// The new sale takes the forgotten one's number.
 	// A phone that was away meanwhile names the new generation in its very first order.
