@@ -76,6 +76,7 @@ func (s *Server) serveFeed(ctx context.Context, w http.ResponseWriter, r *http.R
 	if f.sent.UnmarshalText([]byte(asked)) != nil {
 		return refuse(client.CodeMalformed, "after is the seq of a line")
 	}
+	f.fromNewest = r.Header.Get("Last-Event-ID") == "" && query.Get("after") == ""
 	f.account, err = s.localAccount(r.PathValue("address"))
 	if err != nil {
 		return err
@@ -149,7 +150,7 @@ func (f *feed) begin(view *store.View, account ledger.Account) error {
 	if f.skips {
 		f.opening.addEvent("account", f.server.summary(view, account))
 		screenful := count - min(count, client.Screenful)
-		if f.sent.Seq == 0 {
+		if f.fromNewest {
 			f.sent.Seq = screenful
 		} else if count-f.sent.Seq > feedPage {
 			f.skipTo(f.opening, screenful, false)

@@ -30,16 +30,21 @@ type screen struct {
 	heard uint64
 }
 
-// live returns a screen that has read its first piece.
-func (r *region) live(node int, account charter.AccountID, secret *charter.Secret, after uint64) (s *screen) {
+// live returns a screen that has read its first piece. It may be given a line to begin after.
+func (r *region) live(node int, account charter.AccountID, secret *charter.Secret, after ...uint64) (s *screen) {
 	r.t.Helper()
-	url := fmt.Sprintf("https://%s/v1/accounts/%s/live?after=%d", r.client.Nodes()[node], r.address(account), after)
+	url := fmt.Sprintf("https://%s/v1/accounts/%s/live", r.client.Nodes()[node], r.address(account))
+	var heard uint64
+	if len(after) > 0 {
+		heard = after[0]
+		url += fmt.Sprint("?after=", heard)
+	}
 	request := must(http.NewRequestWithContext(r.ctx, "GET", url, nil))(r.t)
 	request.Header.Set("Authorization", "Bearer "+r.pass(secret))
 	nodetest.Eventually(r.t, "a feed to open", func(context.Context) bool {
 		response := must(r.http.Do(request))(r.t)
 		r.t.Cleanup(func() { response.Body.Close() })
-		s = &screen{t: r.t, rows: bufio.NewScanner(response.Body), heard: after}
+		s = &screen{t: r.t, rows: bufio.NewScanner(response.Body), heard: heard}
 		return response.StatusCode == http.StatusOK
 	})
 	s.readPiece()
@@ -103,7 +108,7 @@ func (r *region) flood(account charter.AccountID, count uint64) {
 func TestOneRequestGivesAScreenItsAccountItsNewestLinesAndEachThatFollows(t *testing.T) {
 	r := start(t)
 	r.flood(bob, 40)
-	s := r.live(0, bob, r.Member(bob), 0)
+	s := r.live(0, bob, r.Member(bob))
 	if want := r.account(bob); !reflect.DeepEqual(s.account, want) || len(s.lines) != client.Screenful {
 		t.Errorf("it began with %+v and %d lines, and the account is %+v", s.account, len(s.lines), want)
 	}
@@ -118,10 +123,19 @@ func TestOneRequestGivesAScreenItsAccountItsNewestLinesAndEachThatFollows(t *tes
 	}
 }
 
+func TestAScreenThatAsksForAllAfterLineZeroIsSentOrToldOfEach(t *testing.T) {
+	r := start(t)
+	r.flood(bob, 300)
+	s := r.live(0, bob, r.Member(bob), 0)
+	if want := []client.Skip{{Last: 301 - client.Screenful}}; !slices.Equal(s.skips, want) || s.heard != 301 {
+		t.Errorf("it gave %v and skipped %+v", seqs(s.lines), s.skips)
+	}
+}
+
 func TestASaleDoesNotWaitBehindAFloodAndTheOldFeedStillHasEveryLine(t *testing.T) {
 	r := start(t)
 	const credits = 2000
-	s := r.live(0, bob, r.Member(bob), 0)
+	s := r.live(0, bob, r.Member(bob))
 	var fed []uint64
 	for line, err := range r.as(bob).Feed(r.ctx, bob, 0) {
 		fed = append(fed, must(line.Seq, err)(t))
@@ -154,7 +168,7 @@ func TestAFeedOutlastsAChangeOfLeaderButNotItsNodesQuorum(t *testing.T) {
 	r := start(t)
 	var screens []*screen
 	for node := range charter.RegionSize {
-		screens = append(screens, r.live(node, bob, r.Member(bob), 0))
+		screens = append(screens, r.live(node, bob, r.Member(bob)))
 	}
 	leader := r.Leader()
 	r.crash(leader)
@@ -178,7 +192,7 @@ func TestAFeedOutlastsAChangeOfLeaderButNotItsNodesQuorum(t *testing.T) {
 func TestAScreenIsSentNothingFromItsKeysRevocationOn(t *testing.T) {
 	r := start(t)
 	stolen := r.addReader(bob)
-	s := r.live(0, bob, stolen, 0)
+	s := r.live(0, bob, stolen)
 	r.client.SubmitBatch(r.ctx, []*order.Signed{
 		r.Sign(bob, order.RevokeKey{Key: stolen.Key()}, r.Member(bob)),
 		r.Sign(bob, order.Pay{To: r.at(alice), Amount: 1}, r.Member(bob)),

@@ -221,7 +221,7 @@ func TestAFeedThatEndsIsTakenUpAfterTheLastLineThatWasInTurn(t *testing.T) {
 		ctx, leave := context.WithCancel(t.Context())
 		defer leave()
 		s := newStage(t, protocol, func(_ int, w http.ResponseWriter, r *http.Request) {
-			if r.URL.Query().Get("after") != "0" {
+			if r.URL.Query().Has("after") {
 				leave()
 				return
 			}
@@ -229,7 +229,7 @@ func TestAFeedThatEndsIsTakenUpAfterTheLastLineThatWasInTurn(t *testing.T) {
 			fmt.Fprint(w, "data: {\"seq\": 2}\n\ndata: {\"seq\": 4}\n\n")
 		})
 		s.device.Home(ctx, func() {})
-		s.mustHave(t, "0 GET /v1/accounts/A/live?after=0&history=", "line 2", "line 4", "dropped by 0",
+		s.mustHave(t, "0 GET /v1/accounts/A/live", "line 2", "line 4", "dropped by 0",
 			"0 GET /v1/accounts/A/live?after=2&history=")
 	})
 }
@@ -254,7 +254,7 @@ func TestLinesThatAFeedSkipsAreReadAndToldInOrder(t *testing.T) {
 			}
 		}
 		s.device.Home(ctx, func() {})
-		s.mustHave(t, "0 GET /v1/accounts/A/live?after=0&history=",
+		s.mustHave(t, "0 GET /v1/accounts/A/live",
 			"0 GET /v1/accounts/A/history?newest_first=true&limit=3&before=4&history=", "line 1", "line 2", "line 3")
 	})
 }
@@ -264,7 +264,7 @@ func TestAFeedThatBreaksOffIsTakenUpAtAnotherNode(t *testing.T) {
 		ctx, leave := context.WithCancel(t.Context())
 		defer leave()
 		s := newStage(t, protocol, func(_ int, w http.ResponseWriter, r *http.Request) {
-			if r.URL.Query().Get("after") != "0" {
+			if r.URL.Query().Has("after") {
 				leave()
 				return
 			}

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -71,7 +72,11 @@ func (w *watch) follow(screen context.Context, retries *backoff) (spoke bool, er
 	heard := time.Now()
 	after := w.lines.cursor()
 	feed := opening{sent: heard, afresh: after.Seq == 0}
-	response, node, err := w.open(ctx, Live, w.path(Live, blanks{cursor: after}), nil, retries)
+	path := w.path(Live, blanks{cursor: after})
+	if feed.afresh {
+		path, _, _ = strings.Cut(path, "?") // With no cursor the feed begins at the newest lines.
+	}
+	response, node, err := w.open(ctx, Live, path, nil, retries)
 	if err == nil {
 		defer response.Body.Close()
 		rows := bufio.NewScanner(response.Body)
