@@ -288,6 +288,32 @@ func TestATillReloadedAfterMidnightKnowsThatItsSaleIsPaid(t *testing.T) {
 	}
 }
 
+func TestATillDoesNotCallASaleRefundedBeforeItHasReadAllItsPayments(t *testing.T) {
+	w := calm(t)
+	ada, bram := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.skerry, "Bram")
+	till := bram.till()
+	till.charge("5", "Oars")
+	memo, sale := till.memo(), till.await(`return location.href`)
+	w.pays(ada, bram, 5_00, memo)
+	for range client.Screenful {
+		w.pays(ada, bram, 1, "")
+	}
+	w.pays(ada, bram, 5_00, memo)
+	till.see(payments(client.Screenful + 2))
+	till.press("Refund")
+	till.press("Give the refund")
+	till.see("Refunded 5.00")
+
+	till.beforeEachPage(`{ const real = fetch, released = new Promise((resolve) => (window.release = resolve));
+		window.fetch = async (url, options) => (url.includes("/history") && (await released), real(url, options)) }`)
+	till.open(sale)
+	if said := till.await(`return document.querySelector(".sale .verdict").innerText`); !strings.Contains(said, "Checking") {
+		t.Errorf("with the first payment unread, the till says %q", said)
+	}
+	till.await(`release(); return true`)
+	till.see("Paid 5.00")
+}
+
 // The correction that makes a forgotten payment good has its amount, and not its memo. Here a payment's line is made to look like one.
 func TestATillDoesNotWaitForASaleThatACorrectionMayHavePaid(t *testing.T) {
 	w := calm(t)

@@ -72,7 +72,7 @@ export function sale(till, query, signal) {
     return h("p", badge("wait", "Waiting for payment"));
   }
   function state() {
-    const { payments, kept } = day.standingOf({ memo, amount });
+    const { payments, kept } = day.standingOf({ memo, amount, began: shown });
     if (payments.length) return [settled(payments[0], kept), h("a.button", { href: "#" }, "Next sale")];
     return [
       figure(amount),

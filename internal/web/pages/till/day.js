@@ -74,10 +74,10 @@ export class Day extends EventTarget {
   }
 
   /**
-   * The lines that paid a sale, and how much of them has been `kept`: undefined while a line that may be a refund is
-   * being looked up. The memo is the payer's to write, so it counts only together with the amount.
+   * The lines that paid a sale which `began` at a place, and how much of them has been `kept`: undefined while an unread
+   * line could change whether it is paid. The memo is the payer's to write, so it counts only together with the amount.
    */
-  standingOf({ memo, amount }) {
+  standingOf({ memo, amount, began }) {
     const payments = (this.#bySale.get(memo) ?? []).filter((line) => line.amount === amount);
     if (!payments.length) return { payments, kept: 0 };
     payments.sort((a, b) => a.seq - b.seq);
@@ -85,7 +85,10 @@ export class Day extends EventTarget {
     for (const line of doubts) this.#doubts.add(line);
     if (doubts.length || this.account.mayLackAfter(payments[0].seq)) return { payments };
     const { refunds } = this;
-    return { payments, kept: payments.reduce((kept, line) => kept + line.amount - (refunds.get(line.seq) ?? 0), 0) };
+    const kept = payments.reduce((kept, line) => kept + line.amount - (refunds.get(line.seq) ?? 0), 0);
+    // What was refunded may have been only a second payment.
+    const mayLackPayment = this.lacksFrom(began) || this.account.isBehind;
+    return kept < amount && mayLackPayment ? { payments } : { payments, kept };
   }
 
   /**
