@@ -691,3 +691,6 @@ A tester who wrote none of them read these changes, and found each as strict or 
 - `nightly.txtar`, `storm.found`, `consensus.TestALongestLogThatCannotBeMendedAsksToBeExcused` and `consensus.TestFiveLogsThatRotInTheirLastTwoWritesMendEachOther`.
 - The simulation's witness of deadlines, and both of its `inOrdeal` guards.
 - The demand of `belowFloor` in the stories of a rotten node with another history.
+- **`/live` with no cursor** is no longer spelt `after=0`. The helper in `api/live_test.go` and three tests in `drill/phone/phone_test.go` use the new spelling, and demand what they did.
+- `web.TestAnOpenTillStartsAfreshAfterARestore` also demands that an open wallet learns of the lift.
+- `web.TestAPaymentThatARestoreMayHaveForgottenIsNeitherRefusedNorRepeated` asks again when a starved node answers its last order with 503, since that now leaves an order in doubt. No assertion changed.

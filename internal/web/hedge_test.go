@@ -1,10 +1,15 @@
 package web_test
 
 import (
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
+	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/localnet"
 )
 
@@ -97,6 +102,42 @@ func TestOneCopyTurnedAwayDoesNotSayThatAHedgedOrderFailed(t *testing.T) {
 	bram.see("105.00 KSD")
 	ada.see("It is read-only")
 	ada.lacks("Nothing was paid", "Not accepted")
+}
+
+// Chromium sends a request again, and tells no page, if a connection that it had used before breaks without an answer.
+func TestABusyAnswerToTheBrowsersOwnRepeatDoesNotSayThatAnOrderFailed(t *testing.T) {
+	w := calm(t)
+	tap := w.tap(t, w.skerry.Nodes[0])
+	ada, bram := w.enrolBehind(t, tap, "Ada"), w.enrol(t, w.skerry, "Bram")
+	ada.open(ada.linkToPay(bram.address))
+	ada.see("Check and pay")
+	var copies atomic.Int32
+	tap.intercept(func(w http.ResponseWriter, r *http.Request, node http.Handler) {
+		if r.Method != http.MethodPost {
+			node.ServeHTTP(w, r)
+			return
+		}
+		code := client.CodeFenced
+		switch copies.Add(1) {
+		case 1:
+			node.ServeHTTP(httptest.NewRecorder(), r)
+			panic(http.ErrAbortHandler)
+		case 2:
+			code = client.CodeBusy
+		}
+		problem := client.NewProblem(code, "the answer is "+string(code))
+		w.WriteHeader(problem.Status)
+		json.NewEncoder(w).Encode(problem)
+	})
+	// On a slow machine the page might go round the tap.
+	ada.await(`const real = fetch;
+		return (window.fetch = (url, options) => real(options.body ? "/v1/orders" : url, options))`)
+	ada.press("Pay 5.00")
+	ada.see("The answer is fenced")
+	ada.lacks("Nothing was paid", "Not accepted")
+	tap.intercept(passOn)
+	ada.see("Paid 5.00")
+	bram.has(105_00)
 }
 
 // pretendNodes gives the page `scan(answer)`. That asks for a payee as a page that had just opened

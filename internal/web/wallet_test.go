@@ -151,7 +151,9 @@ func TestAPaymentThatARestoreMayHaveForgottenIsNeitherRefusedNorRepeated(t *test
 			if (!url.includes("/v1/orders")) return real(url, options);
 			if (answers.length) return Response.json(answers.shift(), { status: 409 });
 			window.sent ??= options.body;
-			return real(url, options);
+			// A starved node's "busy" would leave the order in doubt, and then it is rightly not signed again.
+			const response = await real(url, options);
+			return response.status === 503 ? fetch(url, options) : response;
 		};
 		return true`)
 	ada.press("Pay 7.00")

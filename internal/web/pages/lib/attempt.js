@@ -1,7 +1,7 @@
 // One attempt at an order of the outbox, and what its reply proves. A reply is a receipt or a Problem.
 
 import { longExpired, pay, signerOf, signOrder } from "/lib/orders.js";
-import { declined } from "/lib/region.js";
+import { declined, inconclusive } from "/lib/problem.js";
 
 /**
  * Sends an entry's order or its cancellation, or only asks, according to what the outbox is `doing`. If the id has been
@@ -26,7 +26,7 @@ export async function attempt(account, { id, address, bytes, cancellation, gener
 }
 
 /** Whether, after this reply, something under the order's id may have been carried out unknown to us. */
-export const leavesDoubt = (reply) => reply.doubt || reply.answer === "unknown" || reply.code === "id_conflict";
+export const leavesDoubt = (reply) => reply.doubt || inconclusive(reply) || reply.code === "id_conflict";
 
 /** What a reply adds to an undecided entry. Only a receipt speaks for attempts other than its own. */
 export function outcome(reply, inDoubt) {

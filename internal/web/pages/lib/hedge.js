@@ -1,7 +1,7 @@
 // Hedging: when a node has not answered in its usual time, the same request goes to another as well, and the first
 // answer is taken. Every request may be repeated, since the ledger decides an order's id once.
 
-import { declined } from "/lib/problem.js";
+import { declined, inconclusive } from "/lib/problem.js";
 
 // A hung node may add half a second. This leaves room for the jitter, a second hedge, and that one's answer.
 const leastWait = 250;
@@ -82,7 +82,7 @@ export class Hedge {
     const asked = [...this.#inFlight.keys()];
     if (!this.#inFlight.delete(door)) return; // We hung up on it.
     this.#doors.identify(door, reply.node);
-    if (reply.problem?.answer === "unknown") this.#doubt = true;
+    if (inconclusive(reply.problem)) this.#doubt = true;
     if (fromRegion(reply)) {
       clearTimeout(this.#timer);
       for (const slower of asked.slice(0, asked.indexOf(door))) this.#doors.demote(slower);
