@@ -232,3 +232,63 @@ func TestALinkCannotMakeAPurseElsewherePayASale(t *testing.T) {
 	tablet.await(`return /Already paid|Paid 15.00/.test(` + pageText + `)`)
 	bram.has(115_00)
 }
+
+func TestARefusalThatComesWhileTheTabIsHiddenStaysOnTheFirstScreenUntilRead(t *testing.T) {
+	w := calm(t)
+	ada, bram := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.skerry, "Bram")
+	ada.flakyNetwork()
+	ada.review(bram.address, "150", "")
+	ada.see("Check and pay")
+	ada.setNetwork("down")
+	ada.press("Pay 150.00")
+	ada.see("Not confirmed yet")
+	ada.setHidden(true)
+	ada.setNetwork("")
+	ada.see("Refused")
+	// The shelf answers in order, so this waits for whatever that screen has saved.
+	const isRead = `const { shelf } = await (await import("/lib/network.js")).Network.load();
+		const isRead = (await shelf.under("order/")).every(({ seen }) => seen);`
+	ada.await(isRead + `return true`)
+
+	first := ada.anotherTab()
+	first.open(ada.origin + "/wallet")
+	first.see("History")
+	if text := first.text(); !strings.Contains(text, "Payment of 150.00 KSD was not made") {
+		t.Fatalf("the first screen does not tell of the refusal:\n%s", text)
+	}
+	ada.setHidden(false)
+	ada.await(isRead + `return isRead`)
+}
+
+func TestThePhoneThatSentASaleFromHomePaysItOnceFromItsPurseAfterTheMoneyCameBack(t *testing.T) {
+	w := rough(t)
+	ada, cora := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.holm, "Cora")
+	ada.loadPurse(w.holm, "40")
+	link := strings.Replace(cora.till().charge("15", "Yarn"), cora.origin, ada.origin, 1)
+	rescan := func(link, want string) {
+		t.Helper()
+		ada.open(link)
+		const screens = `/Check and pay|Asked to cancel|Returned|Paid 15.00|Already/`
+		if got := ada.await(`return ` + pageText + `.match(` + screens + `)?.[0]`); got != want {
+			t.Fatalf("a scan gives %q, want %q", got, want)
+		}
+	}
+	w.cutOff(w.skerry)
+	ada.open(link + "&from=skerry")
+	ada.press("Pay 15.00")
+	ada.press("Ask to cancel")
+	ada.press("Send the request")
+	ada.see("Asked to cancel")
+	rescan(link, "Asked to cancel")
+	w.HealLinks()
+	ada.see("Returned 15.00")
+
+	rescan(link+"&from=skerry", "Returned")
+	rescan(link, "Check and pay")
+	ada.press("Pay 15.00")
+	ada.see("Paid 15.00", "Your purse on Holm")
+	rescan(link, "Paid 15.00")
+	rescan(link+"&from=skerry", "Paid 15.00")
+	ada.has(60_00)
+	cora.has(115_00)
+}

@@ -77,7 +77,7 @@ export class Outbox extends EventTarget {
    * Saves an order, unless the signal aborts first, and returns the id to follow. If an order with that id or for that
    * `sale` stands already, it is that one's. The rest of `about` is for the screens, except that an order which is `lasting`
    * never expires and is sent from any screen, and that one with a region's `pin` is signed for that generation alone.
-   * One that `removes` a key is kept for good.
+   * One that `removes` a key is kept for good. A sale is paid `despite` the order of that id, whose money has come back.
    */
   async give(account, id, body, about, signal) {
     const notAfter = about.lasting ? 0 : (await account.region.time()) + orderLife;
@@ -100,7 +100,8 @@ export class Outbox extends EventTarget {
       state: "unknown",
       ...(await sign()),
     };
-    const rival = about.sale && (await this.savedFor(about.sale)).find((other) => other.id !== id && stands(other));
+    const isRival = (other) => other.id !== id && other.id !== about.despite && stands(other);
+    const rival = about.sale && (await this.savedFor(about.sale)).find(isRival);
     signal.throwIfAborted();
     if (rival) return this.#change(rival.id, resumed).then(() => rival.id);
     const entry = await this.#network.shelf.update(this.#prefix + id, (saved) => (stands(saved) ? resumed(saved) : fresh));

@@ -17,6 +17,7 @@ const trustFor = 60 * 1000;
 if (performance.getEntriesByType("navigation")[0]?.type !== "reload") sessionStorage.removeItem("sending");
 
 const failed = ({ state }) => ["refused", "declined", "lost"].includes(state);
+const unheard = { current: false, paidBy: undefined };
 
 /** What the ledger says of an order's ending, as long as its screen is in view. */
 class Inquiry extends EventTarget {
@@ -35,7 +36,7 @@ class Inquiry extends EventTarget {
     this.#id = id;
     this.current = app.outbox.get(id).state === "unknown";
     whileVisible(signal, (shown) => {
-      shown.addEventListener("abort", () => this.#learn({ current: false, paidBy: undefined }));
+      shown.addEventListener("abort", () => this.#learn(unheard));
       app.outbox.addEventListener("change", () => this.#ask(), { signal: shown });
       poll(shown, askEvery, () => this.#ask());
     });
@@ -56,13 +57,14 @@ class Inquiry extends EventTarget {
       if (entry().about.sale && failed(entry())) this.#learn({ paidBy: await this.#app.whoPaid(entry()) });
     } catch (problem) {
       console.debug(problem);
-      this.#learn({ current: false, paidBy: undefined });
+      this.#learn(unheard);
     }
     this.#asking = false;
   }
 
   #learn(news) {
-    Object.assign(this, news);
+    // An answer that comes after the screen was hidden would be old by the time that it is read.
+    Object.assign(this, document.hidden ? unheard : news);
     this.dispatchEvent(new Event("change"));
   }
 }
@@ -90,7 +92,7 @@ export function orderScreen(app, { id }, signal) {
     const entry = outbox.get(id);
     if (entry.state === "unknown") return unconfirmed(entry, outbox.doing(id));
     if (entry.state === "done" && !inquiry.current) return remembered(entry);
-    if (!entry.seen) outbox.markSeen(id).catch(console.warn);
+    if (!entry.seen && !document.hidden) outbox.markSeen(id).catch(console.warn);
     if (about.sale && failed(entry) && inquiry.paidBy !== false)
       return inquiry.paidBy ? alreadyPaid(inquiry.paidBy) : notPaidHere(entry);
     const sent = entry.state === "done" && (entry.receipt.export ?? about.export);

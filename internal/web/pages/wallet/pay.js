@@ -7,7 +7,7 @@ import { alreadyPaid } from "/lib/progress.js";
 import { link, replace } from "/lib/router.js";
 import { poll, sleep } from "/lib/wait.js";
 import { findPayee, otherAccount } from "/wallet/payer.js";
-import { earlierPayment, givenFor, payeeOf, saleDigest, saleID } from "/wallet/sale.js";
+import { earlierPayment, givenFor, payeeOf, returnedFor, saleDigest, saleID } from "/wallet/sale.js";
 
 // When the member's other island is near, this saves showing a form only to take it away.
 const nearby = 500;
@@ -50,7 +50,9 @@ export async function confirm(wallet, query, signal) {
   const amount = money.parse(query.amount);
   const to = await wallet.network.find(query.to);
   const sale = query.sale ? await saleDigest(to, amount, query.memo, query.sale) : undefined;
-  const given = sale && givenFor(wallet.outbox, sale);
+  const returned = sale && (await returnedFor(wallet, sale).catch(console.debug));
+  if (signal.aborted) return undefined;
+  const given = sale && givenFor(wallet.outbox, sale, returned);
   if (given) return replace("order", { id: given.id });
 
   // The screen waits for no other island. What one says later is shown when it comes.
@@ -67,14 +69,19 @@ export async function confirm(wallet, query, signal) {
       else if (paid) show(screen, heading("Payment"), h("section.card", alreadyPaid(other)));
     }
     const twin = sale && (await watchOtherAccount(wallet, { account, to, sale }, signal, showAnswer));
-    const content = checkAndPay(wallet, query, signal, { account, payee, to, amount, sale, twin });
+    const content = checkAndPay(wallet, query, signal, { account, payee, to, amount, sale, twin, returned });
     if (offered === account && !paid) screen.replaceChildren(...h("div", content).childNodes);
   }
   function offerInstead(choice) {
     const agreed = screen.querySelector("form")?.elements.consent.checked;
     if (choice.account !== offered && !agreed) return offer(choice);
   }
-  const choice = await findPayee(wallet, query);
+  let choice = await findPayee(wallet, query);
+  // The account whose money came back has used its id for the sale, so only a purse can pay.
+  if (returned && choice.later) choice = await choice.later;
+  if (signal.aborted) return undefined;
+  if (choice.account.address === returned?.address)
+    return replace("export", { address: returned.address, id: returned.export });
   await offer(choice);
   choice.later?.then(offerInstead).catch(console.debug);
   return screen;
@@ -123,7 +130,7 @@ async function watchOtherAccount(wallet, { account, to, sale }, signal, onAnswer
   return { warning, mustBeUnpaid };
 }
 
-function checkAndPay(wallet, query, signal, { account, payee, to, amount, sale, twin }) {
+function checkAndPay(wallet, query, signal, { account, payee, to, amount, sale, twin, returned }) {
   const { outbox, home } = wallet;
   const { memo } = query;
   const abroad = to.region !== account.region;
@@ -140,8 +147,8 @@ function checkAndPay(wallet, query, signal, { account, payee, to, amount, sale, 
     if (!sale) return [account, body, about];
     const entries = await outbox.savedFor(sale);
     const { id, isFirst, pin } = await saleID(account, sale, entries.length > 0);
-    if (!givenFor({ entries }, sale)) await twin.mustBeUnpaid(isFirst);
-    return [account, body, { ...about, sale, region: to.region.id, pin }, id];
+    if (!givenFor({ entries }, sale, returned)) await twin.mustBeUnpaid(isFirst);
+    return [account, body, { ...about, sale, region: to.region.id, pin, despite: returned?.id }, id];
   }
   return [
     heading("Check and pay", sale ? "#" : link("new-payment", query)),
@@ -161,11 +168,12 @@ function checkAndPay(wallet, query, signal, { account, payee, to, amount, sale, 
           !payee.name &&
           note("wait", "You have looked up many names lately, so this one is not shown. Check the address with care."),
         twin?.warning,
-        earlierPayment(wallet, to, signal),
+        earlierPayment(wallet, to, returned, signal),
         h("button", `Pay ${money.format(amount)}`),
       ),
     ),
     account !== home &&
+      !returned &&
       h(
         "a.button.quiet",
         { href: link("pay", { ...query, from: home.region.name }) },

@@ -69,12 +69,29 @@ export async function saleID(account, sale, triedBefore) {
   return { id, isFirst, pin };
 }
 
-/** The order by which this device has paid a sale, or may have, from whichever account. */
-export const givenFor = ({ entries }, sale) => entries.find((entry) => entry.about.sale === sale && stands(entry));
+/** The newest order by which this device has paid a sale, or may have, from whichever account, but for one that was `returned`. */
+export function givenFor({ entries }, sale, returned) {
+  const mayHavePaid = (entry) => entry.about.sale === sale && stands(entry) && entry.id !== returned?.id;
+  return entries.filter(mayHavePaid).sort((a, b) => b.made - a.made)[0];
+}
+
+/**
+ * Returns { id, address, export } for the order by which this device sent the money for a sale to another island, if the
+ * ledger says now that it came back. The export's number is asked for too, since a restore may have given it to another.
+ */
+export async function returnedFor(wallet, sale) {
+  const given = givenFor({ entries: await wallet.outbox.savedFor(sale) }, sale);
+  if (!given?.receipt?.export) return undefined;
+  const { id, address } = given;
+  const account = await wallet.account(address);
+  const receipt = await account.ask(`/orders/${id}`);
+  const sent = receipt.export && (await account.ask(`/exports/${receipt.export}`));
+  return sent?.state === "refunded" ? { id, address, export: sent.id } : undefined;
+}
 
 /** A shop can tell a buyer whose answer was lost that a payment failed, and charge again. The phone knows better than to agree. */
-export function earlierPayment({ outbox, network }, to, signal) {
-  const unheard = (entry) => entry.about.payee === payeeOf(to) && stands(entry) && !entry.seen;
+export function earlierPayment({ outbox, network }, to, returned, signal) {
+  const unheard = (entry) => entry.about.payee === payeeOf(to) && stands(entry) && !entry.seen && entry.id !== returned?.id;
   return live(h("div.stack", { role: "status" }), outbox, signal, () => {
     const [latest] = outbox.entries.filter(unheard).sort((a, b) => b.made - a.made);
     if (!latest) return undefined;
