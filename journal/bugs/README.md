@@ -7,7 +7,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Kind | Fixed | Open | Of those, with no possible fix |
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 73 | 6 | 6 |
-| Wrong answers | 107 | 0 | 0 |
+| Wrong answers | 113 | 0 | 0 |
 | Crashes, hangs, and what stays stuck | 69 | 4 | 0 |
 | Security | 64 | 7 | 2 |
 | Under load | 11 | 0 | 0 |
@@ -211,6 +211,12 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A drive that was unloaded at a relay parted an export from its cancel](a-drive-unloaded-at-a-relay-parted-an-export-from-its-cancel.md)
 - [A drive's export passed its cancel, which had just been skipped](a-drives-export-passed-its-skipped-cancel.md)
 - [A sale was paid again from abroad before a rollback was mended](a-sale-is-paid-again-from-abroad-before-a-rollback-is-mended.md)
+- [The wallet said "Nothing was paid" of a payment that the browser had sent twice](browsers-repeat-hid-a-payment.md)
+- [`/live?after=0` left lines out and did not say so](live-feed-dropped-lines-after-zero.md)
+- [An open wallet said that its island took no payments after the fence was lifted](open-wallet-missed-the-lift-of-a-fence.md)
+- [The phone that sent a sale from home could not pay it after the money came back](phone-could-not-pay-a-sale-that-came-back.md)
+- [A till said "Refunded" of a sale that stood paid](till-called-a-paid-sale-refunded.md)
+- [The wallet counted a refusal as read while its tab was hidden](wallet-dropped-a-refusal-nobody-saw.md)
 
 ## Crashes, hangs, and what stays stuck
 
