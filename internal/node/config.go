@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -69,6 +70,8 @@ type Config struct {
 	Log   *slog.Logger
 
 	files *watchfs.FS // of a running node
+	// device lets tests put a failing disk in place of the real one.
+	device vfs.FS
 	// neverPatches lets tests reach what follows a patch that fails.
 	neverPatches bool
 }
@@ -78,6 +81,7 @@ const (
 	logDir        = "log"
 	storeDir      = "store"
 	condemnedFile = "corrupt"      // the store failed a checksum while running
+	unreadFile    = "unread"       // the store stopped at a read that failed, and may be sound
 	asidePrefix   = "set-aside-"   // a corrupt store, kept for an operator
 	stagingDir    = "restoring"    // a store from a backup, until it is known to fit the log
 	keptPrefix    = "kept-ledger-" // a snapshot of a ledger that was too old to compare with the region's
@@ -160,7 +164,7 @@ func (c Config) path(name string) string { return filepath.Join(c.DataDir, name)
 
 func (c Config) fs() vfs.FS {
 	if c.files == nil {
-		return vfs.Default
+		return cmp.Or(c.device, vfs.Default)
 	}
 	return c.files
 }
@@ -260,22 +264,15 @@ func (c Config) lockStopped() (unlock func() error, err error) {
 	return lock.Close, nil
 }
 
-// condemn tells the next start that the store is corrupt, though it may open.
-func (c Config) condemn() {
-	if err := os.WriteFile(c.path(condemnedFile), nil, 0o600); err != nil {
-		c.logger().Error("could not mark the store as corrupt", "error", err)
-	}
-}
-
 // setStoreAside leaves the log, which holds the node's promises, so that it goes on voting.
 func (c Config) setStoreAside() (aside string, err error) {
-	return c.moveAside(asidePrefix, storeDir, condemnedFile)
+	return c.moveAside(asidePrefix, storeDir, condemnedFile, unreadFile)
 }
 
 // setAside empties DataDir without deleting anything. The log goes first: a
 // store without one counts for nothing, so a crash halfway is safe.
 func (c Config) setAside(prefix string) (aside string, err error) {
-	return c.moveAside(prefix, logDir, storeDir, condemnedFile)
+	return c.moveAside(prefix, logDir, storeDir, condemnedFile, unreadFile)
 }
 
 func (c Config) moveAside(prefix string, names ...string) (aside string, err error) {

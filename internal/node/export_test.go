@@ -10,7 +10,6 @@ import (
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/internal/store"
-	"kestrelsound.coop/islandline/internal/watchfs"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -55,10 +54,9 @@ func (c Config) WithoutPatches() Config {
 	return c
 }
 
-// On has a stopped node's files read through another file system.
+// On has a node's files read through another file system.
 func (c Config) On(disk vfs.FS) Config {
-	c.files = watchfs.New()
-	c.files.FS = disk
+	c.device = disk
 	return c
 }
 
