@@ -26,6 +26,12 @@ func readTimestamps(r *wire.Reader) timestamps {
 	return timestamps{sent: r.Varint(), echo: r.Varint(), heldMs: r.Varint()}
 }
 
+// roundTrip is how long the echoed message and this one were on their way, if this one has just come.
+func (t timestamps) roundTrip(now int64) int64 {
+	// Both clocks count whole milliseconds, so each may have added one.
+	return max(0, now-t.echo-t.heldMs-2)
+}
+
 // A path is what timestamps have shown of the way to one boot of a peer.
 type path struct {
 	// sent is the peer's latest timestamp, and arrived is ours at its coming.
@@ -49,8 +55,7 @@ func (c *Core) hearTimestamps(p *peer, m *Message, now int64) (echoes bool) {
 	if m.toBoot != c.self.boot {
 		return false
 	}
-	// Both clocks count whole milliseconds, so each may have added one.
-	roundTrip := max(0, now-m.timestamps.echo-m.timestamps.heldMs-2)
+	roundTrip := m.timestamps.roundTrip(now)
 	if path.measuredAt != c.now || roundTrip < path.roundTripMs {
 		path.roundTripMs = roundTrip
 		path.measuredAt = c.now

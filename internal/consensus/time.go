@@ -129,6 +129,18 @@ func (c *Core) hearStamp(from NodeID, stamp clock.Stamp, age int64) {
 	}
 }
 
+// hearClock takes a reading of a peer's wall clock. A message that has waited, as through a pause of
+// this process, makes that clock seem slow by up to its round trip. So such a message moves our last
+// reading only as far as it proves, or entries would be dated before the pause.
+func (c *Core) hearClock(p *peer, m *Message, steady int64) {
+	earliest := m.clock - steady
+	if late := m.timestamps.roundTrip(steady); m.toBoot == c.self.boot && late > strayMs {
+		p.clock = min(max(p.clock, earliest), earliest+late)
+		return
+	}
+	p.clock = earliest
+}
+
 // readings returns the voters' wall clocks as of a reading of our steady one.
 func (c *Core) readings(steady int64) clock.Readings {
 	voters := c.members.Voters
