@@ -98,14 +98,8 @@ func (d *deep) checkReturn(p *ledger.Posting) {
 	if generationOf(e.Outcome) == generationOf(p.Index) { // A statement does not tally stranded exports.
 		t.in(generationOf(p.Index)).refunded.Add(p.Index, p.Amount)
 	}
-	switch {
-	case e.Record.Purpose != certificate.Refund:
-	case e.Record.Sale != 0 && (verdict == certificate.Stranded || verdict == certificate.Cancelled):
-		d.resending = resending{to, e.Record, d.booked + 1}
-	default:
-		of := payment{p.Account, to, e.Record.Ref, e.Record.RefMark}
-		d.refunded[of] -= p.Amount
-		d.expectRetaking(p, of)
+	if e.Record.Purpose == certificate.Refund {
+		d.returnRefund(p, e.Record, verdict)
 	}
 	recalled := e.Record.Purpose == certificate.Homecoming && e.Order == order.ID{}
 	if a := d.account(p.Account); recalled && a != nil && a.purse != nil && generationOf(e.Outcome) != generationOf(p.Index) {

@@ -38,6 +38,31 @@ func (d *deep) isPaid(s sale) bool {
 	return found && d.refunded[paid] < s.amount
 }
 
+func (d *deep) markPaid(s sale, by payment) {
+	if earlier, found := d.sales[s]; found && earlier.source != d.report.Region {
+		d.overtaken[earlier] = s
+	}
+	d.sales[s] = by
+}
+
+// returnRefund knows two refunds that must leave again if they come back unjudged:
+// a correction's, and one of a sale that has been paid again since.
+func (d *deep) returnRefund(p *ledger.Posting, refund certificate.Export, verdict certificate.Verdict) {
+	of := payment{p.Account, p.Counterparty.Region, refund.Ref, refund.RefMark}
+	s, overtaken := d.overtaken[of]
+	paysAgain := overtaken && d.sales[s] != of && d.refunded[of]-p.Amount < s.amount
+	unjudged := verdict == certificate.Stranded || verdict == certificate.Cancelled
+	if unjudged && (refund.Sale != 0 || paysAgain && d.isPaid(s)) {
+		d.resending = resending{of.source, refund, d.booked + 1}
+		return
+	}
+	if paysAgain && !d.isPaid(s) {
+		d.markPaid(s, of)
+	}
+	d.refunded[of] -= p.Amount
+	d.expectRetaking(p, of)
+}
+
 // paySale comes before the order's lines are booked.
 func (d *deep) paySale(r *ruling) {
 	s, found := d.saleOf(r)
@@ -50,7 +75,7 @@ func (d *deep) paySale(r *ruling) {
 	if payee == r.by {
 		line++
 	}
-	d.sales[s] = payment{payee: s.payee, source: d.report.Region, number: line}
+	d.markPaid(s, payment{payee: s.payee, source: d.report.Region, number: line})
 }
 
 func (d *deep) importSale(source charter.RegionID, index, mark uint64, export certificate.Export) {
@@ -62,7 +87,7 @@ func (d *deep) importSale(source charter.RegionID, index, mark uint64, export ce
 	if d.isPaid(s) {
 		d.find(ForbiddenOrder, "export %d from region %d was credited, though the member had paid its sale", index, source)
 	}
-	d.sales[s] = payment{s.payee, source, index, mark}
+	d.markPaid(s, payment{s.payee, source, index, mark})
 }
 
 // correctSale works out the lines that follow a correction's credit, if the member has paid its sale again.
@@ -92,7 +117,7 @@ func (d *deep) correctSale(r *reconciliation, c order.ExportCorrection) {
 		r.changed[c.Payee] -= refund.Amount
 		d.refunded[credit] += refund.Amount
 	default:
-		d.sales[s] = credit
+		d.markPaid(s, credit)
 	}
 }
 
@@ -104,7 +129,7 @@ func (d *deep) mayBeTakenBack(p payment) bool {
 	return closed && d.corrected[ledger.CorrectedExport{Peer: p.source, Index: p.number, Mark: p.mark}].Remedy != order.CreditPayee
 }
 
-// A resending is a correction's refund that has come back unjudged, and must leave again by the very next line.
+// A resending is a refund that has come back unjudged, and must leave again by the very next line.
 type resending struct {
 	to     charter.RegionID
 	refund certificate.Export
@@ -195,11 +220,19 @@ func buyers(corrections []order.ExportCorrection) map[charter.Address]bool {
 func (d *deep) salesStand() bool {
 	paid, givenBack := d.view.Sales()
 	for s, p := range d.sales {
-		if paid[ledger.Sale{Home: s.home, Payee: s.payee, Amount: s.amount, Name: s.name}] != p.asFiled() {
+		if paid[s.asFiled()] != p.asFiled() {
 			return false
 		}
 	}
-	return len(paid) == len(d.sales) && maps.Equal(givenBack, d.givenBack)
+	overtaken := map[ledger.Payment]ledger.Sale{}
+	for p, s := range d.overtaken {
+		overtaken[p.asFiled()] = s.asFiled()
+	}
+	return len(paid) == len(d.sales) && maps.Equal(givenBack, d.givenBack) && maps.Equal(d.view.Overtaken(), overtaken)
+}
+
+func (s sale) asFiled() ledger.Sale {
+	return ledger.Sale{Home: s.home, Payee: s.payee, Amount: s.amount, Name: s.name}
 }
 
 func (p payment) asFiled() ledger.Payment {

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"cmp"
 
 	"kestrelsound.coop/islandline/certificate"
@@ -56,8 +57,51 @@ func (l *Ledger) isPaid(s sale) bool {
 // markPaid takes the key under which the payment's refunds are summed.
 func (l *Ledger) markPaid(s sale, payment []byte) {
 	row := s.key()
+	if earlier := l.view.Get(saleTable, row); earlier != nil && !isLocalPayment(earlier) {
+		l.wrote(rowBytes + len(earlier) + len(row))
+		l.books.Put(overtakenTable, earlier, row) // Its refund may be at sea, and may yet come back.
+	}
 	l.wrote(rowBytes + len(row) + len(payment))
 	l.books.Put(saleTable, row, payment)
+}
+
+// overtaken returns the sale that an import had paid, if another payment has taken its place.
+func (v View) overtaken(payment []byte) (s sale, found bool) {
+	row := v.Get(overtakenTable, payment)
+	if row == nil || bytes.Equal(v.Get(saleTable, row), payment) {
+		return sale{}, false
+	}
+	return saleUnder(row), true
+}
+
+// saleUnder undoes [sale.key].
+func saleUnder(row []byte) sale {
+	parts := keyParts(saleTable, row, 5)
+	home := charter.Address{Region: narrow[charter.RegionID](parts[0]), Account: narrow[charter.AccountID](parts[1])}
+	return sale{home, narrow[charter.AccountID](parts[2]), charter.Amount(parts[3]), parts[4]}
+}
+
+// takeRefundBack follows a refund that has returned to its payer. If the buyer has paid the sale
+// again on the strength of it, it leaves again, or the payee would hold both payments.
+// So does a correction's refund, which is the only kind that has a sale.
+func (l *Ledger) takeRefundBack(to *peer, e *Export) {
+	payment := importKey(e.Record.Payer, e.Destination, e.Record.Ref, e.Record.RefMark)
+	s, overtaken := l.view.overtaken(payment)
+	paysAgain := overtaken && l.view.refunded(payment)-e.Record.Amount < s.amount
+	if e.unjudged() && (e.Record.Sale != 0 || paysAgain && l.isPaid(s)) {
+		l.lock(to, Export{Record: e.Record})
+		return
+	}
+	if paysAgain && !l.isPaid(s) {
+		l.markPaid(s, payment)
+	}
+	l.addRefunded(payment, -e.Record.Amount)
+	l.retakeRefund(e)
+}
+
+// unjudged reports whether an export came back though its destination had nothing against it.
+func (e *Export) unjudged() bool {
+	return e.Reason == certificate.Stranded || e.Reason == certificate.Cancelled
 }
 
 // PaidTwiceMemo is on the two lines by which a correction's credit goes on to the buyer's purse.
@@ -110,12 +154,6 @@ func (l *Ledger) refundSale(id order.ID, c order.ExportCorrection, amount charte
 		Memo: SaleRefundMemo, Sale: max(c.Mark, 1), Home: l.accounts.get(c.Payee).Home,
 	}})
 	l.addRefunded(importKey(c.Payee, c.Peer, c.Index, c.Mark), amount)
-}
-
-// mustGoAgain reports whether a correction's refund has come back without having been judged.
-func (e *Export) mustGoAgain() bool {
-	unjudged := e.Reason == certificate.Stranded || e.Reason == certificate.Cancelled
-	return unjudged && e.Record.Purpose == certificate.Refund && e.Record.Sale != 0
 }
 
 // giveBack moves some of a sale to the purse that paid it. A thief may have made that payment, and then it is not repaid too.

@@ -118,6 +118,58 @@ func TestASaleThatTheShopHasGivenBackIsPaidByTheOtherPayment(t *testing.T) {
 	}
 }
 
+// refundHomesPayment has Ada pay a sale from home, and returns Cai's refund of it, which has yet to sail.
+func (s *story) refundHomesPayment() order.Cancel {
+	s.accepted(s.paySale(s.ada, 1, 0, 15))
+	s.Settle()
+	index := s.accepted(s.cai.Order(order.Refund{Posting: lastLine(s.cai), Amount: 15}))
+	return order.Cancel{Destination: s.skerry.ID, Index: index}
+}
+
+func (s *story) cancelRefund(cancel order.Cancel) {
+	s.accepted(s.cai.Order(cancel))
+	s.skerry.Unload(s.holm.Load(s.skerry, control))
+	s.holm.Unload(s.skerry.Load(s.holm, control))
+}
+
+func TestACancelledRefundGoesAgainIfThePurseHasPaidTheSaleMeanwhile(t *testing.T) {
+	s, purse := atTheTill(t)
+	cancel := s.refundHomesPayment()
+	s.accepted(s.paySale(purse, 1, 1, 15))
+	s.holm.Restart(s.holm.Books)
+	s.cancelRefund(cancel)
+	s.has(s.cai, 15)
+	cancel.Index++
+	s.cancelRefund(cancel)
+	s.Settle()
+	s.has(s.cai, 15)
+	s.has(s.ada, 60)
+	s.has(purse, 25)
+	s.passesTheDeepAudit()
+}
+
+func TestAStrandedRefundGoesAgainIfThePurseHasPaidTheSaleMeanwhile(t *testing.T) {
+	s, purse := atTheTill(t)
+	s.refundHomesPayment()
+	s.accepted(s.paySale(purse, 1, 1, 15))
+	s.restartStreams()
+	s.has(s.cai, 15)
+	s.has(s.ada, 60)
+	s.passesTheDeepAudit()
+}
+
+func TestACancelledRefundPaysTheSaleIfTheOtherPaymentWasRefundedToo(t *testing.T) {
+	s, purse := atTheTill(t)
+	cancel := s.refundHomesPayment()
+	s.accepted(s.paySale(purse, 1, 1, 15))
+	s.accepted(s.cai.Order(order.Refund{Posting: lastLine(s.cai), Amount: 15}))
+	s.cancelRefund(cancel)
+	s.Settle()
+	s.refused(s.paySale(purse, 1, 2, 15), ledger.AlreadyPaid)
+	s.has(s.cai, 15)
+	s.passesTheDeepAudit()
+}
+
 func TestASaleStaysPaidIfItsRefundComesBack(t *testing.T) {
 	s, purse := atTheTill(t)
 	s.accepted(s.paySale(s.ada, 1, 0, 15))
