@@ -70,8 +70,10 @@ func isSetAside(config node.Config) bool {
 func wantNoneToStart(t *testing.T, region *nodetest.Region) {
 	t.Helper()
 	for id, config := range region.Configs {
-		if n, err := node.Open(config); err == nil {
-			t.Errorf("node %d started though it could read nothing (%v)", id, n.Close())
+		for _, disk := range []vfs.FS{failingReads(inStore), failingReads(func(string) bool { return true })} {
+			if n, err := node.Open(config.On(disk)); err == nil {
+				t.Errorf("node %d started though it could not read its store (%v)", id, n.Close())
+			}
 		}
 	}
 }
