@@ -7,8 +7,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Kind | Fixed | Open | Of those, with no possible fix |
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 73 | 6 | 6 |
-| Wrong answers | 113 | 0 | 0 |
-| Crashes, hangs, and what stays stuck | 69 | 4 | 0 |
+| Wrong answers | 115 | 0 | 0 |
+| Crashes, hangs, and what stays stuck | 70 | 4 | 0 |
 | Security | 64 | 7 | 2 |
 | Under load | 11 | 0 | 0 |
 | Checks that excused too much | 17 | 0 | 0 |
@@ -217,6 +217,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [The phone that sent a sale from home could not pay it after the money came back](phone-could-not-pay-a-sale-that-came-back.md)
 - [A till said "Refunded" of a sale that stood paid](till-called-a-paid-sale-refunded.md)
 - [The wallet counted a refusal as read while its tab was hidden](wallet-dropped-a-refusal-nobody-saw.md)
+- [A refund that came back left a sale paid twice](a-refund-that-came-back-left-a-sale-paid-twice.md)
+- [An entry was dated before a pause of all five nodes](an-entry-was-dated-before-a-pause.md)
 
 ## Crashes, hangs, and what stays stuck
 
@@ -298,6 +300,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [After a restore a wallet could never use its purse there again](wallet-lost-its-purse-after-a-restore.md)
 - [A region that had lost a volume could never be backed up again](a-lost-volume-ended-all-backups.md)
 - [Three rotten logs stopped a region whose sound ones were a write behind](three-rotten-logs-stopped-a-region-whose-sound-ones-were-behind.md)
+- [A few seconds of failed reads condemned five sound stores](a-brief-read-error-condemned-five-sound-stores.md)
 
 ## Security
 
