@@ -694,3 +694,5 @@ A tester who wrote none of them read these changes, and found each as strict or 
 - **`/live` with no cursor** is no longer spelt `after=0`. The helper in `api/live_test.go` and three tests in `drill/phone/phone_test.go` use the new spelling, and demand what they did.
 - `web.TestAnOpenTillStartsAfreshAfterARestore` also demands that an open wallet learns of the lift.
 - `web.TestAPaymentThatARestoreMayHaveForgottenIsNeitherRefusedNorRepeated` asks again when a starved node answers its last order with 503, since that now leaves an order in doubt. No assertion changed.
+- **The adversary's trustees** were made to lift, after a cure, the caps of the robbed region (d94d223a), because the moved story `nodes+fire/15698065920747825074` failed. A second reader found that this weakened the test:
+  the story showed [a bug of the system](bugs/a-restart-let-a-forged-statement-set-caps.md). **The change is undone**, the bug is fixed, and that story passes with the adversary as it was.

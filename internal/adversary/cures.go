@@ -32,7 +32,6 @@ func (t *thief) clearUp() {
 		t.takeBackFortunes(r)
 	}
 	t.setCaps(0)
-	t.liftRecalledCaps()
 	t.settle()
 	t.forging = false
 
@@ -44,20 +43,6 @@ func (t *thief) clearUp() {
 	}
 	if report.Difference != 0 {
 		t.asTrustees(t.region(robbed), order.Reconcile{Loss: report.Difference, Reason: "theft"})
-	}
-}
-
-// liftRecalledCaps is for those that the robbed region took back from a statement in its own name.
-// It cannot tell a forged one from one that it has forgotten, and no trustee has capped its peers.
-func (t *thief) liftRecalledCaps() {
-	source := t.region(robbed)
-	if len(slices.Collect(source.View.LostStatements())) == 0 {
-		return
-	}
-	for _, peer := range source.View.Peers() {
-		if peer.Cap != 0 {
-			t.asTrustees(source, order.SetCap{Source: peer.Region})
-		}
 	}
 }
 
