@@ -10,6 +10,9 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Wrong answers | 115 | 0 | 0 |
 | Crashes, hangs, and what stays stuck | 70 | 4 | 0 |
 | Security | 64 | 7 | 2 |
+| Wrong answers | 113 | 0 | 0 |
+| Crashes, hangs, and what stays stuck | 69 | 4 | 0 |
+| Security | 65 | 8 | 2 |
 | Under load | 11 | 0 | 0 |
 | Checks that excused too much | 17 | 0 | 0 |
 
@@ -313,6 +316,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [An accomplice with forged money can get his region's large exports refused](accomplice-fills-an-honest-regions-share.md)
 - [Phones trust a stolen node's certificate after the node is replaced](phones-trust-a-stolen-nodes-certificate.md)
 - [The leader's stolen key keeps its region's true cargo off a relay](the-leaders-stolen-key-keeps-cargo-off-a-relay.md)
+- [A cap that a thief forges while a region is being restored outlasts the cure](a-cap-forged-during-a-restore-outlasts-the-cure.md)
 
 **Fixed**
 
@@ -380,6 +384,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Two rotations in one split lengthened the oldest keys' time](two-rotations-lengthened-the-oldest-keys-time.md)
 - [Bodies that nothing read were not counted](unread-bodies-were-not-counted.md)
 - [Accounts that listed a member's key later hid her own](later-accounts-hid-a-members-own.md)
+- [In a region that had once been restored, every later restart let a forged statement set its caps](a-restart-let-a-forged-statement-set-caps.md)
 
 ## Under load
 
