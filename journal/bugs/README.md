@@ -9,9 +9,6 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Money or keys lost, doubled or taken | 73 | 6 | 6 |
 | Wrong answers | 115 | 0 | 0 |
 | Crashes, hangs, and what stays stuck | 70 | 4 | 0 |
-| Security | 64 | 7 | 2 |
-| Wrong answers | 113 | 0 | 0 |
-| Crashes, hangs, and what stays stuck | 69 | 4 | 0 |
 | Security | 65 | 8 | 2 |
 | Under load | 11 | 0 | 0 |
 | Checks that excused too much | 17 | 0 | 0 |
