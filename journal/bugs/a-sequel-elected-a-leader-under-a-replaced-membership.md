@@ -39,7 +39,7 @@ These are the things that are assumed of how a log came by its entries:
 | Reads | A leader commits in its own term, and hears a quorum | It is taken only with no leader |
 | Snapshots | They hold only what is committed, and nothing is appended while one is crossed to | It commits nothing, and waits for a fetched snapshot or a replay |
 
-The new random test mixes rot, replacements, blackouts and partitions. Without the fix, 2 of its usual 50 stories have two leaders in one term. With it, the tester's stories lost nothing in 5 runs of 5.
+The new random test mixes rot, replacements, blackouts and partitions. Without the fix, 2 of its usual 50 stories have two leaders in one term. With it, 7,000 stories pass, and the tester's own lost nothing in 5 runs of 5.
 
 ## What it cost
 
