@@ -76,11 +76,14 @@ func (c salvageBackupCommand) Run(s *session) error {
 		p.line("It lacks the payments that are in the log alone, so it is only for \"backup restore --with-log\".")
 	}
 	if replayed.Incomplete {
-		p.line("WARNING: the node's log is damaged, missing or was still catching up, so the newest payments may be missing.")
+		p.line("WARNING: the node's log is damaged, missing, cut short or was still catching up, so the newest payments may be missing.")
+	} else if replayed.Unproved {
+		p.line("WARNING: no mark proves that the log reaches the node's last write. If it has lost its end, so has this file: salvage the other disks too.")
 	}
 	p.line("Of several backups of one lineage, restore the one with the highest term, and then the highest entry.")
 	result := made.fields(c.File, h.Config.Region)
 	result["unconfirmed"] = replayed.Unconfirmed
 	result["incomplete"] = replayed.Incomplete
+	result["unproved"] = replayed.Unproved
 	return s.report(result, "%s", &p)
 }

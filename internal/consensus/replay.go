@@ -19,8 +19,10 @@ type Replayed struct {
 	// acknowledged entries are among them. So are any that a later leader overwrote.
 	Unconfirmed int
 	// Incomplete means that the log is damaged, has a gap, is missing or was still catching up,
-	// so the node may once have held more.
+	// or is older than its mark, so the node may once have held more.
 	Incomplete bool
+	// Unproved means that no mark shows the log to reach its node's last write. A log that has lost its end looks sound.
+	Unproved bool
 }
 
 // Replay applies a stopped node's log to its Machine, with or without the
@@ -47,8 +49,17 @@ func Replay(config DiskConfig, machine Machine, unconfirmed bool) (replayed Repl
 		log.Uncover(applier.at.Point)
 		replayed.Unconfirmed, err = replayEntries(log, applier, unconfirmed)
 	}
-	replayed.Incomplete = !isWhole(log)
+	standing := config.standingOf(log)
+	replayed.Incomplete = !isWhole(log) || standing == Lost
+	replayed.Unproved = standing != Clean
 	return replayed, err
+}
+
+// standingOf judges a log by its mark, as a start would, and leaves the mark as it is.
+func (c DiskConfig) standingOf(log *raftlog.Log) Standing {
+	d := Disk{config: c, pin: Pin{Lineage: Lineage(log.State().Lineage)}, log: log}
+	standing, _ := d.judge(peekMark(c))
+	return standing
 }
 
 // replayEntries applies those that follow from the Machine's state, and counts the unconfirmed.

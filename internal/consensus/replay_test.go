@@ -65,3 +65,13 @@ func TestALogIsNotResumedFromABackupOfAnotherHistory(t *testing.T) {
 		survivor.check(survivor.diskConfig().CheckResumable(survivor.diary.Bookmark()))
 	}
 }
+
+func TestAMarkProvesTheSalvageOfASoundLog(t *testing.T) {
+	r := newRegion(t, 1, withRunDir)
+	leader, n, _, _, _ := r.settle()
+	leader.commitPayments(3)
+	n.kill()
+	if _, replayed := n.salvage(); replayed.Incomplete || replayed.Unproved {
+		t.Errorf("it says %+v", replayed)
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -81,6 +82,42 @@ func TestASalvageWarnsOfAnUnreadableSectorInTheLog(t *testing.T) {
 		if err != nil || replayed.Incomplete != want {
 			t.Errorf("with a bad sector: %t. It says %+v, %v", want, replayed, err)
 		}
+	}
+}
+
+// Nothing in what is left of such a log shows that there was more.
+func TestASalvageOfALogThatHasLostItsEndNeverPassesForWhole(t *testing.T) {
+	harms := map[string]func(string) error{
+		"deleted":   os.Remove,
+		"cut short": func(path string) error { return os.Truncate(path, 27) },
+	}
+	for name, harm := range harms {
+		t.Run(name, func(t *testing.T) {
+			region := village(t)
+			region.StopAll()
+			region.StartAll() // Each start begins a segment.
+			region.Submit(pay(region, 1, 2, 1))
+			region.StopAll()
+			config := region.Configs[1]
+			segments, _ := filepath.Glob(filepath.Join(config.DataDir, "log", "*.log"))
+			if err := harm(segments[len(segments)-1]); err != nil {
+				t.Fatal(err)
+			}
+			marks := filesIn(t, config.RunDir)
+			if replayed, err := node.Salvage(config, t.TempDir(), node.WholeLog, io.Discard); err != nil || !replayed.Incomplete {
+				t.Errorf("with its mark, it says %+v, %v", replayed, err)
+			}
+			if !maps.Equal(marks, filesIn(t, config.RunDir)) {
+				t.Error("the mark was changed")
+			}
+			config.RunDir = filepath.Join(t.TempDir(), "gone")
+			if replayed, err := node.Salvage(config, t.TempDir(), node.WholeLog, io.Discard); err != nil || !replayed.Unproved {
+				t.Errorf("after a power cut, it says %+v, %v", replayed, err)
+			}
+			if replayed, err := node.Salvage(region.Configs[2], t.TempDir(), node.WholeLog, io.Discard); err != nil || replayed.Incomplete {
+				t.Errorf("a sound disk says %+v, %v", replayed, err)
+			}
+		})
 	}
 }
 
