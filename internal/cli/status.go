@@ -131,10 +131,21 @@ func (status regionStatus) judged() regionStatus {
 		status.Verdict = "takes payments, but not every node has all of its history"
 	case replacing:
 		status.Verdict = "takes payments, and has not finished replacing a node"
+	case status.hasUnaskedNode():
+		status.Verdict = `takes payments, but has a node that your charter does not name, and which was NOT ASKED. Run "islandline charter --update"`
 	default:
 		status.Healthy, status.Verdict = true, "is healthy"
 	}
 	return status
+}
+
+// hasUnaskedNode reports whether some node's charter names a node that the caller's does not.
+// A node that has been replaced goes on saying that it is ready for some seconds.
+func (status regionStatus) hasUnaskedNode() bool {
+	unasked := func(member client.NodeStatus) bool {
+		return !slices.ContainsFunc(status.Nodes, func(asked nodeAnswer) bool { return asked.Node == member.ID })
+	}
+	return slices.ContainsFunc(status.Nodes, func(node nodeAnswer) bool { return slices.ContainsFunc(node.Nodes, unasked) })
 }
 
 func (s *session) describeStatus(status regionStatus) string {

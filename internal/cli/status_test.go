@@ -21,6 +21,25 @@ func TestARegionIsNotHealthyUntilEveryNodeHasFinishedAReplacement(t *testing.T) 
 	}
 }
 
+// The five that an old charter names may all say that they are ready, while their successor is down.
+func TestARegionIsNotHealthyIfItHasANodeThatWasNotAsked(t *testing.T) {
+	var status regionStatus
+	var members []client.NodeStatus
+	for id := charter.NodeID(1); id <= charter.RegionSize; id++ {
+		members = append(members, client.NodeStatus{ID: id})
+	}
+	for _, member := range members {
+		status.Nodes = append(status.Nodes, nodeAnswer{Status: client.Status{Node: member.ID, Ready: true, Full: true, Nodes: members}})
+	}
+	if judged := status.judged(); !judged.Healthy {
+		t.Fatalf("with its five nodes it %s", judged.Verdict)
+	}
+	status.Nodes[3].Nodes = append(slices.Clone(members[1:]), client.NodeStatus{ID: 6})
+	if judged := status.judged(); judged.Healthy || !strings.Contains(judged.Verdict, "charter --update") {
+		t.Fatalf("with a successor it %s", judged.Verdict)
+	}
+}
+
 // The runbook has the operator empty the odd one out, or look at one node's disk.
 func TestAnAlarmSaysWhichNodesRaisedItUnlessAllDid(t *testing.T) {
 	fenced := client.Alarm{Code: "fenced", Detail: "read-only"}
