@@ -696,3 +696,4 @@ A tester who wrote none of them read these changes, and found each as strict or 
 - `web.TestAPaymentThatARestoreMayHaveForgottenIsNeitherRefusedNorRepeated` asks again when a starved node answers its last order with 503, since that now leaves an order in doubt. No assertion changed.
 - **The adversary's trustees** were made to lift, after a cure, the caps of the robbed region (d94d223a), because the moved story `nodes+fire/15698065920747825074` failed. A second reader found that this weakened the test:
   the story showed [a bug of the system](bugs/a-restart-let-a-forged-statement-set-caps.md). **The change is undone**, the bug is fixed, and that story passes with the adversary as it was.
+**An older store without a log.** `node.TestAnOlderStoreWithoutALogIsRefusedAndLeftUntouched` compared only the tables, and had another name. It now compares every file. Nobody else has read that.

@@ -9,6 +9,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -83,23 +84,17 @@ func checkRefusedAndUntouched(t *testing.T, format string) {
 	}
 }
 
-// A node that was restored and never started has no log to give the format away. So Pebble
-// opens the store, and writes itself a new manifest, but the tables stay as they are.
-func TestAnOlderStoreWithoutALogIsRefusedAndKeepsItsTables(t *testing.T) {
+// A node that was restored and never started has no log to give the format away.
+func TestAnOlderStoreWithoutALogIsRefusedAndLeftUntouched(t *testing.T) {
 	dir, config := unpack(t, "format2")
 	config.DataDir = filepath.Join(dir, "restored")
-	tables := func() map[string]string {
-		files := filesIn(t, config.DataDir)
-		maps.DeleteFunc(files, func(path, _ string) bool { return filepath.Ext(path) != ".sst" })
-		return files
-	}
-	before := tables()
+	before := filesIn(t, config.DataDir)
 	for range 2 {
 		if _, err := node.Open(config); !errors.Is(err, store.ErrOlderFormat) {
 			t.Fatalf("got %v", err)
 		}
 	}
-	if len(before) == 0 || !maps.Equal(before, tables()) {
-		t.Error("the old tables were changed")
+	if after := filesIn(t, config.DataDir); len(before) == 0 || !maps.Equal(before, after) {
+		t.Errorf("the old files were changed, from %v to %v", slices.Sorted(maps.Keys(before)), slices.Sorted(maps.Keys(after)))
 	}
 }

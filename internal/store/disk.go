@@ -41,9 +41,6 @@ func openDisk(config Config) (*disk, error) {
 	if err != nil {
 		return nil, fmt.Errorf("locking it, as another node may have: %w", err)
 	}
-	if err := config.FS.RemoveAll(config.FS.PathJoin(config.Dir, incomingDir)); err != nil {
-		return nil, errors.Join(err, lock.Close())
-	}
 	d := &disk{log: config.Log, stopped: make(chan struct{}), options: config.Memory.options()}
 	d.rotten.fs = config.FS
 	d.rotten.dir = config.FS.PathJoin(config.Dir, rottenDir)
@@ -56,34 +53,71 @@ func openDisk(config Config) (*disk, error) {
 		DataCorruption:  func(pebble.DataCorruptionInfo) {}, // Whoever was reading gets the error.
 	}
 	d.options.EnsureDefaults()
-	if err := d.open(config.Dir); err != nil {
+	if err := d.open(config); err != nil {
 		// After a failure, whatever else went wrong follows from it.
-		return nil, errors.Join(cmp.Or(d.failure(), diagnose(err)), lock.Close())
+		return nil, errors.Join(cmp.Or(d.failure(), err), lock.Close())
 	}
 	d.close = sync.OnceValue(func() error { return errors.Join(d.db.Close(), lock.Close()) })
 	return d, nil
 }
 
-func (d *disk) open(dir string) (err error) {
+func (d *disk) open(config Config) (err error) {
+	names, err := d.options.FS.List(config.Dir)
+	if err != nil {
+		return diagnose(err)
+	}
+	hasTables := slices.ContainsFunc(names, isTable)
+	// Without its manifest Pebble would start afresh and delete the tables, and then we the volumes.
+	volumes, _ := d.options.FS.List(d.options.FS.PathJoin(config.Dir, volumesDir))
+	d.options.ErrorIfNotExists = hasTables || len(volumes) > 0
+	d.allowCompactions = withholdCompactions(d.options)
+	if hasTables {
+		if err := d.checkFormat(config.Dir); err != nil {
+			return err
+		}
+	}
+	if err := config.FS.RemoveAll(config.FS.PathJoin(config.Dir, incomingDir)); err != nil {
+		return err
+	}
+	if d.db, err = openPebble(config.Dir, d.options); err == nil {
+		d.allowCompactions(true)
+	}
+	return err
+}
+
+// checkFormat only reads. To open for writing changes Pebble's files, and another version's must be left as they are.
+func (d *disk) checkFormat(dir string) (err error) {
+	options := d.options.Clone()
+	options.ReadOnly = true
+	options.DisableTableStats = true
+	db, err := openPebble(dir, options)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, db.Close()) }()
+	row, closer, err := db.Get(headKey)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil
+	} else if err != nil {
+		return diagnose(err)
+	}
+	defer closer.Close()
+	_, err = parseHead(row)
+	return err
+}
+
+func openPebble(dir string, options *pebble.Options) (db *pebble.DB, err error) {
 	defer func() { // Pebble reports some errors by a panic.
 		if cause := recover(); cause != nil {
 			if err, _ = cause.(error); err == nil {
 				err = fmt.Errorf("%v", cause)
 			}
 		}
+		if err != nil {
+			err = diagnose(err)
+		}
 	}()
-	names, err := d.options.FS.List(dir)
-	if err != nil {
-		return err
-	}
-	// Without its manifest Pebble would start afresh and delete the tables, and then we the volumes.
-	volumes, _ := d.options.FS.List(d.options.FS.PathJoin(dir, volumesDir))
-	d.options.ErrorIfNotExists = slices.ContainsFunc(names, isTable) || len(volumes) > 0
-	d.allowCompactions = withholdCompactions(d.options)
-	if d.db, err = pebble.Open(dir, d.options); err == nil {
-		d.allowCompactions(true)
-	}
-	return err
+	return pebble.Open(dir, options)
 }
 
 // stop records the first reason to stop, and returns it.
