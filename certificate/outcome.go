@@ -65,6 +65,8 @@ const (
 	NoKey
 	// AlreadyPaid means that the same member had paid its sale from another account.
 	AlreadyPaid
+	// AlreadyRefunded means that with earlier refunds it would have exceeded its payment.
+	AlreadyRefunded
 )
 
 // Refused reports whether the verdict entitles the payer to a refund.
@@ -72,10 +74,10 @@ func (v Verdict) Refused() bool { return v != Imported }
 
 // String returns the verdict's stable code.
 func (v Verdict) String() string {
-	if v > AlreadyPaid {
+	if v > AlreadyRefunded {
 		return "unknown"
 	}
-	return [...]string{"imported", "cancelled", "unknown_payee", "closed_payee", "too_late", "overflow", "recalled", "stranded", "no_key", "already_paid"}[v]
+	return [...]string{"imported", "cancelled", "unknown_payee", "closed_payee", "too_late", "overflow", "recalled", "stranded", "no_key", "already_paid", "already_refunded"}[v]
 }
 
 // Add records the verdict on an index above all those added before.
@@ -138,7 +140,7 @@ func readOutcome(r *wire.Reader) Outcome {
 	}
 	var end, judged uint64
 	for i := range o.Runs {
-		run := Run{end + readIndex(r), readIndex(r), Verdict(readAtMost(r, uint64(AlreadyPaid), "a verdict"))}
+		run := Run{end + readIndex(r), readIndex(r), Verdict(readAtMost(r, uint64(AlreadyRefunded), "a verdict"))}
 		o.Runs[i], end = run, run.First+run.Count
 		if run.Count == 0 || end > o.Judged.Size {
 			r.Fail("a run that is empty, or beyond the stream judged")

@@ -125,15 +125,16 @@ func (s *Server) getCertificate(ctx context.Context, in *exportPath) (proof []by
 }
 
 var reasons = map[certificate.Verdict]string{
-	certificate.Cancelled:    "it was cancelled in time",
-	certificate.UnknownPayee: "there is no such payee",
-	certificate.ClosedPayee:  "the payee's account is closed",
-	certificate.TooLate:      "it arrived after its deliver-by date",
-	certificate.Overflow:     "there was no room for it there",
-	certificate.Recalled:     "the purse had been sent home",
-	certificate.NoKey:        "every key of the purse has been revoked: add a new device, and load it again",
-	certificate.AlreadyPaid:  "you had already paid that code",
-	certificate.Stranded:     "the trustees closed its stream before it arrived",
+	certificate.Cancelled:       "it was cancelled in time",
+	certificate.UnknownPayee:    "there is no such payee",
+	certificate.ClosedPayee:     "the payee's account is closed",
+	certificate.TooLate:         "it arrived after its deliver-by date",
+	certificate.Overflow:        "there was no room for it there",
+	certificate.Recalled:        "the purse had been sent home",
+	certificate.NoKey:           "every key of the purse has been revoked: add a new device, and load it again",
+	certificate.AlreadyPaid:     "you had already paid that code",
+	certificate.AlreadyRefunded: "with a refund that a restore forgot, it would have been more than the payment",
+	certificate.Stranded:        "the trustees closed its stream before it arrived",
 }
 
 func (s *Server) export(e ledger.Export, held certificate.Intervals) client.Export {

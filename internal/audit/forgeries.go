@@ -13,7 +13,7 @@ import (
 func (d *deep) due(r *reconciliation, party charter.AccountID, c order.ExportCorrection) charter.Amount {
 	due := c.Due()
 	spent := c.Amount - due
-	if c.Remedy == order.UndoCredit {
+	if c.Remedy == order.UndoCredit || c.Remedy == order.ChargePayee {
 		kept := max(c.Amount-d.refunded[payment{party, c.Peer, c.Index, c.Mark}], 0)
 		spent = min(spent, kept)
 		due = kept - spent
@@ -36,20 +36,28 @@ func (d *deep) due(r *reconciliation, party charter.AccountID, c order.ExportCor
 	return due
 }
 
-// expectRetaking calls for a line to follow the return of a refund, if the payment has been corrected as forged.
+// expectRetaking calls for a line to follow the return of a refund, if the payment has been taken back by a correction.
 func (d *deep) expectRetaking(returned *ledger.Posting, of payment) {
+	if d.corrected[ledger.CorrectedExport{Peer: of.source, Index: of.number, Mark: of.mark}].Remedy == order.ChargePayee {
+		d.retake(returned, min(returned.Amount, charter.MaxAmount-d.loss), ledger.ReturnedRefundMemo)
+		return
+	}
 	at := ledger.MarkedCrossing{Crossing: ledger.Crossing{Account: of.payee, Peer: of.source, Index: of.number}, Mark: of.mark}
 	forged := d.forgeries[at]
 	amount := min(returned.Amount, forged.Amount-forged.Spent-forged.Taken, charter.MaxAmount-d.loss)
 	if amount <= 0 {
 		return
 	}
-	d.retaking = retaking{d.booked + 1, ledger.Posting{
-		Account: returned.Account, Time: returned.Time, Kind: ledger.Corrected, Amount: -amount,
-		Counterparty: d.here(charter.Treasury), Memo: ledger.ForgedRefundMemo,
-	}}
 	forged.Taken += amount
 	d.forgeries[at] = forged
+	d.retake(returned, amount, ledger.ForgedRefundMemo)
+}
+
+func (d *deep) retake(returned *ledger.Posting, amount charter.Amount, memo string) {
+	d.retaking = retaking{d.booked + 1, ledger.Posting{
+		Account: returned.Account, Time: returned.Time, Kind: ledger.Corrected, Amount: -amount,
+		Counterparty: d.here(charter.Treasury), Memo: memo,
+	}}
 	d.loss += amount
 }
 

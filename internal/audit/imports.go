@@ -37,6 +37,7 @@ func (d *deep) checkImport(p *ledger.Posting) {
 	switch export.Purpose {
 	case certificate.Refund:
 		due.Kind = ledger.RefundReceived
+		d.importRefund(source, p.Index, export)
 	case certificate.Homecoming:
 		due.Kind = ledger.MovedIn
 	case certificate.Purse, certificate.Grant:

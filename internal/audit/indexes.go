@@ -64,6 +64,11 @@ func (d *deep) exceedsItsTerms(s ledger.Standing) bool {
 }
 
 func (d *deep) refundsStand() bool {
+	for of, had := range d.refundsHad {
+		if d.view.RefundedBy(of.destination, of.index, of.mark) != had {
+			return false
+		}
+	}
 	for sale, refunded := range d.refunded {
 		if d.view.Refunded(sale.payee, sale.source, sale.number, sale.mark) < min(refunded, charter.MaxAmount) {
 			return false

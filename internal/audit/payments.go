@@ -49,7 +49,7 @@ func (d *deep) refund(r *ruling, refund order.Refund) {
 
 	if payer.Region != d.report.Region {
 		d.export(r, payer.Region, certificate.Export{
-			Payee: payer.Account, Amount: refund.Amount, Purpose: certificate.Refund, Ref: original.Index, RefMark: sale.mark, Memo: refund.Memo,
+			Payee: payer.Account, Amount: refund.Amount, Purpose: certificate.Refund, Ref: original.Index, RefMark: sale.mark, RefAmount: original.Amount, Memo: refund.Memo,
 		})
 		return
 	}

@@ -13,6 +13,9 @@ import (
 // ForgedRefundMemo is on the line that takes back a refund of forged money, once it has been refused.
 const ForgedRefundMemo = "this refund came back, and the payment that it gave back was forged"
 
+// ReturnedRefundMemo is on that line if the payment was not forged, but had been refused by a forgotten history.
+const ReturnedRefundMemo = "this refund came back, and its payment had already gone back to the payer"
+
 // A Crossing names the line by which an export left an account, or came to one.
 type Crossing struct {
 	Account charter.AccountID
@@ -63,7 +66,7 @@ func (l *Ledger) chargeOrCredit(party charter.AccountID, id order.ID, c order.Ex
 	due := c.Due()
 	spent := c.Amount - due
 	switch {
-	case c.Remedy == order.UndoCredit:
+	case c.Remedy == order.UndoCredit || c.Remedy == order.ChargePayee:
 		left := max(c.Amount-l.view.refunded(importKey(party, c.Peer, c.Index, c.Mark)), 0)
 		spent = min(spent, left)
 		due = left - spent
@@ -96,6 +99,12 @@ func (l *Ledger) spareRefund(party charter.AccountID, c order.ExportCorrection) 
 
 // retakeRefund takes a refund that has just come back, if the correction of its payment had spared it.
 func (l *Ledger) retakeRefund(e *Export) {
+	var made correction
+	l.view.get(correctionTable, correctionKey(e.Destination, false, e.Record.Ref, e.Record.RefMark), &made)
+	if made.remedy == order.ChargePayee {
+		l.retake(e.Record.Payer, min(e.Record.Amount, charter.MaxAmount-l.summary.Loss), ReturnedRefundMemo)
+		return
+	}
 	payment := MarkedCrossing{Crossing{e.Record.Payer, e.Destination, false, e.Record.Ref}, e.Record.RefMark}
 	forged, _ := l.view.forgery(payment)
 	amount := min(e.Record.Amount, forged.Amount-forged.Spent-forged.Taken, charter.MaxAmount-l.summary.Loss)
@@ -104,7 +113,12 @@ func (l *Ledger) retakeRefund(e *Export) {
 	}
 	forged.Taken += amount
 	l.put(forgeryTable, payment.key(), &forged)
-	l.correctBalance(Posting{Account: payment.Account, Amount: -amount, Counterparty: l.address(charter.Treasury), Memo: ForgedRefundMemo})
+	l.retake(payment.Account, amount, ForgedRefundMemo)
+}
+
+// retake takes out of the supply what was booked as held twice.
+func (l *Ledger) retake(account charter.AccountID, amount charter.Amount, memo string) {
+	l.correctBalance(Posting{Account: account, Amount: -amount, Counterparty: l.address(charter.Treasury), Memo: memo})
 	l.summary.Loss += amount
 	l.summary.Unstated = true
 }
