@@ -697,3 +697,5 @@ A tester who wrote none of them read these changes, and found each as strict or 
 - **The adversary's trustees** were made to lift, after a cure, the caps of the robbed region (d94d223a), because the moved story `nodes+fire/15698065920747825074` failed. A second reader found that this weakened the test:
   the story showed [a bug of the system](bugs/a-restart-let-a-forged-statement-set-caps.md). **The change is undone**, the bug is fixed, and that story passes with the adversary as it was.
 **An older store without a log.** `node.TestAnOlderStoreWithoutALogIsRefusedAndLeftUntouched` compared only the tables, and had another name. It now compares every file. Nobody else has read that.
+
+**The digest of version 4 of slices.** `certificate.TestRecordsChangeOnlyWithTheVersionOfSlices` has another, since a refund gained its payment's amount in the session that made that version. No build with the first digest was released. Nobody else has read that.
