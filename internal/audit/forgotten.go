@@ -17,6 +17,12 @@ type Unclaimed struct {
 	Amount  charter.Amount    `json:"amount"`
 }
 
+// A KeylessPurse holds money, and its home has never given it a key. A correction opens one if home has forgotten it too.
+type KeylessPurse struct {
+	Home   charter.Address `json:"home"`
+	Amount charter.Amount  `json:"amount"`
+}
+
 // reclaim works out the lines that give a purse what the treasury took in for its forgotten number.
 func (d *deep) reclaim(r *reconciliation, c order.ExportCorrection) {
 	id, shown := c.Payer, c.Remedy == order.ChargePayer
@@ -59,6 +65,14 @@ func (d *deep) listUnclaimed() {
 	for _, account := range slices.Sorted(maps.Keys(d.forgotten)) {
 		if held := d.forgotten[account].Held; held > 0 {
 			d.report.Unclaimed = append(d.report.Unclaimed, Unclaimed{account, held})
+		}
+	}
+}
+
+func (d *deep) listKeyless() {
+	for _, a := range d.accounts {
+		if a.purse != nil && len(a.row.Keys) == 0 && a.balance > 0 {
+			d.report.Keyless = append(d.report.Keyless, KeylessPurse{a.row.Home, a.balance})
 		}
 	}
 }

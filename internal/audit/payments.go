@@ -75,6 +75,7 @@ func (d *deep) loadPurse(r *ruling, load order.LoadPurse) {
 func (d *deep) sendHome(r *ruling, send order.SendHome) {
 	if r.by.purse == nil {
 		d.forbid(r, send.Region == d.report.Region || d.newest().Region(send.Region) == nil, "it can have no purse there")
+		r.by.notePurse(send.Region)
 		delete(d.allowances, allowanceKey{r.Account, send.Region})
 		return
 	}

@@ -125,4 +125,8 @@ func (s *session) describeDeep(p *page, deep audit.DeepReport) {
 		p.line("  UNCLAIMED: its treasury took in %s for %s, which a restore forgot. Its owner is owed that, unless the treasurer has paid it.",
 			s.money(unclaimed.Amount), s.charter.FormatAddress(charter.Address{Region: deep.Region, Account: unclaimed.Account}))
 	}
+	for _, purse := range deep.Keyless {
+		p.line("  UNCLAIMED: the purse of %s holds %s, and has no key. Its owner may not know of it, and can fetch it with \"islandline purse home\".",
+			s.charter.FormatAddress(purse.Home), s.money(purse.Amount))
+	}
 }
