@@ -102,8 +102,10 @@ func (d *disk) checkFormat(dir string) (err error) {
 		return diagnose(err)
 	}
 	defer closer.Close()
-	_, err = parseHead(row)
-	return err
+	if _, err := parseHead(row); errors.Is(err, ErrOlderFormat) || errors.Is(err, ErrNewerFormat) {
+		return err
+	}
+	return nil
 }
 
 func openPebble(dir string, options *pebble.Options) (db *pebble.DB, err error) {
