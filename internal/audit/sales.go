@@ -107,7 +107,7 @@ func (d *deep) correctSale(r *reconciliation, c order.ExportCorrection) {
 	case d.isPaid(s) && (c.OtherStands || !d.mayBeTakenBack(d.sales[s])):
 		refund := certificate.Export{
 			Payer: c.Payee, Payee: c.Payer, Amount: c.Amount - refunded, Purpose: certificate.Refund, Ref: c.Index, RefMark: c.Mark,
-			Memo: ledger.SaleRefundMemo, Sale: max(c.Mark, 1),
+			RefAmount: c.Amount, Memo: ledger.SaleRefundMemo, Sale: max(c.Mark, 1),
 		}
 		if payee := d.account(c.Payee); payee != nil {
 			refund.Home = payee.row.Home

@@ -151,7 +151,7 @@ const SaleRefundMemo = "one sale was paid twice, so this payment goes back"
 func (l *Ledger) refundSale(id order.ID, c order.ExportCorrection, amount charter.Amount) {
 	l.lock(l.peer(c.Peer), Export{Order: id, Record: certificate.Export{
 		Payer: c.Payee, Payee: c.Payer, Amount: amount, Purpose: certificate.Refund, Ref: c.Index, RefMark: c.Mark,
-		Memo: SaleRefundMemo, Sale: max(c.Mark, 1), Home: l.accounts.get(c.Payee).Home,
+		RefAmount: c.Amount, Memo: SaleRefundMemo, Sale: max(c.Mark, 1), Home: l.accounts.get(c.Payee).Home,
 	}})
 	l.addRefunded(importKey(c.Payee, c.Peer, c.Index, c.Mark), amount)
 }
