@@ -7,7 +7,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Kind | Fixed | Open | Of those, with no possible fix |
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 73 | 6 | 6 |
-| Wrong answers | 115 | 0 | 0 |
+| Wrong answers | 122 | 0 | 0 |
 | Crashes, hangs, and what stays stuck | 70 | 4 | 0 |
 | Security | 65 | 8 | 2 |
 | Under load | 11 | 0 | 0 |
@@ -219,6 +219,13 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [The wallet counted a refusal as read while its tab was hidden](wallet-dropped-a-refusal-nobody-saw.md)
 - [A refund that came back left a sale paid twice](a-refund-that-came-back-left-a-sale-paid-twice.md)
 - [An entry was dated before a pause of all five nodes](an-entry-was-dated-before-a-pause.md)
+- [A backup to an empty mount point did not say so](a-backup-to-an-empty-mount-point-did-not-say-so.md)
+- [A payment was refunded twice across a restore](a-payment-was-refunded-twice-across-a-restore.md)
+- [A refund was charged though its payment went back to the payer](a-refund-was-charged-though-its-payment-went-back.md)
+- [A salvage of a log that had lost its end passed for whole](a-salvage-of-a-log-that-had-lost-its-end-passed-for-whole.md)
+- [An old store with no log was refused, but rewritten](an-old-store-with-no-log-was-rewritten.md)
+- [With an old charter, `status` passed without asking a successor](status-with-an-old-charter-passed-without-the-successor.md)
+- [Two restores left money in a purse that nobody could see](two-restores-left-money-in-a-purse-that-nobody-could-see.md)
 
 ## Crashes, hangs, and what stays stuck
 
