@@ -77,7 +77,8 @@ func (w *world) trips() (trips []trip) {
 // forged money that the purse had sent home. That may be more than the treasury has, so it is issued first.
 func (w *world) forgive(in *region, purse charter.AccountID) {
 	if debt := in.View.Indexes().Debts[purse]; debt > 0 {
-		w.asTrustees(in, order.Issue{Number: in.View.Totals().NextIssue, Amount: debt})
+		overdrawn := in.View.Indexes().Debts[charter.Treasury]
+		w.asTrustees(in, order.Issue{Number: in.View.Totals().NextIssue, Amount: overdrawn + debt})
 		w.as(charter.Address{Region: in.ID}, order.PayMany{Shares: []order.Share{{To: purse, Amount: debt}}})
 	}
 }

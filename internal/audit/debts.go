@@ -7,6 +7,7 @@ import (
 
 // checkRepayment judges a correction that no order caused. It must take all that an account
 // can pay of its debt, or else be the very next line, which gives that to the treasury.
+// What the treasury pays of its own debt goes to nobody, and is no longer held twice.
 func (d *deep) checkRepayment(p *ledger.Posting) {
 	if d.booked == d.repaidAt && sameLine(p, d.repaid) {
 		return
@@ -21,11 +22,19 @@ func (d *deep) checkRepayment(p *ledger.Posting) {
 		Account: p.Account, Time: p.Time, Kind: ledger.Corrected, Amount: -amount,
 		Counterparty: d.here(charter.Treasury), Memo: ledger.RepaymentMemo,
 	}
+	if p.Account == charter.Treasury {
+		due.Amount = -min(amount, charter.MaxAmount-d.loss)
+		due.Memo = ledger.HeldTwiceMemo
+	}
 	if amount <= 0 || !sameLine(p, due) {
 		d.unexplained(p)
 		return
 	}
 	a.debt -= amount
+	if p.Account == charter.Treasury {
+		d.loss -= due.Amount
+		return
+	}
 	d.repaid = ledger.Posting{
 		Account: charter.Treasury, Time: p.Time, Kind: ledger.Corrected, Amount: amount,
 		Counterparty: d.here(p.Account), Memo: ledger.RepaymentMemo,

@@ -7,11 +7,17 @@ import "kestrelsound.coop/islandline/charter"
 // meanwhile. What it stood in for is a debt, and is repaid out of whatever the account is
 // given next. So between entries, an account that owes anything holds nothing.
 //
+// The treasury is such an account too. What it could not pay is booked as held twice, and is its
+// own debt, which it repays by destroying that much. So it never matters which money came first.
+//
 // A debt never lapses. A treasurer who forgives one, or has collected it in cash, pays the
 // account that much, and the money comes straight back.
 
 // RepaymentMemo is on both lines of a repayment.
 const RepaymentMemo = "repaid to the treasury, which had stood in for a correction"
+
+// HeldTwiceMemo is on the one line by which the treasury repays its own debt.
+const HeldTwiceMemo = "taken out of the supply, for a correction that had been booked as held twice"
 
 func (l *Ledger) loadDebts() {
 	for key, debt := range keyedRows[count](l.view, debtTable, 1) {
@@ -33,8 +39,8 @@ func (l *Ledger) addDebt(account charter.AccountID, amount charter.Amount) {
 // collectDebts must follow whatever credits an account. Its lines are no part of
 // an order, and so come after that order's receipt.
 func (l *Ledger) collectDebts() {
-	for _, account := range l.paidDebtors {
-		l.repay(account)
+	for i := 0; i < len(l.paidDebtors); i++ { // A repayment may add the treasury.
+		l.repay(l.paidDebtors[i])
 	}
 	l.paidDebtors = l.paidDebtors[:0]
 }
@@ -45,6 +51,18 @@ func (l *Ledger) repay(account charter.AccountID) {
 		return
 	}
 	l.addDebt(account, -amount)
+	if account == charter.Treasury {
+		l.destroy(amount)
+		return
+	}
 	l.post(Posting{Account: account, Kind: Corrected, Amount: -amount, Counterparty: l.address(charter.Treasury), Memo: RepaymentMemo})
 	l.post(Posting{Account: charter.Treasury, Kind: Corrected, Amount: amount, Counterparty: l.address(account), Memo: RepaymentMemo})
+}
+
+// destroy takes money that was held twice out of the treasury, and out of the supply.
+func (l *Ledger) destroy(amount charter.Amount) {
+	amount = min(amount, charter.MaxAmount-l.summary.Loss) // No statement can give a greater loss.
+	l.correctBalance(Posting{Account: charter.Treasury, Amount: -amount, Counterparty: l.address(charter.Treasury), Memo: HeldTwiceMemo})
+	l.summary.Loss += amount
+	l.summary.Unstated = true
 }
