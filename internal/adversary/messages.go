@@ -15,7 +15,7 @@ var records = []any{
 	certificate.Export{Purpose: certificate.Refund},
 	certificate.CancelRequest{}, certificate.Outcome{}, certificate.Standing{}, certificate.TopUpRequest{},
 	certificate.TopUpDecline{}, certificate.VisitorChange{}, certificate.SendHome{}, certificate.AllRestated{},
-	certificate.KeyHistory{},
+	certificate.KeyHistory{}, certificate.NothingLeft{},
 }
 
 // bodies has one of each kind of order.

@@ -46,6 +46,7 @@ func (d *deep) exported(to charter.RegionID, index uint64, due certificate.Expor
 func (d *deep) checkUnorderedExport(p *ledger.Posting) {
 	to := p.Counterparty.Region
 	payer := d.account(p.Account)
+	e, _ := d.view.Export(to, p.Index)
 	var due certificate.Export
 	var allowed bool
 	switch {
@@ -53,9 +54,9 @@ func (d *deep) checkUnorderedExport(p *ledger.Posting) {
 	case payer.purse != nil:
 		due = payer.homecoming()
 		due.Amount = -p.Amount
-		allowed = to == payer.row.Home.Region && payer.purse.sendsHome(due.Amount, payer.balance)
+		due.Ref = e.Record.Ref
+		allowed = to == payer.row.Home.Region && due.Ref <= payer.purse.lastAsked && payer.purse.sendsHome(due.Amount, payer.balance)
 	default:
-		e, _ := d.view.Export(to, p.Index)
 		due = certificate.Export{Amount: -p.Amount, Purpose: certificate.Grant, Ref: e.Record.Ref, Keys: payer.keys}
 		allowed = !payer.closed && d.grant(allowanceKey{p.Account, to}, due)
 	}

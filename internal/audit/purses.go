@@ -19,6 +19,8 @@ type purse struct {
 	heard   word     // the highest in rank that it must have followed
 	unheard []*word  // its visitor changes, in the order of the archive
 	recalls []recall // in the archive, after the last that has sent it home
+	// lastAsked is one more than the highest number of a recall that it knows of. No homecoming may answer a later one.
+	lastAsked uint64
 	// perhapsHeard is the highest rank of a change that the ledger followed, unless a halt came first.
 	perhapsHeard uint64
 	// histories are home's lists of the account's keys, in the whole archive.

@@ -25,6 +25,7 @@ func (p *purse) noteRecall(index uint64, request certificate.SendHome) {
 		r.highestBefore = max(r.highestBefore, p.recalls[len(p.recalls)-1].highestBefore)
 	}
 	p.recalls = append(p.recalls, r)
+	p.lastAsked = max(p.lastAsked, min(request.Number, index)+1)
 }
 
 func (p *purse) noteLoad(index, rank uint64, amount charter.Amount) {
