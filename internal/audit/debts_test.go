@@ -1,6 +1,7 @@
 package audit_test
 
 import (
+	"slices"
 	"testing"
 
 	"kestrelsound.coop/islandline/charter"
@@ -131,5 +132,56 @@ func TestATreasurerWritesOffADebtByPayingIt(t *testing.T) {
 	d.ends(10, 190, 170)
 	if held := d.skerry.Treasury().Balance(); held != 430 {
 		t.Errorf("the treasury holds %d", held)
+	}
+}
+
+// Each story has 70 pass through Skerry, whose treasury is empty, and has it charged before it is credited.
+func TestWhatAnEmptyTreasuryCouldNotPayIsNotGivenToItLater(t *testing.T) {
+	passThrough := func(tr trip, account ledgertest.Member) {
+		tr.cai.Pay(account, 70)
+		tr.Settle()
+		account.Pay(tr.dee, 70)
+	}
+	idle := func(trip) {}
+	issue := func(tr trip) { tr.skerry.AsTrustees(order.Issue{Number: 99, Amount: 70}) }
+	stories := map[string]struct{ lost, later func(tr trip) }{
+		"a member":            {func(tr trip) { passThrough(tr, tr.ada) }, idle},
+		"a forgotten account": {func(tr trip) { passThrough(tr, tr.skerry.Member("eve", 0)) }, idle},
+		"the treasury":        {func(tr trip) { passThrough(tr, tr.skerry.Treasury()) }, idle},
+		"an issue that is made again": {func(tr trip) {
+			issue(tr)
+			tr.skerry.Treasury().Pay(tr.dee, 70)
+		}, issue},
+		"a local payment that is made again": {func(tr trip) {
+			tr.ben.Pay(tr.ada, 70)
+			tr.ada.Pay(tr.dee, 70)
+		}, func(tr trip) {
+			tr.ben.Pay(tr.ada, 30)
+			tr.ben.Pay(tr.ada, 40)
+		}},
+	}
+	for name, story := range stories {
+		t.Run(name, func(t *testing.T) {
+			tr := setOut(t)
+			backup := tr.skerry.Books.Clone()
+			story.lost(tr)
+			tr.Settle()
+			tr.announce(tr.restore(tr.skerry, backup)[0])
+			tr.correctFor(tr.skerry, tr.fara)
+			if loss := tr.skerry.View.Totals().Loss; loss != -70 {
+				t.Fatalf("the loss is %d, and so the treasury was not empty", loss)
+			}
+			tr.skerry.Restart(tr.skerry.Books)
+			tr.correctFor(tr.skerry, tr.holm)
+			tr.reopen(tr.skerry)
+			story.later(tr)
+			tr.Settle()
+
+			report := audit.Statements(tr.Charter, slices.Concat(tr.skerry.Notices(), tr.holm.Notices(), tr.fara.Notices()))
+			if held := tr.skerry.Treasury().Balance(); held != 0 || report.Balances != report.Issued || report.Loss != 0 {
+				t.Errorf("the treasury holds %d, and the audit says %+v", held, report)
+			}
+			tr.owesNothing(0, 100)
+		})
 	}
 }

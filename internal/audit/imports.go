@@ -39,6 +39,7 @@ func (d *deep) checkImport(p *ledger.Posting) {
 		due.Kind = ledger.RefundReceived
 		d.importRefund(source, p.Index, export)
 	case certificate.Homecoming:
+		d.addCameHome(ledger.PurseAbroad{Account: export.Payee, Peer: source}, p.Index, export.Amount)
 		due.Kind = ledger.MovedIn
 	case certificate.Purse, certificate.Grant:
 		due.Kind = ledger.MovedIn

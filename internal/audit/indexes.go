@@ -22,6 +22,7 @@ func (d *deep) checkIndexes() {
 	demand(maps.EqualFunc(held.Visitors, d.purses, func(id charter.AccountID, a *account) bool { return id == a.row.ID }), "whose purse is which")
 	demand(maps.Equal(held.Forgotten, d.forgotten), "forgotten numbers")
 	demand(maps.Equal(held.Debts, d.debts()), "debts to the treasury")
+	demand(maps.Equal(held.CameHome, d.cameHome), "what purses have sent home")
 	demand(maps.Equal(held.Corrected, d.corrected), "corrected exports")
 	demand(maps.Equal(held.Forgeries, d.forgeries) && maps.Equal(held.Amends, d.amends), "what was booked for thefts")
 	demand(d.keyHistoriesStand(held.KeyHistories), "the keys that purses' homes have known")

@@ -13,6 +13,7 @@ import (
 // A restored region may have forgotten a load that its purse then spent. The load goes back to
 // its payer as stranded, and the corrections leave the purse in debt. Nothing that home signed
 // shows the debt, so only the trustees can have home pay it, and only out of such a load.
+// So it is too if the purse itself went home before a correction could take what it had spent.
 
 // A markedExport is one history's export at an index.
 type markedExport struct{ index, mark uint64 }
@@ -21,7 +22,9 @@ type markedExport struct{ index, mark uint64 }
 type strandedLoads struct {
 	spent  []difference // what their purses owe, of those that came back
 	payers map[charter.AccountID]bool
-	// awaited is set if a purse owes more than that, and a load of its own is still on its way back.
+	// atRisk are those, and the accounts whose purses have sent something home.
+	atRisk map[charter.AccountID]bool
+	// awaited is set if a purse owes more than that, and some money of its own is still on its way back.
 	awaited bool
 }
 
@@ -66,7 +69,17 @@ func spentLoads(known *charter.Charter, home, holder confirmed) (found strandedL
 			returning = append(returning, *load)
 		}
 	}
-	for _, load := range slices.Backward(returned) {
+	found.atRisk = maps.Clone(found.payers)
+	slices.Reverse(returned)
+	for _, came := range homewardIn(home.exports) {
+		found.atRisk[came.Home] = true
+		returned = append(returned, asOneLoad(came))
+	}
+	for _, coming := range homewardIn(holder.imports) {
+		found.atRisk[coming.Home] = true
+		returning = append(returning, asOneLoad(coming))
+	}
+	for _, load := range returned {
 		part := nextPart(load, charged)
 		part.Amount = min(part.Amount, owed[load.Payer])
 		if part.Amount > 0 {
@@ -77,6 +90,31 @@ func spentLoads(known *charter.Charter, home, holder confirmed) (found strandedL
 	found.awaited = slices.ContainsFunc(returning, func(load certificate.Entry) bool { return owed[load.Payer] > 0 })
 	return found, both.missing()
 }
+
+// homewardIn takes each account from the first of some joined pages to cover it.
+func homewardIn(pages []filedPage) (sums []certificate.Homeward) {
+	var end uint64
+	for _, page := range pages {
+		for _, sum := range page.Homeward {
+			if uint64(sum.Home) >= end {
+				sums = append(sums, sum)
+			}
+		}
+		end = page.Covers.End
+	}
+	return sums
+}
+
+// asOneLoad treats all that a purse has sent home as a load that came back. Its index counts
+// down from the end of the first generation, where no stream of true exports has been.
+func asOneLoad(sum certificate.Homeward) certificate.Entry {
+	return certificate.Entry{Index: homewardIndex(sum.Home), Payer: sum.Home, Amount: sum.Amount, Purpose: certificate.Purse}
+}
+
+func homewardIndex(home charter.AccountID) uint64 { return certificate.Floor(1) - uint64(home) }
+
+// ChargesHomecomings reports whether one of a plan's SpentLoads is out of what a purse sent home, and of no one load.
+func ChargesHomecomings(c order.ExportCorrection) bool { return c.Index == homewardIndex(c.Payer) }
 
 // nextPart returns what has not been charged of a load. Each part has a mark of its own, so that
 // it is booked once at each end, and no answer about the whole load mistakes the part for it.
@@ -120,10 +158,10 @@ type loadsWith struct {
 // noteUnsettled names each peer with which a stranded load may yet have to meet a purse's debt.
 func (p *Plan) noteUnsettled(known *charter.Charter, region charter.RegionID, held *Confirmations) {
 	for _, loads := range p.loads {
-		unsettled := loads.there.awaited || loads.here.awaited || len(loads.here.spent) > 0 || p.chargesPurseOf(loads.peer, loads.here.payers)
-		if !unsettled && len(loads.there.payers) > 0 {
+		unsettled := loads.there.awaited || loads.here.awaited || len(loads.here.spent) > 0 || p.chargesPurseOf(loads.peer, loads.here.atRisk)
+		if !unsettled && len(loads.there.atRisk) > 0 {
 			theirs := compareBooks(known, loads.peer, held)
-			unsettled = len(theirs.Missing) > 0 || theirs.chargesPurseOf(region, loads.there.payers)
+			unsettled = len(theirs.Missing) > 0 && len(loads.there.payers) > 0 || theirs.chargesPurseOf(region, loads.there.atRisk)
 		}
 		if unsettled {
 			p.Unsettled = append(p.Unsettled, loads.peer)

@@ -20,12 +20,17 @@ type village struct {
 	*rand.Rand
 	members []ledgertest.Member
 	owns    []charter.Amount
+	// reserve is what each treasury has to stand in with.
+	reserve charter.Amount
 }
 
-func newVillage(t *testing.T, seed uint64) *village {
+func newVillage(t *testing.T, seed uint64, reserve charter.Amount) *village {
 	v := &village{disaster: &disaster{T: t, Network: ledgertest.NewDrawing(3, 0)}, Rand: rand.New(rand.NewPCG(seed, 0))}
+	v.reserve = reserve
 	for _, region := range v.Ledgers {
-		region.AsTrustees(order.Issue{Number: 1, Amount: 1000})
+		if reserve > 0 {
+			region.AsTrustees(order.Issue{Number: 1, Amount: reserve})
+		}
 		for i := range 2 {
 			v.members = append(v.members, region.Member(fmt.Sprint("member ", region.ID, i), 100))
 			v.owns = append(v.owns, 100)
@@ -99,7 +104,7 @@ func (v *village) judge() {
 		}
 	}
 	for _, region := range v.Ledgers {
-		if held, found := region.Treasury().Balance(), v.deep(region); held != 1000 || len(found) > 0 {
+		if held, found := region.Treasury().Balance(), v.deep(region); held != v.reserve || len(found) > 0 {
 			v.Errorf("the treasury of region %d holds %d, and the audit finds %v", region.ID, held, found)
 		}
 	}
@@ -108,7 +113,7 @@ func (v *village) judge() {
 func TestAfterARestoreOrARollbackEachMemberHasWhatIsTheirs(t *testing.T) {
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			v := newVillage(t, seed)
+			v := newVillage(t, seed, 1000)
 			lost := v.Ledgers[0]
 			v.trade(v.IntN(10))
 			backup := lost.Books.Clone()
@@ -119,6 +124,57 @@ func TestAfterARestoreOrARollbackEachMemberHasWhatIsTheirs(t *testing.T) {
 				v.rollBack(lost, backup)
 			}
 			v.correctOneByOne(lost)
+			v.judge()
+		})
+	}
+}
+
+// travel has members load purses in one region, spend much or all of them abroad, and ask for
+// them home. The last request may not have left when it ends.
+func (v *village) travel(in *ledgertest.Region, orders int) {
+	for range orders {
+		v.Settle()
+		payer, payee := v.IntN(len(v.members)), v.IntN(len(v.members))
+		from, to := v.anyPocket(payer), v.members[payee]
+		amount := min(from.Balance(), charter.Amount(1+v.IntN(150)))
+		switch kind := v.IntN(4); {
+		case kind == 0:
+			v.members[payer].Order(order.SendHome{Region: in.ID})
+		case amount == 0:
+		case kind == 1:
+			from.Order(order.LoadPurse{Region: in.ID, Amount: amount})
+		case from.Region != to.Region && from.Pay(to, amount).Refusal == ledger.Accepted:
+			v.owns[payer] -= amount
+			v.owns[payee] += amount
+		}
+	}
+	v.Settle()
+	v.members[v.IntN(len(v.members))].Order(order.SendHome{Region: in.ID})
+}
+
+func TestEachMemberHasWhatIsTheirsThoughTreasuriesAreEmptyAndConfirmationsLate(t *testing.T) {
+	for seed := range uint64(16) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			v := newVillage(t, seed, charter.Amount(seed%2*20))
+			holder, lost := v.Ledgers[0], v.Ledgers[0]
+			if seed >= 12 {
+				lost = v.Ledgers[1] // A home, and not the purses' region.
+			}
+			v.travel(holder, 16)
+			backup := lost.Books.Clone()
+			v.travel(holder, 24)
+			v.announce(v.restore(lost, backup)[0])
+			// Its own place among its peers is where the fence is lifted.
+			for _, at := range v.Perm(len(v.Ledgers)) {
+				if peer := v.Ledgers[at]; peer == lost {
+					v.reopen(lost)
+				} else {
+					v.correctFor(lost, peer)
+				}
+			}
+			v.Settle()
+			v.collectPursesDebts(holder)
 			v.judge()
 		})
 	}

@@ -5,6 +5,8 @@ import (
 
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/order"
 )
 
 // A recall sends a purse home, but for the loads that were made after it. Two things
@@ -53,4 +55,23 @@ func (p *purse) sendsHome(amount, balance charter.Amount) bool {
 	at := slices.IndexFunc(p.recalls, func(r recall) bool { return r.least <= left && left <= r.most })
 	p.recalls = p.recalls[at+1:]
 	return at >= 0
+}
+
+func (d *deep) correctHomecoming(party charter.AccountID, c order.ExportCorrection) {
+	abroad := ledger.PurseAbroad{Account: party, Peer: c.Peer}
+	switch a := d.account(party); {
+	case certificate.Purpose(c.Purpose) != certificate.Homecoming:
+	case c.Remedy == order.CreditPayee:
+		d.addCameHome(abroad, c.Index, c.Amount)
+	case !c.Remedy.Outward():
+		d.addCameHome(abroad, c.Index, -c.Amount)
+	case c.Remedy == order.ChargePayer && a != nil && a.purse != nil:
+		a.purse.lastAsked = max(a.purse.lastAsked, c.Ref)
+	}
+}
+
+func (d *deep) addCameHome(abroad ledger.PurseAbroad, index uint64, change charter.Amount) {
+	if generationOf(index) > 0 && abroad.Account != charter.Treasury {
+		d.cameHome[abroad] = max(0, min(d.cameHome[abroad]+change, charter.MaxAmount))
+	}
 }

@@ -53,10 +53,12 @@ func (v View) listPurses(c *certificate.Confirmation, with *Peer) (proofs [][]by
 	if c.Outward {
 		v.listSpendingKeys(c)
 		v.listStopped(c)
+		v.listCameHome(c)
 	} else {
 		proofs = v.listVisitors(c, with)
 	}
 	c.Purses = slices.DeleteFunc(c.Purses, func(purse certificate.PurseKeys) bool { return uint64(purse.Home) >= c.Covers.End })
+	c.Homeward = slices.DeleteFunc(c.Homeward, func(sum certificate.Homeward) bool { return uint64(sum.Home) >= c.Covers.End })
 	c.Entries = slices.DeleteFunc(c.Entries, func(entry certificate.Entry) bool { return entry.Index >= c.Covers.End })
 	c.Thefts = slices.DeleteFunc(c.Thefts, func(theft certificate.Theft) bool { return uint64(theft.Home) >= c.Covers.End })
 	return proofs
@@ -126,6 +128,7 @@ func (v View) listVisitors(c *certificate.Confirmation, home *Peer) (proofs [][]
 			break
 		}
 		read++
+		v.listGoingHome(c, &visitor)
 		var revoked []charter.Key
 		for _, held := range slices.Backward(visitor.Keys) {
 			record, _ := v.keyRecord(visitor.ID, held.Key)

@@ -51,6 +51,9 @@ func (r *region) cross(line ledger.Posting) {
 	switch {
 	case line.Kind == ledger.Issued:
 		books.issued += line.Amount
+	case isHeldTwiceRepaid(line):
+		r.loss -= line.Amount
+		r.note("held twice no longer", -line.Amount)
 	case line.Amount == 0 || other == r.id:
 	case books.stricken[r.id] || books.stricken[other]:
 	case line.Kind == ledger.Exported:

@@ -36,7 +36,7 @@ func (r *region) judgeCorrections() {
 		}
 		d.notePursesPaid()
 		d.mergeForgottenPurses() // First, so that what the treasury kept for a number is not counted as given.
-		bookedByHand, treasuryRanDry := d.subtractHere()
+		bookedByHand, destroyed, treasuryRanDry := d.subtractHere()
 		var unpaid charter.Amount
 		for _, account := range slices.Sorted(maps.Keys(d.owed)) {
 			if d.owed[account] > 0 || d.owed[account] < 0 && !treasuryRanDry {
@@ -44,7 +44,10 @@ func (r *region) judgeCorrections() {
 			}
 			unpaid += d.owed[account]
 		}
-		if booked := here.Totals().Loss - bookedByHand; booked != unpaid {
+		if treasury := here.Balance(charter.Treasury); destroyed > -unpaid || destroyed < -unpaid && treasury > 0 {
+			r.fail("P8: in r%d, %d was held twice, and the treasury has given up %d and holds %d", r.id, -unpaid, destroyed, treasury)
+		}
+		if booked := here.Totals().Loss - bookedByHand - destroyed; booked != unpaid {
 			r.fail("P8: the corrections in r%d booked a loss of %d, and left %v unpaid", r.id, booked, d.owed)
 		}
 		if unpaid != 0 {
@@ -134,7 +137,7 @@ func (d debts) payer(destination charter.RegionID, e certificate.Export) charter
 }
 
 // subtractHere takes off what the region's own history has done about each debt.
-func (d debts) subtractHere() (bookedByHand charter.Amount, treasuryRanDry bool) {
+func (d debts) subtractHere() (bookedByHand, destroyed charter.Amount, treasuryRanDry bool) {
 	balances := map[charter.AccountID]charter.Amount{}
 	for event := range d.here.History() {
 		line := event.Posting
@@ -146,6 +149,8 @@ func (d debts) subtractHere() (bookedByHand charter.Amount, treasuryRanDry bool)
 		}
 		balances[line.Account] = line.Balance
 		switch {
+		case isHeldTwiceRepaid(line):
+			destroyed -= line.Amount
 		case line.Kind == ledger.Corrected && !strings.HasPrefix(line.Memo, "export ") && line.Memo != ledger.ReclaimedMemo:
 		case line.Kind == ledger.Corrected && line.Counterparty.Account != charter.Treasury:
 			d.checkStandIn(line, balances[line.Counterparty.Account])
@@ -154,7 +159,11 @@ func (d debts) subtractHere() (bookedByHand charter.Amount, treasuryRanDry bool)
 			d.owed[line.Account] -= line.Amount
 		}
 	}
-	return bookedByHand, treasuryRanDry
+	return bookedByHand, destroyed, treasuryRanDry
+}
+
+func isHeldTwiceRepaid(line ledger.Posting) bool {
+	return line.Kind == ledger.Corrected && line.Memo == ledger.HeldTwiceMemo
 }
 
 // checkStandIn lets the treasury act only for an account that is gone, or has paid all that it had.

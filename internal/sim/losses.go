@@ -86,12 +86,18 @@ func (w *world) trade(routes ...route) {
 	w.settle()
 }
 
+// overdraft is what the treasury must be given before it can hold anything.
+func (r *region) overdraft() (owed charter.Amount) {
+	r.witness.look(func(view *store.View) { owed = view.Indexes().Debts[charter.Treasury] })
+	return owed
+}
+
 // payAlong has treasuries pay each other, or themselves, what has just been
 // issued to them. Nothing excuses a refusal.
 func (w *world) payAlong(routes ...route) {
 	for _, route := range routes {
 		from, amount := route.from, charter.Amount(w.between(1, 100))
-		w.await(from.issue(opening))
+		w.await(from.issue(opening + from.overdraft()))
 		pay := order.Pay{To: charter.Address{Region: route.to.id}, Amount: amount}
 		e := from.give(charter.Treasury, pay, w.network.Regions[from.id].Treasurer)
 		if answer := w.await(e); !e.accepted() {

@@ -63,7 +63,7 @@ func TestEveryPromiseHoldsOnFixedAndFreshSeeds(t *testing.T) {
 		"lost log's mark kept", "haunted with sound marks", "running node told its lineage",
 		"old disk beside a second device", "mark proved its disk", "dead node excused", "two old disks at once", "three old disks at once", "four old disks at once", "disk vouched for",
 		"recovered by hand", "disks salvaged", "unconfirmed entries salvaged", "confirmation missing", "payer charged", "payee credited",
-		"corrected a purse", "corrected a grant", "treasury stood in", "correction left unpaid",
+		"corrected a purse", "corrected a grant", "treasury stood in", "correction left unpaid", "held twice no longer",
 		"volume closed", "volume sealed", "old receipt recalled", "stray replica exposed by a seal",
 		"exhibits brought for an order", "exhibits brought for a slice", "exhibits brought for a release",
 		"sale sent back", "stranger shed", "turn given in a crowd",

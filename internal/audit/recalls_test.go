@@ -1,0 +1,232 @@
+package audit_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/audit"
+	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
+	"kestrelsound.coop/islandline/order"
+)
+
+// A trip is Ada's, from Skerry to Holm, with all of her 100 in a purse. Dee keeps a shop on Fara.
+type trip struct {
+	*disaster
+	fara *ledgertest.Region
+	dee  ledgertest.Member
+}
+
+func setOut(t *testing.T) trip {
+	d := beforeDisasterIn(t, ledgertest.New(3))
+	d.holm.AsTrustees(order.Issue{Number: 99, Amount: 500})
+	d.ada.Order(order.LoadPurse{Region: d.holm.ID, Amount: 100})
+	d.Settle()
+	return trip{d, d.Ledgers[2], d.Ledgers[2].Member("dee", 0)}
+}
+
+func (d *disaster) recallAdasPurse() {
+	d.ada.Order(order.SendHome{Region: d.holm.ID})
+	d.Settle()
+}
+
+// reopen lifts the fence, whatever is still to be corrected.
+func (d *disaster) reopen(region *ledgertest.Region) {
+	d.order(region, order.Reconcile{Fence: region.Fence().Number}, ledger.Accepted)
+	d.Settle()
+}
+
+// correctFor books what one peer's confirmation shows.
+func (d *disaster) correctFor(region, peer *ledgertest.Region) {
+	plan := d.planFrom(region, region.Confirm(peer), peer.Confirm(region))
+	for _, reconcile := range audit.Orders(slices.Concat(plan.Corrections, plan.Unproved), "fire") {
+		d.order(region, reconcile, ledger.Accepted)
+	}
+}
+
+func (d *disaster) planFromAll(region *ledgertest.Region) audit.Plan {
+	var files [][]byte
+	for _, from := range d.Ledgers {
+		for _, of := range d.Ledgers {
+			if from != of {
+				files = append(files, from.Confirm(of))
+			}
+		}
+	}
+	return d.planFrom(region, files...)
+}
+
+// collectPursesDebts is the runbook's last step.
+func (d *disaster) collectPursesDebts(holder *ledgertest.Region) {
+	for _, home := range d.Ledgers {
+		if home == holder {
+			continue
+		}
+		for _, reconcile := range audit.Orders(d.planFromAll(home).SpentLoads, "spent") {
+			d.order(home, reconcile, ledger.Accepted)
+		}
+		d.correctFor(holder, home)
+	}
+	d.Settle()
+}
+
+// owesNothing demands what Ada has at home and in her purse, and that no treasury has paid for her.
+func (tr trip) owesNothing(home, purse charter.Amount) {
+	tr.Helper()
+	got := [...]charter.Amount{tr.ada.Balance(), tr.ada.In(tr.holm).Balance(), tr.holm.Treasury().Balance()}
+	if want := [...]charter.Amount{home, purse, 500}; got != want {
+		tr.Errorf("Ada, her purse and Holm's treasury have %v, want %v", got, want)
+	}
+	for _, region := range tr.Ledgers {
+		if found := tr.deep(region); len(found) > 0 {
+			tr.Errorf("the deep audit of region %d finds %v", region.ID, found)
+		}
+	}
+}
+
+func TestAPurseThatWentHomeDoesNotGoAgainThoughCorrectionsComeLate(t *testing.T) {
+	for _, spent := range []charter.Amount{60, 100} {
+		for _, loss := range []string{"restore", "restore and home's word", "rollback"} {
+			t.Run(fmt.Sprint(loss, " after ", spent), func(t *testing.T) {
+				tr := setOut(t)
+				backup := tr.holm.Books.Clone()
+				tr.ada.In(tr.holm).Pay(tr.dee, spent)
+				tr.recallAdasPurse()
+				if loss == "rollback" {
+					tr.rollBack(tr.holm, backup)
+				} else {
+					tr.announce(tr.restore(tr.holm, backup)[0])
+				}
+				if loss == "restore and home's word" {
+					tr.correctFor(tr.holm, tr.skerry)
+				}
+				tr.reopen(tr.holm)
+				tr.correctFor(tr.holm, tr.skerry)
+				tr.correctFor(tr.holm, tr.fara)
+				tr.Settle()
+				tr.owesNothing(100-spent, 0)
+			})
+		}
+	}
+}
+
+func TestAThawAfterTheFenceDoesNotSendAPurseHomeTwice(t *testing.T) {
+	tr := setOut(t)
+	thaw := order.Freeze{Account: tr.ada.In(tr.holm).Account}
+	tr.holm.AsRegistrars(order.Freeze{Account: thaw.Account, Frozen: true})
+	tr.recallAdasPurse()
+	backup := tr.holm.Books.Clone()
+	tr.holm.AsRegistrars(thaw)
+	tr.Settle()
+
+	tr.announce(tr.restore(tr.holm, backup)[0])
+	tr.reopen(tr.holm)
+	tr.holm.AsRegistrars(thaw)
+	tr.correctFor(tr.holm, tr.skerry)
+	tr.Settle()
+	tr.owesNothing(100, 0)
+}
+
+func TestARecallThatWasNeverAnsweredStillWaitsForTheThawAfterARestore(t *testing.T) {
+	tr := setOut(t)
+	thaw := order.Freeze{Account: tr.ada.In(tr.holm).Account}
+	tr.holm.AsRegistrars(order.Freeze{Account: thaw.Account, Frozen: true})
+	tr.recallAdasPurse()
+	tr.announce(tr.restore(tr.holm, tr.holm.Books)[0])
+	tr.reopen(tr.holm)
+	tr.holm.Restart(tr.holm.Books)
+	tr.holm.AsRegistrars(thaw)
+	tr.Settle()
+	tr.owesNothing(100, 0)
+}
+
+func TestAPurseDoesNotGoHomeAgainWhenEachEndLosesHistoryInTurn(t *testing.T) {
+	tr := setOut(t)
+	backup := tr.holm.Books.Clone()
+	tr.ada.In(tr.holm).Pay(tr.dee, 60)
+	tr.ada.Order(order.SendHome{Region: tr.holm.ID})
+	unanswered := tr.skerry.Books.Clone()
+	tr.Settle()
+
+	tr.announce(tr.restore(tr.holm, backup)[0])
+	tr.correctFor(tr.holm, tr.skerry)
+	tr.reopen(tr.holm)
+	tr.announce(tr.restore(tr.skerry, unanswered)[0])
+	tr.reopen(tr.skerry)
+	tr.correctFor(tr.skerry, tr.holm)
+	tr.correctFor(tr.holm, tr.fara)
+	tr.Settle()
+	tr.owesNothing(40, 0)
+}
+
+// She asks while Holm is down, so her request is rightly honoured, and with more than she has.
+func TestWhatAnUncorrectedPurseTookHomeIsChargedThereOnce(t *testing.T) {
+	tr := setOut(t)
+	backup := tr.holm.Books.Clone()
+	tr.ada.In(tr.holm).Pay(tr.dee, 60)
+	tr.Settle()
+	tr.ada.Order(order.SendHome{Region: tr.holm.ID})
+	tr.announce(tr.restore(tr.holm, backup)[0])
+	tr.order(tr.holm, order.Reconcile{Fence: tr.holm.Fence().Number}, ledger.Accepted)
+	tr.holm.Unload(tr.skerry.Load(tr.holm, certificate.Controls))
+
+	isNotFinal := func(when string) {
+		for _, region := range []*ledgertest.Region{tr.holm, tr.skerry} {
+			if plan := tr.planFromAll(region); len(plan.Unsettled)+len(plan.SpentLoads) == 0 {
+				t.Errorf("%s, the plan of region %d is final: %+v", when, region.ID, plan)
+			}
+		}
+	}
+	isNotFinal("before the debt is booked")
+	tr.correctFor(tr.holm, tr.fara)
+	isNotFinal("while the purse is at sea")
+	tr.Settle()
+	isNotFinal("once it is home")
+	for range 2 {
+		tr.collectPursesDebts(tr.holm)
+		tr.owesNothing(40, 0)
+	}
+
+	tr.claimDebt(7, tr.ada.Address(), 1000)
+	if loads := tr.planFromAll(tr.skerry).SpentLoads; len(loads) != 1 || loads[0].Amount != 40 {
+		t.Errorf("40 is left of what came home, and the trustees are asked for %+v", loads)
+	}
+}
+
+func TestAnOldRecallTakesNoLaterLoadAfterHomeIsRestored(t *testing.T) {
+	stories := map[string]func(tr trip){
+		"corrected first": func(tr trip) {
+			tr.correctFor(tr.skerry, tr.holm)
+			tr.reopen(tr.skerry)
+		},
+		"corrected late": func(tr trip) {
+			tr.reopen(tr.skerry)
+			tr.correctFor(tr.skerry, tr.holm)
+		},
+		"cured too": func(tr trip) {
+			tr.correctFor(tr.skerry, tr.holm)
+			tr.announce(tr.Cure(tr.skerry.ID))
+			tr.reopen(tr.skerry)
+		},
+	}
+	for name, reopen := range stories {
+		t.Run(name, func(t *testing.T) {
+			tr := setOut(t)
+			tr.ada.Order(order.SendHome{Region: tr.holm.ID})
+			backup := tr.skerry.Books.Clone()
+			tr.Settle()
+			tr.ada.Order(order.LoadPurse{Region: tr.holm.ID, Amount: 20})
+			tr.Settle()
+			tr.recallAdasPurse()
+			tr.ada.Order(order.LoadPurse{Region: tr.holm.ID, Amount: 30})
+			tr.Settle()
+
+			tr.announce(tr.restore(tr.skerry, backup)[0])
+			reopen(tr)
+			tr.owesNothing(70, 30)
+		})
+	}
+}
