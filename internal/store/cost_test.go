@@ -35,6 +35,7 @@ var attacks = map[string]func(*victim){
 	"outcomes on a long pending list": settleALongList,
 	"outcomes that name purses":       namePurses,
 	"restatements that end and end":   endRestatements,
+	"answers to a recall":             answerRecalls,
 	"long histories of keys":          tellKeyHistories,
 	"words that name revoked keys":    nameRevokedKeys,
 	"words that list barred keys":     listBarredKeys,
@@ -323,6 +324,19 @@ func listBarredKeys(v *victim) {
 func endRestatements(v *victim) {
 	ends := slices.Repeat([]certificate.Control{certificate.AllRestated{}}, certificate.MaxRecords)
 	v.allow(costOfAStep, func() { v.sendControls(abroad, ends...) })
+}
+
+// answerRecalls has a peer answer a member's recall again and again, and then make as many that must be answered.
+func answerRecalls(v *victim) {
+	v.as(mallory, order.LoadPurse{Region: abroad, Amount: 1})
+	v.as(mallory, order.SendHome{Region: abroad})
+	var answers, recalls []certificate.Control
+	for number := range uint64(certificate.MaxRecords) {
+		answers = append(answers, certificate.NothingLeft{Home: mallory, Number: number % 4})
+		recalls = append(recalls, certificate.SendHome{Home: 1, Number: number})
+	}
+	v.allow(costOfAStep, func() { v.sendControls(abroad, answers...) })
+	v.allow(costOfAStep, func() { v.sendControls(abroad, recalls...) })
 }
 
 func settleALongList(v *victim) {
