@@ -10,6 +10,10 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Wrong answers | 122 | 0 | 0 |
 | Crashes, hangs, and what stays stuck | 70 | 4 | 0 |
 | Security | 65 | 8 | 2 |
+| Money or keys lost, doubled or taken | 75 | 6 | 6 |
+| Wrong answers | 114 | 0 | 0 |
+| Crashes, hangs, and what stays stuck | 69 | 4 | 0 |
+| Security | 64 | 7 | 2 |
 | Under load | 11 | 0 | 0 |
 | Checks that excused too much | 17 | 0 | 0 |
 
@@ -99,6 +103,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [An answer about a corrected credit named no purse](an-answer-about-a-corrected-credit-named-no-purse.md)
 - [Refunds of a sale that were charged in two rounds were not added up](refunds-of-a-sale-in-two-rounds-were-not-added-up.md)
 - [Entries from a rotten log elected a leader under a replaced membership](a-sequel-elected-a-leader-under-a-replaced-membership.md)
+- [A restored purse came home twice](a-restored-purse-came-home-twice.md)
+- [The order of confirmations made money](the-order-of-confirmations-made-money.md)
 
 ## Wrong answers
 
@@ -226,6 +232,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [An old store with no log was refused, but rewritten](an-old-store-with-no-log-was-rewritten.md)
 - [With an old charter, `status` passed without asking a successor](status-with-an-old-charter-passed-without-the-successor.md)
 - [Two restores left money in a purse that nobody could see](two-restores-left-money-in-a-purse-that-nobody-could-see.md)
+- [An old recall emptied a purse after its home was restored](an-old-recall-emptied-a-purse-after-a-restore.md)
 
 ## Crashes, hangs, and what stays stuck
 
