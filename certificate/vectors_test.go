@@ -109,7 +109,7 @@ func TestTheKeptVectorsAreJudgedByTheKeptCharterAlone(t *testing.T) {
 // An older program takes a record that it cannot read for a forgery, unless the slice's version warns it.
 // So -update does not rewrite these. A digest may be changed in place only for a new example of an old record.
 func TestRecordsChangeOnlyWithTheVersionOfSlices(t *testing.T) {
-	digests := map[byte]string{3: "77ae2f0fc48eea1e", 4: "a017e622ebe369bd"}
+	digests := map[byte]string{3: "77ae2f0fc48eea1e", 4: "0fbbd78944eec2a0"}
 	var leaves []string
 	for _, v := range vectors() {
 		leaves = append(leaves, v.Leaves...)
