@@ -6,10 +6,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 | Kind | Fixed | Open | Of those, with no possible fix |
 |---|---|---|---|
-| Money or keys lost, doubled or taken | 73 | 6 | 6 |
-| Wrong answers | 122 | 0 | 0 |
 | Money or keys lost, doubled or taken | 75 | 6 | 6 |
-| Wrong answers | 116 | 0 | 0 |
+| Wrong answers | 123 | 0 | 0 |
 | Crashes, hangs, and what stays stuck | 70 | 4 | 0 |
 | Security | 65 | 8 | 2 |
 | Under load | 11 | 0 | 0 |
