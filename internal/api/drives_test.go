@@ -17,6 +17,7 @@ import (
 	"kestrelsound.coop/islandline/charter/chartertest"
 	"kestrelsound.coop/islandline/internal/courier"
 	"kestrelsound.coop/islandline/internal/courier/drive"
+	"kestrelsound.coop/islandline/internal/knownbug"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/node"
 	"kestrelsound.coop/islandline/internal/node/nodetest"
@@ -259,4 +260,103 @@ func TestARelayIsGivenNoExportWhoseCancelIsDamaged(t *testing.T) {
 	if exports := relay.holding(certificate.Exports); len(exports) > 0 {
 		t.Errorf("nodes %v hold the export", exports)
 	}
+}
+
+// passOffAsRelayed leaves the drive as if a relay had loaded it, and returns the path of its control.
+func (s stick) passOffAsRelayed(t *testing.T) string {
+	notices := must(filepath.Glob(filepath.Join(s.dir, "islandline", "*", "notices", "from-001.cargo")))(t)[0]
+	control := filepath.Join(filepath.Dir(s.controlFile(t)), "from-001-control-via-A.cargo")
+	for from, to := range map[string]string{notices: filepath.Join(filepath.Dir(notices), "from-009.cargo"), s.controlFile(t): control} {
+		if err := os.Rename(from, to); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return control
+}
+
+func writeFile(t *testing.T, path string, content []byte) {
+	if err := os.WriteFile(path, content, 0o644); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// A ferry between two relays calls at neither the source nor the destination, so no load clears its files away.
+func TestAFerrysExportsGoOnOnceItsDamagedControlIsLoadedAgain(t *testing.T) {
+	relay, s, _ := startRelay(t)
+	path := s.passOffAsRelayed(t)
+	sound := must(os.ReadFile(path))(t)
+	s.damageControl(t)
+	if delivery := relay.unload(s); delivery.Early != 1 {
+		t.Errorf("the unload does not say that it left the exports: %+v", delivery)
+	}
+	if exports := relay.holding(certificate.Exports); len(exports) > 0 {
+		t.Fatalf("with the cancel damaged, nodes %v hold the export", exports)
+	}
+
+	writeFile(t, filepath.Join(filepath.Dir(path), "from-001-control-via-B.cargo"), sound)
+	if delivery := relay.unload(s); delivery.Skipped() > 0 || len(relay.holding(certificate.Exports)) == 0 {
+		t.Errorf("with the cancel loaded again, the exports are not passed on: %+v", delivery)
+	}
+}
+
+func TestAnUnloadSaysThatARelayHadNoRoom(t *testing.T) {
+	relay, s, full := startRelay(t)
+	full.Store(true)
+	harbour := crampedHarbour{relay.operator, full, make(chan struct{}, 1)}
+	// A request that is tried again finds room, and then both are kept.
+	if delivery := relay.unloadThrough(harbour, s); delivery.OverQuota == 0 && len(relay.holding(certificate.Exports)) == 0 {
+		t.Errorf("nothing was kept, and the unload says %+v", delivery)
+	}
+}
+
+func TestTheDestinationsLoadFreesNoExportWhoseCancelIsLost(t *testing.T) {
+	home, away := startTwo(t)
+	s := home.loadACancel(away.ID)
+	for _, spoil := range []func(*testing.T){s.damageControl, func(t *testing.T) { writeFile(t, s.controlFile(t), nil) }} {
+		spoil(t)
+		away.unload(s)
+		away.expectPaid(0, "with the cancel lost")
+		away.load(s)
+		away.unload(s)
+		away.expectPaid(0, "after the destination's load")
+	}
+	home.load(s)
+	away.unload(s)
+	away.expectPaid(1, "after the source's load")
+}
+
+func TestExportsUnderOldKeysWaitForARelaysControlWhoseAmendmentIsMissing(t *testing.T) {
+	home, away := startTwo(t)
+	s := home.loadACancel(away.ID)
+	entry := *home.Network.Charter.Region(home.ID)
+	entry.Nodes = slices.Clone(entry.Nodes)
+	entry.Node(5).CheckpointKey = charter.NewSecret().Key()
+	amendment := home.Network.Sign(home.Network.Charter.Next(charter.Amendment{Region: &entry}).Draft())
+	amended := must(home.Network.Charter.Amend(amendment))(t)
+
+	path := s.passOffAsRelayed(t)
+	control := must(cargo.Parse(must(os.ReadFile(path))(t)))(t)
+	slice := must(control.Parcel.Open(away.Configs[1].Keys.CargoSecrets()))(t)
+	writeFile(t, path, must(cargo.Seal(amended, 1, home.Configs[1].Keys, slice))(t))
+	away.unload(s)
+	away.expectPaid(0, "without the amendment")
+}
+
+func TestAnExportWaitsForADamagedCancelThatIsNewerThanEveryStatement(t *testing.T) {
+	if knownbug.StillFails(t, "a-damaged-cancel-that-no-statement-counts-is-passed", `the payee has been paid 300`) {
+		return
+	}
+	home, away := startTwo(t)
+	home.give(alice, order.Pay{To: charter.Address{Region: away.ID, Account: bob}, Amount: 300})
+	s := home.newStick()
+	home.load(s)
+	notices := must(filepath.Glob(filepath.Join(s.dir, "islandline", "*", "notices", "*")))(t)[0]
+	earlier := must(os.ReadFile(notices))(t)
+	home.give(alice, order.Cancel{Destination: away.ID, Index: 0})
+	home.load(s)
+	writeFile(t, notices, earlier)
+	s.passOffAsRelayed(t)
+	s.damageControl(t)
+	away.unload(s)
+	away.expectPaid(0, "with the cancel damaged")
 }

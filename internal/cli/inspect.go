@@ -44,6 +44,7 @@ func (c inspectCommand) Run(s *session) error {
 	}
 	p.line("Damaged: %s. Not signed by anyone in the charter: %s.", count(contents.Damaged, "piece"), count(contents.Forged, "piece"))
 	p.line("The rest can be unloaded as usual, and the next load supplies what was lost.")
+	p.line("Until then, payments whose cancel may have been among it stay on the drive.")
 	s.report(contents, "%s", p.String())
 	return errFinding
 }

@@ -61,7 +61,7 @@ func describeDelivery(d cargo.Delivery) string {
 		{d.Unopened, "sealed to keys that no running node holds"},
 		{d.Halted, `of a halted stream, or this region is fenced; see "islandline status"`},
 		{d.Early, "waiting for an amendment, for a statement by its source's new keys, or for the cargo before it, which may hold its cancel; unload again after the next cargo from there"},
-		{d.OverQuota, "more than this region's disks have room for; make room, and unload again"},
+		{d.OverQuota, "more than this region's disks, or its quota as a relay, have room for; make room, and unload again"},
 		{d.TooNew, "written by a newer version of islandline; upgrade, and unload again"},
 		{d.TooOld, "in an older format, which this version does not read; left on the drive"},
 	} {

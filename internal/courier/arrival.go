@@ -36,6 +36,8 @@ type arrival struct {
 	newest map[certificate.Stream]chan struct{}
 	// unkept has the control for other regions that found no room. Only take uses it.
 	unkept map[lot]bool
+	// unamended has the control for other regions that needs an amendment which has not come. Only take uses it.
+	unamended map[certificate.Stream]bool
 
 	controlMu sync.Mutex
 	// turnedAway spans, by source, the control records that could not be taken when they came.
@@ -46,6 +48,7 @@ func (c *Courier) newArrival(ctx context.Context, way way) *arrival {
 	a := &arrival{Courier: c, way: way, turnedAway: make(map[charter.RegionID]cargo.Span)}
 	a.newest = make(map[certificate.Stream]chan struct{})
 	a.unkept = make(map[lot]bool)
+	a.unamended = make(map[certificate.Stream]bool)
 	a.ctx, a.fail = context.WithCancelCause(ctx)
 	return a
 }
@@ -71,7 +74,7 @@ func (a *arrival) take(piece cargo.Piece, done func(cargo.Delivery)) {
 	case piece.Parcel == nil:
 		report(a.takeNotice(piece.Notice))
 	case piece.Parcel.Stream.Destination != a.node.Region():
-		report(a.keepBehindControl(piece), nil)
+		report(a.keepBehindControl(piece))
 	case rank(piece) == rankExports && a.lacksControl(piece.Parcel.Stream.Source):
 		report(cargo.Delivery{OverQuota: 1}, nil)
 	default:
@@ -98,12 +101,9 @@ func (a *arrival) takeParcel(piece cargo.Piece, report func(cargo.Delivery, erro
 		report(cargo.Delivery{Parcels: 1, Duplicates: piece.Parcel.Records.Len()}, nil)
 		return
 	}
-	// The amendment that names its signer may have come in through another node.
-	if piece.Parcel.Charter > a.node.Charter().Number {
-		if err := a.node.CatchUp(a.ctx); err != nil {
-			report(cargo.Delivery{}, err)
-			return
-		}
+	if err := a.catchUpFor(piece.Parcel); err != nil {
+		report(cargo.Delivery{}, err)
+		return
 	}
 	slice, skipped := a.intake.unpack(a.node, piece.Parcel)
 	if skipped.Unopened > 0 && a.way != bySibling {
@@ -140,6 +140,15 @@ func (a *arrival) takeParcel(piece cargo.Piece, report func(cargo.Delivery, erro
 		}
 		report(judge(delivered(counts), err))
 	})
+}
+
+// catchUpFor comes before a parcel is verified. The amendment that names
+// its signer may have come in through another node.
+func (a *arrival) catchUpFor(parcel *cargo.Parcel) error {
+	if parcel.Charter <= a.node.Charter().Number {
+		return nil
+	}
+	return a.node.CatchUp(a.ctx)
 }
 
 // mayPassAtAnyMoment reports whether what kept one parcel out may let the next one in.

@@ -189,13 +189,19 @@ func TestARelayedExportDoesNotPassACancelThatAnotherNodeSealed(t *testing.T) {
 	}
 }
 
-// A choosyNode has room to relay only the first parcel that it is handed.
+// A choosyNode gets on with relaying only the first parcel that it is handed, until the test ends.
 type choosyNode struct {
 	Node
 	handed *atomic.Int64
+	ended  <-chan struct{}
 }
 
-func (n choosyNode) HasSpareRoom() bool { return n.handed.Add(1) == 1 }
+func (n choosyNode) HasSpareRoom() bool {
+	if n.handed.Add(1) > 1 {
+		<-n.ended
+	}
+	return true
+}
 
 // The new leader forwards whatever it has, as soon as it has it.
 func TestARelayHandsItsNewLeaderACancelBeforeItsExport(t *testing.T) {
@@ -204,7 +210,7 @@ func TestARelayHandsItsNewLeaderACancelBeforeItsExport(t *testing.T) {
 	west, middle, east := islands[0], islands[1], islands[2]
 	control, exports := west.cancelAndExports(east)
 	var handed atomic.Int64
-	middle.reopenCouriers(func(n Node) Node { return choosyNode{n, &handed} })
+	middle.reopenCouriers(func(n Node) Node { return choosyNode{n, &handed, t.Context().Done()} })
 
 	// Wherever the lead moves, one of these two has parcels to hand on.
 	leader := middle.leader().node.ID()

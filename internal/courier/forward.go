@@ -96,6 +96,11 @@ func (s *session) consignHeld(now time.Time, source charter.RegionID, destinatio
 		if frame == nil {
 			continue
 		}
+		// The peer would call a parcel under new keys forged, and it would be dropped.
+		// This link is about to end, and the next begins with the amendment.
+		if s.node.Charter().Number != s.amendedTo {
+			return false, nil
+		}
 		f.turn += i + 1
 		f.inFlight++
 		sent := &s.forwardingOf(span).sent

@@ -26,6 +26,7 @@ func newGreetings() greetings { return greetings{offered: make(map[offer]bool)} 
 // introduce finds out whether this is the node to send cargo to. Whoever it is,
 // it gets the amendments that it lacks: they may be why one end is a stranger.
 func (s *session) introduce() error {
+	s.amendedTo = s.node.Charter().Number
 	if err := s.refreshBoard(); err != nil {
 		return err
 	}

@@ -131,6 +131,10 @@ func (h *Hold) charge(span heldSpan, bytes int64) {
 // Keep takes a parcel for another region than home. It must be of its stream's present
 // generation, or a thief could leave junk in the place of the next one's cargo.
 func (h *Hold) Keep(network *charter.Charter, home charter.RegionID, piece cargo.Piece) cargo.Delivery {
+	return h.keepWithin(h.quota, network, home, piece)
+}
+
+func (h *Hold) keepWithin(quota int64, network *charter.Charter, home charter.RegionID, piece cargo.Piece) cargo.Delivery {
 	parcel := piece.Parcel
 	if parcel.Network != network.Network || network.Region(parcel.Stream.Destination) == nil || parcel.Stream.Source == home {
 		return cargo.Delivery{Misaddressed: 1}
@@ -143,7 +147,7 @@ func (h *Hold) Keep(network *charter.Charter, home charter.RegionID, piece cargo
 		return cargo.Delivery{Forged: 1}
 	case parcel.Outdated(network):
 		return cargo.Delivery{Unopened: 1}
-	case !h.store(piece):
+	case !h.storeWithin(quota, piece):
 		return cargo.Delivery{OverQuota: 1}
 	default:
 		return cargo.Delivery{Relayed: 1}
@@ -159,16 +163,16 @@ func floorOf(network *charter.Charter, stream certificate.Stream) uint64 {
 	return certificate.Floor(source.Generation + destination.Generation)
 }
 
-// store writes a verified parcel unless its records are here under the same key, or have arrived,
+// storeWithin writes a verified parcel unless its records are here under the same key, or have arrived,
 // and reports false if there is no room.
-func (h *Hold) store(piece cargo.Piece) bool {
+func (h *Hold) storeWithin(quota int64, piece cargo.Piece) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	parcel := heldParcel{heldSpan{piece.Parcel.Span, sealerOf(piece.Parcel)}, piece.Parcel.Charter, inBlocks(int64(len(piece.Frame)))}
 	if h.held[parcel.sealer].Covers(parcel.Span) || h.arrived.Covers(parcel.Span) {
 		return true
 	}
-	if !h.makeRoom(parcel) {
+	if !h.makeRoom(quota, parcel) {
 		return false
 	}
 	if h.write(h.path(parcel), piece.Frame) != nil {
@@ -180,8 +184,7 @@ func (h *Hold) store(piece cargo.Piece) bool {
 }
 
 // makeRoom keeps a source within its quota, of which exports leave some for control.
-func (h *Hold) makeRoom(parcel heldParcel) bool {
-	quota := h.quota
+func (h *Hold) makeRoom(quota int64, parcel heldParcel) bool {
 	if parcel.Stream.Kind == certificate.Exports {
 		quota -= quota / 8
 	}

@@ -75,32 +75,64 @@ func (s *session) reviewRelaying(now time.Time) (regions []charter.RegionID) {
 	return regions
 }
 
+// crampedShare divides the quota of a leader that is short of disk, for what its siblings hand it.
+// Only the leader can pass their cargo on. By default it leaves 8 MiB for each source.
+const crampedShare = 8
+
 // anyKey stands in a lot for every key of its source. No node has the number zero.
 var anyKey sealer
 
 // keepBehindControl puts a parcel for another region in the hold, unless it is exports whose control has
 // just been turned away. A full quota may be one key's junk, so that stops only the same key's exports.
-func (a *arrival) keepBehindControl(piece cargo.Piece) cargo.Delivery {
+func (a *arrival) keepBehindControl(piece cargo.Piece) (cargo.Delivery, error) {
+	if err := a.catchUpFor(piece.Parcel); err != nil {
+		return cargo.Delivery{}, err
+	}
 	control, by := controlOf(piece.Parcel.Stream), sealerOf(piece.Parcel)
 	if rank(piece) == rankExports && (a.unkept[lot{control, by}] || a.unkept[lot{control, anyKey}]) {
-		return cargo.Delivery{OverQuota: 1}
+		return cargo.Delivery{OverQuota: 1}, nil
+	}
+	if rank(piece) == rankExports && a.unamended[control] {
+		return cargo.Delivery{Early: 1}, nil
 	}
 	result := cargo.Delivery{OverQuota: 1}
-	if a.node.HasSpareRoom() {
+	switch {
+	case a.way == byDrive && a.hold.quota < 0:
+		return cargo.Delivery{}, nil // It is no relay, so the unload has no lack of room to report.
+	case a.node.HasSpareRoom():
 		result = a.keepForRelay(piece)
-	} else {
+	case a.way == bySibling:
+		result = a.keepWithin(a.hold.quota/crampedShare, piece)
+	default:
 		by = anyKey
 	}
 	// A link's call may last for days, and its caller rests the exports by itself.
-	if rank(piece) == rankControl && result.OverQuota > 0 && a.way != byLink {
+	if rank(piece) != rankControl || a.way == byLink {
+		return result, nil
+	}
+	if result.OverQuota > 0 {
 		a.unkept[lot{control, by}] = true
 	}
-	return result
+	if result.Forged > 0 && a.lacksKeysOf(piece.Parcel) {
+		a.unamended[control] = true
+	}
+	return result, nil
+}
+
+// lacksKeysOf reports whether a label names keys that are newer than any in the charter.
+// No relay carries such a parcel without having the amendment too.
+func (c *Courier) lacksKeysOf(parcel *cargo.Parcel) bool {
+	source := c.node.Charter().Region(parcel.Stream.Source)
+	return source != nil && parcel.Epoch > source.Epoch
 }
 
 // keepForRelay puts a parcel for another region in the hold.
 func (c *Courier) keepForRelay(piece cargo.Piece) cargo.Delivery {
-	result := c.hold.Keep(c.node.Charter(), c.node.Region(), piece)
+	return c.keepWithin(c.hold.quota, piece)
+}
+
+func (c *Courier) keepWithin(quota int64, piece cargo.Piece) cargo.Delivery {
+	result := c.hold.keepWithin(quota, c.node.Charter(), c.node.Region(), piece)
 	if result.Relayed > 0 {
 		c.wake(piece.Parcel.Stream.Destination)
 	}

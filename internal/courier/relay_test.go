@@ -293,3 +293,6 @@ func TestAStatementIsAskedOfOnePeerAtATimeAndAlwaysOfItsAuthor(t *testing.T) {
 		t.Errorf("got %v, want %v", got, want)
 	}
 }
+
+// store puts a parcel in the hold unverified.
+func (h *Hold) store(piece cargo.Piece) bool { return h.storeWithin(h.quota, piece) }

@@ -34,6 +34,9 @@ type session struct {
 	// due is when there will next be something to do, unless woken sooner.
 	due time.Time
 
+	// amendedTo is the charter up to which the peer was given amendments, as the call began.
+	amendedTo uint64
+
 	welcomed bool
 	begun    beginning // of a frame, which the peer has from an earlier call
 	greetings

@@ -47,18 +47,24 @@ func (c *Courier) passHold(leader charter.Node) error {
 	}
 	defer line.hangUp()
 	handed := map[heldSpan]bool{}
+	// What the leader has no room for stays here, and is offered again. It takes no exports ahead of such control.
+	refused := map[lot]bool{}
+	unhanded := func(held heldSpan) bool { return !handed[held] && !refused[lot{held.Stream, held.sealer}] }
 	for _, stream := range c.hold.streams() {
 		for c.node.Leader() == leader.ID {
-			span, frame := c.nextToHand(stream, handed)
+			span, frame := c.nextToHand(stream, unhanded)
 			if frame == nil {
 				break
 			}
-			if _, err := line.hand(kindFrame, frame); err != nil {
+			result, err := line.hand(kindFrame, frame)
+			switch {
+			case err != nil:
 				return err
-			}
-			if span.Stream.Kind == certificate.Exports {
+			case result.Postponed() > 0:
+				refused[lot{span.Stream, span.sealer}] = true
+			case span.Stream.Kind == certificate.Exports:
 				c.hold.drop(span)
-			} else {
+			default:
 				handed[span] = true
 			}
 		}
@@ -70,8 +76,7 @@ func (c *Courier) passHold(leader charter.Node) error {
 }
 
 // nextToHand looks for control last, since an export and its cancel may come at any moment.
-func (c *Courier) nextToHand(stream certificate.Stream, handed map[heldSpan]bool) (heldSpan, []byte) {
-	unhanded := func(held heldSpan) bool { return !handed[held] }
+func (c *Courier) nextToHand(stream certificate.Stream, unhanded func(heldSpan) bool) (heldSpan, []byte) {
 	span, frame := c.hold.next(stream, unhanded)
 	if frame != nil && stream.Kind == certificate.Exports && c.hold.has(controlOf(stream), unhanded) {
 		return c.hold.next(controlOf(stream), unhanded)

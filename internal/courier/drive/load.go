@@ -207,6 +207,30 @@ func (d *Drive) clearAway(files []file, needed func(*cargo.Parcel) bool) (cleare
 	return cleared
 }
 
+// clearArrived clears away what a region has received. Damaged control stays for as long as
+// exports of its pair do, since it is all that tells an unload to hold them back.
+func (d *Drive) clearArrived(region charter.RegionID, arrived cargo.Spans) (cleared uint64) {
+	needed := func(parcel *cargo.Parcel) bool { return !arrived.Covers(parcel.Span) }
+	files, _ := d.files(dirFor(region), "")
+	controls, exports := byKind(files)
+	waiting := map[pair]bool{}
+	for _, f := range exports {
+		if d.clearAway([]file{f}, needed) > 0 {
+			cleared++
+		} else {
+			waiting[f.pair()] = true
+		}
+	}
+	controls = slices.DeleteFunc(controls, func(f file) bool {
+		if !waiting[f.pair()] {
+			return false
+		}
+		skipped, _ := d.read(f, func(cargo.Piece) {})
+		return f.lostSomething(skipped)
+	})
+	return cleared + d.clearAway(controls, needed)
+}
+
 // copy writes one stream from the region: its notices, and then its parcels.
 func (d *Drive) copy(region charter.RegionID, stream *cargo.Reader, loaded *Loaded, wrote func(cargo.Span)) error {
 	var notices []cargo.Piece
@@ -259,8 +283,7 @@ func (d *Drive) leaveNotices(region charter.RegionID, notices []cargo.Piece, loa
 	}
 	// Reading them may take so long that the stream is cut, so the next attempt does not read them again.
 	if !loaded.madeRoom {
-		files, _ := d.files(dirFor(region), "")
-		loaded.Cleared += d.clearAway(files, func(parcel *cargo.Parcel) bool { return !arrived.Covers(parcel.Span) })
+		loaded.Cleared += d.clearArrived(region, arrived)
 		loaded.madeRoom = true
 	}
 	if err := d.writeNotices(region, frames); err != nil {

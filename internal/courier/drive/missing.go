@@ -29,22 +29,29 @@ type missingControl struct {
 	notices [][]byte
 
 	awaited map[pair]bool
-	// doubted pairs have lost something from a file of their source's own. It may have
-	// been junk, or have been loaded again since.
+	// doubted pairs have lost something from a file. It may have been junk, or have been
+	// loaded again since. The value is true if a relay wrote any such file.
 	doubted map[pair]bool
 	sound   cargo.Spans
+	// unknownKeys is the newest epoch of the control that a relay left, and that was called forged.
+	// An amendment may be missing, which only exports under older keys could do without.
+	unknownKeys map[pair]uint32
 }
 
 func (u *unloading) newMissingControl() *missingControl {
-	return &missingControl{drive: u.drive, notices: u.notices, awaited: map[pair]bool{}, doubted: map[pair]bool{}, sound: cargo.Spans{}}
+	return &missingControl{
+		drive: u.drive, notices: u.notices, sound: cargo.Spans{},
+		awaited: map[pair]bool{}, doubted: map[pair]bool{}, unknownKeys: map[pair]uint32{},
+	}
 }
 
 func (m *missingControl) lets(exports cargo.Piece) bool {
-	return exports.Parcel == nil || !m.awaited[pairOf(exports.Parcel)]
+	parcel := exports.Parcel
+	return parcel == nil || !m.awaited[pairOf(parcel)] && parcel.Epoch >= m.unknownKeys[pairOf(parcel)]
 }
 
 // noteOffered takes the destination's word on a parcel of control. One that a relay left, and that
-// will never be taken, holds nothing back: a single stolen key can have any relay carry such junk.
+// will never be taken, holds back no export under keys as new: one stolen key can have any relay carry such junk.
 func (m *missingControl) noteOffered(from file, parcel *cargo.Parcel, result cargo.Delivery) {
 	switch {
 	case result.Skipped() == 0:
@@ -52,58 +59,81 @@ func (m *missingControl) noteOffered(from file, parcel *cargo.Parcel, result car
 	case result.Postponed() > 0:
 		m.awaited[pairOf(parcel)] = true
 	case !from.isRelayed():
-		m.doubted[pairOf(parcel)] = true
+		m.doubt(pairOf(parcel), from)
+	case result.Forged > 0:
+		m.unknownKeys[pairOf(parcel)] = max(m.unknownKeys[pairOf(parcel)], parcel.Epoch)
 	}
 }
 
-// noteRead takes what could not be read of a file of control. No statement need be as new
-// as a relay's file, so that one is awaited until a load clears it away.
+// noteRead takes what could not be read of a file of control.
 func (m *missingControl) noteRead(f file, skipped cargo.Delivery) {
-	switch {
-	case skipped.Damaged+skipped.TooNew == 0:
-	case f.isRelayed():
-		m.awaited[f.pair()] = true
-	default:
-		m.doubted[f.pair()] = true
+	if f.lostSomething(skipped) {
+		m.doubt(f.pair(), f)
 	}
 }
 
-// settleDoubts lets a pair's exports go if all the control that their source had written, when it last
-// loaded this drive, is sound or has been acknowledged. The statements need no checking: whoever
+// lostSomething takes what could not be read of a file. No load that finishes leaves an empty one.
+func (f file) lostSomething(skipped cargo.Delivery) bool {
+	return f.isEmpty() || skipped.Damaged+skipped.TooNew > 0
+}
+
+func (f file) isEmpty() bool { return f.bytes == 0 }
+
+func (m *missingControl) doubt(of pair, in file) { m.doubted[of] = m.doubted[of] || in.isRelayed() }
+
+// settleDoubts lets a pair's exports go if all the control that their source's statement counts
+// is sound or has been acknowledged. The statements need no checking: whoever
 // could forge one here could as well remove the cancel.
 func (m *missingControl) settleDoubts() {
-	for doubted := range m.doubted {
+	for doubted, relayed := range m.doubted {
 		for _, notice := range m.notices {
 			if statement := statementBy(doubted.destination, notice); statement != nil {
 				m.sound.Add(cargo.Acknowledged(statement)...)
 			}
 		}
-		written, known := m.drive.controlWritten(doubted)
-		if !known || m.sound.Count(written) < written.Records.Len() {
+		// What the source left when it last loaded this drive counts just what it wrote.
+		statement := m.drive.statementLeftBy(doubted.source)
+		if relayed || statement == nil {
+			statement = m.newestStatementBy(doubted.source)
+		}
+		if statement == nil || !m.hasAllControl(statement, doubted.destination) {
 			m.awaited[doubted] = true
 		}
 	}
 }
 
-// controlWritten reads a pair's control stream's extent from the notices that its source left.
-func (d *Drive) controlWritten(of pair) (written cargo.Span, known bool) {
-	written.Stream = certificate.Stream{Source: of.source, Destination: of.destination, Kind: certificate.Controls}
-	files, _ := d.files(noticesDir, nameFor(of.source))
+func (m *missingControl) hasAllControl(source *certificate.Statement, destination charter.RegionID) bool {
+	stream := certificate.Stream{Source: source.Region, Destination: destination, Kind: certificate.Controls}
+	for _, with := range source.Pairs {
+		written := certificate.Interval{First: certificate.Floor(with.Generation), End: with.ControlsMade}
+		if with.Peer == destination && !written.Empty() && m.sound.Count(cargo.Span{Stream: stream, Records: written}) < written.Len() {
+			return false
+		}
+	}
+	return true
+}
+
+// newestStatementBy relies on the order of [Drive.Notices].
+func (m *missingControl) newestStatementBy(region charter.RegionID) *certificate.Statement {
+	for _, notice := range m.notices {
+		if statement := statementBy(region, notice); statement != nil {
+			return statement
+		}
+	}
+	return nil
+}
+
+// statementLeftBy returns a region's own statement from its own file of notices, or nil.
+func (d *Drive) statementLeftBy(region charter.RegionID) (left *certificate.Statement) {
+	files, _ := d.files(noticesDir, nameFor(region))
 	for _, f := range files {
 		d.read(f, func(piece cargo.Piece) {
-			statement := statementBy(of.source, piece.Notice)
-			if statement == nil {
-				return
-			}
-			known = true
-			for _, with := range statement.Pairs {
-				if with.Peer == of.destination && with.ControlsMade > written.Records.End {
-					written.Records = certificate.Interval{First: certificate.Floor(with.Generation), End: with.ControlsMade}
-				}
+			if statement := statementBy(region, piece.Notice); statement != nil {
+				left = statement
 			}
 		})
 	}
-	return written, known
+	return left
 }
 
 // statementBy returns nil if a notice is anything else.
