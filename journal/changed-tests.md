@@ -702,3 +702,6 @@ A tester who wrote none of them read these changes, and found each as strict or 
 - **The simulation and the adversary** issue a treasury its own debt as well, before they have it pay, since it now repays that first. The simulation counts each such repayment against the loss,
   and demands that no more is destroyed than was held twice, and that the treasury holds nothing until all is. The audit's `village` takes its treasuries' reserve as an argument; its first test keeps 1000.
 - `certificate.TestRecordsChangeOnlyWithTheVersionOfSlices` has a new digest for version 4, which gained the record "nothing left" before any release had that version. The vectors gained an example of it.
+
+`courier.TestARelayHandsItsNewLeaderACancelBeforeItsExport` kept its leader to one parcel by denying it room. A leader that is short of room now takes a little from its siblings,
+so the test makes it wait instead. Its assertions are the same. Nobody else has checked this yet.
