@@ -7,8 +7,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Kind | Fixed | Open | Of those, with no possible fix |
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 75 | 6 | 6 |
-| Wrong answers | 123 | 0 | 0 |
-| Crashes, hangs, and what stays stuck | 70 | 4 | 0 |
+| Wrong answers | 125 | 2 | 0 |
+| Crashes, hangs, and what stays stuck | 72 | 4 | 0 |
 | Security | 65 | 8 | 2 |
 | Under load | 11 | 0 | 0 |
 | Checks that excused too much | 17 | 0 | 0 |
@@ -103,6 +103,11 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [The order of confirmations made money](the-order-of-confirmations-made-money.md)
 
 ## Wrong answers
+
+**Open**
+
+- [An export passes a damaged cancel that no statement on the drive counts](a-damaged-cancel-that-no-statement-counts-is-passed.md)
+- [A relay at its quota keeps an export without its cancel](a-full-relay-keeps-an-export-without-its-cancel.md)
 
 **Fixed**
 
@@ -229,6 +234,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [With an old charter, `status` passed without asking a successor](status-with-an-old-charter-passed-without-the-successor.md)
 - [Two restores left money in a purse that nobody could see](two-restores-left-money-in-a-purse-that-nobody-could-see.md)
 - [An old recall emptied a purse after its home was restored](an-old-recall-emptied-a-purse-after-a-restore.md)
+- [The destination's load freed an export from its damaged cancel](a-load-freed-an-export-from-its-damaged-cancel.md)
+- [A relay dropped a cancel that was sealed under new keys](a-relay-dropped-a-cancel-after-a-rotation.md)
 
 ## Crashes, hangs, and what stays stuck
 
@@ -311,6 +318,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A region that had lost a volume could never be backed up again](a-lost-volume-ended-all-backups.md)
 - [Three rotten logs stopped a region whose sound ones were a write behind](three-rotten-logs-stopped-a-region-whose-sound-ones-were-behind.md)
 - [A few seconds of failed reads condemned five sound stores](a-brief-read-error-condemned-five-sound-stores.md)
+- [A relay's leader that was short of disk swallowed all cargo](a-leader-short-of-disk-swallowed-relayed-cargo.md)
+- [One bad bit stopped a pair's exports on a ferry for good](one-bad-bit-stopped-a-ferrys-exports.md)
 
 ## Security
 
