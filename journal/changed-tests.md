@@ -705,3 +705,11 @@ A tester who wrote none of them read these changes, and found each as strict or 
 
 `courier.TestARelayHandsItsNewLeaderACancelBeforeItsExport` kept its leader to one parcel by denying it room. A leader that is short of room now takes a little from its siblings,
 so the test makes it wait instead. Its assertions are the same. Nobody else has checked this yet.
+
+## The undoing of a correction's refund of a sale
+
+Nobody else has checked these yet. The mechanism that they tested [was removed](bugs/two-other-regions-pay-one-sale-across-a-restore.md).
+
+- `audit.TestASaleThatTwoOtherRegionsPaidAcrossARestoreIsPaidOnce` and `audit.TestASaleThatAnotherRegionPaidAgainBeforeTheNewGenerationIsPaidOnce` keep their demands, and are expected to fail.
+- Two tests in `audit` and three planted bugs are gone. They were of that refund's travels, and of the waiting for it.
+- The test of every field no longer excuses `OtherStands`, and the simulation no longer excuses that refund. Both are as they were before a5843fe5.

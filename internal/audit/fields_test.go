@@ -158,9 +158,6 @@ var unjudged = map[string][]string{
 	"Only the undoing of a forgery reads what was spent.": {
 		"reconcile.Body.Exports.Spent",
 	},
-	"Only the credit of a sale that was paid twice reads this.": {
-		"reconcile.Body.Exports.OtherStands",
-	},
 }
 
 func TestChangingAnyFieldOfAnyLineReceiptOrOrderIsFound(t *testing.T) {

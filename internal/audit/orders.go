@@ -94,8 +94,7 @@ func (d *deep) mayHaveCaused(signed *order.Signed, p *ledger.Posting) bool {
 	if p.Kind == ledger.Corrected && signed.Body.Kind() != order.KindReconcile {
 		return false // A repayment may have no id either.
 	}
-	refundsSale := p.Kind == ledger.Exported && p.Memo == ledger.SaleRefundMemo && signed.Body.Kind() == order.KindReconcile
-	return p.Order == signed.ID && (refundsSale || p.Kind == ledger.Issued || p.Counterparty.Region == d.report.Region)
+	return p.Order == signed.ID && (p.Kind == ledger.Issued || p.Counterparty.Region == d.report.Region)
 }
 
 func (d *deep) claimLines(r *ruling) {

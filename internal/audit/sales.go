@@ -45,14 +45,13 @@ func (d *deep) markPaid(s sale, by payment) {
 	d.sales[s] = by
 }
 
-// returnRefund knows two refunds that must leave again if they come back unjudged:
-// a correction's, and one of a sale that has been paid again since.
+// returnRefund expects a refund that comes back unjudged to leave again, if its sale has been paid again since.
 func (d *deep) returnRefund(p *ledger.Posting, refund certificate.Export, verdict certificate.Verdict) {
 	of := payment{p.Account, p.Counterparty.Region, refund.Ref, refund.RefMark}
 	s, overtaken := d.overtaken[of]
 	paysAgain := overtaken && d.sales[s] != of && d.refunded[of]-p.Amount < s.amount
 	unjudged := verdict == certificate.Stranded || verdict == certificate.Cancelled
-	if unjudged && (refund.Sale != 0 || paysAgain && d.isPaid(s)) {
+	if unjudged && paysAgain && d.isPaid(s) {
 		d.resending = resending{of.source, refund, d.booked + 1}
 		return
 	}
@@ -90,7 +89,7 @@ func (d *deep) importSale(source charter.RegionID, index, mark uint64, export ce
 	d.markPaid(s, payment{s.payee, source, index, mark})
 }
 
-// correctSale works out the lines that follow a correction's credit, if the member has paid its sale again.
+// correctSale works out the lines that follow a correction's credit, if the member's purse has paid its sale.
 func (d *deep) correctSale(r *reconciliation, c order.ExportCorrection) {
 	s, _ := saleCredited(c)
 	credit := payment{c.Payee, c.Peer, c.Index, c.Mark}
@@ -104,29 +103,9 @@ func (d *deep) correctSale(r *reconciliation, c order.ExportCorrection) {
 		d.refunded[credit] += c.Amount
 		paid := d.sales[s].asFiled()
 		d.givenBack[paid] = min(d.givenBack[paid]+moved, charter.MaxAmount)
-	case d.isPaid(s) && (c.OtherStands || !d.mayBeTakenBack(d.sales[s])):
-		refund := certificate.Export{
-			Payer: c.Payee, Payee: c.Payer, Amount: c.Amount - refunded, Purpose: certificate.Refund, Ref: c.Index, RefMark: c.Mark,
-			RefAmount: c.Amount, Memo: ledger.SaleRefundMemo, Sale: max(c.Mark, 1),
-		}
-		if payee := d.account(c.Payee); payee != nil {
-			refund.Home = payee.row.Home
-		}
-		index := max(d.tradeWith(c.Peer).nextExport, certificate.Floor(c.Generation))
-		r.lines = append(r.lines, d.exported(c.Peer, index, refund, r.ID, r.receipt.Time))
-		r.changed[c.Payee] -= refund.Amount
-		d.refunded[credit] += refund.Amount
 	default:
 		d.markPaid(s, credit)
 	}
-}
-
-// mayBeTakenBack reports whether a payment was imported in a generation that is now closed.
-func (d *deep) mayBeTakenBack(p payment) bool {
-	own := d.inForce.Region(d.report.Region)
-	source := d.inForce.Region(p.source)
-	closed := own != nil && source != nil && p.number < certificate.Floor(own.Generation+source.Generation)
-	return closed && d.corrected[ledger.CorrectedExport{Peer: p.source, Index: p.number, Mark: p.mark}].Remedy != order.CreditPayee
 }
 
 // A resending is a refund that has come back unjudged, and must leave again by the very next line.

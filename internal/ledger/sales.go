@@ -83,12 +83,11 @@ func saleUnder(row []byte) sale {
 
 // takeRefundBack follows a refund that has returned to its payer. If the buyer has paid the sale
 // again on the strength of it, it leaves again, or the payee would hold both payments.
-// So does a correction's refund, which is the only kind that has a sale.
 func (l *Ledger) takeRefundBack(to *peer, e *Export) {
 	payment := importKey(e.Record.Payer, e.Destination, e.Record.Ref, e.Record.RefMark)
 	s, overtaken := l.view.overtaken(payment)
 	paysAgain := overtaken && l.view.refunded(payment)-e.Record.Amount < s.amount
-	if e.unjudged() && (e.Record.Sale != 0 || paysAgain && l.isPaid(s)) {
+	if e.unjudged() && paysAgain && l.isPaid(s) {
 		l.lock(to, Export{Record: e.Record})
 		return
 	}
@@ -109,7 +108,8 @@ const PaidTwiceMemo = "home and the purse both paid one sale, so one payment goe
 
 // correctSale follows the credit of a payment that a restore had forgotten. Home has been told for good
 // that it arrived, so if the member's purse has paid the sale meanwhile, the money goes back to that.
-// If she has paid it from another region, the credit is refunded.
+// If she has paid it from another region, the payee keeps both. A later cure or restore may undo
+// either, and a refund made here could not be called back.
 func (l *Ledger) correctSale(id order.ID, c order.ExportCorrection) {
 	s := saleOfExport(c.Peer, &certificate.Export{Payer: c.Payer, Payee: c.Payee, Amount: c.Amount, Home: c.PayerHome, Sale: c.Sale})
 	payment := importKey(c.Payee, c.Peer, c.Index, c.Mark)
@@ -122,38 +122,9 @@ func (l *Ledger) correctSale(id order.ID, c order.ExportCorrection) {
 		refundedTwice := min(refunded, l.view.refunded(other))
 		l.giveBack(id, s, c.Amount-refundedTwice)
 		l.addRefunded(payment, c.Amount)
-	case l.isPaid(s) && (c.OtherStands || !l.mayBeTakenBack(other)):
-		l.refundSale(id, c, c.Amount-refunded)
 	default:
 		l.markPaid(s, payment)
 	}
-}
-
-// mayBeTakenBack reports whether a payment was imported in a closed generation. Its source's
-// confirmation may yet show that it was forged, or that a forgotten history sent it back.
-func (l *Ledger) mayBeTakenBack(payment []byte) bool {
-	parts := keyParts(saleTable, payment, 4)
-	source := charter.RegionID(parts[1])
-	index := parts[2]
-	if index >= certificate.Floor(l.home().Generation+l.charter.Region(source).Generation) {
-		return false
-	}
-	var made correction
-	l.view.get(correctionTable, correctionKey(source, false, index, parts[3]), &made)
-	return made.remedy != order.CreditPayee // A credit rests on that confirmation already.
-}
-
-// SaleRefundMemo is on the refund that a correction makes of its own credit.
-const SaleRefundMemo = "one sale was paid twice, so this payment goes back"
-
-// refundSale sends back a payment that has just been credited. The refund has the payment's mark for
-// its sale, so that the destination takes it once, however many histories of this region send it.
-func (l *Ledger) refundSale(id order.ID, c order.ExportCorrection, amount charter.Amount) {
-	l.lock(l.peer(c.Peer), Export{Order: id, Record: certificate.Export{
-		Payer: c.Payee, Payee: c.Payer, Amount: amount, Purpose: certificate.Refund, Ref: c.Index, RefMark: c.Mark,
-		RefAmount: c.Amount, Memo: SaleRefundMemo, Sale: max(c.Mark, 1), Home: l.accounts.get(c.Payee).Home,
-	}})
-	l.addRefunded(importKey(c.Payee, c.Peer, c.Index, c.Mark), amount)
 }
 
 // giveBack moves some of a sale to the purse that paid it. A thief may have made that payment, and then it is not repaid too.

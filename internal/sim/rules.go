@@ -89,7 +89,7 @@ func (r *rules) followLine(view *store.View, line ledger.Posting) {
 		capped.posted += line.Amount
 	}
 	switch id := (exportID{r.id, line.Counterparty.Region, line.Index}); {
-	case line.Amount < 0 && r.frozen[line.Account] && !isCorrection(line), line.Kind == ledger.Received && r.closed[line.Account]:
+	case line.Amount < 0 && r.frozen[line.Account] && line.Kind != ledger.Corrected, line.Kind == ledger.Received && r.closed[line.Account]:
 		r.fail("in r%d, a frozen account pays or a closed one is paid: %+v", r.id, line)
 	case line.Kind == ledger.Exported:
 		r.followExport(view, id)
@@ -115,9 +115,4 @@ func (r *rules) followExport(view *store.View, id exportID) {
 	case certificate.Grant:
 		r.followGrant(id, export.Record)
 	}
-}
-
-// isCorrection reports whether a line is the trustees' doing, which no freeze stops.
-func isCorrection(line ledger.Posting) bool {
-	return line.Kind == ledger.Corrected || line.Memo == ledger.SaleRefundMemo
 }

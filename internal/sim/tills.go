@@ -57,9 +57,6 @@ func (r *region) judgeSale(view *store.View, export ledger.Export) {
 	destination.witness.look(func(there *store.View) {
 		lines := there.After(export.Record.Payee, 0, int(there.Postings(export.Record.Payee)))
 		paid := func(line ledger.Posting) bool {
-			if export.Record.Purpose == certificate.Refund { // Another history of this region sent it too.
-				return line.Amount == export.Record.Amount && (line.Kind == ledger.RefundReceived || line.Kind == ledger.Corrected)
-			}
 			if line.Kind == ledger.Imported && line.Counterparty == (charter.Address{Region: r.id, Account: export.Record.Payer}) {
 				other, _ := view.Export(export.Destination, line.Index)
 				return other.Record.Sale == export.Record.Sale || r.charter.Region(r.id).Generation > 0

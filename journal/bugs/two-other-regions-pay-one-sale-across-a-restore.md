@@ -1,27 +1,32 @@
-# Two other regions paid one sale across a restore
+# Two other regions pay one sale across a restore
 
 - Kind: wrong answer
-- State: fixed
-- Test: `audit.TestASaleThatTwoOtherRegionsPaidAcrossARestoreIsPaidOnce`, `audit.TestACorrectionsRefundOfASaleArrivesOnceWhateverBefallsIt`
+- State: open
+- Test: `audit.TestASaleThatTwoOtherRegionsPaidAcrossARestoreIsPaidOnce`, `audit.TestASaleThatAnotherRegionPaidAgainBeforeTheNewGenerationIsPaidOnce`
 
 ## How it showed
 
 An independent review found it. Ada paid Cai's code on Holm from home. Holm was restored, forgot that, and was reopened. She paid the code again from her purse on a third island, and the
-correction then credited the first payment. Cai had both. The wallet pays a code only from home or from a purse on the payee's island, so it takes another client.
+correction then credited the first payment. Cai had both. So he has if Holm goes back with no fence, and imports the second payment before the trustees begin a new generation.
+The wallet pays a code only from home or from a purse on the payee's island, so it takes another client.
 
 ## What caused it
 
-A correction [moved the second payment back](a-correction-pays-a-sale-that-a-purse-has-paid.md) only to a purse in the same region that made the other.
+A correction [moves the second payment back](a-correction-pays-a-sale-that-a-purse-has-paid.md) only to a purse in the same region that made the other.
 
-## How it was fixed
+## What was tried
 
-The correction credits the trader, and in the same entry exports a refund of that credit, less what he had refunded of it. If the refund is stranded, or he cancels it, it leaves again.
-It has the payment's mark for its sale, so its destination takes it once, even if a second restore has it sent twice.
+The correction was made to open a purse for her on Holm, and move the sum there. That purse had no key and home did not know of it, so Ada could not spend it.
 
-A first try opened a purse for her on Holm, which had no key. [A rollback with no fence](a-sale-is-paid-again-from-abroad-before-a-rollback-is-mended.md) needed more.
+Then the correction exported a refund of its own credit, and waited for the other payment's source to confirm if that payment was of a closed generation (a5843fe5). It was undone the same day, since it caused three worse bugs:
+it [stopped all five nodes](a-sales-correction-stopped-all-five-nodes.md), [left a trader with neither payment](a-corrections-refund-left-the-trader-unpaid.md),
+and [gave a robbed purse its money twice](a-thiefs-sale-was-repaid-and-refunded.md). Where the buyer's region had forgotten her purse, the refund came back, and Cai had both after all.
 
-## What it cost
+The second of those is no slip. The refund rests on the other payment, which any later cure or restore can undo, and no correction can tell that none will come.
+So the money stays with the trader, where it can be seen and given back. `corrections` marks each credit that pays a sale, and says what its payee should do.
+`audit.TestATraderWhoHasBothPaymentsOfASaleCanRefundTheOther` shows that this ends with one payment.
 
-A refund may now have a sale, which older nodes would not parse. A correction may write an `exported` line, even for a frozen trader.
-If the destination refuses the refund on its merits, as when it has forgotten the account, the trader has it back like any other refund.
-What he had refunded of the forgotten payment counts towards its return, and so is not also taken off the one that he keeps.
+## Known issue
+
+If a region is restored or rolled back, and takes payments before its corrections are made, a program other than the wallet can pay one till's code from home and again from a purse on a third island.
+The trader then has both, one as a correction, and should refund the other. No money is made or lost. `corrections` marks each credit that pays a sale, but cannot say which were paid again.

@@ -9,7 +9,7 @@ An independent review, as an auditor who suspects that corrections create or tak
 - [A trader gave back more than he had kept](../bugs/a-correction-took-back-more-of-a-sale-than-the-trader-kept.md), if he had refunded some of both payments.
 - [What a thief paid into the member's other purse was repaid](../bugs/a-theft-into-her-other-purse-was-repaid.md).
 
-## Found, and fixed later
+## Found, and open
 
 - [Two other regions can pay one sale across a restore](../bugs/two-other-regions-pay-one-sale-across-a-restore.md), though not by the wallet.
 
