@@ -168,8 +168,8 @@ func refundsOf(payments []certificate.Entry, known *charter.Charter, ours, their
 	return sums, both.missing()
 }
 
-// awaitSales leaves a robbed purse for the next round if any peer's credit may return a sale that the thief
-// paid from it. An unproved credit may never be booked, so that holds nothing up, but the plan is not final.
+// awaitSales leaves a robbed purse for the next round if any peer's correction may change what has come back of
+// the thief's payments. An unproved one may never be booked, so that holds nothing up, but the plan is not final.
 func (p *Plan) awaitSales(robbed map[charter.Address]bool) {
 	proved := buyers(p.Corrections)
 	waits := func(c order.ExportCorrection) bool { return c.Remedy.AmendsPurse() && proved[c.PayeeHome] }
@@ -184,12 +184,15 @@ func (p *Plan) awaitSales(robbed map[charter.Address]bool) {
 	p.Forgeries = slices.DeleteFunc(p.Forgeries, func(f Forgery) bool { return waits(f.Correction) })
 }
 
-// buyers returns the members whose forgotten payments for sales some corrections credit.
+// buyers returns the members whose forgotten payments for sales some corrections credit, or whose refunds they credit or take back.
 func buyers(corrections []order.ExportCorrection) map[charter.Address]bool {
 	homes := map[charter.Address]bool{}
 	for _, c := range corrections {
 		if s, credits := saleCredited(c); credits {
 			homes[s.home] = true
+		}
+		if ledger.RefundCredited(c) != 0 && c.PayeeHome.Region != 0 {
+			homes[c.PayeeHome] = true
 		}
 	}
 	return homes

@@ -142,6 +142,8 @@ type spending struct {
 	refunds map[uint64]charter.Amount
 	// overspared is what corrections have spared, and he proves not to have spent.
 	overspared charter.Amount
+	// cameBack is what his payees have refunded, before the cure or since.
+	cameBack charter.Amount
 
 	// pending is set while something that left before the cure may yet come back. Whoever
 	// sent it, it counts as his until then, since a correction cannot take it meanwhile.
@@ -228,7 +230,7 @@ func (p *Peer) precedesCure(purse *Account, seq uint64) bool {
 }
 
 // linesUntil returns those lines of a stretch that precede the cure. From all of them, it tells
-// whether the purse has had a refund, or money from anywhere but its home region.
+// whether the purse has had a refund, or money from anywhere but its home region, and notes what came back locally.
 func (s *spending) linesUntil(purse *Account, home *Peer, first uint64) (lines []Posting, paidByOthers bool) {
 	for seq := first; seq < first+MaxPurseLines; seq++ {
 		line, found := s.view.Posting(purse.ID, seq)
@@ -239,6 +241,7 @@ func (s *spending) linesUntil(purse *Account, home *Peer, first uint64) (lines [
 		if home.precedesCure(purse, seq) {
 			lines = append(lines, line)
 		}
+		s.addLocalRefund(&line)
 		switch line.Kind {
 		case Received, Imported, RefundReceived:
 			paidByOthers = paidByOthers || line.Kind == RefundReceived || line.Counterparty.Region != home.Region
@@ -271,6 +274,7 @@ func (s *spending) addDebit(line *Posting) (counted bool) {
 	s.doubtful = s.doubtful || s.view.saidToPayOwnPurse(&export)
 	if !refund {
 		s.total = addUpToMax(s.total, max(-line.Amount-s.view.givenBack(s.home, line), 0))
+		s.addRefundsOf(&export)
 	} else if s.history != nil && !s.isCorrected(line.Account, &export.Record) {
 		s.refunds[export.Record.Ref] = addUpToMax(s.refunds[export.Record.Ref], -line.Amount)
 	}
@@ -348,7 +352,7 @@ func (s *spending) theft(purse *Account, amends Amends) certificate.Theft {
 	theft.Began = s.began
 	theft.Funded = s.funded
 	theft.Spent = addUpToMax(s.withRefunds(), amends.Charged)
-	theft.Booked = addUpToMax(s.overspared, amends.Repaid)
+	theft.Booked = addUpToMax(s.madeGood(), amends.Repaid)
 	return theft
 }
 

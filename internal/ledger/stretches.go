@@ -64,11 +64,11 @@ func (v View) sumStretch(c *certificate.Confirmation, home *Peer, first uint64) 
 	c.Provisional = s.pending
 	c.Thefts = []certificate.Theft{{
 		Home: purse.Home.Account, Purse: purse.ID, Amends: v.amends(purse.ID).Count,
-		Spent: s.withRefunds(), Booked: s.overspared, KeysKnown: s.history != nil, Began: s.began,
+		Spent: s.withRefunds(), Booked: s.madeGood(), KeysKnown: s.history != nil, Began: s.began,
 	}}
 	c.Line = first
 	next := first + MaxPurseLines
-	if _, found := v.Posting(purse.ID, next); found && home.precedesCure(&purse, next) {
+	if _, found := v.Posting(purse.ID, next); found { // A refund may come long after the cure.
 		c.NextLine = next
 	}
 	return nil

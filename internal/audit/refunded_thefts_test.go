@@ -1,0 +1,94 @@
+package audit_test
+
+import (
+	"fmt"
+	"testing"
+
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
+	"kestrelsound.coop/islandline/order"
+)
+
+// correctToTheEnd books even what is unproved, for as long as the plan says that it is not final.
+func (d threeIslands) correctToTheEnd(region *ledgertest.Region) {
+	for range 3 {
+		plan := d.planFor(region)
+		d.book(region, append(plan.Corrections, plan.Unproved...))
+		if len(plan.Provisional)+len(plan.Unread) == 0 {
+			return
+		}
+	}
+	d.Error("the corrections come to no end")
+}
+
+func TestWhatATraderRefundsOfAThiefsPaymentIsNotRepaidToo(t *testing.T) {
+	usual := ledger.MaxPurseLines
+	defer func() { ledger.MaxPurseLines = usual }()
+	for _, ledger.MaxPurseLines = range []uint64{usual, 2} {
+		for island := range 3 {
+			for _, repaidFirst := range []bool{true, false} {
+				t.Run(fmt.Sprint(ledger.MaxPurseLines, island, repaidFirst), func(t *testing.T) { refundATheft(t, island, repaidFirst) })
+			}
+		}
+	}
+}
+
+// refundATheft has a trader give back 10 of the thief's 15, and all 4 that Ada paid him herself.
+func refundATheft(t *testing.T, island int, repaidFirst bool) {
+	d := onThreeIslands(t)
+	hers := d.ada.In(d.third)
+	trader := d.Ledgers[island].Member("trader", 0)
+	pays := func(payer ledgertest.Member, amount charter.Amount) (line uint64) {
+		payer.Pay(trader, amount)
+		d.Settle()
+		return trader.Region.Books.Posted(trader.Account)
+	}
+	own := pays(hers, 4)
+	stolen := pays(d.thiefAt(hers), 15)
+	d.cureEverywhere(d.skerry.ID)
+	if repaidFirst {
+		d.correctToTheEnd(d.third)
+	}
+	for _, refund := range []order.Refund{{Posting: own, Amount: 4}, {Posting: stolen, Amount: 7}, {Posting: stolen, Amount: 3}} {
+		trader.Order(refund)
+	}
+	d.Settle()
+	for range 2 {
+		d.correctToTheEnd(d.third)
+		if hers.Balance() != 40 || trader.Balance() != 5 {
+			t.Errorf("the purse holds %d of its 40, and the trader %d of his 5", hers.Balance(), trader.Balance())
+		}
+	}
+	if found := d.deep(d.third); len(found) > 0 {
+		t.Errorf("the deep audit finds %+v", found)
+	}
+}
+
+func TestAThiefCannotHideATheftByForgingItsRefund(t *testing.T) {
+	for _, spendsIt := range []bool{false, true} {
+		d := onThreeIslands(t)
+		hers := d.ada.In(d.third)
+		his := d.thiefAt(hers)
+		friend := d.skerry.Member("friend", 0)
+		his.Pay(friend, 15)
+		d.skerry.Unload(d.third.Load(d.skerry, certificate.Exports))
+		honest := d.skerry.Books.Clone()
+		made := friend.Order(order.Refund{Posting: d.skerry.Books.Posted(friend.Account), Amount: 15})
+		copied, _ := d.skerry.View.Export(d.third.ID, made.Number)
+		d.skerry.Restart(honest)
+		d.forge(d.skerry, d.third, certificate.Exports, 99, copied.Record.AppendLeaf(nil))
+		if hers.Balance() != 40 {
+			t.Fatalf("the forged refund was not credited: %+v", made)
+		}
+		if spendsIt {
+			his.Pay(d.third.Member("fence", 0), 15)
+		}
+		d.cureEverywhere(d.skerry.ID)
+		d.correctToTheEnd(d.third)
+		if hers.Balance() != 40 {
+			t.Errorf("where he spent the refund is %t, the purse holds %d of its 40", spendsIt, hers.Balance())
+		}
+	}
+}
