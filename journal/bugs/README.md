@@ -6,9 +6,9 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 | Kind | Fixed | Open | Of those, with no possible fix |
 |---|---|---|---|
-| Money or keys lost, doubled or taken | 75 | 6 | 6 |
-| Wrong answers | 125 | 2 | 0 |
-| Crashes, hangs, and what stays stuck | 72 | 4 | 0 |
+| Money or keys lost, doubled or taken | 78 | 6 | 6 |
+| Wrong answers | 123 | 3 | 0 |
+| Crashes, hangs, and what stays stuck | 73 | 4 | 0 |
 | Security | 65 | 8 | 2 |
 | Under load | 11 | 0 | 0 |
 | Checks that excused too much | 17 | 0 | 0 |
@@ -101,6 +101,9 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Entries from a rotten log elected a leader under a replaced membership](a-sequel-elected-a-leader-under-a-replaced-membership.md)
 - [A restored purse came home twice](a-restored-purse-came-home-twice.md)
 - [The order of confirmations made money](the-order-of-confirmations-made-money.md)
+- [A correction refunded a sale's only lasting payment](a-corrections-refund-left-the-trader-unpaid.md)
+- [A thief's payment of a sale was repaid, and then refunded by a correction](a-thiefs-sale-was-repaid-and-refunded.md)
+- [A trader's refund of a stolen payment was repaid too](a-traders-refund-of-a-stolen-payment-was-repaid-too.md)
 
 ## Wrong answers
 
@@ -108,10 +111,10 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 - [An export passes a damaged cancel that no statement on the drive counts](a-damaged-cancel-that-no-statement-counts-is-passed.md)
 - [A relay at its quota keeps an export without its cancel](a-full-relay-keeps-an-export-without-its-cancel.md)
+- [Two other regions pay one sale across a restore](two-other-regions-pay-one-sale-across-a-restore.md)
 
 **Fixed**
 
-- [Two other regions paid one sale across a restore](two-other-regions-pay-one-sale-across-a-restore.md)
 - [A forgotten refund of a forged payment can be charged to its payee's own money](a-forgotten-refund-of-a-forgery-can-cost-its-payee.md)
 - [A copy kept the volumes of another history](a-copy-kept-the-volumes-of-another-history.md)
 - [After a rollback, a correction paid or charged a stranger](a-correction-paid-a-stranger-after-a-rollback.md)
@@ -217,7 +220,6 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [An older region took new cargo for a forgery](an-older-region-took-new-cargo-for-a-forgery.md)
 - [A drive that was unloaded at a relay parted an export from its cancel](a-drive-unloaded-at-a-relay-parted-an-export-from-its-cancel.md)
 - [A drive's export passed its cancel, which had just been skipped](a-drives-export-passed-its-skipped-cancel.md)
-- [A sale was paid again from abroad before a rollback was mended](a-sale-is-paid-again-from-abroad-before-a-rollback-is-mended.md)
 - [The wallet said "Nothing was paid" of a payment that the browser had sent twice](browsers-repeat-hid-a-payment.md)
 - [`/live?after=0` left lines out and did not say so](live-feed-dropped-lines-after-zero.md)
 - [An open wallet said that its island took no payments after the fence was lifted](open-wallet-missed-the-lift-of-a-fence.md)
@@ -320,6 +322,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A few seconds of failed reads condemned five sound stores](a-brief-read-error-condemned-five-sound-stores.md)
 - [A relay's leader that was short of disk swallowed all cargo](a-leader-short-of-disk-swallowed-relayed-cargo.md)
 - [One bad bit stopped a pair's exports on a ferry for good](one-bad-bit-stopped-a-ferrys-exports.md)
+- [The correction of a sale stopped all five nodes, at every start](a-sales-correction-stopped-all-five-nodes.md)
 
 ## Security
 
