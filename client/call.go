@@ -92,13 +92,13 @@ func (c *call) run(ctx context.Context) reply {
 	}
 }
 
-// hearOut waits a little for slower attempts, when only they keep an answer in doubt.
+// hearOut waits a little for slower attempts, when only they keep an answer in doubt, or they may know more.
 func (c *call) hearOut(answer reply) reply {
 	limit := time.Now().Add(patience)
-	for c.running > 0 && c.request.changes && !c.doubt && answer.problem != nil && answer.problem.Answer != Refused {
+	for c.running > 0 && c.mayBeBettered(answer) {
 		select {
 		case slower := <-c.replies:
-			if c.settles(slower) {
+			if c.settles(slower) && (answer.problem != nil || slower.problem == nil) {
 				answer = slower
 			}
 		case <-time.After(time.Until(limit)):
@@ -106,6 +106,13 @@ func (c *call) hearOut(answer reply) reply {
 		}
 	}
 	return answer
+}
+
+func (c *call) mayBeBettered(answer reply) bool {
+	if answer.problem == nil {
+		return c.request.saysLittle != nil && c.request.saysLittle(answer.body)
+	}
+	return c.request.changes && !c.doubt && answer.problem.Answer != Refused
 }
 
 // advance starts an attempt if one is due, and says when to look again.

@@ -126,6 +126,19 @@ func TestNotNowIsUnknownWhileAnotherAttemptIsStillOut(t *testing.T) {
 	}
 }
 
+func TestACertificateIsNotCalledADuplicateOfItsOwnSlowerCopy(t *testing.T) {
+	overtaken := make(chan struct{})
+	node := inTurn(
+		func(w http.ResponseWriter, _ *http.Request) { <-overtaken; w.Write([]byte(`{"imported":1}`)) },
+		func(w http.ResponseWriter, _ *http.Request) { w.Write([]byte(`{"duplicates":1}`)) },
+	)
+	release := sync.OnceFunc(func() { close(overtaken) })
+	delivery, err := script(t, node, node).Observing(func(client.Attempt) { time.AfterFunc(50*time.Millisecond, release) }).HandIn(t.Context(), []byte("a certificate"))
+	if delivery != (client.Delivery{Imported: 1}) {
+		t.Errorf("the answer is %+v, %v", delivery, err)
+	}
+}
+
 func TestNotNowStandsOnceASlowerAttemptIsToldTheSame(t *testing.T) {
 	fenced, overtaken := says(client.NotNow, client.CodeFenced), make(chan struct{})
 	node := inTurn(func(w http.ResponseWriter, r *http.Request) { <-overtaken; fenced(w, r) }, fenced)

@@ -32,7 +32,12 @@ type CharterView struct {
 
 // HandIn gives the region a certificate or a refusal. Anyone may, and may again.
 func (c *Client) HandIn(ctx context.Context, slice []byte) (Delivery, error) {
-	return fetchJSON[Delivery](ctx, c, post("/v1/certificates", slice))
+	r := post("/v1/certificates", slice)
+	r.saysLittle = func(body []byte) bool {
+		delivery, _ := decode[Delivery](body, true)
+		return delivery == Delivery{Duplicates: delivery.Duplicates}
+	}
+	return fetchJSON[Delivery](ctx, c, r)
 }
 
 // PostNotice gives the region an amendment or a statement.

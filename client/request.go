@@ -24,6 +24,8 @@ type request struct {
 	body         []byte
 	changes      bool // an unanswered attempt may have had an effect
 	orders       int  // how many it carries
+	// saysLittle, if set, picks out an answer that may only mean that a slower attempt did the work.
+	saysLittle func(body []byte) bool
 }
 
 func (r *request) weight() int { return max(r.orders, 1) }
