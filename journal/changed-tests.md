@@ -713,3 +713,12 @@ Nobody else has checked these yet. The mechanism that they tested [was removed](
 - `audit.TestASaleThatTwoOtherRegionsPaidAcrossARestoreIsPaidOnce` and `audit.TestASaleThatAnotherRegionPaidAgainBeforeTheNewGenerationIsPaidOnce` keep their demands, and are expected to fail.
 - Two tests in `audit` and three planted bugs are gone. They were of that refund's travels, and of the waiting for it.
 - The test of every field no longer excuses `OtherStands`, and the simulation no longer excuses that refund. Both are as they were before a5843fe5.
+
+## A relay's second load
+
+Nobody else has checked this yet. `relay.txtar` failed once on a starved machine: a second load at the relay wrote the export again, and also found it on the drive.
+
+The test was wrong to take the first copy for the only one. A relay cannot tell junk from cargo, so it keeps and loads each key's parcel, and a source whose lead moves seals the export again.
+Killing the source's leader between two loads, on real processes, left two parcels in the relay's hold and gave the same output. The failed run's output does not show whether a lead moved there.
+
+The script now waits for a load that adds nothing and finds the record, and then demands that no two files of cargo on the drive have the same bytes. It fails with a load that writes the same parcel just once more.
