@@ -360,3 +360,71 @@ func TestAnExportWaitsForADamagedCancelThatIsNewerThanEveryStatement(t *testing.
 	away.unload(s)
 	away.expectPaid(0, "with the cancel damaged")
 }
+
+func TestTheSourcesLoadFreesNoExportWithoutItsCancel(t *testing.T) {
+	home, away := startTwo(t)
+	s := home.loadACancel(away.ID)
+	first := home.loadSome(s, cargo.Wanted{}, drive.Logbook{})
+	s.damageControl(t)
+	home.loadSome(s, cargo.Wanted{To: []charter.RegionID{3}}, drive.Logbook{})
+	away.unload(s)
+	away.expectPaid(0, "after a load for another region")
+
+	// The logbook has the cancel, but the drive that it went on is this one.
+	home.loadSome(s, cargo.Wanted{}, first.Logbook(drive.Logbook{}))
+	if damaged := s.Inspect(nil).Damaged; damaged > 0 {
+		t.Errorf("a load of what is new left %d pieces of damage", damaged)
+	}
+	away.unload(s)
+	away.expectPaid(1, "after a load of what is new")
+}
+
+func (r *region) loadSome(s stick, wanted cargo.Wanted, earlier drive.Logbook) (loaded drive.Loaded) {
+	nodetest.Eventually(r.t, "a load", func(ctx context.Context) bool {
+		var err error
+		loaded, err = s.LoadNew(ctx, r.ID, r.operator, wanted, earlier, nil)
+		return err == nil
+	})
+	return loaded
+}
+
+func TestAnOlderStatementFreesNoExportFromItsSourcesDamagedCancel(t *testing.T) {
+	home, away := startTwo(t)
+	before := home.newStick()
+	home.load(before)
+	s := home.loadACancel(away.ID)
+	noticesOn := func(s stick) string {
+		return must(filepath.Glob(filepath.Join(s.dir, "islandline", "*", "notices", "from-001.cargo")))(t)[0]
+	}
+	writeFile(t, filepath.Join(filepath.Dir(noticesOn(s)), "from-002.cargo"), must(os.ReadFile(noticesOn(before)))(t))
+	writeFile(t, noticesOn(s), nil)
+	s.damageControl(t)
+	away.unload(s)
+	away.expectPaid(0, "with the source's cancel and notices damaged")
+
+	writeFile(t, filepath.Join(filepath.Dir(s.controlFile(t)), "from-001-control-via-A.cargo"), []byte("noise"))
+	away.unload(s)
+	away.expectPaid(0, "with a relay's control damaged too")
+
+	home.load(s)
+	away.unload(s)
+	away.expectPaid(1, "after the source's load")
+}
+
+func TestAnEmptyFileThatHoldsExportsBackIsCalledDamaged(t *testing.T) {
+	regions := startRegions(t, 3, 2)
+	home, away := regions[0], regions[1]
+	for _, to := range []charter.RegionID{away.ID, 3} {
+		home.give(alice, order.Pay{To: charter.Address{Region: to, Account: bob}, Amount: 300})
+		home.give(alice, order.Cancel{Destination: to, Index: 0})
+		s := home.newStick()
+		home.loadSome(s, cargo.Wanted{To: []charter.RegionID{to}}, drive.Logbook{})
+		writeFile(t, s.controlFile(t), nil)
+		if damaged := s.Inspect(nil).Damaged; damaged != 1 {
+			t.Errorf("with cargo for region %d, an inspection finds %d pieces of damage", to, damaged)
+		}
+		if delivery := away.unload(s); delivery.Damaged != 1 || delivery.Early != 1 {
+			t.Errorf("with cargo for region %d, the unload says %+v", to, delivery)
+		}
+	}
+}

@@ -170,7 +170,8 @@ func (d *Drive) read(f file, visit func(cargo.Piece)) (skipped cargo.Delivery, w
 			continue
 		}
 		skipped := reader.Skipped()
-		if err != io.EOF {
+		// No load that finishes leaves an empty file.
+		if err != io.EOF || f.bytes == 0 {
 			skipped.Damaged = max(skipped.Damaged, 1)
 		}
 		return skipped, err == io.EOF

@@ -99,11 +99,15 @@ func (d *Drive) LoadNew(ctx context.Context, region charter.RegionID, harbour Ha
 	if err != nil {
 		return loaded, err
 	}
-	d.review(region, manifest, &loaded)
+	damaged := d.review(region, manifest, &loaded)
 	unsettled := slices.Concat(manifest.Unsettled, manifest.Relayed)
 	loaded.Unsettled = cargo.Spans{}
 	loaded.Unsettled.Add(unsettled...)
 	elsewhere := loaded.StillUnsettled(slices.Concat(wanted.Except, earlier.FromSource))
+	// The earlier drive may be this one, whose exports would wait for good.
+	for _, f := range damaged {
+		elsewhere = slices.DeleteFunc(elsewhere, func(span cargo.Span) bool { return span.Stream == f.pair().control() })
+	}
 	wanted.Except = slices.Concat(elsewhere, loaded.Found)
 	var done uint64
 	total := cargo.Records(wanted.Of(unsettled))
@@ -120,6 +124,7 @@ func (d *Drive) LoadNew(ctx context.Context, region charter.RegionID, harbour Ha
 		if !errors.Is(err, errCutOff) || ctx.Err() != nil || attempt == loadAttempts {
 			absent := cargo.Wanted{Except: slices.Concat(elsewhere, loaded.Found, loaded.Written)}
 			loaded.LeftOut += cargo.Records(absent.Of(loaded.passedOver.List()))
+			d.clearReplaced(damaged, manifest.Unsettled, &loaded)
 			return loaded, err
 		}
 		wanted.Except = slices.Concat(except, loaded.Written)
@@ -146,26 +151,26 @@ func (d *Drive) fetch(ctx context.Context, region charter.RegionID, harbour Harb
 // review reads what the region put on this drive before. A parcel sealed under
 // an older charter is loaded afresh, since its keys may all have been replaced.
 // So is one that a relay left, which may be junk that a stolen key has labelled.
-func (d *Drive) review(region charter.RegionID, manifest cargo.Manifest, loaded *Loaded) {
+// It returns the damaged control that must stay until it has been replaced.
+func (d *Drive) review(region charter.RegionID, manifest cargo.Manifest, loaded *Loaded) (damaged []file) {
 	notices, _ := d.Notices()
 	network, unsettled, found := d.amended(notices), cargo.Spans{}, cargo.Spans{}
 	unsettled.Add(manifest.Unsettled...)
 	files, _ := d.files("", nameFor(region)+"-")
 	files = slices.DeleteFunc(files, func(f file) bool { return !d.isOnDrive(f) })
-	for _, f := range files {
-		loaded.Cleared += d.clearAway([]file{f}, func(parcel *cargo.Parcel) bool {
-			if parcel.Stream.Source == region && unsettled.Count(parcel.Span) == 0 {
-				return false
-			}
-			if parcel.Stream.Source == region && !f.isRelayed() && parcel.Charter == manifest.Charter && parcel.Verify(network) == nil {
-				found.Add(parcel.Span)
-				loaded.fromSource.Add(parcel.Span)
-			}
-			return true
-		})
-	}
+	loaded.Cleared, damaged = d.clearPairs(files, func(f file, parcel *cargo.Parcel) bool {
+		if parcel.Stream.Source == region && unsettled.Count(parcel.Span) == 0 {
+			return false
+		}
+		if parcel.Stream.Source == region && !f.isRelayed() && parcel.Charter == manifest.Charter && parcel.Verify(network) == nil {
+			found.Add(parcel.Span)
+			loaded.fromSource.Add(parcel.Span)
+		}
+		return true
+	})
 	d.findRelayed(manifest.Relayed, network, found, loaded)
 	loaded.Found = found.List()
+	return damaged
 }
 
 // findRelayed looks for parcels that the region holds for others. Whether they
@@ -207,28 +212,45 @@ func (d *Drive) clearAway(files []file, needed func(*cargo.Parcel) bool) (cleare
 	return cleared
 }
 
-// clearArrived clears away what a region has received. Damaged control stays for as long as
-// exports of its pair do, since it is all that tells an unload to hold them back.
-func (d *Drive) clearArrived(region charter.RegionID, arrived cargo.Spans) (cleared uint64) {
-	needed := func(parcel *cargo.Parcel) bool { return !arrived.Covers(parcel.Span) }
-	files, _ := d.files(dirFor(region), "")
+// clearPairs is clearAway, but damaged control stays for as long as exports of its pair do, since
+// it is all that tells an unload to hold them back. Every sound parcel is shown to needed.
+func (d *Drive) clearPairs(files []file, needed func(file, *cargo.Parcel) bool) (cleared uint64, damaged []file) {
 	controls, exports := byKind(files)
 	waiting := map[pair]bool{}
-	for _, f := range exports {
-		if d.clearAway([]file{f}, needed) > 0 {
+	for _, f := range slices.Concat(exports, controls) {
+		neededHere := func(parcel *cargo.Parcel) bool { return needed(f, parcel) }
+		switch {
+		case !holdsExports(f) && waiting[f.pair()] && d.isDamaged(f, neededHere):
+			damaged = append(damaged, f)
+		case d.clearAway([]file{f}, neededHere) > 0:
 			cleared++
-		} else {
+		case holdsExports(f):
 			waiting[f.pair()] = true
 		}
 	}
-	controls = slices.DeleteFunc(controls, func(f file) bool {
-		if !waiting[f.pair()] {
-			return false
+	return cleared, damaged
+}
+
+// isDamaged shows a file's sound parcels to visit, and reports whether anything else was lost.
+func (d *Drive) isDamaged(f file, visit func(*cargo.Parcel) bool) bool {
+	skipped, _ := d.read(f, func(piece cargo.Piece) {
+		if piece.Parcel != nil {
+			visit(piece.Parcel)
 		}
-		skipped, _ := d.read(f, func(cargo.Piece) {})
-		return f.lostSomething(skipped)
 	})
-	return cleared + d.clearAway(controls, needed)
+	return lostSomething(skipped)
+}
+
+// clearReplaced clears away a source's damaged control, if all of its stream that is unsettled is on the drive again.
+func (d *Drive) clearReplaced(damaged []file, unsettled []cargo.Span, loaded *Loaded) {
+	for _, f := range damaged {
+		lacking := func(span cargo.Span) bool {
+			return span.Stream == f.pair().control() && !loaded.fromSource.Covers(span)
+		}
+		if !slices.ContainsFunc(unsettled, lacking) {
+			loaded.Cleared += d.clearAway([]file{f}, func(parcel *cargo.Parcel) bool { return !loaded.isSettled(parcel.Span) })
+		}
+	}
 }
 
 // copy writes one stream from the region: its notices, and then its parcels.
@@ -283,7 +305,9 @@ func (d *Drive) leaveNotices(region charter.RegionID, notices []cargo.Piece, loa
 	}
 	// Reading them may take so long that the stream is cut, so the next attempt does not read them again.
 	if !loaded.madeRoom {
-		loaded.Cleared += d.clearArrived(region, arrived)
+		files, _ := d.files(dirFor(region), "")
+		cleared, _ := d.clearPairs(files, func(_ file, parcel *cargo.Parcel) bool { return !arrived.Covers(parcel.Span) })
+		loaded.Cleared += cleared
 		loaded.madeRoom = true
 	}
 	if err := d.writeNotices(region, frames); err != nil {

@@ -15,6 +15,10 @@ type pair struct{ source, destination charter.RegionID }
 
 func pairOf(parcel *cargo.Parcel) pair { return pair{parcel.Stream.Source, parcel.Stream.Destination} }
 
+func (p pair) control() certificate.Stream {
+	return certificate.Stream{Source: p.source, Destination: p.destination, Kind: certificate.Controls}
+}
+
 // pair goes by a file's name, which is all that a damaged one may have. A region that is not named is zero.
 func (f file) pair() (named pair) {
 	fmt.Sscanf(strings.ToLower(filepath.Base(f.path)), "from-%d", &named.source)
@@ -30,18 +34,24 @@ type missingControl struct {
 
 	awaited map[pair]bool
 	// doubted pairs have lost something from a file. It may have been junk, or have been
-	// loaded again since. The value is true if a relay wrote any such file.
-	doubted map[pair]bool
+	// loaded again since.
+	doubted map[doubt]bool
 	sound   cargo.Spans
 	// unknownKeys is the newest epoch of the control that a relay left, and that was called forged.
 	// An amendment may be missing, which only exports under older keys could do without.
 	unknownKeys map[pair]uint32
 }
 
+// A doubt is a pair that has lost something, and whether it was from a file that a relay wrote.
+type doubt struct {
+	pair
+	relayed bool
+}
+
 func (u *unloading) newMissingControl() *missingControl {
 	return &missingControl{
 		drive: u.drive, notices: u.notices, sound: cargo.Spans{},
-		awaited: map[pair]bool{}, doubted: map[pair]bool{}, unknownKeys: map[pair]uint32{},
+		awaited: map[pair]bool{}, doubted: map[doubt]bool{}, unknownKeys: map[pair]uint32{},
 	}
 }
 
@@ -67,43 +77,39 @@ func (m *missingControl) noteOffered(from file, parcel *cargo.Parcel, result car
 
 // noteRead takes what could not be read of a file of control.
 func (m *missingControl) noteRead(f file, skipped cargo.Delivery) {
-	if f.lostSomething(skipped) {
+	if lostSomething(skipped) {
 		m.doubt(f.pair(), f)
 	}
 }
 
-// lostSomething takes what could not be read of a file. No load that finishes leaves an empty one.
-func (f file) lostSomething(skipped cargo.Delivery) bool {
-	return f.isEmpty() || skipped.Damaged+skipped.TooNew > 0
-}
+// lostSomething takes what could not be read of a file.
+func lostSomething(skipped cargo.Delivery) bool { return skipped.Damaged+skipped.TooNew > 0 }
 
-func (f file) isEmpty() bool { return f.bytes == 0 }
-
-func (m *missingControl) doubt(of pair, in file) { m.doubted[of] = m.doubted[of] || in.isRelayed() }
+func (m *missingControl) doubt(of pair, in file) { m.doubted[doubt{of, in.isRelayed()}] = true }
 
 // settleDoubts lets a pair's exports go if all the control that their source's statement counts
 // is sound or has been acknowledged. The statements need no checking: whoever
 // could forge one here could as well remove the cancel.
 func (m *missingControl) settleDoubts() {
-	for doubted, relayed := range m.doubted {
+	for doubted := range m.doubted {
 		for _, notice := range m.notices {
 			if statement := statementBy(doubted.destination, notice); statement != nil {
 				m.sound.Add(cargo.Acknowledged(statement)...)
 			}
 		}
-		// What the source left when it last loaded this drive counts just what it wrote.
+		// What the source left when it last loaded this drive counts just what it wrote. Another region's copy may be older.
 		statement := m.drive.statementLeftBy(doubted.source)
-		if relayed || statement == nil {
+		if doubted.relayed {
 			statement = m.newestStatementBy(doubted.source)
 		}
 		if statement == nil || !m.hasAllControl(statement, doubted.destination) {
-			m.awaited[doubted] = true
+			m.awaited[doubted.pair] = true
 		}
 	}
 }
 
 func (m *missingControl) hasAllControl(source *certificate.Statement, destination charter.RegionID) bool {
-	stream := certificate.Stream{Source: source.Region, Destination: destination, Kind: certificate.Controls}
+	stream := pair{source.Region, destination}.control()
 	for _, with := range source.Pairs {
 		written := certificate.Interval{First: certificate.Floor(with.Generation), End: with.ControlsMade}
 		if with.Peer == destination && !written.Empty() && m.sound.Count(cargo.Span{Stream: stream, Records: written}) < written.Len() {

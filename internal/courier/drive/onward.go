@@ -86,16 +86,22 @@ func (u *unloading) passOn(ctx context.Context, files []file) error {
 func (u *unloading) addPair(files []file) {
 	controls, exports := byKind(files)
 	missing, muster := u.newMissingControl(), newMuster()
+	var lost cargo.Delivery
 	for _, f := range controls {
-		missing.noteRead(f, u.addFile(f, func(piece cargo.Piece) bool {
+		skipped := u.addFile(f, func(piece cargo.Piece) bool {
 			if piece.Parcel != nil {
 				missing.sound.Add(piece.Parcel.Span)
 				muster.add(piece)
 			}
 			return true
-		}))
+		})
+		missing.noteRead(f, skipped)
+		lost.Add(cargo.Delivery{Damaged: skipped.Damaged, TooNew: skipped.TooNew})
 	}
 	missing.settleDoubts()
+	if len(exports) > 0 && missing.awaited[files[0].pair()] {
+		u.countAll(lost)
+	}
 	u.send()
 	u.escort = muster.escort()
 	u.addFiles(exports, func(piece cargo.Piece) bool {
