@@ -7,7 +7,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Kind | Fixed | Open | Of those, with no possible fix |
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 78 | 6 | 6 |
-| Wrong answers | 124 | 3 | 0 |
+| Wrong answers | 127 | 3 | 0 |
 | Crashes, hangs, and what stays stuck | 73 | 4 | 0 |
 | Security | 65 | 8 | 2 |
 | Under load | 11 | 0 | 0 |
@@ -239,6 +239,9 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [The destination's load freed an export from its damaged cancel](a-load-freed-an-export-from-its-damaged-cancel.md)
 - [A relay dropped a cancel that was sealed under new keys](a-relay-dropped-a-cancel-after-a-rotation.md)
 - [A certificate that was handed in for the first time was said to be there already](a-certificate-was-called-a-duplicate-of-its-own-copy.md)
+- [An empty file held payments back, and nothing called it damaged](an-empty-file-was-not-called-damaged.md)
+- [An older statement freed an export from its damaged cancel](an-older-statement-freed-an-export-from-its-damaged-cancel.md)
+- [The source's load freed an export from its damaged cancel](the-sources-load-freed-an-export-from-its-damaged-cancel.md)
 
 ## Crashes, hangs, and what stays stuck
 
