@@ -27,4 +27,4 @@ A rule that stopped them would stop every cut-off region too. So the only cure i
 
 ## Known issue
 
-If a region is restored while three of its old machines still run, or start within a day, or start with their clocks wiped or stopped, those take payments until they hear of the restore, and the same money can be spent twice. Take their disks out before you restore.
+If a region is restored while three of its old machines still run, or start within a day, or start with no three clocks that agree on the true date, those take payments until they hear of the restore, and the same money can be spent twice. Take their disks out before you restore.
