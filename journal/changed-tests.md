@@ -722,3 +722,7 @@ The test was wrong to take the first copy for the only one. A relay cannot tell 
 Killing the source's leader between two loads, on real processes, left two parcels in the relay's hold and gave the same output. The failed run's output does not show whether a lead moved there.
 
 The script now waits for a load that adds nothing and finds the record, and then demands that no two files of cargo on the drive have the same bytes. It fails with a load that writes the same parcel just once more.
+
+**The simulation's judge of sales.** Seed 8972144535773356693 failed at a2336865: a payment came back as `already_paid`, "and its payer had not paid that sale". The test was wrong.
+That payer had paid it, the trader's region had forgotten so, and a correction had credited it. The judge looked only at imports and local payments. It now also takes a correction's credit
+of an export with the same payer and sale. With only that change the seed passes at that commit.

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"encoding/binary"
+	"fmt"
 	"slices"
 
 	"kestrelsound.coop/islandline/certificate"
@@ -61,6 +62,11 @@ func (r *region) judgeSale(view *store.View, export ledger.Export) {
 				other, _ := view.Export(export.Destination, line.Index)
 				return other.Record.Sale == export.Record.Sale || r.charter.Region(r.id).Generation > 0
 			}
+			if index, credited := creditedBy(line, r.id, export.Destination); credited {
+				other, found := view.Export(export.Destination, index)
+				return other.Record.Sale == export.Record.Sale && other.Record.Payer == export.Record.Payer ||
+					!found && line.Amount == export.Record.Amount // Its own region has forgotten it since.
+			}
 			payer, _ := there.Account(line.Counterparty.Account)
 			return line.Kind == ledger.Received && line.Order.Sale() == export.Record.Sale &&
 				payer.Home == charter.Address{Region: r.id, Account: export.Record.Payer}
@@ -69,4 +75,10 @@ func (r *region) judgeSale(view *store.View, export ledger.Export) {
 			r.fail("export %+v came back, and its payer had not paid that sale", export)
 		}
 	})
+}
+
+// creditedBy returns the export, if a line is the correction that pays one which its destination had forgotten.
+func creditedBy(line ledger.Posting, source, destination charter.RegionID) (index uint64, credited bool) {
+	_, err := fmt.Sscanf(line.Memo, fmt.Sprintf("export %d-%d-%%d was paid for", source, destination), &index)
+	return index, err == nil && line.Kind == ledger.Corrected && line.Amount > 0
 }
