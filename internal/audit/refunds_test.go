@@ -4,7 +4,9 @@ import (
 	"testing"
 
 	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -133,4 +135,121 @@ func TestASparedRefundOfAPaymentThatHadGoneBackIsTakenIfItReturns(t *testing.T) 
 	if report := d.ends(100, 100, 100); report.Loss != 0 {
 		t.Errorf("the loss is %d", report.Loss)
 	}
+}
+
+// leavesTheRefundToSkerry demands that Holm charges nobody, and that Skerry takes 5 back only if asked.
+func (d *disaster) leavesTheRefundToSkerry() {
+	d.Helper()
+	if plan := d.plan(d.holm); len(plan.Corrections)+len(plan.Unproved) > 0 || len(plan.Others) != 1 {
+		d.Errorf("Holm's plan is %+v", plan)
+	}
+	if plan := d.plan(d.skerry); len(plan.Unproved) != 1 || plan.Unproved[0].Remedy != order.ChargePayee {
+		d.Errorf("Skerry's plan is %+v", plan)
+	}
+}
+
+func TestARefundOfAForgeryIsNotChargedThoughTheCureComesAfterTheCorrections(t *testing.T) {
+	for _, skerryWaits := range []bool{false, true} {
+		d := beforeDisaster(t)
+		backup := d.holm.Books.Clone()
+		forged := certificate.Export{Payer: d.ben.Account, Payee: d.cai.Account, Amount: 15}
+		d.forge(d.skerry, d.holm, certificate.Exports, 0, forged.AppendLeaf(nil))
+		d.refundLastLine(5)
+		d.skerry.Unload(d.holm.Load(d.skerry, certificate.Exports))
+		d.skerry.Unload(d.restore(d.holm, backup))
+		d.leavesTheRefundToSkerry()
+		d.correct(d.holm)
+		if !skerryWaits {
+			d.correct(d.skerry)
+		}
+		d.announce(d.Cure(d.skerry.ID))
+		d.correct(d.holm)
+		d.correct(d.skerry)
+		if skerryWaits {
+			d.ends(100, 105, 100) // It is booked as held twice, like any other refund of a forgery.
+		} else {
+			d.ends(100, 100, 100)
+		}
+	}
+}
+
+// forgetAPaymentAtBothEnds has Skerry forget Ada's 15. Cai gives back 5, and Holm then forgets
+// both. It returns backups of Holm from before and after the refund.
+func (d *disaster) forgetAPaymentAtBothEnds() (paid, refunded *ledgertest.Books) {
+	skerry, holm := d.skerry.Books.Clone(), d.holm.Books.Clone()
+	d.ada.Pay(d.cai, 15)
+	d.Settle()
+	paid = d.holm.Books.Clone()
+	d.holm.Unload(d.restore(d.skerry, skerry))
+	d.order(d.skerry, order.Reconcile{Fence: d.skerry.Fence().Number}, ledger.Accepted)
+	d.refundLastLine(5)
+	d.Settle()
+	refunded = d.holm.Books.Clone()
+	d.skerry.Unload(d.restore(d.holm, holm))
+	return paid, refunded
+}
+
+func TestARefundIsUndoneIfBothRegionsForgotItsPayment(t *testing.T) {
+	d := beforeDisaster(t)
+	d.forgetAPaymentAtBothEnds()
+	d.leavesTheRefundToSkerry()
+	d.correct(d.holm)
+	d.correct(d.skerry)
+	if report := d.ends(100, 100, 100); report.Loss != 0 {
+		t.Errorf("the loss is %d", report.Loss)
+	}
+}
+
+func TestAnUndoneRefundDoesNoHarmIfALaterRestoreBringsItsPaymentBack(t *testing.T) {
+	for _, refundToo := range []bool{false, true} {
+		d := beforeDisaster(t)
+		backup, refunded := d.forgetAPaymentAtBothEnds()
+		d.correct(d.holm)
+		d.correct(d.skerry)
+		kept := charter.Amount(15)
+		if refundToo {
+			backup = refunded
+			kept = 10
+		}
+		d.recover(d.holm, backup)
+		d.correct(d.skerry)
+		d.ends(100-kept, 100, 100+kept)
+	}
+}
+
+// refundAgainWhatBothForgot has Cai give back 10 of Ada's 15, and do so again once both regions
+// have forgotten that. It returns a backup of Holm that has the first refund.
+func (d *disaster) refundAgainWhatBothForgot() *ledgertest.Books {
+	d.ada.Pay(d.cai, 15)
+	d.Settle()
+	skerry, holm := d.skerry.Books.Clone(), d.holm.Books.Clone()
+	d.refundLastLine(10)
+	d.Settle()
+	refunded := d.holm.Books.Clone()
+	d.holm.Unload(d.restore(d.skerry, skerry))
+	stale := order.Reconcile{Exports: d.plan(d.skerry).Corrections}
+	d.skerry.Unload(d.restore(d.holm, holm))
+	for _, region := range d.Ledgers {
+		d.order(region, order.Reconcile{Fence: region.Fence().Number}, ledger.Accepted)
+	}
+	d.refundLastLine(10)
+	d.Settle()
+	d.order(d.skerry, stale, ledger.CorrectionOutdated)
+	return refunded
+}
+
+func TestARefundThatBothRegionsForgotIsMadeOnceIfItIsMadeAgain(t *testing.T) {
+	d := beforeDisaster(t)
+	d.refundAgainWhatBothForgot()
+	d.correct(d.holm)
+	d.correct(d.skerry)
+	d.ends(95, 100, 105)
+}
+
+func TestAPaymentIsNotRefundedTwiceThoughARestoreBringsBackARefundThatBothForgot(t *testing.T) {
+	d := beforeDisaster(t)
+	d.recover(d.holm, d.refundAgainWhatBothForgot())
+	d.correct(d.skerry)
+	d.correct(d.holm)
+	d.ends(95, 100, 105)
 }
