@@ -6,7 +6,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 | Kind | Fixed | Open | Of those, with no possible fix |
 |---|---|---|---|
-| Money or keys lost, doubled or taken | 78 | 6 | 6 |
+| Money or keys lost, doubled or taken | 79 | 6 | 6 |
 | Wrong answers | 127 | 3 | 0 |
 | Crashes, hangs, and what stays stuck | 73 | 4 | 0 |
 | Security | 65 | 8 | 2 |
@@ -104,6 +104,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A correction refunded a sale's only lasting payment](a-corrections-refund-left-the-trader-unpaid.md)
 - [A thief's payment of a sale was repaid, and then refunded by a correction](a-thiefs-sale-was-repaid-and-refunded.md)
 - [A trader's refund of a stolen payment was repaid too](a-traders-refund-of-a-stolen-payment-was-repaid-too.md)
+- [A forgotten refund was charged though neither region listed its payment](a-refund-was-charged-though-nobody-listed-its-payment.md)
 
 ## Wrong answers
 
