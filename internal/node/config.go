@@ -70,7 +70,7 @@ type Config struct {
 	Log   *slog.Logger
 
 	files *watchfs.FS // of a running node
-	// device lets tests put a failing disk in place of the real one.
+	// device takes the place of the real disk: one whose reads a start watches, or in tests one that fails.
 	device vfs.FS
 	// neverPatches lets tests reach what follows a patch that fails.
 	neverPatches bool

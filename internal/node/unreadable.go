@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"os"
 	"syscall"
@@ -18,15 +19,24 @@ import (
 // may have been the end of a fault that has passed by the time that the disk is probed.
 const storeTries = 2
 
-// openUnlessCorrupt returns ErrCorrupt only if the store keeps failing on a disk that works.
+// openUnlessCorrupt returns ErrCorrupt only if the store keeps failing on a disk that works,
+// and not just because of reads that succeed when they are repeated.
 func openUnlessCorrupt(config Config, heard *charter.Charter) (n *Node, err error) {
+	var passed bool
 	for range storeTries {
-		if n, err = open(config, heard); !errors.Is(err, store.ErrCorrupt) {
+		reads := store.WatchReads(config.fs(), config.path(storeDir))
+		watched := config
+		watched.device = reads
+		if n, err = open(watched, heard); !errors.Is(err, store.ErrCorrupt) {
 			return n, err
 		}
+		passed = passed || reads.Passed()
 		if err := store.Probe(config.fs(), config.path(storeDir)); err != nil {
 			return nil, err
 		}
+	}
+	if passed {
+		return nil, fmt.Errorf("reads in %s fail now and then, but no sector is bad, so the store is left as it is: %w", config.path(storeDir), syscall.EIO)
 	}
 	return nil, err
 }

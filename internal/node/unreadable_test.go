@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -140,4 +141,43 @@ func wantMendedByOthers(t *testing.T, region *nodetest.Region, id charter.NodeID
 		t.Fatalf("node %d has kept a corrupt store", id)
 	}
 	wantBalance(t, n, 1, 200)
+}
+
+// readsFailingAt is a disk on which a read of a table fails if fails says so, when told how often that place was read before.
+func readsFailingAt(fails func(before int) bool) vfs.FS {
+	var mu sync.Mutex
+	reads := map[string]int{}
+	return errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind != errorfs.OpFileReadAt || !strings.HasSuffix(op.Path, ".sst") {
+			return nil
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		place := fmt.Sprint(op.Path, " ", op.Offset)
+		reads[place]++
+		if fails(reads[place] - 1) {
+			return &os.PathError{Op: "read", Path: op.Path, Err: syscall.EIO}
+		}
+		return nil
+	}))
+}
+
+func TestFiveStoresAreKeptIfReadsFailNowAndThenWhileTheyRestart(t *testing.T) {
+	region, _ := agedVillage(t)
+	var loose atomic.Bool
+	stopByReads(t, region, &loose, inStore, 1, 2, 3, 4, 5)
+	loose.Store(false)
+	for id, config := range region.Configs {
+		flaky := readsFailingAt(func(before int) bool { return before%4 != 3 })
+		if n, err := node.Open(config.On(flaky)); err == nil {
+			_ = n.Close() // It may have stopped at another read.
+		}
+		if isSetAside(config) {
+			t.Fatalf("node %d has set a sound store aside", id)
+		}
+	}
+	region.StartAll()
+	for _, n := range region.Nodes {
+		wantBalance(t, n, 1, 200)
+	}
 }

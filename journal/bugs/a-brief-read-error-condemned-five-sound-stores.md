@@ -17,7 +17,7 @@ The region then waited for ever, and `backup salvage` found no ledger, though no
 
 A store that stopped at a failed read is read through at the next start, and kept if it is sound. No store is set aside until it has failed twice, and after each failure
 its disk has taken a sector and given it back 64 times. Until then the node exits, and leaves the store as it is. A store that gave wrong bytes is condemned as before.
-Reads that keep failing now and then, and seldom enough to pass that probe, still count as rot.
+Reads that fail seldom enough to pass that probe [needed another fix](reads-that-failed-now-and-then-condemned-five-sound-stores.md).
 
 ## What it cost
 
