@@ -7,8 +7,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Kind | Fixed | Open | Of those, with no possible fix |
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 79 | 6 | 6 |
-| Wrong answers | 127 | 3 | 0 |
-| Crashes, hangs, and what stays stuck | 73 | 4 | 0 |
+| Wrong answers | 128 | 4 | 0 |
+| Crashes, hangs, and what stays stuck | 74 | 4 | 0 |
 | Security | 65 | 8 | 2 |
 | Under load | 11 | 0 | 0 |
 | Checks that excused too much | 17 | 0 | 0 |
@@ -113,6 +113,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [An export passes a damaged cancel that no statement on the drive counts](a-damaged-cancel-that-no-statement-counts-is-passed.md)
 - [A relay at its quota keeps an export without its cancel](a-full-relay-keeps-an-export-without-its-cancel.md)
 - [Two other regions pay one sale across a restore](two-other-regions-pay-one-sale-across-a-restore.md)
+- [A refund in parts falls short across a restore](a-refund-in-parts-falls-short-across-a-restore.md)
 
 **Fixed**
 
@@ -243,6 +244,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [An empty file held payments back, and nothing called it damaged](an-empty-file-was-not-called-damaged.md)
 - [An older statement freed an export from its damaged cancel](an-older-statement-freed-an-export-from-its-damaged-cancel.md)
 - [The source's load freed an export from its damaged cancel](the-sources-load-freed-an-export-from-its-damaged-cancel.md)
+- [A refund that left again was paid twice after a restore](a-refund-that-left-again-was-paid-twice-after-a-restore.md)
 
 ## Crashes, hangs, and what stays stuck
 
@@ -328,6 +330,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A relay's leader that was short of disk swallowed all cargo](a-leader-short-of-disk-swallowed-relayed-cargo.md)
 - [One bad bit stopped a pair's exports on a ferry for good](one-bad-bit-stopped-a-ferrys-exports.md)
 - [The correction of a sale stopped all five nodes, at every start](a-sales-correction-stopped-all-five-nodes.md)
+- [Reads that failed now and then condemned five sound stores](reads-that-failed-now-and-then-condemned-five-sound-stores.md)
 
 ## Security
 
