@@ -428,3 +428,43 @@ func TestAnEmptyFileThatHoldsExportsBackIsCalledDamaged(t *testing.T) {
 		}
 	}
 }
+
+// One stolen key can have a relay carry such junk on every voyage.
+func TestARelaysJunkUnderKnownKeysHoldsBackNoExportUnderOlderOnes(t *testing.T) {
+	home, away := startTwo(t)
+	s := home.loadACancel(away.ID)
+	entry := *home.Network.Charter.Region(home.ID)
+	entry.Nodes = slices.Clone(entry.Nodes)
+	entry.Node(5).CheckpointKey = charter.NewSecret().Key()
+	amendment := home.Network.Sign(home.Network.Charter.Next(charter.Amendment{Region: &entry}).Draft())
+	amended := must(home.Network.Charter.Amend(amendment))(t)
+
+	impostors := chartertest.New("impostors", 2)
+	impostors.Charter.Network = home.Network.Charter.Network
+	source := certificatetest.NewSource(impostors, home.ID, away.ID, certificate.Controls)
+	source.Control(certificate.Outcome{Judged: certificate.Head{Size: 1}, Runs: []certificate.Run{{Count: 1}}})
+	dir := filepath.Dir(s.controlFile(t))
+	writeFile(t, filepath.Join(dir, "from-001-control-via-A.cargo"), must(cargo.Seal(amended, 1, home.Configs[1].Keys, source.Slice(0, 1)))(t))
+
+	away.unload(stick{must(drive.Open(s.dir, amended))(t), s.dir})
+	away.expectPaid(0, "with the amendment known only to the office")
+
+	writeFile(t, filepath.Join(dir, "..", "notices", "from-009.cargo"), cargo.FrameNotice(amendment))
+	// The ledger then waits for a statement by the new keys, which no node here can make.
+	harbour := watchedHarbour{away.operator, new(atomic.Bool)}
+	if delivery := away.unloadThrough(harbour, s); delivery.Forged != 1 || !harbour.offeredExports.Load() {
+		t.Errorf("with the amendment on the drive, exports were offered: %v, and the unload says %+v", harbour.offeredExports.Load(), delivery)
+	}
+}
+
+type watchedHarbour struct {
+	drive.Harbour
+	offeredExports *atomic.Bool
+}
+
+func (h watchedHarbour) UnloadCargo(ctx context.Context, frames []byte) (cargo.Delivery, error) {
+	if first, _ := cargo.NewReader(bytes.NewReader(frames)).Next(); first.Parcel != nil && first.Parcel.Stream.Kind == certificate.Exports {
+		h.offeredExports.Store(true)
+	}
+	return h.Harbour.UnloadCargo(ctx, frames)
+}

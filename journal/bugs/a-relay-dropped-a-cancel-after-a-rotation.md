@@ -21,4 +21,4 @@ At the destination, a relay's control that is called forged holds back exports u
 
 ## What it cost
 
-Availability: without the amendment those exports wait. Junk by a stolen key can delay exports from before the last rotation, until their source seals them afresh. No format changed.
+Availability: without the amendment those exports wait. It also let [a stolen key's junk hold older exports back](junk-held-old-exports-on-a-ferry-for-good.md), which has been mended. No format changed.

@@ -1,7 +1,9 @@
 package drive
 
 import (
+	"context"
 	"fmt"
+	"maps"
 	"path/filepath"
 	"strings"
 
@@ -73,6 +75,21 @@ func (m *missingControl) noteOffered(from file, parcel *cargo.Parcel, result car
 	case result.Forged > 0:
 		m.unknownKeys[pairOf(parcel)] = max(m.unknownKeys[pairOf(parcel)], parcel.Epoch)
 	}
+}
+
+// forgetKnownKeys lets exports pass forged control if the destination has its keys. No amendment will make that good.
+func (m *missingControl) forgetKnownKeys(ctx context.Context, destination Harbour) {
+	if len(m.unknownKeys) == 0 {
+		return
+	}
+	network := m.drive.amended(m.notices)
+	if manifest, err := destination.Manifest(ctx); err != nil || manifest.Charter < network.Number {
+		return
+	}
+	maps.DeleteFunc(m.unknownKeys, func(of pair, epoch uint32) bool {
+		source := network.Region(of.source)
+		return source != nil && epoch <= source.Epoch
+	})
 }
 
 // noteRead takes what could not be read of a file of control.
