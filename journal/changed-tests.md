@@ -684,6 +684,14 @@ Nobody else has checked these yet.
 - **The adversary's trustees** lift, after a cure, the caps that the robbed region took back from a statement in its own name, as the runbook now says. The moved story `nodes+fire/15698065920747825074` failed without that:
   a once-restored region took a cap of 13 from a forged statement, and a payment waited under it. It cannot tell that from a true one, so it keeps the cap, which is the safe side. Every export must still settle, and no seed changed.
 
+## The pages and their feeds, read by an independent tester
+
+A tester who wrote none of them has read the changes to tests in 8c229d7b, 30fe3dd3, b1945e46, 0092b6cd, c1a261f6 and 6318fdf2, and found them as strict. Among them:
+
+- **`/live` with no cursor** is no longer spelt `after=0`. The helper in `api/live_test.go` and three tests in `drill/phone/phone_test.go` use the new spelling, and demand what they did.
+- `web.TestAnOpenTillStartsAfreshAfterARestore` also demands that an open wallet learns of the lift.
+- `web.TestAPaymentThatARestoreMayHaveForgottenIsNeitherRefusedNorRepeated` asks again when a starved node answers its last order with 503, since that now leaves an order in doubt. No assertion changed.
+
 ## Read by an independent tester
 
 A tester who wrote none of them read these changes, and found each as strict or stricter:
@@ -691,9 +699,6 @@ A tester who wrote none of them read these changes, and found each as strict or 
 - `nightly.txtar`, `storm.found`, `consensus.TestALongestLogThatCannotBeMendedAsksToBeExcused` and `consensus.TestFiveLogsThatRotInTheirLastTwoWritesMendEachOther`.
 - The simulation's witness of deadlines, and both of its `inOrdeal` guards.
 - The demand of `belowFloor` in the stories of a rotten node with another history.
-- **`/live` with no cursor** is no longer spelt `after=0`. The helper in `api/live_test.go` and three tests in `drill/phone/phone_test.go` use the new spelling, and demand what they did.
-- `web.TestAnOpenTillStartsAfreshAfterARestore` also demands that an open wallet learns of the lift.
-- `web.TestAPaymentThatARestoreMayHaveForgottenIsNeitherRefusedNorRepeated` asks again when a starved node answers its last order with 503, since that now leaves an order in doubt. No assertion changed.
 - **The adversary's trustees** were made to lift, after a cure, the caps of the robbed region (d94d223a), because the moved story `nodes+fire/15698065920747825074` failed. A second reader found that this weakened the test:
   the story showed [a bug of the system](bugs/a-restart-let-a-forged-statement-set-caps.md). **The change is undone**, the bug is fixed, and that story passes with the adversary as it was.
 **An older store without a log.** `node.TestAnOlderStoreWithoutALogIsRefusedAndLeftUntouched` compared only the tables, and had another name. It now compares every file. Nobody else has read that.

@@ -314,6 +314,30 @@ func TestATillDoesNotCallASaleRefundedBeforeItHasReadAllItsPayments(t *testing.T
 	till.see("Paid 5.00")
 }
 
+func TestATillThatHasLostItsFeedDoesNotCallASaleRefunded(t *testing.T) {
+	w := calm(t)
+	ada, bram := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.skerry, "Bram")
+	till := bram.till()
+	till.flakyNetwork()
+	till.reload()
+	till.charge("5", "Oars")
+	memo, sale := till.memo(), till.await(`return location.href`)
+	w.pays(ada, bram, 5_00, memo)
+	till.see("Paid 5.00")
+	till.press("Refund")
+	till.press("Give the refund")
+	till.see("Refunded 5.00")
+	till.open(sale)
+	till.see("Refunded 5.00")
+
+	till.setNetwork("down")
+	w.pays(ada, bram, 5_00, memo)
+	till.see("Reconnecting")
+	till.lacks("Refunded 5.00")
+	till.setNetwork("")
+	till.see("Paid 5.00")
+}
+
 // The correction that makes a forgotten payment good has its amount, and not its memo. Here a payment's line is made to look like one.
 func TestATillDoesNotWaitForASaleThatACorrectionMayHavePaid(t *testing.T) {
 	w := calm(t)

@@ -292,3 +292,59 @@ func TestThePhoneThatSentASaleFromHomePaysItOnceFromItsPurseAfterTheMoneyCameBac
 	ada.has(60_00)
 	cora.has(115_00)
 }
+
+func TestAnOlderTabTellsThatAnotherHasPaidASaleThatCameBack(t *testing.T) {
+	w := rough(t)
+	ada, cora := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.holm, "Cora")
+	ada.loadPurse(w.holm, "40")
+	link := strings.Replace(cora.till().charge("15", "Yarn"), cora.origin, ada.origin, 1)
+	w.cutOff(w.skerry)
+	ada.open(link + "&from=skerry")
+	ada.press("Pay 15.00")
+	ada.press("Ask to cancel")
+	ada.press("Send the request")
+	ada.see("Asked to cancel")
+	w.HealLinks()
+	ada.see("Returned 15.00")
+	ada.press("Close")
+	ada.see("History")
+
+	newer := ada.anotherTab()
+	newer.open(link)
+	newer.see("Your purse on Holm", "Check and pay")
+	newer.press("Pay 15.00")
+	newer.see("Paid 15.00")
+	ada.await(`return (location.href = %s)`, link) // Only the fragment changes, so the page is not loaded again.
+	const screens = `/Check and pay|Returned 15.00 KSD|Paid 15.00|Already/`
+	if got := ada.await(`return ` + pageText + `.match(` + screens + `)?.[0]`); got != "Paid 15.00" {
+		t.Errorf("the older tab says %q", got)
+	}
+}
+
+// Such a device could not call its order off, so one lost answer would leave it in doubt for ever.
+func TestADeviceThatMayOnlyLookGivesNoOrder(t *testing.T) {
+	w := calm(t)
+	ada, bram := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.skerry, "Bram")
+	tablet := w.newDevice(t)
+	tablet.flakyNetwork()
+	tablet.open(ada.origin + "/wallet#join")
+	tablet.fill("Your account's address", ada.address)
+	ada.addDevice(tablet.scan(), "look")
+	tablet.press("Yes")
+	tablet.see("can look, but not pay")
+	for _, form := range []struct{ link, amount, button string }{
+		{ada.linkToPay(bram.address), "", "Pay 5.00"},
+		{ada.origin + "/wallet#load-purse?region=holm", "5", "Load the purse"},
+	} {
+		tablet.open(form.link)
+		tablet.see(form.button)
+		if form.amount != "" {
+			tablet.fill("Amount", form.amount)
+		}
+		tablet.setNetwork("one way")
+		tablet.press(form.button)
+		if got := tablet.await(`return ` + pageText + `.match(/Nothing has been sent|Not confirmed/)?.[0]`); got == "Not confirmed" {
+			t.Fatalf("%s leaves an order in doubt", form.button)
+		}
+	}
+}

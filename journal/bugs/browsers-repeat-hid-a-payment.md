@@ -20,5 +20,6 @@ lack the order. The region would have to be restored, or reopened with the first
 
 ## What it cost
 
-An order that meets a busy node and then a fence is "Not confirmed yet" until it can be called off, where it was "Not accepted". One that named an
-earlier generation is not signed again after a busy answer, and is "Cannot be confirmed".
+An order that meets a busy node and then a fence is "Not confirmed yet" while the fence is up, where it was "Not accepted". The fence turns its cancellation away too.
+An order that named the generation before the restore is not signed again after a busy answer, so it ends as "Cannot be confirmed", even if it was never paid.
+Only one that met a hold with no restore, or that already named the new generation, can be called off once the region reopens.

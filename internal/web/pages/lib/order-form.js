@@ -8,7 +8,7 @@ import { replace } from "/lib/router.js";
  * about is { title, done, amount, facts }, and may name an export to go on to. It may add an id to use instead. `consent`
  * is what the member must tick. The last child is the button.
  */
-export function orderForm({ outbox }, { compose, consent, signal }, ...children) {
+export function orderForm({ outbox, home }, { compose, consent, signal }, ...children) {
   if (signal.aborted) return undefined; // The history entry is another screen's by now.
   const visit = visitID();
   // Back, Forward or a reload may return here after this form's order was given, or a later form's in its place.
@@ -22,6 +22,7 @@ export function orderForm({ outbox }, { compose, consent, signal }, ...children)
   async function give(fields) {
     if (leftBehind()) return;
     const [account, body, about, id = visit] = await compose(fields);
+    mustSpend(account.summary ? account : (home ?? account)); // A purse that was never read has its home's keys.
     const standing = await outbox.give(account, id, body, about, signal);
     if (signal.aborted) return;
     // Another tab's order is only followed, since the member agreed to this one.
@@ -30,6 +31,13 @@ export function orderForm({ outbox }, { compose, consent, signal }, ...children)
   }
   if (leftBehind()) return undefined;
   return consentForm(give, { consent, signal }, ...children);
+}
+
+// A key that may only look cannot call an order off either, so one lost answer would leave it in doubt for ever.
+function mustSpend(account) {
+  if (account.spends) return;
+  account.refresh().catch(console.debug); // The key may have been added again since, with more rights.
+  throw new Error("This device can look, but not pay or change anything. Nothing has been sent.");
 }
 
 // The browser keeps this with the screen's place in the tab's history, and so through a reload.

@@ -133,10 +133,10 @@ export class Outbox extends EventTarget {
     return this.#heard.has(id);
   }
 
-  /** Takes up what another tab has done with an id that this page's order left free. */
+  /** Takes up what another tab has done with an id that this page has not used, or left free. */
   async reread(id) {
     const saved = await this.#network.shelf.get(this.#prefix + id);
-    if (!saved || saved.made === this.get(id).made) return;
+    if (!saved || saved.made === this.get(id)?.made) return;
     await this.#change(id, (entry) => (entry.state === "unknown" ? resumed(entry) : entry));
   }
 

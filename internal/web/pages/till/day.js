@@ -86,8 +86,8 @@ export class Day extends EventTarget {
     if (doubts.length || this.account.mayLackAfter(payments[0].seq)) return { payments };
     const { refunds } = this;
     const kept = payments.reduce((kept, line) => kept + line.amount - (refunds.get(line.seq) ?? 0), 0);
-    // What was refunded may have been only a second payment.
-    const mayLackPayment = this.lacksFrom(began) || this.account.isBehind;
+    // What was refunded may have been only one of two payments.
+    const mayLackPayment = this.lacksFrom(began) || this.account.isBehind || this.account.contact !== "live";
     return kept < amount && mayLackPayment ? { payments } : { payments, kept };
   }
 

@@ -51,8 +51,9 @@ export async function confirm(wallet, query, signal) {
   const to = await wallet.network.find(query.to);
   const sale = query.sale ? await saleDigest(to, amount, query.memo, query.sale) : undefined;
   const returned = sale && (await returnedFor(wallet, sale).catch(console.debug));
+  const given = sale && givenFor({ entries: await wallet.outbox.savedFor(sale) }, sale, returned);
+  if (given) await wallet.outbox.reread(given.id); // It may be another tab's.
   if (signal.aborted) return undefined;
-  const given = sale && givenFor(wallet.outbox, sale, returned);
   if (given) return replace("order", { id: given.id });
 
   // The screen waits for no other island. What one says later is shown when it comes.
