@@ -7,7 +7,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Kind | Fixed | Open | Of those, with no possible fix |
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 79 | 6 | 6 |
-| Wrong answers | 128 | 4 | 0 |
+| Wrong answers | 130 | 4 | 0 |
 | Crashes, hangs, and what stays stuck | 75 | 4 | 0 |
 | Security | 65 | 8 | 2 |
 | Under load | 11 | 0 | 0 |
@@ -245,6 +245,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [An older statement freed an export from its damaged cancel](an-older-statement-freed-an-export-from-its-damaged-cancel.md)
 - [The source's load freed an export from its damaged cancel](the-sources-load-freed-an-export-from-its-damaged-cancel.md)
 - [A refund that left again was paid twice after a restore](a-refund-that-left-again-was-paid-twice-after-a-restore.md)
+- [A device that may only look said "Not confirmed yet" for ever](look-only-device-left-an-order-in-doubt.md)
+- [An older tab said "Returned" of a sale that another tab had since paid](older-tab-said-returned-of-a-paid-sale.md)
 
 ## Crashes, hangs, and what stays stuck
 
