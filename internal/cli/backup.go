@@ -62,7 +62,7 @@ func (c makeBackupCommand) Run(s *session) error {
 	}
 	result := made.fields(c.Into, by.region.Name)
 	result["written"] = added.Written
-	unmounted := sameDevice(c.Into, s.path("charter"))
+	unmounted := s.onOwnDisk(c.Into)
 	result["own_disk"] = unmounted
 	var warning string
 	if unmounted {

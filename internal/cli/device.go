@@ -9,6 +9,13 @@ import (
 // sameDevice reports whether two paths are, or once made would be, on one file system.
 func sameDevice(a, b string) bool { return deviceOf(a) == deviceOf(b) }
 
+// onOwnDisk reports whether a path is on one of this computer's own file systems, as it is under an empty mount point.
+// The system, the user's home and the office's papers may each have a different one.
+func (s *session) onOwnDisk(path string) bool {
+	home, err := os.UserHomeDir()
+	return sameDevice(path, "/") || sameDevice(path, s.path("charter")) || err == nil && sameDevice(path, home)
+}
+
 func deviceOf(path string) uint64 {
 	for path, _ = filepath.Abs(path); ; path = filepath.Dir(path) {
 		if info, err := os.Stat(path); err == nil {

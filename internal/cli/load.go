@@ -58,7 +58,7 @@ func (c loadCommand) Run(s *session) error {
 	loaded, err := opened.LoadNew(s.ctx, office.region.ID, leaderFirst{office.Client}, wanted, leftOut, progress)
 	finish()
 	// What is on this computer's own disk, or on a failing drive, will not sail.
-	unmounted := sameDevice(c.Drive.Path, s.path("charter"))
+	unmounted := s.onOwnDisk(c.Drive.Path)
 	if !unmounted && !errors.Is(err, drive.ErrUnwritable) {
 		writeLogbook(logbook, loaded.Logbook(before))
 	}
