@@ -107,7 +107,8 @@ func TestTheKeptVectorsAreJudgedByTheKeptCharterAlone(t *testing.T) {
 }
 
 // An older program takes a record that it cannot read for a forgery, unless the slice's version warns it.
-// So -update does not rewrite these. A digest may be changed in place only for a new example of an old record.
+// So -update does not rewrite these. A digest may be changed in place only for a new example of an old record,
+// or for a version that has not yet reached main, since no program in use reads that.
 func TestRecordsChangeOnlyWithTheVersionOfSlices(t *testing.T) {
 	digests := map[byte]string{3: "77ae2f0fc48eea1e", 4: "0fbbd78944eec2a0"}
 	var leaves []string
