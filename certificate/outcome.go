@@ -65,7 +65,7 @@ const (
 	NoKey
 	// AlreadyPaid means that the same member had paid its sale from another account.
 	AlreadyPaid
-	// AlreadyRefunded means that with earlier refunds it would have exceeded its payment.
+	// AlreadyRefunded means that with earlier refunds it would have exceeded its payment, or that the payment had gone back.
 	AlreadyRefunded
 )
 

@@ -701,9 +701,10 @@ A tester who wrote none of them read these changes, and found each as strict or 
 - The demand of `belowFloor` in the stories of a rotten node with another history.
 - **The adversary's trustees** were made to lift, after a cure, the caps of the robbed region (d94d223a), because the moved story `nodes+fire/15698065920747825074` failed. A second reader found that this weakened the test:
   the story showed [a bug of the system](bugs/a-restart-let-a-forged-statement-set-caps.md). **The change is undone**, the bug is fixed, and that story passes with the adversary as it was.
-**An older store without a log.** `node.TestAnOlderStoreWithoutALogIsRefusedAndLeftUntouched` compared only the tables, and had another name. It now compares every file. Nobody else has read that.
+**An older store without a log.** `node.TestAnOlderStoreWithoutALogIsRefusedAndLeftUntouched` compared only the tables, and had another name. It now compares every file. An independent tester checked it, and found it stricter.
 
-**The digest of version 4 of slices.** `certificate.TestRecordsChangeOnlyWithTheVersionOfSlices` has another, since a refund gained its payment's amount in the session that made that version. No build with the first digest was released. Nobody else has read that.
+**The digest of version 4 of slices.** `certificate.TestRecordsChangeOnlyWithTheVersionOfSlices` has another, since a refund gained its payment's amount in the session that made that version. No build with the first digest was released. An independent tester checked the change, and found the test as strict.
+Its comment now says that a version which has not yet reached main may change in place.
 - **The simulation and the adversary** issue a treasury its own debt as well, before they have it pay, since it now repays that first. The simulation counts each such repayment against the loss,
   and demands that no more is destroyed than was held twice, and that the treasury holds nothing until all is. The audit's `village` takes its treasuries' reserve as an argument; its first test keeps 1000.
 - `certificate.TestRecordsChangeOnlyWithTheVersionOfSlices` has a new digest for version 4, which gained the record "nothing left" before any release had that version. The vectors gained an example of it.
@@ -731,3 +732,6 @@ The script now waits for a load that adds nothing and finds the record, and then
 **The simulation's judge of sales.** Seed 8972144535773356693 failed at a2336865: a payment came back as `already_paid`, "and its payer had not paid that sale". The test was wrong.
 That payer had paid it, the trader's region had forgotten so, and a correction had credited it. The judge looked only at imports and local payments. It now also takes a correction's credit
 of an export with the same payer and sale. With only that change the seed passes at that commit.
+
+**A refund of a payment that had gone back.** `audit.TestAPayeeIsNotChargedWhatSheHasRefundedOfAPaymentThatHadGoneBack` expected the payer to keep the refund, which [was a bug](bugs/a-refund-of-a-payment-that-had-gone-back-made-money.md).
+Its story is now in `audit.TestARefundOfAPaymentThatHasGoneBackIsRefused`, which demands that nobody gains. It keeps its own assertions, but the refund now arrives before the refusal, where the payee must still be spared. Nobody else has checked this yet.

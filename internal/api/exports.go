@@ -133,7 +133,7 @@ var reasons = map[certificate.Verdict]string{
 	certificate.Recalled:        "the purse had been sent home",
 	certificate.NoKey:           "every key of the purse has been revoked: add a new device, and load it again",
 	certificate.AlreadyPaid:     "you had already paid that code",
-	certificate.AlreadyRefunded: "with a refund that a restore forgot, it would have been more than the payment",
+	certificate.AlreadyRefunded: "the payment had gone back already, or with a refund that a restore forgot, this would have been more than the payment",
 	certificate.Stranded:        "the trustees closed its stream before it arrived",
 }
 

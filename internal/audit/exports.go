@@ -99,7 +99,10 @@ func (d *deep) checkReturn(p *ledger.Posting) {
 	if generationOf(e.Outcome) == generationOf(p.Index) { // A statement does not tally stranded exports.
 		t.in(generationOf(p.Index)).refunded.Add(p.Index, p.Amount)
 	}
-	if e.Record.Purpose == certificate.Refund {
+	switch e.Record.Purpose {
+	case certificate.Payment:
+		d.returned[ledger.ExportID{Destination: to, Index: p.Index}] = true
+	case certificate.Refund:
 		d.returnRefund(p, e.Record, verdict)
 	}
 	recalled := e.Record.Purpose == certificate.Homecoming && e.Order == order.ID{}

@@ -37,7 +37,6 @@ func (d *deep) checkImport(p *ledger.Posting) {
 	switch export.Purpose {
 	case certificate.Refund:
 		due.Kind = ledger.RefundReceived
-		d.importRefund(source, p.Index, export)
 	case certificate.Homecoming:
 		d.addCameHome(ledger.PurseAbroad{Account: export.Payee, Peer: source}, p.Index, export.Amount)
 		due.Kind = ledger.MovedIn
@@ -66,6 +65,9 @@ func (d *deep) checkImport(p *ledger.Posting) {
 	t.in(generationOf(p.Index)).imported.Add(p.Index, p.Amount)
 	d.countInflow(p)
 	d.importSale(source, p.Index, mark, export)
+	if export.Purpose == certificate.Refund {
+		d.importRefund(source, p.Index, export) // Only now is every return before it booked.
+	}
 
 	payee := d.account(p.Account)
 	switch {

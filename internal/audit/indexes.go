@@ -35,6 +35,7 @@ func (d *deep) checkIndexes() {
 	demand(maps.EqualFunc(held.Stops, d.stops, func(lost uint64, named uint32) bool { return lost <= uint64(named) }), "stops")
 	demand(!slices.ContainsFunc(d.accounts, misplacesCure), "what purses spent before a cure")
 	demand(d.refundsStand(), "refunds")
+	demand(maps.Equal(d.view.ReturnedPayments(), d.returned), "payments that came back")
 	demand(d.salesStand(), "sales")
 	demand(d.ownPursesStand(), "payments between one member's purses")
 	demand(d.capsStand(), "caps")
@@ -66,7 +67,7 @@ func (d *deep) exceedsItsTerms(s ledger.Standing) bool {
 
 func (d *deep) refundsStand() bool {
 	for of, had := range d.refundsHad {
-		if d.view.RefundedBy(of.destination, of.index, of.mark) != had {
+		if d.view.RefundedBy(of.destination, of.index, of.mark, of.payer) != had {
 			return false
 		}
 	}

@@ -5,6 +5,7 @@ import (
 
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -12,14 +13,21 @@ import (
 type refundedExport struct {
 	destination charter.RegionID
 	index, mark uint64
+	payer       charter.AccountID
 }
 
 func (d *deep) importRefund(source charter.RegionID, index uint64, refund certificate.Export) {
-	of := refundedExport{source, refund.Ref, refund.RefMark}
-	if of.mark != 0 && refund.Amount > refund.RefAmount-d.refundsHad[of] {
+	of := refundedExport{source, refund.Ref, refund.RefMark, refund.Payee}
+	if of.mark != 0 && (d.wentBack(of) || refund.Amount > refund.RefAmount-d.refundsHad[of]) {
 		d.find(ForbiddenOrder, "export %d from region %d was credited, though the refunds then exceeded their payment", index, source)
 	}
 	d.countRefund(of, refund.Amount)
+}
+
+// wentBack reports whether a payment has come back, and no correction has charged its payer since.
+func (d *deep) wentBack(of refundedExport) bool {
+	_, charged := d.corrected[ledger.CorrectedExport{Peer: of.destination, Outward: true, Index: of.index, Mark: of.mark}]
+	return d.returned[ledger.ExportID{Destination: of.destination, Index: of.index}] && !charged
 }
 
 func (d *deep) countRefund(of refundedExport, change charter.Amount) {

@@ -5,6 +5,7 @@ import (
 
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/knownbug"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
 	"kestrelsound.coop/islandline/order"
@@ -70,6 +71,24 @@ func TestAForgedRefundThatIsTakenBackLeavesRoomForTheTrueOne(t *testing.T) {
 	d.ends(100, 100, 100)
 }
 
+func TestAForgedRefundToAnotherAccountLeavesRoomForTheTrueOne(t *testing.T) {
+	d := beforeDisaster(t)
+	d.ada.Pay(d.cai, 15)
+	d.Settle()
+	snapshot := d.holm.Books.Clone()
+	d.refundLastLine(15)
+	copied, _ := d.holm.View.Export(d.skerry.ID, 0)
+	d.holm.Restart(snapshot)
+	copied.Record.Payee = d.ben.Account
+	d.forge(d.holm, d.skerry, certificate.Exports, 0, copied.Record.AppendLeaf(nil))
+	d.announce(d.Cure(d.holm.ID))
+
+	d.refundLastLine(15)
+	d.Settle()
+	d.correct(d.skerry)
+	d.ends(100, 100, 100)
+}
+
 // refundBeforeTheOutcome has Cai give back 5 of Ada's 15. Skerry gets the refund, but never
 // hears that the payment arrived, and Holm then forgets both.
 func (d *disaster) refundBeforeTheOutcome() {
@@ -112,13 +131,85 @@ func (d *disaster) creditWhatWasRefused() {
 	d.announce(d.NewGeneration(d.holm.ID))
 }
 
-func TestAPayeeIsNotChargedWhatSheHasRefundedOfAPaymentThatHadGoneBack(t *testing.T) {
+func TestARefundOfAPaymentThatHasGoneBackIsRefused(t *testing.T) {
+	for name, follow := range map[string]func(d *disaster, holm, skerry *ledgertest.Books){
+		"nothing": func(*disaster, *ledgertest.Books, *ledgertest.Books) {},
+		"the correction overtakes it": func(d *disaster, _, _ *ledgertest.Books) {
+			d.order(d.holm, order.Reconcile{Exports: d.plan(d.holm).Corrections}, ledger.Accepted)
+		},
+		"the payee's region forgets it": func(d *disaster, holm, _ *ledgertest.Books) { d.Settle(); d.recover(d.holm, holm) },
+		"the payer's region forgets it": func(d *disaster, _, skerry *ledgertest.Books) { d.Settle(); d.recover(d.skerry, skerry) },
+		"the payer's region is cured":   func(d *disaster, _, _ *ledgertest.Books) { d.Settle(); d.announce(d.Cure(d.skerry.ID)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := beforeDisaster(t)
+			d.creditWhatWasRefused()
+			holm, skerry := d.holm.Books.Clone(), d.skerry.Books.Clone()
+			d.refundLastLine(5)
+			follow(d, holm, skerry)
+			d.Settle()
+			d.correct(d.holm)
+			d.correct(d.skerry)
+			if report := d.ends(100, 100, 100); report.Loss != 0 {
+				t.Errorf("the loss is %d", report.Loss)
+			}
+		})
+	}
+}
+
+func TestAPaymentCanBeRefundedOnceItsForgedReturnIsUndone(t *testing.T) {
 	d := beforeDisaster(t)
-	d.creditWhatWasRefused()
+	d.ada.Pay(d.cai, 15)
+	d.holm.Unload(d.skerry.Load(d.holm, certificate.Exports))
+	paid := d.holm.Books.Posted(d.cai.Account)
+	refusal := certificate.Outcome{
+		Judged: d.skerry.Checkpoint(d.skerry.Stream(d.holm.ID, certificate.Exports), 1).Head,
+		Runs:   []certificate.Run{{Count: 1, Verdict: certificate.Overflow}},
+	}
+	d.forge(d.holm, d.skerry, certificate.Controls, 200, refusal.AppendLeaf(nil))
+	d.announce(d.Cure(d.holm.ID))
+	d.cai.Order(order.Refund{Posting: paid, Amount: 15})
+	d.Settle()
+	if got := d.ada.Balance(); got != 100 {
+		t.Errorf("Ada had her 15 back already, and now has %d", got)
+	}
+	d.correct(d.skerry)
+	d.cai.Order(order.Refund{Posting: paid, Amount: 5})
+	d.Settle()
+	d.ends(90, 100, 110)
+}
+
+// refundBeforeTheRefusal is creditWhatWasRefused, but Cai's refund of 5 reaches Skerry before the refusal does.
+func (d *disaster) refundBeforeTheRefusal() {
+	d.ada.Pay(d.cai, 15)
+	boat := d.skerry.Load(d.holm, certificate.Exports)
+	snapshot := d.holm.Books.Clone()
+	d.holm.AsRegistrars(order.Close{Account: d.cai.Account})
+	d.holm.Unload(boat)
+	refusal := d.holm.Load(d.skerry, certificate.Controls)
+	d.holm.Restart(snapshot)
+	d.holm.Unload(boat)
 	d.refundLastLine(5)
+	d.skerry.Unload(d.holm.Load(d.skerry, certificate.Exports))
+	d.skerry.Unload(refusal)
+	d.announce(d.NewGeneration(d.holm.ID))
 	d.Settle()
 	d.correct(d.holm)
 	d.correct(d.skerry)
+}
+
+func TestARefundThatOvertakesTheReturnOfItsPaymentIsNotKept(t *testing.T) {
+	if knownbug.StillFails(t, "a-refund-that-overtakes-a-refusal-is-held-twice", `have \[105 100 100\]`) {
+		return
+	}
+	d := beforeDisaster(t)
+	d.refundBeforeTheRefusal()
+	d.ends(100, 100, 100)
+}
+
+func TestAPayeeIsNotChargedWhatSheHasRefundedOfAPaymentThatHadGoneBack(t *testing.T) {
+	d := beforeDisaster(t)
+	d.refundBeforeTheRefusal()
 	if report := d.ends(105, 100, 100); report.Loss != -5 {
 		t.Errorf("the loss is %d, want the 5 that Ada holds twice", report.Loss)
 	}

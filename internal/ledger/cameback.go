@@ -22,7 +22,7 @@ func (s *spending) addRefundsOf(e *Export) {
 		return
 	}
 	tree := s.view.stream(e.Destination, certificate.Exports).frontier(e.Index + 1)
-	refunded := s.view.RefundedBy(e.Destination, e.Index, certificate.Mark(tree.Head().Root))
+	refunded := s.view.RefundedBy(e.Destination, e.Index, certificate.Mark(tree.Head().Root), e.Record.Payer)
 	s.cameBack = addUpToMax(s.cameBack, min(refunded, e.Record.Amount))
 }
 

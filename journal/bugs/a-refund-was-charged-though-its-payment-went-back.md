@@ -24,4 +24,4 @@ A correction that takes back a refused payment spares what has been refunded of 
 ## What it cost
 
 The payer's region may have corrections to make though it lost nothing. They need `--unproved` until the payment is back. Its pages are read once more if a refund was forgotten.
-Where the payee's region remembers the refund, the payer keeps it, and it is booked as held twice.
+Where the payee's region remembers the refund, the payer kept it, and it was booked as held twice. That was [a bug](a-refund-of-a-payment-that-had-gone-back-made-money.md).
