@@ -6,8 +6,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 | Kind | Fixed | Open | Of those, with no possible fix |
 |---|---|---|---|
-| Money or keys lost, doubled or taken | 79 | 6 | 6 |
-| Wrong answers | 130 | 4 | 0 |
+| Money or keys lost, doubled or taken | 80 | 7 | 6 |
+| Wrong answers | 132 | 4 | 0 |
 | Crashes, hangs, and what stays stuck | 75 | 4 | 0 |
 | Security | 65 | 8 | 2 |
 | Under load | 11 | 0 | 0 |
@@ -23,6 +23,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A member who works with a thief doubles her purse](a-member-who-works-with-a-thief-doubles-her-purse.md)
 - [A rollback that shows no outage is credited across a gap](a-rollback-with-no-outage-is-credited-across-a-gap.md)
 - [A theft from a purse is not repaid if a restore lost its evidence](a-theft-is-not-repaid-if-a-restore-lost-its-evidence.md)
+- [A refund that overtakes the refusal of its payment is held twice](a-refund-that-overtakes-a-refusal-is-held-twice.md)
 
 **Fixed**
 
@@ -105,6 +106,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A thief's payment of a sale was repaid, and then refunded by a correction](a-thiefs-sale-was-repaid-and-refunded.md)
 - [A trader's refund of a stolen payment was repaid too](a-traders-refund-of-a-stolen-payment-was-repaid-too.md)
 - [A forgotten refund was charged though neither region listed its payment](a-refund-was-charged-though-nobody-listed-its-payment.md)
+- [A refund of a payment that had gone back made money](a-refund-of-a-payment-that-had-gone-back-made-money.md)
 
 ## Wrong answers
 
@@ -247,6 +249,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A refund that left again was paid twice after a restore](a-refund-that-left-again-was-paid-twice-after-a-restore.md)
 - [A device that may only look said "Not confirmed yet" for ever](look-only-device-left-an-order-in-doubt.md)
 - [An older tab said "Returned" of a sale that another tab had since paid](older-tab-said-returned-of-a-paid-sale.md)
+- [A forged refund to anyone blocked the true one](a-forged-refund-to-anyone-blocked-the-true-one.md)
+- [An empty mount point went unnoticed if the office's keys were on another file system](an-empty-mount-point-went-unnoticed-if-the-keys-were-elsewhere.md)
 
 ## Crashes, hangs, and what stays stuck
 
