@@ -468,3 +468,23 @@ func (h watchedHarbour) UnloadCargo(ctx context.Context, frames []byte) (cargo.D
 	}
 	return h.Harbour.UnloadCargo(ctx, frames)
 }
+
+// A fullHarbour has room for no parcel.
+type fullHarbour struct{ drive.Harbour }
+
+func (fullHarbour) UnloadCargo(_ context.Context, frames []byte) (delivery cargo.Delivery, _ error) {
+	reader := cargo.NewReader(bytes.NewReader(frames))
+	for piece, err := reader.Next(); err == nil; piece, err = reader.Next() {
+		if piece.Parcel != nil {
+			delivery.OverQuota++
+		}
+	}
+	return delivery, nil
+}
+
+func TestAnUnloadCountsEachParcelThatARelayHadNoRoomForOnce(t *testing.T) {
+	relay, s, _ := startRelay(t)
+	if delivery := relay.unloadThrough(fullHarbour{relay.operator}, s); delivery.OverQuota != 2 {
+		t.Errorf("the drive has two parcels, and the unload says %+v", delivery)
+	}
+}

@@ -123,3 +123,16 @@ func sealedByAnother(t *testing.T, from, to *island, piece cargo.Piece, than cha
 	check(t, err)
 	return piece.Parcel
 }
+
+func TestALeaderThatIsShortOfDiskTakesAParcelLargerThanItsShare(t *testing.T) {
+	t.Parallel()
+	islands := archipelago(t, 3, 3, Config{RelayQuota: 16 * blockBytes})
+	west, middle, east := islands[0], islands[1], islands[2]
+	_, exports := west.cancelAndExports(east)
+	exports.Frame = make([]byte, 5*blockBytes) // A relay sees only a parcel's label and its length.
+	middle.reopenCouriers(func(n Node) Node { return shortNode{n, new(atomic.Int64)} })
+	got, err := middle.couriers[2].newArrival(nodetest.Patience(t), bySibling).keepBehindControl(exports)
+	if err != nil || got.Relayed != 1 {
+		t.Errorf("%+v, %v", got, err)
+	}
+}

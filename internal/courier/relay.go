@@ -79,6 +79,11 @@ func (s *session) reviewRelaying(now time.Time) (regions []charter.RegionID) {
 // Only the leader can pass their cargo on. By default it leaves 8 MiB for each source.
 const crampedShare = 8
 
+// crampedQuota is stretched to twice a large parcel, which would otherwise never fit. Exports may not use all of a quota.
+func crampedQuota(quota int64, piece cargo.Piece) int64 {
+	return min(quota, max(quota/crampedShare, 2*inBlocks(int64(len(piece.Frame)))))
+}
+
 // anyKey stands in a lot for every key of its source. No node has the number zero.
 var anyKey sealer
 
@@ -102,7 +107,7 @@ func (a *arrival) keepBehindControl(piece cargo.Piece) (cargo.Delivery, error) {
 	case a.node.HasSpareRoom():
 		result = a.keepForRelay(piece)
 	case a.way == bySibling:
-		result = a.keepWithin(a.hold.quota/crampedShare, piece)
+		result = a.keepWithin(crampedQuota(a.hold.quota, piece), piece)
 	default:
 		by = anyKey
 	}
