@@ -7,8 +7,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Kind | Fixed | Open | Of those, with no possible fix |
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 80 | 7 | 6 |
-| Wrong answers | 132 | 4 | 0 |
-| Crashes, hangs, and what stays stuck | 75 | 4 | 0 |
+| Wrong answers | 133 | 4 | 0 |
+| Crashes, hangs, and what stays stuck | 76 | 4 | 0 |
 | Security | 65 | 8 | 2 |
 | Under load | 11 | 0 | 0 |
 | Checks that excused too much | 17 | 0 | 0 |
@@ -251,6 +251,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [An older tab said "Returned" of a sale that another tab had since paid](older-tab-said-returned-of-a-paid-sale.md)
 - [A forged refund to anyone blocked the true one](a-forged-refund-to-anyone-blocked-the-true-one.md)
 - [An empty mount point went unnoticed if the office's keys were on another file system](an-empty-mount-point-went-unnoticed-if-the-keys-were-elsewhere.md)
+- [An unload at a full relay counted its control twice](an-unload-counted-refused-control-twice.md)
 
 ## Crashes, hangs, and what stays stuck
 
@@ -338,6 +339,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [The correction of a sale stopped all five nodes, at every start](a-sales-correction-stopped-all-five-nodes.md)
 - [Reads that failed now and then condemned five sound stores](reads-that-failed-now-and-then-condemned-five-sound-stores.md)
 - [A stolen key's junk held older exports on a ferry for good](junk-held-old-exports-on-a-ferry-for-good.md)
+- [A large parcel never fitted a relay's leader that was short of disk](a-large-parcel-never-fitted-a-leader-short-of-disk.md)
 
 ## Security
 
