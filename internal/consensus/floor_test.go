@@ -11,6 +11,8 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"kestrelsound.coop/islandline/internal/knownbug"
 )
 
 // endlessFetchMs keeps a node from mending itself by a snapshot.
@@ -194,6 +196,58 @@ func TestThreeLogsThatArePastMendingAreNamedToTheOperator(t *testing.T) {
 	if !strings.Contains(waiting, fmt.Sprint(lost)) || !strings.Contains(waiting, "Losing a whole region") {
 		t.Errorf("it is waiting %s", waiting)
 	}
+}
+
+// wipeNewestSector zeroes the first sector of the newest segment of a node that is down.
+func (n *member) wipeNewestSector() {
+	disk := n.image()
+	delete(disk.files, "lock")
+	newest := disk.files[slices.Max(slices.Collect(maps.Keys(disk.files)))]
+	clear(newest[:min(len(newest), 4<<10)])
+	n.swapDisk(disk)
+}
+
+func TestARegionOutlivesTheLossOfThreeSpareSegmentsHeaders(t *testing.T) {
+	if knownbug.StillFails(t, "ruined-headers-in-three-logs-stop-the-region", `with all five up the region is stopped`) {
+		return
+	}
+	r := newRegion(t, 1, withMarkDir)
+	leader, a, b, _, _ := r.settle()
+	leader.commit("paid")
+	for i := 0; !leader.hasSpare() || !a.hasSpare() || !b.hasSpare(); i++ {
+		if i == 200 {
+			t.Fatal("the logs never had spares together")
+		}
+		leader.commit(fmt.Sprint("filler ", i))
+	}
+	r.run(20)
+	r.cutAllPower()
+	for _, n := range []*member{leader, a, b} {
+		n.wipeNewestSector()
+	}
+	startEach(r.nodes[1:]...)
+	r.wantAllToRecover("paid")
+}
+
+func TestAMarkDoesNotPassOffAWipedSegmentAsASpare(t *testing.T) {
+	r := newRegion(t, 1, withMarkDir)
+	a, b, c, _, _ := r.settle()
+	r.run(20)
+	r.cutAllPower()
+	wiped := []*member{a, b, c}
+	for _, n := range wiped {
+		n.disk.SegmentBytes = 1 << 20 // So that the whole run is in its newest segment.
+		n.startWithout(&n.disk.MarkDir)
+	}
+	startEach(r.nodes[1:]...)
+	r.settle()
+	a.commit("paid without marks")
+	r.cutAllPower()
+	for _, n := range wiped {
+		n.wipeNewestSector()
+	}
+	startEach(wiped...)
+	r.stalls(wiped...)
 }
 
 func TestOneSoundMachineMendsAllTheOthers(t *testing.T) {

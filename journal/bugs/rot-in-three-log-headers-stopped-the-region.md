@@ -21,6 +21,7 @@ No rule about votes changed.
 
 A newest header with more damage still makes its node lost. The segment may hold acknowledged payments, and even a mark cannot rule that out, since the node
 may have begun it in a run without its mark. Three of those are three lost disks. The other nodes' `status` now names them, and says what to do.
+That this holds even for empty spares is [open](ruined-headers-in-three-logs-stop-the-region.md).
 
 ## What it cost
 
