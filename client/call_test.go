@@ -139,6 +139,15 @@ func TestACertificateIsNotCalledADuplicateOfItsOwnSlowerCopy(t *testing.T) {
 	}
 }
 
+func TestACertificateWhoseFirstCopyHadNoAnswerIsKnownToBeRepeated(t *testing.T) {
+	duplicate := func(w http.ResponseWriter, _ *http.Request) { w.Write([]byte(`{"duplicates":1}`)) }
+	for repeated, node := range map[bool]http.HandlerFunc{true: inTurn(dies, duplicate), false: duplicate} {
+		if delivery, err := script(t, node).HandIn(t.Context(), []byte("a certificate")); delivery != (client.Delivery{Duplicates: 1, Repeated: repeated}) {
+			t.Errorf("the answer is %+v, %v", delivery, err)
+		}
+	}
+}
+
 func TestNotNowStandsOnceASlowerAttemptIsToldTheSame(t *testing.T) {
 	fenced, overtaken := says(client.NotNow, client.CodeFenced), make(chan struct{})
 	node := inTurn(func(w http.ResponseWriter, r *http.Request) { <-overtaken; fenced(w, r) }, fenced)

@@ -13,6 +13,8 @@ type Delivery struct {
 	Duplicates uint64 `json:"duplicates" doc:"Records that had already arrived, or are from before a restart of their stream. They may not have been credited"`
 	Held       uint64 `json:"held" doc:"Exports that wait for room under the cap on inflow"`
 	Control    uint64 `json:"control" doc:"Outcomes, cancel requests and other control records applied"`
+	// Repeated is set if another attempt of the same call may have brought what this counts as duplicates.
+	Repeated bool `json:"-"`
 }
 
 // Notices are documents that verify alone: amendments and statements.
@@ -37,7 +39,13 @@ func (c *Client) HandIn(ctx context.Context, slice []byte) (Delivery, error) {
 		delivery, _ := decode[Delivery](body, true)
 		return delivery == Delivery{Duplicates: delivery.Duplicates}
 	}
-	return fetchJSON[Delivery](ctx, c, r)
+	body, doubt, problem := c.call(ctx, r)
+	if problem != nil {
+		return Delivery{}, problem
+	}
+	delivery, err := decode[Delivery](body, true)
+	delivery.Repeated = doubt && delivery.Duplicates > 0
+	return delivery, err
 }
 
 // PostNotice gives the region an amendment or a statement.

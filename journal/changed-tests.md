@@ -513,7 +513,7 @@ The same review changed these, which someone else has since checked:
 
 ### A refund names its payment's mark
 
-Nobody else has checked these yet. No assertion changed.
+An independent tester found these as strict, and saw each planted bug caught. No assertion changed.
 
 - The kept vectors have the new versions, a refund with a mark, and a correction of one. The tests of secrets in `api` and `ledger` write the slice's new version, and `audit`'s test of indexes gives a local payment the mark zero.
 - The planted bug `two-payments-share-their-refunds` was in code that is gone. It now leaves the mark out of a payment's key, and the test of the sale that stays paid catches it.
@@ -606,7 +606,7 @@ Their drafts were not kept, so those are judged by what [the check's journal](ou
 | `raised-budget` no longer waits for a payroll from an account that is over its budget | Sound, since refusing that is the promise. It is weak in one way: a node that gives neither a receipt nor `over_budget` is passed over |
 | `stolen-purse` leaves the owner's key on the forged load | Sound for `in_doubt`, which is told only to a key of the purse. A thief who takes her key off is now not tried by the check |
 
-These came with the fix for [early corrections](bugs/corrections-said-all-was-done-before-a-spent-load-was-back.md), and nobody else has read them yet.
+These came with the fix for [early corrections](bugs/corrections-said-all-was-done-before-a-spent-load-was-back.md), and the check's next keeper read them. The second was softer, and [has been mended](#the-third-sessions-other-changes-checked).
 
 - **`spent-load`** takes the last step behind the fence too, where both commands must say NOT FINAL and exit 1. If either exits 0 just after the fence is lifted, the visitor must have been charged.
   Without the fix, seed 3575335213 breaks 48 by both demands.
@@ -668,13 +668,13 @@ By someone who wrote none of them, from their differences. Commits that only add
 The excuse of a rotten node was not held back, though it stops a node that the ordeal may be watching, and gives the same word. It now is. No seed was seen to fail by it: 401 fresh seeds passed
 with an ordeal forced on each, and both words called for every second of it. The storm's other timers do nothing once it is calm, or only start nodes and deliver cargo.
 
-These two mendings of the simulation and that of `consensus` [have since been read](#read-by-an-independent-tester). Nobody else has read `audit.TestABackupThatDropsWhatOnlyAPurseRemembersDoesNotVerify`, which lost its mark and gained a second story.
+These two mendings of the simulation and that of `consensus` [have since been read](#read-by-an-independent-tester). So has `audit.TestABackupThatDropsWhatOnlyAPurseRemembersDoesNotVerify`, which lost its mark and gained a second story: it is stricter.
 
 **The outside check's demands on `corrections`.** Its keeper found that a7311948 had excused "NOT FINAL" in every restore, fork and theft, so that a planted "never final" passed `restore`.
 Those scenarios now take the runbook's last step, and demand that every region has nothing left to correct. A second reader found that this only adds demands.
 ## Sales that two regions paid
 
-Nobody else has checked these yet.
+An independent tester found the three in `audit` sound, the simulation's looser than need be, and the adversary's weaker. The last three have since been undone.
 
 - `audit.TestASaleThatTwoOtherRegionsPaidAcrossARestoreIsPaidOnce` lost its mark. It keeps its story, and also demands Ada's total and both audits.
 - `audit.TestAThiefCannotHideATheftBySayingThatHePaidTheMembersOtherPurse` demands the same 60. Where the payee's region was robbed too, the trustees now
@@ -707,14 +707,15 @@ A tester who wrote none of them read these changes, and found each as strict or 
 Its comment now says that a version which has not yet reached main may change in place.
 - **The simulation and the adversary** issue a treasury its own debt as well, before they have it pay, since it now repays that first. The simulation counts each such repayment against the loss,
   and demands that no more is destroyed than was held twice, and that the treasury holds nothing until all is. The audit's `village` takes its treasuries' reserve as an argument; its first test keeps 1000.
+  An independent tester found these as strict.
 - `certificate.TestRecordsChangeOnlyWithTheVersionOfSlices` has a new digest for version 4, which gained the record "nothing left" before any release had that version. The vectors gained an example of it.
 
 `courier.TestARelayHandsItsNewLeaderACancelBeforeItsExport` kept its leader to one parcel by denying it room. A leader that is short of room now takes a little from its siblings,
-so the test makes it wait instead. Its assertions are the same. Nobody else has checked this yet.
+so the test makes it wait instead. Its assertions are the same. An independent tester found it as strict: both versions fail if exports go first.
 
 ## The undoing of a correction's refund of a sale
 
-Nobody else has checked these yet. The mechanism that they tested [was removed](bugs/two-other-regions-pay-one-sale-across-a-restore.md).
+An independent tester found the removals right, but that one expected failure hid a case that passes. That case is now a test of its own. The mechanism that they tested [was removed](bugs/two-other-regions-pay-one-sale-across-a-restore.md).
 
 - `audit.TestASaleThatTwoOtherRegionsPaidAcrossARestoreIsPaidOnce` and `audit.TestASaleThatAnotherRegionPaidAgainBeforeTheNewGenerationIsPaidOnce` keep their demands, and are expected to fail.
 - Two tests in `audit` and three planted bugs are gone. They were of that refund's travels, and of the waiting for it.
@@ -722,7 +723,7 @@ Nobody else has checked these yet. The mechanism that they tested [was removed](
 
 ## A relay's second load
 
-Nobody else has checked this yet. `relay.txtar` failed once on a starved machine: a second load at the relay wrote the export again, and also found it on the drive.
+A second reader found this as strict. `relay.txtar` failed once on a starved machine: a second load at the relay wrote the export again, and also found it on the drive.
 
 The test was wrong to take the first copy for the only one. A relay cannot tell junk from cargo, so it keeps and loads each key's parcel, and a source whose lead moves seals the export again.
 Killing the source's leader between two loads, on real processes, left two parcels in the relay's hold and gave the same output. The failed run's output does not show whether a lead moved there.
@@ -731,7 +732,8 @@ The script now waits for a load that adds nothing and finds the record, and then
 
 **The simulation's judge of sales.** Seed 8972144535773356693 failed at a2336865: a payment came back as `already_paid`, "and its payer had not paid that sale". The test was wrong.
 That payer had paid it, the trader's region had forgotten so, and a correction had credited it. The judge looked only at imports and local payments. It now also takes a correction's credit
-of an export with the same payer and sale. With only that change the seed passes at that commit.
+of an export with the same payer and sale. With only that change the seed passes at that commit. If the payer's region has forgotten that export too, any such credit of the same amount will do, much as any import
+by that payer already did. An independent tester agreed that the test was wrong, and both judges caught two planted bugs on the same seeds.
 
 **A refund of a payment that had gone back.** `audit.TestAPayeeIsNotChargedWhatSheHasRefundedOfAPaymentThatHadGoneBack` expected the payer to keep the refund, which [was a bug](bugs/a-refund-of-a-payment-that-had-gone-back-made-money.md).
 Its story is now in `audit.TestARefundOfAPaymentThatHasGoneBackIsRefused`, which demands that nobody gains. It keeps its own assertions, but the refund now arrives before the refusal, where the payee must still be spared. Nobody else has checked this yet.

@@ -102,13 +102,20 @@ func TestASaleThatTwoOtherRegionsPaidAcrossARestoreIsPaidOnce(t *testing.T) {
 	if knownbug.StillFails(t, "two-other-regions-pay-one-sale-across-a-restore", `Ada has 70, and Cai 130`) {
 		return
 	}
-	for _, refunded := range []charter.Amount{0, 5, 15} {
-		d := paidTwice(t, refunded)
-		d.correctAll(d.holm)
-		d.endsPaidOnce()
-		d.paySale(d.ada, 2)
-		d.endsPaidOnce()
+	for _, refunded := range []charter.Amount{0, 5} {
+		paidTwice(t, refunded).staysPaidOnce()
 	}
+}
+
+func TestASaleThatTwoOtherRegionsPaidIsPaidOnceIfTheTraderHadRefundedTheFirst(t *testing.T) {
+	paidTwice(t, 15).staysPaidOnce()
+}
+
+func (d threeIslands) staysPaidOnce() {
+	d.correctAll(d.holm)
+	d.endsPaidOnce()
+	d.paySale(d.ada, 2)
+	d.endsPaidOnce()
 }
 
 func TestATraderWhoHasBothPaymentsOfASaleCanRefundTheOther(t *testing.T) {

@@ -144,6 +144,8 @@ func (s *session) submitSlice(document []byte) error {
 		verdict = "has refused it, so it will be refunded"
 	case delivery.Held > 0:
 		verdict = "holds it until there is room under the cap on inflow"
+	case delivery.Repeated:
+		verdict = "already had it, perhaps from an attempt of this command that got no answer. This does not show that it was credited"
 	case delivery.Duplicates > 0:
 		verdict = "already had it. This does not show that it was credited"
 	}

@@ -2,7 +2,7 @@
 
 - Kind: wrong answer
 - State: fixed
-- Test: `client.TestACertificateIsNotCalledADuplicateOfItsOwnSlowerCopy`
+- Test: `client.TestACertificateIsNotCalledADuplicateOfItsOwnSlowerCopy`, `client.TestACertificateWhoseFirstCopyHadNoAnswerIsKnownToBeRepeated`
 
 ## How it showed
 
@@ -15,7 +15,8 @@ The client sends a second copy when a node goes quiet, and took the first answer
 
 ## How it was fixed
 
-An answer of nothing but duplicates now waits for the slower copies, for three seconds at most. If the answer that told more is lost, the command still says only what it knows.
+An answer of nothing but duplicates now waits for the slower copies, for three seconds at most. A tester then froze three nodes for six seconds, so that the first answer was lost,
+and 40 of 66 were told the same. The client now passes its doubt on, and the command says that it may be from this very command.
 
 ## What it cost
 
