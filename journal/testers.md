@@ -1,0 +1,49 @@
+# Testers
+
+In the correctness round's third session, testers who had written none of the code tried to make the real programs lose data or answer wrongly. Each had the promises and the
+known bugs, and a part of the system. A find had to repeat on unchanged programs, and to pass with its trigger left out. Each fix then went to a new tester. Every bug's
+[file](bugs/README.md) says who found it.
+
+## The first four, at a40b8910
+
+| Part | Finds | What held |
+|---|---|---|
+| The core | Two small ones, and two of six leads were real | Four million payments under power cuts, wipes, rot and frozen disks, by a checker of the tester's own |
+| Clients and connectors | Nine, and two leads. The worst [paid twice after a restore](bugs/a-retry-by-id-paid-again-after-a-restore.md) | 210,000 orders and 1.27 million lines of feeds under faults; 393 killed commands; 105,000 cancels by link |
+| The operator's tools | Six, and five leads. The worst [sent a purse home twice](bugs/a-restored-purse-came-home-twice.md) and [made money](bugs/the-order-of-confirmations-made-money.md) | Some 250 random disasters; 199,000 payments through salvages under load |
+| Every promise | [One](bugs/a-brief-read-error-condemned-five-sound-stores.md), beside the [outside check](outside-check.md)'s known six | |
+
+## The fixes
+
+**Every tester of a fix found something.** Two lessons came of it.
+
+- **A cure for a stall lost a payment.** Letting a leaderless node take entries from rotten logs [elected it under a replaced membership](bugs/a-sequel-elected-a-leader-under-a-replaced-membership.md).
+  No test had mixed rot with replacements. One now does, and the next tester found nothing in 78 rounds.
+- **A remedy that moves money by nobody's order is never final,** since the next restore or cure can undo its reason. One such caused three worse bugs, and
+  [was removed](bugs/two-other-regions-pay-one-sale-across-a-restore.md).
+
+Most of what is left needs two disasters at once, and a refund or a purse in flight across both. The testers have not stopped finding such cases.
+
+## Seen, and not judged a bug
+
+- After a blackout with three nodes back and one slow clock, the region's time stands still, and an order past its deadline by the wall is taken. That cannot be told from two fast clocks.
+  The [threat model](../docs/threat-model.md) now says so.
+- After a key rotation, `corrections` may draft a refund's charge and leave out its payment's credit as unproved. It says so and exits 1, and the audit shows the gap until `--unproved` is given.
+- A stranded `purse home` under an id of all zeros is sent again, as its holder had asked.
+
+## Leads that nobody has tried
+
+- A revoked key that a restore revives could spend an uncorrected purse, and `--spent-loads` would then charge its owner at home.
+- A rotation in the payer's region may leave a remembered refund DISPUTED for ever. An unproved credit that the trustees decline may keep a plan NOT FINAL.
+- Neither `status` nor `submit` says that an issue went to a treasury's debt.
+- If a volume has rotted on all five nodes unnoticed, up to five runs of `backup make` fail before one is made.
+- A leader that is short of disk takes an eighth of the relay's quota whatever room is left, which at a quota of 1 GiB is more than the floor.
+- A store that is read through after a failed read is given up for any rot, even in a file of ids that could be mended.
+- A virtual machine that is frozen together with its steady clock may still date an entry before the pause.
+- Forged answers to recalls; a relay that swallows cargo; refunds during a flood; torn writes on real nodes. The tests of `api`, `node` and the pages run only on account numbers in order.
+
+## Tests that failed on a starved machine
+
+A full run of the tests at a40b8910, beside the testers and at a load average of 400 to 500, failed four stories of the pages and seven scripts of the command line.
+Two of the scripts showed [a bug](bugs/a-certificate-was-called-a-duplicate-of-its-own-copy.md), and one [was wrong](changed-tests.md#a-relays-second-load). In the other eight the nodes
+gave no answer for seconds, and the page or command truly said so. Those were not changed, and passed in the next run.
