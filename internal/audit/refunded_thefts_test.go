@@ -92,3 +92,100 @@ func TestAThiefCannotHideATheftByForgingItsRefund(t *testing.T) {
 		}
 	}
 }
+
+func TestAThiefCannotHideATheftByForgingItsRefundToAnotherAccount(t *testing.T) {
+	for _, passesItOn := range []bool{false, true} {
+		d := onThreeIslands(t)
+		hers := d.ada.In(d.third)
+		friend, accomplice := d.skerry.Member("friend", 0), d.third.Member("accomplice", 0)
+		d.thiefAt(hers).Pay(friend, 15)
+		d.skerry.Unload(d.third.Load(d.skerry, certificate.Exports))
+		honest := d.skerry.Books.Clone()
+		made := friend.Order(order.Refund{Posting: d.skerry.Books.Posted(friend.Account), Amount: 15})
+		copied, _ := d.skerry.View.Export(d.third.ID, made.Number)
+		d.skerry.Restart(honest)
+		copied.Record.Payee = accomplice.Account
+		d.forge(d.skerry, d.third, certificate.Exports, 99, copied.Record.AppendLeaf(nil))
+		if accomplice.Balance() != 15 {
+			t.Fatalf("the forged refund was not credited: %+v", made)
+		}
+		if passesItOn {
+			accomplice.Pay(d.third.Member("fence", 0), 15)
+		}
+		d.cureEverywhere(d.skerry.ID)
+		d.correctToTheEnd(d.third)
+		if hers.Balance() != 40 {
+			t.Errorf("where the refund was passed on is %t, the purse holds %d of its 40", passesItOn, hers.Balance())
+		}
+	}
+}
+
+func TestARefundOfAPaymentWhoseRefusalWasForgedIsNotKeptToo(t *testing.T) {
+	usual := ledger.MaxPurseLines
+	defer func() { ledger.MaxPurseLines = usual }()
+	for _, ledger.MaxPurseLines = range []uint64{usual, 2} {
+		for _, payer := range []string{"the thief", "Ada"} {
+			for _, refund := range []string{"before the refusal", "before the corrections", "after the corrections", "forged"} {
+				t.Run(fmt.Sprint(ledger.MaxPurseLines, ", ", payer, ", ", refund), func(t *testing.T) { refundWhatCameBack(t, payer, refund) })
+			}
+		}
+	}
+}
+
+// refundWhatCameBack has the purse pay a trader 15, which a forged refusal returns. The trader gives back 10.
+func refundWhatCameBack(t *testing.T, payer, refund string) {
+	d := onThreeIslands(t)
+	hers := d.ada.In(d.third)
+	his := d.thiefAt(hers)
+	trader := d.skerry.Member("trader", 0)
+	var paid, refunded charter.Amount // of and to Ada's own money
+	if payer == "Ada" {
+		hers.Pay(trader, 15)
+		paid, refunded = 15, 10
+	} else {
+		his.Pay(trader, 15)
+	}
+	d.skerry.Unload(d.third.Load(d.skerry, certificate.Exports))
+	giveBack := order.Refund{Posting: d.skerry.Books.Posted(trader.Account), Amount: 10}
+	switch refund {
+	case "before the refusal":
+		trader.Order(giveBack)
+		d.third.Unload(d.skerry.Load(d.third, certificate.Exports))
+	case "forged":
+		honest := d.skerry.Books.Clone()
+		copied, _ := d.skerry.View.Export(d.third.ID, trader.Order(giveBack).Number)
+		d.skerry.Restart(honest)
+		d.forge(d.skerry, d.third, certificate.Exports, 99, copied.Record.AppendLeaf(nil))
+	}
+	before := hers.Balance()
+	refusal := certificate.Outcome{
+		Judged: d.third.Checkpoint(d.third.Stream(d.skerry.ID, certificate.Exports), 1).Head,
+		Runs:   []certificate.Run{{Count: 1, Verdict: certificate.Overflow}},
+	}
+	d.forge(d.skerry, d.third, certificate.Controls, 200, refusal.AppendLeaf(nil))
+	if hers.Balance() != before+15 {
+		t.Fatal("the forged refusal was not believed")
+	}
+	d.cureEverywhere(d.skerry.ID)
+	switch refund {
+	case "before the corrections":
+		trader.Order(giveBack)
+	case "after the corrections":
+		d.correctToTheEnd(d.third)
+		trader.Order(giveBack)
+	}
+	d.Settle()
+	kept := charter.Amount(5)
+	if refund == "forged" || refund == "before the corrections" { // That one is refused, since its payment has come back.
+		kept, refunded = 15, 0
+	}
+	for range 2 {
+		d.correctToTheEnd(d.third)
+		if want := 40 - paid + refunded; hers.Balance() != want || trader.Balance() != kept {
+			t.Errorf("the purse holds %d of its %d, and the trader %d of his %d", hers.Balance(), want, trader.Balance(), kept)
+		}
+	}
+	if found := d.deep(d.third); len(found) > 0 {
+		t.Errorf("the deep audit finds %+v", found)
+	}
+}

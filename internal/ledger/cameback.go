@@ -14,7 +14,7 @@ func (s *spending) madeGood() charter.Amount { return addUpToMax(s.overspared, s
 
 // addRefundsOf counts what has been refunded of an export of the thief's.
 func (s *spending) addRefundsOf(e *Export) {
-	if s.history == nil || e.State != Delivered {
+	if s.history == nil || e.State.Open() {
 		return
 	}
 	// Few have been refunded, and a mark takes many reads.

@@ -330,11 +330,24 @@ func (s *spending) sentByThief(destination charter.RegionID, index uint64) chart
 	return e.Record.Amount
 }
 
+// addReturn counts an export of his that came back. It was spent only if its refusal was forged,
+// but either way the purse has been made whole for it, and a refund of it is more.
+func (s *spending) addReturn(at Crossing, forged bool) {
+	sent := s.sentByThief(at.Peer, at.Index)
+	if forged {
+		s.total = addUpToMax(s.total, sent)
+	}
+	if sent > 0 {
+		export, _ := s.view.Export(at.Peer, at.Index)
+		s.addRefundsOf(&export)
+	}
+}
+
 func (s *spending) addCredit(line *Posting) credit {
 	at := crossingOf(line)
 	spared, corrected := s.view.sparedAsSpent(at)
-	if corrected && at.Outward {
-		s.total = addUpToMax(s.total, s.sentByThief(at.Peer, at.Index))
+	if at.Outward {
+		s.addReturn(at, corrected)
 	}
 	spent := min(spared, s.total)
 	s.total -= spent
