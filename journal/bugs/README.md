@@ -6,7 +6,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 | Kind | Fixed | Open | Of those, with no possible fix |
 |---|---|---|---|
-| Money or keys lost, doubled or taken | 80 | 7 | 6 |
+| Money or keys lost, doubled or taken | 82 | 7 | 6 |
 | Wrong answers | 133 | 4 | 0 |
 | Crashes, hangs, and what stays stuck | 76 | 5 | 0 |
 | Security | 65 | 8 | 2 |
@@ -107,6 +107,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A trader's refund of a stolen payment was repaid too](a-traders-refund-of-a-stolen-payment-was-repaid-too.md)
 - [A forgotten refund was charged though neither region listed its payment](a-refund-was-charged-though-nobody-listed-its-payment.md)
 - [A refund of a payment that had gone back made money](a-refund-of-a-payment-that-had-gone-back-made-money.md)
+- [A refund of a stolen payment whose refusal was forged was kept twice](a-refund-after-a-forged-refusal-was-kept-twice.md)
+- [A refund forged to another account hid a theft](a-refund-forged-to-another-account-hid-a-theft.md)
 
 ## Wrong answers
 
