@@ -58,7 +58,7 @@ var everyControl = []certificate.Control{
 	certificate.VisitorChange{Home: 7, Keys: []charter.Key{{3}}, Frozen: true},
 	certificate.VisitorChange{Home: 7, Keys: []charter.Key{{3}}, Revoked: []charter.KeyHash{4, 1<<64 - 1}},
 	certificate.SendHome{Home: 7, Before: 4},
-	certificate.NothingLeft{Home: 7, Number: 3},
+	certificate.NothingLeft{Home: 7, Number: 3, Behind: 2},
 	certificate.AllRestated{},
 	certificate.KeyHistory{Home: 7, Keys: []charter.Key{{3}, {4}}},
 	certificate.Outcome{

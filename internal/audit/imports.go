@@ -38,7 +38,7 @@ func (d *deep) checkImport(p *ledger.Posting) {
 	case certificate.Refund:
 		due.Kind = ledger.RefundReceived
 	case certificate.Homecoming:
-		d.addCameHome(ledger.PurseAbroad{Account: export.Payee, Peer: source}, p.Index, export.Amount)
+		d.addCameHome(ledger.PurseAbroad{Account: export.Payee, Peer: source}, export.Amount)
 		due.Kind = ledger.MovedIn
 	case certificate.Purse, certificate.Grant:
 		due.Kind = ledger.MovedIn

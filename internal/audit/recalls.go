@@ -62,16 +62,16 @@ func (d *deep) correctHomecoming(party charter.AccountID, c order.ExportCorrecti
 	switch a := d.account(party); {
 	case certificate.Purpose(c.Purpose) != certificate.Homecoming:
 	case c.Remedy == order.CreditPayee:
-		d.addCameHome(abroad, c.Index, c.Amount)
+		d.addCameHome(abroad, c.Amount)
 	case !c.Remedy.Outward():
-		d.addCameHome(abroad, c.Index, -c.Amount)
+		d.addCameHome(abroad, -c.Amount)
 	case c.Remedy == order.ChargePayer && a != nil && a.purse != nil:
 		a.purse.lastAsked = max(a.purse.lastAsked, c.Ref)
 	}
 }
 
-func (d *deep) addCameHome(abroad ledger.PurseAbroad, index uint64, change charter.Amount) {
-	if generationOf(index) > 0 && abroad.Account != charter.Treasury {
+func (d *deep) addCameHome(abroad ledger.PurseAbroad, change charter.Amount) {
+	if abroad.Account != charter.Treasury {
 		d.cameHome[abroad] = max(0, min(d.cameHome[abroad]+change, charter.MaxAmount))
 	}
 }

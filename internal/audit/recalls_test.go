@@ -230,3 +230,65 @@ func TestAnOldRecallTakesNoLaterLoadAfterHomeIsRestored(t *testing.T) {
 		})
 	}
 }
+
+func TestWhatAPurseTookHomeBeforeTheFirstRestoreIsChargedThere(t *testing.T) {
+	tr := setOut(t)
+	eve := tr.holm.Member("eve", 50)
+	backup := tr.holm.Books.Clone()
+	eve.Pay(tr.ada.In(tr.holm), 50)
+	tr.recallAdasPurse()
+	tr.announce(tr.restore(tr.holm, backup)[0])
+	tr.correctFor(tr.holm, tr.skerry)
+	tr.reopen(tr.holm)
+	for range 2 {
+		tr.collectPursesDebts(tr.holm)
+		tr.owesNothing(100, 0)
+	}
+	for _, region := range tr.Ledgers {
+		if plan := tr.planFromAll(region); len(plan.Unsettled)+len(plan.SpentLoads)+len(plan.Corrections) > 0 {
+			t.Errorf("the plan of region %d is not final: %+v", region.ID, plan)
+		}
+	}
+}
+
+func TestAnOldRecallTakesNoLaterLoadAfterHomeIsRestoredAndCured(t *testing.T) {
+	tr := setOut(t)
+	tr.ada.Order(order.SendHome{Region: tr.holm.ID})
+	backup := tr.skerry.Books.Clone()
+	tr.Settle()
+	tr.ada.Order(order.LoadPurse{Region: tr.holm.ID, Amount: 70})
+	tr.Settle()
+
+	tr.announce(tr.restore(tr.skerry, backup)[0])
+	tr.announce(tr.Cure(tr.skerry.ID))
+	tr.reopen(tr.skerry)
+	tr.correctFor(tr.skerry, tr.holm)
+	tr.Settle()
+	tr.owesNothing(30, 70)
+
+	tr.recallAdasPurse()
+	tr.owesNothing(100, 0)
+}
+
+// Her second request finds nothing left, while the first one's homecoming is still pending.
+func TestAPurseThatWasAskedForTwiceComesHomeOnceAfterARestore(t *testing.T) {
+	for _, arrives := range []bool{false, true} {
+		t.Run(fmt.Sprint("the homecoming arrives: ", arrives), func(t *testing.T) {
+			tr := setOut(t)
+			backup := tr.holm.Books.Clone()
+			for range 2 {
+				tr.ada.Order(order.SendHome{Region: tr.holm.ID})
+				tr.holm.Unload(tr.skerry.Load(tr.holm, certificate.Controls))
+			}
+			tr.skerry.Unload(tr.holm.Load(tr.skerry, certificate.Controls))
+			if arrives {
+				tr.skerry.Unload(tr.holm.Load(tr.skerry, certificate.Exports))
+			}
+			tr.announce(tr.restore(tr.holm, backup)[0])
+			tr.reopen(tr.holm)
+			tr.correctFor(tr.holm, tr.skerry)
+			tr.Settle()
+			tr.owesNothing(100, 0)
+		})
+	}
+}

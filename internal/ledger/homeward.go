@@ -9,9 +9,9 @@ import (
 // already spent. The correction leaves it in debt, and may never find anything in it again. So
 // home keeps the sum of what has come home, and the trustees may charge the debt to that.
 
-// addCameHome passes over the first generation, in which no region had reopened.
-func (l *Ledger) addCameHome(from *peer, account charter.AccountID, index uint64, change charter.Amount) {
-	if certificate.GenerationOf(index) == 0 || account == charter.Treasury {
+// addCameHome counts every generation: a restore may void what a purse was paid before it went home.
+func (l *Ledger) addCameHome(from *peer, account charter.AccountID, change charter.Amount) {
+	if account == charter.Treasury {
 		return
 	}
 	at := key(uint64(from.Region), uint64(account))
@@ -35,7 +35,7 @@ func (v View) listCameHome(c *certificate.Confirmation) {
 // listGoingHome looks at only one export, since a purse may have any number pending. So it
 // may list a mere payment, and the trustees then wait for that to settle.
 func (v View) listGoingHome(c *certificate.Confirmation, visitor *Account) {
-	if e, found := first(v.PendingFrom(visitor.ID, c.Peer, certificate.Floor(1))); found && e.Destination == c.Peer {
+	if e, found := first(v.PendingFrom(visitor.ID, c.Peer, 0)); found && e.Destination == c.Peer {
 		c.Homeward = append(c.Homeward, certificate.Homeward{Home: visitor.Home.Account, Amount: e.Record.Amount})
 	}
 }

@@ -26,4 +26,4 @@ sent home, `corrections` says NOT FINAL, and `--spent-loads` charges the debt to
 
 A control record, a list in confirmations, a table, and a field in two rows. They share the new formats of slices, confirmations and the store with other fixes. A purse that had gone home, and to
 which a voided local payment gives money back, keeps that until its owner asks again. Trustees who believe a restored region's false claim of a debt can now be asked
-for all that the purse has sent home since the pair's first restart, and not only for its stranded loads.
+for all that the purse has sent home, and not only for its stranded loads.
