@@ -737,3 +737,5 @@ by that payer already did. An independent tester agreed that the test was wrong,
 
 **A refund of a payment that had gone back.** `audit.TestAPayeeIsNotChargedWhatSheHasRefundedOfAPaymentThatHadGoneBack` expected the payer to keep the refund, which [was a bug](bugs/a-refund-of-a-payment-that-had-gone-back-made-money.md).
 Its story is now in `audit.TestARefundOfAPaymentThatHasGoneBackIsRefused`, which demands that nobody gains. It keeps its own assertions, but the refund now arrives before the refusal, where the payee must still be spared. Nobody else has checked this yet.
+
+**"Nothing left" names a pending homecoming.** `certificate.TestRecordsChangeOnlyWithTheVersionOfSlices` has a new digest for version 4, which no release has had, and that record's vector gained the field. Nobody else has checked this yet.
