@@ -739,3 +739,4 @@ by that payer already did. An independent tester agreed that the test was wrong,
 Its story is now in `audit.TestARefundOfAPaymentThatHasGoneBackIsRefused`, which demands that nobody gains. It keeps its own assertions, but the refund now arrives before the refusal, where the payee must still be spared. Nobody else has checked this yet.
 
 **"Nothing left" names a pending homecoming.** `certificate.TestRecordsChangeOnlyWithTheVersionOfSlices` has a new digest for version 4, which no release has had, and that record's vector gained the field. Nobody else has checked this yet.
+The planted bug `older-recall-is-honoured` now has a test of its own, with no later load, since a second rule guards loads. Its old test is unchanged.

@@ -292,3 +292,18 @@ func TestAPurseThatWasAskedForTwiceComesHomeOnceAfterARestore(t *testing.T) {
 		})
 	}
 }
+
+// No later load shows that the first request has had its turn. Only its number does.
+func TestAnOldRecallTakesNoLaterPaymentAfterHomeIsRestored(t *testing.T) {
+	tr := setOut(t)
+	tr.ada.Order(order.SendHome{Region: tr.holm.ID})
+	backup := tr.skerry.Books.Clone()
+	tr.Settle()
+	tr.recallAdasPurse()
+	tr.holm.Member("eve", 20).Pay(tr.ada.In(tr.holm), 20)
+
+	tr.announce(tr.restore(tr.skerry, backup)[0])
+	tr.reopen(tr.skerry)
+	tr.correctFor(tr.skerry, tr.holm)
+	tr.owesNothing(100, 20)
+}
