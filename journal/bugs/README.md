@@ -6,8 +6,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 | Kind | Fixed | Open | Of those, with no possible fix |
 |---|---|---|---|
-| Money or keys lost, doubled or taken | 82 | 7 | 6 |
-| Wrong answers | 133 | 4 | 0 |
+| Money or keys lost, doubled or taken | 83 | 7 | 6 |
+| Wrong answers | 135 | 4 | 0 |
 | Crashes, hangs, and what stays stuck | 76 | 5 | 0 |
 | Security | 65 | 8 | 2 |
 | Under load | 11 | 0 | 0 |
@@ -109,6 +109,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A refund of a payment that had gone back made money](a-refund-of-a-payment-that-had-gone-back-made-money.md)
 - [A refund of a stolen payment whose refusal was forged was kept twice](a-refund-after-a-forged-refusal-was-kept-twice.md)
 - [A refund forged to another account hid a theft](a-refund-forged-to-another-account-hid-a-theft.md)
+- [A first restore never charged what a purse had taken home](a-first-restore-never-charged-what-went-home.md)
 
 ## Wrong answers
 
@@ -254,6 +255,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A forged refund to anyone blocked the true one](a-forged-refund-to-anyone-blocked-the-true-one.md)
 - [An empty mount point went unnoticed if the office's keys were on another file system](an-empty-mount-point-went-unnoticed-if-the-keys-were-elsewhere.md)
 - [An unload at a full relay counted its control twice](an-unload-counted-refused-control-twice.md)
+- [A second request left a recalled purse abroad](a-second-request-left-a-recalled-purse-abroad.md)
+- [An old recall took a later load after a cure](an-old-recall-took-a-later-load-after-a-cure.md)
 
 ## Crashes, hangs, and what stays stuck
 
