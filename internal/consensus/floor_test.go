@@ -92,6 +92,24 @@ func TestFiveLogsThatRotInDifferentEntriesMendEachOther(t *testing.T) {
 	afterRotIn(t, 5).wantAllToRecover("payment 29")
 }
 
+// Were it to lead just then, it would set the region's clock, and its count of eras, back to nothing.
+func TestANodeThatStartsRaftAgainKeepsTheTimeOfWhatItHasApplied(t *testing.T) {
+	r := newRegion(t, 1, withMarkDir)
+	leader, n, _, _, _ := r.settle()
+	leader.commitPayments(3)
+	r.run(500)
+	applied := n.applier.at
+	if applied.Index != n.core.last || applied.stamp.Elapsed == 0 {
+		t.Fatalf("it has applied %+v, of %d entries", applied, n.core.last)
+	}
+	if err := n.core.recallStamp(); err != nil { // As it does on uncovering more of a rotten log.
+		t.Fatal(err)
+	}
+	if got := n.core.time.logged.Stamp; got != applied.stamp {
+		t.Errorf("it would go on from %+v, and not from %+v", got, applied.stamp)
+	}
+}
+
 func TestARegionOutlivesRotInTheNewestRecordOfThreeLogs(t *testing.T) {
 	r := newRegion(t, 1, withMarkDir)
 	leader, a, b, c, _ := r.settle()
