@@ -71,7 +71,7 @@ soak:
 mutants:
 	$(GO) test ./internal/mutants -v -count=1 -timeout 2h -parallel $$(( ($$(nproc) + 3) / 4 )) -all
 
-# make check holds real nodes to each promise of check/PROMISES.md, from outside, in about 35 minutes.
+# make check holds real nodes to each promise of check/PROMISES.md, from outside, in about 30 minutes on eight cores.
 # make check SCENARIOS="storm restore" plays only those.
 .PHONY: check
 check:

@@ -3,7 +3,7 @@
 [The check](../check/README.md) holds real nodes to a [frozen list](../check/PROMISES.md) of 64 promises. It is kept by someone who has written
 none of the product. This page has every run, failures included. No failure was played again until it passed.
 
-All ran on four to twelve cores of a 32-core virtual machine (AMD EPYC), up to five scenarios at a time, while other builds and tests ran beside them.
+All ran on four to sixteen cores of a 32-core virtual machine (AMD EPYC), up to five scenarios at a time, while other builds and tests ran beside them.
 "Load" is that machine's load average.
 
 ## c5d6ef8
@@ -709,6 +709,72 @@ These were drafts on the check's rig and judge, against the same program, on twe
 
 For a few seconds every read of a file failed on all five nodes, and no byte was harmed. Each node stopped, and at its next start set its store aside without reading it again.
 Nobody was elected in 90 s, and `backup salvage` found no ledger. With one store moved back by hand, the region healed in two seconds and had lost nothing.
+
+## 2ca232aa
+
+A full run of all 46 scenarios, with fresh seeds, on sixteen cores and four light ones at a time. It took 19 minutes, and none was abandoned.
+The load was 21 to 299. A small write was synced twice a second beside it, and never took over 50 ms. It says nothing of later commits.
+
+| Scenario | Seed | Broke | |
+|---|---|---|---|
+| `replace` | 961554296 | | |
+| `wrong-leaver` | 1887946458 | | |
+| `gale` | 429241535 | | |
+| `disks` | 2542366256 | | |
+| `restarting-leaver` | 2148395445 | | |
+| `storm` | 2817286778 | | |
+| `rotate` | 2262836623 | | |
+| `silent-leavers` | 2587083481 | **43** | As at 967af2e0 |
+| `relay` | 3775987908 | | |
+| `restore` | 475495860 | | |
+| `old-backup` | 1329272060 | **10, 48** | [The judge was wrong](#the-judge-did-not-know-a-charge-on-what-a-purse-took-home) |
+| `early-return` | 639792509 | **47** | As at 0dbd236, with 668 orders |
+| `dismiss` | 3203217627 | | |
+| `spent-load` | 1269755878 | | |
+| `old-backup-early-return` | 3391708735 | **47** | The same, with 1,018 |
+| `charter-fork` | 3762580076 | | |
+| `raised-budget` | 4017622562 | | |
+| `lost-mark` | 3317103594 | | |
+| `swallowing-relay` | 3087857050 | | |
+| `joining` | 3933871391 | | |
+| `budget` | 2146343763 | | |
+| `long-outage` | 1927944445 | | |
+| `three-rotten-logs` | 481832116 | | |
+| `three-rotten-stores` | 2398749369 | | |
+| `power-cuts` | 2296680871 | | |
+| `rot` | 2767701210 | | |
+| `full-disks` | 2975419043 | | |
+| `false-courier` | 1616791375 | **62** | The drive, as at 967af2e0 |
+| `hostile` | 1915815656 | | |
+| `stolen-purse` | 2808592312 | | |
+| `revoked-keys` | 1223753668 | **26** | The member with no purse, as at 967af2e0 |
+| `theft` | 283718407 | | |
+| `fork` | 3160864992 | | |
+| `two-old-disks` | 3682700178 | | |
+| `older-snapshot` | 445542170 | | |
+| `slow-copy` | 3704059916 | | |
+| `lure` | 2868917726 | | |
+| `snapshot` | 2226568990 | **13, 14** | As at 0dbd236 |
+| `clerks` | 1739417731 | | |
+| `siege` | 3070081571 | | The node held 1,251 MiB at most, and a payment waited 3.6 s at most |
+| `steady` | 824160436 | | 80,001 were paid in 20 s, the last 8 ms after the end |
+| `market` | 72391347 | | |
+| `limbo` | 1760446206 | | |
+| `region-budget` | 1439301168 | | Of 350,000 exports 25,340 waited, with 21 MiB free |
+| `flood` | 233987837 | | p99 81 ms and median 24 ms, at 4,000 payments a second through the 88 s of the flood |
+| `greed` | 3756302858 | | |
+
+So eight promises were reported broken: 13, 14, 26, 43, 47 and 62 by bugs that are open, and 10 and 48 by a fault of the judge. Four are costs: 8, 33, 40 and 41.
+Of the other 52, 34 were kept in whole, and 18 in the part that is tried.
+
+### The judge did not know a charge on what a purse took home
+
+A purse held 141 at the backup. In the history that was lost it paid 63 locally, exported 32, and sent the last 46 home. The restored region sent all 141 home.
+As [a fix](bugs/a-restored-purse-came-home-twice.md) intends, `--spent-loads` then charged its owner the 78 that had crossed twice, and that repaid the treasury which had stood in.
+She ended 32 poorer than she began, which is right, since a restore voids the local payment.
+
+Such a charge is booked under the id of an export that no member made. The judge found no debit for it, took its amount for 0, and objected that 78 had moved.
+The seed was not played again.
 
 ## Changes to the check
 
