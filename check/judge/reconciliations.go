@@ -75,3 +75,38 @@ func (j *judge) spentOfLoad(e *export) (spent charter.Amount) {
 	}
 	return spent
 }
+
+// chargedAtHome is for an export that no member made. It returns what the trustees charged under that id to a member
+// whose purse had gone home. That is zero if her purse never sent so much, or if another member's account was corrected.
+func (j *judge) chargedAtHome(e *export) charter.Amount {
+	for _, signed := range j.reconciliations {
+		for _, c := range signed.Body.(order.Reconcile).Exports {
+			if c.Remedy != order.ChargeLoad || e.id != (client.ExportID{Source: signed.Region, Destination: c.Peer, Index: c.Index}) {
+				continue
+			}
+			member := charter.Address{Region: signed.Region, Account: c.Payer}
+			var sentHome charter.Amount
+			for _, l := range e.corrected {
+				switch a := l.account; {
+				case a.Address == member:
+					sentHome = a.movedInFrom(c.Peer)
+				case a.Address.Account != charter.Treasury && (!a.isPurse || a.home != member):
+					return 0
+				}
+			}
+			if c.Amount <= sentHome {
+				return c.Amount
+			}
+		}
+	}
+	return 0
+}
+
+func (a *account) movedInFrom(region charter.RegionID) (sum charter.Amount) {
+	for _, l := range a.lines {
+		if l.Kind == client.KindMovedIn && l.other.Region == region {
+			sum += l.Amount
+		}
+	}
+	return sum
+}

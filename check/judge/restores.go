@@ -36,6 +36,8 @@ func (j *judge) corrections(e *export) {
 	known := slices.Concat(e.debits, e.lost, e.credits)
 	if len(known) > 0 {
 		amount = max(known[0].Amount, -known[0].Amount)
+	} else {
+		amount = j.chargedAtHome(e)
 	}
 	gained := net[e.id.Destination]
 	if spent := j.spentOfLoad(e); spent != 0 {
