@@ -740,3 +740,7 @@ Its story is now in `audit.TestARefundOfAPaymentThatHasGoneBackIsRefused`, which
 
 **"Nothing left" names a pending homecoming.** `certificate.TestRecordsChangeOnlyWithTheVersionOfSlices` has a new digest for version 4, which no release has had, and that record's vector gained the field. Nobody else has checked this yet.
 The planted bug `older-recall-is-honoured` now has a test of its own, with no later load, since a second rule guards loads. Its old test is unchanged.
+
+**The outside check's judge of a charge at home.** `old-backup` 1329272060 broke 10 and 48 at 2ca232aa, though every balance was right: the judge knew no correction without an export of its own.
+It now takes a charge that the trustees signed, of that member alone, up to what her purse sent home. A second reader found that it excuses nothing else, but that it does not work out the debt for itself.
+The kept record then breaks nothing. No bug was planted against it.
