@@ -101,7 +101,7 @@ func (d *deep) checkReturn(p *ledger.Posting) {
 	}
 	switch e.Record.Purpose {
 	case certificate.Payment:
-		d.returned[ledger.ExportID{Destination: to, Index: p.Index}] = true
+		d.returned[ledger.ExportID{Destination: to, Index: p.Index}] = d.view.ExportMark(to, p.Index)
 	case certificate.Refund:
 		d.returnRefund(p, e.Record, verdict)
 	}

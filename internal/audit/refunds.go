@@ -27,7 +27,7 @@ func (d *deep) importRefund(source charter.RegionID, index uint64, refund certif
 // wentBack reports whether a payment has come back, and no correction has charged its payer since.
 func (d *deep) wentBack(of refundedExport) bool {
 	_, charged := d.corrected[ledger.CorrectedExport{Peer: of.destination, Outward: true, Index: of.index, Mark: of.mark}]
-	return d.returned[ledger.ExportID{Destination: of.destination, Index: of.index}] && !charged
+	return d.returned[ledger.ExportID{Destination: of.destination, Index: of.index}] == of.mark && !charged
 }
 
 func (d *deep) countRefund(of refundedExport, change charter.Amount) {

@@ -157,6 +157,27 @@ func TestARefundOfAPaymentThatHasGoneBackIsRefused(t *testing.T) {
 	}
 }
 
+func TestAForgottenPaymentCanBeRefundedThoughAnotherWithItsIndexCameBack(t *testing.T) {
+	d := beforeDisaster(t)
+	snapshot := d.skerry.Books.Clone()
+	d.ada.Pay(d.cai, 15)
+	d.Settle()
+	d.skerry.Restart(snapshot)
+	d.ben.Pay(d.cai, 7)
+	d.announce(d.NewGeneration(d.skerry.ID))
+	d.Settle()
+	if got := d.ben.Balance(); got != 100 {
+		t.Fatalf("Ben's 7 should have come back, and he has %d", got)
+	}
+	d.refundLastLine(5)
+	d.Settle()
+	if got := d.cai.Balance(); got != 110 {
+		t.Errorf("Cai refunded 5 of her 115, and has %d", got)
+	}
+	d.correct(d.skerry)
+	d.ends(90, 100, 110)
+}
+
 func TestAPaymentCanBeRefundedOnceItsForgedReturnIsUndone(t *testing.T) {
 	d := beforeDisaster(t)
 	d.ada.Pay(d.cai, 15)

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/order"
 )
@@ -21,8 +20,7 @@ func (s *spending) addRefundsOf(e *Export) {
 	if _, some := first(under[count](s.view, refundedTable, key(uint64(e.Destination), e.Index))); !some {
 		return
 	}
-	tree := s.view.stream(e.Destination, certificate.Exports).frontier(e.Index + 1)
-	refunded := s.view.RefundedBy(e.Destination, e.Index, certificate.Mark(tree.Head().Root), e.Record.Payer)
+	refunded := s.view.RefundedBy(e.Destination, e.Index, s.view.ExportMark(e.Destination, e.Index), e.Record.Payer)
 	s.cameBack = addUpToMax(s.cameBack, min(refunded, e.Record.Amount))
 }
 

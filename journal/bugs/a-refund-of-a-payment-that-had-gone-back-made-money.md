@@ -24,4 +24,4 @@ A refund that arrives before the refusal [is still held twice](a-refund-that-ove
 ## What it cost
 
 A row for each payment that comes back, kept for ever, and one more read for each refund from abroad. The table is part of format 11 of the store.
-Until the corrections are made, a true refund is refused if its payment's return was forged, or if a forgotten payment shares its index with one that came back. It can be made again afterwards.
+Until the corrections are made, a true refund is refused if its payment's return was forged. It can be made again afterwards.
