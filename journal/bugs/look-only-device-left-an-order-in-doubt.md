@@ -19,5 +19,5 @@ No form gives an order if the account, as the device last read it, says that its
 
 ## What it cost
 
-A key that is removed, and added again with the right to pay, is stopped until the device has read the account again. An order that was in doubt before this
+No key that could pay is stopped by being removed and added again, since the ledger refuses a key that it once revoked. An order that was in doubt before this
 fix stays so, as would one from a device that has never read its account.
