@@ -66,7 +66,7 @@ func (c makeBackupCommand) Run(s *session) error {
 	result["own_disk"] = unmounted
 	var warning string
 	if unmounted {
-		warning = "\n" + c.Into + " is on this computer's own disk, and would be lost with it. If you meant a drive, mount it and make the backup again."
+		warning = "\n" + c.Into + " is on this computer's own disk or in its memory, and would be lost with it. If you meant a drive, mount it and make the backup again."
 	}
 	return s.report(result, "%s\nOf that, %s was written now.%s", made.describe(c.Into, by.region.Name), size(uint64(added.Written)), warning)
 }

@@ -3,6 +3,7 @@ package cli
 import (
 	"os"
 	"path/filepath"
+	"runtime"
 	"syscall"
 )
 
@@ -10,11 +11,14 @@ import (
 func sameDevice(a, b string) bool { return deviceOf(a) == deviceOf(b) }
 
 // onOwnDisk reports whether a path is on one of this computer's own file systems, as it is under an empty mount point.
-// The system, the user's home and the office's papers may each have a different one.
+// The system, the user's home and the office's papers may each have a different one, and /run/media is in memory.
 func (s *session) onOwnDisk(path string) bool {
 	home, err := os.UserHomeDir()
-	return sameDevice(path, "/") || sameDevice(path, s.path("charter")) || err == nil && sameDevice(path, home)
+	return lostAtReboot(path) || sameDevice(path, "/") || sameDevice(path, s.path("charter")) || err == nil && sameDevice(path, home)
 }
+
+// lostAtReboot is a variable because the only second file system that tests have for a drive is in memory.
+var lostAtReboot = func(path string) bool { return runtime.GOOS == "linux" && inMemory(path) }
 
 func deviceOf(path string) uint64 {
 	for path, _ = filepath.Abs(path); ; path = filepath.Dir(path) {

@@ -78,7 +78,7 @@ func (c loadCommand) Run(s *session) error {
 	}
 	farewell := "The drive can be ejected."
 	if unmounted {
-		farewell = c.Drive.Path + " is on this computer's own disk. If you meant a drive, mount it and load again."
+		farewell = c.Drive.Path + " is on this computer's own disk or in its memory. If you meant a drive, mount it and load again."
 	}
 	return s.report(loaded, "%s%s", s.describeLoad(office.region.ID, loaded), farewell)
 }

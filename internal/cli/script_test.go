@@ -30,6 +30,9 @@ func TestMain(m *testing.M) {
 	if os.Getenv("SHORT_STRETCHES") != "" {
 		ledger.MaxPurseLines = 2
 	}
+	if os.Getenv("MEMORY_IS_NO_DRIVE") == "" {
+		cli.TakeMemoryForDrives()
+	}
 	testscript.Main(m, map[string]func(){
 		"islandline": func() { os.Exit(cli.Main(os.Args[1:], doomedOutput(), os.Stderr)) },
 	})

@@ -19,4 +19,4 @@ They also count the file systems of `/` and of the user's home. The script is `u
 
 ## What it cost
 
-Nothing. An empty mount point on yet another of the computer's file systems still cannot be told from a drive.
+Nothing. An empty mount point on yet another of the computer's file systems still cannot be told from a drive, unless that one [is in memory](an-empty-mount-point-in-memory-passed-for-a-drive.md).
