@@ -7,7 +7,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Kind | Fixed | Open | Of those, with no possible fix |
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 83 | 7 | 6 |
-| Wrong answers | 136 | 4 | 0 |
+| Wrong answers | 138 | 4 | 0 |
 | Crashes, hangs, and what stays stuck | 76 | 5 | 0 |
 | Security | 65 | 8 | 2 |
 | Under load | 11 | 0 | 0 |
@@ -258,6 +258,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A second request left a recalled purse abroad](a-second-request-left-a-recalled-purse-abroad.md)
 - [An old recall took a later load after a cure](an-old-recall-took-a-later-load-after-a-cure.md)
 - [A node that had mended its log set the region's elapsed time back to nothing](a-mended-node-set-the-regions-clock-to-nothing.md)
+- [A refund was refused because another history's payment had come back](a-refund-was-refused-for-another-historys-return.md)
+- [An empty mount point in memory passed for a drive](an-empty-mount-point-in-memory-passed-for-a-drive.md)
 
 ## Crashes, hangs, and what stays stuck
 
