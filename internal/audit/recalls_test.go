@@ -8,6 +8,7 @@ import (
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/audit"
+	"kestrelsound.coop/islandline/internal/knownbug"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
 	"kestrelsound.coop/islandline/order"
@@ -306,4 +307,36 @@ func TestAnOldRecallTakesNoLaterPaymentAfterHomeIsRestored(t *testing.T) {
 	tr.reopen(tr.skerry)
 	tr.correctFor(tr.skerry, tr.holm)
 	tr.owesNothing(100, 20)
+}
+
+// recallsAfterAForgottenLoad has Ada ask for her purse at a home that has been rolled back unawares, past a load that arrived.
+func recallsAfterAForgottenLoad(t *testing.T, robbed bool) {
+	tr := setOut(t)
+	tr.skerry.Member("friend", 30).Pay(tr.ada, 30)
+	snapshot := tr.skerry.Books.Clone()
+	tr.ada.Order(order.LoadPurse{Region: tr.holm.ID, Amount: 30})
+	tr.Settle()
+
+	tr.skerry.Restart(snapshot)
+	tr.ada.Order(order.SendHome{Region: tr.holm.ID})
+	tr.Now += 1000
+	tr.announce(tr.NewGeneration(tr.skerry.ID))
+	if robbed {
+		tr.announce(tr.Cure(tr.skerry.ID))
+	}
+	tr.Settle()
+	tr.correctFor(tr.skerry, tr.holm)
+	tr.Settle()
+	tr.owesNothing(130, 0)
+}
+
+func TestARecallMadeAfterARollbackIsNotTakenForAnOldOne(t *testing.T) {
+	recallsAfterAForgottenLoad(t, false)
+}
+
+func TestARecallMadeAfterARollbackIsNotTakenForAnOldOneAfterACure(t *testing.T) {
+	if knownbug.StillFails(t, "a-recall-can-be-dropped-after-a-rollback-and-a-cure", `have \[0 130 500\]`) {
+		return
+	}
+	recallsAfterAForgottenLoad(t, true)
 }
