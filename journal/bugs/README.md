@@ -7,7 +7,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Kind | Fixed | Open | Of those, with no possible fix |
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 83 | 7 | 6 |
-| Wrong answers | 138 | 4 | 0 |
+| Wrong answers | 139 | 5 | 0 |
 | Crashes, hangs, and what stays stuck | 76 | 5 | 0 |
 | Security | 65 | 8 | 2 |
 | Under load | 11 | 0 | 0 |
@@ -119,6 +119,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A relay at its quota keeps an export without its cancel](a-full-relay-keeps-an-export-without-its-cancel.md)
 - [Two other regions pay one sale across a restore](two-other-regions-pay-one-sale-across-a-restore.md)
 - [A refund in parts falls short across a restore](a-refund-in-parts-falls-short-across-a-restore.md)
+- [A purse can stay abroad, though its owner was told that it would come home](a-recall-can-be-dropped-after-a-rollback-and-a-cure.md)
 
 **Fixed**
 
@@ -260,6 +261,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A node that had mended its log set the region's elapsed time back to nothing](a-mended-node-set-the-regions-clock-to-nothing.md)
 - [A refund was refused because another history's payment had come back](a-refund-was-refused-for-another-historys-return.md)
 - [An empty mount point in memory passed for a drive](an-empty-mount-point-in-memory-passed-for-a-drive.md)
+- [A new recall was taken for an old one after a rollback](a-new-recall-was-dropped-after-a-rollback.md)
 
 ## Crashes, hangs, and what stays stuck
 
