@@ -744,3 +744,5 @@ The planted bug `older-recall-is-honoured` now has a test of its own, with no la
 **The outside check's judge of a charge at home.** `old-backup` 1329272060 broke 10 and 48 at 2ca232aa, though every balance was right: the judge knew no correction without an export of its own.
 It now takes a charge that the trustees signed, of that member alone, up to what her purse sent home. A second reader found that it excuses nothing else, but that it does not work out the debt for itself.
 The kept record then breaks nothing. No bug was planted against it.
+
+**Recalls across a first restore (706b7f2e).** An independent tester found both changes as strict: version 4's digest, and the new test that catches the planted bug `older-recall-is-honoured`.

@@ -40,7 +40,13 @@ Most of what is left needs two disasters at once, and a refund or a purse in fli
 - A leader that is short of disk takes an eighth of the relay's quota whatever room is left, which at a quota of 1 GiB is more than the floor.
 - A store that is read through after a failed read is given up for any rot, even in a file of ids that could be mended.
 - A virtual machine that is frozen together with its steady clock may still date an entry before the pause.
+- One passing read error makes the scrub call a sound volume rotten. `tickMending` does not check that a fetched snapshot is still ahead of what has been applied.
 - Forged answers to recalls; a relay that swallows cargo; refunds during a flood; torn writes on real nodes. The tests of `api`, `node` and the pages run only on account numbers in order.
+
+## The simulation
+
+Two full runs of the tests each failed on one fresh seed. One showed [a gap in its judge](changed-tests.md#a-relays-second-load), and one [a bug of consensus](bugs/a-mended-node-set-the-regions-clock-to-nothing.md).
+2,387 other fresh seeds passed at fce5bcf7, and 1,318 with that bug fixed.
 
 ## Tests that failed on a starved machine
 

@@ -15,7 +15,7 @@ A node judged whether it was slow by its disk and its processor alone.
 ## How it was fixed
 
 Every message carries timestamps, and a node's round trip to a majority now counts towards [its delay](../failure-detector.md). The test adds 100 ms to the leader's network under a fake clock, on twenty seeds.
-It has not been measured again with phones, on five nodes of two cores.
+On five nodes of two cores, `flood --fail network` [had 36 ms](../under-load.md) in its worst ten seconds. It has not been measured with phones.
 
 ## What it cost
 

@@ -18,7 +18,7 @@ Feeds go on for two seconds after the last check that passed, which outlasts a l
 A page backs off with jitter, and moves to a node chosen at random.
 
 One run of [the hostile flood](../hostile-flood.md#with-the-scheduler), at 9b728ed on a quiet machine, kept every promise, with a worst window of 82 ms. It used the pooled
-client and did not attack `/live`. The first seed has not been run again, nor has the hostile flood been run with phones. Two feeds that were dropped in one `market --phones` were never traced.
+client and did not attack `/live`. The first seed [now gives 163 ms](../under-load.md), and refuses no till. The hostile flood has not been run with phones. Two feeds that were dropped in one `market --phones` were never traced.
 
 ## What it cost
 

@@ -1,0 +1,35 @@
+# The promises under load
+
+Each row of the round's list was measured again, with five nodes of two cores each on one 32-core machine, and every answer checked. No promise about money broke in any of these runs.
+Marks were not on a second device. Times are p99 in the worst ten seconds, unless the row says otherwise.
+
+## On a quiet machine
+
+| Drill | Commit and seed | Measured | Wanted |
+|---|---|---|---|
+| `flood --phones` | e2621953: 564481936176, 567876705125, 643665329585 | 197, 198 and 261 ms. Everyone was answered, and it drained in 179 to 190 s | 300 ms, and 30 minutes |
+| `flood --hostile` | 087ff063: 318441410330 | 163 ms. No till was refused, and no node held over 1,466 MiB | 300 ms, and 2 GiB |
+| `flood --failover` | 087ff063: 99331026511 | 37 ms | 300 ms |
+| `flood --fail network` | 087ff063: 852388584892 | 36 ms. The leader gave way both times | 300 ms |
+| `flood` | 087ff063: 98671947536, 584797767550, 578339176869, 273678371258 | 28, 29, 35 and 29 ms. No gap was over 30 ms | 300 ms |
+| `steady --phones --freeze 1 --stall 10s` | 087ff063: 358660405454 | 436 ms, and everyone was answered | A second |
+| `aged`, with the index of ids scaled down | 087ff063: 528239588170 | 15 ms at 4,000 a second, and paying again 3.6 s after a blackout | Ten seconds |
+| `steady --phones --freeze 5 --stall 10s` | 087ff063: 9887849365 | **13.4 s to recover,** and 51,714 payments unanswered | Ten seconds |
+
+For `aged`, the index's `baseLevel` was 1 and not 6, so that 20 million payments merge into its base as often as 640 million would. The base itself and the history are still those of 20 million, on a fast
+disk. So this does not overturn the [slow cold start](../docs/scale.md#a-hundred-million-payments) at 100 million on capped disks.
+
+**A stall of the whole region still outlasts itself,** if the clients are phones. Payments that fell due in the five seconds after the nodes went on also went unanswered, and p99 was last over 300 ms after 13.4 s.
+Each phone repeats on new connections, which we suppose the nodes spend those seconds greeting. It was not profiled, and no fix has been tried.
+
+## Beside other work
+
+At a61b33c8, with other tests on the remaining cores: `steady --phones` (237809960450) had 46 ms, `flood --phones` (179850380263) 178 ms, and `market --phones` (213898574149) paid all 10,000 once, in 2.2 s at worst.
+`flood --failover` (99331026511) had **407 ms**, from two gaps that were not at the kills. Those were not traced.
+
+At 880bd1bc, at a load average of 140 to 540, the same `flood --hostile` had **1,485 ms**, `flood --failover` **827 ms**, and `--freeze 1` 452 ms. `--freeze 5` could not offer its load. A probe beside them
+saw single syncs of the shared disk take up to 780 ms. In the quiet runs above it saw none over 200 ms.
+
+## Not done
+
+Only the first row has three runs on fresh seeds, and four floods were watched for stalls where ten were asked for. The siege beside a flood was not run again, nor was the stall of `drill network`.
