@@ -738,7 +738,7 @@ by that payer already did. An independent tester agreed that the test was wrong,
 **A refund of a payment that had gone back.** `audit.TestAPayeeIsNotChargedWhatSheHasRefundedOfAPaymentThatHadGoneBack` expected the payer to keep the refund, which [was a bug](bugs/a-refund-of-a-payment-that-had-gone-back-made-money.md).
 Its story is now in `audit.TestARefundOfAPaymentThatHasGoneBackIsRefused`, which demands that nobody gains. It keeps its own assertions, but the refund now arrives before the refusal, where the payee must still be spared. An independent tester found the change as strict.
 
-**"Nothing left" names a pending homecoming.** `certificate.TestRecordsChangeOnlyWithTheVersionOfSlices` has a new digest for version 4, which no release has had, and that record's vector gained the field. Nobody else has checked this yet.
+**"Nothing left" names a pending homecoming.** `certificate.TestRecordsChangeOnlyWithTheVersionOfSlices` has a new digest for version 4, which no release has had, and that record's vector gained the field.
 The planted bug `older-recall-is-honoured` now has a test of its own, with no later load, since a second rule guards loads. Its old test is unchanged.
 
 **The outside check's judge of a charge at home.** `old-backup` 1329272060 broke 10 and 48 at 2ca232aa, though every balance was right: the judge knew no correction without an export of its own.

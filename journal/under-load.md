@@ -11,7 +11,7 @@ Marks were not on a second device. Times are p99 in the worst ten seconds, unles
 | `flood --hostile` | 087ff063: 318441410330 | 163 ms. No till was refused, and no node held over 1,466 MiB | 300 ms, and 2 GiB |
 | `flood --failover` | 087ff063: 99331026511 | 37 ms | 300 ms |
 | `flood --fail network` | 087ff063: 852388584892 | 36 ms. The leader gave way both times | 300 ms |
-| `flood` | 087ff063: 98671947536, 584797767550, 578339176869, 273678371258 | 28, 29, 35 and 29 ms. No gap was over 30 ms | 300 ms |
+| `flood` | 087ff063: 98671947536, 584797767550, 578339176869, 273678371258, 620645879242 | 28, 29, 35, 29 and 27 ms. No gap was over 30 ms | 300 ms |
 | `steady --phones --freeze 1 --stall 10s` | 087ff063: 358660405454 | 436 ms, and everyone was answered | A second |
 | `aged`, with the index of ids scaled down | 087ff063: 528239588170 | 15 ms at 4,000 a second, and paying again 3.6 s after a blackout | Ten seconds |
 | `steady --phones --freeze 5 --stall 10s` | 087ff063: 9887849365 | **13.4 s to recover,** and 51,714 payments unanswered | Ten seconds |
@@ -28,8 +28,8 @@ At a61b33c8, with other tests on the remaining cores: `steady --phones` (2378099
 `flood --failover` (99331026511) had **407 ms**, from two gaps that were not at the kills. Those were not traced.
 
 At 880bd1bc, at a load average of 140 to 540, the same `flood --hostile` had **1,485 ms**, `flood --failover` **827 ms**, and `--freeze 1` 452 ms. `--freeze 5` could not offer its load. A probe beside them
-saw single syncs of the shared disk take up to 780 ms. In the quiet runs above it saw none over 200 ms.
+saw single syncs of the shared disk take up to 780 ms. In the quiet runs at 087ff063 it saw none over 200 ms.
 
 ## Not done
 
-Only the first row has three runs on fresh seeds, and four floods were watched for stalls where ten were asked for. The siege beside a flood was not run again, nor was the stall of `drill network`.
+Only `flood --phones` and `flood` have three runs on fresh seeds, and eight floods were watched for stalls where ten were asked for. The siege beside a flood was not run again, nor was the stall of `drill network`.
