@@ -44,17 +44,19 @@ type Attempt struct {
 // A Client is safe for concurrent use. Share one among all accounts: it holds
 // the connections, and what has been learned about each node.
 //
-// As, Pin, Once and Observing return cheap views of the same Client.
+// As, InGeneration, Pin, Once and Observing return cheap views of the same Client.
 type Client struct {
 	charter *charter.Charter
 	region  charter.RegionID
 	nodes   *roster
 	clock   *regionClock
+	made    time.Time
 
-	signer  *signer
-	allowed nodeSet
-	once    bool
-	observe func(Attempt)
+	generation *uint32 // as given to InGeneration
+	signer     *signer
+	allowed    nodeSet
+	once       bool
+	observe    func(Attempt)
 }
 
 // New returns a Client. It connects when it is first used.
@@ -87,6 +89,7 @@ func New(config Config) (*Client, error) {
 		region:  config.Region,
 		nodes:   nodes,
 		clock:   clock,
+		made:    time.Now(),
 		allowed: 1<<len(addresses) - 1,
 		observe: config.Observe,
 	}, nil
@@ -112,6 +115,15 @@ func (c *Client) Nodes() (addresses []string) {
 func (c *Client) As(secret *charter.Secret) *Client {
 	view := *c
 	view.signer = &signer{secret: secret}
+	return &view
+}
+
+// InGeneration returns a view whose Send signs for that generation of the region. It is for
+// a program that makes its own ids, or keeps them from run to run. Save the charter's generation
+// with each id before its first use, and name the same one for ever: a later one may pay again.
+func (c *Client) InGeneration(generation uint32) *Client {
+	view := *c
+	view.generation = &generation
 	return &view
 }
 

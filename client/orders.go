@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/order"
@@ -43,20 +44,37 @@ type Receipt struct {
 // Send signs an order for an account with the key given to As, and any
 // cosigners, and submits it. Officers and trustees name the treasury.
 //
-// It signs for the generation in the client's charter. To retry with a newer charter, keep the
-// signed order and Submit that: signed afresh, it would pass for one that no restore has forgotten.
+// A retry never pays again, whatever the charter: it signs for the id's [order.ID.FirstGeneration].
+// So a region that has lost history takes an id that is fresh from [order.NewID]. For any other it
+// gives the receipt if it has one, and otherwise CodeBeforeRestore: an earlier attempt may have
+// been carried out and forgotten. See [Client.InGeneration].
 func (c *Client) Send(ctx context.Context, account charter.AccountID, id order.ID, body order.Body, cosigners ...*charter.Secret) (Receipt, error) {
 	if c.signer != nil {
 		cosigners = append([]*charter.Secret{c.signer.secret}, cosigners...)
 	}
 	signed, err := order.Order{
-		Network: c.charter.Network, Region: c.region, Generation: c.charter.Region(c.region).Generation,
+		Network: c.charter.Network, Region: c.region, Generation: c.generationFor(id, body),
 		Account: account, ID: id, Body: body,
 	}.Sign(cosigners...)
 	if err != nil {
 		return Receipt{}, because(CodeMalformed, err)
 	}
-	return c.Submit(ctx, signed)
+	receipt, err := c.Submit(ctx, signed)
+	if problem, ok := errors.AsType[*Problem](err); ok && problem.Code == CodeBeforeRestore {
+		problem.Hint = "If this id was ever sent before, ask the payee whether it came. If not, use the newest charter, and a new id or InGeneration."
+	}
+	return receipt, err
+}
+
+func (c *Client) generationFor(id order.ID, body order.Body) uint32 {
+	present := c.charter.Region(c.region).Generation
+	if c.generation != nil {
+		return *c.generation
+	}
+	if _, enrols := body.(order.Enrol); enrols {
+		return present // Its invitation fixes its id, and it should be done again if a restore forgot it.
+	}
+	return id.FirstGeneration(present, c.made)
 }
 
 // Submit sends a signed order until it is decided or ctx ends. If the ledger

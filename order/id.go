@@ -20,7 +20,7 @@ type ID [16]byte
 //
 // The payee sees the id. So the time is cut to whole seconds, which says little that
 // the payment's own time does not, and too little to tell devices by their clocks.
-func NewID() ID { return randomID().Dated(time.Now()) }
+func NewID() ID { return recent.add(randomID().Dated(time.Now())) }
 
 func randomID() (id ID) {
 	rand.Read(id[:])
@@ -56,7 +56,7 @@ func NewDraftID(kind Kind) ID {
 	id := randomID()
 	copy(id[:], draftMark)
 	id[len(draftMark)] = byte(kind)
-	return id
+	return recent.add(id)
 }
 
 // OpenTo reports whether a treasury's order of some kind may use the id.

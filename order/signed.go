@@ -64,6 +64,7 @@ func (o Order) With(signers ...Signer) (*Signed, error) {
 
 // Countersign adds a signature, unless that key has signed already.
 func (s *Signed) Countersign(secret *charter.Secret) {
+	recent.noteSigned(&s.Order)
 	if !s.signedBy(secret.Key()) {
 		s.Signers = append(s.Signers, Signer{secret.Key(), secret.Sign(s.content)})
 	}

@@ -20,7 +20,7 @@ turns it away. The command then exits 5, and says to ask the payee.
 
 A second tester found that a stale charter gave a useless hint, that `receipt` did not speak of restores, and that a purse's revocation took its generation home. Those are mended too.
 
-The ledger cannot do this for every client, since a certificate does not carry its order's id. A program must keep the signed order, or its generation, as the Go client's `Send` now says.
+The ledger cannot do this for every client, since a certificate does not carry its order's id. The Go client's `Send` has [a fix of its own](the-go-client-paid-again-after-a-restore.md).
 
 ## What it cost
 
