@@ -6,7 +6,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 | Kind | Fixed | Open | Of those, with no possible fix |
 |---|---|---|---|
-| Money or keys lost, doubled or taken | 83 | 7 | 6 |
+| Money or keys lost, doubled or taken | 84 | 7 | 6 |
 | Wrong answers | 139 | 5 | 0 |
 | Crashes, hangs, and what stays stuck | 76 | 5 | 0 |
 | Security | 65 | 8 | 2 |
@@ -110,6 +110,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A refund of a stolen payment whose refusal was forged was kept twice](a-refund-after-a-forged-refusal-was-kept-twice.md)
 - [A refund forged to another account hid a theft](a-refund-forged-to-another-account-hid-a-theft.md)
 - [A first restore never charged what a purse had taken home](a-first-restore-never-charged-what-went-home.md)
+- [The Go client's `Send` paid a second time after a restore](the-go-client-paid-again-after-a-restore.md)
 
 ## Wrong answers
 
