@@ -746,3 +746,6 @@ It now takes a charge that the trustees signed, of that member alone, up to what
 The kept record then breaks nothing. No bug was planted against it.
 
 **Recalls across a first restore (706b7f2e).** An independent tester found both changes as strict: version 4's digest, and the new test that catches the planted bug `older-recall-is-honoured`.
+
+**A cancel over a relay's quota.** The open bug's test gave the relay no statement, though every load from a source has one. It is unchanged but for its name and its bug, and is still expected to fail, as
+`courier.TestARelayKeepsNoExportWhoseCancelIsOverTheQuotaAndNewerThanEveryStatement`. Its old name now belongs to a test that delivers the statement too, tries a drive, a link and a sibling, and failed before the fix.

@@ -36,6 +36,11 @@ type arrival struct {
 	newest map[certificate.Stream]chan struct{}
 	// unkept has the control for other regions that found no room. Only take uses it.
 	unkept map[lot]bool
+	// offered is all the control for other regions that has come, and crowded has the sources that have been
+	// short of room meanwhile. informed is set while the hold has the newest statements. Only take uses them.
+	offered  cargo.Spans
+	crowded  map[charter.RegionID]bool
+	informed bool
 	// unamended has the control for other regions that needs an amendment which has not come. Only take uses it.
 	unamended map[certificate.Stream]bool
 
@@ -48,6 +53,8 @@ func (c *Courier) newArrival(ctx context.Context, way way) *arrival {
 	a := &arrival{Courier: c, way: way, turnedAway: make(map[charter.RegionID]cargo.Span)}
 	a.newest = make(map[certificate.Stream]chan struct{})
 	a.unkept = make(map[lot]bool)
+	a.offered = cargo.Spans{}
+	a.crowded = make(map[charter.RegionID]bool)
 	a.unamended = make(map[certificate.Stream]bool)
 	a.ctx, a.fail = context.WithCancelCause(ctx)
 	return a
@@ -72,6 +79,7 @@ func (a *arrival) take(piece cargo.Piece, done func(cargo.Delivery)) {
 	switch {
 	case a.ctx.Err() != nil:
 	case piece.Parcel == nil:
+		a.informed = false
 		report(a.takeNotice(piece.Notice))
 	case piece.Parcel.Stream.Destination != a.node.Region():
 		report(a.keepBehindControl(piece))

@@ -42,6 +42,8 @@ type Hold struct {
 	arrived cargo.Spans // what destinations are known to have
 	// receipted is what they have said by receipts since their last statements.
 	receipted cargo.Spans
+	// counted is the control that each source's newest statement says it has written.
+	counted map[certificate.Stream]certificate.Interval
 }
 
 // A sealer is the key of its source that signed a parcel's label. One stolen key can
@@ -82,6 +84,7 @@ func OpenHold(files vfs.FS, dir string, quota int64) (*Hold, error) {
 	h := &Hold{
 		files: files, dir: dir, quota: quota, held: make(map[sealer]cargo.Spans), arrived: cargo.Spans{}, receipted: cargo.Spans{},
 		parcels: make(map[certificate.Stream][]heldParcel), charged: make(map[charter.RegionID]map[queue]int64),
+		counted: make(map[certificate.Stream]certificate.Interval),
 	}
 	var found []heldParcel
 	for _, name := range names {
@@ -186,7 +189,7 @@ func (h *Hold) storeWithin(quota int64, piece cargo.Piece) bool {
 // makeRoom keeps a source within its quota, of which exports leave some for control.
 func (h *Hold) makeRoom(quota int64, parcel heldParcel) bool {
 	if parcel.Stream.Kind == certificate.Exports {
-		quota -= quota / 8
+		quota = forExports(quota)
 	}
 	queues := h.charged[parcel.Stream.Source]
 	for sum(queues)+parcel.bytes > quota {
@@ -194,9 +197,62 @@ func (h *Hold) makeRoom(quota int64, parcel heldParcel) bool {
 		if !found {
 			return false
 		}
-		h.dropNewest(parcel.Stream.Source, loser)
+		victim := h.newestIn(parcel.Stream.Source, loser)
+		// It may hold the cancels of exports that other keys have sealed, so those go first.
+		if h.lacksCounted(victim.Span, victim.sealer) {
+			exports := certificate.Stream{Source: parcel.Stream.Source, Destination: loser.destination, Kind: certificate.Exports}
+			if parcel.Stream == exports {
+				return false
+			}
+			if held := h.parcels[exports]; len(held) > 0 {
+				victim = held[len(held)-1]
+			}
+		}
+		h.evict(victim.Stream, func(held heldParcel) bool { return held == victim })
 	}
 	return true
+}
+
+func forExports(quota int64) int64 { return quota - quota/8 }
+
+// isCrowded reports whether a parcel might be refused, or displace another.
+func (h *Hold) isCrowded(quota int64, piece cargo.Piece) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return sum(h.charged[piece.Parcel.Stream.Source])+inBlocks(int64(len(piece.Frame))) > forExports(quota)
+}
+
+// lacksCounted reports whether a span has control that is sure to exist, and is neither known to have
+// arrived nor held under a key other than except. One stolen key can label any span, but cannot sign a statement.
+func (h *Hold) lacksCounted(span cargo.Span, except sealer) bool {
+	counted := h.counted[span.Stream]
+	span.Records.First = max(span.Records.First, counted.First)
+	span.Records.End = min(span.Records.End, counted.End)
+	if span.Records.Empty() {
+		return false
+	}
+	have := cargo.Spans{}
+	have.Add(spansOf(h.arrived, span.Stream)...)
+	for by, held := range h.held {
+		if by != except {
+			have.Add(spansOf(held, span.Stream)...)
+		}
+	}
+	return !have.Covers(span)
+}
+
+// lacksAnyCounted is lacksCounted for several spans, under whatever key.
+func (h *Hold) lacksAnyCounted(spans []cargo.Span) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return slices.ContainsFunc(spans, func(span cargo.Span) bool { return h.lacksCounted(span, anyKey) })
+}
+
+func spansOf(all cargo.Spans, stream certificate.Stream) []cargo.Span {
+	if all[stream] == nil {
+		return nil
+	}
+	return cargo.Spans{stream: all[stream]}.List()
 }
 
 // queueToShorten picks the key that holds most, and then its longest queue. So junk, or cargo
@@ -223,17 +279,17 @@ func (s sealer) compare(other sealer) int {
 	return cmp.Or(cmp.Compare(s.epoch, other.epoch), cmp.Compare(s.node, other.node))
 }
 
-// dropNewest takes exports first, so that none is left without its cancel.
-func (h *Hold) dropNewest(source charter.RegionID, from queue) {
+// newestIn takes exports first, so that none is left without its cancel. No queue is empty.
+func (h *Hold) newestIn(source charter.RegionID, from queue) heldParcel {
 	for _, kind := range slices.Backward(controlFirst[:]) {
 		stream := certificate.Stream{Source: source, Destination: from.destination, Kind: kind}
 		for _, newest := range slices.Backward(h.parcels[stream]) {
 			if newest.sealer == from.sealer {
-				h.evict(stream, func(held heldParcel) bool { return held == newest })
-				return
+				return newest
 			}
 		}
 	}
+	return heldParcel{}
 }
 
 func sum(queues map[queue]int64) (total int64) {
@@ -329,6 +385,10 @@ func (h *Hold) NoteStatement(statement *certificate.Statement) {
 	maps.DeleteFunc(h.arrived, func(stream certificate.Stream, _ *certificate.Intervals) bool {
 		return stream.Destination == statement.Region
 	})
+	for _, with := range statement.Pairs {
+		control := certificate.Stream{Source: statement.Region, Destination: with.Peer, Kind: certificate.Controls}
+		h.counted[control] = certificate.Interval{First: certificate.Floor(with.Generation), End: with.ControlsMade}
+	}
 	known := cargo.Acknowledged(statement)
 	for stream, records := range h.receipted {
 		if stream.Destination == statement.Region {
@@ -472,9 +532,7 @@ func (h *Hold) arrivedFrom(source charter.RegionID, destinations []charter.Regio
 	for _, destination := range destinations {
 		for _, kind := range controlFirst {
 			stream := certificate.Stream{Source: source, Destination: destination, Kind: kind}
-			if arrived := h.arrived[stream]; arrived != nil {
-				spans = append(spans, cargo.Spans{stream: arrived}.List()...)
-			}
+			spans = append(spans, spansOf(h.arrived, stream)...)
 		}
 	}
 	return spans

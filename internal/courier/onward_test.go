@@ -93,8 +93,8 @@ func TestARelayKeepsNoExportWhoseCancelNeedsAMissingAmendment(t *testing.T) {
 	mustTakeAll(t, middle.couriers[2], both, 0)
 }
 
-func TestARelayKeepsNoExportWhoseCancelUnderAnotherKeyIsOverTheQuota(t *testing.T) {
-	if knownbug.StillFails(t, "a-full-relay-keeps-an-export-without-its-cancel", `the export is kept without its cancel`) {
+func TestARelayKeepsNoExportWhoseCancelIsOverTheQuotaAndNewerThanEveryStatement(t *testing.T) {
+	if knownbug.StillFails(t, "a-damaged-cancel-that-no-statement-counts-is-passed", `the export is kept without its cancel`) {
 		return
 	}
 	islands := archipelago(t, 3, 3, Config{RelayQuota: 2 * blockBytes})

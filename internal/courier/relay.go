@@ -84,14 +84,21 @@ func crampedQuota(quota int64, piece cargo.Piece) int64 {
 	return min(quota, max(quota/crampedShare, 2*inBlocks(int64(len(piece.Frame)))))
 }
 
+// mostOffered bounds the intervals that an arrival remembers of one stream. An honest one has a few.
+const mostOffered = 64
+
 // anyKey stands in a lot for every key of its source. No node has the number zero.
 var anyKey sealer
 
 // keepBehindControl puts a parcel for another region in the hold, unless it is exports whose control has
-// just been turned away. A full quota may be one key's junk, so that stops only the same key's exports.
+// just been turned away. A full quota may be one key's junk, so that stops another key's exports
+// only if the hold lacks control which their source's statement counts.
 func (a *arrival) keepBehindControl(piece cargo.Piece) (cargo.Delivery, error) {
 	if err := a.catchUpFor(piece.Parcel); err != nil {
 		return cargo.Delivery{}, err
+	}
+	if a.way == byDrive && a.hold.quota < 0 {
+		return cargo.Delivery{}, nil // It is no relay, so the unload has no lack of room to report.
 	}
 	control, by := controlOf(piece.Parcel.Stream), sealerOf(piece.Parcel)
 	if rank(piece) == rankExports && (a.unkept[lot{control, by}] || a.unkept[lot{control, anyKey}]) {
@@ -100,19 +107,27 @@ func (a *arrival) keepBehindControl(piece cargo.Piece) (cargo.Delivery, error) {
 	if rank(piece) == rankExports && a.unamended[control] {
 		return cargo.Delivery{Early: 1}, nil
 	}
+	quota, hasDisk := a.quotaFor(piece)
+	if err := a.noteCrowding(quota, piece); err != nil {
+		return cargo.Delivery{}, err
+	}
+	if rank(piece) == rankExports && a.crowded[control.Source] && a.hold.lacksAnyCounted(spansOf(a.offered, control)) {
+		return cargo.Delivery{OverQuota: 1}, nil
+	}
 	result := cargo.Delivery{OverQuota: 1}
-	switch {
-	case a.way == byDrive && a.hold.quota < 0:
-		return cargo.Delivery{}, nil // It is no relay, so the unload has no lack of room to report.
-	case a.node.HasSpareRoom():
-		result = a.keepForRelay(piece)
-	case a.way == bySibling:
-		result = a.keepWithin(crampedQuota(a.hold.quota, piece), piece)
-	default:
+	if hasDisk {
+		result = a.keepWithin(quota, piece)
+	} else {
 		by = anyKey
 	}
-	// A link's call may last for days, and its caller rests the exports by itself.
-	if rank(piece) != rankControl || a.way == byLink {
+	if rank(piece) != rankControl {
+		return result, nil
+	}
+	if hasDisk && result.Relayed+result.OverQuota > 0 {
+		a.noteOffered(piece.Parcel.Span)
+	}
+	// A link's call may last for days, and its caller rests the same key's exports by itself.
+	if a.way == byLink {
 		return result, nil
 	}
 	if result.OverQuota > 0 {
@@ -124,6 +139,42 @@ func (a *arrival) keepBehindControl(piece cargo.Piece) (cargo.Delivery, error) {
 	return result, nil
 }
 
+// quotaFor returns the quota within which a parcel is to be kept, unless the disk has no room for it.
+func (a *arrival) quotaFor(piece cargo.Piece) (quota int64, hasDisk bool) {
+	if a.node.HasSpareRoom() {
+		return a.hold.quota, true
+	}
+	return crampedQuota(a.hold.quota, piece), a.way == bySibling
+}
+
+// noteCrowding gives the hold the newest statements once a source is short of room, since they
+// tell its cancels from junk. A drive's may have come in through another node.
+func (a *arrival) noteCrowding(quota int64, piece cargo.Piece) error {
+	source := piece.Parcel.Stream.Source
+	if a.node.Charter().Region(source) != nil && a.hold.isCrowded(quota, piece) {
+		a.crowded[source] = true
+	}
+	if !a.crowded[source] || a.informed {
+		return nil
+	}
+	if a.way == byDrive {
+		if err := a.node.CatchUp(a.ctx); err != nil {
+			return err
+		}
+	}
+	a.informed = true
+	return a.refreshBoard()
+}
+
+// noteOffered bounds what is remembered by joining a stream's spans into one.
+func (a *arrival) noteOffered(control cargo.Span) {
+	a.offered.Add(control)
+	if spans := spansOf(a.offered, control.Stream); len(spans) > mostOffered {
+		control.Records = certificate.Interval{First: spans[0].Records.First, End: spans[len(spans)-1].Records.End}
+		a.offered.Add(control)
+	}
+}
+
 // lacksKeysOf reports whether a label names keys that are newer than any in the charter.
 // No relay carries such a parcel without having the amendment too.
 func (c *Courier) lacksKeysOf(parcel *cargo.Parcel) bool {
@@ -131,11 +182,7 @@ func (c *Courier) lacksKeysOf(parcel *cargo.Parcel) bool {
 	return source != nil && parcel.Epoch > source.Epoch
 }
 
-// keepForRelay puts a parcel for another region in the hold.
-func (c *Courier) keepForRelay(piece cargo.Piece) cargo.Delivery {
-	return c.keepWithin(c.hold.quota, piece)
-}
-
+// keepWithin puts a parcel for another region in the hold.
 func (c *Courier) keepWithin(quota int64, piece cargo.Piece) cargo.Delivery {
 	result := c.hold.keepWithin(quota, c.node.Charter(), c.node.Region(), piece)
 	if result.Relayed > 0 {

@@ -296,3 +296,8 @@ func TestAStatementIsAskedOfOnePeerAtATimeAndAlwaysOfItsAuthor(t *testing.T) {
 
 // store puts a parcel in the hold unverified.
 func (h *Hold) store(piece cargo.Piece) bool { return h.storeWithin(h.quota, piece) }
+
+// keepForRelay puts a parcel for another region in the hold.
+func (c *Courier) keepForRelay(piece cargo.Piece) cargo.Delivery {
+	return c.keepWithin(c.hold.quota, piece)
+}

@@ -1,8 +1,9 @@
-# A relay at its quota keeps an export without its cancel
+# A relay at its quota kept an export without its cancel
 
 - Kind: wrong answer
-- State: open
-- Test: `courier.TestARelayKeepsNoExportWhoseCancelUnderAnotherKeyIsOverTheQuota`
+- State: fixed
+- Test: `courier.TestARelayKeepsNoExportWhoseCancelUnderAnotherKeyIsOverTheQuota`, `courier.TestAnExportDoesNotDisplaceItsCancelUnderAnotherKey`,
+  `courier.TestACancelThatIsDisplacedTakesAnotherKeysExportWithIt`, `courier.TestOneKeysJunkOverTheQuotaHoldsBackNoExportWhoseControlIsHeld`
 
 ## How it showed
 
@@ -10,12 +11,15 @@ A tester of boats and relays found it on real processes. The relay's quota was 1
 
 ## What caused it
 
-Control that is over the quota holds back only the exports that the same key has sealed.
+Control that was over the quota held back only the exports that the same key had sealed. A relay cannot tell junk from cancels, and one stolen key must not keep all of a pair's payments off it.
+A developer found two more ways to the same end. An export could displace its own cancel, if another key had sealed that. So could any other cargo, and the export stayed.
 
-## What was tried
+## How it was fixed
 
-Holding back every key's exports was considered, and not built. A relay cannot tell junk from cancels, so one stolen key could then keep all of a pair's payments off it for good.
+The source's statement counts its control, and one key cannot sign a statement. A relay that is short of room keeps no exports of a pair while it lacks control that it was offered and that the statement counts.
+Such control is displaced only after all its pair's exports, and never by them. Junk holds nothing back once the true control is held, or is known to have arrived.
 
-## Known issue
+## What it cost
 
-If a region that passes cargo on is given more cancels than it has room for, which takes many thousands, a cancelled payment may be made all the same. The payer is told so, and no money is lost or doubled.
+[A cancel that no statement counts](a-damaged-cancel-that-no-statement-counts-is-passed.md) may still be passed. Availability: a stolen key that fills the quota can keep a pair's exports off a relay,
+or have them dropped and sent again, for as long as the relay lacks some of that pair's true control. A node that is short of quota asks its leader once in each unload whether it is up to date. No format changed.
