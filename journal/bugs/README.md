@@ -7,7 +7,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Kind | Fixed | Open | Of those, with no possible fix |
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 84 | 7 | 6 |
-| Wrong answers | 139 | 5 | 0 |
+| Wrong answers | 140 | 4 | 0 |
 | Crashes, hangs, and what stays stuck | 76 | 5 | 0 |
 | Security | 65 | 8 | 2 |
 | Under load | 11 | 0 | 0 |
@@ -116,14 +116,14 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Open**
 
-- [An export passes a damaged cancel that no statement on the drive counts](a-damaged-cancel-that-no-statement-counts-is-passed.md)
-- [A relay at its quota keeps an export without its cancel](a-full-relay-keeps-an-export-without-its-cancel.md)
+- [An export passes a relay's lost cancel that no statement counts](a-damaged-cancel-that-no-statement-counts-is-passed.md)
 - [Two other regions pay one sale across a restore](two-other-regions-pay-one-sale-across-a-restore.md)
 - [A refund in parts falls short across a restore](a-refund-in-parts-falls-short-across-a-restore.md)
 - [A purse can stay abroad, though its owner was told that it would come home](a-recall-can-be-dropped-after-a-rollback-and-a-cure.md)
 
 **Fixed**
 
+- [A relay at its quota kept an export without its cancel](a-full-relay-keeps-an-export-without-its-cancel.md)
 - [A forgotten refund of a forged payment can be charged to its payee's own money](a-forgotten-refund-of-a-forgery-can-cost-its-payee.md)
 - [A copy kept the volumes of another history](a-copy-kept-the-volumes-of-another-history.md)
 - [After a rollback, a correction paid or charged a stranger](a-correction-paid-a-stranger-after-a-rollback.md)
