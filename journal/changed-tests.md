@@ -749,3 +749,5 @@ The kept record then breaks nothing. No bug was planted against it.
 
 **A cancel over a relay's quota.** The open bug's test gave the relay no statement, though every load from a source has one. It is unchanged but for its name and its bug, and is still expected to fail, as
 `courier.TestARelayKeepsNoExportWhoseCancelIsOverTheQuotaAndNewerThanEveryStatement`. Its old name now belongs to a test that delivers the statement too, tries a drive, a link and a sibling, and failed before the fix.
+**A refund that overtakes a refusal.** The story `refundBeforeTheRefusal` no longer corrects the payer's region, which now has something to correct. `audit.TestAPayeeIsNotChargedWhatSheHasRefundedOfAPaymentThatHadGoneBack`
+keeps its assertions for that moment. `audit.TestARefundThatOvertakesTheReturnOfItsPaymentIsNotKept` makes that correction itself, and also demands that no loss is left.

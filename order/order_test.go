@@ -41,6 +41,7 @@ var (
 		order.Reconcile{Fence: 5, Loss: -7, Corrections: []order.Correction{{Account: 2, Amount: -3}}, Reason: "flood"},
 		order.Reconcile{Stops: []order.Stop{{Peer: 2, Account: 7, Keys: []charter.Key{{1}}, Hashes: []charter.KeyHash{2}, Frozen: true}}},
 		order.Reconcile{Exports: []order.ExportCorrection{{Remedy: order.ChargePayer, Peer: 2, Amount: 5, Purpose: 4, Ref: 6, RefMark: 7, Spent: 5}}},
+		order.Reconcile{Exports: []order.ExportCorrection{{Remedy: order.VoidRefund, Peer: 2, Amount: 5, Purpose: 4, Ref: 6, RefMark: 7}}},
 	}
 )
 

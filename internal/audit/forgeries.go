@@ -10,17 +10,27 @@ import (
 )
 
 // due works out what a correction gives or takes, given what its party has refunded or had taken before.
-func (d *deep) due(r *reconciliation, party charter.AccountID, c order.ExportCorrection) charter.Amount {
+func (d *deep) due(r *reconciliation, party charter.AccountID, c order.ExportCorrection, last order.Remedy) charter.Amount {
 	due := c.Due()
 	spent := c.Amount - due
+	credit := payment{party, c.Peer, c.Index, c.Mark}
+	if last == order.ChargePayee && (c.Remedy == order.CreditPayee || c.Remedy == order.VoidRefund) {
+		d.refunded[credit] = max(d.refunded[credit]-c.Amount, 0)
+		due = max(due-d.refunded[credit], 0)
+	}
 	if c.Remedy == order.UndoCredit || c.Remedy == order.ChargePayee {
-		kept := max(c.Amount-d.refunded[payment{party, c.Peer, c.Index, c.Mark}], 0)
+		kept := max(c.Amount-d.refunded[credit], 0)
+		if last == order.VoidRefund {
+			kept = 0
+		}
 		spent = min(spent, kept)
 		due = kept - spent
 	}
 	refunded := ledger.MarkedCrossing{Crossing: ledger.Crossing{Account: party, Peer: c.Peer, Index: c.Ref}, Mark: c.RefMark}
 	switch forged, takenBack := d.forgeries[refunded]; {
 	case !c.Remedy.Outward() || certificate.Purpose(c.Purpose) != certificate.Refund:
+	case d.corrected[ledger.CorrectedExport{Peer: c.Peer, Index: c.Ref, Mark: c.RefMark}].Remedy == order.ChargePayee:
+		due = 0
 	case takenBack:
 		spared := min(due, forged.Taken)
 		due -= spared

@@ -5,7 +5,6 @@ import (
 
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
-	"kestrelsound.coop/islandline/internal/knownbug"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
 	"kestrelsound.coop/islandline/order"
@@ -216,16 +215,18 @@ func (d *disaster) refundBeforeTheRefusal() {
 	d.announce(d.NewGeneration(d.holm.ID))
 	d.Settle()
 	d.correct(d.holm)
-	d.correct(d.skerry)
 }
 
 func TestARefundThatOvertakesTheReturnOfItsPaymentIsNotKept(t *testing.T) {
-	if knownbug.StillFails(t, "a-refund-that-overtakes-a-refusal-is-held-twice", `have \[105 100 100\]`) {
-		return
-	}
 	d := beforeDisaster(t)
 	d.refundBeforeTheRefusal()
-	d.ends(100, 100, 100)
+	if plan := d.plan(d.skerry); len(plan.Corrections) != 1 || len(d.plan(d.holm).Others) != 1 {
+		t.Errorf("Skerry's own books show both, and its plan is %+v", plan)
+	}
+	d.correct(d.skerry)
+	if report := d.ends(100, 100, 100); report.Loss != 0 {
+		t.Errorf("the loss is %d", report.Loss)
+	}
 }
 
 func TestAPayeeIsNotChargedWhatSheHasRefundedOfAPaymentThatHadGoneBack(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 )
 
 // format numbers the layout and the meaning of all rows. It is the head's first byte.
-const format = 11
+const format = 12
 
 // The head is the row that every commit rewrites.
 type head struct {

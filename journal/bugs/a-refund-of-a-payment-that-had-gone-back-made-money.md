@@ -19,7 +19,7 @@ The payer's region held a refund only to the earlier refunds of its payment, and
 The payer's region notes each payment that comes back, and refuses its refunds as `already_refunded`. They return to the payee, and the correction takes the whole payment.
 Once a correction has charged the payer, as it does for a forged return, refunds are credited again. The deep audit checks both. A draft now says that what has been refunded is not taken.
 
-A refund that arrives before the refusal [is still held twice](a-refund-that-overtakes-a-refusal-is-held-twice.md).
+A refund that arrives before the refusal [was still held twice](a-refund-that-overtakes-a-refusal-is-held-twice.md).
 
 ## What it cost
 

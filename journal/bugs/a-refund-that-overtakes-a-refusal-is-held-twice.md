@@ -1,8 +1,8 @@
-# A refund that overtakes the refusal of its payment is held twice
+# A refund that overtook the refusal of its payment was held twice
 
 - Kind: lost data
-- State: open
-- Test: `audit.TestARefundThatOvertakesTheReturnOfItsPaymentIsNotKept`
+- State: fixed
+- Test: `audit.TestARefundThatOvertakesTheReturnOfItsPaymentIsNotKept`, `audit.TestARefundThatOvertookARefusalStaysRightThroughRestoresAndCures`
 
 ## How it showed
 
@@ -13,15 +13,15 @@ Skerry got the refund, and only then the refusal. After the corrections Ada had 
 
 Skerry had no reason to refuse the refund when it came, and a refusal returns a payment whole. Both regions list the refund as paid, so their confirmations do not differ about it.
 
-## What was tried
+## How it was fixed
 
-The correction was made to take the whole payment from Cai. The supply was then right, but Ada kept the 5 and Cai was short of it, which is [an earlier bug](a-refund-was-charged-though-its-payment-went-back.md). That was not kept.
+The comparison of two confirmations looks up the payment of each refund, if the payee's region has lost history since. If the payer keeps that payment whole, the trustees are given a new correction, which makes the refund void.
+It takes the refund from the payer and out of the supply, which cancels what the payee's region booked. Confirmations list it as credited and void.
+If the payee's region then forgets the refund, nothing more is taken. If a restore makes the payment stand again, the refund is given again.
 
-To take the 5 from Ada as the payment returns was considered, and not built. Nobody would have ordered it, and she would be charged twice if the refusal proved to be forged, or if Holm forgot the refund.
+To take the whole payment from Cai was tried first, and left her short. To take the 5 as the payment returns would have been by nobody's order.
 
-One fix is left to try: a new kind of correction, by which Skerry takes the refund back and cancels what Holm booked. Later confirmations would have to allow for it, whichever region was restored meanwhile.
+## What it cost
 
-## Known issue
-
-If a whole region is rolled back unnoticed, it may credit a payment that it had refused. If the payee refunds some of it, and that refund reaches the payer before the refusal does, the payer keeps both.
-No member is short. The audit shows the sum as a negative loss, and the payer's history shows a refund and a return of the same payment. Ask her to pay the refund to the treasury.
+The payer holds both until her region is corrected, though it may have lost nothing. That needs `--unproved` unless its own books show the payment as returned, and the refusal cannot be a thief's.
+The comparison reads both regions' pages up to four times more, and keeps those refunds in memory. A reconciliation has a ninth remedy, which older programs refuse. The store is at format 12.
