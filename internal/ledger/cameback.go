@@ -36,13 +36,7 @@ func (s *spending) addLocalRefund(line *Posting) {
 	}
 	refund, _ := signed.Body.(order.Refund)
 	received, _ := s.view.Posting(payee, refund.Posting)
-	if !s.signedByThief(line.Account, received.Order) {
-		return
-	}
-	// Beyond what a correction has left of his payment, a refund is of the member's own for the same sale.
-	payment := localKey(payee, refund.Posting)
-	givenBack, _ := s.view.count(saleTable, givenBackKey(payment))
-	if s.view.refunded(payment) <= received.Amount-charter.Amount(givenBack) {
+	if s.signedByThief(line.Account, received.Order) && !s.view.cameBackWhole(s.home, payee, received.Amount, received.Order) {
 		s.cameBack = addUpToMax(s.cameBack, line.Amount)
 	}
 }

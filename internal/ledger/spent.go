@@ -273,7 +273,9 @@ func (s *spending) addDebit(line *Posting) (counted bool) {
 	// The member may have the money, by an outcome that cannot be believed.
 	s.doubtful = s.doubtful || s.view.saidToPayOwnPurse(&export)
 	if !refund {
-		s.total = addUpToMax(s.total, max(-line.Amount-s.view.givenBack(s.home, line), 0))
+		if line.Kind != Paid || !s.view.cameBackWhole(s.home, line.Counterparty.Account, -line.Amount, line.Order) {
+			s.total = addUpToMax(s.total, -line.Amount)
+		}
 		s.addRefundsOf(&export)
 	} else if s.history != nil && !s.isCorrected(line.Account, &export.Record) {
 		s.refunds[export.Record.Ref] = addUpToMax(s.refunds[export.Record.Ref], -line.Amount)

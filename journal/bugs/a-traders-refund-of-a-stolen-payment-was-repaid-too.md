@@ -21,4 +21,4 @@ A purse is left for the next round while a refund to it is about to be corrected
 ## What it cost
 
 She has both until the purse's region next confirms and is corrected, and nothing prompts the trustees to do that. A long purse's stretches go on past the cure, and a corrected refund needs a second round.
-If a correction has also moved the sale back to the purse, and the trader's refunds exceed what it left, they are all taken for refunds of her own payment. No format changed.
+It left [a miscount](a-thiefs-payment-was-miscounted-if-a-correction-moved-its-sale.md) where a correction had also moved the sale back to the purse. No format changed.
