@@ -6,7 +6,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 | Kind | Fixed | Open | Of those, with no possible fix |
 |---|---|---|---|
-| Money or keys lost, doubled or taken | 84 | 7 | 6 |
+| Money or keys lost, doubled or taken | 87 | 6 | 6 |
 | Wrong answers | 140 | 4 | 0 |
 | Crashes, hangs, and what stays stuck | 76 | 5 | 0 |
 | Security | 65 | 8 | 2 |
@@ -23,10 +23,10 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A member who works with a thief doubles her purse](a-member-who-works-with-a-thief-doubles-her-purse.md)
 - [A rollback that shows no outage is credited across a gap](a-rollback-with-no-outage-is-credited-across-a-gap.md)
 - [A theft from a purse is not repaid if a restore lost its evidence](a-theft-is-not-repaid-if-a-restore-lost-its-evidence.md)
-- [A refund that overtakes the refusal of its payment is held twice](a-refund-that-overtakes-a-refusal-is-held-twice.md)
 
 **Fixed**
 
+- [A refund that overtook the refusal of its payment was held twice](a-refund-that-overtakes-a-refusal-is-held-twice.md)
 - [A long absent node gave up the only record of a forgotten history](long-absent-node-loses-the-other-history.md)
 - [Two old disks outvoted the last entries of a node whose store had rotted](two-old-disks-outvote-a-rotten-nodes-last-entries.md)
 - [A clock that went back moved a purse's spending across the cure](a-clock-moved-spending-across-the-cure.md)
@@ -111,6 +111,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A refund forged to another account hid a theft](a-refund-forged-to-another-account-hid-a-theft.md)
 - [A first restore never charged what a purse had taken home](a-first-restore-never-charged-what-went-home.md)
 - [The Go client's `Send` paid a second time after a restore](the-go-client-paid-again-after-a-restore.md)
+- [A payment that was taken back, and given again, ignored its refund](a-payment-taken-back-and-given-again-ignored-its-refund.md)
+- [A thief's payment was miscounted if a correction also moved its sale](a-thiefs-payment-was-miscounted-if-a-correction-moved-its-sale.md)
 
 ## Wrong answers
 
