@@ -11,7 +11,7 @@ import (
 
 // Whatever travels begins with a letter for what it is, and its format's version.
 const (
-	version             = 4
+	version             = 5
 	statementVersion    = 4
 	confirmationVersion = 6
 
@@ -60,6 +60,10 @@ func readAtMost(r *wire.Reader, limit uint64, what string) uint64 {
 }
 
 func readIndex(r *wire.Reader) uint64 { return readAtMost(r, maxSize, "an index") }
+
+func readTime(r *wire.Reader) charter.Time {
+	return charter.Time(readAtMost(r, math.MaxInt64, "a time"))
+}
 
 func readEpoch(r *wire.Reader) uint32 { return uint32(readAtMost(r, math.MaxUint32, "an epoch")) }
 

@@ -57,7 +57,7 @@ var everyControl = []certificate.Control{
 	certificate.TopUpDecline{Account: 1, Request: 6},
 	certificate.VisitorChange{Home: 7, Keys: []charter.Key{{3}}, Frozen: true},
 	certificate.VisitorChange{Home: 7, Keys: []charter.Key{{3}}, Revoked: []charter.KeyHash{4, 1<<64 - 1}},
-	certificate.SendHome{Home: 7, Before: 4},
+	certificate.SendHome{Home: 7, Before: 4, Number: 3, Asked: 1_800_000_000_000, MayBeOld: true},
 	certificate.NothingLeft{Home: 7, Number: 3, Behind: 2},
 	certificate.AllRestated{},
 	certificate.KeyHistory{Home: 7, Keys: []charter.Key{{3}, {4}}},

@@ -19,7 +19,7 @@ func saltField(t *testing.T, raw []byte) certificate.Salt {
 	if err != nil {
 		t.Fatal(err)
 	}
-	front, _ := header.Checkpoint.AppendBinary([]byte{'S', 4})
+	front, _ := header.Checkpoint.AppendBinary([]byte{'S', 5})
 	rest := raw[len(front):]
 	for range 2 { // The first index and the count.
 		rest = rest[1+slices.IndexFunc(rest, func(b byte) bool { return b < 0x80 }):]

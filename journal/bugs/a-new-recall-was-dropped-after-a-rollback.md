@@ -15,7 +15,7 @@ That fix took the forgotten load for a later one, after any loss of history. Onl
 
 ## How it was fixed
 
-The rule holds only for a recall from before a cure. [What is left](a-recall-can-be-dropped-after-a-rollback-and-a-cure.md).
+The rule holds only for a recall from before a cure. [What was left](a-recall-can-be-dropped-after-a-rollback-and-a-cure.md).
 
 ## What it cost
 

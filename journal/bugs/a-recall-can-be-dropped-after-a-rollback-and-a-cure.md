@@ -1,25 +1,29 @@
-# A purse can stay abroad, though its owner was told that it would come home
+# A recall was dropped after a rollback and a cure
 
 - Kind: wrong answer
-- State: open
-- Test: `audit.TestARecallMadeAfterARollbackIsNotTakenForAnOldOneAfterACure`
+- State: fixed
+- Test: `audit.TestARecallMadeAfterARollbackIsNotTakenForAnOldOneAfterACure`, `audit.TestAForgedLoadDoesNotPassARecallOffAsAnOldOne`, `audit.TestARecallIsNotTakenForTheOneThatARollbackForgot`, `audit.TestARecallMadeAfterARollbackOutlastsARestore`, `audit.TestAForgottenHomecomingDoesNotAnswerALaterRecall`, `audit.TestAPurseComesHomeAfterARestoreHoweverManyPaymentsWereAheadOfItsHomecoming`
 
 ## How it showed
 
-A tester foresaw it, and a test bore that out. Home is rolled back past a load that had arrived, Ada asks for her purse, and home is then both restarted and cured of stolen keys. The purse stays.
+A tester foresaw it, and a test bore that out. Home is rolled back past a load that had arrived, Ada asks for her purse, and home is then both restarted and cured of stolen keys. The purse stayed.
 
-Two fixes name other ways to the same end, which have no tests: [a forged later load](an-old-recall-took-a-later-load-after-a-cure.md), and [a homecoming behind 16 others, or overtaken](a-second-request-left-a-recalled-purse-abroad.md).
+A developer's tests showed other ways to the same end. A thief forged a later load. Her request had the number of one that the rollback forgot. Home was restored, and
+corrected a forgotten load or homecoming before it asked again. Or the purse's region was restored, and [her homecoming was behind 16 other exports](a-second-request-left-a-recalled-purse-abroad.md).
 
 ## What caused it
 
-After a cure the purse cannot trust its own note of the last recall. So it drops one that seems older than a load, and a forgotten load looks newer than it is.
+Both ends judged a recall's age by numbers and indexes. A home that is rolled back uses those again, so a forgotten load or recall looks newer than it is.
 
-## What was tried
+## How it was fixed
 
-Without that rule the purse comes home, but [an old recall takes the next trip's load](an-old-recall-took-a-later-load-after-a-cure.md). Holding to it only while the purse is in doubt fails in the same way.
+A recall carries its date, and a purse keeps the latest that it has heard. It takes a recall for an old one only if the date agrees.
+When a correction seems to show that a recall has had its turn, home still asks, and says that it may be old. It does not if the purse's region has lost history too.
+A purse's pending homecomings are listed apart, so the last is found without a search. [Two ways are left](a-restore-can-leave-a-recalled-purse-abroad.md).
 
-Still to try: a recall that carries its date, or an answer that makes home ask afresh.
+## What it cost
 
-## Known issue
+Version 5 of slices and seals, format 12 of the store, and new versions of the log and of the nodes' protocol. Two fields in a recall and in each of two rows, and a row for each pending homecoming.
 
-If a member asks for her purse just as her region loses history and is also robbed of its keys, or in a few rarer restores, the money can stay in the purse. None is lost, and asking again brings it home.
+Suppose that a thief's forgery takes the place of a true recall, a true later load arrives, and home is restored to between the two. The purse has never heard that recall,
+so it now honours it, and the later load goes home too.

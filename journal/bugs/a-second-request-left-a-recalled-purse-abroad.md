@@ -20,5 +20,5 @@ Holding the answer back would not do: home would repeat a request that had been 
 
 ## What it cost
 
-A field in that record and in a purse's row, within the new formats of slices and the store. Only the purse's 16 oldest pending exports to its home are searched.
-If the homecoming is behind more than those, or the second request sends a later sum that overtakes it, a restore may still leave the money in the purse until its owner asks again.
+A field in that record and in a purse's row, within the new formats of slices and the store.
+If the second request sends a later sum that overtakes the homecoming, [a restore may still leave the money in the purse](a-restore-can-leave-a-recalled-purse-abroad.md) until its owner asks again.

@@ -19,4 +19,4 @@ The purse passes over every recall that is no newer than that one. And once a la
 
 ## What it cost
 
-If a fork loses a recall that was honoured, one with a lower number in the history that goes on is passed over too, and must be asked for again.
+If a fork loses a recall that was honoured, one with a lower number in the history that goes on was passed over too, until [recalls were dated](a-recall-can-be-dropped-after-a-rollback-and-a-cure.md).

@@ -20,4 +20,4 @@ A purse keeps the highest index of a load that overtook no recall. It ignores an
 ## What it cost
 
 A field in an account's row, within the store's new format. Suppose that a true recall never arrived, a thief forged a later load of that purse, and home was also restored.
-The purse cannot tell that load from a true one, so its money stays there until its owner asks again.
+The purse could not tell that load from a true one, so its money stayed there until [recalls were dated](a-recall-can-be-dropped-after-a-rollback-and-a-cure.md).

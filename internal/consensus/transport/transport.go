@@ -21,7 +21,7 @@ import (
 )
 
 const (
-	version      = 11
+	version      = 12
 	setupTimeout = 2 * time.Second
 	// maxHelloBytes leaves room to see that a hello is of another version.
 	maxHelloBytes = 1 << 10
