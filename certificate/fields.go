@@ -12,7 +12,7 @@ import (
 // Whatever travels begins with a letter for what it is, and its format's version.
 const (
 	version             = 5
-	statementVersion    = 4
+	statementVersion    = 5
 	confirmationVersion = 6
 
 	sliceTag        = 'S'

@@ -19,6 +19,7 @@ func tallyOf(amounts map[uint64]charter.Amount) (tally certificate.Tally) {
 
 func sampleStatement() *certificate.Statement {
 	pair := certificate.Pair{Peer: 2, ExportsMade: 2, ControlsMade: 7, Waiting: 1, Cap: 50, ExportsMark: 0x0123456789abcdef}
+	pair.CapOrder = []byte("an order")
 	pair.Exported = tallyOf(map[uint64]charter.Amount{0: 10, 1: 20})
 	pair.Refunded = tallyOf(map[uint64]charter.Amount{1: 20})
 	pair.Imported = tallyOf(map[uint64]charter.Amount{0: 5, 2: 6})

@@ -66,6 +66,8 @@ type Pair struct {
 	Waiting, RefusedEarly             uint64
 	// Cap is the trustees' bound on inflow from the peer, or zero. A restored region learns it back from here.
 	Cap charter.Amount
+	// CapOrder is the trustees' signed order for that cap, without which a restored region does not believe it.
+	CapOrder []byte
 	// A mark says which history was received: it is that of the stream's root where
 	// the last interval ends, or zero if nothing has come in this generation.
 	ExportsMark, ControlsMark uint64
@@ -81,6 +83,9 @@ type Rotation struct {
 // MostRotations bounds those of one pair. It is enough to replace all five nodes
 // three times while the peer hears nothing.
 const MostRotations = 16
+
+// MaxCapOrderBytes is room for an order that sets a cap, with all the signatures that one may have.
+const MaxCapOrderBytes = 2 << 10
 
 // Mark shortens a root to its first eight bytes, which tell histories apart.
 func Mark(root Hash) uint64 { return binary.BigEndian.Uint64(root[:]) }
@@ -162,6 +167,7 @@ func readStatement(r *wire.Reader) *Statement {
 func (p *Pair) append(b []byte) []byte {
 	b = wire.AppendBool(appendNumbers(b, uint64(p.Peer), uint64(p.Generation)), p.Halted)
 	b = appendNumbers(b, p.ExportsMade, p.ControlsMade, uint64(p.Stranded), p.Waiting, p.RefusedEarly, uint64(p.Cap))
+	b = wire.AppendBytes(b, p.CapOrder)
 	b = appendNumbers(b, uint64(len(p.Rotations)))
 	for _, rotation := range p.Rotations {
 		b = appendNumbers(b, uint64(rotation.Epoch), rotation.Exports, rotation.Controls)
@@ -184,6 +190,7 @@ func readPair(r *wire.Reader, mostListed int) Pair {
 	p.Waiting = readIndex(r)
 	p.RefusedEarly = readIndex(r)
 	p.Cap = readAmount(r)
+	p.CapOrder = append([]byte(nil), r.Bytes(MaxCapOrderBytes)...)
 	p.Rotations = readRotations(r, &p)
 	p.Vouched[Exports] = readVouched(r, p.ExportsMade)
 	p.Vouched[Controls] = readVouched(r, p.ControlsMade)

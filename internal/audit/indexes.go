@@ -107,7 +107,8 @@ func (d *deep) ownPursesStand() bool {
 func (d *deep) capsStand() bool {
 	return !slices.ContainsFunc(d.newest().Regions, func(source charter.Region) bool {
 		peer, _ := d.view.Peer(source.ID)
-		return peer.Cap != d.caps[source.ID] && !d.capWasRecalled(peer)
+		_, ordered := ledger.OrderOfCap(d.newest(), d.report.Region, source.ID, peer.Cap, d.view.CapOrder(source.ID))
+		return peer.Cap != 0 && !ordered || peer.Cap != d.caps[source.ID] && !d.capWasRecalled(peer)
 	})
 }
 

@@ -27,7 +27,7 @@ func routing(books *ledgertest.Books, account charter.AccountID, revoked charter
 	}
 	peer, _ := view.Peer(2)
 	return map[string]any{
-		"caps": peer.Cap, "refunds": min(view.Refunded(account, 1, refundedLine, 0), 1),
+		"caps": []any{peer.Cap, view.CapOrder(2)}, "refunds": min(view.Refunded(account, 1, refundedLine, 0), 1),
 		"purses here": held.Visitors, "forgotten numbers": held.Forgotten, "debts": held.Debts, "corrections": held.Corrected,
 		"invitations": held.Invitations, "allowances": max(left, 20),
 		"revocations": view.RevokedForEver(account, revoked), "purses abroad": len(view.Purses(account)),

@@ -4,8 +4,9 @@ import (
 	"testing"
 
 	"kestrelsound.coop/islandline/certificate"
-	"kestrelsound.coop/islandline/internal/knownbug"
+	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -41,9 +42,6 @@ func TestARestartLongAfterARestoreTakesNoCapFromAForgedStatement(t *testing.T) {
 }
 
 func TestACapThatWasForgedDuringARestoreEndsWithTheCure(t *testing.T) {
-	if knownbug.StillFails(t, "a-cap-forged-during-a-restore-outlasts-the-cure", `Holm took 0 of 5, under a cap of 1\n`) {
-		return
-	}
 	d := beforeDisaster(t)
 	d.announce(d.restore(d.holm, d.holm.Books.Clone())[0])
 	d.holm.Unload(d.forgeCap(0))
@@ -94,5 +92,97 @@ func TestATrueCapThatCameBackOutlastsACure(t *testing.T) {
 	d.Settle()
 	if taken := d.cai.Balance() - 100; taken > 50 {
 		t.Errorf("Holm took %d under a cap of 50", taken)
+	}
+}
+
+// takesCapFrom returns the cap that a restored Holm has, once a thief has sent it a statement with that order for a cap of 1.
+func (d *disaster) takesCapFrom(backup *ledgertest.Books, capOrder []byte) charter.Amount {
+	d.announce(d.restore(d.holm, backup)[0])
+	forged := d.holm.Statement(d.Now)
+	forged.Number = min(forged.Number+1000, certificate.Floor(d.Charter.Region(d.holm.ID).Generation))
+	forged.Pairs[0].Cap = 1
+	forged.Pairs[0].CapOrder = capOrder
+	d.holm.Unload([][]byte{forged.Seal(d.Quorum(d.holm.ID, forged))})
+	from, _ := d.holm.View.Peer(d.skerry.ID)
+	return from.Cap
+}
+
+// caps has Holm's trustees cap Skerry, and returns their order as a statement shows it.
+func (d *disaster) caps(limit charter.Amount) []byte {
+	d.holm.AsTrustees(order.SetCap{Source: d.skerry.ID, Cap: limit})
+	return d.holm.Statement(d.Now).Pairs[0].CapOrder
+}
+
+func TestACapComesBackOnlyByTheTrusteesOwnOrderForIt(t *testing.T) {
+	for name, c := range map[string]struct {
+		want   charter.Amount
+		change func(d *disaster, o order.Order, signers []order.Signer) (*order.Signed, error)
+	}{
+		"as it was": {1, func(_ *disaster, o order.Order, signers []order.Signer) (*order.Signed, error) {
+			return o.With(signers...)
+		}},
+		"short of a quorum": {0, func(_ *disaster, o order.Order, signers []order.Signer) (*order.Signed, error) {
+			return o.With(signers[0])
+		}},
+		"with another's signatures": {0, func(_ *disaster, o order.Order, signers []order.Signer) (*order.Signed, error) {
+			o.ID[15]++
+			return o.With(signers...)
+		}},
+		"for another amount": {0, func(d *disaster, _ order.Order, _ []order.Signer) (*order.Signed, error) {
+			return order.Parse(d.caps(2))
+		}},
+		"for another source": {0, func(d *disaster, _ order.Order, _ []order.Signer) (*order.Signed, error) {
+			d.holm.AsTrustees(order.SetCap{Source: 3, Cap: 1})
+			return order.Parse(d.holm.View.CapOrder(3))
+		}},
+		"for another region": {0, func(d *disaster, _ order.Order, _ []order.Signer) (*order.Signed, error) {
+			d.Ledgers[2].AsTrustees(order.SetCap{Source: d.skerry.ID, Cap: 1})
+			return order.Parse(d.Ledgers[2].View.CapOrder(d.skerry.ID))
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := beforeDisasterIn(t, ledgertest.New(3))
+			backup := d.holm.Books.Clone()
+			signed, err := order.Parse(d.caps(1))
+			if err == nil {
+				signed, err = c.change(d, signed.Order, signed.Signers)
+			}
+			if err != nil {
+				t.Fatal(err)
+			}
+			if got := d.takesCapFrom(backup, signed.Bytes()); got != c.want {
+				t.Errorf("Holm has a cap of %d, want %d", got, c.want)
+			}
+		})
+	}
+}
+
+func TestAThiefCannotBringBackACapThatTheBackupHasLeftBehind(t *testing.T) {
+	for _, forgotten := range []bool{false, true} {
+		d := beforeDisaster(t)
+		uncapped := d.holm.Books.Clone()
+		old := d.caps(1)
+		if forgotten {
+			d.recover(d.holm, uncapped)
+		}
+		d.caps(0)
+		if got := d.takesCapFrom(d.holm.Books, old); got != 0 {
+			t.Errorf("with the old cap forgotten %t, Holm has one of %d, which the trustees had lifted", forgotten, got)
+		}
+	}
+}
+
+func TestACapThatCameBackComesBackAfterASecondRestore(t *testing.T) {
+	d := beforeDisaster(t)
+	backup := d.holm.Books.Clone()
+	d.caps(50)
+	for range 2 {
+		d.Settle()
+		d.announce(d.restore(d.holm, backup)[0])
+		d.skerry.Sail(d.holm)
+		d.correct(d.holm)
+	}
+	if from, _ := d.holm.View.Peer(d.skerry.ID); from.Cap != 50 {
+		t.Errorf("Holm has a cap of %d, want 50", from.Cap)
 	}
 }

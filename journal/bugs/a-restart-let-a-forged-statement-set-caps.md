@@ -19,7 +19,7 @@ that it had not made, of a generation before its present one. So each restart ma
 ## How it was fixed
 
 Only a statement from before the generation that the last restore began can have been forgotten by that restore. If several amendments name its fence, the first counts.
-[What is left](a-cap-forged-during-a-restore-outlasts-the-cure.md).
+[What was left](a-cap-forged-during-a-restore-outlasts-the-cure.md).
 
 ## What it cost
 
