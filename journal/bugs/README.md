@@ -7,9 +7,9 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Kind | Fixed | Open | Of those, with no possible fix |
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 87 | 6 | 6 |
-| Wrong answers | 140 | 4 | 0 |
+| Wrong answers | 141 | 4 | 0 |
 | Crashes, hangs, and what stays stuck | 76 | 5 | 0 |
-| Security | 65 | 8 | 2 |
+| Security | 66 | 7 | 2 |
 | Under load | 11 | 0 | 0 |
 | Checks that excused too much | 17 | 0 | 0 |
 
@@ -121,10 +121,11 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [An export passes a relay's lost cancel that no statement counts](a-damaged-cancel-that-no-statement-counts-is-passed.md)
 - [Two other regions pay one sale across a restore](two-other-regions-pay-one-sale-across-a-restore.md)
 - [A refund in parts falls short across a restore](a-refund-in-parts-falls-short-across-a-restore.md)
-- [A purse can stay abroad, though its owner was told that it would come home](a-recall-can-be-dropped-after-a-rollback-and-a-cure.md)
+- [A restore can leave a purse abroad, though its owner was told that it would come home](a-restore-can-leave-a-recalled-purse-abroad.md)
 
 **Fixed**
 
+- [A recall was dropped after a rollback and a cure](a-recall-can-be-dropped-after-a-rollback-and-a-cure.md)
 - [A relay at its quota kept an export without its cancel](a-full-relay-keeps-an-export-without-its-cancel.md)
 - [A forgotten refund of a forged payment can be charged to its payee's own money](a-forgotten-refund-of-a-forgery-can-cost-its-payee.md)
 - [A copy kept the volumes of another history](a-copy-kept-the-volumes-of-another-history.md)
@@ -366,10 +367,10 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [An accomplice with forged money can get his region's large exports refused](accomplice-fills-an-honest-regions-share.md)
 - [Phones trust a stolen node's certificate after the node is replaced](phones-trust-a-stolen-nodes-certificate.md)
 - [The leader's stolen key keeps its region's true cargo off a relay](the-leaders-stolen-key-keeps-cargo-off-a-relay.md)
-- [A cap that a thief forges while a region is being restored outlasts the cure](a-cap-forged-during-a-restore-outlasts-the-cure.md)
 
 **Fixed**
 
+- [A cap that a thief forged while a region was being restored outlasted the cure](a-cap-forged-during-a-restore-outlasts-the-cure.md)
 - [Retired keys can forge an export of their own time that has yet to arrive](retired-keys-forge-what-is-still-at-sea.md)
 - [A backup brought another past of the charter](a-backup-brought-another-past-of-the-charter.md)
 - [A backup verified with a false stop in it, or with a cure in the wrong place](a-backup-with-a-false-stop-or-cure-verified.md)
