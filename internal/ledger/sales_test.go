@@ -148,6 +148,19 @@ func TestACancelledRefundGoesAgainIfThePurseHasPaidTheSaleMeanwhile(t *testing.T
 	s.passesTheDeepAudit()
 }
 
+// A till and a statement know a refund only by the line that its export names.
+func TestARefundThatGoesAgainStillNamesItsPayment(t *testing.T) {
+	s, purse := atTheTill(t)
+	cancel := s.refundHomesPayment()
+	s.accepted(s.paySale(purse, 1, 1, 15))
+	s.cancelRefund(cancel)
+	first, _ := s.holm.View.Export(s.skerry.ID, cancel.Index)
+	again, found := s.holm.View.Export(s.skerry.ID, cancel.Index+1)
+	if !found || again.Refunds == 0 || again.Refunds != first.Refunds {
+		t.Errorf("the refund of line %d went again as %+v", first.Refunds, again)
+	}
+}
+
 func TestAStrandedRefundGoesAgainIfThePurseHasPaidTheSaleMeanwhile(t *testing.T) {
 	s, purse := atTheTill(t)
 	s.refundHomesPayment()
