@@ -126,6 +126,12 @@ func TestTheDemosLinksWorkAtOnceAndItsControlsTellTheStory(t *testing.T) {
 	till.open(links["till"])
 	till.see("The fisher", "Live")
 
+	// From its second visit the wallet comes from its worker, and must still reach the purses on other islands.
+	wallet.await(`return (await navigator.serviceWorker.getRegistration()).active.state === "activated"`)
+	wallet.reload()
+	wallet.await(`const { regions } = await (await fetch("/demo/")).json();
+		return navigator.serviceWorker.controller && (await fetch(regions[1].desk + "/v1/charter")).ok`)
+
 	console.see("1 of 1 islands linked")
 	console.press("Open the market")
 	console.await(`return [...document.querySelectorAll(".reading small")].filter((s) => s.innerText.startsWith("peak")).length === 2`)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"net/http"
@@ -82,8 +83,19 @@ func (d *Demo) proxy(nodes ...string) http.Handler {
 // allowOtherDesks lets a wallet reach its purses.
 func allowOtherDesks(response *http.Response) error {
 	const name = "Content-Security-Policy"
-	if policy := response.Header.Get(name); policy != "" {
-		response.Header.Set(name, strings.Replace(policy, "connect-src ", "connect-src http://localhost:* ", 1))
+	widen := func(text string) string {
+		return strings.Replace(text, "connect-src ", "connect-src http://localhost:* ", 1)
 	}
-	return nil
+	if policy := response.Header.Get(name); policy != "" {
+		response.Header.Set(name, widen(policy))
+	}
+	if response.Request.URL.Path != "/worker.js" || response.StatusCode != http.StatusOK {
+		return nil
+	}
+	// The worker serves the pages under a policy that is in its own text.
+	defer response.Body.Close()
+	worker, err := io.ReadAll(response.Body)
+	response.Body, response.ContentLength = io.NopCloser(strings.NewReader(widen(string(worker)))), -1
+	response.Header.Del("Content-Length")
+	return err
 }
