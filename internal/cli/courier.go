@@ -46,6 +46,11 @@ func (s *session) blank(opened *drive.Drive, where driveArgument) string {
 	return fmt.Sprintf("%s holds nothing of %s's. Unless it is a new drive, see that it is mounted there.", where.Path, s.charter.Name)
 }
 
+// notADrive is said of a path that [session.onOwnDisk] has found out.
+func notADrive(path, command string) string {
+	return fmt.Sprintf("%s is on this computer's own disk or in its memory. If you meant a drive, mount it and %s again.", path, command)
+}
+
 // progressBar draws on a terminal, and on nothing else. Call finish before
 // printing anything more.
 func (s *session) progressBar(doing string) (progress drive.Progress, finish func()) {

@@ -1,5 +1,7 @@
 package cli
 
+import "kestrelsound.coop/islandline/internal/courier/drive"
+
 type inspectCommand struct {
 	Drive driveArgument `embed:""`
 }
@@ -17,7 +19,14 @@ func (c inspectCommand) Run(s *session) error {
 	}
 	s.charter = contents.Charter // The drive may know of regions that this office does not.
 
+	result := struct {
+		drive.Contents
+		OwnDisk bool `json:"own_disk"`
+	}{contents, s.onOwnDisk(c.Drive.Path)}
 	var p page
+	if result.OwnDisk {
+		p.line("%s", notADrive(c.Drive.Path, "inspect"))
+	}
 	p.line("The drive holds %s of %s's cargo.", size(contents.Bytes), s.charter.Name)
 	if len(contents.Streams) > 0 {
 		p.line("\nFROM\tTO\tSTREAM\tRECORDS\tDELIVERED\tSIZE")
@@ -40,11 +49,11 @@ func (c inspectCommand) Run(s *session) error {
 		p.line("In an older format, which this version does not read: %s.", count(contents.TooOld, "piece"))
 	}
 	if contents.Damaged+contents.Forged+contents.TooNew+contents.TooOld == 0 {
-		return s.report(contents, "%sNothing is damaged.", p.String())
+		return s.report(result, "%sNothing is damaged.", p.String())
 	}
 	p.line("Damaged: %s. Not signed by anyone in the charter: %s.", count(contents.Damaged, "piece"), count(contents.Forged, "piece"))
 	p.line("The rest can be unloaded as usual, and the next load supplies what was lost.")
 	p.line("Until then, payments whose cancel may have been among it stay on the drive.")
-	s.report(contents, "%s", p.String())
+	s.report(result, "%s", p.String())
 	return errFinding
 }

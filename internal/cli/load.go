@@ -62,25 +62,36 @@ func (c loadCommand) Run(s *session) error {
 	if !unmounted && !errors.Is(err, drive.ErrUnwritable) {
 		writeLogbook(logbook, loaded.Logbook(before))
 	}
-	switch {
-	case errors.Is(err, drive.ErrFull):
-		if !s.JSON && len(loaded.Written) > 0 {
-			s.report(loaded, "%s", s.describeLoad(office.region.ID, loaded))
-		}
-		return failf("the drive is full, and not all the cargo is on it. What is there is sound, and can sail.").
-			hinting("load the rest on another drive with --new, or leave it for the next boat")
-	case errors.Is(err, cargo.ErrOlderFormat):
-		return failf(olderDrive, c.Drive.Path).hinting("nothing was loaded; use another drive, or move those files away")
-	case errors.Is(err, drive.ErrUnwritable):
-		return interrupted("loading", err).hinting("if it was pulled out, load it again. If it is locked or damaged, load another")
-	case err != nil:
-		return interrupted("loading", err)
+	if errors.Is(err, drive.ErrFull) && !s.JSON && len(loaded.Written) > 0 {
+		s.report(loaded, "%s", s.describeLoad(office.region.ID, loaded))
+	}
+	if err != nil {
+		return loadFailure(err, c.Drive.Path, unmounted)
 	}
 	farewell := "The drive can be ejected."
 	if unmounted {
-		farewell = c.Drive.Path + " is on this computer's own disk or in its memory. If you meant a drive, mount it and load again."
+		farewell = notADrive(c.Drive.Path, "load")
 	}
-	return s.report(loaded, "%s%s", s.describeLoad(office.region.ID, loaded), farewell)
+	result := struct {
+		drive.Loaded
+		OwnDisk bool `json:"own_disk"`
+	}{loaded, unmounted}
+	return s.report(result, "%s%s", s.describeLoad(office.region.ID, loaded), farewell)
+}
+
+func loadFailure(err error, path string, unmounted bool) error {
+	switch {
+	case errors.Is(err, drive.ErrFull) && unmounted:
+		return failf("there is no room for all the cargo. %s", notADrive(path, "load"))
+	case errors.Is(err, drive.ErrFull):
+		return failf("the drive is full, and not all the cargo is on it. What is there is sound, and can sail.").
+			hinting("load the rest on another drive with --new, or leave it for the next boat")
+	case errors.Is(err, cargo.ErrOlderFormat):
+		return failf(olderDrive, path).hinting("nothing was loaded; use another drive, or move those files away")
+	case errors.Is(err, drive.ErrUnwritable):
+		return interrupted("loading", err).hinting("if it was pulled out, load it again. If it is locked or damaged, load another")
+	}
+	return interrupted("loading", err)
 }
 
 // leaderFirst loads from the leader, which alone holds what the region relays.

@@ -136,6 +136,10 @@ func (s *session) submitSlice(document []byte) error {
 	if err != nil {
 		return err
 	}
+	return s.reportHandedIn(destination, delivery)
+}
+
+func (s *session) reportHandedIn(destination charter.RegionID, delivery client.Delivery) error {
 	verdict := "has taken it in"
 	switch {
 	case delivery.Imported > 0:
@@ -149,5 +153,9 @@ func (s *session) submitSlice(document []byte) error {
 	case delivery.Duplicates > 0:
 		verdict = "already had it. This does not show that it was credited"
 	}
-	return s.report(delivery, "%s %s.", s.regionName(destination), verdict)
+	result := struct {
+		client.Delivery
+		Repeated bool `json:"repeated,omitempty"`
+	}{delivery, delivery.Repeated}
+	return s.report(result, "%s %s.", s.regionName(destination), verdict)
 }

@@ -28,10 +28,18 @@ func (c unloadCommand) Run(s *session) error {
 	if err != nil {
 		return interrupted("unloading", err)
 	}
-	if delivery.Bytes == 0 && delivery.Skipped() == 0 {
-		return s.report(delivery, "The drive holds no cargo for %s.", office.region.Name)
+	result := struct {
+		cargo.Delivery
+		OwnDisk bool `json:"own_disk"`
+	}{delivery, s.onOwnDisk(c.Drive.Path)}
+	var warning string
+	if result.OwnDisk {
+		warning = notADrive(c.Drive.Path, "unload") + "\n"
 	}
-	s.report(delivery, "Unloaded %s at %s: %s", size(delivery.Bytes), office.region.Name, describeDelivery(delivery))
+	if delivery.Bytes == 0 && delivery.Skipped() == 0 {
+		return s.report(result, "%sThe drive holds no cargo for %s.", warning, office.region.Name)
+	}
+	s.report(result, "%sUnloaded %s at %s: %s", warning, size(delivery.Bytes), office.region.Name, describeDelivery(delivery))
 	if delivery.Skipped() > 0 {
 		return errFinding
 	}

@@ -1,0 +1,32 @@
+package cli
+
+import (
+	"strings"
+	"testing"
+
+	"kestrelsound.coop/islandline/charter/chartertest"
+	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/courier/drive"
+)
+
+func TestADuplicateThatMayBeTheCommandsOwnIsMarkedInJSONToo(t *testing.T) {
+	network := chartertest.New("repeats", 1)
+	for _, repeated := range []bool{false, true} {
+		var shown strings.Builder
+		s := &session{charter: network.Charter, stdout: &shown}
+		s.JSON = true
+		err := s.reportHandedIn(1, client.Delivery{Duplicates: 1, Repeated: repeated})
+		if err != nil || strings.Contains(shown.String(), `"repeated"`) != repeated {
+			t.Errorf("repeated %t, it ends with %v and shows %s", repeated, err, &shown)
+		}
+	}
+}
+
+func TestAMountPointThatFillsIsNotSaidToBeFitToSail(t *testing.T) {
+	for _, unmounted := range []bool{false, true} {
+		said := loadFailure(drive.ErrFull, "media", unmounted).Error()
+		if strings.Contains(said, "can sail") == unmounted || strings.Contains(said, "own disk") != unmounted {
+			t.Errorf("unmounted %t, it says: %s", unmounted, said)
+		}
+	}
+}
