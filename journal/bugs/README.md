@@ -7,8 +7,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Kind | Fixed | Open | Of those, with no possible fix |
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 87 | 6 | 6 |
-| Wrong answers | 141 | 4 | 0 |
-| Crashes, hangs, and what stays stuck | 76 | 5 | 0 |
+| Wrong answers | 144 | 4 | 0 |
+| Crashes, hangs, and what stays stuck | 77 | 5 | 0 |
 | Security | 66 | 7 | 2 |
 | Under load | 11 | 0 | 0 |
 | Checks that excused too much | 17 | 0 | 0 |
@@ -266,6 +266,9 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A refund was refused because another history's payment had come back](a-refund-was-refused-for-another-historys-return.md)
 - [An empty mount point in memory passed for a drive](an-empty-mount-point-in-memory-passed-for-a-drive.md)
 - [A new recall was taken for an old one after a rollback](a-new-recall-was-dropped-after-a-rollback.md)
+- [A refund that went again was no refund to the till](a-refund-that-went-again-was-no-refund-to-the-till.md)
+- [An empty mount point passed for a drive once it had been loaded](an-empty-mount-point-passed-for-a-drive-once-loaded.md)
+- [`submit --json` hid that a duplicate might be its own](submits-json-hid-that-a-duplicate-may-be-its-own.md)
 
 ## Crashes, hangs, and what stays stuck
 
@@ -355,6 +358,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Reads that failed now and then condemned five sound stores](reads-that-failed-now-and-then-condemned-five-sound-stores.md)
 - [A stolen key's junk held older exports on a ferry for good](junk-held-old-exports-on-a-ferry-for-good.md)
 - [A large parcel never fitted a relay's leader that was short of disk](a-large-parcel-never-fitted-a-leader-short-of-disk.md)
+- [The demo's wallet lost its purses at the second visit](the-demos-wallet-lost-its-purses-at-the-second-visit.md)
 
 ## Security
 
