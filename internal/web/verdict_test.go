@@ -348,3 +348,44 @@ func TestADeviceThatMayOnlyLookGivesNoOrder(t *testing.T) {
 		}
 	}
 }
+
+// A device may have no summary of its account, or only one that was read by an earlier key.
+func TestADeviceThatHasNotReadItsRightsGivesNoOrderUntilItHas(t *testing.T) {
+	w := calm(t)
+	ada, bram := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.skerry, "Bram")
+	tablet := w.newDevice(t)
+	tablet.open(ada.origin + "/wallet#join")
+	tablet.fill("Your account's address", ada.address)
+	ada.addDevice(tablet.scan(), "look")
+	tablet.press("Yes")
+	tablet.see("can look, but not pay")
+	tablet.flakyNetwork()
+	reviewKnowing := func(device tab, summary string) {
+		device.open(ada.linkToPay(bram.address))
+		device.await(`const { shelf } = await (await import("/lib/network.js")).Network.load();
+			await shelf.update("summary/" + %s, (saved) => `+summary+`);
+			return true`, ada.address)
+		device.reload()
+		device.see("Pay 5.00")
+	}
+	for _, summary := range []string{`({ ...saved, keys: [] })`, `undefined`} {
+		reviewKnowing(tablet, summary)
+		tablet.await(`const send = fetch;
+			return (window.fetch = (url, options) => send(url, options).then((response) => options?.body ? Promise.reject(new TypeError()) : response))`)
+		tablet.press("Pay 5.00")
+		if got := tablet.await(`return ` + pageText + `.match(/not pay or change anything|Not confirmed/)?.[0]`); got == "Not confirmed" {
+			t.Fatalf("with the summary %s, an order is left in doubt", summary)
+		}
+	}
+
+	ada.flakyNetwork()
+	reviewKnowing(ada.tab, `undefined`)
+	ada.setNetwork("one way")
+	ada.press("Pay 5.00")
+	ada.see("not answering", "Nothing has been sent")
+	ada.has(100_00)
+	ada.setNetwork("")
+	ada.press("Pay 5.00")
+	ada.see("Paid")
+	ada.has(95_00)
+}

@@ -20,4 +20,4 @@ No form gives an order if the account, as the device last read it, says that its
 ## What it cost
 
 No key that could pay is stopped by being removed and added again, since the ledger refuses a key that it once revoked. An order that was in doubt before this
-fix stays so, as would one from a device that has never read its account.
+fix stays so. A device that has never read its account [has a fix of its own](a-device-that-had-not-read-its-rights-left-an-order-in-doubt.md).

@@ -22,7 +22,7 @@ export function orderForm({ outbox, home }, { compose, consent, signal }, ...chi
   async function give(fields) {
     if (leftBehind()) return;
     const [account, body, about, id = visit] = await compose(fields);
-    mustSpend(account.summary ? account : (home ?? account)); // A purse that was never read has its home's keys.
+    await mustSpend(!account.knowsRights && home?.knowsRights ? home : account); // A purse has its home's keys.
     const standing = await outbox.give(account, id, body, about, signal);
     if (signal.aborted) return;
     // Another tab's order is only followed, since the member agreed to this one.
@@ -34,9 +34,13 @@ export function orderForm({ outbox, home }, { compose, consent, signal }, ...chi
 }
 
 // A key that may only look cannot call an order off either, so one lost answer would leave it in doubt for ever.
-function mustSpend(account) {
+async function mustSpend(account) {
+  if (!account.knowsRights)
+    await account.refresh().catch((problem) => {
+      throw new Error(`${problem.message} Nothing has been sent.`);
+    });
   if (account.spends) return;
-  account.refresh().catch(console.debug); // The key may have been added again since, with more rights.
+  account.refresh().catch(console.debug); // Only a restore that forgets the key lets it be added with other rights.
   throw new Error("This device can look, but not pay or change anything. Nothing has been sent.");
 }
 
