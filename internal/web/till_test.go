@@ -338,6 +338,64 @@ func TestATillThatHasLostItsFeedDoesNotCallASaleRefunded(t *testing.T) {
 	till.see("Paid 5.00")
 }
 
+// The feed here stays live and holds its lines back, as does that of a node which has just lost its region.
+func TestATillAsksTheRegionBeforeItCallsASaleRefunded(t *testing.T) {
+	w := calm(t)
+	ada, bram := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.skerry, "Bram")
+	till := bram.till()
+	till.beforeEachPage(`{ const real = fetch;
+		window.fetch = async (url, options) => {
+			if (url.includes("/live") && window.holding) throw new TypeError();
+			const response = await real(url, options);
+			if (!url.includes("/live")) return response;
+			const held = [];
+			return new Response(response.body.pipeThrough(new TransformStream({
+				start: (out) => void (window.breakFeed = () => out.error(new TypeError())),
+				transform(piece, out) {
+					held.push(piece);
+					if (window.holding) out.enqueue(new TextEncoder().encode(":\n\n"));
+					else for (const piece of held.splice(0)) out.enqueue(piece);
+				},
+			})), response);
+		} }`)
+	till.reload()
+	till.charge("5", "Oars")
+	memo, sale := till.memo(), till.await(`return location.hash`)
+	paysAndIsRefunded := func() {
+		till.await(`window.holding = false; return true`)
+		till.see("Paid 5.00")
+		till.press("Refund")
+		till.press("Give the refund")
+		till.see("Refunded 5.00")
+		till.await(`return (location.hash = %s)`, sale)
+		till.see("Refunded 5.00", "Takings")
+	}
+	w.pays(ada, bram, 5_00, memo)
+	paysAndIsRefunded()
+	if !strings.Contains(till.text(), "As the ledger stood at") {
+		t.Error("the till does not say when the sale stood refunded")
+	}
+
+	till.press("Next sale")
+	till.see("New sale")
+	till.await(`return (window.holding = true)`)
+	w.pays(ada, bram, 5_00, memo)
+	till.await(`return (location.hash = %s)`, sale)
+	till.await(`return document.querySelector(".sale")`)
+	till.linger(time.Second)
+	if strings.Contains(till.text(), "Refunded 5.00") {
+		t.Error("a screen that was opened after the second payment calls the sale refunded")
+	}
+
+	paysAndIsRefunded()
+	said := till.await(`window.holding = true; breakFeed();
+		await new Promise((resolve) => setTimeout(resolve, 500));
+		return ` + pageText)
+	if strings.Contains(said, "Refunded 5.00") {
+		t.Error("a till that knows its feed to be broken calls the sale refunded")
+	}
+}
+
 // The correction that makes a forgotten payment good has its amount, and not its memo. Here a payment's line is made to look like one.
 func TestATillDoesNotWaitForASaleThatACorrectionMayHavePaid(t *testing.T) {
 	w := calm(t)

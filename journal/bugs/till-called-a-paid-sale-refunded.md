@@ -16,7 +16,7 @@ The till asked whether it had read all the lines since the sale began only if it
 ## How it was fixed
 
 It says that a sale is refunded, wholly or partly, only when it has read every line that it knows of since the sale began, and its feed has spoken within
-three seconds. "Paid" does not wait, since an earlier line cannot undo it.
+three seconds. "Paid" does not wait, since an earlier line cannot undo it. Those three seconds [have a fix of their own](a-tills-refunded-could-be-seconds-old.md).
 
 ## What it cost
 

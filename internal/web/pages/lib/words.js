@@ -6,6 +6,7 @@ export const plural = (number, noun) => `${count(number)} ${noun}${number === 1 
 const formatter = (options) => new Intl.DateTimeFormat("en-GB", options).format;
 
 export const clock = formatter({ timeStyle: "short" });
+export const clockToSecond = formatter({ timeStyle: "medium" });
 export const day = formatter({ weekday: "long", day: "numeric", month: "long" });
 export const moment = formatter({ dateStyle: "medium", timeStyle: "short" });
 

@@ -6,7 +6,7 @@ import * as orders from "/lib/orders.js";
 import { amountField, badge, field, figure, form, memoText, note, qr, verdict } from "/lib/parts.js";
 import { reminders } from "/lib/progress.js";
 import { go, link } from "/lib/router.js";
-import { clock } from "/lib/words.js";
+import { clock, clockToSecond } from "/lib/words.js";
 import { takings } from "/till/takings.js";
 
 const memoOf = (item, sale) => `${item ?? ""} #${sale}`.trim();
@@ -72,8 +72,8 @@ export function sale(till, query, signal) {
     return h("p", badge("wait", "Waiting for payment"));
   }
   function state() {
-    const { payments, kept } = day.standingOf({ memo, amount, began: shown });
-    if (payments.length) return [settled(payments[0], kept), h("a.button", { href: "#" }, "Next sale")];
+    const { payments, kept, asOf } = day.standingOf({ memo, amount, began: shown });
+    if (payments.length) return [settled(payments[0], kept, asOf), h("a.button", { href: "#" }, "Next sale")];
     return [
       figure(amount),
       h("p", memoText(memo)),
@@ -92,13 +92,14 @@ export function sale(till, query, signal) {
 }
 
 /** A sale is paid while the stall has kept its price. */
-function settled({ amount, memo, time, counterparty }, kept) {
+function settled({ amount, memo, time, counterparty }, kept, asOf) {
   const say = (tone, title, shown) =>
     verdict(tone, title, figure(shown), h("p", memoText(memo)), h("p.aside", `${clock(time)} · ${counterparty}`));
   if (kept === undefined) return say("wait", "Checking for refunds…", amount);
-  if (kept === 0) return say("plain", "Refunded", amount);
+  const dated = asOf && h("p.aside", `As the ledger stood at ${clockToSecond(asOf)}.`);
+  if (kept === 0) return [say("plain", "Refunded", amount), dated];
   if (kept < amount)
-    return [say("plain", "Partly refunded", amount - kept), h("p", `${money.format(kept)} has been kept.`)];
+    return [say("plain", "Partly refunded", amount - kept), h("p", `${money.format(kept)} has been kept.`), dated];
   return [
     say("good", "Paid", amount),
     kept > amount &&

@@ -25,6 +25,8 @@ export class Day extends EventTarget {
   #corrections = [];
   /** The place at which the sale on the screen began. */
   #saleBegan;
+  /** The question that a refunded sale waits for: { began, kept, feed }, and once the region has answered, `seq` and `time`. */
+  #check;
 
   constructor(account) {
     super();
@@ -36,6 +38,7 @@ export class Day extends EventTarget {
     account.addEventListener("reset", () => this.#forget());
     account.watch(signal);
     poll(signal, 500, () => this.#complete());
+    poll(signal, 250, () => this.#makeCheck());
   }
 
   /** The time is the region's. Only the time zone is the device's. */
@@ -76,6 +79,7 @@ export class Day extends EventTarget {
   /**
    * The lines that paid a sale which `began` at a place, and how much of them has been `kept`: undefined while an unread
    * line could change whether it is paid. The memo is the payer's to write, so it counts only together with the amount.
+   * If less than the amount is kept, another payment could change that at any moment, so `asOf` says when it was so.
    */
   standingOf({ memo, amount, began }) {
     const payments = (this.#bySale.get(memo) ?? []).filter((line) => line.amount === amount);
@@ -86,9 +90,33 @@ export class Day extends EventTarget {
     if (doubts.length || this.account.mayLackAfter(payments[0].seq)) return { payments };
     const { refunds } = this;
     const kept = payments.reduce((kept, line) => kept + line.amount - (refunds.get(line.seq) ?? 0), 0);
+    if (kept >= amount) return { payments, kept };
     // What was refunded may have been only one of two payments.
     const mayLackPayment = this.lacksFrom(began) || this.account.isBehind || this.account.contact !== "live";
-    return kept < amount && mayLackPayment ? { payments } : { payments, kept };
+    const asOf = !mayLackPayment && this.#confirmedAt(began, kept);
+    return asOf ? { payments, kept, asOf } : { payments };
+  }
+
+  /**
+   * A live feed may be seconds behind, but a read sees all that was acknowledged before it. This returns the time of one
+   * that was made for this screen and this sum while the feed has been open, once all its lines have come.
+   */
+  #confirmedAt(began, kept) {
+    const { feed, lines } = this.account;
+    if (!feed) return undefined;
+    const asked = this.#check;
+    if (asked?.began !== began || asked.kept !== kept || asked.feed !== feed) this.#check = { began, kept, feed };
+    return this.#check.seq <= lines.at(-1)?.seq ? this.#check.time : undefined;
+  }
+
+  async #makeCheck() {
+    const { account } = this;
+    const check = this.#check;
+    if (!check || check.time || check.feed !== account.feed) return;
+    const time = account.region.clock.now();
+    const { seq } = await account.ask("");
+    Object.assign(check, { seq, time });
+    this.dispatchEvent(new Event("change"));
   }
 
   /**
