@@ -7,7 +7,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Kind | Fixed | Open | Of those, with no possible fix |
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 87 | 6 | 6 |
-| Wrong answers | 144 | 4 | 0 |
+| Wrong answers | 146 | 4 | 0 |
 | Crashes, hangs, and what stays stuck | 77 | 5 | 0 |
 | Security | 66 | 7 | 2 |
 | Under load | 11 | 0 | 0 |
@@ -269,6 +269,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A refund that went again was no refund to the till](a-refund-that-went-again-was-no-refund-to-the-till.md)
 - [An empty mount point passed for a drive once it had been loaded](an-empty-mount-point-passed-for-a-drive-once-loaded.md)
 - [`submit --json` hid that a duplicate might be its own](submits-json-hid-that-a-duplicate-may-be-its-own.md)
+- [A device that had not read its rights said "Not confirmed yet" for ever](a-device-that-had-not-read-its-rights-left-an-order-in-doubt.md)
+- [A till's "Refunded" could be three seconds old](a-tills-refunded-could-be-seconds-old.md)
 
 ## Crashes, hangs, and what stays stuck
 
