@@ -751,3 +751,8 @@ The kept record then breaks nothing. No bug was planted against it.
 `courier.TestARelayKeepsNoExportWhoseCancelIsOverTheQuotaAndNewerThanEveryStatement`. Its old name now belongs to a test that delivers the statement too, tries a drive, a link and a sibling, and failed before the fix.
 **A refund that overtakes a refusal.** The story `refundBeforeTheRefusal` no longer corrects the payer's region, which now has something to correct. `audit.TestAPayeeIsNotChargedWhatSheHasRefundedOfAPaymentThatHadGoneBack`
 keeps its assertions for that moment. `audit.TestARefundThatOvertakesTheReturnOfItsPaymentIsNotKept` makes that correction itself, and also demands that no loss is left.
+
+## Test nodes' ports
+
+One test of `api` once found a node's address in use, on a shared machine. A port was drawn from the kernel, let go, and bound later, and a program that listens on every host,
+as the outside check does, can be given it meanwhile. That is the likely cause, and was not shown. Test nodes now take ports that the kernel never hands out. No check changed.

@@ -43,11 +43,13 @@ func Network(t testing.TB, regions int) *chartertest.Network {
 
 // FreeAddress returns an address that nothing listens on. Each has a loopback
 // host of its own where the system allows, so no other test can take its port
-// while a node restarts.
+// while a node restarts. The port lies below those that kernels hand out, since
+// a program that listens on every host could be given one of those.
 func FreeAddress(t testing.TB) string {
-	var random [3]byte
+	var random [4]byte
 	rand.Read(random[:])
-	listener, err := net.Listen("tcp", net.IPv4(127, 1+random[0]%250, random[1], 1+random[2]%250).String()+":0")
+	host := net.IPv4(127, 1+random[0]%250, random[1], 1+random[2]%250)
+	listener, err := net.Listen("tcp", (&net.TCPAddr{IP: host, Port: 30000 + int(random[3])}).String())
 	if err != nil {
 		listener, err = net.Listen("tcp", "127.0.0.1:0")
 	}
