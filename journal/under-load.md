@@ -20,7 +20,7 @@ For `aged`, the index's `baseLevel` was 1 and not 6, so that 20 million payments
 disk. So this does not overturn the [slow cold start](../docs/scale.md#a-hundred-million-payments) at 100 million on capped disks.
 
 **A stall of the whole region still outlasts itself,** if the clients are phones. Payments that fell due in the five seconds after the nodes went on also went unanswered, and p99 was last over 300 ms after 13.4 s.
-Each phone repeats on new connections, which we suppose the nodes spend those seconds greeting. It was not profiled, and no fix has been tried.
+The cause is [below](#a-stall-of-the-whole-region).
 
 ## Beside other work
 
@@ -29,6 +29,25 @@ At a61b33c8, with other tests on the remaining cores: `steady --phones` (2378099
 
 At 880bd1bc, at a load average of 140 to 540, the same `flood --hostile` had **1,485 ms**, `flood --failover` **827 ms**, and `--freeze 1` 452 ms. `--freeze 5` could not offer its load. A probe beside them
 saw single syncs of the shared disk take up to 780 ms. In the quiet runs at 087ff063 it saw none over 200 ms.
+
+## A stall of the whole region
+
+`steady --phones --freeze 5 --stall 10s --seed 9887849365` was profiled while other tests took most of the machine. Each node got about one core of its two, and the drill called every run starved.
+The load average was 90 to 400, much of it the drill's own. So these runs show a cause and a direction, and not whether the promise is kept. Each row is one run.
+
+| | Rate | Recovery, s | Median under 300 ms after, s | Unanswered |
+|---|---|---|---|---|
+| Before | 4,000 | Never | Never | 126,289 |
+| [Late hedges are shed](bugs/late-hedges-prolonged-a-stall.md) | 4,000 | Never | Never | 120,800 |
+| Before | 2,000 | 15.9 | 9 | 23,119 |
+| Late hedges are shed | 2,000 | 12.7 | 5 | 22,088 |
+| The same, and [phones try a read for 30 s](bugs/a-scan-gives-up-during-a-stall.md) | 2,000 | 19.3 | | 45 |
+
+The runs at 2,000 had `--scale 0.5 --for 48s`. At 4,000, p99 was over 300 ms even before the stall. Those two runs and the last also broke the promise about reads, as scans gave up while payments were being decided.
+None broke a promise about money. In the fourth, p99 was under 300 ms from 9 s on, but for one second.
+
+At 4,000 the kernel counted over 300,000 dials during the stall, and every node's queue stayed nearly full for ten seconds after it. Even with late hedges shed, accepting, greeting and closing connections then took
+over two thirds of the nodes' time, and answering requests a tenth.
 
 ## Not done
 

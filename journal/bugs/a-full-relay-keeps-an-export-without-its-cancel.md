@@ -18,6 +18,7 @@ A developer found two more ways to the same end. An export could displace its ow
 
 The source's statement counts its control, and one key cannot sign a statement. A relay that is short of room keeps no exports of a pair while it lacks control that it was offered and that the statement counts.
 Such control is displaced only after all its pair's exports, and never by them. Junk holds nothing back once the true control is held, or is known to have arrived.
+The case was run again in one process, with 1,200 cancels and a quota of 32 KiB. Before the fix every cancelled export was paid, and after it none was.
 
 ## What it cost
 

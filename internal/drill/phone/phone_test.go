@@ -23,6 +23,7 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/knownbug"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -173,6 +174,27 @@ func TestAPhoneIsAnsweredByOneNodeWhileAnotherHangs(t *testing.T) {
 			t.Fatal(err)
 		}
 	})
+}
+
+// The stall ends the moment that the phone first hangs up, which is after eight seconds.
+func TestAScanIsAnsweredAfterAStallOfUnderTenSeconds(t *testing.T) {
+	t.Parallel()
+	if knownbug.StillFails(t, "a-scan-gives-up-during-a-stall", `the scan gave up`) {
+		return
+	}
+	var over atomic.Bool
+	s := newStage(t, "http/1.1", func(_ int, w http.ResponseWriter, r *http.Request) {
+		if !over.Load() {
+			<-r.Context().Done()
+			over.Store(true)
+			panic(http.ErrAbortHandler)
+		}
+		fmt.Fprint(w, "{}")
+	})
+	s.hedgeAfter(time.Minute)
+	if err := s.device.Scan(t.Context(), member); err != nil {
+		t.Errorf("the scan gave up: %v", err)
+	}
 }
 
 func TestAHedgedOrderIsInDoubtIfOneCopyIsDeclinedAndAnotherUnknown(t *testing.T) {
