@@ -10,7 +10,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Wrong answers | 146 | 4 | 0 |
 | Crashes, hangs, and what stays stuck | 77 | 5 | 0 |
 | Security | 66 | 7 | 2 |
-| Under load | 11 | 0 | 0 |
+| Under load | 12 | 1 | 0 |
 | Checks that excused too much | 17 | 0 | 0 |
 
 ## Money or keys lost, doubled or taken
@@ -445,6 +445,10 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 ## Under load
 
+**Open**
+
+- [A scan gives up during a stall of ten seconds](a-scan-gives-up-during-a-stall.md)
+
 **Fixed**
 
 - [The passes of a batch were checked with no turn at a core](a-batchs-passes-took-no-turn.md)
@@ -458,6 +462,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [One late check ended every feed on a node](one-late-check-ended-every-feed.md)
 - [The filter of ids filled with age, and was rebuilt at every start](the-id-filter-filled-with-age.md)
 - [Records that list revoked keys cost too much to apply](words-that-list-revoked-keys-cost-too-much.md)
+- [After a stall, nodes greeted hedges that nobody wanted any more](late-hedges-prolonged-a-stall.md)
 
 ## Checks that excused too much
 
