@@ -44,6 +44,7 @@ var everyExport = []certificate.Export{
 	{Payer: 4, Payee: 3, Amount: 3, Made: 1_800_000_009_000, Purpose: certificate.Refund, Ref: 77, RefMark: 1<<63 + 5, RefAmount: 9, Memo: "sorry"},
 	{Payer: 9, Payee: 3, Amount: 15, Made: 1_800_000_009_000, Sale: 1<<64 - 1, Home: charter.Address{Region: 3, Account: 12}},
 	{Payer: 7, Amount: 8, Made: 1_800_000_009_000, Purpose: certificate.Purse, KeysAsOf: 3, Keys: []charter.Key{{1}}, Revoked: []charter.KeyHash{charter.Key{2}.Hash()}},
+	{Payer: 4, Payee: 3, Amount: 3, Made: 1_800_000_009_000, Purpose: certificate.Refund, Ref: 77, RefMark: 1<<63 + 5, RefAmount: 9, Sale: 1<<63 + 6},
 }
 
 var everyControl = []certificate.Control{

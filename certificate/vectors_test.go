@@ -110,7 +110,7 @@ func TestTheKeptVectorsAreJudgedByTheKeptCharterAlone(t *testing.T) {
 // So -update does not rewrite these. A digest may be changed in place only for a new example of an old record,
 // or for a version that has not yet reached main, since no program in use reads that.
 func TestRecordsChangeOnlyWithTheVersionOfSlices(t *testing.T) {
-	digests := map[byte]string{3: "77ae2f0fc48eea1e", 4: "c64fe033e39d27af", 5: "83ee71f0cf79f570"}
+	digests := map[byte]string{3: "77ae2f0fc48eea1e", 4: "c64fe033e39d27af", 5: "9338091d20e48d07"}
 	var leaves []string
 	for _, v := range vectors() {
 		leaves = append(leaves, v.Leaves...)

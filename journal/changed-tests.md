@@ -756,3 +756,6 @@ keeps its assertions for that moment. `audit.TestARefundThatOvertakesTheReturnOf
 
 One test of `api` once found a node's address in use, on a shared machine. A port was drawn from the kernel, let go, and bound later, and a program that listens on every host,
 as the outside check does, can be given it meanwhile. That is the likely cause, and was not shown. Test nodes now take ports that the kernel never hands out. No check changed.
+**A refund in parts.** `audit.TestATraderCanRefundWhatARefundInPartsFellShortBy` showed the way round a bug, and nothing falls short now. It is gone.
+`audit.TestARefundInPartsThatTwoHistoriesSendAgainArrivesWhole` demands the same balances of the same story without that step, and of seven more.
+The vectors have one more export, a refund with a name, so version 5 of slices has a new digest. No release has had that version.

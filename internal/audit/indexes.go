@@ -71,6 +71,11 @@ func (d *deep) refundsStand() bool {
 			return false
 		}
 	}
+	for part, charged := range d.chargedParts {
+		if d.view.ChargedPart(part.of.asFiled(), part.name) != charged {
+			return false
+		}
+	}
 	for sale, refunded := range d.refunded {
 		if d.view.Refunded(sale.payee, sale.source, sale.number, sale.mark) < min(refunded, charter.MaxAmount) {
 			return false

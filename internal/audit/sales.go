@@ -51,15 +51,35 @@ func (d *deep) returnRefund(p *ledger.Posting, refund certificate.Export, verdic
 	s, overtaken := d.overtaken[of]
 	paysAgain := overtaken && d.sales[s] != of && d.refunded[of]-p.Amount < s.amount
 	unjudged := verdict == certificate.Stranded || verdict == certificate.Cancelled
-	if unjudged && paysAgain && d.isPaid(s) {
-		d.resending = resending{of.source, refund, d.booked + 1}
-		return
+	if unjudged && overtaken && d.sales[s] != of && d.isPaid(s) {
+		refund.Sale = cmp.Or(refund.Sale, d.view.ExportMark(of.source, p.Index))
+		if d.chargedParts[part{of, refund.Sale}] == 0 && d.refunded[of]-d.chargedParts[part{of, 0}]-p.Amount < s.amount {
+			d.resending = resending{of.source, refund, d.booked + 1}
+			return
+		}
 	}
 	if paysAgain && !d.isPaid(s) {
 		d.markPaid(s, of)
 	}
 	d.refunded[of] -= p.Amount
 	d.expectRetaking(p, of)
+}
+
+// A part is a refund that left again, by its name. The name zero stands for all of a payment's.
+type part struct {
+	of   payment
+	name uint64
+}
+
+// chargeRefund counts a refund that a correction has charged against its payment.
+func (d *deep) chargeRefund(of payment, c order.ExportCorrection) {
+	d.refunded[of] += c.Amount
+	if c.Sale == 0 {
+		return
+	}
+	for _, charged := range []part{{of, c.Sale}, {of, 0}} {
+		d.chargedParts[charged] = min(d.chargedParts[charged]+c.Amount, 2*charter.MaxAmount)
+	}
 }
 
 // paySale comes before the order's lines are booked.

@@ -17,7 +17,7 @@ to before it came back, and was reopened before it was corrected. The refund cam
 
 By [the rule that refunds stay within their payment](a-payment-was-refunded-twice-across-a-restore.md), made the same day. A refund leaves again only if its payment was wholly refunded,
 so the buyer's region refuses the second as `already_refunded`, and the correction takes back what that returns to the trader.
-A refund in parts [can still fall short](a-refund-in-parts-falls-short-across-a-restore.md), but never exceeds its payment.
+A refund in parts [could still fall short](a-refund-in-parts-falls-short-across-a-restore.md), but never exceeded its payment.
 
 ## What it cost
 
