@@ -124,3 +124,37 @@ func TestAPayeeIsNotChargedARefundWhoseRefusalWasForgedIfItsPaymentWentBack(t *t
 	d.correct(d.skerry)
 	d.endsFair()
 }
+
+func TestARefundOfAThiefsPaymentThatOvertookItsRefusalIsTakenOnce(t *testing.T) {
+	for _, curedFirst := range []bool{false, true} {
+		d := onThreeIslands(t)
+		hers := d.ada.In(d.third)
+		d.thiefAt(hers).Pay(d.cai, 15)
+		boat := d.third.Load(d.holm, certificate.Exports)
+		snapshot := d.holm.Books.Clone()
+		d.holm.AsRegistrars(order.Close{Account: d.cai.Account})
+		d.holm.Unload(boat)
+		refusal := d.holm.Load(d.third, certificate.Controls)
+		d.holm.Restart(snapshot)
+		d.holm.Unload(boat)
+		d.refundLastLine(5)
+		d.third.Unload(d.holm.Load(d.third, certificate.Exports))
+		d.third.Unload(refusal)
+		if curedFirst {
+			d.cureEverywhere(d.skerry.ID)
+			d.correctToTheEnd(d.third)
+		}
+		d.tellAll([][]byte{d.NewGeneration(d.holm.ID)})
+		d.Settle()
+		d.correctAll(d.holm)
+		if !curedFirst {
+			d.cureEverywhere(d.skerry.ID)
+		}
+		d.correctToTheEnd(d.third)
+		d.Settle()
+		if hers.Balance() != 40 || d.cai.Balance() != 100 {
+			t.Errorf("where the cure came first is %t, the purse holds %d of its 40, and Cai %d", curedFirst, hers.Balance(), d.cai.Balance())
+		}
+		d.passesBothAudits()
+	}
+}
