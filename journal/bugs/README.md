@@ -7,7 +7,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Kind | Fixed | Open | Of those, with no possible fix |
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 87 | 6 | 6 |
-| Wrong answers | 146 | 4 | 0 |
+| Wrong answers | 147 | 3 | 0 |
 | Crashes, hangs, and what stays stuck | 77 | 5 | 0 |
 | Security | 66 | 7 | 2 |
 | Under load | 12 | 1 | 0 |
@@ -120,11 +120,11 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 - [An export passes a relay's lost cancel that no statement counts](a-damaged-cancel-that-no-statement-counts-is-passed.md)
 - [Two other regions pay one sale across a restore](two-other-regions-pay-one-sale-across-a-restore.md)
-- [A refund in parts falls short across a restore](a-refund-in-parts-falls-short-across-a-restore.md)
 - [A restore can leave a purse abroad, though its owner was told that it would come home](a-restore-can-leave-a-recalled-purse-abroad.md)
 
 **Fixed**
 
+- [A refund in parts fell short across a restore](a-refund-in-parts-falls-short-across-a-restore.md)
 - [A recall was dropped after a rollback and a cure](a-recall-can-be-dropped-after-a-rollback-and-a-cure.md)
 - [A relay at its quota kept an export without its cancel](a-full-relay-keeps-an-export-without-its-cancel.md)
 - [A forgotten refund of a forged payment can be charged to its payee's own money](a-forgotten-refund-of-a-forgery-can-cost-its-payee.md)
