@@ -33,8 +33,11 @@ type Added struct {
 	Written int64
 }
 
-// Add makes a backup, and the directory if need be. If there is an earlier backup, follows
-// has its say before anything is added. Whatever fails, the earlier ones are as they were.
+// ErrOtherHistory means that the region's history does not continue that of the newest backup.
+var ErrOtherHistory = errors.New("the node that answered has another history than this backup, which is evidence: keep it")
+
+// Add makes a backup, and the directory if need be. If there is an earlier backup, follows has its say before
+// anything is added, and the new one must continue its history. Whatever fails, the earlier ones are as they were.
 func (d Dir) Add(from Source, follows func(next, last store.SnapshotInfo) error) (Added, error) {
 	unlock, err := d.prepare()
 	if err != nil {
@@ -65,13 +68,21 @@ func (d Dir) Add(from Source, follows func(next, last store.SnapshotInfo) error)
 	increment := &counter{Reader: stream}
 
 	next := &Backup{dir: d, number: 1}
+	var earlier store.Ending
+	if last != nil {
+		earlier = last.Ending
+	}
+	var begins bool
 	err = d.encrypt(d.path(partialState), func(w io.Writer) (err error) {
-		next.SnapshotInfo, err = store.VerifyRows(io.TeeReader(increment, w))
+		next.SnapshotInfo, begins, err = store.VerifyRowsAfter(io.TeeReader(increment, w), earlier)
 		return err
 	})
 	if err == nil && last != nil {
 		next.number = last.number + 1
 		err = follows(next.SnapshotInfo, last.SnapshotInfo)
+	}
+	if err == nil && last != nil && !next.mayContinue(last, begins) {
+		err = ErrOtherHistory
 	}
 	if err == nil {
 		err = next.takeFiles(increment, held)
@@ -241,6 +252,15 @@ func (b *Backup) takeFiles(from *counter, held store.Held) error {
 	return nil
 }
 
+// mayContinue goes by the rows alone. They cannot tell of a volume that has been closed since the last backup.
+func (b *Backup) mayContinue(last *Backup, openVolumeBegins bool) bool {
+	closed := len(last.Volumes)
+	if len(b.Volumes) < closed || !slices.Equal(b.Volumes[:closed], last.Volumes) {
+		return false
+	}
+	return len(b.Volumes) > closed || openVolumeBegins
+}
+
 // checkOutdates returns an error unless the last backup may in time be pruned for this one.
 // A state holds the volume that was open, and so may have all that is left of it.
 func (b *Backup) checkOutdates(last *Backup) error {
@@ -248,7 +268,17 @@ func (b *Backup) checkOutdates(last *Backup) error {
 	if slices.Contains(b.Lacks, open) {
 		return fmt.Errorf("no node in reach has volume %d, and this backup may have all that is left of it: keep it", open)
 	}
-	return nil
+	if len(b.Volumes) == len(last.Volumes) {
+		return nil
+	}
+	label := b.Volumes[open-1]
+	file := b.Volume(label)
+	defer file.Close()
+	begins, err := last.Ending.Begins(label, file)
+	if err == nil && !begins {
+		return ErrOtherHistory
+	}
+	return err
 }
 
 // noteLacks leaves a note for each volume that the backup lacks, and for no other.

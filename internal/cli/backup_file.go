@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"slices"
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/consensus"
@@ -48,7 +47,7 @@ func checkFollows(next, last store.SnapshotInfo) error {
 	return made.checkReplaces(old)
 }
 
-// checkReplaces returns an error unless b holds all that the old backup does. Across
+// checkReplaces returns an error unless b is of the same lineage, and no older. Across
 // lineages the entries' numbers say nothing: a rehearsal's are higher than the real thing's.
 func (b backupInfo) checkReplaces(old backupInfo) error {
 	switch {
@@ -58,8 +57,6 @@ func (b backupInfo) checkReplaces(old backupInfo) error {
 		return fmt.Errorf("it is of lineage %v, and the region now of %v, so it may hold what a restore has forgotten", old.place.Lineage, b.place.Lineage)
 	case b.place.Index < old.place.Index:
 		return fmt.Errorf("it reaches log entry %d, and the region only %d", old.place.Index, b.place.Index)
-	case len(b.Volumes) < len(old.Volumes) || !slices.Equal(b.Volumes[:len(old.Volumes)], old.Volumes):
-		return errors.New("the node that answered has another history than this backup, which is evidence: keep it")
 	}
 	return nil
 }

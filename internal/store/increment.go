@@ -57,18 +57,36 @@ func VolumeFollows(from io.Reader) (bool, error) {
 // VerifyRows reads and checks the rows of a snapshot or an increment, and not a byte more.
 // The Bytes that it reports are those of the whole snapshot, with all of its files.
 func VerifyRows(from io.Reader) (SnapshotInfo, error) {
+	info, _, err := VerifyRowsAfter(from, Ending{})
+	return info, err
+}
+
+// VerifyRowsAfter is VerifyRows, and also reports whether the open volume begins with an earlier ending.
+func VerifyRowsAfter(from io.Reader, earlier Ending) (info SnapshotInfo, begins bool, err error) {
 	r := snapshotReader{from: from}
-	if err := r.each(func(_, _ []byte) error { return nil }); err != nil {
-		return SnapshotInfo{}, err
+	whole := hashAll()
+	start := hashUpTo(earlier.Bytes)
+	err = r.each(func(key, value []byte) error {
+		if key[0] == pageSpace {
+			whole.add(value)
+			start.add(value)
+		}
+		return nil
+	})
+	if err != nil {
+		return SnapshotInfo{}, false, err
 	}
-	info := r.info()
+	whole.add(r.head.tape.open)
+	start.add(r.head.tape.open)
+	info = r.info()
+	info.Ending = whole.ending()
 	for _, file := range info.IDFiles {
 		info.Bytes += file.Size
 	}
 	for _, label := range info.Volumes {
 		info.Bytes += 1 + label.File().Size
 	}
-	return info, nil
+	return info, start.ending() == earlier, nil
 }
 
 // Assemble returns the snapshot that is made of some rows, which VerifyRows has described,

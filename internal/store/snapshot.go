@@ -170,6 +170,8 @@ type SnapshotInfo struct {
 	Volumes []volume.Label
 	// Lacks has the numbers of the closed volumes that it does not hold.
 	Lacks []uint64
+	// Ending is given only by VerifyRows.
+	Ending Ending
 }
 
 // VerifySnapshot reads a snapshot to its last frame and checks every byte.
