@@ -6,7 +6,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 | Kind | Fixed | Open | Of those, with no possible fix |
 |---|---|---|---|
-| Money or keys lost, doubled or taken | 87 | 6 | 6 |
+| Money or keys lost, doubled or taken | 88 | 6 | 6 |
 | Wrong answers | 147 | 3 | 0 |
 | Crashes, hangs, and what stays stuck | 77 | 5 | 0 |
 | Security | 66 | 7 | 2 |
@@ -113,6 +113,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [The Go client's `Send` paid a second time after a restore](the-go-client-paid-again-after-a-restore.md)
 - [A payment that was taken back, and given again, ignored its refund](a-payment-taken-back-and-given-again-ignored-its-refund.md)
 - [A thief's payment was miscounted if a correction also moved its sale](a-thiefs-payment-was-miscounted-if-a-correction-moved-its-sale.md)
+- [A backup of another history pruned the only copy of the lost one](a-backup-of-another-history-pruned-the-lost-one.md)
 
 ## Wrong answers
 
