@@ -393,6 +393,35 @@ func TestALogThatCannotBeReadAtAllIsLeftAsItIs(t *testing.T) {
 	}
 }
 
+func TestFiveLogsThatCouldNotBeReadAtOneStartAreWholeAtTheNext(t *testing.T) {
+	r := newRegion(t, 1, withMarkDir)
+	leader, _, _, _, _ := r.settle()
+	leader.commitPayments(200)
+	r.run(500)
+	for _, n := range r.nodes[1:] {
+		n.cutPower()
+	}
+	for _, n := range r.nodes[1:] {
+		n.diary = &diary{} // So that every entry is needed.
+		disk, err := n.openWithBadSector("0000000002.log")
+		r.check(err)
+		if disk.log.Hidden() == nil {
+			t.Fatalf("node %d saw no gap", n.id)
+		}
+		r.check(disk.Close())
+	}
+	salvaged := &diary{onApply: func(int, string, int64) {}}
+	replayed, err := Replay(leader.diskConfig(), salvaged, true)
+	r.check(err)
+	if replayed.Incomplete || !slices.Contains(salvaged.lines(), "payment 199") {
+		t.Errorf("a salvage holds %d of 200 payments, and says %+v", len(salvaged.lines()), replayed)
+	}
+	for _, n := range r.nodes[1:] {
+		n.start()
+	}
+	r.wantAllToRecover("payment 199")
+}
+
 // halfMended returns a stopped node that has voided its rotten log, and has only some of it again.
 func halfMended(t *testing.T) *member {
 	r := newRegion(t, 1, withRunDir, func(r *region) { r.tuning.BatchBytes = 100 })

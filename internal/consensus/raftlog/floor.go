@@ -94,8 +94,9 @@ func (l *Log) keepsHidden(w *Write) bool {
 }
 
 // planBesideHidden records a new state, such as a vote, and the entries as the disk has them.
+// It leaves the base where it was before any gap moved it, for the next opening may read what this one could not.
 func (l *Log) planBesideHidden(w *Write) record {
-	r := record{sequence: l.stamps[0].Sequence + 1, state: w.State, base: l.hidden.index.base, last: l.hidden.index.last()}
+	r := record{sequence: l.stamps[0].Sequence + 1, state: w.State, base: l.recordedBase, last: l.hidden.index.last()}
 	r.floor = l.hidden.floor
 	r.state.Commit = max(r.state.Commit, l.hidden.commit)
 	return r

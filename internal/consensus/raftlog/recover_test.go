@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -191,4 +192,63 @@ func TestALogOfAnOlderFormatIsRefusedAndLeftAsItIs(t *testing.T) {
 	if slices.Sort(names); !slices.Equal(names, []string{"0000000001.log", "lock"}) {
 		t.Errorf("it left %v", names)
 	}
+}
+
+// inThreeSegments returns a disk with a log of entries 1 to 40, and the name of its second segment.
+func inThreeSegments(t *testing.T) (vfs.FS, string) {
+	fs := vfs.NewMem()
+	l, err := Open(options(fs, 1))
+	check(t, err)
+	for i := range uint64(40) {
+		check(t, l.Write(&Write{Entries: []*pb.Entry{entry(i+1, 1, strings.Repeat("x", 700))}}))
+		check(t, l.Tidy())
+	}
+	if l.active().number < 3 {
+		t.Fatalf("the log ends in segment %d", l.active().number)
+	}
+	check(t, l.Close())
+	return fs, l.path(2)
+}
+
+func withFailingReads(fs vfs.FS, fails func(path string) bool) vfs.FS {
+	return errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileReadAt && fails(op.Path) {
+			return syscall.EIO
+		}
+		return nil
+	}))
+}
+
+func wantAllForty(t *testing.T, fs vfs.FS) {
+	t.Helper()
+	l, err := Open(options(fs, 9))
+	check(t, err)
+	if entries, err := l.Entries(1, 41, math.MaxUint64); len(entries) != 40 {
+		t.Errorf("it has %d entries from the first on: %v", len(entries), err)
+	}
+	check(t, l.Close())
+}
+
+func TestAFewFailedReadsLeaveNoGap(t *testing.T) {
+	fs, older := inThreeSegments(t)
+	reads := 0
+	wantAllForty(t, withFailingReads(fs, func(path string) bool {
+		if path == older {
+			reads++
+		}
+		return path == older && reads <= 4
+	}))
+}
+
+func TestALogIsLeftAsItIsIfReadsComeBackWhileItIsOpened(t *testing.T) {
+	fs, older := inThreeSegments(t)
+	passed := false
+	_, err := Open(options(withFailingReads(fs, func(path string) bool {
+		passed = passed || path > older
+		return !passed
+	}), 2))
+	if !errors.Is(err, syscall.EIO) {
+		t.Fatalf("opening it returned %v", err)
+	}
+	wantAllForty(t, fs)
 }
