@@ -113,7 +113,7 @@ func decode[Content any](body []byte, changes bool) (content Content, err error)
 // twice. It first finds a node that answers, then makes one attempt there, on a
 // connection of its own so that payments never queue behind it.
 func (c *Client) stream(ctx context.Context, r *request, body io.Reader) (io.ReadCloser, error) {
-	n, err := c.findNode(ctx)
+	n, err := c.findNodeBy(ctx, get("/v1/status")) // One that is not ready may be waiting for what is sent.
 	if err != nil {
 		return nil, err
 	}
@@ -164,9 +164,14 @@ func (c *Client) open(ctx context.Context, n *node, by *http.Transport, r *reque
 
 // findNode returns a node that is ready, and so learns the time to sign a pass by.
 func (c *Client) findNode(ctx context.Context) (*node, error) {
+	return c.findNodeBy(ctx, get("/readyz"))
+}
+
+// findNodeBy returns a node that answers a probe.
+func (c *Client) findNodeBy(ctx context.Context, probe *request) (*node, error) {
 	ctx, cancel := withDeadline(ctx)
 	defer cancel()
-	attempts := call{Client: c, request: get("/readyz"), replies: make(chan reply, maxRunning)}
+	attempts := call{Client: c, request: probe, replies: make(chan reply, maxRunning)}
 	answer := attempts.run(ctx)
 	if answer.problem != nil {
 		return nil, answer.problem

@@ -64,7 +64,9 @@ func (s *session) lackedVolumes(by *actor) (map[int]func(number uint64) bool, er
 	lacking := map[int]func(uint64) bool{}
 	for node := range by.Nodes() {
 		status, err := by.Pin(node).Once().Status(s.patience())
-		if err != nil || !status.Full || !status.Ready {
+		// One that is not ready may be waiting for these very volumes.
+		awaitsHistory := status.LackedCount() > 0 && status.Copying == nil
+		if err != nil || !status.Full || !status.Ready && !awaitsHistory {
 			continue
 		}
 		lacking[node] = func(number uint64) bool {
@@ -72,7 +74,7 @@ func (s *session) lackedVolumes(by *actor) (map[int]func(number uint64) bool, er
 		}
 	}
 	if len(lacking) == 0 {
-		return nil, failf("no node of %s is ready, so nothing was sent", by.region.Name).hinting(`start them, and see "islandline status"`)
+		return nil, failf("no node of %s is ready or waits for history, so nothing was sent", by.region.Name).hinting(`start them, and see "islandline status"`)
 	}
 	return lacking, nil
 }

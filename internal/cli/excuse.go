@@ -1,6 +1,9 @@
 package cli
 
 import (
+	"slices"
+	"time"
+
 	"kestrelsound.coop/islandline/charter"
 )
 
@@ -20,5 +23,19 @@ func (c excuseCommand) Run(s *session) error {
 	if err := by.Excuse(s.patience(), c.Node); err != nil {
 		return err
 	}
+	if !s.comesToAnswer(by) {
+		return failf("node %d is excused, but no node of %s is ready yet", c.Node, by.region.Name).
+			hinting(`"islandline status" shows what they still wait for`)
+	}
 	return s.report(fields{"excused": c.Node}, "%s goes on without node %d.", by.region.Name, c.Node)
+}
+
+// comesToAnswer waits, for as long as --timeout, until some node of the region is ready.
+func (s *session) comesToAnswer(by *actor) bool {
+	for patience := s.patience(); patience.Err() == nil; time.Sleep(100 * time.Millisecond) {
+		if slices.ContainsFunc(statusOf(s.ctx, s.charter, by).Nodes, func(node nodeAnswer) bool { return node.Ready }) {
+			return true
+		}
+	}
+	return false
 }

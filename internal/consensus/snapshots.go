@@ -24,6 +24,8 @@ type Need struct {
 	Index uint64
 	// Donors are the nodes in touch that have applied so much, the best to ask first.
 	Donors []NodeID
+	// Excused are the silent nodes that an operator has told the region to go on without.
+	Excused []NodeID
 }
 
 // ampleDonors are the rest of a region of five.
@@ -53,6 +55,7 @@ func (c *Core) Need() Need {
 		need.Index = c.needed
 	}
 	need.Donors = c.donors(need.Index)
+	need.Excused = c.excused()
 	if c.now <= reportTicks+2 && len(need.Donors) < ampleDonors {
 		need.Donors = nil // The leader is heard first, and the others have yet to report.
 	}

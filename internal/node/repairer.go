@@ -76,7 +76,7 @@ func (r *Repairer) Step() (pause time.Duration, err error) {
 		r.dropCopy()
 		r.progress = nil
 		r.roomPause = 0
-		return r.stepUpkeep(need.Donors)
+		return r.stepUpkeep(need)
 	}
 	r.upkeep.reset()
 	pause, err = r.stepCopy(need)
@@ -107,7 +107,7 @@ func (r *Repairer) stepCopy(need consensus.Need) (pause time.Duration, err error
 	case r.copy.Position().Index < need.Index:
 		r.dropCopy() // The log has moved on. The next copy fetches only what has changed.
 	default:
-		return 0, r.finishCopy(need.Donors)
+		return 0, r.finishCopy(need)
 	}
 	if err != nil {
 		r.dropCopy()
@@ -128,9 +128,9 @@ func (r *Repairer) beginCopy(donors []consensus.NodeID) (err error) {
 
 // finishCopy installs the copy, unless the node would then lack a volume that too few others
 // have. The node cannot vote before that, so this is what keeps history on a majority.
-func (r *Repairer) finishCopy(donors []consensus.NodeID) error {
+func (r *Repairer) finishCopy(need consensus.Need) error {
 	if lacks := r.copy.Lacks(); len(lacks) > 0 {
-		if err := r.includeScarce(lacks, r.survey(donors)); err != nil || !r.copy.Done() {
+		if err := r.includeScarce(lacks, r.survey(need, lacks)); err != nil || !r.copy.Done() {
 			return err
 		}
 	}

@@ -5,6 +5,7 @@ import (
 
 	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/internal/store"
+	"kestrelsound.coop/islandline/internal/store/volume"
 )
 
 // safeCopies of each closed volume are on members' disks, so that history is on a majority (P1).
@@ -21,6 +22,8 @@ type Stock struct {
 	// Members are the region's nodes by its charter, as of the entry Applied.
 	Members []consensus.NodeID `json:"members"`
 	Applied uint64             `json:"applied"`
+	// Unshelved is as in Store.UnshelvedVolumes.
+	Unshelved []string `json:"unshelved,omitempty"`
 }
 
 // Stock returns the replica's own, or nil if its store has failed.
@@ -30,7 +33,7 @@ func (r *Replica) Stock() *Stock {
 	if err != nil {
 		return nil
 	}
-	return &Stock{holdings, r.Members(), applied}
+	return &Stock{holdings, r.Members(), applied, r.Store.UnshelvedVolumes()}
 }
 
 // Incomplete reports whether the replica lacks any closed volume.
@@ -46,31 +49,73 @@ type survey struct {
 	// members are the other nodes, by the newest charter that any has. One that is being
 	// replaced may lend a volume, but is soon switched off, and so counts for no copy.
 	members []consensus.NodeID
+	// laggards are the peers that are no donors. They too may lend a volume, but are about
+	// to replace their ledgers, and so count for no copy.
+	laggards []consensus.NodeID
+	excused  []consensus.NodeID
 }
 
-func (r *Repairer) survey(donors []consensus.NodeID) survey {
-	answers := make([]*Stock, len(donors))
-	r.region.Together(len(donors), func(i int) { answers[i] = r.region.Stock(donors[i]) })
-	s := survey{stocks: map[consensus.NodeID]*Stock{}}
+// survey asks the donors. If none of them has one of the wanted volumes, it asks the other
+// members too, or two nodes with new disks would each wait for the other's answer.
+func (r *Repairer) survey(need consensus.Need, wanted []uint64) survey {
+	s := survey{stocks: map[consensus.NodeID]*Stock{}, excused: need.Excused}
 	var newest Stock
-	for i, stock := range answers {
+	for i, stock := range r.stocksOf(need.Donors) {
 		if stock == nil {
 			continue
 		}
-		s.peers = append(s.peers, donors[i])
-		s.stocks[donors[i]] = stock
+		s.add(need.Donors[i], stock)
 		if stock.Applied >= newest.Applied {
 			newest = *stock
 		}
 	}
 	self := consensus.NodeID(r.replica.id)
 	s.members = slices.DeleteFunc(slices.Clone(newest.Members), func(id consensus.NodeID) bool { return id == self })
+
+	unfound := slices.DeleteFunc(slices.Clone(wanted), s.isHeld)
+	if len(unfound) == 0 {
+		return s
+	}
+	others := slices.DeleteFunc(s.awaited(), func(id consensus.NodeID) bool { return slices.Contains(need.Donors, id) })
+	for i, stock := range r.stocksOf(others) {
+		if stock != nil && !slices.ContainsFunc(unfound, stock.mayRegain) {
+			s.add(others[i], stock)
+			s.laggards = append(s.laggards, others[i])
+		}
+	}
 	return s
+}
+
+func (r *Repairer) stocksOf(peers []consensus.NodeID) []*Stock {
+	answers := make([]*Stock, len(peers))
+	r.region.Together(len(peers), func(i int) { answers[i] = r.region.Stock(peers[i]) })
+	return answers
+}
+
+// mayRegain reports whether a volume's file is on the node's disk, though its ledger does
+// not name it yet. Such a node cannot say that it lacks the volume.
+func (s *Stock) mayRegain(number uint64) bool {
+	return number > s.Closed && slices.Contains(s.Unshelved, volume.Label{Number: number}.File().Name)
+}
+
+func (s *survey) add(peer consensus.NodeID, stock *Stock) {
+	s.peers = append(s.peers, peer)
+	s.stocks[peer] = stock
+}
+
+// awaited returns the members that have not answered, and have not been excused.
+func (s survey) awaited() []consensus.NodeID {
+	return slices.DeleteFunc(slices.Clone(s.members), func(id consensus.NodeID) bool {
+		return s.stocks[id] != nil || slices.Contains(s.excused, id)
+	})
 }
 
 // copies counts the members that have a volume with no known rot.
 func (s survey) copies(volume uint64) (count int) {
 	for _, id := range s.members {
+		if slices.Contains(s.laggards, id) {
+			continue
+		}
 		if stock := s.stocks[id]; stock != nil && stock.HasSound(volume) {
 			count++
 		}
@@ -88,9 +133,16 @@ func (s survey) isScarce(volume uint64) bool {
 	return s.copies(volume) < safeCopies && !s.isLost(volume)
 }
 
+// isHeld reports whether any peer that has answered has a sound copy.
+func (s survey) isHeld(volume uint64) bool {
+	return slices.ContainsFunc(s.peers, func(id consensus.NodeID) bool { return s.stocks[id].HasSound(volume) })
+}
+
 // isLost reports whether all have answered, and none has a sound copy. To wait would save nothing.
+//
+// An excused node need not answer. An excuse tolerates one old disk among the other four, so a
+// volume that was on three disks is on one of theirs. Nor is anything given up: the excused
+// node's disk stays as it is, and upkeep fetches from it if it comes back.
 func (s survey) isLost(volume uint64) bool {
-	silent := slices.ContainsFunc(s.members, func(id consensus.NodeID) bool { return s.stocks[id] == nil })
-	held := slices.ContainsFunc(s.peers, func(id consensus.NodeID) bool { return s.stocks[id].HasSound(volume) })
-	return len(s.members) > 0 && !silent && !held
+	return len(s.members) > 0 && len(s.awaited()) == 0 && !s.isHeld(volume)
 }

@@ -50,14 +50,14 @@ func (u *upkeep) takeTurn(name string) bool {
 	return true
 }
 
-func (r *Repairer) stepUpkeep(donors []consensus.NodeID) (pause time.Duration, err error) {
+func (r *Repairer) stepUpkeep(need consensus.Need) (pause time.Duration, err error) {
 	u := &r.upkeep
-	if u.rest > 0 || len(donors) == 0 {
+	if u.rest > 0 || len(need.Donors) == 0 {
 		u.rest--
 		return idlePause, nil
 	}
 	if u.download == nil {
-		if u.download, err = r.nextDownload(donors); err != nil {
+		if u.download, err = r.nextDownload(need); err != nil {
 			return retryPause, err
 		}
 	}
@@ -78,23 +78,27 @@ func (r *Repairer) stepUpkeep(donors []consensus.NodeID) (pause time.Duration, e
 
 // nextDownload mends first. Then come the volumes with the fewest copies, and of those the
 // newest, which members read most.
-func (r *Repairer) nextDownload(donors []consensus.NodeID) (*store.Download, error) {
+func (r *Repairer) nextDownload(need consensus.Need) (*store.Download, error) {
 	books := r.replica.Store
 	for _, file := range books.Rotten() {
 		if r.upkeep.takeTurn(file.Name) {
-			return books.Mend(file, r.region, donors)
+			return books.Mend(file, r.region, need.Donors)
 		}
 	}
 	missing, err := books.MissingVolumes()
 	if err != nil {
 		return nil, err
 	}
+	var numbers []uint64
+	for _, label := range missing {
+		numbers = append(numbers, label.Number)
+	}
 	var peers survey
 	if len(missing) > 0 {
-		peers = r.survey(donors)
+		peers = r.survey(need, numbers)
 	}
 	// A node that was restored, or put back on an old disk, may lack volumes and need no copy.
-	if !slices.ContainsFunc(missing, func(label volume.Label) bool { return peers.isScarce(label.Number) }) {
+	if !slices.ContainsFunc(numbers, peers.isScarce) {
 		r.region.MayRejoin()
 	}
 	slices.SortFunc(missing, func(a, b volume.Label) int {

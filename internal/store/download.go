@@ -171,6 +171,16 @@ func (s *Store) path(names ...string) string {
 	return s.config.FS.PathJoin(append([]string{s.config.Dir}, names...)...)
 }
 
+// UnshelvedVolumes names the files of the stores that this one has replaced, and those that it
+// has fetched, which it may yet put on its shelf as closed volumes. None has been checked.
+func (s *Store) UnshelvedVolumes() (names []string) {
+	for _, dir := range append(s.sparesIn(volumesDir), s.path(fetchedDir)) {
+		held, _ := s.config.FS.List(dir) // Most stores have no such directory.
+		names = append(names, held...)
+	}
+	return names
+}
+
 func (s *Store) downloadVolume(file chunked.File, from *donors) (*Download, error) {
 	if err := makeDir(s.config.FS, s.path(fetchedDir)); err != nil {
 		return nil, err

@@ -1,0 +1,152 @@
+package node_test
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/consensus"
+	"kestrelsound.coop/islandline/internal/node"
+	"kestrelsound.coop/islandline/internal/node/nodetest"
+	"kestrelsound.coop/islandline/internal/store"
+)
+
+const firstVolume = "00000001.vol"
+
+// stopAndLoseFirstVolume stops all five nodes, and deletes volume 1 from some.
+func (c *chronicle) stopAndLoseFirstVolume(from ...charter.NodeID) {
+	c.wantWhole()
+	c.StopAll()
+	for _, id := range from {
+		if err := os.Remove(filepath.Join(c.Configs[id].DataDir, "store", "volumes", firstVolume)); err != nil {
+			c.t.Fatal(err)
+		}
+	}
+}
+
+func TestFourGoOnByAnExcuseWithoutAVolumeAndFetchItIfTheFifthComesBack(t *testing.T) {
+	c := newChronicle(t)
+	c.stopAndLoseFirstVolume(1, 2, 3, 4)
+	for id := range charter.NodeID(4) {
+		config := c.Configs[id+1]
+		config.RunDir = t.TempDir() // The power cut.
+		c.Configs[id+1] = config
+		c.Start(id + 1)
+	}
+	for _, n := range c.Nodes {
+		nodetest.Eventually(t, "it to ask for an excuse", func(context.Context) bool { return n.Consensus().CanExcuse == 5 })
+	}
+	for _, n := range c.Nodes {
+		if err := n.Excuse(5); err != nil {
+			t.Fatal(err)
+		}
+	}
+	wantBalance(t, c.Any(), 3, 999)
+	c.StartAll()
+	c.wantWhole()
+}
+
+func TestTwoNewDisksDoNotWaitForEachOtherOverAVolumeThatIsLost(t *testing.T) {
+	c := newChronicle(t)
+	c.stopAndLoseFirstVolume(1, 2, 3, 4, 5)
+	c.StartAll()
+	for _, id := range []charter.NodeID{1, 2} {
+		c.Stop(id)
+		if err := os.RemoveAll(c.Configs[id].DataDir); err != nil {
+			t.Fatal(err)
+		}
+	}
+	c.StartAll()
+	wantBalance(t, c.Nodes[1], 3, 999)
+}
+
+// A thinHearsay is a hearsay in which node 4 is no donor.
+type thinHearsay struct {
+	*hearsay
+	excused []consensus.NodeID
+}
+
+func (h thinHearsay) Need() consensus.Need {
+	return consensus.Need{Index: 1, Donors: []consensus.NodeID{1, 2, 3}, Excused: h.excused}
+}
+
+func (h thinHearsay) Stock(peer consensus.NodeID) *node.Stock {
+	switch h.says[peer] {
+	case "empty":
+		return &node.Stock{}
+	case "set aside":
+		return &node.Stock{Unshelved: []string{firstVolume}}
+	}
+	return h.hearsay.Stock(peer)
+}
+
+func TestAVolumeIsTakenForLostOnlyIfEveryMemberLacksItOrIsExcused(t *testing.T) {
+	c := newChronicle(t)
+	c.wantWhole()
+	const goesWithout, fetches, waits = "goes without", "fetches it", "waits"
+	for _, test := range []struct {
+		third, fourth string
+		excused       []consensus.NodeID
+		want          string
+	}{
+		{"missing", "empty", nil, goesWithout},
+		{"missing", "whole", nil, fetches},
+		{"missing", "set aside", nil, waits},
+		{"missing", "silent", nil, waits},
+		{"missing", "silent", []consensus.NodeID{4}, goesWithout},
+		{"whole", "silent", []consensus.NodeID{4}, fetches},
+		{"silent", "silent", []consensus.NodeID{4}, waits},
+	} {
+		config := c.Configs[5]
+		books, err := store.Open(store.Config{FS: vfs.NewMem(), Dir: "store", Charter: config.Charter, Region: c.ID, Memory: store.Small})
+		if err != nil {
+			t.Fatal(err)
+		}
+		replica, _ := node.NewReplica(books, 5, config.Keys)
+		says := map[consensus.NodeID]string{1: "missing", 2: "missing", 3: test.third, 4: test.fourth}
+		region := thinHearsay{&hearsay{chronicle: c, says: says}, test.excused}
+		repairer := node.NewRepairer(replica, region)
+		for !region.installed && err == nil {
+			_, err = repairer.Step()
+		}
+		got := goesWithout
+		if !region.installed {
+			got = waits
+		} else if replica.Stock().Has(1) {
+			got = fetches
+		}
+		if got != test.want {
+			t.Errorf("told %v, with %v excused, it %s (%v)", says, test.excused, got, err)
+		}
+		repairer.Close()
+		books.Close()
+	}
+}
+
+func TestANodeOwnsUpToTheVolumesOfAStoreThatItHasSetAside(t *testing.T) {
+	region := village(t)
+	config := region.Configs[1]
+	aside := t.TempDir()
+	if err := os.Mkdir(filepath.Join(aside, "volumes"), 0o700); err != nil {
+		t.Fatal(err)
+	}
+	if err := os.WriteFile(filepath.Join(aside, "volumes", firstVolume), nil, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	books, err := store.Open(store.Config{
+		FS: vfs.Default, Dir: t.TempDir(), Spares: []string{aside}, Charter: config.Charter, Region: region.ID, Memory: store.Small,
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer books.Close()
+	replica, _ := node.NewReplica(books, 1, config.Keys)
+	if stock := replica.Stock(); !slices.Equal(stock.Unshelved, []string{firstVolume}) {
+		t.Errorf("its stock is %+v", stock)
+	}
+}
