@@ -8,7 +8,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 88 | 6 | 6 |
 | Wrong answers | 147 | 3 | 0 |
-| Crashes, hangs, and what stays stuck | 78 | 5 | 0 |
+| Crashes, hangs, and what stays stuck | 80 | 5 | 0 |
 | Security | 66 | 7 | 2 |
 | Under load | 12 | 1 | 0 |
 | Checks that excused too much | 17 | 0 | 0 |
@@ -363,6 +363,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A large parcel never fitted a relay's leader that was short of disk](a-large-parcel-never-fitted-a-leader-short-of-disk.md)
 - [The demo's wallet lost its purses at the second visit](the-demos-wallet-lost-its-purses-at-the-second-visit.md)
 - [Failed reads of the log at one start were taken for rot for good](failed-reads-of-the-log-were-taken-for-rot-for-good.md)
+- [Four nodes that lacked a volume waited for ever for the fifth, though it was excused](four-nodes-waited-for-the-fifths-word-on-a-volume.md)
+- [Two new disks waited for each other over a volume that was lost](two-new-disks-waited-for-each-other-over-a-lost-volume.md)
 
 ## Security
 
