@@ -721,6 +721,18 @@ An independent tester found the removals right, but that one expected failure hi
 - Two tests in `audit` and three planted bugs are gone. They were of that refund's travels, and of the waiting for it.
 - The test of every field no longer excuses `OtherStands`, and the simulation no longer excuses that refund. Both are as they were before a5843fe5.
 
+## Two changes, read by the outside check's keeper
+
+The keeper wrote neither, and read both at ef968b82.
+
+**The case that was moved out of an expected failure (2152c966)** is stricter. `audit.TestASaleThatTwoOtherRegionsPaidIsPaidOnceIfTheTraderHadRefundedTheFirst` has the same steps and demands, and must now pass.
+It fails if no sale counts as paid, which the expected failure did not notice. Both cases that stay behind still fail, with 130 and with 125. The mark names only the first, as it did before.
+
+**The scripts take memory for a drive (40f2f78b).** `TestMain` in `cli` turns off only the rule that came with that commit, so every older script demands what it did, of the same code.
+`unmounted_backup` fails if that rule is removed, and if every path counts as the computer's own. But it is **softer in one way:** no script now shows that the program as shipped takes a true drive for one.
+With `lostAtReboot` true of every path, `unmounted_backup` and `drives`, the two that mount a drive, both pass. `inMemory` itself is tested both ways, so only that line is unguarded.
+By hand, the shipped program made a backup and a load on a mounted ext4 image, and gave no warning.
+
 ## A relay's second load
 
 A second reader found this as strict. `relay.txtar` failed once on a starved machine: a second load at the relay wrote the export again, and also found it on the drive.

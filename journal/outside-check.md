@@ -776,6 +776,98 @@ She ended 32 poorer than she began, which is right, since a restore voids the lo
 Such a charge is booked under the id of an export that no member made. The judge found no debit for it, took its amount for 0, and objected that 78 had moved.
 The seed was not played again.
 
+## ef968b82
+
+The fourth session's first run: all 46 scenarios, with fresh seeds, on eight cores and two light ones at a time. It took 29 minutes, and none was abandoned.
+The load was 9 to 441. It says nothing of later commits.
+
+| Scenario | Seed | Broke | |
+|---|---|---|---|
+| `gale` | 2294365379 | | |
+| `storm` | 2202705940 | | |
+| `disks` | 147832293 | | |
+| `replace` | 2427369588 | | |
+| `wrong-leaver` | 204777994 | | |
+| `restarting-leaver` | 3164986433 | | |
+| `silent-leavers` | 1426916334 | **43** | As at 967af2e0 |
+| `rotate` | 762028044 | | |
+| `dismiss` | 3590485427 | | |
+| `relay` | 491294542 | | |
+| `restore` | 260205938 | | |
+| `old-backup` | 3341434410 | | |
+| `early-return` | 4228557412 | **47** | As at 0dbd236, with 1,186 orders |
+| `spent-load` | 1232254839 | | |
+| `old-backup-early-return` | 3909803917 | **47** | The same, with 521 |
+| `charter-fork` | 2420577848 | | |
+| `joining` | 3828688186 | | |
+| `lost-mark` | 473798738 | | |
+| `swallowing-relay` | 2503205896 | | |
+| `raised-budget` | 3614245471 | | |
+| `budget` | 3312922684 | | |
+| `long-outage` | 3471392647 | | |
+| `power-cuts` | 1419108373 | | |
+| `full-disks` | 3936008365 | | |
+| `three-rotten-logs` | 3399914043 | | |
+| `rot` | 348728765 | | |
+| `three-rotten-stores` | 552734198 | | |
+| `hostile` | 2643860622 | | |
+| `slow-copy` | 456585498 | | |
+| `false-courier` | 1244994118 | **62** | The drive, as at 967af2e0 |
+| `stolen-purse` | 3384974829 | | |
+| `theft` | 2269016539 | | |
+| `revoked-keys` | 205170310 | **26** | The member with no purse, as at 967af2e0 |
+| `fork` | 1269540890 | | |
+| `two-old-disks` | 1884789181 | | |
+| `older-snapshot` | 866474184 | | |
+| `snapshot` | 758607763 | **13, 14** | As at 0dbd236 |
+| `lure` | 2459721433 | | |
+| `clerks` | 2967138117 | | |
+| `siege` | 819352570 | | The node held 1,174 MiB at most, and a payment waited 4.4 s at most |
+| `steady` | 1339391637 | | 79,993 were paid in 20 s, the last 5 ms after the end |
+| `market` | 607942961 | | |
+| `limbo` | 1894241522 | | |
+| `region-budget` | 604286441 | | Of 350,000 exports 25,544 waited, with 21 MiB free |
+| `flood` | 1933926988 | | p99 89 ms and median 26 ms, at 2,000 payments a second through the 100 s of the flood |
+| `greed` | 3669126578 | | |
+
+So six promises broke: 13, 14, 26, 43, 47 and 62, each by a bug that was open. Four are costs: 8, 33, 40 and 41.
+Of the other 54, 36 were kept in whole, and 18 in the part that is tried. But a trial broke 32, which the check called kept.
+
+### What the check never sends
+
+It has the faults behind five of the 25 bugs that were open at this commit. The other twenty are shown only by their own tests.
+Its members pay no till's code, and refund only local payments. So it cannot see any bug of sales, or of refunds between regions, and its "kept" of 32 says nothing of those.
+Nor do they relay a payment, name an era, end an allowance or follow `/live`. No restore uses `--history-later` or `--without`. The verdicts do not name these gaps.
+
+### Trials of sales and refunds
+
+These were drafts on the check's rig, with a checker of their own, against the same program. They are not part of the check.
+In each random one, 600 or 900 buyers in three regions have a stall each, with one sale of 15, and deal with nobody else. They pay from home and from purses, refund whole or in parts,
+cancel, load, recall and change keys, while links come and go. At the end each pair must hold what it began with, each stall must have kept 0 to 15, a recalled purse must be empty, and the audits must pass.
+Where no history is lost, each answer is also held to the histories, and `/live` to its cursor. No bug was planted against the checker.
+
+| Trial | Seed | Broke | |
+|---|---|---|---|
+| The storm's faults | 3609971908 | | |
+| Restarts, rotations and a cure, with nothing lost or forged | 2337331448 | | |
+| One restore, with whole refunds only | 3718422364 | | |
+| Two restores of one region | 3710101256 | | |
+| A rollback | 829584498 | **A sale** | Four were paid twice, from home alone |
+| A rollback, and home pays only while its history shows the sale unpaid, as in all below | 2692999323 | | |
+| One restore, reopened before its corrections | 1299546821 | | |
+| Two regions are restored in turn, and each is reopened early | 2258263515 | **32, a sale**, and 11 and 48 | The last two were the trial's fault: it gave `corrections` too few confirmations, which said so, and never took the last step |
+| The same, with every confirmation | 1109253975 | **32, a sale** | |
+| The same, at 0f901963 | 2862082284 | **A sale** | A whole refund came back |
+
+Four cases were then scripted. Each showed twice in its run, and not in its control. No money was made or lost in any.
+
+| What happens | The stall keeps | Seed |
+|---|---|---|
+| Home pays, 10 is refunded, and a restore forgets both. The purse pays before the corrections, which leave the stall 5. The purse's line can still be refunded in full, which breaks 32 | −10 | 1507877466, and 292340831 at 0f901963 |
+| A restore forgets a refund of 5. Before the corrections the stall refunds 15, and the purse pays again. That refund comes back whole, though nobody cancelled it | 25 | The same |
+| Home pays, a restore forgets it, and home pays again under another id before the corrections. This is [a known bug](bugs/two-other-regions-pay-one-sale-across-a-restore.md), but needs no third island | 30 | 1657089468 |
+| With no fault, a member pays a till on her own island from home, and from a purse abroad. [Only the wallet](bugs/a-link-had-a-purse-elsewhere-pay-a-sale.md) prevents that | 30 | 647295378 |
+
 ## Changes to the check
 
 | Change | Why it is as strict |
