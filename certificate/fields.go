@@ -13,7 +13,7 @@ import (
 const (
 	version             = 5
 	statementVersion    = 5
-	confirmationVersion = 6
+	confirmationVersion = 7
 
 	sliceTag        = 'S'
 	statementTag    = 'T'

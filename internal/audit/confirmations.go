@@ -64,6 +64,7 @@ func (f *filedPage) addStretch(c *certificate.Confirmation) (belongs bool) {
 	if f.stretches == nil {
 		f.stretches = map[charter.AccountID][]*certificate.Confirmation{}
 	}
+	f.Partial = f.Partial || c.Partial
 	home := c.Thefts[0].Home
 	f.stretches[home] = append(f.stretches[home], c)
 	return true
@@ -180,7 +181,7 @@ func (c *cursor) turnPage() {
 }
 
 func (f *filedPage) describes(c *certificate.Confirmation) bool {
-	return f.sameTrade(c) && f.Covers == c.Covers && c.Line == 0
+	return f.sameTrade(c) && f.Covers == c.Covers && slices.Equal(f.Gaps, c.Gaps) && c.Line == 0
 }
 
 func (f *filedPage) sameTrade(c *certificate.Confirmation) bool {

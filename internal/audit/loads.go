@@ -138,8 +138,18 @@ func (p *Plan) awaitFinalDebts(known *charter.Charter, held *Confirmations) {
 	}
 	for _, holder := range slices.Sorted(maps.Keys(holders)) {
 		theirs := compareBooks(known, holder, held)
-		if len(theirs.Missing)+len(theirs.Corrections) == 0 {
+		if len(theirs.Missing)+len(theirs.Corrections)+len(theirs.Unchecked) == 0 {
 			continue
+		}
+		for _, c := range p.SpentLoads {
+			if c.Peer == holder && len(theirs.Unchecked) > 0 {
+				p.Withheld = append(p.Withheld, c)
+			}
+		}
+		for _, lost := range theirs.Unchecked {
+			if !slices.ContainsFunc(p.Unchecked, func(said Unchecked) bool { return said.From == lost.From && said.Of == lost.Of }) {
+				p.Unchecked = append(p.Unchecked, lost)
+			}
 		}
 		p.SpentLoads = slices.DeleteFunc(p.SpentLoads, func(c order.ExportCorrection) bool { return c.Peer == holder })
 		p.Missing = append(p.Missing, theirs.Missing...)

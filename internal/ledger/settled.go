@@ -73,7 +73,15 @@ func (o outbound) rows(in certificate.Interval) iter.Seq[recordRow] {
 	return func(yield func(recordRow) bool) {
 		to, _ := o.Peer(o.destination)
 		for first := blockOf(in.First); first < min(in.End, to.shelved[o.kind]); first += blockRecords {
-			block := o.Shelved(streamKey(o.destination, o.kind, first))
+			var block []byte
+			read := func() { block = o.Shelved(streamKey(o.destination, o.kind, first)) }
+			if o.readBlock == nil {
+				read()
+			} else if done, more := o.readBlock(first, read); !more {
+				return
+			} else if !done {
+				continue
+			}
 			if block == nil { // Its generation ended earlier.
 				first = certificate.Floor(certificate.GenerationOf(first)+1) - blockRecords
 			}

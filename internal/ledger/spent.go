@@ -18,7 +18,7 @@ import (
 var confirmationLines = 1 << 16
 
 // noteSpending fills in the entries that paid the purses of a peer that has been cured of stolen keys.
-func (v View) noteSpending(c *certificate.Confirmation, peer *Peer) {
+func (v View) noteSpending(c *certificate.Confirmation, peer *Peer, try reach) {
 	purses := map[charter.AccountID]*spending{}
 	lines := 0
 	for i := range c.Entries {
@@ -36,7 +36,8 @@ func (v View) noteSpending(c *certificate.Confirmation, peer *Peer) {
 				c.Entries = c.Entries[:i]
 				return
 			}
-			purses[purse] = v.spendingOf(purse, peer)
+			purses[purse] = &spending{view: v, read: int(MaxPurseLines)} // What is out of reach may have cost that much.
+			try(func() { purses[purse] = v.spendingOf(purse, peer) })
 			lines += purses[purse].read
 			c.Provisional = c.Provisional || purses[purse].pending
 		}
@@ -46,7 +47,7 @@ func (v View) noteSpending(c *certificate.Confirmation, peer *Peer) {
 			entry.SpentSince = charter.MaxAmount // What he did not spend is charged to the purse itself.
 		}
 		if c.Outward {
-			entry.ByThief = purses[purse].sentByThief(c.Peer, entry.Index)
+			try(func() { entry.ByThief = purses[purse].sentByThief(c.Peer, entry.Index) })
 		} else {
 			entry.Refunded = min(v.refunded(importKey(purse, c.Peer, entry.Index, entry.Mark)), entry.Amount)
 			entry.ByThief = purses[purse].refunds[entry.Index]

@@ -16,10 +16,12 @@ type outbound struct {
 	View
 	destination charter.RegionID
 	kind        certificate.Kind
+	// readBlock, if set, may pass over a shelved block, or end the reading there.
+	readBlock func(first uint64, read func()) (done, more bool)
 }
 
 func (v View) stream(destination charter.RegionID, kind certificate.Kind) outbound {
-	return outbound{v, destination, kind}
+	return outbound{View: v, destination: destination, kind: kind}
 }
 
 // Leaves implements [certificate.Storage].

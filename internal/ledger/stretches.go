@@ -49,25 +49,32 @@ func (v View) unreadTheft(purse *Account, keysKnown bool) certificate.Theft {
 	return theft
 }
 
-func (v View) sumStretch(c *certificate.Confirmation, home *Peer, first uint64) error {
+func (v View) sumStretch(c *certificate.Confirmation, home *Peer, first uint64, try reach) error {
 	id, found := v.count(visitorTable, key(uint64(c.Peer), c.Covers.First))
 	if !found || c.Outward || home.vouching.robbedBelow == 0 {
 		return ErrNoStretch
 	}
 	purse, _ := v.Account(charter.AccountID(id))
-	if _, found := v.Posting(purse.ID, first); !found {
+	c.Covers.End = c.Covers.First + 1
+	c.Line = first
+	c.Thefts = []certificate.Theft{{Home: purse.Home.Account, Purse: purse.ID}}
+	var err error
+	try(func() { err = v.readStretch(c, &purse, home) })
+	return err
+}
+
+func (v View) readStretch(c *certificate.Confirmation, purse *Account, home *Peer) error {
+	if _, found := v.Posting(purse.ID, c.Line); !found {
 		return ErrNoStretch
 	}
-	s := v.newSpending(&purse, home)
-	s.addLines(&purse, home, first)
-	c.Covers.End = c.Covers.First + 1
+	s := v.newSpending(purse, home)
+	s.addLines(purse, home, c.Line)
 	c.Provisional = s.pending
 	c.Thefts = []certificate.Theft{{
 		Home: purse.Home.Account, Purse: purse.ID, Amends: v.amends(purse.ID).Count,
 		Spent: s.withRefunds(), Booked: s.madeGood(), KeysKnown: s.history != nil, Began: s.began,
 	}}
-	c.Line = first
-	next := first + MaxPurseLines
+	next := c.Line + MaxPurseLines
 	if _, found := v.Posting(purse.ID, next); found { // A refund may come long after the cure.
 		c.NextLine = next
 	}

@@ -47,7 +47,7 @@ func (n *Node) appealFor(notes []certificate.Note) appeal {
 		case certificate.Checkpoint:
 			asked.Sign[i].Checkpoint, _ = note.AppendBinary(nil)
 		case *certificate.Confirmation:
-			asked.Sign[i].Page = &ledger.Page{Peer: note.Peer, Outward: note.Outward, First: note.Covers.First, Line: note.Line}
+			asked.Sign[i].Page = &ledger.Page{Peer: note.Peer, Outward: note.Outward, First: note.Covers.First, Line: note.Line, Partial: note.Partial}
 		case certificate.VolumeSeal:
 			asked.Sign[i].Seal = &note
 		default:

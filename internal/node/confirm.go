@@ -2,9 +2,12 @@ package node
 
 import (
 	"context"
+	"errors"
+	"slices"
 
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/store/volume"
 )
 
 // Confirm returns a page of the region's confirmation to a peer, signed by three nodes.
@@ -15,6 +18,10 @@ func (n *Node) Confirm(ctx context.Context, page ledger.Page) (sealed []byte, er
 			return nil, err
 		}
 		confirmation, proofs, refused := n.Confirmation(page)
+		if errors.Is(refused, volume.ErrOutOfReach) && n.lacksOnlyWhatIsLost() {
+			page.Partial = true
+			confirmation, proofs, refused = n.Confirmation(page)
+		}
 		if refused != nil {
 			return nil, refused
 		}
@@ -25,6 +32,16 @@ func (n *Node) Confirm(ctx context.Context, page ledger.Page) (sealed []byte, er
 		}
 	}
 	return nil, err
+}
+
+// lacksOnlyWhatIsLost reports whether no node in reach could make a fuller page.
+func (n *Node) lacksOnlyWhatIsLost() bool {
+	missing, err := n.Store.MissingVolumes()
+	if err != nil {
+		return false
+	}
+	lost, err := n.lostVolumes(nil)
+	return err == nil && !slices.ContainsFunc(missing, func(label volume.Label) bool { return !lost[label.Root] })
 }
 
 // Confirmation returns a page as this replica has it, unsigned.

@@ -39,6 +39,9 @@ func (c corruption) Unwrap() []error { return []error{ErrCorrupt, c.where} }
 // rules have no place for a disk's errors. None leaves this package.
 type failure struct{ error }
 
+// LacksVolume implements [ledger.Lacking].
+func (f failure) LacksVolume() bool { return errors.Is(f.error, volume.ErrOutOfReach) }
+
 // must unwinds on an error from Pebble.
 func must(err error) {
 	if err != nil {

@@ -143,7 +143,7 @@ func (n *Network) Settle() {
 // Confirm returns the region's whole confirmation to a peer, signed, as one file.
 func (r *Region) Confirm(peer *Region) (file []byte) {
 	for _, outward := range []bool{true, false} {
-		for page := (ledger.Page{Peer: peer.ID, Outward: outward}); ; {
+		for page := (ledger.Page{Peer: peer.ID, Outward: outward, Partial: true}); ; {
 			confirmation, proofs, err := r.View.Confirm(r.Charter(), page)
 			if err != nil {
 				break
@@ -158,6 +158,7 @@ func (r *Region) Confirm(peer *Region) (file []byte) {
 
 func (r *Region) appendStretches(file []byte, after *certificate.Confirmation) []byte {
 	for _, page := range ledger.StretchesAfter(after) {
+		page.Partial = true
 		stretch, _, err := r.View.Confirm(r.Charter(), page)
 		if err != nil {
 			panic(err)
