@@ -38,7 +38,7 @@ The load average was 90 to 400, much of it the drill's own. So these runs show a
 | | Rate | Recovery, s | Median under 300 ms after, s | Unanswered |
 |---|---|---|---|---|
 | Before | 4,000 | Never | Never | 126,289 |
-| [Late hedges are shed](bugs/late-hedges-prolonged-a-stall.md) | 4,000 | Never | Never | 120,800 |
+| Late hedges are shed | 4,000 | Never | Never | 120,800 |
 | Before | 2,000 | 15.9 | 9 | 23,119 |
 | Late hedges are shed | 2,000 | 12.7 | 5 | 22,088 |
 | The same, and [phones try a read for 30 s](bugs/a-scan-gives-up-during-a-stall.md) | 2,000 | 19.3 | | 45 |
@@ -48,6 +48,17 @@ None broke a promise about money. In the fourth, p99 was under 300 ms from 9 s o
 
 At 4,000 the kernel counted over 300,000 dials during the stall, and every node's queue stayed nearly full for ten seconds after it. Even with late hedges shed, accepting, greeting and closing connections then took
 over two thirds of the nodes' time, and answering requests a tenth.
+
+Shedding was then measured on a quiet machine, in three runs before and three after, taken in turn.
+
+| | Before (2775968b) | Late hedges are shed (46acce99) |
+|---|---|---|
+| `--freeze 5`: recovery, s | 18.4, 12.5, 12.0 | 12.3, 12.2, 26.5 |
+| Unanswered | 60,734, 51,215, 51,186 | 54,471, 51,583, 55,538 |
+| `--freeze 1 --seed 358660405454`: p99 in the worst ten seconds, ms | 660, 446, 448 | 452, **2,329**, 527 |
+| Unanswered | None | None, **20**, none |
+
+The slowest run of `--freeze 5` on each side also broke the promise about reads. The host withheld more time from the runs on the right. They show no gain, and perhaps a harm, so **the change was undone.**
 
 ## Not done
 

@@ -2,12 +2,6 @@
 
 package httpd
 
-import (
-	"net"
-	"syscall"
-	"time"
-)
+import "syscall"
 
 func tuneListener(_, _ string, _ syscall.RawConn) error { return nil }
-
-func sinceLastData(net.Conn) time.Duration { return 0 }

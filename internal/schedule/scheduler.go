@@ -204,9 +204,6 @@ func (s *Scheduler) Withdraw(job *Job) bool {
 // Totals returns a class's figures since the Scheduler was made.
 func (s *Scheduler) Totals(of Class) Totals { return s.classes[of].totals }
 
-// Waiting returns how many of a class's jobs are in the queue.
-func (s *Scheduler) Waiting(of Class) int { return s.classes[of].waiting }
-
 func (s *Scheduler) hold(job *Job, sign int) {
 	s.free -= sign * job.Size
 	if job.Class.lengthy() {

@@ -85,13 +85,6 @@ func (t *Turns) Totals(of Class) Totals {
 	return t.scheduler.Totals(of)
 }
 
-// Waiting is as in Scheduler.
-func (t *Turns) Waiting(of Class) int {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return t.scheduler.Waiting(of)
-}
-
 // join reports whether the turn has begun at once.
 func (t *Turns) join(turn *Turn) bool {
 	t.mu.Lock()
