@@ -379,6 +379,36 @@ func TestTheSourcesLoadFreesNoExportWithoutItsCancel(t *testing.T) {
 	away.expectPaid(1, "after a load of what is new")
 }
 
+// withoutExports is the logbook of a drive that filled up after the control, which is written first.
+func withoutExports(logbook drive.Logbook) drive.Logbook {
+	isExports := func(span cargo.Span) bool { return span.Stream.Kind == certificate.Exports }
+	logbook.FromSource = slices.DeleteFunc(logbook.FromSource, isExports)
+	logbook.Relayed = slices.DeleteFunc(logbook.Relayed, func(parcel drive.ParcelName) bool { return isExports(parcel.Span) })
+	return logbook
+}
+
+func TestASecondDriveTakesTheCancelsOfItsExportsAgain(t *testing.T) {
+	home, away := startTwo(t)
+	home.loadACancel(away.ID)
+	first := home.loadSome(home.newStick(), cargo.Wanted{}, drive.Logbook{})
+	second := home.newStick()
+	home.loadSome(second, cargo.Wanted{}, withoutExports(first.Logbook(drive.Logbook{})))
+	away.unload(second)
+	away.expectPaid(1, "with the second drive alone")
+}
+
+func TestARelaysSecondDriveTakesTheCancelsOfItsExportsAgain(t *testing.T) {
+	relay, s, _ := startRelay(t)
+	relay.unload(s)
+	holder := relay.operator.Pin(int(relay.holding(certificate.Exports)[0]) - 1)
+	first := must(relay.newStick().Load(relay.ctx, relay.ID, holder, cargo.Wanted{}, nil))(t)
+	earlier := withoutExports(first.Logbook(drive.Logbook{}))
+	second := must(relay.newStick().LoadNew(relay.ctx, relay.ID, holder, cargo.Wanted{}, earlier, nil))(t)
+	if len(first.Written) != 2 || !slices.Equal(second.Written, first.Written) {
+		t.Errorf("the first drive took %v, and the second %v", first.Written, second.Written)
+	}
+}
+
 func (r *region) loadSome(s stick, wanted cargo.Wanted, earlier drive.Logbook) (loaded drive.Loaded) {
 	nodetest.Eventually(r.t, "a load", func(ctx context.Context) bool {
 		var err error

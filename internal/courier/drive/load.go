@@ -88,9 +88,6 @@ func (d *Drive) LoadNew(ctx context.Context, region charter.RegionID, harbour Ha
 		fromSource: cargo.Spans{}, passedOver: cargo.Spans{},
 		relayed: map[ParcelName]bool{}, relayedEarlier: map[ParcelName]bool{},
 	}
-	for _, parcel := range earlier.Relayed {
-		loaded.relayedEarlier[parcel] = true
-	}
 	// The region's file of notices is the only one that a load replaces unread.
 	if replaced, _ := d.files(noticesDir, nameFor(region)); d.anyOlder(replaced) {
 		return loaded, cargo.ErrOlderFormat
@@ -103,6 +100,10 @@ func (d *Drive) LoadNew(ctx context.Context, region charter.RegionID, harbour Ha
 	unsettled := slices.Concat(manifest.Unsettled, manifest.Relayed)
 	loaded.Unsettled = cargo.Spans{}
 	loaded.Unsettled.Add(unsettled...)
+	earlier = earlier.withoutControlOfNewExports(unsettled)
+	for _, parcel := range earlier.Relayed {
+		loaded.relayedEarlier[parcel] = true
+	}
 	elsewhere := loaded.StillUnsettled(slices.Concat(wanted.Except, earlier.FromSource))
 	// The earlier drive may be this one, whose exports would wait for good.
 	for _, f := range damaged {
@@ -129,6 +130,24 @@ func (d *Drive) LoadNew(ctx context.Context, region charter.RegionID, harbour Ha
 		}
 		wanted.Except = slices.Concat(except, loaded.Written)
 	}
+}
+
+// withoutControlOfNewExports forgets the control of each pair that has exports for this drive,
+// since it may hold their cancels, and this drive may be unloaded first.
+func (l Logbook) withoutControlOfNewExports(unsettled []cargo.Span) Logbook {
+	sailed := slices.Clone(l.FromSource)
+	for _, parcel := range l.Relayed {
+		sailed = append(sailed, parcel.Span)
+	}
+	again := map[certificate.Stream]bool{}
+	for _, span := range (cargo.Wanted{Except: sailed}).Of(unsettled) {
+		if span.Stream.Kind == certificate.Exports {
+			again[pair{span.Stream.Source, span.Stream.Destination}.control()] = true
+		}
+	}
+	l.FromSource = slices.DeleteFunc(slices.Clone(l.FromSource), func(span cargo.Span) bool { return again[span.Stream] })
+	l.Relayed = slices.DeleteFunc(slices.Clone(l.Relayed), func(parcel ParcelName) bool { return again[parcel.Span.Stream] })
+	return l
 }
 
 // fetch is one attempt, given up if the node gets nowhere.
