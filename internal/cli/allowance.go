@@ -54,7 +54,11 @@ func (c sendHomeCommand) Run(s *session) error {
 	if err != nil {
 		return err
 	}
-	return s.sendAndReport(member, c.Where.Order, order.SendHome{Region: there}, "What is left in %s will come home.", c.Where.There)
+	done := "What is left in %s will come home."
+	if member.region.ID == there {
+		done += " The purse asks for no more top-ups, until a standing allowance is set again."
+	}
+	return s.sendAndReport(member, c.Where.Order, order.SendHome{Region: there}, done, c.Where.There)
 }
 
 type standingCommand struct {

@@ -1,6 +1,9 @@
 package cli
 
-import "kestrelsound.coop/islandline/client"
+import (
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/client"
+)
 
 type balanceCommand struct{}
 
@@ -40,7 +43,12 @@ func (balanceCommand) Run(s *session) error {
 
 func (s *session) describeStanding(p *page, address string, standing client.Standing) {
 	marks := "up to " + s.money(standing.High) + " when below " + s.money(standing.Low)
+	payer, _ := s.charter.ParseAddress(standing.From)
+	isTreasury := payer.Account == charter.Treasury
 	switch {
+	case standing.From == address && !isTreasury:
+		p.line("If its purse in %s asks, it tops that %s; %s of %s has been granted. A purse that was sent home from there has stopped asking: add --region %[1]s to see.",
+			standing.To, marks, s.money(standing.Granted), s.money(standing.Cap))
 	case standing.From == address:
 		p.line("It tops up %s, %s, and has granted %s of %s.", standing.To, marks, s.money(standing.Granted), s.money(standing.Cap))
 	case standing.Asked != 0:
