@@ -7,10 +7,10 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Kind | Fixed | Open | Of those, with no possible fix |
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 89 | 6 | 6 |
-| Wrong answers | 147 | 3 | 0 |
+| Wrong answers | 149 | 3 | 0 |
 | Crashes, hangs, and what stays stuck | 80 | 5 | 0 |
 | Security | 66 | 7 | 2 |
-| Under load | 12 | 1 | 0 |
+| Under load | 11 | 1 | 0 |
 | Checks that excused too much | 17 | 0 | 0 |
 
 ## Money or keys lost, doubled or taken
@@ -273,6 +273,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [`submit --json` hid that a duplicate might be its own](submits-json-hid-that-a-duplicate-may-be-its-own.md)
 - [A device that had not read its rights said "Not confirmed yet" for ever](a-device-that-had-not-read-its-rights-left-an-order-in-doubt.md)
 - [A till's "Refunded" could be three seconds old](a-tills-refunded-could-be-seconds-old.md)
+- [A second drive took an export without its cancel](a-second-drive-took-an-export-without-its-cancel.md)
+- [`balance` said that a purse was topped up, though it had stopped asking](balance-said-that-a-stopped-purse-was-topped-up.md)
 
 ## Crashes, hangs, and what stays stuck
 
@@ -467,7 +469,6 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [One late check ended every feed on a node](one-late-check-ended-every-feed.md)
 - [The filter of ids filled with age, and was rebuilt at every start](the-id-filter-filled-with-age.md)
 - [Records that list revoked keys cost too much to apply](words-that-list-revoked-keys-cost-too-much.md)
-- [After a stall, nodes greeted hedges that nobody wanted any more](late-hedges-prolonged-a-stall.md)
 
 ## Checks that excused too much
 
