@@ -6,7 +6,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 | Kind | Fixed | Open | Of those, with no possible fix |
 |---|---|---|---|
-| Money or keys lost, doubled or taken | 89 | 6 | 6 |
+| Money or keys lost, doubled or taken | 90 | 6 | 6 |
 | Wrong answers | 149 | 3 | 0 |
 | Crashes, hangs, and what stays stuck | 80 | 5 | 0 |
 | Security | 66 | 7 | 2 |
@@ -115,6 +115,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A thief's payment was miscounted if a correction also moved its sale](a-thiefs-payment-was-miscounted-if-a-correction-moved-its-sale.md)
 - [A backup of another history pruned the only copy of the lost one](a-backup-of-another-history-pruned-the-lost-one.md)
 - [A region that had lost one old volume could never confirm](a-lost-volume-ended-all-corrections.md)
+- [A rollback that was cured as a theft took true payments from their payees](a-rollback-cured-as-a-theft-took-true-payments-back.md)
 
 ## Wrong answers
 
