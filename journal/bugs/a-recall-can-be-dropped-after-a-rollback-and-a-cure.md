@@ -19,11 +19,11 @@ Both ends judged a recall's age by numbers and indexes. A home that is rolled ba
 
 A recall carries its date, and a purse keeps the latest that it has heard. It takes a recall for an old one only if the date agrees.
 When a correction seems to show that a recall has had its turn, home still asks, and says that it may be old. It does not if the purse's region has lost history too.
-A purse's pending homecomings are listed apart, so the last is found without a search. [Two ways are left](a-restore-can-leave-a-recalled-purse-abroad.md).
+A purse's pending homecomings are listed apart, so the last is found without a search. [Some ways are left](a-restore-can-leave-a-recalled-purse-abroad.md).
 
 ## What it cost
 
 Version 5 of slices and seals, format 12 of the store, and new versions of the log and of the nodes' protocol. Two fields in a recall and in each of two rows, and a row for each pending homecoming.
 
 Suppose that a thief's forgery takes the place of a true recall, a true later load arrives, and home is restored to between the two. The purse has never heard that recall,
-so it now honours it, and the later load goes home too.
+so it now honours it, and [the later load goes home too](a-recall-that-never-had-its-turn-takes-a-later-load.md).

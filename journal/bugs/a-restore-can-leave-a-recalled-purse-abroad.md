@@ -2,7 +2,7 @@
 
 - Kind: wrong answer
 - State: open
-- Test: `audit.TestAPurseComesHomeAfterARestoreThoughALaterSumOvertookIt`, `audit.TestAForgedRecallAndAForgedLoadDoNotPassATrueRecallOffAsAnOldOne`
+- Test: `audit.TestAPurseComesHomeAfterARestoreThoughALaterSumOvertookIt`, `audit.TestAForgedRecallAndAForgedLoadDoNotPassATrueRecallOffAsAnOldOne`, `audit.TestARecallThatAForgottenLoadOvertookOutlastsARestartOfThePursesRegion`, `audit.TestARecallThatAForgottenLoadOvertookOutlastsARestoreOfBothEnds`
 
 ## How it showed
 
@@ -12,11 +12,15 @@ Ada asks for her purse, it is paid 20, and she asks again. The 20 reaches home a
 
 Or a thief of home's keys forges a recall with a date to come, and a load. Home is restored and cured, and her true request, which had not arrived, is passed over.
 
+A tester found a third way, on real nodes. A load overtakes her request, and home is restored to between the two. The purse's region is restarted or restored before the request reaches it, and the 100 stays.
+
 ## What caused it
 
 The second homecoming answers her last request, and home does not repeat one that has been answered.
 
 A purse that has heard a later date is back to judging by numbers, with all the faults of that. A clock that was wrongly ahead leaves such a date too.
+
+Once it has corrected a later load, home does not repeat a request to a region that may have lost history. That region may have honoured it, and forgotten.
 
 ## What was tried
 
@@ -25,7 +29,11 @@ A homecoming that might overtake another was made no answer, and a record named 
 
 Dates cured the forged load alone. They cannot cure both forgeries: the purse has then heard just what it would have heard of a true later recall and a true new trip, and home has lost the history that would tell.
 
+Home was made to repeat such a request unless it knew of an answer. The test with a restart then passed. But in the one where both ends are restored, the later load went home too,
+and left a traveller with nothing. A restart may end a fork, so it can have lost as much as a restore. It was not kept.
+
 ## Known issue
 
 If a member asks twice for her purse, only the later sum reaches home, and the purse's region is then restored from a backup, the earlier sum can stay in the purse.
-So can her money if her own region loses history after a thief of its keys has forged a request in her name. None is lost, and asking again brings it home.
+So can her money if her own region loses history after a thief of its keys has forged a request in her name, or if it forgets a load that overtook her request and the purse's region is restarted too.
+None is lost, and asking again brings it home.
