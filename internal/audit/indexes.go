@@ -112,7 +112,7 @@ func (d *deep) ownPursesStand() bool {
 func (d *deep) capsStand() bool {
 	return !slices.ContainsFunc(d.newest().Regions, func(source charter.Region) bool {
 		peer, _ := d.view.Peer(source.ID)
-		_, ordered := ledger.OrderOfCap(d.newest(), d.report.Region, source.ID, peer.Cap, d.view.CapOrder(source.ID))
+		_, ordered := ledger.OrderOfCap(d.newest(), 0, d.report.Region, source.ID, peer.Cap, d.view.CapOrder(source.ID))
 		return peer.Cap != 0 && !ordered || peer.Cap != d.caps[source.ID] && !d.capWasRecalled(peer)
 	})
 }

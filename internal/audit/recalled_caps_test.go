@@ -5,6 +5,8 @@ import (
 
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/charter/chartertest"
+	"kestrelsound.coop/islandline/internal/knownbug"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
 	"kestrelsound.coop/islandline/order"
@@ -185,4 +187,76 @@ func TestACapThatCameBackComesBackAfterASecondRestore(t *testing.T) {
 	if from, _ := d.holm.View.Peer(d.skerry.ID); from.Cap != 50 {
 		t.Errorf("Holm has a cap of %d, want 50", from.Cap)
 	}
+}
+
+func TestAThiefCannotBringBackACapThatARollbackLostAndTheTrusteesReplaced(t *testing.T) {
+	d := beforeDisaster(t)
+	uncapped := d.holm.Books.Clone()
+	old := d.caps(1)
+	d.holm.Restart(uncapped)
+	d.announce(d.NewGeneration(d.holm.ID))
+	d.caps(500)
+	if got := d.takesCapFrom(d.holm.Books, old); got != 500 {
+		t.Errorf("Holm has a cap of %d, want 500", got)
+	}
+}
+
+// dismissTrustees puts others in their place, who can sign at once.
+func (d *disaster) dismissTrustees() {
+	successors := chartertest.New("successors", 1)
+	amendment := d.Sign(d.Charter.Next(charter.Amendment{Trustees: &successors.Charter.Trustees}).Draft())
+	amended, err := d.Charter.Amend(amendment)
+	if err != nil {
+		d.Fatal(err)
+	}
+	d.Charter = amended
+	d.Trustees = successors.Trustees
+	d.announce(amendment)
+}
+
+func TestTrusteesWhoWereDismissedBeforeTheBackupSetNoCap(t *testing.T) {
+	d := beforeDisaster(t)
+	former := d.Trustees[:2]
+	d.dismissTrustees()
+	forged := d.holm.Sign(charter.Treasury, order.SetCap{Source: d.skerry.ID, Cap: 1}, former...)
+	if got := d.takesCapFrom(d.holm.Books, forged.Bytes()); got != 0 {
+		t.Errorf("Holm has a cap of %d, which nobody in office signed", got)
+	}
+}
+
+func TestACapComesBackThoughItsTrusteesHaveLeftSinceTheBackup(t *testing.T) {
+	d := beforeDisaster(t)
+	backup := d.holm.Books.Clone()
+	set := d.caps(1)
+	d.dismissTrustees()
+	if got := d.takesCapFrom(backup, set); got != 1 {
+		t.Errorf("Holm has a cap of %d, want 1", got)
+	}
+}
+
+func TestTrusteesWhoWereDismissedSinceTheBackupSetNoCap(t *testing.T) {
+	if knownbug.StillFails(t, "a-thief-can-revive-a-cap-during-a-restore", `Holm took 0 of 5, under a cap of 1\n`) {
+		return
+	}
+	d := beforeDisaster(t)
+	backup := d.holm.Books.Clone()
+	former := d.Trustees[:2]
+	d.dismissTrustees()
+	forged := d.holm.Sign(charter.Treasury, order.SetCap{Source: d.skerry.ID, Cap: 1}, former...)
+	d.takesCapFrom(backup, forged.Bytes())
+	d.correct(d.holm)
+	d.importsAfterTheCure()
+}
+
+func TestACapThatAThiefRevivedEndsWithTheCure(t *testing.T) {
+	if knownbug.StillFails(t, "a-thief-can-revive-a-cap-during-a-restore", `Holm took 0 of 5, under a cap of 1\n`) {
+		return
+	}
+	d := beforeDisaster(t)
+	backup := d.holm.Books.Clone()
+	old := d.caps(1)
+	d.caps(0)
+	d.takesCapFrom(backup, old)
+	d.correct(d.holm)
+	d.importsAfterTheCure()
 }

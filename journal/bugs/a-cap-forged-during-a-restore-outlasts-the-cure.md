@@ -31,4 +31,10 @@ that its backup shows to have been left behind. The deep audit checks the order 
 Version 5 of statements, and a table within format 12 of the store. A statement is longer by about 100 bytes for each capped peer, and 96 more for each signature. It shows which trustees signed.
 Only the first 128 caps have their orders, and so can come back.
 
-A thief can still bring back a cap that the trustees signed after the backup, and later loosened. So can any honest region that has missed the later statement. The runbook has every cap set again after a restore.
+Statements are paced by their size. With 40 regions and 39 caps, a tester saw one grow from 3.3 kB to 14.7 kB with two signatures on each order, and to 67 kB with sixteen. With two, a peer heard the next
+statement after 62 s before the change, and had not after 202 s since (one run each). By arithmetic the rest between statements grows from about two minutes to ten, and with sixteen to its limit of fifteen.
+
+By our reading of the code that trips no alarm, since none looks at a statement's age, and a detour begins only after half an hour. An audit and the loading of a drive each ask for a fresh statement, and do not wait for that rest.
+What travels by link in a statement can come that much later: word that an export is held, acknowledgements through a relay, the limit on retired keys, and a new cap's copy in other regions.
+
+A thief [can still bring back](a-thief-can-revive-a-cap-during-a-restore.md) a cap that the trustees signed after the backup, and later loosened. So can any honest region that has missed the later statement. The runbook has every cap set again after a restore.

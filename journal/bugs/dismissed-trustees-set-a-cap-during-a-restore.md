@@ -1,0 +1,24 @@
+# Dismissed trustees' keys set a cap during a restore
+
+- Kind: security
+- State: fixed
+- Test: `audit.TestTrusteesWhoWereDismissedBeforeTheBackupSetNoCap`, `audit.TestAThiefCannotBringBackACapThatARollbackLostAndTheTrusteesReplaced`, `audit.TestACapComesBackThoughItsTrusteesHaveLeftSinceTheBackup`
+
+## How it showed
+
+A tester found it on real nodes, while attacking [an earlier fix](a-cap-forged-during-a-restore-outlasts-the-cure.md). Two trustees who had been dismissed before the backup signed a cap of 0.01.
+A thief of three nodes' keys put it in a statement for the restored region. After the cure a payment of 5.00 still waited.
+
+With the nodes' keys alone, he brought back a true cap that a rollback had lost, and that the trustees had replaced before the backup.
+
+## What caused it
+
+An order was believed if the trustees of any time had signed it. And only a restore was taken to make orders void, though the restart that ends a fork does too.
+
+## How it was fixed
+
+A restore notes which charter its backup had, and no earlier trustees are believed. Both kinds of restart count. [What is left](a-thief-can-revive-a-cap-during-a-restore.md).
+
+## What it cost
+
+One row in the books, within format 12 of the store.
