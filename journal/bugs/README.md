@@ -7,9 +7,9 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Kind | Fixed | Open | Of those, with no possible fix |
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 90 | 6 | 6 |
-| Wrong answers | 149 | 3 | 0 |
+| Wrong answers | 151 | 4 | 0 |
 | Crashes, hangs, and what stays stuck | 80 | 5 | 0 |
-| Security | 66 | 7 | 2 |
+| Security | 67 | 8 | 2 |
 | Under load | 11 | 1 | 0 |
 | Checks that excused too much | 17 | 0 | 0 |
 
@@ -124,6 +124,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [An export passes a relay's lost cancel that no statement counts](a-damaged-cancel-that-no-statement-counts-is-passed.md)
 - [Two other regions pay one sale across a restore](two-other-regions-pay-one-sale-across-a-restore.md)
 - [A restore can leave a purse abroad, though its owner was told that it would come home](a-restore-can-leave-a-recalled-purse-abroad.md)
+- [After a restore, a recall that never had its turn can take a later load home](a-recall-that-never-had-its-turn-takes-a-later-load.md)
 
 **Fixed**
 
@@ -276,6 +277,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A till's "Refunded" could be three seconds old](a-tills-refunded-could-be-seconds-old.md)
 - [A second drive took an export without its cancel](a-second-drive-took-an-export-without-its-cancel.md)
 - [`balance` said that a purse was topped up, though it had stopped asking](balance-said-that-a-stopped-purse-was-topped-up.md)
+- [A recall that had not been honoured was dropped as an old one](a-recall-that-was-not-honoured-was-dropped-as-old.md)
+- [An overtaken recall took a later payment home when the clock went back](an-overtaken-recall-took-a-payment-when-the-clock-went-back.md)
 
 ## Crashes, hangs, and what stays stuck
 
@@ -381,6 +384,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [An accomplice with forged money can get his region's large exports refused](accomplice-fills-an-honest-regions-share.md)
 - [Phones trust a stolen node's certificate after the node is replaced](phones-trust-a-stolen-nodes-certificate.md)
 - [The leader's stolen key keeps its region's true cargo off a relay](the-leaders-stolen-key-keeps-cargo-off-a-relay.md)
+- [A thief can bring back a cap while a region is being restored, and it outlasts the cure](a-thief-can-revive-a-cap-during-a-restore.md)
 
 **Fixed**
 
@@ -450,6 +454,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Bodies that nothing read were not counted](unread-bodies-were-not-counted.md)
 - [Accounts that listed a member's key later hid her own](later-accounts-hid-a-members-own.md)
 - [In a region that had once been restored, every later restart let a forged statement set its caps](a-restart-let-a-forged-statement-set-caps.md)
+- [Dismissed trustees' keys set a cap during a restore](dismissed-trustees-set-a-cap-during-a-restore.md)
 
 ## Under load
 
