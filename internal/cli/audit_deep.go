@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bufio"
+	"errors"
 	"io"
 	"os"
 	"path/filepath"
@@ -91,17 +92,35 @@ func (s *session) auditRegion(operated *actor, signed []*certificate.Statement) 
 		return report, err
 	}
 	defer backup.Close()
-	stream, err := s.download(operated.Backup)
+	length, err := fetchHistory(backup, operated.region.Name, func() (io.ReadCloser, error) { return s.download(operated.Backup) })
 	if err != nil {
 		return report, err
 	}
-	defer stream.Close()
-	length, err := io.Copy(backup, stream)
-	if err != nil {
-		return report, failf("fetching the history of %s: %v", operated.region.Name, err).
-			hinting("if a node stopped, run it again; it needs room for two copies of the ledger, and TMPDIR says where")
-	}
 	return audit.Backup(s.ctx, s.papers.Founding, io.NewSectionReader(backup, 0, length), filepath.Join(scratch, "store"), signed...)
+}
+
+// historyAttempts allows for two bad nodes. One that has met damage says busy from then on, so another is asked.
+const historyAttempts = 3
+
+// fetchHistory begins again if a node breaks off.
+func fetchHistory(into io.WriterAt, region string, open func() (io.ReadCloser, error)) (int64, error) {
+	for range historyAttempts {
+		stream, err := open()
+		if err != nil {
+			return 0, err
+		}
+		length, err := io.Copy(io.NewOffsetWriter(into, 0), stream)
+		stream.Close()
+		if err == nil {
+			return length, nil
+		}
+		if !errors.Is(err, io.ErrUnexpectedEOF) {
+			return 0, failf("fetching the history of %s: %v", region, err).
+				hinting("if a node stopped, run it again; it needs room for two copies of the ledger, and TMPDIR says where")
+		}
+	}
+	return 0, failf("fetching the history of %s: a node broke off %d times, so the books were not checked", region, historyAttempts).
+		hinting(`a node does so if it stops, loses its connection or finds one of its files damaged: see "islandline status", and run it again`)
 }
 
 func (s *session) describeDeep(p *page, deep audit.DeepReport) {
