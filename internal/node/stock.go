@@ -77,6 +77,10 @@ func (r *Repairer) survey(need consensus.Need, wanted []uint64) survey {
 		return s
 	}
 	others := slices.DeleteFunc(s.awaited(), func(id consensus.NodeID) bool { return slices.Contains(need.Donors, id) })
+	// A node that may regain a volume itself waits for no other that may, since that would wait in turn.
+	if own := r.replica.Stock(); own != nil {
+		unfound = slices.DeleteFunc(unfound, own.mayRegain)
+	}
 	for i, stock := range r.stocksOf(others) {
 		if stock != nil && !slices.ContainsFunc(unfound, stock.mayRegain) {
 			s.add(others[i], stock)

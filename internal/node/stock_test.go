@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -149,4 +150,35 @@ func TestANodeOwnsUpToTheVolumesOfAStoreThatItHasSetAside(t *testing.T) {
 	if stock := replica.Stock(); !slices.Equal(stock.Unshelved, []string{firstVolume}) {
 		t.Errorf("its stock is %+v", stock)
 	}
+}
+
+func TestTwoNodesThatSetAsideTheOnlyCopiesOfAVolumeDoNotWaitForEachOther(t *testing.T) {
+	c := newChronicle(t)
+	c.stopAndLoseFirstVolume(3, 4, 5)
+	for _, id := range []charter.NodeID{1, 2} {
+		data := c.Configs[id].DataDir
+		aside := filepath.Join(data, "set-aside-1")
+		if err := errors.Join(os.Mkdir(aside, 0o700), os.Rename(filepath.Join(data, "store"), filepath.Join(aside, "store"))); err != nil {
+			t.Fatal(err)
+		}
+	}
+	c.StartAll()
+	c.wantWhole()
+}
+
+func TestANodeThatWaitsForADeadNodesWordOnAVolumeGoesOnOnceThatIsReplaced(t *testing.T) {
+	c := newChronicle(t)
+	c.stopAndLoseFirstVolume(1, 2, 3, 4, 5)
+	c.StartAll()
+	amendment := hireSuccessor(t, c.Region, 5)
+	c.Stop(5)
+	c.Stop(4)
+	if err := os.RemoveAll(c.Configs[4].DataDir); err != nil {
+		t.Fatal(err)
+	}
+	fourth := c.Start(4)
+	nodetest.Eventually(t, "the amendment", func(ctx context.Context) bool { return c.Nodes[1].Notice(ctx, amendment) == nil })
+	c.Start(6)
+	nodetest.Eventually(t, "the fourth node", func(context.Context) bool { return fourth.Consensus().Ready })
+	wantBalance(t, fourth, 3, 999)
 }

@@ -24,4 +24,4 @@ A node that is excused, or was left out of a restore, need not answer. All the o
 After an excuse, four nodes may serve while the only copy of a volume is on the excused node's disk. That takes a volume that was on fewer than three disks already, or two old disks among the four. `status` shows that it has no copy.
 `excuse` may take as long as `--timeout`.
 
-One wait is left on purpose. While three nodes serve, nobody can be excused. A fourth that lacks a volume which only the dead fifth may have then waits, until a refill or until the fifth is replaced.
+One wait is left on purpose. While three nodes serve, nobody can be excused. A fourth that lacks a volume which only the dead fifth may have then waits, until a refill or until the fifth is replaced. The runbook gives both ways out, and `node.TestANodeThatWaitsForADeadNodesWordOnAVolumeGoesOnOnceThatIsReplaced` takes the second.

@@ -19,4 +19,4 @@ One that has the volume's file in a store that it has set aside still counts as 
 
 ## What it cost
 
-A node's answer about its volumes has one more field, `unshelved`. Two nodes that have both set aside a store with a volume that no other node has still wait for each other, as before.
+A node's answer about its volumes has one more field, `unshelved`. It left [a like wait between two stores that were set aside](two-stores-set-aside-waited-for-each-other.md), since fixed.
