@@ -227,6 +227,8 @@ func judge(applied cargo.Delivery, err error) (cargo.Delivery, error) {
 	switch {
 	case err == nil:
 		return applied, nil
+	case errors.Is(err, node.ErrAwaitsHistory): // To call it skipped would keep all exports on their drives.
+		return applied, nil
 	case errors.Is(err, ledger.ErrFork), errors.Is(err, ledger.ErrHalted), errors.Is(err, ledger.ErrFenced):
 		return cargo.Delivery{Halted: 1}, nil
 	case errors.Is(err, ledger.ErrEarly), errors.Is(err, ledger.ErrAwaitsStatement), errors.Is(err, ledger.ErrAwaitsGap), errors.Is(err, ledger.ErrNotVouched):

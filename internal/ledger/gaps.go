@@ -69,3 +69,28 @@ func (v View) passingOver(c *certificate.Confirmation, try reach) outbound {
 	}
 	return stream
 }
+
+// Answerable divides a slice of control records. It leaves out the cancel requests whose
+// exports lie in a volume that is not here, and returns the runs between them.
+func (v View) Answerable(s *certificate.Slice) (runs []certificate.Interval, left []certificate.CancelRequest) {
+	from, _ := v.Peer(s.Stream().Source)
+	try := reachFor(new(certificate.Confirmation), true)
+	inReach := map[uint64]bool{}
+	for i, record := range s.Controls() {
+		if held, opens := v.pieceAskedBy(&from, record); opens {
+			if _, tried := inReach[held.archived]; !tried {
+				inReach[held.archived] = try(func() { v.Archived(held.archived) })
+			}
+			if !inReach[held.archived] {
+				left = append(left, record.(certificate.CancelRequest))
+				continue
+			}
+		}
+		at := s.Records().First + uint64(i)
+		if len(runs) == 0 || runs[len(runs)-1].End != at {
+			runs = append(runs, certificate.Interval{First: at})
+		}
+		runs[len(runs)-1].End = at + 1
+	}
+	return runs, left
+}

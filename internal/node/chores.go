@@ -58,10 +58,12 @@ func (n *Node) lead(ctx context.Context) {
 		if err == nil {
 			_, err = n.proposeAgain(ctx, importJob(n.region, 1), ProposeRelease(), result)
 		}
+		n.heldUp.release.Store(n.wantsLostVolume(err))
 		if err != nil {
 			return
 		}
 	}
+	n.heldUp.release.Store(false)
 }
 
 func (n *Node) releasable() (releasable bool) {

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -48,12 +49,18 @@ func (n *Node) importOnce(ctx context.Context, raw []byte) (ledger.Counts, error
 	}
 	n.counts.screenedOut(duplicates, err)
 	total := ledger.Counts{Duplicates: duplicates}
+	var awaited error
 	for i := 0; i < len(parts) && err == nil; i++ {
 		imported := n.enqueue(ctx, parts[i])
+		if !parts[i].exports && n.wantsLostVolume(imported.Err) {
+			imported = n.importAnswerable(ctx, parts[i], imported.Err)
+		}
 		total.Add(imported.Counts)
-		err = imported.Err
+		if err = imported.Err; err == ErrAwaitsHistory {
+			awaited, err = err, nil
+		}
 	}
-	return total, err
+	return total, cmp.Or(err, awaited)
 }
 
 func (n *Node) screenInTurn(ctx context.Context, raw []byte) (parts []Part, duplicates int, err error) {

@@ -124,6 +124,7 @@ func (n *Node) alarms(disk Disk) (alarms []Alarm) {
 		n.budgetAlarms(view, raise)
 		n.peerBudgetAlarms(raise)
 		n.purseBudgetAlarms(raise)
+		n.heldUpAlarms(view, raise)
 		for _, halt := range view.Halts() {
 			raise("stream_halted", "the stream from %s to %s is halted: %s",
 				held.RegionName(halt.Stream.Source), held.RegionName(halt.Stream.Destination), halt.Why)

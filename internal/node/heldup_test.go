@@ -1,0 +1,137 @@
+package node_test
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/knownbug"
+	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/node"
+	"kestrelsound.coop/islandline/internal/node/nodetest"
+	"kestrelsound.coop/islandline/order"
+)
+
+// A lostCargo is an export of 100 that waits under a cap of 50, in a volume that all five nodes have lost.
+type lostCargo struct {
+	t          *testing.T
+	home, away *nodetest.Region
+	volumes    string // a copy of what was lost
+}
+
+func loseWaitingCargo(t *testing.T) *lostCargo {
+	c := &lostCargo{t: t, home: village(t), volumes: t.TempDir()}
+	c.away = withTinyVolumes(nodetest.Found(t, c.home.Network, 2))
+	c.away.Populate(1, 1000)
+	c.setCap(50)
+	c.send(100)
+	awaitSeal(t, c.away)
+	c.away.StopAll()
+	if err := os.CopyFS(c.volumes, os.DirFS(c.shelf(1))); err != nil {
+		t.Fatal(err)
+	}
+	for id := range c.away.Configs {
+		files, _ := filepath.Glob(filepath.Join(c.shelf(id), "*.vol"))
+		for _, file := range files {
+			if err := os.Remove(file); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	c.away.StartAll()
+	return c
+}
+
+func (c *lostCargo) shelf(id charter.NodeID) string {
+	return filepath.Join(c.away.Configs[id].DataDir, "store", "volumes")
+}
+
+func (c *lostCargo) setCap(limit charter.Amount) {
+	var body order.Body
+	n := c.away.Any()
+	nodetest.CatchUp(c.t, n)
+	n.Glance(func(view ledger.View) error {
+		body = view.Replacing(order.SetCap{Source: 1, Cap: limit})
+		return nil
+	})
+	c.away.Do(charter.Treasury, body, c.away.Network.Trustees[:2]...)
+}
+
+// send pays abroad, and carries that export alone.
+func (c *lostCargo) send(amount charter.Amount) {
+	c.home.Do(1, order.Pay{To: charter.Address{Region: 2, Account: 1}, Amount: amount}, c.home.Member(1))
+	var all certificate.Slice
+	if err := certificate.Reopen(cut(c.t, c.home, c.away, certificate.Exports), &all); err != nil {
+		c.t.Fatal(err)
+	}
+	last, err := all.Cut(certificate.Interval{First: all.Records().End - 1, End: all.Records().End})
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	c.deliver(last, nil)
+}
+
+// deliver hands a slice to the first node until that answers as wanted.
+func (c *lostCargo) deliver(slice []byte, want error) {
+	nodetest.Eventually(c.t, "the slice to be taken", func(ctx context.Context) bool {
+		_, err := c.away.Nodes[1].Import(ctx, slice)
+		return errors.Is(err, want)
+	})
+}
+
+func TestACancelThatNeedsALostVolumeHoldsUpNothingElseAndIsAnsweredOnceThatIsBack(t *testing.T) {
+	c := loseWaitingCargo(t)
+	home, away := c.home, c.away
+	for range 2 {
+		home.Do(1, order.Pay{To: charter.Address{Region: 2, Account: 1}, Amount: 7}, home.Member(1))
+	}
+	for _, index := range []uint64{1, 0, 2} {
+		home.Do(1, order.Cancel{Destination: 2, Index: index}, home.Member(1))
+	}
+	controls := cut(t, home, away, certificate.Controls)
+	c.deliver(controls, node.ErrAwaitsHistory)
+	if n := away.Nodes[1]; !warns(n, "history_needed", "export 0") {
+		t.Errorf("the alarms are %v", n.Status().Alarms)
+	}
+	carry(t, away, home, certificate.Controls)
+	wantBalance(t, home.Any(), 1, 900)
+
+	awaitSeal(t, away)
+	away.StopAll()
+	if err := os.CopyFS(c.shelf(1), os.DirFS(c.volumes)); err != nil {
+		t.Fatal(err)
+	}
+	away.StartAll()
+	c.deliver(controls, nil)
+	carry(t, away, home, certificate.Controls)
+	wantBalance(t, home.Any(), 1, 1000)
+	wantBalance(t, away.Any(), 1, 1000)
+}
+
+func TestTheLeaderSaysThatImportsWaitForALostVolume(t *testing.T) {
+	c := loseWaitingCargo(t)
+	c.setCap(1000)
+	nodetest.Eventually(t, "the alarm", func(context.Context) bool {
+		return warns(c.away.Nodes[c.away.Leader()], "history_needed", "under a cap")
+	})
+}
+
+func TestImportsThatWaitInALostVolumeHoldUpNoOthers(t *testing.T) {
+	if knownbug.StillFails(t, "exports-in-a-lost-volume-never-settle", `the later import still waits`) {
+		return
+	}
+	c := loseWaitingCargo(t)
+	c.send(60)
+	c.setCap(1000)
+	for balance, began := charter.Amount(0), time.Now(); balance < 1060; time.Sleep(50 * time.Millisecond) {
+		if time.Since(began) > 3*time.Second {
+			t.Fatal("the later import still waits")
+		}
+		c.away.Any().Store.Read(func(l *ledger.Ledger) { balance = l.Balance(1) })
+	}
+}
