@@ -8,7 +8,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 90 | 6 | 6 |
 | Wrong answers | 151 | 4 | 0 |
-| Crashes, hangs, and what stays stuck | 80 | 5 | 0 |
+| Crashes, hangs, and what stays stuck | 83 | 6 | 0 |
 | Security | 67 | 8 | 2 |
 | Under load | 11 | 1 | 0 |
 | Checks that excused too much | 17 | 0 | 0 |
@@ -289,6 +289,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Five stores that each need a bad block to start do not mend each other](stores-that-cannot-start-do-not-mend-each-other.md)
 - [Two disks lost before a dead node's successor votes stop the region](two-disks-lost-before-a-successor-votes.md)
 - [Ruined headers in three logs stop the region, even if their segments held nothing](ruined-headers-in-three-logs-stop-the-region.md)
+- [Unsettled exports in a lost volume never settle, and those under a cap hold up others](exports-in-a-lost-volume-never-settle.md)
 
 **Fixed**
 
@@ -372,6 +373,9 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Failed reads of the log at one start were taken for rot for good](failed-reads-of-the-log-were-taken-for-rot-for-good.md)
 - [Four nodes that lacked a volume waited for ever for the fifth, though it was excused](four-nodes-waited-for-the-fifths-word-on-a-volume.md)
 - [Two new disks waited for each other over a volume that was lost](two-new-disks-waited-for-each-other-over-a-lost-volume.md)
+- [A deep audit gave up at one bad node, and did not say why](a-deep-audit-gave-up-at-one-bad-node.md)
+- [One lost volume stopped all trade with a neighbour](a-lost-volume-stopped-all-trade-with-a-neighbour.md)
+- [Two nodes that had set aside the only copies of a volume waited for each other](two-stores-set-aside-waited-for-each-other.md)
 
 ## Security
 
