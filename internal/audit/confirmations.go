@@ -3,6 +3,7 @@ package audit
 import (
 	"bytes"
 	"cmp"
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -22,6 +23,8 @@ type filedPage struct {
 	certificate.Confirmation
 	file   io.ReaderAt
 	offset int64
+	// digest is of all that it and its stretches say.
+	digest [sha256.Size]byte
 	// stretches are those that followed it, by home account. Any others may be of another time.
 	stretches map[charter.AccountID][]*certificate.Confirmation
 }
@@ -47,9 +50,10 @@ func (c *Confirmations) AddFile(known *charter.Charter, file io.ReaderAt) error 
 		}
 		switch {
 		case read.Line == 0:
+			digest := sha256.Sum256(read.Text())
 			read.Entries = nil
 			read.Thefts = nil
-			pages = append(pages, filedPage{Confirmation: *read.Confirmation, file: file, offset: offset})
+			pages = append(pages, filedPage{Confirmation: *read.Confirmation, file: file, offset: offset, digest: digest})
 		case len(pages) == 0 || !pages[len(pages)-1].addStretch(read.Confirmation):
 			return errors.New("it sums a purse that the page before does not cover")
 		}
@@ -65,6 +69,7 @@ func (f *filedPage) addStretch(c *certificate.Confirmation) (belongs bool) {
 		f.stretches = map[charter.AccountID][]*certificate.Confirmation{}
 	}
 	f.Partial = f.Partial || c.Partial
+	f.digest = sha256.Sum256(append(c.Text(), f.digest[:]...))
 	home := c.Thefts[0].Home
 	f.stretches[home] = append(f.stretches[home], c)
 	return true
@@ -123,6 +128,29 @@ func (c *Confirmations) books(known *charter.Charter, from, of charter.RegionID)
 		return books, []Missing{{from, of, fmt.Sprintf("the one given stops short, at export %d", end)}}
 	}
 	return books, nil
+}
+
+// Rivals returns an error if two pages that [Corrections] could use begin together and say different things, as when
+// a region has confirmed both before and after a correction. Nothing in them says which is the newer.
+func (c *Confirmations) Rivals(known *charter.Charter) error {
+	type place struct {
+		region, peer charter.RegionID
+		outward      bool
+		first        uint64
+	}
+	seen := map[place][sha256.Size]byte{}
+	for _, page := range c.pages {
+		from, of := known.Region(page.Region), known.Region(page.Peer)
+		if from == nil || of == nil || page.Generation != from.Generation+of.Generation || page.Epoch != from.Epoch {
+			continue
+		}
+		at := place{page.Region, page.Peer, page.Outward, page.Covers.First}
+		if digest, found := seen[at]; found && digest != page.digest {
+			return fmt.Errorf("two confirmations by %s differ on its trade with %s", from.Name, of.Name)
+		}
+		seen[at] = page.digest
+	}
+	return nil
 }
 
 // join strings pages together from index zero up to the first gap. Where pages
