@@ -16,6 +16,7 @@
 package backup
 
 import (
+	"bufio"
 	"errors"
 	"fmt"
 	"io"
@@ -109,7 +110,36 @@ func (d Dir) Newest() (*Backup, error) {
 	if len(numbers) == 0 {
 		return nil, fmt.Errorf("%s: %w", d.Path, ErrEmpty)
 	}
-	b := &Backup{dir: d, number: slices.Max(numbers)}
+	return d.open(slices.Max(numbers))
+}
+
+// CheckOlder reads every state but the newest, with its id files. Their volumes are all among the newest's.
+func (d Dir) CheckOlder() error {
+	numbers, err := d.states()
+	if err != nil || len(numbers) == 0 {
+		return err
+	}
+	for _, number := range numbers[:len(numbers)-1] {
+		if err := d.check(number); err != nil {
+			return fmt.Errorf("%s: %w", stateName(number), err)
+		}
+	}
+	return nil
+}
+
+func (d Dir) check(number int) error {
+	b, err := d.open(number)
+	if err != nil {
+		return err
+	}
+	hot := b.WithoutHistory()
+	defer hot.Close()
+	_, err = store.VerifySnapshot(bufio.NewReader(hot))
+	return err
+}
+
+func (d Dir) open(number int) (_ *Backup, err error) {
+	b := &Backup{dir: d, number: number}
 	if path := d.path(stateName(b.number)); d.isEmpty(path) {
 		return nil, fmt.Errorf("%s: %w", path, ErrCutShort)
 	}

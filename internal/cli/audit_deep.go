@@ -35,6 +35,10 @@ func (s *session) auditBackup(path string, key backupKeyFlag) error {
 	if err != nil {
 		return err
 	}
+	if err := key.checkOlder(s, path); err != nil && len(report.Findings) == 0 {
+		return failf("%s\nThat is undamaged, but the backup before it cannot be restored: %v", info.describe(path, s.regionName(info.Region)), err).
+			hinting("the newest can still be restored; make another backup, which replaces the older, and verify again")
+	}
 	if len(info.Lacks) > 0 {
 		return failf("%s", info.describe(path, s.regionName(info.Region))).
 			hinting("what it holds is undamaged, but its balances cannot be recomputed without those volumes")

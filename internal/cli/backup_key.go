@@ -66,6 +66,18 @@ func (f backupKeyFlag) newest(s *session, path string) (*backup.Backup, error) {
 	return dir.Newest()
 }
 
+// checkOlder reads what a directory keeps besides its newest backup. A file has nothing more.
+func (f backupKeyFlag) checkOlder(s *session, path string) error {
+	if found, err := os.Stat(path); err != nil || !found.IsDir() {
+		return err
+	}
+	dir, err := f.dir(s, path)
+	if err != nil {
+		return err
+	}
+	return dir.CheckOlder()
+}
+
 // open returns the snapshot in a directory of backups, or in a file, as a salvage makes.
 func (f backupKeyFlag) open(s *session, path string, history bool) (io.ReadCloser, error) {
 	found, err := os.Stat(path)
