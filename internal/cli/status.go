@@ -121,6 +121,8 @@ func (status regionStatus) judged() regionStatus {
 		status.Verdict = `is of ANOTHER LINEAGE than your charter names. Unless "islandline charter --update" ends this, these machines were given up for lost: switch them off`
 	case slices.ContainsFunc(status.Nodes, func(node nodeAnswer) bool { return node.DiskFull }):
 		status.Verdict = "is FULL, and takes no new orders from members until three disks have room"
+	case ready <= charter.RegionSize/2:
+		status.Verdict = fmt.Sprintf("MAY TAKE NO PAYMENTS: that needs three nodes, and only %d of %d said that they were ready", ready, charter.RegionSize)
 	case ready < charter.RegionSize:
 		status.Verdict = fmt.Sprintf("takes payments, with only %d of %d nodes ready", ready, charter.RegionSize)
 	case alarms > 0:
@@ -168,7 +170,7 @@ func (s *session) describeStatus(status regionStatus) string {
 		p.line("  Its lineage is %s.", best.Lineage)
 	}
 	for _, member := range best.Nodes {
-		if !slices.ContainsFunc(status.Nodes, func(node nodeAnswer) bool { return node.Node == member.ID }) {
+		if !everNamed(s.charter, status.Region, member.ID) {
 			p.line(`  Node %d is missing from your charter. Run "islandline charter --update".`, member.ID)
 		}
 	}
@@ -180,6 +182,16 @@ func (s *session) describeStatus(status regionStatus) string {
 	s.describePeers(&p, best)
 	describeAlarms(&p, status.Nodes)
 	return p.String()
+}
+
+// everNamed counts retired nodes too. A node that names one is itself behind the charter.
+func everNamed(held *charter.Charter, region string, node charter.NodeID) bool {
+	for past := range held.History() {
+		if then := past.RegionNamed(region); then != nil && then.Node(node) != nil {
+			return true
+		}
+	}
+	return false
 }
 
 func describeAlarms(p *page, nodes []nodeAnswer) {

@@ -7,6 +7,7 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
 )
 
 // Whoever waits for health goes on to switch the old node off, or replace another.
@@ -70,5 +71,33 @@ func TestARegionIsNotHealthyUntilEveryNodeHasAllOfHistory(t *testing.T) {
 	describeCopies(&p, 9, status.Nodes)
 	if want := "3 of volumes 1 to 3, ONLY 2 of volume 4, 3 of volumes 5 to 6, 4 of volumes 7 to 9."; !strings.Contains(p.String(), want) {
 		t.Errorf("%q is not in %q", want, p.String())
+	}
+}
+
+// A leader says that it is ready for a moment after it has lost its followers.
+func TestARegionIsNotSaidToTakePaymentsWithFewerThanThreeNodesReady(t *testing.T) {
+	status := regionStatus{Nodes: slices.Repeat([]nodeAnswer{{Error: "it is frozen"}}, charter.RegionSize)}
+	for i := range status.Nodes {
+		status.Nodes[i] = nodeAnswer{Status: client.Status{Ready: true, Full: true}}
+		verdict := status.judged().Verdict
+		if takes := strings.HasPrefix(verdict, "takes payments") || verdict == "is healthy"; takes != (i+1 >= 3) {
+			t.Errorf("with %d ready it %s", i+1, verdict)
+		}
+	}
+}
+
+// A newcomer that has no ledger yet names the nodes of the founding charter.
+func TestARetiredNodeIsNotSaidToBeMissingFromTheCharter(t *testing.T) {
+	network := ledgertest.New(1)
+	region := network.Founding.Regions[0]
+	newcomer := ledgertest.New(2).Founding.Regions[1].Nodes[0]
+	newcomer.ID = 6
+	region.Nodes = append(slices.Clone(region.Nodes[1:]), newcomer)
+	network.Amend(region)
+	s := &session{charter: network.Charter}
+	named := []client.NodeStatus{{ID: 1}, {ID: 7}}
+	words := s.describeStatus(regionStatus{Region: region.Name, Nodes: []nodeAnswer{{Status: client.Status{Node: 6, Nodes: named}}}})
+	if strings.Count(words, "is missing from your charter") != 1 || !strings.Contains(words, "Node 7 is missing") {
+		t.Errorf("it says:\n%s", words)
 	}
 }
