@@ -46,6 +46,8 @@ var (
 	errUnavailable = newProblem(client.CodeUnavailable, "this node cannot answer for its region just now").hint("try another node")
 	errDiskFull    = newProblem(client.CodeDiskFull, "the region's disks are too full to take this").
 			hint("tell the region's operator, and send it again when there is room")
+	errUnsigned = newProblem(client.CodeBusy, "fewer than three nodes would sign").
+			hint("send it again; if this lasts, the region's status shows which nodes are down, or raise key_missing")
 	errCutShort = newProblem(client.CodeUnavailable, "the request's body did not all arrive").hint("send it again")
 	errUnknown  = newProblem(client.CodeUnknown, "the region did not answer in time, and may yet carry this out").
 			hint("send exactly the same again, to any node; it is never applied twice")
@@ -103,6 +105,9 @@ func (s *Server) problemOf(err error) *problem {
 	case errors.Is(err, node.ErrDiskFull):
 		return errDiskFull
 	case errors.Is(err, node.ErrBusy) && !s.node.Lagging() && s.node.Consensus().Ready:
+		if errors.Is(err, node.ErrUnsigned) {
+			return errUnsigned
+		}
 		return errBusy
 	case errors.Is(err, node.ErrBusy):
 		return errUnavailable

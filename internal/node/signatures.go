@@ -16,6 +16,9 @@ const (
 	mostPatientCalls = 32
 )
 
+// ErrUnsigned is an ErrBusy that waiting may not end, since nodes may lack their keys.
+var ErrUnsigned = fmt.Errorf("%w: fewer than three nodes would sign", ErrBusy)
+
 // gatherSignatures asks all five nodes to sign, and returns a quorum for each
 // note as soon as it can.
 func (n *Node) gatherSignatures(ctx context.Context, notes []certificate.Note) ([]certificate.Quorum, error) {
@@ -44,7 +47,7 @@ func (n *Node) gatherSignatures(ctx context.Context, notes []certificate.Note) (
 			return quorums, nil
 		}
 	}
-	return nil, fmt.Errorf("%w: fewer than three nodes would sign", ErrBusy)
+	return nil, ErrUnsigned
 }
 
 // askAll yields one reply for each member.
