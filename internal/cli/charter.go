@@ -104,7 +104,7 @@ func (s *session) nearestRegion() (*charter.Region, error) {
 
 // anotherWillDo explains the failure of such an errand.
 func anotherWillDo(asked *charter.Region, err error) error {
-	if failed := failureOf(err); failed.Answer == client.Busy {
+	if failed := failureOf(err); failed.Answer == client.Busy && !unknownAuthority(failed.Message) {
 		return failed.hinting("%s is not answering; name another region with --region", asked.Name)
 	}
 	return err

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"strings"
@@ -70,8 +71,16 @@ func failureOf(err error) *failure {
 		if problem.Code == client.CodeUnavailable {
 			f.Hint = `"islandline status" shows which nodes answer, and what they wait for` // All five were tried.
 		}
+		if unknownAuthority(problem.Detail) {
+			f.Hint = `your charter does not name the authority of that node's certificate. If the trustees have changed it, get a newer charter file, and run "islandline charter --from FILE"`
+		}
 	}
 	return f
+}
+
+// unknownAuthority goes by the words, which are all that a problem keeps of its cause.
+func unknownAuthority(detail string) bool {
+	return strings.Contains(detail, x509.UnknownAuthorityError{}.Error())
 }
 
 // cause leaves out a problem's answer, for a sentence that gives its own.
