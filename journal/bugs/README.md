@@ -7,7 +7,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Kind | Fixed | Open | Of those, with no possible fix |
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 90 | 6 | 6 |
-| Wrong answers | 151 | 4 | 0 |
+| Wrong answers | 157 | 4 | 0 |
 | Crashes, hangs, and what stays stuck | 83 | 6 | 0 |
 | Security | 67 | 8 | 2 |
 | Under load | 11 | 1 | 0 |
@@ -279,6 +279,12 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [`balance` said that a purse was topped up, though it had stopped asking](balance-said-that-a-stopped-purse-was-topped-up.md)
 - [A recall that had not been honoured was dropped as an old one](a-recall-that-was-not-honoured-was-dropped-as-old.md)
 - [An overtaken recall took a later payment home when the clock went back](an-overtaken-recall-took-a-payment-when-the-clock-went-back.md)
+- [After a change of authority, an old charter was locked out with a false hint](a-change-of-authority-locked-out-old-charters.md)
+- [Of two confirmations, the older could be taken for the newer](an-old-confirmation-was-taken-for-the-newer.md)
+- [`backup verify` never read the older state](backup-verify-never-read-the-older-state.md)
+- [`confirm` blamed load when the nodes lacked their keys](missing-keys-were-called-a-busy-node.md)
+- [`status` said that retired nodes were missing from the charter](status-called-retired-nodes-missing.md)
+- [`status` said that a region took payments with two nodes ready](status-said-that-two-nodes-take-payments.md)
 
 ## Crashes, hangs, and what stays stuck
 
