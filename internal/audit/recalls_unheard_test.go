@@ -161,3 +161,25 @@ func TestARecallThatCameDuringAHaltTakesNoLaterLoad(t *testing.T) {
 	tr.Settle()
 	tr.owesNothing(100, 7)
 }
+
+func TestANodeThatRestartsAfterARepeatedRecallKeepsTheSameBooks(t *testing.T) {
+	digest := func(restarts bool) [32]byte {
+		tr := setOut(t)
+		tr.recallAdasPurse()
+		tr.asks()
+		tr.skerry.Sail(tr.holm) // The answer stays at sea, so home will ask again.
+		tr.announce(tr.NewGeneration(tr.holm.ID))
+		// Each record comes alone, so that no other has the purse saved.
+		for at := certificate.Floor(1); at < tr.skerry.Size(tr.skerry.Stream(tr.holm.ID, certificate.Controls)); at++ {
+			tr.holm.Unload([][]byte{tr.skerry.Slice(tr.holm, certificate.Controls, at, at+1)})
+		}
+		if restarts {
+			tr.holm.Restart(tr.holm.Books)
+		}
+		tr.holm.AsRegistrars(order.Freeze{Account: tr.ada.In(tr.holm).Account, Frozen: true})
+		return tr.holm.Books.Digest()
+	}
+	if digest(false) != digest(true) {
+		t.Error("the books differ")
+	}
+}
