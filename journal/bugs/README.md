@@ -7,7 +7,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Kind | Fixed | Open | Of those, with no possible fix |
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 90 | 6 | 6 |
-| Wrong answers | 157 | 4 | 0 |
+| Wrong answers | 158 | 4 | 0 |
 | Crashes, hangs, and what stays stuck | 83 | 6 | 0 |
 | Security | 67 | 8 | 2 |
 | Under load | 11 | 1 | 0 |
@@ -285,6 +285,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [`confirm` blamed load when the nodes lacked their keys](missing-keys-were-called-a-busy-node.md)
 - [`status` said that retired nodes were missing from the charter](status-called-retired-nodes-missing.md)
 - [`status` said that a region took payments with two nodes ready](status-said-that-two-nodes-take-payments.md)
+- [A repeated recall could make a restarted node's books differ](a-repeated-recall-let-replicas-differ.md)
 
 ## Crashes, hangs, and what stays stuck
 
