@@ -9,6 +9,7 @@ import (
 
 	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/home"
+	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/localnet"
 	"kestrelsound.coop/islandline/order"
 )
@@ -419,4 +420,31 @@ func TestATillDoesNotWaitForASaleThatACorrectionMayHavePaid(t *testing.T) {
 		const now = Clock.prototype.now;
 		return (Clock.prototype.now = function () { return now.call(this) - 60e3 })`)
 	till.charge("20", "More oars")
+}
+
+// The correction that charges a forgotten refund does not name its payment. Here a payment's line is made to look like one.
+func TestATillDoesNotCallASalePaidThatACorrectionMayHaveTakenBack(t *testing.T) {
+	w := calm(t)
+	ada, bram := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.skerry, "Bram")
+	till := bram.till()
+	till.charge("20", "Oars")
+	till.await(`const parse = JSON.parse;
+		return (JSON.parse = (text) => {
+			const data = parse(text);
+			if (!/^(export|repaid) /.test(data?.memo)) return data;
+			window.corrected = true;
+			return { ...data, kind: "corrected", amount: -data.amount };
+		})`)
+	w.pays(ada, bram, 20_00, till.memo())
+	w.pays(ada, bram, 5_00, ledger.RepaymentMemo)
+	till.await(`return window.corrected`)
+	till.see("Paid 20.00 KSD")
+	w.pays(ada, bram, 20_00, order.ExportCorrection{Remedy: order.ChargePayer, Peer: 2}.Memo(1))
+	till.see("May have been taken back", "Corrections have charged 20.00 KSD today")
+	till.lacks("Paid")
+
+	till.press("Next sale")
+	till.charge("20", "More oars")
+	w.pays(ada, bram, 20_00, till.memo())
+	till.see("Paid 20.00 KSD")
 }

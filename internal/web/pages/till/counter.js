@@ -73,7 +73,8 @@ export function sale(till, query, signal) {
   }
   function state() {
     const { payments, kept, asOf } = day.standingOf({ memo, amount, began: shown });
-    if (payments.length) return [settled(payments[0], kept, asOf), h("a.button", { href: "#" }, "Next sale")];
+    const inDoubt = payments.some((line) => day.mayBeTakenBack(line));
+    if (payments.length) return [settled(payments[0], kept, asOf, inDoubt), h("a.button", { href: "#" }, "Next sale")];
     return [
       figure(amount),
       h("p", memoText(memo)),
@@ -92,12 +93,17 @@ export function sale(till, query, signal) {
 }
 
 /** A sale is paid while the stall has kept its price. */
-function settled({ amount, memo, time, counterparty }, kept, asOf) {
+function settled({ amount, memo, time, counterparty }, kept, asOf, inDoubt) {
   const say = (tone, title, shown) =>
     verdict(tone, title, figure(shown), h("p", memoText(memo)), h("p.aside", `${clock(time)} · ${counterparty}`));
   if (kept === undefined) return say("wait", "Checking for refunds…", amount);
   const dated = asOf && h("p.aside", `As the ledger stood at ${clockToSecond(asOf)}.`);
   if (kept === 0) return [say("plain", "Refunded", amount), dated];
+  if (inDoubt)
+    return [
+      say("wait", "May have been taken back", amount),
+      note("wait", "The trustees have since charged this account by a correction. It may be for this sale: ask them."),
+    ];
   if (kept < amount)
     return [say("plain", "Partly refunded", amount - kept), h("p", `${money.format(kept)} has been kept.`), dated];
   return [

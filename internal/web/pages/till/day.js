@@ -3,6 +3,8 @@ import { poll } from "/lib/wait.js";
 
 const sum = (lines) => lines.reduce((total, line) => total + line.amount, 0);
 const mayBeRefund = ({ kind, refunds }) => refunds || kind === "exported" || kind === "returned";
+/** A correction of an export may charge for a refund, or take a payment back. It does not say which, nor for what sale. */
+const isCharge = ({ kind, amount, memo }) => kind === "corrected" && amount < 0 && memo?.startsWith("export ");
 
 /**
  * Today's trade. All of it comes from the account's own history, which money in flight has not yet entered. A flood can
@@ -23,6 +25,7 @@ export class Day extends EventTarget {
   #tally;
   /** The credits that the trustees have made by corrections. */
   #corrections = [];
+  #charges = [];
   /** The place at which the sale on the screen began. */
   #saleBegan;
   /** The question that a refunded sale waits for: { began, kept, feed }, and once the region has answered, `seq` and `time`. */
@@ -61,9 +64,9 @@ export class Day extends EventTarget {
   }
 
   get totals() {
-    const { taken, goneOut } = this.#addUp();
+    const { taken, charged, goneOut } = this.#addUp();
     const refunded = -sum(goneOut.filter((line) => this.refundOf(line)));
-    return { taken, refunded, net: taken - refunded };
+    return { taken, refunded, charged, net: taken - refunded };
   }
 
   /** How much has been given back of each sale, by its seq. */
@@ -146,6 +149,11 @@ export class Day extends EventTarget {
     return this.#corrections.some((line) => line.amount === amount && follows(line));
   }
 
+  /** Whether a correction has since charged the stall a sum that may be some of a payment. */
+  mayBeTakenBack({ seq, amount }) {
+    return this.#charges.some((line) => line.seq > seq && -line.amount <= amount);
+  }
+
   #lacksSince(time) {
     return this.account.hasOlder && this.account.lines[0].time >= time;
   }
@@ -154,6 +162,7 @@ export class Day extends EventTarget {
     for (const line of lines) {
       if (mayBeRefund(line)) this.#goneOut.push(line);
       if (line.kind === "corrected" && line.amount > 0) this.#corrections.push(line);
+      if (isCharge(line)) this.#charges.push(line);
       if (!line.memo || !this.#cameIn(line)) continue;
       const others = this.#bySale.get(line.memo);
       if (others) others.push(line);
@@ -166,7 +175,7 @@ export class Day extends EventTarget {
     const { midnight } = this;
     const { lines } = this.account;
     if (this.#tally?.midnight !== midnight || this.#tally.lines !== lines)
-      this.#tally = { midnight, lines, next: 0, taken: 0, sales: [], goneOut: [] };
+      this.#tally = { midnight, lines, next: 0, taken: 0, charged: 0, sales: [], goneOut: [] };
     const tally = this.#tally;
     const nextMidnight = new Date(midnight).setHours(24);
     for (; tally.next < lines.length; tally.next++) {
@@ -174,6 +183,7 @@ export class Day extends EventTarget {
       if (line.time >= midnight && line.time < nextMidnight) tally.first ??= tally.next;
       if (tally.first === undefined) continue;
       if (mayBeRefund(line)) tally.goneOut.push(line);
+      if (isCharge(line)) tally.charged -= line.amount;
       if (!this.#cameIn(line) || line.counterparty.includes("-0-")) continue;
       tally.sales.push(line);
       tally.taken += line.amount;
@@ -188,6 +198,7 @@ export class Day extends EventTarget {
     this.#bySale.clear();
     this.#goneOut = [];
     this.#corrections = [];
+    this.#charges = [];
     this.#doubts.clear();
   }
 

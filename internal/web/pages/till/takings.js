@@ -18,6 +18,8 @@ export function takings(day, signal) {
     return [
       (day.account.contact !== "live" || day.account.isBehind) &&
         note("wait", "The newest payments may be missing from these figures."),
+      totals.charged > 0 &&
+        note("wait", `Corrections have charged ${money.format(totals.charged)} today. That may be for refunds, and is not in these figures.`),
       h(
         "div.sea",
         h("h2", `Takings, ${dayName(day.midnight)}`),
