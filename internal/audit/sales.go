@@ -11,7 +11,7 @@ import (
 	"kestrelsound.coop/islandline/order"
 )
 
-// A sale is what a member from another region owes for one till's code.
+// A sale is what a member owes for one till's code.
 type sale struct {
 	home   charter.Address
 	payee  charter.AccountID
@@ -19,11 +19,14 @@ type sale struct {
 	name   uint64
 }
 
-// saleOf returns the sale that an order would pay here, if a purse gives it for one.
+// saleOf returns the sale that an order would pay here, if it is for one.
 func (d *deep) saleOf(r *ruling) (s sale, found bool) {
 	pay, pays := r.Body.(order.Pay)
-	s = sale{r.by.row.Home, pay.To.Account, pay.Amount, r.ID.Sale()}
-	return s, pays && pay.To.Region == d.report.Region && r.by.purse != nil && s.name != 0
+	s = sale{d.here(r.by.row.ID), pay.To.Account, pay.Amount, r.ID.Sale()}
+	if r.by.purse != nil {
+		s.home = r.by.row.Home
+	}
+	return s, pays && pay.To.Region == d.report.Region && s.name != 0
 }
 
 // saleCredited returns the sale whose forgotten payment a correction credits, if it does.
@@ -116,11 +119,12 @@ func (d *deep) correctSale(r *reconciliation, c order.ExportCorrection) {
 	refunded := max(c.Spent, d.refunded[credit])
 	switch {
 	case refunded >= c.Amount:
-	case d.isPaid(s) && d.sales[s].source == d.report.Region:
+	case d.isPaid(s) && d.sales[s].source == d.report.Region && s.home.Region != d.report.Region:
 		moved := c.Amount - min(refunded, d.refunded[d.sales[s]])
 		d.correctAccount(r, c.Payee, order.ChargePayee, moved, ledger.PaidTwiceMemo)
 		d.correctAccount(r, d.purses[s.home].row.ID, order.CreditPayee, moved, ledger.PaidTwiceMemo)
 		d.refunded[credit] += c.Amount
+		d.refunded[d.sales[s]] = max(d.refunded[d.sales[s]], refunded)
 		paid := d.sales[s].asFiled()
 		d.givenBack[paid] = min(d.givenBack[paid]+moved, charter.MaxAmount)
 	default:

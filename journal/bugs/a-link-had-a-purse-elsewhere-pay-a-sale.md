@@ -14,7 +14,7 @@ Home asks only the purse on the payee's island, and a ledger does not note the s
 
 ## How it was fixed
 
-A sale is paid from home or from the purse on the payee's island, whatever its link says.
+A sale is paid from home or from the purse on the payee's island, whatever its link says. The ledger's part was [fixed later](home-and-a-purse-abroad-both-paid-a-till-at-home.md).
 
 ## What it cost
 

@@ -10,6 +10,8 @@ An independent review found it. Ada paid Cai's code on Holm from home. Holm was 
 correction then credited the first payment. Cai had both. So he has if Holm goes back with no fence, and imports the second payment before the trustees begin a new generation.
 The wallet pays a code only from home or from a purse on the payee's island, so it takes another client.
 
+A tester showed that it needs no third island. Home alone can pay again, under another id for the same sale. So can a member of Holm, if it was her purse abroad whose payment Holm forgot.
+
 ## What caused it
 
 A correction [moves the second payment back](a-correction-pays-a-sale-that-a-purse-has-paid.md) only to a purse in the same region that made the other.
@@ -28,5 +30,6 @@ So the money stays with the trader, where it can be seen and given back. `correc
 
 ## Known issue
 
-If a region is restored or rolled back, and takes payments before its corrections are made, a program other than the wallet can pay one till's code from home and again from a purse on a third island.
+If a region is restored or rolled back, and takes payments before its corrections are made, a till's code whose payment from another island it has forgotten can be paid again by the same member:
+from home under another order id, or from a purse on another island. It has been seen only with programs other than the wallet.
 The trader then has both, one as a correction, and should refund the other. No money is made or lost. `corrections` marks each credit that pays a sale, but cannot say which were paid again.
