@@ -8,6 +8,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 90 | 6 | 6 |
 | Wrong answers | 158 | 4 | 0 |
+| Wrong answers | 160 | 5 | 0 |
 | Crashes, hangs, and what stays stuck | 83 | 6 | 0 |
 | Security | 67 | 8 | 2 |
 | Under load | 11 | 1 | 0 |
@@ -125,6 +126,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Two other regions pay one sale across a restore](two-other-regions-pay-one-sale-across-a-restore.md)
 - [A restore can leave a purse abroad, though its owner was told that it would come home](a-restore-can-leave-a-recalled-purse-abroad.md)
 - [After a restore, a recall that never had its turn can take a later load home](a-recall-that-never-had-its-turn-takes-a-later-load.md)
+- [A refund that follows a forgotten one comes back whole](a-refund-that-follows-a-forgotten-one-comes-back-whole.md)
 
 **Fixed**
 
@@ -286,6 +288,9 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [`status` said that retired nodes were missing from the charter](status-called-retired-nodes-missing.md)
 - [`status` said that a region took payments with two nodes ready](status-said-that-two-nodes-take-payments.md)
 - [A repeated recall could make a restarted node's books differ](a-repeated-recall-let-replicas-differ.md)
+- [A till said Paid of a sale whose refund a correction had charged](a-till-said-paid-of-a-sale-whose-refund-a-correction-charged.md)
+- [A trader could refund more of a sale than he had kept](a-trader-could-refund-more-of-a-sale-than-he-kept.md)
+- [Home and a purse abroad both paid a till on the member's own island](home-and-a-purse-abroad-both-paid-a-till-at-home.md)
 
 ## Crashes, hangs, and what stays stuck
 
