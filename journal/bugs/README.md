@@ -7,8 +7,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Kind | Fixed | Open | Of those, with no possible fix |
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 90 | 6 | 6 |
-| Wrong answers | 158 | 4 | 0 |
-| Wrong answers | 160 | 5 | 0 |
+| Wrong answers | 161 | 5 | 0 |
 | Crashes, hangs, and what stays stuck | 83 | 6 | 0 |
 | Security | 67 | 8 | 2 |
 | Under load | 11 | 1 | 0 |
