@@ -46,7 +46,7 @@ type Delivery struct {
 	Credited   uint64 `json:"credited" doc:"Exports imported"`
 	Refused    uint64 `json:"refused" doc:"Exports refused, which their source will refund"`
 	Controls   uint64 `json:"controls" doc:"Control records applied"`
-	Duplicates uint64 `json:"duplicates" doc:"Records that had arrived before"`
+	Duplicates uint64 `json:"duplicates" doc:"Records that had arrived before, perhaps by an attempt of the same unload that got no answer"`
 	Waiting    uint64 `json:"waiting" doc:"Exports held back by a cap on inflow"`
 
 	// Pieces that were not taken in. Whatever they held, a later load supplies.

@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"kestrelsound.coop/islandline/cargo"
 	"kestrelsound.coop/islandline/charter/chartertest"
 	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/courier/drive"
@@ -27,6 +28,15 @@ func TestAMountPointThatFillsIsNotSaidToBeFitToSail(t *testing.T) {
 		said := loadFailure(drive.ErrFull, "media", unmounted).Error()
 		if strings.Contains(said, "can sail") == unmounted || strings.Contains(said, "own disk") != unmounted {
 			t.Errorf("unmounted %t, it says: %s", unmounted, said)
+		}
+	}
+}
+
+func TestAnUnloadDoesNotClaimThatItsDuplicatesCameByAnotherCourier(t *testing.T) {
+	for _, duplicates := range []uint64{0, 60000} {
+		said := describeDelivery(cargo.Delivery{Credited: 1, Duplicates: duplicates})
+		if strings.Contains(said, "this unload may have brought") != (duplicates > 0) {
+			t.Errorf("of %d duplicates it says: %s", duplicates, said)
 		}
 	}
 }

@@ -49,6 +49,9 @@ func (c unloadCommand) Run(s *session) error {
 func describeDelivery(d cargo.Delivery) string {
 	var p page
 	p.line("%d credited, %d refused, %d already here.", d.Credited, d.Refused, d.Duplicates)
+	if d.Duplicates > 0 {
+		p.line("If a node failed meanwhile, this unload may have brought some of those itself, in an attempt that got no answer.")
+	}
 	p.line("With them came %s and %s.", count(d.Controls, "control record"), count(d.Notices, "notice"))
 	if d.Relayed > 0 {
 		p.line("To be passed on to other regions: %s.", count(d.Relayed, "parcel"))
