@@ -7,7 +7,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Kind | Fixed | Open | Of those, with no possible fix |
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 90 | 6 | 6 |
-| Wrong answers | 161 | 5 | 0 |
+| Wrong answers | 162 | 5 | 0 |
 | Crashes, hangs, and what stays stuck | 83 | 6 | 0 |
 | Security | 67 | 8 | 2 |
 | Under load | 11 | 1 | 0 |
@@ -290,6 +290,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A till said Paid of a sale whose refund a correction had charged](a-till-said-paid-of-a-sale-whose-refund-a-correction-charged.md)
 - [A trader could refund more of a sale than he had kept](a-trader-could-refund-more-of-a-sale-than-he-kept.md)
 - [Home and a purse abroad both paid a till on the member's own island](home-and-a-purse-abroad-both-paid-a-till-at-home.md)
+- [An unload called its own cargo "already here"](an-unload-called-its-own-cargo-already-here.md)
 
 ## Crashes, hangs, and what stays stuck
 
