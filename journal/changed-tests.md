@@ -771,3 +771,8 @@ as the outside check does, can be given it meanwhile. That is the likely cause, 
 **A refund in parts.** `audit.TestATraderCanRefundWhatARefundInPartsFellShortBy` showed the way round a bug, and nothing falls short now. It is gone.
 `audit.TestARefundInPartsThatTwoHistoriesSendAgainArrivesWhole` demands the same balances of the same story without that step, and of seven more.
 The vectors have one more export, a refund with a name, so version 5 of slices has a new digest. No release has had that version.
+
+## Tests that planted bugs survived
+
+[Nine tests](planted-bugs.md#the-full-run-at-ef968b82) were made stricter, or given a new one beside them. None lost an assertion. Two changed their story: the doctored backup
+replaces a trustee where it added one, and the relay's source rotates all five keys with its link closed. The storm stops waiting for whole nodes once one has failed to be.

@@ -90,3 +90,46 @@ entry is first applied, it looks for it on a majority of disks. Whenever two nod
 
 The storm also failed, as it should, with order-paid-twice, import-credited-twice, refund-on-cancel and refusal-forgotten. Those
 runs took five to ten minutes each, so they are not in the list.
+
+## The full run at ef968b82
+
+It was the round's first, on a starved machine. Seventeen bugs survived a test that they named, and one hunt timed out. No control failed,
+no patch had shifted onto a wrong line, and no fault was found in the product. No patch was dropped.
+
+Nine tests had gone blind:
+
+| Bug | Why it survived |
+|---|---|
+| backup-brings-trustees | [A doctored backup was refused for the wrong reason](bugs/a-doctored-backup-was-refused-for-the-wrong-reason.md) |
+| share-taken-by-purses | [The test of a host's share paid too little](bugs/the-test-of-a-hosts-share-paid-too-little.md) |
+| relay-rotation-strands-cargo | [The relay's test rotated a key that need not have sealed the parcel](bugs/the-relay-test-rotated-a-key-that-sealed-nothing.md) |
+| budget-judged-while-stale | [A small budget hid whether a node knew that it was stale](bugs/a-small-budget-hid-whether-a-node-knew-it-was-stale.md) |
+| kept-log-is-overwritten | [A kept log's test no longer saw a shared file reused](bugs/a-kept-logs-test-no-longer-reused-a-shared-file.md) |
+| cost-sweep-in-one-entry | [The test of a sweep's cost passed over no run](bugs/the-test-of-a-sweeps-cost-passed-over-no-run.md) |
+| recovery-forgotten-purse-not-charged | [A refund hid whether a charge found its purse](bugs/a-refund-hid-whether-a-charge-found-its-purse.md) |
+| rot-is-never-mended | [The simulation believed a node that said a volume was mended](bugs/the-simulation-believed-that-a-volume-was-mended.md) |
+| void-keys-sign-statements | [The adversary judged void statements only by what the ledger took](bugs/the-adversary-offered-void-statements-only-to-the-ledger.md) |
+
+The other eight no longer did what their headings say, since the code had moved or gained a second guard:
+
+| Bug | Why it survived | What was done |
+|---|---|---|
+| order-paid-twice | The index of used ids stops the second payment | The patch takes out both lookups |
+| retired-keys-certify | Old keys' slices must also be vouched for by the new | It takes out both checks |
+| stolen-keys-outlive-the-cure | The same | It skips the vouching too, where it has lifted the limit |
+| restated-revocation-is-forgotten | A restatement also names revoked keys by their hashes | It forgets those too |
+| reads-refused-in-flood | An account is no longer read through the function that it patched | Aimed at the one that does read it |
+| doubted-purse-spends | Another function now says whether a purse may spend | Aimed at that. The old patch is a bug of its own, void-keys-word-is-not-doubted |
+| forged-load-takes-own-money | What it took was repaid by a later correction | It now withholds that too. The old patch is spent-forgery-is-taken-and-repaid |
+| long-list-of-revocations-passes-for-whole | The thief's key is refused in that story even if the list passes for whole | It names `TestAThawDoesNotReviveAKeyWhoseRevocationWasBuried`, which demands a recovery |
+
+Three `Caught-by` lines gave way to others, and their tests stay:
+
+- **long-list-of-revocations-passes-for-whole.** The old test passed even with a second guard taken out. What it lacks is just what the other asserts.
+- **budget-judged-while-stale.** The old test would need a budget too large to spend quickly, and would still race with the node's catching up.
+- **kept-log-is-overwritten.** The old story overwrites no shared file. Its neighbour does, with the same assertions.
+
+**The timeout** was the storm with history-never-refills. It waits five minutes for each node that is not whole, up to fifteen, which is all that a hunt may take.
+It now stops waiting after the first, when the run has already failed. A run that passes is as before. The bug is now caught in about ten minutes.
+
+Only the hunts that had failed, and the new ones, were run again, not the whole list. Each was a catch.

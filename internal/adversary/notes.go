@@ -37,6 +37,10 @@ func (t *thief) forgeStatement(victim *region) {
 		if t.send(to, raw) {
 			t.coverage.taken(*statement)
 		}
+		// The ledger also drops a statement by keys since replaced, but an audit has only this check.
+		if _, err := certificate.OpenNotice(to.Charter(), raw); err == nil && t.voidAt(to) {
+			fail("after the cure, a statement under the old keys is believed")
+		}
 		audit.Statements(to.Charter(), append(to.Notices(), raw)) // It may find anything, but not panic.
 		to.View.Held(robbed)
 		return

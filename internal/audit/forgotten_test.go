@@ -13,22 +13,30 @@ import (
 )
 
 func TestAPurseOpenedAfterTheBackupAnswersForItsOwnTrade(t *testing.T) {
-	d := beforeDisaster(t)
-	d.holm.AsTrustees(order.Issue{Number: 99, Amount: 500})
-	backup := d.holm.Books.Clone()
-	d.ada.Order(order.LoadPurse{Region: 2, Amount: 40})
-	d.Settle()
-	d.ada.In(d.holm).Pay(d.ben, 30)
-	d.Settle()
-	d.ben.Order(order.Refund{Posting: 2, Amount: 5})
-	d.Settle()
-
-	for range 2 {
-		d.recover(d.holm, backup)
-		if purse, treasury := d.ada.In(d.holm).Balance(), d.holm.Treasury().Balance(); purse != 15 || treasury != 500 {
-			t.Errorf("the purse holds %d and the treasury %d, want 15 and 500", purse, treasury)
+	// A refund names the purse's home too. Without one, the charge alone must find the purse.
+	for _, refund := range []charter.Amount{5, 0} {
+		d := beforeDisaster(t)
+		d.holm.AsTrustees(order.Issue{Number: 99, Amount: 500})
+		backup := d.holm.Books.Clone()
+		if refund == 0 {
+			d.holm.Member("dee", 0) // So the purse does not get its old number again.
 		}
-		d.ends(60, 125, 100)
+		d.ada.Order(order.LoadPurse{Region: 2, Amount: 40})
+		d.Settle()
+		d.ada.In(d.holm).Pay(d.ben, 30)
+		d.Settle()
+		if refund > 0 {
+			d.ben.Order(order.Refund{Posting: 2, Amount: refund})
+			d.Settle()
+		}
+
+		for range 2 {
+			d.recover(d.holm, backup)
+			if purse, treasury := d.ada.In(d.holm).Balance(), d.holm.Treasury().Balance(); purse != 10+refund || treasury != 500 {
+				t.Errorf("the purse holds %d and the treasury %d, want %d and 500", purse, treasury, 10+refund)
+			}
+			d.ends(60, 130-refund, 100)
+		}
 	}
 }
 

@@ -22,7 +22,8 @@ func TestABackupThatBringsItsOwnTrusteesIsNeitherVerifiedNorInstalled(t *testing
 		return opened
 	}
 	doctored := *n.Founding
-	doctored.Trustees.Keys = append(slices.Clone(doctored.Trustees.Keys), n.Secret("keeper").Key())
+	doctored.Trustees.Keys = slices.Clone(doctored.Trustees.Keys)
+	doctored.Trustees.Keys[0] = n.Secret("keeper").Key() // One more would make the charter invalid.
 	for _, inBackup := range []*charter.Charter{n.Founding, &doctored} {
 		kept := open(inBackup)
 		if err := kept.Apply(store.Position{Index: 1}, n.replayHolm); err != nil {

@@ -13,15 +13,17 @@ import (
 	"kestrelsound.coop/islandline/internal/node/nodetest"
 )
 
-// nextKeys gives node 5 its next keys, and returns what brings them into force.
-func nextKeys(i *island) (amend func()) {
+// nextKeys gives node 5 and any others their next keys, and returns what brings them into force.
+func nextKeys(i *island, others ...charter.NodeID) (amend func()) {
 	entry := *i.Network.Charter.Region(i.ID)
 	entry.Nodes = slices.Clone(entry.Nodes)
-	i.stop(5)
-	i.Configs[5].Keys.Rotate()
-	i.StartAll()
-	i.openCourier(5)
-	entry.Node(5).CheckpointKey = i.Configs[5].Keys.Public(5).CheckpointKey
+	for _, id := range append(others, 5) {
+		i.stop(id)
+		i.Configs[id].Keys.Rotate()
+		i.StartAll()
+		i.openCourier(id)
+		entry.Node(id).CheckpointKey = i.Configs[id].Keys.Public(id).CheckpointKey
+	}
 	amendment := i.Network.Sign(i.Network.Charter.Next(charter.Amendment{Region: &entry}).Draft())
 	return func() {
 		nodetest.Eventually(i.t, "the amendment", func(ctx context.Context) bool { return i.Nodes[1].Notice(ctx, amendment) == nil })

@@ -25,11 +25,20 @@ func TestCargoAtARelayOutlivesARotationOfItsSourcesKeys(t *testing.T) {
 	t.Parallel()
 	islands := archipelago(t, 4, 4, Config{RelayAfter: 200 * time.Millisecond})
 	west, near, far, east := islands[0], islands[1], islands[2], islands[3]
-	rotate := nextKeys(west)
+	rotate := nextKeys(west, 1, 2, 3, 4) // Any of them may seal the parcel.
 	west.export(east.ID, 10, noMemo)
 	window(true, west, near)
 	near.awaitHeld(certificate.Stream{Source: west.ID, Destination: east.ID, Kind: certificate.Exports}, 9)
+	window(false, west, near) // Or the source would send it again, under its new keys.
 	rotate()
+	nodetest.Eventually(t, "the amendment and the statement", func(ctx context.Context) bool {
+		notices, _ := west.leader().readNotices()
+		if len(notices) == 0 || notices[0].Kind != ledger.Amendment || near.Any().Notice(ctx, notices[0].Raw) != nil {
+			return false
+		}
+		statement, err := west.leader().node.Statement(ctx)
+		return err == nil && near.Any().Notice(ctx, statement) == nil
+	})
 	near.awaitAmendment(1)
 	window(true, near, far)
 	window(true, far, east)

@@ -20,7 +20,9 @@ func (d *Drill) takeStock(ctx context.Context, towns []*errand.Town) {
 	defer cancel()
 	d.Sayf("taking stock")
 	for _, node := range d.ownNodes() {
-		d.awaitWhole(ctx, node)
+		if d.awaitWhole(ctx, node) != nil {
+			break // The run has failed, and each of the others could wait out its own patience.
+		}
 	}
 	for _, town := range towns {
 		town.Count(ctx)
@@ -32,7 +34,7 @@ func (d *Drill) takeStock(ctx context.Context, towns []*errand.Town) {
 }
 
 // awaitWhole demands that a node fetch, unaided, all the history that the storm took from it.
-func (d *Drill) awaitWhole(ctx context.Context, node *localnet.Node) {
+func (d *Drill) awaitWhole(ctx context.Context, node *localnet.Node) error {
 	var err error
 	for deadline := time.Now().Add(patience); ; {
 		d.supervise(ctx)
@@ -47,6 +49,7 @@ func (d *Drill) awaitWhole(ctx context.Context, node *localnet.Node) {
 		Topic: record.Alarms, At: record.Now(), Account: record.Account{Region: node.Region.ID},
 		What: fmt.Sprint("what is missing from ", node), Saw: fmt.Sprint(err), Want: "<nil>",
 	})
+	return err
 }
 
 // audit runs the product's own, and repeats it only while a fault kept a backup

@@ -69,7 +69,7 @@ func TestACapturedRegionCannotStopImportsFromOthersNorItsOwnAfterTheCure(t *test
 func TestForgedMoneyInPursesCannotStopTheExportsOfTheirHosts(t *testing.T) {
 	s := tellAmong(t, 3)
 	third := s.Ledgers[2]
-	payer, payee, accomplice := s.holm.Member("dee", 7), third.Member("eli", 0), third.Member("fay", 0)
+	payer, payee, accomplice := s.holm.Member("dee", 7+large), third.Member("eli", 0), third.Member("fay", 0)
 	forgeAllThatFits(s, certificate.Export{Payer: s.ben.Account, Purpose: certificate.Purse, Keys: []charter.Key{s.ben.Secret.Key()}})
 	purse := s.ben.In(s.holm)
 	for amount := charter.MaxAmount/2 + 1; amount > 0; amount /= 2 {
@@ -81,8 +81,9 @@ func TestForgedMoneyInPursesCannotStopTheExportsOfTheirHosts(t *testing.T) {
 		t.Fatal("the purse passed nothing on")
 	}
 	s.accepted(payer.Pay(payee, 7))
+	s.accepted(payer.Pay(payee, large)) // A small one would fit even a full share.
 	s.holm.Sail(third)
-	s.has(payee, 7)
+	s.has(payee, 7+large)
 }
 
 // launder has Cai, who is the thief's accomplice on Holm, pass on all that a third region will take.

@@ -152,3 +152,23 @@ func TestPayersTakeTurnsAtTheSignaturesAndWhatWaitsTooLongIsBusy(t *testing.T) {
 		}
 	})
 }
+
+// With a small budget every account is near its limit, and a node catches up for that reason alone.
+func TestANodeThatHasNotCaughtUpIsSureOfNoBudget(t *testing.T) {
+	replica := loneReplica(t)
+	synctest.Test(t, func(t *testing.T) {
+		n := stalledNode(t, replica)
+		unsure := func() bool { return n.issueTickets(t.Context(), treasuryPays(1, 1), make([]Answer, 1))[0].unsure }
+		if unsure() {
+			t.Error("a node that has just caught up would do so again")
+		}
+		time.Sleep(2 * maxStaleness)
+		if !unsure() {
+			t.Error("a node that caught up long ago goes by what it has")
+		}
+		n.currentAt.Store(nil)
+		if !unsure() {
+			t.Error("a node that has just started goes by what it has")
+		}
+	})
+}

@@ -217,11 +217,17 @@ func waitOneByOne(v *victim) {
 	// The small ones pass the cap, so each large one is a run by itself.
 	pair := []certificate.Export{{Payee: trudy, Amount: 5e6}, {Payee: trudy, Amount: 1}}
 	v.allow(certificate.MaxRecords*128, func() {
-		v.sendExports(abroad, slices.Repeat(pair, most-1)...)
+		v.sendExports(abroad, slices.Repeat(pair, most-2)...)
+		v.sendExports(abroad, certificate.Export{Payee: trudy, Amount: 2e6}, pair[1])
 		v.sendExports(abroad, certificate.Export{Payee: trudy, Amount: 2e6}, pair[1])
 		v.want("further exports that wait", v.sendExports(abroad, slices.Repeat(pair, 10)...).Waiting, 10)
 	})
 	v.allow(costOfAStep, func() {
+		// A new cap has every run judged again. Room that a delivery makes has them passed over, up to the one that fits.
+		v.as(mallory, order.Pay{To: charter.Address{Region: abroad}, Amount: 2e6})
+		admitted := v.sendControls(abroad, certificate.Outcome{Judged: v.head(abroad, 1), Runs: []certificate.Run{{Count: 1}}})
+		admitted.Add(v.release())
+		v.want("exports admitted after a delivery", admitted.Credited, 1)
 		v.asTrustees(order.SetCap{Source: abroad, Cap: 2e6}) // Only one fits.
 		v.want("exports admitted", v.release().Credited, 1)
 		v.asTrustees(order.SetCap{Source: abroad})

@@ -200,3 +200,50 @@ func TestADirectoryThatAKilledBootMadeSurvivesALaterPowerCut(t *testing.T) {
 		t.Errorf("after the power cut: %v", err)
 	}
 }
+
+func TestAKeptLogStaysAsItWasWhileTheLivingOneReusesItsFiles(t *testing.T) {
+	for _, reopened := range []bool{false, true} {
+		fs := vfs.NewMem()
+		var l *Log
+		open := func(nonce uint64) {
+			var err error
+			l, err = Open(options(fs, nonce))
+			check(t, err)
+		}
+		var last uint64
+		write := func(entries int) {
+			for range entries {
+				last++
+				check(t, l.Write(&Write{Entries: []*pb.Entry{entry(last, 1, strings.Repeat("x", 1000))}, Durable: last - 1}))
+				check(t, l.Tidy())
+			}
+		}
+		kept := func() (all []byte) {
+			names, err := fs.List("/kept")
+			check(t, err)
+			for _, name := range slices.Sorted(slices.Values(names)) {
+				file, err := fs.Open("/kept/" + name)
+				check(t, err)
+				data, err := io.ReadAll(file)
+				check(t, errors.Join(err, file.Close()))
+				all = append(all, data...)
+			}
+			return all
+		}
+		open(1)
+		write(100)
+		check(t, l.Close())
+		open(2)
+		check(t, l.Keep(fs, "/kept"))
+		before := kept()
+		if reopened {
+			check(t, l.Close())
+			open(3)
+		}
+		write(200)
+		check(t, l.Close())
+		if len(before) == 0 || !bytes.Equal(kept(), before) {
+			t.Errorf("reopened %t: the kept log had %d bytes, and they are not as they were", reopened, len(before))
+		}
+	}
+}
