@@ -11,7 +11,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Crashes, hangs, and what stays stuck | 83 | 6 | 0 |
 | Security | 67 | 8 | 2 |
 | Under load | 11 | 1 | 0 |
-| Checks that excused too much | 17 | 0 | 0 |
+| Checks that excused too much | 26 | 0 | 0 |
 
 ## Money or keys lost, doubled or taken
 
@@ -513,3 +513,12 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [The simulation spared its regions three faults](the-simulation-spared-regions-three-faults.md)
 - [The simulation took a purse's doubt for a final answer](the-simulation-took-a-purses-doubt-for-final.md)
 - [A doctored backup could misstate paid sales, and payments between a member's purses](a-doctored-backup-could-misstate-sales-and-own-purses.md)
+- [A doctored backup was refused for the wrong reason](a-doctored-backup-was-refused-for-the-wrong-reason.md)
+- [A kept log's test no longer saw a shared file reused](a-kept-logs-test-no-longer-reused-a-shared-file.md)
+- [A refund hid whether a charge found its purse](a-refund-hid-whether-a-charge-found-its-purse.md)
+- [A small budget hid whether a node knew that it was stale](a-small-budget-hid-whether-a-node-knew-it-was-stale.md)
+- [The adversary judged void statements only by what the ledger took](the-adversary-offered-void-statements-only-to-the-ledger.md)
+- [The relay's test rotated a key that need not have sealed the parcel](the-relay-test-rotated-a-key-that-sealed-nothing.md)
+- [The simulation believed a node that said a volume was mended](the-simulation-believed-that-a-volume-was-mended.md)
+- [The test of a host's share paid too little](the-test-of-a-hosts-share-paid-too-little.md)
+- [The test of a sweep's cost passed over no run](the-test-of-a-sweeps-cost-passed-over-no-run.md)
