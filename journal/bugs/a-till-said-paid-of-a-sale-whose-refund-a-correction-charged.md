@@ -2,7 +2,7 @@
 
 - Kind: wrong answer
 - State: fixed
-- Test: `web.TestATillDoesNotCallASalePaidThatACorrectionMayHaveTakenBack`
+- Test: `web.TestATillDoesNotCallASalePaidThatACorrectionMayHaveTakenBack`, `audit.TestATraderWhoHoldsNothingIsToldThatTheRefundOfASaleWasCharged`
 
 ## How it showed
 
@@ -15,8 +15,8 @@ The till heeded only corrections that credit. One that charges does not say whet
 ## How it was fixed
 
 If the correction of an export has charged the stall since a payment, and no more than that payment, the till says that the sale may have been taken back. The takings give the day's charges apart.
-The till goes by the account's lines. A stall that holds nothing when it is charged gets no such line, and its till still goes by what the restored ledger remembers.
+A stall that held nothing used to get no line for the charge. It now gets one of zero, which the till heeds too.
 
 ## What it cost
 
-After such a charge, an earlier sale that it was not for is in doubt too. Later sales are not.
+After such a charge, an earlier sale that it was not for is in doubt too. Later sales are not. The line of zero is part of format 12 of the store.
