@@ -14,6 +14,7 @@ import (
 // its payer as stranded, and the corrections leave the purse in debt. Nothing that home signed
 // shows the debt, so only the trustees can have home pay it, and only out of such a load.
 // So it is too if the purse itself went home before a correction could take what it had spent.
+// A region that has lost no history leaves such a debt when it makes a refund void.
 
 // A markedExport is one history's export at an index.
 type markedExport struct{ index, mark uint64 }
@@ -36,8 +37,17 @@ func spentLoads(known *charter.Charter, home, holder confirmed) (found strandedL
 			owed[purse.Home] = purse.Owes
 		}
 	}
-	if holder.past.forgotBelow == 0 {
+	if holder.past.forgotBelow == 0 && home.past.forgotBelow == 0 {
 		return found, nil
+	}
+	if holder.past.forgotBelow == 0 && len(owed) > 0 {
+		var voids map[charter.AccountID]charter.Amount
+		if voids, missing = voidsUnmet(known, home, holder); len(missing) > 0 {
+			return found, missing
+		}
+		for account := range owed {
+			owed[account] = min(owed[account], voids[account])
+		}
 	}
 	found.payers = map[charter.AccountID]bool{}
 	var returned, returning []certificate.Entry
@@ -89,6 +99,46 @@ func spentLoads(known *charter.Charter, home, holder confirmed) (found strandedL
 	}
 	found.awaited = slices.ContainsFunc(returning, func(load certificate.Entry) bool { return owed[load.Payer] > 0 })
 	return found, both.missing()
+}
+
+// voidsUnmet sums the void refunds of each of home's purses, less what it has been credited out of its
+// homecomings. If its region has lost no history, that is the most that can be charged for it, or credited to it.
+func voidsUnmet(known *charter.Charter, home, holder confirmed) (map[charter.AccountID]charter.Amount, []Missing) {
+	unmet := map[charter.AccountID]charter.Amount{}
+	both := pair(known, home, holder)
+	for _, credited := range both.all {
+		switch {
+		case credited == nil:
+		case isOfHomecomings(*credited):
+			unmet[credited.Payer] -= credited.Amount
+		case credited.Purpose == certificate.Refund && credited.Refunded != 0 && credited.PayeeHome.Region == holder.imports[0].Peer:
+			unmet[credited.PayeeHome.Account] += credited.Amount
+		}
+	}
+	maps.DeleteFunc(unmet, func(_ charter.AccountID, sum charter.Amount) bool { return sum <= 0 })
+	return unmet, both.missing()
+}
+
+// admitChargesForVoids lets a region that has lost no history credit what home has charged for a purse's void refunds.
+func admitChargesForVoids(known *charter.Charter, found []difference, home, holder confirmed) (missing []Missing) {
+	var unmet map[charter.AccountID]charter.Amount
+	for i, d := range found {
+		if d.remedy != order.CreditPayee || d.cause != neither || !isOfHomecomings(d.Entry) {
+			continue
+		}
+		if unmet == nil {
+			unmet, missing = voidsUnmet(known, home, holder)
+		}
+		if d.Amount <= unmet[d.Payer] {
+			unmet[d.Payer] -= d.Amount
+			found[i].cause = forgotten
+		}
+	}
+	return missing
+}
+
+func isOfHomecomings(e certificate.Entry) bool {
+	return e.Purpose == certificate.Purse && e.Index == homewardIndex(e.Payer)
 }
 
 // homewardIn takes each account from the first of some joined pages to cover it.
@@ -182,11 +232,11 @@ func (p *Plan) noteUnsettled(known *charter.Charter, region charter.RegionID, he
 // chargesPurseOf reports whether the plan could leave the purse of one of a home's accounts in debt.
 func (p *Plan) chargesPurseOf(home charter.RegionID, accounts map[charter.AccountID]bool) bool {
 	for _, c := range slices.Concat(p.Corrections, p.Unproved) {
-		if c.Remedy != order.ChargePayer && c.Remedy != order.ChargePayee {
+		if c.Remedy != order.ChargePayer && c.Remedy != order.ChargePayee && c.Remedy != order.VoidRefund {
 			continue
 		}
 		var owner charter.Address
-		if c.Remedy == order.ChargePayee {
+		if c.Remedy != order.ChargePayer {
 			owner = c.PayeeHome
 		}
 		ledger.PartyTo(c, func(of charter.Address) charter.AccountID {

@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/internal/knownbug"
+	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
 	"kestrelsound.coop/islandline/order"
 )
@@ -156,5 +158,83 @@ func TestARefundOfAThiefsPaymentThatOvertookItsRefusalIsTakenOnce(t *testing.T) 
 			t.Errorf("where the cure came first is %t, the purse holds %d of its 40, and Cai %d", curedFirst, hers.Balance(), d.cai.Balance())
 		}
 		d.passesBothAudits()
+	}
+}
+
+// voidAPursesRefund has Ada's purse on Holm pay a shop 15, and a refund of 5 overtake the refusal.
+// The shop's region begins a new generation, and the purse goes home before Holm is corrected.
+func (tr trip) voidAPursesRefund(shop ledgertest.Member) {
+	there := shop.Region
+	tr.ada.In(tr.holm).Pay(shop, 15)
+	boat := tr.holm.Load(there, certificate.Exports)
+	snapshot := there.Books.Clone()
+	there.AsRegistrars(order.Close{Account: shop.Account})
+	there.Unload(boat)
+	refusal := there.Load(tr.holm, certificate.Controls)
+	there.Restart(snapshot)
+	there.Unload(boat)
+	shop.Order(order.Refund{Posting: there.Books.Posted(shop.Account), Amount: 5})
+	tr.holm.Unload(there.Load(tr.holm, certificate.Exports))
+	tr.holm.Unload(refusal)
+	tr.announce(tr.NewGeneration(there.ID))
+	tr.Settle()
+	tr.recallAdasPurse()
+	if got := tr.ada.Balance(); got != 105 {
+		tr.Fatalf("Ada has %d, and so her purse did not take both home", got)
+	}
+	tr.correctFor(there, tr.holm)
+}
+
+func TestAVoidRefundIsCollectedFromAPurseThatHasGoneHome(t *testing.T) {
+	tr := setOut(t)
+	tr.voidAPursesRefund(tr.ben)
+	if unsettled := tr.planFromAll(tr.skerry).Unsettled; !slices.Contains(unsettled, tr.holm.ID) {
+		t.Errorf("the void will leave the purse in debt, and home's plan is unsettled with %v", unsettled)
+	}
+	tr.correctFor(tr.holm, tr.skerry)
+	for range 2 {
+		tr.collectPursesDebts(tr.holm)
+		tr.owesNothing(100, 0)
+	}
+	if plan := tr.planFromAll(tr.holm); len(plan.Disputed)+len(plan.Unsettled) > 0 {
+		t.Errorf("Holm's plan is still %+v", plan)
+	}
+}
+
+func TestAThirdRegionsVoidRefundIsCollectedFromAPurseThatHasGoneHome(t *testing.T) {
+	if knownbug.StillFails(t, "a-third-regions-void-is-not-collected-from-a-purse-that-went-home", `have \[105 0 495\]`) {
+		return
+	}
+	tr := setOut(t)
+	tr.voidAPursesRefund(tr.dee)
+	tr.correctFor(tr.holm, tr.fara)
+	tr.collectPursesDebts(tr.holm)
+	tr.owesNothing(100, 0)
+}
+
+func TestADebtOfAPurseThatHasGoneHomeIsCollectedOnceItsRegionIsRestarted(t *testing.T) {
+	tr := setOut(t)
+	tr.voidAPursesRefund(tr.dee)
+	tr.correctFor(tr.holm, tr.fara)
+	tr.announce(tr.NewGeneration(tr.holm.ID))
+	tr.collectPursesDebts(tr.holm)
+	tr.owesNothing(100, 0)
+}
+
+func TestNoMoreThanItsVoidRefundsIsMovedForAPurseWhoseRegionHasLostNoHistory(t *testing.T) {
+	tr := setOut(t)
+	tr.voidAPursesRefund(tr.ben)
+	tr.correctFor(tr.holm, tr.skerry)
+	tr.claimDebt(7, tr.ada.Address(), 50)
+	loads := tr.planFromAll(tr.skerry).SpentLoads
+	if len(loads) != 1 || loads[0].Amount != 5 {
+		t.Fatalf("the void was of 5, and home is asked for %+v", loads)
+	}
+	tr.collectPursesDebts(tr.holm)
+
+	loads[0].Mark++ // Home says that it has charged her once more.
+	tr.order(tr.skerry, order.Reconcile{Exports: loads}, ledger.Accepted)
+	if plan := tr.planFromAll(tr.holm); len(plan.Corrections)+len(plan.Unproved) > 0 || len(plan.Disputed) != 1 {
+		t.Errorf("the void has been met, and Holm's plan is %+v", plan)
 	}
 }
