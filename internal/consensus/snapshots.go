@@ -26,6 +26,8 @@ type Need struct {
 	Donors []NodeID
 	// Excused are the silent nodes that an operator has told the region to go on without.
 	Excused []NodeID
+	// Voters are the nodes that have a vote, as far as this one knows. No other can be excused.
+	Voters []NodeID
 }
 
 // ampleDonors are the rest of a region of five.
@@ -56,6 +58,7 @@ func (c *Core) Need() Need {
 	}
 	need.Donors = c.donors(need.Index)
 	need.Excused = c.excused()
+	need.Voters = slices.Concat(c.members.Voters, c.members.VotersOutgoing)
 	if c.now <= reportTicks+2 && len(need.Donors) < ampleDonors {
 		need.Donors = nil // The leader is heard first, and the others have yet to report.
 	}

@@ -86,6 +86,10 @@ func (r *Repairer) survey(need consensus.Need, wanted []uint64) survey {
 			s.add(others[i], stock)
 			s.laggards = append(s.laggards, others[i])
 		}
+		// A successor that has no vote yet cannot be excused by name, so any excuse covers its silence.
+		if stock == nil && len(need.Excused) > 0 && !slices.Contains(need.Voters, others[i]) {
+			s.excused = append(slices.Clip(s.excused), others[i])
+		}
 	}
 	return s
 }

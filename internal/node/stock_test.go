@@ -33,6 +33,25 @@ func (c *chronicle) stopAndLoseFirstVolume(from ...charter.NodeID) {
 func TestFourGoOnByAnExcuseWithoutAVolumeAndFetchItIfTheFifthComesBack(t *testing.T) {
 	c := newChronicle(t)
 	c.stopAndLoseFirstVolume(1, 2, 3, 4)
+	c.startFourAndExcuseTheFifth()
+	wantBalance(t, c.Any(), 3, 999)
+	c.StartAll()
+	c.wantWhole()
+}
+
+func TestFourGoOnByAnExcuseWithoutAVolumeThoughTheFifthsSuccessorHasNeverRun(t *testing.T) {
+	c := newChronicle(t)
+	c.wantWhole()
+	amendment := hireSuccessor(t, c.Region, 5)
+	c.Stop(5)
+	submitToAll(t, c.Region, amendment)
+	c.stopAndLoseFirstVolume(1, 2, 3, 4)
+	c.startFourAndExcuseTheFifth()
+	wantBalance(t, c.Any(), 3, 999)
+}
+
+func (c *chronicle) startFourAndExcuseTheFifth() {
+	t := c.t
 	for id := range charter.NodeID(4) {
 		config := c.Configs[id+1]
 		config.RunDir = t.TempDir() // The power cut.
@@ -47,9 +66,6 @@ func TestFourGoOnByAnExcuseWithoutAVolumeAndFetchItIfTheFifthComesBack(t *testin
 			t.Fatal(err)
 		}
 	}
-	wantBalance(t, c.Any(), 3, 999)
-	c.StartAll()
-	c.wantWhole()
 }
 
 func TestTwoNewDisksDoNotWaitForEachOtherOverAVolumeThatIsLost(t *testing.T) {
@@ -66,6 +82,9 @@ func TestTwoNewDisksDoNotWaitForEachOtherOverAVolumeThatIsLost(t *testing.T) {
 	wantBalance(t, c.Nodes[1], 3, 999)
 }
 
+// If a thinHearsay excuses the predecessor, that node still has the vote that node 4 is to take.
+const predecessor = 9
+
 // A thinHearsay is a hearsay in which node 4 is no donor.
 type thinHearsay struct {
 	*hearsay
@@ -73,7 +92,11 @@ type thinHearsay struct {
 }
 
 func (h thinHearsay) Need() consensus.Need {
-	return consensus.Need{Index: 1, Donors: []consensus.NodeID{1, 2, 3}, Excused: h.excused}
+	voters := []consensus.NodeID{1, 2, 3, 4, 5}
+	if slices.Contains(h.excused, predecessor) {
+		voters[3] = predecessor
+	}
+	return consensus.Need{Index: 1, Donors: []consensus.NodeID{1, 2, 3}, Excused: h.excused, Voters: voters}
 }
 
 func (h thinHearsay) Stock(peer consensus.NodeID) *node.Stock {
@@ -102,6 +125,12 @@ func TestAVolumeIsTakenForLostOnlyIfEveryMemberLacksItOrIsExcused(t *testing.T) 
 		{"missing", "silent", []consensus.NodeID{4}, goesWithout},
 		{"whole", "silent", []consensus.NodeID{4}, fetches},
 		{"silent", "silent", []consensus.NodeID{4}, waits},
+		{"missing", "silent", []consensus.NodeID{3}, waits},
+		{"missing", "silent", []consensus.NodeID{predecessor}, goesWithout},
+		{"missing", "whole", []consensus.NodeID{predecessor}, fetches},
+		{"missing", "set aside", []consensus.NodeID{predecessor}, waits},
+		{"whole", "silent", []consensus.NodeID{predecessor}, fetches},
+		{"silent", "silent", []consensus.NodeID{predecessor}, waits},
 	} {
 		config := c.Configs[5]
 		books, err := store.Open(store.Config{FS: vfs.NewMem(), Dir: "store", Charter: config.Charter, Region: c.ID, Memory: store.Small})
