@@ -8,7 +8,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 91 | 7 | 6 |
 | Wrong answers | 162 | 6 | 0 |
-| Crashes, hangs, and what stays stuck | 83 | 6 | 0 |
+| Crashes, hangs, and what stays stuck | 84 | 6 | 0 |
 | Security | 67 | 8 | 2 |
 | Under load | 11 | 1 | 0 |
 | Checks that excused too much | 26 | 0 | 0 |
@@ -391,6 +391,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A deep audit gave up at one bad node, and did not say why](a-deep-audit-gave-up-at-one-bad-node.md)
 - [One lost volume stopped all trade with a neighbour](a-lost-volume-stopped-all-trade-with-a-neighbour.md)
 - [Two nodes that had set aside the only copies of a volume waited for each other](two-stores-set-aside-waited-for-each-other.md)
+- [Four nodes that lacked a volume waited for a successor that had never run, and that nobody could excuse](four-nodes-waited-for-a-successors-word-on-a-volume.md)
 
 ## Security
 
