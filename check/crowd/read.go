@@ -60,6 +60,33 @@ func (v *Visit) lookUp(member Member, id order.ID) {
 	})
 }
 
+// Probe asks each of a region's machines for a balance about once a second, until it is stopped.
+// Members go to another node if one does not answer, so only this shows a node that answers nobody.
+func (c *Crowd) Probe(region func() *rig.Region) (stop func()) {
+	stopped := make(chan struct{})
+	var running sync.WaitGroup
+	var busy sync.Map // the machines that are being asked
+	member := c.Towns[region().ID].Rich[2]
+	running.Go(func() {
+		for ; !closed(stopped); time.Sleep(time.Second) {
+			for _, m := range region().Machines() {
+				if _, asked := busy.LoadOrStore(m, true); asked {
+					continue
+				}
+				running.Go(func() {
+					defer busy.Delete(m)
+					reply := m.Ask(Patience, rig.Request{Path: c.path(member), As: member.Secret})
+					record.Add(c.record, &c.record.Probes, &record.Probe{Call: reply.Call, Answered: reply.Problem == nil, Ready: m.Ready()})
+				})
+			}
+		}
+	})
+	return sync.OnceFunc(func() {
+		close(stopped)
+		running.Wait()
+	})
+}
+
 // Follow keeps feeds open on a few of a region's accounts, until EndFeeds or a restore.
 func (c *Crowd) Follow(r *rig.Region) {
 	t := c.Towns[r.ID]

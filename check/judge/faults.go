@@ -77,6 +77,30 @@ func (j *judge) progress() {
 	}
 }
 
+// muteNodes looks for a node that kept saying that it was ready, and gave no balance, while its region had a majority.
+func (j *judge) muteNodes() {
+	since := map[record.Call]record.Time{} // for each ledger and node, the start of its run of such probes
+	for _, p := range j.Probes {
+		node := record.Call{Ledger: p.Ledger, Node: p.Node}
+		if p.Ready {
+			j.tried(promise.Heals)
+		}
+		if p.Answered || !p.Ready {
+			delete(since, node)
+			continue
+		}
+		if _, mute := since[node]; !mute {
+			since[node] = p.Start
+		}
+		for _, span := range j.withoutOutages(p.Ledger, record.Span{Start: since[node], End: p.End}) {
+			if span.End-span.Start > longestStall {
+				j.broke(of(promise.Heals), "node %d of %s said that it was ready, and answered no read in %v", p.Node, j.Ledgers[p.Ledger].Name, span)
+				delete(since, node)
+			}
+		}
+	}
+}
+
 // localPayments returns, sorted, when a ledger was asked for one, and when it acknowledged a new one.
 func (j *judge) localPayments(id record.LedgerID) (asked, taken []record.Time) {
 	for _, s := range j.orders {

@@ -79,6 +79,7 @@ func Judge(r *record.Record) (*Findings, error) {
 	j.restores()
 	j.cells()
 	j.progress()
+	j.muteNodes()
 	j.flood()
 	j.bills()
 	j.faults()

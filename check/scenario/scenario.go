@@ -60,6 +60,8 @@ var All = []Scenario{
 	{Name: "early-return", plan: rig.Plan{Regions: three, MaxOutage: shortTerm}, play: earlyReturn},
 	{Name: "old-backup-early-return", plan: rig.Plan{Regions: three, MaxOutage: shortTerm}, play: oldBackupEarlyReturn},
 	{Name: "spent-load", plan: rig.Plan{Regions: two, MaxOutage: shortTerm}, play: spentLoad},
+	{Name: "history-later", plan: rig.Plan{Regions: two, MaxOutage: shortTerm, Settings: smallFiles}, play: historyLater},
+	{Name: "sales", plan: rig.Plan{Regions: three}, play: sales},
 	{Name: "joining", plan: rig.Plan{Regions: two, Joiner: "voe", MaxOutage: shortTerm}, play: joining},
 	{Name: "charter-fork", plan: rig.Plan{Regions: two}, play: charterFork},
 	{Name: "lost-mark", plan: rig.Plan{Regions: one, Marks: one}, play: lostMark},
@@ -85,6 +87,9 @@ var All = []Scenario{
 	{Name: "stolen-purse", plan: rig.Plan{Regions: two}, only: []int{promise.Cure, promise.Revocation}, play: stolenPurse},
 	{Name: "revoked-keys", plan: rig.Plan{Regions: two, MaxOutage: shortTerm}, only: []int{promise.Revocation, promise.Restore}, play: revokedKeys},
 	{Name: "fork", plan: rig.Plan{Regions: two}, only: []int{promise.Forks, promise.Status, promise.Corrections}, play: fork},
+	{Name: "backup-after-rollback", plan: rig.Plan{Regions: one}, only: []int{promise.Restore, promise.Audits}, play: backupAfterRollback},
+	{Name: "forgotten-sales", plan: rig.Plan{Regions: two}, only: []int{promise.Once, promise.PayrollsAndRefunds, promise.Corrections}, play: forgottenSales},
+	{Name: "sales-paid-again", plan: rig.Plan{Regions: two}, only: []int{promise.Once, promise.Corrections}, play: salesPaidAgain},
 	{Name: "two-old-disks", plan: rig.Plan{Regions: one}, only: []int{promise.CatchesUp, promise.NeverLost}, play: twoOldDisks},
 	{Name: "snapshot", plan: rig.Plan{Regions: one}, only: []int{promise.CatchesUp, promise.NeverLost}, play: snapshot},
 	{Name: "older-snapshot", plan: rig.Plan{Regions: one}, only: []int{promise.CatchesUp, promise.NeverLost}, play: olderSnapshot},
@@ -194,8 +199,9 @@ func (t *trial) victims(r *rig.Region) []*rig.Machine {
 // trade sets the crowd going. The first region is the busiest.
 func (t *trial) trade(storiesPerSecond float64) {
 	for i, r := range t.Regions() {
+		living := func() *rig.Region { return t.Region(r.ID) }
 		t.crowd.Follow(r)
-		t.stops = append(t.stops, t.crowd.Trade(func() *rig.Region { return t.Region(r.ID) }, storiesPerSecond/float64(i+1)))
+		t.stops = append(t.stops, t.crowd.Trade(living, storiesPerSecond/float64(i+1)), t.crowd.Probe(living))
 	}
 	time.Sleep(2 * time.Second)
 }

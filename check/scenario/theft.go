@@ -115,20 +115,9 @@ func (t *trial) isWholeAgain(promised int) {
 func fork(t *trial) {
 	t.trade(100)
 	r := t.Regions()[0]
-	images := map[*rig.Machine]rig.Image{}
-	each(r.Machines(), kill)
-	for _, m := range r.Machines() {
-		images[m] = m.Image("data")
-	}
-	each(r.Machines(), start)
-	t.heals(r, "a restart")
+	images := t.imageAll(r)
 	t.wait(3, 6)
-	t.say("%s: all five disks are rolled back", r.Name)
-	each(r.Machines(), func(m *rig.Machine) {
-		powerCut(m)
-		m.PutBack(images[m])
-	})
-	each(r.Machines(), start)
+	t.rollBack(r, images)
 	t.inEach(func(t *trial, r *rig.Region) {
 		raised := rig.Within(time.Minute, func() bool { return raises(r.Leader(), "stream_halted") })
 		t.Record.Expect(promise.Forks, raised, "%s raised no alarm within a minute of the rollback", r.Name)
@@ -143,6 +132,27 @@ func fork(t *trial) {
 	t.correct(r, r, neighbour)
 	t.correctToTheEnd(r)
 	t.isWholeAgain(promise.Corrections)
+}
+
+// imageAll stops a region for long enough to copy its five disks.
+func (t *trial) imageAll(r *rig.Region) map[*rig.Machine]rig.Image {
+	images := map[*rig.Machine]rig.Image{}
+	each(r.Machines(), kill)
+	for _, m := range r.Machines() {
+		images[m] = m.Image("data")
+	}
+	each(r.Machines(), start)
+	t.heals(r, "a restart")
+	return images
+}
+
+func (t *trial) rollBack(r *rig.Region, images map[*rig.Machine]rig.Image) {
+	t.say("%s: all five disks are rolled back", r.Name)
+	each(r.Machines(), func(m *rig.Machine) {
+		powerCut(m)
+		m.PutBack(images[m])
+	})
+	each(r.Machines(), start)
 }
 
 func raises(m *rig.Machine, code string) bool {
