@@ -240,6 +240,11 @@ func postings(s *sent, sample *line) []posting {
 		}
 		return all
 	case order.Refund:
+		if a := sample.account; a.Address == from && body.Posting > 0 && body.Posting < sample.Seq {
+			if payment := a.lines[body.Posting-1]; payment.Kind == client.KindImported {
+				return []posting{{from, client.KindExported, -body.Amount, payment.other, body.Memo}}
+			}
+		}
 		payee := sample.other
 		if payee == from {
 			payee = sample.account.Address
@@ -297,16 +302,26 @@ func (j *judge) rights(a *account) {
 // refunds demands that each goes to the payer of the line that it names, within that payment.
 func (j *judge) refunds(a *account) {
 	refunded := map[uint64]charter.Amount{}
+	abroad := map[client.ExportID]uint64{} // the line that each refund to another region is of
 	for _, l := range a.lines {
-		if l.Kind != client.KindRefundSent {
+		named := l.Refunds
+		switch {
+		case l.Kind == client.KindRefundSent:
+		case l.Kind == client.KindExported && l.cause != nil && l.cause.Body.Kind() == order.KindRefund:
+			named = l.cause.Body.(order.Refund).Posting
+			abroad[*l.Export] = named
+		case l.Kind == client.KindReturned && abroad[*l.Export] != 0:
+			refunded[abroad[*l.Export]] -= l.Amount
+			continue
+		default:
 			continue
 		}
-		refunded[l.Refunds] -= l.Amount
-		sound := l.Refunds > 0 && l.Refunds < l.Seq && int(l.Refunds) <= len(a.lines)
+		refunded[named] -= l.Amount
+		sound := named > 0 && named < l.Seq && int(named) <= len(a.lines)
 		if sound {
-			payment := a.lines[l.Refunds-1]
-			sound = payment.other == l.other && refunded[l.Refunds] <= payment.Amount
+			payment := a.lines[named-1]
+			sound = payment.other == l.other && refunded[named] <= payment.Amount
 		}
-		j.demand(promise.PayrollsAndRefunds, sound, "line %d of %s brings the refunds of line %d to %d", l.Seq, j.name(a.Address), l.Refunds, refunded[l.Refunds])
+		j.demand(promise.PayrollsAndRefunds, sound, "line %d of %s brings the refunds of line %d to %d", l.Seq, j.name(a.Address), named, refunded[named])
 	}
 }

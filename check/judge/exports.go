@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"bytes"
 	"errors"
 	"regexp"
 	"slices"
@@ -148,11 +149,40 @@ func (j *judge) crossing(e *export) {
 		}
 		if payee := j.living(debit.other); payee == nil || payee.Summary.State == "closed" {
 			j.tried(promise.ClosedAccounts)
+		} else if j.saleWasPaid(debit, payee) {
+			j.tried(promise.Once)
 		} else if len(e.cancels) == 0 && deliverBy == 0 && debit.other.Account != charter.Treasury && j.charter.Region(e.id.Source).Generation == 0 {
 			j.broke(of(promise.OneOutcome), "export %v was refunded, and its destination had no reason to refuse it", e.id)
 		}
 	}
 	j.inSplit(e, deliverBy)
+}
+
+// saleWasPaid reports whether a debit pays a till's code, and its payee has had that sum for it from the same member.
+func (j *judge) saleWasPaid(debit *line, payee *account) bool {
+	const named = len("sale") + 8
+	if !bytes.HasPrefix(debit.Order[:], []byte("sale")) {
+		return false
+	}
+	return slices.ContainsFunc(payee.lines, func(credit *line) bool {
+		payer := j.living(credit.other)
+		if payer == nil || payer.member() != debit.account.member() || credit.Amount != -debit.Amount {
+			return false
+		}
+		return slices.ContainsFunc(payer.lines, func(paid *line) bool {
+			local := credit.Kind == client.KindReceived && paid.event == credit.event
+			imported := credit.Kind == client.KindImported && paid.Kind == client.KindExported && *paid.Export == *credit.Export
+			return (local || imported) && bytes.Equal(paid.Order[:named], debit.Order[:named])
+		})
+	})
+}
+
+// member returns the home account of whoever holds this one.
+func (a *account) member() charter.Address {
+	if a.isPurse {
+		return a.home
+	}
+	return a.Address
 }
 
 // creditFits reports whether a credit is the one that a debit called for.

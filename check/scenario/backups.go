@@ -51,7 +51,7 @@ func historyLater(t *trial) {
 	t.crowd.Follow(restored)
 	t.say("%s: history is refilled", lost.Name)
 	refill := t.Run("backup", "refill", backup, "--region", lost.Name)
-	t.say("%v", refill)
+	t.Record.Expect(promise.Restore, refill.Exit == 0, "the refill: %v", refill)
 	t.correct(restored, restored, holm)
 	if !t.waitOutTheTerm(restored) {
 		rig.Fail("the fence cannot be lifted")
