@@ -260,3 +260,34 @@ func TestACapThatAThiefRevivedEndsWithTheCure(t *testing.T) {
 	d.correct(d.holm)
 	d.importsAfterTheCure()
 }
+
+func TestTrusteesWhoWereDismissedBeforeAStrayFenceSetNoCap(t *testing.T) {
+	d := beforeDisaster(t)
+	former := d.Trustees[:2]
+	d.dismissTrustees()
+	forged := d.holm.Sign(charter.Treasury, order.SetCap{Source: d.skerry.ID, Cap: 1}, former...)
+	live := d.holm.Books.Clone()
+	stray := d.restore(d.holm, live)[0]
+	d.holm.Restart(live)
+	d.announce(stray)
+	if !d.holm.Fence().Up {
+		t.Fatal("an amendment for other books has not fenced these")
+	}
+	if got := d.takesCapFrom(d.holm.Books, forged.Bytes()); got != 0 {
+		t.Errorf("Holm has a cap of %d, which nobody in office signed", got)
+	}
+}
+
+func TestTrusteesWhoWereDismissedBehindAnEarlierFenceSetNoCap(t *testing.T) {
+	if knownbug.StillFails(t, "a-thief-can-revive-a-cap-during-a-restore", `Holm has a cap of 1, which`) {
+		return
+	}
+	d := beforeDisaster(t)
+	former := d.Trustees[:2]
+	d.announce(d.restore(d.holm, d.holm.Books)[0])
+	d.dismissTrustees()
+	forged := d.holm.Sign(charter.Treasury, order.SetCap{Source: d.skerry.ID, Cap: 1}, former...)
+	if got := d.takesCapFrom(d.holm.Books, forged.Bytes()); got != 0 {
+		t.Errorf("Holm has a cap of %d, which nobody in office signed", got)
+	}
+}

@@ -2,7 +2,7 @@
 
 - Kind: security
 - State: fixed
-- Test: `audit.TestTrusteesWhoWereDismissedBeforeTheBackupSetNoCap`, `audit.TestAThiefCannotBringBackACapThatARollbackLostAndTheTrusteesReplaced`, `audit.TestACapComesBackThoughItsTrusteesHaveLeftSinceTheBackup`
+- Test: `audit.TestTrusteesWhoWereDismissedBeforeTheBackupSetNoCap`, `audit.TestAThiefCannotBringBackACapThatARollbackLostAndTheTrusteesReplaced`, `audit.TestACapComesBackThoughItsTrusteesHaveLeftSinceTheBackup`, `audit.TestTrusteesWhoWereDismissedBeforeAStrayFenceSetNoCap`
 
 ## How it showed
 
@@ -11,13 +11,15 @@ A thief of three nodes' keys put it in a statement for the restored region. Afte
 
 With the nodes' keys alone, he brought back a true cap that a rollback had lost, and that the trustees had replaced before the backup.
 
+The first fix missed a backup of books that a mistaken amendment had fenced. No charter had been noted, so any past trustees counted.
+
 ## What caused it
 
 An order was believed if the trustees of any time had signed it. And only a restore was taken to make orders void, though the restart that ends a fork does too.
 
 ## How it was fixed
 
-A restore notes which charter its backup had, and no earlier trustees are believed. Both kinds of restart count. [What is left](a-thief-can-revive-a-cap-during-a-restore.md).
+Whatever puts up a fence notes which charter the books had, and no earlier trustees are believed. Both kinds of restart count. [What is left](a-thief-can-revive-a-cap-during-a-restore.md).
 
 ## What it cost
 
