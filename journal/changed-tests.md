@@ -776,3 +776,7 @@ The vectors have one more export, a refund with a name, so version 5 of slices h
 
 [Nine tests](planted-bugs.md#the-full-run-at-ef968b82) were made stricter, or given a new one beside them. None lost an assertion. Two changed their story: the doctored backup
 replaces a trustee where it added one, and the relay's source rotates all five keys with its link closed. The storm stops waiting for whole nodes once one has failed to be.
+
+## A fix of recalls that was undone
+
+`audit.TestARecallThatAForgottenLoadOvertookOutlastsARestartOfHome` is now expected to fail, with its story and its assertions unchanged. The change that made it pass [caused a worse bug](bugs/a-dropped-recall-took-a-later-trips-load.md).

@@ -90,6 +90,9 @@ func (tr trip) haltTheWayHome() {
 }
 
 func TestARecallThatAForgottenLoadOvertookOutlastsARestartOfHome(t *testing.T) {
+	if knownbug.StillFails(t, "a-restore-can-leave-a-recalled-purse-abroad", `have \[0 107 500\]`) {
+		return
+	}
 	tr := setOutWithSeven(t)
 	tr.asks()
 	tr.announce(tr.NewGeneration(tr.skerry.ID))
@@ -182,4 +185,83 @@ func TestANodeThatRestartsAfterARepeatedRecallKeepsTheSameBooks(t *testing.T) {
 	if digest(false) != digest(true) {
 		t.Error("the books differ")
 	}
+}
+
+func TestARecallThatARestartDroppedTakesNoLaterTripsLoadAfterARestore(t *testing.T) {
+	tr := setOutWithSeven(t)
+	tr.ben.Pay(tr.ada, 30)
+	tr.asks()
+	backup := tr.skerry.Books.Clone()
+	tr.ada.Order(order.LoadPurse{Region: tr.holm.ID, Amount: 7})
+	tr.announce(tr.NewGeneration(tr.skerry.ID))
+	tr.Settle()
+	tr.ada.Order(order.LoadPurse{Region: tr.holm.ID, Amount: 30})
+	tr.Settle()
+	tr.restoreHome(backup)
+	tr.Settle()
+	if left := tr.ada.In(tr.holm).Balance(); left < 30 {
+		t.Errorf("the purse has %d, though 30 was loaded for a later trip", left)
+	}
+}
+
+func TestARecallThatALoadFollowedOutlastsARestart(t *testing.T) {
+	if knownbug.StillFails(t, "a-restart-drops-a-recall-that-a-load-followed", `have \[7 100 500\]`) {
+		return
+	}
+	tr := setOutWithSeven(t)
+	tr.asks()
+	tr.ada.Order(order.LoadPurse{Region: tr.holm.ID, Amount: 7})
+	tr.announce(tr.NewGeneration(tr.skerry.ID))
+	tr.Settle()
+	tr.owesNothing(107, 0)
+}
+
+func TestARecallOutlastsALoadMadeJustAfterARestore(t *testing.T) {
+	if knownbug.StillFails(t, "a-restart-drops-a-recall-that-a-load-followed", `have \[0 107 500\]`) {
+		return
+	}
+	tr := setOutWithSeven(t)
+	tr.asks()
+	tr.restoreHome(tr.skerry.Books)
+	tr.ada.Order(order.LoadPurse{Region: tr.holm.ID, Amount: 7})
+	tr.Settle()
+	tr.owesNothing(100, 7)
+}
+
+// asksTwiceIntoAHalt rolls Skerry back past a load. It returns a backup from between the two requests, and both of them.
+func (tr trip) asksTwiceIntoAHalt() (backup *ledgertest.Books, requests [][]byte) {
+	snapshot := tr.skerry.Books.Clone()
+	tr.loads()
+	tr.Settle()
+	tr.skerry.Restart(snapshot)
+	tr.asks()
+	backup = tr.skerry.Books.Clone()
+	tr.asks()
+	requests = tr.skerry.Load(tr.holm, certificate.Controls)
+	tr.haltTheWayHome()
+	return backup, requests
+}
+
+func TestARecallThatWasMadeTwiceDuringAHaltOutlastsARestore(t *testing.T) {
+	tr := setOutWithSeven(t)
+	backup, requests := tr.asksTwiceIntoAHalt()
+	tr.holm.Unload(requests)
+	tr.restoreHome(backup)
+	tr.Settle()
+	tr.owesNothing(107, 0)
+}
+
+func TestARecallThatWasMadeTwiceAndThawedDuringAHaltOutlastsARestore(t *testing.T) {
+	if knownbug.StillFails(t, "a-restore-can-leave-a-recalled-purse-abroad", `have \[0 107 500\]`) {
+		return
+	}
+	tr := setOutWithSeven(t)
+	purse := tr.ada.In(tr.holm).Account
+	backup, requests := tr.asksTwiceIntoAHalt()
+	tr.holm.AsRegistrars(order.Freeze{Account: purse, Frozen: true})
+	tr.holm.Unload(requests)
+	tr.holm.AsRegistrars(order.Freeze{Account: purse})
+	tr.restoreHome(backup)
+	tr.Settle()
+	tr.owesNothing(107, 0)
 }

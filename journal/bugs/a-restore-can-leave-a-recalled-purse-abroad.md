@@ -2,7 +2,7 @@
 
 - Kind: wrong answer
 - State: open
-- Test: `audit.TestAPurseComesHomeAfterARestoreThoughALaterSumOvertookIt`, `audit.TestAForgedRecallAndAForgedLoadDoNotPassATrueRecallOffAsAnOldOne`, `audit.TestARecallThatAForgottenLoadOvertookOutlastsARestartOfThePursesRegion`, `audit.TestARecallThatAForgottenLoadOvertookOutlastsARestoreOfBothEnds`
+- Test: `audit.TestAPurseComesHomeAfterARestoreThoughALaterSumOvertookIt`, `audit.TestAForgedRecallAndAForgedLoadDoNotPassATrueRecallOffAsAnOldOne`, `audit.TestARecallThatAForgottenLoadOvertookOutlastsARestartOfThePursesRegion`, `audit.TestARecallThatAForgottenLoadOvertookOutlastsARestoreOfBothEnds`, `audit.TestARecallThatAForgottenLoadOvertookOutlastsARestartOfHome`, `audit.TestARecallThatWasMadeTwiceAndThawedDuringAHaltOutlastsARestore`
 
 ## How it showed
 
@@ -13,6 +13,9 @@ Ada asks for her purse, it is paid 20, and she asks again. The 20 reaches home a
 Or a thief of home's keys forges a recall with a date to come, and a load. Home is restored and cured, and her true request, which had not arrived, is passed over.
 
 A tester found a third way, on real nodes. A load overtakes her request, and home is restored to between the two. The purse's region is restarted or restored before the request reaches it, and the 100 stays.
+So it does if home was restarted, or either region cured, between the request and that load.
+
+Or home is rolled back past a load, and she asks twice while her purse is frozen. It is thawed during the halt, and home is restored to between her requests.
 
 ## What caused it
 
@@ -21,6 +24,9 @@ The second homecoming answers her last request, and home does not repeat one tha
 A purse that has heard a later date is back to judging by numbers, with all the faults of that. A clock that was wrongly ahead leaves such a date too.
 
 Once it has corrected a later load, home does not repeat a request to a region that may have lost history. That region may have honoured it, and forgotten.
+Nor does it repeat one after correcting a load of a later generation.
+
+A thaw during a halt takes back only the latest date. The purse has not kept the one from before the freeze.
 
 ## What was tried
 
@@ -32,8 +38,11 @@ Dates cured the forged load alone. They cannot cure both forgeries: the purse ha
 Home was made to repeat such a request unless it knew of an answer. The test with a restart then passed. But in the one where both ends are restored, the later load went home too,
 and left a traveller with nothing. A restart may end a fork, so it can have lost as much as a restore. It was not kept.
 
+Home was made to leave the purse to judge, whatever the load's generation. The test with a restart of home passed, but [an old request then took a later trip's load](a-dropped-recall-took-a-later-trips-load.md). That was undone.
+
 ## Known issue
 
 If a member asks twice for her purse, only the later sum reaches home, and the purse's region is then restored from a backup, the earlier sum can stay in the purse.
-So can her money if her own region loses history after a thief of its keys has forged a request in her name, or if it forgets a load that overtook her request and the purse's region is restarted too.
+So can her money if her own region loses history after a thief of its keys has forged a request in her name, or if it forgets a load that overtook her request and either region is also restarted or cured.
+It can also stay if she asks twice while the purse is frozen, it is thawed during a halt, and her region is restored to between her requests.
 None is lost, and asking again brings it home.
