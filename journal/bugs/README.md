@@ -7,7 +7,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Kind | Fixed | Open | Of those, with no possible fix |
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 91 | 7 | 6 |
-| Wrong answers | 162 | 6 | 0 |
+| Wrong answers | 163 | 7 | 0 |
 | Crashes, hangs, and what stays stuck | 86 | 6 | 0 |
 | Security | 67 | 8 | 2 |
 | Under load | 11 | 1 | 0 |
@@ -129,6 +129,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [After a restore, a recall that never had its turn can take a later load home](a-recall-that-never-had-its-turn-takes-a-later-load.md)
 - [A refund that follows a forgotten one comes back whole](a-refund-that-follows-a-forgotten-one-comes-back-whole.md)
 - [A refund that is refused for a credit that is later undone stays with the trader](a-refund-refused-for-a-credit-that-is-undone-stays-with-the-trader.md)
+- [A restart drops a request to send a purse home, if a load followed it](a-restart-drops-a-recall-that-a-load-followed.md)
 
 **Fixed**
 
@@ -294,6 +295,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A trader could refund more of a sale than he had kept](a-trader-could-refund-more-of-a-sale-than-he-kept.md)
 - [Home and a purse abroad both paid a till on the member's own island](home-and-a-purse-abroad-both-paid-a-till-at-home.md)
 - [An unload called its own cargo "already here"](an-unload-called-its-own-cargo-already-here.md)
+- [After a restore, a recall that a restart had dropped took a later trip's load home](a-dropped-recall-took-a-later-trips-load.md)
 
 ## Crashes, hangs, and what stays stuck
 
