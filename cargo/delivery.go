@@ -62,6 +62,9 @@ type Delivery struct {
 	// Parcels offered to this region as a relay.
 	Relayed   uint64 `json:"relayed" doc:"Parcels kept for another region"`
 	OverQuota uint64 `json:"over_quota" doc:"Parcels that there was no room for, in the relay or on the disks"`
+
+	// Unanswered is not among the Counts. On a link it is a receipt that has both a parcel and an early piece.
+	Unanswered uint64 `json:"unanswered,omitempty" doc:"Those of the early pieces that were taken but for cancel requests whose exports lie in a volume out of reach. No other cargo waits for them"`
 }
 
 // Counts returns the address of every count, in the order of the fields.
@@ -76,6 +79,7 @@ func (d *Delivery) Counts() []*uint64 {
 
 // Add counts another delivery in.
 func (d *Delivery) Add(other Delivery) {
+	d.Unanswered += other.Unanswered
 	mine := d.Counts()
 	for i, count := range other.Counts() {
 		*mine[i] += *count

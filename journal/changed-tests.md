@@ -780,3 +780,7 @@ replaces a trustee where it added one, and the relay's source rotates all five k
 ## A fix of recalls that was undone
 
 `audit.TestARecallThatAForgottenLoadOvertookOutlastsARestartOfHome` is now expected to fail, with its story and its assertions unchanged. The change that made it pass [caused a worse bug](bugs/a-dropped-recall-took-a-later-trips-load.md).
+## A cancel that awaits a volume
+
+`courier.TestControlThatAwaitsOnlyALostVolumeIsNotSkipped` demanded the clean receipt that [was a bug](bugs/a-cancel-that-awaited-a-volume-was-dropped.md). `courier.TestControlThatAwaitsOnlyALostVolumeIsSkippedAndToldFromOtherSkips` demands the exact new one.
+What the old test stood for, that no export is kept on its drive, is now tried on a drive by `drive.TestACancelThatNeedsALostVolumeIsSkippedAndKeepsNoExportOnTheDrive`.

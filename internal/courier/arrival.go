@@ -227,7 +227,8 @@ func judge(applied cargo.Delivery, err error) (cargo.Delivery, error) {
 	switch {
 	case err == nil:
 		return applied, nil
-	case errors.Is(err, node.ErrAwaitsHistory): // To call it skipped would keep all exports on their drives.
+	case errors.Is(err, node.ErrAwaitsHistory):
+		applied.Early, applied.Unanswered = 1, 1
 		return applied, nil
 	case errors.Is(err, ledger.ErrFork), errors.Is(err, ledger.ErrHalted), errors.Is(err, ledger.ErrFenced):
 		return cargo.Delivery{Halted: 1}, nil

@@ -21,8 +21,9 @@ type consignments struct {
 	cleared, sent cargo.Spans
 	checkpoints   map[certificate.Stream]certificate.SignedCheckpoint
 	setbacks      map[certificate.Stream]setback
-	turns         [len(controlFirst)]int     // by kind
-	flows         map[charter.RegionID]*flow // by source
+	partlyTaken   map[certificate.Stream]setback // when to offer again what the peer took only in part
+	turns         [len(controlFirst)]int         // by kind
+	flows         map[charter.RegionID]*flow     // by source
 	forwarded     map[lot]*forwarding
 	sentBytes     int // of parcels
 	share         linkShare
@@ -59,6 +60,7 @@ func newConsignments(now time.Time) consignments {
 		cleared: cargo.Spans{}, sent: cargo.Spans{},
 		checkpoints: make(map[certificate.Stream]certificate.SignedCheckpoint),
 		setbacks:    make(map[certificate.Stream]setback),
+		partlyTaken: make(map[certificate.Stream]setback),
 		flows:       make(map[charter.RegionID]*flow),
 		forwarded:   make(map[lot]*forwarding),
 		share:       linkShare{passed: make(map[certificate.Stream]uint64)},
@@ -98,6 +100,7 @@ func (s *session) open(asked []charter.RegionID, have []cargo.Span) error {
 // consign sends one parcel if there is one to send. This region's own cargo has half of
 // the link, and the regions that it relays for share the rest equally.
 func (s *session) consign(now time.Time) (busy bool, err error) {
+	s.offerUnansweredAgain(now)
 	own, err := s.ownLacking(now)
 	if err != nil {
 		return false, err
@@ -209,12 +212,34 @@ func (s *session) receipted(span cargo.Span, result cargo.Delivery) {
 		return
 	}
 	stream := span.Stream
+	if result.Unanswered > 0 { // The stream does not rest: its other records were taken, and no export need wait.
+		s.sent.Add(span)
+		if again := s.partlyTaken[stream]; again.lengthen(time.Now(), s.config.firstRest) {
+			s.partlyTaken[stream] = again
+			s.warnOfSkip(stream, result, again)
+		}
+		return
+	}
 	setback := s.setbacks[stream]
 	if !setback.lengthen(time.Now(), s.config.firstRest) {
 		return
 	}
 	s.setbacks[stream] = setback
 	s.warnOfSkip(stream, result, setback)
+	s.sendAgain(stream)
+}
+
+func (s *session) offerUnansweredAgain(now time.Time) {
+	for stream, again := range s.partlyTaken {
+		if !again.until.IsZero() && s.reached(now, again.until) {
+			s.partlyTaken[stream] = setback{rest: again.rest}
+			s.sendAgain(stream)
+		}
+	}
+}
+
+// sendAgain forgets that anything of a stream was sent, but for what the peer has cleared.
+func (s *session) sendAgain(stream certificate.Stream) {
 	delete(s.checkpoints, stream)
 	delete(s.sent, stream)
 	if s.cleared[stream] != nil {

@@ -24,7 +24,7 @@ type flow struct {
 func (f *flow) receipted(result cargo.Delivery) {
 	f.inFlight--
 	f.window++
-	if result.Skipped() > 0 {
+	if result.Skipped() > result.Unanswered {
 		f.window = 1
 	}
 }
@@ -152,10 +152,10 @@ func (s *session) heldReceipted(span heldSpan, result cargo.Delivery) {
 	s.flows[span.Stream.Source].receipted(result)
 	f := s.forwardingOf(span)
 	handedOver := span.Stream.Destination == s.peer.region
-	if result.Skipped() == 0 {
+	if result.Skipped() == result.Unanswered {
 		f.cleared.Add(span.Records)
 		f.sent.Add(span.Records)
-		if handedOver {
+		if handedOver && result.Unanswered == 0 { // Or else it is kept for the next call.
 			s.hold.noteReceipt(span.Span)
 		}
 		return

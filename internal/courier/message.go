@@ -202,6 +202,7 @@ func parseReceipt(body []byte) (result cargo.Delivery, err error) {
 	for _, count := range result.Counts() {
 		*count = readAtMost(r, math.MaxUint32)
 	}
+	result.Unanswered = min(result.Parcels, result.Early)
 	return result, r.Close()
 }
 

@@ -34,6 +34,7 @@ func (n *Node) startChores() {
 	n.every(100*time.Millisecond, n.checkRoom)
 	n.every(time.Second, n.noteGrowth)
 	n.every(500*time.Millisecond, n.mendStore)
+	n.every(250*time.Millisecond, func(ctx context.Context) { _ = n.answerLeftParts(ctx) })
 	n.every(loanLife, func(context.Context) { n.Store.ExpireLoans() })
 	n.every(250*time.Millisecond, n.lead)
 	n.every(250*time.Millisecond, n.closeFullVolume)
@@ -56,7 +57,8 @@ func (n *Node) lead(ctx context.Context) {
 	for n.releasable() {
 		result, err := n.runner.Propose(ctx, ProposeRelease(), consensus.Bulk)
 		if err == nil {
-			_, err = n.proposeAgain(ctx, importJob(n.region, 1), ProposeRelease(), result)
+			// The volume that lets an export in may also let its cancel be answered.
+			_, err = n.proposeAgainAfter(ctx, importJob(n.region, 1), ProposeRelease(), result, n.answerLeftParts)
 		}
 		n.heldUp.release.Store(n.wantsLostVolume(err))
 		if err != nil {

@@ -66,7 +66,12 @@ const exhibitRounds = 4
 
 // proposeAgain follows a proposal's result until nothing more is wanted. The volumes
 // are read in a job's turn. It fails as consensus does, or with ErrBusy.
-func (n *Node) proposeAgain(ctx context.Context, job schedule.Job, proposal []byte, result any) (_ any, err error) {
+func (n *Node) proposeAgain(ctx context.Context, job schedule.Job, proposal []byte, result any) (any, error) {
+	return n.proposeAgainAfter(ctx, job, proposal, result, func(context.Context) error { return nil })
+}
+
+// proposeAgainAfter calls first whenever the exhibits are in hand, before it proposes them.
+func (n *Node) proposeAgainAfter(ctx context.Context, job schedule.Job, proposal []byte, result any, first func(context.Context) error) (_ any, err error) {
 	for round := 0; WantedBy(result) != nil; round++ {
 		if round == exhibitRounds || err != nil {
 			return nil, cmp.Or(err, ErrBusy)
@@ -75,6 +80,9 @@ func (n *Node) proposeAgain(ctx context.Context, job schedule.Job, proposal []by
 		shed := n.Cores.Do(ctx, job, func() { whole, err = n.WithExhibits(proposal, WantedBy(result)) })
 		if err := cmp.Or(shed, err); err != nil {
 			return nil, fmt.Errorf("%w: %w", ErrBusy, err)
+		}
+		if err := first(ctx); err != nil {
+			return nil, err
 		}
 		result, err = n.runner.Propose(ctx, whole, consensus.Bulk)
 	}

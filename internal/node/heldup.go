@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -14,19 +15,87 @@ import (
 // A cancel request cannot be answered if its export lies in a volume that no node has. It is left
 // out, as if its drive had been lost, so its source sends it again and nothing is guessed. The
 // records around it go on, and so do exports: its own has arrived, so none can overtake it.
+// The node keeps it in memory too, and takes it in once the volume is back, ahead of its own Release.
 
 // ErrAwaitsHistory says that all of a slice was taken but for such requests.
 var ErrAwaitsHistory = skipped(errors.New("a cancel request names an export in a volume that no node in reach has; the rest was taken"))
 
 // heldUp is what this node has seen held up by a lost volume, since it started.
 type heldUp struct {
-	parts   sync.Map // a leftPart by certificate.Stream: the last of each
+	mu      sync.Mutex
+	parts   []*leftPart
 	release atomic.Bool
 }
 
+// mostLeftParts bounds what is kept of one source.
+const mostLeftParts = 16
+
+// A leftPart is a slice of control records, some of which were left out.
 type leftPart struct {
-	records certificate.Interval
-	export  uint64 // the first that was asked about
+	raw      []byte
+	stream   certificate.Stream
+	records  certificate.Interval
+	requests int    // how many were left out
+	export   uint64 // the first that was asked about
+}
+
+// keep puts a part in the place of those that it includes.
+func (h *heldUp) keep(part *leftPart) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	others := 0
+	h.parts = slices.DeleteFunc(h.parts, func(old *leftPart) bool {
+		included := old.stream == part.stream && part.records.First <= old.records.First && old.records.End <= part.records.End
+		if !included && old.stream.Source == part.stream.Source {
+			others++
+		}
+		return included
+	})
+	if others < mostLeftParts {
+		h.parts = append(h.parts, part)
+	}
+}
+
+func (h *heldUp) forget(part *leftPart) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.parts = slices.DeleteFunc(h.parts, func(old *leftPart) bool { return old == part })
+}
+
+func (h *heldUp) kept() []*leftPart {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return slices.Clone(h.parts)
+}
+
+// divide is [ledger.View.Answerable] for a slice that has been screened.
+func (n *Node) divide(raw []byte, slice *certificate.Slice) (runs []certificate.Interval, left []certificate.CancelRequest, err error) {
+	if err := certificate.Reopen(raw, slice); err != nil {
+		return nil, nil, err
+	}
+	err = n.Glance(func(view ledger.View) error {
+		runs, left = view.Answerable(slice)
+		return nil
+	})
+	return runs, left, err
+}
+
+// answerLeftParts takes in again each kept part of which more can be answered now.
+func (n *Node) answerLeftParts(ctx context.Context) (failure error) {
+	for _, part := range n.heldUp.kept() {
+		_, left, err := n.divide(part.raw, new(certificate.Slice))
+		if err == nil && len(left) >= part.requests {
+			continue
+		} else if err == nil {
+			_, err = n.Import(ctx, part.raw)
+		}
+		if err == nil || errors.Is(err, ErrBadCargo) { // What is left out once more has been kept afresh.
+			n.heldUp.forget(part)
+		} else {
+			failure = err
+		}
+	}
+	return failure
 }
 
 // wantsLostVolume reports whether an entry failed for an exhibit that no other node in reach could bring.
@@ -37,19 +106,11 @@ func (n *Node) wantsLostVolume(err error) bool {
 // importAnswerable takes what it can of some control records that failed as a whole.
 func (n *Node) importAnswerable(ctx context.Context, part Part, failure error) (total Imported) {
 	var slice certificate.Slice
-	var runs []certificate.Interval
-	var left []certificate.CancelRequest
-	err := n.Glance(func(view ledger.View) error {
-		if err := certificate.Reopen(part.Raw, &slice); err != nil {
-			return err
-		}
-		runs, left = view.Answerable(&slice)
-		return nil
-	})
+	runs, left, err := n.divide(part.Raw, &slice)
 	if err != nil || len(left) == 0 {
 		return Imported{Err: failure}
 	}
-	n.heldUp.parts.Store(slice.Stream(), leftPart{slice.Records(), left[0].Index})
+	n.heldUp.keep(&leftPart{slices.Clone(part.Raw), slice.Stream(), slice.Records(), len(left), left[0].Index})
 	for _, run := range runs {
 		part.weight = weigh(&slice, run)
 		if part.Raw, total.Err = slice.Cut(run); total.Err != nil {
@@ -66,11 +127,13 @@ func (n *Node) importAnswerable(ctx context.Context, part Part, failure error) (
 }
 
 func (n *Node) heldUpAlarms(view ledger.View, raise func(code, format string, args ...any)) {
-	for key, value := range n.heldUp.parts.Range {
-		stream, left := key.(certificate.Stream), value.(leftPart)
-		if received := view.Received(stream); !received.Covers(left.records) {
+	named := map[certificate.Stream]bool{}
+	for _, left := range n.heldUp.kept() {
+		stream := left.stream
+		if received := view.Received(stream); !received.Covers(left.records) && !named[stream] {
+			named[stream] = true
 			raise("history_needed", "%s asks what became of its export %d, and perhaps of others, which lie in a volume that no node in reach had: "+
-				"they stay pending there until `backup refill` has brought it", n.Charter().RegionName(stream.Source), left.export)
+				"they stay pending there until `backup refill` has brought it; raise no cap on that region until its cancels are answered", n.Charter().RegionName(stream.Source), left.export)
 		}
 	}
 	if n.heldUp.release.Load() && n.Leads() {

@@ -135,3 +135,59 @@ func TestImportsThatWaitInALostVolumeHoldUpNoOthers(t *testing.T) {
 		c.away.Any().Store.Read(func(l *ledger.Ledger) { balance = l.Balance(1) })
 	}
 }
+
+// cancel has every node meet the request to cancel the lost export, once.
+func (c *lostCargo) cancel() {
+	c.home.Do(1, order.Cancel{Destination: 2, Index: 0}, c.home.Member(1))
+	controls := cut(c.t, c.home, c.away, certificate.Controls)
+	for _, n := range c.away.Nodes {
+		nodetest.Eventually(c.t, "the request to be left out", func(ctx context.Context) bool {
+			_, err := n.Import(ctx, controls)
+			return errors.Is(err, node.ErrAwaitsHistory)
+		})
+	}
+}
+
+// wantCancelledAfterRefill brings the volumes back, and sees the export settled.
+func (c *lostCargo) wantCancelledAfterRefill() {
+	files, _ := filepath.Glob(filepath.Join(c.volumes, "*.vol"))
+	n := c.away.Nodes[c.away.Leader()]
+	for i, file := range files {
+		if err := n.Store.AddVolume(uint64(i+1), file); err != nil {
+			c.t.Fatal(err)
+		}
+	}
+	var balance charter.Amount
+	nodetest.Eventually(c.t, "the export to wait no more", func(context.Context) (done bool) {
+		n.Glance(func(view ledger.View) error {
+			from, _ := view.Peer(1)
+			done = from.Waiting == 0
+			return nil
+		})
+		return done && n.Store.Read(func(l *ledger.Ledger) { balance = l.Balance(1) }) == nil
+	})
+	if balance != 1000 {
+		c.t.Fatalf("the cancelled export was credited: the payee has %d", balance)
+	}
+	carry(c.t, c.away, c.home, certificate.Controls)
+	wantBalance(c.t, c.home.Any(), 1, 1000)
+}
+
+func TestACancelThatWasLeftOutWinsThoughTheCapIsLiftedBeforeItsVolumeIsBack(t *testing.T) {
+	c := loseWaitingCargo(t)
+	c.cancel()
+	c.setCap(1000)
+	c.wantCancelledAfterRefill()
+}
+
+func TestACancelThatWasLeftOutWinsThoughTheNodesRestart(t *testing.T) {
+	if knownbug.StillFails(t, "a-cancel-that-awaits-a-volume-is-known-to-one-node", `the cancelled export was credited`) {
+		return
+	}
+	c := loseWaitingCargo(t)
+	c.cancel()
+	c.away.StopAll()
+	c.away.StartAll()
+	c.setCap(1000)
+	c.wantCancelledAfterRefill()
+}

@@ -20,5 +20,5 @@ Exports do not wait for it. Its own export has arrived already, so none can over
 
 ## What it cost
 
-Each time that the request comes again, it costs an entry of the log that changes nothing. `courier unload` does not count it as skipped, so only `status` tells of it.
+Each time that the request comes again, it costs an entry of the log that changes nothing. At first it did not come again on a live link, which was [a new bug](a-cancel-that-awaited-a-volume-was-dropped.md).
 The export itself [stays pending](exports-in-a-lost-volume-never-settle.md).

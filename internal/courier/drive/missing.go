@@ -66,7 +66,7 @@ func (m *missingControl) lets(exports cargo.Piece) bool {
 // will never be taken, holds back no export under keys as new: one stolen key can have any relay carry such junk.
 func (m *missingControl) noteOffered(from file, parcel *cargo.Parcel, result cargo.Delivery) {
 	switch {
-	case result.Skipped() == 0:
+	case result.Skipped() == result.Unanswered:
 		m.sound.Add(parcel.Span)
 	case result.Postponed() > 0:
 		m.awaited[pairOf(parcel)] = true
