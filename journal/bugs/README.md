@@ -7,7 +7,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Kind | Fixed | Open | Of those, with no possible fix |
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 91 | 7 | 6 |
-| Wrong answers | 163 | 7 | 0 |
+| Wrong answers | 164 | 8 | 0 |
 | Crashes, hangs, and what stays stuck | 86 | 6 | 0 |
 | Security | 67 | 8 | 2 |
 | Under load | 11 | 1 | 0 |
@@ -130,6 +130,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A refund that follows a forgotten one comes back whole](a-refund-that-follows-a-forgotten-one-comes-back-whole.md)
 - [A refund that is refused for a credit that is later undone stays with the trader](a-refund-refused-for-a-credit-that-is-undone-stays-with-the-trader.md)
 - [A restart drops a request to send a purse home, if a load followed it](a-restart-drops-a-recall-that-a-load-followed.md)
+- [A cancel that awaits a volume is known to one node only](a-cancel-that-awaits-a-volume-is-known-to-one-node.md)
 
 **Fixed**
 
@@ -296,6 +297,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Home and a purse abroad both paid a till on the member's own island](home-and-a-purse-abroad-both-paid-a-till-at-home.md)
 - [An unload called its own cargo "already here"](an-unload-called-its-own-cargo-already-here.md)
 - [After a restore, a recall that a restart had dropped took a later trip's load home](a-dropped-recall-took-a-later-trips-load.md)
+- [A cancel that awaited a volume was dropped, and its payment credited](a-cancel-that-awaited-a-volume-was-dropped.md)
 
 ## Crashes, hangs, and what stays stuck
 
