@@ -784,3 +784,9 @@ replaces a trustee where it added one, and the relay's source rotates all five k
 
 `courier.TestControlThatAwaitsOnlyALostVolumeIsNotSkipped` demanded the clean receipt that [was a bug](bugs/a-cancel-that-awaited-a-volume-was-dropped.md). `courier.TestControlThatAwaitsOnlyALostVolumeIsSkippedAndToldFromOtherSkips` demands the exact new one.
 What the old test stood for, that no export is kept on its drive, is now tried on a drive by `drive.TestACancelThatNeedsALostVolumeIsSkippedAndKeepsNoExportOnTheDrive`.
+
+## The adversary's members in debt
+
+The soak's story `nodes+fire/8704219050478422099` failed: after the cure, a treasury and then a member could not pay. The restored region had forgotten forged money that the member had sent away,
+so its corrections left both in debt, and what the story gave them went to that, as the protocol says. The story already covered a purse's debt before it tried each feature. It now covers a
+member's and the treasury's too. Every demand is as it was, and that seed is among the fixed ones.

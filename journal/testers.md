@@ -53,3 +53,47 @@ Two full runs of the tests each failed on one fresh seed. One showed [a gap in i
 A full run of the tests at a40b8910, beside the testers and at a load average of 400 to 500, failed four stories of the pages and seven scripts of the command line.
 Two of the scripts showed [a bug](bugs/a-certificate-was-called-a-duplicate-of-its-own-copy.md), and one [was wrong](changed-tests.md#a-relays-second-load). In the other eight the nodes
 gave no answer for seconds, and the page or command truly said so. Those were not changed, and passed in the next run.
+
+# The last session
+
+## The first four, at ef968b82
+
+| Part | Finds | What held |
+|---|---|---|
+| The core | Four, each of which left a region stuck. The worst: one lost volume stopped all trade with a neighbour | Six million payments under rot, kills and torn power cuts; some 50 clocks set back |
+| Clients and connectors | Six wrong answers. The worst [had a trader refund a sale twice](bugs/a-refund-that-went-again-was-no-refund-to-the-till.md) | 193 payments by real wallets under faults; a till through 204,000 payments |
+| The operator's tools | Four, and eight small untruths. The worst: `backup make` pruned the only copy of a lost history | The README's commands and first payment, word for word; 45 random disasters |
+| Every promise | Four, all about sales and refunds, beside the outside check's known six | Six of ten random runs were clean, and the rest showed those finds |
+
+## The fixes
+
+**Again every tester of a fix found something.** Most finds were older than the fix. These were caused by one:
+
+- Shedding late hedges stranded phones behind a hung node. It gained nothing either, and [was undone](under-load.md#a-stall-of-the-whole-region).
+- Leaving out a cancel whose volume was away let its payment be credited later.
+- Dated recalls took a later payment home if a clock was put back, and the cure for one dropped recall took a later load home. The first was fixed, and the second undone.
+
+**Recalls of a purse are the weakest part.** Each of three rounds of changes closed some ways and showed others. None of those left loses or doubles money.
+
+## Leads that nobody has tried
+
+- A correction that takes a forgotten refund from a purse that has gone home, in a region that was never restored, may leave the treasury to pay.
+- A volume that has rotted alike on all five nodes, and is still there, does not count as lost. By the code it still stops `confirm`, and can still hold up trade.
+- Rot in Pebble's manifest may roll a store back silently. A store that was set aside for failed reads is never tried again.
+- A stop that is drafted from a partial confirmation may hide a revocation that the whole one shows.
+- Two histories that differ only in an amendment look alike to `backup make`.
+- Files of notices on a drive may collide by prefix, as `from-256` and `from-2560` do.
+- A key that a restore forgets, and that is added again to look only, on a device that keeps its old summary.
+- A Go program that is handed an id by another, within ten seconds of both a restore and its own start.
+- A relay that swallows cargo; a rolling upgrade; a frozen virtual machine; tears smaller than a page; currencies with no or three decimals.
+
+## The round's first proofs
+
+The 132 failing tests with which the round began were run at ef968b82, and 103 passed as written. Fifteen more passed at 65772224, once they gave the words that fixes now ask for
+(`--destroyed`, `reopen`, a treasury's consent) or built again. Of the other fourteen:
+
+| | |
+|---|---|
+| Two | Fail as they should: a resumed snapshot and a revived key are open bugs |
+| Two | Cannot pass as written: three nodes with no marks after a blackout, and the runbook's old figures for disk |
+| Ten | Prove nothing now. Two do not build, and eight no longer set their case up. They were not ported, and each bug's own test stands in for them |

@@ -63,6 +63,9 @@ func (w *world) trips() (trips []trip) {
 			if w.revokedAt[purseName{member, away.ID}] {
 				w.recover(member) // The thief may have revoked the member's key there.
 			}
+			if t.home.ID == w.burnt {
+				w.forgive(t.home, member.Account)
+			}
 			w.as(charter.Address{Region: member.Region}, order.PayMany{Shares: []order.Share{{To: member.Account, Amount: 100}}})
 			if away.ID == w.burnt {
 				w.forgive(away, t.purse())
@@ -73,18 +76,19 @@ func (w *world) trips() (trips []trip) {
 	return trips
 }
 
-// forgive ends a purse's debt, or its next load would go to repay that. A restore leaves one if it forgets
-// forged money that the purse had sent home. That may be more than the treasury has, so it is issued first.
-func (w *world) forgive(in *region, purse charter.AccountID) {
-	if debt := in.View.Indexes().Debts[purse]; debt > 0 {
+// forgive ends an account's debt, or what it is given next would go to repay that. A restore leaves one if it forgets
+// forged money that the account had sent away. That may be more than the treasury has, so it is issued first.
+func (w *world) forgive(in *region, account charter.AccountID) {
+	if debt := in.View.Indexes().Debts[account]; debt > 0 {
 		overdrawn := in.View.Indexes().Debts[charter.Treasury]
 		w.asTrustees(in, order.Issue{Number: in.View.Totals().NextIssue, Amount: overdrawn + debt})
-		w.as(charter.Address{Region: in.ID}, order.PayMany{Shares: []order.Share{{To: purse, Amount: debt}}})
+		w.as(charter.Address{Region: in.ID}, order.PayMany{Shares: []order.Share{{To: account, Amount: debt}}})
 	}
 }
 
 func (w *world) useOffices(r *region) {
-	w.asTrustees(r, order.Issue{Number: r.View.Totals().NextIssue, Amount: 1000})
+	overdrawn := r.View.Indexes().Debts[charter.Treasury] // Corrections may leave that, and an issue covers it first.
+	w.asTrustees(r, order.Issue{Number: r.View.Totals().NextIssue, Amount: overdrawn + 1000})
 	guest := w.newSecret()
 	w.asRegistrars(r, order.Invite{Invitation: guest.Key(), Name: "A guest"})
 	enrol := r.Sign(charter.Treasury, order.Enrol{Key: guest.Key()}).Order
