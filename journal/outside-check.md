@@ -868,6 +868,52 @@ Four cases were then scripted. Each showed twice in its run, and not in its cont
 | Home pays, a restore forgets it, and home pays again under another id before the corrections. This is [a known bug](bugs/two-other-regions-pay-one-sale-across-a-restore.md), but needs no third island | 30 | 1657089468 |
 | With no fault, a member pays a till on her own island from home, and from a purse abroad. [Only the wallet](bugs/a-link-had-a-purse-elsewhere-pay-a-sale.md) prevents that | 30 | 647295378 |
 
+## 0c7d921b to 21e00d18
+
+These are the scenarios that rest on the day's fixes to `corrections`, `confirm`, `excuse`, `backup` and `status`, and the first runs of five new ones. It is not a full run.
+All were on twelve cores, at a load of about 80 to 115 where it was looked at, and one at a time but for the first.
+
+| Scenario | Program | Seed | Broke | |
+|---|---|---|---|---|
+| `spent-load` | 0c7d921b | 2028789285 | | |
+| `restore`, `old-backup`, `joining`, `disks` | 0c7d921b | 3105349504, 881971902, 2183222144, 3403898552 | No verdict | Ended by hand within two minutes, since four at a time was more than the machine's share. None had been judged |
+| `restore` | 0c7d921b | 1512437886 | No verdict | Ended by hand as it began, to play the changed check instead |
+| `restore` | c89ad4c9 | 1431965564 | | From here on, reads are judged at each node |
+| `joining` | c89ad4c9 | 3963262807 | | |
+| `history-later` | c89ad4c9 | 2685998836 | | The refill exited 0, which was only then made a demand |
+| `sales` | c89ad4c9 | 1694693295 | **1, 2, 4, 14, 24, 29** | The judge's fault: it knew no refund between regions, and no `already_paid`. With those two rules, the same record breaks nothing |
+| `backup-after-rollback` | c89ad4c9 | 1650496669 | | |
+| `forgotten-sales` | c89ad4c9 | 2764998065 | | |
+| `sales-paid-again` | c89ad4c9 | 552934390 | **2** | Both open bugs: of a sale of 15, one stall [kept 30](bugs/two-other-regions-pay-one-sale-across-a-restore.md) and one [kept 25](bugs/a-refund-that-follows-a-forgotten-one-comes-back-whole.md) |
+| `old-backup` | c89ad4c9 | 966526311 | | |
+| `disks` | c89ad4c9 | 3575637811 | | |
+| `sales` | 21e00d18 | 2667644361 | | |
+| `storm` | 21e00d18 | 1776420473 | | |
+| `fork` | 21e00d18 | 4161010127 | | |
+| `revoked-keys` | 21e00d18 | 167558872 | **26** | [The open bug](bugs/restore-revives-a-key-at-home.md), for the member who has no purse |
+
+These runs were meant to fail.
+
+| Scenario | Program | Seed | Broke |
+|---|---|---|---|
+| `backup-after-rollback` | ef968b82 | 935839403 | 46: `backup make` added to the lost history's directory |
+| `sales` | ef968b82 | 372360940 | 2 and 32: a stall on the buyer's own island kept 30. Also 4 and 20, only because the check no longer reads that program's certificates |
+| `forgotten-sales` | ef968b82 | 2491355808 | 32 |
+| `history-later` | c89ad4c9, with node 3 giving no balance for 42 s while it is ready | 1211175016 | 40, by the new rule on reads, and nothing else |
+
+`history-later` has not been played against a program that has the bug for which it was written.
+
+### What changed in the check
+
+Nobody else has read these changes yet.
+
+| Change | Why it is as strict |
+|---|---|
+| Five scenarios were added | The older ones keep their steps. `fork` shares two of them, unchanged |
+| Each node is asked for a balance every second while the crowd trades | It only adds a demand. It takes no random choice, so seeds mean what they did. A node that says that it is not ready is not judged by it, and nor are other kinds of read |
+| A refund of an imported line must be one export to that line's payer, and counts towards 32 unless it comes back | No scenario had sent one. Local refunds are judged as before |
+| An export may come back if it pays a sale for which its payee has had that sum from the same member | It applies only to ids that begin with `sale`, which no scenario had used. The scenario itself demands what the stall keeps |
+
 ## Changes to the check
 
 | Change | Why it is as strict |
