@@ -89,11 +89,11 @@ gave no answer for seconds, and the page or command truly said so. Those were no
 
 ## The round's first proofs
 
-The 132 failing tests with which the round began were run at ef968b82, and 103 passed as written. Fifteen more passed at 65772224, once they gave the words that fixes now ask for
-(`--destroyed`, `reopen`, a treasury's consent) or built again. Of the other fourteen:
+The 132 failing tests with which the round began were run at ef968b82, and 103 passed as written. Twelve more passed at 65772224, once they gave the words that fixes now ask for
+(`--destroyed`, `reopen`, a treasury's consent) or built again. Of the other seventeen:
 
 | | |
 |---|---|
 | Two | Fail as they should: a resumed snapshot and a revived key are open bugs |
 | Two | Cannot pass as written: three nodes with no marks after a blackout, and the runbook's old figures for disk |
-| Ten | Prove nothing now. Two do not build, and eight no longer set their case up. They were not ported, and each bug's own test stands in for them |
+| Thirteen | Prove nothing now. Two do not build, one was not run to its end, and ten fail because, by their output and code, they no longer set their case up. They were not ported, and each bug's own test stands in for them |
