@@ -790,3 +790,8 @@ What the old test stood for, that no export is kept on its drive, is now tried o
 The soak's story `nodes+fire/8704219050478422099` failed: after the cure, a treasury and then a member could not pay. The restored region had forgotten forged money that the member had sent away,
 so its corrections left both in debt, and what the story gave them went to that, as the protocol says. The story already covered a purse's debt before it tried each feature. It now covers a
 member's and the treasury's too. Every demand is as it was, and that seed is among the fixed ones.
+
+## Two thefts of one sum
+
+The soak's story `nodes/4605105633300497555` failed when its trustees booked a loss of 38 for the second time. The two thefts had left 12, 22, 2 and 2 unproved, and then 19 and 19, and the first
+booking stood. The ledger rightly books no sum twice for the same reason, so the story now gives each theft its own. Every demand is as it was.

@@ -120,6 +120,7 @@ second to 148,000, a `fill_ratio` of 0.90. After the blackout p99 was under 300 
 - **Merging,** by 17 bytes written a payment for each 64 million held: 270 at a billion, 1,500 after ten years. At 4,000 a second that is
   then 6 MB/s. But a region that old could no longer take 100,000 a second on a disk of 100 MiB/s. A nightly backup gets the shards that were
   rewritten, which are 2.4% of the ids.
+- **Each till's sale,** by [29 bytes](bugs/home-and-a-purse-abroad-both-paid-a-till-at-home.md), since the correctness round.
 - **Nothing else,** but random ids need one read each on every node once the base outgrows the page cache. A disk that does 4,000 reads a second
   then allows fewer than 4,000 such payments. Rising ids have no such limit.
 

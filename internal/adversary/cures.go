@@ -1,6 +1,7 @@
 package adversary
 
 import (
+	"fmt"
 	"math"
 	"slices"
 
@@ -42,7 +43,9 @@ func (t *thief) clearUp() {
 		}
 	}
 	if report.Difference != 0 {
-		t.asTrustees(t.region(robbed), order.Reconcile{Loss: report.Difference, Reason: "theft"})
+		// Two thefts may come to the same sum, and the same sum is not booked twice for the same reason.
+		reason := fmt.Sprint("the theft before generation ", t.Charter.Region(robbed).Generation)
+		t.asTrustees(t.region(robbed), order.Reconcile{Loss: report.Difference, Reason: reason})
 	}
 }
 

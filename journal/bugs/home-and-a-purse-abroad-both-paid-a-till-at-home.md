@@ -19,4 +19,7 @@ It notes them all, and turns the second payment away as `already_paid`. No corre
 
 ## What it cost
 
-Every payment of a till's code now takes a lookup, and leaves a row for ever. That was not measured. It is part of format 12 of the store.
+Every payment of a till's code now takes a lookup, and leaves a row of 29 bytes for ever, which is never archived. It is part of format 12 of the store. The time was not measured.
+
+The deep audit's [memory now grows with every sale](the-deep-audit-holds-every-sale-in-memory.md). And a program whose own ids begin with `sale`, and agree in their next eight bytes,
+has its second local payment of one amount to one payee refused as `already_paid`, as [api.md](../../docs/api.md) says.
