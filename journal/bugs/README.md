@@ -8,7 +8,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 91 | 7 | 6 |
 | Wrong answers | 164 | 8 | 0 |
-| Crashes, hangs, and what stays stuck | 86 | 6 | 0 |
+| Crashes, hangs, and what stays stuck | 86 | 7 | 0 |
 | Security | 67 | 8 | 2 |
 | Under load | 11 | 1 | 0 |
 | Checks that excused too much | 26 | 0 | 0 |
@@ -309,6 +309,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Two disks lost before a dead node's successor votes stop the region](two-disks-lost-before-a-successor-votes.md)
 - [Ruined headers in three logs stop the region, even if their segments held nothing](ruined-headers-in-three-logs-stop-the-region.md)
 - [Unsettled exports in a lost volume never settle, and those under a cap hold up others](exports-in-a-lost-volume-never-settle.md)
+- [The deep audit holds every till sale in memory](the-deep-audit-holds-every-sale-in-memory.md)
 
 **Fixed**
 
