@@ -7,6 +7,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"kestrelsound.coop/islandline/internal/knownbug"
 )
 
 // A start that is mended from its mark makes such a write.
@@ -80,5 +82,28 @@ func TestTheFirstEntryWrittenAfterAGapIsNotGivenUp(t *testing.T) {
 	check(t, errors.Join(l.Write(&uncommitted), l.Tidy(), l.Close()))
 	if _, err := crossFromFirst(t, fs, 30).Entries(41, 42, 1); err != nil {
 		t.Errorf("reading it: %v", err)
+	}
+}
+
+// A kill leaves the commit index one entry behind, and the next record to raise it is of a later term.
+func TestRotInARecordWithoutEntriesHidesNoEntry(t *testing.T) {
+	if knownbug.StillFails(t, "rot-in-an-empty-record-of-all-five-logs-stops-the-region", `nothing follows entry 4\b`) {
+		return
+	}
+	fs := vfs.NewMem()
+	l, err := Open(options(fs, 1))
+	check(t, err)
+	for i := uint64(1); i <= 5; i++ {
+		check(t, l.Write(&Write{State: State{Term: 1, Commit: i - 1}, Entries: []*pb.Entry{entry(i, 1, "before")}}))
+	}
+	check(t, l.Write(&Write{State: l.State()}))
+	check(t, l.active().put([]byte("rot"), l.active().end-3))
+	check(t, l.Write(&Write{State: State{Term: 2, Commit: 4}}))
+	for i := uint64(6); i <= 10; i++ {
+		check(t, l.Write(&Write{State: State{Term: 2, Commit: i}, Entries: []*pb.Entry{entry(i, 2, "after")}}))
+	}
+	check(t, l.Close())
+	if last, _ := crossFromFirst(t, fs, 20).LastIndex(); last != 10 {
+		t.Errorf("it ends at entry %d", last)
 	}
 }
