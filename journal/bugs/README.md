@@ -8,7 +8,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 91 | 7 | 6 |
 | Wrong answers | 164 | 8 | 0 |
-| Crashes, hangs, and what stays stuck | 86 | 7 | 0 |
+| Crashes, hangs, and what stays stuck | 86 | 8 | 0 |
 | Security | 67 | 8 | 2 |
 | Under load | 11 | 1 | 0 |
 | Checks that excused too much | 26 | 0 | 0 |
@@ -310,6 +310,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Ruined headers in three logs stop the region, even if their segments held nothing](ruined-headers-in-three-logs-stop-the-region.md)
 - [Unsettled exports in a lost volume never settle, and those under a cap hold up others](exports-in-a-lost-volume-never-settle.md)
 - [The deep audit holds every till sale in memory](the-deep-audit-holds-every-sale-in-memory.md)
+- [Rot in a record without entries, in all five logs, stops a region](rot-in-an-empty-record-of-all-five-logs-stops-the-region.md)
 
 **Fixed**
 
