@@ -149,7 +149,7 @@ func (j *judge) crossing(e *export) {
 		}
 		if payee := j.living(debit.other); payee == nil || payee.Summary.State == "closed" {
 			j.tried(promise.ClosedAccounts)
-		} else if j.saleWasPaid(debit, payee) {
+		} else if j.saleWasPaid(debit, back, payee) {
 			j.tried(promise.Once)
 		} else if len(e.cancels) == 0 && deliverBy == 0 && debit.other.Account != charter.Treasury && j.charter.Region(e.id.Source).Generation == 0 {
 			j.broke(of(promise.OneOutcome), "export %v was refunded, and its destination had no reason to refuse it", e.id)
@@ -159,7 +159,8 @@ func (j *judge) crossing(e *export) {
 }
 
 // saleWasPaid reports whether a debit pays a till's code, and its payee has had that sum for it from the same member.
-func (j *judge) saleWasPaid(debit *line, payee *account) bool {
+// That payment may not be later than the debit's return, nor wholly refunded before the debit.
+func (j *judge) saleWasPaid(debit, back *line, payee *account) bool {
 	const named = len("sale") + 8
 	if !bytes.HasPrefix(debit.Order[:], []byte("sale")) {
 		return false
@@ -169,12 +170,35 @@ func (j *judge) saleWasPaid(debit *line, payee *account) bool {
 		if payer == nil || payer.member() != debit.account.member() || credit.Amount != -debit.Amount {
 			return false
 		}
+		if back.event.before < credit.event.after || refundedBy(credit, debit.event.after) >= credit.Amount {
+			return false
+		}
 		return slices.ContainsFunc(payer.lines, func(paid *line) bool {
 			local := credit.Kind == client.KindReceived && paid.event == credit.event
 			imported := credit.Kind == client.KindImported && paid.Kind == client.KindExported && *paid.Export == *credit.Export
 			return (local || imported) && bytes.Equal(paid.Order[:named], debit.Order[:named])
 		})
 	})
+}
+
+// refundedBy returns how much of a credit had surely been refunded by some time, and never came back.
+func refundedBy(credit *line, by record.Time) (sum charter.Amount) {
+	abroad := map[client.ExportID]bool{}
+	for _, l := range credit.account.lines {
+		if l.Kind == client.KindReturned && abroad[*l.Export] {
+			sum -= l.Amount
+		}
+		if l.cause == nil || l.Amount >= 0 || l.event.before >= by {
+			continue
+		}
+		if refund, ok := l.cause.Body.(order.Refund); ok && refund.Posting == credit.Seq {
+			sum -= l.Amount
+			if l.Kind == client.KindExported {
+				abroad[*l.Export] = true
+			}
+		}
+	}
+	return sum
 }
 
 // member returns the home account of whoever holds this one.

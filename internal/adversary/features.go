@@ -87,7 +87,10 @@ func (w *world) forgive(in *region, account charter.AccountID) {
 }
 
 func (w *world) useOffices(r *region) {
-	overdrawn := r.View.Indexes().Debts[charter.Treasury] // Corrections may leave that, and an issue covers it first.
+	var overdrawn charter.Amount
+	if r.ID == w.burnt {
+		overdrawn = r.View.Indexes().Debts[charter.Treasury] // A restore's corrections may leave that, and an issue covers it first.
+	}
 	w.asTrustees(r, order.Issue{Number: r.View.Totals().NextIssue, Amount: overdrawn + 1000})
 	guest := w.newSecret()
 	w.asRegistrars(r, order.Invite{Invitation: guest.Key(), Name: "A guest"})
