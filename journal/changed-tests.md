@@ -795,3 +795,20 @@ member's and the treasury's too. Every demand is as it was, and that seed is amo
 
 The soak's story `nodes/4605105633300497555` failed when its trustees booked a loss of 38 for the second time. The two thefts had left 12, 22, 2 and 2 unproved, and then 19 and 19, and the first
 booking stood. The ledger rightly books no sum twice for the same reason, so the story now gives each theft its own. Every demand is as it was.
+
+## A second reading of the last session's changes
+
+Whoever keeps the outside check wrote none of these, read them, and tightened two.
+
+| What was read | Verdict |
+|---|---|
+| Five scenarios, and `fork`'s shared steps (0f3ab280) | As strict. They only add demands, and `fork` takes the same steps in the same order |
+| Reads at each node (0f3ab280) | Stricter. It judges only that a node answers, and not the balance. Each probe counts as a case of 40, so that count is no longer comparable with older runs |
+| The judge of refunds between regions (21e00d18) | As strict. Such a refund must be one export to the payer of the line that it names, and within that line. Local refunds are judged as before |
+| `saleWasPaid` (21e00d18) | **Softer, and tightened.** Any payment of the sale excused a return, even one that came later or had been wholly refunded. Neither does now. Only ids that begin with `sale` were affected, and the scenario's own sums covered them. The judge still does not read the reason that is given |
+| The adversary's treasury in debt (7634bce3) | **Softer, and tightened.** It was covered in every region and every story, where only a restore explains it. Now only the restored region's is. The new seed still passes |
+| The adversary's member in debt (7634bce3) | The old story was wrong to forbid a debt that the protocol calls for, and every stated demand stands. But a wrong debt in the restored region, which could fail the story by chance, no longer can: nothing there works out the debt for itself |
+| `audit.TestARecallThatAForgottenLoadOvertookOutlastsARestartOfHome` (00c50cdf) | As strict. Its story and assertions are unchanged, and it must fail with exactly the bug's balances. The product is weaker for it, and the README says so |
+
+A bug was planted by which a refunded sale still counts as paid. With seed 3877691226, `sales` broke 2 and 53 under the old judge, and 4 as well under the new, for 16 exports.
+Without it, seeds 2575696082 and 681559281 broke nothing under the new judge. All three were at 794bc48e.

@@ -905,7 +905,7 @@ These runs were meant to fail.
 
 ### What changed in the check
 
-Nobody else has read these changes yet.
+They have had [a second reading](changed-tests.md#a-second-reading-of-the-last-sessions-changes), which tightened the last.
 
 | Change | Why it is as strict |
 |---|---|
