@@ -5,11 +5,13 @@ import (
 	"time"
 
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/client"
 )
 
 type excuseCommand struct {
-	Node charter.NodeID `arg:"" help:"The number of the dead node."`
-	Yes  bool           `short:"y" help:"Do not ask."`
+	Node charter.NodeID   `arg:"" help:"The number of the dead node."`
+	Also []charter.NodeID `placeholder:"NODE" help:"Tell this node too: one that is being replaced, still runs, and is in your hands."`
+	Yes  bool             `short:"y" help:"Do not ask."`
 }
 
 func (c excuseCommand) Run(s *session) error {
@@ -17,15 +19,31 @@ func (c excuseCommand) Run(s *session) error {
 	if err != nil {
 		return err
 	}
+	// A node that is being replaced still votes. It may have been stolen, so it is shown the operator's pass only if it is named.
+	var outgoing []*client.Client
+	for _, id := range c.Also {
+		node := s.charter.LastEntry(by.region.ID, id)
+		if node == nil {
+			return usagef("%s has no node %d", by.region.Name, id)
+		}
+		alone, err := client.New(client.Config{Charter: s.charter, Region: by.region.ID, Nodes: []string{node.API}})
+		if err != nil {
+			return err
+		}
+		defer alone.Close()
+		outgoing = append(outgoing, alone.As(by.key.Secret))
+	}
 	if !c.Yes && !s.confirm("If two of the other four disks were restored, copied or rolled back, this can lose payments that were acknowledged.\nIs the node dead, and the region to go on without it?") {
 		return failf("nothing was excused").hinting("starting node %d ends the wait without anyone's word", c.Node)
 	}
-	if err := by.Excuse(s.patience(), c.Node); err != nil {
-		return err
+	for _, told := range append(outgoing, by.Client) {
+		if err := told.Excuse(s.patience(), c.Node); err != nil {
+			return err
+		}
 	}
 	if !s.comesToAnswer(by) {
 		return failf("node %d is excused, but no node of %s is ready yet", c.Node, by.region.Name).
-			hinting(`"islandline status" shows what they still wait for`)
+			hinting(`"islandline status" shows what they still wait for; if one of the four is being replaced, name it with --also`)
 	}
 	return s.report(fields{"excused": c.Node}, "%s goes on without node %d.", by.region.Name, c.Node)
 }
