@@ -8,7 +8,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 91 | 7 | 6 |
 | Wrong answers | 164 | 8 | 0 |
-| Crashes, hangs, and what stays stuck | 86 | 8 | 0 |
+| Crashes, hangs, and what stays stuck | 87 | 8 | 0 |
 | Security | 67 | 8 | 2 |
 | Under load | 11 | 1 | 0 |
 | Checks that excused too much | 26 | 0 | 0 |
@@ -400,6 +400,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Four nodes that lacked a volume waited for a successor that had never run, and that nobody could excuse](four-nodes-waited-for-a-successors-word-on-a-volume.md)
 - [A power cut just after a gap in the log was crossed stopped the region](a-power-cut-just-after-crossing-a-gap-stopped-the-region.md)
 - [A start that was mended from its mark wrote a passing gap down for good](a-start-mended-from-its-mark-wrote-a-passing-gap-down.md)
+- [An excuse never reached a voter that was being replaced](an-excuse-never-reached-a-voter-that-was-being-replaced.md)
 
 ## Security
 
