@@ -67,7 +67,7 @@ gave no answer for seconds, and the page or command truly said so. Those were no
 
 ## The fixes
 
-**Again every tester of a fix found something.** Most finds were older than the fix. These were caused by one:
+**Again every tester of a fix found something,** up to the last minutes. Most finds were older than the fix. These were caused by one:
 
 - Shedding late hedges stranded phones behind a hung node. It gained nothing either, and [was undone](under-load.md#a-stall-of-the-whole-region).
 - Leaving out a cancel whose volume was away let its payment be credited later.
@@ -78,7 +78,6 @@ gave no answer for seconds, and the page or command truly said so. Those were no
 
 ## Leads that nobody has tried
 
-- A correction that takes a forgotten refund from a purse that has gone home, in a region that was never restored, may leave the treasury to pay.
 - A volume that has rotted alike on all five nodes, and is still there, does not count as lost. By the code it still stops `confirm`, and can still hold up trade.
 - Rot in Pebble's manifest may roll a store back silently. A store that was set aside for failed reads is never tried again.
 - A stop that is drafted from a partial confirmation may hide a revocation that the whole one shows.

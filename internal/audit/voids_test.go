@@ -164,6 +164,12 @@ func TestARefundOfAThiefsPaymentThatOvertookItsRefusalIsTakenOnce(t *testing.T) 
 // voidAPursesRefund has Ada's purse on Holm pay a shop 15, and a refund of 5 overtake the refusal.
 // The shop's region begins a new generation, and the purse goes home before Holm is corrected.
 func (tr trip) voidAPursesRefund(shop ledgertest.Member) {
+	tr.takeHomeARefundAndItsPayment(shop)
+	tr.correctFor(shop.Region, tr.holm)
+}
+
+// takeHomeARefundAndItsPayment returns the books of the shop's region from just before the refund.
+func (tr trip) takeHomeARefundAndItsPayment(shop ledgertest.Member) (beforeRefund *ledgertest.Books) {
 	there := shop.Region
 	tr.ada.In(tr.holm).Pay(shop, 15)
 	boat := tr.holm.Load(there, certificate.Exports)
@@ -173,6 +179,7 @@ func (tr trip) voidAPursesRefund(shop ledgertest.Member) {
 	refusal := there.Load(tr.holm, certificate.Controls)
 	there.Restart(snapshot)
 	there.Unload(boat)
+	beforeRefund = there.Books.Clone()
 	shop.Order(order.Refund{Posting: there.Books.Posted(shop.Account), Amount: 5})
 	tr.holm.Unload(there.Load(tr.holm, certificate.Exports))
 	tr.holm.Unload(refusal)
@@ -182,7 +189,7 @@ func (tr trip) voidAPursesRefund(shop ledgertest.Member) {
 	if got := tr.ada.Balance(); got != 105 {
 		tr.Fatalf("Ada has %d, and so her purse did not take both home", got)
 	}
-	tr.correctFor(there, tr.holm)
+	return beforeRefund
 }
 
 func TestAVoidRefundIsCollectedFromAPurseThatHasGoneHome(t *testing.T) {
@@ -209,6 +216,20 @@ func TestAThirdRegionsVoidRefundIsCollectedFromAPurseThatHasGoneHome(t *testing.
 	tr.voidAPursesRefund(tr.dee)
 	tr.correctFor(tr.holm, tr.fara)
 	tr.collectPursesDebts(tr.holm)
+	tr.owesNothing(100, 0)
+}
+
+func TestARefundThatHomeForgetsIsCollectedFromAPurseThatHasGoneHome(t *testing.T) {
+	if knownbug.StillFails(t, "a-forgotten-refund-is-not-collected-from-a-purse-that-went-home", `have \[105 0 495\]`) {
+		return
+	}
+	tr := setOut(t)
+	tr.restoreHome(tr.takeHomeARefundAndItsPayment(tr.ben))
+	for range 2 {
+		tr.correctFor(tr.skerry, tr.holm)
+		tr.correctFor(tr.holm, tr.skerry)
+		tr.collectPursesDebts(tr.holm)
+	}
 	tr.owesNothing(100, 0)
 }
 
