@@ -6,7 +6,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 | Kind | Fixed | Open | Of those, with no possible fix |
 |---|---|---|---|
-| Money or keys lost, doubled or taken | 91 | 7 | 6 |
+| Money or keys lost, doubled or taken | 91 | 8 | 6 |
 | Wrong answers | 164 | 8 | 0 |
 | Crashes, hangs, and what stays stuck | 87 | 8 | 0 |
 | Security | 67 | 8 | 2 |
@@ -24,6 +24,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A rollback that shows no outage is credited across a gap](a-rollback-with-no-outage-is-credited-across-a-gap.md)
 - [A theft from a purse is not repaid if a restore lost its evidence](a-theft-is-not-repaid-if-a-restore-lost-its-evidence.md)
 - [A third region's void refund is not collected from a purse that has gone home](a-third-regions-void-is-not-collected-from-a-purse-that-went-home.md)
+- [A refund that home forgets is not collected from a purse that has gone home](a-forgotten-refund-is-not-collected-from-a-purse-that-went-home.md)
 
 **Fixed**
 
