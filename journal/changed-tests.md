@@ -812,3 +812,5 @@ Whoever keeps the outside check wrote none of these, read them, and tightened tw
 
 A bug was planted by which a refunded sale still counts as paid. With seed 3877691226, `sales` broke 2 and 53 under the old judge, and 4 as well under the new, for 16 exports.
 Without it, seeds 2575696082 and 681559281 broke nothing under the new judge. All three were at 794bc48e.
+
+A last reader found the change for two thefts as strict as what it replaced, and so the split of `voidAPursesRefund`, and that dc58af63 only narrows two excuses.

@@ -23,6 +23,7 @@ import (
 	"kestrelsound.coop/islandline/internal/cli"
 	"kestrelsound.coop/islandline/internal/consensus/raftlog"
 	"kestrelsound.coop/islandline/internal/home"
+	"kestrelsound.coop/islandline/internal/knownbug"
 	"kestrelsound.coop/islandline/internal/ledger"
 )
 
@@ -42,9 +43,18 @@ func TestMain(m *testing.M) {
 const patience = 2 * time.Minute
 
 // TestScripts runs the stories in testdata/scripts against real node processes.
-func TestScripts(t *testing.T) {
+func TestScripts(t *testing.T) { runScripts(t, "testdata/scripts") }
+
+func TestAnExcuseThatFailsAtANamedNodeSaysSo(t *testing.T) {
+	if knownbug.StillFails(t, "an-excuse-stops-at-a-named-node-without-saying-so", `no match for .--also. found in stderr`) {
+		return
+	}
+	runScripts(t, "testdata/excuse")
+}
+
+func runScripts(t *testing.T, dir string) {
 	testscript.Run(t, testscript.Params{
-		Dir: "testdata/scripts",
+		Dir: dir,
 		Setup: func(env *testscript.Env) error {
 			env.Setenv("TZ", "UTC")
 			env.Setenv("LANG", "C.UTF-8")
