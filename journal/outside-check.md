@@ -3,7 +3,7 @@
 [The check](../check/README.md) holds real nodes to a [frozen list](../check/PROMISES.md) of 64 promises. It is kept by someone who has written
 none of the product. This page has every run, failures included. No failure was played again until it passed.
 
-All ran on four to sixteen cores of a 32-core virtual machine (AMD EPYC), up to five scenarios at a time, while other builds and tests ran beside them.
+All ran on four to twenty cores of a 32-core virtual machine (AMD EPYC), up to five scenarios at a time, while other builds and tests ran beside them.
 "Load" is that machine's load average.
 
 ## c5d6ef8
@@ -913,6 +913,78 @@ They have had [a second reading](changed-tests.md#a-second-reading-of-the-last-s
 | Each node is asked for a balance every second while the crowd trades | It only adds a demand. It takes no random choice, so seeds mean what they did. A node that says that it is not ready is not judged by it, and nor are other kinds of read |
 | A refund of an imported line must be one export to that line's payer, and counts towards 32 unless it comes back | No scenario had sent one. Local refunds are judged as before |
 | An export may come back if it pays a sale for which its payee has had that sum from the same member | It applies only to ids that begin with `sale`, which no scenario had used. The scenario itself demands what the stall keeps |
+
+## c308d47c
+
+The round's last run: all 51 scenarios, with fresh seeds, on twenty cores and five light ones at a time. It took 21 minutes, and none was abandoned.
+The load was 8 to 73. The judge had been [tightened](changed-tests.md#a-second-reading-of-the-last-sessions-changes) just before, and that page has the three runs of `sales` that tried it.
+
+| Scenario | Seed | Broke | |
+|---|---|---|---|
+| `wrong-leaver` | 3253340057 | | |
+| `restarting-leaver` | 1257123693 | | |
+| `replace` | 3599159682 | | |
+| `gale` | 1783009649 | | |
+| `dismiss` | 3087697839 | | |
+| `disks` | 968692556 | | |
+| `rotate` | 3353531714 | | |
+| `storm` | 1959062865 | | |
+| `silent-leavers` | 2962097626 | **43** | As at 967af2e0 |
+| `relay` | 2692185609 | | |
+| `restore` | 3345714891 | | |
+| `early-return` | 2925541313 | **47** | As at 0dbd236, with 1,385 orders |
+| `spent-load` | 2481088775 | | |
+| `old-backup` | 1584903884 | | |
+| `old-backup-early-return` | 3704499520 | **47** | The same, with 1,498 |
+| `history-later` | 2124012284 | | |
+| `sales` | 1225916814 | | |
+| `charter-fork` | 3723897052 | | |
+| `raised-budget` | 3440217722 | | |
+| `lost-mark` | 3216242661 | | |
+| `swallowing-relay` | 2579764384 | | |
+| `budget` | 2908125206 | | |
+| `long-outage` | 2729486644 | | |
+| `joining` | 3354213005 | | |
+| `three-rotten-logs` | 3573456939 | | |
+| `three-rotten-stores` | 2872948768 | | |
+| `power-cuts` | 2269892272 | | |
+| `rot` | 3264561463 | | |
+| `full-disks` | 3909561503 | | |
+| `false-courier` | 1031601256 | **62** | The drive, as at 967af2e0 |
+| `hostile` | 370025284 | | |
+| `stolen-purse` | 490953429 | | |
+| `backup-after-rollback` | 1248684265 | | |
+| `revoked-keys` | 3441515835 | **26** | The member with no purse, as at 967af2e0 |
+| `theft` | 2696384190 | | |
+| `slow-copy` | 4044809473 | | |
+| `fork` | 1322777225 | | |
+| `two-old-disks` | 1494018974 | | |
+| `sales-paid-again` | 3454210841 | **2** | Both open bugs, as at c89ad4c9: of a sale of 15, one stall kept 30 and one 25 |
+| `forgotten-sales` | 842072030 | | |
+| `older-snapshot` | 2101769760 | | |
+| `snapshot` | 1288432086 | **13, 14** | As at 0dbd236 |
+| `lure` | 3412424300 | | |
+| `clerks` | 2469484020 | | |
+| `siege` | 1625949873 | **63** | [A payment waited 13.6 s](#a-besieged-node-kept-a-payment-waiting-again). The node held 1,126 MiB at most |
+| `steady` | 3187433627 | | 80,005 were paid in 20 s, the last 6 ms after the end |
+| `market` | 2450683319 | | |
+| `limbo` | 3395171602 | | |
+| `region-budget` | 84341698 | | Of 350,000 exports 28,028 waited, with 22 MiB free |
+| `flood` | 3016160792 | | p99 196 ms and median 33 ms, at 4,000 payments a second through the 112 s of the flood |
+| `greed` | 3050119154 | | |
+
+So eight promises broke: 2, 13, 14, 26, 43, 47 and 62 by bugs that were open, and 63, which had held in the last six runs of `siege`. Four are costs: 8, 33, 40 and 41.
+Of the other 52, 35 were kept in whole, and 17 in the part that is tried. "Kept" speaks only of these scenarios: most open bugs are shown only by their own tests.
+
+### A besieged node kept a payment waiting again
+
+With all nine attacks on 15,000 connections, one payment at the besieged node took 13.6 s, where 12 are allowed. It was told `unavailable`, had no answer for 7 s,
+was told `unavailable` three times more, and was then applied after 4.5 s. The node twice failed a probe of its readiness. It applied some other orders throughout,
+and recovered while the strangers were still there. The other four answered within about 0.1 s. No answer was wrong, and no node stopped. Each attack alone kept a member waiting for 2.2 s at most.
+
+The fault is the product's, and not the judge's: the record has each attempt. Why the node fell behind was not found, since a record holds no profile. Its memory was well under what
+[the earlier bug](bugs/closed-connections-stayed-in-memory.md) took. `httpd` and `lobby` have not changed since ef968b82, where the longest wait was 4.4 s. The load was about 15 to 30.
+It looks like the wait of 14 s that was once seen beside a flood, but there was no flood. The lead had moved just before the first attack, so the node was a follower. The seed was not played again.
 
 ## Changes to the check
 
