@@ -97,3 +97,8 @@ The 132 failing tests with which the round began were run at ef968b82, and 103 p
 | Two | Fail as they should: a resumed snapshot and a revived key are open bugs |
 | Two | Cannot pass as written: three nodes with no marks after a blackout, and the runbook's old figures for disk |
 | Thirteen | Prove nothing now. Two do not build, one was not run to its end, and ten fail because, by their output and code, they no longer set their case up. They were not ported, and each bug's own test stands in for them |
+
+## The last soak
+
+1,515 fresh seeds of the simulation passed at b85b3349, and 2,517 at c308d47c, whose program is the final one. None failed. That is far short of the 50,000 that were asked for.
+The second soak ran on twelve other cores of the machine while the [last outside check](outside-check.md) did.
