@@ -3,6 +3,7 @@ package house
 
 import (
 	"os/exec"
+	"path"
 	"slices"
 	"strings"
 	"testing"
@@ -14,8 +15,10 @@ const module = "kestrelsound.coop/islandline/"
 // on lower floors, and its own subpackages.
 var floors = [][]string{
 	{"check", "cmd", "internal/house", "internal/mutants"},
+	{"internal/lab"},
 	{"internal/drill", "internal/sim", "internal/adversary", "internal/cli"},
 	{"internal/localnet"},
+	{"internal/lab/releasetest"},
 	{"internal/home"},
 	{"internal/web"},
 	{"internal/api"},
@@ -34,11 +37,11 @@ var floors = [][]string{
 	{"internal/schedule", "internal/wire", "internal/shabatch", "internal/watchfs", "internal/disktest", "internal/lobby", "internal/knownbug", "internal/durable"},
 }
 
-// roomOf returns the entry of floors that holds pkg, and how far down it is.
+// roomOf returns the innermost entry of floors that holds pkg, and how far down it is.
 func roomOf(pkg string) (room string, depth int) {
-	for depth, floor := range floors {
-		for _, room := range floor {
-			if pkg == room || strings.HasPrefix(pkg, room+"/") {
+	for room := pkg; room != "."; room = path.Dir(room) {
+		for depth, floor := range floors {
+			if slices.Contains(floor, room) {
 				return room, depth
 			}
 		}

@@ -1,0 +1,97 @@
+// Package releasetest gives tests the real program of the previous release.
+//
+// It is built from the repository's history, once for each machine, and kept
+// in the user's cache directory.
+package releasetest
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"syscall"
+	"testing"
+)
+
+// Commit is the previous release, which knows only level 1.
+const Commit = "e1dfa2241a8680648d9e62d1bb5021bcf66754e9"
+
+// Program returns the path of the previous release's islandline. Other tests share the file, so leave it as it is.
+func Program(t testing.TB) string {
+	t.Helper()
+	program, err := Build(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	return program
+}
+
+// Build is Program for a caller that is not a test. The working directory must be in the repository.
+func Build(ctx context.Context) (string, error) {
+	cache, err := os.UserCacheDir()
+	if err != nil {
+		return "", err
+	}
+	return cached(ctx, filepath.Join(cache, "islandline", "releases"), Commit)
+}
+
+// cached builds commit's program unless the cache has it. The lock spares other
+// processes the same work, and the rename keeps half a program out of the cache.
+func cached(ctx context.Context, cache, commit string) (string, error) {
+	dir := filepath.Join(cache, commit+"-"+runtime.GOOS+"-"+runtime.GOARCH)
+	if err := os.MkdirAll(dir, 0o755); err != nil {
+		return "", err
+	}
+	lock, err := os.Open(dir)
+	if err != nil {
+		return "", err
+	}
+	defer lock.Close()
+	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX); err != nil {
+		return "", fmt.Errorf("locking %s: %w", dir, err)
+	}
+	program := filepath.Join(dir, "islandline")
+	if _, err := os.Stat(program); err == nil {
+		return program, nil
+	}
+	if err := build(ctx, commit, program+".partial"); err != nil {
+		return "", err
+	}
+	return program, os.Rename(program+".partial", program)
+}
+
+func build(ctx context.Context, commit, program string) error {
+	source, err := os.MkdirTemp("", "release-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(source)
+	archive := filepath.Join(source, "source.tar")
+	root, err := run(ctx, ".", "git", "rev-parse", "--show-toplevel")
+	if err == nil {
+		_, err = run(ctx, root, "git", "archive", "--output", archive, commit)
+	}
+	if err != nil {
+		return fmt.Errorf("cannot read release %.8s from git history: %w\nhint: the tests need a full clone; in a shallow one, run git fetch --unshallow", commit, err)
+	}
+	if _, err := run(ctx, source, "tar", "-xf", archive); err != nil {
+		return err
+	}
+	_, err = run(ctx, source, "go", "build", "-buildvcs=false", "-o", program, "./cmd/islandline")
+	return err
+}
+
+func run(ctx context.Context, dir, name string, args ...string) (string, error) {
+	var complaint strings.Builder
+	cmd := exec.CommandContext(ctx, name, args...)
+	// Flags meant for the build under test must not reach a program that every later test shares.
+	cmd.Dir, cmd.Env, cmd.Stderr = dir, append(os.Environ(), "GOFLAGS=", "GOWORK=off"), &complaint
+	out, err := cmd.Output()
+	if err != nil {
+		return "", fmt.Errorf("%s %s: %w: %s", name, args[0], err, strings.TrimSpace(complaint.String()))
+	}
+	return strings.TrimSpace(string(out)), nil
+}
