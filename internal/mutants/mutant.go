@@ -60,45 +60,39 @@ func Read(patch string) (Mutant, error) {
 type Tree struct {
 	Root    string
 	Scratch string // an empty directory
+
+	planted map[string]string // the patched copy of each file
 	overlay string
 }
 
-// Plant patches copies of the mutant's files, and compiles their packages.
+// Plant patches copies of the mutant's files.
 func (t *Tree) Plant(ctx context.Context, m Mutant) error {
-	replace, build := map[string]string{}, []string{"build"}
+	t.planted = map[string]string{}
 	for _, file := range m.files {
 		original, planted := filepath.Join(t.Root, file), filepath.Join(t.Scratch, file)
 		source, err := os.ReadFile(original)
 		if err := errors.Join(err, os.MkdirAll(filepath.Dir(planted), 0o700), os.WriteFile(planted, source, 0o600)); err != nil {
 			return err
 		}
-		replace[original] = planted
-		if filepath.Ext(file) == ".go" { // Any other file is embedded.
-			build = append(build, filepath.Dir(original))
-		}
+		t.planted[original] = planted
 	}
 	apply := t.command(ctx, t.Scratch, "git", "apply", "--unidiff-zero", "--ignore-whitespace")
 	apply.Stdin = strings.NewReader(m.patch)
 	if out, err := apply.CombinedOutput(); err != nil {
 		return fmt.Errorf("the patch no longer applies: %w\n%s", err, out)
 	}
-	overlay, _ := json.Marshal(map[string]any{"Replace": replace})
+	overlay, _ := json.Marshal(map[string]any{"Replace": t.planted})
 	t.overlay = filepath.Join(t.Scratch, "overlay.json")
-	if err := os.WriteFile(t.overlay, overlay, 0o600); err != nil {
-		return err
-	}
-	if len(build) == 1 {
-		return nil
-	}
-	return t.compile(ctx, build...)
+	return os.WriteFile(t.overlay, overlay, 0o600)
 }
 
 // Test runs tests until the first fails, and returns what that one said. It
 // returns nothing if all pass. Any other end, such as a timeout, is an error.
 func (t *Tree) Test(ctx context.Context, tests Tests) (failure string, err error) {
 	binary := filepath.Join(t.Scratch, "tests")
-	if err := t.compile(ctx, "test", "-c", "-vet=off", "-o", binary, tests.Package); err != nil {
-		return "", err
+	compile := t.command(ctx, t.Root, "go", "test", "-c", "-vet=off", "-ldflags=-w", "-o", binary, tests.Package)
+	if out, err := compile.CombinedOutput(); err != nil {
+		return "", fmt.Errorf("it does not compile: %w\n%s", err, out)
 	}
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
@@ -135,13 +129,6 @@ func follow(lines *bufio.Scanner) (last string, failed bool) {
 		}
 	}
 	return strings.Join(said, "\n"), failed
-}
-
-func (t *Tree) compile(ctx context.Context, args ...string) error {
-	if out, err := t.command(ctx, t.Root, "go", args...).CombinedOutput(); err != nil {
-		return fmt.Errorf("it does not compile: %w\n%s", err, out)
-	}
-	return nil
 }
 
 // command passes the overlay on in the environment, since the drills build the

@@ -4,6 +4,7 @@ import (
 	"flag"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -14,29 +15,55 @@ var all = flag.Bool("all", false, "hunt every mutant with every test that it nam
 // quick are the only tests run without -all.
 var quick = Tests{"./internal/ledger", "TestEveryInterleavingSettlesExactlyOnce/round_the_ring$"}
 
-func TestEveryPlantedBugIsCaught(t *testing.T) {
+// eachMutant plants those that are wanted, each in a tree and a subtest of its own.
+func eachMutant(t *testing.T, wanted func(Mutant) bool, test func(*testing.T, *Tree, Mutant)) {
 	patches, _ := filepath.Glob("testdata/*.patch")
-	if len(patches) == 0 {
-		t.Fatal("there are no mutants")
-	}
+	found := false
 	for _, patch := range patches {
 		mutant, err := Read(patch)
 		if err != nil {
 			t.Fatal(err)
 		}
+		if !wanted(mutant) {
+			continue
+		}
+		found = true
 		t.Run(mutant.Name, func(t *testing.T) {
 			t.Parallel()
 			tree := newTree(t)
 			if err := tree.Plant(t.Context(), mutant); err != nil {
 				t.Fatal(err)
 			}
-			for _, tests := range mutant.CaughtBy {
-				if *all || tests == quick {
-					t.Run(filepath.Base(tests.Package), func(t *testing.T) { hunt(t, tree, mutant, tests) })
-				}
-			}
+			test(t, tree, mutant)
 		})
 	}
+	if !found {
+		t.Fatal("there are no mutants")
+	}
+}
+
+func TestEveryPatchAppliesAndCompiles(t *testing.T) {
+	checker, err := NewTypeChecker(t.Context(), "../..")
+	if err != nil {
+		t.Fatal(err)
+	}
+	eachMutant(t, func(Mutant) bool { return true }, func(t *testing.T, tree *Tree, _ Mutant) {
+		if err := checker.Check(tree); err != nil {
+			t.Fatal(err)
+		}
+	})
+}
+
+func TestEveryPlantedBugIsCaught(t *testing.T) {
+	isRun := func(tests Tests) bool { return *all || tests == quick }
+	isHunted := func(mutant Mutant) bool { return slices.ContainsFunc(mutant.CaughtBy, isRun) }
+	eachMutant(t, isHunted, func(t *testing.T, tree *Tree, mutant Mutant) {
+		for _, tests := range mutant.CaughtBy {
+			if isRun(tests) {
+				t.Run(filepath.Base(tests.Package), func(t *testing.T) { hunt(t, tree, mutant, tests) })
+			}
+		}
+	})
 }
 
 func hunt(t *testing.T, tree *Tree, mutant Mutant, tests Tests) {
@@ -64,7 +91,8 @@ func mustPassWithoutABug(t *testing.T, tests Tests) {
 	}
 }
 
-func TestOnlyAFailingTestIsACatch(t *testing.T) {
+// newToyTree is a module that has one constant, and one test of it.
+func newToyTree(t *testing.T) *Tree {
 	tree := &Tree{Root: t.TempDir(), Scratch: t.TempDir()}
 	for name, text := range map[string]string{
 		"go.mod":    "module m\n",
@@ -75,6 +103,32 @@ func TestOnlyAFailingTestIsACatch(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
+	return tree
+}
+
+func toyMutant(from, to string) Mutant {
+	patch := "--- a/m.go\n+++ b/m.go\n@@ -7 +7 @@\n-const two = " + from + "\n+const two = " + to + "\n"
+	return Mutant{patch: patch, files: []string{"m.go"}}
+}
+
+func TestTheTypeCheckerRefusesWhatTheCompilerWould(t *testing.T) {
+	tree := newToyTree(t)
+	checker, err := NewTypeChecker(t.Context(), tree.Root)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for to, compiles := range map[string]bool{"3": true, "three": false, "2 +": false, "2; func f() { unused := 1 }": false} {
+		if err := tree.Plant(t.Context(), toyMutant("2", to)); err != nil {
+			t.Fatal(err)
+		}
+		if err := checker.Check(tree); (err == nil) != compiles {
+			t.Errorf("const two = %s: %v", to, err)
+		}
+	}
+}
+
+func TestOnlyAFailingTestIsACatch(t *testing.T) {
+	tree := newToyTree(t)
 	for _, c := range []struct{ from, to, run, want string }{
 		{"2", "3", "Two", "caught"},
 		{"2", "1 + 1", "Two", "survived"},
@@ -83,8 +137,7 @@ func TestOnlyAFailingTestIsACatch(t *testing.T) {
 		{"2", "0", "Two", "neither passed nor failed"},
 		{"2", "3", "Renamed", "neither passed nor failed"},
 	} {
-		patch := "--- a/m.go\n+++ b/m.go\n@@ -7 +7 @@\n-const two = " + c.from + "\n+const two = " + c.to + "\n"
-		got, failure, err := "survived", "", tree.Plant(t.Context(), Mutant{patch: patch, files: []string{"m.go"}})
+		got, failure, err := "survived", "", tree.Plant(t.Context(), toyMutant(c.from, c.to))
 		if err == nil {
 			failure, err = tree.Test(t.Context(), Tests{".", c.run})
 		}
