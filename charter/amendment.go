@@ -34,6 +34,10 @@ type Amendment struct {
 	// Rivals goes with Mends. It has the hashes of the amendments by which the branches
 	// differ. A restore takes on no other past of the charter: see [Charter.CheckSameRoute].
 	Rivals []Hash `json:"rivals,omitempty"`
+	// Level switches the network to the next level.
+	Level Level `json:"level,omitempty"`
+	// Activations goes with Level, and has one from every region.
+	Activations []Activation `json:"activations,omitempty"`
 }
 
 var (
@@ -128,11 +132,15 @@ func (c *Charter) amended(amendment Amendment, since uint64) (*Charter, error) {
 	case amendment.Authority != "" && len(authorityKeys(amendment.Authority)) == 0:
 		return nil, errors.New("the new authority is not a PEM certificate, so no client could reach any node")
 	}
+	if err := c.checkLevelOf(amendment); err != nil {
+		return nil, err
+	}
 	amended := *c
 	amended.Number = amendment.Number
 	amended.Regions = slices.Clone(c.Regions)
 	amended.previous = c
 	amended.madeBy = amendment
+	amended.Level = max(c.Level, amendment.Level)
 	if amendment.Mends {
 		amended.Mended = amendment.Number
 	}

@@ -43,6 +43,8 @@ type Charter struct {
 	Name     string    `json:"name"`
 	Currency Currency  `json:"currency"`
 	Trustees Trustees  `json:"trustees"`
+	// Level is [Charter.NetworkLevel], or zero at level 1, whose programs refuse the field.
+	Level Level `json:"level,omitempty"`
 	// Authority is the PEM certificate that clients check nodes' APIs against.
 	Authority string `json:"authority,omitempty"`
 	// MaxOutageSeconds is [Charter.MaxOutage], or zero for the default.
@@ -242,7 +244,7 @@ func (c *Charter) checkShape() error {
 			exclusive = append(exclusive, node.CheckpointKey, node.TLSKey, node.CargoKey)
 		}
 	}
-	return errors.Join(checkDistinct(exclusive), c.checkOperators())
+	return errors.Join(checkDistinct(exclusive), c.checkOperators(), c.checkLevel())
 }
 
 // checkOperators keeps an operator's key, which is in daily use, from signing any order anywhere.

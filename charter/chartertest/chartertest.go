@@ -35,6 +35,7 @@ func New(seed string, regions int) *Network {
 		Name:     "Rehearsal",
 		Currency: charter.Currency{Code: "KSD", Decimals: 2},
 		Trustees: charter.Trustees{Quorum: 2},
+		Level:    charter.NewestLevel,
 	}
 	for i := range 3 {
 		trustee := n.Secret("trustee", i)
@@ -91,4 +92,21 @@ func (n *Network) Sign(draft []byte) []byte {
 		panic(err)
 	}
 	return signed
+}
+
+// AtLevel1 makes the founding charter one that a program of level 1 could have written.
+func (n *Network) AtLevel1() { n.Charter.Level = 0 }
+
+// SwitchAmendment returns the change that switches the network to level 2, with every region's activation.
+func (n *Network) SwitchAmendment() charter.Amendment {
+	change := charter.Amendment{Level: charter.Level2}
+	for _, region := range n.Charter.Regions {
+		node := region.Nodes[0].ID
+		activation, err := n.Charter.SignActivation(region.ID, node, change.Level, n.Regions[region.ID].Nodes[node])
+		if err != nil {
+			panic(err)
+		}
+		change.Activations = append(change.Activations, activation)
+	}
+	return change
 }

@@ -134,6 +134,7 @@ func (c initCharterCommand) Run(s *session) error {
 		Network: charter.NewNetworkID(), Name: c.Name, Authority: string(authority),
 		Currency:         charter.Currency{Code: c.Currency, Decimals: c.Decimals},
 		MaxOutageSeconds: uint32(c.MaxOutage.Seconds()),
+		Level:            charter.NewestLevel,
 	}
 	if founding.Trustees, err = home.RollTrustees(c.Roll, c.Quorum); err != nil {
 		return err

@@ -13,6 +13,9 @@ import (
 // It lets through signers who have lost their rights: their order may have been
 // carried out before that, and then its retry is owed the first answer.
 func (l *Ledger) Entitled(signed *order.Signed) error {
+	if err := l.checkLevel(signed.Level()); err != nil {
+		return err
+	}
 	if err := signed.CheckFor(l.charter.Network, l.summary.Region); err != nil {
 		return err
 	}

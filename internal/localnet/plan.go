@@ -107,6 +107,7 @@ func (l *layout) create() (*Network, error) {
 		Network:  charter.NewNetworkID(),
 		Name:     cmp.Or(l.Name, "Kestrel Sound Cooperative"),
 		Currency: charter.Currency{Code: "KSD", Decimals: 2},
+		Level:    charter.NewestLevel,
 
 		NumberedInOrder: charter.MaxAccounts,
 	}

@@ -22,6 +22,8 @@ type appeal struct {
 	Stock bool `json:"stock,omitempty"`
 	// HealthWithin asks how the other node's store is, by a scrub no older than this.
 	HealthWithin time.Duration `json:"health_within,omitempty"`
+	// Program asks what the other node runs. One of level 1 ignores that.
+	Program bool `json:"program,omitempty"`
 }
 
 // A signable is a checkpoint, a page of a confirmation, a seal, or else the text of a notice.
@@ -37,6 +39,7 @@ type reply struct {
 	Signatures []certificate.Signature `json:"signatures,omitempty"`
 	Health     health                  `json:"health,omitzero"`
 	Digests    []Digest                `json:"digests,omitempty"`
+	Program    Program                 `json:"program,omitzero"`
 	Stock      *Stock                  `json:"stock,omitempty"`
 }
 
@@ -59,16 +62,24 @@ func (n *Node) appealFor(notes []certificate.Note) appeal {
 
 // ask puts an appeal to a node, which may be this one. Any failure is an empty
 // reply: the asker needs only some of the five.
-func (n *Node) ask(ctx context.Context, peer consensus.NodeID, asked appeal) (replied reply) {
+func (n *Node) ask(ctx context.Context, peer consensus.NodeID, asked appeal) reply {
+	replied, _ := n.tryAsk(ctx, peer, asked)
+	return replied
+}
+
+func (n *Node) tryAsk(ctx context.Context, peer consensus.NodeID, asked appeal) (replied reply, err error) {
 	if peer == consensus.NodeID(n.id) {
-		return n.reply(ctx, asked)
+		return n.reply(ctx, asked), nil
 	}
 	request, _ := json.Marshal(asked)
 	response, err := n.runner.Call(ctx, peer, request)
-	if err != nil || json.Unmarshal(response, &replied) != nil {
-		return reply{}
+	if err != nil {
+		return reply{}, err
 	}
-	return replied
+	if err := json.Unmarshal(response, &replied); err != nil {
+		return reply{}, err
+	}
+	return replied, nil
 }
 
 func (n *Node) serveCall(ctx context.Context, from consensus.NodeID, request, to []byte) ([]byte, error) {
@@ -103,6 +114,9 @@ func (n *Node) reply(ctx context.Context, asked appeal) (replied reply) {
 	}
 	if asked.HealthWithin > 0 {
 		replied.Health = n.health(asked.HealthWithin)
+	}
+	if asked.Program {
+		replied.Program = ownProgram()
 	}
 	if asked.Stock {
 		replied.Stock = n.Stock()

@@ -5,21 +5,20 @@ import (
 	"fmt"
 
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/format"
 	"kestrelsound.coop/islandline/internal/wire"
 )
 
-// format numbers the layout and the meaning of all rows. It is the head's first byte.
-const format = 12
-
 // The head is the row that every commit rewrites.
 type head struct {
-	network  charter.NetworkID
-	region   charter.RegionID
-	position Position
-	rows     Digest // of all but the tape's open page
-	passing  Digest // the part of that which the next close replaces: the sheets and the open volume
-	cause    place  // the last one written in the open volume
-	tape     tape
+	activated bool // The head's first byte says so, since that numbers the layout and the meaning of all rows.
+	network   charter.NetworkID
+	region    charter.RegionID
+	position  Position
+	rows      Digest // of all but the tape's open page
+	passing   Digest // the part of that which the next close replaces: the sheets and the open volume
+	cause     place  // the last one written in the open volume
+	tape      tape
 }
 
 func (h *head) digest() Digest {
@@ -33,7 +32,11 @@ func (h *head) passes(term Digest) {
 }
 
 func (h *head) append(to []byte) []byte {
-	to = append(append(to, format), h.network[:]...)
+	written := byte(format.StoreLevel1)
+	if h.activated {
+		written = format.StoreLevel2
+	}
+	to = append(append(to, written), h.network[:]...)
 	to = binary.BigEndian.AppendUint16(to, uint16(h.region))
 	to = wire.AppendBytes(binary.AppendUvarint(to, h.position.Index), h.position.Consensus)
 	to = binary.BigEndian.AppendUint64(to, uint64(h.rows))
@@ -46,10 +49,12 @@ func (h *head) append(to []byte) []byte {
 func parseHead(row []byte) (h head, err error) {
 	r := wire.NewReader(row)
 	switch written := r.Byte(); {
-	case written > format:
-		return h, fmt.Errorf("%w: its format is %d, and this version reads only %d", ErrNewerFormat, written, format)
-	case written < format && written > 0:
-		return h, fmt.Errorf("%w: its format is %d, and this version reads only %d", ErrOlderFormat, written, format)
+	case written > format.StoreLevel2:
+		return h, fmt.Errorf("%w: its format is %d, and this version reads none after %d", ErrNewerFormat, written, format.StoreLevel2)
+	case written < format.StoreLevel1 && written > 0:
+		return h, fmt.Errorf("%w: its format is %d, and this version reads none before %d", ErrOlderFormat, written, format.StoreLevel1)
+	default:
+		h.activated = written == format.StoreLevel2
 	}
 	r.Fill(h.network[:])
 	h.region = charter.RegionID(r.Uint16())

@@ -14,16 +14,17 @@ import (
 
 // The spaces of keys, as the package comment lists them.
 const (
-	headSpace    = 0x00
-	archiveSpace = 'A'
-	shelvedSpace = 'B'
-	idSpace      = 'I'
-	markSpace    = 'M'
-	pageSpace    = 'P'
-	sheetSpace   = 'S'
-	usageSpace   = 'U'
-	labelSpace   = 'V'
-	spacesEnd    = labelSpace + 1
+	headSpace       = 0x00
+	moreTablesSpace = 0x3f
+	archiveSpace    = 'A'
+	shelvedSpace    = 'B'
+	idSpace         = 'I'
+	markSpace       = 'M'
+	pageSpace       = 'P'
+	sheetSpace      = 'S'
+	usageSpace      = 'U'
+	labelSpace      = 'V'
+	spacesEnd       = labelSpace + 1
 )
 
 var headKey = []byte{headSpace}

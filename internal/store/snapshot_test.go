@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"kestrelsound.coop/islandline/internal/format"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/wire"
 )
@@ -88,7 +89,7 @@ func FuzzSnapshot(f *testing.F) {
 		return nil
 	})
 	f.Add(rows)
-	f.Add([]byte{1, headSpace, 1, format + 1})
+	f.Add([]byte{1, headSpace, 1, format.StoreLevel2 + 1})
 	f.Add([]byte(snapshotLabel + "\xff\xff\xff\xff\x00\x00\x00\x00"))
 	f.Fuzz(func(t *testing.T, rows []byte) {
 		stream := bytes.NewBufferString(snapshotLabel)

@@ -126,7 +126,7 @@ func (st *story) history(account charter.AccountID) (postings []ledger.Posting) 
 // checkBooks compares all that a view holds with the model at the story's end.
 func (st *story) checkBooks(t testing.TB, v *View) {
 	t.Helper()
-	for table := ledger.Table(1); table < 64; table++ {
+	for table := ledger.Table(1); table < 200; table++ {
 		if got, want := dump(v, table), dump(st.books, table); !slices.Equal(got, want) {
 			t.Fatalf("table %d has\n%v, want\n%v", table, got, want)
 		}

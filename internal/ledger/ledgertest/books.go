@@ -35,7 +35,7 @@ type orderName struct {
 	id      order.ID
 }
 
-func rowKey(t ledger.Table, key []byte) string { return string(rune(t)) + string(key) }
+func rowKey(t ledger.Table, key []byte) string { return string([]byte{byte(t)}) + string(key) }
 
 func (b *Books) seek(key string) (at int, found bool) {
 	return slices.BinarySearchFunc(b.rows, key, func(r row, key string) int { return strings.Compare(r.key, key) })
@@ -176,7 +176,7 @@ func (b *Books) Archive(number uint64, raw []byte) {
 }
 
 // shelf is a table that no ledger names.
-const shelf ledger.Table = 100
+const shelf ledger.Table = 254
 
 // Shelve implements ledger.Books.
 func (b *Books) Shelve(key, value []byte) { b.Put(shelf, key, value) }

@@ -1,0 +1,21 @@
+package certificate
+
+import "kestrelsound.coop/islandline/charter"
+
+// Level returns the lowest level whose programs can read all the slice's records. A control
+// record that level 1 may be unable to read says so by a method of the same name.
+func (s *Slice) Level() charter.Level {
+	level := charter.Level1
+	for i := range s.exports {
+		level = max(level, s.exports[i].Level())
+	}
+	for _, record := range s.controls {
+		if record, ok := record.(interface{ Level() charter.Level }); ok {
+			level = max(level, record.Level())
+		}
+	}
+	return level
+}
+
+// Level returns the lowest level whose programs can read the export.
+func (e *Export) Level() charter.Level { return charter.Level1 }

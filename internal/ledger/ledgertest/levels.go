@@ -1,0 +1,24 @@
+package ledgertest
+
+import (
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/charter/chartertest"
+)
+
+// NewAtLevel1 is New for a network that has yet to activate level 2.
+func NewAtLevel1(regions int) *Network {
+	founders := chartertest.New("ledger", regions)
+	founders.AtLevel1()
+	founders.Charter.NumberedInOrder = charter.MaxAccounts
+	return Found(founders)
+}
+
+// Activate applies the entry that activates level 2.
+func (r *Region) Activate() {
+	r.Ledger.Activate(r.network.Now)
+	r.Flush()
+}
+
+// Switch returns the amendment that switches the network to level 2, which no region has yet
+// heard of. A region takes it only once it has activated.
+func (n *Network) Switch() []byte { return n.enact(n.SwitchAmendment()) }
