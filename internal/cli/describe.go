@@ -96,6 +96,12 @@ func describeAmendment(before *charter.Charter, amendment charter.Amendment) str
 	for _, rival := range amendment.Rivals {
 		p.line("It vouches for the amendment %s, of one of those branches. A backup that holds it may be restored.", rival)
 	}
+	if amendment.Level != 0 {
+		p.line("It SWITCHES THE NETWORK to level %d, which cannot be undone. Every travel purse is sent home.", amendment.Level)
+	}
+	for _, a := range amendment.Activations {
+		p.line("  %s has activated	by the word of node %d, in epoch %d: %.4x", before.RegionName(a.Region), a.Node, a.Epoch, sha256.Sum256(a.Signature[:]))
+	}
 	if amendment.Trustees != nil {
 		describeTrustees(&p, *amendment.Trustees)
 	}
