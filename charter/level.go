@@ -48,6 +48,8 @@ func (c *Charter) checkLevel() error {
 	switch {
 	case c.Level > NewestLevel:
 		return fmt.Errorf("the charter is of level %d, and this program knows only up to %d: upgrade it", c.Level, NewestLevel)
+	case c.Level == Level1:
+		return errors.New("a charter of level 1 does not name its level")
 	case c.needsLevel() > c.NetworkLevel():
 		return fmt.Errorf("the charter has a field of level %d, and is not of that level", c.needsLevel())
 	}

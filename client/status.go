@@ -16,7 +16,7 @@ type Readiness struct {
 }
 
 // A Status is one node's view, which it gives without asking the others.
-// Without an operator's or a treasurer's key it ends at Time.
+// Without an operator's or a treasurer's key it ends before Full.
 type Status struct {
 	Region     string         `json:"region"`
 	Node       charter.NodeID `json:"node"`
@@ -28,6 +28,11 @@ type Status struct {
 	Fenced     string         `json:"fenced,omitempty" doc:"Why the region is read-only"`
 	Rehearsal  bool           `json:"rehearsal,omitempty"`
 	Time       charter.Time   `json:"time"`
+
+	Version      string        `json:"version,omitempty" doc:"Of the node's program. One of level 1 sends neither this nor the next three"`
+	MaxLevel     charter.Level `json:"max_level,omitempty" doc:"The highest level that the program knows"`
+	Level        charter.Level `json:"level,omitempty" doc:"The level that the region has activated"`
+	NetworkLevel charter.Level `json:"network_level,omitempty" doc:"The level to which the network has switched, as far as the region has heard"`
 
 	Full         bool         `json:"full,omitempty" doc:"The pass may see what follows. Without this, having no alarms means nothing"`
 	Term         uint64       `json:"term,omitempty"`

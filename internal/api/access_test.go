@@ -29,6 +29,7 @@ func (r *region) operations() (routes []string) {
 
 // A new route is taken to be an operator's until it is named here.
 var openRoutes = []string{
+	"GET /v1/activation",
 	"POST /v1/payments", "POST /v1/orders", "POST /v1/batches", "POST /v1/certificates", "POST /v1/notices", "GET /v1/notices",
 	"GET /v1/charter", "GET /v1/payees/{address}", "GET /v1/caps/{source}", "GET /v1/reconciliation", "GET /v1/status", "GET /healthz", "GET /readyz",
 }

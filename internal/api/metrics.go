@@ -21,6 +21,7 @@ func (statusCollector) Describe(chan<- *prometheus.Desc) {}
 func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	status, counts, consensus := c.fullStatus(), c.node.Counts(), c.node.Consensus()
 	own := series{metrics: metrics}
+	own.levels(status)
 	own.gauge("ready", "1 if the node can answer for its region.", flag(status.Ready))
 	own.gauge("leader", "1 if the node leads.", flag(status.Leader == status.Node))
 	own.gauge("fenced", "1 if the region is read-only after a restore.", flag(status.Fenced != ""))

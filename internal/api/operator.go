@@ -41,6 +41,7 @@ func (s *Server) addOperatorRoutes() {
 	serve(s, s.operating("POST /v1/reopen", "reopen", "Say that a region which was long off has not been restored elsewhere"), s.reopen)
 	serve(s, s.tending("POST /v1/node/clock", "skewClock", "Set a rehearsing node's clock wrong"), s.skewClock)
 
+	s.addLevelRoutes()
 	s.addBackupRoutes()
 
 	monitoring := s.Monitoring()

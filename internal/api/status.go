@@ -43,6 +43,7 @@ func (s *Server) publicStatus(c consensus.Status) client.Status {
 		Region: s.region().Name, Node: s.node.ID(), Leader: charter.NodeID(c.Leader), Ready: c.Ready,
 		WaitingFor: c.Waiting, Replacing: c.Replacing, Rehearsal: s.config.Rehearsal, Time: s.node.Now(),
 	}
+	s.addLevels(&status)
 	if c.Lineage != 0 {
 		status.Lineage = c.Lineage.String()
 	}

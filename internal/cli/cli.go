@@ -37,7 +37,8 @@ type options struct {
 }
 
 type commands struct {
-	Options options `embed:""`
+	Options options     `embed:""`
+	Version versionFlag `help:"Print the version, and the highest level that it knows."`
 
 	Demo demoCommand `cmd:"" help:"Run a small network on this machine."`
 
@@ -71,6 +72,7 @@ type commands struct {
 	Node     nodeCommand     `cmd:"" group:"Operators" help:"Run a node."`
 	Backup   backupCommand   `cmd:"" group:"Operators" help:"Make, verify and restore backups."`
 	Status   statusCommand   `cmd:"" group:"Operators" help:"See at a glance whether a region is healthy."`
+	Upgrade  upgradeCommand  `cmd:"" group:"Operators" help:"See how far an upgrade has got, and take its next step."`
 	Courier  courierCommand  `cmd:"" group:"Operators" help:"Load, unload and inspect the drives that boats carry."`
 	Links    linksCommand    `cmd:"" group:"Operators" help:"Pause and resume the links to other regions."`
 	Evidence evidenceCommand `cmd:"" group:"Operators" help:"Fetch the signed evidence against each halted stream."`

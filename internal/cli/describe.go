@@ -73,6 +73,7 @@ func describeFingerprint(c *charter.Charter) string {
 func describeCharter(c *charter.Charter) string {
 	var p page
 	p.line("%q, network %s, with %s.", c.Name, c.Network, count(c.Number, "amendment"))
+	p.line("It is at level %d.", c.NetworkLevel())
 	p.line("Its currency is %s, with %d decimals.", c.Currency.Code, c.Currency.Decimals)
 	p.line("Members' devices trust the authority whose authority.crt has the SHA-256 %x.", sha256.Sum256([]byte(c.Authority)))
 	p.line("A region that was off for more than %v waits for its operator, and a restored one waits as long before it spends.", c.MaxOutage())

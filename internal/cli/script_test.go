@@ -52,10 +52,11 @@ func TestAnExcuseThatFailsAtANamedNodeSaysSo(t *testing.T) {
 	runScripts(t, "testdata/excuse")
 }
 
-func runScripts(t *testing.T, dir string) {
+func runScripts(t *testing.T, dir string, variables ...string) {
 	testscript.Run(t, testscript.Params{
 		Dir: dir,
 		Setup: func(env *testscript.Env) error {
+			env.Vars = append(env.Vars, variables...)
 			env.Setenv("TZ", "UTC")
 			env.Setenv("LANG", "C.UTF-8")
 			env.Setenv("ISLANDLINE_DIR", env.WorkDir+"/office")

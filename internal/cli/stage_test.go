@@ -1,6 +1,7 @@
 package cli_test
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -66,7 +67,7 @@ func (*stage) ports(ts *testscript.TestScript, args []string) {
 func (*stage) layout(ts *testscript.TestScript, args []string) {
 	count, _ := strconv.Atoi(args[0])
 	network, err := localnet.Create(localnet.Plan{
-		Dir: ts.MkAbs("office"), Regions: localnet.Regions(count),
+		Dir: ts.MkAbs("office"), Regions: localnet.Regions(count), Level1: ts.Getenv("LEVEL") == "1",
 		Tune: func(_ string, _ int, config *home.Config) {
 			config.Small, config.RunDir, config.MarkDir = true, "", append(args, "")[1]
 			config.Rehearsal = config.MarkDir != "" // There is no second device here.
@@ -113,7 +114,7 @@ func memoryDir() string {
 	return "/dev/shm"
 }
 
-// up HOME… starts nodes.
+// up HOME… starts nodes, with $PROGRAM if that is set.
 func (s *stage) up(ts *testscript.TestScript, args []string) {
 	runDir := ts.Getenv("XDG_RUNTIME_DIR")
 	if _, err := os.Stat(runDir); runDir != "" && err != nil {
@@ -126,7 +127,7 @@ func (s *stage) up(ts *testscript.TestScript, args []string) {
 	for _, dir := range homes(ts, args) {
 		log, err := os.OpenFile(filepath.Join(dir, "node.log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
 		ts.Check(err)
-		node := exec.Command("islandline", "node", "--home", dir)
+		node := exec.Command(cmp.Or(ts.Getenv("PROGRAM"), "islandline"), "node", "--home", dir)
 		node.Stderr, node.Env = log, []string{"XDG_RUNTIME_DIR=" + ts.Getenv("XDG_RUNTIME_DIR"), "SHORT_STRETCHES=" + ts.Getenv("SHORT_STRETCHES")}
 		ts.Check(errors.Join(node.Start(), log.Close()))
 		s.nodes[dir] = node

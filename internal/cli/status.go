@@ -168,6 +168,7 @@ func (s *session) describeStatus(status regionStatus) string {
 	}
 	if best.Ready {
 		p.line("  Its lineage is %s.", best.Lineage)
+		describeVersions(&p, best, status.Nodes)
 	}
 	for _, member := range best.Nodes {
 		if !everNamed(s.charter, status.Region, member.ID) {

@@ -1,6 +1,7 @@
 package localnet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -31,9 +32,10 @@ type Node struct {
 	Region *Region
 	Home   string
 	Keys   *charter.NodeKeys
-	// Cores and Env, which adds to our environment, apply from the next start.
-	Cores []int
-	Env   []string
+	// Binary, in place of the network's, Cores and Env, which adds to our environment, apply from the next start.
+	Binary string
+	Cores  []int
+	Env    []string
 
 	home      *home.Home
 	spare     home.Addresses // for its replacement
@@ -120,7 +122,7 @@ func (n *Node) Start() error {
 	if err != nil {
 		return err
 	}
-	cmd := exec.Command(n.Region.network.Binary, "node", "--home", n.Home)
+	cmd := exec.Command(cmp.Or(n.Binary, n.Region.network.Binary), "node", "--home", n.Home)
 	cmd.Stdout, cmd.Stderr, cmd.Env = log, log, append(os.Environ(), n.Env...)
 	started := make(chan error)
 	go func() {

@@ -40,6 +40,8 @@ type Plan struct {
 	Rehearsal bool
 	// Spares gives each node a second set of ports, so that it can be replaced.
 	Spares bool
+	// Level1 founds the network as a program of that level would, so that one can run it.
+	Level1 bool
 	// Tune has the last word on each node's config. Nodes are numbered from 1.
 	Tune func(region string, node int, config *home.Config)
 }
@@ -107,9 +109,11 @@ func (l *layout) create() (*Network, error) {
 		Network:  charter.NewNetworkID(),
 		Name:     cmp.Or(l.Name, "Kestrel Sound Cooperative"),
 		Currency: charter.Currency{Code: "KSD", Decimals: 2},
-		Level:    charter.NewestLevel,
 
 		NumberedInOrder: charter.MaxAccounts,
+	}
+	if !l.Level1 {
+		l.charter.Level = charter.NewestLevel
 	}
 	hosts := []string{"localhost", "127.0.0.1"}
 	for _, region := range l.Regions {

@@ -207,8 +207,7 @@ func (c Config) beginEra(books *store.Store, source string, share consensus.Line
 	err = books.Apply(store.Position{Index: index, Consensus: bookmark}, func(l *ledger.Ledger) {
 		first(l)
 		for _, amendment := range lacking {
-			_, err := l.ApplyNotice(0, amendment)
-			refused = errors.Join(refused, err)
+			refused = errors.Join(refused, amendOffline(l, amendment))
 		}
 	})
 	return founding, errors.Join(refused, err)

@@ -31,6 +31,7 @@ func (n *Node) every(interval time.Duration, chore func(context.Context)) {
 func (n *Node) startChores() {
 	n.every(time.Second, func(context.Context) { n.admission.endSieges(time.Second) })
 	n.every(time.Second, n.checkFiles)
+	n.every(programTimeout, n.comparePrograms)
 	n.every(100*time.Millisecond, n.checkRoom)
 	n.every(time.Second, n.noteGrowth)
 	n.every(500*time.Millisecond, n.mendStore)

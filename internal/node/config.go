@@ -245,7 +245,7 @@ func (c Config) AdmitRegion(books *store.Store) (err error) {
 	failed := books.Apply(store.Position{}, func(l *ledger.Ledger) {
 		for _, amendment := range c.Amendments {
 			if err == nil && l.Charter().Region(c.Region) == nil {
-				_, err = l.ApplyNotice(0, amendment)
+				err = amendOffline(l, amendment)
 			}
 		}
 	})

@@ -1,9 +1,11 @@
 package node
 
 import (
-	"bytes"
+	"cmp"
 	"context"
+	"fmt"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -11,18 +13,6 @@ import (
 	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/internal/version"
 )
-
-// activationPrefix begins the proposal that activates level 2. A node of level 1 stops at it.
-const activationPrefix = newerPrefix + ": level 2\n"
-
-// ProposeActivation returns a proposal that activates level 2. Another proposal may
-// follow in the same bytes, and then gives the result.
-func ProposeActivation(then []byte) []byte { return append([]byte(activationPrefix), then...) }
-
-// SplitActivation undoes ProposeActivation.
-func SplitActivation(proposal []byte) (then []byte, activates bool) {
-	return bytes.CutPrefix(proposal, []byte(activationPrefix))
-}
 
 // A Program is what a node runs.
 type Program struct {
@@ -63,6 +53,56 @@ func (n *Node) AskPrograms(ctx context.Context) map[charter.NodeID]Program {
 		})
 	}
 	asking.Wait()
-	n.programs.Store(new(maps.Clone(programs)))
 	return programs
+}
+
+// mixedGrace is time enough to restart five nodes in turn. Each restart waits for the region
+// to be healthy, so a mix of programs is only a warning until then.
+const mixedGrace = time.Hour
+
+// A mix is the members that run another program than this node, and since when some have.
+type mix struct {
+	others map[charter.NodeID]Program
+	since  time.Time
+}
+
+// after returns the mix once the members have been asked again. A silent one counts as unchanged.
+func (m mix) after(now time.Time, own Program, members []consensus.NodeID, heard map[charter.NodeID]Program) mix {
+	next := mix{others: map[charter.NodeID]Program{}, since: m.since}
+	for _, member := range members {
+		id := charter.NodeID(member)
+		if program := cmp.Or(heard[id], m.others[id], own); program != own {
+			next.others[id] = program
+		}
+	}
+	if len(m.others) == 0 {
+		next.since = now
+	}
+	return next
+}
+
+// report calls warn, or raise once the mix has lasted too long.
+func (m mix) report(now time.Time, own Program, warn, raise func(code, format string, args ...any)) {
+	if len(m.others) == 0 {
+		return
+	}
+	text := fmt.Sprintf("nodes %v run another program than %s: see `islandline upgrade`", slices.Sorted(maps.Keys(m.others)), own.Build)
+	if now.Sub(m.since) < mixedGrace {
+		warn("versions_differ", "%s", text)
+	} else {
+		raise("versions_differ", "%s", text)
+	}
+}
+
+func (n *Node) comparePrograms(ctx context.Context) {
+	n.mix.Store(new(n.mix.Load().after(time.Now(), ownProgram(), n.Members(), n.AskPrograms(ctx))))
+}
+
+func (n *Node) reportMix(status *Status) {
+	into := func(list *[]Alarm) func(code, format string, args ...any) {
+		return func(code, format string, args ...any) {
+			*list = append(*list, Alarm{code, fmt.Sprintf(format, args...)})
+		}
+	}
+	n.mix.Load().report(time.Now(), ownProgram(), into(&status.Warnings), into(&status.Alarms))
 }

@@ -65,7 +65,11 @@ func (r *Replica) OfferNotice(raw []byte, propose Proposer, done func(error)) {
 	if first := r.offers.join(notice, done); !first {
 		return
 	}
-	propose(r.WithEntropy(ProposeNotice(raw)), laneOfNotice(raw), func(result any, err error) {
+	proposal := r.WithEntropy(ProposeNotice(raw))
+	if switchesLevel(raw) {
+		proposal = ProposeActivation(proposal)
+	}
+	propose(proposal, laneOfNotice(raw), func(result any, err error) {
 		if consensus.Failure(err) != nil {
 			r.offers.answer(notice, busyOrUnknown(err))
 		} else {
@@ -115,6 +119,9 @@ func (r *Replica) isNewAmendment(raw []byte) (news bool, err error) {
 		return verdict == nil, skipped(verdict)
 	}
 	rival, _ := charter.ReadAmendment(raw) // Amend has read it once.
+	if rival.NeedsLevel() > r.Level() {
+		return false, skipped(verdict) // Its activations have not been checked, so it must not activate this region.
+	}
 	err = r.Glance(func(view ledger.View) error {
 		news = !view.HoldsRival(rival.Number)
 		return nil

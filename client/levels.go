@@ -1,0 +1,18 @@
+package client
+
+import (
+	"context"
+
+	"kestrelsound.coop/islandline/charter"
+)
+
+// Activate takes the region to the newest level that its nodes know, after which none can go
+// back to an older program. It needs an operator's key, and may be repeated.
+func (c *Client) Activate(ctx context.Context) (charter.Activation, error) {
+	return fetchJSON[charter.Activation](ctx, c, postJSON("/v1/activation", struct{}{}))
+}
+
+// Activation returns the region's word that it has activated, which the trustees need for the switch.
+func (c *Client) Activation(ctx context.Context) (charter.Activation, error) {
+	return fetchJSON[charter.Activation](ctx, c, get("/v1/activation"))
+}

@@ -1,0 +1,55 @@
+package api
+
+import (
+	"context"
+	"errors"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/node"
+	"kestrelsound.coop/islandline/internal/version"
+)
+
+func (s *Server) addLevelRoutes() {
+	serve(s, s.operating("POST /v1/activation", "activate", "Activate the newest level, once every node runs a program that knows it"), s.activate)
+	serve(s, route{pattern: "GET /v1/activation", name: "activation", summary: "Fetch the region's signed word that it has activated the newest level"}, s.activation)
+}
+
+func (s *Server) activate(ctx context.Context, _ *struct{}) (charter.Activation, error) {
+	if err := s.node.Activate(ctx); errors.Is(err, node.ErrNotUpgraded) {
+		return charter.Activation{}, refuse(client.CodeCannot, "%v", err)
+	} else if err != nil {
+		return charter.Activation{}, err
+	}
+	s.log.Warn("an operator activated a level", "level", s.node.Level(), "key", bearer(ctx))
+	return s.signActivation()
+}
+
+func (s *Server) activation(ctx context.Context, _ *struct{}) (charter.Activation, error) {
+	if err := s.node.CatchUp(ctx); err != nil {
+		return charter.Activation{}, err
+	}
+	return s.signActivation()
+}
+
+func (s *Server) signActivation() (charter.Activation, error) {
+	activation, err := s.node.Activation()
+	if err != nil {
+		return activation, refuse(client.CodeCannot, "%v", err)
+	}
+	return activation, nil
+}
+
+func (s *Server) addLevels(status *client.Status) {
+	status.Version, status.MaxLevel = version.Build(), charter.NewestLevel
+	status.Level, status.NetworkLevel = s.node.Level(), s.node.Charter().NetworkLevel()
+}
+
+func (s series) levels(status client.Status) {
+	series{s.metrics, prometheus.Labels{"version": status.Version}}.gauge("build_info", "1, with the program's version.", 1)
+	s.gauge("max_level", "The highest level that the program knows.", float64(status.MaxLevel))
+	s.gauge("level", "The level that the region has activated.", float64(status.Level))
+	s.gauge("network_level", "The level to which the network has switched, as far as the region has heard.", float64(status.NetworkLevel))
+}

@@ -1,0 +1,138 @@
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/durable"
+)
+
+type upgradeCommand struct {
+	Status   upgradeStatusCommand   `cmd:"" default:"withargs" help:"Say where each node and region stands, and what to do next."`
+	Activate upgradeActivateCommand `cmd:"" help:"Take a region to the new level, once all its nodes run the new program."`
+	Switch   upgradeSwitchCommand   `cmd:"" help:"Draft the amendment that switches the network, once every region has activated."`
+}
+
+type upgradeActivateCommand struct {
+	Out string `short:"o" placeholder:"FILE" help:"Where to write the region's word for the trustees. Default: REGION.activation."`
+	Yes bool   `short:"y" help:"Do not ask."`
+}
+
+func (c upgradeActivateCommand) Run(s *session) error {
+	by, err := s.officer(operator)
+	if err != nil {
+		return err
+	}
+	// A node of level 1 would say only that it has no such route.
+	region := judgeUpgrade(by.region.Name, statusOf(s.ctx, s.charter, by).Nodes, s.charter.NetworkLevel())
+	if region.Level < charter.NewestLevel {
+		if !region.mayActivate {
+			return failf("%s was not activated, since not every node is known to run the new program", by.region.Name).hinting("%s", region.Next)
+		}
+		if !c.Yes && !s.confirm(fmt.Sprintf("No node of %s can then go back to the older program.\nActivate level %d?", by.region.Name, charter.NewestLevel)) {
+			return failf("%s was not activated", by.region.Name)
+		}
+	}
+	activation, err := by.Activate(s.patience())
+	if err != nil {
+		return err
+	}
+	if c.Out == "" {
+		c.Out = by.region.Name + ".activation"
+	}
+	if err := s.writeActivation(c.Out, activation); err != nil {
+		return failf("%s has activated level %d, but its word was not written: %v", by.region.Name, charter.NewestLevel, err).hinting("run this again with another -o")
+	}
+	return s.report(fields{"region": by.region.Name, "level": charter.NewestLevel, "file": c.Out},
+		"%s has activated level %d. Make a backup, and send %s to the trustees. It holds no secret.", by.region.Name, charter.NewestLevel, c.Out)
+}
+
+// writeActivation replaces no file but another activation.
+func (s *session) writeActivation(path string, activation charter.Activation) error {
+	if _, err := readActivation(path); err != nil && exists(path) {
+		return err
+	}
+	text, err := json.MarshalIndent(activation, "", "  ")
+	if err != nil {
+		return err
+	}
+	return durable.WriteFile(path, append(text, '\n'), 0o644)
+}
+
+func readActivation(path string) (activation charter.Activation, err error) {
+	text, err := durable.ReadFile(path)
+	if err != nil {
+		return activation, err
+	}
+	if json.Unmarshal(text, &activation) != nil || activation.Region == 0 {
+		return activation, fmt.Errorf(`%s is not a file that "islandline upgrade activate" wrote`, path)
+	}
+	return activation, nil
+}
+
+// readActivations returns those in some files, by region.
+func (s *session) readActivations(paths []string) (map[charter.RegionID]charter.Activation, error) {
+	activations := map[charter.RegionID]charter.Activation{}
+	for _, path := range paths {
+		activation, err := readActivation(path)
+		if err != nil {
+			return nil, err
+		}
+		if err := s.charter.CheckActivation(activation, charter.NewestLevel); err != nil {
+			return nil, failf("%s: %v", path, err).hinting(`run "islandline charter --update", or have its operator run "islandline upgrade activate" again`)
+		}
+		activations[activation.Region] = activation
+	}
+	return activations, nil
+}
+
+type upgradeSwitchCommand struct {
+	Files []string   `arg:"" optional:"" name:"activation" help:"The files that the operators sent. A region in reach needs none."`
+	Draft draftFlags `embed:""`
+}
+
+// activationTimeout is how long a region that is in reach takes to answer, over a satellite.
+const activationTimeout = 10 * time.Second
+
+func (c upgradeSwitchCommand) Run(s *session) error {
+	if err := s.readCharter(); err != nil {
+		return err
+	}
+	if s.charter.NetworkLevel() == charter.NewestLevel {
+		return failf("the network is already at level %d", charter.NewestLevel)
+	}
+	given, err := s.readActivations(c.Files)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(s.patience(), activationTimeout)
+	defer cancel()
+	activations := make([]charter.Activation, len(s.charter.Regions))
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	for i, entry := range s.charter.Regions {
+		if activations[i] = given[entry.ID]; activations[i].Region != 0 {
+			continue
+		}
+		region, err := s.connect(entry.ID)
+		if err != nil {
+			return err
+		}
+		asking.Go(func() { activations[i], _ = region.Activation(ctx) }) // The preview names those that gave none.
+	}
+	asking.Wait()
+	activations = slices.DeleteFunc(activations, func(a charter.Activation) bool { return a.Region == 0 })
+	amendment := s.charter.Next(charter.Amendment{Reason: fmt.Sprint("Switch to level ", charter.NewestLevel), Level: charter.NewestLevel, Activations: activations})
+	if _, err := s.charter.Preview(amendment); errors.Is(err, charter.ErrNotActivated) {
+		return failf("%v", err).hinting(`each of their operators runs "islandline upgrade activate", and sends you the file`)
+	} else if err != nil {
+		return failf("that amendment would be refused: %v", err).hinting(`run "islandline charter --update"`)
+	}
+	return c.Draft.writeDocument(s, amendment.Draft(), describeAmendment(s.charter, amendment))
+}

@@ -1,0 +1,38 @@
+package ledger_test
+
+import (
+	"errors"
+	"testing"
+
+	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
+)
+
+func TestALedgerTakesTheSwitchOnlyOnceActivatedAndRemembersBoth(t *testing.T) {
+	n := ledgertest.NewAtLevel1(2)
+	r, amendment := n.Ledgers[0], n.Switch()
+	stands := func(activated, switched bool) {
+		t.Helper()
+		r.Flush()
+		r.Restart(r.Books)
+		if r.Activated() != activated || r.Switched() != switched || r.Charter().Switched() != switched {
+			t.Fatalf("the levels are %+v, want activated %t and switched %t", r.View.Levels(), activated, switched)
+		}
+	}
+	if _, err := r.ApplyNotice(n.Now, amendment); !errors.Is(err, ledger.ErrNotActivated) {
+		t.Fatalf("before the activation the switch gave %v", err)
+	}
+	stands(false, false)
+	r.Activate()
+	stands(true, false)
+	activation := r.View.Levels().Activation
+	n.Now++
+	r.Activate()
+	if _, err := r.ApplyNotice(n.Now, amendment); err != nil {
+		t.Fatal(err)
+	}
+	stands(true, true)
+	if levels := r.View.Levels(); levels.Activation != activation || levels.Switch.Time != n.Now {
+		t.Errorf("the levels are %+v, and the first activation was %+v", levels, activation)
+	}
+}
