@@ -14,6 +14,8 @@ const (
 	version             = 5
 	statementVersion    = 5
 	confirmationVersion = 7
+	// A region at level 2 writes this one. Both are read.
+	switchedConfirmationVersion = 8
 
 	sliceTag        = 'S'
 	statementTag    = 'T'
@@ -29,6 +31,9 @@ func readTagged(raw []byte, tag byte, limit int) (*wire.Reader, error) {
 		current = statementVersion
 	case confirmationTag:
 		current = confirmationVersion
+		if len(raw) > 1 && raw[1] == switchedConfirmationVersion {
+			current = raw[1]
+		}
 	}
 	switch {
 	case len(raw) < 2 || raw[0] != tag || raw[1] == 0:

@@ -51,6 +51,18 @@ type Reconcile struct {
 	// Replaces is the digest of the last reconciliation that booked sums, or zero if there has
 	// been none. It counts only if this one books some too. See [Subject].
 	Replaces ID
+
+	// The rest is of level 2.
+
+	// Adjustments are made after the corrections, in the order given. Booked is how many corrections
+	// and adjustments the region had made at level 2 when they were worked out. They are refused after any more.
+	Adjustments []Adjustment
+	Booked      uint64
+	// Reconciled are the peers with which nothing is left to correct.
+	Reconciled []Pair
+	// StatesCaps says that Caps are all that the region is to have.
+	StatesCaps bool
+	Caps       []Cap
 }
 
 // BooksSums reports whether it has a loss or a correction that names no export. Nothing
@@ -73,10 +85,23 @@ func (c Reconcile) append(to []byte) []byte {
 	})
 	to = appendList(to, c.Exports, appendExportCorrection)
 	to = appendList(to, c.Stops, appendStop)
-	return append(wire.AppendBytes(to, c.Reason), c.Replaces[:]...)
+	to = append(wire.AppendBytes(to, c.Reason), c.Replaces[:]...)
+	if c.Switched() {
+		return c.appendSwitched(to)
+	}
+	return to
 }
 
 func readReconcile(r *wire.Reader) Body {
+	c := readReconcileFields(r)
+	if c.Switched() {
+		r.Fail("a correction has an unknown remedy or purpose")
+	}
+	return c
+}
+
+// readReconcileFields reads those of level 1.
+func readReconcileFields(r *wire.Reader) Reconcile {
 	c := Reconcile{Fence: readTime(r), Loss: readChange(r)}
 	for range r.Count(MaxList) {
 		c.Corrections = append(c.Corrections, Correction{readAccount(r), readChange(r)})
