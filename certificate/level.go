@@ -18,4 +18,9 @@ func (s *Slice) Level() charter.Level {
 }
 
 // Level returns the lowest level whose programs can read the export.
-func (e *Export) Level() charter.Level { return charter.Level1 }
+func (e *Export) Level() charter.Level {
+	if e.Purpose == Adjustment {
+		return charter.Level2
+	}
+	return charter.Level1
+}

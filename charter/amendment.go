@@ -24,6 +24,9 @@ type Amendment struct {
 	// Destroyed goes with Fence. It is the trustees' word that the region's former machines
 	// can never start again, so that it need not wait out [Charter.MaxOutage].
 	Destroyed bool `json:"destroyed,omitempty"`
+	// StolenSince goes with a cure: new keys in a new generation. It is the earliest time at which
+	// the old keys may have been stolen. Nothing older is undone as a forgery without the trustees' own check.
+	StolenSince Time `json:"stolen_since,omitempty"`
 	// Trustees replaces the trustees. The outgoing ones sign.
 	Trustees *Trustees `json:"trustees,omitempty"`
 	// Authority replaces the certificate that clients check nodes' APIs against.
@@ -109,6 +112,11 @@ func (c *Charter) checkNews(amendment Amendment) error {
 	return nil
 }
 
+// CuredBy reports whether an amendment is the cure for stolen keys: it gives a region new ones, in a new generation.
+func (c *Charter) CuredBy(amendment Amendment) bool {
+	return c.RestartedBy(amendment) && amendment.Region.Epoch != c.Region(amendment.Region.ID).Epoch
+}
+
 // Preview returns the charter that an amendment would make if it were signed.
 // It is for drafters and signers, and lets nothing return that this branch ever retired.
 func (c *Charter) Preview(amendment Amendment) (*Charter, error) { return c.amended(amendment, 0) }
@@ -127,6 +135,8 @@ func (c *Charter) amended(amendment Amendment, since uint64) (*Charter, error) {
 		return nil, errors.New("an amendment that names a fence must raise a region's generation")
 	case amendment.Destroyed && amendment.Fence == 0:
 		return nil, errors.New("an amendment that says a region's former machines are destroyed must name its fence")
+	case amendment.StolenSince != 0 && (amendment.StolenSince < 0 || !c.CuredBy(amendment)):
+		return nil, errors.New("an amendment that dates a theft must give a region new keys and raise its generation")
 	case len(amendment.Rivals) > 0 && !amendment.Mends:
 		return nil, errors.New("only an amendment that mends a fork may name rivals")
 	case amendment.Authority != "" && len(authorityKeys(amendment.Authority)) == 0:

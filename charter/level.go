@@ -30,7 +30,7 @@ func (c *Charter) Switched() bool { return c.Level >= Level2 }
 // NeedsLevel returns the lowest level whose programs can read the amendment.
 // Every field that level 1 lacks must be listed here.
 func (a Amendment) NeedsLevel() Level {
-	if a.Level != 0 || a.Activations != nil {
+	if a.Level != 0 || a.Activations != nil || a.StolenSince != 0 {
 		return Level2
 	}
 	return Level1

@@ -189,3 +189,11 @@ func readAdjustment(r *wire.Reader) Adjustment {
 	}
 	return a
 }
+
+// Level implements [Order.Level].
+func (c Reconcile) Level() charter.Level {
+	if c.Switched() {
+		return charter.Level2
+	}
+	return charter.Level1
+}

@@ -239,7 +239,7 @@ func (p *Plan) chargesPurseOf(home charter.RegionID, accounts map[charter.Accoun
 		if c.Remedy != order.ChargePayer {
 			owner = c.PayeeHome
 		}
-		ledger.PartyTo(c, func(of charter.Address) charter.AccountID {
+		ledger.PartyTo(c, func(of charter.Address, _ charter.Anchor) charter.AccountID {
 			owner = of
 			return charter.Treasury
 		})
