@@ -112,9 +112,16 @@ func (c *Charter) checkNews(amendment Amendment) error {
 	return nil
 }
 
-// CuredBy reports whether an amendment is the cure for stolen keys: it gives a region new ones, in a new generation.
-func (c *Charter) CuredBy(amendment Amendment) bool {
-	return c.RestartedBy(amendment) && amendment.Region.Epoch != c.Region(amendment.Region.ID).Epoch
+// Cured returns the region, if any, that the latest amendment cured of stolen keys: it gave it new ones, in a new generation.
+func (c *Charter) Cured() RegionID {
+	if c.madeBy.Region == nil {
+		return 0
+	}
+	was, is := c.previous.Region(c.madeBy.Region.ID), c.Region(c.madeBy.Region.ID)
+	if was == nil || is.Generation == was.Generation || is.Epoch == was.Epoch {
+		return 0
+	}
+	return is.ID
 }
 
 // Preview returns the charter that an amendment would make if it were signed.
@@ -135,8 +142,6 @@ func (c *Charter) amended(amendment Amendment, since uint64) (*Charter, error) {
 		return nil, errors.New("an amendment that names a fence must raise a region's generation")
 	case amendment.Destroyed && amendment.Fence == 0:
 		return nil, errors.New("an amendment that says a region's former machines are destroyed must name its fence")
-	case amendment.StolenSince != 0 && (amendment.StolenSince < 0 || !c.CuredBy(amendment)):
-		return nil, errors.New("an amendment that dates a theft must give a region new keys and raise its generation")
 	case len(amendment.Rivals) > 0 && !amendment.Mends:
 		return nil, errors.New("only an amendment that mends a fork may name rivals")
 	case amendment.Authority != "" && len(authorityKeys(amendment.Authority)) == 0:
@@ -164,6 +169,9 @@ func (c *Charter) amended(amendment Amendment, since uint64) (*Charter, error) {
 		if err := amended.setRegion(*amendment.Region); err != nil {
 			return nil, fmt.Errorf("region %s: %w", amendment.Region.Name, err)
 		}
+	}
+	if amendment.StolenSince != 0 && (amendment.StolenSince < 0 || amended.Cured() == 0) {
+		return nil, errors.New("an amendment that dates a theft must give a region new keys and raise its generation")
 	}
 	if err := amended.checkShape(); err != nil {
 		return nil, err

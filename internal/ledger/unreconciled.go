@@ -5,13 +5,13 @@ import (
 	"kestrelsound.coop/islandline/order"
 )
 
-// A region that has lost history may hold money that a correction will take away. Until the
-// trustees mark its trade with a peer as reconciled, it sends nothing there of its own accord.
+// A region that has lost history, or whose peer was robbed, may hold money that a correction will take away.
+// Until the trustees mark its trade with a peer as reconciled, it sends nothing there of its own accord.
 
-// unreconciledTable has a row for each such peer: the generation that the loss began.
+// unreconciledTable has a row for each such peer.
 const unreconciledTable Table = 64
 
-// Unreconciled reports whether the region has lost history since it was last reconciled with a peer.
+// Unreconciled reports whether the region has lost history, or a peer has been cured of stolen keys, since the two were last reconciled.
 // A loss from before the switch to level 2 does not count.
 func (v View) Unreconciled(peer charter.RegionID) bool {
 	return v.Get(unreconciledTable, key(uint64(peer))) != nil
@@ -19,7 +19,7 @@ func (v View) Unreconciled(peer charter.RegionID) bool {
 
 func (l *Ledger) awaitReconciliation(p *peer) {
 	if l.Switched() {
-		l.putCount(unreconciledTable, key(uint64(p.Region)), uint64(l.summary.Fence.Generation))
+		l.putCount(unreconciledTable, key(uint64(p.Region)), 1)
 	}
 }
 
