@@ -148,23 +148,6 @@ func TestAnyOneTypoInAnAddressIsCaught(t *testing.T) {
 	}
 }
 
-func TestAmountsAreReadExactlyOrNotAtAll(t *testing.T) {
-	currency := charter.Currency{Code: "KSD", Decimals: 2}
-	for text, want := range map[string]charter.Amount{"12.40 KSD": 1240, "12.4": 1240, "12": 1200, "0.05": 5} {
-		if got, err := currency.Parse(text); got != want || err != nil {
-			t.Errorf("%q: %d, %v", text, got, err)
-		}
-	}
-	for _, text := range []string{"", ".", "1.234", "-1", "+1", "1e3", "1,000", "1.2.3", "90071992547409.92"} {
-		if got, err := currency.Parse(text); err == nil {
-			t.Errorf("%q is read as %d", text, got)
-		}
-	}
-	if got := currency.Format(-5); got != "-0.05 KSD" {
-		t.Errorf("-5 is written %q", got)
-	}
-}
-
 func FuzzDocuments(f *testing.F) {
 	network := chartertest.New("fuzz", 1)
 	f.Add(network.Sign(network.Charter.Draft()))

@@ -2,6 +2,7 @@ package charter
 
 import (
 	"fmt"
+	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -39,18 +40,72 @@ func (c Currency) Number(amount Amount) string {
 	return sign + digits[:point] + "." + digits[point:]
 }
 
-// Parse reads "12.40", "12.4" or "12 KSD". It never rounds.
+// amountForms are the ways to write a number: its whole part, and its fraction. Thousands are
+// set apart only in threes, and never by the mark that begins the fraction.
+var amountForms = []*regexp.Regexp{
+	regexp.MustCompile(`^(\d*)(?:[.,](\d*))?$`),
+	regexp.MustCompile(`^([1-9]\d{0,2}(?:,\d{3})+)(?:\.(\d*))?$`),
+	regexp.MustCompile(`^([1-9]\d{0,2}(?:\.\d{3})+)(?:,(\d*))?$`),
+	regexp.MustCompile(`^([1-9]\d{0,2}(?:[\p{Zs}'’]\d{3})+)(?:[.,](\d*))?$`),
+}
+
+var (
+	// thousandOrFraction matches 1,250 and 1.250, which differ a thousandfold between countries.
+	thousandOrFraction = regexp.MustCompile(`^[1-9]\d{0,2}[.,]\d{3}$`)
+	notDigit           = regexp.MustCompile(`\D`)
+)
+
+// Parse reads an amount as people type it: "12.40", "12,4", ".50", "1,000.00", "1 000,00" or
+// "12 ksd". It never rounds, and refuses what can mean two things. The pages follow the
+// same rule, and testdata/amounts.json holds both to it.
 func (c Currency) Parse(text string) (Amount, error) {
-	whole, fraction, _ := strings.Cut(strings.TrimSpace(strings.TrimSuffix(text, c.Code)), ".")
-	if whole == "" || len(fraction) > c.Decimals {
-		return 0, fmt.Errorf("%q is not an amount with at most %d decimals", text, c.Decimals)
+	number := c.withoutCode(text)
+	if strings.HasPrefix(number, "-") || strings.HasPrefix(number, "−") {
+		return 0, fmt.Errorf("%q is below zero", text)
+	}
+	if thousandOrFraction.MatchString(number) {
+		// Only the form in which this currency is shown can be taken as meant.
+		switch comma := strings.Contains(number, ","); {
+		case comma && c.Decimals == 0:
+			number = digitsOf(number)
+		case comma || c.Decimals < 3:
+			return 0, fmt.Errorf("%q is ambiguous: write %s if it is thousands, or else a point and at most %d decimals", text, digitsOf(number), c.Decimals)
+		}
+	}
+	whole, fraction, ok := splitNumber(number)
+	if !ok {
+		return 0, fmt.Errorf("%q is not an amount of %s: write it in digits, such as %s", text, c.Code, c.Number(123450))
+	}
+	if len(fraction) > c.Decimals {
+		return 0, fmt.Errorf("%q has too many decimals: %s has %d", text, c.Code, c.Decimals)
 	}
 	units, err := strconv.ParseUint(whole+fraction+strings.Repeat("0", c.Decimals-len(fraction)), 10, 64)
 	if err != nil || units > uint64(MaxAmount) {
-		return 0, fmt.Errorf("%q is not an amount between 0 and %s", text, c.Format(MaxAmount))
+		return 0, fmt.Errorf("%q is too large: the most is %s", text, c.Format(MaxAmount))
 	}
 	return Amount(units), nil
 }
+
+// withoutCode drops the spaces around an amount, and the currency's code from one end.
+func (c Currency) withoutCode(text string) string {
+	text, code := strings.ToUpper(strings.TrimSpace(text)), strings.ToUpper(c.Code)
+	number, found := strings.CutSuffix(text, code)
+	if !found {
+		number = strings.TrimPrefix(text, code)
+	}
+	return strings.TrimSpace(number)
+}
+
+func splitNumber(number string) (whole, fraction string, ok bool) {
+	for _, form := range amountForms {
+		if parts := form.FindStringSubmatch(number); parts != nil {
+			return digitsOf(parts[1]), parts[2], parts[1]+parts[2] != ""
+		}
+	}
+	return "", "", false
+}
+
+func digitsOf(number string) string { return notDigit.ReplaceAllString(number, "") }
 
 // A Time is milliseconds since 1970, as some clock had it. Zero is "none".
 type Time int64

@@ -37,7 +37,7 @@ func TestAPayrollIsReadOnlyIfItCanMeanOneThing(t *testing.T) {
 		"@,1\n########,2\n":           unreadable,
 		"#\r\n# May, 2031\r\n@,1\r\n": 1_00,
 		"@,1,250.00,May\n":            unreadable,
-		`@,"1,250.00"`:                unreadable,
+		`@,"1,250.00"`:                1250_00,
 		"@,1.250\n":                   unreadable,
 		"@,0\n":                       unreadable,
 		"@;12\n":                      unreadable,
