@@ -130,7 +130,7 @@ func (c openCommand) members(s *session) (members []order.Member, err error) {
 	case c.File != "" && c.Name != "":
 		return nil, usagef("with --file, each name goes in the file")
 	case c.File != "":
-		rows, err = readRows(c.File, 1, 2)
+		rows, err = s.readTable(c.File, s.membersTable())
 		if err != nil {
 			return nil, err
 		}

@@ -38,11 +38,11 @@ func (c payrollCommand) Run(s *session) error {
 }
 
 func (s *session) readPayroll(path string, region *charter.Region) (shares []order.Share, err error) {
-	rows, err := readRows(path, 2, 3)
+	rows, err := s.readTable(path, s.amountsTable())
 	if err != nil {
 		return nil, err
 	}
-	if len(rows) == 0 || len(rows) > order.MaxList {
+	if len(rows) > order.MaxList {
 		return nil, usagef("%s has %d rows, and a payroll has 1 to %d. Nothing was paid.", path, len(rows), order.MaxList)
 	}
 	lineOf := map[order.Share]int{}
@@ -70,9 +70,6 @@ func (s *session) parseShare(region *charter.Region, row row) (order.Share, erro
 	}
 	if to.Region != region.ID {
 		return order.Share{}, fmt.Errorf("%s is not in %s, and only local payments can be all or none", payee, region.Name)
-	}
-	if err := row.checkAmountIsWhole(); err != nil {
-		return order.Share{}, err
 	}
 	amount, err := s.parseAmount(written)
 	if err == nil && !amount.Payable() {

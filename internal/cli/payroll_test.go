@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -11,38 +12,58 @@ import (
 )
 
 func TestAPayrollIsReadOnlyIfItCanMeanOneThing(t *testing.T) {
-	s := &session{options: options{Dir: t.TempDir()}, charter: chartertest.New("payroll", 1).Charter}
+	s := &session{options: options{Dir: t.TempDir()}, stderr: io.Discard, charter: chartertest.New("payroll", 1).Charter}
 	payee := s.charter.FormatAddress(charter.Address{Region: 1, Account: 2})
 	const unreadable = -1
 	for text, want := range map[string]charter.Amount{
-		"@,1250.00\n":                 1250_00,
-		"\uFEFF@, 12.5, May\r\n":      12_50,
-		"@,12,2031-05 wages":          12_00,
-		"@,12,":                       12_00,
-		`@, 12, "250.00"`:             12_00,
-		"@,1,wages\n@,1,bonus\n":      2_00,
-		"@,1,250.00\n":                unreadable,
-		"@,1, 250\n":                  unreadable,
-		"@,12,50\n":                   unreadable,
-		"@,1,250.00 KSD\n":            unreadable,
-		"@,1,250.00\u00a0KSD\n":       unreadable,
-		"@,1250,50\u00a0KSD\n":        unreadable,
-		"@,1,250.-\n":                 unreadable,
-		"@,1,250/-\n":                 unreadable,
-		"@,1,250.00;May\n":            unreadable,
-		"@,1,\u00a0250\n":             unreadable,
-		"@,1,25000\n":                 unreadable,
-		"@,1\n#N/A,2,May\n":           unreadable,
-		"@,1\r\n#REF!,#REF!\r\n":      unreadable,
-		"@,1\n########,2\n":           unreadable,
-		"#\r\n# May, 2031\r\n@,1\r\n": 1_00,
-		"@,1,250.00,May\n":            unreadable,
-		`@,"1,250.00"`:                1250_00,
-		"@,1.250\n":                   unreadable,
-		"@,0\n":                       unreadable,
-		"@;12\n":                      unreadable,
-		"@,1,wages\n@,1.00,wages\n":   unreadable,
-		"# nobody is paid in June\n":  unreadable,
+		"@,1250.00\n":                    1250_00,
+		"\uFEFF@, 12.5, May\r\n":         12_50,
+		"@,12,2031-05 wages":             12_00,
+		"@,12,":                          12_00,
+		`@, 12, "250.00"`:                12_00,
+		"@,1,wages\n@,1,bonus\n":         2_00,
+		"@,1,250.00\n":                   unreadable,
+		"@,1, 250\n":                     unreadable,
+		"@,12,50\n":                      unreadable,
+		"@,1,250.00 KSD\n":               unreadable,
+		"@,1,250.00\u00a0KSD\n":          unreadable,
+		"@,1250,50\u00a0KSD\n":           unreadable,
+		"@,1,250.-\n":                    unreadable,
+		"@,1,250/-\n":                    unreadable,
+		"@,1,250.00;May\n":               unreadable,
+		"@,1,\u00a0250\n":                unreadable,
+		"@,1,25000\n":                    unreadable,
+		"@,1\n#N/A,2,May\n":              unreadable,
+		"@,1\r\n#REF!,#REF!\r\n":         unreadable,
+		"@,1\n########,2\n":              unreadable,
+		"#\r\n# May, 2031\r\n@,1\r\n":    1_00,
+		"@,1,250.00,May\n":               unreadable,
+		`@,"1,250.00"`:                   1250_00,
+		"@,1.250\n":                      unreadable,
+		"@,0\n":                          unreadable,
+		"@;12\n":                         12_00,
+		"@;1.250,50;May, June\r@;2;x\r":  1252_50,
+		"@\t12,5\t\tMay\n":               12_50,
+		",@,1,May,\n,,,,\n,@,2,,\n":      3_00,
+		"@,100.00,40 hours\n":            100_00,
+		"Wages of May 2031,,\n\n@,1\n":   1_00,
+		"sep=;\nAdresse;Betrag\n@;1,5\n": 1_50,
+		"Made,2031-05-01\nNote,Amount (KSD),,Payee\n7,2,,@\n": 2_00,
+		"Address,Amount,Bonus\n@,1.00,2.00\n":                 unreadable,
+		"Address,Gross pay,Net pay\n@,2.00,1.00\n":            unreadable,
+		"Address,Amount\n":                                    unreadable,
+		"Address,Amount\nnobody,\n@,1\n":                      unreadable,
+		"@x,5\n@,1\n":                                         unreadable,
+		"@x\n@,1\n":                                           unreadable,
+		"nobody,5\n@,1\n":                                     unreadable,
+		",5 KSD\n@,1\n":                                       unreadable,
+		"@,5\nAddress,Amount\n@,1\n":                          unreadable,
+		"@,,40\n":                                             unreadable,
+		"@,1\nTotal,1\n":                                      unreadable,
+		"@,1,L\xf8n\n":                                        unreadable,
+		"@,1,\"May\n@,2\n":                                    unreadable,
+		"@,1,wages\n@,1.00,wages\n":                           unreadable,
+		"# nobody is paid in June\n":                          unreadable,
 	} {
 		path := filepath.Join(s.Dir, "wages.csv")
 		if err := os.WriteFile(path, []byte(strings.ReplaceAll(text, "@", payee)), 0o600); err != nil {
