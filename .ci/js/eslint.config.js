@@ -1,0 +1,15 @@
+// @ts-check
+import js from "@eslint/js";
+import globals from "globals";
+
+export default [
+  js.configs.recommended,
+  {
+    languageOptions: { globals: globals.browser },
+    rules: { eqeqeq: ["error", "smart"], "no-var": "error", "prefer-const": "error" },
+  },
+  {
+    files: ["**/*[._]test.*js", "**/testdata/**/*js"],
+    languageOptions: { globals: globals.node },
+  },
+];
