@@ -62,7 +62,9 @@ func (r *remittance) state() string {
 func (r *remittance) endsCreditedOnce() {
 	r.await("the source hears of the credit", func() bool { return r.state() == client.ExportImported })
 	delivery, err := r.handIn(r.away, r.certificate)
-	r.expect("handing it in once more", []any{delivery, err}, []any{client.Delivery{Duplicates: 1}, nil})
+	// Repeated says only that one of the call's attempts went unanswered, which any fault may cause.
+	duplicate := client.Delivery{Duplicates: 1, Repeated: delivery.Repeated}
+	r.expect("handing it in once more", []any{delivery, err}, []any{duplicate, nil})
 	r.expect("balances", r.balances(r.payer, r.payee), []charter.Amount{0, r.amount})
 	payee, _ := r.account(r.payee)
 	r.expect("lines in the payee's history", payee.Seq, 1)
