@@ -2,50 +2,37 @@
 
 GO ?= go
 
-# Packages whose goroutines share memory. The rest are pure, or spend their
-# time in child processes, and the race detector would only slow them down.
-ALL = $(shell $(GO) list ./...)
-RACE = $(shell $(GO) list ./... | grep -E '/(client|api|courier|node|consensus|localnet)(/|$$)')
-PLAIN = $(filter-out $(RACE),$(ALL))
-
-# Packages start in the order given. $(call ordered,packages,first,last) moves the named ones to either end.
-named = $(foreach name,$2,$(filter %/$(name),$1))
-ordered = $(call named,$1,$2) $(filter-out $(call named,$1,$2 $3),$1) $(call named,$1,$3)
-
-# Programs that tests compare against, as command:debian-package.
-TOOLS = hledger:hledger promtool:prometheus gcc:gcc chromium:chromium certutil:libnss3-tools mcopy:mtools
+# Programs that tests and linters need, as command:debian-package.
+TOOLS = hledger:hledger promtool:prometheus gcc:gcc chromium:chromium firefox-esr:firefox-esr \
+	certutil:libnss3-tools mcopy:mtools taskset:util-linux
 export PATH := $(PATH):$(CURDIR)/bin/tools
 
-# Several packages start whole regions; more than a few at once starve each other.
-TESTFLAGS ?= -p 2 -timeout 30m
-
-# Go's cache of results cannot see what a child process reads, and many tests build
-# the product in one. So no result is ever replayed, whatever TESTFLAGS says.
-TEST = $(GO) test $(TESTFLAGS) -count=1
-
-.PHONY: build test lint tools demo clean
+.PHONY: build test lint lint-go lint-js tools demo clean
 
 build:
 	$(GO) build -trimpath -o bin/ ./cmd/...
 
+# make test PACKAGES=./internal/web tests only those. See docs/testing.md.
 test: tools lint
-	@# The limit on packages at once would hold for compiling too, so that is done first, on every core.
-	@$(GO) list -export -deps -test $(PLAIN) >/dev/null
-	@$(GO) list -export -deps -test -race $(RACE) ./internal/store >/dev/null
-	@# The longest go first. Those that fill every core go last, so as not to starve real nodes.
-	$(TEST) $(call ordered,$(PLAIN),web drill cli httpd mutants,sim store ledger adversary audit)
-	@# The consensus tests run in simulated time and fill every core, which starves real nodes beside them.
-	$(TEST) -race $(filter %/consensus,$(RACE))
-	$(TEST) -race $(call ordered,$(filter-out %/consensus,$(RACE)),api courier localnet node)
-	@# The detector turns on Pebble's own checks, which make the fault tests 20 times slower.
-	$(TEST) -race -run 'Beside|Watch|Instant' ./internal/store
+	$(GO) run ./internal/lab/suite $(PACKAGES)
 
-lint:
-	@unformatted=$$(gofmt -l .); test -z "$$unformatted" || { echo "run gofmt -w on:"; echo "$$unformatted"; exit 1; }
+lint: lint-go lint-js
+
+lint-go:
+	@unformatted=$$(gofmt -l */); test -z "$$unformatted" || { echo "run gofmt -w on:"; echo "$$unformatted"; exit 1; }
 	$(GO) vet ./...
 	$(GO) tool staticcheck ./...
 
-tools:
+JS_TOOLS = .ci/js/node_modules/.package-lock.json
+
+lint-js: $(JS_TOOLS)
+	.ci/js/lint
+
+$(JS_TOOLS): .ci/js/package-lock.json
+	@.ci/install-tools npm:npm
+	cd .ci/js && npm ci --ignore-scripts --prefer-offline --no-audit --no-fund
+
+tools: $(JS_TOOLS)
 	@.ci/install-tools $(TOOLS)
 
 demo:

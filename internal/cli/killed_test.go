@@ -16,6 +16,7 @@ import (
 	"github.com/rogpeppe/go-internal/testscript"
 
 	"kestrelsound.coop/islandline/internal/durable"
+	"kestrelsound.coop/islandline/internal/lab/seeds"
 )
 
 // killVariable holds the step before which a command kills itself. A step is a write
@@ -100,7 +101,7 @@ func (c clerk) persist(step int, done string, command ...string) (killed bool) {
 // in turn. Each must be done just once by a clerk who carries on.
 func interrupt(ts *testscript.TestScript, _ bool, args []string) {
 	payer, payee := args[0], args[1]
-	seed := rand.Uint64()
+	seed := seeds.Fresh(ts.Name()).Uint64()
 	ts.Logf("seed %d", seed)
 	c := clerk{ts, rand.New(rand.NewPCG(seed, 0))}
 	var memos []string

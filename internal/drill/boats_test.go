@@ -22,7 +22,7 @@ func TestThreeRegionsSettleByLossyWindowsAndOneBoat(t *testing.T) {
 			dishes: []sky.Dish{dish, dish, dish}, passes: [][]int{{1, 2}}, lengths: []time.Duration{12 * time.Second},
 		})
 	}}
-	report, err := Run(t.Context(), small, Options{Scale: 0.01, Rate: 10, Binary: program, Lines: 1e6, Progress: t.Output()})
+	report, err := Run(t.Context(), small, forTest(t, Options{Scale: 0.01, Rate: 10}))
 	if err != nil {
 		t.Fatal(err)
 	}

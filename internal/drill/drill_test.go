@@ -2,6 +2,7 @@ package drill
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -16,6 +17,7 @@ import (
 	"kestrelsound.coop/islandline/internal/drill/load"
 	"kestrelsound.coop/islandline/internal/drill/measure"
 	"kestrelsound.coop/islandline/internal/drill/record"
+	"kestrelsound.coop/islandline/internal/lab/seeds"
 	"kestrelsound.coop/islandline/internal/localnet"
 )
 
@@ -43,13 +45,19 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
+// forTest adds what every test's scenario needs: the program, a fresh seed, and somewhere to speak.
+func forTest(t *testing.T, options Options) Options {
+	options.Binary, options.Lines, options.Progress = program, 1e6, t.Output()
+	options.Seed = cmp.Or(options.Seed, 1+seeds.Fresh(t.Name()).Uint64N(1e12))
+	return options
+}
+
 // rehearse plays a scenario small, on a fresh seed, and demands every promise
 // and every key of its report.
 func rehearse(t *testing.T, name string, options Options, keys ...string) *Report {
 	t.Helper()
 	scenario := Scenarios[slices.IndexFunc(Scenarios, func(s Scenario) bool { return s.Name == name })]
-	options.Binary, options.Lines, options.Progress = program, 1e6, t.Output()
-	report, err := Run(t.Context(), scenario, options)
+	report, err := Run(t.Context(), scenario, forTest(t, options))
 	if err != nil {
 		t.Fatal(err)
 	}

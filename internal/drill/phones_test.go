@@ -110,7 +110,7 @@ func TestAgedWithPhonesKeepsEveryPromise(t *testing.T) {
 func TestPhonesPayThroughASplitOfASmallNetwork(t *testing.T) {
 	t.Parallel()
 	small := Scenario{Name: "network", play: func(ctx context.Context, d *Drill) error { return d.playNetwork(ctx, 3) }}
-	options := Options{Scale: 0.0005, Rate: 40, For: 6 * time.Second, Phones: true, Binary: program, Lines: 1e6, Progress: t.Output()}
+	options := forTest(t, Options{Scale: 0.0005, Rate: 40, For: 6 * time.Second, Phones: true})
 	report, err := Run(t.Context(), small, options)
 	if err != nil {
 		t.Fatal(err)

@@ -16,7 +16,7 @@ import (
 func TestASmallNetworkSettlesAfterASplitBoatsAndWindows(t *testing.T) {
 	small := Scenario{Name: "network", play: func(ctx context.Context, d *Drill) error { return d.playNetwork(ctx, 4) }}
 	saved := filepath.Join(t.TempDir(), "record")
-	options := Options{Scale: 0.001, Rate: 150, For: 9 * time.Second, Binary: program, Lines: 1e6, Save: saved, Progress: t.Output()}
+	options := forTest(t, Options{Scale: 0.001, Rate: 150, For: 9 * time.Second, Save: saved})
 	report, err := Run(t.Context(), small, options)
 	if err != nil {
 		t.Fatal(err)

@@ -18,7 +18,7 @@ var floors = [][]string{
 	{"internal/lab"},
 	{"internal/drill", "internal/sim", "internal/adversary", "internal/cli"},
 	{"internal/localnet"},
-	{"internal/lab/releasetest"},
+	{"internal/lab/releasetest", "internal/lab/seeds"},
 	{"internal/home"},
 	{"internal/web"},
 	{"internal/api"},
@@ -118,7 +118,7 @@ func TestTheOutsideCheckImportsOnlyPublicPackages(t *testing.T) {
 }
 
 func TestMakeNeverReplaysACachedResult(t *testing.T) {
-	out, err := exec.Command("make", "-C", "../..", "--dry-run", "test", "mutants", "TESTFLAGS=-v").Output()
+	out, err := exec.Command("make", "-C", "../..", "--dry-run", "test", "mutants").Output()
 	if err != nil || !strings.Contains(string(out), "go test ") {
 		t.Fatalf("make would run no test (%v):\n%s", err, out)
 	}

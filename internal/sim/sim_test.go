@@ -1,33 +1,36 @@
 package sim
 
 import (
+	"flag"
 	"fmt"
-	"math/rand/v2"
-	"runtime"
 	"sync"
 	"testing"
+
+	"kestrelsound.coop/islandline/internal/lab/seeds"
 )
 
 // Each of these once broke a promise. A change to the code changes their
 // stories, so the bugs have tests of their own too.
 var sore = []uint64{2, 37, 253, 299, 322, 348, 436, 2054, 2413, 3535, 3572949164000366, 2694631246001167, 2694631246001609, 1275367007000402, 1319568013000026, 4230067213133205303, 3981485690000068, 570030437001608, 9290172155032029479}
 
+var freshSeeds = flag.Int("fresh", 48, "how many fresh seeds to simulate; make test asks for more")
+
 func TestEveryPromiseHoldsOnFixedAndFreshSeeds(t *testing.T) {
-	fixed, fresh := 150, 12*runtime.GOMAXPROCS(0)
-	seeds := append([]uint64{}, sore...)
-	for seed := range uint64(fixed) {
-		seeds = append(seeds, 1000+seed)
+	all := append([]uint64{}, sore...)
+	for seed := range uint64(150) {
+		all = append(all, 1000+seed)
 	}
 	for seed := range uint64(8) {
-		seeds = append(seeds, firstWithTills+8*seed)
+		all = append(all, firstWithTills+8*seed)
 	}
-	for range fresh {
-		seeds = append(seeds, rand.Uint64())
+	fresh := seeds.Fresh(t.Name())
+	for range *freshSeeds {
+		all = append(all, fresh.Uint64())
 	}
 	var mu sync.Mutex
 	seen := map[string]int{}
 	t.Run("seed", func(t *testing.T) {
-		for _, seed := range seeds {
+		for _, seed := range all {
 			t.Run(fmt.Sprint(seed), func(t *testing.T) {
 				t.Parallel()
 				outcome := Run(seed, nil)

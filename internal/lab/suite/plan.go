@@ -1,0 +1,71 @@
+package main
+
+import (
+	"slices"
+	"strings"
+)
+
+// A rule says how to run a package's tests. A package with two rules is run under each.
+type rule struct {
+	pkg   string // its directory in the module
+	race  bool
+	cores int // for each shard
+	each  int // the most tests in one shard; zero for no limit
+
+	only     string            // a pattern that picks some of the tests
+	subtests map[string]string // for a test too long for one shard, a glob with a file named after each subtest
+	flags    []string          // for the test binary
+}
+
+// plan lists the packages that take long, in the order in which they start: long shards first, so that
+// short ones fill the gaps at the end. journal/test-shards.md has the measurements behind the numbers.
+var plan = []rule{
+	{pkg: "internal/sim", cores: 8, flags: []string{"-fresh=384"}},
+	{pkg: "internal/drill", cores: 3, each: 6},
+	{pkg: "internal/web", cores: 4, each: 24},
+	{pkg: "internal/cli", cores: 4, each: 28, subtests: map[string]string{"TestScripts": "testdata/scripts/*.txtar"}},
+	{pkg: "internal/consensus", race: true, cores: 4, each: 70},
+	{pkg: "internal/httpd", cores: 2},
+	{pkg: "internal/httpd", race: true, cores: 2},
+	{pkg: "internal/localnet", race: true, cores: 4},
+	{pkg: "internal/api", race: true, cores: 4, each: 50},
+	{pkg: "internal/courier", race: true, cores: 4, each: 34},
+	{pkg: "internal/node", race: true, cores: 4, each: 50},
+	{pkg: "internal/store", cores: 4},
+	// The detector turns on Pebble's own checks, which make the fault tests 20 times slower.
+	{pkg: "internal/store", race: true, cores: 4, only: "Beside|Watch|Instant"},
+}
+
+// concurrent names the packages, with all below them, whose goroutines share memory. The rest are
+// pure, or spend their time in child processes, and the race detector would only slow them down.
+var concurrent = []string{"client", "api", "courier", "node", "consensus", "localnet", "httpd", "lobby", "schedule"}
+
+// usualRule is for a package that the plan does not list. Four cores are enough for a region under the race detector.
+func usualRule(pkg string) rule {
+	isConcurrent := func(name string) bool { return slices.Contains(concurrent, name) }
+	return rule{pkg: pkg, race: slices.ContainsFunc(strings.Split(pkg, "/"), isConcurrent), cores: 4}
+}
+
+// rulesFor returns the rules of these packages, in the order in which they start.
+// Those that the plan does not list go first, since nobody knows how long they take.
+func rulesFor(plan []rule, packages []string) (rules []rule) {
+	for _, pkg := range packages {
+		if !slices.ContainsFunc(plan, func(r rule) bool { return r.pkg == pkg }) {
+			rules = append(rules, usualRule(pkg))
+		}
+	}
+	for _, r := range plan {
+		if slices.Contains(packages, r.pkg) {
+			rules = append(rules, r)
+		}
+	}
+	return rules
+}
+
+// String is the rule's package as go test takes it.
+func (r rule) String() string {
+	if r.race {
+		return "./" + r.pkg + " -race"
+	}
+	return "./" + r.pkg
+}
