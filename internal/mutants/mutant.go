@@ -8,7 +8,8 @@
 // Each Caught-by line is a package and a pattern for go test -run, and every one
 // must fail. The patch reaches the compiler as an overlay, so the tree never
 // changes. Write it with git diff -U0: it then applies for as long as the lines
-// that it replaces are anywhere in their file.
+// that it replaces are anywhere in their file. A hunk that only adds lines
+// needs one line of context, or an edit above it would move it unnoticed.
 package mutants
 
 import (
@@ -46,6 +47,10 @@ func Read(patch string) (Mutant, error) {
 		case "Caught-by:":
 			pkg, run, _ := strings.Cut(rest, " ")
 			m.CaughtBy = append(m.CaughtBy, Tests{pkg, run})
+		case "@@":
+			if replaced, _, _ := strings.Cut(rest, " "); strings.HasSuffix(replaced, ",0") {
+				return m, fmt.Errorf("%s: the hunk %q only adds lines, so it needs a line of context (git diff -U1)", patch, line)
+			}
 		case "+++":
 			m.files = append(m.files, strings.TrimPrefix(rest, "b/"))
 		}

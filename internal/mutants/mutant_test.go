@@ -111,6 +111,19 @@ func toyMutant(from, to string) Mutant {
 	return Mutant{patch: patch, files: []string{"m.go"}}
 }
 
+func TestAHunkThatNothingHoldsInPlaceIsRefused(t *testing.T) {
+	const heading = "Breaks: it.\nCaught-by: . Two\n--- a/m.go\n+++ b/m.go\n"
+	for hunk, held := range map[string]bool{"@@ -1,0 +2 @@\n+var a int\n": false, "@@ -1 +1,2 @@\n package m\n+var a int\n": true} {
+		patch := filepath.Join(t.TempDir(), "adds.patch")
+		if err := os.WriteFile(patch, []byte(heading+hunk), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := Read(patch); (err == nil) != held {
+			t.Errorf("%q: %v", hunk, err)
+		}
+	}
+}
+
 func TestTheTypeCheckerRefusesWhatTheCompilerWould(t *testing.T) {
 	tree := newToyTree(t)
 	checker, err := NewTypeChecker(t.Context(), tree.Root)
