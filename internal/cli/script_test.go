@@ -116,7 +116,7 @@ type testKey struct{}
 
 // exits STATUS COMMAND… runs a command that must exit with that status.
 func exits(ts *testscript.TestScript, _ bool, args []string) {
-	status, err := 0, ts.Exec(args[1], args[2:]...)
+	status, err := 0, execPastAStall(ts, args[0], args[1:])
 	if exit, ok := errors.AsType[*exec.ExitError](err); ok {
 		status = exit.ExitCode()
 	} else {

@@ -56,6 +56,7 @@ func TestEveryNodeOfAHarbourRemembersTheBoatThroughARestart(t *testing.T) {
 	if knows(harbour.leader()) {
 		t.Fatal("it claims a way before any boat has come")
 	}
+	harbour.reopenCouriers(patient)
 	mustTakeAll(t, harbour.couriers[1], framesOf(isle.load()), 1)
 	for _, c := range harbour.couriers {
 		nodetest.Eventually(t, "each node to hear", func(context.Context) bool { return knows(c) })

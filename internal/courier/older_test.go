@@ -11,6 +11,7 @@ import (
 func TestCargoInAnOlderFormatIsCountedAsSuchHoweverItComes(t *testing.T) {
 	t.Parallel()
 	home := archipelago(t, 1, 2, Config{})[0]
+	home.reopenCouriers(patient)
 	read := func(name string) []byte {
 		raw, err := os.ReadFile("../../cargo/testdata/v1/" + name)
 		check(t, err)
