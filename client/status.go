@@ -48,6 +48,8 @@ type Status struct {
 	Volumes       uint64    `json:"volumes,omitempty" doc:"How many closed volumes the region's history has. They are numbered from 1"`
 	LackedVolumes []Volumes `json:"lacked_volumes,omitempty" doc:"Those of which this node has no sound copy yet"`
 
+	Backups *BackupStatus `json:"backups,omitempty"`
+
 	Accounts  uint64         `json:"accounts,omitempty"`
 	Issued    charter.Amount `json:"issued,omitempty"`
 	Balances  charter.Amount `json:"balances,omitempty"`

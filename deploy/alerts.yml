@@ -40,6 +40,22 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.region }} takes no payments."
+      - alert: BackupOverdue
+        expr: min by (region) (islandline_backup_age_seconds) > 26 * 3600
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.region }} has had no backup for more than 26 hours."
+      - alert: BackupFollowerBehind
+        expr: min by (region) (islandline_backup_lag_seconds) > 5
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "A fire in {{ $labels.region }} would lose {{ $value | humanizeDuration }} of payments."
+      - alert: BackupContradicted
+        expr: max by (region) (islandline_alarms{code="backup_contradicted"}) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.region }} has forgotten payments that its backup follower holds, and certifies nothing."
       - alert: LeaderUnsteady
         expr: max by (region) (increase(islandline_elections_total[30m])) > 10
         labels: {severity: warning}
@@ -131,7 +147,7 @@ groups:
         annotations:
           summary: "The store of {{ $labels.instance }} has failed, is damaged, or was set aside."
       - alert: OtherAlarm
-        expr: islandline_alarms{code!~"cap_near|cap_reached|stream_halted|charter_forked|fenced|replicas_differ|two_histories|over_budget|disk_.*|store_.*"} > 0
+        expr: islandline_alarms{code!~"backup_.*|cap_near|cap_reached|stream_halted|charter_forked|fenced|replicas_differ|two_histories|over_budget|disk_.*|store_.*"} > 0
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} raises {{ $labels.code }}."

@@ -88,3 +88,21 @@ tests:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 10m
         exp_samples: [{labels: '{alertname="NodeRestarting", instance="1"}', value: 1}]
+
+  - name: a backup that is overdue, behind or contradicted has one alert each
+    interval: 1m
+    input_series:
+      - {series: 'islandline_backup_age_seconds{region="skerry", instance="1"}', values: '93000+60x30'}
+      - {series: 'islandline_backup_lag_seconds{region="skerry", instance="1"}', values: '0.03x9 10+60x20'}
+      - {series: 'islandline_backup_lag_seconds{region="skerry", instance="2"}', values: '10+60x30'}
+      - {series: 'islandline_alarms{region="skerry", instance="1", code="backup_contradicted"}', values: '_x9 1x20'}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 8m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="BackupOverdue"}', value: 1}
+          - {labels: '{alertname="BackupFollowerBehind"}', value: 1}
+          - {labels: '{alertname="BackupContradicted"}', value: 1}

@@ -124,6 +124,7 @@ func (n *Network) Found() {
 	for i := range 3 {
 		n.Trustees = append(n.Trustees, n.newKey(fmt.Sprint("trustee-", i+1), n.Path("roll")))
 	}
+	n.Do("backup", "key", "office/backup.key")
 	n.Do("init", "authority", "safe", "--domain", "kestrel.internal")
 	Copy(n.Path("safe/authority.crt"), n.Path("roll"))
 	draft := []string{"init", "charter", "roll", "--name", "Kestrel Sound", "--currency", "KSD", "--quorum", "2", "-o", "office/charter"}
@@ -221,7 +222,7 @@ func (r Result) String() string {
 func (n *Network) Command(ctx context.Context, args ...string) *exec.Cmd {
 	cmd := exec.CommandContext(ctx, n.program, args...)
 	cmd.Dir = n.Dir
-	cmd.Env = []string{"ISLANDLINE_DIR=" + n.Path("office"), "HOME=" + n.Dir, "TMPDIR=" + n.Dir}
+	cmd.Env = []string{"ISLANDLINE_DIR=" + n.Path("office"), "HOME=" + n.Dir, "TMPDIR=" + n.Dir, "ISLANDLINE_ALLOW_OWN_DISK=true"}
 	return cmd
 }
 

@@ -29,7 +29,7 @@ func (r *region) operations() (routes []string) {
 
 // A new route is taken to be an operator's until it is named here.
 var openRoutes = []string{
-	"GET /v1/activation",
+	"GET /v1/activation", "GET /v1/copied",
 	"POST /v1/payments", "POST /v1/orders", "POST /v1/batches", "POST /v1/certificates", "POST /v1/notices", "GET /v1/notices",
 	"GET /v1/charter", "GET /v1/payees/{address}", "GET /v1/caps/{source}", "GET /v1/reconciliation", "GET /v1/status", "GET /healthz", "GET /readyz",
 }
@@ -39,6 +39,8 @@ func TestEveryRouteTurnsAwayNoPassAndTheWrongOne(t *testing.T) {
 	export := r.give(alice, order.Pay{To: charter.Address{Region: 2, Account: 1}, Amount: 1})
 	fill := strings.NewReplacer("{address}", r.address(alice), "orders/{id}", "orders/"+export.ID.String(), "{id}", export.Export.String())
 	network, later := r.Network.Charter.Network, charter.TimeOf(time.Now().Add(time.Hour))
+	follower := charter.NewSecret()
+	must(0, r.operator.AllowFollower(r.ctx, grantTo(t, follower).Sign(r.officers.Operator, network, r.ID)))(t)
 	routes := append(r.operations(), "GET /debug/pprof/heap")
 	if len(routes) < 30 {
 		t.Fatalf("only %d routes", len(routes))
@@ -53,6 +55,9 @@ func TestEveryRouteTurnsAwayNoPassAndTheWrongOne(t *testing.T) {
 		}
 		if strings.Contains(route, "/v1/registry") {
 			owner = r.officers.Registrars[0]
+		}
+		if strings.Contains(route, "/v1/follower/") {
+			owner, other = follower, owner
 		}
 		stolen := client.SignPass(r.Member(bob), network, 1, later)
 		stolen.Key = owner.Key()

@@ -22,6 +22,7 @@ import (
 const maxHeld = 4 << 20
 
 func (s *Server) addBackupRoutes() {
+	s.addFollowerRoutes()
 	s.handle(route{pattern: "GET /v1/backup", name: "backup", summary: "Stream the region's state at one instant",
 		access: operator, gate: s.streams, streams: true, gives: binaryType}, s.backUp)
 	s.handle(route{pattern: "POST /v1/backup", name: "backupIncrement", summary: "Stream that, without the files whose hashes are sent",

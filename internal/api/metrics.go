@@ -35,6 +35,10 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	own.gauge("disk_free_bytes", "Left on the data disk.", float64(status.DiskFreeBytes))
 	own.gauge("disk_floor_bytes", "With less than this left, the disk counts as full.", float64(status.DiskFloorBytes))
 	own.gauge("disk_full", "1 if the region takes no new orders from members, for want of room.", flag(status.DiskFull))
+	own.gauge("backup_age_seconds", "Since the region's newest backup, or for how long it has run with none.", float64(status.Backups.AgeSeconds))
+	if follower := status.Backups.Follower; follower != nil {
+		own.gauge("backup_lag_seconds", "How far the backup follower is behind.", seconds(charter.Time(follower.LagMillis)))
+	}
 	own.counter("elections_total", "Terms in which the node has known a leader.", consensus.Elections)
 	own.counter("slow_handovers_total", "Times that the node gave up the lead for being slower than most.", consensus.SlowHandOvers)
 	own.counter("orders_total", "Orders that the region decided.", counts.Orders)

@@ -102,6 +102,8 @@ func (s *Server) problemOf(err error) *problem {
 	switch {
 	case errors.Is(err, node.ErrUnknown), errors.Is(err, context.Canceled), errors.Is(err, context.DeadlineExceeded):
 		return errUnknown
+	case errors.Is(err, node.ErrContradicted):
+		return refuse(client.CodeCannot, "%v", node.ErrContradicted)
 	case errors.Is(err, node.ErrDiskFull):
 		return errDiskFull
 	case errors.Is(err, node.ErrBusy) && !s.node.Lagging() && s.node.Consensus().Ready:

@@ -108,6 +108,7 @@ func (s *Server) fullStatus() client.Status {
 	status.LackedVolumes = lackedVolumes(own.Holdings)
 	status.DiskFloorBytes = own.Disk.Floor
 	status.DiskDaysLeft = own.Disk.DaysLeft
+	status.Backups = s.node.BackupStatus()
 	for _, alarm := range own.Alarms {
 		status.Alarms = append(status.Alarms, client.Alarm{Code: alarm.Code, Detail: alarm.Text})
 	}

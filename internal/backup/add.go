@@ -12,7 +12,6 @@ import (
 
 	"kestrelsound.coop/islandline/internal/durable"
 	"kestrelsound.coop/islandline/internal/store"
-	"kestrelsound.coop/islandline/internal/store/chunked"
 	"kestrelsound.coop/islandline/internal/store/volume"
 )
 
@@ -33,82 +32,106 @@ type Added struct {
 	Written int64
 }
 
-// ErrOtherHistory means that the region's history does not continue that of the newest backup.
-var ErrOtherHistory = errors.New("the node that answered has another history than this backup, which is evidence: keep it")
-
 // Add makes a backup, and the directory if need be. If there is an earlier backup, follows has its say before
 // anything is added, and the new one must continue its history. Whatever fails, the earlier ones are as they were.
 func (d Dir) Add(from Source, follows func(next, last store.SnapshotInfo) error) (Added, error) {
+	if d.Recipients == nil {
+		d.Recipients = d.Key.Recipients()
+	}
 	unlock, err := d.prepare()
 	if err != nil {
 		return Added{}, err
 	}
 	defer unlock.Close()
-	defer d.FS.Remove(d.path(partialState))
-	defer d.FS.Remove(d.path(partialFile))
-	if err := d.settle(); err != nil {
-		return Added{}, err
-	}
-	last, err := d.Newest()
-	if errors.Is(err, ErrEmpty) {
-		err = d.checkKey()
-	}
-	if err != nil {
-		return Added{}, err
-	}
-	held, err := d.held()
-	if err != nil {
-		return Added{}, err
-	}
-	stream, err := from(held)
-	if err != nil {
-		return Added{}, err
-	}
-	defer stream.Close()
-	increment := &counter{Reader: stream}
-
-	next := &Backup{dir: d, number: 1}
-	var earlier store.Ending
-	if last != nil {
-		earlier = last.Ending
-	}
-	var begins bool
-	err = d.encrypt(d.path(partialState), func(w io.Writer) (err error) {
-		next.SnapshotInfo, begins, err = store.VerifyRowsAfter(io.TeeReader(increment, w), earlier)
-		return err
+	increment := new(counter)
+	number, next, err := d.add(d.Recipients.ID(), func(held store.Held, last *Summary) (next Summary, err error) {
+		stream, err := from(held)
+		if err != nil {
+			return next, err
+		}
+		defer stream.Close()
+		increment.Reader = stream
+		next.SnapshotInfo, err = encryption{d.Recipients, increment, held, last, follows, d.receive}.run()
+		return next, err
 	})
-	if err == nil && last != nil {
-		next.number = last.number + 1
-		err = follows(next.SnapshotInfo, last.SnapshotInfo)
-	}
-	if err == nil && last != nil && !next.mayContinue(last, begins) {
-		err = ErrOtherHistory
-	}
-	if err == nil {
-		err = next.takeFiles(increment, held)
-	}
-	if err == nil && last != nil {
-		err = next.checkOutdates(last)
-	}
-	if err == nil {
-		err = next.noteLacks()
-	}
-	if err == nil {
-		err = d.name(partialState, d.path(stateName(next.number)))
-	}
 	if err != nil {
 		return Added{}, err
 	}
-	if last != nil {
-		d.prune(last, next)
+	return Added{&Backup{next.SnapshotInfo, d, number}, increment.bytes}, nil
+}
+
+// add makes a backup of the files that fetch gives to receive, and returns its number.
+func (d Dir) add(keyID string, fetch func(held store.Held, last *Summary) (Summary, error)) (number int, next Summary, err error) {
+	defer d.removePartials()
+	if err := d.settle(); err != nil {
+		return 0, next, err
 	}
-	return Added{next, increment.bytes}, nil
+	if err := d.claim(keyID); err != nil {
+		return 0, next, err
+	}
+	before, last, err := d.last()
+	if err != nil {
+		return 0, next, err
+	}
+	held, err := d.held(last)
+	if err == nil {
+		next, err = fetch(held, last)
+	}
+	if err == nil {
+		err = d.finish(before+1, next)
+	}
+	if err == nil && last != nil {
+		d.prune(before, *last, next)
+	}
+	return before + 1, next, err
+}
+
+// receive keeps one encrypted file. The state waits for its name until all the others have theirs.
+func (d Dir) receive(name string, write func(io.Writer) error) error {
+	if name == partialState {
+		return d.create(partialState, write)
+	}
+	return d.put(d.path(name), write)
+}
+
+func (d Dir) finish(number int, next Summary) error {
+	if err := d.checkHolds(next.SnapshotInfo); err != nil {
+		return err
+	}
+	if err := d.noteLacks(next.SnapshotInfo); err != nil {
+		return err
+	}
+	next.Digest = 0 // It is a sum over rows, so two of them would tell what changed between.
+	if err := d.put(d.path(summaryName(number)), note(next)); err != nil {
+		return err
+	}
+	return d.name(partialState, d.path(stateName(number)))
 }
 
 // prepare takes a directory that is new, empty or one of backups, and locks it.
 func (d Dir) prepare() (io.Closer, error) {
-	parent := d.FS.PathDir(d.Path)
-	if _, err := d.FS.Stat(parent); err != nil {
+	names, err := d.contents()
+	if err != nil {
+		return nil, err
+	}
+	if slices.Contains(names, logDir) || d.IsFollowers() {
+		return nil, errors.New("it is a follower's copy, and a backup needs a directory of its own")
+	}
+	if len(names) > 0 && !slices.Contains(names, volumesDir) || slices.Contains(names, volumesDir) && d.isForeign() {
+		return nil, errors.New("it holds other things than backups")
+	}
+	if err := d.makeDirs(volumesDir, idsDir); err != nil {
+		return nil, err
+	}
+	return d.lock(lockName)
+}
+
+// systemNames are what a drive holds just for having been formatted, or plugged in.
+var systemNames = []string{"lost+found", "System Volume Information", "$RECYCLE.BIN", ".fseventsd", ".Spotlight-V100", ".Trashes", ".DS_Store"}
+
+// contents lists a directory that may have yet to be made.
+func (d Dir) contents() ([]string, error) {
+	if _, err := d.FS.Stat(d.FS.PathDir(d.Path)); err != nil {
 		return nil, err // It may be a drive that is not mounted.
 	}
 	if found, err := d.FS.Stat(d.Path); err == nil && !found.IsDir() {
@@ -118,38 +141,59 @@ func (d Dir) prepare() (io.Closer, error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	if len(names) > 0 && !slices.Contains(names, volumesDir) || slices.Contains(names, volumesDir) && d.isForeign() {
-		return nil, errors.New("it holds other things than backups")
-	}
-	for _, dir := range []string{volumesDir, idsDir} {
-		if err := durable.MakeDir(d.FS, d.path(dir), 0o700); err != nil {
-			return nil, err
+	return slices.DeleteFunc(names, func(name string) bool { return slices.Contains(systemNames, name) }), nil
+}
+
+func (d Dir) makeDirs(names ...string) error {
+	for _, name := range names {
+		if err := durable.MakeDir(d.FS, d.path(name), 0o700); err != nil {
+			return err
 		}
 	}
-	lock, err := d.FS.Lock(d.path(lockName))
+	return nil
+}
+
+func (d Dir) lock(name string) (io.Closer, error) {
+	lock, err := d.FS.Lock(d.path(name))
 	if err != nil {
 		return nil, fmt.Errorf("another backup may be under way there: %w", err)
 	}
 	return lock, nil
 }
 
-// settle finishes what an interrupted run left. One that was killed may have named a file and
-// not synced it since. One whose drive was pulled may have left a name with no content.
-func (d Dir) settle() error {
-	numbers, err := d.states()
-	if err != nil {
-		return err
+func (d Dir) removePartials() error {
+	names, err := d.FS.List(d.Path)
+	slices.Sort(names)
+	for _, name := range names {
+		if strings.HasPrefix(name, partialState) || strings.HasPrefix(name, partialFile) {
+			err = errors.Join(err, durable.Remove(d.FS, d.path(name)))
+		}
 	}
-	var paths []string
+	return err
+}
+
+// encryptedFiles returns the paths of the states, id files and volumes.
+func (d Dir) encryptedFiles() (paths []string, err error) {
 	for _, dir := range []string{idsDir, volumesDir} {
 		files, err := d.files(dir)
 		if err != nil {
-			return err
+			return nil, err
 		}
-		paths = slices.AppendSeq(paths, maps.Keys(files))
+		paths = append(paths, slices.Sorted(maps.Keys(files))...)
 	}
+	numbers, err := d.states()
 	for _, number := range numbers {
 		paths = append(paths, d.path(stateName(number)))
+	}
+	return paths, err
+}
+
+// settle finishes what an interrupted run left. One that was killed may have named a file and
+// not synced it since. One whose drive was pulled may have left a name with no content.
+func (d Dir) settle() error {
+	paths, err := d.encryptedFiles()
+	if err := errors.Join(err, d.removePartials()); err != nil {
+		return err
 	}
 	for _, path := range paths {
 		if d.isEmpty(path) {
@@ -186,114 +230,52 @@ func (d Dir) files(dir string) (map[string]volume.Hash, error) {
 	return files, err
 }
 
-func (d Dir) held() (store.Held, error) {
+// held leaves out the volume that was open in the last backup, even if an interrupted run
+// brought it. Only while it is in the clear can it be compared with what that backup has of it.
+func (d Dir) held(last *Summary) (store.Held, error) {
 	held := store.Held{}
 	for _, dir := range []string{idsDir, volumesDir} {
 		files, err := d.files(dir)
 		if err != nil {
 			return nil, err
 		}
-		for _, hash := range files {
-			held[hash] = true
+		for path, hash := range files {
+			if last == nil || !strings.HasPrefix(path, d.path(volumePrefix(last.openVolume()))) {
+				held[hash] = true
+			}
 		}
 	}
 	return held, nil
 }
 
-// checkKey is for a directory whose first backup was interrupted. To go on under another
-// key would make one that neither key could restore.
-func (d Dir) checkKey() error {
-	for _, dir := range []string{idsDir, volumesDir} {
-		files, err := d.files(dir)
-		if err != nil {
-			return err
-		}
-		for path := range files {
-			file := d.decrypt(path)
-			return errors.Join(file.open(), file.Close())
-		}
-	}
-	return nil
-}
-
-// takeFiles reads the rest of an increment.
-func (b *Backup) takeFiles(from *counter, held store.Held) error {
-	take := func(file chunked.File, path string) error {
-		if held[file.Hash] {
-			_, err := b.dir.FS.Stat(path) // It may have been renamed.
-			return err
-		}
-		err := b.dir.encrypt(b.dir.path(partialFile), func(w io.Writer) error { return file.Check(io.TeeReader(from, w)) })
-		if err != nil {
-			return err
-		}
-		return b.dir.name(partialFile, path)
-	}
-	for _, file := range b.IDFiles {
-		if err := take(file, b.dir.idFilePath(file)); err != nil {
+// checkHolds looks for each file under its own name, since one that is held may have been renamed.
+func (d Dir) checkHolds(next store.SnapshotInfo) error {
+	for _, file := range next.IDFiles {
+		if _, err := d.FS.Stat(d.idFilePath(file)); err != nil {
 			return err
 		}
 	}
-	for _, label := range b.Volumes {
-		if !held[label.Root] {
-			follows, err := store.VolumeFollows(from.Reader)
-			if err != nil {
-				return err
-			}
-			if !follows {
-				b.goWithout(label)
-				continue
-			}
-		}
-		if err := take(label.File(), b.dir.volumePath(label)); err != nil {
+	for _, label := range next.Volumes {
+		if _, err := d.FS.Stat(d.volumePath(label)); err != nil && !slices.Contains(next.Lacks, label.Number) {
 			return err
 		}
 	}
 	return nil
-}
-
-// mayContinue goes by the rows alone. They cannot tell of a volume that has been closed since the last backup.
-func (b *Backup) mayContinue(last *Backup, openVolumeBegins bool) bool {
-	closed := len(last.Volumes)
-	if len(b.Volumes) < closed || !slices.Equal(b.Volumes[:closed], last.Volumes) {
-		return false
-	}
-	return len(b.Volumes) > closed || openVolumeBegins
-}
-
-// checkOutdates returns an error unless the last backup may in time be pruned for this one.
-// A state holds the volume that was open, and so may have all that is left of it.
-func (b *Backup) checkOutdates(last *Backup) error {
-	open := uint64(len(last.Volumes)) + 1
-	if slices.Contains(b.Lacks, open) {
-		return fmt.Errorf("no node in reach has volume %d, and this backup may have all that is left of it: keep it", open)
-	}
-	if len(b.Volumes) == len(last.Volumes) {
-		return nil
-	}
-	label := b.Volumes[open-1]
-	file := b.Volume(label)
-	defer file.Close()
-	begins, err := last.Ending.Begins(label, file)
-	if err == nil && !begins {
-		return ErrOtherHistory
-	}
-	return err
 }
 
 // noteLacks leaves a note for each volume that the backup lacks, and for no other.
 // A volume that is absent with no note is damage, and a restore stops at it.
-func (b *Backup) noteLacks() (err error) {
-	for _, label := range b.Volumes {
-		note := b.dir.lackPath(label)
-		lacks, noted := slices.Contains(b.Lacks, label.Number), b.dir.exists(note)
+func (d Dir) noteLacks(next store.SnapshotInfo) (err error) {
+	for _, label := range next.Volumes {
+		path := d.lackPath(label)
+		lacks, noted := slices.Contains(next.Lacks, label.Number), d.exists(path)
 		switch {
 		case lacks && noted:
-			err = durable.Sync(b.dir.FS, note) // A run that was killed may have left it.
+			err = durable.Sync(d.FS, path) // A run that was killed may have left it.
 		case lacks:
-			err = b.dir.writeNote(note)
+			err = d.put(path, note("no node had this volume"))
 		case noted:
-			err = durable.Remove(b.dir.FS, note)
+			err = durable.Remove(d.FS, path)
 		}
 		if err != nil {
 			return err
@@ -302,24 +284,12 @@ func (b *Backup) noteLacks() (err error) {
 	return nil
 }
 
-func (d Dir) writeNote(path string) error {
-	if err := d.encrypt(d.path(partialFile), func(io.Writer) error { return nil }); err != nil {
-		return err
-	}
-	return d.name(partialFile, path)
-}
-
-// name makes a synced file count, durably.
-func (d Dir) name(partial, path string) error {
-	return durable.Rename(d.FS, d.path(partial), path)
-}
-
 // prune deletes what only backups before the last two needed. What it fails to is left for the next.
-func (d Dir) prune(last, next *Backup) {
+func (d Dir) prune(lastNumber int, last, next Summary) {
 	numbers, err := d.states()
 	for _, number := range numbers {
-		if number < last.number {
-			err = errors.Join(err, durable.Remove(d.FS, d.path(stateName(number))))
+		if number < lastNumber {
+			err = errors.Join(err, d.remove(d.path(summaryName(number))), d.remove(d.path(stateName(number))))
 		}
 	}
 	if err != nil {
@@ -329,18 +299,7 @@ func (d Dir) prune(last, next *Backup) {
 	for _, file := range slices.Concat(last.IDFiles, next.IDFiles) {
 		delete(unwanted, d.idFilePath(file))
 	}
-	for path := range unwanted {
-		_ = durable.Remove(d.FS, path)
+	for _, path := range slices.Sorted(maps.Keys(unwanted)) {
+		_ = d.remove(path)
 	}
-}
-
-type counter struct {
-	io.Reader
-	bytes int64
-}
-
-func (c *counter) Read(into []byte) (int, error) {
-	n, err := c.Reader.Read(into)
-	c.bytes += int64(n)
-	return n, err
 }

@@ -6,13 +6,18 @@
 //	state-00000007.age       a snapshot's rows and open volume, which name all else by its hash
 //	ids/HASH.age             a file of used ids
 //	volumes/NUMBER-HASH.age  a closed volume of history
-//	volumes/NUMBER-HASH.lost an empty note that no node had that one, until a later backup brings it
+//	volumes/NUMBER-HASH.lost a note that no node had that one, until a later backup brings it
+//	summary-00000007.json    in the clear: where that state stands, and the hashes of its files
+//	key-id.json              in the clear: a hash of the keys' public halves
+//	log/INDEX.log            in a follower's copy only: the committed entries after that index
 //
-// Each is an ordinary file of https://age-encryption.org, and is synced before it gets its
-// name. A state gets its name last of all. So whatever has a name is whole or empty, a backup that
+// Each .age is an ordinary file of https://age-encryption.org, continued in NAME.1 and so on if it is long. Each is
+// synced before it gets its name. A state gets its name last of all. So whatever has a name is whole or empty, a backup that
 // is interrupted harms no earlier one, and the next need not fetch again what had come.
 //
 // The newest two states are kept, with their id files. No volume is ever deleted.
+//
+// A [Follower] keeps such a directory a moment behind its region, from what a node's [Feed] has encrypted.
 package backup
 
 import (
@@ -38,13 +43,9 @@ const (
 
 func stateName(number int) string { return fmt.Sprintf(stateForm, number) }
 
-func (d Dir) idFilePath(file chunked.File) string {
-	return d.path(idsDir, fmt.Sprintf("%x.age", file.Hash))
-}
+func (d Dir) idFilePath(file chunked.File) string { return d.path(idFileName(file)) }
 
-func (d Dir) volumePath(label volume.Label) string {
-	return d.path(volumesDir, fmt.Sprintf("%08d-%x.age", label.Number, label.Root))
-}
+func (d Dir) volumePath(label volume.Label) string { return d.path(volumeName(label)) }
 
 func (d Dir) lackPath(label volume.Label) string {
 	return strings.TrimSuffix(d.volumePath(label), ".age") + ".lost"
@@ -56,11 +57,16 @@ var ErrEmpty = errors.New("it holds no finished backup")
 // ErrCutShort means that the newest state has a name and no content.
 var ErrCutShort = errors.New("it is empty, as when a drive is pulled during a backup. Delete it, and the backup before it serves")
 
-// A Dir is a directory of one region's backups, all under one key.
+// A Dir is a directory of one region's backups, all under one set of keys.
 type Dir struct {
 	FS   vfs.FS
 	Path string
-	Key  Key
+	// Key is needed only to read.
+	Key Key
+	// Recipients are those to whom Add encrypts. The default is Key's public half.
+	Recipients Recipients
+	// PieceBytes is the length at which a file is continued in another. Zero is the default.
+	PieceBytes int64
 }
 
 func (d Dir) path(names ...string) string {
@@ -81,11 +87,14 @@ func (d Dir) isEmpty(path string) bool {
 }
 
 // states returns their numbers, oldest first.
-func (d Dir) states() (numbers []int, err error) {
-	names, err := d.FS.List(d.Path)
+func (d Dir) states() ([]int, error) { return numbered[int](d, stateForm) }
+
+// numbered returns, in order, the numbers of the files whose names have a form.
+func numbered[Number int | uint64](d Dir, form string, under ...string) (numbers []Number, err error) {
+	names, err := d.FS.List(d.path(under...))
 	for _, name := range names {
-		var number int
-		if _, err := fmt.Sscanf(name, stateForm, &number); err == nil && name == stateName(number) {
+		var number Number
+		if _, err := fmt.Sscanf(name, form, &number); err == nil && name == fmt.Sprintf(form, number) {
 			numbers = append(numbers, number)
 		}
 	}
@@ -151,15 +160,10 @@ func (d Dir) open(number int) (_ *Backup, err error) {
 	}
 	for _, label := range b.Volumes {
 		if d.exists(d.lackPath(label)) && !d.holds(d.volumePath(label)) {
-			b.goWithout(label)
+			goWithout(&b.SnapshotInfo, label)
 		}
 	}
 	return b, err
-}
-
-func (b *Backup) goWithout(label volume.Label) {
-	b.Lacks = append(b.Lacks, label.Number)
-	b.Bytes -= label.File().Size
 }
 
 func (b *Backup) rows() *decrypter { return b.dir.decrypt(b.dir.path(stateName(b.number))) }

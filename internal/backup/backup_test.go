@@ -162,7 +162,7 @@ func TestEachNightWritesOnlyWhatIsNewAndRestoresTheWhole(t *testing.T) {
 				t.Errorf("night %d wrote %s again, or in the clear", night, path)
 			}
 		}
-		if want := len([]string{"lock"}) + min(night, 2) + len(needed) + night; len(after) != want || len(needed) == 0 {
+		if want := len([]string{"lock", "key-id"}) + len([]string{"state", "summary"})*min(night, 2) + len(needed) + night; len(after) != want || len(needed) == 0 {
 			t.Errorf("night %d leaves %d files, want %d", night, len(after), want)
 		}
 		if !bytes.Contains(whole, []byte(memberName)) {

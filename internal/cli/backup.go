@@ -3,28 +3,37 @@ package cli
 import (
 	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
 	"slices"
 
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/backup"
+	"kestrelsound.coop/islandline/internal/durable"
 	"kestrelsound.coop/islandline/internal/home"
 	"kestrelsound.coop/islandline/internal/node"
 	"kestrelsound.coop/islandline/internal/store"
 )
 
 type backupCommand struct {
-	Make    makeBackupCommand    `cmd:"" help:"Add what is new in a region's ledger to an encrypted directory, while payments go on."`
-	Salvage salvageBackupCommand `cmd:"" help:"Make one from a stopped node's disk, when its region cannot answer."`
-	Verify  verifyBackupCommand  `cmd:"" help:"Say what a backup holds, check its every byte, and recompute its balances from its history."`
-	Restore restoreBackupCommand `cmd:"" help:"Fill a stopped node's empty data directory from a backup."`
-	Refill  refillBackupCommand  `cmd:"" help:"Give a region's running nodes the history that they lack, newest first."`
+	Key        newBackupKeyCommand  `cmd:"" help:"Make a key that opens backups, and have this office encrypt them to its public half."`
+	Make       makeBackupCommand    `cmd:"" help:"Add what is new in a region's ledger to an encrypted directory, while payments go on."`
+	Allow      allowFollowerCommand `cmd:"" help:"Name the one key that may follow a region's log."`
+	Follow     followBackupCommand  `cmd:"" help:"Keep an encrypted copy of a region that is a fraction of a second behind."`
+	AcceptLoss acceptLossCommand    `cmd:"" help:"Let a region certify again, although it has forgotten payments that its follower holds."`
+	Salvage    salvageBackupCommand `cmd:"" help:"Make one from a stopped node's disk, when its region cannot answer."`
+	Verify     verifyBackupCommand  `cmd:"" help:"Say what a backup holds, check its every byte, and recompute its balances from its history."`
+	Restore    restoreBackupCommand `cmd:"" help:"Fill a stopped node's empty data directory from a backup."`
+	Refill     refillBackupCommand  `cmd:"" help:"Give a region's running nodes the history that they lack, newest first."`
 }
 
 type makeBackupCommand struct {
 	Into string        `arg:"" name:"backup" help:"A new directory, or one with older backups of the same history. It may be on a drive."`
 	Key  backupKeyFlag `embed:""`
+	Own  ownDiskFlag   `embed:""`
 }
 
 func (c makeBackupCommand) Run(s *session) error {
@@ -32,12 +41,14 @@ func (c makeBackupCommand) Run(s *session) error {
 	if err != nil {
 		return err
 	}
-	if err := c.Key.makeIfFirst(s, c.Into); err != nil {
+	if err := c.Own.check(s, c.Into, "no backup was made"); err != nil {
 		return err
 	}
-	dir, err := c.Key.dir(s, c.Into)
+	dir, err := c.Key.forWriting(s, c.Into)
 	if err != nil {
 		return err
+	} else if dir.Recipients == nil {
+		return s.noRecipients()
 	}
 	var unanswered error
 	added, err := dir.Add(func(held store.Held) (increment io.ReadCloser, err error) {
@@ -48,6 +59,8 @@ func (c makeBackupCommand) Run(s *session) error {
 	}, checkFollows)
 	if unanswered != nil {
 		return unanswered
+	} else if errors.Is(err, backup.ErrNeedsKey) {
+		return usagef("no backup was made in %s: %v", c.Into, err).hinting("name its key this once, with --backup-key, or else another directory")
 	} else if err != nil {
 		return failf("no backup was made, and any earlier one in %s is as it was: %v", c.Into, err).
 			hinting("if it was cut short, run it again, and it keeps what had come; otherwise name another directory")
@@ -55,6 +68,14 @@ func (c makeBackupCommand) Run(s *session) error {
 	made, err := describeSnapshot(added.SnapshotInfo)
 	if err != nil {
 		return err
+	}
+	// Nodes of the first release keep no note of backups.
+	if err := by.NoteBackup(s.patience()); err != nil && client.CodeOf(err) != client.CodeNotFound {
+		fmt.Fprintf(s.stderr, "The backup is made, but %s could not be told, and may call it overdue: %v\n", by.region.Name, err)
+	}
+	if durable.Exists(s.path(backup.KeyFile)) {
+		fmt.Fprintf(s.stderr, "Whoever steals %s can read every backup, and making them needs only %s. Once the key has copies in two other buildings, delete it here.\n",
+			s.path(backup.KeyFile), backup.RecipientsFile)
 	}
 	if len(made.Lacks) > 0 {
 		return failf("%s", made.describe(c.Into, by.region.Name)).
@@ -90,6 +111,9 @@ type restoreBackupCommand struct {
 	// larger was tried. It is off since old history cannot be read until it is refilled. Use it when history is long.
 	// See journal/backups.md.
 	HistoryLater bool `help:"With --whole-region: take only the newest state, which is quick. Start the nodes, and then run \"backup refill\"."`
+	// UntilDamage restores a follower's copy whose log has rotted; there is no gain to measure. It is off since it forgets
+	// every payment after the damage. Use it when no other copy or disk is left. See journal/backup-follower.md.
+	UntilDamage bool `help:"With --whole-region: if a follower's log is damaged, restore all that comes before the damage."`
 	// WithLog keeps the payments that only this node's log holds; there is no gain to measure. It is off since a node
 	// ordinarily fetches a store from its peers. Use it when none can give one. See
 	// journal/bugs/two-old-disks-outvoted-a-sound-log.md.
@@ -98,44 +122,45 @@ type restoreBackupCommand struct {
 
 func (c restoreBackupCommand) Run(s *session) error {
 	// A lone node would vote without its history, whether or not three others had that.
-	if !c.WholeRegion && (len(c.Without) > 0 || c.HistoryLater) {
-		return usagef("--without and --history-later go with --whole-region")
+	if !c.WholeRegion && (len(c.Without) > 0 || c.HistoryLater || c.UntilDamage) {
+		return usagef("--until-damage, --without and --history-later go with --whole-region")
 	}
 	h, config, err := c.Where.stoppedNode()
 	if err != nil {
 		return err
 	}
-	snapshot, err := c.Key.open(s, c.From, !c.HistoryLater)
+	snapshot, err := c.Key.openBase(s, c.From, !c.HistoryLater)
 	if err != nil {
 		return err
 	}
 	defer snapshot.Close()
-	backup := bufio.NewReaderSize(snapshot, 1<<20)
+	base := bufio.NewReaderSize(snapshot, 1<<20)
 	if c.WholeRegion {
-		return c.restoreRegion(s, h, config, backup)
+		return c.restoreRegion(s, h, config, base, snapshot.log(s, c.UntilDamage))
 	}
+	// A node of a living region takes only a follower's base. Its peers, or its own log, have the rest.
 	if c.WithLog {
-		if err := node.RestoreWithLog(config, backup); err != nil {
+		if err := node.RestoreWithLog(config, base); err != nil {
 			return fmt.Errorf("nothing was restored: %w", err)
 		}
 		return s.report(fields{"restored": config.DataDir, "fenced": false},
 			"Restored, with its own log. Start it: the region goes on once it can elect a node that has every payment.")
 	}
-	if err := node.RestoreNode(config, backup); err != nil {
+	if err := node.RestoreNode(config, base); err != nil {
 		return fmt.Errorf("nothing was restored: %w", err)
 	}
 	return s.report(fields{"restored": config.DataDir, "fenced": false},
 		"Restored. Start it, and it catches up from the others before it votes or answers.")
 }
 
-func (c restoreBackupCommand) restoreRegion(s *session, h *home.Home, config node.Config, backup io.Reader) error {
+func (c restoreBackupCommand) restoreRegion(s *session, h *home.Home, config node.Config, base io.Reader, log node.FollowedLog) error {
 	if running, err := s.regionRuns(h); err != nil {
 		return err
 	} else if running {
 		return failf("%s is still running, so nothing was restored", h.Config.Region).
 			hinting("restore this node alone, without --whole-region")
 	}
-	founders, from, err := node.RestoreRegion(config, backup, c.Without...)
+	founders, from, err := node.RestoreFollowed(config, base, log, c.Without...)
 	if err != nil {
 		return fmt.Errorf("nothing was restored: %w", err)
 	}
@@ -147,7 +172,7 @@ func (c restoreBackupCommand) restoreRegion(s *session, h *home.Home, config nod
 		"The backup is of lineage %v, at %s. If there is a later one, start no node, and restore that.\n"+
 			"Restored, as one of nodes %v. Restore the others from the same backup and start them: it waits for all but any named with --without.\n"+
 			"The region stays read-only until the trustees reconcile it.\n"+
-			"It has forgotten every revocation, recovery and freeze since the backup, so stolen keys work again: redo those before the fence is lifted.%s",
+			"It has forgotten every revocation, recovery and freeze since the backup, so stolen keys work again: redo those before the fence is lifted, beginning with \"islandline resend\" at each registrar's desk.%s",
 		from.Lineage, when(charter.Time(from.Time)), founders, later)
 }
 

@@ -1,10 +1,8 @@
 package cli
 
 import (
-	"bufio"
 	"errors"
 	"fmt"
-	"os"
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/consensus"
@@ -20,19 +18,6 @@ type backupInfo struct {
 func describeSnapshot(snapshot store.SnapshotInfo) (backupInfo, error) {
 	place, err := consensus.PlaceOf(snapshot.Position.Consensus)
 	return backupInfo{snapshot, place}, err
-}
-
-func readBackupFile(path string) (backupInfo, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return backupInfo{}, err
-	}
-	defer file.Close()
-	snapshot, err := store.VerifySnapshot(bufio.NewReaderSize(file, 1<<20))
-	if err != nil {
-		return backupInfo{}, err
-	}
-	return describeSnapshot(snapshot)
 }
 
 func checkFollows(next, last store.SnapshotInfo) error {
@@ -65,7 +50,7 @@ func (b backupInfo) describe(path, region string) string {
 	text := fmt.Sprintf("%s holds %s as of log entry %d, in %s.\nThat is term %d of lineage %v, at %s.",
 		path, region, b.place.Index, size(uint64(b.Bytes)), b.place.Term, b.place.Lineage, when(charter.Time(b.place.Time)))
 	if b.place.Replayed {
-		text += " It was salvaged, so it can restore only a whole region."
+		text += " It was salvaged or replayed from a log, so it can restore only a whole region."
 	}
 	if len(b.Lacks) > 0 {
 		text += fmt.Sprintf("\nIt lacks %s of old history: %v. It can be restored even so, and \"backup refill\" then brings what a nightly backup has.",

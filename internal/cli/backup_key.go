@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
-	"os"
 	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -15,86 +13,117 @@ import (
 	"kestrelsound.coop/islandline/internal/durable"
 )
 
+// An office keeps backup.RecipientsFile beside its charter. It needs a key only to verify or restore.
+
+type newBackupKeyCommand struct {
+	File string      `arg:"" help:"A new file for the secret, on a stick that will be kept in another building."`
+	Own  ownDiskFlag `embed:""`
+}
+
+func (c newBackupKeyCommand) Run(s *session) error {
+	if err := c.Own.check(s, c.File, "no key was made"); err != nil {
+		return err
+	}
+	others, err := readRecipients(s.path(backup.RecipientsFile))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := durable.MakeDir(durable.Local, s.path(), 0o700); err != nil {
+		return err
+	}
+	if err := backup.CreateKey(c.File, s.path(backup.RecipientsFile), others); err != nil {
+		return fmt.Errorf("no key was made: %w", err)
+	}
+	var p page
+	p.line("Made the key %s. NO BACKUP CAN BE RESTORED WITHOUT IT: keep copies in two other buildings, and none in this office or on a backup's drive.", c.File)
+	p.line("Backups are encrypted to its public half, in %s.", s.path(backup.RecipientsFile))
+	if len(others) > 0 {
+		p.line("That now names %d keys, any one of which opens a new backup. Back up to a new directory, and allow the follower again.", len(others)+1)
+	}
+	return s.report(fields{"key": c.File, "recipients": s.path(backup.RecipientsFile), "keys": len(others) + 1}, "%s", &p)
+}
+
+type ownDiskFlag struct {
+	// AllowOwnDisk serves a trial, or a script that copies the result elsewhere; there is no gain to measure. It is off
+	// since an unmounted drive looks just like that, and a timer would hide it. See journal/backup-defaults.md.
+	AllowOwnDisk bool `env:"ISLANDLINE_ALLOW_OWN_DISK" help:"Write it even to this computer's own disk, with which it would be lost or stolen."`
+}
+
+func (f ownDiskFlag) check(s *session, path, outcome string) error {
+	if f.AllowOwnDisk || !s.onOwnDisk(path) {
+		return nil
+	}
+	return failf("%s is on this computer's own disk or in its memory, so %s", path, outcome).
+		hinting("mount the drive and try again, or add --allow-own-disk")
+}
+
 type backupKeyFlag struct {
 	BackupKey string `placeholder:"FILE" help:"The key of the backups. By default it is backup.key, beside the charter."`
 }
 
-func (f backupKeyFlag) path(s *session) string { return cmp.Or(f.BackupKey, s.path("backup.key")) }
+func (f backupKeyFlag) path(s *session) string { return cmp.Or(f.BackupKey, s.path(backup.KeyFile)) }
 
-// dir returns a directory of backups, with its key.
-func (f backupKeyFlag) dir(s *session, path string) (backup.Dir, error) {
+// read returns the key with which to open something.
+func (f backupKeyFlag) read(s *session, encrypted string) (backup.Key, error) {
 	text, err := durable.ReadFile(f.path(s))
 	if errors.Is(err, fs.ErrNotExist) {
-		return backup.Dir{}, usagef("%s is encrypted, and there is no key at %s", path, f.path(s)).
+		return backup.Key{}, usagef("%s is encrypted, and there is no key at %s", encrypted, f.path(s)).
 			hinting("name the key that it was made under with --backup-key")
 	} else if err != nil {
-		return backup.Dir{}, err
+		return backup.Key{}, err
 	}
 	key, err := backup.ParseKey(text)
 	if err != nil {
-		return backup.Dir{}, usagef("%s: %v", f.path(s), err)
+		return backup.Key{}, usagef("%s: %v", f.path(s), err)
 	}
-	return backup.Dir{FS: vfs.Default, Path: filepath.Clean(path), Key: key}, nil
+	return key, nil
 }
 
-// makeIfFirst makes the default key for a first backup, and says so at once, since that
-// backup may be interrupted. It makes none where a key was named, or something was kept.
-func (f backupKeyFlag) makeIfFirst(s *session, path string) error {
-	kept, _ := os.ReadDir(path)
-	if f.BackupKey != "" || len(kept) > 0 {
-		return nil
-	}
-	text, err := backup.NewKey()
-	if err != nil {
-		return err
-	}
-	if err := durable.CreateFile(f.path(s), text, 0o600); errors.Is(err, fs.ErrExist) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	fmt.Fprintf(s.stderr, "Made the key %s. NO BACKUP CAN BE RESTORED WITHOUT IT: copy it now to two other buildings, "+
-		"and never onto a backup's drive.\n", f.path(s))
-	return nil
+func backupDir(path string) backup.Dir {
+	return backup.Dir{FS: vfs.Default, Path: filepath.Clean(path)}
 }
 
-func (f backupKeyFlag) newest(s *session, path string) (*backup.Backup, error) {
-	dir, err := f.dir(s, path)
-	if err != nil {
-		return nil, err
+// forWriting returns a directory with its recipients: the key that was named, or else those of the office. It has none if there are none.
+// An office of the first release has only the key itself, and is given its public half here.
+func (f backupKeyFlag) forWriting(s *session, path string) (dir backup.Dir, err error) {
+	dir = backupDir(path)
+	if f.BackupKey != "" && !durable.Exists(f.BackupKey) {
+		return dir, usagef("there is no key at %s", f.BackupKey)
 	}
-	return dir.Newest()
-}
-
-// checkOlder reads what a directory keeps besides its newest backup. A file has nothing more.
-func (f backupKeyFlag) checkOlder(s *session, path string) error {
-	if found, err := os.Stat(path); err != nil || !found.IsDir() {
-		return err
+	if durable.Exists(f.path(s)) {
+		if dir.Key, err = f.read(s, path); err != nil {
+			return dir, err
+		}
 	}
-	dir, err := f.dir(s, path)
-	if err != nil {
-		return err
+	dir.Recipients = dir.Key.Recipients()
+	if f.BackupKey != "" {
+		return dir, nil
 	}
-	return dir.CheckOlder()
-}
-
-// open returns the snapshot in a directory of backups, or in a file, as a salvage makes.
-func (f backupKeyFlag) open(s *session, path string, history bool) (io.ReadCloser, error) {
-	found, err := os.Stat(path)
+	listed, err := readRecipients(s.path(backup.RecipientsFile))
 	switch {
-	case err != nil:
-		return nil, usagef("%v", err)
-	case !found.IsDir() && !history:
-		return nil, usagef("%s is a single file, whose history cannot come later", path)
-	case !found.IsDir():
-		return os.Open(path)
+	case !errors.Is(err, fs.ErrNotExist):
+		dir.Recipients = listed
+		return dir, err
+	case dir.Recipients != nil:
+		// If the office cannot be written, the key goes on serving.
+		_ = durable.CreateFile(s.path(backup.RecipientsFile), []byte(dir.Recipients.String()), 0o600)
 	}
-	newest, err := f.newest(s, path)
+	return dir, nil
+}
+
+func readRecipients(path string) (backup.Recipients, error) {
+	text, err := durable.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
-	if history {
-		return newest.Whole(), nil
+	recipients, err := backup.ParseRecipients(string(text))
+	if err != nil {
+		return nil, usagef("%s: %v", path, err)
 	}
-	return newest.WithoutHistory(), nil
+	return recipients, nil
+}
+
+func (s *session) noRecipients() error {
+	return usagef("there is no key to encrypt it to, at %s", s.path(backup.RecipientsFile)).
+		hinting(`make one with "islandline backup key FILE", or name one that you have with --backup-key`)
 }

@@ -13,10 +13,10 @@ func (resendCommand) Run(s *session) error {
 		return err
 	}
 	box := s.readOutbox()
-	if len(box.abandoned)+len(box.unreadable)+len(box.sending) == 0 {
+	repeated, failures := s.repeatUncopied()
+	if repeated+len(failures)+len(box.abandoned)+len(box.unreadable)+len(box.sending) == 0 {
 		return s.report(fields{}, "Every order has had its answer.")
 	}
-	var failures []error
 	for _, err := range box.unreadable {
 		failures = append(failures, unknownf("a saved order cannot be read, and may have been applied: %v", err).
 			hinting(unreadableHint))

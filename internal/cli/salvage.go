@@ -6,15 +6,16 @@ import (
 	"io"
 	"os"
 
+	"kestrelsound.coop/islandline/internal/backup"
 	"kestrelsound.coop/islandline/internal/consensus"
-	"kestrelsound.coop/islandline/internal/durable"
 	"kestrelsound.coop/islandline/internal/node"
 	"kestrelsound.coop/islandline/internal/store"
 )
 
 type salvageBackupCommand struct {
-	File  string   `arg:"" help:"A new file. Keep the nightly backup: it may be the better one."`
-	Where homeFlag `embed:""`
+	File  string        `arg:"" help:"A new file. Keep the nightly backup: it may be the better one."`
+	Where homeFlag      `embed:""`
+	Key   backupKeyFlag `embed:""`
 	// CommittedOnly leaves out entries that the region may have overwritten; how often it has was not measured. It is
 	// off since it can lose acknowledged payments: 841 of 975 simulated disks held entries that they did not know to
 	// be committed. Use it only if those entries are known to be void. See journal/recovery.md.
@@ -40,13 +41,17 @@ func (c salvageBackupCommand) Run(s *session) error {
 	if err != nil {
 		return err
 	}
+	recipients, err := c.recipients(s, config)
+	if err != nil {
+		return err
+	}
 	scratch, err := os.MkdirTemp("", "islandline-salvage")
 	if err != nil {
 		return err
 	}
 	defer os.RemoveAll(scratch)
 	var replayed consensus.Replayed
-	err = durable.StreamNewFile(c.File, 0o600, func(file io.Writer) (err error) {
+	snapshot, err := recipients.CreateFile(c.File, func(file io.Writer) (err error) {
 		replayed, err = node.Salvage(config, scratch, c.extent(), file)
 		return err
 	})
@@ -59,9 +64,9 @@ func (c salvageBackupCommand) Run(s *session) error {
 	} else if err != nil {
 		return fmt.Errorf("no backup was made: %w", err)
 	}
-	made, err := readBackupFile(c.File)
+	made, err := describeSnapshot(snapshot)
 	if err != nil {
-		return fmt.Errorf("%s was written, and does not read back: %w", c.File, err)
+		return err
 	}
 	var p page
 	p.line("%s", made.describe(c.File, h.Config.Region))
@@ -86,4 +91,16 @@ func (c salvageBackupCommand) Run(s *session) error {
 	result["incomplete"] = replayed.Incomplete
 	result["unproved"] = replayed.Unproved
 	return s.report(result, "%s", &p)
+}
+
+// recipients falls back on those of the region's follower, since a node's machine is no office.
+func (c salvageBackupCommand) recipients(s *session, config node.Config) (backup.Recipients, error) {
+	to, err := c.Key.forWriting(s, c.File)
+	if err != nil || to.Recipients != nil {
+		return to.Recipients, err
+	}
+	if recipients := config.FollowersRecipients(); recipients != nil {
+		return recipients, nil
+	}
+	return nil, s.noRecipients()
 }

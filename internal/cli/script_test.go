@@ -60,6 +60,7 @@ func runScripts(t *testing.T, dir string, variables ...string) {
 			env.Setenv("TZ", "UTC")
 			env.Setenv("LANG", "C.UTF-8")
 			env.Setenv("ISLANDLINE_DIR", env.WorkDir+"/office")
+			env.Setenv("ISLANDLINE_ALLOW_OWN_DISK", "true")
 			env.Setenv("XDG_RUNTIME_DIR", env.WorkDir+"/run")
 			env.Values[stageKey{}] = newStage(env)
 			env.Values[testKey{}] = env.T()

@@ -149,6 +149,7 @@ func (s *session) deliver(region *client.Client, signed *order.Signed, notFresh 
 	}
 	receipt, err := region.Submit(s.patience(), saved.order)
 	if err == nil {
+		s.keepUntilCopied(region, saved.order, receipt)
 		s.unreported = append(s.unreported, saved)
 		return receipt, nil
 	}

@@ -22,7 +22,7 @@ const demoDir = "islandline-demo"
 
 // A session is what every command works with: the options, and a directory
 // that holds "charter", its "fingerprint", "keys/", the unanswered "orders/",
-// the amendments that were "signed/", and the "backup.key".
+// the amendments that were "signed/", the "uncopied/" orders, and "backup.pub".
 type session struct {
 	options
 	// ctx ends on Ctrl-C. Each request to a region takes patience from it.

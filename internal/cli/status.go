@@ -180,6 +180,7 @@ func (s *session) describeStatus(status regionStatus) string {
 			s.money(best.Balances), count(best.Accounts, "account"), s.money(best.Issued), best.NextIssue)
 	}
 	describeCopies(&p, best.Volumes, status.Nodes)
+	describeBackups(&p, status.Nodes)
 	s.describePeers(&p, best)
 	describeAlarms(&p, status.Nodes)
 	return p.String()

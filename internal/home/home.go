@@ -12,6 +12,7 @@
 //	departed      the nodes that it has seen leave the region, and never hears again
 //	founded       present once this node has founded or joined its region
 //	lineage       which history of its region it belongs to
+//	backups.json  what it has heard of its region's backups, and which key may follow the log
 //	data/         the ledger, unless the config puts it elsewhere
 //	courier/      cargo relayed for other regions
 package home

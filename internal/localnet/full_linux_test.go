@@ -147,7 +147,7 @@ func TestRealDisksThatFillCostTimeAndNothingElse(t *testing.T) {
 	}
 	_, err = region.Client().As(region.Registrars[0]).Send(ctx, charter.Treasury, order.NewID(), order.Freeze{Account: 2, Frozen: true})
 	check(t, err)
-	if said, err := command("backup", "make", filepath.Join(t.TempDir(), "backup")); err != nil {
+	if said, err := command("backup", "make", "--allow-own-disk", filepath.Join(t.TempDir(), "backup")); err != nil {
 		t.Errorf("the backup: %s", said)
 	}
 

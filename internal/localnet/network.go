@@ -6,6 +6,7 @@
 //	network.json      marks the layout as complete
 //	charter
 //	authority.crt     with its secret, authority.key
+//	backup.pub        with its secret, backup.key
 //	keys/             trustee-1, skerry-registrar-1, skerry-treasurer, skerry-operator …
 //	skerry/node1/     a node's home, which can be copied to another machine
 package localnet
@@ -173,6 +174,7 @@ func (n *Network) Close() error {
 	started := slices.ContainsFunc(n.Nodes(), (*Node).everStarted)
 	err := each(n.Nodes(), (*Node).Stop)
 	for _, region := range n.Regions {
+		region.KillFollower()
 		region.Client().Close()
 	}
 	for _, closer := range n.closers {

@@ -113,31 +113,44 @@ func (n *Node) Start() error {
 	if err := n.Region.network.prepare(); err != nil {
 		return err
 	}
-	log, err := os.OpenFile(n.LogFile(), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	cmd := exec.Command(cmp.Or(n.Binary, n.Region.network.Binary), "node", "--home", n.Home)
+	cmd.Env = append(os.Environ(), n.Env...)
+	p, err := startProcess(cmd, n.LogFile(), n.launch)
 	if err != nil {
-		return err
+		return fmt.Errorf("starting %s: %w", n, err)
+	}
+	n.process.Store(p)
+	return nil
+}
+
+// startProcess has launch start a command on a thread of its own, with its output added to a file.
+func startProcess(cmd *exec.Cmd, logFile string, launch func(*exec.Cmd) error) (*process, error) {
+	log, err := os.OpenFile(logFile, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	if err != nil {
+		return nil, err
 	}
 	defer log.Close()
-	logStart, err := log.Seek(0, io.SeekEnd)
-	if err != nil {
-		return err
+	p := &process{exited: make(chan struct{})}
+	if p.logStart, err = log.Seek(0, io.SeekEnd); err != nil {
+		return nil, err
 	}
-	cmd := exec.Command(cmp.Or(n.Binary, n.Region.network.Binary), "node", "--home", n.Home)
-	cmd.Stdout, cmd.Stderr, cmd.Env = log, log, append(os.Environ(), n.Env...)
+	cmd.Stdout, cmd.Stderr = log, log
 	started := make(chan error)
 	go func() {
 		runtime.LockOSThread() // Never unlocked: a pinned thread must not be used again.
-		if err := n.launch(cmd); err != nil {
-			started <- fmt.Errorf("starting %s: %w", n, err)
+		if err := launch(cmd); err != nil {
+			started <- err
 			return
 		}
-		p := &process{Process: cmd.Process, exited: make(chan struct{}), logStart: logStart}
-		n.process.Store(p)
+		p.Process = cmd.Process
 		close(started)
 		p.exit = cmd.Wait()
 		close(p.exited)
 	}()
-	return <-started
+	if err := <-started; err != nil {
+		return nil, err
+	}
+	return p, nil
 }
 
 func (n *Node) launch(cmd *exec.Cmd) error {

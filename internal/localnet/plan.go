@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/backup"
 	"kestrelsound.coop/islandline/internal/durable"
 	"kestrelsound.coop/islandline/internal/home"
 )
@@ -135,6 +136,9 @@ func (l *layout) create() (*Network, error) {
 		return nil, err
 	}
 	if err := each(l.homes, func(h *home.Home) error { return l.found(h, papers) }); err != nil {
+		return nil, err
+	}
+	if err := backup.CreateKey(filepath.Join(l.Dir, backup.KeyFile), filepath.Join(l.Dir, backup.RecipientsFile), nil); err != nil {
 		return nil, err
 	}
 	// Written last, so that a layout cut short is never taken for a whole one.

@@ -26,9 +26,10 @@ type Region struct {
 	Treasurer  *charter.Secret
 	Operator   *charter.Secret
 
-	network *Network
-	client  atomic.Pointer[client.Client]
-	issuing sync.Mutex
+	network  *Network
+	client   atomic.Pointer[client.Client]
+	issuing  sync.Mutex
+	follower atomic.Pointer[process]
 }
 
 func (n *Network) openRegion(entry *charter.Region) (*Region, error) {

@@ -20,6 +20,8 @@ type appeal struct {
 	Digests bool `json:"digests,omitempty"`
 	// Stock asks which closed volumes the other node has.
 	Stock bool `json:"stock,omitempty"`
+	// Backups is gossip, and has no reply.
+	Backups backupNews `json:"backups,omitzero"`
 	// HealthWithin asks how the other node's store is, by a scrub no older than this.
 	HealthWithin time.Duration `json:"health_within,omitempty"`
 	// Program asks what the other node runs. One of level 1 ignores that.
@@ -98,6 +100,7 @@ func (n *Node) reply(ctx context.Context, asked appeal) (replied reply) {
 	if !n.awaitApplied(ctx, asked.Applied) {
 		return reply{}
 	}
+	n.hearOfBackups(asked.Backups)
 	for _, item := range asked.Sign {
 		var signature certificate.Signature
 		var checkpoint certificate.Checkpoint

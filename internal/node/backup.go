@@ -151,17 +151,25 @@ func restoreNode(config Config, backup io.Reader) error {
 // founders and the backup's place. Every founder that is not absent must be given
 // the same backup and amendments, or they will wait for each other.
 func RestoreRegion(config Config, backup io.Reader, absent ...charter.NodeID) (founders []consensus.NodeID, from consensus.Place, err error) {
+	return RestoreFollowed(config, backup, nil, absent...)
+}
+
+// RestoreFollowed is RestoreRegion from a follower's base and all of its log.
+func RestoreFollowed(config Config, base io.Reader, log FollowedLog, absent ...charter.NodeID) (founders []consensus.NodeID, from consensus.Place, err error) {
 	err = config.fill(func() (err error) {
-		founders, from, err = restoreRegion(config, backup, absent)
+		founders, from, err = restoreRegion(config, base, log, absent)
 		return err
 	})
 	return founders, from, err
 }
 
-func restoreRegion(config Config, backup io.Reader, absent []charter.NodeID) (founders []consensus.NodeID, from consensus.Place, err error) {
+func restoreRegion(config Config, backup io.Reader, log FollowedLog, absent []charter.NodeID) (founders []consensus.NodeID, from consensus.Place, err error) {
 	var founding consensus.Founding
 	var bookmark []byte
 	err = restore(config, backup, func(books *store.Store) (err error) {
+		if err := log.ReplayOnto(books); err != nil {
+			return err
+		}
 		from, err = consensus.PlaceOf(books.Applied().Consensus)
 		if err != nil {
 			return err

@@ -16,6 +16,9 @@ const signingAttempts = 3
 // node has applied of outbound streams. Signing happens only here, on demand,
 // so a stream that nobody carries costs nothing.
 func (n *Node) Certify(ctx context.Context, streams ...certificate.Stream) (signed []certificate.SignedCheckpoint, err error) {
+	if n.isContradicted() {
+		return nil, ErrContradicted
+	}
 	for range signingAttempts {
 		if signed, err = n.certify(ctx, streams); err == nil {
 			break

@@ -34,6 +34,8 @@ func (n *Node) startChores() {
 	n.every(programTimeout, n.comparePrograms)
 	n.every(100*time.Millisecond, n.checkRoom)
 	n.every(time.Second, n.noteGrowth)
+	n.every(time.Second, n.gossipBackupNotes)
+	n.every(100*time.Millisecond, n.tellOfFollower)
 	n.every(500*time.Millisecond, n.mendStore)
 	n.every(250*time.Millisecond, func(ctx context.Context) { _ = n.answerLeftParts(ctx) })
 	n.every(loanLife, func(context.Context) { n.Store.ExpireLoans() })

@@ -17,6 +17,7 @@ func (r *region) fork() {
 	r.trade(forgotten)
 	r.forgetErrands()
 	r.books.strike(r.id)
+	checkFollower := r.followFork()
 	r.forked = r
 	revert()
 	if forgotten.from == r && r.chance(70) {
@@ -28,6 +29,7 @@ func (r *region) fork() {
 	}
 	r.recover()
 	r.sailUntil("the fork is not found", func() bool { return r.allHeard() && r.haltedWith(peer) && peer.haltedWith(r) })
+	checkFollower()
 	for _, each := range r.regions {
 		each.checkEvidence()
 	}

@@ -83,6 +83,8 @@ type world struct {
 	wreck []byte
 	attic []*relic
 
+	follower *follower
+
 	trace   io.Writer
 	outcome Outcome
 }
@@ -109,8 +111,10 @@ func Run(seed uint64, trace io.Writer) (outcome Outcome) {
 	w.planVolumes(seed)
 	w.found()
 	w.planCrowds(seed)
+	w.planFollower(seed)
 	w.storm()
 	w.settle()
+	w.follower.judge(seed)
 	w.resendRefused()
 	w.salvage()
 	if w.settings.TriesClocks {

@@ -69,6 +69,8 @@ func TestEveryPromiseHoldsOnFixedAndFreshSeeds(t *testing.T) {
 		"corrected a purse", "corrected a grant", "treasury stood in", "correction left unpaid", "held twice no longer",
 		"volume closed", "volume sealed", "old receipt recalled", "stray replica exposed by a seal",
 		"exhibits brought for an order", "exhibits brought for a slice", "exhibits brought for a release",
+		"follower took a base", "follower crashed in a write", "follower crashed at every step", "follower outrun by the log",
+		"follower's log replayed", "follower contradicted",
 		"sale sent back", "stranger shed", "turn given in a crowd",
 		"slow leader handed over", "sync failed", "entries declined for want of room",
 		"dead leaver and two disks lost", "pin damaged during a founding", "old disk vouched for",

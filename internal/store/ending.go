@@ -3,7 +3,6 @@ package store
 import (
 	"crypto/sha256"
 	hashing "hash"
-	"io"
 	"math"
 
 	"kestrelsound.coop/islandline/internal/store/volume"
@@ -38,15 +37,29 @@ func (h *endingHasher) add(page []byte) {
 
 func (h *endingHasher) ending() Ending { return Ending{h.bytes, volume.Hash(h.hash.Sum(nil))} }
 
-// Begins reports whether a closed volume's file begins with the ending.
-func (e Ending) Begins(label volume.Label, file io.Reader) (bool, error) {
-	start := hashUpTo(e.Bytes)
-	var page volume.Page
-	for number := label.First; number < label.End && start.bytes < e.Bytes; number++ {
-		if _, err := io.ReadFull(file, page[:]); err != nil {
-			return false, err
-		}
-		start.add(page[:])
-	}
-	return start.ending() == e, nil
+// A Matcher is written a closed volume's file, and tells whether that begins with an Ending.
+type Matcher struct {
+	want  Ending
+	start *endingHasher
+	page  []byte
 }
+
+// Match returns a Matcher for the ending.
+func (e Ending) Match() *Matcher {
+	return &Matcher{want: e, start: hashUpTo(e.Bytes), page: make([]byte, 0, len(volume.Page{}))}
+}
+
+func (m *Matcher) Write(data []byte) (int, error) {
+	for rest := data; len(rest) > 0; {
+		taken := min(len(rest), cap(m.page)-len(m.page))
+		m.page, rest = append(m.page, rest[:taken]...), rest[taken:]
+		if len(m.page) == cap(m.page) {
+			m.start.add(m.page)
+			m.page = m.page[:0]
+		}
+	}
+	return len(data), nil
+}
+
+// Matched reports whether what was written begins with the ending.
+func (m *Matcher) Matched() bool { return m.start.ending() == m.want }

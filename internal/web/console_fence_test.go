@@ -32,7 +32,7 @@ func TestTheConsoleDoesNotVouchForTheSupplyBehindAFence(t *testing.T) {
 	console.signIn(w.KeyFile("skerry-treasurer"))
 	w.run(t, "audit", "--wait", "--timeout", "1m")
 	console.see("Every unit issued is accounted for", "Issued 100.00")
-	w.run(t, "backup", "make", "--region", "skerry", "backup")
+	w.run(t, "backup", "make", "--allow-own-disk", "--region", "skerry", "backup")
 
 	pay := order.Pay{To: charter.Address{Region: w.holm.ID}, Amount: 30_00}
 	must(w.skerry.Client().As(w.skerry.Treasurer).Send(t.Context(), charter.Treasury, order.NewID(), pay))(t)

@@ -64,7 +64,7 @@ func TestAnOpenTillStartsAfreshAfterARestore(t *testing.T) {
 	ada, bram := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.skerry, "Bram")
 	till := bram.till()
 	w.pays(ada, bram, 1_00, "kept")
-	w.run(t, "backup", "make", "--region", "skerry", "backup")
+	w.run(t, "backup", "make", "--allow-own-disk", "--region", "skerry", "backup")
 	w.pays(ada, bram, 20_00, "forgotten")
 	till.see("2 payments: 21.00")
 
@@ -138,7 +138,7 @@ func TestThePagesBelieveNothingThatARestoreForgot(t *testing.T) {
 	}
 
 	backup.arrived.Wait()
-	w.run(t, "backup", "make", "--region", "skerry", "backup")
+	w.run(t, "backup", "make", "--allow-own-disk", "--region", "skerry", "backup")
 	endBackup()
 	restore.arrived.Wait()
 	fence := w.restoreSkerry(t, "backup")

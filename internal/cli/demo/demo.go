@@ -74,6 +74,9 @@ func (d *Demo) start(ctx context.Context) (err error) {
 		if err := region.Client().As(region.Operator).Reopen(ctx); err != nil {
 			return fmt.Errorf("reopening %s: %w", region.Name, err)
 		}
+		if err := region.StartFollower(ctx); err != nil {
+			return err
+		}
 		if err := d.settle(ctx, region, tradesOf(i, region.Name)); err != nil {
 			return fmt.Errorf("opening the sample accounts of %s: %w", region.Name, err)
 		}

@@ -1,0 +1,98 @@
+package api
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"io"
+	"net/http"
+
+	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/backup"
+	"kestrelsound.coop/islandline/internal/consensus"
+	"kestrelsound.coop/islandline/internal/httpd"
+)
+
+// maxBaseRequest has room to describe 4 TiB of volumes.
+const maxBaseRequest = 16 << 20
+
+func (s *Server) addFollowerRoutes() {
+	serve(s, route{pattern: "GET /v1/copied", name: "copied", summary: "Ask whether all that was acknowledged has reached the backup follower"},
+		func(ctx context.Context, _ *struct{}) (client.Copied, error) { return s.node.AwaitCopied(ctx) })
+	serve(s, s.operating("POST /v1/backup/follower", "allowFollower", "Say which key may follow the log, and to whom that is encrypted"), s.allowFollower)
+	serve(s, s.operating("POST /v1/backup/made", "noteBackup", "Say that a backup has just been made"),
+		func(ctx context.Context, _ *struct{}) (done, error) { return done{}, s.node.NoteBackup(ctx) })
+	serve(s, s.operating("POST /v1/backup/accept", "acceptContradiction", "Certify again, without what only the follower holds"), s.acceptContradiction)
+
+	s.handle(route{pattern: "POST /v1/follower/log", name: "followLog", summary: "Fetch the follower's next entries, encrypted",
+		access: member, takes: binaryType, gives: binaryType}, forFollower(s, smallBody, s.feedLog))
+	s.handle(route{pattern: "POST /v1/follower/base", name: "followBase", summary: "Stream the follower a new base, encrypted",
+		access: member, streams: true, takes: binaryType, gives: binaryType}, forFollower(s, maxBaseRequest, s.feedBase))
+	s.handle(route{pattern: "POST /v1/follower/contradiction", name: "contradict", summary: "Report that the region has denied an entry which the follower holds",
+		access: member, takes: binaryType, gives: done{}}, forFollower(s, smallBody, s.contradict))
+}
+
+// forFollower admits only the key that an operator has allowed to follow the log, and reads its request.
+func forFollower[Request any](s *Server, maxBytes int64, answer func(context.Context, http.ResponseWriter, Request) error) handler {
+	return func(ctx context.Context, w http.ResponseWriter, r *http.Request) error {
+		if err := s.checkFollower(ctx); err != nil {
+			return err
+		}
+		httpd.Exempt(ctx)
+		body, err := s.readBody(w, r, maxBytes)
+		if err != nil {
+			return err
+		}
+		var request Request
+		if err := json.Unmarshal(body, &request); err != nil {
+			return refuse(client.CodeMalformed, "that is not a follower's request: %v", err)
+		}
+		return answer(ctx, w, request)
+	}
+}
+
+func (s *Server) checkFollower(ctx context.Context) error {
+	if s.node.IsFollower(bearer(ctx)) {
+		return nil
+	}
+	return refuse(client.CodeForbidden, "no serving operator of %s has allowed this key to follow its log", s.region().Name).
+		hint(`an operator runs "islandline backup allow"`)
+}
+
+func (s *Server) feedLog(ctx context.Context, w http.ResponseWriter, asked backup.Request) error {
+	var answer bytes.Buffer
+	if err := s.node.FeedLog(ctx, &answer, asked); err != nil {
+		return err
+	}
+	w.Header()["Content-Type"] = binaryHeader
+	w.Write(answer.Bytes())
+	return nil
+}
+
+func (s *Server) feedBase(ctx context.Context, w http.ResponseWriter, asked backup.Request) error {
+	s.log.Info("the backup follower is taking a base", "files_held", len(asked.Held))
+	return s.stream(ctx, w, func(out io.Writer) error { return s.node.FeedBase(ctx, out, asked) })
+}
+
+func (s *Server) contradict(ctx context.Context, w http.ResponseWriter, entry consensus.Cursor) error {
+	if err := s.node.Contradict(ctx, entry); err != nil {
+		return err
+	}
+	return writeJSON(w, done{})
+}
+
+func (s *Server) allowFollower(ctx context.Context, in *struct{ Body client.FollowerGrant }) (done, error) {
+	if err := s.node.AllowFollower(ctx, in.Body); err != nil {
+		return done{}, refuse(client.CodeCannot, "%v", err)
+	}
+	s.log.Warn("an operator named the backup follower", "follower", in.Body.Follower, "key", bearer(ctx))
+	return done{}, nil
+}
+
+func (s *Server) acceptContradiction(ctx context.Context, _ *struct{}) (done, error) {
+	if err := s.node.AcceptContradiction(ctx); err != nil {
+		return done{}, refuse(client.CodeCannot, "%v", err)
+	}
+	s.log.Warn("an operator accepted the loss of what only the backup follower holds", "key", bearer(ctx))
+	return done{}, nil
+}

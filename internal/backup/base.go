@@ -1,0 +1,96 @@
+package backup
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"io"
+	"maps"
+	"regexp"
+	"slices"
+
+	"kestrelsound.coop/islandline/internal/store"
+	"kestrelsound.coop/islandline/internal/store/volume"
+)
+
+// A BaseJob fetches a new base. It may run on another goroutine, while its Follower goes on with the log.
+type BaseJob struct {
+	dir   Dir
+	asked Request
+
+	verdict verdict
+	err     error
+}
+
+var errNoBase = errors.New("the node sent no base")
+
+// Run does the job, which must then be given to FinishBase.
+func (j *BaseJob) Run(from Node) {
+	_, _, j.err = j.dir.add(j.asked.KeyID, func(held store.Held, last *Summary) (Summary, error) {
+		j.asked.Held = slices.SortedFunc(maps.Keys(held), func(a, b volume.Hash) int { return bytes.Compare(a[:], b[:]) })
+		j.asked.Last = last
+		answer, err := from.Base(j.asked)
+		if err != nil {
+			return Summary{}, err
+		}
+		defer answer.Close()
+		if err := j.receive(answer); err != nil {
+			return Summary{}, err
+		}
+		if j.verdict.Outcome != caughtUp || j.verdict.Base == nil {
+			return Summary{}, errNoBase
+		}
+		return *j.verdict.Base, nil
+	})
+}
+
+// fileName admits only what belongs in a backup, so that no node can write elsewhere on the follower's machine.
+var fileName = regexp.MustCompile(`^(` + idsDir + `/|` + volumesDir + `/[0-9]+-)[0-9a-f]{64}\.age$`)
+
+// receive keeps the files of an answer, as far as its verdict.
+func (j *BaseJob) receive(answer io.Reader) error {
+	for {
+		kind, content, err := j.nextFrame(answer)
+		name := string(content)
+		switch {
+		case err != nil:
+		case kind != beginFrame || name != partialState && !fileName.MatchString(name):
+			err = errBadFrame
+		default:
+			err = j.dir.receive(name, func(file io.Writer) error { return j.copyFile(file, answer) })
+		}
+		if err == errAnswered {
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
+}
+
+func (j *BaseJob) copyFile(to io.Writer, answer io.Reader) error {
+	for {
+		kind, content, err := j.nextFrame(answer)
+		if err != nil || kind == endFrame {
+			return err
+		}
+		if kind != dataFrame {
+			return errBadFrame
+		}
+		if _, err := to.Write(content); err != nil {
+			return err
+		}
+	}
+}
+
+var errAnswered = errors.New("the node ended its answer")
+
+// nextFrame returns errAnswered at the verdict, which may come in the middle of a file.
+func (j *BaseJob) nextFrame(answer io.Reader) (kind byte, content []byte, err error) {
+	kind, content, err = readFrame(answer)
+	if err == nil && kind == verdictFrame {
+		if err = json.Unmarshal(content, &j.verdict); err == nil {
+			err = errAnswered
+		}
+	}
+	return kind, content, err
+}

@@ -1,0 +1,182 @@
+package backup
+
+import (
+	"encoding/json"
+	"errors"
+	"io"
+	"sync"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/consensus"
+	"kestrelsound.coop/islandline/internal/store"
+	"kestrelsound.coop/islandline/internal/store/volume"
+)
+
+// A Request says what a follower has durably, and so what it wants next.
+type Request struct {
+	// KeyID names the recipients of its copy, and Head that copy's last entry. Before its first base, Head has only a lineage.
+	KeyID string           `json:"key_id"`
+	Head  consensus.Cursor `json:"head"`
+	// AsOf is the region's time when Head was the newest entry.
+	AsOf charter.Time `json:"as_of"`
+
+	// DataKey, in a request for the log, is that of the segment being written.
+	DataKey uint64 `json:"data_key,omitempty"`
+	// Held and Last, in a request for a base, are the files and the base that it has.
+	Held []volume.Hash `json:"held,omitempty"`
+	Last *Summary      `json:"last,omitempty"`
+}
+
+// A verdict ends each answer.
+type verdict struct {
+	Outcome outcome `json:"outcome"`
+	// KeyID and Lineage are the node's.
+	KeyID   string            `json:"key_id"`
+	Lineage consensus.Lineage `json:"lineage"`
+	// AsOf is the region's time when the last entry sent was the newest, or zero if that is not known.
+	AsOf charter.Time `json:"as_of,omitempty"`
+	Base *Summary     `json:"base,omitempty"`
+}
+
+type outcome string
+
+const (
+	caughtUp     outcome = "caught_up"
+	more         outcome = "more"
+	trimmed      outcome = "trimmed"      // The node's log no longer reaches back to the copy.
+	otherCopy    outcome = "other_copy"   // The region has been restored, or has other recipients.
+	contradicted outcome = "contradicted" // The region has forgotten some of what the copy holds.
+	lastCopy     outcome = "last_copy"    // See errLastCopy.
+)
+
+// runBytes takes a tenth of a millisecond to read from the page cache, which is how long the log's writer may have to wait.
+const runBytes = 256 << 10
+
+// A Feed is a node's side of following: it encrypts what the follower lacks.
+// It has no clock, and is safe for concurrent use.
+type Feed struct {
+	recipients Recipients
+	keyID      string
+
+	mu  sync.Mutex
+	key dataKey
+}
+
+// NewFeed returns a Feed that encrypts to the recipients.
+func NewFeed(to Recipients) *Feed { return &Feed{recipients: to, keyID: to.ID()} }
+
+// Continues reports whether a log, and this feed of it, carry on from the copy that a request describes.
+func (f *Feed) Continues(asked Request, log consensus.CommittedLog) bool {
+	v, err := f.judge(asked, log)
+	return err == nil && v.Outcome == caughtUp
+}
+
+func (f *Feed) judge(asked Request, log consensus.CommittedLog) (v verdict, err error) {
+	v = verdict{Outcome: caughtUp, KeyID: f.keyID, Lineage: log.Lineage()}
+	if asked.KeyID != v.KeyID || asked.Head.Lineage != v.Lineage {
+		v.Outcome = otherCopy
+	} else if asked.Head.Index > 0 {
+		err = log.Check(asked.Head)
+	}
+	return v, err
+}
+
+// WriteLog answers a request for the log. If the request's head is beyond the log, the node must first
+// have passed a barrier, or a node that is merely behind would contradict the follower.
+func (f *Feed) WriteLog(to io.Writer, asked Request, log consensus.CommittedLog, now charter.Time) error {
+	v, err := f.judge(asked, log)
+	if err != nil || v.Outcome != caughtUp {
+		return v.write(to, err)
+	}
+	excerpt, err := log.After(asked.Head, runBytes)
+	if err == nil && len(excerpt.Entries) > 0 {
+		err = f.writeRun(to, asked, excerpt)
+	}
+	v.AsOf = now
+	if excerpt.Last.Index < log.End() {
+		v.Outcome, v.AsOf = more, charter.Time(excerpt.Time)
+	}
+	return v.write(to, err)
+}
+
+func (f *Feed) writeRun(to io.Writer, asked Request, excerpt consensus.Excerpt) error {
+	key, err := f.dataKey(asked.DataKey)
+	if err != nil {
+		return err
+	}
+	next := run{after: asked.Head, last: excerpt.Last, keyID: key.id}
+	if key.id != asked.DataKey {
+		next.wrappedKey = key.wrapped
+	}
+	next.ciphertext = key.Seal(nil, nil, excerpt.Entries, next.bounds())
+	return writeFrame(to, runFrame, next.encode())
+}
+
+// dataKey returns the one that the follower has, or else a new one.
+func (f *Feed) dataKey(held uint64) (_ dataKey, err error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if held == 0 || held != f.key.id {
+		f.key, err = newDataKey(f.recipients)
+	}
+	return f.key, err
+}
+
+// WriteBase answers a request for a base, from an increment no older than the log. The barrier is as for WriteLog.
+func (f *Feed) WriteBase(to io.Writer, asked Request, log consensus.CommittedLog, now charter.Time, from Source) error {
+	v, err := f.judge(asked, log)
+	if err != nil || v.Outcome != caughtUp {
+		return v.write(to, err)
+	}
+	held := store.Held{}
+	for _, hash := range asked.Held {
+		held[hash] = true
+	}
+	increment, err := from(held)
+	if err != nil {
+		return err
+	}
+	defer increment.Close()
+	v.Base = &Summary{Time: now}
+	v.Base.SnapshotInfo, err = encryption{f.recipients, &counter{Reader: increment}, held, asked.Last, nil, fileSender{to}.send}.run()
+	if err == nil {
+		v.Base.Cursor, err = log.CursorAt(v.Base.Position.Consensus)
+	}
+	v.Base.Digest = 0 // as in Dir.finish
+	return v.write(to, err)
+}
+
+// write turns the errors that are the follower's to act on into outcomes, and returns any other.
+func (v verdict) write(to io.Writer, err error) error {
+	switch {
+	case errors.Is(err, consensus.ErrContradicted), errors.Is(err, ErrOtherHistory):
+		v.Outcome = contradicted
+	case errors.Is(err, consensus.ErrTrimmed):
+		v.Outcome = trimmed
+	case errors.Is(err, errLastCopy):
+		v.Outcome = lastCopy
+	case err != nil:
+		return err
+	}
+	content, err := json.Marshal(v)
+	if err != nil {
+		return err
+	}
+	return writeFrame(to, verdictFrame, content)
+}
+
+type fileSender struct{ to io.Writer }
+
+func (s fileSender) send(name string, write func(io.Writer) error) error {
+	if err := writeFrame(s.to, beginFrame, []byte(name)); err != nil {
+		return err
+	}
+	if err := write(s); err != nil {
+		return err
+	}
+	return writeFrame(s.to, endFrame, nil)
+}
+
+func (s fileSender) Write(data []byte) (int, error) {
+	return len(data), writeFrame(s.to, dataFrame, data)
+}

@@ -1,0 +1,331 @@
+package backup
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/consensus"
+	"kestrelsound.coop/islandline/internal/durable"
+)
+
+// A Node is one of the region's, as a follower reaches it.
+type Node interface {
+	// Log and Base return what the node's Feed wrote.
+	Log(Request) ([]byte, error)
+	Base(Request) (io.ReadCloser, error)
+	// Contradict tells the node that the region has denied an entry which it once committed.
+	Contradict(consensus.Cursor) error
+}
+
+// Limits bound what a follower keeps. Zero is the default of each.
+type Limits struct {
+	// SegmentBytes is the length at which a segment of the log is closed. A restore reads one at a time into memory.
+	SegmentBytes int64
+	// LogBytes of entries, or BaseAge milliseconds, make a new base due. They bound the time that a replay takes.
+	LogBytes int64
+	BaseAge  charter.Time
+}
+
+const (
+	defaultSegmentBytes = 16 << 20
+	defaultLogBytes     = 256 << 20 // about 1.4 million payments
+	defaultBaseAge      = 24 * 60 * 60 * 1000
+)
+
+// A Follower keeps a copy of a region that it cannot read: two bases, and the log since the older.
+// It has no goroutine, clock or randomness. Any call may fail and be made again, and the power may fail at any step:
+// it tells a node only of what is durable.
+type Follower struct {
+	root   Dir
+	limits Limits
+	lock   io.Closer
+	// contradictions are all that it has ever met, and reported counts those that the present node has been told of.
+	// Every node is told again after any failure, since another rollback could make the region forget them.
+	contradictions []consensus.Cursor
+	reported       int
+
+	copy    *copying // nil until a node has said which history is the region's
+	baseJob *BaseJob
+}
+
+// copying is how far a follower has got with one history.
+type copying struct {
+	History
+	head     consensus.Cursor
+	asOf     charter.Time
+	segment  segment
+	logBytes int64 // since the newest base
+	// trimmed counts the answers in a row from nodes whose logs do not reach back to the head.
+	trimmed int
+	// damaged means that the log has a Gap, so that only a new base can make the copy whole.
+	damaged bool
+}
+
+// OpenFollower takes a directory that is new, empty or a follower's, and locks it.
+func OpenFollower(root Dir, limits Limits) (*Follower, error) {
+	names, err := root.contents()
+	if err != nil {
+		return nil, err
+	}
+	if len(names) > 0 && !root.IsFollowers() {
+		return nil, errors.New("it holds other things than a follower's copy")
+	}
+	if err := root.makeDirs(""); err != nil {
+		return nil, err
+	}
+	f := &Follower{root: root, limits: Limits{
+		cmp.Or(limits.SegmentBytes, defaultSegmentBytes), cmp.Or(limits.LogBytes, defaultLogBytes), cmp.Or(limits.BaseAge, defaultBaseAge),
+	}}
+	if f.lock, err = root.lock(followerLockName); err != nil {
+		return nil, err
+	}
+	return f, nil
+}
+
+// Close must wait for any BaseJob's Run.
+func (f *Follower) Close() error {
+	f.leave()
+	return f.lock.Close()
+}
+
+// Head returns the directory of the history being followed and its last durable entry, or zeros.
+func (f *Follower) Head() (path string, head consensus.Cursor) {
+	if f.copy == nil {
+		return "", head
+	}
+	return f.copy.Path, f.copy.head
+}
+
+// A Pace says when to poll again.
+type Pace int
+
+const (
+	// Soon follows a poll that brought all there was.
+	Soon Pace = iota
+	// AtOnce follows one that left more.
+	AtOnce
+	// AfterBase means that the log is of no use until a base has come.
+	AfterBase
+)
+
+// Poll asks a node for the entries that the copy lacks, and makes them durable. After an error, ask another node.
+func (f *Follower) Poll(from Node) (pace Pace, err error) {
+	defer func() {
+		if err != nil {
+			f.reported = 0
+		}
+	}()
+	for ; f.reported < len(f.contradictions); f.reported++ {
+		if err := from.Contradict(f.contradictions[f.reported]); err != nil {
+			return Soon, err
+		}
+	}
+	if f.copy != nil && f.copy.awaitsBase() {
+		return AfterBase, nil
+	}
+	answer, err := from.Log(f.request())
+	if err != nil {
+		return Soon, err
+	}
+	next, v, err := parseLogAnswer(bytes.NewReader(answer))
+	if err != nil {
+		return Soon, err
+	}
+	if f.copy == nil || v.Outcome != caughtUp && v.Outcome != more {
+		return AtOnce, f.heed(v)
+	}
+	if next != nil {
+		if err := f.copy.append(*next, f.limits); err != nil {
+			return Soon, err
+		}
+	}
+	f.copy.asOf, f.copy.trimmed = cmp.Or(v.AsOf, f.copy.asOf), 0
+	if v.Outcome == more {
+		return AtOnce, nil
+	}
+	return Soon, nil
+}
+
+func (f *Follower) request() Request {
+	if f.copy == nil {
+		return Request{}
+	}
+	return Request{KeyID: f.copy.keyID, Head: f.copy.head, AsOf: f.copy.asOf, DataKey: f.copy.segment.keyID}
+}
+
+func parseLogAnswer(answer io.Reader) (next *run, v verdict, err error) {
+	kind, content, err := readFrame(answer)
+	if err == nil && kind == runFrame {
+		next = new(run)
+		if *next, err = parseRun(content); err == nil {
+			kind, content, err = readFrame(answer)
+		}
+	}
+	if err != nil || kind != verdictFrame {
+		return nil, v, cmp.Or(err, errBadFrame)
+	}
+	err = json.Unmarshal(content, &v)
+	return next, v, err
+}
+
+func (c *copying) append(next run, limits Limits) error {
+	if next.after != c.head || len(next.wrappedKey) == 0 && next.keyID != c.segment.keyID {
+		return errBadFrame
+	}
+	if err := c.segment.append(c.Dir, next); err != nil {
+		return err
+	}
+	c.head, c.logBytes = next.last, c.logBytes+int64(len(next.ciphertext))
+	if c.segment.bytes >= limits.SegmentBytes {
+		c.segment.close()
+	}
+	return nil
+}
+
+// awaitsBase lets every node have its turn first, since one that was lately repaired has a shorter log than the others.
+func (c *copying) awaitsBase() bool {
+	return c.Base == nil || c.damaged || c.trimmed >= charter.RegionSize
+}
+
+// heed acts on a verdict that brought nothing.
+func (f *Follower) heed(v verdict) error {
+	switch c := f.copy; {
+	case v.Outcome == otherCopy:
+		return f.choose(v)
+	case c == nil:
+	case v.Outcome == trimmed:
+		c.trimmed++
+		return consensus.ErrTrimmed
+	case v.Outcome == contradicted:
+		if !slices.Contains(f.contradictions, c.head) {
+			f.contradictions = append(f.contradictions, c.head) // It is reported even if the disk is full.
+		}
+		if err := c.putNote(contradictionName, c.head); err != nil {
+			return err
+		}
+		f.leave()
+		return fmt.Errorf("%s, as far as entry %d: %w", c.Path, c.head.Index, ErrOtherHistory)
+	case v.Outcome == lastCopy:
+		if err := c.putNote(closedName, "it has all that is left of a volume"); err != nil {
+			return err
+		}
+		f.leave()
+		return fmt.Errorf("%s: the region has lost a volume, and %w", c.Path, errLastCopy)
+	}
+	return errBadFrame
+}
+
+func (f *Follower) leave() {
+	if f.copy != nil {
+		f.copy.segment.close()
+	}
+	f.copy = nil
+}
+
+// choose takes up the history that a node offers, or begins it.
+func (f *Follower) choose(v verdict) error {
+	f.leave()
+	if f.baseJob != nil {
+		return errors.New("the region has changed while a base was on its way")
+	}
+	histories, err := f.settledHistories()
+	if err != nil {
+		return err
+	}
+	chosen := f.root.history(1)
+	for _, h := range histories {
+		chosen = f.root.history(h.number + 1)
+		if h.Contradicted != nil && !slices.Contains(f.contradictions, *h.Contradicted) {
+			f.contradictions = append(f.contradictions, *h.Contradicted)
+		}
+	}
+	if known := slices.IndexFunc(histories, func(h History) bool { return h.takes(v) }); known >= 0 {
+		chosen = histories[known]
+	}
+	chosen.keyID = v.KeyID
+	c := &copying{History: chosen, head: consensus.Cursor{Lineage: v.Lineage}}
+	if err := c.resume(); err != nil {
+		return err
+	}
+	f.copy = c
+	return nil
+}
+
+// settledHistories first drops any state that a pulled drive left empty.
+func (f *Follower) settledHistories() ([]History, error) {
+	numbers, err := numbered[int](f.root, historyForm)
+	for _, number := range numbers {
+		if h := f.root.history(number); err == nil && h.HasState() {
+			err = h.settle()
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	return f.root.Histories()
+}
+
+// resume finds the head, by reading all of the log that a restore would.
+func (c *copying) resume() error {
+	if err := c.makeDirs(logDir, volumesDir, idsDir); err != nil || c.Base == nil {
+		return err
+	}
+	_, needed, err := c.segments(c.Base.Cursor.Index)
+	for _, after := range needed {
+		err = errors.Join(err, durable.Sync(c.FS, c.segmentPath(after))) // A run that was killed may not have.
+	}
+	if err != nil {
+		return err
+	}
+	c.asOf = c.Base.Time
+	c.head, err = c.walk(c.Base.Cursor, func(next run) error {
+		c.logBytes += int64(len(next.ciphertext))
+		return nil
+	})
+	if _, damaged := errors.AsType[Gap](err); damaged {
+		c.damaged = true
+		return nil
+	}
+	return err
+}
+
+// DueBase returns the job of fetching a base, if one is due and none is on its way.
+func (f *Follower) DueBase() *BaseJob {
+	c := f.copy
+	if c == nil || f.baseJob != nil {
+		return nil
+	}
+	if c.awaitsBase() || c.logBytes >= f.limits.LogBytes || c.logBytes > 0 && c.asOf-c.Base.Time >= f.limits.BaseAge {
+		f.baseJob = &BaseJob{dir: c.Dir, asked: f.request()}
+	}
+	return f.baseJob
+}
+
+// FinishBase takes in a job that has run. After an error, ask another node.
+func (f *Follower) FinishBase(job *BaseJob) error {
+	f.baseJob = nil
+	c := f.copy
+	switch outcome := job.verdict.Outcome; {
+	case c == nil:
+		return nil
+	case outcome != "" && outcome != caughtUp:
+		return f.heed(job.verdict)
+	case job.err != nil:
+		return job.err
+	}
+	c.Base, c.logBytes, c.trimmed, c.damaged = job.verdict.Base, 0, 0, false
+	if c.Base.Cursor.Index > c.head.Index {
+		c.segment.close()
+		c.head, c.asOf = c.Base.Cursor, c.Base.Time
+	}
+	if older := job.asked.Last; older != nil {
+		c.pruneLog(older.Cursor.Index)
+	}
+	return nil
+}

@@ -1,0 +1,99 @@
+package backup
+
+import (
+	"errors"
+	"fmt"
+
+	"kestrelsound.coop/islandline/internal/consensus"
+)
+
+// A follower's directory holds a Dir for each history that it has followed. It begins another when the
+// region is restored, contradicts it, or changes its recipients, and it never deletes one.
+const (
+	historyForm       = "history-%04d"
+	followerLockName  = "follower.lock"
+	contradictionName = "contradicted.json"
+	closedName        = "closed.json"
+	partialNote       = "note.partial"
+)
+
+// A History is one of those in a follower's directory.
+type History struct {
+	Dir
+	// Base is the newest, or nil if there is none that its notes describe.
+	Base *Summary
+	// Contradicted is the copy's last entry, if the region has denied it.
+	Contradicted *consensus.Cursor
+
+	number int
+	keyID  string
+	// closed means that nothing more may be added.
+	closed bool
+}
+
+// IsFollowers reports whether a follower has used the directory.
+func (d Dir) IsFollowers() bool {
+	numbers, _ := numbered[int](d, historyForm)
+	return len(numbers) > 0 || d.exists(d.path(followerLockName))
+}
+
+// Histories returns those in a follower's directory, oldest first.
+func (d Dir) Histories() (histories []History, err error) {
+	numbers, err := numbered[int](d, historyForm)
+	if err != nil {
+		return nil, err
+	}
+	for _, number := range numbers {
+		h := d.history(number)
+		if err := h.readNotes(); err != nil {
+			return nil, err
+		}
+		histories = append(histories, h)
+	}
+	return histories, nil
+}
+
+func (d Dir) history(number int) History {
+	d.Path = d.path(fmt.Sprintf(historyForm, number))
+	return History{Dir: d, number: number}
+}
+
+// HasState reports whether there is anything to restore.
+func (h History) HasState() bool {
+	numbers, err := h.states()
+	return err != nil || len(numbers) > 0
+}
+
+// readNotes closes a history whose notes are damaged, since nothing could be shown to continue it.
+func (h *History) readNotes() error {
+	var why string
+	for _, note := range []struct {
+		name string
+		into any
+	}{{keyIDName, &h.keyID}, {contradictionName, &h.Contradicted}, {closedName, &why}} {
+		if err := h.readNote(note.name, note.into); err != nil && !isAbsentOrBad(err) {
+			return err
+		}
+	}
+	keyless := h.Dir
+	keyless.Key = Key{}
+	_, base, err := keyless.last()
+	if err != nil && !errors.Is(err, ErrNeedsKey) {
+		return err
+	}
+	h.Base, h.closed = base, err != nil || why != "" || h.Contradicted != nil || base != nil && h.keyID == ""
+	return nil
+}
+
+// takes reports whether a history may go on with what a node offers.
+func (h History) takes(v verdict) bool {
+	return !h.closed && (h.keyID == "" || h.keyID == v.KeyID) && (h.Base == nil || h.Base.Cursor.Lineage == v.Lineage)
+}
+
+// putNote has a partial name of its own, since a base may be on its way.
+func (h History) putNote(name string, value any) error {
+	if err := h.create(partialNote, note(value)); err != nil {
+		return err
+	}
+	return h.name(partialNote, h.path(name))
+}

@@ -1,0 +1,77 @@
+package cli
+
+import (
+	"kestrelsound.coop/islandline/client"
+)
+
+type allowFollowerCommand struct {
+	Follower string        `arg:"" optional:"" name:"key" help:"The follower's public key, or its .pub file."`
+	None     bool          `help:"Allow no follower."`
+	Key      backupKeyFlag `embed:""`
+}
+
+func (c allowFollowerCommand) Run(s *session) error {
+	if c.None == (c.Follower != "") {
+		return usagef("name the follower's key, or else say --none")
+	}
+	by, err := s.officer(operator)
+	if err != nil {
+		return err
+	}
+	grant, err := c.grant(s)
+	if err != nil {
+		return err
+	}
+	if err := by.Ready(s.patience()); err != nil {
+		return err
+	}
+	grant.Number = 1
+	for _, node := range askNodes(s.ctx, by.Client) {
+		if node.Backups != nil {
+			grant.Number = max(grant.Number, node.Backups.GrantNumber+1)
+		} else if node.Full {
+			return failf("node %d runs a release that cannot feed a follower, so none was allowed", node.Node).hinting("upgrade every node first")
+		}
+	}
+	if err := by.AllowFollower(s.patience(), grant.Sign(by.key.Secret, s.charter.Network, by.region.ID)); err != nil {
+		return err
+	}
+	if c.None {
+		return s.report(fields{"region": by.region.Name}, "No key may follow the log of %s.", by.region.Name)
+	}
+	return s.report(fields{"region": by.region.Name, "follower": grant.Follower},
+		"The key %s may follow the log of %s, in place of any other. Start \"islandline backup follow\" on its machine.", grant.Follower, by.region.Name)
+}
+
+func (c allowFollowerCommand) grant(s *session) (grant client.FollowerGrant, err error) {
+	if c.None {
+		return grant, nil
+	}
+	if grant.Follower, err = s.parsePublicKey(c.Follower); err != nil {
+		return grant, err
+	}
+	to, err := c.Key.forWriting(s, "")
+	if err == nil && to.Recipients == nil {
+		err = s.noRecipients()
+	}
+	grant.Recipients = to.Recipients.String()
+	return grant, err
+}
+
+type acceptLossCommand struct {
+	Yes bool `short:"y" help:"Do not ask."`
+}
+
+func (c acceptLossCommand) Run(s *session) error {
+	by, err := s.officer(operator)
+	if err != nil {
+		return err
+	}
+	if !c.Yes && !s.confirm("The payments, revocations and freezes that only the follower holds will stay forgotten, and streams to other regions may fork.\nHave the trustees chosen that over a restore from its copy?") {
+		return failf("%s still certifies nothing", by.region.Name).hinting(`see BackupContradicted in the runbook`)
+	}
+	if err := by.AcceptContradiction(s.patience()); err != nil {
+		return err
+	}
+	return s.report(fields{"accepted": by.region.Name}, "%s certifies again. Keep the follower's older history: it is the only record of what was forgotten.", by.region.Name)
+}

@@ -1,0 +1,88 @@
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"io"
+	"time"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/backup"
+	"kestrelsound.coop/islandline/internal/consensus"
+)
+
+type followBackupCommand struct {
+	Into string `arg:"" name:"copy" help:"A new directory, or one that a follower has used. It may be on a drive."`
+}
+
+func (followBackupCommand) Help() string {
+	return `Run it in another building, with --region and a key of its own that an operator has named with "backup allow". ` +
+		`It cannot read what it keeps. It runs until it is stopped, and no payment waits for it.`
+}
+
+func (c followBackupCommand) Run(s *session) error {
+	by, err := s.follower()
+	if err != nil {
+		return err
+	}
+	follower, err := backup.OpenFollower(backupDir(c.Into), backup.Limits{})
+	if err != nil {
+		return failf("cannot keep a copy in %s: %v", c.Into, err)
+	}
+	var nodes []backup.Node
+	for i := range by.Nodes() {
+		nodes = append(nodes, followedNode{s, by.Pin(i).Once()})
+	}
+	follower.Run(s.ctx, nodes, nodeCommand{}.logger(s).With("region", by.region.Name))
+	return follower.Close()
+}
+
+// follower returns the key with which to follow, in its region.
+func (s *session) follower() (*actor, error) {
+	if err := s.readCharter(); err != nil {
+		return nil, err
+	}
+	region := &s.charter.Regions[0]
+	if s.Region != "" {
+		var err error
+		if region, err = s.parseRegion(s.Region); err != nil {
+			return nil, err
+		}
+	} else if len(s.charter.Regions) > 1 {
+		return nil, usagef("the network has %d regions", len(s.charter.Regions)).hinting("name the one to follow with --region")
+	}
+	key, err := s.chosenKey("the follower's", func(heldKey) bool { return true })
+	if err != nil {
+		return nil, err
+	}
+	return s.actor(key, charter.Address{Region: region.ID})
+}
+
+// pollPatience is how long a node may leave the follower unanswered before another is asked.
+// A sound one answers within half a second, and one run then crosses a link of 2 Mbit/s in a second.
+const pollPatience = 3 * time.Second
+
+type followedNode struct {
+	session *session
+	pinned  *client.Client
+}
+
+func (n followedNode) Log(asked backup.Request) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(n.session.ctx, pollPatience)
+	defer cancel()
+	request, _ := json.Marshal(asked)
+	return n.pinned.FollowLog(ctx, request)
+}
+
+func (n followedNode) Base(asked backup.Request) (io.ReadCloser, error) {
+	request, _ := json.Marshal(asked)
+	return n.session.download(func(ctx context.Context) (io.ReadCloser, error) { return n.pinned.FollowBase(ctx, request) })
+}
+
+func (n followedNode) Contradict(entry consensus.Cursor) error {
+	ctx, cancel := context.WithTimeout(n.session.ctx, pollPatience)
+	defer cancel()
+	request, _ := json.Marshal(entry)
+	return n.pinned.Contradict(ctx, request)
+}

@@ -1,0 +1,168 @@
+package cli
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"strings"
+
+	"kestrelsound.coop/islandline/internal/backup"
+	"kestrelsound.coop/islandline/internal/node"
+)
+
+// dir returns a directory of backups, with its key. In a follower's directory, that is its one history.
+func (f backupKeyFlag) dir(s *session, path string) (dir backup.Dir, err error) {
+	dir = backupDir(path)
+	if dir.Key, err = f.read(s, path); err != nil || !dir.IsFollowers() {
+		return dir, err
+	}
+	histories, err := dir.Histories()
+	histories = slices.DeleteFunc(histories, func(h backup.History) bool { return !h.HasState() })
+	switch {
+	case err != nil || len(histories) == 0:
+		return dir, err
+	case len(histories) == 1:
+		return histories[0].Dir, nil
+	}
+	return dir, usagef("%s holds several histories:\n%s", path, describeHistories(histories)).hinting("name the directory of one")
+}
+
+func describeHistories(histories []backup.History) string {
+	var lines []string
+	for _, h := range histories {
+		line := "  " + h.Path
+		if h.Base != nil {
+			line += fmt.Sprintf(": lineage %v, with a base of %s", h.Base.Cursor.Lineage, when(h.Base.Time))
+		}
+		if h.Contradicted != nil {
+			line += fmt.Sprintf("; it reaches entry %d, which the region has forgotten", h.Contradicted.Index)
+		}
+		lines = append(lines, line)
+	}
+	return strings.Join(lines, "\n")
+}
+
+func (f backupKeyFlag) newest(s *session, path string) (*backup.Backup, error) {
+	dir, err := f.dir(s, path)
+	if err != nil {
+		return nil, err
+	}
+	return dir.Newest()
+}
+
+// checkOlder reads what a directory keeps besides its newest backup. A file has nothing more.
+func (f backupKeyFlag) checkOlder(s *session, path string) error {
+	if found, err := os.Stat(path); err != nil || !found.IsDir() {
+		return err
+	}
+	dir, err := f.dir(s, path)
+	if err != nil {
+		return err
+	}
+	return dir.CheckOlder()
+}
+
+// An openBackup is a snapshot. If it is a follower's base, followed has the log that comes after it.
+type openBackup struct {
+	io.ReadCloser
+	followed *backup.Backup
+}
+
+// openBase returns the snapshot in a directory of backups, or in a file, as a salvage makes.
+func (f backupKeyFlag) openBase(s *session, path string, history bool) (opened openBackup, err error) {
+	found, err := os.Stat(path)
+	switch {
+	case err != nil:
+		return opened, usagef("%v", err)
+	case !found.IsDir() && !history:
+		return opened, usagef("%s is a single file, whose history cannot come later", path)
+	case !found.IsDir():
+		opened.ReadCloser, err = f.openFile(s, path)
+		return opened, err
+	}
+	newest, err := f.newest(s, path)
+	if err != nil {
+		return opened, err
+	}
+	if newest.HasLog() {
+		opened.followed = newest
+	}
+	if history {
+		opened.ReadCloser = newest.Whole()
+	} else {
+		opened.ReadCloser = newest.WithoutHistory()
+	}
+	return opened, nil
+}
+
+// openFile also reads one in the clear: a ledger that a node has kept, or a salvage of the first release.
+func (f backupKeyFlag) openFile(s *session, path string) (io.ReadCloser, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	content := bufio.NewReader(file)
+	opened := struct {
+		io.Reader
+		io.Closer
+	}{content, file}
+	if !backup.IsEncrypted(content) {
+		return opened, nil
+	}
+	key, err := f.read(s, path)
+	if err == nil {
+		if opened.Reader, err = key.Decrypt(content); err != nil {
+			err = fmt.Errorf("%s: %w", path, err)
+		}
+	}
+	if err != nil {
+		file.Close()
+		return nil, err
+	}
+	return opened, nil
+}
+
+// open returns all that a backup holds as one snapshot. For a follower's copy it replays the log, in a temporary directory.
+func (f backupKeyFlag) open(s *session, path string, history bool) (io.ReadCloser, error) {
+	base, err := f.openBase(s, path, history)
+	if err != nil || base.followed == nil {
+		return base.ReadCloser, err
+	}
+	defer base.Close()
+	if err := s.readCharter(); err != nil {
+		return nil, err
+	}
+	scratch, err := os.MkdirTemp("", "islandline-replay")
+	if err != nil {
+		return nil, err
+	}
+	s.cleanUp = append(s.cleanUp, func() { os.RemoveAll(scratch) })
+	return base.log(s, false).Replayed(s.papers.Founding, base.followed.Region, bufio.NewReaderSize(base, 1<<20), scratch)
+}
+
+// log returns what follows the snapshot, or nil.
+func (b openBackup) log(s *session, untilDamage bool) node.FollowedLog {
+	if b.followed == nil {
+		return nil
+	}
+	return func(apply func(entries []byte) error) error {
+		err := b.followed.Replay(func(entries []byte) error {
+			if err := s.ctx.Err(); err != nil {
+				return err
+			}
+			return apply(entries)
+		})
+		gap, damaged := errors.AsType[backup.Gap](err)
+		switch {
+		case damaged && untilDamage:
+			fmt.Fprintf(s.stderr, "WARNING: %v. The entries between are not restored.\n", gap)
+			return nil
+		case damaged:
+			return fmt.Errorf("%w. While the region lives, restart the follower, which then takes a new base. Otherwise restore with --until-damage", gap)
+		}
+		return err
+	}
+}

@@ -1,0 +1,219 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/durable"
+	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/order"
+)
+
+// A restore forgets whatever came after its backup, and a forgotten revocation, freeze or recovery lets a thief
+// back in. So each stays in "uncopied/" until the region's follower has it, and "resend" gives it again if need be.
+
+const (
+	uncopiedDir = "uncopied"
+	// uncopiedForm names a file for when its order was applied, and then for its id.
+	uncopiedForm = "%015d-%s"
+	// uncopiedLife ends the wait in a region that has only nightly backups.
+	uncopiedLife = 90 * 24 * time.Hour
+	// copiedPatience is a little more than a node waits for its follower.
+	copiedPatience = 3 * time.Second
+)
+
+type uncopiedOrder struct {
+	*order.Signed
+	path    string
+	applied charter.Time
+}
+
+func protects(body order.Body) bool {
+	switch body := body.(type) {
+	case order.RevokeKey, order.Recover:
+		return true
+	case order.Freeze:
+		return body.Frozen
+	}
+	return false
+}
+
+// supersedes reports whether an order undoes an earlier one, or takes its place.
+func supersedes(later, earlier *order.Signed) bool {
+	if later.Region != earlier.Region || later.Account != earlier.Account {
+		return false
+	}
+	switch was := earlier.Body.(type) {
+	case order.Freeze:
+		now, same := later.Body.(order.Freeze)
+		return same && now.Account == was.Account
+	case order.Recover:
+		now, same := later.Body.(order.Recover)
+		return same && now.Account == was.Account
+	case order.RevokeKey:
+		added, adds := later.Body.(order.AddKey)
+		revoked, revokes := later.Body.(order.RevokeKey)
+		return adds && added.Key == was.Key || revokes && revoked == was
+	}
+	return false
+}
+
+// keepUntilCopied is for an order that has just been applied.
+func (s *session) keepUntilCopied(region *client.Client, signed *order.Signed, receipt client.Receipt) {
+	path := s.path(uncopiedDir, fmt.Sprintf(uncopiedForm, receipt.Time, signed.ID.String()+".order"))
+	if protects(signed.Body) && !s.isCopied(region) {
+		err := durable.MakeDir(durable.Local, filepath.Dir(path), 0o700)
+		if err == nil {
+			err = durable.WriteFile(path, encodeOrder(signed), 0o600)
+		}
+		if err != nil {
+			fmt.Fprintf(s.stderr, "islandline: the order was applied, but could not be kept. If the region is restored from a backup, give it again: %v\n", err)
+			return
+		}
+	}
+	if receipt.Replayed {
+		return // It may be older than those that are kept.
+	}
+	kept, _ := s.readUncopied()
+	for _, earlier := range kept {
+		if earlier.path != path && (supersedes(signed, earlier.Signed) || earlier.Region == signed.Region && receipt.Time-earlier.applied > charter.Time(uncopiedLife.Milliseconds())) {
+			earlier.forget()
+		}
+	}
+}
+
+func (s *session) isCopied(region *client.Client) bool {
+	ctx, cancel := context.WithTimeout(s.ctx, copiedPatience)
+	defer cancel()
+	answer, err := region.Copied(ctx)
+	return err == nil && answer.Copied
+}
+
+func (kept uncopiedOrder) forget() {
+	_ = durable.Remove(durable.Local, kept.path) // One that stays is only asked about again.
+}
+
+// readUncopied returns them oldest first.
+func (s *session) readUncopied() (kept []uncopiedOrder, failures []error) {
+	names, _ := durable.Local.List(s.path(uncopiedDir))
+	slices.Sort(names)
+	for _, name := range names {
+		next := uncopiedOrder{path: s.path(uncopiedDir, name)}
+		if _, err := fmt.Sscanf(name, uncopiedForm, &next.applied, new(string)); err != nil || filepath.Ext(name) != ".order" || !durable.Exists(next.path) {
+			continue
+		}
+		text, err := durable.ReadFile(next.path)
+		if err == nil {
+			next.Signed, err = decodeOrder(text)
+		}
+		if err != nil {
+			failures = append(failures, failf("%s held a revocation, freeze or recovery, and cannot be read: %v", next.path, err).
+				hinting("if the region has been restored since, give that order again; then delete the file"))
+			continue
+		}
+		kept = append(kept, next)
+	}
+	return kept, failures
+}
+
+// repeatUncopied gives again each order that its region has forgotten, and lets go of those that are now copied.
+func (s *session) repeatUncopied() (repeated int, failures []error) {
+	kept, failures := s.readUncopied()
+	for len(kept) > 0 {
+		id := kept[0].Region
+		ofRegion := func(o uncopiedOrder) bool { return o.Region == id }
+		own := slices.DeleteFunc(slices.Clone(kept), func(o uncopiedOrder) bool { return !ofRegion(o) })
+		count, failed := s.repeatIn(id, own)
+		repeated, failures, kept = repeated+count, append(failures, failed...), slices.DeleteFunc(kept, ofRegion)
+	}
+	return repeated, failures
+}
+
+func (s *session) repeatIn(id charter.RegionID, kept []uncopiedOrder) (repeated int, failures []error) {
+	region, err := s.connect(id)
+	if err != nil {
+		return 0, []error{err}
+	}
+	var remembered []uncopiedOrder
+	for _, next := range kept {
+		receipt, err := region.Submit(s.patience(), next.Signed)
+		switch code := client.CodeOf(err); {
+		case err == nil && receipt.Time == next.applied:
+			remembered = append(remembered, next)
+			continue
+		case err == nil:
+			s.keepUntilCopied(region, next.Signed, receipt)
+			next.forget()
+			err = s.reportRepeated(next, receipt)
+		case code == client.CodeBeforeRestore || code == client.Code(ledger.Expired.Code()):
+			err = s.signAfresh(region, next)
+		default:
+			f := failureOf(err)
+			f.Message = fmt.Sprintf("%s did not confirm that it remembers this order, which stays in %s: %s\n%s", s.regionName(id), next.path, s.describe(next.Order), f.Message)
+			if failures = append(failures, f); !client.Declined(err) {
+				return repeated, failures // The others would wait as long.
+			}
+			continue
+		}
+		if repeated++; err != nil {
+			failures = append(failures, err)
+		}
+	}
+	if len(remembered) > 0 && s.isCopied(region) {
+		for _, copied := range remembered {
+			copied.forget()
+		}
+	}
+	return repeated, failures
+}
+
+// signAfresh is for an order that its region has forgotten, and will not take as it was signed.
+func (s *session) signAfresh(region *client.Client, kept uncopiedOrder) error {
+	forgotten := fmt.Sprintf("%s has forgotten this order: %s", s.regionName(kept.Region), s.describe(kept.Order))
+	notices, err := region.Notices(s.patience())
+	if err == nil {
+		err = s.keepAmendments(notices...)
+	}
+	if err != nil {
+		return failf("%s\nIts amendments could not be fetched: %v", forgotten, err)
+	}
+	if order.NeedsSeveralRegistrars(kept.Body) {
+		draft := draftFlags{Out: fmt.Sprintf("recover-%s.order", kept.ID)}
+		if err := draft.write(s, kept.Region, replacesFlag{}.fillDraft(s, kept.Region, kept.Body)); err != nil {
+			return err
+		}
+		kept.forget()
+		return failf("%s", forgotten).hinting("it is drafted again in %s, for two registrars to sign and submit before the fence is lifted", draft.Out)
+	}
+	keys, err := s.candidates()
+	if err != nil {
+		return err
+	}
+	signer := slices.IndexFunc(keys, func(key heldKey) bool { return s.As != "" || key.Secret.Key() == kept.Signers[0].Key })
+	if signer < 0 {
+		return failf("%s\nThe key that signed it is not here.", forgotten).hinting("name another that may give it with --as")
+	}
+	by, err := s.actor(keys[signer], charter.Address{Region: kept.Region, Account: kept.Account})
+	if err != nil {
+		return err
+	}
+	receipt, err := s.send(by, orderFlags{}, kept.Body) // It supersedes the one that was kept.
+	if err != nil {
+		f := failureOf(err)
+		if f.Answer == client.Refused {
+			kept.forget() // As when the key to be revoked was itself added after the backup.
+		}
+		f.Message = forgotten + "\n" + f.Message
+		return f
+	}
+	return s.reportRepeated(kept, receipt)
+}
+
+func (s *session) reportRepeated(kept uncopiedOrder, receipt client.Receipt) error {
+	return s.report(receipt, "%s had forgotten this, and has carried it out again: %s", s.regionName(kept.Region), s.describe(kept.Order))
+}

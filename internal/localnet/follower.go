@@ -1,0 +1,61 @@
+package localnet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os/exec"
+	"path/filepath"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/durable"
+	"kestrelsound.coop/islandline/internal/home"
+)
+
+func (r *Region) followerDir() string { return filepath.Join(r.network.Dir, r.Name, "follower") }
+
+// FollowerCopy is the directory in which the region's backup follower keeps its copy.
+func (r *Region) FollowerCopy() string { return filepath.Join(r.followerDir(), "copy") }
+
+// StartFollower allows a backup follower in a running region, and starts it or starts it again.
+func (r *Region) StartFollower(ctx context.Context) error {
+	n := r.network
+	if r.follower.Load().running() {
+		return fmt.Errorf("the follower of %s is running already", r.Name)
+	}
+	if err := durable.MakeDir(durable.Local, r.followerDir(), 0o700); err != nil {
+		return err
+	}
+	key := filepath.Join(r.followerDir(), "follower.key")
+	if err := (home.KeyFile{Secret: charter.NewSecret()}).Create(key); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	allow := exec.CommandContext(ctx, n.Binary, "backup", "allow", home.PublicKeyFile(key), "--dir", n.Dir, "--region", r.Name, "--as", r.Name+"-operator")
+	if said, err := allow.CombinedOutput(); err != nil {
+		return fmt.Errorf("allowing a follower of %s: %w\n%s", r.Name, err, said)
+	}
+	follow := exec.Command(n.Binary, "backup", "follow", r.FollowerCopy(), "--dir", n.Dir, "--region", r.Name, "--as", key)
+	p, err := startProcess(follow, filepath.Join(r.followerDir(), "follower.log"), func(cmd *exec.Cmd) error { return spawn(cmd, nil) })
+	r.follower.Store(p)
+	return err
+}
+
+// WaitCopied waits until the follower holds all that the region has acknowledged.
+func (r *Region) WaitCopied(ctx context.Context) error {
+	return poll(ctx, func(ctx context.Context) (bool, error) {
+		answer, err := r.Client().Copied(ctx)
+		if err == nil && !answer.Copied {
+			err = fmt.Errorf("the follower of %s is behind", r.Name)
+		}
+		return err == nil, err
+	})
+}
+
+// KillFollower ends the follower, if it runs.
+func (r *Region) KillFollower() {
+	if p := r.follower.Load(); p.expectEnd() {
+		p.Kill()
+		<-p.exited
+	}
+}

@@ -1,0 +1,195 @@
+package node
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/backup"
+	"kestrelsound.coop/islandline/internal/consensus"
+	"kestrelsound.coop/islandline/internal/durable"
+)
+
+// What a region knows of its backups is not in its ledger: it has to outlast a rollback of that, and to work
+// beside nodes of an older release. Each node keeps it in its home and gossips it. Merging only ever
+// moves a note forward, so the nodes agree once they have all heard each other.
+
+const backupNotesFile = "backups.json"
+
+type backupNotes struct {
+	Grant          client.FollowerGrant `json:"grant,omitzero"`
+	Made           backupMade           `json:"made,omitzero"`
+	Contradictions []contradiction      `json:"contradictions,omitempty"`
+}
+
+// backupMade is the newest backup. Backups are numbered, because both of the region's clocks can go back.
+type backupMade struct {
+	Number  uint64       `json:"number"`
+	Time    charter.Time `json:"time"`
+	Elapsed int64        `json:"elapsed"`
+}
+
+// A contradiction is an entry that the follower holds, and that the region has since denied.
+type contradiction struct {
+	Entry    consensus.Cursor `json:"entry"`
+	Accepted bool             `json:"accepted,omitempty"` // by an operator
+}
+
+// maxContradictions bounds the notes. Only an operator's word makes room for more than a few.
+const maxContradictions = 256
+
+// merged returns the newer of each note. A grant that is in force outranks one that is not.
+func (own backupNotes) merged(heard backupNotes, inForce func(client.FollowerGrant) bool) backupNotes {
+	newer := cmp.Or(cmp.Compare(heard.Grant.Number, own.Grant.Number), bytes.Compare(heard.Grant.Signature[:], own.Grant.Signature[:]))
+	if newer != 0 && inForce(heard.Grant) && (newer > 0 || !inForce(own.Grant)) {
+		own.Grant = heard.Grant
+	}
+	if cmp.Or(cmp.Compare(heard.Made.Number, own.Made.Number), cmp.Compare(heard.Made.Time, own.Made.Time)) > 0 {
+		own.Made = heard.Made
+	}
+	own.Contradictions = slices.Clone(own.Contradictions)
+	for _, theirs := range heard.Contradictions {
+		known := slices.IndexFunc(own.Contradictions, func(c contradiction) bool { return c.Entry == theirs.Entry })
+		if known >= 0 && theirs.Accepted {
+			own.Contradictions[known].Accepted = true
+		} else if known < 0 && len(own.Contradictions) < maxContradictions {
+			own.Contradictions = append(own.Contradictions, theirs)
+		}
+	}
+	return own
+}
+
+// unaccepted returns the contradictions that stop a lineage from certifying.
+func (own backupNotes) unaccepted(lineage consensus.Lineage) (open []contradiction) {
+	for _, c := range own.Contradictions {
+		if !c.Accepted && c.Entry.Lineage == lineage {
+			open = append(open, c)
+		}
+	}
+	return open
+}
+
+// A backupNotebook is a node's copy of the notes. Readers never wait for its disk.
+type backupNotebook struct {
+	notes atomic.Pointer[backupNotes]
+
+	mu      sync.Mutex
+	unsaved bool
+}
+
+func (c Config) backupNotesPath() string { return filepath.Join(c.HomeDir, backupNotesFile) }
+
+func (c Config) readBackupNotes() (notes backupNotes, err error) {
+	text, err := durable.ReadFile(c.backupNotesPath())
+	if err == nil {
+		err = json.Unmarshal(text, &notes)
+	}
+	if err == nil && notes.Grant.Number > 0 && !notes.Grant.Verify(c.Charter.Network, c.Region) {
+		err = errors.New("the follower's grant is damaged")
+	}
+	if err != nil {
+		return backupNotes{}, err
+	}
+	return notes, nil
+}
+
+// FollowersRecipients returns those to whom a stopped node last encrypted its log, or nil.
+func (c Config) FollowersRecipients() backup.Recipients {
+	notes, _ := c.readBackupNotes()
+	recipients, _ := backup.ParseRecipients(notes.Grant.Recipients)
+	return recipients
+}
+
+func (n *Node) loadBackupNotes() {
+	notes, err := n.config.readBackupNotes()
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		n.log.Warn("this node's notes of backups are unreadable, so it learns them again from the others", "error", err)
+	}
+	n.backupNotes.notes.Store(&notes)
+}
+
+// hearBackupNotes acts on what it hears even if that cannot be saved. It tries to save it again the next time.
+func (n *Node) hearBackupNotes(heard backupNotes) error {
+	book := &n.backupNotes
+	book.mu.Lock()
+	defer book.mu.Unlock()
+	before := *book.notes.Load()
+	after := before.merged(heard, func(grant client.FollowerGrant) bool {
+		return n.isOperator(grant.Operator) && grant.Verify(n.Charter().Network, n.region)
+	})
+	if reflect.DeepEqual(before, after) && !book.unsaved {
+		return nil
+	}
+	book.notes.Store(&after)
+	text, err := json.Marshal(after)
+	if err == nil {
+		err = durable.WriteFile(n.config.backupNotesPath(), text, 0o600)
+	}
+	book.unsaved = err != nil
+	return err
+}
+
+func (n *Node) isOperator(key charter.Key) bool {
+	region := n.Charter().Region(n.region)
+	return region != nil && slices.Contains(region.Operators, key)
+}
+
+// addBackupNotes returns once this node has saved some news, and the others in reach have heard it.
+func (n *Node) addBackupNotes(ctx context.Context, news backupNotes) error {
+	err := n.hearBackupNotes(news)
+	n.gossipBackupNotes(ctx)
+	if err != nil {
+		return fmt.Errorf("saving this node's notes of backups: %w", err)
+	}
+	return nil
+}
+
+func (n *Node) gossipBackupNotes(ctx context.Context) {
+	if notes := n.backupNotes.notes.Load(); !reflect.DeepEqual(*notes, backupNotes{}) {
+		n.tellPeers(ctx, backupNews{Notes: notes})
+	}
+}
+
+// backupNews is what an appeal carries.
+type backupNews struct {
+	Notes    *backupNotes      `json:"notes,omitempty"`
+	Follower *followerProgress `json:"follower,omitempty"`
+}
+
+// gossipPatience is short, since whatever is lost is soon said again.
+const gossipPatience = 500 * time.Millisecond
+
+func (n *Node) tellPeers(ctx context.Context, news backupNews) {
+	ctx, cancel := context.WithTimeout(ctx, gossipPatience)
+	defer cancel()
+	var telling sync.WaitGroup
+	for _, peer := range n.runner.Status().Peers {
+		if peer.Heard {
+			telling.Go(func() { n.ask(ctx, peer.ID, appeal{Backups: news}) })
+		}
+	}
+	telling.Wait()
+}
+
+func (n *Node) hearOfBackups(news backupNews) {
+	if news.Follower != nil {
+		n.following.advance(*news.Follower)
+	}
+	if news.Notes != nil {
+		if err := n.hearBackupNotes(*news.Notes); err != nil {
+			n.log.Debug("could not save the notes of backups", "error", err)
+		}
+	}
+}

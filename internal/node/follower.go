@@ -1,0 +1,246 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/backup"
+	"kestrelsound.coop/islandline/internal/consensus"
+	"kestrelsound.coop/islandline/internal/store"
+)
+
+const (
+	// followerHeartbeat is how long a follower's request waits for a new entry.
+	followerHeartbeat = 500 * time.Millisecond
+	// followerSilence is how long a follower may go unheard before it is taken to be away.
+	followerSilence = 3 * time.Second
+	// copiedPatience is how long a member waits to hear that her order has been copied.
+	copiedPatience = 2 * time.Second
+)
+
+// followerProgress is what the follower has said is on its disk. It is kept
+// only in memory, so that no node believes it of a ledger that has since gone back.
+type followerProgress struct {
+	Lineage consensus.Lineage `json:"lineage"`
+	Index   uint64            `json:"index"`
+	AsOf    charter.Time      `json:"as_of"`
+}
+
+// following is a node's side of its region's backup follower.
+type following struct {
+	advanced signal
+
+	mu       sync.Mutex
+	progress followerProgress
+	heard    time.Time // of that
+	untold   bool      // this node heard it first, and the others have yet to
+	grant    client.FollowerGrant
+	granted  time.Time // when this run of the node first saw that
+	feed     *backup.Feed
+}
+
+func (f *following) advance(to followerProgress) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if to.Lineage != f.progress.Lineage || to.Index >= f.progress.Index {
+		f.progress, f.heard = to, time.Now()
+		f.advanced.raise()
+	}
+}
+
+// follower returns the grant of the region's follower, with its feed, or nil if it has none.
+func (n *Node) follower() (client.FollowerGrant, *backup.Feed) {
+	f := &n.following
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if grant := n.backupNotes.notes.Load().Grant; grant != f.grant {
+		f.grant, f.granted, f.feed = grant, time.Now(), nil
+		if recipients, err := backup.ParseRecipients(grant.Recipients); err == nil && grant.Follower != (charter.Key{}) {
+			f.feed = backup.NewFeed(recipients)
+		}
+	}
+	return f.grant, f.feed
+}
+
+// IsFollower reports whether a serving operator has allowed a key to follow the log.
+func (n *Node) IsFollower(key charter.Key) bool {
+	grant, feed := n.follower()
+	return feed != nil && key == grant.Follower && n.isOperator(grant.Operator)
+}
+
+// AllowFollower takes an operator's grant in place of any earlier one.
+func (n *Node) AllowFollower(ctx context.Context, grant client.FollowerGrant) error {
+	if _, err := backup.ParseRecipients(grant.Recipients); err != nil && grant.Follower != (charter.Key{}) {
+		return fmt.Errorf("the grant's recipients: %w", err)
+	}
+	if err := n.addBackupNotes(ctx, backupNotes{Grant: grant}); err != nil {
+		return err
+	}
+	if held, _ := n.follower(); held != grant {
+		return fmt.Errorf("the grant must be signed by a serving operator, and be numbered above %d", held.Number)
+	}
+	return nil
+}
+
+// feedFor returns what to answer a follower from. A node that is cut off must not tell it that there
+// is nothing new, and one that is behind must not deny what the follower has from another.
+func (n *Node) feedFor(ctx context.Context, asked backup.Request) (*backup.Feed, consensus.CommittedLog, error) {
+	_, feed := n.follower()
+	if feed == nil {
+		return nil, consensus.CommittedLog{}, ErrBusy
+	}
+	var err error
+	if n.isStale() || asked.Head.Index > n.runner.CommittedLog(ctx, 0).End() {
+		waiting, cancel := context.WithTimeout(ctx, followerHeartbeat)
+		defer cancel()
+		err = n.CatchUp(waiting)
+	}
+	return feed, n.runner.CommittedLog(ctx, 0), err
+}
+
+// FeedLog writes the follower its next entries, encrypted. If there are none, it waits a moment for some.
+func (n *Node) FeedLog(ctx context.Context, to io.Writer, asked backup.Request) error {
+	feed, log, err := n.feedFor(ctx, asked)
+	if err != nil {
+		return err
+	}
+	if feed.Continues(asked, log) {
+		n.noteCopied(followerProgress{asked.Head.Lineage, asked.Head.Index, min(asked.AsOf, n.Now())})
+		waiting, cancel := context.WithTimeout(ctx, followerHeartbeat)
+		defer cancel()
+		log = n.runner.CommittedLog(waiting, asked.Head.Index)
+	}
+	if n.Lagging() {
+		return ErrBusy
+	}
+	return feed.WriteLog(to, asked, log, n.Now())
+}
+
+// FeedBase writes the follower what BackupIncrement would, encrypted.
+func (n *Node) FeedBase(ctx context.Context, to io.Writer, asked backup.Request) error {
+	feed, log, err := n.feedFor(ctx, asked)
+	if err != nil {
+		return err
+	}
+	return feed.WriteBase(to, asked, log, n.Now(), func(held store.Held) (io.ReadCloser, error) {
+		return backup.Piped(func(w io.Writer) error { return n.BackupIncrement(ctx, w, held) }), nil
+	})
+}
+
+func (n *Node) noteCopied(progress followerProgress) {
+	f := &n.following
+	f.advance(progress)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.untold = true
+}
+
+// tellOfFollower is a chore of the node that the follower is asking.
+func (n *Node) tellOfFollower(ctx context.Context) {
+	f := &n.following
+	f.mu.Lock()
+	progress, untold := f.progress, f.untold
+	f.untold = false
+	f.mu.Unlock()
+	if !untold {
+		return
+	}
+	n.tellPeers(ctx, backupNews{Follower: &progress})
+	if age, made := n.backupAge(); (!made || age > backupRenewal) && sinceTime(progress.AsOf, n.Now()) < maxFollowerLag {
+		_ = n.NoteBackup(ctx) // It is tried again.
+	}
+}
+
+func sinceTime(then, now charter.Time) time.Duration {
+	return time.Duration(max(0, now-then)) * time.Millisecond
+}
+
+// followerStatus returns nil if no follower is allowed.
+func (n *Node) followerStatus() *client.FollowerStatus {
+	grant, feed := n.follower()
+	if feed == nil {
+		return nil
+	}
+	own, now, f := n.runner.Status(), n.Now(), &n.following
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	status := &client.FollowerStatus{Key: grant.Follower, Index: f.progress.Index}
+	switch silence := time.Since(f.heard); {
+	case f.heard.IsZero() || f.progress.Lineage != own.Lineage:
+		status.Index, status.LagMillis = 0, time.Since(f.granted).Milliseconds()
+	case f.progress.Index < own.Applied || silence > followerSilence:
+		status.LagMillis = max(silence, sinceTime(f.progress.AsOf, now)).Milliseconds()
+	}
+	return status
+}
+
+// AwaitCopied reports whether the follower soon holds all that any node had acknowledged before the call.
+func (n *Node) AwaitCopied(ctx context.Context) (client.Copied, error) {
+	if err := n.CatchUp(ctx); err != nil {
+		return client.Copied{}, err
+	}
+	own := n.runner.Status()
+	ctx, cancel := context.WithTimeout(ctx, copiedPatience)
+	defer cancel()
+	for {
+		advanced := n.following.advanced.next()
+		follower := n.followerStatus()
+		answer := client.Copied{Lineage: own.Lineage.String(), Following: follower != nil}
+		answer.Copied = answer.Following && follower.Index >= own.Applied
+		if answer.Copied || !answer.Following || follower.LagMillis > followerSilence.Milliseconds() || !n.await(ctx, advanced) {
+			return answer, nil
+		}
+	}
+}
+
+// ErrContradicted means that the region signs no checkpoint, because it has forgotten
+// some of its history. Another region may already hold a checkpoint that a new one would fork.
+var ErrContradicted = fmt.Errorf("%w: the region has contradicted its backup follower, and certifies nothing until its operator has looked", ErrBusy)
+
+// Contradict takes the follower's word that the region has denied an entry which it once committed.
+func (n *Node) Contradict(ctx context.Context, entry consensus.Cursor) error {
+	lineage := n.runner.Status().Lineage
+	if entry.Lineage != lineage {
+		return nil // A restore has dealt with it.
+	}
+	if len(n.backupNotes.notes.Load().unaccepted(lineage)) >= maxUnaccepted {
+		return nil // The region is stopped already.
+	}
+	return n.addBackupNotes(ctx, backupNotes{Contradictions: []contradiction{{Entry: entry}}})
+}
+
+// maxUnaccepted keeps a thief of the follower's key from filling the notes.
+const maxUnaccepted = 4
+
+// AcceptContradiction takes an operator's word that the region is to go on with the history that it has.
+func (n *Node) AcceptContradiction(ctx context.Context) error {
+	notes := n.backupNotes.notes.Load()
+	if len(notes.Contradictions) == 0 {
+		return errors.New("the region has never contradicted its follower")
+	}
+	open := notes.unaccepted(n.runner.Status().Lineage)
+	for i := range open {
+		open[i].Accepted = true
+	}
+	return n.addBackupNotes(ctx, backupNotes{Contradictions: open})
+}
+
+func (n *Node) isContradicted() bool {
+	notes := n.backupNotes.notes.Load()
+	return len(notes.Contradictions) > 0 && len(notes.unaccepted(n.runner.Status().Lineage)) > 0
+}
+
+// SignCheckpoint is the Replica's, unless the region has contradicted its follower.
+func (n *Node) SignCheckpoint(checkpoint certificate.Checkpoint) (certificate.Signature, error) {
+	if n.isContradicted() {
+		return certificate.Signature{}, ErrContradicted
+	}
+	return n.Replica.SignCheckpoint(checkpoint)
+}
