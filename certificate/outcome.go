@@ -1,6 +1,7 @@
 package certificate
 
 import (
+	"slices"
 	"sort"
 
 	"kestrelsound.coop/islandline/charter"
@@ -32,6 +33,11 @@ type Outcome struct {
 type PurseNumber struct {
 	Account charter.AccountID
 	Home    charter.Address
+	Anchor  charter.Anchor
+}
+
+func (o Outcome) anchored() bool {
+	return slices.ContainsFunc(o.Purses, func(p PurseNumber) bool { return !p.Anchor.IsZero() })
 }
 
 // A Run is consecutive exports that had the same verdict.
@@ -104,7 +110,9 @@ func (o Outcome) VerdictOn(index uint64) (Verdict, bool) {
 // before, so overlapping runs cannot be written down.
 func (o Outcome) AppendLeaf(b []byte) []byte {
 	tag := byte(outcomeTag)
-	if len(o.Purses) > 0 {
+	if o.anchored() {
+		tag = outcomeWithAnchorsTag
+	} else if len(o.Purses) > 0 {
 		tag = outcomeWithPursesTag
 	}
 	b = appendNumbers(o.Judged.append(append(b, tag)), uint64(len(o.Runs)))
@@ -118,17 +126,24 @@ func (o Outcome) AppendLeaf(b []byte) []byte {
 	}
 	for _, purse := range o.Purses {
 		b = appendAddress(appendNumbers(b, uint64(purse.Account)), purse.Home)
+		if tag == outcomeWithAnchorsTag {
+			b = append(b, purse.Anchor[:]...)
+		}
 	}
 	return b
 }
 
-func readOutcomeWithPurses(r *wire.Reader) Outcome {
+func readOutcomeWithPurses(r *wire.Reader, anchored bool) Outcome {
 	o := readOutcome(r)
 	for range r.Count(MaxJudged) {
-		o.Purses = append(o.Purses, PurseNumber{readAccount(r), readAddress(r)})
+		purse := PurseNumber{Account: readAccount(r), Home: readAddress(r)}
+		if anchored {
+			purse.Anchor = readAnchor(r)
+		}
+		o.Purses = append(o.Purses, purse)
 	}
-	if len(o.Purses) == 0 {
-		r.Fail("an empty list of purses")
+	if len(o.Purses) == 0 || anchored != o.anchored() {
+		r.Fail("an empty list of purses or of anchors")
 	}
 	return o
 }

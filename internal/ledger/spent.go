@@ -214,17 +214,6 @@ type credit struct {
 	unspared charter.Amount // of what was spent after it
 }
 
-// awaitsCure reports whether a purse has followed no word since its home's last cure. It takes no order meanwhile.
-func (p *Peer) awaitsCure(purse *Account) bool { return purse.keysAsOf < p.vouching.robbedBelow }
-
-// markCure comes before a purse follows a new word. It gives the cure a place
-// among the purse's lines, which dates cannot, since they may go back.
-func (l *Ledger) markCure(home *peer, purse *Account) {
-	if home.awaitsCure(purse) {
-		purse.robbedLines = l.books.Posted(purse.ID)
-	}
-}
-
 // precedesCure reports whether a line came before the purse's first word after its home's cure.
 func (p *Peer) precedesCure(purse *Account, seq uint64) bool {
 	return p.awaitsCure(purse) || seq <= purse.robbedLines
@@ -282,17 +271,6 @@ func (s *spending) addDebit(line *Posting) (counted bool) {
 		s.refunds[export.Record.Ref] = addUpToMax(s.refunds[export.Record.Ref], -line.Amount)
 	}
 	return true
-}
-
-// noteOwnPurse remembers a settled export that went from one of a member's purses to another.
-func (l *Ledger) noteOwnPurse(e *Export, payees []certificate.PurseNumber) {
-	if len(payees) == 0 || e.State != Delivered {
-		return
-	}
-	own := certificate.PurseNumber{Account: e.Record.Payee, Home: l.accounts.get(e.Record.Payer).Home}
-	if own.Home.Region != 0 && own.Home.Region != e.Destination && slices.Contains(payees, own) {
-		l.putCount(ownPurseTable, key(uint64(e.Destination), e.Index), 1)
-	}
 }
 
 // paidOwnPurse believes no outcome that a thief may have signed.

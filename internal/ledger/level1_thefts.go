@@ -198,3 +198,25 @@ func (l *Ledger) amendPurse(id order.ID, c order.ExportCorrection) {
 }
 
 func addUpToMax(a, b charter.Amount) charter.Amount { return min(a+b, charter.MaxAmount) }
+
+// awaitsCure reports whether a purse has followed no word since its home's last cure. It takes no order meanwhile.
+func (p *Peer) awaitsCure(purse *Account) bool { return purse.keysAsOf < p.vouching.robbedBelow }
+
+// markCure comes before a purse follows a new word. It gives the cure a place
+// among the purse's lines, which dates cannot, since they may go back.
+func (l *Ledger) markCure(home *peer, purse *Account) {
+	if home.awaitsCure(purse) {
+		purse.robbedLines = l.books.Posted(purse.ID)
+	}
+}
+
+// noteOwnPurse remembers a settled export that went from one of a member's purses to another.
+func (l *Ledger) noteOwnPurse(e *Export, payees []certificate.PurseNumber) {
+	if len(payees) == 0 || e.State != Delivered {
+		return
+	}
+	own := certificate.PurseNumber{Account: e.Record.Payee, Home: l.accounts.get(e.Record.Payer).Home}
+	if own.Home.Region != 0 && own.Home.Region != e.Destination && slices.Contains(payees, own) {
+		l.putCount(ownPurseTable, key(uint64(e.Destination), e.Index), 1)
+	}
+}
