@@ -19,7 +19,20 @@ func (s *Slice) Level() charter.Level {
 
 // Level returns the lowest level whose programs can read the export.
 func (e *Export) Level() charter.Level {
-	if e.Purpose == Adjustment {
+	return levelOf(e.Purpose == Adjustment || e.Purse != nil)
+}
+
+// Level returns the lowest level whose programs can read the record.
+func (Recall) Level() charter.Level { return charter.Level2 }
+
+// Level returns the lowest level whose programs can read the record.
+func (v VisitorChange) Level() charter.Level { return levelOf(v.anchored()) }
+
+// Level returns the lowest level whose programs can read the record.
+func (o Outcome) Level() charter.Level { return levelOf(o.anchored()) }
+
+func levelOf(switched bool) charter.Level {
+	if switched {
 		return charter.Level2
 	}
 	return charter.Level1

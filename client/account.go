@@ -20,6 +20,7 @@ type Account struct {
 	Pending       []Export       `json:"pending" doc:"The first 100, by destination and then by age"`
 	Keys          []AccountKey   `json:"keys"`
 	Home          string         `json:"home,omitempty" doc:"For a travel purse, the account that it belongs to"`
+	Anchor        charter.Anchor `json:"anchor,omitzero" doc:"For a travel purse, a hash of the keys that founded it. Absent if it was opened before level 2"`
 	Purses        []Purse        `json:"purses"`
 	Standing      []Standing     `json:"standing"`
 }
@@ -33,7 +34,9 @@ type AccountKey struct {
 // A Purse is a region where the account has loaded a travel purse. Only that
 // region knows what is left in it.
 type Purse struct {
-	Region string `json:"region"`
+	Region   string         `json:"region"`
+	Anchor   charter.Anchor `json:"anchor,omitzero" doc:"That of the true purse. A thief of this region's keys can make up others"`
+	Recalled charter.Time   `json:"recalled,omitempty" doc:"When the account asked for it to be sent home, unless it has been loaded since"`
 }
 
 // A Standing is a standing allowance that an account grants or holds.

@@ -54,13 +54,27 @@ func (d *deep) readAccounts() {
 		a := &d.accounts[slot]
 		switch home := a.row.Home; {
 		case home == charter.Address{}:
-		case a.opened || home.Account == charter.Treasury || d.purses[home] != nil:
+		case a.opened || home.Account == charter.Treasury || d.purseFor(home, a.row.Anchor) != nil:
 			d.find(ForgedAccount, "account %d cannot be the purse of account %d of region %d", a.row.ID, home.Account, home.Region)
 		default:
-			a.purse = new(purse)
-			a.purse.cure.rank, a.purse.cure.lines = d.view.CureOf(&a.row)
-			d.purses[home] = a
+			d.readPurse(a)
 		}
+	}
+}
+
+func (d *deep) readPurse(a *account) {
+	home := a.row.Home
+	if other := d.purses[home]; other != nil {
+		a.purse = &purse{traveller: other.purse.traveller}
+	} else {
+		a.purse = &purse{traveller: &traveller{purses: map[charter.Anchor]*account{}, first: a.row.ID}}
+	}
+	a.purse.purses[a.row.Anchor] = a
+	if current, _ := d.view.Visitor(home); current == a.row.ID || d.purses[home] == nil {
+		d.purses[home] = a
+	}
+	if a.row.Anchor.IsZero() {
+		a.purse.cure.rank, a.purse.cure.lines = d.view.CureOf(&a.row)
 	}
 }
 

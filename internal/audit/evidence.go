@@ -17,9 +17,9 @@ type page struct {
 
 // A proof is the signed word, of the region that a page is about, for one of its entries.
 type proof struct {
-	void      bool            // the keys that signed it are
-	payeeHome charter.Address // zero unless its outcome says that the payee was a purse
-	downtime  uint64          // of the history that wrote it, at that time
+	void     bool                    // the keys that signed it are
+	payee    certificate.PurseNumber // zero unless its outcome says that the payee was a purse
+	downtime uint64                  // of the history that wrote it, at that time
 }
 
 // proofOf looks for the proof of an entry, in the state that the page gives it.
@@ -27,7 +27,7 @@ func (p *page) proofOf(known *charter.Charter, entry certificate.Entry) (proof, 
 	if p.proofs == nil {
 		p.readProofs(known)
 	}
-	entry.PayeeHome = charter.Address{}
+	entry.PayeeHome, entry.PayeeAnchor = charter.Address{}, charter.Anchor{}
 	entry.Purse = 0
 	entry.SpentSince = 0
 	entry.Refunded = 0
@@ -70,9 +70,9 @@ func (p *page) readOutcome(record certificate.Control, judged *certificate.Slice
 	if !is || outcome.Judged != judged.Checkpoint().Head {
 		return
 	}
-	homes := map[charter.AccountID]charter.Address{}
+	purses := map[charter.AccountID]certificate.PurseNumber{}
 	for _, purse := range outcome.Purses {
-		homes[purse.Account] = purse.Home
+		purses[purse.Account] = purse
 	}
 	for i := range judged.Exports() {
 		entry := entryAt(judged, i)
@@ -81,7 +81,7 @@ func (p *page) readOutcome(record certificate.Control, judged *certificate.Slice
 			entry.State = certificate.Returned
 		}
 		if decided {
-			signer.payeeHome = homes[entry.Payee]
+			signer.payee = purses[entry.Payee]
 			p.proofs[entry] = signer
 		}
 	}

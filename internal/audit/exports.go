@@ -22,13 +22,16 @@ func (d *deep) exported(to charter.RegionID, index uint64, due certificate.Expor
 	if isLoad(due.Purpose) {
 		due.KeysAsOf = e.Record.KeysAsOf
 		d.checkKeysAsOf(to, index, due)
-		due.Revoked = e.Record.Revoked
+		due.Revoked, due.Purse = e.Record.Revoked, e.Record.Purse
+		d.checkDeedOf(to, index, due)
 		if payer := d.account(due.Payer); payer != nil && !payer.hasRevoked(due.Revoked) {
 			d.find(UnorderedEntry, "export %d to region %d misstates which keys account %d had revoked", index, to, due.Payer)
 		}
+	} else if payer := d.account(due.Payer); payer != nil {
+		due.Purse = payer.row.AsPayer()
 	}
 	t.cap.makeRoom(&e)
-	if e.State == ledger.Delivered && due.Home.Region != 0 && due.Home.Region != to {
+	if e.State == ledger.Delivered && due.Home.Region != 0 && due.Home.Region != to && due.Purse == nil {
 		own := certificate.PurseNumber{Account: due.Payee, Home: due.Home}
 		d.purseExports = append(d.purseExports, purseExport{ledger.ExportID{Destination: to, Index: index}, e.Outcome, own})
 	}
@@ -55,7 +58,7 @@ func (d *deep) checkUnorderedExport(p *ledger.Posting) {
 		due = payer.homecoming()
 		due.Amount = -p.Amount
 		due.Ref = e.Record.Ref
-		allowed = to == payer.row.Home.Region && due.Ref <= payer.purse.lastAsked && payer.purse.sendsHome(due.Amount, payer.balance)
+		allowed = to == payer.row.Home.Region && due.Ref <= payer.purse.lastAsked && payer.sendsHome(due.Amount)
 	default:
 		due = certificate.Export{Amount: -p.Amount, Purpose: certificate.Grant, Ref: e.Record.Ref, Keys: payer.keys}
 		allowed = !payer.closed && d.grant(allowanceKey{p.Account, to}, due)
@@ -107,6 +110,7 @@ func (d *deep) checkReturn(p *ledger.Posting) {
 	}
 	recalled := e.Record.Purpose == certificate.Homecoming && e.Order == order.ID{}
 	if a := d.account(p.Account); recalled && a != nil && a.purse != nil && generationOf(e.Outcome) != generationOf(p.Index) {
+		a.purse.owe(p.Amount)
 		a.purse.stranded = p.Amount
 		if a.frozen {
 			a.purse.heldBack = min(a.purse.heldBack+p.Amount, charter.MaxAmount)

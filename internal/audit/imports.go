@@ -43,7 +43,7 @@ func (d *deep) checkImport(p *ledger.Posting) {
 	case certificate.Purse, certificate.Grant:
 		due.Kind = ledger.MovedIn
 		due.Account = charter.Treasury
-		if a := d.purses[due.Counterparty]; a != nil {
+		if a := d.purseFor(due.Counterparty, export.Anchor()); a != nil {
 			due.Account = a.row.ID
 			load = &word{
 				purse: a, rank: min(export.KeysAsOf, certificate.Ceiling(p.Index)),
@@ -60,7 +60,11 @@ func (d *deep) checkImport(p *ledger.Posting) {
 		load.purse.purse.noteNamed(p.Index, load.revoked, true)
 		load.purse.purse.sayings = append(load.purse.purse.sayings, saying{rank: load.rank, generation: generationOf(p.Index)})
 		load.purse.purse.loaded = true
-		load.purse.purse.noteLoad(p.Index, load.rank, export.Amount)
+		if export.Purse == nil {
+			load.purse.purse.noteLoadAtLevel1(p.Index, load.rank, export.Amount)
+		} else {
+			load.purse.purse.noteLoad(certificate.StampWithin(export.Trip(), p.Index), export.Amount)
+		}
 	}
 	t.in(generationOf(p.Index)).imported.Add(p.Index, p.Amount)
 	d.countInflow(p)

@@ -20,6 +20,7 @@ func (d *deep) checkIndexes() {
 		}
 	}
 	demand(maps.EqualFunc(held.Visitors, d.purses, func(id charter.AccountID, a *account) bool { return id == a.row.ID }), "whose purse is which")
+	demand(d.pursesStand(held), "which purses are retired, and what they have admitted or heard")
 	demand(maps.Equal(held.Forgotten, d.forgotten), "forgotten numbers")
 	demand(maps.Equal(held.Debts, d.debts()), "debts to the treasury")
 	demand(maps.Equal(held.CameHome, d.cameHome), "what purses have sent home")

@@ -43,8 +43,12 @@ func (d *deep) disown(lines int, next *word) {
 			if !d.isResending(p) {
 				d.checkUnorderedExport(p)
 			}
-		case ledger.KeyAdded, ledger.KeyRevoked, ledger.Frozen, ledger.Thawed:
-			d.checkNewsFromHome(p, next)
+		case ledger.KeyAdded, ledger.KeyRevoked, ledger.Frozen, ledger.Thawed, ledger.Closed:
+			if p.Memo == ledger.InheritedMemo || p.Kind == ledger.Closed {
+				d.checkInherited(p)
+			} else {
+				d.checkNewsFromHome(p, next)
+			}
 		default:
 			d.unexplained(p)
 		}

@@ -34,7 +34,7 @@ func (d *deep) forbid(r *ruling, broke bool, why string) {
 // checkOrder holds an order to its receipt, and to the lines just before that.
 func (d *deep) checkOrder(signed *order.Signed, receipt ledger.Receipt) {
 	d.ids.add(nameOf(signed))
-	d.disown(d.strangers(signed, receipt), nil)
+	d.disown(d.strangers(signed, receipt), d.adoptionBy(signed, receipt))
 	d.noteHistory(signed, receipt)
 	if signed.Account == charter.Treasury {
 		d.followOffices()

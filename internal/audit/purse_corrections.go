@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/order"
 )
@@ -8,7 +9,24 @@ import (
 // correctPurse follows each correction of level 2, once its lines are known.
 func (d *deep) correctPurse(_ *reconciliation, party charter.AccountID, c order.ExportCorrection) {
 	d.correctPurseAtLevel1(party, c)
+	a, purpose := d.account(party), certificate.Purpose(c.Purpose)
+	if a == nil || a.purse == nil || a.row.Anchor.IsZero() || !purpose.Loads() && purpose != certificate.Homecoming {
+		return
+	}
+	change := -c.Amount
+	if c.Remedy == order.CreditPayee {
+		change = c.Amount
+		a.purse.owe(change)
+	}
+	if purpose.Loads() {
+		a.purse.noteLoad(certificate.StampWithin(c.Trip, c.Index), change)
+	}
 }
 
-// purseFor returns the purse that a correction names, or nil.
-func (d *deep) purseFor(home charter.Address, _ charter.Anchor) *account { return d.purses[home] }
+// purseFor returns the purse that an address and an anchor name, or nil.
+func (d *deep) purseFor(home charter.Address, anchor charter.Anchor) *account {
+	if current := d.purses[home]; current != nil {
+		return current.purse.purses[anchor]
+	}
+	return nil
+}

@@ -1,11 +1,13 @@
 package audit
 
 import (
+	"math"
 	"slices"
 
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/order"
 )
 
 // A purse's keys are whatever its home last said. The archive has every such word,
@@ -13,30 +15,33 @@ import (
 // shows that all earlier slices had been taken in. The audit counts a word as heard
 // from the first line that shows it, and so never blames an order that came before.
 
-type purse struct {
-	frozen  bool // at home, by its lines
-	loaded  bool
-	heard   word     // the highest in rank that it must have followed
-	unheard []*word  // its visitor changes, in the order of the archive
-	recalls []recall // in the archive, after the last that has sent it home
-	// lastAsked is one more than the highest number of a recall that it knows of. No homecoming may answer a later one.
-	lastAsked uint64
+// A traveller is what all the purses of one home account have been told.
+type traveller struct {
+	purses  map[charter.Anchor]*account
+	first   charter.AccountID
+	heard   word    // the highest in rank that they must have followed
+	unheard []*word // the visitor changes, in the order of the archive
 	// perhapsHeard is the highest rank of a change that the ledger followed, unless a halt came first.
 	perhapsHeard uint64
-	// histories are home's lists of the account's keys, in the whole archive.
-	histories []ledger.KeyHistory
-	// disowned are the keys whose revocation here one of those may undo, and a later one make again.
-	disowned []charter.Key
 	// named are the keys that any word in the archive names as revoked. Each is false if only loads that were not credited do.
 	named map[naming]bool
-	// sayings are all that may have given it a rank, and freezes counts the lines by which home froze it.
+	// sayings are all that may have given a purse a rank, and freezes counts the lines by which home froze one.
 	sayings []saying
 	freezes int
-	cure    cure
-	// stranded is what a recall had sent home, and has just come back. It may be sent again.
-	stranded charter.Amount
-	// heldBack is all that has come back so while it was frozen here, for the thaw to send.
-	heldBack charter.Amount
+}
+
+type purse struct {
+	*traveller
+	frozen       bool // at home, by its lines
+	loaded       bool
+	admitted     map[charter.Key]bool // by the whole archive
+	recalls      []recall             // in the archive, after the last that has sent it home
+	highestStamp uint64
+	// owed is the most that may go home with no new recall: what has come back stranded, or by a correction.
+	owed charter.Amount
+	// trips are those of its loads, as far as they show that some may have been merged.
+	trips []uint64
+	level1Purse
 }
 
 // A word is the state of a purse's home account, from a load or a visitor change.
@@ -48,6 +53,7 @@ type word struct {
 	frozen  bool
 
 	// These are of a visitor change only.
+	fenced   bool
 	archived uint64
 	index    uint64
 }
@@ -62,32 +68,49 @@ func (w *word) hear() {
 	}
 }
 
+// keysOf returns the keys that a word lets one of its account's purses have. It retires those that it does not name.
+func (w *word) keysOf(a *account) []charter.Key {
+	if w.purse != a {
+		return nil
+	}
+	return w.keys
+}
+
 // spends reports whether a key has the right, at this point of the history.
 func (a *account) spends(key charter.Key) bool {
-	return slices.Contains(a.keys, key) && (a.purse == nil || slices.Contains(a.purse.heard.keys, key))
+	return slices.Contains(a.keys, key) && (a.purse == nil || slices.Contains(a.purse.heard.keysOf(a), key))
 }
 
 func (a *account) followsHome() bool {
-	return among(a.keys, a.purse.heard.keys) && (a.purse.frozen || !a.purse.heard.frozen)
+	heard := &a.purse.heard
+	return among(a.keys, heard.keysOf(a)) && (a.purse.frozen || !heard.frozen || heard.purse != a)
+}
+
+// mention returns the purse that a record names. If there was no room for that, it returns one with no row.
+func (d *deep) mention(home charter.Address, anchor charter.Anchor) *account {
+	if a := d.purseFor(home, anchor); a != nil {
+		a.opened = true
+		return a
+	}
+	if current := d.purses[home]; current != nil {
+		return &account{purse: &purse{traveller: current.purse.traveller}}
+	}
+	return &account{purse: &purse{traveller: new(traveller)}}
 }
 
 // notePurses finds out which rows that claim to be purses are, and queues the changes to them.
 func (d *deep) notePurses(s *certificate.Slice, archived uint64) {
 	source := s.Stream().Source
-	mentioned := func(home charter.AccountID) *account {
-		a := d.purses[charter.Address{Region: source, Account: home}]
-		if a == nil {
-			return &account{purse: new(purse)}
-		}
-		a.opened = true
-		return a
+	mentioned := func(home charter.AccountID, anchor charter.Anchor) *account {
+		return d.mention(charter.Address{Region: source, Account: home}, anchor)
 	}
 	for i := range s.Exports() {
 		if export := &s.Exports()[i]; isLoad(export.Purpose) {
 			rank := min(export.KeysAsOf, certificate.Ceiling(s.Records().First))
-			loaded := mentioned(export.Payer).purse
-			loaded.cure.noteWord(rank, export.Keys)
-			loaded.noteNamed(s.Records().First, export.Revoked, false)
+			loaded := mentioned(export.Payer, export.Anchor())
+			d.readDeed(loaded, archived, export.Keys, export.Deed())
+			loaded.purse.cure.noteWord(rank, export.Keys)
+			loaded.purse.noteNamed(s.Records().First, export.Revoked, false)
 		}
 	}
 	t := d.tradeWith(source)
@@ -104,15 +127,18 @@ func (d *deep) notePurses(s *certificate.Slice, archived uint64) {
 				t.restated[generationOf(index)] = index
 			}
 		case certificate.KeyHistory:
-			if a := d.purses[charter.Address{Region: source, Account: record.Home}]; a != nil {
+			if a := d.purseFor(charter.Address{Region: source, Account: record.Home}, charter.Anchor{}); a != nil {
 				a.purse.histories = append(a.purse.histories, ledger.KeyHistory{Index: index, Keys: record.Keys})
 			}
 		case certificate.Standing:
-			mentioned(record.Account)
+			mentioned(record.Account, charter.Anchor{})
 		case certificate.SendHome:
-			mentioned(record.Home).purse.noteRecall(index, record)
+			mentioned(record.Home, charter.Anchor{}).purse.noteSendHome(index, record)
+		case certificate.Recall:
+			mentioned(record.Home, record.Anchor).purse.noteRecall(certificate.StampWithin(record.Stamp, index))
 		case certificate.VisitorChange:
-			w := &word{mentioned(record.Home), index + 1, record.Keys, record.Revoked, record.Frozen, archived, index}
+			w := &word{mentioned(record.Home, record.Anchor), index + 1, record.Keys, record.Revoked, record.Frozen, record.Fenced, archived, index}
+			d.readDeed(w.purse, archived, record.Keys, record.Deed)
 			w.purse.purse.unheard = append(w.purse.purse.unheard, w)
 			w.purse.purse.cure.noteWord(w.rank, w.keys)
 			w.purse.purse.noteNamed(index, w.revoked, true)
@@ -179,11 +205,17 @@ func (d *deep) checkNewsFromHome(p *ledger.Posting, load *word) {
 	var says func(*word) bool
 	switch p.Kind {
 	case ledger.KeyAdded:
-		says = func(w *word) bool { return slices.Contains(w.keys, key) && !a.everHeld(key) }
+		says = func(w *word) bool {
+			return slices.Contains(w.keysOf(a), key) && !a.everHeld(key) && a.purse.admitted[key]
+		}
 	case ledger.KeyRevoked:
-		says = func(w *word) bool { return !slices.Contains(w.keys, key) && a.holds(key) }
+		says = func(w *word) bool { return !slices.Contains(w.keysOf(a), key) && a.holds(key) }
 	default:
-		says = func(w *word) bool { return w.frozen == (p.Kind == ledger.Frozen) && w.frozen != a.purse.frozen }
+		// A word from behind a fence keeps a freeze, which a new purse then takes over.
+		freezes, mayTakeOver := p.Kind == ledger.Frozen, len(a.purse.purses) > 1 && a.purse.freezes > 0
+		says = func(w *word) bool {
+			return freezes != a.purse.frozen && (w.frozen == freezes || w.fenced && mayTakeOver)
+		}
 	}
 	revokedAgain := p.Kind == ledger.KeyRevoked && a.holds(key) && slices.Contains(a.purse.disowned, key)
 	if !sameLine(p, due) || !revokedAgain && !d.homeSaid(a, says, load) {
@@ -206,7 +238,7 @@ func (d *deep) checkNewsFromHome(p *ledger.Posting, load *word) {
 // homeSaid looks for the earliest word that says something and had not been outranked.
 func (d *deep) homeSaid(a *account, says func(*word) bool, load *word) bool {
 	rank := a.purse.heard.rank
-	if rank > 0 && says(&a.purse.heard) || load != nil && load.purse == a && load.rank >= rank && says(load) {
+	if rank > 0 && says(&a.purse.heard) || load != nil && load.purse.purse.traveller == a.purse.traveller && load.rank >= rank && says(load) {
 		return true
 	}
 	for _, w := range a.purse.unheard {
@@ -225,6 +257,18 @@ func (d *deep) homeSaid(a *account, says func(*word) bool, load *word) bool {
 	return false
 }
 
+// adoptionBy returns the word that an order stands for, if it recovers a purse. That retires any other.
+func (d *deep) adoptionBy(signed *order.Signed, receipt ledger.Receipt) *word {
+	recovery, recovers := signed.Body.(order.Recover)
+	if !recovers || receipt.Refusal != ledger.Accepted {
+		return nil
+	}
+	if a := d.account(recovery.Account); a != nil && a.purse != nil {
+		return &word{purse: a, rank: math.MaxUint64}
+	}
+	return nil
+}
+
 // adoptPurse demands of a purse's recovery that home had restated all its purses in the
 // generation that the line names, and had not been heard to speak of this one since that began.
 func (d *deep) adoptPurse(r *ruling, a *account, key charter.Key) {
@@ -238,6 +282,7 @@ func (d *deep) adoptPurse(r *ruling, a *account, key charter.Key) {
 	d.forbid(r, !restated || spokenOf, "the purse's keys were its home's to give")
 	a.purse.heard = word{purse: a, rank: rank, keys: []charter.Key{key}}
 	a.purse.frozen = false
+	a.purse.admit(key)
 	a.purse.sayings = append(a.purse.sayings, saying{rank: rank, generation: generation, adoption: true})
 	r.post(ledger.Posting{Account: a.row.ID, Kind: ledger.Recovered, Counterparty: d.here(r.Account), Index: rank, Memo: key.String()})
 }

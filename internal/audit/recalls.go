@@ -9,52 +9,67 @@ import (
 	"kestrelsound.coop/islandline/order"
 )
 
-// A recall sends a purse home, but for the loads that were made after it. Two things
-// say that a load was: its index, and its rank. They agree unless home was restored
-// or has lied, and so between honest regions least and most are equal.
+// A recall sends a purse home, but for the loads that were made after it. Between honest
+// regions that have lost nothing, least and most are equal.
 type recall struct {
-	index  uint64 // in home's control stream
-	before uint64 // loads from this index on are later
+	index  uint64 // in home's control stream, at level 1
+	before uint64 // loads from this trip on are later, or at level 1, from this index on
 	// highestBefore is of this request and all that came ahead of it.
 	highestBefore uint64
 	// What it leaves of the loads that have been credited so far.
 	least, most charter.Amount
 }
 
-func (p *purse) noteRecall(index uint64, request certificate.SendHome) {
-	r := recall{index: index, before: min(request.Before, certificate.Ceiling(index)), highestBefore: request.Before}
-	if len(p.recalls) > 0 {
-		r.highestBefore = max(r.highestBefore, p.recalls[len(p.recalls)-1].highestBefore)
-	}
-	p.recalls = append(p.recalls, r)
-	p.lastAsked = max(p.lastAsked, min(request.Number, index)+1)
+func (p *purse) noteRecall(stamp uint64) {
+	p.highestStamp = max(p.highestStamp, stamp)
+	p.recalls = append(p.recalls, recall{before: stamp, highestBefore: p.highestStamp})
 }
 
-func (p *purse) noteLoad(index, rank uint64, amount charter.Amount) {
+// noteLoad takes a negative change for a load that a correction has taken back.
+func (p *purse) noteLoad(trip uint64, change charter.Amount) {
+	if !slices.Contains(p.trips, trip) && len(p.trips) <= ledger.MaxOpenTrips {
+		p.trips = append(p.trips, trip)
+	}
 	for i := range p.recalls {
 		r := &p.recalls[i]
-		if index >= r.before {
-			r.most = min(r.most+amount, charter.MaxAmount)
+		if trip >= r.before {
+			r.most = min(r.most+max(change, 0), charter.MaxAmount)
 		}
-		if index >= r.highestBefore && rank > r.index {
-			r.least = min(r.least+amount, charter.MaxAmount)
+		if trip >= r.highestBefore {
+			r.least = max(min(r.least+change, charter.MaxAmount), 0)
 		}
 	}
 }
 
-// sendsHome reports whether a recall calls for an export of so much of the balance, and uses
-// that recall up. They take effect in the order of the archive, so those ahead of it sent nothing.
-func (p *purse) sendsHome(amount, balance charter.Amount) bool {
-	again := amount == min(p.stranded, balance) || amount <= min(p.heldBack, balance)
-	p.stranded = 0
-	p.heldBack = 0
-	if again {
-		return amount > 0
+func (p *purse) owe(amount charter.Amount) { p.owed = min(p.owed+amount, charter.MaxAmount) }
+
+// sendsHome reports whether a purse had reason to send so much home with no order.
+func (a *account) sendsHome(amount charter.Amount) bool {
+	p := a.purse
+	if mayBeRetired := len(a.keys) == 0 && (len(p.purses) > 1 || a.row.Retired); mayBeRetired && amount == a.balance {
+		return true
 	}
-	left := balance - amount
-	at := slices.IndexFunc(p.recalls, func(r recall) bool { return r.least <= left && left <= r.most })
+	if a.row.Anchor.IsZero() {
+		return p.sendsHomeAtLevel1(amount, a.balance)
+	}
+	owed := p.owed
+	p.owed = 0
+	return amount <= owed && p.highestStamp != 0 || p.useRecall(a.balance-amount)
+}
+
+// useRecall reports whether a recall leaves so much, and uses that recall up. They take
+// effect in the order of the archive, so those ahead of it sent nothing.
+func (p *purse) useRecall(left charter.Amount) bool {
+	merged := len(p.trips) > ledger.MaxOpenTrips
+	at := slices.IndexFunc(p.recalls, func(r recall) bool { return r.least <= left && (left <= r.most || merged) })
+	if at < 0 {
+		return false
+	}
+	if !merged {
+		p.trips = slices.DeleteFunc(p.trips, func(trip uint64) bool { return trip < p.recalls[at].before })
+	}
 	p.recalls = p.recalls[at+1:]
-	return at >= 0
+	return true
 }
 
 func (d *deep) correctHomecoming(party charter.AccountID, c order.ExportCorrection) {

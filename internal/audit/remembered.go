@@ -57,8 +57,8 @@ type homeland struct {
 
 func (d *deep) homelands() map[charter.RegionID]homeland {
 	purses := map[charter.RegionID]int{}
-	for home := range d.purses {
-		purses[home.Region]++
+	for home, current := range d.purses {
+		purses[home.Region] += len(current.purse.purses)
 	}
 	own := d.newest().Region(d.report.Region)
 	canOpen := int(d.totals.Accounts) < charter.MaxAccounts && own.Generation < charter.NumberedGenerations
@@ -88,7 +88,7 @@ func (h homeland) roomFrom(p *purse) uint32 {
 func (d *deep) namedKeysStand(held map[ledger.NamedKey]uint32, homes map[charter.RegionID]homeland) bool {
 	for named, generation := range held {
 		a := d.row(named.Purse)
-		if a == nil || a.purse == nil {
+		if a == nil || a.purse == nil || a.purse.first != named.Purse {
 			return false
 		}
 		_, said := a.purse.named[naming{named.Key, generation}]
@@ -101,7 +101,7 @@ func (d *deep) namedKeysStand(held map[ledger.NamedKey]uint32, homes map[charter
 		roomFrom := home.roomFrom(a.purse)
 		for named, counts := range a.purse.named {
 			since := lastBy(home.cures, certificate.Floor(named.generation))
-			first, found := held[ledger.NamedKey{Purse: a.row.ID, Since: since, Key: named.key}]
+			first, found := held[ledger.NamedKey{Purse: a.purse.first, Since: since, Key: named.key}]
 			if counts && named.generation >= roomFrom && (!found || first > named.generation) {
 				return false
 			}

@@ -6,6 +6,8 @@ import (
 	"kestrelsound.coop/islandline/order"
 )
 
+// These rules govern a purse with no anchor, until it is retired.
+//
 // A recall is home's request to send a purse back. It travels in the control stream and
 // loads in the other, so either may overtake. The purse must end as if neither had.
 //
@@ -16,8 +18,8 @@ import (
 // be left behind. While the way home is halted the money stays, where it can still be
 // spent, until the generation that lifts the halt asks again.
 func (l *Ledger) recall(from *peer, at uint64, request certificate.SendHome) {
-	visitor := l.visitor(from, request.Home)
-	if visitor == nil || !visitor.Visitor() {
+	visitor := l.visitor(from, request.Home, charter.Anchor{})
+	if visitor == nil || !visitor.Visitor() || visitor.Retired {
 		return
 	}
 	number := min(request.Number, at)

@@ -8,7 +8,7 @@ import (
 	"kestrelsound.coop/islandline/order"
 )
 
-// A thief with a region's keys can give its members' purses a key of his own. What he orders
+// At level 1, a thief with a region's keys can give its members' purses a key of his own. What he orders
 // with that looks like any order. So after the cure, home lists every key that each account has ever
 // had, and whatever a key that is not among them did at the purse was the thief's doing.
 
@@ -61,7 +61,7 @@ func (h *KeyHistory) mayLackKeys() bool { return len(h.Keys) == maxKeysInRow }
 // takeKeyHistory undoes the revocations that a thief made at a purse.
 func (l *Ledger) takeKeyHistory(from *peer, at uint64, told certificate.KeyHistory) {
 	id, found := l.view.Visitor(charter.Address{Region: from.Region, Account: told.Home})
-	if !found || id == charter.Treasury || from.vouching.robbedBelow == 0 {
+	if l.Switched() || !found || id == charter.Treasury || from.vouching.robbedBelow == 0 {
 		return
 	}
 	earlier, known := l.view.keyHistory(&from.Peer, id)
@@ -70,7 +70,7 @@ func (l *Ledger) takeKeyHistory(from *peer, at uint64, told certificate.KeyHisto
 	}
 	history := KeyHistory{Index: at, Keys: told.Keys}
 	for _, undone := range earlier.undone {
-		if undone.signedBy(&history) {
+		if undone.signedByAny(history.Keys) {
 			l.revokeAgain(l.accounts.edit(id), undone)
 		} else {
 			history.undone = append(history.undone, undone)
@@ -100,49 +100,10 @@ func (l *Ledger) revokeAgain(visitor *Account, undone undoneRevocation) {
 	l.putKeyRecord(undone.key, keyRecord{account: visitor.ID, revoked: true, revokedAt: forEver, atPurse: undone.purseRevocation})
 }
 
-// A purseRevocation is one that was ordered at a purse, where the signer may prove to have been a thief.
-type purseRevocation struct {
-	by       []keyPrefix
-	keysAsOf uint64 // the rank of the word that had given those their right
-	listedAt uint64 // and of the last that has listed the revoked key since, or zero
-}
-
-// A keyPrefix keeps small a row that each word of home's may rewrite. A key
-// that matched another's would only make a revocation stand.
-type keyPrefix [8]byte
-
-func prefixOf(key charter.Key) keyPrefix { return keyPrefix(key[:]) }
-
-// signedBy reports whether any key of a history made the revocation.
-func (r *purseRevocation) signedBy(history *KeyHistory) bool {
-	return slices.ContainsFunc(history.Keys, func(key charter.Key) bool { return slices.Contains(r.by, prefixOf(key)) })
-}
-
-func (r *purseRevocation) code(c *coder) {
-	list(c, &r.by, func(k *keyPrefix) { c.fixed(k[:]) })
-	if len(r.by) > 0 {
-		number(c, &r.keysAsOf, &r.listedAt)
-	}
-}
-
 // blames reports whether a revocation was surely a thief's. A key that home does not know may also be
 // one that it has forgotten, and to undo what that did could bring a stolen phone back.
 func (p *Peer) blames(r purseRevocation, history *KeyHistory) bool {
-	return p.canJudge(r) && !history.mayLackKeys() && !r.signedBy(history)
-}
-
-// canJudge reports whether a revocation may be a thief's, and home has forgotten nothing since.
-func (p *Peer) canJudge(r purseRevocation) bool {
-	return len(r.by) > 0 && p.vouching.forgotBelow <= r.keysAsOf && r.keysAsOf < p.vouching.robbedBelow
-}
-
-func (l *Ledger) noteRevokers(visitor *Account, revoked charter.Key, by []charter.Key) {
-	record, _ := l.view.keyRecord(visitor.ID, revoked)
-	record.atPurse = purseRevocation{keysAsOf: visitor.keysAsOf}
-	for _, signer := range by {
-		record.atPurse.by = append(record.atPurse.by, prefixOf(signer))
-	}
-	l.putKeyRecord(revoked, record)
+	return p.canJudge(r) && !history.mayLackKeys() && !r.signedByAny(history.Keys)
 }
 
 // noteListed lets a key come back though the word that lists it overtakes the history that clears it.
@@ -197,22 +158,20 @@ func (l *Ledger) amendPurse(id order.ID, c order.ExportCorrection) {
 	})
 }
 
-func addUpToMax(a, b charter.Amount) charter.Amount { return min(a+b, charter.MaxAmount) }
-
 // awaitsCure reports whether a purse has followed no word since its home's last cure. It takes no order meanwhile.
 func (p *Peer) awaitsCure(purse *Account) bool { return purse.keysAsOf < p.vouching.robbedBelow }
 
 // markCure comes before a purse follows a new word. It gives the cure a place
 // among the purse's lines, which dates cannot, since they may go back.
 func (l *Ledger) markCure(home *peer, purse *Account) {
-	if home.awaitsCure(purse) {
+	if home.awaitsCure(purse) && purse.Anchor.IsZero() {
 		purse.robbedLines = l.books.Posted(purse.ID)
 	}
 }
 
 // noteOwnPurse remembers a settled export that went from one of a member's purses to another.
 func (l *Ledger) noteOwnPurse(e *Export, payees []certificate.PurseNumber) {
-	if len(payees) == 0 || e.State != Delivered {
+	if len(payees) == 0 || e.State != Delivered || e.Record.Purse != nil {
 		return
 	}
 	own := certificate.PurseNumber{Account: e.Record.Payee, Home: l.accounts.get(e.Record.Payer).Home}

@@ -80,7 +80,8 @@ func (l *Ledger) post(p Posting) {
 
 // enter is the only way that a balance changes. It fills in the time and the balance.
 func (l *Ledger) enter(p *Posting) {
-	balance := &l.balances[l.Slot(p.Account)]
+	slot := l.Slot(p.Account)
+	balance := &l.balances[slot]
 	p.Time, p.Balance = l.now, *balance+p.Amount
 	if p.Balance < 0 || p.Balance > charter.MaxAmount {
 		broken("account %d would hold %d", p.Account, p.Balance)
@@ -89,6 +90,9 @@ func (l *Ledger) enter(p *Posting) {
 	l.books.Post(p)
 	if len(l.debts) > 0 && p.Amount > 0 && l.debts[p.Account] > 0 {
 		l.paidDebtors = append(l.paidDebtors, p.Account)
+	}
+	if l.retired.has(slot) && p.Amount > 0 {
+		l.queueSweep(p.Account)
 	}
 }
 

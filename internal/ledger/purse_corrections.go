@@ -1,42 +1,45 @@
 package ledger
 
 import (
-	"iter"
-
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/order"
 )
 
-// This file is all that recovery at level 2 knows of purses.
-
 // correctPurse follows each correction, once its money has moved. Party is the treasury if it was waived.
 func (l *Ledger) correctPurse(with *peer, party charter.AccountID, c order.ExportCorrection) {
-	l.correctPurseAtLevel1(with, party, c)
+	l.correctHomecoming(with, party, c)
+	if !l.Exists(party) || party == charter.Treasury {
+		return
+	}
+	account, purpose := l.accounts.get(party), certificate.Purpose(c.Purpose)
+	change := c.Amount
+	if c.Remedy != order.CreditPayee {
+		change = -change
+	}
+	switch {
+	case purpose.Loads() && c.Remedy == order.ChargePayer && l.mayHaveLoaded(party, c):
+		if _, known := l.view.purse(party, with.Region); !known {
+			l.foundPurse(account, with)
+			l.tellPurse(account, with)
+		}
+	case account.Anchor.IsZero():
+	case purpose.Loads():
+		l.countLoad(account, c.Index, c.Trip, change)
+		l.queueSweep(party)
+	case purpose == certificate.Homecoming:
+		l.editRegister(account, func(r *recallRegister) { r.owe(change) })
+	}
 }
 
 // purseFor opens the purse if need be, and gives the treasury if it cannot.
-func (l *Ledger) purseFor(home charter.Address, _ charter.Anchor) charter.AccountID {
+func (l *Ledger) purseFor(home charter.Address, anchor charter.Anchor) charter.AccountID {
 	from := l.peer(home.Region)
 	if from == nil {
 		return charter.Treasury
 	}
-	if purse := l.visitor(from, home.Account); purse != nil {
+	if purse := l.visitor(from, home.Account, anchor); purse != nil {
 		return purse.ID
 	}
 	return charter.Treasury
-}
-
-// pairReconciled follows the trustees' word that nothing is left to correct with a peer.
-func (l *Ledger) pairReconciled(*peer) {}
-
-// VisitorsOf yields the purses of some of a peer's accounts, in the order of those accounts' numbers.
-func (v View) VisitorsOf(peer charter.RegionID, homes certificate.Interval) iter.Seq[Account] {
-	return func(yield func(Account) bool) {
-		for id := range rows[count](v, visitorTable, key(uint64(peer), homes.First), key(uint64(peer), homes.End)) {
-			if visitor, _ := v.Account(charter.AccountID(id)); !yield(visitor) {
-				return
-			}
-		}
-	}
 }

@@ -11,14 +11,16 @@ func (l *Ledger) Releasable() bool {
 	if l.summary.Fence.Up || l.summary.Fence.Hold.On() {
 		return false
 	}
-	return slices.ContainsFunc(l.peers, (*peer).releasable) || slices.ContainsFunc(l.peers, (*peer).mayShelve)
+	return slices.ContainsFunc(l.peers, l.releasable) || slices.ContainsFunc(l.peers, (*peer).mayShelve)
 }
 
-func (p *peer) releasable() bool { return p.unrestated != 0 || !p.unasked.Empty() || p.mayAdmit() }
+func (l *Ledger) releasable(p *peer) bool {
+	return p.unrestated != 0 || !p.unasked.Empty() || l.hasSweepsDue(p) || p.mayAdmit()
+}
 
 // Release takes one short step through work that would hold up payments if it
-// were done at once: restating purses, asking about stranded exports, importing those
-// that waited for room under a cap, and last, shelving what has settled.
+// were done at once: restating purses, asking about stranded exports, sweeping purses,
+// importing exports that waited for room under a cap, and last, shelving what has settled.
 // Its only error is a *[Wanted].
 func (l *Ledger) Release(now charter.Time) (Counts, error) {
 	if !l.Releasable() {
@@ -36,6 +38,8 @@ func (l *Ledger) Release(now charter.Time) (Counts, error) {
 		l.restatePurses(next)
 	case !next.unasked.Empty():
 		l.askStranded(next)
+	case l.hasSweepsDue(next):
+		l.sweepQueued(next)
 	default:
 		var err error
 		if counts, err = l.admitWaiting(next); err != nil {
@@ -50,7 +54,7 @@ func (l *Ledger) Release(now charter.Time) (Counts, error) {
 func (l *Ledger) nextToRelease() *peer {
 	first, _ := l.seekPeer(l.summary.LastReleased + 1)
 	for i := range l.peers {
-		if p := l.peers[(first+i)%len(l.peers)]; p.releasable() {
+		if p := l.peers[(first+i)%len(l.peers)]; l.releasable(p) {
 			return p
 		}
 	}

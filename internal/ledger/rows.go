@@ -88,6 +88,14 @@ func (c *coder) tally(fields ...*certificate.Tally) {
 	}
 }
 
+// more reports whether a row goes on with optional fields, which are written only if they are needed.
+func (c *coder) more(needed bool) bool {
+	if c.in != nil {
+		return c.in.Len() > 0
+	}
+	return needed
+}
+
 func list[Item any](c *coder, items *[]Item, code func(*Item)) {
 	if c.in != nil {
 		if count := c.in.Count(math.MaxInt32); count > 0 {

@@ -20,6 +20,7 @@ func (v View) Unreconciled(peer charter.RegionID) bool {
 func (l *Ledger) awaitReconciliation(p *peer) {
 	if l.Switched() {
 		l.putCount(unreconciledTable, key(uint64(p.Region)), 1)
+		p.unreconciled = true
 	}
 }
 
@@ -38,6 +39,6 @@ func (l *Ledger) mayMarkReconciled(pairs []order.Pair) Refusal {
 func (l *Ledger) markReconciled(pair order.Pair) {
 	if l.view.Unreconciled(pair.Peer) {
 		l.books.Delete(unreconciledTable, key(uint64(pair.Peer)))
-		l.pairReconciled(l.peer(pair.Peer))
+		l.peer(pair.Peer).unreconciled = false
 	}
 }

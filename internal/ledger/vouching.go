@@ -50,6 +50,7 @@ func (p *peer) thawForgotten() {
 // forgotten it. If home has never lost any of its books, a thief made the purse up.
 func (l *Ledger) orphaned(visitor *Account) bool {
 	home := l.peer(visitor.Home.Region)
+	visitor = l.currentOf(visitor)
 	return home.vouching.forgotBelow > 0 && home.hasRestatedAll() && (visitor.adopted || visitor.keysAsOf < home.floor())
 }
 
@@ -58,6 +59,7 @@ func (l *Ledger) orphaned(visitor *Account) bool {
 func (l *Ledger) adoptPurse(visitor *Account, o *order.Order, key charter.Key) {
 	home := l.peer(visitor.Home.Region)
 	l.markCure(home, visitor)
+	l.makeCurrent(visitor)
 	visitor.keysAsOf = home.floor()
 	visitor.adopted = true
 	visitor.FrozenAtHome = false

@@ -9,7 +9,9 @@ import "kestrelsound.coop/islandline/certificate"
 // entry of their own. The unit of work is what it takes to settle one export.
 const (
 	workPerRecord = 4
-	workPerBite   = certificate.MaxJudged
+	// workPerLink is for two signatures, each checked when a load is judged and again when it is credited.
+	workPerLink = 48
+	workPerBite = certificate.MaxJudged
 	// bytesPerWork prices reading the archive: to hash a full slice of plain exports
 	// again comes to about one bite.
 	bytesPerWork = 64
@@ -43,7 +45,7 @@ func Work(s *certificate.Slice, run certificate.Interval) (work uint64) {
 		exports := s.Exports()[run.First-first : run.End-first]
 		for i := range exports {
 			if loadsPurse(&exports[i]) || exports[i].Sale != 0 {
-				work += workPerRecord
+				work += workPerRecord + workOf(exports[i].Deed())
 			}
 		}
 		return work
@@ -53,10 +55,13 @@ func Work(s *certificate.Slice, run certificate.Interval) (work uint64) {
 		for _, decided := range outcome.Runs {
 			work += decided.Count
 		}
-		work += workPerRecord
+		change, _ := record.(certificate.VisitorChange)
+		work += workPerRecord + workOf(change.Deed)
 	}
 	return work
 }
+
+func workOf(deed certificate.Deed) uint64 { return workPerLink * uint64(len(deed.Links)) }
 
 // IsOneBite reports whether some exports may be applied in one entry.
 func IsOneBite(s *certificate.Slice, run certificate.Interval) bool {

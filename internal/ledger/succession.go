@@ -1,0 +1,201 @@
+package ledger
+
+import (
+	"cmp"
+	"encoding/binary"
+	"iter"
+
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/charter"
+)
+
+// An address and an anchor together name a purse. Of an address's purses, home's latest word names the
+// one that is current. Every other is retired: it has no keys, and sends home whatever it holds or gets.
+// So home keeps no list of old purses, and a word that is repeated, late or forged loses no money.
+
+// anchoredTable has the purses of each address that has several, under home region, home account and anchor.
+const anchoredTable Table = 83
+
+func addressKey(home charter.Address) []byte { return key(uint64(home.Region), uint64(home.Account)) }
+
+func anchoredKey(home charter.Address, anchor charter.Anchor) []byte {
+	return appendKey(addressKey(home), binary.BigEndian.Uint64(anchor[:]), binary.BigEndian.Uint64(anchor[8:]))
+}
+
+// Visitor returns the account here that holds an address's current travel purse. For a
+// treasury, that is this region's treasury.
+func (v View) Visitor(home charter.Address) (charter.AccountID, bool) {
+	if home.Account == charter.Treasury {
+		return charter.Treasury, true
+	}
+	id, found := v.count(visitorTable, addressKey(home))
+	return charter.AccountID(id), found
+}
+
+// Anchored is Visitor for the purse with some anchor, which may be retired.
+func (v View) Anchored(home charter.Address, anchor charter.Anchor) (charter.AccountID, bool) {
+	if id, found := v.count(anchoredTable, anchoredKey(home, anchor)); found {
+		return charter.AccountID(id), true
+	}
+	id, found := v.Visitor(home)
+	if only, _ := v.Account(id); only.Visitor() && only.Anchor != anchor {
+		return 0, false
+	}
+	return id, found
+}
+
+// VisitorsOf yields all the purses of some of a peer's accounts, in the order of those accounts' numbers.
+func (v View) VisitorsOf(peer charter.RegionID, homes certificate.Interval) iter.Seq[Account] {
+	return func(yield func(Account) bool) {
+		for id := range rows[count](v, visitorTable, key(uint64(peer), homes.First), key(uint64(peer), homes.End)) {
+			current, _ := v.Account(charter.AccountID(id))
+			if !yield(current) {
+				return
+			}
+			for other := range under[count](v, anchoredTable, addressKey(current.Home)) {
+				if retired, _ := v.Account(charter.AccountID(other)); other != id && !yield(retired) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// currentPurse returns nil if an address has no purse here.
+func (l *Ledger) currentPurse(home charter.Address) *Account {
+	if id, found := l.view.Visitor(home); found {
+		return l.accounts.edit(id)
+	}
+	return nil
+}
+
+// currentOf returns the current purse of a purse's address.
+func (l *Ledger) currentOf(purse *Account) *Account {
+	if purse.Retired {
+		return l.currentPurse(purse.Home)
+	}
+	return purse
+}
+
+// findPurse returns the purse with some anchor, or else one that could be opened.
+func (l *Ledger) findPurse(home charter.Address, anchor charter.Anchor) (purse *Account, found bool) {
+	current := l.currentPurse(home)
+	switch {
+	case current == nil:
+		return &Account{Home: home, Anchor: anchor}, false
+	case current.Anchor == anchor || !current.Visitor():
+		return current, true
+	}
+	if id, found := l.view.count(anchoredTable, anchoredKey(home, anchor)); found {
+		return l.accounts.edit(charter.AccountID(id)), true
+	}
+	return &Account{Home: home, Anchor: anchor, Retired: true, eldest: current.FirstPurse()}, false
+}
+
+// FirstPurse returns the first that a purse's address had here. The keys that home has revoked are filed under it.
+func (a *Account) FirstPurse() charter.AccountID { return cmp.Or(a.eldest, a.ID) }
+
+// AsPayer returns what an account's exports say of its anchor, or nil if it has none.
+func (a *Account) AsPayer() *certificate.PurseDetails {
+	if a.Anchor.IsZero() {
+		return nil
+	}
+	return &certificate.PurseDetails{Anchor: a.Anchor}
+}
+
+// MaxPurses is how many purses one peer may open here in a generation. To open one costs
+// nothing, so no cap bounds it. This is twice the members of the largest region, and all 39
+// peers together leave most of [charter.MaxAccounts] free.
+//
+// The count never falls within a generation. So if home's word about a purse finds no
+// room, no load of that purse will, and no revocation or recall is lost.
+const MaxPurses = 100_000
+
+func (l *Ledger) canOpenPurse(from *peer) bool { return from.purses < MaxPurses && l.canOpen(1) }
+
+// visitor opens the purse if need be. It returns nil if there is no room. Unless it
+// is its address's first, a new purse is retired until home's word names it.
+func (l *Ledger) visitor(from *peer, account charter.AccountID, anchor charter.Anchor) *Account {
+	home := charter.Address{Region: from.Region, Account: account}
+	purse, found := l.findPurse(home, anchor)
+	if found {
+		return purse
+	}
+	if !l.canOpenPurse(from) {
+		return nil
+	}
+	from.purses++
+	from.unsaved = true
+	name := addressKey(home)
+	if purse.isSwept() {
+		name = anchoredKey(home, anchor)
+	}
+	purse.ID = l.freeNumbers(1, name)
+	l.openAccount(*purse)
+	if purse.Retired {
+		l.listAnchor(l.currentPurse(home))
+		l.listAnchor(purse)
+	} else {
+		l.putCount(visitorTable, addressKey(home), uint64(purse.ID))
+	}
+	return l.accounts.edit(purse.ID)
+}
+
+func (l *Ledger) listAnchor(purse *Account) {
+	l.putCount(anchoredTable, anchoredKey(purse.Home, purse.Anchor), uint64(purse.ID))
+}
+
+// makeCurrent retires the purse that was current, if it is another. What that remembered
+// for its home passes on, and so does its allowance. The caller saves the purse.
+func (l *Ledger) makeCurrent(purse *Account) {
+	last := l.currentOf(purse)
+	purse.Retired = false
+	if last == purse {
+		return
+	}
+	l.putCount(visitorTable, addressKey(purse.Home), uint64(purse.ID))
+	purse.keysAsOf = last.keysAsOf
+	purse.freezeLost, purse.doubtedFreeze, purse.doubtedAtLoss = last.freezeLost, last.doubtedFreeze, last.doubtedAtLoss
+	l.moveAllowance(last, purse)
+	if len(purse.Keys) == 0 {
+		l.inheritStops(last, purse)
+	}
+	l.retire(last)
+}
+
+// InheritedMemo is on the line that freezes or closes a new purse, because registrars had done so to the one before.
+const InheritedMemo = "as was the purse that this one replaces"
+
+func (l *Ledger) inheritStops(last, purse *Account) {
+	inherit := func(state *bool, was bool, kind PostingKind) {
+		if was && !*state {
+			*state = true
+			l.post(Posting{Account: purse.ID, Kind: kind, Counterparty: purse.Home, Index: uint64(last.ID), Memo: InheritedMemo})
+		}
+	}
+	inherit(&purse.Frozen, last.Frozen, Frozen)
+	inherit(&purse.Closed, last.Closed, Closed)
+}
+
+// retire takes a purse's keys, but not for good: the word that retires it may be a thief's.
+func (l *Ledger) retire(purse *Account) {
+	for _, held := range purse.live() {
+		l.takeKey(purse, held.Key, 0)
+		l.noteFromHome(purse, KeyRevoked, held.Key.String())
+	}
+	purse.Retired = true
+	l.saveAccount(purse)
+	l.queueSweep(purse.ID)
+}
+
+// retiredSlots repeats Account.Retired, so that a credit reads no Account. It ends with the last purse ever retired.
+type retiredSlots []bool
+
+func (r retiredSlots) has(slot int) bool { return slot < len(r) && r[slot] }
+
+func (r *retiredSlots) set(slot int, retired bool) {
+	if retired != r.has(slot) {
+		*r = append(*r, make([]bool, max(slot+1-len(*r), 0))...)
+		(*r)[slot] = retired
+	}
+}
