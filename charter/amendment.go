@@ -37,6 +37,8 @@ type Amendment struct {
 	// Rivals goes with Mends. It has the hashes of the amendments by which the branches
 	// differ. A restore takes on no other past of the charter: see [Charter.CheckSameRoute].
 	Rivals []Hash `json:"rivals,omitempty"`
+	// InflowCap replaces the charter's, and begins every count under it afresh.
+	InflowCap Amount `json:"inflow_cap,omitempty"`
 	// Level switches the network to the next level.
 	Level Level `json:"level,omitempty"`
 	// Activations goes with Level, and has one from every region.
@@ -156,6 +158,9 @@ func (c *Charter) amended(amendment Amendment, since uint64) (*Charter, error) {
 	amended.previous = c
 	amended.madeBy = amendment
 	amended.Level = max(c.Level, amendment.Level)
+	if amendment.InflowCap != 0 {
+		amended.InflowCap = amendment.InflowCap
+	}
 	if amendment.Mends {
 		amended.Mended = amendment.Number
 	}

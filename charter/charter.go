@@ -45,6 +45,8 @@ type Charter struct {
 	Trustees Trustees  `json:"trustees"`
 	// Level is [Charter.NetworkLevel], or zero at level 1, whose programs refuse the field.
 	Level Level `json:"level,omitempty"`
+	// InflowCap bounds what any region takes from any other, net, unless that pair has a cap of its own.
+	InflowCap Amount `json:"inflow_cap,omitempty"`
 	// Authority is the PEM certificate that clients check nodes' APIs against.
 	Authority string `json:"authority,omitempty"`
 	// MaxOutageSeconds is [Charter.MaxOutage], or zero for the default.
@@ -226,6 +228,8 @@ func (c *Charter) checkShape() error {
 		return fmt.Errorf("a quorum is at most %d, which is as many signatures as an order can bear", MaxQuorum)
 	case c.MaxOutage() < LeastMaxOutage:
 		return fmt.Errorf("the longest outage that needs no operator is at least %v", LeastMaxOutage)
+	case c.InflowCap < 0 || c.InflowCap > MaxAmount:
+		return errors.New("the cap on inflow is not an amount")
 	case len(c.Regions) == 0:
 		return errors.New("the charter has no region")
 	}

@@ -16,7 +16,13 @@ type Registry struct {
 
 // A LastCap gives the order that the next cap on one source must replace.
 type LastCap struct {
-	Order order.ID `json:"order" doc:"Its digest, or all zeros if there has been none"`
+	Order order.ID       `json:"order" doc:"Its digest, or all zeros if there has been none"`
+	Cap   charter.Amount `json:"cap,omitempty" doc:"The cap that the source has of its own. Without one, the charter's applies"`
+}
+
+// LastCap returns the cap on one source, and the order that the next must replace.
+func (c *Client) LastCap(ctx context.Context, source charter.RegionID) (LastCap, error) {
+	return fetchJSON[LastCap](ctx, c, get(fmt.Sprintf("/v1/caps/%d", source)))
 }
 
 // A LastReconciliation gives the order that the next to book a loss or change balances must name.
@@ -43,7 +49,7 @@ func (c *Client) Replacing(ctx context.Context, body order.Body) (order.Body, er
 
 func (c *Client) last(ctx context.Context, subject order.Subject) (order.ID, error) {
 	if subject.Kind == order.KindSetCap {
-		last, err := fetchJSON[LastCap](ctx, c, get(fmt.Sprintf("/v1/caps/%d", subject.Number)))
+		last, err := c.LastCap(ctx, charter.RegionID(subject.Number))
 		return last.Order, err
 	}
 	if subject.Kind == order.KindReconcile {

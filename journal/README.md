@@ -17,6 +17,8 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | [Certificates](certificates.md) | How 30 million exports are proved at seven bytes each, and one can still be proved alone |
 | [Salted leaves](salts.md) | Hashes that could be read by guessing, and giving a pure ledger a secret |
 | [When checkpoints are signed](checkpoints-on-demand.md) | On demand, so that a region with no link up signs nothing |
+| [Caps](caps.md) | One cap for every pair, and caps that a restore cannot forget |
+| [Levels](levels.md) | Changing the rules while old nodes and old regions run |
 | [Cancellation](cancellation.md) | Getting back money that may be on a boat, and why no timeout may free it |
 | [Allowances](allowances.md) | Spending on another island in a split, but never in two places |
 | [Couriers](couriers.md) | Filling a slow satellite link, with carriers that remember nothing |

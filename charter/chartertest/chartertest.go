@@ -95,7 +95,7 @@ func (n *Network) Sign(draft []byte) []byte {
 }
 
 // AtLevel1 makes the founding charter one that a program of level 1 could have written.
-func (n *Network) AtLevel1() { n.Charter.Level = 0 }
+func (n *Network) AtLevel1() { n.Charter.Level, n.Charter.InflowCap = 0, 0 }
 
 // SwitchAmendment returns the change that switches the network to level 2, with every region's activation.
 func (n *Network) SwitchAmendment() charter.Amendment {

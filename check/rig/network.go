@@ -127,7 +127,7 @@ func (n *Network) Found() {
 	n.Do("backup", "key", "office/backup.key")
 	n.Do("init", "authority", "safe", "--domain", "kestrel.internal")
 	Copy(n.Path("safe/authority.crt"), n.Path("roll"))
-	draft := []string{"init", "charter", "roll", "--name", "Kestrel Sound", "--currency", "KSD", "--quorum", "2", "-o", "office/charter"}
+	draft := []string{"init", "charter", "roll", "--name", "Kestrel Sound", "--currency", "KSD", "--quorum", "2", "--inflow-cap", "10000000000000", "-o", "office/charter"}
 	if n.plan.MaxOutage != 0 {
 		draft = append(draft, "--max-outage", n.plan.MaxOutage.String())
 	}

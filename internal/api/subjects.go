@@ -36,6 +36,8 @@ func (s *Server) getLastCap(ctx context.Context, in *struct {
 }) (out client.LastCap, err error) {
 	err = s.read(ctx, func(view *store.View) error {
 		out.Order = view.Last(order.Subject{Kind: order.KindSetCap, Number: uint64(in.Source)})
+		source, _ := view.Peer(in.Source)
+		out.Cap = view.OwnCap(source)
 		return nil
 	})
 	return out, err

@@ -34,6 +34,7 @@ func (d *deep) countInflow(credit *ledger.Posting) {
 	if d.excess.source != source || d.excess.at != credit.Time {
 		d.reportExcess()
 	}
+	d.reachCapStarts(credit)
 	c := &d.tradeWith(source).cap
 	if c.limit == 0 {
 		return
@@ -63,16 +64,15 @@ func (d *deep) beginCap(set order.SetCap, at charter.Time) {
 	d.reportExcess()
 	t := d.tradeWith(set.Source)
 	t.cap = inflowCap{limit: set.Cap, inflow: admitted, oldestOpen: t.cap.oldestOpen}
-	d.makeRoomForPending(set.Source, t)
+	d.makeRoomForPending(set.Source, t, d.view.ArchivedBeforeCap(d.official-1))
 	if set.Cap != 0 && admitted > 0 && t.cap.inflow > set.Cap {
 		d.excess = excess{set.Source, admitted, at}
 	}
 }
 
 // makeRoomForPending counts the exports that were made before a cap, and delivered under it.
-func (d *deep) makeRoomForPending(to charter.RegionID, t *trade) {
+func (d *deep) makeRoomForPending(to charter.RegionID, t *trade, archivedBefore uint64) {
 	oldest := t.nextExport
-	archivedBefore := d.view.ArchivedBeforeCap(d.official - 1)
 	outcomes := certificate.Stream{Source: to, Destination: d.report.Region, Kind: certificate.Controls}
 	settledUnderIt := func(e *ledger.Export) bool {
 		_, archived := d.view.Arrival(outcomes, e.Outcome)

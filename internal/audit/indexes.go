@@ -110,14 +110,6 @@ func (d *deep) ownPursesStand() bool {
 	return maps.Equal(d.view.OwnPursePayments(), named)
 }
 
-func (d *deep) capsStand() bool {
-	return !slices.ContainsFunc(d.newest().Regions, func(source charter.Region) bool {
-		peer, _ := d.view.Peer(source.ID)
-		_, ordered := ledger.OrderOfCap(d.newest(), 0, d.report.Region, source.ID, peer.Cap, d.view.CapOrder(source.ID))
-		return peer.Cap != 0 && !ordered || peer.Cap != d.caps[source.ID] && !d.capWasRecalled(peer)
-	})
-}
-
 // capWasRecalled reports whether a cap is tighter than the history's, and is in a statement that the region signed.
 func (d *deep) capWasRecalled(peer ledger.Peer) bool {
 	if ordered := d.caps[peer.Region]; peer.Cap == 0 || ordered != 0 && ordered < peer.Cap {

@@ -57,10 +57,10 @@ func (d *deep) administer(r *ruling, signers []charter.Key) {
 		d.forbid(r, body.Source == d.report.Region || d.inForce.Region(body.Source) == nil, "there is no such other region")
 		d.checkReplaces(r, uint64(body.Source), body.Replaces)
 		d.noteLast(r, uint64(body.Source))
-		d.caps[body.Source] = body.Cap
-		d.beginCap(body, r.receipt.Time)
+		d.setCap(r, body)
 	case order.Reconcile:
 		d.reconcile(r, body)
+		d.stateCaps(r, body)
 	default:
 		d.forbid(r, true, "this audit knows no rule for it")
 	}

@@ -11,6 +11,7 @@ type trade struct {
 	tallies    map[uint32]*tallies // by generation
 	nextExport uint64
 	cap        inflowCap
+	capHistory *capHistory
 
 	credited, returned certificate.Intervals // of their exports, and of ours
 	cancelled          certificate.Intervals // our exports that their payers asked to have back

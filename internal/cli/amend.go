@@ -12,15 +12,16 @@ import (
 )
 
 type amendCommand struct {
-	From    string         `arg:"" optional:"" name:"directory" help:"A region's directory in the roll, as the region should now be. With --quorum, the roll itself; with --restart, just the region's name."`
-	Reason  string         `required:"" help:"Kept in the charter for ever."`
-	Quorum  int            `xor:"what" help:"Replace the trustees with those in the roll, of whom so many decide, and the authority if the roll has another."`
-	Restart bool           `xor:"what" help:"Begin the region's streams afresh, after a restore or a fork."`
-	Mend    bool           `xor:"what" help:"End a fork of the charter, once every branch shows the same hash."`
-	Branch  []string       `placeholder:"FILE" help:"With --mend: the charter file of another branch, so that its regions' backups can be restored under any."`
-	Rival   []charter.Hash `placeholder:"HASH" help:"With --mend: an amendment of a branch whose charter file is lost. A refused restore lists them."`
-	Stolen  bool           `xor:"what" name:"stolen-keys" help:"Make the region's old checkpoint keys void, and begin its streams afresh. The roll must have five new ones."`
-	Fence   charter.Time   `placeholder:"NUMBER" help:"With --restart after a restore: the fence's number, which status shows."`
+	From      string         `arg:"" optional:"" name:"directory" help:"A region's directory in the roll, as the region should now be. With --quorum, the roll itself; with --restart, just the region's name."`
+	Reason    string         `required:"" help:"Kept in the charter for ever."`
+	Quorum    int            `xor:"what" help:"Replace the trustees with those in the roll, of whom so many decide, and the authority if the roll has another."`
+	Restart   bool           `xor:"what" help:"Begin the region's streams afresh, after a restore or a fork."`
+	Mend      bool           `xor:"what" help:"End a fork of the charter, once every branch shows the same hash."`
+	Branch    []string       `placeholder:"FILE" help:"With --mend: the charter file of another branch, so that its regions' backups can be restored under any."`
+	Rival     []charter.Hash `placeholder:"HASH" help:"With --mend: an amendment of a branch whose charter file is lost. A refused restore lists them."`
+	InflowCap string         `xor:"what" placeholder:"AMOUNT" help:"Set the charter's cap on inflow, and begin every count under it afresh. Do so after each clean audit."`
+	Stolen    bool           `xor:"what" name:"stolen-keys" help:"Make the region's old checkpoint keys void, and begin its streams afresh. The roll must have five new ones."`
+	Fence     charter.Time   `placeholder:"NUMBER" help:"With --restart after a restore: the fence's number, which status shows."`
 	// Destroyed saves a restored region the charter's term of waiting, which is a day by default. It is off since old
 	// machines that start after all could spend the same money again. Use it once their disks are out. See
 	// journal/bugs/lost-machines-spent-after-a-restore.md.
@@ -39,6 +40,10 @@ func (c amendCommand) Run(s *session) (err error) {
 	}
 	switch entry := s.entryFor(filepath.Base(c.From)); {
 	case c.Mend:
+	case c.InflowCap != "" && c.From != "":
+		err = usagef("the charter's cap is for all regions, so name none").hinting(`"islandline cap" is for one pair`)
+	case c.InflowCap != "":
+		amendment.InflowCap, err = parseInflowCap(s.charter.Currency, c.InflowCap)
 	case c.From == "":
 		err = usagef("name the directory in the roll that is to be written into the charter")
 	case c.Quorum != 0:

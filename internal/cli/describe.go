@@ -45,7 +45,7 @@ func (s *session) describe(o order.Order) string {
 		return s.describeReconcile(o.Region, body)
 	case order.SetCap:
 		if body.Cap == 0 {
-			return fmt.Sprintf("Lift the cap on what %s takes in from %s.", region, s.regionName(body.Source)) + describeReplaces(body.Replaces)
+			return fmt.Sprintf("Lift the cap on what %s takes in from %s. That leaves %s.", region, s.regionName(body.Source), s.describeNetworkCap()) + describeReplaces(body.Replaces)
 		}
 		return fmt.Sprintf("From now, %s takes in at most %s net from %s.", region, s.money(body.Cap), s.regionName(body.Source)) + describeReplaces(body.Replaces)
 	}
@@ -74,6 +74,9 @@ func describeCharter(c *charter.Charter) string {
 	var p page
 	p.line("%q, network %s, with %s.", c.Name, c.Network, count(c.Number, "amendment"))
 	p.line("It is at level %d.", c.NetworkLevel())
+	if c.InflowCap != 0 {
+		p.line("No region takes more than %s from another, net, until the trustees renew that cap.", c.Currency.Format(c.InflowCap))
+	}
 	p.line("Its currency is %s, with %d decimals.", c.Currency.Code, c.Currency.Decimals)
 	p.line("Members' devices trust the authority whose authority.crt has the SHA-256 %x.", sha256.Sum256([]byte(c.Authority)))
 	p.line("A region that was off for more than %v waits for its operator, and a restored one waits as long before it spends.", c.MaxOutage())
@@ -98,7 +101,10 @@ func describeAmendment(before *charter.Charter, amendment charter.Amendment) str
 		p.line("It vouches for the amendment %s, of one of those branches. A backup that holds it may be restored.", rival)
 	}
 	if amendment.Level != 0 {
-		p.line("It SWITCHES THE NETWORK to level %d, which cannot be undone. Every travel purse is sent home.", amendment.Level)
+		p.line("It SWITCHES THE NETWORK to level %d, which cannot be undone.", amendment.Level)
+	}
+	if amendment.InflowCap != 0 {
+		p.line("From now, no region takes more than %s from another, net, unless that pair has a cap of its own.", before.Currency.Format(amendment.InflowCap))
 	}
 	for _, a := range amendment.Activations {
 		p.line("  %s has activated	by the word of node %d, in epoch %d: %.4x", before.RegionName(a.Region), a.Node, a.Epoch, sha256.Sum256(a.Signature[:]))

@@ -83,7 +83,7 @@ func (c issueCommand) Run(s *session) error {
 type capCommand struct {
 	In     string       `arg:"" name:"region" help:"The region to protect."`
 	Source string       `arg:"" help:"The region whose inflow is bounded."`
-	Amount string       `arg:"" help:"The most net inflow, counted afresh from now. 0 lifts the cap."`
+	Amount string       `arg:"" help:"The most net inflow, counted afresh from now. 0 leaves only the charter's cap."`
 	Last   replacesFlag `embed:""`
 	Draft  draftFlags   `embed:""`
 }

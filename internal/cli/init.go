@@ -119,6 +119,7 @@ type initCharterCommand struct {
 	Quorum   int        `required:"" help:"How many trustees decide."`
 	Draft    draftFlags `embed:""`
 
+	InflowCap string        `placeholder:"AMOUNT" help:"Required: the most that any region takes from another, net, until the trustees renew it."`
 	MaxOutage time.Duration `default:"24h" help:"A region that was off for longer waits for its operator, and a restored one waits this long before it spends."`
 }
 
@@ -135,6 +136,9 @@ func (c initCharterCommand) Run(s *session) error {
 		Currency:         charter.Currency{Code: c.Currency, Decimals: c.Decimals},
 		MaxOutageSeconds: uint32(c.MaxOutage.Seconds()),
 		Level:            charter.NewestLevel,
+	}
+	if founding.InflowCap, err = parseInflowCap(founding.Currency, c.InflowCap); err != nil {
+		return err
 	}
 	if founding.Trustees, err = home.RollTrustees(c.Roll, c.Quorum); err != nil {
 		return err

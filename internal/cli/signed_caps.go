@@ -13,7 +13,7 @@ import (
 
 // A restore forgets the caps that were set since its backup. If a quorum is a majority, some
 // trustee who lifts the fence signed each of them. So signers keep the last cap that they
-// signed for each pair of regions, and lift no fence until it has been signed again.
+// signed for each pair of regions, and lift no fence until it is stated there, or has been signed again.
 
 func (s *session) signedCapFile(region, source charter.RegionID) string {
 	return s.path("signed", fmt.Sprintf("cap-%.16s-%d-%d", s.charter.Fingerprint(), region, source))
@@ -37,7 +37,8 @@ func (s *session) noteCap(signed *order.Signed) error {
 
 // checkCapsSignedAgain fails if an order lifts a fence, and a cap that was signed here is from before the restore.
 func (s *session) checkCapsSignedAgain(lift order.Order) error {
-	if reconcile, ok := lift.Body.(order.Reconcile); !ok || reconcile.Fence == 0 {
+	reconcile, ok := lift.Body.(order.Reconcile)
+	if !ok || reconcile.Fence == 0 {
 		return nil
 	}
 	var caps []string
@@ -53,12 +54,13 @@ func (s *session) checkCapsSignedAgain(lift order.Order) error {
 		if err != nil {
 			return fmt.Errorf("%s: %w", path, err)
 		}
-		if last.Generation >= lift.Generation {
+		set, _ := last.Body.(order.SetCap)
+		if last.Generation >= lift.Generation || reconcile.StatesCaps && reconcile.CapOn(source.ID) == set.Cap {
 			continue
 		}
 		// An order to lift a cap counts too: it may never have been carried out.
 		amount := "no cap"
-		if set, _ := last.Body.(order.SetCap); set.Cap != 0 {
+		if set.Cap != 0 {
 			amount = s.money(set.Cap)
 		}
 		caps = append(caps, fmt.Sprintf("%s from %s", amount, source.Name))
@@ -67,5 +69,5 @@ func (s *session) checkCapsSignedAgain(lift order.Order) error {
 		return nil
 	}
 	return failf("the restore of %s may have forgotten caps that you signed: %s. Nothing was signed", s.regionName(lift.Region), strings.Join(caps, ", ")).
-		hinting(`approve them again first. If "islandline status" shows the caps that the trustees want, add --caps-checked`)
+		hinting(`draft the reconciliation with a --cap for each, or approve them again first. If it leaves the caps that the trustees want, add --caps-checked`)
 }

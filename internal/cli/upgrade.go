@@ -93,8 +93,9 @@ func (s *session) readActivations(paths []string) (map[charter.RegionID]charter.
 }
 
 type upgradeSwitchCommand struct {
-	Files []string   `arg:"" optional:"" name:"activation" help:"The files that the operators sent. A region in reach needs none."`
-	Draft draftFlags `embed:""`
+	Files     []string   `arg:"" optional:"" name:"activation" help:"The files that the operators sent. A region in reach needs none."`
+	InflowCap string     `placeholder:"AMOUNT" help:"Required: the most that any region takes from another, net, until the trustees renew it."`
+	Draft     draftFlags `embed:""`
 }
 
 // activationTimeout is how long a region that is in reach takes to answer, over a satellite.
@@ -108,6 +109,10 @@ func (c upgradeSwitchCommand) Run(s *session) error {
 		return failf("the network is already at level %d", charter.NewestLevel)
 	}
 	given, err := s.readActivations(c.Files)
+	if err != nil {
+		return err
+	}
+	inflowCap, err := parseInflowCap(s.charter.Currency, c.InflowCap)
 	if err != nil {
 		return err
 	}
@@ -128,7 +133,7 @@ func (c upgradeSwitchCommand) Run(s *session) error {
 	}
 	asking.Wait()
 	activations = slices.DeleteFunc(activations, func(a charter.Activation) bool { return a.Region == 0 })
-	amendment := s.charter.Next(charter.Amendment{Reason: fmt.Sprint("Switch to level ", charter.NewestLevel), Level: charter.NewestLevel, Activations: activations})
+	amendment := s.charter.Next(charter.Amendment{Reason: fmt.Sprint("Switch to level ", charter.NewestLevel), Level: charter.NewestLevel, Activations: activations, InflowCap: inflowCap})
 	if _, err := s.charter.Preview(amendment); errors.Is(err, charter.ErrNotActivated) {
 		return failf("%v", err).hinting(`each of their operators runs "islandline upgrade activate", and sends you the file`)
 	} else if err != nil {

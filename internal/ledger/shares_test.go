@@ -8,7 +8,6 @@ import (
 	"kestrelsound.coop/islandline/certificate/certificatetest"
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/audit"
-	"kestrelsound.coop/islandline/internal/knownbug"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
 	"kestrelsound.coop/islandline/order"
@@ -130,15 +129,14 @@ func TestAnAccompliceWithForgedMoneyCannotStopHisRegionsExports(t *testing.T) {
 }
 
 func TestAnAccompliceWithForgedMoneyCannotStopHisRegionsLargeExports(t *testing.T) {
-	if knownbug.StillFails(t, "accomplice-fills-an-honest-regions-share", `holds 0, want 33554432`) {
-		return
-	}
-	s := tellAmong(t, 3)
+	s := tellOf(t, ledgertest.NewCapped(3, 100*large))
 	third := s.Ledgers[2]
 	payer, payee := s.holm.Member("dee", large), third.Member("eli", 0)
 	forgeAllThatFits(s, certificate.Export{Payer: s.ben.Account, Payee: s.cai.Account})
 	launder(s, third.Member("fay", 0))
 	s.accepted(payer.Pay(payee, large))
+	s.holm.Sail(third)
+	third.Unload([][]byte{s.SetInflowCap(100 * large)}) // Like any rich member, he can use up the cap until it is renewed.
 	s.holm.Sail(third)
 	s.has(payee, large)
 }

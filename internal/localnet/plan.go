@@ -43,6 +43,8 @@ type Plan struct {
 	Spares bool
 	// Level1 founds the network as a program of that level would, so that one can run it.
 	Level1 bool
+	// InflowCap is the charter's. The default holds nothing back.
+	InflowCap charter.Amount
 	// Tune has the last word on each node's config. Nodes are numbered from 1.
 	Tune func(region string, node int, config *home.Config)
 }
@@ -115,6 +117,7 @@ func (l *layout) create() (*Network, error) {
 	}
 	if !l.Level1 {
 		l.charter.Level = charter.NewestLevel
+		l.charter.InflowCap = cmp.Or(l.InflowCap, charter.MaxAmount)
 	}
 	hosts := []string{"localhost", "127.0.0.1"}
 	for _, region := range l.Regions {

@@ -11,6 +11,7 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/consensus"
+	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/version"
 )
 
@@ -98,11 +99,27 @@ func (n *Node) comparePrograms(ctx context.Context) {
 	n.mix.Store(new(n.mix.Load().after(time.Now(), ownProgram(), n.Members(), n.AskPrograms(ctx))))
 }
 
-func (n *Node) reportMix(status *Status) {
+// reportLevels adds what an unfinished upgrade gives cause for.
+func (n *Node) reportLevels(status *Status) {
 	into := func(list *[]Alarm) func(code, format string, args ...any) {
 		return func(code, format string, args ...any) {
 			*list = append(*list, Alarm{code, fmt.Sprintf(format, args...)})
 		}
 	}
 	n.mix.Load().report(time.Now(), ownProgram(), into(&status.Warnings), into(&status.Alarms))
+	if n.Level() == charter.Level1 { // Installing the program must leave a healthy region healthy.
+		n.reportUncapped(into(&status.Warnings))
+	} else {
+		n.reportUncapped(into(&status.Alarms))
+	}
+}
+
+func (n *Node) reportUncapped(raise func(code, format string, args ...any)) {
+	n.Glance(func(view ledger.View) error { // A store that has stopped raises an alarm of its own.
+		if uncapped := slices.DeleteFunc(view.Peers(), func(p ledger.Peer) bool { return p.Cap != 0 }); len(uncapped) > 0 {
+			raise("no_cap", "no cap bounds the inflow from %d of the other regions, %s among them, so a thief of their keys could pay in any sum",
+				len(uncapped), n.Charter().RegionName(uncapped[0].Region))
+		}
+		return nil
+	})
 }

@@ -44,7 +44,7 @@ func (n *Node) Status() Status {
 	status.Holdings, _ = n.Store.Holdings() // A store that has stopped raises an alarm.
 	status.Alarms = n.alarms(status.Disk)
 	status.Warnings = n.warnings()
-	n.reportMix(&status)
+	n.reportLevels(&status)
 	return status
 }
 

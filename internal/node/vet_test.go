@@ -73,7 +73,7 @@ func restartBehindFence(t *testing.T, region *nodetest.Region, destroyed bool) (
 
 func liftFence(t *testing.T, region *nodetest.Region) {
 	fence, entry := restartBehindFence(t, region, true)
-	lift := region.Sign(charter.Treasury, order.Reconcile{Fence: fence.Number}).Order
+	lift := region.Sign(charter.Treasury, order.Reconcile{Fence: fence.Number, StatesCaps: true}).Order
 	lift.Generation = entry.Generation
 	signed, err := lift.Sign(region.Network.Trustees...)
 	if err != nil {

@@ -59,6 +59,24 @@ func (r *rules) followCap(view *store.View, set order.SetCap) {
 	}
 }
 
+// stateCaps has a lift state the caps that the books have, as the command line does.
+func stateCaps(view *store.View, lift *order.Reconcile) {
+	lift.StatesCaps = lift.Fence != 0 && view.Switched()
+	for _, peer := range view.Peers() {
+		if own := view.OwnCap(peer); lift.StatesCaps && own != 0 {
+			lift.Caps = append(lift.Caps, order.Cap{Source: peer.Region, Cap: own})
+		}
+	}
+}
+
+func (r *rules) followStatedCaps(view *store.View, lift order.Reconcile) {
+	for _, peer := range view.Peers() {
+		if lift.StatesCaps {
+			r.followCap(view, order.SetCap{Source: peer.Region, Cap: lift.CapOn(peer.Region)})
+		}
+	}
+}
+
 func (r *rules) checkCaps(view *store.View) {
 	for _, other := range r.regions {
 		capped := r.caps[other.id]

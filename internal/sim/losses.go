@@ -69,6 +69,7 @@ func (w *world) supply() (issued, held charter.Amount) {
 }
 
 func (r *region) reconcile(findings order.Reconcile) {
+	r.witness.look(func(view *store.View) { stateCaps(view, &findings) })
 	e := r.decree(r.afterTheLast(findings))
 	if answer := r.await(e); !e.accepted() {
 		r.fail("the reconciliation %+v got %+v", findings, answer)

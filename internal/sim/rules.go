@@ -62,6 +62,8 @@ func (r *rules) followOrder(view *store.View, signed *order.Signed) {
 		r.allowed[purse{signed.Account, body.Region}] = new(charter.Amount)
 	case order.SetCap:
 		r.followCap(view, body)
+	case order.Reconcile:
+		r.followStatedCaps(view, body)
 	}
 }
 

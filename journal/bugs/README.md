@@ -410,12 +410,9 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 - [A crowd of accounts fills a region's disks](a-crowd-of-accounts-fills-a-disk.md)
 - [A drive gives its bearer the amount of a lone payment](a-drive-gives-away-a-lone-amount.md)
-- [A restore forgets a cap, if no statement brings it back before the region reopens](a-restore-forgets-a-cap-that-nobody-heard-of.md)
 - [A thief's revocation at a purse stands if its home was restored too](a-thiefs-revocation-stands-if-home-was-restored-too.md)
-- [An accomplice with forged money can get his region's large exports refused](accomplice-fills-an-honest-regions-share.md)
 - [Phones trust a stolen node's certificate after the node is replaced](phones-trust-a-stolen-nodes-certificate.md)
 - [The leader's stolen key keeps its region's true cargo off a relay](the-leaders-stolen-key-keeps-cargo-off-a-relay.md)
-- [A thief can bring back a cap while a region is being restored, and it outlasts the cure](a-thief-can-revive-a-cap-during-a-restore.md)
 
 **Fixed**
 
@@ -486,6 +483,9 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Accounts that listed a member's key later hid her own](later-accounts-hid-a-members-own.md)
 - [In a region that had once been restored, every later restart let a forged statement set its caps](a-restart-let-a-forged-statement-set-caps.md)
 - [Dismissed trustees' keys set a cap during a restore](dismissed-trustees-set-a-cap-during-a-restore.md)
+- [An accomplice with forged money can get his region's large exports refused](accomplice-fills-an-honest-regions-share.md)
+- [A restore forgets a cap, if no statement brings it back before the region reopens](a-restore-forgets-a-cap-that-nobody-heard-of.md)
+- [A thief can bring back a cap while a region is being restored, and it outlasts the cure](a-thief-can-revive-a-cap-during-a-restore.md)
 
 ## Under load
 

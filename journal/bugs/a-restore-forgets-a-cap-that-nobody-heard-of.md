@@ -1,7 +1,7 @@
 # A restore forgets a cap, if no statement brings it back before the region reopens
 
 - Kind: security
-- State: open
+- State: fixed
 - Test: `audit.TestACapThatNoOtherRegionHeardOfStillHolds`
 
 ## How it showed
@@ -35,7 +35,11 @@ Nor does it help to put caps in the charter, since an amendment that has not lef
 
 So only a record outside the lost disks can help. There are two, a statement that has left and a signer's machine, and both are used.
 
-## Known issue
+## How it was fixed
 
-A region that is restored from a backup forgets the issues made since, and any newer cap that no other region sends back to it while it is fenced.
-The trustees must approve them again before they lift the fence. Only a machine on which the cap was signed stops them if they forget.
+At level 2 the reconciliation that lifts a fence [states every cap](../caps.md), and one that states none is rejected. The restored books no longer decide.
+The argument above still holds for trustees who have no record of their own order. They now see what they state, and a region that they leave out has the charter's cap, not none.
+
+## What it cost
+
+The trustees must keep a list of the caps on single pairs.

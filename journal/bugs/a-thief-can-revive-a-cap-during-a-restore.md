@@ -1,7 +1,7 @@
 # A thief can bring back a cap while a region is being restored, and it outlasts the cure
 
 - Kind: security
-- State: open
+- State: fixed
 - Test: `audit.TestACapThatAThiefRevivedEndsWithTheCure`, `audit.TestTrusteesWhoWereDismissedSinceTheBackupSetNoCap`, `audit.TestTrusteesWhoWereDismissedBehindAnEarlierFenceSetNoCap`
 
 ## How it showed
@@ -24,7 +24,10 @@ Only the trustees now in office were believed. The second test then passed, but 
 
 Each trades a delay, which raises an alarm, for money that a captured peer could push in unseen. So neither was kept.
 
-## Known issue
+## How it was fixed
 
-If a region's keys are in a thief's hands while it is being restored, he can bring back a cap that the trustees set after the backup and later loosened. With the keys of trustees who were dismissed since the backup (or, if that was made behind a fence, since the fence went up),
-he can set any cap. Curing the theft does not remove it. Payments into that region wait, and `cap_near` is raised. None is lost: they are credited once the trustees set or lift the cap.
+At level 2 no cap is taken from a statement. The trustees [state them all](../caps.md) when they lift the fence.
+
+## What it cost
+
+A true cap no longer comes back by itself. Statements carry no signed orders, so they are smaller.

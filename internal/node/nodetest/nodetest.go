@@ -32,6 +32,7 @@ type Region struct {
 func Network(t testing.TB, regions int) *chartertest.Network {
 	network := chartertest.New(t.Name(), regions)
 	network.Charter.NumberedInOrder = charter.MaxAccounts
+	network.Charter.InflowCap = charter.MaxAmount
 	for _, region := range network.Charter.Regions {
 		for i := range region.Nodes {
 			entry := &region.Nodes[i]

@@ -1,0 +1,40 @@
+# Levels
+
+## The problem
+
+With one node of five on a newer build, a payment was refused there and paid on the other four. The rules had no version, so each node applied its own.
+Regions also upgrade months apart, and a record in a stream can never be withdrawn. The program of e1dfa224 skips a batch with an order that it cannot read, and calls a slice with a
+record that it cannot read forged. It stops only at a proposal behind one reserved prefix.
+
+## What was chosen
+
+Two steps, each at one place in a region's history. *Activation* is an entry behind that prefix, and raises the store's format in the same commit. The *switch* is an amendment.
+The ledger keeps one row that says where both happened, and rules ask `Activated` or `Switched`. What a program of level 1 could not read is stopped at three places, whatever its kind:
+
+| What | Before its level is in force |
+|---|---|
+| An order | Rejected as `too_new`. In the log, its whole batch is passed over, as at level 1 |
+| An amendment | Rejected, with nothing kept |
+| A slice | Early, so couriers bring it again after the amendment |
+
+## How the switch knows that every region has activated
+
+| Option | Why not, or why |
+|---|---|
+| The trustees' word | Nothing checks it. One region that was missed could read no later amendment, key rotations among them |
+| An amendment for each region, with its level in the `reason` | Old programs carry that. But it is again the trustees' word, and costs a signing for each region |
+| A field in statements | An old region calls such a statement forged |
+| Three nodes' signatures for each region | At some 230 bytes each, 64 KiB would hold about 90 regions |
+| **One node's signature for each region, inside the switch** | Chosen. Nodes may stop but do not lie, so one is enough. There is room for about 280 regions, and one signing |
+
+The price is that the word travels as a file, or over the API where that is in reach. Couriers do not carry it.
+
+A ledger can meet the switch without having activated: it was restored from an older backup, or belongs to a region that was added later. To make it wait for an operator would deadlock,
+since it must take the amendments that follow the switch before it can run. So the switch activates it. The proposal then goes behind the prefix, and an old node stops.
+
+## Smaller choices
+
+- The activation was first the prefix and the byte 2. An existing test uses just those bytes for a proposal of the future, so it is spelt out in words.
+- Only four of 63 table numbers were free. Tables from 63 on now take a second byte.
+- A mix of programs is a warning for an hour before it is an alarm, since each restart of a rolling upgrade waits for the region to be healthy.
+- A build with uncommitted changes is named by a hash of its program. Two such builds must not pass for one, since a node that disagrees rejoins by itself only among equals.
