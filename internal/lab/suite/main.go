@@ -2,7 +2,7 @@
 //
 // Most tests here wait on real nodes and timers. One at a time they leave the machine
 // idle, and all at once they starve each other into elections. So the tests are cut into
-// shards, each one process pinned to cores that no other shard uses meanwhile. The run
+// shards, each one process pinned to cores for which no other shard competes. The run
 // fails unless every test that the binaries list ended exactly once.
 package main
 

@@ -11,6 +11,9 @@ type rule struct {
 	race  bool
 	cores int // for each shard
 	each  int // the most tests in one shard; zero for no limit
+	// background is for tests that only compute, and read no real clock. They get no cores of their own. They
+	// run on all at idle priority, so the kernel gives them only the time in which the other shards wait.
+	background bool
 
 	only     string            // a pattern that picks some of the tests
 	subtests map[string]string // for a test too long for one shard, a glob with a file named after each subtest
@@ -20,20 +23,25 @@ type rule struct {
 // plan lists the packages that take long, in the order in which they start: long shards first, so that
 // short ones fill the gaps at the end. journal/test-shards.md has the measurements behind the numbers.
 var plan = []rule{
-	{pkg: "internal/sim", cores: 8, flags: []string{"-fresh=384"}},
+	{pkg: "internal/sim", background: true, flags: []string{"-fresh=384"}},
+	{pkg: "internal/adversary", background: true},
+	{pkg: "internal/web", cores: 4, each: 26},
+	{pkg: "internal/consensus", race: true, cores: 2, each: 40},
 	{pkg: "internal/drill", cores: 3, each: 6},
-	{pkg: "internal/web", cores: 4, each: 24},
-	{pkg: "internal/cli", cores: 4, each: 28, subtests: map[string]string{"TestScripts": "testdata/scripts/*.txtar"}},
-	{pkg: "internal/consensus", race: true, cores: 4, each: 70},
-	{pkg: "internal/httpd", cores: 2},
+	{pkg: "internal/api", race: true, cores: 4, each: 55},
+	{pkg: "internal/courier", race: true, cores: 4, each: 36},
+	{pkg: "internal/node", race: true, cores: 4, each: 60},
+	{pkg: "internal/store", cores: 2},
+	{pkg: "internal/ledger", cores: 2},
+	{pkg: "internal/mutants", cores: 2},
+	{pkg: "internal/cli", cores: 4, each: 30, subtests: map[string]string{"TestScripts": "testdata/scripts/*.txtar"}},
+	{pkg: "internal/localnet", race: true, cores: 3},
+	{pkg: "internal/audit", cores: 2},
 	{pkg: "internal/httpd", race: true, cores: 2},
-	{pkg: "internal/localnet", race: true, cores: 4},
-	{pkg: "internal/api", race: true, cores: 4, each: 50},
-	{pkg: "internal/courier", race: true, cores: 4, each: 34},
-	{pkg: "internal/node", race: true, cores: 4, each: 50},
-	{pkg: "internal/store", cores: 4},
+	// The detector changes what a program allocates, and some of these tests weigh that.
+	{pkg: "internal/httpd", cores: 2},
 	// The detector turns on Pebble's own checks, which make the fault tests 20 times slower.
-	{pkg: "internal/store", race: true, cores: 4, only: "Beside|Watch|Instant"},
+	{pkg: "internal/store", race: true, cores: 2, only: "Beside|Watch|Instant"},
 }
 
 // concurrent names the packages, with all below them, whose goroutines share memory. The rest are

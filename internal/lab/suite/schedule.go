@@ -18,6 +18,10 @@ func schedule(ctx context.Context, cores []int, shards []*shard, run func(*shard
 	var running sync.WaitGroup
 	defer running.Wait()
 	for _, shard := range shards {
+		if shard.target.background {
+			running.Go(func() { run(shard, cores) })
+			continue
+		}
 		own := make([]int, min(shard.target.cores, len(cores)))
 		for i := range own {
 			own[i] = <-free

@@ -17,8 +17,11 @@ import (
 	"kestrelsound.coop/islandline/internal/lab/seeds"
 )
 
-// shardTimeout ends a shard that hangs. The simulation needs about half of it on two cores.
-const shardTimeout = 30 * time.Minute
+// These end a shard that hangs. One in the background may last as long as the whole run.
+const (
+	shardTimeout      = 30 * time.Minute
+	backgroundTimeout = 2 * time.Hour
+)
 
 // A shard is some of a target's tests, which one process runs.
 type shard struct {
@@ -81,18 +84,26 @@ func (s *shard) run(ctx context.Context, cores []int, logs string) {
 	s.err = errors.Join(failure, s.err)
 }
 
+func (s *shard) command(ctx context.Context, cores []int) *exec.Cmd {
+	var list []string
+	for _, core := range cores {
+		list = append(list, strconv.Itoa(core))
+	}
+	args, timeout := []string{"--cpu-list", strings.Join(list, ",")}, shardTimeout
+	if s.target.background {
+		args, timeout = append(args, "chrt", "--idle", "0"), backgroundTimeout
+	}
+	args = append(args, s.target.binary, "-test.v=test2json", "-test.paniconexit0", "-test.timeout="+timeout.String())
+	return exec.CommandContext(ctx, "taskset", slices.Concat(args, s.selection(), s.target.flags)...)
+}
+
 func (s *shard) execute(ctx context.Context, cores []int) error {
 	log, err := os.Create(s.log)
 	if err != nil {
 		return err
 	}
 	defer log.Close()
-	var list []string
-	for _, core := range cores {
-		list = append(list, strconv.Itoa(core))
-	}
-	args := []string{"-c", strings.Join(list, ","), s.target.binary, "-test.v=test2json", "-test.paniconexit0", "-test.timeout=" + shardTimeout.String()}
-	cmd := exec.CommandContext(ctx, "taskset", slices.Concat(args, s.selection(), s.target.flags)...)
+	cmd := s.command(ctx, cores)
 	cmd.Dir, cmd.Stdout, cmd.Stderr = s.target.dir, log, log
 	cmd.Env = append(cmd.Environ(), seeds.Environment()...)
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}

@@ -42,17 +42,18 @@ func runToy(t *testing.T, plan []rule, files map[string]string) (ran []string, s
 }
 
 func TestEveryTestRunsOnceAndPinnedWhetherOrNotThePlanKnowsIt(t *testing.T) {
-	plan := []rule{{pkg: "cut", cores: 1, each: 2, subtests: map[string]string{"TestFiles": "*.txt"}}}
+	plan := []rule{{pkg: "cut", cores: 1, each: 2, subtests: map[string]string{"TestFiles": "*.txt"}}, {pkg: "idle", background: true}}
 	ran, said, err := runToy(t, plan, map[string]string{
-		"new/a_test.go": `func TestNew(t *testing.T) { note(t) }`,
-		"cut/x.txt":     "",
-		"cut/xy.txt":    "",
+		"new/a_test.go":  `func TestNew(t *testing.T) { note(t) }`,
+		"idle/a_test.go": `func TestIdle(t *testing.T) { note(t) }`,
+		"cut/x.txt":      "",
+		"cut/xy.txt":     "",
 		"cut/a_test.go": `func TestA(t *testing.T) { note(t) }
 			func TestFiles(t *testing.T) { for _, name := range []string{"x", "xy", "unknown"} { t.Run(name, note) } }
 			func TestAB(t *testing.T) { note(t) }
 			func FuzzA(f *testing.F) { f.Add(1); f.Fuzz(func(t *testing.T, _ int) { note(t) }) }`,
 	})
-	want := "FuzzA/seed#0@1 TestA@1 TestAB@1 TestFiles/unknown@1 TestFiles/x@1 TestFiles/xy@1 TestNew@1"
+	want := "FuzzA/seed#0@1 TestA@1 TestAB@1 TestFiles/unknown@1 TestFiles/x@1 TestFiles/xy@1 TestIdle@1 TestNew@1"
 	if err != nil || strings.Join(ran, " ") != want || !strings.Contains(said, "(3 of 3)") {
 		t.Errorf("it ran %v, and said:\n%s", ran, said)
 	}
