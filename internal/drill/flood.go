@@ -65,7 +65,8 @@ func flood(ctx context.Context, d *Drill) error {
 	d.profile(ctx, 0, 0)
 
 	defer f.giveUpInTime(run)()
-	if err := errors.Join(f.drainUnderAttack(ctx), f.failover.finish(), relent()); err != nil {
+	upgraded := f.upgradeMidway(ctx)
+	if err := errors.Join(f.drainUnderAttack(ctx), upgraded(), f.failover.finish(), relent()); err != nil {
 		return err
 	}
 	return f.report(ctx)

@@ -64,6 +64,7 @@ func (d *Drill) attach(plan localnet.Plan) (err error) {
 func (d *Drill) launch(ctx context.Context, plan localnet.Plan) (err error) {
 	plan.Dir = filepath.Join(d.work, "network")
 	plan.StickSync = d.Stick
+	plan.Level1 = d.Old != ""
 	if d.Net, err = localnet.Create(plan); err != nil {
 		return err
 	}
@@ -76,6 +77,9 @@ func (d *Drill) launch(ctx context.Context, plan localnet.Plan) (err error) {
 		if d.Net.Binary, err = localnet.Build(ctx, dir); err != nil {
 			return err
 		}
+	}
+	for _, node := range d.Net.Nodes() {
+		node.Binary = d.Old
 	}
 	fsync, err := measure.Fsync(d.work)
 	if err := errors.Join(err, d.pin(), d.profiler.prepare(d.Profile, d.Net.Nodes())); err != nil {

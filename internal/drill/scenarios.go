@@ -19,6 +19,7 @@ var Scenarios = []Scenario{
 	{"overload", "Three times the peak, with junk and polling, and then an ordinary load.", overload},
 	{"aged", "An ordinary load on a ledger of 20 million payments or more, with a restart, an emptied node and a blackout.", aged},
 	{"storm", "Three regions trade for two minutes under every kind of fault.", storm},
+	{"upgrade", "Three trading regions go from an older program to this one, under faults.", upgrade},
 	{"network", "Forty regions trade through a split, failures, boats and satellite windows.", wholeNetwork},
 	{"windows", "Eight regions settle by short, thin, lossy satellite windows, relays and one boat.", windows},
 }

@@ -31,10 +31,12 @@ type squall struct {
 	nodes  []*localnet.Node
 }
 
-var squallFaults = []struct {
+type squallFault struct {
 	kind   string
 	strike func(*squall, context.Context) error
-}{
+}
+
+var squallFaults = []squallFault{
 	{"confined old disk", (*squall).confineOldDisk},
 	{"kill", (*squall).kill},
 	{"rotten volume", (*squall).rotVolume},

@@ -87,20 +87,24 @@ func storm(ctx context.Context, d *Drill) error {
 // countSnapshots reads the nodes' logs, which outlast the kills and replacements
 // that reset their counters. A storm that installed none has not tried them.
 func (d *Drill) countSnapshots() error {
-	installed := 0
-	err := filepath.WalkDir(d.Net.Dir, func(path string, entry fs.DirEntry, err error) error {
-		if err != nil || entry.Name() != localnet.LogName {
-			return nil // A running node's files come and go.
-		}
-		said, err := os.ReadFile(path)
-		installed += bytes.Count(said, []byte(`msg="a snapshot arrived"`))
-		return err
-	})
+	installed, err := d.countInLogs(`msg="a snapshot arrived"`)
 	d.Figure("snapshots_installed", installed)
 	if err == nil && installed == 0 {
 		return errors.New("no node installed a snapshot")
 	}
 	return err
+}
+
+func (d *Drill) countInLogs(words string) (count int, err error) {
+	err = filepath.WalkDir(d.Net.Dir, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.Name() != localnet.LogName {
+			return nil // A running node's files come and go.
+		}
+		said, err := os.ReadFile(path)
+		count += bytes.Count(said, []byte(words))
+		return err
+	})
+	return count, err
 }
 
 func (d *Drill) countFaults() {

@@ -39,12 +39,7 @@ func (r *Region) Amend(reason string) error {
 		}
 		entry.Nodes = append(entry.Nodes, card.Node)
 	}
-	amendment := n.papers.Current.Next(charter.Amendment{Reason: reason, Region: &entry})
-	signed, err := charter.Sign(amendment.Draft(), n.Trustees...)
-	if err != nil {
-		return err
-	}
-	return errors.Join(n.papers.Amend(signed), n.papers.Write(n.CharterFile()))
+	return n.enact(charter.Amendment{Reason: reason, Region: &entry})
 }
 
 // Submit hands the region every amendment that it lacks.

@@ -13,6 +13,9 @@ func (w *world) storm() {
 	if w.settings.LosesRegion {
 		w.after(w.between(0, w.settings.Storm-second), w.regions[0].keepBackup)
 	}
+	if w.upgrades {
+		w.often(w.settings.Storm/int64(2*w.settings.Regions+2), w.upgradeBit)
+	}
 	w.blow(w.settings.Storm)
 }
 

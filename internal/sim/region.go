@@ -44,6 +44,9 @@ type region struct {
 func (w *world) found() {
 	w.network = chartertest.New("simulation", w.settings.Regions)
 	w.network.Charter.NumberedInOrder = uint32(w.settings.Accounts) // Purses and newcomers draw their numbers.
+	if w.upgrades {
+		w.network.AtLevel1()
+	}
 	w.charter, w.secrets, w.calm = w.network.Charter, map[charter.Key]*charter.Secret{}, true
 	w.editions = []edition{{w.charter, w.network.Trustees}}
 	for _, entry := range w.charter.Regions {

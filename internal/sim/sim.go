@@ -65,6 +65,8 @@ type world struct {
 	agenda  agenda
 	calm    bool
 	crowded bool
+	// upgrades is set if the network begins at level 1.
+	upgrades bool
 	// inOrdeal is set for a run's last act, which has an operator of its own.
 	inOrdeal bool
 	// upkeepHeld keeps nodes from fetching any history that they may go without.
@@ -107,6 +109,7 @@ func Run(seed uint64, trace io.Writer) (outcome Outcome) {
 	}()
 	w.settings = w.chooseSettings()
 	w.planTills(seed)
+	w.planUpgrade(seed)
 	w.tell("seed %d: %+v", seed, w.settings)
 	w.planVolumes(seed)
 	w.found()

@@ -21,7 +21,7 @@ func TestEveryPromiseHoldsOnFixedAndFreshSeeds(t *testing.T) {
 		all = append(all, 1000+seed)
 	}
 	for seed := range uint64(8) {
-		all = append(all, firstWithTills+8*seed)
+		all = append(all, firstWithTills+8*seed, firstUpgraded+4*seed)
 	}
 	fresh := seeds.Fresh(t.Name())
 	for range *freshSeeds {
@@ -71,6 +71,7 @@ func TestEveryPromiseHoldsOnFixedAndFreshSeeds(t *testing.T) {
 		"exhibits brought for an order", "exhibits brought for a slice", "exhibits brought for a release",
 		"follower took a base", "follower crashed in a write", "follower crashed at every step", "follower outrun by the log",
 		"follower's log replayed", "follower contradicted",
+		"level activated", "level switched in the storm",
 		"sale sent back", "stranger shed", "turn given in a crowd",
 		"slow leader handed over", "sync failed", "entries declined for want of room",
 		"dead leaver and two disks lost", "pin damaged during a founding", "old disk vouched for",

@@ -1,0 +1,16 @@
+package drill
+
+import (
+	"testing"
+	"time"
+
+	"kestrelsound.coop/islandline/internal/lab/releasetest"
+)
+
+func TestAnUpgradeFromTheLastReleaseKeepsEveryPromise(t *testing.T) {
+	rehearse(t, "upgrade", Options{Scale: 0.03, For: 12 * time.Second, Old: releasetest.Program(t)}, "replicas_differed", "credited_from_old_cargo", "credited_by_drive")
+}
+
+func TestAnUpgradeInAFloodKeepsEveryPromise(t *testing.T) {
+	rehearse(t, "flood", Options{Scale: 0.005, Old: releasetest.Program(t)}, "replicas_differed", "activated_at_percent")
+}
