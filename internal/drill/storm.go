@@ -123,6 +123,8 @@ func (d *Drill) populateStorm(ctx context.Context, lasting time.Duration) (towns
 		if err := d.Populate(ctx, region, d.Scaled(usualAccounts/stormRegions), stormBalance); err != nil {
 			return nil, err
 		}
+	}
+	for _, region := range d.Net.Regions { // The crowd must not be used before every region has joined.
 		d.Follow(region, 0, 1, 10, 100)
 		town, err := errand.Open(ctx, d.Net, region, d.Record, errand.Stories*d.Scaled(int(lasting/eachStoryEvery)))
 		if err != nil {
