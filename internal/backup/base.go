@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
+	"hash/crc32"
 	"io"
 	"maps"
 	"regexp"
@@ -18,6 +19,7 @@ type BaseJob struct {
 	dir   Dir
 	asked Request
 
+	sums    *checksums
 	verdict verdict
 	err     error
 }
@@ -26,7 +28,13 @@ var errNoBase = errors.New("the node sent no base")
 
 // Run does the job, which must then be given to FinishBase.
 func (j *BaseJob) Run(from Node) {
-	_, _, j.err = j.dir.add(j.asked.KeyID, func(held store.Held, last *Summary) (Summary, error) {
+	_, _, j.err = j.dir.add(j.asked.KeyID, func(held store.Held, last *Summary) (_ Summary, err error) {
+		if j.sums, err = j.dir.readChecksums(); err == nil {
+			err = j.sums.scrub(j.dir, held)
+		}
+		if err != nil {
+			return Summary{}, err
+		}
 		j.asked.Held = slices.SortedFunc(maps.Keys(held), func(a, b volume.Hash) int { return bytes.Compare(a[:], b[:]) })
 		j.asked.Last = last
 		answer, err := from.Base(j.asked)
@@ -40,7 +48,7 @@ func (j *BaseJob) Run(from Node) {
 		if j.verdict.Outcome != caughtUp || j.verdict.Base == nil {
 			return Summary{}, errNoBase
 		}
-		return *j.verdict.Base, nil
+		return *j.verdict.Base, j.dir.put(j.dir.path(checksumsName), note(j.sums))
 	})
 }
 
@@ -57,7 +65,9 @@ func (j *BaseJob) receive(answer io.Reader) error {
 		case kind != beginFrame || name != partialState && !fileName.MatchString(name):
 			err = errBadFrame
 		default:
-			err = j.dir.receive(name, func(file io.Writer) error { return j.copyFile(file, answer) })
+			sum := crc32.New(castagnoli)
+			err = j.dir.receive(name, func(file io.Writer) error { return j.copyFile(io.MultiWriter(sum, file), answer) })
+			j.sums.Files[name] = sum.Sum32()
 		}
 		if err == errAnswered {
 			return nil

@@ -60,7 +60,8 @@ type copying struct {
 	head     consensus.Cursor
 	asOf     charter.Time
 	segment  segment
-	logBytes int64 // since the newest base
+	headPath string // of the segment that holds the head, if this run wrote it
+	logBytes int64  // since the newest base
 	// trimmed counts the answers in a row from nodes whose logs do not reach back to the head.
 	trimmed int
 	// damaged means that the log has a Gap, so that only a new base can make the copy whole.
@@ -126,6 +127,9 @@ func (f *Follower) Poll(from Node) (pace Pace, err error) {
 			return Soon, err
 		}
 	}
+	if err := f.checkInPlace(); err != nil {
+		return Soon, err
+	}
 	if f.copy != nil && f.copy.awaitsBase() {
 		return AfterBase, nil
 	}
@@ -150,6 +154,27 @@ func (f *Follower) Poll(from Node) (pace Pace, err error) {
 		return AtOnce, nil
 	}
 	return Soon, nil
+}
+
+// checkInPlace keeps a follower from claiming a copy that has been deleted or moved, since
+// writes to an open segment would still succeed. It then begins again from whatever is left.
+func (f *Follower) checkInPlace() error {
+	c := f.copy
+	if c == nil {
+		return nil
+	}
+	states, err := c.states()
+	if err == nil && c.Base != nil && len(states) == 0 {
+		err = ErrEmpty
+	}
+	if err == nil && c.headPath != "" {
+		_, err = c.FS.Stat(c.headPath)
+	}
+	if err != nil {
+		f.leave()
+		return fmt.Errorf("%s is no longer as it was left: %w", c.Path, err)
+	}
+	return nil
 }
 
 func (f *Follower) request() Request {
@@ -181,6 +206,7 @@ func (c *copying) append(next run, limits Limits) error {
 	if err := c.segment.append(c.Dir, next); err != nil {
 		return err
 	}
+	c.headPath = c.segment.path
 	c.head, c.logBytes = next.last, c.logBytes+int64(len(next.ciphertext))
 	if c.segment.bytes >= limits.SegmentBytes {
 		c.segment.close()
@@ -259,6 +285,9 @@ func (f *Follower) choose(v verdict) error {
 
 // settledHistories first drops any state that a pulled drive left empty.
 func (f *Follower) settledHistories() ([]History, error) {
+	if err := f.root.makeDirs(""); err != nil {
+		return nil, err
+	}
 	numbers, err := numbered[int](f.root, historyForm)
 	for _, number := range numbers {
 		if h := f.root.history(number); err == nil && h.HasState() {
@@ -322,7 +351,7 @@ func (f *Follower) FinishBase(job *BaseJob) error {
 	c.Base, c.logBytes, c.trimmed, c.damaged = job.verdict.Base, 0, 0, false
 	if c.Base.Cursor.Index > c.head.Index {
 		c.segment.close()
-		c.head, c.asOf = c.Base.Cursor, c.Base.Time
+		c.head, c.asOf, c.headPath = c.Base.Cursor, c.Base.Time, ""
 	}
 	if older := job.asked.Last; older != nil {
 		c.pruneLog(older.Cursor.Index)

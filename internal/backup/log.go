@@ -140,6 +140,7 @@ func (d Dir) pruneLog(olderBase uint64) {
 // A segment is the one that a follower is writing. The zero value is none.
 type segment struct {
 	file  vfs.File
+	path  string
 	bytes int64
 	keyID uint64 // of its last run
 }
@@ -157,7 +158,7 @@ func (s *segment) append(d Dir, next run) (err error) {
 		if err != nil {
 			return err
 		}
-		s.file = file
+		s.file, s.path = file, path
 	}
 	content := next.encode()
 	if err := writeFrame(s.file, runFrame, content); err != nil {

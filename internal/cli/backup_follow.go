@@ -32,7 +32,7 @@ func (c followBackupCommand) Run(s *session) error {
 	}
 	var nodes []backup.Node
 	for i := range by.Nodes() {
-		nodes = append(nodes, followedNode{s, by.Pin(i).Once()})
+		nodes = append(nodes, &followedNode{s, by.Pin(i).Once(), pollPatience})
 	}
 	follower.Run(s.ctx, nodes, nodeCommand{}.logger(s).With("region", by.region.Name))
 	return follower.Close()
@@ -61,26 +61,34 @@ func (s *session) follower() (*actor, error) {
 
 // pollPatience is how long a node may leave the follower unanswered before another is asked.
 // A sound one answers within half a second, and one run then crosses a link of 2 Mbit/s in a second.
-const pollPatience = 3 * time.Second
+const pollPatience, maxPollPatience = 2 * time.Second, 32 * time.Second
 
 type followedNode struct {
 	session *session
 	pinned  *client.Client
+	// patience doubles at each timeout, since one entry may be many times a usual run.
+	patience time.Duration
 }
 
-func (n followedNode) Log(asked backup.Request) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(n.session.ctx, pollPatience)
+func (n *followedNode) Log(asked backup.Request) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(n.session.ctx, n.patience)
 	defer cancel()
 	request, _ := json.Marshal(asked)
-	return n.pinned.FollowLog(ctx, request)
+	answer, err := n.pinned.FollowLog(ctx, request)
+	if err == nil {
+		n.patience = pollPatience
+	} else if ctx.Err() != nil {
+		n.patience = min(2*n.patience, maxPollPatience)
+	}
+	return answer, err
 }
 
-func (n followedNode) Base(asked backup.Request) (io.ReadCloser, error) {
+func (n *followedNode) Base(asked backup.Request) (io.ReadCloser, error) {
 	request, _ := json.Marshal(asked)
 	return n.session.download(func(ctx context.Context) (io.ReadCloser, error) { return n.pinned.FollowBase(ctx, request) })
 }
 
-func (n followedNode) Contradict(entry consensus.Cursor) error {
+func (n *followedNode) Contradict(entry consensus.Cursor) error {
 	ctx, cancel := context.WithTimeout(n.session.ctx, pollPatience)
 	defer cancel()
 	request, _ := json.Marshal(entry)

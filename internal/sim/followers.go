@@ -218,8 +218,18 @@ func (f *follower) judge(seed uint64) {
 		newcomer.crashAtEveryStep(end)
 	}
 	f.catchUp(end)
+	if seed%everyStepSeeds == 1 {
+		f.loseCopy(end)
+	}
 	f.crash(true)
 	f.checkCopy(0)
+}
+
+// loseCopy deletes the directory under a running follower, which must claim nothing until it has another.
+func (f *follower) loseCopy(end uint64) {
+	f.region.must(f.disk.log.RemoveAll(storeDir), "deleting the follower's copy")
+	f.claimed = 0
+	f.catchUp(end)
 }
 
 // crashAtEveryStep has copies of a stopped follower catch up, each failing one write later than the last.
