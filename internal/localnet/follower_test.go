@@ -37,6 +37,38 @@ func operate(t *testing.T, program string, network *localnet.Network, args ...st
 	return said
 }
 
+func startSmall(ctx context.Context, t *testing.T, program string, plan localnet.Plan) *localnet.Network {
+	plan.Dir, plan.Regions = t.TempDir(), localnet.Regions(1)
+	if plan.Tune == nil {
+		plan.Tune = func(_ string, _ int, config *home.Config) { config.Small = true }
+	}
+	network := must(localnet.Create(plan))
+	t.Cleanup(func() { network.Close() })
+	network.Binary = program
+	check(t, network.Start(ctx))
+	return network
+}
+
+func burn(region *localnet.Region) {
+	var fire sync.WaitGroup
+	for _, node := range region.Nodes {
+		fire.Go(func() { node.Kill() })
+	}
+	fire.Wait()
+}
+
+func restoreFromFollower(ctx context.Context, t *testing.T, network *localnet.Network) {
+	region, began := network.Regions[0], time.Now()
+	region.KillFollower()
+	for _, node := range region.Nodes {
+		check(t, os.RemoveAll(node.DataDir()))
+		check(t, os.RemoveAll(node.RunDir()))
+		operate(t, network.Binary, network, "backup", "restore", "--whole-region", region.FollowerCopy(), "--home", node.Home)
+	}
+	t.Logf("each node was restored in about %v", time.Since(began)/charter.RegionSize)
+	check(t, network.Start(ctx))
+}
+
 // A paid is a payment that was acknowledged.
 type paid struct {
 	payer charter.AccountID
@@ -124,12 +156,7 @@ func endedChildrensTime() time.Duration {
 func TestAFireUnderLoadLosesNoPaymentThatWasSaidToBeCopied(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 9*time.Minute)
 	defer cancel()
-	network := must(localnet.Create(localnet.Plan{
-		Dir: t.TempDir(), Regions: localnet.Regions(1), Tune: func(_ string, _ int, config *home.Config) { config.Small = true },
-	}))
-	defer network.Close()
-	network.Binary = must(localnet.Build(ctx, t.TempDir()))
-	check(t, network.Start(ctx))
+	network := startSmall(ctx, t, must(localnet.Build(ctx, t.TempDir())), localnet.Plan{})
 	region := network.Regions[0]
 	var keys []charter.Key
 	var members []*client.Client
@@ -145,13 +172,7 @@ func TestAFireUnderLoadLosesNoPaymentThatWasSaidToBeCopied(t *testing.T) {
 
 	var m market
 	before := endedChildrensTime()
-	m.trade(ctx, region, members, func() {
-		var fire sync.WaitGroup
-		for _, node := range region.Nodes {
-			fire.Go(func() { node.Kill() })
-		}
-		fire.Wait()
-	})
+	m.trade(ctx, region, members, func() { burn(region) })
 	var took []time.Duration
 	for _, payment := range m.paid {
 		took = append(took, payment.took)
@@ -162,15 +183,7 @@ func TestAFireUnderLoadLosesNoPaymentThatWasSaidToBeCopied(t *testing.T) {
 		return
 	}
 
-	region.KillFollower()
-	for _, node := range region.Nodes {
-		check(t, os.RemoveAll(node.DataDir()))
-		check(t, os.RemoveAll(node.RunDir()))
-		began := time.Now()
-		operate(t, network.Binary, network, "backup", "restore", "--whole-region", region.FollowerCopy(), "--home", node.Home)
-		t.Logf("%s was restored in %v", node, time.Since(began))
-	}
-	check(t, network.Start(ctx))
+	restoreFromFollower(ctx, t, network)
 	lost := m.lost(ctx, t, members)
 	t.Logf("%d were lost, of the last %d that were not said to be copied", len(lost), len(m.paid)-m.copied)
 	if m.copied == 0 || len(lost) > 0 && slices.Min(lost) < m.copied {
@@ -205,13 +218,9 @@ func TestTheFirstReleasesBackupsOpenAndGoOnWithoutTheirKey(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
 	defer cancel()
 	older, newer := releasetest.Program(t), must(localnet.Build(ctx, t.TempDir()))
-	network := must(localnet.Create(localnet.Plan{
-		Dir: t.TempDir(), Regions: localnet.Regions(1), Level1: true,
-		Tune: func(_ string, _ int, config *home.Config) { config.Small, config.VolumeKiB = true, 1 },
-	}))
-	defer network.Close()
-	network.Binary = older
-	check(t, network.Start(ctx))
+	network := startSmall(ctx, t, older, localnet.Plan{
+		Level1: true, Tune: func(_ string, _ int, config *home.Config) { config.Small, config.VolumeKiB = true, 1 },
+	})
 	region, drive := network.Regions[0], t.TempDir()
 	nightly, salvaged, key := filepath.Join(drive, "nightly"), filepath.Join(drive, "salvaged"), filepath.Join(drive, "safe.key")
 	keys := make([]charter.Key, 200)
@@ -236,5 +245,26 @@ func TestTheFirstReleasesBackupsOpenAndGoOnWithoutTheirKey(t *testing.T) {
 		if said := operate(t, program, network, "backup", "verify", nightly, "--backup-key", key); !bytes.Contains(said, []byte("205.00 KSD")) {
 			t.Errorf("%s finds: %s", program, said)
 		}
+	}
+}
+
+func TestAFollowersLogIsReplayedAcrossAnActivation(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+	defer cancel()
+	network := startSmall(ctx, t, must(localnet.Build(ctx, t.TempDir())), localnet.Plan{Level1: true})
+	region := network.Regions[0]
+	check(t, region.StartFollower(ctx))
+	check(t, region.WaitCopied(ctx))
+	check(t, region.Issue(ctx, 100))
+	must(region.Client().As(region.Operator).Activate(ctx))
+	check(t, region.Issue(ctx, 23))
+	check(t, region.WaitCopied(ctx))
+	burn(region)
+	if said := operate(t, network.Binary, network, "backup", "verify", region.FollowerCopy()); !bytes.Contains(said, []byte("1.23 KSD")) {
+		t.Errorf("the copy holds: %s", said)
+	}
+	restoreFromFollower(ctx, t, network)
+	if _, err := region.Client().Activation(ctx); err != nil {
+		t.Errorf("the restored region has not activated: %v", err)
 	}
 }
