@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
 
 	"kestrelsound.coop/islandline/internal/backup"
 	"kestrelsound.coop/islandline/internal/node"
@@ -80,7 +81,7 @@ func (f backupKeyFlag) openBase(s *session, path string, history bool) (opened o
 	case !found.IsDir() && !history:
 		return opened, usagef("%s is a single file, whose history cannot come later", path)
 	case !found.IsDir():
-		opened.ReadCloser, err = f.openFile(s, path)
+		opened.ReadCloser, err = f.openFile(s, path, found.Mode().IsRegular())
 		return opened, err
 	}
 	newest, err := f.newest(s, path)
@@ -99,30 +100,47 @@ func (f backupKeyFlag) openBase(s *session, path string, history bool) (opened o
 }
 
 // openFile also reads one in the clear: a ledger that a node has kept, or a salvage of the first release.
-func (f backupKeyFlag) openFile(s *session, path string) (io.ReadCloser, error) {
+func (f backupKeyFlag) openFile(s *session, path string, regular bool) (io.ReadCloser, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
-	content := bufio.NewReader(file)
-	opened := struct {
-		io.Reader
-		io.Closer
-	}{content, file}
-	if !backup.IsEncrypted(content) {
-		return opened, nil
-	}
-	key, err := f.read(s, path)
-	if err == nil {
-		if opened.Reader, err = key.Decrypt(content); err != nil {
-			err = fmt.Errorf("%s: %w", path, err)
+	opened := backupFile{file, sync.OnceValues(func() (io.Reader, error) {
+		content := bufio.NewReader(file)
+		if !backup.IsEncrypted(content) {
+			return content, nil
 		}
+		key, err := f.read(s, path)
+		if err != nil {
+			return nil, err
+		}
+		plain, err := key.Decrypt(content)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+		return plain, nil
+	})}
+	if !regular {
+		return opened, nil // A pipe may be silent for long, and a restore must hold its lock meanwhile.
 	}
-	if err != nil {
+	if _, err := opened.plain(); err != nil {
 		file.Close()
 		return nil, err
 	}
 	return opened, nil
+}
+
+type backupFile struct {
+	io.Closer
+	plain func() (io.Reader, error)
+}
+
+func (f backupFile) Read(into []byte) (int, error) {
+	plain, err := f.plain()
+	if err != nil {
+		return 0, err
+	}
+	return plain.Read(into)
 }
 
 // open returns all that a backup holds as one snapshot. For a follower's copy it replays the log, in a temporary directory.

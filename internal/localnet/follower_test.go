@@ -25,6 +25,7 @@ import (
 var (
 	firePayments = flag.Int("fire-payments", 1500, "how many payments come before the fire")
 	fireRate     = flag.Int("fire-rate", 500, "how many are offered each second")
+	fireCopy     = flag.String("fire-copy", "", "an empty `directory` for the follower's copy, so that it need not share the nodes' disk")
 	fireUnkept   = flag.Bool("fire-unfollowed", false, "run no follower and light no fire, to compare what the payments cost")
 )
 
@@ -165,6 +166,10 @@ func TestAFireUnderLoadLosesNoPaymentThatWasSaidToBeCopied(t *testing.T) {
 		keys, members = append(keys, secret.Key()), append(members, region.Client().As(secret))
 	}
 	must(region.Populate(ctx, keys, 1_000_000))
+	if *fireCopy != "" {
+		check(t, os.Mkdir(filepath.Dir(region.FollowerCopy()), 0o700))
+		check(t, os.Symlink(*fireCopy, region.FollowerCopy()))
+	}
 	if !*fireUnkept {
 		check(t, region.StartFollower(ctx))
 		check(t, region.WaitCopied(ctx))
