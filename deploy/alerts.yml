@@ -136,6 +136,16 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The ledger of {{ $labels.instance }} differs from another node's."
+      - alert: LedgerDisputed
+        expr: islandline_ledger_disputed > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has stopped answering: its ledger is not one of three that agree."
+      - alert: LedgerReplaced
+        expr: islandline_alarms{code="ledger_replaced"} > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "The ledger of {{ $labels.instance }} differed, and is kept as evidence."
       - alert: TwoHistories
         expr: islandline_alarms{code="two_histories"} > 0
         labels: {severity: critical}
@@ -147,7 +157,7 @@ groups:
         annotations:
           summary: "The store of {{ $labels.instance }} has failed, is damaged, or was set aside."
       - alert: OtherAlarm
-        expr: islandline_alarms{code!~"backup_.*|cap_near|cap_reached|stream_halted|charter_forked|fenced|replicas_differ|two_histories|over_budget|disk_.*|store_.*"} > 0
+        expr: islandline_alarms{code!~"backup_.*|cap_near|cap_reached|stream_halted|charter_forked|fenced|replicas_differ|ledger_.*|two_histories|over_budget|disk_.*|store_.*"} > 0
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} raises {{ $labels.code }}."

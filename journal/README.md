@@ -52,6 +52,7 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 
 | | |
 |---|---|
+| [A node that disagrees stops](agreement.md) | Finding a different ledger within a second at no cost in availability, and holding a refusal for a second node |
 | [Old and empty disks](disk-recovery.md) | A node that has forgotten what it acknowledged, and cannot know it |
 | [The mark on a second device](mark-device.md) | What a stick that is seldom written can prove, and what it cannot |
 | [Whose disk it is](lineages.md) | Rehearsals, spares and stale marks, and a name that no operator can reuse |

@@ -25,6 +25,7 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	own.gauge("ready", "1 if the node can answer for its region.", flag(status.Ready))
 	own.gauge("leader", "1 if the node leads.", flag(status.Leader == status.Node))
 	own.gauge("fenced", "1 if the region is read-only after a restore.", flag(status.Fenced != ""))
+	own.gauge("ledger_disputed", "1 if the node has stopped, since its ledger is not one of three that agree.", flag(c.node.Disputed()))
 	own.gauge("applied_index", "The last entry of the log that the node applied.", float64(status.Applied))
 	own.gauge("clock_seconds", "The node's clock.", seconds(c.node.Clock()))
 	own.gauge("region_time_seconds", "The region's time, as the node has it.", seconds(status.Time))

@@ -9,6 +9,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/node"
 	"kestrelsound.coop/islandline/internal/store"
@@ -36,6 +37,7 @@ func (s *Server) addOperatorRoutes() {
 	serve(s, s.tending("POST /v1/node/vouch", "vouch", "Vouch that this node's disk is the one it last wrote"), s.vouch)
 	serve(s, s.tending("POST /v1/node/excuse", "excuse", "Restart the region without a fifth node that is dead"), s.excuse)
 	serve(s, s.tending("POST /v1/node/dismiss", "dismiss", "Stop waiting for a dead node that is being replaced"), s.dismiss)
+	serve(s, s.tending("POST /v1/node/recopy", "recopy", "Replace this node's ledger, which differs, by another's"), s.recopy)
 	serve(s, s.tending("POST /v1/node/handover", "handOver", "Pass leadership on, if this node has it"), s.handOver)
 	serve(s, s.operating("POST /v1/time", "confirmTime", "Tell the leader that the nodes' clocks are right"), s.confirmTime)
 	serve(s, s.operating("POST /v1/reopen", "reopen", "Say that a region which was long off has not been restored elsewhere"), s.reopen)
@@ -85,10 +87,30 @@ func (s *Server) listHalts(ctx context.Context, _ *struct{}) (out client.Halts, 
 
 type done struct{}
 
+// checkAddressee refuses a word that is meant for another node, and says what was therefore not done.
+func (s *Server) checkAddressee(id charter.NodeID, undone string) error {
+	if id == s.node.ID() {
+		return nil
+	}
+	return refuse(client.CodeCannot, "this is node %d, and it was reached at the address of node %d", s.node.ID(), id).
+		hint(undone + "; check the nodes' addresses, and any router between")
+}
+
+func (s *Server) recopy(ctx context.Context, in *struct{ Body client.Recopying }) (done, error) {
+	if err := s.checkAddressee(in.Body.Node, "nothing was changed"); err != nil {
+		return done{}, err
+	}
+	donors, err := s.node.Recopy(in.Body.From)
+	if err != nil {
+		return done{}, refuse(client.CodeCannot, "%v", err)
+	}
+	s.log.Warn("an operator said that this node's ledger is wrong", "right", donors, "key", bearer(ctx))
+	return done{}, nil
+}
+
 func (s *Server) vouch(ctx context.Context, in *struct{ Body client.Vouching }) (done, error) {
-	if in.Body.Node != s.node.ID() {
-		return done{}, refuse(client.CodeCannot, "this is node %d, and it was reached at the address of node %d", s.node.ID(), in.Body.Node).
-			hint("nothing was vouched for; check the nodes' addresses, and any router between")
+	if err := s.checkAddressee(in.Body.Node, "nothing was vouched for"); err != nil {
+		return done{}, err
 	}
 	if in.Body.MarkErased {
 		s.node.MarkErased()

@@ -79,6 +79,7 @@ type commands struct {
 	Confirm  confirmCommand  `cmd:"" group:"Operators" help:"Fetch the signed record of the trade with a restored or forked region."`
 	Rotate   rotateCommand   `cmd:"" group:"Operators" help:"Make a node's next keys."`
 	Vouch    vouchCommand    `cmd:"" group:"Operators" help:"Tell a waiting node that its disk is current."`
+	Recopy   recopyCommand   `cmd:"" group:"Operators" help:"Replace the ledger of a node that differs from the others."`
 	Excuse   excuseCommand   `cmd:"" group:"Operators" help:"Restart a region without a fifth node that is dead."`
 	Dismiss  dismissCommand  `cmd:"" group:"Operators" help:"Stop waiting for a dead node that is being replaced."`
 	Reopen   reopenCommand   `cmd:"" group:"Operators" help:"Let a region go on after a long outage, if it has not been restored elsewhere."`

@@ -19,19 +19,14 @@ func (c vouchCommand) Run(s *session) error {
 	if err != nil {
 		return err
 	}
-	// A node that is being replaced still votes.
-	node := s.charter.LastEntry(by.region.ID, c.Node)
-	if node == nil {
-		return usagef("%s has no node %d", by.region.Name, c.Node)
-	}
-	if !c.Yes && !s.confirm("If its disk was restored, copied or rolled back, or a spare has stood in for it, this can lose payments that were acknowledged.\nIs it the very disk that the node last wrote?") {
-		return failf("nothing was vouched for").hinting(`start the other nodes if you can: five need nobody's word, and four only "islandline excuse"`)
-	}
-	alone, err := client.New(client.Config{Charter: s.charter, Region: by.region.ID, Nodes: []string{node.API}})
+	alone, err := s.reachAlone(by, c.Node)
 	if err != nil {
 		return err
 	}
 	defer alone.Close()
+	if !c.Yes && !s.confirm("If its disk was restored, copied or rolled back, or a spare has stood in for it, this can lose payments that were acknowledged.\nIs it the very disk that the node last wrote?") {
+		return failf("nothing was vouched for").hinting(`start the other nodes if you can: five need nobody's word, and four only "islandline excuse"`)
+	}
 	if err := alone.As(by.key.Secret).VouchWith(s.patience(), client.Vouching{Node: c.Node, MarkErased: c.MarkErased}); err != nil {
 		return err
 	}

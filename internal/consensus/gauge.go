@@ -65,7 +65,7 @@ func (c *Core) tickGauge() {
 		c.judgeReport()
 	}
 	slow := g.plainlySlow || g.strikes >= slowStrikes || c.now < g.asideUntil
-	if unfit := slow || c.savingRoom || c.damaged; unfit != c.self.unfit {
+	if unfit := slow || c.savingRoom || c.damaged || c.restraint.Barred; unfit != c.self.unfit {
 		c.self.unfit = unfit
 		c.report()
 	}

@@ -12,12 +12,15 @@ const (
 )
 
 // A Handicap says which of a leader's duties a node could not do, among those that only
-// the caller knows of. The greater is the graver, and zero is none.
+// the caller knows of. The greater is the graver, and zero is none. The highest bit is taken.
 type Handicap uint8
 
 // SetHandicap takes the latest news of this node. If it leads, it makes way for any fit
 // node with a lesser one.
 func (c *Core) SetHandicap(handicap Handicap) {
+	if c.restraint.Barred {
+		handicap |= barred
+	}
 	if handicap != c.self.handicap {
 		c.self.handicap = handicap
 		c.report()
@@ -42,6 +45,7 @@ func (c *Core) makeWay() bool {
 		c.stepDown()
 	case l.misled:
 		c.HandOver() // Only a new term makes raft forget what a follower has lost.
+	case c.leaveIfBarred():
 	case c.writingFor(stuckTicks), c.applying.stuck(c.now) && c.outrun(0), c.outrun(laggardEntries):
 		c.HandOver() // It is stuck or far behind, so any other will do.
 	case g.plainlySlow && c.now >= l.retryAt && c.handOverAmong(c.plainlyOutdoes):

@@ -84,6 +84,8 @@ func (c *Core) Propose(data []byte, lane Lane, done func(result any, err error))
 	switch {
 	case len(data) > MaxProposalBytes:
 		c.fail([]proposal{p}, ErrTooLarge)
+	case c.restraint.Barred:
+		c.fail([]proposal{p}, ErrBusy)
 	case lane == Urgent && c.lagging(), box.bytes > 0 && box.bytes+p.cost() > c.tuning.QueueBytes:
 		c.fail([]proposal{p}, ErrBusy)
 	default:
@@ -97,7 +99,7 @@ func (c *Core) canAsk() bool { return c.leader != 0 && c.self.standing == Clean 
 func (c *Core) caughtUp() bool { return c.canAsk() && !c.behind() && !c.savingRoom }
 
 // ready leaves out a successor with no vote yet: a region that loses two disks cannot count on it.
-func (c *Core) ready() bool { return c.caughtUp() && !c.isLearner() }
+func (c *Core) ready() bool { return c.caughtUp() && !c.isLearner() && !c.restraint.Barred }
 
 func (c *Core) sendProposals() {
 	if !c.canAsk() {

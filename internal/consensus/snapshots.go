@@ -139,8 +139,12 @@ type Restored struct{ at bookmark }
 // the Machine has all that it holds. Install must be atomic and durable, and leave the old
 // state if it fails. Disk.CheckSnapshot is due before, and Core.Restored after.
 func (a *Applier) Restore(bookmark []byte, install func() error) (Restored, error) {
+	return a.restore(bookmark, a.at.Index+1, install)
+}
+
+func (a *Applier) restore(bookmark []byte, least uint64, install func() error) (Restored, error) {
 	offered, err := decodeBookmark(bookmark)
-	if err != nil || offered.Index <= a.at.Index {
+	if err != nil || offered.Index < least {
 		return Restored{a.at}, err
 	}
 	if err := a.at.checkSequel(offered); err != nil {
@@ -226,11 +230,15 @@ func (r *Runner) CheckSnapshot(bookmark []byte) error {
 
 // Restore is as in Applier, and install runs between two calls of Machine.Apply.
 func (r *Runner) Restore(bookmark []byte, install func() error) error {
+	return r.restore(r.applier.Restore, bookmark, install)
+}
+
+func (r *Runner) restore(by func([]byte, func() error) (Restored, error), bookmark []byte, install func() error) error {
 	if err := r.CheckSnapshot(bookmark); err != nil {
 		return err
 	}
 	r.machineMu.Lock()
-	restored, err := r.applier.Restore(bookmark, install)
+	restored, err := by(bookmark, install)
 	r.machineMu.Unlock()
 	if err == nil {
 		r.step(func(c *Core) { c.Restored(restored) })

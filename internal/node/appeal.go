@@ -8,6 +8,7 @@ import (
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/node/agreement"
 )
 
 // An appeal is what one node asks of another in its region, outside the log.
@@ -18,6 +19,8 @@ type appeal struct {
 	Sign    []signable `json:"sign,omitempty"`
 	// Digests asks for the other node's recent digests of its state.
 	Digests bool `json:"digests,omitempty"`
+	// Compare tells of this node's state, and asks for the same. A node that knows it ignores Digests.
+	Compare *agreement.Report `json:"compare,omitempty"`
 	// Stock asks which closed volumes the other node has.
 	Stock bool `json:"stock,omitempty"`
 	// Backups is gossip, and has no reply.
@@ -40,8 +43,9 @@ type reply struct {
 	// Signatures answers Sign item by item, with a zero for each that is denied.
 	Signatures []certificate.Signature `json:"signatures,omitempty"`
 	Health     health                  `json:"health,omitzero"`
-	Digests    []Digest                `json:"digests,omitempty"`
 	Program    Program                 `json:"program,omitzero"`
+	Compare    *agreement.Report       `json:"compare,omitempty"`
+	Digests    []agreement.Digest      `json:"digests,omitempty"`
 	Stock      *Stock                  `json:"stock,omitempty"`
 }
 
@@ -92,6 +96,9 @@ func (n *Node) serveCall(ctx context.Context, from consensus.NodeID, request, to
 	if err := json.Unmarshal(request, &asked); err != nil {
 		return nil, err
 	}
+	if asked.Compare != nil {
+		n.hearDigests(from, *asked.Compare)
+	}
 	replied, err := json.Marshal(n.reply(ctx, asked))
 	return append(to, replied...), err
 }
@@ -124,8 +131,10 @@ func (n *Node) reply(ctx context.Context, asked appeal) (replied reply) {
 	if asked.Stock {
 		replied.Stock = n.Stock()
 	}
-	if asked.Digests {
-		replied.Digests = n.Digests()
+	if asked.Compare != nil {
+		replied.Compare = n.Agreement.Report(asked.Compare.Digests)
+	} else if asked.Digests {
+		replied.Digests = n.Agreement.Recent()
 	}
 	return replied
 }

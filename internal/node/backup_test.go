@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"os"
-	"path/filepath"
 	"slices"
 	"testing"
 
@@ -13,7 +12,6 @@ import (
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/node"
 	"kestrelsound.coop/islandline/internal/node/nodetest"
-	"kestrelsound.coop/islandline/internal/store"
 )
 
 func backUp(t *testing.T, region *nodetest.Region) []byte {
@@ -126,31 +124,4 @@ func TestANodeRestoredApartFromTheRestIsShutOut(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestAReplicaThatDiffersRaisesAnAlarmUntilItIsEmptied(t *testing.T) {
-	region := village(t)
-	wantBalance(t, region.Nodes[3], 1, 1000) // Or it may not yet know the payer.
-	region.Stop(3)
-	config := region.Configs[3]
-	books, err := store.Open(store.Config{Dir: filepath.Join(config.DataDir, "store"), Charter: config.Charter, Region: config.Region})
-	if err != nil {
-		t.Fatal(err)
-	}
-	var unplanted error
-	err = books.Apply(books.Applied(), func(l *ledger.Ledger) { _, _, unplanted = l.Apply(1, pay(region, 1, 2, 1)) })
-	if err := errors.Join(err, unplanted, books.Close()); err != nil {
-		t.Fatal(err)
-	}
-	alarmed := func(ctx context.Context) bool {
-		region.Submit(pay(region, 2, 1, 1))
-		region.Nodes[1].CompareDigests(ctx)
-		return raises(region.Nodes[1], "replicas_differ")
-	}
-	region.StartAll()
-	nodetest.Eventually(t, "the alarm is raised", alarmed)
-	region.Stop(3)
-	os.RemoveAll(config.DataDir)
-	region.StartAll()
-	nodetest.Eventually(t, "the alarm ends", func(ctx context.Context) bool { return !alarmed(ctx) })
 }

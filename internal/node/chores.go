@@ -4,9 +4,9 @@ import (
 	"context"
 	"time"
 
-	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/node/agreement"
 )
 
 // every runs a chore at intervals until the node stops. A chore that fails is
@@ -45,7 +45,8 @@ func (n *Node) startChores() {
 	n.every(maxStaleness/4, n.stayCurrent)
 	n.every(time.Second, n.keepInTouch)
 	n.every(250*time.Millisecond, n.reportHandicap)
-	n.every(10*time.Second, n.compareDigests)
+	n.every(agreement.JudgeMs*time.Millisecond, n.compareDigests)
+	n.every(agreement.JudgeMs*time.Millisecond, n.keepVerdict)
 }
 
 // lead does what the ledger needs done by some node: it restates what a new
@@ -73,18 +74,4 @@ func (n *Node) lead(ctx context.Context) {
 
 func (n *Node) releasable() (releasable bool) {
 	return n.Store.Read(func(l *ledger.Ledger) { releasable = l.Releasable() }) == nil && releasable
-}
-
-func (n *Node) compareDigests(ctx context.Context) {
-	for _, peer := range n.Members() {
-		asking, cancel := context.WithTimeout(ctx, time.Second)
-		theirs := n.ask(asking, peer, appeal{Digests: true}).Digests
-		cancel()
-		if compared, differ := n.Compare(theirs); differ {
-			n.dissenters.Store(charter.NodeID(peer), true)
-			n.log.Error("replicas differ", "peer", peer)
-		} else if compared {
-			n.dissenters.Delete(charter.NodeID(peer))
-		}
-	}
 }

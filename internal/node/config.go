@@ -17,6 +17,7 @@ import (
 	"kestrelsound.coop/islandline/internal/consensus/raftlog"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/store"
+	"kestrelsound.coop/islandline/internal/version"
 	"kestrelsound.coop/islandline/internal/watchfs"
 )
 
@@ -74,7 +75,11 @@ type Config struct {
 	device vfs.FS
 	// neverPatches lets tests reach what follows a patch that fails.
 	neverPatches bool
+	// otherBuild lets tests mix builds in one process.
+	otherBuild string
 }
+
+func (c Config) build() string { return cmp.Or(c.otherBuild, version.Build()) }
 
 // What DataDir holds.
 const (

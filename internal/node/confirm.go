@@ -64,5 +64,5 @@ func (r *Replica) SignConfirmation(page ledger.Page) (certificate.Signature, err
 	if err != nil {
 		return certificate.Signature{}, err
 	}
-	return certificate.Sign(r.Charter(), confirmation, r.id, r.keys)
+	return r.sign(r.Charter(), confirmation)
 }

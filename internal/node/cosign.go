@@ -50,7 +50,7 @@ func (r *Replica) SignCheckpoint(checkpoint certificate.Checkpoint) (certificate
 	if region := held.Region(r.region); region == nil || checkpoint.Epoch != region.Epoch {
 		return certificate.Signature{}, errNotApplied // Retired keys sign nothing more.
 	}
-	return certificate.Sign(held, checkpoint, r.id, r.keys)
+	return r.sign(held, checkpoint)
 }
 
 // Unsigned returns the region's newest statement if it still needs signatures, or nil.
@@ -73,12 +73,15 @@ func (r *Replica) SignNotice(text []byte) (certificate.Signature, error) {
 	if statement == nil || !bytes.Equal(statement.Text(), text) {
 		return certificate.Signature{}, errNotApplied
 	}
-	return certificate.Sign(r.Charter(), statement, r.id, r.keys)
+	return r.sign(r.Charter(), statement)
 }
 
 // Cut encodes the wanted records of a stream under a checkpoint, or as many of
 // them as fit one slice. end says how far it got.
 func (r *Replica) Cut(under certificate.SignedCheckpoint, want certificate.Interval) (raw []byte, end uint64, err error) {
+	if r.Disputed() {
+		return nil, 0, errDisputed
+	}
 	err = r.Glance(func(view ledger.View) error {
 		raw, end, err = view.Slice(under, want)
 		return err

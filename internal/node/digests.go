@@ -1,53 +1,133 @@
 package node
 
 import (
+	"cmp"
+	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
-	"kestrelsound.coop/islandline/internal/store"
+	"kestrelsound.coop/islandline/internal/consensus"
+	"kestrelsound.coop/islandline/internal/node/agreement"
 )
 
-// A Digest sums up a replica's state at one index of the log.
-type Digest struct {
-	Index uint64       `json:"i"`
-	State store.Digest `json:"s"`
+// A node swaps digests with each peer, and does as package agreement decides.
+
+const (
+	// swapTimeout only frees a call that hangs. Each peer has a goroutine, so none holds up another.
+	swapTimeout = time.Second
+	// A node rests for doubtRest between swaps while it looks for a majority, and for refusalRest while a refusal waits.
+	doubtRest   = 25 * time.Millisecond
+	refusalRest = 2 * time.Millisecond
+)
+
+// comparing is the shell around a replica's Tally.
+type comparing struct {
+	began    time.Time
+	swapping sync.Map     // the consensus.NodeIDs that have a goroutine
+	refusals atomic.Int64 // requests that wait for a second node
+	hurry    signal       // when a swap is due early
+	heard    signal       // after each report
+
+	mu        sync.Mutex
+	restraint consensus.Restraint // that consensus has
+	logged    *agreement.Verdict
+
+	saving sync.Mutex
+	saved  *agreement.Verdict
 }
 
-// digests remembers where a replica's last runs ended. Replicas end their runs
-// at different entries, but seldom at none of the same, and never when idle.
-type digests struct {
-	mu   sync.Mutex
-	ring [256]Digest
-	next int
+func (r *Replica) digest() agreement.Digest {
+	return agreement.Digest{Index: r.Store.Applied().Index, State: uint64(r.Store.Digest())}
 }
 
-func (d *digests) note(index uint64, state store.Digest) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.ring[d.next%len(d.ring)] = Digest{index, state}
-	d.next++
+// Restraint returns what consensus must keep to, by what the replica knows of the others' states.
+func (r *Replica) Restraint() consensus.Restraint {
+	verdict := r.Agreement.Verdict()
+	return consensus.Restraint{Barred: verdict.Stopped(), Frozen: verdict.State == agreement.Copying, Shunned: r.Agreement.Shunned()}
 }
 
-// Digests returns where this replica's last runs ended, for a peer to Compare.
-func (r *Replica) Digests() []Digest {
-	d := &r.digests
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return slices.Clone(d.ring[:min(d.next, len(d.ring))])
-}
+// Disputed reports whether the replica may not answer, sign or lead, since it differs from
+// another and is not one of three that agree. It is cheap, and never waits.
+func (r *Replica) Disputed() bool { return r.Agreement.Verdict().Stopped() }
 
-// Compare reports whether two replicas could be compared, and if so whether
-// they were in different states at one index.
-func (r *Replica) Compare(theirs []Digest) (compared, differ bool) {
-	ours := r.Digests()
-	states := make(map[uint64]store.Digest, len(ours))
-	for _, own := range ours {
-		states[own.Index] = own.State
-	}
-	for _, other := range theirs {
-		if state, shared := states[other.Index]; shared {
-			compared, differ = true, differ || state != other.State
+// compareDigests is a chore.
+func (n *Node) compareDigests(context.Context) {
+	for _, peer := range n.Members() {
+		if _, running := n.comparing.swapping.LoadOrStore(peer, true); !running && peer != consensus.NodeID(n.id) {
+			n.workers.Go(func() { n.swapDigests(peer) })
 		}
 	}
-	return compared, differ
+	n.judge()
+}
+
+// swapDigests runs for as long as the peer is a member.
+func (n *Node) swapDigests(peer consensus.NodeID) {
+	c := &n.comparing
+	defer c.swapping.Delete(peer)
+	for n.life.Err() == nil && slices.Contains(n.Members(), peer) {
+		if !n.swapOnce(peer) {
+			n.sleep(agreement.JudgeMs * time.Millisecond)
+			continue
+		}
+		hurry, rest := c.hurry.next(), agreement.SwapMs*time.Millisecond
+		if c.refusals.Load() > 0 {
+			hurry, rest = nil, refusalRest
+		} else if n.Agreement.InDoubt() {
+			rest = doubtRest
+		}
+		select {
+		case <-time.After(rest):
+		case <-hurry:
+		case <-n.life.Done():
+		}
+	}
+}
+
+// swapOnce tells as well as asks, so a node that cannot call out is compared all the same.
+func (n *Node) swapOnce(peer consensus.NodeID) (answered bool) {
+	ctx, cancel := context.WithTimeout(n.life, swapTimeout)
+	defer cancel()
+	replied, err := n.tryAsk(ctx, peer, appeal{Digests: true, Compare: n.Agreement.Report(nil)})
+	if err == nil {
+		n.hearDigests(peer, *cmp.Or(replied.Compare, &agreement.Report{Digests: replied.Digests}))
+	}
+	return err == nil
+}
+
+func (n *Node) hearDigests(peer consensus.NodeID, report agreement.Report) {
+	doubted := n.Agreement.InDoubt()
+	n.Agreement.Hear(peer, report)
+	n.judge()
+	n.comparing.heard.raise()
+	if !doubted && n.Agreement.InDoubt() {
+		n.comparing.hurry.raise()
+	}
+}
+
+// judge brings the verdict up to date, and has consensus keep to it.
+func (n *Node) judge() {
+	c := &n.comparing
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	verdict := n.Agreement.Judge(time.Since(c.began).Milliseconds(), n.Members(), n.mayRecopy)
+	n.restrain()
+	if verdict.Stopped() && verdict != c.logged {
+		n.log.Error("replicas differ: this node does not answer, sign or lead", "waiting", verdict.Waiting(consensus.NodeID(n.id)))
+		c.logged = verdict
+	} else if !verdict.Stopped() && c.logged != nil {
+		n.log.Warn("this node is one of three that agree, and answers again")
+		c.logged = nil
+	}
+}
+
+// restrain needs comparing.mu.
+func (n *Node) restrain() {
+	if next := n.Restraint(); !next.Equal(n.comparing.restraint) {
+		n.comparing.restraint = next
+		n.runner.Restrain(next)
+		n.changed.raise()
+		n.comparing.heard.raise()
+	}
 }

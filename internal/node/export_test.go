@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"os"
 	"time"
 
@@ -9,11 +10,42 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/consensus"
+	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/node/agreement"
 	"kestrelsound.coop/islandline/internal/store"
 	"kestrelsound.coop/islandline/order"
 )
 
-func (n *Node) CompareDigests(ctx context.Context) { n.compareDigests(ctx) }
+// Plant has a running node's ledger take an order that is in no log, as bad memory might.
+func (n *Node) Plant(signed *order.Signed) (err error) {
+	for planted := false; !planted && err == nil; {
+		err = n.runner.Replace(n.Bookmark(), func() (rejected error) { // That holds the log back meanwhile.
+			planted = true
+			failed := n.Store.Apply(n.Store.Applied(), func(l *ledger.Ledger) { _, _, rejected = l.Apply(1, signed) })
+			n.Agreement.Applied(n.digest())
+			return errors.Join(failed, rejected)
+		})
+	}
+	return err
+}
+
+// HoldVerdict keeps a node from noticing that it differs.
+func (n *Node) HoldVerdict() (release func()) {
+	n.comparing.mu.Lock()
+	return n.comparing.mu.Unlock
+}
+
+// Verdict returns one that consensus keeps to, and the disk has.
+func (n *Node) Verdict() (*agreement.Verdict, error) {
+	verdict := n.Agreement.Verdict()
+	n.judge()
+	return verdict, n.saveVerdict()
+}
+
+func (c Config) OfBuild(build string) Config {
+	c.otherBuild = build
+	return c
+}
 
 func (n *Node) IsUnsigned() bool { return n.handicap()&unsigned != 0 }
 

@@ -10,6 +10,7 @@ import (
 	"syscall"
 
 	"kestrelsound.coop/islandline/internal/durable"
+	"kestrelsound.coop/islandline/internal/node/agreement"
 	"kestrelsound.coop/islandline/internal/store"
 )
 
@@ -22,13 +23,16 @@ const keptSuffix = ".backup"
 var errNoRoomToKeep = errors.New("the disk has too little room")
 
 func (r liveRegion) KeepLedger(without store.Held) error {
-	n := r.node
+	n, prefix := r.node, keptPrefix
+	if n.Agreement.Verdict().State == agreement.Copying {
+		prefix = disputedPrefix
+	}
 	snapshot, err := n.Store.Snapshot()
 	if err != nil {
 		return err
 	}
 	defer snapshot.Close()
-	path := n.config.path(fmt.Sprint(keptPrefix, snapshot.Applied().Index, keptSuffix))
+	path := n.config.path(fmt.Sprint(prefix, snapshot.Applied().Index, keptSuffix))
 	err = durable.StreamNewFile(path, 0o600, func(file io.Writer) error {
 		_, err := snapshot.WriteWithout(&rationedWriter{life: n.life, to: file, room: n.config.measureDisk().scratchBytes()}, without)
 		return err
@@ -46,8 +50,8 @@ func (r liveRegion) KeepLedger(without store.Held) error {
 	return nil
 }
 
-func (c Config) keptLedgers() []string {
-	paths, _ := filepath.Glob(c.path(keptPrefix + "*" + keptSuffix))
+func (c Config) keptLedgers(prefix string) []string {
+	paths, _ := filepath.Glob(c.path(prefix + "*" + keptSuffix))
 	return paths
 }
 

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"kestrelsound.coop/islandline/internal/consensus"
+	"kestrelsound.coop/islandline/internal/store"
 )
 
 const (
@@ -90,8 +91,16 @@ func (r liveRegion) Stock(peer consensus.NodeID) *Stock {
 
 func newLendLimit() *rate.Limiter { return rate.NewLimiter(lendBytesPerSecond, lendBurstBytes) }
 
+// Lend is Store.Lend, but that a disputed ledger is not copied by accident.
+func (r *Replica) Lend(to []byte, peer consensus.NodeID, request []byte, pace func(bytes int) error) ([]byte, error) {
+	if store.BeginsCopy(request) && !r.Agreement.MayLend(peer) {
+		return nil, errDisputed
+	}
+	return r.Store.Lend(to, peer, request, pace)
+}
+
 func (n *Node) lend(ctx context.Context, peer consensus.NodeID, request, to []byte) ([]byte, error) {
-	return n.Store.Lend(to, peer, request, func(bytes int) error {
+	return n.Lend(to, peer, request, func(bytes int) error {
 		return n.lendLimit.WaitN(ctx, min(bytes, lendBurstBytes))
 	})
 }

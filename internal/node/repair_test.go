@@ -269,3 +269,7 @@ func TestAnEmptiedNodeNeedsRoomForOneCopyThoughTheLeadMovesTwiceUnderLoad(t *tes
 		t.Errorf("it installed %d copies", got)
 	}
 }
+
+func (h *hearsay) Replace(bookmark []byte, install func() error) error {
+	return h.Restore(bookmark, install)
+}

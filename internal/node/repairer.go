@@ -3,19 +3,22 @@ package node
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/node/agreement"
 	"kestrelsound.coop/islandline/internal/store"
 )
 
 // A Region is what a Repairer needs of its own node's consensus, and of its peers.
 type Region interface {
-	// Need, CheckSnapshot, Restore and MayRejoin are as in consensus.Runner.
+	// Need, CheckSnapshot, Restore, Replace and MayRejoin are as in consensus.Runner.
 	Need() consensus.Need
 	CheckSnapshot(bookmark []byte) error
 	Restore(bookmark []byte, install func() error) error
+	Replace(bookmark []byte, install func() error) error
 	MayRejoin()
 	// KeepLedger durably saves the replica's ledger for an operator, but for some of its closed volumes.
 	KeepLedger(without store.Held) error
@@ -26,7 +29,7 @@ type Region interface {
 }
 
 // A Repairer fetches from other nodes what its replica lacks. First comes a copy of the hot
-// state, as fast as it can, if the log no longer reaches the node. The rest is upkeep, and is
+// state, as fast as it can, if the log no longer reaches the node or its ledger is wrong. The rest is upkeep, and is
 // done slowly beside payments.
 //
 // Like the Replica it has no goroutine, clock or socket, and the simulation runs it as it is.
@@ -36,6 +39,8 @@ type Repairer struct {
 	upkeep  upkeep
 
 	copy *store.Copy // nil unless one is under way
+	// verdict is the one under which that began.
+	verdict *agreement.Verdict
 	// failures counts the copies that went wrong, so that the next tries another donor.
 	failures int
 	// roomPause is the last pause that was made for want of room to keep the old ledger.
@@ -71,7 +76,7 @@ func (r *Repairer) Progress() *Progress { return r.progress }
 // Step does a little of the work, and says when the next step is due. Nothing is lost by an
 // error, and the next step tries another way.
 func (r *Repairer) Step() (pause time.Duration, err error) {
-	need := r.region.Need()
+	need := r.need()
 	if need.Index == 0 {
 		r.dropCopy()
 		r.progress = nil
@@ -95,14 +100,38 @@ func (r *Repairer) Step() (pause time.Duration, err error) {
 	return pause, nil
 }
 
+// need is consensus's, unless the ledger is disputed. That is evidence, and may be the right one, so only a verdict replaces it.
+func (r *Repairer) need() consensus.Need {
+	need := r.region.Need()
+	if verdict := r.replica.Agreement.Verdict(); verdict != r.verdict {
+		r.dropCopy()
+		r.verdict = verdict
+	}
+	switch r.verdict.State {
+	case agreement.Undecided, agreement.Outvoted:
+		need.Index = 0
+	case agreement.Copying:
+		need.Index = max(need.Index, r.replica.Store.Applied().Index, 1)
+	}
+	return need
+}
+
+// lenders are those of the donors whose ledger may be copied.
+func (r *Repairer) lenders(need consensus.Need) []consensus.NodeID {
+	if r.verdict.State != agreement.Copying {
+		return need.Donors
+	}
+	return slices.DeleteFunc(slices.Clone(need.Donors), func(id consensus.NodeID) bool { return !slices.Contains(r.verdict.Others, id) })
+}
+
 func (r *Repairer) stepCopy(need consensus.Need) (pause time.Duration, err error) {
-	switch {
-	case r.copy == nil && len(need.Donors) == 0:
+	switch lenders := r.lenders(need); {
+	case r.copy == nil && len(lenders) == 0:
 		return idlePause, nil
 	case r.copy == nil:
-		err = r.beginCopy(need.Donors)
+		err = r.beginCopy(lenders)
 	case !r.copy.Done():
-		r.copy.AskInstead(need.Donors)
+		r.copy.AskInstead(lenders)
 		err = r.copy.Step()
 	case r.copy.Position().Index < need.Index:
 		r.dropCopy() // The log has moved on. The next copy fetches only what has changed.
@@ -136,6 +165,12 @@ func (r *Repairer) finishCopy(need consensus.Need) error {
 	}
 	defer r.dropCopy()
 	offered := r.copy.Position().Consensus
+	if r.verdict.State == agreement.Copying {
+		if err := r.region.KeepLedger(r.copy.Volumes()); err != nil {
+			return err
+		}
+		return r.region.Replace(offered, r.install)
+	}
 	compared, err := consensus.CanCompare(r.replica.Bookmark(), offered)
 	if err == nil && !compared {
 		err = r.region.KeepLedger(r.copy.Volumes())
@@ -167,6 +202,7 @@ func (r *Repairer) install() error {
 	replica := r.replica
 	defer replica.changed.raise()
 	defer replica.applied.raise()
+	defer replica.Agreement.Replaced(replica.digest())
 	// An error would say that the old state stands. The store has noted any damage, and is mended for it.
 	_ = replica.loadUsage()
 	return replica.Store.Read(func(l *ledger.Ledger) {

@@ -10,7 +10,9 @@ import (
 	"kestrelsound.coop/islandline/internal/budget"
 	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/node/agreement"
 	"kestrelsound.coop/islandline/internal/store"
+	"kestrelsound.coop/islandline/internal/version"
 )
 
 // A Replica is the half of a node that has no goroutine, clock or socket: it
@@ -20,6 +22,8 @@ type Replica struct {
 	Store *store.Store
 	// Random is crypto/rand's reader, but in the simulation. Apply never reads it.
 	Random io.Reader
+	// Agreement compares the replica's state with the others', and says whether it may serve.
+	Agreement *agreement.Tally
 
 	region     charter.RegionID
 	id         charter.NodeID
@@ -36,7 +40,6 @@ type Replica struct {
 	purseBudgets  budget.Peers // by the purses' home
 	purseReserves budget.Peers // likewise
 	writers       writerTally
-	digests       digests
 	offers        offers
 	applied       signal // after every run
 	changed       signal // after a run that concerns couriers
@@ -45,6 +48,7 @@ type Replica struct {
 // NewReplica returns the replica that one node keeps in a store.
 func NewReplica(books *store.Store, id charter.NodeID, keys *charter.NodeKeys) (*Replica, error) {
 	r := &Replica{Store: books, Random: rand.Reader, id: id, keys: keys, budgets: budget.NewMeter(budget.DefaultShareBytes)}
+	r.Agreement = agreement.New(consensus.NodeID(id), version.Build())
 	err := books.Read(func(l *ledger.Ledger) {
 		r.region = l.Region()
 		r.remember(l.Charter(), l.Fence(), l.HasEntropy())

@@ -25,6 +25,9 @@ type Part struct {
 // known. It returns the parts to propose, and how many records it left out.
 // Only apply decides: whatever Screen lets through is checked again there.
 func (r *Replica) Screen(raw []byte) (parts []Part, duplicates int, err error) {
+	if r.Disputed() {
+		return nil, 0, errDisputed
+	}
 	slice := spareSlices.Get().(*certificate.Slice)
 	defer spareSlices.Put(slice)
 	if err := r.verifier.Slice(r.Charter(), raw, slice); err != nil {

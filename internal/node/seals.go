@@ -29,7 +29,7 @@ func (r *Replica) SignSeal(seal certificate.VolumeSeal) (certificate.Signature, 
 	if own, known := r.Store.OwnSeal(held); !known || own != seal {
 		return certificate.Signature{}, errNotApplied
 	}
-	return certificate.Sign(held, seal, r.id, r.keys)
+	return r.sign(held, seal)
 }
 
 // sealVolume is every node's chore, since a leader that has restarted may not know the state.

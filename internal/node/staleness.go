@@ -31,7 +31,7 @@ func (n *Node) stayCurrent(ctx context.Context) {
 // It asks nobody, and may say no for a quarter of a second more than it need.
 func (n *Node) CurrentWithin(age time.Duration) bool {
 	at := n.currentAt.Load()
-	return at != nil && time.Since(*at) <= age
+	return at != nil && time.Since(*at) <= age && !n.Disputed()
 }
 
 func (n *Node) isStale() bool { return !n.CurrentWithin(maxStaleness) }

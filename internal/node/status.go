@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/store"
@@ -39,7 +38,7 @@ type Counts struct {
 
 // Status returns how this node sees things.
 func (n *Node) Status() Status {
-	status := Status{Consensus: n.runner.Status(), Counts: n.Counts(), Writers: n.writers.read()}
+	status := Status{Consensus: n.Consensus(), Counts: n.Counts(), Writers: n.writers.read()}
 	status.Disk = n.disk(status.Consensus.LogBytes)
 	status.Holdings, _ = n.Store.Holdings() // A store that has stopped raises an alarm.
 	status.Alarms = n.alarms(status.Disk)
@@ -58,13 +57,13 @@ func (n *Node) warnings() (warnings []Alarm) {
 }
 
 // Consensus is the part of Status that is cheap enough for any caller.
-func (n *Node) Consensus() consensus.Status { return n.runner.Status() }
+func (n *Node) Consensus() consensus.Status { return n.explainDispute(n.runner.Status()) }
 
 // IsLearner reports whether the node is a successor that has no vote yet.
 func (n *Node) IsLearner() bool { return n.runner.IsLearner() }
 
 // Lagging reports whether members would be served sooner by another node.
-func (n *Node) Lagging() bool { return n.runner.Lagging() }
+func (n *Node) Lagging() bool { return n.runner.Lagging() || n.Disputed() }
 
 // Counts is another such part.
 func (n *Node) Counts() Counts {
@@ -78,11 +77,7 @@ func (n *Node) alarms(disk Disk) (alarms []Alarm) {
 		alarms = append(alarms, Alarm{code, fmt.Sprintf(format, args...)})
 	}
 	raiseClockAlarms(n.runner.Status(), raise)
-	for _, peer := range n.Members() {
-		if _, differs := n.dissenters.Load(charter.NodeID(peer)); differs {
-			raise("replicas_differ", "this node's ledger differs from node %d's", peer)
-		}
-	}
+	n.disputeAlarms(raise)
 	n.sealAlarms(raise)
 	agreement := n.runner.Status()
 	for _, foreigner := range agreement.Foreigners {
@@ -99,7 +94,7 @@ func (n *Node) alarms(disk Disk) (alarms []Alarm) {
 	if aside, _ := filepath.Glob(n.config.path(asidePrefix + "*")); len(aside) > 0 {
 		raise("store_set_aside", "a corrupt store was set aside in %s: check the disk, and delete that once this node has caught up", filepath.Base(aside[0]))
 	}
-	if kept := n.config.keptLedgers(); len(kept) > 0 {
+	if kept := n.config.keptLedgers(keptPrefix); len(kept) > 0 {
 		raise("store_set_aside", "this node was away too long to tell whether the others have all that its ledger had, and has kept that in %s: "+
 			"delete it, unless an operator has vouched for a disk or excused a node meanwhile", filepath.Base(kept[0]))
 	}

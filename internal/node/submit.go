@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"slices"
 
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/schedule"
@@ -26,6 +27,9 @@ func (r *request) payerOf(i int) payer { return r.tickets[r.places[i]].payer }
 // Submit carries out orders, each at most once however often it is sent, and
 // returns when their outcomes are on a majority of the region's disks.
 func (n *Node) Submit(ctx context.Context, orders ...*order.Signed) []Answer {
+	if n.Disputed() {
+		return slices.Repeat([]Answer{{Err: ErrBusy}}, len(orders))
+	}
 	answers := make([]Answer, len(orders))
 	tickets := n.issueTickets(ctx, orders, answers)
 	n.findSpent(ctx, orders, tickets, answers)
@@ -51,6 +55,7 @@ func (n *Node) Submit(ctx context.Context, orders ...*order.Signed) []Answer {
 			}
 		}
 	}
+	n.secondRefusals(ctx, requests, answers)
 	return answers
 }
 

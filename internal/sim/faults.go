@@ -40,7 +40,6 @@ func (r *region) bustle() {
 	r.often(100, func() { r.anyMember().read() })
 	r.often(r.settings.BoatGap, r.sail)
 	r.often(second, r.doChores)
-	r.often(second, func() { r.anyMember().compareDigests(r.anyMember()) })
 	r.often(second, func() { r.anyMember().backUp() })
 }
 

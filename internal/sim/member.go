@@ -14,6 +14,7 @@ import (
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/internal/node"
+	"kestrelsound.coop/islandline/internal/node/agreement"
 	"kestrelsound.coop/islandline/internal/store"
 )
 
@@ -41,6 +42,9 @@ type member struct {
 	replacesDead bool
 	// astray is set while its ledger is not what the log would make it.
 	astray bool
+	// verdict is what such a node has noted on its disk, and build the program that a node runs.
+	verdict agreement.Verdict
+	build   int
 	// meddled is set while its disk or its pin may not be its own.
 	meddled bool
 	// hidden are the directories for its mark that it cannot see as it starts.
@@ -136,6 +140,7 @@ func (m *member) start() {
 	b.welcomedBefore = b.core.Status().Welcomed
 	if !m.spare {
 		m.keepInTouch(b)
+		m.compareDigests(b)
 	}
 	m.tick()
 	b.repairer = node.NewRepairer(b.Replica, repairRegion{m, b})

@@ -54,7 +54,7 @@ func TestEveryPromiseHoldsOnFixedAndFreshSeeds(t *testing.T) {
 		"order enrol", "order withdraw", "read-only key turned away", "region added", "audited", "region restored",
 		"order decided once the fence was down", "order void once the fence was down",
 		"stream halted", "fork proved by two slices", "fork reconciled", "loss booked",
-		"corrupt store set aside", "log damaged", "digests compared", "stray replica found and healed", "node restored",
+		"corrupt store set aside", "log damaged", "no three replicas agree", "stray replica waited for an operator", "stray replica found and healed", "node restored",
 		"rolling restart", "old disk during a replacement", "former trustees turned away", "order pay_many", "order freeze",
 		"order close", "order revoke_key", "order send_home", "order end_standing", "allowance topped up", "import held by a cap",
 		"slice of an earlier epoch taken in", "forgery with retired keys skipped", "wreck unloaded", "node died for good",

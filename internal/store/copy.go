@@ -70,6 +70,9 @@ func (s *Store) BeginCopy(peers Peers, ids []uint64) (*Copy, error) {
 	return c, nil
 }
 
+// BeginsCopy reports whether a request for Lend is the first of a Copy.
+func BeginsCopy(request []byte) bool { return len(request) > 0 && request[0] == askOffer }
+
 // Position is where the store will be once the copy is installed.
 func (c *Copy) Position() Position { return c.head.position }
 
