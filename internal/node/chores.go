@@ -42,6 +42,7 @@ func (n *Node) startChores() {
 	n.every(250*time.Millisecond, n.lead)
 	n.every(250*time.Millisecond, n.closeFullVolume)
 	n.every(500*time.Millisecond, n.sealVolume)
+	n.every(500*time.Millisecond, n.compareSeal)
 	n.every(maxStaleness/4, n.stayCurrent)
 	n.every(time.Second, n.keepInTouch)
 	n.every(250*time.Millisecond, n.reportHandicap)

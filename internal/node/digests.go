@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/internal/node/agreement"
 )
@@ -33,6 +34,8 @@ type comparing struct {
 	mu        sync.Mutex
 	restraint consensus.Restraint // that consensus has
 	logged    *agreement.Verdict
+
+	soundSeal certificate.VolumeSeal // the last that compareSeal passed
 
 	saving sync.Mutex
 	saved  *agreement.Verdict

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/node"
@@ -171,6 +173,27 @@ func TestAReplicaThatDiffersRaisesAnAlarmUntilItIsEmptied(t *testing.T) {
 	os.RemoveAll(region.Configs[3].DataDir)
 	region.StartAll()
 	nodetest.Eventually(t, "the alarm ends", func(ctx context.Context) bool { return !alarmed(ctx) })
+}
+
+func TestAReplicaWithARowThatItsDigestMissedStopsAtTheNextSeal(t *testing.T) {
+	region := withTinyVolumes(village(t))
+	changeBuild(region, 3)
+	region.Stop(3)
+	rows, err := pebble.Open(filepath.Join(region.Configs[3].DataDir, "store"), &pebble.Options{DisableWAL: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	const unusedTable = 62
+	if err := errors.Join(rows.Set([]byte{unusedTable, 1}, []byte{1}, pebble.NoSync), rows.Flush(), rows.Close()); err != nil {
+		t.Fatal(err)
+	}
+	region.Start(3)
+	region.Submit(pay(region, 1, 2, 5))
+	awaitState(t, region.Nodes[3], agreement.Outvoted)
+	region.Stop(3)
+	region.Start(3)
+	region.Submit(pay(region, 1, 2, 5))
+	wantStopped(t, region, 3, "seal")
 }
 
 func TestARegionWhereNoThreeAgreeWaitsUntilANodeReturns(t *testing.T) {

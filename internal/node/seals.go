@@ -52,6 +52,24 @@ func (n *Node) sealVolume(ctx context.Context) {
 // followersSealEvery counts runs of the chore.
 const followersSealEvery = 10
 
+// compareSeal is a chore. It looks once at each seal for which this node knows what it would have signed.
+func (n *Node) compareSeal(context.Context) {
+	held := n.Charter()
+	own, known := n.Store.OwnSeal(held)
+	if !known || own == n.comparing.soundSeal || n.Disputed() {
+		return
+	}
+	_ = n.Store.View(func(view *store.View) error { // If that fails, it is soon due again.
+		signed, err := view.VerifiedSeal(held, own.Number)
+		if err == nil && signed.State == own.State {
+			n.comparing.soundSeal = own
+		} else if err == nil {
+			n.Agreement.OutvotedBySeal()
+		}
+		return err
+	})
+}
+
 func (n *Node) sealAlarms(raise func(code, format string, args ...any)) {
 	if err := n.Store.CheckSeal(); errors.Is(err, store.ErrBrokenSeal) {
 		raise("replicas_differ", "this node's ledger is not what three nodes signed: %v", err)

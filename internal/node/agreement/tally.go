@@ -76,6 +76,17 @@ func (t *Tally) Replaced(digest Digest) {
 	}
 }
 
+// OutvotedBySeal says that a majority has signed another state than this replica had. Its
+// digest can miss that, since it is made from what was to be written, and a seal from what is read.
+func (t *Tally) OutvotedBySeal() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if !t.Verdict().Stopped() {
+		others := slices.DeleteFunc(slices.Clone(t.members), func(id NodeID) bool { return id == t.self })
+		t.verdict.Store(&Verdict{State: Outvoted, Index: t.own.last(), Others: others, BySeal: true})
+	}
+}
+
 // Report returns what to tell a peer, in reply to its digests if there are any.
 func (t *Tally) Report(theirs []Digest) *Report {
 	t.mu.Lock()
@@ -122,7 +133,7 @@ func (t *Tally) Judge(nowMs int64, members []NodeID, mayCopy func() bool) *Verdi
 }
 
 func (t *Tally) next(nowMs int64, was Verdict) Verdict {
-	if was.State == Copying {
+	if was.State == Copying || was.BySeal {
 		return was
 	}
 	settled, overdue := t.followDoubt(nowMs)
@@ -258,7 +269,7 @@ func (t *Tally) Recopy(from NodeID) ([]NodeID, error) {
 		return nil, fmt.Errorf("node %d is not another node of this region", from)
 	case donor == nil:
 		return nil, fmt.Errorf("node %d has not been heard from", from)
-	case !donor.differs() && donor.compared >= next.Index:
+	case !donor.differs() && donor.compared >= next.Index && !next.BySeal:
 		return nil, fmt.Errorf("the ledger of node %d is not known to differ from this node's", from)
 	default:
 		next.Index, next.Others = max(next.Index, donor.differsSince), []NodeID{from}

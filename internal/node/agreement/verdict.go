@@ -46,6 +46,8 @@ type Verdict struct {
 	// MixedBuilds is set if a member has run another build at any time since the replica stopped.
 	// To upgrade the rest afterwards does not show which state was right.
 	MixedBuilds bool `json:"mixed_builds,omitempty"`
+	// BySeal is set if a majority has signed another state, though the digests may agree. Only a copy ends that.
+	BySeal bool `json:"by_seal,omitempty"`
 }
 
 // Stopped reports whether the replica may not answer, sign or lead.
@@ -65,8 +67,11 @@ func (v *Verdict) Waiting(self NodeID) string {
 		if v.MixedBuilds {
 			why = "The nodes have run different builds, so those may be the wrong ones"
 		}
-		return fmt.Sprintf("for an operator: its ledger differs at entry %d from that of nodes %v, which agree. %s. If they are right, run `islandline recopy %d`",
-			v.Index, v.Others, why, self)
+		how := fmt.Sprintf("differs at entry %d from that of nodes %v, which agree", v.Index, v.Others)
+		if v.BySeal {
+			how = "is not what three other nodes signed in a volume's seal"
+		}
+		return fmt.Sprintf("for an operator: its ledger %s. %s. If they are right, run `islandline recopy %d`", how, why, self)
 	}
 	return fmt.Sprintf("for three nodes to agree: its ledger differs at entry %d from that of nodes %v, and no three are known to hold the same. "+
 		"Start any node that is down. If all are up, find which is right, and run `islandline recopy NODE --from NODE`", v.Index, v.Others)
