@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -22,11 +23,7 @@ func (c excuseCommand) Run(s *session) error {
 	// A node that is being replaced still votes. It may have been stolen, so it is shown the operator's pass only if it is named.
 	var outgoing []*client.Client
 	for _, id := range c.Also {
-		node := s.charter.LastEntry(by.region.ID, id)
-		if node == nil {
-			return usagef("%s has no node %d", by.region.Name, id)
-		}
-		alone, err := client.New(client.Config{Charter: s.charter, Region: by.region.ID, Nodes: []string{node.API}})
+		alone, err := s.reachAlone(by, id)
 		if err != nil {
 			return err
 		}
@@ -36,16 +33,22 @@ func (c excuseCommand) Run(s *session) error {
 	if !c.Yes && !s.confirm("If two of the other four disks were restored, copied or rolled back, this can lose payments that were acknowledged.\nIs the node dead, and the region to go on without it?") {
 		return failf("nothing was excused").hinting("starting node %d ends the wait without anyone's word", c.Node)
 	}
-	for _, told := range append(outgoing, by.Client) {
+	untold := []charter.NodeID{}
+	for i, told := range outgoing {
+		// It may be down or have left, and the others may not need it.
 		if err := told.Excuse(s.patience(), c.Node); err != nil {
-			return err
+			untold = append(untold, c.Also[i])
+			fmt.Fprintf(s.stderr, "Node %d, named with --also, did not take the excuse (%v). Telling the others.\n", c.Also[i], err)
 		}
+	}
+	if err := by.Client.Excuse(s.patience(), c.Node); err != nil {
+		return err
 	}
 	if !s.comesToAnswer(by) {
 		return failf("node %d is excused, but no node of %s is ready yet", c.Node, by.region.Name).
-			hinting(`"islandline status" shows what they still wait for; if one of the four is being replaced, name it with --also`)
+			hinting(`"islandline status" shows what they still wait for; if one of the four is being replaced, it must be running, and named with --also`)
 	}
-	return s.report(fields{"excused": c.Node}, "%s goes on without node %d.", by.region.Name, c.Node)
+	return s.report(fields{"excused": c.Node, "untold": untold}, "%s goes on without node %d.", by.region.Name, c.Node)
 }
 
 // comesToAnswer waits, for as long as --timeout, until some node of the region is ready.

@@ -23,7 +23,6 @@ import (
 	"kestrelsound.coop/islandline/internal/cli"
 	"kestrelsound.coop/islandline/internal/consensus/raftlog"
 	"kestrelsound.coop/islandline/internal/home"
-	"kestrelsound.coop/islandline/internal/knownbug"
 	"kestrelsound.coop/islandline/internal/ledger"
 )
 
@@ -46,9 +45,6 @@ const patience = 2 * time.Minute
 func TestScripts(t *testing.T) { runScripts(t, "testdata/scripts") }
 
 func TestAnExcuseThatFailsAtANamedNodeSaysSo(t *testing.T) {
-	if knownbug.StillFails(t, "an-excuse-stops-at-a-named-node-without-saying-so", `no match for .--also. found in stderr`) {
-		return
-	}
 	runScripts(t, "testdata/excuse")
 }
 

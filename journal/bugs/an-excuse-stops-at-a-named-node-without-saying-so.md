@@ -1,7 +1,7 @@
 # An excuse stops at a named node without saying so
 
 - Kind: wrong answer
-- State: open
+- State: fixed
 - Test: `cli.TestAnExcuseThatFailsAtANamedNodeSaysSo`
 
 ## How it showed
@@ -13,10 +13,10 @@ A tester of [a fix](an-excuse-never-reached-a-voter-that-was-being-replaced.md) 
 
 The named nodes are told first, and the first failure ends the command as if it were the region's.
 
-## What was tried
+## How it was fixed
 
-Nothing. It was found after the program had been frozen for the round's last check. The error should name the node, and say to leave it out.
+The command names each node that did not take the excuse, with its answer, and goes on to tell the others. Its own result is the region's.
 
-## Known issue
+## What it cost
 
-If a node that is named with `excuse --also` is down or has left, the command fails with that node's answer, and tells no other. Nothing is harmed. Leave that node out, and run it again.
+Nothing.
