@@ -91,6 +91,7 @@ func (l *Ledger) admitWaiting(from *peer) (counts Counts, err error) {
 	from.unsaved = true
 	for _, run := range taken {
 		l.changed(from)
+		l.answerNotedCancels(from, run, &counts)
 		cancelled := slices.Collect(l.view.refusals(from.Region, run.Interval))
 		from.Waiting -= run.Len() - uint64(len(cancelled))
 		l.decide(from, l.archive.open(run.archived), run.Interval, run.archived, cancelled, &counts)

@@ -38,7 +38,9 @@ func (r *Replica) sign(held *charter.Charter, note certificate.Note) (certificat
 	return certificate.Sign(held, note, r.id, r.keys)
 }
 
-func (c Config) verdictPath() string { return filepath.Join(c.path(storeDir), verdictDir, "verdict.json") }
+func (c Config) verdictPath() string {
+	return filepath.Join(c.path(storeDir), verdictDir, "verdict.json")
+}
 
 func (c Config) writeVerdict(verdict *agreement.Verdict) error {
 	if err := durable.MakeDir(vfs.Default, filepath.Dir(c.verdictPath()), 0o700); err != nil {

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/store/volume"
 )
@@ -16,6 +17,7 @@ import (
 // out, as if its drive had been lost, so its source sends it again and nothing is guessed. The
 // records around it go on, and so do exports: its own has arrived, so none can overtake it.
 // The node keeps it in memory too, and takes it in once the volume is back, ahead of its own Release.
+// From level 2 the ledger notes it as well, so that no leader can let the export in.
 
 // ErrAwaitsHistory says that all of a slice was taken but for such requests.
 var ErrAwaitsHistory = skipped(errors.New("a cancel request names an export in a volume that no node in reach has; the rest was taken"))
@@ -111,6 +113,9 @@ func (n *Node) importAnswerable(ctx context.Context, part Part, failure error) (
 		return Imported{Err: failure}
 	}
 	n.heldUp.keep(&leftPart{slices.Clone(part.Raw), slice.Stream(), slice.Records(), len(left), left[0].Index})
+	if total.Err = n.proposeCancels(ctx, &slice); total.Err != nil {
+		return total
+	}
 	for _, run := range runs {
 		part.weight = weigh(&slice, run)
 		if part.Raw, total.Err = slice.Cut(run); total.Err != nil {
@@ -126,14 +131,42 @@ func (n *Node) importAnswerable(ctx context.Context, part Part, failure error) (
 	return total
 }
 
+// proposeCancels has the ledger note a slice's requests, unless it has already.
+func (n *Node) proposeCancels(ctx context.Context, slice *certificate.Slice) error {
+	var due bool
+	err := n.Glance(func(view ledger.View) error {
+		due = view.UnnotedCancels(slice)
+		return nil
+	})
+	if err != nil || !due {
+		return err
+	}
+	result, err := n.runner.Propose(ctx, append([]byte{kindNoteCancels}, slice.Bytes()...), consensus.Bulk)
+	if noticed, understood := result.(Noticed); understood && err == nil {
+		return skipped(noticed.Err)
+	}
+	return busyOrUnknown(err)
+}
+
+func noteCancels(l *ledger.Ledger, slice []byte) any {
+	if !l.Activated() {
+		return Meaningless{ledger.ErrNotActivated}
+	}
+	return Noticed{l.NoteCancels(slice)}
+}
+
 func (n *Node) heldUpAlarms(view ledger.View, raise func(code, format string, args ...any)) {
+	caution := "; raise no cap on that region until its cancels are answered"
+	if view.Activated() {
+		caution = ""
+	}
 	named := map[certificate.Stream]bool{}
 	for _, left := range n.heldUp.kept() {
 		stream := left.stream
 		if received := view.Received(stream); !received.Covers(left.records) && !named[stream] {
 			named[stream] = true
 			raise("history_needed", "%s asks what became of its export %d, and perhaps of others, which lie in a volume that no node in reach had: "+
-				"they stay pending there until `backup refill` has brought it; raise no cap on that region until its cancels are answered", n.Charter().RegionName(stream.Source), left.export)
+				"they stay pending there until `backup refill` has brought it%s", n.Charter().RegionName(stream.Source), left.export, caution)
 		}
 	}
 	if n.heldUp.release.Load() && n.Leads() {

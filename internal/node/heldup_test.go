@@ -181,9 +181,6 @@ func TestACancelThatWasLeftOutWinsThoughTheCapIsLiftedBeforeItsVolumeIsBack(t *t
 }
 
 func TestACancelThatWasLeftOutWinsThoughTheNodesRestart(t *testing.T) {
-	if knownbug.StillFails(t, "a-cancel-that-awaits-a-volume-is-known-to-one-node", `the cancelled export was credited`) {
-		return
-	}
 	c := loseWaitingCargo(t)
 	c.cancel()
 	c.away.StopAll()

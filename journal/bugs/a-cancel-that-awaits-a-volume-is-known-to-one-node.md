@@ -1,7 +1,7 @@
 # A cancel that awaits a volume is known to one node only
 
 - Kind: wrong answer
-- State: open
+- State: fixed
 - Test: `node.TestACancelThatWasLeftOutWinsThoughTheNodesRestart`
 
 ## How it showed
@@ -15,9 +15,13 @@ The request is in no replicated state. Only the node that met it keeps it, in me
 ## What was tried
 
 The node now keeps the request and answers it ahead of its own `Release`, links offer it again, and `unload` says to unload again. That was built, and cures the tester's case by link and by drive. It fails the test above, where no node remembers the request.
-To fail the whole slice, as before, stopped all trade, and still lost a drive's cancel. A full cure has the ledger record a request that it cannot answer yet. That is a new format, and was not built.
+To fail the whole slice, as before, stopped all trade, and still lost a drive's cancel.
 
-## Known issue
+## How it was fixed
 
-A cancel whose payment waits under a cap, in a volume that no node in reach has, is remembered only by the node that met it, until that restarts, and for at most 16 parcels of a region. If the leader does not know of it when it has both the volume and room under the cap,
-the payment is credited, though its cancel came first. No money is made or lost. After `history_needed`, run `backup refill`, and let the cancel come again by link or drive, before raising the cap.
+From level 2, a node that must leave a request out first proposes its slice to be noted. The ledger verifies the slice, and keeps a row for each request whose export waits.
+It answers those just before it next judges that export, when the volume is at hand anyway. To refuse the export at once was rejected: the request's root cannot be compared without the volume.
+
+## What it cost
+
+One table, one kind of proposal, and one more read for each waiting run that is judged again. A region at level 1 keeps the bug until it activates level 2.
