@@ -7,7 +7,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Kind | Fixed | Open | Of those, with no possible fix |
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 91 | 8 | 6 |
-| Wrong answers | 164 | 9 | 0 |
+| Wrong answers | 166 | 7 | 0 |
 | Crashes, hangs, and what stays stuck | 87 | 8 | 0 |
 | Security | 67 | 8 | 2 |
 | Under load | 11 | 1 | 0 |
@@ -131,11 +131,11 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A refund that follows a forgotten one comes back whole](a-refund-that-follows-a-forgotten-one-comes-back-whole.md)
 - [A refund that is refused for a credit that is later undone stays with the trader](a-refund-refused-for-a-credit-that-is-undone-stays-with-the-trader.md)
 - [A restart drops a request to send a purse home, if a load followed it](a-restart-drops-a-recall-that-a-load-followed.md)
-- [A cancel that awaits a volume is known to one node only](a-cancel-that-awaits-a-volume-is-known-to-one-node.md)
-- [An excuse stops at a named node without saying so](an-excuse-stops-at-a-named-node-without-saying-so.md)
 
 **Fixed**
 
+- [A cancel that awaits a volume is known to one node only](a-cancel-that-awaits-a-volume-is-known-to-one-node.md)
+- [An excuse stops at a named node without saying so](an-excuse-stops-at-a-named-node-without-saying-so.md)
 - [A refund in parts fell short across a restore](a-refund-in-parts-falls-short-across-a-restore.md)
 - [A recall was dropped after a rollback and a cure](a-recall-can-be-dropped-after-a-rollback-and-a-cure.md)
 - [A relay at its quota kept an export without its cancel](a-full-relay-keeps-an-export-without-its-cancel.md)
