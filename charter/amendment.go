@@ -94,7 +94,11 @@ func (c *Charter) Amend(document []byte) (*Charter, error) {
 	}
 	// Branches that have been mended retired different keys on their way. If those
 	// counted here, one branch could refuse for ever what the other takes.
-	return c.amended(amendment, c.Mended)
+	amended, err := c.amended(amendment, c.Mended)
+	if err == nil {
+		amended.document = slices.Clone(document)
+	}
+	return amended, err
 }
 
 // checkNews passes the next amendment, and a rival to an earlier one.

@@ -66,6 +66,7 @@ type Charter struct {
 	// The rest is set only on a charter that has been amended.
 	previous    *Charter      // the charter that the last amendment amended
 	madeBy      Amendment     // that amendment
+	document    []byte        // and its signed text
 	ended       []appointment // by that amendment
 	fingerprint Hash
 	hash        Hash

@@ -168,6 +168,9 @@ func (c *call) attempt(ctx context.Context, n *node, chosen choice) reply {
 	start := time.Now()
 	status, body, left, err := n.wires.exchange(c.prepare(ctx, n, c.request, bytes.NewReader(c.request.body)))
 	problem := c.judge(c.request, status, body, left, err)
+	if c.mayBeLeftBehind(problem) {
+		c.handAmendments(ctx, n)
+	}
 	ofNode := problem
 	if problem == nil && c.request.path == batchesPath {
 		ofNode = unavailableForAll(body, c.request.orders)

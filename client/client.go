@@ -51,6 +51,8 @@ type Client struct {
 	nodes   *roster
 	clock   *regionClock
 	made    time.Time
+	// restored keeps the old machines of a region from answering for it.
+	restored []string
 
 	generation *uint32 // as given to InGeneration
 	signer     *signer
@@ -85,13 +87,14 @@ func New(config Config) (*Client, error) {
 		nodes.all = append(nodes.all, &node{position: i, window: maxWindow, wires: newWires(address, trust, clock)})
 	}
 	return &Client{
-		charter: config.Charter,
-		region:  config.Region,
-		nodes:   nodes,
-		clock:   clock,
-		made:    time.Now(),
-		allowed: 1<<len(addresses) - 1,
-		observe: config.Observe,
+		charter:  config.Charter,
+		region:   config.Region,
+		nodes:    nodes,
+		clock:    clock,
+		made:     time.Now(),
+		restored: restoredHeader(config),
+		allowed:  1<<len(addresses) - 1,
+		observe:  config.Observe,
 	}, nil
 }
 

@@ -56,6 +56,7 @@ type Problem struct {
 	Receipt    *Receipt     `json:"receipt,omitempty" doc:"Present if the ledger recorded the refusal, which the same id now replays for ever"`
 	Time       charter.Time `json:"time,omitempty" doc:"With pass_expired, the region's time"`
 	RetryAfter int          `json:"retry_after,omitempty" doc:"With over_budget, the seconds to wait. The Retry-After header says the same"`
+	LeftBehind bool         `json:"left_behind,omitempty" doc:"With unavailable: the node is in an earlier generation than the request's Region-Generation"`
 
 	// Latest is set if the answer is unknown only because of an earlier attempt.
 	// It is what the last attempt was told.

@@ -57,6 +57,9 @@ func (c *Client) prepare(ctx context.Context, n *node, r *request, body io.Reade
 	if r.contentType != nil {
 		prepared.Header["Content-Type"] = r.contentType
 	}
+	if c.restored != nil && r.concernsMoney() {
+		prepared.Header[GenerationHeader] = c.restored
+	}
 	if c.signer != nil {
 		prepared.Header.Set("Authorization", c.authorization())
 	}

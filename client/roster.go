@@ -48,6 +48,7 @@ type roster struct {
 type node struct {
 	position int
 	wires    *wires
+	handing  sync.Mutex // held while it is given amendments
 
 	owed, window int
 	reads        int       // among the owed

@@ -22,6 +22,11 @@ const EraHeader = "Region-Era"
 // or the pages learns that they have changed without asking.
 const NodeHeader = "Region-Node"
 
+// GenerationHeader is on every answer too, and gives the generation that the node's books
+// are in. The old machines of a region that has been restored never reach the restore's. On
+// a request it is the least that will do: a node in an earlier one does nothing, and says so.
+const GenerationHeader = "Region-Generation"
+
 // Deadline returns what the region's time will be after so long, for a payment's DeliverBy.
 // It asks a node that is ready. Never take a deadline from this machine's clock: either that
 // or the region's time may be wrong. An order's NotAfter needs an era too, so it comes from [Client.Time].
