@@ -66,7 +66,7 @@ func (c signCommand) Run(s *session) error {
 			return err
 		}
 	}
-	fmt.Fprintln(s.stderr, draft.meaning)
+	fmt.Fprintln(s.stderr, draft.meaning+s.describeHolder(document, key.Secret))
 	if !c.Yes && !s.confirm("Sign it as "+key.name+"?") {
 		return failf("not signed")
 	}
