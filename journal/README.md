@@ -100,6 +100,9 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | [What an answer means](answers.md) | "Refused" was not final, and exit status 0 was only the absence of bad news |
 | [The pages](browser.md) | A wallet that pays once, on a cheap phone, far from home |
 | [What the pages may say](evidence.md) | "Paid" and "Live" need evidence, a payment can be called off, and a tap must be meant |
+| [Each sum once](each-sum-once.md) | Balances that are each true, and wrong together |
+| [Clients and the old machines](old-machines.md) | A wallet that paid at machines given up for lost, and now stops them |
+| [Firefox](firefox.md) | A public key that the browser would not give, and driving a second browser |
 | [Names, without a directory](names.md) | Showing who paid, while no member can list everyone |
 | [An order that another sends](relayed.md) | Every way that a till could have learned the payer's balance |
 | [Running it](operations.md) | The founding, the outbox, and what following the runbook found |

@@ -21,17 +21,24 @@ import (
 
 var shots = flag.String("shots", "", "a `directory` for a screenshot of each tab as its test ends")
 
-// startChromium returns a browser that has installed the cooperative's
-// authority, as a member would, and can reach nothing but this machine.
-func startChromium(home, authority string) (context.Context, func(), error) {
-	store := filepath.Join(home, ".pki", "nssdb")
+// installAuthority makes a browser's store of certificates, with the cooperative's authority in it.
+func installAuthority(store, authority string) error {
 	if err := os.MkdirAll(store, 0o700); err != nil {
-		return nil, nil, err
+		return err
 	}
 	for _, args := range [][]string{{"-N", "--empty-password"}, {"-A", "-n", "cooperative", "-t", "C,,", "-i", authority}} {
 		if output, err := exec.Command("certutil", append(args, "-d", "sql:"+store)...).CombinedOutput(); err != nil {
-			return nil, nil, fmt.Errorf("certutil, which `make tools` installs: %w\n%s", err, output)
+			return fmt.Errorf("certutil, which `make tools` installs: %w\n%s", err, output)
 		}
+	}
+	return nil
+}
+
+// startChromium returns a browser that has installed the cooperative's
+// authority, as a member would, and can reach nothing but this machine.
+func startChromium(home, authority string) (context.Context, func(), error) {
+	if err := installAuthority(filepath.Join(home, ".pki", "nssdb"), authority); err != nil {
+		return nil, nil, err
 	}
 	allocator, stop := chromedp.NewExecAllocator(context.Background(), append(chromedp.DefaultExecAllocatorOptions[:],
 		chromedp.DisableGPU, chromedp.Env("HOME="+home, "TZ="+zoneOfNoon()), chromedp.StartTimeout(patience),
@@ -53,7 +60,49 @@ func zoneOfNoon() string { return fmt.Sprintf("Etc/GMT%+d", time.Now().UTC().Hou
 // uncaught exception or a breach of the security policy fails its test.
 type tab struct {
 	*testing.T
-	ctx context.Context
+	driver
+	ctx context.Context // Chromium's, for what only it is asked to do
+}
+
+// A driver is all that a story needs of a browser.
+type driver interface {
+	navigate(ctx context.Context, url string) error
+	refresh(ctx context.Context) error
+	// evaluate returns the value of an expression, which is a string or a promise of one.
+	evaluate(ctx context.Context, expression string) (string, error)
+	// strike presses the space bar, or Enter for "\r".
+	strike(ctx context.Context, key string) error
+	// upload gives a file to the page's one input for files.
+	upload(ctx context.Context, path string) error
+}
+
+// chromium drives the tab that the context names.
+type chromium struct{}
+
+func (chromium) navigate(ctx context.Context, url string) error {
+	return chromedp.Do(ctx, chromedp.Navigate(url))
+}
+
+func (chromium) refresh(ctx context.Context) error { return chromedp.Do(ctx, chromedp.Reload()) }
+
+func (chromium) evaluate(ctx context.Context, expression string) (string, error) {
+	return chromedp.Run(ctx, chromedp.Evaluate[string](expression, chromedp.EvalAwaitPromise))
+}
+
+func (chromium) strike(ctx context.Context, key string) error {
+	return chromedp.Do(ctx, chromedp.KeyEvent(key))
+}
+
+func (chromium) upload(ctx context.Context, path string) error {
+	return chromedp.Do(ctx, chromedp.SetUploadFiles(chromedp.CSS("[type=file]"), []string{path}))
+}
+
+// drive takes one step of a driver's.
+func (b tab) drive(step func(context.Context, string) error, operand string) {
+	b.Helper()
+	ctx, cancel := context.WithTimeout(b.ctx, patience)
+	defer cancel()
+	check(b.T, step(ctx, operand))
 }
 
 // newDevice returns a tab that shares no storage with any other.
@@ -72,7 +121,7 @@ func newTab(t *testing.T, parent context.Context, options ...chromedp.ContextOpt
 	t.Cleanup(cancel)
 	// A deadline on a tab's first call would end the tab with it.
 	defer time.AfterFunc(patience, cancel).Stop()
-	b := tab{t, ctx}
+	b := tab{t, chromium{}, ctx}
 	check(t, chromedp.Do(ctx, chromedp.EmulateViewport(360, 740)))
 	b.beforeEachPage(`addEventListener("securitypolicyviolation", (e) => { throw new Error("blocked " + e.blockedURI) })`)
 	if *shots != "" {
@@ -107,10 +156,14 @@ func (b tab) beforeEachPage(script string) {
 // open loads a page afresh, as scanning its code would.
 func (b tab) open(url string) {
 	b.Helper()
-	b.do(chromedp.Navigate("about:blank"), chromedp.Navigate(url))
+	b.drive(b.navigate, "about:blank")
+	b.drive(b.navigate, url)
 }
 
-func (b tab) reload() { b.Helper(); b.do(chromedp.Reload()) }
+func (b tab) reload() {
+	b.Helper()
+	b.drive(func(ctx context.Context, _ string) error { return b.refresh(ctx) }, "")
+}
 
 // await runs the body of an async function until it returns something true.
 // The format's operands appear in it as JSON.
@@ -123,7 +176,7 @@ func (b tab) await(format string, operands ...any) string {
 	ctx, cancel := context.WithTimeout(b.ctx, patience)
 	defer cancel()
 	for tick := time.Tick(25 * time.Millisecond); ; <-tick {
-		found, err := chromedp.Run(ctx, chromedp.Evaluate[string](`(async () => {`+script+`})().then((v) => String(v || ""))`, chromedp.EvalAwaitPromise))
+		found, err := b.evaluate(ctx, `(async () => {`+script+`})().then((v) => String(v || ""))`)
 		if found != "" {
 			return found
 		}
@@ -144,7 +197,7 @@ func (b tab) text() string { return b.read(pageText) }
 func (b tab) read(expression string) string {
 	ctx, cancel := context.WithTimeout(b.ctx, patience)
 	defer cancel()
-	text, _ := chromedp.Run(ctx, chromedp.Evaluate[string](expression))
+	text, _ := b.evaluate(ctx, expression)
 	return text
 }
 
@@ -153,6 +206,12 @@ func (b tab) see(phrases ...string) {
 	b.Helper()
 	b.await(`return %s.every((phrase) => `+pageText+`.includes(phrase))`, phrases)
 	b.await(`return document.documentElement.scrollWidth <= innerWidth`)
+}
+
+// stopSeeing waits until the page no longer says something.
+func (b tab) stopSeeing(phrase string) {
+	b.Helper()
+	b.await(`return !`+pageText+`.includes(%s)`, phrase)
 }
 
 func (b tab) lacks(phrases ...string) {
@@ -172,9 +231,9 @@ const findControl = `const control = [...document.querySelectorAll("main :is(a, 
 func (b tab) press(label string) {
 	b.Helper()
 	for b.await(findControl+focusBoxOrControl, label) == "box" {
-		b.do(chromedp.KeyEvent(" "))
+		b.drive(b.strike, " ")
 	}
-	b.do(chromedp.KeyEvent("\r"))
+	b.drive(b.strike, "\r")
 }
 
 const focusBoxOrControl = `const box = control.form?.elements.consent;

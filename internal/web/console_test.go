@@ -15,7 +15,7 @@ import (
 )
 
 func (w *world) console(t *testing.T, officer string) tab {
-	console := newDevice(t)
+	console := w.newDevice(t)
 	console.do(chromedp.EmulateViewport(1360, 900))
 	console.open(w.front(w.skerry) + "/console")
 	console.signIn(w.KeyFile(officer))
@@ -24,7 +24,7 @@ func (w *world) console(t *testing.T, officer string) tab {
 
 func (b tab) signIn(keyFile string) {
 	b.see("Your key file")
-	b.do(chromedp.SetUploadFiles(chromedp.CSS("[type=file]"), []string{keyFile}))
+	b.drive(b.upload, keyFile)
 	b.press("Sign in")
 }
 

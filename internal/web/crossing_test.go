@@ -80,7 +80,11 @@ func sail(t *testing.T, from, to *localnet.Region) {
 
 func TestAPurseIsSpentAtAForeignTillWhileHomeIsDown(t *testing.T) {
 	w := rough(t)
-	ada, cora := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.holm, "Cora")
+	aPurseIsSpentWhileHomeIsDown(t, w, w.enrol(t, w.skerry, "Ada"))
+}
+
+func aPurseIsSpentWhileHomeIsDown(t *testing.T, w *world, ada member) {
+	cora := w.enrol(t, w.holm, "Cora")
 	ada.press("Travel")
 	ada.fill("Island", "holm")
 	ada.fill("Amount", "40")

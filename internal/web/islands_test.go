@@ -54,7 +54,10 @@ func TestMain(m *testing.M) {
 
 var startWorld = sync.OnceValues(newWorld)
 
-func newWorld() (*world, error) {
+func newWorld() (*world, error) { return newWorldOf("") }
+
+// newWorldOf runs the program of an earlier release, if one is named.
+func newWorldOf(earlier string) (*world, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), 10*time.Minute)
 	defer cancel()
 	dir, err := os.MkdirTemp("", "islandline-web-")
@@ -63,19 +66,24 @@ func newWorld() (*world, error) {
 	}
 	teardown = append(teardown, func() { os.RemoveAll(dir) })
 	regions := localnet.Regions(40)
+	if earlier != "" {
+		regions = regions[:2] // Its charter may be recorded.
+	}
 	for i := range regions {
 		regions[i].Absent = i >= 2
 	}
 	network, err := localnet.Create(localnet.Plan{
-		Dir: filepath.Join(dir, "network"), Regions: regions, Proxied: true,
+		Dir: filepath.Join(dir, "network"), Regions: regions, Proxied: true, Level1: earlier != "",
 		Tune: func(_ string, _ int, config *home.Config) { config.Small = true },
 	})
 	if err != nil {
 		return nil, err
 	}
 	teardown = append(teardown, func() { network.Close() })
-	if network.Binary, err = localnet.Build(ctx, dir); err != nil {
-		return nil, err
+	if network.Binary = earlier; earlier == "" {
+		if network.Binary, err = localnet.Build(ctx, dir); err != nil {
+			return nil, err
+		}
 	}
 	if err := network.Start(ctx); err != nil {
 		return nil, err
@@ -152,18 +160,28 @@ func (w *world) enrol(t *testing.T, region *localnet.Region, name string) member
 	return w.enrolAt(t, region, w.front(region), name)
 }
 
-// enrolAt leaves a new member looking at a balance of 100.00.
 func (w *world) enrolAt(t *testing.T, region *localnet.Region, origin, name string) member {
 	t.Helper()
+	return w.enrolOn(w.newDevice(t), region, origin, name)
+}
+
+// enrolOn leaves a new member looking at a balance of 100.00.
+func (w *world) enrolOn(device tab, region *localnet.Region, origin, name string) member {
+	t := device.T
+	t.Helper()
 	second := charter.NewSecret()
-	m := member{tab: w.newDevice(t), world: w, origin: origin, secret: second, ledger: region.Client().As(second)}
+	m := member{tab: device, world: w, origin: origin, secret: second, ledger: region.Client().As(second)}
 	m.open(origin + w.invite(t, region, name))
 	m.await(findControl+pressAtOnce, "Open my account")
 	m.see(name, "0.00 KSD")
 	m.address = m.await(`return document.querySelector(".sea .code").innerText`)
 	address := must(w.Charter.ParseAddress(m.address))(t)
 	m.account = address.Account
-	m.await(addKeyAtOnce, second.Key())
+	if m.driver == (chromium{}) {
+		m.await(addKeyAtOnce, second.Key())
+	} else { // Firefox lets a test's script import nothing.
+		m.addDevice(origin+"/wallet#add-device?key="+second.Key().String(), "pay")
+	}
 	must(region.Client().As(region.Treasurer).Send(t.Context(), charter.Treasury, order.NewID(), order.Pay{To: address, Amount: 100_00}))(t)
 	m.see("100.00 KSD")
 	m.await(`return (await navigator.serviceWorker.getRegistration()).active.state === "activated"`)

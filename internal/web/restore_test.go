@@ -113,6 +113,7 @@ func TestThePagesBelieveNothingThatARestoreForgot(t *testing.T) {
 		"a forgotten purse is found anew":        aForgottenPurseIsFoundAnew,
 		"a removed device is removed again":      aRemovedDeviceIsRemovedAgain,
 		"a new key repeats no removal":           aNewKeyRepeatsNoRemoval,
+		"what the wallet only saw is remembered": whatTheWalletOnlySawIsRemembered,
 		"a random day":                           aRandomDay,
 	}
 	w := must(newWorld())(t)

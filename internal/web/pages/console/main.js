@@ -1,12 +1,13 @@
 import { demoPanel } from "/console/demo.js";
 import { chart } from "/console/map.js";
-import { invitations, officerKeys, signIn, signOut } from "/console/officers.js";
+import { invitations, leaveIfSignedOut, officerKeys, signIn, signOut } from "/console/officers.js";
 import { alarms, audit, flood, nodes, peers, stuck, summary } from "/console/panels.js";
 import { plot } from "/console/plot.js";
 import { Watch } from "/console/watch.js";
 import { h, live } from "/lib/dom.js";
 import { route } from "/lib/router.js";
 import { start } from "/lib/start.js";
+import { poll } from "/lib/wait.js";
 import { count } from "/lib/words.js";
 
 function overview({ network, keys }, _, signal) {
@@ -61,5 +62,6 @@ function legend() {
 
 start(async (network) => {
   const keys = await officerKeys(network);
+  poll(undefined, 500, () => leaveIfSignedOut(network, keys.overseer, keys.registrar));
   return route({ network, keys }, { "": keys.overseer || keys.registrar ? overview : signIn, "sign-in": signIn });
 });

@@ -55,12 +55,23 @@ export function signIn({ network }) {
 export const signOut = ({ shelf }) =>
   form(() => shelf.put("officers", undefined).then(() => restart()), h("button.quiet", "Sign out"));
 
-export function invitations({ here }, key) {
+/** Starts the page again if another tab has signed out of any of these keys, and returns whether it has. */
+export async function leaveIfSignedOut({ demo, shelf }, ...keys) {
+  const held = (await shelf.get("officers")) ?? [];
+  const signedOut = !demo && keys.some((key) => key && !held.some(({ id }) => id === key.id));
+  if (signedOut) restart();
+  return signedOut;
+}
+
+export function invitations(network, key) {
+  const { here } = network;
   if (!key) return h("p", "Only a registrar may invite. ", h("a", { href: "#sign-in" }, "Add a registrar's key"));
   const made = h("div.stack.centred", { "aria-live": "polite" });
   // An invitation that is never shown is known to nobody, so one left in doubt can simply be dropped.
   async function invite({ name }) {
     show(made);
+    if (await leaveIfSignedOut(network, key)) return;
+    if (!/[^\s\p{C}\p{Default_Ignorable_Code_Point}]/u.test(name)) throw new Error("Give the member's name. Nobody was invited.");
     const seed = randomHex(32);
     const body = orders.invite((await keyFromSeed(seed)).id, name.trim(), 30);
     await here.ask("/v1/orders", {

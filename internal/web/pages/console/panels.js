@@ -1,6 +1,7 @@
 // Each panel draws one part of a Watch.
 
 import { contact } from "/console/map.js";
+import { versions } from "/console/versions.js";
 import { h } from "/lib/dom.js";
 import * as money from "/lib/money.js";
 import { badge, facts, note } from "/lib/parts.js";
@@ -93,6 +94,7 @@ export function nodes(watch) {
   const [free, days] = [least("disk_free_bytes"), least("disk_days_left")];
   return [
     h("ul.nodes", members(watch).map(node)),
+    versions(watch),
     h(
       "p.aside",
       `Term ${status.term ?? 0}`,
@@ -102,7 +104,7 @@ export function nodes(watch) {
   ];
 }
 
-export function flood({ backlog, floodStart, status, current }) {
+export function flood({ backlog, floodStart, status, current, peers }) {
   const ever = facts(
     ["Imported, ever", count(status.imported ?? 0)],
     ["Refused", count(status.refused ?? 0)],
@@ -111,12 +113,17 @@ export function flood({ backlog, floodStart, status, current }) {
   if (!backlog.left)
     return [current ? note("good", "Every export that we know of has been decided.") : cannotTell(), ever];
   const [done, rate] = [backlog.decided - floodStart, status.imports_per_second];
+  const waiting = peers.filter((peer) => peer.known > peer.decided);
+  const moving = waiting.filter((peer) => !peer.halted && peer.known - peer.decided > (peer.held ?? 0));
+  const stopped = waiting.filter((peer) => peer.halted || peer.held);
+  function outlook() {
+    if (!moving.length) return stopped.some((peer) => peer.halted) ? "halted" : "held by a cap";
+    if (rate) return !stopped.length && `about ${span((1000 * backlog.left) / rate)} left`;
+    return moving.every(({ state }) => state === "apart") ? "waiting for a link or boat" : "not here yet";
+  }
   return [
-    h(
-      "p.reading",
-      h("b", `${count(backlog.left)} to go`),
-      h("small", rate ? `about ${span((1000 * backlog.left) / rate)} left` : "waiting for a link or boat"),
-    ),
+    h("p.reading", h("b", `${count(backlog.left)} to go`), h("small", outlook())),
+    stopped.map(whyStopped),
     h("progress", { value: done, max: done + backlog.left, "aria-label": "Imports decided" }),
     h(
       "p.aside",
@@ -125,6 +132,12 @@ export function flood({ backlog, floodStart, status, current }) {
     ),
     ever,
   ];
+}
+
+function whyStopped({ title, halted, held, cap }) {
+  if (halted) return note("bad", `Trade with ${title} is halted. ${sentence(halted)}`);
+  const size = cap === undefined ? "" : ` of ${money.format(cap)}`;
+  return note("wait", `The cap${size} on inflow from ${title} holds ${plural(held, "payment")}. The trustees can raise it.`);
 }
 
 export function stuck({ peers, status, current }) {
@@ -181,7 +194,7 @@ export function peers({ peers, status }) {
     contact(peer, status.time),
     amount(peer.pending_amount),
     peer.pending ? span(status.time - peer.oldest_pending) : "–",
-    amount(peer.inbound),
+    peer.stated ? [money.digits(peer.inbound), h("small", ` as of ${span(status.time - peer.stated)} ago`)] : "Unknown",
   ];
   return table(
     ["Island", "Link", "Last contact", "Pending out", "Oldest", "In flight to us"],

@@ -69,7 +69,7 @@ export class Watch extends EventTarget {
     return this.status.leader !== 0 && this.status.leader !== this.status.node;
   }
 
-  /** Each other region, with how its link stands and the value in flight either way. */
+  /** Each other region, with how its link stands and the value in flight either way. What is `inbound` is as of when it last `stated` it. */
   get peers() {
     const { here, regions } = this.network;
     const flight = (from, to) =>
@@ -85,7 +85,9 @@ export class Watch extends EventTarget {
           ...this.status.peers?.find(({ id }) => id === region.id),
         };
         const state = this.#linkState(peer);
-        return { ...peer, title: region.title, name: region.name, state, inbound: Math.max(0, flight(region, here)) };
+        const inbound = Math.max(0, flight(region, here));
+        const stated = this.report?.regions.find(({ id, missing }) => id === region.id && !missing)?.made;
+        return { ...peer, title: region.title, name: region.name, state, inbound, stated };
       });
   }
 

@@ -33,7 +33,7 @@ export function outcome(reply, inDoubt) {
   const receipt = reply instanceof Error ? reply.receipt : reply;
   const why = reply.message;
   if (receipt?.id) return { state: receipt.refusal ? "refused" : "done", receipt, why };
-  if (declined(reply) && !inDoubt) return { state: "declined", why };
+  if (declined(reply) && !inDoubt) return { state: "declined", why, code: reply.code };
   if (reply.code === "before_restore") return { state: "forgotten" };
   return { why: reply.code === "not_found" ? "It has not been decided." : why };
 }

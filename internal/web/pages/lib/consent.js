@@ -31,7 +31,12 @@ function consentBox(label, signal) {
     addEventListener(name, () => ready() || startOver(), { capture: true, signal });
   // Another window may have covered this one, and moved aside between two taps.
   for (const name of ["focus", "blur", "pageshow", "visibilitychange"]) addEventListener(name, startOver, { signal });
-  box.addEventListener("click", (event) => ready() || event.preventDefault());
+  // Its room is kept for it. If it moved the button, the box and the button could take turns under one finger.
+  const advice = h("small.advice", { role: "status" });
+  box.addEventListener("click", (event) => {
+    advice.textContent = ready() ? "" : "Too soon. Pause for a second, then tick.";
+    if (!ready()) event.preventDefault();
+  });
   startOver();
-  return h("label.consent", box, h("span", label));
+  return [h("label.consent", box, h("span", label)), advice];
 }

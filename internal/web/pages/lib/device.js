@@ -10,6 +10,7 @@ import { h, show } from "/lib/dom.js";
 import { fingerprint, keyFromSeed, newKey } from "/lib/keys.js";
 import { copyButton, facts, field, form, heading, note, qr } from "/lib/parts.js";
 import { link, restart } from "/lib/router.js";
+import { checkedAddress } from "/lib/typed-address.js";
 import { poll } from "/lib/wait.js";
 
 /** In the demo, "?as=baker" makes one tab a sample member, and leaves the device's own key alone. */
@@ -49,18 +50,25 @@ export async function hold(network, page, { key, address }) {
   restart();
 }
 
-/** For a key that may not read its account. The region does not say whether it was revoked, or the account is gone. */
-export function revoked(network, page, key) {
+/** Puts a key aside, and opens a screen of a device that has none. */
+export function startAgain(network, page, key, screen) {
   // Another tab may have set the device up again meanwhile.
   const unlessReplaced = (held) => (held?.key?.id === key.id ? succeed(held, {}) : held);
-  const startAgain = () => network.shelf.update(`holder/${page}`, unlessReplaced).then(() => restart());
+  return network.shelf.update(`holder/${page}`, unlessReplaced).then(() => restart(screen));
+}
+
+/** Why a key may not read its account. */
+export const whyRemoved = ({ mayBeForgotten }) =>
+  mayBeForgotten
+    ? "This device has been removed from the account, or the island was restored from a backup that does not know it. " +
+      "Ask a registrar at once: a restore can also bring back a lost or stolen phone."
+    : "This device has been removed from the account.";
+
+/** For a device whose key may not read its account. */
+export function revoked(network, page, account) {
   return [
-    note(
-      "bad",
-      "This device has been removed from the account, or the island was restored from a backup that does not know it. " +
-        "A registrar can say which. The device keeps its key, which may still spend a travel purse.",
-    ),
-    form(startAgain, h("button", "Set this device up again")),
+    note("bad", whyRemoved(account), account.summary?.purses.length > 0 && " It keeps its key, which may still spend a travel purse."),
+    form(() => startAgain(network, page, account.key), h("button", "Set this device up again")),
   ];
 }
 
@@ -120,17 +128,16 @@ export function awaitOwnAccount({ network, page }, signal, title, instructions) 
     { class: "code", autocapitalize: "none", spellcheck: "false", placeholder: `${network.here.name}-1042-7kq2` },
     "Copy it from the other device's own screen, and not from anyone who tells it to you.",
   );
-  // The check characters are left out, since some of them look alike.
-  const stem = (address) => address.trim().toLowerCase().replace(/-\w{4}$/, "-");
-  const fits = async (_, address) => stem(question.control.value) === stem(address) || hasHeld(network, page, address);
-  return awaitAccount({ network, page, fits }, signal, title, instructions, h("section.card", question));
+  const typed = checkedAddress(network, question.control, signal);
+  const fits = async (_, address) => typed.address === address || hasHeld(network, page, address);
+  return awaitAccount({ network, page, fits, waiting: typed.status }, signal, title, instructions, h("section.card", question));
 }
 
-/** Shows this device's key, and waits for an account that `fits` to take it. */
-export async function awaitAccount({ network, page, fits }, signal, title, ...instructions) {
+/** Shows this device's key, and waits for an account that `fits` to take it. Until then it shows `waiting`. */
+export async function awaitAccount({ network, page, fits, waiting }, signal, title, ...instructions) {
   const key = await deviceKey(network, page);
   const checksum = (await sha256(key.id)).slice(0, 8);
-  const found = h("div.stack", { "aria-live": "polite" }, h("p.aside", "Waiting for your account to add this device…"));
+  const found = h("div.stack", { "aria-live": "polite" }, waiting);
   const offer = ({ name, address }) =>
     h(
       "section.card.stack",
@@ -144,7 +151,7 @@ export async function awaitAccount({ network, page, fits }, signal, title, ...in
     const accounts = (await Promise.all(addresses.map(read))).filter(Boolean);
     if (accounts.length) show(found, accounts.map(offer));
   });
-  const code = qr(`${location.origin}/wallet${link("add-device", { key: key.id })}`, "Link that adds this device");
+  const code = qr(`${location.origin}/wallet${link("add-device", { key: key.id, for: page })}`, "Link that adds this device");
   return [
     heading(title),
     instructions,

@@ -16,12 +16,16 @@ export async function exportScreen(app, { address, id }, signal) {
   const asking = h("p", "Asking where it has got to…");
   const status = h("div.stack", { role: "status" }, left ? verdict("wait", "Sent", asking) : asking);
   const actions = h("div.stack");
+  let state;
   poll(signal, 1000, async () => {
     const sent = await readExport(account, id).catch((problem) => {
       if (declined(problem)) show(status, note("wait", problem.message));
       throw problem;
     });
     show(status, journey(account, sent), particulars(sent));
+    // The first screen must know as much, though the island may be out of reach by then.
+    if (sent.state !== state) account.refresh().catch(console.debug);
+    state = sent.state;
     const mayCancel = sent.state === "pending" && account.spends;
     show(actions, mayCancel && h("a.button.quiet", { href: link("cancel", { address, id }) }, "Ask to cancel"));
     return Boolean(sent.settled);

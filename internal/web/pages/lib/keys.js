@@ -1,6 +1,7 @@
 // A key is { id, secret }: its public half in hexadecimal, and a CryptoKey that signs but that no script can read.
 
 import { concat, fromHex, toHex } from "/lib/bytes.js";
+import { publicHalf } from "/lib/public-key.js";
 
 export async function newKey() {
   const { publicKey, privateKey } = await crypto.subtle.generateKey("Ed25519", false, ["sign", "verify"]);
@@ -11,11 +12,9 @@ const pkcs8Prefix = fromHex("302e020100300506032b657004220420");
 
 /** The key of an invitation, or of an officer's key file. */
 export async function keyFromSeed(seed) {
-  const load = (readable) =>
-    crypto.subtle.importKey("pkcs8", concat(pkcs8Prefix, fromHex(seed)), "Ed25519", readable, ["sign"]);
-  const { x } = await crypto.subtle.exportKey("jwk", await load(true));
-  const publicHalf = Uint8Array.from(atob(x.replaceAll("-", "+").replaceAll("_", "/")), (c) => c.charCodeAt(0));
-  return { id: toHex(publicHalf), secret: await load(false) };
+  const bytes = fromHex(seed);
+  const secret = await crypto.subtle.importKey("pkcs8", concat(pkcs8Prefix, bytes), "Ed25519", false, ["sign"]);
+  return { id: toHex(await publicHalf(bytes, secret)), secret };
 }
 
 export const sign = async (key, message) => new Uint8Array(await crypto.subtle.sign("Ed25519", key.secret, message));

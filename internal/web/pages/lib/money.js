@@ -1,5 +1,7 @@
 // Amounts are whole minor units, and pass to and from text without ever being fractions.
 
+import { readAmount } from "/lib/typed-amount.js";
+
 let currency;
 
 export const useCurrency = (charters) => (currency = charters);
@@ -19,17 +21,8 @@ export const digits = (amount) =>
 export const signed = (amount) => (amount > 0 ? "+" : "") + digits(amount);
 export const format = (amount) => `${digits(amount)}\u00a0${currency.code}`;
 
-/** Some keypads have only a comma for the point. "1,000" could mean two things, and so is refused. */
 export function parse(text = "") {
-  const [, whole, fraction = ""] = /^(\d*)(?:[.,](\d*))?$/.exec(text.trim()) ?? [];
-  const amount = Number(whole + fraction.padEnd(currency.decimals, "0"));
-  if (
-    fraction.length > currency.decimals ||
-    /,\d{3}$/.test(text.trim()) ||
-    !Number.isSafeInteger(amount) ||
-    amount < 1
-  ) {
-    throw new Error(`Write an amount above zero, such as ${plain(1240)}.`);
-  }
+  const amount = readAmount(text, currency, plain(1240));
+  if (amount < 1) throw new Error(`Write an amount above zero, such as ${plain(1240)}.`);
   return amount;
 }

@@ -1,4 +1,5 @@
 import { consentForm } from "/lib/consent.js";
+import { whyRemoved } from "/lib/device.js";
 import * as orders from "/lib/orders.js";
 import { stands, usedUp } from "/lib/outbox.js";
 import { replace } from "/lib/router.js";
@@ -22,6 +23,7 @@ export function orderForm({ outbox, home }, { compose, consent, signal }, ...chi
   async function give(fields) {
     if (leftBehind()) return;
     const [account, body, about, id = visit] = await compose(fields);
+    if (account.removed) await mustBeBack(account);
     await mustSpend(!account.knowsRights && home?.knowsRights ? home : account); // A purse has its home's keys.
     const standing = await outbox.give(account, id, body, about, signal);
     if (signal.aborted) return;
@@ -32,6 +34,10 @@ export function orderForm({ outbox, home }, { compose, consent, signal }, ...chi
   if (leftBehind()) return undefined;
   return consentForm(give, { consent, signal }, ...children);
 }
+
+// A restore can bring a removed key back, so the region is asked again.
+const mustBeBack = (account) =>
+  account.refresh().catch(() => Promise.reject(new Error(`${whyRemoved(account)} Nothing has been sent.`)));
 
 // A key that may only look cannot call an order off either, so one lost answer would leave it in doubt for ever.
 async function mustSpend(account) {

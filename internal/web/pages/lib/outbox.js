@@ -186,7 +186,9 @@ export class Outbox extends EventTarget {
     while (this.get(id).state === "unknown") {
       // Once overdue it stays called off, though the region's time may step back.
       const overdue = entry.notAfter && region.clock.now() > entry.notAfter;
-      if (overdue && !this.get(id).calledOff) await this.callOff(id).catch(console.warn);
+      // Only the old machines of a restored region could still carry out an order of theirs.
+      const isForOldMachines = entry.notAfter && (this.get(id).generation ?? 0) < region.restores.begun(region);
+      if ((overdue || isForOldMachines) && !this.get(id).calledOff) await this.callOff(id).catch(console.warn);
       const doing = this.doing(id);
       const signal = doing === "sending" && entry.notAfter ? this.#sending.get(id).signal : undefined;
       const reply = await attempt(account, this.get(id), doing, { backoff, signal });

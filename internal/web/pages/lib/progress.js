@@ -1,6 +1,7 @@
 // The screen that follows an order to its end. Nothing here is decided by a clock, by the lack of an answer, or by what
 // the device remembers.
 
+import { whyRemoved } from "/lib/device.js";
 import { h, live } from "/lib/dom.js";
 import { whileVisible } from "/lib/feed.js";
 import * as money from "/lib/money.js";
@@ -25,6 +26,8 @@ class Inquiry extends EventTarget {
   current;
   /** For a sale that this order did not pay: { name, paid } of the account that did, false if none did, or else undefined. */
   paidBy;
+  /** The account, if it turned the order away because this device has been removed from it. */
+  removedFrom;
   #app;
   #id;
   #asking = false;
@@ -49,6 +52,7 @@ class Inquiry extends EventTarget {
     const entry = () => outbox.get(this.#id);
     try {
       if (failed(entry())) await outbox.reread(this.#id);
+      if (entry().code === "not_entitled") await this.#askWhyNotEntitled(entry());
       const isDue = !this.current || performance.now() > this.#checked + trustFor;
       if (entry().state === "done" && isDue) await outbox.recheck(this.#id);
       if (entry().state !== "done" || isDue) this.#checked = performance.now();
@@ -60,6 +64,12 @@ class Inquiry extends EventTarget {
       this.#learn(unheard);
     }
     this.#asking = false;
+  }
+
+  async #askWhyNotEntitled({ address }) {
+    const account = await this.#app.account(address);
+    await account.refresh().catch(console.debug);
+    this.removedFrom = account.removed && account;
   }
 
   #learn(news) {
@@ -93,6 +103,8 @@ export function orderScreen(app, { id }, signal) {
     if (entry.state === "unknown") return unconfirmed(entry, outbox.doing(id));
     if (entry.state === "done" && !inquiry.current) return remembered(entry);
     if (!entry.seen && !document.hidden) outbox.markSeen(id).catch(console.warn);
+    if (failed(entry) && inquiry.removedFrom)
+      return verdict("bad", "Not accepted", h("p", whyRemoved(inquiry.removedFrom)), h("p", "This try did nothing."));
     if (about.sale && failed(entry) && inquiry.paidBy !== false)
       return inquiry.paidBy ? alreadyPaid(inquiry.paidBy) : notPaidHere(entry);
     const sent = entry.state === "done" && (entry.receipt.export ?? about.export);
@@ -100,7 +112,8 @@ export function orderScreen(app, { id }, signal) {
   }
   const button = (label, press) => form(press, h("button.quiet", label));
   function choices() {
-    const { state, why, notAfter } = outbox.get(id);
+    const { state, why, notAfter, code } = outbox.get(id);
+    if (code === "not_entitled" && inquiry.removedFrom !== false) return undefined;
     if (failed({ state }))
       return about.retry && !inquiry.paidBy && button("Try again", () => replace(...about.retry));
     const stuck = state === "unknown" && why && notAfter && outbox.doing(id) !== "cancelling";

@@ -38,8 +38,9 @@ export class Region {
   #doors;
   #passes = new Map();
 
-  constructor(networkID) {
+  constructor(networkID, restores) {
     this.networkID = networkID;
+    this.restores = restores;
   }
 
   /** Takes the region's entry in a charter, and its doors: the front one, and then each node's. */
@@ -47,6 +48,7 @@ export class Region {
     // A false entry could have a field of any name.
     const { id, name, nodes, generation, operators, treasurers, registrars } = entry;
     Object.assign(this, { id, name, nodes, generation, operators, treasurers, registrars, doors, title: capital(name) });
+    if (this.restores.begun(this) > (generation ?? 0)) this.generation = this.restores.begun(this);
     const [front, ...others] = doors;
     this.#doors = new Doors(this.name, front, new Map(this.nodes.map(({ id }, i) => [id, others[i]])));
   }
@@ -68,10 +70,14 @@ export class Region {
    * islands may not hear of that for weeks.
    */
   learnCharter() {
-    const learn = (text) => {
+    const learn = async (text) => {
       const charter = JSON.parse(text);
-      this.generation = charter.regions.find(({ id }) => id === this.id)?.generation;
+      const generation = charter.regions.find(({ id }) => id === this.id)?.generation;
+      // Old machines of an earlier release do not name their generation in every answer.
+      if ((generation ?? 0) < this.restores.begun(this)) return this.doors.forEach((door) => this.#stop(door));
+      this.generation = generation;
       this.onCharter?.(charter, text);
+      await this.restores.learn(this, charter).catch(console.debug);
       return charter;
     };
     this.learning ??= this.ask("/v1/charter", { as: "text" })
@@ -121,10 +127,11 @@ export class Region {
 
   /**
    * Makes one attempt, and returns a successful response. It is hedged, unless it is for one `door`. A caller that tries
-   * again should give the `backoff` by which it does, so that the hedges slow down too.
+   * again should give the `backoff` by which it does, so that the hedges slow down too. Machines that a restore has left
+   * behind count as silent, unless it is to hear them `evenIfOld`.
    */
-  async open(path, { key, body, signal, door, backoff = new Backoff() }) {
-    const send = (door, signal) => this.#send(door, path, { key, body, signal });
+  async open(path, { key, body, signal, door, evenIfOld, backoff = new Backoff() }) {
+    const send = (door, signal) => this.#send(door, path, { key, body, signal, evenIfOld });
     const hedge = () => new Hedge(this.#doors, { backoff, signal, isOrder: Boolean(body) }, send).run();
     const { response, problem, doubt } = await (door ? send(door, signal) : hedge());
     if (!door && inTouch(response)) this.onAnswer?.(servedBy(response));
@@ -141,8 +148,15 @@ export class Region {
     let response, problem;
     try {
       response = await this.#fetch(door, path, request);
+      const generation = Number(response.headers.get("Region-Generation") ?? NaN);
+      if (generation < this.restores.begun(this) && !request.evenIfOld) {
+        response.body?.cancel().catch(console.debug);
+        this.#stop(door);
+        return { problem: this.#silence() };
+      }
+      if (this.restores.isNews({ id: this.id, generation })) this.learnCharter();
       const time = response.headers.get("Region-Time");
-      if (time && inTouch(response)) {
+      if (time && inTouch(response) && !request.evenIfOld) {
         this.clock.set(Number(time), Number(response.headers.get("Region-Era")));
         this.version = servedBy(response).version;
       }
@@ -173,6 +187,10 @@ export class Region {
     if (!door.startsWith(location.origin) && membersRoutes.test(path))
       return fetch(`${door}${path}${path.includes("?") ? "&" : "?"}pass=${pass}`, options);
     return fetch(door + path, { ...options, headers: { Authorization: `Bearer ${pass}` } });
+  }
+
+  #stop(door) {
+    this.restores.tell(this, door).catch(console.debug);
   }
 
   #silence() {

@@ -49,9 +49,9 @@ export function route(app, screens) {
 
 let lastTap;
 
-/** The second half of a double tap on "Review" must not land on "Pay". A click made with a key has no `detail`. */
+/** The second half of a double tap on "Review" must not land on "Pay". A click made with a key has no `detail`, or in Firefox no pointer. */
 function dropStrayTap(event) {
-  if (!event.detail) return;
+  if (!event.detail || event.pointerId === -1) return;
   const tap = { x: event.clientX, y: event.clientY, time: event.timeStamp, screen: location.hash };
   const double = lastTap && tap.time - lastTap.time < 400 && Math.hypot(tap.x - lastTap.x, tap.y - lastTap.y) < 16;
   if (double && tap.screen !== lastTap.screen) event.preventDefault();

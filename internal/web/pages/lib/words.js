@@ -2,6 +2,8 @@ export const capital = (text) => text.charAt(0).toUpperCase() + text.slice(1);
 export const sentence = (text) => capital(text).replace(/\.?$/, ".");
 export const count = (number) => Math.round(number).toLocaleString("en");
 export const plural = (number, noun) => `${count(number)} ${noun}${number === 1 ? "" : "s"}`;
+export const takesNoPayments = ({ title }) =>
+  `${title} was restored from a backup or was long switched off, and takes no payments just now.`;
 
 const formatter = (options) => new Intl.DateTimeFormat("en-GB", options).format;
 

@@ -6,10 +6,22 @@ import * as orders from "/lib/orders.js";
 import { amountField, badge, field, figure, form, memoText, note, qr, verdict } from "/lib/parts.js";
 import { reminders } from "/lib/progress.js";
 import { go, link } from "/lib/router.js";
-import { clock, clockToSecond } from "/lib/words.js";
+import { clock, clockToSecond, takesNoPayments } from "/lib/words.js";
 import { takings } from "/till/takings.js";
 
 const memoOf = (item, sale) => `${item ?? ""} #${sale}`.trim();
+
+/** If nobody can pay the stall, returns a word for that, and the reason. */
+function shut({ summary, region }) {
+  if (summary?.state === "closed") return { word: "Closed", why: "This account is closed, so nobody can pay it." };
+  return summary?.fenced && { word: "Not taking payments", why: takesNoPayments(region) };
+}
+
+function warning({ network, day: { account } }) {
+  if (account.removed) return revoked(network, "till", account);
+  if (shut(account)) return note("bad", shut(account).why);
+  return account.summary?.state === "frozen" && note("wait", "This account is frozen. It can be paid, but cannot refund.");
+}
 
 function layout(till, signal, ...front) {
   const { account } = till.day;
@@ -22,14 +34,9 @@ function layout(till, signal, ...front) {
   return [
     live(h("div.shopfront"), account, signal, () => [
       h("div", h("h1", h("bdi", account.summary?.name ?? "Till")), h("p.code.aside", account.address)),
-      badge(...contact[account.contact]),
+      account.summary?.state === "closed" ? badge("bad", "Closed") : badge(...contact[account.contact]),
     ]),
-    live(
-      h("div.stack", { role: "status" }),
-      account,
-      signal,
-      () => account.contact === "revoked" && revoked(till.network, "till", account.key),
-    ),
+    live(h("div.stack", { role: "status" }), account, signal, () => warning(till)),
     reminders(till, signal),
     h("div.counter", h("section.card.stack", front), takings(till.day, signal)),
   ];
@@ -38,6 +45,9 @@ function layout(till, signal, ...front) {
 export function counter(till, _, signal) {
   // The sale is in the address, so a reload shows the same code.
   function charge({ amount, item }) {
+    const { account } = till.day;
+    if (account.removed) throw new Error("This device has been removed, and could not see the payment.");
+    if (shut(account)) throw new Error(shut(account).why);
     const sale = randomHex(4);
     orders.text(memoOf(item, sale));
     go("sale", { amount: money.plain(money.parse(amount)), item: item.trim(), sale, ...till.day.place });
@@ -69,16 +79,18 @@ export function sale(till, query, signal) {
       return note("wait", "The trustees have credited this amount by a correction. It may be for this sale: ask before you charge again.");
     if ((account.summary.history ?? "") !== shown.history)
       return note("wait", "The ledger has been restored since this code was made, and may have forgotten its payment. Ask before you charge again.");
-    return h("p", badge("wait", "Waiting for payment"));
+    return h("p", shut(account) ? badge("bad", shut(account).word) : badge("wait", "Waiting for payment"));
   }
   function state() {
     const { payments, kept, asOf } = day.standingOf({ memo, amount, began: shown });
     const inDoubt = payments.some((line) => day.mayBeTakenBack(line));
     if (payments.length) return [settled(payments[0], kept, asOf, inDoubt), h("a.button", { href: "#" }, "Next sale")];
+    const back = h("a.button.quiet", { href: "#" }, "Back to the till");
+    if (day.account.removed) return [verdict("bad", "Removed", h("p", "This device cannot see whether this sale is paid.")), back];
     return [
       figure(amount),
       h("p", memoText(memo)),
-      code,
+      !shut(day.account) && code,
       unpaid(),
       h(
         "p.aside",
@@ -86,7 +98,7 @@ export function sale(till, query, signal) {
           ? "In the demo, click the code to pay it."
           : "Money from another island counts only once it has arrived.",
       ),
-      h("a.button.quiet", { href: "#" }, "Back to the till"),
+      back,
     ];
   }
   return layout(till, signal, live(h("div.stack.centred.sale", { role: "status" }), day, signal, state));

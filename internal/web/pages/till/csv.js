@@ -5,23 +5,39 @@ import * as money from "/lib/money.js";
 // after each of those too. The apostrophe makes it text.
 const cell = (text = "") => `"${text.replace(/(^|;)(?=[\s"]*[=+\-@＝＋－＠])/g, "$1'").replaceAll('"', '""')}"`;
 
-/** Saves every line of the day that moved money, so that the file adds up to the balance. */
+// Sweden writes dates as ISO 8601 does, and with the space that spreadsheets know.
+const localTime = new Intl.DateTimeFormat("sv", { dateStyle: "short", timeStyle: "medium" }).format;
+
+/** "UTC+01:00". A spreadsheet would take a bare offset for a formula. */
+function zoneAt(time) {
+  const east = -new Date(time).getTimezoneOffset();
+  return `UTC${east < 0 ? "-" : "+"}${new Date(Math.abs(east) * 60e3).toISOString().slice(11, 16)}`;
+}
+
+/**
+ * Saves every line of the day that moved money, with the times that the screen shows. The amounts add up to the change
+ * in the balance, and the last column to the takings.
+ */
 export function download(day) {
+  const countsAs = (line) => (day.isSale(line) ? "sale" : day.refundOf(line) ? "refund" : "other");
   const row = (line) => [
     line.seq,
-    new Date(line.time).toISOString(),
+    localTime(line.time),
     line.kind,
     money.plain(line.amount),
     money.plain(line.balance),
     line.counterparty,
     day.refundOf(line) || "",
     cell(line.memo),
+    zoneAt(line.time),
+    countsAs(line),
+    money.plain(countsAs(line) === "other" ? 0 : line.amount),
   ];
   const rows = [
-    "line,time,kind,amount,balance,counterparty,refunds_line,memo",
+    "line,time,kind,amount,balance,counterparty,refunds_line,memo,time_zone,counts_as,takings",
     ...day.lines.filter((line) => line.amount).map(row),
   ];
   const file = new Blob(["\ufeff", rows.join("\r\n"), "\r\n"], { type: "text/csv" });
-  const date = new Date(day.midnight).toLocaleDateString("sv"); // 2027-01-31
+  const [date] = localTime(day.midnight).split(" ");
   h("a", { href: URL.createObjectURL(file), download: `${day.account.address}-${date}.csv` }).click();
 }

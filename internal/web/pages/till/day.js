@@ -53,9 +53,13 @@ export class Day extends EventTarget {
     return this.account.lines.slice(this.#addUp().first ?? Infinity);
   }
 
-  /** Payments received. What a treasury gives is not trade. */
   get sales() {
     return this.#addUp().sales;
+  }
+
+  /** Whether a line is a payment received. What a treasury gives is trade only if it bears a till's reference. */
+  isSale(line) {
+    return this.#cameIn(line) && (!line.counterparty.includes("-0-") || /#[0-9a-f]{8}$/.test(line.memo));
   }
 
   /** The seq of the sale that a line refunds, if it does. A refund that came back undoes itself. */
@@ -184,7 +188,7 @@ export class Day extends EventTarget {
       if (tally.first === undefined) continue;
       if (mayBeRefund(line)) tally.goneOut.push(line);
       if (isCharge(line)) tally.charged -= line.amount;
-      if (!this.#cameIn(line) || line.counterparty.includes("-0-")) continue;
+      if (!this.isSale(line)) continue;
       tally.sales.push(line);
       tally.taken += line.amount;
     }

@@ -14,7 +14,8 @@ export function takings(day, signal) {
   return live(h("section.stack.takings"), day, signal, () => {
     if (!day.whole) return h("p.loading", "Adding up the day…");
     const { sales, refunds, totals } = day;
-    const row = (line) => saleRow(line, refunds.get(line.seq) ?? 0, day.account.spends);
+    const mayRefund = day.account.spends && !day.account.removed && day.account.summary.state !== "frozen";
+    const row = (line) => saleRow(line, refunds.get(line.seq) ?? 0, mayRefund);
     return [
       (day.account.contact !== "live" || day.account.isBehind) &&
         note("wait", "The newest payments may be missing from these figures."),

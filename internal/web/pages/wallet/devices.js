@@ -1,4 +1,4 @@
-import { earlierKeys } from "/lib/device.js";
+import { earlierKeys, startAgain } from "/lib/device.js";
 import { h } from "/lib/dom.js";
 import { icon } from "/lib/icons.js";
 import { fingerprint, isKey } from "/lib/keys.js";
@@ -8,8 +8,9 @@ import { choice, facts, field, form, heading, note } from "/lib/parts.js";
 import { go, link } from "/lib/router.js";
 
 export async function devices(wallet, _, signal) {
-  await wallet.home.refresh();
-  const { keys } = wallet.home.summary;
+  const { network, home } = wallet;
+  await home.refresh();
+  const { keys } = home.summary;
   function row({ key, read_only }) {
     const mine = key === wallet.key.id;
     return h(
@@ -20,18 +21,22 @@ export async function devices(wallet, _, signal) {
         h("b.code", fingerprint(key)),
         h("small", mine && "This device · ", read_only ? "Can only look" : "Can pay"),
       ),
-      !mine && h("a", { href: link("remove-device", { key }), "aria-label": `Remove ${fingerprint(key)}` }, "Remove"),
+      !mine && home.spends && h("a", { href: link("remove-device", { key }), "aria-label": `Remove ${fingerprint(key)}` }, "Remove"),
     );
   }
   function review({ key }) {
-    if (!isKey(key.trim())) throw new Error("A device's key is 64 letters and digits.");
-    go("add-device", { key: key.trim() });
+    const pasted = key.replace(/[\s\p{Cf}]/gu, "").toLowerCase();
+    if (!isKey(pasted)) throw new Error("A device's key is 64 letters and digits.");
+    go("add-device", { key: pasted });
   }
   return [
     heading("Devices"),
     h("ul.card.rows", keys.map(row)),
-    keys.length === 1 && note("plain", "With a second device you keep your account if this one is lost."),
-    h(
+    home.spends &&
+      keys.filter(({ read_only }) => !read_only).length === 1 &&
+      note("plain", "With a second device that can pay, you keep your account if this one is lost."),
+    !home.spends && moreRights(wallet),
+    home.spends && h(
       "section.card.stack",
       h("h2", "Add a device"),
       h(
@@ -44,24 +49,38 @@ export async function devices(wallet, _, signal) {
         h("button.quiet", "Review"),
       ),
     ),
-    await earlierKeys(wallet.network, "wallet", signal),
+    await earlierKeys(network, "wallet", signal),
     h("a", { href: "#lost-key" }, "What to do if a phone or its key is lost"),
   ];
 }
 
-export function addDevice(wallet, { key }, signal) {
+/** An account takes a key only once, so other rights need another key. */
+const moreRights = ({ network, key }) =>
+  h(
+    "section.card.stack",
+    h("h2", "To pay from this device"),
+    h("p", "It needs a new key, which a device that can pay must add. It keeps this one too."),
+    form(() => startAgain(network, "wallet", key, "join"), h("button.quiet", "Show a new key")),
+  );
+
+/** A second wallet must be able to take a lost one's place. A till on a counter need not. */
+export function addDevice(wallet, { key, for: page }, signal) {
   if (!isKey(key)) throw new Error("That link has no device's key in it.");
   const details = [
     ["Check code", fingerprint(key)],
     ["Your address", wallet.home.address],
   ];
   const about = { title: "New device", done: "Device added", facts: details };
+  const rights = [
+    ["pay", "Pay, and do all that this one can"],
+    ["look", "Only look, and be paid as a till"],
+  ];
   const compose = ({ rights }) => [wallet.home, orders.addKey(key, rights !== "pay"), about];
   return [
     heading("Add a device", "#devices"),
     note(
       "bad",
-      "Go on only if the device is yours, is in front of you, and shows the same check code. Nobody needs this in order to pay you.",
+      "Go on only if the device is yours, is in front of you, and shows the same check code. A device that may pay can spend all your money. Nobody needs this in order to pay you.",
     ),
     h(
       "section.card",
@@ -69,10 +88,7 @@ export function addDevice(wallet, { key }, signal) {
         wallet,
         { compose, consent: "That device is mine, and is in front of me", signal },
         facts(...about.facts),
-        choice("It may", "rights", [
-          ["look", "Only look, and take payments as a till"],
-          ["pay", "Pay, and do all that this device can"],
-        ]),
+        choice("It may", "rights", rights, page === "till" ? "look" : "pay"),
         h("button", "Add this device"),
       ),
     ),

@@ -7,8 +7,9 @@ import { keyFromSeed } from "/lib/keys.js";
 import * as orders from "/lib/orders.js";
 import { choice, field, form, heading, note } from "/lib/parts.js";
 import { declined } from "/lib/region.js";
-import { link } from "/lib/router.js";
+import { link, replace } from "/lib/router.js";
 import { recoverySteps } from "/wallet/devices.js";
+import { home } from "/wallet/home.js";
 
 export async function welcome({ network }, _, signal) {
   return [
@@ -32,9 +33,12 @@ const refusals = {
   invitation_used: "That invitation has already been used. If it was not you, tell a registrar.",
 };
 
+// A mail may have wrapped it, or put it between brackets.
+const readInvitation = (text = "") => /([a-z0-9]+)\.([0-9a-f]{64})\W*$/.exec(text.replace(/[\s\p{Cf}]/gu, "").toLowerCase()) ?? [];
+
 export function enrol({ network }, { invitation }, signal) {
   async function accept(fields) {
-    const [, name, seed] = /([a-z0-9]+)\.([0-9a-f]{64})$/.exec(fields.invitation.trim().toLowerCase()) ?? [];
+    const [, name, seed] = readInvitation(fields.invitation);
     await network.here.catchUp(); // The island may be new to this device, or have been restored.
     const region = network.region(name);
     if (!region) throw new Error("An invitation is an island's name, a dot, and 64 letters and digits.");
@@ -52,6 +56,7 @@ export function enrol({ network }, { invitation }, signal) {
       const { code, message } = problem;
       throw new Error(declined(problem) ? (refusals[code] ?? message) : `${message} It is safe to try again.`);
     });
+    await network.shelf.put(`invitation/${invited.id}`, receipt.opened);
     await hold(network, "wallet", { key, address: receipt.opened });
   }
   return [
@@ -76,14 +81,16 @@ export function enrol({ network }, { invitation }, signal) {
   ];
 }
 
-export function alreadyEnrolled({ home }) {
-  return [
-    heading("Open your account"),
-    note(
-      "plain",
-      `This browser already holds ${home.address}. The invitation has not been used: open it on the new member's own device.`,
-    ),
-  ];
+/** Nobody but a registrar can ask whether an invitation has been used, short of using it. */
+export async function alreadyEnrolled(wallet, { invitation }, signal) {
+  const [, , seed] = readInvitation(invitation);
+  const opened = seed && (await wallet.network.shelf.get(`invitation/${(await keyFromSeed(seed)).id}`));
+  if (signal.aborted) return undefined;
+  if (!seed || opened === wallet.home.address) return replace("");
+  const words = opened
+    ? `That invitation has been used. It opened ${opened}, whose key is under Devices.`
+    : "This browser already has a wallet, so it did nothing with that invitation. If that is for someone else, open it on their own device.";
+  return [note("plain", words), home(wallet, {}, signal)];
 }
 
 export function join(app, _, signal) {
@@ -100,7 +107,8 @@ export function join(app, _, signal) {
 
 export function recover(app, _, signal) {
   const fits = recoveredOnly(app.network, app.page);
-  return awaitAccount({ ...app, fits }, signal, "Recover your account", recoverySteps());
+  const waiting = h("p.aside", "Waiting for two registrars to give your account to this device…");
+  return awaitAccount({ ...app, fits, waiting }, signal, "Recover your account", recoverySteps());
 }
 
 /** A link to pay opens at the payee's island, but a key is only found at its own. */

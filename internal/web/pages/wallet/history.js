@@ -20,6 +20,7 @@ const kinds = {
   corrected: ["info", "Corrected by the trustees"],
   key_added: ["key", "Device added"],
   key_revoked: ["key", "Device removed"],
+  key_limited: ["key", "Device limited"],
   recovered: ["key", "Recovered by the registrars"],
   frozen: ["alert", "Account frozen"],
   thawed: ["check", "Account thawed"],
@@ -28,36 +29,44 @@ const kinds = {
 
 const underWay = { pending: "Waiting to hear", held: "Held by a cap", cancelling: "Asked to cancel" };
 
-export function pendingExports(account, signal) {
-  const row = (sent) =>
+/** For a purse, what has left it. For home, what has left any of the member's accounts. */
+export function pendingExports(holdings, account, signal) {
+  const row = ({ from, ...sent }) =>
     h(
       "li",
       h(
         "a.row",
-        { href: link("export", { address: account.address, id: sent.id }) },
+        { href: link("export", { address: from.address, id: sent.id }) },
         h("span.disc.wait", icon("boat")),
-        h("span.what", h("b", `To ${capital(sent.region)}`), h("small", underWay[sent.held ? "held" : sent.state])),
+        h(
+          "span.what",
+          h("b", `To ${capital(sent.region)}`, from.address !== account.address && `, from your purse on ${capital(from.region)}`),
+          h("small", underWay[sent.held ? "held" : sent.state]),
+          sent.memo && memoText(sent.memo),
+        ),
         h("b.sum", money.digits(sent.amount)),
       ),
     );
-  return live(h("section.stack"), account, signal, () => {
-    const { pending = [], pending_count: all } = account.summary ?? {};
+  return live(h("section.stack"), holdings, signal, () => {
+    const { pending = [], pending_count: all = 0, home } = account.summary ?? {};
+    const shown = holdings.sums.underWay.filter(({ from }) => !home || from.address === account.address);
     return (
-      pending.length > 0 && [
+      shown.length > 0 && [
         h("h2", "On its way"),
-        h("ul.card.rows", pending.map(row)),
+        h("ul.card.rows", shown.map(row)),
         all > pending.length && h("p.aside", `And ${all - pending.length} more.`),
       ]
     );
   });
 }
 
-export function history(account, signal) {
-  return live(h("section.stack"), account, signal, () => {
+export function history(holdings, account, signal) {
+  return live(h("section.stack.history"), holdings, signal, () => {
+    const onItsWay = new Set(holdings.sums.underWay.map(({ id }) => id));
     const days = [];
     for (const line of account.lines.toReversed()) {
       if (days.at(-1)?.name !== day(line.time)) days.push({ name: day(line.time), rows: [] });
-      days.at(-1).rows.push(lineRow(account, line));
+      days.at(-1).rows.push(lineRow(account, line, onItsWay));
     }
     return [
       (days.length > 0 || account.contact === "live") && h("h2", "History"),
@@ -68,7 +77,7 @@ export function history(account, signal) {
   });
 }
 
-function lineRow(account, line) {
+function lineRow(account, line, onItsWay) {
   const [sign, title] = kinds[line.kind] ?? ["info", line.kind];
   const memo = !line.amount && isKey(line.memo) ? fingerprint(line.memo) : line.memo;
   const sent = ["exported", "returned"].includes(line.kind);
@@ -81,7 +90,7 @@ function lineRow(account, line) {
       h("span.disc", { class: line.amount > 0 && "good" }, icon(sign)),
       h(
         "span.what",
-        h("b", title, " ", line.kind === "exported" && exportBadge(account, line)),
+        h("b", title, " ", line.kind === "exported" && exportBadge(account, line, onItsWay)),
         memo && memoText(memo),
         h("small", [clock(line.time), line.amount && counterparty(line)].filter(Boolean).join(" · ")),
       ),
@@ -98,10 +107,10 @@ function counterparty({ counterparty = "", export: crossed }) {
 }
 
 // "Arrived" is inferred from an export being neither pending nor returned, so both lists must be whole and of one instant.
-function exportBadge({ summary, lines }, line) {
+function exportBadge({ summary, lines }, line, onItsWay) {
   if (lines.some((other) => other.kind === "returned" && other.export === line.export))
     return badge("plain", "returned");
-  if (summary.pending.some(({ id }) => id === line.export)) return badge("wait", "on its way");
+  if (onItsWay.has(line.export)) return badge("wait", "on its way");
   const sure =
     summary.seq >= line.seq && summary.seq <= lines.at(-1).seq && summary.pending.length === summary.pending_count;
   return sure && badge("good", "arrived");

@@ -1,49 +1,74 @@
-import { revoked } from "/lib/device.js";
 import { h, live } from "/lib/dom.js";
 import { icon } from "/lib/icons.js";
 import { figure, heading, note } from "/lib/parts.js";
 import { reminders } from "/lib/progress.js";
 import { link } from "/lib/router.js";
-import { moment } from "/lib/words.js";
+import { sentence, takesNoPayments } from "/lib/words.js";
 import { history, pendingExports } from "/wallet/history.js";
+import { Holdings } from "/wallet/holdings.js";
+import { asOf, describeRecall, whyUnread } from "/wallet/purse-words.js";
 import { purseList } from "/wallet/purses.js";
+import { onlyLooks, removedFrom } from "/wallet/rights.js";
 
 const action = (href, name, label) => h("a.action", { href }, icon(name), label);
 
 export function home(wallet, _, signal) {
   const account = wallet.home;
-  account.watch(signal);
+  const holdings = new Holdings(wallet, signal);
   return [
     h("h1.unseen", "Wallet"),
-    balance(wallet, account, signal, () => account.summary?.name ?? "Your account"),
+    balance(wallet, holdings, account, signal),
     warnings(wallet, account, signal),
+    wallet.safeguards.warning(signal),
     reminders(wallet, signal),
-    h(
-      "nav.actions",
-      { "aria-label": "Wallet" },
-      action("#new-payment", "out", "Pay"),
-      action("#receive", "in", "Receive"),
-      action("#load-purse", "boat", "Travel"),
-      action("#devices", "device", "Devices"),
-    ),
-    purseList(wallet, signal),
-    pendingExports(account, signal),
-    history(account, signal),
+    live(h("nav.actions", { "aria-label": "Wallet" }), account, signal, () => !account.removed && homeActions(account)),
+    purseList(wallet, holdings, signal),
+    pendingExports(holdings, account, signal),
+    history(holdings, account, signal),
   ];
 }
 
-export async function purse(wallet, { region: name }, signal) {
-  const region = wallet.network.region(name);
-  const account = await wallet.purse(region).catch(() => undefined);
-  const top = heading(`Purse on ${region.title}`);
-  if (!account) {
-    const recall = h("a.button.quiet", { href: link("send-home", { region: name }) }, "Send it home");
-    return [top, note("wait", `It has not arrived yet, or ${region.title} is out of reach from here.`), recall];
+const homeActions = ({ spends, summary }) => [
+  spends && action("#new-payment", "out", "Pay"),
+  summary?.state !== "closed" && action("#receive", "in", "Receive"),
+  spends && summary?.state !== "closed" && action("#load-purse", "boat", "Travel"),
+  action("#devices", "device", "Devices"),
+];
+
+export function purse(wallet, { region: name }, signal) {
+  const region = wallet.otherRegion(name);
+  const holdings = new Holdings(wallet, signal);
+  const watch = holdings.purseIn(region);
+  const screens = new Map();
+  function draw() {
+    const { account, contact } = watch;
+    if (!account || ["forbidden", "in_doubt", "disowned"].includes(contact)) return unreadPurse(wallet, watch);
+    if (!screens.has(account)) screens.set(account, h("div.screen", readPurse(wallet, holdings, account, signal)));
+    return screens.get(account);
   }
+  const recall = () => describeRecall(wallet, watch);
+  return [
+    heading(`Purse on ${region.title}`),
+    live(h("div.stack"), holdings, signal, () => recall() && note("wait", sentence(recall()))),
+    live(h("div.stack"), holdings, signal, draw),
+  ];
+}
+
+function unreadPurse(wallet, watch) {
+  const { home, purseRegions } = wallet;
+  const mayRecall = home.spends && !home.removed && purseRegions.includes(watch.region);
+  return [
+    note("wait", whyUnread(wallet, watch)[1]),
+    home.removed && watch.contact === "unreachable" && removedFrom(wallet, home),
+    mayRecall && h("a.button.quiet", { href: link("send-home", { region: watch.region.name }) }, "Send it home"),
+  ];
+}
+
+function readPurse(wallet, holdings, account, signal) {
+  const { name } = account.region;
   account.watch(signal);
   return [
-    top,
-    balance(wallet, account, signal, () => "Travel purse"),
+    balance(wallet, holdings, account, signal),
     warnings(wallet, account, signal),
     h(
       "nav.actions",
@@ -52,40 +77,38 @@ export async function purse(wallet, { region: name }, signal) {
       action(link("load-purse", { region: name }), "boat", "Add more"),
       action(link("send-home", { region: name }), "returned", "Send home"),
     ),
-    pendingExports(account, signal),
-    history(account, signal),
+    pendingExports(holdings, account, signal),
+    history(holdings, account, signal),
   ];
 }
 
-function balance({ outbox }, account, signal, name) {
-  return live(h("section.sea", { "aria-label": "Balance" }), [account, outbox], signal, () => {
-    const newest = account.balance(outbox);
+function balance({ outbox, home }, holdings, account, signal) {
+  return live(h("section.sea", { "aria-label": "Balance" }), holdings, signal, () => {
+    const { sums } = holdings;
+    const { balance, since } = account === home ? sums.home : sums.purses.get(account.region.name);
+    const read = account.balance(outbox);
     return [
-      h("p", h("bdi", name())),
-      newest ? figure(newest.balance) : h("p.figure", "…"),
+      h("p", h("bdi", account === home ? (account.summary?.name ?? "Your account") : "Travel purse")),
+      balance === undefined ? h("p.figure", "…") : figure(balance),
       h(
         "p.foot",
         h("span.code", account.address),
-        newest && account.contact !== "live" && h("span", `As of ${moment(newest.time)}`),
+        read && account.contact !== "live" && h("span", asOf(read.time, since)),
       ),
     ];
   });
 }
 
-function warnings({ network, home }, account, signal) {
+function warnings(wallet, account, signal) {
   return live(h("div.stack", { role: "status" }), account, signal, () => {
     const { contact, summary, region } = account;
-    if (contact === "revoked")
-      return account === home
-        ? revoked(network, "wallet", home.key)
-        : note("bad", "This device may no longer use this purse.");
+    if (account.removed) return removedFrom(wallet, account);
     return [
-      contact === "unreachable" &&
-        note("wait", `${region.title} cannot be reached from here just now. The money there is safe.`),
-      summary?.fenced && note("bad", `${region.title} was restored from a backup or was long switched off, and takes no payments just now.`),
+      contact === "unreachable" && note("wait", `${region.title} cannot be reached from here just now.`),
+      summary?.fenced && note("bad", takesNoPayments(region)),
       summary?.state === "frozen" && note("bad", "This account is frozen, and cannot pay. A registrar can say why."),
       summary?.state === "closed" && note("bad", "This account is closed."),
-      !account.spends && note("plain", "This device can look, but not pay."),
+      !account.spends && onlyLooks(),
     ];
   });
 }

@@ -6,9 +6,11 @@ import { start } from "/lib/start.js";
 import { addDevice, devices, lostKey, removeDevice } from "/wallet/devices.js";
 import { alreadyEnrolled, enrol, join, recover, visitor, welcome } from "/wallet/enrol.js";
 import { home, purse } from "/wallet/home.js";
-import { confirm, pay, receive } from "/wallet/pay.js";
+import { confirm, newPayment, receive } from "/wallet/pay.js";
 import { loadPurse, sendHome } from "/wallet/purses.js";
 import { keepRemoved } from "/wallet/removals.js";
+import { unlessRemoved } from "/wallet/rights.js";
+import { Safeguards } from "/wallet/safeguards.js";
 import { Wallet } from "/wallet/wallet.js";
 
 start(async (network) => {
@@ -21,20 +23,21 @@ start(async (network) => {
   }
   const wallet = await Wallet.open(network, held);
   keepRemoved(wallet);
+  wallet.safeguards = new Safeguards(wallet);
   return route(wallet, {
     "": home,
     purse,
-    "new-payment": pay,
+    "new-payment": newPayment,
     pay: confirm,
-    receive,
+    receive: unlessRemoved(receive),
     order: orderScreen,
     export: exportScreen,
     cancel: cancelScreen,
-    "load-purse": loadPurse,
+    "load-purse": unlessRemoved(loadPurse),
     "send-home": sendHome,
-    devices,
-    "add-device": addDevice,
-    "remove-device": removeDevice,
+    devices: unlessRemoved(devices),
+    "add-device": unlessRemoved(addDevice),
+    "remove-device": unlessRemoved(removeDevice),
     "lost-key": lostKey,
     enrol: alreadyEnrolled,
   });

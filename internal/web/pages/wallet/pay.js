@@ -7,17 +7,21 @@ import { alreadyPaid } from "/lib/progress.js";
 import { link, replace } from "/lib/router.js";
 import { poll, sleep } from "/lib/wait.js";
 import { findPayee, otherAccount } from "/wallet/payer.js";
+import { removedScreen, unlessRemoved } from "/wallet/rights.js";
 import { earlierPayment, givenFor, payeeOf, returnedFor, saleDigest, saleID } from "/wallet/sale.js";
 
 // When the member's other island is near, this saves showing a form only to take it away.
 const nearby = 500;
 
+/** A purse may still take a key that home has removed. */
+export const newPayment = (wallet, query, signal) => (query.from ? pay : unlessRemoved(pay))(wallet, query, signal);
+
 /** Asks for a payment's details. `from` names the region whose account should pay. */
-export function pay(wallet, query) {
+function pay(wallet, query) {
   async function review({ to, amount, memo }) {
     money.parse(amount);
     orders.text(memo);
-    const { payee } = await findPayee(wallet, { to, from: query.from });
+    const { payee } = await findPayee(wallet, { to, amount, from: query.from });
     replace("pay", { to: payee.address, amount, memo, from: query.from });
   }
   return [
@@ -46,7 +50,7 @@ export function pay(wallet, query) {
 
 /** Checks a payment with the region. Nothing in a link is believed: the payee's name comes from the ledger. */
 export async function confirm(wallet, query, signal) {
-  if (!query.to || !query.amount) return pay(wallet, query);
+  if (!query.to || !query.amount) return newPayment(wallet, query, signal);
   const amount = money.parse(query.amount);
   const to = await wallet.network.find(query.to);
   const sale = query.sale ? await saleDigest(to, amount, query.memo, query.sale) : undefined;
@@ -59,7 +63,7 @@ export async function confirm(wallet, query, signal) {
   // The screen waits for no other island. What one says later is shown when it comes.
   const screen = h("div.screen");
   let offered;
-  async function offer({ account, payee }) {
+  async function offer({ account, payee, passedOver }) {
     offered = account;
     let paid = false;
     function showAnswer(other) {
@@ -69,13 +73,16 @@ export async function confirm(wallet, query, signal) {
       if (cameBack) replace("pay", query);
       else if (paid) show(screen, heading("Payment"), h("section.card", alreadyPaid(other)));
     }
+    // A member is told a local payee's name, so a scan that gets one need ask nothing more.
+    const asked = (account.removed || !payee.name) && account.refresh().catch(console.debug);
     const twin = sale && (await watchOtherAccount(wallet, { account, to, sale }, signal, showAnswer));
-    const content = checkAndPay(wallet, query, signal, { account, payee, to, amount, sale, twin, returned });
+    const content = checkAndPay(wallet, query, signal, { account, payee, to, amount, sale, twin, returned, passedOver });
     if (offered === account && !paid) screen.replaceChildren(...h("div", content).childNodes);
+    if (asked) asked.then(() => account.removed && offered === account && show(screen, removedScreen(wallet, account)));
   }
   function offerInstead(choice) {
     const agreed = screen.querySelector("form")?.elements.consent.checked;
-    if (choice.account !== offered && !agreed) return offer(choice);
+    if ((choice.account !== offered || choice.passedOver) && !agreed) return offer(choice);
   }
   let choice = await findPayee(wallet, query);
   // The account whose money came back has used its id for the sale, so only a purse can pay.
@@ -131,7 +138,7 @@ async function watchOtherAccount(wallet, { account, to, sale }, signal, onAnswer
   return { warning, mustBeUnpaid };
 }
 
-function checkAndPay(wallet, query, signal, { account, payee, to, amount, sale, twin, returned }) {
+function checkAndPay(wallet, query, signal, { account, payee, to, amount, sale, twin, returned, passedOver }) {
   const { outbox, home } = wallet;
   const { memo } = query;
   const abroad = to.region !== account.region;
@@ -160,6 +167,7 @@ function checkAndPay(wallet, query, signal, { account, payee, to, amount, sale, 
         { compose, consent: "I mean to pay this", signal },
         h("div.centred", figure(amount)),
         facts(...details),
+        passedOver && note("plain", passedOver),
         abroad &&
           note(
             "wait",
@@ -184,6 +192,7 @@ function checkAndPay(wallet, query, signal, { account, payee, to, amount, sale, 
 }
 
 export function receive({ home }) {
+  if (home.summary?.state === "closed") return [heading("Receive"), note("bad", "This account is closed, so nobody can pay it.")];
   const code = qr(`${location.origin}/wallet${link("pay", { to: home.address })}`, "Link that pays this account");
   return [
     heading("Receive"),

@@ -1,9 +1,11 @@
-// Which of a member's accounts pays. A purse on the payee's island is preferred, and all of a member's devices must
+// Which of a member's accounts pays. A purse on the payee's island is preferred if it can pay, and all of a member's devices must
 // choose alike, or a sale's id could not stop a second payment. Yet the phone may be on either island, with the other
 // out of reach for weeks, so neither account ever waits for the other's island.
 
+import * as money from "/lib/money.js";
 import { declined } from "/lib/problem.js";
 import { sleep } from "/lib/wait.js";
+import { isDisowned } from "/wallet/anchors.js";
 import { forestall, hasPaid } from "/wallet/sale.js";
 
 // When both islands are near, this saves showing home's screen only to replace it.
@@ -11,9 +13,10 @@ const flicker = 200;
 
 /**
  * Chooses the account to pay from, and has its region check the address: { account, payee }. If that is home only
- * because the purse's island has not answered yet, `later` is the choice that will be made once it has.
+ * because the purse's island has not answered yet, `later` is the choice that will be made once it has. If it is
+ * home because the purse cannot pay, `passedOver` says why.
  */
-export async function findPayee(wallet, { to, from, sale }) {
+export async function findPayee(wallet, { to, amount, from, sale }) {
   async function check(account) {
     const payee = await account.region.ask(`/v1/payees/${to.trim()}`, { key: wallet.key });
     if (payee.state === "closed") throw new Error("That account is closed.");
@@ -28,11 +31,23 @@ export async function findPayee(wallet, { to, from, sale }) {
   const mayHavePurse = region !== home.region && (sale || wallet.purseRegions.includes(region));
   if (!mayHavePurse) return check(home);
   const byPurse = wallet.discoverPurse(region).then((purse) => purse && check(purse));
-  if (region === named) return (await byPurse) ?? check(home);
+  if (region === named) {
+    const choice = await byPurse;
+    return choice && !(await isDisowned(home, choice.account)) ? choice : check(home);
+  }
 
   const byHome = check(home);
+  async function unlessUnable(choice) {
+    const lack = await whyUnable(home, choice.account, money.parse(amount));
+    if (!lack) return choice;
+    const passedOver = `${wallet.describe(region)} ${lack}, so this is paid from ${home.region.title}.`;
+    return byHome.then(
+      (instead) => ({ ...instead, passedOver }),
+      () => ({ ...choice, passedOver: `${wallet.describe(region)} ${lack}, and ${home.region.title} is not answering.` }),
+    );
+  }
   const later = byPurse.then(
-    (choice) => choice ?? byHome,
+    (choice) => (choice ? unlessUnable(choice) : byHome),
     (problem) => (problem.answer === "unknown" ? byHome : Promise.reject(problem)),
   );
   const meanwhile = byHome.then(
@@ -40,6 +55,15 @@ export async function findPayee(wallet, { to, from, sale }) {
     (problem) => (declined(problem) ? Promise.reject(problem) : later),
   );
   return Promise.race([later, meanwhile]);
+}
+
+/** Returns what would have a purse refuse a payment, if its island says that anything would. */
+async function whyUnable(home, purse, amount) {
+  const { state, fenced, balance } = await purse.refresh().then(() => purse.summary, () => ({}));
+  if (await isDisowned(home, purse)) return `is not confirmed by ${home.region.title}`;
+  if (state && state !== "open") return `is ${state}`;
+  if (fenced) return "cannot be spent just now";
+  return balance < amount && (balance ? `has only ${money.format(balance)}` : "is empty");
 }
 
 /**

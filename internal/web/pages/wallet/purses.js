@@ -1,79 +1,47 @@
-import { h, live, show } from "/lib/dom.js";
+import { h, live } from "/lib/dom.js";
 import { icon } from "/lib/icons.js";
 import * as money from "/lib/money.js";
 import { orderForm } from "/lib/order-form.js";
 import * as orders from "/lib/orders.js";
 import { amountField, choice, heading, note } from "/lib/parts.js";
 import { link } from "/lib/router.js";
-import { poll } from "/lib/wait.js";
-import { capital, moment } from "/lib/words.js";
+import { asOf, describePurse, describeRecall, leftInReplaced } from "/wallet/purse-words.js";
+import { removedScreen } from "/wallet/rights.js";
 
-const lookEvery = 3000;
-
-const unreadable = {
-  forbidden: "This device may no longer use it",
-  in_doubt: "Frozen until word comes from home",
-};
-
-export function purseList(wallet, signal) {
-  const rows = new Map();
-  const row = (region) => rows.get(region) ?? rows.set(region, purseRow(wallet, region, signal)).get(region);
-  const list = h("ul.card.rows");
-  return live(h("section.stack"), wallet.home, signal, () => {
-    show(list, wallet.purseRegions.map(row));
-    return rows.size > 0 && [h("h2", "Travel purses"), list];
+export function purseList(wallet, holdings, signal) {
+  return live(h("section.stack"), holdings, signal, () => {
+    const { purses, sums } = holdings;
+    const row = (watch) => [purseRow(wallet, watch, sums.purses.get(watch.region.name)), replacedRow(wallet, watch)];
+    return purses.length > 0 && [h("h2", "Travel purses"), h("ul.card.rows", purses.map(row))];
   });
 }
 
-// Only the purse's own region knows what is left in it, and whether it can be spent.
-function purseRow(wallet, region, signal) {
-  const row = h("a.row", { href: link("purse", { region: region.name }) });
-  const draw = (state, known) =>
-    show(
-      row,
+function purseRow(wallet, watch, holding) {
+  const { words, balance } = describePurse(wallet, watch, holding);
+  const recall = describeRecall(wallet, watch);
+  return h(
+    "li",
+    h(
+      "a.row",
+      { href: link("purse", { region: watch.region.name }) },
       h("span.disc", icon("wallet")),
-      h("span.what", h("b", region.title), h("small", state)),
-      known && h("b.sum", money.digits(known.balance)),
-    );
-  const loading = () =>
-    Boolean(wallet.home.summary?.pending.some((sent) => sent.region === region.name && !sent.payee));
-  let purse;
-  let wasLoading;
-  let lapse;
-  function drawLastKnown() {
-    const known = purse?.balance(wallet.outbox);
-    draw(known ? `As of ${moment(known.time)}` : "Out of reach from here", known);
-  }
-  async function look() {
-    wasLoading = loading();
-    try {
-      purse = await wallet.purse(region);
-      await purse?.refresh();
-      if (purse) draw(readiness(purse.summary), purse.summary);
-      else draw(loading() ? "Waiting to hear" : "Nothing there for this device");
-      renew();
-    } catch (problem) {
-      if (!(problem.code in unreadable)) return drawLastKnown();
-      draw(unreadable[problem.code]);
-      renew();
-    }
-  }
-  // A request can hang for far longer than its last answer stays true.
-  function renew() {
-    clearTimeout(lapse);
-    lapse = setTimeout(drawLastKnown, 2 * lookEvery);
-  }
-  draw("Looking…");
-  renew();
-  poll(signal, lookEvery, look);
-  wallet.home.addEventListener("change", () => loading() === wasLoading || look(), { signal });
-  return h("li", row);
+      h("span.what", h("b", watch.region.title), h("small", words), recall && h("small", recall)),
+      balance !== undefined && h("b.sum", money.digits(balance)),
+    ),
+  );
 }
 
-function readiness({ state, fenced, balance }) {
-  if (state !== "open") return capital(state);
-  if (fenced) return "Cannot be spent just now";
-  return balance > 0 ? "Ready to spend there" : "Empty";
+function replacedRow(wallet, watch) {
+  const left = leftInReplaced(wallet, watch);
+  return (
+    left &&
+    h(
+      "li.row",
+      h("span.disc.wait", icon("boat")),
+      h("span.what", h("b", `Earlier purse on ${watch.region.title}`), h("small", `Coming home. ${asOf(left.time, [])}`)),
+      h("b.sum", money.digits(left.balance)),
+    )
+  );
 }
 
 export function loadPurse(wallet, query, signal) {
@@ -81,6 +49,7 @@ export function loadPurse(wallet, query, signal) {
   const others = network.regions.filter((region) => region !== home.region).map(({ name, title }) => [name, title]);
   if (!others.length)
     return [heading("Load a travel purse"), note("plain", "The cooperative has no other island yet.")];
+  const older = network.charter.level > 1 ? (home.summary?.purses ?? []).filter(({ anchor }) => !anchor) : [];
   function compose(fields) {
     const [region, amount] = [network.region(fields.region), money.parse(fields.amount)];
     return [
@@ -94,6 +63,9 @@ export function loadPurse(wallet, query, signal) {
     h(
       "p",
       `Send money ahead of a trip. What the purse then holds, you can spend there from this phone, even while ${home.region.title} is cut off.`,
+    ),
+    older.map(({ region }) =>
+      note("plain", `A load to ${network.region(region).title} opens a new purse there. Whatever the old one holds comes home.`),
     ),
     h(
       "section.card",
@@ -109,18 +81,21 @@ export function loadPurse(wallet, query, signal) {
 }
 
 export async function sendHome(wallet, query, signal) {
-  const region = wallet.network.region(query.region);
-  // On the island the purse can be emptied at once. From anywhere else, home asks for it.
+  const region = wallet.otherRegion(query.region);
+  // On the island the purse can be emptied at once. From anywhere else home asks for it, as it does if a load may be yet to come.
   const purse = await wallet.purse(region).catch(() => undefined);
   const account =
     (await purse?.refresh().then(
-      () => purse,
+      () => (purse.summary.balance > 0 || wallet.home.removed ? purse : undefined),
       () => undefined,
     )) ?? wallet.home;
+  if (account.removed) return removedScreen(wallet);
+  const recalls = account === wallet.home ? region.name : undefined;
+  const [there, home] = [region.title, wallet.home.region.title];
   const compose = () => [
     account,
     orders.sendHome(region),
-    { title: "Sending a purse home", done: "Asked for", facts: [["Purse", region.title]] },
+    { title: "Sending a purse home", done: "Asked for", recalls, facts: [["Purse", region.title]] },
   ];
   return [
     heading("Send the purse home"),
@@ -129,7 +104,12 @@ export async function sendHome(wallet, query, signal) {
       orderForm(
         wallet,
         { compose, consent: "I have finished spending there", signal },
-        h("p", `All that is left on ${region.title} returns to ${wallet.home.region.title} by the next link or boat.`),
+        h(
+          "p",
+          recalls
+            ? `${home} asks for it by the next link or boat. All that is then left on ${there} returns by the one after.`
+            : `All that is left on ${there} returns to ${home} by the next link or boat.`,
+        ),
         h("button", "Send it home"),
       ),
     ),

@@ -32,16 +32,20 @@ function removals({ outbox, key }) {
 }
 
 async function removeAgain(wallet, generation = 0, signal) {
-  const { home, outbox } = wallet;
+  const { home } = wallet;
   const isCurrent = (entry) => entry.state === "unknown" || (entry.generation ?? 0) >= generation;
   const due = new Map(removals(wallet).map(({ about }) => [about.removes, about]));
   for (const { about } of removals(wallet).filter(isCurrent)) due.delete(about.removes);
   if (!due.size) return;
   await home.refresh();
-  for (const { key } of home.summary.keys.filter(({ key }) => due.has(key))) {
-    // Every tab derives the same id, so they give one order between them.
-    const id = (await sha256(`remove again ${wallet.key.id} ${key} ${generation}`)).slice(0, 32);
-    const about = { ...due.get(key), title: "Removing a device that a restore brought back" };
-    await outbox.give(home, id, revokeKey(key), about, signal);
-  }
+  for (const { key } of home.summary.keys.filter(({ key }) => due.has(key))) await giveAgain(wallet, due.get(key), generation, signal);
+}
+
+export const hasRemoved = (wallet, key) => removals(wallet).some(({ about }) => about.removes === key);
+
+export async function giveAgain({ home, outbox, key }, about, generation, signal) {
+  // Every tab derives the same id, so they give one order between them.
+  const id = (await sha256(`remove again ${key.id} ${about.removes} ${generation}`)).slice(0, 32);
+  const title = "Removing a device that a restore brought back";
+  await outbox.give(home, id, revokeKey(about.removes), { ...about, title }, signal);
 }

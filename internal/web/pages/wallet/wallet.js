@@ -1,6 +1,8 @@
 import { Account } from "/lib/account.js";
 import { Outbox } from "/lib/outbox.js";
 import { sleep } from "/lib/wait.js";
+import { noteReplaced } from "/wallet/anchors.js";
+import { Moves } from "/wallet/moves.js";
 import { whoPaid } from "/wallet/payer.js";
 
 // An island that takes longer to say where a purse is may be out of reach, and the last address known will do.
@@ -9,17 +11,36 @@ const findWithin = 1000;
 /** A member's home account and travel purses. Nothing about a purse needs home to answer. */
 export class Wallet {
   #accounts = new Map();
+  /** The addresses of home, and of each purse that has been found. */
+  #own = new Set();
 
   static async open(network, { key, address }) {
     const wallet = Object.assign(new Wallet(), { network, key });
+    wallet.#own = new Set([address, ...(await network.shelf.under(`purse/${address}/`))]);
     wallet.home = await wallet.account(address);
     wallet.outbox = await Outbox.open(network, { key, address });
     return wallet;
   }
 
   account(address) {
-    if (!this.#accounts.has(address)) this.#accounts.set(address, Account.open(this.network, this.key, address));
+    if (!this.#accounts.has(address)) this.#accounts.set(address, this.#openAccount(address));
     return this.#accounts.get(address);
+  }
+
+  async #openAccount(address) {
+    const account = await Account.open(this.network, this.key, address);
+    return Object.assign(account, { moves: await Moves.open(this, account) });
+  }
+
+  owns(address) {
+    return this.#own.has(address);
+  }
+
+  /** The region that a link names for a purse. */
+  otherRegion(name) {
+    const region = this.network.region(name);
+    if (!region || region === this.home.region) throw new Error("That link names no island where you could have a purse.");
+    return region;
   }
 
   /** What the member has in a region, in words. */
@@ -31,9 +52,20 @@ export class Wallet {
   async purse(region) {
     const name = `purse/${this.home.address}/${region.name}`;
     const known = await this.network.shelf.get(name);
-    // It is asked for every time, because a restore can forget a purse, which then opens under another number.
-    const found = this.#findPurse(region).then((address) => (address === known ? known : this.network.shelf.put(name, address)));
+    // It is asked for every time, because home can replace a purse, and a restore can forget one.
+    const found = this.#findPurse(region).then(async (address) => {
+      if (address === known) return known;
+      if (known) await noteReplaced(this, await this.account(known));
+      return this.network.shelf.put(name, address);
+    });
     const address = await (known ? Promise.race([found.catch(() => known), sleep(findWithin).then(() => known)]) : found);
+    if (address) this.#own.add(address);
+    return address && this.account(address);
+  }
+
+  /** The purse that this device last found in a region, without asking. */
+  async knownPurse(region) {
+    const address = await this.network.shelf.get(`purse/${this.home.address}/${region.name}`);
     return address && this.account(address);
   }
 

@@ -1,0 +1,78 @@
+package web_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"kestrelsound.coop/islandline/internal/consensus"
+)
+
+// swapMachines stops Skerry's nodes, puts their disks away under one name, and gives their addresses to those kept under another.
+func (w *world) swapMachines(t *testing.T, away, back string) {
+	for _, node := range w.skerry.Nodes {
+		check(t, node.Stop())
+		for _, path := range []string{node.DataDir(), node.RunDir(), filepath.Join(node.Home, consensus.PinFile)} {
+			for _, move := range [][2]string{{path, path + away}, {path + back, path}} {
+				if err := os.Rename(move[0], move[1]); !os.IsNotExist(err) {
+					check(t, err)
+				}
+			}
+		}
+	}
+}
+
+func TestADeviceThatHasSeenARestoreStopsTheOldMachinesAndBelievesNothingOfThem(t *testing.T) {
+	w := must(newWorld())(t)
+	t.Cleanup(func() { w.Close() })
+	ada, bram := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.skerry, "Bram")
+	till := bram.till()
+	bram.open("about:blank")
+	w.cutOff(w.skerry) // So only a device can bring the amendment.
+	w.run(t, "backup", "make", "--region", "skerry", "backup")
+	w.swapMachines(t, ".old", ".none")
+	fence := w.restoreSkerry(t, "backup")
+	w.decree(t, "amend", "skerry", "--restart", "--fence", fence, "--destroyed")
+	w.decree(t, "reconcile", "skerry", "--fence", fence)
+	ada.open(ada.linkToPay(bram.address))
+	ada.press("Pay 5.00")
+	ada.see("Paid 5.00")
+	receipt := ada.await(`return location.href`)
+	till.see("Live", "1 payment: 5.00")
+	till.await(`const { restores, here } = await (await import("/lib/network.js")).Network.load();
+		return restores.begun(here)`)
+	till.open("about:blank")
+	ada.review(bram.address, "7", "")
+	ada.see("Check and pay")
+
+	w.swapMachines(t, ".new", ".old")
+	check(t, w.Start(t.Context()))
+	if must(ada.ledger.Account(t.Context(), ada.account))(t).Fenced {
+		t.Fatal("the old machines have stopped by themselves")
+	}
+	ada.press("Pay 7.00")
+	ada.await(`return (await (await fetch("/v1/status")).json()).fenced`)
+	ada.see("Not confirmed yet")
+	ada.has(100_00)
+
+	// Stopped, they still answer, and they have never heard of her first payment.
+	other := ada.anotherTab()
+	other.open(receipt)
+	other.see("Not confirmed just now")
+	till.open(bram.origin + "/till")
+	till.see("Reconnecting")
+	till.lacks("No payments yet")
+	other.see("Not confirmed just now")
+	other.open(ada.origin + "/wallet")
+	other.see("Skerry cannot be reached", "95.00 KSD")
+
+	ada.press("Call it off")
+	w.swapMachines(t, ".old", ".new")
+	check(t, w.Start(t.Context()))
+	ada.see("Not made")
+	till.see("Live", "1 payment: 5.00")
+
+	// A second restore is no old machine, though it starts from the same books and has no amendment yet.
+	w.restoreSkerry(t, "backup")
+	till.see("Live", "takes no payments just now", "No payments yet")
+}

@@ -1,0 +1,115 @@
+// @ts-check
+// What the wallet says of a purse. Each sentence rests on what one island or the other has said.
+
+import { capital, moment } from "/lib/words.js";
+import { anchorAt, entryFor } from "/wallet/anchors.js";
+
+/** @typedef {import("/wallet/holdings.js").PurseWatch} PurseWatch */
+/** @typedef {import("/wallet/moves.js").Move} Move */
+/** @typedef {import("/wallet/whereabouts.js").Holding} Holding */
+
+/**
+ * @param {any} wallet
+ * @param {any} region
+ * @returns {Move[]}
+ */
+const movesWith = ({ home }, region) => home.moves.all.filter((/** @type {Move} */ move) => move.region === region.name);
+
+/**
+ * Says why a device can read no purse in a region, briefly and in full.
+ *
+ * @param {any} wallet
+ * @param {PurseWatch} watch
+ * @returns {[string, string]}
+ */
+export function whyUnread(wallet, { region, contact }) {
+  const { home } = wallet;
+  const [there, moves] = [region.title, movesWith(wallet, region)];
+  const hasArrived = moves.some(({ state }) => state === "imported" || state === "received");
+  if (!home.spends)
+    return ["Seen only by a device that can pay", "This device can only look, and a purse knows only the devices that can pay."];
+  if (contact === "looking" || home.moves.reading) return ["Looking…", `Asking ${there}…`];
+  if (contact === "in_doubt")
+    return ["Frozen until word comes from home", `It is frozen until ${there} hears from ${home.region.title}.`];
+  if (contact === "disowned")
+    return [
+      `Not confirmed by ${home.region.title}`,
+      `The purse that ${there} has is not the one that ${home.region.title} knows, so it is not used. The next link or boat should put that right.`,
+    ];
+  const isSilent = contact === "unreachable";
+  if (home.removed && !isSilent)
+    return ["This device may no longer use it", "This device has been removed from the account, and may not use its purse."];
+  if (!hasArrived && moves.at(-1)?.state === "refunded")
+    return ["Its load came back", `The money that you sent to ${there} came back to your account.`];
+  if (!hasArrived && moves.at(-1)?.state === "pending")
+    return ["Waiting to hear", `The money has left ${home.region.title}, which has yet to hear that it reached ${there}.`];
+  if (isSilent) return ["Out of reach from here", `${there} cannot be reached from here, and only it knows what a purse there holds.`];
+  if (!wallet.purseRegions.includes(region)) return ["No purse there", `${there} has no purse for this device.`];
+  return [
+    "Nothing there for this device",
+    `${there} has no purse that knows this device. It hears of a new device by the next link or boat.`,
+  ];
+}
+
+/**
+ * Returns a few words on a purse, and the sum to show beside them, if there is one.
+ *
+ * @param {any} wallet
+ * @param {PurseWatch} watch
+ * @param {Holding} holding
+ * @returns {{ words: string, balance?: number }}
+ */
+export function describePurse(wallet, watch, { balance, since }) {
+  const { account, contact } = watch;
+  if (contact === "live" && !since.length) return { words: readiness(account.summary), balance };
+  const isUnread = (contact !== "live" && contact !== "unreachable") || wallet.home.moves.reading;
+  const known = account?.balance(wallet.outbox);
+  if (isUnread || (!known && !since.length)) return { words: whyUnread(wallet, watch)[0] };
+  if (balance === undefined) return { words: "Came home. Any rest is out of reach" };
+  if (balance === 0 && since.length) return { words: "Came home", balance };
+  if (!known) return { words: "Arrived. Any spending is not counted", balance };
+  return { words: asOf(known.time, since), balance };
+}
+
+/**
+ * @param {number} time
+ * @param {Move[]} since
+ */
+export const asOf = (time, since) => `As of ${moment(time)}${since.length ? ", with what you have moved since" : ""}`;
+
+/** @param {{ state: string, fenced?: boolean, balance: number }} summary */
+function readiness({ state, fenced, balance }) {
+  if (state !== "open") return capital(state);
+  if (fenced) return "Cannot be spent just now";
+  return balance > 0 ? "Ready to spend there" : "Empty";
+}
+
+/**
+ * Returns what a purse last held that home has since replaced, until something comes home from its island. Nobody can
+ * read such a purse, which sends home all that it has.
+ *
+ * @param {any} wallet
+ * @param {PurseWatch} watch
+ */
+export function leftInReplaced(wallet, { region, replaced }) {
+  if (!replaced?.balance || replaced.anchor === anchorAt(wallet.home, region)) return undefined;
+  const hasCome = movesWith(wallet, region).some((move) => move.counterparty === replaced.address && !replaced.sent.includes(move.id));
+  return hasCome ? undefined : replaced;
+}
+
+/**
+ * Says when home was told to ask for a purse, unless something has since come of that or replaced it.
+ *
+ * @param {any} wallet
+ * @param {PurseWatch} watch
+ */
+export function describeRecall(wallet, { region, account, contact }) {
+  /** @type {any[]} */
+  const entries = wallet.outbox.entries;
+  const recalls = entries.filter(({ about, state }) => about.recalls === region.name && state === "done");
+  const { recalled = 0 } = entryFor(wallet.home, region) ?? {};
+  const asked = Math.max(recalled, ...recalls.map(({ receipt }) => receipt.time));
+  const isEmpty = contact === "live" && account.summary.balance === 0;
+  if (!asked || isEmpty || movesWith(wallet, region).some(({ time }) => time > asked)) return undefined;
+  return `Asked home ${moment(asked)}. Nothing has come yet`;
+}
