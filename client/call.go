@@ -33,6 +33,7 @@ type call struct {
 	running  int
 	waiting  nodeSet // nodes with an attempt running
 	failed   nodeSet // nodes that have failed since all were last tried
+	old      nodeSet // nodes that a restore has left behind
 	failures int
 	launched time.Time
 	last     *Problem
@@ -53,6 +54,9 @@ func (c *Client) call(ctx context.Context, r *request) (body []byte, doubt bool,
 	defer cancel()
 	attempts := call{Client: c, request: r, replies: make(chan reply, maxRunning)}
 	answer := attempts.run(ctx)
+	if answer.problem != nil && answer.problem.Answer == Busy && attempts.old.isMostOfARegion() {
+		answer.problem = NewProblem(CodeFenced, "the region has been restored from a backup, and only its old machines answer at its addresses")
+	}
 	doubt = attempts.doubt || r.changes && attempts.running > 0
 	if answer.problem != nil && doubt {
 		return nil, true, answer.problem.inDoubt()
@@ -191,9 +195,12 @@ func (c *call) settles(r reply) bool {
 	if allFailed {
 		c.failed = 0
 	}
+	if r.problem.LeftBehind {
+		c.old |= r.from.alone()
+	}
 	// Waiting does not cure a certificate from the wrong authority.
 	_, distrusted := errors.AsType[*tls.CertificateVerificationError](r.problem)
-	return c.once || distrusted && allFailed || notWorthRepeating(r.problem)
+	return c.once || allFailed && (distrusted || c.old.isMostOfARegion()) || notWorthRepeating(r.problem)
 }
 
 // pause is the wait after a failure. A broken node is left at once, but a busy

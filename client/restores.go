@@ -3,7 +3,10 @@ package client
 import (
 	"bytes"
 	"context"
+	"math/bits"
 	"strconv"
+
+	"kestrelsound.coop/islandline/charter"
 )
 
 // restoredHeader returns the GenerationHeader for a region's requests, or nil if it has never been restored.
@@ -42,3 +45,6 @@ func (c *Client) handAmendments(ctx context.Context, n *node) {
 		_, ok = exchange(post("/v1/notices", c.charter.At(number).Document()))
 	}
 }
+
+// isMostOfARegion reports whether the rest are too few to be the region.
+func (s nodeSet) isMostOfARegion() bool { return bits.OnesCount32(uint32(s)) > charter.RegionSize/2 }
