@@ -131,7 +131,12 @@ func newTab(t *testing.T, parent context.Context, options ...chromedp.ContextOpt
 }
 
 // anotherTab returns a second tab of the same device.
-func (b tab) anotherTab() tab { return newTab(b.T, b.ctx) }
+func (b tab) anotherTab() tab {
+	if b.driver != (chromium{}) {
+		b.Fatal("a Firefox has only one tab")
+	}
+	return newTab(b.T, b.ctx)
+}
 
 func (b tab) shoot() {
 	picture := must(chromedp.Run(b.ctx, chromedp.FullScreenshot(100)))(b.T)

@@ -91,6 +91,7 @@ func TestTheConsoleGivesNoGoodNewsWithoutEvidence(t *testing.T) {
 	console.setNetwork("silent")
 	console.see("No node is answering")
 	console.lacks(goodNews...)
+	console.lacks("Down", "nodes up", "no payments lately") // Nor does it know any bad news.
 	console.await(`return !document.querySelector("table .badge.good")`)
 
 	// To a dismissed officer's pass a node answers as it does to none.

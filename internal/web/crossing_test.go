@@ -115,5 +115,7 @@ func aPurseIsSpentWhileHomeIsDown(t *testing.T, w *world, ada member) {
 	check(t, w.Start(t.Context()))
 	ada.see("Arrived")
 	ada.has(85_00)
-	ada.till().see("No payments yet today") // Her own money is not takings.
+	ada.open(ada.origin + "/till")
+	ada.press("Take payments into")
+	ada.see("Live", "Takings", "No payments yet today") // Her own money is not takings.
 }

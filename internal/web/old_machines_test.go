@@ -29,7 +29,7 @@ func TestADeviceThatHasSeenARestoreStopsTheOldMachinesAndBelievesNothingOfThem(t
 	till := bram.till()
 	bram.open("about:blank")
 	w.cutOff(w.skerry) // So only a device can bring the amendment.
-	w.run(t, "backup", "make", "--region", "skerry", "backup")
+	w.run(t, "backup", "make", "--allow-own-disk", "--region", "skerry", "backup")
 	w.swapMachines(t, ".old", ".none")
 	fence := w.restoreSkerry(t, "backup")
 	w.decree(t, "amend", "skerry", "--restart", "--fence", fence, "--destroyed")

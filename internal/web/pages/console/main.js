@@ -33,16 +33,18 @@ function overview({ network, keys }, _, signal) {
       h(
         "div.stack",
         panel("This region's nodes", nodes),
-        panel("Payments a second", ({ samples }) =>
+        panel("Payments a second", ({ samples, current }) =>
           plot(
             samples.map((sample) => sample.rate),
             (rate) => (rate < 10 ? rate.toFixed(1) : count(rate)),
+            current,
           ),
         ),
-        panel("Payment p99", ({ samples }) =>
+        panel("Payment p99", ({ samples, current }) =>
           plot(
             samples.map((sample) => sample.p99),
             (p99) => `${count(p99)} ms`,
+            current,
           ),
         ),
       ),

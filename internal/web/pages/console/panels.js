@@ -51,7 +51,7 @@ export function summary(watch) {
   const heard = `${answering.length} of ${members(watch).length} nodes answered`;
   const quiet = members(watch).every(({ own }) => own) ? "None" : "Unknown";
   return [
-    tile("Payments", payments, `${up.length} of ${members(watch).length} nodes up`),
+    tile("Payments", payments, answering.length ? `${up.length} of ${members(watch).length} nodes up` : "no node answers"),
     tile(
       "Links",
       watch.secondHand || !watch.current ? "Unknown" : `${linked.length} of ${peers.length}`,
@@ -75,7 +75,7 @@ export function nodes(watch) {
   const { status } = watch;
   function node({ id, up, own, applied = 0 }) {
     const [tone, role] = !up
-      ? ["bad", "Down"]
+      ? ["bad", watch.answering.length ? "Down" : "Unheard"]
       : own && !own.ready
         ? ["wait", "Waiting"]
         : id === status.leader

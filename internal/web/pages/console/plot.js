@@ -4,7 +4,7 @@ import { h, svg } from "/lib/dom.js";
 const height = 100;
 
 /** Plots the last two minutes from zero. An undefined value is a gap. */
-export function plot(values, format) {
+export function plot(values, format, isCurrent) {
   const known = values.filter((value) => value !== undefined);
   const peak = Math.max(0, ...known);
   const runs = [[]];
@@ -22,7 +22,7 @@ export function plot(values, format) {
     h(
       "p.reading",
       h("b", values.at(-1) === undefined ? "–" : format(values.at(-1))),
-      h("small", peak ? `peak ${format(peak)} in 2 min` : "no payments lately"),
+      h("small", peak ? `peak ${format(peak)} in 2 min` : isCurrent && "no payments lately"),
     ),
     svg(
       "svg.plot",
