@@ -1,7 +1,13 @@
 package web_test
 
 import (
+	"bytes"
+	"encoding/json"
+	"os"
+	"path/filepath"
 	"testing"
+
+	"filippo.io/age"
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/order"
@@ -47,4 +53,28 @@ func TestTheConsoleSaysAsOfWhenMoneyIsInFlightToUs(t *testing.T) {
 		.find((row) => row.cells[0].innerText === %s).cells[5].innerText.match(%s)`
 	console.await(inFlight, "Holm", `^[\d,.]+\s+as of .* ago$`)
 	console.await(inFlight, "Voe", "^Unknown$")
+}
+
+func TestAnOfficerSignsInWithALockedKey(t *testing.T) {
+	w := calm(t)
+	console := newDevice(t)
+	console.open(w.front(w.skerry) + "/console")
+	console.signIn(lockedKey(t, w.skerry.Registrars[0], "cr\u00e8me "))
+	console.see("is locked. Type its passphrase")
+	console.fill("Its passphrase", "cr\u00e8me")
+	console.press("Sign in")
+	console.see("That is not the passphrase")
+	console.fill("Its passphrase", "cre\u0300me ") // as another keyboard spells it
+	console.press("Sign in")
+	console.see("Invite a member")
+}
+
+func lockedKey(t *testing.T, secret *charter.Secret, passphrase string) (path string) {
+	var locked bytes.Buffer
+	sealer := must(age.Encrypt(&locked, must(age.NewScryptRecipient(passphrase))(t)))(t)
+	must(sealer.Write(must(secret.MarshalText())(t)))(t)
+	check(t, sealer.Close())
+	path = filepath.Join(t.TempDir(), "officer.key")
+	check(t, os.WriteFile(path, must(json.Marshal(object{"key": secret.Key(), "locked": locked.Bytes()}))(t), 0o600))
+	return path
 }

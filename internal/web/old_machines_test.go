@@ -2,24 +2,31 @@ package web_test
 
 import (
 	"os"
-	"path/filepath"
+	"os/exec"
 	"testing"
-
-	"kestrelsound.coop/islandline/internal/consensus"
 )
 
-// swapMachines stops Skerry's nodes, puts their disks away under one name, and gives their addresses to those kept under another.
-func (w *world) swapMachines(t *testing.T, away, back string) {
+// keepMachines stops Skerry's nodes, and keeps a copy of all that each one holds under a name.
+func (w *world) keepMachines(t *testing.T, name string) {
 	for _, node := range w.skerry.Nodes {
 		check(t, node.Stop())
-		for _, path := range []string{node.DataDir(), node.RunDir(), filepath.Join(node.Home, consensus.PinFile)} {
-			for _, move := range [][2]string{{path, path + away}, {path + back, path}} {
-				if err := os.Rename(move[0], move[1]); !os.IsNotExist(err) {
-					check(t, err)
-				}
-			}
+		for _, path := range []string{node.Home, node.RunDir()} {
+			check(t, exec.Command("cp", "-a", path, path+name).Run())
+			t.Cleanup(func() { os.RemoveAll(path + name) })
 		}
 	}
+}
+
+// startMachines gives Skerry's addresses to the machines that were kept under a name.
+func (w *world) startMachines(t *testing.T, name string) {
+	for _, node := range w.skerry.Nodes {
+		check(t, node.Stop())
+		for _, path := range []string{node.Home, node.RunDir()} {
+			check(t, os.RemoveAll(path))
+			check(t, os.Rename(path+name, path))
+		}
+	}
+	check(t, w.Start(t.Context()))
 }
 
 func TestADeviceThatHasSeenARestoreStopsTheOldMachinesAndBelievesNothingOfThem(t *testing.T) {
@@ -30,7 +37,7 @@ func TestADeviceThatHasSeenARestoreStopsTheOldMachinesAndBelievesNothingOfThem(t
 	bram.open("about:blank")
 	w.cutOff(w.skerry) // So only a device can bring the amendment.
 	w.run(t, "backup", "make", "--allow-own-disk", "--region", "skerry", "backup")
-	w.swapMachines(t, ".old", ".none")
+	w.keepMachines(t, ".old")
 	fence := w.restoreSkerry(t, "backup")
 	w.decree(t, "amend", "skerry", "--restart", "--fence", fence, "--destroyed")
 	w.decree(t, "reconcile", "skerry", "--fence", fence)
@@ -45,7 +52,8 @@ func TestADeviceThatHasSeenARestoreStopsTheOldMachinesAndBelievesNothingOfThem(t
 	ada.review(bram.address, "7", "")
 	ada.see("Check and pay")
 
-	w.swapMachines(t, ".new", ".old")
+	w.keepMachines(t, ".new")
+	w.startMachines(t, ".old")
 	check(t, w.Start(t.Context()))
 	if must(ada.ledger.Account(t.Context(), ada.account))(t).Fenced {
 		t.Fatal("the old machines have stopped by themselves")
@@ -67,7 +75,7 @@ func TestADeviceThatHasSeenARestoreStopsTheOldMachinesAndBelievesNothingOfThem(t
 	other.see("Skerry cannot be reached", "95.00 KSD")
 
 	ada.press("Call it off")
-	w.swapMachines(t, ".old", ".new")
+	w.startMachines(t, ".new")
 	check(t, w.Start(t.Context()))
 	ada.see("Not made")
 	till.see("Live", "1 payment: 5.00")

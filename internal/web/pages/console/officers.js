@@ -1,6 +1,7 @@
+import { readKeyFile } from "/console/key-file.js";
 import { randomHex } from "/lib/bytes.js";
 import { h, show } from "/lib/dom.js";
-import { isKey, keyFromSeed } from "/lib/keys.js";
+import { keyFromSeed } from "/lib/keys.js";
 import * as orders from "/lib/orders.js";
 import { copyButton, field, form, note, qr } from "/lib/parts.js";
 import { link, restart } from "/lib/router.js";
@@ -20,10 +21,8 @@ export async function officerKeys({ demo, here, shelf }) {
 }
 
 export function signIn({ network }) {
-  async function load({ file }) {
-    const { secret } = await new Response(file).json().catch(() => ({}));
-    if (!isKey(secret)) throw new Error(`${file.name} is not a key file.`);
-    const key = await keyFromSeed(secret);
+  async function load({ file, passphrase }) {
+    const key = await readKeyFile(file, passphrase);
     if (!Object.values(rolesOf(network.here, key)).includes(true))
       throw new Error(`The charter gives that key no office on ${network.here.title}.`);
     await network.shelf.update("officers", (held = []) => [...held, key]);
@@ -46,6 +45,7 @@ export function signIn({ network }) {
           { type: "file", name: "file", required: true },
           "It is sent nowhere. This browser can sign with it until you sign out.",
         ),
+        field("Its passphrase, if it has one", { type: "password", name: "passphrase" }),
         h("button", "Sign in"),
       ),
     ),

@@ -1,0 +1,40 @@
+// @ts-check
+
+import { fromBase64 } from "/lib/bytes.js";
+import { isKey, keyFromSeed } from "/lib/keys.js";
+
+/**
+ * Reads an officer's key file, which may be locked by a passphrase.
+ *
+ * @param {File} file
+ * @param {string} passphrase
+ * @returns {Promise<{ id: string, secret: CryptoKey }>}
+ */
+export async function readKeyFile(file, passphrase) {
+  /** @type {{ secret?: string, locked?: string, key?: string }} */
+  const { secret, locked, key: named } = (await new Response(file).json().catch(console.debug)) ?? {};
+  const seed = locked ? await unlock(file.name, locked, passphrase) : secret;
+  if (!isKey(seed)) throw new Error(`${file.name} is not a key file. Choose the one whose name ends in .key.`);
+  const key = await keyFromSeed(seed);
+  if (locked && key.id !== named) throw new Error(`${file.name} is damaged: its secret is not that of its key.`);
+  return key;
+}
+
+/**
+ * @param {string} name
+ * @param {string} locked an age file, in base 64
+ * @param {string} passphrase
+ * @returns {Promise<string>}
+ */
+async function unlock(name, locked, passphrase) {
+  if (!passphrase) throw new Error(`${name} is locked. Type its passphrase.`);
+  const { Decrypter } = await import("/third_party/age.js");
+  const decrypter = new Decrypter();
+  decrypter.addPassphrase(passphrase.normalize("NFC"));
+  try {
+    return String(await decrypter.decrypt(fromBase64(locked), "text"));
+  } catch (cause) {
+    const isWrong = /no identity matched/.test(String(cause));
+    throw new Error(isWrong ? `That is not the passphrase of ${name}.` : `${name} is damaged, and cannot be opened.`, { cause });
+  }
+}
