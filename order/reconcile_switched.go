@@ -31,6 +31,19 @@ type Adjustment struct {
 	Refunded charter.Amount
 }
 
+// Payer returns the account that the adjustment charges, if any.
+func (a Adjustment) Payer() (account charter.AccountID, pays bool) {
+	switch {
+	case a.Kind == Claim || a.Kind == Waive:
+		return 0, false
+	case a.Amount > 0:
+		return a.Account, true
+	case a.Kind == Settle:
+		return a.Other.Account, true
+	}
+	return charter.Treasury, a.Kind == Honour
+}
+
 // An AdjustmentKind says who is at the other end of an adjustment.
 type AdjustmentKind uint8
 

@@ -23,10 +23,8 @@ type filedPage struct {
 	certificate.Confirmation
 	file   io.ReaderAt
 	offset int64
-	// digest is of all that it and its stretches say.
+	// digest is of all that it says.
 	digest [sha256.Size]byte
-	// stretches are those that followed it, by home account. Any others may be of another time.
-	stretches map[charter.AccountID][]*certificate.Confirmation
 }
 
 // Add is AddFile for a file in memory.
@@ -48,31 +46,14 @@ func (c *Confirmations) AddFile(known *charter.Charter, file io.ReaderAt) error 
 		case err != nil:
 			return err
 		}
-		switch {
-		case read.Line == 0:
+		if read.Line == 0 { // The rest are of level 1, and of no use.
 			digest := sha256.Sum256(read.Text())
 			read.Entries = nil
 			read.Thefts = nil
 			pages = append(pages, filedPage{Confirmation: *read.Confirmation, file: file, offset: offset, digest: digest})
-		case len(pages) == 0 || !pages[len(pages)-1].addStretch(read.Confirmation):
-			return errors.New("it sums a purse that the page before does not cover")
 		}
 		offset = next
 	}
-}
-
-func (f *filedPage) addStretch(c *certificate.Confirmation) (belongs bool) {
-	if !f.sameTrade(c) || !f.Covers.Contains(c.Covers.First) {
-		return false
-	}
-	if f.stretches == nil {
-		f.stretches = map[charter.AccountID][]*certificate.Confirmation{}
-	}
-	f.Partial = f.Partial || c.Partial
-	f.digest = sha256.Sum256(append(c.Text(), f.digest[:]...))
-	home := c.Thefts[0].Home
-	f.stretches[home] = append(f.stretches[home], c)
-	return true
 }
 
 // readPage verifies the page at an offset, and returns the offset of the next. At the file's end it returns io.EOF.
@@ -95,6 +76,7 @@ func readPage(known *charter.Charter, file io.ReaderAt, offset int64) (read *pag
 type confirmed struct {
 	exports, imports []filedPage
 	past             past // of the region whose books these are
+	cures            []datedCure
 }
 
 // books puts together one region's pages about another, or says why it cannot.
@@ -111,6 +93,8 @@ func (c *Confirmations) books(known *charter.Charter, from, of charter.RegionID)
 			why = "the one given was made before it heard of the latest restart"
 		case page.Epoch != known.Region(from).Epoch:
 			why = "the one given was signed with keys that have since been retired"
+		case !page.Switched:
+			why = "the one given was made before it heard of the switch to level 2"
 		case page.Outward:
 			outward = append(outward, page)
 		default:
@@ -121,6 +105,7 @@ func (c *Confirmations) books(known *charter.Charter, from, of charter.RegionID)
 		return books, []Missing{{from, of, why}}
 	}
 	books.past = pastOf(known, from, of)
+	books.cures = datedCures(known, from, of)
 	var exportsEnd, importsEnd uint64
 	books.exports, exportsEnd = join(outward)
 	books.imports, importsEnd = join(inward)
@@ -167,6 +152,20 @@ func join(pages []filedPage) (joined []filedPage, end uint64) {
 	return joined, end
 }
 
+// listedIn takes what joined pages list by account, from the first of them to cover each.
+func listedIn[Item any](pages []filedPage, list func(*filedPage) []Item, account func(Item) charter.AccountID) (items []Item) {
+	var end uint64
+	for _, page := range pages {
+		for _, item := range list(&page) {
+			if uint64(account(item)) >= end {
+				items = append(items, item)
+			}
+		}
+		end = page.Covers.End
+	}
+	return items
+}
+
 // A cursor goes through the entries of joined pages, with one page in memory.
 type cursor struct {
 	known   *charter.Charter
@@ -175,7 +174,6 @@ type cursor struct {
 	entries []certificate.Entry // the rest of that page's
 	end     uint64              // of the pages read
 	missing []Missing
-	thefts  thefts // on those pages
 }
 
 // peek returns the next entry, or nil after the last or a failure.
@@ -204,7 +202,6 @@ func (c *cursor) turnPage() {
 	}
 	c.page = read
 	c.entries = slices.DeleteFunc(read.Entries, func(entry certificate.Entry) bool { return entry.Index < c.end })
-	c.thefts.add(read.Confirmation, c.end, filed.stretches)
 	c.end = read.Covers.End
 }
 

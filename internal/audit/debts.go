@@ -35,6 +35,11 @@ func (d *deep) checkRepayment(p *ledger.Posting) {
 		d.loss -= due.Amount
 		return
 	}
+	if destroyed := d.cases.ForgedDebts[p.Account] - a.debt; destroyed > 0 {
+		setSum(d.cases.ForgedDebts, p.Account, a.debt)
+		treasury := d.account(charter.Treasury)
+		treasury.debt = bounded(treasury.debt + destroyed)
+	}
 	d.repaid = ledger.Posting{
 		Account: charter.Treasury, Time: p.Time, Kind: ledger.Corrected, Amount: amount,
 		Counterparty: d.here(p.Account), Memo: ledger.RepaymentMemo,

@@ -106,7 +106,9 @@ func (d *deep) checkReturn(p *ledger.Posting) {
 	case certificate.Payment:
 		d.returned[ledger.ExportID{Destination: to, Index: p.Index}] = d.view.ExportMark(to, p.Index)
 	case certificate.Refund:
-		d.returnRefund(p, e.Record, verdict)
+		d.returnRefund(p, &e, verdict)
+	case certificate.Adjustment:
+		d.addPaid(p.Account, to, e.Record.Case.Payment, -p.Amount)
 	}
 	recalled := e.Record.Purpose == certificate.Homecoming && e.Order == order.ID{}
 	if a := d.account(p.Account); recalled && a != nil && a.purse != nil && generationOf(e.Outcome) != generationOf(p.Index) {

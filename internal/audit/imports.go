@@ -37,6 +37,12 @@ func (d *deep) checkImport(p *ledger.Posting) {
 	switch export.Purpose {
 	case certificate.Refund:
 		due.Kind = ledger.RefundReceived
+	case certificate.Adjustment:
+		due.Account = d.successor(export.Payee)
+		due.Kind = ledger.RefundReceived
+		if export.Case.Payment.IsDebt() {
+			due.Kind = ledger.MovedIn
+		}
 	case certificate.Homecoming:
 		d.addCameHome(ledger.PurseAbroad{Account: export.Payee, Peer: source}, export.Amount)
 		due.Kind = ledger.MovedIn
@@ -71,6 +77,9 @@ func (d *deep) checkImport(p *ledger.Posting) {
 	d.importSale(source, p.Index, mark, export)
 	if export.Purpose == certificate.Refund {
 		d.importRefund(source, p.Index, export) // Only now is every return before it booked.
+	}
+	if export.Purpose == certificate.Adjustment {
+		d.addPaid(due.Account, source, export.Case.Payment, -export.Amount)
 	}
 
 	payee := d.account(p.Account)

@@ -94,6 +94,9 @@ func (d *deep) mayHaveCaused(signed *order.Signed, p *ledger.Posting) bool {
 	if p.Kind == ledger.Corrected && signed.Body.Kind() != order.KindReconcile {
 		return false // A repayment may have no id either.
 	}
+	if signed.Body.Kind() == order.KindReconcile && d.isAdjustment(p) {
+		return p.Order == signed.ID
+	}
 	return p.Order == signed.ID && (p.Kind == ledger.Issued || p.Counterparty.Region == d.report.Region)
 }
 
@@ -131,7 +134,7 @@ func (d *deep) rule(r *ruling, signers []charter.Key) {
 		d.refund(r, body)
 	case order.Cancel:
 		e, found := d.view.Export(body.Destination, body.Index)
-		d.forbid(r, !found || e.Record.Payer != r.Account, "the account made no such export")
+		d.forbid(r, !found || e.Record.Payer != r.Account || e.Record.Purpose == certificate.Adjustment, "the account made no such export")
 		once(&d.tradeWith(body.Destination).cancelled, body.Index)
 	case order.LoadPurse:
 		d.loadPurse(r, body)

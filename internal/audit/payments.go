@@ -35,17 +35,24 @@ func (d *deep) payMany(r *ruling, payroll order.PayMany) {
 func (d *deep) refund(r *ruling, refund order.Refund) {
 	d.maySpend(r)
 	original, found := d.books.Posting(r.Account, refund.Posting)
+	corrected, credited := d.cases.CorrectedLines[ledger.Line{Account: r.Account, Seq: refund.Posting}]
+	if credited {
+		export := d.corrected[corrected].Export
+		original = ledger.Posting{Kind: ledger.Imported, Amount: export.Amount, Counterparty: charter.Address{Region: corrected.Peer, Account: export.Payer}, Index: export.Index}
+	}
 	received := original.Kind == ledger.Received || original.Kind == ledger.Imported
 	d.forbid(r, !found || !received || refund.Posting > r.by.lines, "it names no payment that the account had received")
 	payer := original.Counterparty
 	sale := payment{payee: r.Account, source: payer.Region, number: original.Index}
 	if payer.Region == d.report.Region {
 		sale.number = refund.Posting
+	} else if credited {
+		sale.mark = corrected.Mark
 	} else if s := d.sliceWith(payer.Region, certificate.Exports, original.Index); s != nil {
 		sale.mark = s.MarkOf(original.Index)
 	}
 	d.refunded[sale] += refund.Amount
-	d.forbid(r, d.refunded[sale] > original.Amount, "the refunds then exceeded the payment")
+	d.forbid(r, d.gaveBack(sale) > original.Amount, "the refunds then exceeded the payment")
 
 	if payer.Region != d.report.Region {
 		d.export(r, payer.Region, certificate.Export{

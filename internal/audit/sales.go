@@ -36,53 +36,51 @@ func saleCredited(c order.ExportCorrection) (s sale, credits bool) {
 }
 
 // isPaid reports whether the payee has kept any of a payment for the sale.
-func (d *deep) isPaid(s sale) bool {
-	paid, found := d.sales[s]
-	return found && d.refunded[paid] < s.amount
+func (d *deep) isPaid(s sale) bool { return d.isPaidBesides(s, payment{}) }
+
+func (d *deep) isPaidBesides(s sale, except payment) bool {
+	pays := func(p payment) bool { return p != except && d.gaveBack(p) < s.amount }
+	last, found := d.sales[s]
+	return found && (pays(last) || slices.ContainsFunc(d.rivals[s], pays))
+}
+
+// addRival notes that an import pays a sale, which another payment may pay too.
+func (d *deep) addRival(s sale, by payment) {
+	switch last, found := d.sales[s]; {
+	case !found:
+		d.markPaid(s, by)
+	case last != by:
+		d.rivals[s] = append(d.rivals[s], by)
+		d.overtaken[by] = s
+	}
+}
+
+// returnRefund expects a refund that its payer cancelled to leave again, if its sale has been paid again since.
+func (d *deep) returnRefund(p *ledger.Posting, refund *ledger.Export, verdict certificate.Verdict) {
+	to := refund.Destination
+	_, archived := d.view.Arrival(certificate.Stream{Source: to, Kind: certificate.Controls}, refund.Outcome)
+	if step := d.view.Levels().Switch; !step.Taken || archived < step.Archived {
+		d.returnRefundAtLevel1(p, refund.Record, verdict)
+		return
+	}
+	of := payment{p.Account, to, refund.Record.Ref, refund.Record.RefMark}
+	s, overtaken := d.overtaken[of]
+	if overtaken && verdict == certificate.Cancelled && generationOf(refund.Outcome) == generationOf(p.Index) && d.isPaidBesides(s, of) {
+		d.resending = resending{to, refund.Record, d.booked + 1}
+		return
+	}
+	d.refunded[of] -= p.Amount
+	if overtaken {
+		d.addRival(s, of)
+	}
 }
 
 func (d *deep) markPaid(s sale, by payment) {
 	if earlier, found := d.sales[s]; found && earlier.source != d.report.Region {
 		d.overtaken[earlier] = s
 	}
+	delete(d.rivals, s)
 	d.sales[s] = by
-}
-
-// returnRefund expects a refund that comes back unjudged to leave again, if its sale has been paid again since.
-func (d *deep) returnRefund(p *ledger.Posting, refund certificate.Export, verdict certificate.Verdict) {
-	of := payment{p.Account, p.Counterparty.Region, refund.Ref, refund.RefMark}
-	s, overtaken := d.overtaken[of]
-	paysAgain := overtaken && d.sales[s] != of && d.refunded[of]-p.Amount < s.amount
-	unjudged := verdict == certificate.Stranded || verdict == certificate.Cancelled
-	if unjudged && overtaken && d.sales[s] != of && d.isPaid(s) {
-		refund.Sale = cmp.Or(refund.Sale, d.view.ExportMark(of.source, p.Index))
-		if d.chargedParts[part{of, refund.Sale}] == 0 && d.refunded[of]-d.chargedParts[part{of, 0}]-p.Amount < s.amount {
-			d.resending = resending{of.source, refund, d.booked + 1}
-			return
-		}
-	}
-	if paysAgain && !d.isPaid(s) {
-		d.markPaid(s, of)
-	}
-	d.refunded[of] -= p.Amount
-	d.expectRetaking(p, of)
-}
-
-// A part is a refund that left again, by its name. The name zero stands for all of a payment's.
-type part struct {
-	of   payment
-	name uint64
-}
-
-// chargeRefund counts a refund that a correction has charged against its payment.
-func (d *deep) chargeRefund(of payment, c order.ExportCorrection) {
-	d.refunded[of] += c.Amount
-	if c.Sale == 0 {
-		return
-	}
-	for _, charged := range []part{{of, c.Sale}, {of, 0}} {
-		d.chargedParts[charged] = min(d.chargedParts[charged]+c.Amount, 2*charter.MaxAmount)
-	}
 }
 
 // paySale comes before the order's lines are booked.
@@ -112,26 +110,6 @@ func (d *deep) importSale(source charter.RegionID, index, mark uint64, export ce
 	d.markPaid(s, payment{s.payee, source, index, mark})
 }
 
-// correctSale works out the lines that follow a correction's credit, if the member's purse has paid its sale.
-func (d *deep) correctSale(r *reconciliation, c order.ExportCorrection) {
-	s, _ := saleCredited(c)
-	credit := payment{c.Payee, c.Peer, c.Index, c.Mark}
-	refunded := max(c.Spent, d.refunded[credit])
-	switch {
-	case refunded >= c.Amount:
-	case d.isPaid(s) && d.sales[s].source == d.report.Region && s.home.Region != d.report.Region:
-		moved := c.Amount - min(refunded, d.refunded[d.sales[s]])
-		d.correctAccount(r, c.Payee, order.ChargePayee, moved, ledger.PaidTwiceMemo)
-		d.correctAccount(r, d.purses[s.home].row.ID, order.CreditPayee, moved, ledger.PaidTwiceMemo)
-		d.refunded[credit] += c.Amount
-		d.refunded[d.sales[s]] = max(d.refunded[d.sales[s]], refunded)
-		paid := d.sales[s].asFiled()
-		d.givenBack[paid] = min(d.givenBack[paid]+moved, charter.MaxAmount)
-	default:
-		d.markPaid(s, credit)
-	}
-}
-
 // A resending is a refund that has come back unjudged, and must leave again by the very next line.
 type resending struct {
 	to     charter.RegionID
@@ -142,84 +120,6 @@ type resending struct {
 func (d *deep) isResending(p *ledger.Posting) bool {
 	due := d.resending
 	return due.at != 0 && due.at == d.booked && sameLine(p, d.exported(due.to, p.Index, due.refund, order.ID{}, p.Time))
-}
-
-// noteRefundedSales says how much of a forgotten payment for a sale its payee gave back. If it was all, it pays
-// no sale. The region cannot tell, since some of those refunds may be charged before the credit and some after.
-func noteRefundedSales(known *charter.Charter, ours, theirs confirmed, own []difference) []Missing {
-	paysSale := func(d difference) bool { return d.remedy == order.CreditPayee && d.Sale != 0 }
-	var payments []certificate.Entry
-	for _, d := range own {
-		if paysSale(d) {
-			payments = append(payments, d.Entry)
-		}
-	}
-	refunded, missing := refundsOf(payments, known, ours, theirs)
-	for i, d := range own {
-		switch sum := refunded[markedExport{d.Index, d.Mark}]; {
-		case !paysSale(d):
-		case sum >= d.Amount:
-			own[i].Sale = 0
-		default:
-			own[i].spent = sum
-		}
-	}
-	return missing
-}
-
-// refundsOf sums what a peer has credited as refunds of some of its payments, whether or not the region remembers them.
-func refundsOf(payments []certificate.Entry, known *charter.Charter, ours, theirs confirmed) (map[markedExport]charter.Amount, []Missing) {
-	if len(payments) == 0 {
-		return nil, nil
-	}
-	sums := map[markedExport]charter.Amount{}
-	for _, payment := range payments {
-		sums[markedExport{payment.Index, payment.Mark}] = 0
-	}
-	both := pair(known, ours, theirs)
-	for sent, credited := range both.all {
-		if credited == nil || credited.Purpose != certificate.Refund {
-			continue
-		}
-		if d, differ := compare(sent, credited, ours.past, theirs.past); differ && d.remedy != order.ChargePayer {
-			continue // It was forged, or has come back.
-		}
-		of := markedExport{credited.Ref, credited.RefMark}
-		if sum, wanted := sums[of]; wanted {
-			sums[of] = min(sum+credited.Amount, charter.MaxAmount)
-		}
-	}
-	return sums, both.missing()
-}
-
-// awaitSales leaves a robbed purse for the next round if any peer's correction may change what has come back of
-// the thief's payments. An unproved one may never be booked, so that holds nothing up, but the plan is not final.
-func (p *Plan) awaitSales(robbed map[charter.Address]bool) {
-	proved := buyers(p.Corrections)
-	waits := func(c order.ExportCorrection) bool { return c.Remedy.AmendsPurse() && proved[c.PayeeHome] }
-	for home := range buyers(slices.Concat(p.Corrections, p.Unproved)) {
-		if robbed[home] && !slices.Contains(p.Provisional, home.Region) {
-			p.Provisional = append(p.Provisional, home.Region)
-		}
-	}
-	slices.Sort(p.Provisional)
-	p.Corrections = slices.DeleteFunc(p.Corrections, waits)
-	p.Unproved = slices.DeleteFunc(p.Unproved, waits)
-	p.Forgeries = slices.DeleteFunc(p.Forgeries, func(f Forgery) bool { return waits(f.Correction) })
-}
-
-// buyers returns the members whose forgotten payments for sales some corrections credit, or whose refunds they credit or take back.
-func buyers(corrections []order.ExportCorrection) map[charter.Address]bool {
-	homes := map[charter.Address]bool{}
-	for _, c := range corrections {
-		if s, credits := saleCredited(c); credits {
-			homes[s.home] = true
-		}
-		if ledger.RefundCredited(c) != 0 && c.PayeeHome.Region != 0 {
-			homes[c.PayeeHome] = true
-		}
-	}
-	return homes
 }
 
 // salesStand holds to the history which sales the books take for paid, and what they have moved back.

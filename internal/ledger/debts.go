@@ -10,6 +10,9 @@ import "kestrelsound.coop/islandline/charter"
 // The treasury is such an account too. What it could not pay is booked as held twice, and is its
 // own debt, which it repays by destroying that much. So it never matters which money came first.
 //
+// The treasury does not stand in for forged money that has been spent. That is booked as held twice,
+// and is the spender's debt all the same. It is repaid last, and the treasury destroys the repayment.
+//
 // A debt never lapses. A treasurer who forgives one, or has collected it in cash, pays the
 // account that much, and the money comes straight back.
 
@@ -36,6 +39,30 @@ func (l *Ledger) addDebt(account charter.AccountID, amount charter.Amount) {
 	l.putCount(debtTable, key(uint64(account)), uint64(debt))
 }
 
+// Debt returns what an account owes.
+func (v View) Debt(account charter.AccountID) charter.Amount {
+	debt, _ := v.count(debtTable, key(uint64(account)))
+	return charter.Amount(debt)
+}
+
+func (v View) forgedDebt(account charter.AccountID) charter.Amount {
+	debt, _ := v.count(forgedDebtTable, key(uint64(account)))
+	return charter.Amount(debt)
+}
+
+func (l *Ledger) addForgedDebt(account charter.AccountID, amount charter.Amount) {
+	l.addDebt(account, amount)
+	l.putSum(forgedDebtTable, key(uint64(account)), bounded(l.view.forgedDebt(account)+amount))
+}
+
+// passOnForgedDebt has the treasury owe what an account has just repaid of forged money.
+func (l *Ledger) passOnForgedDebt(account charter.AccountID) {
+	if repaid := l.view.forgedDebt(account) - l.debts[account]; repaid > 0 {
+		l.putSum(forgedDebtTable, key(uint64(account)), l.debts[account])
+		l.addDebt(charter.Treasury, repaid)
+	}
+}
+
 // collectDebts must follow whatever credits an account. Its lines are no part of
 // an order, and so come after that order's receipt.
 func (l *Ledger) collectDebts() {
@@ -55,6 +82,7 @@ func (l *Ledger) repay(account charter.AccountID) {
 		l.destroy(amount)
 		return
 	}
+	l.passOnForgedDebt(account)
 	l.post(Posting{Account: account, Kind: Corrected, Amount: -amount, Counterparty: l.address(charter.Treasury), Memo: RepaymentMemo})
 	l.post(Posting{Account: charter.Treasury, Kind: Corrected, Amount: amount, Counterparty: l.address(account), Memo: RepaymentMemo})
 }

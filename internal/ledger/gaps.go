@@ -33,6 +33,9 @@ func reachFor(c *certificate.Confirmation, allowed bool) reach {
 	}
 }
 
+// InReach runs a read, and reports whether it came to its end without needing a volume that is not here.
+func InReach(read func()) bool { return reachFor(new(certificate.Confirmation), true)(read) }
+
 // addGap takes runs in ascending order.
 func addGap(c *certificate.Confirmation, run certificate.Interval) {
 	run.First = max(run.First, c.Covers.First)

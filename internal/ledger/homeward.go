@@ -20,6 +20,9 @@ func (l *Ledger) addCameHome(from *peer, account charter.AccountID, change chart
 }
 
 func (v View) listCameHome(c *certificate.Confirmation) {
+	if c.Switched {
+		return
+	}
 	for row, value := range v.Scan(cameHomeTable, key(uint64(c.Peer), c.Covers.First), key(uint64(c.Peer), c.Covers.End)) {
 		account := keyParts(cameHomeTable, row, 2)[1]
 		if len(c.Homeward) == confirmationStep {
@@ -35,6 +38,9 @@ func (v View) listCameHome(c *certificate.Confirmation) {
 // listGoingHome looks at only one export, since a purse may have any number pending. So it
 // may list a mere payment, and the trustees then wait for that to settle.
 func (v View) listGoingHome(c *certificate.Confirmation, visitor *Account) {
+	if c.Switched {
+		return
+	}
 	if e, found := first(v.PendingFrom(visitor.ID, c.Peer, 0)); found && e.Destination == c.Peer {
 		c.Homeward = append(c.Homeward, certificate.Homeward{Home: visitor.Home.Account, Amount: e.Record.Amount})
 	}

@@ -44,7 +44,7 @@ func Work(s *certificate.Slice, run certificate.Interval) (work uint64) {
 	if s.Stream().Kind == certificate.Exports {
 		exports := s.Exports()[run.First-first : run.End-first]
 		for i := range exports {
-			if loadsPurse(&exports[i]) || exports[i].Sale != 0 {
+			if loadsPurse(&exports[i]) || exports[i].Sale != 0 || exports[i].Case != nil {
 				work += workPerRecord + workOf(exports[i].Deed())
 			}
 		}

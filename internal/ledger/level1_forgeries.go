@@ -129,9 +129,9 @@ func (l *Ledger) spareRefund(party charter.AccountID, c order.ExportCorrection) 
 
 // chargedBack reports whether a correction has taken back a payment that a forgotten history refused.
 func (v View) chargedBack(source charter.RegionID, index, mark uint64) bool {
-	var made correction
+	var made Correction
 	v.get(correctionTable, correctionKey(source, false, index, mark), &made)
-	return made.remedy == order.ChargePayee
+	return made.Remedy == order.ChargePayee
 }
 
 // retakeRefund takes a refund that has just come back, if the correction of its payment had spared it.

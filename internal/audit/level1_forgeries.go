@@ -16,10 +16,12 @@ func (d *deep) due(r *reconciliation, party charter.AccountID, c order.ExportCor
 	credit := payment{party, c.Peer, c.Index, c.Mark}
 	if last == order.ChargePayee && (c.Remedy == order.CreditPayee || c.Remedy == order.VoidRefund) {
 		d.refunded[credit] = max(d.refunded[credit]-c.Amount, 0)
+		d.level1.spared[credit] -= min(due, d.refunded[credit])
 		due = max(due-d.refunded[credit], 0)
 	}
 	if c.Remedy == order.UndoCredit || c.Remedy == order.ChargePayee {
 		kept := max(c.Amount-d.refunded[credit], 0)
+		d.level1.spared[credit] += c.Amount - kept
 		if last == order.VoidRefund {
 			kept = 0
 		}
@@ -27,6 +29,7 @@ func (d *deep) due(r *reconciliation, party charter.AccountID, c order.ExportCor
 		due = kept - spent
 	}
 	refunded := ledger.MarkedCrossing{Crossing: ledger.Crossing{Account: party, Peer: c.Peer, Index: c.Ref}, Mark: c.RefMark}
+	whole := due
 	switch forged, takenBack := d.forgeries[refunded]; {
 	case !c.Remedy.Outward() || certificate.Purpose(c.Purpose) != certificate.Refund:
 	case d.corrected[ledger.CorrectedExport{Peer: c.Peer, Index: c.Ref, Mark: c.RefMark}].Remedy == order.ChargePayee:
@@ -39,6 +42,7 @@ func (d *deep) due(r *reconciliation, party charter.AccountID, c order.ExportCor
 	case c.Remedy == order.ChargePayer:
 		due -= min(due, c.Spent)
 	}
+	d.level1.spared[payment{party, c.Peer, c.Ref, c.RefMark}] += whole - due
 	if a := d.account(party); a != nil && c.Remedy.UndoesForgery() {
 		at := ledger.Crossing{Account: party, Peer: c.Peer, Outward: c.Remedy.Outward(), Index: c.Index}
 		d.forgeries[ledger.MarkedCrossing{Crossing: at, Mark: c.Mark}] = ledger.Forgery{Amount: c.Amount, Spent: spent, Taken: min(due, a.balance+r.changed[party])}
@@ -49,7 +53,7 @@ func (d *deep) due(r *reconciliation, party charter.AccountID, c order.ExportCor
 // expectRetaking calls for a line to follow the return of a refund, if the payment has been taken back by a correction.
 func (d *deep) expectRetaking(returned *ledger.Posting, of payment) {
 	if d.corrected[ledger.CorrectedExport{Peer: of.source, Index: of.number, Mark: of.mark}].Remedy == order.ChargePayee {
-		d.retake(returned, min(returned.Amount, charter.MaxAmount-d.loss), ledger.ReturnedRefundMemo)
+		d.retake(returned, of, min(returned.Amount, charter.MaxAmount-d.loss), ledger.ReturnedRefundMemo)
 		return
 	}
 	at := ledger.MarkedCrossing{Crossing: ledger.Crossing{Account: of.payee, Peer: of.source, Index: of.number}, Mark: of.mark}
@@ -60,10 +64,11 @@ func (d *deep) expectRetaking(returned *ledger.Posting, of payment) {
 	}
 	forged.Taken += amount
 	d.forgeries[at] = forged
-	d.retake(returned, amount, ledger.ForgedRefundMemo)
+	d.retake(returned, of, amount, ledger.ForgedRefundMemo)
 }
 
-func (d *deep) retake(returned *ledger.Posting, amount charter.Amount, memo string) {
+func (d *deep) retake(returned *ledger.Posting, of payment, amount charter.Amount, memo string) {
+	d.level1.spared[of] -= amount
 	d.retaking = retaking{d.booked + 1, ledger.Posting{
 		Account: returned.Account, Time: returned.Time, Kind: ledger.Corrected, Amount: -amount,
 		Counterparty: d.here(charter.Treasury), Memo: memo,

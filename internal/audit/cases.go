@@ -1,0 +1,274 @@
+package audit
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/order"
+)
+
+// Corrections know nothing of sales, refunds or purses. A case is what is still owed because of
+// those: a target, less what has been booked. So nothing is drafted twice, and after another
+// loss the new difference is drafted, which may undo an earlier adjustment. There are three targets.
+//
+//   - A payee holds what stands of a payment, less its refunds. Of one sale he keeps one payment.
+//   - A payer has had no more back than she paid.
+//   - A purse owes nothing while money that it sent home is uncollected.
+//
+// Each region works out its own members' cases, and charges nobody else.
+
+// A Case is an adjustment that is due.
+type Case struct {
+	order.Adjustment
+	// Kind is [Proved] unless the trustees must decide it by name.
+	Kind QuestionKind
+	Why  string
+	// Waits, unless empty, is why it cannot be drafted yet. It may then turn out otherwise.
+	Waits string
+}
+
+// Cases works out what a region's members owe, from its books and from the confirmations
+// that a plan was made from. It changes nothing, and fails only if ctx ends.
+func Cases(ctx context.Context, known *charter.Charter, books Books, plan *Plan) ([]Case, error) {
+	j := &judge{deals: readDeals(ledger.View{Reader: books}), known: known, plan: plan}
+	j.readConfirmations()
+	if err := j.allowForLevel1(ctx, books); err != nil {
+		return nil, err
+	}
+	all := j.inOrder()
+	keepers := j.keepers(all)
+	for _, d := range all {
+		switch _, exists := j.view.Account(d.Account); {
+		case !exists || d.closed || d.Payment.IsDebt(): // The treasury holds a forgotten number's money until it is claimed.
+		case d.OfPayee():
+			j.judgePayee(d, keepers[d.sale])
+		default:
+			j.judgePayer(d)
+		}
+	}
+	for _, peer := range known.Regions {
+		j.judgeDebts(peer.ID)
+	}
+	return j.cases, ctx.Err()
+}
+
+type judge struct {
+	*deals
+	known *charter.Charter
+	plan  *Plan
+	// differing are the payments on which an uncorrected export bears, and claims are the peers'. Their keys have no account.
+	differing map[ledger.CaseKey]bool
+	claims    map[ledger.CaseKey]charter.Amount
+	cases     []Case
+}
+
+func (j *judge) readConfirmations() {
+	j.differing = map[ledger.CaseKey]bool{}
+	j.claims = map[ledger.CaseKey]charter.Amount{}
+	for peer, with := range j.plan.compared {
+		for i, d := range slices.Concat(with.outward, with.inward) {
+			if name, bears := j.paymentOf(peer, i < len(with.outward), d.Entry); bears {
+				j.differing[ledger.CaseKey{Peer: peer, Payment: name}] = true
+			}
+		}
+		claims := func(page *filedPage) []certificate.Claim { return page.Claims }
+		for _, claim := range listedIn(with.theirs.imports, claims, func(c certificate.Claim) charter.AccountID { return c.Payer }) {
+			j.claims[ledger.CaseKey{Peer: peer, Payment: charter.PaymentName{Source: j.region, Number: claim.Index, Mark: claim.Mark}}] = claim.Amount
+		}
+	}
+}
+
+// keepers chooses the payment of each sale that its payee keeps, and has the others name that.
+func (j *judge) keepers(all []*deal) map[sale]*deal {
+	rivals := map[sale][]*deal{}
+	waits := map[sale]string{}
+	all = slices.DeleteFunc(slices.Clone(all), func(d *deal) bool { return !d.OfPayee() || d.sale.name == 0 || d.closed })
+	for _, d := range all {
+		waits[d.sale] = cmp.Or(waits[d.sale], j.waits(d))
+		if d.remainder() > 0 && !j.isDuplicate(d) {
+			rivals[d.sale] = append(rivals[d.sale], d)
+		}
+	}
+	for _, d := range all {
+		d.waits = waits[d.sale]
+	}
+	keepers := map[sale]*deal{}
+	for s, payments := range rivals {
+		keepers[s] = slices.MinFunc(payments, j.rank)
+		for _, d := range payments {
+			d.duplicateOf = keepers[s].Payment
+		}
+		keepers[s].duplicateOf = charter.PaymentName{}
+	}
+	return keepers
+}
+
+// isDuplicate reports whether a payment was returned as one, and what it duplicated still
+// stands. That may have been refunded since, and then the payee has chosen to keep neither.
+func (j *judge) isDuplicate(d *deal) bool {
+	for seen := map[*deal]bool{}; d.adjusted() > 0 && !seen[d]; {
+		seen[d] = true
+		d = j.all[ledger.CaseKey{Account: d.Account, Peer: d.duplicateOf.Source, Payment: d.duplicateOf}]
+		if d == nil || !d.stands {
+			return false
+		}
+		if d.adjusted() <= 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// rank puts first the payment that a payee would have, had nothing been lost. A part refund leaves
+// a sale paid, so that is the one with the smallest remainder. A whole one lets the buyer pay
+// again, so such a payment comes last, even if its refund came back.
+func (j *judge) rank(a, b *deal) int {
+	released := func(d *deal) bool { return d.refunded+d.refundsBack >= d.amount }
+	return cmp.Or(
+		falseFirst(released(a), released(b)),
+		cmp.Compare(a.remainder(), b.remainder()),
+		cmp.Compare(a.adjusted(), b.adjusted()),
+		falseFirst(a.Peer == j.region, b.Peer == j.region), // A local payment goes back at once.
+		falseFirst(a.Peer == a.sale.home.Region, b.Peer == b.sale.home.Region))
+}
+
+func falseFirst(a, b bool) int {
+	switch {
+	case a == b:
+		return 0
+	case b:
+		return -1
+	}
+	return 1
+}
+
+// judgePayee takes the payment that the payee keeps of the deal's sale, if there is one.
+func (j *judge) judgePayee(d, keeper *deal) {
+	var keeps charter.Amount
+	if d.sale.name == 0 || d == keeper {
+		keeps = d.remainder()
+	}
+	excess := d.paid() - d.refunded - d.adjusted() - keeps
+	switch {
+	case excess > 0 && d.received > d.sent+d.overRefunded():
+		j.open(d, order.Settle, excess, UnprovedAdjustment, "more has come from the payer by adjustment than these books show was due")
+	case excess > 0:
+		j.open(d, order.Settle, excess, Proved, "its sale was paid twice")
+	case excess < 0 && d.Peer == j.region:
+		j.open(d, order.Settle, excess, Proved, "it went back as a duplicate, and the other payment has been undone")
+	}
+	if d.Peer != j.region {
+		j.judgeClaim(d, keeps > 0)
+		j.judgeHonour(d, keeper != nil)
+		j.judgeSupply(d, excess)
+	}
+}
+
+// judgeClaim asks the payer's region to undo all that went back of a payment that its payee now keeps.
+func (j *judge) judgeClaim(d *deal, kept bool) {
+	switch claimed := j.view.Claimed(ledger.ClaimOf(j.adjustment(d, order.Claim, 0))); {
+	case kept && d.adjusted() > 0 && claimed != d.sent:
+		j.open(d, order.Claim, d.sent, Proved, "it went back as a duplicate, and the other payment has been undone")
+	case !kept && claimed > d.received:
+		j.open(d, order.Claim, 0, Proved, "it is a duplicate again")
+	}
+}
+
+// judgeHonour offers the trustees to make good a forged payment, and keeps right what they have paid for one.
+func (j *judge) judgeHonour(d *deal, paidOtherwise bool) {
+	var target charter.Amount
+	if d.forged && !paidOtherwise {
+		target = max(d.amount-d.refunded, 0)
+	}
+	switch over := d.record.Honoured - target; {
+	case over == 0:
+	case d.record.Honoured == 0:
+		j.open(d, order.Honour, over, ForgedPayment, "it was forged, and its payee may have given goods for it")
+	default:
+		j.open(d, order.Honour, over, Proved, "it was honoured, and what is left of it has changed")
+	}
+}
+
+// judgePayer never charges more than these books saw come back.
+func (j *judge) judgePayer(d *deal) {
+	hadBack := d.refunded - d.adjusted()
+	over := hadBack - d.paid()
+	claimed := min(j.claims[ledger.CaseKey{Peer: d.Peer, Payment: d.Payment}], d.received) + d.overRefunded() - d.sent
+	switch {
+	case claimed > max(over, 0):
+		j.open(d, order.Settle, claimed, UnprovedAdjustment, "it came back as a duplicate, and only the payee's region says that it is none")
+	case over <= 0:
+	case d.amount == 0:
+		j.open(d, order.Settle, over, UnprovedAdjustment, "this came back of a payment that the account never made")
+	case over+d.sent > d.amount:
+		j.open(d, order.Settle, over, UnprovedAdjustment, "far more has come back than was paid, so some of that may be forged")
+	default:
+		j.open(d, order.Settle, over, Proved, "more has come back than was paid")
+	}
+}
+
+// judgeDebts has home pay what a peer says that its purses owe, out of what each has sent back.
+func (j *judge) judgeDebts(peer charter.RegionID) {
+	with := j.plan.compared[peer]
+	if with == nil {
+		return
+	}
+	debts := func(page *filedPage) []certificate.Debt { return page.Debts }
+	for _, debt := range listedIn(with.theirs.imports, debts, func(d certificate.Debt) charter.AccountID { return d.Home }) {
+		key := ledger.CaseKey{Account: debt.Home, Peer: peer, Payment: charter.DebtOf(debt.Anchor)}
+		cameBack := j.cameBack[key]
+		delete(j.cameBack, key) // A peer gains nothing by listing a purse twice.
+		if _, exists := j.view.Account(debt.Home); !exists || debt.Home == charter.Treasury || cameBack <= 0 {
+			continue
+		}
+		d := j.of(key, debt.Purse)
+		d.other = debt.Purse
+		unseen := max(d.sent-debt.Collected, 0)
+		if due := min(debt.Owes-unseen-j.view.Case(key).Waived, cameBack-d.sent); due > 0 {
+			j.open(d, order.Settle, due, PurseDebt, "only the other region says that the purse owes this")
+		}
+	}
+}
+
+func (j *judge) adjustment(d *deal, kind order.AdjustmentKind, amount charter.Amount) order.Adjustment {
+	a := order.Adjustment{
+		Kind: kind, Account: d.Account, Other: charter.Address{Region: d.Peer, Account: d.other},
+		Case: charter.Case{Payment: d.Payment}, Amount: bounded(amount), Refunded: j.view.RefundedIn(d.CaseKey),
+	}
+	if kind == order.Settle && d.OfPayee() {
+		a.DuplicateOf = d.duplicateOf
+	}
+	return a
+}
+
+func (j *judge) open(d *deal, kind order.AdjustmentKind, amount charter.Amount, asks QuestionKind, why string) {
+	c := Case{Adjustment: j.adjustment(d, kind, amount), Kind: asks, Why: why, Waits: j.waits(d)}
+	doubt := d.doubt
+	if with := j.plan.compared[d.Peer]; j.partial || with != nil && (with.ours.isPartial() || with.theirs.isPartial()) {
+		doubt = "history that could change it is lost"
+	}
+	if doubt != "" && kind != order.Claim {
+		c.Kind = cmp.Or(asks, UnprovedAdjustment)
+		c.Why += "; " + doubt
+	}
+	if kind == order.Honour { // A shopkeeper need not wait. Any change is made up later.
+		c.Waits = ""
+	}
+	j.cases = append(j.cases, c)
+}
+
+// waits says why a deal cannot be judged yet, if so.
+func (j *judge) waits(d *deal) string {
+	restarted := d.Peer != j.region && j.known.Region(j.region).Generation+j.known.Region(d.Peer).Generation > 0
+	switch {
+	case restarted && j.plan.compared[d.Peer] == nil:
+		return "a confirmation is missing"
+	case j.differing[ledger.CaseKey{Peer: d.Peer, Payment: d.Payment}]:
+		return "an export that bears on it is still to be corrected"
+	}
+	return d.waits
+}

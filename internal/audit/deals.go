@@ -1,0 +1,258 @@
+package audit
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"maps"
+	"slices"
+
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/order"
+)
+
+// A deal is one account's side of a payment, with all that has gone either way because of it.
+// What home has paid for a purse's debts is a deal too.
+type deal struct {
+	ledger.CaseKey
+	record ledger.CaseRecord
+	other  charter.AccountID // in the peer
+
+	// amount is zero if these books do not have the payment.
+	amount charter.Amount
+	stands bool
+	forged bool
+	sale   sale // its home is the payer's, even if it has no name
+
+	// refunded and refundsBack are the refunds that stand, and those that came back to the payee.
+	refunded, refundsBack charter.Amount
+	// sent and received are the adjustments that stand.
+	sent, received charter.Amount
+	duplicateOf    charter.PaymentName
+	// spared and voided are refunds that corrections of level 1 booked against the supply: here, and at the payer's.
+	spared, voided charter.Amount
+
+	touched bool // by a correction, an adjustment or a returned refund
+	closed  bool
+	waits   string // why it cannot be judged yet
+	doubt   string // why the trustees must approve its adjustment by name
+}
+
+// paid returns what stands of the payment.
+func (d *deal) paid() charter.Amount {
+	if !d.stands {
+		return 0
+	}
+	return d.amount
+}
+
+// remainder is what is left of the payment after its refunds.
+func (d *deal) remainder() charter.Amount { return max(d.paid()-d.refunded, 0) }
+
+// overRefunded is by how much the refunds exceed the payment.
+func (d *deal) overRefunded() charter.Amount { return max(d.refunded-d.paid(), 0) }
+
+// adjusted is what adjustments have taken from the account, in all.
+func (d *deal) adjusted() charter.Amount { return d.sent - d.received }
+
+// deals are all those of a region that a loss could have left unfair. They grow with refunds
+// and corrections, and not with other payments.
+type deals struct {
+	view   ledger.View
+	region charter.RegionID
+	all    map[ledger.CaseKey]*deal
+	// cameBack is what each purse abroad has sent home, with its loads that were returned.
+	cameBack map[ledger.CaseKey]charter.Amount
+	// partial is set if some history could not be read.
+	partial bool
+}
+
+func readDeals(view ledger.View) *deals {
+	ds := &deals{view: view, region: view.Region(), all: map[ledger.CaseKey]*deal{}, cameBack: map[ledger.CaseKey]charter.Amount{}}
+	crossings := append(view.Corrected(), ds.find(func(_ charter.RegionID, _ bool, _ uint64, e *certificate.Export) bool {
+		return e.Purpose != certificate.Payment
+	})...)
+	named := map[ledger.CorrectedExport]bool{}
+	for _, c := range crossings {
+		if name, is := ds.paymentOf(c.Peer, c.Outward, c.Export); is && !name.IsDebt() {
+			named[ledger.CorrectedExport{Peer: c.Peer, Outward: name.Source == ds.region, Index: name.Number}] = true
+		}
+	}
+	crossings = append(crossings, ds.find(func(peer charter.RegionID, outward bool, index uint64, e *certificate.Export) bool {
+		return e.Purpose == certificate.Payment && named[ledger.CorrectedExport{Peer: peer, Outward: outward, Index: index}]
+	})...)
+	// A payment says whose adjustments count, and the last adjustment says what it duplicates.
+	slices.SortStableFunc(crossings, func(a, b ledger.Crossed) int {
+		return cmp.Or(cmp.Compare(a.Export.Purpose, b.Export.Purpose), certificate.CompareEntries(a.Export, b.Export))
+	})
+	for _, c := range crossings {
+		ds.add(c)
+	}
+	ds.addRivals()
+	for key, d := range ds.all {
+		d.record = view.Case(key)
+		d.closed = d.closed || d.record.Waived > 0
+	}
+	return ds
+}
+
+// find goes through all that the region has sent and credited, and that no correction has overruled.
+func (ds *deals) find(wanted func(peer charter.RegionID, outward bool, index uint64, e *certificate.Export) bool) (all []ledger.Crossed) {
+	for _, peer := range ds.view.Peers() {
+		for _, outward := range []bool{true, false} {
+			found, whole := ds.view.Uncorrected(peer.Region, outward, func(index uint64, e *certificate.Export) bool {
+				return (outward || !isLoad(e.Purpose)) && wanted(peer.Region, outward, index, e)
+			})
+			all = append(all, found...)
+			ds.partial = ds.partial || !whole
+		}
+	}
+	return all
+}
+
+// paymentOf names the payment on which an export bears, if it does.
+func (ds *deals) paymentOf(peer charter.RegionID, outward bool, e certificate.Entry) (name charter.PaymentName, bears bool) {
+	source, destination := peer, ds.region
+	if outward {
+		source, destination = destination, source
+	}
+	switch e.Purpose {
+	case certificate.Payment:
+		return charter.PaymentName{Source: source, Number: e.Index, Mark: e.Mark}, true
+	case certificate.Refund:
+		return charter.PaymentName{Source: destination, Number: e.Ref, Mark: e.RefMark}, e.RefMark != 0
+	case certificate.Adjustment:
+		name = e.Case.Payment
+		return name, name.IsDebt() || name.Source == source || name.Source == destination
+	}
+	return name, false
+}
+
+// of begins the deal if need be.
+func (ds *deals) of(key ledger.CaseKey, other charter.AccountID) *deal {
+	if ds.all[key] == nil {
+		ds.all[key] = &deal{CaseKey: key, other: other}
+	}
+	return ds.all[key]
+}
+
+func (ds *deals) add(c ledger.Crossed) {
+	e := c.Export
+	name, bears := ds.paymentOf(c.Peer, c.Outward, e)
+	if !bears {
+		ds.addCameBack(c)
+		return
+	}
+	other := e.Payer
+	if c.Outward {
+		other = e.Payee
+	}
+	d := ds.of(ledger.CaseKey{Account: c.Party, Peer: c.Peer, Payment: name}, other)
+	payer := cmp.Or(e.Home, charter.Address{Region: c.Peer, Account: e.Payer})
+	stands := e.State != certificate.Returned
+	d.touched = d.touched || c.Remedy != 0 || !stands || e.Purpose == certificate.Adjustment
+	d.closed = d.closed || c.Waived
+	if e.State == certificate.InFlight {
+		d.waits = "some of it is still on its way"
+	}
+	switch {
+	case e.Purpose == certificate.Payment:
+		d.amount, d.stands, d.forged = e.Amount, stands, c.Plain && c.Remedy == order.UndoCredit
+		d.sale = sale{payer, c.Party, e.Amount, e.Sale}
+	case e.Purpose == certificate.Refund && !stands:
+		d.refundsBack = bounded(d.refundsBack + e.Amount)
+	case e.Purpose == certificate.Refund:
+		if c.Remedy != order.VoidRefund {
+			d.refunded = bounded(d.refunded + e.Amount)
+		}
+	case c.Outward:
+		d.addSent(c)
+	case stands && (!d.OfPayee() || d.amount == 0 || payer == d.sale.home): // From anyone else it is an ordinary payment.
+		d.received = bounded(d.received + e.Amount)
+	}
+}
+
+// addSent takes the adjustments that left, in order.
+func (d *deal) addSent(c ledger.Crossed) {
+	switch {
+	case c.Export.State != certificate.Returned:
+		d.sent = bounded(d.sent + c.Export.Amount)
+		d.duplicateOf = c.Export.Case.DuplicateOf
+		d.doubt = ""
+	case c.Reason != certificate.Stranded:
+		d.doubt = "the last such adjustment was refused, as " + c.Reason.String()
+	}
+}
+
+func (ds *deals) addCameBack(c ledger.Crossed) {
+	e := c.Export
+	purse := ledger.CaseKey{Account: c.Party, Peer: c.Peer, Payment: charter.DebtOf(e.Anchor)}
+	switch returned := e.State == certificate.Returned; {
+	case c.Remedy == order.ChargeLoad:
+		ds.cameBack[purse] = bounded(ds.cameBack[purse] - e.Amount)
+	case c.Outward && isLoad(e.Purpose) && returned, !c.Outward && e.Purpose == certificate.Homecoming && !returned:
+		ds.cameBack[purse] = bounded(ds.cameBack[purse] + e.Amount)
+	}
+}
+
+// addRivals finds the other payments of each sale that a loss has touched.
+func (ds *deals) addRivals() {
+	sales := map[sale]bool{}
+	payees := map[charter.AccountID]bool{}
+	for _, d := range ds.all {
+		if d.OfPayee() && d.touched && d.sale.name != 0 {
+			sales[d.sale] = true
+			payees[d.Account] = true
+		}
+	}
+	if len(sales) == 0 {
+		return
+	}
+	for _, c := range ds.find(func(peer charter.RegionID, outward bool, _ uint64, e *certificate.Export) bool {
+		buyer := cmp.Or(e.Home, charter.Address{Region: peer, Account: e.Payer})
+		return !outward && e.Purpose == certificate.Payment && e.Sale != 0 && sales[sale{buyer, e.Payee, e.Amount, e.Sale}]
+	}) {
+		ds.add(c)
+	}
+	for payee := range payees {
+		for line := range ds.view.LinesInReach(payee, &ds.partial) {
+			if s, pays := ds.saleOf(&line); pays && sales[s] {
+				ds.addLocal(&line, s)
+			}
+		}
+	}
+}
+
+// saleOf returns the sale that a line's local payment would be for, unless it was part of a payroll.
+func (ds *deals) saleOf(line *ledger.Posting) (s sale, pays bool) {
+	if line.Kind != ledger.Received || line.Order.Sale() == 0 {
+		return s, false
+	}
+	payer, _ := ds.view.Account(line.Counterparty.Account)
+	return sale{cmp.Or(payer.Home, line.Counterparty), line.Account, line.Amount, line.Order.Sale()}, true
+}
+
+func (ds *deals) addLocal(line *ledger.Posting, s sale) {
+	payer := line.Counterparty.Account
+	if _, signed, found := ds.view.Receipt(payer, line.Order); !found || signed.Body.Kind() != order.KindPay {
+		return
+	}
+	mark := sha256.Sum256(binary.BigEndian.AppendUint32(line.Order[:], uint32(payer)))
+	name := charter.PaymentName{Source: ds.region, Number: line.Seq, Mark: binary.BigEndian.Uint64(mark[:])}
+	d := ds.of(ledger.CaseKey{Account: line.Account, Peer: ds.region, Payment: name}, payer)
+	record := ds.view.Case(d.CaseKey)
+	d.amount, d.stands, d.sale = line.Amount, true, s
+	d.refunded = ds.view.RefundedIn(d.CaseKey)
+	d.sent, d.duplicateOf = record.Paid, record.DuplicateOf
+}
+
+// inOrder returns the deals in an order that does not change from run to run.
+func (ds *deals) inOrder() []*deal {
+	return slices.SortedFunc(maps.Values(ds.all), func(a, b *deal) int {
+		return cmp.Or(
+			cmp.Compare(a.Account, b.Account), cmp.Compare(a.Peer, b.Peer), cmp.Compare(a.Payment.Source, b.Payment.Source),
+			cmp.Compare(a.Payment.Number, b.Payment.Number), cmp.Compare(a.Payment.Mark, b.Payment.Mark))
+	})
+}
