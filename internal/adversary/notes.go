@@ -1,6 +1,7 @@
 package adversary
 
 import (
+	"context"
 	"slices"
 
 	"kestrelsound.coop/islandline/certificate"
@@ -104,7 +105,7 @@ func (t *thief) forgeConfirmation(victim *region) {
 		t.log("forged %s", brief(*page))
 	}
 	plan := audit.Corrections(victim.Charter(), victim.ID, &held)
-	asked := slices.Concat(plan.Corrections, plan.Unproved, plan.SpentLoads, plan.Disputed)
+	asked := slices.Concat(plan.Corrections, plan.Unproved, plan.Disputed)
 	if len(asked) == 0 {
 		return
 	}
@@ -117,6 +118,10 @@ func (t *thief) forgeConfirmation(victim *region) {
 	}
 	copied := t.Open(victim.ID, victim.Books.Clone())
 	for _, reconcile := range audit.Orders(asked, "on a thief's word") {
+		copied.AsTrustees(reconcile)
+	}
+	// They sign the adjustments too, of which the ledger may refuse any.
+	for _, reconcile := range must(audit.Round(context.Background(), victim.Charter(), victim.ID, &held, copied.Books, audit.ApproveAll)).Orders("on a thief's word") {
 		copied.AsTrustees(reconcile)
 	}
 	copied.Restart(copied.Books) // Books that do not add up do not open.

@@ -31,10 +31,15 @@ type Case struct {
 	Waits string
 }
 
+// Unaudited are books that the deep audit could not check, since they lack a volume. Nothing that rests on them is proved.
+type Unaudited struct{ Books }
+
 // Cases works out what a region's members owe, from its books and from the confirmations
 // that a plan was made from. It changes nothing, and fails only if ctx ends.
 func Cases(ctx context.Context, known *charter.Charter, books Books, plan *Plan) ([]Case, error) {
 	j := &judge{deals: readDeals(ledger.View{Reader: books}), known: known, plan: plan}
+	_, unaudited := books.(Unaudited)
+	j.partial = j.partial || unaudited
 	j.readConfirmations()
 	if err := j.allowForLevel1(ctx, books); err != nil {
 		return nil, err

@@ -1,6 +1,8 @@
 package audit
 
 import (
+	"cmp"
+
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/ledger"

@@ -3,6 +3,7 @@ package audit
 import (
 	"slices"
 
+	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/order"

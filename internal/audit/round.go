@@ -47,8 +47,8 @@ const (
 	NoBooks    Obstacle = "no_backup"
 	StaleBooks Obstacle = "stale_backup"
 	Fenced     Obstacle = "fenced"
-	// Unsettled means that a stream is halted, or that an export which could change a case is still pending.
-	Unsettled Obstacle = "unsettled"
+	// AwaitsCargo means that a stream is halted, or that an export which could change a case is still pending.
+	AwaitsCargo Obstacle = "awaits_cargo"
 )
 
 // ErrNotSwitched means that the network must still recover by the rules of level 1, which this program does not draft.
@@ -86,7 +86,7 @@ func Round(ctx context.Context, known *charter.Charter, region charter.RegionID,
 			d.draftCase(books, c)
 		}
 		if awaitsCargo(view) {
-			d.Obstacles = []Obstacle{Unsettled}
+			d.Obstacles = []Obstacle{AwaitsCargo}
 		}
 	}
 	return d, nil

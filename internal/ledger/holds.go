@@ -18,9 +18,6 @@ func (h Hold) On() bool { return h.Outage > 0 }
 // OnHold reports whether the region is read-only after a long outage.
 func (v View) OnHold() bool { return v.summary().Fence.Hold.On() }
 
-// Fenced reports whether the region is read-only after a restore.
-func (v View) Fenced() bool { return v.summary().Fence.Up }
-
 // ErrOnHold rejects whatever would move money during a hold. To a member or a courier it is ErrFenced.
 var ErrOnHold error = errOnHold{}
 

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"context"
 	"errors"
 	"slices"
 
@@ -13,32 +14,48 @@ import (
 
 var remedies = [...]string{order.ChargePayer: "payer charged", order.CreditPayee: "payee credited", order.ChargePayee: "payee charged"}
 
-// chargeSpentLoads has the trustees take what the region's members' purses owe, and credit it to them.
-func (r *region) chargeSpentLoads() {
-	if !slices.ContainsFunc(r.regions, r.hasPurseInDebt) {
-		return
-	}
-	loads := r.plan().SpentLoads
-	for _, reconcile := range audit.Orders(loads, "spent") {
-		r.reconcile(reconcile)
-		r.note("spent loads charged", reconcile.Exports)
-	}
-	r.witness.look(func(view *store.View) { r.loss = view.Totals().Loss })
-	for _, holder := range r.regions {
-		if slices.ContainsFunc(loads, func(c order.ExportCorrection) bool { return c.Peer == holder.id }) {
-			holder.correct()
+// maxRounds is more than any recovery needs.
+const maxRounds = 8
+
+// settleCases goes round the runbook's loop, once every export is corrected, until it ends in all regions.
+func (w *world) settleCases() {
+	for range maxRounds {
+		w.awaitAll()
+		held := w.confirmations(w.regions...)
+		final := true
+		for _, r := range w.regions {
+			final = r.bookRound(held) && final
 		}
+		if final {
+			return
+		}
+		w.settle()
 	}
+	w.fail("the recovery has not ended after %d rounds", maxRounds)
 }
 
-func (r *region) hasPurseInDebt(in *region) (found bool) {
-	in.witness.look(func(view *store.View) {
-		for id := range view.Indexes().Debts {
-			debtor, _ := view.Account(id)
-			found = found || debtor.Home.Region == r.id
-		}
+// bookRound does what "islandline corrections --backup" does, and has the trustees order that.
+func (r *region) bookRound(held *audit.Confirmations) (final bool) {
+	var round *audit.Draft
+	r.witness.look(func(view *store.View) {
+		var err error
+		round, err = audit.Round(context.Background(), r.charter, r.id, held, view, audit.ApproveAll)
+		r.must(err, "drafting")
 	})
-	return found
+	if len(round.Corrections)+len(round.Plan.Others) > 0 {
+		r.fail("r%d has made its corrections, and is given more: %+v", r.id, round.Plan)
+	}
+	round.Stops = nil // The simulated members go on using every key that their region knows.
+	for _, reconcile := range round.Orders("owed") {
+		r.reconcile(reconcile)
+	}
+	for _, a := range round.Adjustments {
+		if a.Payment.IsDebt() {
+			r.note("spent loads charged", a)
+		}
+	}
+	r.witness.look(func(view *store.View) { r.loss = view.Totals().Loss })
+	return round.Final()
 }
 
 // confirmations gathers whatever can be confirmed just now, at both ends of some regions' trade.
@@ -57,18 +74,10 @@ func (w *world) confirmations(of ...*region) *audit.Confirmations {
 	return &held
 }
 
-// plan does what "islandline corrections" does. A purse's debt is judged on all of its region's trade.
-func (r *region) plan() audit.Plan {
-	r.awaitAll()
-	if slices.ContainsFunc(r.regions, r.hasPurseInDebt) {
-		return audit.Corrections(r.charter, r.id, r.confirmations(r.regions...))
-	}
-	return audit.Corrections(r.charter, r.id, r.confirmations(r))
-}
-
-// correct has the trustees order the plan, but for spent loads.
+// correct has the trustees order the corrections that the confirmations call for.
 func (r *region) correct() audit.Plan {
-	plan := r.plan()
+	r.awaitAll()
+	plan := audit.Corrections(r.charter, r.id, r.confirmations(r))
 	if len(plan.Missing) > 0 {
 		r.note("confirmation missing", plan.Missing)
 	}

@@ -58,13 +58,8 @@ func (w *world) recoverByHand() {
 		}
 	}
 	w.settle()
+	w.settleCases()
 	for _, r := range w.regions {
-		r.chargeSpentLoads()
-	}
-	for _, r := range w.regions {
-		if plan := r.correct(); len(plan.Corrections)+len(plan.SpentLoads)+len(plan.Unproved)+len(plan.Others) > 0 {
-			w.fail("r%d has made its corrections, and is given more: %+v", r.id, plan)
-		}
 		r.judgeCorrections()
 	}
 	stricken.bookLoss()

@@ -1,0 +1,195 @@
+package cli
+
+import (
+	"fmt"
+	"slices"
+
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/audit"
+	"kestrelsound.coop/islandline/order"
+)
+
+// describeExportCorrections is for those who sign them.
+func (s *session) describeExportCorrections(p *page, region charter.RegionID, corrections []order.ExportCorrection) {
+	for _, c := range corrections {
+		p.line("  %s\t(%s from account %d to %d; mark %016x, generation %d%s)",
+			s.describeExportCorrection(region, c), certificate.Purpose(c.Purpose), c.Payer, c.Payee, c.Mark, c.Generation, describeDetails(c))
+	}
+	s.explainCorrections(p, region, corrections, audit.Effects(corrections, nil))
+}
+
+// shownGains is how many of the greatest gains a draft points out.
+const shownGains = 10
+
+func (s *session) explainCorrections(p *page, region charter.RegionID, corrections []order.ExportCorrection, effects []audit.Effect) {
+	if len(corrections) == 0 {
+		return
+	}
+	for i, effect := range effects {
+		if effect.Debt > 0 {
+			p.line("  NEW DEBT: %s will owe %s.", s.describeParty(region, effect.Party), s.money(effect.Debt))
+		} else if effect.Change > 0 && i < shownGains && len(corrections) > 1 {
+			p.line("  In all, %s gains %s.", s.describeParty(region, effect.Party), s.money(effect.Change))
+		}
+	}
+	if slices.ContainsFunc(effects, func(effect audit.Effect) bool { return effect.Debt > 0 }) {
+		p.line("  If a debtor may have passed that money to a friend who gains, here or in another region, have registrars freeze both before signing.")
+	}
+	p.line("  What an account cannot pay is its debt. The treasury stands in for that, unless it was forged, and for an account that a restore forgot.")
+	if slices.ContainsFunc(corrections, func(c order.ExportCorrection) bool { return c.Remedy.UndoesForgery() }) {
+		p.line("  NOT PROVED: a true payment that a rollback forgot looks just like a forgery. If the robbed region may have been rolled back, sign none of this: see StreamHalted in the runbook.")
+	}
+	if !s.charter.Switched() {
+		explainLevel1(p)
+	}
+}
+
+func (s *session) describeParty(region charter.RegionID, party audit.Party) string {
+	if party.Home.Region != 0 {
+		return fmt.Sprintf("the purse of %s in %s", s.charter.FormatAddress(party.Home), s.regionName(region))
+	}
+	return s.charter.FormatAddress(charter.Address{Region: region, Account: party.Account})
+}
+
+func (s *session) describeExportCorrection(region charter.RegionID, c order.ExportCorrection) string {
+	party := s.describeParty(region, audit.PartyTo(c))
+	if c.Waived {
+		party = "the TREASURY, in place of " + party
+	}
+	amount, peer := s.money(c.Amount), s.regionName(c.Peer)
+	switch c.Remedy {
+	case order.ChargePayer:
+		return fmt.Sprintf("Take %s from %s, for export %d-%d-%d, which %s credited.", amount, party, region, c.Peer, c.Index, peer)
+	case order.CreditPayee:
+		return fmt.Sprintf("Give %s to %s, for export %d-%d-%d, which %s holds as delivered.", amount, party, c.Peer, region, c.Index, peer)
+	case order.ChargePayee:
+		return fmt.Sprintf("Take %s from %s, for export %d-%d-%d, which %s refunded.", amount, party, c.Peer, region, c.Index, peer)
+	case order.UndoCredit:
+		return fmt.Sprintf("Take %s from %s, for export %d-%d-%d, which %s never made, unless it was rolled back.", amount, party, c.Peer, region, c.Index, peer)
+	case order.UndoRefund:
+		return fmt.Sprintf("Take %s from %s, for export %d-%d-%d, which came back though %s credited it.", amount, party, region, c.Peer, c.Index, peer)
+	}
+	return s.describeAtLevel1(region, c)
+}
+
+func (s *session) describeStops(p *page, region charter.RegionID, stops []order.Stop) {
+	for _, stop := range stops {
+		account := s.charter.FormatAddress(charter.Address{Region: region, Account: stop.Account})
+		if !stop.Frozen && !stop.MustRecover && len(stop.Keys)+len(stop.Hashes) == 0 {
+			p.line("  Stop nothing of %s, and from now ignore the revocations and freezes of it that %s remembers.", account, s.regionName(stop.Peer))
+		}
+		if stop.MustRecover {
+			p.line("  Freeze %s until registrars have recovered it, since %s holds more of its keys as revoked than it can list.", account, s.regionName(stop.Peer))
+		} else if stop.Frozen {
+			p.line("  Freeze %s, which %s was told is frozen.", account, s.regionName(stop.Peer))
+		}
+		if stop.OpenedBefore != 0 {
+			p.line("  Pass %s by if it was opened once the region had been off for %d ms in all.", account, stop.OpenedBefore)
+		}
+		for _, key := range stop.Keys {
+			p.line("  Revoke key %s of %s, which %s holds as revoked.", key, account, s.regionName(stop.Peer))
+		}
+		for _, hash := range stop.Hashes {
+			p.line("  Revoke any key of %s whose SHA-256 begins %016x, which %s was told is revoked.", account, uint64(hash), s.regionName(stop.Peer))
+		}
+	}
+	if len(stops) > 0 {
+		p.line("  An account that would be left with no key is frozen instead. It cannot be thawed until registrars have recovered it.")
+	}
+}
+
+// describeDetails gives the fields that are zero in the correction of a plain payment.
+func describeDetails(c order.ExportCorrection) (details string) {
+	if c.Ref != 0 || certificate.Purpose(c.Purpose) == certificate.Refund {
+		details += fmt.Sprintf("; it answers record %d", c.Ref)
+	}
+	if c.RefMark != 0 {
+		details += fmt.Sprintf(", whose mark is %016x", c.RefMark)
+	}
+	if c.Sale != 0 && certificate.Purpose(c.Purpose) == certificate.Refund {
+		details += fmt.Sprintf("; it first left with the mark %016x", c.Sale)
+	} else if c.Sale != 0 {
+		details += fmt.Sprintf("; it pays the sale %016x", c.Sale)
+	}
+	if c.PayerHome != (charter.Address{}) {
+		details += fmt.Sprintf("; the payer's home is account %d of region %d", c.PayerHome.Account, c.PayerHome.Region)
+	}
+	if c.PayeeHome != (charter.Address{}) {
+		details += fmt.Sprintf("; the payee's home is account %d of region %d", c.PayeeHome.Account, c.PayeeHome.Region)
+	}
+	if c.Anchor != (charter.Anchor{}) {
+		details += fmt.Sprintf("; the purse's anchor is %x", c.Anchor[:])
+	}
+	if c.PayeeAnchor != (charter.Anchor{}) {
+		details += fmt.Sprintf("; the payee's anchor is %x", c.PayeeAnchor[:])
+	}
+	if c.Trip != 0 {
+		details += fmt.Sprintf("; it is of trip %d", c.Trip)
+	}
+	if c.Case != (charter.Case{}) {
+		details += "; " + describeCase(c.Case)
+	}
+	details += describeSpent(c)
+	if c.OpenedBefore != 0 {
+		details += fmt.Sprintf("; not for an account opened once the region had been off for %d ms in all", c.OpenedBefore)
+	}
+	return details
+}
+
+func describeCase(c charter.Case) string {
+	text := fmt.Sprintf("it is for payment %d of region %d, whose mark is %016x", c.Payment.Number, c.Payment.Source, c.Payment.Mark)
+	if c.Payment.IsDebt() {
+		text = fmt.Sprintf("it is for the debts of the purse with anchor %016x%016x", c.Payment.Number, c.Payment.Mark)
+	}
+	if kept := c.DuplicateOf; kept != (charter.PaymentName{}) {
+		text += fmt.Sprintf("; the payee keeps payment %d of region %d, whose mark is %016x", kept.Number, kept.Source, kept.Mark)
+	}
+	return text
+}
+
+// describeCases gives what a reconciliation books at level 2, for those who sign it.
+func (s *session) describeCases(p *page, region charter.RegionID, reconcile order.Reconcile) {
+	for _, a := range reconcile.Adjustments {
+		p.line("  %s\t(%s; %d minor units count as refunded)", s.describeAdjustment(region, a), describeCase(a.Case), a.Refunded)
+	}
+	if len(reconcile.Adjustments) > 0 || reconcile.Booked != 0 {
+		p.line("  No account pays more than it holds or is lent. This is refused unless the region has made just %d corrections and adjustments before.", reconcile.Booked)
+	}
+	s.describeReconciled(p, reconcile.Reconciled)
+}
+
+func (s *session) describeReconciled(p *page, pairs []order.Pair) {
+	for _, pair := range pairs {
+		p.line("  Mark the trade with %s as corrected, in generation %d. Its recalled purses can then go home.", s.regionName(pair.Peer), pair.Generation)
+	}
+}
+
+func (s *session) describeAdjustment(region charter.RegionID, a order.Adjustment) string {
+	account := s.charter.FormatAddress(charter.Address{Region: region, Account: a.Account})
+	other := s.charter.FormatAddress(a.Other)
+	amount := s.money(max(a.Amount, -a.Amount))
+	move := func(far string) string {
+		if a.Amount < 0 {
+			return fmt.Sprintf("Move %s from %s to %s", amount, far, account)
+		}
+		return fmt.Sprintf("Move %s from %s to %s", amount, account, far)
+	}
+	var text string
+	switch a.Kind {
+	case order.Settle:
+		text = move(other) + "."
+	case order.Honour:
+		text = fmt.Sprintf("%s, for a forged payment in the name of %s.", move("the treasury"), other)
+	case order.Supply:
+		text = fmt.Sprintf("%s, for a refund to %s.", move("the SUPPLY"), other)
+	case order.Claim:
+		text = fmt.Sprintf("Ask %s to return %s in all from %s to %s.", s.regionName(a.Other.Region), amount, other, account)
+	case order.Waive:
+		text = fmt.Sprintf("Waive for good the %s that is owed between %s and %s.", amount, account, other)
+	}
+	if a.Advance != 0 {
+		text += fmt.Sprintf(" The TREASURY LENDS up to %s of that.", s.money(a.Advance))
+	}
+	return text
+}

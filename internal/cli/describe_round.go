@@ -1,0 +1,174 @@
+package cli
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/audit"
+	"kestrelsound.coop/islandline/order"
+)
+
+// A roundPage tells an operator what a round of recovery has drafted, and what to do next.
+type roundPage struct {
+	*session
+	*audit.Draft
+	region  *charter.Region
+	drafts  []string
+	effects []audit.Effect
+}
+
+func (r roundPage) fields() fields {
+	open := map[audit.QuestionKind]int{}
+	for _, q := range r.Open {
+		open[q.Kind]++
+	}
+	return fields{
+		"final": r.Final(), "drafts": r.drafts, "corrections": len(r.Corrections), "stops": len(r.Stops), "adjustments": len(r.Adjustments),
+		"drafted": r.list(r.Drafted), "open": r.list(r.Open), "offers": r.list(r.Offers), "waiting": len(r.Waiting), "obstacles": r.Obstacles,
+		"unproved": open[audit.UnprovedCorrection] + open[audit.UnprovedStop] + open[audit.UnprovedAdjustment], "spent_loads": open[audit.PurseDebt],
+		"disputed": len(r.Plan.Disputed), "forgeries": len(r.Plan.Forgeries), "missing": r.Plan.Missing, "others": r.Plan.Others, "unchecked": r.Plan.Unchecked,
+	}
+}
+
+func (r roundPage) list(questions []audit.Question) []fields {
+	listed := []fields{}
+	for _, q := range questions {
+		listed = append(listed, fields{"name": q.Name, "kind": q.Kind.String(), "amount": q.Amount, "why": q.Why, "answers": answersTo(q), "text": r.subject(q)})
+	}
+	return listed
+}
+
+// answersTo returns those that would settle an open question.
+func answersTo(q audit.Question) (answers []string) {
+	for _, answer := range []audit.Answer{audit.Approve, audit.Advance, audit.Waive, audit.Honour} {
+		idle := answer == audit.Approve && (q.Kind == audit.Proved || q.Kind == audit.Shortfall) || answer == audit.Advance && q.Lacks == 0
+		if q.Takes(answer) && !idle {
+			answers = append(answers, answer.String())
+		}
+	}
+	return answers
+}
+
+// subject says what a question would book.
+func (r roundPage) subject(q audit.Question) string {
+	var p page
+	switch {
+	case q.Correction != nil:
+		return r.describeExportCorrection(r.region.ID, *q.Correction)
+	case q.Adjustment != nil:
+		return r.describeAdjustment(r.region.ID, *q.Adjustment)
+	case q.Stop != nil:
+		r.describeStops(&p, r.region.ID, []order.Stop{*q.Stop})
+	default:
+		lost := q.Gap
+		p.line("NOT CHECKED: %s confirmed its trade with %s without some of its history.", r.regionName(lost.From), r.regionName(lost.Of))
+		for _, gap := range lost.Exports {
+			p.line("  Exports %d-%d-%d to %d were not compared.", lost.From, lost.Of, gap.First, gap.End-1)
+		}
+		for _, gap := range lost.Imports {
+			p.line("  Exports %d-%d-%d to %d were not compared.", lost.Of, lost.From, gap.First, gap.End-1)
+		}
+	}
+	return strings.TrimSpace(p.String())
+}
+
+func (r roundPage) text() string {
+	var p page
+	r.describeDrafted(&p)
+	r.describeOpen(&p)
+	r.describeElsewhere(&p)
+	for _, c := range r.Waiting {
+		p.line("WAITING, since %s: %s", c.Waits, r.describeAdjustment(r.region.ID, c.Adjustment))
+	}
+	for _, obstacle := range r.Obstacles {
+		p.line("NOT FINAL: %s", obstacleAdvice[obstacle])
+	}
+	if r.Final() {
+		p.line("Every region has confirmed its trade with %s, which has nothing to correct, and no case is open.", r.region.Name)
+	} else {
+		p.line("NOT FINAL: see to the above, and let cargo go both ways. Then confirm and back up afresh, and run this again.")
+	}
+	return p.String()
+}
+
+var obstacleAdvice = map[audit.Obstacle]string{
+	audit.NoBooks:     "without --backup, sales that were paid twice, refunds and purses' debts are not worked out.",
+	audit.StaleBooks:  "the backup and the region's confirmation, or your charter, are not of the same restarts and corrections. Make a new backup.",
+	audit.Fenced:      "what members owe each other is worked out once the fence has been lifted.",
+	audit.AwaitsCargo: "exports that could change what is owed are still pending, or a stream is halted.",
+}
+
+var questionAdvice = map[audit.QuestionKind]string{
+	audit.UnprovedCorrection: "LEFT OUT, since nothing that this region signed with keys still in force bears them out. If keys were stolen, a thief may have made them: ask each member who would be charged. To approve all the credits, add --unproved.",
+	audit.UnprovedStop:       "LEFT OUT, since these rest on keys that are now void. Until they are made, a stolen phone may spend here. If the region has only rotated its keys, add --unproved. If they were stolen, these may be a thief's.",
+	audit.UnprovedAdjustment: "LEFT OUT, since these would move a member's money on another region's word. Ask the member, and that region's trustees.",
+	audit.PurseDebt:          "LEFT OUT, since only the other region says that these purses are in debt. If the trustees booked those debts there, add --spent-loads.",
+	audit.Shortfall:          "SHORT: these payers hold too little, and only what they hold is taken. Wait until they have more, or advance the rest if you trust them to repay. A purse's advance is collected out of what it has sent home.",
+	audit.ForgedPayment:      "MAY BE HONOURED: these payees lost a forged payment. Honour each who shows a sale. This list needs no answer.",
+	audit.LostHistory:        `LOST HISTORY: a revocation may be missed, and a true correction may lack its proof. If a backup or a disk has it, run "islandline backup refill" there and confirm afresh. Otherwise approve going on without it.`,
+}
+
+func (r roundPage) describeDrafted(p *page) {
+	for _, q := range r.Drafted {
+		if q.Stop == nil {
+			r.describeQuestion(p, q)
+		}
+	}
+	r.explainCorrections(p, r.region.ID, r.Corrections, r.effects)
+	r.describeStops(p, r.region.ID, r.Stops)
+	r.describeReconciled(p, r.Reconciled)
+	for _, path := range r.drafts {
+		p.line("Drafted %s. It has no force yet. Each signer runs \"islandline sign %s\".", path, path)
+	}
+	if len(r.drafts) == 0 && len(r.Orders("")) > 0 {
+		p.line("Add -o FILE to draft them.")
+	}
+}
+
+func (r roundPage) describeQuestion(p *page, q audit.Question) {
+	p.line("  [%s] %s", q.Name, r.subject(q))
+	if q.Why != "" {
+		p.line("      Why: %s.", q.Why)
+	}
+}
+
+func (r roundPage) describeOpen(p *page) {
+	open := slices.Concat(r.Open, r.Offers)
+	slices.SortStableFunc(open, func(a, b audit.Question) int { return int(a.Kind) - int(b.Kind) })
+	for i, q := range open {
+		if i == 0 || q.Kind != open[i-1].Kind {
+			p.line("%s", questionAdvice[q.Kind])
+		}
+		r.describeQuestion(p, q)
+		var lacks string
+		if q.Lacks > 0 {
+			lacks = fmt.Sprintf("The payer lacks %s. ", r.money(q.Lacks))
+		}
+		p.line("      %sAnswer with --%s %s.", lacks, strings.Join(answersTo(q), " or --"), q.Name)
+	}
+}
+
+// describeElsewhere gives what this region's trustees cannot settle by a draft.
+func (r roundPage) describeElsewhere(p *page) {
+	if len(r.Plan.Disputed) > 0 {
+		p.line("DISPUTED, and never drafted: by the charter, %s has neither lost those books nor had its keys stolen, so the other region may be lying.", r.region.Name)
+		p.line("If it has, the trustees must restart or cure it first, and both regions must confirm again:")
+	}
+	for _, c := range r.Plan.Disputed {
+		p.line("  %s", r.describeExportCorrection(r.region.ID, c))
+	}
+	if len(r.Plan.Forgeries) > 0 {
+		p.line("FORGED with stolen keys, if the robbed region has forgotten nothing, and booked by the region that holds the account:")
+	}
+	for _, forgery := range r.Plan.Forgeries {
+		p.line("  %s", r.describeExportCorrection(forgery.Region, forgery.Correction))
+	}
+	for _, missing := range r.Plan.Missing {
+		p.line("MISSING: the word of %s on its trade with %s: %s.", r.regionName(missing.From), r.regionName(missing.Of), missing.Why)
+	}
+	for _, other := range r.Plan.Others {
+		p.line("%s has corrections of its own to make: run this for it too.", r.regionName(other))
+	}
+}

@@ -1,0 +1,92 @@
+package cli
+
+import (
+	"maps"
+	"os"
+	"slices"
+	"strings"
+
+	"kestrelsound.coop/islandline/internal/audit"
+	"kestrelsound.coop/islandline/order"
+)
+
+// rulingFlags are the trustees' answers to what a round of recovery asks.
+type rulingFlags struct {
+	Approve []string `placeholder:"NAME" help:"Draft these too, though nothing proves them. @FILE stands for the names in a file."`
+	Advance []string `placeholder:"NAME" help:"Draft these adjustments, and have the treasury lend whatever their payers lack."`
+	Waive   []string `placeholder:"NAME" help:"Close these cases for good, or have the treasury bear these charges."`
+	Honour  []string `placeholder:"NAME" help:"Have the treasury make good these forged payments, whose payees have shown a sale."`
+	// Unproved makes members whole where no honest signature survives; how often that is so was not measured. It is
+	// off since a captured region could claim anything. Use it once the trustees have checked the claims. See
+	// journal/bugs/peers-word-drafted-as-proved.md.
+	Unproved bool `help:"Approve every unproved credit, revocation and freeze. An unproved charge must be approved by name."`
+	// Loads keeps a member from having both what her purse spent and the load back; the gain was not measured. It is
+	// off since it takes her money on another region's word. Use it once every region has confirmed, and the debts are
+	// checked. See journal/bugs/a-spent-load-goes-back-to-its-payer.md.
+	Loads bool `name:"spent-loads" help:"Approve taking what purses owe elsewhere out of their loads that came back or what they sent home, on the other region's word."`
+}
+
+// rulings answer questions by those flags.
+type rulings struct {
+	flags  rulingFlags
+	named  map[string]audit.Answer
+	unused map[string]audit.Answer
+}
+
+func (f rulingFlags) read() (*rulings, error) {
+	named := map[string]audit.Answer{}
+	for answer, given := range map[audit.Answer][]string{audit.Approve: f.Approve, audit.Advance: f.Advance, audit.Waive: f.Waive, audit.Honour: f.Honour} {
+		names, err := expandNames(given)
+		if err != nil {
+			return nil, err
+		}
+		for _, name := range names {
+			if other, twice := named[name]; twice && other != answer {
+				return nil, usagef("%q is given to both --%s and --%s", name, min(answer, other), max(answer, other))
+			}
+			named[name] = answer
+		}
+	}
+	return &rulings{f, named, maps.Clone(named)}, nil
+}
+
+func expandNames(given []string) (names []string, err error) {
+	for _, name := range given {
+		path, isFile := strings.CutPrefix(name, "@")
+		if !isFile {
+			names = append(names, name)
+			continue
+		}
+		listed, err := os.ReadFile(path)
+		if err != nil {
+			return nil, usagef("%v", err)
+		}
+		names = append(names, strings.Fields(string(listed))...)
+	}
+	return names, nil
+}
+
+func (r *rulings) decide(q audit.Question) audit.Answer {
+	if answer := r.named[q.Name]; q.Takes(answer) {
+		delete(r.unused, q.Name)
+		return answer
+	}
+	if r.flags.Unproved && chargesNobody(q) || r.flags.Loads && q.Kind == audit.PurseDebt {
+		return audit.Approve
+	}
+	return audit.Undecided
+}
+
+func chargesNobody(q audit.Question) bool {
+	return q.Stop != nil || q.Correction != nil && q.Correction.Remedy == order.CreditPayee
+}
+
+// checkUsed keeps a mistyped waiver from passing unseen, while its charge is drafted.
+func (r *rulings) checkUsed() error {
+	if len(r.unused) == 0 {
+		return nil
+	}
+	name := slices.Min(slices.Collect(maps.Keys(r.unused)))
+	return usagef("this round has nothing named %q to %s, so nothing was drafted", name, r.unused[name]).
+		hinting("a name ends once it is booked, and changes with its amount: run this without that name to see what is left")
+}
