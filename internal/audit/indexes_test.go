@@ -146,7 +146,7 @@ func TestABackupThatWouldExcuseAnAccountFromItsStopDoesNotVerify(t *testing.T) {
 
 // The place of the cure among a purse's lines decides whose spending is repaid as a thief's.
 func TestABackupThatMovesTheCureAmongAPursesLinesDoesNotVerify(t *testing.T) {
-	d := beforeDisaster(t)
+	d := beforeDisasterIn(t, ledgertest.NewAtLevel1(2))
 	hers, his := d.thiefAtAdasPurse()
 	his.Pay(d.cai, 7)
 	d.announce(d.Cure(1))

@@ -253,7 +253,7 @@ func TestNoCureBringsBackAKeyThatItsOwnerRevokedAtAPurse(t *testing.T) {
 func TestNoAmendsThatTheTrusteesSignBreakTheBooks(t *testing.T) {
 	carriedOut := map[order.Remedy]int{}
 	for seed := range uint64(4) {
-		d := beforeDisaster(t)
+		d := beforeDisasterIn(t, ledgertest.NewAtLevel1(2))
 		hers, _ := d.thiefAtAdasPurse()
 		d.announce(d.Cure(1))
 		trustees := recklessTrustees{rand.New(rand.NewPCG(seed, 0))}

@@ -21,6 +21,7 @@ type amendCommand struct {
 	Rival     []charter.Hash `placeholder:"HASH" help:"With --mend: an amendment of a branch whose charter file is lost. A refused restore lists them."`
 	InflowCap string         `xor:"what" placeholder:"AMOUNT" help:"Set the charter's cap on inflow, and begin every count under it afresh. Do so after each clean audit."`
 	Stolen    bool           `xor:"what" name:"stolen-keys" help:"Make the region's old checkpoint keys void, and begin its streams afresh. The roll must have five new ones."`
+	Since     moment         `name:"stolen-since" placeholder:"DATE" help:"With --stolen-keys: the earliest date or time at which they may have been stolen. Without it, each forgery must be approved by name before it is undone."`
 	Fence     charter.Time   `placeholder:"NUMBER" help:"With --restart after a restore: the fence's number, which status shows."`
 	// Destroyed saves a restored region the charter's term of waiting, which is a day by default. It is off since old
 	// machines that start after all could spend the same money again. Use it once their disks are out. See
@@ -34,6 +35,9 @@ func (c amendCommand) Run(s *session) (err error) {
 		return err
 	}
 	amendment := s.charter.Next(charter.Amendment{Reason: c.Reason, Fence: c.Fence, Destroyed: c.Destroyed, Mends: c.Mend})
+	if !c.Since.start.IsZero() {
+		amendment.StolenSince = charter.Time(c.Since.start.UnixMilli())
+	}
 	amendment.Rivals, err = c.rivals(s.charter)
 	if err != nil {
 		return err

@@ -129,6 +129,9 @@ func describeAmendment(before *charter.Charter, amendment charter.Amendment) str
 	} else if before.RestartedBy(amendment) {
 		p.line("It names no fence, so it is for a fork or a theft. It cannot help to lift the fence of a restored region.")
 	}
+	if amendment.StolenSince != 0 {
+		p.line("It says that the keys were stolen no earlier than %s. No older payment is undone as forged unless it is approved by name.", amendment.StolenSince.UTC().Format("2006-01-02 15:04:05.999 MST"))
+	}
 	if amendment.Destroyed {
 		p.line("It states that the region's former machines are DESTROYED. If three can start, members may spend the same money twice.")
 	}
