@@ -64,10 +64,12 @@ func Effects(corrections []order.ExportCorrection, books Books) (effects []Effec
 func (p Party) holds(books Books) charter.Amount {
 	view := ledger.View{Reader: books}
 	account := view.Successor(p.Account)
-	if p.Home.Account != charter.Treasury {
-		if account = view.PurseOrTreasury(p.Home, p.Anchor); account == charter.Treasury {
+	if p.Home.Region != 0 {
+		purse, found := view.Anchored(p.Home, p.Anchor)
+		if !found {
 			return 0
 		}
+		account = purse
 	}
 	if _, exists := view.Account(account); !exists {
 		return 0

@@ -28,10 +28,8 @@ func (p *page) proofOf(known *charter.Charter, entry certificate.Entry) (proof, 
 		p.readProofs(known)
 	}
 	entry.PayeeHome, entry.PayeeAnchor = charter.Address{}, charter.Anchor{}
-	entry.Purse = 0
-	entry.SpentSince = 0
 	entry.Refunded = 0
-	entry.ByThief = 0
+	entry.Date = 0
 	found, proved := p.proofs[entry]
 	return found, proved
 }
