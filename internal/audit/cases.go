@@ -35,14 +35,15 @@ type Case struct {
 type Unaudited struct{ Books }
 
 // Cases works out what a region's members owe, from its books and from the confirmations
-// that a plan was made from. It changes nothing, and fails only if ctx ends.
-func Cases(ctx context.Context, known *charter.Charter, books Books, plan *Plan) ([]Case, error) {
+// that a plan was made from. It also returns the peers from whose purses money has come back, and
+// whose debts could therefore be collected. It changes nothing, and fails only if ctx ends.
+func Cases(ctx context.Context, known *charter.Charter, books Books, plan *Plan) (cases []Case, exposed []charter.RegionID, err error) {
 	j := &judge{deals: readDeals(ledger.View{Reader: books}), known: known, plan: plan}
 	_, unaudited := books.(Unaudited)
 	j.partial = j.partial || unaudited
 	j.readConfirmations()
 	if err := j.allowForLevel1(ctx, books); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	all := j.inOrder()
 	keepers := j.keepers(all)
@@ -55,10 +56,16 @@ func Cases(ctx context.Context, known *charter.Charter, books Books, plan *Plan)
 			j.judgePayer(d)
 		}
 	}
-	for _, peer := range known.Regions {
-		j.judgeDebts(peer.ID)
+	for purse, sum := range j.cameBack {
+		if sum > 0 && !slices.Contains(exposed, purse.Peer) {
+			exposed = append(exposed, purse.Peer)
+		}
 	}
-	return j.cases, ctx.Err()
+	slices.Sort(exposed)
+	for _, peer := range exposed {
+		j.judgeDebts(peer)
+	}
+	return j.cases, exposed, ctx.Err()
 }
 
 type judge struct {

@@ -152,10 +152,9 @@ func TestAMemberIsNotChargedForAForgedPaymentThatSheGaveBack(t *testing.T) {
 	for _, story := range []struct {
 		refund        charter.Amount
 		sails, nobody bool
-		arrives       charter.Amount
 	}{
-		{refund: 80, sails: true, arrives: 80},
-		{refund: 30, sails: true, arrives: 30},
+		{refund: 80, sails: true},
+		{refund: 30, sails: true},
 		{refund: 30},
 		{refund: 30, sails: true, nobody: true},
 	} {
@@ -171,7 +170,7 @@ func TestAMemberIsNotChargedForAForgedPaymentThatSheGaveBack(t *testing.T) {
 		}
 		d.announce(d.Cure(1))
 		d.correct(d.holm) // Holm has yet to hear what became of the refund.
-		if loss := d.ends(100, 100+story.arrives, 100).Loss; loss != -story.arrives {
+		if loss := d.ends(100, 100, 100).Loss; loss != 0 {
 			t.Errorf("in %+v the loss is %d", story, loss)
 		}
 	}
@@ -184,7 +183,7 @@ func TestAMemberIsNotChargedForAForgedPaymentThatSheGaveBackAfterTheCure(t *test
 	d.cai.Order(order.Refund{Posting: 2, Amount: 80})
 	d.Settle()
 	d.correct(d.holm)
-	d.ends(100, 180, 100)
+	d.ends(100, 100, 100)
 }
 
 // forgedLoads has the thief put 500 in Ada's purse some number of times. It returns the purse under his key.
@@ -200,12 +199,12 @@ func TestNoForgedMoneyIsLeftInAPurse(t *testing.T) {
 	purse := d.forgedLoads(1)
 	purse.Pay(d.ben, 500) // The cure strands it.
 	d.announce(d.Cure(1))
-	if len(d.plan(d.holm).Provisional) == 0 {
+	d.bookRound(d.holm, answerNothing)
+	if d.round(d.holm, answerNothing).Final() {
 		t.Error("the trustees are not told to look again")
 	}
 	d.correct(d.holm)
-	d.correct(d.holm)
-	if purse.Balance() != 0 || len(d.plan(d.holm).Provisional) > 0 {
+	if purse.Balance() != 0 || d.holm.View.Debt(purse.Account) != 0 {
 		t.Errorf("once its payment came back, the purse keeps %d", purse.Balance())
 	}
 
@@ -245,7 +244,7 @@ func (d *disaster) agreeing(region, peer charter.RegionID, pages uint64) (file [
 	for _, outward := range []bool{true, false} {
 		for first := uint64(0); first < certificate.Floor(1); {
 			page := &certificate.Confirmation{
-				Network: d.Charter.Network, Region: region, Peer: peer, Generation: 1, Outward: outward,
+				Network: d.Charter.Network, Region: region, Peer: peer, Generation: 1, Outward: outward, Switched: true,
 				Covers: certificate.Interval{First: first, End: certificate.Floor(1)},
 			}
 			if outward == (region == 2) && first < pages*certificate.MaxRecords {
@@ -314,5 +313,51 @@ func TestAMemberIsNotChargedTwiceForAForgeryWhoseRefundWasForgotten(t *testing.T
 	d.holm.Sail(d.skerry)
 	d.announce(d.Cure(1))
 	d.recover(d.holm, backup)
-	d.ends(100, 180, 100)
+	d.ends(100, 100, 100)
+}
+
+func TestAForgedPaymentThatIsRefundedAfterTheCureLeavesItsPayeeAsSheWas(t *testing.T) {
+	for _, story := range []struct {
+		refund      charter.Amount
+		lateReceipt bool // Holm is corrected before it hears what became of the refund
+		nobody      bool // so the refund is refused
+	}{
+		{refund: 30},
+		{refund: 30, lateReceipt: true},
+		{refund: 30, nobody: true},
+		{refund: 80, nobody: true, lateReceipt: true},
+	} {
+		d := beforeDisaster(t)
+		payer := d.ben.Account
+		if story.nobody {
+			payer = 4242
+		}
+		d.forgedPayment(payer)
+		d.announce(d.Cure(1))
+		drafted := d.plan(d.holm).Corrections
+		d.cai.Order(order.Refund{Posting: 2, Amount: story.refund})
+		if !story.lateReceipt {
+			d.Settle()
+		}
+		d.order(d.holm, order.Reconcile{Exports: drafted}, ledger.Accepted)
+		d.holm.Restart(d.holm.Books)
+		d.finish()
+		if loss := d.ends(100, 100, 100).Loss; loss != 0 {
+			t.Errorf("in %+v the loss is %d", story, loss)
+		}
+	}
+}
+
+func TestAForgeryRefundedInPartBeforeARestoreAndInPartAfterIsNotTakenAgain(t *testing.T) {
+	d := beforeDisaster(t)
+	d.forgedPayment(d.ben.Account)
+	backup := d.holm.Books.Clone()
+	d.cai.Order(order.Refund{Posting: 2, Amount: 50})
+	d.holm.Sail(d.skerry)
+	d.announce(d.Cure(1))
+	d.announce(d.restore(d.holm, backup)[0])
+	d.order(d.holm, order.Reconcile{Fence: d.holm.Fence().Number}, ledger.Accepted)
+	d.cai.Order(order.Refund{Posting: 2, Amount: 30})
+	d.correct(d.holm)
+	d.ends(100, 100, 100)
 }

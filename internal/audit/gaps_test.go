@@ -73,7 +73,7 @@ func TestForgottenPaymentsAreCorrectedThoughOldHistoryIsLost(t *testing.T) {
 		if len(plan.Unchecked) != 1 || !slices.Equal(plan.Unchecked[0].Imports, old) || lost.shelved != slices.Equal(plan.Unchecked[0].Exports, old) {
 			t.Errorf("it says that it has not checked %+v", plan.Unchecked)
 		}
-		if len(plan.Corrections) != 2 || len(plan.Unproved)+len(plan.Withheld)+len(plan.Missing) > 0 {
+		if len(plan.Corrections) != 2 || len(plan.Unproved)+len(plan.Missing) > 0 {
 			t.Fatalf("the plan is %+v", plan)
 		}
 		d.order(d.skerry, order.Reconcile{Exports: plan.Corrections}, ledger.Accepted)
@@ -87,10 +87,11 @@ func TestForgottenPaymentsAreCorrectedThoughOldHistoryIsLost(t *testing.T) {
 func (d *disaster) wantNoGuess(region *ledgertest.Region) {
 	d.Helper()
 	all := func(plan audit.Plan) []order.ExportCorrection {
-		corrections := slices.Concat(plan.Corrections, plan.Unproved, plan.SpentLoads, plan.Disputed)
+		corrections := slices.Concat(plan.Corrections, plan.Unproved, plan.Disputed)
 		for i := range corrections { // Only a proof gives these.
 			corrections[i].OpenedBefore = 0
 			corrections[i].PayeeHome = charter.Address{}
+			corrections[i].PayeeAnchor = charter.Anchor{}
 		}
 		return corrections
 	}

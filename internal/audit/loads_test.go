@@ -34,78 +34,69 @@ func loadComesBack(t *testing.T) (*disaster, func()) {
 	return d, func() { d.recover(d.skerry, inFlight) }
 }
 
-func (d *disaster) chargeSpentLoads() {
-	d.Helper()
-	d.order(d.skerry, order.Reconcile{Exports: d.plan(d.skerry).SpentLoads}, ledger.Accepted)
-	if again := d.plan(d.skerry).SpentLoads; len(again) > 0 {
-		d.Fatalf("still to charge: %+v", again)
-	}
-	d.correct(d.holm)
-}
-
 func TestJustWhatAPurseOwesIsTakenFromItsLoadOnce(t *testing.T) {
 	stories := map[string]func(d *disaster, restoreSkerry func()){
 		"plainly": func(d *disaster, _ func()) {
-			d.correct(d.holm)
-			if others := d.plan(d.holm).Others; !slices.Equal(others, []charter.RegionID{1}) {
+			d.correctExports(d.holm)
+			if others := d.round(d.holm, answerNothing).Plan.Others; !slices.Equal(others, []charter.RegionID{1}) {
 				d.Errorf("Holm's treasurer is sent to %v", others)
 			}
-			draft := order.Reconcile{Exports: d.plan(d.skerry).SpentLoads}
-			d.chargeSpentLoads()
-			d.order(d.skerry, draft, ledger.AlreadyCorrected)
+			draft := d.round(d.skerry, audit.ApproveAll).Orders("twice")[0]
+			d.finish()
+			d.order(d.skerry, draft, ledger.CorrectionOutdated)
 		},
 		"she has no money for a while": func(d *disaster, _ func()) {
 			d.ada.Pay(d.ben, 95)
-			d.correct(d.holm)
-			d.chargeSpentLoads()
+			d.correctExports(d.holm)
+			d.finish()
 			d.ben.Pay(d.ada, 95)
 		},
 		"she is frozen for a while": func(d *disaster, _ func()) {
 			d.skerry.AsRegistrars(order.Freeze{Account: d.ada.Account, Frozen: true})
-			d.correct(d.holm)
-			d.chargeSpentLoads()
+			d.correctExports(d.holm)
+			d.finish()
 			d.skerry.AsRegistrars(order.Freeze{Account: d.ada.Account})
 		},
 		"home restarts while she owes": func(d *disaster, _ func()) {
 			d.ada.Pay(d.ben, 95)
-			d.correct(d.holm)
-			d.chargeSpentLoads()
+			d.correctExports(d.holm)
+			d.finish()
 			d.skerry.Restart(d.skerry.Books)
 			d.ben.Pay(d.ada, 10)
 			d.ben.Pay(d.ada, 85)
 		},
 		"home is cured between the two ends": func(d *disaster, _ func()) {
-			d.correct(d.holm)
-			d.order(d.skerry, order.Reconcile{Exports: d.plan(d.skerry).SpentLoads}, ledger.Accepted)
+			d.correctExports(d.holm)
+			d.bookRound(d.skerry, audit.ApproveAll)
 			d.announce(d.Cure(1))
-			d.chargeSpentLoads()
+			d.finish()
 		},
 		"the purse's region then forgets its credit": func(d *disaster, _ func()) {
-			d.correct(d.holm)
+			d.correctExports(d.holm)
 			backup := d.holm.Books.Clone()
-			d.chargeSpentLoads()
+			d.finish()
 			d.recover(d.holm, backup)
-			d.chargeSpentLoads()
+			d.finish()
 		},
 		"home then forgets the charge, and is cured too": func(d *disaster, _ func()) {
-			d.correct(d.holm)
+			d.correctExports(d.holm)
 			backup := d.skerry.Books.Clone()
-			d.chargeSpentLoads()
+			d.finish()
 			d.announce(d.Cure(1))
 			d.recover(d.skerry, backup)
-			d.chargeSpentLoads()
+			d.finish()
 		},
 		"a restart comes between the two ends": func(d *disaster, _ func()) {
-			d.correct(d.holm)
-			d.order(d.skerry, order.Reconcile{Exports: d.plan(d.skerry).SpentLoads}, ledger.Accepted)
+			d.correctExports(d.holm)
+			d.bookRound(d.skerry, audit.ApproveAll)
 			d.announce(d.NewGeneration(1))
-			d.chargeSpentLoads()
+			d.finish()
 		},
 		"home then forgets that the load came back": func(d *disaster, restoreSkerry func()) {
-			d.correct(d.holm)
-			d.chargeSpentLoads()
+			d.correctExports(d.holm)
+			d.finish()
 			restoreSkerry()
-			d.chargeSpentLoads()
+			d.finish()
 		},
 	}
 	for name, story := range stories {
@@ -130,35 +121,33 @@ func (d *disaster) claimDebt(index uint64, home charter.Address, amount charter.
 
 func TestARegionThatClaimsADebtTakesNothingWithoutTheTrustees(t *testing.T) {
 	d, _ := loadComesBack(t)
-	d.correct(d.holm)
+	d.correctExports(d.holm)
 	d.claimDebt(7, d.ada.Address(), 1000)
-	if plan := d.plan(d.skerry); len(plan.Corrections)+len(plan.Unproved) > 0 || d.ada.Balance() != 100 {
-		t.Errorf("Ada has %d, and the plan is %+v", d.ada.Balance(), plan)
-	}
+	d.loop(answerNothing)
+	d.holdsAndOwes("Ada", d.ada, 100, 0)
 }
 
 func TestTrusteesWhoBelieveInADebtAreAskedForNoMoreThanCameBack(t *testing.T) {
 	d, _ := loadComesBack(t)
-	d.correct(d.holm)
-	d.chargeSpentLoads()
+	d.correctExports(d.holm)
+	d.finish()
 	for i, victim := range []charter.Address{d.ada.Address(), d.ben.Address(), d.ada.Address(), {Region: 1, Account: 99}} {
 		d.claimDebt(uint64(7+i), victim, 1000)
-		d.order(d.skerry, order.Reconcile{Exports: d.plan(d.skerry).SpentLoads}, ledger.Accepted)
+		d.bookRound(d.skerry, audit.ApproveAll)
 	}
 	if d.ada.Balance() != 60 || d.ben.Balance() != 130 {
 		t.Errorf("Ada has %d and Ben %d, want 60 and 130", d.ada.Balance(), d.ben.Balance())
 	}
 }
 
-func TestNoLoadIsChargedForARegionThatHasLostNoHistory(t *testing.T) {
+func TestNoLoadIsChargedUnaskedForARegionThatHasLostNoHistory(t *testing.T) {
 	d := beforeDisaster(t)
 	d.ada.Order(order.LoadPurse{Region: 2, Amount: 40})
 	d.announce(d.Cure(2))
 	d.Settle()
 	d.claimDebt(0, d.ada.Address(), 40)
-	if loads := d.plan(d.skerry).SpentLoads; len(loads) > 0 || d.ada.Balance() != 100 {
-		t.Errorf("Ada has %d, and the plan has %+v", d.ada.Balance(), loads)
-	}
+	d.loop(answerNothing)
+	d.holdsAndOwes("Ada", d.ada, 100, 0)
 	if found := d.deep(d.skerry); len(found) > 0 {
 		t.Errorf("the audit finds %v", found)
 	}
@@ -181,28 +170,24 @@ func TestNoLoadIsChargedForADebtThatAThirdRegionsConfirmationWillRepay(t *testin
 	d.announce(d.restore(d.holm, backup)[0])
 	d.order(d.holm, order.Reconcile{Exports: d.plan(d.holm).Corrections, Fence: d.holm.Fence().Number}, ledger.Accepted)
 	d.Settle()
-	if plan := d.plan(d.skerry); len(plan.SpentLoads) > 0 || !slices.ContainsFunc(plan.Missing, func(m audit.Missing) bool { return m.From == 3 && m.Of == 2 }) {
-		t.Errorf("without the third region's word, the plan is %+v", plan)
+	if round := d.roundFrom(d.skerry, audit.ApproveAll, d.skerry.Confirm(d.holm), d.holm.Confirm(d.skerry)); len(round.Adjustments) > 0 ||
+		!slices.ContainsFunc(round.Plan.Missing, func(m audit.Missing) bool { return m.From == 3 && m.Of == 2 }) {
+		t.Errorf("without the third region's word, the round is %+v", *round)
 	}
-	all := [][]byte{d.skerry.Confirm(d.holm), d.holm.Confirm(d.skerry), third.Confirm(d.holm), d.holm.Confirm(third)}
-	if plan := d.planFrom(d.skerry, all...); len(plan.SpentLoads) > 0 || !slices.Contains(plan.Others, d.holm.ID) || ada.Balance() != 99 {
-		t.Errorf("before Holm has booked it, Ada has %d and the plan is %+v", ada.Balance(), plan)
+	if round := d.round(d.skerry, audit.ApproveAll); len(round.Adjustments) > 0 || !slices.Contains(round.Plan.Others, d.holm.ID) || ada.Balance() != 99 {
+		t.Errorf("before Holm has booked it, Ada has %d and the round is %+v", ada.Balance(), *round)
 	}
 }
 
-func TestHomesPlanIsUnsettledWhileAThirdRegionMayShowThatALoadWasSpent(t *testing.T) {
-	d := &disaster{T: t, Network: ledgertest.New(3)}
-	d.skerry, d.holm = d.Ledgers[0], d.Ledgers[1]
-	third := d.Ledgers[2]
-	d.skerry.Member("ada", 100).Order(order.LoadPurse{Region: 2, Amount: 40})
+func TestHomesRoundIsNotFinalWhileAThirdRegionMayShowThatALoadWasSpent(t *testing.T) {
+	d := beforeDisasterIn(t, ledgertest.New(3))
+	d.ada.Order(order.LoadPurse{Region: 2, Amount: 40})
 	d.announce(d.restore(d.holm, d.holm.Books)[0])
-	if plan := d.plan(d.skerry); !slices.Equal(plan.Unsettled, []charter.RegionID{2}) {
-		t.Errorf("without the third region's word, the plan is %+v", plan)
+	d.correctExports(d.holm)
+	if d.roundFrom(d.skerry, answerNothing, d.skerry.Confirm(d.holm), d.holm.Confirm(d.skerry)).Final() {
+		t.Error("without the third region's word, the round is final")
 	}
-	all := [][]byte{d.skerry.Confirm(d.holm), d.holm.Confirm(d.skerry), third.Confirm(d.holm), d.holm.Confirm(third)}
-	for _, region := range []*ledgertest.Region{d.skerry, d.holm} {
-		if plan := d.planFrom(region, all...); len(plan.Unsettled) > 0 {
-			t.Errorf("though nothing of the load was spent, the plan is %+v", plan)
-		}
+	if !d.loop(answerNothing) {
+		t.Error("though nothing of the load was spent, the recovery does not end")
 	}
 }

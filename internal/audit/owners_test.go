@@ -174,7 +174,7 @@ func TestEachMemberHasWhatIsTheirsThoughTreasuriesAreEmptyAndConfirmationsLate(t
 				}
 			}
 			v.Settle()
-			v.collectPursesDebts(holder)
+			v.finish()
 			v.judge()
 		})
 	}

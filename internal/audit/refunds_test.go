@@ -5,6 +5,7 @@ import (
 
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/audit"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
 	"kestrelsound.coop/islandline/order"
@@ -107,9 +108,8 @@ func TestARefundIsUndoneIfItsPaymentGoesBackToThePayer(t *testing.T) {
 			d.order(d.holm, order.Reconcile{Fence: d.holm.Fence().Number}, ledger.Accepted)
 			d.Settle()
 		}
-		// Until the payment is back, only Holm's word says that it will be.
-		if plan := d.plan(d.skerry); len(plan.Corrections)+len(plan.Unproved) != 1 || (len(plan.Corrections) == 1) != backAlready {
-			t.Errorf("with the payment back: %t. Skerry's plan is %+v", backAlready, plan)
+		if round := d.round(d.skerry, audit.ApproveAll); len(round.Orders("")) > 0 || round.Final() {
+			t.Errorf("with the payment back: %t. Holm has yet to charge the refund, and Skerry's round is %+v", backAlready, *round)
 		}
 		d.correct(d.holm)
 		d.correct(d.skerry)
@@ -214,30 +214,29 @@ func (d *disaster) refundBeforeTheRefusal() {
 	d.skerry.Unload(refusal)
 	d.announce(d.NewGeneration(d.holm.ID))
 	d.Settle()
-	d.correct(d.holm)
+	d.correctExports(d.holm)
 }
 
 func TestARefundThatOvertakesTheReturnOfItsPaymentIsNotKept(t *testing.T) {
 	d := beforeDisaster(t)
 	d.refundBeforeTheRefusal()
-	if plan := d.plan(d.skerry); len(plan.Corrections) != 1 || len(d.plan(d.holm).Others) != 1 {
-		t.Errorf("Skerry's own books show both, and its plan is %+v", plan)
+	if !d.loop(answerNothing) {
+		t.Error("Skerry's own books show both, and yet the trustees are asked")
 	}
-	d.correct(d.skerry)
 	if report := d.ends(100, 100, 100); report.Loss != 0 {
 		t.Errorf("the loss is %d", report.Loss)
 	}
 }
 
-func TestAPayeeIsNotChargedWhatSheHasRefundedOfAPaymentThatHadGoneBack(t *testing.T) {
+func TestNothingIsHeldTwiceWhileAPayeeAwaitsHerRefundOfAPaymentThatHadGoneBack(t *testing.T) {
 	d := beforeDisaster(t)
 	d.refundBeforeTheRefusal()
-	if report := d.ends(105, 100, 100); report.Loss != -5 {
-		t.Errorf("the loss is %d, want the 5 that Ada holds twice", report.Loss)
+	if report := d.ends(105, 100, 95); report.Loss != 0 {
+		t.Errorf("the loss is %d", report.Loss)
 	}
 }
 
-func TestASparedRefundOfAPaymentThatHadGoneBackIsTakenIfItReturns(t *testing.T) {
+func TestAPayeeGainsNothingIfHerRefundOfAPaymentThatHadGoneBackReturns(t *testing.T) {
 	d := beforeDisaster(t)
 	d.creditWhatWasRefused()
 	refund := d.cai.Order(order.Refund{Posting: d.holm.Books.Posted(d.cai.Account), Amount: 5})
@@ -250,17 +249,6 @@ func TestASparedRefundOfAPaymentThatHadGoneBackIsTakenIfItReturns(t *testing.T) 
 	}
 }
 
-// leavesTheRefundToSkerry demands that Holm charges nobody, and that Skerry takes 5 back only if asked.
-func (d *disaster) leavesTheRefundToSkerry() {
-	d.Helper()
-	if plan := d.plan(d.holm); len(plan.Corrections)+len(plan.Unproved) > 0 || len(plan.Others) != 1 {
-		d.Errorf("Holm's plan is %+v", plan)
-	}
-	if plan := d.plan(d.skerry); len(plan.Unproved) != 1 || plan.Unproved[0].Remedy != order.ChargePayee {
-		d.Errorf("Skerry's plan is %+v", plan)
-	}
-}
-
 func TestARefundOfAForgeryIsNotChargedThoughTheCureComesAfterTheCorrections(t *testing.T) {
 	for _, skerryWaits := range []bool{false, true} {
 		d := beforeDisaster(t)
@@ -270,19 +258,15 @@ func TestARefundOfAForgeryIsNotChargedThoughTheCureComesAfterTheCorrections(t *t
 		d.refundLastLine(5)
 		d.skerry.Unload(d.holm.Load(d.skerry, certificate.Exports))
 		d.skerry.Unload(d.restore(d.holm, backup))
-		d.leavesTheRefundToSkerry()
-		d.correct(d.holm)
+		d.correctExports(d.holm)
+		d.wantAsked(d.skerry, audit.UnprovedAdjustment, 5)
 		if !skerryWaits {
 			d.correct(d.skerry)
 		}
 		d.announce(d.Cure(d.skerry.ID))
 		d.correct(d.holm)
 		d.correct(d.skerry)
-		if skerryWaits {
-			d.ends(100, 105, 100) // It is booked as held twice, like any other refund of a forgery.
-		} else {
-			d.ends(100, 100, 100)
-		}
+		d.ends(100, 100, 100)
 	}
 }
 
@@ -305,8 +289,8 @@ func (d *disaster) forgetAPaymentAtBothEnds() (paid, refunded *ledgertest.Books)
 func TestARefundIsUndoneIfBothRegionsForgotItsPayment(t *testing.T) {
 	d := beforeDisaster(t)
 	d.forgetAPaymentAtBothEnds()
-	d.leavesTheRefundToSkerry()
-	d.correct(d.holm)
+	d.correctExports(d.holm)
+	d.wantAsked(d.skerry, audit.UnprovedAdjustment, 5)
 	d.correct(d.skerry)
 	if report := d.ends(100, 100, 100); report.Loss != 0 {
 		t.Errorf("the loss is %d", report.Loss)

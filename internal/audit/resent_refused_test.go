@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"kestrelsound.coop/islandline/certificate"
-	"kestrelsound.coop/islandline/internal/knownbug"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
 	"kestrelsound.coop/islandline/order"
@@ -29,8 +28,8 @@ func refuseForAForgery(t *testing.T) *disaster {
 	d.holm.Restart(holm)
 	d.announce(d.Cure(d.holm.ID))
 	d.Settle()
-	d.correct(d.skerry)
-	d.correct(d.holm)
+	d.correctExports(d.skerry)
+	d.correctExports(d.holm)
 	return d
 }
 
@@ -42,23 +41,21 @@ func refuseForAForgottenCredit(t *testing.T) *disaster {
 	d.skerry.Unload(d.restore(d.holm, holm))
 	d.liftAndSettle()
 	d.holm.Unload(d.restore(d.skerry, skerry))
-	d.correct(d.skerry)
-	d.correct(d.holm)
+	d.correctExports(d.skerry)
+	d.correctExports(d.holm)
 	return d
 }
 
 func TestARefundThatWasRefusedForAForgeryArrivesAfterTheCure(t *testing.T) {
-	if knownbug.StillFails(t, "a-refund-refused-for-a-credit-that-is-undone-stays-with-the-trader", `have \[45 100 130\]`) {
-		return
-	}
-	refuseForAForgery(t).ends(60, 100, 115)
+	d := refuseForAForgery(t)
+	d.finish()
+	d.ends(60, 100, 115)
 }
 
 func TestARefundThatWasRefusedForACreditThatIsThenForgottenArrives(t *testing.T) {
-	if knownbug.StillFails(t, "a-refund-refused-for-a-credit-that-is-undone-stays-with-the-trader", `have \[45 100 130\]`) {
-		return
-	}
-	refuseForAForgottenCredit(t).ends(60, 100, 115)
+	d := refuseForAForgottenCredit(t)
+	d.finish()
+	d.ends(60, 100, 115)
 }
 
 func TestATraderCanRefundByHandWhatWasRefusedForACreditThatDidNotStand(t *testing.T) {
@@ -73,7 +70,7 @@ func TestATraderCanRefundByHandWhatWasRefusedForACreditThatDidNotStand(t *testin
 					t.Errorf("the refund got %s", got.Code())
 				}
 			}
-			d.Settle()
+			d.finish()
 			d.ends(60, 100, 115)
 		})
 	}

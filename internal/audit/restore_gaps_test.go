@@ -19,7 +19,7 @@ func TestALoadThatAForgottenPurseSpentIsNotGivenBackToo(t *testing.T) {
 	d.skerry.Unload(d.holm.Load(d.skerry, certificate.Exports)) // The load's outcome stays behind.
 
 	d.recover(d.holm, backup)
-	d.chargeSpentLoads()
+	d.finish()
 	ada := d.ada.Balance() + d.ada.In(d.holm).Balance()
 	if treasury := d.holm.Treasury().Balance(); ada != 70 || treasury != 500 {
 		t.Errorf("Ada has %d after spending 30, and Holm's treasury %d of 500", ada, treasury)

@@ -76,11 +76,13 @@ func Round(ctx context.Context, known *charter.Charter, region charter.RegionID,
 	case view.Fenced():
 		d.Obstacles = []Obstacle{Fenced}
 	case len(d.Corrections) == 0:
-		cases, err := Cases(ctx, known, books, &d.Plan)
+		cases, exposed, err := Cases(ctx, known, books, &d.Plan)
 		if err != nil {
 			return nil, err
 		}
-		awaitFinalDebts(cases, known, held)
+		for _, holder := range exposed {
+			d.awaitFinalDebts(cases, holder, Corrections(known, holder, held))
+		}
 		d.booked = view.Booked()
 		for _, c := range cases {
 			d.draftCase(books, c)
@@ -226,26 +228,21 @@ func (p *Plan) outdates(known *charter.Charter, view ledger.View) bool {
 	return !view.Switched()
 }
 
-// awaitFinalDebts holds back the debts of each peer that has more to correct. A purse
-// may be in debt only because what a third region paid it has yet to be credited.
-func awaitFinalDebts(cases []Case, known *charter.Charter, held *Confirmations) {
-	waits := map[charter.RegionID]string{}
+// awaitFinalDebts holds back the debts of a peer that has more to correct. What a third region has
+// yet to show may put a purse there in debt, or may pay the debt that it has.
+func (d *Draft) awaitFinalDebts(cases []Case, holder charter.RegionID, theirs Plan) {
+	for _, missing := range theirs.Missing {
+		if !slices.Contains(d.Plan.Missing, missing) {
+			d.Plan.Missing = append(d.Plan.Missing, missing)
+		}
+	}
+	if len(theirs.Corrections) > 0 && !slices.Contains(d.Plan.Others, holder) {
+		d.Plan.Others = append(d.Plan.Others, holder)
+	}
 	for i, c := range cases {
-		holder := c.Other.Region
-		if c.Kind != PurseDebt || c.Waits != "" {
-			continue
+		if c.Kind == PurseDebt && c.Other.Region == holder && len(theirs.Missing)+len(theirs.Corrections) > 0 {
+			cases[i].Waits = "the purse's region may have more to correct"
 		}
-		if _, asked := waits[holder]; !asked {
-			switch theirs := Corrections(known, holder, held); {
-			case len(theirs.Missing) > 0:
-				waits[holder] = "a confirmation of the trade of the purse's region is missing"
-			case len(theirs.Corrections) > 0:
-				waits[holder] = "the purse's region has corrections to make"
-			default:
-				waits[holder] = ""
-			}
-		}
-		cases[i].Waits = waits[holder]
 	}
 }
 

@@ -51,6 +51,7 @@ func TestATraderKeepsACorrectedSaleWhoseOtherPaymentLaterProvesForged(t *testing
 	d.holm.Unload(d.third.Load(d.holm, certificate.Exports))
 	d.third.Restart(honest)
 	d.correctAll(d.holm)
+	d.bookRound(d.holm, answerNothing)
 	d.cureEverywhere(d.third.ID)
 	d.correctAll(d.holm)
 	d.endsPaidOnce()
@@ -61,39 +62,12 @@ func TestATraderKeepsACorrectedSaleWhoseOtherPaymentIsLaterLost(t *testing.T) {
 	d.paySale(d.ada.In(d.third), 1)
 	d.holm.Unload(d.third.Load(d.holm, certificate.Exports)) // The outcome never goes back.
 	d.correctAll(d.holm)
+	d.bookRound(d.holm, answerNothing)
 	d.skerry.Unload(d.holm.Load(d.skerry, certificate.Exports))
 	loseAgain()
 	d.correctAll(d.holm)
 	d.reopen(d.holm)
 	d.endsPaidOnce()
-}
-
-// robbedAtCaisTill has a thief's key pay the sale from Ada's purse on the third island, which is then repaid.
-func (d threeIslands) robbedAtCaisTill() {
-	d.Helper()
-	hers := d.ada.In(d.third)
-	d.paySale(d.thiefAt(hers), 0)
-	d.Settle()
-	d.cureEverywhere(d.skerry.ID)
-	d.correctAll(d.third)
-	if hers.Balance() != 40 {
-		d.Fatalf("the purse was not repaid, and holds %d", hers.Balance())
-	}
-}
-
-func TestACorrectionGivesARepaidPurseNothingMoreOfAThiefsSale(t *testing.T) {
-	d := onThreeIslands(t)
-	backup := d.holm.Books.Clone()
-	d.robbedAtCaisTill()
-	d.tellAll(d.restore(d.holm, backup))
-	d.reopen(d.holm)
-	d.paySale(d.ada, 1)
-	d.Settle()
-	d.correctAll(d.holm)
-	d.Settle()
-	if held := d.ada.In(d.third).Balance(); held != 40 || d.ada.Balance() != 45 {
-		t.Errorf("the purse holds %d of its 40, and Ada %d of her 45", held, d.ada.Balance())
-	}
 }
 
 // thiefAt has a thief with Skerry's keys give himself one to a purse of Ada's.

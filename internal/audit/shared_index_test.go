@@ -77,13 +77,13 @@ func (d *disaster) forgetTheRefundOfAForgery(inTheNameOf charter.AccountID) {
 func TestAForgottenRefundOfAForgeryIsNotCountedAgainstAnothersPaymentWithItsIndex(t *testing.T) {
 	d := beforeDisaster(t)
 	d.forgetTheRefundOfAForgery(d.ben.Account)
-	d.ends(85, 105, 115)
+	d.ends(85, 100, 115)
 }
 
 func TestAForgottenRefundOfAForgeryIsNotCountedAgainstItsPayersTruePayment(t *testing.T) {
 	d := beforeDisaster(t)
 	d.forgetTheRefundOfAForgery(d.ada.Account)
-	d.ends(90, 100, 115)
+	d.ends(85, 100, 115)
 }
 
 func TestARefundIsNotChargedIfTheForgeryThatItGaveBackIsForgottenToo(t *testing.T) {
@@ -101,7 +101,7 @@ func TestARefundIsNotChargedIfTheForgeryThatItGaveBackIsForgottenToo(t *testing.
 	d.announce(cure)
 	d.announce(d.NewGeneration(d.holm.ID))
 	d.correct(d.holm)
-	d.ends(100, 105, 100)
+	d.ends(100, 100, 100)
 }
 
 func TestAForgottenRefundIsChargedThoughItsPaymentIsCreditedOnlyLater(t *testing.T) {
@@ -152,5 +152,5 @@ func TestAForgottenRefundCountsAgainstAForgeryThatIsTakenBackOnlyLater(t *testin
 	d.rollBack(d.holm, snapshot)
 
 	d.correctInTwoOrders(order.UndoCredit)
-	d.ends(100, 105, 100)
+	d.ends(100, 100, 100)
 }

@@ -14,53 +14,6 @@ import (
 	"kestrelsound.coop/islandline/order"
 )
 
-func TestAForgedPaymentThatIsRefundedAfterTheCureLeavesItsPayeeAsSheWas(t *testing.T) {
-	for _, story := range []struct {
-		refund       charter.Amount
-		lateReceipt  bool // Holm is corrected before it hears what became of the refund
-		nobody       bool // so the refund is refused
-		benIsGivenIt charter.Amount
-	}{
-		{refund: 30, benIsGivenIt: 30},
-		{refund: 30, lateReceipt: true, benIsGivenIt: 30},
-		{refund: 30, nobody: true},
-		{refund: 80, nobody: true, lateReceipt: true},
-	} {
-		d := beforeDisaster(t)
-		payer := d.ben.Account
-		if story.nobody {
-			payer = 4242
-		}
-		d.forgedPayment(payer)
-		d.announce(d.Cure(1))
-		drafted := d.plan(d.holm).Corrections
-		d.cai.Order(order.Refund{Posting: 2, Amount: story.refund})
-		if !story.lateReceipt {
-			d.Settle()
-		}
-		d.order(d.holm, order.Reconcile{Exports: drafted}, ledger.Accepted)
-		d.holm.Restart(d.holm.Books)
-		d.Settle()
-		if loss := d.ends(100, 100+story.benIsGivenIt, 100).Loss; loss != -story.benIsGivenIt {
-			t.Errorf("in %+v the loss is %d", story, loss)
-		}
-	}
-}
-
-func TestAForgeryRefundedInPartBeforeARestoreAndInPartAfterIsNotTakenAgain(t *testing.T) {
-	d := beforeDisaster(t)
-	d.forgedPayment(d.ben.Account)
-	backup := d.holm.Books.Clone()
-	d.cai.Order(order.Refund{Posting: 2, Amount: 50})
-	d.holm.Sail(d.skerry)
-	d.announce(d.Cure(1))
-	d.announce(d.restore(d.holm, backup)[0])
-	d.order(d.holm, order.Reconcile{Fence: d.holm.Fence().Number}, ledger.Accepted)
-	d.cai.Order(order.Refund{Posting: 2, Amount: 30})
-	d.correct(d.holm)
-	d.ends(100, 180, 100)
-}
-
 // thiefAtAdasPurse has Ada put 60 in a purse, which a thief then gives his own key too.
 func (d *disaster) thiefAtAdasPurse() (hers, his ledgertest.Member) {
 	d.ada.Order(order.LoadPurse{Region: 2, Amount: 60})

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"kestrelsound.coop/islandline/certificate"
-	"kestrelsound.coop/islandline/internal/knownbug"
+	"kestrelsound.coop/islandline/internal/audit"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
 	"kestrelsound.coop/islandline/order"
@@ -127,40 +127,6 @@ func TestAPayeeIsNotChargedARefundWhoseRefusalWasForgedIfItsPaymentWentBack(t *t
 	d.endsFair()
 }
 
-func TestARefundOfAThiefsPaymentThatOvertookItsRefusalIsTakenOnce(t *testing.T) {
-	for _, curedFirst := range []bool{false, true} {
-		d := onThreeIslands(t)
-		hers := d.ada.In(d.third)
-		d.thiefAt(hers).Pay(d.cai, 15)
-		boat := d.third.Load(d.holm, certificate.Exports)
-		snapshot := d.holm.Books.Clone()
-		d.holm.AsRegistrars(order.Close{Account: d.cai.Account})
-		d.holm.Unload(boat)
-		refusal := d.holm.Load(d.third, certificate.Controls)
-		d.holm.Restart(snapshot)
-		d.holm.Unload(boat)
-		d.refundLastLine(5)
-		d.third.Unload(d.holm.Load(d.third, certificate.Exports))
-		d.third.Unload(refusal)
-		if curedFirst {
-			d.cureEverywhere(d.skerry.ID)
-			d.correctToTheEnd(d.third)
-		}
-		d.tellAll([][]byte{d.NewGeneration(d.holm.ID)})
-		d.Settle()
-		d.correctAll(d.holm)
-		if !curedFirst {
-			d.cureEverywhere(d.skerry.ID)
-		}
-		d.correctToTheEnd(d.third)
-		d.Settle()
-		if hers.Balance() != 40 || d.cai.Balance() != 100 {
-			t.Errorf("where the cure came first is %t, the purse holds %d of its 40, and Cai %d", curedFirst, hers.Balance(), d.cai.Balance())
-		}
-		d.passesBothAudits()
-	}
-}
-
 // voidAPursesRefund has Ada's purse on Holm pay a shop 15, and a refund of 5 overtake the refusal.
 // The shop's region begins a new generation, and the purse goes home before Holm is corrected.
 func (tr trip) voidAPursesRefund(shop ledgertest.Member) {
@@ -195,40 +161,29 @@ func (tr trip) takeHomeARefundAndItsPayment(shop ledgertest.Member) (beforeRefun
 func TestAVoidRefundIsCollectedFromAPurseThatHasGoneHome(t *testing.T) {
 	tr := setOut(t)
 	tr.voidAPursesRefund(tr.ben)
-	if unsettled := tr.planFromAll(tr.skerry).Unsettled; !slices.Contains(unsettled, tr.holm.ID) {
-		t.Errorf("the void will leave the purse in debt, and home's plan is unsettled with %v", unsettled)
-	}
+	tr.wantAsked(tr.holm, audit.Shortfall, 5)
 	tr.correctFor(tr.holm, tr.skerry)
 	for range 2 {
-		tr.collectPursesDebts(tr.holm)
+		tr.finish()
 		tr.owesNothing(100, 0)
-	}
-	if plan := tr.planFromAll(tr.holm); len(plan.Disputed)+len(plan.Unsettled) > 0 {
-		t.Errorf("Holm's plan is still %+v", plan)
 	}
 }
 
 func TestAThirdRegionsVoidRefundIsCollectedFromAPurseThatHasGoneHome(t *testing.T) {
-	if knownbug.StillFails(t, "a-third-regions-void-is-not-collected-from-a-purse-that-went-home", `have \[105 0 495\]`) {
-		return
-	}
 	tr := setOut(t)
 	tr.voidAPursesRefund(tr.dee)
 	tr.correctFor(tr.holm, tr.fara)
-	tr.collectPursesDebts(tr.holm)
+	tr.finish()
 	tr.owesNothing(100, 0)
 }
 
 func TestARefundThatHomeForgetsIsCollectedFromAPurseThatHasGoneHome(t *testing.T) {
-	if knownbug.StillFails(t, "a-forgotten-refund-is-not-collected-from-a-purse-that-went-home", `have \[105 0 495\]`) {
-		return
-	}
 	tr := setOut(t)
 	tr.restoreHome(tr.takeHomeARefundAndItsPayment(tr.ben))
 	for range 2 {
 		tr.correctFor(tr.skerry, tr.holm)
 		tr.correctFor(tr.holm, tr.skerry)
-		tr.collectPursesDebts(tr.holm)
+		tr.finish()
 	}
 	tr.owesNothing(100, 0)
 }
@@ -238,24 +193,30 @@ func TestADebtOfAPurseThatHasGoneHomeIsCollectedOnceItsRegionIsRestarted(t *test
 	tr.voidAPursesRefund(tr.dee)
 	tr.correctFor(tr.holm, tr.fara)
 	tr.announce(tr.NewGeneration(tr.holm.ID))
-	tr.collectPursesDebts(tr.holm)
+	tr.finish()
 	tr.owesNothing(100, 0)
 }
 
-func TestNoMoreThanItsVoidRefundsIsMovedForAPurseWhoseRegionHasLostNoHistory(t *testing.T) {
+func TestADebtThatARegionWhichLostNoHistoryClaimsIsTakenOnlyIfAskedAndOnlyFromWhatCameHome(t *testing.T) {
 	tr := setOut(t)
 	tr.voidAPursesRefund(tr.ben)
-	tr.correctFor(tr.holm, tr.skerry)
-	tr.claimDebt(7, tr.ada.Address(), 50)
-	loads := tr.planFromAll(tr.skerry).SpentLoads
-	if len(loads) != 1 || loads[0].Amount != 5 {
-		t.Fatalf("the void was of 5, and home is asked for %+v", loads)
-	}
-	tr.collectPursesDebts(tr.holm)
+	tr.finish()
+	tr.claimDebt(7, tr.ada.Address(), 500)
+	tr.loop(answerNothing)
+	tr.holdsAndOwes("Ada", tr.ada, 100, 0)
+	tr.wantAsked(tr.skerry, audit.PurseDebt, 100)
+}
 
-	loads[0].Mark++ // Home says that it has charged her once more.
-	tr.order(tr.skerry, order.Reconcile{Exports: loads}, ledger.Accepted)
+func TestAHomeCannotHaveAPurseCreditedBySayingThatItPaidItsDebt(t *testing.T) {
+	tr := setOut(t)
+	tr.voidAPursesRefund(tr.ben)
+	tr.finish()
+	lie := order.ExportCorrection{
+		Remedy: order.ChargePayer, Peer: tr.holm.ID, Generation: 1, Index: 99, Purpose: uint8(certificate.Adjustment),
+		Payer: tr.ada.Account, Payee: tr.ada.In(tr.holm).Account, Amount: 5,
+	}
+	tr.order(tr.skerry, order.Reconcile{Exports: []order.ExportCorrection{lie}}, ledger.Accepted)
 	if plan := tr.planFromAll(tr.holm); len(plan.Corrections)+len(plan.Unproved) > 0 || len(plan.Disputed) != 1 {
-		t.Errorf("the void has been met, and Holm's plan is %+v", plan)
+		t.Errorf("the debt has been met, and Holm's plan is %+v", plan)
 	}
 }
