@@ -8,6 +8,15 @@ import (
 	"kestrelsound.coop/islandline/internal/wire"
 )
 
+// PagesEnd returns how far a whole confirmation reaches. Two regions that have never been restarted have no
+// closed trade. But a third's loss can leave debts and claims between them, so at level 2 they confirm those.
+func PagesEnd(generation uint32, switched bool) uint64 {
+	if switched {
+		generation = max(generation, 1)
+	}
+	return Floor(generation)
+}
+
 // A Debt is what a purse owes in the region that holds it.
 type Debt struct {
 	Home, Purse charter.AccountID
@@ -16,6 +25,8 @@ type Debt struct {
 	// Collected is all that adjustments from home have paid to the purse for its debts.
 	// Home deducts what it has sent beyond that, so an old confirmation collects nothing twice.
 	Collected charter.Amount
+	// Pending is set if an export of the purse's has yet to arrive or come back.
+	Pending bool
 }
 
 // A Claim says that a payment went back to its payer as a duplicate, and is no longer one.
@@ -39,6 +50,7 @@ func (c *Confirmation) appendSwitched(b []byte) []byte {
 	for _, debt := range c.Debts {
 		b = appendNumbers(b, uint64(debt.Home), uint64(debt.Purse))
 		b = appendNumbers(appendOptionalAnchor(b, debt.Anchor), uint64(debt.Owes), uint64(debt.Collected))
+		b = wire.AppendBool(b, debt.Pending)
 	}
 	b = appendNumbers(b, uint64(len(c.Claims)))
 	for _, claim := range c.Claims {
@@ -61,7 +73,7 @@ func (c *Confirmation) readSwitched(r *wire.Reader) {
 	c.Unreconciled = r.Bool()
 	c.Booked = r.Uvarint()
 	for i := range r.Count(MaxConfirmationBytes) {
-		debt := Debt{readAccount(r), readAccount(r), readOptionalAnchor(r), readSum(r), readSum(r)}
+		debt := Debt{readAccount(r), readAccount(r), readOptionalAnchor(r), readSum(r), readSum(r), r.Bool()}
 		if c.Outward || debt.Owes == 0 || !c.Covers.Contains(uint64(debt.Home)) {
 			r.Fail("debt %d is out of place", i)
 			break

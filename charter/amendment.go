@@ -118,6 +118,11 @@ func (c *Charter) checkNews(amendment Amendment) error {
 	return nil
 }
 
+// HasRestarts reports whether the streams of any region have ever been restarted.
+func (c *Charter) HasRestarts() bool {
+	return slices.ContainsFunc(c.Regions, func(r Region) bool { return r.Generation > 0 })
+}
+
 // Cured returns the region, if any, that the latest amendment cured of stolen keys: it gave it new ones, in a new generation.
 func (c *Charter) Cured() RegionID {
 	if c.madeBy.Region == nil {

@@ -3,6 +3,7 @@ package audit
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 
 	"kestrelsound.coop/islandline/certificate"
@@ -35,8 +36,8 @@ type Case struct {
 type Unaudited struct{ Books }
 
 // Cases works out what a region's members owe, from its books and from the confirmations
-// that a plan was made from. It also returns the peers from whose purses money has come back, and
-// whose debts could therefore be collected. It changes nothing, and fails only if ctx ends.
+// that a plan was made from. It also returns the peers whose word could open another case: members
+// have loaded purses there, or have had duplicates back. It changes nothing, and fails only if ctx ends.
 func Cases(ctx context.Context, known *charter.Charter, books Books, plan *Plan) (cases []Case, exposed []charter.RegionID, err error) {
 	j := &judge{deals: readDeals(ledger.View{Reader: books}), known: known, plan: plan}
 	_, unaudited := books.(Unaudited)
@@ -56,12 +57,7 @@ func Cases(ctx context.Context, known *charter.Charter, books Books, plan *Plan)
 			j.judgePayer(d)
 		}
 	}
-	for purse, sum := range j.cameBack {
-		if sum > 0 && !slices.Contains(exposed, purse.Peer) {
-			exposed = append(exposed, purse.Peer)
-		}
-	}
-	slices.Sort(exposed)
+	exposed = slices.Sorted(maps.Keys(j.exposed))
 	for _, peer := range exposed {
 		j.judgeDebts(peer)
 	}
@@ -207,6 +203,9 @@ func (j *judge) judgeHonour(d *deal, paidOtherwise bool) {
 
 // judgePayer never charges more than these books saw come back.
 func (j *judge) judgePayer(d *deal) {
+	if d.received > 0 {
+		j.exposed[d.Peer] = true
+	}
 	hadBack := d.refunded - d.adjusted()
 	over := hadBack - d.paid()
 	claimed := min(j.claims[ledger.CaseKey{Peer: d.Peer, Payment: d.Payment}], d.received) + d.overRefunded() - d.sent
@@ -232,15 +231,21 @@ func (j *judge) judgeDebts(peer charter.RegionID) {
 	debts := func(page *filedPage) []certificate.Debt { return page.Debts }
 	for _, debt := range listedIn(with.theirs.imports, debts, func(d certificate.Debt) charter.AccountID { return d.Home }) {
 		key := ledger.CaseKey{Account: debt.Home, Peer: peer, Payment: charter.DebtOf(debt.Anchor)}
-		cameBack := j.cameBack[key]
+		cameBack, loaded := j.cameBack[key]
 		delete(j.cameBack, key) // A peer gains nothing by listing a purse twice.
-		if _, exists := j.view.Account(debt.Home); !exists || debt.Home == charter.Treasury || cameBack <= 0 {
+		if _, exists := j.view.Account(debt.Home); !exists || debt.Home == charter.Treasury || !loaded {
 			continue
 		}
 		d := j.of(key, debt.Purse)
 		d.other = debt.Purse
 		unseen := max(d.sent-debt.Collected, 0)
-		if due := min(debt.Owes-unseen-j.view.Case(key).Waived, cameBack-d.sent); due > 0 {
+		due := debt.Owes - unseen - j.view.Case(key).Waived
+		if debt.Pending {
+			d.waits = "some of the purse's money is still on its way"
+		} else {
+			due = min(due, cameBack-d.sent)
+		}
+		if due > 0 {
 			j.open(d, order.Settle, due, PurseDebt, "only the other region says that the purse owes this")
 		}
 	}

@@ -109,7 +109,7 @@ func (c *Confirmations) books(known *charter.Charter, from, of charter.RegionID)
 	var exportsEnd, importsEnd uint64
 	books.exports, exportsEnd = join(outward)
 	books.imports, importsEnd = join(inward)
-	if end := min(exportsEnd, importsEnd); end < certificate.Floor(generation) {
+	if end := min(exportsEnd, importsEnd); end < certificate.PagesEnd(generation, true) {
 		return books, []Missing{{from, of, fmt.Sprintf("the one given stops short, at export %d", end)}}
 	}
 	return books, nil

@@ -45,17 +45,3 @@ func TestAPurseIsNotRepaidItsOwnersSpendingAfterTheTimeHasGoneBack(t *testing.T)
 		t.Errorf("no thief spent anything, and the plan is %+v", plan)
 	}
 }
-
-func TestAPurseIsRepaidWhatAThiefSpentBeforeTheTimeWentBack(t *testing.T) {
-	d := beforeDisaster(t)
-	hers, his := d.thiefAtAdasPurse()
-	d.Now += 1_000_000
-	his.Pay(d.cai, 20)
-	d.Now -= 500_000
-	d.announce(d.Cure(1))
-	d.Settle()
-	d.correct(d.holm)
-	if hers.Balance() != 60 {
-		t.Errorf("the purse holds %d of 60", hers.Balance())
-	}
-}

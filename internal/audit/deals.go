@@ -65,12 +65,17 @@ type deals struct {
 	all    map[ledger.CaseKey]*deal
 	// cameBack is what each purse abroad has sent home, with its loads that were returned.
 	cameBack map[ledger.CaseKey]charter.Amount
+	// exposed are the peers whose word could open a case.
+	exposed map[charter.RegionID]bool
 	// partial is set if some history could not be read.
 	partial bool
 }
 
 func readDeals(view ledger.View) *deals {
-	ds := &deals{view: view, region: view.Region(), all: map[ledger.CaseKey]*deal{}, cameBack: map[ledger.CaseKey]charter.Amount{}}
+	ds := &deals{
+		view: view, region: view.Region(), all: map[ledger.CaseKey]*deal{},
+		cameBack: map[ledger.CaseKey]charter.Amount{}, exposed: map[charter.RegionID]bool{},
+	}
 	crossings := append(view.Corrected(), ds.find(func(_ charter.RegionID, _ bool, _ uint64, e *certificate.Export) bool {
 		return e.Purpose != certificate.Payment
 	})...)
@@ -188,13 +193,18 @@ func (d *deal) addSent(c ledger.Crossed) {
 
 func (ds *deals) addCameBack(c ledger.Crossed) {
 	e := c.Export
-	purse := ledger.CaseKey{Account: c.Party, Peer: c.Peer, Payment: charter.DebtOf(e.Anchor)}
+	var change charter.Amount
 	switch returned := e.State == certificate.Returned; {
+	case c.Outward && !isLoad(e.Purpose), !c.Outward && e.Purpose != certificate.Homecoming:
+		return
 	case c.Remedy == order.ChargeLoad:
-		ds.cameBack[purse] = bounded(ds.cameBack[purse] - e.Amount)
-	case c.Outward && isLoad(e.Purpose) && returned, !c.Outward && e.Purpose == certificate.Homecoming && !returned:
-		ds.cameBack[purse] = bounded(ds.cameBack[purse] + e.Amount)
+		change = -e.Amount
+	case c.Outward == returned: // It is a load that came back, or a homecoming that stands.
+		change = e.Amount
 	}
+	purse := ledger.CaseKey{Account: c.Party, Peer: c.Peer, Payment: charter.DebtOf(e.Anchor)}
+	ds.cameBack[purse] = bounded(ds.cameBack[purse] + change)
+	ds.exposed[c.Peer] = true
 }
 
 // addRivals finds the other payments of each sale that a loss has touched.

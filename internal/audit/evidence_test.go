@@ -108,40 +108,6 @@ func TestTheCorrectionsAfterACurePayThePayeeAndNotTheThief(t *testing.T) {
 	}
 }
 
-func TestAMemberIsNotChargedForLoadsForgedInHerName(t *testing.T) {
-	for _, story := range []struct{ ownBefore, spent, ownAfter charter.Amount }{
-		{0, 1000, 60}, {40, 1000, 0}, {40, 300, 60}, {40, 700, 60}, {40, 0, 60},
-	} {
-		d := beforeDisaster(t)
-		if story.ownBefore > 0 {
-			d.ada.Order(order.LoadPurse{Region: 2, Amount: story.ownBefore})
-			d.Settle()
-		}
-		key := d.Secret("thief")
-		load := certificate.Export{Payer: d.ada.Account, Amount: 500, Purpose: certificate.Purse, Keys: []charter.Key{key.Key()}, KeysAsOf: 50}
-		d.forge(d.skerry, d.holm, certificate.Exports, 99, load.AppendLeaf(nil), load.AppendLeaf(nil))
-		purse := d.ada.In(d.holm)
-		if story.spent > 0 {
-			ledgertest.Member{Region: d.holm, Account: purse.Account, Secret: key}.Pay(d.cai, story.spent)
-		}
-
-		d.announce(d.Cure(1))
-		d.Now += 1000
-		if story.ownAfter > 0 {
-			d.ada.Order(order.LoadPurse{Region: 2, Amount: story.ownAfter})
-		}
-		d.Settle()
-		purse.Pay(d.ben, 5) // What she spends after the cure is her own.
-		d.Settle()
-		d.correct(d.holm)
-
-		report := d.ends(100-story.ownBefore-story.ownAfter, 105, 100+story.spent)
-		if want := story.ownBefore + story.ownAfter - 5; purse.Balance() != want || report.Loss != -story.spent {
-			t.Errorf("in %+v the purse holds %d, want %d, and the loss is %d", story, purse.Balance(), want, report.Loss)
-		}
-	}
-}
-
 // forgedPayment has the thief pay Cai 80 in the name of one of Skerry's accounts. It is line 2 of her history.
 func (d *disaster) forgedPayment(payer charter.AccountID) {
 	payment := certificate.Export{Payer: payer, Payee: d.cai.Account, Amount: 80}

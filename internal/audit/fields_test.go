@@ -38,8 +38,12 @@ func everything(t *testing.T) (d *disaster, secrets map[charter.Key]*charter.Sec
 	do(d.skerry.AsTrustees(order.Reconcile{
 		Fence: d.skerry.Fence().Number, Loss: -2, Reason: "fire",
 		Corrections: []order.Correction{{Account: d.ben.Account, Amount: 2}}, Exports: d.plan(d.skerry).Corrections,
-		Stops: []order.Stop{{Peer: 2, Account: robbed.Account, Keys: []charter.Key{robbed.Secret.Key()}, Hashes: []charter.KeyHash{7}}},
+		Stops:      []order.Stop{{Peer: 2, Account: robbed.Account, Keys: []charter.Key{robbed.Secret.Key()}, Hashes: []charter.KeyHash{7}}},
+		Reconciled: []order.Pair{{Peer: 2, Generation: 1}},
 	}))
+	do(d.skerry.AsTrustees(order.Reconcile{Booked: 1, Adjustments: []order.Adjustment{{
+		Kind: order.Settle, Account: d.ada.Account, Other: d.cai.Address(), Case: charter.Case{Payment: charter.PaymentName{Source: 1}}, Amount: 1,
+	}}}))
 
 	do(d.ada.Order(order.Pay{To: d.ben.Address(), Amount: 9, Memo: "fish"}))
 	do(d.ben.Order(order.Refund{Posting: last(d.ben), Amount: 2, Memo: "bones"}))
@@ -109,7 +113,9 @@ func changeEach(v reflect.Value, path string, visit func(field string)) {
 		return
 	case v.Kind() == reflect.Slice:
 		v.Set(reflect.AppendSlice(reflect.Zero(v.Type()), was))
-		changeEach(v.Index(0), path, visit) // The story leaves no list empty.
+		if v.Len() > 0 { // The story has each list in some order.
+			changeEach(v.Index(0), path, visit)
+		}
 		return
 	case v.Kind() == reflect.Array:
 		v.Index(0).SetUint(v.Index(0).Uint() ^ 1)
@@ -155,8 +161,8 @@ var unjudged = map[string][]string{
 	"A stop of an account's only key freezes it either way.": {
 		"reconcile.Body.Stops.Frozen", "reconcile.Body.Stops.MustRecover", "reconcile.Body.Stops.Hashes",
 	},
-	"Only the undoing of a forgery reads what was spent.": {
-		"reconcile.Body.Exports.Spent",
+	"Only adjustments are held to the count of bookings, and an advance that is not needed is not made.": {
+		"reconcile.Body.Booked", "reconcile.Body.Adjustments.Advance",
 	},
 }
 

@@ -38,7 +38,7 @@ func TestJustWhatAPurseOwesIsTakenFromItsLoadOnce(t *testing.T) {
 	stories := map[string]func(d *disaster, restoreSkerry func()){
 		"plainly": func(d *disaster, _ func()) {
 			d.correctExports(d.holm)
-			if others := d.round(d.holm, answerNothing).Plan.Others; !slices.Equal(others, []charter.RegionID{1}) {
+			if others := d.round(d.holm, answerNothing).Debtors; !slices.Equal(others, []charter.RegionID{1}) {
 				d.Errorf("Holm's treasurer is sent to %v", others)
 			}
 			draft := d.round(d.skerry, audit.ApproveAll).Orders("twice")[0]
@@ -183,7 +183,7 @@ func TestHomesRoundIsNotFinalWhileAThirdRegionMayShowThatALoadWasSpent(t *testin
 	d := beforeDisasterIn(t, ledgertest.New(3))
 	d.ada.Order(order.LoadPurse{Region: 2, Amount: 40})
 	d.announce(d.restore(d.holm, d.holm.Books)[0])
-	d.correctExports(d.holm)
+	d.reopen(d.holm)
 	if d.roundFrom(d.skerry, answerNothing, d.skerry.Confirm(d.holm), d.holm.Confirm(d.skerry)).Final() {
 		t.Error("without the third region's word, the round is final")
 	}

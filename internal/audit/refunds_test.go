@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"kestrelsound.coop/islandline/certificate"
-	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/audit"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
@@ -303,14 +302,12 @@ func TestAnUndoneRefundDoesNoHarmIfALaterRestoreBringsItsPaymentBack(t *testing.
 		backup, refunded := d.forgetAPaymentAtBothEnds()
 		d.correct(d.holm)
 		d.correct(d.skerry)
-		kept := charter.Amount(15)
 		if refundToo {
 			backup = refunded
-			kept = 10
 		}
 		d.recover(d.holm, backup)
 		d.correct(d.skerry)
-		d.ends(100-kept, 100, 100+kept)
+		d.ends(90, 100, 110)
 	}
 }
 
@@ -343,10 +340,10 @@ func TestARefundThatBothRegionsForgotIsMadeOnceIfItIsMadeAgain(t *testing.T) {
 	d.ends(95, 100, 105)
 }
 
-func TestAPaymentIsNotRefundedTwiceThoughARestoreBringsBackARefundThatBothForgot(t *testing.T) {
+func TestNoMoreThanAPaymentIsRefundedThoughARestoreBringsBackARefundThatBothForgot(t *testing.T) {
 	d := beforeDisaster(t)
 	d.recover(d.holm, d.refundAgainWhatBothForgot())
 	d.correct(d.skerry)
 	d.correct(d.holm)
-	d.ends(95, 100, 105)
+	d.ends(100, 100, 100)
 }

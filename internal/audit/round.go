@@ -30,6 +30,8 @@ type Draft struct {
 	Drafted, Open, Offers []Question
 	// Waiting are the cases that cannot be drafted yet.
 	Waiting []Case
+	// Debtors are the regions whose purses owe something here. Their own rounds collect what can be.
+	Debtors []charter.RegionID
 	// Obstacles are why cases were not worked out, or may yet change.
 	Obstacles []Obstacle
 
@@ -76,20 +78,7 @@ func Round(ctx context.Context, known *charter.Charter, region charter.RegionID,
 	case view.Fenced():
 		d.Obstacles = []Obstacle{Fenced}
 	case len(d.Corrections) == 0:
-		cases, exposed, err := Cases(ctx, known, books, &d.Plan)
-		if err != nil {
-			return nil, err
-		}
-		for _, holder := range exposed {
-			d.awaitFinalDebts(cases, holder, Corrections(known, holder, held))
-		}
-		d.booked = view.Booked()
-		for _, c := range cases {
-			d.draftCase(books, c)
-		}
-		if awaitsCargo(view) {
-			d.Obstacles = []Obstacle{AwaitsCargo}
-		}
+		return d, d.draftCases(ctx, known, held, books)
 	}
 	return d, nil
 }
@@ -170,6 +159,32 @@ func (d *Draft) draftCorrections(region charter.RegionID) {
 	d.Reconciled = slices.DeleteFunc(slices.Clone(d.Plan.Unreconciled), func(pair order.Pair) bool { return open[pair.Peer] })
 }
 
+func (d *Draft) draftCases(ctx context.Context, known *charter.Charter, held *Confirmations, books Books) error {
+	view := ledger.View{Reader: books}
+	cases, exposed, err := Cases(ctx, known, books, &d.Plan)
+	if err != nil {
+		return err
+	}
+	if !known.HasRestarts() {
+		exposed = nil // No region confirms anything yet.
+	}
+	for _, holder := range exposed {
+		theirs := Corrections(known, holder, held)
+		_, unconfirmed := held.books(known, holder, view.Region())
+		theirs.Missing = append(theirs.Missing, unconfirmed...)
+		d.awaitFinalDebts(cases, holder, theirs)
+	}
+	d.Debtors = homesOfDebtors(view)
+	d.booked = view.Booked()
+	for _, c := range cases {
+		d.draftCase(books, c)
+	}
+	if awaitsCargo(view) {
+		d.Obstacles = []Obstacle{AwaitsCargo}
+	}
+	return nil
+}
+
 func (d *Draft) draftCase(books Books, c Case) {
 	view := ledger.View{Reader: books}
 	if peer, abroad := view.Peer(c.Other.Region); abroad && peer.Halted() && c.Adjustment.Kind == order.Settle {
@@ -236,7 +251,7 @@ func (d *Draft) awaitFinalDebts(cases []Case, holder charter.RegionID, theirs Pl
 			d.Plan.Missing = append(d.Plan.Missing, missing)
 		}
 	}
-	if len(theirs.Corrections) > 0 && !slices.Contains(d.Plan.Others, holder) {
+	if len(theirs.Corrections)+len(theirs.Unproved) > 0 && !slices.Contains(d.Plan.Others, holder) {
 		d.Plan.Others = append(d.Plan.Others, holder)
 	}
 	for i, c := range cases {
@@ -244,6 +259,16 @@ func (d *Draft) awaitFinalDebts(cases []Case, holder charter.RegionID, theirs Pl
 			cases[i].Waits = "the purse's region may have more to correct"
 		}
 	}
+}
+
+func homesOfDebtors(view ledger.View) (homes []charter.RegionID) {
+	for id := range view.Indexes().Debts {
+		if debtor, _ := view.Account(id); debtor.Visitor() {
+			homes = append(homes, debtor.Home.Region)
+		}
+	}
+	slices.Sort(homes)
+	return slices.Compact(homes)
 }
 
 // awaitsCargo reports whether an export is pending that a restart stranded, or that is an adjustment or a debtor's.

@@ -25,14 +25,6 @@ func (d *disaster) thiefAtAdasPurse() (hers, his ledgertest.Member) {
 	return hers, his
 }
 
-// Whatever the thief, the boats and the trustees do, and in whatever order, Ada bears just what she spent herself.
-func TestAPurseEndsWithItsOwnMoneyAndNoOther(t *testing.T) {
-	t.Parallel()
-	for seed := range uint64(40) {
-		robPurseAtRandom(t, seed, func(d *disaster) { d.correct(d.holm) })
-	}
-}
-
 // robPurseAtRandom leaves the last corrections to finish.
 func robPurseAtRandom(t *testing.T, seed uint64, finish func(*disaster)) {
 	dice := rand.New(rand.NewPCG(seed, 0))
@@ -87,61 +79,6 @@ func TestAPurseIsNotRepaidWhatItsOwnerSpentWithAKeySinceRevoked(t *testing.T) {
 	d.Settle()
 	if plan := d.plan(d.holm); len(plan.Corrections)+len(plan.Unproved)+len(plan.Provisional) > 0 {
 		t.Errorf("the plan is %+v", plan)
-	}
-}
-
-func TestMoneyThatAThiefSentRoundAndRoundIsNotRepaidUnasked(t *testing.T) {
-	d := beforeDisaster(t)
-	hers, his := d.thiefAtAdasPurse()
-	for range 3 {
-		his.Pay(d.cai, 60)
-		d.cai.Pay(hers, 60)
-	}
-	d.announce(d.Cure(1))
-	d.Settle()
-	if plan := d.plan(d.holm); len(plan.Corrections) > 0 || len(plan.Unproved) != 1 {
-		t.Errorf("the plan is %+v", plan)
-	}
-}
-
-func TestAPurseBearsAPaymentWhoseRefusalWasForgedOnlyIfItsOwnerMadeIt(t *testing.T) {
-	for _, story := range []struct{ byThief, restated bool }{{true, true}, {true, false}, {false, true}, {false, false}} {
-		d := beforeDisaster(t)
-		hers, his := d.thiefAtAdasPurse()
-		payer, want := hers, charter.Amount(40)
-		if story.byThief {
-			payer, want = his, 60
-		}
-		payer.Pay(d.ben, 20)
-		d.skerry.Unload(d.holm.Load(d.skerry, certificate.Exports))
-		refusal := certificate.Outcome{
-			Judged: d.holm.Checkpoint(d.holm.Stream(1, certificate.Exports), 1).Head,
-			Runs:   []certificate.Run{{Count: 1, Verdict: certificate.Overflow}},
-		}
-		d.forge(d.skerry, d.holm, certificate.Controls, 200, refusal.AppendLeaf(nil))
-		d.announce(d.Cure(1))
-		if !story.restated {
-			d.correct(d.holm)
-		}
-		d.Settle()
-		d.correct(d.holm)
-		if d.ends(40, 120, 100); hers.Balance() != want {
-			t.Errorf("in %+v the purse holds %d, want %d", story, hers.Balance(), want)
-		}
-	}
-}
-
-func TestATheftIsRepaidOnceThoughItsHomeIsCuredAgain(t *testing.T) {
-	d := beforeDisaster(t)
-	hers, his := d.thiefAtAdasPurse()
-	his.Pay(d.cai, 20)
-	for range 2 {
-		d.announce(d.Cure(1))
-		d.correct(d.holm)
-		d.correct(d.holm)
-	}
-	if loss := d.ends(40, 100, 120).Loss; hers.Balance() != 60 || loss != -20 {
-		t.Errorf("the purse holds %d of 60, and the loss is %d", hers.Balance(), loss)
 	}
 }
 

@@ -168,6 +168,9 @@ func (r roundPage) describeElsewhere(p *page) {
 	for _, missing := range r.Plan.Missing {
 		p.line("MISSING: the word of %s on its trade with %s: %s.", r.regionName(missing.From), r.regionName(missing.Of), missing.Why)
 	}
+	for _, home := range r.Debtors {
+		p.line("Purses from %s are in debt here. Its own rounds collect what they have sent home.", r.regionName(home))
+	}
 	for _, other := range r.Plan.Others {
 		p.line("%s has corrections of its own to make: run this for it too.", r.regionName(other))
 	}

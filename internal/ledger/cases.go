@@ -172,7 +172,10 @@ func (v View) listDebts(c *certificate.Confirmation) {
 		}
 		if owes := v.Debt(purse.ID); owes > 0 {
 			collected := -v.Case(CaseKey{purse.ID, c.Peer, charter.DebtOf(purse.Anchor)}).Paid
-			c.Debts = append(c.Debts, certificate.Debt{Home: purse.Home.Account, Purse: purse.ID, Anchor: purse.Anchor, Owes: owes, Collected: max(collected, 0)})
+			_, sending := first(under[pending](v, pendingTable, key(uint64(purse.ID))))
+			c.Debts = append(c.Debts, certificate.Debt{
+				Home: purse.Home.Account, Purse: purse.ID, Anchor: purse.Anchor, Owes: owes, Collected: max(collected, 0), Pending: sending,
+			})
 		}
 	}
 }

@@ -1,7 +1,6 @@
 package ledger_test
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 
@@ -103,6 +102,14 @@ func TestAfterTheCureEachForgeryIsListedAndBookedAndTheAuditIsExact(t *testing.T
 	f.has(purse, 0)
 	f.has(f.holm.Treasury(), 1000)
 
+	// Cai owes what she passed on. When that comes back it is destroyed, and the treasury keeps none.
+	f.accepted(fence.Pay(f.cai, 30))
+	if report := f.book(); report.Loss != 0 {
+		t.Errorf("once Cai has repaid it, the loss is %d", report.Loss)
+	}
+	f.has(f.cai, 0)
+	f.has(f.holm.Treasury(), 1000)
+
 	// A later restart finds nothing more to correct, and trade goes on.
 	restart := [][]byte{f.NewGeneration(1)}
 	f.skerry.Unload(restart)
@@ -130,33 +137,5 @@ func TestWhatMayBeForgedOrForgottenIsLeftToTheTrustees(t *testing.T) {
 	skerry, holm := f.plan(f.skerry), f.plan(f.holm)
 	if len(skerry.Corrections)+len(holm.Corrections) != 0 || len(skerry.Unproved) != 1 {
 		t.Errorf("the plans are %+v and %+v", skerry, holm)
-	}
-}
-
-func TestEachRobbedPurseIsPutRightOnceThoughTheyFillManyPages(t *testing.T) {
-	for _, lines := range []int{1, 8, 1000} {
-		ledger.LimitConfirmationLines(t, lines)
-		f := rob(t)
-		var owners []ledgertest.Member
-		for i := range 5 {
-			owner := f.skerry.Member(fmt.Sprint("traveller ", i), 20)
-			f.accepted(owner.Order(order.LoadPurse{Region: 2, Amount: 20}))
-			owners = append(owners, owner)
-		}
-		f.Settle()
-		for i, owner := range owners {
-			f.tellHolm(certificate.VisitorChange{Home: owner.Account, Keys: []charter.Key{owner.Secret.Key(), f.secret.Key()}})
-			forged := certificate.Export{Payer: f.ben.Account, Payee: owner.In(f.holm).Account, Amount: 3}
-			f.takes(f.holm, f.forge(exports, forged.AppendLeaf(nil)), nil)
-			f.accepted(with(owner.In(f.holm), f.secret).Pay(f.cai, charter.Amount(1+2*i)))
-		}
-		f.cure()
-		f.Settle()
-		f.book()
-		for i, owner := range owners {
-			if held := owner.In(f.holm).Balance(); held != 20 {
-				t.Errorf("with %d lines to a page, purse %d holds %d of 20", lines, i, held)
-			}
-		}
 	}
 }

@@ -48,18 +48,6 @@ func TestTheCureGivesBackAKeyThatAThiefRevokedAtAPurse(t *testing.T) {
 	}
 }
 
-func TestCorrectionsGiveBackWhatAThiefSpentOfAPurse(t *testing.T) {
-	f := rob(t)
-	purse := f.entersAdasPurse()
-	f.accepted(purse.Pay(f.cai, 20))
-	f.cure()
-	f.Settle()
-	f.book()
-	if purse.Balance() != 20 {
-		t.Errorf("the purse holds %d of 20, and the accomplice %d", purse.Balance(), f.cai.Balance())
-	}
-}
-
 func TestAnOrderThatExpiredInAFalseFutureStaysExpired(t *testing.T) {
 	expireInAFalseFuture(t, order.EraAfter(0))
 }

@@ -161,11 +161,20 @@ func TestARefundThatGoesAgainStillNamesItsPayment(t *testing.T) {
 	}
 }
 
-func TestAStrandedRefundGoesAgainIfThePurseHasPaidTheSaleMeanwhile(t *testing.T) {
+func TestAStrandedRefundIsAdjustedIfThePurseHasPaidTheSaleMeanwhile(t *testing.T) {
 	s, purse := atTheTill(t)
 	s.refundHomesPayment()
 	s.accepted(s.paySale(purse, 1, 1, 15))
 	s.restartStreams()
+	var held audit.Confirmations
+	if err := held.Add(s.Charter, append(s.skerry.Confirm(s.holm), s.holm.Confirm(s.skerry)...)); err != nil {
+		t.Fatal(err)
+	}
+	round, _ := audit.Round(t.Context(), s.Charter, s.holm.ID, &held, s.holm.Books, audit.ApproveAll)
+	for _, reconcile := range round.Orders("a stranded refund") {
+		s.accepted(s.holm.AsTrustees(reconcile))
+	}
+	s.Settle()
 	s.has(s.cai, 15)
 	s.has(s.ada, 60)
 	s.passesTheDeepAudit()
