@@ -208,6 +208,9 @@ func TestChangingAnyFieldOfAnyLineReceiptOrOrderIsFound(t *testing.T) {
 				if err != nil && (strings.HasSuffix(field, ".Relayed") || strings.HasSuffix(field, ".Era")) {
 					return // Only an order with a deadline can have either, so no books can hold this.
 				}
+				if string(changed.Content()) == string(signed.Content()) {
+					return // Such an order does not have that field.
+				}
 				for _, key := range signed.Keys() {
 					event.Order.Countersign(secrets[key])
 				}

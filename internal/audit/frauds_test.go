@@ -1,7 +1,6 @@
 package audit_test
 
 import (
-	"errors"
 	"testing"
 
 	"kestrelsound.coop/islandline/certificate"
@@ -121,15 +120,6 @@ func TestAThiefsRevocationAtAPurseDoesNotFreezeItsHomeAccount(t *testing.T) {
 	d.announce(d.Cure(1))
 	if stops := d.plan(d.skerry).Stops; len(stops) > 0 {
 		t.Errorf("home is told to stop %+v", stops)
-	}
-}
-
-// wantsJudged demands that the trustees be shown a theft of some amount, and asked to judge it.
-func (d *disaster) wantsJudged(amount charter.Amount) {
-	d.Helper()
-	plan := d.plan(d.holm)
-	if len(plan.Corrections) > 0 || len(plan.Unproved) != 1 || plan.Unproved[0].Amount != amount {
-		d.Errorf("the trustees are not shown a theft of %d to judge: %+v", amount, plan)
 	}
 }
 

@@ -19,7 +19,10 @@ func (d *disaster) liftHolmsFence() {
 func TestATrueCapComesBackWhateverRestoresAndRestartsSurroundIt(t *testing.T) {
 	nothing := func(*disaster) {}
 	restart := func(d *disaster) { d.announce(d.NewGeneration(d.holm.ID)) }
-	restore := func(d *disaster) { d.recover(d.holm, d.holm.Books.Clone()) }
+	restore := func(d *disaster) {
+		d.announce(d.restore(d.holm, d.holm.Books)[0])
+		d.liftHolmsFence()
+	}
 	lift := func(d *disaster) { d.order(d.holm, order.Reconcile{Fence: d.holm.Fence().Number}, ledger.Accepted) }
 	for name, story := range map[string]struct{ beforeTheCap, beforeItComesBack func(*disaster) }{
 		"an earlier restore that the backup forgot": {restore, nothing},

@@ -5,9 +5,7 @@ import (
 	"testing"
 
 	"kestrelsound.coop/islandline/certificate"
-	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/audit"
-	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -68,12 +66,4 @@ func TestATraderKeepsACorrectedSaleWhoseOtherPaymentIsLaterLost(t *testing.T) {
 	d.correctAll(d.holm)
 	d.reopen(d.holm)
 	d.endsPaidOnce()
-}
-
-// thiefAt has a thief with Skerry's keys give himself one to a purse of Ada's.
-func (d threeIslands) thiefAt(hers ledgertest.Member) ledgertest.Member {
-	his := ledgertest.Member{Region: hers.Region, Account: hers.Account, Secret: d.Secret("thief")}
-	change := certificate.VisitorChange{Home: d.ada.Account, Keys: []charter.Key{hers.Secret.Key(), his.Secret.Key()}}
-	d.forge(d.skerry, hers.Region, certificate.Controls, 99, change.AppendLeaf(nil))
-	return his
 }

@@ -25,48 +25,6 @@ func (d *disaster) thiefAtAdasPurse() (hers, his ledgertest.Member) {
 	return hers, his
 }
 
-// robPurseAtRandom leaves the last corrections to finish.
-func robPurseAtRandom(t *testing.T, seed uint64, finish func(*disaster)) {
-	dice := rand.New(rand.NewPCG(seed, 0))
-	d := beforeDisaster(t)
-	hers, his := d.thiefAtAdasPurse()
-	forged := certificate.Export{Payer: d.ben.Account, Payee: hers.Account, Amount: 25}
-	d.forge(d.skerry, d.holm, certificate.Exports, 99, slices.Repeat([][]byte{forged.AppendLeaf(nil)}, 1+dice.IntN(3))...)
-	imported := slices.IndexFunc(d.holm.Books.Postings(hers.Account), func(p ledger.Posting) bool { return p.Kind == ledger.Imported })
-	want := charter.Amount(60)
-	for range 6 {
-		amount := 1 + charter.Amount(dice.IntN(10))
-		spender := oneOfThese(dice, hers, his, his)
-		switch dice.IntN(4) {
-		case 0:
-			if spender.Pay(d.cai, amount).Refusal == ledger.Accepted && spender == hers {
-				want -= amount
-			}
-		case 1:
-			his.Pay(d.ben, 3*amount)
-		case 2:
-			spender.Order(order.Refund{Posting: uint64(imported + 1), Amount: amount})
-		default:
-			d.skerry.Unload(d.holm.Load(d.skerry, certificate.Exports))
-		}
-	}
-	d.announce(d.Cure(1))
-	d.Now += 1000
-	for range 3 {
-		drafted := d.plan(d.holm).Corrections
-		if dice.IntN(2) == 0 {
-			d.Settle()
-		}
-		d.order(d.holm, order.Reconcile{Exports: drafted[:dice.IntN(len(drafted)+1)]}, ledger.Accepted)
-	}
-	d.Settle()
-	finish(d)
-	if hers.Balance() != want {
-		t.Errorf("with seed %d the purse holds %d, want %d", seed, hers.Balance(), want)
-	}
-	d.ends(40, d.ben.Balance(), d.cai.Balance())
-}
-
 func oneOfThese[T any](dice *rand.Rand, choices ...T) T { return choices[dice.IntN(len(choices))] }
 
 func TestAPurseIsNotRepaidWhatItsOwnerSpentWithAKeySinceRevoked(t *testing.T) {
@@ -77,7 +35,7 @@ func TestAPurseIsNotRepaidWhatItsOwnerSpentWithAKeySinceRevoked(t *testing.T) {
 	d.ada.Order(order.RevokeKey{Key: old.Secret.Key()})
 	d.announce(d.Cure(1))
 	d.Settle()
-	if plan := d.plan(d.holm); len(plan.Corrections)+len(plan.Unproved)+len(plan.Provisional) > 0 {
+	if plan := d.plan(d.holm); len(plan.Corrections)+len(plan.Unproved) > 0 {
 		t.Errorf("the plan is %+v", plan)
 	}
 }

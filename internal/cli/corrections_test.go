@@ -3,7 +3,6 @@ package cli
 import (
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 
@@ -13,6 +12,39 @@ import (
 	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
 	"kestrelsound.coop/islandline/order"
 )
+
+func confirmationsOf(t *testing.T, network *ledgertest.Network) *audit.Confirmations {
+	skerry, holm := network.Ledgers[0], network.Ledgers[1]
+	var held audit.Confirmations
+	if err := held.Add(network.Charter, append(skerry.Confirm(holm), holm.Confirm(skerry)...)); err != nil {
+		t.Fatal(err)
+	}
+	return &held
+}
+
+func showRound(t *testing.T, network *ledgertest.Network, region *ledgertest.Region, flags rulingFlags) (string, error) {
+	var shown strings.Builder
+	s := &session{ctx: t.Context(), papers: &home.Papers{}, charter: network.Charter, stdout: &shown}
+	err := correctionsCommand{Rulings: flags}.draftRound(s, network.Charter.Region(region.ID), confirmationsOf(t, network), region.Books)
+	return shown.String(), err
+}
+
+func TestRulingsAreReadFromFilesAndMustNotContradictEachOther(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "names")
+	if err := os.WriteFile(path, []byte("one\r\ntwo\n"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	given, err := rulingFlags{Approve: []string{"@" + path}}.read()
+	if err != nil || given.decide(audit.Question{Name: "two", Kind: audit.PurseDebt}) != audit.Approve {
+		t.Fatalf("the names in a file are not approved: %v", err)
+	}
+	if err := given.checkUsed(); err == nil || !strings.Contains(err.Error(), `"one"`) {
+		t.Errorf("a name that nothing has is told %v", err)
+	}
+	if _, err := (rulingFlags{Approve: []string{"@" + path}, Waive: []string{"one"}}).read(); err == nil {
+		t.Error("one name is both approved and waived")
+	}
+}
 
 func TestAPursesDebtIsChargedAtHomeOnlyWhenThatIsAskedFor(t *testing.T) {
 	network := ledgertest.New(2)
@@ -25,18 +57,12 @@ func TestAPursesDebtIsChargedAtHomeOnlyWhenThatIsAskedFor(t *testing.T) {
 	network.Settle()
 	debt := order.ExportCorrection{Remedy: order.ChargePayer, Peer: skerry.ID, Generation: 1, Payer: 77, PayerHome: ada.Address(), Amount: 30}
 	holm.AsTrustees(order.Reconcile{Exports: []order.ExportCorrection{debt}})
-	path := filepath.Join(t.TempDir(), "confirmations")
-	if err := os.WriteFile(path, append(skerry.Confirm(holm), holm.Confirm(skerry)...), 0o600); err != nil {
-		t.Fatal(err)
-	}
 
 	for _, asked := range []bool{false, true} {
-		var shown strings.Builder
-		command := correctionsCommand{In: network.Charter.Region(skerry.ID).Name, Files: []string{path}, Unproved: true, Loads: asked}
-		err := command.Run(&session{papers: &home.Papers{}, charter: network.Charter, stdout: &shown})
-		leftOut := strings.Contains(shown.String(), "add --spent-loads")
-		if err == nil || leftOut == asked || !strings.Contains(shown.String(), "out of load 1-2-0, which came back") {
-			t.Errorf("asked %t, it ends with %v and shows:\n%s", asked, err, &shown)
+		shown, err := showRound(t, network, skerry, rulingFlags{Unproved: true, Loads: asked})
+		leftOut := strings.Contains(shown, "add --spent-loads")
+		if err == nil || leftOut == asked || strings.Contains(shown, "Add -o FILE") != asked || !strings.Contains(shown, "Move 0.30") {
+			t.Errorf("asked %t, it ends with %v and shows:\n%s", asked, err, shown)
 		}
 	}
 }
@@ -63,7 +89,7 @@ func TestAStopThatRestsOnVoidKeysIsDraftedOnlyWhenThatIsAskedFor(t *testing.T) {
 
 	for _, asked := range []bool{false, true} {
 		var shown strings.Builder
-		command := correctionsCommand{In: network.Charter.Region(skerry.ID).Name, Files: []string{path}, Unproved: asked}
+		command := correctionsCommand{In: network.Charter.Region(skerry.ID).Name, Files: []string{path}, Rulings: rulingFlags{Unproved: asked}}
 		err := command.Run(&session{papers: &home.Papers{}, charter: network.Charter, stdout: &shown})
 		leftOut := strings.Contains(shown.String(), "add --unproved")
 		if err == nil || leftOut == asked || !strings.Contains(shown.String(), "Revoke key "+stolen.String()) {
@@ -88,40 +114,34 @@ func TestCorrectionsAreNotFinalUntilASpentLoadHasMetItsPursesDebt(t *testing.T) 
 	holm.Unload(restart)
 	skerry.Unload(restart)
 
-	confirmations := func() []byte { return append(skerry.Confirm(holm), holm.Confirm(skerry)...) }
 	expect := func(when string, final bool, regions ...*ledgertest.Region) {
 		t.Helper()
-		path := filepath.Join(t.TempDir(), "confirmations")
-		if err := os.WriteFile(path, confirmations(), 0o600); err != nil {
-			t.Fatal(err)
-		}
 		for _, region := range regions {
-			var shown strings.Builder
-			command := correctionsCommand{In: network.Charter.Region(region.ID).Name, Files: []string{path}, Unproved: true, Loads: true}
-			err := command.Run(&session{papers: &home.Papers{}, charter: network.Charter, stdout: &shown})
-			says := func(words string) bool { return strings.Contains(shown.String(), words) }
-			if (err == nil) != final || says("NOT FINAL") == final || says("nothing to correct") != final {
-				t.Errorf("%s, corrections for %s end with %v and show:\n%s", when, command.In, err, &shown)
+			shown, err := showRound(t, network, region, rulingFlags{Unproved: true, Loads: true})
+			if (err == nil) != final || strings.Contains(shown, "NOT FINAL") == final || strings.Contains(shown, "nothing to correct") != final {
+				t.Errorf("%s, corrections for region %d end with %v and show:\n%s", when, region.ID, err, shown)
 			}
 		}
 	}
 	correct := func(region *ledgertest.Region) {
-		var held audit.Confirmations
-		if err := held.Add(network.Charter, confirmations()); err != nil {
+		round, err := audit.Round(t.Context(), network.Charter, region.ID, confirmationsOf(t, network), region.Books, audit.ApproveAll)
+		if err != nil {
 			t.Fatal(err)
 		}
-		plan := audit.Corrections(network.Charter, region.ID, &held)
-		region.AsTrustees(order.Reconcile{Exports: slices.Concat(plan.Corrections, plan.Unproved, plan.SpentLoads)})
+		for _, reconcile := range round.Orders("fire") {
+			region.AsTrustees(reconcile)
+		}
 	}
 
 	expect("before the debt is booked", false, skerry, holm)
 	correct(holm)
 	holm.AsTrustees(order.Reconcile{Fence: holm.Fence().Number})
-	expect("while the load is on its way back", false, skerry, holm)
+	expect("while the load is on its way back", false, skerry)
 	network.Settle()
-	expect("before home has paid", false, holm)
+	expect("before home has paid", false, skerry)
 	correct(skerry)
-	correct(holm)
+	expect("while that is on its way", false, skerry)
+	network.Settle()
 	expect("in the end", true, skerry, holm)
 	if ada.Balance() != 70 {
 		t.Errorf("Ada has %d, want 70", ada.Balance())

@@ -37,7 +37,9 @@ func TestNoSignedFieldOfADraftOrderCanChangeUnseen(t *testing.T) {
 		order.KindSetCap:    order.SetCap{Source: 2, Cap: 5},
 		order.KindReconcile: order.Reconcile{
 			Corrections: []order.Correction{{Account: 7, Amount: 5}},
-			Exports:     []order.ExportCorrection{{Remedy: order.ChargePayer, Peer: 2, Amount: 5}},
+			Exports:     []order.ExportCorrection{{Remedy: order.ChargePayer, Peer: 2, Amount: 5, Purpose: 5}},
+			Adjustments: []order.Adjustment{{Kind: order.Settle, Account: 7, Other: charter.Address{Region: 1, Account: 8}, Amount: 5}},
+			Reconciled:  []order.Pair{{Peer: 1}},
 			Stops:       []order.Stop{{Peer: 2, Account: 7, Keys: []charter.Key{{1}}, Hashes: []charter.KeyHash{2}}},
 		},
 	}

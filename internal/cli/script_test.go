@@ -23,6 +23,11 @@ import (
 	"kestrelsound.coop/islandline/internal/cli"
 	"kestrelsound.coop/islandline/internal/consensus/raftlog"
 	"kestrelsound.coop/islandline/internal/home"
+<<<<<<< HEAD
+=======
+	"kestrelsound.coop/islandline/internal/knownbug"
+	"kestrelsound.coop/islandline/internal/lab/releasetest"
+>>>>>>> 84a74d26 (cli: follow the recovery loop in the scripts)
 	"kestrelsound.coop/islandline/internal/ledger"
 )
 
@@ -48,6 +53,10 @@ func TestAnExcuseThatFailsAtANamedNodeSaysSo(t *testing.T) {
 	runScripts(t, "testdata/excuse")
 }
 
+func TestANetworkThatHasNotSwitchedRecoversWithThePreviousReleasesDrafts(t *testing.T) {
+	runScripts(t, "testdata/unswitched", "LEVEL=1", "PREVIOUS="+releasetest.Program(t))
+}
+
 func runScripts(t *testing.T, dir string, variables ...string) {
 	testscript.Run(t, testscript.Params{
 		Dir: dir,
@@ -62,6 +71,7 @@ func runScripts(t *testing.T, dir string, variables ...string) {
 			env.Values[testKey{}] = env.T()
 			older, err := filepath.Abs("../../cargo/testdata/v1")
 			env.Setenv("V1", older)
+			env.Setenv("ROUND", filepath.Join(older, "../../../internal/cli/testdata/round.sh"))
 			return err
 		},
 		Condition: condition,

@@ -1,7 +1,7 @@
 # A refund that home forgets is not collected from a purse that has gone home
 
 - Kind: lost data
-- State: open
+- State: fixed
 - Test: `audit.TestARefundThatHomeForgetsIsCollectedFromAPurseThatHasGoneHome`
 
 ## How it showed
@@ -16,11 +16,14 @@ If only home has lost history, a purse's debt is charged there up to its void re
 ## What was tried
 
 Refunds that home no longer lists were counted towards that bound. Nothing changed: once such a refund has been taken back, neither confirmation lists it. That was not kept.
-With no bound, a peer could have a member charged on its own word, which `audit.TestNoMoreThanItsVoidRefundsIsMovedForAPurseWhoseRegionHasLostNoHistory` forbids.
+With no bound, a peer could have a member charged on its own word, which `audit.TestADebtThatARegionWhichLostNoHistoryClaimsIsTakenOnlyIfAskedAndOnlyFromWhatCameHome` forbids.
 
 Left to try: a confirmation that lists what corrections have taken back, with its proof. That is a new format.
 
-## Known issue
+## How it was fixed
 
-If a region is rolled back and then restored, a member whose purse got back both a payment and its refund, and has gone home, can keep the refund. The treasury of the purse's region is short of it, and
-`corrections` does not report it. Restart the purse's region with `amend --restart`, and follow the runbook's step for `--spent-loads`.
+[Recovery was redesigned](../recovery-by-cases.md). The treasury advances what the empty purse must return, and home pays that debt out of what came back from the purse.
+
+## What it cost
+
+The trustees must approve the advance and the collection.

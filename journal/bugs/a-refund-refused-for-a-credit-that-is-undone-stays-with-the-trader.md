@@ -1,7 +1,7 @@
 # A refund that is refused for a credit that is later undone stays with the trader
 
 - Kind: wrong answer
-- State: open
+- State: fixed
 - Test: `audit.TestARefundThatWasRefusedForAForgeryArrivesAfterTheCure`, `audit.TestARefundThatWasRefusedForACreditThatIsThenForgottenArrives`
 
 ## How it showed
@@ -24,8 +24,10 @@ A fixed number of tries would run out in seconds on a live link, and corrections
 
 `audit.TestATraderCanRefundByHandWhatWasRefusedForACreditThatDidNotStand` shows that a refund by hand ends both stories with one payment.
 
-## Known issue
+## How it was fixed
 
-If a sale is refunded and paid again from a purse, and the refund is cancelled or stranded, a thief or a lost history of the trader's region may send it too. The true one is then refused as `already_refunded`.
-If a correction or a restore later undoes the other, the trader keeps both payments. No money is made or lost, and nothing reports it. Once both regions are corrected, a trader who has had such a refusal should refund home's payment again.
-To correct the buyer's region before cargo moves after a cure avoids the thief's case.
+[Recovery was redesigned](../recovery-by-cases.md). A refund that came back opens its sale's case, whatever the reason was, and an adjustment returns the second payment.
+
+## What it cost
+
+Nothing beyond that design.

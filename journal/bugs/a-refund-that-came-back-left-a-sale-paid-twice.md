@@ -2,7 +2,7 @@
 
 - Kind: wrong answer
 - State: fixed
-- Test: `ledger.TestACancelledRefundGoesAgainIfThePurseHasPaidTheSaleMeanwhile`, `ledger.TestAStrandedRefundGoesAgainIfThePurseHasPaidTheSaleMeanwhile`, `ledger.TestACancelledRefundPaysTheSaleIfTheOtherPaymentWasRefundedToo`
+- Test: `ledger.TestACancelledRefundGoesAgainIfThePurseHasPaidTheSaleMeanwhile`, `ledger.TestAStrandedRefundIsAdjustedIfThePurseHasPaidTheSaleMeanwhile`, `ledger.TestACancelledRefundPaysTheSaleIfTheOtherPaymentWasRefundedToo`
 
 ## How it showed
 

@@ -1,7 +1,7 @@
 # A refund that follows a forgotten one comes back whole
 
 - Kind: wrong answer
-- State: open
+- State: fixed
 - Test: `audit.TestAWholeRefundThatFollowsAForgottenPartLeavesASalePaidOnce`
 
 ## How it showed
@@ -21,7 +21,10 @@ the test ended with "the regions never fall quiet". It was not kept.
 A correction could send the rest, but refunds by corrections [caused three worse bugs](two-other-regions-pay-one-sale-across-a-restore.md). To credit a part of an export needs a new kind of verdict.
 `audit.TestATraderWhoseWholeRefundCameBackCanRefundTheRestOfTheSale` shows that the trader can put it right.
 
-## Known issue
+## How it was fixed
 
-If a restored region is reopened before its corrections, and has forgotten that part of a sale from another island was refunded, a new refund that exceeds the rest comes back whole.
-If the buyer has paid the code again meanwhile, the trader keeps more than the price. No money is made or lost. After the corrections he should refund the rest of the first payment.
+[Recovery was redesigned](../recovery-by-cases.md). A payment that the trader ordered wholly refunded ranks last among those of its sale, so an adjustment returns what is left of it.
+
+## What it cost
+
+Nothing beyond that design.

@@ -2,7 +2,7 @@
 
 - Kind: wrong answer
 - State: fixed
-- Test: `audit.TestARefundIsUndoneIfItsPaymentGoesBackToThePayer`, `audit.TestAPayeeIsNotChargedWhatSheHasRefundedOfAPaymentThatHadGoneBack`, `audit.TestASparedRefundOfAPaymentThatHadGoneBackIsTakenIfItReturns`
+- Test: `audit.TestARefundIsUndoneIfItsPaymentGoesBackToThePayer`, `audit.TestNothingIsHeldTwiceWhileAPayeeAwaitsHerRefundOfAPaymentThatHadGoneBack`, `audit.TestAPayeeGainsNothingIfHerRefundOfAPaymentThatHadGoneBackReturns`
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 - Kind: lost data
 - State: fixed
-- Test: `audit.TestARefundIsUndoneIfBothRegionsForgotItsPayment`, `audit.TestARefundOfAForgeryIsNotChargedThoughTheCureComesAfterTheCorrections`, `audit.TestAnUndoneRefundDoesNoHarmIfALaterRestoreBringsItsPaymentBack`, `audit.TestAPaymentIsNotRefundedTwiceThoughARestoreBringsBackARefundThatBothForgot`
+- Test: `audit.TestARefundIsUndoneIfBothRegionsForgotItsPayment`, `audit.TestARefundOfAForgeryIsNotChargedThoughTheCureComesAfterTheCorrections`, `audit.TestAnUndoneRefundDoesNoHarmIfALaterRestoreBringsItsPaymentBack`, `audit.TestNoMoreThanAPaymentIsRefundedThoughARestoreBringsBackARefundThatBothForgot`
 
 ## How it showed
 

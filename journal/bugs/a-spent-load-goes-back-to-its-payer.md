@@ -2,7 +2,7 @@
 
 - Kind: lost data
 - State: fixed
-- Test: `audit.TestALoadThatAForgottenPurseSpentIsNotGivenBackToo`, `audit.TestJustWhatAPurseOwesIsTakenFromItsLoadOnce`, `audit.TestTrusteesWhoBelieveInADebtAreAskedForNoMoreThanCameBack`, `audit.TestNoLoadIsChargedForARegionThatHasLostNoHistory`, `cli.TestAPursesDebtIsChargedAtHomeOnlyWhenThatIsAskedFor`
+- Test: `audit.TestALoadThatAForgottenPurseSpentIsNotGivenBackToo`, `audit.TestJustWhatAPurseOwesIsTakenFromItsLoadOnce`, `audit.TestTrusteesWhoBelieveInADebtAreAskedForNoMoreThanCameBack`, `audit.TestNoLoadIsChargedUnaskedForARegionThatHasLostNoHistory`, `cli.TestAPursesDebtIsChargedAtHomeOnlyWhenThatIsAskedFor`
 
 ## How it showed
 

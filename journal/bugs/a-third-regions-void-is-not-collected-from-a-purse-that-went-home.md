@@ -1,7 +1,7 @@
 # A third region's void refund is not collected from a purse that has gone home
 
 - Kind: lost data
-- State: open
+- State: fixed
 - Test: `audit.TestAThirdRegionsVoidRefundIsCollectedFromAPurseThatHasGoneHome`
 
 ## How it showed
@@ -19,7 +19,10 @@ The comparison was made to take in every pair of regions, and every purse's debt
 
 `audit.TestADebtOfAPurseThatHasGoneHomeIsCollectedOnceItsRegionIsRestarted` shows that a new generation of the purse's region lets the debt be collected.
 
-## Known issue
+## How it was fixed
 
-If a correction for trade with a third region leaves a purse in debt after it has gone home, and neither its region nor its home has lost history, the member keeps the sum and the treasury of the purse's region is short of it.
-`corrections` does not report it. Her next load of that purse repays it. Or restart the purse's region with `amend --restart`, and follow the runbook's step for `--spent-loads`.
+[Recovery was redesigned](../recovery-by-cases.md). Home pays a purse's debt, whatever its cause, out of what came back from that purse. Two regions that were never restarted now confirm their debts too.
+
+## What it cost
+
+Any region can now claim a debt, and not only one that lost history. The trustees must still approve it.

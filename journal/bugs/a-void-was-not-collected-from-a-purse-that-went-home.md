@@ -2,7 +2,7 @@
 
 - Kind: lost data
 - State: fixed
-- Test: `audit.TestAVoidRefundIsCollectedFromAPurseThatHasGoneHome`, `audit.TestNoMoreThanItsVoidRefundsIsMovedForAPurseWhoseRegionHasLostNoHistory`
+- Test: `audit.TestAVoidRefundIsCollectedFromAPurseThatHasGoneHome`, `audit.TestADebtThatARegionWhichLostNoHistoryClaimsIsTakenOnlyIfAskedAndOnlyFromWhatCameHome`
 
 ## How it showed
 

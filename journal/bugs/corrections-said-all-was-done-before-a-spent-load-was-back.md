@@ -2,7 +2,7 @@
 
 - Kind: wrong answer
 - State: fixed
-- Test: `cli.TestCorrectionsAreNotFinalUntilASpentLoadHasMetItsPursesDebt`, `audit.TestHomesPlanIsUnsettledWhileAThirdRegionMayShowThatALoadWasSpent`
+- Test: `cli.TestCorrectionsAreNotFinalUntilASpentLoadHasMetItsPursesDebt`, `audit.TestHomesRoundIsNotFinalWhileAThirdRegionMayShowThatALoadWasSpent`
 
 ## How it showed
 The outside check broke promise 48 in `spent-load`, with seed 3575335213. A visitor had spent 30.00 of a load that a restored region forgot. While the load was on its way back,

@@ -1,7 +1,7 @@
 # Two other regions pay one sale across a restore
 
 - Kind: wrong answer
-- State: open
+- State: fixed
 - Test: `audit.TestASaleThatTwoOtherRegionsPaidAcrossARestoreIsPaidOnce`, `audit.TestASaleThatAnotherRegionPaidAgainBeforeTheNewGenerationIsPaidOnce`
 
 ## How it showed
@@ -28,8 +28,10 @@ The second of those is no slip. The refund rests on the other payment, which any
 So the money stays with the trader, where it can be seen and given back. `corrections` marks each credit that pays a sale, and says what its payee should do.
 `audit.TestATraderWhoHasBothPaymentsOfASaleCanRefundTheOther` shows that this ends with one payment.
 
-## Known issue
+## How it was fixed
 
-If a region is restored or rolled back, and takes payments before its corrections are made, a till's code whose payment from another island it has forgotten can be paid again by the same member:
-from home under another order id, or from a purse on another island. It has been seen only with programs other than the wallet.
-The trader then has both, one as a correction, and should refund the other. No money is made or lost. `corrections` marks each credit that pays a sale, but cannot say which were paid again.
+[Recovery was redesigned](../recovery-by-cases.md). The trader keeps one payment, and an adjustment returns the other to the account that made it. If a later loss undoes the one that he kept, the next round claims the other back.
+
+## What it cost
+
+A recovery needs a backup, and one more round.
