@@ -5,7 +5,6 @@ import (
 
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
-	"kestrelsound.coop/islandline/internal/knownbug"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
 	"kestrelsound.coop/islandline/order"
@@ -43,9 +42,6 @@ func TestOneStolenSumIsNotRepaidTwiceThoughTheTimeWentBack(t *testing.T) {
 }
 
 func TestAMemberWhoWorksWithAThiefGainsNothing(t *testing.T) {
-	if knownbug.StillFails(t, "a-member-who-works-with-a-thief-doubles-her-purse", `have 260 of their 200`) {
-		return
-	}
 	d := beforeDisaster(t)
 	hers, his := d.thiefAtAdasPurse()
 	his.Pay(d.cai, 60)

@@ -2,7 +2,7 @@
 
 - Kind: lost data
 - State: fixed
-- Test: `audit.TestAPurseIsNotRepaidItsOwnersSpendingAfterTheTimeHasGoneBack`, `audit.TestAPurseIsRepaidWhatAThiefSpentBeforeTheTimeWentBack`
+- Test: `audit.TestAPurseIsNotRepaidItsOwnersSpendingAfterTheTimeHasGoneBack`
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 - Kind: lost data
 - State: fixed
-- Test: `audit.TestWhatAThiefMayHavePaidToTheMembersOtherPurseIsNotRepaidUnasked`
+- Test: `audit.TestAMemberWhoWorksWithAThiefGainsNothing`
 
 ## How it showed
 

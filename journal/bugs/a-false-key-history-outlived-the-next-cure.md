@@ -2,7 +2,7 @@
 
 - Kind: security
 - State: fixed
-- Test: `audit.TestASecondCureUndoesWhatAFalseKeyHistoryDid`
+- Test: `audit.TestAMemberWhoWorksWithAThiefGainsNothing`
 
 ## How it showed
 

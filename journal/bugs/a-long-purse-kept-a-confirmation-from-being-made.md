@@ -2,7 +2,7 @@
 
 - Kind: crash or hang
 - State: fixed
-- Test: `audit.TestAThiefCannotMakeAPageOfAConfirmationAsLongToReadAsHeLikes`, `audit.TestAConfirmationDoesNotReadAPayrollAgainForEachOfItsLines`, `audit.TestALongPurseKeepsForgedMoneyOnlyIfAThiefHadAKeyToIt`
+- Test: `audit.TestAMemberWhoWorksWithAThiefGainsNothing`
 
 ## How it showed
 

@@ -1,7 +1,7 @@
 # A member who works with a thief doubles her purse
 
 - Kind: lost data
-- State: open
+- State: fixed
 - Test: `audit.TestAMemberWhoWorksWithAThiefGainsNothing`
 
 ## How it showed
@@ -30,7 +30,10 @@ So no rule can repay less, even one that sees all regions' books at once. It cou
 
 The argument needs a payee who could be a stranger. Where the books show that the payee is [the member herself](a-theft-into-her-other-purse-was-repaid.md), nothing is repaid.
 
-## Known issue
+## How it was fixed
 
-If a region's keys are stolen, a member who works with the thief can have her own purse spent and then repaid, once in each region. The cooperative bears that, up to what the purses held. Before approving
-a large repayment, look at whom the purse paid.
+At level 2 no theft from a purse is repaid. A purse takes a key only on its member's signature, so a thief of the region's keys cannot spend it.
+
+## What it cost
+
+Each load carries the proof of its keys.

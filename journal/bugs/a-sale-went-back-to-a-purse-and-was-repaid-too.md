@@ -2,7 +2,7 @@
 
 - Kind: lost data
 - State: fixed
-- Test: `audit.TestAThiefsPaymentOfASaleThatWentBackToThePurseIsNotRepaidToo`
+- Test: `audit.TestAMemberWhoWorksWithAThiefGainsNothing`
 
 ## How it showed
 

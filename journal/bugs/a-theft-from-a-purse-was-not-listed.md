@@ -2,7 +2,7 @@
 
 - Kind: wrong answer
 - State: fixed
-- Test: `audit.TestATheftIsShownThoughTheAccountHasHadMoreKeysThanItsRowHolds`, `audit.TestAKeyThatAFullRowHasLetGoIsNotTakenForAThiefs`, `audit.TestATheftIsShownThoughHomeLearnsOfThePurseOnlyFromItsCorrections`
+- Test: `audit.TestAKeyThatAFullRowHasLetGoIsNotTakenForAThiefs`
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 - Kind: lost data
 - State: fixed
-- Test: `audit.TestATheftFromAVeryLongPurseIsRepaid`, `audit.TestALongPurseEndsWithItsOwnMoneyWhereverItsStretchesEnd`, `audit.TestAThiefsRefundOfForgedMoneyIsNotRepaidToALongPurse`, `cli.longpurse.txtar`
+- Test: `cli.longpurse.txtar`
 
 ## How it showed
 

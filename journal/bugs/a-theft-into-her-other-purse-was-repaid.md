@@ -2,7 +2,7 @@
 
 - Kind: lost data
 - State: fixed
-- Test: `audit.TestWhatAThiefPaidToAnotherPurseOfTheSameMemberIsNotRepaid`, `audit.TestAThiefCannotHideATheftBySayingThatHePaidTheMembersOtherPurse`
+- Test: `audit.TestWhatAThiefPaidToAnotherPurseOfTheSameMemberIsNotRepaid`
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 - Kind: lost data
 - State: fixed
-- Test: `audit.TestACorrectionGivesARepaidPurseNothingMoreOfAThiefsSale`
+- Test: `audit.TestAMemberWhoWorksWithAThiefGainsNothing`
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 - Kind: wrong answer
 - State: fixed
-- Test: `audit.TestAMemberIsNotChargedForLoadsForgedInHerName`
+- Test: `audit.TestAMemberWhoWorksWithAThiefGainsNothing`
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 - Kind: wrong answer
 - State: fixed
-- Test: `audit.TestNoForgedMoneyIsLeftInAPurse`, `audit.TestAPurseEndsWithItsOwnMoneyAndNoOther`, `audit.TestForgedMoneyThatWasAtSeaIsTakenWhenItComesBack`
+- Test: `audit.TestNoForgedMoneyIsLeftInAPurse`
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 - Kind: wrong answer
 - State: fixed
-- Test: `audit.TestOneStolenSumIsRepaidUnaskedOnlyOnce`, `audit.TestATheftThatItsPayeeHasGivenBackIsNotRepaidUnasked`, `audit.TestWhatAThiefPaidToThePursesOwnerIsNotRepaid`, `audit.TestAThiefsPaymentThatMayComeBackIsNotRepaidYet`
+- Test: `audit.TestATheftThatItsPayeeHasGivenBackIsNotRepaidUnasked`, `audit.TestWhatAThiefPaidToThePursesOwnerIsNotRepaid`, `audit.TestAThiefsPaymentThatMayComeBackIsNotRepaidYet`
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 - Kind: wrong answer
 - State: fixed
-- Test: `audit.TestOneStolenSumIsNotRepaidTwiceThoughTheTimeWentBack`, `audit.TestOneStolenSumIsNotRepaidTwiceThoughItsFirstPurseHasAPaymentAtSea`
+- Test: `audit.TestOneStolenSumIsNotRepaidTwiceThoughTheTimeWentBack`
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 - Kind: lost data
 - State: fixed
-- Test: `ledger.TestTheCureGivesBackAKeyThatAThiefRevokedAtAPurse`, `ledger.TestCorrectionsGiveBackWhatAThiefSpentOfAPurse`, `audit.TestAPurseEndsWithItsOwnMoneyAndNoOther`, `audit.TestNoCureBringsBackAKeyThatItsOwnerRevokedAtAPurse`
+- Test: `ledger.TestTheCureGivesBackAKeyThatAThiefRevokedAtAPurse`, `audit.TestNoCureBringsBackAKeyThatItsOwnerRevokedAtAPurse`
 
 ## How it showed
 
