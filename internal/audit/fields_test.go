@@ -162,7 +162,10 @@ var unjudged = map[string][]string{
 		"reconcile.Body.Stops.Frozen", "reconcile.Body.Stops.MustRecover", "reconcile.Body.Stops.Hashes",
 	},
 	"Only adjustments are held to the count of bookings, and an advance that is not needed is not made.": {
-		"reconcile.Body.Booked", "reconcile.Body.Adjustments.Advance",
+		"reconcile.Body.Booked", "adjust.Body.Adjustments.Advance",
+	},
+	"No line of an adjustment gives the reason, it replaces no order, and the region has no cap to state.": {
+		"adjust.Body.Reason", "adjust.Body.Replaces", "reconcile.Body.StatesCaps",
 	},
 }
 
@@ -200,6 +203,9 @@ func TestChangingAnyFieldOfAnyLineReceiptOrOrderIsFound(t *testing.T) {
 				continue
 			}
 			kinds[name] = true
+			if reconcile, is := signed.Body.(order.Reconcile); is && len(reconcile.Adjustments) > 0 {
+				name = "adjust"
+			}
 			changeEach(reflect.ValueOf(&event.Receipt).Elem(), name+" receipt", judge)
 			changed := signed.Order
 			changeEach(reflect.ValueOf(&changed).Elem(), name, func(field string) {

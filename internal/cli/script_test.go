@@ -23,11 +23,7 @@ import (
 	"kestrelsound.coop/islandline/internal/cli"
 	"kestrelsound.coop/islandline/internal/consensus/raftlog"
 	"kestrelsound.coop/islandline/internal/home"
-<<<<<<< HEAD
-=======
-	"kestrelsound.coop/islandline/internal/knownbug"
 	"kestrelsound.coop/islandline/internal/lab/releasetest"
->>>>>>> 84a74d26 (cli: follow the recovery loop in the scripts)
 	"kestrelsound.coop/islandline/internal/ledger"
 )
 
