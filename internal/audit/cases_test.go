@@ -49,6 +49,7 @@ func TestAnAdjustmentTakesOnlyWhatItsPayerHoldsUnlessTheRestIsAdvanced(t *testin
 func TestAWaivedCaseStaysClosed(t *testing.T) {
 	d := owesADuplicate(t)
 	d.cai.Pay(d.ada, 15) // She gives it back by hand.
+	d.Settle()
 	d.bookRound(d.holm, answering(audit.Proved, audit.Waive))
 	d.announce(d.NewGeneration(d.skerry.ID))
 	d.finish()
@@ -105,7 +106,10 @@ func TestAnAdjustmentThatEitherEndForgetsIsMadeOnce(t *testing.T) {
 
 func TestADuplicateIsClaimedBackOnlyByNameOnceTheOtherPaymentProvesForged(t *testing.T) {
 	d, _ := forgetsASale(t)
-	d.forgeSale()
+	honest := d.third.Books.Clone()
+	d.paySale(d.ada.In(d.third), 1) // A thief does this, in a copy of that island's books.
+	d.holm.Unload(d.third.Load(d.holm, certificate.Exports))
+	d.third.Restart(honest)
 	d.correctAll(d.holm)
 	d.bookRound(d.holm, answerNothing)
 	d.holm.Sail(d.skerry)

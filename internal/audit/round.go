@@ -251,11 +251,12 @@ func (d *Draft) awaitFinalDebts(cases []Case, holder charter.RegionID, theirs Pl
 			d.Plan.Missing = append(d.Plan.Missing, missing)
 		}
 	}
-	if len(theirs.Corrections)+len(theirs.Unproved) > 0 && !slices.Contains(d.Plan.Others, holder) {
+	uncorrected := len(theirs.Corrections)+len(theirs.Unproved) > 0
+	if uncorrected && !slices.Contains(d.Plan.Others, holder) {
 		d.Plan.Others = append(d.Plan.Others, holder)
 	}
 	for i, c := range cases {
-		if c.Kind == PurseDebt && c.Other.Region == holder && len(theirs.Missing)+len(theirs.Corrections) > 0 {
+		if c.Kind == PurseDebt && c.Other.Region == holder && (uncorrected || len(theirs.Missing) > 0) {
 			cases[i].Waits = "the purse's region may have more to correct"
 		}
 	}
