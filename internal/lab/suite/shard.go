@@ -110,7 +110,7 @@ func (s *shard) execute(ctx context.Context, cores []int) error {
 	if err := cmd.Start(); err != nil {
 		return err
 	}
-	// A test that panics leaves its nodes running, on cores that the next shard will get.
+	// A test that panics may leave its child processes running, on cores that the next shard will get.
 	defer syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL)
 	err = cmd.Wait()
 	s.busy = cmd.ProcessState.UserTime() + cmd.ProcessState.SystemTime()
