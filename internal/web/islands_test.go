@@ -56,8 +56,8 @@ var startWorld = sync.OnceValues(newWorld)
 
 func newWorld() (*world, error) { return newWorldOf("") }
 
-// newWorldOf runs the program of an earlier release, if one is named.
-func newWorldOf(earlier string) (*world, error) {
+// newWorldOf founds a network of level 1 for a program, if one is named.
+func newWorldOf(program string) (*world, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), 10*time.Minute)
 	defer cancel()
 	dir, err := os.MkdirTemp("", "islandline-web-")
@@ -66,21 +66,21 @@ func newWorldOf(earlier string) (*world, error) {
 	}
 	teardown = append(teardown, func() { os.RemoveAll(dir) })
 	regions := localnet.Regions(40)
-	if earlier != "" {
+	if program != "" {
 		regions = regions[:2] // Its charter may be recorded.
 	}
 	for i := range regions {
 		regions[i].Absent = i >= 2
 	}
 	network, err := localnet.Create(localnet.Plan{
-		Dir: filepath.Join(dir, "network"), Regions: regions, Proxied: true, Level1: earlier != "",
+		Dir: filepath.Join(dir, "network"), Regions: regions, Proxied: true, Level1: program != "",
 		Tune: func(_ string, _ int, config *home.Config) { config.Small = true },
 	})
 	if err != nil {
 		return nil, err
 	}
 	teardown = append(teardown, func() { network.Close() })
-	if network.Binary = earlier; earlier == "" {
+	if network.Binary = program; program == "" {
 		if network.Binary, err = localnet.Build(ctx, dir); err != nil {
 			return nil, err
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -105,4 +106,23 @@ func TestATillSaysThatItsAccountIsFrozenOrClosed(t *testing.T) {
 	till.await(`return document.querySelector(".complaint").innerText.includes("is closed")`)
 	bram.see("This account is closed")
 	bram.await(`return !document.querySelector("[href='#receive']")`)
+}
+
+// The trustees take back one of two payments, by a line that names neither. Here a payment's line is made to look like it.
+func TestATillDoesNotAskForARefundThatTheTrusteesMayHaveMade(t *testing.T) {
+	w := calm(t)
+	ada, bram := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.skerry, "Bram")
+	till := bram.till()
+	till.charge("20", "Oars")
+	till.await(`const parse = JSON.parse;
+		return (JSON.parse = (text) => {
+			const data = parse(text);
+			return data?.memo === %s ? { ...data, kind: "corrected", amount: -data.amount } : data;
+		})`, ledger.SettlementMemo)
+	w.pays(ada, bram, 20_00, till.memo())
+	w.pays(ada, bram, 20_00, till.memo())
+	till.see("overpaid by 20.00")
+	w.pays(ada, bram, 20_00, ledger.SettlementMemo)
+	till.see("May have been taken back", "Corrections have charged 20.00 KSD today")
+	till.lacks("overpaid")
 }

@@ -223,6 +223,11 @@ func TestAHostileMemoStaysText(t *testing.T) {
 		`=HYPERLINK("http://x","y")`:                            `'=HYPERLINK("http://x","y")`,
 		` @SUM(A1)`:                                             `' @SUM(A1)`,
 		`-1;+cmd|' /C calc'!A0`:                                 `'-1;'+cmd|' /C calc'!A0`,
+		`007`:                                                   `'007`,
+		`1/2`:                                                   `'1/2`,
+		`March 3`:                                               `'March 3`,
+		`1042`:                                                  `1042`,
+		`2 oars`:                                                `2 oars`,
 		`a",=1+1`:                                               `a",=1+1`,
 	}
 	for memo := range memos {

@@ -3,7 +3,14 @@ import * as money from "/lib/money.js";
 
 // A spreadsheet runs a cell that begins like a formula, quoted or not. One that splits at semicolons sees a cell begin
 // after each of those too. The apostrophe makes it text.
-const cell = (text = "") => `"${text.replace(/(^|;)(?=[\s"]*[=+\-@＝＋－＠])/g, "$1'").replaceAll('"', '""')}"`;
+const defused = (text) => text.replace(/(^|;)(?=[\s"]*[=+\-@＝＋－＠])/g, "$1'");
+// It also makes 7 of "007", a date of "1/2" or "March 3", and 100000 of "1e5". A short whole number comes to no harm.
+const looksLikeValue = /^(?![1-9]\d{0,10}$)(?=.*\d)([\s\d.,:/%$€£()+-]|e|[ap]m|(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*(?![a-z]))+$/i;
+
+function cell(text = "") {
+  const safe = defused(text);
+  return `"${looksLikeValue.test(safe) ? "'" : ""}${safe.replaceAll('"', '""')}"`;
+}
 
 // Sweden writes dates as ISO 8601 does, and with the space that spreadsheets know.
 const localTime = new Intl.DateTimeFormat("sv", { dateStyle: "short", timeStyle: "medium" }).format;

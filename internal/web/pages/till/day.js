@@ -3,8 +3,8 @@ import { poll } from "/lib/wait.js";
 
 const sum = (lines) => lines.reduce((total, line) => total + line.amount, 0);
 const mayBeRefund = ({ kind, refunds }) => refunds || kind === "exported" || kind === "returned";
-/** A correction of an export may charge for a refund, or take a payment back. It does not say which, nor for what sale. */
-const isCharge = ({ kind, amount, memo }) => kind === "corrected" && amount <= 0 && memo?.startsWith("export ");
+/** A correction of an export, or an adjustment, may charge for a refund, or take a payment back. It does not say which, nor for what sale. */
+const isCharge = ({ kind, amount, memo }) => kind === "corrected" && amount <= 0 && /^(export |adjusted by the trustees)/.test(memo);
 
 /**
  * Today's trade. All of it comes from the account's own history, which money in flight has not yet entered. A flood can

@@ -63,7 +63,8 @@ export class Holdings extends EventTarget {
    * @param {PurseWatch} watch
    * @returns {import("/wallet/whereabouts.js").Reading}
    */
-  #reading({ region, account, contact }) {
+  #reading({ region, account: found, contact }) {
+    const account = contact === "disowned" ? undefined : found;
     const known = account?.balance(this.#wallet.outbox);
     return {
       region: region.name,
@@ -118,7 +119,15 @@ export class Holdings extends EventTarget {
     watch.account = await this.#wallet.knownPurse(watch.region);
     watch.replaced = await replacedPurse(this.#wallet, watch.region);
     learn("looking");
+    // That there is no purse is stale news once home has heard that a load arrived.
+    const { moves } = this.#wallet.home;
+    const lastArrival = () => moves.all.findLast((/** @type {Move} */ move) => move.state === "imported");
+    /** @type {Move | undefined} */
+    let knownWhenAsked;
+    const doubtAbsence = () => watch.contact === "absent" && lastArrival() !== knownWhenAsked && learn("looking");
+    moves.addEventListener("change", doubtAbsence, { signal: this.#signal });
     poll(this.#signal, lookEvery, async () => {
+      knownWhenAsked = lastArrival();
       try {
         watch.account = await this.#wallet.purse(watch.region);
         watch.replaced = await replacedPurse(this.#wallet, watch.region);

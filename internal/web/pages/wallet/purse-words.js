@@ -4,6 +4,8 @@
 import { capital, moment } from "/lib/words.js";
 import { anchorAt, entryFor } from "/wallet/anchors.js";
 
+const day = 24 * 3600 * 1000;
+
 /** @typedef {import("/wallet/holdings.js").PurseWatch} PurseWatch */
 /** @typedef {import("/wallet/moves.js").Move} Move */
 /** @typedef {import("/wallet/whereabouts.js").Holding} Holding */
@@ -93,8 +95,11 @@ function readiness({ state, fenced, balance }) {
  */
 export function leftInReplaced(wallet, { region, replaced }) {
   if (!replaced?.balance || replaced.anchor === anchorAt(wallet.home, region)) return undefined;
-  const hasCome = movesWith(wallet, region).some((move) => move.counterparty === replaced.address && !replaced.sent.includes(move.id));
-  return hasCome ? undefined : replaced;
+  const moves = movesWith(wallet, region);
+  const hasCome = moves.some((move) => move.counterparty === replaced.address && !replaced.sent.includes(move.id));
+  // Another device may have emptied it. Anything left would have come with the word that a later load had arrived.
+  const wasEmpty = moves.some(({ time, settled = Infinity }) => time > replaced.time && settled + day < wallet.home.summary.seen);
+  return hasCome || wasEmpty ? undefined : replaced;
 }
 
 /**

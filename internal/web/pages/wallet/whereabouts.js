@@ -38,7 +38,7 @@ const skew = 3600 * 1000;
 export function whereabouts(home, purses) {
   const all = [home, ...purses];
   const arrived = new Set(all.flatMap(({ moves }) => moves.filter(isReceived).map(({ id }) => id)));
-  const homeLacks = lackedBy(home, purses.flatMap(({ moves }) => moves));
+  const homeLacks = home.isLive ? [] : lackedBy(home, purses.flatMap(({ moves }) => moves));
   return {
     home: { balance: home.balance === undefined ? undefined : Math.max(0, home.balance + gain(homeLacks)), since: homeLacks },
     purses: new Map(purses.map((purse) => [purse.region, inPurse(purse, lackedBy(purse, sinceFounding(purse, home.moves)))])),

@@ -1,0 +1,63 @@
+package web_test
+
+import "testing"
+
+func TestAPurseFromBeforeTheSwitchIsSpentUntilALoadReplacesIt(t *testing.T) {
+	w := must(newWorldOf(islands(t).Binary))(t)
+	t.Cleanup(func() { w.Close() })
+	ada, cora := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.holm, "Cora")
+	spend := func(amount string) {
+		t.Helper()
+		ada.review(cora.address, amount, "")
+		ada.see("From Your purse on Holm")
+		ada.press("Pay " + amount)
+		ada.see("Paid " + amount)
+		ada.press("Close")
+	}
+	ada.loadPurse(w.holm, "40")
+	for _, region := range w.Regions {
+		must(region.Client().As(region.Operator).Activate(t.Context()))(t)
+	}
+	check(t, w.Switch(t.Context()))
+	for _, region := range w.Regions {
+		check(t, region.Submit(t.Context()))
+	}
+	spend("15.00")
+	ada.see("Holm Ready to spend there 25.00")
+	ada.await(`return JSON.parse(localStorage.charter).level`)
+
+	w.cutOff(w.skerry)
+	ada.press("Travel")
+	ada.see("Whatever the old one holds comes home")
+	ada.sendAhead("10.00")
+	ada.press("Close")
+	ada.sumsAre("50.00", "25.00", "10.00")
+	sail(t, w.skerry, w.holm)
+	ada.see("Holm Ready to spend there 10.00", "Earlier purse on Holm Coming home")
+	ada.sumsAre("50.00", "10.00", "25.00")
+	spend("4.00")
+	ada.sumsAre("50.00", "6.00", "25.00")
+	w.HealLinks()
+	ada.sumsAre("75.00", "6.00")
+
+	ada.canTravel()
+	ada.leave(w.holm)
+	ada.see("Holm As of")
+	ada.sumsAre("75.00", "6.00")
+}
+
+// Here Holm's answers are made to name another anchor, as they would for a purse that a thief had made up.
+func TestAPurseThatHomeDisownsIsNeitherCountedNorOffered(t *testing.T) {
+	w := calm(t)
+	ada, cora := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.holm, "Cora")
+	ada.loadPurse(w.holm, "40")
+	ada.beforeEachPage(`{ const read = Response.prototype.json;
+		Response.prototype.json = function () { return read.call(this).then((answer) => (answer.home ? { ...answer, anchor: "ab".repeat(16) } : answer)) } }`)
+	ada.reload()
+	ada.see("Holm Not confirmed by Skerry")
+	ada.sumsAre("60.00")
+	ada.open(ada.linkToPay(cora.address))
+	ada.see("From Your account on Skerry", "is not confirmed by Skerry")
+	ada.open(ada.linkToPay(cora.address) + "&from=holm")
+	ada.see("From Your account on Skerry")
+}
