@@ -8,17 +8,18 @@ import (
 )
 
 var (
-	bugHead = regexp.MustCompile(`\A# .+\n\n- Kind: (?:lost data|wrong answer|crash or hang|security|load|weak check)\n- State: (fixed|open)\n- Test: ((?:.+\n)+)`)
+	bugHead = regexp.MustCompile(`\A# .+\n\n- Kind: (?:lost data|wrong answer|crash or hang|security|load|weak check)\n- State: (fixed|open|limit)\n- Test: ((?:.+\n)+)`)
 	// bugSections are those that a bug's file must have, by its state.
 	bugSections = map[string][]string{
 		"fixed": {"How it showed", "What caused it", "How it was fixed", "What it cost"},
 		"open":  {"How it showed", "What caused it", "What was tried", "Known issue"},
+		"limit": {"How it showed", "What caused it", "What was tried", "Why no fix is possible"},
 	}
 )
 
-// openBugs returns the names of the bugs that the journal says are open, and checks each file's shape on the way.
-func openBugs(t *testing.T) map[string]bool {
-	open := map[string]bool{}
+// unfixedBugs returns the state of each bug that the journal does not call fixed, and checks each file's shape on the way.
+func unfixedBugs(t *testing.T) map[string]string {
+	open := map[string]string{}
 	index := read(t, "../../journal/bugs/README.md")
 	exists := declaredTests(t)
 	files, _ := filepath.Glob("../../journal/bugs/*.md")
@@ -50,38 +51,53 @@ func openBugs(t *testing.T) map[string]bool {
 		if !strings.Contains(index, "("+name+")") {
 			t.Errorf("journal/bugs/README.md does not list %s", name)
 		}
-		if state == "open" {
-			open[strings.TrimSuffix(name, ".md")] = true
+		if state != "fixed" {
+			open[strings.TrimSuffix(name, ".md")] = state
 		}
 	}
 	return open
 }
 
 func TestEachOpenBugHasAFailingTestAndIsAKnownIssue(t *testing.T) {
-	open := openBugs(t)
+	unfixed := unfixedBugs(t)
 	marked := map[string]bool{}
 	mark := regexp.MustCompile(`knownbug\.StillFails\(t, "([\w-]+)"`)
 	for _, source := range testSources(t) {
 		for _, match := range mark.FindAllStringSubmatch(source, -1) {
 			marked[match[1]] = true
-		}
-	}
-	known := map[string]bool{}
-	_, issues, _ := strings.Cut(read(t, "../../README.md"), "\n## Known issues\n")
-	issues, _, _ = strings.Cut(issues, "\n## ")
-	for _, match := range regexp.MustCompile(`\(journal/bugs/([a-z0-9-]+)\.md\)`).FindAllStringSubmatch(issues, -1) {
-		known[match[1]] = true
-	}
-	for what, names := range map[string]map[string]bool{"a test that is expected to fail": marked, "a known issue in the README": known} {
-		for name := range open {
-			if !names[name] {
-				t.Errorf("%s is open, and lacks %s", name, what)
+			if unfixed[match[1]] == "" {
+				t.Errorf("%s has a test that is expected to fail, and is neither open nor a limit", match[1])
 			}
 		}
+	}
+	listed := map[string]map[string]bool{
+		"open":  bugsListed(t, "Known issues", `\(journal/bugs/([a-z0-9-]+)\.md\)`),
+		"limit": bugsListed(t, "Known limits", `(?m)^- \*\*\[.*\(journal/bugs/([a-z0-9-]+)\.md\)\.\*\*$`),
+	}
+	for name, state := range unfixed {
+		if !marked[name] {
+			t.Errorf("%s is not fixed, and lacks a test that is expected to fail", name)
+		}
+		if !listed[state][name] {
+			t.Errorf("%s is in the state %q, and the README does not list it so", name, state)
+		}
+	}
+	for state, names := range listed {
 		for name := range names {
-			if !open[name] {
-				t.Errorf("%s has %s, and is no open bug", name, what)
+			if unfixed[name] != state {
+				t.Errorf("the README lists %s as in the state %q, and its file does not", name, state)
 			}
 		}
 	}
+}
+
+// bugsListed returns the bugs that one section of the README names by such a link.
+func bugsListed(t *testing.T, heading, link string) map[string]bool {
+	_, section, _ := strings.Cut(read(t, "../../README.md"), "\n## "+heading+"\n")
+	section, _, _ = strings.Cut(section, "\n## ")
+	names := map[string]bool{}
+	for _, match := range regexp.MustCompile(link).FindAllStringSubmatch(section, -1) {
+		names[match[1]] = true
+	}
+	return names
 }

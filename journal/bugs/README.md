@@ -2,56 +2,74 @@
 
 One file for each bug of the correctness round: how it showed, what caused it, how it was fixed, what that cost, and which test shows it.
 An open bug's test is [expected to fail](../../internal/knownbug/knownbug.go), and it is one of the README's [known issues](../../README.md#known-issues).
+A limit is a bug that no design can remove. Its test too is expected to fail, and it is one of the [known limits](../../README.md#known-limits).
 A bug that is partly fixed has a file for each part. Earlier bugs have [a line each](../bugs.md).
 
-| Kind | Fixed | Open | Of those, with no possible fix |
+| Kind | Fixed | Open | Limits |
 |---|---|---|---|
-| Money or keys lost, doubled or taken | 91 | 8 | 6 |
-| Wrong answers | 166 | 7 | 0 |
+| Money or keys lost, doubled or taken | 94 | 1 | 4 |
+| Wrong answers | 169 | 3 | 1 |
 | Crashes, hangs, and what stays stuck | 87 | 8 | 0 |
-| Security | 67 | 8 | 2 |
+| Security | 70 | 5 | 0 |
 | Under load | 11 | 1 | 0 |
-| Checks that excused too much | 26 | 0 | 0 |
+| Checks that excused too much | 27 | 0 | 0 |
 
 ## Money or keys lost, doubled or taken
 
 **Open**
 
-- [Machines given up for lost still spend, if they cannot know that they were long off](lost-machines-that-cannot-know-still-spend.md)
-- [A machine put back with its mark loses payments, if its peers heard nothing since](resumed-snapshot-among-nodes-that-heard-nothing.md)
-- [A restore brings back a key whose revocation no other region has confirmed](restore-revives-a-key-at-home.md)
-- [A member who works with a thief doubles her purse](a-member-who-works-with-a-thief-doubles-her-purse.md)
-- [A rollback that shows no outage is credited across a gap](a-rollback-with-no-outage-is-credited-across-a-gap.md)
 - [A theft from a purse is not repaid if a restore lost its evidence](a-theft-is-not-repaid-if-a-restore-lost-its-evidence.md)
-- [A third region's void refund is not collected from a purse that has gone home](a-third-regions-void-is-not-collected-from-a-purse-that-went-home.md)
-- [A refund that home forgets is not collected from a purse that has gone home](a-forgotten-refund-is-not-collected-from-a-purse-that-went-home.md)
+
+**Limits**
+
+- [A rollback that shows no outage is credited across a gap](a-rollback-with-no-outage-is-credited-across-a-gap.md)
+- [Machines given up for lost still spend, if they cannot know that they were long off](lost-machines-that-cannot-know-still-spend.md)
+- [A restore brings back a key whose revocation no other region has confirmed](restore-revives-a-key-at-home.md)
+- [A machine put back with its mark loses payments, if its peers heard nothing since](resumed-snapshot-among-nodes-that-heard-nothing.md)
 
 **Fixed**
 
-- [A refund that overtook the refusal of its payment was held twice](a-refund-that-overtakes-a-refusal-is-held-twice.md)
-- [A long absent node gave up the only record of a forgotten history](long-absent-node-loses-the-other-history.md)
-- [Two old disks outvoted the last entries of a node whose store had rotted](two-old-disks-outvote-a-rotten-nodes-last-entries.md)
+- [A backup of another history pruned the only copy of the lost one](a-backup-of-another-history-pruned-the-lost-one.md)
 - [A clock that went back moved a purse's spending across the cure](a-clock-moved-spending-across-the-cure.md)
 - [A correction took back more of a sale than the trader had kept](a-correction-took-back-more-of-a-sale-than-the-trader-kept.md)
+- [A correction refunded a sale's only lasting payment](a-corrections-refund-left-the-trader-unpaid.md)
 - [A cure made a purse forget a revocation, and a restore brought the key back](a-cure-made-a-purse-forget-a-revocation.md)
+- [A cure of the other purse's region had a member repaid what she still had](a-cure-of-the-other-purses-region-repaid-what-she-had.md)
+- [A first restore never charged what a purse had taken home](a-first-restore-never-charged-what-went-home.md)
 - [A forged load hid a purse that its home later forgot](a-forged-load-hid-a-forgotten-purse.md)
 - [The purse of a forgotten account cannot be recalled or recovered](a-forgotten-accounts-purse-cannot-be-recovered.md)
+- [A refund that home forgets is not collected from a purse that has gone home](a-forgotten-refund-is-not-collected-from-a-purse-that-went-home.md)
 - [A frozen member hid the freeze, by a revocation behind the fence](a-frozen-member-hid-the-freeze-from-a-restore.md)
 - [A kill and then a pulled stick lost both versions of a file](a-kill-and-then-a-pull-loses-both-versions.md)
 - [A late stamp hid a long outage, and lost machines spent](a-late-stamp-hid-a-long-outage.md)
 - [A long purse was charged a forgery that it had just refunded](a-long-purse-was-charged-a-forgery-that-it-had-refunded.md)
 - [A stolen phone came back, if the loss of history also made its region's keys void](a-loss-that-voided-keys-revived-a-stolen-phone.md)
+- [A region that had lost one old volume could never confirm](a-lost-volume-ended-all-corrections.md)
 - [A machine that booted from a snapshot was believed, though its hypervisor said so](a-machine-booted-from-a-snapshot-was-believed.md)
+- [A member who works with a thief doubles her purse](a-member-who-works-with-a-thief-doubles-her-purse.md)
 - [A patch dropped the counts of budgets, and called the store mended](a-patch-dropped-the-counts-of-budgets.md)
+- [A payment that was taken back, and given again, ignored its refund](a-payment-taken-back-and-given-again-ignored-its-refund.md)
 - [Another region's word took money from a member's home account](a-peers-word-took-money-from-a-home-account.md)
+- [A refund of a stolen payment whose refusal was forged was kept twice](a-refund-after-a-forged-refusal-was-kept-twice.md)
+- [A refund forged to another account hid a theft](a-refund-forged-to-another-account-hid-a-theft.md)
+- [A refund of a payment that had gone back made money](a-refund-of-a-payment-that-had-gone-back-made-money.md)
+- [A refund that overtook the refusal of its payment was held twice](a-refund-that-overtakes-a-refusal-is-held-twice.md)
+- [A forgotten refund was charged though neither region listed its payment](a-refund-was-charged-though-nobody-listed-its-payment.md)
 - [A revocation that a purse learnt from a restatement was not remembered](a-restated-revocation-was-not-remembered.md)
 - [A restore with the log discarded another history](a-restore-with-the-log-discarded-another-history.md)
+- [A restored purse came home twice](a-restored-purse-came-home-twice.md)
+- [`pay --id` paid a second time after a restore](a-retry-by-id-paid-again-after-a-restore.md)
+- [A revocation was dropped, if an earlier record of its slice halted the stream](a-revocation-behind-a-halt-was-dropped.md)
+- [A rollback that was cured as a theft took true payments from their payees](a-rollback-cured-as-a-theft-took-true-payments-back.md)
 - [A freeze was lost, if the home that forgot it spoke before the confirmation was made](a-rolled-back-home-thawed-the-purse-that-knew-of-a-freeze.md)
 - [A disk that was rolled back to the middle of a refill rejoined without counting copies of history](a-rolled-back-refill-skipped-the-count-of-copies.md)
 - [A rotten node gave up a log that nobody could check](a-rotten-node-gave-up-a-log-that-nobody-could-check.md)
 - [A rotten node gave up another history, and raised no alarm](a-rotten-node-gave-up-another-history.md)
+- [A sale that another peer's credit returned to a robbed purse was repaid too](a-sale-that-another-peers-credit-returned-was-repaid-too.md)
 - [A thief's payment went back to a purse, and was repaid too](a-sale-went-back-to-a-purse-and-was-repaid-too.md)
 - [A salvage dropped a whole log for one bad record](a-salvage-dropped-a-whole-log-for-one-bad-record.md)
+- [A stolen phone came back, if its region was restarted twice before the corrections](a-second-restart-revived-a-stolen-phone.md)
+- [Entries from a rotten log elected a leader under a replaced membership](a-sequel-elected-a-leader-under-a-replaced-membership.md)
 - [A load that a forgotten purse had spent went back to its payer](a-spent-load-goes-back-to-its-payer.md)
 - [A mark that was left behind proved an old disk, after its node went on by a vouch](a-stale-mark-outlives-a-vouch.md)
 - [A thaw gave an account back to the thief who had buried his revocation](a-thaw-revived-a-buried-revocation.md)
@@ -60,12 +78,19 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [What a thief paid into a member's other purse was repaid](a-theft-into-her-other-purse-was-repaid.md)
 - [A thief buried his revocation under others, and a restore brought his key back](a-thief-buried-his-revocation.md)
 - [A thief's payment that a restore forgot was charged to the purse's owner](a-thiefs-forgotten-payment-was-charged-to-the-member.md)
+- [A thief's payment was miscounted if a correction also moved its sale](a-thiefs-payment-was-miscounted-if-a-correction-moved-its-sale.md)
+- [A thief's payment of a sale was repaid, and then refunded by a correction](a-thiefs-sale-was-repaid-and-refunded.md)
+- [A third region's void refund is not collected from a purse that has gone home](a-third-regions-void-is-not-collected-from-a-purse-that-went-home.md)
+- [A trader's refund of a stolen payment was repaid too](a-traders-refund-of-a-stolen-payment-was-repaid-too.md)
+- [A void refund was not collected from a purse that had gone home](a-void-was-not-collected-from-a-purse-that-went-home.md)
+- [An answer about a corrected credit named no purse](an-answer-about-a-corrected-credit-named-no-purse.md)
 - [An old excuse let two old disks erase a payment](an-excuse-outlived-its-occasion.md)
 - [A cure for stolen keys freezes the purse of a forgotten account](cure-freezes-a-forgotten-accounts-purse.md)
 - [A mistaken vouch overruled the logs, and erased a payment](false-vouch-overruled-the-logs.md)
 - [A forged payment that is given back after the cure is taken again](forgery-refunded-after-the-cure-is-taken-again.md)
 - [The purse of a forgotten account was frozen for good](forgotten-accounts-purse-frozen.md)
 - [Known rot was forgotten at a restart](known-rot-was-forgotten-at-a-restart.md)
+- [A long absent node gave up the only record of a forgotten history](long-absent-node-loses-the-other-history.md)
 - [Machines given up for lost spent what the restored region had spent](lost-machines-spent-after-a-restore.md)
 - [A mark on the data's own disk proved an old image current](mark-on-the-datas-own-disk.md)
 - [A second device was offered a namesake's account](new-device-took-a-namesakes-account.md)
@@ -73,6 +98,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [One new key in a restart had true payments taken back as forgeries](one-new-key-made-true-payments-forgeries.md)
 - [One slow clock hid a long outage, and lost machines spent](one-slow-clock-hid-a-long-outage.md)
 - [A pulled stick lost both the old file and the new](pulled-stick-lost-both-versions.md)
+- [Refunds of a sale that were charged in two rounds were not added up](refunds-of-a-sale-in-two-rounds-were-not-added-up.md)
 - [One registrar passed his own account off as a recovered one](registrar-faked-a-recovery.md)
 - [After a restore, a key that its home had revoked could spend a purse](restore-revived-a-key-at-a-purse.md)
 - [A restore brought back a key, though a purse's region knew that it was revoked](restore-revived-a-key-that-a-purse-knew-was-revoked.md)
@@ -85,97 +111,126 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Rot in a log's last record could erase a payment](rot-in-the-last-record-erased-a-payment.md)
 - [Secrets were reported as made, and were not on the disk](secrets-reported-but-not-on-disk.md)
 - [Machines that had been suspended spent what the restored region had spent](suspended-machines-spent-after-a-restore.md)
+- [The Go client's `Send` paid a second time after a restore](the-go-client-paid-again-after-a-restore.md)
+- [The order of confirmations made money](the-order-of-confirmations-made-money.md)
 - [The scrub read the page cache, and found rot late](the-scrub-read-the-page-cache.md)
 - [Two histories of one stream are both credited across a gap](two-histories-are-credited-across-a-gap.md)
 - [Two histories were both credited when the first came under retired keys](two-histories-were-credited-across-a-change-of-keys.md)
 - [A thief buried his revocation under two keys with one hash](two-keys-with-one-hash-buried-a-revocation.md)
 - [Two old disks erased acknowledged payments](two-old-disks-erased-payments.md)
+- [Two old disks outvoted the last entries of a node whose store had rotted](two-old-disks-outvote-a-rotten-nodes-last-entries.md)
 - [Two old disks outvoted a sound log whose store had rotted](two-old-disks-outvoted-a-sound-log.md)
 - [The wallet destroyed the only key to a purse](wallet-destroyed-a-purses-only-key.md)
 - [A wallet that had removed a device let it return after a restore](wallet-let-a-removed-device-return-after-a-restore.md)
 - [What a thief did at a purse outlives the cure](what-a-thief-did-at-a-purse-outlives-the-cure.md)
-- [`pay --id` paid a second time after a restore](a-retry-by-id-paid-again-after-a-restore.md)
-- [A revocation was dropped, if an earlier record of its slice halted the stream](a-revocation-behind-a-halt-was-dropped.md)
-- [A stolen phone came back, if its region was restarted twice before the corrections](a-second-restart-revived-a-stolen-phone.md)
-- [A cure of the other purse's region had a member repaid what she still had](a-cure-of-the-other-purses-region-repaid-what-she-had.md)
-- [A sale that another peer's credit returned to a robbed purse was repaid too](a-sale-that-another-peers-credit-returned-was-repaid-too.md)
-- [An answer about a corrected credit named no purse](an-answer-about-a-corrected-credit-named-no-purse.md)
-- [Refunds of a sale that were charged in two rounds were not added up](refunds-of-a-sale-in-two-rounds-were-not-added-up.md)
-- [Entries from a rotten log elected a leader under a replaced membership](a-sequel-elected-a-leader-under-a-replaced-membership.md)
-- [A restored purse came home twice](a-restored-purse-came-home-twice.md)
-- [The order of confirmations made money](the-order-of-confirmations-made-money.md)
-- [A correction refunded a sale's only lasting payment](a-corrections-refund-left-the-trader-unpaid.md)
-- [A thief's payment of a sale was repaid, and then refunded by a correction](a-thiefs-sale-was-repaid-and-refunded.md)
-- [A trader's refund of a stolen payment was repaid too](a-traders-refund-of-a-stolen-payment-was-repaid-too.md)
-- [A forgotten refund was charged though neither region listed its payment](a-refund-was-charged-though-nobody-listed-its-payment.md)
-- [A refund of a payment that had gone back made money](a-refund-of-a-payment-that-had-gone-back-made-money.md)
-- [A refund of a stolen payment whose refusal was forged was kept twice](a-refund-after-a-forged-refusal-was-kept-twice.md)
-- [A refund forged to another account hid a theft](a-refund-forged-to-another-account-hid-a-theft.md)
-- [A first restore never charged what a purse had taken home](a-first-restore-never-charged-what-went-home.md)
-- [The Go client's `Send` paid a second time after a restore](the-go-client-paid-again-after-a-restore.md)
-- [A payment that was taken back, and given again, ignored its refund](a-payment-taken-back-and-given-again-ignored-its-refund.md)
-- [A thief's payment was miscounted if a correction also moved its sale](a-thiefs-payment-was-miscounted-if-a-correction-moved-its-sale.md)
-- [A backup of another history pruned the only copy of the lost one](a-backup-of-another-history-pruned-the-lost-one.md)
-- [A region that had lost one old volume could never confirm](a-lost-volume-ended-all-corrections.md)
-- [A rollback that was cured as a theft took true payments from their payees](a-rollback-cured-as-a-theft-took-true-payments-back.md)
-- [A void refund was not collected from a purse that had gone home](a-void-was-not-collected-from-a-purse-that-went-home.md)
 
 ## Wrong answers
 
 **Open**
 
-- [An export passes a relay's lost cancel that no statement counts](a-damaged-cancel-that-no-statement-counts-is-passed.md)
-- [Two other regions pay one sale across a restore](two-other-regions-pay-one-sale-across-a-restore.md)
-- [A restore can leave a purse abroad, though its owner was told that it would come home](a-restore-can-leave-a-recalled-purse-abroad.md)
 - [After a restore, a recall that never had its turn can take a later load home](a-recall-that-never-had-its-turn-takes-a-later-load.md)
-- [A refund that follows a forgotten one comes back whole](a-refund-that-follows-a-forgotten-one-comes-back-whole.md)
-- [A refund that is refused for a credit that is later undone stays with the trader](a-refund-refused-for-a-credit-that-is-undone-stays-with-the-trader.md)
 - [A restart drops a request to send a purse home, if a load followed it](a-restart-drops-a-recall-that-a-load-followed.md)
+- [A restore can leave a purse abroad, though its owner was told that it would come home](a-restore-can-leave-a-recalled-purse-abroad.md)
+
+**Limits**
+
+- [An export passes a relay's lost cancel that no statement counts](a-damaged-cancel-that-no-statement-counts-is-passed.md)
 
 **Fixed**
 
+- [A backup to an empty mount point did not say so](a-backup-to-an-empty-mount-point-did-not-say-so.md)
+- [A cancel that awaited a volume was dropped, and its payment credited](a-cancel-that-awaited-a-volume-was-dropped.md)
 - [A cancel that awaits a volume is known to one node only](a-cancel-that-awaits-a-volume-is-known-to-one-node.md)
-- [An excuse stops at a named node without saying so](an-excuse-stops-at-a-named-node-without-saying-so.md)
-- [A refund in parts fell short across a restore](a-refund-in-parts-falls-short-across-a-restore.md)
-- [A recall was dropped after a rollback and a cure](a-recall-can-be-dropped-after-a-rollback-and-a-cure.md)
-- [A relay at its quota kept an export without its cancel](a-full-relay-keeps-an-export-without-its-cancel.md)
-- [A forgotten refund of a forged payment can be charged to its payee's own money](a-forgotten-refund-of-a-forgery-can-cost-its-payee.md)
+- [A certificate that was handed in for the first time was said to be there already](a-certificate-was-called-a-duplicate-of-its-own-copy.md)
+- [After a change of authority, an old charter was locked out with a false hint](a-change-of-authority-locked-out-old-charters.md)
 - [A copy kept the volumes of another history](a-copy-kept-the-volumes-of-another-history.md)
 - [After a rollback, a correction paid or charged a stranger](a-correction-paid-a-stranger-after-a-rollback.md)
 - [A correction paid a sale that a purse had paid since the restore](a-correction-pays-a-sale-that-a-purse-has-paid.md)
 - [A debt to the treasury after a restore was never collected](a-debt-to-the-treasury-is-never-collected.md)
+- [A device that had not read its rights said "Not confirmed yet" for ever](a-device-that-had-not-read-its-rights-left-an-order-in-doubt.md)
+- [A drive that was unloaded at a relay parted an export from its cancel](a-drive-unloaded-at-a-relay-parted-an-export-from-its-cancel.md)
+- [A drive's export passed its cancel, which had just been skipped](a-drives-export-passed-its-skipped-cancel.md)
+- [After a restore, a recall that a restart had dropped took a later trip's load home](a-dropped-recall-took-a-later-trips-load.md)
 - [On a region's first day, a rollback that showed no outage gave out an account number again](a-first-day-rollback-gives-out-a-number-again.md)
 - [A forged payment that its payee had given back was taken from her again](a-forged-payment-that-was-given-back-was-taken-again.md)
+- [A forged refund to anyone blocked the true one](a-forged-refund-to-anyone-blocked-the-true-one.md)
+- [A forgotten refund of a forged payment can be charged to its payee's own money](a-forgotten-refund-of-a-forgery-can-cost-its-payee.md)
 - [Under a full cap, honest payments were refused after two days](a-full-cap-refused-honest-trade.md)
+- [A relay at its quota kept an export without its cancel](a-full-relay-keeps-an-export-without-its-cancel.md)
 - [The command line guessed the era, and an honest order was refused for good](a-guessed-era-had-an-honest-order-refused.md)
 - [A recall that came late took a later load](a-late-recall-took-a-later-load.md)
+- [A late retry of an order that was carried out was told `not_entitled`](a-late-retry-was-told-not-entitled.md)
 - [A shop's link had a purse on another island pay a sale, and home paid it again](a-link-had-a-purse-elsewhere-pay-a-sale.md)
+- [The destination's load freed an export from its damaged cancel](a-load-freed-an-export-from-its-damaged-cancel.md)
 - [A long reconciliation made sound books fail the deep audit](a-long-reconciliation-failed-the-deep-audit.md)
+- [A node that had mended its log set the region's elapsed time back to nothing](a-mended-node-set-the-regions-clock-to-nothing.md)
+- [A new recall was taken for an old one after a rollback](a-new-recall-was-dropped-after-a-rollback.md)
+- [A payment was refunded twice across a restore](a-payment-was-refunded-twice-across-a-restore.md)
 - [A purse paid a sale that a correction had already paid](a-purse-paid-a-sale-that-a-correction-had-paid.md)
 - [A recall that more than 64 loads had overtaken sent nothing](a-recall-behind-many-loads-sends-nothing.md)
+- [A recall was dropped after a rollback and a cure](a-recall-can-be-dropped-after-a-rollback-and-a-cure.md)
 - [A recall that met a freeze was lost](a-recall-that-met-a-freeze-was-lost.md)
+- [A recall that had not been honoured was dropped as an old one](a-recall-that-was-not-honoured-was-dropped-as-old.md)
+- [A refund in parts fell short across a restore](a-refund-in-parts-falls-short-across-a-restore.md)
+- [A refund that is refused for a credit that is later undone stays with the trader](a-refund-refused-for-a-credit-that-is-undone-stays-with-the-trader.md)
+- [A refund that came back left a sale paid twice](a-refund-that-came-back-left-a-sale-paid-twice.md)
+- [A refund that follows a forgotten one comes back whole](a-refund-that-follows-a-forgotten-one-comes-back-whole.md)
+- [A refund that left again was paid twice after a restore](a-refund-that-left-again-was-paid-twice-after-a-restore.md)
+- [A refund that went again was no refund to the till](a-refund-that-went-again-was-no-refund-to-the-till.md)
+- [A refund was charged though its payment went back to the payer](a-refund-was-charged-though-its-payment-went-back.md)
+- [A refund was refused because another history's payment had come back](a-refund-was-refused-for-another-historys-return.md)
 - [A sale that had been given back still turned its other payment away](a-refunded-sale-turned-its-other-payment-away.md)
+- [`resend` forgot a refusal before it had printed it](a-refusal-was-forgotten-before-it-was-printed.md)
+- [A relay dropped a cancel that was sealed under new keys](a-relay-dropped-a-cancel-after-a-rotation.md)
+- [A repeated recall could make a restarted node's books differ](a-repeated-recall-let-replicas-differ.md)
 - [A restarted node let a key past its budget](a-restarted-node-forgot-budgets.md)
+- [A retry said that nothing had happened, of an order that was applied](a-retry-said-busy-of-an-order-that-was-applied.md)
 - [A rotten node called sound peers lost, and their clocks wrong](a-rotten-node-called-sound-peers-lost.md)
 - [A salvage of a half-mended log passed for whole](a-salvage-of-a-half-mended-log-passed-for-whole.md)
+- [A salvage of a log that had lost its end passed for whole](a-salvage-of-a-log-that-had-lost-its-end-passed-for-whole.md)
+- [`resend` showed a payroll of 1,500.00 as 150000](a-saved-payroll-was-shown-in-minor-units.md)
+- [A second drive took an export without its cancel](a-second-drive-took-an-export-without-its-cancel.md)
+- [A second request left a recalled purse abroad](a-second-request-left-a-recalled-purse-abroad.md)
 - [A second restore, from a newer backup, revoked a key that the first had forgotten](a-second-restore-revokes-a-key-that-the-first-forgot.md)
 - [A stop froze a stranger who had been given a forgotten member's number](a-stop-froze-a-stranger-who-had-the-number.md)
 - [A thaw behind a fence sent a purse home twice](a-thaw-behind-a-fence-sent-a-purse-home-twice.md)
+- [An account that registrars had thawed was frozen again by a stop](a-thawed-account-was-frozen-again-by-a-stop.md)
 - [A theft from a purse was not listed](a-theft-from-a-purse-was-not-listed.md)
+- [A till said Paid of a sale whose refund a correction had charged](a-till-said-paid-of-a-sale-whose-refund-a-correction-charged.md)
+- [A till's "Refunded" could be three seconds old](a-tills-refunded-could-be-seconds-old.md)
+- [A trader could refund more of a sale than he had kept](a-trader-could-refund-more-of-a-sale-than-he-kept.md)
 - [With two terminals, a trustee signed two rival amendments, or wiped out a signature](a-trustee-signed-two-rival-amendments.md)
 - [A payment was sent after the buyer had abandoned it](abandoned-payment-was-sent.md)
 - [No alert fired for a peer that was never heard](alert-missed-a-peer-never-heard.md)
 - [After a restore, an allowance drew past its cap](allowance-drew-past-its-cap.md)
+- [An empty file held payments back, and nothing called it damaged](an-empty-file-was-not-called-damaged.md)
+- [An empty mount point in memory passed for a drive](an-empty-mount-point-in-memory-passed-for-a-drive.md)
+- [An empty mount point passed for a drive once it had been loaded](an-empty-mount-point-passed-for-a-drive-once-loaded.md)
+- [An empty mount point went unnoticed if the office's keys were on another file system](an-empty-mount-point-went-unnoticed-if-the-keys-were-elsewhere.md)
+- [An entry was dated before a pause of all five nodes](an-entry-was-dated-before-a-pause.md)
+- [An excuse stops at a named node without saying so](an-excuse-stops-at-a-named-node-without-saying-so.md)
 - [An expired order was good again when the region's time went back](an-expired-order-is-good-again-when-time-goes-back.md)
 - [After a change of keys, an export passed its cancel](an-export-passed-a-cancel-that-was-not-vouched-for.md)
 - [An export could pass its cancel when a relay changed leader](an-export-passed-its-cancel-at-a-relays-new-leader.md)
 - [An export passed its own cancel after the peer had skipped both](an-export-passed-its-skipped-cancel.md)
 - [An address with one digit too many was said to have the wrong form](an-extra-digit-was-not-called-a-typo.md)
+- [Of two confirmations, the older could be taken for the newer](an-old-confirmation-was-taken-for-the-newer.md)
+- [An old recall emptied a purse after its home was restored](an-old-recall-emptied-a-purse-after-a-restore.md)
+- [An old recall took a later load after a cure](an-old-recall-took-a-later-load-after-a-cure.md)
+- [An old store with no log was refused, but rewritten](an-old-store-with-no-log-was-rewritten.md)
+- [An older region took new cargo for a forgery](an-older-region-took-new-cargo-for-a-forgery.md)
+- [An older statement freed an export from its damaged cancel](an-older-statement-freed-an-export-from-its-damaged-cancel.md)
 - [An expired order that named no era was good again when the time went back](an-order-with-no-era-revives-when-time-goes-back.md)
+- [An overtaken recall took a later payment home when the clock went back](an-overtaken-recall-took-a-payment-when-the-clock-went-back.md)
+- [An unload called its own cargo "already here"](an-unload-called-its-own-cargo-already-here.md)
+- [An unload at a full relay counted its control twice](an-unload-counted-refused-control-twice.md)
 - [An audit without an operator's key said that everything was settled, from an old statement](audit-said-settled-from-an-old-statement.md)
 - [The audit said that everything was settled during a split](audit-said-settled-in-a-split.md)
 - [The audit and the console vouched for books that a restore had lost](audit-vouched-for-lost-books.md)
+- [`backup verify` never read the older state](backup-verify-never-read-the-older-state.md)
 - [A balance did not say that its region had been restored](balance-hid-a-fence.md)
+- [`balance` said that a purse was topped up, though it had stopped asking](balance-said-that-a-stopped-purse-was-topped-up.md)
+- [The wallet said "Nothing was paid" of a payment that the browser had sent twice](browsers-repeat-hid-a-payment.md)
 - [A closed account was reported as opened](closed-account-reported-as-opened.md)
 - [The command line picked the wrong account](command-line-guessed-the-account.md)
 - [Confirming the right time set it back, and expired orders](confirming-the-time-set-it-back.md)
@@ -187,22 +242,29 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [The corrections can leave forged money in a purse](forged-money-is-left-in-a-purse.md)
 - [After a restore, a payment to a forgotten purse went to the treasury](forgotten-purse-paid-to-the-treasury.md)
 - [History gave fewer lines than it was asked for](history-gave-fewer-lines-than-asked.md)
+- [Home and a purse abroad both paid a till on the member's own island](home-and-a-purse-abroad-both-paid-a-till-at-home.md)
 - [In a split, a member who went past the warning paid one sale from home and from a purse](home-and-purse-both-pay-in-a-split.md)
 - [Two devices that pressed together paid one sale from home and from a purse](home-and-purse-pay-in-the-same-moment.md)
 - [The hledger journal misdated lines, and booked a member's own money as income](journal-misdated-and-misbooked.md)
 - [A payment in JSON was called refused, and then paid](json-refusal-was-not-final.md)
 - [Junk on an earlier drive kept a true parcel off the next](junk-on-an-earlier-drive-kept-a-parcel-off-the-next.md)
 - [A key was called revoked that could still spend at home](key-revoked-at-a-purse-only.md)
+- [`/live?after=0` left lines out and did not say so](live-feed-dropped-lines-after-zero.md)
+- [A device that may only look said "Not confirmed yet" for ever](look-only-device-left-an-order-in-doubt.md)
 - [A new node joined machines that were given up for lost, and status called them healthy](lost-machines-passed-for-the-region.md)
 - [A memo reversed the amount beside it](memo-reversed-an-amount.md)
+- [`confirm` blamed load when the nodes lacked their keys](missing-keys-were-called-a-busy-node.md)
 - [Nothing noticed that a region had two histories](nothing-noticed-two-histories.md)
 - [Certificates in the last layout were not refused as older](older-certificates-were-not-refused-as-older.md)
+- [An older tab said "Returned" of a sale that another tab had since paid](older-tab-said-returned-of-a-paid-sale.md)
 - [One theft from a purse was repaid many times](one-theft-was-repaid-many-times.md)
 - [One theft was repaid twice, if the time had gone back or a payment was at sea](one-theft-was-repaid-twice-by-its-dates.md)
+- [An open wallet said that its island took no payments after the fence was lifted](open-wallet-missed-the-lift-of-a-fence.md)
 - [An order was paid again after the cure for a fork](order-paid-again-after-a-fork.md)
 - [A repeated payment was made twice while the first was being sent](pay-paid-twice-beside-resend.md)
 - [A payroll paid the wrong sum, and succeeded](payroll-paid-the-wrong-sum.md)
 - [A captured peer's bare word was drafted as proved](peers-word-drafted-as-proved.md)
+- [The phone that sent a sale from home could not pay it after the money came back](phone-could-not-pay-a-sale-that-came-back.md)
 - [A reconciliation that was drafted again was booked twice](reconciliation-booked-twice.md)
 - [A recovery took a mistyped key](recovery-took-a-mistyped-key.md)
 - [A refund went to a stranger after a restore](refund-went-to-a-stranger.md)
@@ -214,9 +276,13 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [After many blackouts, stale clocks took a region back ten days](stale-clocks-took-a-region-back-ten-days.md)
 - [Status asked for a vouch where none was needed](status-asked-for-a-vouch-too-soon.md)
 - [After a restore, `status` asked for founders who had started](status-asked-for-founders-who-had-started.md)
+- [`status` said that retired nodes were missing from the charter](status-called-retired-nodes-missing.md)
 - [`status` never counted down the wait of an idle restored region](status-never-counted-down-a-restored-regions-wait.md)
+- [`status` said that a region took payments with two nodes ready](status-said-that-two-nodes-take-payments.md)
+- [With an old charter, `status` passed without asking a successor](status-with-an-old-charter-passed-without-the-successor.md)
 - [After a mend, submit called an amendment applied that never was](submit-called-a-void-amendment-applied.md)
 - [Submitting an applied order said that nothing had changed](submit-said-nothing-changed.md)
+- [`submit --json` hid that a duplicate might be its own](submits-json-hid-that-a-duplicate-may-be-its-own.md)
 - [A successor in an added region kept other books, and paid from an empty treasury](successor-in-added-region-kept-other-books.md)
 - [A tab said "Nothing was paid" of a sale that another had paid](tab-denied-a-paid-sale.md)
 - [A tab said "Nothing was paid" of a payment that its duplicate had made](tab-denied-its-duplicates-payment.md)
@@ -225,124 +291,75 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [The deep audit passes a backup with local payments left out](the-deep-audit-passes-a-backup-with-payments-left-out.md)
 - [The runbook said that a backup held no secret](the-runbook-said-a-backup-held-no-secret.md)
 - [The runbook undersized disks for trade between regions](the-runbook-undersized-disks-for-trade.md)
+- [The same sums were booked twice if their rows came in another order](the-same-sums-in-another-order-were-booked-twice.md)
+- [The source's load freed an export from its damaged cancel](the-sources-load-freed-an-export-from-its-damaged-cancel.md)
 - [The wallet promised a debtor money that went to the treasury](the-wallet-promised-a-debtor-money-that-went-to-the-treasury.md)
+- [A till said "Refunded" of a sale that stood paid](till-called-a-paid-sale-refunded.md)
 - [A till took an earlier correction for its sale's](till-took-an-earlier-correction-for-its-sales.md)
 - [A till said "Waiting for payment" of a paid sale](till-waited-for-a-paid-sale.md)
 - [A top-up's certificate was read as a payment to the treasury](top-up-verified-as-paid-to-the-treasury.md)
 - [A treasury's payment abroad was paid twice](treasury-paid-abroad-twice.md)
+- [Two other regions pay one sale across a restore](two-other-regions-pay-one-sale-across-a-restore.md)
 - [Two payments with one index shared their refunds](two-payments-with-one-index-shared-their-refunds.md)
 - [After two regions' restores, a payment to a forgotten purse went to the treasury](two-restores-leave-a-purses-payment-with-the-treasury.md)
+- [Two restores left money in a purse that nobody could see](two-restores-left-money-in-a-purse-that-nobody-could-see.md)
 - [An order that was not paid came back after a power cut](unpaid-order-came-back.md)
 - [After a mend, `verify` showed a rival amendment like a true one](verify-passed-a-rival-after-a-mend.md)
 - [The wallet believed receipts that a restore had forgotten](wallet-believed-forgotten-receipts.md)
-- [A late retry of an order that was carried out was told `not_entitled`](a-late-retry-was-told-not-entitled.md)
-- [The same sums were booked twice if their rows came in another order](the-same-sums-in-another-order-were-booked-twice.md)
-- [`resend` forgot a refusal before it had printed it](a-refusal-was-forgotten-before-it-was-printed.md)
-- [A retry said that nothing had happened, of an order that was applied](a-retry-said-busy-of-an-order-that-was-applied.md)
-- [`resend` showed a payroll of 1,500.00 as 150000](a-saved-payroll-was-shown-in-minor-units.md)
-- [An account that registrars had thawed was frozen again by a stop](a-thawed-account-was-frozen-again-by-a-stop.md)
-- [An older region took new cargo for a forgery](an-older-region-took-new-cargo-for-a-forgery.md)
-- [A drive that was unloaded at a relay parted an export from its cancel](a-drive-unloaded-at-a-relay-parted-an-export-from-its-cancel.md)
-- [A drive's export passed its cancel, which had just been skipped](a-drives-export-passed-its-skipped-cancel.md)
-- [The wallet said "Nothing was paid" of a payment that the browser had sent twice](browsers-repeat-hid-a-payment.md)
-- [`/live?after=0` left lines out and did not say so](live-feed-dropped-lines-after-zero.md)
-- [An open wallet said that its island took no payments after the fence was lifted](open-wallet-missed-the-lift-of-a-fence.md)
-- [The phone that sent a sale from home could not pay it after the money came back](phone-could-not-pay-a-sale-that-came-back.md)
-- [A till said "Refunded" of a sale that stood paid](till-called-a-paid-sale-refunded.md)
 - [The wallet counted a refusal as read while its tab was hidden](wallet-dropped-a-refusal-nobody-saw.md)
-- [A refund that came back left a sale paid twice](a-refund-that-came-back-left-a-sale-paid-twice.md)
-- [An entry was dated before a pause of all five nodes](an-entry-was-dated-before-a-pause.md)
-- [A backup to an empty mount point did not say so](a-backup-to-an-empty-mount-point-did-not-say-so.md)
-- [A payment was refunded twice across a restore](a-payment-was-refunded-twice-across-a-restore.md)
-- [A refund was charged though its payment went back to the payer](a-refund-was-charged-though-its-payment-went-back.md)
-- [A salvage of a log that had lost its end passed for whole](a-salvage-of-a-log-that-had-lost-its-end-passed-for-whole.md)
-- [An old store with no log was refused, but rewritten](an-old-store-with-no-log-was-rewritten.md)
-- [With an old charter, `status` passed without asking a successor](status-with-an-old-charter-passed-without-the-successor.md)
-- [Two restores left money in a purse that nobody could see](two-restores-left-money-in-a-purse-that-nobody-could-see.md)
-- [An old recall emptied a purse after its home was restored](an-old-recall-emptied-a-purse-after-a-restore.md)
-- [The destination's load freed an export from its damaged cancel](a-load-freed-an-export-from-its-damaged-cancel.md)
-- [A relay dropped a cancel that was sealed under new keys](a-relay-dropped-a-cancel-after-a-rotation.md)
-- [A certificate that was handed in for the first time was said to be there already](a-certificate-was-called-a-duplicate-of-its-own-copy.md)
-- [An empty file held payments back, and nothing called it damaged](an-empty-file-was-not-called-damaged.md)
-- [An older statement freed an export from its damaged cancel](an-older-statement-freed-an-export-from-its-damaged-cancel.md)
-- [The source's load freed an export from its damaged cancel](the-sources-load-freed-an-export-from-its-damaged-cancel.md)
-- [A refund that left again was paid twice after a restore](a-refund-that-left-again-was-paid-twice-after-a-restore.md)
-- [A device that may only look said "Not confirmed yet" for ever](look-only-device-left-an-order-in-doubt.md)
-- [An older tab said "Returned" of a sale that another tab had since paid](older-tab-said-returned-of-a-paid-sale.md)
-- [A forged refund to anyone blocked the true one](a-forged-refund-to-anyone-blocked-the-true-one.md)
-- [An empty mount point went unnoticed if the office's keys were on another file system](an-empty-mount-point-went-unnoticed-if-the-keys-were-elsewhere.md)
-- [An unload at a full relay counted its control twice](an-unload-counted-refused-control-twice.md)
-- [A second request left a recalled purse abroad](a-second-request-left-a-recalled-purse-abroad.md)
-- [An old recall took a later load after a cure](an-old-recall-took-a-later-load-after-a-cure.md)
-- [A node that had mended its log set the region's elapsed time back to nothing](a-mended-node-set-the-regions-clock-to-nothing.md)
-- [A refund was refused because another history's payment had come back](a-refund-was-refused-for-another-historys-return.md)
-- [An empty mount point in memory passed for a drive](an-empty-mount-point-in-memory-passed-for-a-drive.md)
-- [A new recall was taken for an old one after a rollback](a-new-recall-was-dropped-after-a-rollback.md)
-- [A refund that went again was no refund to the till](a-refund-that-went-again-was-no-refund-to-the-till.md)
-- [An empty mount point passed for a drive once it had been loaded](an-empty-mount-point-passed-for-a-drive-once-loaded.md)
-- [`submit --json` hid that a duplicate might be its own](submits-json-hid-that-a-duplicate-may-be-its-own.md)
-- [A device that had not read its rights said "Not confirmed yet" for ever](a-device-that-had-not-read-its-rights-left-an-order-in-doubt.md)
-- [A till's "Refunded" could be three seconds old](a-tills-refunded-could-be-seconds-old.md)
-- [A second drive took an export without its cancel](a-second-drive-took-an-export-without-its-cancel.md)
-- [`balance` said that a purse was topped up, though it had stopped asking](balance-said-that-a-stopped-purse-was-topped-up.md)
-- [A recall that had not been honoured was dropped as an old one](a-recall-that-was-not-honoured-was-dropped-as-old.md)
-- [An overtaken recall took a later payment home when the clock went back](an-overtaken-recall-took-a-payment-when-the-clock-went-back.md)
-- [After a change of authority, an old charter was locked out with a false hint](a-change-of-authority-locked-out-old-charters.md)
-- [Of two confirmations, the older could be taken for the newer](an-old-confirmation-was-taken-for-the-newer.md)
-- [`backup verify` never read the older state](backup-verify-never-read-the-older-state.md)
-- [`confirm` blamed load when the nodes lacked their keys](missing-keys-were-called-a-busy-node.md)
-- [`status` said that retired nodes were missing from the charter](status-called-retired-nodes-missing.md)
-- [`status` said that a region took payments with two nodes ready](status-said-that-two-nodes-take-payments.md)
-- [A repeated recall could make a restarted node's books differ](a-repeated-recall-let-replicas-differ.md)
-- [A till said Paid of a sale whose refund a correction had charged](a-till-said-paid-of-a-sale-whose-refund-a-correction-charged.md)
-- [A trader could refund more of a sale than he had kept](a-trader-could-refund-more-of-a-sale-than-he-kept.md)
-- [Home and a purse abroad both paid a till on the member's own island](home-and-a-purse-abroad-both-paid-a-till-at-home.md)
-- [An unload called its own cargo "already here"](an-unload-called-its-own-cargo-already-here.md)
-- [After a restore, a recall that a restart had dropped took a later trip's load home](a-dropped-recall-took-a-later-trips-load.md)
-- [A cancel that awaited a volume was dropped, and its payment credited](a-cancel-that-awaited-a-volume-was-dropped.md)
 
 ## Crashes, hangs, and what stays stuck
 
 **Open**
 
+- [Unsettled exports in a lost volume never settle, and those under a cap hold up others](exports-in-a-lost-volume-never-settle.md)
 - [A fork in which both branches added a region under one id cannot be mended](rival-regions-under-one-id-cannot-be-mended.md)
 - [Rot in the last writes of all five logs stops a region](rot-at-the-end-of-all-five-logs-stops-the-region.md)
-- [Five stores that each need a bad block to start do not mend each other](stores-that-cannot-start-do-not-mend-each-other.md)
-- [Two disks lost before a dead node's successor votes stop the region](two-disks-lost-before-a-successor-votes.md)
-- [Ruined headers in three logs stop the region, even if their segments held nothing](ruined-headers-in-three-logs-stop-the-region.md)
-- [Unsettled exports in a lost volume never settle, and those under a cap hold up others](exports-in-a-lost-volume-never-settle.md)
-- [The deep audit holds every till sale in memory](the-deep-audit-holds-every-sale-in-memory.md)
 - [Rot in a record without entries, in all five logs, stops a region](rot-in-an-empty-record-of-all-five-logs-stops-the-region.md)
+- [Ruined headers in three logs stop the region, even if their segments held nothing](ruined-headers-in-three-logs-stop-the-region.md)
+- [Five stores that each need a bad block to start do not mend each other](stores-that-cannot-start-do-not-mend-each-other.md)
+- [The deep audit holds every till sale in memory](the-deep-audit-holds-every-sale-in-memory.md)
+- [Two disks lost before a dead node's successor votes stop the region](two-disks-lost-before-a-successor-votes.md)
 
 **Fixed**
 
 - [A backlog never crossed a relay that was switched off between its windows](a-backlog-never-crossed-a-forgetful-relay.md)
 - [A bad block was not mended until a whole sound store could replace it](a-bad-block-waits-for-a-whole-sound-store.md)
+- [A few seconds of failed reads condemned five sound stores](a-brief-read-error-condemned-five-sound-stores.md)
 - [A disk that was briefly full refused every later snapshot](a-briefly-full-disk-refused-every-snapshot.md)
 - [A broken connection wasted a long copy](a-broken-connection-wasted-a-long-copy.md)
 - [A current disk was taken for an old one, and its region stayed stopped](a-current-disk-was-taken-for-an-old-one.md)
 - [A dead leaver kept its vote, and a living one lost it](a-dead-leaver-kept-its-vote.md)
+- [A deep audit gave up at one bad node, and did not say why](a-deep-audit-gave-up-at-one-bad-node.md)
 - [After many power cuts, most of a sound drive was skipped](a-drive-was-half-skipped-after-many-power-cuts.md)
 - [One failed write while a snapshot was installed hung the node](a-failed-install-hung-the-node.md)
 - [After a kill and then a pulled stick, a file had to be put back by hand](a-file-must-be-put-back-by-hand-after-a-kill-and-a-pull.md)
 - [A forged outcome made every confirmation panic](a-forged-outcome-made-every-confirmation-panic.md)
 - [A founder whose ledger hung at its first write did not know it](a-founders-first-write-was-not-watched.md)
 - [An island with only a boat reached only its ports of call](a-harbour-kept-a-boats-cargo-for-others.md)
+- [A large parcel never fitted a relay's leader that was short of disk](a-large-parcel-never-fitted-a-leader-short-of-disk.md)
+- [A relay's leader that was short of disk swallowed all cargo](a-leader-short-of-disk-swallowed-relayed-cargo.md)
 - [A leader that alone could not call out kept the lead](a-leader-that-could-not-call-out-kept-the-lead.md)
 - [A living leaver lost its vote before a dead one](a-living-leaver-lost-its-vote.md)
 - [A long purse could keep a confirmation from being made](a-long-purse-kept-a-confirmation-from-being-made.md)
+- [A region that had lost a volume could never be backed up again](a-lost-volume-ended-all-backups.md)
+- [One lost volume stopped all trade with a neighbour](a-lost-volume-stopped-all-trade-with-a-neighbour.md)
 - [A relay that lied swallowed others' cargo](a-lying-relay-swallowed-cargo.md)
 - [A new cap did not return a held export that was late or recalled](a-new-cap-kept-what-could-never-be-credited.md)
 - [A sound node that had missed 256 elections never came back](a-node-that-missed-256-elections-never-came-back.md)
 - [A patch deleted a volume that was arriving](a-patch-deleted-a-volume-that-was-arriving.md)
+- [A power cut just after a gap in the log was crossed stopped the region](a-power-cut-just-after-crossing-a-gap-stopped-the-region.md)
 - [A relay never offered a skipped parcel again](a-relay-never-offered-a-skipped-parcel-again.md)
 - [A relay with no room still drew the cargo](a-relay-with-no-room-drew-the-cargo.md)
 - [A returning node stopped a region that had two full disks](a-returning-node-stopped-a-region-with-full-disks.md)
+- [The correction of a sale stopped all five nodes, at every start](a-sales-correction-stopped-all-five-nodes.md)
+- [A start that was mended from its mark wrote a passing gap down for good](a-start-mended-from-its-mark-wrote-a-passing-gap-down.md)
 - [A successor waited too long for its vote](a-successor-waited-too-long-for-its-vote.md)
 - [A successor said that it was ready before it had a vote, and two lost disks then stopped the region](a-successor-was-ready-before-it-voted.md)
 - [A thief's debt on the budget outlived a recovery](a-thiefs-debt-outlived-a-recovery.md)
 - [An authority that was no certificate could be signed](an-authority-that-was-no-certificate-was-signed.md)
 - [An emptied node never returned, since each change of leader wasted its copy](an-emptied-node-never-returned.md)
+- [An excuse never reached a voter that was being replaced](an-excuse-never-reached-a-voter-that-was-being-replaced.md)
 - [An unreadable sector kept a node down](an-unreadable-sector-kept-a-node-down.md)
 - [The certificate authority could not be replaced, and nothing warned that certificates would lapse](authority-could-not-be-replaced.md)
 - [A backup waited for ever on a silent node](backup-waited-for-a-silent-node.md)
@@ -352,8 +369,12 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A drafted correction stopped every node](correction-stopped-every-node.md)
 - [`corrections` held all of a region's trade in memory](corrections-held-all-trade-in-memory.md)
 - [A dead second device kept its node down](dead-mark-device-kept-a-node-down.md)
+- [Failed reads of the log at one start were taken for rot for good](failed-reads-of-the-log-were-taken-for-rot-for-good.md)
 - [Each failed start left a log segment behind](failed-starts-left-log-segments.md)
 - [Founders that held one amendment under different signatures never met](founders-with-other-signatures-never-met.md)
+- [Four nodes that lacked a volume waited for a successor that had never run, and that nobody could excuse](four-nodes-waited-for-a-successors-word-on-a-volume.md)
+- [Four nodes that lacked a volume waited for ever for the fifth, though it was excused](four-nodes-waited-for-the-fifths-word-on-a-volume.md)
+- [A stolen key's junk held older exports on a ferry for good](junk-held-old-exports-on-a-ferry-for-good.md)
 - [A killed founding or restore could not be repeated](killed-founding-or-restore-could-not-be-repeated.md)
 - [A key whose making was killed could not be made again](killed-key-could-not-be-made-again.md)
 - [Loads kept failing behind inbound cargo, and --new failed for good](loads-failed-behind-inbound-cargo.md)
@@ -363,46 +384,32 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Mending a log's last write hid the sound entries before a gap](mending-the-last-write-hid-sound-entries.md)
 - [New terms left a purse empty when an old grant was refused](new-terms-left-a-purse-empty.md)
 - [An order stayed "not confirmed" for ever once the device had a new key](old-keys-order-never-confirmed.md)
+- [One bad bit stopped a pair's exports on a ferry for good](one-bad-bit-stopped-a-ferrys-exports.md)
 - [One bad block on one node stopped every backup](one-bad-block-stopped-every-backup.md)
 - [`pending` held all of a firm's exports in memory](pending-held-every-export-in-memory.md)
 - [A charter could have a quorum that signs no order, or one that forks](quorum-that-could-not-work.md)
+- [Reads that failed now and then condemned five sound stores](reads-that-failed-now-and-then-condemned-five-sound-stores.md)
 - [Cargo in a chain of relays never arrived once its destination had replaced all five nodes](relays-kept-cargo-that-nobody-could-open.md)
 - [A region could not be restored without four of its five homes](restore-needed-four-old-homes.md)
 - [A retry waited for ever behind a suspended command](retry-waited-for-a-suspended-command.md)
 - [Rot in all five logs stopped a region, though each entry had sound copies](rot-in-all-five-logs-stops-the-region.md)
 - [One flipped bit in the header of three logs stopped the region](rot-in-three-log-headers-stopped-the-region.md)
 - [Rot in the newest record of three logs stopped a region](rot-in-three-newest-records-stops-the-region.md)
+- [The demo's wallet lost its purses at the second visit](the-demos-wallet-lost-its-purses-at-the-second-visit.md)
 - [The log was trimmed past a copy in progress](the-log-was-trimmed-past-a-copy.md)
 - [The scrub began again at each start](the-scrub-began-again-at-each-start.md)
 - [The shipped unit and container could not do what the runbook said](the-shipped-unit-could-not-follow-the-runbook.md)
 - [The time stayed ahead for good after clocks were set one at a time](the-time-stayed-ahead-of-clocks-that-were-set-in-steps.md)
 - [Three intact nodes paid nothing after a blackout](three-nodes-paid-nothing-after-a-blackout.md)
 - [One bad bit in each of three logs ended a region](three-rotten-logs-ended-a-region.md)
+- [Three rotten logs stopped a region whose sound ones were a write behind](three-rotten-logs-stopped-a-region-whose-sound-ones-were-behind.md)
 - [A rotten block in three stores stopped a region at a plain restart](three-rotten-stores-ended-a-region.md)
 - [Two branches of a charter gave the next id to different regions](two-branches-gave-the-next-id-to-different-regions.md)
 - [Two damaged disks stopped a region that had just been restored](two-damaged-disks-stopped-a-region-just-restored.md)
+- [Two new disks waited for each other over a volume that was lost](two-new-disks-waited-for-each-other-over-a-lost-volume.md)
+- [Two nodes that had set aside the only copies of a volume waited for each other](two-stores-set-aside-waited-for-each-other.md)
 - [`vouch` refused a node that was being replaced](vouch-refused-a-node-that-was-being-replaced.md)
 - [After a restore a wallet could never use its purse there again](wallet-lost-its-purse-after-a-restore.md)
-- [A region that had lost a volume could never be backed up again](a-lost-volume-ended-all-backups.md)
-- [Three rotten logs stopped a region whose sound ones were a write behind](three-rotten-logs-stopped-a-region-whose-sound-ones-were-behind.md)
-- [A few seconds of failed reads condemned five sound stores](a-brief-read-error-condemned-five-sound-stores.md)
-- [A relay's leader that was short of disk swallowed all cargo](a-leader-short-of-disk-swallowed-relayed-cargo.md)
-- [One bad bit stopped a pair's exports on a ferry for good](one-bad-bit-stopped-a-ferrys-exports.md)
-- [The correction of a sale stopped all five nodes, at every start](a-sales-correction-stopped-all-five-nodes.md)
-- [Reads that failed now and then condemned five sound stores](reads-that-failed-now-and-then-condemned-five-sound-stores.md)
-- [A stolen key's junk held older exports on a ferry for good](junk-held-old-exports-on-a-ferry-for-good.md)
-- [A large parcel never fitted a relay's leader that was short of disk](a-large-parcel-never-fitted-a-leader-short-of-disk.md)
-- [The demo's wallet lost its purses at the second visit](the-demos-wallet-lost-its-purses-at-the-second-visit.md)
-- [Failed reads of the log at one start were taken for rot for good](failed-reads-of-the-log-were-taken-for-rot-for-good.md)
-- [Four nodes that lacked a volume waited for ever for the fifth, though it was excused](four-nodes-waited-for-the-fifths-word-on-a-volume.md)
-- [Two new disks waited for each other over a volume that was lost](two-new-disks-waited-for-each-other-over-a-lost-volume.md)
-- [A deep audit gave up at one bad node, and did not say why](a-deep-audit-gave-up-at-one-bad-node.md)
-- [One lost volume stopped all trade with a neighbour](a-lost-volume-stopped-all-trade-with-a-neighbour.md)
-- [Two nodes that had set aside the only copies of a volume waited for each other](two-stores-set-aside-waited-for-each-other.md)
-- [Four nodes that lacked a volume waited for a successor that had never run, and that nobody could excuse](four-nodes-waited-for-a-successors-word-on-a-volume.md)
-- [A power cut just after a gap in the log was crossed stopped the region](a-power-cut-just-after-crossing-a-gap-stopped-the-region.md)
-- [A start that was mended from its mark wrote a passing gap down for good](a-start-mended-from-its-mark-wrote-a-passing-gap-down.md)
-- [An excuse never reached a voter that was being replaced](an-excuse-never-reached-a-voter-that-was-being-replaced.md)
 
 ## Security
 
@@ -416,10 +423,9 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Fixed**
 
-- [A cap that a thief forged while a region was being restored outlasted the cure](a-cap-forged-during-a-restore-outlasts-the-cure.md)
-- [Retired keys can forge an export of their own time that has yet to arrive](retired-keys-forge-what-is-still-at-sea.md)
 - [A backup brought another past of the charter](a-backup-brought-another-past-of-the-charter.md)
 - [A backup verified with a false stop in it, or with a cure in the wrong place](a-backup-with-a-false-stop-or-cure-verified.md)
+- [A cap that a thief forged while a region was being restored outlasted the cure](a-cap-forged-during-a-restore-outlasts-the-cure.md)
 - [A cap was filled a second time after a restore](a-cap-was-filled-again-after-a-restore.md)
 - [A captured region brings every other region's disks low in a week](a-captured-region-brings-disks-low.md)
 - [A chosen id made an old cap, recovery or thaw good again](a-chosen-id-revived-an-old-draft.md)
@@ -434,18 +440,23 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A refusal named the purses that other people had paid](a-refusal-named-other-peoples-purses.md)
 - [A registrar saw the treasury's balance](a-registrar-saw-the-treasurys-balance.md)
 - [A replaced authority came back, if it was written differently](a-replaced-authority-returned.md)
+- [In a region that had once been restored, every later restart let a forged statement set its caps](a-restart-let-a-forged-statement-set-caps.md)
+- [A restore forgets a cap, if no statement brings it back before the region reopens](a-restore-forgets-a-cap-that-nobody-heard-of.md)
 - [A restore forgot the caps set since its backup, though other regions had heard from it since](a-restore-forgets-newer-caps.md)
 - [A revoked key writes to the log for nothing](a-revoked-key-writes-to-the-log-for-nothing.md)
 - [The Go client trusted a stolen API key after its node was replaced](a-stolen-api-key-outlives-its-node.md)
 - [A stranger's recovery copy was read in place of a sound file](a-strangers-recovery-copy-was-read-for-a-file.md)
 - [A stranger's swollen certificates could take gigabytes at the peer and link ports](a-swollen-certificate-took-gigabytes-at-the-peer-and-link-ports.md)
 - [A thief barred a member from a purse that she had yet to load](a-thief-barred-a-member-from-a-purse-to-come.md)
+- [A thief can bring back a cap while a region is being restored, and it outlasts the cure](a-thief-can-revive-a-cap-during-a-restore.md)
 - [A thief reads a purse after the cure](a-thief-reads-a-purse-after-the-cure.md)
 - [A thief's standing allowance outlived the recovery](a-thiefs-allowance-outlived-the-recovery.md)
 - [A thief's revocation at a purse froze the account at home](a-thiefs-revocation-froze-the-home-account.md)
 - [A treasurer could read another region's treasury](a-treasurer-read-another-regions-treasury.md)
+- [An accomplice with forged money can get his region's large exports refused](accomplice-fills-an-honest-regions-share.md)
 - [With a few payments, an accomplice stopped all his region's exports](an-accomplice-stopped-his-regions-small-payments.md)
 - [An operator's key could hold an office](an-operators-key-could-hold-an-office.md)
+- [Dismissed trustees' keys set a cap during a restore](dismissed-trustees-set-a-cap-during-a-restore.md)
 - [A doctored backup verified, and sent a member's loads to its keeper](doctored-backup-verified.md)
 - [A false copy of the charter stayed on a phone, and diverted payments](false-charter-stays-on-the-phone.md)
 - [False headers stayed in the wallet's cache](false-headers-stayed-in-the-cache.md)
@@ -457,6 +468,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Idle sockets on the peer port kept nodes from reconnecting](idle-sockets-kept-peers-out.md)
 - [Junk that a relay left on a drive kept the true cargo off it](junk-from-a-relay-kept-cargo-off-a-drive.md)
 - [A killed rotation kept retired secrets for ever](killed-rotation-kept-retired-secrets.md)
+- [Accounts that listed a member's key later hid her own](later-accounts-hid-a-members-own.md)
 - [Any key listed every member's name, by counting](names-were-listed-by-counting.md)
 - [One forged export made a region refuse every import](one-forgery-shut-out-every-region.md)
 - [One checkpoint key keeps its region's true cargo off a relay](one-key-keeps-true-cargo-off-a-relay.md)
@@ -468,6 +480,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Another region's empty purses took every feed](purses-took-every-feed.md)
 - [Registrars could recover a purse that a thief had made up](registrars-recovered-a-purse-that-a-thief-made-up.md)
 - [Retired keys could halt a stream for ever after](retired-keys-could-halt-a-stream.md)
+- [Retired keys can forge an export of their own time that has yet to arrive](retired-keys-forge-what-is-still-at-sea.md)
 - [Retired keys could make a parcel that was early for ever](retired-keys-made-a-parcel-that-was-early-for-ever.md)
 - [Retired keys minted at a region that was added later, or was fenced](retired-keys-minted-at-a-new-or-fenced-region.md)
 - [Retired keys minted where only the amendment had arrived](retired-keys-minted-before-the-statement.md)
@@ -480,12 +493,6 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Trustees lifted a fence without the cap that they themselves had signed](trustees-lifted-a-fence-without-the-cap-they-had-signed.md)
 - [Two rotations in one split lengthened the oldest keys' time](two-rotations-lengthened-the-oldest-keys-time.md)
 - [Bodies that nothing read were not counted](unread-bodies-were-not-counted.md)
-- [Accounts that listed a member's key later hid her own](later-accounts-hid-a-members-own.md)
-- [In a region that had once been restored, every later restart let a forged statement set its caps](a-restart-let-a-forged-statement-set-caps.md)
-- [Dismissed trustees' keys set a cap during a restore](dismissed-trustees-set-a-cap-during-a-restore.md)
-- [An accomplice with forged money can get his region's large exports refused](accomplice-fills-an-honest-regions-share.md)
-- [A restore forgets a cap, if no statement brings it back before the region reopens](a-restore-forgets-a-cap-that-nobody-heard-of.md)
-- [A thief can bring back a cap while a region is being restored, and it outlasts the cure](a-thief-can-revive-a-cap-during-a-restore.md)
 
 ## Under load
 
@@ -513,6 +520,11 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 - [A doctored backup could drop a revocation or a freeze that only a purse remembers](a-doctored-backup-can-drop-what-only-a-purse-remembers.md)
 - [A doctored backup could change which of a peer's words on keys count](a-doctored-backup-could-change-whose-word-on-keys-counts.md)
+- [A doctored backup could misstate paid sales, and payments between a member's purses](a-doctored-backup-could-misstate-sales-and-own-purses.md)
+- [A doctored backup was refused for the wrong reason](a-doctored-backup-was-refused-for-the-wrong-reason.md)
+- [A kept log's test no longer saw a shared file reused](a-kept-logs-test-no-longer-reused-a-shared-file.md)
+- [A refund hid whether a charge found its purse](a-refund-hid-whether-a-charge-found-its-purse.md)
+- [A small budget hid whether a node knew that it was stale](a-small-budget-hid-whether-a-node-knew-it-was-stale.md)
 - [A test had one minute in which to fill a node](a-test-had-one-minute-to-fill-a-node.md)
 - [The drill's phones kept another time than its checker](drill-workers-kept-other-time.md)
 - [No alert saw a node that kept crashing](no-alert-saw-a-crash-loop.md)
@@ -523,17 +535,13 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [After one region's restore the simulation stopped judging the others](simulation-stopped-judging-after-a-restore.md)
 - [Tests assumed that a leader was known, and that a batch had been paid](tests-assumed-a-leader-and-ignored-answers.md)
 - [Tests took an election for a fault of the node's](tests-took-an-election-for-a-fault.md)
+- [The adversary judged void statements only by what the ledger took](the-adversary-offered-void-statements-only-to-the-ledger.md)
 - [The deep audit passed a recall of almost any amount](the-deep-audit-passed-a-recall-of-any-amount.md)
 - [Two attacks of the hostile flood tried nothing](the-drills-far-regions-were-never-understood.md)
-- [The simulation spared its regions three faults](the-simulation-spared-regions-three-faults.md)
-- [The simulation took a purse's doubt for a final answer](the-simulation-took-a-purses-doubt-for-final.md)
-- [A doctored backup could misstate paid sales, and payments between a member's purses](a-doctored-backup-could-misstate-sales-and-own-purses.md)
-- [A doctored backup was refused for the wrong reason](a-doctored-backup-was-refused-for-the-wrong-reason.md)
-- [A kept log's test no longer saw a shared file reused](a-kept-logs-test-no-longer-reused-a-shared-file.md)
-- [A refund hid whether a charge found its purse](a-refund-hid-whether-a-charge-found-its-purse.md)
-- [A small budget hid whether a node knew that it was stale](a-small-budget-hid-whether-a-node-knew-it-was-stale.md)
-- [The adversary judged void statements only by what the ledger took](the-adversary-offered-void-statements-only-to-the-ledger.md)
 - [The relay's test rotated a key that need not have sealed the parcel](the-relay-test-rotated-a-key-that-sealed-nothing.md)
 - [The simulation believed a node that said a volume was mended](the-simulation-believed-that-a-volume-was-mended.md)
+- [The simulation spared its regions three faults](the-simulation-spared-regions-three-faults.md)
+- [The simulation took a purse's doubt for a final answer](the-simulation-took-a-purses-doubt-for-final.md)
+- [The storm took a client's doubt for a wrong answer](the-storm-took-a-clients-doubt-for-a-wrong-answer.md)
 - [The test of a host's share paid too little](the-test-of-a-hosts-share-paid-too-little.md)
 - [The test of a sweep's cost passed over no run](the-test-of-a-sweeps-cost-passed-over-no-run.md)

@@ -1,7 +1,7 @@
 # An export passes a relay's lost cancel that no statement counts
 
 - Kind: wrong answer
-- State: open
+- State: limit
 - Test: `api.TestAnExportWaitsForADamagedCancelThatIsNewerThanEveryStatement`, `courier.TestARelayKeepsNoExportWhoseCancelIsOverTheQuotaAndNewerThanEveryStatement`
 
 ## How it showed
@@ -20,6 +20,11 @@ would let one stolen key's junk, which is never supplied again, do the same.
 
 [Going by the source's statement](a-full-relay-keeps-an-export-without-its-cancel.md) was built for a full quota, and cures every case in which a statement counts the cancel. Both tests here still fail with it.
 Beyond the statement, a true cancel and a thief's junk have the same label, and a relay sees no more.
+
+## Why no fix is possible
+
+A relay must either hold exports behind anything that might be their cancel, which lets junk stop a pair's payments, or pass some whose cancel it has lost.
+A cancel is a request. The payment still has one outcome, and the payer is told it.
 
 ## Known issue
 

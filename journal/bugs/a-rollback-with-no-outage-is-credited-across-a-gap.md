@@ -1,7 +1,7 @@
 # A rollback that shows no outage is credited across a gap
 
 - Kind: lost data
-- State: open
+- State: limit
 - Test: `ledger.TestARollbackThatShowsNoOutageIsNotCreditedAcrossAGap`
 
 ## How it showed

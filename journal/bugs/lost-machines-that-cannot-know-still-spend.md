@@ -1,7 +1,7 @@
 # Machines given up for lost still spend, if they cannot know that they were long off
 
 - Kind: lost data
-- State: open
+- State: limit
 - Test: `node.TestLostMachinesWhoseClocksWereWipedAcknowledgeNoPayment`
 
 ## How it showed

@@ -1,7 +1,7 @@
 # A restore brings back a key whose revocation no other region has confirmed
 
 - Kind: lost data
-- State: open
+- State: limit
 - Test: `audit.TestAKeyRevokedSinceTheBackupStaysRevoked`
 
 ## How it showed

@@ -1,7 +1,7 @@
 # A machine put back with its mark loses payments, if its peers heard nothing since
 
 - Kind: lost data
-- State: open
+- State: limit
 - Test: `consensus.TestAResumedSnapshotLosesNoPaymentThoughNobodyHeardItsLaterWrites`, `consensus.TestTwoMachinesThatArePutBackLoseNothingThoughTheThirdHeardNothing`
 
 ## How it showed
