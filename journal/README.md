@@ -34,6 +34,7 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | [Restores](restores.md) | Account numbers, ids and keys that a restored region has forgotten |
 | [Backups that add only what is new](backups.md) | An encrypted directory that may be interrupted, and a restore that serves before its history has come |
 | [Recovery by hand](recovery.md) | Corrections that nobody has to add up, salvage, cursors, and orders that arrive out of turn |
+| [Recovery by cases](recovery-by-cases.md) | Why corrections are plain, and what is still owed is worked out apart |
 | [Stolen keys](stolen-keys.md) | A cure that cured nothing, since it asked the suspect keys where they themselves stopped |
 | [One root of trust](root-of-trust.md) | A charter that vouches for itself, and mending a fork of it without undoing anything |
 
