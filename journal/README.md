@@ -33,6 +33,8 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | [Forks](forks.md) | Noticing that a region has told two histories, and the way back |
 | [Restores](restores.md) | Account numbers, ids and keys that a restored region has forgotten |
 | [Backups that add only what is new](backups.md) | An encrypted directory that may be interrupted, and a restore that serves before its history has come |
+| [A backup that follows the log](backup-follower.md) | A sixth machine that cannot read its copy, and that nothing waits for |
+| [Safe defaults for backups](backup-defaults.md) | An alarm after 26 hours, and no backup on the office's own disk |
 | [Recovery by hand](recovery.md) | Corrections that nobody has to add up, salvage, cursors, and orders that arrive out of turn |
 | [Recovery by cases](recovery-by-cases.md) | Why corrections are plain, and what is still owed is worked out apart |
 | [Stolen keys](stolen-keys.md) | A cure that cured nothing, since it asked the suspect keys where they themselves stopped |
@@ -163,6 +165,7 @@ missed their class. Then the mended system was attacked again, by people who had
 The fixes of the correctness round were each given to a reader who had not written them.
 
 - [Review: amendments, caps, sales and connections](reviews/amendments-caps-sales.md)
+- [Review: the backup follower](reviews/backup-follower.md)
 - [Review: budgets, revoked keys, relays and statements](reviews/budgets-relays-and-statements.md)
 - [Review: caps after a restore, cures, and three doubts](reviews/caps-and-cures.md)
 - [Short certificates, repeated removals, joiners' ids and signed caps](reviews/certificates-and-caps.md)

@@ -25,6 +25,7 @@ func TestAFollowersKeyCanOnlyFollowAndOnlyWhileAnOperatorAllowsIt(t *testing.T) 
 	refused(allow(grant, secret, r.ID))(t, client.CodeCannot)
 	refused(allow(grant, r.officers.Operator, r.ID+1))(t, client.CodeCannot)
 	refused(allow(client.FollowerGrant{Number: 1, Follower: secret.Key()}, r.officers.Operator, r.ID))(t, client.CodeCannot)
+	refused(allow(grantTo(t, r.officers.Operator), r.officers.Operator, r.ID))(t, client.CodeCannot)
 	refused(follower.FollowLog(r.ctx, request))(t, client.CodeForbidden)
 	if answer := must(follower.Copied(r.ctx))(t); answer.Following || answer.Copied {
 		t.Errorf("with no follower: %+v", answer)

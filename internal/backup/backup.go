@@ -67,6 +67,15 @@ type Dir struct {
 	Recipients Recipients
 	// PieceBytes is the length at which a file is continued in another. Zero is the default.
 	PieceBytes int64
+	// Mounted, if set, fails while Path leads under a bare mount point. A Follower asks before each step.
+	Mounted func() error
+}
+
+func (d Dir) checkMounted() error {
+	if d.Mounted == nil {
+		return nil
+	}
+	return d.Mounted()
 }
 
 func (d Dir) path(names ...string) string {

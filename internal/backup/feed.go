@@ -22,6 +22,8 @@ type Request struct {
 
 	// DataKey, in a request for the log, is that of the segment being written.
 	DataKey uint64 `json:"data_key,omitempty"`
+	// Lacking, in one, means that its base is without some volumes.
+	Lacking bool `json:"lacking,omitempty"`
 	// Held and Last, in a request for a base, are the files and the base that it has.
 	Held []volume.Hash `json:"held,omitempty"`
 	Last *Summary      `json:"last,omitempty"`
@@ -36,6 +38,8 @@ type verdict struct {
 	// AsOf is the region's time when the last entry sent was the newest, or zero if that is not known.
 	AsOf charter.Time `json:"as_of,omitempty"`
 	Base *Summary     `json:"base,omitempty"`
+	// Whole tells a follower that is Lacking that the node has every volume.
+	Whole bool `json:"whole,omitempty"`
 }
 
 type outcome string
@@ -57,13 +61,16 @@ const runBytes = 256 << 10
 type Feed struct {
 	recipients Recipients
 	keyID      string
+	books      *store.Store
 
 	mu  sync.Mutex
 	key dataKey
 }
 
-// NewFeed returns a Feed that encrypts to the recipients.
-func NewFeed(to Recipients) *Feed { return &Feed{recipients: to, keyID: to.ID()} }
+// NewFeed returns the Feed of a node's books, which encrypts to the recipients.
+func NewFeed(to Recipients, books *store.Store) *Feed {
+	return &Feed{recipients: to, keyID: to.ID(), books: books}
+}
 
 // Continues reports whether a log, and this feed of it, carry on from the copy that a request describes.
 func (f *Feed) Continues(asked Request, log consensus.CommittedLog) bool {
@@ -92,11 +99,16 @@ func (f *Feed) WriteLog(to io.Writer, asked Request, log consensus.CommittedLog,
 	if err == nil && len(excerpt.Entries) > 0 {
 		err = f.writeRun(to, asked, excerpt)
 	}
-	v.AsOf = now
+	v.AsOf, v.Whole = now, asked.Lacking && f.isWhole()
 	if excerpt.Last.Index < log.End() {
 		v.Outcome, v.AsOf = more, charter.Time(excerpt.Time)
 	}
 	return v.write(to, err)
+}
+
+func (f *Feed) isWhole() bool {
+	holdings, err := f.books.Holdings()
+	return err == nil && len(holdings.Missing)+len(holdings.Rotten) == 0
 }
 
 func (f *Feed) writeRun(to io.Writer, asked Request, excerpt consensus.Excerpt) error {

@@ -66,10 +66,15 @@ type copying struct {
 	trimmed int
 	// damaged means that the log has a Gap, so that only a new base can make the copy whole.
 	damaged bool
+	// refilled means that the region now has the volumes that the base lacks.
+	refilled bool
 }
 
 // OpenFollower takes a directory that is new, empty or a follower's, and locks it.
 func OpenFollower(root Dir, limits Limits) (*Follower, error) {
+	if err := root.checkMounted(); err != nil {
+		return nil, err
+	}
 	names, err := root.contents()
 	if err != nil {
 		return nil, err
@@ -127,6 +132,10 @@ func (f *Follower) Poll(from Node) (pace Pace, err error) {
 			return Soon, err
 		}
 	}
+	if err := f.root.checkMounted(); err != nil {
+		f.leave()
+		return Soon, err
+	}
 	if err := f.checkInPlace(); err != nil {
 		return Soon, err
 	}
@@ -149,7 +158,7 @@ func (f *Follower) Poll(from Node) (pace Pace, err error) {
 			return Soon, err
 		}
 	}
-	f.copy.asOf, f.copy.trimmed = cmp.Or(v.AsOf, f.copy.asOf), 0
+	f.copy.asOf, f.copy.trimmed, f.copy.refilled = cmp.Or(v.AsOf, f.copy.asOf), 0, v.Whole
 	if v.Outcome == more {
 		return AtOnce, nil
 	}
@@ -178,10 +187,11 @@ func (f *Follower) checkInPlace() error {
 }
 
 func (f *Follower) request() Request {
-	if f.copy == nil {
+	c := f.copy
+	if c == nil {
 		return Request{}
 	}
-	return Request{KeyID: f.copy.keyID, Head: f.copy.head, AsOf: f.copy.asOf, DataKey: f.copy.segment.keyID}
+	return Request{KeyID: c.keyID, Head: c.head, AsOf: c.asOf, DataKey: c.segment.keyID, Lacking: c.Base != nil && len(c.Base.Lacks) > 0}
 }
 
 func parseLogAnswer(answer io.Reader) (next *run, v verdict, err error) {
@@ -285,6 +295,9 @@ func (f *Follower) choose(v verdict) error {
 
 // settledHistories first drops any state that a pulled drive left empty.
 func (f *Follower) settledHistories() ([]History, error) {
+	if err := f.root.checkMounted(); err != nil {
+		return nil, err
+	}
 	if err := f.root.makeDirs(""); err != nil {
 		return nil, err
 	}
@@ -330,7 +343,7 @@ func (f *Follower) DueBase() *BaseJob {
 	if c == nil || f.baseJob != nil {
 		return nil
 	}
-	if c.awaitsBase() || c.logBytes >= f.limits.LogBytes || c.logBytes > 0 && c.asOf-c.Base.Time >= f.limits.BaseAge {
+	if c.awaitsBase() || c.refilled || c.logBytes >= f.limits.LogBytes || c.logBytes > 0 && c.asOf-c.Base.Time >= f.limits.BaseAge {
 		f.baseJob = &BaseJob{dir: c.Dir, asked: f.request()}
 	}
 	return f.baseJob
@@ -348,7 +361,7 @@ func (f *Follower) FinishBase(job *BaseJob) error {
 	case job.err != nil:
 		return job.err
 	}
-	c.Base, c.logBytes, c.trimmed, c.damaged = job.verdict.Base, 0, 0, false
+	c.Base, c.logBytes, c.trimmed, c.damaged, c.refilled = job.verdict.Base, 0, 0, false, false
 	if c.Base.Cursor.Index > c.head.Index {
 		c.segment.close()
 		c.head, c.asOf, c.headPath = c.Base.Cursor, c.Base.Time, ""

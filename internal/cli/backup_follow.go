@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"io"
 	"time"
 
@@ -10,10 +11,12 @@ import (
 	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/backup"
 	"kestrelsound.coop/islandline/internal/consensus"
+	"kestrelsound.coop/islandline/internal/durable"
 )
 
 type followBackupCommand struct {
-	Into string `arg:"" name:"copy" help:"A new directory, or one that a follower has used. It may be on a drive."`
+	Into string      `arg:"" name:"copy" help:"A new directory, or one that a follower has used. It may be on a drive."`
+	Own  ownDiskFlag `embed:""`
 }
 
 func (followBackupCommand) Help() string {
@@ -26,7 +29,11 @@ func (c followBackupCommand) Run(s *session) error {
 	if err != nil {
 		return err
 	}
-	follower, err := backup.OpenFollower(backupDir(c.Into), backup.Limits{})
+	dir := backupDir(c.Into)
+	if dir.Mounted, err = c.watchDrive(s); err != nil {
+		return err
+	}
+	follower, err := backup.OpenFollower(dir, backup.Limits{})
 	if err != nil {
 		return failf("cannot keep a copy in %s: %v", c.Into, err)
 	}
@@ -36,6 +43,28 @@ func (c followBackupCommand) Run(s *session) error {
 	}
 	follower.Run(s.ctx, nodes, nodeCommand{}.logger(s).With("region", by.region.Name))
 	return follower.Close()
+}
+
+// driveNote, beside the follower's charter, says that its copy is on a drive.
+const driveNote = "copy-is-on-a-drive"
+
+// watchDrive keeps a copy that has once been on a drive off the machine's own disk. Under a bare mount point
+// the follower would begin another, and vouch for payments that the drive lacks.
+func (c followBackupCommand) watchDrive(s *session) (mounted func() error, err error) {
+	switch note := s.path(driveNote); {
+	case !s.onOwnDisk(c.Into):
+		err = durable.WriteFile(note, []byte(c.Into+"\n"), 0o600)
+	case !durable.Exists(note):
+		return nil, nil
+	case c.Own.AllowOwnDisk:
+		return nil, durable.Remove(durable.Local, note)
+	}
+	return func() error {
+		if s.onOwnDisk(c.Into) {
+			return errors.New("the copy was on a drive, which is not there: mount it, or else start the follower once with --allow-own-disk")
+		}
+		return nil
+	}, err
 }
 
 // follower returns the key with which to follow, in its region.

@@ -63,7 +63,7 @@ func (n *Node) follower() (client.FollowerGrant, *backup.Feed) {
 	if grant := n.backupNotes.notes.Load().Grant; grant != f.grant {
 		f.grant, f.granted, f.feed = grant, time.Now(), nil
 		if recipients, err := backup.ParseRecipients(grant.Recipients); err == nil && grant.Follower != (charter.Key{}) {
-			f.feed = backup.NewFeed(recipients)
+			f.feed = backup.NewFeed(recipients, n.Store)
 		}
 	}
 	return f.grant, f.feed
@@ -79,6 +79,9 @@ func (n *Node) IsFollower(key charter.Key) bool {
 func (n *Node) AllowFollower(ctx context.Context, grant client.FollowerGrant) error {
 	if _, err := backup.ParseRecipients(grant.Recipients); err != nil && grant.Follower != (charter.Key{}) {
 		return fmt.Errorf("the grant's recipients: %w", err)
+	}
+	if n.Charter().InOffice(grant.Follower) {
+		return errors.New("that key holds an office, and whoever takes the follower's machine would have it: make the follower a key of its own")
 	}
 	if err := n.addBackupNotes(ctx, backupNotes{Grant: grant}); err != nil {
 		return err

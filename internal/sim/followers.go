@@ -129,7 +129,7 @@ func (n followed) feed(asked backups.Request) (*backups.Feed, consensus.Committe
 		return nil, log, errNoAnswer
 	}
 	if n.feeds[b] == nil {
-		n.feeds[b] = backups.NewFeed(n.key.Recipients())
+		n.feeds[b] = backups.NewFeed(n.key.Recipients(), b.Store)
 	}
 	return n.feeds[b], log, nil
 }
