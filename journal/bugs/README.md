@@ -7,10 +7,10 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 | Kind | Fixed | Open | Limits |
 |---|---|---|---|
-| Money or keys lost, doubled or taken | 94 | 1 | 4 |
+| Money or keys lost, doubled or taken | 96 | 1 | 4 |
 | Wrong answers | 169 | 3 | 1 |
 | Crashes, hangs, and what stays stuck | 87 | 8 | 0 |
-| Security | 70 | 5 | 0 |
+| Security | 71 | 5 | 0 |
 | Under load | 11 | 1 | 0 |
 | Checks that excused too much | 27 | 0 | 0 |
 
@@ -36,6 +36,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A cure made a purse forget a revocation, and a restore brought the key back](a-cure-made-a-purse-forget-a-revocation.md)
 - [A cure of the other purse's region had a member repaid what she still had](a-cure-of-the-other-purses-region-repaid-what-she-had.md)
 - [A first restore never charged what a purse had taken home](a-first-restore-never-charged-what-went-home.md)
+- [A follower went on under a bare mount point](a-follower-went-on-under-a-bare-mount-point.md)
+- [A follower's base stayed without history](a-followers-base-stayed-without-history.md)
 - [A forged load hid a purse that its home later forgot](a-forged-load-hid-a-forgotten-purse.md)
 - [The purse of a forgotten account cannot be recalled or recovered](a-forgotten-accounts-purse-cannot-be-recovered.md)
 - [A refund that home forgets is not collected from a purse that has gone home](a-forgotten-refund-is-not-collected-from-a-purse-that-went-home.md)
@@ -455,6 +457,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A treasurer could read another region's treasury](a-treasurer-read-another-regions-treasury.md)
 - [An accomplice with forged money can get his region's large exports refused](accomplice-fills-an-honest-regions-share.md)
 - [With a few payments, an accomplice stopped all his region's exports](an-accomplice-stopped-his-regions-small-payments.md)
+- [An officer's key could be the follower's](an-officers-key-could-be-the-followers.md)
 - [An operator's key could hold an office](an-operators-key-could-hold-an-office.md)
 - [Dismissed trustees' keys set a cap during a restore](dismissed-trustees-set-a-cap-during-a-restore.md)
 - [A doctored backup verified, and sent a member's loads to its keeper](doctored-backup-verified.md)
