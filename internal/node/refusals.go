@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"kestrelsound.coop/islandline/internal/ledger"
@@ -33,6 +34,14 @@ func (n *Node) secondRefusals(ctx context.Context, requests []*request, answers 
 			}
 		}
 	}
+}
+
+// SecondRefusal is for a refusal that has just been read from the ledger. It returns ErrBusy unless a second node agrees in time.
+func (n *Node) SecondRefusal(ctx context.Context) error {
+	if !n.awaitSecond(ctx) {
+		return fmt.Errorf("%w: no second node has confirmed what became of that order", ErrBusy)
+	}
+	return nil
 }
 
 // awaitSecond reports whether another node agrees with all that this one has applied.
