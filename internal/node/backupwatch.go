@@ -44,12 +44,19 @@ func (n *Node) BackupStatus() *client.BackupStatus {
 	return &client.BackupStatus{Last: notes.Made.Time, AgeSeconds: int64(age.Seconds()), GrantNumber: notes.Grant.Number, Follower: n.followerStatus()}
 }
 
+// backupOverdue spares a region that may have come from level 1 just now, where no backup was noted.
+// Installing the program must leave a healthy region healthy.
+func (n *Node) backupOverdue() bool {
+	age, made := n.backupAge()
+	return age > maxBackupAge && (made || n.Level() > charter.Level1)
+}
+
 func (n *Node) backupAlarms(raise func(code, format string, args ...any)) {
 	if n.isContradicted() {
 		raise("backup_contradicted", "the region has forgotten payments that its backup follower holds, and certifies nothing: "+
 			"restore it from the follower's copy, or run `islandline backup accept-loss`")
 	}
-	if age, _ := n.backupAge(); age > maxBackupAge {
+	if n.backupOverdue() {
 		raise("backup_overdue", "no backup is known to have been made in the last %.0f hours: run `islandline backup make`, and see why the timer did not", maxBackupAge.Hours())
 	}
 	grant, _ := n.follower()
@@ -63,7 +70,7 @@ func (n *Node) backupAlarms(raise func(code, format string, args ...any)) {
 }
 
 func (n *Node) backupWarnings(warn func(code, text string)) {
-	if age, made := n.backupAge(); !made && age <= maxBackupAge {
-		warn("no_backup", "this region has never been backed up, which becomes an alarm once it has run for 26 hours")
+	if _, made := n.backupAge(); !made && !n.backupOverdue() {
+		warn("no_backup", "no node knows of any backup, which is an alarm once the region is at level 2 and has run for 26 hours")
 	}
 }

@@ -99,3 +99,8 @@ func (n *Node) KeepLedger(without store.Held) error {
 var ErrNoRoomToKeep = errNoRoomToKeep
 
 func (n *Node) CheckFiles() error { return n.config.files.Check() }
+
+// PretendRunFor makes a region that knows of no backup so much older.
+func (n *Node) PretendRunFor(age time.Duration) {
+	n.backupNotes.notes.Store(&backupNotes{Made: backupMade{Elapsed: -age.Milliseconds()}})
+}
