@@ -63,10 +63,12 @@ type Activation struct {
 	Epoch     uint32    `json:"epoch,omitempty"`
 	Node      NodeID    `json:"node"`
 	Signature Signature `json:"signature"`
+	// Restored is [Charter.RestoredGeneration]. A later restore may have forgotten the activation.
+	Restored uint32 `json:"restored,omitempty"`
 }
 
-func (c *Charter) activationText(region RegionID, level Level) []byte {
-	return fmt.Appendf(nil, "islandline/%s/%d/activated\n%d\n", c.Network, region, level)
+func (c *Charter) activationText(a Activation, level Level) []byte {
+	return fmt.Appendf(nil, "islandline/%s/%d/activated\n%d\n%d\n", c.Network, a.Region, level, a.Restored)
 }
 
 // SignActivation returns a node's Activation. It must have applied the entry that activates the level.
@@ -79,10 +81,12 @@ func (c *Charter) SignActivation(region RegionID, node NodeID, level Level, keys
 	if secret == nil {
 		return Activation{}, fmt.Errorf("node %d lacks the secret of its checkpoint key", node)
 	}
-	return Activation{region, entry.Epoch, node, secret.Sign(c.activationText(region, level))}, nil
+	a := Activation{Region: region, Epoch: entry.Epoch, Node: node, Restored: c.RestoredGeneration(region)}
+	a.Signature = secret.Sign(c.activationText(a, level))
+	return a, nil
 }
 
-// CheckActivation returns an error unless a node of that region signed it, with a key that is not void.
+// CheckActivation returns an error unless a node of that region signed it, with a key that is not void, and since its last restore.
 func (c *Charter) CheckActivation(a Activation, level Level) error {
 	region := c.Region(a.Region)
 	if region == nil {
@@ -91,9 +95,12 @@ func (c *Charter) CheckActivation(a Activation, level Level) error {
 	if a.Epoch < region.FirstEpoch {
 		return fmt.Errorf("the activation of %s was signed with keys that are now void", region.Name)
 	}
+	if a.Restored < c.RestoredGeneration(a.Region) {
+		return fmt.Errorf("%s has been restored from a backup since it signed that activation", region.Name)
+	}
 	then := Region{Nodes: region.NodesAt(a.Epoch)}
 	node := then.Node(a.Node)
-	if node == nil || !node.CheckpointKey.Verify(c.activationText(a.Region, level), a.Signature[:]) {
+	if node == nil || !node.CheckpointKey.Verify(c.activationText(a, level), a.Signature[:]) {
 		return fmt.Errorf("no node of %s signed that activation of level %d", region.Name, level)
 	}
 	return nil
