@@ -13,7 +13,7 @@ import (
 )
 
 type statusCommand struct {
-	Wait    bool `help:"Wait, for as long as --timeout, until it is healthy."`
+	Wait    bool `help:"Wait, for as long as --timeout, until it is healthy but for no_cap."`
 	Writers bool `help:"Also show the accounts whose orders have lately taken the most disk."`
 }
 
@@ -47,7 +47,7 @@ func (c statusCommand) Run(s *session) error {
 	var asking sync.WaitGroup
 	for i, region := range regions {
 		asking.Go(func() {
-			for statuses[i] = statusOf(s.ctx, s.charter, region); c.Wait && !statuses[i].Healthy && patience.Err() == nil; {
+			for statuses[i] = statusOf(s.ctx, s.charter, region); c.Wait && !c.passes(statuses[i]) && patience.Err() == nil; {
 				time.Sleep(100 * time.Millisecond)
 				statuses[i] = statusOf(s.ctx, s.charter, region)
 			}
@@ -60,11 +60,24 @@ func (c statusCommand) Run(s *session) error {
 			words += describeWriters(status.Nodes)
 		}
 		s.report(status, "%s", words)
-		if !status.Healthy {
+		if !c.passes(status) {
 			err = errFinding
 		}
 	}
 	return err
+}
+
+// passes does not wait for a cap. That comes with the switch, which may be months after
+// a region activates, and its nodes must still be restarted and replaced meanwhile.
+func (c statusCommand) passes(status regionStatus) bool {
+	if !c.Wait {
+		return status.Healthy
+	}
+	status.Nodes = slices.Clone(status.Nodes)
+	for i, node := range status.Nodes {
+		status.Nodes[i].Alarms = slices.DeleteFunc(slices.Clone(node.Alarms), func(alarm client.Alarm) bool { return alarm.Code == "no_cap" })
+	}
+	return status.judged().Healthy
 }
 
 func askNodes(ctx context.Context, region *client.Client) []nodeAnswer {
