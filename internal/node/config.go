@@ -222,7 +222,7 @@ func (c Config) openStoreUnder(pin consensus.Pin) (*store.Store, error) {
 	if err := c.disk().CheckLog(pin); err != nil {
 		return nil, err
 	}
-	if _, err := os.Stat(c.path(condemnedFile)); err == nil {
+	if c.isCondemned() {
 		return nil, fmt.Errorf("%w, as the last run found", store.ErrCorrupt)
 	}
 	config := store.Config{FS: c.fs(), Dir: c.path(storeDir), Charter: c.Charter, Region: c.Region, Log: c.Log}

@@ -79,10 +79,16 @@ func (n *Node) saveVerdict() (err error) {
 	case verdict == c.saved:
 	case verdict.Stopped():
 		n.Store.FlushSoon() // Or a crash could undo the evidence.
-		if err = n.config.writeVerdict(verdict); err == nil {
+		if !n.Charter().Switched() {
+			err = n.config.condemnForLevel1()
+		}
+		if err = errors.Join(err, n.config.writeVerdict(verdict)); err == nil {
 			c.saved = verdict
 		}
 	case c.saved.Stopped():
+		if err = n.config.pardonForLevel1(); err != nil {
+			return err
+		}
 		if err = durable.Remove(vfs.Default, n.config.verdictPath()); err == nil || errors.Is(err, fs.ErrNotExist) {
 			c.saved, err = verdict, nil
 		}

@@ -98,7 +98,7 @@ func (c Config) copyData(into string) (copied Config, logUnreadable bool, err er
 	if err := c.disk().CheckLog(pin); err != nil {
 		return copied, false, err
 	}
-	if _, err := os.Stat(c.path(condemnedFile)); err == nil {
+	if c.isCondemned() {
 		return copied, false, fmt.Errorf("in %s %w, as the node's last run found", c.DataDir, store.ErrCorrupt)
 	}
 	if _, err := os.Stat(c.path(logDir)); err == nil {

@@ -166,3 +166,51 @@ func TestNodesOfThePreviousReleaseThatDifferGetNoQuorumUntilTheyAreEmptied(t *te
 		r.awaitBalance(odd, 995)
 	}
 }
+
+func TestANodeThatDiffersDoesNotAnswerWronglyOnceItIsPutBackOnThePreviousRelease(t *testing.T) {
+	r := upgrading(t, 1)
+	odd := r.Nodes[0]
+	r.plant(odd)
+	nodetest.Eventually(t, "the node to stop", func(context.Context) bool {
+		status, _ := r.operate("status")
+		return strings.Contains(status, "islandline recopy 1")
+	})
+	r.must(odd.Stop())
+	r.network.Binary = releasetest.Program(t)
+	r.must(odd.Start())
+	r.pay(5)
+	nodetest.Eventually(t, "an answer", func(ctx context.Context) bool {
+		balance, err := r.balance(ctx, odd)
+		if err == nil && balance != 995 {
+			t.Fatalf("the odd node gives a balance of %d", balance)
+		}
+		return err == nil
+	})
+	if kept, _ := filepath.Glob(filepath.Join(odd.DataDir(), "set-aside-*", "store")); len(kept) != 1 {
+		t.Errorf("it has kept %v as evidence", kept)
+	}
+}
+
+func TestTheLastOldNodeWaitsForItsOperatorIfItDiffersAndIsThenUpgraded(t *testing.T) {
+	r := upgrading(t, 4)
+	odd := r.Nodes[4]
+	r.plant(odd)
+	nodetest.Eventually(t, "the difference to be found", func(context.Context) bool {
+		status, _ := r.operate("status")
+		return strings.Contains(status, "differs from node 5")
+	})
+	r.must(odd.Stop())
+	r.programs[4] = r.programs[0]
+	r.start(odd)
+	nodetest.Eventually(t, "status to name the cure", func(context.Context) bool {
+		status, _ := r.operate("status")
+		if strings.Contains(status, "ledger_replaced") {
+			t.Fatalf("it took the others' ledger by itself:\n%s", status)
+		}
+		return strings.Contains(status, "have run different builds")
+	})
+	if output, err := r.operate("recopy", "5", "--yes"); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+	r.awaitBalance(odd, 1000)
+}

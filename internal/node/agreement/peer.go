@@ -7,6 +7,9 @@ type Report struct {
 	Digests []Digest `json:"digests,omitempty"`
 	// Donors are the replicas from which this one is to take a copy.
 	Donors []NodeID `json:"donors,omitempty"`
+	// Mixed are the replicas that differ from this one, and have run another build meanwhile.
+	// One of the first release keeps no verdict, so it learns that only here, once it is upgraded.
+	Mixed []NodeID `json:"mixed,omitempty"`
 }
 
 // keptDissent is enough for three peers that are asked at different moments to have a digest in common.
@@ -22,6 +25,8 @@ type peer struct {
 	dissent  digests
 	// differsSince is the first index at which they were seen to differ.
 	differsSince uint64
+	// mixed is set if it has run another build since then.
+	mixed bool
 }
 
 func (p *peer) differs() bool { return len(p.dissent) > 0 }

@@ -91,7 +91,7 @@ func (t *Tally) OutvotedBySeal() {
 func (t *Tally) Report(theirs []Digest) *Report {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	report := &Report{Build: t.build, Digests: t.own.sample(theirs)}
+	report := &Report{Build: t.build, Digests: t.own.sample(theirs), Mixed: t.those(func(p *peer) bool { return p.mixed })}
 	if verdict := t.Verdict(); verdict.State == Copying {
 		report.Donors = verdict.Others
 	}
@@ -117,6 +117,7 @@ func (t *Tally) Judge(nowMs int64, members []NodeID, mayCopy func() bool) *Verdi
 	maps.DeleteFunc(t.peers, func(id NodeID, _ *peer) bool { return !slices.Contains(members, id) })
 	for _, p := range t.peers {
 		p.catchUp(t.own)
+		p.mixed = p.differs() && (p.mixed || p.Build != t.build)
 	}
 	was := t.Verdict()
 	next := t.next(nowMs, *was)
@@ -214,7 +215,7 @@ func (t *Tally) those(test func(*peer) bool) (ids []NodeID) {
 }
 
 func (t *Tally) mixedBuilds() bool {
-	return t.those(func(p *peer) bool { return p.Build != t.build }) != nil
+	return t.those(func(p *peer) bool { return p.Build != t.build || slices.Contains(p.Mixed, t.self) }) != nil
 }
 
 func (t *Tally) allHeard() bool {
