@@ -76,6 +76,13 @@ bench-postgres: build
 	@.ci/install-tools jq:jq
 	@bench/compare.sh
 
+# make cost says what five real nodes spend on one payment and on one certificate.
+# make cost OF=Payment/phone RUNS=3 picks and repeats.
+OF ?= Payment|Certificate
+.PHONY: cost
+cost:
+	$(GO) test ./internal/drill -run '^$$' -bench '$(OF)' -benchtime 1x -count $(or $(RUNS),1) $(if $(FLAGS),-args $(FLAGS))
+
 # make fuzz EACH=10m WORKERS=8 runs every fuzzer for that long. make test replays their kept corpora.
 EACH ?= 20s
 WORKERS ?= 2

@@ -63,7 +63,7 @@ type scenarioCommand struct {
 }
 
 func (c *scenarioCommand) Run(ctx context.Context) error {
-	if c.scenario.NeedsOwnNetwork() && !sky.IsIsolated() {
+	if c.scenario.NeedsOwnNetwork(c.Options) && !sky.IsIsolated() {
 		return rerunIsolated(ctx)
 	}
 	c.Progress = os.Stderr

@@ -37,6 +37,9 @@ func aged(ctx context.Context, d *Drill) error {
 		return err
 	}
 	d.Figure("fill_ratio", a.firstTook.Seconds()/a.lastTook.Seconds())
+	if err := d.followAsPrescribed(ctx, a.region); err != nil {
+		return err
+	}
 
 	stop := a.offerAll(ctx, recorded)
 	times, err := a.suffer(ctx)

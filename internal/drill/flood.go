@@ -23,11 +23,23 @@ import (
 
 const (
 	floodSources      = 39
-	floodCertificates = 30_000_000
+	floodCertificates = 30_000_000 // in backlog.UsualDays
 	floodSingles      = 300_000
 	// floodLeadIn lets the load open its connections before the clock starts.
 	floodLeadIn = 2 * time.Second
 )
+
+func checkFloodOptions(scenario string, o Options) error {
+	switch {
+	case o.Days < 0 || o.Days > 0 && scenario != "flood":
+		return errors.New("--days is for flood, and takes a number above zero")
+	case o.Down != 0 && (scenario != "flood" || o.Network != "" || o.Old != ""):
+		return errors.New("--down is for flood, on nodes that the drill starts and does not upgrade")
+	case o.Down < 0 || o.Down > 2 || o.DownFor < 0:
+		return errors.New("--down takes 1 or 2 nodes, and --down-for no time below zero")
+	}
+	return nil
+}
 
 // flood is the main job: members pay at the usual rate while their region takes
 // in three weeks of exports from all the others.
@@ -65,9 +77,12 @@ func flood(ctx context.Context, d *Drill) error {
 	d.profile(ctx, 0, 0)
 
 	defer f.giveUpInTime(run)()
-	upgraded := f.upgradeMidway(ctx)
+	upgraded, began := f.upgradeMidway(ctx), record.Now()
 	if err := errors.Join(f.drainUnderAttack(ctx), upgraded(), f.failover.finish(), relent()); err != nil {
 		return err
+	}
+	if f.Down > 0 { // Their return counts, though the flood be over by then.
+		f.Measure(began.Add(-f.thinking()), record.Now())
 	}
 	return f.report(ctx)
 }
@@ -78,8 +93,9 @@ func (f *flooding) giveUpInTime(payments *load.Run) (ended func()) {
 	if f.GiveUp == 0 {
 		return func() {}
 	}
-	timer := time.AfterFunc(f.GiveUp, func() {
-		f.Sayf("the flood has not drained in %v, so members stop paying", f.GiveUp)
+	limit := time.Duration(float64(f.GiveUp) * max(1, f.splits()))
+	timer := time.AfterFunc(limit, func() {
+		f.Sayf("the flood has not drained in %v, so members stop paying", limit)
 		payments.Stop()
 	})
 	return func() {
@@ -101,14 +117,21 @@ type flooding struct {
 	percentIn    atomic.Uint64 // of the whole drive
 }
 
+// splits returns how many of the usual split this one lasted.
+func (f *flooding) splits() float64 {
+	return float64(cmp.Or(f.Days, backlog.UsualDays)) / backlog.UsualDays
+}
+
 func (f *flooding) makeBacklog(ctx context.Context, members int) error {
 	dir, err := f.TempDir()
 	if err != nil {
 		return err
 	}
-	if f.certificates = f.Scaled(floodCertificates); f.Singles {
-		f.certificates = f.Scaled(floodSingles)
+	usual := float64(floodCertificates)
+	if f.Singles {
+		usual = floodSingles
 	}
+	f.certificates = f.Scaled(int(usual * f.splits()))
 	f.Sayf("making %d certificates in %d regions", f.certificates, floodSources)
 	others := 0
 	if f.gang != nil {
@@ -117,7 +140,7 @@ func (f *flooding) makeBacklog(ctx context.Context, members int) error {
 	f.backlog, err = backlog.Make(ctx, backlog.Plan{
 		Network: f.Net, Destination: f.region.ID, Dir: dir, Seed: f.Rand("backlog").Uint64(),
 		Certificates: f.certificates, Singles: f.Singles, Hot: f.Hot, Memos: f.Phones,
-		Sources: floodSources, Others: others,
+		Days: f.Days, Sources: floodSources, Others: others,
 		Accounts: members,
 		Popular:  func(rank int) record.Account { return load.PopularAmong(members, f.region.ID, rank) },
 	})
@@ -136,7 +159,7 @@ func (f *flooding) drain(ctx context.Context) error {
 		return err
 	}
 	unloaded := record.Now()
-	if f.Fail == "" { // A node that was hit is timed apart.
+	if f.Fail == "" && f.Down == 0 { // A node that was hit is timed apart.
 		if err := f.caughtUp(ctx, f.region.Nodes...); err != nil {
 			return err
 		}

@@ -46,6 +46,9 @@ func (f *flooding) newFailover(ctx context.Context) *failover {
 	if f.Fail != "" {
 		o.steps = []failoverStep{{15, o.hit}, {40, o.relent}, {55, o.hit}, {80, o.relent}}
 	}
+	if f.Down > 0 {
+		o.steps = []failoverStep{{downAtPercent, o.cutDown}}
+	}
 	return o
 }
 

@@ -3,7 +3,9 @@ package drill
 import (
 	"context"
 	"errors"
+	"time"
 
+	"kestrelsound.coop/islandline/internal/drill/measure"
 	"kestrelsound.coop/islandline/internal/drill/record"
 	"kestrelsound.coop/islandline/internal/localnet"
 )
@@ -31,4 +33,18 @@ func (d *Drill) freeze(ctx context.Context, region *localnet.Region) (thawed rec
 		err = errors.Join(err, node.Resume())
 	}
 	return record.Now(), errors.Join(err, d.Revive(ctx, nodes...))
+}
+
+// stalledAnswered returns how long after a thaw the last of the payments that were due
+// before it had its answer. A member whose scan was stalled thinks within that time.
+func stalledAnswered(orders []record.Order, thawed record.Time) (took time.Duration) {
+	for i := range orders {
+		if o := &orders[i]; o.Timed && o.Due < thawed {
+			if measure.Of(o) == measure.Never {
+				return measure.Never
+			}
+			took = max(took, o.Done.Sub(thawed))
+		}
+	}
+	return took
 }

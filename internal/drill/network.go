@@ -37,6 +37,7 @@ func (d *Drill) Start(ctx context.Context, plan localnet.Plan) (err error) {
 	}
 	d.Crowd = load.NewCrowd(d.Net.Charter, d.Record)
 	d.Crowd.ProfileDir = d.profiler.dir
+	d.Crowd.Mobile = d.mobile != nil
 	pids := []func() []int{d.Crowd.PIDs}
 	for _, node := range d.ownNodes() {
 		pids = append(pids, func() []int { return []int{node.PID()} })
@@ -63,8 +64,10 @@ func (d *Drill) attach(plan localnet.Plan) (err error) {
 
 func (d *Drill) launch(ctx context.Context, plan localnet.Plan) (err error) {
 	plan.Dir = filepath.Join(d.work, "network")
-	plan.StickSync = d.Stick
-	plan.Level1 = d.Old != ""
+	plan.Level1 = d.Level1 || d.Old != ""
+	if err := errors.Join(d.planMarks(&plan), d.planMobile(&plan)); err != nil {
+		return err
+	}
 	if d.Net, err = localnet.Create(plan); err != nil {
 		return err
 	}

@@ -45,7 +45,10 @@ func overload(ctx context.Context, d *Drill) error {
 	d.Measure(after.Start, 0)
 	d.Figure("peak_per_s", peak)
 	d.Figure("offered_per_s", crush.Rate)
-	d.Figure("goodput_per_s", d.goodput(during.Start, after.Start))
+	goodput := d.goodput(during.Start, after.Start)
+	d.Figure("goodput_per_s", goodput)
+	d.Figure("goodput_share", goodput/peak)
+	d.noteShares(during.Start, after.Start)
 	d.Figure("recovery_s", recovery(d.Record.Record().Orders, after.Start))
 	d.Figure("junk", junk)
 	if d.Phones {
@@ -70,6 +73,15 @@ func (d *Drill) goodput(from, until record.Time) float64 {
 		}
 	}
 	return float64(answered) / until.Sub(from).Seconds()
+}
+
+// noteShares reports how many of the reads and of the payments that were due between two
+// times were ever answered. Reads have their share if theirs is no smaller.
+func (d *Drill) noteShares(from, until record.Time) {
+	reads := measure.Reads(d.Record.Record().Reads, measure.Span{From: from, Until: until})
+	payments := d.Latency(from, until)
+	d.Figure("crush_reads_share", float64(reads.Due-reads.Unanswered)/float64(max(1, reads.Due)))
+	d.Figure("crush_payments_share", float64(payments.Due-payments.Unanswered)/float64(max(1, payments.Due)))
 }
 
 // recovery returns how long after from the last slow tenth of a second ended: one

@@ -24,6 +24,10 @@ func checkPhoneOptions(scenario string, o Options) error {
 	switch {
 	case o.Lopsided && !o.Phones:
 		return errors.New("--lopsided needs --phones")
+	case o.RTT < 0 || !(o.Loss >= 0 && o.Loss < 1):
+		return errors.New("--rtt takes no time below zero, and --loss a share from 0 to below 1")
+	case o.onMobile() && (!o.Phones || o.Network != ""):
+		return errors.New("--rtt and --loss need --phones, and nodes that the drill starts")
 	case o.Phones && o.Batch > 1:
 		return errors.New("a phone sends one order at a time, so --batch cannot go with --phones")
 	case o.Phones && !slices.Contains(phoneScenarios, scenario):
@@ -78,7 +82,8 @@ func phoneFigures(r *record.Record, span measure.Span, l measure.Latency) Figure
 	return Figures{
 		{"phones", screens.Phones}, {"till_p99_ms", screens.TillP99}, {"sales_unshown", screens.Unshown},
 		{"home_p99_ms", screens.HomeP99}, {"feeds_dropped", measure.FeedsDropped(r, l.First, l.End)},
-		{"round_trips", screens.RoundTrips},
+		{"till_worst_window_p99_ms", screens.TillWorstWindowP99},
+		{"round_trips", screens.RoundTrips}, {"tap_p50_ms", screens.TapP50}, {"tap_p99_ms", screens.TapP99},
 	}
 }
 

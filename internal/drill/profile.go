@@ -25,7 +25,9 @@ const longestProfile = 20 * time.Second
 // A profiler takes one profile of each node, and of the drill itself. The zero
 // value takes none.
 type profiler struct {
-	dir      string
+	dir string
+	// metered gives the nodes their monitors even so.
+	metered  bool
 	monitors map[*localnet.Node]monitor
 	once     sync.Once
 	taking   errgroup.Group
@@ -33,7 +35,7 @@ type profiler struct {
 
 // prepare gives each node a monitoring listener. Call it before they start.
 func (p *profiler) prepare(dir string, nodes []*localnet.Node) error {
-	if dir == "" {
+	if dir == "" && !p.metered {
 		return nil
 	}
 	p.dir = dir
@@ -46,6 +48,9 @@ func (p *profiler) prepare(dir string, nodes []*localnet.Node) error {
 		defer free.Close()
 		node.Env = append(node.Env, "ISLANDLINE_MONITOR="+free.Addr().String())
 		p.monitors[node] = monitor(free.Addr().String())
+	}
+	if dir == "" {
+		return nil
 	}
 	return os.MkdirAll(dir, 0o755)
 }

@@ -168,6 +168,21 @@ func (r *Report) WriteJSON(w io.Writer) error {
 	return err
 }
 
+// summaryKeys are those that the targets are stated in, and those that say whether they count.
+const summaryKeys = "promises_ok load_starved unanswered payments_per_s held p50_ms worst_window_p99_ms till_worst_window_p99_ms " +
+	"tap_round_trips drain_s burst_s goodput_share crush_reads_share recovery_s stalled_answered_s blackout_s " +
+	"cpu_ms_per_payment peak_rss_mib backup_lag_p99_ms"
+
+func (r *Report) summary() string {
+	var pairs []string
+	for key := range strings.FieldsSeq(summaryKeys) {
+		if value := r.Figures.Get(key); value != nil {
+			pairs = append(pairs, fmt.Sprint(key, "=", value))
+		}
+	}
+	return strings.Join(pairs, " ")
+}
+
 // WriteText writes the report for a person.
 func (r *Report) WriteText(w io.Writer) error {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
@@ -199,6 +214,7 @@ func (r *Report) WriteText(w io.Writer) error {
 		}
 		fmt.Fprintf(table, "%s\t%v\n", figure.Key, figure.Value)
 	}
+	fmt.Fprintf(table, "\n%s\n", r.summary())
 	if l := r.Latency; l.Starved() {
 		fmt.Fprintf(table, "\nSTARVED: the drill offered less load than it should have, so this run proves less. Of %d payments,\n"+
 			"it never sent %d, and came to %d more than %v late. Give it more cores, or lower --scale.\n", l.Due, l.Unsent, l.Late, record.MaxLateness)

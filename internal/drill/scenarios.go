@@ -25,4 +25,4 @@ var Scenarios = []Scenario{
 }
 
 // NeedsOwnNetwork reports whether the scenario must run in a process from sky.Isolated.
-func (s Scenario) NeedsOwnNetwork() bool { return s.Name == "windows" }
+func (s Scenario) NeedsOwnNetwork(o Options) bool { return s.Name == "windows" || o.onMobile() }

@@ -35,7 +35,9 @@ func steady(ctx context.Context, d *Drill) error {
 		Sleep(ctx, spec.For/4)
 		thawed, err := d.freeze(ctx, region)
 		load.Wait()
-		d.Figure("recovery_s", recovery(d.Record.Record().Orders, thawed))
+		orders := d.Record.Record().Orders
+		d.Figure("recovery_s", recovery(orders, thawed))
+		d.Figure("stalled_answered_s", stalledAnswered(orders, thawed))
 		return errors.Join(err, relent())
 	}
 	if d.Network != "" {

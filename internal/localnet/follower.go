@@ -52,6 +52,14 @@ func (r *Region) WaitCopied(ctx context.Context) error {
 	})
 }
 
+// FollowerPID returns the id of the follower's process, or zero.
+func (r *Region) FollowerPID() int {
+	if p := r.follower.Load(); p.running() {
+		return p.Pid
+	}
+	return 0
+}
+
 // KillFollower ends the follower, if it runs.
 func (r *Region) KillFollower() {
 	if p := r.follower.Load(); p.expectEnd() {

@@ -35,8 +35,11 @@ type Plan struct {
 	Proxied bool
 	// SlowSyncs passes every sync through that process too, so that they can be delayed.
 	SlowSyncs bool
-	// StickSync, if set, gives each node a second device for its mark, whose syncs take so
-	// much longer. It is a directory of the home.
+	// Sticks gives each node a second device for its mark. It is a directory of the home,
+	// or one under the absolute path StickRoot.
+	Sticks    bool
+	StickRoot string
+	// StickSync, if set, gives them too, and their syncs take so much longer.
 	StickSync time.Duration
 	Rehearsal bool
 	// Spares gives each node a second set of ports, so that it can be replaced.
@@ -228,8 +231,11 @@ func (l *layout) config(plan RegionPlan, i, port int) home.Config {
 	case plan.Hosts != nil:
 		config.Public, config.Listen = addresses(plan.Hosts[i], port), addresses("", port)
 	}
-	if l.StickSync > 0 {
+	if l.Sticks || l.StickSync > 0 {
 		config.MarkDir = stickDir
+		if l.StickRoot != "" {
+			config.MarkDir = filepath.Join(homeDir(l.StickRoot, plan.Name, config.Node), stickDir)
+		}
 		config.Rehearsal = true
 	}
 	if l.Tune != nil {

@@ -69,7 +69,7 @@ func (s *source) evenly(kind certificate.Kind) (parcels []parcel) {
 // it: each part under the checkpoint of about the day it was made.
 func (s *source) unevenly(kind certificate.Kind, share float64, random *rand.Rand) (parcels []parcel) {
 	size := s.streams[kind].Size()
-	day := size/splitDays + 1
+	day := size/uint64(s.days) + 1
 	for first, end := uint64(0), uint64(0); first < size; first = end {
 		end = min(first+certificate.MaxRecords-random.Uint64N(certificate.MaxRecords/2), size)
 		if random.Float64() < share {

@@ -22,6 +22,8 @@ import (
 type Crowd struct {
 	// ProfileDir, if set, gets the profiles of one process that plays phones, and one that plays tills.
 	ProfileDir string
+	// Mobile has phones and tills reach the nodes through a [sky.Mobile].
+	Mobile bool
 
 	charter   *charter.Charter
 	recorder  *record.Recorder

@@ -19,6 +19,7 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/drill/record"
+	"kestrelsound.coop/islandline/internal/drill/sky"
 )
 
 // Phones and tills need more sockets than one process may open, so they run in workers:
@@ -109,10 +110,11 @@ func (c *Crowd) jobFor(spec Spec) job {
 	if err != nil {
 		panic(err) // A charter is read from JSON.
 	}
-	return job{
-		Charter: text, Region: spec.Region, Nodes: c.regions[spec.Region].client.Load().Nodes(),
-		Members: c.Members(spec.Region), Phones: *spec.Phones,
+	nodes := c.regions[spec.Region].client.Load().Nodes()
+	if c.Mobile {
+		nodes = sky.ByMobile(nodes)
 	}
+	return job{Charter: text, Region: spec.Region, Nodes: nodes, Members: c.Members(spec.Region), Phones: *spec.Phones}
 }
 
 // startWorker gives a worker one core. Waking a second thread for each answer would cost a

@@ -1,6 +1,7 @@
 package measure
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -13,8 +14,10 @@ type Screens struct {
 	Phones int
 	// TillP99 runs from a member's tap to the till's "Paid". A sale that its till never
 	// showed is Unshown, and infinitely slow.
-	TillP99 time.Duration
-	Unshown int
+	TillP99, TillWorstWindowP99 time.Duration
+	Unshown                     int
+	// TapP50 and TapP99 run from the tap to the receipt, of the members who got as far as that.
+	TapP50, TapP99 time.Duration
 	// FirstTap and LastShown bound the sales.
 	FirstTap, LastShown record.Time
 	HomeP99             time.Duration
@@ -25,7 +28,8 @@ type Screens struct {
 // Phones measures the visits that a span selects.
 func Phones(r *record.Record, span Span) (s Screens) {
 	shown := salesShown(r.Feeds)
-	var tills, homes []time.Duration
+	var homes []time.Duration
+	tills := map[int][]time.Duration{} // by the second of their scans
 	var roundTrips int
 	for _, v := range r.Visits {
 		if !span.holds(v.Due, v.Payer.Region) {
@@ -36,14 +40,15 @@ func Phones(r *record.Record, span Span) (s Screens) {
 		if v.Tapped != 0 && (s.FirstTap == 0 || v.Tapped < s.FirstTap) {
 			s.FirstTap = v.Tapped
 		}
+		second := int(v.Due.Sub(0) / time.Second)
 		switch at := shown[sale{v.Payee, v.Order}]; {
 		case !v.Sale:
 		case at == 0:
 			s.Unshown++
-			tills = append(tills, Never)
+			tills[second] = append(tills[second], Never)
 		default:
 			s.LastShown = max(s.LastShown, at)
-			tills = append(tills, at.Sub(v.Tapped))
+			tills[second] = append(tills[second], at.Sub(v.Tapped))
 		}
 		switch {
 		case v.SawHome:
@@ -52,12 +57,43 @@ func Phones(r *record.Record, span Span) (s Screens) {
 			homes = append(homes, Never)
 		}
 	}
-	slices.Sort(tills)
 	slices.Sort(homes)
-	s.TillP99 = quantile(tills, 0.99)
+	s.TillP99, s.TillWorstWindowP99 = wholeAndWorstP99(tills)
+	taps := tapsToReceipts(r.Orders, span)
+	s.TapP50, s.TapP99 = quantile(taps, 0.5), quantile(taps, 0.99)
 	s.HomeP99 = quantile(homes, 0.99)
 	s.RoundTrips = float64(roundTrips) / float64(max(s.Phones, 1))
 	return s
+}
+
+func wholeAndWorstP99(bySecond map[int][]time.Duration) (whole, worstWindow time.Duration) {
+	numbers := slices.Sorted(maps.Keys(bySecond))
+	if len(numbers) == 0 {
+		return 0, 0
+	}
+	var seconds [][]time.Duration
+	for number := numbers[0]; number <= numbers[len(numbers)-1]; number++ {
+		slices.Sort(bySecond[number])
+		seconds = append(seconds, bySecond[number])
+	}
+	all := slices.Concat(seconds...)
+	slices.Sort(all)
+	return quantile(all, 0.99), worstWindowP99(seconds)
+}
+
+// tapsToReceipts returns them ascending. A phone whose scan failed has sent nothing, in no time.
+func tapsToReceipts(orders []record.Order, span Span) (waits []time.Duration) {
+	for i := range orders {
+		switch o := &orders[i]; {
+		case o.Thought == 0 || o.Done == o.Sent || !span.holds(o.Due, o.Payer.Region):
+		case Of(o) == Never:
+			waits = append(waits, Never)
+		default:
+			waits = append(waits, o.Done.Sub(o.Sent))
+		}
+	}
+	slices.Sort(waits)
+	return waits
 }
 
 type sale struct {

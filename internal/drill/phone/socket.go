@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"kestrelsound.coop/islandline/internal/drill/sky"
 )
 
 const (
@@ -47,6 +49,8 @@ func openSocket(from source, to netip.AddrPort) (*socket, error) {
 	var local netip.AddrPort
 	if to.Addr().Is4() && to.Addr().IsLoopback() {
 		local = netip.AddrPortFrom(netip.AddrFrom4(from), 0)
+	} else if handset, ok := sky.Handset(from, to.Addr()); ok {
+		local = netip.AddrPortFrom(handset, 0)
 	}
 	var err error
 	s.conn, err = dialer.DialTCP(context.Background(), "tcp", local, to)

@@ -3,7 +3,6 @@ package sky
 import (
 	"context"
 	"errors"
-	"io"
 	"net"
 	"os"
 	"os/exec"
@@ -12,7 +11,11 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const isolatedVariable = "ISLANDLINE_OWN_NETWORK"
+const (
+	isolatedVariable = "ISLANDLINE_OWN_NETWORK"
+	// devicePackets may wait to be read. The kernel's own 500 are five milliseconds of a busy region.
+	devicePackets = 1 << 14
+)
 
 // IsIsolated reports whether this process was started by [Isolated].
 func IsIsolated() bool { return os.Getenv(isolatedVariable) != "" }
@@ -33,7 +36,8 @@ func Isolated(ctx context.Context, args ...string) *exec.Cmd {
 }
 
 // openDevice brings up the loopback interface too, since a new namespace has it down.
-func openDevice() (io.ReadWriteCloser, error) {
+// All of the network near becomes this machine's own.
+func openDevice() (*os.File, error) {
 	if !IsIsolated() {
 		return nil, errors.New("it would change this machine's own network")
 	}
@@ -54,6 +58,9 @@ func openDevice() (io.ReadWriteCloser, error) {
 		configure(control, "sky", unix.SIOCSIFNETMASK, address(net.CIDRMask(local.Bits(), 32))),
 		configure(control, "sky", unix.SIOCSIFFLAGS, flags(unix.IFF_UP)),
 		configure(control, "lo", unix.SIOCSIFFLAGS, flags(unix.IFF_UP)),
+		configure(control, "sky", unix.SIOCSIFTXQLEN, func(r *unix.Ifreq) { r.SetUint32(devicePackets) }),
+		configure(control, "lo:near", unix.SIOCSIFADDR, address(near.Addr().AsSlice())),
+		configure(control, "lo:near", unix.SIOCSIFNETMASK, address(net.CIDRMask(near.Bits(), 32))),
 	)
 	if err != nil {
 		return nil, errors.Join(err, unix.Close(tun))
