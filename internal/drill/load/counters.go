@@ -19,6 +19,8 @@ const (
 	workerTills        = 1000
 	// tillsOpening is how many tills a worker opens at once.
 	tillsOpening = 16
+	// On a mobile network each spends most of that time waiting for its packets.
+	mobileTillsOpening = 128
 	// openingPatience is so long that only a region which is stuck runs out of it.
 	openingPatience = 5 * time.Minute
 )
@@ -132,7 +134,11 @@ func (s *shift) openTills(ctx context.Context) error {
 	opening, cancel := context.WithTimeout(ctx, openingPatience)
 	defer cancel()
 	s.counters = make([]*counter, len(s.Tills))
-	inParallel(tillsOpening, len(s.Tills), func(i int) {
+	atOnce := tillsOpening
+	if s.job.Mobile {
+		atOnce = mobileTillsOpening
+	}
+	inParallel(atOnce, len(s.Tills), func(i int) {
 		ctx, closeTill := context.WithCancel(ctx)
 		till := &counter{witness: &witness{shift: s, account: s.Tills[i]}, close: closeTill, closed: make(chan struct{})}
 		s.counters[i] = till

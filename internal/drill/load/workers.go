@@ -35,6 +35,7 @@ type job struct {
 	Nodes   []string
 	Members int
 	Phones  Phones
+	Mobile  bool
 	Tills   []record.Account
 	// Profile, if set, begins the names of the files that its profiles go to.
 	Profile string
@@ -114,7 +115,7 @@ func (c *Crowd) jobFor(spec Spec) job {
 	if c.Mobile {
 		nodes = sky.ByMobile(nodes)
 	}
-	return job{Charter: text, Region: spec.Region, Nodes: nodes, Members: c.Members(spec.Region), Phones: *spec.Phones}
+	return job{Charter: text, Region: spec.Region, Nodes: nodes, Members: c.Members(spec.Region), Phones: *spec.Phones, Mobile: c.Mobile}
 }
 
 // startWorker gives a worker one core. Waking a second thread for each answer would cost a
