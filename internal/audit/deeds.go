@@ -18,7 +18,7 @@ func (d *deep) readDeed(a *account, archived uint64, listed []charter.Key, deed 
 		return
 	}
 	a.purse.admit(deed.Founders...)
-	if !ledger.Anchoring || !d.switched.Taken || archived < d.switched.Archived {
+	if !d.switched.Taken || archived < d.switched.Archived {
 		a.purse.admit(listed...)
 	}
 	for _, raw := range deed.Links {
@@ -67,7 +67,7 @@ func (a *account) mayHaveFounded(deed certificate.Deed) bool {
 // checkDeedOf holds a load to the account that made it.
 func (d *deep) checkDeedOf(to charter.RegionID, index uint64, load certificate.Export) {
 	payer := d.account(load.Payer)
-	bare := ledger.Anchoring && load.Purse == nil && load.Payer != charter.Treasury && d.inForce.Switched()
+	bare := load.Purse == nil && load.Payer != charter.Treasury && d.inForce.Switched()
 	if payer != nil && (bare || !payer.mayHaveFounded(load.Deed()) || load.Deed().Anchor(d.here(load.Payer)) != load.Anchor()) {
 		d.find(UnorderedEntry, "export %d to region %d loads a purse that account %d did not found", index, to, load.Payer)
 	}

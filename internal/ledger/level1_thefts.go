@@ -61,7 +61,7 @@ func (h *KeyHistory) mayLackKeys() bool { return len(h.Keys) == maxKeysInRow }
 // takeKeyHistory undoes the revocations that a thief made at a purse.
 func (l *Ledger) takeKeyHistory(from *peer, at uint64, told certificate.KeyHistory) {
 	id, found := l.view.Visitor(charter.Address{Region: from.Region, Account: told.Home})
-	if l.anchors() || !found || id == charter.Treasury || from.vouching.robbedBelow == 0 {
+	if l.Switched() || !found || id == charter.Treasury || from.vouching.robbedBelow == 0 {
 		return
 	}
 	earlier, known := l.view.keyHistory(&from.Peer, id)

@@ -8,10 +8,6 @@ import (
 
 // correctPurse follows each correction, once its money has moved. Party is the treasury if it was waived.
 func (l *Ledger) correctPurse(with *peer, party charter.AccountID, c order.ExportCorrection) {
-	if !Anchoring {
-		l.correctPurseAtLevel1(with, party, c)
-		return
-	}
 	l.correctHomecoming(with, party, c)
 	if !l.Exists(party) || party == charter.Treasury {
 		return
