@@ -84,6 +84,11 @@ func (d *dice) fill(v reflect.Value, name string) {
 			return true
 		case v.Kind() == reflect.Slice:
 			d.fillList(v)
+		case v.Kind() == reflect.Pointer && d.chance(0.3):
+			v.SetZero()
+		case v.Kind() == reflect.Pointer:
+			v.Set(reflect.New(v.Type().Elem()))
+			return true
 		default:
 			d.fillScalar(v, name)
 		}
@@ -159,6 +164,9 @@ func (d *dice) changeOneField(v reflect.Value) {
 	field := v.Field(i)
 	if field.Kind() == reflect.Slice && field.Len() > 0 && d.chance(0.7) {
 		field = field.Index(d.IntN(field.Len()))
+	}
+	if field.Kind() == reflect.Pointer && !field.IsNil() && d.chance(0.7) {
+		field = field.Elem()
 	}
 	if field.Kind() == reflect.Struct && field.Type() != intervalsType && d.chance(0.8) {
 		d.changeOneField(field)

@@ -19,6 +19,10 @@ func walk(v reflect.Value, name string, visit func(v reflect.Value, name string)
 				walk(v.Field(i), fieldName(v.Type(), i), visit)
 			}
 		}
+	case reflect.Pointer:
+		if !v.IsNil() {
+			walk(v.Elem(), "", visit)
+		}
 	case reflect.Slice, reflect.Array:
 		for i := range min(v.Len(), mostWalked) {
 			walk(v.Index(i), "", visit)
@@ -35,6 +39,10 @@ func copyOf(original any) reflect.Value {
 	walk(v, "", func(field reflect.Value, _ string) bool {
 		if field.Kind() == reflect.Slice {
 			field.Set(reflect.AppendSlice(reflect.Zero(field.Type()), field))
+		}
+		if field.Kind() == reflect.Pointer && !field.IsNil() {
+			field.Set(copyOf(field.Elem().Interface()).Addr())
+			return false
 		}
 		return true
 	})

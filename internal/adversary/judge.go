@@ -70,6 +70,18 @@ func (w *world) judgePurses() {
 func (w *world) judgeKeys(in *region, purse ledger.Account) {
 	home := w.region(purse.Home.Region)
 	owner, _ := home.Account(purse.Home.Account)
+	spends := func(account ledger.Account, key charter.Key) bool {
+		return slices.Contains(account.Keys, ledger.AccountKey{Key: key})
+	}
+	if purse.Retired {
+		if slices.ContainsFunc(purse.Keys, func(held ledger.AccountKey) bool { return spends(purse, held.Key) }) {
+			fail("a retired purse of %+v in r%d has a key", purse.Home, in.ID)
+		}
+		if w.hasFunded(home, purse.Home.Account, in.ID) && purse.Anchor == home.View.Deed(purse.Home.Account, in.ID).Anchor(purse.Home) {
+			fail("the true purse of %+v in r%d is retired", purse.Home, in.ID)
+		}
+		return
+	}
 	if in.View.InDoubt(purse) {
 		if w.hasFunded(home, purse.Home.Account, in.ID) {
 			fail("the purse of %+v in r%d is still in doubt", purse.Home, in.ID)
@@ -78,9 +90,6 @@ func (w *world) judgeKeys(in *region, purse ledger.Account) {
 	}
 	if len(purse.Keys) == 0 {
 		return // A recall has opened it, and no load has come.
-	}
-	spends := func(account ledger.Account, key charter.Key) bool {
-		return slices.Contains(account.Keys, ledger.AccountKey{Key: key})
 	}
 	for _, held := range purse.Keys {
 		if spends(purse, held.Key) && !spends(owner, held.Key) {

@@ -12,10 +12,10 @@ import (
 var records = []any{
 	certificate.Export{Purpose: certificate.Payment}, certificate.Export{Purpose: certificate.Purse},
 	certificate.Export{Purpose: certificate.Homecoming}, certificate.Export{Purpose: certificate.Grant},
-	certificate.Export{Purpose: certificate.Refund},
+	certificate.Export{Purpose: certificate.Refund}, certificate.Export{Purpose: certificate.Adjustment},
 	certificate.CancelRequest{}, certificate.Outcome{}, certificate.Standing{}, certificate.TopUpRequest{},
 	certificate.TopUpDecline{}, certificate.VisitorChange{}, certificate.SendHome{}, certificate.AllRestated{},
-	certificate.KeyHistory{}, certificate.NothingLeft{},
+	certificate.KeyHistory{}, certificate.NothingLeft{}, certificate.Recall{},
 }
 
 // bodies has one of each kind of order.
@@ -68,5 +68,13 @@ func (c *Coverage) taken(message any) {
 	}
 }
 
-// brief describes a message in a line of the log.
-func brief(message any) string { return fmt.Sprintf("%T%.400s", message, fmt.Sprintf("%+v", message)) }
+// brief describes a message in a line of the log. That must not vary from run to run, and so gives no pointer.
+func brief(message any) string {
+	text := fmt.Sprintf("%+v", message)
+	if export, is := message.(certificate.Export); is {
+		purse, cause := export.Purse, export.Case
+		export.Purse, export.Case = nil, nil
+		text = fmt.Sprintf("%+v %+v %+v", export, purse, cause)
+	}
+	return fmt.Sprintf("%T%.600s", message, text)
+}

@@ -101,6 +101,7 @@ func (t *thief) makeUp(victim *region, models []any, careful bool) (record refle
 			if export, ok := blank.(certificate.Export); ok {
 				record.Addr().Interface().(*certificate.Export).Purpose = export.Purpose
 			}
+			t.giveDeed(record.Addr().Interface(), victim)
 		}
 		if careful {
 			t.giveRoots(record, victim)
@@ -117,6 +118,12 @@ func (t *thief) giveRoots(record reflect.Value, victim *region) {
 	switch r := record.Addr().Interface().(type) {
 	case *certificate.CancelRequest:
 		r.Root = t.streamTo(victim, certificate.Exports).rootAt(min(r.Index, maxIndex) + 1)
+	case *certificate.VisitorChange:
+		r.Anchor = anchorOf(r.Home, r.Deed)
+	case *certificate.Export:
+		if r.Purse != nil && r.Purpose.Loads() {
+			r.Purse.Anchor = anchorOf(r.Payer, r.Purse.Deed)
+		}
 	case *certificate.Outcome:
 		if len(r.Runs) > 0 {
 			last := r.Runs[len(r.Runs)-1]

@@ -64,6 +64,7 @@ func (t *thief) attack() {
 	}
 	t.study(victim)
 	pick(t.dice, t.moves...)(victim)
+	t.judgeTruePurses(victim)
 }
 
 // study shows the dice what a victim holds, and what the robbed region has lately told it.

@@ -41,7 +41,7 @@ func TestAThiefsKeyLearnsNoNamesAfterTheCure(t *testing.T) {
 	r.decree(order.Open{Members: []order.Member{{Key: r.Network.Secret("eve").Key(), Name: "Eve"}}}, r.officers.Registrars[0])
 	secret := r.Network.Secret("thief")
 	thief := certificatetest.NewSource(r.Network, 2, 1, certificate.Controls)
-	thief.Control(certificate.VisitorChange{Home: 77, Keys: []charter.Key{secret.Key()}})
+	thief.Control(certificatetest.FoundingChange(2, certificate.VisitorChange{Home: 77, Keys: []charter.Key{secret.Key()}}))
 	must(r.client.HandIn(r.ctx, thief.Slice(0, 1)))(t)
 	r.cureNeighbour()
 	if payee := must(r.client.As(secret).Payee(r.ctx, dave+1))(t); payee.Name != "" {
@@ -56,9 +56,9 @@ func TestPursesPlantedUnderAKeyHideNoneOfItsOwn(t *testing.T) {
 	keys := []charter.Key{traveller.Key(), r.Member(dave).Key()}
 	thief := certificatetest.NewSource(r.Network, 2, 1, certificate.Controls)
 	for account := range charter.AccountID(planted) {
-		thief.Control(certificate.VisitorChange{Home: account + 1, Keys: keys})
+		thief.Control(certificatetest.FoundingChange(2, certificate.VisitorChange{Home: account + 1, Keys: keys}))
 	}
-	thief.Control(certificate.VisitorChange{Home: home, Keys: keys[:1]})
+	thief.Control(certificatetest.FoundingChange(2, certificate.VisitorChange{Home: home, Keys: keys[:1]}))
 	must(r.client.HandIn(r.ctx, thief.Slice(0, thief.Size())))(t)
 	if found := must(r.as(dave).FindAccounts(r.ctx))(t); len(found) >= planted || found[0] != r.address(dave) {
 		t.Errorf("a lookup gives %d accounts, from %s on", len(found), found[0])
@@ -83,7 +83,7 @@ func TestAThiefsPurseHoldsNoFeedAfterTheCure(t *testing.T) {
 	r := start(t)
 	secret := r.Network.Secret("thief")
 	thief := certificatetest.NewSource(r.Network, 2, 1, certificate.Controls)
-	thief.Control(certificate.VisitorChange{Home: 77, Keys: []charter.Key{secret.Key()}})
+	thief.Control(certificatetest.FoundingChange(2, certificate.VisitorChange{Home: 77, Keys: []charter.Key{secret.Key()}}))
 	must(r.client.HandIn(r.ctx, thief.Slice(0, 1)))(t)
 	path := "/v1/accounts/" + r.address(dave+1) + "/feed"
 	hoarder := r.hoarder(1 << 16)
@@ -103,7 +103,7 @@ func TestAThiefsKeyReadsNoPurseAfterTheCure(t *testing.T) {
 	const home, purse = 77, dave + 1
 	secret := r.Network.Secret("thief")
 	thief := certificatetest.NewSource(r.Network, 2, 1, certificate.Controls)
-	thief.Control(certificate.VisitorChange{Home: home, Keys: []charter.Key{r.Network.Secret("traveller").Key(), secret.Key()}})
+	thief.Control(certificatetest.FoundingChange(2, certificate.VisitorChange{Home: home, Keys: []charter.Key{r.Network.Secret("traveller").Key(), secret.Key()}}))
 	must(r.client.HandIn(r.ctx, thief.Slice(0, 1)))(t)
 	r.give(alice, order.Pay{To: r.at(purse), Amount: 7})
 	r.cureNeighbour()

@@ -16,7 +16,7 @@ func TestAnotherRegionsEmptyPursesCannotHoldEveryFeed(t *testing.T) {
 	keyOf := func(purse charter.AccountID) *charter.Secret { return r.Network.Secret("captor", purse/feedsOfAKey) }
 	captured := certificatetest.NewSource(r.Network, 2, 1, certificate.Controls)
 	for purse := range charter.AccountID(feeds) {
-		captured.Control(certificate.VisitorChange{Home: purse + 1, Keys: []charter.Key{keyOf(purse).Key()}})
+		captured.Control(certificatetest.FoundingChange(2, certificate.VisitorChange{Home: purse + 1, Keys: []charter.Key{keyOf(purse).Key()}}))
 	}
 	must(r.client.HandIn(r.ctx, captured.Slice(0, captured.Size())))(t)
 

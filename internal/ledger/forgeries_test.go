@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/certificate/certificatetest"
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/audit"
 	"kestrelsound.coop/islandline/internal/ledger"
@@ -64,7 +65,7 @@ func TestAfterTheCureEachForgeryIsListedAndBookedAndTheAuditIsExact(t *testing.T
 	// He pays Cai 70 in Ada's name, of which 30 is passed on, and loads a purse of his own.
 	f.takes(f.holm, f.mint(70), nil)
 	f.accepted(f.cai.Pay(fence, 30))
-	load := certificate.Export{Payer: 77, Amount: 9, Purpose: certificate.Purse, Keys: []charter.Key{f.secret.Key()}}
+	load := certificatetest.FoundingLoad(1, certificate.Export{Payer: 77, Amount: 9, Purpose: certificate.Purse, Keys: []charter.Key{f.secret.Key()}})
 	f.takes(f.holm, f.forge(exports, load.AppendLeaf(nil)), nil)
 	purse := ledgertest.Member{Region: f.skerry, Account: 77}.In(f.holm)
 	// He refuses a payment that Ben has had, and signs for one that Ben never gets.

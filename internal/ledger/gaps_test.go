@@ -4,11 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/knownbug"
 	"kestrelsound.coop/islandline/internal/ledger"
-	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -26,25 +24,6 @@ func TestARollbackThatShowsNoOutageIsNotCreditedAcrossAGap(t *testing.T) {
 	s.holm.Take(s.skerry.Slice(s.holm, exports, 2, 3))
 	if held := s.cai.Balance(); held > 100 {
 		t.Errorf("Cai holds %d of Ada's 100", held)
-	}
-}
-
-// entersAdasPurse adds the thief's key to a purse of 20, and returns the purse as he holds it.
-func (f thief) entersAdasPurse() ledgertest.Member {
-	f.accepted(f.ada.Order(order.LoadPurse{Region: 2, Amount: 20}))
-	f.Settle()
-	f.tellHolm(certificate.VisitorChange{Home: f.ada.Account, Keys: []charter.Key{f.ada.Secret.Key(), f.secret.Key()}})
-	return with(f.ada.In(f.holm), f.secret)
-}
-
-func TestTheCureGivesBackAKeyThatAThiefRevokedAtAPurse(t *testing.T) {
-	f := rob(t)
-	purse := f.entersAdasPurse()
-	f.accepted(purse.Order(order.RevokeKey{Key: f.ada.Secret.Key()}))
-	f.cure()
-	f.Settle()
-	if !f.holm.MayRead(purse.Account, f.ada.Secret.Key()) {
-		t.Error("Ada is locked out of her purse")
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/certificate/certificatetest"
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
@@ -66,35 +67,37 @@ func TestAnAllowanceThatAThiefMadeUpEndsWithTheCure(t *testing.T) {
 
 func TestAThiefCannotUseUpTheNumberOfARecall(t *testing.T) {
 	f := rob(t)
-	f.tellHolm(certificate.SendHome{Home: f.ada.Account, Number: f.skerry.Size(f.skerry.Stream(2, control))})
 	f.accepted(f.ada.Order(order.LoadPurse{Region: 2, Amount: 20}))
-	f.holm.Unload(f.skerry.Load(f.holm, exports))
+	f.Settle()
+	f.tellHolm(certificate.Recall{Home: f.ada.Account, Anchor: f.ada.Anchor(f.holm), Stamp: uint64(f.Now)})
+	f.accepted(f.holm.Member("dee", 7).Pay(f.ada.In(f.holm), 7))
 	f.accepted(f.ada.Order(order.SendHome{Region: 2}))
 	f.cure()
+	f.holm.MarkReconciled()
 	f.Settle()
-	f.has(f.ada, 100)
+	f.has(f.ada, 107)
 }
 
 func TestAThiefsKeyGivesNoOrderAtAPurseInDoubt(t *testing.T) {
 	f := rob(t)
 	f.accepted(f.ada.Order(order.LoadPurse{Region: 2, Amount: 20}))
 	f.Settle()
-	f.tellHolm(certificate.VisitorChange{Home: f.ada.Account, Keys: []charter.Key{f.ada.Secret.Key(), f.secret.Key()}})
+	f.tellHolm(certificatetest.FoundingChange(1, certificate.VisitorChange{Home: f.ada.Account, Keys: []charter.Key{f.ada.Secret.Key(), f.secret.Key()}}))
 	f.cure()
-	purse := f.ada.In(f.holm)
+	purse := f.hisPurse()
 	revoke := order.RevokeKey{Key: f.ada.Secret.Key()}
 	if f.holm.View.Protects(f.Now, &order.Order{Account: purse.Account, Body: revoke}) {
 		t.Error("a revocation that will be refused is let past the budget")
 	}
-	f.inDoubt(with(purse, f.secret), revoke)
-	f.inDoubt(with(purse, f.secret), order.SendHome{Region: 2})
+	f.inDoubt(purse, revoke)
+	f.inDoubt(purse, order.SendHome{Region: 2})
 	f.Settle()
-	f.accepted(purse.Pay(f.cai, 20))
+	f.accepted(f.ada.In(f.holm).Pay(f.cai, 20))
 }
 
 func TestAnAllowanceTakesOverAPurseThatAThiefOpened(t *testing.T) {
 	f := rob(t)
-	load := certificate.Export{Payer: f.ada.Account, Amount: 30, Purpose: certificate.Purse, Keys: []charter.Key{f.secret.Key()}}
+	load := certificatetest.FoundingLoad(1, certificate.Export{Payer: f.ada.Account, Amount: 30, Purpose: certificate.Purse, Keys: []charter.Key{f.secret.Key()}})
 	f.takes(f.holm, f.forge(exports, load.AppendLeaf(nil)), nil)
 	f.cure()
 	f.accepted(f.ada.Order(order.Standing{Region: 2, Cap: 100, Low: 20, High: 20}))
@@ -142,7 +145,7 @@ func TestADismissedRegistrarsInvitationsEnd(t *testing.T) {
 // Each purse has a budget of its own, and a thief may have made up 100,000.
 func TestAPurseThatAThiefMadeUpWritesNothingAfterTheCure(t *testing.T) {
 	f := rob(t)
-	f.tellHolm(certificate.VisitorChange{Home: 77, Keys: []charter.Key{f.secret.Key()}})
+	f.tellHolm(certificatetest.FoundingChange(1, certificate.VisitorChange{Home: 77, Keys: []charter.Key{f.secret.Key()}}))
 	madeUp := ledgertest.Member{Region: f.skerry, Account: 77}.In(f.holm)
 	f.cure()
 	f.Settle()

@@ -14,6 +14,8 @@ import (
 func (s *story) restartStreams() {
 	s.skerry.Unload([][]byte{s.NewGeneration(2)})
 	s.Settle()
+	s.holm.MarkReconciled()
+	s.Settle()
 }
 
 func TestARecallThatWasLostWithItsGenerationIsMadeAgain(t *testing.T) {
@@ -69,6 +71,9 @@ func TestEveryPurseIsRestatedHoweverManyStepsItTakes(t *testing.T) {
 		t.Errorf("one entry wrote %d records", told)
 	}
 	s.skerry.Restart(s.skerry.Books)
+	s.Settle()
+	s.holm.Restart(s.holm.Books)
+	s.holm.MarkReconciled()
 	s.Settle()
 	for _, traveller := range travellers {
 		s.has(traveller, 1)
@@ -157,5 +162,6 @@ func TestALoadNeverLandsInAPurseThatNoKeyCanOpen(t *testing.T) {
 	s.accepted(owner.Order(order.AddKey{Key: third.Secret.Key()}))
 	s.accepted(owner.Order(order.LoadPurse{Region: 2, Amount: 90}))
 	s.Settle()
-	s.accepted(third.In(s.holm).Pay(s.cai, 91))
+	s.accepted(third.In(s.holm).Pay(s.cai, 90))
+	s.has(s.ada, 10) // The keyless purse was retired.
 }

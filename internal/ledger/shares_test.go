@@ -69,7 +69,7 @@ func TestForgedMoneyInPursesCannotStopTheExportsOfTheirHosts(t *testing.T) {
 	s := tellAmong(t, 3)
 	third := s.Ledgers[2]
 	payer, payee, accomplice := s.holm.Member("dee", 7+large), third.Member("eli", 0), third.Member("fay", 0)
-	forgeAllThatFits(s, certificate.Export{Payer: s.ben.Account, Purpose: certificate.Purse, Keys: []charter.Key{s.ben.Secret.Key()}})
+	forgeAllThatFits(s, certificatetest.FoundingLoad(1, certificate.Export{Payer: s.ben.Account, Purpose: certificate.Purse, Keys: []charter.Key{s.ben.Secret.Key()}}))
 	purse := s.ben.In(s.holm)
 	for amount := charter.MaxAmount/2 + 1; amount > 0; amount /= 2 {
 		purse.Pay(accomplice, amount)

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/certificate/certificatetest"
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/audit"
 	"kestrelsound.coop/islandline/internal/ledger"
@@ -63,6 +64,18 @@ func (f thief) mint(amount charter.Amount) []byte {
 func (f thief) tellHolm(record certificate.Control) {
 	f.Helper()
 	f.takes(f.holm, f.forge(control, record.AppendLeaf(nil)), nil)
+}
+
+// tellAdasPurse gives a change her true deed.
+func (f thief) tellAdasPurse(change certificate.VisitorChange) {
+	f.Helper()
+	change.Home = f.ada.Account
+	f.tellHolm(certificatetest.WithDeed(1, f.ada.Deed(f.holm), change))
+}
+
+// hisPurse returns the first on Holm that has the thief's key.
+func (f thief) hisPurse() ledgertest.Member {
+	return ledgertest.Member{Region: f.holm, Account: f.holm.View.AccountsOf(f.secret.Key(), 1)[0], Secret: f.secret}
 }
 
 func (f thief) statement(lie func(*certificate.Statement)) []byte {
@@ -170,7 +183,7 @@ func TestAfterTheCureNothingIsTakenUnderTheOldKeys(t *testing.T) {
 func TestWhateverAThiefLeftBehindEndsWithTheCure(t *testing.T) {
 	load := func(rank uint64) func(thief) {
 		return func(f thief) {
-			load := certificate.Export{Payer: f.ada.Account, Amount: 1, Purpose: certificate.Purse, Keys: []charter.Key{f.secret.Key()}, KeysAsOf: rank}
+			load := certificatetest.FoundingLoad(1, certificate.Export{Payer: f.ada.Account, Amount: 1, Purpose: certificate.Purse, Keys: []charter.Key{f.secret.Key()}, KeysAsOf: rank})
 			f.takes(f.holm, f.forge(exports, load.AppendLeaf(nil)), nil)
 		}
 	}
@@ -182,14 +195,21 @@ func TestWhateverAThiefLeftBehindEndsWithTheCure(t *testing.T) {
 	}
 	for name, plant := range map[string]func(thief){
 		"a load of the highest rank": load(math.MaxUint64),
-		"a purse with his key alone": func(f thief) {
+		"a purse that he founded": func(f thief) {
+			f.tellHolm(certificatetest.FoundingChange(1, certificate.VisitorChange{Home: f.ada.Account, Keys: []charter.Key{f.secret.Key()}}))
+		},
+		"a purse of level 1": func(f thief) {
 			f.tellHolm(certificate.VisitorChange{Home: f.ada.Account, Keys: []charter.Key{f.secret.Key()}})
+			f.tellHolm(certificate.SendHome{Home: f.ada.Account, Before: 1 << 62, Number: 1 << 62})
+		},
+		"a purse with his key alone": func(f thief) {
+			f.tellAdasPurse(certificate.VisitorChange{Keys: []charter.Key{f.secret.Key()}})
 		},
 		"a frozen purse": func(f thief) {
-			f.tellHolm(certificate.VisitorChange{Home: f.ada.Account, Keys: []charter.Key{f.ada.Secret.Key()}, Frozen: true})
+			f.tellAdasPurse(certificate.VisitorChange{Keys: []charter.Key{f.ada.Secret.Key()}, Frozen: true})
 		},
 		"a recall of every load to come": func(f thief) {
-			f.tellHolm(certificate.SendHome{Home: f.ada.Account, Before: 1 << 62, Number: 1 << 62})
+			f.tellHolm(certificate.Recall{Home: f.ada.Account, Anchor: f.ada.Anchor(f.holm), Stamp: math.MaxUint64})
 		},
 		"a checkpoint at the next generation's floor": func(f thief) {
 			f.holm.Take(f.forgeAt(exports, certificate.Ceiling(0), (&certificate.Export{Payee: 99, Amount: 1}).AppendLeaf(nil)))
@@ -212,6 +232,9 @@ func TestWhateverAThiefLeftBehindEndsWithTheCure(t *testing.T) {
 			f.cure()
 			f.tradesAsBefore()
 			f.mayNotSpend(with(f.ada.In(f.holm), f.secret))
+			if his := f.holm.View.AccountsOf(f.secret.Key(), 1); len(his) > 0 {
+				t.Errorf("the thief still has a key of account %d", his[0])
+			}
 		})
 	}
 }
@@ -221,12 +244,12 @@ func TestAPurseIsNotSpentBetweenTheCureAndItsHomesWord(t *testing.T) {
 	f.accepted(f.ada.Order(order.LoadPurse{Region: 2, Amount: 20}))
 	f.Settle()
 	for _, account := range []charter.AccountID{f.ada.Account, 77} {
-		load := certificate.Export{Payer: account, Amount: 9, Purpose: certificate.Purse, Keys: []charter.Key{f.secret.Key()}, KeysAsOf: 5}
+		load := certificatetest.FoundingLoad(1, certificate.Export{Payer: account, Amount: 9, Purpose: certificate.Purse, Keys: []charter.Key{f.secret.Key()}, KeysAsOf: 5})
 		f.takes(f.holm, f.forge(exports, load.AppendLeaf(nil)), nil)
 	}
 	madeUp := ledgertest.Member{Region: f.skerry, Account: 77, Secret: f.secret}.In(f.holm)
 	f.cure()
-	f.inDoubt(with(f.ada.In(f.holm), f.secret), order.Pay{To: f.cai.Address(), Amount: 1})
+	f.inDoubt(f.hisPurse(), order.Pay{To: f.cai.Address(), Amount: 1})
 	f.Settle()
 	f.accepted(f.ada.In(f.holm).Pay(f.cai, 1))
 	f.inDoubt(madeUp, order.Pay{To: f.cai.Address(), Amount: 1})

@@ -21,7 +21,7 @@ func openPurses(t *testing.T, here *nodetest.Region, source *certificatetest.Sou
 	t.Helper()
 	first := source.Size()
 	for member := range charter.AccountID(count) {
-		source.Export(certificate.Export{Payer: member + 1, Amount: 10_000, Purpose: certificate.Purse, Keys: keys})
+		source.Export(certificatetest.FoundingLoad(home, certificate.Export{Payer: member + 1, Amount: 10_000, Purpose: certificate.Purse, Keys: keys}))
 	}
 	n := here.Any()
 	if _, err := nodetest.Patient(n).Import(nodetest.Patience(t), source.Slice(first, source.Size())); err != nil {
