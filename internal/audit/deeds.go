@@ -90,7 +90,9 @@ func (d *deep) pursesStand(held ledger.Indexes) bool {
 
 func (d *deep) misfilesPurse(a account) bool {
 	if a.purse == nil {
-		return a.row.Retired || !a.row.Anchor.IsZero()
+		return a.row.Retired || !a.row.Anchor.IsZero() || slices.ContainsFunc(d.view.Purses(a.row.ID), func(in charter.RegionID) bool {
+			return !a.mayHaveFounded(d.view.Deed(a.row.ID, in))
+		})
 	}
 	id, _ := d.view.Anchored(a.row.Home, a.row.Anchor)
 	current := d.purses[a.row.Home].row.ID == a.row.ID

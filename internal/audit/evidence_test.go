@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/certificate/certificatetest"
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/audit"
 	"kestrelsound.coop/islandline/internal/ledger"
@@ -155,9 +156,9 @@ func TestAMemberIsNotChargedForAForgedPaymentThatSheGaveBackAfterTheCure(t *test
 // forgedLoads has the thief put 500 in Ada's purse some number of times. It returns the purse under his key.
 func (d *disaster) forgedLoads(count int) ledgertest.Member {
 	key := d.Secret("thief")
-	load := certificate.Export{Payer: d.ada.Account, Amount: 500, Purpose: certificate.Purse, Keys: []charter.Key{key.Key()}, KeysAsOf: 50}
+	load := certificatetest.FoundingLoad(1, certificate.Export{Payer: d.ada.Account, Amount: 500, Purpose: certificate.Purse, Keys: []charter.Key{key.Key()}, KeysAsOf: 50})
 	d.forge(d.skerry, d.holm, certificate.Exports, 99, slices.Repeat([][]byte{load.AppendLeaf(nil)}, count)...)
-	return ledgertest.Member{Region: d.holm, Account: d.ada.In(d.holm).Account, Secret: key}
+	return d.thiefsPurses()[0]
 }
 
 func TestNoForgedMoneyIsLeftInAPurse(t *testing.T) {

@@ -17,7 +17,7 @@ type Unclaimed struct {
 	Amount  charter.Amount    `json:"amount"`
 }
 
-// A KeylessPurse holds money, and its home has never given it a key. A correction opens one if home has forgotten it too.
+// A KeylessPurse holds money, and has no key. A correction opens one if home has forgotten it too, and a retired purse is one until its money can go home.
 type KeylessPurse struct {
 	Home   charter.Address `json:"home"`
 	Amount charter.Amount  `json:"amount"`
@@ -71,7 +71,7 @@ func (d *deep) listUnclaimed() {
 
 func (d *deep) listKeyless() {
 	for _, a := range d.accounts {
-		if a.purse != nil && len(a.row.Keys) == 0 && a.balance > 0 {
+		if a.purse != nil && len(a.keys) == 0 && a.balance > 0 {
 			d.report.Keyless = append(d.report.Keyless, KeylessPurse{a.row.Home, a.balance})
 		}
 	}

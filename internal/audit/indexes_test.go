@@ -146,8 +146,7 @@ func TestABackupThatWouldExcuseAnAccountFromItsStopDoesNotVerify(t *testing.T) {
 
 // The place of the cure among a purse's lines decides whose spending is repaid as a thief's.
 func TestABackupThatMovesTheCureAmongAPursesLinesDoesNotVerify(t *testing.T) {
-	d := beforeDisasterIn(t, ledgertest.NewAtLevel1(2))
-	hers, his := d.thiefAtAdasPurse()
+	d, hers, his := robbedAtLevel1(t)
 	his.Pay(d.cai, 7)
 	d.announce(d.Cure(1))
 	d.Settle()
@@ -304,11 +303,13 @@ func TestABackupThatMisstatesWhichSalesArePaidDoesNotVerify(t *testing.T) {
 
 // The keeper would have a theft go unrepaid, or be repaid though the member has the money.
 func TestABackupThatMisstatesWhatAPursePaidToItsMembersOtherPurseDoesNotVerify(t *testing.T) {
-	d := onThreeIslands(t)
+	d := beforeDisasterIn(t, ledgertest.NewAtLevel1(3))
+	third := d.Ledgers[2]
+	d.ada.Order(order.LoadPurse{Region: third.ID, Amount: 1})
 	d.ada.Order(order.LoadPurse{Region: d.holm.ID, Amount: 10})
 	d.Settle()
-	stranger := d.third.Member("stranger", 0)
-	for _, payee := range []ledgertest.Member{stranger, d.ada.In(d.third), stranger} {
+	stranger := third.Member("stranger", 0)
+	for _, payee := range []ledgertest.Member{stranger, d.ada.In(third), stranger} {
 		d.ada.In(d.holm).Pay(payee, 1)
 	}
 	d.Settle()

@@ -25,8 +25,7 @@ func forgetAPurseAtBothEnds(t *testing.T) *disaster {
 	d.announce(d.restore(d.holm, holm)[0])
 	plan := d.planFrom(d.holm, fara.Confirm(d.holm), d.holm.Confirm(fara))
 	d.order(d.holm, order.Reconcile{Exports: plan.Corrections, Fence: d.holm.Fence().Number}, ledger.Accepted)
-	d.order(d.skerry, order.Reconcile{Fence: d.skerry.Fence().Number}, ledger.Accepted)
-	d.Settle()
+	d.finish()
 	return d
 }
 

@@ -2,6 +2,7 @@ package audit_test
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 
 	"kestrelsound.coop/islandline/certificate"
@@ -110,9 +111,12 @@ type misremembering struct {
 	amount, as byte
 }
 
+// recallTable is where the ledger keeps that.
+const recallTable = 80
+
 func (m misremembering) Put(t ledger.Table, key, value []byte) {
-	if bytes.Equal(value, []byte{m.amount}) {
-		value = []byte{m.as}
+	if rest, ends := bytes.CutSuffix(value, []byte{m.amount}); ends && t == recallTable {
+		value = append(slices.Clone(rest), m.as)
 	}
 	m.Books.Put(t, key, value)
 }

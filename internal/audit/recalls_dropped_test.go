@@ -5,8 +5,8 @@ import (
 	"testing"
 
 	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/certificate/certificatetest"
 	"kestrelsound.coop/islandline/charter"
-	"kestrelsound.coop/islandline/internal/knownbug"
 	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
 	"kestrelsound.coop/islandline/order"
 )
@@ -27,13 +27,13 @@ func (tr trip) asksAndIsHeard() {
 // forgesALoadAfterHerRequest goes on until home has been restored and cured, and has asked again.
 func (tr trip) forgesALoadAfterHerRequest() {
 	tr.asks()
-	load := certificate.Export{Payer: tr.ada.Account, Amount: 1, Purpose: certificate.Purse, Keys: []charter.Key{tr.ada.Secret.Key()}}
+	load := certificatetest.FoundingLoad(1, certificate.Export{Payer: tr.ada.Account, Amount: 1, Purpose: certificate.Purse, Keys: []charter.Key{tr.ada.Secret.Key()}})
 	tr.forge(tr.skerry, tr.holm, certificate.Exports, 99, load.AppendLeaf(nil))
 
 	tr.announce(tr.restore(tr.skerry, tr.skerry.Books)[0])
 	tr.announce(tr.Cure(tr.skerry.ID))
 	tr.reopen(tr.skerry)
-	tr.correctFor(tr.skerry, tr.holm)
+	tr.finish()
 }
 
 func TestAForgedLoadDoesNotPassARecallOffAsAnOldOne(t *testing.T) {
@@ -43,11 +43,8 @@ func TestAForgedLoadDoesNotPassARecallOffAsAnOldOne(t *testing.T) {
 }
 
 func TestAForgedRecallAndAForgedLoadDoNotPassATrueRecallOffAsAnOldOne(t *testing.T) {
-	if knownbug.StillFails(t, "a-restore-can-leave-a-recalled-purse-abroad", `have \[99 21 500\]`) {
-		return
-	}
 	tr := setOut(t)
-	forged := certificate.SendHome{Home: tr.ada.Account, Asked: tr.Now + 60_000}
+	forged := certificate.Recall{Home: tr.ada.Account, Anchor: tr.ada.Anchor(tr.holm), Stamp: uint64(tr.Now) + 60_000}
 	tr.forge(tr.skerry, tr.holm, certificate.Controls, 99, forged.AppendLeaf(nil))
 	tr.holm.Member("eve", 20).Pay(tr.ada.In(tr.holm), 20)
 	tr.forgesALoadAfterHerRequest()
@@ -71,7 +68,7 @@ func TestARecallIsNotTakenForTheOneThatARollbackForgot(t *testing.T) {
 				tr.announce(tr.Cure(tr.skerry.ID))
 			}
 			tr.Settle()
-			tr.correctFor(tr.skerry, tr.holm)
+			tr.finish()
 			tr.owesNothing(100, 0)
 		})
 	}
@@ -93,7 +90,7 @@ func TestAnOldRecallThatBothEndsHaveLostTrackOfTakesNoLaterLoadAfterACure(t *tes
 	tr.announce(tr.restore(tr.skerry, unanswered)[0])
 	tr.announce(tr.Cure(tr.skerry.ID))
 	tr.reopen(tr.skerry)
-	tr.correctFor(tr.skerry, tr.holm)
+	tr.finish()
 	tr.owesNothing(30, 70)
 }
 
@@ -128,9 +125,6 @@ func (tr trip) isOvertaken() (early, late *ledgertest.Books) {
 }
 
 func TestAPurseComesHomeAfterARestoreThoughALaterSumOvertookIt(t *testing.T) {
-	if knownbug.StillFails(t, "a-restore-can-leave-a-recalled-purse-abroad", `have \[20 100 500\]`) {
-		return
-	}
 	tr := setOut(t)
 	backup, _ := tr.isOvertaken()
 	tr.announce(tr.restore(tr.holm, backup)[0])
@@ -198,6 +192,7 @@ func TestARecallThatACorrectionAnsweredTakesNoLaterPayment(t *testing.T) {
 			if next == "home is cured" {
 				tr.announce(tr.Cure(tr.skerry.ID))
 				tr.reopen(tr.skerry)
+				tr.finish()
 			} else {
 				tr.reopen(tr.skerry)
 				tr.announce(tr.restore(tr.holm, unasked)[0])

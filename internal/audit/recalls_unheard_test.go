@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"kestrelsound.coop/islandline/certificate"
-	"kestrelsound.coop/islandline/internal/knownbug"
 	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
 	"kestrelsound.coop/islandline/order"
 )
@@ -90,9 +89,6 @@ func (tr trip) haltTheWayHome() {
 }
 
 func TestARecallThatAForgottenLoadOvertookOutlastsARestartOfHome(t *testing.T) {
-	if knownbug.StillFails(t, "a-restore-can-leave-a-recalled-purse-abroad", `have \[0 107 500\]`) {
-		return
-	}
 	tr := setOutWithSeven(t)
 	tr.asks()
 	tr.announce(tr.NewGeneration(tr.skerry.ID))
@@ -104,9 +100,6 @@ func TestARecallThatAForgottenLoadOvertookOutlastsARestartOfHome(t *testing.T) {
 }
 
 func TestARecallThatAForgottenLoadOvertookOutlastsARestartOfThePursesRegion(t *testing.T) {
-	if knownbug.StillFails(t, "a-restore-can-leave-a-recalled-purse-abroad", `have \[0 107 500\]`) {
-		return
-	}
 	tr := setOutWithSeven(t)
 	tr.asks()
 	tr.announce(tr.NewGeneration(tr.holm.ID))
@@ -118,9 +111,6 @@ func TestARecallThatAForgottenLoadOvertookOutlastsARestartOfThePursesRegion(t *t
 }
 
 func TestARecallThatAForgottenLoadOvertookOutlastsARestoreOfBothEnds(t *testing.T) {
-	if knownbug.StillFails(t, "a-restore-can-leave-a-recalled-purse-abroad", `have \[0 107 500\]`) {
-		return
-	}
 	tr := setOutWithSeven(t)
 	unasked := tr.holm.Books.Clone()
 	tr.asks()
@@ -134,9 +124,6 @@ func TestARecallThatAForgottenLoadOvertookOutlastsARestoreOfBothEnds(t *testing.
 }
 
 func TestARecallThatAForgeryDisplacedTakesNoLaterLoad(t *testing.T) {
-	if knownbug.StillFails(t, "a-recall-that-never-had-its-turn-takes-a-later-load", `have \[107 0 500\]`) {
-		return
-	}
 	tr := setOutWithSeven(t)
 	at := tr.skerry.Size(tr.skerry.Stream(tr.holm.ID, certificate.Controls))
 	tr.forge(tr.skerry, tr.holm, certificate.Controls, at, certificate.NothingLeft{Home: tr.cai.Account}.AppendLeaf(nil))
@@ -147,13 +134,11 @@ func TestARecallThatAForgeryDisplacedTakesNoLaterLoad(t *testing.T) {
 	tr.announce(tr.Cure(tr.skerry.ID))
 	tr.correctFor(tr.skerry, tr.holm)
 	tr.reopen(tr.skerry)
+	tr.finish()
 	tr.owesNothing(100, 7)
 }
 
 func TestARecallThatCameDuringAHaltTakesNoLaterLoad(t *testing.T) {
-	if knownbug.StillFails(t, "a-recall-that-never-had-its-turn-takes-a-later-load", `have \[107 0 500\]`) {
-		return
-	}
 	tr := setOutWithSeven(t)
 	tr.haltTheWayHome()
 	tr.asks()
@@ -205,9 +190,6 @@ func TestARecallThatARestartDroppedTakesNoLaterTripsLoadAfterARestore(t *testing
 }
 
 func TestARecallThatALoadFollowedOutlastsARestart(t *testing.T) {
-	if knownbug.StillFails(t, "a-restart-drops-a-recall-that-a-load-followed", `have \[7 100 500\]`) {
-		return
-	}
 	tr := setOutWithSeven(t)
 	tr.asks()
 	tr.ada.Order(order.LoadPurse{Region: tr.holm.ID, Amount: 7})
@@ -217,9 +199,6 @@ func TestARecallThatALoadFollowedOutlastsARestart(t *testing.T) {
 }
 
 func TestARecallOutlastsALoadMadeJustAfterARestore(t *testing.T) {
-	if knownbug.StillFails(t, "a-restart-drops-a-recall-that-a-load-followed", `have \[0 107 500\]`) {
-		return
-	}
 	tr := setOutWithSeven(t)
 	tr.asks()
 	tr.restoreHome(tr.skerry.Books)
@@ -252,9 +231,6 @@ func TestARecallThatWasMadeTwiceDuringAHaltOutlastsARestore(t *testing.T) {
 }
 
 func TestARecallThatWasMadeTwiceAndThawedDuringAHaltOutlastsARestore(t *testing.T) {
-	if knownbug.StillFails(t, "a-restore-can-leave-a-recalled-purse-abroad", `have \[0 107 500\]`) {
-		return
-	}
 	tr := setOutWithSeven(t)
 	purse := tr.ada.In(tr.holm).Account
 	backup, requests := tr.asksTwiceIntoAHalt()

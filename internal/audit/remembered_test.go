@@ -193,3 +193,5 @@ func (d *disaster) restartSkerry(dice *rand.Rand, backup *ledgertest.Books) {
 	}
 	d.skerry.Unload(nil)
 }
+
+func oneOfThese[T any](dice *rand.Rand, choices ...T) T { return choices[dice.IntN(len(choices))] }

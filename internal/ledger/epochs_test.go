@@ -141,7 +141,7 @@ func TestKeysRetiredBeforeARegionWasAddedMintNothingThere(t *testing.T) {
 	voe := f.Open(3, new(ledgertest.Books))
 	voe.Unload(f.holm.Notices())
 
-	leaves := copiesOf((&certificate.Export{Payer: 1, Payee: voe.Member("dee", 0).Account, Amount: 1000}).AppendLeaf(nil))
+	leaves := ledgertest.CopiesOf((&certificate.Export{Payer: 1, Payee: voe.Member("dee", 0).Account, Amount: 1000}).AppendLeaf(nil))
 	root, _ := certificate.RootAt(leaves, 1)
 	checkpoint := certificate.Checkpoint{Network: f.Charter.Network, Stream: f.skerry.Stream(3, exports), Head: certificate.Head{Size: 1, Root: root}}
 	signed := certificate.SignedCheckpoint{Checkpoint: checkpoint, Quorum: f.Quorum(1, checkpoint)}

@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"math"
 	"testing"
 
 	"kestrelsound.coop/islandline/certificate"
@@ -69,7 +70,7 @@ func TestAThiefCannotUseUpTheNumberOfARecall(t *testing.T) {
 	f := rob(t)
 	f.accepted(f.ada.Order(order.LoadPurse{Region: 2, Amount: 20}))
 	f.Settle()
-	f.tellHolm(certificate.Recall{Home: f.ada.Account, Anchor: f.ada.Anchor(f.holm), Stamp: uint64(f.Now)})
+	f.tellHolm(certificate.Recall{Home: f.ada.Account, Anchor: f.ada.Anchor(f.holm), Stamp: math.MaxUint64})
 	f.accepted(f.holm.Member("dee", 7).Pay(f.ada.In(f.holm), 7))
 	f.accepted(f.ada.Order(order.SendHome{Region: 2}))
 	f.cure()

@@ -158,9 +158,6 @@ func (l *Ledger) amendPurse(id order.ID, c order.ExportCorrection) {
 	})
 }
 
-// awaitsCure reports whether a purse has followed no word since its home's last cure. It takes no order meanwhile.
-func (p *Peer) awaitsCure(purse *Account) bool { return purse.keysAsOf < p.vouching.robbedBelow }
-
 // markCure comes before a purse follows a new word. It gives the cure a place
 // among the purse's lines, which dates cannot, since they may go back.
 func (l *Ledger) markCure(home *peer, purse *Account) {

@@ -97,11 +97,11 @@ func (l *Ledger) takeHomecomingBack(e *Export, wanted bool) {
 		l.books.Delete(sweepQueueTable, key(uint64(e.Destination), uint64(purse.ID)))
 		l.peer(e.Destination).sweepsQueued = l.view.hasQueuedSweeps(e.Destination)
 		l.putCount(refusedHomeTable, appendKey(addressKey(purse.Home), uint64(purse.ID)), uint64(purse.ID))
-	case !wanted || !stranded || !e.recalled():
+	case !wanted || !stranded:
 	case purse.isSwept():
 		l.editRegister(purse, func(r *recallRegister) { r.owe(e.Record.Amount) })
 		l.sweepPurse(purse)
-	default:
+	case e.recalled():
 		l.recallAgain(purse, e.Record.Amount)
 	}
 }

@@ -28,34 +28,12 @@ func rob(t *testing.T) thief {
 
 // forge makes up one record, beyond a gap.
 func (f thief) forge(kind certificate.Kind, leaf []byte) []byte {
-	held := f.holm.View.Received(f.skerry.Stream(2, kind))
-	return f.forgeAt(kind, held.Last().End+certificate.MaxRecords, leaf)
+	return f.forgeAt(kind, f.holm.BeyondAGap(f.skerry.Stream(2, kind)), leaf)
 }
 
 func (f thief) forgeAt(kind certificate.Kind, index uint64, leaf []byte) []byte {
-	stream := copiesOf(leaf)
-	root, _ := certificate.RootAt(stream, index+1)
-	checkpoint := certificate.Checkpoint{Network: f.Charter.Network, Stream: f.skerry.Stream(2, kind), Head: certificate.Head{Size: index + 1, Root: root}}
-	signed := certificate.SignedCheckpoint{Checkpoint: checkpoint, Quorum: f.Quorum(1, checkpoint)}
-	raw, _, _ := certificate.CutSlice(stream, signed, certificate.Interval{First: index, End: index + 1})
-	return raw
+	return f.Forge(f.skerry.Stream(2, kind), 0, index, leaf)
 }
-
-// copiesOf is a stream that has one leaf at every index of its last few. The kept
-// hashes before them are made up.
-type copiesOf []byte
-
-func (c copiesOf) Leaves(first, end uint64, visit func([]byte) bool) error {
-	for index := first; index < end && visit(c); index++ {
-	}
-	return nil
-}
-
-func (c copiesOf) Kept(subtree certificate.Subtree) (certificate.Hash, error) {
-	return certificate.Hash{subtree.Level}, nil
-}
-
-func (c copiesOf) Secret(uint32) (certificate.Secret, error) { return certificate.Secret{}, nil }
 
 func (f thief) mint(amount charter.Amount) []byte {
 	return f.forge(exports, (&certificate.Export{Payer: 1, Payee: f.cai.Account, Amount: amount}).AppendLeaf(nil))

@@ -101,3 +101,6 @@ func (v View) MayBeAThiefs(account Account) bool {
 	home, _ := v.Peer(account.Home.Region)
 	return home.doubts(&account)
 }
+
+// awaitsCure reports whether a purse has followed no word since its home's last cure. It takes no order meanwhile.
+func (p *Peer) awaitsCure(purse *Account) bool { return purse.keysAsOf < p.vouching.robbedBelow }

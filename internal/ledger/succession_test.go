@@ -1,0 +1,107 @@
+package ledger_test
+
+import (
+	"testing"
+
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
+	"kestrelsound.coop/islandline/order"
+)
+
+// addDevices gives Ada so many more keys, and returns her as the last holds her account.
+func (s *story) addDevices(count int) (last ledgertest.Member) {
+	for device := range count {
+		last = with(s.ada, s.Secret("device", device))
+		s.accepted(s.ada.Order(order.AddKey{Key: last.Secret.Key()}))
+	}
+	return last
+}
+
+func TestANinthLinkRetiresAPurseWhichThenSendsHomeAllThatItGets(t *testing.T) {
+	s := tell(t)
+	s.accepted(s.ada.Order(order.Standing{Region: 2, Cap: 80, Low: 1, High: 40}))
+	s.Settle()
+	old := s.ada.In(s.holm)
+	s.accepted(old.Pay(s.cai, 15))
+	last := s.addDevices(certificate.MaxLinks + 1)
+	s.Settle()
+	s.has(s.ada, 85)
+	s.mayNotSpend(old)
+
+	s.holm.Restart(s.holm.Books)
+	s.accepted(s.cai.Order(order.Refund{Posting: s.holm.Books.Posted(s.cai.Account), Amount: 5}))
+	s.accepted(s.ben.Pay(old, 3))
+	s.holm.Restart(s.holm.Books)
+	s.Settle()
+	s.has(s.ada, 93)
+
+	s.refused(last.In(s.holm).Pay(s.cai, 40), ledger.InsufficientFunds) // The allowance has passed on, so that asks for a top-up.
+	s.Settle()
+	s.accepted(last.In(s.holm).Pay(s.cai, 40))
+	s.passesTheDeepAudit()
+}
+
+func TestALoadThatARetirementOvertookComesBack(t *testing.T) {
+	s := tell(t)
+	index := s.accepted(s.ada.Order(order.LoadPurse{Region: 2, Amount: 40}))
+	s.addDevices(certificate.MaxLinks + 1)
+	s.holm.Unload(s.skerry.Load(s.holm, control))
+	s.Settle()
+	s.exportIs(index, ledger.Refunded, certificate.Recalled)
+}
+
+func TestALinkKeepsNoSignatureThatItsOrderDidNotNeed(t *testing.T) {
+	s := tell(t)
+	s.accepted(s.ada.Order(order.LoadPurse{Region: 2, Amount: 40}))
+	tablet := with(s.ada, s.Secret("tablet"))
+	signers := []*charter.Secret{tablet.Secret, s.ben.Secret, s.cai.Secret, s.ada.Secret}
+	s.accepted(s.skerry.Order(s.ada.Account, order.AddKey{Key: tablet.Secret.Key()}, signers...))
+	s.Settle()
+	s.accepted(tablet.In(s.holm).Pay(s.cai, 40))
+}
+
+func TestARetiredPurseDoesNotSendARefusedHomecomingAgainUntilItIsRecalled(t *testing.T) {
+	s := tell(t)
+	s.accepted(s.ada.Order(order.LoadPurse{Region: 2, Amount: 40}))
+	s.Settle()
+	old := s.ada.In(s.holm)
+	fill := func(by charter.Amount) {
+		s.accepted(s.skerry.AsTrustees(order.Reconcile{Corrections: []order.Correction{{Amount: by}}, Loss: -by}))
+	}
+	room := charter.MaxAmount - s.skerry.View.Totals().Balances
+	fill(room)
+	s.addDevices(certificate.MaxLinks + 1)
+	s.Settle()
+	s.has(old, 40)
+
+	fill(-room)
+	s.accepted(s.ada.Order(order.SendHome{Region: 2}))
+	s.Settle()
+	s.has(s.ada, 100)
+}
+
+func TestARecallTakesAStrandedHomecomingThatHerOwnOrderHadSent(t *testing.T) {
+	s := tell(t)
+	s.accepted(s.ada.Order(order.LoadPurse{Region: 2, Amount: 40}))
+	s.Settle()
+	s.accepted(s.ada.In(s.holm).Order(order.SendHome{Region: 2}))
+	s.accepted(s.ada.Order(order.SendHome{Region: 2}))
+	s.skerry.Unload([][]byte{s.NewGeneration(1)})
+	s.Settle()
+	s.has(s.ada, 100)
+}
+
+func TestTheLastOfManyRecallsAtSeaLeavesOnlyTheLastLoad(t *testing.T) {
+	s := tell(t)
+	for range 3 * ledger.MaxOpenTrips {
+		s.accepted(s.ada.Order(order.LoadPurse{Region: 2, Amount: 3}))
+		s.accepted(s.ada.Order(order.SendHome{Region: 2}))
+	}
+	s.accepted(s.ada.Order(order.LoadPurse{Region: 2, Amount: 7}))
+	s.holm.Unload(s.skerry.Load(s.holm, exports))
+	s.Settle()
+	s.has(s.ada.In(s.holm), 7)
+	s.passesTheDeepAudit()
+}
