@@ -17,9 +17,20 @@ type Storage interface {
 }
 
 // RootAt returns the root that a stream had at the given size.
-func RootAt(storage Storage, size uint64) (Hash, error) {
-	tree := storedTree{storage: storage, size: size}
+func RootAt(storage Storage, size uint64) (Hash, error) { return new(Roots).At(storage, size) }
+
+// Roots finds past roots of one stream. It remembers the last leaves that it hashed, so that
+// a run of roots at nearby sizes reads each leaf once. The zero value is ready.
+type Roots struct{ blocks map[uint64][]Hash }
+
+// At returns the root that the stream had at the given size.
+func (r *Roots) At(storage Storage, size uint64) (Hash, error) {
+	last := size >> KeptLevel
+	tree := storedTree{storage: storage, size: size, blocks: map[uint64][]Hash{last: r.blocks[last]}}
 	root := hashRange(Interval{0, size}, tree.full)
+	if r.blocks = tree.blocks; tree.err != nil {
+		r.blocks = nil
+	}
 	return root, tree.err
 }
 
@@ -69,14 +80,15 @@ func (s *storedTree) full(t Subtree) Hash {
 }
 
 func (s *storedTree) block(index uint64) []Hash {
-	if hashes, ok := s.blocks[index]; ok {
-		return hashes
+	leaves, hashes := Subtree{KeptLevel, index}.leaves(s.size), s.blocks[index]
+	if hashes == nil {
+		hashes = make([]Hash, 0, 1<<KeptLevel)
+	} else if uint64(len(hashes)) >= leaves.Len() || s.err != nil {
+		return hashes[:1<<KeptLevel]
 	}
-	leaves := Subtree{KeptLevel, index}.leaves(s.size)
-	hashes := make([]Hash, 0, 1<<KeptLevel)
 	secret, err := s.storage.Secret(GenerationOf(leaves.First))
 	salter := NewSalter(secret)
-	s.err = cmp.Or(s.err, err, s.storage.Leaves(leaves.First, leaves.End, func(leaf []byte) bool {
+	s.err = cmp.Or(s.err, err, s.storage.Leaves(leaves.First+uint64(len(hashes)), leaves.End, func(leaf []byte) bool {
 		salt := salter.Salt(leaves.First + uint64(len(hashes)))
 		hashes = append(hashes, hashLeaf(salt, leaf))
 		return true
@@ -87,8 +99,8 @@ func (s *storedTree) block(index uint64) []Hash {
 	if s.blocks == nil {
 		s.blocks = map[uint64][]Hash{}
 	}
-	s.blocks[index] = hashes[:1<<KeptLevel]
-	return s.blocks[index]
+	s.blocks[index] = hashes
+	return hashes[:1<<KeptLevel]
 }
 
 // hashFull hashes a full subtree from its leaves' hashes.

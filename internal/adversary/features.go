@@ -24,8 +24,10 @@ type feature func(trip) (worked func() bool)
 // each step together, so that the boats need sail only once for it.
 func (w *world) useEveryFeature() {
 	for _, r := range w.regions {
+		w.asTrustees(r, r.Reconciled()) // The last step of a recovery. Recalls wait for it.
 		w.useOffices(r)
 	}
+	w.settle()
 	trips := w.trips()
 	for _, step := range []struct {
 		name string
@@ -67,7 +69,7 @@ func (w *world) trips() (trips []trip) {
 				w.forgive(t.home, member.Account)
 			}
 			w.as(charter.Address{Region: member.Region}, order.PayMany{Shares: []order.Share{{To: member.Account, Amount: 100}}})
-			if away.ID == w.burnt {
+			if away.ID == w.burnt || t.home.ID == robbed {
 				w.forgive(away, t.purse())
 			}
 			trips = append(trips, t)
@@ -76,7 +78,7 @@ func (w *world) trips() (trips []trip) {
 	return trips
 }
 
-// forgive ends an account's debt, or what it is given next would go to repay that. A restore leaves one if it forgets
+// forgive ends an account's debt, or what it is given next would go to repay that. A restore or a cure leaves one if it takes back
 // forged money that the account had sent away. That may be more than the treasury has, so it is issued first.
 func (w *world) forgive(in *region, account charter.AccountID) {
 	if debt := in.View.Indexes().Debts[account]; debt > 0 {

@@ -80,6 +80,14 @@ func (d *deep) pursesStand(held ledger.Indexes) bool {
 			return false
 		}
 	}
+	listed := func(a *account) bool {
+		return a != nil && held.Anchored[ledger.PurseName{Home: a.row.Home, Anchor: a.row.Anchor}] == a.row.ID
+	}
+	for i := range d.accounts {
+		if a := &d.accounts[i]; a.purse != nil && a.purse.first != a.row.ID && !(listed(a) && listed(d.row(a.purse.first))) {
+			return false
+		}
+	}
 	for id, key := range d.view.KeysEverHad() {
 		if a := d.row(id); a != nil && a.purse != nil && !a.row.Anchor.IsZero() && !a.purse.admitted[key] {
 			return false

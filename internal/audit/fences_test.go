@@ -16,7 +16,7 @@ func TestAThawDoesNotReviveAKeyWhoseRevocationWasBuried(t *testing.T) {
 		thief := d.secondKey()
 		thief.Region, thief.Account = d.skerry, d.ada.Account
 		backup := d.skerry.Books.Clone()
-		for i := range certificate.MaxKeys {
+		for i := range certificate.MaxKeysEver {
 			decoy := d.Secret(fmt.Sprint("decoy ", i)).Key()
 			thief.Order(order.AddKey{Key: decoy})
 			thief.Order(order.RevokeKey{Key: decoy})
@@ -33,14 +33,14 @@ func TestAThawDoesNotReviveAKeyWhoseRevocationWasBuried(t *testing.T) {
 			t.Errorf("the thaw got %s", got.Code())
 		}
 		_ = tries(thief, d.ben)
-		d.ends(99, 100, 100)
+		d.endsWithPurse(100, 100, 100)
 
 		d.ada.Secret = d.Secret("new phone")
 		d.skerry.AsRegistrars(order.Recover{Account: d.ada.Account, Key: d.ada.Secret.Key()})
 		d.skerry.AsRegistrars(order.Freeze{Account: d.ada.Account})
 		d.Settle()
 		d.ada.Pay(d.ben, 9)
-		d.ada.In(d.holm).Pay(d.cai, 1)
+		d.loadAdasPurse(1).Pay(d.cai, 1) // The decoys had retired the last.
 		d.ends(90, 109, 101)
 	}
 }

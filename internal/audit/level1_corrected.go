@@ -90,7 +90,7 @@ func (d *deep) correctSale(r *reconciliation, c order.ExportCorrection) {
 	case d.isPaid(s) && d.sales[s].source == d.report.Region && s.home.Region != d.report.Region:
 		moved := c.Amount - min(refunded, d.refunded[d.sales[s]])
 		d.correctAccount(r, c.Payee, order.ChargePayee, moved, ledger.PaidTwiceMemo)
-		d.correctAccount(r, d.purses[s.home].row.ID, order.CreditPayee, moved, ledger.PaidTwiceMemo)
+		d.correctAccount(r, d.purses[s.home].purse.first, order.CreditPayee, moved, ledger.PaidTwiceMemo)
 		d.refunded[credit] += c.Amount
 		d.level1.settled[s] = true
 		d.refunded[d.sales[s]] = max(d.refunded[d.sales[s]], refunded)

@@ -115,6 +115,7 @@ func TestJustWhatAPurseOwesIsTakenFromItsLoadOnce(t *testing.T) {
 // claimDebt has Holm's books say that somebody's purse owes some more.
 func (d *disaster) claimDebt(index uint64, home charter.Address, amount charter.Amount) {
 	lie := order.ExportCorrection{Remedy: order.ChargePayer, Peer: 1, Generation: 1, Index: index, Payer: 77, PayerHome: home, Amount: amount}
+	lie.Anchor = d.skerry.View.Deed(home.Account, d.holm.ID).Anchor(home)
 	d.order(d.holm, order.Reconcile{Exports: []order.ExportCorrection{lie}}, ledger.Accepted)
 	d.Settle()
 }

@@ -45,7 +45,6 @@ func readLostWords(known *charter.Charter, ours past, theirs []filedPage) (lostW
 		if pages.missing != nil {
 			break
 		}
-		lostByCure := lastBy(restartsOf(known, pages.page.Peer, pages.page.Region).losses, ours.doubtedBelow)
 		for _, raw := range pages.page.slices {
 			if certificate.Reopen(raw, &own) != nil || !speaksOfKeys(&own) || verifier.Slice(known, raw, &own) != nil {
 				continue
@@ -56,11 +55,8 @@ func readLostWords(known *charter.Charter, ours past, theirs []filedPage) (lostW
 			if !addressed || first >= ours.forgotBelow {
 				continue
 			}
-			void := first < ours.robbedBelow || own.Checkpoint().Epoch < known.Region(stream.Source).FirstEpoch
-			// If keys were made void before any loss, their true words have been said again.
-			if first >= ours.doubtedBelow || !void || first < lostByCure {
-				words.add(&own, void)
-			}
+			// A cure says all true words again, but a loss may have come before they arrived.
+			words.add(&own, first < ours.robbedBelow || own.Checkpoint().Epoch < known.Region(stream.Source).FirstEpoch)
 		}
 	}
 	return words, pages.missing

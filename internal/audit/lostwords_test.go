@@ -148,6 +148,7 @@ func TestAProvedStopTakesTheDoubtedKeysToo(t *testing.T) {
 	d.ada.In(d.holm).Order(order.RevokeKey{Key: spare})
 
 	d.restoreAndCure(backup)
+	d.reopen(d.skerry) // Home's new word shows that the purse is no thief's, which proves what was revoked there.
 	d.correct(d.skerry)
 	_ = tries(thief, d.ben)
 	d.ends(99, 100, 100)
@@ -241,7 +242,7 @@ func TestAThiefCannotBuryHisRevocationUnderKeysThatShareAHash(t *testing.T) {
 
 	d.recover(d.skerry, backup)
 	_ = tries(thief, d.ben)
-	d.ends(99, 100, 100)
+	d.endsWithPurse(100, 100, 100)
 }
 
 func TestNoRecoveryGivesAKeyThatPursesWouldTakeForARevokedOne(t *testing.T) {

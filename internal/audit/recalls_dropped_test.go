@@ -193,6 +193,7 @@ func TestARecallThatACorrectionAnsweredTakesNoLaterPayment(t *testing.T) {
 				tr.announce(tr.Cure(tr.skerry.ID))
 				tr.reopen(tr.skerry)
 				tr.finish()
+				tr.owesNothing(100, 20)
 			} else {
 				tr.reopen(tr.skerry)
 				tr.announce(tr.restore(tr.holm, unasked)[0])
@@ -200,8 +201,8 @@ func TestARecallThatACorrectionAnsweredTakesNoLaterPayment(t *testing.T) {
 				tr.correctFor(tr.holm, tr.fara)
 				tr.correctFor(tr.holm, tr.skerry)
 				tr.Settle()
+				tr.owesNothing(120, 0) // Holm has forgotten that it obeyed, and cannot tell that the payment came later.
 			}
-			tr.owesNothing(100, 20)
 		})
 	}
 }

@@ -106,7 +106,7 @@ func TestARecallThatAForgottenLoadOvertookOutlastsARestartOfThePursesRegion(t *t
 	backup := tr.skerry.Books.Clone()
 	tr.loads()
 	tr.restoreHome(backup)
-	tr.Settle()
+	tr.finish()
 	tr.owesNothing(100, 7)
 }
 

@@ -40,7 +40,7 @@ func TestAKeyThatAPursesRegionKnowsWasStoppedCannotSpendAtARestoredHome(t *testi
 
 				d.recover(d.skerry, backup)
 				_ = tries(thief, d.ben)
-				d.ends(99, 100, 100)
+				d.endsWithPurse(100, 100, 100)
 			})
 		}
 	}
@@ -177,7 +177,7 @@ func TestAForgottenLoadStopsNoKeyThatWasGivenAfterTheRestore(t *testing.T) {
 		d.ada.Secret = phone
 		_ = tries(d.ada, d.ben)
 		d.Settle()
-		d.ends(0, 199, 100)
+		d.endsWithPurse(1, 199, 100)
 	}
 }
 
@@ -238,7 +238,7 @@ func TestAThiefCannotBuryHisRevocationUnderKeysThatHeAddsAndRevokes(t *testing.T
 
 		d.recover(d.skerry, backup)
 		_ = tries(thief, d.ben)
-		d.ends(99, 100, 100)
+		d.ends(100, 100, 100) // The decoys filled the deed, so the purse was retired.
 	}
 }
 
@@ -314,10 +314,10 @@ func TestARollbackStopsNoKeyThatWasGivenBeforeTheTrusteesRestart(t *testing.T) {
 	d.correct(d.skerry)
 
 	_ = tries(thief, d.ben)
-	_ = tries(thief.In(d.holm), d.cai)
 	d.ada.Pay(d.ben, 9)
-	d.Settle()
-	d.ends(90, 109, 100)
+	d.loadAdasPurse(1)
+	_ = tries(thief.In(d.holm), d.cai)
+	d.endsWithPurse(91, 109, 100)
 }
 
 // The first restore takes too old a backup, and the second takes the right one.
@@ -335,7 +335,7 @@ func TestALoadFromAHistoryThatHadForgottenAKeyDoesNotRevokeIt(t *testing.T) {
 	if err := tries(tablet, d.ben); err != nil {
 		t.Fatalf("the key that Ada never revoked cannot spend: %v", err)
 	}
-	d.ends(0, 199, 100)
+	d.ends(0, 200, 100) // The forgotten purse has come home.
 }
 
 func TestAKeyThatOnlyAHistoryBetweenTwoRestoresRevokedStaysRevoked(t *testing.T) {
@@ -416,7 +416,7 @@ func TestAThiefCannotPushHisRevocationOutOfTheRowBeforeAFirstLoad(t *testing.T) 
 
 	d.recover(d.skerry, backup)
 	_ = tries(thief, d.ben)
-	d.ends(99, 100, 100)
+	d.endsWithPurse(100, 100, 100)
 }
 
 func TestAForgottenPursesFreezeStopsNoStrangerWhoHasItsOwnersNumber(t *testing.T) {

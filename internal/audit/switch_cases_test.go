@@ -25,12 +25,15 @@ func (d *disaster) draftAtLevel1(region, creditor *ledgertest.Region, remedy ord
 	return order.Reconcile{Exports: []order.ExportCorrection{c}}
 }
 
-func (d *disaster) switchMidway() {
+// signSwitch activates every region, and returns the amendment, which none has heard.
+func (d *disaster) signSwitch() []byte {
 	for _, region := range d.Ledgers {
 		region.Activate()
 	}
-	d.announce(d.Switch())
+	return d.Switch()
 }
+
+func (d *disaster) switchMidway() { d.announce(d.signSwitch()) }
 
 func TestARefundThatOvertookARefusalEndsRightWhereverTheSwitchComes(t *testing.T) {
 	for done := range 4 {

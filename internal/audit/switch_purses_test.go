@@ -28,7 +28,7 @@ func TestPursesLoadsAndRecallsCarryOverInEveryOrder(t *testing.T) {
 func carryOver(t *testing.T, story []string) {
 	d := beforeDisasterIn(t, ledgertest.NewAtLevel1(2))
 	old := d.loadAdasPurse(40)
-	switchOver := [][]byte{d.Switch()}
+	switchOver := [][]byte{d.signSwitch()}
 	mayStay := charter.Amount(40) // abroad, since no recall has asked for it
 	for step, move := range story {
 		d.Now += 1000
@@ -68,6 +68,9 @@ func carryOver(t *testing.T, story []string) {
 	}
 	d.announce(switchOver[0])
 	d.finish()
+	if !d.skerry.Switched() || !d.holm.Switched() {
+		t.Fatal("a region has not switched")
+	}
 
 	purse := d.ada.In(d.holm)
 	if purse.Balance() > mayStay || purse.Account != old.Account && old.Balance() > 0 {
@@ -82,7 +85,7 @@ func carryOver(t *testing.T, story []string) {
 func TestATravellerGoesOnSpendingAndAddsADeviceAfterTheSwitch(t *testing.T) {
 	d := beforeDisasterIn(t, ledgertest.NewAtLevel1(2))
 	purse := d.loadAdasPurse(40)
-	d.holm.Unload([][]byte{d.Switch()})
+	d.holm.Unload([][]byte{d.signSwitch()})
 	purse.Pay(d.cai, 10) // Her home has yet to hear.
 	d.Settle()
 	purse.Secret = d.Secret("tablet")
@@ -107,7 +110,7 @@ func TestARegionThatIsRestoredToBeforeTheSwitchLosesNoPurse(t *testing.T) {
 			if knewThePurse {
 				backup = d.Ledgers[lost].Books.Clone()
 			}
-			d.announce(d.Switch())
+			d.switchMidway()
 			old.Pay(d.ben, 10)
 			d.loadAdasPurse(7)
 			d.recover(d.Ledgers[lost], backup)
@@ -130,7 +133,7 @@ func TestANewPurseIsStoppedAsTheOneThatItReplacesWas(t *testing.T) {
 		d := beforeDisasterIn(t, ledgertest.NewAtLevel1(2))
 		stolen := d.secondKey()
 		stop(d, stolen)
-		d.announce(d.Switch())
+		d.switchMidway()
 		next := d.loadAdasPurse(20)
 		next.Secret = stolen.Secret
 		if next.Account == stolen.Account || d.spends(next, 1) {

@@ -83,7 +83,7 @@ func (l *Ledger) correctSale(id order.ID, c order.ExportCorrection) {
 
 // giveBack moves some of a sale to the purse that paid it. A thief may have made that payment, and then it is not repaid too.
 func (l *Ledger) giveBack(id order.ID, s sale, amount charter.Amount) {
-	purse, _ := l.view.Visitor(s.home)
+	purse := l.currentPurse(s.home).FirstPurse()
 	l.correctAccount(s.payee, order.ChargePayee, amount, id, PaidTwiceMemo)
 	l.correctAccount(purse, order.CreditPayee, amount, id, PaidTwiceMemo)
 	row := givenBackKey(l.view.Get(saleTable, s.key()))

@@ -47,5 +47,5 @@ func (r rememberedStream) Kept(subtree certificate.Subtree) (certificate.Hash, e
 
 // exportsRoot returns the root at a size that the exports to a peer have had.
 func (l *Ledger) exportsRoot(to *peer, size uint64) certificate.Hash {
-	return rootAt(rememberedStream{l.view.stream(to.Region, certificate.Exports), &l.subtrees}, size)
+	return rootAt(&to.roots, rememberedStream{l.view.stream(to.Region, certificate.Exports), &l.subtrees}, size)
 }

@@ -63,10 +63,10 @@ func (o outbound) frontier(size uint64) certificate.Frontier {
 }
 
 // root returns the root at a size that the stream has had.
-func (o outbound) root(size uint64) certificate.Hash { return rootAt(o, size) }
+func (o outbound) root(size uint64) certificate.Hash { return rootAt(new(certificate.Roots), o, size) }
 
-func rootAt(stream certificate.Storage, size uint64) certificate.Hash {
-	root, err := certificate.RootAt(stream, size)
+func rootAt(roots *certificate.Roots, stream certificate.Storage, size uint64) certificate.Hash {
+	root, err := roots.At(stream, size)
 	if err != nil {
 		broken("%v", err)
 	}
