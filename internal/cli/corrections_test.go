@@ -56,6 +56,7 @@ func TestAPursesDebtIsChargedAtHomeOnlyWhenThatIsAskedFor(t *testing.T) {
 	skerry.Unload(restart)
 	network.Settle()
 	debt := order.ExportCorrection{Remedy: order.ChargePayer, Peer: skerry.ID, Generation: 1, Payer: 77, PayerHome: ada.Address(), Amount: 30}
+	debt.Anchor = ada.Anchor(holm)
 	holm.AsTrustees(order.Reconcile{Exports: []order.ExportCorrection{debt}})
 
 	for _, asked := range []bool{false, true} {

@@ -37,6 +37,7 @@ func (r *region) judgeCorrections() {
 		d.notePursesPaid()
 		d.mergeForgottenPurses() // First, so that what the treasury kept for a number is not counted as given.
 		bookedByHand, destroyed, treasuryRanDry := d.subtractHere()
+		d.mergeRetiredPurses()
 		var unpaid charter.Amount
 		for _, account := range slices.Sorted(maps.Keys(d.owed)) {
 			if d.owed[account] > 0 || d.owed[account] < 0 && !treasuryRanDry {
@@ -79,6 +80,16 @@ func (d debts) mergeForgottenPurses() {
 		if reopened && !remembered && d.named[number] {
 			d.owed[purse] += d.owed[number]
 			delete(d.owed, number)
+		}
+	}
+}
+
+// mergeRetiredPurses counts all of a member's purses as her current one, since lines abroad do not tell them apart.
+func (d debts) mergeRetiredPurses() {
+	for account := range d.here.Accounts() {
+		if current, _ := d.here.Visitor(account.Home); account.Retired && current != account.ID {
+			d.owed[current] += d.owed[account.ID]
+			delete(d.owed, account.ID)
 		}
 	}
 }
