@@ -37,6 +37,8 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | [Safe defaults for backups](backup-defaults.md) | An alarm after 26 hours, and no backup on the office's own disk |
 | [Recovery by hand](recovery.md) | Corrections that nobody has to add up, salvage, cursors, and orders that arrive out of turn |
 | [Recovery by cases](recovery-by-cases.md) | Why corrections are plain, and what is still owed is worked out apart |
+| [A recall is a register](recall-register.md) | Why home may repeat a recall for ever, and what that costs |
+| [A purse is named by its founding keys](purse-anchors.md) | Why a thief of a region's keys cannot spend a true purse |
 | [Stolen keys](stolen-keys.md) | A cure that cured nothing, since it asked the suspect keys where they themselves stopped |
 | [One root of trust](root-of-trust.md) | A charter that vouches for itself, and mending a fork of it without undoing anything |
 

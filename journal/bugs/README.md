@@ -7,18 +7,14 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 | Kind | Fixed | Open | Limits |
 |---|---|---|---|
-| Money or keys lost, doubled or taken | 96 | 1 | 4 |
-| Wrong answers | 169 | 3 | 1 |
+| Money or keys lost, doubled or taken | 97 | 0 | 4 |
+| Wrong answers | 172 | 0 | 1 |
 | Crashes, hangs, and what stays stuck | 87 | 8 | 0 |
-| Security | 71 | 5 | 0 |
+| Security | 72 | 4 | 0 |
 | Under load | 11 | 1 | 0 |
 | Checks that excused too much | 27 | 0 | 0 |
 
 ## Money or keys lost, doubled or taken
-
-**Open**
-
-- [A theft from a purse is not repaid if a restore lost its evidence](a-theft-is-not-repaid-if-a-restore-lost-its-evidence.md)
 
 **Limits**
 
@@ -78,6 +74,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A thaw gave an account back to the key that a forgotten recovery had replaced](a-thaw-revived-a-key-that-a-stop-had-spared.md)
 - [A theft from a very long purse was not worked out](a-theft-from-a-very-long-purse-is-not-worked-out.md)
 - [What a thief paid into a member's other purse was repaid](a-theft-into-her-other-purse-was-repaid.md)
+- [A theft from a purse is not repaid if a restore lost its evidence](a-theft-is-not-repaid-if-a-restore-lost-its-evidence.md)
 - [A thief buried his revocation under others, and a restore brought his key back](a-thief-buried-his-revocation.md)
 - [A thief's payment that a restore forgot was charged to the purse's owner](a-thiefs-forgotten-payment-was-charged-to-the-member.md)
 - [A thief's payment was miscounted if a correction also moved its sale](a-thiefs-payment-was-miscounted-if-a-correction-moved-its-sale.md)
@@ -128,12 +125,6 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 ## Wrong answers
 
-**Open**
-
-- [After a restore, a recall that never had its turn can take a later load home](a-recall-that-never-had-its-turn-takes-a-later-load.md)
-- [A restart drops a request to send a purse home, if a load followed it](a-restart-drops-a-recall-that-a-load-followed.md)
-- [A restore can leave a purse abroad, though its owner was told that it would come home](a-restore-can-leave-a-recalled-purse-abroad.md)
-
 **Limits**
 
 - [An export passes a relay's lost cancel that no statement counts](a-damaged-cancel-that-no-statement-counts-is-passed.md)
@@ -172,6 +163,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A recall that more than 64 loads had overtaken sent nothing](a-recall-behind-many-loads-sends-nothing.md)
 - [A recall was dropped after a rollback and a cure](a-recall-can-be-dropped-after-a-rollback-and-a-cure.md)
 - [A recall that met a freeze was lost](a-recall-that-met-a-freeze-was-lost.md)
+- [After a restore, a recall that never had its turn can take a later load home](a-recall-that-never-had-its-turn-takes-a-later-load.md)
 - [A recall that had not been honoured was dropped as an old one](a-recall-that-was-not-honoured-was-dropped-as-old.md)
 - [A refund in parts fell short across a restore](a-refund-in-parts-falls-short-across-a-restore.md)
 - [A refund that is refused for a credit that is later undone stays with the trader](a-refund-refused-for-a-credit-that-is-undone-stays-with-the-trader.md)
@@ -185,7 +177,9 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [`resend` forgot a refusal before it had printed it](a-refusal-was-forgotten-before-it-was-printed.md)
 - [A relay dropped a cancel that was sealed under new keys](a-relay-dropped-a-cancel-after-a-rotation.md)
 - [A repeated recall could make a restarted node's books differ](a-repeated-recall-let-replicas-differ.md)
+- [A restart drops a request to send a purse home, if a load followed it](a-restart-drops-a-recall-that-a-load-followed.md)
 - [A restarted node let a key past its budget](a-restarted-node-forgot-budgets.md)
+- [A restore can leave a purse abroad, though its owner was told that it would come home](a-restore-can-leave-a-recalled-purse-abroad.md)
 - [A retry said that nothing had happened, of an order that was applied](a-retry-said-busy-of-an-order-that-was-applied.md)
 - [A rotten node called sound peers lost, and their clocks wrong](a-rotten-node-called-sound-peers-lost.md)
 - [A salvage of a half-mended log passed for whole](a-salvage-of-a-half-mended-log-passed-for-whole.md)
@@ -419,7 +413,6 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 - [A crowd of accounts fills a region's disks](a-crowd-of-accounts-fills-a-disk.md)
 - [A drive gives its bearer the amount of a lone payment](a-drive-gives-away-a-lone-amount.md)
-- [A thief's revocation at a purse stands if its home was restored too](a-thiefs-revocation-stands-if-home-was-restored-too.md)
 - [Phones trust a stolen node's certificate after the node is replaced](phones-trust-a-stolen-nodes-certificate.md)
 - [The leader's stolen key keeps its region's true cargo off a relay](the-leaders-stolen-key-keeps-cargo-off-a-relay.md)
 
@@ -454,6 +447,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A thief reads a purse after the cure](a-thief-reads-a-purse-after-the-cure.md)
 - [A thief's standing allowance outlived the recovery](a-thiefs-allowance-outlived-the-recovery.md)
 - [A thief's revocation at a purse froze the account at home](a-thiefs-revocation-froze-the-home-account.md)
+- [A thief's revocation at a purse stands if its home was restored too](a-thiefs-revocation-stands-if-home-was-restored-too.md)
 - [A treasurer could read another region's treasury](a-treasurer-read-another-regions-treasury.md)
 - [An accomplice with forged money can get his region's large exports refused](accomplice-fills-an-honest-regions-share.md)
 - [With a few payments, an accomplice stopped all his region's exports](an-accomplice-stopped-his-regions-small-payments.md)

@@ -2,7 +2,7 @@
 
 - Kind: lost data
 - State: fixed
-- Test: `audit.TestAPurseIsNotRepaidItsOwnersSpendingAfterTheTimeHasGoneBack`
+- Test: `audit.TestAThiefOfARegionsKeysGetsNoKeyOfATruePurse`
 
 ## How it showed
 

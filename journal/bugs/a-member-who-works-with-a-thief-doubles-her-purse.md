@@ -18,7 +18,7 @@ What a thief's key spent of a purse is repaid at the cooperative's expense, and 
 Two changes were built and run. Leaving every repayment to the trustees changed nothing, since they see just what they see for an honest victim, and this test still failed.
 Repaying nothing made it pass, and left honest members robbed: `audit.TestAPurseEndsWithItsOwnMoneyAndNoOther` and many others failed.
 
-## Why no fix is possible
+## Why no fix seemed possible
 
 Let Ada be innocent, and Cai a shopkeeper who gave the thief goods for the 60. Every order, record and line is then the same as here. So any rule that takes the 60 from either
 of them here takes it from an innocent member there. Only evidence from outside the books can tell.
@@ -32,7 +32,7 @@ The argument needs a payee who could be a stranger. Where the books show that th
 
 ## How it was fixed
 
-At level 2 no theft from a purse is repaid. A purse takes a key only on its member's signature, so a thief of the region's keys cannot spend it.
+At level 2 no theft from a purse is repaid. A purse [takes a key only on its member's signature](../purse-anchors.md), so a thief of the region's keys cannot spend it.
 
 ## What it cost
 

@@ -1,7 +1,7 @@
 # After a restore, a recall that never had its turn can take a later load home
 
 - Kind: wrong answer
-- State: open
+- State: fixed
 - Test: `audit.TestARecallThatAForgeryDisplacedTakesNoLaterLoad`, `audit.TestARecallThatCameDuringAHaltTakesNoLaterLoad`
 
 ## How it showed
@@ -19,7 +19,10 @@ A purse keeps the amounts only of loads that overtook a control record. This one
 A load's date was made to count as that of a request that had been heard. The 7 then stayed, but so did the 100. And `audit.TestARecallMadeAfterARollbackIsNotTakenForAnOldOneAfterACure`
 failed, with 130 left abroad. So it was not kept. To send the 100 alone, a purse would have to keep the date and amount of every load.
 
-## Known issue
+## How it was fixed
 
-Suppose that a member's request for her purse is lost to a forgery or meets a halt, she loads the purse again, and her region is restored to between the two.
-The new load then comes home with the rest. None is lost, but she has nothing to spend there until she loads it again.
+Each load [names its trip](../recall-register.md), so a repeated recall takes only the loads that came before it.
+
+## What it cost
+
+After a loss, a recall waits for the corrections.

@@ -1,7 +1,7 @@
 # A restart drops a request to send a purse home, if a load followed it
 
 - Kind: wrong answer
-- State: open
+- State: fixed
 - Test: `audit.TestARecallThatALoadFollowedOutlastsARestart`, `audit.TestARecallOutlastsALoadMadeJustAfterARestore`
 
 ## How it showed
@@ -19,7 +19,10 @@ Home keeps only her last word on a purse. A load erases a request that has had n
 Home was made to keep such a request through a load. The first test then passed. But in the second all 107 came home, and the traveller was left with nothing: the load went ahead of the repeat,
 and a purse keeps the amounts only of loads that overtook a control record. Marking the kept request as one that may be old failed in the same way. Neither was kept.
 
-## Known issue
+## How it was fixed
 
-Suppose that a member asks for her purse and then loads it again, and either region is restarted, cured or restored before her request has reached the purse. The request can be dropped,
-and the money that she asked for stays in the purse. None is lost, and asking again brings it home.
+Home [keeps its last recall for ever](../recall-register.md), and repeats it in every generation. Each load names its trip, so the repeat takes no later load.
+
+## What it cost
+
+After a loss, a recall waits for the corrections.

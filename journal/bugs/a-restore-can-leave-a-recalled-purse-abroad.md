@@ -1,7 +1,7 @@
 # A restore can leave a purse abroad, though its owner was told that it would come home
 
 - Kind: wrong answer
-- State: open
+- State: fixed
 - Test: `audit.TestAPurseComesHomeAfterARestoreThoughALaterSumOvertookIt`, `audit.TestAForgedRecallAndAForgedLoadDoNotPassATrueRecallOffAsAnOldOne`, `audit.TestARecallThatAForgottenLoadOvertookOutlastsARestartOfThePursesRegion`, `audit.TestARecallThatAForgottenLoadOvertookOutlastsARestoreOfBothEnds`, `audit.TestARecallThatAForgottenLoadOvertookOutlastsARestartOfHome`, `audit.TestARecallThatWasMadeTwiceAndThawedDuringAHaltOutlastsARestore`
 
 ## How it showed
@@ -40,9 +40,10 @@ and left a traveller with nothing. A restart may end a fork, so it can have lost
 
 Home was made to leave the purse to judge, whatever the load's generation. The test with a restart of home passed, but [an old request then took a later trip's load](a-dropped-recall-took-a-later-trips-load.md). That was undone.
 
-## Known issue
+## How it was fixed
 
-If a member asks twice for her purse, only the later sum reaches home, and the purse's region is then restored from a backup, the earlier sum can stay in the purse.
-So can her money if her own region loses history after a thief of its keys has forged a request in her name, or if it forgets a load that overtook her request and either region is also restarted or cured.
-It can also stay if she asks twice while the purse is frozen, it is thawed during a halt, and her region is restored to between her requests.
-None is lost, and asking again brings it home.
+A recall became [a register](../recall-register.md). Home repeats it in every generation, so neither end must guess whether it was honoured.
+
+## What it cost
+
+After a restore of the purse's region, the repeat can also take home a payment that somebody made to the purse since.

@@ -1,8 +1,8 @@
 # A theft from a purse is not repaid if a restore lost its evidence
 
 - Kind: lost data
-- State: open
-- Test: `audit.TestATheftIsRepaidThoughARestoreHasLostItsEvidence`
+- State: fixed
+- Test: `audit.TestAThiefTakesNothingFromAPurseThoughARestoreLosesTheEvidence`
 
 ## How it showed
 
@@ -17,12 +17,15 @@ A theft is known by a signer that home never had. The first restore loses home's
 
 Where the cure comes before the corrections, the second charge is now left to the trustees. Nothing was built for the rest.
 
-## Why no fix is possible
+## Why no fix seemed possible
 
 In the first story, let Eve add a device at home and spend with it. In the second, let Ada make the payment herself. An export does not name its signer, so after the restore the books
 of every region are the same as with the thief, but for records that the lost history could have signed too. The purse must be repaid in one case and not in the other. Only its owner can say which.
 
-## Known issue
+## How it was fixed
 
-If a region's keys are stolen, and it or the region that holds a purse is also restored from a backup, what the thief spent of that purse may not be listed. The owner must
-claim it, and the trustees repay her with `reconcile --corrections`.
+The argument assumed that a region's checkpoint keys can give a purse a key. [From level 2 they cannot](../purse-anchors.md), so there is no theft to repay.
+
+## What it cost
+
+Each load carries the proof of its keys.

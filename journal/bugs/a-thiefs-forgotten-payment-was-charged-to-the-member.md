@@ -2,7 +2,7 @@
 
 - Kind: lost data
 - State: fixed
-- Test: `audit.TestAMemberIsNotChargedUnaskedForAThiefsPaymentThatARestoreForgot`
+- Test: `audit.TestAMemberIsNotChargedForAThiefsPaymentThatARestoreForgot`
 
 ## How it showed
 

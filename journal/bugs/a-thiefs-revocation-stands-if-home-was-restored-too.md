@@ -1,7 +1,7 @@
 # A thief's revocation at a purse stands if its home was restored too
 
 - Kind: security
-- State: open
+- State: fixed
 - Test: `audit.TestAThiefsRevocationIsUndoneThoughHomeWasRestoredToo`
 
 ## How it showed
@@ -16,13 +16,17 @@ A revocation is undone only if home is sure that it never had the key that made 
 
 To undo it all the same. `audit.TestNoCureBringsBackAKeyThatItsOwnerRevokedAtAPurse` then shows a stolen phone spending the purse.
 
-## Why no fix is possible
+## Why no fix seemed possible
 
 In one story Ada adds a device after the backup, and revokes her stolen phone with it at the purse. In the other a thief signs the very same record about a
 device of his own, and gives the very same order. After the restore, every region's books are the same in both. The old key must come back in the second and
 must not in the first.
 
-## Known issue
+## How it was fixed
 
-If a region is both robbed of its keys and restored from a backup, a member whom the thief locked out of a purse stays so. She loses nothing: she adds a new
-device at home, or sends the purse home from there. The corrections may revoke that key at home too, or freeze her account until a registrar recovers it.
+The argument assumed that the thief can sign the same record as she does. [From level 2 he cannot](../purse-anchors.md): he has no key of her purse to revoke with.
+A revocation that he forges in home's name is void after the cure. If home was restored too, the trustees are asked about it, and ask her.
+
+## What it cost
+
+Each load carries the proof of its keys.

@@ -2,7 +2,7 @@
 
 - Kind: lost data
 - State: fixed
-- Test: `audit.TestWhatAThiefPaidToTheOtherPurseIsNotRepaidThoughACorrectionCreditedIt`
+- Test: `audit.TestAThiefOfARegionsKeysGetsNoKeyOfATruePurse`
 
 ## How it showed
 

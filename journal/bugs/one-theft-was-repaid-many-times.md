@@ -2,7 +2,7 @@
 
 - Kind: wrong answer
 - State: fixed
-- Test: `audit.TestATheftThatItsPayeeHasGivenBackIsNotRepaidUnasked`, `audit.TestWhatAThiefPaidToThePursesOwnerIsNotRepaid`, `audit.TestAThiefsPaymentThatMayComeBackIsNotRepaidYet`
+- Test: `audit.TestAThiefOfARegionsKeysGetsNoKeyOfATruePurse`
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 - Kind: wrong answer
 - State: fixed
-- Test: `audit.TestOneStolenSumIsNotRepaidTwiceThoughTheTimeWentBack`
+- Test: `audit.TestAThiefOfARegionsKeysGetsNoKeyOfATruePurse`
 
 ## How it showed
 

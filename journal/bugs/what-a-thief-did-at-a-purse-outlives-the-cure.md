@@ -2,7 +2,7 @@
 
 - Kind: lost data
 - State: fixed
-- Test: `ledger.TestTheCureGivesBackAKeyThatAThiefRevokedAtAPurse`, `audit.TestNoCureBringsBackAKeyThatItsOwnerRevokedAtAPurse`
+- Test: `audit.TestAThiefsRevocationIsUndoneWhicheverRecordComesFirst`, `audit.TestNoCureBringsBackAKeyThatItsOwnerRevokedAtAPurse`
 
 ## How it showed
 
