@@ -1,8 +1,8 @@
 package cli
 
 import (
+	"cmp"
 	"crypto/sha256"
-	"slices"
 	"strings"
 
 	"kestrelsound.coop/islandline/charter"
@@ -25,44 +25,34 @@ type accountCommand struct {
 type openCommand struct {
 	Key  string `arg:"" optional:"" help:"A public key: hexadecimal, a .pub file, or a name."`
 	Name string `help:"The name shown to those who pay the account."`
-	File string `placeholder:"CSV" help:"Lines of key and optional name. Running the same file again opens nothing twice, but an edited file opens every row afresh."`
+	File string `placeholder:"CSV" help:"Rows of key and optional name. A row whose key has been given an account is not opened again."`
+
+	// Again has no gain to measure. It is off since a name that was spelt anew would get a second account.
+	// Use it for members who want one. See journal/files-that-people-save.md.
+	Again bool `help:"With --file: open a second account for each key that has one under another name."`
 }
 
 func (c openCommand) Run(s *session) error {
 	by, err := s.officer(registrar)
-	if err != nil {
+	switch {
+	case err != nil:
+		return err
+	case (c.Key == "") == (c.File == ""):
+		return usagef("give a key or --file")
+	case c.File != "" && c.Name != "":
+		return usagef("with --file, each name goes in the file")
+	case c.File != "":
+		return c.openFile(s, by)
+	case c.Again:
+		return usagef("--again goes only with --file").hinting("a second account takes another --name")
+	case c.Name != "" && isBlank(c.Name):
+		return usagef("the name is blank")
+	}
+	key, err := s.parsePublicKey(c.Key)
+	if err := cmp.Or(err, checkText("name", c.Name)); err != nil {
 		return err
 	}
-	members, err := c.members(s)
-	if err != nil {
-		return err
-	}
-	if c.File == "" {
-		return c.openOne(s, by, members[0])
-	}
-	var closed []string
-	for batch := range slices.Chunk(members, order.MaxList) {
-		opened, err := s.open(by, batch, "")
-		if err != nil {
-			return err
-		}
-		if err := s.forgetOtherAccounts(opened); err != nil {
-			return err
-		}
-		for _, account := range opened {
-			if account.closed {
-				closed = append(closed, account.address)
-			} else if err := s.reportOpened(account); err != nil {
-				return err
-			}
-		}
-		s.forgetReported()
-	}
-	if len(closed) > 0 {
-		return failf("this file was run before, and has since had these closed for good: %s", strings.Join(closed, ", ")).
-			hinting(`"islandline account open KEY" gives such a member a new account`)
-	}
-	return nil
+	return c.openOne(s, by, order.Member{Key: key, Name: c.Name})
 }
 
 // openOne opens another account if the one that this command opened before has been closed.
@@ -120,37 +110,6 @@ func (s *session) open(by *actor, members []order.Member, after string) (opened 
 
 func (s *session) reportOpened(account openedAccount) error {
 	return s.report(fields{"address": account.address, "key": account.Key, "name": account.Name}, "%s  %s  %s", account.address, account.Key, account.Name)
-}
-
-func (c openCommand) members(s *session) (members []order.Member, err error) {
-	rows := []row{{cells: []string{c.Key, c.Name}}}
-	switch {
-	case (c.Key == "") == (c.File == ""):
-		return nil, usagef("give a key or --file")
-	case c.File != "" && c.Name != "":
-		return nil, usagef("with --file, each name goes in the file")
-	case c.File != "":
-		rows, err = s.readTable(c.File, s.membersTable())
-		if err != nil {
-			return nil, err
-		}
-	}
-	if len(rows) == 0 {
-		return nil, usagef("%s has no rows", c.File)
-	}
-	lineOf := map[charter.Key]int{}
-	for _, row := range rows {
-		key, err := s.parsePublicKey(row.cells[0])
-		if err != nil {
-			return nil, err
-		}
-		if lineOf[key] != 0 {
-			return nil, usagef("%s: lines %d and %d have the same key. Nothing was opened.", c.File, lineOf[key], row.line)
-		}
-		lineOf[key] = row.line
-		members = append(members, order.Member{Key: key, Name: row.cells[1]})
-	}
-	return members, nil
 }
 
 type recoverCommand struct {

@@ -16,9 +16,13 @@ import (
 type deadline struct {
 	moment
 	period time.Duration
+	never  bool
 }
 
 func (d *deadline) UnmarshalText(text []byte) error {
+	if d.never = string(text) == "never"; d.never {
+		return nil
+	}
 	period, err := time.ParseDuration(string(text))
 	if err == nil && period > 0 {
 		d.period = period
@@ -49,9 +53,12 @@ func (d deadline) checkWith(flags orderFlags) error {
 	return nil
 }
 
-// withDeadline signs an order again with the flags' deadline, if they give one. That waits for
+// withDeadline signs an order again with its deadline. One that the flags give waits for
 // the region, since an order that guessed the era wrongly would be refused for good.
 func (s *session) withDeadline(by *actor, flags orderFlags, unsent *order.Signed, inDoubt bool) (*order.Signed, error) {
+	if flags.expiresByDefault(unsent.Body) {
+		return s.withDefaultDeadline(by, unsent)
+	}
 	if flags.NotAfter.period == 0 && flags.NotAfter.last() == 0 {
 		return unsent, nil
 	}

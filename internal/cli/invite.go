@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -15,8 +16,11 @@ type inviteCommand struct {
 }
 
 func (c inviteCommand) Run(s *session) error {
+	if isBlank(c.Name) {
+		return usagef("the name is blank, so nobody could tell whose invitation or account it is")
+	}
 	by, err := s.officer(registrar)
-	if err != nil {
+	if err := cmp.Or(err, checkText("name", c.Name)); err != nil {
 		return err
 	}
 	secret := charter.NewSecret()
@@ -86,7 +90,7 @@ func formatInvitation(region *charter.Region, secret *charter.Secret) string {
 }
 
 func (s *session) parseInvitation(invitation string) (*charter.Region, *charter.Secret, error) {
-	name, text, _ := strings.Cut(strings.TrimSpace(invitation), ".")
+	name, text, _ := strings.Cut(strings.ToLower(strings.Join(strings.Fields(invitation), "")), ".")
 	secret := new(charter.Secret)
 	if err := secret.UnmarshalText([]byte(text)); err != nil {
 		return nil, nil, usagef("an invitation is a region's name, a dot, and 64 hexadecimal digits")

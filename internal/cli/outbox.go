@@ -247,6 +247,16 @@ func readSaved(path string) (signed *order.Signed, locked bool, err error) {
 	return signed, locked, err
 }
 
+// under returns the saved order that has another's account and id, or nil.
+func (box outbox) under(signed *order.Signed) *order.Signed {
+	for _, saved := range slices.Concat(box.abandoned, box.sending) {
+		if saved.ID == signed.ID && filePrefix(saved) == filePrefix(signed) {
+			return saved
+		}
+	}
+	return nil
+}
+
 const unreadableHint = `its file is named for its id: ask "islandline receipt" about that, and then delete the file`
 
 // checkNoTwin fails if an order with no answer differs from this one in nothing that matters: the mark
@@ -257,6 +267,10 @@ func (box outbox) checkNoTwin(signed *order.Signed) error {
 		if bytes.Equal(intention(earlier.Order), wanted) {
 			return usagef("the same order was sent before and its answer was not seen, so it may have been applied. Nothing new was sent.").
 				hinting(`run "islandline resend", or this command with --id %s, to learn its answer`, earlier.ID)
+		}
+		if shareARow(earlier, signed) {
+			return usagef("a payroll with some of these rows was sent before and its answer was not seen, so it may have been applied. Nothing new was sent.").
+				hinting(`run "islandline resend" to learn its answer`)
 		}
 	}
 	for _, unread := range box.unreadable {

@@ -69,10 +69,16 @@ func (s *session) print(value any, words string) error {
 	return err
 }
 
+// directionMarks are part of ordinary Hebrew and Arabic text. Unlike overrides, they can do no more than a letter of those scripts.
+const directionMarks = "\u200e\u200f\u061c"
+
 // oneLine makes a stranger's text safe to print within a line. A memo from another
 // region is kept as it came, and could otherwise drive a terminal or forge a line.
 func oneLine(text string) string {
 	return strings.Map(func(r rune) rune {
+		if strings.ContainsRune(directionMarks, r) {
+			return r
+		}
 		if unicode.In(r, unicode.Cc, unicode.Bidi_Control, unicode.Zl, unicode.Zp) {
 			return unicode.ReplacementChar
 		}

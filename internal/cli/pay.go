@@ -1,6 +1,9 @@
 package cli
 
-import "kestrelsound.coop/islandline/order"
+import (
+	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/order"
+)
 
 type payCommand struct {
 	To        string     `arg:"" help:"An address, or the name of a key that you hold."`
@@ -31,5 +34,27 @@ func (c payCommand) Run(s *session) error {
 	} else if pay.DeliverBy != 0 {
 		return usagef("--deliver-by is for a payment to another region").hinting("--not-after bounds when a payment may be made")
 	}
+	if err := c.checkDeliverable(s, payer); err != nil {
+		return err
+	}
 	return s.sendAndReport(payer, c.Order, pay, "%s %s to %s.", verb, s.money(pay.Amount), s.charter.FormatAddress(pay.To))
+}
+
+// checkDeliverable refuses a payment that could only come back, unless it has been made and this is a retry.
+func (c payCommand) checkDeliverable(s *session, payer *actor) error {
+	last := c.DeliverBy.last()
+	if last == 0 {
+		return nil
+	}
+	now, err := payer.Time(s.patience())
+	if err != nil || last >= now.Time {
+		return err
+	}
+	if c.Order.ID != nil {
+		if _, err := payer.Order(s.patience(), payer.account, *c.Order.ID); err == nil || failureOf(err).Code != client.CodeNotFound {
+			return err
+		}
+	}
+	return usagef("--deliver-by %s has passed, since it is %s in %s, so the payment could only come back. This command sent nothing.",
+		when(last), when(now.Time), payer.region.Name)
 }

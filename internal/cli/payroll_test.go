@@ -69,9 +69,9 @@ func TestAPayrollIsReadOnlyIfItCanMeanOneThing(t *testing.T) {
 		if err := os.WriteFile(path, []byte(strings.ReplaceAll(text, "@", payee)), 0o600); err != nil {
 			t.Fatal(err)
 		}
-		shares, err := s.readPayroll(path, s.charter.Region(1))
+		wages, err := s.readPayroll(path, "", s.charter.Region(1))
 		var total charter.Amount
-		for _, share := range shares {
+		for _, share := range wages.Shares {
 			total += share.Amount
 		}
 		if err != nil {

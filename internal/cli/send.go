@@ -18,13 +18,15 @@ type orderFlags struct {
 	ID *order.ID `placeholder:"HEX" help:"The order's id, to send it again. It is never applied twice."`
 	// Generation is not the charter's by default, since then a retry would pass for an order that no restore can have forgotten.
 	Generation *uint32  `placeholder:"N" help:"With --id, in a region that has been restored: its generation when that id was first used."`
-	NotAfter   deadline `placeholder:"TIME" help:"Refuse the order if it has not been applied by then, or within a period such as 10m."`
+	NotAfter   deadline `placeholder:"TIME" help:"Refuse the order if it has not been applied by then, or within a period such as 10m; or \"never\". Default: the end of the next hour."`
 
 	derived bool
+	// unused, if set, is the id of a new order. The region has just said that no order has it.
+	unused order.ID
 }
 
 func (f orderFlags) order(s *session, by *actor, body order.Body) order.Order {
-	id, generation := order.NewID(), by.region.Generation
+	id, generation := cmp.Or(f.unused, order.NewID()), by.region.Generation
 	if f.ID != nil {
 		id, generation = *f.ID, 0
 	}
@@ -64,6 +66,9 @@ func (s *session) send(by *actor, flags orderFlags, body order.Body) (client.Rec
 		}
 	}
 	receipt, err := s.deliver(by.Client, signed, flags.ID != nil)
+	if err != nil && failureOf(err).Code == client.CodeIDConflict && flags.expiresByDefault(body) {
+		receipt, err = s.replayEarlier(by, signed, err)
+	}
 	if err != nil && flags.ID != nil && !flags.derived {
 		err = doubtIfForgotten(failureOf(err), by, signed.Generation)
 	}

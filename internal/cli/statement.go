@@ -22,6 +22,10 @@ type statementCommand struct {
 	From   moment `placeholder:"DATE" help:"The first day. Default: the account's first."`
 	To     moment `placeholder:"DATE" help:"The last day. Default: today."`
 	Format string `enum:"csv,hledger" default:"csv" help:"csv or hledger."`
+
+	// NoOpening has no gain to measure. It is off since a journal that is read by itself needs its opening balance.
+	// Use it for every import but the first. See journal/files-that-people-save.md.
+	NoOpening bool `help:"Leave out the opening balance, for \"hledger import\" into books that have the period before."`
 }
 
 func (c statementCommand) Run(s *session) error {
@@ -44,14 +48,20 @@ func (c statementCommand) Run(s *session) error {
 		writeCSV(out, s.charter.Currency, lines)
 	default:
 		var unasked error
-		written := writeJournal(out, s.charter.Currency, s.addressOf(member), lines, s.ownExports(member, &unasked))
+		written := writeJournal(out, s.charter.Currency, s.addressOf(member), lines, s.ownExports(member, &unasked), !c.NoOpening)
 		err = cmp.Or(err, unasked)
-		if !written && err == nil && query.From != 0 {
-			err = s.writeQuietPeriod(out, member, query.From)
+		if err == nil && query.From != 0 && !c.NoOpening {
+			fmt.Fprintln(s.stderr, "hint:", importHint)
+			if !written {
+				err = s.writeQuietPeriod(out, member, query.From)
+			}
 		}
 	}
 	return cmp.Or(err, out.Flush())
 }
+
+// importHint is needed because hledger works out a file's opening balance before it looks at the books.
+const importHint = `for "hledger import" into books that have the period before, add --no-opening`
 
 // ownExports returns a test for the lines that take the holder's money to or from a purse, or return
 // it. A line does not say, so the region is asked about each that may, until that has to set failed.
@@ -104,6 +114,7 @@ func (s *session) allLines(member *actor, query client.HistoryQuery, failed *err
 }
 
 func writeCSV(w io.Writer, currency charter.Currency, lines iter.Seq[client.Line]) {
+	io.WriteString(w, "\uFEFF") // Excel reads UTF-8 only after a byte order mark.
 	table := csv.NewWriter(w)
 	table.Write([]string{"line", "time", "kind", "amount", "balance", "currency", "with", "export", "order", "memo"})
 	for line := range lines {
@@ -174,10 +185,14 @@ func otherAccount(line client.Line, isOwn func(client.Line) bool) string {
 	return "income:" + party
 }
 
-// writeJournal writes hledger's format, asserting the balance after each line, and reports whether there was
-// any. It goes through the lines twice, so that it need not hold them.
-func writeJournal(w io.Writer, currency charter.Currency, address string, lines iter.Seq[client.Line], isOwn func(client.Line) bool) (written bool) {
+// writeJournal writes hledger's format, and reports whether there was any line. If it opens with a balance it asserts
+// the one after each line; otherwise hledger would refuse the file. It goes through the lines twice, so that it need not hold them.
+func writeJournal(w io.Writer, currency charter.Currency, address string, lines iter.Seq[client.Line], isOwn func(client.Line) bool, opens bool) (written bool) {
 	fmt.Fprintf(w, "; Statement of %s\ndecimal-mark .\n", address)
+	beforeBalance := " = "
+	if !opens {
+		beforeBalance = "  ; leaves "
+	}
 	runs := journalDates(lines)
 	for line := range lines {
 		for len(runs) > 0 && line.Seq > runs[0].last {
@@ -187,14 +202,14 @@ func writeJournal(w io.Writer, currency charter.Currency, address string, lines 
 			break // It has come since.
 		}
 		date := runs[0].date
-		if !written {
+		if !written && opens {
 			writeOpening(w, currency, address, date, line.Balance-line.Amount)
 		}
 		written = true
 		// After a semicolon, a memo could carry tags that hledger obeys.
 		memo := strings.Join(strings.Fields(strings.ReplaceAll(line.Memo, ";", ",")), " ")
 		fmt.Fprintf(w, "\n%s (%d) %s\n", date, line.Seq, strings.TrimSuffix(line.Kind+" | "+memo, " | "))
-		fmt.Fprintf(w, "    assets:islandline:%s  %s = %s\n", address, currency.Format(line.Amount), currency.Format(line.Balance))
+		fmt.Fprintf(w, "    assets:islandline:%s  %s%s%s\n", address, currency.Format(line.Amount), beforeBalance, currency.Format(line.Balance))
 		if line.Amount != 0 {
 			fmt.Fprintf(w, "    %s\n", otherAccount(line, isOwn))
 		}

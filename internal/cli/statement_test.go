@@ -26,7 +26,7 @@ func TestHledgerAcceptsAJournalAndWouldCatchAWrongOne(t *testing.T) {
 	for _, decimals := range []int{0, 2, 3} {
 		for _, lines := range [][]client.Line{awkwardLines, slices.Delete(slices.Clone(awkwardLines), 1, 2)} {
 			var journal bytes.Buffer
-			writeJournal(&journal, charter.Currency{Code: "KSD", Decimals: decimals}, "skerry-1-abcd", slices.Values(lines), func(client.Line) bool { return false })
+			writeJournal(&journal, charter.Currency{Code: "KSD", Decimals: decimals}, "skerry-1-abcd", slices.Values(lines), func(client.Line) bool { return false }, true)
 			hledger := exec.Command("hledger", "-f", "-", "check", "ordereddates")
 			hledger.Stdin = bytes.NewReader(journal.Bytes())
 			output, err := hledger.CombinedOutput()

@@ -1,0 +1,27 @@
+package client
+
+import (
+	"context"
+	"net/url"
+
+	"kestrelsound.coop/islandline/charter"
+)
+
+// A Member is what a registrar may know of an account that was opened in the region.
+type Member struct {
+	Address string      `json:"address"`
+	Name    string      `json:"name,omitempty"`
+	Key     charter.Key `json:"key" doc:"The account's first key, which may have been revoked since"`
+	Closed  bool        `json:"closed,omitempty"`
+}
+
+// A MemberPage has some of a region's members, in the order of their accounts.
+type MemberPage struct {
+	Members []Member `json:"members"`
+	Next    string   `json:"next,omitempty" doc:"Send it as after for the next page. Absent on the last"`
+}
+
+// Members reads, for a registrar, the page that follows another's Next. An empty one gives the first.
+func (c *Client) Members(ctx context.Context, after string) (MemberPage, error) {
+	return fetchJSON[MemberPage](ctx, c, get("/v1/registry/members?after="+url.QueryEscape(after)))
+}

@@ -1,0 +1,129 @@
+package cli
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/order"
+)
+
+// repeatWindow is how much of an account's history, back from its newest line, is searched
+// for a payroll's rows. It covers a yearly payment, and keeps the search from growing for ever.
+const repeatWindow = 400 * 24 * time.Hour
+
+// sameRow returns what two rows share if they are one payment.
+func sameRow(share order.Share) order.Share {
+	share.Memo = plainWords(share.Memo)
+	return share
+}
+
+// shareARow reports whether two orders are one account's payrolls, and have a payment in common.
+func shareARow(a, b *order.Signed) bool {
+	first, _ := a.Body.(order.PayMany)
+	second, _ := b.Body.(order.PayMany)
+	rows := map[order.Share]bool{}
+	for _, share := range first.Shares {
+		rows[sameRow(share)] = true
+	}
+	return filePrefix(a) == filePrefix(b) && slices.ContainsFunc(second.Shares, func(share order.Share) bool { return rows[sameRow(share)] })
+}
+
+// guardRepeat fails if any row may have been paid, and otherwise returns the flags to pay with.
+// It asks the ledger, so it does not matter who paid, from which machine, or from which file.
+func (s *session) guardRepeat(payer *actor, p payroll, flags orderFlags) (orderFlags, error) {
+	unsent, err := flags.order(s, payer, p.PayMany).Sign(payer.key.Secret)
+	if err != nil {
+		return flags, usagef("%v", err)
+	}
+	twin := s.readOutbox().checkNoTwin(unsent)
+	if twin != nil && s.readOutbox().under(unsent) == nil {
+		return flags, twin
+	}
+	if flags.ID == nil {
+		flags.unused, err = s.unusedID(payer, unsent.Order)
+	}
+	var paid map[int]client.Line
+	if err == nil {
+		paid, err = s.paidRows(payer, p, flags.ID)
+	}
+	if err != nil {
+		return flags, s.explainUnsent(err, unsent, twin != nil, flags.ID != nil)
+	}
+	if len(paid) > 0 {
+		return flags, s.paidAlready(p, paid)
+	}
+	return flags, nil
+}
+
+// unusedID returns the first undecided id of a series that follows from the rows. Two runs at once then
+// either take one id, or the later finds the other's rows in the history. The series comes
+// from a signature because payees see the id, and could otherwise test guesses at each other's pay.
+func (s *session) unusedID(payer *actor, o order.Order) (order.ID, error) {
+	seed := payer.key.Secret.Sign(append([]byte("islandline payroll id v1\n"), intention(o)...))
+	for digest := sha256.Sum256(seed[:]); ; digest = sha256.Sum256(digest[:]) {
+		id := order.ID(digest[:16])
+		if _, err := payer.Order(s.patience(), payer.account, id); err != nil && failureOf(err).Code == client.CodeNotFound {
+			return id, nil
+		} else if err != nil {
+			return id, err
+		}
+	}
+}
+
+// paidRows returns the newest payment of each line of the file that has one, or none if the order is only being retried.
+func (s *session) paidRows(payer *actor, p payroll, retried *order.ID) (map[int]client.Line, error) {
+	paid := map[int]client.Line{}
+	query := client.HistoryQuery{NewestFirst: true, Limit: client.MaxPage}
+	var newest charter.Time
+	for {
+		history, err := payer.History(s.patience(), payer.account, query)
+		if err != nil {
+			return nil, err
+		}
+		recent := false
+		for _, line := range history.Lines {
+			if newest == 0 {
+				newest = line.Time
+			}
+			query.Before, query.History = line.Seq, line.History
+			if newest-line.Time > charter.Time(repeatWindow.Milliseconds()) {
+				continue
+			}
+			recent = true
+			to, err := s.charter.ParseAddress(line.Counterparty)
+			if line.Kind != client.KindPaid || err != nil {
+				continue
+			}
+			if retried != nil && line.Order == *retried {
+				return nil, nil
+			}
+			at := p.lineOf[sameRow(order.Share{To: to.Account, Amount: -line.Amount, Memo: line.Memo})]
+			if _, seen := paid[at]; at != 0 && !seen {
+				paid[at] = line
+			}
+		}
+		if !history.More || !recent {
+			return paid, nil
+		}
+	}
+}
+
+func (s *session) paidAlready(p payroll, paid map[int]client.Line) error {
+	const mostShown = 20
+	var list page
+	lines := slices.Sorted(maps.Keys(paid))
+	for _, at := range lines[:min(len(lines), mostShown)] {
+		line := paid[at]
+		list.line("  line %d\t%s\t%s\tpaid %s\t%s", at, line.Counterparty, s.money(-line.Amount), when(line.Time), oneLine(line.Memo))
+	}
+	if len(lines) > mostShown {
+		list.line("  and %d more, up to line %d", len(lines)-mostShown, lines[len(lines)-1])
+	}
+	return usagef("this account has already paid %d of the %s in %s:\n%sThis run paid nothing.", len(paid), count(len(p.Shares), "row"), p.path, &list).
+		hinting("delete those rows; or for the same wages of another month, name it with --period; or to pay them twice, add --again")
+}
