@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 
 	"kestrelsound.coop/islandline/charter"
@@ -33,12 +34,24 @@ type Receipt struct {
 	ID       order.ID       `json:"id"`
 	Refusal  Code           `json:"refusal,omitempty" doc:"Absent if the order took effect"`
 	Time     charter.Time   `json:"time"`
-	Balance  charter.Amount `json:"balance" doc:"Of the ordering account, just after the decision"`
+	Balance  charter.Amount `json:"balance" required:"false" doc:"Of the ordering account, just after the decision. Absent if it is withheld"`
 	Export   *ExportID      `json:"export,omitempty" doc:"If value left for another region"`
 	Opened   string         `json:"opened,omitempty" doc:"The first of the accounts opened, whose numbers are consecutive"`
 	Replayed bool           `json:"replayed,omitempty" doc:"The order had been decided before"`
 
-	BalanceWithheld bool `json:"balance_withheld,omitempty" doc:"The sender showed no pass that may know the balance, so 0 is given. The account's own pass can read the whole receipt"`
+	BalanceWithheld bool `json:"balance_withheld,omitempty" doc:"The sender showed no pass that may know the balance, so none is given. The account's own pass can read the whole receipt"`
+}
+
+// MarshalJSON leaves out a balance that is withheld, so that nobody takes it for zero.
+func (r Receipt) MarshalJSON() ([]byte, error) {
+	type fields Receipt
+	if !r.BalanceWithheld {
+		return json.Marshal(fields(r))
+	}
+	return json.Marshal(struct {
+		fields
+		Balance *charter.Amount `json:"balance,omitempty"`
+	}{fields: fields(r)})
 }
 
 // Send signs an order for an account with the key given to As, and any

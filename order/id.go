@@ -1,6 +1,7 @@
 package order
 
 import (
+	"bytes"
 	"crypto/rand"
 	"encoding/binary"
 	"encoding/hex"
@@ -64,12 +65,18 @@ func (id ID) OpenTo(kind Kind) bool {
 	return string(id[:len(draftMark)]) != draftMark || id[len(draftMark)] == byte(kind)
 }
 
-// ParseID reads 32 hexadecimal digits.
+// ParseID reads 32 hexadecimal digits, which may have the hyphens of a UUID.
 func ParseID(text string) (id ID, err error) {
 	err = id.UnmarshalText([]byte(text))
 	return id, err
 }
 
-func (id ID) String() string                   { return hex.EncodeToString(id[:]) }
-func (id ID) MarshalText() ([]byte, error)     { return hex.AppendEncode(nil, id[:]), nil }
-func (id *ID) UnmarshalText(text []byte) error { return charter.DecodeHex(id[:], text, "an id") }
+func (id ID) String() string               { return hex.EncodeToString(id[:]) }
+func (id ID) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, id[:]), nil }
+
+func (id *ID) UnmarshalText(text []byte) error {
+	if len(text) == 36 && text[8] == '-' && text[13] == '-' && text[18] == '-' && text[23] == '-' {
+		text = bytes.ReplaceAll(text, []byte("-"), nil)
+	}
+	return charter.DecodeHex(id[:], text, "an id")
+}

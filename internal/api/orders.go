@@ -20,11 +20,11 @@ import (
 
 func (s *Server) addOrderRoutes() {
 	s.handle(route{pattern: "POST /v1/payments", name: "pay", summary: "Pay an address in any region",
-		takes: client.Payment{}, gives: client.Receipt{}}, s.submitOne(smallBody, s.parsePayment))
+		showsBalance: true, takes: client.Payment{}, gives: client.Receipt{}}, s.submitOne(smallBody, s.parsePayment))
 	s.handle(route{pattern: "POST /v1/orders", name: "order", summary: "Give any signed order",
-		takes: binaryType, gives: client.Receipt{}}, s.submitOne(order.MaxBytes+smallBody, order.Parse))
+		showsBalance: true, takes: binaryType, gives: client.Receipt{}}, s.submitOne(order.MaxBytes+smallBody, order.Parse))
 	s.handle(route{pattern: "POST /v1/batches", name: "batch", summary: "Give up to 1,024 signed orders, and get a verdict on each",
-		takes: binaryType, gives: binaryType}, s.submitBatch)
+		showsBalance: true, takes: binaryType, gives: binaryType}, s.submitBatch)
 }
 
 // parsePayment uses the second version of package json, which is four times as

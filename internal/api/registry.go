@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 
-	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/store"
 )
@@ -15,14 +14,14 @@ func (s *Server) getMembers(ctx context.Context, in *struct {
 	page.Members = []client.Member{}
 	err = s.readAsRegistrar(ctx, func(view *store.View) {
 		read := 0
-		for account := range view.AccountsAfter(charter.AccountID(in.After)) {
+		for account := range view.AccountsFrom(in.After) {
 			if !account.Visitor() && len(account.Keys) > 0 {
 				page.Members = append(page.Members, client.Member{
 					Address: s.address(account.ID), Name: account.Name, Key: account.Keys[0].Key, Closed: account.Closed,
 				})
 			}
 			if read++; read == client.MaxPage {
-				page.Next = fmt.Sprint(uint32(account.ID))
+				page.Next = fmt.Sprint(in.After + client.MaxPage)
 				break
 			}
 		}

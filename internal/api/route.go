@@ -32,6 +32,8 @@ type route struct {
 	// local is set if an officer's route concerns only this node. It must work with
 	// no quorum, so the node's own charter has the last word on who may use it.
 	local bool
+	// showsBalance is set if the route needs no pass, but tells the bearer of one her balance.
+	showsBalance bool
 	// For a route added by handle: a value of the JSON type, or a content type.
 	takes, gives any
 }
@@ -39,14 +41,15 @@ type route struct {
 func (r route) operation() huma.Operation {
 	method, path, _ := strings.Cut(r.pattern, " ")
 	operation := huma.Operation{Method: method, Path: path, OperationID: r.name, Summary: r.summary}
-	switch r.access {
-	case optional:
+	operation.Parameters = []*huma.Param{leastGeneration()}
+	switch {
+	case r.access == optional, r.showsBalance:
 		operation.Security = []map[string][]string{{}, {"pass": {}}}
-	case member:
+	case r.access == member:
 		operation.Security = []map[string][]string{{"pass": {}}}
-	case overseer:
+	case r.access == overseer:
 		operation.Security = []map[string][]string{{"pass": {"operator"}}, {"pass": {"treasurer"}}}
-	case operator:
+	case r.access == operator:
 		operation.Security = []map[string][]string{{"pass": {"operator"}}}
 	}
 	return operation
@@ -157,7 +160,7 @@ type handler func(context.Context, http.ResponseWriter, *http.Request) error
 // too hot to parse twice.
 func (s *Server) handle(route route, answer handler, parameters ...*huma.Param) {
 	operation := route.operation()
-	operation.Parameters = parameters
+	operation.Parameters = append(operation.Parameters, parameters...)
 	operation.Responses = s.responses(route.gives)
 	if route.takes != nil {
 		operation.RequestBody = &huma.RequestBody{Required: true, Content: s.content(route.takes, jsonType)}
@@ -202,8 +205,8 @@ func (s *Server) untilClosing(ctx context.Context) (context.Context, context.Can
 
 func (s *Server) responses(gives any) map[string]*huma.Response {
 	return map[string]*huma.Response{
-		"200":     {Description: "OK", Content: s.content(gives, jsonType)},
-		"default": {Description: "Refused, not accepted now, busy or unknown", Content: s.content(problem{}, problemType)},
+		"200":     {Description: "OK", Headers: answerHeaders(), Content: s.content(gives, jsonType)},
+		"default": {Description: "Refused, not accepted now, busy or unknown", Headers: problemHeaders(), Content: s.content(problem{}, problemType)},
 	}
 }
 

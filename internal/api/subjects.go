@@ -12,6 +12,7 @@ import (
 func (s *Server) addSubjectRoutes() {
 	serve(s, s.reading("/v1/registry/{address}", "registry", "Find, as a registrar, the orders that a recovery or a thaw must replace"), s.getRegistry)
 	serve(s, s.reading("/v1/registry/invitations", "invitations", "List, as a registrar, the invitations and what each has opened"), s.getInvitations)
+	serve(s, s.reading("/v1/registry/members", "members", "List, as a registrar, the accounts that were opened here"), s.getMembers)
 	serve(s, route{pattern: "GET /v1/caps/{source}", name: "lastCap", summary: "Find the order that a new cap must replace",
 		reads: true}, s.getLastCap)
 	serve(s, route{pattern: "GET /v1/reconciliation", name: "lastReconciliation", summary: "Find the order that a new reconciliation must follow",
