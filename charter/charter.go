@@ -273,19 +273,27 @@ func (c *Charter) checkOperators() error {
 	return nil
 }
 
+// CheckRegionName says why no region could have a name.
+func CheckRegionName(name string) error {
+	if !regionName.MatchString(name) {
+		return errors.New("a name is up to 24 small letters and digits, starting with a letter")
+	}
+	return nil
+}
+
 func (r *Region) check() error {
 	switch {
 	case r.ID == 0:
 		return errors.New("its id is zero")
 	case r.Generation > maxGeneration:
 		return fmt.Errorf("its generation is above %d", maxGeneration)
-	case !regionName.MatchString(r.Name):
-		return errors.New("a name is up to 24 small letters and digits, starting with a letter")
+	case CheckRegionName(r.Name) != nil:
+		return CheckRegionName(r.Name)
 	case len(r.Nodes) != RegionSize:
 		return fmt.Errorf("it has %d nodes and needs %d", len(r.Nodes), RegionSize)
 	}
 	for i, node := range r.Nodes {
-		if node.ID == 0 || node.ID > maxNodeID || r.Node(node.ID) != &r.Nodes[i] {
+		if node.ID == 0 || node.ID > MaxNodeID || r.Node(node.ID) != &r.Nodes[i] {
 			return fmt.Errorf("node id %d is zero, too large or used twice", node.ID)
 		}
 	}
@@ -293,7 +301,8 @@ func (r *Region) check() error {
 }
 
 const (
-	maxNodeID = 1<<32 - 1
+	// MaxNodeID is the highest number that a node may have.
+	MaxNodeID = 1<<32 - 1
 	// maxGeneration keeps every index of a stream exact in JavaScript.
 	maxGeneration = 1<<16 - 1
 )

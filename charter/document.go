@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"strings"
 )
 
 const (
@@ -71,12 +72,17 @@ func read(document []byte, heading string, maxBytes int, content any) error {
 		return fmt.Errorf("the document does not begin %q: it is something else, or of another version", heading)
 	}
 	if err := json.Unmarshal(body, content); err != nil {
-		return fmt.Errorf("the document is unreadable: %w", err)
+		return fmt.Errorf("the document is unreadable, as when a mail program has wrapped its lines: %w", err)
 	}
 	if !bytes.Equal(text, draft(heading, content)) {
-		return errors.New("the document is not exactly as a draft is written: it has been edited, or has a field of a newer version")
+		return errors.New("the document is not exactly as a draft is written: it has been edited, or has a field of a newer version. A mail program may wrap or indent its lines, so send it as an attachment")
 	}
 	return nil
+}
+
+// IsDocument reports whether a text claims to be a charter or an amendment, whatever ends its first line.
+func IsDocument(text []byte) bool {
+	return hasHeading(text, strings.TrimSpace(charterHeading)) || hasHeading(text, strings.TrimSpace(amendmentHeading))
 }
 
 func hasHeading(document []byte, heading string) bool {

@@ -26,7 +26,7 @@ func (n *Network) NewDesk() *Desk {
 	d := &Desk{network: n, dir: n.NewFile("desk")}
 	Must(os.Mkdir(d.dir, 0o700))
 	Copy(n.Path("office/charter"), d.dir)
-	n.Do("key", "new", "clerk", "--dir", d.dir)
+	n.Do("key", "new", "--no-passphrase", "clerk", "--dir", d.dir)
 	var file struct{ Secret *charter.Secret }
 	readJSON(filepath.Join(d.dir, "keys/clerk.key"), &file)
 	d.Key = file.Secret.Key()

@@ -311,7 +311,7 @@ func (n *Network) ReadCharter() {
 
 // newKey makes a person's key, and puts its public half in the roll.
 func (n *Network) newKey(name, roll string) *charter.Secret {
-	n.Do("key", "new", name)
+	n.Do("key", "new", "--no-passphrase", name)
 	Copy(n.Path("office/keys", name+".pub"), roll)
 	var file struct{ Secret *charter.Secret }
 	readJSON(n.Path("office/keys", name+".key"), &file)

@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"kestrelsound.coop/islandline/charter"
-	"kestrelsound.coop/islandline/internal/durable"
 	"kestrelsound.coop/islandline/internal/home"
 )
 
@@ -42,7 +41,7 @@ func (c amendCommand) Run(s *session) (err error) {
 	if err != nil {
 		return err
 	}
-	switch entry := s.entryFor(filepath.Base(c.From)); {
+	switch entry := s.entryFor(home.RegionName(c.From)); {
 	case c.Mend:
 	case c.InflowCap != "" && c.From != "":
 		err = usagef("the charter's cap is for all regions, so name none").hinting(`"islandline cap" is for one pair`)
@@ -52,20 +51,20 @@ func (c amendCommand) Run(s *session) (err error) {
 		err = usagef("name the directory in the roll that is to be written into the charter")
 	case c.Quorum != 0:
 		amendment.Trustees = new(charter.Trustees)
-		*amendment.Trustees, err = home.RollTrustees(c.From, c.Quorum)
+		*amendment.Trustees, err = s.roll().Trustees(c.From, c.Quorum)
 		if err == nil {
-			amendment.Authority, err = newAuthority(c.From, s.charter)
+			amendment.Authority, err = s.newAuthority(c.From, s.charter)
 		}
 	case c.Restart:
-		_, err = s.parseRegion(filepath.Base(c.From))
+		_, err = s.parseRegion(home.RegionName(c.From))
 		entry.Generation++
 		amendment.Region = &entry
 	case c.Stolen:
-		entry, err = withNewKeys(c.From, entry, s.charter)
+		entry, err = s.withNewKeys(c.From, entry, s.charter)
 		entry.Generation++
 		amendment.Region = &entry
 	default:
-		entry, err = home.RollRegion(c.From, entry, []byte(s.charter.Authority))
+		entry, err = s.roll().Region(c.From, entry, []byte(s.charter.Authority))
 		amendment.Region = &entry
 	}
 	if err != nil {
@@ -76,6 +75,11 @@ func (c amendCommand) Run(s *session) (err error) {
 	}
 	if _, err := s.charter.Preview(amendment); err != nil {
 		return failf("that amendment would be refused: %v", err)
+	}
+	if amendment.Region != nil && !c.Restart {
+		if err := home.CheckAddresses(amendment.Region, s.charter.Regions); err != nil {
+			return failf("%v", err).hinting(readdress)
+		}
 	}
 	if c.Fence != 0 && s.runsUnfenced(amendment.Region.ID) {
 		return failf("%s is not behind a fence, and an amendment that names one would put it there", amendment.Region.Name).
@@ -114,10 +118,11 @@ func (s *session) runsUnfenced(id charter.RegionID) bool {
 }
 
 // newAuthority returns the roll's authority, if it has one that is not the charter's.
-func newAuthority(roll string, held *charter.Charter) (string, error) {
-	authority, err := durable.ReadFile(filepath.Join(roll, home.AuthorityFile))
+func (s *session) newAuthority(roll string, held *charter.Charter) (string, error) {
+	authority, err := s.roll().Authority(roll)
+	present, _ := home.DecodeDocument([]byte(held.Authority))
 	switch {
-	case errors.Is(err, fs.ErrNotExist), err == nil && string(authority) == held.Authority:
+	case errors.Is(err, fs.ErrNotExist), err == nil && string(authority) == string(present):
 		return "", nil
 	case err != nil:
 		return "", err
@@ -134,11 +139,11 @@ func newAuthority(roll string, held *charter.Charter) (string, error) {
 
 // withNewKeys returns a region as the roll has it, if none of its checkpoint keys is left.
 // Nobody can know that a thief who took three did not take the other two.
-func withNewKeys(dir string, was charter.Region, network *charter.Charter) (charter.Region, error) {
+func (s *session) withNewKeys(dir string, was charter.Region, network *charter.Charter) (charter.Region, error) {
 	if len(was.Nodes) == 0 {
 		return was, failf("the charter has no region named %s", filepath.Base(dir))
 	}
-	is, err := home.RollRegion(dir, was, []byte(network.Authority))
+	is, err := s.roll().Region(dir, was, []byte(network.Authority))
 	if err != nil {
 		return is, err
 	}

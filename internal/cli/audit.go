@@ -219,9 +219,14 @@ func (c auditCommand) whomToAsk(s *session) ([]*actor, error) {
 func (s *session) anyOfficer() *charter.Secret {
 	keys, _ := s.candidates() // A region that then withholds them is reported.
 	for _, key := range keys {
-		if key.Secret != nil && s.charter.InOffice(key.Secret.Key()) {
+		if !s.charter.InOffice(key.Public()) {
+			continue
+		}
+		key, err := s.unlock(key)
+		if err == nil {
 			return key.Secret
 		}
+		fmt.Fprintln(s.stderr, "islandline:", err)
 	}
 	return nil
 }

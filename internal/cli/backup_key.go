@@ -11,6 +11,7 @@ import (
 
 	"kestrelsound.coop/islandline/internal/backup"
 	"kestrelsound.coop/islandline/internal/durable"
+	"kestrelsound.coop/islandline/internal/home"
 )
 
 // An office keeps backup.RecipientsFile beside its charter. It needs a key only to verify or restore.
@@ -65,7 +66,7 @@ func (f backupKeyFlag) path(s *session) string { return cmp.Or(f.BackupKey, s.pa
 
 // read returns the key with which to open something.
 func (f backupKeyFlag) read(s *session, encrypted string) (backup.Key, error) {
-	text, err := durable.ReadFile(f.path(s))
+	text, err := home.ReadText(f.path(s))
 	if errors.Is(err, fs.ErrNotExist) {
 		return backup.Key{}, usagef("%s is encrypted, and there is no key at %s", encrypted, f.path(s)).
 			hinting("name the key that it was made under with --backup-key")
@@ -112,7 +113,7 @@ func (f backupKeyFlag) forWriting(s *session, path string) (dir backup.Dir, err 
 }
 
 func readRecipients(path string) (backup.Recipients, error) {
-	text, err := durable.ReadFile(path)
+	text, err := home.ReadText(path)
 	if err != nil {
 		return nil, err
 	}

@@ -16,6 +16,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -34,6 +35,8 @@ type options struct {
 	Era     order.Era     `placeholder:"N" help:"The region's era, for a draft that is made out of its reach."`
 	JSON    bool          `help:"Print JSON."`
 	Timeout time.Duration `default:"30s" help:"How long to keep trying for an answer."`
+
+	PassphraseFile string `env:"ISLANDLINE_PASSPHRASE_FILE" placeholder:"FILE" help:"Take the key's passphrase from this file, and do not ask."`
 }
 
 type commands struct {
@@ -108,7 +111,7 @@ func run(ctx context.Context, args []string, stdout, stderr io.Writer) int {
 	parser := kong.Must(&root, kong.Name("islandline"), kong.Description(description), kong.Writers(stdout, stderr),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true, FlagsLast: true}))
 	out := &checkedWriter{to: stdout}
-	s := &session{ctx: ctx, stdout: out, stderr: stderr}
+	s := &session{ctx: ctx, stdout: out, stderr: stderr, unlocked: map[charter.Key]*charter.Secret{}}
 	command, err := parser.Parse(args)
 	if err == nil {
 		err = checkArguments(command)

@@ -46,6 +46,10 @@ func (f draftFlags) writeDocument(s *session, document []byte, meaning string) e
 	if err := createDraft(f.Out, document); err != nil {
 		return err
 	}
+	return f.reportDraft(s, meaning)
+}
+
+func (f draftFlags) reportDraft(s *session, meaning string) error {
 	return s.report(fields{"file": f.Out, "meaning": meaning},
 		"%s\nIt has no force yet. Each signer runs \"islandline sign %s\".", meaning, f.Out)
 }
@@ -77,9 +81,7 @@ func (c issueCommand) Run(s *session) error {
 	return c.Draft.write(s, region.ID, order.Issue{Number: c.Number, Amount: amount})
 }
 
-// A cap bounds what a captured region can mint here; there is no figure for it but the cap itself. No region has
-// one by default, since only the trustees know what honest trade needs, and exports beyond it wait. Set one on
-// every pair. See journal/last-hindrances.md.
+// A cap bounds what one captured region can mint in another, in place of the charter's cap. See journal/caps.md.
 type capCommand struct {
 	In     string       `arg:"" name:"region" help:"The region to protect."`
 	Source string       `arg:"" help:"The region whose inflow is bounded."`

@@ -34,7 +34,7 @@ func (c enrolCommand) Run(s *session) error {
 	} else if key.Account != "" {
 		return usagef("the key %s already has the account %s", key.name, key.Account).hinting("give another name after the invitation")
 	}
-	receipt, err := s.send(invited, derivedID(invited, order.EnrolID(secret.Key())), order.Enrol{Key: key.Secret.Key()})
+	receipt, err := s.send(invited, derivedID(invited, order.EnrolID(secret.Key())), order.Enrol{Key: key.Public()})
 	if err != nil {
 		return err
 	}

@@ -6,12 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"math"
-	"net"
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -65,28 +62,47 @@ type initNodeCommand struct {
 }
 
 func (c initNodeCommand) Run(s *session) error {
-	host, portText, _ := net.SplitHostPort(c.Address)
-	port, err := strconv.ParseUint(portText, 10, 16)
-	if err != nil || host == "" || port == 0 || port > 65533 {
-		return usagef("%q is not a host and port such as 10.1.0.11:7400", c.Address)
+	public, err := home.ParseAddresses(c.Address)
+	if err != nil {
+		return usagef("%v", err)
+	}
+	if err := charter.CheckRegionName(c.Of); err != nil {
+		return usagef("no region can be called %q: %v", c.Of, err)
+	}
+	if c.ID == 0 || c.ID > charter.MaxNodeID {
+		return usagef("a node's number is from 1 to %d", uint64(charter.MaxNodeID))
 	}
 	if err := c.Where.checkOwner(); err != nil {
 		return err
 	}
-	at := func(port uint64) string { return net.JoinHostPort(host, strconv.FormatUint(port, 10)) }
-	public := home.Addresses{API: at(port), Peer: at(port + 1), Link: at(port + 2)}
 	config := home.Config{Region: c.Of, Node: c.ID, Public: public}
 	if config.MarkDir, err = c.Mark.choose(c.Where.Home); err != nil {
 		return err
 	}
 	h, err := home.Create(c.Where.Home, config)
 	if errors.Is(err, fs.ErrExist) {
-		return usagef("%s already holds a node's secrets, which are never replaced", c.Where.Home)
-	} else if err != nil {
+		h, err = c.again(s, config)
+	}
+	if err != nil {
 		return err
 	}
-	fmt.Fprintln(s.stderr, describeMark(config))
+	fmt.Fprintln(s.stderr, describeMark(h.Config))
 	return s.reportCard(h)
+}
+
+// again keeps a node's secrets and settings. Until it has joined, it takes a corrected address.
+func (c initNodeCommand) again(s *session, config home.Config) (*home.Home, error) {
+	h, err := home.Open(c.Where.Home)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	if err != nil || h.Config.Region != config.Region || h.Config.Node != config.Node || exists(h.CharterFile()) {
+		return nil, usagef("%s already holds a node's secrets, which are never replaced", c.Where.Home).
+			hinting("this step can be repeated for the same region and number, until the node joins. A home that has not joined can be deleted")
+	}
+	h.Config.Public, h.Config.MarkDir = config.Public, cmp.Or(config.MarkDir, h.Config.MarkDir)
+	fmt.Fprintf(s.stderr, "%s was made before, and keeps its secrets. Its address is %s.\n", h.Dir, config.Public.API)
+	return h, h.Save()
 }
 
 func (s *session) reportCard(h *home.Home) error {
@@ -104,63 +120,37 @@ type initAuthorityCommand struct {
 }
 
 func (c initAuthorityCommand) Run(s *session) error {
-	if _, err := home.CreateAuthority(c.In, "Islandline at "+c.Domain, c.Domain); err != nil {
+	domain, err := home.ParseDomain(c.Domain)
+	if err == nil {
+		_, err = home.ParseDomain(longestPrefix + domain)
+	}
+	if err != nil {
+		return usagef("--domain: %v", err).hinting("give a name such as kestrel.internal, of up to %d characters", 253-len(longestPrefix))
+	}
+	_, err = home.CreateAuthority(c.In, "Islandline at "+domain, domain)
+	if errors.Is(err, fs.ErrExist) {
+		err = c.again(s, domain)
+	}
+	if err != nil {
 		return err
 	}
 	file := filepath.Join(c.In, home.AuthorityFile)
-	return s.report(fields{"file": file}, "The authority can certify names under %s and no others.\nCopy %s, which is public, into the roll.", c.Domain, file)
+	return s.report(fields{"file": file}, "The authority can certify names under %s and no others.\nCopy %s, which is public, into the roll.", domain, file)
 }
 
-type initCharterCommand struct {
-	Roll     string     `arg:"" type:"existingdir" help:"Holds authority.crt, *trustee*.pub, and a directory for each region with its *.card, *registrar*.pub, *treasurer*.pub and *operator*.pub."`
-	Name     string     `required:"" help:"The cooperative's."`
-	Currency string     `required:"" placeholder:"CODE" help:"Such as KSD."`
-	Decimals int        `default:"2"`
-	Quorum   int        `required:"" help:"How many trustees decide."`
-	Draft    draftFlags `embed:""`
+// longestPrefix is the most that a node's name adds to the domain.
+var longestPrefix = fmt.Sprintf("node%d.%s.", uint64(charter.MaxNodeID), strings.Repeat("r", 24))
 
-	InflowCap string        `placeholder:"AMOUNT" help:"Required: the most that any region takes from another, net, until the trustees renew it."`
-	MaxOutage time.Duration `default:"24h" help:"A region that was off for longer waits for its operator, and a restored one waits this long before it spends."`
-}
-
-func (c initCharterCommand) Run(s *session) error {
-	if c.MaxOutage < charter.LeastMaxOutage || c.MaxOutage.Seconds() > math.MaxUint32 {
-		return usagef("--max-outage must be at least %v, and less than 136 years", charter.LeastMaxOutage)
-	}
-	authority, err := durable.ReadFile(filepath.Join(c.Roll, home.AuthorityFile))
+func (c initAuthorityCommand) again(s *session, domain string) error {
+	authority, err := home.OpenAuthority(c.In)
 	if err != nil {
 		return err
 	}
-	founding := &charter.Charter{
-		Network: charter.NewNetworkID(), Name: c.Name, Authority: string(authority),
-		Currency:         charter.Currency{Code: c.Currency, Decimals: c.Decimals},
-		MaxOutageSeconds: uint32(c.MaxOutage.Seconds()),
-		Level:            charter.NewestLevel,
+	if held, _ := home.Hostname(authority.PEM, "REGION"); held != "REGION."+domain {
+		return usagef("%s already holds an authority, for %s, which is never replaced", c.In, held).hinting("name another directory")
 	}
-	if founding.InflowCap, err = parseInflowCap(founding.Currency, c.InflowCap); err != nil {
-		return err
-	}
-	if founding.Trustees, err = home.RollTrustees(c.Roll, c.Quorum); err != nil {
-		return err
-	}
-	entries, err := os.ReadDir(c.Roll)
-	if err != nil {
-		return err
-	}
-	for _, entry := range entries {
-		if entry.IsDir() && !strings.HasPrefix(entry.Name(), ".") {
-			blank := charter.Region{ID: charter.RegionID(len(founding.Regions) + 1)}
-			region, err := home.RollRegion(filepath.Join(c.Roll, entry.Name()), blank, authority)
-			if err != nil {
-				return err
-			}
-			founding.Regions = append(founding.Regions, region)
-		}
-	}
-	if err := founding.Check(); err != nil {
-		return err
-	}
-	return c.Draft.writeDocument(s, founding.Draft(), describeCharter(founding))
+	fmt.Fprintf(s.stderr, "The authority in %s was made before, and is kept. For a new one, name another directory.\n", c.In)
+	return nil
 }
 
 type initCertificateCommand struct {
@@ -185,7 +175,7 @@ func (c initCertificateCommand) Run(s *session) error {
 		if err != nil {
 			return err
 		}
-		file := strings.TrimSuffix(path, ".card") + ".crt"
+		file := strings.TrimSuffix(path, filepath.Ext(path)) + ".crt"
 		if err := durable.WriteFile(file, certificate, 0o644); err != nil {
 			return err
 		}
@@ -201,7 +191,7 @@ func checkFiledUnderItsRegion(path string, card home.Card) error {
 	if err != nil {
 		return err
 	}
-	if filed := filepath.Base(filepath.Dir(path)); filed != card.Region {
+	if filed := home.RegionName(filepath.Dir(path)); filed != card.Region {
 		return failf("%s is filed under %s, but asks to be certified as a node of %q", path, filed, card.Region).
 			hinting("keep each card in the roll, in the directory of the region that sent it")
 	}
@@ -229,7 +219,7 @@ func (c initJoinCommand) Run(s *session) error {
 	if c.Fingerprint != (charter.Hash{}) && c.Fingerprint != fingerprint {
 		return failf("the fingerprint of %s is %s, so it is a counterfeit or another network's", c.Charter, fingerprint)
 	}
-	certificate, err := durable.ReadFile(cmp.Or(c.Certificate, h.CertificateFile()))
+	certificate, err := home.ReadDocument(cmp.Or(c.Certificate, h.CertificateFile()))
 	if c.Certificate == "" && errors.Is(err, os.ErrNotExist) {
 		return usagef("this node has no certificate yet").hinting(`name the one that "islandline init certificate" made for it, after the charter`)
 	} else if err != nil {

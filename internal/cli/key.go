@@ -12,8 +12,10 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/durable"
 	"kestrelsound.coop/islandline/internal/home"
 	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/localnet"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -24,21 +26,36 @@ type keyCommand struct {
 	Show   showKeysCommand  `cmd:"" help:"List the keys that may use your account."`
 	Add    addKeyCommand    `cmd:"" help:"Let another device's key use your account."`
 	Revoke revokeKeyCommand `cmd:"" help:"End a key's rights for good."`
+
+	Passphrase passphraseCommand `cmd:"" help:"Give a key on this machine a passphrase, or change it."`
 }
 
 type newKeyCommand struct {
 	Name string `arg:"" help:"A name, or a path that ends in .key."`
+	// NoPassphrase saves a prompt and about a second in each command. It is off since whoever copies the file could
+	// then sign. Use it for a timer's or a server's key. See journal/files-that-people-save.md.
+	NoPassphrase bool `env:"ISLANDLINE_NO_PASSPHRASE" help:"Keep the secret in the clear, as for a timer or a server. Otherwise a passphrase is asked for, or taken from --passphrase-file."`
 }
 
-func (c newKeyCommand) Run(s *session) error {
+func (c newKeyCommand) Run(s *session) (err error) {
 	key, path := home.KeyFile{Secret: charter.NewSecret()}, s.keyPath(c.Name)
+	if isBlank(c.Name) || !strings.HasSuffix(path, ".key") {
+		return usagef("%q is neither a name, which has no dot or slash, nor a path that ends in .key", c.Name)
+	}
+	taken := durable.Exists(path) || durable.Exists(home.PublicKeyFile(path))
+	inDemo := localnet.IsLaidOut(s.path()) && path != c.Name && s.PassphraseFile == ""
+	if !c.NoPassphrase && !inDemo && !taken {
+		if key, err = s.lock(key, s.PassphraseFile); err != nil {
+			return err
+		}
+	}
 	if err := key.Create(path); errors.Is(err, fs.ErrExist) {
 		return usagef("%s or its public half exists, and a key is never replaced", path)
 	} else if err != nil {
 		return err
 	}
-	return s.report(fields{"key": key.Secret.Key(), "file": path},
-		"%s\nThat is the public key, also in %s. Keep %s to yourself.", key.Secret.Key(), home.PublicKeyFile(path), path)
+	return s.report(fields{"key": key.Public(), "file": path},
+		"%s\nThat is the public key, also in %s. Keep %s to yourself.", key.Public(), home.PublicKeyFile(path), path)
 }
 
 // checksumOf returns eight digits that depend on all of a key's. The wallet shows the same.
@@ -59,8 +76,8 @@ func (listKeysCommand) Run(s *session) error {
 	p.line("name\tuse\tkey\tchecksum")
 	for _, key := range keys {
 		uses := s.usesOf(key)
-		listed = append(listed, fields{"name": key.name, "key": key.Secret.Key(), "checksum": checksumOf(key.Secret.Key()), "uses": uses})
-		p.line("%s\t%s\t%s\t%s", key.name, strings.Join(uses, ", "), key.Secret.Key(), checksumOf(key.Secret.Key()))
+		listed = append(listed, fields{"name": key.name, "key": key.Public(), "checksum": checksumOf(key.Public()), "uses": uses})
+		p.line("%s\t%s\t%s\t%s", key.name, strings.Join(uses, ", "), key.Public(), checksumOf(key.Public()))
 	}
 	return s.report(listed, "%s", &p)
 }
@@ -70,7 +87,7 @@ func (s *session) usesOf(key heldKey) []string {
 	if s.readCharter() != nil {
 		return uses // Keys are made before there is a charter.
 	}
-	if slices.Contains(s.charter.Trustees.Keys, key.Secret.Key()) {
+	if slices.Contains(s.charter.Trustees.Keys, key.Public()) {
 		uses = append(uses, "trustee")
 	}
 	for _, role := range []role{registrar, treasurer, operator} {
@@ -127,7 +144,7 @@ func (showKeysCommand) Run(s *session) error {
 		if held.ReadOnly {
 			may = "read"
 		}
-		if held.Key == member.key.Secret.Key() {
+		if held.Key == member.key.Public() {
 			remark = "this one"
 		}
 		p.line("%s\t%s\t%s", held.Key, may, remark)

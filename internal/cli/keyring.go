@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -37,12 +38,23 @@ func (s *session) readKey(name string) (heldKey, error) {
 	return heldKey{file, strings.TrimSuffix(filepath.Base(path), ".key"), path}, err
 }
 
+// keyFiles leaves out hidden files, such as the "._NAME.key" that a Mac puts beside each on a stick.
+func (s *session) keyFiles() (paths []string) {
+	entries, _ := os.ReadDir(s.path("keys"))
+	for _, entry := range entries {
+		path := s.path("keys", entry.Name())
+		if strings.EqualFold(filepath.Ext(path), ".key") && !strings.HasPrefix(entry.Name(), ".") && durable.Exists(path) {
+			paths = append(paths, path)
+		}
+	}
+	return paths
+}
+
 // candidates returns the key named by --as, or else all in the directory.
 func (s *session) candidates() (keys []heldKey, err error) {
 	names := []string{s.As}
 	if s.As == "" {
-		names, _ = filepath.Glob(s.path("keys", "*.key"))
-		names = slices.DeleteFunc(names, func(path string) bool { return !durable.Exists(path) })
+		names = s.keyFiles()
 	}
 	for _, name := range names {
 		key, err := s.readKey(name)
@@ -73,7 +85,8 @@ func (s *session) chosenKey(whose string, fits func(heldKey) bool) (heldKey, err
 // parsePublicKey accepts a key in hexadecimal, the path of a public key's file, or a
 // held key's name. A path is never looked for among the held keys.
 func (s *session) parsePublicKey(text string) (key charter.Key, err error) {
-	if key.UnmarshalText([]byte(text)) == nil {
+	key, mistyped := home.ParsePublicKey(text)
+	if mistyped == nil {
 		return key, nil
 	}
 	path := text
@@ -85,6 +98,9 @@ func (s *session) parsePublicKey(text string) (key charter.Key, err error) {
 		path = home.PublicKeyFile(held)
 	}
 	key, err = home.ReadPublicKey(path)
+	if !exists(path) && len(text) > len(key) && !strings.ContainsAny(text, "./") {
+		err = mistyped
+	}
 	if err != nil {
 		return key, usagef("%q is not 64 hexadecimal digits, a .pub file, or the name of a key: %v", text, err)
 	}
@@ -122,6 +138,10 @@ type actor struct {
 }
 
 func (s *session) actor(key heldKey, address charter.Address) (*actor, error) {
+	key, err := s.unlock(key)
+	if err != nil {
+		return nil, err
+	}
 	connected, err := s.connect(address.Region)
 	if err != nil {
 		return nil, err
@@ -267,14 +287,13 @@ func (s *session) forgetOtherAccounts(opened []openedAccount) error {
 			addressOf[account.Key] = account.address
 		}
 	}
-	paths, _ := filepath.Glob(s.path("keys", "*.key"))
-	for _, path := range paths {
+	for _, path := range s.keyFiles() {
 		key, err := s.readKey(path)
 		if err != nil || key.Account == "" {
 			continue
 		}
 		other := key.Account
-		address := addressOf[key.Secret.Key()]
+		address := addressOf[key.Public()]
 		if address == "" || address == other {
 			continue
 		}

@@ -22,7 +22,7 @@ var (
 func (s *session) regionsOf(key heldKey, role role) (regions []*charter.Region) {
 	for i := range s.charter.Regions {
 		region := &s.charter.Regions[i]
-		if (s.Region == "" || s.Region == region.Name) && slices.Contains(role.keys(region), key.Secret.Key()) {
+		if (s.Region == "" || s.Region == region.Name) && slices.Contains(role.keys(region), key.Public()) {
 			regions = append(regions, region)
 		}
 	}

@@ -36,6 +36,9 @@ func decodeOrder(text []byte) (*order.Signed, error) {
 	if block == nil {
 		return nil, fmt.Errorf("%w: the order's file is damaged", order.ErrMalformed)
 	}
+	if bytes.Count(text, []byte("-----BEGIN")) > 1 {
+		return nil, fmt.Errorf("%w: the file holds more than one order, and each needs a file of its own", order.ErrMalformed)
+	}
 	return order.Parse(block.Bytes)
 }
 

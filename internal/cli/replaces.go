@@ -42,8 +42,12 @@ func (s *session) askReplacing(region charter.RegionID, body order.Body) (order.
 		return nil, err
 	}
 	for _, key := range keys {
-		if slices.Contains(s.charter.Region(region).Registrars, key.Secret.Key()) {
+		if slices.Contains(s.charter.Region(region).Registrars, key.Public()) {
+			if key, err = s.unlock(key); err != nil {
+				return nil, err
+			}
 			connected = connected.As(key.Secret)
+			break
 		}
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, draftPatience)

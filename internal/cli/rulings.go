@@ -2,11 +2,11 @@ package cli
 
 import (
 	"maps"
-	"os"
 	"slices"
 	"strings"
 
 	"kestrelsound.coop/islandline/internal/audit"
+	"kestrelsound.coop/islandline/internal/home"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -57,7 +57,7 @@ func expandNames(given []string) (names []string, err error) {
 			names = append(names, name)
 			continue
 		}
-		listed, err := os.ReadFile(path)
+		listed, err := home.ReadDocument(path)
 		if err != nil {
 			return nil, usagef("%v", err)
 		}

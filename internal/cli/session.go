@@ -33,6 +33,8 @@ type session struct {
 	papers  *home.Papers
 	charter *charter.Charter
 	cleanUp []func()
+	// unlocked has the secrets whose passphrases have been given.
+	unlocked map[charter.Key]*charter.Secret
 	// draftedAt is set by draftingTime.
 	draftedAt client.Readiness
 	// unreported are the orders that were applied, and that report has yet to tell of.

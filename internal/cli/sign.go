@@ -14,6 +14,7 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/durable"
+	"kestrelsound.coop/islandline/internal/home"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -39,9 +40,13 @@ type draft struct {
 }
 
 func (c signCommand) Run(s *session) error {
-	document, err := durable.ReadFile(c.File)
+	content, err := durable.ReadFile(c.File)
 	if err != nil {
 		return err
+	}
+	document, err := home.DecodeDocument(content)
+	if err != nil {
+		return fmt.Errorf("%s: %w", c.File, err)
 	}
 	draft, err := s.readDraft(document)
 	if errors.Is(err, charter.ErrAmendmentEarly) {
@@ -49,7 +54,7 @@ func (c signCommand) Run(s *session) error {
 	} else if err != nil {
 		return fmt.Errorf("%s: %w", c.File, err)
 	}
-	isEntitled := func(key heldKey) bool { return slices.Contains(draft.entitled, key.Secret.Key()) }
+	isEntitled := func(key heldKey) bool { return slices.Contains(draft.entitled, key.Public()) }
 	key, err := s.chosenKey("a signer's", isEntitled)
 	if err != nil {
 		return err
@@ -57,7 +62,7 @@ func (c signCommand) Run(s *session) error {
 		return usagef("the key %s is not one of those that may sign this", key.name)
 	}
 	if draft.check != nil {
-		if err := draft.check(key.Secret.Key()); err != nil {
+		if err := draft.check(key.Public()); err != nil {
 			return err
 		}
 	}
@@ -66,11 +71,14 @@ func (c signCommand) Run(s *session) error {
 			return err
 		}
 	}
+	if key, err = s.unlock(key); err != nil {
+		return err
+	}
 	fmt.Fprintln(s.stderr, draft.meaning+s.describeHolder(document, key.Secret))
 	if !c.Yes && !s.confirm("Sign it as "+key.name+"?") {
 		return failf("not signed")
 	}
-	lock, err := lockUnchanged(c.File, document)
+	lock, err := lockUnchanged(c.File, content)
 	if err != nil {
 		return err
 	}
@@ -81,7 +89,7 @@ func (c signCommand) Run(s *session) error {
 	if err := durable.WriteFile(c.File, document, 0o644); err != nil {
 		return err
 	}
-	return s.report(fields{"file": c.File, "key": key.Secret.Key()}, "Signed %s as %s.", c.File, key.name)
+	return s.report(fields{"file": c.File, "key": key.Public()}, "Signed %s as %s.", c.File, key.name)
 }
 
 // lockUnchanged keeps other signers from a file, and fails unless it still holds what was shown.

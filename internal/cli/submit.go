@@ -9,7 +9,6 @@ import (
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
-	"kestrelsound.coop/islandline/internal/durable"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -21,7 +20,7 @@ func (c submitCommand) Run(s *session) error {
 	if err := s.readCharter(); err != nil {
 		return err
 	}
-	document, err := durable.ReadFile(c.File)
+	document, err := readSigned(c.File)
 	switch {
 	case err != nil:
 		return err

@@ -6,6 +6,9 @@ import (
 
 	"golang.org/x/text/unicode/norm"
 
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/durable"
+	"kestrelsound.coop/islandline/internal/home"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -28,4 +31,23 @@ func isBlank(text string) bool {
 // plainWords returns what stays of a text when it is typed or saved again.
 func plainWords(text string) string {
 	return strings.ToLower(norm.NFC.String(strings.Join(strings.Fields(text), " ")))
+}
+
+// readSigned reads a file that may be binary. An order, a charter or an amendment is text, which may have been mailed.
+func readSigned(path string) ([]byte, error) {
+	content, err := durable.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	if len(content) == 0 {
+		return nil, usagef("%s is empty", path)
+	}
+	document, err := home.DecodeDocument(content)
+	switch {
+	case err == nil && (isOrder(document) || charter.IsDocument(document)):
+		return document, nil
+	case err != nil && (isOrder(content) || charter.IsDocument(content)):
+		return nil, usagef("%s: %v", path, err)
+	}
+	return content, nil
 }

@@ -194,7 +194,7 @@ func (s *session) signAfresh(region *client.Client, kept uncopiedOrder) error {
 	if err != nil {
 		return err
 	}
-	signer := slices.IndexFunc(keys, func(key heldKey) bool { return s.As != "" || key.Secret.Key() == kept.Signers[0].Key })
+	signer := slices.IndexFunc(keys, func(key heldKey) bool { return s.As != "" || key.Public() == kept.Signers[0].Key })
 	if signer < 0 {
 		return failf("%s\nThe key that signed it is not here.", forgotten).hinting("name another that may give it with --as")
 	}

@@ -11,6 +11,7 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/durable"
+	"kestrelsound.coop/islandline/internal/home"
 )
 
 type upgradeCommand struct {
@@ -66,7 +67,7 @@ func (s *session) writeActivation(path string, activation charter.Activation) er
 }
 
 func readActivation(path string) (activation charter.Activation, err error) {
-	text, err := durable.ReadFile(path)
+	text, err := home.ReadText(path)
 	if err != nil {
 		return activation, err
 	}

@@ -7,7 +7,6 @@ import (
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
-	"kestrelsound.coop/islandline/internal/durable"
 )
 
 const genuine = "Genuine: three nodes of %s signed it."
@@ -23,7 +22,7 @@ func (c verifyCommand) Run(s *session) error {
 	var documents [][]byte
 	var void error // Slices under void keys are still compared, as evidence of the theft.
 	for _, file := range c.Files {
-		document, err := durable.ReadFile(file)
+		document, err := readSigned(file)
 		if err != nil {
 			return err
 		}

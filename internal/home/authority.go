@@ -79,9 +79,17 @@ func CreateAuthority(dir, cooperative, domain string, hosts ...string) (*Authori
 
 // OpenAuthority reads an authority and its secret.
 func OpenAuthority(dir string) (*Authority, error) {
-	pair, err := tls.LoadX509KeyPair(durable.Locate(filepath.Join(dir, AuthorityFile)), filepath.Join(dir, authorityKeyFile))
+	certificate, err := ReadDocument(filepath.Join(dir, AuthorityFile))
 	if err != nil {
 		return nil, err
+	}
+	key, err := ReadDocument(filepath.Join(dir, authorityKeyFile))
+	if err != nil {
+		return nil, err
+	}
+	pair, err := tls.X509KeyPair(certificate, key)
+	if err != nil {
+		return nil, fmt.Errorf("the authority in %s: %w", dir, err)
 	}
 	return &Authority{pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: pair.Leaf.Raw}), pair}, nil
 }

@@ -3,10 +3,12 @@ package home
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io/fs"
 
-	"kestrelsound.coop/islandline/internal/durable"
+	strict "github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 )
 
 const (
@@ -22,15 +24,17 @@ func marshal(content any) []byte {
 	return append(text, '\n')
 }
 
-// readJSON refuses unknown fields, so that a misspelt setting is not ignored.
+// readJSON refuses an unknown or repeated field, and text after the end, so that no setting is ignored.
 func readJSON(path string, content any) error {
-	text, err := durable.ReadFile(path)
+	text, err := ReadText(path)
 	if err != nil {
 		return err
 	}
-	decoder := json.NewDecoder(bytes.NewReader(text))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(content); err != nil {
+	err = strict.Unmarshal(text, content, strict.RejectUnknownMembers(true), strict.MatchCaseInsensitiveNames(true))
+	if syntax, ok := errors.AsType[*jsontext.SyntacticError](err); ok {
+		before := text[:min(int(syntax.ByteOffset), len(text))]
+		return fmt.Errorf("%s, line %d: %w", path, 1+bytes.Count(before, []byte("\n")), err)
+	} else if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	return nil

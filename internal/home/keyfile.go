@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"path/filepath"
 	"strings"
+	"unicode"
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/durable"
@@ -14,8 +15,27 @@ import (
 
 // A KeyFile is one person's secret, with the account it is usually used for.
 type KeyFile struct {
-	Secret  *charter.Secret `json:"secret"`
-	Account string          `json:"account,omitempty"`
+	// Secret is nil in a file that has a passphrase, until [KeyFile.Unlock] has given it.
+	Secret *charter.Secret `json:"secret,omitempty"`
+	// Locked is the secret as an age file, and Key its public half.
+	Locked  []byte      `json:"locked,omitempty"`
+	Key     charter.Key `json:"key,omitzero"`
+	Account string      `json:"account,omitempty"`
+}
+
+// Public returns the public half, for which no passphrase is needed.
+func (k KeyFile) Public() charter.Key {
+	if k.Secret != nil {
+		return k.Secret.Key()
+	}
+	return k.Key
+}
+
+func (k KeyFile) marshal() []byte {
+	if k.Locked != nil {
+		k.Secret = nil
+	}
+	return marshal(k)
 }
 
 // Create writes a new key file, NAME.key, and its public half beside it as
@@ -28,7 +48,7 @@ func (k KeyFile) Create(path string) error {
 	if durable.Exists(PublicKeyFile(path)) && !durable.Exists(path) {
 		return &fs.PathError{Op: "create", Path: PublicKeyFile(path), Err: fs.ErrExist}
 	}
-	err := durable.CreateFile(path, marshal(k), secret)
+	err := durable.CreateFile(path, k.marshal(), secret)
 	if err == nil {
 		return k.writePublic(path)
 	}
@@ -39,31 +59,60 @@ func (k KeyFile) Create(path string) error {
 }
 
 func (k KeyFile) writePublic(path string) error {
-	return durable.CreateFile(PublicKeyFile(path), fmt.Appendln(nil, k.Secret.Key()), public)
+	return durable.CreateFile(PublicKeyFile(path), fmt.Appendln(nil, k.Public()), public)
 }
 
-// Update rewrites a key file after a change to its account.
-func (k KeyFile) Update(path string) error { return durable.WriteFile(path, marshal(k), secret) }
+// Update rewrites a key file after a change to its account or its passphrase.
+func (k KeyFile) Update(path string) error { return durable.WriteFile(path, k.marshal(), secret) }
 
 // PublicKeyFile returns the path of a key file's public half.
 func PublicKeyFile(path string) string { return strings.TrimSuffix(path, ".key") + ".pub" }
 
 // ReadKeyFile reads a key file.
 func ReadKeyFile(path string) (key KeyFile, err error) {
-	if err = readJSON(path, &key); err == nil && key.Secret == nil {
+	if err = readJSON(path, &key); err != nil {
+		if _, notPublic := readHexKey(path); notPublic == nil {
+			err = fmt.Errorf("%s is only the public half of a key: name the file that ends in .key", path)
+		}
+	} else if key.Secret == nil && key.Locked == nil {
 		err = fmt.Errorf("%s holds no secret", path)
 	}
 	return key, err
 }
 
 // ReadPublicKey reads a key file's public half.
-func ReadPublicKey(path string) (key charter.Key, err error) {
-	text, err := durable.ReadFile(path)
+func ReadPublicKey(path string) (charter.Key, error) {
+	key, err := readHexKey(path)
 	if err != nil {
-		return key, err
+		if _, notSecret := ReadKeyFile(path); notSecret == nil {
+			err = fmt.Errorf("%s is a secret key, which should never leave its owner: use the file that ends in .pub", path)
+		}
 	}
-	if err := key.UnmarshalText([]byte(strings.TrimSpace(string(text)))); err != nil {
+	return key, err
+}
+
+func readHexKey(path string) (charter.Key, error) {
+	text, err := ReadText(path)
+	if err != nil {
+		return charter.Key{}, err
+	}
+	key, err := ParsePublicKey(string(text))
+	if err != nil {
 		return key, fmt.Errorf("%s: %w", path, err)
 	}
 	return key, nil
+}
+
+// ParsePublicKey reads a key that may have been typed in groups, or wrapped in a mail.
+func ParsePublicKey(text string) (key charter.Key, err error) {
+	digits := strings.Join(strings.Fields(text), "")
+	if err := key.UnmarshalText([]byte(digits)); err == nil {
+		return key, nil
+	}
+	for _, character := range digits {
+		if !unicode.Is(unicode.ASCII_Hex_Digit, character) {
+			return key, fmt.Errorf("a key is 64 hexadecimal digits, and %q is not one", character)
+		}
+	}
+	return key, fmt.Errorf("a key is 64 hexadecimal digits, and this has %d", len(digits))
 }

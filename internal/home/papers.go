@@ -20,7 +20,7 @@ type Papers struct {
 
 // ReadPapers reads and verifies a charter file.
 func ReadPapers(path string) (*Papers, error) {
-	text, err := durable.ReadFile(path)
+	text, err := ReadDocument(path)
 	if err != nil {
 		return nil, err
 	}

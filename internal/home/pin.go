@@ -17,7 +17,7 @@ var ErrOtherCharter = errors.New("this is not the founding charter that was pinn
 // another's. A charter vouches only for itself, so this is what keeps a
 // counterfeit from taking its place.
 func Pin(path string, fingerprint charter.Hash) error {
-	text, err := durable.ReadFile(path)
+	text, err := ReadText(path)
 	if errors.Is(err, fs.ErrNotExist) || err == nil && len(text) == 0 {
 		return durable.WriteFile(path, fmt.Appendln(nil, fingerprint), public)
 	} else if err != nil {

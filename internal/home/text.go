@@ -2,6 +2,7 @@ package home
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"regexp"
 	"unicode/utf8"
@@ -46,12 +47,25 @@ func ReadText(path string) ([]byte, error) {
 
 // ReadDocument reads a charter, an amendment, a draft or an authority's certificate.
 func ReadDocument(path string) ([]byte, error) {
-	text, err := ReadText(path)
+	content, err := durable.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	document, err := DecodeDocument(content)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return document, nil
+}
+
+// DecodeDocument returns a document as it was before it was mailed, pasted or saved again.
+func DecodeDocument(content []byte) ([]byte, error) {
+	text, err := DecodeText(content)
 	if err != nil {
 		return nil, err
 	}
 	if len(bytes.TrimSpace(text)) == 0 {
-		return nil, fmt.Errorf("%s is empty", path)
+		return nil, errors.New("the file is empty")
 	}
 	return asWritten(text), nil
 }

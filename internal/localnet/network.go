@@ -242,3 +242,6 @@ func each[Item any](items []Item, do func(Item) error) error {
 	group.Wait()
 	return errors.Join(errs...)
 }
+
+// IsLaidOut reports whether a directory holds a network of this package's, such as a demo.
+func IsLaidOut(dir string) bool { return durable.Exists(filepath.Join(dir, settingsFile)) }

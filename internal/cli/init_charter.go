@@ -1,0 +1,91 @@
+package cli
+
+import (
+	"bytes"
+	"fmt"
+	"math"
+	"time"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/durable"
+	"kestrelsound.coop/islandline/internal/home"
+)
+
+type initCharterCommand struct {
+	Roll     string     `arg:"" type:"existingdir" help:"Holds authority.crt, *trustee*.pub, and a directory for each region with its *.card, *registrar*.pub, *treasurer*.pub and *operator*.pub."`
+	Name     string     `required:"" help:"The cooperative's."`
+	Currency string     `required:"" placeholder:"CODE" help:"Such as KSD."`
+	Decimals int        `default:"2"`
+	Quorum   int        `required:"" help:"How many trustees decide."`
+	Draft    draftFlags `embed:""`
+
+	InflowCap string        `placeholder:"AMOUNT" help:"Required: the most that any region takes from another, net, until the trustees renew it."`
+	MaxOutage time.Duration `default:"24h" help:"A region that was off for longer waits for its operator, and a restored one waits this long before it spends."`
+}
+
+func (c initCharterCommand) Run(s *session) error {
+	if c.MaxOutage < charter.LeastMaxOutage || c.MaxOutage.Seconds() > math.MaxUint32 {
+		return usagef("--max-outage must be at least %v, and less than 136 years", charter.LeastMaxOutage)
+	}
+	if isBlank(c.Name) || oneLine(c.Name) != c.Name {
+		return usagef("--name is blank, or has a line break or another control character")
+	}
+	authority, err := s.roll().Authority(c.Roll)
+	if err != nil {
+		return err
+	}
+	founding := &charter.Charter{
+		Network: charter.NewNetworkID(), Name: c.Name, Authority: string(authority),
+		Currency:         charter.Currency{Code: c.Currency, Decimals: c.Decimals},
+		MaxOutageSeconds: uint32(c.MaxOutage.Seconds()),
+		Level:            charter.NewestLevel,
+	}
+	if founding.InflowCap, err = parseInflowCap(founding.Currency, c.InflowCap); err != nil {
+		return err
+	}
+	if founding.Trustees, err = s.roll().Trustees(c.Roll, c.Quorum); err != nil {
+		return err
+	}
+	if founding.Regions, err = s.roll().Regions(c.Roll, authority); err != nil {
+		return err
+	}
+	if err := founding.Check(); err != nil {
+		return err
+	}
+	for _, region := range founding.Regions {
+		if err := home.CheckAddresses(&region, founding.Regions); err != nil {
+			return failf("%v", err).hinting(readdress)
+		}
+	}
+	return c.write(s, founding)
+}
+
+const readdress = `run "islandline init node" again with the right address, or once the node has joined change "public" in its config.json and run "islandline rotate". Then copy its card to the roll`
+
+// write keeps an earlier draft that says the same, with its signatures, and replaces one that nobody has signed.
+func (c initCharterCommand) write(s *session, founding *charter.Charter) error {
+	document, _ := home.ReadDocument(c.Draft.Out)
+	earlier, err := charter.Read(document)
+	if err != nil {
+		return c.Draft.writeDocument(s, founding.Draft(), describeCharter(founding))
+	}
+	same := *founding
+	same.Network = earlier.Network
+	switch {
+	case bytes.Equal(same.Draft(), earlier.Draft()):
+		return s.report(fields{"file": c.Draft.Out, "meaning": describeCharter(earlier)},
+			"%s\n%s says this already, and is kept with any signatures. For another network, name another file.", describeCharter(earlier), c.Draft.Out)
+	case !bytes.Equal(document, earlier.Draft()):
+		return usagef("%s exists, and holds signatures", c.Draft.Out).hinting("name another file")
+	}
+	if err := durable.WriteFile(c.Draft.Out, founding.Draft(), 0o644); err != nil {
+		return err
+	}
+	return c.Draft.reportDraft(s, describeCharter(founding))
+}
+
+func (s *session) roll() home.Roll {
+	return home.Roll{PassOver: func(path string) {
+		fmt.Fprintf(s.stderr, "islandline: %s is no key or card, and was passed over.\n", oneLine(path))
+	}}
+}
