@@ -57,6 +57,8 @@ type Signer struct {
 	Times int
 	// Pooled is set if a budget in [Peers] bounds it too. It then shrinks nobody else's.
 	Pooled bool
+	// Level1 is set until the region activates level 2. Nodes of level 1 could not read the count of a crowd.
+	Level1 bool
 }
 
 // A Meter keeps every account's budget. Advance and Charge must be called by one
@@ -78,6 +80,7 @@ type Meter struct {
 	// heavy is what all accounts together have written beyond their small spending.
 	heavy        decayingSum
 	heavyUnsaved bool
+	crowd        crowd
 	// now is elapsed as of the last refill, for those who hold mu.
 	now int64
 }
@@ -110,6 +113,7 @@ func (m *Meter) Advance(elapsed int64) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.now = elapsed
+	m.crowd.advance(elapsed, m.room)
 	for who, d := range m.debtors {
 		d.refill(m.limit(d) * float64(max(elapsed-d.refilledAt, 0)) / refillMS)
 		d.refilledAt = elapsed
@@ -123,6 +127,7 @@ func (m *Meter) Advance(elapsed int64) {
 // Charge counts bytes that have been written. A debt has no bound, so orders that
 // were already on their way when a share ran out only lengthen the wait.
 func (m *Meter) Charge(signer Signer, share Share, bytes uint64) {
+	m.chargeCrowd(signer, bytes)
 	if m.chargeSmall(signer.Account, bytes) {
 		return
 	}
@@ -226,14 +231,15 @@ func (m *Meter) WaitForKey(signer Signer) time.Duration {
 func (m *Meter) wait(signer Signer, debt func(*debtor) (owed float64, refillDividedBy int)) time.Duration {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	crowded := m.crowd.wait(signer, m.room)
 	d := m.debtors[signer.holder()]
 	if d == nil {
-		return 0
+		return crowded
 	}
 	d.times = signer.Times
 	owed, divisor := debt(d)
 	excess := max(owed/m.limit(d)-1, 0)
-	return time.Duration(math.Ceil(excess*refillMS*float64(divisor))) * time.Millisecond
+	return max(time.Duration(math.Ceil(excess*refillMS*float64(divisor)))*time.Millisecond, crowded)
 }
 
 // limit is what one of a debtor's shares holds.

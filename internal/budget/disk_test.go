@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"kestrelsound.coop/islandline/charter"
-	"kestrelsound.coop/islandline/internal/knownbug"
 )
 
 const minutesInADay = 24 * 60
@@ -88,9 +87,6 @@ func TestHonestLoadIsNotHeldUpOnASmallDisk(t *testing.T) {
 }
 
 func TestFiveThousandAccountsCannotFillADiskInAWeek(t *testing.T) {
-	if knownbug.StillFails(t, "a-crowd-of-accounts-fills-a-disk", `the disk is low on day \d`) {
-		return
-	}
 	const each = 1 << 20
 	m, disk := NewMeter(DefaultShareBytes), disk{bytes: 256e9}
 	for minute := int64(0); minute < 7*minutesInADay; minute += 90 {

@@ -35,6 +35,10 @@ func (m *Meter) Save(put func(key, record []byte)) {
 		put(nil, m.heavy.append(nil))
 		m.heavyUnsaved = false
 	}
+	if m.crowd.unsaved >= unsavedBytes {
+		put([]byte(crowdKey), m.crowd.written.append(nil))
+		m.crowd.unsaved = 0
+	}
 }
 
 func (d *debtor) append(to []byte) []byte {
@@ -57,12 +61,16 @@ func (m *Meter) Reset() {
 	clear(m.unsaved)
 	m.refilledAt = 0
 	m.heavy = decayingSum{}
+	m.crowd = crowd{}
 }
 
 // Load takes back a record that Save gave out. Advance is due after the last.
 func (m *Meter) Load(key, record []byte) error {
-	if len(key) == 0 {
-		return m.loadHeavy(record)
+	switch string(key) {
+	case "":
+		return m.loadSum(&m.heavy, record)
+	case crowdKey:
+		return m.loadSum(&m.crowd.written, record)
 	}
 	name, r := wire.NewReader(key), wire.NewReader(record)
 	who := holder{account: charter.AccountID(name.Uint32())}
@@ -85,15 +93,15 @@ func (m *Meter) Load(key, record []byte) error {
 	return nil
 }
 
-func (m *Meter) loadHeavy(record []byte) error {
+func (m *Meter) loadSum(into *decayingSum, record []byte) error {
 	r := wire.NewReader(record)
-	heavy := readDecayingSum(r)
+	sum := readDecayingSum(r)
 	if err := r.Close(); err != nil {
 		return err
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.heavy = heavy
+	*into = sum
 	return nil
 }
 

@@ -47,7 +47,8 @@ func TestAMeterThatIsLoadedLaterGivesTheSameWaitAsOneThatRanOn(t *testing.T) {
 	}
 	loaded.Advance(10 * hour)
 	loaded.Save(saved.put)
-	delete(saved, "") // the sum of all, which is always kept
+	delete(saved, "") // the two sums of all, which are always kept
+	delete(saved, "c")
 	if len(saved) > 0 {
 		t.Error("a debt that has been refilled is still kept")
 	}

@@ -1,8 +1,8 @@
 # A crowd of accounts fills a region's disks
 
 - Kind: security
-- State: open
-- Test: `budget.TestFiveThousandAccountsCannotFillADiskInAWeek`
+- State: fixed
+- Test: `budget.TestFiveThousandAccountsCannotFillADiskInAWeek`, `budget.TestACrowdCannotBringADiskLowInThreeWeeksNorHoldUpAShopper`, `budget.TestACrowdIsRememberedAfterARestartAndLetGoWhenRoomIsMade`
 
 ## How it showed
 
@@ -10,16 +10,22 @@ Five thousand accounts that each wrote a megabyte in ninety minutes filled a dis
 
 ## What caused it
 
-Each account may write that much without a record being kept, and is never made to wait for it.
+Each account had an allowance that never shrank, and accounts cost a registrar nothing. [Budgets that follow the free room](a-few-accounts-fill-a-disk.md) stopped at that allowance.
 
-## What was tried
+## How it was fixed
 
-[Budgets that follow the free room](a-few-accounts-fill-a-disk.md) stop hundreds of accounts, by making the heaviest wait first. They stop at the allowance that every member has. A smaller one
-would only ask for more accounts, which cost a registrar nothing: a region's own 45,000 members, paying 4,000 times a second, write faster than these do.
+From level 2, the bound is on the sum. Once all accounts together have lately written more than the disks have left, they share the rate at which that room would last a week, by fair queueing.
+So the room falls by a factor of e in a week, whatever the size of the crowd. After three weeks, 5,000 accounts leave 7.4 GB of a disk of 256 GB, and 20,000 leave 4.8 GB. A shopper never waited in either run.
 
-A review built that smaller one: all writing counted towards half of the room, after which every allowance shrank to a 32nd. Played in the same way, it stopped 5,000 accounts, so this test passed.
-But 20,000 brought the disk low on the fifth day, and an honest stall with 200 orders in ninety minutes had to wait from the first. It was not kept.
+| Option | Result |
+|---|---|
+| Shrink every allowance to a 32nd | Built, and not kept. It stopped 5,000 accounts, but 20,000 brought the disk low on the fifth day. Any fixed allowance loses to more accounts |
+| Hold back whoever is above half of the mean | Not built. On paper the wait grows only with the logarithm of an order's size, so long payrolls get through |
+| An allowance by balance, or by registrar | Not built. The first makes the poor wait, and the second is no help where one registrar opened everybody |
 
-## Known issue
+## What it cost
 
-Payments cost nothing, so whoever holds thousands of accounts, as a dishonest registrar can, can fill a region's disks within a week. An alarm says that the disks are filling, but no budget stops it.
+A crowd still gets the first half of the room, and the rest lasts weeks and not for ever. Nothing tells it from members: a busy stall waits with it until registrars raise its budget.
+Each account may also write 4 KiB and one more order before it first waits. For a registrar's two million that is 8 GB, or far more if each order is a long payroll.
+An honest region that is under a week from full is rationed in the same way, where before it ran on and then stopped. With room to spare, an order costs one more addition.
+Debts to the crowd's rate are not saved, so a node that restarts lets each account run ahead once more.

@@ -16,7 +16,7 @@ Each account has a budget of its own, and nothing bounds their sum. Budgets shri
 
 Every replica sums what all members' accounts write beyond a shopper's megabyte, and forgets it over about 30 days. Nodes tell each other their free room. While that sum is more than a majority of the disks
 have left above the floor, all budgets are a sixty-fourth of their size, and they shrink further, to a 512th, if the room goes on falling. Ten accounts now leave a disk of 256 GB with room to spare after
-two months, and 200 do after a week. Thousands of accounts that each write like a busy shopper are still [not told from members](a-crowd-of-accounts-fills-a-disk.md).
+two months, and 200 do after a week. Thousands of accounts that each write like a busy shopper need [a bound of their own](a-crowd-of-accounts-fills-a-disk.md).
 
 ## What it cost
 

@@ -20,6 +20,10 @@ What remains takes a trustee who signs both, and then either two names with one 
 Letting an amendment give the id to the other region was rejected. A payment names its payee by id and number, so money on its way to Voe would be credited to strangers on Holm.
 Voe's signed history names the id too, so it could not go on under another.
 
+No rule for choosing ids can prevent it: there are more names than ids of 16 bits, and two branches cannot see each other. Two designs remain, and neither is built. Wider ids would change every
+order, address and stream. Or an amendment could give the id away in a new generation, as a cure does, and void the other region. That needs rules for the loser's purses, its
+pending payments and its members' money, and then a search of them as thorough as that of a restore.
+
 ## Known issue
 
 If the trustees sign two rival amendments that each add a region, there is one chance in 65,280 that both get one id, and the network then stays divided for good.
