@@ -18,6 +18,7 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | [Salted leaves](salts.md) | Hashes that could be read by guessing, and giving a pure ledger a secret |
 | [When checkpoints are signed](checkpoints-on-demand.md) | On demand, so that a region with no link up signs nothing |
 | [Caps](caps.md) | One cap for every pair, and caps that a restore cannot forget |
+| [Files that people save](files-that-people-save.md) | Tables, keys and rolls as they really arrive, and running a file twice |
 | [Levels](levels.md) | Changing the rules while old nodes and old regions run |
 | [Cancellation](cancellation.md) | Getting back money that may be on a boat, and why no timeout may free it |
 | [Allowances](allowances.md) | Spending on another island in a split, but never in two places |

@@ -58,7 +58,7 @@ func TestOnlyAGoodPassOfThePayersEarnsTheBalanceAndABadOneStopsNoOrder(t *testin
 			signed.Countersign(c.cosigner)
 		}
 		first := r.request("POST /v1/orders?pass="+c.pass.String(), "", signed.Bytes())
-		if first.StatusCode != 200 || strings.Contains(string(first.body), `"balance":0`) == c.told {
+		if first.StatusCode != 200 || strings.Contains(string(first.body), `"balance":`) != c.told || strings.Contains(string(first.body), `"balance":0`) {
 			t.Errorf("%s was answered %s", name, first.body)
 		}
 		batch := signed.Append(fmt.Appendf(nil, "Bearer %s\nBearer %s\n", r.passOf(r.Member(carol), time.Hour), c.pass))

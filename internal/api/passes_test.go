@@ -102,7 +102,7 @@ func TestARevokedKeyLearnsOnlyTheBalancesOfItsOwnOrders(t *testing.T) {
 		later := r.Sign(alice, order.Pay{To: r.at(bob), Amount: amount}, r.Member(alice))
 		r.client.Submit(r.ctx, later)
 		got := r.request("POST /v1/orders?pass="+r.passOf(old, time.Hour).String(), "", must(later.Order.Sign(old))(t).Bytes())
-		if !bytes.Contains(got.body, []byte(`"balance":0`)) || bytes.Contains(got.body, []byte("17.77")) {
+		if !bytes.Contains(got.body, []byte(`"balance_withheld":true`)) || bytes.Contains(got.body, []byte(`"balance":`)) || bytes.Contains(got.body, []byte("17.77")) {
 			t.Errorf("its copy of a later order is answered %s", got.body)
 		}
 	}

@@ -30,11 +30,20 @@ func ParseDomain(text string) (string, error) {
 	return name, nil
 }
 
+// badPorts are those of fetch.spec.whatwg.org/#port-blocking.
+var badPorts = []int{
+	1, 7, 9, 11, 13, 15, 17, 19, 20, 21, 22, 23, 25, 37, 42, 43, 53, 69, 77, 79, 87, 95, 101, 102, 103, 104, 109, 110, 111, 113, 115, 117,
+	119, 123, 135, 137, 139, 143, 161, 179, 389, 427, 465, 512, 513, 514, 515, 526, 530, 531, 532, 540, 548, 554, 556, 563, 587, 601, 636,
+	989, 990, 993, 995, 1719, 1720, 1723, 2049, 3659, 4045, 4190, 5060, 5061, 6000, 6566, 6665, 6666, 6667, 6668, 6669, 6679, 6697, 10080,
+}
+
 // ParseAddresses returns a node's three addresses, given the first.
 func ParseAddresses(api string) (Addresses, error) {
 	host, port, err := parseAddress(api)
 	if err == nil && port > 65533 {
 		err = errors.New("a node needs the next two ports too")
+	} else if err == nil && slices.Contains(badPorts, port) {
+		err = errors.New("browsers refuse that port, so no wallet could open there")
 	}
 	if err != nil {
 		return Addresses{}, fmt.Errorf("the address %q: %w", api, err)
