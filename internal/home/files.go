@@ -9,6 +9,7 @@ import (
 
 	strict "github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
+	jsonv1 "github.com/go-json-experiment/json/v1"
 )
 
 const (
@@ -30,7 +31,7 @@ func readJSON(path string, content any) error {
 	if err != nil {
 		return err
 	}
-	err = strict.Unmarshal(text, content, strict.RejectUnknownMembers(true), strict.MatchCaseInsensitiveNames(true))
+	err = strict.Unmarshal(text, content, strict.RejectUnknownMembers(true), strict.MatchCaseInsensitiveNames(true), jsonv1.MatchCaseSensitiveDelimiter(true))
 	if syntax, ok := errors.AsType[*jsontext.SyntacticError](err); ok {
 		before := text[:min(int(syntax.ByteOffset), len(text))]
 		return fmt.Errorf("%s, line %d: %w", path, 1+bytes.Count(before, []byte("\n")), err)
