@@ -152,3 +152,17 @@ func TestALostPastThatComesToLightAfterTheCureHaltsNothing(t *testing.T) {
 		t.Error(halts[0].Why)
 	}
 }
+
+func TestTwoRegionsThatWereBothRolledBackHaltAndFallQuiet(t *testing.T) {
+	s := tell(t)
+	skerry := s.skerry.Books.Clone()
+	s.adaExports(1)
+	s.Settle()
+	s.skerry.Restart(skerry)
+	holm := s.holm.Books.Clone()
+	caiPays(s)
+	s.Settle()
+	s.holm.Restart(holm) // Each now holds an export that the other never made.
+	s.Settle()
+	s.bothHalt()
+}
