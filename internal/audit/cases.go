@@ -14,11 +14,12 @@ import (
 
 // Corrections know nothing of sales, refunds or purses. A case is what is still owed because of
 // those: a target, less what has been booked. So nothing is drafted twice, and after another
-// loss the new difference is drafted, which may undo an earlier adjustment. There are three targets.
+// loss the new difference is drafted, which may undo an earlier adjustment. There are four targets.
 //
 //   - A payee holds what stands of a payment, less its refunds. Of one sale he keeps one payment.
 //   - A payer has had no more back than she paid.
 //   - A purse owes nothing while money that it sent home is uncollected.
+//   - The treasury has made good no more than a thief took, and for one sale only once.
 //
 // Each region works out its own members' cases, and charges nobody else.
 
@@ -35,33 +36,43 @@ type Case struct {
 // Unaudited are books that the deep audit could not check, since they lack a volume. Nothing that rests on them is proved.
 type Unaudited struct{ Books }
 
-// Cases works out what a region's members owe, from its books and from the confirmations
-// that a plan was made from. It also returns the peers whose word could open another case: members
-// have loaded purses there, or have had duplicates back. It changes nothing, and fails only if ctx ends.
-func Cases(ctx context.Context, known *charter.Charter, books Books, plan *Plan) (cases []Case, exposed []charter.RegionID, err error) {
-	j := &judge{deals: readDeals(ledger.View{Reader: books}), known: known, plan: plan}
+// Owed is what a region's members owe.
+type Owed struct {
+	Cases []Case
+	// Exposed are the peers whose word could open another case: members have loaded purses there, or have had duplicates back.
+	Exposed []charter.RegionID
+	// Uncollectable are the debts that no adjustment will pay.
+	Uncollectable []Uncollectable
+}
+
+// Cases works from a region's books, and from the confirmations that a plan was made from. It changes nothing, and fails only if ctx ends.
+func Cases(ctx context.Context, known *charter.Charter, books Books, plan *Plan) (Owed, error) {
+	j := &judge{deals: readDeals(known, ledger.View{Reader: books}), known: known, plan: plan}
 	_, unaudited := books.(Unaudited)
 	j.partial = j.partial || unaudited
 	j.readConfirmations()
 	if err := j.allowForLevel1(ctx, books); err != nil {
-		return nil, nil, err
+		return Owed{}, err
 	}
 	all := j.inOrder()
 	keepers := j.keepers(all)
+	all = slices.DeleteFunc(all, func(d *deal) bool {
+		_, exists := j.view.Account(d.Account) // The treasury holds a forgotten number's money until it is claimed.
+		return !exists || d.closed || d.Payment.IsDebt()
+	})
 	for _, d := range all {
-		switch _, exists := j.view.Account(d.Account); {
-		case !exists || d.closed || d.Payment.IsDebt(): // The treasury holds a forgotten number's money until it is claimed.
-		case d.OfPayee():
+		if d.OfPayee() {
 			j.judgePayee(d, keepers[d.sale])
-		default:
+		} else {
 			j.judgePayer(d)
 		}
 	}
-	exposed = slices.Sorted(maps.Keys(j.exposed))
-	for _, peer := range exposed {
+	j.judgeHonours(all, keepers)
+	for _, peer := range slices.Sorted(maps.Keys(plan.compared)) {
 		j.judgeDebts(peer)
 	}
-	return j.cases, exposed, ctx.Err()
+	j.Exposed = slices.Sorted(maps.Keys(j.exposed))
+	return j.Owed, ctx.Err()
 }
 
 type judge struct {
@@ -71,7 +82,7 @@ type judge struct {
 	// differing are the payments on which an uncorrected export bears, and claims are the peers'. Their keys have no account.
 	differing map[ledger.CaseKey]bool
 	claims    map[ledger.CaseKey]charter.Amount
-	cases     []Case
+	Owed
 }
 
 func (j *judge) readConfirmations() {
@@ -171,7 +182,6 @@ func (j *judge) judgePayee(d, keeper *deal) {
 	}
 	if d.Peer != j.region {
 		j.judgeClaim(d, keeps > 0)
-		j.judgeHonour(d, keeper != nil)
 		j.judgeSupply(d, excess)
 	}
 }
@@ -183,21 +193,6 @@ func (j *judge) judgeClaim(d *deal, kept bool) {
 		j.open(d, order.Claim, d.sent, Proved, "it went back as a duplicate, and the other payment has been undone")
 	case !kept && claimed > d.received:
 		j.open(d, order.Claim, 0, Proved, "it is a duplicate again")
-	}
-}
-
-// judgeHonour offers the trustees to make good a forged payment, and keeps right what they have paid for one.
-func (j *judge) judgeHonour(d *deal, paidOtherwise bool) {
-	var target charter.Amount
-	if d.forged && !paidOtherwise {
-		target = max(d.amount-d.refunded, 0)
-	}
-	switch over := d.record.Honoured - target; {
-	case over == 0:
-	case d.record.Honoured == 0:
-		j.open(d, order.Honour, over, ForgedPayment, "it was forged, and its payee may have given goods for it")
-	default:
-		j.open(d, order.Honour, over, Proved, "it was honoured, and what is left of it has changed")
 	}
 }
 
@@ -219,35 +214,6 @@ func (j *judge) judgePayer(d *deal) {
 		j.open(d, order.Settle, over, UnprovedAdjustment, "far more has come back than was paid, so some of that may be forged")
 	default:
 		j.open(d, order.Settle, over, Proved, "more has come back than was paid")
-	}
-}
-
-// judgeDebts has home pay what a peer says that its purses owe, out of what each has sent back.
-func (j *judge) judgeDebts(peer charter.RegionID) {
-	with := j.plan.compared[peer]
-	if with == nil {
-		return
-	}
-	debts := func(page *filedPage) []certificate.Debt { return page.Debts }
-	for _, debt := range listedIn(with.theirs.imports, debts, func(d certificate.Debt) charter.AccountID { return d.Home }) {
-		key := ledger.CaseKey{Account: debt.Home, Peer: peer, Payment: charter.DebtOf(debt.Anchor)}
-		cameBack, loaded := j.cameBack[key]
-		delete(j.cameBack, key) // A peer gains nothing by listing a purse twice.
-		if _, exists := j.view.Account(debt.Home); !exists || debt.Home == charter.Treasury || !loaded {
-			continue
-		}
-		d := j.of(key, debt.Purse)
-		d.other = debt.Purse
-		unseen := max(d.sent-debt.Collected, 0)
-		due := debt.Owes - unseen - j.view.Case(key).Waived
-		if debt.Pending {
-			d.waits = "some of the purse's money is still on its way"
-		} else {
-			due = min(due, cameBack-d.sent)
-		}
-		if due > 0 {
-			j.open(d, order.Settle, due, PurseDebt, "only the other region says that the purse owes this")
-		}
 	}
 }
 
@@ -275,7 +241,7 @@ func (j *judge) open(d *deal, kind order.AdjustmentKind, amount charter.Amount, 
 	if kind == order.Honour { // A shopkeeper need not wait. Any change is made up later.
 		c.Waits = ""
 	}
-	j.cases = append(j.cases, c)
+	j.Cases = append(j.Cases, c)
 }
 
 // waits says why a deal cannot be judged yet, if so.

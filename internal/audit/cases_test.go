@@ -2,6 +2,7 @@ package audit_test
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"kestrelsound.coop/islandline/certificate"
@@ -229,4 +230,30 @@ func (r recklessTrustees) adjustment(in *ledgertest.Region) order.Adjustment {
 	}
 	a.Refunded = in.View.RefundedIn(ledger.CaseOf(a))
 	return a
+}
+
+func TestAPursesDebtBeyondWhatItSentHomeIsListedAndNotCollected(t *testing.T) {
+	d := beforeDisaster(t)
+	d.ada.Order(order.LoadPurse{Region: d.holm.ID, Amount: 40})
+	d.Settle()
+	purse := d.ada.In(d.holm)
+	purse.Order(order.SendHome{Region: d.holm.ID})
+	d.Settle()
+	d.announce(d.NewGeneration(d.holm.ID))
+	d.finish()
+	row, _ := d.holm.Account(purse.Account)
+	charge := order.ExportCorrection{
+		Remedy: order.ChargePayer, Peer: d.skerry.ID, Generation: 1, Index: 9, PayerHome: d.ada.Address(), Anchor: row.Anchor, Amount: 70,
+	}
+	d.order(d.holm, order.Reconcile{Exports: []order.ExportCorrection{charge}}, ledger.Accepted)
+	credit := charge
+	credit.Remedy, credit.Peer, credit.Payee = order.CreditPayee, d.holm.ID, d.ben.Account
+	d.order(d.skerry, order.Reconcile{Exports: []order.ExportCorrection{credit}}, ledger.Accepted)
+
+	d.finish()
+	d.holdsAndOwes("Ada", d.ada, 60, 0)
+	want := []audit.Uncollectable{{Home: d.ada.Account, Purse: purse.Address(), Amount: 30}}
+	if listed := d.round(d.skerry, answerNothing).Uncollectable; !slices.Equal(listed, want) {
+		t.Errorf("these are listed: %+v", listed)
+	}
 }

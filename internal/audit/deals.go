@@ -23,8 +23,10 @@ type deal struct {
 	// amount is zero if these books do not have the payment.
 	amount charter.Amount
 	stands bool
-	forged bool
 	sale   sale // its home is the payer's, even if it has no name
+	// taken is what a correction took from the account, and the trustees may make good. Offer says on what ground.
+	taken charter.Amount
+	offer QuestionKind
 
 	// refunded and refundsBack are the refunds that stand, and those that came back to the payee.
 	refunded, refundsBack charter.Amount
@@ -71,7 +73,7 @@ type deals struct {
 	partial bool
 }
 
-func readDeals(view ledger.View) *deals {
+func readDeals(known *charter.Charter, view ledger.View) *deals {
 	ds := &deals{
 		view: view, region: view.Region(), all: map[ledger.CaseKey]*deal{},
 		cameBack: map[ledger.CaseKey]charter.Amount{}, exposed: map[charter.RegionID]bool{},
@@ -94,6 +96,7 @@ func readDeals(view ledger.View) *deals {
 	})
 	for _, c := range crossings {
 		ds.add(c)
+		ds.addTaken(known, c)
 	}
 	ds.addRivals()
 	for key, d := range ds.all {
@@ -143,6 +146,13 @@ func (ds *deals) of(key ledger.CaseKey, other charter.AccountID) *deal {
 	return ds.all[key]
 }
 
+func otherEnd(c ledger.Crossed) charter.AccountID {
+	if c.Outward {
+		return c.Export.Payee
+	}
+	return c.Export.Payer
+}
+
 func (ds *deals) add(c ledger.Crossed) {
 	e := c.Export
 	name, bears := ds.paymentOf(c.Peer, c.Outward, e)
@@ -150,11 +160,7 @@ func (ds *deals) add(c ledger.Crossed) {
 		ds.addCameBack(c)
 		return
 	}
-	other := e.Payer
-	if c.Outward {
-		other = e.Payee
-	}
-	d := ds.of(ledger.CaseKey{Account: c.Party, Peer: c.Peer, Payment: name}, other)
+	d := ds.of(ledger.CaseKey{Account: c.Party, Peer: c.Peer, Payment: name}, otherEnd(c))
 	payer := cmp.Or(e.Home, charter.Address{Region: c.Peer, Account: e.Payer})
 	stands := e.State != certificate.Returned
 	d.touched = d.touched || c.Remedy != 0 || !stands || e.Purpose == certificate.Adjustment
@@ -164,7 +170,7 @@ func (ds *deals) add(c ledger.Crossed) {
 	}
 	switch {
 	case e.Purpose == certificate.Payment:
-		d.amount, d.stands, d.forged = e.Amount, stands, c.Plain && c.Remedy == order.UndoCredit
+		d.amount, d.stands = e.Amount, stands
 		d.sale = sale{payer, c.Party, e.Amount, e.Sale}
 	case e.Purpose == certificate.Refund && !stands:
 		d.refundsBack = bounded(d.refundsBack + e.Amount)

@@ -42,16 +42,20 @@ const (
 	PurseDebt
 	// Shortfall is an adjustment of which only what its payer holds is drafted, unless the rest is advanced.
 	Shortfall
-	// ForgedPayment may be honoured. It alone needs no answer.
+	// ForgedPayment may be honoured, and needs no answer.
 	ForgedPayment
+	// DoubtedCharge is such an offer too. A correction charged a member on the signature of keys that have since proved stolen.
+	DoubtedCharge
 	// LostHistory could not be compared. To approve it is to go on without.
 	LostHistory
 )
 
 // String returns the kind's stable name.
 func (k QuestionKind) String() string {
-	return [...]string{"proved", "unproved_correction", "unproved_stop", "unproved_adjustment", "purse_debt", "shortfall", "forged_payment", "lost_history"}[k]
+	return [...]string{"proved", "unproved_correction", "unproved_stop", "unproved_adjustment", "purse_debt", "shortfall", "forged_payment", "doubted_charge", "lost_history"}[k]
 }
+
+func (k QuestionKind) isOffer() bool { return k == ForgedPayment || k == DoubtedCharge }
 
 // An Answer is the trustees' ruling on a question.
 type Answer uint8
@@ -65,7 +69,7 @@ const (
 	Advance
 	// Waive closes a case, or has the treasury bear a correction's charge, or stops nothing.
 	Waive
-	// Honour has the treasury make good a forged payment.
+	// Honour has the treasury make good what a thief's forgery cost a member.
 	Honour
 )
 
@@ -77,8 +81,8 @@ func (a Answer) String() string {
 // Takes reports whether an answer means anything for the question. Any other counts as Undecided.
 func (q Question) Takes(a Answer) bool {
 	switch {
-	case q.Kind == ForgedPayment || a == Honour:
-		return q.Kind == ForgedPayment && a == Honour
+	case q.Kind.isOffer() || a == Honour:
+		return q.Kind.isOffer() && a == Honour
 	case a == Advance:
 		return q.Adjustment != nil
 	case a == Waive:

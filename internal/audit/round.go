@@ -32,6 +32,8 @@ type Draft struct {
 	Waiting []Case
 	// Debtors are the regions whose purses owe something here. Their own rounds collect what can be.
 	Debtors []charter.RegionID
+	// Uncollectable need no answer.
+	Uncollectable []Uncollectable
 	// Obstacles are why cases were not worked out, or may yet change.
 	Obstacles []Obstacle
 
@@ -113,7 +115,7 @@ func (d *Draft) ask(q Question) Answer {
 	case q.Takes(answer):
 	case q.Kind == Proved || q.Kind == Shortfall:
 		answer = Approve
-	case q.Kind == ForgedPayment:
+	case q.Kind.isOffer():
 		d.Offers = append(d.Offers, q)
 		return Undecided
 	default:
@@ -161,22 +163,23 @@ func (d *Draft) draftCorrections(region charter.RegionID) {
 
 func (d *Draft) draftCases(ctx context.Context, known *charter.Charter, held *Confirmations, books Books) error {
 	view := ledger.View{Reader: books}
-	cases, exposed, err := Cases(ctx, known, books, &d.Plan)
+	owed, err := Cases(ctx, known, books, &d.Plan)
 	if err != nil {
 		return err
 	}
 	if !known.HasRestarts() {
-		exposed = nil // No region confirms anything yet.
+		owed.Exposed = nil // No region confirms anything yet.
 	}
-	for _, holder := range exposed {
+	for _, holder := range owed.Exposed {
 		theirs := Corrections(known, holder, held)
 		_, unconfirmed := held.books(known, holder, view.Region())
 		theirs.Missing = append(theirs.Missing, unconfirmed...)
-		d.awaitFinalDebts(cases, holder, theirs)
+		d.awaitFinalDebts(owed.Cases, holder, theirs)
 	}
 	d.Debtors = homesOfDebtors(view)
 	d.booked = view.Booked()
-	for _, c := range cases {
+	d.Uncollectable = owed.Uncollectable
+	for _, c := range owed.Cases {
 		d.draftCase(books, c)
 	}
 	if awaitsCargo(view) {

@@ -180,7 +180,7 @@ func (s *session) describeAdjustment(region charter.RegionID, a order.Adjustment
 	case order.Settle:
 		text = move(other) + "."
 	case order.Honour:
-		text = fmt.Sprintf("%s, for a forged payment in the name of %s.", move("the treasury"), other)
+		text = fmt.Sprintf("%s, for a forged payment to or from %s.", move("the treasury"), other)
 	case order.Supply:
 		text = fmt.Sprintf("%s, for a refund to %s.", move("the SUPPLY"), other)
 	case order.Claim:

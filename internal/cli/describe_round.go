@@ -27,7 +27,8 @@ func (r roundPage) fields() fields {
 	return fields{
 		"final": r.Final(), "drafts": r.drafts, "corrections": len(r.Corrections), "stops": len(r.Stops), "adjustments": len(r.Adjustments),
 		"drafted": r.list(r.Drafted), "open": r.list(r.Open), "offers": r.list(r.Offers), "waiting": len(r.Waiting), "obstacles": r.Obstacles,
-		"unproved": open[audit.UnprovedCorrection] + open[audit.UnprovedStop] + open[audit.UnprovedAdjustment], "spent_loads": open[audit.PurseDebt],
+		"uncollectable": r.Uncollectable,
+		"unproved":      open[audit.UnprovedCorrection] + open[audit.UnprovedStop] + open[audit.UnprovedAdjustment], "spent_loads": open[audit.PurseDebt],
 		"disputed": len(r.Plan.Disputed), "forgeries": len(r.Plan.Forgeries), "missing": r.Plan.Missing, "others": r.Plan.Others, "unchecked": r.Plan.Unchecked,
 	}
 }
@@ -107,6 +108,7 @@ var questionAdvice = map[audit.QuestionKind]string{
 	audit.PurseDebt:          "LEFT OUT, since only the other region says that these purses are in debt. If the trustees booked those debts there, add --spent-loads.",
 	audit.Shortfall:          "SHORT: these payers hold too little, and only what they hold is taken. Wait until they have more, or advance the rest if you trust them to repay. A purse's advance is collected out of what it has sent home.",
 	audit.ForgedPayment:      "MAY BE HONOURED: these payees lost a forged payment. Honour each who shows a sale. This list needs no answer.",
+	audit.DoubtedCharge:      "MAY BE HONOURED: these members were charged on the signature of keys that have since proved stolen. Honour each who did not make that export, and did not get its money. This list needs no answer.",
 	audit.LostHistory:        `LOST HISTORY: a revocation may be missed, and a true correction may lack its proof. If a backup or a disk has it, run "islandline backup refill" there and confirm afresh. Otherwise approve going on without it.`,
 }
 
@@ -170,6 +172,10 @@ func (r roundPage) describeElsewhere(p *page) {
 	}
 	for _, home := range r.Debtors {
 		p.line("Purses from %s are in debt here. Its own rounds collect what they have sent home.", r.regionName(home))
+	}
+	for _, debt := range r.Uncollectable {
+		p.line("NOT COLLECTED: the purse of %s in %s owes %s more than it has sent home. It repays out of whatever it is given next. The treasurer there can forgive the debt by paying %s that much.",
+			r.charter.FormatAddress(charter.Address{Region: r.region.ID, Account: debt.Home}), r.regionName(debt.Purse.Region), r.money(debt.Amount), r.charter.FormatAddress(debt.Purse))
 	}
 	for _, other := range r.Plan.Others {
 		p.line("%s has corrections of its own to make: run this for it too.", r.regionName(other))

@@ -15,7 +15,7 @@ type rulingFlags struct {
 	Approve []string `placeholder:"NAME" help:"Draft these too, though nothing proves them. @FILE stands for the names in a file."`
 	Advance []string `placeholder:"NAME" help:"Draft these adjustments, and have the treasury lend whatever their payers lack."`
 	Waive   []string `placeholder:"NAME" help:"Close these cases for good, or have the treasury bear these charges."`
-	Honour  []string `placeholder:"NAME" help:"Have the treasury make good these forged payments, whose payees have shown a sale."`
+	Honour  []string `placeholder:"NAME" help:"Have the treasury make good these forged payments, whose payees have shown a sale, or these charges for a thief's exports."`
 	// Unproved makes members whole where no honest signature survives; how often that is so was not measured. It is
 	// off since a captured region could claim anything. Use it once the trustees have checked the claims. See
 	// journal/bugs/peers-word-drafted-as-proved.md.

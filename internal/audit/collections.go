@@ -1,0 +1,45 @@
+package audit
+
+import (
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/order"
+)
+
+// An Uncollectable is what a peer says that a purse owes, beyond all that these books saw
+// come back from it. Home never pays that, or a captured peer could empty its accounts.
+type Uncollectable struct {
+	Home   charter.AccountID `json:"home"`
+	Purse  charter.Address   `json:"purse"`
+	Amount charter.Amount    `json:"amount"`
+}
+
+// judgeDebts has home pay what a peer says that its purses owe, out of what each has sent back.
+func (j *judge) judgeDebts(peer charter.RegionID) {
+	debts := func(page *filedPage) []certificate.Debt { return page.Debts }
+	for _, debt := range listedIn(j.plan.compared[peer].theirs.imports, debts, func(d certificate.Debt) charter.AccountID { return d.Home }) {
+		key := ledger.CaseKey{Account: debt.Home, Peer: peer, Payment: charter.DebtOf(debt.Anchor)}
+		cameBack, loaded := j.cameBack[key]
+		delete(j.cameBack, key) // A peer gains nothing by listing a purse twice.
+		d := j.of(key, debt.Purse)
+		d.other = debt.Purse
+		unseen := max(d.sent-debt.Collected, 0)
+		owed := debt.Owes - unseen - j.view.Case(key).Waived
+
+		var due charter.Amount
+		switch _, exists := j.view.Account(debt.Home); {
+		case !exists || debt.Home == charter.Treasury || !loaded:
+		case debt.Pending:
+			due, d.waits = owed, "some of the purse's money is still on its way"
+		default:
+			due = max(min(owed, cameBack-d.sent), 0)
+		}
+		if due > 0 {
+			j.open(d, order.Settle, due, PurseDebt, "only the other region says that the purse owes this")
+		}
+		if owed > due {
+			j.Uncollectable = append(j.Uncollectable, Uncollectable{debt.Home, charter.Address{Region: peer, Account: debt.Purse}, owed - due})
+		}
+	}
+}
