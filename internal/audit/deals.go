@@ -107,13 +107,20 @@ func readDeals(known *charter.Charter, view ledger.View) *deals {
 }
 
 // find goes through all that the region has sent and credited, and that no correction has overruled.
+// Loads and homecomings are many, so it only sums them.
 func (ds *deals) find(wanted func(peer charter.RegionID, outward bool, index uint64, e *certificate.Export) bool) (all []ledger.Crossed) {
 	for _, peer := range ds.view.Peers() {
 		for _, outward := range []bool{true, false} {
-			found, whole := ds.view.Uncorrected(peer.Region, outward, func(index uint64, e *certificate.Export) bool {
+			selection := func(index uint64, e *certificate.Export) bool {
 				return (outward || !isLoad(e.Purpose)) && wanted(peer.Region, outward, index, e)
+			}
+			whole := ds.view.Uncorrected(peer.Region, outward, selection, func(c ledger.Crossed) {
+				if _, bears := ds.paymentOf(c.Peer, c.Outward, c.Export); bears {
+					all = append(all, c)
+				} else {
+					ds.addCameBack(c)
+				}
 			})
-			all = append(all, found...)
 			ds.partial = ds.partial || !whole
 		}
 	}

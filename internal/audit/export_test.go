@@ -16,10 +16,6 @@ func KeepHashes(t *testing.T, most int) {
 // SalesHeld counts the sales that a deep audit has in memory once it has read a history.
 func SalesHeld(t *testing.T, founding *charter.Charter, books Books) int {
 	d := newDeep(founding, books)
-	d.readAccounts()
-	d.readBriefings()
-	d.readArchive(t.Context())
-	d.awaitStatements(nil)
-	d.replay(t.Context())
+	d.read(t.Context())
 	return len(d.sales)
 }

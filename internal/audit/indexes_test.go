@@ -297,7 +297,7 @@ func TestABackupThatMisstatesWhichSalesArePaidDoesNotVerify(t *testing.T) {
 
 	d.doctorEachRow(d.holm, func(view ledger.View) any {
 		paid, givenBack := view.Sales()
-		return []any{paid, givenBack}
+		return []any{paid, givenBack, view.LastPayment(d.holm.ID, ledger.Sale{Home: d.ada.Address(), Payee: d.cai.Account, Amount: 15, Name: 1 << 56})}
 	})
 }
 

@@ -83,6 +83,7 @@ func (d *deep) chargeRefund(of payment, c order.ExportCorrection) {
 // correctSale works out the lines that follow a correction's credit, if the member's purse has paid its sale.
 func (d *deep) correctSale(r *reconciliation, c order.ExportCorrection) {
 	s, _ := saleCredited(c)
+	d.holdSale(s)
 	credit := payment{c.Payee, c.Peer, c.Index, c.Mark}
 	refunded := max(c.Spent, d.refunded[credit])
 	switch {

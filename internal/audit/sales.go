@@ -35,17 +35,61 @@ func saleCredited(c order.ExportCorrection) (s sale, credits bool) {
 	return sale{home, c.Payee, c.Amount, c.Sale}, c.Remedy == order.CreditPayee && c.Sale != 0
 }
 
+// Nearly every sale is paid once and never heard of again. Its payment is then the one that the
+// books have filed, so the audit only counts it, and holds in memory just the other sales. The
+// books gain nothing by lying: each row must be met in the history, or the count comes out short.
+
+// isOnlyPayment reports whether a payment is a sale's first and, by the books, its last. It then counts the sale.
+// Otherwise it leaves in memory whatever has paid the sale so far.
+func (d *deep) isOnlyPayment(s sale, by payment) bool {
+	if _, held := d.sales[s]; !held && d.filedPayment(s) == by {
+		d.salesCounted++
+		return true
+	}
+	d.holdSale(s)
+	return false
+}
+
+// holdSale takes into memory a sale that was only counted.
+func (d *deep) holdSale(s sale) {
+	if _, held := d.sales[s]; held {
+		return
+	}
+	if filed := d.filedPayment(s); d.wasBooked(filed) {
+		d.sales[s] = filed
+		d.salesCounted--
+	}
+}
+
+func (d *deep) filedPayment(s sale) payment {
+	filed := d.view.LastPayment(d.report.Region, s.asFiled())
+	return payment{filed.Payee, filed.Source, filed.Number, filed.Mark}
+}
+
+// wasBooked reports whether the history has passed a payment that an order or an import made.
+func (d *deep) wasBooked(p payment) bool {
+	if payee := d.account(p.payee); p.source == d.report.Region {
+		return payee != nil && p.number <= payee.lines
+	}
+	return p.source != 0 && d.wasImported(p.source, p.number, p.mark)
+}
+
 // isPaid reports whether the payee has kept any of a payment for the sale.
 func (d *deep) isPaid(s sale) bool { return d.isPaidBesides(s, payment{}) }
 
 func (d *deep) isPaidBesides(s sale, except payment) bool {
 	pays := func(p payment) bool { return p != except && d.gaveBack(p) < s.amount }
 	last, found := d.sales[s]
+	if !found {
+		last = d.filedPayment(s)
+		found = d.wasBooked(last)
+	}
 	return found && (pays(last) || slices.ContainsFunc(d.rivals[s], pays))
 }
 
 // addRival notes that an import pays a sale, which another payment may pay too.
 func (d *deep) addRival(s sale, by payment) {
+	d.holdSale(s)
 	switch last, found := d.sales[s]; {
 	case !found:
 		d.markPaid(s, by)
@@ -90,12 +134,14 @@ func (d *deep) paySale(r *ruling) {
 	if !found || payee == nil {
 		return
 	}
-	d.forbid(r, d.isPaid(s), "the member had paid its sale")
 	line := payee.lines + 1
 	if payee == r.by {
 		line++
 	}
-	d.markPaid(s, payment{payee: s.payee, source: d.report.Region, number: line})
+	if by := (payment{payee: s.payee, source: d.report.Region, number: line}); !d.isOnlyPayment(s, by) {
+		d.forbid(r, d.isPaid(s), "the member had paid its sale")
+		d.markPaid(s, by)
+	}
 }
 
 func (d *deep) importSale(source charter.RegionID, index, mark uint64, export certificate.Export) {
@@ -104,10 +150,14 @@ func (d *deep) importSale(source charter.RegionID, index, mark uint64, export ce
 	}
 	home := cmp.Or(export.Home, charter.Address{Region: source, Account: export.Payer})
 	s := sale{home, export.Payee, export.Amount, export.Sale}
+	by := payment{s.payee, source, index, mark}
+	if d.isOnlyPayment(s, by) {
+		return
+	}
 	if d.isPaid(s) {
 		d.find(ForbiddenOrder, "export %d from region %d was credited, though the member had paid its sale", index, source)
 	}
-	d.markPaid(s, payment{s.payee, source, index, mark})
+	d.markPaid(s, by)
 }
 
 // A resending is a refund that has come back unjudged, and must leave again by the very next line.
@@ -126,7 +176,7 @@ func (d *deep) isResending(p *ledger.Posting) bool {
 func (d *deep) salesStand() bool {
 	paid, givenBack := d.view.Sales()
 	for s, p := range d.sales {
-		if paid[s.asFiled()] != p.asFiled() {
+		if d.filedPayment(s) != p {
 			return false
 		}
 	}
@@ -134,7 +184,7 @@ func (d *deep) salesStand() bool {
 	for p, s := range d.overtaken {
 		overtaken[p.asFiled()] = s.asFiled()
 	}
-	return len(paid) == len(d.sales) && maps.Equal(givenBack, d.givenBack) && maps.Equal(d.view.Overtaken(), overtaken)
+	return paid == d.salesCounted+len(d.sales) && maps.Equal(givenBack, d.givenBack) && maps.Equal(d.view.Overtaken(), overtaken)
 }
 
 func (s sale) asFiled() ledger.Sale {

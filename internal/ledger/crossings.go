@@ -36,9 +36,9 @@ func (v View) Corrected() (all []Crossed) {
 // A Selection picks exports by their indexes and records, which spares working out the others' marks.
 type Selection func(index uint64, export *certificate.Export) bool
 
-// Uncorrected returns some of the exports that the region has made to a peer, or else credited from it,
+// Uncorrected visits some of the exports that the region has made to a peer, or else credited from it,
 // in any generation. It goes through them all, but for those in volumes that are not here.
-func (v View) Uncorrected(peer charter.RegionID, outward bool, wanted Selection) (found []Crossed, whole bool) {
+func (v View) Uncorrected(peer charter.RegionID, outward bool, wanted Selection, visit func(Crossed)) (whole bool) {
 	all := &certificate.Confirmation{Peer: peer, Covers: certificate.Interval{End: math.MaxInt64}}
 	read := v.findImports
 	if outward {
@@ -47,10 +47,10 @@ func (v View) Uncorrected(peer charter.RegionID, outward bool, wanted Selection)
 	read(all, wanted, func(c Crossed) {
 		if v.Get(correctionTable, correctionKey(peer, outward, c.Export.Index, c.Export.Mark)) == nil {
 			c.Peer, c.Outward = peer, outward
-			found = append(found, c)
+			visit(c)
 		}
 	})
-	return found, !all.Partial
+	return !all.Partial
 }
 
 func (v View) findExports(all *certificate.Confirmation, wanted Selection, add func(Crossed)) {
