@@ -71,7 +71,7 @@ gave no answer for seconds, and the page or command truly said so. Those were no
 
 - Shedding late hedges stranded phones behind a hung node. It gained nothing either, and [was undone](under-load.md#a-stall-of-the-whole-region).
 - Leaving out a cancel whose volume was away let its payment be credited later.
-- Noting every sale made [the deep audit's memory grow with them](bugs/the-deep-audit-holds-every-sale-in-memory.md). That is open.
+- Noting every sale made [the deep audit's memory grow with them](bugs/the-deep-audit-holds-every-sale-in-memory.md).
 - Dated recalls took a later payment home if a clock was put back, and the cure for one dropped recall took a later load home. The first was fixed, and the second undone.
 
 **Recalls of a purse are the weakest part.** Each of three rounds of changes closed some ways and showed others. None of those left loses or doubles money.

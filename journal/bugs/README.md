@@ -9,7 +9,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 97 | 0 | 4 |
 | Wrong answers | 172 | 0 | 1 |
-| Crashes, hangs, and what stays stuck | 87 | 8 | 0 |
+| Crashes, hangs, and what stays stuck | 88 | 7 | 0 |
 | Security | 72 | 4 | 0 |
 | Under load | 11 | 1 | 0 |
 | Checks that excused too much | 27 | 0 | 0 |
@@ -314,7 +314,6 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Rot in a record without entries, in all five logs, stops a region](rot-in-an-empty-record-of-all-five-logs-stops-the-region.md)
 - [Ruined headers in three logs stop the region, even if their segments held nothing](ruined-headers-in-three-logs-stop-the-region.md)
 - [Five stores that each need a bad block to start do not mend each other](stores-that-cannot-start-do-not-mend-each-other.md)
-- [The deep audit holds every till sale in memory](the-deep-audit-holds-every-sale-in-memory.md)
 - [Two disks lost before a dead node's successor votes stop the region](two-disks-lost-before-a-successor-votes.md)
 
 **Fixed**
@@ -391,6 +390,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Rot in all five logs stopped a region, though each entry had sound copies](rot-in-all-five-logs-stops-the-region.md)
 - [One flipped bit in the header of three logs stopped the region](rot-in-three-log-headers-stopped-the-region.md)
 - [Rot in the newest record of three logs stopped a region](rot-in-three-newest-records-stops-the-region.md)
+- [The deep audit holds every till sale in memory](the-deep-audit-holds-every-sale-in-memory.md)
 - [The demo's wallet lost its purses at the second visit](the-demos-wallet-lost-its-purses-at-the-second-visit.md)
 - [The log was trimmed past a copy in progress](the-log-was-trimmed-past-a-copy.md)
 - [The scrub began again at each start](the-scrub-began-again-at-each-start.md)

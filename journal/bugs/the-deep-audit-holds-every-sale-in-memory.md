@@ -1,7 +1,7 @@
 # The deep audit holds every till sale in memory
 
 - Kind: crash or hang
-- State: open
+- State: fixed
 - Test: `audit.TestTheDeepAuditsMemoryDoesNotGrowWithSalesOnAMembersOwnIsland`
 
 ## How it showed
@@ -13,10 +13,10 @@ Each was one run. By the sizes of its records, it takes 200 to 300 bytes a sale.
 
 That fix. The ledger now notes its own members' sales, so the audit must too, and it keeps them in a map. Before, it kept only those of visitors and imports.
 
-## What was tried
+## How it was fixed
 
-Nothing: it was found in the round's last minutes. The fix was kept, since its bug was a wrong answer. The audit could take the sales in several passes, as it does ids.
+The audit asks the books which payment of a sale came last. If that is the one in hand, and it has met no other, it only counts the sale. In the end the count must equal the books' rows.
 
-## Known issue
+## What it cost
 
-`audit --deep` and `backup verify` need some 250 MB more memory for each million till sales that a region has ever made. In a busy region that can reach tens of GB within a year, and they then fail on a small machine. Payments are not affected.
+One more read of the store for each sale. [Recovery by cases](../recovery-by-cases.md#the-deep-audits-memory) has the figures.
