@@ -12,6 +12,7 @@ import (
 	"kestrelsound.coop/islandline/internal/drill/record"
 	"kestrelsound.coop/islandline/internal/drill/sky"
 	"kestrelsound.coop/islandline/internal/lab/releasetest"
+	"kestrelsound.coop/islandline/internal/localnet"
 )
 
 func TestALongFloodIsMeasuredUntilTwoSilentNodesAreBack(t *testing.T) {
@@ -86,6 +87,23 @@ func TestPhonesPayOverASlowAndLossyNetwork(t *testing.T) {
 	}
 }
 
+func TestNodesAreGivenTheCoresAskedFor(t *testing.T) {
+	network, err := localnet.Create(localnet.Plan{Dir: t.TempDir(), Regions: localnet.Regions(1)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer network.Close()
+	d := &Drill{Options: Options{NodeCores: 4}, Net: network}
+	if err := d.pin(); err != nil {
+		t.Fatal(err)
+	}
+	for _, node := range network.Nodes() {
+		if !slices.Contains(node.Env, "GOMAXPROCS=4") {
+			t.Errorf("%v has %v", node, node.Env)
+		}
+	}
+}
+
 func TestAStallEndsWithTheLastAnswerToAPaymentThatWasDueInIt(t *testing.T) {
 	const thawed = record.Time(100 * time.Second)
 	payment := func(due, done time.Duration, answer record.Answer) (o record.Order) {
@@ -107,7 +125,7 @@ func TestAStallEndsWithTheLastAnswerToAPaymentThatWasDueInIt(t *testing.T) {
 func TestOptionsThatWouldBeIgnoredAreRefused(t *testing.T) {
 	for scenario, all := range map[string][]Options{
 		"steady": {{Down: 2}, {Days: 90}, {RTT: time.Second}, {Phones: true, Loss: 1}, {Phones: true, RTT: time.Second, Network: "far"}, {MarkDir: "."}},
-		"flood":  {{Down: 3}, {Down: 2, Network: "far"}, {Days: -1}, {Level1: true, Network: "far"}},
+		"flood":  {{Down: 3}, {Down: 2, Network: "far"}, {Days: -1}, {NodeCores: -1}, {Level1: true, Network: "far"}},
 	} {
 		for _, options := range all {
 			options.Scale, options.Dir = 1, t.TempDir()

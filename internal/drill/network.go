@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	nodeCores = 2
+	usualNodeCores = 2
 	// patience bounds each wait for something that is promised to happen. It is
 	// long enough that only a network which is stuck runs out of it.
 	patience = 5 * time.Minute
@@ -100,9 +100,11 @@ func (d *Drill) launch(ctx context.Context, plan localnet.Plan) (err error) {
 
 // pin gives each node its cores and keeps the drill off them, if the machine has
 // enough to leave it one for every two nodes: it carries their wires as well as
-// their load. If not, each node is only told to behave as though it had two.
+// their load. If not, each node is only told to behave as though it had them.
 func (d *Drill) pin() error {
 	nodes, cores := d.Net.Nodes(), measure.AllowedCores()
+	nodeCores := cmp.Or(d.NodeCores, usualNodeCores)
+	d.machine.set(Figure{"cores_per_node", nodeCores})
 	if !d.Pin || len(cores) < nodeCores*len(nodes)+len(nodes)/2 {
 		for _, node := range nodes {
 			node.Env = append(node.Env, fmt.Sprint("GOMAXPROCS=", nodeCores))

@@ -15,8 +15,10 @@ var mainJob = []string{"steady", "flood", "market", "peak", "overload", "aged"}
 
 func checkSetUp(o Options) error {
 	switch {
-	case o.Network != "" && (o.MarkDir != "" || o.Level1):
-		return errors.New("--mark-dir and --level-1 are for nodes that the drill starts")
+	case o.Network != "" && (o.MarkDir != "" || o.Level1 || o.NodeCores != 0):
+		return errors.New("--mark-dir, --level-1 and --node-cores are for nodes that the drill starts")
+	case o.NodeCores < 0:
+		return errors.New("--node-cores takes a number above zero")
 	case o.MarkDir != "" && !o.Marks:
 		return errors.New("--mark-dir cannot go with --no-marks")
 	}
