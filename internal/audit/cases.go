@@ -43,6 +43,8 @@ type Owed struct {
 	Exposed []charter.RegionID
 	// Uncollectable are the debts that no adjustment will pay.
 	Uncollectable []Uncollectable
+	// Unsettled is set while an export is on its way that bears on a payment which a loss has touched. It may open a case at either end.
+	Unsettled bool
 }
 
 // Cases works from a region's books, and from the confirmations that a plan was made from. It changes nothing, and fails only if ctx ends.
@@ -55,6 +57,7 @@ func Cases(ctx context.Context, known *charter.Charter, books Books, plan *Plan)
 		return Owed{}, err
 	}
 	all := j.inOrder()
+	j.Unsettled = slices.ContainsFunc(all, func(d *deal) bool { return d.touched && d.inFlight && !d.closed })
 	keepers := j.keepers(all)
 	all = slices.DeleteFunc(all, func(d *deal) bool {
 		_, exists := j.view.Account(d.Account) // The treasury holds a forgotten number's money until it is claimed.
@@ -252,6 +255,8 @@ func (j *judge) waits(d *deal) string {
 		return "a confirmation is missing"
 	case j.differing[ledger.CaseKey{Peer: d.Peer, Payment: d.Payment}]:
 		return "an export that bears on it is still to be corrected"
+	case d.inFlight:
+		return "some of it is still on its way"
 	}
 	return d.waits
 }

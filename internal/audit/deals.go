@@ -36,10 +36,11 @@ type deal struct {
 	// spared and voided are refunds that corrections of level 1 booked against the supply: here, and at the payer's.
 	spared, voided charter.Amount
 
-	touched bool // by a correction, an adjustment or a returned refund
-	closed  bool
-	waits   string // why it cannot be judged yet
-	doubt   string // why the trustees must approve its adjustment by name
+	touched  bool // by a correction, an adjustment or a returned refund
+	inFlight bool // some of it
+	closed   bool
+	waits    string // why it cannot be judged yet
+	doubt    string // why the trustees must approve its adjustment by name
 }
 
 // paid returns what stands of the payment.
@@ -172,9 +173,7 @@ func (ds *deals) add(c ledger.Crossed) {
 	stands := e.State != certificate.Returned
 	d.touched = d.touched || c.Remedy != 0 || !stands || e.Purpose == certificate.Adjustment
 	d.closed = d.closed || c.Waived
-	if e.State == certificate.InFlight {
-		d.waits = "some of it is still on its way"
-	}
+	d.inFlight = d.inFlight || e.State == certificate.InFlight
 	switch {
 	case e.Purpose == certificate.Payment:
 		d.amount, d.stands = e.Amount, stands

@@ -61,3 +61,16 @@ func TestAChargeThatWasBookedBeforeATheftWasKnownCanBeMadeGood(t *testing.T) {
 	d.holdsAndOwes("after a refund of it, Ada", d.ada, 100, 0)
 	d.holdsAndOwes("the treasury", d.skerry.Treasury(), 470, 0)
 }
+
+func TestARecoveryDoesNotEndWhileTheRefundOfAForgeryIsOnItsWay(t *testing.T) {
+	d := beforeDisaster(t)
+	d.forgeFromSkerry(func() { d.ada.Pay(d.cai, 15) })
+	d.cureEverywhere(d.skerry.ID)
+	d.refundLastLine(15)
+	d.bookRound(d.holm, audit.ApproveAll)
+	if d.round(d.holm, audit.ApproveAll).Final() {
+		t.Error("the round is final")
+	}
+	d.finish()
+	d.ends(100, 100, 100)
+}

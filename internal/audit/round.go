@@ -182,7 +182,7 @@ func (d *Draft) draftCases(ctx context.Context, known *charter.Charter, held *Co
 	for _, c := range owed.Cases {
 		d.draftCase(books, c)
 	}
-	if awaitsCargo(view) {
+	if owed.Unsettled || awaitsCargo(view) {
 		d.Obstacles = []Obstacle{AwaitsCargo}
 	}
 	return nil
