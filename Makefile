@@ -43,7 +43,7 @@ clean:
 
 # make soak FOR=8h simulates fresh seeds on every core for that long. Then a region
 # with valid keys attacks running nodes over their links, and thieves of every kind of
-# key attack ledgers, each for ATTACK.
+# key attack ledgers, each for ATTACK. Last comes the long search over losses.
 FOR ?= 10m
 ATTACK ?= 5m
 .PHONY: soak
@@ -51,6 +51,7 @@ soak:
 	$(GO) run ./cmd/sim --for $(FOR)
 	$(GO) test ./internal/courier -count=1 -timeout 0 -run SignsAnything -attack-for $(ATTACK) -attack-seed $$(date +%s)
 	$(GO) test ./internal/adversary -v -count=1 -timeout 0 -run Soak -for $(ATTACK)
+	GO=$(GO) internal/lab/losses/soak -moves 5 -seeds 6000 -first $$(date +%s)00000
 
 # make mutants plants each bug in internal/mutants/testdata, and demands that tests fail.
 # Each hunt uses several cores, so only a few run at once.

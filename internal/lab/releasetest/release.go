@@ -6,6 +6,7 @@ package releasetest
 
 import (
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"os"
 	"os/exec"
@@ -30,17 +31,20 @@ func Program(t testing.TB) string {
 }
 
 // Build is Program for a caller that is not a test. The working directory must be in the repository.
-func Build(ctx context.Context) (string, error) {
+func Build(ctx context.Context) (string, error) { return BuildTool(ctx, nil) }
+
+// BuildTool is Build for another program, of one file, that uses the release's packages.
+func BuildTool(ctx context.Context, tool []byte) (string, error) {
 	cache, err := os.UserCacheDir()
 	if err != nil {
 		return "", err
 	}
-	return cached(ctx, filepath.Join(cache, "islandline", "releases"), Commit)
+	return cached(ctx, filepath.Join(cache, "islandline", "releases"), Commit, tool)
 }
 
-// cached builds commit's program unless the cache has it. The lock spares other
+// cached builds commit's program, or a tool, unless the cache has it. The lock spares other
 // processes the same work, and the rename keeps half a program out of the cache.
-func cached(ctx context.Context, cache, commit string) (string, error) {
+func cached(ctx context.Context, cache, commit string, tool []byte) (string, error) {
 	dir := filepath.Join(cache, commit+"-"+runtime.GOOS+"-"+runtime.GOARCH)
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return "", err
@@ -54,16 +58,19 @@ func cached(ctx context.Context, cache, commit string) (string, error) {
 		return "", fmt.Errorf("locking %s: %w", dir, err)
 	}
 	program := filepath.Join(dir, "islandline")
+	if tool != nil {
+		program = filepath.Join(dir, fmt.Sprintf("tool-%.8x", sha256.Sum256(tool)))
+	}
 	if _, err := os.Stat(program); err == nil {
 		return program, nil
 	}
-	if err := build(ctx, commit, program+".partial"); err != nil {
+	if err := build(ctx, commit, tool, program+".partial"); err != nil {
 		return "", err
 	}
 	return program, os.Rename(program+".partial", program)
 }
 
-func build(ctx context.Context, commit, program string) error {
+func build(ctx context.Context, commit string, tool []byte, program string) error {
 	source, err := os.MkdirTemp("", "release-")
 	if err != nil {
 		return err
@@ -80,7 +87,14 @@ func build(ctx context.Context, commit, program string) error {
 	if _, err := run(ctx, source, "tar", "-xf", archive); err != nil {
 		return err
 	}
-	_, err = run(ctx, source, "go", "build", "-buildvcs=false", "-o", program, "./cmd/islandline")
+	main := "./cmd/islandline"
+	if tool != nil {
+		main = "tool.go"
+		if err := os.WriteFile(filepath.Join(source, main), tool, 0o644); err != nil {
+			return err
+		}
+	}
+	_, err = run(ctx, source, "go", "build", "-buildvcs=false", "-o", program, main)
 	return err
 }
 

@@ -25,6 +25,7 @@ type rule struct {
 var plan = []rule{
 	{pkg: "internal/sim", background: true, flags: []string{"-fresh=384"}},
 	{pkg: "internal/adversary", background: true},
+	{pkg: "internal/lab/losses", background: true},
 	{pkg: "internal/web", cores: 4, each: 26},
 	{pkg: "internal/consensus", race: true, cores: 2, each: 40},
 	{pkg: "internal/drill", cores: 3, each: 6},
