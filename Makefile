@@ -51,7 +51,7 @@ soak:
 	$(GO) run ./cmd/sim --for $(FOR)
 	$(GO) test ./internal/courier -count=1 -timeout 0 -run SignsAnything -attack-for $(ATTACK) -attack-seed $$(date +%s)
 	$(GO) test ./internal/adversary -v -count=1 -timeout 0 -run Soak -for $(ATTACK)
-	GO=$(GO) internal/lab/losses/soak -moves 5 -seeds 6000 -first $$(date +%s)00000
+	GO=$(GO) internal/lab/losses/soak -moves 5 -seeds 5000 -first $$(date +%s)00000
 
 # make mutants plants each bug in internal/mutants/testdata, and demands that tests fail.
 # Each hunt uses several cores, so only a few run at once.

@@ -128,6 +128,7 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | [Simulating whole networks](simulation.md) | Several rare faults at once, and again from the same seed |
 | [The signing adversary](adversary.md) | A liar with valid keys, the cure, and what outlived it |
 | [The exhaustive search](exhaustive-search.md) | Every order of a few messages, on the real ledger |
+| [The search over losses](loss-search.md) | A judge of recovery that shares no rule with it, and what it found |
 | [What is fuzzed](fuzzing.md) | Each decoder that faces a member, a peer or a drive |
 | [Planted bugs](planted-bugs.md) | Whether the tests can fail |
 | [Checks that could not fail](blind-checks.md) | A storm with no snapshots, a split too short to judge, and lies that the checker believed |

@@ -9,7 +9,7 @@
 //
 // A new bug of recovery first becomes a move, or a clause of the oracle. To replay a story:
 //
-//	go test ./internal/lab/losses -v -run TestStories -story 'sale2 pay settle reopened:2 purse'
+//	go test ./internal/lab/losses -v -run TestStoriesThatOnce -story 'sale2 pay settle reopened:2 purse'
 package losses
 
 import (

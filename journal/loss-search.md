@@ -1,0 +1,84 @@
+# The search over losses
+
+## The problem
+
+Of the 99 money bugs up to e1dfa224, 69 were in recovery from a loss, and each had been found by somebody imagining one story.
+A fix added a condition to a correction and a test of that story, and the next bug was the story beside it.
+A first search showed the size of the gap: e1dfa224 got 108 of 3,000 random stories wrong, with every test passing.
+
+[The new rules](recovery-by-cases.md) needed a judge that could not be satisfied one story at a time.
+
+## What was chosen
+
+`internal/lab/losses` plays a story on real ledgers, has the trustees follow the runbook to its end, and asks an oracle.
+It was written apart from the rules, and changed none.
+
+- **The oracle knows what members were told, and what they hold.** A trader gains what the buyer loses, and at most the price.
+  Recalled money is home and later loads are not. No key of the thief's spends her purse at any moment, and a revocation that either region knows of stands.
+  She can make another trip afterwards. The supply is exact, and the deep audit finds nothing.
+  A model of the corrections would have been more exact, and would have shared their mistakes.
+- **Stories come in 20 families**, each with an opening and nine to thirteen moves of which every short story is played.
+  Random stories have 12 to 41 moves from a wider list. With every move in one list, five moves would be over a billion stories.
+  So "every story of five moves" means every one of each family's own list.
+- **A failing story is shrunk** for as long as it breaks the same clause. Most end at two to seven moves.
+- **Corrections of level 1 are drafted by e1dfa224 itself**, built from git history. A copy of its rules would prove nothing about real data.
+- **The eleven attacks are told by hand**, since each needs a choice by the trustees, or somebody who cheats on purpose.
+
+## What it found in the new rules
+
+Each of these passed the rules' own tests. `testdata/stories.txt` keeps them.
+
+| Story | What went wrong |
+|---|---|
+| `sale2 pay settle rollback:1 backup whole settle rollback:2 settle` | Two regions that contradicted each other never fell quiet |
+| `forged whole correct:2` | Every round was final while the refund of a forged payment was at sea. The buyer kept it |
+| `theft mint:own-purse rob:3 restore:1 correct:1` | A forged load was charged to a member before the theft was known, and the cure never asked again |
+| `honour thief:1 runbook backup pay settle thief:1` | Two forged payments of one sale were both honoured |
+| `recall home ask restart:1` | Her own homecoming came back stranded after the recall, and stayed abroad |
+| `keys reopened:2 load settle rollback:1 ask` | A recall from an earlier generation never outranked a load that it followed |
+| `keys freeze settle restore:1 recover lift:1 settle` | A freeze was forgotten |
+| `newcomer load swap restart:1 backup settle thief:1 older:1` | Home forgot the purse, and a revoked key spent at home |
+| `ambush swaps load cure:1 settle reopened:1 forge:unsigned` | The same, once a forged word had followed the true one |
+| `legacy control:2 rollback:2 purse runbook` | The deep audit accused a sound correction of level 1, once the member had a newer purse |
+| `sale2 purse purse` | The deep audit accused a sound refusal, once it only counted most sales |
+
+**A wrong guess: that short stories from a healthy network are enough.** The second story needs a sale, a theft, a refund and a correction in one order.
+It turned up once in some 50,000 random stories, and in no short one, since no family's short list had `correct`.
+Three families now open after a loss. In one of them it is two moves long.
+
+## What the oracle allows
+
+| Allowed | Why |
+|---|---|
+| A later load pays for a purse that two lost histories each sent home | A correction moves its whole amount. She has that money at home |
+| A purse keeps a debt for a load of which home has no record | Home pays only out of what its own books saw come back |
+| A thief who has a revoked phone, and steals home's keys again before a cure is heard, is not tried | A cure voids the revocation until the new keys repeat it |
+| A thief's copy of a region that was also restored may leave a payment standing | Nobody can tell it from a forgotten one |
+| A recall made at level 1 may be lost in a restart at level 1 | That level's rules are frozen |
+| After a change of keys or of level, or a forged word, a load may be at home | The purse may have been retired |
+
+It does not judge consensus, disks, couriers or the command line. It has one buyer, one purse and one sale.
+
+## Making a story cheap
+
+CPU time for 500 stories of `sale2`, three alternating runs on a busy machine:
+
+| Build | Seconds | What the step gained |
+|---|---|---|
+| The product as it is | 14.1, 15.7, 16.1 | |
+| Signatures are remembered | 7.5, 8.4, 10.3 | 46% |
+| So are charters and their amendments | 5.8, 5.8, 6.4 | 30% more |
+
+Each story restarts ledgers and audits them, and each of those read the charter's JSON and checked its amendments again.
+The memory is an overlay that only the `soak` script builds. A cache in package `charter` would have put a test's convenience in the code that checks signatures.
+`make test` runs the product as it is.
+
+The previous release's drafter was at first a process for each draft. It now answers one request after another.
+
+## Taking a rule out
+
+MUTANTS
+
+## The long run
+
+RUN
