@@ -74,11 +74,3 @@ The memory is an overlay that only the `soak` script builds. A cache in package 
 `make test` runs the product as it is.
 
 The previous release's drafter was at first a process for each draft. It now answers one request after another.
-
-## Taking a rule out
-
-MUTANTS
-
-## The long run
-
-RUN
