@@ -107,6 +107,16 @@ func (w *world) swapDevice() bool {
 	return w.addDevice() && w.tell("revoke", 0, w.sign(w.atHome(), order.RevokeKey{Key: w.liveDevices()[0].Key()}))
 }
 
+// swapDevices does so four times, which half fills the deed of her purse.
+func (w *world) swapDevices() bool {
+	for range 4 {
+		if !w.swapDevice() {
+			return false
+		}
+	}
+	return true
+}
+
 func (w *world) revokeAtPurse() bool {
 	return w.tell("drop", 0, w.sign(w.purse(), order.RevokeKey{Key: w.liveDevices()[0].Key()}))
 }

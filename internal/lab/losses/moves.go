@@ -29,7 +29,7 @@ var moves = map[string]func(*world) bool{
 	// Ada's rights.
 	"add":     (*world).addDevice,
 	"swap":    (*world).swapDevice,
-	"swaps":   func(w *world) bool { return w.swapDevice() && w.swapDevice() && w.swapDevice() && w.swapDevice() },
+	"swaps":   (*world).swapDevices,
 	"drop":    (*world).revokeAtPurse,
 	"recover": (*world).recoverAccount,
 	"freeze":  func(w *world) bool { return w.freeze("freeze", true) },
