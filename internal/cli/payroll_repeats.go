@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"cmp"
 	"crypto/sha256"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -46,15 +48,21 @@ func (s *session) guardRepeat(payer *actor, p payroll, flags orderFlags) (orderF
 	if flags.ID == nil {
 		flags.unused, err = s.unusedID(payer, unsent.Order)
 	}
-	var paid map[int]client.Line
+	var earlier []paidOrder
 	if err == nil {
-		paid, err = s.paidRows(payer, p, flags.ID)
+		earlier, err = s.paidToPayees(payer, p, flags.ID)
 	}
 	if err != nil {
 		return flags, s.explainUnsent(err, unsent, twin != nil, flags.ID != nil)
 	}
-	if len(paid) > 0 {
-		return flags, s.paidAlready(p, paid)
+	repeated, standing := p.compare(earlier)
+	if len(repeated) > 0 {
+		return flags, usagef("this account has already paid %d of the %s in %s:\n%sThis run paid nothing.",
+			len(repeated), count(len(p.Shares), "row"), p.path, s.listPaid(repeated)).
+			hinting("delete those rows; or for the same wages of another month, name it with --period; or to pay them twice, add --again")
+	}
+	if len(standing) > 0 {
+		fmt.Fprintf(s.stderr, "By its memos %s is a new payroll. These rows were in an earlier one too:\n%s", p.path, s.listPaid(standing))
 	}
 	return flags, nil
 }
@@ -74,11 +82,15 @@ func (s *session) unusedID(payer *actor, o order.Order) (order.ID, error) {
 	}
 }
 
-// paidRows returns the newest payment of each line of the file that has one, or none if the order is only being retried.
-func (s *session) paidRows(payer *actor, p payroll, retried *order.ID) (map[int]client.Line, error) {
-	paid := map[int]client.Line{}
+// paidToPayees returns what the payroll's payees have been paid lately, newest first, or nothing if the order is only being retried.
+func (s *session) paidToPayees(payer *actor, p payroll, retried *order.ID) (earlier []paidOrder, err error) {
+	payees := map[charter.AccountID]bool{}
+	for _, share := range p.Shares {
+		payees[share.To] = true
+	}
 	query := client.HistoryQuery{NewestFirst: true, Limit: client.MaxPage}
 	var newest charter.Time
+	var last order.ID
 	for {
 		history, err := payer.History(s.patience(), payer.account, query)
 		if err != nil {
@@ -86,33 +98,31 @@ func (s *session) paidRows(payer *actor, p payroll, retried *order.ID) (map[int]
 		}
 		recent := false
 		for _, line := range history.Lines {
-			if newest == 0 {
-				newest = line.Time
-			}
+			newest = cmp.Or(newest, line.Time)
 			query.Before, query.History = line.Seq, line.History
 			if newest-line.Time > charter.Time(repeatWindow.Milliseconds()) {
 				continue
 			}
 			recent = true
 			to, err := s.charter.ParseAddress(line.Counterparty)
-			if line.Kind != client.KindPaid || err != nil {
+			if line.Kind != client.KindPaid || err != nil || to.Region != payer.region.ID || !payees[to.Account] {
 				continue
 			}
 			if retried != nil && line.Order == *retried {
 				return nil, nil
 			}
-			at := p.lineOf[sameRow(order.Share{To: to.Account, Amount: -line.Amount, Memo: line.Memo})]
-			if _, seen := paid[at]; at != 0 && !seen {
-				paid[at] = line
+			if len(earlier) == 0 || line.Order != last {
+				earlier, last = append(earlier, paidOrder{}), line.Order
 			}
+			earlier[len(earlier)-1][sameRow(order.Share{To: to.Account, Amount: -line.Amount, Memo: line.Memo})] = line
 		}
 		if !history.More || !recent {
-			return paid, nil
+			return earlier, nil
 		}
 	}
 }
 
-func (s *session) paidAlready(p payroll, paid map[int]client.Line) error {
+func (s *session) listPaid(paid map[int]client.Line) *page {
 	const mostShown = 20
 	var list page
 	lines := slices.Sorted(maps.Keys(paid))
@@ -123,6 +133,5 @@ func (s *session) paidAlready(p payroll, paid map[int]client.Line) error {
 	if len(lines) > mostShown {
 		list.line("  and %d more, up to line %d", len(lines)-mostShown, lines[len(lines)-1])
 	}
-	return usagef("this account has already paid %d of the %s in %s:\n%sThis run paid nothing.", len(paid), count(len(p.Shares), "row"), p.path, &list).
-		hinting("delete those rows; or for the same wages of another month, name it with --period; or to pay them twice, add --again")
+	return &list
 }
