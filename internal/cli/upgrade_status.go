@@ -99,7 +99,7 @@ func judgeUpgrade(name string, answers []nodeAnswer, networkLevel charter.Level)
 	case unready != nil && region.Level > charter.Level1:
 		region.Next = fmt.Sprintf("start node %d with a program that knows level %d, and wait until it is ready", unready[0], region.Level)
 	case unready != nil:
-		region.Next = fmt.Sprintf("wait until node %d is ready, and stop no other meanwhile", unready[0])
+		region.Next = fmt.Sprintf(`wait until node %d is ready, and stop no other meanwhile: "islandline status" says what it needs`, unready[0])
 	case old != nil:
 		region.Next = fmt.Sprintf("install the new program on node %d, and restart it", old[0])
 	case len(slices.Compact(versions)) > 1:

@@ -77,23 +77,29 @@ func (r *region) pay(amount charter.Amount) {
 
 // plant restarts each of some nodes with the same payment of 1, which is in no log.
 func (r *region) plant(nodes ...*localnet.Node) {
-	unlogged := order.Order{Network: r.network.Charter.Network, Region: r.ID, Account: r.payer, ID: order.NewID(), Body: r.payment(1)}
-	signed, err := unlogged.Sign(r.secret)
-	r.must(err)
+	signed := r.unlogged()
 	for _, node := range nodes {
-		r.restartWith(node, signed)
+		r.awaitBalance(node, 1000)
+		r.must(node.Stop())
+		r.spoil(node, signed)
+		r.start(node)
 	}
 }
 
-func (r *region) restartWith(node *localnet.Node, signed *order.Signed) {
-	r.awaitBalance(node, 1000)
-	r.must(node.Stop())
+func (r *region) unlogged() *order.Signed {
+	unlogged := order.Order{Network: r.network.Charter.Network, Region: r.ID, Account: r.payer, ID: order.NewID(), Body: r.payment(1)}
+	signed, err := unlogged.Sign(r.secret)
+	r.must(err)
+	return signed
+}
+
+// spoil gives an order to the ledger of a node that is stopped.
+func (r *region) spoil(node *localnet.Node, signed *order.Signed) {
 	books, err := store.Open(store.Config{Dir: filepath.Join(node.DataDir(), "store"), Charter: r.network.Charter, Region: r.ID})
 	r.must(err)
 	var rejected error
 	err = books.Apply(books.Applied(), func(l *ledger.Ledger) { _, _, rejected = l.Apply(1, signed) })
 	r.must(errors.Join(err, rejected, books.Close()))
-	r.start(node)
 }
 
 func (r *region) balance(ctx context.Context, node *localnet.Node) (charter.Amount, error) {
@@ -213,4 +219,51 @@ func TestTheLastOldNodeWaitsForItsOperatorIfItDiffersAndIsThenUpgraded(t *testin
 		t.Fatalf("%v: %s", err, output)
 	}
 	r.awaitBalance(odd, 1000)
+}
+
+func TestAnOperatorCanBreakATieInFavourOfThePreviousRelease(t *testing.T) {
+	r := upgrading(t, 3)
+	for _, node := range r.Nodes {
+		r.awaitBalance(node, 1000)
+	}
+	for _, node := range r.Nodes {
+		r.must(node.Stop())
+	}
+	shared := r.unlogged()
+	r.spoil(r.Nodes[0], shared)
+	r.spoil(r.Nodes[1], shared)
+	r.spoil(r.Nodes[2], r.unlogged())
+	for _, node := range r.Nodes {
+		r.start(node)
+	}
+	nodetest.Eventually(t, "the old nodes to be shunned, and to fall behind", func(context.Context) bool {
+		status, _ := r.operate("status")
+		return strings.Count(status, "waiting: for three nodes to agree") == 3 && strings.Count(status, "entries behind") == 2
+	})
+	if output, err := r.operate("recopy", "3", "--from", "4", "--yes"); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+	r.awaitBalance(r.Nodes[2], 1000)
+	r.pay(5)
+	r.awaitBalance(r.Nodes[3], 995)
+}
+
+func TestAnOperatorCanOverruleThreeUpgradedNodesInFavourOfThePreviousRelease(t *testing.T) {
+	r := upgrading(t, 3)
+	r.plant(r.Nodes[3:]...)
+	for _, old := range r.Nodes[3:] {
+		nodetest.Eventually(t, "an old node to be shunned", func(ctx context.Context) bool {
+			status, _ := r.operate("status")
+			_, err := r.balance(ctx, old)
+			return err != nil && strings.Contains(status, fmt.Sprint("differs from node ", old.ID))
+		})
+	}
+	r.pay(5)
+	for _, wrong := range r.Nodes[:3] {
+		nodetest.Eventually(t, "the word to be taken", func(context.Context) bool {
+			_, err := r.operate("recopy", fmt.Sprint(wrong.ID), "--from", "4", "--yes")
+			return err == nil
+		})
+		r.awaitBalance(wrong, 994)
+	}
 }

@@ -21,10 +21,22 @@ func (t *Tally) Shunned() []NodeID {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return t.those(func(odd *peer) bool {
-		if odd.Build != "" || !odd.differs() || !slices.ContainsFunc(odd.Digests, odd.dissentedWith) {
+		if odd.Build != "" || !odd.differs() || !slices.ContainsFunc(odd.Digests, odd.dissentedWith) || t.isToBeCopied(odd) {
 			return false
 		}
 		allies := t.those(func(p *peer) bool { return p.Build != "" && !p.differs() && p.compared >= odd.differsSince })
 		return t.Verdict().State == Undecided || t.isMajority(allies)
+	})
+}
+
+// isToBeCopied reports whether some replica waits for a copy of a state that a peer is in.
+// Those who are in it must then follow the log again, or they would never have a copy that is new enough.
+func (t *Tally) isToBeCopied(odd *peer) bool {
+	donors := t.donors()
+	for _, p := range t.peers {
+		donors = slices.Concat(donors, p.Donors)
+	}
+	return slices.ContainsFunc(donors, func(id NodeID) bool {
+		return t.peers[id] != nil && slices.ContainsFunc(t.peers[id].dissent, odd.dissentedWith)
 	})
 }

@@ -91,11 +91,14 @@ func (t *Tally) OutvotedBySeal() {
 func (t *Tally) Report(theirs []Digest) *Report {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	report := &Report{Build: t.build, Digests: t.own.sample(theirs), Mixed: t.those(func(p *peer) bool { return p.mixed })}
+	return &Report{Build: t.build, Digests: t.own.sample(theirs), Donors: t.donors(), Mixed: t.those(func(p *peer) bool { return p.mixed })}
+}
+
+func (t *Tally) donors() []NodeID {
 	if verdict := t.Verdict(); verdict.State == Copying {
-		report.Donors = verdict.Others
+		return verdict.Others
 	}
-	return report
+	return nil
 }
 
 // Hear takes a peer's report. Judge draws the conclusions.
