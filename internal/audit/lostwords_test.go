@@ -191,6 +191,50 @@ func TestAFreezeOutlastsTheWordOfAHomeThatHasLostIt(t *testing.T) {
 	}
 }
 
+func TestAForgedWordDoesNotHideAPurseThatHomeHasForgotten(t *testing.T) {
+	d := beforeDisaster(t)
+	thief := d.stolenPhone()
+	backup := d.skerry.Books.Clone()
+	d.ada.Order(order.RevokeKey{Key: thief.Secret.Key()})
+	d.ada.Order(order.Standing{Region: 2, Cap: 1, Low: 1, High: 1})
+	d.holm.Unload(d.skerry.Load(d.holm, certificate.Controls))
+	d.announce(d.restore(d.skerry, backup)[0])
+	d.reopen(d.skerry)
+	d.makeUpAPurse()
+	d.announce(d.Cure(1))
+	d.finish()
+	_ = tries(thief, d.ben)
+	d.ends(100, 100, 100)
+}
+
+func TestARevocationOutlastsACureWhoseWordsARestoreOvertook(t *testing.T) {
+	d := beforeDisaster(t)
+	thief := d.stolenPhone()
+	backup := d.skerry.Books.Clone()
+	d.ada.Order(order.RevokeKey{Key: thief.Secret.Key()})
+	d.ada.Order(order.Standing{Region: 2, Cap: 1, Low: 1, High: 1})
+	d.holm.Unload(d.skerry.Load(d.holm, certificate.Controls))
+	d.announce(d.Cure(1))
+	d.announce(d.restore(d.skerry, backup)[0])
+	d.finish()
+	_ = tries(thief, d.ben)
+	d.ends(100, 100, 100)
+}
+
+func TestAFreezeOutlastsAWordFromBehindTheFenceAndAnEarlyLift(t *testing.T) {
+	d := beforeDisaster(t)
+	spare := d.secondKey()
+	backup := d.skerry.Books.Clone()
+	d.skerry.AsRegistrars(order.Freeze{Account: d.ada.Account, Frozen: true})
+	d.Settle()
+	d.announce(d.restore(d.skerry, backup)[0])
+	d.ada.Order(order.RevokeKey{Key: spare.Secret.Key()})
+	d.reopen(d.skerry)
+	d.finish()
+	_ = tries(d.ada, d.ben)
+	d.ends(99, 100, 100)
+}
+
 func TestAForgedLoadDoesNotHideAPurseThatHomeLaterForgets(t *testing.T) {
 	d := beforeDisaster(t)
 	thief := d.stolenPhone()
