@@ -77,7 +77,7 @@ func (c *Client) Account(ctx context.Context, account charter.AccountID) (Accoun
 }
 
 // FindAccounts returns the addresses in this region that the key may read. It
-// is how a new device finds its account, and a traveller their purse.
+// is how a new device finds its account, and a traveller their purse: see [Client.CheckPurse].
 func (c *Client) FindAccounts(ctx context.Context) ([]string, error) {
 	accounts, err := fetchJSON[Accounts](ctx, c, get("/v1/accounts"))
 	return accounts.Addresses, err

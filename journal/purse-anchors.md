@@ -29,7 +29,7 @@ All three proofs assumed that a region's keys can give a purse a key.
 ## The switch
 
 The first design retired every purse of level 1 at the switch. That would have emptied each traveller's purse on a day that she did not choose, perhaps weeks before home heard of it.
-Instead an old purse keeps the keys that it has, and takes no other. It is retired at her next load, recall or allowance, or at the next restart of the pair.
+Instead an old purse keeps the keys that it has, and takes another only by a link. It is retired at her next load, recall or allowance, or at the next restart of the pair.
 
 ## What went wrong on the way
 
@@ -37,6 +37,8 @@ Instead an old purse keeps the keys that it has, and takes no other. It is retir
   that home knew of, and stopped listing it. The two are now told apart. e1dfa224 has the same fault.
 - **A revoked key spent at home** (`load swap restart:1 backup settle thief:1 older:1`). The draft ignored words under void keys, because a cure says all true words again.
   But a loss may come before they arrive. That exception is gone: such a word always leads to a question.
+- **One forged word hid a revocation** (`swaps load cure:1 settle reopened:1 forge:unsigned`). A peer proves that home spoke of a purse by attaching the last word, and that was the thief's.
+  Once a home has been both robbed and restored, no proof is demanded, and the trustees are asked. The price is that a lying peer can then make them ask about any member.
 - **Deeds made outcomes dear.** Each outcome needs a past root, which hashes up to 31 leaves again. With loads of 1,750 bytes, 62 outcomes read 1.7 MB, and the adversary's meter failed.
   The ledger now remembers the last leaves that it hashed for each peer.
 - **A test of the switch passed without switching.** Its regions had not activated, so they ignored the amendment. It now demands that both have switched.

@@ -257,7 +257,7 @@ func (s *session) findPurse(traveller *actor, addresses []string) (*actor, error
 		}
 		if account.Home == traveller.key.Account {
 			traveller.account = address.Account
-			return traveller, nil
+			return traveller, s.checkPurse(traveller.key, account)
 		}
 	}
 	none := failf("the key %s has no account in %s that is a purse of %s", traveller.key.name, traveller.region.Name, traveller.key.Account)
@@ -265,6 +265,22 @@ func (s *session) findPurse(traveller *actor, addresses []string) (*actor, error
 		return nil, none.hinting("a travel purse opens when its first money arrives. To use %s, name it with --account", strings.Join(addresses, " or "))
 	}
 	return nil, none.hinting("a travel purse opens when its first money arrives, by link or by boat")
+}
+
+func (s *session) checkPurse(key heldKey, purse client.Account) error {
+	address, err := s.charter.ParseAddress(purse.Home)
+	if err != nil {
+		return err
+	}
+	atHome, err := s.actor(key, address)
+	if err != nil {
+		return err
+	}
+	if err = atHome.CheckPurse(s.patience(), purse); errors.Is(err, client.ErrDisowned) {
+		return failf("%s does not know %s as the purse of %s. Nothing was done", atHome.region.Name, purse.Address, purse.Home).
+			hinting("if the purse has just been replaced, wait for the next link or boat. Otherwise tell a registrar, since a thief may have made it up. To use it all the same, name it with --account")
+	}
+	return err
 }
 
 // rememberAccount records the account that a command has just given to a key, if

@@ -62,6 +62,24 @@ func TestALinkKeepsNoSignatureThatItsOrderDidNotNeed(t *testing.T) {
 	s.accepted(tablet.In(s.holm).Pay(s.cai, 40))
 }
 
+func TestEveryLinkCountsAsWork(t *testing.T) {
+	s := tell(t)
+	s.accepted(s.ada.Order(order.LoadPurse{Region: 2, Amount: 1}))
+	s.addDevices(certificate.MaxLinks)
+	const loads = 20
+	for range loads {
+		s.accepted(s.ada.Order(order.LoadPurse{Region: 2, Amount: 1}))
+		s.accepted(s.skerry.AsRegistrars(order.Freeze{Account: s.ada.Account, Frozen: true}))
+		s.accepted(s.skerry.AsRegistrars(order.Freeze{Account: s.ada.Account}))
+	}
+	for _, kind := range []certificate.Kind{exports, control} {
+		slice, _ := certificate.Verify(s.Charter, s.skerry.Slice(s.holm, kind, 0, loads))
+		if _, bites, _ := s.holm.View.Weigh(slice); len(bites) < 2 {
+			t.Errorf("%d records with all their links are one bite of the stream of %v", loads, kind)
+		}
+	}
+}
+
 func TestARetiredPurseDoesNotSendARefusedHomecomingAgainUntilItIsRecalled(t *testing.T) {
 	s := tell(t)
 	s.accepted(s.ada.Order(order.LoadPurse{Region: 2, Amount: 40}))
