@@ -56,9 +56,7 @@ func (d *Drive) Inspect(progress Progress) Contents {
 				return
 			}
 			if err := piece.Parcel.Verify(contents.Charter); err != nil {
-				if !errors.Is(err, certificate.ErrVoidKeys) {
-					contents.Forged++
-				}
+				contents.countUnverified(err)
 				return
 			}
 			of := streams[piece.Parcel.Stream]
@@ -79,8 +77,8 @@ func (d *Drive) Inspect(progress Progress) Contents {
 	}
 	contents.Bytes = skipped.Bytes
 	contents.Damaged = skipped.Damaged
-	contents.TooNew = skipped.TooNew
-	contents.TooOld = skipped.TooOld
+	contents.TooNew += skipped.TooNew
+	contents.TooOld += skipped.TooOld
 	return contents
 }
 
@@ -102,12 +100,24 @@ func (c *Contents) readNotices(notices [][]byte) cargo.Spans {
 			if known := newest[statement.Region]; known == nil || statement.Number > known.Number {
 				newest[statement.Region] = statement
 			}
-		case !errors.Is(err, certificate.ErrVoidKeys): // Such a one may merely be old.
-			c.Forged++
+		default:
+			c.countUnverified(err)
 		}
 	}
 	for _, region := range slices.Sorted(maps.Keys(newest)) {
 		c.Statements = append(c.Statements, Made{region, newest[region].Made})
 	}
 	return arrived
+}
+
+// countUnverified calls a piece forged only if nothing else explains why it did not verify.
+func (c *Contents) countUnverified(err error) {
+	switch {
+	case errors.Is(err, certificate.ErrOlderFormat):
+		c.TooOld++
+	case errors.Is(err, certificate.ErrNewerFormat):
+		c.TooNew++
+	case !errors.Is(err, certificate.ErrVoidKeys): // Such a one may merely be old.
+		c.Forged++
+	}
 }
