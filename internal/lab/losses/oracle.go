@@ -200,6 +200,9 @@ func (w *world) judgePurse() {
 		if arrived, _ := w.shown(t, holder); t.verb == "load" && t.step > everAsked && arrived {
 			least += t.amount
 		}
+		if t.byThief && t.step < everAsked {
+			least -= t.amount // If a forged load went home, a later one pays for it: a stated limit.
+		}
 	}
 	for _, t := range w.all("sale", "spend") {
 		if t.signed.Region == holder {
@@ -209,10 +212,11 @@ func (w *world) judgePurse() {
 			most += t.amount // It may have been given back since.
 		}
 	}
-	if asked == 0 {
-		most -= w.position(w.stalls...)
-	} else {
+	switch {
+	case asked > 0:
 		most += sumOf(w.all("spend")) - w.position(w.stalls...) // These may have come back since.
+	case !w.ever("ask", "home"): // Otherwise home may have paid for them, as a debt of the purse.
+		most -= w.position(w.stalls...)
 	}
 	purses, _ := w.purses()
 	holds := w.position(purses...)
