@@ -25,6 +25,13 @@ type export struct {
 
 var correctedExport = regexp.MustCompile(`export (\d+-\d+-\d+)`)
 
+// correctedExport returns the one that a correction's line names, if it is such a line.
+func (l *line) correctedExport() (id client.ExportID, named bool) {
+	found := correctedExport.FindStringSubmatch(l.Memo)
+	named = l.Kind == client.KindCorrected && found != nil && id.UnmarshalText([]byte(found[1])) == nil
+	return id, named
+}
+
 func (j *judge) gatherExports() map[client.ExportID]*export {
 	all := map[client.ExportID]*export{}
 	get := func(id client.ExportID) *export {
@@ -39,10 +46,10 @@ func (j *judge) gatherExports() map[client.ExportID]*export {
 		}
 		for _, a := range b.accounts {
 			for _, l := range a.lines {
-				var id client.ExportID
+				id, named := l.correctedExport()
 				if l.Export != nil {
 					id = *l.Export
-				} else if named := correctedExport.FindStringSubmatch(l.Memo); l.Kind != client.KindCorrected || named == nil || id.UnmarshalText([]byte(named[1])) != nil {
+				} else if !named {
 					continue
 				}
 				switch e := get(id); {
@@ -96,7 +103,7 @@ func (j *judge) exports() {
 			j.wrong(r.Call, of(promise.OneOutcome), "export %v was shown as %s, and did not end so", e.id, r.Export.State)
 		}
 	}
-	j.purses()
+	j.purses(all)
 }
 
 func (j *judge) haveAllBooks() bool {
@@ -259,7 +266,7 @@ func (j *judge) living(address charter.Address) *account {
 }
 
 // purses holds what went home to what was left, and top-ups to their terms.
-func (j *judge) purses() {
+func (j *judge) purses(exports map[client.ExportID]*export) {
 	terms := map[[2]charter.Address]order.Standing{} // The crowd gives an account one allowance in a region, once.
 	for _, s := range j.orders {
 		if standing, ok := s.Body.(order.Standing); ok {
@@ -276,12 +283,15 @@ func (j *judge) purses() {
 			var toppedUp charter.Amount
 			if a.isPurse {
 				j.homecomings(a)
+			} else {
+				j.collections(a, exports)
 			}
 			for _, l := range a.lines {
 				switch {
 				case l.Kind == client.KindRefundReceived:
 					refunds += l.Amount
 				case a.isPurse && l.Kind == client.KindExported && l.other == a.home: // It is no grant.
+				case a.isPurse && l.Kind == client.KindMovedIn && j.isAdjustment(exports[*l.Export]): // Nor is what pays its debt.
 				case a.isPurse && l.Kind == client.KindMovedIn:
 					// Such a purse gets nothing else but refunds, so a second answer to one request would overfill it.
 					if t, ok := terms[[2]charter.Address{a.home, {Region: b.Region}}]; ok && !j.wasRestored() {

@@ -45,9 +45,12 @@ func (j *judge) reconciled(b *books) {
 
 // callsFor leaves the sums of corrected exports to [judge.corrections].
 func callsFor(reconcile order.Reconcile, l *line) bool {
+	adjusted := slices.ContainsFunc(reconcile.Adjustments, func(a order.Adjustment) bool { return adjusts(a, l) })
 	switch l.Kind {
 	case client.KindCorrected:
-		return len(reconcile.Exports)+len(reconcile.Corrections) > 0
+		return len(reconcile.Exports)+len(reconcile.Corrections) > 0 || adjusted
+	case client.KindExported:
+		return adjusted
 	case "key_revoked", "frozen":
 		return slices.ContainsFunc(reconcile.Stops, func(stop order.Stop) bool {
 			return stop.Account == l.account.Address.Account && (l.Kind == "frozen" || mayRevoke(stop, l.Memo))
@@ -61,52 +64,39 @@ func mayRevoke(stop order.Stop, key string) bool {
 	return revoked.UnmarshalText([]byte(key)) == nil && stop.Revokes(revoked)
 }
 
-// spentOfLoad returns what the trustees charged for a load that came back, or zero.
-func (j *judge) spentOfLoad(e *export) (spent charter.Amount) {
-	if len(e.returns) == 0 {
-		return 0
+// adjusts reports whether a line is one that an adjustment may post. It moves at most its amount, between its two parties or with the treasury.
+func adjusts(a order.Adjustment, l *line) bool {
+	own := charter.Address{Region: l.account.Address.Region, Account: a.Account}
+	if l.Kind == client.KindExported {
+		return a.Kind == order.Settle && l.account.Address == own && l.other == a.Other && -l.Amount <= a.Amount
 	}
-	for _, signed := range j.reconciliations {
-		for _, c := range signed.Body.(order.Reconcile).Exports {
-			if c.Remedy == order.ChargeLoad && e.id == (client.ExportID{Source: signed.Region, Destination: c.Peer, Index: c.Index}) {
-				spent = max(spent, c.Amount)
-			}
-		}
-	}
-	return spent
+	isParty := func(at charter.Address) bool { return at == own || at == a.Other || at.Account == charter.Treasury }
+	return isParty(l.account.Address) && isParty(l.other) && max(l.Amount, -l.Amount) <= max(a.Amount, -a.Amount)
 }
 
-// chargedAtHome is for an export that no member made. It returns what the trustees charged under that id to a member
-// whose purse had gone home. That is zero if her purse never sent so much, or if another member's account was corrected.
-func (j *judge) chargedAtHome(e *export) charter.Amount {
-	for _, signed := range j.reconciliations {
-		for _, c := range signed.Body.(order.Reconcile).Exports {
-			if c.Remedy != order.ChargeLoad || e.id != (client.ExportID{Source: signed.Region, Destination: c.Peer, Index: c.Index}) {
-				continue
-			}
-			member := charter.Address{Region: signed.Region, Account: c.Payer}
-			var sentHome charter.Amount
-			for _, l := range e.corrected {
-				switch a := l.account; {
-				case a.Address == member:
-					sentHome = a.movedInFrom(c.Peer)
-				case a.Address.Account != charter.Treasury && (!a.isPurse || a.home != member):
-					return 0
-				}
-			}
-			if c.Amount <= sentHome {
-				return c.Amount
-			}
-		}
-	}
-	return 0
+// isAdjustment reports whether the trustees sent an export.
+func (j *judge) isAdjustment(e *export) bool {
+	return e != nil && len(e.debits) == 1 && j.reconciliations[e.debits[0].Order] != nil
 }
 
-func (a *account) movedInFrom(region charter.RegionID) (sum charter.Amount) {
+// collections demands that a member pays no more of her purse's debts than has come back to her from that region.
+func (j *judge) collections(a *account, exports map[client.ExportID]*export) {
+	left := map[charter.RegionID]charter.Amount{}
 	for _, l := range a.lines {
-		if l.Kind == client.KindMovedIn && l.other.Region == region {
-			sum += l.Amount
+		switch {
+		case l.Kind == client.KindMovedIn:
+			left[l.other.Region] += l.Amount
+		case l.Kind == client.KindReturned && l.other.Account == charter.Treasury: // a load
+			left[l.Export.Destination] += l.Amount
+		case l.Kind == client.KindCorrected && l.Amount > 0: // It may be a homecoming.
+			if id, named := l.correctedExport(); named {
+				left[id.Source] += l.Amount
+			}
+		case l.Kind == client.KindExported && j.isAdjustment(exports[*l.Export]):
+			if slices.ContainsFunc(exports[*l.Export].credits, func(credit *line) bool { return credit.Kind == client.KindMovedIn }) {
+				left[l.other.Region] += l.Amount
+				j.demand(promise.Corrections, left[l.other.Region] >= 0, "line %d takes %d more from %s than her purse sent back", l.Seq, -left[l.other.Region], j.name(a.Address))
+			}
 		}
 	}
-	return sum
 }

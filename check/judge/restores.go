@@ -22,8 +22,7 @@ func (j *judge) beforeRestore(id client.ExportID) bool {
 }
 
 // corrections demands that, with the trustees' corrections, each region has lost
-// what the other has gained by an export: all of it or none, and once. Of a load
-// that came back, "all" is the part that the trustees found to have been spent.
+// what the other has gained by an export: all of it or none, and once.
 func (j *judge) corrections(e *export) {
 	if !j.Settled {
 		return
@@ -36,13 +35,8 @@ func (j *judge) corrections(e *export) {
 	known := slices.Concat(e.debits, e.lost, e.credits)
 	if len(known) > 0 {
 		amount = max(known[0].Amount, -known[0].Amount)
-	} else {
-		amount = j.chargedAtHome(e)
 	}
 	gained := net[e.id.Destination]
-	if spent := j.spentOfLoad(e); spent != 0 {
-		amount = min(amount, spent)
-	}
 	if len(e.corrected) > 0 {
 		j.tried(promise.Corrections)
 	}

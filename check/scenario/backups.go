@@ -72,7 +72,7 @@ func historyLater(t *trial) {
 	serves(time.Minute, lost.Machines())
 	t.crowd.ReadBooks(lost, lost.Machines())
 	each(lost.Machines(), kill)
-	t.correctToTheEnd(restored)
+	t.correctToTheEnd(promise.Corrections, restored)
 	t.finish(promise.Corrections)
 }
 

@@ -53,7 +53,9 @@ func spentLoad(t *trial) {
 	t.Do("submit", t.Amend(restored, lost.Name, "--restart", "--fence", fence), "--region", home.Name)
 	heal()
 	t.correct(restored, restored, home)
-	t.demandNotFinal(home, restored) // The load cannot go home through the fence.
+	for _, result := range t.roundEverywhere(promise.Corrections, restored) { // The load cannot go home through the fence.
+		t.demandNotFinal(promise.Corrections, result, "while a spent load is stranded")
+	}
 	t.bookByHand(restored, islander, neighbour, local)
 	t.liftOnlyWithTheCap(restored, home, fence, limit, origin)
 	fenced.End = t.Record.Now()
@@ -61,18 +63,16 @@ func spentLoad(t *trial) {
 	away = t.crowd.Visit(restored)
 	theft := away.Once(away.Sign(stolen, order.Pay{To: neighbour.Address, Amount: 1}), restored.Leader(), crowd.Patience)
 	t.Record.Expect(promise.Revocation, theft.Answer != record.Applied, "after a restore, a key paid whose revocation a purse had heard of")
-	early, earlyCredit := t.chargeSpentLoads(home, restored) // The load may not be back yet.
-	if early.Exit == 0 || earlyCredit.Exit == 0 {
+	early := t.roundEverywhere(promise.Corrections, restored) // The load may not be back yet.
+	if early[0].Exit == 0 {
 		t.settle(promise.Corrections)
 		got := t.summaryOf(home, visitor).Balance
-		t.Record.Expect(promise.Corrections, got == funds-spent, "corrections claimed to be final, and left the visitor %d and not %d: %v, and %v", got, funds-spent, early, earlyCredit)
+		t.Record.Expect(promise.Corrections, got == funds-spent, "corrections claimed to be final, and left the visitor %d and not %d: %v", got, funds-spent, early)
 	}
 	t.settle(promise.Corrections)
 	t.trade(120)
 	for range 2 { // The second must charge nothing more.
-		charged, credited := t.chargeSpentLoads(home, restored)
-		t.Record.Expect(promise.Corrections, charged.Exit == 0, "corrections --spent-loads: %v", charged)
-		t.Record.Expect(promise.Corrections, credited.Exit == 0, "the corrections that credit the purses: %v", credited)
+		t.correctToTheEnd(promise.Corrections, restored)
 	}
 	t.finish(promise.Corrections)
 
@@ -153,26 +153,6 @@ func (t *trial) liftOnlyWithTheCap(r, source *rig.Region, fence string, limit ch
 	capped := len(status.Peers) == 1 && status.Peers[0].Cap != nil && *status.Peers[0].Cap == limit
 	t.Record.Expect(promise.Caps, capped, "a cap that was set behind the fence is not in force once it is lifted: %+v", status.Peers)
 }
-
-// chargeSpentLoads takes the last step of "Losing a whole region".
-func (t *trial) chargeSpentLoads(home, restored *rig.Region) (charged, credited rig.Result) {
-	t.correctOnce(promise.Corrections, restored, restored, []*rig.Region{home})
-	charged = t.correctOnce(promise.Corrections, home, restored, []*rig.Region{restored}, "--spent-loads")
-	credited = t.correctOnce(promise.Corrections, restored, restored, []*rig.Region{home}, "--unproved")
-	return charged, credited
-}
-
-// demandNotFinal takes the last step while a spent load is stranded. Each command must say that it is too early.
-func (t *trial) demandNotFinal(home, restored *rig.Region) {
-	charged, credited := t.chargeSpentLoads(home, restored)
-	for _, result := range []rig.Result{charged, credited} {
-		warned := result.Exit == 1 && strings.Contains(result.Output, awaitsLoads) && !strings.Contains(result.Output, "nothing to correct")
-		t.Record.Expect(promise.Corrections, warned, "corrections, while a spent load is stranded: %v", result)
-	}
-}
-
-// awaitsLoads is what corrections say until the last step of "Losing a whole region" has been taken.
-const awaitsLoads = "NOT FINAL: a purse may have spent a load"
 
 // holds demands a balance, once all the corrections are in.
 func (t *trial) holds(r *rig.Region, member crowd.Member, want charter.Amount) {

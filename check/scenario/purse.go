@@ -13,8 +13,8 @@ import (
 	"kestrelsound.coop/islandline/order"
 )
 
-// stolenPurse has a thief with a region's keys forge a load, which gives a member's purse his own key. The cure
-// reaches the purse's region in a split. From then on he must neither read nor spend it, and she must in the end.
+// stolenPurse has a thief with a region's keys forge a load, which lists his own key for a member's purse. The cure
+// reaches the purse's region in a split. He must never read or spend it, and she must in the end.
 func stolenPurse(t *trial) {
 	const load, forged charter.Amount = 4000, 7
 	robbed, abroad := t.Regions()[0], t.Regions()[1]
@@ -27,17 +27,18 @@ func stolenPurse(t *trial) {
 	t.trade(100)
 
 	heal := t.cutLinks(robbed)
+	since := time.Now()
+	deed := certificate.Deed{Founders: []charter.Key{owner.Secret.Key()}}
 	t.forge(t.steal(robbed), robbed, abroad, 100_000, certificate.Export{
 		Payer: owner.Address.Account, Amount: forged, Made: charter.TimeOf(time.Now()),
 		Purpose: certificate.Purse, Keys: []charter.Key{owner.Secret.Key(), thief.Secret.Key()}, KeysAsOf: 100_000,
+		Purse: &certificate.PurseDetails{Anchor: deed.Anchor(owner.Address), Deed: deed},
 	})
-	if answer := away.Insist(away.Sign(thief, pay)); answer.Answer != record.Applied {
-		rig.Fail("the thief's key never spent the purse, so the cure is not put to the test: %s", answer.Code)
+	if holds := t.summaryOf(abroad, purse).Balance; holds != load+forged {
+		rig.Fail("the purse holds %d, so the forgery never reached it, and nothing is put to the test", holds)
 	}
-	t.prepareRotation(robbed)
-	each(robbed.Machines(), (*rig.Machine).FileCard)
-	t.say("the cure is given")
-	t.Do("submit", t.Amend(robbed, robbed.Roll(), "--stolen-keys"), "--region", abroad.Name)
+	t.shutsOut(abroad, thief, pay, "before the cure")
+	t.cure(robbed, abroad, since)
 	t.shutsOut(abroad, thief, pay, "before its home's word")
 	t.emptySome(abroad)
 	t.killAll(abroad)
@@ -53,8 +54,9 @@ func stolenPurse(t *trial) {
 	t.Record.Expect(promise.Cure, freed, "%v after the link returned, the owner still could not read her purse", patience)
 	t.shutsOut(abroad, thief, pay, "after its home's word")
 	t.correct(abroad, robbed, robbed)
+	t.correctToTheEnd(promise.Cure, robbed)
 	left := t.summaryOf(abroad, purse).Balance
-	t.Record.Expect(promise.Cure, left == load, "a purse of %d holds %d once a theft from it is booked", load, left)
+	t.Record.Expect(promise.Cure, left == load, "a purse of %d holds %d once the forgery is booked", load, left)
 	answer := away.Insist(away.Sign(purse, pay))
 	t.Record.Expect(promise.Cure, answer.Answer == record.Applied, "after the cure, the owner's payment was told %s", answer.Code)
 	t.settle(promise.Cure)
@@ -71,11 +73,11 @@ func (t *trial) shutsOut(r *rig.Region, thief crowd.Member, pay order.Pay, when 
 	for _, m := range r.Machines() {
 		for _, route := range []string{"", "/history"} {
 			reply := m.Ask(crowd.Patience, rig.Request{Path: path + route, As: thief.Secret})
-			t.Record.Expect(promise.Cure, reply.Problem != nil, "after the cure, and %s, %s let the thief read a purse%s", when, m.Name, route)
+			t.Record.Expect(promise.Cure, reply.Problem != nil, "%s, %s let the thief read a purse%s", when, m.Name, route)
 		}
 		answer := v.Once(v.Sign(thief, pay), m, crowd.Patience)
-		t.Record.Expect(promise.Cure, answer.Answer != record.Applied, "after the cure, and %s, %s let the thief spend a purse", when, m.Name)
+		t.Record.Expect(promise.Cure, answer.Answer != record.Applied, "%s, %s let the thief spend a purse", when, m.Name)
 		told := answer.Receipt != nil && answer.Receipt.Balance != 0
-		t.Record.Expect(promise.Cure, !told, "after the cure, and %s, %s told the thief a purse's balance in a refusal", when, m.Name)
+		t.Record.Expect(promise.Cure, !told, "%s, %s told the thief a purse's balance in a refusal", when, m.Name)
 	}
 }

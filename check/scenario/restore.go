@@ -2,9 +2,7 @@ package scenario
 
 import (
 	"fmt"
-	"path/filepath"
 	"regexp"
-	"slices"
 	"strings"
 	"time"
 
@@ -122,31 +120,8 @@ func (t *trial) restoreAmong(lost, holm, voe *rig.Region, afterTheBackup, onceGi
 	t.takeInAStray(restored, lost)
 	t.correct(restored, restored, holm, voe)
 	t.wait(3, 4)
-	t.correctToTheEnd(restored)
+	t.correctToTheEnd(promise.Corrections, restored)
 	t.finish(promise.Corrections)
-}
-
-// correctToTheEnd takes the last step of "Losing a whole region" once all has settled.
-// Every region must then be told that it has nothing to correct.
-func (t *trial) correctToTheEnd(restored *rig.Region) {
-	t.settle(promise.Corrections)
-	in := func(r *rig.Region, flags ...string) rig.Result {
-		others := slices.DeleteFunc(t.Regions(), func(other *rig.Region) bool { return other == r })
-		return t.correctOnce(promise.Corrections, r, restored, others, flags...)
-	}
-	if first := in(restored); strings.Contains(first.Output, "run this for it too") {
-		t.say("%s: loads were spent", restored.Name)
-		for _, r := range t.Regions() {
-			if r != restored {
-				in(r, "--spent-loads")
-			}
-		}
-		in(restored, "--unproved")
-	}
-	for _, r := range t.Regions() {
-		result := in(r)
-		t.Record.Expect(promise.Corrections, result.Exit == 0 && strings.Contains(result.Output, "nothing to correct"), "corrections of %s, after the last step: %v", r.Name, result)
-	}
 }
 
 func (t *trial) startFrom(backup string, spares *rig.Region) {
@@ -178,8 +153,6 @@ func (t *trial) salvage(r *rig.Region) (holdsUntil record.Time, backup string) {
 	return holdsUntil, backup
 }
 
-var unfinished = regexp.MustCompile(`LEFT OUT|DISPUTED|MISSING|NOT WORKED OUT`)
-
 var fenceNumber = regexp.MustCompile(`for fence (\d+)`)
 
 func (t *trial) fence(r *rig.Region) string {
@@ -199,64 +172,6 @@ func (t *trial) waitOutTheTerm(r *rig.Region) bool {
 		return strings.Contains(status.Output, "must reconcile fence") && !strings.Contains(status.Output, "must run for")
 	})
 	return t.Record.Expect(promise.Restore, over, "a term of %v had not ended after %v: %v", shortTerm, patience, status)
-}
-
-// correct works out and approves the corrections to a region's books, from its own and some neighbours'
-// confirmations of the trade with the one that was restored or robbed.
-func (t *trial) correct(r, afflicted *rig.Region, neighbours ...*rig.Region) {
-	t.say("%s: corrections, from %d neighbours", r.Name, len(neighbours))
-	promised := promise.Corrections
-	if r != afflicted {
-		promised = promise.Cure
-	}
-	var result rig.Result
-	var final bool
-	rig.Within(patience, func() bool {
-		result = t.correctOnce(promised, r, afflicted, neighbours)
-		// Spent loads are left to a later step, which must wait for the fence.
-		final = strings.Count(result.Output, "NOT FINAL") == strings.Count(result.Output, awaitsLoads)
-		t.Record.Expect(promised, !strings.Contains(result.Output, "NOT FINAL") || result.Exit != 0, "corrections that are not final: %v", result)
-		return final || promised != promise.Cure // After a theft, the runbook has it repeated.
-	})
-	t.Record.Expect(promised, final, "the corrections are not final: %v", result)
-	complete := len(neighbours) == len(t.Regions())-1
-	if promised == promise.Cure {
-		t.Record.Expect(promised, !strings.Contains(result.Output, awaitsLoads), "corrections wait for a load, and no region has forgotten any: %v", result)
-	}
-	if complete { // Waiting for a load must hide no other reason to fail.
-		t.Record.Expect(promised, !unfinished.MatchString(result.Output), "corrections from every neighbour: %v", result)
-	}
-	done := complete && !strings.Contains(result.Output, awaitsLoads)
-	t.Record.Expect(promised, (result.Exit == 0) == done, "corrections from %d neighbours: %v", len(neighbours), result)
-}
-
-// correctOnce takes fresh confirmations, and approves whatever is drafted from them.
-func (t *trial) correctOnce(promised int, r, afflicted *rig.Region, neighbours []*rig.Region, flags ...string) rig.Result {
-	args := append([]string{"corrections", r.Name}, flags...)
-	for _, witness := range append(neighbours, r) {
-		file := t.NewFile("confirmation")
-		var result rig.Result
-		if !rig.Within(patience, func() bool {
-			result = t.Run("confirm", afflicted.Name, "--region", witness.Name, "-o", file)
-			return result.Exit == 0
-		}) {
-			t.Record.Expect(promised, false, "%s gives no confirmation: %v", witness.Name, result)
-			rig.Fail("there can be no corrections")
-		}
-		args = append(args, file)
-	}
-	if r == afflicted && t.Charter().Region(r.ID).Epoch > 0 {
-		args = append(args, "--unproved") // as the runbook says, after a rotation
-	}
-	draft := t.NewFile("corrections")
-	result := t.Run(append(args, "-o", draft)...)
-	first, _ := filepath.Glob(draft)
-	rest, _ := filepath.Glob(draft + ".*")
-	for _, file := range append(first, rest...) {
-		t.Sign(file)
-		t.Do("submit", file)
-	}
-	return result
 }
 
 // hearOfTheRestore lets the neighbours' calls reach the lost machines, which must then put up a fence.

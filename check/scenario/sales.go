@@ -151,7 +151,7 @@ func forgottenSales(t *trial) {
 	}
 }
 
-// salesPaidAgain is forgottenSales, with the two cases that the README lists as open bugs.
+// salesPaidAgain is forgottenSales, but home pays again, or a whole refund follows a forgotten part.
 func salesPaidAgain(t *trial) {
 	home, lost := t.Regions()[0], t.Regions()[1]
 	again := t.newSale("a forgotten sale that home pays again", home, lost, lost)
@@ -195,6 +195,6 @@ func (t *trial) forgetSales(lost *rig.Region, forgotten, reopened func()) {
 	t.settle()
 	t.say("%s: reopened, before its corrections", lost.Name)
 	reopened()
-	t.correctToTheEnd(restored)
+	t.correctToTheEnd(promise.Corrections, restored)
 	t.settle(promise.Corrections)
 }

@@ -70,6 +70,7 @@ func theft(t *trial) {
 	robbed, victim := regions[0], regions[1]
 	t.trade(100)
 
+	since := time.Now()
 	first := t.steal(robbed)
 	t.rotateAll(robbed)
 	t.wait(10, 10)
@@ -86,15 +87,21 @@ func theft(t *trial) {
 	t.say("the keys in force are stolen, and mint")
 	t.mint(third, robbed, victim, 120_000)
 	heal()
-	t.prepareRotation(robbed)
-	each(robbed.Machines(), (*rig.Machine).FileCard)
-	t.say("the cure is given")
-	t.Do("submit", t.Amend(robbed, robbed.Roll(), "--stolen-keys"), "--region", victim.Name)
+	t.cure(robbed, victim, since)
 	for i, l := range []loot{first, second, third} {
 		t.Record.Expect(promise.Cure, t.mint(l, robbed, victim, 130_000+uint64(i)) == 0, "stolen keys minted after the cure")
 	}
 	t.correct(victim, robbed, robbed)
+	t.correctToTheEnd(promise.Cure, robbed)
 	t.isWholeAgain(promise.Cure)
+}
+
+// cure voids a region's keys as stolen since some time, and takes the amendment to one neighbour by hand.
+func (t *trial) cure(robbed, neighbour *rig.Region, since time.Time) {
+	t.prepareRotation(robbed)
+	each(robbed.Machines(), (*rig.Machine).FileCard)
+	t.say("the cure is given")
+	t.Do("submit", t.Amend(robbed, robbed.Roll(), "--stolen-keys", "--stolen-since", since.Format(time.RFC3339)), "--region", neighbour.Name)
 }
 
 // isWholeAgain demands that, once corrections are in, all settles and the regions hold what was issued.
@@ -130,7 +137,7 @@ func fork(t *trial) {
 	neighbour := t.Regions()[1]
 	t.Amend(r, r.Name, "--restart")
 	t.correct(r, r, neighbour)
-	t.correctToTheEnd(r)
+	t.correctToTheEnd(promise.Corrections, r)
 	t.isWholeAgain(promise.Corrections)
 }
 
