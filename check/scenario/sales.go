@@ -45,18 +45,27 @@ func (t *trial) paySale(s *sale, from crowd.Member) {
 
 // refundSale asks to refund some of the last payment that the stall was given. It may be refused.
 func (t *trial) refundSale(s *sale, amount charter.Amount) {
-	r := t.regionOf(s.stall)
-	v := t.crowd.Visit(r)
+	t.refundLine(s, t.paymentsOf(s)[0], amount)
+}
+
+func (t *trial) refundLine(s *sale, payment client.Line, amount charter.Amount) {
+	v := t.crowd.Visit(t.regionOf(s.stall))
+	v.Insist(v.Sign(s.stall, order.Refund{Posting: payment.Seq, Amount: amount}))
+}
+
+// paymentsOf returns the lines that gave the stall the price, newest first. A correction may have.
+func (t *trial) paymentsOf(s *sale) []client.Line {
+	v := t.crowd.Visit(t.regionOf(s.stall))
 	var page client.HistoryPage
 	request := rig.Request{Path: "/v1/accounts/" + t.Charter().FormatAddress(s.stall.Address) + "/history?newest_first=true", As: s.stall.Secret}
 	rig.Within(patience, func() bool { return v.AnyMachine().Ask(crowd.Patience, request).Into(&page) })
-	last := slices.IndexFunc(page.Lines, func(l client.Line) bool {
-		return l.Amount == price && (l.Kind == client.KindReceived || l.Kind == client.KindImported)
+	payments := slices.DeleteFunc(page.Lines, func(l client.Line) bool {
+		return l.Amount != price || !slices.Contains([]string{client.KindReceived, client.KindImported, client.KindCorrected}, l.Kind)
 	})
-	if last < 0 {
+	if len(payments) == 0 {
 		rig.Fail("%s: the stall has no payment to refund", s.what)
 	}
-	v.Insist(v.Sign(s.stall, order.Refund{Posting: page.Lines[last].Seq, Amount: amount}))
+	return payments
 }
 
 // stallKeeps demands that the stall has gained just so much, and that the buyer has lost the same.
@@ -141,8 +150,10 @@ func forgottenSales(t *trial) {
 	}
 	t.stallKeeps(promise.PayrollsAndRefunds, refunded, 0, "after the corrections")
 	for _, s := range []*sale{whole, part, known} {
-		for _, amount := range []charter.Amount{price, 5, 1} { // All that was kept is one of these, and no more may go.
-			t.refundSale(s, amount)
+		for _, payment := range t.paymentsOf(s) {
+			for _, amount := range []charter.Amount{price, 5, 1} { // All that was kept is one of these, and no more may go.
+				t.refundLine(s, payment, amount)
+			}
 		}
 	}
 	t.isWholeAgain(promise.Corrections)
