@@ -110,12 +110,14 @@ func (d *deep) checkReturn(p *ledger.Posting) {
 	case certificate.Adjustment:
 		d.addPaid(p.Account, to, e.Record.Case.Payment, -p.Amount)
 	}
-	recalled := e.Record.Purpose == certificate.Homecoming && e.Order == order.ID{}
-	if a := d.account(p.Account); recalled && a != nil && a.purse != nil && generationOf(e.Outcome) != generationOf(p.Index) {
+	strandedHomeward := e.Record.Purpose == certificate.Homecoming && generationOf(e.Outcome) != generationOf(p.Index)
+	if a := d.account(p.Account); strandedHomeward && a != nil && a.purse != nil {
 		a.purse.owe(p.Amount)
-		a.purse.stranded = p.Amount
-		if a.frozen {
-			a.purse.heldBack = min(a.purse.heldBack+p.Amount, charter.MaxAmount)
+		if recalled := e.Order == (order.ID{}); recalled { // Level 1 sends no other again.
+			a.purse.stranded = p.Amount
+			if a.frozen {
+				a.purse.heldBack = min(a.purse.heldBack+p.Amount, charter.MaxAmount)
+			}
 		}
 	}
 	terms := d.allowances[allowanceKey{p.Account, to}]
