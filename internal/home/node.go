@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"time"
 
 	"kestrelsound.coop/islandline/charter"
@@ -79,6 +80,8 @@ func (h *Home) Found(absent ...charter.NodeID) error {
 		return ErrSuccessor
 	case pin.Unsettled() && (len(absent) > 0 || len(papers.Amendments) > 0):
 		return node.Found(config, absent...)
+	case pin.Unsettled() && len(pin.Founding.Absent) == 0 && durable.Exists(h.path(foundedFile)) && durable.Exists(filepath.Join(h.DataDir(), "log")):
+		return nil // The same founding is asked for again, and nothing is written.
 	}
 	// A pin that is still unsettled, in a home with no such mark, is of a founding that was cut short.
 	if _, err := os.Lstat(h.path(foundedFile)); err == nil || pin.Lineage != 0 && !pin.Unsettled() {
