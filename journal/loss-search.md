@@ -50,12 +50,15 @@ Three families now open after a loss. In one of them it is two moves long.
 
 | Allowed | Why |
 |---|---|
-| A later load pays for a purse that two lost histories each sent home | A correction moves its whole amount. She has that money at home |
+| A later load pays for a purse that two lost histories each sent home, or that took forged or forgotten money home | A correction moves its whole amount. She has that money at home |
 | A purse keeps a debt for a load of which home has no record | Home pays only out of what its own books saw come back |
 | A thief who has a revoked phone, and steals home's keys again before a cure is heard, is not tried | A cure voids the revocation until the new keys repeat it |
 | A thief's copy of a region that was also restored may leave a payment standing | Nobody can tell it from a forgotten one |
 | A recall made at level 1 may be lost in a restart at level 1 | That level's rules are frozen |
 | After a change of keys or of level, or a forged word, a load may be at home | The purse may have been retired |
+
+The oracle was wrong twice. It forgot that home may have paid for what a purse spent. And its treasurer gave all unclaimed money to the buyer,
+where the runbook has him ask the payers: a trader's refund of a forged payment is then the trader's.
 
 It does not judge consensus, disks, couriers or the command line. It has one buyer, one purse and one sale.
 
@@ -74,3 +77,18 @@ The memory is an overlay that only the `soak` script builds. A cache in package 
 `make test` runs the product as it is.
 
 The previous release's drafter was at first a process for each draft. It now answers one request after another.
+
+## Taking a rule out
+
+32 planted bugs name this package. Each of the five rules has several, and each of the eleven amendments at least one.
+The search found a story for those of the rules, which is kept so that the hunt takes seconds. The attacks catch those of the amendments.
+
+Three that were tried survived the random stories, and showed what the search is blind to:
+
+| Taken out | Why no story failed | Now |
+|---|---|---|
+| A case waits for an open correction | The trustees of a story answer every question, and a case judged early is put right in the next round | An attack with wary trustees |
+| An adjustment counts only from the payment's payer | A forged one is undone by the cure either way | An attack that looks at the draft |
+| A cure clears the highest stamp heard | The oracle lets a forged word send a purse home | Not hunted here |
+
+Two more needed a longer search: a second refund that the payer keeps (five moves), and a corrected adjustment that has lost its case (eight).

@@ -200,8 +200,11 @@ func (w *world) judgePurse() {
 		if arrived, _ := w.shown(t, holder); t.verb == "load" && t.step > everAsked && arrived {
 			least += t.amount
 		}
-		if t.byThief && t.step < everAsked {
-			least -= t.amount // If a forged load went home, a later one pays for it: a stated limit.
+	}
+	// A purse that sent home what was forged or forgotten owes that, and a later load pays: a stated limit.
+	for _, t := range w.all("load", "gift") {
+		if t.step < everAsked && (t.byThief || t.verb == "gift" && t.signed.Region == holder && !w.remembers(t)) {
+			least -= t.amount
 		}
 	}
 	for _, t := range w.all("sale", "spend") {

@@ -203,14 +203,22 @@ func (w *world) rounds(decide policy) (final bool, left []any) {
 	}
 }
 
-// handOverUnclaimed has the treasurer pass on what the deep audit lists as paid to a number which only a thief's copy had given her purse.
+// handOverUnclaimed has the treasurer pass on what the deep audit lists as paid to a number which only a thief's copy had
+// given her purse. He asks the payers, as the runbook says. So Cai gets back his refund of a payment that has been undone.
 func (w *world) handOverUnclaimed() {
-	if !w.ever("gift") || !w.fate(holder).robbed {
+	if !w.fate(holder).robbed || !w.ever("gift", "part", "whole") {
 		return
 	}
 	r := w.region(holder)
+	handOver := func(to person, amount charter.Amount) {
+		if amount > 0 {
+			r.Treasury().Order(order.Pay{To: to.Address, Amount: amount})
+		}
+	}
 	for _, unclaimed := range must(audit.Deep(context.Background(), w.Founding, r.Books)).Unclaimed {
-		r.Treasury().Order(order.Pay{To: w.ada.Address, Amount: unclaimed.Amount})
+		refunded := min(unclaimed.Amount, max(-w.kept(), 0))
+		handOver(w.cai, refunded)
+		handOver(w.ada, unclaimed.Amount-refunded)
 		w.settle()
 	}
 }
