@@ -146,11 +146,13 @@ func (y *tally) playAll(stories [][]string, strict bool) (played [][]string) {
 // playEvery plays every story of the family's few moves, up to some length.
 func (y *tally) playEvery(length int) {
 	stories := [][]string{nil}
-	for range length {
+	for played := range length {
 		var longer [][]string
 		for _, story := range stories {
 			for move := range strings.FieldsSeq(y.few) {
-				longer = append(longer, append(slices.Clone(story), move))
+				if move != "backup" || played < length-1 { // A last backup is never used.
+					longer = append(longer, append(slices.Clone(story), move))
+				}
 			}
 		}
 		stories = y.playAll(longer, true)

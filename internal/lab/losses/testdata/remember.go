@@ -38,6 +38,7 @@ var (
 	signatureMemory = make(memory[[]byte], 1<<17)
 	charterMemory   = make(memory[amending], 1<<11)
 	foundingMemory  = make(memory[amending], 1<<8)
+	readingMemory   = make(memory[reading], 1<<11)
 )
 
 // An amending keeps the charter that was amended alive, so that no other can get its address.
@@ -69,4 +70,17 @@ func Read(document []byte) (*Charter, error) {
 		return amending{to: founded, err: err}
 	}, document)
 	return known.to, known.err
+}
+
+type reading struct {
+	amendment Amendment
+	err       error
+}
+
+func ReadAmendment(document []byte) (Amendment, error) {
+	known := readingMemory.recall(func() reading {
+		amendment, err := readAmendmentAfresh(document)
+		return reading{amendment, err}
+	}, document)
+	return known.amendment, known.err
 }
