@@ -202,5 +202,6 @@ The fixes of the correctness round were each given to a reader who had not writt
 - [Review: what a stranger or a member can do at a node's ports](reviews/the-doors.md)
 - [Review: thefts from purses, and their remedies](reviews/thefts-from-purses.md)
 - [Trails, gaps in logs, and marks that are left behind](reviews/trails-gaps-and-left-marks.md)
+- [Review: upgrades, and nodes that disagree](reviews/upgrades.md)
 - [Review: eras, passes on orders, the wallet's sales and the Go client's trust](reviews/wallet.md)
 - [Review: where the reviewers' own fixes meet](reviews/where-the-remedies-meet.md)

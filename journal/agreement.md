@@ -43,7 +43,7 @@ So the repairer copies from named donors in the running process, after saving th
 **A copy is no second opinion.** A stopped node lends none, except to a node that an operator has told to take it. The first simulation expected two nodes that came back always to break a tie,
 and failed where both needed a copy. The expectation was wrong: an operator decides then.
 
-**Mixed builds are remembered.** Otherwise an operator who finished the upgrade would have decided for the old rules without knowing it.
+**Mixed builds are remembered.** Otherwise an operator who finished the upgrade would have decided for the old rules without knowing it. The others remember it for a node of e1dfa224, which cannot.
 
 **e1dfa224 does not stop itself,** so three upgraded nodes that agree drop its messages. The first test of that had one old node odd, and the other sound. The odd one went on answering,
 which the sound one allows if it leads. Shunning both would leave three nodes with no spare, so that is left as a limit. A change of rule makes both differ, and both are then silenced.

@@ -31,4 +31,4 @@ Now the lift states them, and those rules apply only at level 1.
 - **A lift at first began every count afresh,** to save the trustees an order for each pair. Three old tests then showed Holm taking 100 under a cap of 50, half in the lost history. A stated cap now counts as full.
 - **A lift drafted before a cap is approved again** would have put the backup's cap back, in the very order of steps that the runbook allowed. So a lift never loosens a cap that was ordered for its own generation.
 
-`no_cap` is only a warning until the region activates level 2. As an alarm it would have stopped `status --wait` at the first node of a rolling upgrade.
+`no_cap` is only a warning until the region activates level 2. As an alarm it would have stopped `status --wait` at the first node of a rolling upgrade. From then until the switch, that command [succeeds in spite of it](bugs/alarms-stopped-a-rolling-upgrade.md).

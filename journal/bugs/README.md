@@ -8,9 +8,9 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Kind | Fixed | Open | Limits |
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 97 | 0 | 4 |
-| Wrong answers | 172 | 0 | 1 |
-| Crashes, hangs, and what stays stuck | 88 | 7 | 0 |
-| Security | 72 | 4 | 0 |
+| Wrong answers | 175 | 0 | 1 |
+| Crashes, hangs, and what stays stuck | 91 | 8 | 0 |
+| Security | 73 | 3 | 0 |
 | Under load | 11 | 1 | 0 |
 | Checks that excused too much | 27 | 0 | 0 |
 
@@ -141,6 +141,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A correction paid a sale that a purse had paid since the restore](a-correction-pays-a-sale-that-a-purse-has-paid.md)
 - [A debt to the treasury after a restore was never collected](a-debt-to-the-treasury-is-never-collected.md)
 - [A device that had not read its rights said "Not confirmed yet" for ever](a-device-that-had-not-read-its-rights-left-an-order-in-doubt.md)
+- [A disputed node answered again once it was put back on the previous release](a-disputed-node-answered-once-put-back.md)
 - [A drive that was unloaded at a relay parted an export from its cancel](a-drive-unloaded-at-a-relay-parted-an-export-from-its-cancel.md)
 - [A drive's export passed its cancel, which had just been skipped](a-drives-export-passed-its-skipped-cancel.md)
 - [After a restore, a recall that a restart had dropped took a later trip's load home](a-dropped-recall-took-a-later-trips-load.md)
@@ -156,6 +157,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A shop's link had a purse on another island pay a sale, and home paid it again](a-link-had-a-purse-elsewhere-pay-a-sale.md)
 - [The destination's load freed an export from its damaged cancel](a-load-freed-an-export-from-its-damaged-cancel.md)
 - [A long reconciliation made sound books fail the deep audit](a-long-reconciliation-failed-the-deep-audit.md)
+- [A look-up gave a refusal that only one node had made](a-look-up-gave-one-nodes-refusal.md)
 - [A node that had mended its log set the region's elapsed time back to nothing](a-mended-node-set-the-regions-clock-to-nothing.md)
 - [A new recall was taken for an old one after a rollback](a-new-recall-was-dropped-after-a-rollback.md)
 - [A payment was refunded twice across a restore](a-payment-was-refunded-twice-across-a-restore.md)
@@ -285,6 +287,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [The deep audit called an owner's order forged, because of a load that her purse had ignored](the-audit-blamed-an-owner-for-an-ignored-load.md)
 - [The deep audit failed sound books after the time went back](the-deep-audit-failed-sound-books-after-the-time-went-back.md)
 - [The deep audit passes a backup with local payments left out](the-deep-audit-passes-a-backup-with-payments-left-out.md)
+- [The last node of the previous release gave up its ledger with no operator's word](the-last-old-node-gave-up-its-ledger.md)
 - [The runbook said that a backup held no secret](the-runbook-said-a-backup-held-no-secret.md)
 - [The runbook undersized disks for trade between regions](the-runbook-undersized-disks-for-trade.md)
 - [The same sums were booked twice if their rows came in another order](the-same-sums-in-another-order-were-booked-twice.md)
@@ -309,6 +312,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 **Open**
 
 - [Unsettled exports in a lost volume never settle, and those under a cap hold up others](exports-in-a-lost-volume-never-settle.md)
+- [Keys that left home at level 1 do not reach a purse after the switch](keys-of-level-1-do-not-land-after-the-switch.md)
 - [A fork in which both branches added a region under one id cannot be mended](rival-regions-under-one-id-cannot-be-mended.md)
 - [Rot in the last writes of all five logs stops a region](rot-at-the-end-of-all-five-logs-stops-the-region.md)
 - [Rot in a record without entries, in all five logs, stops a region](rot-in-an-empty-record-of-all-five-logs-stops-the-region.md)
@@ -330,6 +334,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [One failed write while a snapshot was installed hung the node](a-failed-install-hung-the-node.md)
 - [After a kill and then a pulled stick, a file had to be put back by hand](a-file-must-be-put-back-by-hand-after-a-kill-and-a-pull.md)
 - [A forged outcome made every confirmation panic](a-forged-outcome-made-every-confirmation-panic.md)
+- [An activation that a restore had forgotten still switched the network](a-forgotten-activation-switched-the-network.md)
 - [A founder whose ledger hung at its first write did not know it](a-founders-first-write-was-not-watched.md)
 - [An island with only a boat reached only its ports of call](a-harbour-kept-a-boats-cargo-for-others.md)
 - [A large parcel never fitted a relay's leader that was short of disk](a-large-parcel-never-fitted-a-leader-short-of-disk.md)
@@ -352,9 +357,11 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A successor waited too long for its vote](a-successor-waited-too-long-for-its-vote.md)
 - [A successor said that it was ready before it had a vote, and two lost disks then stopped the region](a-successor-was-ready-before-it-voted.md)
 - [A thief's debt on the budget outlived a recovery](a-thiefs-debt-outlived-a-recovery.md)
+- [Two alarms stopped the restarts of an upgrade](alarms-stopped-a-rolling-upgrade.md)
 - [An authority that was no certificate could be signed](an-authority-that-was-no-certificate-was-signed.md)
 - [An emptied node never returned, since each change of leader wasted its copy](an-emptied-node-never-returned.md)
 - [An excuse never reached a voter that was being replaced](an-excuse-never-reached-a-voter-that-was-being-replaced.md)
+- [An operator could not decide for a node of the previous release](an-operator-could-not-decide-for-an-old-node.md)
 - [An unreadable sector kept a node down](an-unreadable-sector-kept-a-node-down.md)
 - [The certificate authority could not be replaced, and nothing warned that certificates would lapse](authority-could-not-be-replaced.md)
 - [A backup waited for ever on a silent node](backup-waited-for-a-silent-node.md)
