@@ -86,7 +86,7 @@ type PurseDetails struct {
 	Anchor charter.Anchor // not zero
 	// The rest are only a load's or a grant's.
 
-	// Trip is the Stamp of the last [Recall] before it, or its generation's [FirstStamp] if that is higher.
+	// Trip is the Stamp of the last [Recall] before it, or the [FirstStamp] of its home's generation if that is higher.
 	Trip uint64
 	Deed Deed
 }
@@ -131,7 +131,7 @@ func (e *Export) purse() PurseDetails {
 type Recall struct {
 	Home   charter.AccountID
 	Anchor charter.Anchor // not zero
-	// Stamp is the [FirstStamp] of the generation in which the member asked, plus the date.
+	// Stamp is the [FirstStamp] of her home's generation when the member asked, plus the date.
 	Stamp uint64
 }
 
@@ -151,12 +151,23 @@ func readRecall(r *wire.Reader) Recall {
 // dateBits hold the milliseconds until the year 2527.
 const dateBits = 44
 
-// FirstStamp returns the least stamp of a generation.
+// FirstStamp returns the least stamp of a generation of a purse's home. Only home's own loss can make it forget a stamp.
 func FirstStamp(generation uint32) uint64 {
 	return min(uint64(generation), math.MaxUint64>>dateBits) << dateBits
 }
 
-// StampWithin returns what a stamp counts for in the record at some index. None that a thief signs outlasts his generation.
-func StampWithin(stamp, index uint64) uint64 {
-	return min(stamp, FirstStamp(GenerationOf(index))|(1<<dateBits-1))
+// StampWithin returns what a stamp counts for in the record at some index from a purse's home to its
+// holder. None that a thief signs outlasts the generation that home then had.
+func StampWithin(known *charter.Charter, home, holder charter.RegionID, index, stamp uint64) uint64 {
+	var generation uint32
+	for then := range known.History() {
+		from, to := then.Region(home), then.Region(holder)
+		if from == nil || to == nil {
+			break
+		}
+		if generation = from.Generation; generation+to.Generation <= GenerationOf(index) {
+			break
+		}
+	}
+	return min(stamp, FirstStamp(generation)|(1<<dateBits-1))
 }

@@ -16,7 +16,7 @@ Fourteen bugs came of those guesses, three of them still open at e1dfa224, and e
 
 ## What was chosen
 
-- A recall has a stamp: the pair's generation, then the date. Home keeps its last for ever, and repeats it in each generation.
+- A recall has a stamp: home's generation, then the date. Home keeps its last for ever, and repeats it in each generation.
 - Each load names its trip by the stamp before it. The purse keeps the highest stamp heard, the last one swept, and what each open trip loaded.
 - One function sweeps. It sends home the balance less the loads of later trips, once for each stamp.
 - A sweep waits while the purse is frozen, the way is halted, or the region has lost history and is not yet reconciled with home.
@@ -28,6 +28,8 @@ Records may then come in any order, any number of times.
 - **Her own homecoming came back stranded after the sweep** (`home ask restart:1`). The first version sent again only what a recall had sent. But the recall had found the purse empty,
   so it counted as obeyed. Now any stranded homecoming that was not cancelled is owed to the last recall.
 - **A later load went home** (`load settle thief:1 ask ask load settle reopened:2`), in the prototype. A correction now carries its load's trip, and the story ends well.
+- **An earlier load outranked a recall** (`reopened:2 load settle rollback:1 ask`). Stamps first went by the pair's generation, which a rolled-back home can forget.
+  To restamp the recall when the load is corrected would have put a condition in a correction. But only home's own loss can make it forget a stamp, so stamps now go by home's generation alone.
 
 ## What it costs
 
@@ -37,5 +39,3 @@ None of these loses money. It is at home, or asking again brings it there.
 - If the purse's region forgets that it obeyed, the repeat also takes what others have paid to the purse since.
 - The sweep waits for home's corrections, and not for a third region's. It may then send what the purse had spent there, and home pays that debt in the next round.
   To wait for every peer would let one silent region hold up all recalls.
-- A home that is rolled back past a restart, and has yet to hear of that again, stamps a recall in the old generation. A forgotten load of the new one then stays abroad.
-  Stamps that went by date first would mend this, but would let a wrong clock or a thief outrank every later recall.

@@ -69,7 +69,7 @@ func (d *deep) checkImport(p *ledger.Posting) {
 		if export.Purse == nil {
 			load.purse.purse.noteLoadAtLevel1(p.Index, load.rank, export.Amount)
 		} else {
-			load.purse.purse.noteLoad(certificate.StampWithin(export.Trip(), p.Index), export.Amount)
+			load.purse.purse.noteLoad(d.stampWithin(p.Counterparty.Region, p.Index, export.Trip()), export.Amount)
 		}
 	}
 	t.in(generationOf(p.Index)).imported.Add(p.Index, p.Amount)

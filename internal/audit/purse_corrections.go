@@ -19,7 +19,7 @@ func (d *deep) correctPurse(_ *reconciliation, party charter.AccountID, c order.
 		a.purse.owe(change)
 	}
 	if purpose.Loads() {
-		a.purse.noteLoad(certificate.StampWithin(c.Trip, c.Index), change)
+		a.purse.noteLoad(d.stampWithin(c.Peer, c.Index, c.Trip), change)
 	}
 }
 

@@ -135,7 +135,7 @@ func (d *deep) notePurses(s *certificate.Slice, archived uint64) {
 		case certificate.SendHome:
 			mentioned(record.Home, charter.Anchor{}).purse.noteSendHome(index, record)
 		case certificate.Recall:
-			mentioned(record.Home, record.Anchor).purse.noteRecall(certificate.StampWithin(record.Stamp, index))
+			mentioned(record.Home, record.Anchor).purse.noteRecall(d.stampWithin(source, index, record.Stamp))
 		case certificate.VisitorChange:
 			w := &word{mentioned(record.Home, record.Anchor), index + 1, record.Keys, record.Revoked, record.Frozen, record.Fenced, archived, index}
 			d.readDeed(w.purse, archived, record.Keys, record.Deed)

@@ -20,6 +20,10 @@ type recall struct {
 	least, most charter.Amount
 }
 
+func (d *deep) stampWithin(home charter.RegionID, index, stamp uint64) uint64 {
+	return certificate.StampWithin(d.newest(), home, d.report.Region, index, stamp)
+}
+
 func (p *purse) noteRecall(stamp uint64) {
 	p.highestStamp = max(p.highestStamp, stamp)
 	p.recalls = append(p.recalls, recall{before: stamp, highestBefore: p.highestStamp})
