@@ -88,10 +88,12 @@ func TestAStoppedNetworkGoesOnAsItDidUnderTheRelease(t *testing.T) {
 		port.Start()
 	}
 	sameLines(t, "the story ends", network.Resume(notes.Orders), notes.Ending)
-	sameLines(t, "the books say", network.Books(), []string{
-		"in region 1 Treasury has 500", "in region 1 Ada has 507", "in region 1 Ben has 987", "in region 1 Dan has 1000",
-		"in region 1 the purse of account 2 has 100",
-		"in region 2 Treasury has 500", "in region 2 Cai has 1073", "in region 2 Eve has 923", "in region 2 Fay has 1000",
-		"in region 2 the purse of account 1 has 410",
-	})
+	sameLines(t, "the books say", network.Books(), booksOnceResumed)
+}
+
+var booksOnceResumed = []string{
+	"in region 1 Treasury has 500", "in region 1 Ada has 507", "in region 1 Ben has 987", "in region 1 Dan has 1000",
+	"in region 1 the purse of account 2 has 100",
+	"in region 2 Treasury has 500", "in region 2 Cai has 1073", "in region 2 Eve has 923", "in region 2 Fay has 1000",
+	"in region 2 the purse of account 1 has 410",
 }
