@@ -37,6 +37,30 @@ func TestAThiefsRevocationIsUndoneWhicheverRecordComesFirst(t *testing.T) {
 	}
 }
 
+func TestNoCureOfLevel1BringsBackAKeyWhoseRevokerHomeHasForgotten(t *testing.T) {
+	d := beforeDisasterIn(t, ledgertest.NewAtLevel1(2))
+	stolen := d.loadAdasPurse(60)
+	backup := d.skerry.Books.Clone()
+	d.secondKey().Order(order.RevokeKey{Key: stolen.Secret.Key()})
+	d.announce(d.restore(d.skerry, backup)[0])
+	d.reopen(d.skerry)
+	d.cureEverywhere(1)
+	if d.spends(stolen, 1) {
+		t.Error("the stolen phone spends the purse")
+	}
+}
+
+func TestAConfirmationOfLevel1ListsWhatCameHomeFromAPurse(t *testing.T) {
+	d := beforeDisasterIn(t, ledgertest.NewAtLevel1(2))
+	d.loadAdasPurse(60)
+	d.recallAdasPurse()
+	d.announce(d.NewGeneration(d.holm.ID))
+	page, _, err := d.skerry.View.Confirm(d.Charter, ledger.Page{Peer: d.holm.ID, Outward: true})
+	if err != nil || !slices.Equal(page.Homeward, []certificate.Homeward{{Home: d.ada.Account, Amount: 60}}) {
+		t.Errorf("the page is %+v: %v", page, err)
+	}
+}
+
 // A readCounter counts the lines and the orders that are read.
 type readCounter struct {
 	ledger.Reader
