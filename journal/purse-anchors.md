@@ -35,6 +35,8 @@ Instead an old purse keeps the keys that it has, and takes another only by a lin
 
 - **A freeze was forgotten** (`freeze settle restore:1 recover lift:1 settle`). A word from behind a fence leaves a purse's freeze in place. The purse then took its own freeze for one
   that home knew of, and stopped listing it. The two are now told apart. e1dfa224 has the same fault.
+- **So was another** (`freeze settle rollback:1 backup reopened:2 settle`). The restart of the purse's region hid home's rollback, and home's restatement looked like a true thaw.
+  The purse cannot tell the two apart, so it now lists as doubted any freeze that ended across a restart. The price is one needless question after home's next loss.
 - **A revoked key spent at home** (`load swap restart:1 backup settle thief:1 older:1`). The draft ignored words under void keys, because a cure says all true words again.
   But a loss may come before they arrive. That exception is gone: such a word always leads to a question.
 - **One forged word hid a revocation** (`swaps load cure:1 settle reopened:1 forge:unsigned`). A peer proves that home spoke of a purse by attaching the last word, and that was the thief's.

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/certificate/certificatetest"
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/audit"
 	"kestrelsound.coop/islandline/internal/ledger"
@@ -238,7 +239,9 @@ func TestAFreezeOutlastsAWordFromBehindTheFenceAndAnEarlyLift(t *testing.T) {
 func TestAForgedLoadDoesNotHideAPurseThatHomeLaterForgets(t *testing.T) {
 	d := beforeDisaster(t)
 	thief := d.stolenPhone()
-	d.forgedLoads(1)
+	hers := certificate.Export{Payer: d.ada.Account, Amount: 500, Purpose: certificate.Purse, Keys: []charter.Key{d.ada.Secret.Key(), thief.Secret.Key()}}
+	hers = certificatetest.FoundingLoad(d.skerry.ID, hers) // It opens the very purse that she will found.
+	d.forgeNext(&hers)
 	d.announce(d.Cure(1))
 	d.Settle()
 	d.correct(d.holm)
@@ -247,7 +250,11 @@ func TestAForgedLoadDoesNotHideAPurseThatHomeLaterForgets(t *testing.T) {
 	d.ada.Order(order.RevokeKey{Key: thief.Secret.Key()})
 	d.holm.Unload(d.skerry.Load(d.holm, certificate.Controls))
 
-	d.recover(d.skerry, backup)
+	d.announce(d.restore(d.skerry, backup)[0])
+	if plan := d.plan(d.skerry); len(plan.Stops) != 1 {
+		t.Errorf("sound keys have signed for the revocation, and the plan is %+v", plan)
+	}
+	d.correct(d.skerry)
 	_ = tries(thief, d.ben)
 	d.ends(100, 100, 100)
 }

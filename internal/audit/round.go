@@ -146,7 +146,7 @@ func (d *Draft) draftCorrections(region charter.RegionID) {
 	}
 	d.Stops = slices.Clone(d.Plan.Stops)
 	for _, stop := range d.Plan.UnprovedStops {
-		switch d.ask(Question{Name: nameFor(stop), Kind: UnprovedStop, Account: stop.Account, Why: "it rests on keys that are now void", Stop: &stop}) {
+		switch d.ask(Question{Name: nameFor(stop), Kind: UnprovedStop, Account: stop.Account, Why: "it rests on keys that are now void, or on a freeze that a registrar may have lifted", Stop: &stop}) {
 		case Approve:
 			d.Stops = append(d.Stops, stop)
 		case Waive:

@@ -103,7 +103,7 @@ var obstacleAdvice = map[audit.Obstacle]string{
 
 var questionAdvice = map[audit.QuestionKind]string{
 	audit.UnprovedCorrection: "LEFT OUT, since nothing that this region signed with keys still in force bears them out. If keys were stolen, a thief may have made them: ask each member who would be charged. To approve all the credits, add --unproved.",
-	audit.UnprovedStop:       "LEFT OUT, since these rest on keys that are now void. Until they are made, a stolen phone may spend here. If the region has only rotated its keys, add --unproved. If they were stolen, these may be a thief's.",
+	audit.UnprovedStop:       "LEFT OUT, since these rest on keys that are now void, or on a freeze that a registrar may have lifted. Until they are made, a stolen phone may spend here. If the region has only rotated its keys, add --unproved. If they were stolen, these may be a thief's.",
 	audit.UnprovedAdjustment: "LEFT OUT, since these would move a member's money on another region's word. Ask the member, and that region's trustees.",
 	audit.PurseDebt:          "LEFT OUT, since only the other region says that these purses are in debt. If the trustees booked those debts there, add --spent-loads.",
 	audit.Shortfall:          "SHORT: these payers hold too little, and only what they hold is taken. Wait until they have more, or advance the rest if you trust them to repay. A purse's advance is collected out of what it has sent home.",
