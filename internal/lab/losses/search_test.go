@@ -18,8 +18,8 @@ var (
 )
 
 func TestMain(m *testing.M) {
-	debug.SetGCPercent(1600)      // A story leaves nothing behind, so the heap is tiny.
-	debug.SetMemoryLimit(1 << 30) // But a collector that is starved takes garbage for live, and would aim at 17 times that.
+	debug.SetGCPercent(1600)        // A story leaves nothing behind, so the heap is tiny.
+	debug.SetMemoryLimit(512 << 20) // But a collector that is starved takes garbage for live, and would aim at 17 times that.
 	os.Exit(m.Run())
 }
 
