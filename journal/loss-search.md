@@ -37,6 +37,9 @@ Each of these passed the rules' own tests. `testdata/stories.txt` keeps them.
 | `recall home ask restart:1` | Her own homecoming came back stranded after the recall, and stayed abroad |
 | `keys reopened:2 load settle rollback:1 ask` | A recall from an earlier generation never outranked a load that it followed |
 | `keys freeze settle restore:1 recover lift:1 settle` | A freeze was forgotten |
+| `debt freeze settle rollback:1 backup reopened:2 settle` | A home that was rolled back thawed the purse, and so erased the only record of a freeze |
+| `theft mint:listed ask cure:1 forge-recall correct:2` | A forged load that had been undone still held a true recall back |
+| `allowance spend:1 home restart:1 ask` | The deep audit accused a sound sweep of a homecoming that had come back |
 | `newcomer load swap restart:1 backup settle thief:1 older:1` | Home forgot the purse, and a revoked key spent at home |
 | `ambush swaps load cure:1 settle reopened:1 forge:unsigned` | The same, once a forged word had followed the true one |
 | `legacy control:2 rollback:2 purse runbook` | The deep audit accused a sound correction of level 1, once the member had a newer purse |
@@ -57,7 +60,7 @@ Three families now open after a loss. In one of them it is two moves long.
 | A recall made at level 1 may be lost in a restart at level 1 | That level's rules are frozen |
 | After a change of keys or of level, or a forged word, a load may be at home | The purse may have been retired |
 
-The oracle was wrong twice. It forgot that home may have paid for what a purse spent. And its treasurer gave all unclaimed money to the buyer,
+The oracle was wrong three times. It forgot that home may have paid for what a purse spent, and that level 1 returns home's duplicate to the purse. And its treasurer gave all unclaimed money to the buyer,
 where the runbook has him ask the payers: a trader's refund of a forged payment is then the trader's.
 
 It does not judge consensus, disks, couriers or the command line. It has one buyer, one purse and one sale.

@@ -211,8 +211,8 @@ func (w *world) judgePurse() {
 		if t.signed.Region == holder {
 			least -= t.amount
 		}
-		if t.signed.Region == holder && t.verb == "sale" && asked > 0 {
-			most += t.amount // It may have been given back since.
+		if t.signed.Region == holder && t.verb == "sale" && (asked > 0 || t.level1 && len(w.all("sale")) > 1) {
+			most += t.amount // It may have been given back since. Level 1 gives the purse home's payment of the sale too.
 		}
 	}
 	switch {
