@@ -18,6 +18,8 @@ const (
 	portsPerRegion = 16
 	lowestPort     = 8192
 	portBlocks     = 512
+	// browsersRefuse is the only one of the Fetch standard's "bad ports" in that range. It begins a block.
+	browsersRefuse = 10080
 )
 
 // ClaimPorts finds a free block. Holding the UDP port of the same number keeps
@@ -25,6 +27,9 @@ const (
 func ClaimPorts() (first int, claim io.Closer, err error) {
 	for _, block := range rand.Perm(portBlocks) {
 		first := lowestPort + block*portsPerRegion
+		if first == browsersRefuse {
+			continue
+		}
 		claim, err := net.ListenPacket("udp", loopback(first))
 		if err != nil {
 			continue
