@@ -187,6 +187,7 @@ The fixes of the correctness round were each given to a reader who had not writt
 - [Review: old disks, marks, two histories and leavers](reviews/old-disks.md)
 - [Review: named revocations, through restores, rotations and cures](reviews/named-revocations.md)
 - [An independent review of the wallet and the till](reviews/pages.md)
+- [Review: the reworked pages, tried in two browsers](reviews/pages-in-two-browsers.md)
 - [An independent review of patches, the richer mark and recovery copies](reviews/patches-marks-and-recovery-copies.md)
 - [An independent review of rot, copies and repair](reviews/repair.md)
 - [Restores, long outages and the charter: an independent review](reviews/restores-and-charters.md)

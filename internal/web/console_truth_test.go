@@ -1,15 +1,14 @@
 package web_test
 
 import (
-	"bytes"
-	"encoding/json"
 	"os"
 	"path/filepath"
 	"testing"
 
-	"filippo.io/age"
+	"golang.org/x/text/encoding/unicode"
 
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/home"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -70,11 +69,20 @@ func TestAnOfficerSignsInWithALockedKey(t *testing.T) {
 }
 
 func lockedKey(t *testing.T, secret *charter.Secret, passphrase string) (path string) {
-	var locked bytes.Buffer
-	sealer := must(age.Encrypt(&locked, must(age.NewScryptRecipient(passphrase))(t)))(t)
-	must(sealer.Write(must(secret.MarshalText())(t)))(t)
-	check(t, sealer.Close())
 	path = filepath.Join(t.TempDir(), "officer.key")
-	check(t, os.WriteFile(path, must(json.Marshal(object{"key": secret.Key(), "locked": locked.Bytes()}))(t), 0o600))
+	check(t, must(home.KeyFile{Secret: secret}.Lock(passphrase))(t).Create(path))
 	return path
+}
+
+// PowerShell's ">" writes such a file, and the command line reads it.
+func TestAnOfficerSignsInWithAKeyFileInUTF16(t *testing.T) {
+	w := calm(t)
+	for _, ends := range []unicode.Endianness{unicode.LittleEndian, unicode.BigEndian} {
+		plain, path := must(os.ReadFile(w.KeyFile("skerry-registrar-1")))(t), filepath.Join(t.TempDir(), "officer.key")
+		check(t, os.WriteFile(path, must(unicode.UTF16(ends, unicode.UseBOM).NewEncoder().Bytes(plain))(t), 0o600))
+		console := newDevice(t)
+		console.open(w.front(w.skerry) + "/console")
+		console.signIn(path)
+		console.see("Invite a member")
+	}
 }

@@ -36,6 +36,10 @@ func (w *world) newFirefox(t *testing.T) tab {
 	profile := t.TempDir()
 	check(t, installAuthority(profile, w.AuthorityFile()))
 	check(t, os.WriteFile(filepath.Join(profile, "user.js"), w.firefoxSettings(t), 0o600))
+	// Its toolbars would keep the window wider than a phone.
+	check(t, os.Mkdir(filepath.Join(profile, "chrome"), 0o700))
+	bare := `:root { min-width: 0 !important } #navigator-toolbox { display: none !important }`
+	check(t, os.WriteFile(filepath.Join(profile, "chrome", "userChrome.css"), []byte(bare), 0o600))
 	firefox := exec.Command(cmp.Or(os.Getenv("FIREFOX"), "firefox-esr"), "--headless", "--marionette", "--no-remote", "--profile", profile)
 	firefox.Env = append(os.Environ(), "HOME="+profile, "TZ="+zoneOfNoon())
 	firefox.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
@@ -52,7 +56,10 @@ func (w *world) newFirefox(t *testing.T) tab {
 	m := must(dialMarionette(ctx, profile))(t)
 	t.Cleanup(func() { m.conn.Close() })
 	check(t, m.ask(ctx, "NewSession", object{"acceptInsecureCerts": false}, nil))
-	return tab{t, m, context.Background()}
+	check(t, m.ask(ctx, "SetWindowRect", object{"width": 360, "height": 740}, nil))
+	phone := tab{t, m, context.Background()}
+	phone.await(`return innerWidth === 360`)
+	return phone
 }
 
 // firefoxSettings gives the islands' names to this machine, and sends whatever else Firefox asks for to a dead end.
@@ -76,7 +83,7 @@ func (w *world) firefoxSettings(t *testing.T) (settings []byte) {
 		"network.trr.mode": 5, "network.dns.disablePrefetch": true, "network.dns.native_https_query": false,
 		"network.connectivity-service.enabled": false, "network.captive-portal-service.enabled": false,
 		"datareporting.policy.dataSubmissionEnabled": false, "datareporting.healthreport.uploadEnabled": false,
-		"dom.ipc.processPrelaunch.enabled": false,
+		"dom.ipc.processPrelaunch.enabled": false, "toolkit.legacyUserProfileCustomizations.stylesheets": true,
 	}) {
 		settings = fmt.Appendf(settings, "user_pref(%q, %s);\n", name, must(json.Marshal(value))(t))
 	}

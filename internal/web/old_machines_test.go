@@ -84,3 +84,18 @@ func TestADeviceThatHasSeenARestoreStopsTheOldMachinesAndBelievesNothingOfThem(t
 	w.restoreSkerry(t, "backup")
 	till.see("Live", "takes no payments just now", "No payments yet")
 }
+
+// The charter came from a restored machine, and the list of amendments from an old one.
+func TestARestoreIsAskedAfterUntilItsAmendmentHasCome(t *testing.T) {
+	w := calm(t)
+	phone := newDevice(t)
+	phone.open(w.front(w.skerry))
+	begun := phone.await(`const { Restores } = await import("/lib/restores.js"), { Shelf } = await import("/lib/shelf.js");
+		const restores = await Restores.open(await Shelf.open("a network")), region = { id: 1, generation: 1 };
+		const amendment = btoa("heading\n" + JSON.stringify({ number: 1, fence: 7, region }) + "\n\nsignatures");
+		for (const notices of [[], [amendment]]) await restores.learn({ ask: async () => ({ notices }) }, { amendments: 1, regions: [region] });
+		return restores.begun(region) + ", " + restores.isNews(region)`)
+	if begun != "1, false" {
+		t.Errorf("the generation that has begun, and whether it is still news: %s", begun)
+	}
+}

@@ -20,3 +20,22 @@ func TestARemovalIsGivenAgainThoughItsLossIsLearntDuringAnothersCheck(t *testing
 		return true`)
 	ada.await(`return window.removedAgain`)
 }
+
+// A line may be the last that is heard of a region, with no reading of the account after it.
+func TestARemovalAndAFreezeAreRememberedFromTheirLinesAlone(t *testing.T) {
+	w := calm(t)
+	phone := newDevice(t)
+	phone.open(w.front(w.skerry))
+	kept := phone.await(`const { Safeguards } = await import("/wallet/safeguards.js"), { Shelf } = await import("/lib/shelf.js");
+		const shelf = await Shelf.open("a network"), summary = { seq: 1, state: "open", keys: [{ key: "own" }, { key: "stolen" }] };
+		const home = Object.assign(new EventTarget(), { address: "ada", summary, lines: [] });
+		new Safeguards({ network: { shelf }, home, key: { id: "own" } });
+		home.dispatchEvent(new Event("change"));
+		home.lines.push({ seq: 2, kind: "key_revoked", memo: "stolen" }, { seq: 3, kind: "frozen" });
+		home.dispatchEvent(new Event("change"));
+		const { removed, frozenIn } = await shelf.update("safeguards/ada/own", (seen) => seen);
+		return JSON.stringify({ removed, frozenIn })`)
+	if want := `{"removed":["stolen"],"frozenIn":""}`; kept != want {
+		t.Errorf("the wallet keeps %s, want %s", kept, want)
+	}
+}

@@ -169,3 +169,24 @@ func (w *world) register(t *testing.T, region *localnet.Region, body order.Body)
 	t.Helper()
 	must(region.Client().As(region.Registrars[0]).Send(t.Context(), charter.Treasury, order.NewID(), body))(t)
 }
+
+// The recall still empties the purse, so she must not set out counting on both sums.
+func TestARecallIsShownThoughALoadFollowsIt(t *testing.T) {
+	w := rough(t)
+	ada := w.enrol(t, w.skerry, "Ada")
+	ada.canTravel()
+	ada.loadPurse(w.holm, "40")
+	ada.see("Holm Ready to spend there 40.00")
+	w.cutOff(w.skerry)
+	ada.leave(w.holm)
+	ada.sendPurseHome("Asked for")
+	ada.sendAhead("7.00")
+	ada.press("Close")
+	ada.sumsAre("53.00", "40.00", "7.00")
+	ada.see("History", "Sent on its way", "Asked home")
+
+	sail(t, w.skerry, w.holm)
+	sail(t, w.holm, w.skerry)
+	ada.sumsAre("93.00", "7.00")
+	ada.lacks("Asked home")
+}

@@ -126,3 +126,20 @@ func TestATillDoesNotAskForARefundThatTheTrusteesMayHaveMade(t *testing.T) {
 	till.see("May have been taken back", "Corrections have charged 20.00 KSD today")
 	till.lacks("overpaid")
 }
+
+func TestMemosThatASpreadsheetKnowsAsValuesStayText(t *testing.T) {
+	w := calm(t)
+	ada, bram := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.skerry, strings.Repeat("Bram and daughters ", 4))
+	till := bram.tab
+	till.open(bram.origin + "/till")
+	till.press("Take payments into")
+	want := []string{"", "'true", "'FALSE", "'#N/A", "'#DIV/0!", "true cod"}
+	for _, memo := range want[1:] {
+		w.pays(ada, bram, 1_00, strings.TrimPrefix(memo, "'"))
+	}
+	till.see("5 payments")
+	if got := column(till.download(), "memo"); !slices.Equal(got, want) {
+		t.Errorf("the memos are %q, want %q", got, want)
+	}
+	till.await(`const { scrollWidth, clientWidth } = document.querySelector(".shopfront .badge"); return scrollWidth <= clientWidth`)
+}

@@ -7,8 +7,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 | Kind | Fixed | Open | Limits |
 |---|---|---|---|
-| Money or keys lost, doubled or taken | 97 | 0 | 4 |
-| Wrong answers | 175 | 0 | 1 |
+| Money or keys lost, doubled or taken | 98 | 0 | 4 |
+| Wrong answers | 176 | 0 | 1 |
 | Crashes, hangs, and what stays stuck | 91 | 8 | 0 |
 | Security | 73 | 3 | 0 |
 | Under load | 11 | 1 | 0 |
@@ -82,6 +82,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A third region's void refund is not collected from a purse that has gone home](a-third-regions-void-is-not-collected-from-a-purse-that-went-home.md)
 - [A trader's refund of a stolen payment was repaid too](a-traders-refund-of-a-stolen-payment-was-repaid-too.md)
 - [A void refund was not collected from a purse that had gone home](a-void-was-not-collected-from-a-purse-that-went-home.md)
+- [A wallet forgot a removal that it had shown](a-wallet-forgot-a-removal-that-it-had-shown.md)
 - [An answer about a corrected credit named no purse](an-answer-about-a-corrected-credit-named-no-purse.md)
 - [An old excuse let two old disks erase a payment](an-excuse-outlived-its-occasion.md)
 - [A cure for stolen keys freezes the purse of a forgotten account](cure-freezes-a-forgotten-accounts-purse.md)
@@ -140,6 +141,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [After a rollback, a correction paid or charged a stranger](a-correction-paid-a-stranger-after-a-rollback.md)
 - [A correction paid a sale that a purse had paid since the restore](a-correction-pays-a-sale-that-a-purse-has-paid.md)
 - [A debt to the treasury after a restore was never collected](a-debt-to-the-treasury-is-never-collected.md)
+- [A device never learnt of a restore if an old machine answered its second question](a-device-never-learnt-of-a-restore-if-an-old-machine-answered.md)
 - [A device that had not read its rights said "Not confirmed yet" for ever](a-device-that-had-not-read-its-rights-left-an-order-in-doubt.md)
 - [A disputed node answered again once it was put back on the previous release](a-disputed-node-answered-once-put-back.md)
 - [A drive that was unloaded at a relay parted an export from its cancel](a-drive-unloaded-at-a-relay-parted-an-export-from-its-cancel.md)

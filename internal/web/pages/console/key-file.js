@@ -12,12 +12,18 @@ import { isKey, keyFromSeed } from "/lib/keys.js";
  */
 export async function readKeyFile(file, passphrase) {
   /** @type {{ secret?: string, locked?: string, key?: string }} */
-  const { secret, locked, key: named } = (await new Response(file).json().catch(console.debug)) ?? {};
+  const { secret, locked, key: named } = (await textOf(file).then(JSON.parse).catch(console.debug)) ?? {};
   const seed = locked ? await unlock(file.name, locked, passphrase) : secret;
   if (!isKey(seed)) throw new Error(`${file.name} is not a key file. Choose the one whose name ends in .key.`);
   const key = await keyFromSeed(seed);
   if (locked && key.id !== named) throw new Error(`${file.name} is damaged: its secret is not that of its key.`);
   return key;
+}
+
+/** As the command line does, it takes UTF-8, or UTF-16 that has its byte order mark. @param {File} file */
+async function textOf(file) {
+  const bytes = new Uint8Array(await file.arrayBuffer());
+  return new TextDecoder({ 0xff: "utf-16le", 0xfe: "utf-16be" }[bytes[0]] ?? "utf-8").decode(bytes);
 }
 
 /**

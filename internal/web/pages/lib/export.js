@@ -14,15 +14,17 @@ export async function exportScreen(app, { address, id }, signal) {
   // A receipt shows that the money has left, without waiting for a second answer. A mere link shows nothing.
   const left = app.outbox.entries.some(({ receipt }) => receipt?.export === id);
   const asking = h("p", "Asking where it has got to…");
-  const status = h("div.stack", { role: "status" }, left ? verdict("wait", "Sent", asking) : asking);
+  let known = left && verdict("wait", "Sent");
+  const status = h("div.stack", { role: "status" }, known, asking);
   const actions = h("div.stack");
   let state;
   poll(signal, 1000, async () => {
     const sent = await readExport(account, id).catch((problem) => {
-      if (declined(problem)) show(status, note("wait", problem.message));
+      show(status, !declined(problem) && known, note("wait", problem.message));
       throw problem;
     });
-    show(status, journey(account, sent), particulars(sent));
+    known = h("div.stack", journey(account, sent), particulars(sent));
+    show(status, known);
     // The first screen must know as much, though the island may be out of reach by then.
     if (sent.state !== state) account.refresh().catch(console.debug);
     state = sent.state;
@@ -77,7 +79,7 @@ function journey(account, sent) {
     refunded: [
       "plain",
       "Returned",
-      `${sentence(sent.words.replace("returned: ", ""))} The money came back to your account.`,
+      `${sentence(sent.words.replace("returned: ", ""))} The money came back to your ${account.summary?.home ? "purse" : "account"}.`,
     ],
   }[sent.held ? "held" : sent.state];
   const step = (state, text, detail) => h(`li.${state}`, h("b", text), h("small", detail));

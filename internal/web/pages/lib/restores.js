@@ -51,13 +51,15 @@ export class Restores {
    * Fetches and keeps a region's amendments, if its charter shows a new generation anywhere.
    *
    * @param {any} region
-   * @param {{ regions: { id: number, generation?: number }[] }} charter
+   * @param {{ amendments: number, regions: { id: number, generation?: number }[] }} charter
    */
   async learn(region, charter) {
     if (!charter.regions.some((entry) => this.isNews(entry))) return;
     /** @type {{ notices: string[] }} */
     const { notices } = await region.ask("/v1/notices");
     const documents = notices.map((notice) => new TextDecoder().decode(fromBase64(notice)));
+    // An old machine may have given the list. The generation then stays news, and the next answer has it asked for again.
+    if (!documents.some((document) => readAmendment(document).number >= charter.amendments)) return;
     const longer = (kept = documents) => (kept.length > documents.length ? kept : documents);
     await this.#shelf.update("amendments", longer);
     await this.#recall();

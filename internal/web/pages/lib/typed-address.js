@@ -43,8 +43,9 @@ export function checkedAddress(network, input, signal) {
  * @returns {Promise<string>}
  */
 async function lookUp(network, text) {
-  const { region } = await network.find(text);
+  const { region, number } = await network.find(text);
   const { address } = await network.here.ask(`/v1/payees/${encodeURIComponent(text)}`);
+  if (number === 0) throw new Error("That is a treasury, which takes no devices. Your address is under your balance.");
   if (region === network.here) return address;
   throw new Error(`That account is on ${region.title}. Set this device up at ${region.doors[0]}${location.pathname}.`);
 }

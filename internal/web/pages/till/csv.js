@@ -6,10 +6,11 @@ import * as money from "/lib/money.js";
 const defused = (text) => text.replace(/(^|;)(?=[\s"]*[=+\-@＝＋－＠])/g, "$1'");
 // It also makes 7 of "007", a date of "1/2" or "March 3", and 100000 of "1e5". A short whole number comes to no harm.
 const looksLikeValue = /^(?![1-9]\d{0,10}$)(?=.*\d)([\s\d.,:/%$€£()+-]|e|[ap]m|(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*(?![a-z]))+$/i;
+const looksLikeConstant = /^\s*(true|false|#n\/a|#[a-z/0]+[!?])\s*$/i;
 
 function cell(text = "") {
   const safe = defused(text);
-  return `"${looksLikeValue.test(safe) ? "'" : ""}${safe.replaceAll('"', '""')}"`;
+  return `"${looksLikeValue.test(safe) || looksLikeConstant.test(safe) ? "'" : ""}${safe.replaceAll('"', '""')}"`;
 }
 
 // Sweden writes dates as ISO 8601 does, and with the space that spreadsheets know.

@@ -12,7 +12,7 @@ const mostShown = 200;
 
 export function takings(day, signal) {
   return live(h("section.stack.takings"), day, signal, () => {
-    if (!day.whole) return h("p.loading", "Adding up the day…");
+    if (!day.whole) return notAddedUp(day.account);
     const { sales, refunds, totals } = day;
     const mayRefund = day.account.spends && !day.account.removed && day.account.summary.state !== "frozen";
     const row = (line) => saleRow(line, refunds.get(line.seq) ?? 0, mayRefund);
@@ -38,6 +38,12 @@ export function takings(day, signal) {
       h("button.quiet", { onclick: () => download(day) }, "Download today as CSV"),
     ];
   });
+}
+
+function notAddedUp({ removed, contact, region }) {
+  if (removed) return h("p.aside", "This device can no longer see the takings.");
+  if (contact === "unreachable") return note("wait", `The day cannot be added up until ${region.title} answers.`);
+  return h("p.loading", "Adding up the day…");
 }
 
 function saleRow(line, refunded, mayRefund) {

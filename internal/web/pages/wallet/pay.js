@@ -202,6 +202,6 @@ export function receive({ home }) {
       h("p.code.large", home.address),
       copyButton("Copy the address", home.address),
     ),
-    h("p.aside", "Anyone on any island can pay this address. It gives away nothing else."),
+    h("p.aside", `Anyone on any island can pay this address. Members on ${home.region.title} who have it can see your name.`),
   ];
 }

@@ -43,6 +43,8 @@ export function whyUnread(wallet, { region, contact }) {
     return ["This device may no longer use it", "This device has been removed from the account, and may not use its purse."];
   if (!hasArrived && moves.at(-1)?.state === "refunded")
     return ["Its load came back", `The money that you sent to ${there} came back to your account.`];
+  if (!hasArrived && home.summary?.pending.some((/** @type {any} */ { id, held }) => held && id === moves.at(-1)?.id))
+    return ["Held by a cap", `The money has reached ${there}, which has a cap on what it takes from ${home.region.title}.`];
   if (!hasArrived && moves.at(-1)?.state === "pending")
     return ["Waiting to hear", `The money has left ${home.region.title}, which has yet to hear that it reached ${there}.`];
   if (isSilent) return ["Out of reach from here", `${there} cannot be reached from here, and only it knows what a purse there holds.`];
@@ -115,6 +117,8 @@ export function describeRecall(wallet, { region, account, contact }) {
   const { recalled = 0 } = entryFor(wallet.home, region) ?? {};
   const asked = Math.max(recalled, ...recalls.map(({ receipt }) => receipt.time));
   const isEmpty = contact === "live" && account.summary.balance === 0;
-  if (!asked || isEmpty || movesWith(wallet, region).some(({ time }) => time > asked)) return undefined;
+  // A later load does not stop the recall, whose answer comes no later than the load's.
+  const isOver = movesWith(wallet, region).some(({ time, state }) => time > asked && (state === "received" || state === "imported"));
+  if (!asked || isEmpty || isOver) return undefined;
   return `Asked home ${moment(asked)}. Nothing has come yet`;
 }

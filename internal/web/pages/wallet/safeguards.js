@@ -20,11 +20,13 @@ const lookEvery = 2000;
  * @property {string} [frozenIn] the history in which it was frozen, until it is seen to be thawed there
  */
 
+/** @typedef {{ seq: number, kind: string, memo: string, history?: string }} Line */
+
 export class Safeguards extends EventTarget {
   /** @type {Seen | undefined} */
   #seen;
-  /** @type {unknown} */
-  #noted;
+  /** @type {{ summary?: unknown, newest?: unknown }} */
+  #noted = {};
   #wallet;
 
   /** It works for as long as the page is open, and asks the region nothing unless a key has come back. @param {any} wallet */
@@ -49,18 +51,24 @@ export class Safeguards extends EventTarget {
 
   async #note() {
     const { summary, lines } = this.#wallet.home;
-    if (!summary || summary === this.#noted) return;
-    this.#noted = summary;
+    // A line may be the last that is heard of a region, and is what a backup is likeliest to lack.
+    /** @type {Line[]} */
+    const notes = lines.filter((/** @type {Line} */ { kind }) => ["key_revoked", "frozen", "thawed"].includes(kind));
+    const newest = notes.at(-1);
+    if (!summary || (summary === this.#noted.summary && newest === this.#noted.newest)) return;
+    this.#noted = { summary, newest };
     const [history, keys] = [summary.history ?? "", keysOf(summary)];
-    /** @type {string[]} */
-    const told = lines.flatMap((/** @type {any} */ line) => (line.kind === "key_revoked" ? [line.memo] : []));
+    const told = notes.flatMap(({ kind, memo }) => (kind === "key_revoked" ? [memo] : []));
+    const later = notes.findLast((line) => line.kind !== "key_revoked" && line.seq > summary.seq && (line.history ?? "") === history);
+    const isFrozen = (later?.kind ?? summary.state) === "frozen";
     await this.#update((seen) => {
       const isSameHistory = seen.history === history;
-      if (isSameHistory && seen.seq > summary.seq) return seen; // Another tab has seen more.
+      const removed = [...new Set([...seen.removed, ...told])];
+      if (isSameHistory && seen.seq > summary.seq) return { ...seen, removed }; // Another tab has seen more.
       const gone = isSameHistory ? seen.keys.filter((key) => !keys.includes(key)) : [];
       const stillFrozenIn = seen.frozenIn === history ? undefined : seen.frozenIn;
-      const frozenIn = summary.state === "frozen" ? history : stillFrozenIn;
-      return { history, seq: summary.seq, keys, removed: [...new Set([...seen.removed, ...gone, ...told])], frozenIn };
+      const frozenIn = isFrozen ? history : stillFrozenIn;
+      return { history, seq: summary.seq, keys, removed: [...new Set([...removed, ...gone])], frozenIn };
     });
   }
 
