@@ -13,10 +13,10 @@ Each was a sample of a kind, so each kind now has one reader or one check.
 
 It costs a request for each 1,000 lines of history, and a payroll can no longer be queued while the region is down, except with `--again`.
 Two runs at once of the same rows take one id. Two different files with a row in common, sent in the same moment from two machines, are not caught: only a rule in the ledger could do that.
-At first any row that had been paid stopped the file. That refused week 2's wages for one allowance whose memo never changes. So each earlier payroll is compared as a whole, and is another period's
-if at least as many payees' memos have a new month or number as there are rows unchanged. New amounts, payees and words count for nothing, since those are how a file is corrected.
-Counting any new memo was tried, and paid a row twice when the only other row had been replaced. The cost that remains: correct the month in half of a paid file, and it is a new one.
-`--period` goes into the memo, so next month's wages are other rows, and the payee sees which month.
+Any row that has been paid stops the file. That refuses week 2's wages for one allowance whose memo never changes, until the clerk names the week with `--period`.
+Guessing the period from the memos was tried twice, and lost. Counting any new memo paid a row twice when the only other row had been replaced.
+Counting memos with a new month or number did so when an invoice's number was corrected. No rule on memos can tell a corrected file from the next one, and a refusal costs less than a second payment.
+`--period` goes into the memo, so next month's wages are other rows, and the payee sees which month. It is in brackets, since as plain words it hid the rows from a second run that left the flag out.
 
 ## A deadline by default
 

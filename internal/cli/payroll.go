@@ -115,7 +115,7 @@ func (s *session) readPayroll(path, period string, region *charter.Region) (payr
 	}
 	for _, row := range rows {
 		share, err := s.parseShare(region, row)
-		share.Memo = strings.TrimSpace(share.Memo + " " + period)
+		share.Memo = withPeriod(share.Memo, period)
 		err = cmp.Or(err, checkText("memo", share.Memo))
 		if earlier := p.lineOf[sameRow(share)]; err == nil && earlier != 0 {
 			err = fmt.Errorf("it repeats line %d; if both are meant, give them different memos", earlier)

@@ -3,9 +3,10 @@ package cli
 import (
 	"cmp"
 	"crypto/sha256"
-	"fmt"
 	"maps"
+	"regexp"
 	"slices"
+	"strings"
 	"time"
 
 	"kestrelsound.coop/islandline/charter"
@@ -17,9 +18,24 @@ import (
 // for a payroll's rows. It covers a yearly payment, and keeps the search from growing for ever.
 const repeatWindow = 400 * 24 * time.Hour
 
+var (
+	// datePart matches what differs between 2031-05 and 2031/5.
+	datePart = regexp.MustCompile(`[-/.]0*(\d)`)
+	// periodMark matches what withPeriod adds.
+	periodMark = regexp.MustCompile(`\[[^[]*\]$`)
+)
+
+// withPeriod brackets the period, so that the row is still known if its file is run again without one.
+func withPeriod(memo, period string) string {
+	if period = strings.Trim(period, " []"); period != "" {
+		memo += " [" + period + "]"
+	}
+	return strings.TrimSpace(memo)
+}
+
 // sameRow returns what two rows share if they are one payment.
 func sameRow(share order.Share) order.Share {
-	share.Memo = plainWords(share.Memo)
+	share.Memo = datePart.ReplaceAllString(plainWords(share.Memo), "-$1")
 	return share
 }
 
@@ -48,21 +64,17 @@ func (s *session) guardRepeat(payer *actor, p payroll, flags orderFlags) (orderF
 	if flags.ID == nil {
 		flags.unused, err = s.unusedID(payer, unsent.Order)
 	}
-	var earlier []paidOrder
+	var repeated map[int]client.Line
 	if err == nil {
-		earlier, err = s.paidToPayees(payer, p, flags.ID)
+		repeated, err = s.paidRows(payer, p, flags.ID)
 	}
 	if err != nil {
 		return flags, s.explainUnsent(err, unsent, twin != nil, flags.ID != nil)
 	}
-	repeated, standing := p.compare(earlier)
 	if len(repeated) > 0 {
 		return flags, usagef("this account has already paid %d of the %s in %s:\n%sThis run paid nothing.",
 			len(repeated), count(len(p.Shares), "row"), p.path, s.listPaid(repeated)).
-			hinting("delete those rows; or for the same wages of another month, name it with --period; or to pay them twice, add --again")
-	}
-	if len(standing) > 0 {
-		fmt.Fprintf(s.stderr, "By its memos %s is a new payroll. These rows were in an earlier one too:\n%s", p.path, s.listPaid(standing))
+			hinting("delete those rows; or if they are due again in a new month or week, name it with --period; or to pay them twice, add --again")
 	}
 	return flags, nil
 }
@@ -82,15 +94,11 @@ func (s *session) unusedID(payer *actor, o order.Order) (order.ID, error) {
 	}
 }
 
-// paidToPayees returns what the payroll's payees have been paid lately, newest first, or nothing if the order is only being retried.
-func (s *session) paidToPayees(payer *actor, p payroll, retried *order.ID) (earlier []paidOrder, err error) {
-	payees := map[charter.AccountID]bool{}
-	for _, share := range p.Shares {
-		payees[share.To] = true
-	}
+// paidRows returns the newest payment of each line of the file that has one, or nothing if the order is only being retried.
+func (s *session) paidRows(payer *actor, p payroll, retried *order.ID) (map[int]client.Line, error) {
+	paid := map[int]client.Line{}
 	query := client.HistoryQuery{NewestFirst: true, Limit: client.MaxPage}
 	var newest charter.Time
-	var last order.ID
 	for {
 		history, err := payer.History(s.patience(), payer.account, query)
 		if err != nil {
@@ -105,19 +113,21 @@ func (s *session) paidToPayees(payer *actor, p payroll, retried *order.ID) (earl
 			}
 			recent = true
 			to, err := s.charter.ParseAddress(line.Counterparty)
-			if line.Kind != client.KindPaid || err != nil || to.Region != payer.region.ID || !payees[to.Account] {
+			if line.Kind != client.KindPaid || err != nil || to.Region != payer.region.ID {
 				continue
 			}
 			if retried != nil && line.Order == *retried {
 				return nil, nil
 			}
-			if len(earlier) == 0 || line.Order != last {
-				earlier, last = append(earlier, paidOrder{}), line.Order
+			for _, memo := range []string{line.Memo, periodMark.ReplaceAllString(line.Memo, "")} {
+				at := p.lineOf[sameRow(order.Share{To: to.Account, Amount: -line.Amount, Memo: memo})]
+				if _, newer := paid[at]; at != 0 && !newer {
+					paid[at] = line
+				}
 			}
-			earlier[len(earlier)-1][sameRow(order.Share{To: to.Account, Amount: -line.Amount, Memo: line.Memo})] = line
 		}
 		if !history.More || !recent {
-			return earlier, nil
+			return paid, nil
 		}
 	}
 }

@@ -8,7 +8,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Kind | Fixed | Open | Limits |
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 98 | 0 | 4 |
-| Wrong answers | 176 | 0 | 1 |
+| Wrong answers | 177 | 0 | 1 |
 | Crashes, hangs, and what stays stuck | 91 | 8 | 0 |
 | Security | 73 | 3 | 0 |
 | Under load | 11 | 1 | 0 |
@@ -163,6 +163,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A node that had mended its log set the region's elapsed time back to nothing](a-mended-node-set-the-regions-clock-to-nothing.md)
 - [A new recall was taken for an old one after a rollback](a-new-recall-was-dropped-after-a-rollback.md)
 - [A payment was refunded twice across a restore](a-payment-was-refunded-twice-across-a-restore.md)
+- [A payroll's row was paid again, though nobody had said so](a-payroll-row-was-paid-again-unasked.md)
 - [A purse paid a sale that a correction had already paid](a-purse-paid-a-sale-that-a-correction-had-paid.md)
 - [A recall that more than 64 loads had overtaken sent nothing](a-recall-behind-many-loads-sends-nothing.md)
 - [A recall was dropped after a rollback and a cure](a-recall-can-be-dropped-after-a-rollback-and-a-cure.md)
