@@ -26,6 +26,9 @@ func (e *Export) Level() charter.Level {
 func (Recall) Level() charter.Level { return charter.Level2 }
 
 // Level returns the lowest level whose programs can read the record.
+func (Switched) Level() charter.Level { return charter.Level2 }
+
+// Level returns the lowest level whose programs can read the record.
 func (v VisitorChange) Level() charter.Level { return levelOf(v.anchored()) }
 
 // Level returns the lowest level whose programs can read the record.

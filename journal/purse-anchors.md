@@ -29,7 +29,7 @@ All three proofs assumed that a region's keys can give a purse a key.
 ## The switch
 
 The first design retired every purse of level 1 at the switch. That would have emptied each traveller's purse on a day that she did not choose, perhaps weeks before home heard of it.
-Instead an old purse keeps the keys that it has, and takes another only by a link. It is retired at her next load, recall or allowance, or at the next restart of the pair.
+Instead an old purse keeps the keys that it has, and takes another only by a link, or from [a record that left before its home switched](bugs/keys-of-level-1-do-not-land-after-the-switch.md). It is retired at her next load, recall or allowance, or at the next restart of the pair.
 
 ## What went wrong on the way
 

@@ -14,7 +14,7 @@ var records = []any{
 	certificate.Export{Purpose: certificate.Homecoming}, certificate.Export{Purpose: certificate.Grant},
 	certificate.Export{Purpose: certificate.Refund}, certificate.Export{Purpose: certificate.Adjustment},
 	certificate.CancelRequest{}, certificate.Outcome{}, certificate.Standing{}, certificate.TopUpRequest{},
-	certificate.TopUpDecline{}, certificate.VisitorChange{}, certificate.SendHome{}, certificate.AllRestated{},
+	certificate.TopUpDecline{}, certificate.VisitorChange{}, certificate.SendHome{}, certificate.AllRestated{}, certificate.Switched{},
 	certificate.KeyHistory{}, certificate.NothingLeft{}, certificate.Recall{},
 }
 

@@ -13,12 +13,12 @@ import (
 // archive does not show when a signer was revoked or dismissed, so the audit counts every one there has been.
 
 // readDeed notes the keys that a word in the archive admits to a purse.
-func (d *deep) readDeed(a *account, archived uint64, listed []charter.Key, deed certificate.Deed) {
+func (d *deep) readDeed(a *account, ofLevel1 bool, listed []charter.Key, deed certificate.Deed) {
 	if deed.Anchor(a.row.Home) != a.row.Anchor {
 		return
 	}
 	a.purse.admit(deed.Founders...)
-	if !d.switched.Taken || archived < d.switched.Archived {
+	if ofLevel1 && a.row.Anchor.IsZero() {
 		a.purse.admit(listed...)
 	}
 	for _, raw := range deed.Links {
@@ -30,6 +30,12 @@ func (d *deep) readDeed(a *account, archived uint64, listed []charter.Key, deed 
 			a.purse.admit(key)
 		}
 	}
+}
+
+// mayBeOfLevel1 reports whether a record may have been made before its source switched, as far as the slices before it show.
+func (d *deep) mayBeOfLevel1(stream certificate.Stream, index uint64) bool {
+	end, known := d.tradeWith(stream.Source).level1End[stream.Kind]
+	return !d.charters[0].Switched() && (!known || index < end)
 }
 
 func (p *purse) admit(keys ...charter.Key) {

@@ -114,6 +114,7 @@ func TestAKeyThatAThiefGaveBeforeTheSwitchCannotBeGivenAgain(t *testing.T) {
 	d, hers, his := robbedAtLevel1(t)
 	d.cureEverywhere(1)
 	d.switchMidway()
+	d.Settle()
 	if d.triesToEnter(d.ada); d.spends(his, 1) || !d.spends(hers, 60) {
 		t.Errorf("the purse is not Ada's alone, and holds %d", hers.Balance())
 	}

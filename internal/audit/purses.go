@@ -108,7 +108,7 @@ func (d *deep) notePurses(s *certificate.Slice, archived uint64) {
 		if export := &s.Exports()[i]; isLoad(export.Purpose) {
 			rank := min(export.KeysAsOf, certificate.Ceiling(s.Records().First))
 			loaded := mentioned(export.Payer, export.Anchor())
-			d.readDeed(loaded, archived, export.Keys, export.Deed())
+			d.readDeed(loaded, d.mayBeOfLevel1(s.Stream(), s.Records().First+uint64(i)), export.Keys, export.Deed())
 			loaded.purse.cure.noteWord(rank, export.Keys)
 			loaded.purse.noteNamed(s.Records().First, export.Revoked, false)
 		}
@@ -122,6 +122,10 @@ func (d *deep) notePurses(s *certificate.Slice, archived uint64) {
 		}
 		t.lastControl[generationOf(index)] = archived
 		switch record := record.(type) {
+		case certificate.Switched:
+			if t.level1End == nil && (mayHalt < 0 || i < mayHalt) {
+				t.level1End = map[certificate.Kind]uint64{certificate.Exports: record.Exports, certificate.Controls: index}
+			}
 		case certificate.AllRestated:
 			if end, said := t.restated[generationOf(index)]; !said || index < end {
 				t.restated[generationOf(index)] = index
@@ -138,7 +142,7 @@ func (d *deep) notePurses(s *certificate.Slice, archived uint64) {
 			mentioned(record.Home, record.Anchor).purse.noteRecall(d.stampWithin(source, index, record.Stamp))
 		case certificate.VisitorChange:
 			w := &word{mentioned(record.Home, record.Anchor), index + 1, record.Keys, record.Revoked, record.Frozen, record.Fenced, archived, index}
-			d.readDeed(w.purse, archived, record.Keys, record.Deed)
+			d.readDeed(w.purse, d.mayBeOfLevel1(s.Stream(), index), record.Keys, record.Deed)
 			w.purse.purse.unheard = append(w.purse.purse.unheard, w)
 			w.purse.purse.cure.noteWord(w.rank, w.keys)
 			w.purse.purse.noteNamed(index, w.revoked, true)

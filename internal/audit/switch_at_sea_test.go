@@ -3,15 +3,12 @@ package audit_test
 import (
 	"testing"
 
-	"kestrelsound.coop/islandline/internal/knownbug"
+	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
 	"kestrelsound.coop/islandline/order"
 )
 
 func TestAFirstLoadThatIsAtSeaAtTheSwitchOpensItsPurse(t *testing.T) {
-	if knownbug.StillFails(t, "keys-of-level-1-do-not-land-after-the-switch", `the load came back`) {
-		return
-	}
 	d := beforeDisasterIn(t, ledgertest.NewAtLevel1(2))
 	atHome := d.ada.Balance() - 40
 	d.ada.Order(order.LoadPurse{Region: 2, Amount: 40})
@@ -26,9 +23,6 @@ func TestAFirstLoadThatIsAtSeaAtTheSwitchOpensItsPurse(t *testing.T) {
 }
 
 func TestAKeyThatIsAtSeaAtTheSwitchReachesThePurse(t *testing.T) {
-	if knownbug.StillFails(t, "keys-of-level-1-do-not-land-after-the-switch", `the new key cannot spend`) {
-		return
-	}
 	d := beforeDisasterIn(t, ledgertest.NewAtLevel1(2))
 	purse := d.loadAdasPurse(40)
 	purse.Secret = d.Secret("tablet")
@@ -37,5 +31,26 @@ func TestAKeyThatIsAtSeaAtTheSwitchReachesThePurse(t *testing.T) {
 	d.Settle()
 	if !d.spends(purse, 40) {
 		t.Error("the new key cannot spend the purse")
+	}
+}
+
+func TestALoadOfLevel1LandsThoughItsHomesWordOfTheSwitchOvertookIt(t *testing.T) {
+	d := beforeDisasterIn(t, ledgertest.NewAtLevel1(2))
+	d.ada.Order(order.LoadPurse{Region: 2, Amount: 40})
+	d.switchMidway()
+	d.holm.Unload(d.skerry.Load(d.holm, certificate.Controls))
+	d.Settle()
+	d.spends(d.ada.In(d.holm), 40)
+	d.ends(60, 100, 140)
+}
+
+func TestARestartEndsTheWordsOfLevel1ThoughHomesWordOfTheSwitchNeverCame(t *testing.T) {
+	d := beforeDisasterIn(t, ledgertest.NewAtLevel1(2))
+	d.loadAdasPurse(40)
+	d.switchMidway()
+	d.announce(d.NewGeneration(d.holm.ID))
+	d.forgeWord(certificate.Deed{}, d.Secret("thief").Key())
+	if len(d.thiefsPurses()) > 0 {
+		t.Error("the thief has a key of her purse")
 	}
 }

@@ -22,6 +22,8 @@ type trade struct {
 	controls    certificate.Intervals // those met so far in the archive
 	lastControl map[uint32]uint64     // the last control slice of each generation, by its number in the archive
 	restated    map[uint32]uint64     // where each generation first says that all its purses have been restated
+	// level1End is where the peer first said that its records of level 1 end.
+	level1End map[certificate.Kind]uint64
 }
 
 // tallies are those that a statement gives.

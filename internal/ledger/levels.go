@@ -70,6 +70,7 @@ func (l *Ledger) activate() {
 // switchOver runs once, when the amendment that switches the network has been applied.
 func (l *Ledger) switchOver() {
 	l.take(&l.levels.Switch)
+	l.announceSwitch()
 }
 
 // beginLevels starts the books of a network that was founded at level 2.

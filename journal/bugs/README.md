@@ -9,7 +9,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 98 | 0 | 4 |
 | Wrong answers | 177 | 0 | 1 |
-| Crashes, hangs, and what stays stuck | 91 | 8 | 0 |
+| Crashes, hangs, and what stays stuck | 92 | 7 | 0 |
 | Security | 73 | 3 | 0 |
 | Under load | 11 | 1 | 0 |
 | Checks that excused too much | 27 | 0 | 0 |
@@ -315,7 +315,6 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 **Open**
 
 - [Unsettled exports in a lost volume never settle, and those under a cap hold up others](exports-in-a-lost-volume-never-settle.md)
-- [Keys that left home at level 1 do not reach a purse after the switch](keys-of-level-1-do-not-land-after-the-switch.md)
 - [A fork in which both branches added a region under one id cannot be mended](rival-regions-under-one-id-cannot-be-mended.md)
 - [Rot in the last writes of all five logs stops a region](rot-at-the-end-of-all-five-logs-stops-the-region.md)
 - [Rot in a record without entries, in all five logs, stops a region](rot-in-an-empty-record-of-all-five-logs-stops-the-region.md)
@@ -380,6 +379,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Four nodes that lacked a volume waited for a successor that had never run, and that nobody could excuse](four-nodes-waited-for-a-successors-word-on-a-volume.md)
 - [Four nodes that lacked a volume waited for ever for the fifth, though it was excused](four-nodes-waited-for-the-fifths-word-on-a-volume.md)
 - [A stolen key's junk held older exports on a ferry for good](junk-held-old-exports-on-a-ferry-for-good.md)
+- [Keys that left home at level 1 do not reach a purse after the switch](keys-of-level-1-do-not-land-after-the-switch.md)
 - [A killed founding or restore could not be repeated](killed-founding-or-restore-could-not-be-repeated.md)
 - [A key whose making was killed could not be made again](killed-key-could-not-be-made-again.md)
 - [Loads kept failing behind inbound cargo, and --new failed for good](loads-failed-behind-inbound-cargo.md)

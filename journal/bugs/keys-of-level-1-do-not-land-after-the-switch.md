@@ -1,7 +1,7 @@
 # Keys that left home at level 1 do not reach a purse after the switch
 
 - Kind: crash or hang
-- State: open
+- State: fixed
 - Test: `audit.TestAFirstLoadThatIsAtSeaAtTheSwitchOpensItsPurse`, `audit.TestAKeyThatIsAtSeaAtTheSwitchReachesThePurse`
 
 ## How it showed
@@ -15,8 +15,12 @@ From the switch on, a purse [takes a key only by a deed](../purse-anchors.md). A
 
 ## What was tried
 
-Nothing yet. Words without a deed could go on governing purses that have no anchor, until their home is known to have switched. Those purses would be open to a thief of home's keys for that long, as at level 1.
+To trust such words until the first record of level 2 from their home would still return a load that this had overtaken. Statements do not say whether their author has switched.
 
-## Known issue
+## How it was fixed
 
-Once a region has switched, a first load from a region that had not is returned, with a wrong reason, and a device that was added there cannot spend an existing purse. No money is lost. Load the purse again once both regions have switched.
+At its switch a region tells each peer where its records of level 1 end. A purse with no anchor takes the keys that any record before that lists. Until the peer has heard, that means the rest of the generation.
+
+## What it cost
+
+One control record for each pair. A purse of level 1 stays open to a thief of its home's keys until that record has come.
