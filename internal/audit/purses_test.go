@@ -78,6 +78,7 @@ func TestAThawBehindAFenceDoesNotSendAPurseHomeTwice(t *testing.T) {
 	if refusal := d.holm.AsRegistrars(thaw).Refusal; refusal != ledger.Accepted {
 		t.Fatalf("the thaw got %s", refusal.Code())
 	}
+	d.holdsAndOwes("the purse, behind the fence,", d.ada.In(d.holm), 40, 0)
 	d.correct(d.holm)
 	d.ends(100, 100, 100)
 }
