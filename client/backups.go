@@ -35,6 +35,7 @@ type FollowerStatus struct {
 	Key       charter.Key `json:"key"`
 	Index     uint64      `json:"index" doc:"The last entry on its disk, or 0 if this node has not heard from it"`
 	LagMillis int64       `json:"lag_ms" doc:"How long ago it last had everything, or 0 if it still has"`
+	Site      string      `json:"site,omitempty" doc:"The building that it says it stands in"`
 }
 
 // A FollowerGrant is an operator's word that one key may fetch a region's backup, encrypted

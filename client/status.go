@@ -15,6 +15,13 @@ type Readiness struct {
 	Era  order.Era    `json:"era" doc:"Rises whenever that time goes back"`
 }
 
+// A Fence says how far a restored region is from reopening.
+type Fence struct {
+	Number      charter.Time `json:"number" doc:"What the trustees' amendment and reconciliation must name, or 0 until the nodes have met"`
+	Generation  uint32       `json:"generation" doc:"The one that their amendment began, or 0 until that has come"`
+	WaitSeconds int64        `json:"wait_seconds" doc:"How long the region must still run before the fence can be lifted"`
+}
+
 // A Status is one node's view, which it gives without asking the others.
 // Without an operator's or a treasurer's key it ends before Full.
 type Status struct {
@@ -35,6 +42,7 @@ type Status struct {
 	NetworkLevel charter.Level `json:"network_level,omitempty" doc:"The level to which the network has switched, as far as the region has heard"`
 
 	Full         bool         `json:"full,omitempty" doc:"The pass may see what follows. Without this, having no alarms means nothing"`
+	Site         string       `json:"site,omitempty" doc:"The building that the node stands in"`
 	Term         uint64       `json:"term,omitempty"`
 	Applied      uint64       `json:"applied,omitempty"`
 	Nodes        []NodeStatus `json:"nodes,omitempty"`
@@ -49,6 +57,7 @@ type Status struct {
 	LackedVolumes []Volumes `json:"lacked_volumes,omitempty" doc:"Those of which this node has no sound copy yet"`
 
 	Backups *BackupStatus `json:"backups,omitempty"`
+	Fence   *Fence        `json:"fence,omitempty" doc:"Present while the region is read-only after a restore"`
 
 	Accounts  uint64         `json:"accounts,omitempty"`
 	Issued    charter.Amount `json:"issued,omitempty"`

@@ -37,7 +37,7 @@ var openRoutes = []string{
 func TestEveryRouteTurnsAwayNoPassAndTheWrongOne(t *testing.T) {
 	r := start(t)
 	export := r.give(alice, order.Pay{To: charter.Address{Region: 2, Account: 1}, Amount: 1})
-	fill := strings.NewReplacer("{address}", r.address(alice), "orders/{id}", "orders/"+export.ID.String(), "{id}", export.Export.String())
+	fill := strings.NewReplacer("peers/{peer}", "peers/2", "{address}", r.address(alice), "orders/{id}", "orders/"+export.ID.String(), "{id}", export.Export.String())
 	network, later := r.Network.Charter.Network, charter.TimeOf(time.Now().Add(time.Hour))
 	follower := charter.NewSecret()
 	must(0, r.operator.AllowFollower(r.ctx, grantTo(t, follower).Sign(r.officers.Operator, network, r.ID)))(t)
@@ -58,6 +58,9 @@ func TestEveryRouteTurnsAwayNoPassAndTheWrongOne(t *testing.T) {
 		}
 		if strings.Contains(route, "/v1/follower/") {
 			owner, other = follower, owner
+		}
+		if strings.Contains(route, "/v1/peers/") {
+			owner, other = r.Network.Regions[2].Operator, owner
 		}
 		stolen := client.SignPass(r.Member(bob), network, 1, later)
 		stolen.Key = owner.Key()

@@ -34,6 +34,7 @@ func (s *Server) addOperatorRoutes() {
 		func(ctx context.Context, _ *struct{}) ([]byte, error) { return s.node.FullStatement(ctx) })
 	serve(s, s.operating("GET /v1/halts", "halts", "Fetch the evidence against each halted stream"), s.listHalts)
 	serve(s, s.operating("GET /v1/confirmations/{peer}", "confirm", "Fetch a signed page of the closed trade with another region"), s.confirm)
+	serve(s, route{pattern: "GET /v1/peers/{peer}/confirmation", name: "confirmForPeer", summary: "Fetch that with the key of the other region's operator", access: member}, s.confirmForPeer)
 	serve(s, s.tending("POST /v1/node/vouch", "vouch", "Vouch that this node's disk is the one it last wrote"), s.vouch)
 	serve(s, s.tending("POST /v1/node/excuse", "excuse", "Restart the region without a fifth node that is dead"), s.excuse)
 	serve(s, s.tending("POST /v1/node/dismiss", "dismiss", "Stop waiting for a dead node that is being replaced"), s.dismiss)

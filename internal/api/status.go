@@ -99,7 +99,7 @@ func lackedVolumes(holdings store.Holdings) (runs []client.Volumes) {
 func (s *Server) fullStatus() client.Status {
 	own := s.node.Status()
 	status := s.publicStatus(own.Consensus)
-	status.Full = true
+	status.Full, status.Site = true, s.config.Site
 	status.Term, status.Applied, status.Nodes = own.Consensus.Term, own.Consensus.Applied, s.nodeStatuses(own.Consensus)
 	status.Duplicates, status.SignaturesChecked = own.Counts.Duplicates, own.Counts.SignaturesChecked
 	status.DiskUsedBytes, status.DiskFreeBytes = own.Disk.Used, own.Disk.Free
@@ -108,7 +108,7 @@ func (s *Server) fullStatus() client.Status {
 	status.LackedVolumes = lackedVolumes(own.Holdings)
 	status.DiskFloorBytes = own.Disk.Floor
 	status.DiskDaysLeft = own.Disk.DaysLeft
-	status.Backups = s.node.BackupStatus()
+	status.Backups, status.Fence = s.node.BackupStatus(), s.node.FenceStatus()
 	for _, alarm := range own.Alarms {
 		status.Alarms = append(status.Alarms, client.Alarm{Code: alarm.Code, Detail: alarm.Text})
 	}

@@ -19,6 +19,8 @@ type Request struct {
 	Head  consensus.Cursor `json:"head"`
 	// AsOf is the region's time when Head was the newest entry.
 	AsOf charter.Time `json:"as_of"`
+	// Site is the follower's building, if it names one.
+	Site string `json:"site,omitempty"`
 
 	// DataKey, in a request for the log, is that of the segment being written.
 	DataKey uint64 `json:"data_key,omitempty"`

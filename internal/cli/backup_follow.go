@@ -17,6 +17,7 @@ import (
 type followBackupCommand struct {
 	Into string      `arg:"" name:"copy" help:"A new directory, or one that a follower has used. It may be on a drive."`
 	Own  ownDiskFlag `embed:""`
+	At   siteFlag    `embed:""`
 }
 
 func (followBackupCommand) Help() string {
@@ -26,6 +27,10 @@ func (followBackupCommand) Help() string {
 
 func (c followBackupCommand) Run(s *session) error {
 	by, err := s.follower()
+	if err != nil {
+		return err
+	}
+	site, err := c.At.parse()
 	if err != nil {
 		return err
 	}
@@ -39,7 +44,7 @@ func (c followBackupCommand) Run(s *session) error {
 	}
 	var nodes []backup.Node
 	for i := range by.Nodes() {
-		nodes = append(nodes, &followedNode{s, by.Pin(i).Once(), pollPatience})
+		nodes = append(nodes, &followedNode{s, by.Pin(i).Once(), site, pollPatience})
 	}
 	follower.Run(s.ctx, nodes, nodeCommand{}.logger(s).With("region", by.region.Name))
 	return follower.Close()
@@ -95,6 +100,7 @@ const pollPatience, maxPollPatience = 2 * time.Second, 32 * time.Second
 type followedNode struct {
 	session *session
 	pinned  *client.Client
+	site    string
 	// patience doubles at each timeout, since one entry may be many times a usual run.
 	patience time.Duration
 }
@@ -102,6 +108,7 @@ type followedNode struct {
 func (n *followedNode) Log(asked backup.Request) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(n.session.ctx, n.patience)
 	defer cancel()
+	asked.Site = n.site
 	request, _ := json.Marshal(asked)
 	answer, err := n.pinned.FollowLog(ctx, request)
 	if err == nil {

@@ -27,6 +27,8 @@ func describeBackups(p *page, nodes []nodeAnswer) {
 		return
 	case follower != nil:
 		p.line("  Its backup follower has not been heard from, or is taking its first base.")
+	case newest != nil:
+		p.line("  It has no backup follower, so a fire would lose every payment since its last backup.")
 	}
 	if newest != nil {
 		p.line("  Its last backup was made at %s.", when(newest.Backups.Last))

@@ -71,22 +71,23 @@ type commands struct {
 	Sign        signCommand        `cmd:"" group:"Trustees" help:"Read a draft and add your signature, offline."`
 	Submit      submitCommand      `cmd:"" group:"Trustees" help:"Hand in a signed order, amendment, certificate or refusal."`
 
-	Init     initCommand     `cmd:"" group:"Operators" help:"Found a network, or prepare a node for one."`
-	Node     nodeCommand     `cmd:"" group:"Operators" help:"Run a node."`
-	Backup   backupCommand   `cmd:"" group:"Operators" help:"Make, verify and restore backups."`
-	Status   statusCommand   `cmd:"" group:"Operators" help:"See at a glance whether a region is healthy."`
-	Upgrade  upgradeCommand  `cmd:"" group:"Operators" help:"See how far an upgrade has got, and take its next step."`
-	Courier  courierCommand  `cmd:"" group:"Operators" help:"Load, unload and inspect the drives that boats carry."`
-	Links    linksCommand    `cmd:"" group:"Operators" help:"Pause and resume the links to other regions."`
-	Evidence evidenceCommand `cmd:"" group:"Operators" help:"Fetch the signed evidence against each halted stream."`
-	Confirm  confirmCommand  `cmd:"" group:"Operators" help:"Fetch the signed record of the trade with a restored or forked region."`
-	Rotate   rotateCommand   `cmd:"" group:"Operators" help:"Make a node's next keys."`
-	Vouch    vouchCommand    `cmd:"" group:"Operators" help:"Tell a waiting node that its disk is current."`
-	Recopy   recopyCommand   `cmd:"" group:"Operators" help:"Replace the ledger of a node that differs from the others."`
-	Excuse   excuseCommand   `cmd:"" group:"Operators" help:"Restart a region without a fifth node that is dead."`
-	Dismiss  dismissCommand  `cmd:"" group:"Operators" help:"Stop waiting for a dead node that is being replaced."`
-	Reopen   reopenCommand   `cmd:"" group:"Operators" help:"Let a region go on after a long outage, if it has not been restored elsewhere."`
-	Stepdown stepdownCommand `cmd:"" group:"Operators" help:"Have the leader hand over to another node."`
+	Init     initCommand          `cmd:"" group:"Operators" help:"Found a network, or prepare a node for one."`
+	Node     nodeCommand          `cmd:"" group:"Operators" help:"Run a node."`
+	Backup   backupCommand        `cmd:"" group:"Operators" help:"Make, verify and restore backups."`
+	Recover  recoverRegionCommand `cmd:"" group:"Operators" help:"Lead a lost region from empty machines to members paying, or rehearse that."`
+	Status   statusCommand        `cmd:"" group:"Operators" help:"See at a glance whether a region is healthy."`
+	Upgrade  upgradeCommand       `cmd:"" group:"Operators" help:"See how far an upgrade has got, and take its next step."`
+	Courier  courierCommand       `cmd:"" group:"Operators" help:"Load, unload and inspect the drives that boats carry."`
+	Links    linksCommand         `cmd:"" group:"Operators" help:"Pause and resume the links to other regions."`
+	Evidence evidenceCommand      `cmd:"" group:"Operators" help:"Fetch the signed evidence against each halted stream."`
+	Confirm  confirmCommand       `cmd:"" group:"Operators" help:"Fetch the signed record of the trade with a restored or forked region."`
+	Rotate   rotateCommand        `cmd:"" group:"Operators" help:"Make a node's next keys."`
+	Vouch    vouchCommand         `cmd:"" group:"Operators" help:"Tell a waiting node that its disk is current."`
+	Recopy   recopyCommand        `cmd:"" group:"Operators" help:"Replace the ledger of a node that differs from the others."`
+	Excuse   excuseCommand        `cmd:"" group:"Operators" help:"Restart a region without a fifth node that is dead."`
+	Dismiss  dismissCommand       `cmd:"" group:"Operators" help:"Stop waiting for a dead node that is being replaced."`
+	Reopen   reopenCommand        `cmd:"" group:"Operators" help:"Let a region go on after a long outage, if it has not been restored elsewhere."`
+	Stepdown stepdownCommand      `cmd:"" group:"Operators" help:"Have the leader hand over to another node."`
 
 	ConfirmTime confirmTimeCommand `cmd:"" group:"Operators" help:"Tell a region that its nodes' clocks are right."`
 

@@ -59,6 +59,7 @@ type initNodeCommand struct {
 	Address string         `arg:"" help:"HOST:PORT of its API. Its peers use the next port, and other regions the one after."`
 	Where   homeFlag       `embed:""`
 	Mark    markFlags      `embed:""`
+	At      siteFlag       `embed:""`
 }
 
 func (c initNodeCommand) Run(s *session) error {
@@ -76,6 +77,9 @@ func (c initNodeCommand) Run(s *session) error {
 		return err
 	}
 	config := home.Config{Region: c.Of, Node: c.ID, Public: public}
+	if config.Site, err = c.At.parse(); err != nil {
+		return err
+	}
 	if config.MarkDir, err = c.Mark.choose(c.Where.Home); err != nil {
 		return err
 	}
@@ -101,6 +105,7 @@ func (c initNodeCommand) again(s *session, config home.Config) (*home.Home, erro
 			hinting("this step can be repeated for the same region and number, until the node joins. A home that has not joined can be deleted")
 	}
 	h.Config.Public, h.Config.MarkDir = config.Public, cmp.Or(config.MarkDir, h.Config.MarkDir)
+	h.Config.Site = cmp.Or(config.Site, h.Config.Site)
 	fmt.Fprintf(s.stderr, "%s was made before, and keeps its secrets. Its address is %s.\n", h.Dir, config.Public.API)
 	return h, h.Save()
 }

@@ -87,5 +87,9 @@ func (c initCharterCommand) write(s *session, founding *charter.Charter) error {
 func (s *session) roll() home.Roll {
 	return home.Roll{PassOver: func(path string) {
 		fmt.Fprintf(s.stderr, "islandline: %s is no key or card, and was passed over.\n", oneLine(path))
+	}, Placed: func(region string, sites map[string][]charter.NodeID) {
+		for _, warning := range placement(sites).warnings("") {
+			fmt.Fprintf(s.stderr, "%s: %s\n", region, warning)
+		}
 	}}
 }

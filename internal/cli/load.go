@@ -68,6 +68,7 @@ func (c loadCommand) Run(s *session) error {
 	if err != nil {
 		return loadFailure(err, c.Drive.Path, unmounted)
 	}
+	s.loadLetters(opened, office)
 	farewell := "The drive can be ejected."
 	if unmounted {
 		farewell = notADrive(c.Drive.Path, "load")

@@ -117,6 +117,9 @@ func (s *session) readDraft(document []byte) (draft, error) {
 	if err := s.readCharter(); err != nil {
 		return draft{}, err
 	}
+	if isBundle(document) {
+		return s.readDraftBundle(document)
+	}
 	if isOrder(document) {
 		return s.readDraftOrder(document)
 	}

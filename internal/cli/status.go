@@ -195,6 +195,7 @@ func (s *session) describeStatus(status regionStatus) string {
 	describeCopies(&p, best.Volumes, status.Nodes)
 	describeBackups(&p, status.Nodes)
 	s.describePeers(&p, best)
+	describeSites(&p, status.Nodes)
 	describeAlarms(&p, status.Nodes)
 	return p.String()
 }

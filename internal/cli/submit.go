@@ -24,6 +24,8 @@ func (c submitCommand) Run(s *session) error {
 	switch {
 	case err != nil:
 		return err
+	case isBundle(document):
+		return usagef("%s holds several drafts of a recovery", c.File).hinting(`put it back in its folder, and "islandline recover" submits each in its turn`)
 	case isOrder(document):
 		return s.submitOrder(document)
 	case charter.IsAmendment(document):

@@ -28,6 +28,7 @@ func (c unloadCommand) Run(s *session) error {
 	if err != nil {
 		return interrupted("unloading", err)
 	}
+	s.unloadLetters(opened, office)
 	result := struct {
 		cargo.Delivery
 		OwnDisk bool `json:"own_disk"`

@@ -12,6 +12,7 @@ type Card struct {
 	Region string       `json:"region"`
 	Node   charter.Node `json:"node"`
 	APIKey []byte       `json:"api_key"` // PKIX
+	Site   string       `json:"site,omitempty"`
 }
 
 // Card returns the card for the node's newest keys.
@@ -20,7 +21,7 @@ func (h *Home) Card() (Card, error) {
 	if err != nil {
 		return Card{}, err
 	}
-	card := Card{Region: h.Config.Region, Node: h.Keys.Public(h.Config.Node)}
+	card := Card{Region: h.Config.Region, Site: h.Config.Site, Node: h.Keys.Public(h.Config.Node)}
 	card.Node.API, card.Node.Peer, card.Node.Link = h.Config.Public.API, h.Config.Public.Peer, h.Config.Public.Link
 	card.APIKey, err = x509.MarshalPKIXPublicKey(key.Public())
 	return card, err

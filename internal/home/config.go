@@ -14,6 +14,8 @@ import (
 type Config struct {
 	Region string         `json:"region"`
 	Node   charter.NodeID `json:"node"`
+	// Site is the building that the node stands in. It goes on the card.
+	Site string `json:"site,omitempty"`
 	// Public is where others reach this node. It goes on the card.
 	Public Addresses `json:"public"`
 	// Listen is where the node binds, if that differs, as behind a router.

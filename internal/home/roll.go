@@ -22,6 +22,8 @@ import (
 type Roll struct {
 	// PassOver is told of everything else that is not used, but for what computers leave on drives.
 	PassOver func(path string)
+	// Placed, if set, is told the sites of each region's nodes.
+	Placed func(region string, sites map[string][]charter.NodeID)
 }
 
 var litter = []string{"thumbs.db", "desktop.ini", "system volume information", "$recycle.bin", "lost+found", "__macosx"}
@@ -124,6 +126,7 @@ func (r Roll) Region(dir string, region charter.Region, authority []byte) (_ cha
 	if err != nil {
 		return region, err
 	}
+	sites := map[string][]charter.NodeID{}
 	for _, entry := range entries {
 		switch {
 		case entry.holds("registrar"), entry.holds("treasurer"), entry.holds("operator"), filepath.Ext(entry.name) == ".crt":
@@ -134,7 +137,11 @@ func (r Roll) Region(dir string, region charter.Region, authority []byte) (_ cha
 			} else if card.Region != region.Name {
 				return region, fmt.Errorf("%s is the card of a node of %s", entry.path, card.Region)
 			}
-			region.Nodes = append(region.Nodes, card.Node)
+			site, err := ParseSite(card.Site)
+			if err != nil {
+				return region, fmt.Errorf("%s: %w", entry.path, err)
+			}
+			region.Nodes, sites[site] = append(region.Nodes, card.Node), append(sites[site], card.Node.ID)
 		default:
 			if err := r.leaveOut(entry, `here a card's name ends in .card, and a key's contains "registrar", "treasurer" or "operator" and ends in .pub`); err != nil {
 				return region, err
@@ -142,6 +149,9 @@ func (r Roll) Region(dir string, region charter.Region, authority []byte) (_ cha
 		}
 	}
 	slices.SortFunc(region.Nodes, func(a, b charter.Node) int { return cmp.Compare(a.ID, b.ID) })
+	if r.Placed != nil {
+		r.Placed(region.Name, sites)
+	}
 	var errs [3]error
 	region.Registrars, errs[0] = rollKeys(dir, entries, "registrar")
 	region.Treasurers, errs[1] = rollKeys(dir, entries, "treasurer")

@@ -74,3 +74,12 @@ func (n *Node) backupWarnings(warn func(code, text string)) {
 		warn("no_backup", "no node knows of any backup, which is an alarm once the region is at level 2 and has run for 26 hours")
 	}
 }
+
+// FenceStatus returns nil unless the region is behind the fence of a restore.
+func (n *Node) FenceStatus() *client.Fence {
+	fence := n.fence.Load()
+	if !fence.Up {
+		return nil
+	}
+	return &client.Fence{Number: fence.Number, Generation: fence.Generation, WaitSeconds: int64(fence.WaitSeconds(n.Elapsed()))}
+}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"strings"
 
 	"kestrelsound.coop/islandline/internal/consensus/raftlog"
 	"kestrelsound.coop/islandline/internal/durable"
@@ -38,6 +39,33 @@ func (c Config) fill(write func() error) error {
 		return errors.Join(err, c.endFilling())
 	}
 	return err
+}
+
+// HoldsLedger reports whether DataDir holds anything that a restore would not write over.
+func (c Config) HoldsLedger() bool {
+	_, err := os.Stat(c.path(fillingFile))
+	log, _ := raftlog.Peek(c.fs(), c.path(logDir))
+	return c.checkEmpty() != nil && (err != nil || log.Owner != "")
+}
+
+// SetAside empties a stopped node's DataDir without deleting anything, and returns where its ledger now is.
+func (c Config) SetAside() (aside string, err error) {
+	unlock, err := c.lockStopped()
+	if err != nil {
+		return "", err
+	}
+	defer unlock()
+	names := []string{logDir, storeDir, condemnedFile, unreadFile}
+	entries, err := os.ReadDir(c.DataDir)
+	if err != nil {
+		return "", err
+	}
+	for _, entry := range entries { // They are of the same history, and would raise alarms in the next.
+		if name := entry.Name(); strings.HasPrefix(name, asidePrefix) || strings.HasPrefix(name, keptPrefix) || strings.HasPrefix(name, keptLogPrefix) {
+			names = append(names, name)
+		}
+	}
+	return c.moveAside(foreignPrefix, names...)
 }
 
 // clearUnfinished empties DataDir, unless the last step was taken, which is to write the log.

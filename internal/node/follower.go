@@ -31,6 +31,7 @@ type followerProgress struct {
 	Lineage consensus.Lineage `json:"lineage"`
 	Index   uint64            `json:"index"`
 	AsOf    charter.Time      `json:"as_of"`
+	Site    string            `json:"site,omitempty"`
 }
 
 // following is a node's side of its region's backup follower.
@@ -115,7 +116,7 @@ func (n *Node) FeedLog(ctx context.Context, to io.Writer, asked backup.Request) 
 		return err
 	}
 	if feed.Continues(asked, log) {
-		n.noteCopied(followerProgress{asked.Head.Lineage, asked.Head.Index, min(asked.AsOf, n.Now())})
+		n.noteCopied(followerProgress{asked.Head.Lineage, asked.Head.Index, min(asked.AsOf, n.Now()), asked.Site})
 		waiting, cancel := context.WithTimeout(ctx, followerHeartbeat)
 		defer cancel()
 		log = n.runner.CommittedLog(waiting, asked.Head.Index)
@@ -174,7 +175,7 @@ func (n *Node) followerStatus() *client.FollowerStatus {
 	own, now, f := n.runner.Status(), n.Now(), &n.following
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	status := &client.FollowerStatus{Key: grant.Follower, Index: f.progress.Index}
+	status := &client.FollowerStatus{Key: grant.Follower, Index: f.progress.Index, Site: f.progress.Site}
 	switch silence := time.Since(f.heard); {
 	case f.heard.IsZero() || f.progress.Lineage != own.Lineage:
 		status.Index, status.LagMillis = 0, time.Since(f.granted).Milliseconds()

@@ -1,0 +1,100 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+	"regexp"
+	"slices"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/durable"
+)
+
+// finish is for a region that has reopened, and has its history back.
+func (r *recovery) finish() error {
+	if err := r.learnAmendments(); err != nil {
+		return err
+	}
+	following := func(node nodeAnswer) bool {
+		return node.Backups != nil && node.Backups.Follower != nil && node.Backups.Follower.Index > 0
+	}
+	if !slices.ContainsFunc(r.nodes, following) {
+		fmt.Fprintln(r.stderr, `No follower has a copy of the new lineage. Start it again, after "islandline backup allow" if the homes are new.`)
+	}
+	if err := r.correct(true); err != nil {
+		return err
+	}
+	return r.report(fields{"stage": "done"}, "%s is recovered. Back up each node's home, and begin a new directory for the nightly backup.\n"+
+		"If the trustees had issued money since the backup, or a pair has a cap of its own, have those approved again.", r.by.region.Name)
+}
+
+// offerCorrections is for a region that is still fenced. It need not wait for them, so a failure is only mentioned.
+func (r *recovery) offerCorrections() {
+	err := r.correct(false)
+	if needed, waits := errors.AsType[need](err); waits && needed.stage == "trustees" {
+		fmt.Fprintf(r.stderr, "Reopening does not wait for these corrections, but they may stop a stolen key. If there is time, %s\n", needed.next)
+	} else if err != nil && !waits {
+		fmt.Fprintf(r.stderr, "The corrections cannot be worked out yet: %v\n", err)
+	}
+}
+
+// correct submits the drafts that have been signed, and then works out another round.
+func (r *recovery) correct(reopened bool) error {
+	if len(r.charter.Regions) == 1 {
+		return nil
+	}
+	if err := r.checkCorrectable(r.by.region); err != nil {
+		return err
+	}
+	if err := r.submitCorrections(); err != nil {
+		return err
+	}
+	round := correctionsCommand{In: r.by.region.Name, Rulings: r.flags.Rulings, Reason: recoveryReason}
+	for number := 1; round.Out == ""; number++ {
+		if name := fmt.Sprint("corrections-", number); r.folder.glob(name+".*") == nil {
+			round.Out = r.folder.path("%s", name)
+		}
+	}
+	var given []charter.RegionID
+	for _, peer := range r.peersOf(r.by.region.ID) {
+		if path := r.folder.path("%s.confirmation", r.regionName(peer)); exists(path) {
+			given, round.Files = append(given, peer), append(round.Files, path)
+		}
+	}
+	if err := round.gathered(r.session, r.by, given, reopened); !errors.Is(err, errFinding) {
+		return err
+	}
+	if err := r.submitCorrections(); err != nil {
+		return err
+	}
+	return needf("corrections", `see to what is listed above, and run this again. A confirmation that is missing comes by link, or by "islandline courier load" and "unload" in this office.`)
+}
+
+// submitCorrections needs the trustees if any draft still lacks their signatures.
+func (r *recovery) submitCorrections() error {
+	for _, path := range r.correctionsInTurn() {
+		signed, err := r.readSignedBundle(path)
+		if err == nil {
+			err = r.submitDraft(path, signed.order)
+		}
+		if err == nil {
+			err = r.report(fields{"stage": "corrected", "file": path}, "The corrections in %s are booked.", path)
+		}
+		if err == nil {
+			err = durable.Rename(durable.Local, path, path+".booked")
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+var unanswered = regexp.MustCompile(`^corrections-\d+(\.\d+)?$`)
+
+func (r *recovery) correctionsInTurn() []string {
+	paths := slices.DeleteFunc(r.folder.glob("corrections-*"), func(path string) bool { return !unanswered.MatchString(filepath.Base(path)) })
+	slices.SortStableFunc(paths, func(a, b string) int { return len(a) - len(b) })
+	return paths
+}

@@ -1,0 +1,184 @@
+package cli
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"slices"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/durable"
+	"kestrelsound.coop/islandline/internal/home"
+	"kestrelsound.coop/islandline/internal/node"
+)
+
+// onMachine takes one node from a home with no data to a restored one that can be started.
+func (c recoverRegionCommand) onMachine(s *session) error {
+	folder := recoveryFolder(c.Folder)
+	papers, err := home.ReadPapers(folder.path("charter"))
+	if errors.Is(err, fs.ErrNotExist) {
+		return needf("office", "run this in the office first, with an operator's key and no ISLANDLINE_HOME. That puts the charter in %s.", c.Folder)
+	} else if err != nil {
+		return err
+	}
+	if _, err := home.Open(c.Home); errors.Is(err, fs.ErrNotExist) {
+		return needf("home", "put this node's home back at %s, from its backup, and run this again.\n"+
+			`If that is lost too, run "islandline init node" with a number never used before, and then this with --replaces OLD_NUMBER.`, c.Home)
+	}
+	h, err := homeFlag{c.Home}.open()
+	if err != nil {
+		return err
+	}
+	if err := c.join(h, papers); err != nil {
+		return err
+	}
+	return c.restoreMachine(s, h)
+}
+
+// join gives a home the folder's charter. A new one first needs the trustees and the secretary.
+func (c recoverRegionCommand) join(h *home.Home, papers *home.Papers) error {
+	folder, id := recoveryFolder(c.Folder), h.Config.Node
+	region := papers.Current.RegionNamed(h.Config.Region)
+	if region == nil {
+		return failf("the charter in %s has no region %s", c.Folder, h.Config.Region)
+	}
+	if papers.Current.LastEntry(region.ID, id) == nil && !exists(h.CharterFile()) {
+		return c.offerCard(h, region)
+	}
+	path := h.CertificateFile()
+	if !exists(path) {
+		path = folder.path("%s/%d.crt", region.Name, id)
+	}
+	certificate, err := durable.ReadFile(path)
+	if err != nil {
+		return failf("this node has no certificate: %v", err).hinting(`the secretary makes one with "islandline init certificate"`)
+	}
+	if err := h.Join(papers, certificate); err != nil {
+		return failf("this home cannot be used: %v", err).
+			hinting(`put back a newer copy of it, or make a new one with "islandline init node", and run this with --replaces %d`, id)
+	}
+	return nil
+}
+
+func (c recoverRegionCommand) offerCard(h *home.Home, region *charter.Region) error {
+	folder, id := recoveryFolder(c.Folder), h.Config.Node
+	if c.Replaces != 0 || folder.notes()[id].Replaces == 0 {
+		if region.Node(c.Replaces) == nil {
+			return usagef("the charter does not name node %d of %s", id, region.Name).hinting("say which of its nodes this one takes the place of, with --replaces")
+		}
+		card, err := durable.ReadFile(h.CardFile())
+		if err == nil {
+			err = durable.MakeDir(durable.Local, folder.path("%s", region.Name), 0o755)
+		}
+		if err == nil {
+			err = durable.WriteFile(folder.path("%s/%d.card", region.Name, id), card, 0o644)
+		}
+		if err == nil {
+			err = folder.writeNote(machineNote{Node: id, Replaces: c.Replaces})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return needf("new_nodes", "this node's card is in %s. Do the same on each other machine whose home is new, and then run this in the office.", c.Folder)
+}
+
+func (c recoverRegionCommand) restoreMachine(s *session, h *home.Home) error {
+	_, config, err := nodeConfig(h, nil)
+	if err != nil {
+		return err
+	}
+	pin, _ := config.Pin() // A restore writes it anew.
+	folder := recoveryFolder(c.Folder)
+	note := folder.notes()[config.ID]
+	ours := config.HoldsLedger() && note.restored() && note.Founding.Share == pin.Founding.Share
+	if ours && (!pin.Unsettled() || c.checkAgreed(h, note) == nil && len(c.Without) <= len(note.Founding.Absent)) {
+		return s.reportRestored(note)
+	}
+	if running, err := s.regionRuns(h); err != nil {
+		return err
+	} else if running {
+		return failf("%s is running, so nothing was restored", h.Config.Region).
+			hinting(`if those are its old machines, switch them off. If it has been restored without this node, run "islandline init rejoin LINEAGE" here, and start it`)
+	}
+	if err := c.makeRoom(s, config, pin.Founding.Restored && pin.Unsettled()); err != nil {
+		return err
+	}
+	note = machineNote{Node: config.ID}
+	if err := c.restoreInto(s, config, &note); err != nil {
+		return err
+	}
+	if err := errors.Join(folder.writeNote(note), c.checkAgreed(h, note)); err != nil {
+		return err
+	}
+	return s.reportRestored(note)
+}
+
+// makeRoom needs nobody's word for a restore that never met its fellows, since that holds nothing new.
+func (c recoverRegionCommand) makeRoom(s *session, config node.Config, unmet bool) error {
+	if !config.HoldsLedger() {
+		return nil
+	}
+	if !c.SetAside && !unmet {
+		return needf("salvage", "%s still holds a ledger, which may know more than the backup.\n"+
+			`Stop every node, and run "islandline backup salvage FILE" on each that has one. Recover from whichever file or backup has the highest term, and then the highest entry. Then run this with --set-aside.`, config.DataDir)
+	}
+	aside, err := config.SetAside()
+	if err != nil {
+		return err
+	}
+	fmt.Fprintf(s.stderr, "What this node held is now in %s.\n", aside)
+	return nil
+}
+
+// restoreInto leaves a directory's history for the office to send, since members need none of it to pay.
+func (c recoverRegionCommand) restoreInto(s *session, config node.Config, note *machineNote) error {
+	base, err := c.Key.openBase(s, c.Backup, !c.historyComesLater())
+	if err != nil {
+		return err
+	}
+	defer base.Close()
+	if _, note.From, err = node.RestoreFollowed(config, bufio.NewReaderSize(base, 1<<20), base.log(s, c.UntilDamage), c.Without...); err != nil {
+		return fmt.Errorf("nothing was restored: %w", err)
+	}
+	pin, err := config.Pin()
+	note.Founding = pin.Founding
+	return err
+}
+
+func (c recoverRegionCommand) historyComesLater() bool {
+	found, err := os.Stat(c.Backup)
+	return err == nil && found.IsDir()
+}
+
+// checkAgreed finds out now what the nodes would only wait for later.
+func (c recoverRegionCommand) checkAgreed(h *home.Home, own machineNote) error {
+	papers, err := h.Papers()
+	if err != nil {
+		return err
+	}
+	region := papers.Current.RegionNamed(h.Config.Region)
+	if !own.founds(region) {
+		return errors.New("the charter now names other nodes")
+	}
+	var others []charter.NodeID
+	for id, note := range recoveryFolder(c.Folder).notes() {
+		if note.founds(region) && !own.leavesOut(id) && note.Founding.Origin != own.Founding.Origin {
+			others = append(others, id)
+		}
+	}
+	if slices.Sort(others); len(others) > 0 {
+		return needf("machines", "this node is restored, to entry %d of lineage %v, but nodes %v were given another backup, charter or --without.\n"+
+			"See that the follower is stopped, and run this again on those, or else here with what they were given.", own.From.Index, own.From.Lineage, others)
+	}
+	return nil
+}
+
+func (s *session) reportRestored(note machineNote) error {
+	return s.report(fields{"stage": "restored", "node": note.Node, "backup": note.From},
+		"Node %d is restored to %s, from lineage %v. If there is a later backup, start no node, and use that.\n"+
+			"NEXT: start it, with \"systemctl enable --now islandline\". Do the same on the other machines, and then run this in the office.",
+		note.Node, when(charter.Time(note.From.Time)), note.From.Lineage)
+}

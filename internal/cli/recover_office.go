@@ -1,0 +1,228 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/backup"
+	"kestrelsound.coop/islandline/internal/durable"
+	"kestrelsound.coop/islandline/internal/store/volume"
+)
+
+// A recovery is one run of recover in the office.
+type recovery struct {
+	*session
+	flags  recoverRegionCommand
+	folder recoveryFolder
+	by     *actor
+	// nodes are the answers at the last look.
+	nodes []nodeAnswer
+	// history is opened once a node lacks some.
+	history   *backup.Backup
+	announced string
+}
+
+// announce tells of a step once, though a node that is a moment behind may have it taken again.
+func (r *recovery) announce(stage, format string, args ...any) error {
+	if stage == r.announced {
+		return nil
+	}
+	r.announced = stage
+	return r.report(fields{"stage": stage}, format, args...)
+}
+
+func (r *recovery) pause(duration time.Duration) error {
+	select {
+	case <-time.After(duration):
+		return nil
+	case <-r.ctx.Done():
+		return failf("the recovery was interrupted").hinting("run it again, and it carries on")
+	}
+}
+
+func (c recoverRegionCommand) inOffice(s *session) error {
+	by, err := s.officer(operator)
+	if err != nil {
+		return err
+	}
+	r := &recovery{session: s, flags: c, folder: recoveryFolder(c.Folder), by: by}
+	if len(r.folder.notes()) == 0 && s.runsUnfenced(by.region.ID) {
+		return failf("%s is running, and is behind no fence, so there is nothing to recover", by.region.Name).hinting("to try a backup, add --rehearse")
+	}
+	if err := durable.MakeDir(durable.Local, c.Folder, 0o755); err != nil {
+		return err
+	}
+	if err := r.learnAmendments(); err != nil {
+		return err
+	}
+	needed, err := r.pursue()
+	if err != nil {
+		return err
+	}
+	if needed.stage == "" {
+		return r.finish()
+	}
+	if (needed.stage == "registrars" || needed.stage == "waiting") && len(s.charter.Regions) > 1 && s.charter.Switched() {
+		fmt.Fprintln(s.stderr, "Members need not wait for the corrections, which are worked out now in case there is time.")
+		r.offerCorrections()
+	}
+	return needed
+}
+
+// pursue returns no need once members can pay. It sends history between its steps, so that neither waits for the other.
+func (r *recovery) pursue() (needed need, _ error) {
+	for told := (need{}); ; {
+		err := r.reopen()
+		needed, waits := errors.AsType[need](err)
+		if err != nil && !waits {
+			return needed, err
+		}
+		sending := r.lacksHistory()
+		if !sending && !(waits && r.flags.Wait) {
+			return needed, nil
+		}
+		if waits && needed != told {
+			r.reportNeed(needed)
+			told = needed
+		}
+		if sending {
+			if err := r.sendHistory(); err != nil {
+				return needed, err
+			}
+		}
+		if err := r.pause(recoveryPoll); err != nil {
+			return needed, err
+		}
+	}
+}
+
+// learnAmendments asks every region in reach, since an amendment drafted from an old charter would fork it.
+func (r *recovery) learnAmendments() error {
+	ctx, cancel := context.WithTimeout(r.ctx, draftPatience)
+	defer cancel()
+	notices := make([][][]byte, len(r.charter.Regions))
+	var asking sync.WaitGroup
+	for i, region := range r.charter.Regions {
+		connected, err := r.connect(region.ID)
+		if err != nil {
+			return err
+		}
+		if region.ID == r.by.region.ID && r.ready() == nil {
+			continue
+		}
+		asking.Go(func() { notices[i], _ = connected.Notices(ctx) })
+	}
+	asking.Wait()
+	return r.adopt(slices.Concat(notices...)...)
+}
+
+// adopt takes amendments into the office's charter, and puts that in the folder.
+func (r *recovery) adopt(amendments ...[]byte) (err error) {
+	if err := r.keepAmendments(amendments...); err != nil {
+		return err
+	}
+	if r.by, err = r.actor(r.by.key, charter.Address{Region: r.by.region.ID}); err != nil {
+		return err
+	}
+	return r.papers.Write(r.folder.path("charter"))
+}
+
+// ready returns the answer of the ready node that has applied most, or nil.
+func (r *recovery) ready() (best *nodeAnswer) {
+	for i, node := range r.nodes {
+		if node.Ready && node.Full && (best == nil || node.Applied > best.Applied) {
+			best = &r.nodes[i]
+		}
+	}
+	return best
+}
+
+// reopen takes every step that it can towards members paying.
+func (r *recovery) reopen() error {
+	for step := range maxSteps {
+		if err := r.pause(time.Duration(step) * 20 * time.Millisecond); err != nil {
+			return err
+		}
+		r.nodes = askNodes(r.ctx, r.by.Client)
+		notes, best := r.folder.notes(), r.ready()
+		for _, node := range r.nodes {
+			if node.Ready && slices.ContainsFunc(slices.Collect(maps.Values(notes)), func(n machineNote) bool { return n.From.Lineage.String() == node.Lineage }) {
+				return needf("old_machines", "switch off the machine at %s, and take its disk out. It is one of the old ones, and could spend the same money again.", node.Address)
+			}
+		}
+		switch {
+		case best == nil:
+			return cmp.Or(r.nameNewNodes(notes), r.awaitMachines(notes))
+		case best.Fence == nil && best.Fenced != "":
+			return failf("%s is read-only, and not by a restore: %s", r.by.region.Name, best.Fenced)
+		case best.Fence == nil:
+			return nil
+		case best.Fence.Number == 0:
+			return needf("machines", "wait a moment. The nodes have met, and have yet to number their fence.")
+		}
+		if err := r.liftFence(*best.Fence); err != nil {
+			return err
+		}
+	}
+	return failf("%s does not move on from its fence", r.by.region.Name).hinting(`"islandline status" says what it waits for`)
+}
+
+// maxSteps is several times the three that a recovery takes: a draft, a restart and a lift.
+const maxSteps = 20
+
+func (r *recovery) awaitMachines(notes map[charter.NodeID]machineNote) error {
+	var lines []string
+	for i, node := range r.by.region.Nodes {
+		var state string
+		switch answer := r.nodes[i]; {
+		case slices.ContainsFunc(slices.Collect(maps.Values(notes)), func(n machineNote) bool { return n.leavesOut(node.ID) }):
+			state = "is left out, and joins later"
+		case !notes[node.ID].founds(r.by.region):
+			state = "has yet to be restored"
+		case answer.Error != "":
+			state = "is restored, and does not answer: start it"
+		default:
+			state = "runs, and waits: " + answer.WaitingFor
+		}
+		lines = append(lines, fmt.Sprintf("  node %d %s", node.ID, state))
+	}
+	return needf("machines", "stop the follower, and see that no old machine can start. Take the backup, its key and %s to each machine, and run this there.\n%s",
+		r.folder, strings.Join(lines, "\n"))
+}
+
+// lacksHistory reports whether the backup has a volume that the region is without.
+func (r *recovery) lacksHistory() bool {
+	best := r.ready()
+	if best == nil || !r.flags.historyComesLater() {
+		return false
+	}
+	if r.history == nil {
+		return best.LackedCount() > 0
+	}
+	return slices.ContainsFunc(r.history.Volumes, func(label volume.Label) bool {
+		return !slices.Contains(r.history.Lacks, label.Number) && lacksVolume(best.Status, label.Number)
+	})
+}
+
+// historyTurn is how long history is sent before the recovery looks again at what it waits for.
+const historyTurn = 2 * time.Second
+
+func (r *recovery) sendHistory() (err error) {
+	if r.history == nil {
+		fmt.Fprintln(r.stderr, "Sending the nodes their history, which is in the backup alone until this has finished. It may be interrupted.")
+		if r.history, err = r.flags.Key.newest(r.session, r.flags.Backup); err != nil {
+			return err
+		}
+	}
+	until := time.Now().Add(historyTurn)
+	_, _, err = r.refill(r.by, r.history, func(number uint64) bool { return time.Now().Before(until) && !slices.Contains(r.history.Lacks, number) })
+	return err
+}

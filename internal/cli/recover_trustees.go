@@ -1,0 +1,223 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/durable"
+	"kestrelsound.coop/islandline/internal/home"
+	"kestrelsound.coop/islandline/order"
+)
+
+const recoveryReason = "recovery from a backup"
+
+// liftFence returns nil if it has taken a step.
+func (r *recovery) liftFence(fence client.Fence) error {
+	if fence.Generation > r.by.region.Generation {
+		return r.learnAmendments()
+	}
+	bundleFor := func(generation uint32) string { return r.folder.path("reopen-%d-g%d", fence.Number, generation) }
+	generation := r.by.region.Generation
+	if fence.Generation == 0 && !r.restartedFor(fence) || fence.WaitSeconds > 0 && r.flags.Destroyed && fence.Generation == generation || exists(bundleFor(generation+1)) {
+		generation++
+	}
+	path := bundleFor(generation)
+	if !exists(path) {
+		return r.draftReopening(fence, generation, path)
+	}
+	signed, err := r.readSignedBundle(path)
+	if err != nil {
+		return err
+	}
+	if fence.Generation < generation {
+		return r.restart(signed.amendments)
+	}
+	if fence.WaitSeconds > 0 {
+		return needf("waiting", "%s\nThe old machines could still start and spend, so the region must run for about %v more. Then run this with --reopen.\n"+
+			"If they are destroyed, run this with --destroyed, and the trustees can sign that.", askRegistrars, roundUp(fence.WaitSeconds))
+	}
+	if !r.flags.Reopen {
+		return needf("registrars", "%s\nThen run this with --reopen.", askRegistrars)
+	}
+	if err := r.submitDraft(path, signed.order); err != nil {
+		return err
+	}
+	return r.announce("reopened", "The fence is lifted, and members of %s can pay.", r.by.region.Name)
+}
+
+const askRegistrars = `have each registrar run "islandline resend", and ask members to open their wallets. The backup may have forgotten a revocation, freeze or recovery, and until that is given again a stolen key works.`
+
+func roundUp(seconds int64) time.Duration {
+	return (time.Duration(seconds+59) * time.Second).Truncate(time.Minute)
+}
+
+// restartedFor reports whether the office's charter has an amendment for a fence, though the region may not.
+func (r *recovery) restartedFor(fence client.Fence) bool {
+	for restore := range r.charter.Restores(r.by.region.ID) {
+		return restore.Fence == fence.Number
+	}
+	return false
+}
+
+// restart gives the region every amendment, since it may lack earlier ones too.
+func (r *recovery) restart(amendments [][]byte) error {
+	if err := r.adopt(amendments...); err != nil {
+		return err
+	}
+	for _, amendment := range r.papers.Amendments {
+		if err := r.by.PostNotice(r.patience(), amendment); err != nil {
+			return err
+		}
+	}
+	if err := r.requestConfirmations(r.by.region.ID, true); err != nil {
+		return err
+	}
+	return r.announce("restarted", "%s has the trustees' amendment, and its couriers will carry it on.", r.by.region.Name)
+}
+
+// draftReopening puts in one file all that the trustees must sign before members can pay.
+func (r *recovery) draftReopening(fence client.Fence, generation uint32, path string) error {
+	var bundle []byte
+	if generation > r.by.region.Generation {
+		if err := r.learnAmendments(); err != nil || r.by.region.Generation >= generation {
+			return err
+		}
+		entry := *r.by.region
+		entry.Generation = generation
+		restart := r.charter.Next(charter.Amendment{Reason: recoveryReason, Region: &entry, Fence: fence.Number, Destroyed: r.flags.Destroyed})
+		if _, err := r.charter.Preview(restart); err != nil {
+			return err
+		}
+		bundle = restart.Draft()
+	}
+	lift := order.Reconcile{Fence: fence.Number, Reason: recoveryReason}
+	if err := r.stateCaps(&lift, r.by.region, r.flags.Cap); err != nil {
+		return err
+	}
+	unsigned, err := r.draftOrder(r.by.region.ID, lift)
+	if err != nil {
+		return err
+	}
+	later := unsigned.Order
+	later.Generation = generation
+	if unsigned, err = later.With(); err != nil {
+		return err
+	}
+	return createDraft(path, append(bundle, encodeOrder(unsigned)...))
+}
+
+// readSignedBundle needs the trustees unless a quorum has signed the file.
+func (r *recovery) readSignedBundle(path string) (bundle, error) {
+	document, err := home.ReadDocument(path)
+	if err != nil {
+		return bundle{}, err
+	}
+	read, err := parseBundle(document)
+	signed := err == nil && (read.order == nil || len(read.order.Signers) >= r.charter.Trustees.Quorum)
+	amended, caveat := r.charter, ""
+	for _, document := range read.amendments {
+		next, refused := amended.Amend(document)
+		amendment, _ := charter.ReadAmendment(document)
+		switch {
+		case refused == nil:
+			amended = next
+		case errors.Is(refused, charter.ErrAlreadyAmended):
+		case amendment.Number <= r.charter.Number:
+			err = errors.New("another amendment has taken its number")
+		default:
+			signed = false
+		}
+		if r.flags.Destroyed && amendment.Fence != 0 && !amendment.Destroyed {
+			caveat = "\nIt does NOT state that the old machines are destroyed. If nobody has signed it, delete it, and run this again."
+		}
+	}
+	if err != nil {
+		return read, failf("%s is of no use: %v", path, err).hinting("put back a sound copy, or delete it and run this again")
+	} else if !signed {
+		return read, needf("trustees", "have %d trustees each run these, and bring the file back:\n  islandline charter --from %s\n  islandline sign %s%s",
+			r.charter.Trustees.Quorum, r.folder.path("charter"), path, caveat)
+	}
+	return read, nil
+}
+
+// submitDraft renames a file whose order can never be carried out, so that the next run drafts another.
+func (r *recovery) submitDraft(path string, signed *order.Signed) error {
+	if signed == nil {
+		return failf("%s has lost its order", path).hinting("put back a sound copy, or delete it and run this again")
+	}
+	_, err := r.deliver(r.by.Client, signed, true)
+	if err == nil {
+		return nil
+	}
+	if failed := failureOf(err); failed.Answer == client.Refused {
+		failed.Message = fmt.Sprintf("%s: %s", path, failed.Message)
+		return errors.Join(failed.hinting("run this again, and it is drafted afresh"), durable.Rename(durable.Local, path, path+".refused"))
+	}
+	return err
+}
+
+// nameNewNodes has the trustees put each new home in the place of a lost one. Those
+// nodes cannot meet until then, so this takes a signing of its own.
+func (r *recovery) nameNewNodes(notes map[charter.NodeID]machineNote) error {
+	var numbers, uncertified []string
+	var drafts []byte
+	amended := r.charter
+	for _, id := range slices.Sorted(maps.Keys(notes)) {
+		if notes[id].Replaces == 0 {
+			continue
+		}
+		stem := r.folder.path("%s/%d", r.by.region.Name, id)
+		if !exists(stem + ".crt") {
+			uncertified = append(uncertified, stem+".card")
+		}
+		if r.charter.LastEntry(r.by.region.ID, id) != nil {
+			continue
+		}
+		amendment, err := replacement(amended, r.by.region.ID, notes[id].Replaces, stem+".card")
+		if err == nil {
+			amended, err = amended.Preview(amendment)
+		}
+		if err != nil {
+			return failf("node %d cannot take the place of node %d: %v", id, notes[id].Replaces, err).hinting("run this again on its machine, with the right --replaces")
+		}
+		numbers, drafts = append(numbers, fmt.Sprint(id)), append(drafts, amendment.Draft()...)
+	}
+	var secretary error
+	if len(uncertified) > 0 {
+		secretary = needf("secretary", "have the secretary run:\n  islandline init certificate --authority DIR %s", strings.Join(uncertified, " "))
+	}
+	if len(numbers) == 0 {
+		return secretary
+	}
+	path := r.folder.path("new-nodes-%s", strings.Join(numbers, "-"))
+	if !exists(path) {
+		if err := createDraft(path, drafts); err != nil {
+			return err
+		}
+	}
+	signed, err := r.readSignedBundle(path)
+	if needed, waits := errors.AsType[need](err); waits && secretary != nil {
+		return needf(needed.stage, "%s\nAlso %s", needed.next, secretary)
+	} else if err != nil {
+		return err
+	}
+	return cmp.Or(r.adopt(signed.amendments...), secretary)
+}
+
+func replacement(held *charter.Charter, region charter.RegionID, leaver charter.NodeID, cardPath string) (charter.Amendment, error) {
+	card, err := home.ReadCard(cardPath)
+	entry := *held.Region(region)
+	entry.Nodes = append(slices.DeleteFunc(slices.Clone(entry.Nodes), func(node charter.Node) bool { return node.ID == leaver }), card.Node)
+	slices.SortFunc(entry.Nodes, func(a, b charter.Node) int { return cmp.Compare(a.ID, b.ID) })
+	if err == nil {
+		err = home.CheckAddresses(&entry, held.Regions)
+	}
+	return held.Next(charter.Amendment{Reason: recoveryReason, Region: &entry}), err
+}

@@ -1,0 +1,42 @@
+# Recovery by one command
+
+## The problem
+
+At e1dfa224 a burnt region took 46 steps and three rounds of trustees' signatures to reopen: the restart, the corrections and the lift.
+
+## What was chosen
+
+`islandline recover` keeps no state. Each run reads a folder and the nodes, does what it can, and says what it needs. A log of finished steps would be wrong
+as soon as an operator took one by hand, or a machine was wiped again.
+
+**One signing.** The restart and the lift depend only on the fence's number, so both are drafted at once, in one file. They stay two ordinary documents, and no rule of the ledger changed.
+The corrections cannot be in that file: other regions confirm only once they have the restart. So they may follow the reopening. That is safe for the supply, since a shortfall is now a debt.
+
+**`--reopen`.** With the lift signed in advance, nobody would be left to check that the revocations had been given again. So it waits for the operator's word.
+
+**`--set-aside`.** A disk that survives may know more than the backup, and a restore rewrites the home's lineage, which a salvage needs. So the command stops at any ledger that it did not just write.
+
+**History comes last.** Members need none of it to pay. The office sends it in turns of two seconds, between its looks at the folder.
+
+## Not built
+
+| Option | Why not |
+|---|---|
+| One signing even when the homes are lost | New nodes cannot meet until the trustees name them, and the fence's number is drawn when they meet. Drawing it beforehand would let one signed file reopen two restores |
+| Keeping the homes in the backup | Whoever had its key could then sign checkpoints, and so mint money |
+| Confirmations as cargo, sealed to the nodes | It needs a new kind of frame, a spool that follows the leader, and quotas at relays, for files that only an office reads. As letters between offices they need no change to links. The price is that no relay carries them |
+| Putting a confirmation on every drive after a restart | Each reads all the closed trade of a pair. A request that lapses in 45 days ends that by itself |
+
+## The bugs that stay stuck
+
+Four open bugs stop a region only when three or more nodes are dead or damaged at once. `cli.TestRecoverReopensARegionThatThreeOrMoreDamagedNodesHaveStopped` stops real nodes in each way,
+and `recover` reopens them with the last payment. None needed a new way of repair.
+
+| Stopped by | Recovered from |
+|---|---|
+| [Rot in the last payment, in all five logs](bugs/rot-at-the-end-of-all-five-logs-stops-the-region.md) | The follower |
+| [Five stores that cannot start](bugs/stores-that-cannot-start-do-not-mend-each-other.md) | The follower |
+| [Ruined headers in three logs](bugs/ruined-headers-in-three-logs-stop-the-region.md) | The follower |
+| [Two disks lost before a successor votes](bugs/two-disks-lost-before-a-successor-votes.md) | A salvaged disk, with no backup |
+
+The scripts do the same kind of damage as the bugs' own tests, but more bluntly, since real processes cannot be stopped between two chosen writes.
