@@ -109,6 +109,7 @@ func (s *session) loadConfirmation(onto *drive.Drive, office *actor, asker chart
 		if err != nil {
 			return err
 		}
+		//lint:ignore SA1019 The charter has only Ed25519 keys for operators, and cargo is no more post-quantum than this.
 		recipient, err := agessh.NewEd25519Recipient(public)
 		if err != nil {
 			return err

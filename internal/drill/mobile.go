@@ -10,7 +10,7 @@ import (
 
 func (o Options) onMobile() bool { return o.RTT > 0 || o.Loss > 0 }
 
-// planMobile puts a mobile network between phones and nodes, if the options ask for one.
+// planMobile puts a mobile network between phones and nodes, or else between sites, if the options ask for one.
 func (d *Drill) planMobile(plan *localnet.Plan) (err error) {
 	if !d.onMobile() {
 		return nil
@@ -21,8 +21,11 @@ func (d *Drill) planMobile(plan *localnet.Plan) (err error) {
 	d.undo = append(d.undo, d.mobile.Close)
 	tune := plan.Tune
 	plan.Tune = func(region string, node int, config *home.Config) {
-		_, port, _ := net.SplitHostPort(config.Public.API)
-		config.Listen.API = net.JoinHostPort("0.0.0.0", port) // The namespace is the drill's own.
+		if _, port, _ := net.SplitHostPort(config.Public.API); d.Sites {
+			placeInSite(node, config)
+		} else {
+			config.Listen.API = net.JoinHostPort("0.0.0.0", port) // The namespace is the drill's own.
+		}
 		if tune != nil {
 			tune(region, node, config)
 		}
@@ -34,7 +37,7 @@ func (d *Drill) mobileFigures(others Figures) (figures Figures) {
 	if d.mobile == nil {
 		return nil
 	}
-	if tap, ok := others.Get("tap_p50_ms").(float64); ok && d.RTT > 0 {
+	if tap, ok := others.Get("tap_p50_ms").(float64); ok && d.RTT > 0 && !d.Sites {
 		figures = Figures{{"tap_round_trips", tap / milliseconds(d.RTT)}}
 	}
 	all, lost, late := d.mobile.Counts()

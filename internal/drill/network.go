@@ -37,7 +37,7 @@ func (d *Drill) Start(ctx context.Context, plan localnet.Plan) (err error) {
 	}
 	d.Crowd = load.NewCrowd(d.Net.Charter, d.Record)
 	d.Crowd.ProfileDir = d.profiler.dir
-	d.Crowd.Mobile = d.mobile != nil
+	d.Crowd.Mobile = d.mobile != nil && !d.Sites
 	pids := []func() []int{d.Crowd.PIDs}
 	for _, node := range d.ownNodes() {
 		pids = append(pids, func() []int { return []int{node.PID()} })

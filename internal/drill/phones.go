@@ -26,8 +26,10 @@ func checkPhoneOptions(scenario string, o Options) error {
 		return errors.New("--lopsided needs --phones")
 	case o.RTT < 0 || !(o.Loss >= 0 && o.Loss < 1):
 		return errors.New("--rtt takes no time below zero, and --loss a share from 0 to below 1")
-	case o.onMobile() && (!o.Phones || o.Network != ""):
-		return errors.New("--rtt and --loss need --phones, and nodes that the drill starts")
+	case o.Sites && (!o.onMobile() || scenario != "steady" && scenario != "flood" || o.Level1 || o.Old != ""):
+		return errors.New("--sites is for steady and flood at the newest level, with --rtt or --loss")
+	case o.onMobile() && (!o.Phones && !o.Sites || o.Network != ""):
+		return errors.New("--rtt and --loss need --phones or --sites, and nodes that the drill starts")
 	case o.Phones && o.Batch > 1:
 		return errors.New("a phone sends one order at a time, so --batch cannot go with --phones")
 	case o.Phones && !slices.Contains(phoneScenarios, scenario):

@@ -20,6 +20,7 @@ var Scenarios = []Scenario{
 	{"aged", "An ordinary load on a ledger of 20 million payments or more, with a restart, an emptied node and a blackout.", aged},
 	{"storm", "Three regions trade for two minutes under every kind of fault.", storm},
 	{"upgrade", "Three trading regions go from an older program to this one, under faults.", upgrade},
+	{"fire", "All five nodes are destroyed under load, and the region is recovered from its follower.", fire},
 	{"network", "Forty regions trade through a split, failures, boats and satellite windows.", wholeNetwork},
 	{"windows", "Eight regions settle by short, thin, lossy satellite windows, relays and one boat.", windows},
 }

@@ -11,7 +11,7 @@ import (
 )
 
 // mainJob lists the scenarios that measure a region as the runbook sets it up.
-var mainJob = []string{"steady", "flood", "market", "peak", "overload", "aged"}
+var mainJob = []string{"steady", "flood", "market", "peak", "overload", "aged", "fire"}
 
 func checkSetUp(o Options) error {
 	switch {

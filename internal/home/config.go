@@ -109,7 +109,8 @@ func (h *Home) RunDir(network charter.NetworkID) string {
 	return ""
 }
 
-func (h *Home) markDir() string {
+// MarkDir returns where the second device is mounted, if there is one.
+func (h *Home) MarkDir() string {
 	if h.Config.MarkDir == "" {
 		return ""
 	}

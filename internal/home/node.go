@@ -38,7 +38,7 @@ func (h *Home) Node(papers *Papers, log *slog.Logger) (node.Config, error) {
 	return node.Config{
 		Departed: departed,
 		Charter:  papers.Founding, Amendments: papers.Amendments, Region: region.ID, ID: h.Config.Node, Keys: h.Keys,
-		HomeDir: h.Dir, DataDir: h.DataDir(), RunDir: h.RunDir(papers.Current.Network), MarkDir: h.markDir(),
+		HomeDir: h.Dir, DataDir: h.DataDir(), RunDir: h.RunDir(papers.Current.Network), MarkDir: h.MarkDir(),
 		GenerationFile: h.generationFile(),
 		Listen:         h.Listen().Peer, Via: h.Config.Via, Small: h.Config.Small, Log: log,
 		FloorBytes:  h.Config.DiskFloorMiB << 20,

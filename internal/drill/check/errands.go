@@ -6,7 +6,7 @@ var topics = map[record.Topic]Promise{
 	record.Payrolls: Payrolls, record.Refunds: Refunds, record.Keys: Keys, record.Accounts: Accounts,
 	record.Purses: Purses, record.Allowances: Allowances, record.Certificates: Certificates,
 	record.Caps: Caps, record.Rotations: Rotations, record.Drives: Drives,
-	record.Supply: P8, record.Alarms: Alarms, record.Audits: Audits, record.Attacks: Attacks,
+	record.Supply: P8, record.Alarms: Alarms, record.Audits: Audits, record.Attacks: Attacks, record.Backups: P1,
 }
 
 func (m *model) checkErrands() {

@@ -38,6 +38,7 @@ type Crowd struct {
 // A community is one region's members, numbered from 1, and its treasurer.
 type community struct {
 	client   atomic.Pointer[client.Client]
+	history  atomic.Pointer[string] // its name, which changes at a restore
 	secrets  []atomic.Pointer[charter.Secret]
 	counters counters
 }
@@ -57,10 +58,16 @@ func (c *Crowd) Join(region charter.RegionID, members int, treasurer *charter.Se
 // Connect sends a region's later calls to the nodes that a charter names.
 func (c *Crowd) Connect(region charter.RegionID, amended *charter.Charter) error {
 	regional, err := client.New(client.Config{Charter: amended, Region: region})
-	if err == nil {
-		c.regions[region].client.Store(regional)
+	if err != nil {
+		return err
 	}
-	return err
+	var history string
+	if generation := amended.RestoredGeneration(region); generation > 0 {
+		history = fmt.Sprint("g", generation)
+	}
+	c.regions[region].history.Store(&history)
+	c.regions[region].client.Store(regional)
+	return nil
 }
 
 // Keys returns the keys of a region's members, in order.

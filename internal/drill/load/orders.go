@@ -22,6 +22,12 @@ func (c *Crowd) Submit(ctx context.Context, o record.Order) record.Order {
 	return c.send(ctx, o, signature)
 }
 
+// Resend sends an order's very bytes again, and records nothing.
+func (c *Crowd) Resend(ctx context.Context, content record.Content) error {
+	_, err := c.payer(content.Payer).Submit(ctx, c.signed(content, c.sign(content)))
+	return err
+}
+
 func (c *Crowd) send(ctx context.Context, o record.Order, signature charter.Signature) record.Order {
 	o.Call = begin(o.Due, o.Via)
 	o.Passless = false

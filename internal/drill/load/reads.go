@@ -34,6 +34,7 @@ func (c *Crowd) readAccount(ctx context.Context, read record.AccountRead) (recor
 func (c *Crowd) ReadPage(ctx context.Context, page record.Page) (record.Page, error) {
 	page.Call = begin(page.Due, page.Via)
 	query := client.HistoryQuery{After: page.After, NewestFirst: page.NewestFirst, Limit: page.Limit}
+	query.History = *c.regions[page.Account.Region].history.Load()
 	got, err := through(c.Client(page.Account), page.Via).History(ctx, page.Account.Account, query)
 	if err != nil {
 		return page, c.unread(page.Account, page.Call, err)

@@ -133,4 +133,5 @@ const (
 	Alarms
 	Audits
 	Attacks
+	Backups
 )

@@ -59,6 +59,8 @@ func openDevice() (*os.File, error) {
 		configure(control, "sky", unix.SIOCSIFFLAGS, flags(unix.IFF_UP)),
 		configure(control, "lo", unix.SIOCSIFFLAGS, flags(unix.IFF_UP)),
 		configure(control, "sky", unix.SIOCSIFTXQLEN, func(r *unix.Ifreq) { r.SetUint32(devicePackets) }),
+		configure(control, "sky:town", unix.SIOCSIFADDR, address(townsman.AsSlice())),
+		configure(control, "sky:town", unix.SIOCSIFDSTADDR, address(town.AsSlice())),
 		configure(control, "lo:near", unix.SIOCSIFADDR, address(near.Addr().AsSlice())),
 		configure(control, "lo:near", unix.SIOCSIFNETMASK, address(net.CIDRMask(near.Bits(), 32))),
 	)

@@ -22,7 +22,12 @@ import (
 var (
 	near = netip.MustParsePrefix("11.0.0.1/8")
 	mast = netip.MustParseAddr("10.0.0.2")
+	// A call to town comes from townsman, unasked, and so takes the same way as a phone's.
+	town, townsman = netip.MustParseAddr("10.255.255.3"), netip.MustParseAddr("11.255.255.4")
 )
+
+// AcrossTown returns the address at which any program reaches a port of this machine through a Mobile.
+func AcrossTown(port string) string { return net.JoinHostPort(town.String(), port) }
 
 const (
 	// A delivery runs the receiver's TCP, so one core could not make them all.
