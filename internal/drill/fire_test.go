@@ -3,6 +3,8 @@ package drill
 import (
 	"testing"
 	"time"
+
+	"kestrelsound.coop/islandline/internal/drill/sky"
 )
 
 func TestAFireLosesOnlyWhatWasNotCopiedAndItsSurvivorsAreStopped(t *testing.T) {
@@ -14,7 +16,8 @@ func TestAFireLosesOnlyWhatWasNotCopiedAndItsSurvivorsAreStopped(t *testing.T) {
 }
 
 func TestNodesInThreeBuildingsKeepEveryPromiseOverLossyLinks(t *testing.T) {
-	if !inOwnNetwork(t) {
+	if !sky.IsIsolated() {
+		rerunIsolated(t)
 		return
 	}
 	report := rehearse(t, "steady", Options{Scale: 0.02, For: 3 * time.Second, Sites: true, RTT: 10 * time.Millisecond, Loss: 0.01}, "elections")
