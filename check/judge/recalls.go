@@ -110,11 +110,16 @@ type load struct {
 }
 
 // loadsBefore returns the loads that a purse had got before one of its lines, in the order in which they were made.
+// A correction may have brought one.
 func (j *judge) loadsBefore(last *line) (loads []load) {
 	purse := last.account
 	for _, l := range purse.lines[:last.Seq-1] {
 		if l.Kind == client.KindMovedIn && l.Export != nil {
 			loads = append(loads, load{l.Export.Index, l.Amount, j.whenExported(purse.home, *l.Export)})
+		} else if id, named := l.correctedExport(); named && l.Amount > 0 {
+			if debit := j.debitOf(purse.home, id); debit != nil && debit.other.Account == charter.Treasury {
+				loads = append(loads, load{id.Index, l.Amount, j.whenExported(purse.home, id)})
+			}
 		}
 	}
 	slices.SortFunc(loads, func(a, b load) int { return cmp.Compare(a.index, b.index) })
@@ -123,17 +128,25 @@ func (j *judge) loadsBefore(last *line) (loads []load) {
 
 // whenExported bounds the time of an account's export, as far as any books tell it.
 func (j *judge) whenExported(payer charter.Address, id client.ExportID) record.Span {
+	if debit := j.debitOf(payer, id); debit != nil {
+		return record.Span{Start: debit.event.after, End: debit.event.before}
+	}
+	return record.Span{End: record.Never}
+}
+
+// debitOf returns the line of an account's export in any books, or nil.
+func (j *judge) debitOf(payer charter.Address, id client.ExportID) *line {
 	for _, b := range j.books {
 		if b == nil || b.accounts[payer] == nil {
 			continue
 		}
 		for _, l := range b.accounts[payer].lines {
 			if l.Kind == client.KindExported && *l.Export == id {
-				return record.Span{Start: l.event.after, End: l.event.before}
+				return l
 			}
 		}
 	}
-	return record.Span{End: record.Never}
+	return nil
 }
 
 // recalls bounds the time of each request for a purse that its home may have carried out.
