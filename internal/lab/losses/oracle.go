@@ -233,7 +233,8 @@ func (w *world) judgePurse() {
 // charged for both, out of later loads if need be. She has that money at home: a stated limit.
 func (w *world) wentHomeTwice() bool {
 	homecomings := slices.DeleteFunc(w.region(home).Books.Postings(w.ada.Account), func(line ledger.Posting) bool { return line.Kind != ledger.MovedIn })
-	return w.fate(holder).setbacks > 1 && len(homecomings) > 1
+	f := w.fate(holder) // After a restart, a thief's copy passes for a lost history.
+	return (f.setbacks > 1 || f.robbed && f.lost) && len(homecomings) > 1
 }
 
 // spends reports whether a device can pay from an account, or could if that held anything.
