@@ -51,3 +51,5 @@ Instead an old purse keeps the keys that it has, and takes another only by a lin
 - Only a key that is new to the purse costs a signature check. `ledger.Work` counts every link, so a slice of them is cut into bites.
 - A ninth link retires the purse, and its money comes home. So does a restore that forgets the purse, if her keys have changed since it was founded.
 - Checkpoint keys with one of hers, or with two serving registrars', still take a purse. Revocations and freezes stay unsigned, so a thief can forge or withhold them until the cure.
+- A plain import allocates as before. In `ledger.BenchmarkImport`, 20 alternating runs on one core of a busy machine, the median was 361 ns at e1dfa224, 392 ns with all of level 2,
+  and 367 ns once `payeeOf` was inlined. The best runs were 296, 317 and 312 ns, and the worst 583, 601 and 538, so a few per cent either way cannot be seen.
