@@ -8,7 +8,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Kind | Fixed | Open | Limits |
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 98 | 0 | 4 |
-| Wrong answers | 177 | 0 | 1 |
+| Wrong answers | 177 | 2 | 1 |
 | Crashes, hangs, and what stays stuck | 92 | 7 | 0 |
 | Security | 73 | 3 | 0 |
 | Under load | 11 | 1 | 0 |
@@ -125,6 +125,11 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [What a thief did at a purse outlives the cure](what-a-thief-did-at-a-purse-outlives-the-cure.md)
 
 ## Wrong answers
+
+**Open**
+
+- [A freeze misses a forgotten purse whose only load was waived](a-freeze-misses-a-purse-whose-only-load-was-waived.md)
+- [A recall misses a purse that a rollback past the switch forgot](a-recall-after-a-rollback-past-the-switch-misses-the-purse.md)
 
 **Limits**
 

@@ -10,11 +10,10 @@ import (
 )
 
 var (
-	length     = flag.Int("moves", 2, "play every story of up to so many moves")
-	seeds      = flag.Int("seeds", 50, "play so many random stories of each family")
-	first      = flag.Uint64("first", 0, "the first of their seeds")
-	everything = flag.Bool("open", false, "report even the stories that break what an open bug does")
-	story      = flag.String("story", "", "a family and some moves, to play in place of the kept stories")
+	length = flag.Int("moves", 2, "play every story of up to so many moves")
+	seeds  = flag.Int("seeds", 50, "play so many random stories of each family")
+	first  = flag.Uint64("first", 0, "the first of their seeds")
+	story  = flag.String("story", "", "a family and some moves, to play in place of the kept stories")
 )
 
 func TestMain(m *testing.M) {
@@ -29,15 +28,6 @@ func search(t *testing.T, name string) {
 	short := y.played
 	y.playRandom(*first, *seeds)
 	t.Logf("%s: all %d stories of up to %d moves, and %d from seed %d on. The runbook took at most %d rounds.", name, short, *length, *seeds, *first, y.rounds)
-	for _, words := range kept(t, "open") {
-		if words[0] != name {
-			continue
-		}
-		if clause := y.play(words[1:], false, nil).clause; y.broken[clause] != nil && !*everything {
-			t.Logf("%d stories break a clause that an open bug breaks. %s", len(y.broken[clause]), clause)
-			delete(y.broken, clause)
-		}
-	}
 	for _, paragraph := range y.report() {
 		t.Error(paragraph)
 	}
@@ -64,45 +54,26 @@ func TestSearchRegionsThatSwitchApart(t *testing.T)      { search(t, "switch") }
 func TestSearchCorrectionsOfTheLastRelease(t *testing.T) { search(t, "legacy") }
 func TestSearchLossesBeforeTheSwitch(t *testing.T)       { search(t, "upgrade") }
 
-// kept returns the stories in a file of testdata, each after its family's name.
-func kept(t *testing.T, file string) (stories [][]string) {
-	text, err := os.ReadFile("testdata/" + file + ".txt")
-	if err != nil {
-		t.Fatal(err)
-	}
-	for line := range strings.Lines(string(text)) {
-		if words := strings.Fields(line); len(words) > 0 && words[0] != "#" {
-			stories = append(stories, words)
-		}
-	}
-	return stories
-}
-
 func TestStoriesThatOnceWentWrongEndWell(t *testing.T) {
 	if *story != "" {
-		endsWell(t, strings.Fields(*story), t.Output())
+		endsWell(t, *story, t.Output())
 		return
 	}
-	for _, words := range kept(t, "stories") {
-		endsWell(t, words, nil)
-	}
-}
-
-func TestOpenStoriesStillGoWrong(t *testing.T) {
-	for _, words := range kept(t, "open") {
-		if familyNamed(words[0]).play(words[1:], false, nil).clause == "" {
-			t.Errorf("%q ends well. Move it from open.txt to stories.txt.", strings.Join(words, " "))
+	for line := range strings.Lines(string(must(os.ReadFile("testdata/stories.txt")))) {
+		if line = strings.TrimSpace(line); line != "" && line[0] != '#' {
+			endsWell(t, line, nil)
 		}
 	}
 }
 
-func endsWell(t *testing.T, words []string, trace io.Writer) {
+func endsWell(t *testing.T, story string, trace io.Writer) {
 	t.Helper()
+	words := strings.Fields(story)
 	f := familyNamed(words[0])
 	if f == nil {
 		t.Fatalf("there is no family named %q", words[0])
 	}
 	if end := f.play(words[1:], false, trace); end.clause != "" {
-		t.Errorf("%s\n\t%s %s", strings.Join(words, " "), end.clause, end.detail)
+		t.Errorf("%s\n\t%s %s", story, end.clause, end.detail)
 	}
 }
