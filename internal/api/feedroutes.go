@@ -49,7 +49,7 @@ func (r *feedRoom) evictions() uint64 { return r.accounts.Evictions() + r.homes.
 
 func (s *Server) addFeedRoutes() {
 	parameters := []*huma.Param{
-		{Name: "address", In: "path", Required: true, Schema: &huma.Schema{Type: huma.TypeString}},
+		addressInPath(),
 		{Name: "after", In: "query", Description: "The last seq already seen", Schema: &huma.Schema{Type: huma.TypeInteger}},
 		{Name: "history", In: "query", Description: "That line's history", Schema: &huma.Schema{Type: huma.TypeString}},
 	}

@@ -35,7 +35,7 @@ func (m member) mustPayWithTwoRequests(tap *wiretap, link string) {
 	m.linger(load.Thinking) // Chromium checks the worker some seconds after a page opens.
 	m.press("Pay 5.00")
 	m.see("Paid 5.00")
-	want := []string{"GET /v1/payees/… with Authorization", "POST /v1/orders with Authorization"}
+	want := []string{"GET /v1/payees/…?recent=true with Authorization", "POST /v1/orders with Authorization"}
 	if got := tap.requests(); !slices.Equal(got, want) {
 		m.Errorf("the node was asked for %q, want %q", got, want)
 	}

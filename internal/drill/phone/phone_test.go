@@ -141,7 +141,7 @@ func TestAPhoneLeavesANodeThatStaysBusyForAnotherAndStaysThere(t *testing.T) {
 		if _, err := s.device.Pay(t.Context(), anOrder(t)); err != nil {
 			t.Fatal(err)
 		}
-		s.mustHave(t, "0 GET /v1/payees/A", "0 GET /v1/payees/A", "0 GET /v1/payees/A", "1 GET /v1/payees/A?pass", "1 POST /v1/orders?pass")
+		s.mustHave(t, "0 GET /v1/payees/A?recent=true", "0 GET /v1/payees/A?recent=true", "0 GET /v1/payees/A?recent=true", "1 GET /v1/payees/A?recent=true&pass", "1 POST /v1/orders?pass")
 		if trips := s.device.RoundTrips(); trips < 5+2*2 {
 			t.Errorf("five requests on two connections took %d round trips", trips)
 		}

@@ -41,7 +41,7 @@ const (
 var (
 	// Charter is asked for only when an answer names another than the device has kept.
 	Charter = &Request{Method: "GET", Path: "/v1/charter", Manner: AnyDoor}
-	Payee   = &Request{Method: "GET", Path: "/v1/payees/{payee}", Pass: true, Manner: AnyDoor}
+	Payee   = &Request{Method: "GET", Path: "/v1/payees/{payee}?recent=true", Pass: true, Manner: AnyDoor}
 	Order   = &Request{Method: "POST", Path: "/v1/orders", Pass: true, Manner: UntilDecided}
 
 	// Live is all that the home screen asks for. It is followed by the Summary only after a

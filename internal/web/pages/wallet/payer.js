@@ -18,7 +18,7 @@ const flicker = 200;
  */
 export async function findPayee(wallet, { to, amount, from, sale }) {
   async function check(account) {
-    const payee = await account.region.ask(`/v1/payees/${to.trim()}`, { key: wallet.key });
+    const payee = await account.region.ask(`/v1/payees/${to.trim()}?recent=true`, { key: wallet.key });
     if (payee.state === "closed") throw new Error("That account is closed.");
     if (payee.address === account.address)
       throw new Error("That is your own account, so paying it would move nothing.");

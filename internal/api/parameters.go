@@ -1,0 +1,33 @@
+package api
+
+import (
+	"net/http"
+	"strconv"
+
+	"github.com/danielgtaylor/huma/v2"
+	"github.com/danielgtaylor/huma/v2/queryparam"
+
+	"kestrelsound.coop/islandline/client"
+)
+
+// These are for the routes that read their own parameters.
+
+func addressInPath() *huma.Param {
+	return &huma.Param{Name: "address", In: "path", Required: true, Schema: &huma.Schema{Type: huma.TypeString}}
+}
+
+// queryOf returns one parameter, or nothing, and builds no map of them all.
+func queryOf(r *http.Request, name string) string { return queryparam.Get(r.URL.RawQuery, name) }
+
+// flagIn returns false for a parameter that is not given.
+func flagIn(r *http.Request, name string) (bool, error) {
+	text := queryOf(r, name)
+	if text == "" {
+		return false, nil
+	}
+	set, err := strconv.ParseBool(text)
+	if err != nil {
+		return false, refuse(client.CodeMalformed, "%s is true or false", name)
+	}
+	return set, nil
+}
