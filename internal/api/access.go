@@ -4,7 +4,6 @@ import (
 	"context"
 	"net/http"
 	"strings"
-	"sync"
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
@@ -52,7 +51,7 @@ func authorization(r *http.Request, need access) string {
 	if header != "" || need > member || r.Method != http.MethodGet {
 		return header
 	}
-	if pass := r.URL.Query().Get("pass"); pass != "" {
+	if pass := queryOf(r, "pass"); pass != "" {
 		return "Bearer " + pass
 	}
 	return ""
@@ -83,47 +82,12 @@ func (s *Server) openPass(ctx context.Context, text string) (pass client.Pass, e
 		return pass, nil
 	}
 	err = s.work(ctx, func() error {
-		if pass, err = client.OpenPass(text, s.node.Charter().Network, s.node.Region()); err != nil {
+		if pass, err = s.verifyPass(text); err != nil {
 			return refuse(client.CodeBadPass, "%v", err)
 		}
-		s.passes.put(text, pass)
 		return nil
 	})
 	return pass, err
-}
-
-// A passCache remembers passes whose signature was good. It drops its older
-// half when the newer is full.
-type passCache struct {
-	mu           sync.Mutex
-	newer, older map[string]client.Pass
-}
-
-const (
-	passesKept   = 1 << 14
-	maxPassBytes = 64 + 1 + 20 + 1 + 128
-)
-
-func (c *passCache) get(text string) (client.Pass, bool) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	pass, ok := c.newer[text]
-	if !ok {
-		pass, ok = c.older[text]
-	}
-	return pass, ok
-}
-
-func (c *passCache) put(text string, pass client.Pass) {
-	if len(text) > maxPassBytes {
-		return
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.newer == nil || len(c.newer) == passesKept {
-		c.newer, c.older = map[string]client.Pass{}, c.newer
-	}
-	c.newer[strings.Clone(text)] = pass
 }
 
 // A caller is whoever made a request. Only that request's goroutine may use it.

@@ -28,7 +28,7 @@ func (s *Server) senderOf(r *http.Request) *sender {
 	if text, ok := strings.CutPrefix(r.Header.Get("Authorization"), passPrefix); ok {
 		from.show(text)
 	} else if r.URL.RawQuery != "" {
-		from.show(r.URL.Query().Get("pass"))
+		from.show(queryOf(r, "pass"))
 	}
 	return from
 }
@@ -90,10 +90,9 @@ func (s *Server) isGood(text string) bool {
 	pass, known := s.passes.get(text)
 	if !known {
 		var err error
-		if pass, err = client.OpenPass(text, s.node.Charter().Network, s.node.Region()); err != nil {
+		if pass, err = s.verifyPass(text); err != nil {
 			return false
 		}
-		s.passes.put(text, pass)
 	}
 	return s.checkTime(pass) == nil
 }

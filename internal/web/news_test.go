@@ -9,6 +9,7 @@ import (
 	"net/http/httptest"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"kestrelsound.coop/islandline/internal/drill/load"
@@ -43,6 +44,31 @@ func (m member) mustPayWithTwoRequests(tap *wiretap, link string) {
 
 func (m member) linkToPay(address string) string {
 	return m.origin + "/wallet#pay?amount=5&to=" + address
+}
+
+// The pass moves on every five minutes, which can fall between two of the scans but not all three.
+func TestEachScanBearsThePassThatNodesHaveCheckedAlready(t *testing.T) {
+	w := calm(t)
+	tap := w.tap(t, w.skerry.Nodes[0])
+	ada := w.enrolBehind(t, tap, "Ada")
+	link := ada.linkToPay(w.enrol(t, w.skerry, "Bram").address)
+	var last atomic.Value
+	tap.intercept(func(w http.ResponseWriter, r *http.Request, node http.Handler) {
+		if strings.HasPrefix(r.URL.Path, "/v1/payees/") {
+			last.Store(r.Header.Get("Authorization"))
+		}
+		node.ServeHTTP(w, r)
+	})
+	passes := map[string]bool{}
+	for range 3 {
+		ada.pocket(tap)
+		ada.open(link)
+		ada.see("Check and pay")
+		passes[last.Swap("").(string)] = true
+	}
+	if len(passes) > 2 || passes[""] {
+		t.Errorf("three scans bore %v", passes)
+	}
 }
 
 const nextEdition = "0123456789abcdef"

@@ -202,7 +202,9 @@ export class Region {
     const now = this.clock.now() ?? Date.now();
     const left = this.#passes.get(key.id)?.until - now;
     if (!(left > passLife / 2 && left < 2 * passLife)) {
-      const until = now + passLife;
+      // Its end moves in steps, so that the next page signs the same pass, which nodes have checked already. Each key
+      // has steps of its own, or all feeds would end together.
+      const until = now + passLife - ((now + parseInt(key.id.slice(0, 8), 16)) % (passLife / 2));
       const signature = await sign(key, utf8(`islandline pass v1\n${this.networkID}\n${this.id}\n${until}\n`));
       this.#passes.set(key.id, { until, text: `${key.id}.${until}.${toHex(signature)}` });
     }
