@@ -7,8 +7,8 @@ import (
 	"kestrelsound.coop/islandline/order"
 )
 
-// An Uncollectable is what a peer says that a purse owes, beyond all that these books saw
-// come back from it. Home never pays that, or a captured peer could empty its accounts.
+// An Uncollectable is what a peer says that a purse owes, beyond all that these books saw come back from it,
+// and beyond its loads too if it has had its last. Home never pays that, or a captured peer could empty its accounts.
 type Uncollectable struct {
 	Home   charter.AccountID `json:"home"`
 	Purse  charter.Address   `json:"purse"`
@@ -28,18 +28,28 @@ func (j *judge) judgeDebts(peer charter.RegionID) {
 		owed := debt.Owes - unseen - j.view.Case(key).Waived
 
 		var due charter.Amount
+		kind, why := PurseDebt, "only the other region says that the purse owes this"
 		switch _, exists := j.view.Account(debt.Home); {
 		case !exists || debt.Home == charter.Treasury || !loaded:
 		case debt.Pending:
 			due, d.waits = owed, "some of the purse's money is still on its way"
+		case cameBack <= d.sent && !j.takesLoads(peer, debt):
+			due = max(min(owed, cameBack+j.loaded[key]-d.sent), 0)
+			kind, why = UnprovedAdjustment, why+"; her next load goes to a new purse, and will not repay it"
 		default:
 			due = max(min(owed, cameBack-d.sent), 0)
 		}
 		if due > 0 {
-			j.open(d, order.Settle, due, PurseDebt, "only the other region says that the purse owes this")
+			j.open(d, order.Settle, due, kind, why)
 		}
 		if owed > due {
 			j.Uncollectable = append(j.Uncollectable, Uncollectable{debt.Home, charter.Address{Region: peer, Account: debt.Purse}, owed - due})
 		}
 	}
+}
+
+// takesLoads reports whether the member's next load would go to the purse that owes, and so repay it. One of level 1 gets no more.
+func (j *judge) takesLoads(peer charter.RegionID, debt certificate.Debt) bool {
+	current := j.view.Deed(debt.Home, peer).Anchor(charter.Address{Region: j.region, Account: debt.Home})
+	return debt.Anchor == current && current != charter.Anchor{}
 }

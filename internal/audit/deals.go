@@ -68,6 +68,8 @@ type deals struct {
 	all    map[ledger.CaseKey]*deal
 	// cameBack is what each purse abroad has sent home, with its loads that were returned.
 	cameBack map[ledger.CaseKey]charter.Amount
+	// loaded is what each has been sent, and has not returned.
+	loaded map[ledger.CaseKey]charter.Amount
 	// exposed are the peers whose word could open a case.
 	exposed map[charter.RegionID]bool
 	// partial is set if some history could not be read.
@@ -77,7 +79,7 @@ type deals struct {
 func readDeals(known *charter.Charter, view ledger.View) *deals {
 	ds := &deals{
 		view: view, region: view.Region(), all: map[ledger.CaseKey]*deal{},
-		cameBack: map[ledger.CaseKey]charter.Amount{}, exposed: map[charter.RegionID]bool{},
+		cameBack: map[ledger.CaseKey]charter.Amount{}, loaded: map[ledger.CaseKey]charter.Amount{}, exposed: map[charter.RegionID]bool{},
 	}
 	crossings := append(view.Corrected(), ds.find(func(_ charter.RegionID, _ bool, _ uint64, e *certificate.Export) bool {
 		return e.Purpose != certificate.Payment
@@ -205,6 +207,7 @@ func (d *deal) addSent(c ledger.Crossed) {
 
 func (ds *deals) addCameBack(c ledger.Crossed) {
 	e := c.Export
+	purse := ledger.CaseKey{Account: c.Party, Peer: c.Peer, Payment: charter.DebtOf(e.Anchor)}
 	var change charter.Amount
 	switch returned := e.State == certificate.Returned; {
 	case c.Outward && !isLoad(e.Purpose), !c.Outward && e.Purpose != certificate.Homecoming:
@@ -213,8 +216,9 @@ func (ds *deals) addCameBack(c ledger.Crossed) {
 		change = -e.Amount
 	case c.Outward == returned: // It is a load that came back, or a homecoming that stands.
 		change = e.Amount
+	case c.Outward && !c.Waived:
+		ds.loaded[purse] = bounded(ds.loaded[purse] + e.Amount)
 	}
-	purse := ledger.CaseKey{Account: c.Party, Peer: c.Peer, Payment: charter.DebtOf(e.Anchor)}
 	ds.cameBack[purse] = bounded(ds.cameBack[purse] + change)
 	ds.exposed[c.Peer] = true
 }

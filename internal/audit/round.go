@@ -170,6 +170,7 @@ func (d *Draft) draftCases(ctx context.Context, known *charter.Charter, held *Co
 	if !known.HasRestarts() {
 		owed.Exposed = nil // No region confirms anything yet.
 	}
+	d.Uncollectable = owed.Uncollectable
 	for _, holder := range owed.Exposed {
 		theirs := Corrections(known, holder, held)
 		_, unconfirmed := held.books(known, holder, view.Region())
@@ -178,7 +179,6 @@ func (d *Draft) draftCases(ctx context.Context, known *charter.Charter, held *Co
 	}
 	d.Debtors = homesOfDebtors(view)
 	d.booked = view.Booked()
-	d.Uncollectable = owed.Uncollectable
 	for _, c := range owed.Cases {
 		d.draftCase(books, c)
 	}
@@ -258,8 +258,12 @@ func (d *Draft) awaitFinalDebts(cases []Case, holder charter.RegionID, theirs Pl
 	if uncorrected && !slices.Contains(d.Plan.Others, holder) {
 		d.Plan.Others = append(d.Plan.Others, holder)
 	}
+	if !uncorrected && len(theirs.Missing) == 0 {
+		return
+	}
+	d.Uncollectable = slices.DeleteFunc(d.Uncollectable, func(debt Uncollectable) bool { return debt.Purse.Region == holder })
 	for i, c := range cases {
-		if c.Kind == PurseDebt && c.Other.Region == holder && (uncorrected || len(theirs.Missing) > 0) {
+		if c.Payment.IsDebt() && c.Other.Region == holder {
 			cases[i].Waits = "the purse's region may have more to correct"
 		}
 	}

@@ -43,8 +43,8 @@ func (w *world) disallow() bool {
 }
 
 // spend pays Dee's stall in a region from the purse. The memo tells each such payment from the others.
-func (w *world) spend(at *ledgertest.Region) bool {
-	return w.tell("spend", snack, w.sign(w.purse(), order.Pay{To: w.stalls[at.ID-1].Address, Amount: snack, Memo: fmt.Sprint("snack ", w.step)}))
+func (w *world) spend(at *ledgertest.Region, amount charter.Amount) bool {
+	return w.tell("spend", amount, w.sign(w.purse(), order.Pay{To: w.stalls[at.ID-1].Address, Amount: amount, Memo: fmt.Sprint("snack ", w.step)}))
 }
 
 // give has the aunt in a region pay into the purse.

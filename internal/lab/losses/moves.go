@@ -52,7 +52,8 @@ var moves = map[string]func(*world) bool{
 
 // These are written with a region, as in "restore:2".
 var regionMoves = map[string]func(*world, *ledgertest.Region) bool{
-	"spend":    (*world).spend,
+	"spend":    func(w *world, r *ledgertest.Region) bool { return w.spend(r, snack) },
+	"splurge":  func(w *world, r *ledgertest.Region) bool { return w.spend(r, firstLoad) },
 	"gift":     (*world).give,
 	"older":    (*world).reopenFromOlder,
 	"volume":   (*world).closeVolume,

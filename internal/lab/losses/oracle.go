@@ -69,7 +69,9 @@ func (w *world) judgeMoney() {
 		return !w.remembers(t) || t.verb == "allow" && w.fate(home).lost
 	})
 	owed := w.debts(purses...)
-	demand(owed == 0 || unrecorded && owed <= earned, "money: her purse's debt is not collected", owed)
+	// If she spent one load twice, her next must repay that. It does so only if it goes to the same purse.
+	awaitsLoad := w.splurged() && owed == w.debt(w.purse()) && w.account(w.purse()).Anchor != charter.Anchor{} && !w.account(w.purse()).Retired
+	demand(owed == 0 || (unrecorded || awaitsLoad) && owed <= earned, "money: her purse's debt is not collected", owed)
 	demand(w.debts(w.ada, w.cai, w.savings)+w.debts(w.stalls...) == 0, "money: a member who can pay is left in debt")
 
 	loss := w.judgeSupply()
@@ -83,6 +85,11 @@ func (w *world) judgeMoney() {
 			demand(r.Treasury().Balance() == treasuryFunds-bears, "money: a treasury is not whole", r.ID, r.Treasury().Balance())
 		}
 	}
+}
+
+// splurged reports whether she ever spent a whole load at once.
+func (w *world) splurged() bool {
+	return slices.ContainsFunc(w.all("spend"), func(t told) bool { return t.amount == firstLoad })
 }
 
 // judgeSupply demands an exact audit, and returns the loss that the trustees have booked.
@@ -218,7 +225,7 @@ func (w *world) judgePurse() {
 	switch {
 	case asked > 0:
 		most += sumOf(w.all("spend")) - w.position(w.stalls...) // These may have come back since.
-	case !w.ever("ask", "home"): // Otherwise home may have paid for them, as a debt of the purse.
+	case !w.ever("ask", "home") && !w.splurged(): // Otherwise home may have paid for them, as a debt of the purse.
 		most -= w.position(w.stalls...)
 	}
 	purses, _ := w.purses()
@@ -302,6 +309,7 @@ func (w *world) judgeNextTrip() {
 		demand(w.recoverAccount(), "next trip: her account cannot be recovered")
 	}
 	w.freeze("thaw", false)
+	allRepays := w.splurged() && w.debt(w.purse()) >= firstLoad
 	for try := 0; ; try++ { // The first load may come back, and retire a purse that has no key left.
 		demand(try < 2 && w.load(firstLoad), "next trip: her purse cannot be loaded")
 		w.settle()
@@ -309,7 +317,7 @@ func (w *world) judgeNextTrip() {
 			break
 		}
 	}
-	demand(w.balance(w.purse()) > 0, "next trip: the load does not stay in her purse")
+	demand(w.balance(w.purse()) > 0 || allRepays, "next trip: the load does not stay in her purse")
 	for _, device := range usable() {
 		demand(w.spends(w.purse(), device), "next trip: one of her devices cannot spend the purse")
 	}
