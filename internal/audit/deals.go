@@ -174,7 +174,7 @@ func (ds *deals) add(c ledger.Crossed) {
 	payer := cmp.Or(e.Home, charter.Address{Region: c.Peer, Account: e.Payer})
 	stands := e.State != certificate.Returned
 	d.touched = d.touched || c.Remedy != 0 || !stands || e.Purpose == certificate.Adjustment
-	d.closed = d.closed || c.Waived
+	d.closed = d.closed || c.Waived && e.Purpose != certificate.Refund // Whoever bore a refund, its payment may be a duplicate.
 	d.inFlight = d.inFlight || e.State == certificate.InFlight
 	switch {
 	case e.Purpose == certificate.Payment:

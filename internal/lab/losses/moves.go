@@ -46,6 +46,7 @@ var moves = map[string]func(*world) bool{
 	"switch":  (*world).signSwitch,
 	"liars":   func(w *world) bool { w.liars = true; return true },
 	"honour":  func(w *world) bool { w.honours = true; return true },
+	"spare":   func(w *world) bool { w.spares = true; return true },
 	"backup":  (*world).backUp,
 	"runbook": (*world).recoverNow,
 }

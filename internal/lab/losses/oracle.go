@@ -61,7 +61,7 @@ func (w *world) judgeMoney() {
 	// A forged load whose charge was waived stands, at the treasury's cost.
 	windfall := earned - spent
 	waived := w.thief.waived && windfall > 0 && windfall <= w.thief.minted && windfall%forgedLoad == 0
-	honoured := w.honours && windfall > 0 && windfall <= w.kept()
+	honoured := (w.honours || w.spares) && windfall > 0 && windfall <= w.kept()
 	demand(windfall == 0 || waived || honoured, "money: the traders have not gained what Ada has lost", earned, spent)
 
 	// Home pays her purse's debts, unless she spent a load of which it has no record: one that was forged, or that both ends forgot.

@@ -83,6 +83,9 @@ func (w *world) honestly(q audit.Question) audit.Answer {
 		w.thief.waived = true
 		return audit.Waive
 	}
+	if w.spares && q.Kind == audit.UnprovedCorrection && c.Remedy == order.ChargePayer && c.Purpose == uint8(certificate.Refund) {
+		return audit.Waive
+	}
 	if q.Kind == audit.DoubtedCharge && q.Amount == forgedLoad { // It was booked before the theft was known.
 		w.thief.waived = true
 		return audit.Honour

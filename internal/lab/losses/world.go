@@ -45,6 +45,7 @@ type world struct {
 	boat       []parcel
 
 	honours           bool // The trustees make good each forged payment.
+	spares            bool // Cai, if he disowns a refund that nothing proves
 	thief             thief
 	liars             bool // Each draft is also made from false confirmations.
 	restartedAtLevel1 bool
