@@ -102,6 +102,7 @@ func readDeals(known *charter.Charter, view ledger.View) *deals {
 		ds.addTaken(known, c)
 	}
 	ds.addRivals()
+	ds.addRobbedPurses(known)
 	for key, d := range ds.all {
 		d.record = view.Case(key)
 		d.closed = d.closed || d.record.Waived > 0

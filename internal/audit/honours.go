@@ -2,6 +2,7 @@ package audit
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"kestrelsound.coop/islandline/certificate"
@@ -63,6 +64,8 @@ func (j *judge) judgeHonours(all []*deal, keepers map[sale]*deal) {
 			j.open(d, order.Honour, over, Proved, "it was honoured, and what is left of it has changed")
 		case d.offer == ForgedPayment:
 			j.open(d, order.Honour, over, ForgedPayment, "it was forged, and its payee may have given goods for it")
+		case d.offer == RobbedPurse:
+			j.open(d, order.Honour, over, RobbedPurse, fmt.Sprintf("the key %016x… spent this since the theft, and her home does not list it", d.Payment.Mark))
 		default:
 			j.open(d, order.Honour, over, DoubtedCharge, "it was charged before the theft was known, and the thief may have signed for it")
 		}

@@ -46,16 +46,20 @@ const (
 	ForgedPayment
 	// DoubtedCharge is such an offer too. A correction charged a member on the signature of keys that have since proved stolen.
 	DoubtedCharge
+	// RobbedPurse is another. A key that may be a thief's has spent a purse of level 1.
+	RobbedPurse
 	// LostHistory could not be compared. To approve it is to go on without.
 	LostHistory
 )
 
 // String returns the kind's stable name.
 func (k QuestionKind) String() string {
-	return [...]string{"proved", "unproved_correction", "unproved_stop", "unproved_adjustment", "purse_debt", "shortfall", "forged_payment", "doubted_charge", "lost_history"}[k]
+	return [...]string{"proved", "unproved_correction", "unproved_stop", "unproved_adjustment", "purse_debt", "shortfall", "forged_payment", "doubted_charge", "robbed_purse", "lost_history"}[k]
 }
 
-func (k QuestionKind) isOffer() bool { return k == ForgedPayment || k == DoubtedCharge }
+func (k QuestionKind) isOffer() bool {
+	return k == ForgedPayment || k == DoubtedCharge || k == RobbedPurse
+}
 
 // An Answer is the trustees' ruling on a question.
 type Answer uint8

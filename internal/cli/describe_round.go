@@ -109,6 +109,7 @@ var questionAdvice = map[audit.QuestionKind]string{
 	audit.Shortfall:          "SHORT: these payers hold too little, and only what they hold is taken. Wait until they have more, or advance the rest if you trust them to repay. A purse's advance is collected out of what it has sent home.",
 	audit.ForgedPayment:      "MAY BE HONOURED: these payees lost a forged payment. Honour each who shows a sale. This list needs no answer.",
 	audit.DoubtedCharge:      "MAY BE HONOURED: these members were charged on the signature of keys that have since proved stolen. Honour each who did not make that export, and did not get its money. This list needs no answer.",
+	audit.RobbedPurse:        "MAY BE HONOURED: a thief may have given himself a key to these purses before the switch. Honour each member who never had that key, and has not been given the money back. This list needs no answer.",
 	audit.LostHistory:        `LOST HISTORY: a revocation may be missed, and a true correction may lack its proof. If a backup or a disk has it, run "islandline backup refill" there and confirm afresh. Otherwise approve going on without it.`,
 }
 

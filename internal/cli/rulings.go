@@ -54,14 +54,14 @@ func expandNames(given []string) (names []string, err error) {
 	for _, name := range given {
 		path, isFile := strings.CutPrefix(name, "@")
 		if !isFile {
-			names = append(names, name)
+			names = append(names, strings.ToLower(name))
 			continue
 		}
 		listed, err := home.ReadDocument(path)
 		if err != nil {
 			return nil, usagef("%v", err)
 		}
-		names = append(names, strings.Fields(string(listed))...)
+		names = append(names, strings.Fields(strings.ToLower(string(listed)))...)
 	}
 	return names, nil
 }
