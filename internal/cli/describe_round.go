@@ -98,7 +98,7 @@ var obstacleAdvice = map[audit.Obstacle]string{
 	audit.NoBooks:     "without --backup, sales that were paid twice, refunds and purses' debts are not worked out.",
 	audit.StaleBooks:  "the backup and the region's confirmation, or your charter, are not of the same restarts and corrections. Make a new backup.",
 	audit.Fenced:      "what members owe each other is worked out once the fence has been lifted.",
-	audit.AwaitsCargo: "exports that could change what is owed are still pending, or a stream is halted.",
+	audit.AwaitsCargo: "exports that could change what is owed are still pending, or a stream is halted. If they stay so, a cap may hold them: after a restart, each pair's own counts as full until it is approved again.",
 }
 
 var questionAdvice = map[audit.QuestionKind]string{

@@ -19,8 +19,9 @@ import (
 const repeatWindow = 400 * 24 * time.Hour
 
 var (
-	// datePart matches what differs between 2031-05 and 2031/5.
-	datePart = regexp.MustCompile(`[-/.]0*(\d)`)
+	// unseen and punctuation match what a spreadsheet or a typist changes unawares: Ann's and Ann’s, 0123 and 123, 2031-05 and 2031/5.
+	unseen      = regexp.MustCompile(`\p{Cf}`)
+	punctuation = regexp.MustCompile(`(^|[\pP ]+)(0*(\d))?`)
 	// periodMark matches what withPeriod adds.
 	periodMark = regexp.MustCompile(`\[[^[]*\]$`)
 )
@@ -35,7 +36,8 @@ func withPeriod(memo, period string) string {
 
 // sameRow returns what two rows share if they are one payment.
 func sameRow(share order.Share) order.Share {
-	share.Memo = datePart.ReplaceAllString(plainWords(share.Memo), "-$1")
+	words := plainWords(unseen.ReplaceAllString(share.Memo, ""))
+	share.Memo = strings.TrimSpace(punctuation.ReplaceAllString(words, " $3"))
 	return share
 }
 

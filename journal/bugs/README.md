@@ -8,7 +8,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Kind | Fixed | Open | Limits |
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 98 | 0 | 4 |
-| Wrong answers | 177 | 2 | 1 |
+| Wrong answers | 180 | 2 | 1 |
 | Crashes, hangs, and what stays stuck | 92 | 7 | 0 |
 | Security | 73 | 3 | 0 |
 | Under load | 11 | 1 | 0 |
@@ -190,6 +190,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A restart drops a request to send a purse home, if a load followed it](a-restart-drops-a-recall-that-a-load-followed.md)
 - [A restarted node let a key past its budget](a-restarted-node-forgot-budgets.md)
 - [A restore can leave a purse abroad, though its owner was told that it would come home](a-restore-can-leave-a-recalled-purse-abroad.md)
+- [A retired purse's debt was never repaid](a-retired-purses-debt-was-never-repaid.md)
 - [A retry said that nothing had happened, of an order that was applied](a-retry-said-busy-of-an-order-that-was-applied.md)
 - [A rotten node called sound peers lost, and their clocks wrong](a-rotten-node-called-sound-peers-lost.md)
 - [A salvage of a half-mended log passed for whole](a-salvage-of-a-half-mended-log-passed-for-whole.md)
@@ -202,10 +203,12 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A thaw behind a fence sent a purse home twice](a-thaw-behind-a-fence-sent-a-purse-home-twice.md)
 - [An account that registrars had thawed was frozen again by a stop](a-thawed-account-was-frozen-again-by-a-stop.md)
 - [A theft from a purse was not listed](a-theft-from-a-purse-was-not-listed.md)
+- [A theft from a purse was not repaid if it was found after the switch](a-theft-that-was-found-after-the-switch-was-not-repaid.md)
 - [A till said Paid of a sale whose refund a correction had charged](a-till-said-paid-of-a-sale-whose-refund-a-correction-charged.md)
 - [A till's "Refunded" could be three seconds old](a-tills-refunded-could-be-seconds-old.md)
 - [A trader could refund more of a sale than he had kept](a-trader-could-refund-more-of-a-sale-than-he-kept.md)
 - [With two terminals, a trustee signed two rival amendments, or wiped out a signature](a-trustee-signed-two-rival-amendments.md)
+- [A waived refund let a sale stay paid twice](a-waived-refund-let-a-sale-stay-paid-twice.md)
 - [A payment was sent after the buyer had abandoned it](abandoned-payment-was-sent.md)
 - [No alert fired for a peer that was never heard](alert-missed-a-peer-never-heard.md)
 - [After a restore, an allowance drew past its cap](allowance-drew-past-its-cap.md)

@@ -7,7 +7,7 @@
 ## How it showed
 
 A tester paid a file of two rows, corrected the invoice number in one, and ran it again with `--yes`. The other row was paid twice, with only a notice.
-A file that had been paid with `--period 2031-05` was also paid again in full, if the flag was left out or written as `2031/5`. The script is `again.txtar`.
+A file that had been paid with `--period 2031-05` was also paid again in full, if the flag was left out or written as `2031/5`. So was a row whose memo a spreadsheet had given a curly apostrophe, or had stripped of leading zeros. The script is `again.txtar`.
 
 ## What caused it
 
@@ -15,7 +15,7 @@ The command guessed from the memos' numbers that a file was a new period's. And 
 
 ## How it was fixed
 
-The guess is gone. The period goes in brackets, and a paid row is compared both with it and without.
+The guess is gone. The period goes in brackets, and a paid row is compared both with it and without. Punctuation and leading zeros do not count.
 
 ## What it cost
 

@@ -131,12 +131,6 @@ func (d *disaster) correctHolmFor(peers ...*ledgertest.Region) {
 	d.holm.Restart(d.holm.Books)
 }
 
-// reopen lifts the fence, whatever is still to be corrected.
-func (d *disaster) reopen(region *ledgertest.Region) {
-	d.order(region, order.Reconcile{Fence: region.Fence().Number}, ledger.Accepted)
-	d.Settle()
-}
-
 // tries has a member pay all that it has, and returns the rejection, if any.
 func tries(payer, payee ledgertest.Member) error {
 	pay := order.Pay{To: payee.Address(), Amount: payer.Balance()}
