@@ -23,6 +23,9 @@ const (
 	screenFeeds  = 10240
 	programFeeds = 2048
 	accountFeeds = 128
+	// standbyFeeds is how many screens a node may have and still take a standby. Those end
+	// with their passes, so within minutes they give way to feeds that are needed.
+	standbyFeeds = screenFeeds / 2
 	// keyFeeds keeps one device from taking all of its account's.
 	keyFeeds = 32
 	// frozenFeeds lets the holder of a frozen account watch for the thaw.
@@ -63,8 +66,10 @@ func (s *Server) addFeedRoutes() {
 		pattern: "GET /v1/accounts/{address}/live", name: "live", summary: "Keep a screen up to date: the account, its newest lines, and each line as it commits",
 		access: member, reads: true, gives: eventsType,
 	}, func(ctx context.Context, w http.ResponseWriter, r *http.Request) error {
-		return s.serveFeed(ctx, w, r, &feed{room: s.screens, skips: true})
-	}, parameters...)
+		return s.serveFeed(ctx, w, r, &feed{room: s.screens, skips: true, standby: r.URL.Query().Get("standby") == "true"})
+	}, append(parameters, &huma.Param{
+		Name: "standby", In: "query", Description: "Skip all imports, and beat seldom", Schema: &huma.Schema{Type: huma.TypeBoolean},
+	})...)
 }
 
 const eventsType = "text/event-stream"
@@ -96,6 +101,9 @@ func (s *Server) serveFeed(ctx context.Context, w http.ResponseWriter, r *http.R
 // open makes the one linearizable read that a feed needs. Unless it fails, the feed must be closed.
 func (f *feed) open(ctx context.Context) error {
 	s := f.server
+	if f.standby && f.room.accounts.Held() >= standbyFeeds {
+		return errBusy
+	}
 	if err := s.awaitCatchUp(ctx); err != nil {
 		return err
 	}
@@ -109,6 +117,9 @@ func (f *feed) open(ctx context.Context) error {
 		f.watch, err = s.node.Store.Watch(f.account, f.who.pass.Key, read)
 		return err
 	})
+	if err == nil && f.standby {
+		f.watch.IgnoreImports()
+	}
 	if err == nil {
 		err = f.takeSeat(followed)
 	}

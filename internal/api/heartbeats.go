@@ -27,7 +27,7 @@ type heartbeats struct {
 
 	mu sync.Mutex // guards the wheels
 	// Programs that read /feed are promised a quicker beat than screens need.
-	programs, screens wheel
+	programs, screens, standbys wheel
 }
 
 // A wheel has a slot for each step of one beat.
@@ -49,6 +49,7 @@ func newHeartbeats(currentWithin func(time.Duration) bool) *heartbeats {
 		currentWithin: currentWithin,
 		programs:      newWheel(client.Heartbeat),
 		screens:       newWheel(client.LiveHeartbeat),
+		standbys:      newWheel(client.StandbyHeartbeat),
 	}
 }
 
@@ -69,7 +70,7 @@ func (h *heartbeats) run(ctx context.Context) {
 		case <-ticker.C:
 			h.step()
 		case <-ctx.Done():
-			for range h.screens.slots {
+			for range h.standbys.slots { // The slowest wheel.
 				h.step()
 			}
 			return
@@ -82,6 +83,7 @@ func (h *heartbeats) step() {
 	defer h.mu.Unlock()
 	h.programs.step()
 	h.screens.step()
+	h.standbys.step()
 }
 
 func (w *wheel) step() {
@@ -92,13 +94,15 @@ func (w *wheel) step() {
 	}
 }
 
-// join puts a watch in the slot that will be woken last. If a crowd has just joined that,
+// join puts a feed's watch in the slot that will be woken last. If a crowd has just joined that,
 // it takes an emptier one, or tills that came back together would beat together for ever.
-func (h *heartbeats) join(watch *store.Watch, isScreen bool) place {
+func (h *heartbeats) join(f *feed) place {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	w := &h.programs
-	if isScreen {
+	if f.standby {
+		w = &h.standbys
+	} else if f.skips {
 		w = &h.screens
 	}
 	chosen := w.slots[w.last]
@@ -107,8 +111,8 @@ func (h *heartbeats) join(watch *store.Watch, isScreen bool) place {
 			chosen = other
 		}
 	}
-	chosen[watch] = struct{}{}
-	return place{chosen, watch}
+	chosen[f.watch] = struct{}{}
+	return place{chosen, f.watch}
 }
 
 func (h *heartbeats) leave(p place) {

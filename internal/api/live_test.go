@@ -31,14 +31,17 @@ type screen struct {
 }
 
 // live returns a screen that has read its first piece. It may be given a line to begin after.
-func (r *region) live(node int, account charter.AccountID, secret *charter.Secret, after ...uint64) (s *screen) {
+func (r *region) live(node int, account charter.AccountID, secret *charter.Secret, after ...uint64) *screen {
 	r.t.Helper()
-	url := fmt.Sprintf("https://%s/v1/accounts/%s/live", r.client.Nodes()[node], r.address(account))
-	var heard uint64
 	if len(after) > 0 {
-		heard = after[0]
-		url += fmt.Sprint("?after=", heard)
+		return r.liveWith(node, account, secret, after[0], fmt.Sprint("?after=", after[0]))
 	}
+	return r.liveWith(node, account, secret, 0, "")
+}
+
+func (r *region) liveWith(node int, account charter.AccountID, secret *charter.Secret, heard uint64, query string) (s *screen) {
+	r.t.Helper()
+	url := fmt.Sprintf("https://%s/v1/accounts/%s/live%s", r.client.Nodes()[node], r.address(account), query)
 	request := must(http.NewRequestWithContext(r.ctx, "GET", url, nil))(r.t)
 	request.Header.Set("Authorization", "Bearer "+r.pass(secret))
 	nodetest.Eventually(r.t, "a feed to open", func(context.Context) bool {
@@ -120,6 +123,17 @@ func TestOneRequestGivesAScreenItsAccountItsNewestLinesAndEachThatFollows(t *tes
 	}
 	if again := r.live(1, bob, r.Member(bob), 5); len(again.lines) != 38 || again.skips != nil {
 		t.Errorf("after line 5 another node gave %v and skipped %v", seqs(again.lines), again.skips)
+	}
+}
+
+func TestAStandbySendsASaleAndSkipsTheImportsBeforeIt(t *testing.T) {
+	r := start(t)
+	s := r.liveWith(0, bob, r.Member(bob), 1, "?standby=true&after=1")
+	r.flood(bob, 40)
+	r.give(alice, order.Pay{To: r.at(bob), Amount: 1})
+	s.readUpTo(42)
+	if want := []client.Skip{{After: 1, Last: 41, OnlyImports: true}}; !slices.Equal(s.skips, want) || len(s.lines) != 1 {
+		t.Errorf("it gave %v and skipped %v", seqs(s.lines), s.skips)
 	}
 }
 
