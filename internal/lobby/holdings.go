@@ -1,6 +1,9 @@
 package lobby
 
-import "container/list"
+import (
+	"container/heap"
+	"container/list"
+)
 
 // A holding is all that one caller has. It has a seat for as long as it is ranked.
 type holding[Caller comparable] struct {
@@ -12,32 +15,70 @@ type holding[Caller comparable] struct {
 
 func (h *holding[Caller]) stillest() *Seat[Caller] { return h.seats.Front().Value.(*Seat[Caller]) }
 
-// A ranking is a heap for container/heap. At its top is the largest holding, and of
-// equals the one that has been still for longest.
-type ranking[Caller comparable] []*holding[Caller]
+// A ranking finds the largest holding, and of equals the one that has been still for longest.
+// Most lobbies never fill, so it keeps no order until it is asked for one.
+type ranking[Caller comparable] struct {
+	holdings byWeight[Caller]
+	ordered  bool
+}
 
-func (r ranking[Caller]) Len() int { return len(r) }
+func (r *ranking[Caller]) top() *holding[Caller] {
+	if !r.ordered {
+		heap.Init(&r.holdings)
+		r.ordered = true
+	}
+	return r.holdings[0]
+}
 
-func (r ranking[Caller]) Less(i, j int) bool {
+// relax gives up the order until the next call of top, which then takes linear time.
+func (r *ranking[Caller]) relax() { r.ordered = false }
+
+func (r *ranking[Caller]) add(held *holding[Caller]) {
+	r.holdings.Push(held)
+	r.fix(held)
+}
+
+// fix must follow any change to a holding.
+func (r *ranking[Caller]) fix(held *holding[Caller]) {
+	if r.ordered {
+		heap.Fix(&r.holdings, held.rank)
+	}
+}
+
+func (r *ranking[Caller]) remove(held *holding[Caller]) {
+	if r.ordered {
+		heap.Remove(&r.holdings, held.rank)
+		return
+	}
+	r.holdings.Swap(held.rank, len(r.holdings)-1)
+	r.holdings.Pop()
+}
+
+// byWeight is a heap for container/heap.
+type byWeight[Caller comparable] []*holding[Caller]
+
+func (r byWeight[Caller]) Len() int { return len(r) }
+
+func (r byWeight[Caller]) Less(i, j int) bool {
 	if r[i].weight != r[j].weight {
 		return r[i].weight > r[j].weight
 	}
 	return r[i].stillest().moved < r[j].stillest().moved
 }
 
-func (r ranking[Caller]) Swap(i, j int) {
+func (r byWeight[Caller]) Swap(i, j int) {
 	r[i], r[j] = r[j], r[i]
 	r[i].rank = i
 	r[j].rank = j
 }
 
-func (r *ranking[Caller]) Push(item any) {
+func (r *byWeight[Caller]) Push(item any) {
 	held := item.(*holding[Caller])
 	held.rank = len(*r)
 	*r = append(*r, held)
 }
 
-func (r *ranking[Caller]) Pop() any {
+func (r *byWeight[Caller]) Pop() any {
 	last := len(*r) - 1
 	held := (*r)[last]
 	(*r)[last] = nil

@@ -7,7 +7,6 @@
 package lobby
 
 import (
-	"container/heap"
 	"container/list"
 	"math"
 	"sync"
@@ -55,7 +54,7 @@ func (l *Lobby[Caller]) Enter(caller Caller, weight int64, evict func()) *Seat[C
 		l.evictFrom(l.holdings[caller])
 	}
 	for l.free < weight && len(l.holdings) > 0 {
-		l.evictFrom(l.ranking[0])
+		l.evictFrom(l.ranking.top())
 	}
 	return l.seat(caller, weight, evict)
 }
@@ -70,7 +69,7 @@ func (l *Lobby[Caller]) TryEnter(caller Caller, most int64, evict func()) *Seat[
 		return nil
 	}
 	if l.free < 1 {
-		heaviest := l.ranking[0]
+		heaviest := l.ranking.top()
 		if heaviest.weight <= l.held(caller)+1 {
 			return nil
 		}
@@ -96,7 +95,7 @@ func (l *Lobby[Caller]) Resize(s *Seat[Caller], weight int64) {
 		l.evictFrom(held)
 	}
 	for l.free < 0 && len(l.holdings) > 0 {
-		l.evictFrom(l.ranking[0])
+		l.evictFrom(l.ranking.top())
 	}
 }
 
@@ -118,7 +117,7 @@ func (l *Lobby[Caller]) Retire(s *Seat[Caller]) {
 		l.moves++
 		s.moved = math.MinInt64 + l.moves
 		s.holding.seats.MoveToFront(s.place)
-		heap.Fix(&l.ranking, s.holding.rank)
+		l.ranking.fix(s.holding)
 	}
 }
 
@@ -149,8 +148,8 @@ func (l *Lobby[Caller]) Leave(s *Seat[Caller]) {
 func (l *Lobby[Caller]) EvictAll() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for len(l.ranking) > 0 {
-		l.evictFrom(l.ranking[0])
+	for len(l.holdings) > 0 {
+		l.evictFrom(l.ranking.top())
 	}
 	for s := range l.pinned {
 		l.unpin(s)
@@ -191,9 +190,9 @@ func (l *Lobby[Caller]) seat(caller Caller, weight int64, evict func()) *Seat[Ca
 	held.weight += weight
 	l.free -= weight
 	if held.seats.Len() == 1 {
-		heap.Push(&l.ranking, held)
+		l.ranking.add(held)
 	} else {
-		heap.Fix(&l.ranking, held.rank)
+		l.ranking.fix(held)
 	}
 	return s
 }
@@ -202,7 +201,7 @@ func (l *Lobby[Caller]) touch(s *Seat[Caller]) {
 	l.moves++
 	s.moved = l.moves
 	s.holding.seats.MoveToBack(s.place)
-	heap.Fix(&l.ranking, s.holding.rank)
+	l.ranking.fix(s.holding)
 }
 
 func (l *Lobby[Caller]) evictFrom(held *holding[Caller]) {
@@ -222,10 +221,13 @@ func (l *Lobby[Caller]) remove(s *Seat[Caller]) {
 	s.place = nil
 	s.holding.weight -= s.weight
 	l.free += s.weight
+	if l.free > l.room/2 {
+		l.ranking.relax()
+	}
 	if s.holding.seats.Len() == 0 {
 		delete(l.holdings, s.holding.caller)
-		heap.Remove(&l.ranking, s.holding.rank)
+		l.ranking.remove(s.holding)
 	} else {
-		heap.Fix(&l.ranking, s.holding.rank)
+		l.ranking.fix(s.holding)
 	}
 }
