@@ -3,6 +3,7 @@ package httpd
 import (
 	"context"
 	"net/http"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -52,7 +53,7 @@ func (e *exchange) beginStream() *stream {
 		head.SetContentLength(chunked)
 	}
 	head.SetConnectionClose()
-	s.head = head.AppendBytes(nil)
+	s.head = slices.Clone(head.Header())
 	e.visit.stream = s
 	return s
 }
@@ -78,7 +79,7 @@ var pieces = sync.Pool{New: func() any { return new([]byte) }}
 func (s *stream) send(data []byte) error {
 	buffer := pieces.Get().(*[]byte)
 	defer pieces.Put(buffer)
-	piece := (*buffer)[:0]
+	piece := append((*buffer)[:0], s.takeHead()...)
 	if s.chunked && len(data) > 0 {
 		piece = strconv.AppendInt(piece, int64(len(data)), 16)
 		piece = append(piece, "\r\n"...)
@@ -93,18 +94,20 @@ func (s *stream) send(data []byte) error {
 
 // finish tells the client that the answer is whole. After a failed write, TLS writes no more.
 func (s *stream) finish() {
-	var last []byte
+	last := s.takeHead()
 	if s.chunked {
-		last = []byte("0\r\n\r\n")
+		last = append(last, "0\r\n\r\n"...)
 	}
 	_ = s.write(last) // Nobody is left to tell.
 }
 
+func (s *stream) takeHead() []byte {
+	head := s.head
+	s.head = nil
+	return head
+}
+
 func (s *stream) write(piece []byte) error {
-	if s.head != nil {
-		piece = append(s.head, piece...)
-		s.head = nil
-	}
 	c := s.conn
 	c.touch()
 	_, err := c.whileUnsent(piece, c.tls.Write)
