@@ -76,8 +76,18 @@ func (s *Server) submitOne(limit int64, parse func([]byte) (*order.Signed, error
 		if r.Header["Origin"] != nil {
 			httpd.ExpectNoMore(ctx) // A phone is put away once it has its receipt.
 		}
-		return writeJSON(w, receipt)
+		return writeReceipt(w, receipt)
 	}
+}
+
+// writeReceipt is writeJSON, which would parse again all that a receipt has encoded.
+func writeReceipt(w http.ResponseWriter, receipt *client.Receipt) error {
+	text, err := receipt.MarshalJSON()
+	if err == nil {
+		w.Header()["Content-Type"] = jsonHeader
+		w.Write(append(text, '\n'))
+	}
+	return err
 }
 
 // decide has the one order in a body carried out.

@@ -21,6 +21,7 @@ type frozenBooks struct {
 
 	knownAccount charter.AccountID
 	knownChain   *chain
+	view         ledger.View // which may know some rows from memory
 }
 
 // freeze runs look, if it is given, under the lock at the same instant.

@@ -36,8 +36,10 @@ func (s *Store) ViewAccount(account charter.AccountID, read func(*View) error) e
 // viewAccount runs look under the lock, at the view's instant.
 func (s *Store) viewAccount(account charter.AccountID, look func(*books), read func(*View) error) error {
 	var end chain
+	var view ledger.View
 	books, err := s.freeze(func(b *books) {
 		end = b.chain(account)
+		view = b.ledger.ViewFor(account)
 		look(b)
 	})
 	if err != nil {
@@ -45,13 +47,15 @@ func (s *Store) viewAccount(account charter.AccountID, look func(*books), read f
 	}
 	books.knownAccount = account
 	books.knownChain = &end
+	books.view = view
 	return books.show(read)
 }
 
 // show runs read, and closes the books.
 func (f *frozenBooks) show(read func(*View) error) error {
 	defer f.close()
-	return f.guard(func() error { return read(&View{ledger.View{Reader: f}, f}) })
+	f.view.Reader = f
+	return f.guard(func() error { return read(&View{f.view, f}) })
 }
 
 // Applied returns the position of the view's commit.

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"sync"
 	"testing"
@@ -36,6 +37,30 @@ func TestHistoryPagesBothWaysFromAnyPosting(t *testing.T) {
 		}
 		if all, newest := st.history(1), v.Before(1, 0, 1); len(all) < 4*stride || newest[0] != all[len(all)-1] {
 			t.Errorf("the newest of %d postings is %v", len(all), newest)
+		}
+	})
+}
+
+func TestAViewForOneAccountSaysWhatTheRowsDo(t *testing.T) {
+	s := newStory(t, 2, 5, 200).told(t, vfs.NewMem(), 200)
+	describe := func(v *View) (text string) {
+		for id := range charter.AccountID(7) {
+			account, found := v.Account(id)
+			text += fmt.Sprintln(account, found, v.Balance(id))
+		}
+		return text + fmt.Sprintln(v.Region(), v.HistoryName(), v.Fenced(), v.OnHold())
+	}
+	view(t, s, func(rows *View) {
+		for _, id := range []charter.AccountID{0, 1, 4, 6} {
+			err := s.ViewAccount(id, func(v *View) error {
+				if got, want := describe(v), describe(rows); got != want {
+					t.Errorf("the view for account %d has\n%swant\n%s", id, got, want)
+				}
+				return nil
+			})
+			if err != nil {
+				t.Fatal(err)
+			}
 		}
 	})
 }
