@@ -88,12 +88,16 @@ func TestTheCallerAtTheTopAlwaysHoldsMost(t *testing.T) {
 	random, r := rand.New(rand.NewPCG(1, 2)), &room{Lobby: New[byte](100, 30)}
 	var seats []*Seat[byte]
 	for range 10_000 {
+		if random.IntN(10) == 0 {
+			r.ranking.relax()
+		}
 		seats = append(seats, r.Enter(byte(random.IntN(20)), 1+random.Int64N(5), func() {}))
 		recent := seats[max(0, len(seats)-100):]
 		r.Touch(recent[random.IntN(len(recent))])
 		r.Leave(recent[random.IntN(len(recent))])
 		for _, held := range r.holdings {
-			if r.ranking[held.rank] != held || r.ranking.Less(held.rank, 0) {
+			top, ranked := r.ranking.top(), r.ranking.holdings
+			if top != ranked[0] || ranked[held.rank] != held || ranked.Less(held.rank, 0) {
 				t.Fatalf("caller %d is ranked wrongly", held.caller)
 			}
 		}
