@@ -159,7 +159,11 @@ func FirstStamp(generation uint32) uint64 {
 // StampWithin returns what a stamp counts for in the record at some index from a purse's home to its
 // holder. None that a thief signs outlasts the generation that home then had.
 func StampWithin(known *charter.Charter, home, holder charter.RegionID, index, stamp uint64) uint64 {
-	var generation uint32
+	return min(stamp, FirstStamp(HomeGenerationAt(known, home, holder, index))|(1<<dateBits-1))
+}
+
+// HomeGenerationAt returns the generation that a purse's home had when it wrote the record at some index to the holder.
+func HomeGenerationAt(known *charter.Charter, home, holder charter.RegionID, index uint64) (generation uint32) {
 	for then := range known.History() {
 		from, to := then.Region(home), then.Region(holder)
 		if from == nil || to == nil {
@@ -169,5 +173,5 @@ func StampWithin(known *charter.Charter, home, holder charter.RegionID, index, s
 			break
 		}
 	}
-	return min(stamp, FirstStamp(generation)|(1<<dateBits-1))
+	return generation
 }

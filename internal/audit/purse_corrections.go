@@ -6,9 +6,16 @@ import (
 	"kestrelsound.coop/islandline/order"
 )
 
+// rememberPurse notes that a member has a purse where a forgotten load went.
+func (d *deep) rememberPurse(party charter.AccountID, c order.ExportCorrection) {
+	if a := d.account(party); a != nil && a.purse == nil && party == c.Payer && c.Remedy == order.ChargePayer && isLoad(certificate.Purpose(c.Purpose)) {
+		a.notePurse(c.Peer)
+	}
+}
+
 // correctPurse follows each correction of level 2, once its lines are known.
 func (d *deep) correctPurse(_ *reconciliation, party charter.AccountID, c order.ExportCorrection) {
-	d.correctPurseAtLevel1(party, c)
+	d.correctHomecoming(party, c)
 	a, purpose := d.account(party), certificate.Purpose(c.Purpose)
 	if a == nil || a.purse == nil || a.row.Anchor.IsZero() || !purpose.Loads() && purpose != certificate.Homecoming {
 		return

@@ -29,6 +29,13 @@ func (p *purse) recall() certificate.SendHome {
 	return certificate.SendHome{Home: p.account, Before: p.before, Number: p.number, Asked: p.asked, MayBeOld: p.mayBeOld}
 }
 
+// stampOfLevel1 returns the stamp that a request would have had after the switch. A home that was rolled back
+// past the switch makes such requests, and the anchored purse that it has forgotten must obey them too.
+func (l *Ledger) stampOfLevel1(p purse) uint64 {
+	generation := certificate.HomeGenerationAt(l.charter, l.summary.Region, p.region, p.number)
+	return certificate.FirstStamp(generation) + uint64(max(p.asked, 1))
+}
+
 // asksAgain leaves out a request that has been answered: a region that has forgotten so would honour
 // it a second time. If it has forgotten nothing, and its keys were stolen, the answer may be a thief's.
 func (v View) asksAgain(p purse, in *peer) bool {

@@ -6,6 +6,18 @@ import (
 	"kestrelsound.coop/islandline/order"
 )
 
+// rememberPurse lets a member's keys and freezes follow a load that her home had forgotten, whoever bears its charge.
+func (l *Ledger) rememberPurse(in *peer, party charter.AccountID, c order.ExportCorrection) {
+	isLoad := certificate.Purpose(c.Purpose).Loads() && c.Remedy == order.ChargePayer
+	if !isLoad || party == charter.Treasury || !l.mayHaveLoaded(party, c) {
+		return
+	}
+	if _, known := l.view.purse(party, in.Region); !known {
+		l.foundPurse(l.accounts.get(party), in)
+		l.tellPurse(l.accounts.get(party), in)
+	}
+}
+
 // correctPurse follows each correction, once its money has moved. Party is the treasury if it was waived.
 func (l *Ledger) correctPurse(with *peer, party charter.AccountID, c order.ExportCorrection) {
 	l.correctHomecoming(with, party, c)
@@ -18,11 +30,6 @@ func (l *Ledger) correctPurse(with *peer, party charter.AccountID, c order.Expor
 		change = -change
 	}
 	switch {
-	case purpose.Loads() && c.Remedy == order.ChargePayer && l.mayHaveLoaded(party, c):
-		if _, known := l.view.purse(party, with.Region); !known {
-			l.foundPurse(account, with)
-			l.tellPurse(account, with)
-		}
 	case account.Anchor.IsZero():
 	case purpose.Loads():
 		l.countLoad(account, c.Index, c.Trip, change)

@@ -8,7 +8,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Kind | Fixed | Open | Limits |
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 98 | 0 | 4 |
-| Wrong answers | 180 | 2 | 1 |
+| Wrong answers | 182 | 0 | 1 |
 | Crashes, hangs, and what stays stuck | 92 | 7 | 0 |
 | Security | 73 | 3 | 0 |
 | Under load | 11 | 1 | 0 |
@@ -126,11 +126,6 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 ## Wrong answers
 
-**Open**
-
-- [A freeze misses a forgotten purse whose only load was waived](a-freeze-misses-a-purse-whose-only-load-was-waived.md)
-- [A recall misses a purse that a rollback past the switch forgot](a-recall-after-a-rollback-past-the-switch-misses-the-purse.md)
-
 **Limits**
 
 - [An export passes a relay's lost cancel that no statement counts](a-damaged-cancel-that-no-statement-counts-is-passed.md)
@@ -156,6 +151,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A forged payment that its payee had given back was taken from her again](a-forged-payment-that-was-given-back-was-taken-again.md)
 - [A forged refund to anyone blocked the true one](a-forged-refund-to-anyone-blocked-the-true-one.md)
 - [A forgotten refund of a forged payment can be charged to its payee's own money](a-forgotten-refund-of-a-forgery-can-cost-its-payee.md)
+- [A freeze misses a forgotten purse whose only load was waived](a-freeze-misses-a-purse-whose-only-load-was-waived.md)
 - [Under a full cap, honest payments were refused after two days](a-full-cap-refused-honest-trade.md)
 - [A relay at its quota kept an export without its cancel](a-full-relay-keeps-an-export-without-its-cancel.md)
 - [The command line guessed the era, and an honest order was refused for good](a-guessed-era-had-an-honest-order-refused.md)
@@ -170,6 +166,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A payment was refunded twice across a restore](a-payment-was-refunded-twice-across-a-restore.md)
 - [A payroll's row was paid again, though nobody had said so](a-payroll-row-was-paid-again-unasked.md)
 - [A purse paid a sale that a correction had already paid](a-purse-paid-a-sale-that-a-correction-had-paid.md)
+- [A recall misses a purse that a rollback past the switch forgot](a-recall-after-a-rollback-past-the-switch-misses-the-purse.md)
 - [A recall that more than 64 loads had overtaken sent nothing](a-recall-behind-many-loads-sends-nothing.md)
 - [A recall was dropped after a rollback and a cure](a-recall-can-be-dropped-after-a-rollback-and-a-cure.md)
 - [A recall that met a freeze was lost](a-recall-that-met-a-freeze-was-lost.md)

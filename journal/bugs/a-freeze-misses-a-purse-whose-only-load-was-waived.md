@@ -1,7 +1,7 @@
 # A freeze misses a forgotten purse whose only load was waived
 
 - Kind: wrong answer
-- State: open
+- State: fixed
 - Test: `losses.TestAFreezeReachesAForgottenPurseWhoseOnlyLoadWasWaived`
 
 ## How it showed
@@ -11,14 +11,13 @@ Her home was restored from before both. The trustees waived the forged load, and
 
 ## What caused it
 
-By reading: home learns of a forgotten purse from the correction that charges a member for its load. A waived one is the treasury's, and `correctPurse` passes it by.
+Home learns of a forgotten purse from the correction that charges a member for its load. A waived one is the treasury's, and `correctPurse` passes it by.
 A stop tells only the purses that home knows.
 
-## What was tried
+## How it was fixed
 
-Nothing yet. A stop rests on a purse at its peer, so it could have home found that purse, and tell it.
+Home learns of the purse from the load's correction, whoever bears the charge.
 
-## Known issue
+## What it cost
 
-If a thief of a region's keys opens a member's purse with a forged load, a restore forgets that purse, and the trustees waive the load,
-her home region does not know of the purse. A freeze or a revocation there does not reach it until she next loads it.
+If her keys differ from the purse's founders, the waived load comes home to her, as it would have if home had known of a purse.

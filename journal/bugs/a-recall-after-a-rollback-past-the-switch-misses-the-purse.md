@@ -1,7 +1,7 @@
 # A recall misses a purse that a rollback past the switch forgot
 
 - Kind: wrong answer
-- State: open
+- State: fixed
 - Test: `losses.TestARecallReachesAPurseThatARollbackPastTheSwitchForgot`
 
 ## How it showed
@@ -11,14 +11,13 @@ rolled back to level 1, and she recalled the purse. When recovery had ended the 
 
 ## What caused it
 
-By reading: a recall of level 1 has no stamp. At its restart home founds the purse anew, which retires one of level 1. But the same keys give the same anchor,
+A recall of level 1 has no stamp. At its restart home founds the purse anew, which retires one of level 1. But the same keys give the same anchor,
 so the forgotten purse stays current, and `restatePurse` has no stamp to repeat.
 
-## What was tried
+## How it was fixed
 
-Nothing yet. `foundAnew` could stamp an unanswered recall of level 1 with the date on which it was asked. A fresh stamp would take a later load home.
+When home founds a purse anew, a recall of level 1 that is still the member's last word gets a stamp, and is sent. The stamp has the date and the generation in which she asked, so a later load's trip outranks it.
 
-## Known issue
+## What it cost
 
-If a member's home region is rolled back to before the switch to level 2, and she recalls her purse before it hears of the switch again,
-what she was sent since the switch stays in the purse. No money is lost. She should load the purse and recall it once more.
+One more control record for such a purse. If home also forgot a load of level 1 that followed the recall, a later anchored load may come home.

@@ -1,0 +1,11 @@
+package losses
+
+import "testing"
+
+func TestARecallReachesAPurseThatARollbackPastTheSwitchForgot(t *testing.T) {
+	endsWell(t, "switch allow rollback:2 runbook rollback:1 ask", nil)
+}
+
+func TestAFreezeReachesAForgottenPurseWhoseOnlyLoadWasWaived(t *testing.T) {
+	endsWell(t, "ambush reopened:2 forge:old-phone mint:founder backup load cure:1 swaps settle older:1", nil)
+}
