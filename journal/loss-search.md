@@ -26,7 +26,7 @@ It was written apart from the rules, and changed none.
 
 ## What it found in the new rules
 
-Each of these passed the rules' own tests. `testdata/stories.txt` keeps them.
+Each of these passed the rules' own tests, and is fixed. `testdata/stories.txt` keeps them.
 
 | Story | What went wrong |
 |---|---|
@@ -60,7 +60,7 @@ Three families now open after a loss. In one of them it is two moves long.
 | A recall made at level 1 may be lost in a restart at level 1 | That level's rules are frozen |
 | After a change of keys or of level, or a forged word, a load may be at home | The purse may have been retired |
 
-The oracle was wrong three times. It forgot that home may have paid for what a purse spent, and that level 1 returns home's duplicate to the purse. And its treasurer gave all unclaimed money to the buyer,
+The oracle was wrong too. It forgot that home may have paid for what a purse spent, and that level 1 returns home's duplicate to the purse. And its treasurer gave all unclaimed money to the buyer,
 where the runbook has him ask the payers: a trader's refund of a forged payment is then the trader's.
 
 It does not judge consensus, disks, couriers or the command line. It has one buyer, one purse and one sale.
@@ -76,10 +76,14 @@ CPU time for 500 stories of `sale2`, three alternating runs on a busy machine:
 | So are charters and their amendments | 5.8, 5.8, 6.4 | 30% more |
 
 Each story restarts ledgers and audits them, and each of those read the charter's JSON and checked its amendments again.
+The soak now also remembers parsed amendments, and checks orders one by one. Those were 22% of a profile, and were not timed alone.
 The memory is an overlay that only the `soak` script builds. A cache in package `charter` would have put a test's convenience in the code that checks signatures.
 `make test` runs the product as it is.
 
 The previous release's drafter was at first a process for each draft. It now answers one request after another.
+
+**What failed.** One process with 32 threads at the lowest priority grew to 21 GB, with 16 MB live. The likely cause is a starved collector, and it now has a memory limit.
+On a full machine, a process for each family got about three times the processor.
 
 ## Taking a rule out
 
@@ -95,3 +99,16 @@ Three that were tried survived the random stories, and showed what the search is
 | A cure clears the highest stamp heard | The oracle lets a forged word send a purse home | Not hunted here |
 
 Two more needed a longer search: a second refund that the payer keeps (five moves), and a corrected adjustment that has lost its case (eight).
+
+## The long runs
+
+| Stories | Code | Wrong |
+|---|---|---|
+| All 458,718 of up to five moves | "ledger: doubt a freeze that ended across a restart", in 82 CPU-minutes | None. The 60,110 of `theft` were judged on the last row's code |
+| 100,000 random, from seed 2,000,000 | The same | 4: two bugs, one mistake of the oracle's, and one story of a stated limit |
+| 100,000 random, from seed 3,000,000 | "mutants: refresh the patch about passing debts" | 5: three stories of two new bugs, one like a known bug, and one mistake of the oracle's |
+
+The runbook never took more than three rounds. **No run of 100,000 has yet been clean**, and each found something new, so more is likely to be there.
+The four bugs have their own files, which say whether they are still open:
+[a recall](bugs/a-recall-after-a-rollback-past-the-switch-misses-the-purse.md), [a freeze](bugs/a-freeze-misses-a-purse-whose-only-load-was-waived.md),
+[a thief's debt](bugs/home-pays-a-thiefs-purse-whose-load-it-booked.md) and [a forged load](bugs/a-forged-load-that-level-1-corrected-is-kept.md).

@@ -7,7 +7,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 | Kind | Fixed | Open | Limits |
 |---|---|---|---|
-| Money or keys lost, doubled or taken | 98 | 0 | 4 |
+| Money or keys lost, doubled or taken | 98 | 2 | 4 |
 | Wrong answers | 182 | 0 | 1 |
 | Crashes, hangs, and what stays stuck | 92 | 7 | 0 |
 | Security | 73 | 3 | 0 |
@@ -15,6 +15,11 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Checks that excused too much | 27 | 0 | 0 |
 
 ## Money or keys lost, doubled or taken
+
+**Open**
+
+- [A forged load that went home is kept, if level 1 corrected it](a-forged-load-that-level-1-corrected-is-kept.md)
+- [Home pays the debt of a thief's purse, if it once booked his load](home-pays-a-thiefs-purse-whose-load-it-booked.md)
 
 **Limits**
 

@@ -222,11 +222,9 @@ func (w *world) judgePurse() {
 			most += t.amount // It may have been given back since. Level 1 gives the purse home's payment of the sale too.
 		}
 	}
-	switch {
-	case asked > 0:
-		most += sumOf(w.all("spend")) - w.position(w.stalls...) // These may have come back since.
-	case !w.ever("ask", "home") && !w.splurged(): // Otherwise home may have paid for them, as a debt of the purse.
-		most -= w.position(w.stalls...)
+	most -= w.position(w.stalls...)
+	if w.ever("ask", "home") || w.splurged() { // What she spent may have come back since, or home may have paid for it as a debt of the purse.
+		most += sumOf(w.all("spend"))
 	}
 	purses, _ := w.purses()
 	holds := w.position(purses...)
