@@ -13,9 +13,16 @@ Each was a sample of a kind, so each kind now has one reader or one check.
 
 It costs a request for each 1,000 lines of history, and a payroll can no longer be queued while the region is down, except with `--again`.
 Two runs at once of the same rows take one id. Two different files with a row in common, sent in the same moment from two machines, are not caught: only a rule in the ledger could do that.
-Any row that has been paid stops the file. That refuses week 2's wages for one allowance whose memo never changes, until the clerk names the week with `--period`.
-Guessing the period from the memos was tried twice, and lost. Counting any new memo paid a row twice when the only other row had been replaced.
-Counting memos with a new month or number did so when an invoice's number was corrected. No rule on memos can tell a corrected file from the next one, and a refusal costs less than a second payment.
+What is hard is week 2's wages, with one allowance whose memo never changes. Each earlier payroll is compared as a whole:
+
+| It is another period's if | Result |
+|---|---|
+| Never | Tried twice. It refuses an ordinary week's file, whose memos plainly say which week it is |
+| Any memo is new | Paid a row twice when the only other row had been replaced |
+| As many memos have a new month or number as are unchanged | Paid a row twice when an invoice's number, or one of two months, was corrected |
+| **As many name a new period as are unchanged, and no unchanged one names a period** | Chosen. A period is a month, a numbered week or quarter, or a date |
+
+The cost that remains: correct the period in every dated row of a paid file, and it is next period's file to the letter. Its undated rows are listed, and paid again with the rest.
 `--period` goes into the memo, so next month's wages are other rows, and the payee sees which month. It is in brackets, since as plain words it hid the rows from a second run that left the flag out.
 
 ## A deadline by default

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"crypto/sha256"
+	"fmt"
 	"maps"
 	"regexp"
 	"slices"
@@ -66,17 +67,21 @@ func (s *session) guardRepeat(payer *actor, p payroll, flags orderFlags) (orderF
 	if flags.ID == nil {
 		flags.unused, err = s.unusedID(payer, unsent.Order)
 	}
-	var repeated map[int]client.Line
+	var earlier []paidOrder
 	if err == nil {
-		repeated, err = s.paidRows(payer, p, flags.ID)
+		earlier, err = s.paidToPayees(payer, p, flags.ID)
 	}
 	if err != nil {
 		return flags, s.explainUnsent(err, unsent, twin != nil, flags.ID != nil)
 	}
+	repeated, standing := p.compare(earlier)
 	if len(repeated) > 0 {
 		return flags, usagef("this account has already paid %d of the %s in %s:\n%sThis run paid nothing.",
 			len(repeated), count(len(p.Shares), "row"), p.path, s.listPaid(repeated)).
 			hinting("delete those rows; or if they are due again in a new month or week, name it with --period; or to pay them twice, add --again")
+	}
+	if len(standing) > 0 {
+		fmt.Fprintf(s.stderr, "By its memos %s is a new payroll. These rows were in an earlier one too:\n%s", p.path, s.listPaid(standing))
 	}
 	return flags, nil
 }
@@ -96,11 +101,15 @@ func (s *session) unusedID(payer *actor, o order.Order) (order.ID, error) {
 	}
 }
 
-// paidRows returns the newest payment of each line of the file that has one, or nothing if the order is only being retried.
-func (s *session) paidRows(payer *actor, p payroll, retried *order.ID) (map[int]client.Line, error) {
-	paid := map[int]client.Line{}
+// paidToPayees returns what the payroll's payees have been paid lately, newest first, or nothing if the order is only being retried.
+func (s *session) paidToPayees(payer *actor, p payroll, retried *order.ID) (earlier []paidOrder, err error) {
+	payees := map[charter.AccountID]bool{}
+	for _, share := range p.Shares {
+		payees[share.To] = true
+	}
 	query := client.HistoryQuery{NewestFirst: true, Limit: client.MaxPage}
 	var newest charter.Time
+	var last order.ID
 	for {
 		history, err := payer.History(s.patience(), payer.account, query)
 		if err != nil {
@@ -115,21 +124,19 @@ func (s *session) paidRows(payer *actor, p payroll, retried *order.ID) (map[int]
 			}
 			recent = true
 			to, err := s.charter.ParseAddress(line.Counterparty)
-			if line.Kind != client.KindPaid || err != nil || to.Region != payer.region.ID {
+			if line.Kind != client.KindPaid || err != nil || to.Region != payer.region.ID || !payees[to.Account] {
 				continue
 			}
 			if retried != nil && line.Order == *retried {
 				return nil, nil
 			}
-			for _, memo := range []string{line.Memo, periodMark.ReplaceAllString(line.Memo, "")} {
-				at := p.lineOf[sameRow(order.Share{To: to.Account, Amount: -line.Amount, Memo: memo})]
-				if _, newer := paid[at]; at != 0 && !newer {
-					paid[at] = line
-				}
+			if len(earlier) == 0 || line.Order != last {
+				earlier, last = append(earlier, paidOrder{}), line.Order
 			}
+			earlier[len(earlier)-1][sameRow(order.Share{To: to.Account, Amount: -line.Amount, Memo: line.Memo})] = line
 		}
 		if !history.More || !recent {
-			return paid, nil
+			return earlier, nil
 		}
 	}
 }

@@ -68,7 +68,7 @@ func (r *recovery) correct(reopened bool) error {
 	if err := r.submitCorrections(); err != nil {
 		return err
 	}
-	return needf("corrections", `see to what is listed above, and run this again. A confirmation that is missing comes by link, or by "islandline courier load" and "unload" in this office.`)
+	return needf("corrections", `see to what is listed above, and run this again. A confirmation that is missing comes by link, or by "islandline courier load" and "unload" in this office. One of the trade between two other regions does not: have each run "islandline confirm -o NAME.confirmation", and put those files in the folder.`)
 }
 
 // submitCorrections needs the trustees if any draft still lacks their signatures.

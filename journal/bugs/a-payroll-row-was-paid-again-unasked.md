@@ -15,8 +15,8 @@ The command guessed from the memos' numbers that a file was a new period's. And 
 
 ## How it was fixed
 
-The guess is gone. The period goes in brackets, and a paid row is compared both with it and without. Punctuation and leading zeros do not count.
+Only a month, a numbered week or a date counts as a period, and an unchanged row that names one makes the file a repeat. `--period` goes in brackets, and a paid row is compared both with it and without. Punctuation and leading zeros do not count.
 
 ## What it cost
 
-A new month's file in which one row never changes needs `--period`.
+A new file whose memos name their period in other words, and in which one row never changes, needs `--period`.
