@@ -87,15 +87,16 @@ type PurseDetails struct {
 	// The rest are only a load's or a grant's.
 
 	// Trip is the Stamp of the last [Recall] before it, or the [FirstStamp] of its home's generation if that is higher.
-	Trip uint64
-	Deed Deed
+	Trip  uint64
+	Deed  Deed
+	Limit Limit
 }
 
 func (p *PurseDetails) append(b []byte, of *Export) []byte {
 	if b = append(b, p.Anchor[:]...); !of.Purpose.Loads() {
 		return b
 	}
-	return appendDeed(appendNumbers(b, p.Trip), p.Deed, of.Keys)
+	return p.Limit.append(appendDeed(appendNumbers(b, p.Trip), p.Deed, of.Keys))
 }
 
 func readPurseDetails(r *wire.Reader, of *Export) *PurseDetails {
@@ -106,6 +107,7 @@ func readPurseDetails(r *wire.Reader, of *Export) *PurseDetails {
 	if of.Purpose.Loads() {
 		p.Trip = r.Uvarint()
 		p.Deed = readDeed(r, of.Keys)
+		p.Limit = readLimit(r)
 	}
 	return p
 }

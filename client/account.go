@@ -19,10 +19,24 @@ type Account struct {
 	PendingCount  int            `json:"pending_count"`
 	Pending       []Export       `json:"pending" doc:"The first 100, by destination and then by age"`
 	Keys          []AccountKey   `json:"keys"`
+	Limit         *Limit         `json:"limit,omitempty" doc:"Absent if it has none"`
 	Home          string         `json:"home,omitempty" doc:"For a travel purse, the account that it belongs to"`
 	Anchor        charter.Anchor `json:"anchor,omitzero" doc:"For a travel purse, a hash of the keys that founded it. Absent if it was opened before level 2"`
 	Purses        []Purse        `json:"purses"`
 	Standing      []Standing     `json:"standing"`
+}
+
+// A Limit bounds what may leave an account in any 24 hours. [order.SetLimit] changes it.
+type Limit struct {
+	Daily charter.Amount `json:"daily"`
+	Left  charter.Amount `json:"left" doc:"What may still leave now, whatever the balance"`
+	Raise *Raise         `json:"raise,omitempty"`
+}
+
+// A Raise is a higher limit that has been asked for, and does not hold yet.
+type Raise struct {
+	Daily charter.Amount `json:"daily" doc:"Zero is no limit"`
+	From  charter.Time   `json:"from"`
 }
 
 // An AccountKey may read an account and, unless it is read-only, spend from it.

@@ -111,6 +111,7 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | [Clients and the old machines](old-machines.md) | A wallet that paid at machines given up for lost, and now stops them |
 | [Firefox](firefox.md) | A public key that the browser would not give, and driving a second browser |
 | [Names, without a directory](names.md) | Showing who paid, while no member can list everyone |
+| [A stolen phone](stolen-phone.md) | A PIN, and a daily limit on the account that the deep audit can repeat |
 | [An order that another sends](relayed.md) | Every way that a till could have learned the payer's balance |
 | [Running it](operations.md) | The founding, the outbox, and what following the runbook found |
 

@@ -21,7 +21,7 @@ correctness was wanted: every feature is more code that can give a wrong answer.
 | | Why |
 |---|---|
 | Paying by code with no network: the code's format, `pay --code`, `submit CODE`, `client.Relay`, the till's scanner, the camera and its QR decoder, and `drill --relayed` | A second way to pay. Half of what its one review found was its own, and `submit CODE` could still succeed for a code that paid somebody else |
-| Daily limits on keys, and the order `limit_key` | A new rule in the ledger, which the deep audit could not repeat exactly, so it could blame sound books |
+| Daily limits on keys, and the order `limit_key` | A new rule in the ledger, which the deep audit could not repeat exactly, so it could blame sound books. [A limit on the account](stolen-phone.md) has since taken its place |
 | The wallet's PIN, a family on one phone, contacts, devices' names, short codes, history kept for when there is no network, and installing on the home screen | Features |
 | Arabic, and the machinery for languages | A feature, which no native speaker had read |
 | Signing through a library in old browsers | It kept the key as bytes that a script could read |

@@ -42,6 +42,8 @@ var (
 		order.Reconcile{Stops: []order.Stop{{Peer: 2, Account: 7, Keys: []charter.Key{{1}}, Hashes: []charter.KeyHash{2}, Frozen: true}}},
 		order.Reconcile{Exports: []order.ExportCorrection{{Remedy: order.ChargePayer, Peer: 2, Amount: 5, Purpose: 4, Ref: 6, RefMark: 7, Spent: 5}}},
 		order.Reconcile{Exports: []order.ExportCorrection{{Remedy: order.VoidRefund, Peer: 2, Amount: 5, Purpose: 4, Ref: 6, RefMark: 7}}},
+		order.SetLimit{Daily: 500},
+		order.GrantLimit{Account: 4, Daily: 900},
 	}
 )
 

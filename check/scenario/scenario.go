@@ -62,6 +62,7 @@ var All = []Scenario{
 	{Name: "spent-load", plan: rig.Plan{Regions: two, MaxOutage: shortTerm}, play: spentLoad},
 	{Name: "history-later", plan: rig.Plan{Regions: two, MaxOutage: shortTerm, Settings: smallFiles}, play: historyLater},
 	{Name: "sales", plan: rig.Plan{Regions: three}, play: sales},
+	{Name: "daily-limits", plan: rig.Plan{Regions: two}, play: dailyLimits},
 	{Name: "joining", plan: rig.Plan{Regions: two, Joiner: "voe", MaxOutage: shortTerm}, play: joining},
 	{Name: "charter-fork", plan: rig.Plan{Regions: two}, play: charterFork},
 	{Name: "lost-mark", plan: rig.Plan{Regions: one, Marks: one}, play: lostMark},

@@ -141,6 +141,7 @@ func (a *insider) clearUp() {
 			}
 		}
 	}
+	a.liftLimits(home)
 	a.settle()
 	a.powerless = true
 	for _, r := range a.regions {
@@ -150,6 +151,15 @@ func (a *insider) clearUp() {
 					fail("after the cure, a stolen key may read account %d of r%d", account, r.ID)
 				}
 			}
+		}
+	}
+}
+
+// liftLimits undoes the daily limits that a thief has set, as a registrar can at once.
+func (a *insider) liftLimits(home *region) {
+	for _, account := range slices.Collect(home.View.Accounts()) {
+		if !account.Visitor() && account.Limit.Daily != 0 {
+			a.asRegistrars(home, order.GrantLimit{Account: account.ID})
 		}
 	}
 }

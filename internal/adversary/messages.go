@@ -21,9 +21,9 @@ var records = []any{
 // bodies has one of each kind of order.
 var bodies = []order.Body{
 	order.Pay{}, order.Cancel{}, order.PayMany{}, order.Refund{}, order.AddKey{}, order.RevokeKey{},
-	order.LoadPurse{}, order.SendHome{}, order.Standing{}, order.EndStanding{},
+	order.LoadPurse{}, order.SendHome{}, order.Standing{}, order.EndStanding{}, order.SetLimit{},
 	order.Open{}, order.Invite{}, order.Enrol{}, order.Recover{}, order.Freeze{}, order.Close{}, order.Withdraw{},
-	order.SetBudget{}, order.Issue{}, order.SetCap{}, order.Reconcile{},
+	order.SetBudget{}, order.GrantLimit{}, order.Issue{}, order.SetCap{}, order.Reconcile{},
 }
 
 // Coverage records what adversaries have sent, so that a test can tell what they

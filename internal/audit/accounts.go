@@ -3,6 +3,7 @@ package audit
 import (
 	"slices"
 
+	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/order"
@@ -23,6 +24,8 @@ type account struct {
 	frozen, closed bool
 	mustRecover    bool
 	budget         uint16
+	limit          certificate.Limit
+	debits         []debit        // under that, oldest first
 	debt           charter.Amount // to the treasury
 	briefings      []*briefing
 
@@ -165,9 +168,9 @@ func (d *deep) checkAccounts() {
 		switch {
 		case !a.opened:
 			d.find(ForgedAccount, "no order opened account %d, and no other region asked for it as a purse", a.row.ID)
-		case !a.matchesRow() || a.budget != a.row.Budget:
+		case !a.matchesRow() || a.budget != a.row.Budget || a.limit != a.row.Limit:
 			d.find(ForgedAccount, "the keys or the state of account %d are not what its history makes them", a.row.ID)
-		case a.purse != nil && !a.followsHome():
+		case a.purse != nil && !(a.followsHome() && a.followsHomesLimit()):
 			d.find(ForgedAccount, "purse %d has not followed the last word of its home", a.row.ID)
 		}
 	}

@@ -26,6 +26,8 @@ func (d *deep) exported(to charter.RegionID, index uint64, due certificate.Expor
 		d.checkDeedOf(to, index, due)
 		if payer := d.account(due.Payer); payer != nil && !payer.hasRevoked(due.Revoked) {
 			d.find(UnorderedEntry, "export %d to region %d misstates which keys account %d had revoked", index, to, due.Payer)
+		} else if payer != nil && due.Purse != nil && due.Limit() != payer.limit {
+			d.find(UnorderedEntry, "export %d to region %d misstates the daily limit of account %d", index, to, due.Payer)
 		}
 	} else if payer := d.account(due.Payer); payer != nil {
 		due.Purse = payer.row.AsPayer()
@@ -61,7 +63,7 @@ func (d *deep) checkUnorderedExport(p *ledger.Posting) {
 		allowed = to == payer.row.Home.Region && due.Ref <= payer.purse.lastAsked && payer.sendsHome(due.Amount)
 	default:
 		due = certificate.Export{Amount: -p.Amount, Purpose: certificate.Grant, Ref: e.Record.Ref, Keys: payer.keys}
-		allowed = !payer.closed && d.grant(allowanceKey{p.Account, to}, due)
+		allowed = !payer.closed && d.grant(allowanceKey{p.Account, to}, due) && payer.spend(due.Amount, p.Time)
 	}
 	due.Payer = p.Account
 	if !allowed || payer.frozen || !sameLine(p, d.exported(to, p.Index, due, order.ID{}, p.Time)) {

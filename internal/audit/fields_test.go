@@ -54,6 +54,8 @@ func everything(t *testing.T) (d *disaster, secrets map[charter.Key]*charter.Sec
 	d.ada.Pay(d.ben, 1000)
 
 	do(d.ada.Order(order.LoadPurse{Region: 2, Amount: 10}))
+	do(d.ada.Order(order.SetLimit{Daily: 60}))
+	do(d.skerry.AsRegistrars(order.GrantLimit{Account: d.ada.Account, Daily: 70}))
 	do(d.ada.Order(order.AddKey{Key: phone.Key()}))
 	do(d.skerry.Order(d.ada.Account, order.Pay{To: d.ben.Address(), Amount: 1}, phone))
 	do(d.ada.Order(order.RevokeKey{Key: phone.Key()}))
@@ -138,7 +140,7 @@ func changeEach(v reflect.Value, path string, visit func(field string)) {
 var unjudged = map[string][]string{
 	"Nothing signed says when a record from abroad arrived. Its time matters only against a deadline.": {
 		"imported line.Time", "moved_in line.Time", "refund_received line.Time",
-		"key_added line.Time", "key_revoked line.Time", "frozen line.Time", "thawed line.Time",
+		"key_added line.Time", "key_revoked line.Time", "frozen line.Time", "thawed line.Time", "limit_set line.Time",
 	},
 	"An order with no line is dated by its receipt alone. That too matters only against a deadline.": {
 		"refused receipt.Time", "cancel receipt.Time", "send_home receipt.Time", "standing receipt.Time", "end_standing receipt.Time",

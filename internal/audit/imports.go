@@ -53,7 +53,7 @@ func (d *deep) checkImport(p *ledger.Posting) {
 			due.Account = a.row.ID
 			load = &word{
 				purse: a, rank: min(export.KeysAsOf, certificate.Ceiling(p.Index)),
-				keys: slices.Clone(export.Keys), revoked: slices.Clone(export.Revoked),
+				keys: slices.Clone(export.Keys), revoked: slices.Clone(export.Revoked), limit: export.Limit(),
 			}
 		} else if export.Payer != charter.Treasury {
 			d.find(NeverExported, "%s is a load, and there is no purse for it", describe(p))

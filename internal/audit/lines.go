@@ -49,6 +49,8 @@ func (d *deep) disown(lines int, next *word) {
 			} else {
 				d.checkNewsFromHome(p, next)
 			}
+		case ledger.LimitSet:
+			d.checkLimitFromHome(p, next)
 		default:
 			d.unexplained(p)
 		}

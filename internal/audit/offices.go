@@ -3,6 +3,7 @@ package audit
 import (
 	"slices"
 
+	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/order"
@@ -51,6 +52,10 @@ func (d *deep) administer(r *ruling, signers []charter.Key) {
 		d.closeAccount(r, body)
 	case order.SetBudget:
 		d.inCare(r, body.Account).budget = body.Times
+	case order.SetLimit:
+		d.setLimit(r, body)
+	case order.GrantLimit:
+		d.changeLimit(r, body.Account, certificate.Limit{Daily: body.Daily})
 	case order.Issue:
 		d.issue(r, body)
 	case order.SetCap:

@@ -126,6 +126,9 @@ func (d *deep) rule(r *ruling, signers []charter.Key) {
 	if home := known.Region(d.report.Region); home != nil {
 		d.forbid(r, r.Generation > home.Generation, "it names a generation that has not begun")
 	}
+	if cost, spends := costOf(r.Body); spends {
+		d.forbid(r, !r.by.spend(cost, r.receipt.Time), "it was over the account's daily limit")
+	}
 	switch body := r.Body.(type) {
 	case order.Pay:
 		d.pay(r, body)

@@ -51,6 +51,7 @@ type word struct {
 	keys    []charter.Key
 	revoked []charter.KeyHash
 	frozen  bool
+	limit   certificate.Limit
 
 	// These are of a visitor change only.
 	fenced   bool
@@ -141,7 +142,7 @@ func (d *deep) notePurses(s *certificate.Slice, archived uint64) {
 		case certificate.Recall:
 			mentioned(record.Home, record.Anchor).purse.noteRecall(d.stampWithin(source, index, record.Stamp))
 		case certificate.VisitorChange:
-			w := &word{mentioned(record.Home, record.Anchor), index + 1, record.Keys, record.Revoked, record.Frozen, record.Fenced, archived, index}
+			w := &word{mentioned(record.Home, record.Anchor), index + 1, record.Keys, record.Revoked, record.Frozen, record.Limit, record.Fenced, archived, index}
 			d.readDeed(w.purse, d.mayBeOfLevel1(s.Stream(), index), record.Keys, record.Deed)
 			w.purse.purse.unheard = append(w.purse.purse.unheard, w)
 			w.purse.purse.cure.noteWord(w.rank, w.keys)
@@ -284,7 +285,7 @@ func (d *deep) adoptPurse(r *ruling, a *account, key charter.Key) {
 	end, restated := d.tradeWith(a.row.Home.Region).restated[generation]
 	spokenOf := a.purse.heard.rank > rank || slices.ContainsFunc(a.purse.unheard, func(w *word) bool { return rank < w.rank && w.index < end })
 	d.forbid(r, !restated || spokenOf, "the purse's keys were its home's to give")
-	a.purse.heard = word{purse: a, rank: rank, keys: []charter.Key{key}}
+	a.purse.heard = word{purse: a, rank: rank, keys: []charter.Key{key}, limit: a.limit}
 	a.purse.frozen = false
 	a.purse.admit(key)
 	a.purse.sayings = append(a.purse.sayings, saying{rank: rank, generation: generation, adoption: true})

@@ -29,6 +29,9 @@ func (d *deep) deserves(r *ruling) (deserved, known bool) {
 	case ledger.InsufficientFunds:
 		cost, spends := costOf(r.Body)
 		return cost > r.by.balance, spends
+	case ledger.OverDailyLimit:
+		cost, spends := costOf(r.Body)
+		return spends && r.by.exceedsLimit(cost, r.receipt.Time), true
 	case ledger.AccountFrozen:
 		return r.by.frozen, r.by.frozen || r.by.purse == nil
 	case ledger.UnknownPayee:

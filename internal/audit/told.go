@@ -39,7 +39,8 @@ func (a *account) briefingOf(peer charter.RegionID) *briefing {
 }
 
 func (a *account) is(told certificate.VisitorChange) bool {
-	return sameKeys(told.Keys, a.keys) && told.Frozen == a.frozen && a.hasRevoked(told.Revoked)
+	sameLimit := told.Anchor.IsZero() || told.Limit == a.limit
+	return sameLimit && sameKeys(told.Keys, a.keys) && told.Frozen == a.frozen && a.hasRevoked(told.Revoked)
 }
 
 // hasRevoked reports whether some keys are all revoked, and lack none that could spend. Once the
@@ -106,7 +107,7 @@ func (a *account) notePurse(peer charter.RegionID) {
 	}
 }
 
-// passBriefings must be called before each change to an account's keys, and each freeze or thaw.
+// passBriefings must be called before each change to an account's keys or limit, and each freeze or thaw.
 func (a *account) passBriefings() {
 	for _, b := range a.briefings {
 		if !a.is(b.believed) {

@@ -19,6 +19,7 @@ type accountCommand struct {
 	Freeze      freezeCommand      `cmd:"" help:"Stop an account from spending."`
 	Thaw        thawCommand        `cmd:"" help:"Let it spend again."`
 	Close       closeCommand       `cmd:"" help:"Stop an account from being paid, for good."`
+	Limit       grantLimitCommand  `cmd:"" help:"Change an account's daily limit at once."`
 	Budget      budgetCommand      `cmd:"" help:"Draft a larger budget for an account, for two registrars to sign, or put it back."`
 }
 

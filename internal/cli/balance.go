@@ -27,6 +27,9 @@ func (balanceCommand) Run(s *session) error {
 	if account.Home != "" {
 		p.line("It is a travel purse of %s.", account.Home)
 	}
+	if account.Limit != nil {
+		s.describeLimit(&p, account.Limit)
+	}
 	if account.PendingCount > 0 {
 		p.line("%s has left it in %s, still on the way.", s.money(account.PendingAmount), count(account.PendingCount, "payment"))
 	}

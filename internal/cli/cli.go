@@ -54,6 +54,7 @@ type commands struct {
 	Cancel    cancelCommand    `cmd:"" group:"Members" help:"Ask its destination to refuse it."`
 	Refund    refundCommand    `cmd:"" group:"Members" help:"Return all or part of a payment received."`
 	Payroll   payrollCommand   `cmd:"" group:"Members" help:"Pay many local accounts: all or none."`
+	Limit     limitCommand     `cmd:"" group:"Members" help:"Set the most that may leave your account in a day."`
 	Purse     purseCommand     `cmd:"" group:"Members" help:"Keep money in another region, to spend there during a split."`
 	Standing  standingCommand  `cmd:"" group:"Members" help:"Let another region top up your purse or its treasury."`
 	Resend    resendCommand    `cmd:"" group:"Members" help:"Send again each order that got no answer."`

@@ -42,6 +42,7 @@ const (
 	Superseded
 	RecoverFirst
 	AlreadyPaid
+	OverDailyLimit
 )
 
 var refusals = [...]struct{ code, text string }{
@@ -80,6 +81,7 @@ var refusals = [...]struct{ code, text string }{
 	Superseded:         {"superseded", "it does not replace the last cap, recovery, freeze or reconciliation, so a later order may have been carried out; draft it again if it is still wanted"},
 	RecoverFirst:       {"recover_first", "the account's keys were revoked before a restore, and may be a thief's; recover it, and then thaw it"},
 	AlreadyPaid:        {"already_paid", "the same member has already paid that code"},
+	OverDailyLimit:     {"over_daily_limit", "that is more than the account's daily limit has left"},
 }
 
 // Refusals lists every refusal.

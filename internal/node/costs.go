@@ -34,7 +34,7 @@ func (n *Node) workOf(signed *order.Signed) int {
 		}
 	case order.Cancel, order.Refund:
 		work = cancelWork
-	case order.AddKey, order.RevokeKey, order.LoadPurse, order.SendHome, order.Standing, order.EndStanding:
+	case order.AddKey, order.RevokeKey, order.LoadPurse, order.SendHome, order.Standing, order.EndStanding, order.SetLimit:
 		work = exportWork
 	}
 	return min(max(work, (signed.Size()-shortOrderBytes)/bytesPerWork), requestWork)

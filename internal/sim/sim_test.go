@@ -21,7 +21,7 @@ func TestEveryPromiseHoldsOnFixedAndFreshSeeds(t *testing.T) {
 		all = append(all, 1000+seed)
 	}
 	for seed := range uint64(8) {
-		all = append(all, firstWithTills+8*seed, firstUpgraded+4*seed)
+		all = append(all, firstWithTills+8*seed, firstUpgraded+4*seed, firstWithLimits+4*seed)
 	}
 	fresh := seeds.Fresh(t.Name())
 	for range *freshSeeds {
@@ -56,7 +56,7 @@ func TestEveryPromiseHoldsOnFixedAndFreshSeeds(t *testing.T) {
 		"stream halted", "fork proved by two slices", "fork reconciled", "loss booked",
 		"corrupt store set aside", "log damaged", "no three replicas agree", "stray replica waited for an operator", "stray replica found and healed", "node restored",
 		"rolling restart", "old disk during a replacement", "former trustees turned away", "order pay_many", "order freeze",
-		"order close", "order revoke_key", "order send_home", "order end_standing", "allowance topped up", "import held by a cap",
+		"order set_limit", "order grant_limit", "purse limited", "order close", "order revoke_key", "order send_home", "order end_standing", "allowance topped up", "import held by a cap",
 		"slice of an earlier epoch taken in", "forgery with retired keys skipped", "wreck unloaded", "node died for good",
 		"replacements overlap", "node restarted while being replaced", "keyless leader handed over", "amendment learnt from a stranger",
 		"departed node shut out of an old disk", "shifts changed", "dead leaver's successor came first", "living leaver's successor came first",

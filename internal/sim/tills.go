@@ -24,10 +24,15 @@ func (w *world) planTills(seed uint64) {
 
 const paySale = "sale"
 
-// wishNamed keeps sales out of the table, from which every seed draws.
+// wishNamed keeps sales and limits out of the table, from which every seed draws.
 func wishNamed(name string) func(wisher) {
-	if name == paySale {
+	switch name {
+	case paySale:
 		return wisher.paySale
+	case setLimit:
+		return wisher.setLimit
+	case relayPayment:
+		return wisher.relayPayment
 	}
 	return wishes[name]
 }
