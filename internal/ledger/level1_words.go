@@ -20,7 +20,11 @@ func (l *Ledger) announceSwitch() {
 	for _, p := range l.peers {
 		end := certificate.Ceiling(p.floor())
 		l.put(level1EndTable, key(uint64(p.Region)), &level1End{end, end})
-		l.tell(p, certificate.Switched{Exports: p.sizes[certificate.Exports]})
+		// Books with no entropy have loaded no purse, and can write no record. They are those of a
+		// region that is founded or restored after the switch, and takes its amendments with no log.
+		if l.HasEntropy() {
+			l.tell(p, certificate.Switched{Exports: p.sizes[certificate.Exports]})
+		}
 	}
 }
 

@@ -36,3 +36,17 @@ func TestALedgerTakesTheSwitchOnlyOnceActivatedAndRemembersBoth(t *testing.T) {
 		t.Errorf("the levels are %+v, and the first activation was %+v", levels, activation)
 	}
 }
+
+func TestNewBooksTakeTheSwitchBeforeAnyEntropy(t *testing.T) {
+	n := ledgertest.NewAtLevel1(2)
+	amendment := n.Switch()
+	books := new(ledgertest.Books)
+	l, err := ledger.Open(books, n.Founding, 1, books.Balances())
+	if err != nil {
+		t.Fatal(err)
+	}
+	l.Activate(0)
+	if _, err := l.ApplyNotice(0, amendment); err != nil || !l.Switched() {
+		t.Fatalf("the ledger has not switched: %v", err)
+	}
+}
