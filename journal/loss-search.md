@@ -17,7 +17,7 @@ It was written apart from the rules, and changed none.
   Recalled money is home and later loads are not. No key of the thief's spends her purse at any moment, and a revocation that either region knows of stands.
   She can make another trip afterwards. The supply is exact, and the deep audit finds nothing.
   A model of the corrections would have been more exact, and would have shared their mistakes.
-- **Stories come in 20 families**, each with an opening and nine to thirteen moves of which every short story is played.
+- **Stories come in 22 families**, each with an opening and eight to thirteen moves of which every short story is played.
   Random stories have 12 to 41 moves from a wider list. With every move in one list, five moves would be over a billion stories.
   So "every story of five moves" means every one of each family's own list.
 - **A failing story is shrunk** for as long as it breaks the same clause. Most end at two to seven moves.

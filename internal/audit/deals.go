@@ -68,7 +68,7 @@ type deals struct {
 	all    map[ledger.CaseKey]*deal
 	// cameBack is what each purse abroad has sent home, with its loads that were returned.
 	cameBack map[ledger.CaseKey]charter.Amount
-	// loaded is what each has been sent, and has not returned.
+	// loaded is what these books sent to each, and did not get back.
 	loaded map[ledger.CaseKey]charter.Amount
 	// exposed are the peers whose word could open a case.
 	exposed map[charter.RegionID]bool
@@ -217,7 +217,7 @@ func (ds *deals) addCameBack(c ledger.Crossed) {
 		change = -e.Amount
 	case c.Outward == returned: // It is a load that came back, or a homecoming that stands.
 		change = e.Amount
-	case c.Outward && !c.Waived:
+	case c.Outward && c.Remedy == 0: // One that only a correction shows may be a thief's.
 		ds.loaded[purse] = bounded(ds.loaded[purse] + e.Amount)
 	}
 	ds.cameBack[purse] = bounded(ds.cameBack[purse] + change)

@@ -2,7 +2,7 @@ package audit
 
 import (
 	"context"
-	"slices"
+	"math"
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/ledger"
@@ -13,11 +13,11 @@ import (
 // spared him that much, and the payer's made it void. Where both were done, nothing is left to do.
 // Where only one was, the payee's region finishes the job.
 
-// allowForLevel1 goes through the whole history, if it has any correction of that level.
+// allowForLevel1 goes through the whole history, if it may have a correction of that level. A later one may have taken its row.
 func (j *judge) allowForLevel1(ctx context.Context, books Books) error {
 	past := newDeep(j.known.At(0), books)
 	corrected := j.view.Corrected()
-	if slices.ContainsFunc(corrected, func(c ledger.Crossed) bool { return !c.Plain }) {
+	if len(corrected) > 0 && !j.known.At(0).Switched() {
 		j.partial = j.partial || !ledger.InReach(func() { past.read(ctx) })
 	}
 	voided := map[ledger.CaseKey]charter.Amount{}
@@ -49,13 +49,36 @@ func (j *judge) allowForLevel1(ctx context.Context, books Books) error {
 			d.closed = true
 		}
 	}
+	for id, uncharged := range past.level1.uncharged {
+		j.addForgedMoney(id, uncharged)
+	}
 	return ctx.Err()
+}
+
+// forgedMoney numbers the deal of what a purse was not charged. No export has that index.
+const forgedMoney = math.MaxUint64
+
+// addForgedMoney has a purse owe the forged money that it sent home. Level 1 forgave what was spent, and that stands.
+func (j *judge) addForgedMoney(id charter.AccountID, uncharged charter.Amount) {
+	purse, _ := j.view.Account(id)
+	var sentHome charter.Amount
+	for line := range j.view.LinesInReach(id, &j.partial) {
+		if line.Counterparty == purse.Home && (line.Kind == ledger.Exported || line.Kind == ledger.Returned) {
+			sentHome = bounded(sentHome - line.Amount)
+		}
+	}
+	home := purse.Home.Region
+	d := j.of(ledger.CaseKey{Account: id, Peer: home, Payment: charter.PaymentName{Source: home, Number: forgedMoney}}, purse.Home.Account)
+	d.record = j.view.Case(d.CaseKey)
+	d.spared, d.closed = min(uncharged, sentHome), d.record.Waived > 0
 }
 
 // judgeSupply takes what the payee holds beyond his due, before counting what he was spared.
 func (j *judge) judgeSupply(d *deal, excess charter.Amount) {
 	over := d.spared + d.record.Supplied - d.voided
 	switch held := over + min(excess, 0); {
+	case held > 0 && d.Payment.Number == forgedMoney:
+		j.open(d, order.Supply, held, UnprovedAdjustment, "an earlier correction could not take this forged money, and the purse has sent as much home")
 	case held > 0:
 		j.open(d, order.Supply, held, Proved, "an earlier correction spared a refund, which has come back since")
 	case over < 0:

@@ -15,6 +15,8 @@ type level1Allowances struct {
 	spared map[payment]charter.Amount
 	// settled are the sales of which a correction gave one payment back.
 	settled map[sale]bool
+	// uncharged is the forged money that a purse no longer held when it was charged. That was booked as held twice too.
+	uncharged map[charter.AccountID]charter.Amount
 }
 
 func (d *deep) correctExportAtLevel1(r *reconciliation, party charter.AccountID, c order.ExportCorrection, last order.Remedy) {

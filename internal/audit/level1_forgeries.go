@@ -103,6 +103,7 @@ func (d *deep) amendPurse(r *reconciliation, c order.ExportCorrection) {
 	} else {
 		amends.Charged = min(amends.Charged+c.Amount, charter.MaxAmount)
 		change = -min(c.Amount, a.balance+r.changed[c.Payee])
+		d.level1.uncharged[c.Payee] = bounded(d.level1.uncharged[c.Payee] + c.Amount + change)
 	}
 	d.amends[c.Payee] = amends
 	d.loss -= change

@@ -182,7 +182,7 @@ func (s *session) describeAdjustment(region charter.RegionID, a order.Adjustment
 	case order.Honour:
 		text = fmt.Sprintf("%s, for a forged payment to or from %s.", move("the treasury"), other)
 	case order.Supply:
-		text = fmt.Sprintf("%s, for a refund to %s.", move("the SUPPLY"), other)
+		text = fmt.Sprintf("%s, for a refund or forged money that went to %s.", move("the SUPPLY"), other)
 	case order.Claim:
 		text = fmt.Sprintf("Ask %s to return %s in all from %s to %s.", s.regionName(a.Other.Region), amount, other, account)
 	case order.Waive:

@@ -15,7 +15,7 @@ const (
 	SettlementMemo = "adjusted by the trustees: this had been paid or refunded once too often"
 	CollectionMemo = "adjusted by the trustees: home pays what its purse owes"
 	HonourMemo     = "adjusted by the trustees: the treasury makes good a forged payment"
-	SupplyMemo     = "adjusted by the trustees: an earlier correction had allowed for a refund"
+	SupplyMemo     = "adjusted by the trustees: this finishes an earlier correction"
 	AdvanceMemo    = "lent by the treasury, for an adjustment"
 )
 

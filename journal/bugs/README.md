@@ -7,19 +7,14 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 | Kind | Fixed | Open | Limits |
 |---|---|---|---|
-| Money or keys lost, doubled or taken | 98 | 2 | 4 |
-| Wrong answers | 182 | 0 | 1 |
+| Money or keys lost, doubled or taken | 100 | 0 | 4 |
+| Wrong answers | 183 | 0 | 1 |
 | Crashes, hangs, and what stays stuck | 92 | 7 | 0 |
 | Security | 73 | 3 | 0 |
 | Under load | 11 | 1 | 0 |
 | Checks that excused too much | 27 | 0 | 0 |
 
 ## Money or keys lost, doubled or taken
-
-**Open**
-
-- [A forged load that went home is kept, if level 1 corrected it](a-forged-load-that-level-1-corrected-is-kept.md)
-- [Home pays the debt of a thief's purse, if it once booked his load](home-pays-a-thiefs-purse-whose-load-it-booked.md)
 
 **Limits**
 
@@ -40,6 +35,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A follower went on under a bare mount point](a-follower-went-on-under-a-bare-mount-point.md)
 - [A follower's base stayed without history](a-followers-base-stayed-without-history.md)
 - [A forged load hid a purse that its home later forgot](a-forged-load-hid-a-forgotten-purse.md)
+- [A forged load that went home is kept, if level 1 corrected it](a-forged-load-that-level-1-corrected-is-kept.md)
 - [The purse of a forgotten account cannot be recalled or recovered](a-forgotten-accounts-purse-cannot-be-recovered.md)
 - [A refund that home forgets is not collected from a purse that has gone home](a-forgotten-refund-is-not-collected-from-a-purse-that-went-home.md)
 - [A frozen member hid the freeze, by a revocation behind the fence](a-frozen-member-hid-the-freeze-from-a-restore.md)
@@ -94,6 +90,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A mistaken vouch overruled the logs, and erased a payment](false-vouch-overruled-the-logs.md)
 - [A forged payment that is given back after the cure is taken again](forgery-refunded-after-the-cure-is-taken-again.md)
 - [The purse of a forgotten account was frozen for good](forgotten-accounts-purse-frozen.md)
+- [Home pays the debt of a thief's purse, if it once booked his load](home-pays-a-thiefs-purse-whose-load-it-booked.md)
 - [Known rot was forgotten at a restart](known-rot-was-forgotten-at-a-restart.md)
 - [A long absent node gave up the only record of a forgotten history](long-absent-node-loses-the-other-history.md)
 - [Machines given up for lost spent what the restored region had spent](lost-machines-spent-after-a-restore.md)
@@ -162,6 +159,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [The command line guessed the era, and an honest order was refused for good](a-guessed-era-had-an-honest-order-refused.md)
 - [A recall that came late took a later load](a-late-recall-took-a-later-load.md)
 - [A late retry of an order that was carried out was told `not_entitled`](a-late-retry-was-told-not-entitled.md)
+- [A later correction hid what level 1 had spared](a-later-correction-hid-what-level-1-had-spared.md)
 - [A shop's link had a purse on another island pay a sale, and home paid it again](a-link-had-a-purse-elsewhere-pay-a-sale.md)
 - [The destination's load freed an export from its damaged cancel](a-load-freed-an-export-from-its-damaged-cancel.md)
 - [A long reconciliation made sound books fail the deep audit](a-long-reconciliation-failed-the-deep-audit.md)

@@ -1,7 +1,7 @@
 # A forged load that went home is kept, if level 1 corrected it
 
 - Kind: lost data
-- State: open
+- State: fixed
 - Test: `losses.TestAForgedLoadThatWentHomeIsCollectedThoughLevel1CorrectedIt`
 
 ## How it showed
@@ -12,13 +12,12 @@ When today's recovery had ended she still had the 7.
 
 ## What caused it
 
-Not established. Level 1 makes no debt of forged money that has left an account, and level 2 lets that level's corrections stand.
+Level 1 charged the purse, found it empty, and booked the sum as held twice with no debt. Level 2 let that stand.
 
-## What was tried
+## How it was fixed
 
-Nothing yet.
+What such a charge could not take is a case, as far as the purse has sent money home. The purse then owes it, and home pays.
 
-## Known issue
+## What it cost
 
-If a forged load went home by a recall, and was corrected before the switch to level 2, the member keeps it and the cooperative bears the loss.
-Switch before you correct a theft.
+The trustees must approve it by name, and advance it. Forged money that was spent abroad stays forgiven, as level 1 had it.

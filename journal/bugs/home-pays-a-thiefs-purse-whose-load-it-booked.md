@@ -1,7 +1,7 @@
 # Home pays the debt of a thief's purse, if it once booked his load
 
 - Kind: lost data
-- State: open
+- State: fixed
 - Test: `losses.TestHomePaysNoDebtOfAThiefsPurseWhoseLoadItOnceBooked`
 
 ## How it showed
@@ -12,13 +12,12 @@ He forged 503 more, and spent both. After the cure the trustees made her good, a
 
 ## What caused it
 
-Not established. The booked correction seems to make his anchor count as one that she had loaded, so that its debt is offered for collection.
+The fix for [a retired purse's debt](a-retired-purses-debt-was-never-repaid.md) bounded that debt by the purse's loads, and counted one that home knew only from a correction.
 
-## What was tried
+## How it was fixed
 
-Nothing yet.
+Only loads that home's own books made are counted.
 
-## Known issue
+## What it cost
 
-If a thief's forged load was corrected as forgotten before the theft was known, the debt of the purse that he founded can later be collected
-from the member whose name it bears. The trustees are asked first. They should approve no `purse_debt` of a member who was made good for a forged load.
+A true load that home forgot does not raise the bound, so such a debt may stay with the treasury.

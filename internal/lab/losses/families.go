@@ -86,6 +86,16 @@ var families = []*family{
 		more: "load ask home spend:2 freeze thaw swap correct:1 correct:2 correct:2 runbook runbook" + twoForks + twoLosses,
 	},
 	{
+		name: "spent", found: ledgertest.New, regions: 3, opening: abroad + " splurge:3 settle reopened:2 settle splurge:2", // She spends one load twice.
+		few:  "load ask swaps correct:2 runbook backup reopened:1 reopened:2",
+		more: "load ask home splurge:2 splurge:3 swaps swaps swaps correct:1 correct:2 runbook" + twoForks + threeLosses,
+	},
+	{
+		name: "spared", found: ledgertest.New, regions: 2, opening: abroad + " spare pay settle",
+		few:  "pay purse part whole settle backup reopened:2 cure:2",
+		more: "pay purse purse part part whole bank cure:1 cure:2 cure:2 rollback:1 rollback:2" + twoLosses,
+	},
+	{
 		name: "keys", found: ledgertest.New, regions: 2, opening: abroad,
 		few:  "swap recover freeze thaw load settle backup reopened:1 reopened:2",
 		more: "add add swap swaps drop dismiss freeze thaw load load ask spend:1 spend:2 cure:1 cure:2 rollback:1 rollback:2" + twoLosses,

@@ -40,6 +40,8 @@ func TestSearchRefunds(t *testing.T)                     { search(t, "refund") }
 func TestSearchAfterAForgedSale(t *testing.T)            { search(t, "forged") }
 func TestSearchAfterASalePaidTwice(t *testing.T)         { search(t, "twice") }
 func TestSearchAfterAPurseWentHomeInDebt(t *testing.T)   { search(t, "debt") }
+func TestSearchAfterALoadSpentTwice(t *testing.T)        { search(t, "spent") }
+func TestSearchWaivedRefunds(t *testing.T)               { search(t, "spared") }
 func TestSearchKeysAndFreezes(t *testing.T)              { search(t, "keys") }
 func TestSearchPursesNewerThanTheBackup(t *testing.T)    { search(t, "newcomer") }
 func TestSearchAllowances(t *testing.T)                  { search(t, "allowance") }
