@@ -19,6 +19,9 @@ func (w *world) judge() {
 	w.judgePurse()
 	w.judgeRights()
 	w.judgeNextTrip()
+	if purses, _ := w.purses(); w.splurged() && w.debts(purses...) > 0 { // That trip opened a new purse, so the runbook calls for another round.
+		w.runbook(w.honestly)
+	}
 	w.judgeMoney()
 	w.judgeBooks()
 }
@@ -136,6 +139,9 @@ func lastStep(orders []told) int {
 // judgeSale demands that one sale is paid at most once, and stays paid unless the trader refunds it.
 func (w *world) judgeSale() {
 	kept, lastRefund := w.kept(), lastStep(w.all("part", "whole"))
+	if w.spares { // The treasury bore those refunds for him.
+		kept -= treasuryFunds - w.region(w.cai.Region).Treasury().Balance()
+	}
 	demand(kept <= min(price, sumOf(w.all("sale"))), "sale: the trader keeps more than the price", kept)
 	demand(kept >= 0, "sale: the trader is out of pocket", kept)
 	for _, paid := range w.all("sale") {
