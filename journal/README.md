@@ -191,6 +191,7 @@ The fixes of the correctness round were each given to a reader who had not writt
 - [An independent review of the wallet and the till](reviews/pages.md)
 - [Review: the reworked pages, tried in two browsers](reviews/pages-in-two-browsers.md)
 - [An independent review of patches, the richer mark and recovery copies](reviews/patches-marks-and-recovery-copies.md)
+- [Review: the new recovery, its changed tests, and clerks' files](reviews/recovery-and-its-tests.md)
 - [An independent review of rot, copies and repair](reviews/repair.md)
 - [Restores, long outages and the charter: an independent review](reviews/restores-and-charters.md)
 - [An independent review of the fixes to restores](reviews/restores.md)

@@ -43,6 +43,7 @@ func (j *judge) judgeDebts(peer charter.RegionID) {
 			j.open(d, order.Settle, due, kind, why)
 		}
 		if owed > due {
+			j.Unsettled = j.Unsettled || j.isLoading(peer, debt.Home)
 			j.Uncollectable = append(j.Uncollectable, Uncollectable{debt.Home, charter.Address{Region: peer, Account: debt.Purse}, owed - due})
 		}
 	}
@@ -52,4 +53,14 @@ func (j *judge) judgeDebts(peer charter.RegionID) {
 func (j *judge) takesLoads(peer charter.RegionID, debt certificate.Debt) bool {
 	current := j.view.Deed(debt.Home, peer).Anchor(charter.Address{Region: j.region, Account: debt.Home})
 	return debt.Anchor == current && current != charter.Anchor{}
+}
+
+// isLoading reports whether a load is on its way. It will repay a debt, or come back and have the purse retired.
+func (j *judge) isLoading(peer charter.RegionID, member charter.AccountID) bool {
+	for e := range j.view.Pending(member) {
+		if e.Destination == peer && isLoad(e.Record.Purpose) {
+			return true
+		}
+	}
+	return false
 }
