@@ -61,6 +61,7 @@ var All = []Scenario{
 	{Name: "old-backup-early-return", plan: rig.Plan{Regions: three, MaxOutage: shortTerm}, play: oldBackupEarlyReturn},
 	{Name: "spent-load", plan: rig.Plan{Regions: two, MaxOutage: shortTerm}, play: spentLoad},
 	{Name: "history-later", plan: rig.Plan{Regions: two, MaxOutage: shortTerm, Settings: smallFiles}, play: historyLater},
+	{Name: "sites", plan: rig.Plan{Regions: two, Marks: one, MaxOutage: shortTerm, Settings: smallFiles}, play: sites},
 	{Name: "sales", plan: rig.Plan{Regions: three}, play: sales},
 	{Name: "daily-limits", plan: rig.Plan{Regions: two}, play: dailyLimits},
 	{Name: "joining", plan: rig.Plan{Regions: two, Joiner: "voe", MaxOutage: shortTerm}, play: joining},
