@@ -37,6 +37,7 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | [A backup that follows the log](backup-follower.md) | A sixth machine that cannot read its copy, and that nothing waits for |
 | [Safe defaults for backups](backup-defaults.md) | An alarm after 26 hours, and no backup on the office's own disk |
 | [Recovery by one command](one-command-recovery.md) | One signing before members pay, and confirmations that travel between offices |
+| [Three buildings](sites.md) | A payment costs two round trips between them, and a restart caused needless elections |
 | [Recovery by hand](recovery.md) | Corrections that nobody has to add up, salvage, cursors, and orders that arrive out of turn |
 | [Recovery by cases](recovery-by-cases.md) | Why corrections are plain, and what is still owed is worked out apart |
 | [A recall is a register](recall-register.md) | Why home may repeat a recall for ever, and what that costs |

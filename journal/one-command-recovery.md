@@ -40,3 +40,22 @@ and `recover` reopens them with the last payment. None needed a new way of repai
 | [Two disks lost before a successor votes](bugs/two-disks-lost-before-a-successor-votes.md) | A salvaged disk, with no backup |
 
 The scripts do the same kind of damage as the bugs' own tests, but more bluntly, since real processes cannot be stopped between two chosen writes.
+
+## Figures
+
+`drill fire --survivors --payments 3000000 --for 10s`: 300,000 accounts and 4,000 payments a second, on one quiet 32-core machine, with all five restores on one disk. Three runs at the commit "drill: test sites in a network of their own", and the checker passed each.
+
+| | Runs |
+|---|---|
+| `backup_lag_p99_ms` | 134, 129, 137 |
+| `lost_payments`, each told `before_restore` | 31, 24, 31 |
+| `lost_window_ms` | 6.2, 0.3, 4.9 |
+| `restored_s` | 4.7, 5.3, 5.6 |
+| `reopened_s` | 11.8, 10.6, 10.5 |
+| `corrected_s`, which includes the survivors' part and a deep audit in each round | 83, 101, 79 |
+| `survivors_took`, of 100 offered. None was credited | 100, 100, 100 |
+| `survivors_stopped_ms` | 18, 26, 23 |
+
+The lag is far longer than what was lost. It is timed at any node, and four of the five hear of the follower's progress only every 100 ms.
+
+**It has not been run at 100 million payments,** where the target for `reopened_s` is 300. Reopening reads the accounts and the files of used ids, and no closed volume, so only the ids grow with age.
