@@ -89,6 +89,11 @@ type backupNotebook struct {
 	unsaved bool
 }
 
+// read returns notes that must not be changed. The zero notebook has empty ones.
+func (book *backupNotebook) read() *backupNotes { return cmp.Or(book.notes.Load(), &noBackupNotes) }
+
+var noBackupNotes backupNotes
+
 func (c Config) backupNotesPath() string { return filepath.Join(c.HomeDir, backupNotesFile) }
 
 func (c Config) readBackupNotes() (notes backupNotes, err error) {
@@ -125,7 +130,7 @@ func (n *Node) hearBackupNotes(heard backupNotes) error {
 	book := &n.backupNotes
 	book.mu.Lock()
 	defer book.mu.Unlock()
-	before := *book.notes.Load()
+	before := *book.read()
 	after := before.merged(heard, func(grant client.FollowerGrant) bool {
 		return n.isOperator(grant.Operator) && grant.Verify(n.Charter().Network, n.region)
 	})
@@ -157,7 +162,7 @@ func (n *Node) addBackupNotes(ctx context.Context, news backupNotes) error {
 }
 
 func (n *Node) gossipBackupNotes(ctx context.Context) {
-	if notes := n.backupNotes.notes.Load(); !reflect.DeepEqual(*notes, backupNotes{}) {
+	if notes := n.backupNotes.read(); !reflect.DeepEqual(*notes, backupNotes{}) {
 		n.tellPeers(ctx, backupNews{Notes: notes})
 	}
 }

@@ -19,14 +19,14 @@ const (
 
 // NoteBackup records that a backup has just been made durable.
 func (n *Node) NoteBackup(ctx context.Context) error {
-	last := n.backupNotes.notes.Load().Made
+	last := n.backupNotes.read().Made
 	return n.addBackupNotes(ctx, backupNotes{Made: backupMade{last.Number + 1, n.Now(), n.Elapsed()}})
 }
 
 // backupAge goes by whichever of the region's clocks has moved more. A region that has had no backup
 // is as old as it has run, so a new one has a day in which to be given its first.
 func (n *Node) backupAge() (age time.Duration, made bool) {
-	return n.backupNotes.notes.Load().Made.age(n.Now(), n.Elapsed())
+	return n.backupNotes.read().Made.age(n.Now(), n.Elapsed())
 }
 
 func (last backupMade) age(now charter.Time, elapsed int64) (age time.Duration, made bool) {
@@ -39,7 +39,7 @@ func (last backupMade) age(now charter.Time, elapsed int64) (age time.Duration, 
 
 // BackupStatus returns what this node has heard of its region's backups.
 func (n *Node) BackupStatus() *client.BackupStatus {
-	notes := n.backupNotes.notes.Load()
+	notes := n.backupNotes.read()
 	age, _ := n.backupAge()
 	return &client.BackupStatus{Last: notes.Made.Time, AgeSeconds: int64(age.Seconds()), GrantNumber: notes.Grant.Number, Follower: n.followerStatus()}
 }

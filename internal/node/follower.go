@@ -61,7 +61,7 @@ func (n *Node) follower() (client.FollowerGrant, *backup.Feed) {
 	f := &n.following
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if grant := n.backupNotes.notes.Load().Grant; grant != f.grant {
+	if grant := n.backupNotes.read().Grant; grant != f.grant {
 		f.grant, f.granted, f.feed = grant, time.Now(), nil
 		if recipients, err := backup.ParseRecipients(grant.Recipients); err == nil && grant.Follower != (charter.Key{}) {
 			f.feed = backup.NewFeed(recipients, n.Store)
@@ -214,7 +214,7 @@ func (n *Node) Contradict(ctx context.Context, entry consensus.Cursor) error {
 	if entry.Lineage != lineage {
 		return nil // A restore has dealt with it.
 	}
-	if len(n.backupNotes.notes.Load().unaccepted(lineage)) >= maxUnaccepted {
+	if len(n.backupNotes.read().unaccepted(lineage)) >= maxUnaccepted {
 		return nil // The region is stopped already.
 	}
 	return n.addBackupNotes(ctx, backupNotes{Contradictions: []contradiction{{Entry: entry}}})
@@ -225,7 +225,7 @@ const maxUnaccepted = 4
 
 // AcceptContradiction takes an operator's word that the region is to go on with the history that it has.
 func (n *Node) AcceptContradiction(ctx context.Context) error {
-	notes := n.backupNotes.notes.Load()
+	notes := n.backupNotes.read()
 	if len(notes.Contradictions) == 0 {
 		return errors.New("the region has never contradicted its follower")
 	}
@@ -237,7 +237,7 @@ func (n *Node) AcceptContradiction(ctx context.Context) error {
 }
 
 func (n *Node) isContradicted() bool {
-	notes := n.backupNotes.notes.Load()
+	notes := n.backupNotes.read()
 	return len(notes.Contradictions) > 0 && len(notes.unaccepted(n.runner.Status().Lineage)) > 0
 }
 

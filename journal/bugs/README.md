@@ -11,7 +11,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Wrong answers | 183 | 0 | 1 |
 | Crashes, hangs, and what stays stuck | 92 | 7 | 0 |
 | Security | 73 | 3 | 0 |
-| Under load | 11 | 1 | 0 |
+| Under load | 12 | 1 | 0 |
 | Checks that excused too much | 27 | 0 | 0 |
 
 ## Money or keys lost, doubled or taken
@@ -522,6 +522,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A node that had just started let strangers overtake a payer](a-fresh-node-was-unfair-to-a-payer.md)
 - [One hung node added ten seconds to every scan](a-hung-node-held-up-every-scan.md)
 - [A node with no room to keep its old ledger filled its disk twice a second](a-node-with-no-room-to-keep-its-ledger-never-rested.md)
+- [A restarted node took the lead in a split](a-restarted-node-took-the-lead-in-a-split.md)
 - [An export that had room under a cap waited for minutes in a flood](an-export-that-fitted-waited-minutes-under-a-cap.md)
 - [An interrupted restore left a second ledger on the disk](an-interrupted-restore-left-a-ledger-on-the-disk.md)
 - [Closed connections stayed in memory, and a besieged node took no payment](closed-connections-stayed-in-memory.md)
