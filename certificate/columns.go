@@ -1,11 +1,6 @@
 package certificate
 
-import (
-	"slices"
-
-	"kestrelsound.coop/islandline/charter"
-	"kestrelsound.coop/islandline/internal/wire"
-)
+import "kestrelsound.coop/islandline/internal/wire"
 
 // A slice carries exports as
 //
@@ -52,65 +47,4 @@ func (w *exportWriter) append(b []byte) []byte {
 		b = appendColumn(b, column)
 	}
 	return append(b, w.details...)
-}
-
-// readExports reads the rest of r, and hashes each export's leaf. This is the
-// inner loop of a backlog, so it allocates nothing for a payment.
-func (s *Slice) readExports(r *wire.Reader, records Interval, saltAt func(uint64) Salt) (leafBytes int) {
-	count := int(records.Len())
-	start := readAtMost(r, maxSeconds, "a time")
-	rest, ok := r.Rest(), false
-	for i := range s.columns {
-		s.columns[i] = slices.Grow(s.columns[i][:0], count)[:count]
-		if rest, ok = readColumn(rest, s.columns[i], columnWidths[i]); !ok {
-			r.Fail("a column is badly packed")
-			return 0
-		}
-	}
-	if !s.joinColumns(start) {
-		r.Fail("an amount or a time is out of range")
-		return 0
-	}
-	if err := readAllDetails(rest, s.exports); err != nil {
-		r.Fail("an export's details: %v", err)
-		return 0
-	}
-	leaf := s.leaf
-	for i := range s.exports {
-		leaf = s.exports[i].AppendLeaf(appendLeafHead(leaf[:0], saltAt(records.First+uint64(i))))
-		s.hashes.add(leaf)
-		leafBytes += len(leaf) - leafHeadBytes
-	}
-	s.leaf = leaf
-	return leafBytes
-}
-
-func (s *Slice) joinColumns(made uint64) bool {
-	steps := s.columns[madeColumn]
-	s.exports = slices.Grow(s.exports, len(steps))[:len(steps)]
-	clear(s.exports)
-	for i, step := range steps {
-		made += step>>1 ^ -(step & 1)
-		e := &s.exports[i]
-		e.Payer, e.Payee = charter.AccountID(s.columns[payerColumn][i]), charter.AccountID(s.columns[payeeColumn][i])
-		e.Amount, e.Made = charter.Amount(s.columns[amountColumn][i]), charter.Time(1000*made)
-		if e.Amount == 0 || made > maxSeconds {
-			return false
-		}
-	}
-	return steps[0] == 0
-}
-
-func readAllDetails(details []byte, exports []Export) error {
-	r, text := wire.NewReader(details), string(details)
-	for r.Len() > 0 {
-		gap := r.Uvarint()
-		if gap >= uint64(len(exports)) {
-			r.Fail("they belong to no export")
-			break
-		}
-		exports[gap].readDetails(r, text)
-		exports = exports[gap+1:]
-	}
-	return r.Close()
 }

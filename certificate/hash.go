@@ -30,11 +30,11 @@ var emptyRoot = Hash(sha256.Sum256(nil))
 // leafHeadBytes is what is hashed before a leaf: the prefix and the salt.
 const leafHeadBytes = 1 + len(Salt{})
 
-func appendLeafHead(b []byte, salt Salt) []byte { return append(append(b, leafPrefix), salt[:]...) }
+func appendLeafHead(b []byte, salt *Salt) []byte { return append(append(b, leafPrefix), salt[:]...) }
 
 func hashLeaf(salt Salt, leaf []byte) Hash {
 	var stack [128]byte
-	return sha256.Sum256(append(appendLeafHead(stack[:0], salt), leaf...))
+	return sha256.Sum256(append(appendLeafHead(stack[:0], &salt), leaf...))
 }
 
 // A pair is two hashes behind their prefix.

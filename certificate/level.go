@@ -6,8 +6,8 @@ import "kestrelsound.coop/islandline/charter"
 // record that level 1 may be unable to read says so by a method of the same name.
 func (s *Slice) Level() charter.Level {
 	level := charter.Level1
-	for i := range s.exports {
-		level = max(level, s.exports[i].Level())
+	for i := range s.exports.detailed {
+		level = max(level, s.exports.detailed[i].Level())
 	}
 	for _, record := range s.controls {
 		if record, ok := record.(interface{ Level() charter.Level }); ok {

@@ -70,7 +70,7 @@ func (p *pyramid) reset(leaves int) {
 	p.hashes = append(p.hashes, Hash{}) // Room for the first left sibling.
 }
 
-// add appends the hash of a leaf or a pair, given with its prefix.
+// add appends the hash of a leaf, given with its prefix.
 func (p *pyramid) add(prefixed []byte) {
 	p.hashes = p.hashes[:len(p.hashes)+1]
 	p.due.Add((*[len(Hash{})]byte)(&p.hashes[len(p.hashes)-1]), prefixed)
@@ -104,11 +104,10 @@ func (p *pyramid) pairUp(start int) int {
 	row := p.hashes[start:]
 	p.hashes = append(p.hashes, Hash{}) // Room for a left sibling.
 	start = len(p.hashes)
-	var both pair
-	for ; len(row) >= 2; row = row[2:] {
-		p.add(both.of(&row[0], &row[1]))
-	}
-	p.hashes = append(p.hashes, row...) // One without a partner moves up as it is.
+	pairs := len(row) / 2
+	p.hashes = p.hashes[:start+pairs]
+	shabatch.Pairs(&p.due, p.hashes[start:], pairPrefix, row)
+	p.hashes = append(p.hashes, row[2*pairs:]...) // One without a partner moves up as it is.
 	return start
 }
 

@@ -39,11 +39,14 @@ func NewSalter(secret Secret) *Salter {
 
 // Salt returns the salt of the record at an index. It is that index encrypted with
 // the secret, so it says nothing of the secret or of any other salt.
-func (s *Salter) Salt(index uint64) Salt {
+func (s *Salter) Salt(index uint64) Salt { return *s.at(index) }
+
+// at is Salt with no copy. It is valid until the next call.
+func (s *Salter) at(index uint64) *Salt {
 	if !s.held.Contains(index) {
 		s.refill(index)
 	}
-	return Salt(s.salts[(index-s.held.First)*aes.BlockSize:])
+	return (*Salt)(s.salts[(index-s.held.First)*aes.BlockSize:])
 }
 
 func (s *Salter) refill(first uint64) {
@@ -61,11 +64,11 @@ func (s *Salter) refill(first uint64) {
 type saltField [aes.BlockSize]byte
 
 // salts returns what gives the salt of each record of the slice.
-func (f saltField) salts(records Interval) func(index uint64) Salt {
+func (f saltField) salts(records Interval) func(index uint64) *Salt {
 	if records.Len() == 1 {
-		return func(uint64) Salt { return Salt(f) }
+		return func(uint64) *Salt { return (*Salt)(&f) }
 	}
-	return NewSalter(Secret(f)).Salt
+	return NewSalter(Secret(f)).at
 }
 
 // fieldFor returns the field of a slice of some records.
