@@ -79,13 +79,9 @@ type link struct {
 }
 
 func appendLink(to []byte, at place, p *ledger.Posting, cause, previous place) []byte {
-	to = append(to, postingTag|byte(p.Kind))
-	to = binary.AppendUvarint(to, uint64(at-cause))
-	to = binary.AppendUvarint(to, uint64(at-previous))
-	to = binary.AppendUvarint(to, uint64(p.Account))
-	to = binary.AppendVarint(to, int64(p.Amount))
-	to = binary.AppendUvarint(to, uint64(p.Balance))
-	return binary.AppendUvarint(appendAddress(to, p.Counterparty), p.Index)
+	zigzag := uint64(p.Amount<<1 ^ p.Amount>>63)
+	return wire.AppendUvarints(append(to, postingTag|byte(p.Kind)), uint64(at-cause), uint64(at-previous), uint64(p.Account),
+		zigzag, uint64(p.Balance), uint64(p.Counterparty.Region), uint64(p.Counterparty.Account), p.Index)
 }
 
 func (l *link) read(r *wire.Reader, at place) {
