@@ -34,7 +34,7 @@ var floors = [][]string{
 	{"order"},
 	{"charter"},
 	{"internal/httpd"},
-	{"internal/schedule", "internal/wire", "internal/shabatch", "internal/watchfs", "internal/disktest", "internal/lobby", "internal/knownbug", "internal/durable", "internal/format", "internal/version"},
+	{"internal/schedule", "internal/wire", "internal/shabatch", "internal/prefetch", "internal/watchfs", "internal/disktest", "internal/lobby", "internal/knownbug", "internal/durable", "internal/format", "internal/version"},
 }
 
 // roomOf returns the innermost entry of floors that holds pkg, and how far down it is.

@@ -93,8 +93,7 @@ func (l *Ledger) admit(signers []charter.Key, members int) bool {
 // seat puts an account in memory, in the next slot.
 func (l *Ledger) seat(account Account) {
 	l.accounts.add(account)
-	l.retired.set(len(l.closed), account.Retired)
-	l.closed = append(l.closed, account.Closed)
+	l.repeatFlags(&account)
 	for _, held := range account.Keys {
 		if !held.Revoked {
 			l.holders.add(held.Key, account.ID)

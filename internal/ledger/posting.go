@@ -92,7 +92,7 @@ func (l *Ledger) enter(p *Posting) {
 	if len(l.debts) > 0 && p.Amount > 0 && l.debts[p.Account] > 0 {
 		l.paidDebtors = append(l.paidDebtors, p.Account)
 	}
-	if l.retired.has(slot) && p.Amount > 0 {
+	if l.retired.Has(slot) && p.Amount > 0 {
 		l.queueSweep(p.Account)
 	}
 }

@@ -187,15 +187,3 @@ func (l *Ledger) retire(purse *Account) {
 	l.saveAccount(purse)
 	l.queueSweep(purse.ID)
 }
-
-// retiredSlots repeats Account.Retired, so that a credit reads no Account. It ends with the last purse ever retired.
-type retiredSlots []bool
-
-func (r retiredSlots) has(slot int) bool { return slot < len(r) && r[slot] }
-
-func (r *retiredSlots) set(slot int, retired bool) {
-	if retired != r.has(slot) {
-		*r = append(*r, make([]bool, max(slot+1-len(*r), 0))...)
-		(*r)[slot] = retired
-	}
-}

@@ -42,7 +42,7 @@ func (r *reopening) add(archived, bytes uint64) {
 func Work(s *certificate.Slice, run certificate.Interval) (work uint64) {
 	first := s.Records().First
 	if s.Stream().Kind == certificate.Exports {
-		exports := s.Exports()[run.First-first : run.End-first]
+		exports := s.DetailedIn(run)
 		for i := range exports {
 			if loadsPurse(&exports[i]) || exports[i].Sale != 0 || exports[i].Case != nil {
 				work += workPerRecord + workOf(exports[i].Deed())

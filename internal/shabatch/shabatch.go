@@ -3,7 +3,8 @@
 // A processor's SHA instructions spend most of their time waiting for their own
 // last result, and crypto/sha256 spends as long again preparing for a message
 // that might be long. A Merkle tree's messages are short and independent, so
-// this package hashes two at once. Where it cannot, it uses crypto/sha256.
+// this package hashes two at once, or with AVX-512 sixteen. Where it can do
+// neither, it uses crypto/sha256.
 package shabatch
 
 import (
@@ -57,7 +58,35 @@ func (b *Batch) Flush() {
 	}
 }
 
+// Pairs sets each sum to the hash of a prefix and the next two of some hashes. It flushes the batch.
+func Pairs[Hash ~[sha256.Size]byte](b *Batch, sums []Hash, prefix byte, hashes []Hash) {
+	b.Flush()
+	hashes = hashes[:2*len(sums)]
+	for ; canHashSixteen && len(sums) >= queueLength; sums, hashes = sums[queueLength:], hashes[2*queueLength:] {
+		var into [queueLength]*[sha256.Size]byte
+		for i := range into {
+			into[i] = bytesOf(&sums[i])
+		}
+		hashSixteenPairs(&into, bytesOf(&hashes[0]), prefix)
+	}
+	message := [1 + 2*sha256.Size]byte{prefix}
+	for i := range sums {
+		copy(message[1:], hashes[2*i][:])
+		copy(message[1+sha256.Size:], hashes[2*i+1][:])
+		b.Add(bytesOf(&sums[i]), message[:])
+	}
+	b.Flush()
+}
+
+func bytesOf[Hash ~[sha256.Size]byte](h *Hash) *[sha256.Size]byte {
+	return (*[sha256.Size]byte)((*h)[:])
+}
+
 func (q *queue) flush(blocks int) {
+	if canHashSixteen && q.length == queueLength {
+		hashSixteen(&q.sums, &q.padded, blocks)
+		q.length = 0
+	}
 	for i := 0; i < q.length; i += 2 {
 		j := min(i+1, q.length-1) // An odd one out is its own partner.
 		hashTwo(q.sums[i], q.sums[j], &q.padded[i][0], &q.padded[j][0], blocks)

@@ -1,8 +1,10 @@
 package shabatch
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"math/rand/v2"
+	"slices"
 	"testing"
 )
 
@@ -23,13 +25,48 @@ func agrees(t *testing.T, data, lengths []byte) {
 	}
 }
 
+// onEachProcessor runs a test with all that this processor can do, and then with less.
+func onEachProcessor(t *testing.T, test func(*testing.T)) {
+	two, sixteen := canHashTwo, canHashSixteen
+	defer func() { canHashTwo, canHashSixteen = two, sixteen }()
+	t.Run("as it is", test)
+	canHashSixteen = false
+	t.Run("without AVX-512", test)
+	canHashTwo = false
+	t.Run("without SHA", test)
+}
+
 func TestEveryLengthInAnyCompanyHashesAsTheStandardLibraryDoes(t *testing.T) {
 	data := make([]byte, 1<<16)
 	rand.NewChaCha8([32]byte{}).Read(data)
-	for length := range 256 {
-		agrees(t, data, []byte{byte(length)})
-		agrees(t, data[length:], data[256*length:][:length])
+	onEachProcessor(t, func(t *testing.T) {
+		for length := range 256 {
+			agrees(t, data, []byte{byte(length)})
+			agrees(t, data, bytes.Repeat([]byte{byte(length)}, 2*queueLength+1))
+			agrees(t, data[length:], data[256*length:][:length])
+		}
+	})
+}
+
+func TestAnyNumberOfPairsHashAsTheStandardLibraryDoes(t *testing.T) {
+	hashes := make([][sha256.Size]byte, 200)
+	for i := range hashes {
+		hashes[i] = sha256.Sum256([]byte{byte(i)})
 	}
+	onEachProcessor(t, func(t *testing.T) {
+		for count := range len(hashes) / 2 {
+			prefix, sums := byte(3*count), make([][sha256.Size]byte, count+1)
+			Pairs(new(Batch), sums[:count], prefix, hashes)
+			for i, got := range sums[:count] {
+				if want := sha256.Sum256(slices.Concat([]byte{prefix}, hashes[2*i][:], hashes[2*i+1][:])); got != want {
+					t.Fatalf("pair %d of %d: got %x, want %x", i, count, got, want)
+				}
+			}
+			if sums[count] != [sha256.Size]byte{} {
+				t.Fatalf("%d pairs wrote one sum more", count)
+			}
+		}
+	})
 }
 
 func FuzzAgreesWithTheStandardLibrary(f *testing.F) {

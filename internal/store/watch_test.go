@@ -176,7 +176,7 @@ func TestWatchesThatNobodyReadsHoldBoundedBytesAndCostOthersNoSale(t *testing.T)
 	for _, w := range append(stalled, read) {
 		w.Close()
 	}
-	if ws := &m.watchers; ws.borrowed.Load() != 0 || len(ws.byAccount) > 0 || ws.watched(stall) {
+	if ws := &m.watchers; ws.borrowed.Load() != 0 || len(ws.byAccount) > 0 || ws.watched.Has(stall) {
 		t.Errorf("closed watches leave %d bytes and %d accounts", ws.borrowed.Load(), len(ws.byAccount))
 	}
 }

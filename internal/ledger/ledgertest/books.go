@@ -166,7 +166,7 @@ func (b *Books) Archived(number uint64) []byte { return b.Kept[number] }
 func (b *Books) Posted(account charter.AccountID) uint64 { return uint64(len(b.history[account])) }
 
 // ExpectPostings implements ledger.Books.
-func (b *Books) ExpectPostings([]charter.AccountID) {}
+func (b *Books) ExpectPostings([]uint32) {}
 
 func (b *Books) Archive(number uint64, raw []byte) {
 	if number != uint64(len(b.Kept)) {
