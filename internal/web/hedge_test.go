@@ -153,10 +153,10 @@ func (w *world) pretendNodes(t *testing.T) tab {
 			setTimeout(() => resolve(Response.json({})), wait);
 			signal.addEventListener("abort", reject);
 		});
-		return (window.scan = async (answer) => {
+		return (window.scan = async (answer, patient = true) => {
 			const asked = [];
 			window.fetch = async (url, options) => answer(asked.push(new URL(url).hostname.split(".")[0]), options);
-			await (await Network.load()).here.ask("/v1/payees/skerry-1-aaaa").catch(() => {});
+			await (await Network.load()).here.ask("/v1/payees/skerry-1-aaaa", { patient }).catch(() => {});
 			return (window.sent = asked);
 		})`)
 	return phone
@@ -195,16 +195,30 @@ func TestAScanThatIsTurnedAwayEverywhereEndsAfterAFewAttempts(t *testing.T) {
 	phone.expect("so do busy answers", `(await scan(busy)).length <= 7`)
 }
 
-func TestNoMoreThanThreeCopiesAreInFlightWhenEveryNodeIsSilent(t *testing.T) {
+func TestNoMoreThanThreeNodesAreAskedByNameWhenEveryNodeIsSilent(t *testing.T) {
 	phone := calm(t).pretendNodes(t)
 	phone.await(`const signals = [];
 		window.most = 0;
+		setTimeout(() => (window.early = signals.length), 4500);
 		return scan((_, options) => {
 			signals.push(options.signal);
-			most = Math.max(most, signals.filter(({ aborted }) => !aborted).length);
+			most = Math.max(most, signals.slice(1).filter(({ aborted }) => !aborted).length);
 			return after(60000, options);
-		})`)
-	phone.expect("three were, and then the scan ended", `most === 3 && sent.length <= 6`)
+		}, false)`)
+	phone.expect("three were beside the front door, and then the read ended", `most === 3 && sent[0] === "skerry" && sent.length <= 6`)
+	phone.expect("no other was dialled for some seconds", `early <= 4`)
+}
+
+func TestAScanKeepsItsFirstCopyThroughAStallOfTenSeconds(t *testing.T) {
+	phone := calm(t).pretendNodes(t)
+	phone.await(`return scan((n, options) => after(n === 1 ? 11000 : 60000, options).then((answer) => ((window.answered = n), answer)))`)
+	phone.expect("the first was answered", `window.answered === 1`)
+}
+
+func TestAScanGoesOnThoughOnlySilentNodesAreLeftInFlight(t *testing.T) {
+	phone := calm(t).pretendNodes(t)
+	phone.await(`return scan((n, options) => (n <= 2 ? after(60000, options) : n <= 6 ? busy() : Response.json({})))`)
+	phone.expect("a node that had been busy was asked again", `sent.length === 7 && sent.slice(2, 6).includes(sent[6])`)
 }
 
 func TestAPhoneOnASlowLinkLearnsNotToHedge(t *testing.T) {

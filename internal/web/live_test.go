@@ -184,27 +184,29 @@ func TestATillWhoseFeedBreaksOffTriesAnotherDoorFirst(t *testing.T) {
 	}
 }
 
-func TestATillWhoseRushStopsDeadAsksAgainAndLosesNoSale(t *testing.T) {
+func TestATillShowsEachSaleOnceThoughTwoOfItsNodesOnlyBeat(t *testing.T) {
 	w := calm(t)
 	ada, bram := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.skerry, "Bram")
 	till := bram.till()
-	till.spy()
-	// After the rush, this feed's node only beats, as one does that has just been cut off.
+	// Once they are cut off, the main feed and those of one other node only beat.
 	till.await(`const real = fetch;
+		window.feeds = new Set();
 		window.fetch = async (url, options) => {
 			const response = await real(url, options);
-			if (!url.includes("/live") || window.cutOff) return response;
+			if (!url.includes("/live") || !response.ok) return response;
+			const feed = { node: response.headers.get("Region-Node").split(" ")[0], standby: url.includes("standby") };
+			feeds.add(feed);
+			options.signal.addEventListener("abort", () => feeds.delete(feed));
 			function transform(piece, out) {
-				window.feedOpened = true;
-				out.enqueue(window.cutOff ? new TextEncoder().encode(":\n\n") : piece);
-				if (new TextDecoder().decode(piece).includes("Rush #63")) window.cutOff = true;
+				const isCut = window.cutOff && (!feed.standby || feed.node === cutOff);
+				out.enqueue(isCut ? new TextEncoder().encode(":\n\n") : piece);
 			}
 			return new Response(response.body.pipeThrough(new TransformStream({ transform })), response);
 		};
 		return true`)
 	till.setHidden(true)
 	till.setHidden(false)
-	till.await(`return window.feedOpened`)
+	till.await(`return feeds.size === 3 && new Set([...feeds].map(({ node }) => node)).size === 3`)
 	var rush []*order.Signed
 	for i := range 64 {
 		pay := order.Pay{To: charter.Address{Region: w.skerry.ID, Account: bram.account}, Amount: 1, Memo: fmt.Sprint("Rush #", i)}
@@ -212,7 +214,8 @@ func TestATillWhoseRushStopsDeadAsksAgainAndLosesNoSale(t *testing.T) {
 		rush = append(rush, must(unsigned.Sign(ada.secret))(t))
 	}
 	ada.ledger.SubmitBatch(t.Context(), rush)
-	till.await(`return window.cutOff`)
+	till.see(payments(len(rush)) + ": 0.64")
+	till.await(`return (window.cutOff = [...feeds].find(({ standby }) => standby).node)`)
 	w.pays(ada, bram, 1, "")
-	till.see(payments(len(rush) + 1))
+	till.see(payments(len(rush)+1) + ": 0.65")
 }

@@ -121,7 +121,7 @@ func (w *world) tap(t *testing.T, node *localnet.Node) *wiretap {
 	return tap
 }
 
-var particulars = regexp.MustCompile(`\w+-\d+-\w{4}|(after|before)=[1-9]\d*|\b[0-9a-f]{32}\b`)
+var particulars = regexp.MustCompile(`\w+-\d+-\w{4}|(after|before)=[1-9]\d*|\b[0-9a-f]{32}\b|[0-9a-f]{64}\.\d+\.[0-9a-f]+`)
 
 // kindOf describes a request, apart from whose it is.
 func kindOf(r *http.Request) string {

@@ -356,7 +356,7 @@ func TestATillAsksTheRegionBeforeItCallsASaleRefunded(t *testing.T) {
 			if (!url.includes("/live")) return response;
 			const held = [];
 			return new Response(response.body.pipeThrough(new TransformStream({
-				start: (out) => void (window.breakFeed = () => out.error(new TypeError())),
+				start: (out) => url.includes("standby") || (window.breakFeed = () => out.error(new TypeError())),
 				transform(piece, out) {
 					held.push(piece);
 					if (window.holding) out.enqueue(new TextEncoder().encode(":\n\n"));

@@ -30,7 +30,7 @@ type witness struct {
 
 func (w *witness) Read(r phone.Reading) {
 	call := record.Call{Due: record.TimeOf(r.Sent), Sent: record.TimeOf(r.Sent), Done: record.Now()}
-	if r.Manner == phone.AnyDoor {
+	if r.Manner != phone.Stream {
 		w.recorder.AddRead(record.Read{
 			Call: call, Account: w.account, Answered: r.Err == nil, Timed: w.timed.Load(), Sheddable: w.Phones.Overwhelming,
 		})

@@ -11,7 +11,7 @@ import (
 )
 
 // A doorQueue is what a page has learned of its region's doors, as in lib/doors.js.
-// It begins with no memory of earlier pages, which is when a wallet hedges soonest.
+// Of earlier pages it remembers only the waits, so it begins at the front door.
 type doorQueue struct {
 	// all is the front door, and then each node's.
 	all []door
@@ -20,16 +20,21 @@ type doorQueue struct {
 	// queue has the most promising first.
 	queue []*door
 	// favourite is the door that last answered, and since is when it became so.
-	favourite   *door
-	since       time.Time
-	frontKnown  bool
-	firstWait   time.Duration // at the favourite
+	favourite  *door
+	since      time.Time
+	frontKnown bool
+	// waits are the latest on new connections, and opened the doors that have answered this page.
+	waits       []time.Duration
+	opened      []*door
 	latestWait  time.Duration
 	busyAnswers int
 }
 
-func newDoorQueue(all []door) *doorQueue {
+func newDoorQueue(all []door, waits []time.Duration) *doorQueue {
 	q := &doorQueue{all: all, queue: []*door{&all[0]}}
+	for _, visit := range rand.Perm(len(waits)) {
+		q.waits = append(q.waits, waits[visit])
+	}
 	for _, node := range rand.Perm(len(all) - 1) {
 		q.queue = append(q.queue, &all[1+node])
 	}
@@ -57,7 +62,11 @@ func (q *doorQueue) isAnonymous(d *door) bool {
 func (q *doorQueue) usualWait() time.Duration {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	return max(q.firstWait, q.latestWait)
+	if len(q.waits) == 0 {
+		return q.latestWait
+	}
+	median := slices.Sorted(slices.Values(q.waits))[len(q.waits)/2]
+	return max(median, q.waits[len(q.waits)-1], q.latestWait)
 }
 
 func (q *doorQueue) identify(d *door, node int) {
@@ -81,7 +90,10 @@ func (q *doorQueue) answered(d *door, wait time.Duration) {
 	if d != q.favourite {
 		q.favourite = d
 		q.since = time.Now()
-		q.firstWait = wait
+	}
+	if !slices.Contains(q.opened, d) {
+		q.opened = append(q.opened, d)
+		q.waits = append(q.waits[max(0, len(q.waits)+1-waitsKept):], wait)
 	}
 }
 
@@ -116,6 +128,8 @@ func (b *backoff) pause() time.Duration {
 	usual := max(b.usual, firstPause)
 	return usual/2 + rand.N(usual)
 }
+
+func (b *backoff) isShort() bool { return b.usual <= firstPause*5/2 }
 
 func (b *backoff) grow() {
 	b.usual = min(max(b.usual, firstPause)*5/2, longestPause)

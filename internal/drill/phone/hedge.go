@@ -41,21 +41,23 @@ func (d doubted) Unwrap() error { return d.error }
 
 // A hedge is one attempt at a request, through as many doors as it takes, as in lib/hedge.js.
 type hedge struct {
-	doors   *doorQueue
-	backoff *backoff
-	isOrder bool
-	send    func(context.Context, *door) reply
+	doors             *doorQueue
+	backoff           *backoff
+	isOrder, isUrgent bool
+	send              func(context.Context, *door) reply
 
 	untried []*door
 	// inFlight has the oldest first.
-	inFlight []sentCopy
-	replies  chan reply
-	doubt    bool
+	inFlight                []sentCopy
+	mostInFlight, stepsLeft int
+	replies                 chan reply
+	doubt                   bool
 }
 
 type sentCopy struct {
 	door   *door
 	hangUp context.CancelFunc
+	sent   time.Time
 }
 
 // run returns the region's word, or else the last reply once no copy is in flight.
@@ -63,17 +65,23 @@ type sentCopy struct {
 func (h *hedge) run(ctx context.Context) reply {
 	h.untried = h.doors.inOrder()
 	h.replies = make(chan reply, len(h.untried))
-	mayBeTwin := h.doors.isAnonymous(h.untried[0])
+	h.mostInFlight = nodesAsked
+	if h.doors.isAnonymous(h.untried[0]) {
+		h.mostInFlight++
+	}
+	if h.backoff.isShort() {
+		h.stepsLeft = h.mostInFlight - 1
+	}
 	h.sendCopy(ctx)
-	timer := time.NewTimer(h.delay())
+	timer := time.NewTimer(h.step(lastStepBy - stepsApart*time.Duration(h.stepsLeft-1)))
 	defer timer.Stop()
 	var best reply
 	for len(h.inFlight) > 0 {
 		select {
 		case <-timer.C:
-			if len(h.untried) > 0 && ctx.Err() == nil {
-				timer.Reset(h.hedge(ctx, mayBeTwin))
-				mayBeTwin = false
+			if ctx.Err() == nil {
+				h.hedge(ctx)
+				timer.Reset(h.step(stepsApart))
 			}
 		case r := <-h.replies:
 			if !h.take(r) {
@@ -98,31 +106,44 @@ func (h *hedge) run(ctx context.Context) reply {
 	return best
 }
 
-// hedge sends another copy, and returns how long to leave before the next.
-func (h *hedge) hedge(ctx context.Context, mayBeTwin bool) time.Duration {
-	if len(h.inFlight) == mostInFlight {
-		h.doors.demote(h.inFlight[1].door)
-		h.hangUp(1)
+// step returns how long to leave before the next hedge.
+func (h *hedge) step(ifUrgent time.Duration) time.Duration {
+	usual := h.doors.usualWait() * 3 / 2
+	switch h.stepsLeft--; {
+	case h.stepsLeft < 0:
+		return max(leastWait, usual) + h.backoff.pause()
+	case h.isUrgent:
+		return max(ifUrgent, usual)
 	}
-	h.sendCopy(ctx)
-	h.backoff.grow()
-	if mayBeTwin {
-		return max(leastWaitForTwin, h.doors.usualWait()*3/2)
-	}
-	return h.delay()
+	return max(leastWait, usual)
 }
 
-func (h *hedge) delay() time.Duration {
-	return max(leastWait, h.doors.usualWait()*3/2) + h.backoff.pause()
+func (h *hedge) hedge(ctx context.Context) {
+	if len(h.untried) > 0 && h.makeRoom() {
+		h.sendCopy(ctx)
+	}
+	h.backoff.grow()
+}
+
+func (h *hedge) makeRoom() bool {
+	if len(h.inFlight) < h.mostInFlight {
+		return true
+	}
+	if time.Since(h.inFlight[1].sent) < leastLife {
+		return false
+	}
+	h.doors.demote(h.inFlight[1].door)
+	h.hangUp(1)
+	return true
 }
 
 func (h *hedge) sendCopy(ctx context.Context) {
 	at := h.untried[0]
 	h.untried = h.untried[1:]
 	ctx, hangUp := context.WithCancel(ctx)
-	h.inFlight = append(h.inFlight, sentCopy{at, hangUp})
+	sent := time.Now()
+	h.inFlight = append(h.inFlight, sentCopy{at, hangUp, sent})
 	go func() {
-		sent := time.Now()
 		r := h.send(ctx, at)
 		r.wait = time.Since(sent)
 		h.replies <- r
@@ -149,6 +170,9 @@ func (h *hedge) take(r reply) bool {
 		h.doors.wasBusy(r.door)
 	default:
 		h.doors.demote(r.door)
+	}
+	if !r.fromRegion() {
+		h.untried = append(h.untried, r.door)
 	}
 	h.inFlight = slices.Delete(h.inFlight, i, i+1)
 	return true

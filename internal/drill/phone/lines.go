@@ -14,7 +14,7 @@ type lines struct {
 	witness Witness
 
 	mu sync.Mutex // guards the rest
-	// heard is the last line that the feed has sent or skipped, and end the last with no gap before it.
+	// heard is the last line that a feed has sent or skipped, and end the last with no gap before it.
 	heard client.Cursor
 	end   uint64
 	ahead map[uint64]arrival
@@ -41,32 +41,28 @@ func (l *lines) beginAt(last client.Cursor) {
 	l.end = last.Seq
 }
 
-// push takes a line from the feed, and reports whether it was in turn. The witness
-// hears at once of one that was not.
-func (l *lines) push(line client.Line) bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if line.Seq != l.heard.Seq+1 {
+// push takes a line from a feed, which another may be ahead of. It reports whether the line was in
+// turn, after the one at which that feed was. The witness hears at once of one that was not.
+func (l *lines) push(after uint64, line client.Line) bool {
+	if line.Seq != after+1 {
 		l.witness.Line(line, time.Now())
 		return false
 	}
-	l.heard = line.Cursor()
-	l.keep(line)
+	l.fill([]client.Line{line})
 	return true
 }
 
-// skip reports whether the gap begins where the feed had got to.
-func (l *lines) skip(gap client.Skip) bool {
+func (l *lines) skip(gap client.Skip) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if gap.After != l.heard.Seq {
-		return false
+	if gap.Last <= l.heard.Seq {
+		return
 	}
+	gap.After = l.heard.Seq
 	l.heard.Seq = gap.Last
 	if !gap.OnlyImports {
 		l.missed = append(l.missed, gap)
 	}
-	return true
 }
 
 // gap returns the one to read next.
@@ -84,6 +80,9 @@ func (l *lines) fill(page []client.Line) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, line := range slices.Backward(page) {
+		if line.Seq > l.heard.Seq {
+			l.heard = line.Cursor()
+		}
 		l.keep(line)
 		if len(l.missed) > 0 && l.missed[0].After+1 == line.Seq {
 			l.missed[0].After = line.Seq

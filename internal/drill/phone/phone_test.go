@@ -23,7 +23,6 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
-	"kestrelsound.coop/islandline/internal/knownbug"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -54,7 +53,7 @@ func (s *stage) Line(line client.Line, _ time.Time) {
 func (s *stage) hedgeAfter(wait time.Duration) {
 	s.device.doors.favourite = s.device.doors.front()
 	s.device.doors.since = time.Now()
-	s.device.doors.firstWait = wait
+	s.device.doors.waits = slices.Repeat([]time.Duration{wait}, waitsKept)
 }
 
 func (s *stage) mustHave(t *testing.T, want ...string) {
@@ -137,7 +136,6 @@ func TestAPhoneLeavesANodeThatStaysBusyForAnotherAndStaysThere(t *testing.T) {
 		if err := s.device.Scan(t.Context(), member); err != nil {
 			t.Fatal(err)
 		}
-		s.device.doors.firstWait = time.Minute
 		if _, err := s.device.Pay(t.Context(), anOrder(t)); err != nil {
 			t.Fatal(err)
 		}
@@ -176,12 +174,9 @@ func TestAPhoneIsAnsweredByOneNodeWhileAnotherHangs(t *testing.T) {
 	})
 }
 
-// The stall ends the moment that the phone first hangs up, which is after eight seconds.
+// The stall ends the moment that the phone first hangs up, however long that takes.
 func TestAScanIsAnsweredAfterAStallOfUnderTenSeconds(t *testing.T) {
 	t.Parallel()
-	if knownbug.StillFails(t, "a-scan-gives-up-during-a-stall", `the scan gave up`) {
-		return
-	}
 	var over atomic.Bool
 	s := newStage(t, "http/1.1", func(_ int, w http.ResponseWriter, r *http.Request) {
 		if !over.Load() {
@@ -301,27 +296,36 @@ func TestAFeedThatBreaksOffIsTakenUpAtAnotherNode(t *testing.T) {
 	})
 }
 
-func TestAFeedWhoseRushStopsIsLeftThoughItStillBeats(t *testing.T) {
+func TestATillWhoseNodeOnlyBeatsIsToldOfASaleByAnother(t *testing.T) {
 	inBothProtocols(t, func(t *testing.T, protocol string) {
 		ctx, leave := context.WithTimeout(t.Context(), time.Minute)
 		defer leave()
 		s := newStage(t, protocol, func(node int, w http.ResponseWriter, r *http.Request) {
-			if node == 1 {
-				leave()
-				return
-			}
 			fmt.Fprint(w, "event: account\ndata: {}\n\n:\n\n")
-			for seq := range rush {
-				fmt.Fprintf(w, "data: {\"seq\": %d, \"kind\": \"received\"}\n\n", seq+1)
+			if node == 1 {
+				fmt.Fprint(w, "data: {\"seq\": 1, \"kind\": \"received\"}\n\n")
 			}
-			for sleep(r.Context(), longestLull/8) {
+			for sleep(r.Context(), longestSilence/50) {
 				fmt.Fprint(w, ":\n\n")
 				w.(http.Flusher).Flush()
 			}
 		})
-		s.device.Home(ctx, func() {})
-		if last := s.log[len(s.log)-1]; !strings.HasPrefix(last, "1 GET /v1/accounts/A/live?after=8") || slices.Contains(s.log, "dropped by 0") {
-			t.Errorf("it went on with %q", s.log)
-		}
+		s.onLine = func(client.Line) { leave() }
+		s.device.Till(ctx, func() {})
+		s.mustHave(t, "0 GET /v1/accounts/A/live", "1 GET /v1/accounts/A/live?standby=true&after=0&history=&pass", "line 1")
 	})
+}
+
+func TestALineThatTwoFeedsBringIsToldOnce(t *testing.T) {
+	s := new(stage)
+	held := lines{witness: s}
+	held.skip(client.Skip{Last: 2, OnlyImports: true})
+	held.push(2, client.Line{Seq: 3})
+	held.push(0, client.Line{Seq: 1})
+	held.push(1, client.Line{Seq: 2})
+	held.push(2, client.Line{Seq: 3})
+	s.mustHave(t, "line 1", "line 2", "line 3")
+	if gap, found := held.gap(); found {
+		t.Errorf("it would read %+v", gap)
+	}
 }

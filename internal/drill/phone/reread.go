@@ -13,6 +13,13 @@ func (w *watch) noteSummary(account *client.Account) {
 	w.pending.Store(account.PendingCount > 0)
 }
 
+// noteChange may be told of an older line after a newer, by another feed.
+func (w *watch) noteChange(seq uint64) {
+	for was := w.changedAt.Load(); was < seq && !w.changedAt.CompareAndSwap(was, seq); {
+		was = w.changedAt.Load()
+	}
+}
+
 // isStale reports whether an export is under way, or a line has come that was not plain.
 func (w *watch) isStale() bool { return w.pending.Load() || w.summarySeq.Load() < w.changedAt.Load() }
 

@@ -34,6 +34,9 @@ type watch struct {
 	// oldest is the first line that the page holds.
 	oldest client.Cursor
 
+	// node is where the main feed last opened.
+	node atomic.Int32
+
 	following, pending, filling, refreshing atomic.Bool
 	// changedAt is the last line that may have changed more than the balance.
 	changedAt, summarySeq atomic.Uint64
@@ -57,21 +60,19 @@ func (w *watch) run(ctx context.Context) {
 
 // follow reads one feed until it ends. One that falls silent or breaks off is left for the next door.
 func (w *watch) follow(screen context.Context, retries *backoff) (spoke bool, err error) {
-	ctx, hangUp := context.WithCancelCause(screen)
-	defer hangUp(nil)
-	giveUp := func(why error) {
+	ctx, hangUp := context.WithCancel(screen)
+	defer hangUp()
+	giveUp := func() {
 		if ctx.Err() == nil {
 			w.doors.moveOn()
 		}
-		hangUp(why)
+		hangUp()
 	}
-	watchdog := time.AfterFunc(longestOpening, func() { giveUp(nil) })
+	watchdog := time.AfterFunc(longestOpening, giveUp)
 	defer watchdog.Stop()
-	lull := lull{end: func() { giveUp(errLull) }}
-	defer lull.stop()
 	heard := time.Now()
 	after := w.lines.cursor()
-	feed := opening{sent: heard, afresh: after.Seq == 0}
+	feed := opening{sent: heard, at: after.Seq, afresh: after.Seq == 0}
 	path := w.path(Live, blanks{cursor: after})
 	if feed.afresh {
 		path, _, _ = strings.Cut(path, "?") // With no cursor the feed begins at the newest lines.
@@ -79,54 +80,28 @@ func (w *watch) follow(screen context.Context, retries *backoff) (spoke bool, er
 	response, node, err := w.open(ctx, Live, path, nil, retries)
 	if err == nil {
 		defer response.Body.Close()
+		w.node.Store(int32(node))
 		rows := bufio.NewScanner(response.Body)
 		for err == nil && rows.Scan() {
 			if string(rows.Bytes()) != ":" {
 				err = w.take(&feed, rows.Bytes())
 				continue
 			}
-			if spoke {
-				lull.hear(feed.sales)
-			}
-			feed.sales = 0
 			heard = time.Now()
 			spoke = true
 			watchdog.Reset(longestSilence)
 			w.endPiece(screen, &feed)
 		}
 		if rows.Err() != nil {
-			giveUp(nil)
+			giveUp()
 		}
 		err = cmp.Or(err, rows.Err(), io.EOF)
 	}
 	w.following.Store(false)
-	if screen.Err() == nil && context.Cause(ctx) != errLull {
+	if screen.Err() == nil {
 		w.witness.Dropped(node, heard, err)
 	}
 	return spoke, err
-}
-
-// errLull is the page's own reason to leave a feed, so no node has dropped that one.
-var errLull = errors.New("a rush of sales stopped dead")
-
-// A lull calls end once there has been a rush of sales, and then none for a while.
-type lull struct {
-	end   func()
-	timer *time.Timer
-}
-
-// hear is told how many sales each piece of a feed had.
-func (l *lull) hear(sales int) {
-	if sales >= rush || sales > 0 && l.timer != nil {
-		l.stop()
-		l.timer = time.AfterFunc(longestLull, l.end)
-	}
-}
-
-func (l *lull) stop() {
-	if l.timer != nil {
-		l.timer.Stop()
-	}
 }
 
 // An opening is what one feed has brought before its first heartbeat.
@@ -138,8 +113,9 @@ type opening struct {
 	screenful []client.Line
 	// event is the name of the one whose data comes next, or empty for a line.
 	event string
-	// sales counts those since the last heartbeat.
-	sales int
+	// at is the last line that this feed has sent or skipped.
+	at      uint64
+	standby bool
 }
 
 var errOutOfTurn = errors.New("the feed sent a line or a skip out of turn")
@@ -159,7 +135,7 @@ func (w *watch) take(feed *opening, row []byte) error {
 	case "account":
 		return w.takeAccount(feed, data)
 	case "skip":
-		return w.takeSkip(data)
+		return w.takeSkip(feed, data)
 	}
 	return w.takeLine(feed, data)
 }
@@ -169,20 +145,24 @@ func (w *watch) takeAccount(feed *opening, data []byte) error {
 		return err
 	}
 	w.witness.Read(Reading{Request: Live, Sent: feed.sent, Body: data, Decoded: &feed.account})
-	w.noteSummary(&feed.account)
+	if !feed.standby {
+		w.noteSummary(&feed.account)
+	}
 	return nil
 }
 
-func (w *watch) takeSkip(data []byte) error {
+func (w *watch) takeSkip(feed *opening, data []byte) error {
 	var gap client.Skip
 	if err := json.Unmarshal(data, &gap); err != nil {
 		return err
 	}
-	if !w.lines.skip(gap) {
+	if gap.After != feed.at {
 		return errOutOfTurn
 	}
+	feed.at = gap.Last
+	w.lines.skip(gap)
 	if !gap.OnlyImports {
-		w.changedAt.Store(gap.Last)
+		w.noteChange(gap.Last)
 	}
 	return nil
 }
@@ -196,14 +176,12 @@ func (w *watch) takeLine(feed *opening, data []byte) error {
 		feed.screenful = append(feed.screenful, line)
 		return nil
 	}
-	if !w.lines.push(line) {
+	if !w.lines.push(feed.at, line) {
 		return errOutOfTurn
 	}
-	if line.Kind == client.KindReceived {
-		feed.sales++
-	}
+	feed.at = line.Seq
 	if !slices.Contains(plainKinds, line.Kind) {
-		w.changedAt.Store(line.Seq)
+		w.noteChange(line.Seq)
 	}
 	return nil
 }
@@ -238,6 +216,7 @@ func (w *watch) takeScreenful(feed *opening) {
 		slices.Reverse(page.Lines)
 		last = page.Lines[0].Cursor()
 	}
+	feed.at = last.Seq
 	w.lines.beginAt(last)
 	w.witness.Read(Reading{Request: Live, Sent: feed.sent, Decoded: &page})
 }

@@ -14,6 +14,11 @@ export class Backoff {
     return this.#usual * (0.5 + Math.random());
   }
 
+  /** Whether no more than one attempt has failed or been hedged. */
+  get isShort() {
+    return this.#usual <= firstPause * growth;
+  }
+
   grow() {
     this.#usual = Math.min(this.#usual * growth, longestPause);
   }

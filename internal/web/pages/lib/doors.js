@@ -96,7 +96,7 @@ export class Doors {
   }
 }
 
-function shuffled(items) {
+export function shuffled(items) {
   const drawn = items.map((item) => ({ item, lot: Math.random() }));
   return drawn.sort((a, b) => a.lot - b.lot).map(({ item }) => item);
 }

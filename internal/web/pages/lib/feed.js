@@ -1,28 +1,27 @@
+import { servedBy } from "/lib/region.js";
+
 const longestSilence = 2500; // a healthy feed speaks once a second
+const longestStandbySilence = 25000; // and a standby once in ten
 const longestOpening = 8000;
-// So many sales in one piece are a rush. If a rush stops dead, the node may have hung or lost its region, and a crowd would
-// be kept waiting for the heartbeats to fail. To ask another node costs only a handshake.
-const rush = 8;
-const longestLull = 400; // longer than a change of leader
 
 /**
  * Yields the events in each piece of a feed, as { name, data }: none, for a heartbeat. It ends when the feed does, or when
- * the signal aborts. EventSource would not carry a pass.
+ * the signal aborts. EventSource would not carry a pass. `onOpen` is told which node answered. Only a standby has a `door`.
  *
  * A node that falls silent or breaks off is left for one chosen at random. By the region's hostname, all its tills would go
  * to the next address in the DNS, where its phones are going too.
  */
-export async function* follow(region, path, { key, signal, backoff }) {
+export async function* follow(region, path, { key, signal, backoff, door, onOpen }) {
   const hangUp = new AbortController();
   signal.addEventListener("abort", () => hangUp.abort(), { signal: hangUp.signal });
   function giveUp() {
-    if (!hangUp.signal.aborted) region.moveOn();
+    if (!hangUp.signal.aborted && !door) region.moveOn();
     hangUp.abort();
   }
   let watchdog = setTimeout(giveUp, longestOpening);
-  let lull;
   try {
-    const response = await region.open(path, { key, signal: hangUp.signal, backoff });
+    const response = await region.open(path, { key, signal: hangUp.signal, backoff, door });
+    onOpen?.(servedBy(response).node);
     const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
     let rest = "";
     // Until the first heartbeat the lines are old ones. They are held back, since a part of them could pass for all.
@@ -31,23 +30,16 @@ export async function* follow(region, path, { key, signal, backoff }) {
       const piece = await reader.read().catch(giveUp);
       if (!piece || piece.done || signal.aborted) return;
       clearTimeout(watchdog);
-      watchdog = setTimeout(giveUp, longestSilence);
+      watchdog = setTimeout(giveUp, door ? longestStandbySilence : longestSilence);
       rest += piece.value;
       if (!opened && !/^:\n\n/m.test(rest)) continue;
       const blocks = rest.split("\n\n");
       rest = blocks.pop();
-      const events = blocks.filter((block) => !block.startsWith(":")).map(eventOf);
-      const sales = events.filter(({ data }) => data.kind === "received").length;
-      if (sales >= (lull ? 1 : rush) && opened) {
-        clearTimeout(lull);
-        lull = setTimeout(giveUp, longestLull);
-      }
       opened = true;
-      yield events;
+      yield blocks.filter((block) => !block.startsWith(":")).map(eventOf);
     }
   } finally {
     clearTimeout(watchdog);
-    clearTimeout(lull);
     hangUp.abort();
   }
 }

@@ -3,11 +3,16 @@
 
 import { declined, inconclusive } from "/lib/problem.js";
 
-// A hung node may add half a second. This leaves room for the jitter, a second hedge, and that one's answer.
+// Two of a region's five nodes may hang, so one of any three will answer. Hedges come in quick steps until three have been
+// asked by name. The front door does not count while it is anonymous, since any of them may be the same node.
+const nodesAsked = 3;
+// In a scan or a tap the last step is taken by 200 ms, which leaves 100 for the answers. Other requests are in less of a hurry.
+const urgentSteps = { lastBy: 200, apart: 40 };
 const leastWait = 250;
-const leastWaitForTwin = 100;
 const margin = 1.5; // over the usual wait
-const mostInFlight = 3;
+// When all are silent the region has stalled. A browser goes on with a dial that its page has given up, so each further
+// copy would be one more handshake for nodes that have a backlog.
+const leastLife = 5000;
 
 /** Whether a reply is the region's word, so that any other node would say the same. */
 const fromRegion = ({ problem }) =>
@@ -25,46 +30,61 @@ export class Hedge {
   #backoff;
   #signal;
   #isOrder;
+  #isUrgent;
   #send;
   #untried;
-  /** The AbortController of each door that has yet to reply, oldest first. */
+  /** { hangUp, sent } for each door that has yet to reply, oldest first. */
   #inFlight = new Map();
+  #mostInFlight;
+  #stepsLeft;
   #timer;
   #best;
   #doubt = false;
   #resolve;
 
-  constructor(doors, { backoff, signal, isOrder }, send) {
+  constructor(doors, { backoff, signal, isOrder, isUrgent }, send) {
     this.#doors = doors;
     this.#backoff = backoff;
     this.#signal = signal;
     this.#isOrder = isOrder;
+    this.#isUrgent = isUrgent;
     this.#send = send;
     this.#untried = doors.inOrder();
+    this.#mostInFlight = nodesAsked + Number(doors.isAnonymous(this.#untried[0]));
+    this.#stepsLeft = backoff.isShort ? this.#mostInFlight - 1 : 0;
   }
 
   /** Returns the best reply. Its `doubt` is set if some copy may have been carried out without our hearing. */
   run() {
     return new Promise((resolve) => {
       this.#resolve = resolve;
-      const first = this.#sendCopy();
-      this.#timer = setTimeout(() => this.#hedge(this.#doors.isAnonymous(first)), this.#delay());
+      this.#sendCopy();
+      this.#awaitStep(urgentSteps.lastBy - urgentSteps.apart * (this.#stepsLeft - 1));
     });
   }
 
-  /** A hedge for an anonymous door may have gone to the very node that hangs, so the next follows it closely. */
-  #hedge(mayBeTwin) {
-    if (!this.#untried.length || this.#signal?.aborted) return;
-    // The first copy is kept, because if every node is slow it is the nearest to an answer.
-    if (this.#inFlight.size === mostInFlight) this.#giveUpOn([...this.#inFlight.keys()][1]);
-    this.#sendCopy();
-    this.#backoff.grow();
-    const delay = mayBeTwin ? Math.max(leastWaitForTwin, margin * this.#doors.usualWait) : this.#delay();
-    this.#timer = setTimeout(() => this.#hedge(false), delay);
+  #awaitStep(ifUrgent) {
+    const isQuick = this.#stepsLeft-- > 0;
+    const least = isQuick && this.#isUrgent ? ifUrgent : leastWait;
+    const delay = Math.max(least, margin * this.#doors.usualWait) + (isQuick ? 0 : this.#backoff.pause());
+    this.#timer = setTimeout(() => this.#hedge(), delay);
   }
 
-  #delay() {
-    return Math.max(leastWait, margin * this.#doors.usualWait) + this.#backoff.pause();
+  #hedge() {
+    if (this.#signal?.aborted) return;
+    if (this.#untried.length && this.#makeRoom()) this.#sendCopy();
+    this.#backoff.grow();
+    this.#awaitStep(urgentSteps.apart);
+  }
+
+  /** The first copy is always kept, because if every node is slow it is the nearest to an answer. */
+  #makeRoom() {
+    if (this.#inFlight.size < this.#mostInFlight) return true;
+    const [, [door, { sent }]] = this.#inFlight;
+    if (performance.now() - sent < leastLife) return false;
+    this.#hangUp(door);
+    this.#doors.demote(door);
+    return true;
   }
 
   #sendCopy() {
@@ -72,10 +92,9 @@ export class Hedge {
     const hangUp = new AbortController();
     if (this.#signal?.aborted) hangUp.abort();
     this.#signal?.addEventListener("abort", () => hangUp.abort());
-    this.#inFlight.set(door, hangUp);
     const sent = performance.now();
+    this.#inFlight.set(door, { hangUp, sent });
     this.#send(door, hangUp.signal).then((reply) => this.#take(door, reply, performance.now() - sent));
-    return door;
   }
 
   #take(door, reply, wait) {
@@ -92,18 +111,14 @@ export class Hedge {
     } else {
       this.#doors.demote(door);
     }
+    if (!fromRegion(reply)) this.#untried.push(door); // Those still in flight may never reply.
     if (fromRegion(reply) || !this.#best || !fromRegion(this.#best)) this.#best = reply;
     const settled = fromRegion(reply) && (!this.#isOrder || speaksForAll(reply));
     if (settled || !this.#inFlight.size) this.#end();
   }
 
-  #giveUpOn(door) {
-    this.#hangUp(door);
-    this.#doors.demote(door);
-  }
-
   #hangUp(door) {
-    this.#inFlight.get(door).abort();
+    this.#inFlight.get(door).hangUp.abort();
     this.#inFlight.delete(door);
     this.#doubt = true;
   }

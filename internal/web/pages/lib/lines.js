@@ -7,7 +7,7 @@ export class Lines {
   run = [];
   /** The newest that has come, which may lie beyond a gap. */
   newest;
-  /** The seq of the last line that the feed has either sent or skipped. */
+  /** The seq of the last line that a feed has either sent or skipped. */
   heard = 0;
   /** The seq that the run goes up to, once the feed has said where it begins. */
   #end;
@@ -30,19 +30,20 @@ export class Lines {
     return this.#missed[0] ?? (this.#end < this.heard ? { after: this.#end, last: this.heard } : undefined);
   }
 
-  /** Takes a line from the feed. One out of turn is an error. */
+  /** Takes a line from a feed, and returns whether it is new. Another feed may be ahead, but to leave a line out is an error. */
   push(line) {
     if (this.#end === undefined) this.#end = this.heard = line.seq - 1;
-    if (line.seq !== this.heard + 1) throw new Error(`The feed sent line ${line.seq} after ${this.heard}.`);
-    this.heard = line.seq;
-    this.#keep(line);
+    if (line.seq > this.heard + 1) throw new Error(`The feed sent line ${line.seq} after ${this.heard}.`);
+    this.heard = Math.max(this.heard, line.seq);
+    return this.fill([line]).length > 0;
   }
 
-  /** Notes that the feed will not send the lines after < seq <= last. */
+  /** Notes that a feed will not send the lines after < seq <= last. */
   skip({ after, last, only_imports: onlyImports }) {
     this.#end ??= after;
+    if (last <= this.heard) return;
+    if (!onlyImports) this.#missed.push({ after: Math.max(after, this.heard), last });
     this.heard = last;
-    if (!onlyImports) this.#missed.push({ after, last });
   }
 
   /** Takes the first lines of a gap, oldest first, and returns those that are new. */

@@ -13,7 +13,11 @@ export { declined, Problem };
 const patience = 8000; // longer than a node waits for its region
 // Enough for a change of leader. A crowd that went on trying for longer would keep an overloaded region from recovering.
 const retryFor = 4000;
+// A member who has scanned a code waits out a stall of ten seconds, and the backlog after it. Her first copy is kept for
+// longer than the stall. If she is turned away, she still makes no more attempts than others do in `retryFor`.
+const patientAsk = { patience: 15000, lasts: 25000, attempts: 6 };
 const passLife = 10 * 60 * 1000;
+const urgentRoutes = /^\/v1\/(payees|orders)\b/;
 const membersRoutes = /^\/v1\/(accounts|payees|orders)\b/;
 
 /** What an answer says of the node that gave it: its id, its charter's version and its pages' edition. */
@@ -100,26 +104,27 @@ export class Region {
     }
   }
 
-  /** Asks for JSON, again and again for a few seconds, until the region answers or declines. */
-  async ask(path, options) {
+  /** Asks for JSON, again and again for a few seconds, until the region answers or declines. If `patient`, it bears silence for longer. */
+  async ask(path, { patient, ...options } = {}) {
     const backoff = new Backoff();
-    const deadline = performance.now() + retryFor;
-    for (;;) {
+    const deadline = performance.now() + (patient ? patientAsk.lasts : retryFor);
+    for (let attempts = 1; ; attempts++) {
       try {
-        return await this.attempt(path, { ...options, backoff });
+        const within = patient ? Math.min(patientAsk.patience, deadline - performance.now()) : patience;
+        return await this.attempt(path, { ...options, backoff, within });
       } catch (problem) {
         if (declined(problem)) throw problem;
         const pause = backoff.after(problem);
-        if (performance.now() + pause > deadline) throw this.#silence();
+        if (performance.now() + pause > deadline || (patient && attempts === patientAsk.attempts)) throw this.#silence();
         await sleep(pause);
       }
     }
   }
 
   /** Makes one attempt to get JSON, which it may leave `as` text. Throws nothing but a Problem. */
-  async attempt(path, { signal, as = "json", ...options }) {
+  async attempt(path, { signal, as = "json", within = patience, ...options }) {
     const giveUp = new AbortController();
-    setTimeout(() => giveUp.abort(), patience);
+    setTimeout(() => giveUp.abort(), within);
     signal?.addEventListener("abort", () => giveUp.abort(), { signal: giveUp.signal });
     const response = await this.open(path, { ...options, signal: giveUp.signal });
     return response[as]().catch(() => Promise.reject(this.#silence()));
@@ -132,7 +137,8 @@ export class Region {
    */
   async open(path, { key, body, signal, door, evenIfOld, backoff = new Backoff() }) {
     const send = (door, signal) => this.#send(door, path, { key, body, signal, evenIfOld });
-    const hedge = () => new Hedge(this.#doors, { backoff, signal, isOrder: Boolean(body) }, send).run();
+    const manner = { backoff, signal, isOrder: Boolean(body), isUrgent: urgentRoutes.test(path) };
+    const hedge = () => new Hedge(this.#doors, manner, send).run();
     const { response, problem, doubt } = await (door ? send(door, signal) : hedge());
     if (!door && inTouch(response)) this.onAnswer?.(servedBy(response));
     if (problem) throw Object.assign(problem, { doubt });

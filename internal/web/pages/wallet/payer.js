@@ -17,8 +17,8 @@ const flicker = 200;
  * home because the purse cannot pay, `passedOver` says why.
  */
 export async function findPayee(wallet, { to, amount, from, sale }) {
-  async function check(account) {
-    const payee = await account.region.ask(`/v1/payees/${to.trim()}?recent=true`, { key: wallet.key });
+  async function check(account, { patient = true } = {}) {
+    const payee = await account.region.ask(`/v1/payees/${to.trim()}?recent=true`, { key: wallet.key, patient });
     if (payee.state === "closed") throw new Error("That account is closed.");
     if (payee.address === account.address)
       throw new Error("That is your own account, so paying it would move nothing.");
@@ -36,7 +36,7 @@ export async function findPayee(wallet, { to, amount, from, sale }) {
     return choice && !(await isDisowned(home, choice.account)) ? choice : check(home);
   }
 
-  const byHome = check(home);
+  const byHome = check(home, { patient: false }); // The member may be abroad, where home is silent for weeks.
   async function unlessUnable(choice) {
     const lack = await whyUnable(home, choice.account, money.parse(amount));
     if (!lack) return choice;

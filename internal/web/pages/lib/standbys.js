@@ -1,0 +1,43 @@
+// @ts-check
+// A till takes seconds to notice that its node has hung, and a buyer should not wait for that. So it keeps standby feeds
+// at other nodes, and shows a sale from whichever feed brings it first.
+
+import { shuffled } from "/lib/doors.js";
+import { sleep } from "/lib/wait.js";
+
+// With the main feed these are at three nodes, of which no more than two can be down while the region takes payments.
+const standbys = 2;
+// Nobody is waiting for a standby, so those that a node loses together come back over many seconds.
+const longestPause = 10000;
+
+/**
+ * Keeps standbys open until the signal aborts.
+ *
+ * @param {{ nodes: { id: number }[], doors: string[] }} region
+ * @param {AbortSignal} signal
+ * @param {() => number | undefined} mainNode gives the node of the main feed, while that is open
+ * @param {(door: string) => AsyncIterable<unknown>} read opens a standby, and yields after each piece
+ */
+export function keepStandbys(region, signal, mainNode, read) {
+  const [front, ...doors] = region.doors;
+  const all = region.nodes.map(({ id }, i) => ({ id, door: doors[i] }));
+  // Feeds to one origin, as in the demo, would use up the six connections that a browser allows it.
+  const free = shuffled(all.filter(({ door }) => new URL(door).origin !== new URL(front).origin));
+  async function tryNext() {
+    const place = free.findIndex(({ id }) => id !== mainNode());
+    if (place < 0) return;
+    const [node] = free.splice(place, 1);
+    try {
+      for await (const _ of read(node.door)) if (node.id === mainNode()) break;
+    } finally {
+      free.push(node);
+    }
+  }
+  async function keepOne() {
+    while (!signal.aborted) {
+      if (mainNode() !== undefined) await tryNext().catch(console.debug);
+      await sleep(longestPause * (0.1 + 0.9 * Math.random()));
+    }
+  }
+  for (let i = 0; i < standbys; i++) keepOne();
+}
