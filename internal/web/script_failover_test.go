@@ -32,20 +32,12 @@ func (o *outage) begin() {
 	o.silences, o.asked, o.hosts = map[string]int{"GET": 3, "POST": 2}, map[string]int{}, map[string]bool{}
 	o.intercept(func(w http.ResponseWriter, r *http.Request, node http.Handler) {
 		if !o.note(r) {
-			acrossOrigins(w, r, node)
+			node.ServeHTTP(w, r)
 			return
 		}
 		io.Copy(io.Discard, r.Body)
 		<-r.Context().Done()
 	})
-}
-
-// acrossOrigins has the node take the tap's origin for one of its region's.
-func acrossOrigins(w http.ResponseWriter, r *http.Request, node http.Handler) {
-	r.Header.Del("Origin")
-	w.Header().Set("Access-Control-Allow-Origin", "*")
-	w.Header().Set("Access-Control-Expose-Headers", "*")
-	node.ServeHTTP(w, r)
 }
 
 func (o *outage) note(r *http.Request) (silent bool) {
@@ -73,7 +65,6 @@ func (o *outage) requests() map[string]int {
 // browserAndScript returns a member's real device and the drill's, each of which finds all doors at a tap of its own.
 func (w *world) browserAndScript(t *testing.T, name string) (m member, browsers *outage, device *phone.Device, scripts *outage) {
 	browsers, scripts = &outage{wiretap: w.tap(t, w.skerry.Nodes[0])}, &outage{wiretap: w.tap(t, w.skerry.Nodes[0])}
-	browsers.intercept(acrossOrigins)
 	m = w.enrolAt(t, w.skerry, browsers.origin(w), name)
 	_, port, _ := net.SplitHostPort(browsers.Listener.Addr().String())
 	m.beforeEachPage(`{ const real = fetch; window.fetch = (url, options) => real(url.replace(/:\d+\//, ":` + port + `/"), options) }`)

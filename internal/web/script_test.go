@@ -107,11 +107,14 @@ func (w *world) tap(t *testing.T, node *localnet.Node) *wiretap {
 	tap.Config.ErrorLog = proxy.ErrorLog
 	tap.EnableHTTP2 = probe.ConnectionState().NegotiatedProtocol == "h2"
 	tap.TLS = &tls.Config{
-		Certificates: []tls.Certificate{must(tls.LoadX509KeyPair(filepath.Join(node.Home, "api.crt"), filepath.Join(node.Home, "api.key")))(t)},
 		VerifyConnection: func(state tls.ConnectionState) error {
 			tap.note(fmt.Sprint("a connection with ", state.CurveID, " and ", state.NegotiatedProtocol))
 			return nil
 		},
+	}
+	for _, named := range append([]*localnet.Node{node}, node.Region.Nodes...) { // It can play any of them.
+		pair := must(tls.LoadX509KeyPair(filepath.Join(named.Home, "api.crt"), filepath.Join(named.Home, "api.key")))(t)
+		tap.TLS.Certificates = append(tap.TLS.Certificates, pair)
 	}
 	tap.StartTLS()
 	t.Cleanup(func() {
