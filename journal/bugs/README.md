@@ -11,7 +11,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Wrong answers | 183 | 0 | 1 |
 | Crashes, hangs, and what stays stuck | 92 | 7 | 0 |
 | Security | 73 | 3 | 0 |
-| Under load | 12 | 1 | 0 |
+| Under load | 13 | 0 | 0 |
 | Checks that excused too much | 27 | 0 | 0 |
 
 ## Money or keys lost, doubled or taken
@@ -511,10 +511,6 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 ## Under load
 
-**Open**
-
-- [A scan gives up during a stall of ten seconds](a-scan-gives-up-during-a-stall.md)
-
 **Fixed**
 
 - [The passes of a batch were checked with no turn at a core](a-batchs-passes-took-no-turn.md)
@@ -523,6 +519,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [One hung node added ten seconds to every scan](a-hung-node-held-up-every-scan.md)
 - [A node with no room to keep its old ledger filled its disk twice a second](a-node-with-no-room-to-keep-its-ledger-never-rested.md)
 - [A restarted node took the lead in a split](a-restarted-node-took-the-lead-in-a-split.md)
+- [A scan gives up during a stall of ten seconds](a-scan-gives-up-during-a-stall.md)
 - [An export that had room under a cap waited for minutes in a flood](an-export-that-fitted-waited-minutes-under-a-cap.md)
 - [An interrupted restore left a second ledger on the disk](an-interrupted-restore-left-a-ledger-on-the-disk.md)
 - [Closed connections stayed in memory, and a besieged node took no payment](closed-connections-stayed-in-memory.md)

@@ -16,19 +16,20 @@ const longestPause = 10000;
  * @param {{ nodes: { id: number }[], doors: string[] }} region
  * @param {AbortSignal} signal
  * @param {() => number | undefined} mainNode gives the node of the main feed, while that is open
- * @param {(door: string) => AsyncIterable<unknown>} read opens a standby, and yields after each piece
+ * @param {(door: string, isWanted: () => boolean) => Promise<void>} read follows one standby
  */
 export function keepStandbys(region, signal, mainNode, read) {
   const [front, ...doors] = region.doors;
   const all = region.nodes.map(({ id }, i) => ({ id, door: doors[i] }));
   // Feeds to one origin, as in the demo, would use up the six connections that a browser allows it.
+  /** @type {typeof all} */
   const free = shuffled(all.filter(({ door }) => new URL(door).origin !== new URL(front).origin));
   async function tryNext() {
     const place = free.findIndex(({ id }) => id !== mainNode());
     if (place < 0) return;
     const [node] = free.splice(place, 1);
     try {
-      for await (const _ of read(node.door)) if (node.id === mainNode()) break;
+      await read(node.door, () => node.id !== mainNode());
     } finally {
       free.push(node);
     }

@@ -1,0 +1,3 @@
+# Dead nodes
+
+## A stall
