@@ -129,6 +129,7 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | [A scan of two requests](two-requests.md) | Keeping the charter and the pages on the phone, without letting them go stale |
 | [Feeds from memory](live.md) | One request for a screen, a sale behind a million imports, and tills whose node has died |
 | [Hedging in the wallet](hedging.md) | A hung node, a slow link, a crowd, and an island out of reach |
+| [Dead nodes](dead-nodes.md) | Four ways round two silent nodes, tills with standbys, and the dials that a stall leaves behind |
 | [Simulating whole networks](simulation.md) | Several rare faults at once, and again from the same seed |
 | [The signing adversary](adversary.md) | A liar with valid keys, the cure, and what outlived it |
 | [The exhaustive search](exhaustive-search.md) | Every order of a few messages, on the real ledger |
