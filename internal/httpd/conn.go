@@ -46,7 +46,6 @@ func (s *Server) newConn(socket net.Conn) *conn {
 	c.ctx, c.cancel = context.WithCancel(context.WithValue(context.Background(), connKey{}, c))
 	c.seat = s.connections.Enter(c.host, 1, c.drop)
 	c.ignoreShutdown = context.AfterFunc(s.closing, func() { socket.SetReadDeadline(longAgo) })
-	c.hold(visitBytes)
 	s.open.Add(1)
 	return c
 }

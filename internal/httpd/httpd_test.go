@@ -32,7 +32,7 @@ func serve(t testing.TB, connections int, handler http.HandlerFunc) pair {
 	standard.StartTLS()
 	t.Cleanup(standard.Close)
 	s := New(Config{
-		Handler: handler, Cores: schedule.NewTurns(1), Connections: connections,
+		Handler: handler, Cores: schedule.NewTurns(1), Connections: connections, HedgeName: "node3.skerry.test",
 		Certificate: func() (*tls.Certificate, error) { return &standard.TLS.Certificates[0], nil },
 	})
 	listener, err := Listen(t.Context(), "127.0.0.1:0")

@@ -2,6 +2,16 @@
 
 package httpd
 
-import "syscall"
+import (
+	"context"
+	"net"
+	"syscall"
+	"time"
+)
 
 func tuneListener(_, _ string, _ syscall.RawConn) error { return nil }
+
+func moreQueues(context.Context, net.ListenConfig, net.Listener) []net.Listener { return nil }
+
+// peek knows nothing, so every dial counts as a first one.
+func peek(net.Conn, []byte) (hello []byte, waited time.Duration) { return nil, 0 }
