@@ -3,6 +3,7 @@ package audit
 import (
 	"context"
 	"math"
+	"slices"
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/ledger"
@@ -50,7 +51,7 @@ func (j *judge) allowForLevel1(ctx context.Context, books Books) error {
 		}
 	}
 	for id, uncharged := range past.level1.uncharged {
-		j.addForgedMoney(id, uncharged)
+		j.addForgedMoney(id, uncharged, past.account(id).purse.histories)
 	}
 	return ctx.Err()
 }
@@ -58,19 +59,25 @@ func (j *judge) allowForLevel1(ctx context.Context, books Books) error {
 // forgedMoney numbers the deal of what a purse was not charged. No export has that index.
 const forgedMoney = math.MaxUint64
 
-// addForgedMoney has a purse owe the forged money that it sent home. Level 1 forgave what was spent, and that stands.
-func (j *judge) addForgedMoney(id charter.AccountID, uncharged charter.Amount) {
+// addForgedMoney has a purse owe the forged money that it sent home. Level 1 forgave what she spent, and that stands.
+// What was spent by a key that her home has never listed may have been the thief's.
+func (j *judge) addForgedMoney(id charter.AccountID, uncharged charter.Amount, histories []ledger.KeyHistory) {
 	purse, _ := j.view.Account(id)
+	isHers := func(key charter.Key) bool {
+		return j.isListed(purse.Home, key) || slices.ContainsFunc(histories, func(h ledger.KeyHistory) bool { return slices.Contains(h.Keys, key) })
+	}
 	var sentHome charter.Amount
 	for line := range j.view.LinesInReach(id, &j.partial) {
 		if line.Counterparty == purse.Home && (line.Kind == ledger.Exported || line.Kind == ledger.Returned) {
 			sentHome = bounded(sentHome - line.Amount)
+		} else if signer, paid := j.signerOfPayment(purse, &line); paid && !isHers(signer) {
+			uncharged = bounded(uncharged + line.Amount)
 		}
 	}
 	home := purse.Home.Region
 	d := j.of(ledger.CaseKey{Account: id, Peer: home, Payment: charter.PaymentName{Source: home, Number: forgedMoney}}, purse.Home.Account)
 	d.record = j.view.Case(d.CaseKey)
-	d.spared, d.closed = min(uncharged, sentHome), d.record.Waived > 0
+	d.spared, d.closed = max(min(uncharged, sentHome), -d.record.Supplied, 0), d.record.Waived > 0
 }
 
 // judgeSupply takes what the payee holds beyond his due, before counting what he was spared.

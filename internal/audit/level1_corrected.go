@@ -15,7 +15,7 @@ type level1Allowances struct {
 	spared map[payment]charter.Amount
 	// settled are the sales of which a correction gave one payment back.
 	settled map[sale]bool
-	// uncharged is the forged money that a purse no longer held when it was charged. That was booked as held twice too.
+	// uncharged is the forged money that was not taken back from each purse, and what it was repaid. That was booked as held twice too.
 	uncharged map[charter.AccountID]charter.Amount
 }
 

@@ -45,7 +45,11 @@ func (d *deep) due(r *reconciliation, party charter.AccountID, c order.ExportCor
 	d.level1.spared[payment{party, c.Peer, c.Ref, c.RefMark}] += whole - due
 	if a := d.account(party); a != nil && c.Remedy.UndoesForgery() {
 		at := ledger.Crossing{Account: party, Peer: c.Peer, Outward: c.Remedy.Outward(), Index: c.Index}
-		d.forgeries[ledger.MarkedCrossing{Crossing: at, Mark: c.Mark}] = ledger.Forgery{Amount: c.Amount, Spent: spent, Taken: min(due, a.balance+r.changed[party])}
+		taken := min(due, a.balance+r.changed[party])
+		d.forgeries[ledger.MarkedCrossing{Crossing: at, Mark: c.Mark}] = ledger.Forgery{Amount: c.Amount, Spent: spent, Taken: taken}
+		if a.purse != nil && c.Remedy == order.UndoCredit {
+			d.level1.uncharged[party] = bounded(d.level1.uncharged[party] + spent + due - taken)
+		}
 	}
 	return due
 }
@@ -103,9 +107,9 @@ func (d *deep) amendPurse(r *reconciliation, c order.ExportCorrection) {
 	} else {
 		amends.Charged = min(amends.Charged+c.Amount, charter.MaxAmount)
 		change = -min(c.Amount, a.balance+r.changed[c.Payee])
-		d.level1.uncharged[c.Payee] = bounded(d.level1.uncharged[c.Payee] + c.Amount + change)
 	}
 	d.amends[c.Payee] = amends
+	d.level1.uncharged[c.Payee] = bounded(d.level1.uncharged[c.Payee] + change)
 	d.loss -= change
 	r.changed[c.Payee] += change
 	if change != 0 {

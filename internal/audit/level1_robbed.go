@@ -33,8 +33,6 @@ func (ds *deals) addRobbedPurses(known *charter.Charter) {
 }
 
 func (ds *deals) addSpenders(purse ledger.Account, since charter.Time) {
-	id, _ := ds.view.Visitor(purse.Home)
-	current, _ := ds.view.Account(id)
 	for line := range ds.view.LinesInReach(purse.ID, &ds.partial) {
 		signer, paid := ds.signerOfPayment(purse, &line)
 		if !paid || line.Time < since {
@@ -42,11 +40,18 @@ func (ds *deals) addSpenders(purse ledger.Account, since charter.Time) {
 		}
 		name := charter.PaymentName{Source: purse.Home.Region, Mark: binary.BigEndian.Uint64(signer[:])}
 		key := ledger.CaseKey{Account: purse.ID, Peer: purse.Home.Region, Payment: name}
-		if !slices.Contains(current.Keys, ledger.AccountKey{Key: signer}) || ds.view.Case(key).Honoured != 0 {
+		if !ds.isListed(purse.Home, signer) || ds.view.Case(key).Honoured != 0 {
 			d := ds.of(key, purse.Home.Account)
 			d.taken, d.offer = bounded(d.taken-line.Amount), RobbedPurse
 		}
 	}
+}
+
+// isListed reports whether a key may spend an address's current purse.
+func (ds *deals) isListed(home charter.Address, key charter.Key) bool {
+	id, _ := ds.view.Visitor(home)
+	current, _ := ds.view.Account(id)
+	return slices.Contains(current.Keys, ledger.AccountKey{Key: key})
 }
 
 // signerOfPayment returns the key behind a line, if that paid somebody else and has not come back.

@@ -6,6 +6,8 @@ import (
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/audit"
+	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/order"
 )
 
 func TestATheftFromAPurseOfLevel1ThatIsFoundAfterTheSwitchCanBeMadeGood(t *testing.T) {
@@ -48,4 +50,22 @@ func TestWhatAMemberSpentOfHerPurseOfLevel1IsNotOffered(t *testing.T) {
 	d.announce(d.CureSince(d.skerry.ID, since))
 	d.finish()
 	d.wantAsked(d.holm, audit.RobbedPurse)
+}
+
+func TestForgedMoneyThatAThiefSpentAtLevel1IsNotAskedOfThePursesOwner(t *testing.T) {
+	d, hers, his := robbedAtLevel1(t)
+	d.forgeNext(&certificate.Export{Payer: d.ben.Account, Payee: hers.Account, Amount: 500})
+	his.Pay(d.cai, 500)
+	d.cureEverywhere(d.skerry.ID)
+	page, _, err := d.holm.View.Confirm(d.Charter, ledger.Page{Peer: d.skerry.ID})
+	if err != nil {
+		t.Fatal(err)
+	}
+	spared := ledger.CorrectionFor(page.Entries[1], order.UndoCredit, d.skerry.ID) // The first is her load.
+	spared.Generation, spared.Spent = page.Generation, 500
+	d.order(d.holm, order.Reconcile{Exports: []order.ExportCorrection{spared}}, ledger.Accepted)
+	d.switchMidway()
+	d.announce(d.NewGeneration(d.holm.ID))
+	d.finish()
+	d.ends(100, 100, 600)
 }

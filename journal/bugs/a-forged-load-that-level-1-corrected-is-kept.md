@@ -16,7 +16,8 @@ Level 1 charged the purse, found it empty, and booked the sum as held twice with
 
 ## How it was fixed
 
-What such a charge could not take is a case, as far as the purse has sent money home. The purse then owes it, and home pays.
+Forged money that level 1 did not take back is a case, less what keys that were never hers spent, and as far as the purse has sent money home. The purse then owes it, and home pays.
+The first fix counted only the previous release's second charge, and 101,200 fresh stories found the one in which that was never drafted.
 
 ## What it cost
 
