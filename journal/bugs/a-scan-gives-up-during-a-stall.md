@@ -25,9 +25,9 @@ It would also keep a crowd retrying long after an overload.
 
 ## How it was fixed
 
-A scan keeps its first copy for 15 s and lasts 25, but still makes only six attempts. While every node is silent it makes four dials in five seconds, where it made six in three.
+A scan keeps its first copy for 22 s and lasts 30. It ends sooner only if it is turned away at once six times running. While every node is silent it makes four dials in five seconds, where it made six in three.
 [Dead nodes](../dead-nodes.md#a-stall) has the figures.
 
 ## What it cost
 
-A member whose region is silent for good is told so after 25 s, and not after eight.
+A member whose region is silent for good is told so after 30 s, and not after eight.

@@ -68,9 +68,10 @@ const (
 const (
 	doorPatience          = 8 * time.Second // region.js
 	retryFor              = 4 * time.Second
-	scanPatience          = 15 * time.Second
-	scanLasts             = 25 * time.Second
+	scanPatience          = 22 * time.Second
+	scanLasts             = 30 * time.Second
 	scanAttempts          = 6
+	atOnce                = time.Second
 	passLife              = 10 * time.Minute
 	leastWait             = 250 * time.Millisecond // hedge.js
 	nodesAsked            = 3

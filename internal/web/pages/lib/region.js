@@ -14,8 +14,8 @@ const patience = 8000; // longer than a node waits for its region
 // Enough for a change of leader. A crowd that went on trying for longer would keep an overloaded region from recovering.
 const retryFor = 4000;
 // A member who has scanned a code waits out a stall of ten seconds, and the backlog after it. Her first copy is kept for
-// longer than the stall. If she is turned away, she still makes no more attempts than others do in `retryFor`.
-const patientAsk = { patience: 15000, lasts: 25000, attempts: 6 };
+// both. If she is turned away at once, time after time, she makes no more attempts than others do in `retryFor`.
+const patientAsk = { patience: 22000, lasts: 30000, attempts: 6, atOnce: 1000 };
 const passLife = 10 * 60 * 1000;
 const urgentRoutes = /^\/v1\/(payees|orders)\b/;
 const membersRoutes = /^\/v1\/(accounts|payees|orders)\b/;
@@ -108,14 +108,16 @@ export class Region {
   async ask(path, { patient, ...options } = {}) {
     const backoff = new Backoff();
     const deadline = performance.now() + (patient ? patientAsk.lasts : retryFor);
-    for (let attempts = 1; ; attempts++) {
+    for (let turnedAway = 0; ; ) {
+      const began = performance.now();
       try {
-        const within = patient ? Math.min(patientAsk.patience, deadline - performance.now()) : patience;
+        const within = patient ? Math.min(patientAsk.patience, deadline - began) : patience;
         return await this.attempt(path, { ...options, backoff, within });
       } catch (problem) {
         if (declined(problem)) throw problem;
+        turnedAway = performance.now() - began < patientAsk.atOnce ? turnedAway + 1 : 0;
         const pause = backoff.after(problem);
-        if (performance.now() + pause > deadline || (patient && attempts === patientAsk.attempts)) throw this.#silence();
+        if (performance.now() + pause > deadline || (patient && turnedAway === patientAsk.attempts)) throw this.#silence();
         await sleep(pause);
       }
     }
