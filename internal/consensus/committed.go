@@ -134,7 +134,11 @@ func (l CommittedLog) After(c Cursor, maxBytes uint64) (Excerpt, error) {
 	if err != nil {
 		return Excerpt{}, err
 	}
-	excerpt := Excerpt{Entries: binary.AppendUvarint(nil, c.Index+1), Last: l.cursorOf(entries[len(entries)-1])}
+	room := binary.MaxVarintLen64
+	for _, entry := range entries {
+		room += 2*binary.MaxVarintLen64 + len(entry.Data)
+	}
+	excerpt := Excerpt{Entries: binary.AppendUvarint(make([]byte, 0, room), c.Index+1), Last: l.cursorOf(entries[len(entries)-1])}
 	for _, entry := range entries {
 		excerpt.Entries = append(binary.AppendUvarint(excerpt.Entries, entry.GetTerm()), byte(entry.GetType()))
 		excerpt.Entries = wire.AppendBytes(excerpt.Entries, entry.Data)
