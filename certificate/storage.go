@@ -21,15 +21,21 @@ func RootAt(storage Storage, size uint64) (Hash, error) { return new(Roots).At(s
 
 // Roots finds past roots of one stream. It remembers the last leaves that it hashed, so that
 // a run of roots at nearby sizes reads each leaf once. The zero value is ready.
-type Roots struct{ blocks map[uint64][]Hash }
+type Roots struct {
+	blocks map[uint64][]Hash
+	latest Head // A refund asks again for the root that its outcome was checked against.
+}
 
 // At returns the root that the stream had at the given size.
 func (r *Roots) At(storage Storage, size uint64) (Hash, error) {
+	if size > 0 && size == r.latest.Size {
+		return r.latest.Root, nil
+	}
 	last := size >> KeptLevel
 	tree := storedTree{storage: storage, size: size, blocks: map[uint64][]Hash{last: r.blocks[last]}}
 	root := hashRange(Interval{0, size}, tree.full)
-	if r.blocks = tree.blocks; tree.err != nil {
-		r.blocks = nil
+	if *r = (Roots{tree.blocks, Head{size, root}}); tree.err != nil {
+		*r = Roots{}
 	}
 	return root, tree.err
 }
