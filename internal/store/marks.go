@@ -61,16 +61,14 @@ func marksKey(account charter.AccountID) []byte {
 
 // keepMark adds the mark of an account's newest stride, which makes so many.
 func (b *books) keepMark(account charter.AccountID, strides uint64, newest mark) {
-	key, cached := marksKey(account), b.cachedMarks(account)
+	key, row := marksKey(account), b.spareRow[:0]
 	if strides > 1 {
-		if len(cached.row) == 0 {
-			cached.row = b.rows.get(key, cached.row)
-		}
-		b.discount(key, cached.row)
+		row = b.row(key, row)
+		b.discount(key, row)
 	}
-	cached.row = newest.append(cached.row)
+	row = newest.append(row)
 	if strides%fanout == 0 {
-		marks := readMarks(cached.row, make([]mark, 0, 8*fanout))
+		marks := readMarks(row, make([]mark, 0, 8*fanout))
 		for ; strides%fanout == 0; strides /= fanout {
 			kept := len(marks) - fanout
 			if kept < 0 {
@@ -78,30 +76,11 @@ func (b *books) keepMark(account charter.AccountID, strides uint64, newest mark)
 			}
 			marks = append(marks[:kept], b.fold(marks[kept:]))
 		}
-		cached.row = appendMarks(cached.row[:0], marks)
+		row = appendMarks(row[:0], marks)
 	}
-	b.insert(key, cached.row)
-}
-
-// Most of a flood's marks are those of a few thousand accounts, and to ask Pebble for their
-// rows each time was a sixth of its cost. So the books cache a row in each of so many places.
-const marksCached = 1 << 15
-
-type cachedMarks struct {
-	account charter.AccountID
-	row     []byte // empty if it is not known
-}
-
-func (b *books) cachedMarks(account charter.AccountID) *cachedMarks {
-	at := int(account % marksCached)
-	if missing := at + 1 - len(b.marks); missing > 0 {
-		b.marks = append(b.marks, make([]cachedMarks, missing)...)
-	}
-	cached := &b.marks[at]
-	if cached.account != account {
-		*cached = cachedMarks{account, cached.row[:0]}
-	}
-	return cached
+	b.insert(key, row)
+	b.cache.keep(key, row)
+	b.spareRow = row
 }
 
 func (b *books) fold(marks []mark) mark {

@@ -39,6 +39,8 @@ type sizes struct {
 	memtable uint64
 	// cache holds the memtables, and blocks in what they leave.
 	cache int64
+	// cachedRows is how many places the books' rowCache has.
+	cachedRows int
 	// ids is the shape of a new store's id index. It is part of the state, so the
 	// replicas of a region must all be Tiny, or none.
 	ids idindex.Shape
@@ -53,9 +55,9 @@ type sizes struct {
 
 func (m Memory) sizes() sizes {
 	return [...]sizes{
-		Full:  {flushBytes: 32 << 20, scatter: 16 << 20, backlog: 4, trickle: 24 << 20, memtable: 64 << 20, cache: 256 << 20, ids: idindex.Full, hashingRest: 8 * time.Millisecond, file: 32 << 20, part: 4 << 20},
-		Small: {flushBytes: 2 << 20, backlog: 2, memtable: 4 << 20, cache: 12 << 20, ids: idindex.Full, hashingRest: time.Millisecond, file: 8 << 20, part: 1 << 20},
-		Tiny:  {flushBytes: 64 << 10, backlog: 0, memtable: 4 << 20, cache: 1 << 20, ids: idindex.Tiny, file: 64 << 10, part: 8 << 10},
+		Full:  {flushBytes: 32 << 20, scatter: 16 << 20, backlog: 4, trickle: 24 << 20, memtable: 64 << 20, cache: 256 << 20, cachedRows: 1 << 16, ids: idindex.Full, hashingRest: 8 * time.Millisecond, file: 32 << 20, part: 4 << 20},
+		Small: {flushBytes: 2 << 20, backlog: 2, memtable: 4 << 20, cache: 12 << 20, cachedRows: 1 << 11, ids: idindex.Full, hashingRest: time.Millisecond, file: 8 << 20, part: 1 << 20},
+		Tiny:  {flushBytes: 64 << 10, backlog: 0, memtable: 4 << 20, cache: 1 << 20, cachedRows: 1 << 5, ids: idindex.Tiny, file: 64 << 10, part: 8 << 10},
 	}[m]
 }
 
