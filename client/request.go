@@ -61,7 +61,7 @@ func (c *Client) prepare(ctx context.Context, n *node, r *request, body io.Reade
 		prepared.Header[GenerationHeader] = c.restored
 	}
 	if c.signer != nil {
-		prepared.Header.Set("Authorization", c.authorization())
+		prepared.Header["Authorization"] = c.authorization()
 	}
 	return prepared
 }

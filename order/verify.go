@@ -1,10 +1,6 @@
 package order
 
-import (
-	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
-
-	"kestrelsound.coop/islandline/charter"
-)
+import "kestrelsound.coop/islandline/charter"
 
 // Verify checks that the order is signed, and that each signature is its key's.
 // Whether those keys may give the order is for the ledger to say.
@@ -36,15 +32,15 @@ func VerifyAll(orders []*Signed) []error {
 }
 
 func allGenuine(orders []*Signed) bool {
-	batch := voi.NewBatchVerifierWithCapacity(len(orders)).ForceNoPublicKeyExpansion()
+	batch := charter.NewSignatureBatch(len(orders))
 	for _, signed := range orders {
 		if !signed.plausible() {
 			return false
 		}
 		for i := range signed.Signers {
 			signer := &signed.Signers[i]
-			batch.AddWithOptions(signer.Key[:], signed.content, signer.Signature[:], charter.SignatureRules)
+			batch.Add(&signer.Key, signed.content, signer.Signature[:])
 		}
 	}
-	return batch.VerifyBatchOnly(nil)
+	return batch.AllGenuine()
 }

@@ -77,17 +77,24 @@ func (s *Server) checkTime(pass client.Pass) error {
 // openPass makes a read with a new pass wait its turn as a stranger, before any
 // work is spent on it. Otherwise a crowd of readers would fill the cores with
 // checking passes for reads that then wait until nobody wants them.
-func (s *Server) openPass(ctx context.Context, text string) (pass client.Pass, err error) {
-	if pass, ok := s.passes.get(text); ok {
-		return pass, nil
+func (s *Server) openPass(ctx context.Context, text string) (client.Pass, error) {
+	pass, err := s.passes.read(text)
+	if err != nil {
+		return client.Pass{}, refuse(client.CodeBadPass, "%v", err)
 	}
-	err = s.work(ctx, func() error {
-		if pass, err = s.verifyPass(text); err != nil {
-			return refuse(client.CodeBadPass, "%v", err)
-		}
-		return nil
-	})
-	return pass, err
+	if !pass.opened {
+		err = s.work(ctx, func() error {
+			s.passes.openAll([]*shownPass{pass})
+			return nil
+		})
+	}
+	if err != nil {
+		return client.Pass{}, err
+	}
+	if !pass.genuine {
+		return client.Pass{}, refuse(client.CodeBadPass, "%v", client.ErrPassUnsigned)
+	}
+	return pass.Pass, nil
 }
 
 // A caller is whoever made a request. Only that request's goroutine may use it.

@@ -102,6 +102,8 @@ func (s *Server) decide(ctx context.Context, from *sender, body []byte, parse fu
 	if err != nil {
 		return nil, err
 	}
+	from.offerPasses()
+	defer from.withdrawPasses()
 	verdict := s.verdict(from, signed, s.submit(ctx, signed)[0])
 	if verdict.Problem != nil {
 		return nil, (*problem)(verdict.Problem)
@@ -122,14 +124,10 @@ func (s *Server) submitBatch(ctx context.Context, w http.ResponseWriter, r *http
 	callerOf(ctx).class = schedule.Batch
 	err = s.work(ctx, func() (err error) {
 		orders, unreadable, err = s.parseBatch(from.takePasses(body))
-		from.openSome()
 		return err
 	})
-	for err == nil && len(from.unopened) > 0 {
-		err = s.work(ctx, func() error {
-			from.openSome()
-			return nil
-		})
+	if err == nil {
+		err = from.openPasses(ctx)
 	}
 	if err != nil {
 		return err

@@ -2,7 +2,10 @@ package api
 
 import (
 	"bytes"
+	"context"
+	"maps"
 	"net/http"
+	"slices"
 	"strings"
 
 	"kestrelsound.coop/islandline/charter"
@@ -12,12 +15,12 @@ import (
 // A sender is whoever posts orders, with the passes that it shows. No order needs one,
 // so a bad one is ignored. Only the balance on a receipt depends on them.
 //
-// A lone order's pass is opened only if it has a receipt. That takes no turn at a core: the order
-// has had one for as much work, and a decided order must not be shed. A batch's are opened beforehand, in turns.
+// A lone order's pass is opened when it has a receipt, or with that of another which has: see passChecker.
+// That takes no turn at a core: the order has had one for as much work, and a decided order must not
+// be shed. A batch's are opened beforehand, in turns.
 type sender struct {
-	server   *Server
-	unopened map[charter.Key]string
-	proven   map[charter.Key]bool
+	server *Server
+	shown  map[charter.Key]*shownPass
 }
 
 const passPrefix = "Bearer "
@@ -50,49 +53,46 @@ func (from *sender) takePasses(batch []byte) []byte {
 }
 
 func (from *sender) show(text string) {
-	var key charter.Key
-	claimed, _, _ := strings.Cut(text, ".")
-	if key.UnmarshalText([]byte(claimed)) != nil {
+	pass, err := from.server.passes.read(text)
+	if err != nil {
 		return
 	}
-	if from.unopened == nil {
-		from.unopened = map[charter.Key]string{}
-		from.proven = map[charter.Key]bool{}
+	if from.shown == nil {
+		from.shown = map[charter.Key]*shownPass{}
 	}
-	from.unopened[key] = text
+	from.shown[pass.Key] = pass
 }
 
-// passesPerTurn take about two milliseconds, for which a payment may have to wait.
-const passesPerTurn = 32
-
-// openSome opens as many of the passes as one turn at a core allows.
-func (from *sender) openSome() {
-	opened := 0
-	for key := range from.unopened {
-		if opened == passesPerTurn {
-			return
-		}
-		from.holds(key)
-		opened++
+// offerPasses lets other requests open the sender's passes along with their own, until withdrawPasses.
+func (from *sender) offerPasses() {
+	for _, pass := range from.shown {
+		from.server.passes.offer(pass)
 	}
+}
+
+func (from *sender) withdrawPasses() {
+	for _, pass := range from.shown {
+		from.server.passes.withdraw(pass)
+	}
+}
+
+// openPasses opens them all, a few in each turn at a core.
+func (from *sender) openPasses(ctx context.Context) error {
+	unopened := slices.DeleteFunc(slices.Collect(maps.Values(from.shown)), func(pass *shownPass) bool { return pass.opened })
+	for some := range slices.Chunk(unopened, passesAtOnce) {
+		err := from.server.work(ctx, func() error {
+			from.server.passes.openAll(some)
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // holds reports whether the sender has shown a good pass of a key.
 func (from *sender) holds(key charter.Key) bool {
-	if text, ok := from.unopened[key]; ok {
-		delete(from.unopened, key)
-		from.proven[key] = from.server.isGood(text)
-	}
-	return from.proven[key]
-}
-
-func (s *Server) isGood(text string) bool {
-	pass, known := s.passes.get(text)
-	if !known {
-		var err error
-		if pass, err = s.verifyPass(text); err != nil {
-			return false
-		}
-	}
-	return s.checkTime(pass) == nil
+	pass := from.shown[key]
+	return pass != nil && from.server.checkTime(pass.Pass) == nil && from.server.passes.open(pass)
 }
