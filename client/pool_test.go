@@ -14,7 +14,7 @@ func TestABacklogDoesNotSetOffAStormOfHandshakes(t *testing.T) {
 		p := pool{connect: func() (*http.ClientConn, error) { dials++; return nil, net.ErrClosed }}
 		for want := 1; want <= 3; want++ {
 			for range 1000 {
-				p.take()
+				p.giveBack(p.take(t.Context()), 0, false)
 				synctest.Wait()
 			}
 			if dials != want {
