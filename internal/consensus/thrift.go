@@ -2,47 +2,8 @@ package consensus
 
 import pb "go.etcd.io/raft/v3/raftpb"
 
-// A round costs every node a sync, a commit to its store and a dozen wake-ups,
-// however little it carries, and raft says much that its hearer already knows.
-// What is held back or left unsaid here is as a message delayed or lost, and so
-// can cost time but never safety.
-
-// A round of this many urgent batches is busy. A few members who each wait for
-// their answer never make one.
-const busyBatches = 3
-
-// longestRestMs is the pause after a busy round when a processor is full.
-const longestRestMs = 10
-
-// restMs returns the leader's pause from the start of a busy round to the next. The busier
-// any node is, the more it is worth waiting so that proposals share a round.
-func (c *Core) restMs() int64 {
-	rest := c.tuning.RoundMs
-	for _, p := range c.peers {
-		if c.heardWithin(p, leaseTicks) {
-			rest = max(rest, longestRestMs*int64(p.load.busyPercent)/100)
-		}
-	}
-	return rest
-}
-
-// resting reports whether work that is waiting must wait on.
-func (c *Core) resting(now int64) bool {
-	if now >= c.leading.restUntil {
-		return false
-	}
-	c.wakeAt(c.leading.restUntil, now)
-	return true
-}
-
-// wakeAt asks the caller to come back at a later time, unless it is to come by then anyway.
-func (c *Core) wakeAt(later, now int64) {
-	l := c.leading
-	if l.alarm <= now || later < l.alarm {
-		l.alarm = later
-		c.effects.AlarmMs = later - now
-	}
-}
+// Raft says much that its hearer already knows. What is left unsaid here is as a
+// message lost, and so can cost time but never safety.
 
 // A telling is the leader's last append to a follower.
 type telling struct {

@@ -13,6 +13,9 @@ import (
 // its sender has tried another node, and "busy" is both true and cheaper.
 const orderPatience = 4 * time.Second
 
+// company is enough orders to check together: more would save little, and make them late for their round.
+const company = 24
+
 // An orderQueue holds light requests until their signatures are checked. Payers take turns.
 type orderQueue struct {
 	// filled has a token whenever there may be something to take.
@@ -21,24 +24,36 @@ type orderQueue struct {
 
 	mu        sync.Mutex
 	scheduler *schedule.Scheduler
+	gathered  int         // orders put since one was last taken
+	beat      *time.Timer // ends the gathering
 }
 
 func newOrderQueue() *orderQueue {
-	return &orderQueue{filled: make(chan struct{}, 1), began: time.Now(), scheduler: schedule.New(math.MaxInt)}
+	q := &orderQueue{filled: make(chan struct{}, 1), began: time.Now(), scheduler: schedule.New(math.MaxInt)}
+	q.beat = time.AfterFunc(math.MaxInt64, q.wake)
+	return q
 }
 
 // put never waits: admission has bounded what can be here. A lone order stands in its payer's
 // line, so that phones behind one router do not share one. Forgeries there soon begin a siege.
-func (q *orderQueue) put(ctx context.Context, r *request) {
+// The request may lie for untilBeat, so that those of one round share a check and a message.
+func (q *orderQueue) put(ctx context.Context, r *request, untilBeat time.Duration) {
 	sender := schedule.Sender{Group: r.payerOf(0)}
 	if len(r.orders) > 1 {
 		sender = claimant(ctx, r.payerOf(0))
 	}
 	r.job = schedule.Job{Class: schedule.Payment, Sender: sender, Size: r.work, Patience: orderPatience, Owner: r}
 	q.mu.Lock()
+	defer q.mu.Unlock()
 	q.scheduler.Add(&r.job, time.Since(q.began))
-	q.mu.Unlock()
-	q.wake()
+	first := q.gathered == 0
+	q.gathered += len(r.orders)
+	switch {
+	case untilBeat == 0 || q.gathered >= company:
+		q.wake()
+	case first:
+		q.beat.Reset(untilBeat)
+	}
 }
 
 func (q *orderQueue) wake() {
@@ -52,6 +67,7 @@ func (q *orderQueue) wake() {
 func (q *orderQueue) take() (r *request, shed bool) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
+	q.gathered = 0
 	now := time.Since(q.began)
 	job, shed := q.scheduler.Next(now)
 	if job == nil {
