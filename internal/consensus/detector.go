@@ -1,5 +1,7 @@
 package consensus
 
+import "cmp"
+
 // The failure detector runs on followers, and gives the leader up on any of four signs.
 //
 //   - Its connection breaks, as it does at once when a process dies.
@@ -36,6 +38,8 @@ type detector struct {
 	nextPulse, nextProbe int64
 	// Until helpUntil it waits for the leader because another follower does.
 	helpUntil int64
+	// probedAt is when it first called on the other followers in this wait, or zero.
+	probedAt int64
 	// peakMs is the longest wait since the leader last caught up.
 	peakMs int64
 	// longestMs is the longest wait from which it has lately caught up. It fades.
@@ -109,7 +113,7 @@ func (c *Core) watchLeader() {
 	}
 	if d.waitedMs() >= patience/3 && now >= d.nextProbe {
 		d.nextProbe = now + patience/3
-		c.probeLeader(waiting)
+		c.probeLeader(waiting, now)
 	}
 	d.unanswered = append(d.unanswered, now)
 	c.countDoubts()
@@ -119,12 +123,20 @@ func (d *detector) stop() {
 	d.unanswered = nil
 	d.nextPulse = 0
 	d.peakMs = 0
+	d.probedAt = 0
+}
+
+// seemsGone reports whether a peer has long been silent, or has left this node's probes
+// unanswered just as the leader has. One power cut may have taken both.
+func (c *Core) seemsGone(p *peer) bool {
+	return !c.heardWithin(p, presentTicks) || p != c.self && c.self.doubts && p.path.arrived < c.detector.probedAt
 }
 
 // probeLeader calls on the other followers too, unless this one is only helping: they
 // would keep each other waiting for ever.
-func (c *Core) probeLeader(waiting bool) {
+func (c *Core) probeLeader(waiting bool, now int64) {
 	if waiting {
+		c.detector.probedAt = cmp.Or(c.detector.probedAt, now)
 		c.probe()
 	} else {
 		c.send(c.envelope(probeMessage, c.leader))
@@ -149,6 +161,7 @@ func (c *Core) hearAnswer(echo int64) {
 	if d.waitedMs() <= d.peakMs/2 {
 		d.longestMs = max(d.longestMs, float64(d.peakMs-pulseMs))
 		d.peakMs = 0
+		d.probedAt = 0
 	}
 	if d.waitedMs() < c.patienceMs() {
 		c.setDoubt(false)

@@ -298,3 +298,25 @@ func TestALeaderMakesWayOnlyForAFitNodeWithALesserHandicap(t *testing.T) {
 		t.Errorf("node %d should have led since term %d:\n%s", able.id, term+1, r)
 	}
 }
+
+// Whichever follower falls silent with the leader, and whichever survivor has the longest log, nobody waits for a dead node's turn.
+func TestABusyRegionSoonReplacesALeaderThatFallsSilentWithAFollower(t *testing.T) {
+	t.Parallel()
+	var gaps []int64
+	for seed := range uint64(120) {
+		r := newRegion(t, seed)
+		leader, a, b, c, d := r.settle()
+		r.run(warmUpMs)
+		crowd := r.payEvery(1)
+		r.run(r.about(200))
+		r.sever(leader, []*member{a, b, c, d}[seed/4%4]) // It misses the last round.
+		r.run(r.about(6))
+		freeze(leader)
+		freeze([]*member{a, b, c, d}[seed%4])
+		if crowd.measure(600); crowd.gapMs > 110 {
+			t.Errorf("seed %d: the gap was %d ms", seed, crowd.gapMs)
+		}
+		gaps = append(gaps, crowd.gapMs)
+	}
+	t.Logf("gap: median %d ms, p90 %d, longest %d", percentile(gaps, 50), percentile(gaps, 90), percentile(gaps, 100))
+}
