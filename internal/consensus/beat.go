@@ -49,7 +49,7 @@ func (c *Core) noteRound(entries []*pb.Entry) {
 	// Bulk does not wait for a rest, so rounds may be coming sooner.
 	periodMs := min(c.restMs(), gapMs, r.lastGapMs)
 	r.last, r.lastGapMs, r.beat = now, gapMs, Beat{}
-	if periodMs > aheadMs && isBusy(entries) && gathers {
+	if periodMs >= 2*aheadMs && isBusy(entries) && gathers {
 		next := now + periodMs - aheadMs
 		r.beat = Beat{next, next + periodMs}
 	}

@@ -63,7 +63,7 @@ func (c *Core) takeSequel(m *Message) {
 		return
 	}
 	term := max(c.term, entries[len(entries)-1].GetTerm())
-	c.step(&pb.Message{Type: pb.MsgApp.Enum(), Term: &term, Index: &m.end.Index, LogTerm: &m.end.Term, Entries: entries})
+	c.step(&pb.Message{Type: pb.MsgApp.Enum(), Term: &term, Index: new(m.end.Index), LogTerm: new(m.end.Term), Entries: entries})
 	c.drain()
 }
 

@@ -1,6 +1,9 @@
 package consensus
 
-import pb "go.etcd.io/raft/v3/raftpb"
+import (
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+)
 
 // Raft says much that its hearer already knows. What is left unsaid here is as a
 // message lost, and so can cost time but never safety.
@@ -41,4 +44,11 @@ func (c *Core) stepSilently(m *pb.Message) {
 	c.step(m)
 	c.drain()
 	c.writer.silent = false
+}
+
+// canGoWithAck reports whether a message is the reply to a heartbeat that came with a busy round, whose
+// write starts now. It then leaves with the acknowledgement, and the leader confirms reads as it tells of
+// the commit. Should that write hang, the next heartbeat is answered at once.
+func (c *Core) canGoWithAck(m *pb.Message, ready *raft.Ready) bool {
+	return m.GetType() == pb.MsgHeartbeatResp && len(ready.Entries) > 0 && !c.writer.busy && c.rhythm.beat != Beat{}
 }

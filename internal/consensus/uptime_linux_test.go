@@ -50,3 +50,27 @@ func TestARegionThatWasSuspendedTellsOfTheOutageBeforeItsNextPayment(t *testing.
 		t.Errorf("a payment was made after a week's sleep, and the log told of an outage of %d ms", told.Load())
 	}
 }
+
+func TestTheKernelIsAskedForTheUptimeOnlyWhenTheWallClockMayShowASuspension(t *testing.T) {
+	var monotonic, slept, set time.Duration
+	asked := 0
+	c := bootClock{
+		ask:       func() time.Duration { asked++; return time.Hour + monotonic + slept },
+		monotonic: func() time.Duration { return monotonic },
+	}
+	want := func(when string, calls int) {
+		t.Helper()
+		if up := c.at(monotonic, monotonic+slept+set); up != time.Hour+monotonic+slept || asked != calls {
+			t.Errorf("%s the uptime is %v, after %d calls", when, up, asked)
+		}
+	}
+	want("at first", 1)
+	monotonic += 500 * time.Millisecond
+	want("a moment later", 1)
+	slept += 7 * 24 * time.Hour
+	want("after a suspension", 2)
+	set -= time.Minute
+	want("after the clock was set", 3)
+	slept, set, monotonic = slept+time.Hour, set-time.Hour, monotonic+time.Second
+	want("a second after a suspension that the wall clock hid", 4)
+}

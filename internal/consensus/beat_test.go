@@ -1,0 +1,92 @@
+package consensus
+
+import (
+	"fmt"
+	"testing"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// onTheBeat makes every node busy, and has each offer a payment whenever its Beat says, until the test ends.
+func onTheBeat(t *testing.T) (r *region, leader, follower *member) {
+	r = newRegion(t, 1, instant)
+	leader, follower, _, _, _ = r.settle()
+	for _, n := range r.nodes[1:] {
+		n.withProcessor(1.5, 0)
+	}
+	r.run(1000)
+	for _, n := range r.nodes[1:] {
+		var pay func()
+		pay = func() {
+			n.offer(fmt.Sprint("paid by ", n.id, " at ", n.now), Urgent)
+			n.in(1, func() { n.in(n.beatWaitMs(), pay) })
+		}
+		pay()
+	}
+	r.run(200)
+	return r, leader, follower
+}
+
+func (n *member) beatWaitMs() int64 { return n.core.rhythm.beat.WaitMs(n.core.config.Steady()) }
+
+func TestProposalsThatWaitForTheBeatShareAMessageAndMissNoRound(t *testing.T) {
+	r, leader, follower := onTheBeat(t)
+	forwards, before := 0, leader.core.last
+	r.tamper = func(from NodeID, m *Message) bool {
+		if from == follower.id && m.kind == forwardMessage {
+			forwards++
+		}
+		return true
+	}
+	rest := leader.core.restMs()
+	r.run(20 * rest)
+	if rounds := int(leader.core.last - before); rest <= 2*aheadMs || rounds > 21 || forwards > rounds+1 {
+		t.Errorf("with rests of %d ms there were %d rounds, and a follower sent %d messages", rest, rounds, forwards)
+	}
+	r.run(follower.beatWaitMs())
+	if !r.within(aheadMs, follower.offer("on the beat", Urgent).ok) {
+		t.Error("a proposal missed the round that it had waited for")
+	}
+}
+
+func TestNothingWaitsForABeatAfterALonePayment(t *testing.T) {
+	r := newRegion(t, 1, instant)
+	_, n, _, _, _ := r.settle()
+	n.withProcessor(2, 0)
+	for i := range 20 {
+		r.run(100)
+		if n.commit(fmt.Sprint("alone ", i)); n.beatWaitMs() != 0 {
+			t.Fatalf("the next is to wait %d ms", n.beatWaitMs())
+		}
+	}
+}
+
+func TestNothingWaitsForABeatWhileBulkKeepsRoundsComing(t *testing.T) {
+	r, leader, follower := onTheBeat(t)
+	for i := range 20 {
+		leader.offer(fmt.Sprint("imported ", i), Bulk)
+		if r.run(aheadMs); i > 2 && follower.beatWaitMs() != 0 {
+			t.Fatalf("a proposal is to wait %d ms", follower.beatWaitMs())
+		}
+	}
+}
+
+func TestOnTheBeatAFollowerWhoseWriteHangsStillConfirmsReads(t *testing.T) {
+	r, leader, follower := onTheBeat(t)
+	r.run(follower.beatWaitMs())
+	leader.read()
+	follower.diskStuck = true
+	replies := 0
+	r.tamper = func(from NodeID, m *Message) bool {
+		if from == follower.id && m.raft.GetType() == pb.MsgHeartbeatResp {
+			replies++
+		}
+		return true
+	}
+	if r.run(aheadMs); replies != 0 {
+		t.Fatal("the reply did not wait to go with the acknowledgement")
+	}
+	if !r.within(heartbeatTicks*tickMs, func() bool { return replies > 0 }) {
+		t.Error("the next heartbeat was not answered")
+	}
+}
