@@ -3,6 +3,7 @@ package consensus
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 )
@@ -13,6 +14,7 @@ func onTheBeat(t *testing.T) (r *region, leader, follower *member) {
 	leader, follower, _, _, _ = r.settle()
 	for _, n := range r.nodes[1:] {
 		n.withProcessor(1.5, 0)
+		n.core.config.Processor.Serving = func() time.Duration { return 0 } // Bulk is not to be paced.
 	}
 	r.run(1000)
 	for _, n := range r.nodes[1:] {
@@ -74,16 +76,27 @@ func TestNothingWaitsForABeatWhileBulkKeepsRoundsComing(t *testing.T) {
 func TestOnTheBeatAFollowerWhoseWriteHangsStillConfirmsReads(t *testing.T) {
 	r, leader, follower := onTheBeat(t)
 	r.run(follower.beatWaitMs())
-	leader.read()
-	follower.diskStuck = true
+	var round [][]byte
 	replies := 0
 	r.tamper = func(from NodeID, m *Message) bool {
 		if from == follower.id && m.raft.GetType() == pb.MsgHeartbeatResp {
 			replies++
 		}
-		return true
+		held := m.To == follower.id && !follower.diskStuck
+		if held {
+			round = append(round, m.Append(nil))
+		}
+		return !held
 	}
-	if r.run(aheadMs); replies != 0 {
+	leader.read()
+	r.run(aheadMs)
+	follower.diskStuck = true
+	follower.step(func(c *Core) { // As they come from a socket, all at once.
+		for _, m := range round {
+			r.check(c.Receive(leader.id, m))
+		}
+	})
+	if replies != 0 {
 		t.Fatal("the reply did not wait to go with the acknowledgement")
 	}
 	if !r.within(heartbeatTicks*tickMs, func() bool { return replies > 0 }) {
