@@ -16,19 +16,19 @@ const (
 	// A round of this many urgent batches is busy. A few members who each wait for
 	// their answer never make one.
 	busyBatches = 3
+	// longestRestMs is the pause after a busy round when a processor is full. Any longer,
+	// and followers would start to probe the leader: see detector.go.
+	longestRestMs = 20
 	// aheadMs lets a node wake late, check what it has gathered, and still get it to the leader in time.
 	aheadMs = 4
 )
 
-// longestRestMs is the pause after a busy round when a processor is full.
-var longestRestMs = trial("REST", 20)
+// A beat says when a proposal should be made so as to catch the next round, and
+// the one after, by the steady clock. The zero beat says at once.
+type beat struct{ next, after int64 }
 
-// A Beat says when a proposal should be made so as to catch a round, by the steady clock.
-// The zero Beat says at once.
-type Beat struct{ next, after int64 }
-
-// WaitMs returns how long a proposal can wait for company, and still be in the same round.
-func (b Beat) WaitMs(now int64) int64 {
+// waitMs returns how long a proposal can wait for company, and still be in the same round.
+func (b beat) waitMs(now int64) int64 {
 	if now < b.next {
 		return b.next - now
 	}
@@ -37,7 +37,7 @@ func (b Beat) WaitMs(now int64) int64 {
 
 // A rhythm is what a node has seen of the latest rounds.
 type rhythm struct {
-	beat Beat
+	beat beat
 	// last is when the latest came, and lastGapMs how long that was after the one before.
 	last, lastGapMs int64
 }
@@ -48,10 +48,10 @@ func (c *Core) noteRound(entries []*pb.Entry) {
 	gapMs := now - r.last
 	// Bulk does not wait for a rest, so rounds may be coming sooner.
 	periodMs := min(c.restMs(), gapMs, r.lastGapMs)
-	r.last, r.lastGapMs, r.beat = now, gapMs, Beat{}
-	if periodMs >= 2*aheadMs && isBusy(entries) && gathers {
+	r.last, r.lastGapMs, r.beat = now, gapMs, beat{}
+	if periodMs >= 2*aheadMs && isBusy(entries) {
 		next := now + periodMs - aheadMs
-		r.beat = Beat{next, next + periodMs}
+		r.beat = beat{next, next + periodMs}
 	}
 }
 

@@ -8,7 +8,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 )
 
-// onTheBeat makes every node busy, and has each offer a payment whenever its Beat says, until the test ends.
+// onTheBeat makes every node busy, and has each offer a payment whenever its beat says, until the test ends.
 func onTheBeat(t *testing.T) (r *region, leader, follower *member) {
 	r = newRegion(t, 1, instant)
 	leader, follower, _, _, _ = r.settle()
@@ -29,7 +29,7 @@ func onTheBeat(t *testing.T) (r *region, leader, follower *member) {
 	return r, leader, follower
 }
 
-func (n *member) beatWaitMs() int64 { return n.core.rhythm.beat.WaitMs(n.core.config.Steady()) }
+func (n *member) beatWaitMs() int64 { return n.core.rhythm.beat.waitMs(n.core.config.Steady()) }
 
 func TestProposalsThatWaitForTheBeatShareAMessageAndMissNoRound(t *testing.T) {
 	r, leader, follower := onTheBeat(t)

@@ -50,5 +50,5 @@ func (c *Core) stepSilently(m *pb.Message) {
 // write starts now. It then leaves with the acknowledgement, and the leader confirms reads as it tells of
 // the commit. Should that write hang, the next heartbeat is answered at once.
 func (c *Core) canGoWithAck(m *pb.Message, ready *raft.Ready) bool {
-	return m.GetType() == pb.MsgHeartbeatResp && len(ready.Entries) > 0 && !c.writer.busy && c.rhythm.beat != Beat{}
+	return m.GetType() == pb.MsgHeartbeatResp && len(ready.Entries) > 0 && !c.writer.busy && c.rhythm.beat != beat{}
 }
