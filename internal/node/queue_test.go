@@ -1,0 +1,30 @@
+package node
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestOrdersWaitForTheBeatOnlyUntilTheyHaveCompany(t *testing.T) {
+	const untilBeat = 10 * time.Millisecond
+	for _, c := range []struct {
+		orders          int
+		untilBeat, wait time.Duration
+	}{{1, 0, 0}, {1, untilBeat, untilBeat}, {company - 1, untilBeat, untilBeat}, {company, untilBeat, 0}} {
+		synctest.Test(t, func(t *testing.T) {
+			q := newOrderQueue()
+			for range 2 { // Each gathering is like the first.
+				began := time.Now()
+				for range c.orders {
+					q.put(t.Context(), &request{orders: treasuryPays(1, 1), places: []int{0}, tickets: make([]ticket, 1)}, c.untilBeat)
+				}
+				if <-q.filled; time.Since(began) != c.wait {
+					t.Errorf("%d orders, %v before the beat, waited %v", c.orders, c.untilBeat, time.Since(began))
+				}
+				for r, _ := q.take(); r != nil; r, _ = q.take() {
+				}
+			}
+		})
+	}
+}
