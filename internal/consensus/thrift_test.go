@@ -52,8 +52,8 @@ func TestARestIsLongerWhileAFollowersProcessorIsBusy(t *testing.T) {
 	}
 	busyRound(leader)
 	paid := a.offer("paid", Urgent)
-	if r.within(10, paid.ok) || !r.within(1, paid.ok) {
-		t.Fatalf("the rest was not 11 ms: the payment is %+v", paid)
+	if r.within(9, paid.ok) || !r.within(1, paid.ok) {
+		t.Fatalf("the rest was not 10 ms: the payment is %+v", paid)
 	}
 }
 

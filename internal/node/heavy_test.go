@@ -135,7 +135,7 @@ func TestPayersTakeTurnsAtTheSignaturesAndWhatWaitsTooLongIsBusy(t *testing.T) {
 		n := stalledNode(t, replica)
 		put := func(account charter.AccountID) *request {
 			r := n.admit(treasuryPays(1, 1), []ticket{{payer: payer{account: account}}}, false, make([]Answer, 1))[0]
-			n.queue.put(t.Context(), r, 0)
+			n.queue.put(t.Context(), r)
 			return r
 		}
 		var last *request

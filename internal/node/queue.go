@@ -21,6 +21,8 @@ type orderQueue struct {
 	// filled has a token whenever there may be something to take.
 	filled chan struct{}
 	began  time.Time
+	// untilBeat says how long a request may lie here, so that those of one round share a check and a message.
+	untilBeat func() time.Duration
 
 	mu        sync.Mutex
 	scheduler *schedule.Scheduler
@@ -30,14 +32,14 @@ type orderQueue struct {
 
 func newOrderQueue() *orderQueue {
 	q := &orderQueue{filled: make(chan struct{}, 1), began: time.Now(), scheduler: schedule.New(math.MaxInt)}
+	q.untilBeat = func() time.Duration { return 0 }
 	q.beat = time.AfterFunc(math.MaxInt64, q.wake)
 	return q
 }
 
 // put never waits: admission has bounded what can be here. A lone order stands in its payer's
 // line, so that phones behind one router do not share one. Forgeries there soon begin a siege.
-// The request may lie for untilBeat, so that those of one round share a check and a message.
-func (q *orderQueue) put(ctx context.Context, r *request, untilBeat time.Duration) {
+func (q *orderQueue) put(ctx context.Context, r *request) {
 	sender := schedule.Sender{Group: r.payerOf(0)}
 	if len(r.orders) > 1 {
 		sender = claimant(ctx, r.payerOf(0))
@@ -48,11 +50,11 @@ func (q *orderQueue) put(ctx context.Context, r *request, untilBeat time.Duratio
 	q.scheduler.Add(&r.job, time.Since(q.began))
 	first := q.gathered == 0
 	q.gathered += len(r.orders)
-	switch {
-	case untilBeat == 0 || q.gathered >= company:
+	switch wait := q.untilBeat(); {
+	case wait == 0 || q.gathered >= company:
 		q.wake()
 	case first:
-		q.beat.Reset(untilBeat)
+		q.beat.Reset(wait)
 	}
 }
 

@@ -14,10 +14,11 @@ func TestOrdersWaitForTheBeatOnlyUntilTheyHaveCompany(t *testing.T) {
 	}{{1, 0, 0}, {1, untilBeat, untilBeat}, {company - 1, untilBeat, untilBeat}, {company, untilBeat, 0}} {
 		synctest.Test(t, func(t *testing.T) {
 			q := newOrderQueue()
+			q.untilBeat = func() time.Duration { return c.untilBeat }
 			for range 2 { // Each gathering is like the first.
 				began := time.Now()
 				for range c.orders {
-					q.put(t.Context(), &request{orders: treasuryPays(1, 1), places: []int{0}, tickets: make([]ticket, 1)}, c.untilBeat)
+					q.put(t.Context(), &request{orders: treasuryPays(1, 1), places: []int{0}, tickets: make([]ticket, 1)})
 				}
 				if <-q.filled; time.Since(began) != c.wait {
 					t.Errorf("%d orders, %v before the beat, waited %v", c.orders, c.untilBeat, time.Since(began))

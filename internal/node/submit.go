@@ -42,7 +42,7 @@ func (n *Node) Submit(ctx context.Context, orders ...*order.Signed) []Answer {
 		if heavy {
 			n.proposeHeavy(ctx, request)
 		} else {
-			n.queue.put(ctx, request, n.runner.UntilBeat())
+			n.queue.put(ctx, request)
 		}
 	}
 	for _, request := range requests {
