@@ -114,10 +114,20 @@ func (t *trial) enrolInTheWallet(v *crowd.Visit, b *rig.Browser) {
 	rig.Must(err)
 	v.Must(v.Sign(v.Town.Treasury, order.Pay{To: address, Amount: 100_00}))
 	b.Await(`document.body.innerText.includes("100.00")`)
+	// A wallet from the first release has no PIN, and then only the box stands between a finger and an order.
+	b.Read(`indexedDB.databases().then(([{ name }]) => (indexedDB.open(name).onsuccess = ({ target }) => {
+		const change = target.result.transaction("shelf", "readwrite");
+		change.objectStore("shelf").delete(IDBKeyRange.bound("pin/", "pin0"));
+		change.oncomplete = () => (window.unguarded = true);
+	}))`)
+	b.Await(`window.unguarded`)
 }
 
-// consent gives the order on the screen as a member does who means to: she looks, ticks and presses.
+// consent gives the order on the screen as a member does who means to: she looks, types her PIN, ticks and presses.
 func consent(b *rig.Browser) {
+	b.Await(fmt.Sprintf(`document.querySelector(%q)`, consentBox))
+	b.Read(`document.querySelectorAll(".pin").forEach((input) => (input.value = "2580"))`)
+	b.Read(`document.querySelector("form button").scrollIntoView({ block: "nearest" })`)
 	box := fmt.Sprintf(`document.querySelector(%q)`, consentBox)
 	rig.Within(time.Minute, func() bool { // A first tap may only bring the window to the front.
 		b.Await(box + `.ariaDisabled === "false"`)

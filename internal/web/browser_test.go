@@ -138,9 +138,15 @@ func (b tab) anotherTab() tab {
 	return newTab(b.T, b.ctx)
 }
 
-func (b tab) shoot() {
+func (b tab) shoot() { b.look("end") }
+
+// look saves a screenshot, if they were asked for.
+func (b tab) look(name string) {
+	if *shots == "" || b.driver != (chromium{}) {
+		return
+	}
 	picture := must(chromedp.Run(b.ctx, chromedp.FullScreenshot(100)))(b.T)
-	file := must(os.CreateTemp(*shots, b.Name()+"-*.png"))(b.T)
+	file := must(os.CreateTemp(*shots, name+"-"+b.Name()+"-*.png"))(b.T)
 	defer file.Close()
 	must(file.Write(picture))(b.T)
 }
@@ -232,7 +238,7 @@ const findControl = `const control = [...document.querySelectorAll("main :is(a, 
 	.find((element) => element.checkVisibility() && element.innerText.startsWith(%s));`
 
 // press uses the keyboard, so that every journey is known to work with one. If
-// the button gives an order, it first ticks the box that consents to it.
+// the button gives an order, it first types the PIN and ticks the box that consents to it.
 func (b tab) press(label string) {
 	b.Helper()
 	for b.await(findControl+focusBoxOrControl, label) == "box" {
@@ -241,7 +247,13 @@ func (b tab) press(label string) {
 	b.drive(b.strike, "\r")
 }
 
-const focusBoxOrControl = `const box = control.form?.elements.consent;
+// thePIN is every test member's, and typePIN types it into a control's form wherever none has been typed.
+const (
+	thePIN  = "2580"
+	typePIN = `for (const input of control.form?.querySelectorAll(".pin") ?? []) input.value ||= "` + thePIN + `";`
+)
+
+const focusBoxOrControl = typePIN + `const box = control.form?.elements.consent;
 	if (box?.ariaDisabled === "true") return false;
 	const next = box && !box.checked ? box : control;
 	next.focus();

@@ -15,6 +15,7 @@ import (
 func TestAFingerTappingOneSpotGivesNoOrder(t *testing.T) {
 	w := calm(t)
 	ada, mallory := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.skerry, "Mallory")
+	ada.dropPIN()
 	before := must(ada.ledger.Account(t.Context(), ada.account))(t)
 	for _, screen := range []string{
 		"pay?amount=100&to=" + mallory.address,
@@ -45,6 +46,7 @@ func TestAFingerTappingOneSpotGivesNoOrder(t *testing.T) {
 func TestNoOrderIsGivenUntilTheScreenHasBeenLeftAloneInFront(t *testing.T) {
 	w := calm(t)
 	ada, mallory := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.skerry, "Mallory")
+	ada.dropPIN()
 	link := ada.origin + "/wallet#pay?amount=100&to=" + mallory.address
 	const drum = `for (let beat = 0; beat < 10; beat++) {
 			for (const control of document.querySelectorAll("form :is(input, button)")) {
@@ -66,4 +68,11 @@ func TestNoOrderIsGivenUntilTheScreenHasBeenLeftAloneInFront(t *testing.T) {
 	ada.has(100_00)
 	ada.press("Pay 100.00")
 	ada.see("Paid 100.00 KSD")
+}
+
+// dropPIN makes the wallet like one from the first release, where only the box stands between a finger and an order.
+func (m member) dropPIN() {
+	m.await(`const { shelf } = await (await import("/lib/network.js")).Network.load();
+		await shelf.put("pin/" + (await shelf.get("holder/wallet")).key.id, undefined);
+		return true`)
 }

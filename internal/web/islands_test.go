@@ -189,7 +189,7 @@ func (w *world) enrolOn(device tab, region *localnet.Region, origin, name string
 }
 
 // pressAtOnce ticks a control's box without waiting for it to wake.
-const pressAtOnce = `control.form.elements.consent.checked = true; control.click(); return true`
+const pressAtOnce = typePIN + `control.form.elements.consent.checked = true; control.click(); return true`
 
 // addKeyAtOnce skips the form, whose quiet second every test would otherwise wait for.
 const addKeyAtOnce = `const orders = await import("/lib/orders.js");

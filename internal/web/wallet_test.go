@@ -54,7 +54,7 @@ func TestADoubleTapALostAnswerAndAReloadPayOnce(t *testing.T) {
 	ada.see("Check and pay")
 	ada.await(`const send = fetch;
 		return (window.fetch = (url, options) => send(url, options).then((r) => (options.body ? Promise.reject(new TypeError()) : r)))`)
-	ada.await(findControl+`control.form.elements.consent.checked = true; control.click(); control.click(); setTimeout(() => control.click()); return true`, "Pay 10.00")
+	ada.await(findControl+typePIN+`control.form.elements.consent.checked = true; control.click(); control.click(); setTimeout(() => control.click()); return true`, "Pay 10.00")
 
 	bram.see("110.00 KSD")
 	ada.see("Not confirmed yet", "Do not do it again")

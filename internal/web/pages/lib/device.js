@@ -9,6 +9,7 @@ import { consentForm } from "/lib/consent.js";
 import { h, show } from "/lib/dom.js";
 import { fingerprint, keyFromSeed, newKey } from "/lib/keys.js";
 import { copyButton, facts, field, form, heading, note, qr } from "/lib/parts.js";
+import { chosenPin, newPinFields, Pin } from "/lib/pin.js";
 import { link, restart } from "/lib/router.js";
 import { checkedAddress } from "/lib/typed-address.js";
 import { poll } from "/lib/wait.js";
@@ -138,12 +139,17 @@ export async function awaitAccount({ network, page, fits, waiting }, signal, tit
   const key = await deviceKey(network, page);
   const checksum = (await sha256(key.id)).slice(0, 8);
   const found = h("div.stack", { "aria-live": "polite" }, waiting);
-  const offer = ({ name, address }) =>
+  const mayPay = (keys) => !keys.find((held) => held.key === key.id)?.read_only;
+  async function take(address, fields) {
+    if ("newPin" in fields) await new Pin(network.shelf, key).set(chosenPin(fields));
+    await hold(network, page, { key, address });
+  }
+  const offer = ({ name, address, keys }) =>
     h(
       "section.card.stack",
       h("h2", "Is this your account?"),
       facts(["Name", name], ["Address", address]),
-      form(() => hold(network, page, { key, address }), h("button", "Yes, use this account")),
+      form((fields) => take(address, fields), mayPay(keys) && newPinFields(), h("button", "Yes, use this account")),
     );
   poll(signal, 1000, async () => {
     const { addresses } = await network.here.ask("/v1/accounts", { key });

@@ -7,9 +7,9 @@ import { replace } from "/lib/router.js";
 /**
  * A form whose order has its id from the moment it is drawn. `compose` makes [account, body, about] of the fields, where
  * about is { title, done, amount, facts }, and may name an export to go on to. It may add an id to use instead. `consent`
- * is what the member must tick. The last child is the button.
+ * is what the member must tick, after the key's PIN if it has one. The last child is the button.
  */
-export function orderForm({ outbox, home }, { compose, consent, signal }, ...children) {
+export function orderForm({ outbox, home, pin }, { compose, consent, signal }, ...children) {
   if (signal.aborted) return undefined; // The history entry is another screen's by now.
   const visit = visitID();
   // Back, Forward or a reload may return here after this form's order was given, or a later form's in its place.
@@ -22,6 +22,7 @@ export function orderForm({ outbox, home }, { compose, consent, signal }, ...chi
   }
   async function give(fields) {
     if (leftBehind()) return;
+    await pin?.check(fields.pin);
     const [account, body, about, id = visit] = await compose(fields);
     if (account.removed) await mustBeBack(account);
     await mustSpend(!account.knowsRights && home?.knowsRights ? home : account); // A purse has its home's keys.
@@ -32,7 +33,7 @@ export function orderForm({ outbox, home }, { compose, consent, signal }, ...chi
     replace("order", { id: standing }, { given: true });
   }
   if (leftBehind()) return undefined;
-  return consentForm(give, { consent, signal }, ...children);
+  return consentForm(give, { consent, signal }, ...children.slice(0, -1), pin?.field(), children.at(-1));
 }
 
 // A restore can bring a removed key back, so the region is asked again.

@@ -21,6 +21,7 @@ export const addKey = (key, readOnly) => concat([5], fromHex(key), u8(Number(rea
 export const revokeKey = (key) => concat([6], fromHex(key));
 export const loadPurse = (region, amount) => concat([7], u16(region.id), u64(amount));
 export const sendHome = (region) => concat([8], u16(region.id));
+export const setLimit = (daily) => concat([12], u64(daily));
 export const invite = (invitation, name, days) => concat([33], fromHex(invitation), text(name), u16(days));
 export const enrol = (key) => concat([34], fromHex(key));
 

@@ -135,6 +135,7 @@ function reasonOf({ state, receipt, why }) {
   if (state === "lost") return "It went through, but the island's ledger was then restored from a backup that lacks it.";
   if (receipt?.foreign) return "An earlier try at this was refused, perhaps on another of your devices.";
   if (receipt?.refusal === "expired") return "It was called off, or did not get there in time. It can never go through now.";
+  if (receipt?.refusal === "over_daily_limit") return "That is more than your daily limit has left. The wallet shows the limit under Safety.";
   return why ?? sentence(`the ledger's reason is: ${receipt.refusal.replaceAll("_", " ")}`);
 }
 

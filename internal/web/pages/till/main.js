@@ -4,6 +4,7 @@ import { h } from "/lib/dom.js";
 import { cancelScreen, exportScreen } from "/lib/export.js";
 import { Outbox } from "/lib/outbox.js";
 import { form } from "/lib/parts.js";
+import { Pin } from "/lib/pin.js";
 import { orderScreen } from "/lib/progress.js";
 import { route } from "/lib/router.js";
 import { start } from "/lib/start.js";
@@ -46,6 +47,7 @@ start(async (network) => {
     network,
     day: new Day(account),
     outbox: await Outbox.open(network, held),
+    pin: await Pin.open(network.shelf, held.key),
     account: () => account,
   };
   return route(till, { "": counter, sale, refund, order: orderScreen, export: exportScreen, cancel: cancelScreen });

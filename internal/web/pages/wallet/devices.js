@@ -80,7 +80,7 @@ export function addDevice(wallet, { key, for: page }, signal) {
     heading("Add a device", "#devices"),
     note(
       "bad",
-      "Go on only if the device is yours, is in front of you, and shows the same check code. A device that may pay can spend all your money. Nobody needs this in order to pay you.",
+      "Go on only if the device is yours, is in front of you, and shows the same check code. A device that may pay can spend your money. Nobody needs this in order to pay you.",
     ),
     h(
       "section.card",

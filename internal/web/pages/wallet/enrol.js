@@ -4,12 +4,15 @@ import { consentForm } from "/lib/consent.js";
 import { awaitAccount, awaitOwnAccount, deviceKey, earlierKeys, hold, recoveredOnly, sampleMembers } from "/lib/device.js";
 import { h } from "/lib/dom.js";
 import { keyFromSeed } from "/lib/keys.js";
+import * as money from "/lib/money.js";
 import * as orders from "/lib/orders.js";
 import { choice, field, form, heading, note } from "/lib/parts.js";
+import { chosenPin, newPinFields, Pin } from "/lib/pin.js";
 import { declined } from "/lib/region.js";
 import { link, replace } from "/lib/router.js";
 import { recoverySteps } from "/wallet/devices.js";
 import { home } from "/wallet/home.js";
+import { chooseFirstLimit, limitField, setFirstLimit } from "/wallet/limit.js";
 
 export async function welcome({ network }, _, signal) {
   return [
@@ -39,6 +42,7 @@ const readInvitation = (text = "") => /([a-z0-9]+)\.([0-9a-f]{64})\W*$/.exec(tex
 export function enrol({ network }, { invitation }, signal) {
   async function accept(fields) {
     const [, name, seed] = readInvitation(fields.invitation);
+    const [digits, daily] = [chosenPin(fields), money.parse(fields.daily)];
     await network.here.catchUp(); // The island may be new to this device, or have been restored.
     const region = network.region(name);
     if (!region) throw new Error("An invitation is an island's name, a dot, and 64 letters and digits.");
@@ -57,7 +61,11 @@ export function enrol({ network }, { invitation }, signal) {
       throw new Error(declined(problem) ? (refusals[code] ?? message) : `${message} It is safe to try again.`);
     });
     await network.shelf.put(`invitation/${invited.id}`, receipt.opened);
-    await hold(network, "wallet", { key, address: receipt.opened });
+    const held = { key, address: receipt.opened };
+    await new Pin(network.shelf, key).set(digits);
+    await chooseFirstLimit(network, held.address, daily);
+    await setFirstLimit(network, held).catch(console.debug); // The first screen tries again.
+    await hold(network, "wallet", held);
   }
   return [
     heading("Open your account"),
@@ -71,6 +79,8 @@ export function enrol({ network }, { invitation }, signal) {
           { name: "invitation", class: "code", value: invitation, required: true, autocapitalize: "none" },
           "It works once.",
         ),
+        newPinFields(),
+        limitField(),
         note(
           "plain",
           "The account's key will be kept in this browser only. Do not use a private window, or clear this site's data.",

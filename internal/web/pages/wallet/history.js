@@ -20,7 +20,7 @@ const kinds = {
   corrected: ["info", "Corrected by the trustees"],
   key_added: ["key", "Device added"],
   key_revoked: ["key", "Device removed"],
-  key_limited: ["key", "Device limited"],
+  limit_set: ["key", "Daily limit"],
   recovered: ["key", "Recovered by the registrars"],
   frozen: ["alert", "Account frozen"],
   thawed: ["check", "Account thawed"],

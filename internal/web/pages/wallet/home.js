@@ -6,15 +6,18 @@ import { link } from "/lib/router.js";
 import { sentence, takesNoPayments } from "/lib/words.js";
 import { history, pendingExports } from "/wallet/history.js";
 import { Holdings } from "/wallet/holdings.js";
+import { raiseNote, setFirstLimit } from "/wallet/limit.js";
 import { asOf, describeRecall, whyUnread } from "/wallet/purse-words.js";
 import { purseList } from "/wallet/purses.js";
 import { onlyLooks, removedFrom } from "/wallet/rights.js";
+import { pinWarning } from "/wallet/safety.js";
 
 const action = (href, name, label) => h("a.action", { href }, icon(name), label);
 
 export function home(wallet, _, signal) {
   const account = wallet.home;
   const holdings = new Holdings(wallet, signal);
+  setFirstLimit(wallet.network, account).catch(console.debug);
   return [
     h("h1.unseen", "Wallet"),
     balance(wallet, holdings, account, signal),
@@ -33,6 +36,7 @@ const homeActions = ({ spends, summary }) => [
   summary?.state !== "closed" && action("#receive", "in", "Receive"),
   spends && summary?.state !== "closed" && action("#load-purse", "boat", "Travel"),
   action("#devices", "device", "Devices"),
+  action("#safety", "key", "Safety"),
 ];
 
 export function purse(wallet, { region: name }, signal) {
@@ -109,6 +113,7 @@ function warnings(wallet, account, signal) {
       summary?.state === "frozen" && note("bad", "This account is frozen, and cannot pay. A registrar can say why."),
       summary?.state === "closed" && note("bad", "This account is closed."),
       !account.spends && onlyLooks(),
+      account === wallet.home && [pinWarning(wallet), raiseNote(summary?.limit)],
     ];
   });
 }

@@ -1,0 +1,92 @@
+// @ts-check
+// The account's daily limit. The ledger keeps it, and these screens only show it and ask for another.
+
+import { h } from "/lib/dom.js";
+import * as money from "/lib/money.js";
+import { orderForm } from "/lib/order-form.js";
+import * as orders from "/lib/orders.js";
+import { facts, field, heading, note } from "/lib/parts.js";
+import { link } from "/lib/router.js";
+import { moment } from "/lib/words.js";
+
+/** @typedef {{ daily: number, left: number, raise?: { daily: number, from: number } }} Limit */
+
+const suggested = "1000";
+
+/** @param {number} daily */
+const describe = (daily) => (daily ? money.format(daily) : "None");
+
+/** @param {number} [daily] */
+export const limitField = (daily) =>
+  field(
+    `Daily limit in ${money.code()}`,
+    { name: "daily", inputmode: "decimal", required: true, value: money.plain(daily ?? money.parse(suggested)) },
+    "The most that you, or a thief with this phone, can spend in 24 hours. Raising it later takes a day.",
+  );
+
+/** @param {Limit} [limit] */
+export const limitFacts = (limit) => [
+  facts(["Daily limit", describe(limit?.daily ?? 0)], ["Left for now", limit && money.format(limit.left)]),
+  raiseNote(limit),
+];
+
+/** A raise that the member did not ask for is a thief's, so her first screen shows it too. @param {Limit} [limit] */
+export function raiseNote(limit) {
+  if (!limit?.raise) return undefined;
+  const { daily, from } = limit.raise;
+  return note(
+    "wait",
+    `The daily limit ${daily ? `rises to ${money.format(daily)}` : "ends"} on ${moment(from)}. `,
+    h("a", { href: "#limit" }, "Stop that"),
+  );
+}
+
+/** @param {any} wallet @param {{ none?: string }} query @param {AbortSignal} signal */
+export async function changeLimit(wallet, { none }, signal) {
+  const { home } = wallet;
+  await home.refresh();
+  /** @type {Limit | undefined} */
+  const limit = home.summary.limit;
+  /** @param {Record<string, string>} fields */
+  function compose(fields) {
+    const daily = none ? 0 : money.parse(fields.daily);
+    const waits = limit && (!daily || daily > limit.daily);
+    const details = [["Daily limit", describe(daily)], ["From", waits ? "24 hours after this order" : "Now"]];
+    return [home, orders.setLimit(daily), { title: "Daily limit", done: waits ? "Asked for" : "Limit set", facts: details }];
+  }
+  return [
+    heading(none ? "No daily limit" : "Daily limit", "#safety"),
+    h(
+      "section.card",
+      orderForm(
+        wallet,
+        { compose, consent: "I mean to change my limit", signal },
+        none ? note("bad", "With no limit, a thief who learns your PIN can take all your money.") : limitField(limit?.daily),
+        h("p.aside", "A lower limit holds at once, and stops any raise. A registrar can raise it without the wait."),
+        h("button", none ? "End the limit" : "Set the limit"),
+      ),
+    ),
+    limit && !none && h("a.button.quiet", { href: link("limit", { none: "yes" }) }, "Have no limit"),
+  ];
+}
+
+/** Keeps the limit that a new member chose, until `setFirstLimit` has had it decided. @param {any} network @param {string} address @param {number} daily */
+export const chooseFirstLimit = (network, address, daily) => network.shelf.put(`limit/${address}`, { id: orders.newID(), daily });
+
+/**
+ * Sends that limit, if it is still to be sent. The phone may have lost its network, or the region be at level 1.
+ *
+ * @param {any} network
+ * @param {{ key: any, address: string }} holder
+ */
+export async function setFirstLimit(network, { key, address }) {
+  const chosen = await network.shelf.get(`limit/${address}`);
+  if (!chosen) return;
+  const { region, number } = network.locate(address);
+  const { limit } = await region.ask(`/v1/accounts/${address}`, { key });
+  if (!limit) {
+    const body = await orders.signOrder({ region, number, key }, chosen.id, orders.setLimit(chosen.daily));
+    await region.ask("/v1/orders", { body }).catch((/** @type {any} */ problem) => problem.receipt ?? Promise.reject(problem));
+  }
+  await network.shelf.put(`limit/${address}`, undefined);
+}

@@ -1,0 +1,66 @@
+// @ts-check
+
+import { startAgain } from "/lib/device.js";
+import { consentForm } from "/lib/consent.js";
+import { h } from "/lib/dom.js";
+import { form, heading, note, verdict } from "/lib/parts.js";
+import { chosenPin, lockedOut, newPinFields } from "/lib/pin.js";
+import { limitFacts } from "/wallet/limit.js";
+
+/** @param {any} wallet */
+export async function safety({ home, pin }) {
+  await home.refresh().catch(console.debug);
+  const mayChange = home.spends && !pin.isLocked;
+  return [
+    heading("Safety"),
+    h(
+      "section.card.stack",
+      h("h2", "PIN"),
+      h("p", pin.isLocked ? lockedOut : pin.isSet ? "Each order from this device asks for its PIN." : "This device has no PIN."),
+      mayChange && h("a.button.quiet", { href: "#pin" }, pin.isSet ? "Change the PIN" : "Set a PIN"),
+      pin.isSet && h("a", { href: "#forgotten-pin" }, "I have forgotten the PIN"),
+    ),
+    h(
+      "section.card.stack",
+      h("h2", "Daily limit"),
+      home.summary && limitFacts(home.summary.limit),
+      h("p.aside", "It counts all that leaves the account, from any device. Each travel purse has the same limit of its own."),
+      mayChange && h("a.button.quiet", { href: "#limit" }, home.summary?.limit ? "Change the limit" : "Set a limit"),
+    ),
+  ];
+}
+
+/** @param {any} wallet */
+export function changePin({ pin }) {
+  const card = h("section.card", { role: "status" });
+  /** @param {Record<string, string>} fields */
+  async function change(fields) {
+    const digits = chosenPin(fields);
+    await pin.check(fields.pin);
+    await pin.set(digits);
+    card.replaceChildren(verdict("good", "PIN set"));
+  }
+  card.append(form(change, pin.field("Present PIN"), newPinFields(), h("button", "Save the PIN")));
+  return [heading("PIN", "#safety"), card];
+}
+
+/** Nothing on the phone can lift a PIN, or a thief could. @param {any} wallet @param {unknown} _ @param {AbortSignal} signal */
+export const forgottenPin = ({ network, key }, _, signal) => [
+  heading("A forgotten PIN", "#safety"),
+  h(
+    "section.card",
+    consentForm(
+      () => startAgain(network, "wallet", key),
+      { consent: "I mean to set this device up again", signal },
+      h("p", "Your money is safe. This device needs a new key, which another of your devices can add, or else two registrars."),
+      h("button", "Set this device up again"),
+    ),
+  ),
+];
+
+/** @param {any} wallet */
+export function pinWarning({ pin, home, network }) {
+  if (pin.isLocked) return note("bad", lockedOut);
+  const lacksPin = !pin.isSet && home.spends && !network.demo;
+  return lacksPin && note("plain", "Whoever picks up this phone can spend from it. ", h("a", { href: "#safety" }, "Set a PIN and a limit"));
+}
